@@ -1,0 +1,208 @@
+// Package api holds what a peer and its callers exchange. The JSON forms are those of the HTTP API.
+package api
+
+import (
+	"context"
+	"iter"
+	"time"
+)
+
+const (
+	// DefaultLimit is the size of a page unless the request names one.
+	DefaultLimit = 20
+	// MaxLimit is the largest page.
+	MaxLimit = 100
+	// DefaultIdentity is used when a request names none. It is made on first use.
+	DefaultIdentity = "default"
+)
+
+// Peer is everything a member can ask of a running peer. All methods are safe for concurrent use.
+type Peer interface {
+	Status(ctx context.Context) (Status, error)
+
+	// CreateIdentity makes a new key, or imports one if secret is not empty.
+	CreateIdentity(ctx context.Context, name, secret string) (Identity, error)
+	Identities(ctx context.Context) ([]Identity, error)
+	Secret(ctx context.Context, name string) (string, error)
+
+	// Publish returns once the post is saved, or after 2 s with a pending receipt.
+	Publish(ctx context.Context, draft Draft) (Receipt, error)
+	// Receipt returns the current receipt of a post made on this peer.
+	Receipt(ctx context.Context, id string) (Receipt, error)
+	// Delete returns Saved or Pending. It is safe to repeat.
+	Delete(ctx context.Context, id, as string) (State, error)
+	SetProfile(ctx context.Context, draft ProfileDraft) (ProfileReceipt, error)
+
+	Search(ctx context.Context, request Request) (Answer[Post], error)
+	// Follow yields the newest matches, oldest first, and then each new one until ctx ends.
+	Follow(ctx context.Context, query string) iter.Seq2[Post, error]
+	People(ctx context.Context, request Request) (Answer[Profile], error)
+	Profile(ctx context.Context, key string) (Answer[Profile], error)
+
+	// SetMuted hides or shows a key's posts and profile in this peer's searches.
+	SetMuted(ctx context.Context, key string, muted bool) error
+	Muted(ctx context.Context) ([]string, error)
+}
+
+// Identity is a signing key kept on this peer under a local name.
+type Identity struct {
+	Name string `json:"name"`
+	Key  string `json:"key"`
+}
+
+// Draft is a post to be published.
+type Draft struct {
+	Text string `json:"text"`
+	As   string `json:"as,omitempty"`
+	// Time may lie in the past. The same text, time and identity always make the same post.
+	Time time.Time `json:"time,omitzero"`
+}
+
+// ProfileDraft replaces an identity's profile.
+type ProfileDraft struct {
+	Username    string `json:"username"`
+	DisplayName string `json:"display_name,omitempty"`
+	Bio         string `json:"bio,omitempty"`
+	As          string `json:"as,omitempty"`
+}
+
+// State says how far a post, delete or profile has got.
+type State string
+
+// The states of a write.
+const (
+	Pending State = "pending" // on this peer's disk, which keeps trying
+	Saved   State = "saved"   // on a quorum of every one of its shards
+	Refused State = "refused" // over the rate; it never appears
+	Deleted State = "deleted"
+)
+
+// Receipt tells where a post has been stored.
+type Receipt struct {
+	ID     string         `json:"id"`
+	Time   time.Time      `json:"time"`
+	State  State          `json:"state"`
+	Shards []ShardReceipt `json:"shards"`
+}
+
+// ShardReceipt names the replicas of one term's shard, and those that have the post on disk.
+type ShardReceipt struct {
+	Term     string   `json:"term"`
+	Replicas []string `json:"replicas"`
+	Acked    []string `json:"acked"`
+}
+
+// ProfileReceipt is the outcome of a profile update.
+type ProfileReceipt struct {
+	Key     string `json:"key"`
+	Version uint64 `json:"version"`
+	State   State  `json:"state"`
+}
+
+// Request asks for one page.
+type Request struct {
+	Query string
+	// Limit is DefaultLimit if zero.
+	Limit int
+	// Cursor is the Next of the page before, or empty.
+	Cursor string
+}
+
+// Answer is one page of verified results, with an account of who answered.
+type Answer[T any] struct {
+	Results []T `json:"results"`
+	// Partial means that the page may lack a result: a shard is missing, or time ran out.
+	Partial bool `json:"partial"`
+	// Next continues the search, and is nil at its end.
+	Next   *string       `json:"next"`
+	TookMS float64       `json:"took_ms"`
+	Shards []ShardAnswer `json:"shards"`
+}
+
+// ShardState says what became of one term's shard in a search.
+type ShardState string
+
+// The states of a shard in an answer.
+const (
+	Responded ShardState = "responded" // a quorum answered, directly or through relays
+	Missing   ShardState = "missing"   // asked, without a quorum
+	Skipped   ShardState = "skipped"   // not needed: another term's shard holds every match
+)
+
+// ShardAnswer is the account of one term of a search.
+type ShardAnswer struct {
+	Term       string     `json:"term"`
+	State      ShardState `json:"state"`
+	Responders []string   `json:"responders"`
+	// Covered is set on a missing shard when another responded, so that nothing is lacking.
+	Covered bool `json:"covered"`
+}
+
+// Post is a search result. Signature is Author's Ed25519 signature of Signed, which holds Text verbatim.
+type Post struct {
+	ID        string    `json:"id"`
+	Author    string    `json:"author"`
+	Time      time.Time `json:"time"`
+	Text      string    `json:"text"`
+	Signed    []byte    `json:"signed"`
+	Signature []byte    `json:"signature"`
+}
+
+// Profile is a people search result, signed like a Post.
+type Profile struct {
+	Key         string `json:"key"`
+	Username    string `json:"username"`
+	DisplayName string `json:"display_name"`
+	Bio         string `json:"bio"`
+	Version     uint64 `json:"version"`
+	Signed      []byte `json:"signed"`
+	Signature   []byte `json:"signature"`
+}
+
+// Status is a peer's account of itself.
+type Status struct {
+	Peer string `json:"peer"`
+	// Ready means that the peer has joined, and can search and publish.
+	Ready     bool      `json:"ready"`
+	Postings  int       `json:"postings"`
+	BytesSent BytesSent `json:"bytes_sent"`
+
+	Network string `json:"network"`
+	Rate    string `json:"rate"`
+	Work    int    `json:"work"`
+	Role    Role   `json:"role"`
+	// Position is the peer's place on the ring, from 0 to 1.
+	Position   float64 `json:"position"`
+	Neighbours int     `json:"neighbours"`
+	// Outbox counts the writes that are not yet saved.
+	Outbox     int   `json:"outbox"`
+	StoreBytes int64 `json:"store_bytes"`
+	// Dropped counts junk and other packets that were thrown away.
+	Dropped  uint64    `json:"dropped"`
+	Problems []Problem `json:"problems"`
+}
+
+// BytesSent counts the upload since the peer started, IP and UDP headers included.
+type BytesSent struct {
+	Search     uint64 `json:"search"`
+	Publish    uint64 `json:"publish"`
+	Repair     uint64 `json:"repair"`
+	Membership uint64 `json:"membership"`
+}
+
+// Role says whether a peer stores shards.
+type Role string
+
+// The roles of a peer.
+const (
+	Client     Role = "client"
+	CatchingUp Role = "catching-up"
+	Storing    Role = "storing"
+)
+
+// Problem is something that is wrong with a peer, and what to do about it.
+type Problem struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Advice  string `json:"advice"`
+}

@@ -1,0 +1,35 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// The kinds of error that a peer returns. Test for them with errors.Is.
+var (
+	ErrInvalid   = errors.New("invalid request")
+	ErrNotFound  = errors.New("not found")
+	ErrForbidden = errors.New("forbidden")
+	ErrExists    = errors.New("already exists")
+	// ErrUnavailable means that the peer cannot do this now: it has not joined, is closing or has a full outbox.
+	ErrUnavailable = errors.New("unavailable")
+	ErrDiskFull    = errors.New("disk full")
+)
+
+// Errorf returns an error of one of the kinds above that reads as its message alone.
+func Errorf(kind error, format string, args ...any) error {
+	return &kindError{kind, fmt.Errorf(format, args...)}
+}
+
+type kindError struct{ kind, cause error }
+
+func (e *kindError) Error() string   { return e.cause.Error() }
+func (e *kindError) Unwrap() []error { return []error{e.kind, e.cause} }
+
+// RateLimitError refuses a publish beyond the identity's rate. The post never appears.
+type RateLimitError struct{ RetryAfter time.Duration }
+
+func (e *RateLimitError) Error() string {
+	return fmt.Sprintf("over this identity's rate; try again in %s", e.RetryAfter.Truncate(time.Second)+time.Second)
+}
