@@ -1,0 +1,143 @@
+// Package clock keeps the two times a peer needs: the network's time of day, which survives a
+// wrong wall clock, and a lease clock, which survives a suspended device.
+package clock
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// tolerance is how far the wall clock may be from the network's and still be used.
+	tolerance = time.Second
+	// minGap is the smallest step of the wall clock that counts as a jump and not as noise.
+	minGap = 250 * time.Millisecond
+	// maxSamples is the number of peers, the last heard, whose clocks are remembered.
+	maxSamples = 15
+	// origin is where Elapsed starts, so that a zero reading is always long ago.
+	origin = 1000 * time.Hour
+	// latest bounds a sample, in Unix nanoseconds (the year 2116), so that sums cannot overflow.
+	latest = 1 << 62
+)
+
+// Clock is safe for concurrent use. An offset is a wall clock's reading less the monotonic time.
+type Clock struct {
+	wall  func() time.Time
+	start time.Time
+
+	mu        sync.Mutex
+	offset    time.Duration // the own wall clock's, as of its last jump
+	gaps      time.Duration // the sum of its forward jumps
+	samples   []sample      // oldest first, one a peer
+	low, high time.Duration // the middle offsets of the samples; equal if their number is odd
+	senior    bool
+}
+
+type sample struct {
+	peer   [32]byte
+	offset time.Duration
+	gaps   time.Duration // Clock.gaps when it was taken
+}
+
+// New returns a clock over the given wall clock; nil means the system's.
+func New(wall func() time.Time) *Clock {
+	if wall == nil {
+		wall = time.Now
+	}
+	return &Clock{wall: wall, start: time.Now(), offset: time.Duration(wall().UnixNano())}
+}
+
+// Wall is this device's uncorrected time. Peers tell each other this and not Now, so that
+// errors cannot feed on each other.
+func (c *Clock) Wall() time.Time { return c.wall() }
+
+// Now is the network's time: the own wall clock if it is within a second of the median of the
+// peers' wall clocks, and otherwise that median.
+func (c *Clock) Now() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	mono, offset := c.read()
+	if skew := c.skew(offset); skew.Abs() > tolerance {
+		offset -= skew
+	}
+	return time.Unix(0, int64(mono+offset))
+}
+
+// Skew is how far the own wall clock is ahead of the network's.
+func (c *Clock) Skew() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, offset := c.read()
+	return c.skew(offset)
+}
+
+// Elapsed is the lease clock. It never goes back, and zero is long ago. The monotonic clock
+// stops while a device is suspended, so forward jumps of the wall clock are added: a clock that
+// is set forward ends leases early, which is safe.
+func (c *Clock) Elapsed() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	mono, _ := c.read()
+	return origin + mono + c.gaps
+}
+
+// Observe records a peer's wall clock, from a reply that has just arrived after roundTrip.
+func (c *Clock) Observe(peer [32]byte, wall time.Time, roundTrip time.Duration) {
+	if wall.Before(time.Unix(0, 0)) || wall.After(time.Unix(0, latest)) {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	mono, own := c.read()
+	offset := time.Duration(wall.UnixNano()) + roundTrip/2 - mono
+	// If the peer agrees with a wall clock that jumped, the device was suspended, and the
+	// samples from before have fallen behind with the monotonic clock.
+	agrees := (offset - own).Abs() <= tolerance
+	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool {
+		return s.peer == peer || agrees && s.gaps != c.gaps
+	})
+	if len(c.samples) == maxSamples {
+		c.samples = slices.Delete(c.samples, 0, 1)
+	}
+	c.samples = append(c.samples, sample{peer, offset, c.gaps})
+
+	offsets := make([]time.Duration, 0, maxSamples)
+	for _, s := range c.samples {
+		offsets = append(offsets, s.offset)
+	}
+	slices.Sort(offsets)
+	c.low, c.high = offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
+}
+
+// PreferOwn makes this clock win against a single other. A founder calls it, so that the first
+// two peers of a network agree instead of swapping clocks.
+func (c *Clock) PreferOwn() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.senior = true
+}
+
+// skew lets the own clock break the tie between two middle samples.
+func (c *Clock) skew(own time.Duration) time.Duration {
+	if len(c.samples) == 0 || len(c.samples) == 1 && c.senior {
+		return 0
+	}
+	return own - min(max(own, c.low), c.high)
+}
+
+// read returns the monotonic time and the wall clock's offset, and accounts for any jump.
+func (c *Clock) read() (mono, offset time.Duration) {
+	before := time.Since(c.start)
+	wall := c.wall()
+	mono = time.Since(c.start)
+	if mono-before > minGap/4 {
+		return mono, c.offset // descheduled between the readings: they cannot be compared
+	}
+	offset = time.Duration(wall.UnixNano()) - mono
+	if jump := offset - c.offset; jump.Abs() >= minGap {
+		c.gaps += max(jump, 0)
+		c.offset = offset
+	}
+	return mono, offset
+}

@@ -1,0 +1,136 @@
+// Package network holds what all peers of one network must agree on: its rules, the price of
+// a key, where a peer's place is, and which signatures count.
+package network
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// The rules of a network whose founder chose none.
+const (
+	DefaultRate   = 30
+	DefaultPeriod = time.Minute
+	DefaultWork   = 14
+)
+
+// The bounds of valid rules.
+const (
+	MaxRate   = 1_000_000
+	MinPeriod = time.Second
+	MaxPeriod = 30 * 24 * time.Hour
+	MaxWork   = 40
+)
+
+// Encoded rules are version(1) nonce(16) rate(4) period in nanoseconds(8) work(1) public(1).
+const (
+	rulesVersion = 1
+	rulesBytes   = 31
+)
+
+// ErrRules reports rules that are malformed or out of bounds.
+var ErrRules = errors.New("invalid network rules")
+
+// Rules are fixed by a network's founder and never change.
+type Rules struct {
+	Nonce  [16]byte      // random, so that networks with equal settings stay apart
+	Rate   int           // publishes an identity may make in each Period
+	Period time.Duration // the span over which Rate is counted
+	Work   int           // proof-of-work bits that a key needs
+	Public bool          // places follow from addresses, not from keys
+}
+
+// Check reports whether the rules are within bounds.
+func (r Rules) Check() error {
+	if r.Work < 0 || r.Work > MaxWork {
+		return fmt.Errorf("%w: work must be 0 to %d bits", ErrRules, MaxWork)
+	}
+	return checkRate(r.Rate, r.Period)
+}
+
+// ID names the network. It is a hash of the rules, so no peer can misreport them.
+func (r Rules) ID() [16]byte {
+	sum := sha256.Sum256(append([]byte("murmur network\x00"), r.Encode()...))
+	return [16]byte(sum[:16])
+}
+
+// Encode returns the form in which the rules are stored and sent to joiners.
+func (r Rules) Encode() []byte {
+	b := append(append(make([]byte, 0, rulesBytes), rulesVersion), r.Nonce[:]...)
+	b = binary.BigEndian.AppendUint32(b, uint32(r.Rate))
+	b = binary.BigEndian.AppendUint64(b, uint64(r.Period))
+	var public byte
+	if r.Public {
+		public = 1
+	}
+	return append(b, byte(r.Work), public)
+}
+
+// Decode reverses Encode and checks the result.
+func Decode(b []byte) (Rules, error) {
+	if len(b) != rulesBytes || b[0] != rulesVersion || b[30] > 1 {
+		return Rules{}, fmt.Errorf("%w: unknown format", ErrRules)
+	}
+	r := Rules{
+		Nonce:  [16]byte(b[1:17]),
+		Rate:   int(binary.BigEndian.Uint32(b[17:])),
+		Period: time.Duration(binary.BigEndian.Uint64(b[21:])),
+		Work:   int(b[29]),
+		Public: b[30] == 1,
+	}
+	if err := r.Check(); err != nil {
+		return Rules{}, err
+	}
+	return r, nil
+}
+
+// Position is a peer's place on the ring. On a public network it follows from the peer's /24
+// (IPv6: /48) alone, so new keys buy no new places and a subnet holds one replica at most.
+func (r Rules) Position(p transport.Peer) ring.Position {
+	if !r.Public {
+		return ring.Place("peer", r.Nonce[:], p.ID[:])
+	}
+	if addr := p.Addr.Addr().Unmap(); addr.Is4() {
+		ip := addr.As4()
+		return ring.Place("subnet", r.Nonce[:], ip[:3])
+	}
+	ip := p.Addr.Addr().As16()
+	return ring.Place("subnet", r.Nonce[:], ip[:6])
+}
+
+// IsPublic reports whether strangers on the internet could send to addr.
+func IsPublic(addr netip.Addr) bool {
+	addr = addr.Unmap()
+	carrierNAT := addr.Is4() && addr.As4()[0] == 100 && addr.As4()[1]&0xc0 == 64 // RFC 6598
+	return addr.IsGlobalUnicast() && !addr.IsPrivate() && !carrierNAT
+}
+
+// ParseRate reads a rate such as "30/1m".
+func ParseRate(s string) (rate int, period time.Duration, err error) {
+	count, span, _ := strings.Cut(s, "/")
+	rate, countErr := strconv.Atoi(count)
+	period, spanErr := time.ParseDuration(span)
+	if countErr != nil || spanErr != nil {
+		return 0, 0, fmt.Errorf("%w: rate %q is not N/DURATION, such as 30/1m", ErrRules, s)
+	}
+	if err := checkRate(rate, period); err != nil {
+		return 0, 0, err
+	}
+	return rate, period, nil
+}
+
+func checkRate(rate int, period time.Duration) error {
+	if rate < 1 || rate > MaxRate || period < MinPeriod || period > MaxPeriod {
+		return fmt.Errorf("%w: a rate is 1 to %d publishes in %v to %v", ErrRules, MaxRate, MinPeriod, MaxPeriod)
+	}
+	return nil
+}
