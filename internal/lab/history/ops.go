@@ -1,0 +1,171 @@
+package history
+
+import "time"
+
+// Op is what every client request has in common.
+type Op struct {
+	// Due is when the open loop wanted it sent, Start when it was sent, and
+	// End when its reply or error came.
+	Due, Start, End  time.Duration
+	Peer, Generation int
+	Own              Condition
+	// Audit marks a request made after every fault was healed and the network
+	// had time to settle. It counts in no wait, and it must succeed: a write
+	// must end up saved, and an answer may lack nothing, flagged or not.
+	Audit bool
+	// Err is set if there was no reply. A write may have happened all the same.
+	// A rate refusal is a reply: it has the state Refused and no Err.
+	Err string
+}
+
+// Condition is the state of a request's own peer.
+type Condition uint8
+
+// The conditions of a peer, at its worst between a request's Due and its End.
+const (
+	// Awake peers are held to everything, even when they are cut off.
+	Awake Condition = iota
+	// Away peers were frozen, asleep, killed or not yet ready. What they
+	// answer must be right, but they may be late or fail.
+	Away
+	// Hostile peers are held to nothing.
+	Hostile
+)
+
+// The states of a write.
+const (
+	Pending = "pending"
+	Saved   = "saved"
+	Refused = "refused"
+	Deleted = "deleted"
+)
+
+// The states of a shard in an answer.
+const (
+	Responded = "responded"
+	Missing   = "missing"
+	Skipped   = "skipped"
+)
+
+// The types with JSON tags decode the HTTP API's replies as they are.
+
+// Post is a search result.
+type Post struct {
+	ID        string    `json:"id"`
+	Author    string    `json:"author"`
+	Time      time.Time `json:"time"`
+	Text      string    `json:"text"`
+	Signed    []byte    `json:"signed"`
+	Signature []byte    `json:"signature"`
+}
+
+// Profile is a result of a Lookup.
+type Profile struct {
+	Key         string `json:"key"`
+	Username    string `json:"username"`
+	DisplayName string `json:"display_name"`
+	Bio         string `json:"bio"`
+	Version     uint64 `json:"version"`
+	Signed      []byte `json:"signed"`
+	Signature   []byte `json:"signature"`
+}
+
+// Answer is a page of posts or of profiles.
+type Answer[T Post | Profile] struct {
+	Results []*T    `json:"results"`
+	Partial bool    `json:"partial"`
+	Next    string  `json:"next"` // empty for null
+	Shards  []Shard `json:"shards"`
+}
+
+// Shard is what an answer says of one term.
+type Shard struct {
+	Term       string   `json:"term"`
+	State      string   `json:"state"`
+	Responders []string `json:"responders"`
+	Covered    bool     `json:"covered"`
+}
+
+// Receipt is what a peer says of a post made on it.
+type Receipt struct {
+	ID     string      `json:"id"`
+	Time   time.Time   `json:"time"`
+	State  string      `json:"state"`
+	Shards []Placement `json:"shards"`
+}
+
+// Placement is what a receipt says of one term.
+type Placement struct {
+	Term     string   `json:"term"`
+	Replicas []string `json:"replicas"`
+	Acked    []string `json:"acked"`
+}
+
+// PastPost is a post that was saved before the run began.
+type PastPost struct {
+	ID, Author string
+	Time       time.Time
+	Text       string
+}
+
+// PastProfile is a profile that was saved before the run began.
+type PastProfile struct {
+	Key, Username, DisplayName, Bio string
+	Version                         uint64
+}
+
+// Publish is a new post. A refusal has only Receipt.State.
+type Publish struct {
+	Op
+	Author, Text string
+	Receipt      Receipt
+}
+
+// Poll is a later look at a pending post's receipt. Only a change of state, and
+// the audit's last look, need recording.
+type Poll struct {
+	Op
+	Receipt Receipt
+}
+
+// Delete is one attempt at deleting a post; a pending one is repeated to learn
+// when it is saved. Recording it also before it is sent, with no State, keeps
+// the history sound if its writer crashes.
+type Delete struct {
+	Op
+	ID    string
+	State string
+}
+
+// Update is a change of profile.
+type Update struct {
+	Op
+	Key, Username, DisplayName, Bio string
+	Version                         uint64
+	State                           string
+}
+
+// Search is a request for a page of posts. A later page is tied to the one
+// before it by its peer, query and cursor.
+type Search struct {
+	Op
+	Query  string
+	Limit  int // zero for the default
+	Cursor string
+	// Probe is the id of a post that this search looks for, again and again
+	// from its publishing on, to time when it becomes findable. Probes are
+	// checked like any search but count in no class.
+	Probe  string
+	Answer Answer[Post]
+}
+
+// Lookup is a search for people if it has a Query, or else a read of the
+// profile of Key.
+type Lookup struct {
+	Op
+	Key    string
+	Query  string
+	Limit  int // zero for the default
+	Cursor string
+	Answer Answer[Profile]
+}

@@ -1,0 +1,145 @@
+package history
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+)
+
+// maxMachines bounds what a damaged header can make Read list as lost.
+const maxMachines = 1 << 16
+
+// Load reads and merges the history files of a run's machines.
+func Load(paths ...string) (*Record, error) {
+	m := newMerger()
+	for _, path := range paths {
+		f, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(m.read(f), f.Close()); err != nil {
+			return nil, fmt.Errorf("history %s: %w", path, err)
+		}
+	}
+	return m.finish()
+}
+
+// Read merges the histories of a run's machines. One that was cut short by a
+// crash is read as far as it goes, and its machine is listed in Record.Lost.
+func Read(histories ...io.Reader) (*Record, error) {
+	m := newMerger()
+	for i, r := range histories {
+		if err := m.read(r); err != nil {
+			return nil, fmt.Errorf("history %d: %w", i, err)
+		}
+	}
+	return m.finish()
+}
+
+type merger struct {
+	record Record
+	whole  map[int]bool // by machine, for those read so far
+}
+
+func newMerger() *merger { return &merger{whole: map[int]bool{}} }
+
+func (m *merger) read(r io.Reader) error {
+	in := gob.NewDecoder(r)
+	var head frame
+	if err := in.Decode(&head); err != nil || head.Format != format || head.Run == nil {
+		return fmt.Errorf("not a file of the format %q", format)
+	}
+	if err := m.admit(*head.Run); err != nil {
+		return err
+	}
+	var known frame
+	for {
+		var f frame
+		if err := in.Decode(&f); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("damaged: %w", err)
+		}
+		known.Posts = append(known.Posts, f.Posts...)
+		known.Profiles = append(known.Profiles, f.Profiles...)
+		known.PeerIDs = append(known.PeerIDs, f.PeerIDs...)
+		ok := true
+		f.Entries.walk(
+			func(l *[]*Post) { ok = ok && restore(l, known.Posts, &f.Refs) },
+			func(l *[]*Profile) { ok = ok && restore(l, known.Profiles, &f.Refs) },
+			func(l *[]string) { ok = ok && restore(l, known.PeerIDs, &f.Refs) },
+		)
+		if !ok {
+			return errBadRef
+		}
+		m.record.merge(&f.Entries)
+		if f.End {
+			m.whole[head.Run.Machine] = true
+			return nil
+		}
+	}
+}
+
+func (m *merger) admit(run Run) error {
+	if run.Machines > maxMachines {
+		return fmt.Errorf("damaged: %d machines", run.Machines)
+	}
+	if len(m.whole) == 0 {
+		m.record.Run = run
+	}
+	first := m.record.Run
+	if run.Scenario != first.Scenario || run.Seed != first.Seed || !run.Epoch.Equal(first.Epoch) {
+		return errors.New("it is of another run: the scenario, seed or start differs")
+	}
+	if _, seen := m.whole[run.Machine]; seen {
+		return fmt.Errorf("machine %d was given twice", run.Machine)
+	}
+	m.whole[run.Machine] = false
+	return nil
+}
+
+func (m *merger) finish() (*Record, error) {
+	if len(m.whole) == 0 {
+		return nil, errors.New("no history to read")
+	}
+	for machine := range max(m.record.Run.Machines, 1) {
+		if !m.whole[machine] {
+			m.record.Lost = append(m.record.Lost, machine)
+		}
+	}
+	return &m.record, nil
+}
+
+func (r *Record) merge(o *Record) {
+	r.Members = append(r.Members, o.Members...)
+	r.Faults = append(r.Faults, o.Faults...)
+	r.Events = appendNew(r.Events, o.Events)
+	r.Phases = appendNew(r.Phases, o.Phases)
+	r.PastPosts = append(r.PastPosts, o.PastPosts...)
+	r.PastProfiles = append(r.PastProfiles, o.PastProfiles...)
+	r.Publishes = append(r.Publishes, o.Publishes...)
+	r.Polls = append(r.Polls, o.Polls...)
+	r.Deletes = append(r.Deletes, o.Deletes...)
+	r.Updates = append(r.Updates, o.Updates...)
+	r.Searches = append(r.Searches, o.Searches...)
+	r.Lookups = append(r.Lookups, o.Lookups...)
+	r.Uploads = append(r.Uploads, o.Uploads...)
+	r.Stores = append(r.Stores, o.Stores...)
+	r.Copies = append(r.Copies, o.Copies...)
+	r.Losses = append(r.Losses, o.Losses...)
+	r.Processes = append(r.Processes, o.Processes...)
+	r.Gauges = append(r.Gauges, o.Gauges...)
+}
+
+// appendNew is for what every machine records alike.
+func appendNew[T comparable](list, more []T) []T {
+	for _, v := range more {
+		if !slices.Contains(list, v) {
+			list = append(list, v)
+		}
+	}
+	return list
+}
