@@ -1,0 +1,216 @@
+package simnet
+
+import (
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+// State says whether a host's device is running.
+type State uint8
+
+// While a host is not Awake, its reads and writes block.
+const (
+	Awake  State = iota
+	Frozen       // packets for it are held, as in a stopped process's socket buffer
+	Asleep       // packets for it are lost
+)
+
+// Drops counts the packets that a host's link discarded, by cause.
+type Drops struct {
+	Lost, Oversize, Cut, QueueFull, NAT int64
+}
+
+// Host is one device with one address. It outlives the connections that a peer
+// opens on it, as a machine outlives a process.
+type Host struct {
+	net    *Network
+	addr   netip.AddrPort
+	socket *socket // nil in memory
+
+	mu       sync.Mutex // guards the fields below and those of the host's Conns
+	link     Link
+	rng      *rand.Rand
+	state    State
+	conn     *Conn // nil while nothing listens
+	up, down pipe
+	sentTo   map[netip.AddrPort]time.Duration // the NAT's table
+	pruneAt  time.Duration
+	upload   []uint32
+	drops    Drops
+}
+
+// Addr is the address at which other hosts reach this one.
+func (h *Host) Addr() netip.AddrPort { return h.addr }
+
+// Link returns the host's link.
+func (h *Host) Link() Link {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.link
+}
+
+// SetLink changes the host's link for the packets that follow.
+func (h *Host) SetLink(link Link) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.link = link
+}
+
+// SetState freezes the host, puts it to sleep or wakes it.
+func (h *Host) SetState(state State) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if c := h.conn; c != nil {
+		now := h.net.now()
+		if h.state == Asleep {
+			c.discardUntil(now)
+		}
+		c.setPaused(state != Awake)
+	}
+	h.state = state
+}
+
+// Listen opens the host's connection, closing any earlier one.
+func (h *Host) Listen() *Conn {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.conn != nil {
+		h.conn.closeLocked()
+	}
+	h.conn = newConn(h)
+	h.conn.setPaused(h.state != Awake)
+	return h.conn
+}
+
+// Unplug closes the host's connection, if any, so that its peer can send no
+// farewell.
+func (h *Host) Unplug() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.conn != nil {
+		h.conn.closeLocked()
+	}
+}
+
+// Upload returns the bytes, headers included, that the host offered to its
+// link in each second since Network.Start, up to the last in which it sent.
+func (h *Host) Upload() []uint32 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Clone(h.upload)
+}
+
+// Drops returns the host's counts of discarded packets.
+func (h *Host) Drops() Drops {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.drops
+}
+
+// send passes a payload through the host's uplink and on to its destination.
+func (h *Host) send(payload []byte, to netip.AddrPort) {
+	dest, open := h.net.route(h.addr, to)
+	delays, copies := h.depart(len(payload), to, open)
+	for _, delay := range delays[:copies] {
+		if h.socket != nil {
+			h.socket.send(payload, to, delay)
+		} else if dest != nil {
+			dest.receive(payload, h.addr, delay)
+		}
+	}
+}
+
+// depart decides how many copies of a packet get out, and how long each takes
+// to cross the uplink.
+func (h *Host) depart(size int, to netip.AddrPort, open bool) (delays [2]time.Duration, copies int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now, link := h.net.now(), &h.link
+	h.meter(now, size)
+	if size+HeaderBytes > MTU {
+		h.drops.Oversize++
+		return delays, 0
+	}
+	occupies := wireTime(size, link.UpBitsPerSecond)
+	start, ok := h.up.book(now, occupies, link.queue())
+	if !ok {
+		h.drops.QueueFull++
+		return delays, 0
+	}
+	if link.NAT {
+		h.openNAT(now, to)
+	}
+	switch {
+	case !open:
+		h.drops.Cut++
+		return delays, 0
+	case h.chance(link.Loss):
+		h.drops.Lost++
+		return delays, 0
+	}
+	delays[0] = start - now + occupies + link.Delay
+	if h.chance(link.Reorder) {
+		delays[0] += time.Duration(h.rng.Int64N(int64(maxReorder)))
+	}
+	if !h.chance(link.Duplicate) {
+		return delays, 1
+	}
+	delays[1] = delays[0] + time.Duration(h.rng.Int64N(int64(maxReorder)))
+	return delays, 2
+}
+
+func (h *Host) chance(p float64) bool { return p > 0 && h.rng.Float64() < p }
+
+func (h *Host) meter(now time.Duration, size int) {
+	second := int(now / time.Second)
+	if missing := second + 1 - len(h.upload); missing > 0 {
+		h.upload = append(h.upload, make([]uint32, missing)...)
+	}
+	h.upload[second] += uint32(size + HeaderBytes)
+}
+
+func (h *Host) openNAT(now time.Duration, to netip.AddrPort) {
+	if h.sentTo == nil {
+		h.sentTo = map[netip.AddrPort]time.Duration{}
+	}
+	if now >= h.pruneAt {
+		maps.DeleteFunc(h.sentTo, func(_ netip.AddrPort, at time.Duration) bool { return now-at > NATMemory })
+		h.pruneAt = now + NATMemory
+	}
+	h.sentTo[to] = now
+}
+
+// receive takes a packet that will leave the sender's link after the given delay.
+func (h *Host) receive(payload []byte, from netip.AddrPort, delay time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.conn == nil {
+		return
+	}
+	now := h.net.now()
+	if h.state == Asleep {
+		h.conn.discardUntil(now)
+	}
+	at := now + delay + h.link.Delay + wireTime(len(payload), h.link.DownBitsPerSecond)
+	h.conn.enqueue(packet{at: at, from: from, payload: slices.Clone(payload)}, now)
+}
+
+// admit passes an arrived packet through the NAT and the downlink's queue, and
+// returns when the reader may have it.
+func (h *Host) admit(p *packet) (time.Duration, bool) {
+	if h.link.NAT {
+		if at, ok := h.sentTo[p.from]; !ok || p.at-at > NATMemory {
+			h.drops.NAT++
+			return 0, false
+		}
+	}
+	at, ok := h.down.book(p.at, wireTime(len(p.payload), h.link.DownBitsPerSecond), h.link.queue())
+	if !ok {
+		h.drops.QueueFull++
+	}
+	return at, ok
+}
