@@ -1,0 +1,188 @@
+package text
+
+import (
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// maxMarks is more marks than any script puts on one letter. Dropping the rest
+// keeps the normaliser from breaking up a long run with characters of its own.
+const maxMarks = 8
+
+// fold appends s to dst without the differences that search ignores: case,
+// accents, width, invisible characters and the like. Every kind of white space
+// becomes ' '. Folding folded text changes nothing.
+func fold(dst []byte, s string) []byte {
+	for i := range len(s) {
+		if s[i] >= utf8.RuneSelf {
+			return foldUnicode(dst[:len(dst)-i], s)
+		}
+		dst = append(dst, foldedASCII[s[i]])
+	}
+	return dst
+}
+
+var foldedASCII = func() (folded [utf8.RuneSelf]byte) {
+	for b := range folded {
+		folded[b] = byte(unicode.ToLower(rune(b)))
+		if asciiClasses[b] == space {
+			folded[b] = ' '
+		}
+	}
+	return folded
+}()
+
+func foldUnicode(dst []byte, s string) []byte {
+	f := folder{out: dst, composed: len(dst), baseClass: space}
+	for i, r := range s {
+		c, known := classOf(r), true
+		if r >= utf8.RuneSelf {
+			c, known = lookUp(r)
+		}
+		switch {
+		case r < utf8.RuneSelf:
+			f.writeBase(rune(foldedASCII[r]), c)
+		case !known:
+			// Newer tables may have rules for it, so the normaliser must not see it.
+			f.compose()
+			f.writeBase(r, c)
+			f.composed = len(f.out)
+		case c == invisible || keepsItsForm(r):
+			f.add(r, c)
+		default:
+			f.addDecomposed(r, c, norm.NFKD.PropertiesString(s[i:]).Decomposition())
+		}
+	}
+	f.compose()
+	return f.out
+}
+
+// keepsItsForm lists the characters that compatibility decomposition would harm:
+// "Acme™" must not become one word, nor "ㅋㅠ" one syllable.
+func keepsItsForm(r rune) bool {
+	switch r {
+	case '™', '℠', '№', '´', '‼', '⁉', utf8.RuneError:
+		return true
+	}
+	return r >= 'ㄱ' && r <= 'ㆎ'
+}
+
+// respell returns what a lower-case character is searched as, or "" for itself.
+// These are the variants that Unicode gives no decomposition.
+func respell(r rune) string {
+	switch r {
+	case '’', '‘', 'ʼ', 'ʻ', '´', '׳':
+		return "'"
+	case '“', '”', '„', '‟', '«', '»', '״':
+		return `"`
+	case '‐', '‒', '–', '−', '־':
+		return "-"
+	case '、', '،':
+		return ","
+	case '٫':
+		return "."
+	case '—', '。', '፡':
+		return " "
+	}
+	return respelledLetters[r]
+}
+
+var respelledLetters = map[rune]string{
+	'ß': "ss", 'æ': "ae", 'œ': "oe", 'ø': "o", 'ı': "i", 'ł': "l", 'đ': "d", 'ħ': "h",
+	'ɓ': "b", 'ɗ': "d", 'ƙ': "k", 'ƴ': "y",
+	'ς': "σ",
+	'ٱ': "ا", 'ک': "ك", 'ی': "ي", // Persian and Arabic keyboards give different code points
+}
+
+// A folder holds the state of folding one text.
+type folder struct {
+	out        []byte
+	composed   int  // out is in its final form up to here
+	composable bool // the rest holds marks or jamo
+	base       rune // the last character written that is not a mark
+	baseClass  class
+	marks      int  // written since base
+	pending    rune // a zero-width space or joiner, whose meaning depends on what follows
+}
+
+func (f *folder) addDecomposed(r rune, c class, parts []byte) {
+	if parts == nil {
+		f.add(r, c)
+	}
+	for _, part := range string(parts) {
+		f.add(part, classOf(part))
+	}
+}
+
+func (f *folder) add(r rune, c class) {
+	switch {
+	case r == zeroWidthSpace, r == zeroWidthJoiner:
+		if f.pending != zeroWidthSpace {
+			f.pending = r
+		}
+	case isEmojiTag(r) && f.base == '🏴' && f.pending == 0:
+		f.out = utf8.AppendRune(f.out, r)
+	case c == invisible, isSkinTone(r) && f.baseClass == symbol:
+	case c == space:
+		f.writeBase(' ', space)
+	case c == digit:
+		f.writeBase(rune('0'+digitValue(r)), digit)
+	case c == mark, c == accent:
+		f.addMark(r, c)
+	case c == unspaced:
+		f.composable = f.composable || isJamo(r)
+		f.writeBase(r, c)
+	default:
+		f.addLowerCase(unicode.ToLower(r), c)
+	}
+}
+
+func (f *folder) addLowerCase(r rune, c class) {
+	spelling := respell(r)
+	if spelling == "" {
+		f.writeBase(r, c)
+	}
+	for _, part := range spelling {
+		f.writeBase(part, classOf(part))
+	}
+}
+
+func (f *folder) addMark(r rune, c class) {
+	var matters bool
+	switch {
+	case r == keycap:
+		matters = f.marks == 0 && (f.baseClass == digit || f.base == '#' || f.base == '*')
+	case c == accent:
+		// й, ў and ї are letters in their own right, unlike ё or a stressed vowel.
+		matters = r == '\u0306' && (f.base == 'и' || f.base == 'у') || r == '\u0308' && f.base == 'і'
+	default:
+		matters = f.baseClass == letter || f.baseClass == unspaced
+	}
+	if matters && f.marks < maxMarks {
+		f.out = utf8.AppendRune(f.out, r)
+		f.marks++
+		f.composable = true
+	}
+}
+
+func (f *folder) writeBase(r rune, c class) {
+	switch {
+	case f.pending == zeroWidthJoiner && f.baseClass == symbol && c == symbol:
+		f.out = utf8.AppendRune(f.out, zeroWidthJoiner)
+	case f.pending == zeroWidthSpace && (f.baseClass != unspaced || c != unspaced):
+		// Khmer and Thai writers put it between words, but not in their queries.
+		f.out = append(f.out, ' ')
+	}
+	f.out = utf8.AppendRune(f.out, r)
+	f.base, f.baseClass, f.marks, f.pending = r, c, 0, 0
+}
+
+// compose joins the marks that were kept to their letters, in canonical order.
+func (f *folder) compose() {
+	if f.composable {
+		f.out = append(f.out[:f.composed], norm.NFC.String(string(f.out[f.composed:]))...)
+		f.composable = false
+	}
+}

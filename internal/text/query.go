@@ -1,0 +1,186 @@
+package text
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+// Limits of a query, which travels in one datagram and is run against every post of a scan.
+const (
+	// MaxQueryBytes bounds a query both as typed and as String writes it.
+	MaxQueryBytes = 512
+	// MaxQueryTerms bounds the length of Query.Terms.
+	MaxQueryTerms = 32
+)
+
+// A Query is a parsed search. It is safe for concurrent use.
+type Query struct {
+	// From, if set, is the key of the only author whose posts match.
+	From *[32]byte
+	// Since (included) and Until (excluded) bound a post's time. Zero means no bound.
+	Since, Until time.Time
+
+	clauses  []string // words, phrases and exclusions as String writes them
+	required []pattern
+	excluded []pattern
+	terms    []string
+}
+
+// ParseQuery parses words, #hashtags, "phrases", -exclusions, from:KEY, since:DATE
+// and until:DATE. Its errors are written for the person who typed the query.
+func ParseQuery(s string) (*Query, error) {
+	if len(s) > MaxQueryBytes {
+		return nil, tooLong(len(s))
+	}
+	if !utf8.ValidString(s) {
+		return nil, errors.New("the query is not valid UTF-8")
+	}
+	q := new(Query)
+	// Folding comes first so that curly quotes and full-width signs work as syntax.
+	for rest := string(fold(nil, s)); rest != ""; {
+		var c clause
+		c, rest = cutClause(rest)
+		if err := q.add(c); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case len(q.terms) > MaxQueryTerms:
+		return nil, fmt.Errorf("the query has too many words: %d terms, and at most %d are allowed", len(q.terms), MaxQueryTerms)
+	case len(q.String()) > MaxQueryBytes:
+		return nil, tooLong(len(q.String()))
+	case len(q.terms) > 0 || q.From != nil:
+		return q, nil
+	case len(q.excluded) > 0:
+		return nil, errors.New("the query only excludes words: add a word to search for")
+	}
+	return nil, errors.New("the query has nothing to search for: give a word, a #hashtag or from:KEY")
+}
+
+func tooLong(size int) error {
+	return fmt.Errorf("the query is too long: %d bytes, and at most %d are allowed", size, MaxQueryBytes)
+}
+
+// Terms returns index terms that every matching post has, at least one for each
+// required word. It is empty only if From is set.
+func (q *Query) Terms() []string { return slices.Clone(q.terms) }
+
+// String returns the query in a canonical form, which parses back to the same query.
+func (q *Query) String() string {
+	parts := slices.Clone(q.clauses)
+	if q.From != nil {
+		parts = append(parts, "from:"+hex.EncodeToString(q.From[:]))
+	}
+	if !q.Since.IsZero() {
+		parts = append(parts, "since:"+q.Since.UTC().Format(time.RFC3339Nano))
+	}
+	if !q.Until.IsZero() {
+		parts = append(parts, "until:"+q.Until.UTC().Format(time.RFC3339Nano))
+	}
+	return strings.Join(parts, " ")
+}
+
+// A clause is one space-separated or quoted part of a query.
+type clause struct {
+	body            string
+	quoted, negated bool
+}
+
+// cutClause takes the first clause off a folded query. A phrase that is not closed
+// runs to the end, because a page that searches as one types sends it that way.
+func cutClause(s string) (c clause, rest string) {
+	s, c.negated = strings.CutPrefix(strings.TrimLeft(s, " "), "-")
+	if s, c.quoted = strings.CutPrefix(s, `"`); c.quoted {
+		c.body, rest, _ = strings.Cut(s, `"`)
+		c.body = strings.Join(strings.Fields(c.body), " ")
+	} else {
+		c.body, rest, _ = strings.Cut(s, " ")
+	}
+	return c, rest
+}
+
+func (c clause) String() string {
+	s := c.body
+	if c.quoted {
+		s = `"` + s + `"`
+	}
+	if c.negated {
+		s = "-" + s
+	}
+	return s
+}
+
+func (q *Query) add(c clause) error {
+	name, value, found := strings.Cut(c.body, ":")
+	if found && !c.quoted && (name == "from" || name == "since" || name == "until") {
+		if c.negated {
+			return fmt.Errorf("%s: cannot be excluded with a minus sign", name)
+		}
+		return q.addFilter(name, value)
+	}
+	p := pattern{folded: []byte(c.body)}
+	p.tokens = scan(nil, p.folded)
+	if len(p.tokens) == 0 || slices.Contains(q.clauses, c.String()) {
+		return nil
+	}
+	q.clauses = append(q.clauses, c.String())
+	if c.negated {
+		q.excluded = append(q.excluded, p)
+		return nil
+	}
+	parts := []pattern{p}
+	if !c.quoted {
+		parts = p.split()
+	}
+	for _, part := range parts {
+		q.required = append(q.required, part)
+		q.terms = part.addTerms(q.terms)
+	}
+	return nil
+}
+
+// addFilter applies from:, since: or until:. Of two bounds, the narrower holds.
+func (q *Query) addFilter(name, value string) error {
+	if name == "from" {
+		return q.setAuthor(value)
+	}
+	t, ok := parseDate(value)
+	switch {
+	case !ok:
+		return fmt.Errorf("%s: needs a date such as 2025-03-14 or 2025-03-14T09:30:00Z, not %q", name, value)
+	case name == "since" && t.After(q.Since):
+		q.Since = t
+	case name == "until" && (q.Until.IsZero() || t.Before(q.Until)):
+		q.Until = t
+	}
+	return nil
+}
+
+func (q *Query) setAuthor(value string) error {
+	var author [32]byte
+	key, err := hex.DecodeString(value)
+	if err != nil || len(key) != len(author) {
+		return fmt.Errorf("from: needs an author's key of 64 hex digits, not %q", value)
+	}
+	copy(author[:], key)
+	if q.From != nil && *q.From != author {
+		return errors.New("from: can name only one author")
+	}
+	q.From = &author
+	return nil
+}
+
+func parseDate(value string) (time.Time, bool) {
+	t, err := time.Parse(time.DateOnly, value)
+	if err != nil {
+		t, err = time.Parse(time.RFC3339, strings.ToUpper(value))
+	}
+	t = t.UTC()
+	// The zero time would mean "no bound", and RFC 3339 cannot write a fifth digit.
+	return t, err == nil && t.After(time.Time{}) && t.Year() <= 9999
+}

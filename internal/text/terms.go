@@ -1,0 +1,66 @@
+package text
+
+import (
+	"slices"
+	"unicode/utf8"
+)
+
+// MaxTermBytes is the length at which a term is cut. Longer words that begin
+// alike share a shard, and Match tells them apart.
+const MaxTermBytes = 120
+
+// Room for an ordinary post, so that folding and scanning it allocate nothing.
+const (
+	usualBytes  = 512
+	usualTokens = 64
+)
+
+// Terms returns the distinct terms that a post is indexed under, in the order in
+// which they first appear. "#storm" gives "#storm" and "storm". A post of nothing
+// but punctuation has none.
+func Terms(s string) []string {
+	folded := fold(make([]byte, 0, usualBytes), s)
+	tokens := scan(make([]token, 0, usualTokens), folded)
+	shared := string(folded) // one allocation for all the terms
+	terms := make([]string, 0, len(tokens)+2)
+	for i, t := range tokens {
+		if t.isHashtag(folded) {
+			terms = addTerm(terms, shared[t.tagStart:t.tagEnd])
+		}
+		terms = addTerm(terms, shared[t.start:t.end])
+		if i > 0 && isKatakanaPair(folded, tokens[i-1], t) {
+			terms = addTerm(terms, shared[tokens[i-1].start:t.end])
+		}
+	}
+	return terms
+}
+
+func (t token) isHashtag(folded []byte) bool {
+	return t.tagEnd > 0 && folded[t.tagStart] == '#'
+}
+
+// isKatakanaPair reports whether a and b together make a term. Japanese spells
+// names and loanwords in some eighty katakana, too few to narrow a search singly.
+func isKatakanaPair(folded []byte, a, b token) bool {
+	if a.end != b.start || b.class != unspaced {
+		return false
+	}
+	first, _ := utf8.DecodeRune(a.in(folded))
+	second, _ := utf8.DecodeRune(b.in(folded))
+	return isKatakana(first) && isKatakana(second)
+}
+
+// addTerm searches the list, which for the terms of one post is faster than a map.
+func addTerm(terms []string, term string) []string {
+	if len(term) > MaxTermBytes {
+		end := MaxTermBytes
+		for !utf8.RuneStart(term[end]) {
+			end--
+		}
+		term = term[:end]
+	}
+	if slices.Contains(terms, term) {
+		return terms
+	}
+	return append(terms, term)
+}
