@@ -1,0 +1,152 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Disk is a simulated disk in memory, for running many peers in one process. It holds no channel
+// or goroutine, so it may be filled outside a synctest bubble and opened inside one.
+type Disk struct {
+	syncDelay atomic.Int64
+	full      atomic.Bool
+
+	mu      sync.Mutex
+	durable *image // What would survive a power loss.
+	mounted *mount // The one store that still works, if any.
+}
+
+// NewDisk returns an empty disk that syncs at once.
+func NewDisk() *Disk { return &Disk{durable: &image{}} }
+
+// Open returns a store on the disk. An earlier store that is still open fails from now on.
+func (d *Disk) Open() Store {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.mounted = &mount{disk: d}
+	d.mounted.visible.Store(d.durable)
+	return newCommitter(d.mounted)
+}
+
+// PowerLoss makes the open store fail with ErrClosed from now on. A write reaches the disk halfway
+// through its sync delay, so an update that has not returned may or may not survive, but only whole.
+func (d *Disk) PowerLoss() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.mounted = nil
+}
+
+// Snapshot returns an independent disk with what would survive a power loss now. It takes constant time.
+func (d *Disk) Snapshot() *Disk {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return &Disk{durable: d.durable}
+}
+
+// SetSyncDelay sets how long a sync takes.
+func (d *Disk) SetSyncDelay(delay time.Duration) { d.syncDelay.Store(int64(delay)) }
+
+// SetFull sets whether updates that would grow the store fail with ErrFull.
+func (d *Disk) SetFull(full bool) { d.full.Store(full) }
+
+// Share adds the entries of run with from <= key <= to (nil is open) to a table, without copying
+// them. The table must have no keys among them, and no update may be in progress.
+func (d *Disk) Share(t Table, run *Run, from, to []byte) error {
+	part := run.between(from, to)
+	switch {
+	case t >= tableCount:
+		return ErrBadEntry
+	case len(part.slots) == 0:
+		return nil
+	case d.full.Load():
+		return ErrFull
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	next, err := d.durable.withRun(t, part)
+	if err != nil {
+		return err
+	}
+	d.durable = next
+	if d.mounted != nil {
+		d.mounted.visible.Store(next)
+	}
+	return nil
+}
+
+// mount is the medium of a store on a Disk.
+type mount struct {
+	disk    *Disk
+	visible atomic.Pointer[image]
+}
+
+// ifPowered runs f under the disk's lock, unless the store has been closed or has lost power.
+func (m *mount) ifPowered(f func()) error {
+	m.disk.mu.Lock()
+	defer m.disk.mu.Unlock()
+	if m.disk.mounted != m {
+		return ErrClosed
+	}
+	f()
+	return nil
+}
+
+func (m *mount) View(f func(Reader) error) error {
+	var state *image
+	if err := m.ifPowered(func() { state = m.visible.Load() }); err != nil {
+		return err
+	}
+	return f(state)
+}
+
+func (m *mount) synced() totals { return m.visible.Load().totals }
+
+func (m *mount) guard(f func() error) error { return f() }
+
+func (m *mount) begin() (transaction, error) {
+	tx := &draft{mount: m}
+	return tx, m.ifPowered(func() { tx.image = *m.visible.Load() })
+}
+
+func (m *mount) close() error {
+	_ = m.ifPowered(func() { m.disk.mounted = nil }) // Nothing is left to close after a power loss.
+	return nil
+}
+
+// draft is a transaction on a Disk: the next image.
+type draft struct {
+	image
+	mount *mount
+	owned [tableCount]bool // The tables whose edits it has cloned.
+}
+
+func (d *draft) set(t Table, k, v []byte) {
+	l := &d.tables[t]
+	switch {
+	case l.edits == nil:
+		l.edits = newEdits()
+	case !d.owned[t]:
+		// Clone writes to its receiver, which snapshots share, so it is given a private header.
+		header := *l.edits
+		l.edits = header.Clone()
+	}
+	d.owned[t] = true
+	l.set(k, v)
+}
+
+func (d *draft) fits(int64, bool) bool { return !d.mount.disk.full.Load() }
+
+func (d *draft) commit(sums totals) error {
+	d.totals = sums
+	m, next := d.mount, d.image
+	delay := time.Duration(m.disk.syncDelay.Load())
+	time.Sleep(delay / 2)
+	if err := m.ifPowered(func() { m.disk.durable = &next }); err != nil {
+		return err
+	}
+	time.Sleep(delay - delay/2)
+	return m.ifPowered(func() { m.visible.Store(&next) })
+}
+
+func (d *draft) abort() {}

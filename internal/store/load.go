@@ -1,0 +1,58 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+)
+
+// loadBatchBytes bounds the memory that one transaction of a bulk load takes.
+const loadBatchBytes = 4 << 20
+
+// Load puts entries, whose keys must rise, into a table. It copies them, so the iterator may reuse
+// its buffers. It is not atomic. To fill many simulated disks with the same entries, see Disk.Share.
+func Load(s Store, t Table, entries iter.Seq2[[]byte, []byte]) error {
+	if c, ok := s.(*committer); ok {
+		if m, ok := c.medium.(*mount); ok {
+			run, err := NewRun(entries)
+			if err != nil {
+				return err
+			}
+			if err = m.disk.Share(t, run, nil, nil); !errors.Is(err, errOccupied) {
+				return err
+			}
+			entries = run.all()
+		}
+	}
+	next, stop := iter.Pull2(entries)
+	defer stop()
+	var last []byte
+	for more := true; more; {
+		err := s.Update(func(w Writer) error {
+			for size := 0; size < loadBatchBytes; {
+				var k, v []byte
+				if k, v, more = next(); !more {
+					break
+				}
+				if err := errors.Join(checkOrder(last, k), w.Put(t, k, v)); err != nil {
+					return err
+				}
+				last = append(last[:0], k...)
+				size += len(k) + len(v)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkOrder(last, key []byte) error {
+	if bytes.Compare(last, key) >= 0 {
+		return fmt.Errorf("%w: key %x does not come after %x", ErrBadEntry, key, last)
+	}
+	return nil
+}

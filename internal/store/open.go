@@ -1,0 +1,216 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+)
+
+const (
+	formatVersion = 1
+	fileMode      = 0o600
+	// growthBytes is the step by which the file grows.
+	growthBytes = 1 << 20
+)
+
+// The header bucket holds the format version and the totals. Each table's bucket is named by its number.
+const (
+	headerBucket = "murmur"
+	versionKey   = "version"
+	totalsKey    = "totals"
+)
+
+// Options are the settings of a store in a file.
+type Options struct {
+	// MaxBytes limits the pages in use; zero is no limit. New postings are refused a little earlier,
+	// so that other people's data cannot keep a peer from saving its own.
+	MaxBytes int64
+}
+
+// Open opens the store at path, or creates it. It reads the whole file, and writes nothing to one
+// that fails with ErrLocked, ErrDamaged or ErrVersion.
+func Open(path string, options Options) (Store, error) {
+	f := &file{maxBytes: options.MaxBytes, reserve: reserve{path: path + ".reserve"}}
+	if err := f.open(path); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, classify(err))
+	}
+	return newCommitter(f), nil
+}
+
+func (f *file) open(path string) error {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if err := create(path); err != nil {
+			return err
+		}
+	}
+	if err := f.inspect(path); err != nil {
+		return err
+	}
+	if err := f.attach(path, false); err != nil {
+		return err
+	}
+	f.db.AllocSize = growthBytes
+	f.metaEnd = int64(f.db.Info().PageSize) + pageHeaderBytes
+	f.scrubber.due = true // The last run may have crashed before it could scrub.
+	f.reserve.restore()
+	// Another opener may have come and gone since the inspection.
+	err := f.db.View(func(tx *bolt.Tx) error {
+		sums, err := readHeader(tx)
+		f.state.Store(&syncedState{tx.ID(), sums})
+		return err
+	})
+	if err != nil {
+		return errors.Join(err, f.db.Close())
+	}
+	return nil
+}
+
+func (f *file) attach(path string, readOnly bool) (err error) {
+	f.db, err = bolt.Open(path, fileMode, &bolt.Options{
+		Timeout:  time.Nanosecond, // Try the lock once. Zero would wait for ever.
+		ReadOnly: readOnly,
+		OpenFile: func(name string, flag int, mode os.FileMode) (*os.File, error) {
+			var err error
+			f.raw, err = os.OpenFile(name, flag&^os.O_CREATE, mode)
+			return f.raw, err
+		},
+	})
+	return err
+}
+
+// create builds an empty store beside path and then moves it there. So a crash leaves no half-made
+// store, and an empty file at path is always a truncated one.
+func create(path string) error {
+	temp, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".new")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(temp.Name()) }()
+	if err := temp.Close(); err != nil {
+		return err
+	}
+	db, err := bolt.Open(temp.Name(), fileMode, nil)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(db.Update(format), db.Close()); err != nil {
+		return err
+	}
+	// Unlike a rename, a link never replaces a rival opener's store, but not every file system has links.
+	if err := os.Link(temp.Name(), path); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := os.Rename(temp.Name(), path); err != nil {
+			return err
+		}
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+func syncDir(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil // It cannot sync a directory.
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func format(tx *bolt.Tx) error {
+	for t := range tableCount {
+		if _, err := tx.CreateBucket([]byte{byte(t)}); err != nil {
+			return err
+		}
+	}
+	header, err := tx.CreateBucket([]byte(headerBucket))
+	if err != nil {
+		return err
+	}
+	if err := header.Put([]byte(versionKey), binary.BigEndian.AppendUint32(nil, formatVersion)); err != nil {
+		return err
+	}
+	return writeTotals(tx, totals{})
+}
+
+func writeTotals(tx *bolt.Tx, sums totals) error {
+	encoded, err := binary.Append(nil, binary.BigEndian, sums)
+	if err != nil {
+		return err
+	}
+	return tx.Bucket([]byte(headerBucket)).Put([]byte(totalsKey), encoded)
+}
+
+func readHeader(tx *bolt.Tx) (sums totals, err error) {
+	header := tx.Bucket([]byte(headerBucket))
+	if header == nil {
+		return sums, damaged("no header")
+	}
+	var version uint32
+	if _, err := binary.Decode(header.Get([]byte(versionKey)), binary.BigEndian, &version); err != nil || version == 0 {
+		return sums, damaged("no format version")
+	}
+	if version > formatVersion {
+		return sums, fmt.Errorf("%w: its format is %d and this program reads %d", ErrVersion, version, formatVersion)
+	}
+	if _, err := binary.Decode(header.Get([]byte(totalsKey)), binary.BigEndian, &sums); err != nil {
+		return sums, damaged("no totals")
+	}
+	return sums, nil
+}
+
+// inspect checks the whole file, opened read-only.
+func (f *file) inspect(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if info.Size() < minFileBytes {
+		return damaged("truncated to %d bytes", info.Size())
+	}
+	if err := f.guard(func() error { return f.attach(path, true) }); err != nil {
+		var system syscall.Errno
+		if errors.Is(err, bolterrors.ErrTimeout) || errors.As(err, &system) {
+			return err
+		}
+		_ = f.raw.Close() // Still open if bbolt panicked.
+		return damaged("%v", err)
+	}
+	err = f.guard(func() error {
+		return f.db.View(func(tx *bolt.Tx) error {
+			if err := f.pages(tx).check(); err != nil {
+				return err
+			}
+			return checkEntries(tx)
+		})
+	})
+	return errors.Join(err, f.db.Close())
+}
+
+// checkEntries reads every entry, which verifies its checksum, and makes sure that none is missing.
+func checkEntries(tx *bolt.Tx) error {
+	want, err := readHeader(tx)
+	if err != nil {
+		return err
+	}
+	var got totals
+	r := &fileReader{tx: tx}
+	for t := range tableCount {
+		r.Ascend(t, nil, nil, func(k, v []byte) bool {
+			got.replace(t, k, nil, v)
+			return true
+		})
+	}
+	if got != want {
+		return damaged("it holds %v entries instead of %v", got.Entries, want.Entries)
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"crypto/rand"
+	"errors"
+	"io"
+	"os"
+	"time"
+)
+
+const (
+	// reserveBytes lets a commit rewrite about a hundred pages.
+	reserveBytes = 512 << 10
+	// reserveRetry is how often a store on a full disk checks for room.
+	reserveRetry = time.Second
+)
+
+// reserve is a file that is given up when the disk fills, because even a delete writes new pages
+// before it frees old ones. The store does not grow again until the reserve is back.
+type reserve struct {
+	path  string
+	held  bool
+	retry time.Time
+}
+
+func (r *reserve) release() {
+	_ = os.Remove(r.path) // If it cannot go, deletes have only the file's own free pages.
+	r.held, r.retry = false, time.Now().Add(reserveRetry)
+}
+
+// restore reports whether the disk has room for the reserve, and takes it if so.
+func (r *reserve) restore() bool {
+	if r.held || time.Now().Before(r.retry) {
+		return r.held
+	}
+	if errors.Is(classify(r.write()), ErrFull) {
+		r.release()
+		return false
+	}
+	// Any other failure, such as a read-only directory, says nothing about room.
+	r.held = true
+	return true
+}
+
+func (r *reserve) write() error {
+	if info, err := os.Stat(r.path); err == nil && info.Size() == reserveBytes {
+		return nil
+	}
+	f, err := os.OpenFile(r.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(f, rand.Reader, reserveBytes) // Zeros would take no room on a disk that compresses.
+	return errors.Join(err, f.Close())
+}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"bytes"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+)
+
+// scrubInterval is the least time between two scrubs of an open store.
+const scrubInterval = time.Minute
+
+// scrubber decides when free pages, which hold old copies of entries, are overwritten.
+type scrubber struct {
+	due  bool // An entry has been deleted or replaced since the last scrub.
+	next time.Time
+}
+
+func (s *scrubber) wanted() bool { return s.due && !time.Now().Before(s.next) }
+
+// scrub zeroes the free pages. No transaction may be open: an older reader could still be using them.
+func (f *file) scrub() error {
+	if !f.scrubber.due {
+		return nil
+	}
+	f.scrubber.next = time.Now().Add(scrubInterval)
+	err := f.guard(func() error {
+		tx, err := f.beginTx(false)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = tx.Rollback() }()
+		return f.zeroFreePages(tx)
+	})
+	f.scrubber.due = err != nil
+	return err
+}
+
+func (f *file) zeroFreePages(tx *bolt.Tx) error {
+	p := f.pages(tx)
+	free, err := p.free()
+	if err != nil {
+		return err
+	}
+	page, zeros := make([]byte, p.size), make([]byte, p.size)
+	for _, id := range free {
+		offset := int64(id * p.size)
+		if _, err := f.raw.ReadAt(page, offset); err != nil {
+			return err
+		}
+		if !bytes.Equal(page, zeros) {
+			if _, err := f.raw.WriteAt(zeros, offset); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+// Package store keeps a peer's state in ordered key-value tables, in a file or on a simulated disk.
+package store
+
+import "errors"
+
+// Table names one ordered key space. The numbers are part of the file format.
+type Table uint8
+
+// The tables of a peer.
+const (
+	Meta Table = iota
+	Postings
+	Outbox
+	Receipts
+	Identities
+	Profiles
+	Muted
+	tableCount
+)
+
+// Limits on one entry. A key is never empty; a value may be.
+const (
+	MaxKeyBytes   = 1 << 10
+	MaxValueBytes = 8 << 20
+)
+
+var (
+	// ErrFull refuses an update that would grow the store. Reads and updates that shrink it still work.
+	ErrFull = errors.New("store: no room left on disk")
+	// ErrLocked means that the file is already open, in this process or another.
+	ErrLocked = errors.New("store: in use by another peer")
+	// ErrDamaged means that the file is not what was written. It is left as it was found.
+	ErrDamaged = errors.New("store: file is damaged")
+	// ErrVersion means that a newer program wrote the file.
+	ErrVersion = errors.New("store: file was written by a newer version")
+	// ErrClosed is returned after Close, and after a simulated disk has lost power.
+	ErrClosed = errors.New("store: closed")
+	// ErrBadEntry refuses an unknown table, an empty key, or a key or value that is too long.
+	ErrBadEntry = errors.New("store: invalid entry")
+)
+
+// Reader reads one consistent state. The slices it hands out are read-only, and valid only until
+// the function given to View or Update returns.
+type Reader interface {
+	// Get returns nil if the key is absent. An empty value is not nil.
+	Get(t Table, key []byte) []byte
+	// Ascend calls f for the keys with from <= k <= to, lowest first, until f returns false.
+	// A nil bound is open.
+	Ascend(t Table, from, to []byte, f func(k, v []byte) bool)
+	// Descend covers the same keys as Ascend, highest first: it begins at to.
+	Descend(t Table, from, to []byte, f func(k, v []byte) bool)
+}
+
+// Writer reads its own writes. It copies what it is given, and must not write during an iteration.
+type Writer interface {
+	Reader
+	Put(t Table, k, v []byte) error
+	Delete(t Table, k []byte) error
+}
+
+// Store is safe for concurrent use. A function given to View or Update must not wait for anything,
+// nor call View, Update or Close.
+type Store interface {
+	// View runs f on the newest state that has been synced.
+	View(f func(Reader) error) error
+	// Update runs f once, serially with other updates, and returns after the sync. Concurrent
+	// updates share a sync. If f fails, or there is no room for it, its writes are undone.
+	Update(f func(Writer) error) error
+	// Count is the number of synced entries in a table.
+	Count(t Table) int
+	// Bytes is the total length of all synced keys and values.
+	Bytes() int64
+	// Close waits for the calls in progress. It may be called again.
+	Close() error
+}
+
+func checkEntry(t Table, k, v []byte) error {
+	if t >= tableCount || len(k) == 0 || len(k) > MaxKeyBytes || len(v) > MaxValueBytes {
+		return ErrBadEntry
+	}
+	return nil
+}
+
+// totals is the size of a store's contents.
+type totals struct {
+	Entries [tableCount]int64
+	Bytes   int64
+}
+
+// replace accounts for a key's value changing from old to next. Nil is absent.
+func (s *totals) replace(t Table, k, old, next []byte) {
+	if old != nil {
+		s.Entries[t]--
+		s.Bytes -= int64(len(k) + len(old))
+	}
+	if next != nil {
+		s.Entries[t]++
+		s.Bytes += int64(len(k) + len(next))
+	}
+}
