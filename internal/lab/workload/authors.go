@@ -1,0 +1,67 @@
+package workload
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+)
+
+// namesPerAuthor is how many usernames an author moves between. It is small so
+// that searches often ask for a name that was just taken or given up.
+const namesPerAuthor = 3
+
+// Author is a member who posts.
+type Author struct {
+	KeySeed [32]byte // the randomness to make its key from
+	Profile Profile  // as it was before the run
+}
+
+// Profile is what an author says of itself.
+type Profile struct{ Username, DisplayName, Bio string }
+
+// Authors is the number of authors with a past. Those of bursts come after them.
+func (w *Workload) Authors() int { return w.cfg.Peers * AuthorsPerPeer }
+
+// Author makes the i-th author.
+func (w *Workload) Author(i int) Author {
+	r := w.random(forKeys, i)
+	var a Author
+	for at := 0; at < len(a.KeySeed); at += 8 {
+		binary.BigEndian.PutUint64(a.KeySeed[at:], r.Uint64())
+	}
+	a.Profile = w.profile(r, i, 0)
+	return a
+}
+
+func (w *Workload) profile(r *rand.Rand, author, name int) Profile {
+	bio := make([]string, 2+r.IntN(8))
+	for i := range bio {
+		bio[i] = word(skewed(r, inventedWords, wordSkew))
+	}
+	return Profile{
+		Username:    w.username(author, name),
+		DisplayName: "Member " + strconv.Itoa(author),
+		Bio:         strings.Join(bio, " "),
+	}
+}
+
+// username makes names that often share a start, and now and then are the same.
+func (w *Workload) username(author, name int) string {
+	r := w.random(forNames, author*namesPerAuthor+name)
+	s := word(100 + skewed(r, 20_000, 20))
+	if r.IntN(4) > 0 {
+		s += pick(r, []string{"", "_"}) + word(r.IntN(5000))
+	}
+	if r.IntN(3) == 0 {
+		s += strconv.Itoa(r.IntN(100))
+	}
+	if r.IntN(5) == 0 {
+		s = strings.ToUpper(s[:1]) + s[1:]
+	}
+	return s
+}
+
+// restless is how many authors, from the first on, change their profiles. Were
+// it all of them, a reader would hardly ever meet two versions of one.
+func (w *Workload) restless() int { return max(1, w.Authors()/50) }

@@ -1,0 +1,201 @@
+package workload
+
+import (
+	"iter"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// Kind is what a Request asks for.
+type Kind uint8
+
+// The kinds of request.
+const (
+	Search Kind = iota
+	People
+	ReadProfile
+	Publish
+	UpdateProfile
+)
+
+// Request is one thing that a member does. The loop is open: it is due at its
+// time whatever became of those before it.
+type Request struct {
+	Due  time.Duration
+	Kind Kind
+	Pick uint64 // random, to choose the member's peer with
+
+	Query  string // Search, People
+	PageOn bool   // also ask for the next page, if there is one
+
+	Author      int           // Publish, UpdateProfile, ReadProfile
+	Text        string        // Publish
+	DeleteAfter time.Duration // zero for never; it falls within the run
+	Probe       bool          // time how soon the post is findable
+	Profile     Profile       // UpdateProfile
+}
+
+const (
+	peopleShare   = 0.10
+	pageOnShare   = 0.05
+	deleteShare   = 0.05
+	longListShare = 0.05 // of ordinary searches, in a run that has long lists
+
+	latestDelete   = 2 * time.Minute
+	updatesPerPost = 0.05
+	readsPerUpdate = 4
+	// Each probe costs several searches, so only this share of posts gets one.
+	probeShare = 0.05
+)
+
+// Requests gives one machine's share of the traffic, in order of time. All the
+// writes of an author fall to the machine author%machines, so there must be no
+// more machines than authors.
+func (w *Workload) Requests(machine, machines int) iter.Seq[Request] {
+	return func(yield func(Request) bool) {
+		g := &generator{Workload: w, r: w.random(forTraffic, machine), machine: machine, machines: machines}
+		streams := g.streams()
+		for {
+			first := &streams[0]
+			for i := range streams {
+				if streams[i].next < first.next {
+					first = &streams[i]
+				}
+			}
+			if first.next >= w.cfg.Duration {
+				return
+			}
+			request := first.make(first.next)
+			request.Due, request.Pick = first.next, g.r.Uint64()
+			if !yield(request) {
+				return
+			}
+			first.next = first.after(first.next)
+		}
+	}
+}
+
+const never = time.Duration(math.MaxInt64)
+
+// stream is one source of requests.
+type stream struct {
+	next  time.Duration
+	after func(time.Duration) time.Duration
+	make  func(at time.Duration) Request
+}
+
+type generator struct {
+	*Workload
+	r                 *rand.Rand
+	machine, machines int
+	posts             int
+}
+
+func (g *generator) streams() []stream {
+	updates := g.cfg.ProfileRate
+	if updates == 0 {
+		updates = g.postRate() * updatesPerPost
+	}
+	end := g.cfg.Duration
+	streams := []stream{
+		g.poisson(g.searchRate(), 0, end, g.search),
+		g.poisson(g.postRate(), 0, end, func(at time.Duration) Request {
+			return g.publish(at, g.hotTag(at, g.r.Float64(), func(e Event) float64 { return e.PostShare }))
+		}),
+		g.poisson(updates, 0, end, g.updateProfile),
+		g.poisson(updates*readsPerUpdate, 0, end, func(time.Duration) Request {
+			return Request{Kind: ReadProfile, Author: g.r.IntN(g.restless())}
+		}),
+	}
+	for _, e := range g.cfg.Events {
+		search := func(time.Duration) Request { return g.page(Search, g.vocabulary.hotQuery(g.r, e.Tag)) }
+		publish := func(at time.Duration) Request { return g.publish(at, e.Tag) }
+		streams = append(streams, g.poisson(e.SearchRate, e.From, e.To, search), g.poisson(e.PostRate, e.From, e.To, publish))
+		if e.DoubleAt != 0 {
+			streams = append(streams,
+				g.poisson(e.SearchRate+e.SearchShare*g.searchRate(), e.DoubleAt, e.To, search),
+				g.poisson(e.PostRate+e.PostShare*g.postRate(), e.DoubleAt, e.To, publish))
+		}
+	}
+	for i, burst := range g.cfg.Bursts {
+		if author := g.Authors() + i; author%g.machines == g.machine && burst.Posts > 0 {
+			streams = append(streams, g.burst(burst, author))
+		}
+	}
+	return streams
+}
+
+// poisson is this machine's share of arrivals at a rate for the whole network.
+func (g *generator) poisson(rate float64, from, to time.Duration, request func(time.Duration) Request) stream {
+	after := func(at time.Duration) time.Duration {
+		gap := g.r.ExpFloat64() / rate * float64(g.machines)
+		if gap >= (to - at).Seconds() {
+			return never
+		}
+		return at + time.Duration(gap*float64(time.Second))
+	}
+	return stream{next: after(from), after: after, make: request}
+}
+
+func (g *generator) burst(burst Burst, author int) stream {
+	return stream{
+		next: burst.At,
+		after: func(at time.Duration) time.Duration {
+			if burst.Posts--; burst.Posts == 0 {
+				return never
+			}
+			return at + time.Millisecond
+		},
+		make: func(time.Duration) Request { return Request{Kind: Publish, Author: author, Text: g.nextText()} },
+	}
+}
+
+func (g *generator) search(at time.Duration) Request {
+	draw := g.r.Float64()
+	if draw < peopleShare {
+		return g.page(People, g.peopleQuery(g.r))
+	}
+	if tag := g.hotTag(at, draw-peopleShare, func(e Event) float64 { return e.SearchShare }); tag != "" {
+		return g.page(Search, g.vocabulary.hotQuery(g.r, tag))
+	}
+	if len(g.cfg.LongLists) > 0 && g.r.Float64() < longListShare {
+		return g.page(Search, g.longListQuery(g.r))
+	}
+	return g.page(Search, g.vocabulary.query(g.r))
+}
+
+func (g *generator) page(kind Kind, query string) Request {
+	return Request{Kind: kind, Query: query, PageOn: g.r.Float64() < pageOnShare}
+}
+
+func (g *generator) publish(at time.Duration, tag string) Request {
+	request := Request{Kind: Publish, Author: g.ownAuthor(g.Authors()), Text: g.nextText()}
+	if tag != "" {
+		request.Text = clip(request.Text, maxPostChars-1-len(tag)) + " " + tag
+	}
+	// A probed post is never deleted: its probes could not tell that from a loss.
+	switch draw := g.r.Float64(); {
+	case draw < deleteShare:
+		request.DeleteAfter = 1 + time.Duration(g.r.Int64N(int64(min(latestDelete, g.cfg.Duration-at))))
+	case draw < deleteShare+probeShare:
+		request.Probe = true
+	}
+	return request
+}
+
+func (g *generator) nextText() string {
+	g.posts++
+	return g.text(g.ordinary + (g.posts-1)*g.machines + g.machine)
+}
+
+func (g *generator) updateProfile(time.Duration) Request {
+	author := g.ownAuthor(g.restless())
+	return Request{Kind: UpdateProfile, Author: author, Profile: g.profile(g.r, author, g.r.IntN(namesPerAuthor))}
+}
+
+// ownAuthor draws one of this machine's authors, among the first n if it has one there.
+func (g *generator) ownAuthor(n int) int {
+	own := max(1, (n-g.machine+g.machines-1)/g.machines)
+	return g.machine + g.r.IntN(own)*g.machines
+}

@@ -1,0 +1,119 @@
+// Package workload makes the lab's authors, past posts and live traffic. All of
+// it follows from a seed, so that each machine of a run works out its own share.
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// The true figures for each peer online: a load of 1.
+const (
+	SearchesPerSecond = 0.075
+	PostsPerSecond    = 0.0125
+	PostsPerPeer      = 375
+	AuthorsPerPeer    = 5
+)
+
+// Config describes a run's traffic.
+type Config struct {
+	Seed     uint64
+	Peers    int
+	Load     float64 // multiplies the true rates
+	Duration time.Duration
+	Epoch    time.Time // when the traffic starts, and the past year ends
+
+	PostsPerPeer int     // loaded beforehand
+	Corpus       *Corpus // nil for generated texts
+
+	Events    []Event
+	LongLists []LongList
+	Bursts    []Burst
+	// ProfileRate is profile updates a second in the whole network. Zero means
+	// one for every twenty posts.
+	ProfileRate float64
+}
+
+// LongList gives a word as many past posts as it would have at full size. They
+// come on top of the ordinary ones. Searches for two such words are deep.
+type LongList struct {
+	Word  string
+	Posts int
+}
+
+// Burst has a fresh author send Posts posts at once, to meet the rate limit.
+type Burst struct {
+	At    time.Duration
+	Posts int
+}
+
+// Workload is immutable, and safe for concurrent use.
+type Workload struct {
+	cfg        Config
+	ordinary   int // past posts, not counting those of long lists
+	past       int
+	vocabulary *vocabulary
+}
+
+// New checks cfg and learns the words of its posts.
+func New(cfg Config) (*Workload, error) {
+	if cfg.Peers < 1 || !(cfg.Load >= 0) || cfg.Duration < 0 || cfg.PostsPerPeer < 0 || !(cfg.ProfileRate >= 0) {
+		return nil, errors.New("a workload needs a peer, and no negative load, duration, rate or count of posts")
+	}
+	w := &Workload{cfg: cfg, ordinary: cfg.Peers * cfg.PostsPerPeer}
+	w.past = w.ordinary
+	for _, list := range cfg.LongLists {
+		if !isOneWord(list.Word) || list.Posts < 0 {
+			return nil, fmt.Errorf("the long list %q needs one plain word and a count of posts", list.Word)
+		}
+		w.past += list.Posts
+	}
+	if err := w.settleEvents(); err != nil {
+		return nil, err
+	}
+	w.cfg.Bursts = slices.SortedStableFunc(slices.Values(cfg.Bursts), func(a, b Burst) int { return cmp.Compare(a.At, b.At) })
+
+	texts := max(1, w.ordinary+int(w.postRate()*cfg.Duration.Seconds()))
+	if cfg.Corpus != nil {
+		texts = min(texts, len(cfg.Corpus.texts))
+	}
+	var err error
+	w.vocabulary, err = learn(texts, w.text)
+	return w, err
+}
+
+func (w *Workload) searchRate() float64 { return SearchesPerSecond * w.cfg.Load * float64(w.cfg.Peers) }
+func (w *Workload) postRate() float64   { return PostsPerSecond * w.cfg.Load * float64(w.cfg.Peers) }
+
+// purpose keeps the random streams of one seed apart.
+type purpose uint64
+
+const (
+	forKeys purpose = iota + 1
+	forNames
+	forTexts
+	forPast
+	forTags
+	forTraffic
+	forAudit
+)
+
+// random gives the stream for the index-th thing of a purpose, so that any of
+// them can be made without making those before it.
+func (w *Workload) random(p purpose, index int) *rand.Rand {
+	return rand.New(rand.NewPCG(mix(w.cfg.Seed^mix(uint64(p))), mix(uint64(index))))
+}
+
+// mix is the finaliser of SplitMix64. Near seeds would give PCG related streams.
+func mix(x uint64) uint64 {
+	x += 0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }
