@@ -1,0 +1,260 @@
+package transport
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+)
+
+const (
+	// maxCalls bounds the calls in progress; more fail with ErrBusy.
+	maxCalls = 16384
+	// maxRestarts is how often a call starts over because the server has forgotten it.
+	maxRestarts = 3
+)
+
+var errStale = errors.New("transport: call id is stale")
+
+// outgoing is a request to be made.
+type outgoing struct {
+	code       uint8
+	class      Class
+	replyBytes int
+	request    []byte
+}
+
+// call is a request in progress. The reader records what arrives and moves the timer; only
+// the calling goroutine sends.
+type call struct {
+	outgoing
+	id    uint64
+	to    netip.AddrPort
+	peer  *session
+	timer *time.Timer
+	done  chan struct{} // closed once reply is complete or err is set
+
+	startedAt time.Duration
+	delay     time.Duration // to wait after the next burst
+	rounds    int           // bursts sent
+	progress  bool          // something new has arrived since the last burst
+	hinted    bool          // the last burst named us by hint
+	measured  bool
+	window    int      // pieces in one burst
+	asked     pieceSet // the pieces last sent, or once the reply has begun, last pulled
+
+	delivered pieceSet // pieces of the request that the server holds
+	reply     assembly
+	err       error
+}
+
+func randomCallID() uint64 {
+	var b [8]byte
+	rand.Read(b[:])
+	return binary.BigEndian.Uint64(b[:])
+}
+
+func (e *Endpoint) call(ctx context.Context, to Peer, out outgoing) ([]byte, error) {
+	if !to.Addr.IsValid() {
+		return nil, fmt.Errorf("transport: peer %v has no address", to.ID)
+	}
+	s, err := e.sessionForCall(to.ID, out.class)
+	if err != nil {
+		return nil, err
+	}
+	for range 1 + maxRestarts {
+		reply, err := e.attempt(ctx, &call{outgoing: out, to: unmap(to.Addr), peer: s})
+		if !errors.Is(err, errStale) {
+			return reply, err
+		}
+	}
+	return nil, ErrBusy
+}
+
+func (e *Endpoint) sessionForCall(id ID, class Class) (*session, error) {
+	cold := e.reuse != nil && !e.reuse(id)
+	e.mu.Lock()
+	if cold {
+		e.sessions.forget(id)
+	}
+	s := e.sessions.find(id)
+	e.stats.Requests[class]++
+	if s == nil || !s.known() {
+		e.stats.FirstContacts[class]++
+	}
+	e.mu.Unlock()
+	if s != nil {
+		return s, nil
+	}
+	return e.keys.newSession(id)
+}
+
+// attempt runs c under one call id.
+func (e *Endpoint) attempt(ctx context.Context, c *call) ([]byte, error) {
+	first, err := e.begin(c)
+	if err != nil {
+		return nil, err
+	}
+	defer e.end(c)
+	e.send(first)
+	for {
+		select {
+		case <-c.done:
+			return c.reply.message, c.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-e.ctx.Done():
+			return nil, ErrClosed
+		case <-c.timer.C:
+			e.mu.Lock()
+			next := e.nextBurst(c)
+			e.mu.Unlock()
+			e.send(next)
+		}
+	}
+}
+
+func (e *Endpoint) begin(c *call) (burst, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.ctx.Err() != nil {
+		return burst{}, ErrClosed
+	}
+	if len(e.calls) >= maxCalls {
+		return burst{}, ErrBusy
+	}
+	e.lastCall++
+	c.id = e.lastCall
+	c.peer = e.sessions.use(c.peer)
+	c.startedAt = e.now()
+	c.window = startingWindow(c.peer, c.class)
+	c.delay = e.resendDelay(c.peer)
+	c.timer = time.NewTimer(c.delay)
+	c.done = make(chan struct{})
+	e.calls[c.id] = c
+	return e.nextBurst(c), nil
+}
+
+func (e *Endpoint) end(c *call) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.calls, c.id)
+	c.timer.Stop()
+	if c.class == Repair {
+		c.peer.bulkWindow = c.window
+		if c.rounds == 1 && c.reply.have.count() >= c.window {
+			c.peer.bulkWindow = min(c.window+1, maxWindow)
+		}
+	}
+}
+
+// receiveWho repeats a request in full for a server that has lost our key. The packet is not
+// authentic, so it can do no more than bring one resend forward.
+func (e *Endpoint) receiveWho(p packet) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	c := e.calls[p.call]
+	if c == nil || !c.hinted {
+		e.stats.Drops[DropLate]++
+		return
+	}
+	c.hinted, c.progress = false, true
+	c.asked = 0 // nothing was lost to congestion
+	c.measured = true
+	c.peer.tokenAt = 0 // if it restarted, its tokens are void
+	c.timer.Reset(0)
+}
+
+func (e *Endpoint) receiveAnswer(p packet) {
+	e.mu.Lock()
+	c := e.calls[p.call]
+	e.mu.Unlock()
+	if c == nil {
+		e.drop(DropLate)
+		return
+	}
+	f, _, ok := e.unseal(p, c.peer)
+	if !ok {
+		return
+	}
+
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.calls[c.id] != c {
+		return
+	}
+	e.learn(c, &f)
+	switch f.typ {
+	case frameReply:
+		e.receivePiece(c, &f)
+	case frameStatus:
+		c.receiveStatus(&f)
+	case frameBusy:
+		e.finish(c, ErrBusy)
+	case frameRefused:
+		e.finish(c, ErrRefused)
+	case frameStale:
+		e.finish(c, errStale)
+	default:
+		e.stats.Drops[DropMalformed]++
+	}
+}
+
+// learn takes from an answer what later calls can use.
+func (e *Endpoint) learn(c *call, f *frame) {
+	now := e.now()
+	current := e.sessions.answered(c.peer, now)
+	if f.has(flagTimely) && !c.measured {
+		c.measured = true
+		current.rtt.add(now - c.startedAt)
+		e.typical.add(now - c.startedAt)
+	}
+	// The two differ only if the session was evicted and made anew during the call.
+	for _, s := range [...]*session{current, c.peer} {
+		s.answeredAt = now
+		if f.has(flagToken) {
+			s.token, s.tokenAt = f.token, now
+		}
+	}
+}
+
+func (e *Endpoint) finish(c *call, err error) {
+	delete(e.calls, c.id)
+	c.err = err
+	close(c.done)
+}
+
+func (e *Endpoint) receivePiece(c *call, f *frame) {
+	if !c.reply.started() {
+		c.asked = allPieces(f.size).first(c.window)
+	}
+	if !c.reply.add(f) {
+		return
+	}
+	if c.reply.complete() {
+		e.finish(c, nil)
+		return
+	}
+	c.progress = true
+	c.timer.Reset(c.gapDelay(e.resendDelay(c.peer), f.has(flagLast)))
+}
+
+func (c *call) receiveStatus(f *frame) {
+	if c.reply.started() {
+		return
+	}
+	news := f.pieces & allPieces(len(c.request)) &^ c.delivered
+	if news == 0 {
+		return
+	}
+	c.delivered |= news
+	if c.undelivered() != 0 || f.has(flagLast) {
+		c.progress = true
+		c.timer.Reset(0)
+	}
+}
+
+func (c *call) undelivered() pieceSet { return allPieces(len(c.request)) &^ c.delivered }

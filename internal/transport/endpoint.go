@@ -1,0 +1,262 @@
+// Package transport carries requests and replies between peers in sealed UDP datagrams.
+//
+// There is no handshake: two peers derive their keys from their IDs, so a first contact takes
+// one round trip. Callers own every timer and drive all recovery from loss; a server only
+// reacts to datagrams. docs/transport.md describes the protocol.
+package transport
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// PacketConn is the part of *net.UDPConn that an Endpoint needs. Writes must not keep the slice.
+type PacketConn interface {
+	ReadFromUDPAddrPort([]byte) (int, netip.AddrPort, error)
+	WriteToUDPAddrPort([]byte, netip.AddrPort) (int, error)
+	LocalAddr() net.Addr
+	Close() error
+}
+
+// Config describes an Endpoint. Conn and Key are required.
+type Config struct {
+	Conn    PacketConn // closed by Endpoint.Close
+	Key     ed25519.PrivateKey
+	Network [16]byte // peers with different values cannot read each other
+	// Greeting is told to anyone who says Hello. It holds at most MaxGreetingBytes.
+	Greeting []byte
+	// UploadBitsPerSecond is the upload budget. Zero means the default, and negative no limit.
+	UploadBitsPerSecond int
+	Log                 *slog.Logger
+
+	// The rest is for simulations, and nil otherwise.
+	Intercept Interceptor
+	Agree     Agreement
+	// Reuse is asked before each call. If it says false, the peer's key, token and round trip
+	// are forgotten first, as they would be in a larger network.
+	Reuse func(ID) bool
+}
+
+// Endpoint is one peer's socket. It is safe for concurrent use.
+type Endpoint struct {
+	conn      PacketConn
+	key       ed25519.PrivateKey
+	keys      *keyring
+	greeting  []byte
+	intercept Interceptor
+	reuse     func(ID) bool
+	log       *slog.Logger
+	epoch     time.Time
+
+	ctx     context.Context // ends on Close
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	// mu guards what follows, and the state of every session, call and exchange. It is never
+	// held across the socket, a handler or a key agreement.
+	mu           sync.Mutex
+	handlers     map[uint8]handler
+	sessions     *sessionCache
+	lastCall     uint64
+	calls        map[uint64]*call
+	hellos       map[uint64]*greeter
+	exchanges    exchangeTable
+	tokens       tokenMint
+	governor     governor
+	work         workLimiter
+	destinations destinations
+	typical      typicalRTT
+	stats        Stats
+}
+
+// New starts serving on cfg.Conn.
+func New(cfg Config) (*Endpoint, error) {
+	if cfg.Conn == nil || len(cfg.Key) != ed25519.PrivateKeySize {
+		return nil, errors.New("transport: a connection and an Ed25519 key are required")
+	}
+	if len(cfg.Greeting) > MaxGreetingBytes {
+		return nil, fmt.Errorf("%w: greeting of %d bytes", ErrTooLarge, len(cfg.Greeting))
+	}
+	keys, err := newKeyring(cfg.Key, cfg.Network, cfg.Agree)
+	if err != nil {
+		return nil, err
+	}
+	e := &Endpoint{
+		conn:         cfg.Conn,
+		key:          cfg.Key,
+		keys:         keys,
+		greeting:     bytes.Clone(cfg.Greeting),
+		intercept:    cfg.Intercept,
+		reuse:        cfg.Reuse,
+		log:          cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		epoch:        time.Now().Add(-time.Nanosecond),
+		handlers:     make(map[uint8]handler),
+		sessions:     newSessionCache(),
+		lastCall:     randomCallID(),
+		calls:        make(map[uint64]*call),
+		hellos:       make(map[uint64]*greeter),
+		exchanges:    newExchangeTable(),
+		tokens:       newTokenMint(),
+		governor:     governor{bitsPerSecond: cmp.Or(cfg.UploadBitsPerSecond, DefaultUploadBitsPerSecond)},
+		work:         workLimiter{seed: maphash.MakeSeed()},
+		destinations: destinations{seed: maphash.MakeSeed()},
+		typical:      typicalRTT{median: assumedRTT},
+	}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	e.running.Go(e.readLoop)
+	return e, nil
+}
+
+// ID returns the endpoint's public key.
+func (e *Endpoint) ID() ID { return e.keys.self }
+
+// LocalAddr returns the address of the socket.
+func (e *Endpoint) LocalAddr() net.Addr { return e.conn.LocalAddr() }
+
+// Close ends all calls, closes the socket and waits for the handlers. It may be repeated.
+func (e *Endpoint) Close() error {
+	e.mu.Lock()
+	first := e.ctx.Err() == nil
+	e.cancel()
+	e.mu.Unlock()
+	var err error
+	if first {
+		err = e.conn.Close()
+	}
+	e.running.Wait()
+	if errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+// now reads the monotonic clock. It is never zero, so zero can mean "never".
+func (e *Endpoint) now() time.Duration { return time.Since(e.epoch) }
+
+// readErrorPause keeps a failing socket from spinning. Some systems report another peer's
+// closed port as a read error, so an error is no reason to stop.
+const readErrorPause = 5 * time.Millisecond
+
+func (e *Endpoint) readLoop() {
+	buf := make([]byte, maxDatagram+1) // one more, to notice oversized datagrams
+	for failures := 0; ; {
+		n, from, err := e.conn.ReadFromUDPAddrPort(buf)
+		switch {
+		case e.ctx.Err() != nil || errors.Is(err, net.ErrClosed):
+			return
+		case err == nil:
+			failures = 0
+			e.receive(buf[:n], unmap(from))
+		default:
+			e.log.Debug("cannot read from the socket", "err", err)
+			e.sleep(time.Duration(min(failures, 200)) * readErrorPause)
+			failures++
+		}
+	}
+}
+
+// sleep reports false if the endpoint closed first.
+func (e *Endpoint) sleep(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-e.ctx.Done():
+		return false
+	}
+}
+
+func (e *Endpoint) receive(datagram []byte, from netip.AddrPort) {
+	size := wireBytes(len(datagram), from)
+	e.mu.Lock()
+	e.stats.PacketsReceived++
+	e.stats.BytesReceived += uint64(size)
+	e.mu.Unlock()
+
+	p, ok := parsePacket(datagram)
+	switch {
+	case !ok:
+		e.drop(DropMalformed)
+	case p.kind == kindHello:
+		e.receiveHello(p, from)
+	case p.kind == kindWelcome:
+		e.receiveWelcome(p)
+	case p.kind == kindAnswer:
+		e.receiveAnswer(p)
+	case p.kind == kindWho:
+		e.receiveWho(p)
+	default:
+		e.receiveFromCaller(p, from, size)
+	}
+}
+
+// unseal authenticates and decodes a packet from s, counting it if it fails.
+func (e *Endpoint) unseal(p packet, s *session) (f frame, authentic, ok bool) {
+	plain, err := p.open(s.in.key)
+	if err != nil {
+		e.drop(DropUnauthentic)
+		return f, false, false
+	}
+	if f, ok = parseFrame(plain); !ok {
+		e.drop(DropMalformed)
+	}
+	return f, true, ok
+}
+
+// burst is frames for one peer. It is planned and accounted for under Endpoint.mu, and sent
+// once that is released.
+type burst struct {
+	to     netip.AddrPort
+	peer   *session
+	kind   packetKind
+	call   uint64
+	frames []frame
+}
+
+func (b *burst) wireBytes(f *frame) int { return wireBytes(b.kind.overhead()+f.encodedBytes(), b.to) }
+
+// buffers holds no state between uses; it only spares the collector.
+var buffers = sync.Pool{New: func() any { return new([maxDatagram]byte) }}
+
+func (e *Endpoint) send(b burst) {
+	if len(b.frames) == 0 {
+		return
+	}
+	var sender []byte
+	if b.kind == kindKeyed {
+		sender = e.keys.self[:]
+	} else if b.kind == kindHinted {
+		sender = b.peer.out.hint[:]
+	}
+	buf, _ := buffers.Get().(*[maxDatagram]byte)
+	defer buffers.Put(buf)
+	for i := range b.frames {
+		e.write(sealPacket(buf, b.peer.out.key, b.kind, b.call, sender, &b.frames[i]), b.to)
+	}
+}
+
+// write treats a failure as loss, since a route or a buffer may be back by the next resend.
+func (e *Endpoint) write(datagram []byte, to netip.AddrPort) {
+	if _, err := e.conn.WriteToUDPAddrPort(datagram, to); err != nil {
+		e.drop(DropSendFailed)
+	}
+}
+
+// account records a datagram about to be sent, and charges the budget for the part of it that
+// is not prepaid. The caller holds e.mu.
+func (e *Endpoint) account(to netip.AddrPort, class Class, size, prepaid int) {
+	now := e.now()
+	e.stats.PacketsSent++
+	e.stats.BytesSent[class] += uint64(size)
+	e.governor.spend(now, size-prepaid)
+	e.destinations.add(to, now)
+}

@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"container/list"
+	"net/netip"
+	"time"
+)
+
+const (
+	// exchangeLife is how long an idle exchange is kept for resends. It outlasts maxResendDelay.
+	exchangeLife = 6 * time.Second
+	// maxIdleBytes bounds the partial requests and finished replies that are kept, each
+	// counted with exchangeBytes for its bookkeeping.
+	maxIdleBytes  = 1 << 20
+	exchangeBytes = 400
+
+	maxHandlers          = 512
+	maxHandlersPerSender = 64
+	// Past crowdedHandlers, the rest are kept for Membership and for senders with few running.
+	crowdedHandlers = maxHandlers / 2
+	fewHandlers     = 4
+	upkeepHandlers  = 64
+)
+
+type exchangeKey struct {
+	sender ID
+	call   uint64
+}
+
+type exchangeState uint8
+
+const (
+	receiving exchangeState = iota
+	handling
+	replied
+	failed
+	silent
+)
+
+// exchange is the server's side of a call.
+type exchange struct {
+	key      exchangeKey
+	peer     *session
+	state    exchangeState
+	class    Class // as the caller counts it
+	priority Class // as the governor treats it
+	handler  handler
+	window   int
+
+	addr      netip.AddrPort
+	proven    bool
+	credit    int // bytes that addr may still be sent while it is unproven
+	wantToken bool
+	startedAt time.Duration // zero unless the caller's first transmission began it
+
+	request  assembly
+	received pieceSet // outlives request
+	reply    []byte
+	failure  frameType
+	owed     pieceSet // of the reply, to send as credit allows
+	sent     int      // pieces, resends included
+	prepaid  int      // bytes taken from the budget and not yet sent
+
+	idle      *list.Element // nil while the handler runs
+	idleSince time.Duration
+	idleBytes int
+}
+
+// exchangeTable holds exchanges in progress, and recent ones so that duplicates do not run
+// twice. It expires them as requests arrive, without a timer.
+type exchangeTable struct {
+	byKey     map[exchangeKey]*exchange
+	idle      *list.List // of *exchange, oldest first
+	idleBytes int
+	handlers  int
+	bySender  map[ID]int // handlers running
+}
+
+func newExchangeTable() exchangeTable {
+	return exchangeTable{byKey: make(map[exchangeKey]*exchange), idle: list.New(), bySender: make(map[ID]int)}
+}
+
+// park keeps x until it has been idle too long or its room is needed.
+func (t *exchangeTable) park(x *exchange, now time.Duration) {
+	t.unpark(x)
+	t.byKey[x.key] = x
+	x.idle, x.idleSince = t.idle.PushBack(x), now
+	x.idleBytes = exchangeBytes + len(x.request.message) + len(x.reply)
+	t.idleBytes += x.idleBytes
+	t.expire(now)
+}
+
+func (t *exchangeTable) unpark(x *exchange) {
+	if x.idle != nil {
+		t.idle.Remove(x.idle)
+		t.idleBytes -= x.idleBytes
+		x.idle = nil
+	}
+}
+
+func (t *exchangeTable) expire(now time.Duration) {
+	for t.idle.Len() > 0 {
+		x, _ := t.idle.Front().Value.(*exchange)
+		if t.idleBytes <= maxIdleBytes && now-x.idleSince < exchangeLife {
+			return
+		}
+		t.unpark(x)
+		delete(t.byKey, x.key)
+		x.peer.retire(x.key.call)
+	}
+}
+
+// startHandler claims a place for x's handler, or reports that there is none.
+func (t *exchangeTable) startHandler(x *exchange) bool {
+	overall, perSender := maxHandlers-upkeepHandlers, maxHandlersPerSender
+	if t.handlers >= crowdedHandlers {
+		perSender = fewHandlers
+	}
+	if x.priority == Membership && x.peer.known() {
+		overall, perSender = maxHandlers, maxHandlersPerSender+fewHandlers
+	}
+	if t.handlers >= overall || t.bySender[x.key.sender] >= perSender {
+		return false
+	}
+	t.unpark(x)
+	t.byKey[x.key] = x
+	t.handlers++
+	t.bySender[x.key.sender]++
+	return true
+}
+
+func (t *exchangeTable) endHandler(x *exchange) {
+	t.handlers--
+	if t.bySender[x.key.sender]--; t.bySender[x.key.sender] == 0 {
+		delete(t.bySender, x.key.sender)
+	}
+}

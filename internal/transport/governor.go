@@ -1,0 +1,98 @@
+package transport
+
+import "time"
+
+// DefaultUploadBitsPerSecond keeps any 10 s under 1 Mbit/s, with room for traffic that always goes.
+const DefaultUploadBitsPerSecond = 800_000
+
+const (
+	// bucketDepth is the burst, as time at the full rate. Ten seconds pass at most 11.5 s
+	// of upload, which at the default is 920 kbit/s.
+	bucketDepth = 1500 * time.Millisecond
+
+	// Levels of the bucket.
+	repairFloor     = 0.5   // Repair replies leave this much, and below it senders are held to their share
+	strangerFloor   = 0.25  // answers to unauthenticated packets leave this much
+	searchFloor     = 0.1   // large replies leave this much for small ones
+	upkeepOverdraft = -0.25 // past this, Membership is served only to peers that have answered us
+
+	maxRepairWait = time.Second
+	// smallReplyBytes is a reply so short that ErrBusy in its place would save little.
+	smallReplyBytes = 400
+	// senderShares is how many senders it takes to use up a scarce budget.
+	senderShares = 8
+)
+
+// pacer is a token bucket in one word: the moment at which it will be full again.
+type pacer time.Duration
+
+// owed is how long the bucket needs to fill.
+func (p *pacer) owed(now time.Duration) time.Duration { return max(time.Duration(*p)-now, 0) }
+
+// spend takes cost out, running up a debt of at most limit.
+func (p *pacer) spend(now, cost, limit time.Duration) {
+	*p = pacer(now + min(p.owed(now)+cost, limit))
+}
+
+// governor keeps upload within a budget by deciding which requests are served.
+type governor struct {
+	bitsPerSecond int // negative: unlimited
+	bucket        pacer
+}
+
+func (g *governor) cost(bytes int) time.Duration {
+	if g.bitsPerSecond < 0 {
+		return 0
+	}
+	return time.Duration(bytes) * 8 * time.Second / time.Duration(g.bitsPerSecond)
+}
+
+// level is 1 when the bucket is full, and negative when traffic that always goes has overdrawn it.
+func (g *governor) level(now time.Duration) float64 {
+	return 1 - float64(g.bucket.owed(now))/float64(bucketDepth)
+}
+
+// spend bounds the debt, so that a peer serves again soon after a burst of its own calls.
+func (g *governor) spend(now time.Duration, bytes int) {
+	g.bucket.spend(now, g.cost(bytes), 2*bucketDepth)
+}
+
+// wait is how long until bytes can be spent without taking the bucket under floor. What is
+// too large ever to fit goes when the bucket is full.
+func (g *governor) wait(now time.Duration, bytes int, floor float64) time.Duration {
+	room := max(time.Duration((1-floor)*float64(bucketDepth))-g.cost(bytes), 0)
+	return max(g.bucket.owed(now)-room, 0)
+}
+
+// share returns the account that a sender's class is charged to. Membership has its own, so
+// that a busy neighbour's heartbeats still pass.
+func share(s *session, class Class) *pacer {
+	if class == Membership {
+		return &s.upkeepShare
+	}
+	return &s.share
+}
+
+// chargeSender notes what a sender's requests cost us. Repair is limited by its floor instead.
+func (g *governor) chargeSender(now time.Duration, s *session, class Class, bytes int) {
+	if class != Repair {
+		share(s, class).spend(now, senderShares*g.cost(bytes), 4*bucketDepth)
+	}
+}
+
+// overShare reports whether upload is scarce and s has had more than its part.
+func (g *governor) overShare(now time.Duration, s *session, class Class) bool {
+	return g.level(now) < repairFloor && share(s, class).owed(now) > 2*bucketDepth
+}
+
+// ignoresRefusals reports whether s asks so fast that even ErrBusy is more than its part.
+func (g *governor) ignoresRefusals(now time.Duration, s *session, class Class) bool {
+	return share(s, class).owed(now) > 3*bucketDepth
+}
+
+// Headroom returns the unspent part of the upload budget, from 0 to 1.
+func (e *Endpoint) Headroom() float64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return max(e.governor.level(e.now()), 0)
+}

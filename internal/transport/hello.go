@@ -1,0 +1,206 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+)
+
+// A hello is a packet prefix and padding. A welcome is a prefix with the same call id, a
+// signature over the rest of the packet, and a welcomeBody.
+
+// MaxGreetingBytes bounds Config.Greeting.
+const MaxGreetingBytes = 512
+
+const (
+	// helloBytes earns the largest welcome.
+	helloBytes      = 256
+	firstHelloDelay = 250 * time.Millisecond
+	maxHelloDelay   = 2 * time.Second
+	// welcomeContext keeps these signatures apart from all others that the key makes.
+	welcomeContext = "murmur transport welcome\x00"
+)
+
+// ErrVersion means that a peer speaks another version of the protocol.
+var ErrVersion = errors.New("transport: peer speaks another protocol version")
+
+// Welcome is a peer's signed answer to Hello.
+type Welcome struct {
+	Peer     Peer
+	Greeting []byte
+	Observed netip.AddrPort // our address as that peer saw it
+}
+
+type welcomeBody struct {
+	_        struct{} `cbor:",toarray"`
+	ID       ID
+	Observed netip.AddrPort
+	Greeting []byte
+}
+
+// Hello asks who listens at addrs, resending until ctx ends, and returns the first answer.
+// It is for use before New, and nothing else may read conn meanwhile. If ctx ends and conn
+// has no SetReadDeadline method, one read stays pending until a datagram comes or conn closes.
+func Hello(ctx context.Context, conn PacketConn, addrs ...netip.AddrPort) (Welcome, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	g := newGreeter(addrs)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		g.listen(ctx, conn)
+	}()
+	var sendErr error
+	welcome, err := g.greet(ctx, nil, func(hello []byte, to netip.AddrPort) {
+		if _, err := conn.WriteToUDPAddrPort(hello, to); err != nil {
+			sendErr = err
+		}
+	})
+	if err == nil {
+		<-stopped
+		return welcome, nil
+	}
+	cancel()
+	if timed, ok := conn.(interface{ SetReadDeadline(time.Time) error }); ok && timed.SetReadDeadline(time.Now()) == nil {
+		<-stopped
+		sendErr = errors.Join(sendErr, timed.SetReadDeadline(time.Time{}))
+	}
+	return Welcome{}, errors.Join(err, sendErr)
+}
+
+// Hello asks who listens at addr, resending until ctx ends.
+func (e *Endpoint) Hello(ctx context.Context, addr netip.AddrPort) (Welcome, error) {
+	g := newGreeter([]netip.AddrPort{addr})
+	e.mu.Lock()
+	e.hellos[g.firstCall] = g
+	e.mu.Unlock()
+	defer func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		delete(e.hellos, g.firstCall)
+	}()
+	return g.greet(ctx, e.ctx.Done(), func(hello []byte, to netip.AddrPort) {
+		e.mu.Lock()
+		e.account(to, Membership, wireBytes(len(hello), to), 0)
+		e.mu.Unlock()
+		e.write(hello, to)
+	})
+}
+
+// greeter says hello to some addresses, each under its own call id, until one answers.
+type greeter struct {
+	addrs     []netip.AddrPort
+	firstCall uint64
+	result    chan helloResult
+}
+
+type helloResult struct {
+	welcome Welcome
+	err     error
+}
+
+func newGreeter(addrs []netip.AddrPort) *greeter {
+	return &greeter{addrs: addrs, firstCall: randomCallID(), result: make(chan helloResult, 1)}
+}
+
+func (g *greeter) greet(ctx context.Context, closed <-chan struct{}, send func([]byte, netip.AddrPort)) (Welcome, error) {
+	for delay := firstHelloDelay; ; delay = min(2*delay, maxHelloDelay) {
+		for i, addr := range g.addrs {
+			hello := appendPrefix(make([]byte, 0, helloBytes), kindHello, g.firstCall+uint64(i))
+			send(hello[:helloBytes], unmap(addr))
+		}
+		select {
+		case r := <-g.result:
+			return r.welcome, r.err
+		case <-ctx.Done():
+			return Welcome{}, ctx.Err()
+		case <-closed:
+			return Welcome{}, ErrClosed
+		case <-time.After(delay):
+		}
+	}
+}
+
+// listen reads conn for a greeter that has no Endpoint, and stops at the first result.
+func (g *greeter) listen(ctx context.Context, conn PacketConn) {
+	buf := make([]byte, maxDatagram+1)
+	for ctx.Err() == nil {
+		n, _, err := conn.ReadFromUDPAddrPort(buf)
+		switch {
+		case ctx.Err() != nil:
+		case errors.Is(err, net.ErrClosed):
+			g.report(Welcome{}, ErrClosed)
+			return
+		case err != nil:
+			time.Sleep(readErrorPause)
+		default:
+			if p, ok := parsePacket(buf[:n]); ok && g.offer(p) {
+				return
+			}
+		}
+	}
+}
+
+// offer reports whether p settles the matter.
+func (g *greeter) offer(p packet) bool {
+	asked := p.call - g.firstCall
+	if p.kind != kindWelcome || asked >= uint64(len(g.addrs)) {
+		return false
+	}
+	addr := unmap(g.addrs[asked])
+	if p.version != WireVersion {
+		g.report(Welcome{}, fmt.Errorf("%w: %v has %d and we have %d", ErrVersion, addr, p.version, WireVersion))
+		return true
+	}
+	if len(p.body) < ed25519.SignatureSize {
+		return false
+	}
+	signature, encoded := p.body[:ed25519.SignatureSize], p.body[ed25519.SignatureSize:]
+	var body welcomeBody
+	if decoding.Unmarshal(encoded, &body) != nil || !ed25519.Verify(body.ID[:], signedWelcome(p.header, encoded), signature) {
+		return false
+	}
+	g.report(Welcome{Peer: Peer{ID: body.ID, Addr: addr}, Greeting: body.Greeting, Observed: unmap(body.Observed)}, nil)
+	return true
+}
+
+func (g *greeter) report(welcome Welcome, err error) {
+	select {
+	case g.result <- helloResult{welcome, err}:
+	default:
+	}
+}
+
+func signedWelcome(prefix, body []byte) []byte {
+	return slices.Concat([]byte(welcomeContext), prefix, body)
+}
+
+func (e *Endpoint) receiveWelcome(p packet) {
+	e.mu.Lock()
+	g := e.hellos[p.call]
+	e.mu.Unlock()
+	if g == nil {
+		e.drop(DropLate)
+	} else if !g.offer(p) {
+		e.drop(DropUnauthentic)
+	}
+}
+
+func (e *Endpoint) receiveHello(p packet, from netip.AddrPort) {
+	if len(p.header)+len(p.body) < helloBytes {
+		e.drop(DropMalformed)
+		return
+	}
+	observed := netip.AddrPortFrom(from.Addr().WithZone(""), from.Port())
+	body, err := encode(welcomeBody{ID: e.ID(), Observed: observed, Greeting: e.greeting})
+	if err != nil || !e.mayAnswerStranger(from, prefixBytes+ed25519.SignatureSize+len(body)) {
+		return
+	}
+	prefix := appendPrefix(nil, kindWelcome, p.call)
+	e.write(slices.Concat(prefix, ed25519.Sign(e.key, signedWelcome(prefix, body)), body), from)
+}

@@ -1,0 +1,176 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+var (
+	// ErrBusy means that the peer is overloaded; another may do, or the same one later.
+	ErrBusy = errors.New("transport: peer is busy")
+	// ErrRefused means that the peer does not serve the method, or that its handler failed.
+	ErrRefused = errors.New("transport: peer refused the request")
+	// ErrSilent, from a handler or Interceptor, leaves the request unanswered.
+	ErrSilent = errors.New("transport: stay silent")
+	// ErrClosed means that our own Endpoint is closed.
+	ErrClosed = errors.New("transport: endpoint is closed")
+	// ErrTooLarge means that a message encodes to more than MaxMessageBytes.
+	ErrTooLarge = errors.New("transport: message is too large")
+	// ErrBadReply means that the peer's reply does not decode.
+	ErrBadReply = errors.New("transport: malformed reply")
+)
+
+// Interceptor wraps every handler. req and the result are the method's Req and Rep, by value.
+type Interceptor func(ctx context.Context, code uint8, from Peer, req any, next func() (any, error)) (any, error)
+
+// Method is a typed request and its reply. It is a value: a caller may copy it and change
+// Class or ReplyBytes for one call. Both directions are counted in the caller's class.
+//
+// A request may be handled more than once across a restart or a long silence, so handlers
+// must be idempotent. Only a reply proves that a peer is alive now.
+type Method[Req, Rep any] struct {
+	Code  uint8
+	Class Class
+	// ReplyBytes is the size of reply to expect. While our address is unproven the request is
+	// padded to earn that much. A larger reply costs one more round trip.
+	ReplyBytes int
+}
+
+// handler is a Method's server side, without its types.
+type handler struct {
+	class Class
+	serve func(ctx context.Context, from Peer, request []byte) ([]byte, error)
+}
+
+// Call sends req and waits for the reply, resending until ctx ends. A call to the endpoint's
+// own ID runs the handler directly.
+func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Req) (Rep, error) {
+	var rep, none Rep
+	if m.Class >= NumClasses {
+		return none, fmt.Errorf("transport: method %d has no class %d", m.Code, m.Class)
+	}
+	if err := ctx.Err(); err != nil {
+		return none, err
+	}
+	request, err := encode(req)
+	if err != nil {
+		return none, err
+	}
+	var reply []byte
+	if to.ID == e.ID() {
+		reply, err = e.callSelf(ctx, to, m.Code, request)
+	} else {
+		reply, err = e.call(ctx, to, outgoing{code: m.Code, class: m.Class, replyBytes: m.ReplyBytes, request: request})
+	}
+	if err != nil {
+		return none, err
+	}
+	if err := decoding.Unmarshal(reply, &rep); err != nil {
+		return none, fmt.Errorf("%w: %w", ErrBadReply, err)
+	}
+	return rep, nil
+}
+
+// Handle serves the method with f, replacing any handler for its code. Each request has its
+// own goroutine and may block; ctx ends when the endpoint closes. from.ID is authentic, while
+// from.Addr is only where the datagram claims to come from. The caller sees f's error as
+// ErrBusy if it wraps that, and otherwise as ErrRefused.
+func (m Method[Req, Rep]) Handle(e *Endpoint, f func(ctx context.Context, from Peer, req Req) (Rep, error)) {
+	serve := func(ctx context.Context, from Peer, request []byte) ([]byte, error) {
+		var req Req
+		if err := decoding.Unmarshal(request, &req); err != nil {
+			e.drop(DropMalformed)
+			return nil, err
+		}
+		var rep any
+		var err error
+		if e.intercept == nil {
+			rep, err = f(ctx, from, req)
+		} else {
+			rep, err = e.intercept(ctx, m.Code, from, req, func() (any, error) { return f(ctx, from, req) })
+		}
+		if err != nil {
+			return nil, err
+		}
+		reply, err := encode(rep)
+		if err != nil {
+			e.log.Warn("cannot send a reply", "method", m.Code, "err", err)
+		}
+		return reply, err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.handlers[m.Code] = handler{class: m.Class, serve: serve}
+}
+
+// callSelf gives the results of a call over the network, without packets.
+func (e *Endpoint) callSelf(ctx context.Context, self Peer, code uint8, request []byte) ([]byte, error) {
+	e.mu.Lock()
+	h, ok := e.handlers[code]
+	closed := e.ctx.Err() != nil
+	if !closed {
+		e.running.Add(1)
+		defer e.running.Done()
+	}
+	e.mu.Unlock()
+	if closed {
+		return nil, ErrClosed
+	}
+	if !ok {
+		return nil, ErrRefused
+	}
+
+	either, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(e.ctx, cancel)()
+	reply, err := h.serve(either, self, request)
+	if errors.Is(err, ErrSilent) {
+		<-either.Done()
+	}
+	switch {
+	case err == nil:
+		return reply, nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case e.ctx.Err() != nil:
+		return nil, ErrClosed
+	case errors.Is(err, ErrBusy):
+		return nil, ErrBusy
+	default:
+		return nil, ErrRefused
+	}
+}
+
+var (
+	encoding = must(cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode())
+	decoding = must(cbor.DecOptions{
+		MaxNestedLevels:  16,
+		MaxArrayElements: 16384,
+		MaxMapPairs:      4096,
+		DupMapKey:        cbor.DupMapKeyEnforcedAPF,
+		IndefLength:      cbor.IndefLengthForbidden,
+		TagsMd:           cbor.TagsForbidden,
+	}.DecMode())
+)
+
+// must is for constructors whose arguments are constants.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func encode(v any) ([]byte, error) {
+	b, err := encoding.Marshal(v)
+	if err != nil {
+		return nil, fmt.Errorf("transport: encode %T: %w", v, err)
+	}
+	if len(b) > MaxMessageBytes {
+		return nil, fmt.Errorf("%w: %T of %d bytes", ErrTooLarge, v, len(b))
+	}
+	return b, nil
+}

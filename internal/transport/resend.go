@@ -1,0 +1,165 @@
+package transport
+
+import "time"
+
+const (
+	// Windows, in pieces. A burst of 16 takes 32 ms at 5 Mbit/s.
+	initialWindow     = 16
+	initialBulkWindow = 8
+	maxWindow         = 32
+
+	// hintLife is how long after its last answer a peer is trusted to remember our key.
+	hintLife = time.Minute
+	// maxPollDelay bounds how long a slow handler's reply can stay lost.
+	maxPollDelay = time.Second
+	// maxPaddedDatagrams earn about 6 KB, which is a page of results.
+	maxPaddedDatagrams = 2
+)
+
+func startingWindow(s *session, class Class) int {
+	switch {
+	case class != Repair:
+		return initialWindow
+	case s.bulkWindow != 0:
+		return s.bulkWindow
+	default:
+		return initialBulkWindow
+	}
+}
+
+// gapDelay is how long to wait for the next piece of a reply before asking for it.
+func (c *call) gapDelay(resendDelay time.Duration, burstEnded bool) time.Duration {
+	switch {
+	case c.asked&c.reply.missing() == 0:
+		return 0
+	case c.class == Repair:
+		return resendDelay / 2 // loss may be congestion, so let the queue drain
+	case burstEnded:
+		return resendDelay / 32 // only a reordered piece can still come
+	default:
+		return resendDelay / 5
+	}
+}
+
+// nextBurst decides what c sends now, and sets its timer. The caller holds e.mu.
+func (e *Endpoint) nextBurst(c *call) burst {
+	if e.calls[c.id] != c {
+		return burst{}
+	}
+	now := e.now()
+	silence := c.rounds > 0 && !c.progress
+	e.pace(c, silence)
+
+	// A search always carries our key: 32 bytes cost less than the risk of a round trip.
+	c.hinted = c.rounds == 0 && c.class != Search && c.peer.known() && now-c.peer.answeredAt < hintLife
+	b := burst{to: c.to, peer: c.peer, kind: kindKeyed, call: c.id}
+	if c.hinted {
+		b.kind = kindHinted
+	}
+	if c.reply.started() || c.undelivered() == 0 {
+		b.frames = []frame{c.pull()}
+	} else {
+		c.addRequest(&b, now, silence)
+	}
+	for i := range b.frames {
+		e.account(c.to, c.class, b.wireBytes(&b.frames[i]), 0)
+	}
+	c.rounds++
+	c.progress = false
+	c.timer.Reset(c.delay)
+	return b
+}
+
+// pace backs off after loss or silence, and speeds up after a burst that arrived whole.
+func (e *Endpoint) pace(c *call, silence bool) {
+	outstanding := c.undelivered()
+	if c.reply.started() {
+		outstanding = c.reply.missing()
+	}
+	switch {
+	case silence && outstanding == 0: // the handler is still at work
+		c.delay = max(min(2*c.delay, maxPollDelay), e.resendDelay(c.peer))
+	case silence:
+		e.stats.Resends++
+		c.delay = min(2*c.delay, maxResendDelay)
+	default:
+		c.delay = e.resendDelay(c.peer)
+	}
+	// One silence before any reply is as likely to be a slow handler as loss.
+	if c.asked&outstanding != 0 && (!silence || c.rounds > 1) {
+		c.window = max(c.window/2, 1)
+	} else if c.asked != 0 && !silence {
+		c.window = min(c.window+2, maxWindow)
+	}
+}
+
+func (c *call) pull() frame {
+	c.asked = (^pieceSet(0)).first(c.window)
+	if c.reply.started() {
+		c.asked = c.reply.missing().first(c.window)
+	}
+	f := frame{typ: framePull, pieces: c.asked}
+	if c.peer.tokenAt != 0 {
+		f.setToken(c.peer.token)
+	}
+	return f
+}
+
+// addRequest fills b with the next pieces of the request. After silence it sends just one,
+// which draws a status that names the others.
+func (c *call) addRequest(b *burst, now time.Duration, silence bool) {
+	f := frame{typ: frameRequest, code: c.code, class: c.class, window: c.window, size: len(c.request)}
+	if c.rounds > 0 {
+		f.flags |= flagAgain
+	}
+	next := c.undelivered().first(c.window)
+	if silence {
+		next = 1 << next.highest()
+	}
+	c.asked = next
+
+	shortfall := c.creditWanted() - wireBytes(b.kind.overhead()+len(c.request), c.to)
+	if shortfall > 0 {
+		age := now - c.peer.tokenAt
+		if c.peer.tokenAt == 0 || age > tokenEpoch {
+			f.flags |= flagWantToken
+		}
+		if c.peer.tokenAt != 0 && age < tokenLife {
+			f.setToken(c.peer.token)
+			shortfall = 0
+		}
+	}
+	for ; next != 0; next &= next - 1 {
+		f.index = next.lowest()
+		f.data = piece(c.request, f.index)
+		b.frames = append(b.frames, f)
+	}
+	// Credit outlasts a lost reply, so a resend is padded only if the request itself may well
+	// be lost: once, and not if it went twice.
+	if shortfall > 0 && (!silence || c.rounds == 1 && c.creditWanted() <= maxDatagram) {
+		b.pad(c.creditWanted())
+	}
+	b.frames[len(b.frames)-1].flags |= flagLast
+}
+
+// creditWanted is how many bytes we must send to earn the expected reply.
+func (c *call) creditWanted() int {
+	if c.replyBytes <= 0 {
+		return 0
+	}
+	size := min(c.replyBytes, MaxMessageBytes)
+	return (replyCost(size, firstPieces(size, c.class, c.window), c.to) + amplification - 1) / amplification
+}
+
+// pad grows the burst towards total bytes. A second datagram repeats the first, so that the
+// request survives the loss of either.
+func (b *burst) pad(total int) {
+	full := wireBytes(maxDatagram, b.to)
+	if total > full && len(b.frames) < maxPaddedDatagrams {
+		b.frames = append(b.frames, b.frames[0])
+	}
+	each := min((total+len(b.frames)-1)/len(b.frames), full)
+	for i := range min(len(b.frames), maxPaddedDatagrams) {
+		b.frames[i].padding = max(each-b.wireBytes(&b.frames[i]), 0)
+	}
+}

@@ -1,0 +1,70 @@
+package transport
+
+import "time"
+
+const (
+	// assumedRTT stands in until the first answer.
+	assumedRTT = 100 * time.Millisecond
+	// minResendSlack leaves a quick handler time to finish on a very short path.
+	minResendSlack = 30 * time.Millisecond
+	maxResendDelay = 4 * time.Second
+)
+
+// rttEstimate smooths round trips as RFC 6298 does. The zero value knows nothing.
+type rttEstimate struct {
+	mean, deviation time.Duration
+}
+
+func (r *rttEstimate) known() bool { return r.mean != 0 }
+
+func (r *rttEstimate) add(sample time.Duration) {
+	sample = max(sample, time.Microsecond)
+	if !r.known() {
+		r.mean, r.deviation = sample, sample/8
+		return
+	}
+	r.deviation += ((sample - r.mean).Abs() - r.deviation) / 4
+	r.mean += (sample - r.mean) / 8
+}
+
+// typicalRTT tracks the median round trip over all peers. Each sample moves it by a fixed
+// ratio, so one slow or lying peer counts no more than any other.
+type typicalRTT struct {
+	median  time.Duration
+	samples int
+}
+
+func (t *typicalRTT) add(sample time.Duration) {
+	// Early samples take large steps, to leave the first guess behind quickly.
+	t.samples = min(t.samples+1, 32)
+	step := t.median / time.Duration(t.samples+1)
+	if t.samples == 1 {
+		step = maxResendDelay
+	}
+	t.median = max(min(max(sample, t.median-step), t.median+step), 100*time.Microsecond)
+}
+
+// resendDelay is how long to wait for s before repeating ourselves. The caller holds e.mu.
+func (e *Endpoint) resendDelay(s *session) time.Duration {
+	if s.rtt.known() {
+		return min(s.rtt.mean+max(4*s.rtt.deviation, minResendSlack), maxResendDelay)
+	}
+	return min(e.typical.median+max(e.typical.median, minResendSlack), maxResendDelay)
+}
+
+// RTT returns the smoothed round trip to a peer, without its handlers' time, if one is known.
+func (e *Endpoint) RTT(id ID) (time.Duration, bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if s := e.sessions.find(id); s != nil && s.rtt.known() {
+		return s.rtt.mean, true
+	}
+	return 0, false
+}
+
+// TypicalRTT returns the median of recent round trips to all peers, or 100 ms before the first.
+func (e *Endpoint) TypicalRTT() time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.typical.median
+}

@@ -1,0 +1,220 @@
+package transport
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+)
+
+// receiveFromCaller checks a request or a pull, cheapest test first, and acts on it.
+func (e *Endpoint) receiveFromCaller(p packet, from netip.AddrPort, size int) {
+	s := e.sessionForPacket(p, from)
+	if s == nil {
+		return
+	}
+	f, authentic, ok := e.unseal(p, s)
+	if !authentic && p.kind == kindHinted {
+		e.askWho(p, from) // two pair keys may share a hint
+	}
+	if !ok {
+		return
+	}
+	if f.typ != frameRequest && f.typ != framePull {
+		e.drop(DropMalformed)
+		return
+	}
+	e.mu.Lock()
+	answer := e.serveFrame(e.sessions.use(s), p.call, &f, from, size)
+	e.mu.Unlock()
+	e.send(answer)
+}
+
+// sessionForPacket returns the session that p claims, or nil. A new one is not cached until
+// p proves authentic.
+func (e *Endpoint) sessionForPacket(p packet, from netip.AddrPort) *session {
+	e.mu.Lock()
+	var s *session
+	if p.kind == kindHinted {
+		s = e.sessions.byHint[hint(p.sender)]
+	} else {
+		s = e.sessions.find(ID(p.sender))
+	}
+	mayAgree := s == nil && p.kind == kindKeyed && e.work.allow(from, e.now())
+	e.mu.Unlock()
+
+	switch {
+	case s != nil:
+	case p.kind == kindHinted:
+		e.drop(DropUnknownSender)
+		e.askWho(p, from)
+	case !mayAgree:
+		e.drop(DropAgreementRate)
+	default:
+		var err error
+		if s, err = e.keys.newSession(ID(p.sender)); err != nil {
+			e.drop(DropUnauthentic)
+		}
+	}
+	return s
+}
+
+func (e *Endpoint) askWho(p packet, from netip.AddrPort) {
+	if e.mayAnswerStranger(from, prefixBytes) {
+		e.write(appendPrefix(nil, kindWho, p.call), from)
+	}
+}
+
+// mayAnswerStranger accounts for an answer to a packet that anyone could have made, if it can
+// be spared. Such answers never take the budget that searches need.
+func (e *Endpoint) mayAnswerStranger(to netip.AddrPort, bytes int) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	now := e.now()
+	switch {
+	case e.governor.level(now) < strangerFloor:
+		e.stats.Drops[DropOverBudget]++
+	case !e.work.allow(to, now):
+		e.stats.Drops[DropAgreementRate]++
+	default:
+		e.account(to, Membership, wireBytes(bytes, to), 0)
+		return true
+	}
+	return false
+}
+
+// serveFrame advances the exchange that f belongs to. The caller holds e.mu.
+func (e *Endpoint) serveFrame(s *session, call uint64, f *frame, from netip.AddrPort, size int) burst {
+	now := e.now()
+	e.exchanges.expire(now)
+	key := exchangeKey{sender: s.id, call: call}
+	x := e.exchanges.byKey[key]
+	isNew := x == nil
+	if isNew {
+		x = e.newExchange(key, s, f, now)
+	}
+	if x.addr != from {
+		x.addr, x.proven, x.credit = from, false, 0
+	}
+	x.credit += amplification * size
+	x.wantToken = x.wantToken || f.has(flagWantToken)
+	if f.has(flagToken) && !x.proven {
+		x.proven = e.tokens.valid(f.token, Peer{ID: s.id, Addr: from}, now)
+		x.wantToken = x.wantToken || !x.proven
+	}
+	if isNew {
+		if refusal, admitted := e.admit(x, f, now); !admitted {
+			return refusal
+		}
+	}
+
+	asked := f.typ == framePull || f.has(flagAgain) && f.has(flagLast)
+	switch {
+	case x.state == receiving && f.typ == frameRequest:
+		return e.receiveRequestPiece(x, f, now)
+	case x.state == replied:
+		return e.continueReply(x, f, asked, now)
+	case x.state == failed && asked:
+		return e.signal(x, frame{typ: x.failure})
+	case x.state == handling && asked:
+		return e.status(x)
+	default:
+		return burst{}
+	}
+}
+
+func (e *Endpoint) newExchange(key exchangeKey, s *session, f *frame, now time.Duration) *exchange {
+	x := &exchange{key: key, peer: s, class: f.class, priority: f.class, window: min(f.window, maxWindow)}
+	if f.typ != frameRequest {
+		return x
+	}
+	x.handler = e.handlers[f.code]
+	if f.class == Membership {
+		// Membership always goes, so the caller's word is not enough.
+		x.priority = x.handler.class
+	}
+	if !f.has(flagAgain) {
+		x.startedAt = now
+	}
+	return x
+}
+
+// admit decides whether a new exchange may begin, and if not, what its caller is told.
+func (e *Endpoint) admit(x *exchange, f *frame, now time.Duration) (refusal burst, admitted bool) {
+	level := e.governor.level(now)
+	switch {
+	case level <= 0 && (x.priority != Membership || !x.peer.known() && level <= upkeepOverdraft):
+		e.stats.Drops[DropOverBudget]++
+		return burst{}, false
+	case e.governor.overShare(now, x.peer, x.priority):
+		e.stats.Drops[DropOverShare]++
+		if e.governor.ignoresRefusals(now, x.peer, x.priority) {
+			return burst{}, false
+		}
+		return e.signal(x, frame{typ: frameBusy}), false
+	case f.typ == framePull || x.peer.isRetired(x.key.call):
+		e.stats.Drops[DropReplay]++
+		return e.signal(x, frame{typ: frameStale}), false
+	case x.handler.serve == nil:
+		return e.signal(x, frame{typ: frameRefused}), false
+	default:
+		return burst{}, true
+	}
+}
+
+func (e *Endpoint) receiveRequestPiece(x *exchange, f *frame, now time.Duration) burst {
+	x.request.add(f)
+	x.received = x.request.have
+	if f.has(flagAgain) {
+		x.startedAt = 0
+	}
+	if !x.request.complete() {
+		e.exchanges.park(x, now)
+		if f.has(flagLast) {
+			return e.status(x)
+		}
+		return burst{}
+	}
+
+	request := x.request.message
+	x.request = assembly{}
+	if !e.exchanges.startHandler(x) {
+		e.stats.Drops[DropHandlersFull]++
+		return e.fail(x, frameBusy)
+	}
+	x.state = handling
+	e.stats.Served++
+	from := Peer{ID: x.key.sender, Addr: x.addr}
+	e.running.Go(func() { e.handle(x, from, request) })
+	return burst{}
+}
+
+// handle runs x's handler and sends the start of its reply.
+func (e *Endpoint) handle(x *exchange, from Peer, request []byte) {
+	reply, err := x.handler.serve(e.ctx, from, request)
+	if err == nil {
+		err = e.payForReply(x, len(reply))
+	}
+
+	var answer burst
+	e.mu.Lock()
+	e.exchanges.endHandler(x)
+	switch {
+	case errors.Is(err, ErrSilent) || e.ctx.Err() != nil:
+		x.state = silent
+		e.exchanges.park(x, e.now())
+	case errors.Is(err, ErrBusy):
+		answer = e.fail(x, frameBusy)
+	case err != nil:
+		answer = e.fail(x, frameRefused)
+	default:
+		answer = e.beginReply(x, reply)
+	}
+	e.mu.Unlock()
+	e.send(answer)
+}
+
+func (e *Endpoint) fail(x *exchange, failure frameType) burst {
+	x.state, x.failure = failed, failure
+	e.exchanges.park(x, e.now())
+	return e.signal(x, frame{typ: failure})
+}
