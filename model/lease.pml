@@ -1,0 +1,334 @@
+/*
+ * Leases and replica changes for one key and one post, with sets of three and
+ * a quorum of two. docs/model.md explains the rules and the bounds.
+ *
+ * Property: a peer that answers without the partial flag holds the post if the
+ * post was saved before that peer's lease began.
+ *
+ * Groups of peers and lists of sets are bit masks. -DWITHOUT=RULE takes one
+ * rule out, and the property must then fail.
+ */
+
+#define SAME_SET_ACKS     1
+#define ACK_WHEN_SETTLED  2
+#define ACK_UNDER_LEASE   3
+#define REMEMBER_SETS     4
+#define SAME_SET_REPORTS  5
+#define EVERY_OPEN_LIST   6
+#define ROOTED_MEMBER     7
+#define FRESH_POLLS       8
+#define OLDEST_POLL       9
+#define STEADY_WITNESSES 10
+#define RESTART_SILENCE  11
+#define FORCE_WAITS      12
+#define FORCE_ONLY_LOST  13
+#define FLAG_OWED        14
+#define INHERIT_OWED     15
+#define LEARN_EVICTION   16
+#define DROP_WHEN_HELD   17
+#ifndef WITHOUT
+#define WITHOUT 0
+#endif
+#define rule(r) (WITHOUT != r)
+
+/* Bounds. Polls, renewals and acknowledgements are not limited in number. */
+#ifndef PEERS
+#define PEERS 4     /* 4 or 5 */
+#endif
+#ifndef CHANGES
+#define CHANGES 4   /* changes of view, all peers together */
+#endif
+#ifndef SLOW
+#define SLOW 0      /* peers at a time whose polls are spread over time */
+#endif
+#ifndef RESTARTS
+#define RESTARTS 0  /* the first may bring back an old disk */
+#endif
+#ifndef DROPS
+#define DROPS 0     /* former replicas that drop the range */
+#endif
+#ifndef CUTS
+#define CUTS 0      /* 0 or 1 */
+#endif
+
+/* Set s is the three peers from s on: 0 = {0,1,2}, 1 = {1,2,3}, 2 = {2,3,4}. */
+#define SETS         (PEERS - 2)
+#define members(s)   (7 << (s))
+#define one(i)       (1 << (i))
+#define has(mask, i) (((mask) >> (i)) & 1)
+#define majority(group, s) has(232, ((group) >> (s)) & 7) /* 232: bits 3, 5, 6 and 7 */
+#define whole(group, s)    ((((group) >> (s)) & 7) == 7)
+#define SMALL_SIDE   3 /* a cut takes peers 0 and 1, most of the founding set */
+
+typedef Peer {
+	unsigned named : 2;
+	unsigned open : 3;
+	unsigned owed : 3;
+	bit rooted;
+	bit steady;
+	bit holds;  /* the post */
+	bit leased  /* lapses only at a restart or a cut, which allows the most */
+}
+
+/* The reports that one peer has gathered. */
+typedef Polls {
+	Peer report[PEERS];
+	byte owner; /* a mask of one peer, or 0 when unused */
+	byte heard;
+	bit due     /* the post was saved before the oldest poll began */
+}
+
+Peer peer[PEERS];
+Polls polls[SLOW + 1]; /* polls[SLOW] serves renewals that take a single step */
+Peer backup;
+byte backupOf;
+byte acks, ackSet;
+bit saved;
+byte changes, restarts, drops;
+byte cutOff;  /* peers on the small side that have not rejoined */
+byte lapsed;  /* those of them whose wide-network lease has run out */
+byte evicted; /* those of them that a forced set has left out */
+bit wasCut;
+bit founded;
+
+hidden byte i, x, lists, witnesses, firm, unmet, unmetOwed, inherited, anyRooted, anyHolds;
+
+#define me         peer[_pid]
+#define reaches(q) (has(cutOff, _pid) == has(cutOff, q))
+#define agrees(q)  (peer[q].named == me.named || !rule(SAME_SET_REPORTS))
+
+inline copy(dst, src) {
+	dst.named = src.named; dst.open = src.open; dst.owed = src.owed;
+	dst.rooted = src.rooted; dst.steady = src.steady; dst.holds = src.holds
+}
+
+inline erase(slot) {
+	slot.named = 0; slot.open = 0; slot.owed = 0; slot.rooted = 0; slot.steady = 0; slot.holds = 0
+}
+
+inline forgetPolls(box) {
+	for (i : 0 .. PEERS - 1) { erase(polls[box].report[i]) }
+	polls[box].owner = 0; polls[box].heard = 0; polls[box].due = 0
+}
+
+inline forgetMyPolls() {
+	for (x : 0 .. SLOW) {
+		if
+		:: polls[x].owner == one(_pid) -> forgetPolls(x)
+		:: else
+		fi
+	}
+}
+
+inline poll(box, q) {
+	if
+	:: polls[box].heard == 0 -> polls[box].owner = one(_pid); polls[box].due = saved
+	:: else
+	fi;
+	polls[box].heard = polls[box].heard | one(q);
+	copy(polls[box].report[q], peer[q])
+}
+
+inline name(set) {
+	me.named = set;
+	me.open = (rule(REMEMBER_SETS) -> me.open | one(set) : one(set));
+	if
+	:: rule(FRESH_POLLS) -> forgetMyPolls()
+	:: else
+	fi
+}
+
+/*
+ * weigh finds the sets that the reports in polls[box] leave unsatisfied. Any poll
+ * may be lost, so trying every group of reports covers the greatest group too.
+ */
+inline weigh(box) {
+	lists = 0; inherited = 0; anyRooted = 0; anyHolds = 0; unmet = 0;
+	for (i : 0 .. PEERS - 1) {
+		if
+		:: has(polls[box].heard, i) ->
+			lists = lists | (rule(EVERY_OPEN_LIST) || i == _pid -> polls[box].report[i].open : 0);
+			inherited = inherited | (rule(INHERIT_OWED) || i == _pid -> polls[box].report[i].owed : 0);
+			anyRooted = anyRooted | polls[box].report[i].rooted;
+			anyHolds = anyHolds | polls[box].report[i].holds
+		:: else
+		fi
+	}
+	for (x : 0 .. SETS - 1) {
+		witnesses = 0; firm = 0;
+		for (i : x .. x + 2) {
+			if
+			:: has(polls[box].heard, i) && (polls[box].report[i].rooted || has(polls[box].report[i].open, x)) ->
+				witnesses = witnesses | one(i);
+				firm = firm | (polls[box].report[i].steady || !rule(STEADY_WITNESSES) -> one(i) : 0)
+			:: else
+			fi
+		}
+		unmet = unmet | (majority(firm, x) || whole(witnesses, x) -> 0 : one(x))
+	}
+	unmetOwed = unmet & inherited;
+	unmet = unmet & lists
+}
+
+/*
+ * Forcing is safe only past sets that cannot renew: here, the founding set while
+ * most of it is cut off. A group with no rooted member cannot name the sets it
+ * passes, and depends on the same condition.
+ */
+#define passesOnlyLostSets (cutOff == SMALL_SIDE && (unmet & ~one(0)) == 0)
+
+#define mayForce(box) (CUTS && !has(cutOff, _pid) && majority(polls[box].heard, me.named) && \
+	(lapsed == cutOff || !rule(FORCE_WAITS)) && \
+	(passesOnlyLostSets || !rule(FORCE_ONLY_LOST)))
+
+#define answersUnflagged (me.rooted && (me.owed == 0 || !rule(FLAG_OWED)) && \
+	has(members(me.named), _pid) && !has(lapsed, _pid))
+
+inline renew(box) {
+	poll(box, _pid);
+	weigh(box);
+	if
+	:: (unmet == 0 && (anyRooted || !rule(ROOTED_MEMBER))) || mayForce(box) ->
+		me.owed = (unmet == 0 && unmetOwed == 0 && anyRooted -> 0 : inherited | unmet);
+		evicted = evicted | (unmet == 0 && anyRooted -> 0 : cutOff & ~members(me.named));
+		me.open = one(me.named);
+		me.rooted = anyRooted || !rule(ROOTED_MEMBER);
+		me.steady = 1;
+		me.leased = 1;
+		me.holds = me.holds | anyHolds;
+		printf("peer %d renews set %d from group %d, owing %d\n", _pid, me.named, polls[box].heard, me.owed);
+		assert(!answersUnflagged || me.holds || !(rule(OLDEST_POLL) -> polls[box].due : saved))
+	:: else
+	fi;
+	forgetPolls(box)
+}
+
+inline acknowledge() {
+	me.holds = 1;
+	acks = acks | one(_pid);
+	ackSet = me.named;
+	printf("peer %d acknowledges in set %d\n", _pid, me.named);
+	if
+	:: acks != one(_pid) -> saved = 1; acks = 0; ackSet = 0
+	:: else
+	fi
+}
+
+/*
+ * A restarted peer keeps silent until its earlier reports and acknowledgements
+ * are too old to count, so here they vanish with the restart.
+ */
+inline restart() {
+	restarts++;
+	me.steady = 0; me.leased = 0;
+	forgetMyPolls();
+	if
+	:: rule(RESTART_SILENCE) ->
+		acks = acks & ~one(_pid);
+		for (x : 0 .. SLOW) {
+			polls[x].heard = polls[x].heard & ~one(_pid);
+			erase(polls[x].report[_pid])
+		}
+	:: else
+	fi
+}
+
+#define settled(q, s) (peer[q].leased && peer[q].open == one(s) && peer[q].owed == 0)
+#define tookOver(q, s) (settled(q, s) && (peer[q].holds >= me.holds || !rule(DROP_WHEN_HELD)))
+#define handedOver(s) (tookOver(s, s) + tookOver(s + 1, s) + tookOver(s + 2, s) >= 2)
+
+#define CHANGE_VIEW(s) \
+	:: d_step { s < SETS && s != me.named && changes < CHANGES -> \
+		changes++; name(s); printf("peer %d names set %d\n", _pid, s) }
+
+#define REJOIN(s) \
+	:: d_step { has(cutOff, _pid) && \
+		(has(evicted, _pid) && rule(LEARN_EVICTION) -> !has(members(s), _pid) : s == me.named) -> \
+		name(s); \
+		cutOff = cutOff & ~one(_pid); lapsed = lapsed & cutOff; evicted = evicted & cutOff; \
+		printf("peer %d rejoins, naming set %d\n", _pid, s) }
+
+#define pollable(q) (q < PEERS && q != _pid && reaches(q) && agrees(q))
+
+#define MAYBE_POLL(q) \
+	if \
+	:: d_step { pollable(q) -> poll(SLOW, q) } \
+	:: true \
+	fi
+
+#define POLL_SLOWLY(box, q) \
+	:: d_step { box < SLOW && pollable(q) && !has(polls[box].heard, q) && \
+		(polls[box].owner == 0 || polls[box].owner == one(_pid)) -> \
+		poll(box, q); printf("peer %d polls peer %d\n", _pid, q) }
+
+#define SLOW_RENEWAL(box) \
+	POLL_SLOWLY(box, 0) POLL_SLOWLY(box, 1) POLL_SLOWLY(box, 2) POLL_SLOWLY(box, 3) POLL_SLOWLY(box, 4) \
+	:: d_step { box < SLOW && polls[box].owner == one(_pid) -> renew(box) }
+
+active [PEERS] proctype replica() {
+	founded;
+end:	do
+	CHANGE_VIEW(0) CHANGE_VIEW(1) CHANGE_VIEW(2)
+
+	:: atomic {
+		MAYBE_POLL(0); MAYBE_POLL(1); MAYBE_POLL(2); MAYBE_POLL(3); MAYBE_POLL(4);
+		d_step { renew(SLOW); skip }
+	}
+#if SLOW > 0
+	SLOW_RENEWAL(0)
+#endif
+#if SLOW > 1
+	SLOW_RENEWAL(1)
+#endif
+
+	:: d_step {
+		!saved && !has(acks, _pid) && has(members(me.named), _pid) &&
+		(acks == 0 || ackSet == me.named || !rule(SAME_SET_ACKS)) &&
+		(me.open == one(me.named) || !rule(ACK_WHEN_SETTLED)) &&
+		((me.leased && !has(lapsed, _pid)) || !rule(ACK_UNDER_LEASE)) ->
+		acknowledge()
+	}
+
+#if RESTARTS > 0
+	:: d_step { restarts == 0 && backupOf == 0 -> backupOf = one(_pid); copy(backup, me) }
+	:: d_step {
+		restarts == 0 && backupOf == one(_pid) ->
+		copy(me, backup); erase(backup); backupOf = 0; restart();
+		printf("peer %d restarts from an old disk\n", _pid)
+	}
+	:: d_step {
+		restarts > 0 && restarts < RESTARTS && me.steady ->
+		restart(); printf("peer %d restarts\n", _pid)
+	}
+#endif
+
+#if DROPS > 0
+	:: d_step {
+		drops < DROPS && !has(members(me.named), _pid) && me.rooted &&
+		settled(_pid, me.named) && handedOver(me.named) ->
+		drops++; me.rooted = 0; me.leased = 0; me.holds = 0; forgetMyPolls();
+		printf("peer %d drops the range\n", _pid)
+	}
+#endif
+
+#if CUTS > 0
+	:: d_step { _pid == 0 && !wasCut -> wasCut = 1; cutOff = SMALL_SIDE; printf("the cut begins\n") }
+	:: d_step { _pid == 0 && lapsed != cutOff -> lapsed = cutOff; printf("the small side's leases lapse\n") }
+	REJOIN(0) REJOIN(1) REJOIN(2)
+#endif
+	od
+}
+
+/* Set 0 founded the network. Each later peer is a newcomer that names the last set. */
+init {
+	d_step {
+		for (i : 0 .. PEERS - 1) {
+			peer[i].named = (i < 3 -> 0 : SETS - 1);
+			peer[i].open = one(peer[i].named);
+			peer[i].rooted = i < 3;
+			peer[i].leased = i < 3;
+			peer[i].steady = 1
+		}
+		founded = 1
+	}
+}

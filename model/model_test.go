@@ -1,0 +1,150 @@
+// Package model checks the Promela models of the replica protocols with spin.
+package model
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A scenario is a model with its bounds. It must hold as it is, and fail without each of its rules.
+type scenario struct {
+	name, file string
+	bounds     []string
+	rules      []string
+}
+
+var scenarios = []scenario{
+	{"cut", "lease.pml", []string{"PEERS=5", "CUTS=1", "CHANGES=2"},
+		[]string{"FORCE_WAITS", "FORCE_ONLY_LOST", "FLAG_OWED", "INHERIT_OWED", "LEARN_EVICTION"}},
+	{"newcomers", "lease.pml", []string{"PEERS=5", "CHANGES=4"},
+		[]string{"ROOTED_MEMBER", "ACK_UNDER_LEASE"}},
+	{"views", "lease.pml", []string{"DROPS=2", "CHANGES=7"},
+		[]string{"SAME_SET_ACKS", "ACK_WHEN_SETTLED", "REMEMBER_SETS", "SAME_SET_REPORTS", "EVERY_OPEN_LIST", "DROP_WHEN_HELD"}},
+	{"slow polls", "lease.pml", []string{"SLOW=1", "CHANGES=3"},
+		[]string{"FRESH_POLLS", "OLDEST_POLL"}},
+	{"restarts", "lease.pml", []string{"RESTARTS=3", "CHANGES=3"},
+		[]string{"STEADY_WITNESSES", "RESTART_SILENCE"}},
+	{"hand-over", "handover.pml", nil,
+		[]string{"REDIRECT", "FACT_BEFORE_CHILD", "DROP_WHEN_SAVED", "DROP_WAITS", "READ_PARENT", "READ_CHILD"}},
+}
+
+var (
+	ruleUse     = regexp.MustCompile(`\brule\(([A-Z_]+)\)`)
+	statesFound = regexp.MustCompile(`\S+ states, stored`)
+	cutShort    = regexp.MustCompile(`search depth too small|Search not completed|out of memory`)
+)
+
+func TestProtocolsHold(t *testing.T) {
+	requireSpin(t)
+	t.Parallel()
+	for _, s := range scenarios {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			dir, report := verify(t, s.file, s.bounds, "-O2")
+			if !strings.Contains(report, "errors: 0") || cutShort.MatchString(report) {
+				t.Fatalf("%s\n%s", report, replay(t, dir, s.file, s.bounds))
+			}
+			t.Log(statesFound.FindString(report))
+		})
+	}
+}
+
+func TestEachRuleIsNeeded(t *testing.T) {
+	requireSpin(t)
+	t.Parallel()
+	for _, s := range scenarios {
+		for _, rule := range s.rules {
+			t.Run(rule, func(t *testing.T) {
+				t.Parallel()
+				// A mutant fails early in the search, so compiling takes most of the time.
+				_, report := verify(t, s.file, append(slices.Clone(s.bounds), "WITHOUT="+rule), "-O0")
+				if !strings.Contains(report, "assertion violated") {
+					t.Fatalf("%s holds without %s:\n%s", s.file, rule, report)
+				}
+			})
+		}
+	}
+}
+
+func TestEachRuleHasAMutant(t *testing.T) {
+	listed := map[string][]string{}
+	for _, s := range scenarios {
+		listed[s.file] = append(listed[s.file], s.rules...)
+	}
+	for file, rules := range listed {
+		for _, use := range ruleUse.FindAllSubmatch(read(t, file), -1) {
+			if rule := string(use[1]); !slices.Contains(rules, rule) {
+				t.Errorf("no scenario takes %s out of %s", rule, file)
+			}
+		}
+	}
+}
+
+func requireSpin(t *testing.T) {
+	t.Helper()
+	if _, err := exec.LookPath("spin"); err != nil {
+		if os.Getenv("CI") != "" {
+			t.Fatal("CI needs spin on PATH")
+		}
+		t.Skip("spin is not on PATH; install it (Debian: apt-get install spin) to check the models")
+	}
+}
+
+// verify searches every state of a model, and returns its working folder and the verifier's report.
+func verify(t *testing.T, file string, defines []string, optimize string) (dir, report string) {
+	t.Helper()
+	dir = t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, file), read(t, file), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	run(t, dir, "spin", spinArguments(defines, "-a", file)...)
+	run(t, dir, "cc", optimize, "-w", "-DSAFETY", "-DNOREDUCE", "-DNOFAIR", "-o", "pan", "pan.c")
+	// -E: the models end wherever their bounds run out, which is no deadlock.
+	return dir, run(t, dir, filepath.Join(dir, "pan"), "-E", "-n", "-w22")
+}
+
+// replay tells the steps that led to a failure.
+func replay(t *testing.T, dir, file string, defines []string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), "spin", spinArguments(defines, "-t", "-T", "-B", file)...)
+	command.Dir = dir
+	steps, err := command.CombinedOutput()
+	if err != nil {
+		return fmt.Sprintf("%s(%v)", steps, err)
+	}
+	return string(steps)
+}
+
+func spinArguments(defines []string, rest ...string) []string {
+	var arguments []string
+	for _, define := range defines {
+		arguments = append(arguments, "-D"+define)
+	}
+	return append(arguments, rest...)
+}
+
+func run(t *testing.T, dir, program string, arguments ...string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), program, arguments...)
+	command.Dir = dir
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", command, err, output)
+	}
+	return string(output)
+}
+
+func read(t *testing.T, file string) []byte {
+	t.Helper()
+	content, err := os.ReadFile(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return content
+}
