@@ -39,7 +39,7 @@ type Host struct {
 	up, down pipe
 	sentTo   map[netip.AddrPort]time.Duration // the NAT's table
 	pruneAt  time.Duration
-	upload   []uint32
+	sent     int64
 	drops    Drops
 }
 
@@ -96,12 +96,11 @@ func (h *Host) Unplug() {
 	}
 }
 
-// Upload returns the bytes, headers included, that the host offered to its
-// link in each second since Network.Start, up to the last in which it sent.
-func (h *Host) Upload() []uint32 {
+// Sent returns the bytes, headers included, that the host has offered to its link.
+func (h *Host) Sent() int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return slices.Clone(h.upload)
+	return h.sent
 }
 
 // Drops returns the host's counts of discarded packets.
@@ -130,7 +129,7 @@ func (h *Host) depart(size int, to netip.AddrPort, open bool) (delays [2]time.Du
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now, link := h.net.now(), &h.link
-	h.meter(now, size)
+	h.sent += int64(size + HeaderBytes)
 	if size+HeaderBytes > MTU {
 		h.drops.Oversize++
 		return delays, 0
@@ -164,14 +163,6 @@ func (h *Host) depart(size int, to netip.AddrPort, open bool) (delays [2]time.Du
 }
 
 func (h *Host) chance(p float64) bool { return p > 0 && h.rng.Float64() < p }
-
-func (h *Host) meter(now time.Duration, size int) {
-	second := int(now / time.Second)
-	if missing := second + 1 - len(h.upload); missing > 0 {
-		h.upload = append(h.upload, make([]uint32, missing)...)
-	}
-	h.upload[second] += uint32(size + HeaderBytes)
-}
 
 func (h *Host) openNAT(now time.Duration, to netip.AddrPort) {
 	if h.sentTo == nil {

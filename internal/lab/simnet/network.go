@@ -43,9 +43,6 @@ func NewSockets(seed uint64) *Network {
 	return n
 }
 
-// Start is the time from which Host.Upload counts seconds.
-func (n *Network) Start() time.Time { return n.start }
-
 // Add adds a host at a free address: a private one in memory, and a loopback
 // one on sockets. Only sockets can fail.
 func (n *Network) Add(link Link) (*Host, error) { return n.AddAt(netip.AddrPort{}, link) }

@@ -64,7 +64,7 @@ func TestPathCrossesBothLinksInOrder(t *testing.T) {
 		if got, last := drain(b); len(got) != 100 || !slices.IsSorted(got) || last != 50*ms {
 			t.Errorf("got %v, the last after %v", got, last)
 		}
-		if got := a.Host().Upload(); !slices.Equal(got, []uint32{100 * (10 + HeaderBytes)}) {
+		if got := a.Host().Sent(); got != 100*(10+HeaderBytes) {
 			t.Errorf("upload %v", got)
 		}
 	})
@@ -173,5 +173,30 @@ func TestSocketsJoinSeparateNetworks(t *testing.T) {
 	_ = b.SetReadDeadline(start)
 	if _, _, err := b.ReadFromUDPAddrPort(nil); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("read past the deadline: %v", err)
+	}
+}
+
+func TestRelayShowsProcessesTheirPublicAddresses(t *testing.T) {
+	relay := NewRelay(New(1))
+	defer relay.Close()
+	var hosts [2]*Host
+	var processes [2]*net.UDPConn
+	for i := range hosts {
+		s, private, err := bind(netip.AddrPort{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.close()
+		if hosts[i], err = relay.Add(Link{Delay: ms}); err != nil {
+			t.Fatal(err)
+		}
+		relay.Attach(hosts[i], private)
+		processes[i] = s.udp
+	}
+	_, _ = processes[0].WriteToUDPAddrPort([]byte("hello"), hosts[1].Addr())
+	_ = processes[1].SetReadDeadline(time.Now().Add(time.Minute))
+	n, from, err := processes[1].ReadFromUDPAddrPort(make([]byte, MTU))
+	if err != nil || n != 5 || from != hosts[0].Addr() || hosts[0].Sent() != 5+HeaderBytes {
+		t.Errorf("read %d bytes from %v: %v", n, from, err)
 	}
 }

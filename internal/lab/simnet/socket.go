@@ -55,7 +55,8 @@ func (s *socket) read(deliver func(datagram []byte, from netip.AddrPort)) {
 
 func (s *socket) serve(h *Host) {
 	s.read(func(datagram []byte, from netip.AddrPort) {
-		if len(datagram) >= delayBytes {
+		// The sender may be on another machine, which knows nothing of our cuts.
+		if _, open := h.net.route(from, h.addr); open && len(datagram) >= delayBytes {
 			delay := time.Duration(binary.BigEndian.Uint32(datagram)) * time.Microsecond
 			h.receive(datagram[delayBytes:], from, delay)
 		}

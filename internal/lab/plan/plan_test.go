@@ -1,0 +1,92 @@
+package plan
+
+import (
+	"iter"
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/scenario"
+)
+
+func mustPlan(t *testing.T, s scenario.Settings) *Plan {
+	t.Helper()
+	if err := s.Check(); err != nil {
+		t.Fatal(err)
+	}
+	p, err := New(s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func TestTheStormHasItsShares(t *testing.T) {
+	s, err := scenario.Load("storm")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Peers, s.For = 10000, 30*time.Minute
+	p := mustPlan(t, s)
+	if !reflect.DeepEqual(p, mustPlan(t, s)) {
+		t.Error("the same settings gave two plans")
+	}
+	expect := func(what string, want float64, is func(int, Peer) bool) {
+		n := 0
+		for i, peer := range p.Peers[:s.Peers] {
+			if is(i, peer) {
+				n++
+			}
+		}
+		if got := float64(n) / float64(s.Peers); math.Abs(got-want) > want*0.12 {
+			t.Errorf("%s: share %.3f, want %.3f", what, got, want)
+		}
+	}
+	awayAt := func(at time.Duration, spans func(int) iter.Seq[Span]) func(int, Peer) bool {
+		return func(i int, _ Peer) bool {
+			return slices.ContainsFunc(slices.Collect(spans(i)), func(s Span) bool { return s.From <= at && at < s.To })
+		}
+	}
+	expect("NAT", 0.5, func(_ int, p Peer) bool { return p.Link.NAT })
+	expect("hostile and reachable", 0.025, func(_ int, p Peer) bool { return p.Hostile > 0 && !p.Link.NAT })
+	expect("delay below the median", 0.5, func(_ int, p Peer) bool { return p.Link.Delay < medianDelay })
+	expect("leaving", 0.1, func(_ int, p Peer) bool { return p.Leaves != Never })
+	for _, at := range []time.Duration{0, 10 * time.Minute} {
+		expect("frozen", 0.05, awayAt(at, p.Stalls))
+		expect("asleep", 0.15, awayAt(at, p.Naps))
+	}
+	if joiners := len(p.Peers) - s.Peers; joiners < 900 || joiners > 1100 {
+		t.Errorf("%d joiners, want about 1000", joiners)
+	}
+}
+
+func TestSchedulesCoverEveryFault(t *testing.T) {
+	seen, longest := map[string]bool{}, time.Duration(0)
+	for seed := range uint64(300) {
+		p := mustPlan(t, Schedule(seed))
+		if p.Beyond && !p.Settings.Beyond {
+			t.Errorf("seed %d goes beyond the promise unasked", seed)
+		}
+		for _, f := range p.Faults {
+			seen[string(f.Kind)], longest = true, max(longest, f.Span)
+			if f.At+f.Span > p.Settings.For {
+				t.Errorf("seed %d: %+v outlasts the traffic", seed, f)
+			}
+		}
+	}
+	if len(seen) != len(Kinds()) || longest != time.Hour {
+		t.Errorf("saw %v, the longest for %v", seen, longest)
+	}
+}
+
+func TestImpossibleFaultsAreRefused(t *testing.T) {
+	for _, name := range []string{"meteor", string(DiskFull), string(ClockJump)} {
+		s := Schedule(1)
+		s.Mode, s.Faults = scenario.Process, []string{name}
+		if _, err := New(s); err == nil {
+			t.Errorf("%s was accepted for processes", name)
+		}
+	}
+}

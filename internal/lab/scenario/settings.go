@@ -1,0 +1,199 @@
+// Package scenario holds the settings of a lab run, and reads them from files.
+package scenario
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/network"
+)
+
+// The values of Settings.Mode.
+const (
+	Virtual = "virtual"
+	Packed  = "packed"
+	Process = "process"
+)
+
+// The values of Settings.Links.
+const (
+	PerfectLinks = "perfect"
+	StormLinks   = "storm"
+	DoubledLinks = "doubled"
+)
+
+// The values of Settings.Event.
+const (
+	NoEvent       = "none"
+	StormEvent    = "storm"
+	DoublingEvent = "doubling"
+	AbsoluteEvent = "absolute"
+	UntidyEvents  = "untidy"
+)
+
+// The values of Settings.Disks and Settings.Start.
+const (
+	MemoryDisks   = "memory"
+	FileDisks     = "files"
+	PreparedStart = "prepared"
+	JoinStart     = "join"
+)
+
+// Settings is everything that decides a run. The table in define says what each means.
+type Settings struct {
+	Name  string
+	Seed  uint64
+	Peers int
+	Load  float64
+	For   time.Duration
+	Posts string
+
+	Mode, Disks, Start string
+	Cold               bool
+	Rate               string
+	Work               int
+
+	Links                                 string
+	NAT, Stalls, Sleepers, Churn, Hostile float64
+	Event                                 string
+	Data                                  int
+
+	Idle, Warmup, Steady time.Duration
+	Exodus               float64
+	LongLists, LongList  int
+	Import               int
+	Burst                bool
+
+	Faults       []string
+	FaultGap     time.Duration
+	LongestPause time.Duration
+	Beyond       bool
+
+	Settle                                time.Duration
+	AuditPosts, AuditSearches, AuditPages int
+	Drill                                 bool
+}
+
+// Defaults returns the settings that a scenario file starts from: a network in good shape.
+func Defaults() Settings {
+	return Settings{
+		Seed: 1, Load: 1, For: 3 * time.Minute,
+		Mode: Packed, Disks: MemoryDisks, Start: PreparedStart, Rate: "30/1m",
+		Links: PerfectLinks, Event: NoEvent,
+		Warmup: 10 * time.Second, LongList: 1_000_000,
+		FaultGap: 20 * time.Second, LongestPause: time.Minute,
+		Settle: 2 * time.Minute, AuditPosts: 5000, AuditSearches: 200, AuditPages: 2,
+	}
+}
+
+// define binds every setting to its name and meaning.
+func (s *Settings) define() *flag.FlagSet {
+	f := flag.NewFlagSet("settings", flag.ContinueOnError)
+	f.Uint64Var(&s.Seed, "seed", s.Seed, "decides the peers, links, faults and traffic")
+	f.Var(count{&s.Peers}, "peers", "peers at the start; 0 fits the machine")
+	f.Float64Var(&s.Load, "load", s.Load, "multiplies the true rates: 0.075 searches and 0.0125 posts a second a peer")
+	f.Var(span{&s.For}, "for", "how long the traffic lasts")
+	f.StringVar(&s.Posts, "posts", s.Posts, "JSON lines with a text field, gzipped or not; empty makes up posts")
+
+	f.Var(choice{&s.Mode, []string{Virtual, Packed, Process}}, "mode", "how the peers run: virtual, packed or process")
+	f.Var(choice{&s.Disks, []string{MemoryDisks, FileDisks}}, "disks", "the stores of packed peers: memory or files")
+	f.Var(choice{&s.Start, []string{PreparedStart, JoinStart}}, "start", "prepared tables and stores, or the real join protocol: prepared or join")
+	f.Var(toggle{&s.Cold}, "cold", "reuse sessions and address proofs no more often than among 400,000 peers")
+	f.StringVar(&s.Rate, "rate", s.Rate, "the network's publishes per identity")
+	f.Var(count{&s.Work}, "work", "the network's proof-of-work bits")
+
+	f.Var(choice{&s.Links, []string{PerfectLinks, StormLinks, DoubledLinks}}, "links",
+		"perfect; storm (20 ms median access delay, 1% loss, 5 Mbit/s up, 20 down); or doubled (twice that delay)")
+	f.Var(share{&s.NAT, 0.9}, "nat", "share of peers behind NAT")
+	f.Var(share{&s.Stalls, 0.9}, "stalls", "share of peers frozen at any moment, for 2 to 10 s each")
+	f.Var(share{&s.Sleepers, 0.9}, "sleepers", "share of peers asleep at any moment, for 30 s to 5 min each")
+	f.Var(share{&s.Churn, 100}, "churn", "share of peers that leave silently each hour; as many join")
+	f.Var(share{&s.Hostile, 0.9}, "hostile", "share of hostile peers, split evenly among the behaviours")
+	f.Var(choice{&s.Event, []string{NoEvent, StormEvent, DoublingEvent, AbsoluteEvent, UntidyEvents}}, "event",
+		"none; storm (40% of searches, 30% of posts); doubling (storm, then twice that); absolute (12,000 and 1,500 a second); untidy")
+	f.Var(count{&s.Data}, "data", "posts a peer, spread over the past year and loaded beforehand")
+
+	f.Var(span{&s.Idle}, "idle", "quiet time before the warm-up, in which upkeep is measured")
+	f.Var(span{&s.Warmup}, "warmup", "time before the traffic, in which stalls and naps set in")
+	f.Var(span{&s.Steady}, "steady", "traffic before churn begins, to compare the rest with")
+	f.Var(share{&s.Exodus, 0.9}, "exodus", "share of peers that leave within one minute, a third of the way in")
+	f.Var(count{&s.LongLists}, "long-lists", "words whose lists have full length")
+	f.Var(count{&s.LongList}, "long-list", "postings in each of those lists")
+	f.Var(count{&s.Import}, "import", "backdated posts published through the API during the traffic; 5% are deleted")
+	f.Var(toggle{&s.Burst}, "burst", "one author publishes three times the rate at once")
+
+	f.Var(list{&s.Faults}, "faults", "kinds of fault to draw from, with commas; or all, or none")
+	f.Var(span{&s.FaultGap}, "fault-gap", "mean time from one fault's start to the next")
+	f.Var(span{&s.LongestPause}, "longest-pause", "the longest pause fault")
+	f.Var(toggle{&s.Beyond}, "beyond", "faults may lose three or more replicas of a shard for good")
+
+	f.Var(span{&s.Settle}, "settle", "the longest wait for the network to recover before the audit")
+	f.Var(count{&s.AuditPosts}, "audit-posts", "the most posts of the run that the audit looks for; 0 for all")
+	f.Var(count{&s.AuditSearches}, "audit-searches", "ordinary searches in the audit")
+	f.Var(count{&s.AuditPages}, "audit-pages", "pages read of each; 0 reads to the end")
+	f.Var(toggle{&s.Drill}, "drill", "repeat the audit after killing two replicas, and after restarting every peer")
+	return f
+}
+
+// Set changes one setting.
+func (s *Settings) Set(name, value string) error {
+	setting := s.define().Lookup(name)
+	if setting == nil {
+		return fmt.Errorf("there is no setting %q; `murmur-lab settings` lists them", name)
+	}
+	if err := setting.Value.Set(value); err != nil {
+		return fmt.Errorf("%s cannot be %q: %w", name, value, err)
+	}
+	return nil
+}
+
+// Check reports settings that are out of range or that contradict each other.
+func (s *Settings) Check() error {
+	if _, _, err := network.ParseRate(s.Rate); err != nil {
+		return err
+	}
+	switch {
+	case s.Peers < 5:
+		return errors.New("a run needs at least 5 peers")
+	case float64(s.Peers)*(1-s.NAT) < 5:
+		return errors.New("a run needs at least 5 peers that are not behind NAT")
+	case !(s.Load > 0) || math.IsInf(s.Load, 0):
+		return errors.New("load must be above 0")
+	case s.For < time.Second:
+		return errors.New("the traffic must last a second or more")
+	case s.Steady >= s.For:
+		return errors.New("steady must be shorter than the traffic")
+	case s.FaultGap < time.Second || s.LongestPause < time.Second:
+		return errors.New("fault-gap and longest-pause must be a second or more")
+	case s.Work > network.MaxWork:
+		return fmt.Errorf("work is at most %d bits", network.MaxWork)
+	case s.Start == JoinStart && (s.Data > 0 || s.LongLists > 0):
+		return errors.New("peers that start by joining have empty stores: set data=0 and long-lists=0, and use import")
+	case s.Mode == Process && (s.Cold || s.Hostile > 0):
+		return errors.New("peer processes are unmodified, so they cannot be cold or hostile: set cold=off and hostile=0")
+	}
+	return nil
+}
+
+// InMemory reports whether the stores are simulated disks.
+func (s *Settings) InMemory() bool {
+	return s.Mode == Virtual || s.Mode == Packed && s.Disks == MemoryDisks
+}
+
+// Fit chooses a number of peers that the given cores can carry, unless one is set.
+func (s *Settings) Fit(cores int) {
+	if s.Peers != 0 {
+		return
+	}
+	switch s.Mode {
+	case Virtual:
+		s.Peers = 200
+	case Packed:
+		s.Peers = min(1000, max(40, int(float64(50*cores)/max(1, s.Load/5))))
+	case Process:
+		s.Peers = min(200, max(20, 10*cores))
+	}
+}
