@@ -1,6 +1,7 @@
 package text
 
 import (
+	"slices"
 	"unicode"
 	"unicode/utf8"
 
@@ -11,17 +12,19 @@ import (
 // keeps the normaliser from breaking up a long run with characters of its own.
 const maxMarks = 8
 
-// fold appends s to dst without the differences that search ignores: case,
-// accents, width, invisible characters and the like. Every kind of white space
-// becomes ' '. Folding folded text changes nothing.
-func fold(dst []byte, s string) []byte {
+// fold returns s without the differences that search ignores: case, accents,
+// width, invisible characters and the like. Every kind of white space becomes ' '.
+// Folding folded text changes nothing. ASCII text is folded into scratch, which
+// may be nil.
+func fold(scratch []byte, s string) []byte {
+	folded := slices.Grow(scratch[:0], len(s))[:len(s)]
 	for i := range len(s) {
 		if s[i] >= utf8.RuneSelf {
-			return foldUnicode(dst[:len(dst)-i], s)
+			return foldUnicode(s)
 		}
-		dst = append(dst, foldedASCII[s[i]])
+		folded[i] = foldedASCII[s[i]]
 	}
-	return dst
+	return folded
 }
 
 var foldedASCII = func() (folded [utf8.RuneSelf]byte) {
@@ -34,16 +37,14 @@ var foldedASCII = func() (folded [utf8.RuneSelf]byte) {
 	return folded
 }()
 
-func foldUnicode(dst []byte, s string) []byte {
-	f := folder{out: dst, composed: len(dst), baseClass: space}
+func foldUnicode(s string) []byte {
+	f := folder{out: make([]byte, 0, len(s)), baseClass: space}
 	for i, r := range s {
-		c, known := classOf(r), true
-		if r >= utf8.RuneSelf {
-			c, known = lookUp(r)
+		if r < utf8.RuneSelf {
+			f.writeBase(rune(foldedASCII[r]), asciiClasses[r])
+			continue
 		}
-		switch {
-		case r < utf8.RuneSelf:
-			f.writeBase(rune(foldedASCII[r]), c)
+		switch c, known := lookUp(r); {
 		case !known:
 			// Newer tables may have rules for it, so the normaliser must not see it.
 			f.compose()
