@@ -1,0 +1,144 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+func (h *handler) peerRoutes() map[string]Route {
+	return map[string]Route{
+		"GET /v1/status":                   h.status,
+		"GET /v1/identities":               h.identities,
+		"POST /v1/identities":              h.createIdentity,
+		"GET /v1/identities/{name}/secret": h.secret,
+		"POST /v1/posts":                   h.publish,
+		"GET /v1/posts/{id}":               h.receipt,
+		"DELETE /v1/posts/{id}":            h.deletePost,
+		"GET /v1/search":                   paged(h.Peer.Search),
+		"PUT /v1/profile":                  h.setProfile,
+		"GET /v1/profiles/{key}":           h.profile,
+		"GET /v1/people":                   paged(h.Peer.People),
+		"GET /v1/muted":                    h.muted,
+		"PUT /v1/muted/{key}":              h.setMuted,
+		"DELETE /v1/muted/{key}":           h.setMuted,
+	}
+}
+
+func (h *handler) status(r *http.Request) (int, any, error) {
+	status, err := h.Peer.Status(r.Context())
+	status.Problems = orEmpty(status.Problems)
+	return http.StatusOK, status, err
+}
+
+func (h *handler) identities(r *http.Request) (int, any, error) {
+	identities, err := h.Peer.Identities(r.Context())
+	return http.StatusOK, identitiesReply{orEmpty(identities)}, err
+}
+
+func (h *handler) createIdentity(r *http.Request) (int, any, error) {
+	request, err := ReadBody[identityRequest](r)
+	if err != nil {
+		return 0, nil, err
+	}
+	identity, err := h.Peer.CreateIdentity(r.Context(), request.Name, request.Secret)
+	return http.StatusCreated, identity, err
+}
+
+func (h *handler) secret(r *http.Request) (int, any, error) {
+	secret, err := h.Peer.Secret(r.Context(), r.PathValue("name"))
+	return http.StatusOK, secretReply{secret}, err
+}
+
+func (h *handler) publish(r *http.Request) (int, any, error) {
+	draft, err := ReadBody[api.Draft](r)
+	if err != nil {
+		return 0, nil, err
+	}
+	receipt, err := h.Peer.Publish(r.Context(), draft)
+	return writeStatus(receipt.State, http.StatusCreated), withLists(receipt), err
+}
+
+func (h *handler) receipt(r *http.Request) (int, any, error) {
+	receipt, err := h.Peer.Receipt(r.Context(), r.PathValue("id"))
+	return http.StatusOK, withLists(receipt), err
+}
+
+func (h *handler) deletePost(r *http.Request) (int, any, error) {
+	values, err := readQuery(r)
+	if err != nil {
+		return 0, nil, err
+	}
+	state, err := h.Peer.Delete(r.Context(), r.PathValue("id"), values.Get("as"))
+	return writeStatus(state, http.StatusOK), stateReply{state}, err
+}
+
+func (h *handler) setProfile(r *http.Request) (int, any, error) {
+	draft, err := ReadBody[api.ProfileDraft](r)
+	if err != nil {
+		return 0, nil, err
+	}
+	receipt, err := h.Peer.SetProfile(r.Context(), draft)
+	return writeStatus(receipt.State, http.StatusOK), receipt, err
+}
+
+func (h *handler) profile(r *http.Request) (int, any, error) {
+	return answered(h.Peer.Profile(r.Context(), r.PathValue("key")))
+}
+
+func (h *handler) muted(r *http.Request) (int, any, error) {
+	keys, err := h.Peer.Muted(r.Context())
+	return http.StatusOK, mutedReply{orEmpty(keys)}, err
+}
+
+func (h *handler) setMuted(r *http.Request) (int, any, error) {
+	reply := muteReply{Key: r.PathValue("key"), Muted: r.Method == http.MethodPut}
+	return http.StatusOK, reply, h.Peer.SetMuted(r.Context(), reply.Key, reply.Muted)
+}
+
+func paged[T any](search func(context.Context, api.Request) (api.Answer[T], error)) Route {
+	return func(r *http.Request) (int, any, error) {
+		request, err := readPageRequest(r)
+		if err != nil {
+			return 0, nil, err
+		}
+		return answered(search(r.Context(), request))
+	}
+}
+
+func answered[T any](answer api.Answer[T], err error) (int, any, error) {
+	answer.Results = orEmpty(answer.Results)
+	shards := make([]api.ShardAnswer, len(answer.Shards)) // a copy, since the peer may share its own
+	for i, shard := range answer.Shards {
+		shard.Responders = orEmpty(shard.Responders)
+		shards[i] = shard
+	}
+	answer.Shards = shards
+	return http.StatusOK, answer, err
+}
+
+func withLists(receipt api.Receipt) api.Receipt {
+	shards := make([]api.ShardReceipt, len(receipt.Shards))
+	for i, shard := range receipt.Shards {
+		shard.Replicas, shard.Acked = orEmpty(shard.Replicas), orEmpty(shard.Acked)
+		shards[i] = shard
+	}
+	receipt.Shards = shards
+	return receipt
+}
+
+// orEmpty keeps a list from being sent as null.
+func orEmpty[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
+}
+
+func writeStatus(state api.State, saved int) int {
+	if state == api.Pending {
+		return http.StatusAccepted
+	}
+	return saved
+}

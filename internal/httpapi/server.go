@@ -1,0 +1,101 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const (
+	readTimeout  = 30 * time.Second
+	writeTimeout = 30 * time.Second
+	idleTimeout  = 2 * time.Minute
+	// stopTimeout lets requests finish that wait their full 2 s on the network.
+	stopTimeout = 3 * time.Second
+)
+
+// Server serves the API of the peer in one folder, and tells that folder where.
+type Server struct {
+	http        *http.Server
+	client      *Client
+	dir         string
+	stopStreams context.CancelFunc
+	done        chan struct{}
+	err         error // why serving ended; read after done
+}
+
+// Listen serves the API on address, whose port may be 0. It takes the token from dir, in place
+// of config.Token, and writes the address that it got there.
+func Listen(dir, address string, config Config) (*Server, error) {
+	var err error
+	if config.Token, err = LoadToken(dir); err != nil {
+		return nil, fmt.Errorf("API token: %w", err)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("cannot serve the API: %w", err)
+	}
+	bound := Dialable(listener.Addr().(*net.TCPAddr).AddrPort())
+	if err := WriteLine(dir, AddressFile, bound.String()); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	config.Host = hostOf(address)
+	h := newHandler(config)
+	s := &Server{client: NewClient(bound.String(), config.Token), dir: dir, done: make(chan struct{})}
+	h.streams, s.stopStreams = context.WithCancel(context.Background())
+	s.http = &http.Server{
+		Handler:     h,
+		ReadTimeout: readTimeout,
+		IdleTimeout: idleTimeout,
+		ErrorLog:    slog.NewLogLogger(h.Log.Handler(), slog.LevelWarn),
+		// "OPTIONS *" gets a JSON error like any other unknown route.
+		DisableGeneralOptionsHandler: true,
+	}
+	go func() {
+		defer close(s.done)
+		s.err = s.http.Serve(listener)
+	}()
+	return s, nil
+}
+
+// Client returns a client for this server.
+func (s *Server) Client() *Client { return s.client }
+
+// Done is closed when the server has stopped, which before Close means that it has failed.
+func (s *Server) Done() <-chan struct{} { return s.done }
+
+// Close ends live searches, gives other requests a moment to finish, and stops.
+func (s *Server) Close() error {
+	// A later server may have taken the folder over.
+	if address, _ := ReadLine(s.dir, AddressFile); address == s.client.address {
+		os.Remove(filepath.Join(s.dir, AddressFile))
+	}
+	s.client.Close()
+	s.stopStreams()
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	if s.http.Shutdown(ctx) != nil {
+		s.http.Close()
+	}
+	<-s.done
+	if errors.Is(s.err, http.ErrServerClosed) {
+		return nil
+	}
+	return s.err
+}
+
+// Dialable turns the address that a socket is bound to into one that reaches it from this machine.
+func Dialable(bound netip.AddrPort) netip.AddrPort {
+	addr := bound.Addr().Unmap()
+	if addr.IsUnspecified() {
+		addr = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	}
+	return netip.AddrPortFrom(addr, bound.Port())
+}

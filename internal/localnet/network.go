@@ -1,0 +1,122 @@
+// Package localnet runs a network on this machine, one process for each peer, on loopback.
+// It is behind `murmur up` and the tests that need real processes, sockets and disks.
+package localnet
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/ring"
+)
+
+const (
+	// MinPeers is the smallest network in which a post can be saved.
+	MinPeers = ring.Quorum
+	// MaxPeers is a few gigabytes of processes.
+	MaxPeers = 1000
+
+	pollInterval = 50 * time.Millisecond
+)
+
+// Config describes a network.
+type Config struct {
+	// Binary is the path of the murmur program.
+	Binary string
+	// Dir gets a folder for each peer. Peers that are already there start again.
+	Dir   string
+	Peers int
+	// Rate and Work are the network's rules, as for `murmur node`.
+	Rate string
+	Work int
+}
+
+// Network owns the processes of its peers. They also end if this process dies.
+type Network struct {
+	// Peers starts with the founder.
+	Peers []*Peer
+
+	mu    sync.Mutex
+	event *event // the latest, or nil
+}
+
+// Start founds a network and returns when every peer is ready and stores shards.
+// ctx bounds only that wait.
+func Start(ctx context.Context, config Config) (*Network, error) {
+	if config.Peers < MinPeers || config.Peers > MaxPeers {
+		return nil, fmt.Errorf("a local network has %d to %d peers", MinPeers, MaxPeers)
+	}
+	n := &Network{}
+	for i := range config.Peers {
+		n.Peers = append(n.Peers, &Peer{
+			Index:  i,
+			Dir:    filepath.Join(config.Dir, "peer-"+strconv.Itoa(i)),
+			binary: config.Binary,
+			rules:  []string{"--rate", config.Rate, "--work", strconv.Itoa(config.Work)},
+		})
+	}
+	if err := n.boot(ctx); err != nil {
+		n.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+func (n *Network) boot(ctx context.Context) error {
+	founder := n.Peers[0]
+	if err := founder.start(ctx); err != nil {
+		return err
+	}
+	group, starting := errgroup.WithContext(ctx)
+	for _, peer := range n.Peers[1:] {
+		group.Go(func() error { return peer.start(starting, "--join", founder.Address()) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return n.WaitReady(ctx)
+}
+
+// WaitReady returns when every peer that has not been killed or paused is ready and stores shards.
+func (n *Network) WaitReady(ctx context.Context) error {
+	for _, peer := range n.Peers {
+		for peer.State() != Killed && peer.State() != Paused {
+			if peer.State() == Exited {
+				return peer.exitError()
+			}
+			status, err := peer.Client().Status(ctx)
+			if err == nil && status.Ready && status.Role == api.Storing {
+				break
+			}
+			if cause := pause(ctx); cause != nil {
+				return fmt.Errorf("peer %d is not ready (role %q, problems %v): %w", peer.Index, status.Role, status.Problems, cause)
+			}
+		}
+	}
+	return nil
+}
+
+// Close kills every peer and waits for it. A peer syncs what it acknowledges, so nothing is lost.
+func (n *Network) Close() {
+	n.stopEvent()
+	var stopping sync.WaitGroup
+	for _, peer := range n.Peers {
+		stopping.Go(peer.retire)
+	}
+	stopping.Wait()
+}
+
+func pause(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(pollInterval):
+		return nil
+	}
+}
