@@ -47,6 +47,7 @@ type call struct {
 	asked     pieceSet // the pieces last sent, or once the reply has begun, last pulled
 
 	delivered pieceSet // pieces of the request that the server holds
+	ready     bool     // the server has a reply that we have yet to earn
 	reply     assembly
 	err       error
 }
@@ -247,11 +248,10 @@ func (c *call) receiveStatus(f *frame) {
 		return
 	}
 	news := f.pieces & allPieces(len(c.request)) &^ c.delivered
-	if news == 0 {
-		return
-	}
+	nowReady := f.has(flagLast) && !c.ready
 	c.delivered |= news
-	if c.undelivered() != 0 || f.has(flagLast) {
+	c.ready = c.ready || nowReady
+	if nowReady || news != 0 && c.undelivered() != 0 {
 		c.progress = true
 		c.timer.Reset(0)
 	}

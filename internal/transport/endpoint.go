@@ -165,13 +165,11 @@ func (e *Endpoint) readLoop() {
 	}
 }
 
-// sleep reports false if the endpoint closed first.
-func (e *Endpoint) sleep(d time.Duration) bool {
+// sleep ends early if the endpoint closes.
+func (e *Endpoint) sleep(d time.Duration) {
 	select {
 	case <-time.After(d):
-		return true
 	case <-e.ctx.Done():
-		return false
 	}
 }
 

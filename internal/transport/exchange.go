@@ -11,8 +11,10 @@ const (
 	exchangeLife = 6 * time.Second
 	// maxIdleBytes bounds the partial requests and finished replies that are kept, each
 	// counted with exchangeBytes for its bookkeeping.
-	maxIdleBytes  = 1 << 20
+	maxIdleBytes  = 2 << 20
 	exchangeBytes = 400
+	// One datagram can claim room for a whole message, so one sender gets only part of it.
+	maxPartialBytesPerSender = 8 * MaxMessageBytes
 
 	maxHandlers          = 512
 	maxHandlersPerSender = 64
@@ -87,14 +89,21 @@ func (t *exchangeTable) park(x *exchange, now time.Duration) {
 	x.idle, x.idleSince = t.idle.PushBack(x), now
 	x.idleBytes = exchangeBytes + len(x.request.message) + len(x.reply)
 	t.idleBytes += x.idleBytes
+	if x.state == receiving {
+		x.peer.partialBytes += x.idleBytes
+	}
 	t.expire(now)
 }
 
 func (t *exchangeTable) unpark(x *exchange) {
-	if x.idle != nil {
-		t.idle.Remove(x.idle)
-		t.idleBytes -= x.idleBytes
-		x.idle = nil
+	if x.idle == nil {
+		return
+	}
+	t.idle.Remove(x.idle)
+	x.idle = nil
+	t.idleBytes -= x.idleBytes
+	if x.state == receiving {
+		x.peer.partialBytes -= x.idleBytes
 	}
 }
 
@@ -122,7 +131,6 @@ func (t *exchangeTable) startHandler(x *exchange) bool {
 	if t.handlers >= overall || t.bySender[x.key.sender] >= perSender {
 		return false
 	}
-	t.unpark(x)
 	t.byKey[x.key] = x
 	t.handlers++
 	t.bySender[x.key.sender]++

@@ -20,7 +20,8 @@ const (
 	// smallReplyBytes is a reply so short that ErrBusy in its place would save little.
 	smallReplyBytes = 400
 	// senderShares is how many senders it takes to use up a scarce budget.
-	senderShares = 8
+	senderShares      = 8
+	refusalsPerSecond = 50
 )
 
 // pacer is a token bucket in one word: the moment at which it will be full again.
@@ -38,6 +39,7 @@ func (p *pacer) spend(now, cost, limit time.Duration) {
 type governor struct {
 	bitsPerSecond int // negative: unlimited
 	bucket        pacer
+	waiting       int // Repair replies
 }
 
 func (g *governor) cost(bytes int) time.Duration {
@@ -76,18 +78,23 @@ func share(s *session, class Class) *pacer {
 // chargeSender notes what a sender's requests cost us. Repair is limited by its floor instead.
 func (g *governor) chargeSender(now time.Duration, s *session, class Class, bytes int) {
 	if class != Repair {
-		share(s, class).spend(now, senderShares*g.cost(bytes), 4*bucketDepth)
+		share(s, class).spend(now, senderShares*g.cost(bytes), 3*bucketDepth)
 	}
 }
 
 // overShare reports whether upload is scarce and s has had more than its part.
 func (g *governor) overShare(now time.Duration, s *session, class Class) bool {
-	return g.level(now) < repairFloor && share(s, class).owed(now) > 2*bucketDepth
+	scarce := g.level(now) < repairFloor || g.waiting > 0
+	return scarce && share(s, class).owed(now) > 2*bucketDepth
 }
 
-// ignoresRefusals reports whether s asks so fast that even ErrBusy is more than its part.
-func (g *governor) ignoresRefusals(now time.Duration, s *session, class Class) bool {
-	return share(s, class).owed(now) > 3*bucketDepth
+// mayRefuse rations ErrBusy to a sender over its share, or refusals would be a flood of their own.
+func mayRefuse(now time.Duration, s *session) bool {
+	if s.refusals.owed(now) >= time.Second {
+		return false
+	}
+	s.refusals.spend(now, time.Second/refusalsPerSecond, 2*time.Second)
+	return true
 }
 
 // Headroom returns the unspent part of the upload budget, from 0 to 1.

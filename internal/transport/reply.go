@@ -31,32 +31,33 @@ func replyCost(size int, pieces pieceSet, to netip.AddrPort) int {
 // payForReply takes a large reply out of the budget before any of it is sent, so that
 // concurrent replies cannot each count on the same bytes. Repair may wait briefly for them.
 func (e *Endpoint) payForReply(x *exchange, size int) error {
-	if x.priority == Membership || size <= smallReplyBytes {
+	if size <= smallReplyBytes {
 		return nil
 	}
 	floor, patience := searchFloor, time.Duration(0)
 	if x.priority == Repair {
 		floor, patience = repairFloor, maxRepairWait
 	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	cost := replyCost(size, allPieces(size)|firstPieces(size, x.class, x.window), x.addr)
 	for {
-		e.mu.Lock()
-		now := e.now()
-		cost := replyCost(size, allPieces(size)|firstPieces(size, x.class, x.window), x.addr)
-		wait := e.governor.wait(now, cost, floor)
-		if wait == 0 {
-			e.governor.spend(now, cost)
+		wait := e.governor.wait(e.now(), cost, floor)
+		if wait == 0 || x.priority == Membership {
+			e.governor.spend(e.now(), cost)
+			e.governor.chargeSender(e.now(), x.peer, x.priority, cost)
 			x.prepaid = cost
-		} else if wait > patience {
-			e.stats.BusyReplies++
-		}
-		e.mu.Unlock()
-		if wait == 0 {
 			return nil
 		}
-		if wait > patience || !e.sleep(wait) {
+		if patience -= wait; patience < 0 || e.ctx.Err() != nil {
+			e.stats.BusyReplies++
 			return ErrBusy
 		}
-		patience -= wait
+		e.governor.waiting++
+		e.mu.Unlock()
+		e.sleep(wait)
+		e.mu.Lock()
+		e.governor.waiting--
 	}
 }
 
@@ -76,7 +77,10 @@ func (e *Endpoint) continueReply(x *exchange, f *frame, asked bool, now time.Dur
 	case x.sent >= resendFactor*all.count()+resendAllowance:
 		e.stats.Drops[DropReplay]++
 		return burst{}
-	case f.typ == framePull:
+	case x.priority != Membership && x.prepaid < stride(len(x.reply)) && e.governor.level(now) <= 0:
+		e.stats.Drops[DropOverBudget]++
+		return burst{}
+	case f.pieces&all != 0:
 		x.owed = (f.pieces & all).first(maxWindow)
 	case asked && x.owed == 0:
 		// Most likely the reply is on its way. If not, one piece tells the caller what to pull.
@@ -154,7 +158,7 @@ func (e *Endpoint) add(x *exchange, b *burst, f frame) bool {
 	prepaid := min(x.prepaid, size)
 	x.prepaid -= prepaid
 	e.account(x.addr, x.class, size, prepaid)
-	e.governor.chargeSender(e.now(), x.peer, x.priority, size)
+	e.governor.chargeSender(e.now(), x.peer, x.priority, size-prepaid)
 	b.frames = append(b.frames, f)
 	return true
 }

@@ -85,18 +85,25 @@ func (e *Endpoint) pace(c *call, silence bool) {
 	default:
 		c.delay = e.resendDelay(c.peer)
 	}
-	// One silence before any reply is as likely to be a slow handler as loss.
-	if c.asked&outstanding != 0 && (!silence || c.rounds > 1) {
+	switch lost := c.asked&outstanding != 0; {
+	case lost && c.rounds == 1 && (silence || c.class != Repair):
+		// A slow handler or a lack of credit is likelier than congestion.
+	case lost:
 		c.window = max(c.window/2, 1)
-	} else if c.asked != 0 && !silence {
+	case c.asked != 0 && !silence:
 		c.window = min(c.window+2, maxWindow)
 	}
 }
 
+// pull asks for the next pieces of the reply, or for none while its handler may still be at work.
 func (c *call) pull() frame {
-	c.asked = (^pieceSet(0)).first(c.window)
-	if c.reply.started() {
+	switch {
+	case c.reply.started():
 		c.asked = c.reply.missing().first(c.window)
+	case c.ready:
+		c.asked = (^pieceSet(0)).first(c.window)
+	default:
+		c.asked = 0
 	}
 	f := frame{typ: framePull, pieces: c.asked}
 	if c.peer.tokenAt != 0 {

@@ -147,13 +147,16 @@ func (e *Endpoint) admit(x *exchange, f *frame, now time.Duration) (refusal burs
 		return burst{}, false
 	case e.governor.overShare(now, x.peer, x.priority):
 		e.stats.Drops[DropOverShare]++
-		if e.governor.ignoresRefusals(now, x.peer, x.priority) {
+		if !mayRefuse(now, x.peer) {
 			return burst{}, false
 		}
 		return e.signal(x, frame{typ: frameBusy}), false
 	case f.typ == framePull || x.peer.isRetired(x.key.call):
 		e.stats.Drops[DropReplay]++
 		return e.signal(x, frame{typ: frameStale}), false
+	case f.size > pieceBytes && x.peer.partialBytes+f.size > maxPartialBytesPerSender:
+		e.stats.Drops[DropHandlersFull]++
+		return e.signal(x, frame{typ: frameBusy}), false
 	case x.handler.serve == nil:
 		return e.signal(x, frame{typ: frameRefused}), false
 	default:
@@ -175,6 +178,7 @@ func (e *Endpoint) receiveRequestPiece(x *exchange, f *frame, now time.Duration)
 		return burst{}
 	}
 
+	e.exchanges.unpark(x)
 	request := x.request.message
 	x.request = assembly{}
 	if !e.exchanges.startHandler(x) {

@@ -31,8 +31,11 @@ type session struct {
 	bulkWindow int           // zero until a Repair call has ended
 
 	// As its server.
-	retired            uint64 // the newest of its calls that we served and have since forgotten
-	share, upkeepShare pacer  // what it has been sent: Search and Publish, and Membership
+	retired      uint64 // the newest of its calls that we served and have since forgotten
+	share        pacer  // what its Search and Publish requests have cost
+	upkeepShare  pacer  // the same for Membership
+	refusals     pacer
+	partialBytes int // held for its requests that are still arriving
 }
 
 func (s *session) known() bool { return s.answeredAt != 0 }

@@ -1,0 +1,144 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+type outcomes struct{ served, busy, silent atomic.Int64 }
+
+// offer starts a call to b every so often for a while, whatever becomes of the earlier ones.
+func (o *outcomes) offer(wg *sync.WaitGroup, a, b *testPeer, m Method[order, []byte], size int, every, span time.Duration) {
+	wg.Go(func() {
+		for range span / every {
+			wg.Go(func() {
+				switch err := a.try(m, b, order{Bytes: size}, 2*time.Second); {
+				case err == nil:
+					o.served.Add(1)
+				case errors.Is(err, ErrBusy):
+					o.busy.Add(1)
+				default:
+					o.silent.Add(1)
+				}
+			})
+			time.Sleep(every)
+		}
+	})
+}
+
+// peakUpload watches p for a while and returns its highest rate over 10 s, in bits a second.
+func peakUpload(p *testPeer, span time.Duration) (peak uint64) {
+	const step, steps = 100 * time.Millisecond, 100
+	var totals []uint64
+	for i := range int(span / step) {
+		sent := p.Stats().BytesSent
+		totals = append(totals, sent[Search]+sent[Publish]+sent[Repair]+sent[Membership])
+		peak = max(peak, (totals[i]-totals[max(i-steps, 0)])*8/10)
+		time.Sleep(step)
+	}
+	return peak
+}
+
+func TestOverloadStaysWithinBudgetAndSaysSo(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		const span = 15 * time.Second
+		b := n.start(0, Config{})
+		var wg sync.WaitGroup
+		var pages, repairs, beats, own outcomes
+		for i := range 20 {
+			pages.offer(&wg, n.start(10+i, unlimited), b, page, 4000, 100*time.Millisecond, span)
+		}
+		time.Sleep(time.Millisecond)
+		neighbour := n.start(1, Config{})
+		beats.offer(&wg, neighbour, b, ping, 30, 200*time.Millisecond, span)
+		own.offer(&wg, b, neighbour, page, 100, 500*time.Millisecond, span)
+		wg.Go(func() {
+			time.Sleep(time.Second)
+			repairs.offer(&wg, neighbour, b, bulk, 8000, time.Second, span-3*time.Second)
+		})
+		peak := peakUpload(b, span)
+		if peak > 1_000_000 || peak < 800_000 || b.Headroom() > 0.2 {
+			t.Errorf("peak upload %d bit/s, headroom %.2f", peak, b.Headroom())
+		}
+		wg.Wait()
+		t.Logf("peak %d bit/s; pages: %d served, %d busy, %d unanswered", peak, pages.served.Load(), pages.busy.Load(), pages.silent.Load())
+		if pages.served.Load() < 200 || pages.silent.Load() != 0 {
+			t.Error("every page should be served or told busy")
+		}
+		if beats.served.Load() != 75 || own.served.Load() != 30 || repairs.served.Load() != 0 {
+			t.Errorf("served %d heartbeats, %d own calls, %d repairs", beats.served.Load(), own.served.Load(), repairs.served.Load())
+		}
+		time.Sleep(2 * bucketDepth)
+		if b.Headroom() != 1 {
+			t.Errorf("headroom %.2f after a rest", b.Headroom())
+		}
+	})
+}
+
+func TestRepairLeavesHalfForSearches(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		const span = 10 * time.Second
+		b := n.start(0, Config{})
+		var wg sync.WaitGroup
+		var repairs, pages outcomes
+		for i := range 5 {
+			repairs.offer(&wg, n.start(10+i, unlimited), b, bulk, 20_000, 250*time.Millisecond, span)
+		}
+		pages.offer(&wg, n.start(1, Config{}), b, page, 4000, time.Second, span)
+		for range 100 {
+			time.Sleep(span / 100)
+			if b.Headroom() < 0.4 {
+				t.Errorf("headroom fell to %.2f", b.Headroom())
+			}
+		}
+		wg.Wait()
+		if pages.served.Load() != 10 || repairs.served.Load() < 30 || repairs.busy.Load() == 0 {
+			t.Errorf("%d pages; repairs: %d served, %d busy", pages.served.Load(), repairs.served.Load(), repairs.busy.Load())
+		}
+	})
+}
+
+func TestOneFlooderStarvesNobody(t *testing.T) {
+	posing := page
+	posing.Class = Membership
+	for _, m := range []Method[order, []byte]{page, ping, posing} {
+		inNetwork(t, func(t *testing.T, n *testNetwork) {
+			const span = 11 * time.Second
+			b := n.start(0, Config{})
+			var wg sync.WaitGroup
+			var flood, honest outcomes
+			flood.offer(&wg, n.start(1, unlimited), b, m, 1000, 3*time.Millisecond, span)
+			wg.Go(func() {
+				time.Sleep(time.Second)
+				honest.offer(&wg, n.start(2, Config{}), b, page, 4000, time.Second, 8*time.Second)
+				honest.offer(&wg, n.start(3, Config{}), b, bulk, 8000, time.Second, 8*time.Second)
+			})
+			if peak := peakUpload(b, span); peak > 1_000_000 {
+				t.Errorf("method %d as %v: peak upload %d bit/s", m.Code, m.Class, peak)
+			}
+			wg.Wait()
+			if honest.served.Load() != 16 || b.Stats().Drops[DropOverShare] == 0 {
+				t.Errorf("method %d as %v: served %d of 16 honest calls", m.Code, m.Class, honest.served.Load())
+			}
+		})
+	}
+}
+
+func TestSpentBudgetDropsRequestsButNotMembership(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		a, b := n.start(1, Config{}), n.start(2, Config{UploadBitsPerSecond: 80_000})
+		b.ask(write, a, order{Cargo: make([]byte, 40_000)}) // its own call overdraws it
+		if err := a.try(page, b, order{}, 3*testRTT); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("a search got %v", err)
+		}
+		wantTrips(t, "a heartbeat", a.ask(ping, b, order{}), 1)
+		if b.Headroom() != 0 || b.Stats().Drops[DropOverBudget] == 0 {
+			t.Errorf("headroom %.2f, %+v", b.Headroom(), b.Stats())
+		}
+		a.ask(page, b, order{}) // a resend gets through once the debt is paid
+	})
+}
