@@ -53,7 +53,7 @@ func (r *reading) judge(whole span, p prefix, theirs Summary, parts int) (v Verd
 	case theirs.Count == 0:
 		// The asker will fetch it all, and needs to know only that there is something.
 		return Verdict{Parts: []Part{{Prefix: n.encode(), Digest: n.Digest}}}
-	case n.Count <= smallPart || (n.Count <= maxListed && theirs.Count <= n.Count*3/4):
+	case int(n.Count) <= max(smallPart, parts/2) || (n.Count <= maxListed && theirs.Count <= n.Count*3/4):
 		// The set may have grown since it was counted.
 		if items := r.items(whole.within(n.prefix), maxListed+1); len(items) <= maxListed {
 			for i := range items {
@@ -77,12 +77,16 @@ type piece struct {
 // divide halves n, and then the largest piece again and again, until there are enough.
 func (r *reading) divide(whole span, n *node, parts int) []piece {
 	pieces := r.halve(whole, piece{node: n})
+	small := uint32(smallPart)
+	if n.Count > 2*leafItems {
+		small = leafItems // Cutting into leaves would have both sides read them all, and save no round trip.
+	}
 	for range parts - 2 {
 		if len(pieces) == 0 {
 			break
 		}
 		largest := slices.MaxFunc(pieces, func(a, b piece) int { return cmp.Compare(a.Count, b.Count) })
-		if largest.Count <= smallPart {
+		if largest.Count <= small {
 			break
 		}
 		i := slices.IndexFunc(pieces, func(p piece) bool { return p.node == largest.node })

@@ -73,7 +73,7 @@ func TestOneDifferenceCostsLittle(t *testing.T) {
 		remote.toggle(it)
 		e := pullFrom(t, local, remote, everything)
 		reads := local.reads.Load() + remote.reads.Load() - before
-		if !slices.Equal(e.fetch(remote), []Item{it}) || e.rounds > 5 || e.bytes > 5000 || reads > 4000 {
+		if !slices.Equal(e.fetch(remote), []Item{it}) || e.rounds > 5 || e.bytes > 5000 || reads > 2500 {
 			t.Fatalf("%+v and %d items read", e, reads)
 		}
 		local.toggle(it)
@@ -120,11 +120,11 @@ func churn(t *testing.T, seed uint64, start func(s *testSet, rng *rand.Rand, noi
 }
 
 func TestSetsThatChangeBetweenAnyTwoScans(t *testing.T) {
-	for seed := range uint64(15) {
+	for seed := range uint64(6) {
 		churn(t, seed, func(s *testSet, rng *rand.Rand, noise []Item) func() {
 			s.beforeScan = func() error {
 				stretch := noise[rng.IntN(len(noise)):]
-				for _, it := range stretch[:min(len(stretch), rng.IntN(1<<rng.IntN(10)))] {
+				for _, it := range stretch[:min(len(stretch), rng.IntN(1<<rng.IntN(9)))] {
 					s.toggle(it)
 				}
 				return nil

@@ -20,7 +20,7 @@ const (
 type file struct {
 	db       *bolt.DB
 	raw      *os.File // Owned by db.
-	metaEnd  int64    // An offset in the second of the two meta pages.
+	pageSize int64
 	maxBytes int64
 	state    atomic.Pointer[syncedState]
 	failure  atomic.Pointer[error] // Once set, every call fails.
@@ -79,16 +79,27 @@ func (f *file) beginSynced() (*bolt.Tx, error) {
 	return f.beginTx(false)
 }
 
-// beginTx first reads the pages that bbolt reads under its locks, where a fault would leave them held.
+// beginTx first checks the meta pages, because bbolt reads them under locks that a panic would leave held.
 func (f *file) beginTx(writable bool) (*bolt.Tx, error) {
 	if err := f.failed(); err != nil {
 		return nil, err
 	}
-	var last [1]byte
-	if _, err := f.raw.ReadAt(last[:], f.metaEnd); err != nil {
-		return nil, f.fail(damaged("cannot read its first pages: %v", err))
+	synced := f.state.Load().txID
+	if err := checkMetas(f.raw, f.pageSize); err != nil {
+		return nil, f.fail(err)
 	}
-	return f.db.Begin(writable)
+	tx, err := f.db.Begin(writable)
+	if err != nil {
+		return nil, err
+	}
+	if writable {
+		synced++
+	}
+	if tx.ID() < synced {
+		_ = tx.Rollback()
+		return nil, f.fail(damaged("the last commit has vanished"))
+	}
+	return tx, nil
 }
 
 func (f *file) begin() (transaction, error) {

@@ -59,7 +59,7 @@ func (f *file) open(path string) error {
 		return err
 	}
 	f.db.AllocSize = growthBytes
-	f.metaEnd = int64(f.db.Info().PageSize) + pageHeaderBytes
+	f.pageSize = int64(f.db.Info().PageSize)
 	f.scrubber.due = true // The last run may have crashed before it could scrub.
 	f.reserve.restore()
 	// Another opener may have come and gone since the inspection.

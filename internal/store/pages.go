@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/fnv"
 	"os"
 
 	bolt "go.etcd.io/bbolt"
@@ -22,6 +23,7 @@ const (
 	metaPages         = 2
 	metaFreelistAt    = 48 // The offset of the freelist's page number in a meta page.
 	metaTxIDAt        = 64
+	metaChecksumAt    = 72
 	minFileBytes      = 4 * 4096
 
 	branchPage   = 0x01
@@ -51,6 +53,22 @@ func (f *file) pages(tx *bolt.Tx) *pages {
 func uint16At(b []byte, at uint64) uint64 { return uint64(binary.NativeEndian.Uint16(b[at:])) }
 func uint32At(b []byte, at uint64) uint64 { return uint64(binary.NativeEndian.Uint32(b[at:])) }
 func uint64At(b []byte, at uint64) uint64 { return binary.NativeEndian.Uint64(b[at:]) }
+
+// checkMetas makes sure that both meta pages exist and that one is valid. The other may be half written.
+func checkMetas(file *os.File, pageSize int64) error {
+	for _, offset := range [metaPages]int64{pageSize, 0} {
+		meta := make([]byte, metaChecksumAt+8)
+		if _, err := file.ReadAt(meta, offset); err != nil {
+			return damaged("meta page: %v", err)
+		}
+		sum := fnv.New64a()
+		sum.Write(meta[pageHeaderBytes:metaChecksumAt])
+		if sum.Sum64() == uint64At(meta, metaChecksumAt) {
+			return nil
+		}
+	}
+	return damaged("no valid meta page")
+}
 
 // check makes sure that the pages form one sorted tree, and that none is both in it and free.
 func (p *pages) check() error {

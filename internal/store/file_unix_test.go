@@ -1,0 +1,63 @@
+//go:build linux || darwin
+
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestFileIsPrivate(t *testing.T) {
+	path := tempPath(t)
+	openFile(t, path, Options{})
+	info, err := os.Stat(path)
+	must(t, err)
+	if info.Mode() != 0o600 {
+		t.Fatalf("mode %v", info.Mode())
+	}
+}
+
+func TestFileThatCannotGrow(t *testing.T) {
+	var before syscall.Rlimit
+	must(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &before))
+	lift := func() { must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &before)) }
+	defer lift()
+	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 256 << 10, Max: before.Max}))
+	path := tempPath(t)
+	s := openFile(t, path, Options{})
+	wantError(t, put(s, "k", "v"), ErrFull) // Not even the reserve fits.
+	must(t, s.Close())
+
+	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: reserveBytes, Max: before.Max}))
+	wantSurvivesFullDisk(t, path, lift)
+}
+
+// TestFullFileSystem needs a directory on a file system of 2 to 4 MiB, such as a tmpfs.
+func TestFullFileSystem(t *testing.T) {
+	dir := os.Getenv("MURMUR_TEST_SMALL_FS")
+	if dir == "" {
+		t.Skip("MURMUR_TEST_SMALL_FS is not set")
+	}
+	other := filepath.Join(dir, "other")
+	must(t, os.WriteFile(other, make([]byte, 1<<20), fileMode))
+	wantSurvivesFullDisk(t, filepath.Join(dir, "store"), func() { must(t, os.Remove(other)) })
+}
+
+func wantSurvivesFullDisk(t *testing.T, path string, makeRoom func()) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openFile(t, path, Options{})
+		want := fill(t, s)
+		wantError(t, put(s, "more", "1"), ErrFull)
+		wantShrinks(t, s, want)
+		must(t, s.Close())
+		s = openFile(t, path, Options{})
+		wantContents(t, s, want)
+		makeRoom()
+		time.Sleep(reserveRetry)
+		must(t, Load(s, Postings, numberedModel(8000, 9000).entries))
+	})
+}
