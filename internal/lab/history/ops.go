@@ -122,7 +122,8 @@ type Publish struct {
 }
 
 // Poll is a later look at a pending post's receipt. Only a change of state, and
-// the audit's last look, need recording.
+// the audit's last look, need recording. If the peer went away while the post was
+// pending, one that is marked Away, with at least the id, keeps it out of the waits.
 type Poll struct {
 	Op
 	Receipt Receipt

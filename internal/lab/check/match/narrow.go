@@ -73,7 +73,9 @@ func isPlain(r rune) bool { return r >= 'a' && r <= 'z' || r >= '0' && r <= '9' 
 
 func isSpacedWordRune(r rune) bool { return isWordRune(r) && !isUnspaced(r) }
 
-func isLink(chunk string) bool { return strings.Contains(chunk, "/") || strings.Contains(chunk, "www.") }
+func isLink(chunk string) bool {
+	return strings.Contains(chunk, "/") || strings.Contains(chunk, "www.")
+}
 
 func isLoneEmoji(chunk string) bool {
 	r, size := utf8.DecodeRuneInString(chunk)

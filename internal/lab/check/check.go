@@ -1,0 +1,133 @@
+// Package check holds a run's history against the five promises and against what
+// an answer says of itself. It sees only what clients sent and got back, and
+// shares no matching, merging or verifying code with the peer.
+//
+// It never guesses. A write counts as saved from when a client heard so, and as
+// possible from when it was sent, so every violation is a real one.
+package check
+
+import (
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/history"
+)
+
+const (
+	// Never is the time of what did not happen, and the wait for it.
+	Never = time.Duration(math.MaxInt64)
+	// DueAfter is how long after it was saved a write must show in every answer.
+	DueAfter = 10 * time.Second
+	// Deadline is the longest that a search may take.
+	Deadline = 2 * time.Second
+	// HostileGapShare is the share of answers that silent gaps must stay under in
+	// a run with hostile peers. In any other run, none is allowed.
+	HostileGapShare = 0.0001
+
+	beforeRun    = -Never / 2
+	replicas     = 5
+	quorum       = 3
+	defaultLimit = 20
+)
+
+// Class is a kind of search with waits of its own.
+type Class string
+
+// The classes of search.
+const (
+	OneWord      Class = "one word"
+	SeveralWords Class = "several words"
+	HotTag       Class = "hot tag"
+	HotPlusWord  Class = "hot tag plus word"
+	People       Class = "people"
+	Deep         Class = "deep"
+)
+
+// Outcome is the verdict on one answer.
+type Outcome struct {
+	// Class is empty for an answer that counts in no wait: a probe, an audit, a
+	// read of one profile, or one whose own peer was away.
+	Class     Class
+	Due, Wait time.Duration // Wait runs from Due, whatever the answer held
+	Early     bool          // due in the first 10 s of an event
+	Span      int           // postings of the rarest term that a deep search had to read
+
+	Failed  bool // there was no answer
+	Partial bool
+	Lacking bool // it lacks a due post or profile
+	Silent  bool // and claims to lack nothing
+}
+
+// Result is all that the checker found.
+type Result struct {
+	Answers []Outcome // of every peer that is not hostile
+	// Saves and Finds are the times from a publish being due until it was saved,
+	// and until a probe found it. HotAges are those of the hot tag's newest result.
+	Saves, Finds, HotAges []time.Duration
+
+	Results, Signatures, Receipts, Refusals, Audits int // how many were checked
+
+	Hostile bool // the run had hostile peers
+	// Violations are the earliest few of each kind, and Counts has the totals.
+	Violations []Violation
+	Counts     map[Kind]int
+	// Excused are the earliest silent gaps, if hostile peers' allowance covers them.
+	Excused []Violation
+}
+
+type checker struct {
+	*history.Record
+	found    findings
+	posts    *ledger
+	profiles *directory
+}
+
+// Run checks a history, on all cores.
+func Run(record *history.Record) *Result {
+	c := &checker{Record: record}
+	r := &Result{Hostile: slices.ContainsFunc(record.Members, func(m history.Member) bool { return m.Hostile != "" })}
+	c.posts, c.profiles = newLedger(record), newDirectory(record)
+
+	c.checkWrites(r)
+	c.checkRate(r)
+	c.checkSearches(r)
+	c.checkLookups(r)
+	c.checkSeen()
+	if r.Results == 0 {
+		c.found.add(Violation{Kind: NothingChecked, Op: "the run", Detail: "no answer held a result"})
+	}
+
+	r.Violations, r.Counts = c.found.sorted()
+	if r.Hostile && float64(r.Counts[SilentGap]) < HostileGapShare*float64(len(r.Answers)) {
+		r.Excused = slices.DeleteFunc(slices.Clone(r.Violations), func(v Violation) bool { return v.Kind != SilentGap })
+		r.Violations = slices.DeleteFunc(r.Violations, func(v Violation) bool { return v.Kind == SilentGap })
+		delete(r.Counts, SilentGap)
+	}
+	return r
+}
+
+// isDue reports whether something saved at one time must show in a request that
+// starts at another.
+func isDue(saved, start time.Duration) bool { return saved <= start-DueAfter }
+
+// parallel calls f with every number below n.
+func parallel(n int, f func(i int)) {
+	const batch = 64
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for end := 0; end < n; {
+				end = int(next.Add(batch))
+				for i := end - batch; i < min(end, n); i++ {
+					f(i)
+				}
+			}
+		})
+	}
+	workers.Wait()
+}

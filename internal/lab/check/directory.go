@@ -1,0 +1,112 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/check/match"
+	"github.com/murmur-search/murmur/internal/lab/history"
+)
+
+// version is what clients were told of one version of a profile.
+type version struct {
+	number                     uint64
+	username, displayName, bio string
+	folded                     string
+	sent, saved                time.Duration
+	refused                    bool
+}
+
+// open versions were never heard to be saved, so their final number is unknown.
+func (v *version) open() bool { return v.saved == Never }
+
+func (v *version) String() string {
+	return fmt.Sprintf("version %d, named %q, saved at %s", v.number, v.username, moment(v.saved))
+}
+
+// directory is every profile that was ever sent.
+type directory struct {
+	versions map[string][]*version // by key
+	names    []naming              // sorted
+}
+
+type naming struct{ folded, key string }
+
+func newDirectory(r *history.Record) *directory {
+	d := &directory{versions: map[string][]*version{}}
+	add := func(key string, v *version) {
+		v.folded = match.Username(v.username)
+		d.versions[key] = append(d.versions[key], v)
+		d.names = append(d.names, naming{v.folded, key})
+	}
+	for _, p := range r.PastProfiles {
+		add(p.Key, &version{number: p.Version, username: p.Username, displayName: p.DisplayName, bio: p.Bio, sent: beforeRun, saved: beforeRun})
+	}
+	for _, u := range r.Updates {
+		v := &version{number: u.Version, username: u.Username, displayName: u.DisplayName, bio: u.Bio, sent: u.Start, saved: Never}
+		if u.Own != history.Hostile {
+			v.refused = u.State == history.Refused
+			if u.State == history.Saved {
+				v.saved = u.End
+			}
+		}
+		add(u.Key, v)
+	}
+	slices.SortFunc(d.names, func(a, b naming) int { return cmp.Or(cmp.Compare(a.folded, b.folded), cmp.Compare(a.key, b.key)) })
+	d.names = slices.Compact(d.names)
+	return d
+}
+
+// due gives the newest version that a request starting then must reflect, or nil.
+func (d *directory) due(key string, start time.Duration) *version {
+	var newest *version
+	for _, v := range d.versions[key] {
+		if isDue(v.saved, start) && (newest == nil || v.number > newest.number) {
+			newest = v
+		}
+	}
+	return newest
+}
+
+// mayReplace reports whether, by the time end, due could have given way to a
+// version for which other holds.
+func (d *directory) mayReplace(key string, due *version, end time.Duration, other func(*version) bool) bool {
+	return slices.ContainsFunc(d.versions[key], func(v *version) bool {
+		return !v.refused && v.sent <= end && (v.open() || v.number >= due.number) && other(v)
+	})
+}
+
+// named yields, exact ones first, every name that ever started with prefix.
+func (d *directory) named(prefix string) iter.Seq[naming] {
+	return func(yield func(naming) bool) {
+		i, _ := slices.BinarySearchFunc(d.names, prefix, func(n naming, prefix string) int { return cmp.Compare(n.folded, prefix) })
+		for _, n := range d.names[i:] {
+			if !strings.HasPrefix(n.folded, prefix) || !yield(n) {
+				return
+			}
+		}
+	}
+}
+
+func (c *checker) judgeProfile(result *history.Profile) flaw {
+	if wrong := checkSignature(result.Key, result.Signed, result.Signature, result.Username); wrong != "" {
+		return flaw{Forged, wrong}
+	}
+	verdict := flaw{NeverPublished, "no client sent it"}
+	for _, v := range c.profiles.versions[result.Key] {
+		switch same := v.username == result.Username && v.displayName == result.DisplayName && v.bio == result.Bio; {
+		case same && v.refused:
+			verdict = flaw{RefusedAppears, "its author was told that it was over the rate"}
+		case same && (v.number == result.Version || v.open()):
+			return flaw{}
+		}
+	}
+	if verdict.kind == NeverPublished && len(c.Lost) > 0 {
+		return flaw{}
+	}
+	return verdict
+}

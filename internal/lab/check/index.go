@@ -1,0 +1,134 @@
+package check
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/lab/check/match"
+	"github.com/murmur-search/murmur/internal/lab/history"
+)
+
+// query is a parsed query with the posts that could be due in it.
+type query struct {
+	*match.Query
+	// lists has, for each of its keys, the places in the ledger of the posts with
+	// that key, in order. If exact, a post on all of them surely has its words.
+	lists [][]int32
+	exact bool
+}
+
+// indexQueries indexes the ledger under just the keys that were searched for. A
+// query that does not parse maps to nil.
+func indexQueries(l *ledger, searches []history.Search) map[string]*query {
+	queries := map[string]*query{}
+	keysOf := map[*query][]string{}
+	numbers := map[string]int32{}
+	for i := range searches {
+		text := searches[i].Query
+		if _, done := queries[text]; done {
+			continue
+		}
+		queries[text] = nil
+		parsed, err := match.Parse(text)
+		if err != nil {
+			continue
+		}
+		keys, exact := parsed.Keys()
+		if parsed.From != "" {
+			keys = append(keys, authorKey(parsed.From))
+		}
+		q := &query{Query: parsed, exact: exact}
+		queries[text], keysOf[q] = q, keys
+		for _, key := range keys {
+			if _, ok := numbers[key]; !ok {
+				numbers[key] = int32(len(numbers))
+			}
+		}
+	}
+
+	held := make([][]int32, len(l.posts))
+	parallel(len(l.posts), func(i int) {
+		keys := append(match.Keys(l.posts[i].text), authorKey(l.posts[i].author))
+		held[i] = make([]int32, 0, len(keys))
+		for _, key := range keys {
+			if n, ok := numbers[key]; ok {
+				held[i] = append(held[i], n)
+			}
+		}
+	})
+	lists := make([][]int32, len(numbers))
+	for place, keys := range held {
+		for _, n := range keys {
+			lists[n] = append(lists[n], int32(place))
+		}
+	}
+	for q, keys := range keysOf {
+		for _, key := range keys {
+			q.lists = append(q.lists, lists[numbers[key]])
+		}
+	}
+	return queries
+}
+
+// authorKey holds a space, which no word does.
+func authorKey(author string) string { return "from " + author }
+
+// verdict is q.Match with a shortcut for a post of the ledger.
+func (q *query) verdict(place int32, text string) match.Verdict {
+	if q.exact && place >= 0 && !slices.ContainsFunc(q.lists, func(list []int32) bool {
+		_, found := slices.BinarySearch(list, place)
+		return !found
+	}) {
+		return match.Yes
+	}
+	return q.Match(text)
+}
+
+// window is part of a query's lists, the rarest term's first.
+type window [][]int32
+
+// within narrows to the places from low up to, and not including, high.
+func (w window) within(low, high int32) window {
+	narrow := make(window, len(w))
+	for i, list := range w {
+		from, _ := slices.BinarySearch(list, low)
+		to, _ := slices.BinarySearch(list, max(low, high))
+		narrow[i] = list[from:to]
+	}
+	slices.SortStableFunc(narrow, func(a, b []int32) int { return cmp.Compare(len(a), len(b)) })
+	return narrow
+}
+
+// newestFirst yields the places on all the lists, each after how many of the
+// rarest term's postings have been read to reach it.
+func (w window) newestFirst() iter.Seq2[int, int32] {
+	return func(yield func(int, int32) bool) {
+		others := slices.Clone(w[1:])
+	next:
+		for i, place := range slices.Backward(w[0]) {
+			for n := range others {
+				others[n] = dropAbove(others[n], place)
+				if last := len(others[n]) - 1; last < 0 {
+					return
+				} else if others[n][last] != place {
+					continue next
+				}
+			}
+			if !yield(len(w[0])-i, place) {
+				return
+			}
+		}
+	}
+}
+
+// dropAbove gallops, since the place sought is nearly always close to the end.
+func dropAbove(list []int32, place int32) []int32 {
+	step := 1
+	for step < len(list) && list[len(list)-step] > place {
+		step *= 2
+	}
+	from := max(0, len(list)-step)
+	kept, _ := slices.BinarySearch(list[from:], place+1)
+	return list[:from+kept]
+}

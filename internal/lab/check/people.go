@@ -1,0 +1,138 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/murmur-search/murmur/internal/lab/check/match"
+	"github.com/murmur-search/murmur/internal/lab/history"
+)
+
+type lookupChecker struct {
+	*checker
+	results  map[*history.Profile]*flaw
+	previous []int
+}
+
+func (c *checker) checkLookups(r *Result) {
+	lookups := c.Lookups
+	l := &lookupChecker{
+		checker: c,
+		results: judgeOnce(len(lookups), func(i int) []*history.Profile { return lookups[i].Answer.Results }, c.judgeProfile),
+		previous: linkPages(len(lookups), func(i int) page {
+			return page{lookups[i].Op, lookups[i].Query, lookups[i].Cursor, lookups[i].Answer.Next}
+		}),
+	}
+	r.Signatures += len(l.results)
+	outcomes := make([]Outcome, len(lookups))
+	parallel(len(lookups), func(i int) {
+		if lookups[i].Own != history.Hostile {
+			outcomes[i] = l.check(i)
+		}
+	})
+	for i := range lookups {
+		r.count(lookups[i].Op, outcomes[i], len(lookups[i].Answer.Results))
+	}
+}
+
+func lookupRequest(lookup *history.Lookup) request {
+	if lookup.Query == "" {
+		return request{lookup.Op, "profile of", lookup.Key, "", lookup.Answer.Shards}
+	}
+	return request{lookup.Op, "people", lookup.Query, lookup.Cursor, lookup.Answer.Shards}
+}
+
+func (l *lookupChecker) check(i int) Outcome {
+	lookup := &l.Lookups[i]
+	r, byKey := lookupRequest(lookup), lookup.Query == ""
+	out := l.begin(r, lookup.Answer.Partial)
+	limit := 1
+	if !byKey {
+		limit = cmp.Or(lookup.Limit, defaultLimit)
+		if timed(lookup.Op) {
+			out.Class = People
+		}
+	}
+	if out.Failed {
+		return out
+	}
+	checkShape(l.checker, r, lookup.Answer, limit, nil)
+	whole := claimsWhole(lookup.Answer, limit)
+
+	prefix, lacking := match.Username(lookup.Query), ""
+	for _, result := range lookup.Answer.Results {
+		if flaw := l.results[result]; flaw.kind != "" {
+			l.blame(r, flaw.kind, "%s: %s", describeProfile(result), flaw.detail)
+		}
+		if byKey && result.Key != lookup.Key || !strings.HasPrefix(match.Username(result.Username), prefix) {
+			l.blame(r, NotMatching, "%s", describeProfile(result))
+		}
+		if due := l.profiles.due(result.Key, r.Start); due != nil && result.Version < due.number {
+			lacking = fmt.Sprintf("%s, and shows %s", due, describeProfile(result))
+		}
+	}
+	if !byKey {
+		lacking = cmp.Or(lacking, l.checkPages(r, i, prefix))
+	} else if due := l.profiles.due(lookup.Key, r.Start); due != nil && len(lookup.Answer.Results) == 0 {
+		lacking = due.String()
+	}
+	if lacking != "" {
+		l.lack(r, &out, whole, lacking)
+	}
+	return out
+}
+
+// checkPages checks a page of people together with those before it, and names a
+// due profile that they lack. Only exact matches have a promised place, so the
+// others can be missed only once the last page is reached.
+func (l *lookupChecker) checkPages(r request, i int, prefix string) (lacking string) {
+	first, paged, flagged := &l.Lookups[i], false, false
+	var shown []*history.Profile
+	for at := l.previous[i]; at >= 0; at = l.previous[at] {
+		first, paged = &l.Lookups[at], true
+		flagged = flagged || first.Answer.Partial
+		shown = append(shown, first.Answer.Results...)
+	}
+	earlier := len(shown)
+	inexact := func(p *history.Profile) bool { return match.Username(p.Username) != prefix }
+	pastExact := slices.ContainsFunc(shown, inexact)
+	answer := l.Lookups[i].Answer
+	for _, result := range answer.Results {
+		// A rename between pages may move a key to a later one.
+		for n, p := range shown {
+			if p.Key == result.Key && (n >= earlier || p.Username == result.Username) {
+				l.blame(r, BadPage, "%s came twice", describeProfile(result))
+			}
+		}
+		if pastExact && !inexact(result) {
+			l.blame(r, BadPage, "the exact match %s came after others", describeProfile(result))
+		}
+		pastExact = pastExact || inexact(result)
+		shown = append(shown, result)
+	}
+	if flagged || first.Cursor != "" {
+		return ""
+	}
+	for name := range l.profiles.named(prefix) {
+		if answer.Next != "" && (name.folded != prefix || !pastExact) {
+			break
+		}
+		due := l.profiles.due(name.key, first.Start)
+		if due == nil || due.folded != name.folded || slices.ContainsFunc(shown, func(p *history.Profile) bool { return p.Key == name.key }) {
+			continue
+		}
+		elsewhere := func(v *version) bool {
+			return !strings.HasPrefix(v.folded, prefix) || v.folded != due.folded && (paged || answer.Next != "")
+		}
+		if !l.profiles.mayReplace(name.key, due, r.End, elsewhere) {
+			return fmt.Sprintf("the profile of %.16s, %s", name.key, due)
+		}
+	}
+	return ""
+}
+
+func describeProfile(p *history.Profile) string {
+	return fmt.Sprintf("version %d of %.16q, named %q", p.Version, p.Key, p.Username)
+}

@@ -1,0 +1,176 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/check/match"
+	"github.com/murmur-search/murmur/internal/lab/history"
+)
+
+type searchChecker struct {
+	*checker
+	queries  map[string]*query
+	results  map[*history.Post]*judgedPost
+	previous []int
+}
+
+type judgedPost struct {
+	flaw
+	place int32 // in the ledger, or -1
+}
+
+func (c *checker) checkSearches(r *Result) {
+	searches := c.Searches
+	s := &searchChecker{
+		checker: c,
+		queries: indexQueries(c.posts, searches),
+		results: judgeOnce(len(searches), func(i int) []*history.Post { return searches[i].Answer.Results }, c.judgePost),
+		previous: linkPages(len(searches), func(i int) page {
+			return page{searches[i].Op, searches[i].Query, searches[i].Cursor, searches[i].Answer.Next}
+		}),
+	}
+	r.Signatures += len(s.results)
+	outcomes := make([]Outcome, len(searches))
+	parallel(len(searches), func(i int) {
+		if searches[i].Own != history.Hostile {
+			outcomes[i] = s.check(i)
+		}
+	})
+	for i := range searches {
+		r.count(searches[i].Op, outcomes[i], len(searches[i].Answer.Results))
+	}
+	r.Finds, r.HotAges = s.finds(), s.hotAges(outcomes)
+}
+
+func (r *Result) count(op history.Op, out Outcome, results int) {
+	if op.Own == history.Hostile {
+		return
+	}
+	r.Answers = append(r.Answers, out)
+	r.Results += results
+	if op.Audit {
+		r.Audits++
+	}
+}
+
+func (c *checker) judgePost(result *history.Post) judgedPost {
+	if wrong := checkSignature(result.Author, result.Signed, result.Signature, result.Text); wrong != "" {
+		return judgedPost{flaw{Forged, wrong}, -1}
+	}
+	place, known := c.posts.byID[result.ID]
+	if !known {
+		switch refused, sent := c.posts.nameless[authoredText{result.Author, result.Text}]; {
+		case refused:
+			return judgedPost{flaw{RefusedAppears, "its author was told that it was over the rate"}, -1}
+		case !sent && len(c.Lost) == 0:
+			return judgedPost{flaw{NeverPublished, "no client sent it"}, -1}
+		}
+		return judgedPost{place: -1}
+	}
+	switch p := &c.posts.posts[place]; {
+	case p.author != result.Author || p.text != result.Text || !p.time.Equal(result.Time):
+		return judgedPost{flaw{Forged, "it differs from " + p.String()}, -1}
+	case p.refused:
+		return judgedPost{flaw{RefusedAppears, "its receipt says refused"}, place}
+	}
+	return judgedPost{place: place}
+}
+
+func (s *searchChecker) check(i int) Outcome {
+	search := &s.Searches[i]
+	r := request{search.Op, "search", search.Query, search.Cursor, search.Answer.Shards}
+	q := s.queries[search.Query]
+	if q == nil {
+		s.blame(r, NothingChecked, "the checker cannot read the query")
+		return Outcome{}
+	}
+	out := s.begin(r, search.Answer.Partial)
+	limit := cmp.Or(search.Limit, defaultLimit)
+	scope := s.scopeOf(i, q, limit)
+	if timed(search.Op) && search.Probe == "" {
+		out.Class, out.Span = s.classify(search.Due, q, scope), scope.span
+	}
+	if out.Failed {
+		return out
+	}
+	whole := claimsWhole(search.Answer, limit)
+	checkShape(s.checker, r, search.Answer, limit, q.PlainTerms())
+	s.checkOrder(r, i)
+	for _, result := range search.Answer.Results {
+		s.checkResult(r, q, result, whole)
+	}
+	if p := s.firstLacking(i, q, limit, scope); p != nil {
+		s.lack(r, &out, whole, p.String()+s.whereSaved(p, q))
+	}
+	return out
+}
+
+func (s *searchChecker) checkResult(r request, q *query, result *history.Post, whole bool) {
+	judged := s.results[result]
+	if judged.kind != "" {
+		s.blame(r, judged.kind, "post %q %.200q: %s", result.ID, result.Text, judged.detail)
+	}
+	if !q.Admits(result.Author, result.Time) || q.verdict(judged.place, result.Text) == match.No {
+		s.blame(r, NotMatching, "post %q %q of %s", result.ID, result.Text, result.Time.Format(time.RFC3339Nano))
+	}
+	if judged.place < 0 {
+		return
+	}
+	// Without a quorum the tombstone may be out of reach, and the flag says so.
+	if p := &s.posts.posts[judged.place]; isDue(p.deleteSaved, r.Start) && (whole || r.Audit && !s.Run.BeyondPromise) {
+		s.blame(r, DeletedBack, "%s, whose tombstone was saved at %s%s", p, moment(p.deleteSaved), s.whereSaved(p, q))
+	}
+}
+
+func (s *searchChecker) checkOrder(r request, i int) {
+	results := s.Searches[i].Answer.Results
+	last, _ := s.lastBefore(i)
+	for n, result := range results {
+		if last != nil && result.Time.After(last.Time) {
+			s.blame(r, BadPage, "post %q is newer than %q, which came before it", result.ID, last.ID)
+			return
+		}
+		// In order, a post can only come again at the same time.
+		if last != nil && result.Time.Equal(last.Time) {
+			if shown, _ := s.tiesBefore(i, result.Time); holdsID(results[:n], result.ID) || holdsID(shown, result.ID) {
+				s.blame(r, BadPage, "post %q came twice", result.ID)
+				return
+			}
+		}
+		last = result
+	}
+}
+
+func holdsID(results []*history.Post, id string) bool {
+	return slices.ContainsFunc(results, func(p *history.Post) bool { return p.ID == id })
+}
+
+// whereSaved tells which replicas the post's receipt named for the query's terms.
+func (s *searchChecker) whereSaved(p *post, q *query) string {
+	where := ""
+	for _, at := range p.placements {
+		if slices.Contains(q.Required, at.Term) {
+			where += "; " + s.describePlacement(at)
+		}
+	}
+	return where
+}
+
+func (s *searchChecker) classify(due time.Duration, q *query, scope scope) Class {
+	hot := slices.ContainsFunc(s.Events, func(e history.Event) bool {
+		return due >= e.From && due < e.To && slices.Contains(q.Required, e.Tag)
+	})
+	switch several := len(q.Required) > 1; {
+	case scope.deep:
+		return Deep
+	case hot && several:
+		return HotPlusWord
+	case hot:
+		return HotTag
+	case several:
+		return SeveralWords
+	}
+	return OneWord
+}

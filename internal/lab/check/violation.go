@@ -1,0 +1,164 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/history"
+)
+
+// Kind is a way to break a promise.
+type Kind string
+
+// The kinds of violation.
+const (
+	SilentGap   Kind = "silent gap"
+	Lost        Kind = "saved write lost"
+	DeletedBack Kind = "deleted post back"
+	BadReceipt  Kind = "bad receipt"
+	StuckWrite  Kind = "write did not resume"
+
+	Forged         Kind = "forged or altered result"
+	NeverPublished Kind = "result never published"
+	NotMatching    Kind = "result does not match"
+
+	Late      Kind = "answer over 2 s"
+	NoAnswer  Kind = "no answer"
+	BadShards Kind = "wrong account of shards"
+	BadPage   Kind = "wrong order, duplicate or size of page"
+
+	WentBack Kind = "profile went back"
+
+	OverRate       Kind = "saved over the rate"
+	RefusedUnder   Kind = "refused under the rate"
+	RefusedAppears Kind = "refused write appeared"
+
+	NothingChecked Kind = "nothing checked"
+)
+
+// Promise gives the number of the promise that k breaks, or zero if it is the
+// run itself that is at fault.
+func (k Kind) Promise() int {
+	switch k {
+	case SilentGap, Lost, DeletedBack, BadReceipt, StuckWrite:
+		return 1
+	case Forged, NeverPublished, NotMatching:
+		return 2
+	case Late, NoAnswer, BadShards, BadPage:
+		return 3
+	case WentBack:
+		return 4
+	case OverRate, RefusedUnder, RefusedAppears:
+		return 5
+	}
+	return 0
+}
+
+// Violation is one broken promise. Whatever came from a peer or a post is quoted
+// in it, so it is safe to print.
+type Violation struct {
+	Kind   Kind          `json:"kind"`
+	At     time.Duration `json:"at_ns"`
+	Op     string        `json:"op"` // the request, its peer and its times
+	Detail string        `json:"detail"`
+	Shards string        `json:"shards,omitempty"` // who answered
+}
+
+func (v Violation) String() string {
+	s := fmt.Sprintf("%s: %s\n    %s", v.Kind, v.Op, v.Detail)
+	if v.Shards != "" {
+		s += "\n    " + v.Shards
+	}
+	return s
+}
+
+// keptPerKind bounds what a badly broken run keeps and prints.
+const keptPerKind = 5
+
+type findings struct {
+	mu     sync.Mutex
+	kept   map[Kind][]Violation
+	counts map[Kind]int
+}
+
+func (f *findings) add(v Violation) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.kept == nil {
+		f.kept, f.counts = map[Kind][]Violation{}, map[Kind]int{}
+	}
+	f.counts[v.Kind]++
+	kept := append(f.kept[v.Kind], v)
+	slices.SortFunc(kept, earlier)
+	f.kept[v.Kind] = kept[:min(len(kept), keptPerKind)]
+}
+
+func (f *findings) sorted() ([]Violation, map[Kind]int) {
+	all := slices.Concat(slices.Collect(maps.Values(f.kept))...)
+	slices.SortFunc(all, earlier)
+	return all, f.counts
+}
+
+func earlier(a, b Violation) int {
+	return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Op, b.Op), cmp.Compare(a.Detail, b.Detail))
+}
+
+// request is a client's request as a violation describes it.
+type request struct {
+	history.Op
+	verb, object string
+	cursor       string
+	shards       []history.Shard
+}
+
+func (c *checker) blame(r request, kind Kind, format string, args ...any) {
+	op := fmt.Sprintf("%s %q", r.verb, r.object)
+	if r.cursor != "" {
+		op += fmt.Sprintf(" from cursor %q", r.cursor)
+	}
+	if r.Audit {
+		op = "audit's " + op
+	}
+	var shards []string
+	for _, s := range r.shards {
+		shards = append(shards, fmt.Sprintf("%q %q by %s", s.Term, s.State, c.peerNames(s.Responders)))
+	}
+	c.found.add(Violation{
+		Kind:   kind,
+		At:     r.Start,
+		Op:     fmt.Sprintf("%s on peer %d (generation %d) from %s to %s", op, r.Peer, r.Generation, moment(r.Start), moment(r.End)),
+		Detail: fmt.Sprintf(format, args...),
+		Shards: strings.Join(shards, "; "),
+	})
+}
+
+// peerNames gives the lab's numbers for peers, which is what faults are told in.
+func (c *checker) peerNames(ids []string) string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		switch m, known := c.posts.members[id]; {
+		case !known:
+			names[i] = fmt.Sprintf("%.8q", id)
+		case m.Hostile != "":
+			names[i] = fmt.Sprintf("%d(%.8s, %s)", m.Peer, id, m.Hostile)
+		default:
+			names[i] = fmt.Sprintf("%d(%.8s)", m.Peer, id)
+		}
+	}
+	return "[" + strings.Join(names, " ") + "]"
+}
+
+func moment(t time.Duration) string {
+	switch t {
+	case beforeRun:
+		return "the start"
+	case Never:
+		return "no time"
+	}
+	return fmt.Sprintf("%.3fs", t.Seconds())
+}

@@ -1,0 +1,106 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/murmur-search/murmur/internal/lab/check/match"
+	"github.com/murmur-search/murmur/internal/lab/history"
+)
+
+// fewPeers is the size below which a network may have under five that store, so
+// that a receipt rightly names fewer.
+const fewPeers = 20
+
+// checkWrites checks receipts, and that writes go through once faults are healed.
+func (c *checker) checkWrites(result *Result) {
+	for _, publish := range c.Publishes {
+		r := request{Op: publish.Op, verb: "publish", object: publish.Text}
+		p := c.posts.find(publish.Receipt.ID)
+		c.checkReceipt(result, r, publish.Receipt)
+		saved := Never
+		if p != nil {
+			saved = p.saved
+		}
+		if c.isTimed(publish) {
+			result.Saves = append(result.Saves, since(publish.Due, saved))
+		}
+		if refused := c.isRefused(publish); publish.Audit && publish.Own == history.Awake && saved == Never && !refused {
+			c.blame(r, StuckWrite, "it was never saved: state %q, error %q", publish.Receipt.State, publish.Err)
+		}
+	}
+	for _, poll := range c.Polls {
+		r := request{Op: poll.Op, verb: "receipt of", object: poll.Receipt.ID}
+		c.checkReceipt(result, r, poll.Receipt)
+		p := c.posts.find(poll.Receipt.ID)
+		if poll.Audit && poll.Own == history.Awake && p != nil && p.saved == Never && !p.refused && p.deleteSent == Never {
+			c.blame(r, StuckWrite, "it was never saved: state %q, error %q%s", poll.Receipt.State, poll.Err, c.shortfall(poll.Receipt))
+		}
+	}
+	for _, d := range c.Deletes {
+		announced := d.State == "" && d.Err == ""
+		if p := c.posts.find(d.ID); d.Audit && d.Own == history.Awake && !announced && p != nil && p.deleteSaved == Never {
+			c.blame(request{Op: d.Op, verb: "delete", object: d.ID}, StuckWrite, "it was never saved: state %q, error %q", d.State, d.Err)
+		}
+	}
+}
+
+func (c *checker) isRefused(publish history.Publish) bool {
+	p := c.posts.find(publish.Receipt.ID)
+	return publish.Receipt.State == history.Refused || p != nil && p.refused
+}
+
+// isTimed leaves out posts that were refused, or deleted before they were saved,
+// and those whose peer went away while they were pending.
+func (c *checker) isTimed(publish history.Publish) bool {
+	p := c.posts.find(publish.Receipt.ID)
+	return timed(publish.Op) && !c.isRefused(publish) && (p == nil || !p.unwatched && p.deleteSent >= p.saved)
+}
+
+func (c *checker) checkReceipt(result *Result, r request, receipt history.Receipt) {
+	if r.Own == history.Hostile || receipt.State != history.Saved {
+		return
+	}
+	result.Receipts++
+	p := c.posts.find(receipt.ID)
+	if p == nil {
+		if receipt.ID == "" {
+			c.blame(r, BadReceipt, "it is saved, and has no id")
+		}
+		return
+	}
+	if p.refused {
+		c.blame(r, BadReceipt, "%s was called both saved and refused", p)
+	}
+	for _, at := range receipt.Shards {
+		named := distinct(at.Replicas)
+		acked := distinct(slices.DeleteFunc(slices.Clone(at.Acked), func(id string) bool { return !slices.Contains(at.Replicas, id) }))
+		if acked < quorum || named != len(at.Replicas) || named > replicas || named < replicas && c.Run.Peers >= fewPeers {
+			c.blame(r, BadReceipt, "%s without 3 of 5: %s", p, c.describePlacement(at))
+			return
+		}
+	}
+	words := match.Query{Required: match.Words(p.text)}
+	for _, term := range words.PlainTerms() {
+		if !slices.ContainsFunc(receipt.Shards, func(at history.Placement) bool { return at.Term == term }) {
+			c.blame(r, BadReceipt, "%s with no shard for %q", p, term)
+			return
+		}
+	}
+}
+
+// shortfall lists the shards that a pending post is waiting for.
+func (c *checker) shortfall(receipt history.Receipt) string {
+	var b strings.Builder
+	for _, at := range receipt.Shards {
+		if len(at.Acked) < quorum {
+			b.WriteString("; " + c.describePlacement(at))
+		}
+	}
+	return b.String()
+}
+
+func (c *checker) describePlacement(at history.Placement) string {
+	return fmt.Sprintf("%q on %s, acknowledged by %s", at.Term, c.peerNames(at.Replicas), c.peerNames(at.Acked))
+}

@@ -1,0 +1,181 @@
+// Package report turns a run's history into figures, holds them against the
+// promises and the targets, and writes them as text, JSON or one HTML page.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/murmur-search/murmur/internal/lab/check"
+	"github.com/murmur-search/murmur/internal/lab/history"
+)
+
+// Report is the outcome of a run.
+type Report struct {
+	Run history.Run `json:"run"`
+	// Notes say what limits the meaning of the figures.
+	Notes   []string `json:"notes"`
+	Checked Checked  `json:"checked"`
+
+	Promises   []Promise          `json:"promises"`
+	Broken     map[check.Kind]int `json:"broken"`
+	Violations []check.Violation  `json:"violations"` // the earliest few of each kind
+	Excused    []check.Violation  `json:"excused"`    // silent gaps within hostile peers' allowance
+	Targets    []Target           `json:"targets"`    // only those that the run measured
+
+	Waits   []Spread       `json:"waits"` // an answer that lacks a due post counts as infinite
+	Writes  []Spread       `json:"writes"`
+	Answers Answers        `json:"answers"`
+	Upload  *Upload        `json:"upload,omitempty"`
+	Stores  *Stores        `json:"stores,omitempty"`
+	Gauges  []Gauge        `json:"gauges"`
+	Faults  map[string]int `json:"faults"` // how many of each kind were applied
+
+	record *history.Record
+	result *check.Result
+}
+
+// Checked counts what the checker looked at.
+type Checked struct {
+	Answers    int `json:"answers"`
+	Audits     int `json:"audits"`
+	Results    int `json:"results"`
+	Signatures int `json:"signatures"`
+	Receipts   int `json:"receipts"`
+	Refusals   int `json:"refusals"`
+	PastPosts  int `json:"past_posts"`
+}
+
+// Promise is one of the five, and how often it was broken.
+type Promise struct {
+	Number int    `json:"number"`
+	Name   string `json:"name"`
+	Broken int    `json:"broken"`
+}
+
+var promiseNames = []string{
+	"saved posts are found, and deleted ones are not",
+	"results are signed and match",
+	"answers come in 2 s and account for their shards",
+	"profiles never go back",
+	"the rate is kept by refusing",
+}
+
+// New checks a history and measures it.
+func New(record *history.Record) *Report {
+	result := check.Run(record)
+	r := &Report{
+		Run: record.Run,
+		Checked: Checked{
+			Answers: len(result.Answers), Audits: result.Audits, Results: result.Results, Signatures: result.Signatures,
+			Receipts: result.Receipts, Refusals: result.Refusals, PastPosts: len(record.PastPosts),
+		},
+		Broken: result.Counts, Violations: result.Violations, Excused: result.Excused,
+		Answers: countAnswers(result.Answers),
+		Stores:  measureStores(record),
+		Gauges:  measureGauges(record),
+		Faults:  map[string]int{},
+		record:  record, result: result,
+	}
+	for i, name := range promiseNames {
+		r.Promises = append(r.Promises, Promise{Number: i + 1, Name: name})
+	}
+	for kind, n := range result.Counts {
+		if number := kind.Promise(); number > 0 {
+			r.Promises[number-1].Broken += n
+		}
+	}
+	for _, fault := range record.Faults {
+		r.Faults[fault.Kind]++
+	}
+	r.Upload = measureUpload(record, r.Answers.Timed)
+	r.measureWaits()
+	r.judgeTargets()
+	r.addNotes()
+	return r
+}
+
+func (r *Report) addNotes() {
+	const coldBelow, overloaded, enoughForP99 = 20_000, 0.85, 100
+	note := func(format string, args ...any) { r.Notes = append(r.Notes, fmt.Sprintf(format, args...)) }
+	if r.Run.Virtual {
+		note("Virtual time: waits count simulated delays and no computing. They are not real-time figures.")
+	} else if !r.Run.Cold && r.Run.Peers < coldBelow {
+		note("Not cold: peers of a small network know each other, so waits are lower than at full size.")
+	}
+	if lost := r.record.Lost; len(lost) > 0 {
+		note("The history of machines %v is absent or cut short. What they sent last could not be checked.", lost)
+	}
+	for _, g := range r.Gauges {
+		if g.Name == history.MachineLoad && g.Mean > overloaded && !r.Run.Virtual {
+			note("Overloaded: %s of the CPU was in use, so waits include queueing for it. Shrink the run.", share.format(g.Mean))
+		}
+	}
+	var few []string
+	for _, s := range r.Waits {
+		if s.Count < enoughForP99 {
+			few = append(few, s.Name)
+		}
+	}
+	if len(few) > 0 {
+		note("Under %d searches, so the p99 is just the slowest: %s.", enoughForP99, strings.Join(few, "; "))
+	}
+}
+
+// Passed reports whether every promise was kept and, if strict, every measured
+// target met.
+func (r *Report) Passed(strict bool) bool {
+	return len(r.Broken) == 0 && (!strict || r.missed() == 0)
+}
+
+func (r *Report) missed() int {
+	missed := 0
+	for _, t := range r.Targets {
+		if !t.Met {
+			missed++
+		}
+	}
+	return missed
+}
+
+// Summary sums the run up in one line.
+func (r *Report) Summary() string {
+	verdict := "promises kept"
+	if len(r.Broken) > 0 {
+		verdict = "FAILED (" + tally(r.Broken) + ")"
+	}
+	line := fmt.Sprintf("%s seed %d, %d peers: %s; %d answers checked; %d of %d targets met",
+		r.Run.Scenario, r.Run.Seed, r.Run.Peers, verdict, r.Checked.Answers, len(r.Targets)-r.missed(), len(r.Targets))
+	if len(r.Waits) > 0 {
+		line += fmt.Sprintf("; search p50 %s, p99 %s", millis.format(r.Waits[0].P50), millis.format(r.Waits[0].P99))
+		if r.Run.Virtual {
+			line += " in virtual time"
+		}
+	}
+	if len(r.record.Lost) > 0 {
+		line += fmt.Sprintf("; machines lost: %d", len(r.record.Lost))
+	}
+	return line
+}
+
+func tally[K ~string](counts map[K]int) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%s: %d", name, counts[name]))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// WriteJSON writes the report as one JSON object on one line.
+func (r *Report) WriteJSON(w io.Writer) error {
+	return json.NewEncoder(w).Encode(struct {
+		*Report
+		PromisesKept bool   `json:"promises_kept"`
+		TargetsMet   bool   `json:"targets_met"`
+		Summary      string `json:"summary"`
+	}{r, r.Passed(false), r.missed() == 0, r.Summary()})
+}
