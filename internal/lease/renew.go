@@ -1,0 +1,220 @@
+package lease
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const (
+	// Term is how long after its polls began a peer may answer. With the time that relays keep a
+	// page, it stays under the 10 s within which a saved post must appear.
+	Term = 7500 * time.Millisecond
+	// Patience is how long a peer goes without a majority before it re-forms the set. By then
+	// the standing of any replicas on the small side of a cut has run out.
+	Patience = 25 * time.Second
+	// DoubtLasts is how long answers stay partial when lost replicas never return.
+	DoubtLasts = 24 * time.Hour
+	// MaxSets bounds the sets that a history lists.
+	MaxSets = 16
+)
+
+// History is what a peer knows of the past of one stretch, apart from the set it names now.
+type History struct {
+	_ struct{} `cbor:",toarray"`
+	// Open are earlier sets that may still save writes, or hold some that this peer lacks.
+	Open []Set
+	// Owed are sets that were given up when the replicas re-formed without them.
+	Owed []Set
+	// Rooted means that every write since the founding is here, or went to a set listed or named.
+	Rooted bool
+	// DoubtUntil is the Unix time until which answers are partial, after a re-forming; else 0.
+	DoubtUntil int64
+	// Proven and Active mean that since it last started, with a disk that might be an old one,
+	// the peer has caught up with all writes, or with those since the re-forming.
+	Proven, Active bool
+}
+
+// Report is another peer's history, from a poll at which it named the same set as we do, and
+// after which everything that it held was copied.
+type Report struct {
+	From transport.ID
+	// Asked is when the poll began, on the lease clock.
+	Asked time.Duration
+	History
+}
+
+// State is a peer's standing in one stretch of the ring.
+type State struct {
+	Named Set
+	History
+	// Since is when the peer began to name this set. Older reports say nothing about the sets between.
+	Since time.Duration
+	// AsOf is the time before which every saved write is here.
+	AsOf time.Duration
+}
+
+// Founded returns the state of a peer that holds everything ever written.
+func Founded(named Set) State {
+	return State{Named: named, History: History{Rooted: true, Proven: true, Active: true}}
+}
+
+// Fresh reports whether the peer may answer reads.
+func (s *State) Fresh(now time.Duration) bool { return s.AsOf > 0 && now-s.AsOf < Term }
+
+// Settled reports whether the named set is the only one open, so that it may save writes.
+func (s *State) Settled() bool { return len(s.Open) == 0 && s.AsOf >= s.Since }
+
+// Rename makes the peer name another set, which leaves the one before it open.
+func (s State) Rename(named Set, now time.Duration) State {
+	if !s.Named.Same(named) {
+		s.Open, s.Since = without(union(s.Open, s.Named), named), now
+	}
+	s.Named = named
+	s.bound()
+	return s
+}
+
+// bound cuts a history that has grown too long. What remains proves nothing about the past.
+func (h *History) bound() {
+	if len(h.Open) > MaxSets || len(h.Owed) > MaxSets {
+		h.Open, h.Owed = h.Open[max(len(h.Open)-MaxSets, 0):], h.Owed[max(len(h.Owed)-MaxSets, 0):]
+		h.Rooted = false
+	}
+}
+
+// Restarted returns the state after a restart, when the disk may be an old one.
+func (s State) Restarted() State {
+	s.Proven, s.Active, s.Since, s.AsOf = false, false, 0, 0
+	return s
+}
+
+// Renew advances the state as far as the reports allow, and says whether they sufficed. A peer with
+// a whole history joins others' doubt only when desperate, so that one liar cannot spread it.
+func (s State) Renew(self transport.ID, reports []Report, now time.Duration, desperate bool) (State, bool) {
+	usable := append(make([]Report, 0, len(reports)+1), Report{From: self, Asked: now, History: s.History})
+	for _, r := range reports {
+		if r.Asked >= s.Since && now-r.Asked < Term {
+			usable = append(usable, r)
+		}
+	}
+	slices.SortStableFunc(usable, func(a, b Report) int { return cmp.Compare(b.Asked, a.Asked) })
+
+	if group := newestQuorum(s.Named, usable, whole); group != nil {
+		s.History = Founded(nil).History
+		s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
+		return s, true
+	}
+	if s.Rooted && s.DoubtUntil == 0 && !desperate {
+		return s, false
+	}
+	group := newestQuorum(s.Named, usable, sinceReforming)
+	if group == nil {
+		return s, false
+	}
+	if !slices.ContainsFunc(group, func(r Report) bool { return r.From == self }) {
+		s.Owed = union(s.Owed, s.Open...)
+	}
+	for _, r := range group {
+		s.Owed, s.Rooted, s.DoubtUntil = union(s.Owed, r.Owed...), s.Rooted || r.Rooted, max(s.DoubtUntil, r.DoubtUntil)
+	}
+	s.Open, s.Active, s.AsOf = nil, true, max(s.AsOf, group[len(group)-1].Asked)
+	s.bound()
+	return s, true
+}
+
+// Reform gives up on the open sets, so that writes can go on, and marks answers partial.
+// It needs reports from a majority of the named set.
+func (s State) Reform(self transport.ID, reports []Report, wall time.Time) (State, bool) {
+	present, owed := 0, union(s.Owed, s.Open...)
+	if s.Named.Has(self) {
+		present++
+	}
+	rooted := s.Rooted
+	for _, r := range reports {
+		if s.Named.Has(r.From) && r.Asked >= s.Since {
+			present++
+			owed, rooted = union(union(owed, r.Open...), r.Owed...), rooted || r.Rooted
+		}
+	}
+	if present < s.Named.Majority() {
+		return s, false
+	}
+	// The named set is owed too: its absent members may have saved writes under it.
+	s.Open, s.Owed, s.Rooted, s.Active = nil, union(owed, s.Named), rooted, true
+	s.DoubtUntil = wall.Add(DoubtLasts).Unix()
+	s.bound()
+	return s, true
+}
+
+// Age ends a doubt whose day is over: the lost replicas then count as crashed.
+func (s State) Age(wall time.Time) State {
+	if s.DoubtUntil != 0 && wall.Unix() >= s.DoubtUntil {
+		s.Owed, s.DoubtUntil, s.Rooted, s.Proven = nil, 0, true, s.Active
+	}
+	return s
+}
+
+// scope is the part of the past that a quorum accounts for.
+type scope bool
+
+const (
+	whole          scope = true
+	sinceReforming scope = false
+)
+
+// newestQuorum returns a quorum from the shortest prefix of reports that holds one, in their order.
+func newestQuorum(named Set, reports []Report, in scope) []Report {
+	for n := named.Majority(); n <= len(reports); n++ {
+		if group := quorum(named, reports[:n], in); group != nil {
+			return group
+		}
+	}
+	return nil
+}
+
+// quorum finds the greatest group in which every set that a member needs has enough witnesses.
+// Dropping those whose needs are not met means that a liar who lists dead sets only excludes itself.
+func quorum(named Set, reports []Report, in scope) []Report {
+	group := reports
+	for witnessed(named, named, group, in) {
+		unmet := func(s Set) bool { return !witnessed(s, named, group, in) }
+		needy := slices.IndexFunc(group, func(r Report) bool {
+			return slices.ContainsFunc(r.Open, unmet) || in == whole && slices.ContainsFunc(r.Owed, unmet)
+		})
+		if needy >= 0 {
+			group = slices.Delete(slices.Clone(group), needy, needy+1)
+		} else if slices.ContainsFunc(group, func(r Report) bool { return r.anchors(in) }) {
+			return group
+		} else {
+			break
+		}
+	}
+	return nil
+}
+
+// anchors reports whether a history reaches back far enough to say which sets could have saved writes.
+func (h *History) anchors(in scope) bool {
+	if in == whole {
+		return h.Rooted
+	}
+	return h.DoubtUntil != 0
+}
+
+// witnessed reports whether the group holds a steady majority of a set, or else all of it. A member
+// that has forgotten the set cannot say what followed it, and is no witness.
+func witnessed(s, named Set, group []Report, in scope) bool {
+	present, steady := 0, 0
+	for i := range group {
+		r := &group[i]
+		if s.Has(r.From) && (r.anchors(in) || r.Rooted || s.Same(named) || holds(r.Open, s) || holds(r.Owed, s)) {
+			present++
+			if r.Proven || in == sinceReforming && r.Active {
+				steady++
+			}
+		}
+	}
+	return len(s) > 0 && (steady >= s.Majority() || present == len(s))
+}

@@ -1,0 +1,70 @@
+// Package lease decides when a peer holds every saved write for a stretch of the ring, and so may
+// answer and acknowledge there. It needs no consensus and does no I/O: the caller polls other peers,
+// copies what they hold, and passes in their reports.
+//
+// Each peer names the replica set that its own view gives, and remembers every set it has named
+// and not yet retired. A set is retired once a majority of it names the new set, so that it can save
+// nothing more, and their data has been copied. docs/replication.md gives the argument.
+package lease
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// Set is the replicas of a position, in ring order.
+type Set []transport.Peer
+
+// Name is a short hash of a set's members, whatever their order and addresses.
+type Name uint64
+
+// Name returns the set's name.
+func (s Set) Name() Name {
+	ids := make([][]byte, len(s))
+	for i := range s {
+		ids[i] = s[i].ID[:]
+	}
+	slices.SortFunc(ids, bytes.Compare)
+	sum := sha256.Sum256(bytes.Join(ids, nil))
+	return Name(binary.BigEndian.Uint64(sum[:]))
+}
+
+// Rank returns a peer's index in the set, or -1.
+func (s Set) Rank(id transport.ID) int {
+	return slices.IndexFunc(s, func(p transport.Peer) bool { return p.ID == id })
+}
+
+// Has reports whether a peer is in the set.
+func (s Set) Has(id transport.ID) bool { return s.Rank(id) >= 0 }
+
+// Majority is the least number of members that overlaps every write quorum and every other majority.
+func (s Set) Majority() int { return len(s)/2 + 1 }
+
+// Same reports whether two sets have the same members.
+func (s Set) Same(other Set) bool {
+	return len(s) == len(other) && !slices.ContainsFunc(s, func(p transport.Peer) bool { return !other.Has(p.ID) })
+}
+
+func holds(sets []Set, s Set) bool { return slices.ContainsFunc(sets, s.Same) }
+
+// union never writes to its arguments' arrays, which older tables still use.
+func union(sets []Set, more ...Set) []Set {
+	sets = slices.Clip(sets)
+	for _, s := range more {
+		if len(s) > 0 && !holds(sets, s) {
+			sets = append(sets, s)
+		}
+	}
+	return sets
+}
+
+func without(sets []Set, s Set) []Set {
+	if !holds(sets, s) {
+		return sets
+	}
+	return slices.DeleteFunc(slices.Clone(sets), s.Same)
+}

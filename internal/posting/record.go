@@ -1,0 +1,182 @@
+// Package posting defines the signed records that shards hold, and how versions of one record merge.
+//
+// A record is
+//
+//	signature (64) | format and kind (1) | author (32) | body
+//
+// and the signature covers "murmur", the network's id, and everything after the signature. Bodies:
+//
+//	post       time (8) | salt (8) | text
+//	tombstone  the post's ID (32)
+//	profile    version (8) | length (2) | username | length (2) | display name | bio
+//	claim      period (8) | slot (4) | sum of the record that claims it (16)
+package posting
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"unicode/utf8"
+
+	"github.com/murmur-search/murmur/internal/text"
+)
+
+// Kind is a record's first byte: the format version in the high four bits, then what it is.
+type Kind uint8
+
+// The kinds of record in format 1.
+const (
+	Post      Kind = 0x11
+	Tombstone Kind = 0x12
+	Profile   Kind = 0x13
+	Claim     Kind = 0x14
+)
+
+// Limits of a profile. Versions stay exact as JSON numbers.
+const (
+	MaxDisplayNameChars = 64
+	MaxBioChars         = 300
+	MaxVersion          = 1<<53 - 1
+)
+
+const (
+	signatureSize = ed25519.SignatureSize
+	headerSize    = signatureSize + 1 + len(Key{})
+	maxRecordSize = 4096
+)
+
+// ErrMalformed is the cause of every parsing error.
+var ErrMalformed = errors.New("malformed record")
+
+// Sum identifies one version of a record. It leaves out the signature, of which an author can make many.
+type Sum [16]byte
+
+// Slot is one publish of an identity's allowance.
+type Slot struct {
+	_      struct{} `cbor:",toarray"`
+	Period uint64
+	Number uint32
+}
+
+// Record is a parsed record. It is immutable, and not yet verified.
+type Record struct {
+	Kind   Kind
+	ID     ID
+	Author Key
+	Sum    Sum
+	// Raw is the encoded record, which the Record owns.
+	Raw []byte
+
+	// Text is a post's text or a profile's bio.
+	Text string
+
+	Version     uint64
+	Username    string
+	DisplayName string
+	// Name is Username folded for matching.
+	Name string
+}
+
+// Parse decodes a record and checks its form, but not its signature. It copies raw.
+func Parse(raw []byte) (*Record, error) {
+	if len(raw) < headerSize || len(raw) > maxRecordSize {
+		return nil, ErrMalformed
+	}
+	raw = bytes.Clone(raw)
+	r := &Record{Kind: KindOf(raw), Author: AuthorOf(raw), Sum: SumOf(raw), Raw: raw}
+	body := raw[headerSize:]
+	switch {
+	case r.Kind == Post && len(body) > 16 && binary.BigEndian.Uint64(body) <= math.MaxInt64:
+		r.ID, r.Text = postID(binary.BigEndian.Uint64(body), r.Author, r.Sum), string(body[16:])
+		if err := text.CheckPost(r.Text); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+		}
+	case r.Kind == Tombstone && len(body) == len(ID{}) && ID(body).By(r.Author) && ID(body).Order() <= math.MaxInt64:
+		r.ID = ID(body)
+	case r.Kind == Profile && len(body) > 8:
+		if err := r.parseProfile(body); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+		}
+	case r.Kind == Claim && len(body) == 12+len(Sum{}):
+		copy(r.ID[:], body)
+	default:
+		return nil, ErrMalformed
+	}
+	return r, nil
+}
+
+func (r *Record) parseProfile(body []byte) (err error) {
+	r.ID, r.Version, body = ID(r.Author), binary.BigEndian.Uint64(body), body[8:]
+	for _, field := range []*string{&r.Username, &r.DisplayName} {
+		if len(body) < 2 || int(binary.BigEndian.Uint16(body)) > len(body)-2 {
+			return errors.New("a field runs past the end")
+		}
+		end := 2 + int(binary.BigEndian.Uint16(body))
+		*field, body = string(body[2:end]), body[end:]
+	}
+	r.Text = string(body)
+	if r.Version > MaxVersion {
+		return errors.New("the version is too high")
+	}
+	r.Name, err = CheckProfile(r.Username, r.DisplayName, r.Text)
+	return err
+}
+
+// CheckProfile checks a profile's fields against their limits, and returns the folded username.
+func CheckProfile(username, displayName, bio string) (string, error) {
+	switch {
+	case !utf8.ValidString(displayName) || !utf8.ValidString(bio):
+		return "", errors.New("the profile is not valid UTF-8")
+	case utf8.RuneCountInString(displayName) > MaxDisplayNameChars:
+		return "", fmt.Errorf("a display name holds at most %d characters", MaxDisplayNameChars)
+	case utf8.RuneCountInString(bio) > MaxBioChars:
+		return "", fmt.Errorf("a bio holds at most %d characters", MaxBioChars)
+	}
+	return text.FoldUsername(username)
+}
+
+// KindOf reads the kind of a well-formed record without parsing it.
+func KindOf(raw []byte) Kind { return Kind(raw[signatureSize]) }
+
+// AuthorOf reads the author of a well-formed record without parsing it.
+func AuthorOf(raw []byte) Key { return Key(raw[signatureSize+1 : headerSize]) }
+
+// SumOf hashes a well-formed record without parsing it.
+func SumOf(raw []byte) Sum {
+	sum := sha256.Sum256(raw[signatureSize:])
+	return Sum(sum[:len(Sum{})])
+}
+
+// Signature is the author's signature of Signed.
+func (r *Record) Signature() []byte { return r.Raw[:signatureSize:signatureSize] }
+
+// Signed returns the bytes that the author signed for a network.
+func (r *Record) Signed(network [16]byte) []byte { return signedBytes(network, r.Raw) }
+
+func signedBytes(network [16]byte, raw []byte) []byte {
+	const prefix = "murmur"
+	signed := make([]byte, 0, len(prefix)+len(network)+len(raw)-signatureSize)
+	return append(append(append(signed, prefix...), network[:]...), raw[signatureSize:]...)
+}
+
+// Claimed returns the slot that a claim takes, and the sum of the record that it takes it for.
+func (r *Record) Claimed() (Slot, Sum) {
+	return Slot{Period: r.ID.Order(), Number: binary.BigEndian.Uint32(r.ID[8:])}, Sum(r.ID[12:28])
+}
+
+// Supersedes reports whether r wins over another version with the same ID. It is a strict total
+// order, so merging by it gives one result in any order of arrival.
+func (r *Record) Supersedes(other *Record) bool {
+	switch {
+	case r.Kind != other.Kind:
+		return r.Kind > other.Kind
+	case r.Version != other.Version:
+		return r.Version > other.Version
+	default:
+		return bytes.Compare(r.Sum[:], other.Sum[:]) > 0
+	}
+}

@@ -1,0 +1,94 @@
+package shard
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/text"
+)
+
+// Mode says how a filter's text is read.
+type Mode uint8
+
+// The modes of a filter.
+const (
+	// Everything matches every post and profile.
+	Everything Mode = iota
+	// Query matches the posts that a query finds, whatever their dates.
+	Query
+	// Named matches the profiles with this folded username.
+	Named
+	// Extending matches the profiles whose folded usernames start with this and go on.
+	Extending
+)
+
+// Filter is the test that a reader sends to replicas, and then repeats itself.
+type Filter struct {
+	_    struct{} `cbor:",toarray"`
+	Mode Mode
+	Text string
+}
+
+// Matcher is a compiled Filter.
+type Matcher struct {
+	Filter
+	query *text.Query
+	// terms are the homes that hold every match of a query.
+	terms  []Term
+	digest digest
+}
+
+// Compile prepares a filter for use.
+func (f Filter) Compile() (*Matcher, error) {
+	switch f.Mode {
+	case Everything, Named, Extending:
+		return &Matcher{Filter: f}, nil
+	case Query:
+		query, err := text.ParseQuery(f.Text)
+		if err != nil {
+			return nil, err
+		}
+		return MatchQuery(query), nil
+	}
+	return nil, errors.New("unknown kind of filter")
+}
+
+// MatchQuery returns the matcher of a parsed query.
+func MatchQuery(query *text.Query) *Matcher {
+	m := &Matcher{Filter: Filter{Mode: Query, Text: query.String()}, query: query}
+	for _, word := range query.Terms() {
+		m.terms = append(m.terms, Word(word))
+	}
+	if query.From != nil {
+		m.terms = append(m.terms, From(*query.From, Posts))
+	}
+	m.digest = digestOf(m.terms)
+	return m
+}
+
+// Terms returns the homes of a query's terms. Any one of them holds every match.
+func (m *Matcher) Terms() []Term { return m.terms }
+
+// Match reports whether a record is a result.
+func (m *Matcher) Match(r *posting.Record) bool {
+	switch m.Mode {
+	case Query:
+		return r.Kind == posting.Post && (m.query.From == nil || *m.query.From == r.Author) && m.query.Match(r.Text)
+	case Named:
+		return r.Kind == posting.Profile && r.Name == m.Text
+	case Extending:
+		return r.Kind == posting.Profile && r.Name != m.Text && strings.HasPrefix(r.Name, m.Text)
+	default:
+		return r.Kind == posting.Post || r.Kind == posting.Profile
+	}
+}
+
+// MatchStored is Match for a record in the store.
+func (m *Matcher) MatchStored(v Value) bool {
+	if v[0]&hasDigest != 0 && !v.mayHold(m.digest) {
+		return false
+	}
+	r, err := posting.Parse(v.Record())
+	return err == nil && m.Match(r)
+}

@@ -1,0 +1,145 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/murmur-search/murmur/internal/posting"
+)
+
+const (
+	// Capacity is the number of records above which a shard hands its oldest range over.
+	Capacity = 4096
+	// LaneDepth makes the ranges that a hot term spreads over lanes 67 s long.
+	LaneDepth = 64 - 26
+	// MaxLaneBits allows 256 lanes.
+	MaxLaneBits = 8
+	// Lanes take turns in slices of 33 ms, so the newest page of a hot term lies in a few of them.
+	sliceBits = 15
+)
+
+// Range is the orders that share their first Depth bits with Start. Ranges nest or are disjoint.
+type Range struct {
+	_     struct{} `cbor:",toarray"`
+	Start uint64
+	Depth uint8
+}
+
+// RangeAt returns the range of the given depth that holds order.
+func RangeAt(order uint64, depth uint8) Range {
+	return Range{Start: order &^ (math.MaxUint64 >> depth), Depth: depth}
+}
+
+// Last is the greatest order in the range.
+func (r Range) Last() uint64 { return r.Start | math.MaxUint64>>r.Depth }
+
+// Contains reports whether order lies in the range.
+func (r Range) Contains(order uint64) bool { return r.Start <= order && order <= r.Last() }
+
+// Overlaps reports whether the range shares an order with first..last.
+func (r Range) Overlaps(first, last uint64) bool { return r.Start <= last && first <= r.Last() }
+
+func (r Range) valid() bool { return r.Depth <= 64 && r == RangeAt(r.Start, r.Depth) }
+
+func laneOf(order uint64, bits uint8) uint8 { return uint8(order >> sliceBits & (1<<bits - 1)) }
+
+// Handover is the grow-only fact that a shard's records in a range may be found in other shards:
+// one, or 2^LaneBits of them. Readers read those as well, so no hand-over can hide a record.
+type Handover struct {
+	_        struct{} `cbor:",toarray"`
+	Range    Range
+	LaneBits uint8
+}
+
+// Allows reports whether s could make this hand-over. Each goes deeper, so chains of them end.
+func (s Shard) Allows(h Handover) bool {
+	if h.LaneBits > 0 && (!s.IsHome() || s.Content() != Posts || h.Range.Depth != LaneDepth || h.LaneBits > MaxLaneBits) {
+		return false
+	}
+	return s.Content() != Claims && h.Range.valid() && h.Range.Depth > s.Range.Depth && s.Range.Contains(h.Range.Start)
+}
+
+// Child returns the shard to which s hands the records of this order.
+func (s Shard) Child(h Handover, order uint64) Shard {
+	s.Range = h.Range
+	if h.LaneBits > 0 {
+		s.LaneBits, s.Lane = h.LaneBits, laneOf(order, h.LaneBits)
+	}
+	return s
+}
+
+// Children returns every shard that a hand-over leads to.
+func (s Shard) Children(h Handover) []Shard {
+	children := make([]Shard, 1<<h.LaneBits)
+	for lane := range children {
+		children[lane] = s.Child(h, uint64(lane)<<sliceBits)
+	}
+	return children
+}
+
+// Covering returns the hand-overs that contain order. The first is the one that takes new
+// records: the widest, then the one with most lanes.
+func Covering(handovers []Handover, order uint64) []Handover {
+	var covering []Handover
+	for _, h := range handovers {
+		if h.Range.Contains(order) {
+			covering = append(covering, h)
+		}
+	}
+	slices.SortFunc(covering, func(a, b Handover) int {
+		if a.Range.Depth != b.Range.Depth {
+			return int(a.Range.Depth) - int(b.Range.Depth)
+		}
+		return int(b.LaneBits) - int(a.LaneBits)
+	})
+	return covering
+}
+
+// NextHandover decides what an overfull shard hands over: the widest range around its oldest
+// record that holds at most half of Capacity and overlaps no earlier hand-over. orders are those
+// of the records that no hand-over covers, ascending. Replicas with the same oldest records
+// decide alike, so they need not confer.
+func (s Shard) NextHandover(orders []uint64, earlier []Handover) (Handover, bool) {
+	if len(orders) <= Capacity || s.Content() == Claims {
+		return Handover{}, false
+	}
+	for depth := s.Range.Depth + 1; depth <= 64; depth++ {
+		r := RangeAt(orders[0], depth)
+		small := depth == 64 || !r.Contains(orders[Capacity/2])
+		if small && !slices.ContainsFunc(earlier, func(h Handover) bool { return h.Range.Overlaps(r.Start, r.Last()) }) {
+			return Handover{Range: r}, true
+		}
+	}
+	return Handover{}, false
+}
+
+// Part is one shard of a term at rest: it holds IDs[First:End] of the list given to Layout.
+type Part struct {
+	Shard      Shard
+	First, End int
+	Handovers  []Handover
+}
+
+// Layout returns the shards that a term ends up with when these IDs, ascending, are published to it.
+func Layout(home Shard, ids []posting.ID) []Part {
+	if len(ids) <= Capacity {
+		return []Part{{Shard: home, End: len(ids)}}
+	}
+	orders := make([]uint64, len(ids))
+	for i, id := range ids {
+		orders[i] = id.Order()
+	}
+	var parts []Part
+	rest := Part{Shard: home, End: len(ids)}
+	for {
+		// Ranges leave in ascending order, so only the last can overlap the next.
+		h, ok := home.NextHandover(orders[rest.First:], rest.Handovers[max(len(rest.Handovers)-1, 0):])
+		if !ok {
+			return append(parts, rest)
+		}
+		end := sort.Search(len(orders), func(i int) bool { return orders[i] > h.Range.Last() })
+		parts = append(parts, Part{Shard: home.Child(h, 0), First: rest.First, End: end})
+		rest.First, rest.Handovers = end, append(rest.Handovers, h)
+	}
+}
