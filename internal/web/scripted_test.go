@@ -1,0 +1,194 @@
+package web_test
+
+import (
+	"context"
+	"iter"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/httpapi"
+)
+
+var stranger = strings.Repeat("0123abcd", 8)
+
+// scriptedPeer gives the answers that a real network gives only by chance.
+type scriptedPeer struct {
+	api.Peer
+	answers map[string]api.Answer[api.Post] // by query
+	profile api.Profile
+	live    chan api.Post
+	refused atomic.Bool
+}
+
+func (*scriptedPeer) Status(context.Context) (api.Status, error) {
+	return api.Status{Ready: true, Problems: []api.Problem{{Message: "The clock is wrong.", Advice: "Set it."}}}, nil
+}
+
+func (*scriptedPeer) Identities(context.Context) ([]api.Identity, error) { return nil, nil }
+
+func (s *scriptedPeer) Search(_ context.Context, request api.Request) (api.Answer[api.Post], error) {
+	if answer, ok := s.answers[request.Query+request.Cursor]; ok {
+		return answer, nil
+	}
+	return api.Answer[api.Post]{}, api.Errorf(api.ErrUnavailable, "this peer has not joined yet")
+}
+
+func (s *scriptedPeer) Profile(context.Context, string) (api.Answer[api.Profile], error) {
+	return api.Answer[api.Profile]{Results: []api.Profile{s.profile}}, nil
+}
+
+func (s *scriptedPeer) Follow(ctx context.Context, _ string) iter.Seq2[api.Post, error] {
+	return func(yield func(api.Post, error) bool) {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case post := <-s.live:
+				if !yield(post, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *scriptedPeer) Publish(context.Context, api.Draft) (api.Receipt, error) {
+	if s.refused.Load() {
+		return api.Receipt{}, &api.RateLimitError{RetryAfter: 10 * time.Minute}
+	}
+	return api.Receipt{ID: "id", State: api.Pending}, nil
+}
+
+func (s *scriptedPeer) Receipt(_ context.Context, id string) (api.Receipt, error) {
+	if s.refused.Load() {
+		return api.Receipt{ID: id, State: api.Refused}, nil
+	}
+	return api.Receipt{ID: id, State: api.Pending}, nil
+}
+
+func postsOf(texts ...string) []api.Post {
+	var posts []api.Post
+	for _, text := range texts {
+		posts = append(posts, api.Post{ID: text, Author: stranger, Time: time.Now(), Text: text})
+	}
+	return posts
+}
+
+func openScripted(t *testing.T, peer *scriptedPeer) *tab {
+	t.Helper()
+	return open(t, serve(t, httpapi.Config{Peer: peer}).PageURL())
+}
+
+func TestTheTokenIsAskedForAndLeavesTheAddress(t *testing.T) {
+	client := serve(t, httpapi.Config{Peer: &scriptedPeer{}})
+	page := open(t, "http://"+client.Address())
+	page.fill("#token", "wrong"+kb.Enter)
+	page.sees("#unlock-error", "does not accept")
+	page.fill("#token", client.Token()+kb.Enter)
+	page.sees("#problems", "The clock is wrong.")
+	page.counts("#network", 0)
+
+	page = open(t, client.PageURL())
+	page.focusIsOn("#query")
+	page.until(`location.hash === "" && document.cookie === "" && localStorage.length === 0`)
+	page.do(chromedp.Reload())
+	page.sees("#peer-state", "connected")
+}
+
+func TestAnAnswerSaysWhatItIsWorth(t *testing.T) {
+	responded := api.ShardAnswer{Term: "a", State: api.Responded, Responders: []string{"p", "q", "r"}}
+	missing := api.ShardAnswer{Term: "b", State: api.Missing}
+	covered := api.ShardAnswer{Term: "b", State: api.Missing, Covered: true}
+	skipped := api.ShardAnswer{Term: "c", State: api.Skipped}
+	shards := func(shards ...api.ShardAnswer) []api.ShardAnswer { return shards }
+	page := openScripted(t, &scriptedPeer{answers: map[string]api.Answer[api.Post]{
+		"none":    {Shards: shards(responded, skipped)},
+		"silent":  {Partial: true, Shards: shards(missing)},
+		"covered": {Partial: true, Shards: shards(responded, covered), Results: postsOf("x")},
+		"gaps":    {Partial: true, Shards: shards(missing), Results: postsOf("x"), Next: new("2")},
+		"gaps2":   {Shards: shards(responded), Results: postsOf("y")},
+		"deep":    {Partial: true, Shards: shards(responded), Next: new("2")},
+		"deep2":   {Shards: shards(responded), Results: postsOf("x", "y", "z")},
+	}})
+	for _, c := range []struct{ query, summary, shard, afterMore string }{
+		{"none", "Nothing matches.", "c not needed", ""},
+		{"silent", "Could not ask: too few", "b missing", ""},
+		{"covered", "1 post ·", "b missing, but covered", ""},
+		{"gaps", "Partial: 1 post, but too few", "b missing", "Partial: 2 posts, but too few"},
+		{"deep", "Partial: 0 posts before time ran out", "a 3 peers answered", "3 posts ·"},
+	} {
+		page.fill("#query", c.query)
+		page.sees("#summary", c.summary)
+		page.sees(".shard summary", c.shard)
+		page.picture(c.query)
+		if c.afterMore != "" {
+			page.click("#more")
+			page.sees("#summary", c.afterMore)
+		}
+	}
+	page.fill("#query", "unjoined")
+	page.sees("#summary", "Could not ask: this peer has not joined yet.")
+	page.counts("#results li", 0)
+}
+
+func TestARefusedPostKeepsItsTextAndSaysWhenToRetry(t *testing.T) {
+	peer := &scriptedPeer{}
+	page := openScripted(t, peer)
+	page.post("one too many")
+	page.sees("#activity .badge", "pending")
+	peer.refused.Store(true)
+	page.sees("#activity .badge", "refused")
+	page.click("#activity span button")
+	page.press(kb.Enter, chromedp.ModifierCtrl)
+	page.sees("#compose-error", "Refused")
+	page.sees("#retry-wait", "Try again in 10 min")
+	page.until(`document.querySelector("#draft").value.trim() === "one too many"`)
+	page.picture("refused")
+}
+
+func TestMembersTextStaysTextAndFitsAPhone(t *testing.T) {
+	const markup = `<img src=x onerror="alert(1)"><script>alert(2)</script> #"><b>tag</b>`
+	const arabic = "العاصفة قادمة الليلة! #storm"
+	page := openScripted(t, &scriptedPeer{
+		profile: api.Profile{Username: "name", DisplayName: "<b>bold</b>\u202e" + strings.Repeat("long", 30)},
+		answers: map[string]api.Answer[api.Post]{"odd": {
+			Results: postsOf(markup, arabic, strings.Repeat("w", 500)),
+			Shards:  []api.ShardAnswer{{Term: "<b>" + strings.Repeat("w", 60), State: api.Responded}},
+		}},
+	})
+	page.do(chromedp.EmulateViewport(320, 640, chromedp.EmulateMobile, chromedp.EmulateTouch))
+	page.prefer("dark")
+	page.fill("#query", "odd")
+	page.sees("#results .text", markup)
+	page.sees("#results .name", "<b>bold</b>")
+	page.sees("#results .fingerprint", "0123-abcd-0123-abcd")
+	page.picture("phone")
+	page.until(`!document.querySelector("main :is(img, script, b)")`)
+	page.sees("#results .text:dir(rtl)", arabic)
+	page.until(`[...document.querySelectorAll("body *")].every((node) => node.getBoundingClientRect().right <= 320)`)
+}
+
+func TestLivePostsWaitWhileTheMemberReads(t *testing.T) {
+	peer := &scriptedPeer{live: make(chan api.Post, 2), answers: map[string]api.Answer[api.Post]{"news": {Results: postsOf("old 0", "old 1", "old 2")}}}
+	page := openScripted(t, peer)
+	page.fill("#query", "news")
+	page.counts("#results li", 3)
+	peer.live <- postsOf("old 0")[0]
+	peer.live <- postsOf("fresh")[0]
+	page.sees("#results li:first-child", "fresh")
+	page.counts("#results li", 4)
+
+	page.press(kb.ArrowDown + kb.ArrowDown)
+	page.focusIsOn("#results li:nth-child(2)")
+	peer.live <- postsOf("held")[0]
+	page.sees("#newer", "Show 1 new post")
+	page.counts("#results li", 4)
+	page.press("/")
+	page.focusIsOn("#query")
+}

@@ -1,0 +1,55 @@
+// Says what an answer is worth: whether it is whole, and which shards gave it.
+import { explain } from "./api.js";
+import { byId, count, element, setText } from "./dom.js";
+
+/** A missing shard that another one covers costs no result. */
+export const lacksShard = (answer) => answer.shards.some(({ state, covered }) => state === "missing" && !covered);
+
+const ranOutOfTime = (answer) => answer.partial && answer.next !== null && !answer.shards.some(({ state }) => state === "missing");
+
+function say(tone, text) {
+  byId("summary").className = tone;
+  setText(byId("summary"), text);
+}
+
+export function clearAccount() {
+  say("", "");
+  drawShards([]);
+}
+
+export function showFailure(error) {
+  if (error.code === "invalid") say("warn", explain(error));
+  else say("bad", `Could not ask: ${error.message}.`);
+  drawShards([]);
+}
+
+/** shown counts the results of every page so far, and gaps says that some page lacked a shard. */
+export function summarize({ kind, shown, answer, gaps }) {
+  const results = kind === "posts" ? count(shown, "post") : count(shown, "person", "people");
+  const took = `${Math.max(1, Math.round(answer.took_ms))} ms`;
+  const unsure = gaps || (answer.partial && answer.shards.every(({ covered }) => !covered) && !ranOutOfTime(answer));
+  if (unsure && shown === 0) say("bad", "Could not ask: too few of the peers that hold this answered. There may be matches.");
+  else if (unsure) say("warn", `Partial: ${results}, but too few peers answered, so some may be missing.`);
+  else if (ranOutOfTime(answer)) say("warn", `Partial: ${results} before time ran out. Older ones are not searched yet.`);
+  else if (shown === 0 && answer.next === null) say("", "Nothing matches.");
+  else say("", `${results}${answer.next === null ? "" : " so far"} · ${took}`);
+}
+
+export function drawShards(shards) {
+  byId("shards").replaceChildren(...shards.map(shardChip));
+  document.dispatchEvent(new CustomEvent("shards", { detail: shards }));
+}
+
+function shardChip({ term, state, responders, covered }) {
+  const [tone, label, meaning] = {
+    responded: ["good", `${count(responders.length, "peer")} answered`, "A quorum answered."],
+    skipped: ["", "not needed", "Another word’s shard holds every match."],
+    missing: covered
+      ? ["warn", "missing, but covered", "No quorum answered, but another word’s shard holds every match."]
+      : ["bad", "missing", "No quorum answered."],
+  }[state];
+  return element("details", { class: `shard ${tone}` },
+    element("summary", {}, element("bdi", {}, term), ` ${label}`),
+    element("p", {}, meaning),
+    ...responders.map((id) => element("code", { title: id }, id.slice(0, 8))));
+}

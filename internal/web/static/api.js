@@ -1,0 +1,71 @@
+// Calls the peer's HTTP API.
+
+// Session storage belongs to this tab and this port. A cookie would go to every port of the host.
+const tokenKey = "murmur-token";
+
+export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
+
+export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
+
+/** code is one of the API's, or "unreachable". retryAfter is in seconds. */
+export class APIError extends Error {
+  constructor({ code, message, retry_after }) {
+    super(message);
+    this.code = code;
+    this.retryAfter = retry_after;
+  }
+}
+
+const unreachable = () => new APIError({ code: "unreachable", message: "your peer does not answer" });
+
+// Well past the 2 s in which a peer answers, since making a key can take a slow device a while.
+const timeoutMs = { GET: 10_000, other: 120_000 };
+
+async function open(method, path, { query, body, signal }) {
+  const response = await fetch(query ? `${path}?${new URLSearchParams(query)}` : path, {
+    method,
+    signal,
+    redirect: "error",
+    headers: {
+      Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(tokenKey))}`,
+      ...(body && { "Content-Type": "application/json" }),
+    },
+    body: body && JSON.stringify(body),
+  });
+  if (!response.ok) throw new APIError((await response.json()).error);
+  return response;
+}
+
+/** Returns the reply's JSON, or throws an APIError. */
+export async function call(method, path, { query, body, signal } = {}) {
+  const timeout = AbortSignal.timeout(timeoutMs[method] ?? timeoutMs.other);
+  try {
+    const response = await open(method, path, { query, body, signal: signal ? AbortSignal.any([signal, timeout]) : timeout });
+    return await response.json();
+  } catch (error) {
+    throw error instanceof APIError ? error : unreachable();
+  }
+}
+
+/**
+ * Passes on each server-sent event of a live search, starting with "open", until the stream ends.
+ * EventSource cannot do this job, as it cannot send the token in a header.
+ */
+export async function follow(q, signal, onEvent) {
+  const response = await open("GET", "/v1/search/live", { query: { q }, signal });
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  onEvent("open");
+  let rest = "";
+  let event = "";
+  for (let chunk; !(chunk = await reader.read()).done; ) {
+    const lines = (rest + chunk.value).split("\n");
+    rest = lines.pop();
+    for (const line of lines) {
+      if (line.startsWith("event: ")) event = line.slice("event: ".length);
+      if (line.startsWith("data: ")) onEvent(event, JSON.parse(line.slice("data: ".length)));
+    }
+  }
+}
+
+/** An error's message as a sentence. */
+export const explain = ({ message }) => `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;

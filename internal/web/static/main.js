@@ -1,0 +1,71 @@
+// Connects to the peer, starts the parts of the page, and keeps an eye on the peer's health.
+import { call, explain, hasToken, setToken } from "./api.js";
+import { startCompose } from "./compose.js";
+import { byId, element, repeat, setText } from "./dom.js";
+import { loadIdentities } from "./identity.js";
+import { startNetwork } from "./network.js";
+import { startProfile } from "./profile.js";
+import { startSearch } from "./search.js";
+
+const statusEveryMs = 3000;
+
+let started = false;
+let problemsShown = "";
+
+/** Moves a token out of the address, so that it is not bookmarked or passed on with a search. */
+function takeToken() {
+  const address = new URLSearchParams(location.hash.slice(1));
+  if (!address.has("token")) return false;
+  setToken(address.get("token"));
+  address.delete("token");
+  history.replaceState(null, "", address.size > 0 ? `#${address}` : location.pathname);
+  return true;
+}
+
+function setLocked(locked, reason = "") {
+  const changed = byId("unlock").hidden === locked;
+  byId("unlock").hidden = !locked;
+  byId("app").hidden = byId("actions").hidden = byId("peer-state").hidden = locked;
+  setText(byId("unlock-error"), reason);
+  if (locked && changed) byId("token").focus();
+}
+
+function showHealth(tone, label, problems) {
+  byId("peer-state").className = `badge ${tone}`;
+  setText(byId("peer-state"), label);
+  if (problemsShown === JSON.stringify(problems)) return;
+  problemsShown = JSON.stringify(problems);
+  byId("problems").replaceChildren(...problems.map(({ message, advice }) =>
+    element("li", {}, element("strong", {}, message), element("span", {}, advice))));
+}
+
+async function checkPeer() {
+  if (!hasToken()) return setLocked(true);
+  try {
+    const [{ ready, problems }] = await Promise.all([call("GET", "/v1/status"), loadIdentities()]);
+    showHealth(ready ? "good" : "warn", ready ? "connected" : "not ready", problems);
+  } catch (error) {
+    if (error.code === "unauthorized") return setLocked(true, "This peer does not accept that token.");
+    showHealth("bad", "offline", [{ message: explain(error), advice: "Start it again, and this page reconnects." }]);
+  }
+  setLocked(false);
+  if (started) return;
+  started = true;
+  startCompose();
+  startProfile();
+  startNetwork();
+  startSearch();
+}
+
+for (const close of document.querySelectorAll("[data-close]")) {
+  close.addEventListener("click", () => close.closest("dialog").close());
+}
+byId("unlock").addEventListener("submit", (event) => {
+  event.preventDefault();
+  setToken(byId("token").value.trim());
+  byId("token").value = "";
+  checkPeer();
+});
+addEventListener("hashchange", () => takeToken() && checkPeer());
+takeToken();
+repeat(statusEveryMs, checkPeer);
