@@ -29,7 +29,10 @@ func loadPostings(b *testing.B, s Store) (keys [][]byte) {
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	must(b, Load(s, Postings, func(yield func(k, v []byte) bool) {
-		for i := 0; i < len(keys) && yield(keys[i], randomBytes(230)); i++ {
+		for _, key := range keys {
+			if !yield(key, randomBytes(230)) {
+				return
+			}
 		}
 	}))
 	return keys

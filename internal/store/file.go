@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/gofrs/flock"
 	bolt "go.etcd.io/bbolt"
 )
 
@@ -18,6 +19,7 @@ const (
 
 // file is the medium of a store in a bbolt file.
 type file struct {
+	lock     *flock.Flock
 	db       *bolt.DB
 	raw      *os.File // Owned by db.
 	pageSize int64
@@ -119,7 +121,7 @@ func (f *file) close() error {
 	}
 	closed := ErrClosed
 	f.failure.Store(&closed)
-	return errors.Join(err, f.db.Close())
+	return errors.Join(err, f.db.Close(), f.lock.Close())
 }
 
 // fileWriter is a transaction on a file.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/gofrs/flock"
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 )
@@ -20,6 +22,9 @@ const (
 	fileMode      = 0o600
 	// growthBytes is the step by which the file grows.
 	growthBytes = 1 << 20
+	// bbolt's own lock lasts as long as its mapping, which can outlive a killed process by a tenth of
+	// a second. So a lock file tells a live owner at once, and bbolt's lock is waited for.
+	lingeringLockWait = 5 * time.Second
 )
 
 // The header bucket holds the format version and the totals. Each table's bucket is named by its number.
@@ -39,14 +44,21 @@ type Options struct {
 // Open opens the store at path, or creates it. It reads the whole file, and writes nothing to one
 // that fails with ErrLocked, ErrDamaged or ErrVersion.
 func Open(path string, options Options) (Store, error) {
-	f := &file{maxBytes: options.MaxBytes, reserve: reserve{path: path + ".reserve"}}
+	f := &file{
+		lock:     flock.New(path+".lock", flock.SetPermissions(fileMode)),
+		maxBytes: options.MaxBytes,
+		reserve:  reserve{path: path + ".reserve"},
+	}
 	if err := f.open(path); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, classify(err))
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, classify(err)), f.lock.Close())
 	}
 	return newCommitter(f), nil
 }
 
 func (f *file) open(path string) error {
+	if locked, err := f.lock.TryLock(); !locked {
+		return cmp.Or(err, ErrLocked)
+	}
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		if err := create(path); err != nil {
 			return err
@@ -58,25 +70,20 @@ func (f *file) open(path string) error {
 	if err := f.attach(path, false); err != nil {
 		return err
 	}
+	// A killed process may have left its last commit written but not synced.
+	if err := f.db.Sync(); err != nil {
+		return errors.Join(err, f.db.Close())
+	}
 	f.db.AllocSize = growthBytes
 	f.pageSize = int64(f.db.Info().PageSize)
 	f.scrubber.due = true // The last run may have crashed before it could scrub.
 	f.reserve.restore()
-	// Another opener may have come and gone since the inspection.
-	err := f.db.View(func(tx *bolt.Tx) error {
-		sums, err := readHeader(tx)
-		f.state.Store(&syncedState{tx.ID(), sums})
-		return err
-	})
-	if err != nil {
-		return errors.Join(err, f.db.Close())
-	}
 	return nil
 }
 
 func (f *file) attach(path string, readOnly bool) (err error) {
 	f.db, err = bolt.Open(path, fileMode, &bolt.Options{
-		Timeout:  time.Nanosecond, // Try the lock once. Zero would wait for ever.
+		Timeout:  lingeringLockWait,
 		ReadOnly: readOnly,
 		OpenFile: func(name string, flag int, mode os.FileMode) (*os.File, error) {
 			var err error
@@ -90,26 +97,19 @@ func (f *file) attach(path string, readOnly bool) (err error) {
 // create builds an empty store beside path and then moves it there. So a crash leaves no half-made
 // store, and an empty file at path is always a truncated one.
 func create(path string) error {
-	temp, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".new")
-	if err != nil {
+	temp := path + ".new"
+	if err := os.Remove(temp); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	defer func() { _ = os.Remove(temp.Name()) }()
-	if err := temp.Close(); err != nil {
-		return err
-	}
-	db, err := bolt.Open(temp.Name(), fileMode, nil)
+	db, err := bolt.Open(temp, fileMode, nil)
 	if err != nil {
 		return err
 	}
 	if err := errors.Join(db.Update(format), db.Close()); err != nil {
 		return err
 	}
-	// Unlike a rename, a link never replaces a rival opener's store, but not every file system has links.
-	if err := os.Link(temp.Name(), path); err != nil && !errors.Is(err, fs.ErrExist) {
-		if err := os.Rename(temp.Name(), path); err != nil {
-			return err
-		}
+	if err := os.Rename(temp, path); err != nil {
+		return err
 	}
 	return syncDir(filepath.Dir(path))
 }
@@ -189,14 +189,14 @@ func (f *file) inspect(path string) error {
 			if err := f.pages(tx).check(); err != nil {
 				return err
 			}
-			return checkEntries(tx)
+			return f.checkEntries(tx)
 		})
 	})
 	return errors.Join(err, f.db.Close())
 }
 
 // checkEntries reads every entry, which verifies its checksum, and makes sure that none is missing.
-func checkEntries(tx *bolt.Tx) error {
+func (f *file) checkEntries(tx *bolt.Tx) error {
 	want, err := readHeader(tx)
 	if err != nil {
 		return err
@@ -212,5 +212,6 @@ func checkEntries(tx *bolt.Tx) error {
 	if got != want {
 		return damaged("it holds %v entries instead of %v", got.Entries, want.Entries)
 	}
+	f.state.Store(&syncedState{tx.ID(), want})
 	return nil
 }

@@ -237,7 +237,8 @@ func TestCallersPanicIsItsOwn(t *testing.T) {
 func TestMisuseIsRefused(t *testing.T) {
 	onBoth(t, func(t *testing.T, open func() Store) {
 		s, key := open(), []byte("k")
-		wantError(t, Load(s, Postings, func(yield func(k, v []byte) bool) { _ = yield(key, nil) && yield(key, nil) }), ErrBadEntry)
+		unsorted := func(yield func(k, v []byte) bool) { _ = yield(key, nil) && yield([]byte("a"), nil) }
+		wantError(t, Load(s, Postings, unsorted), ErrBadEntry)
 		must(t, s.Update(func(w Writer) error {
 			wantError(t, w.Put(Meta, nil, nil), ErrBadEntry)
 			wantError(t, w.Put(Meta, make([]byte, MaxKeyBytes+1), nil), ErrBadEntry)
