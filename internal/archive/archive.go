@@ -1,0 +1,146 @@
+// Package archive reads a member's old posts from JSON lines, CSV, and the archives
+// that Mastodon and Twitter export. It streams: one record is in memory at a time.
+//
+// Reading is repeatable. The same file and options always give the same texts and
+// times, which is what lets an import run twice without making duplicates.
+package archive
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/murmur-search/murmur/internal/text"
+)
+
+// Options settle what a file leaves open. The zero value guesses nothing but UTC.
+type Options struct {
+	// Zone applies to times that name no offset. Nil means UTC.
+	Zone *time.Location
+	// Order says how to read a date such as 01/02/2024.
+	Order DateOrder
+	// Undated, if set, starts the day over which posts without a time are spread.
+	Undated time.Time
+	// Circle treats all tweets from the time of Twitter Circle as not public.
+	Circle bool
+}
+
+// A Reason says why a record is left out, in words that follow a count.
+type Reason string
+
+// The reasons to leave a record out.
+const (
+	NotPublic  Reason = "not public"
+	Repost     Reason = "reposted"
+	Superseded Reason = "edited later"
+	NoText     Reason = "without text"
+	TooLong    Reason = "too long"
+	Unreadable Reason = "unreadable"
+)
+
+// A Record is one post of a file, or one that is left out.
+type Record struct {
+	File string
+	Line int
+
+	Text string
+	Time time.Time
+	// MaybeCircle marks a tweet that the archive does not show to have been public.
+	MaybeCircle bool
+
+	// LeftOut is empty for a post that can be published.
+	LeftOut Reason
+	// Problem explains TooLong and Unreadable.
+	Problem error
+}
+
+// Place names the record's file and line.
+func (r Record) Place() string { return place(r.File, r.Line) }
+
+func place(file string, line int) string { return fmt.Sprintf("%s, line %d", file, line) }
+
+// Read calls yield for each record at path, which is a file, a gzipped file, or an
+// archive as a zip, a tar or a folder. It stops at yield's first error, or where a
+// file is too damaged to go on.
+func Read(path string, options Options, yield func(Record) error) error {
+	if options.Zone == nil {
+		options.Zone = time.UTC
+	}
+	r := &reader{Options: options, yield: yield}
+	return r.readPath(path)
+}
+
+// A reader holds the state of one Read.
+type reader struct {
+	Options
+	yield func(Record) error
+	// archive holds the file being read, and so the files that say more about it.
+	archive container
+	account *twitterAccount // nil until the first tweet
+}
+
+// A draft is a record as its format gives it, before the checks that all formats share.
+type draft struct {
+	text, time string
+	leftOut    Reason
+	problem    error
+	isTweet    bool
+}
+
+func unreadable(format string, args ...any) draft {
+	return draft{leftOut: Unreadable, problem: fmt.Errorf(format, args...)}
+}
+
+var errNotUTF8 = errors.New("the text is not UTF-8: save the file again with that encoding")
+
+func (r *reader) emit(file string, line int, d draft) error {
+	record := Record{LeftOut: d.leftOut, Problem: d.problem}
+	if d.leftOut == "" {
+		record = r.check(d)
+	}
+	record.File, record.Line = file, line
+	return r.yield(record)
+}
+
+func (r *reader) check(d draft) Record {
+	if !utf8.ValidString(d.text) {
+		return Record{LeftOut: Unreadable, Problem: errNotUTF8}
+	}
+	// Systems differ in how they store accents, and that must not make another post.
+	body := norm.NFC.String(strings.TrimSpace(d.text))
+	if err := text.CheckPost(body); err != nil {
+		if utf8.RuneCountInString(body) > text.MaxPostChars {
+			return Record{LeftOut: TooLong, Problem: err}
+		}
+		return Record{LeftOut: NoText}
+	}
+	at, err := r.timeOf(d.time, body)
+	if err != nil {
+		return Record{LeftOut: Unreadable, Problem: err}
+	}
+	circleTime := d.isTweet && at.After(circleOpened) && at.Before(circleClosed)
+	if circleTime && r.Circle {
+		return Record{LeftOut: NotPublic}
+	}
+	return Record{Text: body, Time: at.UTC(), MaybeCircle: circleTime && len(r.account.circleTweets) == 0}
+}
+
+func (r *reader) timeOf(value, body string) (time.Time, error) {
+	if value = strings.TrimSpace(value); value != "" {
+		return parseTime(value, r.Zone, r.Order)
+	}
+	if r.Undated.IsZero() {
+		return time.Time{}, errors.New(`the post has no time: add a "time" field, or choose a day for such posts with --undated YYYY-MM-DD`)
+	}
+	// Shards split by time, so posts must not pile up on one instant. The offset comes
+	// from the text and not from the line, which moves when the file is edited.
+	sum := sha256.Sum256([]byte(body))
+	offset := time.Duration(binary.BigEndian.Uint64(sum[:]) % uint64(24*time.Hour))
+	return r.Undated.Add(offset.Truncate(time.Microsecond)), nil
+}

@@ -1,0 +1,171 @@
+package archive
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"unicode/utf8"
+)
+
+func (r *reader) readJSONLines(f *textFile) error {
+	lines := bufio.NewScanner(f)
+	lines.Buffer(nil, 4*maxRecordBytes) // f stops first, with a better message
+	line := 1
+	for ; lines.Scan() && lines.Err() == nil; line++ {
+		f.startRecord()
+		// Files that were joined have a byte-order mark at each seam.
+		raw := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte("\ufeff")))
+		if len(raw) == 0 {
+			continue
+		}
+		if err := r.emitJSON(f.name, line, raw, r.fromObject); err != nil {
+			return err
+		}
+	}
+	if err := lines.Err(); err != nil {
+		return f.failAt(line, err)
+	}
+	return nil
+}
+
+func (r *reader) readJSONArray(f *textFile) error {
+	stream := newJSONStream(f)
+	err := stream.elements(func(line int, raw []byte) error { return r.emitJSON(f.name, line, raw, r.fromObject) })
+	if err != nil {
+		return err
+	}
+	return stream.end()
+}
+
+// emitJSON emits what convert makes of one JSON value. An error of convert ends the read.
+func (r *reader) emitJSON(file string, line int, raw []byte, convert func([]byte) (draft, error)) (err error) {
+	d := draft{leftOut: Unreadable, problem: errNotUTF8} // encoding/json would silently alter the text
+	if utf8.Valid(raw) {
+		if d, err = convert(raw); err != nil {
+			return err
+		}
+	}
+	return r.emit(file, line, d)
+}
+
+// fromObject reads an object with named fields, or an item copied out of an archive.
+func (r *reader) fromObject(raw []byte) (draft, error) {
+	var object map[string]json.RawMessage
+	if err := json.Unmarshal(raw, &object); err != nil {
+		return badJSON(err), nil
+	}
+	switch {
+	case bytes.HasPrefix(object["tweet"], []byte("{")), object["id_str"] != nil && object["full_text"] != nil:
+		return r.fromTweet(raw)
+	case object["type"] != nil && (object["object"] != nil || object["to"] != nil):
+		return fromActivity(raw)
+	}
+	names := slices.Sorted(maps.Keys(object))
+	columns, err := findColumns(names)
+	if err != nil {
+		return draft{leftOut: Unreadable, problem: err}, nil
+	}
+	values := make([]string, len(names))
+	for i, name := range names {
+		if json.Unmarshal(object[name], &values[i]) == nil {
+			continue
+		}
+		values[i] = string(object[name])
+		if i == columns[textField] && (values[i][0] == '{' || values[i][0] == '[') {
+			return unreadable("%q is not a string", name), nil
+		}
+	}
+	return columns.draft(values), nil
+}
+
+func badJSON(err error) draft {
+	wrongType, ok := errors.AsType[*json.UnmarshalTypeError](err)
+	switch {
+	case !ok:
+		return unreadable("not valid JSON (each post is one object, on one line): %w", err)
+	case wrongType.Field == "":
+		return unreadable(`a post is an object such as {"text": ...}, and this is a JSON %s`, wrongType.Value)
+	}
+	return unreadable("%q cannot be a JSON %s", wrongType.Field, wrongType.Value)
+}
+
+// A jsonStream walks one large JSON document, and names the line in its errors.
+type jsonStream struct {
+	file    *textFile
+	decoder *json.Decoder
+	ahead   bytes.Buffer
+}
+
+func newJSONStream(f *textFile) *jsonStream {
+	return &jsonStream{file: f, decoder: json.NewDecoder(f)}
+}
+
+// line returns the line that the decoder has reached. It has read further than that.
+func (s *jsonStream) line() int {
+	s.ahead.Reset()
+	_, _ = s.ahead.ReadFrom(s.decoder.Buffered()) // from memory to memory
+	return 1 + s.file.newlines - bytes.Count(s.ahead.Bytes(), []byte("\n"))
+}
+
+func (s *jsonStream) fail(cause error) error {
+	line := s.line()
+	if _, syntax := errors.AsType[*json.SyntaxError](cause); syntax {
+		cause = fmt.Errorf("not valid JSON from here on: %w", cause)
+	}
+	return s.file.failAt(line, cause)
+}
+
+func (s *jsonStream) expect(want json.Delim) error {
+	got, err := s.decoder.Token()
+	if err == nil && got != want {
+		err = fmt.Errorf("expected %q, found %v", want, got)
+	}
+	if err != nil {
+		return s.fail(err)
+	}
+	return nil
+}
+
+// value returns the next value and the line where it starts.
+func (s *jsonStream) value() (line int, raw json.RawMessage, err error) {
+	s.file.startRecord()
+	if err := s.decoder.Decode(&raw); err != nil {
+		return 0, nil, s.fail(err)
+	}
+	return s.line() - bytes.Count(raw, []byte("\n")), raw, nil
+}
+
+// elements calls each for every element of the array that comes next.
+func (s *jsonStream) elements(each func(line int, raw []byte) error) error {
+	if err := s.expect('['); err != nil {
+		return err
+	}
+	for s.decoder.More() {
+		line, raw, err := s.value()
+		if err == nil {
+			err = each(line, raw)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.expect(']')
+}
+
+// end fails if more than a semicolon follows the document, as when two files were joined.
+func (s *jsonStream) end() error {
+	line := s.line()
+	rest, err := io.ReadAll(io.MultiReader(s.decoder.Buffered(), s.file)) // bounded by maxRecordBytes
+	if len(bytes.Trim(rest, "; \t\n")) > 0 {
+		err = errors.New("the file goes on after the end of its JSON")
+	}
+	if err != nil {
+		return s.file.failAt(line, err)
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package archive
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A DateOrder says which of the first two numbers of 01/02/2024 is the day.
+type DateOrder int
+
+// The orders of a date. With UnknownOrder such a date is an error.
+const (
+	UnknownOrder DateOrder = iota
+	DayFirst
+	MonthFirst
+)
+
+// timeLayouts are the spellings that mean the same everywhere. Go reads a fraction
+// after the seconds without being told.
+var timeLayouts = func() []string {
+	layouts := []string{time.RFC3339, time.RubyDate, time.RFC1123Z}
+	for _, date := range []string{"2006-1-2", "2006/1/2", "2 Jan 2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006"} {
+		layouts = append(layouts, date)
+		for _, clock := range []string{" 15:04:05", " 15:04", "T15:04:05", "T15:04", " 3:04:05 PM", " 3:04 PM"} {
+			for _, offset := range []string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700"} {
+				layouts = append(layouts, date+clock+offset)
+			}
+		}
+	}
+	return layouts
+}()
+
+var (
+	yearLast = regexp.MustCompile(`^(\d\d?)([./-])(\d\d?)[./-](\d{4}),?(.*)$`)
+	// Fewer digits would be a year, a compact date or a spreadsheet's day number.
+	unixTime = regexp.MustCompile(`^(\d{9,10})(?:\.(\d{1,9})|(\d{3}))?$`)
+	// Other abbreviations are ambiguous, and Go would silently read them as UTC.
+	namedUTC = strings.NewReplacer(" +0000 UTC", " +0000", " UTC", " +0000", " GMT", " +0000")
+)
+
+func parseTime(value string, zone *time.Location, order DateOrder) (time.Time, error) {
+	if parts := unixTime.FindStringSubmatch(value); parts != nil {
+		seconds, _ := strconv.ParseInt(parts[1], 10, 64) // the pattern admits only numbers
+		nanoseconds, _ := strconv.ParseInt((parts[2] + parts[3] + "000000000")[:9], 10, 64)
+		return checkTime(value, time.Unix(seconds, nanoseconds))
+	}
+	plain := namedUTC.Replace(strings.ToUpper(strings.Join(strings.Fields(value), " ")))
+	if parts := yearLast.FindStringSubmatch(plain); parts != nil {
+		day, month := parts[1], parts[3]
+		switch {
+		case order == MonthFirst:
+			day, month = month, day
+		case order == UnknownOrder && parts[2] != ".": // dots always put the day first
+			return time.Time{}, fmt.Errorf("cannot tell the day from the month in dates like %.40q: add --day-first or --month-first", value)
+		}
+		plain = parts[4] + "-" + month + "-" + day + parts[5]
+	}
+	for _, layout := range timeLayouts {
+		if t, err := time.ParseInLocation(layout, plain, zone); err == nil {
+			return checkTime(value, t)
+		}
+	}
+	return time.Time{}, fmt.Errorf("%.40q is not a time: write it like 2024-01-31T09:30:00Z or 2024-01-31", value)
+}
+
+func checkTime(value string, t time.Time) (time.Time, error) {
+	switch {
+	case t.After(time.Now()):
+		return t, fmt.Errorf("the time %q lies in the future", value)
+	case t.Unix() <= 0:
+		return t, fmt.Errorf("the time %q is too early: posts date from 1970 on", value)
+	}
+	return t, nil
+}

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/archive"
+)
+
+// importFlags are the flags that say how to read the file.
+type importFlags struct {
+	zone, undated        string
+	dayFirst, monthFirst bool
+	circle, skipBad      bool
+}
+
+func importCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Publish your old posts, with their dates",
+		Long: `Publish the public posts in a Mastodon or Twitter archive (zip, tar.gz or folder), or in
+a JSON lines or CSV file with the fields "text" and "time".
+
+The whole file is checked before anything is published. Stop at any time: running the
+same command again goes on from there, and never makes a post twice.`,
+		Example: `  murmur import --dry-run twitter-archive.zip
+  murmur import --as work posts.csv`,
+		Args: cobra.ExactArgs(1),
+	}
+	var f importFlags
+	as := asFlag(cmd)
+	flags := cmd.Flags()
+	dryRun := flags.Bool("dry-run", false, "print the posts and publish nothing; needs no peer")
+	flags.BoolVar(&f.skipBad, "skip-bad", false, "leave out records that cannot be read, instead of stopping")
+	flags.StringVar(&f.zone, "zone", "UTC", "the `zone` of times that name none, such as Europe/Berlin or Local")
+	flags.StringVar(&f.undated, "undated", "", "spread posts without a time over this past `day` (YYYY-MM-DD)")
+	flags.BoolVar(&f.dayFirst, "day-first", false, "read 01/02/2024 as 1 February")
+	flags.BoolVar(&f.monthFirst, "month-first", false, "read 01/02/2024 as January 2")
+	flags.BoolVar(&f.circle, "circle", false, "you used Twitter Circle: leave out all tweets from May 2022 to November 2023")
+	cmd.MarkFlagsMutuallyExclusive("day-first", "month-first")
+
+	publish := withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
+		found, err := f.survey(ctx, args[0], s.notes)
+		if err != nil {
+			return err
+		}
+		return s.importPosts(ctx, found, *as)
+	}).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if !*dryRun {
+			return publish(cmd, args)
+		}
+		found, err := f.survey(cmd.Context(), args[0], cmd.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		asJSON, _ := flags.GetBool("json") // withPeer defines it
+		return previewImport(cmd.Context(), found, cmd.OutOrStdout(), asJSON)
+	}
+	return cmd
+}
+
+func (f importFlags) options() (options archive.Options, err error) {
+	options.Circle = f.circle
+	if options.Zone, err = time.LoadLocation(f.zone); err != nil {
+		return options, api.Errorf(api.ErrInvalid, "--zone takes a name such as Europe/Berlin, or Local: %w", err)
+	}
+	if f.undated != "" {
+		options.Undated, err = time.Parse(time.DateOnly, f.undated)
+		if err != nil || options.Undated.Unix() <= 0 || time.Since(options.Undated) < 24*time.Hour {
+			return options, api.Errorf(api.ErrInvalid, "--undated takes a day after 1970 that is over in UTC, such as 2024-01-31")
+		}
+	}
+	switch {
+	case f.dayFirst:
+		options.Order = archive.DayFirst
+	case f.monthFirst:
+		options.Order = archive.MonthFirst
+	}
+	return options, nil
+}
+
+// previewImport prints the posts. Their JSON form is a file that can be edited and imported.
+func previewImport(ctx context.Context, found *survey, stdout io.Writer, asJSON bool) error {
+	out := bufio.NewWriter(stdout)
+	err := found.eachPost(ctx, func(post archive.Record) error {
+		if asJSON {
+			return printJSON(out, api.Draft{Text: post.Text, Time: post.Time})
+		}
+		_, err := fmt.Fprintln(out, post.Time.Format(time.RFC3339))
+		printIndented(out, post.Text)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return out.Flush()
+}

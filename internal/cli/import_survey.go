@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/archive"
+	"github.com/murmur-search/murmur/internal/text"
+)
+
+// maxListedProblems keeps a file that is wrong on every line from filling the screen.
+const maxListedProblems = 5
+
+// A survey is the first reading of a file to import. It finds mistakes while nothing
+// is published yet, and gives the total that progress is measured against.
+type survey struct {
+	path    string
+	options archive.Options
+
+	posts       int
+	maybeCircle int
+	leftOut     map[archive.Reason]int
+	problems    map[archive.Reason][]string // the first few
+	digest      []byte                      // of the posts, in order
+}
+
+// survey reads the file once, and says on notes what it found.
+func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (*survey, error) {
+	options, err := f.options()
+	if err != nil {
+		return nil, err
+	}
+	s := &survey{path: path, options: options, leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{}}
+	digest := sha256.New()
+	err = archive.Read(path, options, func(record archive.Record) error {
+		s.add(record, digest)
+		return ctx.Err()
+	})
+	s.digest = digest.Sum(nil)
+	switch bad := s.leftOut[archive.Unreadable]; {
+	case ctx.Err() != nil:
+		return nil, fmt.Errorf("stopped before anything was published: %w", ctx.Err())
+	case err != nil:
+		return nil, api.Errorf(api.ErrInvalid, "%w", err)
+	case bad > 0 && !f.skipBad:
+		return nil, api.Errorf(api.ErrInvalid, "%s\n%s cannot be read, so nothing was published. To import the rest, add --skip-bad.",
+			strings.Join(s.problems[archive.Unreadable], "\n"), count(bad, "record"))
+	case s.posts == 0 && len(s.leftOut) == 0:
+		return nil, api.Errorf(api.ErrInvalid, "%s holds no posts", path)
+	}
+	s.describe(notes)
+	return s, nil
+}
+
+func (s *survey) add(record archive.Record, digest io.Writer) {
+	if reason := record.LeftOut; reason != "" {
+		s.leftOut[reason]++
+		if record.Problem != nil && len(s.problems[reason]) < maxListedProblems {
+			s.problems[reason] = append(s.problems[reason], text.Printable(record.Place()+": "+record.Problem.Error()))
+		}
+		return
+	}
+	s.posts++
+	if record.MaybeCircle {
+		s.maybeCircle++
+	}
+	fmt.Fprintln(digest, record.Time.UnixMicro(), len(record.Text), record.Text)
+}
+
+func (s *survey) describe(notes io.Writer) {
+	fmt.Fprintf(notes, "Found %s to publish.\n", count(s.posts, "post"))
+	for _, reason := range slices.Sorted(maps.Keys(s.leftOut)) {
+		fmt.Fprintf(notes, "Left out: %d %s.\n", s.leftOut[reason], reason)
+		for _, problem := range s.problems[reason] {
+			fmt.Fprintln(notes, "  "+problem)
+		}
+	}
+	if s.maybeCircle > 0 {
+		fmt.Fprintf(notes, "Warning: this archive does not say which tweets went only to a Twitter Circle, and has %s\n"+
+			"from that time. If you used Circle, stop now and add --circle.\n", count(s.maybeCircle, "tweet"))
+	}
+}
+
+// eachPost reads the file again, and passes on the posts to publish.
+func (s *survey) eachPost(ctx context.Context, each func(archive.Record) error) error {
+	return archive.Read(s.path, s.options, func(record archive.Record) error {
+		if ctx.Err() != nil || record.LeftOut != "" {
+			return ctx.Err()
+		}
+		return each(record)
+	})
+}

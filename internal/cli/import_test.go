@@ -1,0 +1,209 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/httpapi"
+)
+
+// scriptedPublisher answers the nth offer of a text as its script says.
+type scriptedPublisher struct {
+	script func(text string, offer int) (api.State, error)
+
+	mu     sync.Mutex
+	offers map[string]int
+}
+
+func newScriptedPublisher(script func(text string, offer int) (api.State, error)) *scriptedPublisher {
+	return &scriptedPublisher{script: script, offers: map[string]int{}}
+}
+
+func (p *scriptedPublisher) Publish(_ context.Context, draft api.Draft) (api.Receipt, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.offers[draft.Text]++
+	state, err := p.script(draft.Text, p.offers[draft.Text])
+	return api.Receipt{State: state}, err
+}
+
+func (p *scriptedPublisher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var reply any = api.Status{Peer: "peer", Rate: "30/1m"}
+	if r.Method == http.MethodPost {
+		var draft api.Draft
+		err := json.NewDecoder(r.Body).Decode(&draft)
+		if err == nil {
+			reply, err = p.Publish(r.Context(), draft)
+		}
+		if err != nil {
+			var status int
+			status, reply = httpapi.EncodeError(err)
+			w.WriteHeader(status)
+		}
+	}
+	_ = json.NewEncoder(w).Encode(reply) // an interrupted import hangs up
+}
+
+// numberedPostsFile holds the posts p0, p1, ... and then the lines in more. They date
+// from before 2000, which is the present in a synctest bubble.
+func numberedPostsFile(t *testing.T, posts int, more string) string {
+	t.Helper()
+	content := []byte("text,time,visibility\n")
+	for i := range posts {
+		content = fmt.Appendf(content, "p%d,1999-01-02,public\n", i)
+	}
+	path := filepath.Join(t.TempDir(), "posts.csv")
+	if err := os.WriteFile(path, append(content, more...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func importNumberedPosts(t *testing.T, posts int, peer publisher) (importState, error) {
+	t.Helper()
+	found, err := importFlags{}.survey(t.Context(), numberedPostsFile(t, posts, ""), io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	im := &importer{peer: peer}
+	err = im.run(t.Context(), found)
+	return im.snapshot(), err
+}
+
+func TestImportWaitsOutTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const posts, rate = 300, 30
+		start, used, refusals := time.Now(), map[time.Duration]int{}, 0
+		state, err := importNumberedPosts(t, posts, newScriptedPublisher(func(string, int) (api.State, error) {
+			period := time.Since(start).Truncate(time.Minute)
+			if used[period]++; used[period] > rate {
+				refusals++
+				return "", &api.RateLimitError{RetryAfter: time.Minute - time.Since(start) + period}
+			}
+			return api.Saved, nil
+		}))
+		if err != nil || state.saved != posts || state.settled != posts {
+			t.Errorf("%+v, %v", state, err)
+		}
+		if len(used) != posts/rate || refusals > importWorkers*len(used) {
+			t.Errorf("took %d periods and %d refusals", len(used), refusals)
+		}
+	})
+}
+
+func TestImportOffersAPostUntilItIsSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peer := newScriptedPublisher(func(text string, offer int) (api.State, error) {
+			switch {
+			case text == "p0":
+				return api.Deleted, nil
+			case offer == 1:
+				return "", &api.RateLimitError{RetryAfter: time.Hour}
+			case offer == 2:
+				return "", httpapi.ErrUnreachable
+			}
+			return []api.State{api.Pending, api.Refused, api.Saved}[offer-3], nil
+		})
+		state, err := importNumberedPosts(t, 3, peer)
+		if err != nil || state.saved != 2 || state.deleted != 1 || peer.offers["p2"] != 5 {
+			t.Errorf("%+v, %v after %v", state, err, peer.offers)
+		}
+	})
+}
+
+func TestImportNeverSettlesPastAPostThatFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state, err := importNumberedPosts(t, 100, newScriptedPublisher(func(text string, _ int) (api.State, error) {
+			if text == "p40" {
+				return "", httpapi.ErrUnreachable
+			}
+			return api.Saved, nil
+		}))
+		if !errors.Is(err, api.ErrUnavailable) || !strings.Contains(err.Error(), "line 42") || state.settled != 40 || state.saved != 99 {
+			t.Errorf("%+v, %v", state, err)
+		}
+	})
+}
+
+// importThrough returns a function that runs `murmur import` against peer, over HTTP.
+func importThrough(t *testing.T, peer http.Handler) func(args ...string) (code int, stdout, stderr string) {
+	server := httptest.NewServer(peer)
+	t.Cleanup(server.Close)
+	for _, cache := range []string{"XDG_CACHE_HOME", "HOME", "LocalAppData"} {
+		t.Setenv(cache, t.TempDir())
+	}
+	t.Setenv(tokenVariable, "token")
+	return func(args ...string) (int, string, string) {
+		var stdout, stderr strings.Builder
+		args = append([]string{"import", "--api", server.Listener.Addr().String()}, args...)
+		code := Run(t.Context(), args, nil, &stdout, &stderr)
+		return code, stdout.String(), stderr.String()
+	}
+}
+
+func TestImportResumes(t *testing.T) {
+	peer := newScriptedPublisher(func(text string, offer int) (api.State, error) {
+		if text == "p0" && offer == 1 {
+			return "", api.ErrDiskFull
+		}
+		return api.Saved, nil
+	})
+	run := importThrough(t, peer)
+	path := numberedPostsFile(t, 100, "secret,1999-01-02,private\n")
+	if code, _, stderr := run(path); code != exitFailed || !strings.Contains(stderr, "line 2: disk full") {
+		t.Fatalf("exit %d: %s", code, stderr)
+	}
+
+	// Which of the posts under way were answered is a matter of timing, so move the bookmark.
+	marks, err := under(os.UserCacheDir, filepath.Join("murmur-import", "*"))
+	files, _ := filepath.Glob(marks)
+	if err != nil || len(files) != 1 {
+		t.Fatalf("bookmarks: %v, %v", files, err)
+	}
+	bookmark(files[0]).save(60)
+
+	code, stdout, stderr := run("--json", path)
+	if want := `{"posts":100,"saved":100,"deleted":0,"left_out":{"not public":1}}` + "\n"; code != exitOK || stdout != want {
+		t.Errorf("exit %d: %s%s", code, stdout, stderr)
+	}
+	peer.mu.Lock()
+	defer peer.mu.Unlock()
+	if peer.offers["p0"] != 1 || peer.offers["p60"] == 0 || peer.offers["p99"] == 0 || peer.offers["secret"] != 0 {
+		t.Errorf("offers: %v", peer.offers)
+	}
+	if _, err := os.Stat(files[0]); err == nil {
+		t.Error("a finished import left its bookmark")
+	}
+}
+
+func TestImportChecksTheWholeFileFirst(t *testing.T) {
+	peer := newScriptedPublisher(func(string, int) (api.State, error) { return api.Saved, nil })
+	run := importThrough(t, peer)
+	path := numberedPostsFile(t, 1, "bad,soon,public\n\x1b[2J,1999-01-03,public\n")
+	if code, _, stderr := run(path); code != exitUsage || !strings.Contains(stderr, `line 3: "soon" is not a time`) {
+		t.Errorf("exit %d: %s", code, stderr)
+	}
+	const preview = "1999-01-02T00:00:00Z\n  │ p0\n1999-01-03T00:00:00Z\n  │ \ufffd[2J\n"
+	if code, stdout, stderr := run("--dry-run", "--skip-bad", path); code != exitOK || stdout != preview || !strings.Contains(stderr, "1 unreadable") {
+		t.Errorf("exit %d: %s%s", code, stdout, stderr)
+	}
+	if len(peer.offers) > 0 {
+		t.Errorf("published %v", peer.offers)
+	}
+	if code, stdout, stderr := run("--skip-bad", path); code != exitOK || stdout != "imported 2 posts\n" {
+		t.Errorf("exit %d: %s%s", code, stdout, stderr)
+	}
+}
