@@ -1,0 +1,277 @@
+package overlay
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// Distances on the ring, in members.
+const (
+	pushRanks = 10 // new facts are pushed this far each way
+	nearRanks = 12 // a record this near is admitted only first-hand
+	voteRanks = 16 // a member votes on subjects this near, and near views are merged this far
+	// voterRanks is how near a voter must be for its vote to count. It is wider than voteRanks
+	// because views differ.
+	voterRanks = 24
+)
+
+const (
+	maxVotes   = 3
+	maxFacts   = 96 // in one message
+	maxPending = 256
+	maxProofs  = 64
+	// proofTime outlasts a stall, so that a frozen member is admitted the moment it thaws.
+	proofTime = 10 * time.Second
+	// voterMemory is how long an evicted member's votes still count. Without it, whether a
+	// subject is evicted would depend on the order in which evictions arrive.
+	voterMemory = time.Minute
+)
+
+// candidate is a record that waits for its peer to answer us.
+type candidate struct {
+	*entry
+	asked chan struct{} // nil before it is asked; closed once it has answered or is slow
+	slow  bool
+}
+
+// absorb merges facts that a peer sent. It takes those on the table's arc and those on also.
+func (o *Overlay) absorb(from transport.Peer, facts []Fact, also *ring.Arc) {
+	if len(facts) == 0 {
+		return
+	}
+	var news []Fact
+	o.mu.Lock()
+	for _, f := range facts[:min(len(facts), maxFacts)] {
+		if o.isNews(f, also) {
+			news = append(news, f)
+		}
+	}
+	o.mu.Unlock()
+
+	for i, f := range news {
+		if !o.authentic(f) {
+			o.Distrust(from.ID)
+			news = news[:i]
+			break
+		}
+	}
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	// Records go first, because they may be those of the voters.
+	for _, f := range news {
+		if !f.Evicted && f.Record.Peer.ID != o.id {
+			o.takeRecord(f.Record)
+		}
+	}
+	for _, f := range news {
+		if f.Record.Peer.ID == o.id {
+			o.takeOwn(f)
+		} else if len(f.Votes) > 0 {
+			o.takeVotes(f)
+		}
+	}
+	o.settle()
+}
+
+// isNews makes the cheap checks, so that signatures are verified only for facts that matter.
+func (o *Overlay) isNews(f Fact, also *ring.Arc) bool {
+	r := f.Record
+	if !o.reach.verdict.stores() || len(f.Votes) > maxVotes {
+		return false
+	}
+	if r.Peer.ID == o.id {
+		own := o.own.record.Incarnation
+		return r.Incarnation > own || r.Incarnation == own && len(f.Votes) > 0 && o.own.member
+	}
+	pos := o.cfg.Rules.Position(r.Peer)
+	wanted := !o.table.loaded || o.table.arc().Contains(pos) || also != nil && also.Contains(pos)
+	if !wanted || o.buried(r) || !o.admissible(r.Peer) {
+		return false
+	}
+	held := o.held(r.Peer.ID, pos)
+	if held == nil || held.Incarnation != r.Incarnation {
+		return held == nil || held.Incarnation < r.Incarnation
+	}
+	return slices.ContainsFunc(f.Votes, func(v Vote) bool { return !hasVoter(held.votes, v.Voter) })
+}
+
+func (o *Overlay) authentic(f Fact) bool {
+	r := f.Record
+	if !o.cfg.Verify(r.Peer.ID[:], r.signed(o.network), r.Signature[:]) {
+		return false
+	}
+	return !slices.ContainsFunc(f.Votes, func(v Vote) bool {
+		return !o.cfg.Verify(v.Voter[:], r.accusation(o.network), v.Signature[:])
+	})
+}
+
+func (o *Overlay) buried(r Record) bool {
+	gone := o.table.gone[r.Peer.ID]
+	return gone != nil && gone.Incarnation >= r.Incarnation
+}
+
+// held returns the newest entry of a peer that is live or waiting to be.
+func (o *Overlay) held(id transport.ID, pos ring.Position) *entry {
+	if c := o.pending[id]; c != nil {
+		return c.entry
+	}
+	return o.table.find(id, pos)
+}
+
+func (o *Overlay) takeRecord(r Record) {
+	e := &entry{Record: r, pos: o.cfg.Rules.Position(r.Peer)}
+	if held := o.held(r.Peer.ID, e.pos); o.buried(r) || held != nil && held.Incarnation >= r.Incarnation || o.outranked(e) {
+		return
+	}
+	delete(o.pending, r.Peer.ID)
+	if !o.needsProof(e) {
+		o.admit(e)
+	} else if len(o.pending) < maxPending {
+		o.pending[r.Peer.ID] = &candidate{entry: e}
+	}
+}
+
+// outranked reports whether a lower key holds e's position.
+func (o *Overlay) outranked(e *entry) bool {
+	holder := o.table.at(e.pos)
+	return holder != nil && slices.Compare(holder.Peer.ID[:], e.Peer.ID[:]) < 0
+}
+
+// needsProof reports whether e must answer us before it is admitted: anyone can replay a dead
+// peer's record, or sign one with another's address.
+func (o *Overlay) needsProof(e *entry) bool {
+	if holder := o.table.at(e.pos); holder != nil {
+		return holder.Peer != e.Peer
+	}
+	return o.isNear(e.pos)
+}
+
+func (o *Overlay) isNear(pos ring.Position) bool { return o.table.rank(o.self.Pos, pos) < nearRanks }
+
+func (o *Overlay) admit(e *entry) {
+	if o.outranked(e) {
+		return
+	}
+	if o.cfg.Rules.Public && !o.dropOldAddress(e) {
+		return
+	}
+	if holder := o.table.at(e.pos); holder != nil && holder.Peer == e.Peer {
+		e.since, e.greeted = holder.since, holder.greeted
+	} else if o.table.loaded {
+		e.since = o.clock.Elapsed()
+	}
+	if e.pos == o.self.Pos && o.own.member {
+		o.log.Info("a peer with a lower key holds this subnet's place", "peer", e.Peer)
+		o.dropOut()
+	}
+	o.table.put(e)
+	o.tableChanged()
+	if o.isNear(e.pos) {
+		o.lease.unsettle(o.clock.Elapsed())
+		o.nearChanged(e.fact(false))
+	}
+}
+
+// dropOldAddress removes e's peer from any other position. It reports false if e is the old one.
+func (o *Overlay) dropOldAddress(e *entry) bool {
+	i := slices.IndexFunc(o.table.live, func(other *entry) bool { return other.Peer.ID == e.Peer.ID && other.pos != e.pos })
+	if i < 0 {
+		return true
+	}
+	old := o.table.live[i]
+	if old.Incarnation < e.Incarnation {
+		o.table.remove(old.Peer.ID, old.pos)
+	}
+	return old.Incarnation < e.Incarnation
+}
+
+// settle follows up a batch of changes.
+func (o *Overlay) settle() {
+	o.askCandidates()
+	o.greetNeighbours()
+	o.forwardNews()
+}
+
+// askCandidates asks the nearest candidates for proof, and admits those that have ceased to be
+// near in the meantime.
+func (o *Overlay) askCandidates() {
+	nearestFirst := slices.SortedFunc(maps.Values(o.pending), func(a, b *candidate) int {
+		return cmp.Compare(distance(o.self.Pos, a.pos), distance(o.self.Pos, b.pos))
+	})
+	var hopeful [2]int // by direction, the nearer candidates that may answer at any moment
+	for _, c := range nearestFirst {
+		d := behind
+		if ahead.to(o.self.Pos, c.pos) < halfRing {
+			d = ahead
+		}
+		switch {
+		case c.asked != nil:
+		case !o.needsProof(c.entry):
+			delete(o.pending, c.Peer.ID)
+			o.admit(c.entry)
+		case o.gossip.proofs < maxProofs && hopeful[d] < voteRanks:
+			o.gossip.proofs++
+			c.asked = make(chan struct{})
+			o.tasks.spawn(func() { o.prove(c) })
+		}
+		if c.asked != nil && !c.slow {
+			hopeful[d]++
+		}
+	}
+}
+
+// prove admits a candidate if it answers that it is a member.
+func (o *Overlay) prove(c *candidate) {
+	status, err := o.ping(o.ctx, c.Peer, o.patience())
+	if err != nil {
+		o.mu.Lock()
+		c.slow = true
+		close(c.asked)
+		o.settle()
+		o.mu.Unlock()
+		status, err = o.ping(o.ctx, c.Peer, proofTime)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.gossip.proofs--
+	if o.pending[c.Peer.ID] == c {
+		delete(o.pending, c.Peer.ID)
+		if err == nil && status.Member {
+			o.admit(c.entry)
+		}
+	}
+	o.settle()
+	if !c.slow {
+		close(c.asked)
+	}
+}
+
+// awaitCandidates gives the candidates that are being asked a few round trips to answer.
+func (o *Overlay) awaitCandidates(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, o.grace())
+	defer cancel()
+	var asked []chan struct{}
+	o.mu.Lock()
+	for _, c := range o.pending {
+		if c.asked != nil {
+			asked = append(asked, c.asked)
+		}
+	}
+	o.mu.Unlock()
+	for _, done := range asked {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// grace is the time in which nearly every running peer answers.
+func (o *Overlay) grace() time.Duration { return 200*time.Millisecond + 2*o.ep.TypicalRTT() }

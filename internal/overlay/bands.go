@@ -1,0 +1,162 @@
+package overlay
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const (
+	// bandGrowth is how much farther each band reaches than the one before.
+	bandGrowth = 4
+	// partSize is the number of records that a part of a digest should hold.
+	partSize = 16
+	// pullPages bounds a pull; what is left waits for the next round.
+	pullPages = 4
+	// widenPages is enough to fetch one side of the largest table.
+	widenPages = maxLive / 2 / maxFacts
+	widenTries = 4
+)
+
+// band is a part of the table and the partner with whom it is compared this round.
+type band struct {
+	span    Span
+	partner transport.Peer
+	near    bool
+}
+
+// bands cuts each side of the table at ranks 16, 64, 256 and so on. A partner inside a band is
+// nearer to its members than we are, so it has heard of their changes sooner.
+func (o *Overlay) bands() []band {
+	var bands []band
+	for _, d := range [...]direction{behind, ahead} {
+		reach := o.table.reach[d]
+		var side []*entry
+		for e := range o.table.from(o.self.Pos, d) {
+			if d.to(o.self.Pos, e.pos) > reach {
+				break
+			}
+			side = append(side, e)
+		}
+		inner := uint64(0)
+		for first, last := 0, voteRanks; inner < reach; first, last = last, last*bandGrowth {
+			outer := reach
+			if len(side) > last+last/2 {
+				outer = d.to(o.self.Pos, side[last].pos)
+			} else {
+				last = len(side)
+			}
+			partners := side[first:last]
+			if len(partners) == 0 {
+				partners = o.table.around(o.self.Pos, 1) // this side is empty, as far as we know
+			}
+			if len(partners) > 0 {
+				parts := min(len(partners)/partSize+1, maxParts)
+				span := Span{Arc: d.arc(o.self.Pos, inner, outer), Parts: uint8(parts), Salt: o.rng.Uint32()}
+				bands = append(bands, band{span, partners[o.rng.IntN(len(partners))].Peer, first == 0})
+			}
+			inner = outer
+		}
+	}
+	return bands
+}
+
+// digest asks a band's partner whether it agrees with us, and fetches the difference in the
+// background if it does not.
+func (o *Overlay) digest(b band) (Status, error) {
+	o.mu.Lock()
+	ours, total := o.table.sums(b.span)
+	o.mu.Unlock()
+	rep, err := ask(o.ctx, o, DigestMethod, b.partner, Digest{Span: b.span, Sum: total}, 2*o.patience())
+	if err != nil || len(rep.Sums) != len(ours) || rep.Status.Standing == CutOff || o.Distrusted(b.partner.ID) {
+		return rep.Status, err
+	}
+	f := fetch{span: b.span, limit: maxFacts, pages: pullPages, near: b.near}
+	for i, sum := range ours {
+		if rep.Sums[i] != sum {
+			f.wanted |= 1 << i
+		}
+	}
+	o.tasks.spawn(func() {
+		o.mu.Lock()
+		// The parts that agree show that the partner holds their entries.
+		for _, e := range slices.Collect(o.table.within(b.span.Arc)) {
+			if !b.span.holds(e.pos, f.wanted) {
+				o.witness(e, b.partner.ID, true)
+			}
+		}
+		o.mu.Unlock()
+		_, _ = o.exchange(o.ctx, b.partner, f) // the next round makes up for a failure
+	})
+	return rep.Status, nil
+}
+
+// resize brings the table to the width that the network's size calls for. The first time, that
+// loads it.
+func (o *Overlay) resize(ctx context.Context) {
+	o.mu.Lock()
+	t, want := o.table, radius(o.others.size())
+	if t.loaded {
+		members, arc := len(t.live), t.arc()
+		want = t.fit()
+		t.tidy(o.clock.Elapsed())
+		if members != len(t.live) || arc != t.arc() {
+			o.tableChanged()
+		}
+	}
+	reach := t.reach
+	o.mu.Unlock()
+	if enough := want - want/8; t.loaded && min(reach[behind], reach[ahead]) >= enough {
+		return
+	}
+
+	var sides sync.WaitGroup
+	for _, d := range [...]direction{behind, ahead} {
+		sides.Go(func() {
+			for try := 0; try < widenTries && reach[d] < want && ctx.Err() == nil; try++ {
+				reach[d] = o.widen(ctx, t, d, reach[d], want)
+			}
+		})
+	}
+	sides.Wait()
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if reach != t.reach && reach[behind] > 0 && reach[ahead] > 0 {
+		t.reach, t.loaded = reach, true
+		o.tableChanged()
+		o.unsaved.arc = true
+		o.saveSoon()
+	}
+}
+
+// widen fetches the members beyond one edge from a peer near it, and returns the new reach.
+func (o *Overlay) widen(ctx context.Context, t *table, d direction, reach, want uint64) uint64 {
+	edge := d.from(t.center, reach)
+	o.mu.Lock()
+	partners := slices.DeleteFunc(t.around(edge, 3), func(e *entry) bool {
+		return e.Peer.ID == o.id || o.distrusted(e.Peer.ID) || distance(e.pos, edge) > want
+	})
+	partners = pick(o.rng, partners, 1)
+	span := Span{Arc: d.arc(t.center, reach, want), Parts: 1, Salt: o.rng.Uint32()}
+	o.mu.Unlock()
+	if len(partners) == 0 {
+		return reach
+	}
+	partner := partners[0].Peer
+	if _, err := o.ping(ctx, partner, o.grace()); err != nil {
+		return reach // much cheaper than waiting out a fetch
+	}
+	out, err := o.exchange(ctx, partner, fetch{span: span, wanted: 1, limit: maxFacts, pages: widenPages, widen: true})
+	if err != nil || !out.complete || !out.knows(edge) {
+		return reach
+	}
+	if isWhole(out.arc) {
+		return want
+	}
+	end := [...]ring.Position{behind: out.arc.From, ahead: out.arc.To}[d]
+	return reach + min(d.to(edge, end), want-reach)
+}

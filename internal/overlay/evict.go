@@ -1,0 +1,175 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const (
+	// silenceLimit is how long a suspect must be silent, in our running time, to earn a vote.
+	silenceLimit = 9 * time.Second
+	// probeTime is the length of one probe, within which the transport resends.
+	probeTime = 1500 * time.Millisecond
+	// lateBy is how much a timer may overrun before we take ourselves to have been paused.
+	lateBy = time.Second
+	// maxProbes ends an inquiry that has found no other voters. The next Suspect reopens it.
+	maxProbes   = 64
+	maxSuspects = 64
+)
+
+// Suspect reports that a neighbour has left a heartbeat unanswered. The overlay probes it, and
+// votes for its eviction if it stays silent.
+func (o *Overlay) Suspect(p transport.Peer) {
+	pos := o.cfg.Rules.Position(p)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if e := o.table.find(p.ID, pos); e != nil {
+		o.suspect(e)
+	}
+}
+
+func (o *Overlay) suspect(e *entry) {
+	if o.suspected(e.Peer.ID) || e.Peer.ID == o.id || len(o.suspects) >= maxSuspects ||
+		o.standing() == CutOff || o.table.rank(o.self.Pos, e.pos) >= voteRanks {
+		return
+	}
+	o.suspects[e.Peer.ID] = struct{}{}
+	o.tasks.spawn(func() {
+		o.inquire(e)
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		delete(o.suspects, e.Peer.ID)
+	})
+}
+
+func (o *Overlay) suspected(id transport.ID) bool {
+	_, ok := o.suspects[id]
+	return ok
+}
+
+// inquire probes a suspect until it answers as a member, or is no longer in the table.
+func (o *Overlay) inquire(e *entry) {
+	since, accusations := o.clock.Elapsed(), 0
+	for range maxProbes {
+		o.mu.Lock()
+		open := o.table.at(e.pos) == e && o.standing() != CutOff
+		// The fault is the suspect's only if the wider network has answered us since it fell
+		// silent, and it still does not answer after that.
+		connected := o.lease.checkedAt > since
+		o.mu.Unlock()
+		if !open {
+			return
+		}
+
+		began, limit := o.clock.Elapsed(), max(probeTime, o.patience())
+		status, err := o.ping(o.ctx, e.Peer, limit)
+		if status.Member || err != nil && answered(err) {
+			return
+		}
+		if !sleep(o.ctx, began+limit-o.clock.Elapsed()) {
+			return
+		}
+		switch now := o.clock.Elapsed(); {
+		case now-began > limit+lateBy:
+			since = now
+		case now-since >= silenceLimit && connected:
+			// The vote is repeated, ever more rarely, for voters that missed it.
+			if accusations++; accusations&(accusations-1) == 0 {
+				o.accuse(e)
+			}
+		}
+	}
+}
+
+// accuse votes against a silent member and tells its neighbours.
+func (o *Overlay) accuse(e *entry) {
+	vote := SignVote(o.network, o.cfg.Key, e.Record)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.table.at(e.pos) != e || o.standing() == CutOff {
+		return
+	}
+	if o.own.member {
+		o.takeVotes(Fact{Record: e.Record, Votes: []Vote{vote}})
+		o.push(e.fact(o.buried(e.Record)), append(o.table.around(e.pos, pushRanks), e))
+	}
+	if e.disowned && o.table.at(e.pos) == e {
+		// The others have forgotten it, so their votes will never come.
+		o.table.remove(e.Peer.ID, e.pos)
+		o.tableChanged()
+	}
+	o.settle()
+}
+
+// takeVotes adds the votes that count to those we hold, and evicts if they are enough.
+func (o *Overlay) takeVotes(f Fact) {
+	r := f.Record
+	pos := o.cfg.Rules.Position(r.Peer)
+	e := o.held(r.Peer.ID, pos)
+	if o.buried(r) || e != nil && e.Incarnation > r.Incarnation {
+		return
+	}
+	if e == nil || e.Incarnation < r.Incarnation {
+		e = &entry{Record: r, pos: pos}
+	}
+	for _, v := range f.Votes {
+		if v.Voter == r.Peer.ID {
+			e.votes = []Vote{v}
+			o.evict(e)
+			return
+		}
+		if len(e.votes) < maxVotes && !hasVoter(e.votes, v.Voter) && o.mayVote(v.Voter, pos) {
+			e.votes = append(e.votes, v)
+		}
+	}
+	others := len(o.table.live)
+	if o.table.find(r.Peer.ID, pos) != nil {
+		others--
+	}
+	if len(e.votes) >= o.table.votesNeeded(others) {
+		o.evict(e)
+	} else if live := o.table.find(r.Peer.ID, pos); live != nil && len(e.votes) > 0 {
+		o.suspect(live)
+	}
+}
+
+// votesNeeded is three, or a majority of the subject's fellow members if that is fewer.
+func (t *table) votesNeeded(others int) int {
+	if !t.loaded || !isWhole(t.arc()) {
+		return maxVotes
+	}
+	return min(maxVotes, others/2+1)
+}
+
+func (o *Overlay) mayVote(voter transport.ID, subject ring.Position) bool {
+	if gone := o.table.gone[voter]; gone != nil {
+		// After a split, the members that we evicted bring votes against our whole side.
+		return !o.lease.split && o.clock.Elapsed()-gone.since < voterMemory &&
+			o.table.rank(gone.pos, subject) < voterRanks
+	}
+	return slices.ContainsFunc(o.table.around(subject, voterRanks), func(e *entry) bool { return e.Peer.ID == voter })
+}
+
+func (o *Overlay) evict(e *entry) {
+	if o.table.find(e.Peer.ID, e.pos) != nil {
+		o.lease.depart(e.member())
+		o.tableChanged()
+		if o.isNear(e.pos) {
+			o.log.Debug("evicted a neighbour", "peer", e.Peer)
+			o.nearChanged(e.fact(true))
+		}
+	}
+	delete(o.pending, e.Peer.ID)
+	e.since = o.clock.Elapsed()
+	o.table.bury(e)
+	if c := o.contacts.find(e.member()); c != nil {
+		c.state = failed
+	}
+}
+
+func hasVoter(votes []Vote, voter transport.ID) bool {
+	return slices.ContainsFunc(votes, func(v Vote) bool { return v.Voter == voter })
+}

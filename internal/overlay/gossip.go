@@ -1,0 +1,145 @@
+package overlay
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const (
+	// A peer that is about to become a member is sent news for watchTime, by the watchRanks
+	// members on each side of it.
+	watchTime   = 15 * time.Second
+	watchRanks  = 2
+	maxWatchers = 16
+	// syncEvery limits SyncWith for one peer, and maxSyncs for all of them in that time.
+	syncEvery = 500 * time.Millisecond
+	maxSyncs  = 16
+	tellTime  = 3 * time.Second
+	// nearFacts is how many facts a near merge fetches. Many run at once and would all bring the
+	// same; each new neighbour that they reveal is asked in turn.
+	nearFacts = 12
+)
+
+// gossip is the state of pushing facts to neighbours.
+type gossip struct {
+	watchers map[transport.Peer]time.Duration // until when
+	synced   map[transport.ID]time.Duration   // when SyncWith last acted
+	news     []Fact                           // yet to be forwarded to the watchers
+	proofs   int                              // candidates being asked
+}
+
+func newGossip() gossip {
+	return gossip{watchers: map[transport.Peer]time.Duration{}, synced: map[transport.ID]time.Duration{}}
+}
+
+// SyncWith merges near views with a neighbour, both ways. It does not block, and ignores
+// requests that come too fast.
+func (o *Overlay) SyncWith(p transport.Peer) {
+	now := o.clock.Elapsed()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	maps.DeleteFunc(o.gossip.synced, func(_ transport.ID, at time.Duration) bool { return now-at >= syncEvery })
+	if _, lately := o.gossip.synced[p.ID]; lately || len(o.gossip.synced) >= maxSyncs || !o.storing() {
+		return
+	}
+	o.gossip.synced[p.ID] = now
+	o.syncSoon(p)
+}
+
+func (o *Overlay) syncSoon(p transport.Peer) {
+	if p.ID != o.id {
+		o.tasks.spawn(func() { _, _ = o.syncNear(o.ctx, p) }) // the next round makes up for a failure
+	}
+}
+
+// syncNear merges near views with a peer, both ways.
+func (o *Overlay) syncNear(ctx context.Context, p transport.Peer) (outcome, error) {
+	o.mu.Lock()
+	span := Span{Arc: o.table.nearArc(voteRanks), Parts: 1, Salt: o.rng.Uint32()}
+	o.mu.Unlock()
+	return o.exchange(ctx, p, fetch{span: span, wanted: 1, limit: nearFacts, pages: 1, near: true})
+}
+
+// greetNeighbours introduces our current record to each neighbour once. The replies name nearer
+// neighbours, who are greeted in turn, so the ring closes however many join at once.
+func (o *Overlay) greetNeighbours() {
+	if !o.own.member || o.standing() == CutOff {
+		return
+	}
+	for _, e := range o.table.around(o.self.Pos, pushRanks) {
+		if e.greeted != o.own.record.Incarnation {
+			e.greeted = o.own.record.Incarnation
+			o.syncSoon(e.Peer)
+		}
+	}
+}
+
+func (o *Overlay) nearChanged(f Fact) {
+	o.saveSoon()
+	if len(o.gossip.watchers) > 0 && len(o.gossip.news) < nearFacts {
+		o.gossip.news = append(o.gossip.news, f)
+	}
+}
+
+func (o *Overlay) watch(p transport.Peer) {
+	_, known := o.gossip.watchers[p]
+	if (known || len(o.gossip.watchers) < maxWatchers) && o.own.member &&
+		o.table.rank(o.self.Pos, o.cfg.Rules.Position(p)) < watchRanks {
+		o.gossip.watchers[p] = o.clock.Elapsed() + watchTime
+	}
+}
+
+func (o *Overlay) forwardNews() {
+	now := o.clock.Elapsed()
+	for p, until := range o.gossip.watchers {
+		if now > until || o.table.find(p.ID, o.cfg.Rules.Position(p)) != nil {
+			delete(o.gossip.watchers, p)
+		} else {
+			o.tell(p, o.gossip.news)
+		}
+	}
+	o.gossip.news = nil
+}
+
+func (o *Overlay) push(f Fact, to []*entry) {
+	for _, e := range to {
+		o.tell(e.Peer, []Fact{f})
+	}
+}
+
+// tell sends facts without waiting. A peer that misses them pulls them later.
+func (o *Overlay) tell(p transport.Peer, facts []Fact) {
+	if p.ID == o.id || len(facts) == 0 {
+		return
+	}
+	o.tasks.spawn(func() {
+		ctx, cancel := context.WithTimeout(o.ctx, tellTime)
+		defer cancel()
+		_, _ = TellMethod.Call(ctx, o.ep, p, Tell{Facts: facts})
+	})
+}
+
+func (o *Overlay) serveTell(from transport.Peer, req Tell) (Empty, error) {
+	o.absorbPushed(from, req.Facts)
+	return Empty{}, nil
+}
+
+// absorbPushed takes the near ones of the facts that we did not ask for. Far records enter
+// unchecked, so they are taken only from partners of our own choosing.
+func (o *Overlay) absorbPushed(from transport.Peer, facts []Fact) {
+	if len(facts) == 0 || o.Distrusted(from.ID) {
+		return
+	}
+	var near []Fact
+	o.mu.Lock()
+	for _, f := range facts[:min(len(facts), 2*voteRanks)] {
+		if f.Record.Peer.ID == o.id || o.table.rank(o.self.Pos, o.cfg.Rules.Position(f.Record.Peer)) < voteRanks {
+			near = append(near, f)
+		}
+	}
+	o.mu.Unlock()
+	o.absorb(from, near, nil)
+}

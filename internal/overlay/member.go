@@ -1,0 +1,181 @@
+package overlay
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const (
+	// A peer that has dropped out more than freeDrops times in dropMemory waits dropPenalty for
+	// each further time before it is a member again.
+	freeDrops   = 2
+	dropMemory  = time.Hour
+	dropPenalty = 10 * time.Second
+	maxDrops    = 14
+	// troubleMemory is how long after a pause or lapse an eviction is taken to be deserved.
+	troubleMemory = 30 * time.Second
+	// refuteEvery keeps a hostile accuser from making us introduce ourselves without end.
+	refuteEvery = time.Second
+)
+
+// membership is this peer's own part in the ring.
+type membership struct {
+	record   Record // the newest that we have signed or seen, in this life or an earlier one
+	member   bool
+	founder  bool
+	wanted   bool // Announce has been called and has yet to take effect
+	stale    bool // there are votes against the record, or a newer one exists: sign another
+	signedAt time.Duration
+	drops    []time.Duration
+}
+
+// IsMember reports whether this peer is in the ring, as far as it knows.
+func (o *Overlay) IsMember() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.own.member
+}
+
+// Announce makes this peer a member. It takes effect later if the peer is cut off, keeps
+// dropping out, or shares its subnet with a member that has a lower key.
+func (o *Overlay) Announce() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.own.wanted = !o.own.member
+	o.renewRecord()
+}
+
+// renewRecord signs a new incarnation if one is called for and allowed.
+func (o *Overlay) renewRecord() {
+	now := o.clock.Elapsed()
+	if !o.storing() || o.standing() == CutOff {
+		return
+	}
+	if o.own.member && o.own.stale && now-o.own.signedAt >= refuteEvery ||
+		o.own.wanted && now >= o.own.notBefore() && !o.outranked(&entry{Record: Record{Peer: o.self.Peer}, pos: o.self.Pos}) {
+		o.incarnate()
+	}
+}
+
+func (m *membership) notBefore() time.Duration {
+	if len(m.drops) <= freeDrops {
+		return 0
+	}
+	return m.drops[len(m.drops)-1] + time.Duration(len(m.drops)-freeDrops)*dropPenalty
+}
+
+// incarnate enters the ring with a new record. The time of day keeps incarnations rising when
+// the disk has gone back.
+func (o *Overlay) incarnate() {
+	next := max(min(o.own.record.Incarnation, math.MaxUint64-1)+1, uint64(max(o.clock.Now().Unix(), 0)))
+	o.own.record = SignRecord(o.network, o.cfg.Key, o.self.Peer, next)
+	o.own.member, o.own.wanted, o.own.stale = true, false, false
+	o.own.signedAt = o.clock.Elapsed()
+	o.table.put(&entry{Record: o.own.record, pos: o.self.Pos})
+	o.tableChanged()
+	o.nearChanged(Fact{Record: o.own.record})
+	o.settle()
+}
+
+// found starts a network of one.
+func (o *Overlay) found() {
+	o.own.founder = true
+	o.reach.verdict = reachable
+	o.standAlone(o.guessAddress())
+}
+
+// standAlone makes this peer the only member, at addr.
+func (o *Overlay) standAlone(addr netip.AddrPort) {
+	o.self = o.place(transport.Peer{ID: o.id, Addr: addr})
+	o.table = newTable(o.self.Pos)
+	o.table.reach, o.table.loaded = [2]uint64{halfRing, halfRing}, true
+	o.joined, o.lease.fresh = true, false
+	o.grant(Whole, o.clock.Elapsed()+leaseTime)
+	o.incarnate()
+}
+
+func (o *Overlay) alone() bool {
+	return o.own.member && len(o.table.live) == 1 && len(o.pending) == 0 && o.lease.frozen == nil
+}
+
+// guessAddress is a lone member's address until a joiner says which one it dialed.
+func (o *Overlay) guessAddress() netip.AddrPort {
+	if o.cfg.Advertise.IsValid() {
+		return o.cfg.Advertise
+	}
+	local, _ := netip.ParseAddrPort(o.ep.LocalAddr().String())
+	ip := local.Addr().Unmap()
+	if !ip.IsValid() || ip.IsUnspecified() {
+		ip = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	}
+	return netip.AddrPortFrom(ip, local.Port())
+}
+
+// takeOwn handles a fact about this peer. The votes are not counted: our view may be too old
+// to know the voters, and believing in an eviction costs only a new record.
+func (o *Overlay) takeOwn(f Fact) {
+	if f.Record.Incarnation < o.own.record.Incarnation {
+		return
+	}
+	o.own.record = f.Record
+	if !o.own.member {
+		return
+	}
+	o.own.stale = true
+	if !f.Evicted || len(f.Votes) == 0 {
+		return
+	}
+	if now := o.clock.Elapsed(); o.lease.steady(now) {
+		o.log.Debug("refuting an eviction")
+		o.lease.unsettle(now)
+		o.renewRecord()
+		return
+	}
+	o.log.Info("this peer was evicted while it was away, and will catch up")
+	o.dropOut()
+}
+
+// dropOut ends the membership without a word to anyone.
+func (o *Overlay) dropOut() {
+	if !o.own.member {
+		return
+	}
+	now := o.clock.Elapsed()
+	recent := slices.DeleteFunc(o.own.drops, func(at time.Duration) bool { return now-at > dropMemory })
+	o.own.drops = append(recent[max(0, len(recent)+1-maxDrops):], now)
+	o.own.member = false
+	o.table.remove(o.id, o.self.Pos)
+	o.tableChanged()
+	o.saveSoon()
+}
+
+// resign ends the membership and tells the neighbours, who would not notice by themselves.
+func (o *Overlay) resign() {
+	if o.own.member {
+		vote := SignVote(o.network, o.cfg.Key, o.own.record)
+		o.push(Fact{Record: o.own.record, Votes: []Vote{vote}, Evicted: true}, o.table.around(o.self.Pos, pushRanks))
+		o.dropOut()
+	}
+	o.own.wanted = false
+}
+
+// move gives this peer a new address, which is a leave and a join.
+func (o *Overlay) move(addr netip.AddrPort) {
+	if addr == o.self.Addr {
+		return
+	}
+	o.resign()
+	o.self = o.place(transport.Peer{ID: o.id, Addr: addr})
+	if o.self.Pos != o.table.center {
+		o.table = newTable(o.self.Pos)
+		o.grant(CutOff, 0)
+		o.lease.fresh, o.lease.frozen, o.lease.split = true, nil, false
+		clear(o.pending)
+		o.tableChanged()
+	}
+	o.saveSoon()
+}

@@ -1,0 +1,183 @@
+package overlay
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const (
+	// mergeRanks is how many neighbours on each side a merge asks.
+	mergeRanks = 4
+	// mergeWaves bounds how often a merge goes on to the nearer neighbours that it has learnt of.
+	mergeWaves = 6
+	// informants is how many partners in good standing make a merge certain.
+	informants = 2
+)
+
+// merged is the result of merging near views after a lapse.
+type merged struct {
+	tally
+	asked    int
+	informed int // partners in good standing whose tables cover our position
+	lacking  int // those of them that do not hold us as a member
+}
+
+// vouched reports whether peers that would know of our eviction have answered.
+func (m merged) vouched() bool {
+	return m.informed >= informants || m.informed > 0 && m.answers == m.asked
+}
+
+// enough also accepts partners that have lapsed themselves, as after a restart of every peer,
+// once the others have had their time to answer.
+func (m merged) enough() bool {
+	return m.informed > 0 || m.answers >= maxVotes || judge(m.answers+1, m.asked+1) != CutOff
+}
+
+// merge merges near views with the neighbours in the table, and with those that the wider
+// network names for our position.
+func (o *Overlay) merge(ctx context.Context) merged {
+	m := merged{tally: tally{began: o.clock.Elapsed()}}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	located := make(chan []transport.Peer, 1)
+	if !o.tasks.spawn(func() { located <- o.locate(ctx) }) {
+		return m
+	}
+
+	asked := map[transport.ID]bool{o.id: true}
+	var partners []transport.Peer
+	for range mergeWaves {
+		o.mu.Lock()
+		for _, e := range o.table.around(o.self.Pos, mergeRanks) {
+			partners = append(partners, e.Peer)
+		}
+		o.mu.Unlock()
+		partners = slices.DeleteFunc(partners, func(p transport.Peer) bool {
+			before := asked[p.ID]
+			asked[p.ID] = true
+			return before
+		})
+		if len(partners) > 0 {
+			o.mergeWave(ctx, partners, &m)
+			o.awaitCandidates(ctx)
+			partners = nil
+			continue
+		}
+		if located == nil || m.vouched() {
+			break
+		}
+		partners, located = <-located, nil
+	}
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.own.member && 2*m.lacking > m.informed && m.vouched() {
+		o.log.Info("the network has forgotten this peer, which will catch up")
+		o.dropOut()
+	}
+	return m
+}
+
+// mergeWave merges with some partners, and waits until it has heard from enough of them.
+func (o *Overlay) mergeWave(ctx context.Context, partners []transport.Peer, m *merged) {
+	results := make(chan *outcome, len(partners))
+	for _, p := range partners {
+		o.tasks.spawn(func() {
+			if out, err := o.syncNear(o.ctx, p); err == nil {
+				results <- &out
+			} else {
+				results <- nil
+			}
+		})
+	}
+	m.asked += len(partners)
+	self, _ := o.Self()
+	timer := time.NewTimer(o.patience())
+	defer timer.Stop()
+	for waiting := len(partners); waiting > 0; waiting-- {
+		if m.informed >= informants && 2*waiting < len(partners) {
+			return
+		}
+		select {
+		case out := <-results:
+			if out == nil {
+				continue
+			}
+			m.add(out.status)
+			if out.knows(self.Pos) {
+				m.informed++
+				m.lacking += btoi(out.lacksUs)
+			}
+		case <-timer.C:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// locate asks the wider network for the members at our own position.
+func (o *Overlay) locate(ctx context.Context) []transport.Peer {
+	ctx, cancel := context.WithTimeout(ctx, 2*o.patience())
+	defer cancel()
+	o.mu.Lock()
+	pos, nobody := o.self.Pos, len(o.candidates(o.self.Pos)) == 0
+	o.mu.Unlock()
+	if nobody {
+		return nil
+	}
+	peers := o.lookUp(ctx, pos)
+	return peers[:min(len(peers), mergeRanks)]
+}
+
+// revisit finds neighbours that no neighbour knows of, so that two rings cannot last side by side.
+func (o *Overlay) revisit() {
+	peers := o.locate(o.ctx)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, p := range peers {
+		if o.held(p.ID, o.cfg.Rules.Position(p)) == nil {
+			o.syncSoon(p)
+		}
+	}
+}
+
+// anyoneThere is a cheap test for the end of an outage.
+func (o *Overlay) anyoneThere(ctx context.Context) bool {
+	o.mu.Lock()
+	var known []transport.Peer
+	for _, m := range o.baseline() {
+		if m.ID != o.id {
+			known = append(known, m.Peer)
+		}
+	}
+	peers := slices.Concat(pick(o.rng, known, 2), o.contacts.sample(o.rng, 1), o.others.seeds)
+	few := len(known) <= 1 // a pair goes on without its other half
+	visited := o.others.visitedLately(o.clock.Elapsed())
+	o.mu.Unlock()
+	return few || o.anyAnswers(ctx, peers) || visited
+}
+
+// anyAnswers pings peers at once and returns at the first answer.
+func (o *Overlay) anyAnswers(ctx context.Context, peers []transport.Peer) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan bool, len(peers))
+	for _, p := range peers {
+		if !o.tasks.spawn(func() {
+			_, err := o.ping(ctx, p, o.patience())
+			results <- answered(err)
+		}) {
+			return false
+		}
+	}
+	for range peers {
+		if <-results {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,286 @@
+// Package overlay knows who is where. It keeps a table of the members in this peer's
+// neighbourhood and a few contacts in every other, finds the replicas of any position in one
+// round trip, and tells whether this peer is on the large side of a cut. docs/overlay.md
+// describes the protocol.
+package overlay
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/clock"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// Config describes an Overlay. Endpoint, Key, Rules, Store and Clock are required.
+type Config struct {
+	Endpoint *transport.Endpoint
+	Key      ed25519.PrivateKey
+	Rules    network.Rules
+	Store    store.Store
+	Clock    *clock.Clock
+	Rand     *rand.Rand // the overlay becomes its only user
+	Log      *slog.Logger
+
+	Seeds      []netip.AddrPort
+	Advertise  netip.AddrPort // unset: the address that other peers observe
+	Founder    bool           // start a network, unless Store already holds a table
+	ClientOnly bool
+
+	// OnRoute is called for each lookup that this peer answers, its own included. The reply goes
+	// back as Route.Note, and omitPeers leaves Route.Peers empty. It may block.
+	OnRoute func(from transport.Peer, pos ring.Position, note []byte) (reply []byte, omitPeers bool)
+	// Verify replaces network.Verify, so that a simulation can share its results.
+	Verify func(pub, msg, sig []byte) bool
+}
+
+// Overlay is one peer's knowledge of the others. It is safe for concurrent use.
+type Overlay struct {
+	cfg     Config
+	ep      *transport.Endpoint
+	clock   *clock.Clock
+	log     *slog.Logger
+	id      transport.ID
+	network [16]byte
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  tasks
+
+	changed    signal // to the overlay's user
+	wakeRounds signal
+	wakeUpkeep signal
+	wakeReach  signal
+	wakeSaver  signal
+
+	mu       sync.Mutex // guards all below; never held while sending, verifying or waiting
+	rng      *rand.Rand
+	joined   bool
+	self     Member
+	own      membership
+	reach    reachability
+	lease    lease
+	table    *table
+	view     *View // nil when out of date
+	gossip   gossip
+	pending  map[transport.ID]*candidate
+	suspects map[transport.ID]struct{}
+	contacts contacts
+	others   strangers
+	unsaved  unsaved
+}
+
+// New restores the overlay from its store and starts joining, without waiting for the network.
+func New(cfg Config) (*Overlay, error) {
+	if cfg.Endpoint == nil || cfg.Store == nil || cfg.Clock == nil || len(cfg.Key) != ed25519.PrivateKeySize {
+		return nil, errors.New("overlay: an endpoint, a key, a store and a clock are required")
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	if cfg.Rand == nil {
+		cfg.Rand = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	}
+	if cfg.Verify == nil {
+		cfg.Verify = network.Verify
+	}
+	cfg.Advertise = netip.AddrPortFrom(cfg.Advertise.Addr().Unmap(), cfg.Advertise.Port())
+	o := &Overlay{
+		cfg: cfg, ep: cfg.Endpoint, clock: cfg.Clock, log: cfg.Log, rng: cfg.Rand,
+		id: cfg.Endpoint.ID(), network: cfg.Rules.ID(),
+		changed: newSignal(), wakeRounds: newSignal(), wakeUpkeep: newSignal(),
+		wakeReach: newSignal(), wakeSaver: newSignal(),
+		gossip:   newGossip(),
+		pending:  map[transport.ID]*candidate{},
+		suspects: map[transport.ID]struct{}{},
+		others:   strangers{distrusted: map[transport.ID]time.Duration{}},
+	}
+	o.ctx, o.cancel = context.WithCancel(context.Background())
+	if err := o.start(); err != nil {
+		o.cancel()
+		return nil, err
+	}
+	o.serveAll()
+	o.tasks.spawn(o.keepContacts)
+	o.tasks.spawn(o.keepSaved)
+	if !cfg.ClientOnly {
+		o.tasks.spawn(o.keepStanding)
+		o.tasks.spawn(o.keepReachable)
+	}
+	return o, nil
+}
+
+// start sets up the state from the disk, or as a founder or a newcomer.
+func (o *Overlay) start() error {
+	saved, err := readSnapshot(o.cfg.Store)
+	if err != nil {
+		return err
+	}
+	o.mu.Lock()
+	o.self = o.place(transport.Peer{ID: o.id, Addr: o.cfg.Advertise})
+	o.table = newTable(o.self.Pos)
+	o.lease.fresh = true
+	founding := saved == nil && o.cfg.Founder && !o.cfg.ClientOnly
+	if founding {
+		o.found()
+	} else if saved != nil {
+		o.restore(saved)
+	}
+	if o.own.founder {
+		o.clock.PreferOwn()
+	}
+	o.mu.Unlock()
+	if founding {
+		return o.save(true)
+	}
+	return nil
+}
+
+// Close stops the overlay and saves its tables. It leaves the endpoint and the store open.
+func (o *Overlay) Close() error {
+	o.cancel()
+	if !o.tasks.close() {
+		return nil
+	}
+	o.mu.Lock()
+	if o.lease.expiry != nil {
+		o.lease.expiry.Stop()
+	}
+	o.mu.Unlock()
+	return o.save(true)
+}
+
+// Joined reports whether this peer has contacts to route through and the network's time.
+func (o *Overlay) Joined() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.joined
+}
+
+// Self returns this peer's address and place, and whether it may store: strangers can reach it
+// and its table covers its neighbourhood.
+func (o *Overlay) Self() (Member, bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.self, o.storing()
+}
+
+// Changed receives after the view, the standing or this peer's membership has changed.
+func (o *Overlay) Changed() <-chan struct{} { return o.changed }
+
+// View returns the current neighbourhood.
+func (o *Overlay) View() *View {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.currentView()
+}
+
+// Sizes describes the overlay's state, for reports.
+type Sizes struct {
+	Network   int // the estimated number of members
+	Members   int // live members in the table
+	Evictions int // evictions still remembered
+	Contacts  int
+}
+
+// Sizes returns the current sizes of the tables.
+func (o *Overlay) Sizes() Sizes {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return Sizes{int(o.size() + 0.5), len(o.table.live), len(o.table.gone), len(o.contacts.list)}
+}
+
+func (o *Overlay) storing() bool { return o.reach.verdict.stores() && o.table.loaded }
+
+func (o *Overlay) currentView() *View {
+	if !o.storing() {
+		return &View{Gap: 1 / o.size()}
+	}
+	if o.view == nil {
+		o.view = &View{Members: make([]Member, 0, len(o.table.live)), Arc: o.table.arc(), Gap: 1 / o.table.size()}
+		for _, e := range o.table.live {
+			if o.view.Arc.Contains(e.pos) {
+				o.view.Members = append(o.view.Members, e.member())
+			}
+		}
+	}
+	return o.view
+}
+
+// size estimates the number of members, from the table if there is one.
+func (o *Overlay) size() float64 {
+	if o.storing() {
+		if o.view != nil {
+			return 1 / o.view.Gap
+		}
+		return o.table.size()
+	}
+	return o.others.size()
+}
+
+func (o *Overlay) tableChanged() {
+	o.view = nil
+	o.unsaved.tables = true
+	o.changed.raise()
+}
+
+func (o *Overlay) place(p transport.Peer) Member {
+	return Member{Peer: p, Pos: o.cfg.Rules.Position(p)}
+}
+
+// admissible reports whether a peer that someone has named could be a member of this network.
+func (o *Overlay) admissible(p transport.Peer) bool {
+	return o.dialable(p.Addr) && network.HasWork(p.ID[:], o.cfg.Rules.Work)
+}
+
+// dialable keeps other people's words from pointing this peer at a group of hosts or, on a
+// public network, at its own private ones.
+func (o *Overlay) dialable(addr netip.AddrPort) bool {
+	ip := addr.Addr()
+	if o.cfg.Rules.Public {
+		return addr.Port() != 0 && network.IsPublic(ip)
+	}
+	return addr.Port() != 0 && ip.Zone() == "" && (ip.IsGlobalUnicast() || ip.IsLoopback())
+}
+
+// patience is how long to wait for a reply, resends included, before moving on.
+func (o *Overlay) patience() time.Duration {
+	return min(max(5*o.ep.TypicalRTT(), time.Second), 3*time.Second)
+}
+
+func (o *Overlay) status() Status {
+	standing, left := o.lease.at(o.clock.Elapsed())
+	return Status{
+		Member: o.own.member, Standing: standing, Lease: uint8(left / time.Second),
+		Size: uint32(min(o.size()+0.5, maxSize)), Wall: o.clock.Wall().UnixMilli(),
+	}
+}
+
+func (o *Overlay) servePing(transport.Peer, Empty) (Status, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.status(), nil
+}
+
+func (o *Overlay) ping(ctx context.Context, p transport.Peer, limit time.Duration) (Status, error) {
+	return ask(ctx, o, PingMethod, p, Empty{}, limit)
+}
+
+// pick returns up to n of the items, at random. It reorders items.
+func pick[T any](rng *rand.Rand, items []T, n int) []T {
+	n = min(n, len(items))
+	for i := range n {
+		j := i + rng.IntN(len(items)-i)
+		items[i], items[j] = items[j], items[i]
+	}
+	return items[:n]
+}

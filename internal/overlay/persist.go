@@ -1,0 +1,243 @@
+package overlay
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// The state is kept under two keys of store.Meta. The small one is written soon after every
+// change nearby, and the large one now and then.
+const (
+	ownKey    = "overlay/own"
+	tablesKey = "overlay/tables"
+
+	saveDelay  = 200 * time.Millisecond // gathers a burst of changes
+	saveEvery  = 2 * time.Second
+	tablesTime = 10 * time.Minute
+)
+
+// unsaved says what the disk lacks.
+type unsaved struct {
+	own    bool
+	tables bool
+	arc    bool // the table's arc or the baseline: without them the rest is no use
+}
+
+// savedOwn is this peer's own state and its near view.
+type savedOwn struct {
+	_       struct{} `cbor:",toarray"`
+	Self    transport.Peer
+	Record  Record
+	Member  bool
+	Founder bool
+	Verdict verdict
+	Fresh   bool
+	Split   bool
+	Size    uint32
+	NearArc ring.Arc
+	Near    []Fact
+}
+
+// savedTables is the rest. R is Record, or its encoding when many tables share records.
+type savedTables[R any] struct {
+	_         struct{} `cbor:",toarray"`
+	Center    ring.Position
+	Reach     [2]uint64
+	Records   []R
+	Contacts  []savedContact
+	Frozen    []transport.Peer
+	FrozenFor time.Duration
+}
+
+type savedContact struct {
+	_       struct{} `cbor:",toarray"`
+	Peer    transport.Peer
+	RTT     time.Duration
+	Amongst float32
+}
+
+type snapshot struct {
+	own    savedOwn
+	tables savedTables[Record]
+}
+
+// readSnapshot returns nil if the store holds no state.
+func readSnapshot(st store.Store) (s *snapshot, err error) {
+	err = st.View(func(r store.Reader) error {
+		own := r.Get(store.Meta, []byte(ownKey))
+		if own == nil {
+			return nil
+		}
+		s = new(snapshot)
+		if tables := r.Get(store.Meta, []byte(tablesKey)); tables != nil {
+			if err := cbor.Unmarshal(tables, &s.tables); err != nil {
+				return err
+			}
+		}
+		return cbor.Unmarshal(own, &s.own)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("overlay: reading the saved tables: %w", err)
+	}
+	return s, nil
+}
+
+func put(w store.Writer, key string, value any) error {
+	encoded, err := cbor.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return w.Put(store.Meta, []byte(key), encoded)
+}
+
+// restore takes over a saved state. Our own disk is trusted, so no signature is checked.
+func (o *Overlay) restore(s *snapshot) {
+	now := o.clock.Elapsed()
+	o.own.record, o.own.founder = s.own.Record, s.own.Founder
+	o.others.report(o.id, s.own.Size)
+	for _, c := range s.tables.Contacts[:min(len(s.tables.Contacts), maxContacts)] {
+		o.contacts.list = append(o.contacts.list, &contact{Member: o.place(c.Peer), rtt: c.RTT, amongst: c.Amongst})
+	}
+	if o.cfg.ClientOnly || s.own.Self.ID != o.id {
+		return
+	}
+	if s.own.Verdict == unreachable {
+		o.reach.verdict, o.reach.notBefore = unreachable, now+natMemory
+	}
+	if !s.own.Verdict.stores() {
+		return
+	}
+
+	o.self, o.reach.verdict = o.place(s.own.Self), s.own.Verdict
+	o.own.member = s.own.Member
+	o.lease.fresh, o.lease.split = s.own.Fresh, s.own.Split
+	for _, p := range s.tables.Frozen {
+		o.lease.frozen, o.lease.frozenAt = append(o.lease.frozen, o.place(p)), now-s.tables.FrozenFor
+	}
+	o.restoreTable(s, now)
+
+	switch addr := o.cfg.Advertise; {
+	case o.alone() && len(o.contacts.list) == 0:
+		o.standAlone(o.guessAddress())
+	case addr.IsValid() && addr != o.self.Addr:
+		o.dropOut()
+		o.move(addr)
+		o.reach.verdict = untested
+	}
+}
+
+func (o *Overlay) restoreTable(s *snapshot, now time.Duration) {
+	t := newTable(o.self.Pos)
+	o.table = t
+	restored := func(r Record) *entry {
+		return &entry{Record: r, pos: o.cfg.Rules.Position(r.Peer), greeted: o.own.record.Incarnation}
+	}
+	if reach := s.tables.Reach; s.tables.Center == t.center && min(reach[0], reach[1]) > 0 && max(reach[0], reach[1]) <= halfRing {
+		t.reach, t.loaded = reach, true
+		for _, r := range s.tables.Records {
+			if e := restored(r); !s.own.NearArc.Contains(e.pos) {
+				t.put(e)
+			}
+		}
+	}
+	for _, f := range s.own.Near {
+		e := restored(f.Record)
+		if f.Evicted {
+			e.votes, e.since = f.Votes, now-vouchMemory
+			t.bury(e)
+		} else {
+			t.put(e)
+		}
+	}
+}
+
+func (o *Overlay) saveSoon() {
+	o.unsaved.own = true
+	o.wakeSaver.raise()
+}
+
+func (o *Overlay) keepSaved() {
+	// The tables are saved often at first, while they are still filling.
+	due := o.clock.Elapsed() + saveEvery
+	for saves := 1; o.wakeSaver.wait(o.ctx, due-o.clock.Elapsed()) && sleep(o.ctx, saveDelay); {
+		all := o.clock.Elapsed() >= due
+		if all {
+			due = o.clock.Elapsed() + backoff(saveEvery, tablesTime, 2*saves)
+			saves++
+		}
+		if err := o.save(all); err != nil {
+			o.log.Warn("cannot save the routing tables", "err", err)
+		}
+		sleep(o.ctx, saveEvery)
+	}
+}
+
+// save writes what is urgent, or all that has changed.
+func (o *Overlay) save(all bool) error {
+	o.mu.Lock()
+	was := o.unsaved
+	small := len(o.table.live) <= wholeTable && len(o.contacts.list) <= wholeTable
+	withTables := was.arc || (all || small) && (was.tables || o.lease.frozen != nil)
+	if !was.own && !withTables {
+		o.mu.Unlock()
+		return nil
+	}
+	own, tables := o.ownToSave(), savedTables[Record]{}
+	if withTables {
+		tables = o.tablesToSave()
+	}
+	o.unsaved = unsaved{tables: was.tables && !withTables}
+	o.mu.Unlock()
+
+	err := o.cfg.Store.Update(func(w store.Writer) error {
+		if err := put(w, ownKey, own); err != nil || !withTables {
+			return err
+		}
+		return put(w, tablesKey, tables)
+	})
+	if err != nil {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.unsaved = unsaved{own: true, tables: true, arc: true}
+	}
+	return err
+}
+
+func (o *Overlay) ownToSave() savedOwn {
+	s := savedOwn{
+		Self: o.self.Peer, Record: o.own.record, Member: o.own.member, Founder: o.own.founder,
+		Verdict: o.reach.verdict, Fresh: o.lease.fresh, Split: o.lease.split,
+		Size: uint32(min(o.size(), maxSize)), NearArc: o.table.nearArc(voteRanks),
+	}
+	for e := range o.table.within(s.NearArc) {
+		s.Near = append(s.Near, Fact{Record: e.Record})
+	}
+	for _, e := range o.table.gone {
+		if s.NearArc.Contains(e.pos) && len(s.Near) < maxFacts {
+			s.Near = append(s.Near, e.fact(true))
+		}
+	}
+	return s
+}
+
+func (o *Overlay) tablesToSave() savedTables[Record] {
+	s := savedTables[Record]{Center: o.table.center, Reach: o.table.reach}
+	s.Records = slices.Grow(s.Records, len(o.table.live))
+	for _, e := range o.table.live {
+		s.Records = append(s.Records, e.Record)
+	}
+	for _, c := range o.contacts.list {
+		s.Contacts = append(s.Contacts, savedContact{Peer: c.Peer, RTT: c.rtt, Amongst: c.amongst})
+	}
+	for _, m := range o.lease.frozen {
+		s.Frozen, s.FrozenFor = append(s.Frozen, m.Peer), o.clock.Elapsed()-o.lease.frozenAt
+	}
+	return s
+}

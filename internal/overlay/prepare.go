@@ -1,0 +1,117 @@
+package overlay
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// preparedRTT is a prepared contact's round trip when nothing better is known.
+const preparedRTT = 100 * time.Millisecond
+
+// Enrolled is a member of a network that is being prepared.
+type Enrolled struct {
+	Key  ed25519.PrivateKey
+	Addr netip.AddrPort
+}
+
+// Roster is all the members of a network that is being prepared. It is safe for concurrent use.
+type Roster struct {
+	rules   network.Rules
+	view    *View
+	all     *table
+	encoded map[*entry]cbor.RawMessage
+}
+
+// NewRoster signs each member's record.
+func NewRoster(rules network.Rules, members []Enrolled) (*Roster, error) {
+	r := &Roster{rules: rules, all: newTable(0), encoded: make(map[*entry]cbor.RawMessage, len(members))}
+	id := rules.ID()
+	for _, m := range members {
+		peer := transport.Peer{ID: transport.ID(m.Key.Public().(ed25519.PublicKey)), Addr: m.Addr}
+		e := &entry{Record: SignRecord(id, m.Key, peer, 1), pos: rules.Position(peer)}
+		encoded, err := cbor.Marshal(e.Record)
+		if err != nil {
+			return nil, err
+		}
+		r.all.live, r.encoded[e] = append(r.all.live, e), encoded
+	}
+	slices.SortFunc(r.all.live, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.pos, b.pos), slices.Compare(a.Peer.ID[:], b.Peer.ID[:]))
+	})
+	r.all.live = slices.CompactFunc(r.all.live, func(a, b *entry) bool { return a.pos == b.pos })
+	r.view = &View{Gap: 1 / float64(max(len(r.all.live), 1))}
+	for _, e := range r.all.live {
+		r.view.Members = append(r.view.Members, e.member())
+	}
+	return r, nil
+}
+
+// View returns the whole ring.
+func (r *Roster) View() *View { return r.view }
+
+// Prepare writes the state that self would have after joining the roster's network, so that a
+// large network can start as after a restart of every peer. A peer that is not on the roster
+// starts as one that strangers cannot reach. rtt, if not nil, gives the round trip from self to
+// a member, by which contacts are chosen.
+func Prepare(w store.Writer, r *Roster, self transport.Peer, rng *rand.Rand, rtt func(transport.Peer) time.Duration) error {
+	size, pos := float64(max(len(r.all.live), 1)), r.rules.Position(self)
+	own := savedOwn{Self: self, Verdict: unreachable, Fresh: true, Size: uint32(size)}
+	tables := savedTables[cbor.RawMessage]{Center: pos}
+	if e := r.all.find(self.ID, pos); e != nil {
+		t := table{center: pos, live: r.all.live, reach: [2]uint64{radius(size), radius(size)}}
+		own.Record, own.Member, own.Verdict, own.Fresh = e.Record, true, reachable, false
+		own.NearArc, own.Near = ring.Arc{From: pos - 1, To: pos}, []Fact{{Record: e.Record}}
+		tables.Reach = t.reach
+		for e := range t.within(t.arc()) {
+			tables.Records = append(tables.Records, r.encoded[e])
+		}
+	}
+	if rtt == nil {
+		rtt = func(transport.Peer) time.Duration { return preparedRTT }
+	}
+	for _, c := range r.contactsFor(self.ID, rng, rtt) {
+		tables.Contacts = append(tables.Contacts, savedContact{Peer: c.Peer, RTT: c.rtt, Amongst: c.amongst})
+	}
+	if err := put(w, ownKey, own); err != nil {
+		return err
+	}
+	return put(w, tablesKey, tables)
+}
+
+// contactsFor fills gaps by the rule that a running peer follows.
+func (r *Roster) contactsFor(self transport.ID, rng *rand.Rand, rtt func(transport.Peer) time.Duration) []*contact {
+	var cs contacts
+	size := float64(max(len(r.all.live), 1))
+	fill := func(pos ring.Position) bool {
+		members := slices.DeleteFunc(r.view.Successors(pos, RoutePeers), func(m Member) bool {
+			return m.ID == self || cs.find(m) != nil || !cs.wants(m.Pos, size)
+		})
+		if len(members) == 0 {
+			return false
+		}
+		m := slices.MinFunc(pick(rng, members, rivals), func(a, b Member) int { return cmp.Compare(rtt(a.Peer), rtt(b.Peer)) })
+		cs.list = slices.Insert(cs.list, cs.search(m.Pos), &contact{Member: m, rtt: rtt(m.Peer), amongst: float32(size)})
+		return true
+	}
+	for range minContacts {
+		fill(ring.Position(rng.Uint64()))
+	}
+	for gained := true; gained; {
+		gained = false
+		for _, g := range cs.gaps(size) {
+			gained = fill(g.target(rng)) || gained
+		}
+	}
+	return cs.list
+}

@@ -1,0 +1,164 @@
+package overlay
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const (
+	defaultPaths = 3
+	// maxSpan is the most, in mean gaps, over which a route's seven members may be spread. An
+	// honest route is wider once in a billion times, or once in 700 if we think the network
+	// twice its size. A liar who names only accomplices needs a fifth of all members.
+	maxSpan = 35
+)
+
+// Route is one peer's answer to the question of who holds a position.
+type Route struct {
+	From  transport.Peer
+	Local bool             // from this peer's own table
+	Peers []transport.Peer // the first seven members at or after the position, suspected ones last
+	Note  []byte           // what the answering peer's OnRoute replied
+}
+
+// RouteOptions tunes a lookup.
+type RouteOptions struct {
+	Class transport.Class
+	Note  []byte // for the answering peers' OnRoute
+	// NoteBytes is the size of note to expect back. Requests are padded to earn it.
+	NoteBytes int
+	// Paths is the number of other peers whose answers are wanted. Zero means three, or none if
+	// this peer's own table covers the position.
+	Paths int
+}
+
+// Route finds the members at pos. Each Route on the channel comes from a different peer, by a
+// different path. The channel is closed when all paths are done or ctx ends, and need not be drained.
+func (o *Overlay) Route(ctx context.Context, pos ring.Position, opts RouteOptions) <-chan Route {
+	paths := min(cmp.Or(max(opts.Paths, 0), defaultPaths), maxHops)
+	routes := make(chan Route, paths+1)
+	o.mu.Lock()
+	self := o.self.Peer
+	peers, local := o.holders(pos)
+	o.mu.Unlock()
+
+	started := o.tasks.spawn(func() {
+		defer close(routes)
+		if local {
+			note, peers := o.annotate(self, pos, opts.Note, peers)
+			routes <- Route{From: self, Local: true, Peers: peers, Note: note}
+			if opts.Paths <= 0 {
+				return
+			}
+		}
+		w := o.lookup(pos, opts, func(r Route) { routes <- r }, paths)
+		w.optional = local
+		w.run(ctx)
+	})
+	if !started {
+		close(routes)
+	}
+	return routes
+}
+
+// lookUp returns the members at pos on one other peer's word, or nothing if ctx ends first.
+func (o *Overlay) lookUp(ctx context.Context, pos ring.Position) (peers []transport.Peer) {
+	o.lookup(pos, RouteOptions{Class: transport.Membership}, func(r Route) { peers = r.Peers }, 1).run(ctx)
+	return slices.Clone(peers)
+}
+
+func (o *Overlay) lookup(pos ring.Position, opts RouteOptions, found func(Route), paths int) *walk[Route] {
+	method := LookupMethod
+	method.Class, method.ReplyBytes = opts.Class, lookupReplyBytes+opts.NoteBytes
+	return &walk[Route]{
+		o: o, pos: pos, want: paths,
+		take: func(r Route) int { found(r); return paths },
+		ask: func(ctx context.Context, p transport.Peer) step[Route] {
+			rep, err := ask(ctx, o, method, p, Lookup{Pos: pos, Note: opts.Note}, hopTime)
+			if err != nil {
+				return step[Route]{}
+			}
+			peers := o.named(rep.Peers)
+			if !rep.Covers {
+				return step[Route]{peers: peers}
+			}
+			if noteOnly := len(rep.Peers) == 0 && len(rep.Note) > 0; !noteOnly && !o.plausible(pos, peers) {
+				return step[Route]{}
+			}
+			return step[Route]{value: Route{From: p, Peers: peers, Note: rep.Note}, final: true, peers: slices.Clone(peers)}
+		},
+	}
+}
+
+// plausible reports whether peers lie as close behind pos as the first members there would.
+func (o *Overlay) plausible(pos ring.Position, peers []transport.Peer) bool {
+	o.mu.Lock()
+	size := o.size()
+	o.mu.Unlock()
+	if len(peers) < RoutePeers {
+		return len(peers) > 0 && size <= maxSpan
+	}
+	return !slices.ContainsFunc(peers, func(p transport.Peer) bool {
+		return float64(o.cfg.Rules.Position(p)-pos)/ringSize*size > maxSpan
+	})
+}
+
+// covers reports whether this peer can answer for pos from its own table.
+func (o *Overlay) covers(pos ring.Position) bool {
+	return o.storing() && o.table.arc().Contains(pos) && o.standing() != CutOff && o.currentView().Covers(pos)
+}
+
+// holders returns the first members at pos, if the table covers it.
+func (o *Overlay) holders(pos ring.Position) ([]transport.Peer, bool) {
+	if !o.covers(pos) {
+		return nil, false
+	}
+	peers := make([]transport.Peer, 0, RoutePeers)
+	for _, m := range o.currentView().Successors(pos, RoutePeers) {
+		peers = append(peers, m.Peer)
+	}
+	slices.SortStableFunc(peers, func(a, b transport.Peer) int { return btoi(o.suspected(a.ID)) - btoi(o.suspected(b.ID)) })
+	return peers, true
+}
+
+// annotate lets the overlay's user add to an answer.
+func (o *Overlay) annotate(from transport.Peer, pos ring.Position, note []byte, peers []transport.Peer) ([]byte, []transport.Peer) {
+	if o.cfg.OnRoute == nil {
+		return nil, peers
+	}
+	reply, omitPeers := o.cfg.OnRoute(from, pos, note)
+	if omitPeers && len(reply) > 0 {
+		peers = nil
+	}
+	return reply, peers
+}
+
+func (o *Overlay) serveLookup(from transport.Peer, req Lookup) (rep LookupReply, _ error) {
+	o.mu.Lock()
+	rep.Status = o.status()
+	if rep.Peers, rep.Covers = o.holders(req.Pos); !rep.Covers {
+		rep.Peers = o.closer(req.Pos, from.ID)
+	}
+	o.mu.Unlock()
+	if rep.Covers {
+		rep.Note, rep.Peers = o.annotate(from, req.Pos, req.Note, rep.Peers)
+		rep.Status.Wall = o.clock.Wall().UnixMilli() // OnRoute may have taken a while
+	}
+	return rep, nil
+}
+
+// PeerNear returns a live peer whose table should cover pos, or failing that the nearest known.
+// It chooses at random among those that would do.
+func (o *Overlay) PeerNear(pos ring.Position) (transport.Peer, bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	peers := o.candidates(pos)
+	if len(peers) == 0 {
+		return transport.Peer{}, false
+	}
+	return peers[o.rng.IntN(min(closerPeers, (len(peers)+1)/2))], true
+}

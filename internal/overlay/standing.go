@@ -1,0 +1,262 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// Standing says how much of the network this peer can reach.
+type Standing uint8
+
+// The standings, from worst to best.
+const (
+	// CutOff means that others may have replaced this peer: it must not acknowledge, answer or vote.
+	CutOff Standing = iota
+	// Split means that much of the network is lost, and may be going on without this side.
+	Split
+	// Whole means that no other side of a cut can be going on.
+	Whole
+)
+
+// String returns the standing in words.
+func (s Standing) String() string {
+	switch s {
+	case Whole:
+		return "whole"
+	case Split:
+		return "split"
+	default:
+		return "cut off"
+	}
+}
+
+const (
+	// leaseTime is how long a standing holds, from the start of the check that found it.
+	leaseTime = 18 * time.Second
+	// settleTime is how long near views must be calm before a healed split counts as whole.
+	settleTime = 15 * time.Second
+	// lostAfter is how long silent peers stay in a frozen baseline.
+	lostAfter = 24 * time.Hour
+	// outlive is the time after which no lease from before a failed check can be left.
+	outlive     = leaseTime + 2*time.Second
+	maxDeparted = 256
+)
+
+// judge gives the standing of a side that holds answering of total peers. If one side is Whole,
+// every other is CutOff.
+func judge(answering, total int) Standing {
+	whole := func(side int) bool { return side*100 >= total*72 || total-side <= 2 && 2*side > total }
+	switch {
+	case answering == 0:
+		return CutOff
+	case whole(answering):
+		return Whole
+	case answering*100 >= total*40 && !whole(total-answering):
+		return Split
+	default:
+		return CutOff
+	}
+}
+
+// lease is this peer's standing and what it rests on. Times are on the lease clock.
+type lease struct {
+	standing Standing
+	until    time.Duration
+	expiry   *time.Timer
+
+	checkedAt time.Duration // the start of the last check of our own that did not end CutOff
+	troubleAt time.Duration // when we were last paused or without standing
+	dueAt     time.Duration // when the next round should start; 0 during a round
+
+	// The baseline is the peers that were alive at the last Whole checks: the table and departed,
+	// or frozen while the standing is not Whole.
+	frozen   []Member
+	frozenAt time.Duration
+	departed []Member       // evicted since, and not yet counted as silent by a Whole check
+	silent   []transport.ID // those that the last Whole check did without
+
+	fresh    bool          // never yet Whole, so the table may be that of one side of a split
+	borrowed bool          // the standing is on other peers' word
+	split    bool          // found Split, and has not settled since
+	calmAt   time.Duration // when a healing split last changed the near view; 0 if not healing
+}
+
+// at returns the standing at a time, and for how long it holds.
+func (l *lease) at(now time.Duration) (Standing, time.Duration) {
+	if now >= l.until {
+		return CutOff, 0
+	}
+	return l.standing, l.until - now
+}
+
+// steady reports whether the peer has been running and in good standing for a good while.
+func (l *lease) steady(now time.Duration) bool {
+	standing, _ := l.at(now)
+	overslept := l.dueAt != 0 && now > l.dueAt+lateBy
+	return standing != CutOff && !overslept && now-l.troubleAt > troubleMemory
+}
+
+// mayBorrow reports whether other peers' standing says more than our own baseline. It does not
+// just after a failed check, when their leases may predate the cut.
+func (l *lease) mayBorrow(now time.Duration) bool { return l.frozen == nil || now-l.frozenAt > outlive }
+
+func (l *lease) depart(m Member) {
+	if l.frozen == nil && len(l.departed) < maxDeparted && !slices.Contains(l.silent, m.ID) {
+		l.departed = append(l.departed, m)
+	}
+}
+
+func (l *lease) unsettle(now time.Duration) {
+	if l.calmAt != 0 {
+		l.calmAt = now
+	}
+}
+
+// heal turns a finding into a standing: a split ends only after the views have settled.
+func (l *lease) heal(found Standing, now time.Duration) Standing {
+	switch {
+	case found != Whole:
+		l.split, l.calmAt = l.split || found == Split, 0
+		return found
+	case l.split && l.calmAt == 0:
+		l.calmAt = now
+	}
+	if l.split && now-l.calmAt < settleTime {
+		return Split
+	}
+	l.split, l.calmAt, l.frozen, l.fresh = false, 0, nil, false
+	return Whole
+}
+
+// Standing returns this peer's standing right now. A peer that stores nothing holds no lease,
+// and is Whole once it has joined.
+func (o *Overlay) Standing() Standing {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.joined && !o.reach.verdict.stores() {
+		return Whole
+	}
+	return o.standing()
+}
+
+func (o *Overlay) standing() Standing {
+	standing, _ := o.lease.at(o.clock.Elapsed())
+	if standing != o.lease.standing {
+		o.grant(CutOff, 0)
+		o.wakeRounds.raise() // timers stand still while a device is suspended
+	}
+	return standing
+}
+
+// grant sets the standing until a time.
+func (o *Overlay) grant(standing Standing, until time.Duration) {
+	l, now := &o.lease, o.clock.Elapsed()
+	if before, _ := l.at(now); before == CutOff {
+		l.troubleAt = now
+	}
+	if standing != l.standing {
+		o.log.Info("standing changed", "standing", standing)
+		o.changed.raise()
+	}
+	l.standing, l.until = standing, until
+	switch {
+	case standing == CutOff:
+		l.until = 0
+	case l.expiry != nil:
+		l.expiry.Reset(until - now)
+	default:
+		l.expiry = time.AfterFunc(until-now, func() { o.tasks.spawn(func() { o.Standing() }) })
+	}
+}
+
+func (o *Overlay) baseline() []Member {
+	if o.lease.frozen != nil {
+		return o.lease.frozen
+	}
+	members := o.currentView().Members
+	for _, m := range o.lease.departed {
+		if o.table.find(m.ID, m.Pos) == nil {
+			members = append(slices.Clip(members), m)
+		}
+	}
+	return members
+}
+
+// conclude acts on a check of our own.
+func (o *Overlay) conclude(c *census, found Standing) {
+	l, now := &o.lease, o.clock.Elapsed()
+	wasFrozen, wasSplit := l.frozen != nil, l.split
+	standing := l.heal(found, now)
+	if standing == Whole {
+		l.silent = c.silent()
+		l.departed = slices.Delete(l.departed, 0, min(c.departed, len(l.departed)))
+	} else if l.frozen == nil {
+		l.frozen, l.frozenAt, l.departed = c.baseline, now, nil
+	}
+	if wasFrozen != (l.frozen != nil) || wasSplit != l.split {
+		o.unsaved.arc = true
+		o.saveSoon()
+	}
+	if standing != CutOff {
+		l.checkedAt = c.began
+	}
+	l.borrowed = false
+	o.grant(standing, c.began+leaseTime)
+}
+
+// borrow takes the standing that most of the answering peers report, for no longer than they
+// have it. That serves a peer whose own baseline is missing or out of date.
+func (o *Overlay) borrow(t tally) bool {
+	l, now := &o.lease, o.clock.Elapsed()
+	found := t.consensus(l.fresh)
+	until := t.began + t.lease[found]
+	if found == CutOff || until <= now {
+		return false
+	}
+	if l.fresh {
+		// The peers that we were told of and cannot reach belong in the first baseline.
+		l.departed = nil
+		for _, c := range o.pending {
+			l.depart(c.member())
+		}
+	} else {
+		l.departed = nil
+	}
+	if l.frozen != nil || l.fresh {
+		o.unsaved.arc = true
+		o.saveSoon()
+	}
+	l.borrowed = true
+	o.grant(l.heal(found, now), until)
+	return true
+}
+
+// tally counts what the peers that answered said of their own standing.
+type tally struct {
+	began   time.Duration
+	answers int
+	count   [Whole + 1]int
+	lease   [Whole + 1]time.Duration // the longest reported
+}
+
+func (t *tally) add(s Status) {
+	t.answers++
+	if s.Standing <= Whole {
+		t.count[s.Standing]++
+		t.lease[s.Standing] = max(t.lease[s.Standing], min(time.Duration(s.Lease)*time.Second, leaseTime))
+	}
+}
+
+// consensus returns the standing that may be borrowed. Only a peer with no baseline borrows Split.
+func (t tally) consensus(fresh bool) Standing {
+	switch whole, split := t.count[Whole], t.count[Split]; {
+	case 2*whole > t.answers, fresh && whole > split && 3*whole >= t.answers:
+		return Whole
+	case fresh && split > 0:
+		return Split
+	default:
+		return CutOff
+	}
+}

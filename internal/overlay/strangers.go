@@ -1,0 +1,140 @@
+package overlay
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const (
+	maxSize       = 1 << 26 // members that a peer may claim the network has
+	sizeReports   = 9
+	maxSeeds      = 8
+	maxVisitors   = 16
+	visitorTime   = time.Minute
+	maxDistrusted = 1024
+	distrustTime  = time.Hour
+	// sampleTime is the slowest reply whose clock reading is used. A slower one may have waited
+	// for us to thaw.
+	sampleTime = time.Second
+)
+
+// strangers is what we know about peers apart from the table and the contacts.
+type strangers struct {
+	seeds      []transport.Peer // the seeds that have answered, members or not
+	visitors   []transport.Peer // the peers that lately joined through us
+	visitedAt  time.Duration
+	heardAt    time.Duration // when anyone last answered us
+	timed      bool          // the clock has a sample
+	sizes      []sizeReport  // the latest, oldest first
+	median     float64       // of sizes
+	distrusted map[transport.ID]time.Duration
+}
+
+type sizeReport struct {
+	from uint64
+	size uint32
+}
+
+// size is the number of members according to others.
+func (s *strangers) size() float64 { return max(s.median, 1) }
+
+func (s *strangers) report(from transport.ID, size uint32) {
+	s.sizes = slices.DeleteFunc(s.sizes, func(r sizeReport) bool { return r.from == prefix(from) })
+	s.sizes = appendLast(s.sizes, sizeReport{prefix(from), min(size, maxSize)}, sizeReports)
+	sizes := make([]uint32, 0, sizeReports)
+	for _, r := range s.sizes {
+		sizes = append(sizes, r.size)
+	}
+	slices.Sort(sizes)
+	s.median = float64(sizes[(len(sizes)-1)/2])
+}
+
+func (s *strangers) visitedLately(now time.Duration) bool { return now-s.visitedAt < visitorTime }
+
+// appendLast appends an item that is not yet there, and keeps only the last limit.
+func appendLast[T comparable](items []T, item T, limit int) []T {
+	if slices.Contains(items, item) {
+		return items
+	}
+	return append(slices.Delete(items, 0, max(0, len(items)+1-limit)), item)
+}
+
+// Distrust notes that a peer has lied to this one. For an hour it is asked last, and what it
+// pushes is ignored. The evidence must be our own: distrust is never passed on.
+func (o *Overlay) Distrust(id transport.ID) {
+	now := o.clock.Elapsed()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.others.distrusted) >= maxDistrusted {
+		first := slices.Min(slices.Collect(maps.Values(o.others.distrusted)))
+		maps.DeleteFunc(o.others.distrusted, func(_ transport.ID, until time.Duration) bool { return until <= max(first, now) })
+	}
+	if id != o.id {
+		o.others.distrusted[id] = now + distrustTime
+	}
+}
+
+// Distrusted reports whether a peer has lately lied to this one.
+func (o *Overlay) Distrusted(id transport.ID) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.distrusted(id)
+}
+
+func (o *Overlay) distrusted(id transport.ID) bool {
+	until, ok := o.others.distrusted[id]
+	return ok && o.clock.Elapsed() < until
+}
+
+// heard learns from a reply: the time, the network's size, and perhaps a contact.
+func (o *Overlay) heard(p transport.Peer, s Status, took time.Duration) {
+	if p.ID == o.id {
+		return
+	}
+	rtt, ok := o.ep.RTT(p.ID)
+	if !ok || rtt > took {
+		rtt = took
+	}
+	m, now := o.place(p), o.clock.Elapsed()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.others.heardAt = now
+	c := o.contacts.find(m)
+	if !s.Member || o.distrusted(p.ID) {
+		if c != nil {
+			c.state, c.checkedAt = failed, now
+		}
+		return
+	}
+	if took < sampleTime || !o.others.timed {
+		o.clock.Observe(p.ID, time.UnixMilli(s.Wall), rtt)
+		o.others.timed = true
+	}
+	o.others.report(p.ID, s.Size)
+
+	if size := o.size(); c == nil && o.contacts.wants(m.Pos, size) && o.admissible(p) {
+		c = &contact{Member: m, amongst: float32(size)}
+		if slices.Contains(o.others.seeds, p) {
+			c.amongst = 1 // everybody knows the seeds, so they are the first to be replaced
+		}
+		o.contacts.add(c, size)
+		o.unsaved.tables = true
+	}
+	if c != nil {
+		c.rtt, c.checkedAt, c.state = rtt, now, healthy
+	}
+}
+
+// missed notes that a peer had not answered when we stopped waiting.
+func (o *Overlay) missed(p transport.Peer, waited time.Duration) {
+	m := o.place(p)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if c := o.contacts.find(m); c != nil && c.state == healthy && waited > c.rtt+c.rtt/2+50*time.Millisecond {
+		c.state = doubted
+		o.wakeUpkeep.raise()
+	}
+}

@@ -1,0 +1,261 @@
+package overlay
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const (
+	// maxHops bounds the requests of one attempt at a lookup.
+	maxHops = 48
+	// closerPeers is how many peers are named by one that does not cover a position.
+	closerPeers = 4
+	// hopTime is how long one request of a lookup is resent.
+	hopTime = 3 * time.Second
+	// quickHedges is how many hedges go out at the full pace before it slows.
+	quickHedges = 3
+	minHedge    = 20 * time.Millisecond
+	maxHedge    = time.Second
+)
+
+// step is a peer's reply in a lookup.
+type step[T any] struct {
+	value T
+	final bool             // the peer covers the position, and value is its answer
+	peers []transport.Peer // whom it named
+}
+
+// path is a chain of requests that began at one contact. It gives one answer at most, so a
+// contact that lies cannot be behind two.
+type path struct {
+	next    []transport.Peer // nearest first
+	waiting int
+	done    bool
+}
+
+// walk gathers answers about a position over disjoint paths.
+type walk[T any] struct {
+	o   *Overlay
+	pos ring.Position
+	ask func(context.Context, transport.Peer) step[T]
+	// take is given each answer, and returns how many are wanted in all.
+	take func(T) int
+	want int
+	// optional is set if the caller already has an answer, so that none from here will do.
+	optional bool
+
+	answers int
+	starts  []transport.Peer
+	cold    bool // there are too few contacts, so paths may start from what other paths were told
+	paths   []*path
+	asked   map[transport.ID]bool
+	results chan result[T]
+}
+
+type result[T any] struct {
+	step[T]
+	path *path
+}
+
+// run returns when it has the answers it wants, when it has some and nobody is left to ask,
+// or when ctx ends.
+func (w *walk[T]) run(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(w.o.ctx, cancel)()
+	w.results = make(chan result[T])
+	for tries := 0; ; tries++ {
+		w.o.mu.Lock()
+		w.starts = w.o.candidates(w.pos)
+		w.o.mu.Unlock()
+		w.cold, w.paths, w.asked = len(w.starts) < defaultPaths, nil, map[transport.ID]bool{w.o.id: true}
+		w.attempt(ctx)
+		if w.answers > 0 || w.optional || !sleep(ctx, backoff(firstRetry/2, maxHedge, tries)) {
+			return
+		}
+	}
+}
+
+func (w *walk[T]) attempt(ctx context.Context) {
+	pace := min(max(w.o.ep.TypicalRTT()*3/2, minHedge), maxHedge)
+	timer := time.NewTimer(pace)
+	defer timer.Stop()
+	for ticks := 0; w.answers < w.want; {
+		for w.active()+w.answers < w.want && w.start(ctx) {
+		}
+		if w.active() == 0 {
+			return
+		}
+		select {
+		case r := <-w.results:
+			w.receive(ctx, r)
+		case <-timer.C:
+			// Two answers are urgent. The rest only settle disagreements, and can wait.
+			ticks++
+			if urgent := min(2, w.want) - w.answers; urgent > 0 || ticks > quickHedges {
+				w.hedge(ctx, max(urgent, 1))
+			}
+			timer.Reset(backoff(pace, maxHedge, max(0, ticks-quickHedges)))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// active is the number of paths that may yet give an answer.
+func (w *walk[T]) active() (n int) {
+	for _, p := range w.paths {
+		n += btoi(!p.done && p.waiting > 0)
+	}
+	return n
+}
+
+func (w *walk[T]) hedge(ctx context.Context, starts int) {
+	for _, p := range w.paths {
+		if !p.done {
+			w.send(ctx, p, &p.next)
+		}
+	}
+	for range starts {
+		w.start(ctx)
+	}
+}
+
+func (w *walk[T]) start(ctx context.Context) bool {
+	p := &path{}
+	if !w.send(ctx, p, &w.starts) {
+		return false
+	}
+	w.paths = append(w.paths, p)
+	return true
+}
+
+// send asks the first peer of the queue that no path has asked.
+func (w *walk[T]) send(ctx context.Context, p *path, queue *[]transport.Peer) bool {
+	for len(*queue) > 0 && len(w.asked) <= maxHops {
+		peer := (*queue)[0]
+		*queue = (*queue)[1:]
+		if w.asked[peer.ID] {
+			continue
+		}
+		w.asked[peer.ID] = true
+		sent := w.o.tasks.spawn(func() {
+			select {
+			case w.results <- result[T]{w.ask(ctx, peer), p}:
+			case <-ctx.Done():
+			}
+		})
+		p.waiting += btoi(sent)
+		return sent
+	}
+	return false
+}
+
+func (w *walk[T]) receive(ctx context.Context, r result[T]) {
+	p := r.path
+	p.waiting--
+	if p.done {
+		return
+	}
+	if w.cold {
+		w.starts = append(w.starts, r.peers...)
+	}
+	if r.final {
+		p.done = true
+		w.answers++
+		w.want = w.take(r.value)
+		return
+	}
+	p.next = append(p.next, r.peers[:min(len(r.peers), closerPeers)]...)
+	rules := w.o.cfg.Rules
+	slices.SortFunc(p.next, func(a, b transport.Peer) int {
+		return cmp.Compare(distance(w.pos, rules.Position(a)), distance(w.pos, rules.Position(b)))
+	})
+	p.next = p.next[:min(len(p.next), closerPeers)]
+	w.send(ctx, p, &p.next)
+}
+
+// candidates returns the peers from which to look for pos, best first: quick contacts that cover
+// it, then nearby ones that may know better, then those that have let us down.
+func (o *Overlay) candidates(pos ring.Position) []transport.Peer {
+	type ranked struct {
+		peer transport.Peer
+		tier int
+		cost float64
+	}
+	list := make([]ranked, 0, 3*minContacts)
+	reach := contactReach(o.size())
+	add := func(m Member, rtt time.Duration, state health) {
+		if m.ID == o.id || slices.ContainsFunc(list, func(r ranked) bool { return r.peer.ID == m.ID }) {
+			return
+		}
+		// The random factor spreads the load over contacts that are about as quick.
+		r := ranked{m.Peer, 2 * int(state), float64(rtt+time.Millisecond) * (1 + o.rng.Float64()/2)}
+		if far := distance(pos, m.Pos); far > reach {
+			r.tier, r.cost = r.tier+1, float64(far)
+		}
+		if o.distrusted(m.ID) || o.suspected(m.ID) {
+			r.tier += 2 * int(failed+1)
+		}
+		list = append(list, r)
+	}
+	for _, c := range o.contacts.near(pos, minContacts) {
+		add(c.Member, c.rtt, c.state)
+	}
+	if o.reach.verdict.stores() && len(o.table.live) > 0 {
+		unknownRTT := 2 * o.ep.TypicalRTT()
+		for _, e := range pick(o.rng, o.table.around(pos, closerPeers), closerPeers) {
+			add(e.member(), unknownRTT, healthy)
+		}
+	}
+	if len(list) < minContacts {
+		for _, p := range o.others.seeds {
+			add(o.place(p), 0, failed)
+		}
+	}
+	slices.SortFunc(list, func(a, b ranked) int { return cmp.Or(cmp.Compare(a.tier, b.tier), cmp.Compare(a.cost, b.cost)) })
+	peers := make([]transport.Peer, len(list))
+	for i, r := range list {
+		peers[i] = r.peer
+	}
+	return peers
+}
+
+// closer returns the live peers that we know nearest to pos, for an asker that we cannot answer.
+func (o *Overlay) closer(pos ring.Position, asker transport.ID) []transport.Peer {
+	var known []Member
+	for _, c := range o.contacts.near(pos, closerPeers) {
+		if c.state == healthy {
+			known = append(known, c.Member)
+		}
+	}
+	if o.reach.verdict.stores() {
+		for _, e := range o.table.around(pos, closerPeers/2+1) {
+			known = append(known, e.member())
+		}
+	}
+	slices.SortFunc(known, func(a, b Member) int { return cmp.Compare(distance(pos, a.Pos), distance(pos, b.Pos)) })
+	var peers []transport.Peer
+	for _, m := range slices.Compact(known) {
+		if len(peers) < closerPeers && m.ID != o.id && m.ID != asker && !o.suspected(m.ID) && !o.distrusted(m.ID) {
+			peers = append(peers, m.Peer)
+		}
+	}
+	return peers
+}
+
+// named cleans a list of peers from the wire.
+func (o *Overlay) named(peers []transport.Peer) []transport.Peer {
+	clean := make([]transport.Peer, 0, RoutePeers)
+	for _, p := range peers[:min(len(peers), RoutePeers)] {
+		if o.admissible(p) && !slices.ContainsFunc(clean, func(q transport.Peer) bool { return q.ID == p.ID }) {
+			clean = append(clean, p)
+		}
+	}
+	return clean
+}

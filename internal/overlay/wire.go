@@ -1,0 +1,227 @@
+package overlay
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// The overlay's methods.
+var (
+	PingMethod     = transport.Method[Empty, Status]{Code: 1, Class: transport.Membership}
+	GreetMethod    = transport.Method[Greet, Status]{Code: 2, Class: transport.Membership}
+	LookupMethod   = transport.Method[Lookup, LookupReply]{Code: 3, Class: transport.Search, ReplyBytes: lookupReplyBytes}
+	VouchMethod    = transport.Method[Vouch, VouchReply]{Code: 4, Class: transport.Publish}
+	DigestMethod   = transport.Method[Digest, DigestReply]{Code: 5, Class: transport.Membership}
+	ExchangeMethod = transport.Method[Exchange, ExchangeReply]{Code: 6, Class: transport.Membership}
+	TellMethod     = transport.Method[Tell, Empty]{Code: 7, Class: transport.Membership}
+	ReachMethod    = transport.Method[Reach, ReachReply]{Code: 8, Class: transport.Membership}
+	DialBackMethod = transport.Method[DialBack, KnockResult]{Code: 9, Class: transport.Membership}
+	KnockMethod    = transport.Method[Knock, KnockResult]{Code: 10, Class: transport.Membership}
+)
+
+// lookupReplyBytes holds a status and seven IPv4 peers.
+const lookupReplyBytes = 310
+
+// Empty is a message that says nothing.
+type Empty struct {
+	_ struct{} `cbor:",toarray"`
+}
+
+// Status is what a peer says of itself in most replies.
+type Status struct {
+	_        struct{} `cbor:",toarray"`
+	Member   bool
+	Standing Standing
+	Lease    uint8  // whole seconds for which Standing still holds
+	Size     uint32 // its estimate of the number of members
+	Wall     int64  // its uncorrected clock, in Unix milliseconds
+}
+
+// Greet is a peer's first request to a seed.
+type Greet struct {
+	_      struct{} `cbor:",toarray"`
+	Dialed netip.AddrPort
+}
+
+// Lookup asks who holds a position.
+type Lookup struct {
+	_    struct{} `cbor:",toarray"`
+	Pos  ring.Position
+	Note []byte
+}
+
+// LookupReply names the first members at or after the position if Covers is set, and otherwise
+// peers to ask instead.
+type LookupReply struct {
+	_      struct{} `cbor:",toarray"`
+	Status Status
+	Covers bool
+	Peers  []transport.Peer
+	Note   []byte
+}
+
+// Vouch asks whether some peers are among the first members at a position.
+type Vouch struct {
+	_       struct{} `cbor:",toarray"`
+	Pos     ring.Position
+	Signers []uint64 // the first eight bytes of each ID
+}
+
+// VouchReply gives a verdict if Covers is set, and otherwise peers to ask instead.
+type VouchReply struct {
+	_      struct{} `cbor:",toarray"`
+	Status Status
+	Covers bool
+	Yes    bool
+	Closer []transport.Peer
+}
+
+// Span is an arc cut into equal parts, and the salt under which its records are hashed.
+type Span struct {
+	_     struct{} `cbor:",toarray"`
+	Arc   ring.Arc
+	Parts uint8
+	Salt  uint32
+}
+
+// Digest asks whether the live records of a span add up to Sum.
+type Digest struct {
+	_    struct{} `cbor:",toarray"`
+	Span Span
+	Sum  uint32
+}
+
+// DigestReply has the sum of each part, or nothing if the totals agree.
+type DigestReply struct {
+	_      struct{} `cbor:",toarray"`
+	Status Status
+	Sums   []uint32
+}
+
+// Exchange asks for the facts that the sender lacks in some parts of a span.
+type Exchange struct {
+	_      struct{} `cbor:",toarray"`
+	Span   Span
+	Wanted uint64   // a bit for each part
+	Have   []uint32 // tags of the live records that the sender holds there
+	Center ring.Position
+	Limit  uint8  // of the facts, send this many, the nearest to Center
+	Facts  []Fact // the sender's own record, if it is introducing itself
+	Watch  bool   // the sender is about to become a member: forward news to it for a while
+}
+
+// ExchangeReply is the difference between two tables.
+type ExchangeReply struct {
+	_        struct{} `cbor:",toarray"`
+	Status   Status
+	Arc      ring.Arc // what the replying peer's table covers
+	Facts    []Fact
+	More     bool     // Limit cut Facts short
+	Unknown  []uint32 // those of Have that are not live here
+	Observed netip.AddrPort
+}
+
+// Tell pushes facts.
+type Tell struct {
+	_     struct{} `cbor:",toarray"`
+	Facts []Fact
+}
+
+// Reach asks a peer to have others knock at the sender's address.
+type Reach struct {
+	_     struct{}       `cbor:",toarray"`
+	Addr  netip.AddrPort // unset: the address from which the request came
+	Nonce uint64
+}
+
+// ReachReply says what became of the knocks.
+type ReachReply struct {
+	_          struct{} `cbor:",toarray"`
+	Status     Status
+	Observed   netip.AddrPort
+	Helpers    uint8 // peers asked to knock
+	Unanswered uint8 // those that knocked in vain
+}
+
+// DialBack asks a peer to knock.
+type DialBack struct {
+	_      struct{} `cbor:",toarray"`
+	Target transport.Peer
+	Nonce  uint64
+}
+
+// Knock tests whether a stranger gets through to Addr.
+type Knock struct {
+	_     struct{} `cbor:",toarray"`
+	Addr  netip.AddrPort
+	Nonce uint64
+}
+
+// KnockResult is the outcome of a knock.
+type KnockResult uint8
+
+// The outcomes of a knock.
+const (
+	KnockUnanswered KnockResult = iota
+	KnockFamiliar               // it arrived, but the target had sent to the knocker, so it proves nothing
+	KnockProved
+)
+
+// reporter is a reply that carries a Status.
+type reporter interface{ status() Status }
+
+func (s Status) status() Status        { return s }
+func (r LookupReply) status() Status   { return r.Status }
+func (r VouchReply) status() Status    { return r.Status }
+func (r DigestReply) status() Status   { return r.Status }
+func (r ExchangeReply) status() Status { return r.Status }
+func (r ReachReply) status() Status    { return r.Status }
+
+// ask makes a call with a time limit, and learns from how it went.
+func ask[Req any, Rep reporter](ctx context.Context, o *Overlay, m transport.Method[Req, Rep], to transport.Peer, req Req, limit time.Duration) (Rep, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	began := o.clock.Elapsed()
+	rep, err := m.Call(ctx, o.ep, to, req)
+	took := o.clock.Elapsed() - began
+	if err == nil {
+		o.heard(to, rep.status(), took)
+	} else if !answered(err) {
+		o.missed(to, took)
+	}
+	return rep, err
+}
+
+// answered reports whether a call's outcome shows that the peer is running.
+func answered(err error) bool {
+	return err == nil || errors.Is(err, transport.ErrBusy) || errors.Is(err, transport.ErrRefused)
+}
+
+// serve registers a handler that falls silent once the overlay is closed.
+func serve[Req, Rep any](o *Overlay, m transport.Method[Req, Rep], f func(transport.Peer, Req) (Rep, error)) {
+	m.Handle(o.ep, func(_ context.Context, from transport.Peer, req Req) (none Rep, _ error) {
+		if !o.tasks.enter() {
+			return none, transport.ErrSilent
+		}
+		defer o.tasks.leave()
+		return f(from, req)
+	})
+}
+
+func (o *Overlay) serveAll() {
+	serve(o, PingMethod, o.servePing)
+	serve(o, GreetMethod, o.serveGreet)
+	serve(o, LookupMethod, o.serveLookup)
+	serve(o, VouchMethod, o.serveVouch)
+	serve(o, DigestMethod, o.serveDigest)
+	serve(o, ExchangeMethod, o.serveExchange)
+	serve(o, TellMethod, o.serveTell)
+	serve(o, ReachMethod, o.serveReach)
+	serve(o, DialBackMethod, o.serveDialBack)
+	serve(o, KnockMethod, o.serveKnock)
+}
