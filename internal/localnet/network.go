@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/ring"
 )
 
@@ -37,6 +38,18 @@ type Config struct {
 	Work int
 }
 
+// Check reports a number of peers or a rule that is out of bounds.
+func (c Config) Check() error {
+	if c.Peers < MinPeers || c.Peers > MaxPeers {
+		return fmt.Errorf("a local network has %d to %d peers", MinPeers, MaxPeers)
+	}
+	rate, period, err := network.ParseRate(c.Rate)
+	if err != nil {
+		return err
+	}
+	return network.Rules{Rate: rate, Period: period, Work: c.Work}.Check()
+}
+
 // Network owns the processes of its peers. They also end if this process dies.
 type Network struct {
 	// Peers starts with the founder.
@@ -49,8 +62,8 @@ type Network struct {
 // Start founds a network and returns when every peer is ready and stores shards.
 // ctx bounds only that wait.
 func Start(ctx context.Context, config Config) (*Network, error) {
-	if config.Peers < MinPeers || config.Peers > MaxPeers {
-		return nil, fmt.Errorf("a local network has %d to %d peers", MinPeers, MaxPeers)
+	if err := config.Check(); err != nil {
+		return nil, err
 	}
 	n := &Network{}
 	for i := range config.Peers {

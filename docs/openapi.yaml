@@ -1,0 +1,442 @@
+openapi: 3.0.3
+info:
+  title: Murmur search
+  version: "1"
+  description: The local HTTP API of one peer. api.md explains what its answers promise.
+  license: {name: MIT}
+servers:
+  - url: http://127.0.0.1:7708
+security:
+  - token: []
+
+paths:
+  /v1/status:
+    get:
+      operationId: status
+      summary: The peer's account of itself
+      responses:
+        "200": {description: The status, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/identities:
+    get:
+      operationId: listIdentities
+      summary: List the identities on this peer
+      responses:
+        "200":
+          description: The identities
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [identities]
+                properties:
+                  identities: {type: array, items: {$ref: "#/components/schemas/Identity"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createIdentity
+      summary: Make an identity, or import one from its secret
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              additionalProperties: false
+              properties:
+                name: {type: string}
+                secret: {type: string}
+      responses:
+        "201": {description: The identity, content: {application/json: {schema: {$ref: "#/components/schemas/Identity"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/identities/{name}/secret:
+    get:
+      operationId: exportIdentity
+      summary: The secret with which another device can import an identity
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The secret
+          content:
+            application/json:
+              schema: {type: object, required: [secret], properties: {secret: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/posts:
+    post:
+      operationId: publish
+      summary: Publish a post
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [text]
+              additionalProperties: false
+              properties:
+                text: {type: string, minLength: 1, maxLength: 500}
+                as: {type: string, default: default}
+                time: {type: string, format: date-time, description: May lie in the past. Now by default.}
+      responses:
+        "201": {description: Saved, content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
+        "202": {description: Still pending after 2 s, content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/posts/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: receipt
+      summary: The current receipt of a post made on this peer
+      responses:
+        "200": {description: The receipt, content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deletePost
+      summary: Delete a post, from any of its author's devices. Safe to repeat.
+      parameters:
+        - {name: as, in: query, schema: {type: string, default: default}}
+      responses:
+        "200": {description: Saved, content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}}
+        "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/search:
+    get:
+      operationId: search
+      summary: One page of matching posts, newest first
+      parameters:
+        - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200": {description: The page, content: {application/json: {schema: {$ref: "#/components/schemas/PostAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/search/live:
+    get:
+      operationId: follow
+      summary: The newest matches, oldest first, and then each new one
+      parameters:
+        - $ref: "#/components/parameters/q"
+      responses:
+        "200":
+          description: Server-sent events. The data of a `post` event is a Post, and that of an `error` event an Error.
+          content: {text/event-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/profile:
+    put:
+      operationId: setProfile
+      summary: Replace an identity's profile
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [username]
+              additionalProperties: false
+              properties:
+                username: {type: string}
+                display_name: {type: string, maxLength: 64}
+                bio: {type: string, maxLength: 300}
+                as: {type: string, default: default}
+      responses:
+        "200": {description: Saved, content: {application/json: {schema: {$ref: "#/components/schemas/ProfileReceipt"}}}}
+        "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/ProfileReceipt"}}}}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/profiles/{key}:
+    get:
+      operationId: profile
+      summary: The newest profile of a key
+      parameters:
+        - $ref: "#/components/parameters/key"
+      responses:
+        "200": {description: One profile or none, content: {application/json: {schema: {$ref: "#/components/schemas/ProfileAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/people:
+    get:
+      operationId: people
+      summary: One page of the profiles whose username starts with q, exact matches first
+      parameters:
+        - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200": {description: The page, content: {application/json: {schema: {$ref: "#/components/schemas/ProfileAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/muted:
+    get:
+      operationId: listMuted
+      summary: List the keys that this peer hides
+      responses:
+        "200":
+          description: The keys
+          content:
+            application/json:
+              schema: {type: object, required: [keys], properties: {keys: {$ref: "#/components/schemas/Keys"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/muted/{key}:
+    parameters:
+      - $ref: "#/components/parameters/key"
+    put:
+      operationId: mute
+      summary: Hide a key's posts and profile in this peer's searches
+      responses:
+        "200": {description: Muted, content: {application/json: {schema: {$ref: "#/components/schemas/Mute"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: unmute
+      summary: Show a key again
+      responses:
+        "200": {description: Not muted, content: {application/json: {schema: {$ref: "#/components/schemas/Mute"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Metrics for Prometheus
+      responses:
+        "200": {description: Prometheus's text format, content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/network:
+    get:
+      operationId: viewNetwork
+      summary: Every peer of a local network. Only under `murmur up`.
+      responses:
+        "200":
+          description: The peers, and the event if one is under way
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [peers, event]
+                properties:
+                  peers: {type: array, items: {$ref: "#/components/schemas/LocalPeer"}}
+                  event: {nullable: true, allOf: [{$ref: "#/components/schemas/Event"}]}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/network/peers/{index}/{action}:
+    post:
+      operationId: controlPeer
+      summary: Kill, pause, resume or restart a peer. Only under `murmur up`.
+      parameters:
+        - {name: index, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - {name: action, in: path, required: true, schema: {type: string, enum: [kill, pause, resume, restart]}}
+      responses:
+        "200": {description: The peer afterwards, content: {application/json: {schema: {$ref: "#/components/schemas/LocalPeer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/network/event:
+    post:
+      operationId: startEvent
+      summary: Start a breaking event, unless one is under way. Only under `murmur up`.
+      responses:
+        "200": {description: The event, content: {application/json: {schema: {$ref: "#/components/schemas/Event"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The content of api-token in the peer's folder.}
+
+  parameters:
+    q: {name: q, in: query, required: true, schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
+    cursor: {name: cursor, in: query, description: The `next` of the page before., schema: {type: string}}
+    key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
+
+  responses:
+    Error:
+      description: A 4xx or 5xx
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    RateLimited:
+      description: Over the identity's rate. What was refused never appears.
+      headers:
+        Retry-After: {required: true, description: Seconds, schema: {type: integer, minimum: 1}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+
+  schemas:
+    Key: {type: string, pattern: "^[0-9a-f]{64}$", description: An Ed25519 public key. It names an author or a peer.}
+    Keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+    PostID: {type: string, pattern: "^[A-Za-z0-9_-]+$"}
+    Version: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
+    Count: {type: integer, format: int64, minimum: 0}
+
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code:
+              type: string
+              enum: [invalid, unauthorized, forbidden, not_found, method_not_allowed, exists, too_large,
+                rate_limited, internal, unavailable, disk_full]
+            message: {type: string}
+            retry_after: {type: integer, description: Seconds. Only with rate_limited.}
+
+    Identity:
+      type: object
+      required: [name, key]
+      properties:
+        name: {type: string}
+        key: {$ref: "#/components/schemas/Key"}
+
+    Receipt:
+      type: object
+      required: [id, time, state, shards]
+      properties:
+        id: {$ref: "#/components/schemas/PostID"}
+        time: {type: string, format: date-time}
+        state: {type: string, enum: [pending, saved, refused, deleted]}
+        shards:
+          type: array
+          items:
+            type: object
+            required: [term, replicas, acked]
+            properties:
+              term: {type: string}
+              replicas: {$ref: "#/components/schemas/Keys"}
+              acked: {$ref: "#/components/schemas/Keys"}
+
+    Deletion:
+      type: object
+      required: [state]
+      properties:
+        state: {type: string, enum: [pending, saved]}
+
+    ProfileReceipt:
+      type: object
+      required: [key, version, state]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        version: {$ref: "#/components/schemas/Version"}
+        state: {type: string, enum: [pending, saved]}
+
+    Mute:
+      type: object
+      required: [key, muted]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        muted: {type: boolean}
+
+    Post:
+      type: object
+      required: [id, author, time, text, signed, signature]
+      properties:
+        id: {$ref: "#/components/schemas/PostID"}
+        author: {$ref: "#/components/schemas/Key"}
+        time: {type: string, format: date-time}
+        text: {type: string}
+        signed: {type: string, format: byte, description: Holds the text verbatim as UTF-8.}
+        signature: {type: string, format: byte, description: The author's Ed25519 signature of `signed`.}
+
+    Profile:
+      type: object
+      required: [key, username, display_name, bio, version, signed, signature]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        username: {type: string}
+        display_name: {type: string}
+        bio: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        signed: {type: string, format: byte, description: Holds the username verbatim as UTF-8.}
+        signature: {type: string, format: byte, description: The key's Ed25519 signature of `signed`.}
+
+    Answer:
+      type: object
+      required: [partial, next, took_ms, shards]
+      properties:
+        partial: {type: boolean, description: "The page may lack a result: a shard is missing, or time ran out."}
+        next: {type: string, nullable: true, description: The cursor of the next page.}
+        took_ms: {type: number}
+        shards:
+          type: array
+          items:
+            type: object
+            required: [term, state, responders, covered]
+            properties:
+              term: {type: string}
+              state: {type: string, enum: [responded, missing, skipped]}
+              responders: {$ref: "#/components/schemas/Keys"}
+              covered: {type: boolean}
+
+    PostAnswer:
+      allOf:
+        - $ref: "#/components/schemas/Answer"
+        - {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/Post"}}}}
+
+    ProfileAnswer:
+      allOf:
+        - $ref: "#/components/schemas/Answer"
+        - {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/Profile"}}}}
+
+    Status:
+      type: object
+      required: [peer, ready, postings, bytes_sent, network, rate, work, role, position, neighbours,
+        outbox, store_bytes, dropped, problems]
+      properties:
+        peer: {$ref: "#/components/schemas/Key"}
+        ready: {type: boolean, description: "It has joined, and can search and publish."}
+        postings: {$ref: "#/components/schemas/Count"}
+        bytes_sent:
+          type: object
+          description: Since the process started, with IP and UDP headers.
+          required: [search, publish, repair, membership]
+          properties:
+            search: {$ref: "#/components/schemas/Count"}
+            publish: {$ref: "#/components/schemas/Count"}
+            repair: {$ref: "#/components/schemas/Count"}
+            membership: {$ref: "#/components/schemas/Count"}
+        network: {type: string}
+        rate: {type: string, example: 30/1m}
+        work: {type: integer}
+        role: {type: string, enum: [client, catching-up, storing]}
+        position: {type: number, minimum: 0, maximum: 1, description: The peer's place on the ring.}
+        neighbours: {$ref: "#/components/schemas/Count"}
+        outbox: {$ref: "#/components/schemas/Count"}
+        store_bytes: {$ref: "#/components/schemas/Count"}
+        dropped: {$ref: "#/components/schemas/Count"}
+        problems:
+          type: array
+          items:
+            type: object
+            required: [code, message, advice]
+            properties:
+              code: {type: string}
+              message: {type: string}
+              advice: {type: string}
+
+    LocalPeer:
+      type: object
+      required: [index, state, peer, position, ready, role, postings, upload_bits_per_second]
+      properties:
+        index: {type: integer}
+        state: {type: string, enum: [running, paused, killed, exited]}
+        peer: {type: string}
+        position: {type: number, minimum: 0, maximum: 1}
+        ready: {type: boolean}
+        role: {type: string}
+        postings: {$ref: "#/components/schemas/Count"}
+        upload_bits_per_second: {$ref: "#/components/schemas/Count"}
+
+    Event:
+      type: object
+      required: [tag, ends]
+      properties:
+        tag: {type: string}
+        ends: {type: string, format: date-time}
