@@ -28,7 +28,8 @@ func Load(paths ...string) (*Record, error) {
 }
 
 // Read merges the histories of a run's machines. One that was cut short by a
-// crash is read as far as it goes, and its machine is listed in Record.Lost.
+// crash is read as far as it goes, and its machine is listed in Record.Lost,
+// even if it then started again and wrote another.
 func Read(histories ...io.Reader) (*Record, error) {
 	m := newMerger()
 	for i, r := range histories {
@@ -41,10 +42,12 @@ func Read(histories ...io.Reader) (*Record, error) {
 
 type merger struct {
 	record Record
-	whole  map[int]bool // by machine, for those read so far
+	// By machine: how many files it left, and whether one of them reached its end.
+	files map[int]int
+	whole map[int]bool
 }
 
-func newMerger() *merger { return &merger{whole: map[int]bool{}} }
+func newMerger() *merger { return &merger{files: map[int]int{}, whole: map[int]bool{}} }
 
 func (m *merger) read(r io.Reader) error {
 	in := gob.NewDecoder(r)
@@ -77,6 +80,9 @@ func (m *merger) read(r io.Reader) error {
 		}
 		m.record.merge(&f.Entries)
 		if f.End {
+			if m.whole[head.Run.Machine] {
+				return fmt.Errorf("machine %d was given twice", head.Run.Machine)
+			}
 			m.whole[head.Run.Machine] = true
 			return nil
 		}
@@ -87,26 +93,23 @@ func (m *merger) admit(run Run) error {
 	if run.Machines > maxMachines {
 		return fmt.Errorf("damaged: %d machines", run.Machines)
 	}
-	if len(m.whole) == 0 {
+	if len(m.files) == 0 {
 		m.record.Run = run
 	}
 	first := m.record.Run
 	if run.Scenario != first.Scenario || run.Seed != first.Seed || !run.Epoch.Equal(first.Epoch) {
 		return errors.New("it is of another run: the scenario, seed or start differs")
 	}
-	if _, seen := m.whole[run.Machine]; seen {
-		return fmt.Errorf("machine %d was given twice", run.Machine)
-	}
-	m.whole[run.Machine] = false
+	m.files[run.Machine]++
 	return nil
 }
 
 func (m *merger) finish() (*Record, error) {
-	if len(m.whole) == 0 {
+	if len(m.files) == 0 {
 		return nil, errors.New("no history to read")
 	}
 	for machine := range max(m.record.Run.Machines, 1) {
-		if !m.whole[machine] {
+		if !m.whole[machine] || m.files[machine] > 1 {
 			m.record.Lost = append(m.record.Lost, machine)
 		}
 	}

@@ -27,7 +27,7 @@ func narrowFold(s string) string {
 		if !unicode.IsMark(r) {
 			base = r
 		}
-		accent := r >= 0x300 && r <= 0x36f && unicode.In(base, unicode.Latin, unicode.Greek)
+		accent := isAccent(r) && unicode.In(base, unicode.Latin, unicode.Greek)
 		if accent || isVowelPoint(r) || r == softHyphen {
 			return -1
 		}
@@ -44,7 +44,7 @@ func wideFold(s string) string {
 	s = strings.Map(func(r rune) rune {
 		if !unicode.IsMark(r) {
 			base = r
-		} else if !marksMatter(base) {
+		} else if isAccent(r) || !marksMatter(base) {
 			return -1
 		}
 		if isVowelPoint(r) {
@@ -85,6 +85,8 @@ func plainDigit(r rune) rune {
 	}
 	return '0' + (r-zero)%10
 }
+
+func isAccent(r rune) bool { return r >= 0x300 && r <= 0x36f }
 
 // isVowelPoint covers Arabic's optional vowels and tatweel, and Hebrew's points.
 func isVowelPoint(r rune) bool {

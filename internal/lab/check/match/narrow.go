@@ -61,12 +61,25 @@ func (n narrow) holds(word string) bool {
 	}
 	return slices.ContainsFunc(n.runs, func(run string) bool {
 		before, after, found := strings.Cut(run, word)
-		first, _ := utf8.DecodeRuneInString(word)
-		next, _ := utf8.DecodeRuneInString(after)
-		midSyllable := unicode.IsMark(first) || unicode.IsMark(next) || next == 'ำ'
-		// Korean is spaced, and only promises a word with its particle attached.
-		return found && !midSyllable && (before == "" || !unicode.Is(unicode.Hangul, first))
+		return found && isBoundary(before, run[len(before):]) && (isBoundary(word, after) || isKorean(word))
 	})
+}
+
+// isBoundary reports whether a word may surely start or end between two parts of a run.
+func isBoundary(before, after string) bool {
+	if before == "" || after == "" {
+		return true
+	}
+	last, _ := utf8.DecodeLastRuneInString(before)
+	next, _ := utf8.DecodeRuneInString(after)
+	// In Thai only a vowel that is written first surely starts a syllable.
+	leads := func(r rune) bool { return r >= 'เ' && r <= 'ไ' }
+	return leads(next) && !leads(last) || unicode.In(next, unicode.Han, unicode.Hiragana, unicode.Katakana)
+}
+
+// isKorean words are spaced, but are found with their particles attached.
+func isKorean(word string) bool {
+	return all(word, func(r rune) bool { return unicode.Is(unicode.Hangul, r) })
 }
 
 func isPlain(r rune) bool { return r >= 'a' && r <= 'z' || r >= '0' && r <= '9' }
@@ -119,24 +132,33 @@ func grams(s string, n int) []string {
 
 // Words gives distinct query words that surely find the post, in a fixed order.
 func Words(text string) []string {
-	const longest, unspacedWord = 24, 3 // runes
+	const longest = 24 // runes
 	n := readNarrowly(text)
 	words := slices.DeleteFunc(slices.Clone(n.words), func(w string) bool {
 		bare := strings.TrimPrefix(w, "#")
-		first, _ := utf8.DecodeRuneInString(bare)
-		return !all(bare, isSpacedWordRune) || unicode.IsMark(first) || utf8.RuneCountInString(w) > longest ||
-			bare != w && !strings.ContainsFunc(bare, unicode.IsLetter)
+		return !all(bare, isSpacedWordRune) || bare != w && !strings.ContainsFunc(bare, unicode.IsLetter)
 	})
 	for _, run := range n.runs {
-		runes := []rune(run)
-		end := min(unspacedWord, len(runes))
-		for end < len(runes) && (unicode.IsMark(runes[end]) || runes[end] == 'ำ') {
-			end++
-		}
-		if word := string(runes[:end]); n.holds(word) {
-			words = append(words, word)
-		}
+		words = append(words, cutRun(run)...)
 	}
+	words = slices.DeleteFunc(words, func(w string) bool {
+		first, _ := utf8.DecodeRuneInString(strings.TrimPrefix(w, "#"))
+		keycap := strings.ContainsRune(w, '\u20e3')
+		return unicode.IsMark(first) || keycap || utf8.RuneCountInString(w) > longest || !n.holds(w)
+	})
 	slices.Sort(words)
 	return slices.Compact(words)
+}
+
+// cutRun cuts unspaced text into pieces the size of words.
+func cutRun(run string) []string {
+	const shortest = 2 // runes
+	var pieces []string
+	start := 0
+	for at := range run {
+		if utf8.RuneCountInString(run[start:at]) >= shortest && isBoundary(run[:at], run[at:]) {
+			pieces, start = append(pieces, run[start:at]), at
+		}
+	}
+	return append(pieces, run[start:])
 }

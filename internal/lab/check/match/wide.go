@@ -1,6 +1,7 @@
 package match
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -76,12 +77,17 @@ func (r reading) atoms(text string) []atom {
 	return atoms
 }
 
+var keycap = regexp.MustCompile("[0-9]\ufe0f?\u20e3")
+
 func (r reading) fold(text string) string {
+	if !r.joinSymbols {
+		text = keycap.ReplaceAllString(text, " $0")
+	}
 	text = strings.Map(func(c rune) rune {
 		switch {
 		case isInvisible(c) && r.joinInvisible:
 			return -1
-		case isInvisible(c), !r.joinSymbols && c > unicode.MaxASCII && (unicode.IsSymbol(c) || unicode.Is(unicode.No, c)) && !isEmoji(c):
+		case isInvisible(c), !r.joinSymbols && c > unicode.MaxASCII && unicode.In(c, unicode.S, unicode.No, unicode.Me) && !isEmoji(c):
 			return ' '
 		case strings.ContainsRune("'’‘ʼ´`", c) && r.joinApostrophes:
 			return -1
