@@ -59,8 +59,8 @@ func randomCallID() uint64 {
 }
 
 func (e *Endpoint) call(ctx context.Context, to Peer, out outgoing) ([]byte, error) {
-	if !to.Addr.IsValid() {
-		return nil, fmt.Errorf("transport: peer %v has no address", to.ID)
+	if !to.Addr.IsValid() || to.Addr.Port() == 0 || to.Addr.Addr().IsMulticast() {
+		return nil, fmt.Errorf("transport: peer %v has no usable address", to)
 	}
 	s, err := e.sessionForCall(to.ID, out.class)
 	if err != nil {
@@ -132,7 +132,7 @@ func (e *Endpoint) begin(c *call) (burst, error) {
 	c.peer = e.sessions.use(c.peer)
 	c.startedAt = e.now()
 	c.window = startingWindow(c.peer, c.class)
-	c.delay = e.resendDelay(c.peer)
+	c.delay = e.resendDelay(c)
 	c.timer = time.NewTimer(c.delay)
 	c.done = make(chan struct{})
 	e.calls[c.id] = c
@@ -240,7 +240,7 @@ func (e *Endpoint) receivePiece(c *call, f *frame) {
 		return
 	}
 	c.progress = true
-	c.timer.Reset(c.gapDelay(e.resendDelay(c.peer), f.has(flagLast)))
+	c.timer.Reset(c.gapDelay(e.resendDelay(c), f.has(flagLast)))
 }
 
 func (c *call) receiveStatus(f *frame) {

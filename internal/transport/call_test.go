@@ -168,7 +168,7 @@ func TestResendsBackOff(t *testing.T) {
 		if err := a.try(page, b, order{}, 10*time.Second); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatal(err)
 		}
-		if sent, _ := traffic(n.takeLog(), a.peer.Addr); a.Stats().Resends != 5 || sent > 3000 {
+		if sent, _ := traffic(n.takeLog(), a.peer.Addr); a.Stats().Resends != 6 || sent > 3000 {
 			t.Errorf("%d resends and %d bytes to a silent peer", a.Stats().Resends, sent)
 		}
 	})

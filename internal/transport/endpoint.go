@@ -229,10 +229,8 @@ func (e *Endpoint) send(b burst) {
 	if len(b.frames) == 0 {
 		return
 	}
-	var sender []byte
-	if b.kind == kindKeyed {
-		sender = e.keys.self[:]
-	} else if b.kind == kindHinted {
+	sender := e.keys.self[:b.kind.senderBytes()]
+	if b.kind == kindHinted {
 		sender = b.peer.out.hint[:]
 	}
 	buf, _ := buffers.Get().(*[maxDatagram]byte)

@@ -13,7 +13,7 @@ var (
 	ErrBusy = errors.New("transport: peer is busy")
 	// ErrRefused means that the peer does not serve the method, or that its handler failed.
 	ErrRefused = errors.New("transport: peer refused the request")
-	// ErrSilent, from a handler or Interceptor, leaves the request unanswered.
+	// ErrSilent leaves the request unanswered when a handler or Interceptor returns it.
 	ErrSilent = errors.New("transport: stay silent")
 	// ErrClosed means that our own Endpoint is closed.
 	ErrClosed = errors.New("transport: endpoint is closed")

@@ -82,9 +82,10 @@ func (e *Endpoint) continueReply(x *exchange, f *frame, asked bool, now time.Dur
 		return burst{}
 	case f.pieces&all != 0:
 		x.owed = (f.pieces & all).first(maxWindow)
+	case asked && x.owed == 0 && all.count() == 1:
+		x.owed = all
 	case asked && x.owed == 0:
-		// Most likely the reply is on its way. If not, one piece tells the caller what to pull.
-		x.owed = 1 << all.highest()
+		// Most likely the reply is on its way, so flush sends only a status.
 	case x.owed == 0:
 		return burst{}
 	}

@@ -8,6 +8,9 @@ const (
 	initialBulkWindow = 8
 	maxWindow         = 32
 
+	// pieceTime is allowed for each further datagram of a burst to leave.
+	pieceTime = 2 * time.Millisecond
+
 	// hintLife is how long after its last answer a peer is trusted to remember our key.
 	hintLife = time.Minute
 	// maxPollDelay bounds how long a slow handler's reply can stay lost.
@@ -66,7 +69,7 @@ func (e *Endpoint) nextBurst(c *call) burst {
 	}
 	c.rounds++
 	c.progress = false
-	c.timer.Reset(c.delay)
+	c.timer.Reset(c.delay + time.Duration(len(b.frames)-1)*pieceTime)
 	return b
 }
 
@@ -78,12 +81,12 @@ func (e *Endpoint) pace(c *call, silence bool) {
 	}
 	switch {
 	case silence && outstanding == 0: // the handler is still at work
-		c.delay = max(min(2*c.delay, maxPollDelay), e.resendDelay(c.peer))
+		c.delay = max(min(2*c.delay, maxPollDelay), e.resendDelay(c))
 	case silence:
 		e.stats.Resends++
 		c.delay = min(2*c.delay, maxResendDelay)
 	default:
-		c.delay = e.resendDelay(c.peer)
+		c.delay = e.resendDelay(c)
 	}
 	switch lost := c.asked&outstanding != 0; {
 	case lost && c.rounds == 1 && (silence || c.class != Repair):

@@ -44,12 +44,15 @@ func (t *typicalRTT) add(sample time.Duration) {
 	t.median = max(min(max(sample, t.median-step), t.median+step), 100*time.Microsecond)
 }
 
-// resendDelay is how long to wait for s before repeating ourselves. The caller holds e.mu.
-func (e *Endpoint) resendDelay(s *session) time.Duration {
-	if s.rtt.known() {
-		return min(s.rtt.mean+max(4*s.rtt.deviation, minResendSlack), maxResendDelay)
+// resendDelay is how long c waits before repeating itself. The caller holds e.mu.
+func (e *Endpoint) resendDelay(c *call) time.Duration {
+	expected, slack := e.typical.median, e.typical.median
+	if rtt := c.peer.rtt; rtt.known() {
+		expected, slack = rtt.mean, 4*rtt.deviation
+	} else if c.class == Search {
+		slack /= 4 // a needless resend costs two small packets, and a late one is the tail
 	}
-	return min(e.typical.median+max(e.typical.median, minResendSlack), maxResendDelay)
+	return min(expected+max(slack, minResendSlack), maxResendDelay)
 }
 
 // RTT returns the smoothed round trip to a peer, without its handlers' time, if one is known.

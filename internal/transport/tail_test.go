@@ -22,10 +22,10 @@ func TestSearchTail(t *testing.T) {
 		warm    bool
 		maxP99  time.Duration
 	}{
-		{name: "one peer", asked: 1, stretch: 1, maxP99: 520 * time.Millisecond},
+		{name: "one peer", asked: 1, stretch: 1, maxP99: 480 * time.Millisecond},
 		{name: "first of two", asked: 2, stretch: 1, maxP99: 400 * time.Millisecond},
-		{name: "one peer, warm", asked: 1, stretch: 1, warm: true, maxP99: 520 * time.Millisecond},
-		{name: "one peer, delays doubled", asked: 1, stretch: 2, maxP99: 1040 * time.Millisecond},
+		{name: "one peer, warm", asked: 1, stretch: 1, warm: true, maxP99: 480 * time.Millisecond},
+		{name: "one peer, delays doubled", asked: 1, stretch: 2, maxP99: 960 * time.Millisecond},
 		{name: "one peer, delays quartered", asked: 1, stretch: 0.25, maxP99: 170 * time.Millisecond},
 	} {
 		inNetwork(t, func(t *testing.T, n *testNetwork) {
@@ -35,7 +35,7 @@ func TestSearchTail(t *testing.T) {
 				peers = peers[:2*clients]
 			}
 			for i := range peers {
-				peers[i] = n.start(i, Config{UploadBitsPerSecond: -1, Reuse: func(ID) bool { return c.warm }})
+				peers[i] = n.start(i, Config{UploadBitsPerSecond: -1, Agree: skipX25519, Reuse: func(ID) bool { return c.warm }})
 				delay := c.stretch * float64(20*time.Millisecond) * math.Exp(0.5*n.rand.NormFloat64())
 				peers[i].socket.setLink(time.Duration(delay), 5_000_000)
 			}
@@ -74,6 +74,9 @@ func TestSearchTail(t *testing.T) {
 		})
 	}
 }
+
+// skipX25519 saves real time, which no virtual wait depends on.
+func skipX25519(ID, ID, func() ([]byte, error)) ([]byte, error) { return make([]byte, 32), nil }
 
 // askSeveral returns the wait for the first reply, once all have come.
 func (p *testPeer) askSeveral(m Method[order, []byte], count int, pick func() *testPeer) time.Duration {
