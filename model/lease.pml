@@ -15,17 +15,18 @@
 #define REMEMBER_SETS     4
 #define SAME_SET_REPORTS  5
 #define EVERY_OPEN_LIST   6
-#define ROOTED_MEMBER     7
-#define FRESH_POLLS       8
-#define OLDEST_POLL       9
-#define STEADY_WITNESSES 10
-#define RESTART_SILENCE  11
-#define FORCE_WAITS      12
-#define FORCE_ONLY_LOST  13
-#define FLAG_OWED        14
-#define INHERIT_OWED     15
-#define LEARN_EVICTION   16
-#define DROP_WHEN_HELD   17
+#define OWN_OPEN_LIST     7
+#define ROOTED_MEMBER     8
+#define FRESH_POLLS       9
+#define OLDEST_POLL      10
+#define STEADY_WITNESSES 11
+#define RESTART_SILENCE  12
+#define FORCE_WAITS      13
+#define FORCE_ONLY_LOST  14
+#define FLAG_OWED        15
+#define INHERIT_OWED     16
+#define LEARN_EVICTION   17
+#define DROP_WHEN_HELD   18
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -38,8 +39,14 @@
 #ifndef CHANGES
 #define CHANGES 4   /* changes of view, all peers together */
 #endif
+#ifndef STRIDE
+#define STRIDE 1    /* 2 leaves out the middle set of three */
+#endif
 #ifndef SLOW
 #define SLOW 0      /* peers at a time whose polls are spread over time */
+#endif
+#ifndef FIRST_SLOW
+#define FIRST_SLOW 0 /* the lowest peer that may be slow */
 #endif
 #ifndef RESTARTS
 #define RESTARTS 0  /* the first may bring back an old disk */
@@ -185,7 +192,10 @@ inline weigh(box) {
 	has(members(me.named), _pid) && !has(lapsed, _pid))
 
 inline renew(box) {
-	poll(box, _pid);
+	if
+	:: rule(OWN_OPEN_LIST) -> poll(box, _pid)
+	:: else
+	fi;
 	weigh(box);
 	if
 	:: (unmet == 0 && (anyRooted || !rule(ROOTED_MEMBER))) || mayForce(box) ->
@@ -238,7 +248,7 @@ inline restart() {
 #define handedOver(s) (tookOver(s, s) + tookOver(s + 1, s) + tookOver(s + 2, s) >= 2)
 
 #define CHANGE_VIEW(s) \
-	:: d_step { s < SETS && s != me.named && changes < CHANGES -> \
+	:: d_step { s < SETS && s % STRIDE == 0 && s != me.named && changes < CHANGES -> \
 		changes++; name(s); printf("peer %d names set %d\n", _pid, s) }
 
 #define REJOIN(s) \
@@ -257,7 +267,7 @@ inline restart() {
 	fi
 
 #define POLL_SLOWLY(box, q) \
-	:: d_step { box < SLOW && pollable(q) && !has(polls[box].heard, q) && \
+	:: d_step { box < SLOW && _pid >= FIRST_SLOW && pollable(q) && !has(polls[box].heard, q) && \
 		(polls[box].owner == 0 || polls[box].owner == one(_pid)) -> \
 		poll(box, q); printf("peer %d polls peer %d\n", _pid, q) }
 

@@ -28,6 +28,8 @@ var scenarios = []scenario{
 		[]string{"SAME_SET_ACKS", "ACK_WHEN_SETTLED", "REMEMBER_SETS", "SAME_SET_REPORTS", "EVERY_OPEN_LIST", "DROP_WHEN_HELD"}},
 	{"slow polls", "lease.pml", []string{"SLOW=1", "CHANGES=3"},
 		[]string{"FRESH_POLLS", "OLDEST_POLL"}},
+	{"slow newcomer", "lease.pml", []string{"PEERS=5", "STRIDE=2", "SLOW=1", "FIRST_SLOW=4", "CHANGES=3"},
+		[]string{"OWN_OPEN_LIST"}},
 	{"restarts", "lease.pml", []string{"RESTARTS=3", "CHANGES=3"},
 		[]string{"STEADY_WITNESSES", "RESTART_SILENCE"}},
 	{"hand-over", "handover.pml", nil,
