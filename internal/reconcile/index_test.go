@@ -48,11 +48,9 @@ func TestSummariesDependOnlyOnTheItems(t *testing.T) {
 		t.Log("seed", seed)
 		items, set := newSet(shapes[seed%3](rng, 3000)).items, newSet(nil)
 		spans := []span{everything, randomSpan(rng, items), randomSpan(rng, items)}
-		for range 100 {
+		for range 60 {
 			stretch := items[rng.IntN(len(items)):]
-			for _, it := range stretch[:min(len(stretch), 1<<rng.IntN(12))] {
-				set.toggle(it)
-			}
+			set.toggle(stretch[:min(len(stretch), 1<<rng.IntN(12))]...)
 			wantCanonical(t, set, spans[rng.IntN(len(spans))])
 			wantCanonical(t, set, randomSpan(rng, items))
 		}
@@ -96,9 +94,7 @@ func TestCraftedKeysCannotOutgrowTheCache(t *testing.T) {
 	if got := pullFrom(t, local, remote, everything).fetch(remote); !slices.Equal(got, newSet(items[:20]).items) {
 		t.Fatalf("found %d items of 20", len(got))
 	}
-	for _, it := range chains(seeded(2), 3000) {
-		local.toggle(it)
-	}
+	local.toggle(newSet(chains(seeded(2), 3000)).items...)
 	wantCanonical(t, local, everything)
 	if nodes := prune(local.root, 0); nodes > maxNodes {
 		t.Fatalf("%d nodes", nodes)

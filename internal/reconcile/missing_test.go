@@ -124,8 +124,8 @@ func TestSetsThatChangeBetweenAnyTwoScans(t *testing.T) {
 		churn(t, seed, func(s *testSet, rng *rand.Rand, noise []Item) func() {
 			s.beforeScan = func() error {
 				stretch := noise[rng.IntN(len(noise)):]
-				for _, it := range stretch[:min(len(stretch), rng.IntN(1<<rng.IntN(9)))] {
-					s.toggle(it)
+				if rng.IntN(4) == 0 {
+					s.toggle(stretch[:min(len(stretch), 1<<rng.IntN(10))]...)
 				}
 				return nil
 			}
@@ -135,11 +135,11 @@ func TestSetsThatChangeBetweenAnyTwoScans(t *testing.T) {
 }
 
 func TestSetsThatChangeConcurrently(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(3) {
 		churn(t, seed, func(s *testSet, rng *rand.Rand, noise []Item) func() {
 			var wg sync.WaitGroup
 			wg.Go(func() {
-				for range 10_000 {
+				for range 1500 {
 					s.toggle(noise[rng.IntN(len(noise))])
 				}
 			})

@@ -72,16 +72,25 @@ func (s *testSet) Ascend(from, to Key, f func(Item) bool) error {
 	return nil
 }
 
-// toggle deletes the item's key if it is there, and otherwise adds the item.
-func (s *testSet) toggle(it Item) {
+// toggle takes sorted items. It deletes the keys that are there and adds the other items.
+func (s *testSet) toggle(items ...Item) {
 	s.mu.Lock()
-	if i, found := s.find(it.Key); found {
-		s.items = slices.Delete(s.items, i, i+1)
-	} else {
-		s.items = slices.Insert(s.items, i, it)
+	next := make([]Item, 0, len(s.items)+len(items))
+	for _, it := range items {
+		i, found := s.find(it.Key)
+		next = append(next, s.items[:i]...)
+		if found {
+			i++
+		} else {
+			next = append(next, it)
+		}
+		s.items = s.items[i:]
 	}
+	s.items = append(next, s.items...)
 	s.mu.Unlock()
-	s.Touch(it.Key)
+	for _, it := range items {
+		s.Touch(it.Key)
+	}
 }
 
 func seeded(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }

@@ -136,17 +136,24 @@ func (c *committer) finish() {
 	close(b.done)
 }
 
-func (c *committer) Close() error {
+// alone runs f while no transaction is open.
+func (c *committer) alone(f func() error) error {
 	c.turn <- struct{}{}
 	defer func() { <-c.turn }()
-	if c.closed {
-		return nil
-	}
 	if c.open != nil {
 		c.finish()
 	}
-	c.closed = true
-	return c.close()
+	return f()
+}
+
+func (c *committer) Close() error {
+	return c.alone(func() error {
+		if c.closed {
+			return nil
+		}
+		c.closed = true
+		return c.close()
+	})
 }
 
 // writer is one update's part of a batch. It remembers what it replaced, so that it can be undone alone.

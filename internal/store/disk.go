@@ -100,6 +100,10 @@ func (m *mount) View(f func(Reader) error) error {
 	return f(state)
 }
 
+func (m *mount) share(t Table, run *Run) error {
+	return m.View(func(Reader) error { return m.disk.Share(t, run, nil, nil) })
+}
+
 func (m *mount) synced() totals { return m.visible.Load().totals }
 
 func (m *mount) guard(f func() error) error { return f() }

@@ -19,7 +19,7 @@ func Load(s Store, t Table, entries iter.Seq2[[]byte, []byte]) error {
 			if err != nil {
 				return err
 			}
-			if err = m.disk.Share(t, run, nil, nil); !errors.Is(err, errOccupied) {
+			if err = c.alone(func() error { return m.share(t, run) }); !errors.Is(err, errOccupied) {
 				return err
 			}
 			entries = run.all()
