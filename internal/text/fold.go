@@ -61,10 +61,10 @@ func foldUnicode(s string) []byte {
 }
 
 // keepsItsForm lists the characters that compatibility decomposition would harm:
-// "Acme™" must not become one word, nor "ㅋㅠ" one syllable.
+// "Acme™" must not become one word, "ㅋㅠ" one syllable, or "7，8" one number.
 func keepsItsForm(r rune) bool {
 	switch r {
-	case '™', '℠', '№', '´', '‼', '⁉', utf8.RuneError:
+	case '™', '℠', '№', '´', '‼', '⁉', '，', utf8.RuneError:
 		return true
 	}
 	return r >= 'ㄱ' && r <= 'ㆎ'
@@ -80,11 +80,9 @@ func respell(r rune) string {
 		return `"`
 	case '‐', '‒', '–', '−', '־':
 		return "-"
-	case '、', '،':
-		return ","
 	case '٫':
 		return "."
-	case '—', '。', '፡':
+	case '—', '。', '፡', '、', '，', '،': // unlike ",", these commas do not join the digits of a number
 		return " "
 	}
 	return respelledLetters[r]

@@ -96,7 +96,8 @@ func isDigit(s []byte, i int) bool { return i < len(s) && s[i] >= '0' && s[i] <=
 func syllableEnd(s []byte, last rune, i int) int {
 	for {
 		r, c, next := at(s, i)
-		bound := c == mark || c == unspaced && (bindsNext(last) || bindsPrevious(r))
+		// A repeated vowel only draws the word out, as in "sooo".
+		bound := c == mark || c == unspaced && (bindsNext(last) || bindsPrevious(r) && r != last)
 		if !bound {
 			return i
 		}
