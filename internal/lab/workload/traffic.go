@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"math/rand/v2"
@@ -67,7 +68,7 @@ func (w *Workload) Requests(machine, machines int) iter.Seq[Request] {
 				return
 			}
 			request := first.make(first.next)
-			request.Due, request.Pick = first.next, g.r.Uint64()
+			request.Due, request.Pick = first.next, cmp.Or(request.Pick, g.r.Uint64())
 			if !yield(request) {
 				return
 			}
@@ -90,6 +91,9 @@ type generator struct {
 	r                 *rand.Rand
 	machine, machines int
 	posts             int
+	// watch reads the profile that changed last, always on the same peer. Random
+	// readers would almost never be in a position to see one go back.
+	watch Request
 }
 
 func (g *generator) streams() []stream {
@@ -98,15 +102,14 @@ func (g *generator) streams() []stream {
 		updates = g.postRate() * updatesPerPost
 	}
 	end := g.cfg.Duration
+	g.watch = Request{Kind: ReadProfile}
 	streams := []stream{
 		g.poisson(g.searchRate(), 0, end, g.search),
 		g.poisson(g.postRate(), 0, end, func(at time.Duration) Request {
 			return g.publish(at, g.hotTag(at, g.r.Float64(), func(e Event) float64 { return e.PostShare }))
 		}),
 		g.poisson(updates, 0, end, g.updateProfile),
-		g.poisson(updates*readsPerUpdate, 0, end, func(time.Duration) Request {
-			return Request{Kind: ReadProfile, Author: g.r.IntN(g.restless())}
-		}),
+		g.poisson(updates*readsPerUpdate, 0, end, func(time.Duration) Request { return g.watch }),
 	}
 	for _, e := range g.cfg.Events {
 		search := func(time.Duration) Request { return g.page(Search, g.vocabulary.hotQuery(g.r, e.Tag)) }
@@ -191,7 +194,9 @@ func (g *generator) nextText() string {
 
 func (g *generator) updateProfile(time.Duration) Request {
 	author := g.ownAuthor(g.restless())
-	return Request{Kind: UpdateProfile, Author: author, Profile: g.profile(g.r, author, g.r.IntN(namesPerAuthor))}
+	update := Request{Kind: UpdateProfile, Pick: g.r.Uint64(), Author: author, Profile: g.profile(g.r, author, g.r.IntN(namesPerAuthor))}
+	g.watch.Author, g.watch.Pick = author, pick(g.r, []uint64{update.Pick, g.r.Uint64()})
+	return update
 }
 
 // ownAuthor draws one of this machine's authors, among the first n if it has one there.
