@@ -29,7 +29,7 @@ func TestTerms(t *testing.T) {
 // fails after a change of toolchain or of x/text, restore the old behaviour; if
 // the rules were changed on purpose, raise Version.
 func TestTermsOfEveryCharacterArePinned(t *testing.T) {
-	digests := map[int]string{1: ""}
+	digests := map[int]string{1: "920acc068c6ae7528b81105d1f2870221c283dfdb962645fea3b30405d6df094"}
 	hash := sha256.New()
 	for r := range unicode.MaxRune + 1 {
 		// Planes 4 to 13 are empty, and 15 and 16 are private: a sample stands for them.
@@ -38,8 +38,9 @@ func TestTermsOfEveryCharacterArePinned(t *testing.T) {
 		}
 		c := string(r)
 		post := "a" + c + "b " + c + c + " क\u093c" + c + "\u094d"
-		fmt.Fprintln(hash, Terms(post))
-		if once := fold(nil, post); string(fold(nil, string(once))) != string(once) {
+		once := string(fold(nil, post))
+		fmt.Fprintln(hash, once, Terms(post)) // the folded text shows punctuation, which decides matches too
+		if string(fold(nil, once)) != once {
 			t.Fatalf("folding %U twice differs from folding it once", r)
 		}
 	}
