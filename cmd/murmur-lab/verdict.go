@@ -1,0 +1,103 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/report"
+)
+
+// verdictOptions say how a history is judged and where the reports go.
+type verdictOptions struct {
+	strict, json bool
+	out          string
+}
+
+func (o *verdictOptions) addFlags(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&o.strict, "strict", false, "also fail on a missed target")
+	cmd.Flags().BoolVar(&o.json, "json", false, "print the report as JSON")
+	cmd.Flags().StringVar(&o.out, "out", "", "write the history and the reports to `DIR` (default: a new temporary folder)")
+}
+
+// judge checks a run's histories, writes the reports, and returns errFailed if the run failed.
+func (o *verdictOptions) judge(stdout io.Writer, histories []string) error {
+	record, err := history.Load(histories...)
+	if err != nil {
+		return err
+	}
+	r := report.New(record)
+	for name, write := range map[string]func(io.Writer) error{"report.txt": r.WriteText, "report.json": r.WriteJSON, "report.html": r.WriteHTML} {
+		file, err := os.Create(filepath.Join(o.out, name))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(write(file), file.Close()); err != nil {
+			return err
+		}
+	}
+	if o.json {
+		err = r.WriteJSON(stdout)
+	} else {
+		fmt.Fprintf(stdout, "Plots: %s\n\n", filepath.Join(o.out, "report.html"))
+		err = r.WriteText(stdout)
+	}
+	if err == nil && !r.Passed(o.strict) {
+		return errFailed
+	}
+	return err
+}
+
+func mergeCommand() *cobra.Command {
+	var o verdictOptions
+	cmd := &cobra.Command{
+		Use:   "merge PATH...",
+		Short: "Check the histories of a run's machines as one, or a kept history again",
+		Long:  "Check the histories of a run's machines as one. Each PATH is a history, or a folder that is searched for them.",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			histories, err := findHistories(paths)
+			if err != nil {
+				return err
+			}
+			if o.out == "" {
+				o.out, err = os.MkdirTemp("", "murmur-lab-merge-")
+			} else {
+				err = os.MkdirAll(o.out, 0o755)
+			}
+			if err != nil {
+				return err
+			}
+			return o.judge(cmd.OutOrStdout(), histories)
+		},
+	}
+	o.addFlags(cmd)
+	return cmd
+}
+
+// findHistories leaves out empty files, which come from starts that failed before the run.
+func findHistories(paths []string) ([]string, error) {
+	var histories []string
+	for _, root := range paths {
+		err := filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
+			if err == nil && !info.IsDir() && info.Size() > 0 && (path == root || strings.HasSuffix(path, historyExtension)) {
+				histories = append(histories, path)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(histories) == 0 {
+		return nil, fmt.Errorf("no %s file in %s", historyExtension, strings.Join(paths, ", "))
+	}
+	return histories, nil
+}

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers/legacy"
+
+	"github.com/murmur-search/murmur/internal/httpapi"
+	"github.com/murmur-search/murmur/internal/localnet"
+)
+
+// Every operation of the description is called on a real network, and each request that should
+// succeed and each reply is checked against its schema.
+func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
+	network, err := localnet.Start(t.Context(), localnet.Config{Binary: self, Dir: t.TempDir(), Peers: 5, Rate: "2/720h"})
+	check(t, err)
+	defer network.Close()
+	server := httptest.NewServer(httpapi.Handler(httpapi.Config{Peer: network.Peers[0].Client(), Token: "token", Routes: network.Routes()}))
+	defer server.Close()
+
+	description, err := openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml")
+	check(t, err)
+	description.Servers = nil
+	router, err := legacy.NewRouter(description)
+	check(t, err)
+	called := map[string]bool{}
+
+	call := func(status int, method, path, body string) (fields struct{ ID, Key string }) {
+		t.Helper()
+		request, err := http.NewRequestWithContext(t.Context(), method, server.URL+path, strings.NewReader(body))
+		check(t, err)
+		request.Header.Set("Authorization", "Bearer token")
+		request.Header.Set("Content-Type", "application/json")
+		route, parameters, err := router.FindRoute(request)
+		check(t, err)
+		called[route.Operation.OperationID] = true
+		input := &openapi3filter.RequestValidationInput{Request: request, PathParams: parameters, Route: route,
+			Options: &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc, SkipSettingDefaults: true}}
+		if status < http.StatusBadRequest {
+			check(t, openapi3filter.ValidateRequest(t.Context(), input))
+		}
+
+		response, err := server.Client().Do(request)
+		check(t, err)
+		defer response.Body.Close()
+		if response.StatusCode != status {
+			t.Fatalf("%s %s: %s, want %d", method, path, response.Status, status)
+		}
+		output := &openapi3filter.ResponseValidationInput{RequestValidationInput: input, Status: status, Header: response.Header, Body: response.Body}
+		if err := openapi3filter.ValidateResponse(t.Context(), output); err != nil {
+			t.Errorf("%s %s: %v", method, path, err)
+		}
+		if response.Header.Get("Content-Type") == "application/json" {
+			check(t, json.NewDecoder(output.Body).Decode(&fields))
+		}
+		return fields
+	}
+
+	call(200, "GET", "/v1/status", "")
+	call(200, "GET", "/v1/identities", "")
+	key := call(201, "POST", "/v1/identities", `{"name": "a"}`).Key
+	call(409, "POST", "/v1/identities", `{"name": "a"}`)
+	call(200, "GET", "/v1/identities", "")
+	call(200, "GET", "/v1/identities/a/secret", "")
+	call(404, "GET", "/v1/identities/b/secret", "")
+
+	call(200, "GET", "/v1/profiles/"+key, "")
+	call(200, "PUT", "/v1/profile", `{"username": "schema", "display_name": "Schema", "bio": "Strict.", "as": "a"}`)
+	call(200, "GET", "/v1/profiles/"+key, "")
+	call(200, "GET", "/v1/people?q=s", "")
+
+	id := call(201, "POST", "/v1/posts", `{"text": "well formed", "as": "a", "time": "2020-01-02T03:04:05.5Z"}`).ID
+	call(429, "POST", "/v1/posts", `{"text": "one too many", "as": "a"}`)
+	call(400, "POST", "/v1/posts", `{"text": ""}`)
+	call(200, "GET", "/v1/posts/"+id, "")
+	call(200, "GET", "/v1/search?q=well+formed&limit=1", "")
+	call(200, "GET", "/v1/search?q=absent", "")
+	call(200, "GET", "/v1/search/live?q=well", "")
+	call(201, "POST", "/v1/posts", `{"text": "by default"}`)
+	call(403, "DELETE", "/v1/posts/"+id, "")
+	call(200, "DELETE", "/v1/posts/"+id+"?as=a", "")
+	call(200, "GET", "/v1/posts/"+id, "")
+
+	call(200, "PUT", "/v1/muted/"+key, "")
+	call(200, "GET", "/v1/muted", "")
+	call(200, "DELETE", "/v1/muted/"+key, "")
+	call(200, "GET", "/metrics", "")
+
+	call(200, "GET", "/v1/network", "")
+	call(404, "POST", "/v1/network/peers/5/kill", "")
+	for _, peer := range []string{"1", "2", "3"} {
+		call(200, "POST", "/v1/network/peers/"+peer+"/kill", "")
+	}
+	call(202, "POST", "/v1/posts", `{"text": "too few are left"}`)
+	call(200, "POST", "/v1/network/event", "")
+	call(200, "GET", "/v1/network", "")
+
+	for _, item := range description.Paths.Map() {
+		for _, operation := range item.Operations() {
+			if !called[operation.OperationID] {
+				t.Errorf("%s was not called", operation.OperationID)
+			}
+		}
+	}
+}

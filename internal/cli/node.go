@@ -1,0 +1,225 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/murmur-search/murmur"
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/httpapi"
+	"github.com/murmur-search/murmur/internal/localnet"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/web"
+)
+
+const (
+	defaultListen = ":7707"
+	defaultAPI    = "127.0.0.1:7708"
+
+	// A peer shares its device and is mostly idle. Every further thread costs memory and wakes
+	// up to look for work; journal/process.md has the measurements.
+	nodeThreads   = 2
+	nodeGCPercent = 50
+)
+
+type nodeFlags struct {
+	config              murmur.Config
+	api                 string
+	work                int
+	maxDisk, maxUpload  *quantity
+	logFormat, logLevel string
+	lifeline            bool
+}
+
+func nodeCommand() *cobra.Command {
+	f := nodeFlags{maxDisk: sizeFlag(), maxUpload: bitRateFlag()}
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run a peer",
+		Long: `Run a peer in the foreground, until SIGINT or SIGTERM.
+
+A new peer without --join founds a network, and --rate and --work become its rules. Restarted on
+the same folder it is the same peer, and finds the network from the peers it remembers.`,
+		Example: `  murmur node                            # found a network
+  murmur node --join 192.0.2.10:7707     # join one`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&f.config.Dir, "dir", "", "the `folder` for all of the peer's state (default: $"+dirVariable+", or murmur in your configuration folder)")
+	flags.StringVar(&f.config.Listen, "listen", defaultListen, "the UDP `HOST:PORT` for other peers; port 0 picks one and keeps it")
+	flags.StringVar(&f.api, "api", defaultAPI, "the `HOST:PORT` of the HTTP API and the web page; port 0 picks one")
+	flags.StringSliceVar(&f.config.Join, "join", nil, "join the network of the peers at `HOST:PORT,...`")
+	flags.StringVar(&f.config.Advertise, "advertise", "", "the `HOST:PORT` at which others reach this peer, if it is forwarded")
+	flags.StringVar(&f.config.Rate, "rate", "", fmt.Sprintf("publishes an identity may make, as `N/DURATION` (a new network: %d/1m)", network.DefaultRate))
+	flags.IntVar(&f.work, "work", 0, fmt.Sprintf("proof-of-work `bits` for a new key (a new network: %d)", network.DefaultWork))
+	flags.BoolVar(&f.config.ClientOnly, "client-only", false, "search and publish, but store no shards")
+	flags.Var(f.maxDisk, "max-disk", "the most that the store may take, such as "+f.maxDisk.example)
+	flags.Var(f.maxUpload, "max-upload", "the most to send each second, such as "+f.maxUpload.example)
+	flags.StringVar(&f.logFormat, "log-format", "text", "the `format` of the log on standard error: text or json")
+	flags.StringVar(&f.logLevel, "log-level", "info", "the lowest `level` to log: debug, info, warn or error")
+	flags.BoolVar(&f.lifeline, localnet.LifelineFlag, false, "also stop when standard input ends, for a program that runs a peer as its child")
+	_ = cmd.MarkFlagDirname("dir") // fails only for an unknown flag
+	return cmd
+}
+
+func (f *nodeFlags) run(cmd *cobra.Command) error {
+	if err := f.complete(cmd); err != nil {
+		return err
+	}
+	log := f.config.Log
+	tuneRuntime()
+	ctx, stop := context.WithCancel(cmd.Context())
+	defer stop()
+	if f.lifeline {
+		// A read cannot be cancelled, so this goroutine ends with the process.
+		go func() {
+			_, _ = io.Copy(io.Discard, cmd.InOrStdin()) // an error is an end too
+			stop()
+		}()
+	}
+
+	peer, err := startPeer(ctx, f.config)
+	if err != nil {
+		return unlessInterrupted(ctx, err)
+	}
+	listen := httpapi.Dialable(peer.Addr())
+	if err := httpapi.WriteLine(f.config.Dir, httpapi.PeerAddressFile, listen.String()); err != nil {
+		return errors.Join(err, peer.Close())
+	}
+	server, err := serve(f.config.Dir, f.api, httpapi.Config{Peer: peer, Log: log})
+	if err != nil {
+		return errors.Join(err, peer.Close())
+	}
+	log.Info("peer started", "version", buildVersion(), "dir", f.config.Dir, "listen", peer.Addr(), "api", server.Client().Address())
+	if bound, err := netip.ParseAddrPort(f.api); err == nil && !bound.Addr().IsLoopback() || f.api[0] == ':' {
+		log.Warn("the API is open to other machines, and its token crosses the network unencrypted", "api", f.api)
+	}
+	if isTerminal(cmd.OutOrStdout()) { // the address holds the token, which must stay out of logs
+		fmt.Fprintln(cmd.OutOrStdout(), "Search page:", server.Client().PageURL())
+	}
+
+	select {
+	case <-ctx.Done():
+	case <-server.Done():
+	}
+	err = errors.Join(server.Close(), peer.Close())
+	log.Info("peer stopped")
+	return err
+}
+
+// complete checks the flags before anything is written, and fills in the rest of the config.
+func (f *nodeFlags) complete(cmd *cobra.Command) (err error) {
+	if err := errors.Join(checkAddress("listen", f.config.Listen), checkAddress("api", f.api)); err != nil {
+		return err
+	}
+	if cmd.Flags().Changed("work") {
+		f.config.Work = &f.work
+	}
+	f.config.MaxDiskBytes = f.maxDisk.value
+	f.config.UploadBitsPerSecond = int(f.maxUpload.value)
+	if f.config.Log, err = newLogger(cmd.ErrOrStderr(), f.logFormat, f.logLevel); err != nil {
+		return err
+	}
+	f.config.Dir, err = peerDir(f.config.Dir)
+	return err
+}
+
+func checkAddress(flag, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return api.Errorf(api.ErrInvalid, "--%s must be HOST:PORT, not %q", flag, address)
+	}
+	return nil
+}
+
+// startPeer takes port 0 to mean the port of the last run while that is free, because that is
+// the one that other peers remember.
+func startPeer(ctx context.Context, config murmur.Config) (*murmur.Peer, error) {
+	host, port, _ := net.SplitHostPort(config.Listen)
+	last, _ := httpapi.ReadLine(config.Dir, httpapi.PeerAddressFile)
+	if _, lastPort, err := net.SplitHostPort(last); err == nil && port == "0" {
+		again := config
+		again.Listen = net.JoinHostPort(host, lastPort)
+		if peer, err := murmur.Start(ctx, again); !isListenError(err) {
+			return peer, err
+		}
+	}
+	peer, err := murmur.Start(ctx, config)
+	if isListenError(err) {
+		err = fmt.Errorf("%w\nChoose another address with --listen; port 0 picks a free one", err)
+	}
+	return peer, err
+}
+
+// serve starts the API and the web page, for a peer or for a local network.
+func serve(dir, address string, config httpapi.Config) (*httpapi.Server, error) {
+	config.Page = web.Handler()
+	server, err := httpapi.Listen(dir, address, config)
+	if isListenError(err) {
+		err = fmt.Errorf("%w\nChoose another address with --api; port 0 picks a free one", err)
+	}
+	return server, err
+}
+
+func isListenError(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "listen"
+}
+
+// unlessInterrupted drops the error of a start that the user cut short.
+func unlessInterrupted(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func newLogger(out io.Writer, format, levelName string) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(levelName)) != nil {
+		return nil, api.Errorf(api.ErrInvalid, "--log-level must be debug, info, warn or error")
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(out, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(out, options)), nil
+	}
+	return nil, api.Errorf(api.ErrInvalid, "--log-format must be text or json")
+}
+
+// tuneRuntime leaves alone what the user has set through Go's own variables.
+func tuneRuntime() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(nodeThreads, runtime.GOMAXPROCS(0)))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(nodeGCPercent)
+	}
+}
+
+func isTerminal(out io.Writer) bool {
+	file, ok := out.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
+}

@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/text"
+)
+
+// maxInputBytes is well beyond any post or secret on standard input.
+const maxInputBytes = 32 << 10
+
+const keepsTrying = "Your peer keeps trying, also after a restart."
+
+func postCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "post TEXT...",
+		Short: "Publish a post",
+		Long:  fmt.Sprintf("Publish a post of up to %d characters. With - as TEXT it is read from standard input.", text.MaxPostChars),
+		Example: `  murmur post "The ferry runs again #storm"
+  murmur post --as work - < announcement.txt`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	as := asFlag(cmd)
+	date := cmd.Flags().String("time", "", "date the post in the past, with an RFC 3339 `time` or YYYY-MM-DD")
+	return withPeer(cmd, func(ctx context.Context, s *session, args []string) (err error) {
+		draft := api.Draft{Text: strings.Join(args, " "), As: *as}
+		if draft.Time, err = parseTime(*date); err != nil {
+			return err
+		}
+		if draft.Text == "-" {
+			if draft.Text, err = s.readInput(); err != nil {
+				return err
+			}
+		}
+		receipt, err := s.peer.Publish(ctx, draft)
+		if err != nil {
+			return fmt.Errorf("%s: %w", failedWrite(err), err)
+		}
+		return s.showReceipt(receipt)
+	})
+}
+
+// failedWrite says "refused" only when the post is sure never to appear.
+func failedWrite(err error) string {
+	if code := exitCode(err); code == exitRateLimited || code == exitUsage {
+		return "refused"
+	}
+	return "not confirmed"
+}
+
+func receiptCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "receipt ID", Short: "Show whether a post made on this peer is saved", Args: cobra.ExactArgs(1)}
+	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
+		receipt, err := s.peer.Receipt(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return s.showReceipt(receipt)
+	})
+}
+
+func (s *session) showReceipt(receipt api.Receipt) error {
+	return s.show(receipt, func() {
+		id := text.Printable(receipt.ID)
+		fmt.Fprintln(s.out, text.Printable(string(receipt.State)), id)
+		var shards []string
+		for _, shard := range receipt.Shards {
+			shards = append(shards, fmt.Sprintf("%s %d/%d", text.Printable(shard.Term), len(shard.Acked), len(shard.Replicas)))
+		}
+		if shards != nil {
+			fmt.Fprintf(s.notes, "Replicas that have it: %s.\n", strings.Join(shards, ", "))
+		}
+		switch receipt.State {
+		case api.Pending:
+			fmt.Fprintf(s.notes, "It is saved once %d replicas of each word have it. %s\nCheck with 'murmur receipt %s'.\n", ring.Quorum, keepsTrying, id)
+		case api.Refused:
+			fmt.Fprintln(s.notes, "It was over this identity's rate and will never appear. Post it again later.")
+		}
+	})
+}
+
+func deleteCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "delete ID", Short: "Delete one of your posts, from any of your devices", Args: cobra.ExactArgs(1)}
+	as := asFlag(cmd)
+	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
+		state, err := s.peer.Delete(ctx, args[0], *as)
+		if err != nil {
+			return err
+		}
+		return s.show(map[string]api.State{"state": state}, func() {
+			if state == api.Pending {
+				fmt.Fprintln(s.out, "pending delete of", text.Printable(args[0]))
+				fmt.Fprintln(s.notes, keepsTrying)
+			} else {
+				fmt.Fprintln(s.out, "deleted", text.Printable(args[0]))
+			}
+		})
+	})
+}
+
+func asFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("as", api.DefaultIdentity, "the `name` of the local identity to use")
+}
+
+func parseTime(s string) (time.Time, error) {
+	if s == "" {
+		return time.Time{}, nil
+	}
+	for _, layout := range []string{time.RFC3339, time.DateOnly} {
+		if t, err := time.Parse(layout, s); err == nil {
+			return t, nil
+		}
+	}
+	return time.Time{}, api.Errorf(api.ErrInvalid, "--time must look like 2026-01-31 or 2026-01-31T09:30:00Z")
+}
+
+// readInput returns standard input without the byte-order mark and last line break that editors add.
+func (s *session) readInput() (string, error) {
+	data, err := io.ReadAll(io.LimitReader(s.in, maxInputBytes+1))
+	if len(data) > maxInputBytes {
+		return "", api.Errorf(api.ErrInvalid, "the input is too long")
+	}
+	return strings.TrimRight(strings.TrimPrefix(string(data), "\ufeff"), "\r\n"), err
+}

@@ -1,0 +1,193 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/httpapi"
+	"github.com/murmur-search/murmur/internal/text"
+)
+
+const (
+	// namesTimeout is all that usernames may add to a search. A fingerprint stands in for a late one.
+	namesTimeout  = 500 * time.Millisecond
+	namesInFlight = api.DefaultLimit
+	namesKept     = 1024
+)
+
+func searchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "search QUERY...",
+		Short: "Find the newest posts that hold all the words",
+		Long: `Find the newest posts that hold all the words, whatever their case.
+
+A query may hold words, #hashtags, "a phrase", -word, from:KEY, since:DATE and until:DATE.
+Quote the whole query to keep #, " and - from the shell and from the flags.`,
+		Example: `  murmur search storm ferry
+  murmur search '#storm -ferry since:2026-01-01'
+  murmur search --follow '#storm'`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	page := pageFlags(cmd)
+	follow := cmd.Flags().BoolP("follow", "f", false, "go on printing new matches until interrupted")
+	cmd.MarkFlagsMutuallyExclusive("follow", "cursor")
+	cmd.MarkFlagsMutuallyExclusive("follow", "limit")
+	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
+		if strings.Contains(err.Error(), "shorthand") {
+			return fmt.Errorf("%w\nTo leave a word out, quote the whole query: murmur search 'storm -ferry'", err)
+		}
+		return err
+	})
+	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
+		request, err := page(strings.Join(args, " "))
+		if err != nil {
+			return err
+		}
+		names, err := newUsernames(s.peer)
+		if err != nil {
+			return err
+		}
+		if *follow {
+			return s.follow(ctx, request.Query, names)
+		}
+		answer, err := s.peer.Search(ctx, request)
+		if err != nil {
+			return err
+		}
+		return showAnswer(s, answer, func(posts []api.Post) { names.print(ctx, s, posts...) })
+	})
+}
+
+func peopleCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "people PREFIX",
+		Short:   "Find people by the start of their username",
+		Example: "  murmur people har",
+		Args:    cobra.ExactArgs(1),
+	}
+	page := pageFlags(cmd)
+	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
+		request, err := page(args[0])
+		if err != nil {
+			return err
+		}
+		answer, err := s.peer.People(ctx, request)
+		if err != nil {
+			return err
+		}
+		return showAnswer(s, answer, s.printProfiles)
+	})
+}
+
+func (s *session) printProfiles(profiles []api.Profile) {
+	for _, profile := range profiles {
+		printProfile(s.out, profile)
+	}
+}
+
+// pageFlags adds the flags for paging, and returns what makes a request of them.
+func pageFlags(cmd *cobra.Command) func(query string) (api.Request, error) {
+	limit := cmd.Flags().Int("limit", api.DefaultLimit, fmt.Sprintf("results on a page, at most %d", api.MaxLimit))
+	cursor := cmd.Flags().String("cursor", "", "go on from where an earlier page ended")
+	return func(query string) (api.Request, error) {
+		if *limit < 1 || *limit > api.MaxLimit {
+			return api.Request{}, api.Errorf(api.ErrInvalid, "--limit must be from 1 to %d", api.MaxLimit)
+		}
+		return api.Request{Query: query, Limit: *limit, Cursor: *cursor}, nil
+	}
+}
+
+// showAnswer prints the results and says how far they can be trusted. An empty page for which
+// no shard responded is a failure: nobody knows whether anything matches.
+func showAnswer[T any](s *session, answer api.Answer[T], printResults func([]T)) error {
+	responded := slices.ContainsFunc(answer.Shards, func(shard api.ShardAnswer) bool { return shard.State == api.Responded })
+	uncovered := slices.ContainsFunc(answer.Shards, func(shard api.ShardAnswer) bool {
+		return shard.State == api.Missing && !shard.Covered
+	})
+	err := s.show(answer, func() {
+		printResults(answer.Results)
+		if len(answer.Results) == 0 && !answer.Partial {
+			fmt.Fprintln(s.notes, "Nothing matches.")
+		}
+		fmt.Fprintf(s.notes, "%s in %.0f ms. Shards: %s.\n", count(len(answer.Results), "result"), answer.TookMS, describeShards(answer.Shards))
+		switch {
+		case uncovered:
+			fmt.Fprintln(s.notes, "Partial: too few replicas answered, so there may be more matches.")
+		case answer.Partial:
+			fmt.Fprintln(s.notes, "Partial: not everything was read in time.")
+		}
+		if answer.Next != nil {
+			fmt.Fprintf(s.notes, "More: add --cursor=%s\n", text.Printable(*answer.Next))
+		}
+	})
+	if err == nil && answer.Partial && len(answer.Results) == 0 && !responded {
+		return shownError{api.Errorf(api.ErrUnavailable, "could not ask the network. Try again, or see 'murmur status'")}
+	}
+	return err
+}
+
+func (s *session) follow(ctx context.Context, query string, names *usernames) error {
+	if !s.json {
+		fmt.Fprintln(s.notes, "Following. Ctrl-C stops.")
+	}
+	for post, err := range s.peer.Follow(ctx, query) {
+		if errors.Is(err, api.ErrUnavailable) && !errors.Is(err, httpapi.ErrUnreachable) {
+			fmt.Fprintln(s.notes, "Could not ask the network: "+text.Printable(err.Error()))
+			continue
+		}
+		if err == nil {
+			err = s.show(post, func() { names.print(ctx, s, post) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if ctx.Err() == nil {
+		return api.Errorf(api.ErrUnavailable, "the live search has ended")
+	}
+	return nil
+}
+
+// usernames remembers authors' names for the length of one command.
+type usernames struct {
+	peer  api.Peer
+	byKey *lru.Cache[string, string]
+}
+
+func newUsernames(peer api.Peer) (*usernames, error) {
+	byKey, err := lru.New[string, string](namesKept)
+	return &usernames{peer, byKey}, err
+}
+
+func (u *usernames) print(ctx context.Context, s *session, posts ...api.Post) {
+	ctx, cancel := context.WithTimeout(ctx, namesTimeout)
+	defer cancel()
+	var lookups errgroup.Group
+	lookups.SetLimit(namesInFlight)
+	for _, post := range posts {
+		if known, _ := u.byKey.ContainsOrAdd(post.Author, ""); known {
+			continue
+		}
+		lookups.Go(func() error {
+			answer, err := u.peer.Profile(ctx, post.Author)
+			for _, profile := range answer.Results {
+				u.byKey.Add(post.Author, profile.Username)
+			}
+			return err
+		})
+	}
+	_ = lookups.Wait() // a post is worth showing without its author's name
+	for _, post := range posts {
+		name, _ := u.byKey.Get(post.Author)
+		printPost(s.out, post, name)
+	}
+}

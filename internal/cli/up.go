@@ -1,0 +1,180 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/httpapi"
+	"github.com/murmur-search/murmur/internal/localnet"
+)
+
+// upTimeout is for a start that is stuck. A slow machine needs a fraction of it.
+const upTimeout = 3 * time.Minute
+
+type upFlags struct {
+	config          localnet.Config
+	api             string
+	noSamples, json bool
+}
+
+// upReport is what `murmur up` prints once the network is ready.
+type upReport struct {
+	URL string `json:"url"`
+	// Dir is the --dir with which other commands reach the network.
+	Dir string `json:"dir"`
+	// PeersDir holds a folder and a log for each peer.
+	PeersDir string `json:"peers_dir"`
+	Peers    int    `json:"peers"`
+	// Join is the --join with which further peers enter the network.
+	Join    string  `json:"join"`
+	ReadyMS float64 `json:"ready_ms"`
+}
+
+func upCommand() *cobra.Command {
+	var f upFlags
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a whole network on this machine, with sample posts",
+		Long: `Run a network on loopback, one process for each peer, and print the address of its search page.
+The other commands find it without flags. Ctrl-C stops every peer.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return unlessInterrupted(cmd.Context(), f.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr()))
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&f.config.Peers, "peers", 20, "the number of peers")
+	flags.StringVar(&f.config.Dir, "dir", "", "keep the network in this `folder`, to start it again later (default: a temporary one)")
+	flags.StringVar(&f.api, "api", "127.0.0.1:0", "the `HOST:PORT` of the page and the API; port 0 picks one")
+	flags.StringVar(&f.config.Rate, "rate", "120/1m", "publishes an identity may make, as `N/DURATION`")
+	flags.IntVar(&f.config.Work, "work", 8, "proof-of-work `bits` for a new key")
+	flags.BoolVar(&f.noSamples, "no-samples", false, "start with no posts")
+	flags.BoolVar(&f.json, "json", false, "print one line of JSON when the network is ready")
+	_ = cmd.MarkFlagDirname("dir") // fails only for an unknown flag
+	return cmd
+}
+
+func (f *upFlags) run(ctx context.Context, out, notes io.Writer) (err error) {
+	if err := errors.Join(checkAddress("api", f.api), f.config.Check()); err != nil {
+		return api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	if f.config.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if builtByGoRun(f.config.Binary) {
+		go stopWithParent(ctx, stop)
+	}
+	dir, cleanUp, err := f.prepareFolders(ctx)
+	if err != nil {
+		return err
+	}
+	defer cleanUp()
+
+	fmt.Fprintf(notes, "Starting %d peers...\n", f.config.Peers)
+	starting, started := context.WithTimeout(ctx, upTimeout)
+	defer started()
+	began := time.Now()
+	network, err := localnet.Start(starting, f.config)
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	ready := time.Since(began)
+	if !f.noSamples {
+		if err := network.PublishSamples(starting); err != nil {
+			return err
+		}
+	}
+	// This process serves the page, so that it outlives any peer that is killed from it.
+	own := network.Peers[0]
+	server, err := serve(dir, f.api, httpapi.Config{Peer: own.Client(), Routes: network.Routes()})
+	if err != nil {
+		return err
+	}
+	err = f.print(out, upReport{server.Client().PageURL(), dir, f.config.Dir, f.config.Peers, own.Address(), float64(ready.Milliseconds())})
+	if err == nil {
+		select {
+		case <-ctx.Done():
+		case <-server.Done():
+		}
+	}
+	fmt.Fprintln(notes, "Stopping.")
+	return errors.Join(err, server.Close())
+}
+
+// prepareFolders settles where the peers live, and returns the folder in which other commands
+// will look for the API.
+func (f *upFlags) prepareFolders(ctx context.Context) (dir string, cleanUp func(), err error) {
+	if dir = f.config.Dir; dir != "" {
+		if running, err := probe(ctx, dir); err == nil {
+			running.Close()
+			return "", nil, fmt.Errorf("%s is in use by a network or peer that is running", dir)
+		}
+		return dir, func() {}, os.MkdirAll(dir, 0o700)
+	}
+	if dir, err = upDir(); err != nil {
+		return "", nil, err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return "", nil, err
+	}
+	f.config.Dir, err = os.MkdirTemp("", "murmur-up-")
+	return dir, func() { os.RemoveAll(f.config.Dir) }, err
+}
+
+func (f *upFlags) print(out io.Writer, report upReport) error {
+	if f.json {
+		return printJSON(out, report)
+	}
+	program, flags := "murmur", ""
+	if builtByGoRun(f.config.Binary) {
+		program = "go run ./cmd/murmur"
+	}
+	if report.Dir == report.PeersDir {
+		flags = fmt.Sprintf(" --dir %q", report.Dir)
+	}
+	_, err := fmt.Fprintf(out, `%d peers were ready in %.1f s. Their folders and logs are in %s
+
+Search page: %s
+
+In another terminal, try:
+  %[5]s search%[6]s storm
+  %[5]s post%[6]s "Hello, #murmur"
+  %[5]s people%[6]s har
+
+Ctrl-C stops every peer.
+`, report.Peers, report.ReadyMS/1000, report.PeersDir, report.URL, program, flags)
+	return err
+}
+
+// builtByGoRun recognises the two places from which `go run` starts a program: its work folder
+// and its cache.
+func builtByGoRun(binary string) bool {
+	folder := filepath.Base(filepath.Dir(binary))
+	const cacheEntryLength = 64 + len("-d")
+	return (folder == "exe" && strings.Contains(binary, "go-build")) ||
+		(len(folder) == cacheEntryLength && strings.HasSuffix(folder, "-d"))
+}
+
+// stopWithParent is for `go run`, which passes no signal on to its program when it is killed.
+func stopWithParent(ctx context.Context, stop context.CancelFunc) {
+	defer stop()
+	for parent := os.Getppid(); os.Getppid() == parent; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(500 * time.Millisecond):
+		}
+	}
+}
