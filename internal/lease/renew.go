@@ -102,7 +102,7 @@ func (s State) Renew(self transport.ID, reports []Report, now time.Duration, des
 	}
 	slices.SortStableFunc(usable, func(a, b Report) int { return cmp.Compare(b.Asked, a.Asked) })
 
-	if group := newestQuorum(s.Named, usable, whole); group != nil {
+	if group := newestQuorum(s.Named, usable, whole); s.mayJoin(self, group) {
 		s.History = Founded(nil).History
 		s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
 		return s, true
@@ -111,10 +111,10 @@ func (s State) Renew(self transport.ID, reports []Report, now time.Duration, des
 		return s, false
 	}
 	group := newestQuorum(s.Named, usable, sinceReforming)
-	if group == nil {
+	if !s.mayJoin(self, group) {
 		return s, false
 	}
-	if !slices.ContainsFunc(group, func(r Report) bool { return r.From == self }) {
+	if group[0].From != self {
 		s.Owed = union(s.Owed, s.Open...)
 	}
 	for _, r := range group {
@@ -125,25 +125,38 @@ func (s State) Renew(self transport.ID, reports []Report, now time.Duration, des
 	return s, true
 }
 
+// mayJoin reports whether the peer may take a quorum's word. One that leaves the peer out has not
+// seen to the peer's own open sets, which others may yet start to use on its last report. So a
+// member of any set first waits for that report to expire.
+func (s *State) mayJoin(self transport.ID, group []Report) bool {
+	if group == nil {
+		return false
+	}
+	witness := s.Named.Has(self) || slices.ContainsFunc(s.Open, func(open Set) bool { return open.Has(self) })
+	return group[0].From == self || !witness || len(s.Open) == 0 || group[len(group)-1].Asked >= s.Since+Term
+}
+
 // Reform gives up on the open sets, so that writes can go on, and marks answers partial.
 // It needs reports from a majority of the named set.
 func (s State) Reform(self transport.ID, reports []Report, wall time.Time) (State, bool) {
-	present, owed := 0, union(s.Owed, s.Open...)
-	if s.Named.Has(self) {
-		present++
-	}
-	rooted := s.Rooted
+	group, owed, rooted := []Report{{From: self, History: s.History}}, union(s.Owed, s.Open...), s.Rooted
 	for _, r := range reports {
 		if s.Named.Has(r.From) && r.Asked >= s.Since {
-			present++
+			group = append(group, r)
 			owed, rooted = union(union(owed, r.Open...), r.Owed...), rooted || r.Rooted
 		}
+	}
+	present := len(group)
+	if !s.Named.Has(self) {
+		present--
 	}
 	if present < s.Named.Majority() {
 		return s, false
 	}
-	// The named set is owed too: its absent members may have saved writes under it.
-	s.Open, s.Owed, s.Rooted, s.Active = nil, union(owed, s.Named), rooted, true
+	if !witnessed(s.Named, s.Named, group, whole) {
+		owed = union(owed, s.Named)
+	}
+	s.Open, s.Owed, s.Rooted, s.Active = nil, owed, rooted, true
 	s.DoubtUntil = wall.Add(DoubtLasts).Unix()
 	s.bound()
 	return s, true
@@ -166,13 +179,17 @@ const (
 )
 
 // newestQuorum returns a quorum from the shortest prefix of reports that holds one, in their order.
+// It prefers one with the first report, which is the peer's own.
 func newestQuorum(named Set, reports []Report, in scope) []Report {
+	var without []Report
 	for n := named.Majority(); n <= len(reports); n++ {
-		if group := quorum(named, reports[:n], in); group != nil {
+		if group := quorum(named, reports[:n], in); group != nil && group[0].From == reports[0].From {
 			return group
+		} else if without == nil {
+			without = group
 		}
 	}
-	return nil
+	return without
 }
 
 // quorum finds the greatest group in which every set that a member needs has enough witnesses.
@@ -217,4 +234,10 @@ func witnessed(s, named Set, group []Report, in scope) bool {
 		}
 	}
 	return len(s) > 0 && (steady >= s.Majority() || present == len(s))
+}
+
+// Equal reports whether two histories say the same.
+func (h *History) Equal(other *History) bool {
+	return h.Rooted == other.Rooted && h.DoubtUntil == other.DoubtUntil && h.Proven == other.Proven && h.Active == other.Active &&
+		slices.EqualFunc(h.Open, other.Open, Set.Same) && slices.EqualFunc(h.Owed, other.Owed, Set.Same)
 }

@@ -100,3 +100,16 @@ func SlotID(slot Slot, sum Sum) ID {
 	copy(id[12:], sum[:])
 	return id
 }
+
+// Slot returns the slot in the ID of a claim.
+func (id ID) Slot() Slot { return Slot{Period: id.Order(), Number: binary.BigEndian.Uint32(id[8:])} }
+
+// Next returns the ID just above this one, which must not be the greatest.
+func (id ID) Next() ID {
+	for i := len(id) - 1; i >= 0; i-- {
+		if id[i]++; id[i] != 0 {
+			break
+		}
+	}
+	return id
+}

@@ -154,6 +154,11 @@ func SumOf(raw []byte) Sum {
 // Signature is the author's signature of Signed.
 func (r *Record) Signature() []byte { return r.Raw[:signatureSize:signatureSize] }
 
+// Unsigned returns the encoded record with its signature blanked.
+func (r *Record) Unsigned() []byte {
+	return append(make([]byte, signatureSize, len(r.Raw)), r.Raw[signatureSize:]...)
+}
+
 // Signed returns the bytes that the author signed for a network.
 func (r *Record) Signed(network [16]byte) []byte { return signedBytes(network, r.Raw) }
 
@@ -165,7 +170,7 @@ func signedBytes(network [16]byte, raw []byte) []byte {
 
 // Claimed returns the slot that a claim takes, and the sum of the record that it takes it for.
 func (r *Record) Claimed() (Slot, Sum) {
-	return Slot{Period: r.ID.Order(), Number: binary.BigEndian.Uint32(r.ID[8:])}, Sum(r.ID[12:28])
+	return r.ID.Slot(), Sum(r.ID[12:28])
 }
 
 // Supersedes reports whether r wins over another version with the same ID. It is a strict total

@@ -1,0 +1,44 @@
+// Package node assembles a peer from its mechanisms. It is handed its packet connection, store,
+// clock and random source, so that many peers can run in one process and in virtual time.
+package node
+
+import (
+	"io"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// Config describes a peer. Only Store and Conn are required, and the peer closes both.
+type Config struct {
+	Store     store.Store
+	Conn      transport.PacketConn
+	Join      []netip.AddrPort
+	Advertise netip.AddrPort
+
+	// Rate, Period and Work are the rules of a network that this peer founds. A joiner checks
+	// those that are set against its network's.
+	Rate   int
+	Period time.Duration
+	Work   *int
+
+	ClientOnly          bool
+	UploadBitsPerSecond int
+
+	Rand io.Reader
+	Wall func() time.Time
+	Log  *slog.Logger
+
+	// Intercept wraps every request that the peer serves.
+	Intercept transport.Interceptor
+	// TuneTransport may adjust the endpoint before it starts.
+	TuneTransport func(*transport.Config)
+	// Verify stands in for network.Verify, so that peers in virtual time can share its results.
+	Verify func(key, message, signature []byte) bool
+}
+
+var _ api.Peer = (*Node)(nil)

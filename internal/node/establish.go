@@ -1,0 +1,170 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/replica"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// selfKey holds the peer's key beside its data, so that a peer that has lost the one is a stranger to the other.
+const selfKey = "node/self"
+
+// self is what makes a store one peer of one network.
+type self struct {
+	key     ed25519.PrivateKey
+	rules   network.Rules
+	founder bool
+}
+
+type savedSelf struct {
+	_       struct{} `cbor:",toarray"`
+	Seed    [ed25519.SeedSize]byte
+	Rules   []byte
+	Founder bool
+}
+
+func (s self) put(w store.Writer) error {
+	encoded, err := cbor.Marshal(savedSelf{Seed: [ed25519.SeedSize]byte(s.key.Seed()), Rules: s.rules.Encode(), Founder: s.founder})
+	if err != nil {
+		return err
+	}
+	return w.Put(store.Meta, []byte(selfKey), encoded)
+}
+
+func loadSelf(st store.Store) (s self, found bool, err error) {
+	err = st.View(func(tx store.Reader) error {
+		encoded := tx.Get(store.Meta, []byte(selfKey))
+		if found = encoded != nil; !found {
+			return nil
+		}
+		var saved savedSelf
+		err := cbor.Unmarshal(encoded, &saved)
+		if err == nil {
+			s.key, s.founder = ed25519.NewKeyFromSeed(saved.Seed[:]), saved.Founder
+			s.rules, err = network.Decode(saved.Rules)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: the peer's key and rules: %w", store.ErrDamaged, err)
+		}
+		return nil
+	})
+	return s, found, err
+}
+
+// establish loads the peer, or makes a new one that founds or joins a network.
+func establish(ctx context.Context, cfg *Config) (s self, isNew bool, err error) {
+	s, found, err := loadSelf(cfg.Store)
+	if err != nil || found {
+		return s, false, cmp.Or(err, agree(cfg, s.rules))
+	}
+	if s.founder = len(cfg.Join) == 0; s.founder {
+		s.rules, err = foundingRules(cfg)
+	} else if s.rules, err = askRules(ctx, cfg); err == nil {
+		err = agree(cfg, s.rules)
+	}
+	if err == nil {
+		s.key, err = network.NewKey(ctx, cfg.Rand, s.rules.Work)
+	}
+	if err != nil {
+		return s, false, err
+	}
+	return s, true, cfg.Store.Update(func(w store.Writer) error {
+		if err := s.put(w); err != nil || !s.founder {
+			return err
+		}
+		return replica.MarkFounded(w)
+	})
+}
+
+func foundingRules(cfg *Config) (network.Rules, error) {
+	rules := network.Rules{
+		Rate: cmp.Or(cfg.Rate, network.DefaultRate), Period: cmp.Or(cfg.Period, network.DefaultPeriod),
+		Work: *cmp.Or(cfg.Work, new(network.DefaultWork)), Public: foundedInPublic(cfg),
+	}
+	if cfg.ClientOnly {
+		return rules, api.Errorf(api.ErrInvalid, "a client-only peer cannot found a network; give it a peer to join")
+	}
+	if err := rules.Check(); err != nil {
+		return rules, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	_, err := io.ReadFull(cfg.Rand, rules.Nonce[:])
+	return rules, err
+}
+
+// foundedInPublic reports whether the founder has an address that the whole internet can reach.
+func foundedInPublic(cfg *Config) bool {
+	addr := cmp.Or(cfg.Advertise, localAddr(cfg.Conn)).Addr()
+	if !addr.IsUnspecified() {
+		return network.IsPublic(addr)
+	}
+	own, _ := net.InterfaceAddrs() // a machine that cannot list its addresses counts as private
+	return slices.ContainsFunc(own, func(a net.Addr) bool {
+		prefix, err := netip.ParsePrefix(a.String())
+		return err == nil && prefix.Addr().Is4() && network.IsPublic(prefix.Addr())
+	})
+}
+
+func askRules(ctx context.Context, cfg *Config) (network.Rules, error) {
+	slow := time.AfterFunc(3*time.Second, func() {
+		cfg.Log.Warn("no peer to join has answered yet; check the address, and that its UDP port is open", "join", cfg.Join)
+	})
+	defer slow.Stop()
+	welcome, err := transport.Hello(ctx, cfg.Conn, cfg.Join...)
+	if err != nil {
+		return network.Rules{}, fmt.Errorf("joining %v: %w", cfg.Join, err)
+	}
+	return network.Decode(welcome.Greeting)
+}
+
+// agree checks the rules that the caller set against the network's.
+func agree(cfg *Config, rules network.Rules) error {
+	if cfg.Rate != 0 && (cfg.Rate != rules.Rate || cfg.Period != rules.Period) {
+		return api.Errorf(api.ErrInvalid, "the rate %d/%s disagrees with the network's, which is %d/%s", cfg.Rate, cfg.Period, rules.Rate, rules.Period)
+	}
+	if cfg.Work != nil && *cfg.Work != rules.Work {
+		return api.Errorf(api.ErrInvalid, "the work of %d bits disagrees with the network's, which is %d", *cfg.Work, rules.Work)
+	}
+	return nil
+}
+
+// Prepared describes a peer of a network that starts from written stores instead of by joining.
+type Prepared struct {
+	Rules  network.Rules
+	Key    ed25519.PrivateKey
+	Addr   netip.AddrPort
+	Roster *overlay.Roster
+	// Member says that the peer is on the roster. Its store must then get every entry for which it
+	// is a replica or standby.
+	Member bool
+	Rand   *rand.Rand
+	// RTT, if set, gives the round trip to a member.
+	RTT func(transport.Peer) time.Duration
+}
+
+// Prepare writes everything but the postings that a peer would hold after joining and catching up.
+func Prepare(st store.Store, p Prepared) error {
+	return st.Update(func(w store.Writer) error {
+		peer := transport.Peer{ID: transport.ID(p.Key[ed25519.SeedSize:]), Addr: p.Addr}
+		err := cmp.Or(self{key: p.Key, rules: p.Rules}.put(w), overlay.Prepare(w, p.Roster, peer, p.Rand, p.RTT))
+		if err != nil || !p.Member {
+			return err
+		}
+		return replica.MarkFounded(w)
+	})
+}

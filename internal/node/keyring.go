@@ -1,0 +1,145 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+const secretPrefix = "murmur1-"
+
+var identityName = regexp.MustCompile(`^[\p{L}\p{N}_][\p{L}\p{M}\p{N}_.-]{0,63}$`)
+
+// SecretOf returns the form in which an identity moves between devices. A checksum catches a slip in copying it.
+func SecretOf(key ed25519.PrivateKey) string {
+	sum := crc32.ChecksumIEEE(key.Seed())
+	return secretPrefix + base64.RawURLEncoding.EncodeToString(append(key.Seed(), byte(sum>>16), byte(sum>>8), byte(sum), byte(sum>>24)))
+}
+
+func parseSecret(secret string) (ed25519.PrivateKey, error) {
+	secret = strings.TrimSpace(secret)
+	raw, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(secret, secretPrefix))
+	if err == nil && len(raw) > ed25519.SeedSize {
+		if key := ed25519.NewKeyFromSeed(raw[:ed25519.SeedSize]); SecretOf(key) == secret {
+			return key, nil
+		}
+	}
+	return nil, api.Errorf(api.ErrInvalid, "that is not a whole secret; one starts with %q and has 56 characters", secretPrefix)
+}
+
+// keyring is the identities on this peer.
+type keyring struct {
+	store store.Store
+	rules network.Rules
+	rand  io.Reader
+
+	mu     sync.Mutex
+	names  map[string]posting.Key
+	signer map[posting.Key]posting.Signer
+}
+
+func loadKeyring(st store.Store, rules network.Rules, rand io.Reader) (*keyring, error) {
+	k := &keyring{store: st, rules: rules, rand: rand, names: map[string]posting.Key{}, signer: map[posting.Key]posting.Signer{}}
+	return k, st.View(func(tx store.Reader) (err error) {
+		tx.Ascend(store.Identities, nil, nil, func(name, seed []byte) bool {
+			if len(seed) != ed25519.SeedSize {
+				err = fmt.Errorf("%w: the identity %q", store.ErrDamaged, name)
+				return false
+			}
+			k.remember(string(name), ed25519.NewKeyFromSeed(seed))
+			return true
+		})
+		return err
+	})
+}
+
+func (k *keyring) remember(name string, secret ed25519.PrivateKey) posting.Signer {
+	signer := posting.Signer{Network: k.rules.ID(), Secret: secret}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.names[name], k.signer[signer.Key()] = signer.Key(), signer
+	return signer
+}
+
+func (k *keyring) byKey(key posting.Key) (posting.Signer, bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	signer, ok := k.signer[key]
+	return signer, ok
+}
+
+// named returns an identity. The default one is made on first use.
+func (k *keyring) named(ctx context.Context, name string) (posting.Signer, error) {
+	if name == "" {
+		name = api.DefaultIdentity
+	}
+	k.mu.Lock()
+	signer, ok := k.signer[k.names[name]]
+	k.mu.Unlock()
+	switch {
+	case ok:
+		return signer, nil
+	case name != api.DefaultIdentity:
+		return signer, api.Errorf(api.ErrNotFound, "this peer has no identity named %q", name)
+	}
+	signer, err := k.create(ctx, name, "")
+	if errors.Is(err, api.ErrExists) {
+		return signer, nil // another request made it meanwhile
+	}
+	return signer, err
+}
+
+// create adds an identity. With ErrExists it returns the one that has the name.
+func (k *keyring) create(ctx context.Context, name, secret string) (signer posting.Signer, err error) {
+	if !identityName.MatchString(name) {
+		return signer, api.Errorf(api.ErrInvalid, "an identity's name is 1 to 64 letters, digits, dots, hyphens or underscores")
+	}
+	var key ed25519.PrivateKey
+	if secret == "" {
+		key, err = network.NewKey(ctx, k.rand, k.rules.Work)
+	} else if key, err = parseSecret(secret); err == nil && !network.HasWork(key[ed25519.SeedSize:], k.rules.Work) {
+		err = api.Errorf(api.ErrInvalid, "the identity lacks the %d bits of work that this network asks of a key", k.rules.Work)
+	}
+	if err != nil {
+		return signer, err
+	}
+	var clash error
+	err = k.store.Update(func(w store.Writer) error {
+		seed := w.Get(store.Identities, []byte(name))
+		if seed == nil {
+			return w.Put(store.Identities, []byte(name), key.Seed())
+		}
+		if held := ed25519.NewKeyFromSeed(seed); !held.Equal(key) {
+			key, clash = held, api.Errorf(api.ErrExists, "this peer already has an identity named %q", name)
+		}
+		return nil
+	})
+	if err != nil {
+		return signer, err
+	}
+	return k.remember(name, key), clash
+}
+
+func (k *keyring) list() []api.Identity {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	identities := []api.Identity{}
+	for _, name := range slices.Sorted(maps.Keys(k.names)) {
+		identities = append(identities, api.Identity{Name: name, Key: k.names[name].String()})
+	}
+	return identities
+}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// mutedKeys mirrors the store's table of them.
+type mutedKeys struct{ keys sync.Map }
+
+func (m *mutedKeys) load(st store.Store) error {
+	return st.View(func(tx store.Reader) error {
+		tx.Ascend(store.Muted, nil, nil, func(k, _ []byte) bool {
+			if len(k) == len(posting.Key{}) {
+				m.keys.Store(posting.Key(k), nil)
+			}
+			return true
+		})
+		return nil
+	})
+}
+
+func (m *mutedKeys) has(key posting.Key) bool {
+	_, muted := m.keys.Load(key)
+	return muted
+}
+
+// SetMuted hides or shows a key's posts and profile in this peer's searches.
+func (n *Node) SetMuted(_ context.Context, hexKey string, muted bool) error {
+	key, err := parseKey(hexKey)
+	if err != nil {
+		return err
+	}
+	err = n.cfg.Store.Update(func(w store.Writer) error {
+		if muted {
+			return w.Put(store.Muted, key[:], nil)
+		}
+		return w.Delete(store.Muted, key[:])
+	})
+	if err == nil && muted {
+		n.muted.keys.Store(key, nil)
+	} else if err == nil {
+		n.muted.keys.Delete(key)
+	}
+	return explained(err)
+}
+
+// Muted lists the muted keys.
+func (n *Node) Muted(context.Context) ([]string, error) {
+	keys := []string{}
+	for key := range n.muted.keys.Range {
+		keys = append(keys, key.(posting.Key).String())
+	}
+	slices.Sort(keys)
+	return keys, nil
+}

@@ -1,0 +1,206 @@
+package node
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/clock"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/publish"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/replica"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/search"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// Node is a running peer.
+type Node struct {
+	cfg     Config
+	rules   network.Rules
+	started time.Time
+	clock   *clock.Clock
+
+	client    quorum.Client
+	reader    *search.Reader
+	publisher *publish.Publisher
+	// replica is nil on a client-only peer.
+	replica *replica.Replica
+
+	keyring *keyring
+	muted   mutedKeys
+	// lastVersion keeps apart the profiles that are signed here at the same moment.
+	lastVersion atomic.Uint64
+	readiness   readiness
+
+	close func() error
+}
+
+// Start runs a peer until Close. A new peer that joins waits, for as long as ctx lasts, until a
+// seed has told it the network's rules. Start closes the store and the connection if it fails.
+func Start(ctx context.Context, cfg Config) (*Node, error) {
+	if cfg.Rand == nil {
+		cfg.Rand = crand.Reader
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	if cfg.Verify == nil {
+		cfg.Verify = network.Verify
+	}
+	cfg.Rand = &lockedReader{r: cfg.Rand}
+	n := &Node{cfg: cfg, started: time.Now(), clock: clock.New(cfg.Wall)}
+	n.close = sync.OnceValue(n.stop)
+	if err := n.start(ctx); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	return n, nil
+}
+
+func (n *Node) start(ctx context.Context) error {
+	cfg := &n.cfg
+	self, isNew, err := establish(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	n.rules = self.rules
+	if n.keyring, err = loadKeyring(cfg.Store, n.rules, cfg.Rand); err != nil {
+		return err
+	}
+	if err := n.muted.load(cfg.Store); err != nil {
+		return err
+	}
+	var seeds [2][32]byte
+	for i := range seeds {
+		if _, err := io.ReadFull(cfg.Rand, seeds[i][:]); err != nil {
+			return err
+		}
+	}
+	shared := rand.New(&lockedSource{source: rand.NewChaCha8(seeds[0])})
+	verifier := &posting.Verifier{Network: n.rules.ID(), Work: n.rules.Work, Now: n.clock.Now, Signature: cfg.Verify}
+
+	endpoint := transport.Config{
+		Conn: cfg.Conn, Key: self.key, Network: n.rules.ID(), Greeting: n.rules.Encode(),
+		UploadBitsPerSecond: cfg.UploadBitsPerSecond, Log: cfg.Log, Intercept: cfg.Intercept,
+	}
+	if cfg.TuneTransport != nil {
+		cfg.TuneTransport(&endpoint)
+	}
+	if n.client.Endpoint, err = transport.New(endpoint); err != nil {
+		return err
+	}
+	n.reader = search.New(search.Config{Client: &n.client, Store: cfg.Store, Verifier: verifier, Rand: shared, Muted: n.muted.has})
+	assembled := make(chan struct{})
+	defer close(assembled)
+	n.client.Overlay, err = overlay.New(overlay.Config{
+		Endpoint: n.client.Endpoint, Key: self.key, Rules: n.rules, Store: cfg.Store, Clock: n.clock,
+		Rand: rand.New(rand.NewChaCha8(seeds[1])), Log: cfg.Log, Verify: cfg.Verify,
+		Seeds: cfg.Join, Advertise: cfg.Advertise, Founder: self.founder, ClientOnly: cfg.ClientOnly,
+		OnRoute: func(from transport.Peer, pos ring.Position, note []byte) ([]byte, bool) {
+			<-assembled // advice needs the overlay that is asking for it
+			return n.reader.Advise(from, pos, note)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	n.publisher = publish.Start(publish.Config{
+		Client: &n.client, Rules: n.rules, Store: cfg.Store, Verifier: verifier, Log: cfg.Log, Rand: shared,
+		Signer: n.keyring.byKey, See: n.reader.See,
+	})
+	if cfg.ClientOnly {
+		return nil
+	}
+	n.reader.Serve()
+	n.replica, err = replica.Start(replica.Config{
+		Client: &n.client, Key: self.key, Rules: n.rules, Store: cfg.Store, Clock: n.clock, Verifier: verifier,
+		Log: cfg.Log, Rand: shared, NewPeer: isNew, Courier: n.publisher, Find: n.reader.Find, Sample: n.reader.Sample.Add,
+	})
+	return err
+}
+
+// Close stops the peer and waits for all of its work. It may be repeated.
+func (n *Node) Close() error { return n.close() }
+
+func (n *Node) stop() error {
+	var errs []error
+	if n.client.Endpoint != nil {
+		errs = append(errs, n.client.Endpoint.Close())
+	} else {
+		errs = append(errs, n.cfg.Conn.Close())
+	}
+	if n.replica != nil {
+		n.replica.Close()
+	}
+	if n.publisher != nil {
+		n.publisher.Close()
+	}
+	if n.client.Overlay != nil {
+		errs = append(errs, n.client.Overlay.Close())
+	}
+	if n.reader != nil {
+		n.reader.Close()
+	}
+	return errors.Join(append(errs, n.cfg.Store.Close())...)
+}
+
+// Addr is the address of the peer's socket.
+func (n *Node) Addr() netip.AddrPort { return localAddr(n.cfg.Conn) }
+
+func localAddr(conn transport.PacketConn) netip.AddrPort {
+	addr, _ := netip.ParseAddrPort(conn.LocalAddr().String()) // a packet connection's address has this form
+	return addr
+}
+
+// Rules are those of the peer's network.
+func (n *Node) Rules() network.Rules { return n.rules }
+
+// Client gives the peer's endpoint and overlay, for tools that measure it or act in its name.
+func (n *Node) Client() *quorum.Client { return &n.client }
+
+// Stats returns the transport's counters.
+func (n *Node) Stats() transport.Stats { return n.client.Endpoint.Stats() }
+
+// Serving returns the replicas that the peer names for a position, and whether it is one that answers now.
+func (n *Node) Serving(at ring.Position) (replicas []transport.ID, ok bool) {
+	if n.replica == nil {
+		return nil, false
+	}
+	role := n.replica.RoleAt(at)
+	for _, peer := range role.Set {
+		replicas = append(replicas, peer.ID)
+	}
+	return replicas, role.Reads
+}
+
+type lockedSource struct {
+	mu     sync.Mutex
+	source rand.Source
+}
+
+func (s *lockedSource) Uint64() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.source.Uint64()
+}
+
+type lockedReader struct {
+	mu sync.Mutex
+	r  io.Reader
+}
+
+func (l *lockedReader) Read(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.r.Read(p)
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/replica"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const (
+	// A peer that has joined can search and publish. It waits this long to say so if it is about to
+	// store as well, because in a new network the first posts need it as a replica.
+	storingPatience = 4 * time.Second
+	noticeableSkew  = 2 * time.Second
+)
+
+// readiness stays true once it has been.
+type readiness struct {
+	mu     sync.Mutex
+	joined time.Time
+	ready  bool
+}
+
+func (r *readiness) update(joined, settled bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if joined && r.joined.IsZero() {
+		r.joined = time.Now()
+	}
+	r.ready = r.ready || joined && (settled || time.Since(r.joined) > storingPatience)
+	return r.ready && joined
+}
+
+// Status returns the peer's account of itself.
+func (n *Node) Status(context.Context) (api.Status, error) {
+	o, stats := n.client.Overlay, n.Stats()
+	self, mayStore := o.Self()
+	var health replica.Health
+	role := api.Client
+	if n.replica != nil && mayStore {
+		if health, role = n.replica.Health(), api.CatchingUp; health.Serving && o.IsMember() {
+			role = api.Storing
+		}
+	}
+	status := api.Status{
+		Peer:     n.client.Endpoint.ID().String(),
+		Ready:    n.readiness.update(o.Joined(), n.replica == nil || role == api.Storing),
+		Postings: n.cfg.Store.Count(store.Postings),
+		BytesSent: api.BytesSent{
+			Search: stats.BytesSent[transport.Search], Publish: stats.BytesSent[transport.Publish],
+			Repair: stats.BytesSent[transport.Repair], Membership: stats.BytesSent[transport.Membership],
+		},
+		Network: fmt.Sprintf("%x", n.rules.ID()), Rate: fmt.Sprintf("%d/%s", n.rules.Rate, n.rules.Period), Work: n.rules.Work,
+		Role: role, Position: float64(self.Pos) / math.Exp2(64), Neighbours: o.Sizes().Members,
+		Outbox: n.cfg.Store.Count(store.Outbox), StoreBytes: n.cfg.Store.Bytes(),
+		Problems: n.problems(role, health),
+	}
+	for _, dropped := range stats.Drops {
+		status.Dropped += dropped
+	}
+	// Late replies to calls that already had their quorum are routine.
+	status.Dropped -= stats.Drops[transport.DropLate]
+	return status, nil
+}
+
+func (n *Node) problems(role api.Role, health replica.Health) []api.Problem {
+	o, problems := n.client.Overlay, []api.Problem{}
+	report := func(wrong bool, code, message, advice string) {
+		if wrong {
+			problems = append(problems, api.Problem{Code: code, Message: message, Advice: advice})
+		}
+	}
+	joined, standing, skew := o.Joined(), o.Standing(), n.clock.Skew()
+	report(!joined, "not_joined", "No other peer of the network has answered.",
+		"Check the connection, or restart with --join and the address of a running peer.")
+	report(joined && n.replica != nil && role == api.Client && time.Since(n.started) > storingPatience, "not_reachable",
+		"Other peers cannot reach this one, so it stores no shards. It can still search and publish.",
+		"Forward its UDP port and set --advertise, or run it with --client-only.")
+	report(role != api.Client && standing == overlay.CutOff, "cut_off", "Most of the network does not answer, so this peer serves nothing.",
+		"Check the connection. It resumes by itself.")
+	report(role == api.CatchingUp && standing != overlay.CutOff, "catching_up", "The peer is copying its shards from its neighbours.",
+		"Wait. It can already search and publish.")
+	report(health.Doubtful, "replicas_lost", "Too many peers were lost at once, so this peer's answers are marked partial.",
+		"Bring the lost peers back. Otherwise the mark lapses after a day.")
+	report(role == api.Storing && o.Sizes().Members < 3, "too_few_peers", "The network has fewer than three storing peers, so posts stay pending.",
+		"Start more peers with --join.")
+	report(health.DiskFull, "disk_full", "The disk is full, so the peer takes no new postings.", "Free some space, or raise its disk limit.")
+	report(skew.Abs() > noticeableSkew, "clock_wrong", fmt.Sprintf("This device's clock is %s off the network's, which the peer uses instead.", skew.Abs().Round(time.Second)),
+		"Turn on automatic time.")
+	return problems
+}

@@ -1,0 +1,202 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	// disagreementPause is the wait before asking again replicas that are between two states.
+	disagreementPause = 200 * time.Millisecond
+	// maxSlotTries bounds the slots that one attempt goes through.
+	maxSlotTries = 8
+)
+
+var errBadRuling = errors.New("a replica's ruling lacks its proof")
+
+// ruled is the outcome of asking an author's replicas. One of admission, superseding and err is set.
+type ruled struct {
+	admission *wire.Admission
+	// post is the one that an admitted tombstone deletes, if a replica still had it.
+	post        *posting.Record
+	superseding *posting.Record
+	err         error
+	// taken goes with errAgain, and says to try another slot, from vacant on.
+	taken  bool
+	vacant uint32
+}
+
+type ruling = quorum.Answer[wire.Ruling]
+
+// admit asks the author's replicas to let a record in, claiming a slot for it if it is this peer's own.
+func (j *job) admit(record *posting.Record) (r ruled) {
+	signer, own := j.Signer(record.Author)
+	// A record that we are only passing on is already on its author's shard.
+	own = own && j.Pause == 0 && record.Kind != posting.Tombstone && (record.Kind == posting.Post || record.Sum == j.record.Sum)
+	for range maxSlotTries {
+		now := j.Verifier.Now()
+		period := wire.PeriodAt(now, j.Rules.Period)
+		var claim *posting.Record
+		if own {
+			if j.Slot.Period != period || r.taken {
+				if j.Slot = j.slots.pickFrom(record.Author, period, r.vacant); j.save() != nil {
+					return ruled{err: errAgain}
+				}
+			}
+			if j.Slot.Number != noSlot {
+				claim, _ = signer.Claim(j.Slot, record.Sum) // a claim is always well-formed
+			}
+		}
+		r = j.askAuthor(record, period, claim)
+		switch {
+		case r.admission != nil && r.admission.Slot.Number == wire.FreeSlot && claim != nil && !j.Admitted:
+			j.slots.release(record.Author, j.Slot)
+		case own && errors.Is(r.err, errNoSuchPost):
+			r.err = &api.RateLimitError{RetryAfter: max(wire.PeriodEnd(period, j.Rules.Period).Sub(j.Verifier.Now()), time.Millisecond)}
+		}
+		if !r.taken {
+			return r
+		}
+	}
+	return r
+}
+
+// askAuthor runs one round. errNoSuchPost means that a quorum has neither a slot nor a free admission for the record.
+func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Record) ruled {
+	request := wire.Admit{Record: record.Unsigned(), Period: period}
+	if record.Kind == posting.Tombstone {
+		request.Record = record.Raw
+	}
+	if claim != nil {
+		request.Claim = claim.Raw
+	}
+	var check atomic.Bool
+	method := wire.AdmitMethod
+	method.ReplyBytes = 600
+	round := quorum.Begin(j.ctx, j.Client, shard.Author(record.Author, shard.Claims).Home, overlay.RouteOptions{Class: transport.Publish},
+		func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Ruling], error) {
+			request := request
+			request.Check = check.Load()
+			reply, err := quorum.Call(j.Client, method, request)(ctx, to)
+			if err == nil && reply.Serving && !j.proven(&reply.Body, to.ID, record, period, claim) {
+				j.Overlay.Distrust(to.ID)
+				return wire.Reply[wire.Ruling]{}, errBadRuling
+			}
+			return reply, err
+		})
+	defer round.Close()
+
+	var enough time.Time
+	for round.Next() {
+		answers := round.Answers()
+		if r, decided := decide(answers, record, period, claim); decided {
+			return r
+		}
+		if len(answers) < ring.Quorum {
+			continue
+		}
+		if wire.PeriodAt(j.Verifier.Now(), j.Rules.Period) != period {
+			break
+		}
+		if enough.IsZero() {
+			enough = time.Now().Add(j.Endpoint.TypicalRTT() * 3 / 2)
+			round.WakeAt(enough)
+		}
+		if round.Waiting() && time.Now().Before(enough) {
+			continue
+		}
+		// The rest are slow, so go on with those that have answered.
+		if i := slices.IndexFunc(answers, says(wire.Taken, wire.Full)); i >= 0 {
+			return ruled{err: errAgain, taken: true, vacant: answers[i].Body.Vacant}
+		}
+		if len(quorum.Agreeing(answers, says(wire.Signed, wire.SignedChecked))) >= ring.Quorum && !check.Swap(true) {
+			round.Again(0, says(wire.Signed))
+		} else {
+			round.Again(disagreementPause, func(ruling) bool { return true })
+		}
+	}
+	return ruled{err: errAgain}
+}
+
+func says(verdicts ...wire.Verdict) func(ruling) bool {
+	return func(a ruling) bool { return slices.Contains(verdicts, a.Body.Verdict) }
+}
+
+// admissionFor returns the empty admission whose message a verdict's signature covers, or nil.
+func admissionFor(verdict wire.Verdict, period uint64, claim *posting.Record) *wire.Admission {
+	switch {
+	case verdict == wire.SignedFree:
+		return &wire.Admission{Slot: posting.Slot{Period: period, Number: wire.FreeSlot}, Checked: true}
+	case claim != nil && (verdict == wire.Signed || verdict == wire.SignedChecked):
+		return &wire.Admission{Slot: claim.ID.Slot(), Checked: verdict == wire.SignedChecked}
+	}
+	return nil
+}
+
+// proven checks the signature or record that a ruling rests on, so that no replica's bare word burns a slot.
+func (j *job) proven(r *wire.Ruling, from transport.ID, record *posting.Record, period uint64, claim *posting.Record) bool {
+	switch r.Verdict {
+	case wire.Signed, wire.SignedChecked, wire.SignedFree:
+		a := admissionFor(r.Verdict, period, claim)
+		if a == nil || !j.Verifier.Signature(from[:], a.Message(j.Verifier.Network, record), r.Signature) {
+			return false
+		}
+		if len(r.Other) == 0 {
+			return true
+		}
+		post, err := j.Verifier.Open(r.Other)
+		return err == nil && post.Kind == posting.Post && post.ID == record.ID
+	case wire.Taken, wire.Full:
+		return claim != nil && j.Verifier.Rivals(claim, r.Other)
+	case wire.Superseded:
+		later, err := j.Verifier.Open(r.Other)
+		return err == nil && later.ID == record.ID && later.Author == record.Author && later.Kind != posting.Claim && later.Supersedes(record)
+	}
+	return true
+}
+
+// decide returns the outcome of proven rulings, if they make one.
+func decide(answers []ruling, record *posting.Record, period uint64, claim *posting.Record) (r ruled, decided bool) {
+	for _, a := range answers {
+		other, err := posting.Parse(a.Body.Other)
+		switch {
+		case err != nil:
+		case a.Body.Verdict == wire.Superseded:
+			return ruled{superseding: other}, true
+		case a.Body.Verdict == wire.SignedFree && record.Kind == posting.Tombstone:
+			r.post = other
+		}
+	}
+	for _, verdict := range []wire.Verdict{wire.SignedFree, wire.Signed, wire.SignedChecked} {
+		admission, signers := admissionFor(verdict, period, claim), quorum.Agreeing(answers, says(verdict))
+		if admission != nil && len(signers) >= admission.Needs() {
+			for _, a := range signers[:admission.Needs()] {
+				admission.Signers, admission.Signatures = append(admission.Signers, a.From), append(admission.Signatures, a.Body.Signature)
+			}
+			r.admission = admission
+			return r, true
+		}
+	}
+	switch {
+	case slices.ContainsFunc(answers, says(wire.SignedFree)):
+		// The others will have the record in a moment.
+	case quorum.Count(answers, says(wire.Full, wire.Unknown)) >= ring.Quorum,
+		record.Kind != posting.Tombstone && claim == nil && quorum.Count(answers, says(wire.Unknown, wire.Doubtful)) >= ring.Quorum:
+		return ruled{err: errNoSuchPost}, true
+	case quorum.Count(answers, says(wire.Taken, wire.Full)) >= ring.Quorum:
+		return ruled{err: errAgain, taken: true, vacant: answers[slices.IndexFunc(answers, says(wire.Taken))].Body.Vacant}, true
+	}
+	return ruled{}, false
+}

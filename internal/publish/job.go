@@ -1,0 +1,226 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	firstPause = 50 * time.Millisecond
+	maxPause   = 4 * time.Second
+	// dutyLasts bounds a duty that the author's replicas no longer recognise.
+	dutyLasts = 10 * time.Minute
+)
+
+var (
+	errNoSuchPost = api.Errorf(api.ErrNotFound, "the author has no post with this id")
+	// errAgain is any failure that a later attempt may get past.
+	errAgain = errors.New("not yet")
+)
+
+// job carries out one task. One goroutine runs it.
+type job struct {
+	*Publisher
+	task
+	key []byte
+	// record is the one that was submitted. task.Record moves on if that is superseded.
+	record *posting.Record
+
+	ctx  context.Context
+	stop context.CancelFunc
+	// halted is set, under Publisher.mu, when a tombstone is about to replace the task.
+	halted bool
+	// lingering are the rounds that go on offering a saved record to the other replicas.
+	lingering sync.WaitGroup
+
+	// stored is closed once the task is on disk, or storeErr says why not.
+	stored   chan struct{}
+	storeErr error
+	// done is closed when the job has ended, with state and err.
+	done  chan struct{}
+	state api.State
+	err   error
+
+	admission *wire.Admission
+	// progress is guarded by Publisher.mu.
+	progress []*delivery
+}
+
+// await returns how the job ended, or Pending if it has not within the patience.
+func (j *job) await(ctx context.Context, patience time.Duration) (api.State, error) {
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	select {
+	case <-j.done:
+		return j.state, j.err
+	case <-timer.C:
+		return api.Pending, nil
+	case <-ctx.Done():
+		return api.Pending, ctx.Err()
+	}
+}
+
+func (j *job) run() {
+	j.state = api.Pending
+	start := time.Now()
+	for pause := j.Pause; quorum.Sleep(j.ctx, pause); pause = min(max(2*pause, firstPause), maxPause) {
+		err := j.attempt()
+		var limited *api.RateLimitError
+		switch {
+		case errors.Is(err, errNoSuchPost) && j.Pause > 0 && time.Since(start) < dutyLasts:
+			continue
+		case errors.As(err, &limited) && j.Admitted:
+			continue // it is on some shards, so it cannot be refused now; the next period has room
+		case err != nil && !errors.Is(err, errNoSuchPost) && limited == nil:
+			continue
+		}
+		if storeErr := j.finish(err); storeErr != nil {
+			j.Log.Warn("cannot record the end of a write", "error", storeErr)
+			continue
+		}
+		if j.err = err; err == nil {
+			j.state = api.Saved
+		}
+		return
+	}
+}
+
+// attempt gets an admission if there is none, and writes to every shard that still lacks the record.
+func (j *job) attempt() error {
+	record, err := posting.Parse(j.Record)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(j.ctx)
+	defer cancel()
+	deliveries := j.plan(record)
+	if j.admission == nil || !j.current(j.admission) {
+		if record.Kind != posting.Tombstone {
+			j.lookUp(ctx, deliveries, record)
+		}
+		if j.admission, err = j.admitOrMoveOn(record); j.admission == nil {
+			return err
+		}
+		deliveries = j.plan(record)
+	}
+	// The author's replicas see a delete through if this device does not, so they learn of it first.
+	if record.Kind == posting.Tombstone && j.Pause == 0 {
+		if err := j.deliverAll(deliveries[:1], record); err != nil {
+			return err
+		}
+	}
+	return j.deliverAll(deliveries, record)
+}
+
+func (j *job) current(a *wire.Admission) bool {
+	return j.Verifier.Now().Before(wire.PeriodEnd(a.Slot.Period, j.Rules.Period).Add(wire.AdmissionGrace - quorum.RoundTime - posting.ClockSlack))
+}
+
+// plan returns the shards that the record must reach, the author's own first.
+func (j *job) plan(record *posting.Record) []*delivery {
+	var terms []shard.Term
+	if record.Kind == posting.Tombstone {
+		terms = []shard.Term{shard.From(record.Author, shard.Posts)}
+	} else if j.Pause == 0 {
+		terms = shard.TermsOf(record)
+	}
+	for _, raw := range j.Former {
+		if former, err := posting.Parse(raw); err == nil {
+			terms = append(terms, shard.TermsOf(former)...)
+		}
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, term := range terms {
+		if !slices.ContainsFunc(j.progress, func(d *delivery) bool { return d.term.Shard == term.Shard }) {
+			j.progress = append(j.progress, &delivery{term: term})
+		}
+	}
+	return j.progress
+}
+
+// admitOrMoveOn returns an admission for the record. Without one, a nil error means that there is nothing to write.
+func (j *job) admitOrMoveOn(record *posting.Record) (*wire.Admission, error) {
+	ruled := j.admit(record)
+	switch {
+	case ruled.superseding != nil:
+		// What we may have written of the old version must be displaced too.
+		j.Record, j.Former = ruled.superseding.Raw, append(j.Former, j.Record)
+		j.mu.Lock()
+		j.progress = nil
+		j.mu.Unlock()
+		return nil, errAgain
+	case errors.Is(ruled.err, errNoSuchPost) && len(j.Former) > 0 && j.Pause == 0:
+		if !j.Admitted {
+			return nil, nil // the post never left this device
+		}
+		return nil, j.restorePost()
+	case ruled.err != nil:
+		return nil, ruled.err
+	}
+	if ruled.post != nil && len(j.Former) == 0 {
+		j.Former = [][]byte{ruled.post.Raw}
+	} else if j.Admitted || j.Pause > 0 {
+		return ruled.admission, nil
+	}
+	if record.Kind == posting.Profile {
+		if _, err := j.See([]*posting.Record{record}); err != nil {
+			return nil, err
+		}
+	}
+	j.Admitted = true
+	if err := j.save(); err != nil {
+		j.Admitted = false
+		return nil, err
+	}
+	return ruled.admission, nil
+}
+
+// restorePost puts a half-published post on its author's shard, where it earns its tombstone.
+func (j *job) restorePost() error {
+	post, err := posting.Parse(j.Former[0])
+	if err != nil {
+		return err
+	}
+	if ruled := j.admit(post); ruled.admission != nil {
+		j.deliver(&delivery{term: shard.From(post.Author, shard.Posts)}, post, ruled.admission)
+	}
+	return errAgain
+}
+
+func (j *job) save() error {
+	return j.Store.Update(func(w store.Writer) error { return j.put(w, j.key) })
+}
+
+// finish takes the task out of the outbox, and leaves a receipt if it concerns a post of this peer.
+func (j *job) finish(outcome error) error {
+	id := j.record.ID
+	j.mu.Lock()
+	receipt := kept{State: api.Saved, Record: j.Record, Shards: keptShards(j.progress)}
+	j.mu.Unlock()
+	return j.Store.Update(func(w store.Writer) error {
+		if err := w.Delete(store.Outbox, j.key); err != nil || j.record.Kind == posting.Profile {
+			return err
+		}
+		before, madeHere := keptIn(w, id)
+		switch {
+		case j.record.Kind == posting.Tombstone && (outcome != nil || j.Pause > 0 || !madeHere && !j.Unfinished), before.State == api.Deleted:
+			return nil
+		case posting.KindOf(j.Record) == posting.Tombstone:
+			receipt = kept{State: api.Deleted}
+		case outcome != nil:
+			receipt = kept{State: api.Refused}
+		}
+		return receipt.put(w, id)
+	})
+}

@@ -1,0 +1,95 @@
+package publish
+
+import (
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// kept is a receipt on disk. That of a deleted or refused post has neither its text nor its terms.
+type kept struct {
+	_      struct{} `cbor:",toarray"`
+	State  api.State
+	Record []byte
+	Shards []keptShard
+}
+
+type keptShard struct {
+	_        struct{} `cbor:",toarray"`
+	Term     string
+	Replicas []transport.ID
+	// Acked has a bit for each replica.
+	Acked uint8
+}
+
+// keptShards lists the shards of a post's words. The author's own comes first in deliveries, and is no term.
+func keptShards(deliveries []*delivery) (shards []keptShard) {
+	for _, d := range deliveries[min(1, len(deliveries)):] {
+		shards = append(shards, keptShard{Term: d.term.Name, Replicas: d.replicas, Acked: d.acked})
+	}
+	return shards
+}
+
+func (k kept) put(w store.Writer, id posting.ID) error {
+	encoded, err := cbor.Marshal(k)
+	if err != nil {
+		return err
+	}
+	return w.Put(store.Receipts, id[:], encoded)
+}
+
+func keptIn(tx store.Reader, id posting.ID) (k kept, ok bool) {
+	encoded := tx.Get(store.Receipts, id[:])
+	return k, encoded != nil && cbor.Unmarshal(encoded, &k) == nil
+}
+
+func (p *Publisher) kept(id posting.ID) (k kept, ok bool) {
+	_ = p.Store.View(func(tx store.Reader) error { // a failed store also fails the write that follows
+		k, ok = keptIn(tx, id)
+		return nil
+	})
+	return k, ok
+}
+
+// Receipt returns the current receipt of a post made on this peer.
+func (p *Publisher) Receipt(id posting.ID) (api.Receipt, error) {
+	var k kept
+	var found bool
+	var pending []byte
+	err := p.Store.View(func(tx store.Reader) error {
+		k, found = keptIn(tx, id)
+		tasksOf(tx, &id, func(key []byte, t task, record *posting.Record) bool {
+			if record.Kind == posting.Post || t.Unfinished {
+				k, found, pending = kept{State: api.Pending}, true, key
+			}
+			return pending == nil
+		})
+		return nil
+	})
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	if !found {
+		return api.Receipt{}, api.Errorf(api.ErrNotFound, "no post with this id was made on this peer")
+	}
+	p.mu.Lock()
+	if j := p.jobs[string(pending)]; j != nil && j.record.Kind == posting.Post {
+		k.Shards = keptShards(j.progress)
+	}
+	p.mu.Unlock()
+
+	receipt := api.Receipt{ID: id.String(), Time: id.Time(), State: k.State, Shards: []api.ShardReceipt{}}
+	for _, s := range k.Shards {
+		shown := api.ShardReceipt{Term: s.Term, Replicas: []string{}, Acked: []string{}}
+		for i, replica := range s.Replicas {
+			if shown.Replicas = append(shown.Replicas, replica.String()); s.Acked>>i&1 == 1 {
+				shown.Acked = append(shown.Acked, replica.String())
+			}
+		}
+		receipt.Shards = append(receipt.Shards, shown)
+	}
+	return receipt, nil
+}

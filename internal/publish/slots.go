@@ -1,0 +1,78 @@
+package publish
+
+import (
+	"maps"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/murmur-search/murmur/internal/posting"
+)
+
+// slots is what this device knows of its identities' allowances in the current period. The authors'
+// replicas decide; this only keeps the device from colliding with itself.
+type slots struct {
+	rate int
+	rand *rand.Rand
+
+	mu      sync.Mutex
+	latest  uint64
+	authors map[posting.Key]*allowance
+}
+
+type allowance struct {
+	period uint64
+	taken  map[uint32]bool
+}
+
+// noSlot is the number that pick gives when this device knows every slot to be taken.
+const noSlot = 1<<32 - 2
+
+func (s *slots) of(author posting.Key, period uint64) *allowance {
+	if period > s.latest {
+		s.latest = period
+		maps.DeleteFunc(s.authors, func(_ posting.Key, a *allowance) bool { return a.period < period })
+	}
+	a := s.authors[author]
+	if a == nil || a.period != period {
+		a = &allowance{period: period, taken: map[uint32]bool{}}
+		s.authors[author] = a
+	}
+	return a
+}
+
+// pick takes a slot at random, so that an author's devices seldom go for the same one at once.
+func (s *slots) pick(author posting.Key, period uint64) posting.Slot {
+	return s.pickFrom(author, period, uint32(s.rand.IntN(s.rate)))
+}
+
+// pickFrom takes the first slot, from a number on and round again, that is not known to be taken.
+func (s *slots) pickFrom(author posting.Key, period uint64, from uint32) posting.Slot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a := s.of(author, period)
+	for i := range s.rate {
+		if number := uint32((uint64(from) + uint64(i)) % uint64(s.rate)); !a.taken[number] {
+			a.taken[number] = true
+			return posting.Slot{Period: period, Number: number}
+		}
+	}
+	return posting.Slot{Period: period, Number: noSlot}
+}
+
+// hold marks the slot of a task that was found in the outbox.
+func (s *slots) hold(author posting.Key, slot posting.Slot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slot.Period >= s.latest && slot.Period > 0 {
+		s.of(author, slot.Period).taken[slot.Number] = true
+	}
+}
+
+// release gives back a slot that was not claimed after all.
+func (s *slots) release(author posting.Key, slot posting.Slot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if a := s.authors[author]; a != nil && a.period == slot.Period {
+		delete(a.taken, slot.Number)
+	}
+}

@@ -1,0 +1,75 @@
+package quorum
+
+import (
+	"context"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// RoundTime bounds a round. Acknowledgements from different rounds never add up, because a replica
+// may have lost its disk between them.
+const RoundTime = 2500 * time.Millisecond
+
+// Client is a peer's means of reaching replicas.
+type Client struct {
+	Endpoint *transport.Endpoint
+	Overlay  *overlay.Overlay
+}
+
+// Call returns the Ask that sends the same body to every replica.
+func Call[Req, Rep any](c *Client, method transport.Method[wire.Request[Req], wire.Reply[Rep]], body Req) Ask[Rep] {
+	return func(ctx context.Context, to Target) (wire.Reply[Rep], error) {
+		return method.Call(ctx, c.Endpoint, to.Peer, wire.Request[Req]{Named: to.Named, Body: body})
+	}
+}
+
+// Begin looks a position up and starts a round there, for at most RoundTime.
+func Begin[T any](ctx context.Context, c *Client, at ring.Position, how overlay.RouteOptions, ask Ask[T]) *Round[T] {
+	ctx, stop := context.WithTimeout(ctx, RoundTime)
+	r := Start(ctx, c, c.Overlay.Route(ctx, at, how), ask)
+	r.cancel = stop
+	return r
+}
+
+// Survey asks a shard's replicas for their hand-overs and record counts between two orders. It
+// returns the first group of a quorum or more of their pages that satisfies enough, or nil.
+func (c *Client) Survey(ctx context.Context, s shard.Shard, first, last uint64, class transport.Class, enough func([]wire.Page) bool) []wire.Page {
+	method := wire.ReadMethod
+	method.Class = class
+	read := wire.Read{Shard: s, Low: posting.FirstAt(first), High: posting.LastAt(last)}
+	round := Begin(ctx, c, s.Position(), overlay.RouteOptions{Class: class}, Call(c, method, read))
+	defer round.Close()
+	for round.Next() {
+		var pages []wire.Page
+		for _, a := range round.Answers() {
+			pages = append(pages, a.Body)
+		}
+		if len(pages) < round.Needs() {
+			continue
+		}
+		if enough == nil || enough(pages) {
+			return pages
+		}
+		if len(pages) >= ring.Replicas {
+			break
+		}
+	}
+	return nil
+}
+
+// AwaitHeadroom waits until the given share of the upload budget is unspent. A peer's own calls
+// are never held back by the transport, so bulky ones pace themselves with this.
+func (c *Client) AwaitHeadroom(ctx context.Context, share float64) bool {
+	for c.Endpoint.Headroom() < share {
+		if !Sleep(ctx, 100*time.Millisecond) {
+			return false
+		}
+	}
+	return ctx.Err() == nil
+}

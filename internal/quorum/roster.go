@@ -1,0 +1,75 @@
+package quorum
+
+import (
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// A peer counts as a replica on the word of our own table, of two contacts, of one contact and two
+// replicas, or of three replicas. So neither one contact nor two replicas can bring in an accomplice.
+const (
+	routePoints   = 3
+	replicaPoints = 2
+	enoughPoints  = 6
+)
+
+// roster weighs what contacts and replicas say about who the replicas are.
+type roster struct {
+	routes []overlay.Route
+	words  map[transport.ID]lease.Set
+	// alone says that the lookup is over with one route, because the network has no second contact.
+	alone bool
+}
+
+func fiveOf(route overlay.Route) lease.Set {
+	return route.Peers[:min(len(route.Peers), ring.Replicas)]
+}
+
+func (r *roster) addRoute(route overlay.Route) { r.routes = append(r.routes, route) }
+
+func (r *roster) close() { r.alone = len(r.routes) == 1 && len(r.routes[0].Peers) < ring.Replicas }
+
+// addWord notes the set that a peer names, and reports whether it is worth following.
+func (r *roster) addWord(from transport.ID, set lease.Set) bool {
+	if r.words == nil {
+		r.words = make(map[transport.ID]lease.Set, ring.Replicas)
+	}
+	r.words[from] = set
+	return r.routed(from, ring.Replicas+2) > 0
+}
+
+// routed returns the points of the routes that have id among their first n peers.
+func (r *roster) routed(id transport.ID, n int) (points int) {
+	for _, route := range r.routes {
+		if lease.Set(route.Peers[:min(len(route.Peers), n)]).Has(id) {
+			if route.Local || r.alone {
+				return enoughPoints
+			}
+			points += routePoints
+		}
+	}
+	return points
+}
+
+func (r *roster) vouchesFor(id transport.ID) bool {
+	points := r.routed(id, ring.Replicas)
+	for witness, set := range r.words {
+		if points < enoughPoints && witness != id && set.Has(id) && r.routed(witness, ring.Replicas+2) >= enoughPoints {
+			points += replicaPoints
+		}
+	}
+	return points >= enoughPoints
+}
+
+func (r *roster) needs() int {
+	largest := 0
+	for _, route := range r.routes {
+		largest = max(largest, len(fiveOf(route)))
+	}
+	if largest == 0 {
+		return ring.Quorum
+	}
+	return largest/2 + 1
+}

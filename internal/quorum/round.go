@@ -1,0 +1,316 @@
+// Package quorum asks the replicas of a position, and decides whose answers count.
+package quorum
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	// firstRetry is the pause before asking again a peer that is busy or has no lease. It doubles.
+	firstRetry = 120 * time.Millisecond
+	// standbysAfter is when a round also asks the standbys, in case its routes are out of date.
+	standbysAfter = 400 * time.Millisecond
+	// maxAsked bounds the peers that lying routes can make a round contact.
+	maxAsked = 32
+)
+
+// Target is a peer to be asked.
+type Target struct {
+	transport.Peer
+	// Named is the set that it was found in.
+	Named lease.Name
+	// Nth counts the peers that were asked before it.
+	Nth int
+	// Repeat is set when the peer has already answered once.
+	Repeat bool
+}
+
+// Ask sends one request. It is called on its own goroutine.
+type Ask[T any] func(context.Context, Target) (wire.Reply[T], error)
+
+// Answer is the latest reply of a peer that serves.
+type Answer[T any] struct {
+	From transport.ID
+	Set  lease.Set
+	At   time.Time
+	Body T
+	// Relay is set if a relay answered, not a replica.
+	Relay bool
+}
+
+// Round is one request to a position's replicas. It follows routes and redirections, and repeats
+// the request to peers that are not ready. One goroutine calls its methods, and Close at the end.
+type Round[T any] struct {
+	// Divert, if set, sees each route first. If it returns true, the route's replicas are not asked yet.
+	Divert func(overlay.Route) bool
+	// Busy is set once a peer has said that it is overloaded.
+	Busy bool
+
+	ctx      context.Context
+	cancel   context.CancelFunc
+	calls    sync.WaitGroup
+	client   *Client
+	routes   <-chan overlay.Route
+	ask      Ask[T]
+	events   chan event[T]
+	standbys *time.Timer
+	alarm    <-chan time.Time
+
+	roster roster
+	asked  []*respondent[T]
+}
+
+type respondent[T any] struct {
+	target Target
+	set    lease.Set
+	ask    Ask[T]
+	// sponsor is the contact that recommended a relay; nil for a replica.
+	sponsor *transport.ID
+	waiting bool
+	answer  *Answer[T]
+}
+
+type event[T any] struct {
+	from  *respondent[T]
+	reply wire.Reply[T]
+	err   error
+	// last says that the peer will not be asked again unless the round's owner wants it.
+	last bool
+}
+
+// Start begins a round on the given routes, which lasts until ctx ends or Close.
+func Start[T any](ctx context.Context, c *Client, routes <-chan overlay.Route, ask Ask[T]) *Round[T] {
+	r := &Round[T]{client: c, routes: routes, ask: ask, events: make(chan event[T], ring.Replicas)}
+	r.ctx, r.cancel = context.WithCancel(ctx)
+	r.standbys = time.NewTimer(max(standbysAfter, 4*c.Endpoint.TypicalRTT()))
+	return r
+}
+
+// Close abandons the calls that are still out.
+func (r *Round[T]) Close() {
+	r.cancel()
+	r.standbys.Stop()
+	r.calls.Wait()
+}
+
+// Next waits for something to happen, and reports false once the round's time is up.
+func (r *Round[T]) Next() bool {
+	select {
+	case <-r.ctx.Done():
+		return false
+	case route, open := <-r.routes:
+		if !open {
+			r.routes = nil
+			r.roster.close()
+			break
+		}
+		r.roster.addRoute(route)
+		if r.Divert == nil || !r.Divert(route) {
+			r.askSet(fiveOf(route))
+		}
+	case e := <-r.events:
+		r.receive(e)
+	case <-r.standbys.C:
+		for _, route := range r.roster.routes {
+			r.askSet(route.Peers[:min(len(route.Peers), ring.Replicas+2)])
+		}
+	case <-r.alarm:
+	}
+	return true
+}
+
+// WakeAt makes Next return at t even if nothing else happens.
+func (r *Round[T]) WakeAt(t time.Time) { r.alarm = time.After(time.Until(t)) }
+
+func (r *Round[T]) receive(e event[T]) {
+	from := e.from
+	from.waiting = !e.last
+	r.Busy = r.Busy || errors.Is(e.err, transport.ErrBusy)
+	if e.err != nil {
+		return
+	}
+	if n := len(e.reply.Set); n > 0 && n <= ring.Replicas {
+		from.set = e.reply.Set
+	}
+	if from.sponsor == nil && (e.reply.Serving || len(e.reply.Set) > 0) && r.roster.addWord(from.target.ID, from.set) {
+		r.askSet(from.set)
+	}
+	if e.reply.Serving {
+		from.answer = &Answer[T]{From: from.target.ID, Set: from.set, At: time.Now(), Body: e.reply.Body, Relay: from.sponsor != nil}
+	}
+}
+
+// askSet asks the members that have not been asked, with those caught lying last.
+func (r *Round[T]) askSet(set lease.Set) {
+	var named lease.Name
+	for _, distrusted := range []bool{false, true} {
+		for _, peer := range set {
+			if r.wasAsked(peer, false) || r.client.Overlay.Distrusted(peer.ID) != distrusted {
+				continue
+			}
+			if named == 0 {
+				named = set.Name()
+			}
+			r.add(&respondent[T]{target: Target{Peer: peer, Named: named}, set: set, ask: r.ask})
+		}
+	}
+}
+
+// AskRelay asks a relay that sponsor recommended.
+func (r *Round[T]) AskRelay(relay transport.Peer, sponsor transport.ID, ask Ask[T]) {
+	if !r.wasAsked(relay, true) && !r.client.Overlay.Distrusted(relay.ID) {
+		r.add(&respondent[T]{target: Target{Peer: relay}, sponsor: &sponsor, ask: ask})
+	}
+}
+
+// Asked is the number of peers asked so far.
+func (r *Round[T]) Asked() int { return len(r.asked) }
+
+func (r *Round[T]) wasAsked(peer transport.Peer, asRelay bool) bool {
+	return slices.ContainsFunc(r.asked, func(p *respondent[T]) bool { return p.target.Peer == peer && (p.sponsor != nil) == asRelay })
+}
+
+func (r *Round[T]) add(p *respondent[T]) {
+	if len(r.asked) < maxAsked {
+		p.target.Nth = len(r.asked)
+		r.asked = append(r.asked, p)
+		r.call(p, 0)
+	}
+}
+
+// Again repeats the request, after a pause, to each peer whose answer which selects.
+func (r *Round[T]) Again(pause time.Duration, which func(Answer[T]) bool) {
+	for _, p := range r.asked {
+		if !p.waiting && p.answer != nil && which(*p.answer) {
+			p.target.Repeat = true
+			r.call(p, pause)
+		}
+	}
+}
+
+// AgainOnce is Again without a pause, for the peers that have been asked only once. It reports whether there were any.
+func (r *Round[T]) AgainOnce(which func(Answer[T]) bool) (repeated bool) {
+	for _, p := range r.asked {
+		if !p.target.Repeat && p.answer != nil && which(*p.answer) {
+			p.target.Repeat, repeated = true, true
+			r.call(p, 0)
+		}
+	}
+	return repeated
+}
+
+func (r *Round[T]) call(p *respondent[T], pause time.Duration) {
+	p.waiting = true
+	target := p.target
+	if len(p.set) > 0 && target.Repeat {
+		target.Named = p.set.Name()
+	}
+	r.calls.Go(func() {
+		for Sleep(r.ctx, pause) {
+			reply, err := p.ask(r.ctx, target)
+			if len(reply.Set) > 0 {
+				target.Named = reply.Set.Name()
+			}
+			last := reply.Serving || err != nil && !errors.Is(err, transport.ErrBusy)
+			select {
+			case r.events <- event[T]{p, reply, err, last}:
+			case <-r.ctx.Done():
+			}
+			if last {
+				return
+			}
+			pause = max(2*pause, firstRetry)
+		}
+	})
+}
+
+// Heard returns every answer, even those that do not count. Only what proves itself may be taken from them.
+func (r *Round[T]) Heard() []Answer[T] {
+	var answers []Answer[T]
+	for _, p := range r.asked {
+		if p.answer != nil {
+			answers = append(answers, *p.answer)
+		}
+	}
+	return answers
+}
+
+// Answers returns the answers that count towards a quorum, one for each peer. No single contact's
+// word makes a quorum: it can vouch for no replica alone, and for one relay fewer than a quorum.
+func (r *Round[T]) Answers() []Answer[T] {
+	answers := make([]Answer[T], 0, ring.Replicas)
+	var sponsors []transport.ID
+	for _, p := range r.asked {
+		if p.answer == nil || slices.ContainsFunc(answers, func(a Answer[T]) bool { return a.From == p.target.ID }) {
+			continue
+		}
+		switch {
+		case p.sponsor == nil && !r.roster.vouchesFor(p.target.ID):
+			continue
+		case p.sponsor != nil && *p.sponsor != r.client.Endpoint.ID():
+			if Count(sponsors, func(id transport.ID) bool { return id == *p.sponsor }) == ring.Quorum-1 {
+				continue
+			}
+			sponsors = append(sponsors, *p.sponsor)
+		}
+		answers = append(answers, *p.answer)
+	}
+	return answers
+}
+
+// Waiting reports whether a peer that was asked may still answer.
+func (r *Round[T]) Waiting() bool {
+	return slices.ContainsFunc(r.asked, func(p *respondent[T]) bool { return p.waiting })
+}
+
+// Needs is the number of answers that a read needs: a quorum, or a majority of a smaller network.
+func (r *Round[T]) Needs() int { return r.roster.needs() }
+
+// Agreeing returns the largest group of selected answers whose peers name one set and are in it.
+func Agreeing[T any](answers []Answer[T], which func(Answer[T]) bool) (largest []Answer[T]) {
+	for _, first := range answers {
+		var group []Answer[T]
+		for _, a := range answers {
+			if which(a) && a.Set.Has(a.From) && a.Set.Same(first.Set) {
+				group = append(group, a)
+			}
+		}
+		if len(group) > len(largest) {
+			largest = group
+		}
+	}
+	return largest
+}
+
+// Count returns the number of items that which selects.
+func Count[T any](items []T, which func(T) bool) (n int) {
+	for _, item := range items {
+		if which(item) {
+			n++
+		}
+	}
+	return n
+}
+
+// Sleep waits for d, and reports false if ctx ended first.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		timer := time.NewTimer(d)
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// checkPatience is the least time that a replica waits for its fellows to show a rival claim.
+const checkPatience = 400 * time.Millisecond
+
+var (
+	errBadClaim = errors.New("the claim is not the author's for this record, period and rate")
+	errRival    = errors.New("another record has claimed the slot")
+)
+
+func (r *Replica) serveAdmit(ctx context.Context, _ transport.Peer, request wire.Request[wire.Admit]) (wire.Reply[wire.Ruling], error) {
+	record, err := posting.Parse(request.Body.Record)
+	if err != nil || record.Kind == posting.Claim {
+		return wire.Reply[wire.Ruling]{}, posting.ErrMalformed
+	}
+	at := shard.Author(record.Author, shard.Claims).Home
+	role := r.RoleAt(at)
+	if !role.Writes {
+		return reply(role, request.Named, false, wire.Ruling{}), nil
+	}
+	if request.Body.Period != wire.PeriodAt(r.Clock.Now(), r.Rules.Period) {
+		return reply(role, request.Named, true, wire.Ruling{Verdict: wire.WrongPeriod}), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
+	defer cancel()
+	ruling, err := r.rule(ctx, record, &request.Body, role)
+	role = r.RoleAt(at)
+	if !role.Writes {
+		ruling.Signature = nil
+	}
+	return reply(role, request.Named, role.Writes, ruling), err
+}
+
+func (r *Replica) rule(ctx context.Context, record *posting.Record, admit *wire.Admit, role Role) (wire.Ruling, error) {
+	if record.Kind == posting.Tombstone {
+		if err := r.Verifier.Verify(record); err != nil {
+			return wire.Ruling{}, err
+		}
+	}
+	held, sure := r.authorsVersion(ctx, record)
+	free := wire.Admission{Slot: posting.Slot{Period: admit.Period, Number: wire.FreeSlot}, Checked: true}
+	switch {
+	case held != nil && record.Kind == posting.Tombstone:
+		// Only a post that was admitted earns a tombstone, so deletes need no allowance of their own.
+		post := held.Raw
+		if held.Kind == posting.Tombstone {
+			post = r.Courier.Undelivered(record.ID)
+		}
+		return wire.Ruling{Verdict: wire.SignedFree, Signature: r.sign(free, record), Other: post}, nil
+	case held != nil && held.Sum == record.Sum:
+		return wire.Ruling{Verdict: wire.SignedFree, Signature: r.sign(free, record)}, nil
+	case held != nil && held.Supersedes(record):
+		return wire.Ruling{Verdict: wire.Superseded, Other: held.Raw}, nil
+	case admit.Claim != nil && record.Kind != posting.Tombstone:
+		return r.ruleOnClaim(ctx, record, admit, role)
+	case role.Partial || !sure:
+		return wire.Ruling{Verdict: wire.Doubtful}, nil
+	}
+	return wire.Ruling{Verdict: wire.Unknown}, nil
+}
+
+func (r *Replica) sign(a wire.Admission, record *posting.Record) []byte {
+	return ed25519.Sign(r.Key, a.Message(r.Verifier.Network, record))
+}
+
+// authorsVersion returns what the author's own shard holds under a record's ID, following hand-overs.
+func (r *Replica) authorsVersion(ctx context.Context, record *posting.Record) (held *posting.Record, sure bool) {
+	home := shard.Author(record.Author, shard.Posts)
+	if record.Kind == posting.Profile {
+		home = shard.Author(record.Author, shard.People)
+	}
+	value, err := r.stored(shard.KeyAt(home.Home, record.ID))
+	if value != nil {
+		held, err = posting.Parse(value.Record())
+	}
+	// A post that is only now being published cannot be held, so it need not wait for a search.
+	if held == nil && (record.Kind == posting.Tombstone || !r.recent(record.ID)) && len(r.handoversAt(home, record.ID.Order())) > 0 {
+		return r.Find(ctx, home, record.ID)
+	}
+	return held, err == nil
+}
+
+func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit *wire.Admit, role Role) (wire.Ruling, error) {
+	claim, err := r.Verifier.Open(admit.Claim)
+	if err != nil {
+		return wire.Ruling{}, err
+	}
+	slot, sum := claim.Claimed()
+	if claim.Kind != posting.Claim || claim.Author != record.Author || sum != record.Sum ||
+		slot.Period != admit.Period || int64(slot.Number) >= int64(r.Rules.Rate) {
+		return wire.Ruling{}, errBadClaim
+	}
+	entry := shard.Entry{Shard: shard.Author(claim.Author, shard.Claims), Record: claim}
+	var refusal wire.Ruling
+	err = r.keepIf([]shard.Entry{entry}, false, func(tx store.Reader) error {
+		if refusal = r.rivalOf(tx, claim); refusal.Other != nil {
+			return errRival
+		}
+		return nil
+	})
+	switch {
+	case errors.Is(err, errRival):
+		return refusal, nil
+	case err != nil:
+		return wire.Ruling{}, err
+	case !admit.Check:
+		return wire.Ruling{Verdict: wire.Signed, Signature: r.sign(wire.Admission{Slot: slot}, record)}, nil
+	}
+	if refusal, found := r.showFellows(ctx, *admit, claim, role); found {
+		return refusal, nil
+	}
+	return wire.Ruling{Verdict: wire.SignedChecked, Signature: r.sign(wire.Admission{Slot: slot, Checked: true}, record)}, nil
+}
+
+// rivalOf returns the refusal that a claim meets, with Other nil if its slot has no other claim.
+func (r *Replica) rivalOf(tx store.Reader, claim *posting.Record) (refusal wire.Ruling) {
+	at := shard.Author(claim.Author, shard.Claims).Home
+	slot, _ := claim.Claimed()
+	next := posting.Slot{Period: slot.Period, Number: slot.Number + 1}
+	ascend(tx, at, posting.SlotID(slot, posting.Sum{}), posting.SlotID(next, posting.Sum{}), func(id posting.ID, v shard.Value) bool {
+		if id != claim.ID && id.Slot() == slot {
+			refusal.Other = append([]byte(nil), v.Record()...)
+		}
+		return refusal.Other == nil
+	})
+	if refusal.Other == nil {
+		return refusal
+	}
+	// Offer the first vacant slot after this one, or else the first of all.
+	refusal.Verdict = wire.Full
+	for _, from := range []uint32{next.Number, 0} {
+		vacant := from
+		ascend(tx, at, posting.SlotID(posting.Slot{Period: slot.Period, Number: from}, posting.Sum{}), posting.LastAt(slot.Period),
+			func(id posting.ID, _ shard.Value) bool {
+				if id.Slot().Number == vacant {
+					vacant++
+				}
+				return id.Slot().Number < vacant
+			})
+		if int64(vacant) < int64(r.Rules.Rate) {
+			refusal.Verdict, refusal.Vacant = wire.Taken, vacant
+			break
+		}
+	}
+	return refusal
+}
+
+// showFellows gives a claim to the other replicas, and returns the refusal of one that has a rival.
+// We stored the claim first, so of two rivals that are checked at once, at least one meets the other.
+func (r *Replica) showFellows(ctx context.Context, admit wire.Admit, claim *posting.Record, role Role) (wire.Ruling, bool) {
+	ctx, cancel := context.WithTimeout(ctx, max(checkPatience, 4*r.Endpoint.TypicalRTT()))
+	defer cancel()
+	admit.Check = false
+	refusals := make(chan wire.Ruling, len(role.Set))
+	calls, ctx := errgroup.WithContext(ctx)
+	for _, fellow := range role.Set {
+		if fellow.ID == r.self {
+			continue
+		}
+		calls.Go(func() error {
+			answer, err := wire.AdmitMethod.Call(ctx, r.Endpoint, fellow, wire.Request[wire.Admit]{Named: role.name, Body: admit})
+			if err == nil && r.Verifier.Rivals(claim, answer.Body.Other) {
+				refusals <- answer.Body
+				return errRival
+			}
+			return nil
+		})
+	}
+	if calls.Wait() == nil {
+		return wire.Ruling{}, false
+	}
+	return <-refusals, true
+}
+
+// lapsed reports whether a record is a claim from a period that is over.
+func (r *Replica) lapsed(record *posting.Record) bool {
+	return record != nil && record.Kind == posting.Claim && r.periodOver(record.ID.Order())
+}
+
+func (r *Replica) periodOver(period uint64) bool {
+	return period < wire.PeriodAt(r.Clock.Now().Add(-wire.AdmissionGrace), r.Rules.Period)
+}

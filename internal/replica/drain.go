@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/reconcile"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	// dropAfter is the time from a child's saving a record to our dropping it: by then every
+	// replica of the child that answers has it, and every replica here has the hand-over.
+	dropAfter = lease.Term + 2500*time.Millisecond
+	// moveBytes bounds a batch, which goes to five replicas at once.
+	moveBytes   = 8 << 10
+	drainRetry  = 15 * time.Second
+	drainedKept = 2 * shard.Capacity
+)
+
+var errUnconfirmed = errors.New("no quorum of the parent shard has that hand-over")
+
+// drainPause staggers the holders, so that the first sends the records and the rest only references.
+func drainPause(rank int) time.Duration { return time.Duration(1+8*rank) * time.Second }
+
+// confirmations remembers what has been established about hand-overs.
+type confirmations struct {
+	links   *lru.Cache[[2]shard.Shard, struct{}]
+	pending *singleflight.Group
+	// moved holds the tags of records that we saw saved in a child, lest neighbours copy them back.
+	moved *lru.Cache[uint64, struct{}]
+}
+
+func newConfirmations() confirmations {
+	links, _ := lru.New[[2]shard.Shard, struct{}](256) // fails only for a size below 1
+	moved, _ := lru.New[uint64, struct{}](drainedKept)
+	return confirmations{links: links, pending: new(singleflight.Group), moved: moved}
+}
+
+func (c confirmations) drained(tag uint64) bool { return c.moved.Contains(tag) }
+
+// confirm reports whether a quorum of parent has handed records to child, so that readers will look there.
+func (r *Replica) confirm(ctx context.Context, parent, child shard.Shard) bool {
+	link := [2]shard.Shard{parent, child}
+	if r.confirmed.links.Contains(link) {
+		return true
+	}
+	h := shard.Handover{Range: child.Range}
+	if parent.LaneBits == 0 {
+		h.LaneBits = child.LaneBits
+	}
+	if !parent.Valid() || !parent.Allows(h) || !slices.Contains(parent.Children(h), child) {
+		return false
+	}
+	from, to := shard.KeyAt(parent.Position(), posting.ID{}), shard.KeyAt(child.Position(), posting.ID{})
+	_, err, _ := r.confirmed.pending.Do(string(from[:8])+string(to[:8]), func() (any, error) {
+		if r.Survey(ctx, parent, h.Range.Start, h.Range.Start, transport.Publish, func(pages []wire.Page) bool {
+			return quorum.Count(pages, func(p wire.Page) bool { return slices.Contains(p.Handovers, h) }) >= ring.Quorum
+		}) == nil {
+			return nil, errUnconfirmed
+		}
+		return r.confirmed.links.Add(link, struct{}{}), nil
+	})
+	return err == nil
+}
+
+// drain moves a shard's handed-over records to its children, and then drops them.
+func (r *Replica) drain(s shard.Shard) (again time.Duration) {
+	c, err := r.contentsOf(s)
+	if st := r.table.Load().at(s.Position()); err != nil || st == nil || len(c.handed) == 0 {
+		return 0
+	}
+	if len(c.handed) > shard.Capacity {
+		c.handed, again = c.handed[:shard.Capacity], time.Second
+	}
+	loads, items := map[shard.Shard][]*posting.Record{}, map[posting.ID]reconcile.Item{}
+	for _, id := range c.handed {
+		key := shard.KeyAt(s.Position(), id)
+		value, _ := r.stored(key)
+		if value == nil {
+			continue
+		}
+		record, err := posting.Parse(value.Record())
+		if err != nil {
+			continue
+		}
+		items[id] = reconcile.Item{Key: key, Sum: record.Sum}
+		for i, h := range shard.Covering(c.handovers, id.Order()) {
+			// What a record supersedes may have gone by any of several rival hand-overs.
+			if i == 0 || record.Kind != posting.Post {
+				child := s.Child(h, id.Order())
+				loads[child] = append(loads[child], record)
+			}
+		}
+	}
+	for child, records := range loads {
+		for _, record := range r.move(s, child, records) {
+			delete(items, record.ID)
+			again = drainRetry
+		}
+	}
+	if len(items) == 0 || !quorum.Sleep(r.ctx, dropAfter) {
+		return again
+	}
+	var moved []reconcile.Item
+	for _, item := range items {
+		r.confirmed.moved.Add(shard.Tag(item.Key, item.Sum), struct{}{})
+		moved = append(moved, item)
+	}
+	if r.drop(moved) != nil {
+		return drainRetry
+	}
+	return again
+}
+
+// move saves records in a child shard, batch by batch, and returns those that it could not.
+func (r *Replica) move(parent, child shard.Shard, records []*posting.Record) (left []*posting.Record) {
+	for len(records) > 0 {
+		n, size := 0, 0
+		for ; n < len(records) && size < moveBytes; n++ {
+			size += len(records[n].Raw)
+		}
+		if !r.AwaitHeadroom(r.ctx, 0.75) || !r.moveBatch(parent, child, records[:n]) {
+			break
+		}
+		records = records[n:]
+	}
+	return records
+}
+
+func (r *Replica) moveBatch(parent, child shard.Shard, records []*posting.Record) bool {
+	offer := wire.Move{Parent: parent, Shard: child}
+	for _, record := range records {
+		offer.Offer = append(offer.Offer, wire.RefOf(record.ID, record.Sum))
+	}
+	round := quorum.Begin(r.ctx, r.Client, child.Position(), overlay.RouteOptions{Class: transport.Repair},
+		func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Moved], error) {
+			answer, err := quorum.Call(r.Client, wire.MoveMethod, offer)(ctx, to)
+			if err != nil || !answer.Serving || len(answer.Body.Lacks) == 0 {
+				return answer, err
+			}
+			rest := wire.Move{Parent: parent, Shard: child}
+			for i, record := range records {
+				if slices.Contains(answer.Body.Lacks, uint16(i)) {
+					rest.Records = append(rest.Records, record.Raw)
+				}
+			}
+			return quorum.Call(r.Client, wire.MoveMethod, rest)(ctx, to)
+		})
+	defer round.Close()
+	for round.Next() {
+		if len(quorum.Agreeing(round.Answers(), func(quorum.Answer[wire.Moved]) bool { return true })) >= ring.Quorum {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Replica) serveMove(ctx context.Context, from transport.Peer, request wire.Request[wire.Move]) (wire.Reply[wire.Moved], error) {
+	move, at := &request.Body, request.Body.Shard.Position()
+	var moved wire.Moved
+	if role := r.RoleAt(at); !role.Writes {
+		return reply(role, request.Named, false, moved), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
+	defer cancel()
+	if len(move.Offer) > moveBytes/64 || !r.confirm(ctx, move.Parent, move.Shard) {
+		return wire.Reply[wire.Moved]{}, errUnconfirmed
+	}
+	err := r.Store.View(func(tx store.Reader) error {
+		for i, ref := range move.Offer {
+			held := false
+			ascend(tx, at, posting.FirstAt(ref.Order()), posting.LastAt(ref.Order()), func(id posting.ID, v shard.Value) bool {
+				held = wire.RefOf(id, v.Sum()) == ref
+				return !held
+			})
+			if !held {
+				moved.Lacks = append(moved.Lacks, uint16(i))
+			}
+		}
+		return nil
+	})
+	if err == nil && len(move.Records) > 0 {
+		err = r.takeMoved(ctx, from.ID, move)
+	}
+	role := r.RoleAt(at)
+	return reply(role, request.Named, role.Writes, moved), err
+}
+
+// takeMoved keeps records without admissions, which only a holder of the parent may send.
+func (r *Replica) takeMoved(ctx context.Context, from transport.ID, move *wire.Move) error {
+	if err := r.vouch(ctx, move.Parent.Position(), []transport.ID{from}); err != nil {
+		return err
+	}
+	var entries []shard.Entry
+	for _, raw := range move.Records {
+		record, err := r.Verifier.Open(raw)
+		if err != nil {
+			return err
+		}
+		entry := shard.Entry{Shard: move.Shard, Record: record}
+		if err := entry.Check(); err != nil {
+			return err
+		}
+		entries = append(entries, entry)
+	}
+	return r.keep(entries, false)
+}

@@ -1,0 +1,200 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"math"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/reconcile"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// sizeCheckOdds makes one new entry in this many lead to a look at its shard's size.
+const sizeCheckOdds = 64
+
+// keep merges verified entries into the store, and returns once they are synced. Neighbours hear
+// of a bulk copy as one changed span.
+func (r *Replica) keep(entries []shard.Entry, bulk bool) error {
+	return r.keepIf(entries, bulk, func(store.Reader) error { return nil })
+}
+
+// keepIf is keep, unless check fails in the same transaction.
+func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Reader) error) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	var logged *batch
+	var displaced bool
+	var fresh []*shard.Entry
+	keys := make(map[uint64]shard.Key, len(entries))
+	err := r.Store.Update(func(w store.Writer) error {
+		if err := check(w); err != nil {
+			return err
+		}
+		for i := range entries {
+			e := &entries[i]
+			key, value := e.Encode()
+			wins, rival, err := against(w.Get(store.Postings, key[:]), e)
+			if err == nil && rival != nil {
+				var owed bool
+				owed, err = r.noteDisplaced(w, e, rival, wins)
+				displaced = displaced || owed
+			}
+			if err == nil && wins {
+				keys[shard.Tag(key, value.Sum())], fresh = key, append(fresh, e)
+				err = w.Put(store.Postings, key[:], value)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if len(keys) > 0 {
+			logged = r.changes.begin(keys, bulk)
+		}
+		return nil
+	})
+	for _, key := range keys {
+		r.index.Touch(key)
+	}
+	if logged != nil {
+		r.changes.finish(logged, err == nil)
+	}
+	if len(keys) > 0 {
+		r.diskFull.Store(errors.Is(err, store.ErrFull))
+	}
+	if err != nil {
+		return err
+	}
+	if displaced {
+		r.Courier.Wake()
+	}
+	for _, e := range fresh {
+		r.noteKept(e, bulk)
+	}
+	return nil
+}
+
+// against compares an entry with the stored value under its key. rival is a different version stored there.
+func against(stored shard.Value, e *shard.Entry) (wins bool, rival *posting.Record, err error) {
+	if stored == nil || e.Record == nil || stored.Sum() == e.Record.Sum {
+		return stored == nil, nil, nil
+	}
+	if rival, err = posting.Parse(stored.Record()); err != nil {
+		return false, nil, err
+	}
+	return e.Record.Supersedes(rival), rival, nil
+}
+
+// noteDisplaced makes an author's first replicas responsible for taking a tombstone or a rename to
+// the old version's shards, in case the author's device never does. Three, so that two may crash.
+func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.Record, wins bool) (bool, error) {
+	winner, loser := e.Record, rival
+	if !wins {
+		winner, loser = loser, winner
+	}
+	if e.Shard.Home != shard.Author(winner.Author, e.Shard.Content()).Home || winner.Kind == loser.Kind && winner.Name == loser.Name {
+		return false, nil
+	}
+	s := r.table.Load().at(e.Shard.Position())
+	if s == nil {
+		return false, nil
+	}
+	rank := s.Named.Rank(r.self)
+	if rank < 0 || rank >= ring.Quorum {
+		return false, nil
+	}
+	return true, r.Courier.Owe(w, winner, loser, rank)
+}
+
+func (r *Replica) noteKept(e *shard.Entry, bulk bool) {
+	switch {
+	case e.Record == nil:
+		r.heldNow(e.Key())
+		r.tending.add(e.Shard, 0)
+	case e.Record.Sum[0]%sizeCheckOdds == 0 && e.Shard.Content() != shard.Claims:
+		r.tending.add(e.Shard, 0)
+	case !bulk && len(r.handoversAt(e.Shard, e.Record.ID.Order())) > 0:
+		r.tending.add(e.Shard, 0)
+	}
+	if terms := e.PostTerms(); terms != nil && !bulk {
+		r.Sample(terms, e.Shard.Home)
+	}
+}
+
+// drop deletes entries that are still the given versions.
+func (r *Replica) drop(items []reconcile.Item) error {
+	err := r.Store.Update(func(w store.Writer) error {
+		for _, item := range items {
+			if stored := shard.Value(w.Get(store.Postings, item.Key[:])); stored != nil && stored.Sum() == item.Sum {
+				if err := w.Delete(store.Postings, item.Key[:]); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	for _, item := range items {
+		r.index.Touch(item.Key)
+	}
+	return err
+}
+
+// stored returns a copy of the value under a key, or nil.
+func (r *Replica) stored(key shard.Key) (value shard.Value, err error) {
+	err = r.Store.View(func(tx store.Reader) error {
+		value = bytes.Clone(tx.Get(store.Postings, key[:]))
+		return nil
+	})
+	return value, err
+}
+
+// ascend calls f for the entries at a position with low <= ID <= high, until it returns false.
+func ascend(tx store.Reader, at ring.Position, low, high posting.ID, f func(posting.ID, shard.Value) bool) {
+	from, to := shard.KeyAt(at, low), shard.KeyAt(at, high)
+	tx.Ascend(store.Postings, from[:], to[:], func(k, v []byte) bool { return f(posting.ID(k[8:]), v) })
+}
+
+// descend is ascend from the other end.
+func descend(tx store.Reader, at ring.Position, low, high posting.ID, f func(posting.ID, shard.Value) bool) {
+	from, to := shard.KeyAt(at, low), shard.KeyAt(at, high)
+	tx.Descend(store.Postings, from[:], to[:], func(k, v []byte) bool { return f(posting.ID(k[8:]), v) })
+}
+
+// handovers returns those at a position that overlap the orders first..last, latest end first.
+func handovers(tx store.Reader, at ring.Position, first, last uint64) (found []shard.Handover) {
+	low := shard.HandoverID(shard.Handover{Range: shard.RangeAt(first, 64)})
+	low[16] = 0
+	descend(tx, at, low, posting.LastAt(math.MaxUint64), func(id posting.ID, _ shard.Value) bool {
+		if h, _ := shard.HandoverOf(id); h.Range.Overlaps(first, last) {
+			found = append(found, h)
+		}
+		return true
+	})
+	return found
+}
+
+// handoversAt returns a shard's hand-overs that contain an order, the one that takes new records first.
+func (r *Replica) handoversAt(s shard.Shard, order uint64) (found []shard.Handover) {
+	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed also fails the write that follows
+		found = handovers(tx, s.Position(), order, order)
+		return nil
+	})
+	return shard.Covering(found, order)
+}
+
+// storedSet is the store as the reconcile package sees it.
+type storedSet struct{ store.Store }
+
+func (s storedSet) Ascend(from, to reconcile.Key, f func(reconcile.Item) bool) error {
+	return s.View(func(tx store.Reader) error {
+		tx.Ascend(store.Postings, from[:], to[:], func(k, v []byte) bool {
+			return f(reconcile.Item{Key: reconcile.Key(k), Sum: shard.Value(v).Sum()})
+		})
+		return nil
+	})
+}
+
+func lastKeyAt(at ring.Position) shard.Key { return shard.KeyAt(at, posting.LastAt(math.MaxUint64)) }

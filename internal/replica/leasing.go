@@ -1,0 +1,250 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/ring"
+)
+
+const (
+	// beat is the time between polls of a fellow replica. A lease outlasts one missed beat.
+	beat = 3 * time.Second
+	// firstHurry is the first pause between the extra polls that a stretch in need gets. It doubles.
+	firstHurry = 150 * time.Millisecond
+	// ageing is the age at which a lease is in need.
+	ageing = beat + 1200*time.Millisecond
+)
+
+// leasing is the one goroutine that changes the table: it follows the view, renews leases from the
+// partners' reports, and chooses whom to poll.
+type leasing struct {
+	*Replica
+	// founded is set until the first window of a founded store is drawn.
+	founded bool
+	// steady says that the disk cannot be an old one, for stretches with no history.
+	steady bool
+
+	view      *overlay.View
+	near      []overlay.Member
+	lastStep  time.Duration
+	hurry     time.Duration
+	nextHurry time.Time
+}
+
+func (l *leasing) run() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-l.Overlay.Changed():
+		case <-l.wake:
+		case <-timer.C:
+		}
+		pause := ageing
+		if self, ok := l.Overlay.Self(); ok {
+			pause = l.step(self)
+		}
+		timer.Reset(pause)
+	}
+}
+
+// step brings the table up to date, and returns how long it can then be left.
+func (l *leasing) step(self overlay.Member) time.Duration {
+	old, now := l.table.Load(), l.Clock.Elapsed()
+	next, renamed := l.follow(old, self.Pos, now)
+	standing := l.Overlay.Standing()
+	if standing == overlay.CutOff || now-l.lastStep > 2*ageing {
+		// Time spent paused or cut off says nothing about the others.
+		for i := range next.stretches {
+			next.stretches[i].stuck = time.Time{}
+		}
+	}
+	l.lastStep = now
+
+	var adopt []*offer
+	if standing != overlay.CutOff {
+		next, adopt = l.renew(next, now)
+	}
+	if !next.sameOnDisk(old) {
+		if err := next.save(l.Store); err != nil {
+			l.Log.Warn("cannot save the replica sets, so leases will lapse", "error", err)
+			l.near = nil
+			return beat
+		}
+		l.founded = false
+	}
+	l.table.Store(next)
+	l.adopt(adopt)
+
+	joining := l.join(next, now)
+	l.choosePartners(next, self, standing, now)
+	return l.hasten(next, renamed, joining && standing != overlay.CutOff, now)
+}
+
+// follow returns a copy of the table that fits the view, and whether the view's near part is new.
+func (l *leasing) follow(t *table, self ring.Position, now time.Duration) (*table, bool) {
+	view, changed := l.Overlay.View(), false
+	if view != l.view || l.near == nil {
+		near := append(slices.Clone(view.Predecessors(self, witnessRanks)), view.Successors(self, ring.Replicas)...)
+		near = append(near, overlay.Member{Pos: self})
+		l.view, l.near, changed = view, near, !slices.Equal(near, l.near)
+	}
+	expired := slices.ContainsFunc(t.stretches, func(s stretch) bool { return !s.held() && time.Since(s.left) > witnessFor })
+	if len(view.Members) == 0 || !changed && !expired {
+		return &table{slices.Clone(t.stretches)}, false
+	}
+	return t.redraw(view, self, now, func(named lease.Set) lease.State {
+		if l.founded {
+			return lease.Founded(named)
+		}
+		return lease.State{Named: named, Since: now, History: lease.History{Proven: l.steady, Active: l.steady}}
+	}), changed
+}
+
+// renew applies the partners' reports to every stretch in the window. It also returns the
+// hand-overs that must be taken on one partner's word, because there is no quorum without it.
+func (l *leasing) renew(t *table, now time.Duration) (next *table, adopt []*offer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	wall := l.Clock.Now()
+	next = &table{make([]stretch, 0, len(t.stretches))}
+	for _, s := range t.stretches {
+		if !s.held() {
+			next.stretches = append(next.stretches, s)
+			continue
+		}
+		for _, s := range l.cutToReports(s) {
+			adopt = append(adopt, l.renewStretch(&s, now, wall)...)
+			next.stretches = append(next.stretches, s)
+		}
+	}
+	next.coalesce()
+	return next, adopt
+}
+
+// cutToReports splits a stretch wherever the history of a partner that names the same set changes.
+func (l *leasing) cutToReports(s stretch) []stretch {
+	var ends []ring.Position
+	for _, p := range l.partners {
+		for _, reported := range p.stretches {
+			if reported.Named == s.name && s.Lo <= reported.Span.Hi && reported.Span.Hi < s.Hi && len(ends) < window {
+				ends = append(ends, reported.Span.Hi)
+			}
+		}
+	}
+	if s.Settled() && s.Fresh(l.lastStep) && l.lastStep-s.AsOf < ageing {
+		ends = nil // nothing is amiss, so a liar must not make us split
+	}
+	slices.Sort(ends)
+	var pieces []stretch
+	for _, end := range append(slices.Compact(ends), s.Hi) {
+		piece := s
+		piece.Hi, s.Lo = end, end+1
+		pieces = append(pieces, piece)
+	}
+	return pieces
+}
+
+func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (adopt []*offer) {
+	heard := l.reportsOn(s, now)
+	desperate := !s.stuck.IsZero() && time.Since(s.stuck) >= lease.Patience
+	s.State = s.Age(wall)
+	state, ok := s.Renew(l.self, heard.copied, now, desperate)
+	if ok {
+		state.DoubtUntil = min(state.DoubtUntil, wall.Add(lease.DoubtLasts).Unix())
+		s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven
+		l.settleOffers(s)
+		return nil
+	}
+	if _, ok := s.Renew(l.self, heard.all, now, desperate); ok {
+		// The peers are there; only their data is not here yet.
+		s.stuck = time.Time{}
+		if !heard.copying {
+			return l.overdueOffers(s.span)
+		}
+		return nil
+	}
+	switch {
+	case s.stuck.IsZero() || heard.dissenters >= ring.Quorum-1:
+		// Members who name another set may be serving under it, so they must not be given up.
+		s.stuck = time.Now()
+	case desperate && !heard.copying:
+		if state, ok := s.Reform(l.self, heard.copied, wall); ok {
+			if s.DoubtUntil == 0 {
+				l.Log.Warn("most replicas of a range are lost; its answers are partial until they return", "from", s.Lo, "to", s.Hi)
+			}
+			s.State, s.stuck = state, time.Now()
+			signal(l.wake)
+		}
+		return l.overdueOffers(s.span)
+	}
+	return nil
+}
+
+// hearing is what the partners have lately said about one stretch.
+type hearing struct {
+	// all name our set. Of those, copied come from partners whose data is all here.
+	all, copied []lease.Report
+	copying     bool
+	// dissenters are the members of our sets that name another.
+	dissenters int
+}
+
+func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
+	for id, p := range l.partners {
+		if now-p.asked >= lease.Term {
+			continue
+		}
+		history, named, ok := p.reportOn(s.span)
+		switch {
+		case !ok:
+		case named != s.name:
+			if p.member && (s.Named.Has(id) || slices.ContainsFunc(s.Open, func(open lease.Set) bool { return open.Has(id) })) {
+				h.dissenters++
+			}
+		default:
+			report := lease.Report{From: id, Asked: p.asked, History: history}
+			h.all = append(h.all, report)
+			if p.lacking.overlaps(s.span) || p.comparing.overlaps(s.span) {
+				h.copying = h.copying || p.failures < maxCopyFailures
+			} else if !l.offeredBy(id, s.span) {
+				h.copied = append(h.copied, report)
+			}
+		}
+	}
+	return h
+}
+
+func inNeed(s *stretch, now time.Duration) bool {
+	return s.held() && (!s.Settled() || now-s.AsOf >= ageing)
+}
+
+// hasten polls for stretches in need ahead of the beat, less and less often.
+func (l *leasing) hasten(t *table, renamed, joining bool, now time.Duration) time.Duration {
+	var needy spans
+	pause := ageing
+	for i := range t.stretches {
+		if s := &t.stretches[i]; inNeed(s, now) || joining && s.rank == 0 {
+			needy = needy.plus(s.span)
+		} else if s.held() {
+			pause = min(pause, s.AsOf+ageing-now)
+		}
+	}
+	if renamed || len(needy) == 0 {
+		l.hurry, l.nextHurry = 0, time.Time{}
+	}
+	if len(needy) == 0 {
+		return pause
+	}
+	if !time.Now().Before(l.nextHurry) {
+		l.hurry = min(max(l.hurry*3/2, firstHurry), beat)
+		l.nextHurry = time.Now().Add(l.hurry)
+		l.pollNow(needy, renamed)
+	}
+	return min(pause, time.Until(l.nextHurry))
+}

@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	// maxHearsay bounds the partners that are polled only because another's history lists them.
+	maxHearsay = 16
+	// splitRanks is how far to either side a peer copies from while the network is in two. The
+	// other side's replicas lie among ours, and are in no set that we know.
+	splitRanks = 16
+)
+
+// partner is a peer that we poll and copy from. Replica.mu guards its fields, apart from the channels.
+type partner struct {
+	stop  context.CancelFunc
+	nudge chan struct{}
+	// work tells the copier that lacking has grown.
+	work chan struct{}
+
+	interest
+	// covered is what the cursor has been following.
+	covered spans
+	cursor  wire.Cursor
+	// lacking is where the partner may hold entries that its log will not tell us of, and
+	// comparing is the part of that which is being copied now.
+	lacking, comparing spans
+	failures           int
+	// offered counts its entries in Replica.offers.
+	offered int
+
+	// asked is when the last poll began whose changes are all here, and stretches is its report.
+	asked     time.Duration
+	stretches []wire.Stretch
+	digest    uint32
+	silent    int
+}
+
+// interest is why a peer is a partner.
+type interest struct {
+	peer transport.Peer
+	// arc is the part of our window that it matters to.
+	arc ring.Arc
+	// fellow says that we are both replicas somewhere, or that a stretch there is in need.
+	fellow bool
+	member bool
+}
+
+// reportOn returns the partner's report on a span, if one covers all of it.
+func (p *partner) reportOn(s span) (history lease.History, named lease.Name, ok bool) {
+	next := s.Lo
+	for i := range p.stretches {
+		reported := &p.stretches[i]
+		if !contains(reported.Span, next) {
+			continue
+		}
+		if ok && (reported.Named != named || !reported.History.Equal(&history)) {
+			return history, named, false
+		}
+		history, named, ok = reported.History, reported.Named, true
+		if reported.Span.Hi >= s.Hi {
+			return history, named, len(spans{s}.minus(p.covered...)) == 0
+		}
+		next = reported.Span.Hi + 1
+	}
+	return history, named, false
+}
+
+// choosePartners starts and stops polling, so that every set that the window depends on is heard.
+func (l *leasing) choosePartners(t *table, self overlay.Member, standing overlay.Standing, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	wanted := make(map[transport.ID]interest, 2*window)
+	want := func(s *stretch, fellow bool, peers ...transport.Peer) {
+		for _, peer := range peers {
+			in, known := wanted[peer.ID]
+			if !known {
+				in = interest{peer: peer, arc: ring.Arc{From: s.Lo - 1, To: s.Hi}}
+			}
+			// Distances run backwards from our own position, where the window ends.
+			if self.Pos-s.Hi < self.Pos-in.arc.To {
+				in.arc.To = s.Hi
+			}
+			if self.Pos-s.Lo > self.Pos-in.arc.From-1 {
+				in.arc.From = s.Lo - 1
+			}
+			in.fellow = in.fellow || fellow
+			wanted[peer.ID] = in
+		}
+	}
+	for i := range t.stretches {
+		s := &t.stretches[i]
+		if !s.held() {
+			continue
+		}
+		needy := inNeed(s, now)
+		want(s, needy || s.rank < ring.Replicas, s.Named...)
+		for _, set := range slices.Concat(s.Open, s.Owed) {
+			want(s, needy, set...)
+		}
+		if needy || s.DoubtUntil != 0 {
+			want(s, needy, l.hearsay(s)...)
+		}
+		if standing == overlay.Split {
+			for _, m := range slices.Concat(l.view.Predecessors(self.Pos, splitRanks), l.view.Successors(self.Pos, splitRanks)) {
+				want(s, false, m.Peer)
+			}
+		}
+	}
+	delete(wanted, l.self)
+
+	for id, p := range l.partners {
+		if _, ok := wanted[id]; !ok {
+			p.stop()
+			delete(l.partners, id)
+		}
+	}
+	for id, in := range wanted {
+		// The view has the newest address, and a set may be old.
+		if i := slices.IndexFunc(l.near, func(m overlay.Member) bool { return m.ID == id }); i >= 0 {
+			in.peer, in.member = l.near[i].Peer, true
+		}
+		l.engage(in)
+	}
+}
+
+// hearsay returns the members of the sets that our partners still have open or owed in a stretch.
+func (l *leasing) hearsay(s *stretch) (peers []transport.Peer) {
+	for _, p := range l.partners {
+		history, named, ok := p.reportOn(s.span)
+		if !ok || named != s.name {
+			continue
+		}
+		own := 0
+		for _, peer := range slices.Concat(slices.Concat(history.Open, history.Owed)...) {
+			if own < maxHearsay && !slices.Contains(peers, peer) {
+				peers, own = append(peers, peer), own+1
+			}
+		}
+	}
+	return peers
+}
+
+func (l *leasing) engage(in interest) {
+	p := l.partners[in.peer.ID]
+	if p == nil {
+		ctx, stop := context.WithCancel(l.ctx)
+		p = &partner{stop: stop, nudge: make(chan struct{}, 1), work: make(chan struct{}, 1), interest: in}
+		l.partners[in.peer.ID] = p
+		l.workers.Go(func() { l.pollRegularly(ctx, p) })
+		l.workers.Go(func() { l.copyAsNeeded(ctx, p) })
+		return
+	}
+	if in.arc != p.arc && len(spansOf(in.arc).minus(p.covered...)) > 0 || in.member && !p.member {
+		signal(p.nudge)
+	}
+	p.interest = in
+}
+
+// pollNow polls the partners that matter to some spans, except the silent unless all is set.
+func (r *Replica) pollNow(needy spans, all bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, p := range r.partners {
+		if (all && p.member || p.silent == 0) && slices.ContainsFunc(spansOf(p.arc), needy.overlaps) {
+			signal(p.nudge)
+		}
+	}
+}

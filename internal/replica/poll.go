@@ -1,0 +1,200 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	pollTimeout = 1500 * time.Millisecond
+	// slowBeats is the number of beats between polls of a partner that we only stand by for.
+	slowBeats = 2
+	// maxSilentBeats bounds the pause between polls of a peer that has left.
+	maxSilentBeats = 10
+	// pullPatience is how long one partner's fetch can hold up another's.
+	pullPatience = 400 * time.Millisecond
+	// maxLackingSpans bounds what a partner can make us remember. Beyond it, all is compared.
+	maxLackingSpans = 64
+)
+
+var errBadReport = errors.New("a neighbour's report is out of bounds")
+
+func (r *Replica) pollRegularly(ctx context.Context, p *partner) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		case <-p.nudge:
+		}
+		more := r.poll(ctx, p)
+
+		r.mu.Lock()
+		beats := 1
+		if !p.member && p.silent > 0 {
+			beats = min(p.silent, maxSilentBeats)
+		} else if !p.fellow {
+			beats = slowBeats
+		}
+		r.mu.Unlock()
+		if more {
+			timer.Reset(firstHurry)
+		} else {
+			timer.Reset(time.Duration(beats)*beat - time.Since(r.epoch)%beat)
+		}
+	}
+}
+
+// poll asks a partner for its report and changes, and reports whether it has more.
+func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
+	r.mu.Lock()
+	in := p.interest
+	request := wire.Poll{Arc: in.arc, Cursor: p.cursor, Seen: p.digest, WantTurn: r.turn.from == in.peer.ID}
+	r.mu.Unlock()
+
+	asked := r.Clock.Elapsed()
+	call, cancel := context.WithTimeout(ctx, max(pollTimeout, 6*r.Endpoint.TypicalRTT()))
+	polled, err := wire.PollMethod.Call(call, r.Endpoint, in.peer, request)
+	cancel()
+	if err == nil {
+		err = checkPolled(&polled)
+	}
+	if err != nil {
+		r.mu.Lock()
+		p.silent++
+		r.mu.Unlock()
+		if in.member && ctx.Err() == nil {
+			r.Overlay.Suspect(in.peer)
+		}
+		return false
+	}
+	forgotten, err := r.pull(ctx, in.peer, polled.Changes)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p.silent = 0
+	r.turn.granted = r.turn.granted || polled.Turn && request.WantTurn
+	if err != nil {
+		return false
+	}
+	covered := spansOf(in.arc)
+	p.lacking = p.lacking.plus(polled.Changed...).plus(covered.minus(p.covered...)...).within(covered)
+	if forgotten || len(p.lacking) > maxLackingSpans {
+		p.lacking = covered
+	}
+	if len(p.lacking) > 0 {
+		signal(p.work)
+	}
+	p.covered, p.cursor = covered, polled.Cursor
+	if polled.More {
+		// The old report must not pass for one on the wider arc.
+		p.asked = 0
+		return true
+	}
+	if p.asked = asked; polled.Digest != request.Seen {
+		p.stretches, p.digest = polled.Stretches, polled.Digest
+	}
+	if r.disagreesWith(p) {
+		r.Overlay.SyncWith(in.peer)
+	}
+	signal(r.wake)
+	return false
+}
+
+func checkPolled(polled *wire.Polled) error {
+	tooLarge := func(set lease.Set) bool { return len(set) > ring.Replicas }
+	if len(polled.Stretches) > wire.MaxStretches || len(polled.Changed) > wire.MaxStretches || len(polled.Changes) > wire.MaxChanges {
+		return errBadReport
+	}
+	for _, s := range polled.Stretches {
+		if h := s.History; len(h.Open) > lease.MaxSets || len(h.Owed) > lease.MaxSets ||
+			slices.ContainsFunc(h.Open, tooLarge) || slices.ContainsFunc(h.Owed, tooLarge) {
+			return errBadReport
+		}
+	}
+	return nil
+}
+
+func (r *Replica) disagreesWith(p *partner) bool {
+	t := r.table.Load()
+	return slices.ContainsFunc(p.stretches, func(reported wire.Stretch) bool {
+		own := t.at(reported.Span.Hi)
+		return own != nil && own.held() && own.name != reported.Named
+	})
+}
+
+// pull fetches the entries with these tags that are not here yet.
+func (r *Replica) pull(ctx context.Context, from transport.Peer, tags []uint64) (forgotten bool, err error) {
+	if tags = r.changes.unknown(tags); len(tags) == 0 {
+		return false, nil
+	}
+	patience := time.NewTimer(pullPatience)
+	defer patience.Stop()
+	select {
+	case r.pulling <- struct{}{}:
+		defer func() { <-r.pulling }()
+	case <-patience.C:
+	}
+	for tags = r.changes.unknown(tags); len(tags) > 0; {
+		n := min(len(tags), wire.MaxFetchKeys)
+		// This is how a write reaches the replicas that its author missed, so it does not wait behind repair.
+		fetched, err := r.fetch(ctx, from, transport.Publish, wire.Fetch{Tags: tags[:n]}, n)
+		if err != nil {
+			return false, err
+		}
+		tags, forgotten = tags[n-int(fetched.Rest):], forgotten || fetched.Forgotten
+	}
+	return forgotten, nil
+}
+
+// servePoll reads the table before the log. An acknowledgement is logged before its check of the
+// table, so a report that names a new set comes with every write acknowledged under the old one.
+func (r *Replica) servePoll(ctx context.Context, from transport.Peer, poll wire.Poll) (wire.Polled, error) {
+	t, asked := r.table.Load(), spansOf(poll.Arc)
+	var polled wire.Polled
+	for i := range t.stretches {
+		s := &t.stretches[i]
+		if !asked.overlaps(s.span) {
+			continue
+		}
+		if n := len(polled.Stretches) - 1; n >= 0 {
+			if last := &polled.Stretches[n]; last.Span.Hi+1 == s.Lo && last.Named == s.name && last.History.Equal(&s.History) {
+				last.Span.Hi = s.Hi
+				continue
+			}
+		}
+		if len(polled.Stretches) < wire.MaxStretches {
+			polled.Stretches = append(polled.Stretches, wire.Stretch{Span: s.span, Named: s.name, History: s.History})
+		}
+	}
+	encoded, err := cbor.Marshal(polled.Stretches)
+	if err != nil {
+		return polled, err
+	}
+	if polled.Digest = crc32.ChecksumIEEE(encoded) | 1; polled.Digest == poll.Seen {
+		polled.Stretches = nil
+	}
+	polled.Turn = poll.WantTurn && r.giveTurn(t)
+
+	r.mu.Lock()
+	if p := r.partners[from.ID]; p != nil && p.silent > 0 {
+		if !p.member {
+			p.peer = from // it may be back at another address, and only its key can answer there
+		}
+		signal(p.nudge)
+	}
+	r.mu.Unlock()
+	return polled, r.changes.since(ctx, poll.Cursor, poll.Arc, &polled)
+}

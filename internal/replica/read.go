@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// maxScanned bounds the work of one read, in a shard that has not yet handed its excess over.
+const maxScanned = 4 * shard.Capacity
+
+func (r *Replica) serveRead(_ context.Context, _ transport.Peer, request wire.Request[wire.Read]) (wire.Reply[wire.Page], error) {
+	read := &request.Body
+	role := r.RoleAt(read.Shard.Position())
+	if !role.Reads {
+		return reply(role, request.Named, false, wire.Page{}), nil
+	}
+	if len(read.Have) > 2*int(read.Limit) {
+		return wire.Reply[wire.Page]{}, transport.ErrTooLarge
+	}
+	matcher, err := read.Filter.Compile()
+	if err != nil {
+		return wire.Reply[wire.Page]{}, err
+	}
+	var page wire.Page
+	err = r.Store.View(func(tx store.Reader) error {
+		page = readPage(tx, read, matcher)
+		return nil
+	})
+	page.AgeMS, page.Partial = uint32(role.Age.Milliseconds()), role.Partial
+	return reply(role, request.Named, true, page), err
+}
+
+// readPage scans a shard, newest first, until the page is full.
+func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher) wire.Page {
+	at, high := read.Shard.Position(), read.High
+	if top := shard.Top(); high.Compare(top) > 0 {
+		high = top
+	}
+	page := wire.Page{Floor: read.Low}
+	var shadows [][]byte
+	matches, size := 0, 0
+	descend(tx, at, read.Low, high, func(id posting.ID, value shard.Value) bool {
+		page.Scanned++
+		switch record := value.Record(); {
+		case read.Limit == 0:
+		case posting.KindOf(record) != posting.Tombstone && matcher.MatchStored(value):
+			matches++
+			if ref := wire.RefOf(id, posting.SumOf(record)); read.Brief || slices.Contains(read.Have, ref) {
+				page.Refs = append(page.Refs, ref)
+			} else {
+				page.Records, size = append(page.Records, bytes.Clone(record)), size+len(record)
+			}
+		case posting.KindOf(record) == posting.Post:
+		case read.Proofs:
+			page.Records, size = append(page.Records, bytes.Clone(record)), size+len(record)
+		default:
+			if page.Marks = append(page.Marks, wire.MarkOf(id)); len(shadows) < wire.FewShadows {
+				shadows = append(shadows, record)
+			}
+		}
+		if read.Limit > 0 && matches == int(read.Limit) || size > wire.MaxPageBytes || len(page.Marks) == wire.MaxPageMarks || page.Scanned == maxScanned {
+			page.Floor = id
+			return false
+		}
+		return true
+	})
+	if !read.Brief && len(page.Marks) <= wire.FewShadows {
+		for _, record := range shadows {
+			page.Records = append(page.Records, bytes.Clone(record))
+		}
+		page.Marks = nil
+	}
+
+	page.Handovers = handovers(tx, at, page.Floor.Order(), high.Order())
+	if len(page.Handovers) > wire.MaxPageHandovers {
+		page.Floor = posting.FirstAt(max(page.Handovers[wire.MaxPageHandovers].Range.Last(), page.Floor.Order()) + 1)
+		page.Handovers = page.Handovers[:wire.MaxPageHandovers]
+	}
+	return page
+}

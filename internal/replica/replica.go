@@ -1,0 +1,198 @@
+// Package replica is the storing side of a peer: it holds the shards of its part of the ring, keeps
+// them in step with its neighbours, and serves reads and writes while it has a lease.
+package replica
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/clock"
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/reconcile"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// Config is what a replica is made of.
+type Config struct {
+	*quorum.Client
+	Key      ed25519.PrivateKey
+	Rules    network.Rules
+	Store    store.Store
+	Clock    *clock.Clock
+	Verifier *posting.Verifier
+	Log      *slog.Logger
+	// Rand must be safe for concurrent use.
+	Rand *rand.Rand
+	// NewPeer says that Key was made in this run, so that no earlier disk of it can exist.
+	NewPeer bool
+
+	Courier Courier
+	// Find reads the newest version of a record from the network. ok is false without a full answer.
+	Find func(ctx context.Context, home shard.Shard, id posting.ID) (r *posting.Record, ok bool)
+	// Sample is told the terms of posts that are stored, and the home of the shard that each is in.
+	Sample func(terms []shard.Term, in ring.Position)
+}
+
+// Courier takes tombstones and renames to the shards of the versions that they displace.
+type Courier interface {
+	// Owe records that duty as part of an update. Couriers of higher rank wait longer.
+	Owe(w store.Writer, winner, loser *posting.Record, rank int) error
+	// Wake follows the update's sync.
+	Wake()
+	// Undelivered returns the post of a tombstone that is still on its way, or nil.
+	Undelivered(id posting.ID) []byte
+}
+
+// Replica is safe for concurrent use.
+type Replica struct {
+	Config
+	self    transport.ID
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	table    atomic.Pointer[table]
+	changes  *changelog
+	index    *reconcile.Index
+	diskFull atomic.Bool
+	// wake asks the leasing loop to look at new reports.
+	wake chan struct{}
+	// pulling is held while a neighbour's changes are fetched, so that each is fetched once.
+	pulling chan struct{}
+	// epoch aligns all heartbeats, so that an idle peer wakes once for them.
+	epoch time.Time
+
+	tending, draining *agenda
+	heat              writeHeat
+	confirmed         confirmations
+
+	// mu guards what follows, and the partners' fields.
+	mu       sync.Mutex
+	partners map[transport.ID]*partner
+	copying  spans
+	offers   map[shard.Key]*offer
+	turn     turn
+}
+
+// Start loads a replica's state, and serves on the endpoint until Close.
+func Start(cfg Config) (*Replica, error) {
+	t, founded, err := loadTable(cfg.Store)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		Config: cfg, self: cfg.Endpoint.ID(),
+		changes: newChangelog(cfg.Rand.Uint32()), index: reconcile.NewIndex(storedSet{cfg.Store}),
+		wake: make(chan struct{}, 1), pulling: make(chan struct{}, 1),
+		epoch:   time.Now().Add(-time.Duration(cfg.Rand.Int64N(int64(beat)))),
+		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(),
+		partners: map[transport.ID]*partner{}, offers: map[shard.Key]*offer{},
+	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.table.Store(t)
+
+	wire.ReadMethod.Handle(cfg.Endpoint, r.serveRead)
+	wire.AdmitMethod.Handle(cfg.Endpoint, r.serveAdmit)
+	wire.WriteMethod.Handle(cfg.Endpoint, r.serveWrite)
+	wire.MoveMethod.Handle(cfg.Endpoint, r.serveMove)
+	wire.PollMethod.Handle(cfg.Endpoint, r.servePoll)
+	wire.CompareMethod.Handle(cfg.Endpoint, r.serveCompare)
+	wire.FetchMethod.Handle(cfg.Endpoint, r.serveFetch)
+
+	r.workers.Go((&leasing{Replica: r, founded: founded, steady: cfg.NewPeer}).run)
+	r.workers.Go(func() { r.tending.run(r.ctx, r.tend) })
+	r.workers.Go(func() { r.draining.run(r.ctx, r.drain) })
+	r.workers.Go(r.sweepRegularly)
+	return r, nil
+}
+
+// Close stops the replica's own work. Requests in progress end with the endpoint.
+func (r *Replica) Close() {
+	r.cancel()
+	r.workers.Wait()
+}
+
+// Role is what a peer can do at one position, at one moment.
+type Role struct {
+	// Set is the replicas that it names there, if it knows them.
+	Set  lease.Set
+	name lease.Name
+	// Reads says that it is one of them and holds every write saved more than Age ago.
+	Reads bool
+	Age   time.Duration
+	// Writes says that its acknowledgements count as well.
+	Writes bool
+	// Partial says that writes may be lacking all the same, because replicas were lost or are cut off.
+	Partial bool
+}
+
+// RoleAt returns the peer's role at a position.
+func (r *Replica) RoleAt(p ring.Position) Role {
+	standing := r.Overlay.Standing()
+	s := r.table.Load().at(p)
+	if s == nil {
+		if view := r.Overlay.View(); standing != overlay.CutOff && view.Covers(p) {
+			set := setAt(view, p)
+			return Role{Set: set, name: set.Name()}
+		}
+		return Role{}
+	}
+	if standing == overlay.CutOff {
+		return Role{}
+	}
+	now := r.Clock.Elapsed()
+	role := Role{Set: s.Named, name: s.name, Age: now - s.AsOf, Partial: s.DoubtUntil != 0 || standing == overlay.Split}
+	role.Reads = s.Fresh(now) && s.Named.Has(r.self)
+	role.Writes = role.Reads && s.Settled()
+	return role
+}
+
+// reply wraps a body for a sender who believes in the named set.
+func reply[T any](role Role, named lease.Name, serving bool, body T) wire.Reply[T] {
+	if named == role.name {
+		role.Set = nil
+	}
+	return wire.Reply[T]{Serving: serving, Set: role.Set, Body: body}
+}
+
+// Health is the state of a peer's storing side.
+type Health struct {
+	// Serving says that it is a member with a lease on all its stretches.
+	Serving bool
+	// Doubtful says that some of its answers are partial, because replicas were lost.
+	Doubtful bool
+	DiskFull bool
+}
+
+// Health reports the replica's state.
+func (r *Replica) Health() Health {
+	t := r.table.Load()
+	h := Health{Serving: len(t.stretches) > 0, DiskFull: r.diskFull.Load()}
+	for _, s := range t.stretches {
+		if s.rank < ring.Replicas {
+			role := r.RoleAt(s.Hi)
+			h.Serving, h.Doubtful = h.Serving && role.Writes, h.Doubtful || role.Partial
+		}
+	}
+	return h
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/reconcile"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	sweepEvery = 10 * time.Minute
+	// spareFor is how long a copy outside the window is kept. Most absences are naps, and the
+	// stand-in for one nap is the stand-in for the next.
+	spareFor = time.Hour
+	// sampleSize is the number of stored posts that the first sweep shows to Config.Sample.
+	sampleSize = 2000
+	dropBatch  = 2048
+)
+
+// sweeper goes through the whole store for what no event announces.
+type sweeper struct {
+	*Replica
+	// inUse holds the window as of each of the last sweeps, the latest last.
+	inUse []spans
+}
+
+func (r *Replica) sweepRegularly() {
+	r.sampleStore()
+	s := sweeper{Replica: r}
+	for pause := time.Minute; quorum.Sleep(r.ctx, pause+time.Duration(r.Rand.Int64N(int64(pause/2)))); pause = sweepEvery {
+		if err := s.sweep(); err != nil {
+			r.Log.Warn("cannot tidy the store", "error", err)
+		}
+	}
+}
+
+func (r *Replica) sampleStore() {
+	stride, seen := r.Store.Count(store.Postings)/sampleSize+1, 0
+	_ = r.Store.View(func(tx store.Reader) error { // the sample only guides guesses
+		tx.Ascend(store.Postings, nil, nil, func(k, v []byte) bool {
+			if seen++; seen%stride == 0 {
+				if e, err := shard.Decode(k, v); err == nil && e.PostTerms() != nil {
+					r.Sample(e.PostTerms(), e.Shard.Home)
+				}
+			}
+			return true
+		})
+		return nil
+	})
+}
+
+func (s *sweeper) sweep() error {
+	var now spans
+	for _, st := range s.table.Load().stretches {
+		now = now.plus(st.span)
+	}
+	const remembered = int(spareFor/sweepEvery) + 1
+	s.inUse = append(s.inUse[max(len(s.inUse)-remembered+1, 0):], now)
+	var kept spans
+	if len(s.inUse) < remembered || len(now) == 0 {
+		kept = spansOf(ring.Arc{})
+	}
+	kept = kept.plus(slices.Concat(s.inUse...)...)
+
+	var lapsed []reconcile.Item
+	var spare []shard.Shard
+	err := s.Store.View(func(tx store.Reader) error {
+		var current ring.Position
+		size := 0
+		tx.Ascend(store.Postings, nil, nil, func(k, v []byte) bool {
+			at, id := shard.SplitKey(k)
+			in := shard.Value(v).Shard(at)
+			if at != current {
+				current, size = at, 0
+			}
+			_, isHandover := shard.HandoverOf(id)
+			switch size++; {
+			case !kept.overlaps(span{Lo: at, Hi: at}):
+				if size == 1 {
+					spare = append(spare, in)
+				}
+			case in.Content() == shard.Claims:
+				if s.periodOver(id.Order()) && len(lapsed) < 16*dropBatch {
+					lapsed = append(lapsed, reconcile.Item{Key: reconcile.Key(k), Sum: shard.Value(v).Sum()})
+				}
+			case isHandover || size == shard.Capacity+1:
+				s.tending.add(in, time.Second)
+			}
+			return true
+		})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(lapsed, dropBatch) {
+		if err := s.drop(batch); err != nil {
+			return err
+		}
+	}
+	return s.dropSpare(spare)
+}
+
+// dropSpare drops the shards whose present replicas vouch that they lack nothing.
+func (s *sweeper) dropSpare(shards []shard.Shard) error {
+	whole := func(pages []wire.Page) bool {
+		return quorum.Count(pages, func(p wire.Page) bool { return !p.Partial }) >= ring.Quorum
+	}
+	view := s.Overlay.View()
+	for len(shards) > 0 {
+		// Shards up to the next member have the same replicas, so one answer serves for all.
+		first, n := shards[0].Position(), 1
+		if next := view.Successors(first, 1); len(next) == 1 && view.Covers(first) {
+			for n < len(shards) && shards[n].Position()-first <= next[0].Pos-first {
+				n++
+			}
+		}
+		if s.Survey(s.ctx, shards[0], 0, 0, transport.Repair, whole) != nil {
+			if err := s.dropSpan(span{Lo: first, Hi: shards[n-1].Position()}); err != nil {
+				return err
+			}
+		}
+		shards = shards[n:]
+	}
+	return nil
+}
+
+func (s *sweeper) dropSpan(gone span) error {
+	for s.ctx.Err() == nil {
+		if slices.ContainsFunc(s.table.Load().stretches, func(st stretch) bool { return spans{gone}.overlaps(st.span) }) {
+			return nil
+		}
+		var batch []reconcile.Item
+		err := storedSet{s.Store}.Ascend(shard.KeyAt(gone.Lo, posting.ID{}), lastKeyAt(gone.Hi), func(item reconcile.Item) bool {
+			batch = append(batch, item)
+			return len(batch) < dropBatch
+		})
+		if err != nil || len(batch) == 0 {
+			return err
+		}
+		if err := s.drop(batch); err != nil {
+			return err
+		}
+		// If the window has come back meanwhile, what was compared there must be compared again.
+		s.mu.Lock()
+		for _, p := range s.partners {
+			p.covered = p.covered.minus(gone)
+		}
+		s.mu.Unlock()
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+const (
+	// Standbys is the number of peers after the five that keep a warm copy.
+	Standbys = 2
+	window   = ring.Replicas + Standbys
+	// A peer that others have pushed out of a stretch stays a witness to its old sets for a while.
+	witnessRanks = 24
+	witnessFor   = 2 * time.Minute
+
+	tableKey = "replica/table"
+)
+
+// stretch is a span of the ring with one replica set and one history.
+type stretch struct {
+	span
+	lease.State
+	name lease.Name
+	// rank is the number of members that come before this peer, seen from the stretch.
+	rank int
+	// left is when the rank first passed the window.
+	left time.Time
+	// stuck is when renewals began to fail for want of peers.
+	stuck time.Time
+}
+
+func (s *stretch) held() bool { return s.rank < window }
+
+// table is the stretches that a peer has a history of, in ascending order. A published table never changes.
+type table struct{ stretches []stretch }
+
+func (t *table) at(p ring.Position) *stretch {
+	i, _ := slices.BinarySearchFunc(t.stretches, p, func(s stretch, p ring.Position) int { return cmp.Compare(s.Hi, p) })
+	if i < len(t.stretches) && contains(t.stretches[i].span, p) {
+		return &t.stretches[i]
+	}
+	return nil
+}
+
+// redraw cuts the stretches to a view. A span that is new to the window gets its state from blank.
+func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration, blank func(lease.Set) lease.State) *table {
+	ends := []ring.Position{self}
+	for _, m := range view.Predecessors(self, witnessRanks) {
+		if m.Pos != self {
+			ends = append(ends, m.Pos)
+		}
+	}
+	if len(ends) <= witnessRanks && view.Arc.From == view.Arc.To {
+		ends = append(ends, self)
+	}
+	next := &table{}
+	for rank := range len(ends) - 1 {
+		named := setAt(view, ends[rank])
+		if len(named) == 0 {
+			continue
+		}
+		name, arc := named.Name(), spansOf(ring.Arc{From: ends[rank+1], To: ends[rank]})
+		unknown := arc
+		for _, piece := range arc {
+			for _, s := range t.stretches {
+				var hit bool
+				if s.span, hit = overlap(s.span, piece); !hit {
+					continue
+				}
+				if s.held() {
+					s.left = time.Now()
+				}
+				if s.rank = rank; s.held() || time.Since(s.left) < witnessFor {
+					s.State, s.name = s.Rename(named, now), name
+					next.stretches, unknown = append(next.stretches, s), unknown.minus(s.span)
+				}
+			}
+		}
+		for _, piece := range unknown {
+			if rank < window {
+				next.stretches = append(next.stretches, stretch{span: piece, State: blank(named), name: name, rank: rank})
+			}
+		}
+	}
+	slices.SortFunc(next.stretches, func(a, b stretch) int { return cmp.Compare(a.Lo, b.Lo) })
+	next.coalesce()
+	return next
+}
+
+func setAt(view *overlay.View, p ring.Position) lease.Set {
+	var set lease.Set
+	for _, m := range view.Successors(p, ring.Replicas) {
+		set = append(set, m.Peer)
+	}
+	return set
+}
+
+// coalesce joins neighbouring stretches that differ in nothing that matters.
+func (t *table) coalesce() {
+	joined := t.stretches[:0]
+	for _, s := range t.stretches {
+		if n := len(joined) - 1; n >= 0 {
+			if last := &joined[n]; last.Hi+1 == s.Lo && last.rank == s.rank && last.name == s.name && last.AsOf == s.AsOf &&
+				last.Settled() == s.Settled() && last.Equal(&s.History) {
+				last.Hi, last.Since = s.Hi, max(last.Since, s.Since)
+				continue
+			}
+		}
+		joined = append(joined, s)
+	}
+	t.stretches = joined
+}
+
+// savedTable is the table on disk. It is synced before any change in it is reported or acted on.
+type savedTable struct {
+	_ struct{} `cbor:",toarray"`
+	// Founded says that the peer holds every write for its first window, and has no stretches yet.
+	Founded   bool
+	Stretches []savedStretch
+}
+
+type savedStretch struct {
+	_       struct{} `cbor:",toarray"`
+	Span    span
+	Named   lease.Set
+	History lease.History
+}
+
+// MarkFounded records that a store holds every write for its peer's window, as a founder's does.
+func MarkFounded(w store.Writer) error { return putTable(w, savedTable{Founded: true}) }
+
+func putTable(w store.Writer, saved savedTable) error {
+	encoded, err := cbor.Marshal(saved)
+	if err != nil {
+		return err
+	}
+	return w.Put(store.Meta, []byte(tableKey), encoded)
+}
+
+func (t *table) save(st store.Store) error {
+	var saved savedTable
+	for _, s := range t.stretches {
+		saved.Stretches = append(saved.Stretches, savedStretch{Span: s.span, Named: s.Named, History: s.History})
+	}
+	return st.Update(func(w store.Writer) error { return putTable(w, saved) })
+}
+
+// sameOnDisk reports whether saving either table would restore the same.
+func (t *table) sameOnDisk(other *table) bool {
+	return slices.EqualFunc(t.stretches, other.stretches, func(a, b stretch) bool {
+		return a.span == b.span && a.name == b.name && a.Equal(&b.History)
+	})
+}
+
+func loadTable(st store.Store) (t *table, founded bool, err error) {
+	var saved savedTable
+	err = st.View(func(tx store.Reader) error {
+		if encoded := tx.Get(store.Meta, []byte(tableKey)); encoded != nil && cbor.Unmarshal(encoded, &saved) != nil {
+			return fmt.Errorf("%w: the table of replica sets does not decode", store.ErrDamaged)
+		}
+		return nil
+	})
+	t = &table{}
+	for _, s := range saved.Stretches {
+		state := lease.State{Named: s.Named, History: s.History}
+		t.stretches = append(t.stretches, stretch{span: s.Span, State: state.Restarted(), name: s.Named.Name()})
+	}
+	return t, saved.Founded, err
+}

@@ -1,0 +1,177 @@
+package search
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/text"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// list is one of the two that a people search reads: the exact name, then the names that extend it.
+type list struct {
+	shard.Term
+	pool     *pool
+	coverage coverage
+}
+
+// People returns a page of the profiles whose usernames start with the query, exact matches first.
+func (r *Reader) People(ctx context.Context, request api.Request) (answer api.Answer[api.Profile], err error) {
+	start := time.Now()
+	limit, err := limitOf(request)
+	if err != nil {
+		return answer, err
+	}
+	name, err := text.FoldUsername(request.Query)
+	if err != nil {
+		return answer, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	tie := shard.Filter{Text: "@" + name}
+	from, err := parseCursor(request.Cursor, tie)
+	if err != nil {
+		return answer, err
+	}
+
+	lists := []*list{{Term: shard.Username(name)}, {Term: shard.Prefix(name)}}
+	within, cancel := context.WithTimeout(ctx, deadline)
+	defer cancel()
+	var work sync.WaitGroup
+	for i, high := int(from.list), from.high; i < len(lists); i, high = i+1, shard.Top() {
+		l := lists[i]
+		matcher, _ := shard.Filter{Mode: []shard.Mode{shard.Named, shard.Extending}[i], Text: name}.Compile() // these modes always compile
+		l.pool = r.newPool(matcher, posting.ID{}, high)
+		l.pool.hidden, l.pool.upgrade = r.Muted, r.newestSeen
+		work.Go(func() { l.coverage = r.scanPeople(within, l, limit) })
+	}
+	work.Wait()
+
+	var page []*posting.Record
+	open := true
+	for i, l := range lists {
+		if l.pool == nil || !open {
+			answer.Shards = append(answer.Shards, skipped(l.Term))
+			continue
+		}
+		answer.Shards = append(answer.Shards, shardAnswer(l.Term, l.coverage))
+		answer.Partial = answer.Partial || !l.coverage.whole()
+		if len(page) == limit {
+			if len(l.pool.results(posting.ID{})) > 0 || !l.coverage.whole() {
+				answer.Next = cursor{list: uint8(i), high: shard.Top()}.encode(tie)
+			}
+			continue
+		}
+		results, next := l.pool.page(l.coverage, limit-len(page))
+		shown, err := r.See(results)
+		if err != nil {
+			return answer, err
+		}
+		// A rename may have been seen since the pool took the old name.
+		shown = slices.DeleteFunc(shown, func(p *posting.Record) bool {
+			return !l.pool.matcher.Match(p) || slices.ContainsFunc(page, func(earlier *posting.Record) bool { return earlier.ID == p.ID })
+		})
+		page, answer.Partial = append(page, shown...), answer.Partial || len(shown) < len(results)
+		if next != nil {
+			answer.Next, open = cursor{list: uint8(i), high: *next}.encode(tie), false
+		}
+	}
+	answer.Results, answer.TookMS = r.profilesOf(page), millisecondsSince(start)
+	return answer, ctx.Err()
+}
+
+func (r *Reader) scanPeople(ctx context.Context, l *list, limit int) coverage {
+	s := &scan{Reader: r, home: l.Shard, pool: l.pool, want: limit, slack: pageSlack, relays: l.pool.high == shard.Top()}
+	if s.relays {
+		query := queryOf(&wire.Read{Shard: l.Shard, Filter: l.pool.matcher.Filter, Limit: uint8(limit + pageSlack)})
+		errand := wire.EncodeNote(wire.Errand{Query: query})
+		s.routes = r.Overlay.Route(ctx, l.Shard.Home, overlay.RouteOptions{Class: transport.Search, Note: errand, NoteBytes: adviceBytes})
+	}
+	return s.run(ctx)
+}
+
+// Profile returns an answer with the newest profile of a key, if it has one.
+func (r *Reader) Profile(ctx context.Context, key posting.Key) (answer api.Answer[api.Profile], err error) {
+	start, term := time.Now(), shard.From(key, shard.People)
+	found, covered := r.find(ctx, term.Shard, posting.ID(key))
+	if found == nil {
+		found = r.Seen(key)
+	}
+	var shown []*posting.Record
+	if found != nil {
+		if shown, err = r.See([]*posting.Record{found}); err != nil {
+			return answer, err
+		}
+	}
+	answer.Results, answer.Partial = r.profilesOf(shown), !covered.whole()
+	answer.Shards, answer.TookMS = []api.ShardAnswer{shardAnswer(term, covered)}, millisecondsSince(start)
+	return answer, ctx.Err()
+}
+
+func (r *Reader) profilesOf(records []*posting.Record) []api.Profile {
+	profiles := make([]api.Profile, len(records))
+	for i, p := range records {
+		profiles[i] = api.Profile{
+			Key: p.Author.String(), Username: p.Username, DisplayName: p.DisplayName, Bio: p.Text, Version: p.Version,
+			Signed: p.Signed(r.Verifier.Network), Signature: p.Signature(),
+		}
+	}
+	return profiles
+}
+
+// Seen returns the newest profile of a key that this peer has shown or made, or nil.
+func (r *Reader) Seen(key posting.Key) (seen *posting.Record) {
+	_ = r.Store.View(func(tx store.Reader) error { // See reports a store that has failed, before anything is shown
+		seen = seenIn(tx, key)
+		return nil
+	})
+	return seen
+}
+
+func seenIn(tx store.Reader, key posting.Key) *posting.Record {
+	seen, _ := posting.Parse(tx.Get(store.Profiles, key[:])) // nil if there is none
+	return seen
+}
+
+func (r *Reader) newestSeen(p *posting.Record) *posting.Record {
+	if seen := r.Seen(p.Author); seen != nil && p.Kind == posting.Profile && seen.Supersedes(p) {
+		return seen
+	}
+	return p
+}
+
+// See must come before any profile is shown. It returns the newest version of each that this peer
+// has seen, once that is on disk, so that not even a crash lets a profile go back.
+func (r *Reader) See(profiles []*posting.Record) (newest []*posting.Record, err error) {
+	var unseen []*posting.Record
+	compare := func(tx store.Reader) error {
+		newest, unseen = slices.Clone(profiles), nil
+		for i, p := range profiles {
+			if seen := seenIn(tx, p.Author); seen == nil || p.Supersedes(seen) {
+				unseen = append(unseen, p)
+			} else {
+				newest[i] = seen
+			}
+		}
+		return nil
+	}
+	if err := r.Store.View(compare); err != nil || len(unseen) == 0 {
+		return newest, err
+	}
+	err = r.Store.Update(func(w store.Writer) error {
+		err := compare(w)
+		for _, p := range unseen {
+			if err == nil {
+				err = w.Put(store.Profiles, p.Author[:], p.Raw)
+			}
+		}
+		return err
+	})
+	return newest, err
+}

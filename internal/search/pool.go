@@ -1,0 +1,143 @@
+package search
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+var errNoMatch = errors.New("a page holds a record that does not match")
+
+// pool is the verified records that one search has been sent, each in its newest version.
+type pool struct {
+	verifier  *posting.Verifier
+	matcher   *shard.Matcher
+	low, high posting.ID
+	// hidden and upgrade are optional. upgrade returns a newer version that this peer has seen before.
+	hidden  func(posting.Key) bool
+	upgrade func(*posting.Record) *posting.Record
+
+	mu sync.Mutex
+	// known holds what need not be verified again, whether or not a page of this search has listed it.
+	known  map[wire.Ref]*posting.Record
+	newest map[posting.ID]version
+}
+
+type version struct {
+	*posting.Record
+	result bool
+}
+
+func (r *Reader) newPool(matcher *shard.Matcher, low, high posting.ID) *pool {
+	return &pool{
+		verifier: r.Verifier, matcher: matcher, low: low, high: high,
+		known: map[wire.Ref]*posting.Record{}, newest: map[posting.ID]version{},
+	}
+}
+
+func refOf(r *posting.Record) wire.Ref { return wire.RefOf(r.ID, r.Sum) }
+
+// take verifies a page's records and adds them. Any bad one condemns the page.
+func (p *pool) take(page *wire.Page) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// Pages mostly hold the same records, so verifying under the lock saves more than it delays.
+	for _, raw := range page.Records {
+		record, err := posting.Parse(raw)
+		if err != nil {
+			return err
+		}
+		if known := p.known[refOf(record)]; known != nil && known.Sum == record.Sum {
+			p.add(known)
+			continue
+		}
+		if record.Kind == posting.Claim || record.Kind == posting.Post && !p.matcher.Match(record) {
+			return errNoMatch
+		}
+		if err := p.verifier.Verify(record); err != nil {
+			return err
+		}
+		p.known[refOf(record)] = record
+		p.add(record)
+	}
+	for _, ref := range page.Refs {
+		if known := p.known[ref]; known != nil {
+			p.add(known)
+		}
+	}
+	return nil
+}
+
+func (p *pool) add(r *posting.Record) {
+	if held, ok := p.newest[r.ID]; ok && !r.Supersedes(held.Record) || r.ID.Compare(p.low) < 0 || r.ID.Compare(p.high) > 0 {
+		return
+	}
+	if p.upgrade != nil {
+		r = p.upgrade(r)
+	}
+	p.newest[r.ID] = version{r, p.matcher.Match(r) && (p.hidden == nil || !p.hidden(r.Author))}
+}
+
+// floorOf returns the lowest ID down to which everything on a page is in the pool, leaving aside
+// references to orders above ignoreAbove.
+func (p *pool) floorOf(page *wire.Page, ignoreAbove uint64) (floor posting.ID, resolved bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	floor, resolved = page.Floor, true
+	for _, ref := range page.Refs {
+		if order := ref.Order(); p.known[ref] == nil && order <= ignoreAbove {
+			floor, resolved = higher(floor, posting.FirstAt(order+1)), false
+		}
+	}
+	return floor, resolved
+}
+
+// versions returns the selected records with an ID of at least floor, highest first.
+func (p *pool) versions(floor posting.ID, which func(version) bool) (records []*posting.Record) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for id, v := range p.newest {
+		if id.Compare(floor) >= 0 && which(v) {
+			records = append(records, v.Record)
+		}
+	}
+	slices.SortFunc(records, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) })
+	return records
+}
+
+func (p *pool) results(floor posting.ID) []*posting.Record {
+	return p.versions(floor, func(v version) bool { return v.result })
+}
+
+func (p *pool) version(id posting.ID) *posting.Record {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.newest[id].Record
+}
+
+// withdraw keeps a record out of the results.
+func (p *pool) withdraw(r *posting.Record) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.newest[r.ID].Record == r {
+		p.newest[r.ID] = version{Record: r}
+	}
+}
+
+func higher(a, b posting.ID) posting.ID {
+	if a.Compare(b) > 0 {
+		return a
+	}
+	return b
+}
+
+func lower(a, b posting.ID) posting.ID {
+	if a.Compare(b) < 0 {
+		return a
+	}
+	return b
+}

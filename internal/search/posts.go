@@ -1,0 +1,256 @@
+package search
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/text"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	// maxContenders is the number of a query's terms whose shards may be asked.
+	maxContenders = 4
+	pageSlack     = 2
+	// minHedge keeps a fast network from asking a second term at every hiccup, which would flag the answer.
+	minHedge = 150 * time.Millisecond
+)
+
+// contender is a term whose shard could answer the query.
+type contender struct {
+	shard.Term
+	count  int
+	routes <-chan overlay.Route
+	// started is its place among those that were asked, from 1.
+	started   int
+	responded atomic.Bool
+	coverage  coverage
+}
+
+// Posts returns a page of the posts that match a query, newest first.
+func (r *Reader) Posts(ctx context.Context, request api.Request) (answer api.Answer[api.Post], err error) {
+	start := time.Now()
+	limit, err := limitOf(request)
+	if err != nil {
+		return answer, err
+	}
+	query, err := text.ParseQuery(request.Query)
+	if err != nil {
+		return answer, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	matcher := shard.MatchQuery(query)
+	from, err := parseCursor(request.Cursor, matcher.Filter)
+	if err != nil {
+		return answer, err
+	}
+
+	contenders := make([]*contender, len(matcher.Terms()))
+	for i, term := range matcher.Terms() {
+		contenders[i] = &contender{Term: term}
+	}
+	answer.Results = []api.Post{}
+	var best *contender
+	if low, high, possible := boundsOf(query, from.high); possible {
+		p := r.newPool(matcher, low, high)
+		p.hidden = r.Muted
+		best = r.race(ctx, slices.Clone(contenders), p, limit)
+		results, next := p.page(best.coverage, limit)
+		for _, record := range results {
+			answer.Results = append(answer.Results, r.postOf(record))
+		}
+		if next != nil {
+			answer.Next = cursor{high: *next}.encode(matcher.Filter)
+		}
+		answer.Partial = !best.coverage.whole()
+	}
+	for _, c := range contenders {
+		account := skipped(c.Term)
+		if c.started > 0 && (c.started <= best.started || c.coverage.responded || !best.coverage.responded) {
+			account = shardAnswer(c.Term, c.coverage)
+		}
+		if account.State == api.Missing {
+			answer.Partial, account.Covered = true, best.coverage.responded && !best.coverage.doubtful
+		}
+		answer.Shards = append(answer.Shards, account)
+	}
+	answer.TookMS = millisecondsSince(start)
+	return answer, ctx.Err()
+}
+
+// boundsOf turns a query's dates and a cursor into IDs. Posts are dated in whole microseconds.
+func boundsOf(query *text.Query, high posting.ID) (_, _ posting.ID, possible bool) {
+	var low posting.ID
+	if !query.Since.IsZero() {
+		low = posting.FirstAt(posting.OrderAt(query.Since.Add(time.Microsecond - 1)))
+	}
+	if !query.Until.IsZero() {
+		below, ok := posting.FirstAt(posting.OrderAt(query.Until.Add(time.Microsecond - 1))).Previous()
+		if !ok {
+			return low, high, false
+		}
+		high = lower(high, below)
+	}
+	return low, high, low.Compare(high) <= 0
+}
+
+func (r *Reader) postOf(record *posting.Record) api.Post {
+	return api.Post{
+		ID: record.ID.String(), Author: record.Author.String(), Time: record.ID.Time(), Text: record.Text,
+		Signed: record.Signed(r.Verifier.Network), Signature: record.Signature(),
+	}
+}
+
+// race scans the term that is probably rarest, and the next ones if it stalls or runs deep. It
+// returns the contender that got furthest.
+func (r *Reader) race(ctx context.Context, contenders []*contender, p *pool, limit int) *contender {
+	var work sync.WaitGroup
+	ctx, cancel := context.WithTimeout(ctx, deadline)
+	defer cancel()
+	firstPage := p.low == posting.ID{} && p.high == shard.Top()
+	contenders = r.rank(ctx, &work, contenders, func(c *contender) uint32 {
+		if !firstPage {
+			return 0
+		}
+		return queryOf(&wire.Read{Shard: c.Shard, Filter: p.matcher.Filter, Limit: uint8(limit + pageSlack)})
+	})
+
+	done, deep := make(chan *contender, len(contenders)), make(chan struct{}, 1)
+	hedge := time.NewTimer(0)
+	defer hedge.Stop()
+	started, running := 0, 0
+	startNext := func() {
+		if started == len(contenders) || ctx.Err() != nil && started > 0 {
+			return
+		}
+		c := contenders[started]
+		started, running = started+1, running+1
+		c.started = started
+		s := &scan{Reader: r, home: c.Shard, pool: p, want: limit, slack: pageSlack, routes: c.routes, relays: firstPage}
+		s.responded = func() { c.responded.Store(true) }
+		if started == 1 {
+			s.deep = sync.OnceFunc(func() { deep <- struct{}{} })
+		}
+		work.Go(func() {
+			c.coverage = s.run(ctx)
+			done <- c
+		})
+		hedge.Reset(max(minHedge, 3*r.Endpoint.TypicalRTT()))
+	}
+	var winner *contender
+	for startNext(); running > 0 && winner == nil; {
+		select {
+		case <-hedge.C:
+			if !slices.ContainsFunc(contenders, func(c *contender) bool { return c.responded.Load() }) {
+				startNext()
+			}
+		case <-deep:
+			// A hashtag can be common now and have no past, and close counts are mostly noise.
+			if started == 1 && len(contenders) > 1 && (strings.HasPrefix(contenders[1].Name, "#") || contenders[1].count <= contenders[0].count+2) {
+				startNext()
+			}
+		case c := <-done:
+			if running--; c.coverage.whole() {
+				winner = c
+			} else if running == 0 {
+				startNext()
+			}
+		}
+	}
+	cancel()
+	work.Wait()
+	if winner != nil {
+		return winner
+	}
+	return slices.MinFunc(contenders[:started], func(a, b *contender) int {
+		return cmp.Or(
+			prefer(a.coverage.progressed && !a.coverage.doubtful, b.coverage.progressed && !b.coverage.doubtful),
+			prefer(a.coverage.progressed, b.coverage.progressed),
+			a.coverage.floor.Compare(b.coverage.floor))
+	})
+}
+
+// prefer orders true before false.
+func prefer(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// rank starts the lookups of the likeliest terms and returns them, rarest first. A peer with too
+// small a sample of its own takes the counts of the first contact to answer.
+func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*contender, query func(*contender) uint32) []*contender {
+	byRarity := func(a, b *contender) int { return cmp.Or(a.count-b.count, len(b.Name)-len(a.Name)) }
+	informed := len(contenders) == 1 || r.Sample.Large()
+	for _, c := range contenders {
+		c.count = int(r.Sample.Count(sampleKey(c.Shard.Home)))
+	}
+	slices.SortStableFunc(contenders, byRarity)
+	contenders = contenders[:min(len(contenders), maxContenders)]
+
+	var terms []uint32
+	for _, c := range contenders {
+		if !informed {
+			terms = append(terms, sampleKey(c.Shard.Home))
+		}
+	}
+	counts := make(chan []uint16, len(contenders))
+	for i, c := range contenders {
+		if informed && i > 1 {
+			break
+		}
+		errand := wire.EncodeNote(wire.Errand{Query: query(c), Terms: terms})
+		c.routes = r.Overlay.Route(ctx, c.Shard.Home, overlay.RouteOptions{Class: transport.Search, Note: errand, NoteBytes: adviceBytes})
+		if !informed {
+			c.routes = peek(ctx, work, c.routes, func(first overlay.Route) { counts <- wire.DecodeNote[wire.Advice](first.Note).Counts })
+		}
+	}
+	if informed {
+		return contenders
+	}
+	select {
+	case advised := <-counts:
+		if len(advised) == len(contenders) {
+			for i, c := range contenders {
+				c.count = int(advised[i])
+			}
+			slices.SortStableFunc(contenders, byRarity)
+		}
+	case <-ctx.Done():
+	}
+	return contenders
+}
+
+// peek passes routes on, after showing the first to see.
+func peek(ctx context.Context, work *sync.WaitGroup, routes <-chan overlay.Route, see func(overlay.Route)) <-chan overlay.Route {
+	passed := make(chan overlay.Route)
+	work.Go(func() {
+		defer close(passed)
+		first := true
+		for route := range routes {
+			if first {
+				see(route)
+				first = false
+			}
+			select {
+			case passed <- route:
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	return passed
+}

@@ -1,0 +1,158 @@
+// Package search is the reading side of a peer. It finds a term's replicas or relays, merges and
+// verifies their pages, and says how complete the result is. It also serves as a relay for others.
+package search
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"hash/crc32"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// deadline leaves a search time to put its answer together within 2 s.
+const deadline = 1850 * time.Millisecond
+
+// Config is what a reader is made of.
+type Config struct {
+	// Client may be filled in after New, but before Serve or any search.
+	*quorum.Client
+	Store    store.Store
+	Verifier *posting.Verifier
+	// Rand must be safe for concurrent use.
+	Rand  *rand.Rand
+	Muted func(posting.Key) bool
+}
+
+// Reader is safe for concurrent use.
+type Reader struct {
+	Config
+	// Sample estimates how common terms are.
+	Sample Sample
+
+	heat    *heat
+	lanes   *laneHints
+	relayed *relayCache
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// New returns a reader.
+func New(cfg Config) *Reader {
+	r := &Reader{Config: cfg, heat: newHeat(), lanes: newLaneHints(), relayed: newRelayCache()}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	return r
+}
+
+// Serve makes the peer a relay for those who ask.
+func (r *Reader) Serve() { wire.RelayMethod.Handle(r.Endpoint, r.serveRelay) }
+
+// Close ends the work that relaying began. The endpoint must be closed first.
+func (r *Reader) Close() {
+	r.cancel()
+	r.workers.Wait()
+}
+
+// Find returns the newest version of one record in a term's shards, or nil. sure says that a quorum answered.
+func (r *Reader) Find(ctx context.Context, home shard.Shard, id posting.ID) (found *posting.Record, sure bool) {
+	found, covered := r.find(ctx, home, id)
+	return found, covered.whole()
+}
+
+func (r *Reader) find(ctx context.Context, home shard.Shard, id posting.ID) (*posting.Record, coverage) {
+	ctx, cancel := context.WithTimeout(ctx, deadline)
+	defer cancel()
+	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
+	s := &scan{Reader: r, home: home, pool: r.newPool(everything, id, id), want: 1, proofs: true}
+	covered := s.run(ctx)
+	return s.pool.version(id), covered
+}
+
+func limitOf(request api.Request) (int, error) {
+	if request.Limit < 0 || request.Limit > api.MaxLimit {
+		return 0, api.Errorf(api.ErrInvalid, "limit must be from 1 to %d", api.MaxLimit)
+	}
+	if request.Limit == 0 {
+		return api.DefaultLimit, nil
+	}
+	return request.Limit, nil
+}
+
+// cursor is where a search goes on: at high, in the given one of the lists that it reads in turn.
+type cursor struct {
+	list uint8
+	high posting.ID
+}
+
+const cursorVersion = 1
+
+// encode ends the cursor with a checksum that ties it to its search.
+func (c cursor) encode(filter shard.Filter) *string {
+	raw := append([]byte{cursorVersion, c.list}, c.high[:]...)
+	raw = binary.BigEndian.AppendUint32(raw, crc32.Update(crc32.ChecksumIEEE(raw), crc32.IEEETable, []byte(filter.Text)))
+	encoded := base64.RawURLEncoding.EncodeToString(raw)
+	return &encoded
+}
+
+func parseCursor(encoded string, filter shard.Filter) (cursor, error) {
+	if encoded == "" {
+		return cursor{high: shard.Top()}, nil
+	}
+	raw, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err == nil && len(raw) == 2+len(posting.ID{})+crc32.Size {
+		c := cursor{list: raw[1], high: posting.ID(raw[2:])}
+		if c.list <= 1 && c.high.Compare(shard.Top()) <= 0 && *c.encode(filter) == encoded {
+			return c, nil
+		}
+	}
+	return cursor{}, api.Errorf(api.ErrInvalid, "the cursor is not the \"next\" of a page of this search")
+}
+
+// page cuts the results of a scan to a limit, and says where the search goes on, if it does.
+// A scan that stopped early gives only what lies above its floor, so that no result comes twice.
+// One that got nowhere gives whatever arrived.
+func (p *pool) page(c coverage, limit int) (results []*posting.Record, next *posting.ID) {
+	floor := p.low
+	if c.progressed {
+		floor = c.floor
+	}
+	results = p.results(floor)
+	if len(results) > limit || len(results) == limit && floor != p.low {
+		results = results[:limit]
+		floor = results[limit-1].ID
+	}
+	if below, ok := floor.Previous(); ok && floor != p.low {
+		next = &below
+	}
+	return results, next
+}
+
+func shardAnswer(term shard.Term, c coverage) api.ShardAnswer {
+	answer := api.ShardAnswer{Term: term.Name, State: api.Missing, Responders: []string{}}
+	if c.responded && !c.doubtful {
+		answer.State = api.Responded
+	}
+	for _, id := range c.responders {
+		answer.Responders = append(answer.Responders, id.String())
+	}
+	return answer
+}
+
+func skipped(term shard.Term) api.ShardAnswer {
+	return api.ShardAnswer{Term: term.Name, State: api.Skipped, Responders: []string{}}
+}
+
+func millisecondsSince(start time.Time) float64 {
+	return float64(time.Since(start).Microseconds()) / 1000
+}

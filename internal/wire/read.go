@@ -1,0 +1,99 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// Bounds of a Page. A replica that reaches one raises the page's floor.
+const (
+	MaxPageBytes     = 24 << 10
+	MaxPageMarks     = 1024
+	MaxPageHandovers = 512
+	// FewShadows is the number of shadows that a page gives in full without being asked.
+	FewShadows = 3
+)
+
+// Read asks for a shard's newest matches with Low <= ID <= High.
+type Read struct {
+	_         struct{} `cbor:",toarray"`
+	Shard     shard.Shard
+	Filter    shard.Filter
+	Low, High posting.ID
+	// Limit 0 asks only for the hand-overs and the number of records.
+	Limit uint8
+	// Brief asks for references instead of records, and Have does so for just those that it lists.
+	Brief bool
+	Have  []Ref
+	// Proofs asks for every shadow in full.
+	Proofs bool
+	// Tier is the tier in which a relay is asked to serve.
+	Tier uint8
+}
+
+// Page is everything that matters to a Read from its High down to Floor. Besides matches it gives
+// shadows: the tombstones and non-matching profiles, which may supersede what another page shows.
+type Page struct {
+	_       struct{} `cbor:",toarray"`
+	Records [][]byte
+	// Refs stand for matches that are not in Records.
+	Refs []Ref
+	// Marks stand for shadows that are not in Records.
+	Marks     []Mark
+	Handovers []shard.Handover
+	Floor     posting.ID
+	// Scanned is the number of records looked at.
+	Scanned uint32
+	// AgeMS is how long ago the page was last known to be complete.
+	AgeMS   uint32
+	Partial bool
+	// Responders are the replicas that a relay's page came from.
+	Responders []transport.ID
+}
+
+// Ref names one version of a record: its order, then half of its sum.
+type Ref [16]byte
+
+// RefOf returns the reference to a record.
+func RefOf(id posting.ID, sum posting.Sum) (ref Ref) {
+	copy(ref[:8], id[:])
+	copy(ref[8:], sum[:])
+	return ref
+}
+
+// Order is the order of the record.
+func (r Ref) Order() uint64 { return binary.BigEndian.Uint64(r[:]) }
+
+// Mark hints that a record with some ID is superseded. A reader acts only on the proof.
+type Mark uint32
+
+// MarkOf returns the mark for an ID.
+func MarkOf(id posting.ID) Mark { return Mark(binary.BigEndian.Uint32(id[len(id)-4:])) }
+
+// Errand tells a contact what a lookup is for.
+type Errand struct {
+	_ struct{} `cbor:",toarray"`
+	// Query is a hash of a first page's request, which relays could serve; else 0.
+	Query uint32
+	// Tier, if not 0, asks for relays of that tier however hot the query seems. Relays find their parents so.
+	Tier uint8
+	// Terms are those whose frequencies the reader wants, as the high bits of their homes.
+	Terms []uint32
+	// Write is set when the lookup is for a new post.
+	Write bool
+}
+
+// Advice is what a contact adds to a route. None of it is trusted.
+type Advice struct {
+	_ struct{} `cbor:",toarray"`
+	// Counts say how many of the contact's sample of posts hold each of the errand's terms.
+	Counts []uint16
+	// Relays, of the given tier, serve the query while it is hot.
+	Relays []transport.Peer
+	Tier   uint8
+	// Lanes are the hand-overs that take a hot term's new posts.
+	Lanes []shard.Handover
+}

@@ -1,0 +1,86 @@
+package wire
+
+import (
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+// Bounds of the messages between replicas.
+const (
+	MaxChanges    = 1024
+	MaxStretches  = 96
+	MaxFetchKeys  = 128
+	MaxFetchBytes = 16 << 10
+)
+
+// Cursor is a place in a peer's log of changes. The log starts afresh, in a new run, with the peer.
+type Cursor struct {
+	_   struct{} `cbor:",toarray"`
+	Run uint32
+	Seq uint64
+}
+
+// Poll is the heartbeat. It asks what a neighbour believes about an arc, and what it has stored there since.
+type Poll struct {
+	_      struct{} `cbor:",toarray"`
+	Arc    ring.Arc
+	Cursor Cursor
+	// Seen is the Digest of the last reply, whose stretches need not be repeated.
+	Seen uint32
+	// WantTurn asks for leave to become a member just before the neighbour.
+	WantTurn bool
+}
+
+// Polled answers a Poll.
+type Polled struct {
+	_      struct{} `cbor:",toarray"`
+	Cursor Cursor
+	// Changes are the tags of new entries, and Changed the spans that changed too much to list.
+	Changes []uint64
+	Changed []Span
+	// More says that the log goes on past Cursor.
+	More      bool
+	Digest    uint32
+	Stretches []Stretch
+	Turn      bool
+}
+
+// Span is the positions from Lo to Hi, both included. Unlike an arc it does not wrap.
+type Span struct {
+	_      struct{} `cbor:",toarray"`
+	Lo, Hi ring.Position
+}
+
+// Stretch is a peer's report on a span.
+type Stretch struct {
+	_       struct{} `cbor:",toarray"`
+	Span    Span
+	Named   lease.Name
+	History lease.History
+}
+
+// Fetch asks for entries: by tag, else by key, else all from From to To.
+type Fetch struct {
+	_        struct{} `cbor:",toarray"`
+	Tags     []uint64
+	Keys     []shard.Key
+	From, To []byte
+}
+
+// Fetched holds as many entries as fit.
+type Fetched struct {
+	_       struct{} `cbor:",toarray"`
+	Entries []Stocked
+	// Rest is the number of tags or keys left unserved, or 1 if a range goes on.
+	Rest uint16
+	// Forgotten says that a tag has left the log, so that the sets must be compared instead.
+	Forgotten bool
+}
+
+// Stocked is an entry as it is in the store.
+type Stocked struct {
+	_     struct{} `cbor:",toarray"`
+	Key   shard.Key
+	Value shard.Value
+}

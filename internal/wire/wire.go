@@ -1,0 +1,40 @@
+// Package wire declares the requests that readers, writers and replicas send to each other.
+// The transport's version byte covers their encoding. docs/protocol.md describes them.
+package wire
+
+import (
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/reconcile"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// The methods that replicas and relays serve. Codes below 16 are the overlay's.
+var (
+	ReadMethod  = transport.Method[Request[Read], Reply[Page]]{Code: 16, Class: transport.Search}
+	RelayMethod = transport.Method[Request[Read], Reply[Page]]{Code: 17, Class: transport.Search}
+	AdmitMethod = transport.Method[Request[Admit], Reply[Ruling]]{Code: 18, Class: transport.Publish}
+	WriteMethod = transport.Method[Request[Write], Reply[Written]]{Code: 19, Class: transport.Publish}
+	MoveMethod  = transport.Method[Request[Move], Reply[Moved]]{Code: 20, Class: transport.Repair}
+
+	PollMethod    = transport.Method[Poll, Polled]{Code: 21, Class: transport.Membership}
+	CompareMethod = transport.Method[reconcile.Request, reconcile.Reply]{Code: 22, Class: transport.Repair}
+	FetchMethod   = transport.Method[Fetch, Fetched]{Code: 23, Class: transport.Repair}
+)
+
+// Request is addressed to the replicas of a position.
+type Request[T any] struct {
+	_ struct{} `cbor:",toarray"`
+	// Named is the set that the sender believes in.
+	Named lease.Name
+	Body  T
+}
+
+// Reply is one replica's answer to a Request.
+type Reply[T any] struct {
+	_ struct{} `cbor:",toarray"`
+	// Serving is false if the peer is not a replica there, or has no lease.
+	Serving bool
+	// Set is the set that the peer names, unless that is the one in the request.
+	Set  lease.Set
+	Body T
+}

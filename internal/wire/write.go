@@ -1,0 +1,149 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// FreeSlot is the slot number of an admission that costs no allowance: that of a tombstone, or of a
+// record that the author's shard already holds.
+const FreeSlot = math.MaxUint32
+
+// AdmissionGrace is how long after its period's end an admission still lets a record in.
+const AdmissionGrace = 30 * time.Second
+
+// PeriodAt numbers the period of the rate that t lies in.
+func PeriodAt(t time.Time, period time.Duration) uint64 {
+	return uint64(t.UnixNano() / int64(period))
+}
+
+// PeriodEnd returns the time at which a period ends.
+func PeriodEnd(number uint64, period time.Duration) time.Time {
+	return time.Unix(0, int64(number+1)*int64(period))
+}
+
+// Admit asks an author's replicas to let a record into the term shards.
+type Admit struct {
+	_ struct{} `cbor:",toarray"`
+	// Record has its signature blanked, unless it is a tombstone, so that nobody can show a refused post.
+	Record []byte
+	Period uint64
+	// Claim is the author's claim on a slot. Without one, only a free admission can be had.
+	Claim []byte
+	// Check asks the replica to show the claim to its fellows before it signs.
+	Check bool
+}
+
+// Verdict is the kind of a Ruling.
+type Verdict uint8
+
+// The verdicts on an Admit.
+const (
+	// Unknown: there is no claim, and no ground for a free admission.
+	Unknown Verdict = iota
+	// Signed: Signature is for the claimed slot.
+	Signed
+	// SignedChecked: the same, and no fellow replica showed a rival claim.
+	SignedChecked
+	// SignedFree: Signature is for FreeSlot. For a tombstone, Other is the post if it is still held.
+	SignedFree
+	// Taken: Other is a rival claim on the slot, and Vacant a slot without one.
+	Taken
+	// Full: like Taken, with no slot left in the period.
+	Full
+	// Superseded: Other is a later version of the record.
+	Superseded
+	// WrongPeriod: the replica's clock is in another period.
+	WrongPeriod
+	// Doubtful: like Unknown, from a replica that may lack posts.
+	Doubtful
+)
+
+// Ruling is a replica's answer to an Admit.
+type Ruling struct {
+	_         struct{} `cbor:",toarray"`
+	Verdict   Verdict
+	Signature []byte
+	Other     []byte
+	Vacant    uint32
+}
+
+// Admission proves that an author's replicas let a record in.
+type Admission struct {
+	_    struct{} `cbor:",toarray"`
+	Slot posting.Slot
+	// Checked is set for SignedChecked and SignedFree.
+	Checked    bool
+	Signers    []transport.ID
+	Signatures [][]byte
+}
+
+// Needs is the number of signatures that make the admission. Any two groups of four share an honest
+// replica even if two are hostile. Three will do if each has made sure that there is no rival.
+func (a *Admission) Needs() int {
+	if a.Checked {
+		return ring.Quorum
+	}
+	return ring.Quorum + 1
+}
+
+// Message returns the bytes that replicas sign to admit a record.
+func (a *Admission) Message(network [16]byte, r *posting.Record) []byte {
+	prefix := "admit unchecked "
+	if a.Checked {
+		prefix = "admit checked "
+	}
+	message := append(append(append([]byte(prefix), network[:]...), r.Author[:]...), r.Sum[:]...)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(message, a.Slot.Period), a.Slot.Number)
+}
+
+// Write asks a replica to put a record on disk.
+type Write struct {
+	_         struct{} `cbor:",toarray"`
+	Shard     shard.Shard
+	Record    []byte
+	Admission Admission
+	// Hinted says that the writer skipped the term's home, so the replica must confirm the hand-over.
+	Hinted bool
+}
+
+// Outcome is the kind of a Written.
+type Outcome uint8
+
+// The outcomes of a Write.
+const (
+	NotAdmitted Outcome = iota
+	Stored
+	Redirected
+	// Unconfirmed: no quorum of the home showed the hinted hand-over.
+	Unconfirmed
+)
+
+// Written is a replica's answer to a Write.
+type Written struct {
+	_       struct{} `cbor:",toarray"`
+	Outcome Outcome
+	// Handovers are those that contain a redirected record.
+	Handovers []shard.Handover
+}
+
+// Move carries records from a replica of Parent to a shard that it handed them to.
+// It first offers references, and then sends the records that were lacking.
+type Move struct {
+	_             struct{} `cbor:",toarray"`
+	Parent, Shard shard.Shard
+	Offer         []Ref
+	Records       [][]byte
+}
+
+// Moved lists, by index, the offered records that the replica lacks.
+type Moved struct {
+	_     struct{} `cbor:",toarray"`
+	Lacks []uint16
+}

@@ -1,0 +1,141 @@
+// Package murmur embeds a peer of Murmur search, the people and keyword search of a social network
+// with no server.
+//
+// [Start] runs a peer on a folder and a UDP port. Its methods publish signed posts and profiles,
+// and search those of everyone else. The murmur command and its HTTP API are thin layers on them.
+package murmur
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// socketBuffer holds a burst of requests while the process is not running.
+const socketBuffer = 1 << 20
+
+// Config describes a peer. Only Dir is required.
+type Config struct {
+	// Dir holds all of the peer's state. On an empty one it is a new peer.
+	Dir string
+	// Listen is the HOST:PORT of its UDP socket. The default is any free port on all addresses.
+	Listen string
+	// Join lists the HOST:PORT of running peers. A new peer without any founds a network.
+	Join []string
+	// Advertise is the HOST:PORT at which others reach it, if that is not what they see.
+	Advertise string
+
+	// Rate, such as "30/1m", and Work become the rules of a network that the peer founds.
+	// Otherwise they may be left unset, and must agree with the network's if they are not.
+	Rate string
+	Work *int
+
+	// ClientOnly makes a peer that searches and publishes but stores no shards.
+	ClientOnly bool
+	// MaxDiskBytes limits the store. Zero is no limit.
+	MaxDiskBytes int64
+	// UploadBitsPerSecond is the upload budget, and negative is no limit. Zero is 800 kbit/s,
+	// or no limit in a network on loopback addresses, which has no uplink to spare.
+	UploadBitsPerSecond int
+	// Log is silent if nil.
+	Log *slog.Logger
+}
+
+// Peer is a running peer. Its methods are safe for concurrent use.
+type Peer struct {
+	// Methods are what a member can ask of it.
+	Methods
+	node *node.Node
+}
+
+// Start runs a peer until Close. ctx bounds only the start, in which a new peer waits for one of
+// those that it is to join.
+func Start(ctx context.Context, cfg Config) (*Peer, error) {
+	inner, listen, err := cfg.resolve()
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	if inner.Store, err = store.Open(filepath.Join(cfg.Dir, "store.db"), store.Options{MaxBytes: cfg.MaxDiskBytes}); err != nil {
+		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
+	}
+	conn, err := net.ListenUDP("udp", listen)
+	if err != nil {
+		return nil, errors.Join(err, inner.Store.Close())
+	}
+	_ = conn.SetReadBuffer(socketBuffer) // a smaller buffer only costs resends
+	inner.Conn = conn
+	n, err := node.Start(ctx, inner)
+	if err != nil {
+		return nil, err
+	}
+	return &Peer{Methods: n, node: n}, nil
+}
+
+// resolve checks the configuration before anything is written.
+func (cfg Config) resolve() (inner node.Config, listen *net.UDPAddr, err error) {
+	inner = node.Config{Work: cfg.Work, ClientOnly: cfg.ClientOnly, UploadBitsPerSecond: cfg.UploadBitsPerSecond, Log: cfg.Log}
+	invalid := func(what string, err error) error { return api.Errorf(ErrInvalid, "%s: %w", what, err) }
+	if cfg.Dir == "" {
+		return inner, nil, api.Errorf(ErrInvalid, "a peer needs a folder")
+	}
+	if cfg.Work != nil && (*cfg.Work < 0 || *cfg.Work > network.MaxWork) {
+		return inner, nil, api.Errorf(ErrInvalid, "work must be from 0 to %d bits", network.MaxWork)
+	}
+	if cfg.Rate != "" {
+		if inner.Rate, inner.Period, err = network.ParseRate(cfg.Rate); err != nil {
+			return inner, nil, invalid("rate", err)
+		}
+	}
+	if listen, err = net.ResolveUDPAddr("udp", cmp.Or(cfg.Listen, ":0")); err != nil {
+		return inner, nil, invalid("listen address", err)
+	}
+	if cfg.Advertise != "" {
+		if inner.Advertise, err = resolvePeer(cfg.Advertise); err != nil {
+			return inner, nil, invalid("advertised address", err)
+		}
+	}
+	for _, seed := range cfg.Join {
+		addr, err := resolvePeer(seed)
+		if err != nil {
+			return inner, nil, invalid("address to join", err)
+		}
+		inner.Join = append(inner.Join, addr)
+	}
+	if listen.IP.IsLoopback() || slices.ContainsFunc(inner.Join, func(a netip.AddrPort) bool { return a.Addr().IsLoopback() }) {
+		inner.UploadBitsPerSecond = cmp.Or(inner.UploadBitsPerSecond, -1)
+	}
+	return inner, listen, nil
+}
+
+func resolvePeer(hostPort string) (netip.AddrPort, error) {
+	resolved, err := net.ResolveUDPAddr("udp", hostPort)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	addr := netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), resolved.AddrPort().Port())
+	if !addr.IsValid() || addr.Addr().IsUnspecified() || addr.Port() == 0 {
+		return addr, fmt.Errorf("%q needs a host and a port", hostPort)
+	}
+	return addr, nil
+}
+
+// Addr is the address of the peer's UDP socket, which others can join.
+func (p *Peer) Addr() netip.AddrPort { return p.node.Addr() }
+
+// Close stops the peer. Writes that are not yet saved go on when it is started again.
+func (p *Peer) Close() error { return p.node.Close() }

@@ -1,0 +1,93 @@
+package murmur
+
+import (
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+type (
+	// Methods is the interface of a Peer, for programs that want to stand something in for one.
+	Methods = api.Peer
+	// Identity is a signing key kept on a peer under a local name.
+	Identity = api.Identity
+	// Draft is a post to be published.
+	Draft = api.Draft
+	// ProfileDraft replaces an identity's profile.
+	ProfileDraft = api.ProfileDraft
+	// State says how far a post, delete or profile has got.
+	State = api.State
+	// Receipt tells where a post has been stored.
+	Receipt = api.Receipt
+	// ShardReceipt is one term's part of a Receipt.
+	ShardReceipt = api.ShardReceipt
+	// ProfileReceipt is the outcome of a profile update.
+	ProfileReceipt = api.ProfileReceipt
+	// Request asks for one page of a search.
+	Request = api.Request
+	// ShardAnswer is one term's part of an Answer.
+	ShardAnswer = api.ShardAnswer
+	// ShardState says what became of a term's shard in a search.
+	ShardState = api.ShardState
+	// Post is a verified search result.
+	Post = api.Post
+	// Profile is a verified result of a people search.
+	Profile = api.Profile
+	// Status is a peer's account of itself.
+	Status = api.Status
+	// BytesSent counts a peer's upload by its purpose.
+	BytesSent = api.BytesSent
+	// Role says whether a peer stores shards.
+	Role = api.Role
+	// Problem is something that is wrong with a peer, and what to do about it.
+	Problem = api.Problem
+	// RateLimitError refuses a publish beyond the identity's rate, and says when to retry.
+	RateLimitError = api.RateLimitError
+	// Answer is one page of results, with an account of who answered.
+	Answer[T any] = api.Answer[T]
+)
+
+// The states of a write.
+const (
+	Pending = api.Pending
+	Saved   = api.Saved
+	Refused = api.Refused
+	Deleted = api.Deleted
+)
+
+// The states of a shard in an Answer.
+const (
+	Responded = api.Responded
+	Missing   = api.Missing
+	Skipped   = api.Skipped
+)
+
+// The roles of a peer.
+const (
+	Client     = api.Client
+	CatchingUp = api.CatchingUp
+	Storing    = api.Storing
+)
+
+// Defaults and limits of requests.
+const (
+	DefaultLimit    = api.DefaultLimit
+	MaxLimit        = api.MaxLimit
+	DefaultIdentity = api.DefaultIdentity
+)
+
+// The kinds of error that a peer's methods return. Test for them with errors.Is.
+var (
+	ErrInvalid     = api.ErrInvalid
+	ErrNotFound    = api.ErrNotFound
+	ErrForbidden   = api.ErrForbidden
+	ErrExists      = api.ErrExists
+	ErrUnavailable = api.ErrUnavailable
+	ErrDiskFull    = api.ErrDiskFull
+)
+
+// The reasons for which Start cannot use a folder. It leaves the folder as it was.
+var (
+	ErrLocked  = store.ErrLocked
+	ErrDamaged = store.ErrDamaged
+	ErrVersion = store.ErrVersion
+)
