@@ -1,0 +1,37 @@
+package fleet
+
+import (
+	"context"
+	"crypto/ed25519"
+
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// Adversary runs a fleet's hostile peers. One value serves them all, so its
+// own state is what they share when they collude.
+type Adversary interface {
+	// Behaviours names the kinds of misbehaviour, which are dealt out in turn.
+	Behaviours() []string
+	// Corrupt is called before each start of a hostile peer, and may be called
+	// for several at once. It may return nil.
+	Corrupt(*Captive) Misbehaviour
+}
+
+// Misbehaviour runs beside a started hostile peer, and must return when ctx
+// ends, which is when the peer is killed.
+type Misbehaviour func(ctx context.Context, peer *node.Node)
+
+// Captive is a hostile peer that is about to start.
+type Captive struct {
+	Peer      int
+	Behaviour string
+	// Config may be changed, for example to set Intercept or TuneTransport.
+	Config *node.Config
+	// Conn sends raw packets from the peer's address.
+	Conn transport.PacketConn
+	// Key and Rules are filled in while the peer starts, before it serves a request.
+	Key   ed25519.PrivateKey
+	Rules network.Rules
+}

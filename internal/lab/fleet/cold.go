@@ -1,0 +1,66 @@
+package fleet
+
+import (
+	"encoding/binary"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const (
+	fullSize = 400_000
+	// fellows is how many places away, either way, a peer still shares ranges with another.
+	fellows = 8
+	// oneOperation is the gap within which calls belong to the same search or publish.
+	oneOperation = time.Second
+)
+
+// coldRule lets a peer of a small network keep only the sessions that it would
+// have at full size: with its fellow replicas, within one operation, and with
+// the few peers that it would meet again by chance. Routing contacts are treated
+// as strangers too, which is harsher than full size.
+type coldRule struct {
+	self   transport.ID
+	rules  network.Rules
+	place  ring.Position
+	reach  ring.Position
+	chance float64
+
+	mu      sync.Mutex
+	called  map[transport.ID]time.Time
+	pruneAt time.Time
+}
+
+func newColdRule(self transport.ID, rules network.Rules, peers int, natShare float64, behindNAT bool) *coldRule {
+	c := &coldRule{
+		self: self, rules: rules, place: rules.Position(transport.Peer{ID: self}),
+		chance: float64(peers) / fullSize, called: map[transport.ID]time.Time{},
+	}
+	if !behindNAT {
+		c.reach = ring.Position(min(0.5, fellows/(float64(peers)*(1-natShare))) * math.MaxUint64)
+	}
+	return c
+}
+
+func (c *coldRule) reuse(id transport.ID) bool {
+	pair := binary.BigEndian.Uint64(id[:]) ^ binary.BigEndian.Uint64(c.self[:])
+	place := c.rules.Position(transport.Peer{ID: id})
+	if min(place-c.place, c.place-place) <= c.reach || float64(pair)/math.MaxUint64 < c.chance {
+		return true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	if now.After(c.pruneAt) {
+		maps.DeleteFunc(c.called, func(_ transport.ID, at time.Time) bool { return now.Sub(at) > oneOperation })
+		c.pruneAt = now.Add(oneOperation)
+	}
+	recent := now.Sub(c.called[id]) <= oneOperation
+	c.called[id] = now
+	return recent
+}

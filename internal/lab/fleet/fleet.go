@@ -1,0 +1,199 @@
+// Package fleet runs one machine's share of a lab's peers, and can kill, pause
+// and restart each. The peers run in this process, on a network in memory or on
+// sockets, or each in a process of its own.
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/plan"
+	"github.com/murmur-search/murmur/internal/lab/scenario"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+)
+
+// Config describes a fleet.
+type Config struct {
+	Plan *plan.Plan
+	// Dir holds a folder for each peer whose store is a file.
+	Dir string
+	// Binary is the murmur program that peer processes run.
+	Binary string
+	// Hosts is the first address of each machine of a run on several, and
+	// Machine is this one's place among them.
+	Hosts   []netip.AddrPort
+	Machine int
+	// Adversary runs the plan's hostile peers. Without one they are honest.
+	Adversary Adversary
+	// Log, if set, takes the logs of the peers in this process.
+	Log io.Writer
+}
+
+// Fleet is the peers of one machine. None runs until it is booted.
+type Fleet struct {
+	// Peers is in the order of the plan.
+	Peers []*Peer
+	// Net carries the peers' packets.
+	Net *simnet.Network
+
+	config Config
+	relay  *simnet.Relay // nil unless the peers are processes
+	shared *sharedCrypto // nil unless time is virtual
+
+	mu      sync.Mutex
+	members []history.Member // not yet taken
+}
+
+// New makes the hosts and disks of this machine's peers.
+func New(config Config) (*Fleet, error) {
+	s := &config.Plan.Settings
+	f := &Fleet{config: config}
+	switch s.Mode {
+	case scenario.Virtual:
+		f.Net, f.shared = simnet.New(s.Seed), newSharedCrypto()
+	case scenario.Packed:
+		f.Net = simnet.NewSockets(s.Seed)
+	case scenario.Process:
+		f.Net = simnet.New(s.Seed)
+		f.relay = simnet.NewRelay(f.Net)
+	}
+	for i := config.Machine; i < len(config.Plan.Peers); i += f.Machines() {
+		host, err := f.addHost(i)
+		if err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
+		f.Peers = append(f.Peers, newPeer(f, i, host))
+	}
+	return f, nil
+}
+
+func (f *Fleet) addHost(i int) (*simnet.Host, error) {
+	link := f.config.Plan.Peers[i].Link
+	switch {
+	case f.relay != nil:
+		return f.relay.Add(link)
+	case len(f.config.Hosts) > 0:
+		return f.Net.AddAt(f.Addr(i), link)
+	}
+	return f.Net.Add(link)
+}
+
+// Machines is the number of machines in the run.
+func (f *Fleet) Machines() int { return max(1, len(f.config.Hosts)) }
+
+// Addr is the address of any of the plan's peers. Machines take peers in turn.
+func (f *Fleet) Addr(i int) netip.AddrPort {
+	if len(f.config.Hosts) == 0 {
+		return f.Peers[i].Host.Addr()
+	}
+	first := f.config.Hosts[i%f.Machines()]
+	return netip.AddrPortFrom(first.Addr(), first.Port()+uint16(i/f.Machines()))
+}
+
+// Select returns the peers that keep accepts.
+func (f *Fleet) Select(keep func(*Peer) bool) []*Peer {
+	var kept []*Peer
+	for _, p := range f.Peers {
+		if keep(p) {
+			kept = append(kept, p)
+		}
+	}
+	return kept
+}
+
+// Pick chooses evenly among the peers that keep accepts. It is nil if there is none.
+func (f *Fleet) Pick(pick uint64, keep func(*Peer) bool) *Peer {
+	rng := rand.NewPCG(pick, 0)
+	for range 16 { // guessing nearly always spares the scan
+		if p := f.Peers[rng.Uint64()%uint64(len(f.Peers))]; keep(p) {
+			return p
+		}
+	}
+	if kept := f.Select(keep); len(kept) > 0 {
+		return kept[pick%uint64(len(kept))]
+	}
+	return nil
+}
+
+// Ring returns the reachable peers that have joined and not left, in the order of their places.
+func (f *Fleet) Ring() []*Peer {
+	type placed struct {
+		peer  *Peer
+		place float64
+	}
+	var all []placed
+	for _, p := range f.Peers {
+		if place, ok := p.Place(); ok {
+			all = append(all, placed{p, place})
+		}
+	}
+	slices.SortFunc(all, func(a, b placed) int { return cmp.Compare(a.place, b.place) })
+	peers := make([]*Peer, len(all))
+	for i := range all {
+		peers[i] = all[i].peer
+	}
+	return peers
+}
+
+// TakeMembers returns the peers that became ready under a new generation since the last call.
+func (f *Fleet) TakeMembers() []history.Member {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	members := f.members
+	f.members = nil
+	return members
+}
+
+// seeds gives a newcomer a few addresses to join by, as a friend's link would.
+func (f *Fleet) seeds(rng *rand.Rand, self *Peer) []netip.AddrPort {
+	var seeds []netip.AddrPort
+	for range 3 {
+		friend := f.Pick(rng.Uint64(), func(p *Peer) bool { return p != self && !p.Link.NAT && p.Usable() })
+		if friend != nil && !slices.Contains(seeds, friend.Host.Addr()) {
+			seeds = append(seeds, friend.Host.Addr())
+		}
+	}
+	for i := 0; len(seeds) == 0; i++ {
+		if i != self.Index && !f.config.Plan.Peers[i].Link.NAT {
+			seeds = append(seeds, f.Addr(i))
+		}
+	}
+	return seeds
+}
+
+// Close stops every peer and closes the network.
+func (f *Fleet) Close() error {
+	Each(f.Peers, (*Peer).Leave)
+	if f.relay != nil {
+		return f.relay.Close()
+	}
+	return f.Net.Close()
+}
+
+// Each does f to all the peers at once, and waits.
+func Each(peers []*Peer, f func(*Peer)) {
+	var all sync.WaitGroup
+	for _, p := range peers {
+		all.Go(func() { f(p) })
+	}
+	all.Wait()
+}
+
+// device is the way in which one peer runs. Peer calls start, stop and the
+// methods on its disk one at a time.
+type device interface {
+	// start returns once the peer takes requests, ready or not.
+	start(ctx context.Context, join []netip.AddrPort) (Client, error)
+	// halt ends the peer's effects at once, and may be called at any time.
+	halt()
+	// stop waits for a halted peer to end, and reports a failure of its own making.
+	stop() error
+	pause(paused bool)
+}

@@ -1,0 +1,95 @@
+package preload
+
+import (
+	"crypto/ed25519"
+	"math/rand/v2"
+	"net/netip"
+	"sort"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// holders is the number of peers that hold a position: its replicas and two warm standbys.
+const holders = ring.Replicas + 2
+
+// Device is a peer that is in a network from the start.
+type Device struct {
+	Key     ed25519.PrivateKey
+	Addr    netip.AddrPort
+	Storing bool
+	// Delay is its one-way access delay, by which others choose it as a contact.
+	Delay time.Duration
+}
+
+func (d *Device) peer() transport.Peer {
+	return transport.Peer{ID: transport.ID(d.Key[ed25519.SeedSize:]), Addr: d.Addr}
+}
+
+// Network is a network at rest, in which every device has long since joined.
+type Network struct {
+	Rules   network.Rules
+	devices []Device
+	byID    map[transport.ID]int
+	roster  *overlay.Roster
+	members []overlay.Member // the storing devices, by position
+}
+
+// NewNetwork places the devices on the ring. At least one must be storing.
+func NewNetwork(rules network.Rules, devices []Device) (*Network, error) {
+	n := &Network{Rules: rules, devices: devices, byID: map[transport.ID]int{}}
+	var enrolled []overlay.Enrolled
+	for i, d := range devices {
+		if n.byID[d.peer().ID] = i; d.Storing {
+			enrolled = append(enrolled, overlay.Enrolled{Key: d.Key, Addr: d.Addr})
+		}
+	}
+	var err error
+	if n.roster, err = overlay.NewRoster(rules, enrolled); err != nil {
+		return nil, err
+	}
+	n.members = n.roster.View().Members
+	return n, nil
+}
+
+// successor is the index of the first member at or after p.
+func (n *Network) successor(p ring.Position) int {
+	return sort.Search(len(n.members), func(i int) bool { return n.members[i].Pos >= p }) % len(n.members)
+}
+
+// Holds returns the arc whose entries a device keeps, and false if it keeps none.
+func (n *Network) Holds(device int) (ring.Arc, bool) {
+	own, size := n.Rules.Position(n.devices[device].peer()), len(n.members)
+	from := n.members[(n.successor(own)+size-min(holders, size))%size].Pos
+	return ring.Arc{From: from, To: own}, n.devices[device].Storing
+}
+
+// HeldBy returns a test of whether any of the chosen devices holds a position.
+func (n *Network) HeldBy(chosen func(device int) bool) func(ring.Position) bool {
+	return func(p ring.Position) bool {
+		first := n.successor(p)
+		for i := range holders {
+			if chosen(n.byID[n.members[(first+i)%len(n.members)].ID]) {
+				return true
+			}
+		}
+		return false
+	}
+}
+
+// Prepare gives a device's store its key, the rules and a routing table.
+func (n *Network) Prepare(s store.Store, device int) error {
+	d := &n.devices[device]
+	return node.Prepare(s, node.Prepared{
+		Rules: n.Rules, Key: d.Key, Addr: d.Addr, Roster: n.roster, Member: d.Storing,
+		Rand: rand.New(rand.NewChaCha8(d.peer().ID)),
+		RTT: func(p transport.Peer) time.Duration {
+			return max(time.Millisecond, 2*(d.Delay+n.devices[n.byID[p.ID]].Delay))
+		},
+	})
+}

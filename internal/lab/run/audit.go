@@ -1,0 +1,167 @@
+package run
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/fleet"
+	"github.com/murmur-search/murmur/internal/lab/plan"
+	"github.com/murmur-search/murmur/internal/lab/workload"
+)
+
+const (
+	// dueAfter is a little more than the time in which a saved post must be findable.
+	dueAfter = 11 * time.Second
+	// calmFor is how long every peer must look well before the audit: longer
+	// than it takes to notice and replace a lost replica.
+	calmFor = 30 * time.Second
+
+	auditWrites = 20
+	// auditWindow is how long the machines of a run stay up for each other's audits.
+	auditWindow = time.Minute
+)
+
+// audit waits for the healed network to recover. Then writes must work, and
+// every post is looked for.
+func (r *runner) audit() {
+	s := &r.Settings
+	if len(r.Hosts) > 0 {
+		// No machine can see whether the others have recovered.
+		r.wait("recovering", s.For+s.Settle)
+		defer r.wait("waiting for the other machines", s.For+s.Settle+auditWindow)
+	} else if len(r.plan.Faults) > 0 || s.Stalls+s.Sleepers+s.Churn+s.Exodus > 0 {
+		r.settle()
+	}
+	r.auditRound(0)
+	if !s.Drill {
+		return
+	}
+	drill := &strike{runner: r, rng: r.plan.Rand("drill", 0)}
+	victims := drill.replicas(2)
+	r.recordFault(string(plan.KillTwo), r.now(), 0, "drill", victims...)
+	restart := killAll(victims)
+	r.auditSearches(1)
+	restartAll := killAll(r.fleet.Peers)
+	r.recordFault(string(plan.PowerAll), r.now(), r.now(), "drill", r.fleet.Peers...)
+	restart()
+	restartAll()
+	r.settle()
+	r.auditRound(2)
+}
+
+// settle waits until all peers have looked well for a while, or for as long as the settings allow.
+func (r *runner) settle() {
+	r.Progress.enter("recovering", 0)
+	start := r.now()
+	for troubled := start; r.now() < min(troubled+calmFor, start+r.Settings.Settle) && r.sleep(time.Second); {
+		if slices.ContainsFunc(r.fleet.Peers, r.isTroubled) {
+			troubled = r.now()
+		}
+	}
+}
+
+func (r *runner) isTroubled(p *fleet.Peer) bool {
+	if p.Gone() || p.Behaviour != "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, time.Second)
+	defer cancel()
+	status, err := p.Status(ctx)
+	return err != nil || !status.Ready || status.Outbox > 0 || status.Role == api.CatchingUp
+}
+
+func (r *runner) auditRound(round int) {
+	r.Progress.enter("audit of writes", 0)
+	rng := r.plan.Rand("audit writes", round*r.fleet.Machines()+r.Machine)
+	var writes sync.WaitGroup
+	for i := range auditWrites {
+		request := workload.Request{Due: r.now(), Author: r.ownAuthor(rng), Text: fmt.Sprintf("audit%x write%d still works", rng.Uint32(), i)}
+		if c, ok := r.auditor(rng.Uint64()); ok {
+			writes.Go(func() { c.write(request, time.Time{}) })
+		}
+	}
+	writes.Wait()
+	r.sleep(dueAfter)
+	r.auditSearches(round)
+	for _, p := range r.posts.all() {
+		c := client{runner: r, peer: p.origin, auditing: true}
+		if session := p.origin.Session(); p.pending && session != nil && session.Generation == p.generation {
+			r.rec.Add(c.poll(p.id))
+		}
+	}
+}
+
+func (r *runner) auditor(pick uint64) (client, bool) {
+	c, ok := r.member(pick)
+	c.auditing = true
+	return c, ok
+}
+
+func (r *runner) auditSearches(round int) {
+	rng := r.plan.Rand("audit searches", round)
+	finds, ordinary := r.findQueries(rng), r.load.AuditQueries(r.Settings.AuditSearches)
+	r.Progress.enter("audit of searches", int64(len(finds)+len(ordinary)))
+	var searches errgroup.Group
+	// Few enough at once that the audit is no test of overload.
+	searches.SetLimit(max(2, len(r.fleet.Peers)/8))
+	for i, query := range slices.Concat(finds, ordinary) {
+		c, ok := r.auditor(rng.Uint64())
+		if !ok || r.ctx.Err() != nil || len(r.Hosts) > 0 && r.now() > r.Settings.For+r.Settings.Settle+auditWindow-dueAfter {
+			break
+		}
+		pages := 1
+		if i >= len(finds) {
+			pages = r.Settings.AuditPages
+		}
+		searches.Go(func() error {
+			c.readPages(query, pages)
+			r.Progress.advance(1)
+			return nil
+		})
+	}
+	_ = searches.Wait() // failures are in the record
+}
+
+// findQueries looks for each post of the run, deleted ones too, and for a sample of the past.
+func (r *runner) findQueries(rng *rand.Rand) []string {
+	posts := r.posts.all()
+	rng.Shuffle(len(posts), func(i, j int) { posts[i], posts[j] = posts[j], posts[i] })
+	if most := r.Settings.AuditPosts; most > 0 {
+		posts = posts[:min(most, len(posts))]
+	}
+	if first, end := r.preloaded(); first < end {
+		for range r.Settings.AuditSearches {
+			past := r.load.Past(first + rng.IntN(end-first))
+			posts = append(posts, post{text: past.Text, time: past.Time})
+		}
+	}
+	var queries []string
+	for _, p := range posts {
+		if query, ok := workload.FindQuery(p.text, p.time); ok {
+			queries = append(queries, query)
+		}
+	}
+	return queries
+}
+
+// readPages reads that many pages, or all of them if pages is 0.
+func (c client) readPages(query string, pages int) {
+	request := api.Request{Query: query}
+	if pages == 0 {
+		request.Limit = api.MaxLimit
+	}
+	for page := 1; ; page++ {
+		next := c.search(c.now(), request, "").Answer.Next
+		if next == "" || next == request.Cursor || page == pages {
+			return
+		}
+		request.Cursor = next
+	}
+}

@@ -1,0 +1,49 @@
+package run
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+)
+
+// Progress says how far a run has got. It may be read from outside the run's bubble.
+type Progress struct {
+	mu    sync.Mutex
+	stage string
+	steps int64
+
+	done, beats                       atomic.Int64
+	searches, partial, writes, faults atomic.Int64
+}
+
+func (p *Progress) enter(stage string, steps int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.stage, p.steps = stage, steps
+	p.done.Store(0)
+}
+
+func (p *Progress) advance(steps int64) {
+	p.done.Add(steps)
+	p.beat()
+}
+
+func (p *Progress) beat() { p.beats.Add(1) }
+
+// Beats grows for as long as the run moves. If it stands still, virtual time is stuck.
+func (p *Progress) Beats() int64 { return p.beats.Load() }
+
+// String describes the run in one short line.
+func (p *Progress) String() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	line := p.stage
+	if p.steps > 0 {
+		line += fmt.Sprintf(" %d%%", min(100, p.done.Load()*100/p.steps))
+	}
+	if p.searches.Load() > 0 {
+		line += fmt.Sprintf(": %d searches (%d partial), %d writes, %d faults",
+			p.searches.Load(), p.partial.Load(), p.writes.Load(), p.faults.Load())
+	}
+	return line
+}

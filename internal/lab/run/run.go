@@ -1,0 +1,237 @@
+// Package run carries out a plan: it starts the peers, sends the traffic,
+// strikes the faults, samples the network, audits it once it has healed, and
+// records all of that as a history. It judges nothing; package check does.
+package run
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/fleet"
+	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/plan"
+	"github.com/murmur-search/murmur/internal/lab/scenario"
+	"github.com/murmur-search/murmur/internal/lab/workload"
+	"github.com/murmur-search/murmur/internal/network"
+)
+
+// Config describes one machine's part in a run. In the virtual mode, Run must be
+// called inside a synctest bubble.
+type Config struct {
+	Settings scenario.Settings
+	// Corpus is nil for made-up posts.
+	Corpus *workload.Corpus
+	// History takes the record.
+	History io.Writer
+	// Progress, if set, is kept up to date.
+	Progress *Progress
+
+	// Dir, Binary, Hosts, Machine, Adversary and Log are those of fleet.Config.
+	Dir, Binary string
+	Hosts       []netip.AddrPort
+	Machine     int
+	Adversary   fleet.Adversary
+	Log         io.Writer
+
+	// Epoch is when the traffic starts on every machine. On one machine it is
+	// zero, and the traffic starts when the peers are ready.
+	Epoch time.Time
+}
+
+var (
+	// ErrInterrupted means that the run was stopped early. Its history is sound as far as it goes.
+	ErrInterrupted = errors.New("the run was interrupted")
+	// ErrPeerFailed means that a peer crashed or did not come back, which a history cannot show.
+	ErrPeerFailed = errors.New("a peer failed")
+)
+
+// runner is the state of a run.
+type runner struct {
+	Config
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// outside is only ever polled: waiting on it would stop virtual time.
+	outside context.Context
+
+	plan    *plan.Plan
+	load    *workload.Workload
+	fleet   *fleet.Fleet
+	authors *authors
+	rec     *history.Recorder
+	// resumed is when this machine took up a run that was under way; before that it was down.
+	resumed time.Duration
+
+	weather  sync.WaitGroup // faults, naps and churn
+	requests sync.WaitGroup // the traffic's requests, and the following up of writes
+	posts    ledger
+	losses   lossWatch
+}
+
+// Run carries out a run. An error means that it could not be done, or that a
+// peer crashed; whether the promises held is for the history to show.
+func Run(ctx context.Context, config Config) error {
+	r := &runner{Config: config, outside: ctx}
+	if r.Progress == nil {
+		r.Progress = &Progress{}
+	}
+	r.ctx, r.cancel = context.WithCancelCause(context.Background())
+	defer r.cancel(nil)
+	var err error
+	if r.plan, err = plan.New(r.Settings); err != nil {
+		return err
+	}
+	if r.load, err = newWorkload(&r.Config); err != nil {
+		return err
+	}
+	r.authors = newAuthors(r.load, r.Settings.Work)
+	r.fleet, err = fleet.New(fleet.Config{
+		Plan: r.plan, Dir: r.Dir, Binary: r.Binary, Hosts: r.Hosts, Machine: r.Machine, Adversary: r.Adversary, Log: r.Log,
+	})
+	if err != nil {
+		return err
+	}
+	var watching sync.WaitGroup
+	watching.Go(r.watchOutside)
+
+	err = r.perform()
+
+	r.cancel(nil)
+	watching.Wait()
+	r.weather.Wait()
+	r.Progress.enter("stopping the peers", 0)
+	err = errors.Join(err, r.fleet.Close())
+	r.requests.Wait()
+	for _, p := range r.fleet.Peers {
+		if errors.Is(p.Problem(), fleet.ErrCrashed) {
+			err = errors.Join(err, fmt.Errorf("%w: %w", ErrPeerFailed, p.Problem()))
+		}
+	}
+	if r.rec != nil {
+		err = errors.Join(err, r.rec.Close())
+	}
+	return err
+}
+
+func (r *runner) watchOutside() {
+	for fleet.Sleep(r.ctx, 200*time.Millisecond) {
+		r.Progress.beat()
+		if r.outside.Err() != nil {
+			r.cancel(ErrInterrupted)
+		}
+	}
+}
+
+func (r *runner) perform() error {
+	entries, err := r.prepare()
+	if err != nil {
+		return err
+	}
+	if len(r.Hosts) > 0 {
+		r.bootInStep()
+	} else {
+		ready, err := r.boot()
+		if err != nil {
+			return err
+		}
+		entries = append(entries, history.Gauge{Name: readyGauge, Value: ready.Seconds()})
+	}
+	r.rec = history.NewRecorder(r.History, r.header())
+	r.rec.Add(entries...)
+	r.recordPhases()
+	if r.resumed > 0 {
+		r.recordFault("machine restart", r.resumed, r.resumed, "", r.fleet.Peers...)
+	}
+	if err := r.markStarted(); err != nil {
+		return err
+	}
+
+	stopSampling := r.startSampling()
+	defer stopSampling()
+	r.startWeather()
+	r.wait("warming up", 0)
+	costs := r.readProcesses()
+	r.sendTraffic()
+	r.recordProcesses(costs)
+	r.weather.Wait()
+	r.audit()
+	for _, p := range r.fleet.Peers {
+		if p.Session() == nil && !p.Gone() && p.Behaviour == "" {
+			r.cancel(fmt.Errorf("%w: %w", ErrPeerFailed, notReady(p, "after the faults had healed")))
+		}
+	}
+	return context.Cause(r.ctx)
+}
+
+func (r *runner) header() history.Run {
+	s := &r.Settings
+	run := history.Run{
+		Scenario: s.Name, Seed: s.Seed, Peers: s.Peers, Load: s.Load, Epoch: r.Epoch, Duration: s.For,
+		Mode: r.describeMode(), Virtual: s.Mode == scenario.Virtual, Cold: s.Cold,
+		DelaysDoubled: s.Links == scenario.DoubledLinks, Naps: s.Stalls+s.Sleepers > 0, BeyondPromise: r.plan.Beyond,
+		Machine: r.Machine, Machines: len(r.Hosts),
+	}
+	run.Rate, run.Period, _ = network.ParseRate(s.Rate) // checked with the settings
+	return run
+}
+
+func (r *runner) describeMode() string {
+	s := &r.Settings
+	mode := "one process a peer, bbolt files"
+	switch {
+	case s.Mode == scenario.Virtual:
+		mode = "virtual time, memory disks"
+	case s.Mode == scenario.Packed && s.InMemory():
+		mode = "packed on real sockets, memory disks"
+	case s.Mode == scenario.Packed:
+		mode = "packed on real sockets, bbolt files"
+	}
+	if s.Start == scenario.PreparedStart {
+		mode += ", prepared tables"
+	}
+	if s.Hostile > 0 && r.Adversary == nil {
+		mode += ", WITHOUT its hostile peers"
+	}
+	return mode
+}
+
+func (r *runner) recordPhases() {
+	s := &r.Settings
+	for _, event := range r.load.Events() {
+		r.rec.Add(event)
+	}
+	if s.Idle > 0 {
+		// Its first third is left out: the peers have only just started.
+		r.rec.Add(history.Phase{Name: history.Idle, From: -s.Warmup - s.Idle*2/3, To: -s.Warmup})
+	}
+	if s.Churn > 0 && s.Steady > 0 {
+		r.rec.Add(history.Phase{Name: history.Steady, To: s.Steady}, history.Phase{Name: history.Churn, From: s.Steady, To: s.For})
+	}
+}
+
+// now is the time on the run's clock.
+func (r *runner) now() time.Duration { return time.Since(r.Epoch) }
+
+// until waits for a time on the run's clock, and reports false if the run ends first.
+func (r *runner) until(at time.Duration) bool { return fleet.Sleep(r.ctx, at-r.now()) }
+
+func (r *runner) sleep(d time.Duration) bool { return fleet.Sleep(r.ctx, d) }
+
+// wait is until, shown as a stage of the run.
+func (r *runner) wait(stage string, at time.Duration) {
+	r.Progress.enter(stage, int64((at-r.now())/time.Second))
+	for r.now() < at && r.until(min(at, r.now()+time.Second)) {
+		r.Progress.advance(1)
+	}
+}
+
+// fail ends the run because the lab itself cannot go on.
+func (r *runner) fail(what string, err error) {
+	if err != nil {
+		r.cancel(fmt.Errorf("%s: %w", what, err))
+	}
+}

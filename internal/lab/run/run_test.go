@@ -1,0 +1,100 @@
+package run
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/plan"
+	"github.com/murmur-search/murmur/internal/lab/report"
+	"github.com/murmur-search/murmur/internal/lab/scenario"
+)
+
+// runVirtually does a run that lasts no longer than limit, and returns its record and history.
+func runVirtually(t *testing.T, s scenario.Settings, limit time.Duration) (record *history.Record, raw []byte, runErr error) {
+	t.Helper()
+	if err := s.Check(); err != nil {
+		t.Fatal(err)
+	}
+	var file bytes.Buffer
+	synctest.Test(t, func(*testing.T) {
+		ctx, cancel := context.WithTimeout(context.Background(), limit)
+		defer cancel()
+		runErr = Run(ctx, Config{Settings: s, History: &file})
+	})
+	record, err := history.Read(bytes.NewReader(file.Bytes()))
+	if err != nil {
+		t.Fatal(errors.Join(runErr, err))
+	}
+	return record, file.Bytes(), runErr
+}
+
+// mustPass fails with the report, and keeps the history, unless the run keeps every promise.
+func mustPass(t *testing.T, s scenario.Settings) *history.Record {
+	t.Helper()
+	record, raw, err := runVirtually(t, s, 24*time.Hour)
+	if r := report.New(record); err != nil || !r.Passed(false) {
+		var text strings.Builder
+		_ = r.WriteText(&text)
+		kept, keepErr := os.CreateTemp("", fmt.Sprintf("murmur-%s-%d-*.history", s.Name, s.Seed))
+		if keepErr != nil {
+			t.Fatal(keepErr)
+		}
+		defer kept.Close()
+		_, keepErr = kept.Write(raw)
+		t.Fatalf("seed %d failed, and its history is %s: %v\n%s", s.Seed, kept.Name(), errors.Join(err, keepErr), &text)
+	}
+	return record
+}
+
+func small(t *testing.T, name string, assignments ...string) scenario.Settings {
+	t.Helper()
+	s, err := scenario.Load(name)
+	for _, assignment := range append([]string{"mode=virtual", "peers=20", "for=30s", "audit-searches=20"}, assignments...) {
+		err = errors.Join(err, s.Assign(assignment))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestASampleOfFaultSchedules(t *testing.T) {
+	for seed := uint64(1); seed <= 6; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			if record := mustPass(t, plan.Schedule(seed)); len(record.Faults) == 0 {
+				t.Error("no fault struck")
+			}
+		})
+	}
+}
+
+func TestASmallStormIsFullyRecorded(t *testing.T) {
+	t.Parallel()
+	r := mustPass(t, small(t, "storm", "peers=40", "data=10", "load=5", "churn=2000%"))
+	for what, n := range map[string]int{
+		"past posts": len(r.PastPosts), "past profiles": len(r.PastProfiles), "publishes": len(r.Publishes),
+		"searches": len(r.Searches), "lookups": len(r.Lookups), "events": len(r.Events), "joiners": len(r.Members) - 40,
+		"uploads": len(r.Uploads), "stores": len(r.Stores), "copies": len(r.Copies), "losses": len(r.Losses),
+	} {
+		if n <= 0 {
+			t.Errorf("no %s were recorded", what)
+		}
+	}
+}
+
+func TestAnInterruptedRunLeavesASoundHistory(t *testing.T) {
+	t.Parallel()
+	record, _, err := runVirtually(t, small(t, "faults", "data=5", "load=5", "fault-gap=2s"), 25*time.Second)
+	if r := report.New(record); !errors.Is(err, ErrInterrupted) || len(record.Lost) > 0 || !r.Passed(false) {
+		t.Errorf("error %v, lost %v: %s", err, record.Lost, r.Summary())
+	}
+}

@@ -1,0 +1,184 @@
+package run
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/fleet"
+	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/scenario"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const (
+	readyGauge history.GaugeName = "seconds until every peer was ready"
+	// Stores and tables change slowly, and are sampled once in this many seconds.
+	slowSamples = 10
+)
+
+// sampler reads the fleet once a second.
+type sampler struct {
+	*runner
+	readings []reading // one for each of the fleet's peers
+	last     time.Duration
+	cpu      cpuTicks
+}
+
+// reading is what the sampler last saw of a peer.
+type reading struct {
+	session *fleet.Session
+	status  api.Status
+	sent    int64 // by its link's meter
+
+	upload          history.Upload // since the reading before
+	requests, first uint64
+}
+
+func (r *runner) startSampling() (stop func()) {
+	s := &sampler{runner: r, readings: make([]reading, len(r.fleet.Peers))}
+	ctx, cancel := context.WithCancel(r.ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		s.readPeers()
+		s.last = r.now()
+		// On whole seconds, so that the samples of several machines add up.
+		for {
+			at := r.now().Truncate(time.Second)
+			if at <= r.now() {
+				at += time.Second
+			}
+			if !fleet.Sleep(ctx, at-r.now()) {
+				return
+			}
+			s.sample(at)
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+		s.recordMembers()
+		r.losses.giveUp(r)
+	}
+}
+
+func (s *sampler) sample(at time.Duration) {
+	if s.Settings.Mode != scenario.Virtual {
+		s.sampleMachine(at)
+	}
+	s.recordMembers()
+	now := s.now()
+	s.readPeers()
+	// The audit is no part of the load that upload is judged under.
+	if at <= s.Settings.For {
+		s.recordUploads(at, now-s.last)
+	}
+	s.last = now
+	s.sampleCopies(at)
+	if at/time.Second%slowSamples == 0 {
+		s.recordStores(at)
+		s.recordFirstContacts(at)
+	}
+	s.fail("recording", s.rec.Flush())
+}
+
+func (s *sampler) recordMembers() {
+	for _, member := range s.fleet.TakeMembers() {
+		s.rec.Add(member)
+	}
+}
+
+func (s *sampler) sampleMachine(at time.Duration) {
+	s.rec.Add(history.Gauge{At: at, Name: history.Lateness, Value: (s.now() - at).Seconds() * 1000})
+	cpu, ok := readCPU()
+	if ok && s.cpu.all > 0 && cpu.all > s.cpu.all {
+		s.rec.Add(history.Gauge{At: at, Name: history.MachineLoad, Value: (cpu.busy - s.cpu.busy) / (cpu.all - s.cpu.all)})
+	}
+	s.cpu = cpu
+}
+
+func (s *sampler) readPeers() {
+	ctx, cancel := context.WithTimeout(s.ctx, 500*time.Millisecond)
+	defer cancel()
+	var all sync.WaitGroup
+	for i, p := range s.fleet.Peers {
+		if s.Settings.Mode == scenario.Process {
+			all.Go(func() { s.readings[i].update(ctx, p) })
+		} else {
+			s.readings[i].update(s.ctx, p)
+		}
+	}
+	all.Wait()
+}
+
+// update takes the upload from the link's meter. The peer's own word only divides it among the kinds.
+func (r *reading) update(ctx context.Context, p *fleet.Peer) {
+	if session := p.Session(); session != r.session {
+		*r = reading{session: session, sent: r.sent}
+	}
+	before := r.status.BytesSent
+	if r.session != nil && p.Awake() {
+		if status, err := p.Status(ctx); err == nil {
+			r.status = status
+		}
+	}
+	sent, after := p.Host.Sent(), r.status.BytesSent
+	total := float64(sent - r.sent)
+	search, publish, repair := after.Search-before.Search, after.Publish-before.Publish, after.Repair-before.Repair
+	scale := min(1, total/float64(max(1, search+publish+repair+after.Membership-before.Membership)))
+	part := func(bytes uint64) uint32 { return uint32(float64(bytes) * scale) }
+	r.sent, r.upload = sent, history.Upload{Peer: int32(p.Index), Search: part(search), Publish: part(publish), Repair: part(repair)}
+	r.upload.Membership = uint32(int64(total) - r.upload.Total())
+}
+
+func (s *sampler) recordUploads(at, span time.Duration) {
+	uploads := history.Uploads{At: at, Span: span}
+	for i := range s.readings {
+		if r := &s.readings[i]; r.session != nil || r.upload.Total() > 0 {
+			uploads.Peers = append(uploads.Peers, r.upload)
+		}
+	}
+	s.rec.Add(uploads)
+}
+
+func (s *sampler) recordStores(at time.Duration) {
+	stores, neighbours := history.Stores{At: at}, 0
+	for i, p := range s.fleet.Peers {
+		if status := &s.readings[i].status; status.Peer != "" && !p.Link.NAT {
+			stores.Peers = append(stores.Peers, history.Store{Peer: p.Index, Bytes: status.StoreBytes, Postings: int64(status.Postings)})
+			neighbours += status.Neighbours
+		}
+	}
+	if len(stores.Peers) > 0 {
+		s.rec.Add(stores, history.Gauge{At: at, Name: history.TableSize, Value: float64(neighbours) / float64(len(stores.Peers))})
+	}
+}
+
+// recordFirstContacts covers the requests of searches and publishes, which are the ones that members wait for.
+func (s *sampler) recordFirstContacts(at time.Duration) {
+	var requests, first uint64
+	for i := range s.readings {
+		r := &s.readings[i]
+		if n := nodeOf(r.session); n != nil {
+			stats := n.Stats()
+			allRequests := stats.Requests[transport.Search] + stats.Requests[transport.Publish]
+			allFirst := stats.FirstContacts[transport.Search] + stats.FirstContacts[transport.Publish]
+			requests, first = requests+allRequests-r.requests, first+allFirst-r.first
+			r.requests, r.first = allRequests, allFirst
+		}
+	}
+	if requests > 0 && at <= s.Settings.For {
+		s.rec.Add(history.Gauge{At: at, Name: history.FirstContacts, Value: float64(first) / float64(requests)})
+	}
+}
+
+// nodeOf returns a running peer's insides, or nil if it is down or in another process.
+func nodeOf(session *fleet.Session) *node.Node {
+	if session == nil {
+		return nil
+	}
+	n, _ := session.Client.(*node.Node)
+	return n
+}

@@ -1,0 +1,233 @@
+package run
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/fleet"
+	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/plan"
+	"github.com/murmur-search/murmur/internal/lab/preload"
+	"github.com/murmur-search/murmur/internal/lab/scenario"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+const (
+	// bootTime is what the machines of a run allow their peers for getting ready.
+	bootTime = 10 * time.Second
+	// readyWithin is how long one machine waits for its peers before it gives up.
+	readyWithin = 3 * time.Minute
+	// startedFile marks a machine's folder once its peers are loaded and their past is on record.
+	startedFile = "started"
+)
+
+// isResuming reports whether this machine was already part of the run, and then stopped.
+func (r *runner) isResuming() bool {
+	_, err := os.Stat(filepath.Join(r.Dir, startedFile))
+	return len(r.Hosts) > 0 && err == nil
+}
+
+func (r *runner) markStarted() error {
+	if err := r.rec.Flush(); err != nil || len(r.Hosts) == 0 {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(r.Dir, startedFile), nil, 0o600); err != nil {
+		return err
+	}
+	// The folders' own entries must outlive a loss of power too.
+	return filepath.Walk(r.Dir, func(path string, info os.FileInfo, err error) error {
+		if err != nil || !info.IsDir() {
+			return nil // a peer's temporary file may have just gone
+		}
+		if folder, err := os.Open(path); err == nil {
+			_ = folder.Sync() // not every system can sync a folder
+			folder.Close()
+		}
+		return nil
+	})
+}
+
+// preloaded is the span of the workload's past posts that go straight into the stores.
+func (r *runner) preloaded() (first, end int) {
+	return importsPerPeer(&r.Settings) * r.Settings.Peers, r.load.PastCount()
+}
+
+// prepare writes the tables and the past of this machine's first peers, and
+// returns this machine's share of the record of that past.
+func (r *runner) prepare() ([]history.Entry, error) {
+	s := &r.Settings
+	if s.Start != scenario.PreparedStart || r.isResuming() {
+		return nil, nil
+	}
+	net, err := r.firstNetwork()
+	if err != nil {
+		return nil, err
+	}
+	peers := r.fleet.Select(func(p *fleet.Peer) bool { return p.Joins == 0 })
+	index, past, err := r.signPast(net)
+	if err != nil {
+		return nil, err
+	}
+	r.Progress.enter("loading the stores", int64(len(peers)))
+	var shared *store.Run
+	if s.Mode == scenario.Virtual {
+		if shared, err = store.NewRun(index.Entries(ring.Arc{})); err != nil {
+			return nil, err
+		}
+	}
+	return past, preload.Parallel(len(peers), func(i int) error {
+		defer r.Progress.advance(1)
+		if r.outside.Err() != nil {
+			return ErrInterrupted
+		}
+		return loadPeer(peers[i], net, index, shared)
+	})
+}
+
+func loadPeer(p *fleet.Peer, net *preload.Network, index *preload.Index, shared *store.Run) (err error) {
+	if err := p.Disk.Wipe(); err != nil {
+		return err
+	}
+	arc, stores := net.Holds(p.Index)
+	disk, inMemory := p.Disk.(*fleet.MemoryDisk)
+	if stores && inMemory {
+		if err := index.Fill(disk.Device(), arc, shared); err != nil {
+			return err
+		}
+	}
+	opened, err := p.Disk.Open()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, opened.Close()) }()
+	if stores && !inMemory {
+		if err := store.Load(opened, store.Postings, index.Entries(arc)); err != nil {
+			return err
+		}
+	}
+	return net.Prepare(opened, p.Index)
+}
+
+// firstNetwork makes the rules, and the keys of the first peers of all machines.
+func (r *runner) firstNetwork() (*preload.Network, error) {
+	s := &r.Settings
+	r.Progress.enter("making keys", int64(s.Peers))
+	rules := network.Rules{Work: s.Work}
+	rules.Rate, rules.Period, _ = network.ParseRate(s.Rate) // checked with the settings
+	_, _ = r.plan.Source("network", 0).Read(rules.Nonce[:]) // it cannot fail
+	devices := make([]preload.Device, s.Peers)
+	err := preload.Parallel(s.Peers, func(i int) (err error) {
+		defer r.Progress.advance(1)
+		var key ed25519.PrivateKey
+		key, err = network.NewKey(context.Background(), r.plan.Source("key", i), s.Work)
+		link := r.plan.Peers[i].Link
+		devices[i] = preload.Device{Key: key, Addr: r.fleet.Addr(i), Storing: !link.NAT, Delay: link.Delay}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return preload.NewNetwork(rules, devices)
+}
+
+// signPast signs the past posts and the authors' profiles, and lays out those
+// that this machine's peers hold.
+func (r *runner) signPast(net *preload.Network) (*preload.Index, []history.Entry, error) {
+	first, end := r.preloaded()
+	posts, profiles := end-first, 0
+	if r.Settings.Data > 0 {
+		profiles = r.load.Authors()
+	}
+	r.Progress.enter("signing the past year", int64(posts+profiles))
+	machines, id := r.fleet.Machines(), net.Rules.ID()
+	past := make([]history.Entry, (posts+profiles+machines-1-r.Machine)/machines)
+	sign := func(i int) (record *posting.Record, err error) {
+		if r.Progress.advance(1); r.outside.Err() != nil {
+			return nil, ErrInterrupted
+		}
+		if i < posts {
+			post := r.load.Past(first + i)
+			record, err = posting.Signer{Network: id, Secret: r.authors.secret(post.Author)}.Post(post.Time, post.Text)
+		} else {
+			p := r.load.Author(i - posts).Profile
+			record, err = posting.Signer{Network: id, Secret: r.authors.secret(i - posts)}.Profile(1, p.Username, p.DisplayName, p.Bio)
+		}
+		if err == nil && i%machines == r.Machine {
+			past[i/machines] = pastEntry(record)
+		}
+		return record, err
+	}
+	index, err := preload.NewIndex(posts+profiles, sign, net.HeldBy(func(peer int) bool { return peer%machines == r.Machine }))
+	return index, past, err
+}
+
+func pastEntry(r *posting.Record) history.Entry {
+	if r.Kind == posting.Profile {
+		return history.PastProfile{Key: r.Author.String(), Username: r.Username, DisplayName: r.DisplayName, Bio: r.Text, Version: r.Version}
+	}
+	return history.PastPost{ID: r.ID.String(), Author: r.Author.String(), Time: r.ID.Time(), Text: r.Text}
+}
+
+// boot starts a run on one machine: it returns when all the first peers are
+// ready, and says how long that took.
+func (r *runner) boot() (time.Duration, error) {
+	s, start := &r.Settings, time.Now()
+	first := r.fleet.Select(func(p *fleet.Peer) bool { return p.Joins == 0 })
+	waves := [][]*fleet.Peer{first}
+	if s.Start == scenario.JoinStart {
+		waves = [][]*fleet.Peer{first[:1], first[1:]}
+	}
+	for _, wave := range waves {
+		r.Progress.enter("starting the peers", int64(len(wave)))
+		fleet.Each(wave, (*fleet.Peer).Boot)
+		for _, p := range wave {
+			for p.Session() == nil && p.Behaviour == "" {
+				if time.Since(start) > readyWithin {
+					return 0, notReady(p, fmt.Sprint("within ", readyWithin))
+				}
+				if !r.sleep(20 * time.Millisecond) {
+					return 0, context.Cause(r.ctx)
+				}
+			}
+			r.Progress.advance(1)
+		}
+	}
+	r.Epoch, r.resumed = time.Now().Add(s.Idle+s.Warmup), -s.Idle-s.Warmup
+	return time.Since(start), nil
+}
+
+func notReady(p *fleet.Peer, when string) error {
+	return errors.Join(fmt.Errorf("peer %d was not ready %s", p.Index, when), p.Problem())
+}
+
+// bootInStep starts this machine's peers at the same time as the other machines
+// start theirs, or at once if it comes late to the run.
+func (r *runner) bootInStep() {
+	r.wait("waiting for the common start", -r.Settings.Idle-r.Settings.Warmup-bootTime)
+	r.resumed = r.now()
+	swaps := 0
+	for _, f := range r.plan.Faults {
+		if f.At < r.resumed && (f.Kind == plan.DiskEmpty || f.Kind == plan.DiskOld) {
+			swaps++
+		}
+	}
+	for _, p := range r.fleet.Peers {
+		// Which peers' disks were swapped before this machine stopped is forgotten.
+		for range swaps {
+			_ = p.SwapDisk(func() error { return nil })
+		}
+		if p.Leaves <= r.resumed {
+			p.Leave()
+		} else if p.Joins <= max(0, r.resumed) {
+			p.Boot()
+		}
+	}
+}

@@ -1,0 +1,199 @@
+package run
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/fleet"
+	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/workload"
+)
+
+const (
+	probeGap     = 200 * time.Millisecond
+	probeFor     = 12 * time.Second
+	firstPollGap = 100 * time.Millisecond
+	lastPollGap  = 2 * time.Second
+	// One import in this many is deleted.
+	importsPerDelete = 20
+)
+
+// post is a post of this run that got an id.
+type post struct {
+	origin     *fleet.Peer
+	generation int
+	author     int
+	id, text   string
+	time       time.Time
+	pending    bool // when it was published
+}
+
+// ledger lists the run's posts for the audit.
+type ledger struct {
+	mu    sync.Mutex
+	posts []post
+}
+
+func (l *ledger) add(p post) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.posts = append(l.posts, p)
+}
+
+func (l *ledger) all() []post {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.posts)
+}
+
+// member finds an awake, honest peer for a request. The requests of those who
+// are away go to the others, so the network gets its whole load.
+func (r *runner) member(pick uint64) (client, bool) {
+	peer := r.fleet.Pick(pick, (*fleet.Peer).Usable)
+	return client{runner: r, peer: peer}, peer != nil
+}
+
+// sendTraffic starts each request when it is due, whatever became of the others.
+func (r *runner) sendTraffic() {
+	r.requests.Go(r.sendImports)
+	r.requests.Go(func() {
+		for request := range r.load.Requests(r.Machine, r.fleet.Machines()) {
+			if !r.until(request.Due) {
+				return
+			}
+			if c, ok := r.member(request.Pick); ok && request.Due >= r.resumed {
+				r.requests.Go(func() { c.send(request) })
+			}
+		}
+	})
+	r.wait("traffic", r.Settings.For)
+}
+
+func (r *runner) sendImports() {
+	s, rng := &r.Settings, r.plan.Rand("imports", 0)
+	for i := range s.Import {
+		past := r.load.Past(i)
+		request := workload.Request{
+			Due: time.Duration(float64(s.For) * float64(i) / float64(s.Import)), Pick: rng.Uint64(), Author: past.Author, Text: past.Text,
+		}
+		if i%importsPerDelete == 0 {
+			request.DeleteAfter = 1 + time.Duration(rng.Float64()*float64(s.For-request.Due))
+		}
+		if past.Author%r.fleet.Machines() != r.Machine || request.Due < r.resumed {
+			continue
+		}
+		if !r.until(request.Due) {
+			return
+		}
+		if c, ok := r.member(request.Pick); ok {
+			r.requests.Go(func() { c.write(request, past.Time) })
+		}
+	}
+}
+
+func (c client) send(request workload.Request) {
+	page := api.Request{Query: request.Query}
+	switch request.Kind {
+	case workload.Search:
+		if page.Cursor = c.search(request.Due, page, "").Answer.Next; request.PageOn && page.Cursor != "" {
+			c.search(c.now(), page, "")
+		}
+	case workload.People:
+		if page.Cursor = c.lookUp(request.Due, page, "").Answer.Next; request.PageOn && page.Cursor != "" {
+			c.lookUp(c.now(), page, "")
+		}
+	case workload.ReadProfile:
+		c.lookUp(request.Due, page, c.authors.key(request.Author))
+	case workload.UpdateProfile:
+		c.update(request.Due, request.Author, request.Profile)
+	case workload.Publish:
+		c.write(request, time.Time{})
+	}
+}
+
+// write publishes a post and sees it through its life. It reports false if the post got no id.
+func (c client) write(request workload.Request, backdated time.Time) (post, bool) {
+	entry := c.publish(request.Due, request.Author, api.Draft{Text: request.Text, Time: backdated})
+	p := post{
+		origin: c.peer, generation: entry.Generation, author: request.Author,
+		id: entry.Receipt.ID, text: request.Text, time: entry.Receipt.Time, pending: entry.Receipt.State == history.Pending,
+	}
+	if p.id == "" {
+		return p, false
+	}
+	c.posts.add(p)
+	if p.pending {
+		c.requests.Go(func() { c.followUp(p, request.Due) })
+	}
+	if request.Probe {
+		c.requests.Go(func() { c.probe(p, request.Pick+1) })
+	}
+	if request.DeleteAfter > 0 && c.until(request.Due+request.DeleteAfter) {
+		// From another of the author's devices, as likely as not.
+		if other, ok := c.member(request.Pick + request.Pick%2); ok {
+			other.removeFully(p)
+		}
+	}
+	return p, true
+}
+
+// retry calls done at growing intervals, whenever the peer is awake, until it
+// reports true or the peer has lost the disk of that generation.
+func (c client) retry(generation int, done func() bool) {
+	for gap := firstPollGap; c.sleep(gap) && !c.peer.Gone(); gap = min(lastPollGap, gap*5/4) {
+		session := c.peer.Session()
+		if session != nil && (session.Generation != generation || c.peer.Awake() && done()) {
+			return
+		}
+	}
+}
+
+// followUp learns when a pending post is saved or refused. If its peer was away
+// at any time since the post was due, the wait is no fault of the network's.
+func (c client) followUp(p post, due time.Duration) {
+	c.auditing = false
+	var last history.Poll
+	settled := func() bool { return last.Err == "" && last.Receipt.State != "" && last.Receipt.State != history.Pending }
+	c.retry(p.generation, func() bool {
+		last = c.poll(p.id)
+		return settled()
+	})
+	if !settled() {
+		now := c.now()
+		last = history.Poll{
+			Op:      history.Op{Due: now, Start: now, End: now, Peer: c.peer.Index, Generation: p.generation},
+			Receipt: history.Receipt{ID: p.id},
+		}
+	}
+	if !c.peer.AwakeSince(c.Epoch.Add(due)) {
+		last.Own = history.Away
+	}
+	if settled() || last.Own == history.Away && c.ctx.Err() == nil {
+		c.rec.Add(last)
+	}
+}
+
+// removeFully deletes a post, and asks again until the delete is saved.
+func (c client) removeFully(p post) {
+	if first := c.remove(c.now(), p.author, p.id); first.State == history.Pending || first.Own == history.Away {
+		c.retry(first.Generation, func() bool { return c.remove(c.now(), p.author, p.id).State != history.Pending })
+	}
+}
+
+// probe looks for a new post from another peer until it is found.
+func (r *runner) probe(p post, pick uint64) {
+	query, findable := workload.FindQuery(p.text, p.time)
+	for end := r.now() + probeFor; findable && r.now() < end; pick++ {
+		if c, ok := r.member(pick); ok {
+			results := c.search(r.now(), api.Request{Query: query}, p.id).Answer.Results
+			if slices.ContainsFunc(results, func(found *history.Post) bool { return found.ID == p.id }) {
+				return
+			}
+		}
+		if !r.sleep(probeGap) {
+			return
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package run
+
+import (
+	"iter"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/fleet"
+	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/plan"
+)
+
+// startWeather sets off everything that the plan does to the peers. All of it
+// is over, and healed, when the traffic ends.
+func (r *runner) startWeather() {
+	for _, p := range r.fleet.Peers {
+		if p.Joins > max(0, r.resumed) {
+			r.at(p.Joins, p.Boot)
+		}
+		if p.Leaves != plan.Never && p.Leaves > r.resumed {
+			r.at(p.Leaves, func() {
+				r.recordFault("leave", r.now(), 0, "", p)
+				r.leave(p)
+			})
+		}
+		r.weather.Go(func() { r.absences(p, "stall", r.plan.Stalls(p.Index), p.Freeze) })
+		r.weather.Go(func() { r.absences(p, "nap", r.plan.Naps(p.Index), p.Suspend) })
+	}
+	for i, f := range r.plan.Faults {
+		// Machines take the faults in turn, but a power cut is everywhere.
+		if mine := i%r.fleet.Machines() == r.Machine || f.Kind == plan.PowerAll; mine && f.At >= r.resumed {
+			r.at(f.At, func() { (&strike{runner: r, Fault: f, rng: r.plan.Rand("victims", i)}).hit() })
+		}
+	}
+}
+
+func (r *runner) at(when time.Duration, do func()) {
+	r.weather.Go(func() {
+		if r.until(when) {
+			do()
+		}
+	})
+}
+
+func (r *runner) absences(p *fleet.Peer, kind string, spans iter.Seq[plan.Span], pause func() (resume func())) {
+	for away := range spans {
+		if away.To <= r.resumed || p.Joins > 0 && away.From <= p.Joins {
+			continue
+		}
+		if !r.until(away.From) || p.Gone() {
+			return
+		}
+		resume := pause()
+		r.recordFault(kind, r.now(), away.To, "", p)
+		r.until(away.To)
+		resume()
+	}
+}
+
+// leave takes a peer away for good, and has its ranges watched until they are whole again.
+func (r *runner) leave(p *fleet.Peer) {
+	r.losses.watch(r, p)
+	p.Leave()
+}
+
+func (r *runner) recordFault(kind string, at, until time.Duration, detail string, peers ...*fleet.Peer) {
+	fault := history.Fault{At: at, Until: until, Kind: kind, Detail: detail}
+	for _, p := range peers {
+		fault.Peers = append(fault.Peers, p.Index)
+	}
+	r.rec.Add(fault)
+}

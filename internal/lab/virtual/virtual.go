@@ -1,0 +1,29 @@
+// Package virtual runs a function in the virtual time of testing/synctest from
+// an ordinary program.
+package virtual
+
+import (
+	"flag"
+	"testing"
+	"testing/synctest"
+)
+
+// Run calls f in a bubble, where time moves only when every goroutine waits. It
+// returns when f and all that it started have ended, and panics if they never
+// can. A program may call it only once.
+//
+// A bubble needs a *testing.T, and only testing.Main makes one. That would exit
+// the program when its test returned, so the test never does.
+func Run(f func()) {
+	testing.Init()
+	_ = flag.CommandLine.Parse(nil) // keeps testing from reading the program's arguments
+	done := make(chan struct{})
+	test := testing.InternalTest{Name: "virtual", F: func(t *testing.T) {
+		synctest.Test(t, func(*testing.T) { f() })
+		close(done)
+		select {}
+	}}
+	matchAll := func(_, _ string) (bool, error) { return true, nil }
+	go testing.Main(matchAll, []testing.InternalTest{test}, nil, nil)
+	<-done
+}
