@@ -43,7 +43,7 @@
 #define STRIDE 1    /* 2 leaves out the middle set of three */
 #endif
 #ifndef SLOW
-#define SLOW 0      /* peers at a time whose polls are spread over time */
+#define SLOW 0      /* 0, or 1 to let one peer at a time spread its polls over time */
 #endif
 #ifndef FIRST_SLOW
 #define FIRST_SLOW 0 /* the lowest peer that may be slow */
@@ -191,12 +191,18 @@ inline weigh(box) {
 #define answersUnflagged (me.rooted && (me.owed == 0 || !rule(FLAG_OWED)) && \
 	has(members(me.named), _pid) && !has(lapsed, _pid))
 
+/* Another peer may still use a report in which this one named another set. */
+#define oldReportLingers (has(polls[0].heard, _pid) && polls[0].report[_pid].named != me.named)
+
 inline renew(box) {
 	if
-	:: rule(OWN_OPEN_LIST) -> poll(box, _pid)
-	:: else
+	:: !rule(OWN_OPEN_LIST) || !oldReportLingers -> weigh(box)
+	:: else -> unmet = 1
 	fi;
-	weigh(box);
+	if
+	:: unmet != 0 || unmetOwed != 0 || !anyRooted -> poll(box, _pid); weigh(box)
+	:: else /* the others suffice without this peer */
+	fi;
 	if
 	:: (unmet == 0 && (anyRooted || !rule(ROOTED_MEMBER))) || mayForce(box) ->
 		me.owed = (unmet == 0 && unmetOwed == 0 && anyRooted -> 0 : inherited | unmet);
@@ -286,9 +292,6 @@ end:	do
 	}
 #if SLOW > 0
 	SLOW_RENEWAL(0)
-#endif
-#if SLOW > 1
-	SLOW_RENEWAL(1)
 #endif
 
 	:: d_step {
