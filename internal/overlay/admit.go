@@ -14,9 +14,10 @@ import (
 // Distances on the ring, in members.
 const (
 	pushRanks = 10 // new facts are pushed this far each way
-	nearRanks = 12 // a record this near is admitted only first-hand
-	voteRanks = 16 // a member votes on subjects this near, and near views are merged this far
-	// voterRanks is how near a voter must be for its vote to count. It is wider than voteRanks
+	// nearRanks bounds the near view, in which records are admitted only first-hand and members
+	// vote on each other.
+	nearRanks = 16
+	// voterRanks is how near a voter must be for its vote to count. It is wider than nearRanks
 	// because views differ.
 	voterRanks = 24
 )
@@ -216,7 +217,7 @@ func (o *Overlay) askCandidates() {
 		case !o.needsProof(c.entry):
 			delete(o.pending, c.Peer.ID)
 			o.admit(c.entry)
-		case o.gossip.proofs < maxProofs && hopeful[d] < voteRanks:
+		case o.gossip.proofs < maxProofs && hopeful[d] < nearRanks+nearRanks/4:
 			o.gossip.proofs++
 			c.asked = make(chan struct{})
 			o.tasks.spawn(func() { o.prove(c) })

@@ -42,7 +42,7 @@ func (o *Overlay) bands() []band {
 			side = append(side, e)
 		}
 		inner := uint64(0)
-		for first, last := 0, voteRanks; inner < reach; first, last = last, last*bandGrowth {
+		for first, last := 0, nearRanks; inner < reach; first, last = last, last*bandGrowth {
 			outer := reach
 			if len(side) > last+last/2 {
 				outer = d.to(o.self.Pos, side[last].pos)
@@ -85,7 +85,7 @@ func (o *Overlay) digest(b band) (Status, error) {
 		// The parts that agree show that the partner holds their entries.
 		for _, e := range slices.Collect(o.table.within(b.span.Arc)) {
 			if !b.span.holds(e.pos, f.wanted) {
-				o.witness(e, b.partner.ID, true)
+				o.witness(e, b.partner, true)
 			}
 		}
 		o.mu.Unlock()
@@ -140,7 +140,10 @@ func (o *Overlay) widen(ctx context.Context, t *table, d direction, reach, want 
 	partners := slices.DeleteFunc(t.around(edge, 3), func(e *entry) bool {
 		return e.Peer.ID == o.id || o.distrusted(e.Peer.ID) || distance(e.pos, edge) > want
 	})
-	partners = pick(o.rng, partners, 1)
+	partners = pick(o.rng, partners, 2)
+	if len(partners) == 2 && slices.Contains(o.others.seeds, partners[0].Peer) {
+		partners = partners[1:] // a seed has enough to do
+	}
 	span := Span{Arc: d.arc(t.center, reach, want), Parts: 1, Salt: o.rng.Uint32()}
 	o.mu.Unlock()
 	if len(partners) == 0 {

@@ -33,7 +33,7 @@ func (o *Overlay) Suspect(p transport.Peer) {
 
 func (o *Overlay) suspect(e *entry) {
 	if o.suspected(e.Peer.ID) || e.Peer.ID == o.id || len(o.suspects) >= maxSuspects ||
-		o.standing() == CutOff || o.table.rank(o.self.Pos, e.pos) >= voteRanks {
+		o.standing() == CutOff || o.table.rank(o.self.Pos, e.pos) >= nearRanks {
 		return
 	}
 	o.suspects[e.Peer.ID] = struct{}{}

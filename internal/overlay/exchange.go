@@ -61,7 +61,7 @@ func (t *table) difference(from transport.ID, req Exchange) (facts []Fact, unkno
 		}
 		if _, ok := matched[e.tag(salt)]; ok {
 			matched[e.tag(salt)] = true
-		} else {
+		} else if !req.Outward || distance(t.center, e.pos) < distance(req.Center, e.pos) || t.rank(req.Center, e.pos) < nearRanks {
 			lacking = append(lacking, e)
 		}
 	}
@@ -110,6 +110,10 @@ func (o *Overlay) serveExchange(from transport.Peer, req Exchange) (ExchangeRepl
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	rep := ExchangeReply{Status: o.status(), Arc: o.table.arc(), Observed: from.Addr}
+	if req.Limit <= nearFacts && o.ep.Headroom() < 0.5 {
+		// A seed has many askers at once. Their nearest neighbours can tell them the rest.
+		req.Limit = min(req.Limit, 2)
+	}
 	if o.reach.verdict.stores() {
 		rep.Facts, rep.Unknown, rep.More = o.table.difference(from.ID, req)
 	}
@@ -174,7 +178,7 @@ func (o *Overlay) exchange(ctx context.Context, p transport.Peer, f fetch) (out 
 func (o *Overlay) exchangeRequest(f fetch, seen []uint32) Exchange {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	req := Exchange{Span: f.span, Wanted: f.wanted, Have: slices.Clone(seen), Center: o.self.Pos, Limit: f.limit}
+	req := Exchange{Span: f.span, Wanted: f.wanted, Have: slices.Clone(seen), Center: o.self.Pos, Limit: f.limit, Outward: !f.widen}
 	have := func(e *entry) {
 		if f.span.holds(e.pos, f.wanted) {
 			req.Have = append(req.Have, uint32(e.tag(f.span.Salt)))
@@ -225,11 +229,11 @@ func (o *Overlay) compare(p transport.Peer, f fetch, req Exchange, rep ExchangeR
 			out.lacksUs = lacks && !theirs[o.id]
 			continue
 		}
-		if lacks && f.near && len(lacking) < 2*voteRanks {
+		if lacks && f.near && len(lacking) < 2*nearRanks {
 			lacking = append(lacking, e.fact(false))
 		}
 		if out.complete && out.knows(e.pos) {
-			o.witness(e, p.ID, !lacks || theirs[e.Peer.ID])
+			o.witness(e, p, !lacks || theirs[e.Peer.ID])
 		}
 	}
 	if f.near {
@@ -239,13 +243,16 @@ func (o *Overlay) compare(p transport.Peer, f fetch, req Exchange, rep ExchangeR
 
 // witness notes whether a partner holds an entry. One that two successive partners lack has an
 // eviction that we missed, or was never real. A near one must fail our own probes too.
-func (o *Overlay) witness(e *entry, partner transport.ID, holds bool) {
+func (o *Overlay) witness(e *entry, partner transport.Peer, holds bool) {
+	if !o.isNear(e.pos) && distance(o.cfg.Rules.Position(partner), e.pos) > distance(o.self.Pos, e.pos) {
+		return // it knows no better than we do
+	}
 	if holds || o.clock.Elapsed()-e.since < spreadTime {
 		e.lackedBy, e.disowned = 0, false
 		return
 	}
-	e.disowned = e.disowned || e.lackedBy != 0 && e.lackedBy != prefix(partner)
-	e.lackedBy = prefix(partner)
+	e.disowned = e.disowned || e.lackedBy != 0 && e.lackedBy != prefix(partner.ID)
+	e.lackedBy = prefix(partner.ID)
 	switch {
 	case !e.disowned:
 	case o.isNear(e.pos):

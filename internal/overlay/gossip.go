@@ -58,7 +58,7 @@ func (o *Overlay) syncSoon(p transport.Peer) {
 // syncNear merges near views with a peer, both ways.
 func (o *Overlay) syncNear(ctx context.Context, p transport.Peer) (outcome, error) {
 	o.mu.Lock()
-	span := Span{Arc: o.table.nearArc(voteRanks), Parts: 1, Salt: o.rng.Uint32()}
+	span := Span{Arc: o.table.nearArc(nearRanks), Parts: 1, Salt: o.rng.Uint32()}
 	o.mu.Unlock()
 	return o.exchange(ctx, p, fetch{span: span, wanted: 1, limit: nearFacts, pages: 1, near: true})
 }
@@ -135,8 +135,8 @@ func (o *Overlay) absorbPushed(from transport.Peer, facts []Fact) {
 	}
 	var near []Fact
 	o.mu.Lock()
-	for _, f := range facts[:min(len(facts), 2*voteRanks)] {
-		if f.Record.Peer.ID == o.id || o.table.rank(o.self.Pos, o.cfg.Rules.Position(f.Record.Peer)) < voteRanks {
+	for _, f := range facts[:min(len(facts), 2*nearRanks)] {
+		if f.Record.Peer.ID == o.id || o.table.rank(o.self.Pos, o.cfg.Rules.Position(f.Record.Peer)) < nearRanks {
 			near = append(near, f)
 		}
 	}

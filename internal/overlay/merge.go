@@ -49,6 +49,7 @@ func (o *Overlay) merge(ctx context.Context) merged {
 
 	asked := map[transport.ID]bool{o.id: true}
 	var partners []transport.Peer
+	locating := true
 	for range mergeWaves {
 		o.mu.Lock()
 		for _, e := range o.table.around(o.self.Pos, mergeRanks) {
@@ -66,10 +67,18 @@ func (o *Overlay) merge(ctx context.Context) merged {
 			partners = nil
 			continue
 		}
-		if located == nil || m.vouched() {
+		if !locating || m.vouched() {
 			break
 		}
-		partners, located = <-located, nil
+		var impatient <-chan time.Time
+		if m.answers > 0 {
+			impatient = time.After(o.grace()) // after a restart of every peer, nobody can answer yet
+		}
+		select {
+		case partners = <-located:
+		case <-impatient:
+		}
+		locating = false
 	}
 
 	o.mu.Lock()

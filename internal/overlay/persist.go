@@ -214,7 +214,7 @@ func (o *Overlay) ownToSave() savedOwn {
 	s := savedOwn{
 		Self: o.self.Peer, Record: o.own.record, Member: o.own.member, Founder: o.own.founder,
 		Verdict: o.reach.verdict, Fresh: o.lease.fresh, Split: o.lease.split,
-		Size: uint32(min(o.size(), maxSize)), NearArc: o.table.nearArc(voteRanks),
+		Size: uint32(min(o.size(), maxSize)), NearArc: o.table.nearArc(nearRanks),
 	}
 	for e := range o.table.within(s.NearArc) {
 		s.Near = append(s.Near, Fact{Record: e.Record})

@@ -74,7 +74,8 @@ func (o *Overlay) testReach(ctx context.Context) {
 	o.mu.Lock()
 	r := &o.reach
 	via := o.contacts.sample(o.rng, 1)
-	if len(via) == 0 {
+	// Where every member is familiar, the only strangers are the seeds' visitors.
+	if len(o.others.seeds) > 0 && (len(via) == 0 || r.verdict == assumed && r.vague%4 != 3) {
 		via = pick(o.rng, slices.Clone(o.others.seeds), 1)
 	}
 	r.nonce = o.rng.Uint64() | 1
@@ -95,8 +96,8 @@ func (o *Overlay) testReach(ctx context.Context) {
 	switch {
 	case err != nil || r.nonce == 0:
 	case rep.Unanswered > 0 || !o.dialable(addr):
-		// A member gets a second test, because a stall looks the same as a NAT.
-		if r.failures++; r.failures > 1 || !r.verdict.stores() {
+		// A peer that has passed before gets a second test, because a stall looks like a NAT.
+		if r.failures++; r.failures > 1 || r.verdict != reachable {
 			o.setVerdict(unreachable, addr)
 		}
 	default:
@@ -171,7 +172,7 @@ func (o *Overlay) serveReach(from transport.Peer, req Reach) (ReachReply, error)
 	o.mu.Lock()
 	rep := ReachReply{Status: o.status(), Observed: from.Addr}
 	busy := o.reach.tests >= maxReachTests
-	helpers := o.helpers(from.ID)
+	helpers := o.helpers(from)
 	o.mu.Unlock()
 	if busy {
 		return rep, transport.ErrBusy
@@ -208,28 +209,32 @@ func (o *Overlay) serveReach(from transport.Peer, req Reach) (ReachReply, error)
 }
 
 // helpers chooses peers to knock for an asker.
-func (o *Overlay) helpers(asker transport.ID) []transport.Peer {
+func (o *Overlay) helpers(asker transport.Peer) []transport.Peer {
 	var visitors []transport.Peer
+	preferred := 1
 	if o.others.visitedLately(o.clock.Elapsed()) {
-		// Two that knock for each other make holes for each other, so earlier ones go first.
+		// Two that knock for each other make holes for each other. So a newcomer gets those that
+		// came before it, and a member, which has had its turn at knocking, the latest.
 		visitors = o.others.visitors
-		if i := slices.IndexFunc(visitors, func(p transport.Peer) bool { return p.ID == asker }); i > 0 {
+		if o.table.find(asker.ID, o.cfg.Rules.Position(asker)) != nil {
+			visitors, preferred = visitors[max(0, len(visitors)-knockers):], knockers
+		} else if i := slices.Index(visitors, asker); i >= 0 {
 			visitors = visitors[:i]
 		}
 	}
 	members := o.contacts.sample(o.rng, knockers+1)
-	for _, e := range pick(o.rng, o.table.around(o.self.Pos, voteRanks), knockers+1) {
+	for _, e := range pick(o.rng, o.table.around(o.self.Pos, nearRanks), knockers+1) {
 		members = append(members, e.Peer)
 	}
 	var helpers []transport.Peer
 	add := func(from []transport.Peer, limit int) {
 		for _, p := range pick(o.rng, slices.Clone(from), len(from)) {
-			if len(helpers) < limit && p.ID != asker && p.ID != o.id && !slices.Contains(helpers, p) {
+			if len(helpers) < limit && p.ID != asker.ID && p.ID != o.id && !slices.Contains(helpers, p) {
 				helpers = append(helpers, p)
 			}
 		}
 	}
-	add(visitors, 1)
+	add(visitors, preferred)
 	add(members, knockers)
 	add(visitors, knockers)
 	return helpers

@@ -131,7 +131,7 @@ func (o *Overlay) annotate(from transport.Peer, pos ring.Position, note []byte, 
 		return nil, peers
 	}
 	reply, omitPeers := o.cfg.OnRoute(from, pos, note)
-	if omitPeers && len(reply) > 0 {
+	if omitPeers && len(note) > 0 && len(reply) > 0 {
 		peers = nil
 	}
 	return reply, peers

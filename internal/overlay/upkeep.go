@@ -80,7 +80,7 @@ func (o *Overlay) join(ctx context.Context) bool {
 	if untested {
 		o.testReach(ctx)
 	}
-	if len(remembered) == 0 {
+	if !o.hasTime() && !o.hasStanding() { // the seed is no member, but it may know some
 		o.mu.Lock()
 		pos := ring.Position(o.rng.Uint64())
 		o.mu.Unlock()

@@ -112,7 +112,10 @@ type Exchange struct {
 	Center ring.Position
 	Limit  uint8  // of the facts, send this many, the nearest to Center
 	Facts  []Fact // the sender's own record, if it is introducing itself
-	Watch  bool   // the sender is about to become a member: forward news to it for a while
+	// Outward leaves out the far records that are nearer to Center than to the replying peer.
+	// Records then flow only away from where they are checked, so a false one dies out.
+	Outward bool
+	Watch   bool // the sender is about to become a member: forward news to it for a while
 }
 
 // ExchangeReply is the difference between two tables.

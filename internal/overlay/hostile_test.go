@@ -1,0 +1,147 @@
+package overlay
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// tellAll sends facts from p to every other peer.
+func (p *peer) tellAll(facts ...Fact) {
+	for _, other := range p.w.peers {
+		p.tell(other.peer(), facts)
+	}
+}
+
+func (p *peer) record() Record {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.own.record
+}
+
+func (w *world) votes(against *peer, voters ...*peer) Fact {
+	f := Fact{Record: against.record(), Evicted: true}
+	for _, v := range voters {
+		f.Votes = append(f.Votes, SignVote(w.rules.ID(), v.key, f.Record))
+	}
+	return f
+}
+
+func TestTooFewVotesEvictNobody(t *testing.T) {
+	simulate(t, 31, func(w *world) {
+		w.prepared(10, 2)
+		holdBack(w.peers)
+		victim, a, b, outsiders := w.peers[0], w.peers[1], w.peers[2], w.peers[10:]
+		for _, f := range []Fact{w.votes(victim, a, a, a), w.votes(victim, a, b, outsiders[0]), w.votes(victim, outsiders...)} {
+			for _, p := range w.peers[1:10] {
+				a.tell(p.peer(), []Fact{f})
+			}
+		}
+		w.hold("the victim stays", 10*time.Second, func() error { return agreeFully(w.peers[:10]) })
+	})
+}
+
+func TestFalseEvictionIsRefuted(t *testing.T) {
+	simulate(t, 32, func(w *world) {
+		w.prepared(10, 0)
+		holdBack(w.peers)
+		time.Sleep(troubleMemory + time.Second)
+		victim := w.peers[0]
+		before := victim.record().Incarnation
+		w.peers[1].tellAll(w.votes(victim, w.peers[1:4]...))
+		time.Sleep(time.Second)
+		if err := agreeFully(w.peers); err != nil || victim.record().Incarnation <= before {
+			t.Errorf("not refuted within a second: %v", err)
+		}
+	})
+}
+
+func TestDeadAndForgedRecordsStayOut(t *testing.T) {
+	simulate(t, 33, func(w *world) {
+		w.prepared(10, 0)
+		members := slices.Clone(w.peers)
+		dead := w.device(false)
+		members[0].tellAll(Fact{Record: SignRecord(w.rules.ID(), dead.key, dead.peer(), 5)})
+		forged := members[2].record()
+		forged.Incarnation++
+		forged.Peer.Addr = members[1].host.Addr()
+		members[1].tellAll(Fact{Record: forged})
+		w.hold("the views stay true", 20*time.Second, func() error { return errors.Join(agreeFully(members), standing(members, Whole)) })
+		if !members[3].Distrusted(members[1].id) || members[3].Distrusted(members[0].id) {
+			t.Error("only the forger should be distrusted")
+		}
+	})
+}
+
+func TestEntriesThatOthersLackAreDropped(t *testing.T) {
+	simulate(t, 34, func(w *world) {
+		w.prepared(60, 0)
+		members, p := slices.Clone(w.peers), w.peers[0]
+		p.mu.Lock()
+		for range 12 { // some near and some far
+			ghost := w.device(false)
+			p.table.put(&entry{Record: SignRecord(p.network, ghost.key, ghost.peer(), 1), pos: w.rules.Position(ghost.peer())})
+		}
+		p.tableChanged()
+		p.mu.Unlock()
+		w.await("the ghosts to go", 3*time.Minute, func() error { return agreeFully(members) })
+	})
+}
+
+func decodeInto[Req, Rep any](data []byte, from transport.Peer, serve func(transport.Peer, Req) (Rep, error)) {
+	var req Req
+	if cbor.Unmarshal(data, &req) == nil {
+		_, _ = serve(from, req) // refusing is fine
+	}
+}
+
+// FuzzMessages feeds one member arbitrary requests, and arbitrary replies to its own.
+func FuzzMessages(f *testing.F) {
+	span := Span{Parts: 3, Salt: 1}
+	fact := Fact{Record: Record{Peer: transport.Peer{Addr: publicAddr(1, 1)}}, Votes: []Vote{{}}}
+	for _, seed := range []any{
+		Greet{}, Lookup{Note: []byte{1}}, Vouch{Signers: []uint64{1}}, Digest{Span: span}, Tell{Facts: []Fact{fact}},
+		Exchange{Span: span, Wanted: 7, Have: []uint32{1}, Limit: 9, Facts: []Fact{fact}}, Reach{}, Knock{},
+		Status{Member: true, Standing: 9}, DigestReply{Sums: []uint32{1}}, ExchangeReply{Facts: []Fact{fact}, More: true},
+		LookupReply{Covers: true, Peers: []transport.Peer{fact.Record.Peer}}, ReachReply{Unanswered: 1},
+	} {
+		data, err := cbor.Marshal(seed)
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		simulate(t, 35, func(w *world) {
+			w.quiet = true
+			w.prepared(3, 0)
+			o, liar := w.peers[0], w.peers[1]
+			from := liar.peer()
+			decodeInto(data, from, o.serveGreet)
+			decodeInto(data, from, o.serveLookup)
+			decodeInto(data, from, o.serveVouch)
+			decodeInto(data, from, o.serveDigest)
+			decodeInto(data, from, o.serveExchange)
+			decodeInto(data, from, o.serveTell)
+			decodeInto(data, from, o.serveReach)
+			decodeInto(data, from, o.serveDialBack)
+			decodeInto(data, from, o.serveKnock)
+			for code := PingMethod.Code; code <= KnockMethod.Code; code++ {
+				transport.Method[cbor.RawMessage, cbor.RawMessage]{Code: code}.Handle(liar.endpoint,
+					func(context.Context, transport.Peer, cbor.RawMessage) (cbor.RawMessage, error) { return data, nil })
+			}
+			o.SyncWith(from)
+			o.routes(1, RouteOptions{Paths: 2})
+			time.Sleep(2 * roundTime)
+			if !slices.ContainsFunc(o.View().Members, func(m Member) bool { return m.Peer == w.peers[2].peer() }) {
+				t.Error("an honest member was lost")
+			}
+		})
+	})
+}

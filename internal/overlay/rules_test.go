@@ -1,0 +1,131 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+func TestOneWholeSideCutsOffAllOthers(t *testing.T) {
+	for total := 1; total <= 300; total++ {
+		for side := range total + 1 {
+			if side > 0 && judge(side, total) < judge(side-1, total) {
+				t.Fatalf("%d of %d stands worse than one fewer", side, total)
+			}
+			if judge(side, total) == Whole && judge(total-side, total) != CutOff {
+				t.Fatalf("%d of %d is whole, and the rest %v", side, total, judge(total-side, total))
+			}
+		}
+	}
+}
+
+// TestSamplesRarelyMislead plays the stopping rule against sides of a large cut.
+func TestSamplesRarelyMislead(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for _, c := range []struct {
+		share    float64
+		lead     int
+		low, top float64 // bounds on how often it finds Whole
+	}{
+		{0.93, usualLead, 1, 1}, {0.80, usualLead, 0.995, 1},
+		{0.50, usualLead, 0, 0.025}, {0.28, usualLead, 0, 0.001},
+		{0.50, doubtLead, 0, 0.0002}, {0.28, doubtLead, 0, 0},
+	} {
+		const trials = 20_000
+		whole := 0
+		for range trials {
+			s := census{lead: c.lead, order: make([]transport.Peer, 0, maxCensus)[:maxCensus]}
+			for step := s.lead; s.asked < maxCensus && !s.decided(); step = max(usualLead, s.asked) {
+				for range min(step, maxCensus-s.asked) {
+					s.asked, s.answers = s.asked+1, s.answers+btoi(rng.Float64() < c.share)
+				}
+			}
+			whole += btoi(s.finding() == Whole)
+		}
+		rate := float64(whole) / trials
+		t.Logf("share %.2f, lead %d: whole in %.3f%%", c.share, c.lead, 100*rate)
+		if rate < c.low || rate > c.top {
+			t.Errorf("outside %v to %v", c.low, c.top)
+		}
+	}
+}
+
+func randomTable(rng *rand.Rand, n int) *table {
+	t := newTable(ring.Position(rng.Uint64()))
+	for range n {
+		e := &entry{pos: ring.Position(rng.Uint64())}
+		binary.BigEndian.PutUint64(e.Peer.ID[:], uint64(e.pos))
+		t.put(e)
+	}
+	return t
+}
+
+func TestViewAgreesWithTheWholeRing(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 4))
+	for range 3000 {
+		whole, part := &View{}, &View{Arc: ring.Arc{From: ring.Position(rng.Uint64()), To: ring.Position(rng.Uint64())}}
+		for _, e := range randomTable(rng, 1+rng.IntN(40)).live {
+			whole.Members = append(whole.Members, e.member())
+			if part.Arc.Contains(e.pos) {
+				part.Members = append(part.Members, e.member())
+			}
+		}
+		pos := ring.Position(rng.Uint64())
+		if rng.IntN(2) == 0 {
+			pos = whole.Members[0].Pos
+		}
+		onwards := slices.SortedFunc(slices.Values(whole.Members), func(a, b Member) int { return btoi(a.Pos-pos > b.Pos-pos)*2 - 1 })
+		backwards := slices.DeleteFunc(slices.Clone(onwards), func(m Member) bool { return m.Pos == pos })
+		slices.Reverse(backwards)
+		if !slices.Equal(whole.Successors(pos, 99), onwards) || !slices.Equal(whole.Predecessors(pos, 99), backwards) {
+			t.Fatal("the whole ring is out of order")
+		}
+		after, before := part.Successors(pos, RoutePeers), part.Predecessors(pos, RoutePeers)
+		if !slices.Equal(after, onwards[:len(after)]) || !slices.Equal(before, backwards[:len(before)]) {
+			t.Fatal("a view skips members")
+		}
+		if part.Covers(pos) != (len(after) == RoutePeers) {
+			t.Fatalf("Covers = %v with %d successors", part.Covers(pos), len(after))
+		}
+	}
+}
+
+func TestDigestsAndTagsFindEveryDifference(t *testing.T) {
+	rng := rand.New(rand.NewPCG(5, 6))
+	for range 200 {
+		theirs := randomTable(rng, 1+rng.IntN(300))
+		ours := newTable(0)
+		span := Span{Arc: ring.Arc{From: ring.Position(rng.Uint64())}, Parts: uint8(1 + rng.IntN(maxParts)), Salt: rng.Uint32()}
+		if rng.IntN(2) == 0 {
+			span.Arc.To = span.Arc.From
+		}
+		var want []Record
+		for _, e := range theirs.live {
+			if rng.IntN(20) > 0 {
+				ours.put(e)
+			} else if span.Arc.Contains(e.pos) {
+				want = append(want, e.Record)
+			}
+		}
+		req := Exchange{Span: span, Limit: maxFacts}
+		ourSums, _ := ours.sums(span)
+		theirSums, _ := theirs.sums(span)
+		for i := range ourSums {
+			req.Wanted |= uint64(btoi(ourSums[i] != theirSums[i])) << i
+		}
+		for _, e := range ours.live {
+			if span.holds(e.pos, req.Wanted) {
+				req.Have = append(req.Have, uint32(e.tag(span.Salt)))
+			}
+		}
+		facts, unknown, more := theirs.difference(transport.ID{}, req)
+		stray := func(f Fact) bool { return !slices.Contains(want, f.Record) }
+		if len(facts) != len(want) || slices.ContainsFunc(facts, stray) || len(unknown) > 0 || more {
+			t.Fatalf("got %d facts and %d unknown tags, want %d and none", len(facts), len(unknown), len(want))
+		}
+	}
+}
