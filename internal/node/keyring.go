@@ -1,6 +1,8 @@
 package node
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
@@ -50,29 +52,41 @@ type keyring struct {
 	mu     sync.Mutex
 	names  map[string]posting.Key
 	signer map[posting.Key]posting.Signer
+	// shared are the keys whose secrets were imported or shown.
+	shared map[posting.Key]bool
 }
 
 func loadKeyring(st store.Store, rules network.Rules, rand io.Reader) (*keyring, error) {
-	k := &keyring{store: st, rules: rules, rand: rand, names: map[string]posting.Key{}, signer: map[posting.Key]posting.Signer{}}
+	k := &keyring{
+		store: st, rules: rules, rand: rand,
+		names: map[string]posting.Key{}, signer: map[posting.Key]posting.Signer{}, shared: map[posting.Key]bool{},
+	}
 	return k, st.View(func(tx store.Reader) (err error) {
-		tx.Ascend(store.Identities, nil, nil, func(name, seed []byte) bool {
-			if len(seed) != ed25519.SeedSize {
+		tx.Ascend(store.Identities, nil, nil, func(name, value []byte) bool {
+			if len(value) != ed25519.SeedSize+1 {
 				err = fmt.Errorf("%w: the identity %q", store.ErrDamaged, name)
 				return false
 			}
-			k.remember(string(name), ed25519.NewKeyFromSeed(seed))
+			k.remember(string(name), ed25519.NewKeyFromSeed(value[:ed25519.SeedSize]), value[ed25519.SeedSize] == 1)
 			return true
 		})
 		return err
 	})
 }
 
-func (k *keyring) remember(name string, secret ed25519.PrivateKey) posting.Signer {
+func (k *keyring) remember(name string, secret ed25519.PrivateKey, shared bool) posting.Signer {
 	signer := posting.Signer{Network: k.rules.ID(), Secret: secret}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.names[name], k.signer[signer.Key()] = signer.Key(), signer
+	k.shared[signer.Key()] = k.shared[signer.Key()] || shared
 	return signer
+}
+
+func (k *keyring) isShared(key posting.Key) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.shared[key]
 }
 
 func (k *keyring) byKey(key posting.Key) (posting.Signer, bool) {
@@ -84,9 +98,7 @@ func (k *keyring) byKey(key posting.Key) (posting.Signer, bool) {
 
 // named returns an identity. The default one is made on first use.
 func (k *keyring) named(ctx context.Context, name string) (posting.Signer, error) {
-	if name == "" {
-		name = api.DefaultIdentity
-	}
+	name = cmp.Or(name, api.DefaultIdentity)
 	k.mu.Lock()
 	signer, ok := k.signer[k.names[name]]
 	k.mu.Unlock()
@@ -117,21 +129,28 @@ func (k *keyring) create(ctx context.Context, name, secret string) (signer posti
 	if err != nil {
 		return signer, err
 	}
+	return k.put(name, key, secret != "")
+}
+
+// put stores an identity as its seed and one byte that says whether it is shared.
+func (k *keyring) put(name string, key ed25519.PrivateKey, shared bool) (posting.Signer, error) {
 	var clash error
-	err = k.store.Update(func(w store.Writer) error {
-		seed := w.Get(store.Identities, []byte(name))
-		if seed == nil {
-			return w.Put(store.Identities, []byte(name), key.Seed())
+	err := k.store.Update(func(w store.Writer) error {
+		if held := w.Get(store.Identities, []byte(name)); held != nil && !bytes.HasPrefix(held, key.Seed()) {
+			key, shared = ed25519.NewKeyFromSeed(held[:ed25519.SeedSize]), false
+			clash = api.Errorf(api.ErrExists, "this peer already has an identity named %q", name)
+			return nil
 		}
-		if held := ed25519.NewKeyFromSeed(seed); !held.Equal(key) {
-			key, clash = held, api.Errorf(api.ErrExists, "this peer already has an identity named %q", name)
+		value := append(key.Seed(), 0)
+		if shared {
+			value[ed25519.SeedSize] = 1
 		}
-		return nil
+		return w.Put(store.Identities, []byte(name), value)
 	})
 	if err != nil {
-		return signer, err
+		return posting.Signer{}, err
 	}
-	return k.remember(name, key), clash
+	return k.remember(name, key, shared), clash
 }
 
 func (k *keyring) list() []api.Identity {

@@ -116,7 +116,7 @@ func (n *Node) start(ctx context.Context) error {
 	}
 	n.publisher = publish.Start(publish.Config{
 		Client: &n.client, Rules: n.rules, Store: cfg.Store, Verifier: verifier, Log: cfg.Log, Rand: shared,
-		Signer: n.keyring.byKey, See: n.reader.See,
+		Signer: n.keyring.byKey, Shared: n.keyring.isShared, See: n.reader.See,
 	})
 	if cfg.ClientOnly {
 		return nil

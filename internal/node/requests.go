@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -60,6 +61,10 @@ func (n *Node) Secret(ctx context.Context, name string) (string, error) {
 	signer, err := n.keyring.named(ctx, name)
 	if err != nil {
 		return "", explained(err)
+	}
+	if _, err := n.keyring.put(cmp.Or(name, api.DefaultIdentity), signer.Secret, true); err != nil {
+		// A member must be able to rescue an identity from a full disk.
+		n.keyring.remember(cmp.Or(name, api.DefaultIdentity), signer.Secret, true)
 	}
 	return SecretOf(signer.Secret), nil
 }

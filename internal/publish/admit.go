@@ -83,16 +83,21 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 		request.Claim = claim.Raw
 	}
 	var check atomic.Bool
+	first := newArbiter(claim != nil && j.Shared(record.Author), 3*j.Endpoint.TypicalRTT())
 	method := wire.AdmitMethod
 	method.ReplyBytes = 600
 	round := quorum.Begin(j.ctx, j.Client, shard.Author(record.Author, shard.Claims).Home, overlay.RouteOptions{Class: transport.Publish},
 		func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Ruling], error) {
 			request := request
 			request.Check = check.Load()
+			request.Peek = first.refused(ctx, to.Nth)
 			reply, err := quorum.Call(j.Client, method, request)(ctx, to)
 			if err == nil && reply.Serving && !j.proven(&reply.Body, to.ID, record, period, claim) {
 				j.Overlay.Distrust(to.ID)
-				return wire.Reply[wire.Ruling]{}, errBadRuling
+				reply, err = wire.Reply[wire.Ruling]{}, errBadRuling
+			}
+			if reply.Serving {
+				first.ruled(reply.Body.Verdict == wire.Taken || reply.Body.Verdict == wire.Full)
 			}
 			return reply, err
 		})
@@ -103,6 +108,9 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 		answers := round.Answers()
 		if r, decided := decide(answers, record, period, claim); decided {
 			return r
+		}
+		if i := slices.IndexFunc(answers, says(wire.Taken)); i >= 0 && first.hasRefused.Load() {
+			return ruled{err: errAgain, taken: true, vacant: answers[i].Body.Vacant}
 		}
 		if len(answers) < ring.Quorum {
 			continue

@@ -35,6 +35,8 @@ type Config struct {
 	Rand *rand.Rand
 	// Signer returns the local identity with a key.
 	Signer func(posting.Key) (posting.Signer, bool)
+	// Shared reports whether an identity's secret is on other devices too.
+	Shared func(posting.Key) bool
 	// See is told of this peer's own profiles once they are admitted: what it saved counts as seen.
 	See func([]*posting.Record) ([]*posting.Record, error)
 }

@@ -108,17 +108,24 @@ func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit
 	}
 	entry := shard.Entry{Shard: shard.Author(claim.Author, shard.Claims), Record: claim}
 	var refusal wire.Ruling
-	err = r.keepIf([]shard.Entry{entry}, false, func(tx store.Reader) error {
+	unrivalled := func(tx store.Reader) error {
 		if refusal = r.rivalOf(tx, claim); refusal.Other != nil {
 			return errRival
 		}
 		return nil
-	})
+	}
+	if admit.Peek {
+		err = r.Store.View(unrivalled)
+	} else {
+		err = r.keepIf([]shard.Entry{entry}, false, unrivalled)
+	}
 	switch {
 	case errors.Is(err, errRival):
 		return refusal, nil
 	case err != nil:
 		return wire.Ruling{}, err
+	case admit.Peek:
+		return wire.Ruling{Verdict: wire.Vacant}, nil
 	case !admit.Check:
 		return wire.Ruling{Verdict: wire.Signed, Signature: r.sign(wire.Admission{Slot: slot}, record)}, nil
 	}

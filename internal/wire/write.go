@@ -38,6 +38,8 @@ type Admit struct {
 	Claim []byte
 	// Check asks the replica to show the claim to its fellows before it signs.
 	Check bool
+	// Peek asks only whether the claim has a rival.
+	Peek bool
 }
 
 // Verdict is the kind of a Ruling.
@@ -63,6 +65,8 @@ const (
 	WrongPeriod
 	// Doubtful: like Unknown, from a replica that may lack posts.
 	Doubtful
+	// Vacant: a claim that was only peeked at has no rival here.
+	Vacant
 )
 
 // Ruling is a replica's answer to an Admit.
