@@ -39,5 +39,5 @@ function card(key, corner, text) {
 function linkHashtags(text) {
   // Splitting on a group leaves the hashtags at the odd places.
   return text.split(hashtag).map((part, i) =>
-    (i % 2 ? element("a", { href: `#${new URLSearchParams({ posts: part })}` }, part) : part));
+    (i % 2 ? element("a", { dir: "auto", href: `#${new URLSearchParams({ posts: part })}` }, part) : part));
 }

@@ -1,0 +1,151 @@
+package web_test
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/httpapi"
+	"github.com/murmur-search/murmur/internal/localnet"
+)
+
+const peers = 12
+
+// startNetwork runs real peers with the sample posts, as `murmur up` does.
+func startNetwork(t *testing.T) *localnet.Network {
+	t.Helper()
+	binary := filepath.Join(t.TempDir(), "murmur.exe") // Windows needs the ending, and others don't mind
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary, "../../cmd/murmur").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	defer cancel()
+	network, err := localnet.Start(ctx, localnet.Config{Binary: binary, Dir: t.TempDir(), Peers: peers, Rate: "120/1m"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(network.Close)
+	if err := network.PublishSamples(ctx); err != nil {
+		t.Fatal(err)
+	}
+	return network
+}
+
+func publish(t *testing.T, peer *localnet.Peer, text string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if _, err := localnet.PublishAndWait(ctx, peer.Client(), api.Draft{Text: text}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestOnRealPeers(t *testing.T) {
+	findBrowser(t)
+	network := startNetwork(t)
+	url := serve(t, httpapi.Config{Peer: network.Peers[0].Client(), Routes: network.Routes()}).PageURL()
+	const longList = 25
+	for i := range longList {
+		publish(t, network.Peers[1], fmt.Sprint("barometer log ", i))
+	}
+	step := func(name string, test func(*testing.T, *tab)) {
+		t.Run(name, func(t *testing.T) { test(t, open(t, url)) })
+	}
+
+	step("search", func(_ *testing.T, page *tab) {
+		page.sees("#network-title", fmt.Sprintf("%d of %[1]d", peers))
+		page.picture("start")
+		page.fill("#query", "storm")
+		page.sees("#results .name", "Harbour Watch")
+		page.sees(".shard.good", "storm")
+		page.sees(".peer.answered", "")
+		page.counts("#results li:nth-child(-n+6) .username", 6)
+		page.until(`[...document.querySelectorAll(".peer .bar")].some((bar) => bar.getTotalLength() > 0)`)
+		page.picture("page")
+		page.prefer("dark")
+		page.picture("dark")
+		page.click(`#results .text a[href$="storm"]`)
+		page.sees(".shard.good", "#storm")
+		page.fill("#query", "zzyzx")
+		page.sees("#summary", "Nothing matches.")
+		page.fill("#query", "-storm")
+		page.sees("#summary.warn", "")
+	})
+
+	step("page on and follow", func(t *testing.T, page *tab) {
+		page.fill("#query", "barometer")
+		page.counts("#results li", api.DefaultLimit)
+		publish(t, network.Peers[2], "the barometer is falling")
+		page.sees("#results li:first-child", "the barometer is falling")
+		page.click("#more")
+		page.counts("#results li", longList+1)
+		page.counts("#more", 0)
+	})
+
+	step("profile, post and delete", func(_ *testing.T, page *tab) {
+		page.click("#open-profile")
+		page.fill("#username", "ada"+kb.Tab+"Ada L."+kb.Enter)
+		page.sees("#activity .badge", "saved")
+		page.fill("#query", "kingfisher")
+		page.sees("#summary", "Nothing matches.")
+		page.post("A kingfisher by the weir")
+		page.counts("#activity .badge.good", 2)
+		page.sees("#results .who", "Ada L.@ada")
+		page.picture("posted")
+		page.click("#results .delete")
+		page.click("#confirm-delete")
+		page.sees("#activity .badge", "deleted")
+		page.counts("#results li", 0)
+		page.do(chromedp.Reload())
+		page.sees("#summary", "Nothing matches.")
+		page.click("#open-profile")
+		page.until(`document.querySelector("#display-name").value === "Ada L."`)
+	})
+
+	step("people and mute", func(_ *testing.T, page *tab) {
+		page.fill("#query", "@harb")
+		page.sees("#summary", "1 person")
+		page.sees("#results .text", "Tides, ferries")
+		page.click("#results .mute")
+		page.sees("#summary", "Nothing matches.")
+		page.click("#open-profile")
+		page.sees("#muted .fingerprint", "-")
+		page.picture("profile")
+		page.click("#muted button")
+		page.press(kb.Escape)
+		page.click("#results .who")
+		page.sees("#results .text", "Flat calm this morning")
+	})
+
+	step("faults and an event", func(_ *testing.T, page *tab) {
+		page.fill("#query", "storm")
+		page.sees("#results .name", "Harbour Watch")
+		for _, fault := range []struct{ action, state string }{{"#kill", "killed"}, {"#pause", "paused"}} {
+			page.click(`.peer.running.answered:not([data-index="0"]) circle`)
+			page.click(fault.action)
+			page.counts(".peer."+fault.state, 1)
+			page.counts(".peer.answered:not(.running)", 0)
+		}
+		page.sees("#results .name", "Harbour Watch")
+		page.click("#event")
+		page.sees("#results li:nth-child(5)", "#comet1")
+		page.picture("event")
+		page.click("#resume")
+		page.click(".peer.killed circle")
+		page.click("#restart")
+		page.counts(".peer.running", peers)
+
+		page.click(`.peer[data-index="0"] circle`)
+		page.click("#kill")
+		page.sees("#summary", "Could not ask")
+		page.sees("#peer-state", "offline")
+		page.click("#restart")
+		page.sees("#peer-state", "connected")
+	})
+}
