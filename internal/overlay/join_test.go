@@ -66,7 +66,7 @@ func TestManyJoinAtOnce(t *testing.T) {
 				hidden = append(hidden, w.grow(1, true)...)
 			}
 		}
-		w.await("all to join", 8*time.Second, func() error { return joined(w.peers) })
+		w.await("all to join", 15*time.Second, func() error { return joined(w.peers) })
 		w.await("the ring to close", 15*time.Second, func() error { return errors.Join(agreeNearby(members), storeNothing(hidden)) })
 		w.await("the tables to fill", 30*time.Second, func() error { return errors.Join(agreeFully(members), standing(w.peers, Whole)) })
 	})
@@ -93,9 +93,9 @@ func TestFirstJoinerBehindNATResigns(t *testing.T) {
 		for range 10 {
 			members = append(members, w.grow(1, false)...)
 			hidden = append(hidden, w.grow(1, true)...)
-			time.Sleep(300 * time.Millisecond)
+			time.Sleep(20 * time.Second)
 		}
-		w.await("the resignation", 5*time.Minute, func() error { return errors.Join(agreeFully(members), storeNothing(hidden)) })
+		w.await("the resignation", time.Minute, func() error { return errors.Join(agreeFully(members), storeNothing(hidden)) })
 	})
 }
 

@@ -59,6 +59,8 @@ func (o *Overlay) keepReachable() {
 		o.mu.Unlock()
 		if r.moved && r.failures == 0 || r.verdict == untested {
 			tries = min(tries, 2)
+		} else if r.verdict == assumed {
+			tries = min(tries, 4) // often enough to catch any visitor of a seed
 		}
 		if due && sleep(o.ctx, r.notBefore-o.clock.Elapsed()) {
 			o.testReach(o.ctx)

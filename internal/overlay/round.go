@@ -25,10 +25,11 @@ const (
 type rounds struct {
 	*Overlay
 	count    int
-	failures int  // rounds in a row that ended without standing
-	brisk    int  // brisk rounds to come
-	members  int  // in the table at the last round
-	offline  bool // nobody answered in the last round
+	failures int      // rounds in a row that ended without standing
+	brisk    int      // brisk rounds to come
+	members  int      // in the table at the last round
+	offline  bool     // nobody answered in the last round
+	last     Standing // what the last census found
 }
 
 func (o *Overlay) keepStanding() {
@@ -176,6 +177,9 @@ func (r *rounds) check(ctx context.Context, merged bool) {
 	}
 	r.offline = c.answers == 0 && len(c.order) > 0
 	found := c.finding()
+	// A census during which a cut heals finds part of the network, which looks like a split.
+	doubtful := before == CutOff && found == Split && r.last != Split
+	r.last = found
 
 	r.mu.Lock()
 	lapsed := r.standing() == CutOff
@@ -183,8 +187,12 @@ func (r *rounds) check(ctx context.Context, merged bool) {
 		l.troubleAt = r.clock.Elapsed()
 	}
 	r.mu.Unlock()
+	if doubtful && !fresh && !overdue {
+		return
+	}
 	borrows = borrows && (fresh || found != Whole) && c.consensus(fresh) != CutOff
-	if lapsed && !(merged && before == CutOff) && !c.void && (found != CutOff || borrows) && !r.merge(ctx).enough() {
+	merged = merged && before == CutOff
+	if lapsed && !merged && !c.void && (found != CutOff || borrows) && !r.merge(ctx).enough() {
 		return
 	}
 

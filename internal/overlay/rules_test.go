@@ -6,7 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -126,6 +129,26 @@ func TestDigestsAndTagsFindEveryDifference(t *testing.T) {
 		stray := func(f Fact) bool { return !slices.Contains(want, f.Record) }
 		if len(facts) != len(want) || slices.ContainsFunc(facts, stray) || len(unknown) > 0 || more {
 			t.Fatalf("got %d facts and %d unknown tags, want %d and none", len(facts), len(unknown), len(want))
+		}
+	}
+}
+
+func BenchmarkPrepare(b *testing.B) {
+	rng := rand.New(rand.NewPCG(7, 8))
+	members := make([]Enrolled, 20_000)
+	for i := range members {
+		members[i] = Enrolled{testKey(rng), simnet.PrivateAddr(i)}
+	}
+	roster, err := NewRoster(network.Rules{}, members)
+	if err != nil {
+		b.Fatal(err)
+	}
+	st := store.NewDisk().Open()
+	defer st.Close()
+	for b.Loop() {
+		self := roster.View().Members[rng.IntN(len(members))].Peer
+		if err := st.Update(func(w store.Writer) error { return Prepare(w, roster, self, rng, nil) }); err != nil {
+			b.Fatal(err)
 		}
 	}
 }

@@ -86,7 +86,8 @@ func (w *walk[T]) attempt(ctx context.Context) {
 	timer := time.NewTimer(pace)
 	defer timer.Stop()
 	for ticks := 0; w.answers < w.want; {
-		for w.active()+w.answers < w.want && w.start(ctx) {
+		for range w.want - w.answers - w.active() {
+			w.start(ctx)
 		}
 		if w.active() == 0 {
 			return

@@ -1,0 +1,75 @@
+package clock
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// device has a wall clock that is off by some amount.
+type device struct {
+	*Clock
+	off time.Duration
+}
+
+func newDevice(off time.Duration) *device {
+	d := &device{off: off}
+	d.Clock = New(func() time.Time { return time.Now().Add(d.off) })
+	return d
+}
+
+func (d *device) hear(offsets ...time.Duration) {
+	for i, off := range offsets {
+		d.Observe([32]byte{byte(i)}, time.Now().Add(off), 0)
+	}
+}
+
+func TestNowFollowsTheMedian(t *testing.T) {
+	const hour, ms = time.Hour, time.Millisecond
+	for _, c := range []struct {
+		name      string
+		own, want time.Duration
+		peers     []time.Duration
+	}{
+		{"alone", hour, hour, nil},
+		{"close enough", 900 * ms, 900 * ms, []time.Duration{0, 0, 0}},
+		{"wrong", hour, 0, []time.Duration{-ms, 0, ms}},
+		{"a minority lies", 0, 0, []time.Duration{hour, hour, 0, 0, 0}},
+		{"a tie", 0, 0, []time.Duration{hour, 0}},
+		{"an absurd sample", 0, 0, []time.Duration{250 * 365 * 24 * hour}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDevice(c.own)
+			d.hear(c.peers...)
+			if got := time.Until(d.Now()); got != c.want {
+				t.Errorf("%s: off by %v, want %v", c.name, got, c.want)
+			}
+		})
+	}
+}
+
+func TestJumpsAreCorrectedAndEndLeases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDevice(0)
+		d.hear(0, 0, 0)
+		start := d.Elapsed()
+		for _, off := range []time.Duration{time.Hour, -time.Hour} {
+			d.off = off
+			if time.Until(d.Now()) != 0 || d.Skew() != off || d.Elapsed()-start != time.Hour {
+				t.Errorf("after a jump to %v: off by %v, skew %v, elapsed %v", off, time.Until(d.Now()), d.Skew(), d.Elapsed()-start)
+			}
+		}
+	})
+}
+
+func TestOneSampleEndsASuspend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDevice(0)
+		d.hear(0, 0, 0, 0, 0)
+		d.off = time.Hour // the monotonic clock stood still, and everyone's wall clock went on
+		d.hear(time.Hour)
+		if got := time.Until(d.Now()); got != time.Hour {
+			t.Errorf("advanced by %v", got)
+		}
+	})
+}
