@@ -138,7 +138,6 @@ func TestBadInputGetsAClearError(t *testing.T) {
 		{`"code":"invalid"`, []string{"search", "--json", "storm", "--limit", "0"}},
 		{"quote the whole query", []string{"search", "storm", "-wind"}},
 		{"follow", []string{"search", "storm", "--follow", "--cursor", "x"}},
-		{"post id", []string{"delete", "nonsense"}},
 		{"hex", []string{"mute", "nonsense"}},
 		{"username", []string{"profile", "--username", "two words"}},
 		{"no secret", []string{"identity", "import", "empty"}},
@@ -147,6 +146,7 @@ func TestBadInputGetsAClearError(t *testing.T) {
 		u.run(2, test.says, test.args...)
 	}
 	u.run(1, "nobody", "post", "--as", "nobody", "hello")
+	u.run(1, "not a post id", "delete", "nonsense")
 
 	check(t, httpapi.WriteLine(u.home, httpapi.TokenFile, "wrong"))
 	u.run(1, "token", "status", "--dir", u.home, "--api", peer.Client().Address())
@@ -189,5 +189,13 @@ func TestTheNodeJSClientChecksSignatures(t *testing.T) {
 		if out, err := search(dir); err == nil || !strings.Contains(out, "forged") {
 			t.Errorf("altered %s: %v: %s", name, err, out)
 		}
+	}
+}
+
+func TestTheEmbeddingExamplePostsAndSearches(t *testing.T) {
+	out, err := exec.CommandContext(t.Context(), "go", "run", filepath.Join("..", "..", "examples", "embed"), "-dir", t.TempDir(),
+		"-listen", "127.0.0.1:0", "-join", sharedPeers(t)[0].Address(), "-post", "Embedded at last", "embedded").CombinedOutput()
+	if err != nil || !strings.HasPrefix(string(out), "saved ") || !strings.Contains(string(out), `"Embedded at last"`) {
+		t.Errorf("%v: %s", err, out)
 	}
 }
