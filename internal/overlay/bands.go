@@ -56,8 +56,9 @@ func (o *Overlay) bands() []band {
 			if len(partners) > 0 {
 				parts := min(len(partners)/partSize+1, maxParts)
 				span := Span{Arc: d.arc(o.self.Pos, inner, outer), Parts: uint8(parts), Salt: o.rng.Uint32()}
-				middle := len(partners)/4 + o.rng.IntN((len(partners)+1)/2)
-				bands = append(bands, band{span, partners[middle].Peer, first == 0})
+				// Any member of the band may be drawn: only the innermost are nearer than we are
+				// to its inner end, and records flow only outwards.
+				bands = append(bands, band{span, partners[o.rng.IntN(len(partners))].Peer, first == 0})
 			}
 			inner = outer
 		}

@@ -101,7 +101,7 @@ func put(w store.Writer, key string, value any) error {
 func (o *Overlay) restore(s *snapshot) {
 	now := o.clock.Elapsed()
 	o.own.record, o.own.founder = s.own.Record, s.own.Founder
-	o.others.report(o.id, s.own.Size)
+	o.others.report(o.id, s.own.Size, now)
 	for _, c := range s.tables.Contacts[:min(len(s.tables.Contacts), maxContacts)] {
 		o.contacts.list = append(o.contacts.list, &contact{Member: o.place(c.Peer), rtt: c.RTT, amongst: c.Amongst})
 	}

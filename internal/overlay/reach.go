@@ -97,6 +97,7 @@ func (o *Overlay) testReach(ctx context.Context) {
 	}
 	switch {
 	case err != nil || r.nonce == 0:
+	case r.verdict == reachable && (!r.moved || addr != r.seenAt): // it does not confirm the move
 	case rep.Unanswered > 0 || !o.dialable(addr):
 		// A peer that has passed before gets a second test, because a stall looks like a NAT.
 		if r.failures++; r.failures > 1 || r.verdict != reachable {
@@ -135,7 +136,7 @@ func (o *Overlay) setVerdict(v verdict, addr netip.AddrPort) {
 func (o *Overlay) observe(by transport.Peer, addr netip.AddrPort) {
 	r := &o.reach
 	switch {
-	case o.cfg.Advertise.IsValid() || addr.Addr().IsLoopback() && !o.self.Addr.Addr().IsLoopback():
+	case o.cfg.Advertise.IsValid() || !addr.IsValid() || addr.Addr().IsLoopback() && !o.self.Addr.Addr().IsLoopback():
 	case addr == o.self.Addr:
 		r.seenAt, r.moved = netip.AddrPort{}, false
 	case addr == r.seenAt && (by.ID != r.seenBy || len(o.table.live) <= 2):

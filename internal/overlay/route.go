@@ -100,7 +100,7 @@ func (o *Overlay) plausible(pos ring.Position, peers []transport.Peer) bool {
 	size := o.size()
 	o.mu.Unlock()
 	if len(peers) < RoutePeers {
-		return len(peers) > 0 && size <= maxSpan
+		return size <= float64(3*len(peers)) // it claims to name every member
 	}
 	return !slices.ContainsFunc(peers, func(p transport.Peer) bool {
 		return float64(o.cfg.Rules.Position(p)-pos)/ringSize*size > maxSpan

@@ -11,6 +11,7 @@ import (
 const (
 	maxSize       = 1 << 26 // members that a peer may claim the network has
 	sizeReports   = 9
+	sizeMemory    = 2 * time.Minute // or the departed would outvote the few that are left
 	maxSeeds      = 8
 	maxVisitors   = 16
 	visitorTime   = time.Minute
@@ -36,14 +37,15 @@ type strangers struct {
 type sizeReport struct {
 	from uint64
 	size uint32
+	at   time.Duration
 }
 
 // size is the number of members according to others.
 func (s *strangers) size() float64 { return max(s.median, 1) }
 
-func (s *strangers) report(from transport.ID, size uint32) {
-	s.sizes = slices.DeleteFunc(s.sizes, func(r sizeReport) bool { return r.from == prefix(from) })
-	s.sizes = appendLast(s.sizes, sizeReport{prefix(from), min(size, maxSize)}, sizeReports)
+func (s *strangers) report(from transport.ID, size uint32, now time.Duration) {
+	s.sizes = slices.DeleteFunc(s.sizes, func(r sizeReport) bool { return r.from == prefix(from) || now-r.at > sizeMemory })
+	s.sizes = appendLast(s.sizes, sizeReport{prefix(from), min(size, maxSize), now}, sizeReports)
 	sizes := make([]uint32, 0, sizeReports)
 	for _, r := range s.sizes {
 		sizes = append(sizes, r.size)
@@ -113,7 +115,7 @@ func (o *Overlay) heard(p transport.Peer, s Status, took time.Duration) {
 		o.clock.Observe(p.ID, time.UnixMilli(s.Wall), rtt)
 		o.others.timed = true
 	}
-	o.others.report(p.ID, s.Size)
+	o.others.report(p.ID, s.Size, now)
 
 	if size := o.size(); c == nil && o.contacts.wants(m.Pos, size) && o.admissible(p) {
 		c = &contact{Member: m, amongst: float32(size)}
