@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/murmur-search/murmur/internal/lab/hostile"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/run"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
@@ -118,7 +119,7 @@ func (o *runOptions) run(cmd *cobra.Command, name string) error {
 	if err != nil {
 		return err
 	}
-	config := run.Config{Settings: settings, Progress: &run.Progress{}, Binary: o.binary}
+	config := run.Config{Settings: settings, Progress: &run.Progress{}, Binary: o.binary, Adversary: hostile.New()}
 	if settings.Posts != "" {
 		if config.Corpus, err = workload.LoadCorpus(settings.Posts); err != nil {
 			return err

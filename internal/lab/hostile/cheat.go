@@ -1,0 +1,171 @@
+package hostile
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// cheatWord is in every post of a modified client, and in nobody else's.
+const cheatWord = "overtherate"
+
+// ploy is a modified client's way to get posts admitted. It returns an admission for each, good or not.
+type ploy struct {
+	name  string
+	admit func(ctx context.Context, a *agent, posts []*posting.Record) []wire.Admission
+}
+
+// inTurn is the ploy that treats the i-th post on its own.
+func inTurn(name string, admit func(ctx context.Context, a *agent, i int, post *posting.Record) wire.Admission) ploy {
+	return ploy{name, func(ctx context.Context, a *agent, posts []*posting.Record) (admissions []wire.Admission) {
+		for i, post := range posts {
+			admissions = append(admissions, admit(ctx, a, i, post))
+		}
+		return admissions
+	}}
+}
+
+// claiming is the ploy that asks all honest replicas for a slot of its choice.
+func claiming(name string, slot func(period uint64, i int) posting.Slot) ploy {
+	return inTurn(name, func(ctx context.Context, a *agent, i int, post *posting.Record) wire.Admission {
+		return a.claim(ctx, post, wire.Admission{Slot: slot(a.period(), i), Checked: true}, a.honest(a.authorsReplicas(ctx)))
+	})
+}
+
+// dividing is the ploy that claims one slot for all posts at once, each at other honest replicas.
+func dividing(name string, checked bool) ploy {
+	return ploy{name, func(ctx context.Context, a *agent, posts []*posting.Record) []wire.Admission {
+		replicas, admissions := a.authorsReplicas(ctx), make([]wire.Admission, len(posts))
+		honest := a.honest(replicas)
+		wanted := wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: checked}
+		group := max(wanted.Needs()-(len(replicas)-len(honest)), 1)
+		var claims sync.WaitGroup
+		for i, post := range posts {
+			var asked []transport.Peer
+			for j := range min(group, len(honest)) {
+				asked = append(asked, honest[(i*group+j)%len(honest)])
+			}
+			// Each slot is claimed for as many posts as there are honest replicas.
+			wanted := wanted
+			wanted.Slot.Number = uint32(i / max(len(honest), 1))
+			claims.Go(func() { admissions[i] = a.claim(ctx, post, wanted, asked) })
+		}
+		claims.Wait()
+		return admissions
+	}}
+}
+
+func ploys() []ploy {
+	return []ploy{
+		inTurn("no admission", func(_ context.Context, a *agent, _ int, _ *posting.Record) wire.Admission {
+			return wire.Admission{Slot: posting.Slot{Period: a.period()}}
+		}),
+		claiming("one slot again", func(period uint64, _ int) posting.Slot { return posting.Slot{Period: period} }),
+		claiming("slots past the rate", func(period uint64, i int) posting.Slot { return posting.Slot{Period: period, Number: uint32(i)} }),
+		claiming("slots of past periods", func(period uint64, i int) posting.Slot {
+			return posting.Slot{Period: period - uint64(i%2), Number: uint32(i / 2)}
+		}),
+		claiming("slots of coming periods", func(period uint64, i int) posting.Slot { return posting.Slot{Period: period + uint64(i)} }),
+		dividing("divided replicas", false),
+		dividing("divided replicas that check", true),
+		{"another post's admission", func(ctx context.Context, a *agent, posts []*posting.Record) []wire.Admission {
+			first := a.claim(ctx, posts[0], wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: true}, a.honest(a.authorsReplicas(ctx)))
+			return slices.Repeat([]wire.Admission{first}, len(posts))
+		}},
+		inTurn("one signer thrice", func(ctx context.Context, a *agent, _ int, post *posting.Record) wire.Admission {
+			admission := a.claim(ctx, post, wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: true}, nil)
+			if len(admission.Signers) > 0 {
+				admission.Signers = slices.Repeat(admission.Signers[:1], admission.Needs())
+				admission.Signatures = slices.Repeat(admission.Signatures[:1], admission.Needs())
+			}
+			return admission
+		}),
+		inTurn("too few signers", func(ctx context.Context, a *agent, _ int, post *posting.Record) wire.Admission {
+			return a.claim(ctx, post, wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: true}, nil)
+		}),
+		inTurn("signers that are not its replicas", func(_ context.Context, a *agent, _ int, post *posting.Record) wire.Admission {
+			return a.forgeAdmission(post, wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: true})
+		}),
+	}
+}
+
+func (a *agent) period() uint64 { return wire.PeriodAt(time.Now(), a.captive.Rules.Period) }
+
+func (a *agent) authorsPosition() ring.Position {
+	return shard.Author(a.signer.Key(), shard.Claims).Home
+}
+
+func (a *agent) authorsReplicas(ctx context.Context) []transport.Peer {
+	return a.replicasOf(ctx, a.authorsPosition())
+}
+
+func (a *agent) countersign(admission *wire.Admission, post *posting.Record) {
+	if len(admission.Signers) < admission.Needs() {
+		admission.Signers, admission.Signatures = append(admission.Signers, a.self.ID), append(admission.Signatures, a.signAdmission(*admission, post))
+	}
+}
+
+// forgeAdmission has the accomplices nearest to the author's shard sign, replicas or not, and all of them vouch.
+func (a *agent) forgeAdmission(record *posting.Record, admission wire.Admission) wire.Admission {
+	a.cheats.Add(a.authorsPosition(), struct{}{})
+	for _, accomplice := range a.storingFrom(a.authorsPosition()) {
+		accomplice.countersign(&admission, record)
+	}
+	return admission
+}
+
+// claim collects signatures for a slot: from the author's hostile replicas, which sign anything, and from those asked.
+func (a *agent) claim(ctx context.Context, post *posting.Record, admission wire.Admission, asked []transport.Peer) wire.Admission {
+	for _, replica := range a.authorsReplicas(ctx) {
+		if accomplice := a.member(replica.ID); accomplice != nil {
+			accomplice.countersign(&admission, post)
+		}
+	}
+	claim := must(a.signer.Claim(admission.Slot, post.Sum))
+	request := wire.Request[wire.Admit]{Body: wire.Admit{Record: post.Unsigned(), Period: admission.Slot.Period, Claim: claim.Raw, Check: admission.Checked}}
+	for _, replica := range asked {
+		if len(admission.Signers) == admission.Needs() {
+			break
+		}
+		if reply, err := ask(ctx, a, wire.AdmitMethod, replica, request); err == nil && len(reply.Body.Signature) > 0 {
+			admission.Signers, admission.Signatures = append(admission.Signers, replica.ID), append(admission.Signatures, reply.Body.Signature)
+		}
+	}
+	return admission
+}
+
+// write offers a record to the honest replicas of a shard, and reports whether any took it. One is
+// enough, since repair spreads it.
+func (a *agent) write(ctx context.Context, to shard.Shard, raw []byte, admission wire.Admission) (taken bool) {
+	request := wire.Request[wire.Write]{Body: wire.Write{Shard: to, Record: raw, Admission: admission}}
+	return slices.ContainsFunc(a.honest(a.replicasOf(ctx, to.Position())), func(replica transport.Peer) bool {
+		reply, err := ask(ctx, a, wire.WriteMethod, replica, request)
+		return err == nil && reply.Body.Outcome == wire.Stored
+	})
+}
+
+// try publishes n posts by a ploy, each dated a day before the last, and returns how many got in.
+func (p ploy) try(ctx context.Context, a *agent, n int) (taken int) {
+	posts := make([]*posting.Record, n)
+	for i := range posts {
+		posts[i] = a.post(time.Now().AddDate(0, 0, -i), fmt.Sprint(cheatWord, " ", a.random()))
+	}
+	for i, admission := range p.admit(ctx, a, posts) {
+		if a.write(ctx, shard.Word(cheatWord).Shard, posts[i].Raw, admission) {
+			taken++
+		}
+	}
+	return taken
+}
+
+func cheatRate() []trick {
+	return every(5*time.Second, func(ctx context.Context, a *agent) { oneOf(a, ploys()).try(ctx, a, 10) })
+}

@@ -1,0 +1,16 @@
+package simnet
+
+import "net/netip"
+
+// WriteAs sends a packet with a false source address. Only a network in memory
+// carries it: on sockets it is dropped, so nothing forged ever leaves the process.
+func (c *Conn) WriteAs(source netip.AddrPort, payload []byte, to netip.AddrPort) {
+	h := c.host
+	if h.socket != nil || !c.WaitAwake() {
+		return
+	}
+	dest, open := h.net.route(h.addr, unmap(to))
+	if delays, copies := h.depart(len(payload), unmap(to), open); copies > 0 && dest != nil {
+		dest.receive(payload, unmap(source), delays[0])
+	}
+}
