@@ -33,6 +33,9 @@ func (o *verdictOptions) judge(stdout io.Writer, histories []string) error {
 	if err != nil {
 		return err
 	}
+	if err := writeFaults(filepath.Join(o.out, "faults.txt"), record); err != nil {
+		return err
+	}
 	r := report.New(record)
 	for name, write := range map[string]func(io.Writer) error{"report.txt": r.WriteText, "report.json": r.WriteJSON, "report.html": r.WriteHTML} {
 		file, err := os.Create(filepath.Join(o.out, name))

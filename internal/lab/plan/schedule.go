@@ -21,8 +21,10 @@ func Schedule(seed uint64) scenario.Settings {
 	s.Rate = "5/1m"
 	s.AuditPosts, s.AuditSearches = 0, 20
 	s.LongestPause = logBetween(rng, time.Second, time.Minute)
-	s.Beyond = rng.IntN(4) == 0
-	s.Settle = 30 * time.Minute
+	s.Beyond, s.Settle = rng.IntN(4) == 0, 5*time.Minute
+	if s.Beyond { // a network that has lost most of its peers first waits for them to return
+		s.Settle = 30 * time.Minute
+	}
 	if s.Data = 5; rng.IntN(4) == 0 {
 		s.Start, s.Data, s.Import = scenario.JoinStart, 0, 50
 	}

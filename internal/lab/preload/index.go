@@ -55,7 +55,11 @@ func NewIndex(n int, record func(i int) (*posting.Record, error), wanted func(ri
 				return err
 			}
 			s, terms := &signed{record: r}, shard.TermsOf(r)
-			_, s.atHome = (&shard.Entry{Shard: terms[0].Shard, Record: r, Terms: terms}).Encode()
+			home := shard.Entry{Shard: terms[0].Shard, Record: r}
+			if r.Kind == posting.Post {
+				home.Terms = terms
+			}
+			_, s.atHome = home.Encode()
 			for _, term := range terms {
 				list := &mentions[worker][sectorOf(term.Shard.Home)]
 				*list = append(*list, mention{term.Shard.Home, s})

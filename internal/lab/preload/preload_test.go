@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -108,8 +107,14 @@ func TestPublishingGivesTheSameStores(t *testing.T) {
 			if err := index.Fill(disk, arc, nil); err != nil {
 				t.Fatal(err)
 			}
-			if got, want := contents(disk.Open()), contents(published); len(want) == 0 || !maps.Equal(got, want) {
-				t.Errorf("peer %d: loading gave %d entries and publishing %d, or they differ", i, len(got), len(want))
+			loaded, want := contents(disk.Open()), contents(published)
+			if len(want) == 0 || len(loaded) != len(want) {
+				t.Errorf("peer %d: loading gave %d entries and publishing %d", i, len(loaded), len(want))
+			}
+			for key, value := range want {
+				if loaded[key] != value {
+					t.Fatalf("peer %d, key %x: loading gave %x and publishing %x", i, key, loaded[key], value)
+				}
 			}
 		}
 	})

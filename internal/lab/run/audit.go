@@ -56,25 +56,43 @@ func (r *runner) audit() {
 	r.auditRound(2)
 }
 
-// settle waits until all peers have looked well for a while, or for as long as the settings allow.
+// settle waits until all peers have looked well for a while. If the settings'
+// patience ends first, the record says who was still in trouble.
 func (r *runner) settle() {
 	r.Progress.enter("recovering", 0)
 	start := r.now()
-	for troubled := start; r.now() < min(troubled+calmFor, start+r.Settings.Settle) && r.sleep(time.Second); {
-		if slices.ContainsFunc(r.fleet.Peers, r.isTroubled) {
+	for troubled := start; r.now() < troubled+calmFor && r.sleep(time.Second); {
+		peers := r.fleet.Select(func(p *fleet.Peer) bool { return r.trouble(p) != "" })
+		if len(peers) > 0 {
 			troubled = r.now()
+		}
+		if r.now() >= start+r.Settings.Settle {
+			for _, p := range peers {
+				r.recordFault("not recovered", r.now(), r.now(), r.trouble(p), p)
+			}
+			return
 		}
 	}
 }
 
-func (r *runner) isTroubled(p *fleet.Peer) bool {
+// trouble says what keeps a peer from being well, and is empty if nothing does.
+func (r *runner) trouble(p *fleet.Peer) string {
 	if p.Gone() || p.Behaviour != "" {
-		return false
+		return ""
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, time.Second)
 	defer cancel()
-	status, err := p.Status(ctx)
-	return err != nil || !status.Ready || status.Outbox > 0 || status.Role == api.CatchingUp
+	switch status, err := p.Status(ctx); {
+	case err != nil:
+		return err.Error()
+	case !status.Ready:
+		return "not ready"
+	case status.Role == api.CatchingUp:
+		return "catching up"
+	case status.Outbox > 0:
+		return fmt.Sprintf("%d writes in its outbox", status.Outbox)
+	}
+	return ""
 }
 
 func (r *runner) auditRound(round int) {

@@ -21,7 +21,6 @@ type strike struct {
 }
 
 func (s *strike) hit() {
-	s.Progress.faults.Add(1)
 	switch s.Kind {
 	case plan.KillTwo:
 		s.kill(s.replicas(2))

@@ -67,5 +67,6 @@ func (r *runner) recordFault(kind string, at, until time.Duration, detail string
 	for _, p := range peers {
 		fault.Peers = append(fault.Peers, p.Index)
 	}
+	r.Progress.faults.Add(1)
 	r.rec.Add(fault)
 }
