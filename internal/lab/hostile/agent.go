@@ -12,6 +12,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -23,8 +24,12 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// callTime bounds a hostile peer's own calls.
-const callTime = time.Second
+const (
+	// callTime bounds a hostile peer's own calls.
+	callTime = time.Second
+	// neighboursCatchUp is how much longer than a peer its neighbours may take to get their leases.
+	neighboursCatchUp = 4 * time.Second
+)
 
 // trick is one misdeed: a rewriting of one method's replies, or work of the peer's own.
 type trick struct {
@@ -89,7 +94,9 @@ type agent struct {
 	*Coalition
 	captive *fleet.Captive
 	tricks  []trick
-	tap     *tap
+	// rash makes it misbehave from its first moment.
+	rash bool
+	tap  *tap
 	// wares are the entries that it has announced to its neighbours, by tag.
 	wares *lru.Cache[uint64, wire.Stocked]
 
@@ -134,6 +141,9 @@ func (a *agent) run(ctx context.Context, peer *node.Node) {
 	a.Client, a.self = peer.Client(), transport.Peer{ID: peer.Client().Endpoint.ID(), Addr: peer.Addr()}
 	a.position = peer.Rules().Position(a.self)
 	a.signer = posting.Signer{Network: peer.Rules().ID(), Secret: a.captive.Key}
+	if !a.rash && !lieLow(ctx, peer) {
+		return
+	}
 	close(a.started)
 	a.setRunning(a, true)
 	defer a.setRunning(a, false)
@@ -146,6 +156,17 @@ func (a *agent) run(ctx context.Context, peer *node.Node) {
 	}
 	<-ctx.Done()
 	work.Wait()
+}
+
+// lieLow waits until the peer has its place, and its neighbours theirs. A prepared network starts
+// as after a restart of every peer, when each range waits for all five of its replicas.
+func lieLow(ctx context.Context, peer *node.Node) bool {
+	for quorum.Sleep(ctx, time.Second) {
+		if status, _ := peer.Status(ctx); status.Ready && status.Role != api.CatchingUp { // it has no way to fail
+			return quorum.Sleep(ctx, neighboursCatchUp)
+		}
+	}
+	return false
 }
 
 func (a *agent) random() uint64 {

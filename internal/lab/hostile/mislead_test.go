@@ -1,0 +1,159 @@
+package hostile
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// surround makes one of a client's contacts lie, and gives it accomplices, of which no shard has three.
+func (w *world) surround(lie routeLie) {
+	var liars sync.Map // for each client, the first accomplice that it asked
+	lying := lieAboutRoutes(lie)[0]
+	members := w.from(wordShard().Position())
+	w.corrupt([]*device{members[9], members[12], members[15]}, []trick{on(overlay.LookupMethod, func(c lookupCall) (overlay.LookupReply, error) {
+		if liar, _ := liars.LoadOrStore(c.from.ID, c.agent); liar != c.agent {
+			return c.honest()
+		}
+		reply, err := lying.serve(c.ctx, c.agent, c.from, c.request, func() (any, error) { return c.honest() })
+		return reply.(overlay.LookupReply), err
+	})})
+}
+
+func (w *world) requireLured() {
+	w.Helper()
+	if !w.coalition.lures.Contains(lureKey{w.reader.peer().ID, wordShard().Position()}) {
+		w.Fatal("the reader never asked the liar")
+	}
+}
+
+func TestOneContactCannotMisleadReadersOrWriters(t *testing.T) {
+	for _, lie := range routeLies() {
+		t.Run(lie.name, func(t *testing.T) {
+			simulate(t, 16, func(w *world) {
+				w.surround(lie)
+				w.start()
+				saved := w.publish(10)
+				time.Sleep(due)
+				w.expect(saved)
+				w.expectStored(saved)
+				w.requireLured()
+			})
+		})
+	}
+}
+
+func TestOneContactAndOneReplicaCannotHidePosts(t *testing.T) {
+	for _, lie := range routeLies() {
+		t.Run(lie.name, func(t *testing.T) {
+			simulate(t, 16, func(w *world) {
+				w.surround(lie)
+				w.corrupt(w.replicas(wordShard())[4:])
+				w.start()
+				saved := w.publish(10)
+				time.Sleep(due)
+				w.expect(saved)
+				w.requireLured()
+			})
+		})
+	}
+}
+
+func TestTwoReplicasCannotBringInAccomplices(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		members := w.from(wordShard().Position())
+		w.corrupt(members[:2], withholdPages(concealments()[0]), lieAboutSets())
+		w.corrupt(members[10:13])
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		w.expect(saved)
+	})
+}
+
+func TestLiesAboutTimeAndSizeChangeNothing(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.corrupt(w.replicas(wordShard())[:2], lieAboutStatus())
+		w.start()
+		time.Sleep(time.Minute)
+		saved := w.publish(3)
+		time.Sleep(due)
+		w.expect(saved)
+		for _, d := range honestOf(w.all) {
+			if status, _ := d.Status(w.ctx); len(status.Problems) > 0 {
+				w.Errorf("a peer believes in %v", status.Problems)
+			}
+		}
+	})
+}
+
+func TestTwoVotesEvictNobody(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.corrupt(w.replicas(wordShard())[1:3], voteAgainstLive())
+		w.start()
+		for range 3000 {
+			time.Sleep(10 * time.Millisecond)
+			for _, d := range honestOf(w.members) {
+				if n := len(d.Client().Overlay.View().Members); n != len(w.members) {
+					w.Fatalf("a peer knows %d of %d members", n, len(w.members))
+				}
+			}
+		}
+	})
+}
+
+// Three neighbours can evict a live peer, which then announces itself again.
+func TestThreeVotesLoseNoPost(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		members := w.from(wordShard().Position())
+		w.corrupt(members[3:6], voteAgainstLive())
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		for range 20 {
+			if found, partial := w.search(w.reader, word); !partial && !slices.Equal(found, saved) {
+				w.Fatal("an answer lacks posts and does not say so")
+			}
+			time.Sleep(1300 * time.Millisecond)
+		}
+		for _, d := range members[:3] {
+			if !d.Client().Overlay.IsMember() {
+				w.Error("a live replica stayed out")
+			}
+		}
+	})
+}
+
+func TestFalseRulingsNeitherRefuseNorDelay(t *testing.T) {
+	for name, verdict := range map[string]wire.Verdict{
+		"unknown": wire.Unknown, "false signature": wire.Signed, "free": wire.SignedFree, "taken": wire.Taken,
+		"full": wire.Full, "superseded": wire.Superseded, "wrong period": wire.WrongPeriod,
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 8, func(w *world) {
+				w.rules.Rate = 4
+				w.corrupt(w.replicas(shard.Author(w.writer.author(), shard.Claims))[:2], forgeRulings(verdict))
+				w.start()
+				saved := w.publish(w.rules.Rate)
+				w.expectRefusal(w.writer)
+				time.Sleep(due)
+				w.expect(saved)
+			})
+		})
+	}
+}
+
+func (w *world) expectRefusal(by *device) {
+	w.Helper()
+	receipt, err := by.Publish(w.ctx, api.Draft{Text: word})
+	if limited, ok := errors.AsType[*api.RateLimitError](err); !ok || limited.RetryAfter <= 0 || limited.RetryAfter > w.rules.Period {
+		w.Fatalf("a post over the rate is %q, not refused with a time to retry: %v", receipt.State, err)
+	}
+}

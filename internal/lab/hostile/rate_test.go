@@ -1,0 +1,137 @@
+package hostile
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const rate = 4
+
+// startCheat makes the writer a modified client with that many hostile replicas of its author
+// shard, and with three accomplices that are too far behind it to sign.
+func (w *world) startCheat(hostileReplicas int) *agent {
+	w.rules.Rate = rate
+	members := w.from(shard.Author(w.writer.author(), shard.Claims).Home)
+	w.corrupt(slices.Concat([]*device{w.writer}, members[:hostileReplicas], members[overlay.RoutePeers+2:][:3]))
+	w.start()
+	return w.writer.agent
+}
+
+func TestAModifiedClientSavesNoMoreThanTheRate(t *testing.T) {
+	for _, p := range ploys() {
+		for hostileReplicas := range 3 {
+			t.Run(fmt.Sprint(p.name, " with ", hostileReplicas), func(t *testing.T) {
+				simulate(t, 16, func(w *world) {
+					if taken := p.try(w.ctx, w.startCheat(hostileReplicas), 6*rate); taken > rate {
+						w.Errorf("%d posts got in, at a rate of %d", taken, rate)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAModifiedClientGetsItsAllowance(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		plain := claiming("each slot once", func(period uint64, i int) posting.Slot { return posting.Slot{Period: period, Number: uint32(i)} })
+		if taken := plain.try(w.ctx, w.startCheat(0), rate); taken != rate {
+			w.Errorf("%d posts got in, not %d", taken, rate)
+		}
+	})
+}
+
+func TestAdmissionsCannotBeHoarded(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		w.rules.Period = time.Minute
+		a := w.startCheat(0)
+		early, late := a.post(time.Now(), word+" early"), a.post(time.Now(), word+" late")
+		first := a.claim(w.ctx, early, wire.Admission{Slot: posting.Slot{Period: a.period()}}, a.authorsReplicas(w.ctx))
+		second := a.claim(w.ctx, late, wire.Admission{Slot: posting.Slot{Period: a.period(), Number: 1}}, a.authorsReplicas(w.ctx))
+		if !a.write(w.ctx, wordShard(), early.Raw, first) {
+			w.Fatal("a fresh admission was refused")
+		}
+		time.Sleep(w.rules.Period + wire.AdmissionGrace)
+		if a.write(w.ctx, wordShard(), late.Raw, second) {
+			w.Error("an old admission was taken")
+		}
+	})
+}
+
+func TestDevicesShareOneAllowance(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.rules.Rate = rate
+		w.start()
+		var devices sync.WaitGroup
+		for i, d := range w.members {
+			_, err := d.CreateIdentity(w.ctx, "shared", node.SecretOf(w.writer.Key))
+			w.check(err)
+			devices.Go(func() {
+				_, _ = d.Publish(w.ctx, api.Draft{Text: fmt.Sprint("word", i), As: "shared", Time: time.Now().AddDate(0, 0, -i)}) // most are refused
+			})
+		}
+		devices.Wait()
+		time.Sleep(2 * due)
+		shown := 0
+		for i := range w.members {
+			found, _ := w.search(w.reader, fmt.Sprint("word", i))
+			shown += len(found)
+		}
+		if shown == 0 || shown > rate {
+			w.Errorf("%d posts show, at a rate of %d", shown, rate)
+		}
+	})
+}
+
+func TestTheLimitNeverBlocksADelete(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		w.rules.Rate = rate
+		w.start()
+		saved := w.publish(rate)
+		w.expectRefusal(w.writer)
+		if state, err := w.writer.Delete(w.ctx, saved[0], ""); state != api.Saved {
+			w.Fatalf("a delete is %q: %v", state, err)
+		}
+		time.Sleep(due)
+		w.expect(saved[1:])
+	})
+}
+
+func TestInventedTombstonesAreNotAdmitted(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		a := w.startCheat(0)
+		tombstone := must(a.signer.Tombstone(a.post(time.Now(), word).ID))
+		request := wire.Request[wire.Admit]{Body: wire.Admit{Record: tombstone.Raw, Period: a.period()}}
+		for _, replica := range w.replicas(shard.Author(w.writer.author(), shard.Claims)) {
+			if reply, err := ask(w.ctx, a, wire.AdmitMethod, replica.peer(), request); err != nil || !reply.Serving || len(reply.Body.Signature) > 0 {
+				w.Errorf("a replica ruled %+v: %v", reply.Body, err)
+			}
+		}
+	})
+}
+
+// A move needs no admission, so it must be for a hand-over that the parent really made.
+func TestMovesNeedAHandover(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		w.corrupt(w.replicas(wordShard())[:1])
+		w.start()
+		a := w.replicas(wordShard())[0].agent
+		post := a.post(time.Now(), word)
+		child := wordShard().Child(shard.Handover{Range: shard.RangeAt(post.ID.Order(), 8)}, 0)
+		move := wire.Request[wire.Move]{Body: wire.Move{Parent: wordShard(), Shard: child, Records: [][]byte{post.Raw}}}
+		for _, d := range honestOf(w.replicas(child)) {
+			if _, err := ask(w.ctx, a, wire.MoveMethod, d.peer(), move); err == nil || len(w.entries(d, child)) > 0 {
+				w.Error("a replica took the move")
+			}
+		}
+	})
+}
