@@ -56,8 +56,11 @@ func (o *Overlay) bands() []band {
 			if len(partners) > 0 {
 				parts := min(len(partners)/partSize+1, maxParts)
 				span := Span{Arc: d.arc(o.self.Pos, inner, outer), Parts: uint8(parts), Salt: o.rng.Uint32()}
-				// Any member of the band may be drawn: only the innermost are nearer than we are
-				// to its inner end, and records flow only outwards.
+				// Records flow only outwards, and only partners within twice the first rank are
+				// nearer than we are to the whole band. The others are fresher about its far end.
+				if first > 0 && o.rng.IntN(2) == 0 {
+					partners = partners[:min(len(partners), first*3/4)]
+				}
 				bands = append(bands, band{span, partners[o.rng.IntN(len(partners))].Peer, first == 0})
 			}
 			inner = outer

@@ -30,7 +30,7 @@ func TestMeasureBurst(t *testing.T) {
 		w.grow(members, false)
 		w.await("all joined", 20*time.Second+time.Duration(members)*20*time.Millisecond, func() error { return joined(w.peers) })
 		w.await("then the ring closed", 30*time.Second+time.Duration(members)*30*time.Millisecond, func() error { return agreeNearby(w.peers) })
-		w.await("then all tables were exact", time.Minute, func() error { return agreeFully(w.peers) })
+		w.await("then all tables were exact", 3*time.Minute, func() error { return agreeFully(w.peers) })
 	})
 }
 

@@ -1,0 +1,43 @@
+# Knowing which side of a cut one is on
+
+**Problem.** Five replicas that hear each other may still be on the small side of a cut, while the large side replaces
+them. Ids are random, so a sample of the peers that were lately alive shows the side's share. But in the storm
+several percent of any sample is frozen or asleep, and that must cost nothing.
+
+## How many to ask
+
+| option | cost of a round | outcome |
+|---|---|---|
+| a census of 256 every 6 s | about 70 kbit/s (estimate) | certain, and far over budget |
+| a fixed 6 that must all answer | 6 requests | fails 35% of rounds with 7% silent (computed) |
+| a sample that doubles until answers ≥ lead + 3 × silent (kept) | 6 requests when calm, 1.9 kbit/s with the pulls | below |
+
+`TestSamplesRarelyMislead` plays the rule 20,000 times for each share. It finds the network whole:
+
+| share that answers | lead 6 | lead 18 |
+|--:|--:|--:|
+| 93% | 100% | |
+| 80% | 99.9% | |
+| 50% | 1.9% | 0 |
+| 28% | 0.05% | 0 |
+
+So the lead is 6 only while the standing is whole, grows by 3 for each suspected neighbour after the first, and is 18
+otherwise. In the storm at 1,000 members, none of 2,435 looks at a running member found it other than whole; at 400, 3 of 2,420.
+
+## What was wrong at first
+
+- **40% is not always a split.** Three of five are whole, so the other two must be cut off although they are 40%.
+  Split now also needs that the rest could not be whole. A test checks every division of up to 300 peers.
+- **A sleeper's baseline is stale.** After a night at 20% churn an hour, most of it is gone, and the peer would be cut off
+  for a day. A newcomer has the opposite fault: its table is one side's, so it always looks whole. Both now borrow
+  their neighbours' standing, for no longer than those have it, so lending never extends a lease. A sleeper has
+  standing again 0.4 s after waking.
+- **A heal looks like a split.** A census during which the cut healed found half of the network, in 2 of 6 seeds with
+  14 of 60 cut off. A peer that is cut off now needs two such findings in a row.
+- **A stalled peer looks cut off to itself.** The second pass therefore asks three peers that have already answered.
+  If nobody answers, the check is void and the lease just runs on.
+
+## Cost
+
+A split is whole again 17 to 20 s after the heal, of which 15 s is the wait for calm. Losing 3 of 10 peers for good at
+once flags answers for a day. That is the price of never having two sides that both claim to be complete.
