@@ -40,7 +40,7 @@ func (o *clusterOptions) addFlags(cmd *cobra.Command) {
 	cmd.MarkFlagsRequiredTogether("hosts", "index", "epoch")
 }
 
-func (o *clusterOptions) check(s *scenario.Settings) error {
+func (o *clusterOptions) checkCluster(s *scenario.Settings) error {
 	switch {
 	case len(o.hosts) == 0:
 		return nil

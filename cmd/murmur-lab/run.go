@@ -103,7 +103,7 @@ func (o *runOptions) settings(cmd *cobra.Command, name string) (scenario.Setting
 	if o.binary != "" && s.Mode != scenario.Process {
 		return s, errors.New("--binary needs the process mode")
 	}
-	if err := o.clusterOptions.check(&s); err != nil {
+	if err := o.checkCluster(&s); err != nil {
 		return s, err
 	}
 	s.Fit(runtime.GOMAXPROCS(0))

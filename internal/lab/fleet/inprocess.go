@@ -69,7 +69,7 @@ func (d *inProcess) config(join []netip.AddrPort, conn *simnet.Conn) node.Config
 	p, f := d.peer, d.peer.fleet
 	s := &f.config.Plan.Settings
 	config := node.Config{
-		Conn: conn, Join: join, Work: &s.Work,
+		Conn: conn, Join: join, Work: &s.Work, UploadBitsPerSecond: 1000 * s.Upload,
 		Rand: f.config.Plan.Source("start", p.Index<<20|d.starts),
 		Wall: func() time.Time { return time.Now().Add(time.Duration(p.clockOffset.Load())) },
 		Log:  slog.New(slog.DiscardHandler),

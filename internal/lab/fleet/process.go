@@ -65,6 +65,9 @@ func (d *process) arguments(listen netip.AddrPort, join []netip.AddrPort) []stri
 		"node", "--dir", d.dir, "--listen", listen.String(), "--api", "127.0.0.1:0",
 		"--rate", s.Rate, "--work", strconv.Itoa(s.Work),
 	}
+	if s.Upload > 0 {
+		args = append(args, "--max-upload", fmt.Sprintf("%dkbit", s.Upload))
+	}
 	if !d.peer.Link.NAT {
 		args = append(args, "--advertise", d.peer.Host.Addr().String())
 	}

@@ -19,9 +19,9 @@ import (
 const (
 	// dueAfter is a little more than the time in which a saved post must be findable.
 	dueAfter = 11 * time.Second
-	// calmFor is how long every peer must look well before the audit: longer
+	// calmAfterFaults is how long every peer must look well before the audit: longer
 	// than it takes to notice and replace a lost replica.
-	calmFor = 30 * time.Second
+	calmAfterFaults = 30 * time.Second
 
 	auditWrites = 20
 	// auditWindow is how long the machines of a run stay up for each other's audits.
@@ -37,7 +37,9 @@ func (r *runner) audit() {
 		r.wait("recovering", s.For+s.Settle)
 		defer r.wait("waiting for the other machines", s.For+s.Settle+auditWindow)
 	} else if len(r.plan.Faults) > 0 || s.Stalls+s.Sleepers+s.Churn+s.Exodus > 0 {
-		r.settle()
+		r.settle(calmAfterFaults)
+	} else {
+		r.settle(time.Second)
 	}
 	r.auditRound(0)
 	if !s.Drill {
@@ -52,13 +54,13 @@ func (r *runner) audit() {
 	r.recordFault(string(plan.PowerAll), r.now(), r.now(), "drill", r.fleet.Peers...)
 	restart()
 	restartAll()
-	r.settle()
+	r.settle(calmAfterFaults)
 	r.auditRound(2)
 }
 
 // settle waits until all peers have looked well for a while. If the settings'
 // patience ends first, the record says who was still in trouble.
-func (r *runner) settle() {
+func (r *runner) settle(calmFor time.Duration) {
 	r.Progress.enter("recovering", 0)
 	start := r.now()
 	for troubled := start; r.now() < troubled+calmFor && r.sleep(time.Second); {

@@ -155,7 +155,7 @@ func (c client) retry(generation int, done func() bool) {
 func (c client) followUp(p post, due time.Duration) {
 	c.auditing = false
 	var last history.Poll
-	settled := func() bool { return last.Err == "" && last.Receipt.State != "" && last.Receipt.State != history.Pending }
+	settled := func() bool { return last.Receipt.State != "" && last.Receipt.State != history.Pending }
 	c.retry(p.generation, func() bool {
 		last = c.poll(p.id)
 		return settled()
