@@ -232,7 +232,8 @@ func peddle(wares func(a *agent, arc ring.Arc) []wire.Stocked) []trick {
 	announce := func(c pollCall) (wire.Polled, error) {
 		polled, err := c.honest()
 		for _, ware := range wares(c.agent, c.request.Arc) {
-			if tag := shard.Tag(ware.Key, ware.Value.Sum()); len(polled.Changes) < wire.MaxChanges && c.request.Arc.Contains(positionOf(ware.Key[:])) {
+			// A new tag each time gets past a neighbour's memory of what it has seen.
+			if tag := c.random(); len(polled.Changes) < wire.MaxChanges && c.request.Arc.Contains(positionOf(ware.Key[:])) {
 				c.wares.Add(tag, ware)
 				polled.Changes = append(polled.Changes, tag)
 			}

@@ -53,9 +53,9 @@ func dividing(name string, checked bool) ploy {
 			for j := range min(group, len(honest)) {
 				asked = append(asked, honest[(i*group+j)%len(honest)])
 			}
-			// Each slot is claimed for as many posts as there are honest replicas.
+			// Each slot is claimed for as many posts as there are groups, and for two at least.
 			wanted := wanted
-			wanted.Slot.Number = uint32(i / max(len(honest), 1))
+			wanted.Slot.Number = uint32(i / max(len(honest)/group, 2))
 			claims.Go(func() { admissions[i] = a.claim(ctx, post, wanted, asked) })
 		}
 		claims.Wait()

@@ -71,12 +71,30 @@ func TestAPostOnOneHonestReplicaSpreads(t *testing.T) {
 	})
 }
 
+func TestTwoFalseAcknowledgementsSaveNothing(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		replicas := w.replicas(wordShard())
+		w.corrupt(replicas[:2], dropWrites())
+		w.start()
+		heal := w.net.Cut(addresses(w.writer), addresses(replicas[2:]...))
+		receipt, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
+		if err != nil || receipt.State != api.Pending {
+			w.Fatalf("a post on no honest disk is %q: %v", receipt.State, err)
+		}
+		heal()
+		time.Sleep(2 * due)
+		w.expect([]string{receipt.ID})
+	})
+}
+
 func TestDeletedPostsStayDeleted(t *testing.T) {
 	// A page gives a few tombstones in full, and more than that as marks.
 	for name, deleted := range map[string]int{"by tombstones": 1, "by marks": 2 * wire.FewShadows} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 8, func(w *world) {
-				w.corrupt(w.replicas(wordShard())[:2], resurrect())
+				// These two are asked for references only, so the honest ones send whole pages.
+				replicas := w.replicas(wordShard())
+				w.corrupt([]*device{replicas[2], replicas[4]}, resurrect())
 				w.start()
 				saved := w.publish(api.DefaultLimit + deleted)
 				for _, id := range saved[:deleted] {

@@ -39,7 +39,8 @@ type Plan struct {
 // Peer is one device's part in a run.
 type Peer struct {
 	Link simnet.Link
-	// Hostile numbers the hostile peers from 1. It is 0 for an honest one.
+	// Hostile numbers the hostile peers from 1, those behind NAT apart from the
+	// others, so that both get every behaviour. It is 0 for an honest one.
 	Hostile int
 	// Joins is 0 for a peer that is present from the start.
 	Joins, Leaves time.Duration
@@ -87,7 +88,7 @@ func (p *Plan) drawJoins() {
 func (p *Plan) drawLinks() {
 	s, rng := &p.Settings, p.Rand("links", 0)
 	due := func(i int, share float64) bool { return int(float64(i+1)*share) > int(float64(i)*share) }
-	var natted, reachable, hostile int
+	var natted, reachable int
 	for i := range p.Peers {
 		peer := &p.Peers[i]
 		if s.Links != scenario.PerfectLinks {
@@ -104,8 +105,7 @@ func (p *Plan) drawLinks() {
 			rank = &natted
 		}
 		if due(*rank, s.Hostile) {
-			hostile++
-			peer.Hostile = hostile
+			peer.Hostile = int(float64(*rank+1) * s.Hostile)
 		}
 		*rank++
 	}
