@@ -29,7 +29,7 @@ const (
 
 	// A peer shares its device and is mostly idle. Every further thread costs memory and wakes
 	// up to look for work; journal/process.md has the measurements.
-	nodeThreads   = 2
+	nodeThreads   = 1
 	nodeGCPercent = 50
 )
 
@@ -208,7 +208,7 @@ func newLogger(out io.Writer, format, levelName string) (*slog.Logger, error) {
 // tuneRuntime leaves alone what the user has set through Go's own variables.
 func tuneRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(nodeThreads, runtime.GOMAXPROCS(0)))
+		runtime.GOMAXPROCS(nodeThreads)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(nodeGCPercent)

@@ -5,6 +5,7 @@ package localnet
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -22,6 +23,10 @@ const (
 	MinPeers = ring.Quorum
 	// MaxPeers is a few gigabytes of processes.
 	MaxPeers = 1000
+
+	// joinsAtOnce keeps a large start from swamping the machine, which would make the peers
+	// take each other for dead.
+	joinsAtOnce = 20
 
 	pollInterval = 50 * time.Millisecond
 )
@@ -83,12 +88,23 @@ func Start(ctx context.Context, config Config) (*Network, error) {
 
 func (n *Network) boot(ctx context.Context) error {
 	founder := n.Peers[0]
+	_, err := os.Stat(founder.Dir)
+	resumed := err == nil
 	if err := founder.start(ctx); err != nil {
 		return err
 	}
 	group, starting := errgroup.WithContext(ctx)
+	// Peers that have run before all start at once, because each may need the others to catch up.
+	if !resumed {
+		group.SetLimit(joinsAtOnce)
+	}
 	for _, peer := range n.Peers[1:] {
-		group.Go(func() error { return peer.start(starting, "--join", founder.Address()) })
+		group.Go(func() error {
+			if err := peer.start(starting, "--join", founder.Address()); err != nil {
+				return err
+			}
+			return peer.waitReady(starting)
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -99,17 +115,24 @@ func (n *Network) boot(ctx context.Context) error {
 // WaitReady returns when every peer that has not been killed or paused is ready and stores shards.
 func (n *Network) WaitReady(ctx context.Context) error {
 	for _, peer := range n.Peers {
-		for peer.State() != Killed && peer.State() != Paused {
-			if peer.State() == Exited {
-				return peer.exitError()
-			}
-			status, err := peer.Client().Status(ctx)
-			if err == nil && status.Ready && status.Role == api.Storing {
-				break
-			}
-			if cause := pause(ctx); cause != nil {
-				return fmt.Errorf("peer %d is not ready (role %q, problems %v): %w", peer.Index, status.Role, status.Problems, cause)
-			}
+		if err := peer.waitReady(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Peer) waitReady(ctx context.Context) error {
+	for p.State() != Killed && p.State() != Paused {
+		if p.State() == Exited {
+			return p.exitError()
+		}
+		status, err := p.Client().Status(ctx)
+		if err == nil && status.Ready && status.Role == api.Storing {
+			break
+		}
+		if cause := pause(ctx); cause != nil {
+			return fmt.Errorf("peer %d is not ready (role %q, problems %v): %w", p.Index, status.Role, status.Problems, cause)
 		}
 	}
 	return nil
