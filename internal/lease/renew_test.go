@@ -1,0 +1,149 @@
+package lease
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const now = time.Hour
+
+var (
+	noon = time.Date(2026, 1, 2, 12, 0, 0, 0, time.UTC)
+	// Each of these sets has one member that the one before it lacks, and farSet shares only two with oldSet.
+	oldSet, newSet, farSet = setOf(0, 1, 2, 3, 4), setOf(1, 2, 3, 4, 5), setOf(3, 4, 5, 6, 7)
+	caughtUp               = Founded(nil).History
+)
+
+func idOf(n int) transport.ID { return transport.ID{byte(n)} }
+
+func setOf(members ...int) (s Set) {
+	for _, n := range members {
+		s = append(s, transport.Peer{ID: idOf(n)})
+	}
+	return s
+}
+
+// reports returns the same history from several peers, polled a second ago.
+func reports(h History, from ...int) (all []Report) {
+	for _, n := range from {
+		all = append(all, Report{From: idOf(n), Asked: now - time.Second, History: h})
+	}
+	return all
+}
+
+func TestASetIsItsMembersInAnyOrderAtAnyAddress(t *testing.T) {
+	moved := setOf(4, 2, 0, 1, 3)
+	moved[0].Addr = netip.MustParseAddrPort("192.0.2.1:7000")
+	if !moved.Same(oldSet) || moved.Name() != oldSet.Name() {
+		t.Error("order or address changes a set")
+	}
+	for _, other := range []Set{newSet, oldSet[:4], nil} {
+		if other.Same(oldSet) || oldSet.Same(other) || other.Name() == oldSet.Name() {
+			t.Errorf("%v passes for %v", other, oldSet)
+		}
+	}
+}
+
+func TestWhichReportsRenewALease(t *testing.T) {
+	steady, restarted := Founded(oldSet), Founded(oldSet).Restarted()
+	changed, jumped := steady.Rename(newSet, now-2*time.Second), steady.Rename(farSet, now-2*time.Second)
+	newcomer := State{Named: farSet, History: History{Proven: true, Active: true}}
+	liar := History{Open: []Set{setOf(20, 21, 22, 23, 24)}, Rooted: true, Proven: true}
+	expired := reports(caughtUp, 1, 2)
+	expired[0].Asked = now - Term
+
+	for name, c := range map[string]struct {
+		state   State
+		reports []Report
+		want    bool
+	}{
+		"two fellows":                        {steady, reports(caughtUp, 1, 2), true},
+		"one fellow":                         {steady, reports(caughtUp, 1), false},
+		"one fellow and strangers":           {steady, reports(caughtUp, 1, 8, 9), false},
+		"an expired poll":                    {steady, expired, false},
+		"a liar who lists dead peers":        {steady, slices.Concat(reports(liar, 0), reports(caughtUp, 1, 2)), true},
+		"restarted, with two fellows":        {restarted, reports(caughtUp, 1, 2), false},
+		"restarted, with three fellows":      {restarted, reports(caughtUp, 0, 1, 2), true},
+		"four of five, all restarted":        {restarted, reports(restarted.History, 0, 1, 2), false},
+		"five of five, all restarted":        {restarted, reports(restarted.History, 0, 1, 2, 3), true},
+		"a majority of the old and new sets": {changed, reports(changed.History, 1, 2), true},
+		"polls from before the change":       {steady.Rename(newSet, now), reports(changed.History, 1, 2), false},
+		"a majority of the new set alone":    {jumped, reports(jumped.History, 3, 5, 6, 7), false},
+		"a fellow's open set, unheard":       {newcomer, reports(jumped.History, 3, 5), false},
+		"only peers without a past":          {newcomer, reports(newcomer.History, 3, 5, 6, 7), false},
+	} {
+		got, ok := c.state.Renew(idOf(4), c.reports, now, false)
+		if ok != c.want || got.Fresh(now) != c.want || ok && !got.Settled() {
+			t.Errorf("%s: renewed %v, to %+v", name, ok, got)
+		}
+	}
+}
+
+func TestALeaseRunsFromTheOldestPollThatItNeeds(t *testing.T) {
+	polls := reports(caughtUp, 1, 2, 3)
+	polls[0].Asked, polls[2].Asked = now-5*time.Second, now-2*time.Second
+	s, _ := Founded(oldSet).Renew(idOf(4), polls, now, false)
+	if end := polls[2].Asked + Term; !s.Fresh(end-1) || s.Fresh(end) {
+		t.Errorf("the lease runs from %v before now", now-s.AsOf)
+	}
+}
+
+func TestReformedSetDoubtsUntilTheLostReturnOrADayPasses(t *testing.T) {
+	self, stuck := idOf(4), Founded(oldSet).Rename(farSet, now-Patience)
+	if _, ok := stuck.Reform(self, reports(stuck.History, 3), noon); ok {
+		t.Fatal("two of five re-formed the set")
+	}
+	reformed, _ := stuck.Reform(self, reports(stuck.History, 3, 5), noon)
+	fellows := reports(reformed.History, 3, 5)
+	s, ok := reformed.Renew(self, fellows, now, false)
+	if !ok || !s.Settled() || s.DoubtUntil == 0 {
+		t.Fatalf("writes do not go on under doubt: %+v", s)
+	}
+
+	returned := slices.Concat(fellows, reports(stuck.History, 0))
+	if merged, _ := s.Renew(self, returned, now, false); !merged.Equal(&caughtUp) {
+		t.Errorf("with a majority of the old set back: %+v", merged)
+	}
+	if s.Age(noon.Add(DoubtLasts-time.Second)).DoubtUntil == 0 {
+		t.Error("the doubt ends early")
+	}
+	if aged := s.Age(noon.Add(DoubtLasts)); !aged.Equal(&caughtUp) {
+		t.Errorf("after a day: %+v", aged)
+	}
+}
+
+func TestDoubtSpreadsToAWholePeerOnlyWhenItIsDesperate(t *testing.T) {
+	doubters := reports(History{Owed: []Set{setOf(20, 21, 22, 23, 24)}, DoubtUntil: noon.Unix(), Active: true}, 1, 2)
+	for _, desperate := range []bool{false, true} {
+		s, ok := Founded(oldSet).Renew(idOf(4), doubters, now, desperate)
+		if ok != desperate || (s.DoubtUntil != 0) != desperate || (len(s.Owed) == 1) != desperate {
+			t.Errorf("desperate %v: renewed %v, to %+v", desperate, ok, s)
+		}
+	}
+}
+
+func TestAHistoryThatIsCutShortLosesItsRoot(t *testing.T) {
+	s := Founded(oldSet)
+	for i := 1; i <= 2*MaxSets; i++ {
+		s = s.Rename(setOf(0, 1, 2, 3, 4+i), now)
+		if len(s.Open) != min(i, MaxSets) || s.Rooted != (i <= MaxSets) || s.Settled() {
+			t.Fatalf("after %d changes: %+v", i, s)
+		}
+	}
+}
+
+// Published tables are read without a lock, and share their lists with the next.
+func TestRenamingLeavesEarlierStatesAlone(t *testing.T) {
+	base := State{Named: newSet, History: History{Open: append(make([]Set, 0, 4), oldSet)}}
+	onward := base.Rename(farSet, now)
+	base.Rename(oldSet, now)
+	base.Named = setOf(9)
+	base.Rename(farSet, now)
+	if !slices.EqualFunc(onward.Open, []Set{oldSet, newSet}, Set.Same) || !slices.EqualFunc(base.Open, []Set{oldSet}, Set.Same) {
+		t.Errorf("open sets became %v and %v", base.Open, onward.Open)
+	}
+}

@@ -1,0 +1,145 @@
+package quorum
+
+import (
+	"crypto/ed25519"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+func idOf(n int) transport.ID { return transport.ID{byte(n)} }
+
+func setOf(members ...int) (s lease.Set) {
+	for _, n := range members {
+		s = append(s, transport.Peer{ID: idOf(n)})
+	}
+	return s
+}
+
+func routeTo(members ...int) overlay.Route { return overlay.Route{Peers: setOf(members...)} }
+
+func TestWhoseWordMakesAReplica(t *testing.T) {
+	const candidate = 9
+	with, without, standby := routeTo(1, 2, 3, 4, candidate, 5, 6), routeTo(1, 2, 3, 4, 5, 6, 7), routeTo(1, 2, 3, 4, 5, candidate, 6)
+	own := overlay.Route{Local: true, Peers: with.Peers}
+	for name, c := range map[string]struct {
+		routes    []overlay.Route
+		witnesses []int
+		want      bool
+	}{
+		"our own table":                       {[]overlay.Route{own}, nil, true},
+		"two contacts":                        {[]overlay.Route{with, with}, nil, true},
+		"one contact and two replicas":        {[]overlay.Route{with, without}, []int{1, 2}, true},
+		"three replicas":                      {[]overlay.Route{without, without}, []int{1, 2, 3}, true},
+		"one contact":                         {[]overlay.Route{with}, nil, false},
+		"one contact and those that it named": {[]overlay.Route{with}, []int{1, 2, 3, 4}, false},
+		"one contact, one replica and itself": {[]overlay.Route{with, without}, []int{1, candidate}, false},
+		"two replicas and strangers":          {[]overlay.Route{without, without}, []int{1, 2, 20, 21}, false},
+		"one replica, three times":            {[]overlay.Route{without, without}, []int{1, 1, 1}, false},
+		"contacts that call it a standby":     {[]overlay.Route{standby, standby}, nil, false},
+	} {
+		var r roster
+		for _, route := range c.routes {
+			r.addRoute(route)
+		}
+		for _, witness := range c.witnesses {
+			r.addWord(idOf(witness), fiveOf(with))
+		}
+		if r.close(); r.vouchesFor(idOf(candidate)) != c.want {
+			t.Errorf("%s: want %v", name, c.want)
+		}
+	}
+}
+
+func TestNeitherALyingContactNorTwoLyingReplicasBringInAnAccomplice(t *testing.T) {
+	rng, truth := rand.New(rand.NewPCG(1, 1)), routeTo(0, 1, 2, 3, 4, 5, 6)
+	const firstAccomplice, everyone = 7, 14
+	for round := range 5000 {
+		var r roster
+		liars := rng.Perm(firstAccomplice)[:2]
+		if round%2 == 0 {
+			r.addRoute(routeTo(rng.Perm(everyone)[:1+rng.IntN(7)]...))
+			liars = nil
+		}
+		for range 1 + rng.IntN(2) {
+			r.addRoute(truth)
+		}
+		for n := range everyone {
+			word := fiveOf(truth)
+			if n >= firstAccomplice || slices.Contains(liars, n) {
+				word = setOf(rng.Perm(everyone)[:5]...)
+			}
+			r.addWord(idOf(n), word)
+		}
+		r.close()
+		for n := firstAccomplice; n < everyone; n++ {
+			if r.vouchesFor(idOf(n)) || r.needs() != 3 {
+				t.Fatalf("round %d: peer %d counts, or a quorum is %d", round, n, r.needs())
+			}
+		}
+	}
+}
+
+func TestTheOnlyContactOfATinyNetworkIsBelievedOnceTheLookupIsOver(t *testing.T) {
+	for size, needs := range map[int]int{1: 1, 2: 2, 3: 2, 4: 3} {
+		var r roster
+		if r.addRoute(routeTo([]int{1, 2, 3, 4}[:size]...)); r.vouchesFor(idOf(1)) {
+			t.Errorf("size %d: believed while another contact may yet answer", size)
+		}
+		if r.close(); !r.vouchesFor(idOf(1)) || r.needs() != needs {
+			t.Errorf("size %d: needs %d, want %d", size, r.needs(), needs)
+		}
+	}
+}
+
+func TestAgreeingAnswersNameOneSetAndAreInIt(t *testing.T) {
+	before, after := setOf(1, 2, 3, 4, 5), setOf(2, 3, 4, 5, 6)
+	answers := []Answer[bool]{
+		{From: idOf(1), Set: before, Body: true},
+		{From: idOf(2), Set: after, Body: true},
+		{From: idOf(3), Set: setOf(6, 5, 4, 3, 2), Body: true},
+		{From: idOf(4), Set: after, Body: false},
+		{From: idOf(7), Set: after, Body: true},
+	}
+	got := Agreeing(answers, func(a Answer[bool]) bool { return a.Body })
+	if len(got) != 2 || got[0].From != idOf(2) || got[1].From != idOf(3) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestOneContactCannotSponsorAQuorumOfRelays(t *testing.T) {
+	r := Round[int]{client: &Client{Endpoint: testEndpoint(t)}}
+	relay := func(n, sponsor int) {
+		r.asked = append(r.asked, &respondent[int]{
+			target: Target{Peer: setOf(n)[0]}, sponsor: new(idOf(sponsor)), answer: &Answer[int]{From: idOf(n), Relay: true},
+		})
+	}
+	for n := range 4 {
+		relay(n, 20)
+	}
+	relay(0, 21)
+	if got := len(r.Answers()); got != 2 {
+		t.Errorf("%d answers count, from one sponsor and a relay heard twice", got)
+	}
+	if relay(4, 21); len(r.Answers()) != 3 {
+		t.Error("a second sponsor's relay does not make a quorum")
+	}
+}
+
+func testEndpoint(t *testing.T) *transport.Endpoint {
+	host, err := simnet.New(1).Add(simnet.Link{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	e, err := transport.New(transport.Config{Conn: host.Listen(), Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { e.Close() })
+	return e
+}

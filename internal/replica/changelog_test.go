@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+func keysAt(tag uint64, at ring.Position) map[uint64]shard.Key {
+	return map[uint64]shard.Key{tag: shard.KeyAt(at, posting.FirstAt(tag))}
+}
+
+func pollLog(t *testing.T, l *changelog, cursor wire.Cursor, arc ring.Arc) (polled wire.Polled) {
+	if err := l.since(t.Context(), cursor, arc, &polled); err != nil {
+		t.Error(err)
+	}
+	if err := checkPolled(&polled); err != nil {
+		t.Error(err)
+	}
+	return polled
+}
+
+func TestANeighbourHearsOfEveryChangeOnItsArc(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rng, l := rand.New(rand.NewPCG(1, 1)), newChangelog(1)
+		arc, cursor := ring.Arc{From: 3 << 62, To: 1 << 62}, wire.Cursor{}
+		tag, byTag, bySpan := uint64(0), 0, 0
+		for range 40 {
+			unheard := map[uint64]ring.Position{}
+			for range rng.IntN(1 << rng.IntN(16)) {
+				tag++
+				at := ring.Position(rng.Uint64())
+				l.finish(l.begin(keysAt(tag, at), rng.IntN(10) == 0), true)
+				if arc.Contains(at) {
+					unheard[tag] = at
+				}
+				time.Sleep(time.Duration(rng.Int64N(int64(10 * time.Millisecond))))
+			}
+			var changed spans
+			for more := true; more; {
+				polled := pollLog(t, l, cursor, arc)
+				cursor, more, changed = polled.Cursor, polled.More, changed.plus(polled.Changed...)
+				for _, tag := range polled.Changes {
+					at, due := unheard[tag]
+					if key, ok := l.key(tag); !due || !ok || key != keysAt(tag, at)[tag] {
+						t.Fatalf("change %d is repeated, off the arc or not to be fetched", tag)
+					}
+					delete(unheard, tag)
+					byTag++
+				}
+			}
+			for tag, at := range unheard {
+				if bySpan++; !changed.overlaps(span{Lo: at, Hi: at}) {
+					t.Fatalf("change %d went unheard", tag)
+				}
+			}
+			if len(l.changes) > maxChangesKept || len(l.synced) > len(l.changes) {
+				t.Fatalf("the log holds %d changes and %d keys", len(l.changes), len(l.synced))
+			}
+		}
+		if byTag == 0 || bySpan == 0 {
+			t.Errorf("%d changes were heard by tag and %d by span", byTag, bySpan)
+		}
+	})
+}
+
+func TestACursorFromElsewhereMeansCompareEverything(t *testing.T) {
+	l, arc := newChangelog(1), ring.Arc{From: 10, To: 20}
+	own := pollLog(t, l, wire.Cursor{}, arc).Cursor
+	for _, cursor := range []wire.Cursor{{}, {Run: own.Run + 2}, {Run: own.Run, Seq: 1 << 63}} {
+		if polled := pollLog(t, l, cursor, arc); !slices.Equal(polled.Changed, spansOf(arc)) || polled.Cursor != own {
+			t.Errorf("%+v gave %+v", cursor, polled)
+		}
+	}
+}
+
+func TestAPollWaitsUntilWhatItListsIsSynced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newChangelog(1)
+		cursor := pollLog(t, l, wire.Cursor{}, ring.Arc{}).Cursor
+		kept, failed := l.begin(keysAt(1, 5), false), l.begin(keysAt(2, 5), false)
+		l.finish(failed, false)
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if l.since(ctx, cursor, ring.Arc{}, new(wire.Polled)) == nil {
+			t.Error("a poll was answered before the sync")
+		}
+		time.AfterFunc(time.Second, func() { l.finish(kept, true) })
+		if polled := pollLog(t, l, cursor, ring.Arc{}); !slices.Contains(polled.Changes, 1) {
+			t.Errorf("got %+v", polled)
+		}
+		if unknown := l.unknown([]uint64{1, 2}); !slices.Equal(unknown, []uint64{2}) {
+			t.Errorf("we would fetch %v, want only the entry whose sync failed", unknown)
+		}
+	})
+}

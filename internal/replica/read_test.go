@@ -1,0 +1,219 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+var (
+	noon  = time.Date(2026, 1, 2, 12, 0, 0, 0, time.UTC)
+	alice = posting.Signer{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	storm = shard.Word("storm").Shard
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func storeOf(t *testing.T, entries []shard.Entry) store.Store {
+	st := store.NewDisk().Open()
+	t.Cleanup(func() { st.Close() })
+	if err := st.Update(func(w store.Writer) (err error) {
+		for i := 0; i < len(entries) && err == nil; i++ {
+			key, value := entries[i].Encode()
+			err = w.Put(store.Postings, key[:], value)
+		}
+		return err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return st
+}
+
+func pageOf(t *testing.T, st store.Store, read wire.Read) (page wire.Page) {
+	if err := st.View(func(tx store.Reader) error {
+		page = readPage(tx, &read, must(read.Filter.Compile()))
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if size := len(must(cbor.Marshal(page))); size > transport.MaxMessageBytes-1024 {
+		t.Fatalf("a page of %d bytes", size)
+	}
+	return page
+}
+
+// randomShard returns storm's posts, tombstones and hand-overs, among the entries of the positions beside it.
+func randomShard(rng *rand.Rand, size int, deleted float64) (entries []shard.Entry) {
+	for range size {
+		text := "storm " + []string{"rain", "wind", "rain " + strings.Repeat("é", 400)}[rng.IntN(3)]
+		record := must(alice.Post(noon.Add(time.Duration(rng.IntN(size))*time.Microsecond), text+strings.Repeat("!", rng.IntN(80))))
+		if rng.Float64() < deleted {
+			record = must(alice.Tombstone(record.ID))
+		}
+		in := storm
+		if rng.IntN(10) == 0 {
+			in.Home += ring.Position(8*rng.IntN(2) - 4)
+		}
+		entries = append(entries, shard.Entry{Shard: in, Record: record})
+		if rng.IntN(20) == 0 {
+			entries = append(entries, shard.Entry{Shard: in, Handover: shard.Handover{Range: shard.RangeAt(record.ID.Order(), uint8(59+rng.IntN(6)))}})
+		}
+	}
+	return entries
+}
+
+func TestAPageGivesEverythingThatMattersDownToItsFloor(t *testing.T) {
+	for seed, deleted := range []float64{0, 0.02, 0.3, 0.99} {
+		rng := rand.New(rand.NewPCG(uint64(seed), 1))
+		entries := randomShard(rng, 1500, deleted)
+		st := storeOf(t, entries)
+		records, handovers := map[posting.ID]*posting.Record{}, map[shard.Handover]bool{}
+		for _, e := range entries {
+			if e.Shard == storm && e.Record != nil {
+				records[e.Record.ID] = e.Record
+			} else if e.Shard == storm {
+				handovers[e.Handover] = true
+			}
+		}
+		ids := slices.SortedFunc(maps.Keys(records), posting.ID.Compare)
+		for range 100 {
+			low, newest := rng.IntN(len(ids)), records[ids[len(ids)-1]]
+			read := wire.Read{
+				Shard: storm, Filter: shard.Filter{Mode: shard.Query, Text: []string{"storm", "storm rain", "storm -rain", "storm snow"}[rng.IntN(4)]},
+				Low: ids[low], High: ids[low+rng.IntN(len(ids)-low)], Limit: uint8(1 + rng.IntN(255)),
+				Brief: rng.IntN(3) == 0, Proofs: rng.IntN(3) == 0, Have: []wire.Ref{wire.RefOf(newest.ID, newest.Sum)},
+			}
+			if rng.IntN(2) == 0 {
+				read.Low, read.High = posting.ID{}, shard.Top()
+			}
+			page := pageOf(t, st, read)
+			checkRecords(t, read, page, records)
+			for h := range handovers {
+				if slices.Contains(page.Handovers, h) != h.Range.Overlaps(page.Floor.Order(), read.High.Order()) {
+					t.Fatalf("%+v: wrong about %+v", read, h)
+				}
+			}
+		}
+	}
+}
+
+// checkRecords compares a page with a look at every record.
+func checkRecords(t *testing.T, read wire.Read, page wire.Page, records map[posting.ID]*posting.Record) {
+	matcher, matches, shadows, size := must(read.Filter.Compile()), 0, 0, 0
+	for id, r := range records {
+		if id.Compare(page.Floor) < 0 || id.Compare(read.High) > 0 {
+			continue
+		}
+		ref := wire.RefOf(id, r.Sum)
+		given := slices.ContainsFunc(page.Records, func(raw []byte) bool { return bytes.Equal(raw, r.Raw) })
+		if given {
+			size += len(r.Raw)
+		}
+		switch {
+		case r.Kind == posting.Tombstone:
+			if shadows++; !given && (read.Proofs || !slices.Contains(page.Marks, wire.MarkOf(id))) {
+				t.Fatalf("%+v: a tombstone is left out", read)
+			}
+		case matcher.Match(r):
+			if matches++; given == (read.Brief || slices.Contains(read.Have, ref)) || given == slices.Contains(page.Refs, ref) {
+				t.Fatalf("%+v: a match is left out, or in the wrong form", read)
+			}
+		}
+	}
+	if listed := len(page.Records) + len(page.Refs) + len(page.Marks); listed != matches+shadows || matches > int(read.Limit) {
+		t.Fatalf("%+v: %d listed, for %d matches and %d shadows", read, listed, matches, shadows)
+	}
+	full := matches == int(read.Limit) || size > wire.MaxPageBytes || shadows >= wire.MaxPageMarks
+	if page.Floor.Compare(read.High) > 0 || !full && page.Floor != read.Low {
+		t.Fatalf("%+v: the page stops at %v, with %d matches", read, page.Floor, matches)
+	}
+}
+
+func TestPagingReachesEveryHandoverOfALongList(t *testing.T) {
+	var entries []shard.Entry
+	for i := range uint64(2*wire.MaxPageHandovers + 7) {
+		entries = append(entries, shard.Entry{Shard: storm, Handover: shard.Handover{Range: shard.RangeAt(i<<20, 44)}})
+	}
+	st, seen := storeOf(t, entries), map[shard.Handover]bool{}
+	for high, more := shard.Top(), true; more; {
+		page := pageOf(t, st, wire.Read{Shard: storm, High: high, Limit: 20})
+		if len(page.Handovers) == 0 || len(page.Handovers) > wire.MaxPageHandovers {
+			t.Fatalf("a page of %d hand-overs", len(page.Handovers))
+		}
+		for _, h := range page.Handovers {
+			seen[h] = true
+		}
+		high, more = page.Floor.Previous()
+	}
+	if len(seen) != len(entries) {
+		t.Errorf("saw %d of %d", len(seen), len(entries))
+	}
+}
+
+func TestContentsAreHandedOverExactlyWhereAHandoverCoversThem(t *testing.T) {
+	for seed := range uint64(10) {
+		r := &Replica{Config: Config{Store: storeOf(t, randomShard(rand.New(rand.NewPCG(seed, 2)), 400, 0.1))}}
+		c := must(r.contentsOf(storm))
+		if len(c.own) == 0 || len(c.handed) == 0 || !slices.IsSorted(c.own) {
+			t.Fatalf("seed %d: %d own records and %d handed over", seed, len(c.own), len(c.handed))
+		}
+		covered := func(order uint64) bool { return len(r.handoversAt(storm, order)) > 0 }
+		if slices.ContainsFunc(c.own, covered) || slices.ContainsFunc(c.handed, func(id posting.ID) bool { return !covered(id.Order()) }) {
+			t.Fatalf("seed %d: draining and redirecting disagree about a record", seed)
+		}
+	}
+}
+
+func TestARefusedClaimIsShownItsRivalAndAVacantSlot(t *testing.T) {
+	const rate, period = 6, 9
+	claimOf := func(period uint64, number uint32, sum byte) *posting.Record {
+		return must(alice.Claim(posting.Slot{Period: period, Number: number}, posting.Sum{sum}))
+	}
+	r := &Replica{}
+	r.Rules.Rate = rate
+	for taken := range 1 << rate {
+		var entries []shard.Entry
+		for number := range uint32(rate) {
+			claims := []*posting.Record{claimOf(period-1, number, 1), claimOf(period+1, number, 1)}
+			if taken>>number&1 == 1 {
+				claims = append(claims, claimOf(period, number, 1), claimOf(period, number, 3))
+			}
+			for _, claim := range claims {
+				entries = append(entries, shard.Entry{Shard: shard.Author(alice.Key(), shard.Claims), Record: claim})
+			}
+		}
+		_ = storeOf(t, entries).View(func(tx store.Reader) error {
+			for number := range uint32(rate) {
+				got := r.rivalOf(tx, claimOf(period, number, 2))
+				switch refused := taken>>number&1 == 1; {
+				case refused != (got.Other != nil):
+				case !refused, got.Verdict == wire.Full && taken == 1<<rate-1:
+					continue
+				case got.Verdict == wire.Taken && got.Vacant < rate && taken>>got.Vacant&1 == 0:
+					continue
+				}
+				t.Errorf("slots %06b, claim on %d: verdict %d, vacant %d", taken, number, got.Verdict, got.Vacant)
+			}
+			return nil
+		})
+	}
+}

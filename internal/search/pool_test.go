@@ -1,0 +1,152 @@
+package search
+
+import (
+	"crypto/ed25519"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+var (
+	noon        = time.Date(2026, 1, 2, 12, 0, 0, 0, time.UTC)
+	alice       = posting.Signer{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	stormFilter = shard.Filter{Mode: shard.Query, Text: "storm"}
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func stormPool(high posting.ID) *pool {
+	verifier := &posting.Verifier{Now: func() time.Time { return noon }, Signature: network.Verify}
+	return (&Reader{Config: Config{Verifier: verifier}}).newPool(must(stormFilter.Compile()), posting.ID{}, high)
+}
+
+func idsOf(records []*posting.Record) (ids []posting.ID) {
+	for _, r := range records {
+		ids = append(ids, r.ID)
+	}
+	return ids
+}
+
+func TestPagesMergeAlikeInAnyOrder(t *testing.T) {
+	var raws [][]byte
+	var want []posting.ID
+	for i := range 9 {
+		post := must(alice.Post(noon.Add(-time.Duration(i)*time.Second), "storm"))
+		if raws = append(raws, post.Raw); i%3 == 0 {
+			raws = append(raws, must(alice.Tombstone(post.ID)).Raw)
+		} else {
+			want = append(want, post.ID)
+		}
+	}
+	rng := rand.New(rand.NewPCG(1, 1))
+	for round := range 100 {
+		arrivals, p := slices.Concat(raws, raws[rng.IntN(len(raws)):]), stormPool(shard.Top())
+		rng.Shuffle(len(arrivals), reflect.Swapper(arrivals))
+		for records := range slices.Chunk(arrivals, 1+rng.IntN(5)) {
+			if err := p.take(&wire.Page{Records: records}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got := idsOf(p.results(posting.ID{})); !slices.Equal(got, want) {
+			t.Fatalf("round %d: got %v, want %v", round, got, want)
+		}
+	}
+}
+
+func TestABadRecordCondemnsItsPageAndIsNoResult(t *testing.T) {
+	stranger := alice
+	stranger.Network[0]++
+	post := must(alice.Post(noon, "storm"))
+	for name, raw := range map[string][]byte{
+		"unsigned":           post.Unsigned(),
+		"altered":            append(slices.Clone(post.Raw), '!'),
+		"not a match":        must(alice.Post(noon, "storms")).Raw,
+		"from the future":    must(alice.Post(noon.Add(time.Minute), "storm")).Raw,
+		"of another network": must(stranger.Post(noon, "storm")).Raw,
+		"a claim":            must(alice.Claim(posting.Slot{}, post.Sum)).Raw,
+	} {
+		if p := stormPool(shard.Top()); p.take(&wire.Page{Records: [][]byte{raw}}) == nil || len(p.results(posting.ID{})) > 0 {
+			t.Errorf("took a record that is %s", name)
+		}
+	}
+}
+
+func TestAReferenceToAnUnseenPostKeepsTheFloorAboveIt(t *testing.T) {
+	post, p := must(alice.Post(noon, "storm")), stormPool(shard.Top())
+	brief := &wire.Page{Refs: []wire.Ref{refOf(post)}}
+	if floor, resolved := p.floorOf(brief, post.ID.Order()); resolved || floor.Compare(post.ID) <= 0 {
+		t.Errorf("a withheld post went unnoticed: floor %v", floor)
+	}
+	if _, resolved := p.floorOf(brief, post.ID.Order()-1); !resolved {
+		t.Error("a post that is not yet due holds the page up")
+	}
+	if err := p.take(&wire.Page{Records: [][]byte{post.Raw}}); err != nil {
+		t.Fatal(err)
+	}
+	if floor, resolved := p.floorOf(brief, post.ID.Order()); !resolved || floor != brief.Floor {
+		t.Errorf("with the post at hand: floor %v", floor)
+	}
+}
+
+func TestAProfileNeverGoesBackEvenAfterAPowerLoss(t *testing.T) {
+	rng, disk := rand.New(rand.NewPCG(2, 2)), store.NewDisk()
+	newest := uint64(0)
+	for range 100 {
+		offered := must(alice.Profile(1+rng.Uint64N(50), "alice", "", ""))
+		newest = max(newest, offered.Version)
+		r := &Reader{Config: Config{Store: disk.Open()}}
+		if shown := must(r.See([]*posting.Record{offered})); shown[0].Version != newest {
+			t.Fatalf("showed version %d after %d", shown[0].Version, newest)
+		}
+		disk.PowerLoss()
+	}
+}
+
+// FuzzPage gives a reader a page, and follows where it leads.
+func FuzzPage(f *testing.F) {
+	post, other := must(alice.Post(noon, "storm")), must(alice.Post(noon.Add(-time.Hour), "#storm"))
+	f.Add(must(cbor.Marshal(wire.Page{
+		Records: [][]byte{post.Raw, must(alice.Tombstone(other.ID)).Raw, other.Raw}, Refs: []wire.Ref{refOf(post)}, Floor: other.ID,
+		Handovers: []shard.Handover{{Range: shard.RangeAt(post.ID.Order(), shard.LaneDepth), LaneBits: 4}, {Range: shard.RangeAt(0, 20)}},
+	})))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var page wire.Page
+		if cbor.Unmarshal(encoded, &page) != nil {
+			return
+		}
+		p, home := stormPool(shard.Top()), &source{shard: shard.Word("storm").Shard, high: shard.Top()}
+		err := p.take(&page)
+		for _, r := range p.results(posting.ID{}) {
+			if !slices.Equal(r.Raw, post.Raw) && !slices.Equal(r.Raw, other.Raw) {
+				t.Fatalf("the result %+v was never published", r)
+			}
+		}
+		if err != nil {
+			return
+		}
+		floor, _ := p.floorOf(&page, post.ID.Order())
+		allowed := slices.DeleteFunc(page.Handovers, func(h shard.Handover) bool { return !home.shard.Allows(h) })
+		ahead := frontier{sources: []*source{home}, seen: map[shard.Shard]bool{}}
+		ahead.advance(reading{home, gathered{floor: floor, handovers: allowed}}, noon)
+		for _, s := range ahead.sources {
+			if !s.shard.Valid() || s.shard.Home != home.shard.Home || !s.shard.Holds(s.high.Order()) {
+				t.Fatalf("the page leads to %+v", s)
+			}
+		}
+	})
+}

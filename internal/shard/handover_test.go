@@ -1,0 +1,187 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/murmur-search/murmur/internal/posting"
+)
+
+func TestRangesNestOrAreDisjoint(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 10000 {
+		order := rng.Uint64()
+		depth := uint8(rng.IntN(65))
+		wide, narrow := RangeAt(order, depth), RangeAt(order^rng.Uint64()>>rng.IntN(65), depth+uint8(rng.IntN(65-int(depth))))
+		nested := wide.Contains(narrow.Start) && wide.Contains(narrow.Last())
+		if !wide.Contains(order) || wide.Overlaps(narrow.Start, narrow.Last()) != nested {
+			t.Fatalf("order %d: %+v and %+v", order, wide, narrow)
+		}
+	}
+}
+
+// randomHandover returns one that s allows and that contains order.
+func randomHandover(rng *rand.Rand, s Shard, order uint64) Handover {
+	if s.IsHome() && rng.IntN(2) == 0 {
+		return Handover{Range: RangeAt(order, LaneDepth), LaneBits: uint8(1 + rng.IntN(MaxLaneBits))}
+	}
+	return Handover{Range: RangeAt(order, s.Range.Depth+1+uint8(rng.IntN(64-int(s.Range.Depth))))}
+}
+
+func TestEveryChainOfHandoversLeadsToOneShard(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 2))
+	for range 500 {
+		order := rng.Uint64() >> rng.IntN(64)
+		for s := storm; s.Range.Depth < 64; {
+			h := randomHandover(rng, s, order)
+			child := s.Child(h, order)
+			holders := slices.DeleteFunc(s.Children(h), func(c Shard) bool { return !c.Holds(order) })
+			if !s.Allows(h) || !child.Valid() || !slices.Equal(holders, []Shard{child}) {
+				t.Fatalf("%+v hands %d over by %+v to %+v, and readers look in %+v", s, order, h, child, holders)
+			}
+			if child.Allows(h) || child.Position() == s.Position() {
+				t.Fatalf("%+v leads %+v back to itself", h, s)
+			}
+			s = child
+		}
+	}
+}
+
+func TestNewestIsTheLastOrderThatAShardHolds(t *testing.T) {
+	const slice = 1 << sliceBits
+	rng := rand.New(rand.NewPCG(3, 3))
+	for range 2000 {
+		order := rng.Uint64() >> rng.IntN(64)
+		s := storm.Child(randomHandover(rng, storm, order), order)
+		if s.Range.Depth < 64 && rng.IntN(2) == 0 {
+			s = s.Child(randomHandover(rng, s, order), order)
+		}
+		limit := []uint64{order, s.Range.Start, s.Range.Last(), 0}[rng.IntN(4)] + uint64(rng.Int64N(4*slice)-2*slice)
+
+		// Whether a shard holds an order changes only at the ends of its range and of slices.
+		want, wantOK := min(limit, s.Range.Last()), false
+		for want >= s.Range.Start {
+			if wantOK = s.Holds(want); wantOK || want < slice {
+				break
+			}
+			want = want&^(slice-1) - 1
+		}
+		if got, ok := s.Newest(limit); ok != wantOK || ok && got != want {
+			t.Fatalf("%+v up to %d: got %d, %v; want %d, %v", s, limit, got, ok, want, wantOK)
+		}
+	}
+}
+
+func TestHandoversAreStoredAboveRecordsInTheOrderOfTheirEnds(t *testing.T) {
+	rng := rand.New(rand.NewPCG(4, 4))
+	for range 2000 {
+		a, b := randomHandover(rng, storm, rng.Uint64()), randomHandover(rng, storm, rng.Uint64())
+		if back, ok := HandoverOf(HandoverID(a)); !ok || back != a || HandoverID(a).Compare(Top()) <= 0 {
+			t.Fatalf("%+v comes back as %+v", a, back)
+		}
+		keyA, keyB := KeyAt(1, HandoverID(a)), KeyAt(1, HandoverID(b))
+		if byEnd := cmp.Compare(a.Range.Last(), b.Range.Last()); byEnd != 0 && bytes.Compare(keyA[:], keyB[:]) != byEnd {
+			t.Fatalf("%+v and %+v are out of order", a, b)
+		}
+	}
+	if _, ok := HandoverOf(Top()); ok {
+		t.Error("the greatest record passes for a hand-over")
+	}
+}
+
+func TestWritersPreferTheSameOfRivalHandovers(t *testing.T) {
+	order := posting.OrderAt(noon)
+	want := []Handover{
+		{Range: RangeAt(order, 20)},
+		{Range: RangeAt(order, LaneDepth), LaneBits: 4},
+		{Range: RangeAt(order, LaneDepth), LaneBits: 2},
+		{Range: RangeAt(order, 50)},
+	}
+	heard, rng := append(slices.Clone(want), Handover{Range: RangeAt(0, 20)}), rand.New(rand.NewPCG(5, 5))
+	for range 50 {
+		rng.Shuffle(len(heard), func(i, j int) { heard[i], heard[j] = heard[j], heard[i] })
+		if got := Covering(heard, order); !slices.Equal(got, want) {
+			t.Fatalf("from %+v: %+v", heard, got)
+		}
+	}
+}
+
+// burstyIDs returns ascending IDs whose gaps range from nothing to hours.
+func burstyIDs(rng *rand.Rand, n int) []posting.ID {
+	ids, order, scale := make([]posting.ID, n), posting.OrderAt(noon), 20
+	for i := range ids {
+		if rng.IntN(1000) == 0 {
+			scale = 1 + rng.IntN(34)
+		}
+		order += rng.Uint64N(1 << scale)
+		ids[i] = posting.FirstAt(order)
+	}
+	return ids
+}
+
+func TestLayoutIsWhatPublishingOneByOneGives(t *testing.T) {
+	for seed := range uint64(10) {
+		rng := rand.New(rand.NewPCG(seed, 6))
+		ids := burstyIDs(rng, Capacity+rng.IntN(8*Capacity))
+		var own []uint64
+		var handovers []Handover
+		for _, id := range ids {
+			own = append(own, id.Order())
+			if h, full := storm.NextHandover(own, handovers); full {
+				handovers, own = append(handovers, h), slices.DeleteFunc(own, h.Range.Contains)
+			}
+		}
+
+		parts, next := Layout(storm, ids), 0
+		if home := parts[len(parts)-1]; home.Shard != storm || home.End != len(ids) || !slices.Equal(home.Handovers, handovers) {
+			t.Fatalf("seed %d: the home is %+v, want hand-overs %+v", seed, home, handovers)
+		}
+		for _, part := range parts {
+			if size := part.End - part.First; part.First != next || size == 0 || size > Capacity {
+				t.Fatalf("seed %d: %+v follows %d", seed, part, next)
+			}
+			for _, id := range ids[part.First:part.End] {
+				sentTo := storm
+				if covering := Covering(handovers, id.Order()); len(covering) > 0 {
+					sentTo = storm.Child(covering[0], id.Order())
+				}
+				if sentTo != part.Shard {
+					t.Fatalf("seed %d: %v lies in %+v, and its tombstone would go to %+v", seed, id, part.Shard, sentTo)
+				}
+			}
+			next = part.End
+		}
+	}
+}
+
+func TestHandoverAvoidsEarlierOnesAndLeavesTheNewerHalf(t *testing.T) {
+	rng := rand.New(rand.NewPCG(7, 7))
+	for range 50 {
+		var orders []uint64
+		for _, id := range burstyIDs(rng, Capacity+1) {
+			orders = append(orders, id.Order())
+		}
+		if _, full := storm.NextHandover(orders[1:], nil); full {
+			t.Fatal("a shard at its capacity hands over")
+		}
+		earlier := Handover{Range: RangeAt(orders[0]-1, 64)}
+		h, full := storm.NextHandover(orders, []Handover{earlier})
+		if !full || !storm.Allows(h) || !h.Range.Contains(orders[0]) || h.Range.Contains(orders[Capacity/2]) || h.Range.Contains(earlier.Range.Start) {
+			t.Fatalf("oldest %d: %+v, %v", orders[0], h, full)
+		}
+	}
+}
+
+func TestRecordsOfOneMicrosecondLeaveTogetherAndStayThere(t *testing.T) {
+	for _, order := range []uint64{0, posting.OrderAt(noon), math.MaxUint64 - 1} {
+		orders := slices.Repeat([]uint64{order}, Capacity+1)
+		h, full := storm.NextHandover(orders, nil)
+		if _, again := storm.Child(h, order).NextHandover(orders, nil); !full || h.Range != RangeAt(order, 64) || again {
+			t.Errorf("order %d: %+v, %v, and again %v", order, h, full, again)
+		}
+	}
+}
