@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -70,7 +71,7 @@ func (s *State) Settled() bool { return len(s.Open) == 0 && s.AsOf >= s.Since }
 // Rename makes the peer name another set, which leaves the one before it open.
 func (s State) Rename(named Set, now time.Duration) State {
 	if !s.Named.Same(named) {
-		s.Open, s.Since = without(union(s.Open, s.Named), named), now
+		s.Open, s.Since = without(union(s.Open, s.Named), named), max(s.Since, now)
 	}
 	s.Named = named
 	s.bound()
@@ -85,15 +86,19 @@ func (h *History) bound() {
 	}
 }
 
-// Restarted returns the state after a restart, when the disk may be an old one.
-func (s State) Restarted() State {
-	s.Proven, s.Active, s.Since, s.AsOf = false, false, 0, 0
+// Restarted returns the state after a restart, when the disk may be an old one. Only polls from
+// since on count: by then no writer still counts on an acknowledgement from before the restart.
+func (s State) Restarted(since time.Duration) State {
+	s.Proven, s.Active, s.Since, s.AsOf = false, false, since, 0
 	return s
 }
 
 // Renew advances the state as far as the reports allow, and says whether they sufficed. A peer with
 // a whole history joins others' doubt only when desperate, so that one liar cannot spread it.
 func (s State) Renew(self transport.ID, reports []Report, now time.Duration, desperate bool) (State, bool) {
+	if now < s.Since {
+		return s, false
+	}
 	usable := append(make([]Report, 0, len(reports)+1), Report{From: self, Asked: now, History: s.History})
 	for _, r := range reports {
 		if r.Asked >= s.Since && now-r.Asked < Term {
@@ -240,4 +245,9 @@ func witnessed(s, named Set, group []Report, in scope) bool {
 func (h *History) Equal(other *History) bool {
 	return h.Rooted == other.Rooted && h.DoubtUntil == other.DoubtUntil && h.Proven == other.Proven && h.Active == other.Active &&
 		slices.EqualFunc(h.Open, other.Open, Set.Same) && slices.EqualFunc(h.Owed, other.Owed, Set.Same)
+}
+
+// String describes the history for a log.
+func (h *History) String() string {
+	return fmt.Sprintf("open %d, owed %d, rooted %t, doubt %t, proven %t", len(h.Open), len(h.Owed), h.Rooted, h.DoubtUntil != 0, h.Proven)
 }

@@ -49,7 +49,7 @@ func TestASetIsItsMembersInAnyOrderAtAnyAddress(t *testing.T) {
 }
 
 func TestWhichReportsRenewALease(t *testing.T) {
-	steady, restarted := Founded(oldSet), Founded(oldSet).Restarted()
+	steady, restarted := Founded(oldSet), Founded(oldSet).Restarted(0)
 	changed, jumped := steady.Rename(newSet, now-2*time.Second), steady.Rename(farSet, now-2*time.Second)
 	newcomer := State{Named: farSet, History: History{Proven: true, Active: true}}
 	liar := History{Open: []Set{setOf(20, 21, 22, 23, 24)}, Rooted: true, Proven: true}

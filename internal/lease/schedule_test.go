@@ -216,7 +216,7 @@ func (s *simulation) insist(p *simPeer) {
 
 // restart keeps the peer silent until its earlier reports and acknowledgements are too old to count.
 func (s *simulation) restart(p *simPeer, from disk) {
-	p.disk, p.upAt, p.heard = disk{from.Restarted(), from.writes}, s.now+Term, map[int]poll{}
+	p.disk, p.upAt, p.heard = disk{from.Restarted(0), from.writes}, s.now+Term, map[int]poll{}
 }
 
 // expectRecovery demands that in calm all replicas come to answer unflagged, and that none ever lacked a write.

@@ -46,7 +46,11 @@ func (s Set) Majority() int { return len(s)/2 + 1 }
 
 // Same reports whether two sets have the same members.
 func (s Set) Same(other Set) bool {
-	return len(s) == len(other) && !slices.ContainsFunc(s, func(p transport.Peer) bool { return !other.Has(p.ID) })
+	return len(s) == len(other) && (slices.Equal(s, other) || s.within(other) && other.within(s))
+}
+
+func (s Set) within(other Set) bool {
+	return !slices.ContainsFunc(s, func(p transport.Peer) bool { return !other.Has(p.ID) })
 }
 
 func holds(sets []Set, s Set) bool { return slices.ContainsFunc(sets, s.Same) }

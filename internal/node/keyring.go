@@ -11,10 +11,11 @@ import (
 	"hash/crc32"
 	"io"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/network"
@@ -24,7 +25,12 @@ import (
 
 const secretPrefix = "murmur1-"
 
-var identityName = regexp.MustCompile(`^[\p{L}\p{N}_][\p{L}\p{M}\p{N}_.-]{0,63}$`)
+func validName(name string) bool {
+	odd := func(r rune) bool {
+		return !unicode.In(r, unicode.L, unicode.M, unicode.N) && !strings.ContainsRune("_.-", r)
+	}
+	return name != "" && name[0] != '.' && name[0] != '-' && utf8.RuneCountInString(name) <= 64 && !strings.ContainsFunc(name, odd)
+}
 
 // SecretOf returns the form in which an identity moves between devices. A checksum catches a slip in copying it.
 func SecretOf(key ed25519.PrivateKey) string {
@@ -117,7 +123,7 @@ func (k *keyring) named(ctx context.Context, name string) (posting.Signer, error
 
 // create adds an identity. With ErrExists it returns the one that has the name.
 func (k *keyring) create(ctx context.Context, name, secret string) (signer posting.Signer, err error) {
-	if !identityName.MatchString(name) {
+	if !validName(name) {
 		return signer, api.Errorf(api.ErrInvalid, "an identity's name is 1 to 64 letters, digits, dots, hyphens or underscores")
 	}
 	var key ed25519.PrivateKey

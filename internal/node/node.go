@@ -41,7 +41,8 @@ type Node struct {
 	muted   mutedKeys
 	// lastVersion keeps apart the profiles that are signed here at the same moment.
 	lastVersion atomic.Uint64
-	readiness   readiness
+	// settled is set once there is no more reason to hold Ready back.
+	settled atomic.Bool
 
 	close func() error
 }
@@ -59,7 +60,7 @@ func Start(ctx context.Context, cfg Config) (*Node, error) {
 		cfg.Verify = network.Verify
 	}
 	cfg.Rand = &lockedReader{r: cfg.Rand}
-	n := &Node{cfg: cfg, started: time.Now(), clock: clock.New(cfg.Wall)}
+	n := &Node{cfg: cfg, clock: clock.New(cfg.Wall)}
 	n.close = sync.OnceValue(n.stop)
 	if err := n.start(ctx); err != nil {
 		return nil, errors.Join(err, n.Close())
@@ -73,7 +74,7 @@ func (n *Node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.rules = self.rules
+	n.rules, n.started = self.rules, time.Now()
 	if n.keyring, err = loadKeyring(cfg.Store, n.rules, cfg.Rand); err != nil {
 		return err
 	}

@@ -131,18 +131,17 @@ func (n *Node) SetProfile(ctx context.Context, draft api.ProfileDraft) (api.Prof
 
 // nextVersion follows the clock, so that versions still grow when the current one cannot be read.
 func (n *Node) nextVersion(former []*posting.Record) uint64 {
-	version := uint64(max(n.clock.Now().UnixMilli(), 1))
+	last := n.lastVersion.Load()
+	version := max(uint64(max(n.clock.Now().UnixMilli(), 1)), last+1)
+	if !n.lastVersion.CompareAndSwap(last, version) {
+		return n.nextVersion(former)
+	}
 	for _, p := range former {
 		if p != nil {
 			version = max(version, p.Version+1)
 		}
 	}
-	for {
-		last := n.lastVersion.Load()
-		if next := max(version, last+1); n.lastVersion.CompareAndSwap(last, next) {
-			return next
-		}
-	}
+	return version
 }
 
 // Search returns a page of the posts that match a query, newest first.

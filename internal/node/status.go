@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -15,28 +14,11 @@ import (
 )
 
 const (
-	// A peer that has joined can search and publish. It waits this long to say so if it is about to
-	// store as well, because in a new network the first posts need it as a replica.
-	storingPatience = 4 * time.Second
+	// A peer that has joined can search and publish. It waits up to this long after its start to say so,
+	// in case it is about to store as well: in a new network the first posts need it as a replica.
+	storingPatience = 4500 * time.Millisecond
 	noticeableSkew  = 2 * time.Second
 )
-
-// readiness stays true once it has been.
-type readiness struct {
-	mu     sync.Mutex
-	joined time.Time
-	ready  bool
-}
-
-func (r *readiness) update(joined, settled bool) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if joined && r.joined.IsZero() {
-		r.joined = time.Now()
-	}
-	r.ready = r.ready || joined && (settled || time.Since(r.joined) > storingPatience)
-	return r.ready && joined
-}
 
 // Status returns the peer's account of itself.
 func (n *Node) Status(context.Context) (api.Status, error) {
@@ -49,9 +31,12 @@ func (n *Node) Status(context.Context) (api.Status, error) {
 			role = api.Storing
 		}
 	}
+	if n.replica == nil || role == api.Storing || time.Since(n.started) > storingPatience {
+		n.settled.Store(true)
+	}
 	status := api.Status{
 		Peer:     n.client.Endpoint.ID().String(),
-		Ready:    n.readiness.update(o.Joined(), n.replica == nil || role == api.Storing),
+		Ready:    o.Joined() && n.settled.Load(),
 		Postings: n.cfg.Store.Count(store.Postings),
 		BytesSent: api.BytesSent{
 			Search: stats.BytesSent[transport.Search], Publish: stats.BytesSent[transport.Publish],

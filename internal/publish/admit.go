@@ -198,8 +198,8 @@ func decide(answers []ruling, record *posting.Record, period uint64, claim *post
 		}
 	}
 	switch {
-	case slices.ContainsFunc(answers, says(wire.SignedFree)):
-		// The others will have the record in a moment.
+	case r.post != nil:
+		// One replica has shown the post, so the others will have it in a moment.
 	case quorum.Count(answers, says(wire.Full, wire.Unknown)) >= ring.Quorum,
 		record.Kind != posting.Tombstone && claim == nil && quorum.Count(answers, says(wire.Unknown, wire.Doubtful)) >= ring.Quorum:
 		return ruled{err: errNoSuchPost}, true

@@ -169,6 +169,7 @@ func (j *job) writeShard(d *delivery, write wire.Write, record *posting.Record) 
 		cancel()
 		return h
 	}
+	round.Divert = nil
 	j.lingering.Go(func() {
 		defer cancel()
 		defer round.Close()

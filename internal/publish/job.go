@@ -38,8 +38,6 @@ type job struct {
 
 	ctx  context.Context
 	stop context.CancelFunc
-	// halted is set, under Publisher.mu, when a tombstone is about to replace the task.
-	halted bool
 	// lingering are the rounds that go on offering a saved record to the other replicas.
 	lingering sync.WaitGroup
 

@@ -71,6 +71,8 @@ func (p *Publisher) submit(t task, record *posting.Record) (*job, error) {
 	var err error
 	switch {
 	case running:
+	case record.Kind == posting.Post && p.halted[record.ID] > 0:
+		err = api.Errorf(api.ErrUnavailable, "the post is being deleted")
 	case p.closed:
 		err = errClosed
 	case len(p.jobs) >= maxJobs:
@@ -116,7 +118,7 @@ func (p *Publisher) newJob(key []byte, t task, record *posting.Record) *job {
 		}
 		p.mu.Lock()
 		delete(p.jobs, string(key))
-		backlog := !j.halted && p.Store.Count(store.Outbox) > len(p.jobs)
+		backlog := p.Store.Count(store.Outbox) > len(p.jobs)
 		p.mu.Unlock()
 		close(j.done)
 		if backlog {
@@ -137,7 +139,8 @@ func (p *Publisher) Wake() {
 	}
 	_ = p.Store.View(func(tx store.Reader) error { // with a failed store there is nothing to start
 		tasksOf(tx, nil, func(key []byte, t task, record *posting.Record) bool {
-			if p.jobs[string(key)] == nil && (t.Pause == 0 || len(p.jobs) < maxJobs/2) {
+			halted := record.Kind == posting.Post && p.halted[record.ID] > 0
+			if p.jobs[string(key)] == nil && !halted && (t.Pause == 0 || len(p.jobs) < maxJobs/2) {
 				p.slots.hold(record.Author, t.Slot)
 				close(p.newJob(key, t, record).stored)
 			}
@@ -147,13 +150,14 @@ func (p *Publisher) Wake() {
 	})
 }
 
-// halt stops the publishing of a post, and returns its task if it is still in the outbox.
+// halt stops the publishing of a post until resume, and returns its task if it is still in the outbox.
 func (p *Publisher) halt(id posting.ID) (halted task, ok bool) {
 	var stopping []*job
 	p.mu.Lock()
+	p.halted[id]++
 	for key, j := range p.jobs {
 		if key[:len(id)] == string(id[:]) && j.record.Kind == posting.Post {
-			j.halted, stopping = true, append(stopping, j)
+			stopping = append(stopping, j)
 		}
 	}
 	p.mu.Unlock()
@@ -169,6 +173,19 @@ func (p *Publisher) halt(id posting.ID) (halted task, ok bool) {
 		return nil
 	})
 	return halted, ok
+}
+
+// resume undoes halt. The post goes on if no tombstone has taken its place.
+func (p *Publisher) resume(id posting.ID) {
+	p.mu.Lock()
+	if p.halted[id]--; p.halted[id] == 0 {
+		delete(p.halted, id)
+	}
+	backlog := p.Store.Count(store.Outbox) > len(p.jobs)
+	p.mu.Unlock()
+	if backlog {
+		p.Wake()
+	}
 }
 
 // Owe records, as part of an update, the duty to take winner to the shards of loser.

@@ -55,13 +55,15 @@ type Publisher struct {
 	mu     sync.Mutex
 	jobs   map[string]*job
 	closed bool
+	// halted counts the deletes that are about to replace a post's task.
+	halted map[posting.ID]int
 	// lastStamp keeps the posts of this peer apart in time.
 	lastStamp time.Time
 }
 
 // Start resumes the writes that are in the outbox.
 func Start(cfg Config) *Publisher {
-	p := &Publisher{Config: cfg, rounds: make(chan struct{}, maxRounds), jobs: map[string]*job{}}
+	p := &Publisher{Config: cfg, rounds: make(chan struct{}, maxRounds), jobs: map[string]*job{}, halted: map[posting.ID]int{}}
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.Wake()
@@ -94,7 +96,7 @@ func (p *Publisher) Post(ctx context.Context, author posting.Signer, body string
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	if receipt, err := p.Receipt(record.ID); err == nil && (receipt.State == api.Saved || receipt.State == api.Deleted) {
+	if receipt, err := p.Receipt(record.ID); err == nil && (receipt.State == api.Saved || receipt.State == api.Deleted || p.Undelivered(record.ID) != nil) {
 		return receipt, nil
 	}
 	j, err := p.submit(task{Record: record.Raw}, record)
@@ -127,17 +129,19 @@ func (p *Publisher) Delete(ctx context.Context, author posting.Signer, id postin
 	if err != nil || p.Verifier.Verify(tombstone) != nil {
 		return "", errNoSuchPost
 	}
+	kept, _ := p.kept(id)
+	if kept.State == api.Deleted {
+		return api.Saved, nil
+	}
 	t := task{Record: tombstone.Raw}
 	if post, ok := p.halt(id); ok {
 		t.Former, t.Slot, t.Admitted, t.Unfinished = [][]byte{post.Record}, post.Slot, post.Admitted, true
-	} else if kept, ok := p.kept(id); ok && kept.State == api.Saved {
+	} else if kept, _ = p.kept(id); kept.State == api.Saved {
 		t.Former, t.Admitted = [][]byte{kept.Record}, true
-	} else if ok && kept.State == api.Deleted {
-		return api.Saved, nil
 	}
 	j, err := p.submit(t, tombstone)
+	p.resume(id)
 	if err != nil {
-		p.Wake() // the post goes on, as the caller is told that the delete failed
 		return "", err
 	}
 	return j.await(ctx, patience)

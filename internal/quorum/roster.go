@@ -68,7 +68,7 @@ func (r *roster) needs() int {
 	for _, route := range r.routes {
 		largest = max(largest, len(fiveOf(route)))
 	}
-	if largest == 0 {
+	if largest == 0 || len(r.routes) == 1 && !r.routes[0].Local && !r.alone {
 		return ring.Quorum
 	}
 	return largest/2 + 1

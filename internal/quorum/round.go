@@ -245,27 +245,29 @@ func (r *Round[T]) Heard() []Answer[T] {
 	return answers
 }
 
-// Answers returns the answers that count towards a quorum, one for each peer. No single contact's
-// word makes a quorum: it can vouch for no replica alone, and for one relay fewer than a quorum.
+// Answers returns the answers that count towards a quorum, one for each peer: the replicas', or
+// failing those the relays'. No single contact's word makes a quorum. It can vouch for no replica
+// alone, and relays count only if two of them are left without any one contact's.
 func (r *Round[T]) Answers() []Answer[T] {
-	answers := make([]Answer[T], 0, ring.Replicas)
+	var replicas, relays []Answer[T]
 	var sponsors []transport.ID
 	for _, p := range r.asked {
-		if p.answer == nil || slices.ContainsFunc(answers, func(a Answer[T]) bool { return a.From == p.target.ID }) {
-			continue
-		}
+		same := func(a Answer[T]) bool { return a.From == p.target.ID }
 		switch {
-		case p.sponsor == nil && !r.roster.vouchesFor(p.target.ID):
-			continue
-		case p.sponsor != nil && *p.sponsor != r.client.Endpoint.ID():
-			if Count(sponsors, func(id transport.ID) bool { return id == *p.sponsor }) == ring.Quorum-1 {
-				continue
-			}
-			sponsors = append(sponsors, *p.sponsor)
+		case p.answer == nil:
+		case p.sponsor == nil && r.roster.vouchesFor(p.target.ID) && !slices.ContainsFunc(replicas, same):
+			replicas = append(replicas, *p.answer)
+		case p.sponsor != nil && !slices.ContainsFunc(relays, same):
+			relays, sponsors = append(relays, *p.answer), append(sponsors, *p.sponsor)
 		}
-		answers = append(answers, *p.answer)
 	}
-	return answers
+	dominates := func(sponsor transport.ID) bool {
+		return sponsor != r.client.Endpoint.ID() && Count(sponsors, func(other transport.ID) bool { return other != sponsor }) < ring.Quorum-1
+	}
+	if len(relays) < ring.Quorum || slices.ContainsFunc(sponsors, dominates) || len(replicas) >= ring.Quorum {
+		return replicas
+	}
+	return relays
 }
 
 // Waiting reports whether a peer that was asked may still answer.

@@ -183,7 +183,7 @@ func (r *Replica) showFellows(ctx context.Context, admit wire.Admit, claim *post
 		calls.Go(func() error {
 			answer, err := wire.AdmitMethod.Call(ctx, r.Endpoint, fellow, wire.Request[wire.Admit]{Named: role.name, Body: admit})
 			if err == nil && r.Verifier.Rivals(claim, answer.Body.Other) {
-				refusals <- answer.Body
+				refusals <- wire.Ruling{Verdict: wire.Taken, Other: answer.Body.Other, Vacant: answer.Body.Vacant}
 				return errRival
 			}
 			return nil

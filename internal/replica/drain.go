@@ -27,7 +27,7 @@ const (
 	dropAfter = lease.Term + 2500*time.Millisecond
 	// moveBytes bounds a batch, which goes to five replicas at once.
 	moveBytes   = 8 << 10
-	drainRetry  = 15 * time.Second
+	drainRetry  = 30 * time.Second
 	drainedKept = 2 * shard.Capacity
 )
 

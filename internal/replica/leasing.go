@@ -6,6 +6,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 )
 
@@ -13,7 +14,8 @@ const (
 	// beat is the time between polls of a fellow replica. A lease outlasts one missed beat.
 	beat = 3 * time.Second
 	// firstHurry is the first pause between the extra polls that a stretch in need gets. It doubles.
-	firstHurry = 150 * time.Millisecond
+	firstHurry   = 150 * time.Millisecond
+	maxStepPause = 25 * time.Millisecond
 	// ageing is the age at which a lease is in need.
 	ageing = beat + 1200*time.Millisecond
 )
@@ -27,9 +29,12 @@ type leasing struct {
 	// steady says that the disk cannot be an old one, for stretches with no history.
 	steady bool
 
-	view      *overlay.View
-	near      []overlay.Member
-	lastStep  time.Duration
+	view     *overlay.View
+	near     []overlay.Member
+	lastStep time.Duration
+	// chosen is when partners were last chosen, and needy the number of stretches then in need.
+	chosen    time.Duration
+	needy     int
 	hurry     time.Duration
 	nextHurry time.Time
 }
@@ -50,6 +55,8 @@ func (l *leasing) run() {
 			pause = l.step(self)
 		}
 		timer.Reset(pause)
+		// The replies to one beat come close together, and one step can take them all.
+		quorum.Sleep(l.ctx, min(l.Endpoint.TypicalRTT()/4, maxStepPause))
 	}
 }
 
@@ -70,7 +77,8 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	if standing != overlay.CutOff {
 		next, adopt = l.renew(next, now)
 	}
-	if !next.sameOnDisk(old) {
+	changed := !next.sameOnDisk(old)
+	if changed {
 		if err := next.save(l.Store); err != nil {
 			l.Log.Warn("cannot save the replica sets, so leases will lapse", "error", err)
 			l.near = nil
@@ -82,7 +90,11 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	l.adopt(adopt)
 
 	joining := l.join(next, now)
-	l.choosePartners(next, self, standing, now)
+	needy := quorum.Count(next.stretches, func(s stretch) bool { return inNeed(&s, now) })
+	if renamed || changed || needy != l.needy || now-l.chosen > beat/4 {
+		l.choosePartners(next, self, standing, now)
+		l.needy, l.chosen = needy, now
+	}
 	return l.hasten(next, renamed, joining && standing != overlay.CutOff, now)
 }
 
@@ -169,13 +181,17 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 		}
 		return nil
 	}
+	if desperate && now-l.chosen > beat/4 {
+		l.Log.Debug("no quorum for a range", "to", s.Hi, "rank", s.rank, "named", s.Named, "history", &s.History,
+			"reports", len(heard.all), "copied", len(heard.copied), "dissenters", heard.dissenters)
+	}
 	switch {
 	case s.stuck.IsZero() || heard.dissenters >= ring.Quorum-1:
 		// Members who name another set may be serving under it, so they must not be given up.
 		s.stuck = time.Now()
 	case desperate && !heard.copying:
 		if state, ok := s.Reform(l.self, heard.copied, wall); ok {
-			if s.DoubtUntil == 0 {
+			if s.DoubtUntil == 0 && s.Named.Has(l.self) {
 				l.Log.Warn("most replicas of a range are lost; its answers are partial until they return", "from", s.Lo, "to", s.Hi)
 			}
 			s.State, s.stuck = state, time.Now()

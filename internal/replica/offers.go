@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	// offerPatience is how long a stretch goes without a lease before one partner's word will do.
+	// offerPatience is how long a stretch goes without a lease before fewer partners' word will do.
 	offerPatience       = 4 * time.Second
 	offersKept          = 10 * time.Minute
 	maxOffersPerPartner = 16384
@@ -18,42 +19,52 @@ const (
 
 var errTooManyOffers = errors.New("a neighbour has too many hand-overs that no other has")
 
-// offer is a hand-over that one partner has and we lack. Nothing signs a hand-over, so it is copied
-// only when a second partner has it too: one hostile replica cannot spread an invented one.
+// offer is a hand-over that a partner has and we lack. Nothing signs a hand-over, so it is copied
+// only when a quorum of partners has it: two hostile replicas cannot spread an invented one.
 type offer struct {
 	entry shard.Entry
 	at    ring.Position
-	from  transport.ID
+	from  []transport.ID
 	since time.Duration
-	// open is true until a quorum without that partner has shown that nobody relies on the
-	// hand-over. Until then the partner's data is not all here, so its reports do not count.
+	// open is true until a quorum without those partners has shown that nobody relies on the
+	// hand-over. Until then their data is not all here, so their reports do not count.
 	open bool
 }
 
-// seconded notes that a partner has a hand-over, and reports whether another had it first.
+// seconded notes that a partner has a hand-over, and reports whether it is now to be copied.
 func (r *Replica) seconded(e shard.Entry, from transport.ID) (bool, error) {
+	if r.plausible(e.Shard, e.Handover) {
+		return true, nil
+	}
 	key := e.Key()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	p := r.partners[from]
-	switch first := r.offers[key]; {
-	case first != nil && first.from != from:
-		return true, nil
-	case first != nil || p == nil:
+	p, o := r.partners[from], r.offers[key]
+	switch {
+	case p == nil:
+		return false, nil
+	case o != nil && slices.Contains(o.from, from):
+		return len(o.from) >= ring.Quorum, nil
 	case p.offered >= maxOffersPerPartner:
 		return false, errTooManyOffers
-	default:
-		r.offers[key] = &offer{entry: e, at: e.Shard.Position(), from: from, since: r.Clock.Elapsed(), open: true}
-		p.offered++
+	case o == nil:
+		o = &offer{entry: e, at: e.Shard.Position()}
+		r.offers[key] = o
 	}
-	return false, nil
+	p.offered++
+	o.from, o.since, o.open = append(o.from, from), r.Clock.Elapsed(), true
+	return len(o.from) >= ring.Quorum, nil
 }
 
 // The methods below need Replica.mu.
 
+func (r *Replica) isPartner(id transport.ID) bool { return r.partners[id] != nil }
+
 func (r *Replica) forgetOffer(key shard.Key) {
-	if p := r.partners[r.offers[key].from]; p != nil {
-		p.offered = max(p.offered-1, 0)
+	for _, id := range r.offers[key].from {
+		if p := r.partners[id]; p != nil {
+			p.offered = max(p.offered-1, 0)
+		}
 	}
 	delete(r.offers, key)
 }
@@ -63,7 +74,7 @@ func (r *Replica) offeredBy(id transport.ID, within span) bool {
 		return false
 	}
 	for _, o := range r.offers {
-		if o.open && o.from == id && contains(within, o.at) {
+		if o.open && contains(within, o.at) && slices.Contains(o.from, id) {
 			return true
 		}
 	}
@@ -76,7 +87,7 @@ func (r *Replica) settleOffers(s *stretch) {
 		if contains(s.span, o.at) && s.AsOf > o.since {
 			o.open = false
 		}
-		if s.AsOf-o.since > offersKept && !o.open || r.partners[o.from] == nil {
+		if s.AsOf-o.since > offersKept && !o.open || !slices.ContainsFunc(o.from, r.isPartner) {
 			r.forgetOffer(key)
 		}
 	}

@@ -23,8 +23,11 @@ const (
 	// busyPatience is how long one request of a repair may be put off.
 	busyPatience = 20 * time.Second
 	callTimeout  = 4 * time.Second
-	// piecePatience is how long one partner's slow copy can keep another from the same piece.
+	// One partner's copy keeps others from its piece for as long as entries come, up to piecePatience.
+	idlePatience  = 3 * time.Second
 	piecePatience = 30 * time.Second
+	// pieceTimeout ends an exchange that a partner would keep up for ever. What it copied is kept.
+	pieceTimeout = time.Minute
 	// maxCopyFailures is the number of failures in a row after which a partner is not waited for.
 	maxCopyFailures = 3
 	// bulkAbove is the number of entries above which a copy is logged as a span.
@@ -43,7 +46,7 @@ func (r *Replica) copyAsNeeded(ctx context.Context, p *partner) {
 		case <-p.work:
 		}
 		for blocked := time.Now(); ctx.Err() == nil; {
-			piece, peer, left, ok := r.takePiece(p, time.Since(blocked) > piecePatience)
+			piece, peer, left, ok := r.takePiece(p, time.Since(blocked))
 			if !left {
 				break
 			}
@@ -64,13 +67,13 @@ func (r *Replica) copyAsNeeded(ctx context.Context, p *partner) {
 
 // takePiece reserves a piece to copy from p. Spans where we are a replica, and so one of too few
 // copies, go before those where we stand by.
-func (r *Replica) takePiece(p *partner, impatient bool) (piece span, peer transport.Peer, left, ok bool) {
+func (r *Replica) takePiece(p *partner, blocked time.Duration) (piece span, peer transport.Peer, left, ok bool) {
 	width := ring.Position(min(r.Overlay.View().Gap, 1) / piecesPerGap * math.MaxUint64)
 	t := r.table.Load()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	free := p.lacking
-	if !impatient {
+	if blocked < idlePatience || blocked < piecePatience && time.Since(r.lastCopied) < idlePatience {
 		free = free.minus(r.copying...)
 	}
 	best := window
@@ -108,6 +111,8 @@ func (r *Replica) returnPiece(p *partner, piece span, err error) {
 }
 
 func (r *Replica) copyPiece(ctx context.Context, from transport.Peer, piece span) error {
+	ctx, cancel := context.WithTimeout(ctx, pieceTimeout)
+	defer cancel()
 	compare := func(ctx context.Context, request reconcile.Request) (reconcile.Reply, error) {
 		return callPatiently(ctx, r.Endpoint, wire.CompareMethod, from, request)
 	}
@@ -146,7 +151,7 @@ func (r *Replica) copyAll(ctx context.Context, from transport.Peer, first, last 
 			return err
 		}
 		n := len(fetched.Entries)
-		if n == 0 || bytes.Compare(fetched.Entries[n-1].Key[:], first) < 0 {
+		if n == 0 || bytes.Compare(fetched.Entries[n-1].Key[:], first) < 0 || bytes.Compare(fetched.Entries[n-1].Key[:], last) > 0 {
 			return errNoProgress
 		}
 		first = append(fetched.Entries[n-1].Key[:], 0)
@@ -176,6 +181,11 @@ func (r *Replica) fetch(ctx context.Context, from transport.Peer, class transpor
 		if wanted {
 			entries = append(entries, e)
 		}
+	}
+	if class == transport.Repair && len(entries) > 0 {
+		r.mu.Lock()
+		r.lastCopied = time.Now()
+		r.mu.Unlock()
 	}
 	return fetched, r.keep(entries, class == transport.Repair && len(entries) > bulkAbove)
 }

@@ -82,14 +82,16 @@ type Replica struct {
 	// mu guards what follows, and the partners' fields.
 	mu       sync.Mutex
 	partners map[transport.ID]*partner
-	copying  spans
-	offers   map[shard.Key]*offer
-	turn     turn
+	// copying is the pieces under repair, and lastCopied when one of them last brought something.
+	copying    spans
+	lastCopied time.Time
+	offers     map[shard.Key]*offer
+	turn       turn
 }
 
 // Start loads a replica's state, and serves on the endpoint until Close.
 func Start(cfg Config) (*Replica, error) {
-	t, founded, err := loadTable(cfg.Store)
+	t, founded, err := loadTable(cfg.Store, cfg.Clock.Elapsed())
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ const (
 	// sampleSize is the number of stored posts that the first sweep shows to Config.Sample.
 	sampleSize = 2000
 	dropBatch  = 2048
+	maxLapsed  = 128 * dropBatch
 )
 
 // sweeper goes through the whole store for what no event announces.
@@ -87,7 +88,7 @@ func (s *sweeper) sweep() error {
 					spare = append(spare, in)
 				}
 			case in.Content() == shard.Claims:
-				if s.periodOver(id.Order()) && len(lapsed) < 16*dropBatch {
+				if s.periodOver(id.Order()) && len(lapsed) < maxLapsed {
 					lapsed = append(lapsed, reconcile.Item{Key: reconcile.Key(k), Sum: shard.Value(v).Sum()})
 				}
 			case isHandover || size == shard.Capacity+1:

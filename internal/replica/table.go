@@ -10,6 +10,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -161,7 +162,7 @@ func (t *table) sameOnDisk(other *table) bool {
 	})
 }
 
-func loadTable(st store.Store) (t *table, founded bool, err error) {
+func loadTable(st store.Store, now time.Duration) (t *table, founded bool, err error) {
 	var saved savedTable
 	err = st.View(func(tx store.Reader) error {
 		if encoded := tx.Get(store.Meta, []byte(tableKey)); encoded != nil && cbor.Unmarshal(encoded, &saved) != nil {
@@ -172,7 +173,7 @@ func loadTable(st store.Store) (t *table, founded bool, err error) {
 	t = &table{}
 	for _, s := range saved.Stretches {
 		state := lease.State{Named: s.Named, History: s.History}
-		t.stretches = append(t.stretches, stretch{span: s.Span, State: state.Restarted(), name: s.Named.Name()})
+		t.stretches = append(t.stretches, stretch{span: s.Span, State: state.Restarted(now + quorum.RoundTime), name: s.Named.Name()})
 	}
 	return t, saved.Founded, err
 }

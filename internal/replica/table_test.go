@@ -103,7 +103,7 @@ func TestASavedTableComesBackUnproven(t *testing.T) {
 
 	history.Proven, history.Active = false, false
 	for _, st := range []store.Store{old, current} {
-		loaded, founded, err := loadTable(st)
+		loaded, founded, err := loadTable(st, 0)
 		if err != nil || founded || len(loaded.stretches) != 1 {
 			t.Fatalf("loaded %+v, %v, %v", loaded, founded, err)
 		}

@@ -58,6 +58,29 @@ func (h *writeHeat) note(at ring.Position, now time.Time) (rate float64, hot boo
 	return hotRate / max(now.Sub(s.first).Seconds(), 0.1), s.count == hotRate
 }
 
+func (h *writeHeat) count(at ring.Position) int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if s := h.shards[at]; s != nil {
+		return s.count
+	}
+	return 0
+}
+
+// plausible reports whether our own sight of a term bears out another replica's lanes. Replicas
+// that estimate its rate differently then all end up with each other's.
+func (r *Replica) plausible(s shard.Shard, h shard.Handover) bool {
+	if h.LaneBits == 0 {
+		return false
+	}
+	if r.heat.count(s.Home) >= hotRate/2 && h.Range.Contains(posting.OrderAt(r.Clock.Now())) && h.LaneBits <= laneBitsFor(10*hotRate) {
+		return true
+	}
+	return slices.ContainsFunc(r.handoversAt(s, h.Range.Start), func(own shard.Handover) bool {
+		return own.LaneBits > 0 && h.LaneBits <= max(own.LaneBits, laneBitsFor(10*hotRate))
+	})
+}
+
 // laneBitsFor goes in steps of four lanes, so that replicas with close estimates decide alike.
 func laneBitsFor(rate float64) uint8 {
 	bits := uint8(2)

@@ -28,6 +28,8 @@ const (
 	// maxLoneHandovers is the most that are followed on the word of one page.
 	maxLoneHandovers = 4
 	maxLimit         = 120
+	// maxRelaysAsked is how many are asked before any proves slow.
+	maxRelaysAsked = 7
 )
 
 var errStale = errors.New("the page is too old")
@@ -125,7 +127,7 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 	return func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Page], error) {
 		method, read := method, g.read
 		read.Tier = tier
-		read.Brief = !to.Repeat && (to.Nth == 2 || to.Nth == 4 || to.Nth == 1 && g.relaying)
+		read.Brief = !to.Repeat && (to.Nth == 2 || to.Nth == 4 || to.Nth == 1 && g.relaying || tier > 0 && to.Nth > 4 && to.Nth < maxRelaysAsked)
 		if read.Brief {
 			read.Have = nil
 			method.ReplyBytes = 200 + int(read.Limit)*refBytes
@@ -151,15 +153,17 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 	}
 }
 
-// divert asks the relays that a route recommends instead of its replicas: three from the first
-// route and two from the next, so that a quorum of them has more than one sponsor.
+// divert asks the relays that a route recommends instead of its replicas. A quorum of relays needs
+// more than one sponsor, so every route gets its share.
 func (g *gather) divert(route overlay.Route) bool {
 	advice := wire.DecodeNote[wire.Advice](route.Note)
 	if len(advice.Relays) == 0 || advice.Tier == 0 {
 		return g.relaysAsked >= ring.Replicas
 	}
 	g.recommend(route.From.ID, advice.Relays, advice.Tier)
-	g.askRelays(min(ring.Quorum, ring.Replicas-g.round.Asked()))
+	if g.round.Asked() == g.relaysAsked {
+		g.askRelays(min(ring.Quorum, maxRelaysAsked-g.relaysAsked))
+	}
 	return true
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/text"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -69,15 +68,12 @@ func (r *Reader) People(ctx context.Context, request api.Request) (answer api.An
 			continue
 		}
 		results, next := l.pool.page(l.coverage, limit-len(page))
-		shown, err := r.See(results)
-		if err != nil {
-			return answer, err
-		}
+		shown, all := r.show(start, results)
 		// A rename may have been seen since the pool took the old name.
 		shown = slices.DeleteFunc(shown, func(p *posting.Record) bool {
 			return !l.pool.matcher.Match(p) || slices.ContainsFunc(page, func(earlier *posting.Record) bool { return earlier.ID == p.ID })
 		})
-		page, answer.Partial = append(page, shown...), answer.Partial || len(shown) < len(results)
+		page, answer.Partial = append(page, shown...), answer.Partial || !all || len(shown) < len(results)
 		if next != nil {
 			answer.Next, open = cursor{list: uint8(i), high: *next}.encode(tie), false
 		}
@@ -103,13 +99,11 @@ func (r *Reader) Profile(ctx context.Context, key posting.Key) (answer api.Answe
 	if found == nil {
 		found = r.Seen(key)
 	}
-	var shown []*posting.Record
+	shown, all := []*posting.Record{}, true
 	if found != nil {
-		if shown, err = r.See([]*posting.Record{found}); err != nil {
-			return answer, err
-		}
+		shown, all = r.show(start, []*posting.Record{found})
 	}
-	answer.Results, answer.Partial = r.profilesOf(shown), !covered.whole()
+	answer.Results, answer.Partial = r.profilesOf(shown), !covered.whole() || !all
 	answer.Shards, answer.TookMS = []api.ShardAnswer{shardAnswer(term, covered)}, millisecondsSince(start)
 	return answer, ctx.Err()
 }
@@ -123,55 +117,4 @@ func (r *Reader) profilesOf(records []*posting.Record) []api.Profile {
 		}
 	}
 	return profiles
-}
-
-// Seen returns the newest profile of a key that this peer has shown or made, or nil.
-func (r *Reader) Seen(key posting.Key) (seen *posting.Record) {
-	_ = r.Store.View(func(tx store.Reader) error { // See reports a store that has failed, before anything is shown
-		seen = seenIn(tx, key)
-		return nil
-	})
-	return seen
-}
-
-func seenIn(tx store.Reader, key posting.Key) *posting.Record {
-	seen, _ := posting.Parse(tx.Get(store.Profiles, key[:])) // nil if there is none
-	return seen
-}
-
-func (r *Reader) newestSeen(p *posting.Record) *posting.Record {
-	if seen := r.Seen(p.Author); seen != nil && p.Kind == posting.Profile && seen.Supersedes(p) {
-		return seen
-	}
-	return p
-}
-
-// See must come before any profile is shown. It returns the newest version of each that this peer
-// has seen, once that is on disk, so that not even a crash lets a profile go back.
-func (r *Reader) See(profiles []*posting.Record) (newest []*posting.Record, err error) {
-	var unseen []*posting.Record
-	compare := func(tx store.Reader) error {
-		newest, unseen = slices.Clone(profiles), nil
-		for i, p := range profiles {
-			if seen := seenIn(tx, p.Author); seen == nil || p.Supersedes(seen) {
-				unseen = append(unseen, p)
-			} else {
-				newest[i] = seen
-			}
-		}
-		return nil
-	}
-	if err := r.Store.View(compare); err != nil || len(unseen) == 0 {
-		return newest, err
-	}
-	err = r.Store.Update(func(w store.Writer) error {
-		err := compare(w)
-		for _, p := range unseen {
-			if err == nil {
-				err = w.Put(store.Profiles, p.Author[:], p.Raw)
-			}
-		}
-		return err
-	})
-	return newest, err
 }

@@ -119,15 +119,6 @@ func (p *pool) version(id posting.ID) *posting.Record {
 	return p.newest[id].Record
 }
 
-// withdraw keeps a record out of the results.
-func (p *pool) withdraw(r *posting.Record) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.newest[r.ID].Record == r {
-		p.newest[r.ID] = version{Record: r}
-	}
-}
-
 func higher(a, b posting.ID) posting.ID {
 	if a.Compare(b) > 0 {
 		return a

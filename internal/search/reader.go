@@ -127,7 +127,10 @@ func (p *pool) page(c coverage, limit int) (results []*posting.Record, next *pos
 	if c.progressed {
 		floor = c.floor
 	}
-	results = p.results(floor)
+	results = c.undisputed(p, floor)
+	if !c.progressed && len(results) == 0 && p.high != shard.Top() {
+		return nil, &p.high
+	}
 	if len(results) > limit || len(results) == limit && floor != p.low {
 		results = results[:limit]
 		floor = results[limit-1].ID

@@ -151,7 +151,7 @@ func (r *Reader) refresh(key relayKey, topic *relayed, old *relayPage) *relayPag
 		return nil
 	}
 
-	page := &relayPage{coverage: c, matches: s.pool.results(c.floor), fetched: time.Now()}
+	page := &relayPage{coverage: c, matches: c.undisputed(s.pool, c.floor), fetched: time.Now()}
 	if len(page.matches) > s.want {
 		page.matches = page.matches[:s.want]
 		page.floor = page.matches[s.want-1].ID

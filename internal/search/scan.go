@@ -59,6 +59,8 @@ type coverage struct {
 	// asOf is the time before which the posts that it vouches for were saved.
 	asOf  time.Time
 	marks map[wire.Mark]bool
+	// disputed are results that a mark bears on, whose proof did not come in time.
+	disputed []*posting.Record
 }
 
 func (c coverage) whole() bool { return c.finished && !c.doubtful }
@@ -78,8 +80,9 @@ type reading struct {
 
 func (s *scan) run(ctx context.Context) coverage {
 	c := s.cover(ctx)
-	if !s.proofs && !s.settleDisputes(ctx, c) {
-		c.doubtful = true
+	if !s.proofs {
+		c.disputed = s.settleDisputes(ctx, c)
+		c.doubtful = c.doubtful || len(c.disputed) > 0
 	}
 	// A dispute may have cost the page a result.
 	for c.whole() && c.floor != s.pool.low && len(s.pool.results(c.floor)) < s.want {
@@ -215,9 +218,9 @@ func (f *frontier) add(s shard.Shard, high posting.ID) {
 	}
 }
 
-// settleDisputes asks for the proofs behind the marks that bear on results, and reports whether it
-// got them. A result that stays in dispute is withdrawn.
-func (s *scan) settleDisputes(ctx context.Context, c coverage) bool {
+// settleDisputes asks for the proofs behind the marks that bear on results, and returns the results
+// that stay in dispute.
+func (s *scan) settleDisputes(ctx context.Context, c coverage) []*posting.Record {
 	floor := s.pool.low
 	if c.progressed {
 		floor = c.floor
@@ -225,16 +228,18 @@ func (s *scan) settleDisputes(ctx context.Context, c coverage) bool {
 	results := s.pool.results(floor)
 	disputed := slices.DeleteFunc(results, func(r *posting.Record) bool { return !c.marks[wire.MarkOf(r.ID)] })
 	if len(disputed) == 0 {
-		return true
+		return nil
 	}
 	proof := &scan{Reader: s.Reader, home: s.home, pool: s.pool, want: math.MaxInt32, proofs: true}
 	if proof.coverFrom(ctx, disputed[len(disputed)-1].ID, disputed[0].ID).whole() {
-		return true
+		return nil
 	}
-	for _, r := range disputed {
-		s.pool.withdraw(r)
-	}
-	return false
+	return disputed
+}
+
+// undisputed returns the pool's results from a floor upwards, less those in dispute.
+func (c coverage) undisputed(p *pool, floor posting.ID) []*posting.Record {
+	return slices.DeleteFunc(p.results(floor), func(r *posting.Record) bool { return slices.Contains(c.disputed, r) })
 }
 
 func earlier(a, b time.Time) time.Time {

@@ -135,7 +135,7 @@ func Decode(key []byte, value Value) (Entry, error) {
 	}
 	position, id := SplitKey(key)
 	e := Entry{Shard: value.Shard(position)}
-	if h, ok := HandoverOf(id); ok {
+	if h, ok := HandoverOf(id); ok && len(value.Record()) == 0 {
 		e.Handover = h
 	} else {
 		var err error

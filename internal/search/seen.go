@@ -1,0 +1,91 @@
+package search
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// showDeadline is how long after its start a search waits for the disk.
+const showDeadline = deadline + 100*time.Millisecond
+
+// Seen returns the newest profile of a key that this peer has shown or made, or nil.
+func (r *Reader) Seen(key posting.Key) (seen *posting.Record) {
+	_ = r.Store.View(func(tx store.Reader) error { // See reports a store that has failed, before anything is shown
+		seen = seenIn(tx, key)
+		return nil
+	})
+	return seen
+}
+
+func seenIn(tx store.Reader, key posting.Key) *posting.Record {
+	seen, _ := posting.Parse(tx.Get(store.Profiles, key[:])) // nil if there is none
+	return seen
+}
+
+func (r *Reader) newestSeen(p *posting.Record) *posting.Record {
+	if seen := r.Seen(p.Author); seen != nil && p.Kind == posting.Profile && seen.Supersedes(p) {
+		return seen
+	}
+	return p
+}
+
+// See must come before any profile is shown. It returns the newest version of each that this peer
+// has seen, once that is on disk, so that not even a crash lets a profile go back.
+func (r *Reader) See(profiles []*posting.Record) (newest []*posting.Record, err error) {
+	var unseen []*posting.Record
+	compare := func(tx store.Reader) error {
+		newest, unseen = slices.Clone(profiles), nil
+		for i, p := range profiles {
+			if seen := seenIn(tx, p.Author); seen == nil || p.Supersedes(seen) {
+				unseen = append(unseen, p)
+			} else {
+				newest[i] = seen
+			}
+		}
+		return nil
+	}
+	if err := r.Store.View(compare); err != nil || len(unseen) == 0 {
+		return newest, err
+	}
+	err = r.Store.Update(func(w store.Writer) error {
+		err := compare(w)
+		for _, p := range unseen {
+			if err == nil {
+				err = w.Put(store.Profiles, p.Author[:], p.Raw)
+			}
+		}
+		return err
+	})
+	return newest, err
+}
+
+// show is See for a search that began at start. If the disk is full or slow, it returns only the
+// profiles that were on it already, and false.
+func (r *Reader) show(start time.Time, profiles []*posting.Record) (shown []*posting.Record, all bool) {
+	for _, p := range profiles {
+		if seen := r.Seen(p.Author); seen != nil && !p.Supersedes(seen) {
+			shown = append(shown, seen)
+		}
+	}
+	if len(shown) == len(profiles) || r.ctx.Err() != nil {
+		return shown, len(shown) == len(profiles)
+	}
+	synced := make(chan []*posting.Record, 1)
+	r.workers.Go(func() {
+		if newest, err := r.See(profiles); err == nil {
+			synced <- newest
+		}
+		close(synced)
+	})
+	select {
+	case newest, ok := <-synced:
+		if ok {
+			return newest, true
+		}
+	case <-time.After(time.Until(start.Add(showDeadline))):
+	}
+	return shown, false
+}
