@@ -42,7 +42,7 @@ func (r *runner) audit() {
 		r.settle(time.Second)
 	}
 	r.auditRound(0)
-	if !s.Drill {
+	if !s.Drill || r.ctx.Err() != nil {
 		return
 	}
 	drill := &strike{runner: r, rng: r.plan.Rand("drill", 0)}

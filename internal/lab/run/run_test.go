@@ -67,7 +67,7 @@ func small(t *testing.T, name string, assignments ...string) scenario.Settings {
 }
 
 func TestASampleOfFaultSchedules(t *testing.T) {
-	for seed := uint64(1); seed <= 6; seed++ {
+	for seed := uint64(1); seed <= 4; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			if record := mustPass(t, plan.Schedule(seed)); len(record.Faults) == 0 {

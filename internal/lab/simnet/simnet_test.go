@@ -200,3 +200,19 @@ func TestRelayShowsProcessesTheirPublicAddresses(t *testing.T) {
 		t.Errorf("read %d bytes from %v: %v", n, from, err)
 	}
 }
+
+// BenchmarkSend is the cost of sending and reading a packet among 20,000 hosts.
+func BenchmarkSend(b *testing.B) {
+	n := New(1)
+	defer n.Close()
+	conns := make([]*Conn, 20_000)
+	for i := range conns {
+		conns[i] = listen(b, n, Link{})
+	}
+	buf := make([]byte, 300)
+	for i := 0; b.Loop(); i++ {
+		to := conns[i*7919%len(conns)]
+		_, _ = conns[i%len(conns)].WriteToUDPAddrPort(buf, to.Host().Addr())
+		_, _, _ = to.ReadFromUDPAddrPort(buf)
+	}
+}
