@@ -107,7 +107,7 @@ func New(cfg Config) (*Endpoint, error) {
 		hellos:       make(map[uint64]*greeter),
 		exchanges:    newExchangeTable(),
 		tokens:       newTokenMint(),
-		governor:     governor{bitsPerSecond: cmp.Or(cfg.UploadBitsPerSecond, DefaultUploadBitsPerSecond)},
+		governor:     governor{bitsPerSecond: cmp.Or(cfg.UploadBitsPerSecond, DefaultUploadBitsPerSecond), seed: maphash.MakeSeed()},
 		work:         workLimiter{seed: maphash.MakeSeed()},
 		destinations: destinations{seed: maphash.MakeSeed()},
 		typical:      typicalRTT{median: assumedRTT},

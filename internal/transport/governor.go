@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"hash/maphash"
+	"net/netip"
+	"time"
+)
 
 // DefaultUploadBitsPerSecond keeps any 10 s under 1 Mbit/s, with room for traffic that always goes.
 const DefaultUploadBitsPerSecond = 800_000
@@ -40,6 +44,9 @@ type governor struct {
 	bitsPerSecond int // negative: unlimited
 	bucket        pacer
 	waiting       int // Repair replies
+	// Keys are free, so sockets have shares too. They are kept by a secret hash, in bounded room.
+	seed    maphash.Seed
+	sockets [256]pacer
 }
 
 func (g *governor) cost(bytes int) time.Duration {
@@ -66,26 +73,40 @@ func (g *governor) wait(now time.Duration, bytes int, floor float64) time.Durati
 	return max(g.bucket.owed(now)-room, 0)
 }
 
-// share returns the account that a sender's class is charged to. Membership has its own, so
-// that a busy neighbour's heartbeats still pass.
-func share(s *session, class Class) *pacer {
-	if class == Membership {
-		return &s.upkeepShare
+// shares returns the accounts that an exchange is charged to: its sender's and its socket's.
+// Membership has its own, so that a busy neighbour's heartbeats still pass. So have unproven
+// addresses, so that a false source cannot use up its owner's share.
+func (g *governor) shares(x *exchange) [2]*pacer {
+	type account struct {
+		addr           netip.AddrPort
+		proven, upkeep bool
 	}
-	return &s.share
+	upkeep := x.priority == Membership
+	socket := &g.sockets[maphash.Comparable(g.seed, account{x.addr, x.proven, upkeep})%uint64(len(g.sockets))]
+	if upkeep {
+		return [2]*pacer{&x.peer.upkeepShare, socket}
+	}
+	return [2]*pacer{&x.peer.share, socket}
 }
 
 // chargeSender notes what a sender's requests cost us. Repair is limited by its floor instead.
-func (g *governor) chargeSender(now time.Duration, s *session, class Class, bytes int) {
-	if class != Repair {
-		share(s, class).spend(now, senderShares*g.cost(bytes), 3*bucketDepth)
+func (g *governor) chargeSender(now time.Duration, x *exchange, bytes int) {
+	if x.priority == Repair {
+		return
+	}
+	for _, share := range g.shares(x) {
+		share.spend(now, senderShares*g.cost(bytes), 3*bucketDepth)
 	}
 }
 
-// overShare reports whether upload is scarce and s has had more than its part.
-func (g *governor) overShare(now time.Duration, s *session, class Class) bool {
+// overShare reports whether upload is scarce and x's sender has had more than its part.
+func (g *governor) overShare(now time.Duration, x *exchange) bool {
 	scarce := g.level(now) < repairFloor || g.waiting > 0
-	return scarce && share(s, class).owed(now) > 2*bucketDepth
+	if !scarce {
+		return false
+	}
+	shares := g.shares(x)
+	return shares[0].owed(now) > 2*bucketDepth || !x.peer.known() && shares[1].owed(now) > 2*bucketDepth
 }
 
 // mayRefuse rations ErrBusy to a sender over its share, or refusals would be a flood of their own.

@@ -45,7 +45,7 @@ func (e *Endpoint) payForReply(x *exchange, size int) error {
 		wait := e.governor.wait(e.now(), cost, floor)
 		if wait == 0 || x.priority == Membership {
 			e.governor.spend(e.now(), cost)
-			e.governor.chargeSender(e.now(), x.peer, x.priority, cost)
+			e.governor.chargeSender(e.now(), x, cost)
 			x.prepaid = cost
 			return nil
 		}
@@ -159,7 +159,7 @@ func (e *Endpoint) add(x *exchange, b *burst, f frame) bool {
 	prepaid := min(x.prepaid, size)
 	x.prepaid -= prepaid
 	e.account(x.addr, x.class, size, prepaid)
-	e.governor.chargeSender(e.now(), x.peer, x.priority, size-prepaid)
+	e.governor.chargeSender(e.now(), x, size-prepaid)
 	b.frames = append(b.frames, f)
 	return true
 }

@@ -145,7 +145,7 @@ func (e *Endpoint) admit(x *exchange, f *frame, now time.Duration) (refusal burs
 	case level <= 0 && (x.priority != Membership || !x.peer.known() && level <= upkeepOverdraft):
 		e.stats.Drops[DropOverBudget]++
 		return burst{}, false
-	case e.governor.overShare(now, x.peer, x.priority):
+	case e.governor.overShare(now, x):
 		e.stats.Drops[DropOverShare]++
 		if !mayRefuse(now, x.peer) {
 			return burst{}, false
