@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -132,7 +133,7 @@ func TestReplayedRequestsDoNotRunAgain(t *testing.T) {
 func TestEndlessSummariesDoNotHoldUpRepair(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		members := w.from(wordShard().Position())
-		w.corrupt(members[3:5], endlessSummaries())
+		w.corrupt(members[3:4], endlessSummaries())
 		w.start()
 		saved := w.publish(3)
 		time.Sleep(due)
@@ -142,13 +143,31 @@ func TestEndlessSummariesDoNotHoldUpRepair(t *testing.T) {
 			_, ok := d.Serving(wordShard().Position())
 			return ok
 		}
-		if n := quorum.Count(honestOf(members[1:6]), serving); n != 3 {
-			w.Errorf("a minute after a loss, %d of 3 honest replicas serve", n)
+		if n := quorum.Count(honestOf(members[1:6]), serving); n != 4 {
+			w.Errorf("a minute after a loss, %d of 4 honest replicas serve", n)
 		}
 		// The peer that has just become a standby has to copy the shard.
 		if len(w.entries(members[7], wordShard())) != len(saved) {
 			w.Error("a minute after a loss, the new standby lacks the posts")
 		}
 		w.expect(saved)
+	})
+}
+
+// Two such replicas and one loss leave the old set without a majority. That may cost a flag, but not the shard.
+func TestEndlessSummariesCannotKeepAShardDown(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		members := w.from(wordShard().Position())
+		w.corrupt(members[3:5], endlessSummaries())
+		w.start()
+		before := w.publish(3)
+		time.Sleep(due)
+		w.check(members[0].Close())
+		time.Sleep(2 * time.Minute)
+		saved := append(w.publish(1), before...)
+		time.Sleep(due)
+		if found, _ := w.search(w.reader, word); !slices.Equal(found, saved) {
+			w.Errorf("found %d of %d posts", len(found), len(saved))
+		}
 	})
 }
