@@ -41,7 +41,7 @@ func TestASetIsItsMembersInAnyOrderAtAnyAddress(t *testing.T) {
 	if !moved.Same(oldSet) || moved.Name() != oldSet.Name() {
 		t.Error("order or address changes a set")
 	}
-	for _, other := range []Set{newSet, oldSet[:4], nil} {
+	for _, other := range []Set{newSet, oldSet[:4], nil, setOf(1, 1, 1, 1, 1)} {
 		if other.Same(oldSet) || oldSet.Same(other) || other.Name() == oldSet.Name() {
 			t.Errorf("%v passes for %v", other, oldSet)
 		}
@@ -68,6 +68,7 @@ func TestWhichReportsRenewALease(t *testing.T) {
 		"a liar who lists dead peers":        {steady, slices.Concat(reports(liar, 0), reports(caughtUp, 1, 2)), true},
 		"restarted, with two fellows":        {restarted, reports(caughtUp, 1, 2), false},
 		"restarted, with three fellows":      {restarted, reports(caughtUp, 0, 1, 2), true},
+		"just restarted":                     {steady.Restarted(now), reports(caughtUp, 0, 1, 2), false},
 		"four of five, all restarted":        {restarted, reports(restarted.History, 0, 1, 2), false},
 		"five of five, all restarted":        {restarted, reports(restarted.History, 0, 1, 2, 3), true},
 		"a majority of the old and new sets": {changed, reports(changed.History, 1, 2), true},

@@ -214,15 +214,14 @@ func (s *simulation) insist(p *simPeer) {
 	}
 }
 
-// restart keeps the peer silent until its earlier reports and acknowledgements are too old to count.
+// restart takes no time, so the peer's earlier reports and acknowledgements may still count.
 func (s *simulation) restart(p *simPeer, from disk) {
-	p.disk, p.upAt, p.heard = disk{from.Restarted(0), from.writes}, s.now+Term, map[int]poll{}
+	p.disk, p.upAt, p.heard = disk{from.Restarted(s.now + roundTime), from.writes}, s.now, map[int]poll{}
 }
 
 // expectRecovery demands that in calm all replicas come to answer unflagged, and that none ever lacked a write.
 func (s *simulation) expectRecovery(t *testing.T, seed uint64) {
 	t.Helper()
-	s.run(Term, nil)
 	named := s.anySet()
 	s.agreeOn(named)
 	s.run(Patience, nil)

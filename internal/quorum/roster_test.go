@@ -112,22 +112,28 @@ func TestAgreeingAnswersNameOneSetAndAreInIt(t *testing.T) {
 	}
 }
 
-func TestOneContactCannotSponsorAQuorumOfRelays(t *testing.T) {
-	r := Round[int]{client: &Client{Endpoint: testEndpoint(t)}}
-	relay := func(n, sponsor int) {
-		r.asked = append(r.asked, &respondent[int]{
-			target: Target{Peer: setOf(n)[0]}, sponsor: new(idOf(sponsor)), answer: &Answer[int]{From: idOf(n), Relay: true},
-		})
-	}
-	for n := range 4 {
-		relay(n, 20)
-	}
-	relay(0, 21)
-	if got := len(r.Answers()); got != 2 {
-		t.Errorf("%d answers count, from one sponsor and a relay heard twice", got)
-	}
-	if relay(4, 21); len(r.Answers()) != 3 {
-		t.Error("a second sponsor's relay does not make a quorum")
+func TestRelaysCountOnlyIfTwoAreLeftWithoutAnyOneSponsor(t *testing.T) {
+	client := &Client{Endpoint: testEndpoint(t)}
+	ann, ben, cat, self := idOf(20), idOf(21), idOf(22), client.Endpoint.ID()
+	for name, c := range map[string]struct {
+		relays   []int
+		sponsors []transport.ID
+		want     int
+	}{
+		"three sponsors":             {[]int{1, 2, 3}, []transport.ID{ann, ben, cat}, 3},
+		"two relays from each":       {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ben, ben}, 4},
+		"our own choice":             {[]int{1, 2, 3}, []transport.ID{self, self, self}, 3},
+		"one sponsor":                {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ann, ann}, 0},
+		"all but one from a sponsor": {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ann, ben}, 0},
+		"a relay heard twice":        {[]int{1, 2, 2}, []transport.ID{ann, ben, cat}, 0},
+	} {
+		r := Round[int]{client: client}
+		for i, relay := range setOf(c.relays...) {
+			r.asked = append(r.asked, &respondent[int]{target: Target{Peer: relay}, sponsor: &c.sponsors[i], answer: &Answer[int]{From: relay.ID, Relay: true}})
+		}
+		if got := len(r.Answers()); got != c.want {
+			t.Errorf("%s: %d answers count, want %d", name, got, c.want)
+		}
 	}
 }
 

@@ -22,8 +22,8 @@ func pollLog(t *testing.T, l *changelog, cursor wire.Cursor, arc ring.Arc) (poll
 	if err := l.since(t.Context(), cursor, arc, &polled); err != nil {
 		t.Error(err)
 	}
-	if err := checkPolled(&polled); err != nil {
-		t.Error(err)
+	if len(polled.Changes) > wire.MaxChanges || len(polled.Changed) > wire.MaxStretches {
+		t.Errorf("a reply of %d changes and %d spans", len(polled.Changes), len(polled.Changed))
 	}
 	return polled
 }

@@ -111,7 +111,7 @@ func TestASavedTableComesBackUnproven(t *testing.T) {
 			t.Errorf("loaded %+v", s)
 		}
 	}
-	if _, _, err := loadTable(putSavedTable(t, []byte("junk"))); !errors.Is(err, store.ErrDamaged) {
+	if _, _, err := loadTable(putSavedTable(t, []byte("junk")), time.Hour); !errors.Is(err, store.ErrDamaged) {
 		t.Errorf("a damaged table: %v", err)
 	}
 }

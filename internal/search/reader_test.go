@@ -98,3 +98,10 @@ func TestSinceIsIncludedAndUntilIsNot(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterPageThatGotNowhereCanBeAskedAgain(t *testing.T) {
+	high := posting.LastAt(posting.OrderAt(noon))
+	if _, next := stormPool(high).page(coverage{}, api.DefaultLimit); next == nil || *next != high {
+		t.Errorf("the search goes on at %v", next)
+	}
+}

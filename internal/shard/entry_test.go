@@ -171,6 +171,7 @@ func FuzzDecode(f *testing.F) {
 	for _, e := range samples() {
 		key, value := e.Encode()
 		f.Add(key[:], []byte(value))
+		f.Add(key[:], append([]byte(value), 'x'))
 	}
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		e, err := Decode(key, value)
