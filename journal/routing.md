@@ -49,6 +49,18 @@ trip of 85 ms.
 
 The second guess failed because early in a burst the seed's table is so sparse that nobody is far.
 
+Virtual time hid the real limit, because there computing is free. With 200 real processes started at once on two
+cores of a busy machine, every replica set changed at once and none settled. Timeouts then widened the checks of standing,
+which made more timeouts. So seeds now give out turns, and the next starts when the last has ended:
+
+| turns | real processes, two cores: all storing | virtual time: ring closed |
+|---|---|--:|
+| none (c5187fe) | none after 57 s, and 201 losses of standing | 11 s |
+| 4, and one for every 16 members | 26 s | 28 s |
+| 8, and one for every 10 members (kept) | 31 s, no loss of standing | 19 s |
+
+The figures for 1,200 and 2,000 peers above are from before turns.
+
 ## One word moved a peer
 
 Fuzzing found that a partner who replied with an empty message made a member resign: the empty observed address

@@ -132,7 +132,8 @@ func FuzzMessages(f *testing.F) {
 			decodeInto(data, from, o.serveReach)
 			decodeInto(data, from, o.serveDialBack)
 			decodeInto(data, from, o.serveKnock)
-			for code := PingMethod.Code; code <= KnockMethod.Code; code++ {
+			decodeInto(data, from, o.serveTurn)
+			for code := PingMethod.Code; code <= TurnMethod.Code; code++ {
 				transport.Method[cbor.RawMessage, cbor.RawMessage]{Code: code}.Handle(liar.endpoint,
 					func(context.Context, transport.Peer, cbor.RawMessage) (cbor.RawMessage, error) { return data, nil })
 			}

@@ -48,7 +48,7 @@ func TestPeersJoinOneByOne(t *testing.T) {
 	simulate(t, 2, func(w *world) {
 		for range 8 {
 			w.grow(1, false)
-			w.await("a join", 5*time.Second, func() error {
+			w.await("a join", 10*time.Second, func() error {
 				return errors.Join(joined(w.peers), agreeFully(w.peers), standing(w.peers, Whole))
 			})
 		}
@@ -67,7 +67,7 @@ func TestManyJoinAtOnce(t *testing.T) {
 			}
 		}
 		w.await("all to join", 15*time.Second, func() error { return joined(w.peers) })
-		w.await("the ring to close", 15*time.Second, func() error { return errors.Join(agreeNearby(members), storeNothing(hidden)) })
+		w.await("the ring to close", 30*time.Second, func() error { return errors.Join(agreeNearby(members), storeNothing(hidden)) })
 		w.await("the tables to fill", 30*time.Second, func() error { return errors.Join(agreeFully(members), standing(w.peers, Whole)) })
 	})
 }

@@ -76,6 +76,7 @@ type Overlay struct {
 	suspects map[transport.ID]struct{}
 	contacts contacts
 	others   strangers
+	turns    turns
 	unsaved  unsaved
 }
 

@@ -40,6 +40,9 @@ func (o *Overlay) keepStanding() {
 		o.mu.Unlock()
 		pause := time.Hour
 		if stores {
+			if r.count+r.failures == 0 {
+				o.awaitTurn(o.ctx)
+			}
 			pause = r.run(o.ctx)
 		}
 

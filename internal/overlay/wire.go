@@ -22,6 +22,7 @@ var (
 	ReachMethod    = transport.Method[Reach, ReachReply]{Code: 8, Class: transport.Membership}
 	DialBackMethod = transport.Method[DialBack, KnockResult]{Code: 9, Class: transport.Membership}
 	KnockMethod    = transport.Method[Knock, KnockResult]{Code: 10, Class: transport.Membership}
+	TurnMethod     = transport.Method[Turn, TurnReply]{Code: 11, Class: transport.Membership}
 )
 
 // lookupReplyBytes holds a status and seven IPv4 peers.
@@ -46,6 +47,18 @@ type Status struct {
 type Greet struct {
 	_      struct{} `cbor:",toarray"`
 	Dialed netip.AddrPort
+}
+
+// Turn asks a seed for a turn to enter the ring, or gives the turn back.
+type Turn struct {
+	_    struct{} `cbor:",toarray"`
+	Done bool
+}
+
+// TurnReply says when to ask again. Zero grants the turn.
+type TurnReply struct {
+	_          struct{} `cbor:",toarray"`
+	WaitMillis uint16
 }
 
 // Lookup asks who holds a position.
@@ -227,4 +240,5 @@ func (o *Overlay) serveAll() {
 	serve(o, ReachMethod, o.serveReach)
 	serve(o, DialBackMethod, o.serveDialBack)
 	serve(o, KnockMethod, o.serveKnock)
+	serve(o, TurnMethod, o.serveTurn)
 }

@@ -1,0 +1,100 @@
+package overlay
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// A seed lets its joiners enter the ring a few at a time. Each join changes the replica sets
+// around it, and if all change at once none settles: on a busy machine the work then grows
+// faster than it is done. The next turn starts when the last has ended, so the pace follows
+// the machine. Turns are a courtesy, and a joiner that gets none goes ahead anyway.
+const (
+	minTurns = 8
+	// turnShare makes the turns grow with the network: one for this many members.
+	turnShare = 10
+	// turnTime ends the turn of a joiner that has not reported back.
+	turnTime = 5 * time.Second
+	// turnSpacing, times the number waiting, is how long each waits before it asks again.
+	turnSpacing = 8 * time.Millisecond
+	maxTurnWait = 10 * time.Second
+	maxQueueing = 2 * time.Minute
+	maxQueue    = 4096
+)
+
+// turns holds, by joiner, when its turn or its place in the queue ends.
+type turns struct {
+	running, waiting map[transport.ID]time.Duration
+	grantedBy        transport.Peer // the seed that our own turn is with, if any
+}
+
+func (o *Overlay) serveTurn(from transport.Peer, req Turn) (TurnReply, error) {
+	now := o.clock.Elapsed()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	t := &o.turns
+	if t.running == nil {
+		t.running, t.waiting = map[transport.ID]time.Duration{}, map[transport.ID]time.Duration{}
+	}
+	over := func(id transport.ID, until time.Duration) bool { return id == from.ID || now > until }
+	maps.DeleteFunc(t.running, over)
+	maps.DeleteFunc(t.waiting, over)
+	if req.Done {
+		return TurnReply{}, nil
+	}
+	if len(t.running) < min(minTurns+int(o.size())/turnShare, maxQueue) {
+		t.running[from.ID] = now + turnTime
+		return TurnReply{}, nil
+	}
+	wait := min(time.Duration(len(t.waiting)+minTurns)*turnSpacing, maxTurnWait)
+	if len(t.waiting) < maxQueue {
+		t.waiting[from.ID] = now + 2*wait
+	}
+	return TurnReply{WaitMillis: uint16(wait.Milliseconds())}, nil
+}
+
+// awaitTurn returns when a newcomer may start to enter the ring.
+func (o *Overlay) awaitTurn(ctx context.Context) {
+	o.mu.Lock()
+	seeds := o.others.seeds
+	if len(seeds) == 0 || o.table.loaded {
+		o.mu.Unlock()
+		return
+	}
+	seed := seeds[0]
+	o.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, maxQueueing)
+	defer cancel()
+	for {
+		rep, err := o.callTurn(ctx, seed, Turn{})
+		if err != nil {
+			return
+		}
+		o.mu.Lock()
+		o.turns.grantedBy = seed
+		wait := min(time.Duration(rep.WaitMillis)*time.Millisecond, maxTurnWait)
+		wait = wait/2 + time.Duration(o.rng.Int64N(int64(wait)+1))
+		o.mu.Unlock()
+		if wait == 0 || !sleep(ctx, wait) {
+			return
+		}
+	}
+}
+
+// endTurn tells the seed that we have entered the ring.
+func (o *Overlay) endTurn() {
+	if seed := o.turns.grantedBy; seed.Addr.IsValid() {
+		o.turns.grantedBy = transport.Peer{}
+		o.tasks.spawn(func() { _, _ = o.callTurn(o.ctx, seed, Turn{Done: true}) }) // or it times out
+	}
+}
+
+func (o *Overlay) callTurn(ctx context.Context, seed transport.Peer, req Turn) (TurnReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*turnTime)
+	defer cancel()
+	return TurnMethod.Call(ctx, o.ep, seed, req)
+}
