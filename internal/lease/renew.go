@@ -19,7 +19,7 @@ const (
 	// DoubtLasts is how long answers stay partial when lost replicas never return.
 	DoubtLasts = 24 * time.Hour
 	// MaxSets bounds the sets that a history lists.
-	MaxSets = 16
+	MaxSets = 32
 )
 
 // History is what a peer knows of the past of one stretch, apart from the set it names now.
@@ -186,33 +186,28 @@ const (
 // newestQuorum returns a quorum from the shortest prefix of reports that holds one, in their order.
 // It prefers one with the first report, which is the peer's own.
 func newestQuorum(named Set, reports []Report, in scope) []Report {
-	var without []Report
-	for n := named.Majority(); n <= len(reports); n++ {
-		if group := quorum(named, reports[:n], in); group != nil && group[0].From == reports[0].From {
+	greatest := quorum(named, reports, in)
+	for n := named.Majority(); n < len(greatest); n++ {
+		if group := quorum(named, greatest[:n], in); group != nil && group[0].From == greatest[0].From {
 			return group
-		} else if without == nil {
-			without = group
 		}
 	}
-	return without
+	return greatest
 }
 
 // quorum finds the greatest group in which every set that a member needs has enough witnesses.
 // Dropping those whose needs are not met means that a liar who lists dead sets only excludes itself.
-func quorum(named Set, reports []Report, in scope) []Report {
-	group := reports
-	for witnessed(named, named, group, in) {
+func quorum(named Set, group []Report, in scope) []Report {
+	for witnessed(named, named, group, in) && slices.ContainsFunc(group, func(r Report) bool { return r.anchors(in) }) {
 		unmet := func(s Set) bool { return !witnessed(s, named, group, in) }
-		needy := slices.IndexFunc(group, func(r Report) bool {
+		needy := func(r Report) bool {
 			return slices.ContainsFunc(r.Open, unmet) || in == whole && slices.ContainsFunc(r.Owed, unmet)
-		})
-		if needy >= 0 {
-			group = slices.Delete(slices.Clone(group), needy, needy+1)
-		} else if slices.ContainsFunc(group, func(r Report) bool { return r.anchors(in) }) {
-			return group
-		} else {
-			break
 		}
+		first := slices.IndexFunc(group, needy)
+		if first < 0 {
+			return group
+		}
+		group = slices.Concat(group[:first], slices.DeleteFunc(slices.Clone(group[first+1:]), needy))
 	}
 	return nil
 }

@@ -14,8 +14,9 @@ const (
 	// beat is the time between polls of a fellow replica. A lease outlasts one missed beat.
 	beat = 3 * time.Second
 	// firstHurry is the first pause between the extra polls that a stretch in need gets. It doubles.
-	firstHurry   = 150 * time.Millisecond
-	maxStepPause = 25 * time.Millisecond
+	firstHurry    = 150 * time.Millisecond
+	hurryHeadroom = 0.4
+	maxStepPause  = 25 * time.Millisecond
 	// ageing is the age at which a lease is in need.
 	ageing = beat + 1200*time.Millisecond
 )
@@ -260,7 +261,10 @@ func (l *leasing) hasten(t *table, renamed, joining bool, now time.Duration) tim
 	if !time.Now().Before(l.nextHurry) {
 		l.hurry = min(max(l.hurry*3/2, firstHurry), beat)
 		l.nextHurry = time.Now().Add(l.hurry)
-		l.pollNow(needy, renamed)
+		// Polls are never held back by the upload budget, and their replies would starve the repair that they wait for.
+		if l.Endpoint.Headroom() > hurryHeadroom {
+			l.pollNow(needy, renamed)
+		}
 	}
 	return min(pause, time.Until(l.nextHurry))
 }

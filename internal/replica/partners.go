@@ -171,7 +171,7 @@ func (r *Replica) pollNow(needy spans, all bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.partners {
-		if (all && p.member || p.silent == 0) && slices.ContainsFunc(spansOf(p.arc), needy.overlaps) {
+		if p.fellow && (all && p.member || p.silent == 0) && slices.ContainsFunc(spansOf(p.arc), needy.overlaps) {
 			signal(p.nudge)
 		}
 	}

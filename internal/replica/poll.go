@@ -2,15 +2,12 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"hash/crc32"
 	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -26,8 +23,6 @@ const (
 	// maxLackingSpans bounds what a partner can make us remember. Beyond it, all is compared.
 	maxLackingSpans = 64
 )
-
-var errBadReport = errors.New("a neighbour's report is out of bounds")
 
 func (r *Replica) pollRegularly(ctx context.Context, p *partner) {
 	timer := time.NewTimer(0)
@@ -68,8 +63,8 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 	call, cancel := context.WithTimeout(ctx, max(pollTimeout, 6*r.Endpoint.TypicalRTT()))
 	polled, err := wire.PollMethod.Call(call, r.Endpoint, in.peer, request)
 	cancel()
-	if err == nil {
-		err = checkPolled(&polled)
+	if len(polled.Changed) > wire.MaxStretches || len(polled.Changes) > wire.MaxChanges {
+		err = transport.ErrBadReply
 	}
 	if err != nil {
 		r.mu.Lock()
@@ -111,20 +106,6 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 	}
 	signal(r.wake)
 	return false
-}
-
-func checkPolled(polled *wire.Polled) error {
-	tooLarge := func(set lease.Set) bool { return len(set) > ring.Replicas }
-	if len(polled.Stretches) > wire.MaxStretches || len(polled.Changed) > wire.MaxStretches || len(polled.Changes) > wire.MaxChanges {
-		return errBadReport
-	}
-	for _, s := range polled.Stretches {
-		if h := s.History; len(h.Open) > lease.MaxSets || len(h.Owed) > lease.MaxSets ||
-			slices.ContainsFunc(h.Open, tooLarge) || slices.ContainsFunc(h.Owed, tooLarge) {
-			return errBadReport
-		}
-	}
-	return nil
 }
 
 func (r *Replica) disagreesWith(p *partner) bool {

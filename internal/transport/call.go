@@ -21,10 +21,11 @@ var errStale = errors.New("transport: call id is stale")
 
 // outgoing is a request to be made.
 type outgoing struct {
-	code       uint8
-	class      Class
-	replyBytes int
-	request    []byte
+	code        uint8
+	class       Class
+	replyBytes  int
+	onwardTrips int
+	request     []byte
 }
 
 // call is a request in progress. The reader records what arrives and moves the timer; only

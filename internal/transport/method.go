@@ -37,6 +37,9 @@ type Method[Req, Rep any] struct {
 	// ReplyBytes is the size of reply to expect. While our address is unproven the request is
 	// padded to earn that much. A larger reply costs one more round trip.
 	ReplyBytes int
+	// OnwardTrips is the number of round trips that the handler usually makes before it replies.
+	// The first resend waits for those too.
+	OnwardTrips int
 }
 
 // handler is a Method's server side, without its types.
@@ -63,7 +66,7 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 	if to.ID == e.ID() {
 		reply, err = e.callSelf(ctx, to, m.Code, request)
 	} else {
-		reply, err = e.call(ctx, to, outgoing{code: m.Code, class: m.Class, replyBytes: m.ReplyBytes, request: request})
+		reply, err = e.call(ctx, to, outgoing{code: m.Code, class: m.Class, replyBytes: m.ReplyBytes, onwardTrips: m.OnwardTrips, request: request})
 	}
 	if err != nil {
 		return none, err

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -42,7 +41,7 @@ type Polled struct {
 	// More says that the log goes on past Cursor.
 	More      bool
 	Digest    uint32
-	Stretches []Stretch
+	Stretches Report
 	Turn      bool
 }
 
@@ -50,14 +49,6 @@ type Polled struct {
 type Span struct {
 	_      struct{} `cbor:",toarray"`
 	Lo, Hi ring.Position
-}
-
-// Stretch is a peer's report on a span.
-type Stretch struct {
-	_       struct{} `cbor:",toarray"`
-	Span    Span
-	Named   lease.Name
-	History lease.History
 }
 
 // Fetch asks for entries: by tag, else by key, else all from From to To.

@@ -13,12 +13,12 @@ var (
 	ReadMethod  = transport.Method[Request[Read], Reply[Page]]{Code: 16, Class: transport.Search}
 	RelayMethod = transport.Method[Request[Read], Reply[Page]]{Code: 17, Class: transport.Search}
 	AdmitMethod = transport.Method[Request[Admit], Reply[Ruling]]{Code: 18, Class: transport.Publish}
-	WriteMethod = transport.Method[Request[Write], Reply[Written]]{Code: 19, Class: transport.Publish}
+	WriteMethod = transport.Method[Request[Write], Reply[Written]]{Code: 19, Class: transport.Publish, OnwardTrips: 1}
 	MoveMethod  = transport.Method[Request[Move], Reply[Moved]]{Code: 20, Class: transport.Repair}
 
-	PollMethod    = transport.Method[Poll, Polled]{Code: 21, Class: transport.Membership}
-	CompareMethod = transport.Method[reconcile.Request, reconcile.Reply]{Code: 22, Class: transport.Repair}
-	FetchMethod   = transport.Method[Fetch, Fetched]{Code: 23, Class: transport.Repair}
+	PollMethod    = transport.Method[Poll, Polled]{Code: 21, Class: transport.Membership, ReplyBytes: 400}
+	CompareMethod = transport.Method[reconcile.Request, reconcile.Reply]{Code: 22, Class: transport.Repair, ReplyBytes: 1000}
+	FetchMethod   = transport.Method[Fetch, Fetched]{Code: 23, Class: transport.Repair, ReplyBytes: 1000}
 )
 
 // Request is addressed to the replicas of a position.

@@ -1,0 +1,111 @@
+package wire
+
+import (
+	"errors"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+var errBadReport = errors.New("a report is out of bounds")
+
+// Stretch is what a peer believes about a span.
+type Stretch struct {
+	Span    Span
+	Named   lease.Name
+	History lease.History
+}
+
+// Report is a peer's stretches, in ascending order. When many peers are lost, neighbouring
+// stretches list much the same sets of much the same peers, so each of those is encoded once.
+type Report []Stretch
+
+type packedReport struct {
+	_         struct{} `cbor:",toarray"`
+	Peers     []transport.Peer
+	Sets      [][]uint16
+	Stretches []packedStretch
+}
+
+type packedStretch struct {
+	_                      struct{} `cbor:",toarray"`
+	Span                   Span
+	Named                  lease.Name
+	Open, Owed             []uint16
+	DoubtUntil             int64
+	Rooted, Proven, Active bool
+}
+
+// MarshalCBOR encodes the report, and an empty one as null.
+func (r Report) MarshalCBOR() ([]byte, error) {
+	if len(r) == 0 {
+		return cbor.Marshal(nil)
+	}
+	var packed packedReport
+	peers, sets := map[transport.Peer]uint16{}, map[[ring.Replicas]transport.Peer]uint16{}
+	pack := func(list []lease.Set) (indexes []uint16) {
+		for _, set := range list {
+			var key [ring.Replicas]transport.Peer
+			copy(key[:], set)
+			if _, known := sets[key]; !known {
+				var members []uint16
+				for _, peer := range set {
+					if _, known := peers[peer]; !known {
+						peers[peer], packed.Peers = uint16(len(packed.Peers)), append(packed.Peers, peer)
+					}
+					members = append(members, peers[peer])
+				}
+				sets[key], packed.Sets = uint16(len(packed.Sets)), append(packed.Sets, members)
+			}
+			indexes = append(indexes, sets[key])
+		}
+		return indexes
+	}
+	for _, s := range r {
+		h := s.History
+		packed.Stretches = append(packed.Stretches, packedStretch{
+			Span: s.Span, Named: s.Named, Open: pack(h.Open), Owed: pack(h.Owed),
+			DoubtUntil: h.DoubtUntil, Rooted: h.Rooted, Proven: h.Proven, Active: h.Active,
+		})
+	}
+	return cbor.Marshal(packed)
+}
+
+// UnmarshalCBOR decodes a report and checks its bounds.
+func (r *Report) UnmarshalCBOR(encoded []byte) error {
+	var packed packedReport
+	if err := cbor.Unmarshal(encoded, &packed); err != nil {
+		return err
+	}
+	valid := len(packed.Stretches) <= MaxStretches
+	var sets []lease.Set
+	for _, members := range packed.Sets {
+		sets = append(sets, pick(packed.Peers, members, ring.Replicas, &valid))
+	}
+	*r = nil
+	for _, s := range packed.Stretches {
+		*r = append(*r, Stretch{Span: s.Span, Named: s.Named, History: lease.History{
+			Open: pick(sets, s.Open, lease.MaxSets, &valid), Owed: pick(sets, s.Owed, lease.MaxSets, &valid),
+			DoubtUntil: s.DoubtUntil, Rooted: s.Rooted, Proven: s.Proven, Active: s.Active,
+		}})
+	}
+	if !valid {
+		return errBadReport
+	}
+	return nil
+}
+
+// pick returns the items at some indexes, and clears valid if those are too many or out of range.
+func pick[T any](items []T, indexes []uint16, most int, valid *bool) (picked []T) {
+	for n, i := range indexes {
+		if int(i) >= len(items) || n == most {
+			*valid = false
+			break
+		}
+		picked = append(picked, items[i])
+	}
+	return picked
+}

@@ -1,0 +1,73 @@
+package wire_test
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// randomReport lists sets that overlap, as those of one neighbourhood do.
+func randomReport(rng *rand.Rand, stretches int) (report wire.Report) {
+	var neighbours lease.Set
+	for n := range 12 {
+		neighbours = append(neighbours, peerOf(n))
+	}
+	sets := func() (list []lease.Set) {
+		for range rng.IntN(1+lease.MaxSets) >> rng.IntN(6) {
+			list = append(list, neighbours[rng.IntN(len(neighbours)-ring.Replicas):][:1+rng.IntN(ring.Replicas)])
+		}
+		return list
+	}
+	for i := range ring.Position(stretches) {
+		flags := rng.IntN(8)
+		report = append(report, wire.Stretch{Span: wire.Span{Lo: 10 * i, Hi: 10*i + 9}, Named: lease.Name(rng.Uint64()), History: lease.History{
+			Open: sets(), Owed: sets(), DoubtUntil: rng.Int64N(3), Rooted: flags&1 > 0, Proven: flags&2 > 0, Active: flags&4 > 0,
+		}})
+	}
+	return report
+}
+
+func TestAReportArrivesWholeUnlessItIsOutOfBounds(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for stretches := range wire.MaxStretches + 1 {
+		var got wire.Report
+		sent := randomReport(rng, stretches)
+		if err := cbor.Unmarshal(must(cbor.Marshal(sent)), &got); err != nil || !reflect.DeepEqual(got, sent) {
+			t.Fatalf("%d stretches arrive as %d, %v", stretches, len(got), err)
+		}
+	}
+	one := lease.Set{peerOf(0)}
+	for name, sent := range map[string]wire.Report{
+		"stretches": randomReport(rng, wire.MaxStretches+1),
+		"sets":      {{History: lease.History{Owed: slices.Repeat([]lease.Set{one}, lease.MaxSets+1)}}},
+		"members":   {{History: lease.History{Open: []lease.Set{slices.Repeat(one, ring.Replicas+1)}}}},
+	} {
+		if cbor.Unmarshal(must(cbor.Marshal(sent)), new(wire.Report)) == nil {
+			t.Errorf("took a report with too many %s", name)
+		}
+	}
+}
+
+func FuzzReport(f *testing.F) {
+	f.Add(must(cbor.Marshal(randomReport(rand.New(rand.NewPCG(2, 2)), 2))))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var report wire.Report
+		if cbor.Unmarshal(encoded, &report) != nil {
+			return
+		}
+		for _, s := range report {
+			h := s.History
+			if len(report) > wire.MaxStretches || max(len(h.Open), len(h.Owed)) > lease.MaxSets ||
+				slices.ContainsFunc(slices.Concat(h.Open, h.Owed), func(set lease.Set) bool { return len(set) > ring.Replicas }) {
+				t.Fatalf("took %+v", report)
+			}
+		}
+	})
+}
