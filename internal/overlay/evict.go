@@ -144,6 +144,15 @@ func (t *table) votesNeeded(others int) int {
 	return min(maxVotes, others/2+1)
 }
 
+// enoughVotes reports whether our own view lets these votes evict the member at a position.
+func (o *Overlay) enoughVotes(votes []Vote, subject ring.Position) bool {
+	counted := 0
+	for i, v := range votes[:min(len(votes), maxVotes)] {
+		counted += btoi(!hasVoter(votes[:i], v.Voter) && o.mayVote(v.Voter, subject))
+	}
+	return counted >= o.table.votesNeeded(len(o.table.live)-1)
+}
+
 func (o *Overlay) mayVote(voter transport.ID, subject ring.Position) bool {
 	if gone := o.table.gone[voter]; gone != nil {
 		// After a split, the members that we evicted bring votes against our whole side.

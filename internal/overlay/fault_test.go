@@ -216,6 +216,12 @@ func TestChurnStaysWhole(t *testing.T) {
 			live = slices.Delete(live, i, i+1)
 			joiner := w.grow(1, false)
 			w.hold("all stand", 6*time.Second, func() error { return standing(live, Whole) })
+			w.await("the join", 20*time.Second, func() error {
+				if !joiner[0].IsMember() {
+					return errors.New("not yet a member")
+				}
+				return nil
+			})
 			live = append(live, joiner...)
 		}
 		w.await("all tables", 40*time.Second, func() error { return agreeFully(live) })

@@ -136,7 +136,11 @@ func (o *Overlay) absorbPushed(from transport.Peer, facts []Fact) {
 	var near []Fact
 	o.mu.Lock()
 	for _, f := range facts[:min(len(facts), 2*nearRanks)] {
-		if f.Record.Peer.ID == o.id || o.table.rank(o.self.Pos, o.cfg.Rules.Position(f.Record.Peer)) < nearRanks {
+		if f.Record.Peer.ID == o.id {
+			// An eviction that our view cannot confirm is believed only from a neighbour that we ask.
+			f.Evicted = f.Evicted && o.enoughVotes(f.Votes, o.self.Pos)
+			near = append(near, f)
+		} else if o.table.rank(o.self.Pos, o.cfg.Rules.Position(f.Record.Peer)) < nearRanks {
 			near = append(near, f)
 		}
 	}

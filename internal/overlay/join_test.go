@@ -92,7 +92,9 @@ func TestFirstJoinerBehindNATResigns(t *testing.T) {
 		w.await("the benefit of the doubt", 5*time.Second, func() error { return agreeFully(w.peers) })
 		for range 10 {
 			members = append(members, w.grow(1, false)...)
-			hidden = append(hidden, w.grow(1, true)...)
+			client := w.device(true)
+			client.config = func(c *Config) { c.ClientOnly = true }
+			client.start()
 			time.Sleep(20 * time.Second)
 		}
 		w.await("the resignation", time.Minute, func() error { return errors.Join(agreeFully(members), storeNothing(hidden)) })

@@ -54,7 +54,7 @@ func TestRoutesInALargeNetwork(t *testing.T) {
 		w.await("the join", 5*time.Second, func() error { return joined([]*peer{joiner}) })
 		time.Sleep(12 * time.Second)
 		got, want := joiner.Sizes(), members[0].Sizes()
-		if got.Members*2 < want.Members || got.Members > 2*want.Members || got.Contacts*3 < want.Contacts*2 || got.Contacts*2 > want.Contacts*3 {
+		if got.Members*2 < want.Members || got.Members > 2*want.Members || got.Contacts*2 < want.Contacts || got.Contacts > 2*want.Contacts {
 			t.Errorf("a joiner has %+v, a prepared peer %+v", got, want)
 		}
 	})

@@ -17,15 +17,16 @@ const (
 	vouchRanks = 8
 	// vouchMemory is how long a member may still sign after it has lost such a place.
 	vouchMemory = 2 * time.Minute
-	// vouchDenials is how many tables must say no. One may be out of date, or lying.
-	vouchDenials = 3
+	// vouchContacts is how many contacts' tables decide, by majority. One may be out of date, or lying.
+	vouchContacts = 3
 )
 
 // ErrNoRoute means that no peer whose table covers a position answered in time.
 var ErrNoRoute = errors.New("overlay: no route")
 
 // Vouch reports whether all the signers are among the first eight members at pos, or were in
-// the last two minutes. One table's yes is enough, this peer's own included.
+// the last two minutes. This peer's own yes is enough. Its no is overruled only by most of the
+// replicas that it knows there. Without a table of its own, it takes the word of most of three contacts.
 func (o *Overlay) Vouch(ctx context.Context, pos ring.Position, signers []transport.ID) (bool, error) {
 	if len(signers) > vouchRanks {
 		return false, nil
@@ -35,21 +36,24 @@ func (o *Overlay) Vouch(ctx context.Context, pos ring.Position, signers []transp
 		req.Signers[i] = prefix(id)
 	}
 	o.mu.Lock()
-	local := o.covers(pos)
+	holders, local := o.holders(pos)
 	yes := local && o.table.vouches(req, o.clock.Elapsed())
 	o.mu.Unlock()
 	if yes {
 		return true, nil
 	}
 
-	denials := vouchDenials - btoi(local)
+	holders = holders[:min(len(holders), ring.Replicas)]
+	judges, ayes, noes := cmp.Or(len(holders), vouchContacts), 0, 0
+	majority := judges/2 + 1
 	w := walk[bool]{
-		o: o, pos: pos, want: 1 + btoi(local), optional: local,
+		o: o, pos: pos, want: majority, optional: local, from: holders,
 		take: func(verdict bool) int {
-			if yes = verdict; yes {
+			ayes, noes = ayes+btoi(verdict), noes+btoi(!verdict)
+			if yes = ayes >= majority; yes || noes > judges-majority {
 				return 0
 			}
-			return denials
+			return majority + noes
 		},
 		ask: func(ctx context.Context, p transport.Peer) step[bool] {
 			rep, err := ask(ctx, o, VouchMethod, p, req, hopTime)
@@ -57,7 +61,7 @@ func (o *Overlay) Vouch(ctx context.Context, pos ring.Position, signers []transp
 		},
 	}
 	w.run(ctx)
-	if err := cmp.Or(ctx.Err(), o.ctx.Err()); err != nil && !yes && w.answers < denials {
+	if err := cmp.Or(ctx.Err(), o.ctx.Err()); err != nil && !yes && noes <= judges-majority {
 		return false, fmt.Errorf("%w: %w", ErrNoRoute, err)
 	}
 	return yes, nil

@@ -48,6 +48,8 @@ type walk[T any] struct {
 	want int
 	// optional is set if the caller already has an answer, so that none from here will do.
 	optional bool
+	// from, if set, are the peers at which paths begin, instead of our contacts.
+	from []transport.Peer
 
 	answers int
 	starts  []transport.Peer
@@ -71,7 +73,9 @@ func (w *walk[T]) run(ctx context.Context) {
 	w.results = make(chan result[T])
 	for tries := 0; ; tries++ {
 		w.o.mu.Lock()
-		w.starts = w.o.candidates(w.pos)
+		if w.starts = w.from; len(w.from) == 0 {
+			w.starts = w.o.candidates(w.pos)
+		}
 		w.o.mu.Unlock()
 		w.cold, w.paths, w.asked = len(w.starts) < defaultPaths, nil, map[transport.ID]bool{w.o.id: true}
 		w.attempt(ctx)
