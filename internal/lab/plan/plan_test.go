@@ -90,3 +90,39 @@ func TestImpossibleFaultsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASmallRemnantOfTheBaselineIsOutnumbered(t *testing.T) {
+	lose := func(at time.Duration, first, end int) (changes []Change) {
+		for i := first; i < end; i++ {
+			changes = append(changes, Change{At: at * time.Second, Peer: i})
+		}
+		return changes
+	}
+	for name, c := range map[string]struct {
+		changes    []Change
+		nat, joins int // the last so many of 30 peers
+		want       bool
+	}{
+		"no loss":                       {},
+		"40% are left":                  {changes: lose(10, 0, 18)},
+		"just under 40% are left":       {changes: lose(10, 0, 19), want: true},
+		"half, and much later half":     {changes: append(lose(10, 0, 15), lose(500, 15, 22)...), want: true},
+		"a quarter, and at once half":   {changes: append(lose(10, 0, 8), lose(15, 8, 19)...), want: true},
+		"a quarter, and later half":     {changes: append(lose(10, 0, 8), lose(50, 8, 19)...)},
+		"most losses are behind NAT":    {changes: lose(10, 10, 30), nat: 15},
+		"newcomers after the loss":      {changes: lose(10, 0, 10), joins: 15, want: true},
+		"newcomers before the loss":     {changes: lose(90, 0, 10), joins: 15},
+		"the same peers are lost twice": {changes: append(lose(10, 0, 15), lose(20, 0, 15)...)},
+	} {
+		p := &Plan{Peers: make([]Peer, 30)}
+		for i := range c.nat {
+			p.Peers[29-i].Link.NAT = true
+		}
+		for i := range c.joins {
+			p.Peers[29-i].Joins = time.Minute
+		}
+		if got := p.Outnumbered(c.changes); got != c.want {
+			t.Errorf("%s: outnumbered is %v", name, got)
+		}
+	}
+}

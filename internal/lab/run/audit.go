@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/plan"
+	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/workload"
 )
 
@@ -32,6 +33,9 @@ const (
 // every post is looked for.
 func (r *runner) audit() {
 	s := &r.Settings
+	if s.Mode == scenario.Virtual && r.plan.Outnumbered(r.changes.all()) {
+		r.skipDay()
+	}
 	if len(r.Hosts) > 0 {
 		// No machine can see whether the others have recovered.
 		r.wait("recovering", s.For+s.Settle)

@@ -177,6 +177,9 @@ func (s *strike) swapDisk() {
 		}
 		restart := p.Kill()
 		s.fail("swapping a disk", p.SwapDisk(swap))
+		if s.Kind == plan.DiskEmpty && !p.Gone() { // its key went with the disk, so another peer returns
+			s.changes.add(plan.Change{At: s.now(), Peer: p.Index}, plan.Change{At: s.At + s.Span, Peer: p.Index, Joins: true})
+		}
 		s.hold("", []*fleet.Peer{p}, restart)
 	}
 }

@@ -68,8 +68,9 @@ type runner struct {
 
 	weather  sync.WaitGroup // faults, naps and churn
 	requests sync.WaitGroup // the traffic's requests, and the following up of writes
-	posts    ledger
+	posts    ledger[post]
 	losses   lossWatch
+	changes  ledger[plan.Change]
 }
 
 // Run carries out a run. An error means that it could not be done, or that a

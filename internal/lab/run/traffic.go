@@ -30,22 +30,22 @@ type post struct {
 	pending    bool // when it was published
 }
 
-// ledger lists the run's posts for the audit.
-type ledger struct {
+// ledger is a list that many goroutines add to.
+type ledger[T any] struct {
 	mu    sync.Mutex
-	posts []post
+	items []T
 }
 
-func (l *ledger) add(p post) {
+func (l *ledger[T]) add(items ...T) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.posts = append(l.posts, p)
+	l.items = append(l.items, items...)
 }
 
-func (l *ledger) all() []post {
+func (l *ledger[T]) all() []T {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.Clone(l.posts)
+	return slices.Clone(l.items)
 }
 
 // member finds an awake, honest peer for a request. The requests of those who

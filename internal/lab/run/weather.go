@@ -59,6 +59,7 @@ func (r *runner) absences(p *fleet.Peer, kind string, spans iter.Seq[plan.Span],
 // leave takes a peer away for good, and has its ranges watched until they are whole again.
 func (r *runner) leave(p *fleet.Peer) {
 	r.losses.watch(r, p)
+	r.changes.add(plan.Change{At: r.now(), Peer: p.Index})
 	p.Leave()
 }
 
