@@ -105,7 +105,8 @@ func (o *Overlay) testReach(ctx context.Context) {
 		}
 	default:
 		r.vague++
-		nobody := rep.Helpers == 0 && o.size() <= tinyNetwork
+		// Peers that start together become each other's strangers a moment later.
+		nobody := rep.Helpers == 0 && o.size() <= tinyNetwork && (r.vague > 1 || addr.Addr().IsLoopback())
 		if (nobody || r.vague >= vagueTests) && (r.verdict == untested || r.moved && addr == r.seenAt) {
 			o.setVerdict(assumed, addr)
 		}

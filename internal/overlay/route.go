@@ -34,12 +34,14 @@ type RouteOptions struct {
 	// Paths is the number of other peers whose answers are wanted. Zero means three, or none if
 	// this peer's own table covers the position.
 	Paths int
+	// Sparing makes that default two, for a lookup that can wait for a hedge when one is silent.
+	Sparing bool
 }
 
 // Route finds the members at pos. Each Route on the channel comes from a different peer, by a
 // different path. The channel is closed when all paths are done or ctx ends, and need not be drained.
 func (o *Overlay) Route(ctx context.Context, pos ring.Position, opts RouteOptions) <-chan Route {
-	paths := min(cmp.Or(max(opts.Paths, 0), defaultPaths), maxHops)
+	paths := min(cmp.Or(max(opts.Paths, 0), defaultPaths-btoi(opts.Sparing)), maxHops)
 	routes := make(chan Route, paths+1)
 	o.mu.Lock()
 	self := o.self.Peer

@@ -29,8 +29,8 @@ var errBadRuling = errors.New("a replica's ruling lacks its proof")
 // ruled is the outcome of asking an author's replicas. One of admission, superseding and err is set.
 type ruled struct {
 	admission *wire.Admission
-	// post is the one that an admitted tombstone deletes, if a replica still had it.
-	post        *posting.Record
+	// former are the versions that the record replaces, as far as the replicas still had them.
+	former      []*posting.Record
 	superseding *posting.Record
 	err         error
 	// taken goes with errAgain, and says to try another slot, from vacant on.
@@ -164,8 +164,8 @@ func (j *job) proven(r *wire.Ruling, from transport.ID, record *posting.Record, 
 		if len(r.Other) == 0 {
 			return true
 		}
-		post, err := j.Verifier.Open(r.Other)
-		return err == nil && post.Kind == posting.Post && post.ID == record.ID
+		former, err := j.Verifier.Open(r.Other)
+		return err == nil && former.ID == record.ID && former.Author == record.Author && record.Supersedes(former)
 	case wire.Taken, wire.Full:
 		return claim != nil && j.Verifier.Rivals(claim, r.Other)
 	case wire.Superseded:
@@ -183,8 +183,8 @@ func decide(answers []ruling, record *posting.Record, period uint64, claim *post
 		case err != nil:
 		case a.Body.Verdict == wire.Superseded:
 			return ruled{superseding: other}, true
-		case a.Body.Verdict == wire.SignedFree && record.Kind == posting.Tombstone:
-			r.post = other
+		case says(wire.Signed, wire.SignedChecked, wire.SignedFree)(a):
+			r.former = append(r.former, other)
 		}
 	}
 	for _, verdict := range []wire.Verdict{wire.SignedFree, wire.Signed, wire.SignedChecked} {
@@ -198,7 +198,7 @@ func decide(answers []ruling, record *posting.Record, period uint64, claim *post
 		}
 	}
 	switch {
-	case r.post != nil:
+	case len(r.former) > 0 && record.Kind == posting.Tombstone:
 		// One replica has shown the post, so the others will have it in a moment.
 	case quorum.Count(answers, says(wire.Full, wire.Unknown)) >= ring.Quorum,
 		record.Kind != posting.Tombstone && claim == nil && quorum.Count(answers, says(wire.Unknown, wire.Doubtful)) >= ring.Quorum:

@@ -22,6 +22,8 @@ const (
 	maxRounds = 128
 	// reserve is the share of the upload budget that publishing leaves for searches.
 	reserve = 0.25
+	// writeOverhead is what a write to one replica takes besides the record, and paceBurst lets a usual post go at once.
+	writeOverhead, paceBurst = 560, 110_000
 	// maxEarlyLookups bounds the lookups that run while a record waits for its admission.
 	maxEarlyLookups = 32
 	// maxRedirects bounds a chain of hand-overs, and maxRivals those that a tombstone follows side by side.
@@ -52,7 +54,7 @@ type hop struct {
 }
 
 func (j *job) routeOptions(record *posting.Record, hints bool) overlay.RouteOptions {
-	how := overlay.RouteOptions{Class: transport.Publish}
+	how := overlay.RouteOptions{Class: transport.Publish, Sparing: true}
 	if hints && record.Kind == posting.Post && j.Verifier.Now().Sub(record.ID.Time()) < time.Minute {
 		how.Note = wire.EncodeNote(wire.Errand{Write: true})
 	}
@@ -104,7 +106,7 @@ func (j *job) deliver(d *delivery, record *posting.Record, admission *wire.Admis
 	admitted = true
 	var follow func(write wire.Write, depth int) bool
 	follow = func(write wire.Write, depth int) (saved bool) {
-		if depth > maxRedirects || !j.AwaitHeadroom(j.ctx, reserve) {
+		if depth > maxRedirects || j.pace.WaitN(j.ctx, ring.Replicas*(len(write.Record)+writeOverhead)) != nil || !j.AwaitHeadroom(j.ctx, reserve) {
 			return false
 		}
 		h := j.writeShard(d, write, record)

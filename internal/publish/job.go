@@ -166,9 +166,13 @@ func (j *job) admitOrMoveOn(record *posting.Record) (*wire.Admission, error) {
 	case ruled.err != nil:
 		return nil, ruled.err
 	}
-	if ruled.post != nil && len(j.Former) == 0 {
-		j.Former = [][]byte{ruled.post.Raw}
-	} else if j.Admitted || j.Pause > 0 {
+	known := len(j.Former)
+	for _, former := range ruled.former {
+		if !slices.ContainsFunc(j.Former, func(raw []byte) bool { return posting.SumOf(raw) == former.Sum }) {
+			j.Former = append(j.Former, former.Raw)
+		}
+	}
+	if len(j.Former) == known && (j.Admitted || j.Pause > 0) {
 		return ruled.admission, nil
 	}
 	if record.Kind == posting.Profile {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -50,6 +52,8 @@ type Publisher struct {
 	// rounds bounds the shards that are being written at once.
 	rounds chan struct{}
 	slots  slots
+	// pace spreads out the writes of a post with many terms, which would all find the budget unspent.
+	pace *rate.Limiter
 
 	// mu guards what follows.
 	mu     sync.Mutex
@@ -65,6 +69,9 @@ type Publisher struct {
 func Start(cfg Config) *Publisher {
 	p := &Publisher{Config: cfg, rounds: make(chan struct{}, maxRounds), jobs: map[string]*job{}, halted: map[posting.ID]int{}}
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
+	if p.pace = rate.NewLimiter(rate.Inf, paceBurst); cfg.Endpoint.Budget() > 0 {
+		p.pace.SetLimit(rate.Limit(cfg.Endpoint.Budget()) / 8 * (1 - reserve))
+	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.Wake()
 	return p

@@ -68,7 +68,11 @@ func (r *Replica) rule(ctx context.Context, record *posting.Record, admit *wire.
 	case held != nil && held.Supersedes(record):
 		return wire.Ruling{Verdict: wire.Superseded, Other: held.Raw}, nil
 	case admit.Claim != nil && record.Kind != posting.Tombstone:
-		return r.ruleOnClaim(ctx, record, admit, role)
+		ruling, err := r.ruleOnClaim(ctx, record, admit, role)
+		if ruling.Signature != nil && held != nil && held.Name != record.Name {
+			ruling.Other = held.Raw // a rename must reach the old name's shards before it counts as saved
+		}
+		return ruling, err
 	case role.Partial || !sure:
 		return wire.Ruling{Verdict: wire.Doubtful}, nil
 	}

@@ -226,9 +226,12 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 			}
 		default:
 			report := lease.Report{From: id, Asked: p.asked, History: history}
-			h.all = append(h.all, report)
-			if p.lacking.overlaps(s.span) || p.comparing.overlaps(s.span) {
-				h.copying = h.copying || p.failures < maxCopyFailures
+			uncopied := p.lacking.overlaps(s.span) || p.comparing.overlaps(s.span)
+			if uncopied && p.failures >= maxCopyFailures {
+				continue // one that keeps its data from us is as good as silent
+			}
+			if h.all = append(h.all, report); uncopied {
+				h.copying = true
 			} else if !l.offeredBy(id, s.span) {
 				h.copied = append(h.copied, report)
 			}

@@ -24,8 +24,8 @@ import (
 const (
 	// relayedAbove is the rate of one query, in searches a second, that five replicas should not carry.
 	relayedAbove = 12
-	// searchesPerRelay keeps a relay's upload near 260 kbit/s: a search takes three full pages.
-	searchesPerRelay = 7.0 / 3
+	// searchesPerRelay keeps a relay's upload near 200 kbit/s: a search takes two full pages and four short ones.
+	searchesPerRelay = 1.75
 	// Tier 1 reads from the replicas, and each further tier from the one before it.
 	firstTierSize = 8
 	tierGrowth    = 6

@@ -25,24 +25,30 @@ const (
 	// recordBytes and refBytes size the padding that earns a page in one round trip.
 	recordBytes, refBytes = 270, 17
 	maxPadded             = 6800
-	// maxLoneHandovers is the most that are followed on the word of one page.
+	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words.
+	fewMatchesBytes = 2200
+	// maxLoneHandovers is the most that are followed on the word of less than a quorum.
 	maxLoneHandovers = 4
 	maxLimit         = 120
+	// secondFull comes from the second route, when relays are asked.
+	secondFull = ring.Quorum
 	// maxRelaysAsked is how many are asked before any proves slow.
-	maxRelaysAsked = 7
+	maxRelaysAsked = 6
 )
 
 var errStale = errors.New("the page is too old")
 
 // gathered is the merged page of a quorum. Its records are in the pool.
 type gathered struct {
-	ok, doubtful bool
-	floor        posting.ID
-	handovers    []shard.Handover
-	marks        []wire.Mark
-	responders   []transport.ID
-	scanned      int
-	asOf         time.Time
+	// ok says that a quorum answered, usable that its page gets somewhere, and good that waiting for more would gain nothing.
+	ok, usable, good bool
+	doubtful         bool
+	floor            posting.ID
+	handovers        []shard.Handover
+	marks            []wire.Mark
+	responders       []transport.ID
+	scanned          int
+	asOf             time.Time
 }
 
 // gather reads one page of one shard from a quorum of its replicas or relays.
@@ -56,8 +62,9 @@ type gather struct {
 
 	round *quorum.Round[wire.Page]
 	// spare are relays that were recommended and not yet asked.
-	spare       []recommendation
-	relaysAsked int
+	spare           []recommendation
+	relaysAsked     int
+	askedForRecords time.Time
 }
 
 type recommendation struct {
@@ -90,19 +97,29 @@ func (g *gather) run(ctx context.Context) gathered {
 	if g.first && g.relays {
 		g.round.Divert = g.divert
 	}
-	var hedge, grace time.Time
+	var hedge, quorate time.Time
 	for g.round.Next() {
 		if got := g.beyondDoubt(); got.ok {
 			return got
 		}
-		got, good := g.merge(!grace.IsZero() && !time.Now().Before(grace) || !g.round.Waiting())
+		got, unresolved := g.merge()
+		if got.ok && quorate.IsZero() {
+			quorate = time.Now()
+		}
+		// A quorum whose pages fall short first waits for the others, then asks for the records
+		// that it has only references to, and at last makes do.
+		askAt, settleAt := quorate.Add(g.Endpoint.TypicalRTT()/2), quorate.Add(g.Endpoint.TypicalRTT()*5/2)
+		overdue := func(t time.Time) bool { return !time.Now().Before(t) || !g.round.Waiting() }
 		switch {
-		case got.ok && good:
+		case got.ok && got.good:
 			return got
-		case got.ok && grace.IsZero():
-			// A quorum has answered, but one of its pages falls short. The others may do better.
-			grace = time.Now().Add(2 * g.Endpoint.TypicalRTT())
-			g.round.WakeAt(grace)
+		case got.ok && !overdue(askAt) && !g.round.Busy:
+			g.round.WakeAt(askAt)
+		case got.ok && (g.askForRecords(unresolved) || !overdue(settleAt)):
+			g.round.WakeAt(settleAt)
+		case got.ok && got.usable:
+			return got
+		case got.ok:
 		case g.relaysAsked > 0 && hedge.IsZero():
 			hedge = time.Now().Add(g.Endpoint.TypicalRTT() * 3 / 2)
 			g.round.WakeAt(hedge)
@@ -121,18 +138,21 @@ func (g *gather) run(ctx context.Context) gathered {
 	return heard
 }
 
-// asker returns the request to replicas or to one tier of relays. Any three of the first five
-// asked include one that sends records. The others send references, which shows if it left any out.
+// asker returns the request to replicas or to one tier of relays. Two of the first asked send
+// records. The others send references, which show if those left any out.
 func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Reply[wire.Page]], tier uint8) quorum.Ask[wire.Page] {
 	return func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Page], error) {
 		method, read := method, g.read
 		read.Tier = tier
-		read.Brief = !to.Repeat && (to.Nth == 2 || to.Nth == 4 || to.Nth == 1 && g.relaying || tier > 0 && to.Nth > 4 && to.Nth < maxRelaysAsked)
+		read.Brief = !to.Repeat && to.Nth < maxRelaysAsked && to.Nth != 0 && to.Nth != secondFull
 		if read.Brief {
 			read.Have = nil
 			method.ReplyBytes = 200 + int(read.Limit)*refBytes
 		} else if g.padded {
 			method.ReplyBytes = min(200+int(read.Limit)*recordBytes, maxPadded)
+			if len(g.pool.matcher.Terms()) > 2 {
+				method.ReplyBytes = min(method.ReplyBytes, fewMatchesBytes)
+			}
 		}
 		reply, err := method.Call(ctx, g.Endpoint, to.Peer, wire.Request[wire.Read]{Named: to.Named, Body: read})
 		if err != nil || !reply.Serving {
@@ -214,15 +234,32 @@ type rankedPage struct {
 	floor posting.ID
 }
 
-// merge combines the answers so far. good says that waiting for more would gain nothing; when
-// patience has run out, any quorum that got somewhere is good.
-func (g *gather) merge(impatient bool) (got gathered, good bool) {
+// askForRecords asks up to two of the peers whose references are unresolved for their pages in full.
+func (g *gather) askForRecords(unresolved []transport.ID) bool {
+	if time.Since(g.askedForRecords) < g.Endpoint.TypicalRTT() && g.round.Waiting() {
+		return false
+	}
+	asked := 0
+	if !g.round.AgainOnce(func(a quorum.Answer[wire.Page]) bool {
+		wanted := asked < 2 && slices.Contains(unresolved, a.From)
+		if wanted {
+			asked++
+		}
+		return wanted
+	}) {
+		return false
+	}
+	g.askedForRecords = time.Now()
+	return true
+}
+
+// merge combines the answers so far, and lists the peers that refer to records that we lack.
+func (g *gather) merge() (got gathered, unresolved []transport.ID) {
 	answers, needs := g.round.Answers(), g.round.Needs()
 	if len(answers) < needs {
-		return got, false
+		return got, nil
 	}
 	var pages []rankedPage
-	var unresolved []transport.ID
 	for _, a := range answers {
 		floor, resolved := g.pool.floorOf(&a.Body, g.dueUpTo())
 		pages = append(pages, rankedPage{a, higher(floor, g.read.Low)})
@@ -253,16 +290,11 @@ func (g *gather) merge(impatient bool) (got gathered, good bool) {
 			return r.ID.Compare(g.read.High) <= 0 && g.read.Shard.Holds(r.ID.Order())
 		}) >= g.wanted
 	progress := got.floor.Compare(g.read.High) <= 0
-	if full && progress && lone == 0 && !got.doubtful {
-		return got, true
-	}
-	if g.round.AgainOnce(func(a quorum.Answer[wire.Page]) bool { return slices.Contains(unresolved, a.From) }) {
-		return got, false
-	}
-	return got, impatient && progress && lone <= maxLoneHandovers
+	got.usable, got.good = progress && lone <= maxLoneHandovers, full && progress && lone == 0 && !got.doubtful
+	return got, unresolved
 }
 
-// handoversOf returns the hand-overs to follow, and how many of those only one page shows. Nobody
+// handoversOf returns the hand-overs to follow, and how many of those no quorum shows. Nobody
 // relies on a hand-over before every replica with a lease has it, so one that a quorum lacks is left.
 func (g *gather) handoversOf(pages []rankedPage, floor posting.ID, needs int) (follow []shard.Handover, lone int) {
 	shown := map[shard.Handover]int{}
@@ -282,7 +314,7 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID, needs int) (f
 		})
 		if lacking < needs {
 			follow = append(follow, h)
-			if n == 1 && needs > 1 {
+			if n < needs {
 				lone++
 			}
 		}

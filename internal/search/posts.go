@@ -213,7 +213,7 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*c
 			break
 		}
 		errand := wire.EncodeNote(wire.Errand{Query: query(c), Terms: terms})
-		c.routes = r.Overlay.Route(ctx, c.Shard.Home, overlay.RouteOptions{Class: transport.Search, Note: errand, NoteBytes: adviceBytes})
+		c.routes = r.Overlay.Route(ctx, c.Shard.Home, overlay.RouteOptions{Class: transport.Search, Note: errand, NoteBytes: adviceBytes, Sparing: i > 0})
 		if !informed {
 			c.routes = peek(ctx, work, c.routes, func(first overlay.Route) { counts <- wire.DecodeNote[wire.Advice](first.Note).Counts })
 		}

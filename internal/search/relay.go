@@ -132,7 +132,7 @@ func (r *Reader) refresh(key relayKey, topic *relayed, old *relayPage) *relayPag
 	ctx, cancel := context.WithTimeout(r.ctx, deadline)
 	defer cancel()
 	start := time.Now()
-	s := &scan{Reader: r, home: key.home, pool: r.newPool(matcher, posting.ID{}, shard.Top()), want: int(key.limit), relaying: true}
+	s := &scan{Reader: r, home: key.home, pool: r.newPool(matcher, posting.ID{}, shard.Top()), want: int(key.limit)}
 	if old != nil {
 		for _, record := range old.matches {
 			s.pool.known[refOf(record)], s.have = record, append(s.have, refOf(record))

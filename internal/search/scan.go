@@ -40,8 +40,8 @@ type scan struct {
 	have []wire.Ref
 	// routes, if set, is a lookup of the home that is already under way.
 	routes <-chan overlay.Route
-	// relays lets the first page come from relays, and relaying says that we are one ourselves.
-	relays, relaying bool
+	// relays lets the first page come from relays.
+	relays bool
 	// responded and deep, if set, are called when the home has answered, and if many more shards must be read.
 	responded, deep func()
 }

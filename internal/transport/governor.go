@@ -118,6 +118,9 @@ func mayRefuse(now time.Duration, s *session) bool {
 	return true
 }
 
+// Budget returns the upload budget in bits a second, which is negative if there is none.
+func (e *Endpoint) Budget() int { return e.governor.bitsPerSecond }
+
 // Headroom returns the unspent part of the upload budget, from 0 to 1.
 func (e *Endpoint) Headroom() float64 {
 	e.mu.Lock()

@@ -49,7 +49,7 @@ type Verdict uint8
 const (
 	// Unknown: there is no claim, and no ground for a free admission.
 	Unknown Verdict = iota
-	// Signed: Signature is for the claimed slot.
+	// Signed: Signature is for the claimed slot. For a rename, Other is the profile that it replaces.
 	Signed
 	// SignedChecked: the same, and no fellow replica showed a rival claim.
 	SignedChecked
