@@ -17,14 +17,16 @@ import (
 
 // verdictOptions say how a history is judged and where the reports go.
 type verdictOptions struct {
-	strict, json bool
-	out          string
+	strict, json, trace bool
+	out                 string
 }
 
 func (o *verdictOptions) addFlags(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&o.strict, "strict", false, "also fail on a missed target")
 	cmd.Flags().BoolVar(&o.json, "json", false, "print the report as JSON")
+	cmd.Flags().BoolVar(&o.trace, "trace", false, "print the slowest searches and publishes before the report; trace.txt always has them")
 	cmd.Flags().StringVar(&o.out, "out", "", "write the history and the reports to `DIR` (default: a new temporary folder)")
+	cmd.MarkFlagsMutuallyExclusive("json", "trace")
 }
 
 // judge checks a run's histories, writes the reports, and returns errFailed if the run failed.
@@ -37,7 +39,9 @@ func (o *verdictOptions) judge(stdout io.Writer, histories []string) error {
 		return err
 	}
 	r := report.New(record)
-	for name, write := range map[string]func(io.Writer) error{"report.txt": r.WriteText, "report.json": r.WriteJSON, "report.html": r.WriteHTML} {
+	for name, write := range map[string]func(io.Writer) error{
+		"report.txt": r.WriteText, "report.json": r.WriteJSON, "report.html": r.WriteHTML, "trace.txt": r.WriteTrace,
+	} {
 		file, err := os.Create(filepath.Join(o.out, name))
 		if err != nil {
 			return err
@@ -49,8 +53,11 @@ func (o *verdictOptions) judge(stdout io.Writer, histories []string) error {
 	if o.json {
 		err = r.WriteJSON(stdout)
 	} else {
+		if o.trace {
+			err = r.WriteTrace(stdout)
+		}
 		fmt.Fprintf(stdout, "Plots: %s\n\n", filepath.Join(o.out, "report.html"))
-		err = r.WriteText(stdout)
+		err = errors.Join(err, r.WriteText(stdout))
 	}
 	if err == nil && !r.Passed(o.strict) {
 		return errFailed

@@ -67,9 +67,20 @@ func checkShape[T history.Post | history.Profile](c *checker, r request, a histo
 // claimsWhole reports whether an answer says that it lacks nothing: it is not
 // partial, or only because of shards that it calls covered.
 func claimsWhole[T history.Post | history.Profile](a history.Answer[T], limit int) bool {
-	uncovered := slices.ContainsFunc(a.Shards, func(s history.Shard) bool { return s.State == history.Missing && !s.Covered })
-	ranOut := len(a.Results) < limit && a.Next != ""
-	return !a.Partial || hasState(a.Shards, history.Missing) && !uncovered && !ranOut
+	return !a.Partial || causeOf(a, limit) == MissingCovered
+}
+
+// causeOf is empty for an answer that is not partial.
+func causeOf[T history.Post | history.Profile](a history.Answer[T], limit int) Cause {
+	switch {
+	case !a.Partial:
+		return ""
+	case slices.ContainsFunc(a.Shards, func(s history.Shard) bool { return s.State == history.Missing && !s.Covered }):
+		return MissingShard
+	case len(a.Results) < limit && a.Next != "", !hasState(a.Shards, history.Missing):
+		return RanOut
+	}
+	return MissingCovered
 }
 
 // lack records that an answer is without something that was due.

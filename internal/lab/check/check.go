@@ -58,16 +58,47 @@ type Outcome struct {
 
 	Failed  bool // there was no answer
 	Partial bool
-	Lacking bool // it lacks a due post or profile
-	Silent  bool // and claims to lack nothing
+	Cause   Cause // of its being partial
+	Lacking bool  // it lacks a due post or profile
+	Silent  bool  // and claims to lack nothing
+
+	// One of these is the request.
+	Search *history.Search
+	Lookup *history.Lookup
+}
+
+// Cause is why an answer is partial, as far as it shows.
+type Cause string
+
+// The causes, mildest first. An answer with several has the worst.
+const (
+	MissingCovered Cause = "missing and covered"
+	RanOut         Cause = "ran out of time"
+	MissingShard   Cause = "missing"
+)
+
+// Waits lists how long each of the saves took.
+func Waits(saves []Save) []time.Duration {
+	waits := make([]time.Duration, len(saves))
+	for i, s := range saves {
+		waits[i] = s.Wait
+	}
+	return waits
+}
+
+// Save is how long a publish took from being due until it was saved.
+type Save struct {
+	*history.Publish
+	Wait time.Duration
 }
 
 // Result is all that the checker found.
 type Result struct {
 	Answers []Outcome // of every peer that is not hostile
-	// Saves and Finds are the times from a publish being due until it was saved,
-	// and until a probe found it. HotAges are those of the hot tag's newest result.
-	Saves, Finds, HotAges []time.Duration
+	Saves   []Save
+	// Finds are the times from a publish being due until a probe found it.
+	// HotAges are the ages of the hot tag's newest result.
+	Finds, HotAges []time.Duration
 
 	Results, Signatures, Receipts, Refusals, Audits int // how many were checked
 

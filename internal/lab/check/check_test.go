@@ -103,7 +103,7 @@ func TestClasses(t *testing.T) {
 	if !slices.Equal(got, want) || result.Answers[2].Span != deepAfter+1 || len(result.Violations) > 0 {
 		t.Errorf("got %q, span %d and %v; want %q", got, result.Answers[2].Span, result.Violations, want)
 	}
-	if got := fmt.Sprint(result.Saves, result.Finds, result.HotAges); got != "[100ms] [201ms] [15.1s]" {
+	if got := fmt.Sprint(Waits(result.Saves), result.Finds, result.HotAges); got != "[100ms] [201ms] [15.1s]" {
 		t.Errorf("saves, finds and ages are %s", got)
 	}
 }
@@ -117,7 +117,7 @@ func TestPendingPostsAreTimedUnlessTheirPeerWentAway(t *testing.T) {
 	p, _ := s.pending("orphan")
 	s.Add(history.Poll{Op: history.Op{Own: history.Away}, Receipt: history.Receipt{ID: p.ID}})
 	want := []time.Duration{100 * time.Millisecond, 3201 * time.Millisecond, Never}
-	if got := Run(&s.Record).Saves; !slices.Equal(got, want) {
+	if got := Waits(Run(&s.Record).Saves); !slices.Equal(got, want) {
 		t.Errorf("saves took %v, want %v", got, want)
 	}
 }

@@ -33,6 +33,7 @@ func (c *checker) checkLookups(r *Result) {
 		}
 	})
 	for i := range lookups {
+		outcomes[i].Lookup = &lookups[i]
 		r.count(lookups[i].Op, outcomes[i], len(lookups[i].Answer.Results))
 	}
 }
@@ -59,6 +60,7 @@ func (l *lookupChecker) check(i int) Outcome {
 		return out
 	}
 	checkShape(l.checker, r, lookup.Answer, limit, nil)
+	out.Cause = causeOf(lookup.Answer, limit)
 	whole := claimsWhole(lookup.Answer, limit)
 
 	prefix, lacking := match.Username(lookup.Query), ""

@@ -39,6 +39,7 @@ func (c *checker) checkSearches(r *Result) {
 		}
 	})
 	for i := range searches {
+		outcomes[i].Search = &searches[i]
 		r.count(searches[i].Op, outcomes[i], len(searches[i].Answer.Results))
 	}
 	r.Finds, r.HotAges = s.finds(), s.hotAges(outcomes)
@@ -95,6 +96,7 @@ func (s *searchChecker) check(i int) Outcome {
 	if out.Failed {
 		return out
 	}
+	out.Cause = causeOf(search.Answer, limit)
 	whole := claimsWhole(search.Answer, limit)
 	checkShape(s.checker, r, search.Answer, limit, q.PlainTerms())
 	s.checkOrder(r, i)

@@ -15,7 +15,7 @@ const fewPeers = 20
 
 // checkWrites checks receipts, and that writes go through once faults are healed.
 func (c *checker) checkWrites(result *Result) {
-	for _, publish := range c.Publishes {
+	for i, publish := range c.Publishes {
 		r := request{Op: publish.Op, verb: "publish", object: publish.Text}
 		p := c.posts.find(publish.Receipt.ID)
 		c.checkReceipt(result, r, publish.Receipt)
@@ -24,7 +24,7 @@ func (c *checker) checkWrites(result *Result) {
 			saved = p.saved
 		}
 		if c.isTimed(publish) {
-			result.Saves = append(result.Saves, since(publish.Due, saved))
+			result.Saves = append(result.Saves, Save{&c.Publishes[i], since(publish.Due, saved)})
 		}
 		if refused := c.isRefused(publish); publish.Audit && publish.Own == history.Awake && saved == Never && !refused {
 			c.blame(r, StuckWrite, "it was never saved: state %q, error %q", publish.Receipt.State, publish.Err)

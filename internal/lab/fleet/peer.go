@@ -206,7 +206,7 @@ func (p *Peer) announce(status api.Status) {
 	p.fleet.mu.Lock()
 	defer p.fleet.mu.Unlock()
 	p.fleet.members = append(p.fleet.members, history.Member{
-		Peer: p.Index, Generation: p.generation, ID: status.Peer, ClientOnly: p.Link.NAT, Hostile: p.Behaviour,
+		Peer: p.Index, Generation: p.generation, ID: status.Peer, ClientOnly: p.Link.NAT, Delay: p.Link.Delay, Hostile: p.Behaviour,
 	})
 }
 

@@ -41,8 +41,9 @@ type Run struct {
 type Member struct {
 	Peer, Generation int
 	ID               string
-	ClientOnly       bool
-	Hostile          string // its kind of misbehaviour; empty if honest
+	ClientOnly       bool          // it is behind NAT
+	Delay            time.Duration // of its access link, one way
+	Hostile          string        // its kind of misbehaviour; empty if honest
 }
 
 // Fault is something done to the network.

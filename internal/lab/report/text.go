@@ -56,6 +56,9 @@ func (r *Report) figureTable() table {
 	figure("posts", "%d loaded, %d published", c.PastPosts, len(r.record.Publishes))
 	figure("timed searches", "%d: %d partial, %d failed; lacking a due post: %d flagged, %d silent",
 		a.Timed, a.Partial, a.Failed, a.Flagged, a.Silent)
+	if a.Partial > 0 {
+		figure("answers flagged partial", "%s", tally(a.Causes))
+	}
 	if len(r.Faults) > 0 {
 		figure("faults", "%s", tally(r.Faults))
 	}
@@ -109,18 +112,12 @@ func (r *Report) tables() []table {
 	}
 }
 
-// WriteText writes the report for a terminal. Its last line is the Summary.
-func (r *Report) WriteText(w io.Writer) error {
-	var b strings.Builder
-	b.WriteString(r.title() + "\n")
-	for _, note := range r.Notes {
-		b.WriteString("Note. " + note + "\n")
-	}
-	for _, t := range r.tables() {
+func writeTables(w io.Writer, tables []table) error {
+	for _, t := range tables {
 		if len(t.Rows) == 0 {
 			continue
 		}
-		columns := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+		columns := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 		fmt.Fprintf(columns, "\n%s\n", strings.TrimRight(strings.Join(t.Head, "\t"), "\t"))
 		for _, row := range t.Rows {
 			fmt.Fprintf(columns, "  %s\n", strings.Join(row.Cells, "\t"))
@@ -128,6 +125,19 @@ func (r *Report) WriteText(w io.Writer) error {
 		if err := columns.Flush(); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// WriteText writes the report for a terminal. Its last line is the Summary.
+func (r *Report) WriteText(w io.Writer) error {
+	var b strings.Builder
+	b.WriteString(r.title() + "\n")
+	for _, note := range r.Notes {
+		b.WriteString("Note. " + note + "\n")
+	}
+	if err := writeTables(&b, r.tables()); err != nil {
+		return err
 	}
 	for _, v := range r.Excused {
 		fmt.Fprintf(&b, "\nWithin the allowance for hostile peers, %s\n", v)

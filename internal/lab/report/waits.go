@@ -24,6 +24,8 @@ type Answers struct {
 	Timed   int `json:"timed"`
 	Failed  int `json:"failed"`
 	Partial int `json:"partial"`
+	// Causes divides up the partial ones.
+	Causes map[check.Cause]int `json:"partial_by_cause"`
 	// Of those that lack a due post, the ones that say so and the ones that do not.
 	Flagged int `json:"lacking_flagged"`
 	Silent  int `json:"lacking_silent"`
@@ -32,7 +34,7 @@ type Answers struct {
 }
 
 func countAnswers(outcomes []check.Outcome) Answers {
-	var a Answers
+	a := Answers{Causes: map[check.Cause]int{}}
 	for _, out := range outcomes {
 		a.add(out)
 	}
@@ -49,6 +51,7 @@ func (a *Answers) add(out check.Outcome) {
 	a.Timed++
 	if out.Partial {
 		a.Partial++
+		a.Causes[out.Cause]++
 	}
 	switch {
 	case out.Failed:
@@ -91,7 +94,7 @@ func (r *Report) measureWaits() {
 			return out.Early && (out.Class == check.HotTag || out.Class == check.HotPlusWord)
 		}))
 	r.Waits = measured(waits...)
-	r.Writes = measured(spreadOf(untilSaved, r.result.Saves), spreadOf(untilFound, r.result.Finds), spreadOf(hotAge, r.result.HotAges))
+	r.Writes = measured(spreadOf(untilSaved, check.Waits(r.result.Saves)), spreadOf(untilFound, r.result.Finds), spreadOf(hotAge, r.result.HotAges))
 }
 
 func measured(spreads ...Spread) []Spread {
