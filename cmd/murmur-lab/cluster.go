@@ -44,8 +44,8 @@ func (o *clusterOptions) checkCluster(s *scenario.Settings) error {
 	switch {
 	case len(o.hosts) == 0:
 		return nil
-	case s.Mode != scenario.Packed || s.InMemory():
-		return errors.New("a run on several machines needs the packed mode with disks=files")
+	case s.Mode != scenario.Packed:
+		return errors.New("a run on several machines needs the packed mode")
 	case s.Peers < len(o.hosts):
 		return errors.New("a run on several machines needs --peers, at least one for each")
 	case o.index < 0 || o.index >= len(o.hosts):
@@ -103,14 +103,17 @@ func resolve(ctx context.Context, host string) (netip.AddrPort, error) {
 
 // createHistory opens the file for a run's record. On several machines each
 // start gets a file of its own, and every write is synced, so that the record
-// outlives a loss of power.
-func (o *clusterOptions) createHistory(out string, epoch time.Time) (*os.File, error) {
+// outlives a loss of power. Simulated disks do not, so with them there is no second start.
+func (o *clusterOptions) createHistory(out string, config *run.Config) (*os.File, error) {
 	if len(o.hosts) == 0 {
 		return os.Create(filepath.Join(out, "run"+historyExtension))
 	}
 	for start := 1; ; start++ {
-		name := fmt.Sprintf("%d-machine%d-start%d%s", epoch.Unix(), o.index, start, historyExtension)
+		name := fmt.Sprintf("%d-machine%d-start%d%s", config.Epoch.Unix(), o.index, start, historyExtension)
 		file, err := os.OpenFile(filepath.Join(out, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_SYNC, 0o644)
+		if errors.Is(err, fs.ErrExist) && config.Settings.InMemory() {
+			return nil, errors.New("this machine has been in the run before, and its peers' simulated disks are gone: choose a new --epoch")
+		}
 		if errors.Is(err, fs.ErrExist) {
 			continue
 		}

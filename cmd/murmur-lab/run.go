@@ -194,7 +194,7 @@ func (o *runOptions) makeFolders(config *run.Config) (err error) {
 
 // perform does the run, and returns the path of its history.
 func (o *runOptions) perform(ctx context.Context, config run.Config, progress io.Writer) (path string, err error) {
-	history, err := o.createHistory(o.out, config.Epoch)
+	history, err := o.createHistory(o.out, &config)
 	if err != nil {
 		return "", err
 	}

@@ -98,9 +98,11 @@ func (f *Fleet) Addr(i int) netip.AddrPort {
 }
 
 // Select returns the peers that keep accepts.
-func (f *Fleet) Select(keep func(*Peer) bool) []*Peer {
+func (f *Fleet) Select(keep func(*Peer) bool) []*Peer { return selectFrom(f.Peers, keep) }
+
+func selectFrom(peers []*Peer, keep func(*Peer) bool) []*Peer {
 	var kept []*Peer
-	for _, p := range f.Peers {
+	for _, p := range peers {
 		if keep(p) {
 			kept = append(kept, p)
 		}
@@ -109,14 +111,17 @@ func (f *Fleet) Select(keep func(*Peer) bool) []*Peer {
 }
 
 // Pick chooses evenly among the peers that keep accepts. It is nil if there is none.
-func (f *Fleet) Pick(pick uint64, keep func(*Peer) bool) *Peer {
+func (f *Fleet) Pick(pick uint64, keep func(*Peer) bool) *Peer { return f.pick(pick, keep, f.Peers) }
+
+// pick guesses among all peers, and failing that chooses among the fallback.
+func (f *Fleet) pick(pick uint64, keep func(*Peer) bool, fallback []*Peer) *Peer {
 	rng := rand.NewPCG(pick, 0)
 	for range 16 { // guessing nearly always spares the scan
 		if p := f.Peers[rng.Uint64()%uint64(len(f.Peers))]; keep(p) {
 			return p
 		}
 	}
-	if kept := f.Select(keep); len(kept) > 0 {
+	if kept := selectFrom(fallback, keep); len(kept) > 0 {
 		return kept[pick%uint64(len(kept))]
 	}
 	return nil
@@ -153,15 +158,19 @@ func (f *Fleet) TakeMembers() []history.Member {
 
 // seeds gives a newcomer a few addresses to join by, as a friend's link would.
 func (f *Fleet) seeds(rng *rand.Rand, self *Peer) []netip.AddrPort {
+	// When all join at once few are usable, and each newcomer must not scan them all.
+	oldest := f.Peers[:min(len(f.Peers), 256)]
 	var seeds []netip.AddrPort
 	for range 3 {
-		friend := f.Pick(rng.Uint64(), func(p *Peer) bool { return p != self && !p.Link.NAT && p.Usable() })
+		friend := f.pick(rng.Uint64(), func(p *Peer) bool { return p != self && !p.Link.NAT && p.Usable() }, oldest)
 		if friend != nil && !slices.Contains(seeds, friend.Host.Addr()) {
 			seeds = append(seeds, friend.Host.Addr())
 		}
 	}
-	for i := 0; len(seeds) == 0; i++ {
-		if i != self.Index && !f.config.Plan.Peers[i].Link.NAT {
+	// With everyone down, the link is that of a peer that will be back.
+	gone := func(i int) bool { return i%f.Machines() == f.config.Machine && f.Peers[i/f.Machines()].Gone() }
+	for i := 0; len(seeds) == 0 && i < len(f.config.Plan.Peers); i++ {
+		if i != self.Index && !f.config.Plan.Peers[i].Link.NAT && !gone(i) {
 			seeds = append(seeds, f.Addr(i))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,149 +19,117 @@ import (
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-// The ring is cut into this many sectors by its top byte, so that cores can sort them apart.
-const sectors = 256
-
-func sectorOf(p ring.Position) int { return int(p >> 56) }
-
-// Index is every entry of every shard, in the order of their keys.
-type Index struct{ sectors [sectors][]entry }
-
-type entry struct {
-	key   shard.Key
-	value shard.Value
+// Past is the records of a network, by number. Its functions are called on all cores.
+type Past struct {
+	Count int
+	// Draft returns as much of a record as decides its shards: kind, author, text or
+	// folded name, and the order of its ID. It is called for every record.
+	Draft func(i int) (*posting.Record, error)
+	// Sign returns the whole record. It is called only for those that are wanted.
+	Sign func(i int) (*posting.Record, error)
 }
 
-// signed is a record with what all its entries have in common.
-type signed struct {
-	record *posting.Record
+// Index is every entry of the wanted shards, in the order of their keys.
+type Index struct {
+	layout
+	items []item // in the order of their IDs, and numbered so in the layout
+}
+
+// item is a record or a hand-over, held once however many shards have it.
+type item struct {
+	id     posting.ID
 	atHome shard.Value
+	number uint32 // before the items were sorted
 }
 
-// mention says that a record belongs to the term with this home.
-type mention struct {
-	home ring.Position
-	*signed
-}
-
-// NewIndex lays out n records, which it asks for on all cores. It keeps only
-// the entries at positions that wanted accepts.
-func NewIndex(n int, record func(i int) (*posting.Record, error), wanted func(ring.Position) bool) (*Index, error) {
-	workers := runtime.GOMAXPROCS(0)
-	mentions := make([][sectors][]mention, workers)
-	err := Parallel(workers, func(worker int) error {
-		for i := worker; i < n; i += workers {
-			r, err := record(i)
-			if err != nil {
-				return err
-			}
-			s, terms := &signed{record: r}, shard.TermsOf(r)
-			home := shard.Entry{Shard: terms[0].Shard, Record: r}
-			if r.Kind == posting.Post {
-				home.Terms = terms
-			}
-			_, s.atHome = home.Encode()
-			for _, term := range terms {
-				list := &mentions[worker][sectorOf(term.Shard.Home)]
-				*list = append(*list, mention{term.Shard.Home, s})
-			}
-		}
-		return nil
-	})
-	if err != nil {
+// NewIndex lays out the past, and keeps the entries at positions that wanted accepts.
+func NewIndex(past Past, wanted func(ring.Position) bool) (*Index, error) {
+	x := &Index{}
+	if err := x.layOut(past, wanted); err != nil {
 		return nil, err
 	}
-
-	// A range that is handed over lands anywhere on the ring, hence a second sort.
-	var laidOut [sectors]Index
-	_ = Parallel(sectors, func(sector int) error {
-		var all []mention
-		for worker := range mentions {
-			all = append(all, mentions[worker][sector]...)
-			mentions[worker][sector] = nil
-		}
-		laidOut[sector].addTerms(all, wanted)
-		return nil
-	})
-	index := &Index{}
-	return index, Parallel(sectors, func(sector int) error {
-		all := &index.sectors[sector]
-		for from := range laidOut {
-			*all = append(*all, laidOut[from].sectors[sector]...)
-			laidOut[from].sectors[sector] = nil
-		}
-		slices.SortFunc(*all, func(a, b entry) int { return bytes.Compare(a.key[:], b.key[:]) })
-		*all = slices.CompactFunc(*all, func(a, b entry) bool { return a.key == b.key })
-		return nil
-	})
-}
-
-func (x *Index) addTerms(mentions []mention, wanted func(ring.Position) bool) {
-	slices.SortFunc(mentions, func(a, b mention) int {
-		if a.home != b.home {
-			return cmp.Compare(a.home, b.home)
-		}
-		return a.record.ID.Compare(b.record.ID)
-	})
-	var ids []posting.ID
-	for len(mentions) > 0 {
-		ids = ids[:0]
-		for len(ids) < len(mentions) && mentions[len(ids)].home == mentions[0].home {
-			ids = append(ids, mentions[len(ids)].record.ID)
-		}
-		for _, part := range shard.Layout(shard.Shard{Home: mentions[0].home}, ids) {
-			if wanted(part.Shard.Position()) {
-				x.addPart(part, mentions[part.First:part.End])
+	places := make([]uint32, past.Count+len(x.handovers))
+	for _, sector := range x.sectors {
+		for _, e := range sector {
+			if places[e.item] == 0 {
+				places[e.item], x.items = 1, append(x.items, item{number: e.item})
 			}
 		}
-		mentions = mentions[len(ids):]
 	}
-}
-
-func (x *Index) addPart(part shard.Part, mentions []mention) {
-	position := part.Shard.Position()
-	list := &x.sectors[sectorOf(position)]
-	for _, m := range mentions {
-		e := entry{shard.KeyAt(position, m.record.ID), m.atHome}
-		if !part.Shard.IsHome() {
-			e.key, e.value = (&shard.Entry{Shard: part.Shard, Record: m.record}).Encode()
+	if err := Parallel(len(x.items), func(i int) error { return x.fill(&x.items[i], past) }); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(x.items, func(a, b item) int { return a.id.Compare(b.id) })
+	for place, it := range x.items {
+		places[it.number] = uint32(place)
+	}
+	return x, Parallel(sectors, func(sector int) error {
+		entries := x.sectors[sector]
+		for i := range entries {
+			entries[i].item = places[entries[i].item]
 		}
-		*list = append(*list, e)
-	}
-	for _, handover := range part.Handovers {
-		key, value := (&shard.Entry{Shard: part.Shard, Handover: handover}).Encode()
-		*list = append(*list, entry{key, value})
-	}
+		slices.SortFunc(entries, func(a, b entry) int {
+			return cmp.Or(cmp.Compare(a.position(), b.position()), cmp.Compare(a.item, b.item))
+		})
+		x.sectors[sector] = slices.CompactFunc(entries, func(a, b entry) bool {
+			return a.position() == b.position() && x.items[a.item].id == x.items[b.item].id
+		})
+		return nil
+	})
 }
 
-// keyRange is the keys from one to another, both included.
-type keyRange struct{ first, last shard.Key }
+func (x *Index) fill(it *item, past Past) (err error) {
+	var e shard.Entry
+	if n := int(it.number); n >= past.Count {
+		e.Handover = x.handovers[n-past.Count]
+	} else if e.Record, err = past.Sign(n); err != nil {
+		return err
+	}
+	key, value := e.Encode()
+	_, it.id = shard.SplitKey(key[:])
+	it.atHome = value
+	return nil
+}
 
-// keyRanges returns the keys of an arc in rising order: in two pieces if it passes zero.
-func keyRanges(arc ring.Arc) []keyRange {
-	piece := func(from, to ring.Position) keyRange {
-		return keyRange{shard.KeyAt(from, posting.ID{}), shard.KeyAt(to, posting.ID(bytes.Repeat([]byte{0xff}, len(posting.ID{}))))}
+// encode returns an entry's key and value. Away from home, a value starts by naming
+// its shard. Putting that in front spares splitting the post into terms again.
+func (x *Index) encode(e entry) (shard.Key, shard.Value) {
+	it := &x.items[e.item]
+	key := shard.KeyAt(e.position(), it.id)
+	naming, away := x.namings[e.position()]
+	if !away {
+		return key, it.atHome
 	}
-	if arc.From+1 <= arc.To {
-		return []keyRange{piece(arc.From+1, arc.To)}
-	}
-	return []keyRange{piece(0, arc.To), piece(arc.From+1, ^ring.Position(0))}
+	value := slices.Concat(naming, it.atHome[1:])
+	value[0] |= it.atHome[0]
+	return key, value
 }
 
 // Entries yields the keys and values on an arc, in rising order of key.
 func (x *Index) Entries(arc ring.Arc) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		for _, keys := range keyRanges(arc) {
-			for _, sector := range x.sectors[keys.first[0] : int(keys.last[0])+1] {
-				i := sort.Search(len(sector), func(i int) bool { return bytes.Compare(sector[i].key[:], keys.first[:]) >= 0 })
-				for ; i < len(sector) && bytes.Compare(sector[i].key[:], keys.last[:]) <= 0; i++ {
-					if !yield(sector[i].key[:], sector[i].value) {
+		for _, s := range stretches(arc) {
+			for _, sector := range x.sectors[sectorOf(s.first) : sectorOf(s.last)+1] {
+				i := sort.Search(len(sector), func(i int) bool { return sector[i].position() >= s.first })
+				for ; i < len(sector) && sector[i].position() <= s.last; i++ {
+					if key, value := x.encode(sector[i]); !yield(key[:], value) {
 						return
 					}
 				}
 			}
 		}
 	}
+}
+
+// stretch is the positions from one to another, both included.
+type stretch struct{ first, last ring.Position }
+
+// stretches returns an arc in rising order: in two pieces if it passes zero.
+func stretches(arc ring.Arc) []stretch {
+	if arc.From+1 <= arc.To {
+		return []stretch{{arc.From + 1, arc.To}}
+	}
+	return []stretch{{0, arc.To}, {arc.From + 1, ^ring.Position(0)}}
 }
 
 // Fill puts an arc's entries on a simulated disk. If shared is not nil it must
@@ -171,20 +140,30 @@ func (x *Index) Fill(disk *store.Disk, arc ring.Arc, shared *store.Run) (err err
 			return err
 		}
 	}
-	for _, keys := range keyRanges(arc) {
-		if err := disk.Share(store.Postings, shared, keys.first[:], keys.last[:]); err != nil {
+	top := posting.ID(bytes.Repeat([]byte{0xff}, len(posting.ID{})))
+	for _, s := range stretches(arc) {
+		first, last := shard.KeyAt(s.first, posting.ID{}), shard.KeyAt(s.last, top)
+		if err := disk.Share(store.Postings, shared, first[:], last[:]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// Parallel calls f for 0 to n-1 on all cores, and returns the first error.
+// Parallel calls f for 0 to n-1 on all cores, and stops at the first error.
 func Parallel(n int, f func(i int) error) error {
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i := range n {
-		group.Go(func() error { return f(i) })
+	var taken atomic.Int64
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() error {
+			for i := taken.Add(1); i <= int64(n); i = taken.Add(1) {
+				if err := f(int(i - 1)); err != nil {
+					taken.Store(int64(n))
+					return err
+				}
+			}
+			return nil
+		})
 	}
 	return group.Wait()
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +34,11 @@ func keyFrom(n int) ed25519.PrivateKey {
 }
 
 func everywhere(ring.Position) bool { return true }
+
+func pastOf(records []*posting.Record) Past {
+	record := func(i int) (*posting.Record, error) { return records[i], nil }
+	return Past{Count: len(records), Draft: record, Sign: record}
+}
 
 // pastPosts makes n posts in order of time. All share a word.
 func pastPosts(signer posting.Signer, n int) []*posting.Record {
@@ -100,7 +106,7 @@ func TestPublishingGivesTheSameStores(t *testing.T) {
 		records = append(records, must(signer.Profile(version, "Ada_Lovelace", "", "notes")))
 		time.Sleep(10 * time.Minute)
 
-		index := must(NewIndex(len(records), func(i int) (*posting.Record, error) { return records[i], nil }, everywhere))
+		index := must(NewIndex(pastOf(records), everywhere))
 		for i, published := range stores {
 			arc, _ := net.Holds(i)
 			disk := store.NewDisk()
@@ -128,7 +134,7 @@ func TestAMachineKeepsJustWhatItsPeersHold(t *testing.T) {
 	net, records := must(NewNetwork(network.Rules{}, devices)), pastPosts(posting.Signer{Secret: keyFrom(-1)}, 2000)
 	flatten := func(wanted func(ring.Position) bool, arc ring.Arc) []byte {
 		var all bytes.Buffer
-		for key, value := range must(NewIndex(len(records), func(i int) (*posting.Record, error) { return records[i], nil }, wanted)).Entries(arc) {
+		for key, value := range must(NewIndex(pastOf(records), wanted)).Entries(arc) {
 			all.Write(key)
 			all.Write(value)
 		}
@@ -145,5 +151,18 @@ func TestAMachineKeepsJustWhatItsPeersHold(t *testing.T) {
 	}
 	if whole := len(flatten(everywhere, ring.Arc{})); total != holders*whole {
 		t.Errorf("the devices hold %d bytes, want %d copies of %d", total, holders, whole)
+	}
+}
+
+func TestOnlyWantedRecordsAreSigned(t *testing.T) {
+	records := pastPosts(posting.Signer{Secret: keyFrom(-1)}, 2000)
+	past, signed := pastOf(records), atomic.Int64{}
+	past.Sign = func(i int) (*posting.Record, error) {
+		signed.Add(1)
+		return records[i], nil
+	}
+	must(NewIndex(past, func(p ring.Position) bool { return p == shard.Word("天").Shard.Home }))
+	if want := int64(len(records) / 50); signed.Load() != want {
+		t.Errorf("%d records were signed, want the %d that hold the word", signed.Load(), want)
 	}
 }

@@ -80,10 +80,12 @@ func (s *sampler) sampleCopies(at time.Duration) {
 type lossWatch struct {
 	mu     sync.Mutex
 	losses []*loss
+	latest census // at most a second old
 }
 
 type loss struct {
 	history.Loss
+	place float64
 	short []float64 // a point in each range that has not been whole since
 }
 
@@ -92,26 +94,33 @@ func (w *lossWatch) watch(r *runner, p *fleet.Peer) {
 	if !r.seesRanges() {
 		return
 	}
-	c := takeCensus(r.fleet)
-	at := slices.Index(c.members, p)
+	place, placed := p.Place()
 	status, err := p.Status(r.ctx)
-	if at < 0 || err != nil {
+	if !placed || err != nil {
 		return
-	}
-	l := &loss{Loss: history.Loss{At: r.now(), Peer: p.Index, Bytes: status.StoreBytes}}
-	for back := range ring.Replicas {
-		l.short = append(l.short, c.middle(at-back))
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	at, found := slices.BinarySearch(w.latest.places, place)
+	if !found {
+		w.latest = takeCensus(r.fleet)
+		if at, found = slices.BinarySearch(w.latest.places, place); !found {
+			return // another fault has just taken it
+		}
+	}
+	l := &loss{Loss: history.Loss{At: r.now(), Peer: p.Index, Bytes: status.StoreBytes}, place: place}
+	for back := range ring.Replicas {
+		l.short = append(l.short, w.latest.middle(at-back))
+	}
 	w.losses = append(w.losses, l)
 }
 
 func (w *lossWatch) review(r *runner, c census) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.latest = c
 	w.losses = slices.DeleteFunc(w.losses, func(l *loss) bool {
-		if slices.ContainsFunc(c.members, func(p *fleet.Peer) bool { return p.Index == l.Peer }) {
+		if _, listed := slices.BinarySearch(c.places, l.place); listed {
 			return false // the census is from before it left
 		}
 		l.short = slices.DeleteFunc(l.short, func(point float64) bool { return c.copies(point) == ring.Replicas })

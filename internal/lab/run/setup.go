@@ -15,7 +15,6 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/preload"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/network"
-	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -32,11 +31,14 @@ const (
 // isResuming reports whether this machine was already part of the run, and then stopped.
 func (r *runner) isResuming() bool {
 	_, err := os.Stat(filepath.Join(r.Dir, startedFile))
-	return len(r.Hosts) > 0 && err == nil
+	return r.mayResume() && err == nil
 }
 
+// mayResume reports whether this machine's peers outlive it.
+func (r *runner) mayResume() bool { return len(r.Hosts) > 0 && !r.Settings.InMemory() }
+
 func (r *runner) markStarted() error {
-	if err := r.rec.Flush(); err != nil || len(r.Hosts) == 0 {
+	if err := r.rec.Flush(); err != nil || !r.mayResume() {
 		return err
 	}
 	if err := os.WriteFile(filepath.Join(r.Dir, startedFile), nil, 0o600); err != nil {
@@ -136,44 +138,6 @@ func (r *runner) firstNetwork() (*preload.Network, error) {
 		return nil, err
 	}
 	return preload.NewNetwork(rules, devices)
-}
-
-// signPast signs the past posts and the authors' profiles, and lays out those
-// that this machine's peers hold.
-func (r *runner) signPast(net *preload.Network) (*preload.Index, []history.Entry, error) {
-	first, end := r.preloaded()
-	posts, profiles := end-first, 0
-	if r.Settings.Data > 0 {
-		profiles = r.load.Authors()
-	}
-	r.Progress.enter("signing the past year", int64(posts+profiles))
-	machines, id := r.fleet.Machines(), net.Rules.ID()
-	past := make([]history.Entry, (posts+profiles+machines-1-r.Machine)/machines)
-	sign := func(i int) (record *posting.Record, err error) {
-		if r.Progress.advance(1); r.outside.Err() != nil {
-			return nil, ErrInterrupted
-		}
-		if i < posts {
-			post := r.load.Past(first + i)
-			record, err = posting.Signer{Network: id, Secret: r.authors.secret(post.Author)}.Post(post.Time, post.Text)
-		} else {
-			p := r.load.Author(i - posts).Profile
-			record, err = posting.Signer{Network: id, Secret: r.authors.secret(i - posts)}.Profile(1, p.Username, p.DisplayName, p.Bio)
-		}
-		if err == nil && i%machines == r.Machine {
-			past[i/machines] = pastEntry(record)
-		}
-		return record, err
-	}
-	index, err := preload.NewIndex(posts+profiles, sign, net.HeldBy(func(peer int) bool { return peer%machines == r.Machine }))
-	return index, past, err
-}
-
-func pastEntry(r *posting.Record) history.Entry {
-	if r.Kind == posting.Profile {
-		return history.PastProfile{Key: r.Author.String(), Username: r.Username, DisplayName: r.DisplayName, Bio: r.Text, Version: r.Version}
-	}
-	return history.PastPost{ID: r.ID.String(), Author: r.Author.String(), Time: r.ID.Time(), Text: r.Text}
 }
 
 // boot starts a run on one machine: it returns when all the first peers are
