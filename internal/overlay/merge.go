@@ -83,7 +83,10 @@ func (o *Overlay) merge(ctx context.Context) merged {
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.own.member && 2*m.lacking > m.informed && m.vouched() {
+	switch forgotten := o.own.member && 2*m.lacking > m.informed && m.vouched(); {
+	case forgotten && o.lease.split:
+		o.own.stale = true // only the other side has
+	case forgotten:
 		o.log.Info("the network has forgotten this peer, which will catch up")
 		o.dropOut()
 	}
@@ -133,7 +136,7 @@ func (o *Overlay) locate(ctx context.Context) []transport.Peer {
 	ctx, cancel := context.WithTimeout(ctx, 2*o.patience())
 	defer cancel()
 	o.mu.Lock()
-	pos, nobody := o.self.Pos, len(o.candidates(o.self.Pos)) == 0
+	pos, nobody := o.self.Pos, len(o.candidates(o.self.Pos, false)) == 0
 	o.mu.Unlock()
 	if nobody {
 		return nil

@@ -77,7 +77,7 @@ func (o *Overlay) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 	method := LookupMethod
 	method.Class, method.ReplyBytes = opts.Class, lookupReplyBytes+opts.NoteBytes
 	return &walk[Route]{
-		o: o, pos: pos, want: paths,
+		o: o, pos: pos, want: paths, hurried: opts.Class == transport.Search,
 		take: func(r Route) int { found(r); return paths },
 		ask: func(ctx context.Context, p transport.Peer) step[Route] {
 			rep, err := ask(ctx, o, method, p, Lookup{Pos: pos, Note: opts.Note}, hopTime)
@@ -158,7 +158,7 @@ func (o *Overlay) serveLookup(from transport.Peer, req Lookup) (rep LookupReply,
 func (o *Overlay) PeerNear(pos ring.Position) (transport.Peer, bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	peers := o.candidates(pos)
+	peers := o.candidates(pos, false)
 	if len(peers) == 0 {
 		return transport.Peer{}, false
 	}

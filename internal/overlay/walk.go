@@ -48,6 +48,8 @@ type walk[T any] struct {
 	want int
 	// optional is set if the caller already has an answer, so that none from here will do.
 	optional bool
+	// hurried prefers quick contacts. Only searches do, because everyone finds the same ones quick.
+	hurried bool
 	// from, if set, are the peers at which paths begin, instead of our contacts.
 	from []transport.Peer
 
@@ -74,7 +76,7 @@ func (w *walk[T]) run(ctx context.Context) {
 	for tries := 0; ; tries++ {
 		w.o.mu.Lock()
 		if w.starts = w.from; len(w.from) == 0 {
-			w.starts = w.o.candidates(w.pos)
+			w.starts = w.o.candidates(w.pos, w.hurried)
 		}
 		w.o.mu.Unlock()
 		w.cold, w.paths, w.asked = len(w.starts) < defaultPaths, nil, map[transport.ID]bool{w.o.id: true}
@@ -187,7 +189,7 @@ func (w *walk[T]) receive(ctx context.Context, r result[T]) {
 
 // candidates returns the peers from which to look for pos, best first: quick contacts that cover
 // it, then nearby ones that may know better, then those that have let us down.
-func (o *Overlay) candidates(pos ring.Position) []transport.Peer {
+func (o *Overlay) candidates(pos ring.Position, hurried bool) []transport.Peer {
 	type ranked struct {
 		peer transport.Peer
 		tier int
@@ -198,6 +200,9 @@ func (o *Overlay) candidates(pos ring.Position) []transport.Peer {
 	add := func(m Member, rtt time.Duration, state health) {
 		if m.ID == o.id || slices.ContainsFunc(list, func(r ranked) bool { return r.peer.ID == m.ID }) {
 			return
+		}
+		if !hurried {
+			rtt = 0
 		}
 		// The random factor spreads the load over contacts that are about as quick.
 		r := ranked{m.Peer, 2 * int(state), float64(rtt+time.Millisecond) * (1 + o.rng.Float64()/2)}

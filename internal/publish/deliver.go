@@ -21,7 +21,8 @@ const (
 	// maxRounds bounds the shards that a peer writes to at once.
 	maxRounds = 128
 	// reserve is the share of the upload budget that publishing leaves for searches.
-	reserve = 0.25
+	reserve    = 0.25
+	retryShare = 0.1
 	// writeOverhead is what a write to one replica takes besides the record, and paceBurst lets a usual post go at once.
 	writeOverhead, paceBurst = 560, 110_000
 	// maxEarlyLookups bounds the lookups that run while a record waits for its admission.
@@ -38,6 +39,7 @@ type delivery struct {
 	routes <-chan overlay.Route
 	// direct is set once a hint has failed, so that the home is asked itself.
 	direct   bool
+	tried    bool
 	saved    bool
 	replicas []transport.ID
 	acked    uint8
@@ -80,7 +82,7 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record) error {
 			continue
 		}
 		writes.Go(func() {
-			for pause := time.Duration(0); !d.saved && !refused.Load() && j.current(admission) && quorum.Sleep(j.ctx, pause); pause = min(max(2*pause, firstPause), time.Second) {
+			for pause := time.Duration(0); !d.saved && !refused.Load() && j.current(admission) && quorum.Sleep(j.ctx, pause); pause = min(max(2*pause, firstPause), maxPause) {
 				if !j.deliver(d, record, admission) {
 					refused.Store(true)
 				}
@@ -97,6 +99,11 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record) error {
 
 // deliver makes one try at a term, and reports false if its replicas will not take the admission.
 func (j *job) deliver(d *delivery, record *posting.Record, admission *wire.Admission) (admitted bool) {
+	cost := ring.Replicas * (len(record.Raw) + writeOverhead)
+	if d.tried && j.retryPace.WaitN(j.ctx, cost) != nil {
+		return true
+	}
+	d.tried = true
 	select {
 	case j.rounds <- struct{}{}:
 		defer func() { <-j.rounds }()
@@ -106,7 +113,7 @@ func (j *job) deliver(d *delivery, record *posting.Record, admission *wire.Admis
 	admitted = true
 	var follow func(write wire.Write, depth int) bool
 	follow = func(write wire.Write, depth int) (saved bool) {
-		if depth > maxRedirects || j.pace.WaitN(j.ctx, ring.Replicas*(len(write.Record)+writeOverhead)) != nil || !j.AwaitHeadroom(j.ctx, reserve) {
+		if depth > maxRedirects || j.pace.WaitN(j.ctx, cost) != nil || !j.AwaitHeadroom(j.ctx, reserve) {
 			return false
 		}
 		h := j.writeShard(d, write, record)
@@ -171,7 +178,7 @@ func (j *job) writeShard(d *delivery, write wire.Write, record *posting.Record) 
 		cancel()
 		return h
 	}
-	round.Divert = nil
+	round.Linger()
 	j.lingering.Go(func() {
 		defer cancel()
 		defer round.Close()

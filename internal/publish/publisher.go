@@ -53,7 +53,8 @@ type Publisher struct {
 	rounds chan struct{}
 	slots  slots
 	// pace spreads out the writes of a post with many terms, which would all find the budget unspent.
-	pace *rate.Limiter
+	// Second tries go slower still, or an overloaded network would be offered more the less it took.
+	pace, retryPace *rate.Limiter
 
 	// mu guards what follows.
 	mu     sync.Mutex
@@ -69,12 +70,18 @@ type Publisher struct {
 func Start(cfg Config) *Publisher {
 	p := &Publisher{Config: cfg, rounds: make(chan struct{}, maxRounds), jobs: map[string]*job{}, halted: map[posting.ID]int{}}
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
-	if p.pace = rate.NewLimiter(rate.Inf, paceBurst); cfg.Endpoint.Budget() > 0 {
-		p.pace.SetLimit(rate.Limit(cfg.Endpoint.Budget()) / 8 * (1 - reserve))
-	}
+	p.pace, p.retryPace = paceAt(cfg.Endpoint.Budget(), 1-reserve), paceAt(cfg.Endpoint.Budget(), retryShare)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.Wake()
 	return p
+}
+
+// paceAt returns a limiter of bytes to a share of a budget in bits a second.
+func paceAt(budget int, share float64) *rate.Limiter {
+	if budget < 0 {
+		return rate.NewLimiter(rate.Inf, paceBurst)
+	}
+	return rate.NewLimiter(rate.Limit(float64(budget)/8*share), paceBurst)
 }
 
 // Close stops writing. What is not yet saved stays in the outbox.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lease"
@@ -16,8 +17,10 @@ import (
 )
 
 const (
-	// firstRetry is the pause before asking again a peer that is busy or has no lease. It doubles.
+	// firstRetry is the pause before asking again a peer that has no lease. It doubles. A busy
+	// peer gets longer, or the retries would keep it busy.
 	firstRetry = 120 * time.Millisecond
+	busyRetry  = 500 * time.Millisecond
 	// standbysAfter is when a round also asks the standbys, in case its routes are out of date.
 	standbysAfter = 400 * time.Millisecond
 	// maxAsked bounds the peers that lying routes can make a round contact.
@@ -29,7 +32,7 @@ type Target struct {
 	transport.Peer
 	// Named is the set that it was found in.
 	Named lease.Name
-	// Nth counts the peers that were asked before it.
+	// Nth counts the replicas that were asked before it.
 	Nth int
 	// Repeat is set when the peer has already answered once.
 	Repeat bool
@@ -53,8 +56,6 @@ type Answer[T any] struct {
 type Round[T any] struct {
 	// Divert, if set, sees each route first. If it returns true, the route's replicas are not asked yet.
 	Divert func(overlay.Route) bool
-	// Busy is set once a peer has said that it is overloaded.
-	Busy bool
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -66,8 +67,13 @@ type Round[T any] struct {
 	standbys *time.Timer
 	alarm    <-chan time.Time
 
+	// final is set when no request is to be repeated any more.
+	final atomic.Bool
+
 	roster roster
-	asked  []*respondent[T]
+	// busy is set once a peer has said that it is overloaded, and diverted once a route was.
+	busy, diverted bool
+	asked          []*respondent[T]
 }
 
 type respondent[T any] struct {
@@ -103,6 +109,13 @@ func (r *Round[T]) Close() {
 	r.calls.Wait()
 }
 
+// Linger lets the requests that are out run on, but starts no more.
+func (r *Round[T]) Linger() {
+	r.final.Store(true)
+	r.standbys.Stop()
+	r.Divert, r.routes = nil, nil
+}
+
 // Next waits for something to happen, and reports false once the round's time is up.
 func (r *Round[T]) Next() bool {
 	select {
@@ -115,12 +128,17 @@ func (r *Round[T]) Next() bool {
 			break
 		}
 		r.roster.addRoute(route)
-		if r.Divert == nil || !r.Divert(route) {
+		if r.Divert != nil && r.Divert(route) {
+			r.diverted = true
+		} else {
 			r.askSet(fiveOf(route))
 		}
 	case e := <-r.events:
 		r.receive(e)
 	case <-r.standbys.C:
+		if len(r.roster.words) > 1 || r.busy || r.diverted {
+			break // the routes are not what is wrong
+		}
 		for _, route := range r.roster.routes {
 			r.askSet(route.Peers[:min(len(route.Peers), ring.Replicas+2)])
 		}
@@ -135,7 +153,7 @@ func (r *Round[T]) WakeAt(t time.Time) { r.alarm = time.After(time.Until(t)) }
 func (r *Round[T]) receive(e event[T]) {
 	from := e.from
 	from.waiting = !e.last
-	r.Busy = r.Busy || errors.Is(e.err, transport.ErrBusy)
+	r.busy = r.busy || errors.Is(e.err, transport.ErrBusy)
 	if e.err != nil {
 		return
 	}
@@ -166,11 +184,21 @@ func (r *Round[T]) askSet(set lease.Set) {
 	}
 }
 
-// AskRelay asks a relay that sponsor recommended.
-func (r *Round[T]) AskRelay(relay transport.Peer, sponsor transport.ID, ask Ask[T]) {
+// Undivert asks the replicas of all routes, past and to come.
+func (r *Round[T]) Undivert() {
+	r.Divert, r.diverted = nil, false
+	for _, route := range r.roster.routes {
+		r.askSet(fiveOf(route))
+	}
+}
+
+// AskRelay asks a relay that sponsor recommended, and reports false if it has been asked or has lied before.
+func (r *Round[T]) AskRelay(relay transport.Peer, sponsor transport.ID, ask Ask[T]) bool {
+	before := len(r.asked)
 	if !r.wasAsked(relay, true) && !r.client.Overlay.Distrusted(relay.ID) {
 		r.add(&respondent[T]{target: Target{Peer: relay}, sponsor: &sponsor, ask: ask})
 	}
+	return len(r.asked) > before
 }
 
 // Asked is the number of peers asked so far.
@@ -181,8 +209,8 @@ func (r *Round[T]) wasAsked(peer transport.Peer, asRelay bool) bool {
 }
 
 func (r *Round[T]) add(p *respondent[T]) {
-	if len(r.asked) < maxAsked {
-		p.target.Nth = len(r.asked)
+	if len(r.asked) < maxAsked && !r.final.Load() {
+		p.target.Nth = Count(r.asked, func(before *respondent[T]) bool { return before.sponsor == nil })
 		r.asked = append(r.asked, p)
 		r.call(p, 0)
 	}
@@ -216,12 +244,13 @@ func (r *Round[T]) call(p *respondent[T], pause time.Duration) {
 		target.Named = p.set.Name()
 	}
 	r.calls.Go(func() {
-		for Sleep(r.ctx, pause) {
+		for Sleep(r.ctx, pause) && (pause == 0 || !r.final.Load()) {
 			reply, err := p.ask(r.ctx, target)
 			if len(reply.Set) > 0 {
 				target.Named = reply.Set.Name()
 			}
-			last := reply.Serving || err != nil && !errors.Is(err, transport.ErrBusy)
+			// There are other relays, but no other replicas.
+			last := reply.Serving || p.sponsor != nil || err != nil && !errors.Is(err, transport.ErrBusy)
 			select {
 			case r.events <- event[T]{p, reply, err, last}:
 			case <-r.ctx.Done():
@@ -229,7 +258,9 @@ func (r *Round[T]) call(p *respondent[T], pause time.Duration) {
 			if last {
 				return
 			}
-			pause = max(2*pause, firstRetry)
+			if pause = max(2*pause, firstRetry); err != nil {
+				pause = max(pause, busyRetry)
+			}
 		}
 	})
 }

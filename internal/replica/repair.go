@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
@@ -22,7 +23,9 @@ const (
 	piecesPerGap = 4
 	// busyPatience is how long one request of a repair may be put off.
 	busyPatience = 20 * time.Second
-	callTimeout  = 4 * time.Second
+	// repairHeadroom is the share of our own budget that the requests of a repair leave alone.
+	repairHeadroom = 0.3
+	callTimeout    = 4 * time.Second
 	// One partner's copy keeps others from its piece for as long as entries come, up to piecePatience.
 	idlePatience  = 3 * time.Second
 	piecePatience = 30 * time.Second
@@ -34,7 +37,10 @@ const (
 	bulkAbove = 8
 )
 
-var errNoProgress = errors.New("a neighbour's reply gets no further")
+var (
+	errNoProgress = errors.New("a neighbour's reply gets no further")
+	errDiffers    = errors.New("a neighbour has entries that we lack")
+)
 
 // copyAsNeeded compares and copies whatever a partner's log does not account for. Each piece is
 // copied from one partner at a time, so that the others then find nothing left to send.
@@ -45,7 +51,12 @@ func (r *Replica) copyAsNeeded(ctx context.Context, p *partner) {
 			return
 		case <-p.work:
 		}
-		for blocked := time.Now(); ctx.Err() == nil; {
+		for blocked, pieces, survey := time.Now(), 0, 0; ctx.Err() == nil; {
+			// Mostly there is nothing to copy, or other partners have soon sent it all.
+			if pieces == survey {
+				r.strikeOffEqual(ctx, p)
+				survey = 2*survey + 2
+			}
 			piece, peer, left, ok := r.takePiece(p, time.Since(blocked))
 			if !left {
 				break
@@ -60,16 +71,53 @@ func (r *Replica) copyAsNeeded(ctx context.Context, p *partner) {
 				r.Log.Debug("copying from a neighbour failed", "peer", peer, "error", err)
 				break // its next report starts us again
 			}
-			blocked = time.Now()
+			blocked, pieces = time.Now(), pieces+1
 		}
 	}
 }
 
+// strikeOffEqual asks one question about each wide span that is to be copied from p, and leaves
+// those in which it has nothing for us. It reserves nothing, so all partners can be asked at once.
+func (r *Replica) strikeOffEqual(ctx context.Context, p *partner) {
+	width := r.pieceWidth()
+	r.mu.Lock()
+	peer, wide := p.peer, slices.DeleteFunc(slices.Clone(p.lacking), func(s span) bool { return onePiece(s, width) })
+	p.lacking, p.comparing = p.lacking.minus(wide...), wide
+	r.mu.Unlock()
+
+	differing := slices.DeleteFunc(slices.Clone(wide), func(s span) bool { return r.equalTo(ctx, peer, s) })
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p.lacking, p.comparing = p.lacking.plus(differing...), nil
+	if len(differing) < len(wide) {
+		p.failures = 0
+		signal(r.wake)
+	}
+}
+
+// equalTo reports whether one reply shows that a peer has nothing in a span that we lack.
+func (r *Replica) equalTo(ctx context.Context, peer transport.Peer, s span) bool {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	once := func(ctx context.Context, request reconcile.Request) (reconcile.Reply, error) {
+		defer cancel()
+		return wire.CompareMethod.Call(ctx, r.Endpoint, peer, request)
+	}
+	differs := func(reconcile.Gap) error { return errDiffers }
+	return r.index.Missing(ctx, shard.KeyAt(s.Lo, posting.ID{}), lastKeyAt(s.Hi), once, differs) == nil
+}
+
+func (r *Replica) pieceWidth() ring.Position {
+	return ring.Position(min(r.Overlay.View().Gap, 1) / piecesPerGap * math.MaxUint64)
+}
+
+func onePiece(s span, width ring.Position) bool { return width == 0 || s.Hi-s.Lo <= width+width/2 }
+
 // takePiece reserves a piece to copy from p. Spans where we are a replica, and so one of too few
 // copies, go before those where we stand by.
 func (r *Replica) takePiece(p *partner, blocked time.Duration) (piece span, peer transport.Peer, left, ok bool) {
-	width := ring.Position(min(r.Overlay.View().Gap, 1) / piecesPerGap * math.MaxUint64)
-	t := r.table.Load()
+	width, t := r.pieceWidth(), r.table.Load()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	free := p.lacking
@@ -90,7 +138,7 @@ func (r *Replica) takePiece(p *partner, blocked time.Duration) (piece span, peer
 	if !ok {
 		return piece, p.peer, len(p.lacking) > 0, false
 	}
-	if width > 0 && piece.Hi-piece.Lo > width+width/2 {
+	if !onePiece(piece, width) {
 		piece.Lo = piece.Hi - width
 	}
 	p.lacking, p.comparing, r.copying = p.lacking.minus(piece), spans{piece}, r.copying.plus(piece)
@@ -114,7 +162,7 @@ func (r *Replica) copyPiece(ctx context.Context, from transport.Peer, piece span
 	ctx, cancel := context.WithTimeout(ctx, pieceTimeout)
 	defer cancel()
 	compare := func(ctx context.Context, request reconcile.Request) (reconcile.Reply, error) {
-		return callPatiently(ctx, r.Endpoint, wire.CompareMethod, from, request)
+		return callPatiently(ctx, r.Client, wire.CompareMethod, from, request)
 	}
 	var keys []shard.Key
 	flush := func(atLeast int) error {
@@ -161,8 +209,11 @@ func (r *Replica) copyAll(ctx context.Context, from transport.Peer, first, last 
 // fetch asks for entries, and verifies and keeps what comes. Fewer than asked must be left over.
 func (r *Replica) fetch(ctx context.Context, from transport.Peer, class transport.Class, request wire.Fetch, asked int) (wire.Fetched, error) {
 	method := wire.FetchMethod
+	if len(request.Tags) > 0 {
+		method = wire.PullMethod
+	}
 	method.Class = class
-	fetched, err := callPatiently(ctx, r.Endpoint, method, from, request)
+	fetched, err := callPatiently(ctx, r.Client, method, from, request)
 	if err != nil {
 		return fetched, err
 	}
@@ -216,10 +267,13 @@ func (r *Replica) examine(stocked wire.Stocked, from transport.ID, t *table) (e 
 }
 
 // callPatiently repeats a call for as long as the other peer puts searches first.
-func callPatiently[Req, Rep any](ctx context.Context, e *transport.Endpoint, method transport.Method[Req, Rep], to transport.Peer, request Req) (Rep, error) {
+func callPatiently[Req, Rep any](ctx context.Context, c *quorum.Client, method transport.Method[Req, Rep], to transport.Peer, request Req) (Rep, error) {
 	for start, pause := time.Now(), 200*time.Millisecond; ; pause = min(2*pause, 2*time.Second) {
+		if method.Class == transport.Repair {
+			c.AwaitHeadroom(ctx, repairHeadroom)
+		}
 		call, cancel := context.WithTimeout(ctx, callTimeout)
-		answer, err := method.Call(call, e, to, request)
+		answer, err := method.Call(call, c.Endpoint, to, request)
 		cancel()
 		if !errors.Is(err, transport.ErrBusy) || time.Since(start) > busyPatience || !quorum.Sleep(ctx, pause) {
 			return answer, err

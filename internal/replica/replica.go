@@ -111,6 +111,9 @@ func Start(cfg Config) (*Replica, error) {
 	wire.WriteMethod.Handle(cfg.Endpoint, r.serveWrite)
 	wire.MoveMethod.Handle(cfg.Endpoint, r.serveMove)
 	wire.PollMethod.Handle(cfg.Endpoint, r.servePoll)
+	wire.PullMethod.Handle(cfg.Endpoint, func(ctx context.Context, from transport.Peer, f wire.Fetch) (wire.Fetched, error) {
+		return r.serveFetch(ctx, from, wire.Fetch{Tags: f.Tags})
+	})
 	wire.CompareMethod.Handle(cfg.Endpoint, r.serveCompare)
 	wire.FetchMethod.Handle(cfg.Endpoint, r.serveFetch)
 

@@ -17,7 +17,7 @@ import (
 
 // writeHeadroom makes a peer that is short of upload turn writes away before searches. A write
 // needs only three replicas, and the rest copy it more cheaply than they could check its admission.
-const writeHeadroom = 0.2
+const writeHeadroom = 0.12
 
 var errNoAdmission = errors.New("the record has no valid admission")
 

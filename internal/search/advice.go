@@ -24,8 +24,8 @@ import (
 const (
 	// relayedAbove is the rate of one query, in searches a second, that five replicas should not carry.
 	relayedAbove = 12
-	// searchesPerRelay keeps a relay's upload near 200 kbit/s: a search takes two full pages and four short ones.
-	searchesPerRelay = 1.75
+	// searchesPerRelay keeps a relay's upload for readers near 140 kbit/s: a search takes two full pages.
+	searchesPerRelay = 1.4
 	// Tier 1 reads from the replicas, and each further tier from the one before it.
 	firstTierSize = 8
 	tierGrowth    = 6
@@ -38,8 +38,10 @@ const (
 	relaysAdvised = 4
 	adviceBytes   = 40*relaysAdvised + 30
 
+	// liveAbove is the rate of new posts, as seen in their two lookups each, that fills a page before any is due.
+	liveAbove = 10
 	// hintedAbove is the rate of new posts at which a contact looks for a term's lanes.
-	hintedAbove = 25
+	hintedAbove = 20
 )
 
 // queryOf names a first page's request.
@@ -73,6 +75,7 @@ func (r *Reader) Advise(from transport.Peer, home ring.Position, note []byte) (r
 			var width int
 			advice.Tier, width = tierFor(searches)
 			advice.Relays = r.relaysFor(home, errand.Query, advice.Tier, width)
+			advice.Live = r.heat.peek(topic{home: home})*r.contactsPerLookup() >= liveAbove
 		}
 	}
 	if len(advice.Counts)+len(advice.Lanes)+len(advice.Relays) == 0 {
@@ -82,8 +85,10 @@ func (r *Reader) Advise(from transport.Peer, home ring.Position, note []byte) (r
 }
 
 // contactsPerLookup is how many lookups of a position are made for each that reaches this peer:
-// about half of a table's members are its contacts, and a lookup asks three.
-func (r *Reader) contactsPerLookup() float64 { return float64(len(r.Overlay.View().Members)) / 2 / 3 }
+// three quarters of a table's members can be its contacts, and a lookup asks three.
+func (r *Reader) contactsPerLookup() float64 {
+	return float64(len(r.Overlay.View().Members)) * 3 / 4 / 3
+}
 
 // tierSpan returns the number of relays in the tiers before one, and in it.
 func tierSpan(tier uint8) (before, size int) {

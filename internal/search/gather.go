@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
@@ -30,10 +32,8 @@ const (
 	// maxLoneHandovers is the most that are followed on the word of less than a quorum.
 	maxLoneHandovers = 4
 	maxLimit         = 120
-	// secondFull comes from the second route, when relays are asked.
-	secondFull = ring.Quorum
-	// maxRelaysAsked is how many are asked before any proves slow.
-	maxRelaysAsked = 6
+	// fullPages is the number of peers that are asked for records at first.
+	fullPages = 2
 )
 
 var errStale = errors.New("the page is too old")
@@ -59,18 +59,14 @@ type gather struct {
 	// wanted is the number of results that make the page a full one.
 	wanted int
 	padded bool
+	turn   int
 
 	round *quorum.Round[wire.Page]
-	// spare are relays that were recommended and not yet asked.
-	spare           []recommendation
-	relaysAsked     int
+	relayPlan
+	// refusals counts the times that a peer was too busy to send records, and refusers are those that sent references instead.
+	refusals        atomic.Int32
+	refusers        sync.Map
 	askedForRecords time.Time
-}
-
-type recommendation struct {
-	relay   transport.Peer
-	sponsor transport.ID
-	tier    uint8
 }
 
 func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather {
@@ -79,7 +75,7 @@ func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather 
 		wanted = (wanted + 1) / 2 // the few lanes share the page between them
 	}
 	return &gather{
-		scan: s, first: src.first, wanted: wanted, padded: width <= fewLanes,
+		scan: s, first: src.first, wanted: wanted, padded: width <= fewLanes, turn: s.Rand.IntN(ring.Replicas),
 		read: wire.Read{
 			Shard: src.shard, Filter: s.pool.matcher.Filter, Low: low, High: src.high,
 			Limit: uint8(wanted + s.slack), Proofs: s.proofs, Have: s.have[:min(len(s.have), 2*wanted)],
@@ -92,12 +88,12 @@ func (g *gather) run(ctx context.Context) gathered {
 	if !g.first || routes == nil {
 		routes = g.Overlay.Route(ctx, g.read.Shard.Position(), overlay.RouteOptions{Class: transport.Search})
 	}
-	g.round = quorum.Start(ctx, g.Client, routes, g.asker(wire.ReadMethod, 0))
+	g.round = quorum.Start(ctx, g.Client, routes, g.asker(wire.ReadMethod, 0, g.sendsRecords))
 	defer g.round.Close()
 	if g.first && g.relays {
 		g.round.Divert = g.divert
 	}
-	var hedge, quorate time.Time
+	var quorate time.Time
 	for g.round.Next() {
 		if got := g.beyondDoubt(); got.ok {
 			return got
@@ -111,24 +107,16 @@ func (g *gather) run(ctx context.Context) gathered {
 		askAt, settleAt := quorate.Add(g.Endpoint.TypicalRTT()/2), quorate.Add(g.Endpoint.TypicalRTT()*5/2)
 		overdue := func(t time.Time) bool { return !time.Now().Before(t) || !g.round.Waiting() }
 		switch {
-		case got.ok && got.good:
+		case !got.ok:
+			g.hedgeRelays()
+		case got.good:
 			return got
-		case got.ok && !overdue(askAt) && !g.round.Busy:
+		case !overdue(askAt) && g.refusals.Load() < fullPages:
 			g.round.WakeAt(askAt)
-		case got.ok && (g.askForRecords(unresolved) || !overdue(settleAt)):
-			g.round.WakeAt(settleAt)
-		case got.ok && got.usable:
+		case g.askForRecords(unresolved) || !overdue(settleAt):
+			g.round.WakeAt(time.Now().Add(g.Endpoint.TypicalRTT() / 2))
+		case got.usable:
 			return got
-		case got.ok:
-		case g.relaysAsked > 0 && hedge.IsZero():
-			hedge = time.Now().Add(g.Endpoint.TypicalRTT() * 3 / 2)
-			g.round.WakeAt(hedge)
-		case !hedge.IsZero() && !time.Now().Before(hedge):
-			g.askRelays(2)
-		case g.round.Busy && g.first && g.relays && g.relaysAsked == 0:
-			// Those who route by their own table get no advice, and hear of the heat from the replicas.
-			g.recommend(g.Endpoint.ID(), g.relaysFor(g.read.Shard.Home, queryOf(&g.read), 2, 0), 2)
-			g.askRelays(ring.Quorum)
 		}
 	}
 	var heard gathered
@@ -138,23 +126,36 @@ func (g *gather) run(ctx context.Context) gathered {
 	return heard
 }
 
-// asker returns the request to replicas or to one tier of relays. Two of the first asked send
-// records. The others send references, which show if those left any out.
-func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Reply[wire.Page]], tier uint8) quorum.Ask[wire.Page] {
-	return func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Page], error) {
+// sendsRecords reports whether a replica is one of those asked for records. The others send
+// references, which show if those left any out. Replicas are always asked in one order, so they take turns.
+func (g *gather) sendsRecords(to quorum.Target) bool {
+	return to.Nth >= ring.Replicas || (to.Nth+g.turn)%ring.Replicas < fullPages
+}
+
+// asker returns the request to replicas, or to one tier of relays.
+func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Reply[wire.Page]], tier uint8, full func(quorum.Target) bool) quorum.Ask[wire.Page] {
+	call := func(ctx context.Context, to quorum.Target, brief bool) (wire.Reply[wire.Page], error) {
 		method, read := method, g.read
-		read.Tier = tier
-		read.Brief = !to.Repeat && to.Nth < maxRelaysAsked && to.Nth != 0 && to.Nth != secondFull
-		if read.Brief {
-			read.Have = nil
-			method.ReplyBytes = 200 + int(read.Limit)*refBytes
+		if read.Tier, read.Brief = tier, brief; brief {
+			read.Have, method.ReplyBytes = nil, 200+int(read.Limit)*refBytes
 		} else if g.padded {
 			method.ReplyBytes = min(200+int(read.Limit)*recordBytes, maxPadded)
 			if len(g.pool.matcher.Terms()) > 2 {
 				method.ReplyBytes = min(method.ReplyBytes, fewMatchesBytes)
 			}
 		}
-		reply, err := method.Call(ctx, g.Endpoint, to.Peer, wire.Request[wire.Read]{Named: to.Named, Body: read})
+		return method.Call(ctx, g.Endpoint, to.Peer, wire.Request[wire.Read]{Named: to.Named, Body: read})
+	}
+	return func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Page], error) {
+		brief := !to.Repeat && !full(to)
+		reply, err := call(ctx, to, brief)
+		if errors.Is(err, transport.ErrBusy) && !brief {
+			// A peer that is short of upload can still count towards the quorum.
+			if g.refusals.Add(1); tier == 0 && !to.Repeat {
+				g.refusers.Store(to.ID, nil)
+				reply, err = call(ctx, to, true)
+			}
+		}
 		if err != nil || !reply.Serving {
 			return reply, err
 		}
@@ -168,39 +169,8 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 			}
 			return wire.Reply[wire.Page]{}, err
 		}
-		page.Handovers = slices.DeleteFunc(page.Handovers, func(h shard.Handover) bool { return tier > 0 || !read.Shard.Allows(h) })
+		page.Handovers = slices.DeleteFunc(page.Handovers, func(h shard.Handover) bool { return tier > 0 || !g.read.Shard.Allows(h) })
 		return reply, nil
-	}
-}
-
-// divert asks the relays that a route recommends instead of its replicas. A quorum of relays needs
-// more than one sponsor, so every route gets its share.
-func (g *gather) divert(route overlay.Route) bool {
-	advice := wire.DecodeNote[wire.Advice](route.Note)
-	if len(advice.Relays) == 0 || advice.Tier == 0 {
-		return g.relaysAsked >= ring.Replicas
-	}
-	g.recommend(route.From.ID, advice.Relays, advice.Tier)
-	if g.round.Asked() == g.relaysAsked {
-		g.askRelays(min(ring.Quorum, maxRelaysAsked-g.relaysAsked))
-	}
-	return true
-}
-
-func (g *gather) recommend(sponsor transport.ID, relays []transport.Peer, tier uint8) {
-	for _, relay := range relays[:min(len(relays), relaysAdvised)] {
-		g.spare = append(g.spare, recommendation{relay, sponsor, tier})
-	}
-}
-
-// askRelays asks up to n more relays, the latest recommended first.
-func (g *gather) askRelays(n int) {
-	for goal := g.round.Asked() + n; g.round.Asked() < goal && len(g.spare) > 0; {
-		next := g.spare[len(g.spare)-1]
-		g.spare = g.spare[:len(g.spare)-1]
-		before := g.round.Asked()
-		g.round.AskRelay(next.relay, next.sponsor, g.asker(wire.RelayMethod, next.tier))
-		g.relaysAsked += g.round.Asked() - before
 	}
 }
 
@@ -210,23 +180,6 @@ func (g *gather) dueUpTo() uint64 {
 		return math.MaxUint64 - 1
 	}
 	return posting.OrderAt(g.Verifier.Now().Add(-notYetDue))
-}
-
-// beyondDoubt accepts a relay's page that is filled by posts too new for anything among them to be
-// due. It proves itself, so the hottest searches wait for the fastest relay and not for a quorum.
-func (g *gather) beyondDoubt() gathered {
-	if g.relaysAsked == 0 {
-		return gathered{}
-	}
-	heard := g.round.Heard()
-	i := slices.IndexFunc(heard, func(a quorum.Answer[wire.Page]) bool { return a.Relay && len(a.Body.Records) > 0 })
-	newest := g.pool.results(posting.FirstAt(g.dueUpTo() + 1))
-	if i < 0 || len(newest) < g.want {
-		return gathered{}
-	}
-	floor := newest[g.want-1].ID
-	age := g.Verifier.Now().Sub(floor.Time()) + posting.ClockSlack + time.Second
-	return gathered{ok: true, floor: floor, responders: respondersOf(heard[i : i+1]), asOf: time.Now().Add(-age)}
 }
 
 type rankedPage struct {
@@ -239,9 +192,12 @@ func (g *gather) askForRecords(unresolved []transport.ID) bool {
 	if time.Since(g.askedForRecords) < g.Endpoint.TypicalRTT() && g.round.Waiting() {
 		return false
 	}
+	if willing := slices.DeleteFunc(slices.Clone(unresolved), g.refused); len(willing) > 0 && g.askedForRecords.IsZero() {
+		unresolved = willing
+	}
 	asked := 0
 	if !g.round.AgainOnce(func(a quorum.Answer[wire.Page]) bool {
-		wanted := asked < 2 && slices.Contains(unresolved, a.From)
+		wanted := asked < fullPages && slices.Contains(unresolved, a.From)
 		if wanted {
 			asked++
 		}
@@ -251,6 +207,11 @@ func (g *gather) askForRecords(unresolved []transport.ID) bool {
 	}
 	g.askedForRecords = time.Now()
 	return true
+}
+
+func (g *gather) refused(id transport.ID) bool {
+	_, refused := g.refusers.Load(id)
+	return refused
 }
 
 // merge combines the answers so far, and lists the peers that refer to records that we lack.

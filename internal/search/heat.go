@@ -58,6 +58,20 @@ func (h *heat) note(t topic, from transport.ID) float64 {
 		stale := max(len(s.at)-maxSightings+1, 0)
 		s.at, s.by = append(slices.Delete(s.at, 0, stale), now), append(slices.Delete(s.by, 0, stale), asker)
 	}
+	return s.rate(now)
+}
+
+// peek is note without a lookup.
+func (h *heat) peek(t topic) float64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if s, ok := h.topics.Peek(t); ok {
+		return s.rate(time.Since(h.epoch))
+	}
+	return 0
+}
+
+func (s *sightings) rate(now time.Duration) float64 {
 	if len(s.at) < minSightings {
 		return 0
 	}

@@ -19,7 +19,7 @@ import (
 
 const (
 	// A relay serves its page while it fetches the next, so a reader seldom waits for one.
-	refreshAfter = 700 * time.Millisecond
+	refreshAfter = 900 * time.Millisecond
 	servedFor    = 2500 * time.Millisecond
 	// parentsFor is how long a relay keeps to the relays that it reads from, unless they are slow.
 	parentsFor   = 10 * time.Second
@@ -132,8 +132,9 @@ func (r *Reader) refresh(key relayKey, topic *relayed, old *relayPage) *relayPag
 	ctx, cancel := context.WithTimeout(r.ctx, deadline)
 	defer cancel()
 	start := time.Now()
-	s := &scan{Reader: r, home: key.home, pool: r.newPool(matcher, posting.ID{}, shard.Top()), want: int(key.limit)}
+	s := &scan{Reader: r, home: key.home, pool: r.newPool(matcher, posting.ID{}, shard.Top()), want: int(key.limit), relaying: true}
 	if old != nil {
+		s.lone = len(old.matches) == s.want && old.fetched.Sub(old.floor.Time()) < notYetDue-time.Second && old.servable()
 		for _, record := range old.matches {
 			s.pool.known[refOf(record)], s.have = record, append(s.have, refOf(record))
 		}

@@ -42,6 +42,8 @@ type scan struct {
 	routes <-chan overlay.Route
 	// relays lets the first page come from relays.
 	relays bool
+	// relaying says that this is a relay's refresh, and lone that one parent's page will probably prove itself.
+	relaying, lone bool
 	// responded and deep, if set, are called when the home has answered, and if many more shards must be read.
 	responded, deep func()
 }

@@ -22,7 +22,7 @@ const (
 
 	maxRepairWait = time.Second
 	// smallReplyBytes is a reply so short that ErrBusy in its place would save little.
-	smallReplyBytes = 400
+	smallReplyBytes = 600
 	// senderShares is how many senders it takes to use up a scarce budget.
 	senderShares      = 8
 	refusalsPerSecond = 50

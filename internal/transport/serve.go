@@ -128,8 +128,8 @@ func (e *Endpoint) newExchange(key exchangeKey, s *session, f *frame, now time.D
 		return x
 	}
 	x.handler = e.handlers[f.code]
-	if f.class == Membership {
-		// Membership always goes, so the caller's word is not enough.
+	if f.class == Membership || x.handler.class == Membership {
+		// Membership always goes, so the method decides that and not the caller's word.
 		x.priority = x.handler.class
 	}
 	if !f.has(flagAgain) {

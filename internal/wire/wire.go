@@ -16,7 +16,9 @@ var (
 	WriteMethod = transport.Method[Request[Write], Reply[Written]]{Code: 19, Class: transport.Publish, OnwardTrips: 1}
 	MoveMethod  = transport.Method[Request[Move], Reply[Moved]]{Code: 20, Class: transport.Repair}
 
-	PollMethod    = transport.Method[Poll, Polled]{Code: 21, Class: transport.Membership, ReplyBytes: 400}
+	PollMethod = transport.Method[Poll, Polled]{Code: 21, Class: transport.Membership, ReplyBytes: 400}
+	// PullMethod fetches by tag. A lease depends on it, so it is served however short the upload.
+	PullMethod    = transport.Method[Fetch, Fetched]{Code: 24, Class: transport.Membership, ReplyBytes: 1000}
 	CompareMethod = transport.Method[reconcile.Request, reconcile.Reply]{Code: 22, Class: transport.Repair, ReplyBytes: 1000}
 	FetchMethod   = transport.Method[Fetch, Fetched]{Code: 23, Class: transport.Repair, ReplyBytes: 1000}
 )

@@ -249,7 +249,7 @@ func peddle(wares func(a *agent, arc ring.Arc) []wire.Stocked) []trick {
 		}
 		return fetched, err
 	}
-	return []trick{on(wire.PollMethod, announce), on(wire.FetchMethod, deliver)}
+	return []trick{on(wire.PollMethod, announce), on(wire.FetchMethod, deliver), on(wire.PullMethod, deliver)}
 }
 
 func stocked(e shard.Entry) wire.Stocked {

@@ -91,6 +91,7 @@ func falseSummaries() []trick {
 			return reconcile.Reply{Verdicts: make([]reconcile.Verdict, len(c.request.Probes))}, nil
 		}),
 		on(wire.FetchMethod, func(fetchCall) (wire.Fetched, error) { return wire.Fetched{}, nil }),
+		on(wire.PullMethod, func(fetchCall) (wire.Fetched, error) { return wire.Fetched{}, nil }),
 	}
 }
 
@@ -98,7 +99,7 @@ func falseSummaries() []trick {
 func keepSilent() (tricks []trick) {
 	for _, code := range []uint8{
 		overlay.LookupMethod.Code, overlay.VouchMethod.Code, wire.ReadMethod.Code, wire.RelayMethod.Code, wire.AdmitMethod.Code,
-		wire.WriteMethod.Code, wire.MoveMethod.Code, wire.CompareMethod.Code, wire.FetchMethod.Code,
+		wire.WriteMethod.Code, wire.MoveMethod.Code, wire.CompareMethod.Code, wire.FetchMethod.Code, wire.PullMethod.Code,
 	} {
 		tricks = append(tricks, on(transport.Method[any, any]{Code: code}, func(call[any, any]) (any, error) { return nil, transport.ErrSilent }))
 	}
