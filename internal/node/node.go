@@ -29,6 +29,7 @@ type Node struct {
 	cfg     Config
 	rules   network.Rules
 	started time.Time
+	isNew   bool // the peer was made in this run
 	clock   *clock.Clock
 
 	client    quorum.Client
@@ -74,7 +75,7 @@ func (n *Node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.rules, n.started = self.rules, time.Now()
+	n.rules, n.started, n.isNew = self.rules, time.Now(), isNew
 	if n.keyring, err = loadKeyring(cfg.Store, n.rules, cfg.Rand); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/replica"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -17,6 +18,8 @@ const (
 	// A peer that has joined can search and publish. It waits up to this long after its start to say so,
 	// in case it is about to store as well: in a new network the first posts need it as a replica.
 	storingPatience = 4500 * time.Millisecond
+	// formingPatience replaces that for a newcomer that may yet be one of a network's first replicas.
+	formingPatience = 30 * time.Second
 	noticeableSkew  = 2 * time.Second
 )
 
@@ -31,7 +34,11 @@ func (n *Node) Status(context.Context) (api.Status, error) {
 			role = api.Storing
 		}
 	}
-	if n.replica == nil || role == api.Storing || time.Since(n.started) > storingPatience {
+	patience := storingPatience
+	if n.isNew && !o.Unreachable() && o.Sizes().Network < ring.Replicas {
+		patience = formingPatience
+	}
+	if n.replica == nil || role == api.Storing || time.Since(n.started) > patience {
 		n.settled.Store(true)
 	}
 	status := api.Status{
@@ -65,7 +72,7 @@ func (n *Node) problems(role api.Role, health replica.Health) []api.Problem {
 	joined, standing, skew := o.Joined(), o.Standing(), n.clock.Skew()
 	report(!joined, "not_joined", "No other peer of the network has answered.",
 		"Check the connection, or restart with --join and the address of a running peer.")
-	report(joined && n.replica != nil && role == api.Client && time.Since(n.started) > storingPatience, "not_reachable",
+	report(joined && n.replica != nil && o.Unreachable(), "not_reachable",
 		"Other peers cannot reach this one, so it stores no shards. It can still search and publish.",
 		"Forward its UDP port and set --advertise, or run it with --client-only.")
 	report(role != api.Client && standing == overlay.CutOff, "cut_off", "Most of the network does not answer, so this peer serves nothing.",

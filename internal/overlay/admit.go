@@ -172,10 +172,13 @@ func (o *Overlay) admit(e *entry) {
 		o.log.Info("a peer with a lower key holds this subnet's place", "peer", e.Peer)
 		o.dropOut()
 	}
+	returned := o.table.gone[e.Peer.ID] != nil || slices.Contains(o.lease.frozen, e.member())
 	o.table.put(e)
 	o.tableChanged()
 	if o.isNear(e.pos) {
-		o.lease.unsettle(o.clock.Elapsed())
+		if returned {
+			o.lease.unsettle(o.clock.Elapsed())
+		}
 		o.nearChanged(e.fact(false))
 	}
 }

@@ -38,7 +38,7 @@ type census struct {
 	order   []transport.Peer // the sample, the bands' partners first
 	bands   []band           // for the first of order
 	asked   int
-	heard   map[transport.ID]bool
+	heard   map[transport.ID]Status
 	replies chan reply
 	void    bool // we were paused or offline, so it says nothing about the others
 }
@@ -54,7 +54,7 @@ func (o *Overlay) newCensus(bands []band, limit int) *census {
 	l := &o.lease
 	c := &census{
 		tally: tally{began: o.clock.Elapsed()}, baseline: o.baseline(), departed: len(l.departed),
-		counted: o.own.member, lead: doubtLead, pass: max(quickPass, o.patience()), heard: map[transport.ID]bool{},
+		counted: o.own.member, lead: doubtLead, pass: max(quickPass, o.patience()), heard: map[transport.ID]Status{},
 	}
 	if o.standing() == Whole {
 		c.lead, c.pass = usualLead+silentCost*max(0, len(o.suspects)-1), slowPass
@@ -119,7 +119,7 @@ func (o *Overlay) take(ctx context.Context, c *census) {
 	began, again := o.clock.Elapsed(), 0
 	sparse := c.asked < len(c.order)
 	for _, p := range c.order[:c.asked] {
-		if c.heard[p.ID] {
+		if c.hasHeard(p.ID) {
 			if again++; again > canaries {
 				continue
 			}
@@ -143,8 +143,8 @@ func (c *census) collect(ctx context.Context, d time.Duration) (replies int) {
 				continue
 			}
 			replies++
-			if !c.heard[r.from] {
-				c.heard[r.from] = true
+			if !c.hasHeard(r.from) {
+				c.heard[r.from] = r.status
 				c.add(r.status)
 			}
 		case <-timer.C:
@@ -154,6 +154,11 @@ func (c *census) collect(ctx context.Context, d time.Duration) (replies int) {
 		}
 	}
 	return -1
+}
+
+func (c *census) hasHeard(id transport.ID) bool {
+	_, ok := c.heard[id]
+	return ok
 }
 
 func (c *census) decided() bool {
@@ -174,7 +179,7 @@ func (c *census) finding() Standing {
 
 func (c *census) silent() (ids []transport.ID) {
 	for p := range slices.Values(c.order[:c.asked]) {
-		if !c.heard[p.ID] {
+		if !c.hasHeard(p.ID) {
 			ids = append(ids, p.ID)
 		}
 	}

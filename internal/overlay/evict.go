@@ -66,7 +66,8 @@ func (o *Overlay) inquire(e *entry) {
 
 		began, limit := o.clock.Elapsed(), max(probeTime, o.patience())
 		status, err := o.ping(o.ctx, e.Peer, limit)
-		if status.Member || err != nil && answered(err) {
+		present := status.Member || err != nil && answered(err)
+		if o.probed(e, present); present {
 			return
 		}
 		if !sleep(o.ctx, began+limit-o.clock.Elapsed()) {
@@ -81,6 +82,16 @@ func (o *Overlay) inquire(e *entry) {
 				o.accuse(e)
 			}
 		}
+	}
+}
+
+// probed notes the outcome of a probe, on which votes that we already hold may be waiting.
+func (o *Overlay) probed(e *entry, present bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if e.silent = !present; e.silent && len(e.votes) > 0 && o.table.at(e.pos) == e {
+		o.takeVotes(Fact{Record: e.Record})
+		o.settle()
 	}
 }
 
@@ -125,13 +136,12 @@ func (o *Overlay) takeVotes(f Fact) {
 			e.votes = append(e.votes, v)
 		}
 	}
-	others := len(o.table.live)
-	if o.table.find(r.Peer.ID, pos) != nil {
-		others--
-	}
-	if len(e.votes) >= o.table.votesNeeded(others) {
+	live := o.table.find(r.Peer.ID, pos)
+	// A healing split brings old votes against our whole side, so we must find a neighbour silent ourselves.
+	unconfirmed := o.lease.split && live != nil && !live.silent && o.isNear(pos)
+	if len(e.votes) >= o.table.votesNeeded(len(o.table.live)-btoi(live != nil)) && !unconfirmed {
 		o.evict(e)
-	} else if live := o.table.find(r.Peer.ID, pos); live != nil && len(e.votes) > 0 {
+	} else if live != nil && len(e.votes) > 0 {
 		o.suspect(live)
 	}
 }

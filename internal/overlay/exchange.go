@@ -213,11 +213,17 @@ func (o *Overlay) compare(p transport.Peer, f fetch, req Exchange, rep ExchangeR
 
 	var lacking []Fact
 	for _, fact := range rep.Facts {
-		if r := fact.Record; !fact.Evicted {
-			theirs[r.Peer.ID] = true
-			if o.buried(r) {
-				lacking = append(lacking, o.table.gone[r.Peer.ID].fact(true))
-			}
+		r := fact.Record
+		if fact.Evicted {
+			continue
+		}
+		theirs[r.Peer.ID] = true
+		switch {
+		case r.Peer.ID == o.id && !o.own.member && f.near:
+			// We answer its polls, so it would go on naming us in sets that we do not take part in.
+			lacking = append(lacking, o.resignation())
+		case o.buried(r) && (!o.lease.split || r.Peer.ID == p.ID): // the other side would not count our votes
+			lacking = append(lacking, o.table.gone[r.Peer.ID].fact(true))
 		}
 	}
 	for _, e := range slices.Collect(o.table.within(f.span.Arc)) {

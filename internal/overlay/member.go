@@ -130,7 +130,9 @@ func (o *Overlay) takeOwn(f Fact) {
 	if !f.Evicted || len(f.Votes) == 0 {
 		return
 	}
-	if now := o.clock.Elapsed(); o.lease.steady(now) {
+	// After a split every member has been evicted by the other side. If all of them dropped out,
+	// nobody would be left to catch up from.
+	if now := o.clock.Elapsed(); o.lease.steady(now) || o.lease.split {
 		o.log.Debug("refuting an eviction")
 		o.lease.unsettle(now)
 		o.renewRecord()
@@ -154,14 +156,24 @@ func (o *Overlay) dropOut() {
 	o.saveSoon()
 }
 
-// resign ends the membership and tells the neighbours, who would not notice by themselves.
+// Resign ends the membership until the next Announce, and tells the neighbours, who would not
+// notice by themselves.
+func (o *Overlay) Resign() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.resign()
+}
+
 func (o *Overlay) resign() {
 	if o.own.member {
-		vote := SignVote(o.network, o.cfg.Key, o.own.record)
-		o.push(Fact{Record: o.own.record, Votes: []Vote{vote}, Evicted: true}, o.table.around(o.self.Pos, pushRanks))
+		o.push(o.resignation(), o.table.around(o.self.Pos, pushRanks))
 		o.dropOut()
 	}
 	o.own.wanted = false
+}
+
+func (o *Overlay) resignation() Fact {
+	return Fact{Record: o.own.record, Votes: []Vote{SignVote(o.network, o.cfg.Key, o.own.record)}, Evicted: true}
 }
 
 // move gives this peer a new address, which is a leave and a join.

@@ -50,6 +50,13 @@ type reachability struct {
 	knocks, tests int // running for others
 }
 
+// Unreachable reports whether the last test found that strangers cannot reach this peer.
+func (o *Overlay) Unreachable() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.reach.verdict == unreachable
+}
+
 // keepReachable repeats the test, ever more rarely, until it succeeds.
 func (o *Overlay) keepReachable() {
 	for tries := 0; o.wakeReach.wait(o.ctx, backoff(time.Second, time.Hour, tries)); tries++ {
@@ -64,6 +71,9 @@ func (o *Overlay) keepReachable() {
 		}
 		if due && sleep(o.ctx, r.notBefore-o.clock.Elapsed()) {
 			o.testReach(o.ctx)
+		}
+		if r.verdict == untested && r.vague > 0 && r.vague < vagueTests {
+			tries = -1 // a new network is waiting for this peer
 		}
 		if r.verdict == reachable && !r.moved {
 			tries = 16 // nothing to do until woken

@@ -74,6 +74,8 @@ func (r *rounds) run(ctx context.Context) time.Duration {
 	}
 
 	r.mu.Lock()
+	r.log.Debug("ended a round", "standing", r.standing(), "member", r.own.member, "members", len(r.table.live),
+		"frozen", len(r.lease.frozen), "fresh", r.lease.fresh, "healing", r.lease.calmAt != 0)
 	if r.standing() == CutOff {
 		r.mu.Unlock()
 		r.failures++
@@ -189,6 +191,9 @@ func (r *rounds) check(ctx context.Context, merged bool) {
 	if c.void {
 		l.troubleAt = r.clock.Elapsed()
 	}
+	if found == Whole && l.missedSplit(c.tally) {
+		l.fresh, fresh, borrows = true, true, true
+	}
 	r.mu.Unlock()
 	if doubtful && !fresh && !overdue {
 		return
@@ -202,13 +207,13 @@ func (r *rounds) check(ctx context.Context, merged bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
-	case borrows && !c.void && r.borrow(c.tally), fresh:
-	case overdue && found != Whole && (!c.void || c.answers == 0 && r.others.visitedLately(r.clock.Elapsed())):
+	case borrows && !c.void && r.borrow(c.tally):
+	case overdue && (fresh || found != Whole) && (!c.void || c.answers == 0 && r.others.visitedLately(r.clock.Elapsed())):
 		r.giveUp(c)
-	case !c.void:
+	case !c.void && !fresh:
 		r.conclude(c, found)
 	case r.standing() == CutOff && l.frozen == nil && len(c.baseline) > 0:
-		// Being offline for a day must count too, or the last survivor could never start over.
+		// A day offline, or with nobody to borrow from, must count too, or the survivors could never start over.
 		l.frozen, l.frozenAt = c.baseline, r.clock.Elapsed()-outlive
 	}
 }
@@ -224,11 +229,12 @@ func (c *census) confirms(before Standing) bool {
 func (o *Overlay) giveUp(c *census) {
 	o.log.Warn("giving up on peers that have been silent for a day", "left", c.answers)
 	for _, m := range c.baseline {
-		if !c.heard[m.ID] && m.ID != o.id {
+		if !c.hasHeard(m.ID) && m.ID != o.id {
 			o.table.remove(m.ID, m.Pos)
 		}
 	}
 	o.lease.frozen, o.lease.departed, o.lease.split, o.lease.calmAt = nil, nil, false, 0
+	o.lease.fresh, o.lease.healedAt = false, o.clock.Elapsed()
 	o.unsaved.arc = true
 	o.tableChanged()
 	o.saveSoon()

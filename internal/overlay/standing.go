@@ -37,6 +37,12 @@ const (
 	leaseTime = 18 * time.Second
 	// settleTime is how long near views must be calm before a healed split counts as whole.
 	settleTime = 15 * time.Second
+	// healLimit bounds the wait for calm, which a hostile peer could otherwise prolong for ever.
+	healLimit = 10 * time.Minute
+	// lingerTime is how long after it last copied from the other side a peer stays Split.
+	lingerTime = 4 * time.Second
+	// healSpread is how much later than this peer most others may end the same split.
+	healSpread = time.Minute
 	// lostAfter is how long silent peers stay in a frozen baseline.
 	lostAfter = 24 * time.Hour
 	// outlive is the time after which no lease from before a failed check can be left.
@@ -81,6 +87,8 @@ type lease struct {
 	borrowed bool          // the standing is on other peers' word
 	split    bool          // found Split, and has not settled since
 	calmAt   time.Duration // when a healing split last changed the near view; 0 if not healing
+	healAt   time.Duration // when it began to heal
+	healedAt time.Duration // when the last split ended
 }
 
 // at returns the standing at a time, and for how long it holds.
@@ -108,10 +116,26 @@ func (l *lease) depart(m Member) {
 	}
 }
 
-func (l *lease) unsettle(now time.Duration) {
-	if l.calmAt != 0 {
-		l.calmAt = now
+func (l *lease) unsettle(now time.Duration) { l.prolong(now, settleTime) }
+
+// prolong keeps a healing split from ending within d.
+func (l *lease) prolong(now, d time.Duration) {
+	if l.calmAt != 0 && now-l.healAt < healLimit {
+		l.calmAt = max(l.calmAt, now+d-settleTime)
 	}
+}
+
+// missedSplit reports whether most peers know of a split that this one's baseline does not show.
+// The baseline is then one side's, as when the peer joined or woke just after the cut.
+func (l *lease) missedSplit(t tally) bool {
+	return !l.split && t.began-l.healedAt > healSpread && t.answers >= maxVotes && 2*t.count[Split] > t.answers
+}
+
+// StillMerging keeps a healing split from counting as whole, while its two sides' data differ.
+func (o *Overlay) StillMerging() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.lease.prolong(o.clock.Elapsed(), lingerTime)
 }
 
 // heal turns a finding into a standing: a split ends only after the views have settled.
@@ -121,10 +145,13 @@ func (l *lease) heal(found Standing, now time.Duration) Standing {
 		l.split, l.calmAt = l.split || found == Split, 0
 		return found
 	case l.split && l.calmAt == 0:
-		l.calmAt = now
+		l.calmAt, l.healAt = now, now
 	}
 	if l.split && now-l.calmAt < settleTime {
 		return Split
+	}
+	if l.split {
+		l.healedAt = now
 	}
 	l.split, l.calmAt, l.frozen, l.fresh = false, 0, nil, false
 	return Whole
@@ -188,6 +215,12 @@ func (o *Overlay) baseline() []Member {
 func (o *Overlay) conclude(c *census, found Standing) {
 	l, now := &o.lease, o.clock.Elapsed()
 	wasFrozen, wasSplit := l.frozen != nil, l.split
+	unmerged := func(m Member) bool {
+		return c.heard[m.ID].Member && o.table.find(m.ID, m.Pos) == nil && o.isNear(m.Pos)
+	}
+	if l.split && slices.ContainsFunc(c.baseline, unmerged) {
+		l.unsettle(now)
+	}
 	standing := l.heal(found, now)
 	if standing == Whole {
 		l.silent = c.silent()
@@ -215,14 +248,12 @@ func (o *Overlay) borrow(t tally) bool {
 	if found == CutOff || until <= now {
 		return false
 	}
+	l.departed = nil
 	if l.fresh {
 		// The peers that we were told of and cannot reach belong in the first baseline.
-		l.departed = nil
 		for _, c := range o.pending {
 			l.depart(c.member())
 		}
-	} else {
-		l.departed = nil
 	}
 	if l.frozen != nil || l.fresh {
 		o.unsaved.arc = true

@@ -65,6 +65,7 @@ type entry struct {
 	greeted  uint64        // the incarnation of ours that we last introduced to it
 	lackedBy uint64        // the ID prefix of the last partner, if that one lacked it
 	disowned bool          // two successive partners lacked it
+	silent   bool          // it has failed our latest probe
 }
 
 func (e *entry) member() Member { return Member{Peer: e.Peer, Pos: e.pos} }

@@ -29,13 +29,12 @@ type turn struct {
 // join announces a peer that has caught up, and reports whether it is still waiting for its turn.
 func (l *leasing) join(t *table, now time.Duration) bool {
 	first := slices.IndexFunc(t.stretches, func(s stretch) bool { return s.rank == 0 })
-	behind := slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.rank < ring.Replicas && !s.Fresh(now) })
 	member := l.Overlay.IsMember()
 	l.mu.Lock()
 	if member {
 		l.turn.asking, l.turn.granted = time.Time{}, false
 	}
-	if member || behind || first < 0 || l.diskFull.Load() {
+	if member || t.behind(now) || first < 0 {
 		l.turn.from = transport.ID{}
 		l.mu.Unlock()
 		return false
@@ -51,6 +50,20 @@ func (l *leasing) join(t *table, now time.Duration) bool {
 		l.hurry = min(l.hurry, 2*firstHurry)
 	}
 	return !due
+}
+
+// resignIfBehind gives up the place of a peer whose disk keeps it from serving, if another can take
+// it. The peer goes on trying to copy its window, and joins again once that works.
+func (l *leasing) resignIfBehind(t *table, now time.Duration) {
+	if t.behind(now) && len(l.view.Members) > ring.Replicas && l.Overlay.IsMember() {
+		l.Log.Warn("the disk takes no more writes, so this peer stops storing until it does")
+		l.Overlay.Resign()
+	}
+}
+
+// behind reports whether the peer lacks a lease somewhere that it is, or would be, a replica.
+func (t *table) behind(now time.Duration) bool {
+	return slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.rank < ring.Replicas && !s.Fresh(now) })
 }
 
 // giveTurn reports whether a newcomer may join just before us now.

@@ -19,6 +19,8 @@ const (
 	maxStepPause  = 25 * time.Millisecond
 	// ageing is the age at which a lease is in need.
 	ageing = beat + 1200*time.Millisecond
+	// restFor spaces the attempts on a stretch that has just been renewed, or has been stuck for a beat.
+	restFor = 500 * time.Millisecond
 )
 
 // leasing is the one goroutine that changes the table: it follows the view, renews leases from the
@@ -83,6 +85,7 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 		if err := next.save(l.Store); err != nil {
 			l.Log.Warn("cannot save the replica sets, so leases will lapse", "error", err)
 			l.near = nil
+			l.resignIfBehind(old, now)
 			return beat
 		}
 		l.founded = false
@@ -90,6 +93,12 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	l.table.Store(next)
 	l.adopt(adopt)
 
+	if l.diskFull.Load() {
+		l.resignIfBehind(next, now)
+	}
+	if standing == overlay.Split && l.merging() {
+		l.Overlay.StillMerging()
+	}
 	joining := l.join(next, now)
 	needy := quorum.Count(next.stretches, func(s stretch) bool { return inNeed(&s, now) })
 	if renamed || changed || needy != l.needy || now-l.chosen > beat/4 {
@@ -97,6 +106,18 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 		l.needy, l.chosen = needy, now
 	}
 	return l.hasten(next, renamed, joining && standing != overlay.CutOff, now)
+}
+
+// merging reports whether a partner that answers may still have data that we lack.
+func (l *leasing) merging() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, p := range l.partners {
+		if p.silent == 0 && p.failures < maxCopyFailures && len(p.lacking)+len(p.comparing) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // follow returns a copy of the table that fits the view, and whether the view's near part is new.
@@ -127,10 +148,11 @@ func (l *leasing) renew(t *table, now time.Duration) (next *table, adopt []*offe
 	wall := l.Clock.Now()
 	next = &table{make([]stretch, 0, len(t.stretches))}
 	for _, s := range t.stretches {
-		if !s.held() {
+		if !s.held() || s.resting(now) {
 			next.stretches = append(next.stretches, s)
 			continue
 		}
+		s.tried = now
 		for _, s := range l.cutToReports(s) {
 			adopt = append(adopt, l.renewStretch(&s, now, wall)...)
 			next.stretches = append(next.stretches, s)
@@ -139,6 +161,14 @@ func (l *leasing) renew(t *table, now time.Duration) (next *table, adopt []*offe
 	next.coalesce()
 	return next, adopt
 }
+
+// resting reports whether an attempt to renew would be wasted. After a cut there are hundreds of
+// sets to look through, and every reply to a poll would set that off.
+func (s *stretch) resting(now time.Duration) bool {
+	return s.Settled() && now-s.AsOf < restFor || s.longStuck() && now-s.tried < restFor
+}
+
+func (s *stretch) longStuck() bool { return !s.stuck.IsZero() && time.Since(s.stuck) > beat }
 
 // cutToReports splits a stretch wherever the history of a partner that names the same set changes.
 func (l *leasing) cutToReports(s stretch) []stretch {
@@ -190,7 +220,8 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 	case s.stuck.IsZero() || heard.dissenters >= ring.Quorum-1:
 		// Members who name another set may be serving under it, so they must not be given up.
 		s.stuck = time.Now()
-	case desperate && !heard.copying:
+	case desperate:
+		// Copies under way are not waited for: they would give no quorum either.
 		if state, ok := s.Reform(l.self, heard.copied, wall); ok {
 			if s.DoubtUntil == 0 && s.Named.Has(l.self) {
 				l.Log.Warn("most replicas of a range are lost; its answers are partial until they return", "from", s.Lo, "to", s.Hi)
@@ -198,7 +229,9 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 			s.State, s.stuck = state, time.Now()
 			signal(l.wake)
 		}
-		return l.overdueOffers(s.span)
+		if !heard.copying {
+			return l.overdueOffers(s.span)
+		}
 	}
 	return nil
 }
@@ -251,6 +284,9 @@ func (l *leasing) hasten(t *table, renamed, joining bool, now time.Duration) tim
 	for i := range t.stretches {
 		if s := &t.stretches[i]; inNeed(s, now) || joining && s.rank == 0 {
 			needy = needy.plus(s.span)
+			if s.tried < now && s.longStuck() {
+				pause = min(pause, restFor)
+			}
 		} else if s.held() {
 			pause = min(pause, s.AsOf+ageing-now)
 		}

@@ -37,6 +37,8 @@ type stretch struct {
 	left time.Time
 	// stuck is when renewals began to fail for want of peers.
 	stuck time.Time
+	// tried is when a renewal was last attempted.
+	tried time.Duration
 }
 
 func (s *stretch) held() bool { return s.rank < window }
@@ -81,7 +83,7 @@ func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration
 					s.left = time.Now()
 				}
 				if s.rank = rank; s.held() || time.Since(s.left) < witnessFor {
-					s.State, s.name = s.Rename(named, now), name
+					s.State, s.name, s.tried = s.Rename(named, now), name, 0
 					next.stretches, unknown = append(next.stretches, s), unknown.minus(s.span)
 				}
 			}
