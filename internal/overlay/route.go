@@ -42,7 +42,7 @@ type RouteOptions struct {
 // different path. The channel is closed when all paths are done or ctx ends, and need not be drained.
 func (o *Overlay) Route(ctx context.Context, pos ring.Position, opts RouteOptions) <-chan Route {
 	paths := min(cmp.Or(max(opts.Paths, 0), defaultPaths-btoi(opts.Sparing)), maxHops)
-	routes := make(chan Route, paths+1)
+	routes := make(chan Route, max(paths, defaultPaths)+1)
 	o.mu.Lock()
 	self := o.self.Peer
 	peers, local := o.holders(pos)
@@ -76,9 +76,19 @@ func (o *Overlay) lookUp(ctx context.Context, pos ring.Position) (peers []transp
 func (o *Overlay) lookup(pos ring.Position, opts RouteOptions, found func(Route), paths int) *walk[Route] {
 	method := LookupMethod
 	method.Class, method.ReplyBytes = opts.Class, lookupReplyBytes+opts.NoteBytes
+	var first *Route
 	return &walk[Route]{
 		o: o, pos: pos, want: paths, hurried: opts.Class == transport.Search,
-		take: func(r Route) int { found(r); return paths },
+		take: func(r Route) int {
+			found(r)
+			// Two that differ by more than a stale entry or two need a third to settle it.
+			if first == nil {
+				first = &r
+			} else if shared(first.Peers, r.Peers) < ring.Replicas-1 && opts.Sparing {
+				return max(paths, defaultPaths)
+			}
+			return paths
+		},
 		ask: func(ctx context.Context, p transport.Peer) step[Route] {
 			rep, err := ask(ctx, o, method, p, Lookup{Pos: pos, Note: opts.Note}, hopTime)
 			if err != nil {
@@ -94,6 +104,14 @@ func (o *Overlay) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 			return step[Route]{value: Route{From: p, Peers: peers, Note: rep.Note}, final: true, peers: slices.Clone(peers)}
 		},
 	}
+}
+
+// shared counts the peers that are among the replicas of both routes.
+func shared(a, b []transport.Peer) (n int) {
+	for _, p := range a[:min(len(a), ring.Replicas)] {
+		n += btoi(slices.Contains(b[:min(len(b), ring.Replicas)], p))
+	}
+	return n
 }
 
 // plausible reports whether peers lie as close behind pos as the first members there would.
