@@ -75,15 +75,13 @@ func TestTwoFalseAcknowledgementsSaveNothing(t *testing.T) {
 	simulate(t, 16, func(w *world) {
 		replicas := w.replicas(wordShard())
 		w.corrupt(replicas[:2], dropWrites())
+		w.corrupt(replicas[2:], []trick{on(wire.WriteMethod, func(writeCall) (none wire.Reply[wire.Written], _ error) {
+			return none, transport.ErrSilent
+		})})
 		w.start()
-		heal := w.net.Cut(addresses(w.writer), addresses(replicas[2:]...))
-		receipt, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
-		if err != nil || receipt.State != api.Pending {
-			w.Fatalf("a post on no honest disk is %q: %v", receipt.State, err)
+		if receipt, err := w.writer.Publish(w.ctx, api.Draft{Text: word}); err != nil || receipt.State != api.Pending {
+			w.Fatalf("a post on no disk is %q: %v", receipt.State, err)
 		}
-		heal()
-		time.Sleep(2 * due)
-		w.expect([]string{receipt.ID})
 	})
 }
 

@@ -2,7 +2,6 @@ package hostile
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -94,9 +93,14 @@ func TestLiesAboutTimeAndSizeChangeNothing(t *testing.T) {
 	})
 }
 
-func TestTwoVotesEvictNobody(t *testing.T) {
+func TestTwoVotesEvictNobody(t *testing.T) { testVotes(t, 2) }
+
+// Three votes are enough against a member that is silent, so each peer must ask it too.
+func TestThreeVotesEvictNobody(t *testing.T) { testVotes(t, 3) }
+
+func testVotes(t *testing.T, voters int) {
 	simulate(t, 12, func(w *world) {
-		w.corrupt(w.replicas(wordShard())[1:3], voteAgainstLive())
+		w.corrupt(w.from(wordShard().Position())[3:][:voters], voteAgainstLive())
 		w.start()
 		for range 3000 {
 			time.Sleep(10 * time.Millisecond)
@@ -106,28 +110,9 @@ func TestTwoVotesEvictNobody(t *testing.T) {
 				}
 			}
 		}
-	})
-}
-
-// Three neighbours can evict a live peer, which then announces itself again.
-func TestThreeVotesLoseNoPost(t *testing.T) {
-	simulate(t, 16, func(w *world) {
-		members := w.from(wordShard().Position())
-		w.corrupt(members[3:6], voteAgainstLive())
-		w.start()
 		saved := w.publish(3)
 		time.Sleep(due)
-		for range 20 {
-			if found, partial := w.search(w.reader, word); !partial && !slices.Equal(found, saved) {
-				w.Fatal("an answer lacks posts and does not say so")
-			}
-			time.Sleep(1300 * time.Millisecond)
-		}
-		for _, d := range members[:3] {
-			if !d.Client().Overlay.IsMember() {
-				w.Error("a live replica stayed out")
-			}
-		}
+		w.expect(saved)
 	})
 }
 
