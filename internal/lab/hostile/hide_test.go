@@ -160,14 +160,17 @@ func TestTwoReplicasCannotShowAnOldName(t *testing.T) {
 func TestASeenProfileNeverGoesBack(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		replicas := w.replicas(shard.Author(w.writer.author(), shard.People))
-		w.corrupt(replicas[:3], resurrect())
+		w.corrupt(replicas, resurrect())
 		w.start()
 		w.rename("ada")
 		newest := w.rename("grace")
-		heal := w.net.Cut(addresses(w.reader), addresses(replicas[:3]...))
+		old, ok := w.coalition.graves.Get(posting.ID(w.writer.author()))
+		if !ok {
+			w.Fatal("the hostile replicas did not keep the old profile")
+		}
+		w.coalition.graves.Purge()
 		w.expectProfile(newest)
-		heal()
-		w.net.Cut(addresses(w.reader), addresses(replicas[3:]...))
+		w.coalition.graves.Add(old.Record.ID, old)
 		w.expectProfile(newest)
 	})
 }
