@@ -261,7 +261,7 @@ func (o *Overlay) patience() time.Duration {
 func (o *Overlay) status() Status {
 	standing, left := o.lease.at(o.clock.Elapsed())
 	return Status{
-		Member: o.own.member, Standing: standing, Lease: uint8(left / time.Second),
+		Member: o.own.member, Standing: standing, Found: o.lease.found(), Lease: uint8(left / time.Second),
 		Size: uint32(min(o.size()+0.5, maxSize)), Wall: o.clock.Wall().UnixMilli(),
 	}
 }

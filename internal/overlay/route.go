@@ -31,7 +31,7 @@ type RouteOptions struct {
 	Note  []byte // for the answering peers' OnRoute
 	// NoteBytes is the size of note to expect back. Requests are padded to earn it.
 	NoteBytes int
-	// Paths is the number of other peers whose answers are wanted. Zero means three, or none if
+	// Paths is the number of other peers whose answers are wanted. Zero means three (four for a search), or none if
 	// this peer's own table covers the position.
 	Paths int
 	// Sparing makes that default two, for a lookup that can wait for a hedge when one is silent.
@@ -41,7 +41,13 @@ type RouteOptions struct {
 // Route finds the members at pos. Each Route on the channel comes from a different peer, by a
 // different path. The channel is closed when all paths are done or ctx ends, and need not be drained.
 func (o *Overlay) Route(ctx context.Context, pos ring.Position, opts RouteOptions) <-chan Route {
-	paths := min(cmp.Or(max(opts.Paths, 0), defaultPaths-btoi(opts.Sparing)), maxHops)
+	usual := defaultPaths
+	if opts.Sparing {
+		usual--
+	} else if opts.Class == transport.Search {
+		usual++ // two answers are needed, and one contact in five is asleep or frozen
+	}
+	paths := min(cmp.Or(max(opts.Paths, 0), usual), maxHops)
 	routes := make(chan Route, max(paths, defaultPaths)+1)
 	o.mu.Lock()
 	self := o.self.Peer
@@ -169,6 +175,14 @@ func (o *Overlay) serveLookup(from transport.Peer, req Lookup) (rep LookupReply,
 		rep.Status.Wall = o.clock.Wall().UnixMilli() // OnRoute may have taken a while
 	}
 	return rep, nil
+}
+
+// Contacts returns up to n peers whose tables should cover pos, the quickest first.
+func (o *Overlay) Contacts(pos ring.Position, n int) []transport.Peer {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	peers := o.candidates(pos, true)
+	return peers[:min(len(peers), n)]
 }
 
 // PeerNear returns a live peer whose table should cover pos, or failing that the nearest known.

@@ -125,10 +125,21 @@ func (l *lease) prolong(now, d time.Duration) {
 	}
 }
 
-// missedSplit reports whether most peers know of a split that this one's baseline does not show.
+// missedSplit reports whether many peers have found a split that this one's baseline does not show.
 // The baseline is then one side's, as when the peer joined or woke just after the cut.
 func (l *lease) missedSplit(t tally) bool {
-	return !l.split && t.began-l.healedAt > healSpread && t.answers >= maxVotes && 2*t.count[Split] > t.answers
+	return !l.split && t.foundSplit >= maxVotes && 3*t.foundSplit >= t.answers
+}
+
+func (l *lease) found() Standing {
+	switch {
+	case l.calmAt != 0:
+		return Whole
+	case l.split && !l.borrowed:
+		return Split
+	default:
+		return CutOff
+	}
 }
 
 // StillMerging keeps a healing split from counting as whole, while its two sides' data differ.
@@ -259,6 +270,9 @@ func (o *Overlay) borrow(t tally) bool {
 		o.unsaved.arc = true
 		o.saveSoon()
 	}
+	if 3*t.healing >= t.count[Whole] && t.healing > 0 && now-l.healedAt > healSpread {
+		l.split = true // the lenders are still merging, and so must we
+	}
 	l.borrowed = true
 	o.grant(l.heal(found, now), until)
 	return true
@@ -270,10 +284,17 @@ type tally struct {
 	answers int
 	count   [Whole + 1]int
 	lease   [Whole + 1]time.Duration // the longest reported
+	// Those that are healing count as Whole, or they and their borrowers could keep each other Split.
+	healing, foundSplit int
 }
 
 func (t *tally) add(s Status) {
 	t.answers++
+	if s.Standing == Split && s.Found == Whole {
+		s.Standing = Whole
+		t.healing++
+	}
+	t.foundSplit += btoi(s.Standing == Split && s.Found == Split)
 	if s.Standing <= Whole {
 		t.count[s.Standing]++
 		t.lease[s.Standing] = max(t.lease[s.Standing], min(time.Duration(s.Lease)*time.Second, leaseTime))

@@ -38,9 +38,11 @@ type Status struct {
 	_        struct{} `cbor:",toarray"`
 	Member   bool
 	Standing Standing
-	Lease    uint8  // whole seconds for which Standing still holds
-	Size     uint32 // its estimate of the number of members
-	Wall     int64  // its uncorrected clock, in Unix milliseconds
+	// Found explains a Split standing: Split by its own census, Whole while it heals, or CutOff if borrowed.
+	Found Standing
+	Lease uint8  // whole seconds for which Standing still holds
+	Size  uint32 // its estimate of the number of members
+	Wall  int64  // its uncorrected clock, in Unix milliseconds
 }
 
 // Greet is a peer's first request to a seed.
