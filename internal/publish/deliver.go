@@ -21,7 +21,7 @@ const (
 	// maxRounds bounds the shards that a peer writes to at once.
 	maxRounds = 128
 	// reserve is the share of the upload budget that publishing leaves for searches.
-	reserve    = 0.25
+	reserve    = 0.35
 	retryShare = 0.1
 	// writeOverhead is what a write to one replica takes besides the record, and paceBurst lets a usual post go at once.
 	writeOverhead, paceBurst = 560, 110_000

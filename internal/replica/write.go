@@ -15,10 +15,6 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// writeHeadroom makes a peer that is short of upload turn writes away before searches. A write
-// needs only three replicas, and the rest copy it more cheaply than they could check its admission.
-const writeHeadroom = 0.12
-
 var errNoAdmission = errors.New("the record has no valid admission")
 
 func (r *Replica) serveWrite(ctx context.Context, _ transport.Peer, request wire.Request[wire.Write]) (wire.Reply[wire.Written], error) {
@@ -26,9 +22,6 @@ func (r *Replica) serveWrite(ctx context.Context, _ transport.Peer, request wire
 	before := r.RoleAt(at)
 	if !before.Writes {
 		return reply(before, request.Named, false, wire.Written{}), nil
-	}
-	if r.Endpoint.Headroom() < writeHeadroom {
-		return wire.Reply[wire.Written]{}, transport.ErrBusy
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
 	defer cancel()

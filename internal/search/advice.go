@@ -39,10 +39,13 @@ const (
 	adviceBytes   = 40*relaysAdvised + 30
 
 	// liveAbove is the rate of new posts, as seen in their two lookups each, that fills a page before any is due.
-	liveAbove = 10
+	liveAbove = 7
 	// hintedAbove is the rate of new posts at which a contact looks for a term's lanes.
-	hintedAbove = 20
+	hintedAbove = 15
 )
+
+// anyQuery stands for all of a shard's queries together. queryOf gives only odd numbers.
+const anyQuery = 2
 
 // queryOf names a first page's request.
 func queryOf(read *wire.Read) uint32 {
@@ -71,6 +74,7 @@ func (r *Reader) Advise(from transport.Peer, home ring.Position, note []byte) (r
 		advice.Tier = min(errand.Tier, maxTier)
 		advice.Relays = r.relaysFor(home, errand.Query, advice.Tier, 0)
 	case errand.Query != 0:
+		advice.Crowded = r.heat.note(topic{home, anyQuery}, from.ID)*r.contactsPerLookup() >= relayedAbove
 		if searches := rate(); searches >= relayedAbove {
 			var width int
 			advice.Tier, width = tierFor(searches)
@@ -78,16 +82,16 @@ func (r *Reader) Advise(from transport.Peer, home ring.Position, note []byte) (r
 			advice.Live = r.heat.peek(topic{home: home})*r.contactsPerLookup() >= liveAbove
 		}
 	}
-	if len(advice.Counts)+len(advice.Lanes)+len(advice.Relays) == 0 {
+	if len(advice.Counts)+len(advice.Lanes)+len(advice.Relays) == 0 && !advice.Crowded {
 		return nil, false
 	}
 	return wire.EncodeNote(advice), len(advice.Relays) > 0 && advice.Tier >= shieldedTier
 }
 
 // contactsPerLookup is how many lookups of a position are made for each that reaches this peer:
-// three quarters of a table's members can be its contacts, and a lookup asks three.
+// three quarters of a table's members can be its contacts, and a search asks four.
 func (r *Reader) contactsPerLookup() float64 {
-	return float64(len(r.Overlay.View().Members)) * 3 / 4 / 3
+	return float64(len(r.Overlay.View().Members)) * 3 / 4 / 4
 }
 
 // tierSpan returns the number of relays in the tiers before one, and in it.

@@ -92,6 +92,7 @@ func (g *gather) run(ctx context.Context) gathered {
 	defer g.round.Close()
 	if g.first && g.relays {
 		g.round.Divert = g.divert
+		g.forward()
 	}
 	var quorate time.Time
 	for g.round.Next() {

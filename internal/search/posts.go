@@ -14,7 +14,6 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/text"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -31,6 +30,8 @@ type contender struct {
 	shard.Term
 	count  int
 	routes <-chan overlay.Route
+	// advice is that of the first route.
+	advice chan wire.Advice
 	// started is its place among those that were asked, from 1.
 	started   int
 	responded atomic.Bool
@@ -188,69 +189,4 @@ func prefer(a, b bool) int {
 		return -1
 	}
 	return 1
-}
-
-// rank starts the lookups of the likeliest terms and returns them, rarest first. A peer with too
-// small a sample of its own takes the counts of the first contact to answer.
-func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*contender, query func(*contender) uint32) []*contender {
-	byRarity := func(a, b *contender) int { return cmp.Or(a.count-b.count, len(b.Name)-len(a.Name)) }
-	informed := len(contenders) == 1 || r.Sample.Large()
-	for _, c := range contenders {
-		c.count = int(r.Sample.Count(sampleKey(c.Shard.Home)))
-	}
-	slices.SortStableFunc(contenders, byRarity)
-	contenders = contenders[:min(len(contenders), maxContenders)]
-
-	var terms []uint32
-	for _, c := range contenders {
-		if !informed {
-			terms = append(terms, sampleKey(c.Shard.Home))
-		}
-	}
-	counts := make(chan []uint16, len(contenders))
-	for i, c := range contenders {
-		if informed && i > 1 {
-			break
-		}
-		errand := wire.EncodeNote(wire.Errand{Query: query(c), Terms: terms})
-		c.routes = r.Overlay.Route(ctx, c.Shard.Home, overlay.RouteOptions{Class: transport.Search, Note: errand, NoteBytes: adviceBytes, Sparing: i > 0})
-		if !informed {
-			c.routes = peek(ctx, work, c.routes, func(first overlay.Route) { counts <- wire.DecodeNote[wire.Advice](first.Note).Counts })
-		}
-	}
-	if informed {
-		return contenders
-	}
-	select {
-	case advised := <-counts:
-		if len(advised) == len(contenders) {
-			for i, c := range contenders {
-				c.count = int(advised[i])
-			}
-			slices.SortStableFunc(contenders, byRarity)
-		}
-	case <-ctx.Done():
-	}
-	return contenders
-}
-
-// peek passes routes on, after showing the first to see.
-func peek(ctx context.Context, work *sync.WaitGroup, routes <-chan overlay.Route, see func(overlay.Route)) <-chan overlay.Route {
-	passed := make(chan overlay.Route)
-	work.Go(func() {
-		defer close(passed)
-		first := true
-		for route := range routes {
-			if first {
-				see(route)
-				first = false
-			}
-			select {
-			case passed <- route:
-			case <-ctx.Done():
-				return
-			}
-		}
-	})
-	return passed
 }

@@ -15,11 +15,15 @@ import (
 // relaysAsked is how many are asked before any proves slow: three from each of two contacts.
 const relaysAsked, maxRelaysAsked = 2 * ring.Quorum, 9
 
+// slowLink is the typical round trip above which a reader has its searches forwarded as well.
+const slowLink = 160 * time.Millisecond
+
 // relayPlan is the state of a gather's use of relays.
 type relayPlan struct {
 	// spare are the relays that were recommended and not yet asked.
 	spare []recommendation
-	asked int
+	// asked counts those that were, and forwarded the contacts that were asked as relays.
+	asked, forwarded int
 	// live says that a page is expected to prove itself, so that no quorum is asked for yet.
 	live bool
 	// replaced counts the refusals that have been made up for.
@@ -35,6 +39,19 @@ type recommendation struct {
 	tier    uint8
 }
 
+// forward asks our own contacts to search for us, as relays of the first tier, while we search
+// too. That crosses our link twice instead of four times, which pays only if the link is slow.
+func (g *gather) forward() {
+	if g.relaying || g.Endpoint.TypicalRTT() < slowLink || g.Overlay.View().Covers(g.read.Shard.Home) {
+		return
+	}
+	for i, contact := range g.Overlay.Contacts(g.read.Shard.Home, ring.Quorum+1) {
+		if g.round.AskRelay(contact, g.Endpoint.ID(), g.asker(wire.RelayMethod, 1, func(quorum.Target) bool { return i < fullPages })) {
+			g.forwarded++
+		}
+	}
+}
+
 // divert asks the relays that a route recommends instead of its replicas.
 func (g *gather) divert(route overlay.Route) bool {
 	advice := wire.DecodeNote[wire.Advice](route.Note)
@@ -44,7 +61,7 @@ func (g *gather) divert(route overlay.Route) bool {
 	}
 	g.recommend(route.From.ID, advice.Relays, advice.Tier)
 	switch {
-	case g.round.Asked() > g.asked:
+	case g.round.Asked() > g.asked+g.forwarded:
 		// An earlier route has sent us to the replicas.
 	case g.asked == 0 && g.lone:
 		g.live = true
@@ -117,7 +134,7 @@ func (g *gather) pagesHeard() int {
 // beyondDoubt accepts a relay's page that is filled by posts too new for anything among them to be
 // due. It proves itself, so the hottest searches wait for the fastest relay and not for a quorum.
 func (g *gather) beyondDoubt() gathered {
-	if g.asked == 0 {
+	if g.asked+g.forwarded == 0 {
 		return gathered{}
 	}
 	heard := g.round.Heard()

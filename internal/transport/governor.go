@@ -17,6 +17,7 @@ const (
 	// Levels of the bucket.
 	repairFloor     = 0.5   // Repair replies leave this much, and below it senders are held to their share
 	strangerFloor   = 0.25  // answers to unauthenticated packets leave this much
+	publishFloor    = 0.2   // a write can wait and a search cannot, so Publish requests leave this much
 	searchFloor     = 0.1   // large replies leave this much for small ones
 	upkeepOverdraft = -0.25 // past this, Membership is served only to peers that have answered us
 

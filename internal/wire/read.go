@@ -94,6 +94,8 @@ type Advice struct {
 	// Relays, of the given tier, serve the query while it is hot.
 	Relays []transport.Peer
 	Tier   uint8
+	// Crowded says that the term's shard has more readers than it should, whatever they ask.
+	Crowded bool
 	// Live says that posts come so fast that any one relay's page will probably prove itself.
 	Live bool
 	// Lanes are the hand-overs that take a hot term's new posts.

@@ -64,6 +64,7 @@ type Settings struct {
 	Idle, Warmup, Steady time.Duration
 	Exodus               float64
 	LongLists, LongList  int
+	Words                int
 	Import               int
 	Burst                bool
 
@@ -124,6 +125,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(count{&s.LongLists}, "long-lists", "words whose lists have full length")
 	f.Var(count{&s.LongList}, "long-list", "postings in each of those lists")
 	f.Var(count{&s.Import}, "import", "backdated posts published through the API during the traffic; 5% are deleted")
+	f.Var(count{&s.Words}, "words", "if not 0, the only traffic is searches of this many words")
 	f.Var(toggle{&s.Burst}, "burst", "one author publishes three times the rate at once")
 
 	f.Var(list{&s.Faults}, "faults", "kinds of fault to draw from, with commas; or all, or none")

@@ -59,9 +59,11 @@ func (v *vocabulary) draw(r *rand.Rand) int32 {
 
 // query draws an ordinary search: its first word by rank, and the others from a
 // post that holds the first, or one time in ten by rank too.
-func (v *vocabulary) query(r *rand.Rand) string {
+func (v *vocabulary) query(r *rand.Rand, fixedLength int) string {
 	length := 4
 	switch share := r.IntN(100); {
+	case fixedLength > 0:
+		length = fixedLength
 	case share < 55:
 		length = 1
 	case share < 55+28:
@@ -128,7 +130,7 @@ func (w *Workload) AuditQueries(n int) []string {
 	r := w.random(forAudit, 0)
 	queries := make([]string, n)
 	for i := range queries {
-		queries[i] = w.vocabulary.query(r)
+		queries[i] = w.vocabulary.query(r, 0)
 	}
 	return queries
 }

@@ -111,6 +111,10 @@ func (g *generator) streams() []stream {
 		g.poisson(updates, 0, end, g.updateProfile),
 		g.poisson(updates*readsPerUpdate, 0, end, func(time.Duration) Request { return g.watch }),
 	}
+	if g.cfg.Words > 0 {
+		search := func(time.Duration) Request { return Request{Kind: Search, Query: g.vocabulary.query(g.r, g.cfg.Words)} }
+		return []stream{g.poisson(g.searchRate(), 0, end, search)}
+	}
 	for _, e := range g.cfg.Events {
 		search := func(time.Duration) Request { return g.page(Search, g.vocabulary.hotQuery(g.r, e.Tag)) }
 		publish := func(at time.Duration) Request { return g.publish(at, e.Tag) }
@@ -165,7 +169,7 @@ func (g *generator) search(at time.Duration) Request {
 	if len(g.cfg.LongLists) > 0 && g.r.Float64() < longListShare {
 		return g.page(Search, g.longListQuery(g.r))
 	}
-	return g.page(Search, g.vocabulary.query(g.r))
+	return g.page(Search, g.vocabulary.query(g.r, 0))
 }
 
 func (g *generator) page(kind Kind, query string) Request {

@@ -30,6 +30,9 @@ type Config struct {
 	PostsPerPeer int     // loaded beforehand
 	Corpus       *Corpus // nil for generated texts
 
+	// Words, if not 0, makes all traffic searches of that many words, to measure their cost alone.
+	Words int
+
 	Events    []Event
 	LongLists []LongList
 	Bursts    []Burst
