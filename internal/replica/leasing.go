@@ -99,13 +99,13 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	if standing == overlay.Split && l.merging() {
 		l.Overlay.StillMerging()
 	}
-	joining := l.join(next, now)
+	l.join(next, now)
 	needy := quorum.Count(next.stretches, func(s stretch) bool { return inNeed(&s, now) })
 	if renamed || changed || needy != l.needy || now-l.chosen > beat/4 {
 		l.choosePartners(next, self, standing, now)
 		l.needy, l.chosen = needy, now
 	}
-	return l.hasten(next, renamed, joining && standing != overlay.CutOff, now)
+	return l.hasten(next, renamed, now)
 }
 
 // merging reports whether a partner that answers may still have data that we lack.
@@ -278,11 +278,11 @@ func inNeed(s *stretch, now time.Duration) bool {
 }
 
 // hasten polls for stretches in need ahead of the beat, less and less often.
-func (l *leasing) hasten(t *table, renamed, joining bool, now time.Duration) time.Duration {
+func (l *leasing) hasten(t *table, renamed bool, now time.Duration) time.Duration {
 	var needy spans
 	pause := ageing
 	for i := range t.stretches {
-		if s := &t.stretches[i]; inNeed(s, now) || joining && s.rank == 0 {
+		if s := &t.stretches[i]; inNeed(s, now) {
 			needy = needy.plus(s.span)
 			if s.tried < now && s.longStuck() {
 				pause = min(pause, restFor)

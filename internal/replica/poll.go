@@ -56,7 +56,7 @@ func (r *Replica) pollRegularly(ctx context.Context, p *partner) {
 func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 	r.mu.Lock()
 	in := p.interest
-	request := wire.Poll{Arc: in.arc, Cursor: p.cursor, Seen: p.digest, WantTurn: r.turn.from == in.peer.ID}
+	request := wire.Poll{Arc: in.arc, Cursor: p.cursor, Seen: p.digest}
 	r.mu.Unlock()
 
 	asked := r.Clock.Elapsed()
@@ -80,7 +80,6 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p.silent = 0
-	r.turn.granted = r.turn.granted || polled.Turn && request.WantTurn
 	if err != nil {
 		return false
 	}
@@ -167,7 +166,6 @@ func (r *Replica) servePoll(ctx context.Context, from transport.Peer, poll wire.
 	if polled.Digest = crc32.ChecksumIEEE(encoded) | 1; polled.Digest == poll.Seen {
 		polled.Stretches = nil
 	}
-	polled.Turn = poll.WantTurn && r.giveTurn(t)
 
 	r.mu.Lock()
 	if p := r.partners[from.ID]; p != nil && p.silent > 0 {

@@ -86,7 +86,6 @@ type Replica struct {
 	copying    spans
 	lastCopied time.Time
 	offers     map[shard.Key]*offer
-	turn       turn
 }
 
 // Start loads a replica's state, and serves on the endpoint until Close.

@@ -27,8 +27,6 @@ type Poll struct {
 	Cursor Cursor
 	// Seen is the Digest of the last reply, whose stretches need not be repeated.
 	Seen uint32
-	// WantTurn asks for leave to become a member just before the neighbour.
-	WantTurn bool
 }
 
 // Polled answers a Poll.
@@ -42,7 +40,6 @@ type Polled struct {
 	More      bool
 	Digest    uint32
 	Stretches Report
-	Turn      bool
 }
 
 // Span is the positions from Lo to Hi, both included. Unlike an arc it does not wrap.

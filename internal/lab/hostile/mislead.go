@@ -147,7 +147,7 @@ func lieAboutSets() []trick {
 					s.History.Owed, s.History.DoubtUntil = []lease.Set{dead}, time.Now().Add(lease.DoubtLasts).Unix()
 				}
 			}
-			polled.Digest, polled.Turn = uint32(c.random()), false // a new digest makes the next reply repeat the stretches
+			polled.Digest = uint32(c.random()) // a new digest makes the next reply repeat the stretches
 			return polled, err
 		}),
 	}
