@@ -52,7 +52,7 @@ func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher) wire.Pag
 		case read.Limit == 0:
 		case posting.KindOf(record) != posting.Tombstone && matcher.MatchStored(value):
 			matches++
-			if ref := wire.RefOf(id, posting.SumOf(record)); read.Brief || slices.Contains(read.Have, ref) {
+			if ref := wire.RefOf(id, posting.SumOf(record)); read.Brief || matches > int(read.Limit) || slices.Contains(read.Have, ref) {
 				page.Refs = append(page.Refs, ref)
 			} else {
 				page.Records, size = append(page.Records, bytes.Clone(record)), size+len(record)
@@ -65,7 +65,7 @@ func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher) wire.Pag
 				shadows = append(shadows, record)
 			}
 		}
-		if read.Limit > 0 && matches == int(read.Limit) || size > wire.MaxPageBytes || len(page.Marks) == wire.MaxPageMarks || page.Scanned == maxScanned {
+		if read.Limit > 0 && matches == int(read.Limit)+int(read.Extra) || size > wire.MaxPageBytes || len(page.Marks) == wire.MaxPageMarks || page.Scanned == maxScanned {
 			page.Floor = id
 			return false
 		}

@@ -29,7 +29,7 @@ const (
 	// Tier 1 reads from the replicas, and each further tier from the one before it.
 	firstTierSize = 8
 	tierGrowth    = 6
-	maxTier       = 6
+	maxTier       = 7
 	// From this tier on, routes leave the replicas out, so that not even stragglers ask them.
 	shieldedTier = 4
 	// minRelayNetwork is the number of members below which everyone is somebody's replica.
@@ -48,9 +48,15 @@ const (
 const anyQuery = 2
 
 // queryOf names a first page's request.
-func queryOf(read *wire.Read) uint32 {
-	head := append(binary.BigEndian.AppendUint64(nil, uint64(read.Shard.Home)), byte(read.Filter.Mode), read.Limit)
-	return crc32.ChecksumIEEE(append(head, read.Filter.Text...)) | 1
+func queryOf(home shard.Shard, filter shard.Filter) uint32 {
+	head := append(binary.BigEndian.AppendUint64(nil, uint64(home.Home)), byte(filter.Mode))
+	return crc32.ChecksumIEEE(append(head, filter.Text...)) | 1
+}
+
+// routeFor looks up a term's home for a first page, so that contacts can count it and advise relays.
+func (r *Reader) routeFor(ctx context.Context, home shard.Shard, filter shard.Filter) <-chan overlay.Route {
+	errand := wire.EncodeNote(wire.Errand{Query: queryOf(home, filter)})
+	return r.Overlay.Route(ctx, home.Home, overlay.RouteOptions{Class: transport.Search, Note: errand, NoteBytes: adviceBytes})
 }
 
 // Advise is what this peer, as somebody's contact, adds to a route. A term's contacts each see a

@@ -31,6 +31,7 @@ const (
 	fewMatchesBytes = 2200
 	// maxLoneHandovers is the most that are followed on the word of less than a quorum.
 	maxLoneHandovers = 4
+	extraRefs        = 10
 	maxLimit         = 120
 	// fullPages is the number of peers that are asked for records at first.
 	fullPages = 2
@@ -74,11 +75,15 @@ func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather 
 	if src.shard.LaneBits > 0 && 1<<src.shard.LaneBits <= fewLanes && found == 0 {
 		wanted = (wanted + 1) / 2 // the few lanes share the page between them
 	}
+	var extra uint8
+	if src.first && s.relays && !s.relaying {
+		extra = extraRefs
+	}
 	return &gather{
 		scan: s, first: src.first, wanted: wanted, padded: width <= fewLanes, turn: s.Rand.IntN(ring.Replicas),
 		read: wire.Read{
 			Shard: src.shard, Filter: s.pool.matcher.Filter, Low: low, High: src.high,
-			Limit: uint8(wanted + s.slack), Proofs: s.proofs, Have: s.have[:min(len(s.have), 2*wanted)],
+			Limit: uint8(wanted + s.slack), Extra: extra, Proofs: s.proofs, Have: s.have[:min(len(s.have), 2*wanted)],
 		},
 	}
 }
@@ -130,7 +135,8 @@ func (g *gather) run(ctx context.Context) gathered {
 // sendsRecords reports whether a replica is one of those asked for records. The others send
 // references, which show if those left any out. Replicas are always asked in one order, so they take turns.
 func (g *gather) sendsRecords(to quorum.Target) bool {
-	return to.Nth >= ring.Replicas || (to.Nth+g.turn)%ring.Replicas < fullPages
+	place := (to.Nth + g.turn) % ring.Replicas
+	return to.Nth >= ring.Replicas || place == 0 || place < fullPages && !g.relaying
 }
 
 // asker returns the request to replicas, or to one tier of relays.
@@ -138,7 +144,7 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 	call := func(ctx context.Context, to quorum.Target, brief bool) (wire.Reply[wire.Page], error) {
 		method, read := method, g.read
 		if read.Tier, read.Brief = tier, brief; brief {
-			read.Have, method.ReplyBytes = nil, 200+int(read.Limit)*refBytes
+			read.Have, method.ReplyBytes = nil, 200+int(read.Limit+read.Extra)*refBytes
 		} else if g.padded {
 			method.ReplyBytes = min(200+int(read.Limit)*recordBytes, maxPadded)
 			if len(g.pool.matcher.Terms()) > 2 {

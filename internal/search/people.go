@@ -7,12 +7,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/text"
-	"github.com/murmur-search/murmur/internal/transport"
-	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // list is one of the two that a people search reads: the exact name, then the names that extend it.
@@ -85,9 +82,7 @@ func (r *Reader) People(ctx context.Context, request api.Request) (answer api.An
 func (r *Reader) scanPeople(ctx context.Context, l *list, limit int) coverage {
 	s := &scan{Reader: r, home: l.Shard, pool: l.pool, want: limit, slack: pageSlack, relays: l.pool.high == shard.Top()}
 	if s.relays {
-		query := queryOf(&wire.Read{Shard: l.Shard, Filter: l.pool.matcher.Filter, Limit: uint8(limit + pageSlack)})
-		errand := wire.EncodeNote(wire.Errand{Query: query})
-		s.routes = r.Overlay.Route(ctx, l.Shard.Home, overlay.RouteOptions{Class: transport.Search, Note: errand, NoteBytes: adviceBytes})
+		s.routes = r.routeFor(ctx, l.Shard, l.pool.matcher.Filter)
 	}
 	return s.run(ctx)
 }

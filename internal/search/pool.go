@@ -83,14 +83,17 @@ func (p *pool) add(r *posting.Record) {
 }
 
 // floorOf returns the lowest ID down to which everything on a page is in the pool, leaving aside
-// references to orders above ignoreAbove.
+// references to orders above ignoreAbove. resolved says that it has every record, those too.
 func (p *pool) floorOf(page *wire.Page, ignoreAbove uint64) (floor posting.ID, resolved bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	floor, resolved = page.Floor, true
 	for _, ref := range page.Refs {
-		if order := ref.Order(); p.known[ref] == nil && order <= ignoreAbove {
-			floor, resolved = higher(floor, posting.FirstAt(order+1)), false
+		if p.known[ref] != nil {
+			continue
+		}
+		if resolved = false; ref.Order() <= ignoreAbove {
+			floor = higher(floor, posting.FirstAt(ref.Order()+1))
 		}
 	}
 	return floor, resolved

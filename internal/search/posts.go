@@ -122,7 +122,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, p *pool, lim
 		if !firstPage {
 			return 0
 		}
-		return queryOf(&wire.Read{Shard: c.Shard, Filter: p.matcher.Filter, Limit: uint8(limit + pageSlack)})
+		return queryOf(c.Shard, p.matcher.Filter)
 	})
 
 	done, deep := make(chan *contender, len(contenders)), make(chan struct{}, 1)

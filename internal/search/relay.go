@@ -22,9 +22,11 @@ const (
 	refreshAfter = 900 * time.Millisecond
 	servedFor    = 2500 * time.Millisecond
 	// parentsFor is how long a relay keeps to the relays that it reads from, unless they are slow.
-	parentsFor   = 10 * time.Second
-	maxRelayed   = 32
-	maxRefreshes = 8
+	parentsFor = 10 * time.Second
+	// forwardingTier is that of a contact which searches as an ordinary reader would.
+	forwardingTier = maxTier + 1
+	maxRelayed     = 32
+	maxRefreshes   = 8
 )
 
 var errNotRelayed = errors.New("relays serve only the first page of a term")
@@ -74,10 +76,10 @@ func (p *relayPage) servable() bool {
 func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.Request[wire.Read]) (reply wire.Reply[wire.Page], err error) {
 	read := &request.Body
 	if !read.Shard.IsHome() || read.Low != (posting.ID{}) || read.High != shard.Top() ||
-		read.Limit == 0 || read.Limit > maxLimit || read.Tier == 0 || read.Tier > maxTier || len(read.Filter.Text) > text.MaxQueryBytes {
+		read.Limit == 0 || int(read.Limit)+int(read.Extra) > maxLimit || read.Tier == 0 || read.Tier > forwardingTier || len(read.Filter.Text) > text.MaxQueryBytes {
 		return reply, errNotRelayed
 	}
-	topic, page, done := r.relayedPage(relayKey{read.Shard, read.Filter, read.Limit, read.Tier})
+	topic, page, done := r.relayedPage(relayKey{read.Shard, read.Filter, read.Limit + read.Extra, read.Tier})
 	if !page.servable() && done != nil {
 		select {
 		case <-done:
@@ -132,16 +134,19 @@ func (r *Reader) refresh(key relayKey, topic *relayed, old *relayPage) *relayPag
 	ctx, cancel := context.WithTimeout(r.ctx, deadline)
 	defer cancel()
 	start := time.Now()
-	s := &scan{Reader: r, home: key.home, pool: r.newPool(matcher, posting.ID{}, shard.Top()), want: int(key.limit), relaying: true}
+	s := &scan{Reader: r, home: key.home, pool: r.newPool(matcher, posting.ID{}, shard.Top()), relaying: true}
+	// It asks for the whole depth, and makes do with what a reader needs.
+	s.slack = min(extraRefs, int(key.limit)-1)
+	s.want = int(key.limit) - s.slack
 	if old != nil {
-		s.lone = len(old.matches) == s.want && old.fetched.Sub(old.floor.Time()) < notYetDue-time.Second && old.servable()
+		s.lone = len(old.matches) >= s.want && old.fetched.Sub(old.matches[s.want-1].ID.Time()) < notYetDue-time.Second && old.servable()
 		for _, record := range old.matches {
 			s.pool.known[refOf(record)], s.have = record, append(s.have, refOf(record))
 		}
 	}
-	if key.tier == 1 {
-		s.slack = pageSlack
-	} else {
+	if key.tier == forwardingTier {
+		s.relays, s.lone, s.routes = true, false, r.routeFor(ctx, key.home, key.filter)
+	} else if key.tier > 1 {
 		s.relays, s.routes = true, r.parentsOf(ctx, &work, key, topic)
 	}
 	c := s.run(ctx)
@@ -153,9 +158,9 @@ func (r *Reader) refresh(key relayKey, topic *relayed, old *relayPage) *relayPag
 	}
 
 	page := &relayPage{coverage: c, matches: c.undisputed(s.pool, c.floor), fetched: time.Now()}
-	if len(page.matches) > s.want {
-		page.matches = page.matches[:s.want]
-		page.floor = page.matches[s.want-1].ID
+	if depth := int(key.limit); len(page.matches) > depth {
+		page.matches = page.matches[:depth]
+		page.floor = page.matches[depth-1].ID
 	}
 	page.shadows = s.pool.versions(page.floor, func(v version) bool { return !v.result })
 	for _, record := range slices.Concat(page.matches, page.shadows) {
@@ -175,7 +180,7 @@ func (r *Reader) parentsOf(ctx context.Context, work *sync.WaitGroup, key relayK
 		return routes
 	}
 	topic.parents, topic.parentsUntil = nil, time.Now().Add(parentsFor)
-	errand := wire.Errand{Query: queryOf(&wire.Read{Shard: key.home, Filter: key.filter, Limit: key.limit}), Tier: key.tier - 1}
+	errand := wire.Errand{Query: queryOf(key.home, key.filter), Tier: key.tier - 1}
 	found := r.Overlay.Route(ctx, key.home.Home, overlay.RouteOptions{
 		Class: transport.Search, Note: wire.EncodeNote(errand), NoteBytes: adviceBytes, Paths: wanted,
 	})
@@ -195,8 +200,8 @@ func (p *relayPage) answer(read *wire.Read) wire.Page {
 		Floor: p.floor, AgeMS: uint32(time.Since(p.asOf).Milliseconds()), Partial: p.doubtful, Responders: p.responders,
 	}
 	size := 0
-	for _, record := range p.matches {
-		if ref := refOf(record); read.Brief || slices.Contains(read.Have, ref) {
+	for i, record := range p.matches {
+		if ref := refOf(record); read.Brief || i >= int(read.Limit) || slices.Contains(read.Have, ref) {
 			page.Refs = append(page.Refs, ref)
 			continue
 		}

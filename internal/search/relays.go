@@ -39,14 +39,14 @@ type recommendation struct {
 	tier    uint8
 }
 
-// forward asks our own contacts to search for us, as relays of the first tier, while we search
-// too. That crosses our link twice instead of four times, which pays only if the link is slow.
+// forward asks our own contacts to search for us, as relays, while we search too.
+// That crosses our link twice instead of four times, which pays only if the link is slow.
 func (g *gather) forward() {
 	if g.relaying || g.Endpoint.TypicalRTT() < slowLink || g.Overlay.View().Covers(g.read.Shard.Home) {
 		return
 	}
 	for i, contact := range g.Overlay.Contacts(g.read.Shard.Home, ring.Quorum+1) {
-		if g.round.AskRelay(contact, g.Endpoint.ID(), g.asker(wire.RelayMethod, 1, func(quorum.Target) bool { return i < fullPages })) {
+		if g.round.AskRelay(contact, g.Endpoint.ID(), g.asker(wire.RelayMethod, forwardingTier, func(quorum.Target) bool { return i < fullPages })) {
 			g.forwarded++
 		}
 	}
@@ -55,7 +55,7 @@ func (g *gather) forward() {
 // divert asks the relays that a route recommends instead of its replicas.
 func (g *gather) divert(route overlay.Route) bool {
 	advice := wire.DecodeNote[wire.Advice](route.Note)
-	if len(advice.Relays) == 0 || advice.Tier == 0 {
+	if len(advice.Relays) == 0 || advice.Tier == 0 || advice.Tier > maxTier {
 		g.coldRoutes++
 		return g.live || g.asked > ring.Quorum
 	}
@@ -105,7 +105,7 @@ func (g *gather) hedgeRelays() {
 		return
 	case g.asked == 0 && refusals >= fullPages && len(g.spare) == 0 && g.replaced == 0:
 		// Those who route by their own table may get no advice, and hear of the heat from the replicas.
-		g.recommend(g.Endpoint.ID(), g.relaysFor(g.read.Shard.Home, queryOf(&g.read), 1, 0), 1)
+		g.recommend(g.Endpoint.ID(), g.relaysFor(g.read.Shard.Home, queryOf(g.read.Shard, g.read.Filter), 1, 0), 1)
 		g.replaced = refusals
 		g.askRelays(ring.Quorum, 1)
 		return
@@ -143,7 +143,7 @@ func (g *gather) beyondDoubt() gathered {
 	if i < 0 || len(newest) < g.want {
 		return gathered{}
 	}
-	floor := newest[g.want-1].ID
+	floor := newest[min(len(newest), g.want+g.slack)-1].ID
 	age := g.Verifier.Now().Sub(floor.Time()) + posting.ClockSlack + time.Second
 	return gathered{ok: true, floor: floor, responders: respondersOf(heard[i : i+1]), asOf: time.Now().Add(-age)}
 }

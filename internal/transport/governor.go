@@ -23,7 +23,7 @@ const (
 
 	maxRepairWait = time.Second
 	// smallReplyBytes is a reply so short that ErrBusy in its place would save little.
-	smallReplyBytes = 600
+	smallReplyBytes = 750
 	// senderShares is how many senders it takes to use up a scarce budget.
 	senderShares      = 8
 	refusalsPerSecond = 50

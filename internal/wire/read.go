@@ -25,6 +25,9 @@ type Read struct {
 	Low, High posting.ID
 	// Limit 0 asks only for the hand-overs and the number of records.
 	Limit uint8
+	// Extra asks for references to this many more, so that a page which is a few posts ahead of the
+	// others still reaches as far down as they do.
+	Extra uint8
 	// Brief asks for references instead of records, and Have does so for just those that it lists.
 	Brief bool
 	Have  []Ref
