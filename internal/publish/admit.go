@@ -22,6 +22,8 @@ const (
 	disagreementPause = 200 * time.Millisecond
 	// maxSlotTries bounds the slots that one attempt goes through.
 	maxSlotTries = 8
+	// spoilers is the number of signatures on one claim that leave a rival too few.
+	spoilers = ring.Replicas - ring.Quorum
 )
 
 var errBadRuling = errors.New("a replica's ruling lacks its proof")
@@ -50,7 +52,11 @@ func (j *job) admit(record *posting.Record) (r ruled) {
 		period := wire.PeriodAt(now, j.Rules.Period)
 		var claim *posting.Record
 		if own {
+			if j.spoilt == period {
+				return ruled{err: errAgain}
+			}
 			if j.Slot.Period != period || r.taken {
+				j.signers = nil
 				if j.Slot = j.slots.pickFrom(record.Author, period, r.vacant); j.save() != nil {
 					return ruled{err: errAgain}
 				}
@@ -61,6 +67,11 @@ func (j *job) admit(record *posting.Record) (r ruled) {
 		}
 		r = j.askAuthor(record, period, claim)
 		switch {
+		case claim != nil && (r.taken || errors.Is(r.err, errNoSuchPost)) && len(j.signers) >= spoilers:
+			// Nobody will get this slot now. The record waits for the next period in its place, so
+			// that no other is refused before the rate's worth have been accepted.
+			j.spoilt = period
+			return ruled{err: errAgain}
 		case r.admission != nil && r.admission.Slot.Number == wire.FreeSlot && claim != nil && !j.Admitted:
 			j.slots.release(record.Author, j.Slot)
 		case own && errors.Is(r.err, errNoSuchPost):
@@ -106,6 +117,11 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 	var enough time.Time
 	for round.Next() {
 		answers := round.Answers()
+		for _, a := range answers {
+			if says(wire.Signed, wire.SignedChecked)(a) && !slices.Contains(j.signers, a.From) {
+				j.signers = append(j.signers, a.From)
+			}
+		}
 		if r, decided := decide(answers, record, period, claim); decided {
 			return r
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -50,6 +51,10 @@ type job struct {
 	err   error
 
 	admission *wire.Admission
+	// signers are the replicas that have signed the claim on task.Slot.
+	signers []transport.ID
+	// spoilt is the last period in which the claim and a rival's blocked each other.
+	spoilt uint64
 	// progress is guarded by Publisher.mu.
 	progress []*delivery
 }
