@@ -185,6 +185,30 @@ func (w *world) publishMany(n int, gap time.Duration, draft func(i int) api.Draf
 	return receipts
 }
 
+func TestAReplicaWithAFullDiskResignsAndReturns(t *testing.T) {
+	inWorld(t, 10, 1000, func(_ *testing.T, w *world) {
+		first := w.save(w.peers[0], api.Draft{Text: "granary one"})
+		full := w.replicasOf(first, "granary")[2]
+		author := w.peers[(slices.Index(w.peers, full)+1)%len(w.peers)]
+		full.disk.SetFull(true)
+		second := w.save(author, api.Draft{Text: "granary two"})
+		time.Sleep(20 * time.Second)
+		third := w.save(author, api.Draft{Text: "granary three"})
+		if slices.Contains(w.replicasOf(third, "granary"), full) {
+			w.t.Fatal("a peer that cannot store is still a replica")
+		}
+		full.disk.SetFull(false)
+		w.settle()
+		time.Sleep(due)
+		fourth := w.save(author, api.Draft{Text: "granary four"})
+		if !slices.Contains(w.replicasOf(fourth, "granary"), full) {
+			w.t.Fatal("the peer has room again, and has not taken its place back")
+		}
+		time.Sleep(due)
+		w.expect("granary", first, second, third, fourth)
+	})
+}
+
 func TestALongListIsHandedOverAndStaysWhole(t *testing.T) {
 	inWorld(t, 10, 10000, func(t *testing.T, w *world) {
 		start := time.Now()

@@ -167,6 +167,26 @@ func TestSplitHeals(t *testing.T) {
 	}
 }
 
+func TestNobodyDropsOutOfASplitThatHealsAfterARestart(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		w.prepared(20, 0)
+		a, b := w.peers[:10], w.peers[10:]
+		heal := w.cut(a, b)
+		w.await("two rings", time.Minute, func() error { return errors.Join(agreeFully(a), agreeFully(b)) })
+		time.Sleep(5 * time.Second)
+		for _, p := range w.peers {
+			p.kill()
+		}
+		heal()
+		for _, p := range w.peers {
+			p.start()
+		}
+		holdBack(w.peers)
+		defer release(w.peers)
+		w.await("one ring", time.Minute, func() error { return errors.Join(standing(w.peers, Whole), agreeFully(w.peers)) })
+	})
+}
+
 func TestSplitSurvivesRestartsAndIsInherited(t *testing.T) {
 	simulate(t, 17, func(w *world) {
 		w.prepared(12, 0)

@@ -72,7 +72,7 @@ type lease struct {
 	until    time.Duration
 	expiry   *time.Timer
 
-	checkedAt time.Duration // the start of the last check of our own that did not end CutOff
+	checkedAt time.Duration // the start of the last check that did not end CutOff
 	troubleAt time.Duration // when we were last paused or without standing
 	dueAt     time.Duration // when the next round should start; 0 during a round
 
@@ -273,7 +273,7 @@ func (o *Overlay) borrow(t tally) bool {
 	if 3*t.healing >= t.count[Whole] && t.healing > 0 && now-l.healedAt > healSpread {
 		l.split = true // the lenders are still merging, and so must we
 	}
-	l.borrowed = true
+	l.borrowed, l.checkedAt = true, t.began
 	o.grant(l.heal(found, now), until)
 	return true
 }

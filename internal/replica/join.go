@@ -7,10 +7,12 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 )
 
-// join announces a peer that has copied its window as a non-member.
+// join announces a peer that has copied its window as a non-member. One that has nobody to catch
+// up from does not wait while the sets are short of five: they will re-form better with it.
 func (l *leasing) join(t *table, now time.Duration) {
 	placed := slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.rank == 0 })
-	if placed && !t.behind(now) && !l.Overlay.IsMember() {
+	needed := len(l.view.Members) < ring.Replicas && slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.longStuck() })
+	if placed && (needed || !t.behind(now)) && !l.Overlay.IsMember() {
 		l.Overlay.Announce()
 	}
 }
