@@ -253,7 +253,8 @@ func (g *gather) merge() (got gathered, unresolved []transport.ID) {
 	var lone int
 	got.handovers, lone = g.handoversOf(pages, got.floor, needs)
 
-	full := got.floor == g.read.Low || quorum.Count(g.pool.versions(got.floor, func(v version) bool { return g.pool.matcher.Match(v.Record) }),
+	// A page that is not full can afford to wait for even the newest post, which may be the reader's own.
+	full := got.floor == g.read.Low && len(unresolved) == 0 || quorum.Count(g.pool.versions(got.floor, func(v version) bool { return g.pool.matcher.Match(v.Record) }),
 		func(r *posting.Record) bool {
 			return r.ID.Compare(g.read.High) <= 0 && g.read.Shard.Holds(r.ID.Order())
 		}) >= g.wanted
