@@ -33,7 +33,7 @@ func (o *Overlay) Suspect(p transport.Peer) {
 
 func (o *Overlay) suspect(e *entry) {
 	if o.suspected(e.Peer.ID) || e.Peer.ID == o.id || len(o.suspects) >= maxSuspects ||
-		o.standing() == CutOff || o.table.rank(o.self.Pos, e.pos) >= nearRanks {
+		o.standing() == CutOff || len(e.votes) < maxVotes && o.table.rank(o.self.Pos, e.pos) >= nearRanks {
 		return
 	}
 	o.suspects[e.Peer.ID] = struct{}{}
@@ -92,6 +92,8 @@ func (o *Overlay) probed(e *entry, present bool) {
 	if e.silent = !present; e.silent && len(e.votes) > 0 && o.table.at(e.pos) == e {
 		o.takeVotes(Fact{Record: e.Record})
 		o.settle()
+	} else if present && len(e.votes) >= maxVotes {
+		e.votes = nil
 	}
 }
 
@@ -137,12 +139,14 @@ func (o *Overlay) takeVotes(f Fact) {
 		}
 	}
 	live := o.table.find(r.Peer.ID, pos)
-	// A healing split brings old votes against our whole side, so we must find a neighbour silent ourselves.
-	unconfirmed := o.lease.split && live != nil && !live.silent && o.isNear(pos)
+	if live != nil && len(e.votes) > 0 {
+		o.suspect(live)
+	}
+	// Three voters may collude, and a healing split brings old votes against our whole side, so
+	// we must find the peer silent ourselves, if we can ask it.
+	unconfirmed := live != nil && !live.silent && (live == e && o.suspected(r.Peer.ID) || o.lease.split && o.isNear(pos))
 	if len(e.votes) >= o.table.votesNeeded(len(o.table.live)-btoi(live != nil)) && !unconfirmed {
 		o.evict(e)
-	} else if live != nil && len(e.votes) > 0 {
-		o.suspect(live)
 	}
 }
 

@@ -138,7 +138,7 @@ func (o *Overlay) absorbPushed(from transport.Peer, facts []Fact) {
 	for _, f := range facts[:min(len(facts), 2*nearRanks)] {
 		if f.Record.Peer.ID == o.id {
 			// An eviction that our view cannot confirm is believed only from a neighbour that we ask.
-			f.Evicted = f.Evicted && o.enoughVotes(f.Votes, o.self.Pos)
+			f.Evicted = f.Evicted && o.lease.steady(o.clock.Elapsed()) && o.enoughVotes(f.Votes, o.self.Pos)
 			near = append(near, f)
 		} else if o.table.rank(o.self.Pos, o.cfg.Rules.Position(f.Record.Peer)) < nearRanks {
 			near = append(near, f)
