@@ -66,8 +66,8 @@ func (l *leasing) run() {
 // step brings the table up to date, and returns how long it can then be left.
 func (l *leasing) step(self overlay.Member) time.Duration {
 	old, now := l.table.Load(), l.Clock.Elapsed()
-	next, renamed := l.follow(old, self.Pos, now)
 	standing := l.Overlay.Standing()
+	next, renamed := l.follow(old, self.Pos, standing, now)
 	if standing == overlay.CutOff || now-l.lastStep > 2*ageing {
 		// Time spent paused or cut off says nothing about the others.
 		for i := range next.stretches {
@@ -101,7 +101,7 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	}
 	l.join(next, now)
 	needy := quorum.Count(next.stretches, func(s stretch) bool { return inNeed(&s, now) })
-	if renamed || changed || needy != l.needy || now-l.chosen > beat/4 {
+	if standing != overlay.CutOff && (renamed || changed || needy != l.needy || now-l.chosen > beat/4) {
 		l.choosePartners(next, self, standing, now)
 		l.needy, l.chosen = needy, now
 	}
@@ -121,8 +121,13 @@ func (l *leasing) merging() bool {
 }
 
 // follow returns a copy of the table that fits the view, and whether the view's near part is new.
-func (l *leasing) follow(t *table, self ring.Position, now time.Duration) (*table, bool) {
+func (l *leasing) follow(t *table, self ring.Position, standing overlay.Standing, now time.Duration) (*table, bool) {
 	view, changed := l.Overlay.View(), false
+	if standing == overlay.CutOff && len(t.stretches) > 0 {
+		// The view may be older than the table, or half merged. Its sets would stay open with nobody to witness them.
+		l.view, l.near = view, nil
+		return &table{slices.Clone(t.stretches)}, false
+	}
 	if view != l.view || l.near == nil {
 		near := append(slices.Clone(view.Predecessors(self, witnessRanks)), view.Successors(self, ring.Replicas)...)
 		near = append(near, overlay.Member{Pos: self})
