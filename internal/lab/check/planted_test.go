@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -172,6 +173,13 @@ var writePlants = []plant{
 	{"saved on two", BadReceipt, func(s *scene) { s.lastPlacement().Acked = five[:2] }},
 	{"acknowledged by a stranger", BadReceipt, func(s *scene) { s.lastPlacement().Acked = []string{"a1", "b2", "f6"} }},
 	{"four replicas", BadReceipt, func(s *scene) { s.lastPlacement().Replicas = five[:4] }},
+	{"four replicas beyond the promise, with five peers spared", BadReceipt, func(s *scene) {
+		s.Run.BeyondPromise = true
+		for peer := range five {
+			s.Add(history.Member{Peer: 10 + peer, ID: fmt.Sprint("spared", peer)})
+		}
+		s.lastPlacement().Replicas = five[:4]
+	}},
 	{"term left out", BadReceipt, func(s *scene) { s.publish("bob", "snow"); s.Publishes[1].Receipt.Shards = nil }},
 	{"new post stuck after healing", StuckWrite, func(s *scene) { s.pending("snow"); s.Publishes[1].Audit = true }},
 	{"old post stuck after healing", StuckWrite, func(s *scene) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/check/match"
 	"github.com/murmur-search/murmur/internal/lab/history"
@@ -12,6 +13,9 @@ import (
 // fewPeers is the size below which a network may have under five that store, so
 // that a receipt rightly names fewer.
 const fewPeers = 20
+
+// rejoinTime is how long a peer may take to store again after a fault.
+const rejoinTime = time.Minute
 
 // checkWrites checks receipts, and that writes go through once faults are healed.
 func (c *checker) checkWrites(result *Result) {
@@ -58,6 +62,28 @@ func (c *checker) isTimed(publish history.Publish) bool {
 	return timed(publish.Op) && !c.isRefused(publish) && (p == nil || !p.unwatched && p.deleteSent >= p.saved)
 }
 
+// mayBeFew reports whether under five peers may have been storing at some time in a span: because
+// the network is small, or because it has lost peers beyond the promise and faults struck the rest.
+func (c *checker) mayBeFew(from, to time.Duration) bool {
+	if c.Run.Peers < fewPeers || !c.Run.BeyondPromise {
+		return c.Run.Peers < fewPeers
+	}
+	spared := map[int]bool{}
+	for _, m := range c.Members {
+		if !m.ClientOnly && m.Peer < c.Run.Peers {
+			spared[m.Peer] = true
+		}
+	}
+	for _, f := range c.Faults {
+		if f.At <= to && (f.Until == 0 || f.Until >= from-rejoinTime) {
+			for _, peer := range f.Peers {
+				delete(spared, peer)
+			}
+		}
+	}
+	return len(spared) < replicas
+}
+
 func (c *checker) checkReceipt(result *Result, r request, receipt history.Receipt) {
 	if r.Own == history.Hostile || receipt.State != history.Saved {
 		return
@@ -76,7 +102,7 @@ func (c *checker) checkReceipt(result *Result, r request, receipt history.Receip
 	for _, at := range receipt.Shards {
 		named := distinct(at.Replicas)
 		acked := distinct(slices.DeleteFunc(slices.Clone(at.Acked), func(id string) bool { return !slices.Contains(at.Replicas, id) }))
-		if acked < quorum || named != len(at.Replicas) || named > replicas || named < replicas && c.Run.Peers >= fewPeers {
+		if acked < quorum || named != len(at.Replicas) || named > replicas || named < replicas && !c.mayBeFew(p.sent, r.End) {
 			c.blame(r, BadReceipt, "%s without 3 of 5: %s", p, c.describePlacement(at))
 			return
 		}
