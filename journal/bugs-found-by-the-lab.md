@@ -1,0 +1,85 @@
+# Bugs found by the lab
+
+Each entry gives the symptom, the cause and the fix. A seed is that of `murmur-lab run schedule --seed S`. It fixes the
+faults and not the order of goroutines, so the same seed can pass and fail.
+
+## Wrong answers
+
+**A split brain in `lease.Renew`** (found by the Spin model, before any run). A renewal could use a group that left out
+the renewing peer, and then forget that peer's open sets. Another peer renewed a rival set on its old report, and both
+sets saved writes and answered unflagged for good. It takes five peers to show. Such a
+group now counts only after the peer's old reports have expired (`OWN_OPEN_LIST`).
+
+**A rename saved without its old shards** (`run hostile --peers 240 --set hostile=0%`). A rename saved at 9.5 s was
+missing from the old name's shards at 28 s, unflagged. The likely cause is that the author's read of its current profile
+timed out under load, so it knew of no old name. The author's replicas now return the profile that they hold with their
+signature, and the rename must reach its shards before it is saved (eaf4306).
+
+**Newcomers were whole on one side of a split** (seed 152; seen in the logs, with no wrong answer recorded). Peers that
+joined just after a cut borrowed a standing from before it, and took their side for the whole network. A peer now goes
+back to borrowing when a third of those it asks have found a split. A split also used to end after 15 s without a change
+of view, merged or not. It now waits for the other side's members and data.
+
+## Writes that never resumed
+
+**A healed split emptied the ring** (seeds 1, 152, 158, 472). Each side had evicted the other. A peer that learnt of its
+eviction within 30 s of a restart or lapse dropped out to catch up, and after a loss of power that was every peer. Its
+own side went on naming it, so no two peers named the same set. When the split ended, the other side's old votes counted,
+and views fell to one member of 30. Members of a split now refute, a vote needs a probe of one's own, and a peer that has
+dropped out says so (3ac3369).
+
+**Our first fix for the newcomers made it worse.** It sent a peer back to borrowing whenever most others reported a split.
+Peers that were healing reported that too, so they kept each other split until all were borrowers and every lease ran
+out. That failed 23 of 375 schedules. A status now says whether a split was found, borrowed or is healing.
+
+**Polls starved the repair that they waited for** (seed 1). After a cut in halves a poll's reply listed up to 66 KB of
+repeated sets. Polls are never held back, so they took the upload budget from repair. Reports now list each peer once,
+and extra polls stop when upload is short (e12c3c2).
+
+**Re-forming waited for every copy** (seeds 23, 152). It waited until no neighbour had anything left to copy, although
+those copies could give no quorum, and every reply to a poll searched the open sets again, which took 38% of the CPU of
+seed 152. Re-forming no longer waits, a stuck stretch is tried twice a second, and one question compares a whole span.
+Seed 1 went from over 100 s of CPU to 22 s. Seeds 23 and 524 still take over a minute: twenty or more
+newcomers copy their shards while a split heals, and pending writes are retried.
+
+**A borrower never evicted anyone** (seed 844). A vote needs proof that the wider network has answered, and a borrowed
+standing did not count. So one peer kept four dead members for 30 minutes, and they kept it a borrower.
+
+**Survivors waited for a set that needed them** (seeds 844, 952). Three members were left, and the others could not catch
+up from them, so writes were saved on sets of three or four. A peer that is stuck now joins a set that is short of five.
+
+## Needless flags and refusals
+
+**A stale view kept a range partial** (`TestLosingThreeReplicasFlagsAnswersUntilTheyReturn`, in about one run of six).
+A restarted peer's saved view was older than its table of sets. It named sets that nobody could witness any more, so the
+mark stayed although all five replicas were back. A peer without standing now names no new sets.
+
+**Split votes burnt slots of the rate** (`--set burst=on`). Claims from several devices reached the replicas in different
+orders, and a fresh identity saved 28 of its 30 posts. A shared identity's claim now goes to one replica first (6bcfc03).
+At 19 to 25% loss, or with replicas down, that one is often late and slots were still lost (seeds 623, 632, 728, 828). A
+write that spoils a slot now stays pending for the next period, so no other is refused early (ba63a63).
+
+**A search for people failed on a full or slow disk** (seeds 13, 27). The newest profile shown must be on disk first, and
+the failed write became the search's error. It now gives an answer (a27077c).
+
+**A full disk kept its place.** The replica answered heartbeats, so nobody evicted it, and its sets ran on four. It now
+resigns, and returns when it can copy again.
+
+**Traffic began on a network of four** (seeds 274, 281, 288). A joiner said that it was ready 4.5 s after its start,
+even while it waited for its turn. While the network has under five members it now waits until it stores, up to 30 s.
+
+## Joining at once
+
+There were two kinds of turn: one from the seed, and one from the joiner's successor. These are single runs of 200
+processes started at once with `--work 0`, on two cores of a busy machine.
+
+| Turns from | Until all store | CPU | False "replicas lost" |
+|---|--:|--:|--:|
+| both (3ac3369) | 52 s | 58 s | 0 |
+| the seed (kept) | 33 s | 40 s | 0 |
+| the successor | none after 88 s | 172 s | 133 |
+
+## Bugs in the lab itself
+
+- With every peer down, a newcomer was given the founder's address even if the founder was gone for good (seeds 158, 245).
+- The checker demanded five replicas in any run that started with 20 peers, also when four were left (seed 118).
