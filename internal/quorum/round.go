@@ -22,7 +22,8 @@ const (
 	firstRetry = 120 * time.Millisecond
 	busyRetry  = 500 * time.Millisecond
 	// standbysAfter is when a round also asks the standbys, in case its routes are out of date.
-	standbysAfter = 400 * time.Millisecond
+	standbysAfter    = 400 * time.Millisecond
+	minStandbysAfter = 100 * time.Millisecond
 	// maxAsked bounds the peers that lying routes can make a round contact.
 	maxAsked = 32
 )
@@ -56,6 +57,9 @@ type Answer[T any] struct {
 type Round[T any] struct {
 	// Divert, if set, sees each route first. If it returns true, the route's replicas are not asked yet.
 	Divert func(overlay.Route) bool
+	// Standbys lets a read that is still waiting for replicas count the standbys too. They are asked
+	// late, so that any honest replica that can answer has, and its page is merged with theirs.
+	Standbys bool
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -73,7 +77,9 @@ type Round[T any] struct {
 	roster roster
 	// busy is set once a peer has said that it is overloaded, and diverted once a route was.
 	busy, diverted bool
-	asked          []*respondent[T]
+	// late is set once the standbys count.
+	late  bool
+	asked []*respondent[T]
 }
 
 type respondent[T any] struct {
@@ -131,12 +137,15 @@ func (r *Round[T]) Next() bool {
 		if r.Divert != nil && r.Divert(route) {
 			r.diverted = true
 		} else {
+			if r.Standbys && len(r.roster.routes) == 1 {
+				r.standbys.Reset(max(r.client.Endpoint.TypicalRTT()*3/2, minStandbysAfter))
+			}
 			r.askSet(fiveOf(route))
 		}
 	case e := <-r.events:
 		r.receive(e)
 	case <-r.standbys.C:
-		if len(r.roster.words) > 1 || r.busy || r.diverted {
+		if r.late = r.Standbys; r.diverted || !r.late && (len(r.roster.words) > 1 || r.busy) {
 			break // the routes are not what is wrong
 		}
 		for _, route := range r.roster.routes {
@@ -286,7 +295,7 @@ func (r *Round[T]) Answers() []Answer[T] {
 		same := func(a Answer[T]) bool { return a.From == p.target.ID }
 		switch {
 		case p.answer == nil:
-		case p.sponsor == nil && r.roster.vouchesFor(p.target.ID) && !slices.ContainsFunc(replicas, same):
+		case p.sponsor == nil && r.counts(p.target.ID) && !slices.ContainsFunc(replicas, same):
 			replicas = append(replicas, *p.answer)
 		case p.sponsor != nil && !slices.ContainsFunc(relays, same):
 			relays, sponsors = append(relays, *p.answer), append(sponsors, *p.sponsor)
@@ -299,6 +308,10 @@ func (r *Round[T]) Answers() []Answer[T] {
 		return replicas
 	}
 	return relays
+}
+
+func (r *Round[T]) counts(id transport.ID) bool {
+	return r.roster.vouchesFor(id) || r.late && r.roster.routed(id, ring.Replicas+2) >= enoughPoints
 }
 
 // Waiting reports whether a peer that was asked may still answer.

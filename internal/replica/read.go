@@ -18,7 +18,7 @@ const maxScanned = 4 * shard.Capacity
 func (r *Replica) serveRead(_ context.Context, _ transport.Peer, request wire.Request[wire.Read]) (wire.Reply[wire.Page], error) {
 	read := &request.Body
 	role := r.RoleAt(read.Shard.Position())
-	if !role.Reads {
+	if !role.Current {
 		return reply(role, request.Named, false, wire.Page{}), nil
 	}
 	if len(read.Have) > 2*int(read.Limit) {
@@ -33,6 +33,13 @@ func (r *Replica) serveRead(_ context.Context, _ transport.Peer, request wire.Re
 		page = readPage(tx, read, matcher)
 		return nil
 	})
+	size := 0
+	for _, record := range page.Records {
+		size += len(record)
+	}
+	if !read.Relaying && !r.mayServe(read.Shard.Position(), size) {
+		return wire.Reply[wire.Page]{}, transport.ErrBusy
+	}
 	page.AgeMS, page.Partial = uint32(role.Age.Milliseconds()), role.Partial
 	return reply(role, request.Named, true, page), err
 }

@@ -77,6 +77,7 @@ type Replica struct {
 
 	tending, draining *agenda
 	heat              writeHeat
+	shares            shares
 	confirmed         confirmations
 
 	// mu guards what follows, and the partners' fields.
@@ -134,9 +135,10 @@ type Role struct {
 	// Set is the replicas that it names there, if it knows them.
 	Set  lease.Set
 	name lease.Name
-	// Reads says that it is one of them and holds every write saved more than Age ago.
-	Reads bool
-	Age   time.Duration
+	// Current says that it holds every write saved more than Age ago, as one of them or as a
+	// standby. Reads says that it is one of them, too.
+	Current, Reads bool
+	Age            time.Duration
 	// Writes says that its acknowledgements count as well.
 	Writes bool
 	// Partial says that writes may be lacking all the same, because replicas were lost or are cut off.
@@ -159,7 +161,8 @@ func (r *Replica) RoleAt(p ring.Position) Role {
 	}
 	now := r.Clock.Elapsed()
 	role := Role{Set: s.Named, name: s.name, Age: now - s.AsOf, Partial: s.DoubtUntil != 0 || standing == overlay.Split}
-	role.Reads = s.Fresh(now) && s.Named.Has(r.self)
+	role.Current = s.Fresh(now) && s.held()
+	role.Reads = role.Current && s.Named.Has(r.self)
 	role.Writes = role.Reads && s.Settled()
 	return role
 }

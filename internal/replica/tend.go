@@ -17,10 +17,10 @@ import (
 // Rates are new posts a second.
 const (
 	// hotRate is the most that a home shard takes before it spreads a term over lanes.
-	hotRate = 50
+	hotRate = 36
 	// laneRate is the most that a lane is meant to take, and below coolRate a term goes home again.
-	laneRate = 40
-	coolRate = 20
+	laneRate = 30
+	coolRate = 18
 
 	watchEvery = 4 * time.Second
 	// renewBefore is how long before its lanes end a term that is still hot gets the next ones.

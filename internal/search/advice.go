@@ -30,8 +30,8 @@ const (
 	firstTierSize = 8
 	tierGrowth    = 6
 	maxTier       = 7
-	// From this tier on, routes leave the replicas out, so that not even stragglers ask them.
-	shieldedTier = 4
+	// From this tier on, routes leave the replicas out, because even the stragglers would swamp them.
+	shieldedTier = 2
 	// minRelayNetwork is the number of members below which everyone is somebody's replica.
 	minRelayNetwork = 32
 
@@ -41,7 +41,7 @@ const (
 	// liveAbove is the rate of new posts, as seen in their two lookups each, that fills a page before any is due.
 	liveAbove = 7
 	// hintedAbove is the rate of new posts at which a contact looks for a term's lanes.
-	hintedAbove = 15
+	hintedAbove = 12
 )
 
 // anyQuery stands for all of a shard's queries together. queryOf gives only odd numbers.
@@ -79,8 +79,11 @@ func (r *Reader) Advise(from transport.Peer, home ring.Position, note []byte) (r
 	case errand.Tier > 0:
 		advice.Tier = min(errand.Tier, maxTier)
 		advice.Relays = r.relaysFor(home, errand.Query, advice.Tier, 0)
-	case errand.Query != 0:
+	default:
 		advice.Crowded = r.heat.note(topic{home, anyQuery}, from.ID)*r.contactsPerLookup() >= relayedAbove
+		if errand.Query == 0 {
+			break
+		}
 		if searches := rate(); searches >= relayedAbove {
 			var width int
 			advice.Tier, width = tierFor(searches)

@@ -58,9 +58,10 @@ type gather struct {
 	read  wire.Read
 	first bool
 	// wanted is the number of results that make the page a full one.
-	wanted int
-	padded bool
-	turn   int
+	wanted  int
+	padded  bool
+	crowded bool
+	turn    int
 
 	round *quorum.Round[wire.Page]
 	relayPlan
@@ -80,10 +81,11 @@ func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather 
 		extra = extraRefs
 	}
 	return &gather{
-		scan: s, first: src.first, wanted: wanted, padded: width <= fewLanes, turn: s.Rand.IntN(ring.Replicas),
+		crowded: s.crowded || src.shard.LaneBits > 0,
+		scan:    s, first: src.first, wanted: wanted, padded: width <= fewLanes, turn: s.Rand.IntN(ring.Replicas),
 		read: wire.Read{
 			Shard: src.shard, Filter: s.pool.matcher.Filter, Low: low, High: src.high,
-			Limit: uint8(wanted + s.slack), Extra: extra, Proofs: s.proofs, Have: s.have[:min(len(s.have), 2*wanted)],
+			Limit: uint8(wanted + s.slack), Extra: extra, Proofs: s.proofs, Relaying: s.relaying, Have: s.have[:min(len(s.have), 2*wanted)],
 		},
 	}
 }
@@ -95,6 +97,7 @@ func (g *gather) run(ctx context.Context) gathered {
 	}
 	g.round = quorum.Start(ctx, g.Client, routes, g.asker(wire.ReadMethod, 0, g.sendsRecords))
 	defer g.round.Close()
+	g.round.Standbys = true
 	if g.first && g.relays {
 		g.round.Divert = g.divert
 		g.forward()
@@ -135,8 +138,11 @@ func (g *gather) run(ctx context.Context) gathered {
 // sendsRecords reports whether a replica is one of those asked for records. The others send
 // references, which show if those left any out. Replicas are always asked in one order, so they take turns.
 func (g *gather) sendsRecords(to quorum.Target) bool {
+	if to.Nth >= ring.Replicas {
+		return to.Nth == ring.Replicas && !g.crowded
+	}
 	place := (to.Nth + g.turn) % ring.Replicas
-	return to.Nth >= ring.Replicas || place == 0 || place < fullPages && !g.relaying
+	return place == 0 || place < fullPages && !g.relaying && !g.crowded
 }
 
 // asker returns the request to replicas, or to one tier of relays.

@@ -31,7 +31,8 @@ type contender struct {
 	count  int
 	routes <-chan overlay.Route
 	// advice is that of the first route.
-	advice chan wire.Advice
+	advice  chan wire.Advice
+	crowded bool
 	// started is its place among those that were asked, from 1.
 	started   int
 	responded atomic.Bool
@@ -136,7 +137,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, p *pool, lim
 		c := contenders[started]
 		started, running = started+1, running+1
 		c.started = started
-		s := &scan{Reader: r, home: c.Shard, pool: p, want: limit, slack: pageSlack, routes: c.routes, relays: firstPage}
+		s := &scan{Reader: r, home: c.Shard, pool: p, want: limit, slack: pageSlack, routes: c.routes, relays: firstPage, crowded: c.crowded}
 		s.responded = func() { c.responded.Store(true) }
 		if started == 1 {
 			s.deep = sync.OnceFunc(func() { deep <- struct{}{} })

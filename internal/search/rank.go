@@ -35,7 +35,7 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*c
 		}
 		errand := wire.EncodeNote(wire.Errand{Query: query(c), Terms: terms})
 		c.routes = r.Overlay.Route(ctx, c.Shard.Home, overlay.RouteOptions{Class: transport.Search, Note: errand, NoteBytes: adviceBytes, Sparing: i > 0})
-		if len(contenders) > 1 {
+		if len(contenders) > 1 || query(c) == 0 {
 			c.advice = make(chan wire.Advice, 1)
 			c.routes = peek(ctx, work, c.routes, func(first overlay.Route) {
 				advice := wire.DecodeNote[wire.Advice](first.Note)
@@ -43,9 +43,6 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*c
 				counts <- advice.Counts
 			})
 		}
-	}
-	if len(contenders) == 1 {
-		return contenders
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(minHedge, 2*r.Endpoint.TypicalRTT()))
 	defer cancel()
@@ -59,7 +56,8 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*c
 	}
 	// A hashtag that has just flared is in nobody's sample, and would draw every query that has it.
 	if first := contenders[0]; first.advice != nil {
-		if advice := await(ctx, first.advice); advice.Crowded && len(advice.Relays) == 0 {
+		advice := await(ctx, first.advice)
+		if first.crowded = advice.Crowded; advice.Crowded && len(advice.Relays) == 0 && len(contenders) > 1 {
 			contenders[0], contenders[1] = contenders[1], first
 		}
 	}

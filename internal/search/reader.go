@@ -20,7 +20,7 @@ import (
 )
 
 // deadline leaves a search time to put its answer together within 2 s.
-const deadline = 1850 * time.Millisecond
+const deadline = 1750 * time.Millisecond
 
 // Config is what a reader is made of.
 type Config struct {

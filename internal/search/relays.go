@@ -31,6 +31,8 @@ type relayPlan struct {
 	hedgeAt  time.Time
 	// coldRoutes counts the routes that recommended none.
 	coldRoutes int
+	// tier is the highest that two routes have recommended, and topTier the highest that any has.
+	tier, topTier uint8
 }
 
 type recommendation struct {
@@ -59,6 +61,7 @@ func (g *gather) divert(route overlay.Route) bool {
 		g.coldRoutes++
 		return g.live || g.asked > ring.Quorum
 	}
+	g.tier, g.topTier = max(g.tier, min(g.topTier, advice.Tier)), max(g.topTier, advice.Tier)
 	g.recommend(route.From.ID, advice.Relays, advice.Tier)
 	switch {
 	case g.round.Asked() > g.asked+g.forwarded:
@@ -122,7 +125,7 @@ func (g *gather) hedgeRelays() {
 	default:
 		return
 	}
-	if g.asked == before && !time.Now().Before(g.hedgeAt) || g.coldRoutes > 1 && !g.live {
+	if g.tier < shieldedTier && (g.asked == before && !time.Now().Before(g.hedgeAt) || g.coldRoutes > 1 && !g.live) {
 		g.round.Undivert()
 	}
 }

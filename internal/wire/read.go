@@ -33,6 +33,8 @@ type Read struct {
 	Have  []Ref
 	// Proofs asks for every shadow in full.
 	Proofs bool
+	// Relaying says that the page is for a relay, which serves many readers with it.
+	Relaying bool
 	// Tier is the tier in which a relay is asked to serve.
 	Tier uint8
 }
