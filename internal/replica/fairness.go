@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,29 +18,41 @@ const (
 	shardShare  = 0.25
 	scarceBelow = 0.6
 	shareBurst  = 32 << 10
+	regulars    = 4
 	maxShares   = 32
 )
 
 // shares meters the pages that the busiest shards have sent to readers.
 type shares struct {
 	mu     sync.Mutex
-	shards *simplelru.LRU[ring.Position, *rate.Limiter]
+	shards *simplelru.LRU[ring.Position, *share]
 }
 
-// mayServe reports whether a shard may send a reader this many bytes of records.
-func (r *Replica) mayServe(at ring.Position, bytes int) bool {
+type share struct {
+	*rate.Limiter
+	// readers are the last to ask.
+	readers []netip.AddrPort
+}
+
+// mayServe reports whether a shard may send a reader this many bytes of records. Only a crowd is
+// metered. A reader who comes again and again has the transport's share, and must not use up the crowd's.
+func (r *Replica) mayServe(at ring.Position, reader netip.AddrPort, bytes int) bool {
 	if bytes == 0 || r.Endpoint.Headroom() >= scarceBelow {
 		return true
 	}
 	r.shares.mu.Lock()
 	defer r.shares.mu.Unlock()
 	if r.shares.shards == nil {
-		r.shares.shards, _ = simplelru.NewLRU[ring.Position, *rate.Limiter](maxShares, nil) // fails only for a size below 1
+		r.shares.shards, _ = simplelru.NewLRU[ring.Position, *share](maxShares, nil) // fails only for a size below 1
 	}
-	share, ok := r.shares.shards.Get(at)
+	s, ok := r.shares.shards.Get(at)
 	if !ok {
-		share = rate.NewLimiter(rate.Limit(float64(r.Endpoint.Budget())/8*shardShare), shareBurst)
-		r.shares.shards.Add(at, share)
+		s = &share{Limiter: rate.NewLimiter(rate.Limit(float64(r.Endpoint.Budget())/8*shardShare), shareBurst)}
+		r.shares.shards.Add(at, s)
 	}
-	return share.AllowN(time.Now(), min(bytes, shareBurst))
+	if slices.Contains(s.readers, reader) {
+		return true
+	}
+	s.readers = append(s.readers[max(len(s.readers)-regulars+1, 0):], reader)
+	return s.AllowN(time.Now(), min(bytes, shareBurst))
 }

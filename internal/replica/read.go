@@ -15,7 +15,7 @@ import (
 // maxScanned bounds the work of one read, in a shard that has not yet handed its excess over.
 const maxScanned = 4 * shard.Capacity
 
-func (r *Replica) serveRead(_ context.Context, _ transport.Peer, request wire.Request[wire.Read]) (wire.Reply[wire.Page], error) {
+func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire.Request[wire.Read]) (wire.Reply[wire.Page], error) {
 	read := &request.Body
 	role := r.RoleAt(read.Shard.Position())
 	if !role.Current {
@@ -37,7 +37,7 @@ func (r *Replica) serveRead(_ context.Context, _ transport.Peer, request wire.Re
 	for _, record := range page.Records {
 		size += len(record)
 	}
-	if !read.Relaying && !r.mayServe(read.Shard.Position(), size) {
+	if !read.Relaying && !r.mayServe(read.Shard.Position(), from.Addr, size) {
 		return wire.Reply[wire.Page]{}, transport.ErrBusy
 	}
 	page.AgeMS, page.Partial = uint32(role.Age.Milliseconds()), role.Partial

@@ -1,0 +1,40 @@
+# Living within the upload budget
+
+**Problem.** Every peer may upload 1 Mbit/s, and only the reachable half stores. At ten times the true rates the
+mean storing peer needs about 430 kbit/s, so any peer with twice its share is at the limit. The first runs showed
+it: in a calm network at that load, every slow search was a `busy` reply from the replicas of "the" or "a".
+
+Figures are single runs of 400 peers on one 8-core machine, real time, cold, real posts, unless stated.
+
+| Step | Calm at 10x: p99, partial | Event at 10x, doubling: partial |
+|---|---|---|
+| First version | 665 ms, 0.7% (200 peers) | 23% (200 peers) |
+| Two full pages instead of three; writes turned away when upload is short | Worse: 371 writes a post instead of 75 | |
+| No retries of a saved write; a busy peer is left alone for 500 ms | 591 to 660 ms, 0.5% | 26% |
+| Replicas take turns at sending records; a busy one still sends references; retries get a tenth of the budget | 409 ms, 0.03% | 25% |
+| All write traffic yields to searches, lookups included | 531 ms, 0.3% (a longer run) | 5% |
+| Longer queries avoid a crowded shard | | 2.7% |
+
+## Wrong guesses
+
+- **That saying "busy" sheds load.** It multiplied it. The writer retried after 120 ms, also for replicas that it no
+  longer needed, and every writer is some other term's replica.
+- **That the load would fall evenly on five replicas.** Routes list them in one order, so the same ones were always
+  asked for records.
+- **That everyone should prefer quick contacts.** Everyone finds the same ones quick: the busiest contact spent
+  490 kbit/s on lookups. Only searches prefer them now.
+- **That fetching a fellow's new entries was ordinary traffic.** An overloaded fellow refused it, so its neighbours
+  lost their leases and the three others took their load too.
+- **That a new hashtag would look common.** It is in nobody's sample, so it looked like the rarest word of every
+  query that had it.
+- **That replicas are a safe fallback when relays are slow.** On 2,000 peers at three times the true rates, half of
+  the hot searches failed and the tag's newest result was a minute old. Readers' stragglers and second pages filled
+  the home's budget, so its writes and its relays were refused, so more readers fell back. Routes now leave the
+  replicas out from the second tier on, and one shard's readers get a quarter of a scarce budget.
+
+## What is left
+
+The event at ten times the true rates is still beyond the budget; [docs/performance.md](../docs/performance.md) has
+the figures. A post costs about 140 KB over all peers: 75 writes of 800 bytes, and 150 lookups by which replicas check
+its admission ([admission.md](admission.md)). No tuning halves that. Writing to four replicas and letting the fifth
+copy would save an estimated 16%; a cheaper proof of admission is the real remedy.
