@@ -59,6 +59,11 @@ orders, and a fresh identity saved 28 of its 30 posts. A shared identity's claim
 At 19 to 25% loss, or with replicas down, that one is often late and slots were still lost (seeds 623, 632, 728, 828). A
 write that spoils a slot now stays pending for the next period, so no other is refused early (ba63a63).
 
+That is not closed. Seed 828 still failed 5 of 40 runs: two claims each reached one replica, and both moved on. We
+guessed at lost replies, and counting them as signatures did not help (11 of 100). Counting replicas that find the slot
+vacant after a signature left 3 of 100. The rest are probably claims whose only signature is never heard. Waiting on
+those would hold a write back for a period whenever a first replica is down. The error is a refusal one write early.
+
 **A search for people failed on a full or slow disk** (seeds 13, 27). The newest profile shown must be on disk first, and
 the failed write became the search's error. It now gives an answer (a27077c).
 

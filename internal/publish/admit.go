@@ -118,7 +118,10 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 	for round.Next() {
 		answers := round.Answers()
 		for _, a := range answers {
-			if says(wire.Signed, wire.SignedChecked)(a) && !slices.Contains(j.signers, a.From) {
+			// Beside a signature, a vacant slot also shows that no rival has won: it lacks that replica too.
+			signed := says(wire.Signed, wire.SignedChecked)
+			held := signed(a) || a.Body.Verdict == wire.Vacant && slices.ContainsFunc(answers, signed)
+			if held && !slices.Contains(j.signers, a.From) {
 				j.signers = append(j.signers, a.From)
 			}
 		}

@@ -51,7 +51,7 @@ type job struct {
 	err   error
 
 	admission *wire.Admission
-	// signers are the replicas that have signed the claim on task.Slot.
+	// signers are the replicas that have signed the claim on task.Slot, or shown no rival after one did.
 	signers []transport.ID
 	// spoilt is the last period in which the claim and a rival's blocked each other.
 	spoilt uint64
