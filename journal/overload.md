@@ -30,7 +30,9 @@ Figures are single runs of 400 peers on one 8-core machine, real time, cold, rea
 - **That replicas are a safe fallback when relays are slow.** On 2,000 peers at three times the true rates, half of
   the hot searches failed and the tag's newest result was a minute old. Readers' stragglers and second pages filled
   the home's budget, so its writes and its relays were refused, so more readers fell back. Routes now leave the
-  replicas out from the second tier on, and one shard's readers get a quarter of a scarce budget.
+  replicas out from the second tier on, and one shard's readers get 15% of a scarce budget.
+- **That a relay could run any search.** In the storm, flooders asked relays for phrases that match nothing, and one
+  honest relay read so many shards for them that it offered 7.5 Mbit/s. A refresh now reads twelve shards at most.
 
 ## What is left
 

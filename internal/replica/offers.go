@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -102,15 +103,36 @@ func (r *Replica) overdueOffers(within span) (overdue []*offer) {
 	return overdue
 }
 
-// adopt stores offered hand-overs. It takes Replica.mu itself.
+// adopt stores offered hand-overs. One that has a single partner's word, and nothing in our own
+// records to bear it out, is passed over instead: if anyone relied on it, a second member of any
+// quorum would have it. adopt takes Replica.mu itself.
 func (r *Replica) adopt(offers []*offer) {
 	var entries []shard.Entry
 	for _, o := range offers {
-		entries = append(entries, o.entry)
+		r.mu.Lock()
+		seconded := len(o.from) > 1
+		r.mu.Unlock()
+		if seconded || r.borneOut(o.entry.Shard, o.entry.Handover) {
+			entries = append(entries, o.entry)
+			continue
+		}
+		r.mu.Lock()
+		o.open = false
+		r.mu.Unlock()
 	}
-	if len(entries) > 0 && r.keep(entries, false) == nil {
+	if len(offers) > 0 && r.keep(entries, false) == nil {
 		signal(r.wake)
 	}
+}
+
+// borneOut reports whether we hold records in a hand-over's range, and enough in all to call for it.
+func (r *Replica) borneOut(s shard.Shard, h shard.Handover) bool {
+	c, err := r.contentsOf(s)
+	inRange := quorum.Count(c.own, h.Range.Contains)
+	if h.LaneBits > 0 {
+		return err == nil && inRange >= laneRate<<h.LaneBits/8
+	}
+	return err == nil && inRange > 0 && inRange <= shard.Capacity/2 && len(c.own) > shard.Capacity*3/4
 }
 
 // heldNow forgets the offer of a hand-over that has been stored. It takes Replica.mu itself.

@@ -29,7 +29,7 @@ const (
 	maxPadded             = 6800
 	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words.
 	fewMatchesBytes = 2200
-	// maxLoneHandovers is the most that are followed on the word of less than a quorum.
+	// maxLoneHandovers is the most shards that are read on the word of less than a quorum.
 	maxLoneHandovers = 4
 	extraRefs        = 10
 	maxLimit         = 120
@@ -269,7 +269,7 @@ func (g *gather) merge() (got gathered, unresolved []transport.ID) {
 	return got, unresolved
 }
 
-// handoversOf returns the hand-overs to follow, and how many of those no quorum shows. Nobody
+// handoversOf returns the hand-overs to follow, and the number of shards behind those that no quorum shows. Nobody
 // relies on a hand-over before every replica with a lease has it, so one that a quorum lacks is left.
 func (g *gather) handoversOf(pages []rankedPage, floor posting.ID, needs int) (follow []shard.Handover, lone int) {
 	shown := map[shard.Handover]int{}
@@ -290,7 +290,7 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID, needs int) (f
 		if lacking < needs {
 			follow = append(follow, h)
 			if n < needs {
-				lone++
+				lone += 1 << h.LaneBits
 			}
 		}
 	}

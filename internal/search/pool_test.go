@@ -92,7 +92,7 @@ func TestAReferenceToAnUnseenPostKeepsTheFloorAboveIt(t *testing.T) {
 	if floor, resolved := p.floorOf(brief, post.ID.Order()); resolved || floor.Compare(post.ID) <= 0 {
 		t.Errorf("a withheld post went unnoticed: floor %v", floor)
 	}
-	if floor, _ := p.floorOf(brief, post.ID.Order()-1); floor != brief.Floor {
+	if floor, resolved := p.floorOf(brief, post.ID.Order()-1); resolved || floor != brief.Floor {
 		t.Error("a post that is not yet due holds the page up")
 	}
 	if err := p.take(&wire.Page{Records: [][]byte{post.Raw}}); err != nil {

@@ -24,9 +24,10 @@ const (
 	// parentsFor is how long a relay keeps to the relays that it reads from, unless they are slow.
 	parentsFor = 10 * time.Second
 	// forwardingTier is that of a contact which searches as an ordinary reader would.
-	forwardingTier = maxTier + 1
-	maxRelayed     = 32
-	maxRefreshes   = 8
+	forwardingTier   = maxTier + 1
+	newTopicHeadroom = 0.2
+	maxRelayed       = 32
+	maxRefreshes     = 8
 )
 
 var errNotRelayed = errors.New("relays serve only the first page of a term")
@@ -105,7 +106,9 @@ func (r *Reader) relayedPage(key relayKey) (*relayed, *relayPage, <-chan struct{
 		topic = &relayed{}
 		cache.topics.Add(key, topic)
 	}
-	if old := topic.page; topic.done == nil && time.Since(topic.begun) >= refreshAfter && cache.refreshing < maxRefreshes {
+	// A page that is being served is kept fresh, but a new one must wait for upload to spare.
+	affordable := topic.page.servable() || r.Endpoint.Headroom() > newTopicHeadroom
+	if old := topic.page; affordable && topic.done == nil && time.Since(topic.begun) >= refreshAfter && cache.refreshing < maxRefreshes {
 		topic.begun, topic.done = time.Now(), make(chan struct{})
 		cache.refreshing++
 		r.workers.Go(func() {

@@ -18,6 +18,9 @@ const (
 	// maxReads bounds the shards that one scan reads at a time, and maxSources those it knows of.
 	maxReads   = 64
 	maxSources = 8192
+	// readsPerScan is what fits the upload budget, and is enough for 500,000 postings. A relay's
+	// scans are anyone's to ask for, so they get far fewer.
+	readsPerScan, readsPerRefresh = 400, 12
 	// typicalChild is the number of records in a range that was handed over.
 	typicalChild = shard.Capacity / 3
 	// fewLanes are all read at once. Of more, the first read are those whose turn was laneLag ago,
@@ -112,6 +115,10 @@ func (s *scan) coverFrom(ctx context.Context, low, high posting.ID) coverage {
 	c := coverage{asOf: time.Now(), marks: map[wire.Mark]bool{}}
 	f := frontier{low: low, sources: []*source{{shard: s.home, high: high, first: true}}, seen: map[shard.Shard]bool{}}
 	done := make(chan reading, maxReads)
+	allowance := readsPerScan
+	if s.relaying {
+		allowance = readsPerRefresh
+	}
 	for running, scanned := 0, 0; ; running-- {
 		floor, more := f.floor()
 		c.floor, c.progressed = floor, floor.Compare(high) <= 0
@@ -124,17 +131,17 @@ func (s *scan) coverFrom(ctx context.Context, low, high posting.ID) coverage {
 			s.deep()
 		}
 		for _, src := range f.sources {
-			if running >= width || len(results) >= s.want && src.high.Compare(results[s.want-1].ID) < 0 {
+			if running >= width || allowance == 0 || len(results) >= s.want && src.high.Compare(results[s.want-1].ID) < 0 {
 				break
 			}
 			if !src.reading {
-				src.reading, running = true, running+1
+				src.reading, running, allowance = true, running+1, allowance-1
 				g := s.newGather(src, low, len(results), width)
 				reads.Go(func() { done <- reading{src, g.run(ctx)} })
 			}
 		}
 		if running == 0 {
-			return c // only shards that did not answer are left
+			return c
 		}
 		got := <-done
 		if got.from.first {

@@ -180,6 +180,14 @@ var writePlants = []plant{
 		}
 		s.lastPlacement().Replicas = five[:4]
 	}},
+	{"four replicas beyond the promise, after a fault that cost nobody its place", BadReceipt, func(s *scene) {
+		s.Run.BeyondPromise = true
+		for peer := range five {
+			s.Add(history.Member{Peer: 10 + peer, ID: fmt.Sprint("struck", peer)})
+		}
+		s.Add(history.Fault{Kind: "clock-jump", Peers: []int{10, 11, 12, 13, 14}})
+		s.lastPlacement().Replicas = five[:4]
+	}},
 	{"term left out", BadReceipt, func(s *scene) { s.publish("bob", "snow"); s.Publishes[1].Receipt.Shards = nil }},
 	{"new post stuck after healing", StuckWrite, func(s *scene) { s.pending("snow"); s.Publishes[1].Audit = true }},
 	{"old post stuck after healing", StuckWrite, func(s *scene) {

@@ -15,7 +15,7 @@ import (
 const fewPeers = 20
 
 // rejoinTime is how long a peer may take to store again after a fault.
-const rejoinTime = time.Minute
+const rejoinTime = 30 * time.Second
 
 // checkWrites checks receipts, and that writes go through once faults are healed.
 func (c *checker) checkWrites(result *Result) {
@@ -62,26 +62,35 @@ func (c *checker) isTimed(publish history.Publish) bool {
 	return timed(publish.Op) && !c.isRefused(publish) && (p == nil || !p.unwatched && p.deleteSent >= p.saved)
 }
 
-// mayBeFew reports whether under five peers may have been storing at some time in a span: because
-// the network is small, or because it has lost peers beyond the promise and faults struck the rest.
-func (c *checker) mayBeFew(from, to time.Duration) bool {
-	if c.Run.Peers < fewPeers || !c.Run.BeyondPromise {
-		return c.Run.Peers < fewPeers
+// fewestReplicas returns the size that a set must have had throughout a span. It is under five only
+// if the network is small, or has lost peers beyond the promise and so few were sure to be storing.
+func (c *checker) fewestReplicas(from, to time.Duration) int {
+	if c.Run.Peers < fewPeers {
+		return quorum
 	}
-	spared := map[int]bool{}
+	if !c.Run.BeyondPromise {
+		return replicas
+	}
+	storing := map[int]bool{}
 	for _, m := range c.Members {
 		if !m.ClientOnly && m.Peer < c.Run.Peers {
-			spared[m.Peer] = true
+			storing[m.Peer] = true
 		}
 	}
 	for _, f := range c.Faults {
-		if f.At <= to && (f.Until == 0 || f.Until >= from-rejoinTime) {
+		if f.At <= to && (f.Until == 0 || f.Until >= from-rejoinTime) && stopsStoring(f.Kind) {
 			for _, peer := range f.Peers {
-				delete(spared, peer)
+				delete(storing, peer)
 			}
 		}
 	}
-	return len(spared) < replicas
+	return min(len(storing), replicas)
+}
+
+// stopsStoring reports whether a kind of fault can cost a peer its place.
+func stopsStoring(kind string) bool {
+	return slices.ContainsFunc([]string{"kill", "power", "restart", "disk-full", "disk-empty", "disk-old", "pause", "nap", "cut"},
+		func(prefix string) bool { return strings.HasPrefix(kind, prefix) })
 }
 
 func (c *checker) checkReceipt(result *Result, r request, receipt history.Receipt) {
@@ -102,7 +111,7 @@ func (c *checker) checkReceipt(result *Result, r request, receipt history.Receip
 	for _, at := range receipt.Shards {
 		named := distinct(at.Replicas)
 		acked := distinct(slices.DeleteFunc(slices.Clone(at.Acked), func(id string) bool { return !slices.Contains(at.Replicas, id) }))
-		if acked < quorum || named != len(at.Replicas) || named > replicas || named < replicas && !c.mayBeFew(p.sent, r.End) {
+		if acked < quorum || named != len(at.Replicas) || named > replicas || named < replicas && named < c.fewestReplicas(p.sent, r.End) {
 			c.blame(r, BadReceipt, "%s without 3 of 5: %s", p, c.describePlacement(at))
 			return
 		}
