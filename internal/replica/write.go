@@ -52,7 +52,7 @@ func (r *Replica) write(ctx context.Context, w *wire.Write) (wire.Written, error
 	if held, _ := r.stored(entry.Key()); held != nil && held.Sum() == record.Sum {
 		return wire.Written{Outcome: wire.Stored}, nil
 	}
-	if err := r.checkAdmission(ctx, record, &w.Admission); err != nil {
+	if err := r.checkAdmission(record, &w.Admission); err != nil {
 		return wire.Written{}, err
 	}
 	if err := r.keep([]shard.Entry{entry}, false); err != nil {
@@ -63,7 +63,7 @@ func (r *Replica) write(ctx context.Context, w *wire.Write) (wire.Written, error
 }
 
 // checkAdmission verifies a record and its admission, with the costly steps last.
-func (r *Replica) checkAdmission(ctx context.Context, record *posting.Record, a *wire.Admission) error {
+func (r *Replica) checkAdmission(record *posting.Record, a *wire.Admission) error {
 	now := r.Clock.Now()
 	oldest := wire.PeriodAt(now.Add(-wire.AdmissionGrace), r.Rules.Period)
 	newest := wire.PeriodAt(now.Add(posting.ClockSlack), r.Rules.Period)
@@ -80,7 +80,10 @@ func (r *Replica) checkAdmission(ctx context.Context, record *posting.Record, a 
 			return errNoAdmission
 		}
 	}
-	return r.vouch(ctx, shard.Author(record.Author, shard.Claims).Home, a.Signers)
+	if !r.Overlay.Near(shard.Author(record.Author, shard.Claims).Home, a.Signers) {
+		return errNoAdmission
+	}
+	return nil
 }
 
 // vouch checks that peers are replicas of a position.
