@@ -148,7 +148,10 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, p *pool, lim
 		hedge.Reset(max(minHedge, 3*r.Endpoint.TypicalRTT()))
 	}
 	var winner *contender
-	for startNext(); running > 0 && winner == nil; {
+	for range contenders {
+		startNext()
+	}
+	for running > 0 && winner == nil {
 		select {
 		case <-hedge.C:
 			if !slices.ContainsFunc(contenders, func(c *contender) bool { return c.responded.Load() }) {

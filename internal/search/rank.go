@@ -15,7 +15,7 @@ import (
 // small a sample of its own takes the counts of the first contact to answer.
 func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*contender, query func(*contender) uint32) []*contender {
 	byRarity := func(a, b *contender) int { return cmp.Or(a.count-b.count, len(b.Name)-len(a.Name)) }
-	informed := len(contenders) == 1 || r.Sample.Large()
+	informed := true
 	for _, c := range contenders {
 		c.count = int(r.Sample.Count(sampleKey(c.Shard.Home)))
 	}
@@ -30,9 +30,6 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*c
 	}
 	counts := make(chan []uint16, len(contenders))
 	for i, c := range contenders {
-		if informed && i > 1 {
-			break
-		}
 		errand := wire.EncodeNote(wire.Errand{Query: query(c), Terms: terms})
 		c.routes = r.Overlay.Route(ctx, c.Shard.Home, overlay.RouteOptions{Class: transport.Search, Note: errand, NoteBytes: adviceBytes, Sparing: i > 0})
 		if len(contenders) > 1 {
@@ -44,7 +41,7 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*c
 			})
 		}
 	}
-	if len(contenders) == 1 {
+	if informed {
 		return contenders
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(minHedge, 2*r.Endpoint.TypicalRTT()))
