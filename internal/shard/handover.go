@@ -15,8 +15,8 @@ const (
 	LaneDepth = 64 - 26
 	// MaxLaneBits allows 256 lanes.
 	MaxLaneBits = 8
-	// Lanes take turns in slices of 33 ms, so the newest page of a hot term lies in a few of them.
-	sliceBits = 15
+	// Lanes are stripes: a post goes by the lowest bits of its time.
+	sliceBits = 0
 )
 
 // Range is the orders that share their first Depth bits with Start. Ranges nest or are disjoint.
