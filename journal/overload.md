@@ -30,9 +30,13 @@ Figures are single runs of 400 peers on one 8-core machine, real time, cold, rea
 - **That replicas are a safe fallback when relays are slow.** On 2,000 peers at three times the true rates, half of
   the hot searches failed and the tag's newest result was a minute old. Readers' stragglers and second pages filled
   the home's budget, so its writes and its relays were refused, so more readers fell back. Routes now leave the
-  replicas out from the second tier on, and one shard's readers get 15% of a scarce budget.
+  replicas out from the second tier on, and one shard's readers get a quarter of a scarce budget.
 - **That a relay could run any search.** In the storm, flooders asked relays for phrases that match nothing, and one
-  honest relay read so many shards for them that it offered 7.5 Mbit/s. A refresh now reads twelve shards at most.
+  honest relay read so many shards for them that it offered 7.5 Mbit/s. A refresh now reads 40 shards at most.
+- **That tighter limits would protect the home further.** Commit 1058dc0 tried three at once: 15% for a shard's readers, lanes
+  from 14 posts a second, and 12 shards a refresh. In `hot` on 2,000 peers at 3x, one machine of seven counted these partial
+  answers among 6,800, one run each: all three, 777; the first two, 809; the last alone, 581; none (and 40 shards), 53.
+  None is kept. The collapse comes once the event has doubled, and feeds itself, so single runs may mislead.
 
 ## What is left
 

@@ -126,6 +126,34 @@ func TestProfilesAreFoundByNameAndFollowRenames(t *testing.T) {
 	})
 }
 
+func TestOfRenamesAtOnceOnlyTheLatestNameIsFound(t *testing.T) {
+	inWorld(t, 20, 100, func(t *testing.T, w *world) {
+		for round := range 8 {
+			devices, as := w.peers[:8], fmt.Sprint("me", round)
+			secret := must(w.peers[19].Secret(w.ctx, must(w.peers[19].CreateIdentity(w.ctx, as, "")).Name))
+			name := func(device int) string { return fmt.Sprintf("heron%d_%d", round, device) }
+			var renames sync.WaitGroup
+			for i, device := range devices {
+				must(device.CreateIdentity(w.ctx, as, secret))
+				renames.Go(func() {
+					time.Sleep(time.Duration(i*round) * 5 * time.Millisecond)
+					must(device.SetProfile(w.ctx, api.ProfileDraft{As: as, Username: name(i)}))
+				})
+			}
+			renames.Wait()
+			// Each name is sought at once, since under load the author's replicas may clear it late,
+			// and by a peer that has seen none of the others.
+			found := 0
+			for i := range devices {
+				found += len(must(w.peers[len(devices)+i].People(w.ctx, api.Request{Query: name(i)})).Results)
+			}
+			if found != 1 {
+				t.Errorf("round %d: found under %d names", round, found)
+			}
+		}
+	})
+}
+
 func TestPostsSurviveLosingTwoReplicasAgainAndAgainAndARestartOfAll(t *testing.T) {
 	inWorld(t, 20, 1000, func(_ *testing.T, w *world) {
 		var posts []api.Receipt

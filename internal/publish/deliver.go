@@ -43,6 +43,8 @@ type delivery struct {
 	saved    bool
 	replicas []transport.ID
 	acked    uint8
+	// met are the other versions of a profile that the replicas said they held.
+	met [][]byte
 }
 
 type written = quorum.Answer[wire.Written]
@@ -171,6 +173,11 @@ func (j *job) writeShard(d *delivery, write wire.Write, record *posting.Record) 
 			repeated = time.Now()
 			round.Again(2*disagreementPause, func(written) bool { return true })
 			round.WakeAt(repeated.Add(4 * disagreementPause))
+		}
+	}
+	for _, a := range round.Answers() {
+		if len(a.Body.Other) > 0 && record.Kind == posting.Profile {
+			d.met = append(d.met, a.Body.Other)
 		}
 	}
 	if !h.saved {

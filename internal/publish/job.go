@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -51,6 +53,8 @@ type job struct {
 	err   error
 
 	admission *wire.Admission
+	// retrying says that an attempt has failed, so that no lookups are made ahead of an admission.
+	retrying bool
 	// signers are the replicas that have signed the claim on task.Slot, or shown no rival after one did.
 	signers []transport.ID
 	// spoilt is the last period in which the claim and a rival's blocked each other.
@@ -76,8 +80,8 @@ func (j *job) await(ctx context.Context, patience time.Duration) (api.State, err
 func (j *job) run() {
 	j.state = api.Pending
 	start := time.Now()
-	for pause := j.Pause; quorum.Sleep(j.ctx, pause); pause = min(max(2*pause, firstPause), maxPause) {
-		err := j.attempt()
+	for pause, again := j.Pause, false; quorum.Sleep(j.ctx, pause); pause, again = min(max(2*pause, firstPause), maxPause), true {
+		err := j.attemptInTurn(again)
 		var limited *api.RateLimitError
 		switch {
 		case errors.Is(err, errNoSuchPost) && j.Pause > 0 && time.Since(start) < dutyLasts:
@@ -98,6 +102,28 @@ func (j *job) run() {
 	}
 }
 
+// attemptInTurn keeps a full outbox from flooding a network that is in trouble. Second tries are paced,
+// and a peer that reaches too few others makes one at a time, so that its checks of them get through.
+func (j *job) attemptInTurn(again bool) error {
+	if j.retrying = again; !again {
+		return j.attempt()
+	}
+	if err := j.retryPace.WaitN(j.ctx, ring.Replicas*(len(j.Record)+writeOverhead)); err != nil {
+		return err
+	}
+	select {
+	case j.probing <- struct{}{}:
+	case <-j.ctx.Done():
+		return j.ctx.Err()
+	}
+	if j.Overlay.Standing() == overlay.CutOff {
+		defer func() { <-j.probing }()
+	} else {
+		<-j.probing
+	}
+	return j.attempt()
+}
+
 // attempt gets an admission if there is none, and writes to every shard that still lacks the record.
 func (j *job) attempt() error {
 	record, err := posting.Parse(j.Record)
@@ -108,7 +134,7 @@ func (j *job) attempt() error {
 	defer cancel()
 	deliveries := j.plan(record)
 	if j.admission == nil || !j.current(j.admission) {
-		if record.Kind != posting.Tombstone {
+		if record.Kind != posting.Tombstone && !j.retrying {
 			j.lookUp(ctx, deliveries, record)
 		}
 		if j.admission, err = j.admitOrMoveOn(record); j.admission == nil {
@@ -116,13 +142,50 @@ func (j *job) attempt() error {
 		}
 		deliveries = j.plan(record)
 	}
-	// The author's replicas see a delete through if this device does not, so they learn of it first.
-	if record.Kind == posting.Tombstone && j.Pause == 0 {
+	// The author's replicas come first: they see a delete through if this device does not, and they
+	// are where updates of a profile from two devices meet.
+	if record.Kind != posting.Post && j.Pause == 0 {
 		if err := j.deliverAll(deliveries[:1], record); err != nil {
 			return err
 		}
+		if err := j.meet(deliveries[0].met, record); err != nil {
+			return err
+		}
 	}
-	return j.deliverAll(deliveries, record)
+	return j.deliverAll(j.plan(record), record)
+}
+
+// meet takes in the other versions of a profile. A later one takes over, and earlier ones must be displaced.
+func (j *job) meet(others [][]byte, profile *posting.Record) error {
+	known := len(j.Former)
+	for _, raw := range others {
+		switch other, err := j.Verifier.Open(raw); {
+		case err != nil || other.Kind != posting.Profile || other.ID != profile.ID:
+		case other.Supersedes(profile):
+			j.moveOn(other)
+			return errAgain
+		case other.Name != profile.Name:
+			j.addFormer(other)
+		}
+	}
+	if len(j.Former) == known {
+		return nil
+	}
+	return j.save()
+}
+
+// moveOn carries on with a later version, since what may have been written of ours must be displaced too.
+func (j *job) moveOn(later *posting.Record) {
+	j.Record, j.Former, j.admission = later.Raw, append(j.Former, j.Record), nil
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.progress = nil
+}
+
+func (j *job) addFormer(former *posting.Record) {
+	if !slices.ContainsFunc(j.Former, func(raw []byte) bool { return posting.SumOf(raw) == former.Sum }) {
+		j.Former = append(j.Former, former.Raw)
+	}
 }
 
 func (j *job) current(a *wire.Admission) bool {
@@ -157,11 +220,7 @@ func (j *job) admitOrMoveOn(record *posting.Record) (*wire.Admission, error) {
 	ruled := j.admit(record)
 	switch {
 	case ruled.superseding != nil:
-		// What we may have written of the old version must be displaced too.
-		j.Record, j.Former = ruled.superseding.Raw, append(j.Former, j.Record)
-		j.mu.Lock()
-		j.progress = nil
-		j.mu.Unlock()
+		j.moveOn(ruled.superseding)
 		return nil, errAgain
 	case errors.Is(ruled.err, errNoSuchPost) && len(j.Former) > 0 && j.Pause == 0:
 		if !j.Admitted {
@@ -173,9 +232,7 @@ func (j *job) admitOrMoveOn(record *posting.Record) (*wire.Admission, error) {
 	}
 	known := len(j.Former)
 	for _, former := range ruled.former {
-		if !slices.ContainsFunc(j.Former, func(raw []byte) bool { return posting.SumOf(raw) == former.Sum }) {
-			j.Former = append(j.Former, former.Raw)
-		}
+		j.addFormer(former)
 	}
 	if len(j.Former) == known && (j.Admitted || j.Pause > 0) {
 		return ruled.admission, nil

@@ -51,7 +51,9 @@ type Publisher struct {
 	workers sync.WaitGroup
 	// rounds bounds the shards that are being written at once.
 	rounds chan struct{}
-	slots  slots
+	// probing is held for a second try while this peer is cut off.
+	probing chan struct{}
+	slots   slots
 	// pace spreads out the writes of a post with many terms, which would all find the budget unspent.
 	// Second tries go slower still, or an overloaded network would be offered more the less it took.
 	pace, retryPace *rate.Limiter
@@ -69,6 +71,7 @@ type Publisher struct {
 // Start resumes the writes that are in the outbox.
 func Start(cfg Config) *Publisher {
 	p := &Publisher{Config: cfg, rounds: make(chan struct{}, maxRounds), jobs: map[string]*job{}, halted: map[posting.ID]int{}}
+	p.probing = make(chan struct{}, 1)
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
 	p.pace, p.retryPace = paceAt(cfg.Endpoint.Budget(), 1-reserve), paceAt(cfg.Endpoint.Budget(), retryShare)
 	p.ctx, p.cancel = context.WithCancel(context.Background())

@@ -15,7 +15,7 @@ import (
 const (
 	// shardShare is the part of the upload budget that one shard's readers get once it is scarce.
 	// The rest is for its relays and writers, without whom the crowd would only grow, and for other shards.
-	shardShare  = 0.15
+	shardShare  = 0.25
 	scarceBelow = 0.6
 	shareBurst  = 32 << 10
 	regulars    = 4
@@ -32,17 +32,6 @@ type share struct {
 	*rate.Limiter
 	// readers are the last to ask.
 	readers []netip.AddrPort
-}
-
-// crowded reports whether a shard's readers have lately used up most of their share.
-func (r *Replica) crowded(at ring.Position) bool {
-	r.shares.mu.Lock()
-	defer r.shares.mu.Unlock()
-	if r.shares.shards == nil {
-		return false
-	}
-	s, ok := r.shares.shards.Peek(at)
-	return ok && s.Tokens() < shareBurst/2
 }
 
 // mayServe reports whether a shard may send a reader this many bytes of records. Only a crowd is

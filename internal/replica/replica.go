@@ -70,6 +70,8 @@ type Replica struct {
 	diskFull atomic.Bool
 	// wake asks the leasing loop to look at new reports.
 	wake chan struct{}
+	// swapping is held while a profile is replaced in its author's shard.
+	swapping chan struct{}
 	// pulling is held while a neighbour's changes are fetched, so that each is fetched once.
 	pulling chan struct{}
 	// epoch aligns all heartbeats, so that an idle peer wakes once for them.
@@ -98,7 +100,7 @@ func Start(cfg Config) (*Replica, error) {
 	r := &Replica{
 		Config: cfg, self: cfg.Endpoint.ID(),
 		changes: newChangelog(cfg.Rand.Uint32()), index: reconcile.NewIndex(storedSet{cfg.Store}),
-		wake: make(chan struct{}, 1), pulling: make(chan struct{}, 1),
+		wake: make(chan struct{}, 1), swapping: make(chan struct{}, 1), pulling: make(chan struct{}, 1),
 		epoch:   time.Now().Add(-time.Duration(cfg.Rand.Int64N(int64(beat)))),
 		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(),
 		partners: map[transport.ID]*partner{}, offers: map[shard.Key]*offer{},

@@ -20,9 +20,7 @@ const (
 	hotRate = 36
 	// laneRate is the most that a lane is meant to take, and below coolRate a term goes home again.
 	laneRate = 30
-	coolRate = 10
-	// strainedRate stands in for hotRate on a peer that is short of upload, and soon takes no writes to count.
-	strainedRate = 14
+	coolRate = 18
 
 	watchEvery = 4 * time.Second
 	// renewBefore is how long before its lanes end a term that is still hot gets the next ones.
@@ -43,8 +41,8 @@ type secondOfWrites struct {
 	count int
 }
 
-// note counts a write, and returns the shard's rate when the count reaches a threshold.
-func (h *writeHeat) note(at ring.Position, now time.Time, threshold int) (rate float64, hot bool) {
+// note counts a write, and returns the shard's rate when the count reaches hotRate.
+func (h *writeHeat) note(at ring.Position, now time.Time) (rate float64, hot bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if now.Unix() != h.second {
@@ -57,7 +55,7 @@ func (h *writeHeat) note(at ring.Position, now time.Time, threshold int) (rate f
 	}
 	s.count++
 	// A burst from one writer's queue says little about the rate; the watch corrects an underestimate.
-	return float64(s.count) / max(now.Sub(s.first).Seconds(), 0.2), s.count == threshold
+	return hotRate / max(now.Sub(s.first).Seconds(), 0.1), s.count == hotRate
 }
 
 func (h *writeHeat) count(at ring.Position) int {
@@ -75,7 +73,7 @@ func (r *Replica) plausible(s shard.Shard, h shard.Handover) bool {
 	if h.LaneBits == 0 {
 		return false
 	}
-	if r.heat.count(s.Home) >= strainedRate/2 && h.Range.Contains(posting.OrderAt(r.Clock.Now())) && h.LaneBits <= laneBitsFor(10*hotRate) {
+	if r.heat.count(s.Home) >= hotRate/2 && h.Range.Contains(posting.OrderAt(r.Clock.Now())) && h.LaneBits <= laneBitsFor(10*hotRate) {
 		return true
 	}
 	return slices.ContainsFunc(r.handoversAt(s, h.Range.Start), func(own shard.Handover) bool {
@@ -97,11 +95,7 @@ func (r *Replica) noteWrite(e *shard.Entry) {
 		return
 	}
 	now := r.Clock.Now()
-	threshold := hotRate
-	if r.Endpoint.Headroom() < scarceBelow && r.crowded(e.Shard.Home) {
-		threshold = strainedRate
-	}
-	if rate, hot := r.heat.note(e.Shard.Home, now, threshold); hot {
+	if rate, hot := r.heat.note(e.Shard.Home, now); hot {
 		r.handOver(e.Shard, shard.Handover{Range: shard.RangeAt(posting.OrderAt(now), shard.LaneDepth), LaneBits: laneBitsFor(rate)})
 	}
 }

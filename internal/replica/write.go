@@ -55,11 +55,26 @@ func (r *Replica) write(ctx context.Context, w *wire.Write) (wire.Written, error
 	if err := r.checkAdmission(ctx, record, &w.Admission); err != nil {
 		return wire.Written{}, err
 	}
+	if record.Kind == posting.Profile && w.Shard == shard.Author(record.Author, shard.People) {
+		return r.swapProfile(entry)
+	}
 	if err := r.keep([]shard.Entry{entry}, false); err != nil {
 		return wire.Written{}, err
 	}
 	r.noteWrite(&entry)
 	return wire.Written{Outcome: wire.Stored}, nil
+}
+
+// swapProfile stores a profile and names the version that it met. Of two updates that were admitted
+// side by side, one thus learns of the other, and clears the earlier one's name.
+func (r *Replica) swapProfile(entry shard.Entry) (wire.Written, error) {
+	r.swapping <- struct{}{}
+	defer func() { <-r.swapping }()
+	written := wire.Written{Outcome: wire.Stored}
+	if held, _ := r.stored(entry.Key()); held != nil {
+		written.Other = held.Record()
+	}
+	return written, r.keep([]shard.Entry{entry}, false)
 }
 
 // checkAdmission verifies a record and its admission, with the costly steps last.

@@ -20,7 +20,7 @@ const (
 	maxSources = 8192
 	// readsPerScan is what fits the upload budget, and is enough for 500,000 postings. A relay's
 	// scans are anyone's to ask for, so they get far fewer.
-	readsPerScan, readsPerRefresh = 400, 12
+	readsPerScan, readsPerRefresh = 400, 40
 	// typicalChild is the number of records in a range that was handed over.
 	typicalChild = shard.Capacity / 3
 	// fewLanes are all read at once. Of more, the first read are those whose turn was laneLag ago,

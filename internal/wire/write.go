@@ -135,6 +135,8 @@ type Written struct {
 	Outcome Outcome
 	// Handovers are those that contain a redirected record.
 	Handovers []shard.Handover
+	// Other is the version of a profile that the author's shard held before, earlier or later.
+	Other []byte
 }
 
 // Move carries records from a replica of Parent to a shard that it handed them to.
