@@ -15,6 +15,13 @@ missing from the old name's shards at 28 s, unflagged. The likely cause is that 
 timed out under load, so it knew of no old name. The author's replicas now return the profile that they hold with their
 signature, and the rename must reach its shards before it is saved (eaf4306).
 
+**An earlier name outlived a saved rename** (`run hot --peers 2000 --load 3`, 2 answers of 52,053). Twelve seconds after
+a rename was saved, the name of an update made 6 s before it was still found. Updates went to all their shards at once,
+and only the author's replicas, in the background, cleared a name that the later device had never seen. We infer that
+they were late, being overloaded. An update now goes to the author's shard first and is told which version it met there,
+so its own device clears the name before it reports `saved` (923a34e). One window is left: a rename that is still pending has
+not cleared its predecessor's name, and a third update that is saved meanwhile does not know that name.
+
 **Newcomers were whole on one side of a split** (seed 152; seen in the logs, with no wrong answer recorded). Peers that
 joined just after a cut borrowed a standing from before it, and took their side for the whole network. A peer now goes
 back to borrowing when a third of those it asks have found a split. A split also used to end after 15 s without a change

@@ -1,5 +1,7 @@
 # The peer as a process
 
+The first version that did the whole job on real processes is 3cfb7f2, tagged `first-version`. Later ones are measured against it.
+
 ## Threads and garbage collection
 
 A peer may take 12 MB of private dirty memory and 4 ms of CPU a second. With Go's defaults on a
