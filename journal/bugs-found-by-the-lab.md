@@ -94,4 +94,5 @@ processes started at once with `--work 0`, on two cores of a busy machine.
 ## Bugs in the lab itself
 
 - With every peer down, a newcomer was given the founder's address even if the founder was gone for good (seeds 158, 245).
+- Two peer processes could be given one port. The second failed to bind it, and the relay then dropped the first one's packets, so calm runs failed.
 - The checker demanded five replicas in any run that started with 20 peers, also when four were left (seed 118).

@@ -45,6 +45,8 @@ type Fleet struct {
 
 	config Config
 	relay  *simnet.Relay // nil unless the peers are processes
+	// ports are those that have been given to processes.
+	ports  sync.Map
 	shared *sharedCrypto // nil unless time is virtual
 
 	mu      sync.Mutex

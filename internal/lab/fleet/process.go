@@ -35,7 +35,7 @@ type process struct {
 }
 
 func (d *process) start(ctx context.Context, join []netip.AddrPort) (Client, error) {
-	listen, err := freeUDPPort()
+	listen, err := d.peer.fleet.unusedPort()
 	if err != nil {
 		return nil, err
 	}
@@ -158,6 +158,16 @@ func (p *Peer) PID() int {
 }
 
 // freeUDPPort finds a port for a process. If another takes it first, the start fails and is retried.
+// unusedPort never gives a port twice. One is free until its process binds it, and the relay tells senders by it.
+func (f *Fleet) unusedPort() (netip.AddrPort, error) {
+	for {
+		port, err := freeUDPPort()
+		if _, given := f.ports.LoadOrStore(port, nil); err != nil || !given {
+			return port, err
+		}
+	}
+}
+
 func freeUDPPort() (netip.AddrPort, error) {
 	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
