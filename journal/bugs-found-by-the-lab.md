@@ -55,6 +55,12 @@ standing did not count. So one peer kept four dead members for 30 minutes, and t
 **Survivors waited for a set that needed them** (seeds 844, 952). Three members were left, and the others could not catch
 up from them, so writes were saved on sets of three or four. A peer that is stuck now joins a set that is short of five.
 
+**Full outboxes kept a network down** (`run faults --peers 200 --load 20 --for 10m`, processes). After all peers lost power
+and half returned late, peers had some 100 pending writes each, sent over 3 Mbit/s of publish traffic, and ended cut off. Retried
+admissions and their lookups were not paced. They now are, and a peer that is cut off retries one at a time (923a34e). That
+is not the cure: the same run still sends as much and still fails, while the lab's faults at a fortieth of the load pass in
+virtual time. The next thing to try is to hold a peer's own `Publish` calls to the budget in the transport.
+
 ## Needless flags and refusals
 
 **A stale view kept a range partial** (`TestLosingThreeReplicasFlagsAnswersUntilTheyReturn`, in about one run of six).
