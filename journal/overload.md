@@ -37,6 +37,8 @@ Figures are single runs of 400 peers on one 8-core machine, real time, cold, rea
   from 14 posts a second, and 12 shards a refresh. In `hot` on 2,000 peers at 3x, one machine of seven counted these partial
   answers among 6,800, one run each: all three, 777; the first two, 809; the last alone, 581; none (and 40 shards), 53.
   None is kept. The collapse comes once the event has doubled, and feeds itself, so single runs may mislead.
+  With 40 shards, flooders again drive a relay to 2.3 to 3.4 Mbit/s in two storms of three. Stopping after ten shards while upload is
+  short was tried once, on six machines: 927 of 8,682 answers were partial, so it was not kept.
 
 ## What is left
 
