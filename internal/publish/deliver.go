@@ -84,7 +84,7 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record) error {
 			continue
 		}
 		writes.Go(func() {
-			for pause := time.Duration(0); !d.saved && !refused.Load() && j.current(admission) && quorum.Sleep(j.ctx, pause); pause = min(max(2*pause, firstPause), maxPause) {
+			for pause := time.Duration(0); !d.saved && !refused.Load() && j.current(admission) && quorum.Sleep(j.ctx, pause); pause = longer(pause) {
 				if !j.deliver(d, record, admission) {
 					refused.Store(true)
 				}
@@ -99,9 +99,12 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record) error {
 	return nil
 }
 
+// writeCost is the bytes that it takes to offer a record to one shard.
+func writeCost(record []byte) int { return ring.Replicas * (len(record) + writeOverhead) }
+
 // deliver makes one try at a term, and reports false if its replicas will not take the admission.
 func (j *job) deliver(d *delivery, record *posting.Record, admission *wire.Admission) (admitted bool) {
-	cost := ring.Replicas * (len(record.Raw) + writeOverhead)
+	cost := writeCost(record.Raw)
 	if d.tried && j.retryPace.WaitN(j.ctx, cost) != nil {
 		return true
 	}

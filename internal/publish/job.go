@@ -11,7 +11,6 @@ import (
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
-	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -77,11 +76,15 @@ func (j *job) await(ctx context.Context, patience time.Duration) (api.State, err
 	}
 }
 
+// longer returns the pause before the try after next.
+func longer(pause time.Duration) time.Duration { return min(max(2*pause, firstPause), maxPause) }
+
 func (j *job) run() {
 	j.state = api.Pending
 	start := time.Now()
-	for pause, again := j.Pause, false; quorum.Sleep(j.ctx, pause); pause, again = min(max(2*pause, firstPause), maxPause), true {
-		err := j.attemptInTurn(again)
+	for pause := j.Pause; quorum.Sleep(j.ctx, pause); pause = longer(pause) {
+		err := j.attemptInTurn()
+		j.retrying = true
 		var limited *api.RateLimitError
 		switch {
 		case errors.Is(err, errNoSuchPost) && j.Pause > 0 && time.Since(start) < dutyLasts:
@@ -104,11 +107,11 @@ func (j *job) run() {
 
 // attemptInTurn keeps a full outbox from flooding a network that is in trouble. Second tries are paced,
 // and a peer that reaches too few others makes one at a time, so that its checks of them get through.
-func (j *job) attemptInTurn(again bool) error {
-	if j.retrying = again; !again {
+func (j *job) attemptInTurn() error {
+	if !j.retrying {
 		return j.attempt()
 	}
-	if err := j.retryPace.WaitN(j.ctx, ring.Replicas*(len(j.Record)+writeOverhead)); err != nil {
+	if err := j.retryPace.WaitN(j.ctx, writeCost(j.Record)); err != nil {
 		return err
 	}
 	select {
