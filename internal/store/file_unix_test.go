@@ -4,6 +4,7 @@ package store
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -21,7 +22,17 @@ func TestFileIsPrivate(t *testing.T) {
 	}
 }
 
+// TestFileThatCannotGrow runs itself, since the limit would also stop the log that `go test` keeps.
 func TestFileThatCannotGrow(t *testing.T) {
+	const variable = "MURMUR_TEST_LIMITED"
+	if os.Getenv(variable) == "" {
+		limited := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		limited.Env = append(os.Environ(), variable+"=1")
+		if out, err := limited.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		return
+	}
 	var before syscall.Rlimit
 	must(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &before))
 	lift := func() { must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &before)) }
