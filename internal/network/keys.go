@@ -9,7 +9,7 @@ import (
 	"io"
 	"math/bits"
 
-	"filippo.io/edwards25519"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // HasWork reports whether a hash of the public key begins with at least that many zero bits.
@@ -37,24 +37,10 @@ func NewKey(ctx context.Context, rand io.Reader, work int) (ed25519.PrivateKey, 
 
 // Verify is the one signature rule: the standard library's, less the keys that are not
 // canonically encoded or have small order. Anyone can sign for a key of small order.
+//
+// curve25519-voi takes about half the time. Its batches are not used, since they multiply by the
+// cofactor and so accept signatures that the standard library rejects.
 func Verify(pub, msg, sig []byte) bool {
-	point, err := new(edwards25519.Point).SetBytes(pub)
-	if err != nil || !isCanonical(pub) {
-		return false
-	}
-	if point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
-		return false
-	}
-	return ed25519.Verify(pub, msg, sig)
-}
-
-// isCanonical reports whether the key's y coordinate is below 2^255-19. The only other
-// non-canonical encodings, those of x = -0, are points of small order.
-func isCanonical(pub []byte) bool {
-	for _, b := range pub[1:31] {
-		if b != 0xff {
-			return true
-		}
-	}
-	return pub[31]&0x7f != 0x7f || pub[0] < 0xed
+	rule := voi.VerifyOptions{AllowSmallOrderR: true, CofactorlessVerify: true}
+	return len(pub) == ed25519.PublicKeySize && voi.VerifyWithOptions(pub, msg, sig, &voi.Options{Verify: &rule})
 }
