@@ -20,6 +20,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/quietio"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -78,7 +79,7 @@ func Start(ctx context.Context, cfg Config) (*Peer, error) {
 		return nil, errors.Join(err, inner.Store.Close())
 	}
 	_ = conn.SetReadBuffer(socketBuffer) // a smaller buffer only costs resends
-	inner.Conn = conn
+	inner.Conn = quietio.UDP(conn)
 	n, err := node.Start(ctx, inner)
 	if err != nil {
 		return nil, err

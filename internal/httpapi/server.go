@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/quietio"
 )
 
 const (
@@ -60,7 +62,7 @@ func Listen(dir, address string, config Config) (*Server, error) {
 	}
 	go func() {
 		defer close(s.done)
-		s.err = s.http.Serve(listener)
+		s.err = s.http.Serve(quietio.Listener(listener))
 	}()
 	return s, nil
 }

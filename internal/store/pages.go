@@ -7,6 +7,8 @@ import (
 	"os"
 
 	bolt "go.etcd.io/bbolt"
+
+	"github.com/murmur-search/murmur/internal/quietio"
 )
 
 // The layout of bbolt's pages, version 2, in the machine's byte order:
@@ -58,7 +60,7 @@ func uint64At(b []byte, at uint64) uint64 { return binary.NativeEndian.Uint64(b[
 func checkMetas(file *os.File, pageSize int64) error {
 	for _, offset := range [metaPages]int64{pageSize, 0} {
 		meta := make([]byte, metaChecksumAt+8)
-		if _, err := file.ReadAt(meta, offset); err != nil {
+		if _, err := quietio.ReadCached(file, meta, offset); err != nil {
 			return damaged("meta page: %v", err)
 		}
 		sum := fnv.New64a()

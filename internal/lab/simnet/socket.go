@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/quietio"
 )
 
 // A datagram between two hosts starts with the delay, in microseconds, that the
@@ -20,7 +22,7 @@ const socketBuffer = 1 << 20
 
 // socket is a UDP socket with a goroutine that reads it.
 type socket struct {
-	udp    *net.UDPConn
+	udp    quietio.PacketConn
 	reader sync.WaitGroup
 }
 
@@ -34,7 +36,7 @@ func bind(addr netip.AddrPort) (*socket, netip.AddrPort, error) {
 		return nil, addr, fmt.Errorf("simnet: %w", err)
 	}
 	_ = udp.SetReadBuffer(socketBuffer) // the system's own limit will do
-	return &socket{udp: udp}, unmap(udp.LocalAddr().(*net.UDPAddr).AddrPort()), nil
+	return &socket{udp: quietio.UDP(udp)}, unmap(udp.LocalAddr().(*net.UDPAddr).AddrPort()), nil
 }
 
 // read hands each datagram to deliver until the socket closes.

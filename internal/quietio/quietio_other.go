@@ -1,0 +1,16 @@
+//go:build !linux
+
+package quietio
+
+import (
+	"net"
+	"os"
+)
+
+// UDP returns conn.
+func UDP(conn *net.UDPConn) PacketConn { return conn }
+
+func stream(conn *net.TCPConn) net.Conn { return conn }
+
+// ReadCached is f.ReadAt.
+func ReadCached(f *os.File, b []byte, offset int64) (int, error) { return f.ReadAt(b, offset) }
