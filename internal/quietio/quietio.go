@@ -9,12 +9,14 @@ package quietio
 import (
 	"net"
 	"net/netip"
+	"time"
 )
 
-// PacketConn is the part of *net.UDPConn that UDP replaces.
+// PacketConn is the part of *net.UDPConn that UDP offers.
 type PacketConn interface {
 	ReadFromUDPAddrPort([]byte) (int, netip.AddrPort, error)
 	WriteToUDPAddrPort([]byte, netip.AddrPort) (int, error)
+	SetReadDeadline(time.Time) error
 	LocalAddr() net.Addr
 	Close() error
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/quietio"
 )
 
 const ms = time.Millisecond
@@ -180,7 +182,7 @@ func TestRelayShowsProcessesTheirPublicAddresses(t *testing.T) {
 	relay := NewRelay(New(1))
 	defer relay.Close()
 	var hosts [2]*Host
-	var processes [2]*net.UDPConn
+	var processes [2]quietio.PacketConn
 	for i := range hosts {
 		s, private, err := bind(netip.AddrPort{})
 		if err != nil {
