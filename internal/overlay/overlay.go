@@ -78,6 +78,7 @@ type Overlay struct {
 	others   strangers
 	turns    turns
 	unsaved  unsaved
+	expected map[ring.Position]*expected
 }
 
 // New restores the overlay from its store and starts joining, without waiting for the network.
@@ -102,6 +103,7 @@ func New(cfg Config) (*Overlay, error) {
 		wakeReach: newSignal(), wakeSaver: newSignal(),
 		gossip:   newGossip(),
 		pending:  map[transport.ID]*candidate{},
+		expected: map[ring.Position]*expected{},
 		suspects: map[transport.ID]struct{}{},
 		others:   strangers{distrusted: map[transport.ID]time.Duration{}},
 	}

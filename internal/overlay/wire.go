@@ -87,12 +87,13 @@ type Vouch struct {
 	Signers []uint64 // the first eight bytes of each ID
 }
 
-// VouchReply gives a verdict if Covers is set, and otherwise peers to ask instead.
+// VouchReply has a bit in Yes for each signer that is among them, if Covers is set. Otherwise it
+// names peers to ask instead.
 type VouchReply struct {
 	_      struct{} `cbor:",toarray"`
 	Status Status
 	Covers bool
-	Yes    bool
+	Yes    uint8
 	Closer []transport.Peer
 }
 

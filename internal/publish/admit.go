@@ -43,7 +43,7 @@ type ruled struct {
 type ruling = quorum.Answer[wire.Ruling]
 
 // admit asks the author's replicas to let a record in, claiming a slot for it if it is this peer's own.
-func (j *job) admit(record *posting.Record) (r ruled) {
+func (j *job) admit(record *posting.Record, t *ticket) (r ruled) {
 	signer, own := j.Signer(record.Author)
 	// A record that we are only passing on is already on its author's shard.
 	own = own && j.Pause == 0 && record.Kind != posting.Tombstone && (record.Kind == posting.Post || record.Sum == j.record.Sum)
@@ -65,7 +65,7 @@ func (j *job) admit(record *posting.Record) (r ruled) {
 				claim, _ = signer.Claim(j.Slot, record.Sum) // a claim is always well-formed
 			}
 		}
-		r = j.askAuthor(record, period, claim)
+		r = j.askAuthor(record, period, claim, t)
 		switch {
 		case claim != nil && (r.taken || errors.Is(r.err, errNoSuchPost)) && len(j.signers) >= spoilers:
 			// Nobody will get this slot now. The record waits for the next period in its place, so
@@ -85,8 +85,11 @@ func (j *job) admit(record *posting.Record) (r ruled) {
 }
 
 // askAuthor runs one round. errNoSuchPost means that a quorum has neither a slot nor a free admission for the record.
-func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Record) ruled {
-	request := wire.Admit{Record: record.Unsigned(), Period: period}
+func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Record, t *ticket) ruled {
+	request := wire.Admit{Record: record.Unsigned(), Period: period, Anew: j.Admitted}
+	if record.Kind == posting.Post {
+		request.Former = j.Admission
+	}
 	if record.Kind == posting.Tombstone {
 		request.Record = record.Raw
 	}
@@ -94,25 +97,39 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 		request.Claim = claim.Raw
 	}
 	var check atomic.Bool
-	first := newArbiter(claim != nil && j.Shared(record.Author), 3*j.Endpoint.TypicalRTT())
+	first := newArbiter(claim != nil && j.Shared(record.Author), j.slots.only(record.Author, j.Slot), j.Endpoint.TypicalRTT())
 	method := wire.AdmitMethod
 	method.ReplyBytes = 600
-	round := quorum.Begin(j.ctx, j.Client, shard.Author(record.Author, shard.Claims).Home, overlay.RouteOptions{Class: transport.Publish},
+	call := func(ctx context.Context, to quorum.Target, request wire.Admit) (wire.Reply[wire.Ruling], error) {
+		reply, err := quorum.Call(j.Client, method, request)(ctx, to)
+		if err == nil && reply.Serving && !j.proven(&reply.Body, to.ID, record, period, claim) {
+			j.Overlay.Distrust(to.ID)
+			return wire.Reply[wire.Ruling]{}, errBadRuling
+		}
+		return reply, err
+	}
+	home := shard.Author(record.Author, shard.Claims).Home
+	round := quorum.Begin(j.ctx, j.Client, home, overlay.RouteOptions{Class: transport.Publish},
 		func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Ruling], error) {
 			request := request
 			request.Check = check.Load()
-			request.Peek = first.refused(ctx, to.Nth)
-			reply, err := quorum.Call(j.Client, method, request)(ctx, to)
-			if err == nil && reply.Serving && !j.proven(&reply.Body, to.ID, record, period, claim) {
-				j.Overlay.Distrust(to.ID)
-				reply, err = wire.Reply[wire.Ruling]{}, errBadRuling
+			if request.IfAlone = first.eager && to.Nth > 0 && !to.Repeat; request.IfAlone {
+				if reply, err := call(ctx, to, request); !reply.Serving || reply.Body.Verdict != wire.NotAlone {
+					return reply, err
+				}
 			}
+			request.IfAlone, request.Peek = false, first.refused(ctx, to)
+			reply, err := call(ctx, to, request)
 			if reply.Serving {
 				first.ruled(reply.Body.Verdict == wire.Taken || reply.Body.Verdict == wire.Full)
 			}
 			return reply, err
 		})
 	defer round.Close()
+	round.Divert = func(route overlay.Route) bool {
+		t.expect(home, route.Peers[:min(len(route.Peers), ring.Replicas)])
+		return false
+	}
 
 	var enough time.Time
 	for round.Next() {
@@ -154,6 +171,9 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 			round.Again(disagreementPause, func(ruling) bool { return true })
 		}
 	}
+	if answers := round.Answers(); len(answers) >= ring.Quorum && slices.ContainsFunc(answers, says(wire.SignedFree)) {
+		j.Admission = nil // too few still know its signers, and free signatures do not add up with others
+	}
 	return ruled{err: errAgain}
 }
 
@@ -187,6 +207,9 @@ func (j *job) proven(r *wire.Ruling, from transport.ID, record *posting.Record, 
 		return err == nil && former.ID == record.ID && former.Author == record.Author && record.Supersedes(former)
 	case wire.Taken, wire.Full:
 		return claim != nil && j.Verifier.Rivals(claim, r.Other)
+	case wire.Held:
+		held, err := j.Verifier.Open(r.Other)
+		return err == nil && held.Sum == record.Sum && record.Kind == posting.Post
 	case wire.Superseded:
 		later, err := j.Verifier.Open(r.Other)
 		return err == nil && later.ID == record.ID && later.Author == record.Author && later.Kind != posting.Claim && later.Supersedes(record)
@@ -202,6 +225,9 @@ func decide(answers []ruling, record *posting.Record, period uint64, claim *post
 		case err != nil:
 		case a.Body.Verdict == wire.Superseded:
 			return ruled{superseding: other}, true
+		case a.Body.Verdict == wire.Held:
+			// Shards that have the post ask for no signatures. If one lacks it, the next attempt takes a slot.
+			return ruled{admission: &wire.Admission{Slot: posting.Slot{Period: period, Number: wire.FreeSlot}}}, true
 		case says(wire.Signed, wire.SignedChecked, wire.SignedFree)(a):
 			r.former = append(r.former, other)
 		}

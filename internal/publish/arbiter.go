@@ -5,20 +5,27 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/quorum"
 )
 
 // arbiter makes a claim go to the first replica before the others. If two devices' claims on one
 // slot reached the replicas in different orders, neither would be signed and the slot would be
 // lost. It costs a round trip, so only identities that are on several devices use it.
 type arbiter struct {
+	// eager lets the others take the claim at once if it is alone in its period, and so has no rival to race.
+	eager      bool
 	answered   chan struct{}
 	once       sync.Once
 	patience   time.Duration
 	hasRefused atomic.Bool
 }
 
-func newArbiter(needed bool, patience time.Duration) *arbiter {
-	a := &arbiter{answered: make(chan struct{}), patience: patience}
+// eagerAbove is the round trip that is worth the small risk that two claims each seem alone at some replicas.
+const eagerAbove = 20 * time.Millisecond
+
+func newArbiter(needed, first bool, rtt time.Duration) *arbiter {
+	a := &arbiter{eager: needed && first && rtt > eagerAbove, answered: make(chan struct{}), patience: 3 * rtt}
 	if !needed {
 		a.ruled(false)
 	}
@@ -33,13 +40,16 @@ func (a *arbiter) ruled(refused bool) {
 	})
 }
 
-// refused holds the nth replica's request back until one before it has ruled, or all of those have
+// refused holds a replica's first request back until one before it has ruled, or all of those have
 // had their time. It reports whether the ruling showed a rival.
-func (a *arbiter) refused(ctx context.Context, nth int) bool {
+func (a *arbiter) refused(ctx context.Context, to quorum.Target) bool {
+	if to.Repeat {
+		return a.hasRefused.Load()
+	}
 	select {
 	case <-a.answered:
 	case <-ctx.Done():
-	case <-time.After(time.Duration(nth) * a.patience):
+	case <-time.After(time.Duration(to.Nth) * a.patience):
 	}
 	return a.hasRefused.Load()
 }

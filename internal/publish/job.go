@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -51,8 +50,7 @@ type job struct {
 	state api.State
 	err   error
 
-	admission *wire.Admission
-	// retrying says that an attempt has failed, so that no lookups are made ahead of an admission.
+	// retrying says that an attempt has failed, so that nothing is begun ahead of an admission.
 	retrying bool
 	// signers are the replicas that have signed the claim on task.Slot, or shown no rival after one did.
 	signers []transport.ID
@@ -83,7 +81,7 @@ func (j *job) run() {
 	j.state = api.Pending
 	start := time.Now()
 	for pause := j.Pause; quorum.Sleep(j.ctx, pause); pause = longer(pause) {
-		err := j.attemptInTurn()
+		err := j.attempt()
 		j.retrying = true
 		var limited *api.RateLimitError
 		switch {
@@ -105,57 +103,59 @@ func (j *job) run() {
 	}
 }
 
-// attemptInTurn keeps a full outbox from flooding a network that is in trouble. Second tries are paced,
-// and a peer that reaches too few others makes one at a time, so that its checks of them get through.
-func (j *job) attemptInTurn() error {
-	if !j.retrying {
-		return j.attempt()
-	}
-	if err := j.retryPace.WaitN(j.ctx, writeCost(j.Record)); err != nil {
-		return err
-	}
-	select {
-	case j.probing <- struct{}{}:
-	case <-j.ctx.Done():
-		return j.ctx.Err()
-	}
-	if j.Overlay.Standing() == overlay.CutOff {
-		defer func() { <-j.probing }()
-	} else {
-		<-j.probing
-	}
-	return j.attempt()
-}
-
 // attempt gets an admission if there is none, and writes to every shard that still lacks the record.
 func (j *job) attempt() error {
 	record, err := posting.Parse(j.Record)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(j.ctx)
-	defer cancel()
-	deliveries := j.plan(record)
-	if j.admission == nil || !j.current(j.admission) {
-		if record.Kind != posting.Tombstone && !j.retrying {
-			j.lookUp(ctx, deliveries, record)
-		}
-		if j.admission, err = j.admitOrMoveOn(record); j.admission == nil {
-			return err
-		}
-		deliveries = j.plan(record)
+	if record.Kind == posting.Post && !j.retrying && !j.Admitted && j.Slot.Number != noSlot {
+		return j.attemptAtOnce(record)
 	}
+	t := newTicket()
+	admission, err := j.admitInTurn(record, t)
+	if admission == nil {
+		return err
+	}
+	t.grant(admission)
 	// The author's replicas come first: they see a delete through if this device does not, and they
 	// are where updates of a profile from two devices meet.
-	if record.Kind != posting.Post && j.Pause == 0 {
-		if err := j.deliverAll(deliveries[:1], record); err != nil {
+	if deliveries := j.plan(record); record.Kind != posting.Post && j.Pause == 0 {
+		if err := j.deliverAll(j.ctx, deliveries[:1], record, t); err != nil {
 			return err
 		}
 		if err := j.meet(deliveries[0].met, record); err != nil {
 			return err
 		}
 	}
-	return j.deliverAll(j.plan(record), record)
+	return j.deliverAll(j.ctx, j.plan(record), record, t)
+}
+
+// attemptAtOnce begins a new post's deliveries while it waits for its admission.
+func (j *job) attemptAtOnce(post *posting.Record) error {
+	ctx, cancel := context.WithCancel(j.ctx)
+	defer cancel()
+	t, deliveries, delivered := newTicket(), j.plan(post), make(chan error)
+	go func() { delivered <- j.deliverAll(ctx, deliveries, post, t) }()
+	admission, err := j.admitOrMoveOn(post, t)
+	if admission == nil {
+		cancel()
+		<-delivered
+		return err
+	}
+	t.grant(admission)
+	return <-delivered
+}
+
+// admitInTurn keeps a full outbox from flooding a network that is in trouble.
+func (j *job) admitInTurn(record *posting.Record, t *ticket) (*wire.Admission, error) {
+	if j.retrying {
+		if !acquire(j.ctx, j.retries) {
+			return nil, j.ctx.Err()
+		}
+		defer func() { <-j.retries }()
+	}
+	return j.admitOrMoveOn(record, t)
 }
 
 // meet takes in the other versions of a profile. A later one takes over, and earlier ones must be displaced.
@@ -179,7 +179,7 @@ func (j *job) meet(others [][]byte, profile *posting.Record) error {
 
 // moveOn carries on with a later version, since what may have been written of ours must be displaced too.
 func (j *job) moveOn(later *posting.Record) {
-	j.Record, j.Former, j.admission = later.Raw, append(j.Former, j.Record), nil
+	j.Record, j.Former = later.Raw, append(j.Former, j.Record)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.progress = nil
@@ -219,8 +219,8 @@ func (j *job) plan(record *posting.Record) []*delivery {
 }
 
 // admitOrMoveOn returns an admission for the record. Without one, a nil error means that there is nothing to write.
-func (j *job) admitOrMoveOn(record *posting.Record) (*wire.Admission, error) {
-	ruled := j.admit(record)
+func (j *job) admitOrMoveOn(record *posting.Record, t *ticket) (*wire.Admission, error) {
+	ruled := j.admit(record, t)
 	switch {
 	case ruled.superseding != nil:
 		j.moveOn(ruled.superseding)
@@ -236,6 +236,9 @@ func (j *job) admitOrMoveOn(record *posting.Record) (*wire.Admission, error) {
 	known := len(j.Former)
 	for _, former := range ruled.former {
 		j.addFormer(former)
+	}
+	if record.Kind == posting.Post && len(ruled.admission.Signers) > 0 {
+		j.Admission = ruled.admission
 	}
 	if len(j.Former) == known && (j.Admitted || j.Pause > 0) {
 		return ruled.admission, nil
@@ -259,8 +262,9 @@ func (j *job) restorePost() error {
 	if err != nil {
 		return err
 	}
-	if ruled := j.admit(post); ruled.admission != nil {
-		j.deliver(&delivery{term: shard.From(post.Author, shard.Posts)}, post, ruled.admission)
+	t := newTicket()
+	if ruled := j.admit(post, t); ruled.admission != nil {
+		j.deliver(j.ctx, &delivery{term: shard.From(post.Author, shard.Posts)}, post, t.grant(ruled.admission))
 	}
 	return errAgain
 }

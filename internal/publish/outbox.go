@@ -33,6 +33,8 @@ type task struct {
 	Slot posting.Slot
 	// Admitted says that the record, or a tombstone's post, may be on some shard.
 	Admitted bool
+	// Admission is a post's last, which earns it the next.
+	Admission *wire.Admission
 	// Unfinished says that a tombstone's post was still in this outbox.
 	Unfinished bool
 	// Pause is set for a duty: a write that we took on as one of the author's replicas.

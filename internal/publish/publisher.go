@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -49,14 +50,13 @@ type Publisher struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
-	// rounds bounds the shards that are being written at once.
-	rounds chan struct{}
-	// probing is held for a second try while this peer is cut off.
-	probing chan struct{}
-	slots   slots
+	// rounds and retries bound the first tries and the later ones that are under way.
+	rounds, retries chan struct{}
+	slots           slots
 	// pace spreads out the writes of a post with many terms, which would all find the budget unspent.
-	// Second tries go slower still, or an overloaded network would be offered more the less it took.
-	pace, retryPace *rate.Limiter
+	pace *rate.Limiter
+	// thriftyUntil is the Unix time in nanoseconds until which the network counts as overloaded.
+	thriftyUntil atomic.Int64
 
 	// mu guards what follows.
 	mu     sync.Mutex
@@ -71,20 +71,15 @@ type Publisher struct {
 // Start resumes the writes that are in the outbox.
 func Start(cfg Config) *Publisher {
 	p := &Publisher{Config: cfg, rounds: make(chan struct{}, maxRounds), jobs: map[string]*job{}, halted: map[posting.ID]int{}}
-	p.probing = make(chan struct{}, 1)
+	p.retries = make(chan struct{}, maxRetries)
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
-	p.pace, p.retryPace = paceAt(cfg.Endpoint.Budget(), 1-reserve), paceAt(cfg.Endpoint.Budget(), retryShare)
+	p.pace = rate.NewLimiter(rate.Inf, paceBurst)
+	if budget := cfg.Endpoint.Budget(); budget > 0 {
+		p.pace.SetLimit(rate.Limit(float64(budget) / 8 * (1 - reserve)))
+	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.Wake()
 	return p
-}
-
-// paceAt returns a limiter of bytes to a share of a budget in bits a second.
-func paceAt(budget int, share float64) *rate.Limiter {
-	if budget < 0 {
-		return rate.NewLimiter(rate.Inf, paceBurst)
-	}
-	return rate.NewLimiter(rate.Limit(float64(budget)/8*share), paceBurst)
 }
 
 // Close stops writing. What is not yet saved stays in the outbox.
@@ -152,7 +147,8 @@ func (p *Publisher) Delete(ctx context.Context, author posting.Signer, id postin
 	}
 	t := task{Record: tombstone.Raw}
 	if post, ok := p.halt(id); ok {
-		t.Former, t.Slot, t.Admitted, t.Unfinished = [][]byte{post.Record}, post.Slot, post.Admitted, true
+		t.Former, t.Slot, t.Unfinished = [][]byte{post.Record}, post.Slot, true
+		t.Admitted, t.Admission = post.Admitted, post.Admission
 	} else if kept, _ = p.kept(id); kept.State == api.Saved {
 		t.Former, t.Admitted = [][]byte{kept.Record}, true
 	}

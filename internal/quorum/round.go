@@ -21,6 +21,8 @@ const (
 	// peer gets longer, or the retries would keep it busy.
 	firstRetry = 120 * time.Millisecond
 	busyRetry  = 500 * time.Millisecond
+	// downRetry is for a peer that has had no lease for a while.
+	downRetry = 1500 * time.Millisecond
 	// standbysAfter is when a round also asks the standbys, in case its routes are out of date.
 	standbysAfter    = 400 * time.Millisecond
 	minStandbysAfter = 100 * time.Millisecond
@@ -60,6 +62,8 @@ type Round[T any] struct {
 	// Standbys lets a read that is still waiting for replicas count the standbys too. They are asked
 	// late, so that any honest replica that can answer has, and its page is merged with theirs.
 	Standbys bool
+	// Wake, if set, makes Next return once when it is closed.
+	Wake <-chan struct{}
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -152,6 +156,8 @@ func (r *Round[T]) Next() bool {
 			r.askSet(route.Peers[:min(len(route.Peers), ring.Replicas+2)])
 		}
 	case <-r.alarm:
+	case <-r.Wake:
+		r.Wake = nil
 	}
 	return true
 }
@@ -269,6 +275,8 @@ func (r *Round[T]) call(p *respondent[T], pause time.Duration) {
 			}
 			if pause = max(2*pause, firstRetry); err != nil {
 				pause = max(pause, busyRetry)
+			} else if reply.Down {
+				pause = max(pause, downRetry)
 			}
 		}
 	})

@@ -54,6 +54,7 @@ func (r *Replica) rule(ctx context.Context, record *posting.Record, admit *wire.
 		}
 	}
 	held, sure := r.authorsVersion(ctx, record)
+	same := held != nil && held.Sum == record.Sum
 	free := wire.Admission{Slot: posting.Slot{Period: admit.Period, Number: wire.FreeSlot}, Checked: true}
 	switch {
 	case held != nil && record.Kind == posting.Tombstone:
@@ -63,8 +64,10 @@ func (r *Replica) rule(ctx context.Context, record *posting.Record, admit *wire.
 			post = r.Courier.Undelivered(record.ID)
 		}
 		return wire.Ruling{Verdict: wire.SignedFree, Signature: r.sign(free, record), Other: post}, nil
-	case held != nil && held.Sum == record.Sum:
+	case same && (record.Kind == posting.Profile || r.admittedBefore(record, admit.Former)):
 		return wire.Ruling{Verdict: wire.SignedFree, Signature: r.sign(free, record)}, nil
+	case same && !admit.Anew:
+		return wire.Ruling{Verdict: wire.Held, Other: held.Raw}, nil
 	case held != nil && held.Supersedes(record):
 		return wire.Ruling{Verdict: wire.Superseded, Other: held.Raw}, nil
 	case admit.Claim != nil && record.Kind != posting.Tombstone:
@@ -77,6 +80,12 @@ func (r *Replica) rule(ctx context.Context, record *posting.Record, admit *wire.
 		return wire.Ruling{Verdict: wire.Doubtful}, nil
 	}
 	return wire.Ruling{Verdict: wire.Unknown}, nil
+}
+
+// admittedBefore checks a former admission. Holding a post proves nothing, since one hostile
+// replica can give its fellows any number by repair.
+func (r *Replica) admittedBefore(post *posting.Record, former *wire.Admission) bool {
+	return former != nil && r.Overlay.Remembers(shard.Author(post.Author, shard.Claims).Home, former.Signers) && r.signed(post, former)
 }
 
 func (r *Replica) sign(a wire.Admission, record *posting.Record) []byte {
@@ -113,6 +122,10 @@ func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit
 	entry := shard.Entry{Shard: shard.Author(claim.Author, shard.Claims), Record: claim}
 	var refusal wire.Ruling
 	unrivalled := func(tx store.Reader) error {
+		if admit.IfAlone && !alone(tx, claim) {
+			refusal.Verdict = wire.NotAlone
+			return errRival
+		}
 		if refusal = r.rivalOf(tx, claim); refusal.Other != nil {
 			return errRival
 		}
@@ -137,6 +150,16 @@ func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit
 		return refusal, nil
 	}
 	return wire.Ruling{Verdict: wire.SignedChecked, Signature: r.sign(wire.Admission{Slot: slot, Checked: true}, record)}, nil
+}
+
+// alone reports whether the author has no other claim in the period.
+func alone(tx store.Reader, claim *posting.Record) bool {
+	period, only := claim.ID.Order(), true
+	ascend(tx, shard.Author(claim.Author, shard.Claims).Home, posting.FirstAt(period), posting.LastAt(period), func(id posting.ID, _ shard.Value) bool {
+		only = id == claim.ID
+		return only
+	})
+	return only
 }
 
 // rivalOf returns the refusal that a claim meets, with Other nil if its slot has no other claim.
@@ -177,7 +200,7 @@ func (r *Replica) rivalOf(tx store.Reader, claim *posting.Record) (refusal wire.
 func (r *Replica) showFellows(ctx context.Context, admit wire.Admit, claim *posting.Record, role Role) (wire.Ruling, bool) {
 	ctx, cancel := context.WithTimeout(ctx, max(checkPatience, 4*r.Endpoint.TypicalRTT()))
 	defer cancel()
-	admit.Check = false
+	admit.Check, admit.IfAlone, admit.Former, admit.Anew = false, false, nil, true
 	refusals := make(chan wire.Ruling, len(role.Set))
 	calls, ctx := errgroup.WithContext(ctx)
 	for _, fellow := range role.Set {

@@ -111,6 +111,7 @@ func Start(cfg Config) (*Replica, error) {
 	wire.ReadMethod.Handle(cfg.Endpoint, r.serveRead)
 	wire.AdmitMethod.Handle(cfg.Endpoint, r.serveAdmit)
 	wire.WriteMethod.Handle(cfg.Endpoint, r.serveWrite)
+	wire.OfferMethod.Handle(cfg.Endpoint, r.serveOffer)
 	wire.MoveMethod.Handle(cfg.Endpoint, r.serveMove)
 	wire.PollMethod.Handle(cfg.Endpoint, r.servePoll)
 	wire.PullMethod.Handle(cfg.Endpoint, func(ctx context.Context, from transport.Peer, f wire.Fetch) (wire.Fetched, error) {
@@ -143,6 +144,8 @@ type Role struct {
 	Age            time.Duration
 	// Writes says that its acknowledgements count as well.
 	Writes bool
+	// lately says that it has had a lease within two terms, and so may have one again at any moment.
+	lately bool
 	// Partial says that writes may be lacking all the same, because replicas were lost or are cut off.
 	Partial bool
 }
@@ -163,6 +166,7 @@ func (r *Replica) RoleAt(p ring.Position) Role {
 	}
 	now := r.Clock.Elapsed()
 	role := Role{Set: s.Named, name: s.name, Age: now - s.AsOf, Partial: s.DoubtUntil != 0 || standing == overlay.Split}
+	role.lately = s.AsOf > 0 && role.Age < 2*lease.Term
 	role.Current = s.Fresh(now) && s.held()
 	role.Reads = role.Current && s.Named.Has(r.self)
 	role.Writes = role.Reads && s.Settled()
@@ -174,7 +178,7 @@ func reply[T any](role Role, named lease.Name, serving bool, body T) wire.Reply[
 	if named == role.name {
 		role.Set = nil
 	}
-	return wire.Reply[T]{Serving: serving, Set: role.Set, Body: body}
+	return wire.Reply[T]{Serving: serving, Down: !serving && !role.lately, Set: role.Set, Body: body}
 }
 
 // Health is the state of a peer's storing side.

@@ -6,11 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -18,20 +20,68 @@ import (
 var errNoAdmission = errors.New("the record has no valid admission")
 
 func (r *Replica) serveWrite(ctx context.Context, _ transport.Peer, request wire.Request[wire.Write]) (wire.Reply[wire.Written], error) {
-	at := request.Body.Shard.Position()
-	before := r.RoleAt(at)
-	if !before.Writes {
-		return reply(before, request.Named, false, wire.Written{}), nil
+	return r.acknowledge(ctx, request.Body.Shard, request.Named, func(ctx context.Context) (wire.Written, error) {
+		written, err := r.write(ctx, &request.Body)
+		if errors.Is(err, errNoAdmission) {
+			return wire.Written{Outcome: wire.NotAdmitted}, nil
+		}
+		return written, err
+	})
+}
+
+func (r *Replica) serveOffer(ctx context.Context, _ transport.Peer, request wire.Request[wire.Offer]) (wire.Reply[wire.Written], error) {
+	offer := &request.Body
+	if !offer.Shard.Valid() || !offer.Shard.Holds(offer.Record.Order()) {
+		return wire.Reply[wire.Written]{}, shard.ErrMisplaced
+	}
+	return r.acknowledge(ctx, offer.Shard, request.Named, func(ctx context.Context) (wire.Written, error) {
+		written := r.consider(ctx, offer.Shard, offer.Record, offer.Hinted)
+		if written.Outcome == wire.Wanted {
+			r.Overlay.Expect(offer.Signers)
+		}
+		return written, nil
+	})
+}
+
+// acknowledge runs a request that may end in an acknowledgement, which counts only under a lease.
+func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, named lease.Name, run func(context.Context) (wire.Written, error)) (wire.Reply[wire.Written], error) {
+	at := s.Position()
+	if before := r.RoleAt(at); !before.Writes {
+		return reply(before, named, false, wire.Written{}), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
 	defer cancel()
-	written, err := r.write(ctx, &request.Body)
-	if errors.Is(err, errNoAdmission) {
-		written, err = wire.Written{Outcome: wire.NotAdmitted}, nil
-	}
+	written, err := run(ctx)
 	// The role is checked again after the sync: the set may have been retired meanwhile.
 	after := r.RoleAt(at)
-	return reply(after, request.Named, after.Writes, written), err
+	return reply(after, named, after.Writes, written), err
+}
+
+// consider says what would become of a record, short of its checks.
+func (r *Replica) consider(ctx context.Context, s shard.Shard, record wire.Ref, hinted bool) wire.Written {
+	if covering := r.handoversAt(s, record.Order()); len(covering) > 0 {
+		return wire.Written{Outcome: wire.Redirected, Handovers: covering}
+	}
+	if hinted && !r.confirm(ctx, shard.Shard{Home: s.Home}, s) {
+		return wire.Written{Outcome: wire.Unconfirmed}
+	}
+	outcome := wire.Wanted
+	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed also fails the write that follows
+		if holds(tx, s.Position(), record) {
+			outcome = wire.Stored
+		}
+		return nil
+	})
+	return wire.Written{Outcome: outcome}
+}
+
+// holds reports whether the shard at a position has the record that ref names.
+func holds(tx store.Reader, at ring.Position, ref wire.Ref) (held bool) {
+	ascend(tx, at, posting.FirstAt(ref.Order()), posting.LastAt(ref.Order()), func(id posting.ID, v shard.Value) bool {
+		held = len(v.Record()) > 0 && wire.RefOf(id, v.Sum()) == ref
+		return !held
+	})
+	return held
 }
 
 func (r *Replica) write(ctx context.Context, w *wire.Write) (wire.Written, error) {
@@ -43,14 +93,8 @@ func (r *Replica) write(ctx context.Context, w *wire.Write) (wire.Written, error
 	if err := entry.Check(); err != nil || record.Kind == posting.Claim {
 		return wire.Written{}, shard.ErrMisplaced
 	}
-	if covering := r.handoversAt(w.Shard, record.ID.Order()); len(covering) > 0 {
-		return wire.Written{Outcome: wire.Redirected, Handovers: covering}, nil
-	}
-	if w.Hinted && !r.confirm(ctx, shard.Shard{Home: w.Shard.Home}, w.Shard) {
-		return wire.Written{Outcome: wire.Unconfirmed}, nil
-	}
-	if held, _ := r.stored(entry.Key()); held != nil && held.Sum() == record.Sum {
-		return wire.Written{Outcome: wire.Stored}, nil
+	if written := r.consider(ctx, w.Shard, wire.RefOf(record.ID, record.Sum), w.Hinted); written.Outcome != wire.Wanted {
+		return written, nil
 	}
 	if err := r.checkAdmission(ctx, record, &w.Admission); err != nil {
 		return wire.Written{}, err
@@ -82,20 +126,28 @@ func (r *Replica) checkAdmission(ctx context.Context, record *posting.Record, a 
 	now := r.Clock.Now()
 	oldest := wire.PeriodAt(now.Add(-wire.AdmissionGrace), r.Rules.Period)
 	newest := wire.PeriodAt(now.Add(posting.ClockSlack), r.Rules.Period)
-	if a.Slot.Period < oldest || a.Slot.Period > newest || len(a.Signers) != a.Needs() || len(a.Signatures) != a.Needs() {
+	if a.Slot.Period < oldest || a.Slot.Period > newest || !r.signed(record, a) {
 		return errNoAdmission
 	}
 	if err := r.Verifier.Verify(record); err != nil {
 		return err
 	}
+	return r.vouch(ctx, shard.Author(record.Author, shard.Claims).Home, a.Signers)
+}
+
+// signed reports whether an admission has enough good signatures for a record, whoever made them.
+func (r *Replica) signed(record *posting.Record, a *wire.Admission) bool {
+	if len(a.Signers) != a.Needs() || len(a.Signatures) != a.Needs() {
+		return false
+	}
 	message := a.Message(r.Verifier.Network, record)
 	for i, signer := range a.Signers {
 		if slices.Contains(a.Signers[:i], signer) || !network.HasWork(signer[:], r.Rules.Work) ||
 			!r.Verifier.Signature(signer[:], message, a.Signatures[i]) {
-			return errNoAdmission
+			return false
 		}
 	}
-	return r.vouch(ctx, shard.Author(record.Author, shard.Claims).Home, a.Signers)
+	return true
 }
 
 // vouch checks that peers are replicas of a position.

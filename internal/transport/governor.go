@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"context"
 	"hash/maphash"
+	"math/rand/v2"
 	"net/netip"
 	"time"
 )
@@ -16,14 +18,21 @@ const (
 
 	// Levels of the bucket.
 	repairFloor     = 0.5   // Repair replies leave this much, and below it senders are held to their share
+	assuredFloor    = 0.25  // or this much while they have had under assuredShare, so that writes cannot starve them
 	strangerFloor   = 0.25  // answers to unauthenticated packets leave this much
-	publishFloor    = 0.2   // a write can wait and a search cannot, so Publish requests leave this much
+	publishFloor    = 0.2   // a write can wait and a search cannot, so Publish replies leave this much
+	callFloor       = 0.15  // our own Publish and Repair calls wait for this much
 	searchFloor     = 0.1   // large replies leave this much for small ones
 	upkeepOverdraft = -0.25 // past this, Membership is served only to peers that have answered us
 
 	maxRepairWait = time.Second
+	callSpread    = 20 * time.Millisecond
 	// smallReplyBytes is a reply so short that ErrBusy in its place would save little.
 	smallReplyBytes = 750
+	// smallPublishBytes is the same for Publish, where it spares the acknowledgements of work already done.
+	smallPublishBytes = 200
+	// assuredShare is the part of the budget, as a divisor, that Repair gets ahead of Publish.
+	assuredShare = 4
 	// senderShares is how many senders it takes to use up a scarce budget.
 	senderShares      = 8
 	refusalsPerSecond = 50
@@ -44,7 +53,8 @@ func (p *pacer) spend(now, cost, limit time.Duration) {
 type governor struct {
 	bitsPerSecond int // negative: unlimited
 	bucket        pacer
-	waiting       int // Repair replies
+	waiting       int   // Repair replies
+	assured       pacer // what those have cost
 	// Keys are free, so sockets have shares too. They are kept by a secret hash, in bounded room.
 	seed    maphash.Seed
 	sockets [256]pacer
@@ -74,6 +84,39 @@ func (g *governor) wait(now time.Duration, bytes int, floor float64) time.Durati
 	return max(g.bucket.owed(now)-room, 0)
 }
 
+// terms returns the level that a reply must leave, and how long it may wait for that.
+func (g *governor) terms(now time.Duration, priority Class) (floor float64, patience time.Duration) {
+	switch {
+	case priority == Publish:
+		return publishFloor, 0
+	case priority != Repair:
+		return searchFloor, 0
+	case g.assured.owed(now) < bucketDepth:
+		return assuredFloor, maxRepairWait
+	}
+	return repairFloor, maxRepairWait
+}
+
+// awaitBudget holds back a call that can wait. Otherwise a peer would offer more, the less the network takes.
+func (e *Endpoint) awaitBudget(ctx context.Context, class Class, bytes int) error {
+	for class == Publish || class == Repair {
+		e.mu.Lock()
+		wait := e.governor.wait(e.now(), bytes, callFloor)
+		e.mu.Unlock()
+		if wait == 0 {
+			break
+		}
+		select {
+		case <-time.After(wait + rand.N(wait+callSpread)): // or all that wait would wake together
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-e.ctx.Done():
+			return ErrClosed
+		}
+	}
+	return nil
+}
+
 // shares returns the accounts that an exchange is charged to: its sender's and its socket's.
 // Membership has its own, so that a busy neighbour's heartbeats still pass. So have unproven
 // addresses, so that a false source cannot use up its owner's share.
@@ -93,6 +136,7 @@ func (g *governor) shares(x *exchange) [2]*pacer {
 // chargeSender notes what a sender's requests cost us. Repair is limited by its floor instead.
 func (g *governor) chargeSender(now time.Duration, x *exchange, bytes int) {
 	if x.priority == Repair {
+		g.assured.spend(now, assuredShare*g.cost(bytes), 2*bucketDepth)
 		return
 	}
 	for _, share := range g.shares(x) {

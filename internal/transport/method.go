@@ -40,6 +40,8 @@ type Method[Req, Rep any] struct {
 	// OnwardTrips is the number of round trips that the handler usually makes before it replies.
 	// The first resend waits for those too.
 	OnwardTrips int
+	// Urgent lets a Publish or Repair call go however short the upload is. Others wait for it.
+	Urgent bool
 }
 
 // handler is a Method's server side, without its types.
@@ -59,6 +61,9 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 		return none, err
 	}
 	request, err := encode(req)
+	if err == nil && !m.Urgent && to.ID != e.ID() {
+		err = e.awaitBudget(ctx, m.Class, len(request))
+	}
 	if err != nil {
 		return none, err
 	}

@@ -151,9 +151,6 @@ func (e *Endpoint) admit(x *exchange, f *frame, now time.Duration) (refusal burs
 			return burst{}, false
 		}
 		return e.signal(x, frame{typ: frameBusy}), false
-	case x.priority == Publish && level < publishFloor && f.typ == frameRequest:
-		e.stats.BusyReplies++
-		return e.signal(x, frame{typ: frameBusy}), false
 	case f.typ == framePull || x.peer.isRetired(x.key.call):
 		e.stats.Drops[DropReplay]++
 		return e.signal(x, frame{typ: frameStale}), false

@@ -14,11 +14,12 @@ var (
 	RelayMethod = transport.Method[Request[Read], Reply[Page]]{Code: 17, Class: transport.Search}
 	AdmitMethod = transport.Method[Request[Admit], Reply[Ruling]]{Code: 18, Class: transport.Publish}
 	WriteMethod = transport.Method[Request[Write], Reply[Written]]{Code: 19, Class: transport.Publish, OnwardTrips: 1}
+	OfferMethod = transport.Method[Request[Offer], Reply[Written]]{Code: 25, Class: transport.Publish}
 	MoveMethod  = transport.Method[Request[Move], Reply[Moved]]{Code: 20, Class: transport.Repair}
 
 	PollMethod = transport.Method[Poll, Polled]{Code: 21, Class: transport.Membership, ReplyBytes: 400}
 	// PullMethod fetches by tag. A lease depends on it, so it is served however short the upload.
-	PullMethod    = transport.Method[Fetch, Fetched]{Code: 24, Class: transport.Membership, ReplyBytes: 1000}
+	PullMethod    = transport.Method[Fetch, Fetched]{Code: 24, Class: transport.Membership, Urgent: true, ReplyBytes: 1000}
 	CompareMethod = transport.Method[reconcile.Request, reconcile.Reply]{Code: 22, Class: transport.Repair, ReplyBytes: 1000}
 	FetchMethod   = transport.Method[Fetch, Fetched]{Code: 23, Class: transport.Repair, ReplyBytes: 1000}
 )
@@ -36,6 +37,8 @@ type Reply[T any] struct {
 	_ struct{} `cbor:",toarray"`
 	// Serving is false if the peer is not a replica there, or has no lease.
 	Serving bool
+	// Down says that this is not about to change, so that asking again at once would only add to the trouble.
+	Down bool
 	// Set is the set that the peer names, unless that is the one in the request.
 	Set  lease.Set
 	Body T

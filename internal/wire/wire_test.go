@@ -18,6 +18,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -115,11 +116,14 @@ func exchanges() []exchange {
 		replicated("read", wire.ReadMethod, read, page),
 		replicated("relay", wire.RelayMethod, read, wire.Page{Records: [][]byte{post.Raw}, Partial: true}),
 		replicated("admit", wire.AdmitMethod,
-			wire.Admit{Record: post.Unsigned(), Period: slot.Period, Claim: must(author.Claim(slot, post.Sum)).Raw, Check: true},
+			wire.Admit{Record: post.Unsigned(), Period: slot.Period, Claim: must(author.Claim(slot, post.Sum)).Raw, Check: true, Former: &admission},
 			wire.Ruling{Verdict: wire.SignedChecked, Signature: admission.Signatures[0], Other: post.Raw, Vacant: 4}),
 		replicated("write", wire.WriteMethod,
 			wire.Write{Shard: home, Record: post.Raw, Admission: admission},
 			wire.Written{Outcome: wire.Redirected, Handovers: []shard.Handover{lanes}}),
+		replicated("offer", wire.OfferMethod,
+			wire.Offer{Shard: home, Record: ref, Hinted: true, Signers: overlay.VouchFor(home.Home, admission.Signers)},
+			wire.Written{Outcome: wire.Wanted}),
 		replicated("move", wire.MoveMethod,
 			wire.Move{Parent: home, Shard: home.Child(lanes, post.ID.Order()), Offer: []wire.Ref{ref}, Records: [][]byte{post.Raw}},
 			wire.Moved{Lacks: []uint16{0}}),

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -12,7 +13,7 @@ import (
 )
 
 // FreeSlot is the slot number of an admission that costs no allowance: that of a tombstone, or of a
-// record that the author's shard already holds.
+// record that the author's shard holds and that has had one before.
 const FreeSlot = math.MaxUint32
 
 // AdmissionGrace is how long after its period's end an admission still lets a record in.
@@ -40,6 +41,12 @@ type Admit struct {
 	Check bool
 	// Peek asks only whether the claim has a rival.
 	Peek bool
+	// IfAlone asks the replica to take the claim only if it is the author's first in the period.
+	IfAlone bool
+	// Former is an earlier admission of a post, which earns a free one. Anew asks for a slot failing that,
+	// even though the author's shard holds the post.
+	Former *Admission
+	Anew   bool
 }
 
 // Verdict is the kind of a Ruling.
@@ -67,6 +74,10 @@ const (
 	Doubtful
 	// Vacant: a claim that was only peeked at has no rival here.
 	Vacant
+	// NotAlone: the author has other claims in the period, so this one was not taken.
+	NotAlone
+	// Held: the author's shard has the post, and Other shows it.
+	Held
 )
 
 // Ruling is a replica's answer to an Admit.
@@ -117,6 +128,16 @@ type Write struct {
 	Hinted bool
 }
 
+// Offer asks a replica what it would do with a Write. It is a fifth of the size, and needs no admission.
+type Offer struct {
+	_      struct{} `cbor:",toarray"`
+	Shard  shard.Shard
+	Record Ref
+	Hinted bool
+	// Signers, if any, are about to admit the record, so the replica may look them up meanwhile.
+	Signers overlay.Vouch
+}
+
 // Outcome is the kind of a Written.
 type Outcome uint8
 
@@ -127,9 +148,11 @@ const (
 	Redirected
 	// Unconfirmed: no quorum of the home showed the hinted hand-over.
 	Unconfirmed
+	// Wanted: the offered record is not here, and should be written.
+	Wanted
 )
 
-// Written is a replica's answer to a Write.
+// Written is a replica's answer to a Write or an Offer.
 type Written struct {
 	_       struct{} `cbor:",toarray"`
 	Outcome Outcome

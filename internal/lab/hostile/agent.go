@@ -50,6 +50,7 @@ type call[Req, Rep any] struct {
 
 type (
 	readCall  = call[wire.Request[wire.Read], wire.Reply[wire.Page]]
+	offerCall = call[wire.Request[wire.Offer], wire.Reply[wire.Written]]
 	writeCall = call[wire.Request[wire.Write], wire.Reply[wire.Written]]
 	admitCall = call[wire.Request[wire.Admit], wire.Reply[wire.Ruling]]
 	pollCall  = call[wire.Poll, wire.Polled]

@@ -142,7 +142,7 @@ func poisonRepair(kinds ...forgery) []trick {
 // forgeRulings answers an author with a verdict that has no ground, and with the proof that can be had for it.
 func forgeRulings(verdicts ...wire.Verdict) []trick {
 	if len(verdicts) == 0 {
-		verdicts = []wire.Verdict{wire.Unknown, wire.Signed, wire.SignedFree, wire.Taken, wire.Full, wire.Superseded, wire.WrongPeriod}
+		verdicts = []wire.Verdict{wire.Unknown, wire.Signed, wire.SignedFree, wire.Taken, wire.Full, wire.Superseded, wire.WrongPeriod, wire.NotAlone, wire.Held}
 	}
 	return []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
 		admit := &c.request.Body
@@ -158,6 +158,8 @@ func forgeRulings(verdicts ...wire.Verdict) []trick {
 			if ruling.Other = bytes.Clone(admit.Claim); len(ruling.Other) > 0 {
 				ruling.Other[len(ruling.Other)-1]++ // the same slot, for another record
 			}
+		case wire.Held:
+			ruling.Other = admit.Record
 		case wire.Superseded:
 			ruling.Other = c.tombstoneOf(record.ID)
 			copy(ruling.Other[authorAt:], record.Author[:])

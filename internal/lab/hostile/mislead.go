@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -36,19 +37,26 @@ func abet() []trick {
 	}
 	write := func(c writeCall) (wire.Reply[wire.Written], error) {
 		keepFormer(c)
-		if set, lured := c.lured(c.from.ID, c.request.Body.Shard.Position()); lured {
-			return wire.Reply[wire.Written]{Serving: true, Set: set, Body: wire.Written{Outcome: wire.Stored}}, nil
-		}
-		return c.honest()
+		return c.acknowledgeIfLured(c.from.ID, c.request.Body.Shard, c.honest)
+	}
+	offer := func(c offerCall) (wire.Reply[wire.Written], error) {
+		return c.acknowledgeIfLured(c.from.ID, c.request.Body.Shard, c.honest)
 	}
 	vouch := func(c call[overlay.Vouch, overlay.VouchReply]) (overlay.VouchReply, error) {
 		reply, err := c.honest()
 		if c.cheats.Contains(c.request.Pos) {
-			reply.Covers, reply.Yes = true, true
+			reply.Covers, reply.Yes = true, math.MaxUint8
 		}
 		return reply, err
 	}
-	return []trick{on(wire.ReadMethod, read), on(wire.RelayMethod, read), on(wire.WriteMethod, write), on(overlay.VouchMethod, vouch)}
+	return []trick{on(wire.ReadMethod, read), on(wire.RelayMethod, read), on(wire.WriteMethod, write), on(wire.OfferMethod, offer), on(overlay.VouchMethod, vouch)}
+}
+
+func (a *agent) acknowledgeIfLured(writer transport.ID, s shard.Shard, honest func() (wire.Reply[wire.Written], error)) (wire.Reply[wire.Written], error) {
+	if set, lured := a.lured(writer, s.Position()); lured {
+		return wire.Reply[wire.Written]{Serving: true, Set: set, Body: wire.Written{Outcome: wire.Stored}}, nil
+	}
+	return honest()
 }
 
 // routeLie rewrites the answer to a lookup.
@@ -234,10 +242,12 @@ func inventHandovers(kinds ...invention) []trick {
 		*page = emptyPage(read)
 		page.Handovers = invented(read.Shard)
 	})
-	redirect := on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
-		c.targets.Add(c.request.Body.Shard, struct{}{})
-		return wire.Reply[wire.Written]{Serving: true, Body: wire.Written{Outcome: wire.Redirected, Handovers: invented(c.request.Body.Shard)}}, nil
-	})
+	redirect := func(a *agent, s shard.Shard) (wire.Reply[wire.Written], error) {
+		a.targets.Add(s, struct{}{})
+		return wire.Reply[wire.Written]{Serving: true, Body: wire.Written{Outcome: wire.Redirected, Handovers: invented(s)}}, nil
+	}
+	writes := on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) { return redirect(c.agent, c.request.Body.Shard) })
+	offers := on(wire.OfferMethod, func(c offerCall) (wire.Reply[wire.Written], error) { return redirect(c.agent, c.request.Body.Shard) })
 	offer := peddle(func(a *agent, arc ring.Arc) (wares []wire.Stocked) {
 		for _, s := range slices.Backward(a.targets.Keys()) {
 			if arc.Contains(s.Position()) && len(wares) < maxWares {
@@ -248,5 +258,5 @@ func inventHandovers(kinds ...invention) []trick {
 		}
 		return wares
 	})
-	return slices.Concat(show, []trick{redirect}, offer)
+	return slices.Concat(show, []trick{writes, offers}, offer)
 }

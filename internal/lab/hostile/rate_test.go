@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -39,6 +41,35 @@ func TestAModifiedClientSavesNoMoreThanTheRate(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAPostThatCameByRepairEarnsNoFreeAdmission(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		w.rules.Rate = rate
+		home := shard.Author(w.writer.author(), shard.Posts)
+		var planted atomic.Pointer[posting.Record]
+		w.corrupt([]*device{w.writer})
+		w.corrupt(w.replicas(home)[:1], peddle(func(*agent, ring.Arc) []wire.Stocked {
+			if post := planted.Load(); post != nil {
+				return []wire.Stocked{stocked(shard.Entry{Shard: home, Record: post})}
+			}
+			return nil
+		}))
+		w.start()
+		a := w.writer.agent
+		post := a.post(time.Now(), word)
+		planted.Store(post)
+		time.Sleep(due)
+		selfMade := a.claim(w.ctx, post, wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: true}, nil)
+		for _, former := range []*wire.Admission{nil, &selfMade} {
+			request := wire.Request[wire.Admit]{Body: wire.Admit{Record: post.Unsigned(), Period: a.period(), Former: former}}
+			for _, d := range honestOf(w.replicas(home)) {
+				if reply, err := ask(w.ctx, a, wire.AdmitMethod, d.peer(), request); err != nil || reply.Body.Verdict != wire.Held {
+					w.Errorf("a replica ruled %+v: %v", reply.Body, err)
+				}
+			}
+		}
+	})
 }
 
 func TestAModifiedClientGetsItsAllowance(t *testing.T) {

@@ -71,6 +71,9 @@ func dropWrites() []trick {
 		on(wire.WriteMethod, func(writeCall) (wire.Reply[wire.Written], error) {
 			return wire.Reply[wire.Written]{Serving: true, Body: wire.Written{Outcome: wire.Stored}}, nil
 		}),
+		on(wire.OfferMethod, func(offerCall) (wire.Reply[wire.Written], error) {
+			return wire.Reply[wire.Written]{Serving: true, Body: wire.Written{Outcome: wire.Stored}}, nil
+		}),
 		on(wire.MoveMethod, func(call[wire.Request[wire.Move], wire.Reply[wire.Moved]]) (wire.Reply[wire.Moved], error) {
 			return wire.Reply[wire.Moved]{Serving: true}, nil
 		}),
@@ -99,7 +102,7 @@ func falseSummaries() []trick {
 func keepSilent() (tricks []trick) {
 	for _, code := range []uint8{
 		overlay.LookupMethod.Code, overlay.VouchMethod.Code, wire.ReadMethod.Code, wire.RelayMethod.Code, wire.AdmitMethod.Code,
-		wire.WriteMethod.Code, wire.MoveMethod.Code, wire.CompareMethod.Code, wire.FetchMethod.Code, wire.PullMethod.Code,
+		wire.WriteMethod.Code, wire.OfferMethod.Code, wire.MoveMethod.Code, wire.CompareMethod.Code, wire.FetchMethod.Code, wire.PullMethod.Code,
 	} {
 		tricks = append(tricks, on(transport.Method[any, any]{Code: code}, func(call[any, any]) (any, error) { return nil, transport.ErrSilent }))
 	}

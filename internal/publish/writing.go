@@ -1,0 +1,228 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	// giveWay puts a packet behind those that a post's other shards are about to queue on the same link.
+	giveWay = 2 * time.Millisecond
+	// thriftFor is how long after a replica was too busy a peer makes no early offers.
+	thriftFor = 30 * time.Second
+)
+
+type written = quorum.Answer[wire.Written]
+
+// hop is what came of writing to one shard.
+type hop struct {
+	saved, notAdmitted bool
+	// onward are the hand-overs to follow. hinted says that they are only a contact's word.
+	onward []shard.Handover
+	hinted bool
+}
+
+// writing is one round at one shard. A replica is sent the record once, and only offers after that.
+// With time to spare or reason to doubt, an offer comes first too.
+type writing struct {
+	*job
+	delivery *delivery
+	ticket   *ticket
+	subject  *posting.Record
+	write    wire.Write
+
+	offerFirst bool
+	// asking guards what follows: the replicas that have been asked, and those that want the record, quickest first.
+	asking         sync.Mutex
+	asked, wanting []transport.ID
+}
+
+// await reports false if ctx ends before a channel is closed.
+func await(ctx context.Context, closed <-chan struct{}) bool {
+	select {
+	case <-closed:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// run ends early with ctx. Once the record is saved, the other replicas get it all the same.
+func (w *writing) run(ctx context.Context) hop {
+	lasting, cancel := context.WithCancel(w.ctx)
+	detach := context.AfterFunc(ctx, cancel)
+	hints := w.write.Shard.IsHome() && !w.delivery.direct && w.subject.Kind == posting.Post
+	how := overlay.RouteOptions{Class: transport.Publish, Sparing: true}
+	if hints && w.Verifier.Now().Sub(w.subject.ID.Time()) < time.Minute {
+		how.Note = wire.EncodeNote(wire.Errand{Write: true})
+	}
+	routes := w.Overlay.Route(lasting, w.write.Shard.Position(), how)
+	// While the admission is on its way, offers find the right shard and let its replicas look up the signers.
+	early := !w.ticket.isGranted() && w.Overlay.LooksUp() && time.Now().UnixNano() > w.thriftyUntil.Load()
+	w.offerFirst = early || w.delivery.tried
+	if early && await(lasting, w.ticket.named) {
+		quorum.Sleep(lasting, giveWay)
+	} else {
+		await(lasting, w.ticket.granted)
+	}
+	limited, stop := context.WithTimeout(lasting, quorum.RoundTime)
+	round := quorum.Start(limited, w.Client, routes, w.ask)
+	round.Wake = w.ticket.granted
+	h := w.follow(round, hints)
+	end := func() {
+		round.Close()
+		stop()
+		cancel()
+	}
+	if detach(); !h.saved {
+		end()
+		return h
+	}
+	round.Linger()
+	w.lingering.Go(func() {
+		defer end()
+		for round.Waiting() && round.Next() {
+			w.writeWanted(round)
+			w.noteAcks(w.delivery, quorum.Agreeing(round.Answers(), comesTo(wire.Stored)))
+		}
+	})
+	return hop{saved: true}
+}
+
+// follow takes a round's answers until they come to something.
+func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) {
+	usable := func(offered []shard.Handover) []shard.Handover {
+		return slices.DeleteFunc(shard.Covering(offered, w.subject.ID.Order()), func(h shard.Handover) bool { return !w.write.Shard.Allows(h) })
+	}
+	if hints {
+		round.Divert = func(route overlay.Route) bool {
+			if round.Asked() == 0 {
+				h.onward = usable(wire.DecodeNote[wire.Advice](route.Note).Lanes)
+				h.hinted = len(h.onward) > 0
+			}
+			return h.hinted
+		}
+	}
+	settled := func(a written) bool { return a.Body.Outcome != wire.Wanted }
+	for repeated := (time.Time{}); round.Next() && !h.hinted; {
+		w.writeWanted(round)
+		answers := round.Answers()
+		stored := quorum.Agreeing(answers, comesTo(wire.Stored))
+		w.noteAcks(w.delivery, stored)
+		h.saved = len(stored) >= ring.Quorum
+		h.onward = usable(redirects(answers))
+		h.notAdmitted = quorum.Count(answers, comesTo(wire.NotAdmitted)) >= ring.Quorum
+		if h.saved || len(h.onward) > 0 || h.notAdmitted || quorum.Count(answers, comesTo(wire.Unconfirmed)) >= ring.Quorum {
+			break
+		}
+		if quorum.Count(answers, settled) >= ring.Quorum && time.Since(repeated) > disagreementPause {
+			// The replicas are between two sets, or some have a hand-over that the rest soon will.
+			repeated = time.Now()
+			round.Again(2*disagreementPause, settled)
+			round.WakeAt(repeated.Add(4 * disagreementPause))
+		}
+	}
+	for _, a := range round.Answers() {
+		if len(a.Body.Other) > 0 && w.subject.Kind == posting.Profile {
+			w.delivery.met = append(w.delivery.met, a.Body.Other)
+		}
+	}
+	return h
+}
+
+// writeWanted sends the record to the replicas that have asked for it and not yet been sent it.
+func (w *writing) writeWanted(round *quorum.Round[wire.Written]) {
+	if w.ticket.isGranted() {
+		w.asking.Lock()
+		wanting := slices.Clone(w.wanting)
+		w.asking.Unlock()
+		round.Again(0, func(a written) bool { return slices.Contains(wanting, a.From) })
+	}
+}
+
+func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[wire.Written], err error) {
+	defer func() {
+		if errors.Is(err, transport.ErrBusy) {
+			w.thriftyUntil.Store(time.Now().Add(thriftFor).UnixNano())
+		}
+	}()
+	w.asking.Lock()
+	rank, again := slices.Index(w.wanting, to.ID), slices.Contains(w.asked, to.ID)
+	if !again {
+		w.asked = append(w.asked, to.ID)
+	}
+	if rank >= 0 {
+		w.wanting[rank] = transport.ID{}
+	}
+	w.asking.Unlock()
+
+	if rank < 0 && (w.offerFirst || again) {
+		offer := wire.Offer{Shard: w.write.Shard, Record: wire.RefOf(w.subject.ID, w.subject.Sum), Hinted: w.write.Hinted}
+		if !w.ticket.isGranted() {
+			offer.Signers = w.ticket.signers
+		}
+		reply, err = quorum.Call(w.Client, wire.OfferMethod, offer)(ctx, to)
+		if err != nil || !reply.Serving || reply.Body.Outcome != wire.Wanted {
+			return reply, err
+		}
+		if !w.ticket.isGranted() {
+			w.asking.Lock()
+			defer w.asking.Unlock()
+			w.wanting = append(w.wanting, to.ID)
+			return reply, nil
+		}
+	}
+	if rank >= ring.Quorum || rank < 0 && !w.offerFirst && to.Nth >= ring.Quorum {
+		quorum.Sleep(ctx, giveWay)
+	}
+	write, method := w.write, wire.WriteMethod
+	if write.Admission = *w.ticket.admission; rank >= 0 {
+		method.OnwardTrips = 0 // it has looked the signers up
+	}
+	return quorum.Call(w.Client, method, write)(ctx, to)
+}
+
+func comesTo(outcome wire.Outcome) func(written) bool {
+	return func(a written) bool { return a.Body.Outcome == outcome }
+}
+
+// redirects returns the hand-overs that a quorum holds, since only those are sure to be read.
+func redirects(answers []written) (held []shard.Handover) {
+	for _, a := range answers {
+		for _, h := range a.Body.Handovers[:min(len(a.Body.Handovers), 2*maxRivals)] {
+			holders := quorum.Count(answers, func(b written) bool { return slices.Contains(b.Body.Handovers, h) })
+			if holders >= ring.Quorum && !slices.Contains(held, h) {
+				held = append(held, h)
+			}
+		}
+	}
+	return held
+}
+
+// noteAcks records a group of acknowledgements that name one set. A saved record's never shrink below a quorum.
+func (j *job) noteAcks(d *delivery, stored []written) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if len(stored) == 0 || len(stored) < ring.Quorum && bits.OnesCount8(d.acked) >= ring.Quorum {
+		return
+	}
+	d.replicas, d.acked = nil, 0
+	for i, replica := range stored[0].Set {
+		d.replicas = append(d.replicas, replica.ID)
+		if slices.ContainsFunc(stored, func(a written) bool { return a.From == replica.ID }) {
+			d.acked |= 1 << i
+		}
+	}
+}
