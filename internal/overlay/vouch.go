@@ -23,7 +23,7 @@ const (
 	vouchContacts = 3
 	// vouchHeadroom is the share of the upload budget that asking them leaves for searches, and
 	// expectHeadroom the share that asking ahead of time leaves.
-	vouchHeadroom, expectHeadroom = 0.2, 0.5
+	vouchHeadroom, expectHeadroom = 0.25, 0.5
 	// expectFor is how long signers that were looked up ahead of time are remembered.
 	expectFor   = 5 * time.Second
 	maxExpected = 256

@@ -19,10 +19,8 @@ const (
 	// maxRounds bounds the shards that a peer writes to at once, and maxRetries those that it tries again.
 	// A round that fails is slow and one that succeeds is quick, so retries follow what the network takes.
 	maxRounds, maxRetries = 128, 4
-	// reserve is the share of the upload budget that publishing leaves for searches.
-	reserve = 0.35
-	// writeOverhead is what a write to one replica takes besides the record, and paceBurst lets a usual post go at once.
-	writeOverhead, paceBurst = 560, 110_000
+	// writeOverhead is what a write to one replica takes besides the record.
+	writeOverhead = 560
 	// maxRedirects bounds a chain of hand-overs, and maxRivals those that a tombstone follows side by side.
 	maxRedirects = 8
 	maxRivals    = 4
@@ -33,6 +31,8 @@ type delivery struct {
 	term shard.Term
 	// direct is set once a hint has failed, so that the home is asked itself.
 	direct bool
+	// thrifty is set if the record is to go to three replicas at first. The others can copy it from those.
+	thrifty bool
 	// tried is set once a try has failed.
 	tried    bool
 	saved    bool
@@ -47,10 +47,12 @@ func (j *job) deliverAll(ctx context.Context, deliveries []*delivery, record *po
 	var writes sync.WaitGroup
 	var refused atomic.Bool
 	usable := func() bool { return !refused.Load() && (!t.isGranted() || j.current(t.admission)) }
+	thrifty := !j.pace.affords(len(deliveries) * writeCost(record, false))
 	for _, d := range deliveries {
 		if d.saved {
 			continue
 		}
+		d.thrifty = thrifty
 		writes.Go(func() {
 			for pause := time.Duration(0); !d.saved && usable() && quorum.Sleep(ctx, pause); pause = longer(pause) {
 				if !j.deliver(ctx, d, record, t) {
@@ -64,6 +66,14 @@ func (j *job) deliverAll(ctx context.Context, deliveries []*delivery, record *po
 		return errAgain
 	}
 	return nil
+}
+
+// writeCost is the bytes that it takes to save a record in one shard.
+func writeCost(record *posting.Record, thrifty bool) int {
+	if thrifty {
+		return ring.Quorum * (len(record.Raw) + writeOverhead)
+	}
+	return ring.Replicas * (len(record.Raw) + writeOverhead)
 }
 
 // acquire takes a place in a semaphore, and reports false if ctx ended first.
@@ -87,10 +97,9 @@ func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, 
 	}
 	defer func() { <-places }()
 	admitted = true
-	cost := ring.Replicas * (len(record.Raw) + writeOverhead)
 	var follow func(to shard.Shard, hinted bool, depth int) bool
 	follow = func(to shard.Shard, hinted bool, depth int) (saved bool) {
-		if depth > maxRedirects || j.pace.WaitN(ctx, cost) != nil || !j.AwaitHeadroom(ctx, reserve) {
+		if depth > maxRedirects || !j.pace.await(ctx, writeCost(record, d.thrifty)) {
 			return false
 		}
 		w := &writing{job: j, delivery: d, ticket: t, subject: record, write: wire.Write{Shard: to, Record: record.Raw, Hinted: hinted}}

@@ -7,10 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/network"
@@ -53,10 +50,7 @@ type Publisher struct {
 	// rounds and retries bound the first tries and the later ones that are under way.
 	rounds, retries chan struct{}
 	slots           slots
-	// pace spreads out the writes of a post with many terms, which would all find the budget unspent.
-	pace *rate.Limiter
-	// thriftyUntil is the Unix time in nanoseconds until which the network counts as overloaded.
-	thriftyUntil atomic.Int64
+	pace            *pacer
 
 	// mu guards what follows.
 	mu     sync.Mutex
@@ -73,10 +67,7 @@ func Start(cfg Config) *Publisher {
 	p := &Publisher{Config: cfg, rounds: make(chan struct{}, maxRounds), jobs: map[string]*job{}, halted: map[posting.ID]int{}}
 	p.retries = make(chan struct{}, maxRetries)
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
-	p.pace = rate.NewLimiter(rate.Inf, paceBurst)
-	if budget := cfg.Endpoint.Budget(); budget > 0 {
-		p.pace.SetLimit(rate.Limit(float64(budget) / 8 * (1 - reserve)))
-	}
+	p.pace = newPacer(cfg.Endpoint)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.Wake()
 	return p

@@ -20,9 +20,11 @@ import (
 const (
 	// giveWay puts a packet behind those that a post's other shards are about to queue on the same link.
 	giveWay = 2 * time.Millisecond
-	// thriftFor is how long after a replica was too busy a peer makes no early offers.
-	thriftFor = 30 * time.Second
+	// minPatience leaves a nearby replica time to sync.
+	minPatience = 100 * time.Millisecond
 )
+
+var errNotNeeded = errors.New("three other replicas have saved the record")
 
 type written = quorum.Answer[wire.Written]
 
@@ -44,6 +46,9 @@ type writing struct {
 	write    wire.Write
 
 	offerFirst bool
+	// stumbled is closed when a replica fails to store the record, and finished once it is saved.
+	stumbled, finished chan struct{}
+	stumble            func()
 	// asking guards what follows: the replicas that have been asked, and those that want the record, quickest first.
 	asking         sync.Mutex
 	asked, wanting []transport.ID
@@ -63,6 +68,8 @@ func await(ctx context.Context, closed <-chan struct{}) bool {
 func (w *writing) run(ctx context.Context) hop {
 	lasting, cancel := context.WithCancel(w.ctx)
 	detach := context.AfterFunc(ctx, cancel)
+	w.stumbled, w.finished = make(chan struct{}), make(chan struct{})
+	w.stumble = sync.OnceFunc(func() { close(w.stumbled) })
 	hints := w.write.Shard.IsHome() && !w.delivery.direct && w.subject.Kind == posting.Post
 	how := overlay.RouteOptions{Class: transport.Publish, Sparing: true}
 	if hints && w.Verifier.Now().Sub(w.subject.ID.Time()) < time.Minute {
@@ -70,7 +77,7 @@ func (w *writing) run(ctx context.Context) hop {
 	}
 	routes := w.Overlay.Route(lasting, w.write.Shard.Position(), how)
 	// While the admission is on its way, offers find the right shard and let its replicas look up the signers.
-	early := !w.ticket.isGranted() && w.Overlay.LooksUp() && time.Now().UnixNano() > w.thriftyUntil.Load()
+	early := !w.ticket.isGranted() && w.Overlay.LooksUp() && !w.delivery.thrifty
 	w.offerFirst = early || w.delivery.tried
 	if early && await(lasting, w.ticket.named) {
 		quorum.Sleep(lasting, giveWay)
@@ -90,6 +97,7 @@ func (w *writing) run(ctx context.Context) hop {
 		end()
 		return h
 	}
+	close(w.finished)
 	round.Linger()
 	w.lingering.Go(func() {
 		defer end()
@@ -155,7 +163,10 @@ func (w *writing) writeWanted(round *quorum.Round[wire.Written]) {
 func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[wire.Written], err error) {
 	defer func() {
 		if errors.Is(err, transport.ErrBusy) {
-			w.thriftyUntil.Store(time.Now().Add(thriftFor).UnixNano())
+			w.pace.noteBusy()
+		}
+		if err != nil || !reply.Serving || len(reply.Set) > 0 {
+			w.stumble()
 		}
 	}()
 	w.asking.Lock()
@@ -184,14 +195,35 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 			return reply, nil
 		}
 	}
-	if rank >= ring.Quorum || rank < 0 && !w.offerFirst && to.Nth >= ring.Quorum {
-		quorum.Sleep(ctx, giveWay)
+	// Replicas are always asked in one order, so records take turns at which are spare.
+	spare := rank >= ring.Quorum || rank < 0 && !w.offerFirst && (to.Nth+int(w.subject.Sum[1]))%ring.Replicas >= ring.Quorum
+	if spare && !w.awaitNeed(ctx) {
+		return wire.Reply[wire.Written]{}, errNotNeeded
 	}
 	write, method := w.write, wire.WriteMethod
 	if write.Admission = *w.ticket.admission; rank >= 0 {
 		method.OnwardTrips = 0 // it has looked the signers up
 	}
 	return quorum.Call(w.Client, method, write)(ctx, to)
+}
+
+// awaitNeed holds back the write to a fourth or fifth replica, and reports whether it is still to go.
+func (w *writing) awaitNeed(ctx context.Context) bool {
+	if !w.delivery.thrifty {
+		return quorum.Sleep(ctx, giveWay)
+	}
+	trips := time.Duration(2)
+	if w.Overlay.LooksUp() {
+		trips += 2
+	}
+	select {
+	case <-w.stumbled:
+	case <-time.After(max(trips*w.Endpoint.TypicalRTT(), minPatience)):
+	case <-w.finished:
+		return false
+	case <-ctx.Done():
+	}
+	return true
 }
 
 func comesTo(outcome wire.Outcome) func(written) bool {

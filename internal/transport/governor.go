@@ -18,11 +18,11 @@ const (
 
 	// Levels of the bucket.
 	repairFloor     = 0.5   // Repair replies leave this much, and below it senders are held to their share
-	assuredFloor    = 0.25  // or this much while they have had under assuredShare, so that writes cannot starve them
 	strangerFloor   = 0.25  // answers to unauthenticated packets leave this much
-	publishFloor    = 0.2   // a write can wait and a search cannot, so Publish replies leave this much
-	callFloor       = 0.15  // our own Publish and Repair calls wait for this much
+	publishFloor    = 0.25  // a write can wait and a search cannot, so Publish replies leave this much
+	assuredFloor    = 0.12  // Repair leaves only this much until it has had its assuredShare, so that writes cannot starve it
 	searchFloor     = 0.1   // large replies leave this much for small ones
+	callFloor       = 0.06  // our own Publish calls wait for this much
 	upkeepOverdraft = -0.25 // past this, Membership is served only to peers that have answered us
 
 	maxRepairWait = time.Second
@@ -32,7 +32,7 @@ const (
 	// smallPublishBytes is the same for Publish, where it spares the acknowledgements of work already done.
 	smallPublishBytes = 200
 	// assuredShare is the part of the budget, as a divisor, that Repair gets ahead of Publish.
-	assuredShare = 4
+	assuredShare = 3
 	// senderShares is how many senders it takes to use up a scarce budget.
 	senderShares      = 8
 	refusalsPerSecond = 50
@@ -53,8 +53,9 @@ func (p *pacer) spend(now, cost, limit time.Duration) {
 type governor struct {
 	bitsPerSecond int // negative: unlimited
 	bucket        pacer
-	waiting       int   // Repair replies
-	assured       pacer // what those have cost
+	waiting       int           // Repair replies
+	assured       pacer         // what those have cost
+	searchesUntil time.Duration // until then Repair is assured of nothing, since a search was turned away
 	// Keys are free, so sockets have shares too. They are kept by a secret hash, in bounded room.
 	seed    maphash.Seed
 	sockets [256]pacer
@@ -91,7 +92,7 @@ func (g *governor) terms(now time.Duration, priority Class) (floor float64, pati
 		return publishFloor, 0
 	case priority != Repair:
 		return searchFloor, 0
-	case g.assured.owed(now) < bucketDepth:
+	case g.assured.owed(now) < bucketDepth && now > g.searchesUntil:
 		return assuredFloor, maxRepairWait
 	}
 	return repairFloor, maxRepairWait
@@ -99,7 +100,7 @@ func (g *governor) terms(now time.Duration, priority Class) (floor float64, pati
 
 // awaitBudget holds back a call that can wait. Otherwise a peer would offer more, the less the network takes.
 func (e *Endpoint) awaitBudget(ctx context.Context, class Class, bytes int) error {
-	for class == Publish || class == Repair {
+	for class == Publish {
 		e.mu.Lock()
 		wait := e.governor.wait(e.now(), bytes, callFloor)
 		e.mu.Unlock()
@@ -147,7 +148,7 @@ func (g *governor) chargeSender(now time.Duration, x *exchange, bytes int) {
 // overShare reports whether upload is scarce and x's sender has had more than its part.
 func (g *governor) overShare(now time.Duration, x *exchange) bool {
 	scarce := g.level(now) < repairFloor || g.waiting > 0
-	if !scarce {
+	if !scarce || x.priority == Repair {
 		return false
 	}
 	shares := g.shares(x)

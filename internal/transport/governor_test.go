@@ -102,6 +102,38 @@ func TestRepairLeavesHalfForSearches(t *testing.T) {
 	})
 }
 
+func TestWritesCannotStarveRepair(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		const span = 10 * time.Second
+		b := n.start(0, Config{})
+		var wg sync.WaitGroup
+		var writes, repairs outcomes
+		for i := range 20 {
+			writes.offer(&wg, n.start(10+i, unlimited), b, write, 600, 50*time.Millisecond, span)
+		}
+		time.Sleep(2 * time.Second)
+		repairs.offer(&wg, n.start(1, Config{}), b, bulk, 8000, 500*time.Millisecond, span-2*time.Second)
+		wg.Wait()
+		if writes.busy.Load() == 0 || repairs.served.Load() != 16 {
+			t.Errorf("%d writes turned away, %d of 16 repairs served", writes.busy.Load(), repairs.served.Load())
+		}
+	})
+}
+
+func TestOwnWritesWaitForTheBudget(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		a, b := n.start(1, Config{}), n.start(2, unlimited)
+		var wg sync.WaitGroup
+		for range 2000 {
+			wg.Go(func() { _ = a.try(write, b, order{Cargo: make([]byte, 1000)}, 11*time.Second) }) // many run out of time
+		}
+		if peak := peakUpload(a, 11*time.Second); peak > 1_000_000 || peak < 700_000 {
+			t.Errorf("peak upload %d bit/s", peak)
+		}
+		wg.Wait()
+	})
+}
+
 func TestOneFlooderStarvesNobody(t *testing.T) {
 	posing := page
 	posing.Class = Membership

@@ -40,7 +40,7 @@ type Method[Req, Rep any] struct {
 	// OnwardTrips is the number of round trips that the handler usually makes before it replies.
 	// The first resend waits for those too.
 	OnwardTrips int
-	// Urgent lets a Publish or Repair call go however short the upload is. Others wait for it.
+	// Urgent lets a Publish call go however short the upload is. Others wait for it.
 	Urgent bool
 }
 

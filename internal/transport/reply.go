@@ -47,7 +47,9 @@ func (e *Endpoint) payForReply(x *exchange, size int) error {
 			return nil
 		}
 		if patience -= wait; patience < 0 || e.ctx.Err() != nil {
-			e.stats.BusyReplies++
+			if e.stats.BusyReplies++; x.priority == Search {
+				e.governor.searchesUntil = e.now() + maxRepairWait/2
+			}
 			return ErrBusy
 		}
 		e.governor.waiting++
