@@ -24,8 +24,8 @@ type medium interface {
 // transaction is a medium's pending writes. It ends with commit or abort, on any goroutine.
 type transaction interface {
 	Reader
-	// set stores a copy of k and v. A nil v deletes.
-	set(t Table, k, v []byte)
+	// set stores a copy of k and v. A nil v deletes, and replaces says that the key was there.
+	set(t Table, k, v []byte, replaces bool)
 	// fits reports whether the transaction may add this many bytes, new postings among them or not.
 	fits(growth int64, postings bool) bool
 	commit(totals) error
@@ -204,7 +204,7 @@ func (w *writer) write(t Table, k, v []byte) error {
 		return nil
 	}
 	w.replaced = append(w.replaced, entry{t, bytes.Clone(k), old})
-	w.batch.tx.set(t, k, v)
+	w.batch.tx.set(t, k, v, old != nil)
 	w.batch.totals.replace(t, k, old, v)
 	return nil
 }
@@ -213,7 +213,7 @@ func (w *writer) undo() error {
 	for i := len(w.replaced) - 1; i >= 0; i-- {
 		e := w.replaced[i]
 		w.batch.totals.replace(e.table, e.key, w.Get(e.table, e.key), e.value)
-		w.batch.tx.set(e.table, e.key, e.value)
+		w.batch.tx.set(e.table, e.key, e.value, true)
 	}
 	w.replaced = nil
 	return nil

@@ -125,7 +125,7 @@ type draft struct {
 	owned [tableCount]bool // The tables whose edits it has cloned.
 }
 
-func (d *draft) set(t Table, k, v []byte) {
+func (d *draft) set(t Table, k, v []byte, _ bool) {
 	l := &d.tables[t]
 	switch {
 	case l.edits == nil:

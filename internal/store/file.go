@@ -10,14 +10,7 @@ import (
 	bolt "go.etcd.io/bbolt"
 )
 
-const (
-	// ownShare is the part of MaxBytes, as a divisor, that new postings may not use.
-	ownShare = 16
-	// pageOverhead is how many bytes of pages a byte of entries takes at worst: a split leaves two half-empty pages.
-	pageOverhead = 2
-)
-
-// file is the medium of a store in a bbolt file.
+// file is the medium of a store in a bbolt file and its log.
 type file struct {
 	lock     *flock.Flock
 	db       *bolt.DB
@@ -30,15 +23,22 @@ type file struct {
 	// Only the holder of the committer's turn uses these.
 	reserve  reserve
 	scrubber scrubber
+	log      commitLog
+	claimed  int64 // The disk has given the file room up to here.
 
 	readers    sync.RWMutex // Shared by views. Scrubbing and closing exclude them.
 	committing sync.Mutex
 }
 
-// syncedState describes the last transaction that is known to be on disk.
+// syncedState is what is known to be on disk: a transaction of bbolt's, and the logged edits since.
+// Once published it never changes.
 type syncedState struct {
-	txID   int
-	totals totals
+	txID    int
+	totals  totals // With the pending edits.
+	pending pending
+	// The writes that made the pending edits, and their bytes.
+	sets         int
+	pendingBytes int64
 }
 
 func (f *file) synced() totals { return f.state.Load().totals }
@@ -59,26 +59,28 @@ func (f *file) View(read func(Reader) error) error {
 	f.readers.RLock()
 	defer f.readers.RUnlock()
 	return f.guard(func() error {
-		tx, err := f.beginSynced()
+		tx, state, err := f.beginSynced()
 		if err != nil {
 			return err
 		}
 		defer func() { _ = tx.Rollback() }()
-		return read(&fileReader{tx: tx})
+		return read(&mergedReader{fileReader{tx: tx}, &state.pending})
 	})
 }
 
 // beginSynced starts a read. bbolt shows a commit to readers just before its last sync, so a read
 // that falls into that moment waits for the outcome.
-func (f *file) beginSynced() (*bolt.Tx, error) {
+func (f *file) beginSynced() (*bolt.Tx, *syncedState, error) {
+	state := f.state.Load()
 	tx, err := f.beginTx(false)
-	if err != nil || tx.ID() <= f.state.Load().txID {
-		return tx, err
+	if err != nil || tx.ID() == state.txID {
+		return tx, state, err
 	}
 	_ = tx.Rollback()
 	f.committing.Lock()
 	defer f.committing.Unlock()
-	return f.beginTx(false)
+	tx, err = f.beginTx(false)
+	return tx, f.state.Load(), err
 }
 
 // beginTx first checks the meta pages, because bbolt reads them under locks that a panic would leave held.
@@ -104,115 +106,35 @@ func (f *file) beginTx(writable bool) (*bolt.Tx, error) {
 	return tx, nil
 }
 
-func (f *file) begin() (transaction, error) {
-	w := &fileWriter{file: f}
-	return w, f.guard(func() (err error) {
-		w.tx, err = f.beginTx(true)
-		return err
-	})
-}
-
 func (f *file) close() error {
 	f.readers.Lock()
 	defer f.readers.Unlock()
 	var err error
 	if f.failed() == nil {
-		err = f.scrub()
+		err = f.settle()
 	}
 	closed := ErrClosed
 	f.failure.Store(&closed)
-	return errors.Join(err, f.db.Close(), f.lock.Close())
+	return errors.Join(err, f.log.close(), f.db.Close(), f.lock.Close())
 }
 
-// fileWriter is a transaction on a file.
-type fileWriter struct {
-	fileReader
-	file *file
-	sets int
-}
-
-// bulkSets is the number of writes from which a transaction counts as a bulk load. Its keys come
-// in order, so pages that are split in the middle would stay half empty.
-const bulkSets = 1024
-
-func (w *fileWriter) set(t Table, k, v []byte) {
-	bucket := w.bucket(t)
-	if w.sets++; w.sets >= bulkSets {
-		bucket.FillPercent = 0.9
+// settle leaves everything in bbolt's file, and no deleted entry.
+func (f *file) settle() error {
+	if f.log.file == nil {
+		return f.scrub()
 	}
-	if t != Meta && bucket.Get(k) != nil {
-		w.file.scrubber.due = true
+	err := f.checkpoint(f.state.Load())
+	// bbolt takes a damaged meta page for a torn commit and goes back one, so that one must lack
+	// nothing. On a full disk this is also a second try, with the reserve's room.
+	if err == nil || errors.Is(err, ErrFull) {
+		err = f.checkpoint(f.state.Load())
 	}
-	var err error
-	if v == nil {
-		err = bucket.Delete(k)
-	} else {
-		err = bucket.Put(k, seal(t, k, v))
-	}
-	if err != nil {
-		panic(damaged("table %d: %v", t, err)) // The entry was checked, so only damage is left.
-	}
-}
-
-func (w *fileWriter) fits(growth int64, postings bool) bool {
-	f := w.file
-	if !f.reserve.restore() {
-		return false
-	}
-	if f.maxBytes <= 0 {
-		return true
-	}
-	limit := f.maxBytes
-	if postings {
-		limit -= limit / ownShare
-	}
-	return w.tx.Size()-int64(f.db.Stats().FreeAlloc)+growth*pageOverhead <= limit
-}
-
-func (w *fileWriter) commit(sums totals) error {
-	f := w.file
-	if err := w.sync(sums); err != nil {
-		return err
-	}
-	// The update is saved, so a scrub that fails or has to give way to readers is only tried again.
-	if f.scrubber.wanted() && f.readers.TryLock() {
-		defer f.readers.Unlock()
-		_ = f.scrub()
-	}
-	return nil
-}
-
-func (w *fileWriter) sync(sums totals) error {
-	f, id := w.file, w.tx.ID()
-	f.committing.Lock()
-	defer f.committing.Unlock()
-	defer w.abort()
-	err := classify(f.guard(func() error {
-		if err := errors.Join(f.failed(), writeTotals(w.tx, sums)); err != nil {
-			return err
-		}
-		return w.tx.Commit()
-	}))
 	switch {
 	case err == nil:
-		f.state.Store(&syncedState{id, sums})
-	case errors.Is(err, ErrFull) && f.unchanged():
-		f.reserve.release()
+		return errors.Join(f.scrub(), f.log.close(), os.Remove(f.log.path))
+	case f.failed() == nil:
+		return f.scrub() // The disk is full, and the log stays for the next run.
 	default:
-		// After a failed sync nobody knows what is on the disk until the file is read again.
-		return f.fail(err)
+		return err
 	}
-	return err
 }
-
-// unchanged reports whether a failed commit ended before it wrote its meta page.
-func (f *file) unchanged() bool {
-	tx, err := f.beginTx(false)
-	if err != nil {
-		return false
-	}
-	defer func() { _ = tx.Rollback() }()
-	return tx.ID() == f.state.Load().txID
-}
-
-func (w *fileWriter) abort() { _ = w.tx.Rollback() } // It fails only if the transaction has ended.

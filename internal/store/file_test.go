@@ -128,8 +128,10 @@ func sampleFile(tb testing.TB) ([]byte, model) {
 	must(tb, s.Update(func(w Writer) error {
 		return errors.Join(w.Put(Meta, []byte("k"), nil), w.Delete(Meta, []byte("k")))
 	}))
+	must(tb, s.Close())
+	s = openFile(tb, path, Options{})
 	var used int64
-	must(tb, s.View(func(r Reader) error { used = r.(*fileReader).tx.Size(); return nil }))
+	must(tb, s.View(func(r Reader) error { used = r.(*mergedReader).base.tx.Size(); return nil }))
 	must(tb, s.Close())
 	return readFile(tb, path)[:used], want
 }

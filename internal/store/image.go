@@ -24,11 +24,13 @@ type layers struct {
 type edit struct {
 	data    []byte
 	keyLen  uint32
-	deleted bool // Hides the key in a run.
+	deleted bool // Hides the key in the layer below.
 }
 
 // editsDegree keeps the nodes small, since each commit copies a path of them.
 const editsDegree = 8
+
+func newEdit(k, v []byte) edit { return edit{slices.Concat(k, v), uint32(len(k)), v == nil} }
 
 func probe(key []byte) edit { return edit{data: key, keyLen: uint32(len(key))} }
 
@@ -86,7 +88,7 @@ func (l *layers) set(k, v []byte) {
 		l.edits.Delete(probe(k))
 		return
 	}
-	l.edits.ReplaceOrInsert(edit{slices.Concat(k, v), uint32(len(k)), v == nil})
+	l.edits.ReplaceOrInsert(newEdit(k, v))
 }
 
 // direction is the sign of bytes.Compare(later, earlier) along a scan.

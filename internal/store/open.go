@@ -48,6 +48,7 @@ func Open(path string, options Options) (Store, error) {
 		lock:     flock.New(path+".lock", flock.SetPermissions(fileMode)),
 		maxBytes: options.MaxBytes,
 		reserve:  reserve{path: path + ".reserve"},
+		log:      commitLog{path: path + ".log"},
 	}
 	if err := f.open(path); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, classify(err)), f.lock.Close())
@@ -60,7 +61,7 @@ func (f *file) open(path string) error {
 		return cmp.Or(err, ErrLocked)
 	}
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		if err := create(path); err != nil {
+		if err := create(path, f.log.path); err != nil {
 			return err
 		}
 	}
@@ -71,8 +72,8 @@ func (f *file) open(path string) error {
 		return err
 	}
 	// A killed process may have left its last commit written but not synced.
-	if err := f.db.Sync(); err != nil {
-		return errors.Join(err, f.db.Close())
+	if err := errors.Join(f.db.Sync(), f.log.resume()); err != nil {
+		return errors.Join(err, f.log.close(), f.db.Close())
 	}
 	f.db.AllocSize = growthBytes
 	f.pageSize = int64(f.db.Info().PageSize)
@@ -96,10 +97,12 @@ func (f *file) attach(path string, readOnly bool) (err error) {
 
 // create builds an empty store beside path and then moves it there. So a crash leaves no half-made
 // store, and an empty file at path is always a truncated one.
-func create(path string) error {
+func create(path, logPath string) error {
 	temp := path + ".new"
-	if err := os.Remove(temp); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, leftover := range []string{temp, logPath} {
+		if err := os.Remove(leftover); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	db, err := bolt.Open(temp, fileMode, nil)
 	if err != nil {
@@ -204,7 +207,7 @@ func (f *file) checkEntries(tx *bolt.Tx) error {
 	var got totals
 	r := &fileReader{tx: tx}
 	for t := range tableCount {
-		r.Ascend(t, nil, nil, func(k, v []byte) bool {
+		r.ascend(t, nil, nil, func(k, v []byte) bool {
 			got.replace(t, k, nil, v)
 			return true
 		})
@@ -212,6 +215,16 @@ func (f *file) checkEntries(tx *bolt.Tx) error {
 	if got != want {
 		return damaged("it holds %v entries instead of %v", got.Entries, want.Entries)
 	}
-	f.state.Store(&syncedState{tx.ID(), want})
-	return nil
+	return f.replayLog(tx, want)
+}
+
+// replayLog finds the synced state: bbolt's, and whatever the log adds to it.
+func (f *file) replayLog(tx *bolt.Tx, sums totals) error {
+	state := &syncedState{txID: tx.ID(), totals: sums}
+	f.state.Store(state)
+	r := mergedReader{fileReader{tx: tx}, &state.pending}
+	return f.log.replay(tx.ID(), func(t Table, k, v []byte) {
+		state.totals.replace(t, k, r.Get(t, k), v)
+		state.add(t, k, v)
+	})
 }

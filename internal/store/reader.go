@@ -11,9 +11,11 @@ import (
 // A stored value ends with a checksum of its table, key and value, because bbolt has none.
 const checksumBytes = 4
 
+func castagnoli() *crc32.Table { return crc32.MakeTable(crc32.Castagnoli) } // Built once by the library.
+
 func checksum(t Table, k, v []byte) uint32 {
-	castagnoli := crc32.MakeTable(crc32.Castagnoli) // Built once by the library.
-	return crc32.Update(crc32.Update(uint32(t), castagnoli, k), castagnoli, v)
+	table := castagnoli()
+	return crc32.Update(crc32.Update(uint32(t), table, k), table, v)
 }
 
 func seal(t Table, k, v []byte) []byte {
@@ -44,10 +46,7 @@ func (r *fileReader) bucket(t Table) *bolt.Bucket {
 	return r.buckets[t]
 }
 
-func (r *fileReader) Get(t Table, key []byte) []byte {
-	if t >= tableCount {
-		return nil
-	}
+func (r *fileReader) get(t Table, key []byte) []byte {
 	stored := r.bucket(t).Get(key)
 	if stored == nil {
 		return nil
@@ -55,10 +54,7 @@ func (r *fileReader) Get(t Table, key []byte) []byte {
 	return unseal(t, key, stored)
 }
 
-func (r *fileReader) Ascend(t Table, from, to []byte, f func(k, v []byte) bool) {
-	if t >= tableCount {
-		return
-	}
+func (r *fileReader) ascend(t Table, from, to []byte, f func(k, v []byte) bool) {
 	c := r.bucket(t).Cursor()
 	k, v := c.Seek(from)
 	for k != nil && (to == nil || bytes.Compare(k, to) <= 0) && f(k, unseal(t, k, v)) {
@@ -66,13 +62,9 @@ func (r *fileReader) Ascend(t Table, from, to []byte, f func(k, v []byte) bool) 
 	}
 }
 
-func (r *fileReader) Descend(t Table, from, to []byte, f func(k, v []byte) bool) {
-	if t >= tableCount {
-		return
-	}
+func (r *fileReader) descend(t Table, from, to []byte, f func(k, v []byte) bool) {
 	c := r.bucket(t).Cursor()
-	// The scan stops at the lowest key by itself, since bbolt's backward steps return nil, or never
-	// return, at pages that this transaction has emptied.
+	// The scan stops at the lowest key by itself, so that an end before it shows as damage.
 	lowest, _ := c.Seek(from)
 	if lowest == nil || (to != nil && bytes.Compare(lowest, to) > 0) {
 		return
@@ -87,9 +79,7 @@ func (r *fileReader) Descend(t Table, from, to []byte, f func(k, v []byte) bool)
 	for ; ; k, v = c.Prev() {
 		switch {
 		case k == nil:
-			if !r.tx.Writable() {
-				panic(damaged("empty page in table %d", t))
-			}
+			panic(damaged("empty page in table %d", t))
 		case to != nil && bytes.Compare(k, to) > 0:
 		case !f(k, unseal(t, k, v)) || bytes.Compare(k, lowest) <= 0:
 			return

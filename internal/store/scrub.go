@@ -18,7 +18,7 @@ type scrubber struct {
 
 func (s *scrubber) wanted() bool { return s.due && !time.Now().Before(s.next) }
 
-// scrub zeroes the free pages. No transaction may be open: an older reader could still be using them.
+// scrub zeroes the free pages and the log. No transaction may be open: an older reader could still be using them.
 func (f *file) scrub() error {
 	if !f.scrubber.due {
 		return nil
@@ -30,7 +30,10 @@ func (f *file) scrub() error {
 			return err
 		}
 		defer func() { _ = tx.Rollback() }()
-		return f.zeroFreePages(tx)
+		if err := f.zeroFreePages(tx); err != nil || f.state.Load().sets > 0 {
+			return err
+		}
+		return f.log.wipe()
 	})
 	f.scrubber.due = err != nil
 	return err

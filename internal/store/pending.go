@@ -1,0 +1,103 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+)
+
+// pending is the edits that bbolt does not have yet, in the order of their keys.
+type pending [tableCount][]edit
+
+func (p *pending) find(t Table, key []byte) (int, bool) {
+	return slices.BinarySearchFunc(p[t], key, func(e edit, key []byte) int { return bytes.Compare(e.key(), key) })
+}
+
+// set needs a table that no reader shares.
+func (p *pending) set(t Table, e edit) {
+	if i, found := p.find(t, e.key()); found {
+		p[t][i] = e
+	} else {
+		p[t] = slices.Insert(p[t], i, e)
+	}
+}
+
+func (p *pending) between(t Table, from, to []byte) []edit {
+	first, _ := p.find(t, from)
+	edits := p[t][first:]
+	if to == nil {
+		return edits
+	}
+	return edits[:sort.Search(len(edits), func(i int) bool { return bytes.Compare(edits[i].key(), to) > 0 })]
+}
+
+// mergedReader reads pending edits on top of a bbolt transaction.
+type mergedReader struct {
+	base  fileReader
+	edits *pending
+}
+
+func (r *mergedReader) Get(t Table, key []byte) []byte {
+	if t >= tableCount {
+		return nil
+	}
+	if i, found := r.edits.find(t, key); found {
+		return r.edits[t][i].value()
+	}
+	return r.base.get(t, key)
+}
+
+func (r *mergedReader) Ascend(t Table, from, to []byte, f func(k, v []byte) bool) {
+	r.scan(t, from, to, upward, f)
+}
+
+func (r *mergedReader) Descend(t Table, from, to []byte, f func(k, v []byte) bool) {
+	r.scan(t, from, to, downward, f)
+}
+
+func (r *mergedReader) scan(t Table, from, to []byte, dir direction, f func(k, v []byte) bool) {
+	if t >= tableCount {
+		return
+	}
+	m := merger{edits: r.edits.between(t, from, to), dir: dir, f: f}
+	if len(m.edits) > 0 {
+		f = m.visit
+	}
+	if dir == upward {
+		r.base.ascend(t, from, to, f)
+	} else {
+		r.base.descend(t, from, to, f)
+	}
+	m.visit(nil, nil)
+}
+
+// merger weaves edits into a scan of the entries under them.
+type merger struct {
+	edits   []edit // Those not yet passed.
+	dir     direction
+	f       func(k, v []byte) bool
+	stopped bool
+}
+
+// visit passes on the edits up to an entry, and the entry unless one replaces it. A nil key ends the scan.
+func (m *merger) visit(k, v []byte) bool {
+	for len(m.edits) > 0 && !m.stopped {
+		e, rest := m.edits[0], m.edits[1:]
+		if last := len(rest); m.dir == downward {
+			e, rest = m.edits[last], m.edits[:last]
+		}
+		order := -1
+		if k != nil {
+			order = bytes.Compare(e.key(), k) * int(m.dir)
+		}
+		if order > 0 {
+			break
+		}
+		m.edits, m.stopped = rest, !e.deleted && !m.f(e.key(), e.value())
+		if order == 0 {
+			return !m.stopped
+		}
+	}
+	m.stopped = m.stopped || k == nil || !m.f(k, v)
+	return !m.stopped
+}

@@ -1,0 +1,184 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	bolt "go.etcd.io/bbolt"
+)
+
+const (
+	// ownShare is the part of MaxBytes, as a divisor, that new postings may not use.
+	ownShare = 16
+	// pageOverhead is how many bytes of pages a byte of entries takes at worst: a split leaves two half-empty pages.
+	pageOverhead = 2
+	// maxLoggedEdits is enough to make bbolt's two syncs a small part of the whole. More would cost
+	// memory, as bbolt holds a copy of each edit's pages while it commits.
+	maxLoggedEdits = 64
+	// pagesPerEdit allows for a leaf and its parent to be copied and split.
+	pagesPerEdit = 4
+	// bulkSets is the number of writes from which a transaction counts as a bulk load. Its keys come
+	// in order, so pages that are split in the middle would stay half empty.
+	bulkSets = 1024
+)
+
+// fileWriter is a transaction on a file: the next state. A small one is committed to the log. Any
+// other goes to bbolt, and takes the logged ones with it.
+type fileWriter struct {
+	mergedReader
+	file   *file
+	next   *syncedState
+	owned  [tableCount]bool // The tables whose edits it has cloned.
+	record []byte           // For the log. Nil once it is too large.
+}
+
+func (f *file) begin() (transaction, error) {
+	next := *f.state.Load()
+	w := &fileWriter{file: f, next: &next, record: make([]byte, recordHeaderBytes, 512)}
+	w.edits = &next.pending
+	return w, f.guard(func() (err error) {
+		w.base.tx, err = f.beginTx(false)
+		return err
+	})
+}
+
+func (w *fileWriter) set(t Table, k, v []byte, replaces bool) {
+	if replaces && t != Meta {
+		w.file.scrubber.due = true
+	}
+	if !w.owned[t] {
+		w.edits[t], w.owned[t] = slices.Clone(w.edits[t]), true
+	}
+	w.next.add(t, k, v)
+	if w.next.sets > maxLoggedEdits || w.next.pendingBytes > logBytes {
+		w.record = nil
+	} else {
+		w.record = appendEdit(w.record, t, k, v)
+	}
+}
+
+func (w *fileWriter) fits(growth int64, postings bool) bool {
+	f := w.file
+	return f.reserve.restore() && w.withinLimit((growth+f.state.Load().pendingBytes)*pageOverhead, postings)
+}
+
+func (w *fileWriter) withinLimit(more int64, postings bool) bool {
+	limit := w.file.maxBytes
+	if postings {
+		limit -= limit / ownShare
+	}
+	return limit <= 0 || w.base.tx.Size()-int64(w.file.db.Stats().FreeAlloc)+more <= limit
+}
+
+func (w *fileWriter) commit(sums totals) error {
+	f := w.file
+	w.next.totals = sums
+	small := w.record != nil && !f.scrubber.wanted() && w.claimRoom()
+	w.abort()
+	if err := f.failed(); err != nil {
+		return err
+	}
+	if small && f.log.write(w.next.txID, w.record) {
+		if err := syncData(f.log.file); err != nil {
+			return f.fail(classify(err))
+		}
+		f.state.Store(w.next)
+		return nil
+	}
+	if err := f.checkpoint(w.next); err != nil {
+		return err
+	}
+	// The update is saved, so a scrub that fails or has to give way to readers is only tried again.
+	if f.scrubber.wanted() && f.readers.TryLock() {
+		defer f.readers.Unlock()
+		_ = f.scrub()
+	}
+	return nil
+}
+
+// claimRoom takes from the disk the pages that bbolt will need for the pending edits. Otherwise a
+// disk that filled meanwhile would leave them in the log, in the way of every delete.
+func (w *fileWriter) claimRoom() bool {
+	f := w.file
+	room := int64(w.next.sets)*pagesPerEdit*f.pageSize + w.next.pendingBytes*pageOverhead
+	if !f.reserve.held || !w.withinLimit(room, true) {
+		return false
+	}
+	used := w.base.tx.Size()
+	if end := used + int64(wholeBlocks(int(room))); end > f.claimed {
+		if writeZeros(f.raw, max(f.claimed, used), end) != nil {
+			return false
+		}
+		f.claimed = end
+	}
+	return true
+}
+
+func (w *fileWriter) abort() { _ = w.base.tx.Rollback() } // It fails only if the transaction has ended.
+
+// checkpoint commits a state to bbolt, and empties the log.
+func (f *file) checkpoint(next *syncedState) error {
+	f.committing.Lock()
+	defer f.committing.Unlock()
+	var id int
+	err := classify(f.guard(func() error {
+		tx, err := f.beginTx(true)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = tx.Rollback() }()
+		id = tx.ID()
+		next.applyTo(tx)
+		if err := errors.Join(f.failed(), writeTotals(tx, next.totals)); err != nil {
+			return err
+		}
+		return tx.Commit()
+	}))
+	switch {
+	case err == nil:
+		f.state.Store(&syncedState{txID: id, totals: next.totals})
+		_ = f.log.follow(id) // The next record tries again.
+	case errors.Is(err, ErrFull) && f.unchanged():
+		f.reserve.release()
+	default:
+		// After a failed sync nobody knows what is on the disk until the file is read again.
+		return f.fail(err)
+	}
+	return err
+}
+
+func (s *syncedState) add(t Table, k, v []byte) {
+	s.pending.set(t, newEdit(k, v))
+	s.sets++
+	s.pendingBytes += int64(len(k) + len(v))
+}
+
+func (s *syncedState) applyTo(tx *bolt.Tx) {
+	r := fileReader{tx: tx}
+	for t := range tableCount {
+		if len(s.pending[t]) >= bulkSets {
+			r.bucket(t).FillPercent = 0.9
+		}
+		for _, e := range s.pending[t] {
+			var err error
+			if e.deleted {
+				err = r.bucket(t).Delete(e.key())
+			} else {
+				err = r.bucket(t).Put(e.key(), seal(t, e.key(), e.value()))
+			}
+			if err != nil {
+				panic(damaged("table %d: %v", t, err)) // The entry was checked, so only damage is left.
+			}
+		}
+	}
+}
+
+// unchanged reports whether a failed commit ended before it wrote its meta page.
+func (f *file) unchanged() bool {
+	tx, err := f.beginTx(false)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = tx.Rollback() }()
+	return tx.ID() == f.state.Load().txID
+}
