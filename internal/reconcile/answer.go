@@ -13,7 +13,7 @@ const (
 	// get many parts each. Many probes are limited by bytes, of which narrow splits take the fewest.
 	partsPerReply = 128
 	// smallPart is a number of items that costs less to list than to divide again.
-	smallPart = 6
+	smallPart = 16
 )
 
 // Answer replies to a remote's Missing. It keeps nothing between requests.
@@ -24,7 +24,7 @@ func (x *Index) Answer(req Request) (Reply, error) {
 	}
 	prefixes := make([]prefix, len(req.Probes))
 	for i, probe := range req.Probes {
-		if prefixes[i], ok = decodePrefix(probe.Prefix); !ok {
+		if prefixes[i], ok = decodePrefix(probe.Prefix); !ok || len(probe.Held) > maxListed*tagBytes {
 			return Reply{}, ErrProtocol
 		}
 	}
@@ -32,7 +32,7 @@ func (x *Index) Answer(req Request) (Reply, error) {
 	err := x.read(func(r *reading) {
 		size, parts := replyFraming, min(maxParts, partsPerReply/len(req.Probes))
 		for i := 0; i < len(req.Probes) && r.scanned < maxScanned; i++ {
-			verdict := r.judge(whole, prefixes[i], req.Probes[i].Summary, parts)
+			verdict := r.judge(whole, prefixes[i], &req.Probes[i], req.Salt, parts)
 			if size += verdict.bytes(); size > MaxReplyBytes {
 				break
 			}
@@ -45,27 +45,42 @@ func (x *Index) Answer(req Request) (Reply, error) {
 	return reply, nil
 }
 
-func (r *reading) judge(whole span, p prefix, theirs Summary, parts int) (v Verdict) {
-	n := r.summarise(whole, p)
+func (r *reading) judge(whole span, p prefix, probe *Probe, salt Salt, parts int) (v Verdict) {
+	n, theirs := r.summarise(whole, p), probe.Summary
 	switch {
 	case n == nil || n.Summary == theirs:
 		return v
 	case theirs.Count == 0:
 		// The asker will fetch it all, and needs to know only that there is something.
-		return Verdict{Parts: []Part{{Prefix: n.encode(), Digest: n.Digest}}}
-	case int(n.Count) <= max(smallPart, parts/2) || (n.Count <= maxListed && theirs.Count <= n.Count*3/4):
+		return Verdict{Parts: []Part{n.part(salt)}}
+	case n.Count <= smallPart/2 || n.Count <= maxListed && (len(probe.Held) > 0 || theirs.Count <= n.Count/2):
 		// The set may have grown since it was counted.
 		if items := r.items(whole.within(n.prefix), maxListed+1); len(items) <= maxListed {
 			for i := range items {
-				v.Items = items[i].appendTo(v.Items)
+				if !probe.names(salt.tag(&items[i])) {
+					v.Items = items[i].appendTo(v.Items)
+				}
 			}
 			return v
 		}
 	}
 	for _, part := range r.divide(whole, n, parts) {
-		v.Parts = append(v.Parts, Part{Prefix: part.encode(), Digest: part.Digest})
+		v.Parts = append(v.Parts, part.part(salt))
 	}
 	return v
+}
+
+func (p *Probe) names(tag [tagBytes]byte) bool {
+	for held := p.Held; len(held) >= tagBytes; held = held[tagBytes:] {
+		if [tagBytes]byte(held) == tag {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *node) part(salt Salt) Part {
+	return Part{Prefix: n.encode(), Count: n.Count, Mark: salt.mark(n.Digest)}
 }
 
 // piece is a node, with its items if they have been read.

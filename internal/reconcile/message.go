@@ -1,6 +1,10 @@
 package reconcile
 
-import "errors"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+)
 
 // MaxReplyBytes is the most that a Reply takes in CBOR.
 const MaxReplyBytes = 8000
@@ -9,7 +13,8 @@ const MaxReplyBytes = 8000
 const (
 	maxProbes = 32 // In a request.
 	maxParts  = 32 // In a verdict.
-	maxListed = 32 // Items in a verdict.
+	maxListed = 32 // Items in a verdict or a probe.
+	tagBytes  = 6
 )
 
 // ErrProtocol means that the other side sent what an honest one never does.
@@ -20,6 +25,28 @@ type Request struct {
 	_        struct{} `cbor:",toarray"`
 	From, To []byte   // Keys, without their trailing 0x00 and 0xFF bytes respectively.
 	Probes   []Probe
+	Salt     Salt
+	// Urgency is for the remote's scheduling, and has no effect on the answer.
+	Urgency uint8
+}
+
+// Salt is drawn for each comparison. Nobody can craft a collision under a salt that is not yet
+// chosen, so hashes that hold it can be short.
+type Salt uint32
+
+func (s Salt) hash(b []byte) [sha256.Size]byte {
+	input := make([]byte, 0, 4+itemBytes)
+	return sha256.Sum256(append(binary.BigEndian.AppendUint32(input, uint32(s)), b...))
+}
+
+func (s Salt) mark(d Digest) uint64 {
+	hash := s.hash(d[:])
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+func (s Salt) tag(it *Item) [tagBytes]byte {
+	hash := s.hash(it.appendTo(make([]byte, 0, itemBytes)))
+	return [tagBytes]byte(hash[:])
 }
 
 // Probe is the asker's summary of the range's items under a prefix.
@@ -27,6 +54,7 @@ type Probe struct {
 	_       struct{} `cbor:",toarray"`
 	Prefix  []byte
 	Summary Summary
+	Held    []byte // The tags of some of those items, which the remote need not list.
 }
 
 // Reply has a verdict on each of the request's first probes, as many as its limits allow and at least one.
@@ -35,32 +63,33 @@ type Reply struct {
 	Verdicts []Verdict
 }
 
-// Verdict gives all that the remote holds under a probe's prefix, as parts or as items.
-// With neither, it holds the same as the asker, or nothing.
+// Verdict gives all that the remote holds under a probe's prefix, as parts or as items, but
+// for the items that the probe names. With neither, it holds nothing that the asker lacks.
 type Verdict struct {
 	_     struct{} `cbor:",toarray"`
 	Parts []Part   // In order, under longer prefixes that do not overlap.
 	Items []byte   // In order, each a key and a sum.
 }
 
-// Part is the remote's digest of the range's items under a prefix. It has at least one.
+// Part is the remote's summary of the range's items under a prefix. It has at least one.
 type Part struct {
 	_      struct{} `cbor:",toarray"`
 	Prefix []byte
-	Digest Digest
+	Count  uint32
+	Mark   uint64 // The digest, salted.
 }
 
 // The most that CBOR adds to each.
 const (
 	replyFraming   = 3
 	verdictFraming = 6
-	partFraming    = 4
+	partFraming    = 3 + 5 + 9 // With the count and the mark.
 )
 
 func (v *Verdict) bytes() int {
 	n := verdictFraming + len(v.Items)
 	for _, part := range v.Parts {
-		n += partFraming + len(part.Prefix) + len(part.Digest)
+		n += partFraming + len(part.Prefix)
 	}
 	return n
 }

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -12,13 +13,16 @@ const (
 	spareRounds = 128
 	// maxPending bounds the prefixes waiting to be probed. Going depth first keeps honest runs far below it.
 	maxPending = 1 << 14
+	// sparse is how many times our items the remote must hold for a fetch of them all to cost less
+	// than telling them apart.
+	sparse = 8
 )
 
 // Gap is something that the remote has and we lack, among the keys with From <= key <= To.
 type Gap struct {
 	From, To Key
-	// Items are those that we lack, or hold with another Sum. If it is nil, we hold nothing
-	// from From to To and the remote does.
+	// Items are those that we lack, or hold with another Sum. If it is nil, we hold at
+	// most an eighth as many as the remote from From to To, and it holds some.
 	Items []Item
 }
 
@@ -28,7 +32,7 @@ type Gap struct {
 func (x *Index) Missing(ctx context.Context, from, to Key,
 	ask func(context.Context, Request) (Reply, error), found func(Gap) error,
 ) error {
-	p := pull{index: x, whole: span{from, to}, found: found}
+	p := pull{index: x, whole: span{from, to}, found: found, salt: Salt(rand.Uint32())}
 	ours, err := x.summary(p.whole, prefix{})
 	if err != nil {
 		return err
@@ -52,6 +56,7 @@ func (x *Index) Missing(ctx context.Context, from, to Key,
 type pull struct {
 	index   *Index
 	whole   span
+	salt    Salt
 	found   func(Gap) error
 	pending []question // A stack.
 }
@@ -60,15 +65,16 @@ type pull struct {
 type question struct {
 	prefix
 	ours Summary
+	held []byte // Our tags, if both sides have few items.
 }
 
 func (p *pull) round(ctx context.Context, ask func(context.Context, Request) (Reply, error)) error {
 	asked := slices.Clone(p.pending[max(0, len(p.pending)-maxProbes):])
 	slices.Reverse(asked)
-	var req Request
+	req := Request{Salt: p.salt}
 	req.From, req.To = p.whole.encode()
 	for _, q := range asked {
-		req.Probes = append(req.Probes, Probe{Prefix: q.encode(), Summary: q.ours})
+		req.Probes = append(req.Probes, Probe{Prefix: q.encode(), Summary: q.ours, Held: q.held})
 	}
 	reply, err := ask(ctx, req)
 	if err != nil {
@@ -121,7 +127,7 @@ func (p *pull) compareItems(s span, v Verdict) error {
 	return p.found(Gap{From: s.from, To: s.to, Items: theirs})
 }
 
-// compareParts queues the parts that differ, and reports those in which we hold nothing.
+// compareParts queues the parts that differ, and reports those in which we hold next to nothing.
 func (p *pull) compareParts(q question, v Verdict) error {
 	prefixes, err := v.prefixes(p.whole, q.prefix)
 	if err != nil {
@@ -132,21 +138,34 @@ func (p *pull) compareParts(q question, v Verdict) error {
 		adjoins := false // The part before was a gap.
 		for i, part := range prefixes {
 			ours, s := r.summarise(p.whole, part).summary(), p.whole.within(part)
+			theirs := v.Parts[i]
+			lacking := ours.Count <= theirs.Count/sparse
 			switch {
-			case ours.Count > 0:
-				if ours.Digest != v.Parts[i].Digest {
-					p.pending = append(p.pending, question{part, ours})
+			case !lacking && p.salt.mark(ours.Digest) == theirs.Mark:
+			case !lacking:
+				next := question{prefix: part, ours: ours}
+				if max(ours.Count, theirs.Count) <= maxListed {
+					next.held = p.tags(r.items(s, maxListed))
 				}
+				p.pending = append(p.pending, next)
 			case adjoins && r.items(span{gaps[len(gaps)-1].To, s.from}, 1) == nil:
 				gaps[len(gaps)-1].To = s.to
 			default:
 				gaps = append(gaps, Gap{From: s.from, To: s.to})
 			}
-			adjoins = ours.Count == 0
+			adjoins = lacking
 		}
 	})
 	for i := 0; err == nil && i < len(gaps); i++ {
 		err = p.found(gaps[i])
 	}
 	return err
+}
+
+func (p *pull) tags(items []Item) (tags []byte) {
+	for i := range items {
+		tag := p.salt.tag(&items[i])
+		tags = append(tags, tag[:]...)
+	}
+	return tags
 }

@@ -38,11 +38,12 @@ func TestMissingReportsExactlyWhatWeLack(t *testing.T) {
 		local, remote, s := newSet(diverge(rng, items)), newSet(diverge(rng, items)), randomSpan(rng, items)
 		e := pullFrom(t, local, remote, s)
 		want := slices.DeleteFunc(slices.Clone(remote.between(s.from, s.to)), local.has)
-		if got := e.fetch(remote); !slices.Equal(got, want) {
+		if got := slices.DeleteFunc(e.fetch(remote), local.has); !slices.Equal(got, want) {
 			t.Fatalf("seed %d: found %d items, want %d", seed, len(got), len(want))
 		}
 		for _, g := range e.gaps {
-			if g.Items == nil && (len(local.between(g.From, g.To)) > 0 || len(remote.between(g.From, g.To)) == 0) {
+			ours, theirs := len(local.between(g.From, g.To)), len(remote.between(g.From, g.To))
+			if slices.ContainsFunc(g.Items, local.has) || g.Items == nil && (ours > theirs/sparse || theirs == 0) {
 				t.Fatalf("seed %d: a false gap", seed)
 			}
 		}
@@ -87,6 +88,10 @@ func TestWhatWeHoldNothingOfComesAsWholeGaps(t *testing.T) {
 	}
 	if e := pullFrom(t, newSet(remote.items[:7000]), remote, everything); len(e.gaps) > 5 || e.bytes > 5000 {
 		t.Fatalf("with the first third: %d gaps in %d bytes", len(e.gaps), e.bytes)
+	}
+	scattered := shuffled(seeded(2), slices.Clone(remote.items))[:500]
+	if e := pullFrom(t, newSet(scattered), remote, everything); len(e.gaps) > 5 || e.bytes > 5000 {
+		t.Fatalf("with a few here and there: %d gaps in %d bytes", len(e.gaps), e.bytes)
 	}
 }
 
@@ -238,8 +243,7 @@ func FuzzMissing(f *testing.F) {
 			return reply, err
 		}
 		_ = local.Missing(t.Context(), s.from, s.to, ask, func(g Gap) error {
-			if !s.has(&g.From) || !s.has(&g.To) || slices.ContainsFunc(g.Items, local.has) ||
-				(g.Items == nil && len(local.between(g.From, g.To)) > 0) {
+			if !s.has(&g.From) || !s.has(&g.To) || slices.ContainsFunc(g.Items, local.has) {
 				t.Fatalf("a false gap: %x", g)
 			}
 			return nil

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A neighbour that is further behind than this compares summaries instead.
-	changesKept    = 90 * time.Second
+	// A neighbour that is further behind than this compares summaries instead. Most naps are shorter.
+	changesKept    = 6 * time.Minute
 	maxChangesKept = 16384
 )
 
@@ -28,6 +28,8 @@ type changelog struct {
 	changes []change
 	synced  map[uint64]shard.Key // by tag
 	open    map[*batch]struct{}
+	// claims are the shards of that content that have been written to since they were last taken.
+	claims map[ring.Position]struct{}
 }
 
 // change is one entry, or a bulk copy into a span if tag is 0.
@@ -45,7 +47,7 @@ type batch struct {
 }
 
 func newChangelog(run uint32) *changelog {
-	return &changelog{run: run | 1, synced: map[uint64]shard.Key{}, open: map[*batch]struct{}{}}
+	return &changelog{run: run | 1, synced: map[uint64]shard.Key{}, open: map[*batch]struct{}{}, claims: map[ring.Position]struct{}{}}
 }
 
 // begin logs entries, given by tag, that are about to be synced. finish must follow.
@@ -58,6 +60,9 @@ func (l *changelog) begin(keys map[uint64]shard.Key, bulk bool) *batch {
 	for tag, key := range keys {
 		at, _ := shard.SplitKey(key[:])
 		hull = span{Lo: min(hull.Lo, at), Hi: max(hull.Hi, at)}
+		if (shard.Shard{Home: at}).Content() == shard.Claims && len(l.claims) < maxChangesKept {
+			l.claims[at] = struct{}{}
+		}
 		if !bulk {
 			l.changes = append(l.changes, change{span{Lo: at, Hi: at}, tag, now})
 		}
@@ -82,6 +87,14 @@ func (l *changelog) finish(b *batch, synced bool) {
 	}
 	delete(l.open, b)
 	close(b.done)
+}
+
+// takeClaims returns and forgets the positions where claims may have been stored.
+func (l *changelog) takeClaims() []ring.Position {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer clear(l.claims)
+	return slices.Collect(maps.Keys(l.claims))
 }
 
 // key returns the key of a lately stored entry.

@@ -32,9 +32,11 @@ type leasing struct {
 	// steady says that the disk cannot be an old one, for stretches with no history.
 	steady bool
 
-	view     *overlay.View
-	near     []overlay.Member
-	lastStep time.Duration
+	view   *overlay.View
+	near   []overlay.Member
+	vacant vacancies
+	// drawn is when the table was last cut to the view.
+	drawn, lastStep time.Duration
 	// chosen is when partners were last chosen, and needy the number of stretches then in need.
 	chosen    time.Duration
 	needy     int
@@ -99,7 +101,7 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	if standing == overlay.Split && l.merging() {
 		l.Overlay.StillMerging()
 	}
-	l.join(next, now)
+	l.join(next, standing, now)
 	needy := quorum.Count(next.stretches, func(s stretch) bool { return inNeed(&s, now) })
 	if standing != overlay.CutOff && (renamed || changed || needy != l.needy || now-l.chosen > beat/4) {
 		l.choosePartners(next, self, standing, now)
@@ -134,15 +136,24 @@ func (l *leasing) follow(t *table, self ring.Position, standing overlay.Standing
 		l.view, l.near, changed = view, near, !slices.Equal(near, l.near)
 	}
 	expired := slices.ContainsFunc(t.stretches, func(s stretch) bool { return !s.held() && time.Since(s.left) > witnessFor })
-	if len(view.Members) == 0 || !changed && !expired {
+	review := len(l.vacant.open) > 0 && now-l.drawn >= beat
+	if len(view.Members) == 0 || !changed && !expired && !review {
 		return &table{slices.Clone(t.stretches)}, false
 	}
-	return t.redraw(view, self, now, func(named lease.Set) lease.State {
+	var vacant spans
+	next := t.redraw(view, self, now, func(s stretch) (lease.State, bool) {
 		if l.founded {
-			return lease.Founded(named)
+			return lease.Founded(s.Named), true
 		}
-		return lease.State{Named: named, Since: now, History: lease.History{Proven: l.steady, Active: l.steady}}
-	}), changed
+		if s.rank >= ring.Replicas && !l.mayStandBy(t, s.span, s.rank, now) {
+			vacant = vacant.plus(s.span)
+			return lease.State{}, false
+		}
+		return lease.State{Named: s.Named, Since: now, History: lease.History{Proven: l.steady, Active: l.steady}}, true
+	})
+	l.vacant.update(vacant)
+	l.drawn = now
+	return next, changed
 }
 
 // renew applies the partners' reports to every stretch in the window. It also returns the

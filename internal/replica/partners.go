@@ -39,10 +39,11 @@ type partner struct {
 	offered int
 
 	// asked is when the last poll began whose changes are all here, and stretches is its report.
-	asked     time.Duration
-	stretches []wire.Stretch
-	digest    uint32
-	silent    int
+	// heard is the same, but stays when the report is withdrawn.
+	asked, heard time.Duration
+	stretches    []wire.Stretch
+	digest       uint32
+	silent       int
 }
 
 // interest is why a peer is a partner.

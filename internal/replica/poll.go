@@ -18,8 +18,8 @@ const (
 	slowBeats = 2
 	// maxSilentBeats bounds the pause between polls of a peer that has left.
 	maxSilentBeats = 10
-	// pullPatience is how long one partner's fetch can hold up another's.
-	pullPatience = 400 * time.Millisecond
+	// backlogAfter is the time since a partner's last report after which its changes count as repair.
+	backlogAfter = 15 * time.Second
 	// maxLackingSpans bounds what a partner can make us remember. Beyond it, all is compared.
 	maxLackingSpans = 64
 )
@@ -55,7 +55,7 @@ func (r *Replica) pollRegularly(ctx context.Context, p *partner) {
 // poll asks a partner for its report and changes, and reports whether it has more.
 func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 	r.mu.Lock()
-	in := p.interest
+	in, last := p.interest, p.heard
 	request := wire.Poll{Arc: in.arc, Cursor: p.cursor, Seen: p.digest}
 	r.mu.Unlock()
 
@@ -75,7 +75,8 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 		}
 		return false
 	}
-	forgotten, err := r.pull(ctx, in.peer, polled.Changes)
+	backlog := asked-last > backlogAfter
+	forgotten, err := r.pull(ctx, in.peer, polled.Changes, backlog)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -97,7 +98,7 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 		p.asked = 0
 		return true
 	}
-	if p.asked = asked; polled.Digest != request.Seen {
+	if p.asked, p.heard = asked, asked; polled.Digest != request.Seen {
 		p.stretches, p.digest = polled.Stretches, polled.Digest
 	}
 	if r.disagreesWith(p) {
@@ -113,30 +114,6 @@ func (r *Replica) disagreesWith(p *partner) bool {
 		own := t.at(reported.Span.Hi)
 		return own != nil && own.held() && own.name != reported.Named
 	})
-}
-
-// pull fetches the entries with these tags that are not here yet.
-func (r *Replica) pull(ctx context.Context, from transport.Peer, tags []uint64) (forgotten bool, err error) {
-	if tags = r.changes.unknown(tags); len(tags) == 0 {
-		return false, nil
-	}
-	patience := time.NewTimer(pullPatience)
-	defer patience.Stop()
-	select {
-	case r.pulling <- struct{}{}:
-		defer func() { <-r.pulling }()
-	case <-patience.C:
-	}
-	for tags = r.changes.unknown(tags); len(tags) > 0; {
-		n := min(len(tags), wire.MaxFetchKeys)
-		// This is how a write reaches the replicas that its author missed, so it does not wait behind repair.
-		fetched, err := r.fetch(ctx, from, transport.Publish, wire.Fetch{Tags: tags[:n]}, n)
-		if err != nil {
-			return false, err
-		}
-		tags, forgotten = tags[n-int(fetched.Rest):], forgotten || fetched.Forgotten
-	}
-	return forgotten, nil
 }
 
 // servePoll reads the table before the log. An acknowledgement is logged before its check of the

@@ -72,8 +72,6 @@ type Replica struct {
 	wake chan struct{}
 	// swapping is held while a profile is replaced in its author's shard.
 	swapping chan struct{}
-	// pulling is held while a neighbour's changes are fetched, so that each is fetched once.
-	pulling chan struct{}
 	// epoch aligns all heartbeats, so that an idle peer wakes once for them.
 	epoch time.Time
 
@@ -85,10 +83,8 @@ type Replica struct {
 	// mu guards what follows, and the partners' fields.
 	mu       sync.Mutex
 	partners map[transport.ID]*partner
-	// copying is the pieces under repair, and lastCopied when one of them last brought something.
-	copying    spans
-	lastCopied time.Time
-	offers     map[shard.Key]*offer
+	repairs  repairs
+	offers   map[shard.Key]*offer
 }
 
 // Start loads a replica's state, and serves on the endpoint until Close.
@@ -100,7 +96,7 @@ func Start(cfg Config) (*Replica, error) {
 	r := &Replica{
 		Config: cfg, self: cfg.Endpoint.ID(),
 		changes: newChangelog(cfg.Rand.Uint32()), index: reconcile.NewIndex(storedSet{cfg.Store}),
-		wake: make(chan struct{}, 1), swapping: make(chan struct{}, 1), pulling: make(chan struct{}, 1),
+		wake: make(chan struct{}, 1), swapping: make(chan struct{}, 1),
 		epoch:   time.Now().Add(-time.Duration(cfg.Rand.Int64N(int64(beat)))),
 		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(),
 		partners: map[transport.ID]*partner{}, offers: map[shard.Key]*offer{},
@@ -114,9 +110,7 @@ func Start(cfg Config) (*Replica, error) {
 	wire.OfferMethod.Handle(cfg.Endpoint, r.serveOffer)
 	wire.MoveMethod.Handle(cfg.Endpoint, r.serveMove)
 	wire.PollMethod.Handle(cfg.Endpoint, r.servePoll)
-	wire.PullMethod.Handle(cfg.Endpoint, func(ctx context.Context, from transport.Peer, f wire.Fetch) (wire.Fetched, error) {
-		return r.serveFetch(ctx, from, wire.Fetch{Tags: f.Tags})
-	})
+	wire.PullMethod.Handle(cfg.Endpoint, r.servePull)
 	wire.CompareMethod.Handle(cfg.Endpoint, r.serveCompare)
 	wire.FetchMethod.Handle(cfg.Endpoint, r.serveFetch)
 
@@ -124,6 +118,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.workers.Go(func() { r.tending.run(r.ctx, r.tend) })
 	r.workers.Go(func() { r.draining.run(r.ctx, r.drain) })
 	r.workers.Go(r.sweepRegularly)
+	r.workers.Go(r.expireClaims)
 	return r, nil
 }
 

@@ -54,8 +54,9 @@ func (t *table) at(p ring.Position) *stretch {
 	return nil
 }
 
-// redraw cuts the stretches to a view. A span that is new to the window gets its state from blank.
-func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration, blank func(lease.Set) lease.State) *table {
+// redraw cuts the stretches to a view. A span that is new to the window gets its state from
+// blank, which may also leave it out.
+func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration, blank func(stretch) (lease.State, bool)) *table {
 	ends := []ring.Position{self}
 	for _, m := range view.Predecessors(self, witnessRanks) {
 		if m.Pos != self {
@@ -89,8 +90,13 @@ func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration
 			}
 		}
 		for _, piece := range unknown {
-			if rank < window {
-				next.stretches = append(next.stretches, stretch{span: piece, State: blank(named), name: name, rank: rank})
+			s := stretch{span: piece, State: lease.State{Named: named}, name: name, rank: rank}
+			if !s.held() {
+				continue
+			}
+			if state, ok := blank(s); ok {
+				s.State = state
+				next.stretches = append(next.stretches, s)
 			}
 		}
 	}

@@ -27,7 +27,7 @@ func walk(members []overlay.Member, from ring.Position) []overlay.Member {
 	return slices.SortedFunc(slices.Values(members), func(a, b overlay.Member) int { return cmp.Compare(a.Pos-from, b.Pos-from) })
 }
 
-func blank(named lease.Set) lease.State { return lease.State{Named: named} }
+func blank(s stretch) (lease.State, bool) { return s.State, true }
 
 func TestRedrawnTableFollowsTheViewAndForgetsNoSet(t *testing.T) {
 	for seed := range uint64(60) {

@@ -54,21 +54,28 @@ type Fetch struct {
 	Tags     []uint64
 	Keys     []shard.Key
 	From, To []byte
+	Urgency  Urgency
 }
+
+// Urgency orders the requests of repair at the peer that serves them.
+type Urgency = uint8
+
+// The urgencies, least first.
+const (
+	// Spare is for a copy that no replica set waits for.
+	Spare Urgency = iota
+	// Needed brings a range back to five copies.
+	Needed
+	// Vital lets a replica renew its lease, or a range regain a quorum.
+	Vital
+)
 
 // Fetched holds as many entries as fit.
 type Fetched struct {
 	_       struct{} `cbor:",toarray"`
-	Entries []Stocked
+	Entries Stock
 	// Rest is the number of tags or keys left unserved, or 1 if a range goes on.
 	Rest uint16
 	// Forgotten says that a tag has left the log, so that the sets must be compared instead.
 	Forgotten bool
-}
-
-// Stocked is an entry as it is in the store.
-type Stocked struct {
-	_     struct{} `cbor:",toarray"`
-	Key   shard.Key
-	Value shard.Value
 }

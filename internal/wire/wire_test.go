@@ -108,6 +108,7 @@ func exchanges() []exchange {
 	var compared reconcile.Reply
 	_ = reconcile.NewIndex(items{}).Missing(context.Background(), shard.Key{}, shard.KeyAt(home.Home, shard.Top()),
 		func(_ context.Context, request reconcile.Request) (reconcile.Reply, error) {
+			request.Salt = 31
 			compare, compared = request, must(reconcile.NewIndex(items{{Key: key, Sum: post.Sum}}).Answer(request))
 			return compared, io.EOF // one exchange is enough
 		}, nil)

@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	// piecesPerGap cuts the span between two members so that every survivor can send a part of it.
+	piecesPerGap = 4
+	// One partner's copy keeps others from its piece for as long as replies come, up to piecePatience.
+	idlePatience  = 3 * time.Second
+	piecePatience = 30 * time.Second
+)
+
+// repairs is the state that the copies from all partners share. Replica.mu guards it.
+type repairs struct {
+	pieces []*piece
+	// pulling holds the tags that are being fetched, and since when. Each partner adds one batch at most.
+	pulling map[uint64]time.Time
+	// served is when a neighbour last asked us for something, by urgency.
+	served [wire.Vital + 1]time.Time
+}
+
+// piece is a span that is being copied from one partner.
+type piece struct {
+	span
+	partner *partner
+	from    transport.Peer
+	// began is when it was reserved, and moved when the partner last replied.
+	began, moved time.Time
+}
+
+func (c *piece) reserved() bool {
+	return time.Since(c.moved) < idlePatience && time.Since(c.began) < piecePatience
+}
+
+// urgency says how badly a stretch needs something. A first copy is megabytes, and waits behind
+// differences, which are soon done.
+func (r *Replica) urgency(s *stretch, firstCopy bool) wire.Urgency {
+	switch {
+	case s == nil || s.rank >= ring.Replicas, firstCopy && !s.Named.Has(r.self):
+		return wire.Spare
+	case inNeed(s, r.Clock.Elapsed()) && (!firstCopy || s.rank < ring.Quorum):
+		return wire.Vital
+	default:
+		return wire.Needed
+	}
+}
+
+func (r *Replica) pieceWidth() ring.Position {
+	return ring.Position(min(r.Overlay.View().Gap, 1) / piecesPerGap * math.MaxUint64)
+}
+
+func onePiece(s span, width ring.Position) bool { return width == 0 || s.Hi-s.Lo <= width+width/2 }
+
+// nextSpan returns the most urgent of what is to be copied from p and is not reserved. The lower our
+// rank in a stretch, the fewer copies are ahead of ours.
+func (r *Replica) nextSpan(p *partner) (next span, urgency wire.Urgency, ok bool) {
+	free := p.lacking
+	for _, c := range r.repairs.pieces {
+		if c.reserved() {
+			free = free.minus(c.span)
+		}
+	}
+	if len(free) == 0 {
+		return next, urgency, false
+	}
+	next, rank, t := free[0], window, r.table.Load()
+	for i := range t.stretches {
+		s := &t.stretches[i]
+		own := r.urgency(s, false)
+		for _, f := range free {
+			if both, hit := overlap(f, s.span); hit && (own > urgency || own == urgency && s.rank < rank) {
+				next, urgency, rank = both, own, s.rank
+			}
+		}
+	}
+	return next, urgency, true
+}
+
+// takePiece reserves a piece to copy from p, if any is free. left says whether there is any at all.
+func (r *Replica) takePiece(p *partner) (c *piece, left bool) {
+	width := r.pieceWidth()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	next, _, ok := r.nextSpan(p)
+	if !ok {
+		return nil, len(p.lacking) > 0
+	}
+	if !onePiece(next, width) {
+		next.Lo = next.Hi - width
+	}
+	c = &piece{span: next, partner: p, from: p.peer, began: time.Now(), moved: time.Now()}
+	p.lacking, p.comparing, r.repairs.pieces = p.lacking.minus(next), spans{next}, append(r.repairs.pieces, c)
+	return c, true
+}
+
+// returnPiece ends a reservation. An unfinished piece is to be compared again.
+func (r *Replica) returnPiece(c *piece, finished, failed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := c.partner
+	p.comparing, r.repairs.pieces = nil, slices.DeleteFunc(r.repairs.pieces, func(other *piece) bool { return other == c })
+	if finished {
+		p.failures = 0
+	} else {
+		p.lacking = p.lacking.plus(c.span)
+	}
+	if failed {
+		p.failures++
+	}
+	signal(r.wake)
+}
+
+// outranked reports whether the piece's partner has something more urgent for us.
+func (r *Replica) outranked(c *piece) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, urgency, ok := r.nextSpan(c.partner)
+	return ok && urgency > r.urgency(r.table.Load().at(c.Hi), false)
+}
+
+// contested reports whether another partner is sending part of the piece too.
+func (r *Replica) contested(c *piece) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.repairs.pieces, func(other *piece) bool {
+		_, hit := overlap(other.span, c.span)
+		return hit && other != c && other.reserved()
+	})
+}
