@@ -96,7 +96,10 @@ func (r *Replica) takePiece(p *partner) (c *piece, left bool) {
 	if !onePiece(next, width) {
 		next.Lo = next.Hi - width
 	}
-	c = &piece{span: next, partner: p, from: p.peer, began: time.Now(), moved: time.Now()}
+	c = &piece{span: next, partner: p, from: p.peer, began: time.Now()}
+	if p.failures == 0 {
+		c.moved = c.began // one that has failed keeps nobody out until it replies
+	}
 	p.lacking, p.comparing, r.repairs.pieces = p.lacking.minus(next), spans{next}, append(r.repairs.pieces, c)
 	return c, true
 }
