@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	defaultPaths = 3
+	// It takes agreeingPaths answers to name a replica. One contact in five is asleep or frozen.
+	agreeingPaths, defaultPaths, searchPaths = 2, 3, 4
 	// maxSpan is the most, in mean gaps, over which a route's seven members may be spread. An
 	// honest route is wider once in a billion times, or once in 700 if we think the network
 	// twice its size. A liar who names only accomplices needs a fifth of all members.
@@ -36,6 +37,8 @@ type RouteOptions struct {
 	Paths int
 	// Sparing makes that default two, for a lookup that can wait for a hedge when one is silent.
 	Sparing bool
+	// Needed, once it is closed, ends the sparing.
+	Needed <-chan struct{}
 }
 
 // Route finds the members at pos. Each Route on the channel comes from a different peer, by a
@@ -43,12 +46,12 @@ type RouteOptions struct {
 func (o *Overlay) Route(ctx context.Context, pos ring.Position, opts RouteOptions) <-chan Route {
 	usual := defaultPaths
 	if opts.Sparing {
-		usual--
+		usual = agreeingPaths
 	} else if opts.Class == transport.Search {
-		usual++ // two answers are needed, and one contact in five is asleep or frozen
+		usual = searchPaths
 	}
 	paths := min(cmp.Or(max(opts.Paths, 0), usual), maxHops)
-	routes := make(chan Route, max(paths, defaultPaths)+1)
+	routes := make(chan Route, max(paths, searchPaths)+1)
 	o.mu.Lock()
 	self := o.self.Peer
 	peers, local := o.holders(pos)
@@ -82,19 +85,8 @@ func (o *Overlay) lookUp(ctx context.Context, pos ring.Position) (peers []transp
 func (o *Overlay) lookup(pos ring.Position, opts RouteOptions, found func(Route), paths int) *walk[Route] {
 	method := LookupMethod
 	method.Class, method.ReplyBytes = opts.Class, lookupReplyBytes+opts.NoteBytes
-	var first *Route
-	return &walk[Route]{
-		o: o, pos: pos, want: paths, hurried: opts.Class == transport.Search,
-		take: func(r Route) int {
-			found(r)
-			// Two that differ by more than a stale entry or two need a third to settle it.
-			if first == nil {
-				first = &r
-			} else if shared(first.Peers, r.Peers) < ring.Replicas-1 && opts.Sparing {
-				return max(paths, defaultPaths)
-			}
-			return paths
-		},
+	w := &walk[Route]{
+		o: o, pos: pos, want: paths, hurried: opts.Class == transport.Search, needed: opts.Needed,
 		ask: func(ctx context.Context, p transport.Peer) step[Route] {
 			rep, err := ask(ctx, o, method, p, Lookup{Pos: pos, Note: opts.Note}, hopTime)
 			if err != nil {
@@ -110,6 +102,21 @@ func (o *Overlay) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 			return step[Route]{value: Route{From: p, Peers: peers, Note: rep.Note}, final: true, peers: slices.Clone(peers)}
 		},
 	}
+	var first *Route
+	w.take = func(r Route) int {
+		found(r)
+		// Two that differ by more than a stale entry or two need a third to settle it.
+		if first == nil {
+			first = &r
+		} else if shared(first.Peers, r.Peers) < min(ring.Replicas-1, max(len(first.Peers), len(r.Peers))) {
+			w.disputed = true
+			if opts.Sparing {
+				return max(w.want, defaultPaths)
+			}
+		}
+		return w.want
+	}
+	return w
 }
 
 // shared counts the peers that are among the replicas of both routes.

@@ -13,6 +13,8 @@ import (
 const (
 	// maxHops bounds the requests of one attempt at a lookup.
 	maxHops = 48
+	// spareHops is the most beyond one for each path while our upload budget is spent.
+	spareHops = 2
 	// closerPeers is how many peers are named by one that does not cover a position.
 	closerPeers = 4
 	// hopTime is how long one request of a lookup is resent.
@@ -50,6 +52,10 @@ type walk[T any] struct {
 	optional bool
 	// hurried prefers quick contacts. Only searches do, because everyone finds the same ones quick.
 	hurried bool
+	// needed, once it is closed, raises want to that of a search.
+	needed <-chan struct{}
+	// disputed makes a third answer urgent.
+	disputed bool
 	// from, if set, are the peers at which paths begin, instead of our contacts.
 	from []transport.Peer
 
@@ -88,7 +94,11 @@ func (w *walk[T]) run(ctx context.Context) {
 }
 
 func (w *walk[T]) attempt(ctx context.Context) {
-	pace := min(max(w.o.ep.TypicalRTT()*3/2, minHedge), maxHedge)
+	pace := w.o.ep.TypicalRTT()
+	if !w.hurried { // a hurried walk's contacts are quicker than the typical peer
+		pace += pace / 2
+	}
+	pace = min(max(pace, minHedge), maxHedge)
 	timer := time.NewTimer(pace)
 	defer timer.Stop()
 	for ticks := 0; w.answers < w.want; {
@@ -101,11 +111,13 @@ func (w *walk[T]) attempt(ctx context.Context) {
 		select {
 		case r := <-w.results:
 			w.receive(ctx, r)
+		case <-w.needed:
+			w.want, w.needed = max(w.want, searchPaths), nil
 		case <-timer.C:
-			// Two answers are urgent. The rest only settle disagreements, and can wait.
+			// Answers beyond those that must agree can wait.
 			ticks++
-			if urgent := min(2, w.want) - w.answers; urgent > 0 || ticks > quickHedges {
-				w.hedge(ctx, max(urgent, 1))
+			if urgent := min(agreeingPaths+btoi(w.disputed), w.want) - w.answers; urgent > 0 || ticks > quickHedges {
+				w.hedge(ctx, max(urgent+btoi(w.hurried), 1))
 			}
 			timer.Reset(backoff(pace, maxHedge, max(0, ticks-quickHedges)))
 		case <-ctx.Done():
@@ -144,7 +156,11 @@ func (w *walk[T]) start(ctx context.Context) bool {
 
 // send asks the first peer of the queue that no path has asked.
 func (w *walk[T]) send(ctx context.Context, p *path, queue *[]transport.Peer) bool {
-	for len(*queue) > 0 && len(w.asked) <= maxHops {
+	limit := maxHops
+	if w.o.ep.Headroom() == 0 { // then the silence may be of our own making, and more requests would prolong it
+		limit = min(w.want+spareHops, limit)
+	}
+	for len(*queue) > 0 && len(w.asked) <= limit {
 		peer := (*queue)[0]
 		*queue = (*queue)[1:]
 		if w.asked[peer.ID] {

@@ -118,21 +118,21 @@ func TestRelaysCountOnlyIfTwoAreLeftWithoutAnyOneSponsor(t *testing.T) {
 	for name, c := range map[string]struct {
 		relays   []int
 		sponsors []transport.ID
-		want     int
+		want     bool
 	}{
-		"three sponsors":             {[]int{1, 2, 3}, []transport.ID{ann, ben, cat}, 3},
-		"two relays from each":       {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ben, ben}, 4},
-		"our own choice":             {[]int{1, 2, 3}, []transport.ID{self, self, self}, 3},
-		"one sponsor":                {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ann, ann}, 0},
-		"all but one from a sponsor": {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ann, ben}, 0},
-		"a relay heard twice":        {[]int{1, 2, 2}, []transport.ID{ann, ben, cat}, 0},
+		"three sponsors":             {[]int{1, 2, 3}, []transport.ID{ann, ben, cat}, true},
+		"two relays from each":       {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ben, ben}, true},
+		"our own choice":             {[]int{1, 2, 3}, []transport.ID{self, self, self}, true},
+		"one sponsor":                {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ann, ann}, false},
+		"all but one from a sponsor": {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ann, ben}, false},
+		"a relay heard twice":        {[]int{1, 2, 2}, []transport.ID{ann, ben, cat}, false},
 	} {
 		r := Round[int]{client: client}
 		for i, relay := range setOf(c.relays...) {
 			r.asked = append(r.asked, &respondent[int]{target: Target{Peer: relay}, sponsor: &c.sponsors[i], answer: &Answer[int]{From: relay.ID, Relay: true}})
 		}
-		if got := len(r.Answers()); got != c.want {
-			t.Errorf("%s: %d answers count, want %d", name, got, c.want)
+		if relayed := r.Relayed(); r.Convincing(relayed, len(relayed)) != c.want || len(r.Answers()) > 0 {
+			t.Errorf("%s: want %v", name, c.want)
 		}
 	}
 }
@@ -148,4 +148,24 @@ func testEndpoint(t *testing.T) *transport.Endpoint {
 	}
 	t.Cleanup(func() { e.Close() })
 	return e
+}
+
+func TestAStandbyMakesABareQuorumOnlyIfNoAnswerIsLeftOut(t *testing.T) {
+	var r Round[int]
+	replica, standby := Answer[int]{}, Answer[int]{standby: true}
+	for name, c := range map[string]struct {
+		group []Answer[int]
+		outOf int
+		want  bool
+	}{
+		"three replicas of seven":     {[]Answer[int]{replica, replica, replica}, 7, true},
+		"all three that answered":     {[]Answer[int]{replica, replica, standby}, 3, true},
+		"three of four that answered": {[]Answer[int]{replica, replica, standby}, 4, false},
+		"four of seven":               {[]Answer[int]{replica, replica, standby, standby}, 7, true},
+		"the only two":                {[]Answer[int]{replica, replica}, 2, false},
+	} {
+		if r.Convincing(c.group, c.outOf) != c.want {
+			t.Errorf("%s: want %v", name, c.want)
+		}
+	}
 }

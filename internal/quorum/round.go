@@ -24,8 +24,9 @@ const (
 	// downRetry is for a peer that has had no lease for a while.
 	downRetry = 1500 * time.Millisecond
 	// standbysAfter is when a round also asks the standbys, in case its routes are out of date.
-	standbysAfter    = 400 * time.Millisecond
-	minStandbysAfter = 100 * time.Millisecond
+	standbysAfter = 400 * time.Millisecond
+	// minLate is the least time that a read gives the replicas before the standbys count.
+	minLate = 100 * time.Millisecond
 	// maxAsked bounds the peers that lying routes can make a round contact.
 	maxAsked = 32
 )
@@ -37,6 +38,8 @@ type Target struct {
 	Named lease.Name
 	// Nth counts the replicas that were asked before it.
 	Nth int
+	// Standby is set if a read asks the peer as one. Those are left out of Nth.
+	Standby bool
 	// Repeat is set when the peer has already answered once.
 	Repeat bool
 }
@@ -48,10 +51,15 @@ type Ask[T any] func(context.Context, Target) (wire.Reply[T], error)
 type Answer[T any] struct {
 	From transport.ID
 	Set  lease.Set
-	At   time.Time
-	Body T
+	// Asked is when the request left, and At when the reply came.
+	Asked, At time.Time
+	Body      T
 	// Relay is set if a relay answered, not a replica.
 	Relay bool
+
+	// sponsor recommended the relay, and standby is set if the peer counts only as one.
+	sponsor transport.ID
+	standby bool
 }
 
 // Round is one request to a position's replicas. It follows routes and redirections, and repeats
@@ -59,8 +67,8 @@ type Answer[T any] struct {
 type Round[T any] struct {
 	// Divert, if set, sees each route first. If it returns true, the route's replicas are not asked yet.
 	Divert func(overlay.Route) bool
-	// Standbys lets a read that is still waiting for replicas count the standbys too. They are asked
-	// late, so that any honest replica that can answer has, and its page is merged with theirs.
+	// Standbys lets a read that is still waiting for replicas count the standbys too. They count
+	// only once it is Late, so that an honest replica that can answer has, and is merged with them.
 	Standbys bool
 	// Wake, if set, makes Next return once when it is closed.
 	Wake <-chan struct{}
@@ -73,17 +81,21 @@ type Round[T any] struct {
 	ask      Ask[T]
 	events   chan event[T]
 	standbys *time.Timer
-	alarm    <-chan time.Time
+	// alarm goes off at the first of alarms.
+	alarm  <-chan time.Time
+	alarms []time.Time
 
 	// final is set when no request is to be repeated any more.
 	final atomic.Bool
 
 	roster roster
-	// busy is set once a peer has said that it is overloaded, and diverted once a route was.
-	busy, diverted bool
-	// late is set once the standbys count.
-	late  bool
-	asked []*respondent[T]
+	// followed are the routes that were not diverted.
+	followed []overlay.Route
+	// busy is set once a peer has said that it is overloaded.
+	busy bool
+	// wide is set once the standbys are to be asked, and late once they count.
+	wide, late bool
+	asked      []*respondent[T]
 }
 
 type respondent[T any] struct {
@@ -98,6 +110,7 @@ type respondent[T any] struct {
 
 type event[T any] struct {
 	from  *respondent[T]
+	asked time.Time
 	reply wire.Reply[T]
 	err   error
 	// last says that the peer will not be asked again unless the round's owner wants it.
@@ -138,32 +151,67 @@ func (r *Round[T]) Next() bool {
 			break
 		}
 		r.roster.addRoute(route)
-		if r.Divert != nil && r.Divert(route) {
-			r.diverted = true
-		} else {
-			if r.Standbys && len(r.roster.routes) == 1 {
-				r.standbys.Reset(max(r.client.Endpoint.TypicalRTT()*3/2, minStandbysAfter))
-			}
-			r.askSet(fiveOf(route))
+		if r.Divert == nil || !r.Divert(route) {
+			r.follow(route)
 		}
 	case e := <-r.events:
 		r.receive(e)
 	case <-r.standbys.C:
-		if r.late = r.Standbys; r.diverted || !r.late && (len(r.roster.words) > 1 || r.busy) {
-			break // the routes are not what is wrong
+		// For a write, peers that answer or are busy show that the routes are not what is wrong.
+		if r.late = r.Standbys && len(r.followed) > 0; r.late || !r.Standbys && len(r.roster.words) <= 1 && !r.busy {
+			r.askStandbys()
 		}
-		for _, route := range r.roster.routes {
-			r.askSet(route.Peers[:min(len(route.Peers), ring.Replicas+2)])
-		}
-	case <-r.alarm:
 	case <-r.Wake:
 		r.Wake = nil
+	case <-r.alarm:
+		if r.alarms = r.alarms[1:]; len(r.alarms) > 0 {
+			r.alarm = time.After(time.Until(r.alarms[0]))
+		}
 	}
 	return true
 }
 
 // WakeAt makes Next return at t even if nothing else happens.
-func (r *Round[T]) WakeAt(t time.Time) { r.alarm = time.After(time.Until(t)) }
+func (r *Round[T]) WakeAt(t time.Time) {
+	i, set := slices.BinarySearchFunc(r.alarms, t, time.Time.Compare)
+	if set {
+		return
+	}
+	if r.alarms = slices.Insert(r.alarms, i, t); i == 0 {
+		r.alarm = time.After(time.Until(t))
+	}
+}
+
+// Late reports whether a read has waited as long for the replicas as nearly all peers take.
+func (r *Round[T]) Late() bool { return r.late }
+
+// Widen asks the standbys without waiting until it is Late.
+func (r *Round[T]) Widen() {
+	if !r.wide {
+		r.wide = true
+		r.askStandbys()
+	}
+}
+
+func (r *Round[T]) follow(route overlay.Route) {
+	if len(route.Peers) == 0 {
+		return
+	}
+	if r.Standbys && len(r.followed) == 0 {
+		r.standbys.Reset(max(r.client.Endpoint.LateRTT(), minLate))
+	}
+	r.followed = append(r.followed, route)
+	r.askSet(fiveOf(route), false)
+	if r.wide || r.late {
+		r.askStandbys()
+	}
+}
+
+func (r *Round[T]) askStandbys() {
+	for _, route := range r.followed {
+		r.askSet(route.Peers[:min(len(route.Peers), overlay.RoutePeers)], r.Standbys)
+	}
+}
 
 func (r *Round[T]) receive(e event[T]) {
 	from := e.from
@@ -176,15 +224,15 @@ func (r *Round[T]) receive(e event[T]) {
 		from.set = e.reply.Set
 	}
 	if from.sponsor == nil && (e.reply.Serving || len(e.reply.Set) > 0) && r.roster.addWord(from.target.ID, from.set) {
-		r.askSet(from.set)
+		r.askSet(from.set, false)
 	}
 	if e.reply.Serving {
-		from.answer = &Answer[T]{From: from.target.ID, Set: from.set, At: time.Now(), Body: e.reply.Body, Relay: from.sponsor != nil}
+		from.answer = &Answer[T]{From: from.target.ID, Set: from.set, Asked: e.asked, At: time.Now(), Body: e.reply.Body, Relay: from.sponsor != nil}
 	}
 }
 
 // askSet asks the members that have not been asked, with those caught lying last.
-func (r *Round[T]) askSet(set lease.Set) {
+func (r *Round[T]) askSet(set lease.Set, standbys bool) {
 	var named lease.Name
 	for _, distrusted := range []bool{false, true} {
 		for _, peer := range set {
@@ -194,16 +242,19 @@ func (r *Round[T]) askSet(set lease.Set) {
 			if named == 0 {
 				named = set.Name()
 			}
-			r.add(&respondent[T]{target: Target{Peer: peer, Named: named}, set: set, ask: r.ask})
+			r.add(&respondent[T]{target: Target{Peer: peer, Named: named, Standby: standbys}, set: set, ask: r.ask})
 		}
 	}
 }
 
 // Undivert asks the replicas of all routes, past and to come.
 func (r *Round[T]) Undivert() {
-	r.Divert, r.diverted = nil, false
+	if r.Divert == nil {
+		return
+	}
+	r.Divert, r.followed = nil, nil
 	for _, route := range r.roster.routes {
-		r.askSet(fiveOf(route))
+		r.follow(route)
 	}
 }
 
@@ -225,7 +276,7 @@ func (r *Round[T]) wasAsked(peer transport.Peer, asRelay bool) bool {
 
 func (r *Round[T]) add(p *respondent[T]) {
 	if len(r.asked) < maxAsked && !r.final.Load() {
-		p.target.Nth = Count(r.asked, func(before *respondent[T]) bool { return before.sponsor == nil })
+		p.target.Nth = Count(r.asked, func(before *respondent[T]) bool { return before.sponsor == nil && !before.target.Standby })
 		r.asked = append(r.asked, p)
 		r.call(p, 0)
 	}
@@ -241,15 +292,16 @@ func (r *Round[T]) Again(pause time.Duration, which func(Answer[T]) bool) {
 	}
 }
 
-// AgainOnce is Again without a pause, for the peers that have been asked only once. It reports whether there were any.
-func (r *Round[T]) AgainOnce(which func(Answer[T]) bool) (repeated bool) {
+// AgainOnce repeats the request at once to the peer behind an answer, unless it has been asked twice.
+func (r *Round[T]) AgainOnce(a Answer[T]) (repeated bool) {
 	for _, p := range r.asked {
-		if !p.target.Repeat && p.answer != nil && which(*p.answer) {
-			p.target.Repeat, repeated = true, true
+		if p.answer != nil && p.answer.From == a.From && p.answer.Relay == a.Relay && !p.target.Repeat {
+			p.target.Repeat = true
 			r.call(p, 0)
+			return true
 		}
 	}
-	return repeated
+	return false
 }
 
 func (r *Round[T]) call(p *respondent[T], pause time.Duration) {
@@ -260,6 +312,7 @@ func (r *Round[T]) call(p *respondent[T], pause time.Duration) {
 	}
 	r.calls.Go(func() {
 		for Sleep(r.ctx, pause) && (pause == 0 || !r.final.Load()) {
+			asked := time.Now()
 			reply, err := p.ask(r.ctx, target)
 			if len(reply.Set) > 0 {
 				target.Named = reply.Set.Name()
@@ -267,7 +320,7 @@ func (r *Round[T]) call(p *respondent[T], pause time.Duration) {
 			// There are other relays, but no other replicas.
 			last := reply.Serving || p.sponsor != nil || err != nil && !errors.Is(err, transport.ErrBusy)
 			select {
-			case r.events <- event[T]{p, reply, err, last}:
+			case r.events <- event[T]{p, asked, reply, err, last}:
 			case <-r.ctx.Done():
 			}
 			if last {
@@ -282,78 +335,9 @@ func (r *Round[T]) call(p *respondent[T], pause time.Duration) {
 	})
 }
 
-// Heard returns every answer, even those that do not count. Only what proves itself may be taken from them.
-func (r *Round[T]) Heard() []Answer[T] {
-	var answers []Answer[T]
-	for _, p := range r.asked {
-		if p.answer != nil {
-			answers = append(answers, *p.answer)
-		}
-	}
-	return answers
-}
-
-// Answers returns the answers that count towards a quorum, one for each peer: the replicas', or
-// failing those the relays'. No single contact's word makes a quorum. It can vouch for no replica
-// alone, and relays count only if two of them are left without any one contact's.
-func (r *Round[T]) Answers() []Answer[T] {
-	var replicas, relays []Answer[T]
-	var sponsors []transport.ID
-	for _, p := range r.asked {
-		same := func(a Answer[T]) bool { return a.From == p.target.ID }
-		switch {
-		case p.answer == nil:
-		case p.sponsor == nil && r.counts(p.target.ID) && !slices.ContainsFunc(replicas, same):
-			replicas = append(replicas, *p.answer)
-		case p.sponsor != nil && !slices.ContainsFunc(relays, same):
-			relays, sponsors = append(relays, *p.answer), append(sponsors, *p.sponsor)
-		}
-	}
-	dominates := func(sponsor transport.ID) bool {
-		return sponsor != r.client.Endpoint.ID() && Count(sponsors, func(other transport.ID) bool { return other != sponsor }) < ring.Quorum-1
-	}
-	if len(relays) < ring.Quorum || slices.ContainsFunc(sponsors, dominates) || len(replicas) >= ring.Quorum {
-		return replicas
-	}
-	return relays
-}
-
-func (r *Round[T]) counts(id transport.ID) bool {
-	return r.roster.vouchesFor(id) || r.late && r.roster.routed(id, ring.Replicas+2) >= enoughPoints
-}
-
 // Waiting reports whether a peer that was asked may still answer.
 func (r *Round[T]) Waiting() bool {
 	return slices.ContainsFunc(r.asked, func(p *respondent[T]) bool { return p.waiting })
-}
-
-// Needs is the number of answers that a read needs: a quorum, or a majority of a smaller network.
-func (r *Round[T]) Needs() int { return r.roster.needs() }
-
-// Agreeing returns the largest group of selected answers whose peers name one set and are in it.
-func Agreeing[T any](answers []Answer[T], which func(Answer[T]) bool) (largest []Answer[T]) {
-	for _, first := range answers {
-		var group []Answer[T]
-		for _, a := range answers {
-			if which(a) && a.Set.Has(a.From) && a.Set.Same(first.Set) {
-				group = append(group, a)
-			}
-		}
-		if len(group) > len(largest) {
-			largest = group
-		}
-	}
-	return largest
-}
-
-// Count returns the number of items that which selects.
-func Count[T any](items []T, which func(T) bool) (n int) {
-	for _, item := range items {
-		if which(item) {
-			n++
-		}
-	}
-	return n
 }
 
 // Sleep waits for d, and reports false if ctx ended first.

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
@@ -15,10 +17,14 @@ import (
 // maxScanned bounds the work of one read, in a shard that has not yet handed its excess over.
 const maxScanned = 4 * shard.Capacity
 
+// lapsedAfter is the age of a lease past which a reader gains nothing by waiting for its renewal.
+const lapsedAfter = lease.Term + 2*time.Second
+
 func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire.Request[wire.Read]) (wire.Reply[wire.Page], error) {
 	read := &request.Body
 	role := r.RoleAt(read.Shard.Position())
-	if !role.Current {
+	// A page without a lease counts towards no quorum, but a flagged answer is the better for it.
+	if !role.Current && (role.Age < lapsedAfter || read.Limit == 0) {
 		return reply(role, request.Named, false, wire.Page{}), nil
 	}
 	if len(read.Have) > 2*int(read.Limit) {
@@ -41,6 +47,9 @@ func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire
 		return wire.Reply[wire.Page]{}, transport.ErrBusy
 	}
 	page.AgeMS, page.Partial = uint32(role.Age.Milliseconds()), role.Partial
+	if !role.Current {
+		page.AgeMS, page.Partial = 0, true
+	}
 	return reply(role, request.Named, true, page), err
 }
 

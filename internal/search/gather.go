@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -29,28 +30,13 @@ const (
 	maxPadded             = 6800
 	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words.
 	fewMatchesBytes = 2200
-	// maxLoneHandovers is the most shards that are read on the word of less than a quorum.
-	maxLoneHandovers = 4
-	extraRefs        = 10
-	maxLimit         = 120
+	extraRefs       = 10
+	maxLimit        = 120
 	// fullPages is the number of peers that are asked for records at first.
 	fullPages = 2
 )
 
 var errStale = errors.New("the page is too old")
-
-// gathered is the merged page of a quorum. Its records are in the pool.
-type gathered struct {
-	// ok says that a quorum answered, usable that its page gets somewhere, and good that waiting for more would gain nothing.
-	ok, usable, good bool
-	doubtful         bool
-	floor            posting.ID
-	handovers        []shard.Handover
-	marks            []wire.Mark
-	responders       []transport.ID
-	scanned          int
-	asOf             time.Time
-}
 
 // gather reads one page of one shard from a quorum of its replicas or relays.
 type gather struct {
@@ -61,6 +47,7 @@ type gather struct {
 	wanted  int
 	padded  bool
 	crowded bool
+	hurried bool
 	turn    int
 
 	round *quorum.Round[wire.Page]
@@ -69,6 +56,8 @@ type gather struct {
 	refusals        atomic.Int32
 	refusers        sync.Map
 	askedForRecords time.Time
+	// quorate is when a quorum had first answered.
+	quorate time.Time
 }
 
 func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather {
@@ -80,8 +69,10 @@ func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather 
 	if src.first && s.relays && !s.relaying {
 		extra = extraRefs
 	}
+	crowded := s.crowded || src.shard.LaneBits > 0 || s.strain.high()
 	return &gather{
-		crowded: s.crowded || src.shard.LaneBits > 0,
+		crowded: crowded,
+		hurried: src.first && !s.relaying && !crowded && s.Endpoint.TypicalRTT() >= hurriedLink,
 		scan:    s, first: src.first, wanted: wanted, padded: width <= fewLanes, turn: s.Rand.IntN(ring.Replicas),
 		read: wire.Read{
 			Shard: src.shard, Filter: s.pool.matcher.Filter, Low: low, High: src.high,
@@ -102,47 +93,78 @@ func (g *gather) run(ctx context.Context) gathered {
 		g.round.Divert = g.divert
 		g.forward()
 	}
-	var quorate time.Time
+	if g.hurried {
+		g.round.Widen()
+	}
 	for g.round.Next() {
 		if got := g.beyondDoubt(); got.ok {
 			return got
 		}
-		got, unresolved := g.merge()
-		if got.ok && quorate.IsZero() {
-			quorate = time.Now()
-		}
-		// A quorum whose pages fall short first waits for the others, then asks for the records
-		// that it has only references to, and at last makes do.
-		askAt, settleAt := quorate.Add(g.Endpoint.TypicalRTT()/2), quorate.Add(g.Endpoint.TypicalRTT()*5/2)
-		overdue := func(t time.Time) bool { return !time.Now().Before(t) || !g.round.Waiting() }
-		switch {
-		case !got.ok:
-			g.hedgeRelays()
-		case got.good:
-			return got
-		case !overdue(askAt) && g.refusals.Load() < fullPages:
-			g.round.WakeAt(askAt)
-		case g.askForRecords(unresolved) || !overdue(settleAt):
-			g.round.WakeAt(time.Now().Add(g.Endpoint.TypicalRTT() / 2))
-		case got.usable:
+		if got := g.merge(); got.good || g.makeDo(got) {
 			return got
 		}
 	}
-	var heard gathered
-	for _, a := range g.round.Answers() {
-		heard.responders = append(heard.responders, a.From)
+	return gathered{responders: respondersOf(g.round.Answers())}
+}
+
+// makeDo reports whether to settle for a page that falls short, and else does what may improve it. A
+// quorum first waits for the others, then asks for the records that it has only references to.
+func (g *gather) makeDo(got gathered) bool {
+	if !got.ok {
+		if g.hedgeRelays(); g.round.Late() {
+			g.askForRecords()
+		}
+		return false
 	}
-	return heard
+	if g.quorate.IsZero() {
+		g.quorate = time.Now()
+	}
+	typical := g.Endpoint.TypicalRTT()
+	patience := typical * 5 / 2
+	switch {
+	case got.full && got.doubters >= ring.Replicas:
+		patience = 0 // too few are left to make a quorum that is sure
+	case got.full && got.doubters >= ring.Quorum:
+		g.round.Widen()
+		patience = g.Endpoint.LateRTT()
+	case got.full && !got.doubtful && got.contested:
+		patience = typical / 2 // the proofs take two round trips, and one more page may spare them
+	case !g.round.Late() && g.refusals.Load() < fullPages && !g.waited(typical/2), g.askForRecords():
+		return false
+	}
+	if !g.waited(patience) {
+		return false
+	}
+	if !got.usable {
+		g.hedgeRelays()
+	}
+	return got.usable
+}
+
+// waited reports whether the quorum is d old or nobody else may answer, and if not sets an alarm.
+func (g *gather) waited(d time.Duration) bool {
+	if time.Since(g.quorate) >= d || !g.round.Waiting() {
+		return true
+	}
+	g.round.WakeAt(g.quorate.Add(d))
+	return false
 }
 
 // sendsRecords reports whether a replica is one of those asked for records. The others send
 // references, which show if those left any out. Replicas are always asked in one order, so they take turns.
 func (g *gather) sendsRecords(to quorum.Target) bool {
-	if to.Nth >= ring.Replicas {
-		return to.Nth == ring.Replicas && !g.crowded
+	senders := fullPages
+	switch {
+	case to.Standby:
+		return false
+	case to.Nth >= ring.Replicas: // the first route was stale or false
+		return (to.Nth == ring.Replicas || to.Nth == ring.Replicas+ring.Quorum) && !g.crowded
+	case g.crowded || len(g.have) > 0:
+		senders = 1
+	case g.hurried:
+		senders++
 	}
-	place := (to.Nth + g.turn) % ring.Replicas
-	return place == 0 || place < fullPages && !g.relaying && !g.crowded
+	return (to.Nth+g.turn)%ring.Replicas < senders
 }
 
 // asker returns the request to replicas, or to one tier of relays.
@@ -162,6 +184,9 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 	return func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Page], error) {
 		brief := !to.Repeat && !full(to)
 		reply, err := call(ctx, to, brief)
+		if busy := errors.Is(err, transport.ErrBusy); !brief && (busy || err == nil) {
+			g.strain.note(busy)
+		}
 		if errors.Is(err, transport.ErrBusy) && !brief {
 			// A peer that is short of upload can still count towards the quorum.
 			if g.refusals.Add(1); tier == 0 && !to.Repeat {
@@ -176,7 +201,7 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 		if time.Duration(page.AgeMS)*time.Millisecond > maxAge {
 			return wire.Reply[wire.Page]{}, errStale
 		}
-		if err := g.pool.take(page); err != nil {
+		if err := g.pool.take(page, g.read.Low, g.read.High); err != nil {
 			if !errors.Is(err, posting.ErrFuture) {
 				g.Overlay.Distrust(to.ID)
 			}
@@ -195,120 +220,34 @@ func (g *gather) dueUpTo() uint64 {
 	return posting.OrderAt(g.Verifier.Now().Add(-notYetDue))
 }
 
-type rankedPage struct {
-	quorum.Answer[wire.Page]
-	floor posting.ID
-}
-
-// askForRecords asks up to two of the peers whose references are unresolved for their pages in full.
-func (g *gather) askForRecords(unresolved []transport.ID) bool {
+// askForRecords asks for their pages in full the likeliest of the peers whose references are unresolved.
+// It reports whether it asked any.
+func (g *gather) askForRecords() bool {
 	if time.Since(g.askedForRecords) < g.Endpoint.TypicalRTT() && g.round.Waiting() {
 		return false
 	}
-	if willing := slices.DeleteFunc(slices.Clone(unresolved), g.refused); len(willing) > 0 && g.askedForRecords.IsZero() {
-		unresolved = willing
+	unresolved := slices.DeleteFunc(g.ranked(slices.Concat(g.round.Answers(), g.round.Relayed())), func(p rankedPage) bool { return p.resolved })
+	slices.SortStableFunc(unresolved, func(a, b rankedPage) int {
+		return cmp.Or(prefer(!g.refused(a.From), !g.refused(b.From)), b.floor.Compare(a.floor), cmp.Compare(a.At.Sub(a.Asked), b.At.Sub(b.Asked)))
+	})
+	// These have just answered, so at first one will do.
+	asked, wanted := 0, fullPages
+	if g.askedForRecords.IsZero() && !g.hurried && g.refusals.Load() == 0 {
+		wanted = 1
 	}
-	asked := 0
-	if !g.round.AgainOnce(func(a quorum.Answer[wire.Page]) bool {
-		wanted := asked < fullPages && slices.Contains(unresolved, a.From)
-		if wanted {
+	for _, p := range unresolved {
+		if asked < wanted && g.round.AgainOnce(p.Answer) {
 			asked++
 		}
-		return wanted
-	}) {
-		return false
 	}
-	g.askedForRecords = time.Now()
-	return true
+	if asked > 0 {
+		g.askedForRecords = time.Now()
+		g.round.WakeAt(g.askedForRecords.Add(g.Endpoint.TypicalRTT()))
+	}
+	return asked > 0
 }
 
 func (g *gather) refused(id transport.ID) bool {
 	_, refused := g.refusers.Load(id)
 	return refused
-}
-
-// merge combines the answers so far, and lists the peers that refer to records that we lack.
-func (g *gather) merge() (got gathered, unresolved []transport.ID) {
-	answers, needs := g.round.Answers(), g.round.Needs()
-	if len(answers) < needs {
-		return got, nil
-	}
-	var pages []rankedPage
-	for _, a := range answers {
-		floor, resolved := g.pool.floorOf(&a.Body, g.dueUpTo())
-		pages = append(pages, rankedPage{a, higher(floor, g.read.Low)})
-		if !resolved {
-			unresolved = append(unresolved, a.From)
-		}
-	}
-	// The quorum is the pages that reach furthest, without those in doubt if that can be done.
-	got.doubtful = quorum.Count(pages, func(p rankedPage) bool { return !p.Body.Partial }) < needs
-	if !got.doubtful {
-		pages = slices.DeleteFunc(pages, func(p rankedPage) bool { return p.Body.Partial })
-	}
-	slices.SortStableFunc(pages, func(a, b rankedPage) int { return a.floor.Compare(b.floor) })
-	got.ok, got.floor, got.asOf, got.scanned = true, pages[needs-1].floor, time.Now(), math.MaxInt32
-	for _, p := range pages[:needs] {
-		got.asOf = earlier(got.asOf, p.At.Add(-time.Duration(p.Body.AgeMS)*time.Millisecond))
-		got.scanned = min(got.scanned, int(p.Body.Scanned))
-	}
-	for _, a := range answers {
-		got.marks = append(got.marks, a.Body.Marks...)
-	}
-	got.responders = respondersOf(answers)
-	var lone int
-	got.handovers, lone = g.handoversOf(pages, got.floor, needs)
-
-	// A page that is not full can afford to wait for even the newest post, which may be the reader's own.
-	full := got.floor == g.read.Low && len(unresolved) == 0 || quorum.Count(g.pool.versions(got.floor, func(v version) bool { return g.pool.matcher.Match(v.Record) }),
-		func(r *posting.Record) bool {
-			return r.ID.Compare(g.read.High) <= 0 && g.read.Shard.Holds(r.ID.Order())
-		}) >= g.wanted
-	progress := got.floor.Compare(g.read.High) <= 0
-	got.usable, got.good = progress && lone <= maxLoneHandovers, full && progress && lone == 0 && !got.doubtful
-	return got, unresolved
-}
-
-// handoversOf returns the hand-overs to follow, and the number of shards behind those that no quorum shows. Nobody
-// relies on a hand-over before every replica with a lease has it, so one that a quorum lacks is left.
-func (g *gather) handoversOf(pages []rankedPage, floor posting.ID, needs int) (follow []shard.Handover, lone int) {
-	shown := map[shard.Handover]int{}
-	for _, p := range pages {
-		onPage := map[shard.Handover]bool{}
-		for _, h := range p.Body.Handovers {
-			if !onPage[h] && h.Range.Overlaps(floor.Order(), g.read.High.Order()) {
-				onPage[h] = true
-				shown[h]++
-			}
-		}
-	}
-	for h, n := range shown {
-		reach := posting.FirstAt(h.Range.Last())
-		lacking := quorum.Count(pages, func(p rankedPage) bool {
-			return n < len(pages) && !p.Relay && !p.Body.Partial && p.Body.Floor.Order() <= reach.Order() && !slices.Contains(p.Body.Handovers, h)
-		})
-		if lacking < needs {
-			follow = append(follow, h)
-			if n < needs {
-				lone += 1 << h.LaneBits
-			}
-		}
-	}
-	return follow, lone
-}
-
-// respondersOf lists the replicas behind some answers.
-func respondersOf(answers []quorum.Answer[wire.Page]) (ids []transport.ID) {
-	for _, a := range answers {
-		behind := []transport.ID{a.From}
-		if a.Relay {
-			behind = a.Body.Responders
-		}
-		for _, id := range behind {
-			if len(ids) < ring.Replicas && !slices.Contains(ids, id) {
-				ids = append(ids, id)
-			}
-		}
-	}
-	return ids
 }

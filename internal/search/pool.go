@@ -29,7 +29,8 @@ type pool struct {
 
 type version struct {
 	*posting.Record
-	result bool
+	// A result is a match that is not hidden.
+	matches, result bool
 }
 
 func (r *Reader) newPool(matcher *shard.Matcher, low, high posting.ID) *pool {
@@ -41,8 +42,14 @@ func (r *Reader) newPool(matcher *shard.Matcher, low, high posting.ID) *pool {
 
 func refOf(r *posting.Record) wire.Ref { return wire.RefOf(r.ID, r.Sum) }
 
-// take verifies a page's records and adds them. Any bad one condemns the page.
-func (p *pool) take(page *wire.Page) error {
+// take verifies a page's records and adds them. Any bad one condemns the page. Those outside the
+// range that was asked for are left, since the other pages do not say what supersedes them.
+func (p *pool) take(page *wire.Page, low, high posting.ID) error {
+	add := func(r *posting.Record) {
+		if r.ID.Compare(low) >= 0 && r.ID.Compare(high) <= 0 {
+			p.add(r)
+		}
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	// Pages mostly hold the same records, so verifying under the lock saves more than it delays.
@@ -52,7 +59,7 @@ func (p *pool) take(page *wire.Page) error {
 			return err
 		}
 		if known := p.known[refOf(record)]; known != nil && known.Sum == record.Sum {
-			p.add(known)
+			add(known)
 			continue
 		}
 		if record.Kind == posting.Claim || record.Kind == posting.Post && !p.matcher.Match(record) {
@@ -62,11 +69,11 @@ func (p *pool) take(page *wire.Page) error {
 			return err
 		}
 		p.known[refOf(record)] = record
-		p.add(record)
+		add(record)
 	}
 	for _, ref := range page.Refs {
 		if known := p.known[ref]; known != nil {
-			p.add(known)
+			add(known)
 		}
 	}
 	return nil
@@ -79,24 +86,43 @@ func (p *pool) add(r *posting.Record) {
 	if p.upgrade != nil {
 		r = p.upgrade(r)
 	}
-	p.newest[r.ID] = version{r, p.matcher.Match(r) && (p.hidden == nil || !p.hidden(r.Author))}
+	matches := p.matcher.Match(r)
+	p.newest[r.ID] = version{r, matches, matches && (p.hidden == nil || !p.hidden(r.Author))}
 }
 
-// floorOf returns the lowest ID down to which everything on a page is in the pool, leaving aside
-// references to orders above ignoreAbove. resolved says that it has every record, those too.
-func (p *pool) floorOf(page *wire.Page, ignoreAbove uint64) (floor posting.ID, resolved bool) {
+// reach says how much of a page is in the pool.
+type reach struct {
+	// floor is the lowest ID down to which everything is, apart from the references that were excused.
+	floor posting.ID
+	// excused is the lowest order among those, or 0.
+	excused uint64
+	// resolved says that the pool has every record.
+	resolved bool
+}
+
+// reachOf holds a page against the pool, and excuses references to orders above dueUpTo.
+func (p *pool) reachOf(page *wire.Page, dueUpTo uint64) reach {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	floor, resolved = page.Floor, true
+	r := reach{floor: page.Floor, resolved: true}
 	for _, ref := range page.Refs {
 		if p.known[ref] != nil {
 			continue
 		}
-		if resolved = false; ref.Order() <= ignoreAbove {
-			floor = higher(floor, posting.FirstAt(ref.Order()+1))
+		if r.resolved = false; ref.Order() <= dueUpTo {
+			r.floor = higher(r.floor, posting.FirstAt(ref.Order()+1))
+		} else if r.excused == 0 || ref.Order() < r.excused {
+			r.excused = ref.Order()
 		}
 	}
-	return floor, resolved
+	return r
+}
+
+// absorb adds what another pool holds. Nobody may be using either.
+func (p *pool) absorb(other *pool) {
+	for _, v := range other.newest {
+		p.add(v.Record)
+	}
 }
 
 // versions returns the selected records with an ID of at least floor, highest first.

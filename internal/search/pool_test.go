@@ -58,7 +58,7 @@ func TestPagesMergeAlikeInAnyOrder(t *testing.T) {
 		arrivals, p := slices.Concat(raws, raws[rng.IntN(len(raws)):]), stormPool(shard.Top())
 		rng.Shuffle(len(arrivals), reflect.Swapper(arrivals))
 		for records := range slices.Chunk(arrivals, 1+rng.IntN(5)) {
-			if err := p.take(&wire.Page{Records: records}); err != nil {
+			if err := p.take(&wire.Page{Records: records}, p.low, p.high); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -80,7 +80,7 @@ func TestABadRecordCondemnsItsPageAndIsNoResult(t *testing.T) {
 		"of another network": must(stranger.Post(noon, "storm")).Raw,
 		"a claim":            must(alice.Claim(posting.Slot{}, post.Sum)).Raw,
 	} {
-		if p := stormPool(shard.Top()); p.take(&wire.Page{Records: [][]byte{raw}}) == nil || len(p.results(posting.ID{})) > 0 {
+		if p := stormPool(shard.Top()); p.take(&wire.Page{Records: [][]byte{raw}}, p.low, p.high) == nil || len(p.results(posting.ID{})) > 0 {
 			t.Errorf("took a record that is %s", name)
 		}
 	}
@@ -89,17 +89,17 @@ func TestABadRecordCondemnsItsPageAndIsNoResult(t *testing.T) {
 func TestAReferenceToAnUnseenPostKeepsTheFloorAboveIt(t *testing.T) {
 	post, p := must(alice.Post(noon, "storm")), stormPool(shard.Top())
 	brief := &wire.Page{Refs: []wire.Ref{refOf(post)}}
-	if floor, resolved := p.floorOf(brief, post.ID.Order()); resolved || floor.Compare(post.ID) <= 0 {
-		t.Errorf("a withheld post went unnoticed: floor %v", floor)
+	if r := p.reachOf(brief, post.ID.Order()); r.resolved || r.floor.Compare(post.ID) <= 0 {
+		t.Errorf("a withheld post went unnoticed: floor %v", r.floor)
 	}
-	if floor, resolved := p.floorOf(brief, post.ID.Order()-1); resolved || floor != brief.Floor {
+	if r := p.reachOf(brief, post.ID.Order()-1); r.resolved || r.floor != brief.Floor || r.excused != post.ID.Order() {
 		t.Error("a post that is not yet due holds the page up")
 	}
-	if err := p.take(&wire.Page{Records: [][]byte{post.Raw}}); err != nil {
+	if err := p.take(&wire.Page{Records: [][]byte{post.Raw}}, p.low, p.high); err != nil {
 		t.Fatal(err)
 	}
-	if floor, resolved := p.floorOf(brief, post.ID.Order()); !resolved || floor != brief.Floor {
-		t.Errorf("with the post at hand: floor %v", floor)
+	if r := p.reachOf(brief, post.ID.Order()); !r.resolved || r.floor != brief.Floor {
+		t.Errorf("with the post at hand: floor %v", r.floor)
 	}
 }
 
@@ -130,7 +130,7 @@ func FuzzPage(f *testing.F) {
 			return
 		}
 		p, home := stormPool(shard.Top()), &source{shard: shard.Word("storm").Shard, high: shard.Top()}
-		err := p.take(&page)
+		err := p.take(&page, p.low, p.high)
 		for _, r := range p.results(posting.ID{}) {
 			if !slices.Equal(r.Raw, post.Raw) && !slices.Equal(r.Raw, other.Raw) {
 				t.Fatalf("the result %+v was never published", r)
@@ -139,7 +139,7 @@ func FuzzPage(f *testing.F) {
 		if err != nil {
 			return
 		}
-		floor, _ := p.floorOf(&page, post.ID.Order())
+		floor := p.reachOf(&page, post.ID.Order()).floor
 		allowed := slices.DeleteFunc(page.Handovers, func(h shard.Handover) bool { return !home.shard.Allows(h) })
 		ahead := frontier{sources: []*source{home}, seen: map[shard.Shard]bool{}}
 		ahead.advance(reading{home, gathered{floor: floor, handovers: allowed}}, noon)

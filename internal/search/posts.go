@@ -30,13 +30,17 @@ type contender struct {
 	shard.Term
 	count  int
 	routes <-chan overlay.Route
+	// needed tells the lookup that its routes are now waited for.
+	needed func()
 	// advice is that of the first route.
 	advice  chan wire.Advice
 	crowded bool
 	// started is its place among those that were asked, from 1.
 	started   int
 	responded atomic.Bool
-	coverage  coverage
+	// pool is its own, so that no other shard can add to it once its tombstones have been applied.
+	pool     *pool
+	coverage coverage
 }
 
 // Posts returns a page of the posts that match a query, newest first.
@@ -58,15 +62,17 @@ func (r *Reader) Posts(ctx context.Context, request api.Request) (answer api.Ans
 
 	contenders := make([]*contender, len(matcher.Terms()))
 	for i, term := range matcher.Terms() {
-		contenders[i] = &contender{Term: term}
+		contenders[i] = &contender{Term: term, needed: func() {}}
 	}
 	answer.Results = []api.Post{}
 	var best *contender
 	if low, high, possible := boundsOf(query, from.high); possible {
-		p := r.newPool(matcher, low, high)
-		p.hidden = r.Muted
-		best = r.race(ctx, slices.Clone(contenders), p, limit)
-		results, next := p.page(best.coverage, limit)
+		for _, c := range contenders {
+			c.pool = r.newPool(matcher, low, high)
+			c.pool.hidden = r.Muted
+		}
+		best = r.race(ctx, slices.Clone(contenders), limit)
+		results, next := best.pool.page(best.coverage, limit)
 		for _, record := range results {
 			answer.Results = append(answer.Results, r.postOf(record))
 		}
@@ -81,7 +87,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request) (answer api.Ans
 			account = shardAnswer(c.Term, c.coverage)
 		}
 		if account.State == api.Missing {
-			answer.Partial, account.Covered = true, best.coverage.responded && !best.coverage.doubtful
+			answer.Partial, account.Covered = true, best.coverage.progressed && !best.coverage.doubtful
 		}
 		answer.Shards = append(answer.Shards, account)
 	}
@@ -114,8 +120,9 @@ func (r *Reader) postOf(record *posting.Record) api.Post {
 
 // race scans the term that is probably rarest, and the next ones if it stalls or runs deep. It
 // returns the contender that got furthest.
-func (r *Reader) race(ctx context.Context, contenders []*contender, p *pool, limit int) *contender {
+func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *contender {
 	var work sync.WaitGroup
+	began, p := time.Now(), contenders[0].pool
 	ctx, cancel := context.WithTimeout(ctx, deadline)
 	defer cancel()
 	firstPage := p.low == posting.ID{} && p.high == shard.Top()
@@ -137,7 +144,8 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, p *pool, lim
 		c := contenders[started]
 		started, running = started+1, running+1
 		c.started = started
-		s := &scan{Reader: r, home: c.Shard, pool: p, want: limit, slack: pageSlack, routes: c.routes, relays: firstPage, crowded: c.crowded}
+		c.needed()
+		s := &scan{Reader: r, home: c.Shard, pool: c.pool, want: limit, slack: pageSlack, routes: c.routes, relays: firstPage, crowded: c.crowded}
 		s.responded = func() { c.responded.Store(true) }
 		if started == 1 {
 			s.deep = sync.OnceFunc(func() { deep <- struct{}{} })
@@ -146,7 +154,12 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, p *pool, lim
 			c.coverage = s.run(ctx)
 			done <- c
 		})
-		hedge.Reset(max(minHedge, 3*r.Endpoint.TypicalRTT()))
+		// That is time for a lookup, the replicas and then the standbys.
+		patience := 2*r.Endpoint.TypicalRTT() + r.Endpoint.LateRTT()
+		if started == 1 {
+			patience = max(patience-time.Since(began), 2*r.Endpoint.TypicalRTT())
+		}
+		hedge.Reset(max(minHedge, patience))
 	}
 	var winner *contender
 	for startNext(); running > 0 && winner == nil; {
@@ -173,12 +186,18 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, p *pool, lim
 	if winner != nil {
 		return winner
 	}
-	return slices.MinFunc(contenders[:started], func(a, b *contender) int {
+	best := slices.MinFunc(contenders[:started], func(a, b *contender) int {
 		return cmp.Or(
 			prefer(a.coverage.progressed && !a.coverage.doubtful, b.coverage.progressed && !b.coverage.doubtful),
 			prefer(a.coverage.progressed, b.coverage.progressed),
 			a.coverage.floor.Compare(b.coverage.floor))
 	})
+	for _, c := range contenders[:started] {
+		if c != best && !best.coverage.progressed {
+			best.pool.absorb(c.pool)
+		}
+	}
+	return best
 }
 
 // prefer orders true before false.

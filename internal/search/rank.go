@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/murmur-search/murmur/internal/overlay"
@@ -15,12 +16,19 @@ import (
 // small a sample of its own takes the counts of the first contact to answer.
 func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*contender, query func(*contender) uint32) []*contender {
 	byRarity := func(a, b *contender) int { return cmp.Or(a.count-b.count, len(b.Name)-len(a.Name)) }
-	informed := len(contenders) == 1 || r.Sample.Large()
 	for _, c := range contenders {
 		c.count = int(r.Sample.Count(sampleKey(c.Shard.Home)))
 	}
 	slices.SortStableFunc(contenders, byRarity)
 	contenders = contenders[:min(len(contenders), maxContenders)]
+
+	// A forwarded search would gain nothing if it waited for advice, so it takes the likeliest word.
+	// Only a hashtag is apt to be crowded without being common.
+	guessing := false
+	if word := slices.IndexFunc(contenders, isLongWord); word >= 0 && r.forwards() {
+		contenders[0], contenders[word], guessing = contenders[word], contenders[0], true
+	}
+	informed := len(contenders) == 1 || guessing || r.Sample.Large()
 
 	var terms []uint32
 	for _, c := range contenders {
@@ -34,8 +42,12 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*c
 			break
 		}
 		errand := wire.EncodeNote(wire.Errand{Query: query(c), Terms: terms})
-		c.routes = r.Overlay.Route(ctx, c.Shard.Home, overlay.RouteOptions{Class: transport.Search, Note: errand, NoteBytes: adviceBytes, Sparing: i > 0})
-		if len(contenders) > 1 || query(c) == 0 {
+		needed := make(chan struct{})
+		c.needed = sync.OnceFunc(func() { close(needed) })
+		c.routes = r.Overlay.Route(ctx, c.Shard.Home, overlay.RouteOptions{
+			Class: transport.Search, Note: errand, NoteBytes: adviceBytes, Sparing: i > 0, Needed: needed,
+		})
+		if !guessing && len(contenders) > 1 || query(c) == 0 {
 			c.advice = make(chan wire.Advice, 1)
 			c.routes = peek(ctx, work, c.routes, func(first overlay.Route) {
 				advice := wire.DecodeNote[wire.Advice](first.Note)
@@ -56,12 +68,19 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*c
 	}
 	// A hashtag that has just flared is in nobody's sample, and would draw every query that has it.
 	if first := contenders[0]; first.advice != nil {
+		first.needed()
 		advice := await(ctx, first.advice)
 		if first.crowded = advice.Crowded; advice.Crowded && len(advice.Relays) == 0 && len(contenders) > 1 {
 			contenders[0], contenders[1] = contenders[1], first
 		}
 	}
 	return contenders
+}
+
+// isLongWord reports whether a term is a word that is unlikely to be one of the commonest.
+func isLongWord(c *contender) bool {
+	const shortestRare = 4
+	return len(c.Name) >= shortestRare && c.count <= 1 && !strings.HasPrefix(c.Name, "#")
 }
 
 // await returns the next value, or the zero one if ctx ends first.

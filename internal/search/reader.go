@@ -39,6 +39,7 @@ type Reader struct {
 	// Sample estimates how common terms are.
 	Sample Sample
 
+	strain  strain
 	heat    *heat
 	lanes   *laneHints
 	relayed *relayCache

@@ -15,9 +15,6 @@ import (
 // relaysAsked is how many are asked before any proves slow: three from each of two contacts.
 const relaysAsked, maxRelaysAsked = 2 * ring.Quorum, 9
 
-// slowLink is the typical round trip above which a reader has its searches forwarded as well.
-const slowLink = 160 * time.Millisecond
-
 // relayPlan is the state of a gather's use of relays.
 type relayPlan struct {
 	// spare are the relays that were recommended and not yet asked.
@@ -39,19 +36,6 @@ type recommendation struct {
 	relay   transport.Peer
 	sponsor transport.ID
 	tier    uint8
-}
-
-// forward asks our own contacts to search for us, as relays, while we search too.
-// That crosses our link twice instead of four times, which pays only if the link is slow.
-func (g *gather) forward() {
-	if g.relaying || g.Endpoint.TypicalRTT() < slowLink || g.Overlay.View().Covers(g.read.Shard.Home) {
-		return
-	}
-	for i, contact := range g.Overlay.Contacts(g.read.Shard.Home, ring.Quorum+1) {
-		if g.round.AskRelay(contact, g.Endpoint.ID(), g.asker(wire.RelayMethod, forwardingTier, func(quorum.Target) bool { return i < fullPages })) {
-			g.forwarded++
-		}
-	}
 }
 
 // divert asks the relays that a route recommends instead of its replicas.

@@ -8,6 +8,8 @@ const (
 	// minResendSlack leaves a quick handler time to finish on a very short path.
 	minResendSlack = 30 * time.Millisecond
 	maxResendDelay = 4 * time.Second
+	// minLateMargin covers the sending of a page where all paths are equally long.
+	minLateMargin = 20 * time.Millisecond
 )
 
 // rttEstimate smooths round trips as RFC 6298 does. The zero value knows nothing.
@@ -30,7 +32,10 @@ func (r *rttEstimate) add(sample time.Duration) {
 // typicalRTT tracks the median round trip over all peers. Each sample moves it by a fixed
 // ratio, so one slow or lying peer counts no more than any other.
 type typicalRTT struct {
-	median  time.Duration
+	median time.Duration
+	// lead is the mean time by which the quicker half beat the median. The slower half would tell
+	// less, because callers stop waiting for it once they have a quorum.
+	lead    time.Duration
 	samples int
 }
 
@@ -42,6 +47,11 @@ func (t *typicalRTT) add(sample time.Duration) {
 		step = maxResendDelay
 	}
 	t.median = max(min(max(sample, t.median-step), t.median+step), 100*time.Microsecond)
+	if t.samples == 1 {
+		t.lead = t.median / 8
+	} else if sample < t.median {
+		t.lead += (t.median - sample - t.lead) / time.Duration(min(t.samples, 16))
+	}
 }
 
 // resendDelay is how long c waits before repeating itself. The caller holds e.mu.
@@ -71,4 +81,12 @@ func (e *Endpoint) TypicalRTT() time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.typical.median
+}
+
+// LateRTT returns a round trip that few peers exceed. Our own link adds the same to all of them,
+// so the margin over the median comes from their spread and is no multiple of it.
+func (e *Endpoint) LateRTT() time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.typical.median + min(max(2*e.typical.lead, minLateMargin), max(e.typical.median, minLateMargin))
 }

@@ -1,0 +1,61 @@
+package hostile
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// sendOnlyReferences is what an honest peer does when it is short of upload.
+func sendOnlyReferences() []trick {
+	serve := func(c readCall) (none wire.Reply[wire.Page], _ error) {
+		if !c.request.Body.Brief {
+			return none, transport.ErrBusy
+		}
+		return c.honest()
+	}
+	return []trick{on(wire.ReadMethod, serve), on(wire.RelayMethod, serve)}
+}
+
+func (w *world) expectFlaggedOr(ids []string) {
+	w.Helper()
+	if found, partial := w.search(w.reader, word); !partial && !slices.Equal(found, ids) {
+		w.Fatalf("found %d of %d posts, and no flag", len(found), len(ids))
+	}
+}
+
+// Empty pages reach furthest, so they would be the quorum if any three could.
+func TestAStandbyDoesNotOutvoteReplicasThatAnswered(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		holders := w.from(wordShard().Position())
+		w.corrupt([]*device{holders[0], holders[1], holders[5]}, withholdPages(concealments()[0]))
+		w.corrupt([]*device{holders[2], holders[3], holders[4], holders[6]}, sendOnlyReferences())
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		w.expectFlaggedOr(saved)
+	})
+}
+
+func TestOneReplicasFalseMarksCostNoSecondRead(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		marked, proofs := make(chan struct{}, 100), make(chan struct{}, 100)
+		w.corrupt(w.replicas(wordShard())[:1], onPages(func(_ *agent, read *wire.Read, page *wire.Page) {
+			if read.Proofs {
+				proofs <- struct{}{}
+			} else if len(page.Records) > 0 {
+				marked <- struct{}{}
+			}
+		}), withholdPages(concealments()[5]))
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		w.expect(saved)
+		if len(marked) == 0 || len(proofs) > 0 {
+			w.Errorf("%d pages with false marks drew %d requests for proofs", len(marked), len(proofs))
+		}
+	})
+}

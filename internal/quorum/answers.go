@@ -1,0 +1,91 @@
+package quorum
+
+import (
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/ring"
+)
+
+// Heard returns every answer, even those that do not count. Only what proves itself may be taken from them.
+func (r *Round[T]) Heard() []Answer[T] {
+	var answers []Answer[T]
+	for _, p := range r.asked {
+		if p.answer != nil {
+			answers = append(answers, *p.answer)
+		}
+	}
+	return answers
+}
+
+// Answers returns the replicas' answers that count towards a quorum, one for each peer. No single
+// contact can vouch for a replica.
+func (r *Round[T]) Answers() (answers []Answer[T]) {
+	for _, p := range r.asked {
+		if p.answer == nil || p.sponsor != nil || slices.ContainsFunc(answers, p.gave) {
+			continue
+		}
+		a := *p.answer
+		if a.standby = !r.roster.vouchesFor(a.From); !a.standby || r.late && r.roster.routed(a.From, overlay.RoutePeers) >= enoughPoints {
+			answers = append(answers, a)
+		}
+	}
+	return answers
+}
+
+// Relayed returns the relays' answers, one for each peer. They never add up with the replicas'.
+func (r *Round[T]) Relayed() (answers []Answer[T]) {
+	for _, p := range r.asked {
+		if p.answer != nil && p.sponsor != nil && !slices.ContainsFunc(answers, p.gave) {
+			a := *p.answer
+			a.sponsor = *p.sponsor
+			answers = append(answers, a)
+		}
+	}
+	return answers
+}
+
+func (p *respondent[T]) gave(a Answer[T]) bool { return a.From == p.target.ID }
+
+// Convincing reports whether a reader may rely on a group, chosen out of so many answers from
+// Answers or from Relayed. Liars can make their answers the ones that are chosen, so the group must
+// be a quorum by itself. Two relays must be left without any one contact's, and a standby makes up
+// a bare quorum only if no answer is left out for it.
+func (r *Round[T]) Convincing(group []Answer[T], outOf int) bool {
+	if len(group) > 0 && group[0].Relay {
+		return len(group) >= ring.Quorum && !slices.ContainsFunc(group, func(a Answer[T]) bool {
+			return a.sponsor != r.client.Endpoint.ID() && Count(group, func(b Answer[T]) bool { return b.sponsor != a.sponsor }) < ring.Quorum-1
+		})
+	}
+	needs := r.Needs()
+	return len(group) > needs || len(group) == needs && (outOf == needs || !slices.ContainsFunc(group, func(a Answer[T]) bool { return a.standby }))
+}
+
+// Needs is the number of answers that a read needs: a quorum, or a majority of a smaller network.
+func (r *Round[T]) Needs() int { return r.roster.needs() }
+
+// Agreeing returns the largest group of selected answers whose peers name one set and are in it.
+func Agreeing[T any](answers []Answer[T], which func(Answer[T]) bool) (largest []Answer[T]) {
+	for _, first := range answers {
+		var group []Answer[T]
+		for _, a := range answers {
+			if which(a) && a.Set.Has(a.From) && a.Set.Same(first.Set) {
+				group = append(group, a)
+			}
+		}
+		if len(group) > len(largest) {
+			largest = group
+		}
+	}
+	return largest
+}
+
+// Count returns the number of items that which selects.
+func Count[T any](items []T, which func(T) bool) (n int) {
+	for _, item := range items {
+		if which(item) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,205 @@
+package search
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// maxLoneHandovers is the most shards that are read on the word of less than a quorum.
+const maxLoneHandovers = 4
+
+// gathered is the merged page of a quorum. Its records are in the pool.
+type gathered struct {
+	// ok says that a quorum answered, usable that its page gets somewhere, full that it lacks no
+	// record and no word on a hand-over, and good that waiting for more would gain nothing.
+	ok, usable, full, good bool
+	// doubtful says that no quorum is sure of its pages, and doubters how many are not.
+	doubtful bool
+	doubters int
+	// contested says that one page alone marks some result as superseded.
+	contested  bool
+	floor      posting.ID
+	handovers  []shard.Handover
+	marks      []wire.Mark
+	responders []transport.ID
+	scanned    int
+	asOf       time.Time
+}
+
+// rankedPage is an answer, and how much of it is in the pool.
+type rankedPage struct {
+	quorum.Answer[wire.Page]
+	reach
+}
+
+// ranked returns pages, those that reach furthest first.
+func (g *gather) ranked(answers []quorum.Answer[wire.Page]) []rankedPage {
+	pages, due := make([]rankedPage, len(answers)), g.dueUpTo()
+	for i, a := range answers {
+		pages[i] = rankedPage{a, g.pool.reachOf(&a.Body, due)}
+		pages[i].floor = higher(pages[i].floor, g.read.Low)
+	}
+	slices.SortStableFunc(pages, func(a, b rankedPage) int { return cmp.Or(a.floor.Compare(b.floor), prefer(a.resolved, b.resolved)) })
+	return pages
+}
+
+// merge returns the better of what the replicas and the relays have sent so far.
+func (g *gather) merge() gathered {
+	replicas := g.mergeAnswers(g.round.Answers())
+	if replicas.good {
+		return replicas
+	}
+	relays := g.mergeAnswers(g.round.Relayed())
+	if slices.CompareFunc(relays.merits(), replicas.merits(), prefer) < 0 {
+		return relays
+	}
+	return replicas
+}
+
+func (got gathered) merits() []bool {
+	return []bool{got.good, got.usable, got.ok, !got.doubtful, got.full}
+}
+
+func (g *gather) mergeAnswers(answers []quorum.Answer[wire.Page]) gathered {
+	if !g.round.Convincing(answers, len(answers)) {
+		return gathered{}
+	}
+	pages := g.ranked(answers)
+	sure := without(pages, func(p rankedPage) bool { return p.Body.Partial })
+	doubtful := !g.convincing(sure, len(sure))
+	if !doubtful {
+		pages = sure
+	}
+	got := g.mergePages(pages, pages)
+	// A quorum that marks no result shows that nothing due supersedes one, whatever the others say.
+	if marking := g.marksResult(got.marks); marking != nil {
+		unmarked := without(pages, marking)
+		if rest := g.mergePages(unmarked, pages); rest.full {
+			got = rest
+		} else {
+			got.contested = len(pages)-len(unmarked) == 1
+		}
+	}
+	if got.doubtful = doubtful; doubtful {
+		got.doubters = len(answers) - len(sure)
+	}
+	got.good, got.responders = got.full && !doubtful && !got.contested, respondersOf(answers)
+	return got
+}
+
+// marksResult returns a test for pages that mark a result, or nil if none of these marks does.
+func (g *gather) marksResult(marks []wire.Mark) func(rankedPage) bool {
+	if len(marks) == 0 {
+		return nil
+	}
+	shown := map[wire.Mark]bool{}
+	for _, r := range g.pool.results(g.read.Low) {
+		shown[wire.MarkOf(r.ID)] = true
+	}
+	bears := func(m wire.Mark) bool { return shown[m] }
+	if !slices.ContainsFunc(marks, bears) {
+		return nil
+	}
+	return func(p rankedPage) bool { return slices.ContainsFunc(p.Body.Marks, bears) }
+}
+
+// mergePages relies on as few of the first candidates as are convincing. Hand-overs come from all pages.
+func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
+	n := 1
+	for n <= len(candidates) && !g.convincing(candidates[:n], len(all)) {
+		n++
+	}
+	if n > len(candidates) {
+		return got
+	}
+	got.ok, got.floor, got.asOf, got.scanned = true, candidates[n-1].floor, time.Now(), math.MaxInt32
+	for _, p := range candidates[:n] {
+		// A reply may have been long on its way, so its age counts from the request.
+		got.asOf = earlier(got.asOf, p.Asked.Add(-time.Duration(p.Body.AgeMS)*time.Millisecond))
+		if p.excused != 0 { // the post that is not yet due may be by the time that a relay serves this
+			got.asOf = earlier(got.asOf, time.Now().Add(posting.FirstAt(p.excused).Time().Sub(g.Verifier.Now())-posting.ClockSlack))
+		}
+		got.scanned = min(got.scanned, int(p.Body.Scanned))
+	}
+	for _, p := range candidates {
+		got.marks = append(got.marks, p.Body.Marks...)
+	}
+	var lone int
+	got.handovers, lone = g.handoversOf(all, got.floor)
+
+	// A page that is not full can afford to wait for even the newest post, which may be the reader's own.
+	complete := got.floor == g.read.Low && !slices.ContainsFunc(candidates[:n], func(p rankedPage) bool { return !p.resolved })
+	progress := got.floor.Compare(g.read.High) <= 0
+	got.usable, got.full = progress && lone <= maxLoneHandovers, progress && lone == 0 && (complete || g.matchesAbove(got.floor) >= g.wanted)
+	return got
+}
+
+func (g *gather) matchesAbove(floor posting.ID) int {
+	return len(g.pool.versions(floor, func(v version) bool {
+		return v.matches && v.ID.Compare(g.read.High) <= 0 && g.read.Shard.Holds(v.ID.Order())
+	}))
+}
+
+func (g *gather) convincing(pages []rankedPage, outOf int) bool {
+	answers := make([]quorum.Answer[wire.Page], len(pages))
+	for i, p := range pages {
+		answers[i] = p.Answer
+	}
+	return g.round.Convincing(answers, outOf)
+}
+
+func without(pages []rankedPage, which func(rankedPage) bool) []rankedPage {
+	return slices.DeleteFunc(slices.Clone(pages), which)
+}
+
+// handoversOf returns the hand-overs to follow, and the number of shards behind those that no quorum shows. Nobody
+// relies on a hand-over before every replica with a lease has it, so one that a quorum lacks is left.
+func (g *gather) handoversOf(pages []rankedPage, floor posting.ID) (follow []shard.Handover, lone int) {
+	shown := map[shard.Handover]int{}
+	for _, p := range pages {
+		onPage := map[shard.Handover]bool{}
+		for _, h := range p.Body.Handovers {
+			if !onPage[h] && h.Range.Overlaps(floor.Order(), g.read.High.Order()) {
+				onPage[h] = true
+				shown[h]++
+			}
+		}
+	}
+	for h, n := range shown {
+		mayHave := func(p rankedPage) bool {
+			return p.Relay || p.Body.Partial || p.Body.Floor.Order() > h.Range.Last() || slices.Contains(p.Body.Handovers, h)
+		}
+		if n == len(pages) || !g.convincing(without(pages, mayHave), len(pages)) {
+			follow = append(follow, h)
+			if n < g.round.Needs() {
+				lone += 1 << h.LaneBits
+			}
+		}
+	}
+	return follow, lone
+}
+
+// respondersOf lists the replicas behind some answers.
+func respondersOf(answers []quorum.Answer[wire.Page]) (ids []transport.ID) {
+	for _, a := range answers {
+		behind := []transport.ID{a.From}
+		if a.Relay {
+			behind = a.Body.Responders
+		}
+		for _, id := range behind {
+			if len(ids) < ring.Replicas && !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
