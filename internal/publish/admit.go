@@ -97,7 +97,7 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 		request.Claim = claim.Raw
 	}
 	var check atomic.Bool
-	first := newArbiter(claim != nil && j.Shared(record.Author), j.slots.only(record.Author, j.Slot), j.Endpoint.TypicalRTT())
+	first := newArbiter(claim != nil && j.Shared(record.Author), j.Endpoint.TypicalRTT())
 	method := wire.AdmitMethod
 	method.ReplyBytes = 600
 	call := func(ctx context.Context, to quorum.Target, request wire.Admit) (wire.Reply[wire.Ruling], error) {

@@ -11,9 +11,9 @@ import (
 
 // arbiter makes a claim go to the first replica before the others. If two devices' claims on one
 // slot reached the replicas in different orders, neither would be signed and the slot would be
-// lost. It costs a round trip, so only identities that are on several devices use it.
+// lost. It costs a round trip, so only identities that are on several devices use it, and only in a rush.
 type arbiter struct {
-	// eager lets the others take the claim at once if it is alone in its period, and so has no rival to race.
+	// eager lets the others take the claim at once if they have seen no other that it could be racing.
 	eager      bool
 	answered   chan struct{}
 	once       sync.Once
@@ -24,8 +24,8 @@ type arbiter struct {
 // eagerAbove is the round trip that is worth the small risk that two claims each seem alone at some replicas.
 const eagerAbove = 20 * time.Millisecond
 
-func newArbiter(needed, first bool, rtt time.Duration) *arbiter {
-	a := &arbiter{eager: needed && first && rtt > eagerAbove, answered: make(chan struct{}), patience: 3 * rtt}
+func newArbiter(needed bool, rtt time.Duration) *arbiter {
+	a := &arbiter{eager: needed && rtt > eagerAbove, answered: make(chan struct{}), patience: 3 * rtt}
 	if !needed {
 		a.ruled(false)
 	}

@@ -59,14 +59,6 @@ func (s *slots) pickFrom(author posting.Key, period uint64, from uint32) posting
 	return posting.Slot{Period: period, Number: noSlot}
 }
 
-// only reports whether this device knows of no other slot that is taken in the same period.
-func (s *slots) only(author posting.Key, slot posting.Slot) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	a := s.authors[author]
-	return a != nil && a.period == slot.Period && len(a.taken) == 1
-}
-
 // hold marks the slot of a task that was found in the outbox.
 func (s *slots) hold(author posting.Key, slot posting.Slot) {
 	s.mu.Lock()

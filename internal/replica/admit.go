@@ -119,13 +119,12 @@ func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit
 		slot.Period != admit.Period || int64(slot.Number) >= int64(r.Rules.Rate) {
 		return wire.Ruling{}, errBadClaim
 	}
+	if !r.claimants.alone(claim) && admit.IfAlone {
+		return wire.Ruling{Verdict: wire.NotAlone}, nil
+	}
 	entry := shard.Entry{Shard: shard.Author(claim.Author, shard.Claims), Record: claim}
 	var refusal wire.Ruling
 	unrivalled := func(tx store.Reader) error {
-		if admit.IfAlone && !alone(tx, claim) {
-			refusal.Verdict = wire.NotAlone
-			return errRival
-		}
 		if refusal = r.rivalOf(tx, claim); refusal.Other != nil {
 			return errRival
 		}
@@ -150,16 +149,6 @@ func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit
 		return refusal, nil
 	}
 	return wire.Ruling{Verdict: wire.SignedChecked, Signature: r.sign(wire.Admission{Slot: slot, Checked: true}, record)}, nil
-}
-
-// alone reports whether the author has no other claim in the period.
-func alone(tx store.Reader, claim *posting.Record) bool {
-	period, only := claim.ID.Order(), true
-	ascend(tx, shard.Author(claim.Author, shard.Claims).Home, posting.FirstAt(period), posting.LastAt(period), func(id posting.ID, _ shard.Value) bool {
-		only = id == claim.ID
-		return only
-	})
-	return only
 }
 
 // rivalOf returns the refusal that a claim meets, with Other nil if its slot has no other claim.

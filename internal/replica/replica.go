@@ -77,6 +77,7 @@ type Replica struct {
 
 	tending, draining *agenda
 	heat              writeHeat
+	claimants         claimants
 	shares            shares
 	confirmed         confirmations
 

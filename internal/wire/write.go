@@ -41,7 +41,7 @@ type Admit struct {
 	Check bool
 	// Peek asks only whether the claim has a rival.
 	Peek bool
-	// IfAlone asks the replica to take the claim only if it is the author's first in the period.
+	// IfAlone asks the replica to take the claim only if no other of the author's has just come.
 	IfAlone bool
 	// Former is an earlier admission of a post, which earns a free one. Anew asks for a slot failing that,
 	// even though the author's shard holds the post.
@@ -74,7 +74,7 @@ const (
 	Doubtful
 	// Vacant: a claim that was only peeked at has no rival here.
 	Vacant
-	// NotAlone: the author has other claims in the period, so this one was not taken.
+	// NotAlone: another claim of the author's has just come, so this one was not taken.
 	NotAlone
 	// Held: the author's shard has the post, and Other shows it.
 	Held
