@@ -94,9 +94,9 @@ func (w *walk[T]) run(ctx context.Context) {
 }
 
 func (w *walk[T]) attempt(ctx context.Context) {
-	pace := w.o.ep.TypicalRTT()
-	if !w.hurried { // a hurried walk's contacts are quicker than the typical peer
-		pace += pace / 2
+	pace := w.o.ep.TypicalRTT() * 3 / 2
+	if w.hurried {
+		pace = min(pace, w.o.ep.LateRTT())
 	}
 	pace = min(max(pace, minHedge), maxHedge)
 	timer := time.NewTimer(pace)

@@ -54,8 +54,8 @@ type Answer[T any] struct {
 	// Asked is when the request left, and At when the reply came.
 	Asked, At time.Time
 	Body      T
-	// Relay is set if a relay answered, not a replica.
-	Relay bool
+	// Relay is set if a relay answered, not a replica, and Repeat if this is not its first answer.
+	Relay, Repeat bool
 
 	// sponsor recommended the relay, and standby is set if the peer counts only as one.
 	sponsor transport.ID
@@ -227,7 +227,7 @@ func (r *Round[T]) receive(e event[T]) {
 		r.askSet(from.set, false)
 	}
 	if e.reply.Serving {
-		from.answer = &Answer[T]{From: from.target.ID, Set: from.set, Asked: e.asked, At: time.Now(), Body: e.reply.Body, Relay: from.sponsor != nil}
+		from.answer = &Answer[T]{From: from.target.ID, Set: from.set, Asked: e.asked, At: time.Now(), Body: e.reply.Body, Relay: from.sponsor != nil, Repeat: from.answer != nil}
 	}
 }
 

@@ -159,7 +159,7 @@ func (g *gather) sendsRecords(to quorum.Target) bool {
 		return false
 	case to.Nth >= ring.Replicas: // the first route was stale or false
 		return (to.Nth == ring.Replicas || to.Nth == ring.Replicas+ring.Quorum) && !g.crowded
-	case g.crowded || len(g.have) > 0:
+	case g.crowded || g.relaying:
 		senders = 1
 	case g.hurried:
 		senders++
@@ -226,7 +226,9 @@ func (g *gather) askForRecords() bool {
 	if time.Since(g.askedForRecords) < g.Endpoint.TypicalRTT() && g.round.Waiting() {
 		return false
 	}
-	unresolved := slices.DeleteFunc(g.ranked(slices.Concat(g.round.Answers(), g.round.Relayed())), func(p rankedPage) bool { return p.resolved })
+	unresolved := without(g.ranked(slices.Concat(g.round.Answers(), g.round.Relayed())), func(p rankedPage) bool {
+		return p.resolved || g.matchesAbove(p.floor) >= g.wanted
+	})
 	slices.SortStableFunc(unresolved, func(a, b rankedPage) int {
 		return cmp.Or(prefer(!g.refused(a.From), !g.refused(b.From)), b.floor.Compare(a.floor), cmp.Compare(a.At.Sub(a.Asked), b.At.Sub(b.Asked)))
 	})

@@ -139,8 +139,15 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 	// A page that is not full can afford to wait for even the newest post, which may be the reader's own.
 	complete := got.floor == g.read.Low && !slices.ContainsFunc(candidates[:n], func(p rankedPage) bool { return !p.resolved })
 	progress := got.floor.Compare(g.read.High) <= 0
-	got.usable, got.full = progress && lone <= maxLoneHandovers, progress && lone == 0 && (complete || g.matchesAbove(got.floor) >= g.wanted)
+	got.usable = progress && lone <= maxLoneHandovers
+	got.full = progress && lone == 0 && (complete || g.matchesAbove(got.floor) >= g.wanted) && !slices.ContainsFunc(all, g.dissents)
 	return got
+}
+
+// dissents reports whether a page refers to a due result that nobody has sent, and its peer has yet
+// to be asked for it. Hearing it out costs a liar's round trip at most, and defeats even three withholders.
+func (g *gather) dissents(p rankedPage) bool {
+	return !p.Repeat && p.floor != higher(p.Body.Floor, g.read.Low) && g.matchesAbove(p.floor) < g.wanted
 }
 
 func (g *gather) matchesAbove(floor posting.ID) int {
@@ -174,9 +181,10 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID) (follow []sha
 			}
 		}
 	}
+	// Pages in doubt get here only if the answer will be flagged, and must not leave it to one replica's inventions.
 	for h, n := range shown {
 		mayHave := func(p rankedPage) bool {
-			return p.Relay || p.Body.Partial || p.Body.Floor.Order() > h.Range.Last() || slices.Contains(p.Body.Handovers, h)
+			return p.Relay || p.Body.Floor.Order() > h.Range.Last() || slices.Contains(p.Body.Handovers, h)
 		}
 		if n == len(pages) || !g.convincing(without(pages, mayHave), len(pages)) {
 			follow = append(follow, h)

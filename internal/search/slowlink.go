@@ -17,7 +17,7 @@ const (
 	forwardedLink = 135 * time.Millisecond
 	// ownLinkRatio is the typical round trip, in margins to a late one, that shows the delay to be
 	// on our own link. If everyone's is as slow, a contact gains us nothing.
-	ownLinkRatio = 3
+	ownLinkRatio = 4
 )
 
 // forwards reports whether the reader's link is so slow that it has its searches forwarded.

@@ -59,3 +59,18 @@ func TestOneReplicasFalseMarksCostNoSecondRead(t *testing.T) {
 		}
 	})
 }
+
+// Three withholders are beyond the promise, but a reader who has heard of a post asks for it.
+func TestAReplicaThatRefersToAPostIsHeardOut(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		replicas := w.replicas(wordShard())
+		slowly := onPages(func(*agent, *wire.Read, *wire.Page) { time.Sleep(honestDelay) })
+		w.corrupt(replicas[:3], withholdPages(concealments()[0]), slowly)
+		w.corrupt(replicas[3:4])
+		w.corrupt(replicas[4:], keepSilent())
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		w.expect(saved)
+	})
+}
