@@ -59,6 +59,10 @@ func (o *Overlay) inquire(e *entry) {
 		// The fault is the suspect's only if the wider network has answered us since it fell
 		// silent, and it still does not answer after that.
 		connected := o.lease.checkedAt > since
+		if o.lease.borrowed {
+			// The lenders may be cut off with us, on leases from before.
+			connected = o.lease.checkedAt > since+leaseTime
+		}
 		o.mu.Unlock()
 		if !open {
 			return
