@@ -8,17 +8,17 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 )
 
-// join announces a peer that has copied its window as a non-member. One that has nobody to catch
-// up from does not wait while the sets are short of five: they will re-form better with it.
+// join announces a peer that has copied its window as a non-member. It does not wait where the
+// replicas are in trouble and it can help: they are fewer than five, or it brings their data back.
+// They would otherwise copy, and it would wait for, what its own return makes needless.
 func (l *leasing) join(t *table, standing overlay.Standing, now time.Duration) {
-	placed := slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.rank == 0 })
-	needed := len(l.view.Members) < ring.Replicas && slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.longStuck() })
-	// With much of the network gone, its window is far wider than it will be once the others are back.
-	ranks := ring.Replicas
-	if standing == overlay.Split {
-		ranks = ring.Quorum
+	own := slices.IndexFunc(t.stretches, func(s stretch) bool { return s.rank == 0 })
+	if own < 0 || l.Overlay.IsMember() {
+		return
 	}
-	if placed && (needed || !t.behindWithin(ranks, now)) && !l.Overlay.IsMember() {
+	stuck := slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.rank < ring.Replicas && s.longStuck() })
+	returning := t.stretches[own].Rooted && !l.diskFull.Load()
+	if !t.behind(now) || stuck && len(l.view.Members) < ring.Replicas || returning && (stuck || standing == overlay.Split) {
 		l.Overlay.Announce()
 	}
 }
@@ -33,8 +33,6 @@ func (l *leasing) resignIfBehind(t *table, now time.Duration) {
 }
 
 // behind reports whether the peer lacks a lease somewhere that it is, or would be, a replica.
-func (t *table) behind(now time.Duration) bool { return t.behindWithin(ring.Replicas, now) }
-
-func (t *table) behindWithin(ranks int, now time.Duration) bool {
-	return slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.rank < ranks && !s.Fresh(now) })
+func (t *table) behind(now time.Duration) bool {
+	return slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.rank < ring.Replicas && !s.Fresh(now) })
 }

@@ -98,7 +98,7 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	if l.diskFull.Load() {
 		l.resignIfBehind(next, now)
 	}
-	if standing == overlay.Split && l.merging() {
+	if standing == overlay.Split && l.merging(next, now) {
 		l.Overlay.StillMerging()
 	}
 	l.join(next, standing, now)
@@ -110,12 +110,19 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	return l.hasten(next, renamed, now)
 }
 
-// merging reports whether a partner that answers may still have data that we lack.
-func (l *leasing) merging() bool {
+// merging reports whether a partner that answers may still have data from the other side of a cut
+// that we lack. A standby without a lease does not answer, and will copy from replicas that have merged.
+func (l *leasing) merging(t *table, now time.Duration) bool {
+	var answering spans
+	for i := range t.stretches {
+		if s := &t.stretches[i]; s.rank < ring.Replicas || s.held() && s.Fresh(now) {
+			answering = answering.plus(s.span)
+		}
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, p := range l.partners {
-		if p.silent == 0 && p.failures < maxCopyFailures && len(p.lacking)+len(p.comparing) > 0 {
+		if p.silent == 0 && p.failures < maxCopyFailures && slices.ContainsFunc(slices.Concat(p.unmerged, p.merging), answering.overlaps) {
 			return true
 		}
 	}

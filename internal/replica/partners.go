@@ -34,7 +34,10 @@ type partner struct {
 	// lacking is where the partner may hold entries that its log will not tell us of, and
 	// comparing is the part of that which is being copied now.
 	lacking, comparing spans
-	failures           int
+	// unmerged and merging are the parts of those two that date from before we were in touch. Only
+	// they can hold what was written on the other side of a cut.
+	unmerged, merging spans
+	failures          int
 	// offered counts its entries in Replica.offers.
 	offered int
 
@@ -54,6 +57,17 @@ type interest struct {
 	// fellow says that we are both replicas somewhere, or that a stretch there is in need.
 	fellow bool
 	member bool
+}
+
+// beginComparing takes some spans off what is lacking, so that changes from now on add them again.
+func (p *partner) beginComparing(taken ...span) {
+	p.comparing, p.merging = taken, p.unmerged.within(taken)
+	p.lacking, p.unmerged = p.lacking.minus(taken...), p.unmerged.minus(taken...)
+}
+
+func (p *partner) endComparing(unfinished ...span) {
+	p.lacking, p.unmerged = p.lacking.plus(unfinished...), p.unmerged.plus(p.merging.within(unfinished)...)
+	p.comparing, p.merging = nil, nil
 }
 
 // reportOn returns the partner's report on a span, if one covers all of it.

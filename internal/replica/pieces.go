@@ -44,8 +44,10 @@ func (c *piece) reserved() bool {
 // differences, which are soon done.
 func (r *Replica) urgency(s *stretch, firstCopy bool) wire.Urgency {
 	switch {
-	case s == nil || s.rank >= ring.Replicas, firstCopy && !s.Named.Has(r.self):
+	case s == nil || !s.held() || firstCopy && !s.Named.Has(r.self):
 		return wire.Spare
+	case s.rank >= ring.Replicas:
+		return wire.Needed
 	case inNeed(s, r.Clock.Elapsed()) && (!firstCopy || s.rank < ring.Quorum):
 		return wire.Vital
 	default:
@@ -100,7 +102,8 @@ func (r *Replica) takePiece(p *partner) (c *piece, left bool) {
 	if p.failures == 0 {
 		c.moved = c.began // one that has failed keeps nobody out until it replies
 	}
-	p.lacking, p.comparing, r.repairs.pieces = p.lacking.minus(next), spans{next}, append(r.repairs.pieces, c)
+	p.beginComparing(next)
+	r.repairs.pieces = append(r.repairs.pieces, c)
 	return c, true
 }
 
@@ -109,11 +112,12 @@ func (r *Replica) returnPiece(c *piece, finished, failed bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := c.partner
-	p.comparing, r.repairs.pieces = nil, slices.DeleteFunc(r.repairs.pieces, func(other *piece) bool { return other == c })
+	r.repairs.pieces = slices.DeleteFunc(r.repairs.pieces, func(other *piece) bool { return other == c })
 	if finished {
 		p.failures = 0
+		p.endComparing()
 	} else {
-		p.lacking = p.lacking.plus(c.span)
+		p.endComparing(c.span)
 	}
 	if failed {
 		p.failures++

@@ -85,9 +85,14 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 		return false
 	}
 	covered := spansOf(in.arc)
-	p.lacking = p.lacking.plus(polled.Changed...).plus(covered.minus(p.covered...)...).within(covered)
-	if forgotten || len(p.lacking) > maxLackingSpans {
-		p.lacking = covered
+	unseen := covered.minus(p.covered...)
+	if backlog || polled.Cursor.Run != p.cursor.Run {
+		unseen = unseen.plus(polled.Changed...)
+	}
+	p.lacking = p.lacking.plus(polled.Changed...).plus(unseen...).within(covered)
+	p.unmerged = p.unmerged.plus(unseen...).within(covered)
+	if forgotten || len(p.lacking)+len(p.unmerged) > maxLackingSpans {
+		p.lacking, p.unmerged = covered, covered
 	}
 	if len(p.lacking) > 0 {
 		signal(p.work)

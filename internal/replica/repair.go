@@ -72,14 +72,14 @@ func (r *Replica) strikeOffEqual(ctx context.Context, p *partner) {
 	width := r.pieceWidth()
 	r.mu.Lock()
 	peer, wide := p.peer, slices.DeleteFunc(slices.Clone(p.lacking), func(s span) bool { return onePiece(s, width) })
-	p.lacking, p.comparing = p.lacking.minus(wide...), wide
+	p.beginComparing(wide...)
 	r.mu.Unlock()
 
 	differing := slices.DeleteFunc(slices.Clone(wide), func(s span) bool { return r.equalTo(ctx, peer, s) })
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	p.lacking, p.comparing = p.lacking.plus(differing...), nil
+	p.endComparing(differing...)
 	if len(differing) < len(wide) {
 		p.failures = 0
 		signal(r.wake)
