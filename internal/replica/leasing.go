@@ -152,7 +152,8 @@ func (l *leasing) follow(t *table, self ring.Position, standing overlay.Standing
 		if l.founded {
 			return lease.Founded(s.Named), true
 		}
-		if s.rank >= ring.Replicas && !l.mayStandBy(t, s.span, s.rank, now) {
+		// The window has no holes: a partner is polled for one arc.
+		if s.rank >= ring.Replicas && (len(vacant) > 0 || !l.mayStandBy(t, s.span, s.rank, now)) {
 			vacant = vacant.plus(s.span)
 			return lease.State{}, false
 		}

@@ -59,6 +59,8 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 	request := wire.Poll{Arc: in.arc, Cursor: p.cursor, Seen: p.digest}
 	r.mu.Unlock()
 
+	// Entries are kept only where the table has a stretch, so nothing else may count as copied.
+	covered := spansOf(in.arc).within(r.table.Load().spans())
 	asked := r.Clock.Elapsed()
 	call, cancel := context.WithTimeout(ctx, max(pollTimeout, 6*r.Endpoint.TypicalRTT()))
 	polled, err := wire.PollMethod.Call(call, r.Endpoint, in.peer, request)
@@ -84,7 +86,6 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 	if err != nil {
 		return false
 	}
-	covered := spansOf(in.arc)
 	unseen := covered.minus(p.covered...)
 	if backlog || polled.Cursor.Run != p.cursor.Run {
 		unseen = unseen.plus(polled.Changed...)

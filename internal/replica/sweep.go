@@ -93,10 +93,7 @@ func (r *Replica) sampleStore() {
 }
 
 func (s *sweeper) sweep() error {
-	var now spans
-	for _, st := range s.table.Load().stretches {
-		now = now.plus(st.span)
-	}
+	now := s.table.Load().spans()
 	const remembered = int(spareFor/sweepEvery) + 1
 	s.inUse = append(s.inUse[max(len(s.inUse)-remembered+1, 0):], now)
 	var kept spans

@@ -54,6 +54,17 @@ func (t *table) at(p ring.Position) *stretch {
 	return nil
 }
 
+func (t *table) spans() (all spans) {
+	for i := range t.stretches {
+		if s, n := t.stretches[i].span, len(all)-1; n >= 0 && all[n].Hi+1 == s.Lo {
+			all[n].Hi = s.Hi
+		} else {
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
 // redraw cuts the stretches to a view. A span that is new to the window gets its state from
 // blank, which may also leave it out.
 func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration, blank func(stretch) (lease.State, bool)) *table {
