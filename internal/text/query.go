@@ -42,7 +42,7 @@ func ParseQuery(s string) (*Query, error) {
 	}
 	q := new(Query)
 	// Folding comes first so that curly quotes and full-width signs work as syntax.
-	for rest := string(fold(nil, s)); rest != ""; {
+	for rest := string(fold(nil, hyphenateLigatures(s))); rest != ""; {
 		var c clause
 		c, rest = cutClause(rest)
 		if err := q.add(c); err != nil {
@@ -60,6 +60,17 @@ func ParseQuery(s string) (*Query, error) {
 		return nil, errors.New("the query only excludes words: add a word to search for")
 	}
 	return nil, errors.New("the query has nothing to search for: give a word, a #hashtag or from:KEY")
+}
+
+// hyphenateLigatures spells out the two characters that fold to several words. Spaces would make
+// each word a clause of its own, and hyphens keep them side by side.
+func hyphenateLigatures(query string) string {
+	for _, ligature := range []string{"\ufdfa", "\ufdfb"} {
+		if strings.Contains(query, ligature) {
+			query = strings.ReplaceAll(query, ligature, strings.ReplaceAll(string(fold(nil, ligature)), " ", "-"))
+		}
+	}
+	return query
 }
 
 func tooLong(size int) error {
