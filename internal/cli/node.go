@@ -9,8 +9,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"runtime"
-	"runtime/debug"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -26,11 +24,6 @@ import (
 const (
 	defaultListen = ":7707"
 	defaultAPI    = "127.0.0.1:7708"
-
-	// A peer shares its device and is mostly idle. Every further thread costs memory and wakes
-	// up to look for work; journal/process.md has the measurements.
-	nodeThreads   = 1
-	nodeGCPercent = 50
 )
 
 type nodeFlags struct {
@@ -80,7 +73,7 @@ func (f *nodeFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	log := f.config.Log
-	tuneRuntime()
+	defer tuneRuntime()()
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
 	if f.lifeline {
@@ -203,16 +196,6 @@ func newLogger(out io.Writer, format, levelName string) (*slog.Logger, error) {
 		return slog.New(slog.NewJSONHandler(out, options)), nil
 	}
 	return nil, api.Errorf(api.ErrInvalid, "--log-format must be text or json")
-}
-
-// tuneRuntime leaves alone what the user has set through Go's own variables.
-func tuneRuntime() {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(nodeThreads)
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(nodeGCPercent)
-	}
 }
 
 func isTerminal(out io.Writer) bool {

@@ -53,6 +53,7 @@ type handler struct {
 // Call sends req and waits for the reply, resending until ctx ends. A call to the endpoint's
 // own ID runs the handler directly.
 func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Req) (Rep, error) {
+	growForCall(0)
 	var rep, none Rep
 	if m.Class >= NumClasses {
 		return none, fmt.Errorf("transport: method %d has no class %d", m.Code, m.Class)
@@ -88,6 +89,7 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 // ErrBusy if it wraps that, and otherwise as ErrRefused.
 func (m Method[Req, Rep]) Handle(e *Endpoint, f func(ctx context.Context, from Peer, req Req) (Rep, error)) {
 	serve := func(ctx context.Context, from Peer, request []byte) ([]byte, error) {
+		growForHandler(0)
 		var req Req
 		if err := decoding.Unmarshal(request, &req); err != nil {
 			e.drop(DropMalformed)
