@@ -104,6 +104,9 @@ func SlotID(slot Slot, sum Sum) ID {
 // Slot returns the slot in the ID of a claim.
 func (id ID) Slot() Slot { return Slot{Period: id.Order(), Number: binary.BigEndian.Uint32(id[8:])} }
 
+// Claimant returns the sum of the record that the claim with this ID is for.
+func (id ID) Claimant() Sum { return Sum(id[12:]) }
+
 // Next returns the ID just above this one, which must not be the greatest.
 func (id ID) Next() ID {
 	for i := len(id) - 1; i >= 0; i-- {

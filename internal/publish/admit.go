@@ -22,8 +22,6 @@ const (
 	disagreementPause = 200 * time.Millisecond
 	// maxSlotTries bounds the slots that one attempt goes through.
 	maxSlotTries = 8
-	// spoilers is the number of signatures on one claim that leave a rival too few.
-	spoilers = ring.Replicas - ring.Quorum
 )
 
 var errBadRuling = errors.New("a replica's ruling lacks its proof")
@@ -52,25 +50,25 @@ func (j *job) admit(record *posting.Record, t *ticket) (r ruled) {
 		period := wire.PeriodAt(now, j.Rules.Period)
 		var claim *posting.Record
 		if own {
-			if j.spoilt == period {
+			if j.waitsOut == period {
 				return ruled{err: errAgain}
 			}
 			if j.Slot.Period != period || r.taken {
-				j.signers = nil
 				if j.Slot = j.slots.pickFrom(record.Author, period, r.vacant); j.save() != nil {
 					return ruled{err: errAgain}
 				}
 			}
-			if j.Slot.Number != noSlot {
-				claim, _ = signer.Claim(j.Slot, record.Sum) // a claim is always well-formed
+			slot := j.Slot
+			if slot.Number == noSlot {
+				slot.Number = 0 // only to ask whether one was wasted
 			}
+			claim, _ = signer.Claim(slot, record.Sum) // a claim is always well-formed
 		}
 		r = j.askAuthor(record, period, claim, t)
 		switch {
-		case claim != nil && (r.taken || errors.Is(r.err, errNoSuchPost)) && len(j.signers) >= spoilers:
-			// Nobody will get this slot now. The record waits for the next period in its place, so
-			// that no other is refused before the rate's worth have been accepted.
-			j.spoilt = period
+		case own && errors.Is(r.err, errNoSuchPost) && j.counted == period:
+			// Replicas count this record when they refuse others, so it cannot be refused itself.
+			j.waitsOut = period
 			return ruled{err: errAgain}
 		case r.admission != nil && r.admission.Slot.Number == wire.FreeSlot && claim != nil && !j.Admitted:
 			j.slots.release(record.Author, j.Slot)
@@ -97,7 +95,8 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 		request.Claim = claim.Raw
 	}
 	var check atomic.Bool
-	first := newArbiter(claim != nil && j.Shared(record.Author), j.Endpoint.TypicalRTT())
+	exhausted := claim != nil && j.Slot.Number == noSlot
+	first := newArbiter(claim != nil && !exhausted && j.Shared(record.Author), j.Endpoint.TypicalRTT())
 	method := wire.AdmitMethod
 	method.ReplyBytes = 600
 	call := func(ctx context.Context, to quorum.Target, request wire.Admit) (wire.Reply[wire.Ruling], error) {
@@ -118,10 +117,10 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 					return reply, err
 				}
 			}
-			request.IfAlone, request.Peek = false, first.refused(ctx, to)
+			request.IfAlone, request.Peek = false, first.refused(ctx, to) || exhausted
 			reply, err := call(ctx, to, request)
 			if reply.Serving {
-				first.ruled(reply.Body.Verdict == wire.Taken || reply.Body.Verdict == wire.Full)
+				first.ruled(says(wire.Taken, wire.Full, wire.Wait)(ruling{Body: reply.Body}))
 			}
 			return reply, err
 		})
@@ -134,13 +133,11 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 	var enough time.Time
 	for round.Next() {
 		answers := round.Answers()
-		for _, a := range answers {
-			// Beside a signature, a vacant slot also shows that no rival has won: it lacks that replica too.
-			signed := says(wire.Signed, wire.SignedChecked)
-			held := signed(a) || a.Body.Verdict == wire.Vacant && slices.ContainsFunc(answers, signed)
-			if held && !slices.Contains(j.signers, a.From) {
-				j.signers = append(j.signers, a.From)
-			}
+		if slices.ContainsFunc(answers, says(wire.Signed, wire.SignedChecked, wire.Wait)) {
+			j.counted = period
+		}
+		if exhausted && quorum.Count(answers, says(wire.Vacant, wire.Taken, wire.Full, wire.Wait)) >= ring.Quorum {
+			return ruled{err: errNoSuchPost} // this device's own posts are about to take what is left
 		}
 		if r, decided := decide(answers, record, period, claim); decided {
 			return r
@@ -162,7 +159,7 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 			continue
 		}
 		// The rest are slow, so go on with those that have answered.
-		if i := slices.IndexFunc(answers, says(wire.Taken, wire.Full)); i >= 0 {
+		if i := slices.IndexFunc(answers, says(wire.Taken, wire.Full, wire.Wait)); i >= 0 && !exhausted {
 			return ruled{err: errAgain, taken: true, vacant: answers[i].Body.Vacant}
 		}
 		if len(quorum.Agreeing(answers, says(wire.Signed, wire.SignedChecked))) >= ring.Quorum && !check.Swap(true) {
@@ -207,6 +204,8 @@ func (j *job) proven(r *wire.Ruling, from transport.ID, record *posting.Record, 
 		return err == nil && former.ID == record.ID && former.Author == record.Author && record.Supersedes(former)
 	case wire.Taken, wire.Full:
 		return claim != nil && j.Verifier.Rivals(claim, r.Other)
+	case wire.Wait:
+		return claim != nil && j.Verifier.Rivals(claim, r.Other) && j.claimedTwice(r.Twice, claim)
 	case wire.Held:
 		held, err := j.Verifier.Open(r.Other)
 		return err == nil && held.Sum == record.Sum && record.Kind == posting.Post
@@ -215,6 +214,17 @@ func (j *job) proven(r *wire.Ruling, from transport.ID, record *posting.Record, 
 		return err == nil && later.ID == record.ID && later.Author == record.Author && later.Kind != posting.Claim && later.Supersedes(record)
 	}
 	return true
+}
+
+// claimedTwice reports whether two claims are the author's, for one record and two slots in our claim's period.
+func (j *job) claimedTwice(raws [][]byte, ours *posting.Record) bool {
+	var ids []posting.ID
+	for _, raw := range raws[:min(len(raws), 2)] {
+		if c, err := j.Verifier.Open(raw); err == nil && c.Kind == posting.Claim && c.Author == ours.Author && c.ID.Order() == ours.ID.Order() {
+			ids = append(ids, c.ID)
+		}
+	}
+	return len(ids) == 2 && ids[0] != ids[1] && ids[0].Claimant() == ids[1].Claimant()
 }
 
 // decide returns the outcome of proven rulings, if they make one.
@@ -245,10 +255,10 @@ func decide(answers []ruling, record *posting.Record, period uint64, claim *post
 	switch {
 	case len(r.former) > 0 && record.Kind == posting.Tombstone:
 		// One replica has shown the post, so the others will have it in a moment.
-	case quorum.Count(answers, says(wire.Full, wire.Unknown)) >= ring.Quorum,
+	case quorum.Count(answers, says(wire.Full, wire.Wait, wire.Unknown)) >= ring.Quorum,
 		record.Kind != posting.Tombstone && claim == nil && quorum.Count(answers, says(wire.Unknown, wire.Doubtful)) >= ring.Quorum:
 		return ruled{err: errNoSuchPost}, true
-	case quorum.Count(answers, says(wire.Taken, wire.Full)) >= ring.Quorum:
+	case quorum.Count(answers, says(wire.Taken, wire.Full, wire.Wait)) >= ring.Quorum:
 		return ruled{err: errAgain, taken: true, vacant: answers[slices.IndexFunc(answers, says(wire.Taken))].Body.Vacant}, true
 	}
 	return ruled{}, false

@@ -12,7 +12,6 @@ import (
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -52,10 +51,9 @@ type job struct {
 
 	// retrying says that an attempt has failed, so that nothing is begun ahead of an admission.
 	retrying bool
-	// signers are the replicas that have signed the claim on task.Slot, or shown no rival after one did.
-	signers []transport.ID
-	// spoilt is the last period in which the claim and a rival's blocked each other.
-	spoilt uint64
+	// counted is the last period in which a replica took one of the record's claims, and waitsOut one in
+	// which it then found no slot.
+	counted, waitsOut uint64
 	// progress is guarded by Publisher.mu.
 	progress []*delivery
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -136,6 +137,8 @@ func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit
 		err = r.keepIf([]shard.Entry{entry}, false, unrivalled)
 	}
 	switch {
+	case refusal.Verdict == wire.Wait:
+		return refusal, r.keep([]shard.Entry{entry}, false) // so that it counts against the next to ask
 	case errors.Is(err, errRival):
 		return refusal, nil
 	case err != nil:
@@ -178,10 +181,30 @@ func (r *Replica) rivalOf(tx store.Reader, claim *posting.Record) (refusal wire.
 			})
 		if int64(vacant) < int64(r.Rules.Rate) {
 			refusal.Verdict, refusal.Vacant = wire.Taken, vacant
-			break
+			return refusal
 		}
 	}
+	if refusal.Twice = r.wastedSlot(tx, claim); refusal.Twice != nil {
+		refusal.Verdict = wire.Wait
+	}
 	return refusal
+}
+
+// wastedSlot returns two claims of one record, if a full period's claims are for fewer other records than the rate.
+func (r *Replica) wastedSlot(tx store.Reader, claim *posting.Record) (twice [][]byte) {
+	period, first := claim.ID.Order(), map[posting.Sum][]byte{}
+	ascend(tx, shard.Author(claim.Author, shard.Claims).Home, posting.FirstAt(period), posting.LastAt(period), func(id posting.ID, v shard.Value) bool {
+		if earlier := first[id.Claimant()]; earlier == nil {
+			first[id.Claimant()] = v.Record()
+		} else if twice == nil {
+			twice = [][]byte{bytes.Clone(earlier), bytes.Clone(v.Record())}
+		}
+		return true
+	})
+	if delete(first, claim.ID.Claimant()); len(first) >= r.Rules.Rate {
+		return nil
+	}
+	return twice
 }
 
 // showFellows gives a claim to the other replicas, and returns the refusal of one that has a rival.

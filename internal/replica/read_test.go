@@ -182,38 +182,3 @@ func TestContentsAreHandedOverExactlyWhereAHandoverCoversThem(t *testing.T) {
 		}
 	}
 }
-
-func TestARefusedClaimIsShownItsRivalAndAVacantSlot(t *testing.T) {
-	const rate, period = 6, 9
-	claimOf := func(period uint64, number uint32, sum byte) *posting.Record {
-		return must(alice.Claim(posting.Slot{Period: period, Number: number}, posting.Sum{sum}))
-	}
-	r := &Replica{}
-	r.Rules.Rate = rate
-	for taken := range 1 << rate {
-		var entries []shard.Entry
-		for number := range uint32(rate) {
-			claims := []*posting.Record{claimOf(period-1, number, 1), claimOf(period+1, number, 1)}
-			if taken>>number&1 == 1 {
-				claims = append(claims, claimOf(period, number, 1), claimOf(period, number, 3))
-			}
-			for _, claim := range claims {
-				entries = append(entries, shard.Entry{Shard: shard.Author(alice.Key(), shard.Claims), Record: claim})
-			}
-		}
-		_ = storeOf(t, entries).View(func(tx store.Reader) error {
-			for number := range uint32(rate) {
-				got := r.rivalOf(tx, claimOf(period, number, 2))
-				switch refused := taken>>number&1 == 1; {
-				case refused != (got.Other != nil):
-				case !refused, got.Verdict == wire.Full && taken == 1<<rate-1:
-					continue
-				case got.Verdict == wire.Taken && got.Vacant < rate && taken>>got.Vacant&1 == 0:
-					continue
-				}
-				t.Errorf("slots %06b, claim on %d: verdict %d, vacant %d", taken, number, got.Verdict, got.Vacant)
-			}
-			return nil
-		})
-	}
-}

@@ -78,6 +78,9 @@ const (
 	NotAlone
 	// Held: the author's shard has the post, and Other shows it.
 	Held
+	// Wait: like Full, but a race has wasted a slot, so the record may wait for the next period in its
+	// place. Twice shows one record's claims on two slots.
+	Wait
 )
 
 // Ruling is a replica's answer to an Admit.
@@ -87,6 +90,7 @@ type Ruling struct {
 	Signature []byte
 	Other     []byte
 	Vacant    uint32
+	Twice     [][]byte
 }
 
 // Admission proves that an author's replicas let a record in.

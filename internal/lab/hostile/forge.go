@@ -142,7 +142,7 @@ func poisonRepair(kinds ...forgery) []trick {
 // forgeRulings answers an author with a verdict that has no ground, and with the proof that can be had for it.
 func forgeRulings(verdicts ...wire.Verdict) []trick {
 	if len(verdicts) == 0 {
-		verdicts = []wire.Verdict{wire.Unknown, wire.Signed, wire.SignedFree, wire.Taken, wire.Full, wire.Superseded, wire.WrongPeriod, wire.NotAlone, wire.Held}
+		verdicts = []wire.Verdict{wire.Unknown, wire.Signed, wire.SignedFree, wire.Taken, wire.Full, wire.Superseded, wire.WrongPeriod, wire.NotAlone, wire.Held, wire.Wait}
 	}
 	return []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
 		admit := &c.request.Body
@@ -154,7 +154,7 @@ func forgeRulings(verdicts ...wire.Verdict) []trick {
 		switch ruling.Verdict {
 		case wire.SignedFree:
 			ruling.Signature = c.signAdmission(wire.Admission{Slot: posting.Slot{Period: admit.Period, Number: wire.FreeSlot}, Checked: true}, record)
-		case wire.Taken, wire.Full:
+		case wire.Taken, wire.Full, wire.Wait:
 			if ruling.Other = bytes.Clone(admit.Claim); len(ruling.Other) > 0 {
 				ruling.Other[len(ruling.Other)-1]++ // the same slot, for another record
 			}
