@@ -143,8 +143,8 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 		}
 	}
 	for _, a := range round.Answers() {
-		if len(a.Body.Other) > 0 && w.subject.Kind == posting.Profile {
-			w.delivery.met = append(w.delivery.met, a.Body.Other)
+		if w.subject.Kind == posting.Profile && len(a.Body.Others) <= wire.MaxOthers {
+			w.delivery.met = append(w.delivery.met, a.Body.Others...)
 		}
 	}
 	return h
@@ -179,7 +179,9 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	}
 	w.asking.Unlock()
 
-	if rank < 0 && (w.offerFirst || again) {
+	// Only a write shows a profile the other versions that its author's shard knows of.
+	meets := w.write.Shard == shard.Author(w.subject.Author, shard.People)
+	if rank < 0 && !meets && (w.offerFirst || again) {
 		offer := wire.Offer{Shard: w.write.Shard, Record: wire.RefOf(w.subject.ID, w.subject.Sum), Hinted: w.write.Hinted}
 		if !w.ticket.isGranted() {
 			offer.Signers = w.ticket.signers

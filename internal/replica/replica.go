@@ -54,6 +54,8 @@ type Courier interface {
 	Wake()
 	// Undelivered returns the post of a tombstone that is still on its way, or nil.
 	Undelivered(id posting.ID) []byte
+	// Uncleared returns the versions of a profile whose shards a rename has yet to reach.
+	Uncleared(id posting.ID) [][]byte
 }
 
 // Replica is safe for concurrent use.

@@ -94,19 +94,34 @@ func (r *Replica) write(ctx context.Context, w *wire.Write) (wire.Written, error
 		return wire.Written{}, shard.ErrMisplaced
 	}
 	if written := r.consider(ctx, w.Shard, wire.RefOf(record.ID, record.Sum), w.Hinted); written.Outcome != wire.Wanted {
-		return written, nil
+		return r.withUncleared(written, entry), nil
 	}
 	if err := r.checkAdmission(ctx, record, &w.Admission); err != nil {
 		return wire.Written{}, err
 	}
-	if record.Kind == posting.Profile && w.Shard == shard.Author(record.Author, shard.People) {
-		return r.swapProfile(entry)
+	if isOwnProfile(entry) {
+		written, err := r.swapProfile(entry)
+		return r.withUncleared(written, entry), err
 	}
 	if err := r.keep([]shard.Entry{entry}, false); err != nil {
 		return wire.Written{}, err
 	}
 	r.noteWrite(&entry)
 	return wire.Written{Outcome: wire.Stored}, nil
+}
+
+func isOwnProfile(e shard.Entry) bool {
+	return e.Record.Kind == posting.Profile && e.Shard == shard.Author(e.Record.Author, shard.People)
+}
+
+// withUncleared adds the earlier versions that a rename has yet to displace under their names. Any
+// quorum has one of the three replicas that owe this, so no later update is saved before it is done.
+func (r *Replica) withUncleared(written wire.Written, e shard.Entry) wire.Written {
+	if written.Outcome == wire.Stored && isOwnProfile(e) {
+		written.Others = append(written.Others, r.Courier.Uncleared(e.Record.ID)...)
+		written.Others = written.Others[:min(len(written.Others), wire.MaxOthers)]
+	}
+	return written
 }
 
 // swapProfile stores a profile and names the version that it met. Of two updates that were admitted
@@ -116,7 +131,7 @@ func (r *Replica) swapProfile(entry shard.Entry) (wire.Written, error) {
 	defer func() { <-r.swapping }()
 	written := wire.Written{Outcome: wire.Stored}
 	if held, _ := r.stored(entry.Key()); held != nil {
-		written.Other = held.Record()
+		written.Others = [][]byte{held.Record()}
 	}
 	return written, r.keep([]shard.Entry{entry}, false)
 }

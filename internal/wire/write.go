@@ -156,14 +156,18 @@ const (
 	Wanted
 )
 
+// MaxOthers bounds Written.Others.
+const MaxOthers = 8
+
 // Written is a replica's answer to a Write or an Offer.
 type Written struct {
 	_       struct{} `cbor:",toarray"`
 	Outcome Outcome
 	// Handovers are those that contain a redirected record.
 	Handovers []shard.Handover
-	// Other is the version of a profile that the author's shard held before, earlier or later.
-	Other []byte
+	// Others are versions of a profile, from the author's shard: the one that it held before, earlier or
+	// later, and those whose names may not have been cleared yet.
+	Others [][]byte
 }
 
 // Move carries records from a replica of Parent to a shard that it handed them to.
