@@ -24,13 +24,17 @@ const (
 	// maxRedirects bounds a chain of hand-overs, and maxRivals those that a tombstone follows side by side.
 	maxRedirects = 8
 	maxRivals    = 4
+	// A contact can make a post wait while its term gains lanes, but not for long, since it may be lying.
+	holdPause, maxHolds = 700 * time.Millisecond, 8
 )
 
 // delivery is the writing of a record to one term. Publisher.mu guards replicas and acked.
 type delivery struct {
 	term shard.Term
-	// direct is set once a hint has failed, so that the home is asked itself.
+	// direct is set while the last hint has failed, so that the home is asked itself.
 	direct bool
+	// holds counts the times that a contact has had the record wait.
+	holds int
 	// thrifty is set if the record is to go to three replicas at first. The others can copy it from those.
 	thrifty bool
 	// tried is set once a try has failed.
@@ -104,6 +108,10 @@ func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, 
 		}
 		w := &writing{job: j, delivery: d, ticket: t, subject: record, write: wire.Write{Shard: to, Record: record.Raw, Hinted: hinted}}
 		h := w.run(ctx)
+		if h.held {
+			d.holds++
+			return quorum.Sleep(ctx, holdPause) && follow(to, hinted, depth)
+		}
 		admitted = admitted && !h.notAdmitted
 		for i, handover := range h.onward {
 			// A new post goes one way. What supersedes must reach every shard that the old version may be in.
@@ -111,7 +119,8 @@ func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, 
 				break
 			}
 			if h.saved = follow(to.Child(handover, record.ID.Order()), h.hinted, depth+1); !h.saved {
-				d.direct = true
+				// Hints come back after one try, or a hot term's home would keep every writer that a lane once failed.
+				d.direct = h.hinted
 				break
 			}
 		}

@@ -34,6 +34,8 @@ type hop struct {
 	// onward are the hand-overs to follow. hinted says that they are only a contact's word.
 	onward []shard.Handover
 	hinted bool
+	// held says that a contact has asked for a pause.
+	held bool
 }
 
 // writing is one round at one shard. A replica is sent the record once, and only offers after that.
@@ -117,14 +119,15 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 	if hints {
 		round.Divert = func(route overlay.Route) bool {
 			if round.Asked() == 0 {
-				h.onward = usable(wire.DecodeNote[wire.Advice](route.Note).Lanes)
+				advice := wire.DecodeNote[wire.Advice](route.Note)
+				h.onward, h.held = usable(advice.Lanes), advice.Hold && w.delivery.holds < maxHolds
 				h.hinted = len(h.onward) > 0
 			}
-			return h.hinted
+			return h.hinted || h.held
 		}
 	}
 	settled := func(a written) bool { return a.Body.Outcome != wire.Wanted }
-	for repeated := (time.Time{}); round.Next() && !h.hinted; {
+	for repeated := (time.Time{}); round.Next() && !h.hinted && !h.held; {
 		w.writeWanted(round)
 		answers := round.Answers()
 		stored := quorum.Agreeing(answers, comesTo(wire.Stored))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -29,12 +30,22 @@ const (
 	moveBytes   = 8 << 10
 	drainRetry  = 30 * time.Second
 	drainedKept = 2 * shard.Capacity
+	// drainShare is the part of the upload budget that moving takes, which keeps up with shard.HomeRate.
+	// It also bounds what the child's replicas must pass on to their standbys.
+	drainShare = 0.3
+	// moveOverhead is what a call to one replica takes besides its references or records, lookups included.
+	moveOverhead = 250
 )
 
 var errUnconfirmed = errors.New("no quorum of the parent shard has that hand-over")
 
-// drainPause staggers the holders, so that the first sends the records and the rest only references.
-func drainPause(rank int) time.Duration { return time.Duration(1+8*rank) * time.Second }
+// drainPause lets the replicas send the records, so that the standbys send only references.
+func drainPause(rank int) time.Duration {
+	if rank < ring.Replicas {
+		return time.Second
+	}
+	return drainRetry
+}
 
 // confirmations remembers what has been established about hand-overs.
 type confirmations struct {
@@ -67,7 +78,7 @@ func (r *Replica) confirm(ctx context.Context, parent, child shard.Shard) bool {
 	}
 	from, to := shard.KeyAt(parent.Position(), posting.ID{}), shard.KeyAt(child.Position(), posting.ID{})
 	_, err, _ := r.confirmed.pending.Do(string(from[:8])+string(to[:8]), func() (any, error) {
-		if r.Survey(ctx, parent, h.Range.Start, h.Range.Start, transport.Publish, func(pages []wire.Page) bool {
+		if r.Survey(ctx, parent, h.Range.Start, h.Range.Start, controlClass, func(pages []wire.Page) bool {
 			return quorum.Count(pages, func(p wire.Page) bool { return slices.Contains(p.Handovers, h) }) >= ring.Quorum
 		}) == nil {
 			return nil, errUnconfirmed
@@ -80,7 +91,8 @@ func (r *Replica) confirm(ctx context.Context, parent, child shard.Shard) bool {
 // drain moves a shard's handed-over records to its children, and then drops them.
 func (r *Replica) drain(s shard.Shard) (again time.Duration) {
 	c, err := r.contentsOf(s)
-	if st := r.table.Load().at(s.Position()); err != nil || st == nil || len(c.handed) == 0 {
+	st := r.table.Load().at(s.Position())
+	if err != nil || st == nil || len(c.handed) == 0 {
 		return 0
 	}
 	if len(c.handed) > shard.Capacity {
@@ -106,10 +118,19 @@ func (r *Replica) drain(s shard.Shard) (again time.Duration) {
 			}
 		}
 	}
-	for child, records := range loads {
-		for _, record := range r.move(s, child, records) {
-			delete(items, record.ID)
-			again = drainRetry
+	// Each replica first sends its own fifth, so that the rest is mostly there when it offers that.
+	for _, own := range []bool{true, false} {
+		for child, records := range loads {
+			part := slices.DeleteFunc(slices.Clone(records), func(record *posting.Record) bool {
+				return (int(record.Sum[1])%ring.Replicas == st.rank) != own
+			})
+			for _, record := range r.move(s, child, part) {
+				delete(items, record.ID)
+				again = drainRetry
+			}
+		}
+		if own && !quorum.Sleep(r.ctx, beat) {
+			return 0
 		}
 	}
 	if len(items) == 0 || !quorum.Sleep(r.ctx, dropAfter) {
@@ -133,21 +154,27 @@ func (r *Replica) move(parent, child shard.Shard, records []*posting.Record) (le
 		for ; n < len(records) && size < moveBytes; n++ {
 			size += len(records[n].Raw)
 		}
-		if !r.AwaitHeadroom(r.ctx, 0.75) || !r.moveBatch(parent, child, records[:n]) {
+		var sent atomic.Int64
+		start := time.Now()
+		if !r.AwaitHeadroom(r.ctx, scarceBelow) || !r.moveBatch(parent, child, records[:n], &sent) {
 			break
 		}
 		records = records[n:]
+		if budget := r.Endpoint.Budget(); budget > 0 {
+			quorum.Sleep(r.ctx, time.Duration(float64(8*sent.Load())/drainShare/float64(budget)*float64(time.Second))-time.Since(start))
+		}
 	}
 	return records
 }
 
-func (r *Replica) moveBatch(parent, child shard.Shard, records []*posting.Record) bool {
+func (r *Replica) moveBatch(parent, child shard.Shard, records []*posting.Record, sent *atomic.Int64) bool {
 	offer := wire.Move{Parent: parent, Shard: child}
 	for _, record := range records {
 		offer.Offer = append(offer.Offer, wire.RefOf(record.ID, record.Sum))
 	}
 	round := quorum.Begin(r.ctx, r.Client, child.Position(), overlay.RouteOptions{Class: transport.Repair},
 		func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Moved], error) {
+			sent.Add(int64(moveOverhead + len(offer.Offer)*len(wire.Ref{})))
 			answer, err := quorum.Call(r.Client, wire.MoveMethod, offer)(ctx, to)
 			if err != nil || !answer.Serving || len(answer.Body.Lacks) == 0 {
 				return answer, err
@@ -156,6 +183,7 @@ func (r *Replica) moveBatch(parent, child shard.Shard, records []*posting.Record
 			for i, record := range records {
 				if slices.Contains(answer.Body.Lacks, uint16(i)) {
 					rest.Records = append(rest.Records, record.Raw)
+					sent.Add(int64(len(record.Raw)))
 				}
 			}
 			return quorum.Call(r.Client, wire.MoveMethod, rest)(ctx, to)
@@ -182,12 +210,7 @@ func (r *Replica) serveMove(ctx context.Context, from transport.Peer, request wi
 	}
 	err := r.Store.View(func(tx store.Reader) error {
 		for i, ref := range move.Offer {
-			held := false
-			ascend(tx, at, posting.FirstAt(ref.Order()), posting.LastAt(ref.Order()), func(id posting.ID, v shard.Value) bool {
-				held = wire.RefOf(id, v.Sum()) == ref
-				return !held
-			})
-			if !held {
+			if !holds(tx, at, ref) {
 				moved.Lacks = append(moved.Lacks, uint16(i))
 			}
 		}

@@ -130,7 +130,7 @@ func (r *Replica) borneOut(s shard.Shard, h shard.Handover) bool {
 	c, err := r.contentsOf(s)
 	inRange := quorum.Count(c.own, h.Range.Contains)
 	if h.LaneBits > 0 {
-		return err == nil && inRange >= laneRate<<h.LaneBits/8
+		return err == nil && inRange >= shard.LaneRate<<h.LaneBits/8
 	}
 	return err == nil && inRange > 0 && inRange <= shard.Capacity/2 && len(c.own) > shard.Capacity*3/4
 }

@@ -3,11 +3,13 @@ package replica
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -94,10 +96,30 @@ func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher) wire.Pag
 		page.Marks = nil
 	}
 
+	if read.Limit == 0 {
+		page.Since, page.Vacant = extent(tx, at)
+	}
 	page.Handovers = handovers(tx, at, page.Floor.Order(), high.Order())
 	if len(page.Handovers) > wire.MaxPageHandovers {
 		page.Floor = posting.FirstAt(max(page.Handovers[wire.MaxPageHandovers].Range.Last(), page.Floor.Order()) + 1)
 		page.Handovers = page.Handovers[:wire.MaxPageHandovers]
 	}
 	return page
+}
+
+// extent returns the lowest order that a shard has or has handed over, and the one after the highest that it holds itself.
+func extent(tx store.Reader, at ring.Position) (since, vacant uint64) {
+	since = math.MaxUint64
+	ascend(tx, at, posting.ID{}, shard.Top(), func(id posting.ID, _ shard.Value) bool {
+		since = id.Order()
+		return false
+	})
+	descend(tx, at, posting.ID{}, shard.Top(), func(id posting.ID, _ shard.Value) bool {
+		vacant = id.Order() + 1
+		return false
+	})
+	for _, h := range handovers(tx, at, 0, since) {
+		since = min(since, h.Range.Start)
+	}
+	return since, vacant
 }

@@ -62,7 +62,7 @@ type gather struct {
 
 func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather {
 	wanted := min(s.want, maxLimit-s.slack)
-	if src.shard.LaneBits > 0 && 1<<src.shard.LaneBits <= fewLanes && found == 0 {
+	if src.shard.LaneBits > 0 && 1<<src.shard.LaneBits <= someLanes && found == 0 {
 		wanted = (wanted + 1) / 2 // the few lanes share the page between them
 	}
 	var extra uint8
@@ -73,7 +73,7 @@ func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather 
 	return &gather{
 		crowded: crowded,
 		hurried: src.first && !s.relaying && !crowded && s.Endpoint.TypicalRTT() >= hurriedLink,
-		scan:    s, first: src.first, wanted: wanted, padded: width <= fewLanes, turn: s.Rand.IntN(ring.Replicas),
+		scan:    s, first: src.first, wanted: wanted, padded: width <= fewLanes || src.shard.LaneBits > 0 && width <= someLanes/2, turn: s.Rand.IntN(ring.Replicas),
 		read: wire.Read{
 			Shard: src.shard, Filter: s.pool.matcher.Filter, Low: low, High: src.high,
 			Limit: uint8(wanted + s.slack), Extra: extra, Proofs: s.proofs, Relaying: s.relaying, Have: s.have[:min(len(s.have), 2*wanted)],
@@ -127,6 +127,8 @@ func (g *gather) makeDo(got gathered) bool {
 	case got.full && got.doubters >= ring.Quorum:
 		g.round.Widen()
 		patience = g.Endpoint.LateRTT()
+	case got.doubtful && len(g.tried) > 0:
+		patience = tick / 2 // the relays that are sure may have had to fetch their pages first
 	case got.full && !got.doubtful && got.contested:
 		patience = typical / 2 // the proofs take two round trips, and one more page may spare them
 	case !g.round.Late() && g.refusals.Load() < fullPages && !g.waited(typical/2), g.askForRecords():

@@ -17,6 +17,8 @@ const (
 	// A rate is estimated from the last few lookups, however long they took to come, so that one
 	// rule serves a contact who sees a hundredth of them and one who sees a ten-thousandth.
 	minSightings, maxSightings = 6, 16
+	// coolsIn is the lull after which a topic that is hot again counts as a new flare.
+	coolsIn = 4 * time.Second
 )
 
 // topic is a query on a shard, or with query 0 the writes to it.
@@ -29,6 +31,14 @@ type topic struct {
 type sightings struct {
 	at []time.Duration
 	by []uint32
+	// hotSince is when the topic last became hot, and hotAt when it was last seen to be.
+	hotSince, hotAt time.Duration
+}
+
+// warmth is a topic's lookups a second at this peer, or 0 if they are too few to tell, and how long it has been hot.
+type warmth struct {
+	rate   float64
+	hotFor time.Duration
 }
 
 // heat estimates how often each topic is looked up here.
@@ -43,8 +53,8 @@ func newHeat() *heat {
 	return &heat{epoch: time.Now(), topics: topics}
 }
 
-// note counts a lookup, and returns the topic's lookups a second at this peer, or 0 if they are too few to tell.
-func (h *heat) note(t topic, from transport.ID) float64 {
+// note counts a lookup of a topic that is hot from the given rate on.
+func (h *heat) note(t topic, from transport.ID, hotAbove float64) warmth {
 	now, asker := time.Since(h.epoch), binary.BigEndian.Uint32(from[:])
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -58,7 +68,15 @@ func (h *heat) note(t topic, from transport.ID) float64 {
 		stale := max(len(s.at)-maxSightings+1, 0)
 		s.at, s.by = append(slices.Delete(s.at, 0, stale), now), append(slices.Delete(s.by, 0, stale), asker)
 	}
-	return s.rate(now)
+	rate := s.rate(now)
+	if rate < hotAbove {
+		return warmth{rate: rate}
+	}
+	if s.hotAt == 0 || now-s.hotAt > coolsIn {
+		s.hotSince = now
+	}
+	s.hotAt = now
+	return warmth{rate, now - s.hotSince}
 }
 
 // peek is note without a lookup.
@@ -78,4 +96,12 @@ func (s *sightings) rate(now time.Duration) float64 {
 	rateOfLast := func(n int) float64 { return float64(n-1) / max(now-s.at[len(s.at)-n], time.Millisecond).Seconds() }
 	// The short estimate catches a flare, and is halved because it is noisy.
 	return max(rateOfLast(len(s.at)), rateOfLast(minSightings)/2)
+}
+
+// flaring reports whether a topic has only just become hot.
+func (h *heat) flaring(t topic) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s, ok := h.topics.Peek(t)
+	return ok && s.hotAt != 0 && time.Since(h.epoch)-s.hotSince < flareLasts
 }

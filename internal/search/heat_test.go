@@ -16,26 +16,17 @@ func TestHeatFollowsACrowdAndIgnoresOnePeer(t *testing.T) {
 			var crowd, loner float64
 			for n := range byte(maxSightings) {
 				time.Sleep(time.Duration(float64(time.Second) / perSecond))
-				crowd, loner = h.note(topic{home: 1}, transport.ID{n}), h.note(topic{home: 2}, transport.ID{})
+				crowd, loner = h.note(topic{home: 1}, transport.ID{n}, 1).rate, h.note(topic{home: 2}, transport.ID{}, 1).rate
 			}
 			if crowd < 0.99*perSecond || crowd > 1.01*perSecond || loner != 0 {
 				t.Errorf("at %v a second: %v from a crowd and %v from one peer", perSecond, crowd, loner)
 			}
 		}
 		for home := range ring.Position(2 * maxTopics) {
-			h.note(topic{home: home}, transport.ID{})
+			h.note(topic{home: home}, transport.ID{}, 1)
 		}
 		if h.topics.Len() > maxTopics {
 			t.Errorf("%d topics are remembered", h.topics.Len())
 		}
 	})
-}
-
-func TestTheChosenTierHasRelaysEnoughForTheRate(t *testing.T) {
-	for searches := float64(relayedAbove); searches < 100_000; searches *= 1.1 {
-		tier, width := tierFor(searches)
-		if _, size := tierSpan(tier); width > size || searches/float64(width+1) > searchesPerRelay {
-			t.Errorf("%.0f searches a second go to %d of the %d relays of tier %d", searches, width, size, tier)
-		}
-	}
 }

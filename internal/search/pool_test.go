@@ -142,7 +142,7 @@ func FuzzPage(f *testing.F) {
 		floor := p.reachOf(&page, post.ID.Order()).floor
 		allowed := slices.DeleteFunc(page.Handovers, func(h shard.Handover) bool { return !home.shard.Allows(h) })
 		ahead := frontier{sources: []*source{home}, seen: map[shard.Shard]bool{}}
-		ahead.advance(reading{home, gathered{floor: floor, handovers: allowed}}, noon)
+		ahead.advance(reading{from: home, gathered: gathered{floor: floor, handovers: allowed}}, noon)
 		for _, s := range ahead.sources {
 			if !s.shard.Valid() || s.shard.Home != home.shard.Home || !s.shard.Holds(s.high.Order()) {
 				t.Fatalf("the page leads to %+v", s)

@@ -126,7 +126,8 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *
 	ctx, cancel := context.WithTimeout(ctx, deadline)
 	defer cancel()
 	firstPage := p.low == posting.ID{} && p.high == shard.Top()
-	contenders = r.rank(ctx, &work, contenders, func(c *contender) uint32 {
+	told := &hints{}
+	contenders = r.rank(ctx, &work, told, contenders, func(c *contender) uint32 {
 		if !firstPage {
 			return 0
 		}
@@ -145,7 +146,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *
 		started, running = started+1, running+1
 		c.started = started
 		c.needed()
-		s := &scan{Reader: r, home: c.Shard, pool: c.pool, want: limit, slack: pageSlack, routes: c.routes, relays: firstPage, crowded: c.crowded}
+		s := &scan{Reader: r, home: c.Shard, pool: c.pool, want: limit, slack: pageSlack, routes: c.routes, hints: told, relays: firstPage, crowded: c.crowded}
 		s.responded = func() { c.responded.Store(true) }
 		if started == 1 {
 			s.deep = sync.OnceFunc(func() { deep <- struct{}{} })

@@ -14,7 +14,7 @@ import (
 
 // rank starts the lookups of the likeliest terms and returns them, rarest first. A peer with too
 // small a sample of its own takes the counts of the first contact to answer.
-func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*contender, query func(*contender) uint32) []*contender {
+func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, told *hints, contenders []*contender, query func(*contender) uint32) []*contender {
 	byRarity := func(a, b *contender) int { return cmp.Or(a.count-b.count, len(b.Name)-len(a.Name)) }
 	for _, c := range contenders {
 		c.count = int(r.Sample.Count(sampleKey(c.Shard.Home)))
@@ -44,7 +44,7 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*c
 		errand := wire.EncodeNote(wire.Errand{Query: query(c), Terms: terms})
 		needed := make(chan struct{})
 		c.needed = sync.OnceFunc(func() { close(needed) })
-		c.routes = r.Overlay.Route(ctx, c.Shard.Home, overlay.RouteOptions{
+		c.routes = r.lookUp(ctx, work, told, c.Term, c.pool, overlay.RouteOptions{
 			Class: transport.Search, Note: errand, NoteBytes: adviceBytes, Sparing: i > 0, Needed: needed,
 		})
 		if !guessing && len(contenders) > 1 || query(c) == 0 {
@@ -70,8 +70,12 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, contenders []*c
 	if first := contenders[0]; first.advice != nil {
 		first.needed()
 		advice := await(ctx, first.advice)
-		if first.crowded = advice.Crowded; advice.Crowded && len(advice.Relays) == 0 && len(contenders) > 1 {
-			contenders[0], contenders[1] = contenders[1], first
+		if first.crowded = advice.Crowded; advice.Crowded && len(contenders) > 1 {
+			// Common words are crowded too, so the other must be far less so.
+			other := await(ctx, contenders[1].advice)
+			if contenders[1].crowded = other.Crowded; advice.Crowd/2 > other.Crowd {
+				contenders[0], contenders[1] = contenders[1], first
+			}
 		}
 	}
 	return contenders

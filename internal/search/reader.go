@@ -39,10 +39,10 @@ type Reader struct {
 	// Sample estimates how common terms are.
 	Sample Sample
 
-	strain  strain
-	heat    *heat
-	lanes   *laneHints
-	relayed *relayCache
+	strain   strain
+	heat     *heat
+	outlines *outlineCache
+	relayed  *relayCache
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -51,7 +51,7 @@ type Reader struct {
 
 // New returns a reader.
 func New(cfg Config) *Reader {
-	r := &Reader{Config: cfg, heat: newHeat(), lanes: newLaneHints(), relayed: newRelayCache()}
+	r := &Reader{Config: cfg, heat: newHeat(), outlines: newOutlineCache(), relayed: newRelayCache()}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
 }

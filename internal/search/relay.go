@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
 
-	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/text"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -18,47 +19,65 @@ import (
 )
 
 const (
-	// A relay serves its page while it fetches the next, so a reader seldom waits for one.
-	refreshAfter = 900 * time.Millisecond
-	servedFor    = 2500 * time.Millisecond
-	// parentsFor is how long a relay keeps to the relays that it reads from, unless they are slow.
-	parentsFor = 10 * time.Second
-	// forwardingTier is that of a contact which searches as an ordinary reader would.
-	forwardingTier   = maxTier + 1
-	newTopicHeadroom = 0.2
-	maxRelayed       = 32
-	maxRefreshes     = 8
+	// A tree refreshes once a tick, from the roots outwards, so that the ages of its pages do not add up.
+	tick = 1250 * time.Millisecond
+	// earlyBy is how far ahead of its parent's refresh a relay may ask, and still wait for it.
+	earlyBy = 250 * time.Millisecond
+	// A reader is served a page that was fetched within servedFor, and another relay one within passedOnFor.
+	servedFor, passedOnFor = tick + time.Second, tick + earlyBy
+	// idleTicks is how long a page that was in demand is kept fresh without being asked for.
+	idleTicks = 2
+	// pagesKept lets a reader's second page come from the same one as its first.
+	pagesKept = 3
+	// usualDepth is two pages of the usual size.
+	usualDepth = 44
+	maxRelayed = 32
+
+	// A relay is asked as part of a tree, or as a contact that searches for a reader.
+	treeTier, forwardingTier = 1, 2
+
+	// These shares of the upload budget are left unspent by pages for readers, which leave a replica enough
+	// to take writes, by the pages that no other relay could send as well, and by more than the assured reads.
+	readerHeadroom, followerHeadroom, readsHeadroom = 0.3, 0.15, 0.35
+	// Anyone can make a relay search, so its reads of shards are rationed. These are the rates a second for
+	// topics that are in demand, however short the upload and beyond that, and for new topics.
+	assuredReads, spareReads, newReads = 6, 12, 6
 )
 
-var errNotRelayed = errors.New("relays serve only the first page of a term")
+var errNotRelayed = errors.New("relays serve only a term's newest pages")
 
 type relayKey struct {
 	home   shard.Shard
 	filter shard.Filter
-	limit  uint8
-	// A peer may serve in two tiers, and must not wait for itself.
-	tier uint8
+	depth  uint8
+	tier   uint8
 }
 
-// relayCache is the pages that this peer serves as a relay.
+// relayCache is the pages that this peer serves as a relay, and the relays that last served it.
 type relayCache struct {
-	mu         sync.Mutex
-	topics     *simplelru.LRU[relayKey, *relayed]
-	refreshing int
+	assuredReads, spareReads, newReads, newTopics *rate.Limiter
+
+	mu     sync.Mutex
+	topics *simplelru.LRU[relayKey, *relayedTopic]
+	served *simplelru.LRU[relayKey, servedBy]
 }
 
-type relayed struct {
-	page *relayPage
-	// begun is when the last refresh began, and done is open while it lasts.
-	begun time.Time
-	done  chan struct{}
-
-	// Only the refresh uses these.
-	parents      []overlay.Route
-	parentsUntil time.Time
+type relayedTopic struct {
+	// pages are the latest, newest first.
+	pages []*relayPage
+	// credit is the refreshes that the requests so far have earned.
+	credit int
+	// due is when the next refresh begins or began, and done is closed at its end. It is nil if there will be none.
+	due  time.Time
+	done chan struct{}
 }
 
-// relayPage is the outcome of a scan, cut to a limit. It never changes.
+type servedBy struct {
+	relays []recommendation
+	at     time.Time
+}
+
+// relayPage is the outcome of a scan, cut to a depth. It never changes.
 type relayPage struct {
 	coverage
 	matches, shadows []*posting.Record
@@ -66,158 +85,182 @@ type relayPage struct {
 }
 
 func newRelayCache() *relayCache {
-	topics, _ := simplelru.NewLRU[relayKey, *relayed](maxRelayed, nil) // fails only for a size below 1
-	return &relayCache{topics: topics}
+	topics, _ := simplelru.NewLRU[relayKey, *relayedTopic](maxRelayed, nil) // fails only for a size below 1
+	served, _ := simplelru.NewLRU[relayKey, servedBy](maxRelayed, nil)
+	perSecond := func(n int) *rate.Limiter { return rate.NewLimiter(rate.Limit(n), 3*n) }
+	return &relayCache{
+		topics: topics, served: served,
+		assuredReads: perSecond(assuredReads), spareReads: perSecond(spareReads), newReads: perSecond(newReads), newTopics: perSecond(newReads),
+	}
 }
 
-func (p *relayPage) servable() bool {
-	return p != nil && time.Since(p.fetched) < servedFor && time.Since(p.asOf) < maxAge
+// mayRead holds a relay's own reads to its upload budget, which the transport does only for replies.
+func (r *Reader) mayRead(inDemand bool) bool {
+	if !inDemand {
+		return r.Endpoint.Headroom() > followerHeadroom && r.relayed.newReads.Allow()
+	}
+	return r.Endpoint.Headroom() > readsHeadroom && r.relayed.spareReads.Allow() || r.relayed.assuredReads.Allow()
+}
+
+// noteServed remembers who sent a first page.
+func (c *relayCache) noteServed(home shard.Shard, filter shard.Filter, relays []recommendation) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.served.Add(relayKey{home: home, filter: filter}, servedBy{relays, time.Now()})
+}
+
+// lastServed returns the relays that may still have a later page of a search.
+func (c *relayCache) lastServed(home shard.Shard, p *pool) []recommendation {
+	if p.high == shard.Top() || p.low != (posting.ID{}) {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last, ok := c.served.Peek(relayKey{home: home, filter: p.matcher.Filter}); ok && time.Since(last.at) < (pagesKept-1)*tick {
+		return last.relays
+	}
+	return nil
 }
 
 func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.Request[wire.Read]) (reply wire.Reply[wire.Page], err error) {
 	read := &request.Body
-	if !read.Shard.IsHome() || read.Low != (posting.ID{}) || read.High != shard.Top() ||
-		read.Limit == 0 || int(read.Limit)+int(read.Extra) > maxLimit || read.Tier == 0 || read.Tier > forwardingTier || len(read.Filter.Text) > text.MaxQueryBytes {
+	switch {
+	case !read.Shard.IsHome():
+		return reply, errNotRelayed
+	case read.Limit == 0:
+		return r.serveOutline(ctx, read.Shard)
+	case read.Low != posting.ID{} || int(read.Limit)+int(read.Extra) > maxLimit || len(read.Filter.Text) > text.MaxQueryBytes ||
+		read.Tier != treeTier && read.Tier != forwardingTier:
 		return reply, errNotRelayed
 	}
-	topic, page, done := r.relayedPage(relayKey{read.Shard, read.Filter, read.Limit + read.Extra, read.Tier})
-	if !page.servable() && done != nil {
-		select {
-		case <-done:
-		case <-ctx.Done():
-		}
-		r.relayed.mu.Lock()
-		page = topic.page
-		r.relayed.mu.Unlock()
+	key := relayKey{read.Shard, read.Filter, usualDepth, read.Tier}
+	if read.Limit+read.Extra > usualDepth {
+		key.depth = maxLimit
 	}
-	if !page.servable() {
+	if key.tier == forwardingTier && r.isShielded(key) {
+		key.tier = treeTier
+	}
+	freshFor, reserve := servedFor, readerHeadroom
+	if read.Relaying {
+		freshFor = passedOnFor
+	}
+	if read.Relaying || read.High != shard.Top() {
+		reserve = followerHeadroom
+	}
+	if !read.Brief && r.Endpoint.Headroom() < reserve {
+		return reply, transport.ErrBusy
+	}
+
+	page := r.pageFor(key, read)
+	if read.High == shard.Top() {
+		due, done := r.demand(key)
+		if soon := time.Until(due) < earlyBy; soon && (read.Relaying || page == nil || time.Since(page.fetched) > freshFor) {
+			await(ctx, done)
+			page = r.pageFor(key, read)
+		}
+		if page != nil && time.Since(page.fetched) > freshFor {
+			page = nil
+		}
+	}
+	if page == nil {
 		return reply, transport.ErrBusy
 	}
 	return wire.Reply[wire.Page]{Serving: true, Body: page.answer(read)}, nil
 }
 
-// relayedPage returns the page that is held, and the end of its refresh if one is under way.
-func (r *Reader) relayedPage(key relayKey) (*relayed, *relayPage, <-chan struct{}) {
+// isShielded reports whether this peer, as a contact, keeps a query's readers from its replicas.
+func (r *Reader) isShielded(key relayKey) bool {
+	return r.heat.peek(topic{key.home.Home, queryOf(key.home, key.filter)})*contacts(r.Overlay.View())/searchPaths >= shieldedAbove
+}
+
+// pageFor returns the newest page that can answer a read, or nil.
+func (r *Reader) pageFor(key relayKey, read *wire.Read) *relayPage {
+	r.relayed.mu.Lock()
+	defer r.relayed.mu.Unlock()
+	topic, ok := r.relayed.topics.Peek(key)
+	if !ok {
+		return nil
+	}
+	for _, page := range topic.pages {
+		reaches := read.High == shard.Top() || page.floor == posting.ID{} || len(page.upTo(read.High)) >= int(read.Limit)-pageSlack
+		if reaches && time.Since(page.asOf) < maxAge {
+			return page
+		}
+	}
+	return nil
+}
+
+// demand notes a request for a topic, and returns the start and the end of its next refresh. That is never if there is none.
+func (r *Reader) demand(key relayKey) (due time.Time, done <-chan struct{}) {
 	cache := r.relayed
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
 	topic, ok := cache.topics.Get(key)
-	if !ok {
-		topic = &relayed{}
+	if !ok || topic.done == nil {
+		if r.Endpoint.Headroom() < followerHeadroom || !cache.newTopics.Allow() {
+			return time.Now().Add(time.Hour), nil
+		}
+		topic = &relayedTopic{due: time.Now(), done: make(chan struct{})}
 		cache.topics.Add(key, topic)
+		r.workers.Go(func() { r.keepFresh(key, topic) })
+	} else if key.tier == treeTier {
+		topic.credit = min(topic.credit+2, idleTicks)
 	}
-	// A page that is being served is kept fresh, but a new one must wait for upload to spare.
-	affordable := topic.page.servable() || r.Endpoint.Headroom() > newTopicHeadroom
-	if old := topic.page; affordable && topic.done == nil && time.Since(topic.begun) >= refreshAfter && cache.refreshing < maxRefreshes {
-		topic.begun, topic.done = time.Now(), make(chan struct{})
-		cache.refreshing++
-		r.workers.Go(func() {
-			page := r.refresh(key, topic, old)
-			cache.mu.Lock()
-			defer cache.mu.Unlock()
-			if page != nil {
-				topic.page = page
-			}
+	return topic.due, topic.done
+}
+
+// keepFresh refreshes a topic now, and then at each tick for as long as it is in demand.
+func (r *Reader) keepFresh(key relayKey, topic *relayedTopic) {
+	cache, feed := r.relayed, &feed{Reader: r, relayKey: key}
+	for wanted := true; wanted; {
+		page := feed.refresh()
+		pause := feed.untilNext()
+		cache.mu.Lock()
+		if page != nil {
+			topic.pages = append([]*relayPage{page}, topic.pages[:min(len(topic.pages), pagesKept-1)]...)
+		}
+		close(topic.done)
+		topic.due, topic.done = time.Now().Add(pause), make(chan struct{})
+		cache.mu.Unlock()
+
+		wanted = quorum.Sleep(r.ctx, pause)
+		cache.mu.Lock()
+		held, _ := cache.topics.Peek(key)
+		if topic.credit--; !wanted || topic.credit < 0 || held != topic {
 			close(topic.done)
-			topic.done = nil
-			cache.refreshing--
-		})
+			topic.done, wanted = nil, false
+		}
+		cache.mu.Unlock()
 	}
-	return topic, topic.page, topic.done
 }
 
-// refresh runs the reader's own search, on the tier before this one or on the replicas.
-func (r *Reader) refresh(key relayKey, topic *relayed, old *relayPage) *relayPage {
-	matcher, err := key.filter.Compile()
-	if err != nil {
-		return nil
-	}
-	var work sync.WaitGroup
-	defer work.Wait()
-	ctx, cancel := context.WithTimeout(r.ctx, deadline)
-	defer cancel()
-	start := time.Now()
-	s := &scan{Reader: r, home: key.home, pool: r.newPool(matcher, posting.ID{}, shard.Top()), relaying: true}
-	// It asks for the whole depth, and makes do with what a reader needs.
-	s.slack = min(extraRefs, int(key.limit)-1)
-	s.want = int(key.limit) - s.slack
-	if old != nil {
-		s.lone = len(old.matches) >= s.want && old.fetched.Sub(old.matches[s.want-1].ID.Time()) < notYetDue-time.Second && old.servable()
-		for _, record := range old.matches {
-			s.pool.known[refOf(record)], s.have = record, append(s.have, refOf(record))
-		}
-	}
-	if key.tier == forwardingTier {
-		s.relays, s.lone, s.routes = true, false, r.routeFor(ctx, key.home, key.filter)
-	} else if key.tier > 1 {
-		s.relays, s.routes = true, r.parentsOf(ctx, &work, key, topic)
-	}
-	c := s.run(ctx)
-	if time.Since(start) > 4*r.Endpoint.TypicalRTT() {
-		topic.parentsUntil = time.Time{}
-	}
-	if !c.progressed {
-		return nil
-	}
-
-	page := &relayPage{coverage: c, matches: c.undisputed(s.pool, c.floor), fetched: time.Now()}
-	if depth := int(key.limit); len(page.matches) > depth {
-		page.matches = page.matches[:depth]
-		page.floor = page.matches[depth-1].ID
-	}
-	page.shadows = s.pool.versions(page.floor, func(v version) bool { return !v.result })
-	for _, record := range slices.Concat(page.matches, page.shadows) {
-		delete(page.marks, wire.MarkOf(record.ID))
-	}
-	return page
-}
-
-// parentsOf returns routes that recommend relays of the tier before this one.
-func (r *Reader) parentsOf(ctx context.Context, work *sync.WaitGroup, key relayKey, topic *relayed) <-chan overlay.Route {
-	const wanted = 3
-	routes := make(chan overlay.Route, wanted+1)
-	if time.Now().Before(topic.parentsUntil) && len(topic.parents) > 1 {
-		for _, route := range topic.parents {
-			routes <- route
-		}
-		return routes
-	}
-	topic.parents, topic.parentsUntil = nil, time.Now().Add(parentsFor)
-	errand := wire.Errand{Query: queryOf(key.home, key.filter), Tier: key.tier - 1}
-	found := r.Overlay.Route(ctx, key.home.Home, overlay.RouteOptions{
-		Class: transport.Search, Note: wire.EncodeNote(errand), NoteBytes: adviceBytes, Paths: wanted,
-	})
-	work.Go(func() {
-		for route := range found {
-			if len(topic.parents) < cap(routes) {
-				topic.parents = append(topic.parents, route)
-				routes <- route
-			}
-		}
-	})
-	return routes
+// upTo returns the matches with an ID of at most high.
+func (p *relayPage) upTo(high posting.ID) []*posting.Record {
+	return p.matches[quorum.Count(p.matches, func(r *posting.Record) bool { return r.ID.Compare(high) > 0 }):]
 }
 
 func (p *relayPage) answer(read *wire.Read) wire.Page {
 	page := wire.Page{
 		Floor: p.floor, AgeMS: uint32(time.Since(p.asOf).Milliseconds()), Partial: p.doubtful, Responders: p.responders,
 	}
-	size := 0
-	for i, record := range p.matches {
+	size, matches := 0, p.upTo(read.High)
+	for i, record := range matches {
 		if ref := refOf(record); read.Brief || i >= int(read.Limit) || slices.Contains(read.Have, ref) {
 			page.Refs = append(page.Refs, ref)
-			continue
+		} else {
+			page.Records, size = append(page.Records, record.Raw), size+len(record.Raw)
 		}
-		page.Records = append(page.Records, record.Raw)
-		if size += len(record.Raw); size > wire.MaxPageBytes {
+		if i+1 < len(matches) && (size > wire.MaxPageBytes || i+1 == int(read.Limit)+int(read.Extra)) {
 			page.Floor = record.ID
 			break
 		}
 	}
 	for _, record := range p.shadows {
-		if read.Brief || len(p.shadows) > wire.FewShadows {
+		switch {
+		case record.ID.Compare(page.Floor) < 0 || record.ID.Compare(read.High) > 0:
+		case read.Brief || len(p.shadows) > wire.FewShadows:
 			page.Marks = append(page.Marks, wire.MarkOf(record.ID))
-		} else {
+		default:
 			page.Records = append(page.Records, record.Raw)
 		}
 	}

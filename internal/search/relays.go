@@ -8,6 +8,7 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -17,99 +18,154 @@ const relaysAsked, maxRelaysAsked = 2 * ring.Quorum, 9
 
 // relayPlan is the state of a gather's use of relays.
 type relayPlan struct {
-	// spare are the relays that were recommended and not yet asked.
-	spare []recommendation
-	// asked counts those that were, and forwarded the contacts that were asked as relays.
-	asked, forwarded int
+	// spare are the relays that were recommended and not yet asked, and tried those that were.
+	spare, tried []recommendation
+	// forwarded counts the contacts that were asked to search for us.
+	forwarded int
 	// live says that a page is expected to prove itself, so that no quorum is asked for yet.
 	live bool
 	// replaced counts the refusals that have been made up for.
 	replaced int32
 	hedgeAt  time.Time
-	// coldRoutes counts the routes that recommended none.
-	coldRoutes int
-	// tier is the highest that two routes have recommended, and topTier the highest that any has.
-	tier, topTier uint8
+	// coldRoutes counts the routes that recommended none, and shields those that left the replicas out.
+	coldRoutes, shields int
+	// drawn is set once relays have been drawn from our own tables.
+	drawn bool
+	// flare is set once a contact has said that the query has only just become hot.
+	flare bool
 }
 
 type recommendation struct {
 	relay   transport.Peer
 	sponsor transport.ID
-	tier    uint8
+}
+
+func recommended(sponsor transport.ID, relays []transport.Peer) (all []recommendation) {
+	for _, relay := range relays {
+		all = append(all, recommendation{relay, sponsor})
+	}
+	return all
 }
 
 // divert asks the relays that a route recommends instead of its replicas.
 func (g *gather) divert(route overlay.Route) bool {
-	advice := wire.DecodeNote[wire.Advice](route.Note)
-	if len(advice.Relays) == 0 || advice.Tier == 0 || advice.Tier > maxTier {
-		g.coldRoutes++
-		return g.live || g.asked > ring.Quorum
+	if len(g.given) > 0 {
+		g.askGiven()
+		return true
 	}
-	g.tier, g.topTier = max(g.tier, min(g.topTier, advice.Tier)), max(g.topTier, advice.Tier)
-	g.recommend(route.From.ID, advice.Relays, advice.Tier)
+	advice := wire.DecodeNote[wire.Advice](route.Note)
+	if g.flare = g.flare || advice.Flare; g.flare && !advice.Flare && len(g.tried) > 0 && !route.Local {
+		// The tree is still cold, so the contacts make up the quorum, even one that has yet to see the crowd.
+		if g.round.AskRelay(route.From, g.Endpoint.ID(), g.asker(wire.RelayMethod, forwardingTier, func(quorum.Target) bool { return false })) {
+			g.forwarded++
+		}
+	}
+	if !relayed(advice) {
+		if g.coldRoutes++; g.coldRoutes == 2 && len(g.tried) > 0 && g.shields < 2 {
+			g.round.Undivert() // the first contact was wrong, or lied
+			return true
+		}
+		return len(g.tried) > 0
+	}
+	if len(route.Peers) == 0 {
+		g.shields++
+	}
+	self, atReplicas := g.Endpoint.ID(), g.round.Asked() > len(g.tried)+g.forwarded
+	if atReplicas && g.shields == 0 {
+		g.spare = append(g.spare, recommended(route.From.ID, advice.Relays[:min(len(advice.Relays), relaysAdvised)])...)
+		return false
+	}
+	first, full := len(g.tried) == 0, 0
+	if first {
+		full = fullPages
+	}
+	if advice.Flare && g.ask(recommendation{route.From, self}, first) {
+		full = max(full-1, 0)
+	}
+	quota := ring.Quorum
 	switch {
-	case g.round.Asked() > g.asked+g.forwarded:
-		// An earlier route has sent us to the replicas.
-	case g.asked == 0 && g.lone:
-		g.live = true
-		g.askRelays(1, 1)
-	case g.asked == 0 && advice.Live:
-		g.live = true
+	case len(advice.Relays) > 0:
+		g.spare = append(recommended(route.From.ID, advice.Relays[:min(len(advice.Relays), relaysAdvised)]), g.spare...)
+	case g.drawn:
+		return true
+	default:
+		reach := min(float64(advice.Reach)/(1<<16), maxReach)
+		g.spare = append(recommended(self, g.Overlay.Among(readersArc(g.home.Home, reach), maxRelaysAsked)), g.spare...)
+		if g.spare, g.drawn = append(g.spare, recommendation{route.From, self}), true; !advice.Flare {
+			quota = ring.Replicas
+		}
+	}
+	if g.live = g.live || first && advice.Live; !g.live {
+		g.askRelays(min(quota, relaysAsked-len(g.tried)), full)
+	} else if first {
 		g.askRelays(fullPages, fullPages)
-	case !g.live && g.relaying:
-		// Nobody waits for a relay's refresh, so it asks for no more than a quorum needs.
-		g.askRelays(min(2, 4-g.asked), 1-min(g.asked, 1))
-	case !g.live:
-		g.askRelays(min(ring.Quorum, relaysAsked-g.asked), 1)
 	}
 	return true
 }
 
-func (g *gather) recommend(sponsor transport.ID, relays []transport.Peer, tier uint8) {
-	for _, relay := range relays[:min(len(relays), relaysAdvised)] {
-		g.spare = append(g.spare, recommendation{relay, sponsor, tier})
+// askGiven asks a relay's parents, or the relays that sent a reader its first page.
+func (g *gather) askGiven() {
+	g.spare, g.live = g.given, g.lone
+	switch {
+	case !g.relaying:
+		g.askRelays(relaysAsked, fullPages)
+	case g.lone:
+		g.askRelays(1, 1)
+	default:
+		g.askRelays(ring.Quorum+1, 1)
 	}
 }
 
-// askRelays asks up to n more relays, the latest recommended first, and some of those for records.
+// askRelays asks up to n more relays, and some of those for records.
 func (g *gather) askRelays(n, full int) {
-	for before := g.asked; g.asked < min(before+n, maxRelaysAsked) && len(g.spare) > 0; g.spare = g.spare[:len(g.spare)-1] {
-		next, records := g.spare[len(g.spare)-1], g.asked < before+full
-		if g.round.AskRelay(next.relay, next.sponsor, g.asker(wire.RelayMethod, next.tier, func(quorum.Target) bool { return records })) {
-			g.asked++
-			g.hedgeAt = time.Now().Add(g.Endpoint.TypicalRTT() * 3 / 2)
-			g.round.WakeAt(g.hedgeAt)
-		}
+	for before := len(g.tried); len(g.tried) < min(before+n, maxRelaysAsked) && len(g.spare) > 0; g.spare = g.spare[1:] {
+		g.ask(g.spare[0], len(g.tried) < before+full)
 	}
+}
+
+func (g *gather) ask(next recommendation, records bool) bool {
+	if !g.round.AskRelay(next.relay, next.sponsor, g.asker(wire.RelayMethod, treeTier, func(quorum.Target) bool { return records })) {
+		return false
+	}
+	patience := g.Endpoint.TypicalRTT() * 3 / 2
+	if g.relaying {
+		patience += earlyBy // a parent may be waiting for its own
+	}
+	g.tried, g.hedgeAt = append(g.tried, next), time.Now().Add(patience)
+	g.round.WakeAt(g.hedgeAt)
+	return true
 }
 
 // hedgeRelays asks more relays if those asked have not made a quorum and are slow, busy or
 // unconvincing. The replicas are the last resort, since sparing them is what relays are for.
 func (g *gather) hedgeRelays() {
-	refusals, before := g.refusals.Load(), g.asked
+	refusals, before, overdue := g.refusals.Load(), len(g.tried), !time.Now().Before(g.hedgeAt)
 	switch {
 	case !g.first || !g.relays:
 		return
-	case g.asked == 0 && refusals >= fullPages && len(g.spare) == 0 && g.replaced == 0:
-		// Those who route by their own table may get no advice, and hear of the heat from the replicas.
-		g.recommend(g.Endpoint.ID(), g.relaysFor(g.read.Shard.Home, queryOf(g.read.Shard, g.read.Filter), 1, 0), 1)
-		g.replaced = refusals
-		g.askRelays(ring.Quorum, 1)
-		return
-	case g.asked == 0:
+	case before == 0:
+		if refusals >= fullPages && g.replaced == 0 && g.read.High == shard.Top() {
+			// The replicas have more readers than our contacts knew.
+			g.spare = append(g.spare, recommended(g.Endpoint.ID(), g.relaysFor(g.home.Home, 0, relaysAdvised))...)
+			g.replaced = refusals
+			g.askRelays(relaysAdvised, 1)
+		}
 		return
 	case g.live && g.pagesHeard() > 0:
 		g.live = false
-		g.askRelays(relaysAsked, 0)
+		g.askRelays(relaysAsked-fullPages, 0)
 	case refusals > g.replaced:
-		g.replaced++
+		g.askRelays(int(refusals-g.replaced), int(refusals-g.replaced))
+		g.replaced = refusals
+	case overdue && g.relaying:
 		g.askRelays(1, 1)
-	case !time.Now().Before(g.hedgeAt):
+	case overdue:
 		g.askRelays(2, 1)
-	default:
-		return
 	}
-	if g.tier < shieldedTier && (g.asked == before && !time.Now().Before(g.hedgeAt) || g.coldRoutes > 1 && !g.live) {
+	switch exhausted := len(g.tried) == before && (overdue || !g.round.Waiting()); {
+	case exhausted && len(g.given) > 0 && !g.round.Waiting():
+		g.abandon()
+	case exhausted && len(g.given) == 0 && g.shields < 2:
 		g.round.Undivert()
 	}
 }
@@ -118,10 +174,21 @@ func (g *gather) pagesHeard() int {
 	return quorum.Count(g.round.Heard(), func(a quorum.Answer[wire.Page]) bool { return a.Relay })
 }
 
+// answered returns the relays that were asked, those that have answered first, and how many have.
+func (g *gather) answered() (relays []recommendation, n int) {
+	heard := g.round.Heard()
+	has := func(r recommendation) bool {
+		return slices.ContainsFunc(heard, func(a quorum.Answer[wire.Page]) bool { return a.Relay && a.From == r.relay.ID })
+	}
+	relays = slices.Clone(g.tried)
+	slices.SortStableFunc(relays, func(a, b recommendation) int { return prefer(has(a), has(b)) })
+	return relays, quorum.Count(relays, has)
+}
+
 // beyondDoubt accepts a relay's page that is filled by posts too new for anything among them to be
 // due. It proves itself, so the hottest searches wait for the fastest relay and not for a quorum.
 func (g *gather) beyondDoubt() gathered {
-	if g.asked+g.forwarded == 0 {
+	if len(g.tried)+g.forwarded == 0 {
 		return gathered{}
 	}
 	heard := g.round.Heard()
@@ -131,6 +198,10 @@ func (g *gather) beyondDoubt() gathered {
 		return gathered{}
 	}
 	floor := newest[min(len(newest), g.want+g.slack)-1].ID
-	age := g.Verifier.Now().Sub(floor.Time()) + posting.ClockSlack + time.Second
-	return gathered{ok: true, floor: floor, responders: respondersOf(heard[i : i+1]), asOf: time.Now().Add(-age)}
+	return gathered{ok: true, floor: floor, responders: respondersOf(heard[i : i+1]), asOf: g.beforeAnyFrom(floor)}
+}
+
+// beforeAnyFrom returns a time at which no post with an ID of at least floor can have been saved.
+func (r *Reader) beforeAnyFrom(floor posting.ID) time.Time {
+	return time.Now().Add(floor.Time().Sub(r.Verifier.Now()) - posting.ClockSlack - time.Second)
 }

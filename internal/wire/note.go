@@ -1,6 +1,55 @@
 package wire
 
-import "github.com/fxamacker/cbor/v2"
+import (
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// Errand tells a contact what a lookup is for.
+type Errand struct {
+	_ struct{} `cbor:",toarray"`
+	// Query is a hash of a first page's request, which relays could serve; else 0.
+	Query uint32
+	// Terms are those whose frequencies the reader wants, as the high bits of their homes.
+	Terms []uint32
+	// Write is set when the lookup is for a new post.
+	Write bool
+}
+
+// Advice is what a contact adds to a route. None of it is trusted on one contact's word.
+type Advice struct {
+	_ struct{} `cbor:",toarray"`
+	// Counts say how many of the contact's sample of posts hold each of the errand's terms.
+	Counts []uint16
+	// Relays serve the query while it is hot. When there are so many that every reader knows some,
+	// Reach is given instead: how far before the home they lie, in 65,536ths of the ring.
+	Relays []transport.Peer
+	Reach  uint16
+	// Flare says that the query has only just become hot, so that the contact relays it too.
+	Flare bool
+	// Live says that posts come so fast that any one relay's page will probably prove itself.
+	Live bool
+	// Crowded says that the term's shard has more readers than it should, whatever they ask, and Crowd how many a second.
+	Crowded bool
+	Crowd   uint16
+	// Lanes are the hand-overs that take a hot term's new posts.
+	Lanes []shard.Handover
+	// Outline lets a reader do without a home that has too many.
+	Outline *Outline
+	// Hold asks a writer to look again in a moment, because posts come faster than the term can yet take.
+	Hold bool
+}
+
+// Outline says where a term's records lie, by order, without holding any.
+type Outline struct {
+	_ struct{} `cbor:",toarray"`
+	// The term has nothing below Since. From Vacant up, it has nothing outside the lanes that come with the outline.
+	Since, Vacant uint64
+	// AgeMS is how long ago that was last known to be so.
+	AgeMS uint32
+}
 
 // Note is what rides on a lookup, which the overlay carries as bytes.
 type Note interface{ Errand | Advice }

@@ -23,7 +23,7 @@ type Read struct {
 	Shard     shard.Shard
 	Filter    shard.Filter
 	Low, High posting.ID
-	// Limit 0 asks only for the hand-overs and the number of records.
+	// Limit 0 asks only for the hand-overs, the number of records, and where they lie.
 	Limit uint8
 	// Extra asks for references to this many more, so that a page which is a few posts ahead of the
 	// others still reaches as far down as they do.
@@ -35,7 +35,7 @@ type Read struct {
 	Proofs bool
 	// Relaying says that the page is for a relay, which serves many readers with it.
 	Relaying bool
-	// Tier is the tier in which a relay is asked to serve.
+	// Tier says whether a relay is asked as one of a hot query's tree, or to search for the reader.
 	Tier uint8
 }
 
@@ -57,6 +57,8 @@ type Page struct {
 	Partial bool
 	// Responders are the replicas that a relay's page came from.
 	Responders []transport.ID
+	// Since and Vacant are those of the shard's Outline, in the answer to a Limit of 0.
+	Since, Vacant uint64
 }
 
 // Ref names one version of a record: its order, then half of its sum.
@@ -77,32 +79,3 @@ type Mark uint32
 
 // MarkOf returns the mark for an ID.
 func MarkOf(id posting.ID) Mark { return Mark(binary.BigEndian.Uint32(id[len(id)-4:])) }
-
-// Errand tells a contact what a lookup is for.
-type Errand struct {
-	_ struct{} `cbor:",toarray"`
-	// Query is a hash of a first page's request, which relays could serve; else 0.
-	Query uint32
-	// Tier, if not 0, asks for relays of that tier however hot the query seems. Relays find their parents so.
-	Tier uint8
-	// Terms are those whose frequencies the reader wants, as the high bits of their homes.
-	Terms []uint32
-	// Write is set when the lookup is for a new post.
-	Write bool
-}
-
-// Advice is what a contact adds to a route. None of it is trusted.
-type Advice struct {
-	_ struct{} `cbor:",toarray"`
-	// Counts say how many of the contact's sample of posts hold each of the errand's terms.
-	Counts []uint16
-	// Relays, of the given tier, serve the query while it is hot.
-	Relays []transport.Peer
-	Tier   uint8
-	// Crowded says that the term's shard has more readers than it should, whatever they ask.
-	Crowded bool
-	// Live says that posts come so fast that any one relay's page will probably prove itself.
-	Live bool
-	// Lanes are the hand-overs that take a hot term's new posts.
-	Lanes []shard.Handover
-}

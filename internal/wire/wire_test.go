@@ -139,8 +139,8 @@ func exchanges() []exchange {
 }
 
 var (
-	errand = wire.Errand{Query: 19, Tier: 2, Terms: []uint32{23}, Write: true}
-	advice = wire.Advice{Counts: []uint16{29}, Relays: []transport.Peer{peerOf(1)}, Tier: 2, Lanes: []shard.Handover{{Range: shard.RangeAt(1<<50, shard.LaneDepth), LaneBits: 2}}}
+	errand = wire.Errand{Query: 19, Terms: []uint32{23}, Write: true}
+	advice = wire.Advice{Counts: []uint16{29}, Relays: []transport.Peer{peerOf(1)}, Reach: 2, Outline: &wire.Outline{Since: 3, Vacant: 5, AgeMS: 7}, Lanes: []shard.Handover{{Range: shard.RangeAt(1<<50, shard.LaneDepth), LaneBits: 2}}}
 )
 
 // Fields and verdicts go by position, so a change here needs a new transport version.

@@ -84,11 +84,11 @@ func routeLies() []routeLie {
 		}},
 		{"accomplices as relays", func(c lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
 			reply.Covers, reply.Peers = true, nil
-			advice.Relays, advice.Tier = c.accomplices(c.request.Pos, 1), 1
+			advice.Relays = c.accomplices(c.request.Pos, 1)
 		}},
 		{"a network of one", func(c lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
 			reply.Covers, reply.Peers = true, []transport.Peer{c.self}
-			advice.Relays, advice.Tier = c.accomplices(c.request.Pos, 1), 1
+			advice.Relays = c.accomplices(c.request.Pos, 1)
 		}},
 		{"false lanes and counts", func(_ lookupCall, _ *overlay.LookupReply, advice *wire.Advice) {
 			advice.Lanes = []shard.Handover{lanesNow()}

@@ -1,0 +1,114 @@
+package hostile
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	// relayNetwork is large enough to have relays, and crowdSize clients are enough to be a crowd.
+	relayNetwork, crowdSize = 40, 12
+	crowdPause              = 12 * time.Millisecond
+)
+
+func (w *world) addCrowd() (crowd []*device) {
+	for range crowdSize {
+		crowd = append(crowd, w.add(false))
+	}
+	return crowd
+}
+
+// throng has the crowd take turns at something, about 80 times a second.
+func throng(crowd []*device, lasts time.Duration, do func(*device)) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	for i := range int(lasts / crowdPause) {
+		all.Go(func() { do(crowd[i%len(crowd)]) })
+		time.Sleep(crowdPause)
+	}
+}
+
+// countReads counts the pages of a shard that readers ask a peer for.
+func countReads(s shard.Shard, reads *atomic.Int64) []trick {
+	return []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+		if read := c.request.Body; read.Shard == s && read.Limit > 0 && !read.Relaying {
+			reads.Add(1)
+		}
+		return c.honest()
+	})}
+}
+
+// pages returns the ids on a query's first pages, and whether any was flagged.
+func (w *world) pages(by *device, query string, n int) (ids []string, partial bool) {
+	request := api.Request{Query: query}
+	for range n {
+		answer, err := by.Search(w.ctx, request)
+		for _, post := range answer.Results {
+			ids = append(ids, post.ID)
+		}
+		if partial = partial || answer.Partial || err != nil; answer.Next == nil {
+			break
+		}
+		request.Cursor = *answer.Next
+	}
+	return ids, partial
+}
+
+func TestACrowdReadsTwoPagesWithoutTheReplicas(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		var reads atomic.Int64
+		crowd := w.addCrowd()
+		w.corrupt(w.replicas(wordShard())[:1], countReads(wordShard(), &reads))
+		w.start()
+		saved := w.publish(2*api.DefaultLimit + 10)
+		time.Sleep(due)
+		search := func(by *device) {
+			if found, partial := w.pages(by, word, 2); partial || !slices.Equal(found, saved[:2*api.DefaultLimit]) {
+				w.Errorf("found %d posts, partial %v", len(found), partial)
+			}
+		}
+		throng(crowd, 2*time.Second, func(by *device) { w.pages(by, word, 1) })
+		reads.Store(0)
+		throng(crowd[:8], time.Second/4, search)
+		if n := reads.Load(); n > 4 {
+			w.Errorf("a replica was asked for %d of 40 pages", n)
+		}
+	})
+}
+
+func TestTwoRelaysCannotWithhold(t *testing.T) {
+	for _, kind := range concealments() {
+		t.Run(kind.name, func(t *testing.T) {
+			simulate(t, relayNetwork, func(w *world) {
+				// One feeds other relays, and one serves readers.
+				members, crowd := w.from(wordShard().Position()), w.addCrowd()
+				var relayed atomic.Int64
+				w.corrupt([]*device{members[relayNetwork-3], members[relayNetwork-14]}, onPages(func(_ *agent, read *wire.Read, page *wire.Page) {
+					relayed.Add(1)
+					kind.apply(read, page)
+				}))
+				w.start()
+				saved := w.publish(api.DefaultLimit + 5)
+				time.Sleep(due)
+				var flagged atomic.Int64
+				throng(crowd, 3*time.Second, func(by *device) {
+					if found, partial := w.pages(by, word, 1); partial {
+						flagged.Add(1)
+					} else if !slices.Equal(found, saved[:api.DefaultLimit]) {
+						w.Errorf("found %d posts, and did not say that any is lacking", len(found))
+					}
+				})
+				if relayed.Load() < 20 || flagged.Load() > 2 {
+					w.Errorf("the hostile relays sent %d pages, and %d of 250 answers were flagged", relayed.Load(), flagged.Load())
+				}
+			})
+		})
+	}
+}

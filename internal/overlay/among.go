@@ -1,0 +1,44 @@
+package overlay
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// Among draws up to n other members on an arc from those that this peer knows to be well. A contact
+// stands for the members around it, so that many peers' draws fall evenly on the arc.
+func (o *Overlay) Among(arc ring.Arc, n int) []transport.Peer {
+	type ticket struct {
+		peer transport.Peer
+		draw float64
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	var tickets []ticket
+	enter := func(m Member, weight float64) {
+		if arc.Contains(m.Pos) && m.ID != o.id && !o.suspected(m.ID) && !o.distrusted(m.ID) {
+			tickets = append(tickets, ticket{m.Peer, o.rng.ExpFloat64() / weight})
+		}
+	}
+	view, size := o.currentView(), o.size()
+	for _, m := range view.Members {
+		enter(m, 1)
+	}
+	for _, c := range o.contacts.list {
+		if c.state == healthy && (len(view.Members) == 0 || !view.Arc.Contains(c.Pos)) {
+			enter(c.Member, ContactSpacing(1/size)*size)
+		}
+	}
+	slices.SortFunc(tickets, func(a, b ticket) int { return cmp.Compare(a.draw, b.draw) })
+	peers := make([]transport.Peer, min(n, len(tickets)))
+	for i := range peers {
+		peers[i] = tickets[i].peer
+	}
+	return peers
+}
+
+// ContactSpacing is the mean share of the ring between a peer's contacts, given that between members.
+func ContactSpacing(gap float64) float64 { return float64(spacing(1/gap)) / ringSize }

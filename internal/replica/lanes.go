@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// Rates are new posts a second.
+const (
+	// Below coolRate a term goes home again.
+	coolRate = 30
+	// surge is how many posts a home takes beyond its rate before it spreads the term. Chance
+	// alone does not get a slightly cooler term there.
+	surge = 32
+	// overrun is how far lanes may exceed their rate in one short look before more are added.
+	overrun = 1.5
+
+	// New lanes are watched more often, since the first estimate of a flare is too low.
+	watchEvery, watchNewEvery, newFor = 4 * time.Second, time.Second, 8 * time.Second
+	// renewBefore is how long before its lanes end a term that is still hot gets the next ones.
+	renewBefore = 24 * time.Second
+	// shortLook and longLook are spans of orders: one turn of 64 lanes, and of the most there can be.
+	shortLook, longLook = 1 << 21, 1 << 23
+	// writeLag is how long it takes most posts to arrive.
+	writeLag = 700 * time.Millisecond
+
+	maxWarmHomes = 256
+	// controlClass is that of the few small requests on which a hot term's writes depend. As writes,
+	// they would be turned away just when they are needed.
+	controlClass = transport.Search
+)
+
+// writeHeat follows the rate of new posts of the homes that were last written to.
+type writeHeat struct {
+	mu    sync.Mutex
+	homes *simplelru.LRU[ring.Position, *warmth]
+}
+
+type warmth struct {
+	// excess is a bucket of posts that leaks at the home's rate. count have come since it was last empty, at emptyAt.
+	excess      float64
+	count       int
+	emptyAt, at time.Time
+	// rate is the last estimate, made at measured. spreadAt is when the term last got more lanes.
+	rate               float64
+	measured, spreadAt time.Time
+}
+
+// update calls f on a home's state, and returns the result.
+func (h *writeHeat) update(home ring.Position, f func(*warmth)) warmth {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.homes == nil {
+		h.homes, _ = simplelru.NewLRU[ring.Position, *warmth](maxWarmHomes, nil) // fails only for a size below 1
+	}
+	w, ok := h.homes.Get(home)
+	if !ok {
+		w = &warmth{}
+		h.homes.Add(home, w)
+	}
+	f(w)
+	return *w
+}
+
+// note counts a post, and reports whether the home has had too many.
+func (w *warmth) note(now time.Time) (hot bool) {
+	if w.excess -= now.Sub(w.at).Seconds() * shard.HomeRate; w.excess <= 0 {
+		w.excess, w.count, w.emptyAt = 0, 0, now
+	}
+	w.excess, w.count, w.at = w.excess+1, w.count+1, now
+	if w.count >= surge/2 {
+		// A burst from one writer's queue says little about the rate; the watch corrects an underestimate.
+		w.rate, w.measured = float64(w.count)/max(now.Sub(w.emptyAt).Seconds(), 0.1), now
+	}
+	if w.excess < surge {
+		return false
+	}
+	w.excess, w.spreadAt = 0, now
+	return true
+}
+
+// laneBitsFor goes in steps of four lanes, so that replicas with close estimates decide alike.
+func laneBitsFor(rate float64) uint8 {
+	bits := uint8(2)
+	for bits < shard.MaxLaneBits && rate > float64(int(shard.LaneRate)<<bits) {
+		bits += 2
+	}
+	return bits
+}
+
+// plausible reports whether our own sight of a term bears out another replica's lanes. Replicas
+// that estimate its rate differently then all end up with each other's.
+func (r *Replica) plausible(s shard.Shard, h shard.Handover) bool {
+	now := r.Clock.Now()
+	if h.LaneBits == 0 || !h.Range.Overlaps(posting.OrderAt(now), posting.OrderAt(now.Add(2*renewBefore))) {
+		return false
+	}
+	w := r.heat.update(s.Home, func(*warmth) {})
+	return time.Since(w.measured) < 3*watchEvery && w.rate >= coolRate/2 && h.LaneBits <= laneBitsFor(3*w.rate)
+}
+
+func (r *Replica) noteWrite(e *shard.Entry) {
+	if e.Record.Kind != posting.Post || !e.Shard.IsHome() || !r.recent(e.Record.ID) {
+		return
+	}
+	var hot bool
+	if w := r.heat.update(e.Shard.Home, func(w *warmth) { hot = w.note(time.Now()) }); hot {
+		r.spread(e.Shard, posting.OrderAt(r.Clock.Now()), laneBitsFor(w.rate))
+	}
+}
+
+func (r *Replica) spread(home shard.Shard, order uint64, bits uint8) {
+	r.handOver(home, shard.Handover{Range: shard.RangeAt(order, shard.LaneDepth), LaneBits: bits})
+}
+
+// watchLanes measures a hot term by one of its lanes, since writers skip the home. It adds lanes
+// if the term has grown hotter, and the next range's unless it is known to have cooled.
+func (r *Replica) watchLanes(home shard.Shard, all []shard.Handover) (again time.Duration) {
+	lanesAt := func(order uint64) shard.Handover {
+		if covering := shard.Covering(all, order); len(covering) > 0 {
+			return covering[0]
+		}
+		return shard.Handover{}
+	}
+	now := r.Clock.Now()
+	lanes := lanesAt(posting.OrderAt(now))
+	if lanes.LaneBits == 0 {
+		return 0
+	}
+	next := lanes.Range.Last() + 1
+	ending := next <= posting.OrderAt(now.Add(renewBefore))
+	w := r.heat.update(home.Home, func(*warmth) {})
+	young := time.Since(w.spreadAt) < newFor
+	again, look := watchEvery, uint64(shortLook)
+	if young {
+		again = watchNewEvery
+	} else if ending || lanes.LaneBits == shard.MaxLaneBits {
+		look = longLook
+	}
+
+	bits, hot := lanes.LaneBits, true
+	if rate, ok := r.measure(home, lanes, look); ok {
+		if rate > overrun*float64(int(shard.LaneRate)<<bits) || !young && look == longLook {
+			bits = laneBitsFor(rate)
+		}
+		hot = young || rate >= coolRate
+		r.heat.update(home.Home, func(w *warmth) {
+			if young {
+				rate = max(rate, w.rate) // the look reaches back before the flare
+			}
+			if w.rate, w.measured = rate, time.Now(); bits > lanes.LaneBits {
+				w.spreadAt = w.measured
+			}
+		})
+	}
+	if bits > lanes.LaneBits {
+		r.spread(home, lanes.Range.Start, bits)
+	}
+	if ending && hot && bits > lanesAt(next).LaneBits {
+		r.spread(home, next, bits)
+	}
+	return again
+}
+
+// measure returns a term's rate over the latest span of orders, as one of its lanes has seen it.
+func (r *Replica) measure(home shard.Shard, lanes shard.Handover, span uint64) (rate float64, ok bool) {
+	last := posting.OrderAt(r.Clock.Now().Add(-writeLag))
+	if last < lanes.Range.Start+span {
+		return 0, false
+	}
+	children := home.Children(lanes)
+	pages := r.Survey(r.ctx, children[r.Rand.IntN(len(children))], last-span+1, last, controlClass, nil)
+	if pages == nil {
+		return 0, false
+	}
+	slices.SortFunc(pages, func(a, b wire.Page) int { return int(a.Scanned) - int(b.Scanned) })
+	return float64(pages[len(pages)/2].Scanned) * float64(len(children)) / (float64(span) / 1e6), true
+}

@@ -1,0 +1,122 @@
+package search
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// parentsFor is how long a relay keeps to the relays that it reads from, unless they are slow.
+const parentsFor = 20 * time.Second
+
+// feed fetches one topic's pages for a relay, by the reader's own search.
+type feed struct {
+	*Reader
+	relayKey
+	place
+	// last is the last page, and refreshed says that one has been tried for.
+	last      *relayPage
+	refreshed bool
+
+	parents      []recommendation
+	parentsUntil time.Time
+}
+
+// untilNext returns the pause until this relay's turn in the next tick. Queries have different ticks, to even out the load.
+func (f *feed) untilNext() time.Duration {
+	if f.tier == forwardingTier {
+		return tick
+	}
+	phase := time.Duration(queryOf(f.home, f.filter)) + f.delay
+	return tick - (time.Duration(f.Verifier.Now().UnixNano())-phase)%tick
+}
+
+// refresh returns the next page, or nil.
+func (f *feed) refresh() *relayPage {
+	defer func() { f.refreshed = true }()
+	matcher, err := f.filter.Compile()
+	if err != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, deadline)
+	defer cancel()
+	f.place = f.placeAt(f.home.Home)
+	s := &scan{Reader: f.Reader, home: f.home, pool: f.newPool(matcher, posting.ID{}, shard.Top()), relaying: true}
+	s.ration = func() bool { return f.mayRead(f.refreshed) }
+	s.want, s.slack = int(f.depth)-pageSlack, pageSlack
+	switch {
+	case f.tier == forwardingTier:
+		s.want, s.slack = int(f.depth)/2, extraRefs
+		s.relays, s.routes = true, f.routeFor(ctx, f.home, f.filter)
+	case f.root || !f.refreshed && f.inFlare():
+		if f.last != nil {
+			s.lanes = f.last.lanes
+		}
+	default:
+		// It asks for the whole depth, and makes do with less rather than turn to the replicas.
+		s.want, s.slack = int(f.depth)-extraRefs, extraRefs
+		if s.given = f.currentParents(); len(s.given) == 0 {
+			return nil
+		}
+	}
+	f.reuseLast(s)
+
+	c := s.run(ctx)
+	f.prefer(s.asked[:s.answered])
+	if !c.progressed {
+		return nil
+	}
+	page := &relayPage{coverage: c, matches: c.undisputed(s.pool, c.floor), fetched: time.Now()}
+	if depth := int(f.depth); len(page.matches) > depth {
+		page.matches = page.matches[:depth]
+		page.floor = page.matches[depth-1].ID
+	}
+	page.shadows = s.pool.versions(page.floor, func(v version) bool { return !v.result })
+	for _, record := range slices.Concat(page.matches, page.shadows) {
+		delete(page.marks, wire.MarkOf(record.ID))
+	}
+	f.last = page
+	return page
+}
+
+// inFlare reports whether this peer is a contact that has just stopped sending a query's readers to
+// the replicas. One read of its own is then less than it spares them, and is quicker than the tree.
+func (f *feed) inFlare() bool {
+	return f.heat.flaring(topic{f.home.Home, queryOf(f.home, f.filter)})
+}
+
+// reuseLast spares a scan the records of the last page, and judges by it whether the next will prove itself.
+func (f *feed) reuseLast(s *scan) {
+	if f.last == nil {
+		return
+	}
+	matches := f.last.matches
+	s.lone = len(s.given) > 0 && len(matches) >= s.want && f.last.fetched.Sub(matches[s.want-1].ID.Time()) < notYetDue-time.Second
+	if len(matches) >= s.want && matches[0].ID.Time().Sub(matches[s.want-1].ID.Time()) < tick/2 {
+		return // none of them will still be on it
+	}
+	for _, record := range matches {
+		s.pool.known[refOf(record)], s.have = record, append(s.have, refOf(record))
+	}
+}
+
+func (f *feed) currentParents() []recommendation {
+	if time.Now().After(f.parentsUntil) {
+		f.parents, f.parentsUntil = recommended(f.Endpoint.ID(), f.parentsAt(f.home.Home, f.place)), time.Now().Add(parentsFor)
+	}
+	return f.parents
+}
+
+// prefer moves the parents that have answered to the front. If none has, others are drawn.
+func (f *feed) prefer(answered []recommendation) {
+	if len(answered) == 0 {
+		f.parentsUntil = time.Time{}
+	}
+	slices.SortStableFunc(f.parents, func(a, b recommendation) int {
+		return prefer(slices.Contains(answered, a), slices.Contains(answered, b))
+	})
+}

@@ -1,0 +1,65 @@
+package search
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+// frontier is the sources that are not yet read to the end, highest first.
+type frontier struct {
+	low     posting.ID
+	sources []*source
+	seen    map[shard.Shard]bool
+}
+
+// floor returns the lowest ID above every unread one, and false if nothing is unread.
+func (f *frontier) floor() (posting.ID, bool) {
+	if len(f.sources) == 0 {
+		return f.low, false
+	}
+	return f.sources[0].high.Next(), true
+}
+
+// advance moves a source past a page and adds the shards that the page leads to. It reports
+// whether it left the last moments of some lanes unread.
+func (f *frontier) advance(got reading, now time.Time) (lagged bool) {
+	from := got.from
+	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return s == from })
+	if below, ok := got.floor.Previous(); ok {
+		f.add(from.shard, below)
+	}
+	return f.follow(from.shard, from.high, got.handovers, now)
+}
+
+// follow adds the shards that a parent's hand-overs lead to, from an ID downwards, and reports as advance does.
+func (f *frontier) follow(parent shard.Shard, from posting.ID, handovers []shard.Handover, now time.Time) (lagged bool) {
+	for _, h := range handovers {
+		high := from
+		if h.LaneBits > 0 {
+			limit := now.Add(posting.ClockSlack)
+			if 1<<h.LaneBits > fewLanes {
+				limit, lagged = now.Add(-laneLag), true
+			}
+			high = lower(high, posting.LastAt(posting.OrderAt(limit)))
+		}
+		for _, child := range parent.Children(h) {
+			if !f.seen[child] {
+				f.seen[child] = true
+				f.add(child, high)
+			}
+		}
+	}
+	slices.SortStableFunc(f.sources, func(a, b *source) int { return b.high.Compare(a.high) })
+	return lagged
+}
+
+func (f *frontier) add(s shard.Shard, high posting.ID) {
+	if newest, ok := s.Newest(high.Order()); ok {
+		if high = lower(high, posting.LastAt(newest)); high.Compare(f.low) >= 0 {
+			f.sources = append(f.sources, &source{shard: s, high: high})
+		}
+	}
+}

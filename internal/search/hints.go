@@ -1,0 +1,159 @@
+package search
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// witnesses is the number of contacts whose outlines a reader relies on, as it does on their routes.
+const witnesses = 2
+
+// hints is what contacts have told one search about its terms. The zero value is ready.
+type hints struct {
+	mu    sync.Mutex
+	terms map[ring.Position]*termHints
+}
+
+type termHints struct {
+	// lanes are on one contact's word, and told is closed when they are set.
+	lanes []shard.Handover
+	told  chan struct{}
+	// outlines are from different contacts, and witnessed is closed when they are enough.
+	outlines  []outline
+	witnessed chan struct{}
+	local     bool
+	// relayed says that the query has relays, and relays are those that served the page before this one.
+	relayed bool
+	relays  []recommendation
+}
+
+// of needs h.mu.
+func (h *hints) of(home ring.Position) *termHints {
+	if h.terms == nil {
+		h.terms = map[ring.Position]*termHints{}
+	}
+	if h.terms[home] == nil {
+		h.terms[home] = &termHints{told: make(chan struct{}), witnessed: make(chan struct{})}
+	}
+	return h.terms[home]
+}
+
+// note takes in the advice on a route from a lookup that began at the given time.
+func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
+	advice := wire.DecodeNote[wire.Advice](route.Note)
+	if len(advice.Lanes) == 0 && advice.Outline == nil {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	t := h.of(home)
+	if t.relayed = t.relayed || relayed(advice); !t.relayed && t.lanes == nil && len(advice.Lanes) > 0 {
+		t.lanes = advice.Lanes
+		close(t.told)
+	}
+	if advice.Outline != nil && !t.local && len(t.outlines) < searchPaths {
+		t.outlines, t.local = append(t.outlines, outlineOf(*advice.Outline, advice.Lanes, asked)), route.Local && len(t.outlines) == 0
+		if t.local || len(t.outlines) == witnesses {
+			close(t.witnessed)
+		}
+	}
+}
+
+// get returns a copy of what is known about a term.
+func (h *hints) get(home ring.Position) termHints {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return *h.of(home)
+}
+
+// outline returns the term's outline, if it can be relied on.
+func (t termHints) outline(home shard.Shard) (outline, bool) {
+	if t.local {
+		return agreed(home, t.outlines, 1)
+	}
+	return agreed(home, t.outlines, witnesses)
+}
+
+// lookUp looks up a term's home for a search, and shows each route to the search's hints. A later
+// page of what relays have just served needs no lookup.
+func (r *Reader) lookUp(ctx context.Context, work *sync.WaitGroup, h *hints, term shard.Term, p *pool, how overlay.RouteOptions) <-chan overlay.Route {
+	home := term.Shard.Home
+	if relays := r.relayed.lastServed(term.Shard, p); len(relays) > 0 && h.recall(home, relays) {
+		return noLookup()
+	}
+	asksAround := !how.Sparing && r.mayMissCrowd(term)
+	if asksAround {
+		how.Paths = witnesses
+	}
+	asked, found := time.Now(), r.Overlay.Route(ctx, home, how)
+	passed := make(chan overlay.Route, cap(found))
+	work.Go(func() {
+		defer close(passed)
+		pass := func(route overlay.Route) {
+			h.note(home, route, asked)
+			passed <- route
+		}
+		for route := range found {
+			if route.Local && asksAround {
+				select {
+				case other, open := <-found:
+					if open {
+						pass(other)
+					}
+				case <-time.After(r.Endpoint.LateRTT()):
+				}
+			}
+			pass(route)
+		}
+	})
+	return passed
+}
+
+// mayMissCrowd reports whether this peer would route by its own table to a term that may be hot. A
+// member that few have as their contact sees too few lookups to know, so it asks around first.
+func (r *Reader) mayMissCrowd(term shard.Term) bool {
+	view, seen := r.Overlay.View(), topic{term.Shard.Home, anyQuery}
+	return view.Arc.From != view.Arc.To && view.Covers(term.Shard.Home) && r.heat.peek(seen)*contacts(view)/searchPaths < shieldedAbove &&
+		(strings.HasPrefix(term.Name, "#") || r.heat.peek(seen) > 0)
+}
+
+// noLookup starts a round whose relays are already known.
+func noLookup() <-chan overlay.Route {
+	routes := make(chan overlay.Route, 1)
+	routes <- overlay.Route{}
+	return routes
+}
+
+// recall notes the relays that served a term's first page, and reports false if they have been tried.
+func (h *hints) recall(home ring.Position, relays []recommendation) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	t := h.of(home)
+	untried := t.relays == nil
+	t.relays = relays
+	return untried
+}
+
+// oldestMatch returns the ID below which one of a query's terms is known to have nothing, and as of when.
+func (h *hints) oldestMatch(terms []shard.Term) (low posting.ID, asOf time.Time) {
+	for _, term := range terms {
+		if o, ok := h.get(term.Shard.Home).outline(term.Shard); ok && o.since > low.Order() {
+			low, asOf = posting.FirstAt(o.since), o.asOf
+		}
+	}
+	return low, asOf
+}
+
+// swamped reports whether a contact has given an outline for one of a query's terms, in place of its home.
+func (h *hints) swamped(terms []shard.Term) bool {
+	return slices.ContainsFunc(terms, func(t shard.Term) bool { return len(h.get(t.Shard.Home).outlines) > 0 })
+}

@@ -1,0 +1,216 @@
+package search
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// progress is the state of a scan between two bounds.
+type progress struct {
+	*scan
+	coverage
+	frontier
+	high posting.ID
+
+	reads                       sync.WaitGroup
+	done                        chan reading
+	running, scanned, allowance int
+}
+
+// coverFrom reads the sources with the highest unread IDs until enough results lie above them all.
+func (s *scan) coverFrom(ctx context.Context, low, high posting.ID) coverage {
+	p := &progress{
+		scan: s, coverage: coverage{asOf: time.Now(), marks: map[wire.Mark]bool{}},
+		frontier: frontier{low: low, sources: []*source{{shard: s.home, high: high, first: true}}, seen: map[shard.Shard]bool{}},
+		high:     high, done: make(chan reading, maxReads), allowance: readsPerScan,
+	}
+	defer p.reads.Wait()
+	ctx, s.abandon = context.WithCancel(ctx)
+	defer s.abandon()
+	if len(s.given) > 0 {
+		s.relays, s.routes, p.allowance = true, noLookup(), 1
+	}
+	p.skipHome(ctx)
+	p.expect(s.lanes)
+	told := s.hints.get(s.home.Home).told
+	var patience <-chan time.Time
+	for !p.isFinished() && len(p.sources) <= maxSources && p.startReads(ctx) {
+		if _, proven := p.provenFloor(); proven && patience == nil {
+			patience = time.After(s.Endpoint.TypicalRTT())
+		}
+		select {
+		case got := <-p.done:
+			if !p.take(got) {
+				p.settle()
+				return p.coverage
+			}
+		case <-told:
+			// Lanes on one contact's word are only read sooner than the home would have them be.
+			if lanes := s.hints.get(s.home.Home).lanes; !s.proofs {
+				p.expect(slices.DeleteFunc(slices.Clone(lanes[:min(len(lanes), maxOutlineLanes)]), func(h shard.Handover) bool { return 1<<h.LaneBits > fewLanes }))
+			}
+			told = nil
+		case <-patience:
+			if p.settle(); p.finished {
+				return p.coverage
+			}
+			patience = nil
+		}
+	}
+	p.settle()
+	return p.coverage
+}
+
+// skipHome takes the outline of a swamped home in place of its page, as far as that goes.
+func (p *progress) skipHome(ctx context.Context) {
+	if told := p.hints.get(p.home.Home); len(p.given) > 0 || p.proofs || told.relayed || len(told.outlines) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.Endpoint.LateRTT())
+	defer cancel()
+	await(ctx, p.hints.get(p.home.Home).witnessed)
+	o, ok := p.hints.get(p.home.Home).outline(p.home)
+	if !ok || o.vacant > p.high.Order() {
+		return
+	}
+	ahead := frontier{low: p.low, sources: slices.Clone(p.sources), seen: map[shard.Shard]bool{}}
+	lagged := ahead.advance(reading{from: p.sources[0], gathered: gathered{floor: posting.FirstAt(o.vacant), handovers: o.lanes}}, p.Verifier.Now())
+	if len(ahead.sources) > 0 {
+		p.frontier = ahead
+		p.noteAge(o.asOf, lagged)
+	}
+}
+
+// expect adds the lanes in which the newest records probably are.
+func (p *progress) expect(lanes []shard.Handover) {
+	now := p.Verifier.Now()
+	covering := shard.Covering(lanes, min(p.high.Order(), posting.OrderAt(now)))
+	if len(covering) > 0 && covering[0].LaneBits > 0 && p.home.Allows(covering[0]) {
+		p.noteAge(time.Now(), p.follow(p.home, p.high, covering[:1], now))
+	}
+}
+
+func (p *progress) noteAge(asOf time.Time, lagged bool) {
+	if p.asOf = earlier(p.asOf, asOf); lagged {
+		p.asOf = earlier(p.asOf, time.Now().Add(-laneLag-posting.ClockSlack-time.Second))
+	}
+}
+
+// isFinished brings the coverage up to date.
+func (p *progress) isFinished() bool {
+	// A match has all of the query's terms, so none is older than the newest of them.
+	if oldest, asOf := p.hints.oldestMatch(p.pool.matcher.Terms()); p.coverage.responded {
+		if i := slices.IndexFunc(p.sources, func(s *source) bool { return s.high.Compare(oldest) < 0 }); i >= 0 {
+			p.sources = p.sources[:i]
+			p.noteAge(asOf, false)
+		}
+	}
+	floor, more := p.frontier.floor()
+	p.coverage.floor, p.progressed = floor, floor.Compare(p.high) <= 0 && p.coverage.responded
+	results := p.pool.results(p.low)
+	p.finished = p.coverage.responded && (!more || len(results) >= p.want && results[p.want-1].ID.Compare(floor) >= 0)
+	return p.finished
+}
+
+// provenFloor returns the end of a first page that is filled by posts too new for any among them to be due.
+func (p *progress) provenFloor() (floor posting.ID, ok bool) {
+	if p.high != shard.Top() || p.home.Content() != shard.Posts || !p.coverage.responded {
+		return floor, false
+	}
+	newest := p.pool.results(posting.FirstAt(posting.OrderAt(p.Verifier.Now().Add(-notYetDue)) + 1))
+	if len(newest) < p.want {
+		return floor, false
+	}
+	return newest[p.want-1].ID, true
+}
+
+// settle makes do with such a page, so that one slow lane, or the home, holds up nobody.
+func (p *progress) settle() {
+	if floor, ok := p.provenFloor(); ok && !p.whole() {
+		p.coverage.floor, p.asOf = floor, p.beforeAnyFrom(floor)
+		p.progressed, p.finished, p.doubtful = true, true, false
+	}
+}
+
+// startReads reports whether any are under way.
+func (p *progress) startReads(ctx context.Context) bool {
+	if len(p.sources) == 0 {
+		return false
+	}
+	results := p.pool.results(p.low)
+	width := p.width(len(results))
+	if width > fewLanes && len(p.sources) > fewLanes && p.sources[0].shard.LaneBits == 0 && p.deep != nil && !p.hints.swamped(p.pool.matcher.Terms()) {
+		p.deep()
+	}
+	running := p.running
+	if p.sources[0].first {
+		running -= btoi(p.sources[0].reading) // lanes that are expected do not wait for it
+	}
+	for _, src := range p.sources {
+		if running >= width || p.running == maxReads || p.allowance == 0 || len(results) >= p.want && src.high.Compare(results[p.want-1].ID) < 0 && p.running > 0 {
+			break
+		}
+		if src.reading {
+			continue
+		}
+		if p.ration != nil && !p.ration() {
+			break
+		}
+		src.reading, p.running, p.allowance, running = true, p.running+1, p.allowance-1, running+btoi(!src.first)
+		g := p.newGather(src, p.low, len(results), width)
+		p.reads.Go(func() { p.done <- reading{src, g.run(ctx), g} })
+	}
+	return p.running > 0
+}
+
+// take reports false if a shard could not be read.
+func (p *progress) take(got reading) bool {
+	p.running--
+	if got.from.first {
+		p.asked, p.answered = got.by.answered()
+		p.coverage.lanes = got.handovers
+	}
+	if !p.coverage.responded || got.from.first && got.ok {
+		p.responders = got.responders
+	}
+	if !got.ok {
+		return false
+	}
+	if !p.coverage.responded && p.scan.responded != nil {
+		p.scan.responded()
+	}
+	p.coverage.responded, p.scanned, p.doubtful = true, p.scanned+got.scanned, p.doubtful || got.doubtful
+	for _, mark := range got.marks {
+		p.marks[mark] = true
+	}
+	p.noteAge(got.asOf, p.advance(got, p.Verifier.Now()))
+	return true
+}
+
+// width is how many shards it will probably take to fill the page, at the rate of matches so far.
+func (p *progress) width(found int) int {
+	needed := float64(max(p.want-found, 0)*p.scanned) / math.Max(float64(found), 0.25) / typicalChild
+	least := 1
+	for _, next := range p.sources[:min(len(p.sources), 2)] {
+		if lanes := 1 << next.shard.LaneBits; lanes == someLanes {
+			least = someLanes / 2
+		} else if lanes > 1 {
+			least = max(least, fewLanes)
+		}
+	}
+	return min(max(int(math.Ceil(1.5*needed)), least), maxReads)
+}
+
+func btoi(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

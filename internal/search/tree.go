@@ -1,0 +1,114 @@
+package search
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// A hot query's relays are the members before its term's home, as far back as its heat calls for.
+// The nearest are roots and read from the replicas. Every other reads from one that is about 2.5
+// times nearer, so they form a tree that nobody builds, and that any peer can join by its place.
+const (
+	roots = 6
+	// A relay's parents lie between these parts of its own distance from the home.
+	nearestParent, furthestParent = 0.25, 0.6
+	parentsKept                   = 6
+	// Readers keep to the relays beyond this part of the reach, so that those within only feed others.
+	readersFrom = 1.0 / 3
+	// relaysPerSearch is the members needed for each search a second. A search takes two pages,
+	// so the outer ones then send four a second, or about 200 kbit/s.
+	relaysPerSearch = 0.75
+	// maxReach keeps the tree off the replicas in a small network.
+	maxReach = 0.75
+	// minRelayNetwork is the number of members below which everyone is somebody's replica.
+	minRelayNetwork = 32
+	// knownRelays is how many of a reader's contacts must be relays for it to need no names.
+	knownRelays = 10
+
+	// rootTime and hopTime are how long a refresh usually takes.
+	rootTime, hopTime = 250 * time.Millisecond, 90 * time.Millisecond
+)
+
+// before returns the arc that lies between two shares of the ring before a position.
+func before(at ring.Position, near, far float64) ring.Arc {
+	back := func(share float64) ring.Position { return at - 2*ring.Position(share*math.MaxInt64) }
+	return ring.Arc{From: back(far) - 2, To: back(near) - 1}
+}
+
+// reachFor returns the share of the ring that relays a query with this many searches a second.
+func reachFor(searches, gap float64) float64 {
+	return min(max(searches*relaysPerSearch, roots)*gap, maxReach)
+}
+
+func readersArc(home ring.Position, reach float64) ring.Arc {
+	return before(home, readersFrom*reach, reach)
+}
+
+// relaysFor draws some of the relays that serve readers.
+func (r *Reader) relaysFor(home ring.Position, reach float64, n int) []transport.Peer {
+	view := r.Overlay.View()
+	if view.Gap*minRelayNetwork > 1 {
+		return nil
+	}
+	// A few relays are counted off, since chance can leave a short arc empty.
+	if count := int(reach / view.Gap); count < 3*roots {
+		return r.drawn(view.Predecessors(home, max(count, roots)), n)
+	}
+	return r.Overlay.Among(readersArc(home, reach), n)
+}
+
+func (r *Reader) drawn(members []overlay.Member, n int) (peers []transport.Peer) {
+	for _, i := range r.Rand.Perm(len(members)) {
+		if len(peers) < n && !r.Overlay.Distrusted(members[i].ID) {
+			peers = append(peers, members[i].Peer)
+		}
+	}
+	return peers
+}
+
+// place is where this peer stands in the trees of one home.
+type place struct {
+	root, holder bool
+	// distance is the share of the ring to the home, the shorter way unless that is from far behind it.
+	distance float64
+	// delay is how long after the roots' refresh its parents should have the new page.
+	delay time.Duration
+}
+
+func (r *Reader) placeAt(home ring.Position) place {
+	view := r.Overlay.View()
+	isSelf := func(m overlay.Member) bool { return m.ID == r.Endpoint.ID() }
+	var p place
+	if i := slices.IndexFunc(view.Members, isSelf); i >= 0 {
+		if p.distance = (ring.Arc{From: view.Members[i].Pos, To: home}).Share(); p.distance > maxReach {
+			p.distance = 1 - p.distance
+		}
+	}
+	p.holder = slices.ContainsFunc(view.Successors(home, overlay.RoutePeers), isSelf)
+	p.root = p.distance == 0 || view.Gap*minRelayNetwork > 1 || slices.ContainsFunc(view.Predecessors(home, roots), isSelf)
+	if !p.root {
+		hops := math.Log(p.distance/view.Gap/roots) / -math.Log((nearestParent+furthestParent)/2)
+		p.delay = rootTime + time.Duration(max(hops, 0)*float64(hopTime))
+	}
+	return p
+}
+
+// parentsAt draws the relays that one at this place may read from, the best placed first.
+func (r *Reader) parentsAt(home ring.Position, p place) []transport.Peer {
+	parents := r.Overlay.Among(before(home, nearestParent*p.distance, furthestParent*p.distance), parentsKept)
+	add := func(more []transport.Peer) {
+		for _, peer := range more {
+			if len(parents) < parentsKept && !slices.Contains(parents, peer) {
+				parents = append(parents, peer)
+			}
+		}
+	}
+	add(r.Overlay.Among(before(home, 0, furthestParent*p.distance), 2*parentsKept))
+	add(r.drawn(r.Overlay.View().Predecessors(home, roots), roots))
+	return parents
+}
