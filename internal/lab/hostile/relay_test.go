@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// relayNetwork is large enough to have relays, and crowdSize clients are enough to be a crowd.
-	relayNetwork, crowdSize = 40, 12
+	// relayNetwork is large enough to have relays, and with crowdSize clients each contact is asked by a crowd.
+	relayNetwork, crowdSize = 40, 60
 	crowdPause              = 12 * time.Millisecond
 )
 
@@ -76,8 +76,8 @@ func TestACrowdReadsTwoPagesWithoutTheReplicas(t *testing.T) {
 		}
 		throng(crowd, 2*time.Second, func(by *device) { w.pages(by, word, 1) })
 		reads.Store(0)
-		throng(crowd[:8], time.Second/4, search)
-		if n := reads.Load(); n > 4 {
+		throng(crowd, time.Second/4, search)
+		if n := reads.Load(); n > 2 {
 			w.Errorf("a replica was asked for %d of 40 pages", n)
 		}
 	})
