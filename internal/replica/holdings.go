@@ -121,6 +121,7 @@ func (r *Replica) noteKept(e *shard.Entry, bulk bool) {
 	}
 	if terms := e.PostTerms(); terms != nil && !bulk {
 		r.Sample(terms, e.Shard.Home)
+		r.noteWrite(e)
 	}
 }
 

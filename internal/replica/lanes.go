@@ -16,13 +16,15 @@ import (
 
 // Rates are new posts a second.
 const (
-	// Below coolRate a term goes home again.
-	coolRate = 30
+	// Below coolRate a term goes home again. It is also the most that a home takes while it is short of upload.
+	coolRate = 20
+	// A home's first estimate gives at most this many lanes, since it counts posts that it could not check.
+	firstLaneBits = 4
 	// surge is how many posts a home takes beyond its rate before it spreads the term. Chance
 	// alone does not get a slightly cooler term there.
-	surge = 32
+	surge = 24
 	// overrun is how far lanes may exceed their rate in one short look before more are added.
-	overrun = 1.5
+	overrun = 1.25
 
 	// New lanes are watched more often, since the first estimate of a flare is too low.
 	watchEvery, watchNewEvery, newFor = 4 * time.Second, time.Second, 8 * time.Second
@@ -71,9 +73,9 @@ func (h *writeHeat) update(home ring.Position, f func(*warmth)) warmth {
 	return *w
 }
 
-// note counts a post, and reports whether the home has had too many.
-func (w *warmth) note(now time.Time) (hot bool) {
-	if w.excess -= now.Sub(w.at).Seconds() * shard.HomeRate; w.excess <= 0 {
+// note counts a post, and reports whether the home has had too many for the rate that it can bear.
+func (w *warmth) note(now time.Time, bearable float64) (hot bool) {
+	if w.excess -= now.Sub(w.at).Seconds() * bearable; w.excess <= 0 {
 		w.excess, w.count, w.emptyAt = 0, 0, now
 	}
 	w.excess, w.count, w.at = w.excess+1, w.count+1, now
@@ -108,13 +110,18 @@ func (r *Replica) plausible(s shard.Shard, h shard.Handover) bool {
 	return time.Since(w.measured) < 3*watchEvery && w.rate >= coolRate/2 && h.LaneBits <= laneBitsFor(3*w.rate)
 }
 
+// noteWrite counts a post that has been stored by any way, or turned away for lack of upload. Counting only the
+// writes that it took, an overloaded home would find the term cool.
 func (r *Replica) noteWrite(e *shard.Entry) {
 	if e.Record.Kind != posting.Post || !e.Shard.IsHome() || !r.recent(e.Record.ID) {
 		return
 	}
-	var hot bool
-	if w := r.heat.update(e.Shard.Home, func(w *warmth) { hot = w.note(time.Now()) }); hot {
-		r.spread(e.Shard, posting.OrderAt(r.Clock.Now()), laneBitsFor(w.rate))
+	hot, bearable := false, float64(shard.HomeRate)
+	if r.Endpoint.Headroom() < scarceBelow {
+		bearable = coolRate
+	}
+	if w := r.heat.update(e.Shard.Home, func(w *warmth) { hot = w.note(time.Now(), bearable) }); hot {
+		r.spread(e.Shard, posting.OrderAt(r.Clock.Now()), min(laneBitsFor(w.rate), firstLaneBits))
 	}
 }
 

@@ -14,7 +14,7 @@ func TestOnlyATermAboveItsRateIsSpread(t *testing.T) {
 		var w warmth
 		start, hot := time.Unix(1e9, 0), false
 		now := start
-		for ; !hot && now.Sub(start) < time.Hour; hot = w.note(now) {
+		for ; !hot && now.Sub(start) < time.Hour; hot = w.note(now, shard.HomeRate) {
 			now = now.Add(time.Duration(rng.ExpFloat64() / rate * float64(time.Second)))
 		}
 		if hot != (within > 0) || hot && now.Sub(start) > within {

@@ -97,6 +97,9 @@ func (r *Replica) write(ctx context.Context, w *wire.Write) (wire.Written, error
 		return r.withUncleared(written, entry), nil
 	}
 	if err := r.checkAdmission(ctx, record, &w.Admission); err != nil {
+		if errors.Is(err, transport.ErrBusy) {
+			r.noteWrite(&entry)
+		}
 		return wire.Written{}, err
 	}
 	if isOwnProfile(entry) {
@@ -106,7 +109,6 @@ func (r *Replica) write(ctx context.Context, w *wire.Write) (wire.Written, error
 	if err := r.keep([]shard.Entry{entry}, false); err != nil {
 		return wire.Written{}, err
 	}
-	r.noteWrite(&entry)
 	return wire.Written{Outcome: wire.Stored}, nil
 }
 

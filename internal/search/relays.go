@@ -108,11 +108,11 @@ func (g *gather) askGiven() {
 	g.spare, g.live = g.given, g.lone
 	switch {
 	case !g.relaying:
-		g.askRelays(relaysAsked, fullPages)
+		g.askRelays(ring.Replicas, fullPages)
 	case g.lone:
 		g.askRelays(1, 1)
 	default:
-		g.askRelays(ring.Quorum+1, 1)
+		g.askRelays(ring.Replicas, 1)
 	}
 }
 
@@ -157,7 +157,7 @@ func (g *gather) hedgeRelays() {
 	case refusals > g.replaced:
 		g.askRelays(int(refusals-g.replaced), int(refusals-g.replaced))
 		g.replaced = refusals
-	case overdue && g.relaying:
+	case overdue && g.lone:
 		g.askRelays(1, 1)
 	case overdue:
 		g.askRelays(2, 1)
@@ -174,13 +174,13 @@ func (g *gather) pagesHeard() int {
 	return quorum.Count(g.round.Heard(), func(a quorum.Answer[wire.Page]) bool { return a.Relay })
 }
 
-// answered returns the relays that were asked, those that have answered first, and how many have.
+// answered returns the relays that were recommended, those that have answered first, and how many have.
 func (g *gather) answered() (relays []recommendation, n int) {
 	heard := g.round.Heard()
 	has := func(r recommendation) bool {
 		return slices.ContainsFunc(heard, func(a quorum.Answer[wire.Page]) bool { return a.Relay && a.From == r.relay.ID })
 	}
-	relays = slices.Clone(g.tried)
+	relays = slices.Concat(g.tried, g.spare)
 	slices.SortStableFunc(relays, func(a, b recommendation) int { return prefer(has(a), has(b)) })
 	return relays, quorum.Count(relays, has)
 }

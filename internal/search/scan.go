@@ -51,7 +51,7 @@ type scan struct {
 	relays  bool
 	given   []recommendation
 	abandon func()
-	// asked are the relays that were, of which the first answered have.
+	// asked are the relays that were recommended, of which the first answered have.
 	asked    []recommendation
 	answered int
 	// ration, if set, says whether one more shard may be read.
@@ -137,7 +137,7 @@ func (s *scan) cover(ctx context.Context) coverage {
 	}
 	c := s.coverFrom(ctx, s.pool.low, s.pool.high)
 	if s.answered > 0 && !s.relaying {
-		s.relayed.noteServed(s.home, s.pool.matcher.Filter, s.asked[:min(len(s.asked), max(s.answered+1, fullPages))])
+		s.relayed.noteServed(s.home, s.pool.matcher.Filter, s.asked[:min(len(s.asked), relaysAsked)])
 	}
 	return c
 }

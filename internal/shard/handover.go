@@ -16,7 +16,7 @@ const (
 	// MaxLaneBits allows 256 lanes.
 	MaxLaneBits = 8
 	// HomeRate and LaneRate are the new posts a second that a home and a lane are meant to take at most.
-	HomeRate, LaneRate = 48, 48
+	HomeRate, LaneRate = 40, 30
 	// Lanes take turns in slices of 33 ms, so the newest page of a hot term lies in a few of them.
 	sliceBits = 15
 )
