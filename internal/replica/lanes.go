@@ -20,9 +20,9 @@ const (
 	coolRate = 20
 	// A home's first estimate gives at most this many lanes, since it counts posts that it could not check.
 	firstLaneBits = 4
-	// surge is how many posts a home takes beyond its rate before it spreads the term. Chance
-	// alone does not get a slightly cooler term there.
-	surge = 24
+	// surge is how many posts a home takes beyond its rate, within the time remembered, before it
+	// spreads the term. Neither chance nor one author at the usual limit gets a cooler term there.
+	surge, remembered = 30, 5 * time.Second
 	// overrun is how far lanes may exceed their rate in one short look before more are added.
 	overrun = 1.25
 
@@ -48,10 +48,8 @@ type writeHeat struct {
 }
 
 type warmth struct {
-	// excess is a bucket of posts that leaks at the home's rate. count have come since it was last empty, at emptyAt.
-	excess      float64
-	count       int
-	emptyAt, at time.Time
+	// latest are the orders of the last posts, ascending. More than a surge above the home's rate empties it.
+	latest []uint64
 	// rate is the last estimate, made at measured. spreadAt is when the term last got more lanes.
 	rate               float64
 	measured, spreadAt time.Time
@@ -74,20 +72,23 @@ func (h *writeHeat) update(home ring.Position, f func(*warmth)) warmth {
 }
 
 // note counts a post, and reports whether the home has had too many for the rate that it can bear.
-func (w *warmth) note(now time.Time, bearable float64) (hot bool) {
-	if w.excess -= now.Sub(w.at).Seconds() * bearable; w.excess <= 0 {
-		w.excess, w.count, w.emptyAt = 0, 0, now
+// Posts go by their own dates, because fellow replicas pass them on in bursts.
+func (w *warmth) note(dated time.Time, bearable float64) (hot bool) {
+	order := posting.OrderAt(dated)
+	at, _ := slices.BinarySearch(w.latest, order)
+	w.latest = slices.Insert(w.latest, at, order)
+	newest := w.latest[len(w.latest)-1]
+	stale, _ := slices.BinarySearch(w.latest, newest-uint64(remembered.Microseconds()))
+	w.latest = slices.Delete(w.latest, 0, stale)
+	for n := surge; n <= len(w.latest) && !hot; n++ {
+		// The watch corrects an underestimate.
+		span := max(float64(newest-w.latest[len(w.latest)-n])/1e6, 0.05)
+		w.rate, w.measured, hot = float64(n)/span, time.Now(), float64(n-surge) > bearable*span
 	}
-	w.excess, w.count, w.at = w.excess+1, w.count+1, now
-	if w.count >= surge/2 {
-		// A burst from one writer's queue says little about the rate; the watch corrects an underestimate.
-		w.rate, w.measured = float64(w.count)/max(now.Sub(w.emptyAt).Seconds(), 0.1), now
+	if hot {
+		w.latest, w.spreadAt = nil, time.Now()
 	}
-	if w.excess < surge {
-		return false
-	}
-	w.excess, w.spreadAt = 0, now
-	return true
+	return hot
 }
 
 // laneBitsFor goes in steps of four lanes, so that replicas with close estimates decide alike.
@@ -120,7 +121,7 @@ func (r *Replica) noteWrite(e *shard.Entry) {
 	if r.Endpoint.Headroom() < scarceBelow {
 		bearable = coolRate
 	}
-	if w := r.heat.update(e.Shard.Home, func(w *warmth) { hot = w.note(time.Now(), bearable) }); hot {
+	if w := r.heat.update(e.Shard.Home, func(w *warmth) { hot = w.note(e.Record.ID.Time(), bearable) }); hot {
 		r.spread(e.Shard, posting.OrderAt(r.Clock.Now()), min(laneBitsFor(w.rate), firstLaneBits))
 	}
 }
