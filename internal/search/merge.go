@@ -138,17 +138,21 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 
 	// A page that is not full can afford to wait for even the newest post, which may be the reader's own.
 	complete := got.floor == g.read.Low && !slices.ContainsFunc(candidates[:n], func(p rankedPage) bool { return !p.resolved })
-	progress := got.floor.Compare(g.read.High) <= 0
+	// References alone get nowhere: another read would only find the same peers as busy.
+	found := g.matchesAbove(got.floor)
+	progress := got.floor.Compare(g.read.High) <= 0 && (found > 0 || len(got.handovers) > 0 || !g.lacksDue(candidates[n-1]))
 	got.usable = progress && lone <= maxLoneHandovers
-	got.full = progress && lone == 0 && (complete || g.matchesAbove(got.floor) >= g.wanted) && !slices.ContainsFunc(all, g.dissents)
+	got.full = progress && lone == 0 && (complete || found >= g.wanted) && !slices.ContainsFunc(all, g.dissents)
 	return got
 }
 
 // dissents reports whether a page refers to a due result that nobody has sent, and its peer has yet
 // to be asked for it. Hearing it out costs a liar's round trip at most, and defeats even three withholders.
 func (g *gather) dissents(p rankedPage) bool {
-	return !p.Repeat && p.floor != higher(p.Body.Floor, g.read.Low) && g.matchesAbove(p.floor) < g.wanted
+	return !p.Repeat && g.lacksDue(p) && g.matchesAbove(p.floor) < g.wanted
 }
+
+func (g *gather) lacksDue(p rankedPage) bool { return p.floor != higher(p.Body.Floor, g.read.Low) }
 
 func (g *gather) matchesAbove(floor posting.ID) int {
 	return len(g.pool.versions(floor, func(v version) bool {
