@@ -22,12 +22,8 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, told *hints, co
 	slices.SortStableFunc(contenders, byRarity)
 	contenders = contenders[:min(len(contenders), maxContenders)]
 
-	// A forwarded search would gain nothing if it waited for advice, so it takes the likeliest word.
-	// Only a hashtag is apt to be crowded without being common.
-	guessing := false
-	if word := slices.IndexFunc(contenders, isLongWord); word >= 0 && r.forwards() {
-		contenders[0], contenders[word], guessing = contenders[word], contenders[0], true
-	}
+	// A forwarded search would gain nothing if it waited for advice.
+	guessing := r.forwards() && putSafeGuessFirst(contenders)
 	informed := len(contenders) == 1 || guessing || r.Sample.Large()
 
 	var terms []uint32
@@ -81,10 +77,18 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, told *hints, co
 	return contenders
 }
 
-// isLongWord reports whether a term is a word that is unlikely to be one of the commonest.
-func isLongWord(c *contender) bool {
-	const shortestRare = 4
-	return len(c.Name) >= shortestRare && c.count <= 1 && !strings.HasPrefix(c.Name, "#")
+// putSafeGuessFirst looks among terms, rarest first, for one that is unlikely to be common or crowded,
+// and reports whether there is one. A hashtag may be crowded however rare it seems.
+func putSafeGuessFirst(contenders []*contender) bool {
+	const longWord = 5
+	for i, c := range contenders {
+		rarest := i == 0 && c.count < contenders[len(contenders)-1].count
+		if !strings.HasPrefix(c.Name, "#") && (rarest || len(c.Name) >= longWord && c.count <= contenders[0].count+1) {
+			contenders[0], contenders[i] = c, contenders[0]
+			return true
+		}
+	}
+	return false
 }
 
 // await returns the next value, or the zero one if ctx ends first.
