@@ -49,12 +49,13 @@ func (p *respondent[T]) gave(a Answer[T]) bool { return a.From == p.target.ID }
 
 // Convincing reports whether a reader may rely on a group, chosen out of so many answers from
 // Answers or from Relayed. Liars can make their answers the ones that are chosen, so the group must
-// be a quorum by itself. Two relays must be left without any one contact's, and a standby makes up
-// a bare quorum only if no answer is left out for it.
+// be a quorum by itself. Two relays must be left without any one contact and its relays, and a standby
+// makes up a bare quorum only if no answer is left out for it.
 func (r *Round[T]) Convincing(group []Answer[T], outOf int) bool {
 	if len(group) > 0 && group[0].Relay {
 		return len(group) >= ring.Quorum && !slices.ContainsFunc(group, func(a Answer[T]) bool {
-			return a.sponsor != r.client.Endpoint.ID() && Count(group, func(b Answer[T]) bool { return b.sponsor != a.sponsor }) < ring.Quorum-1
+			independent := func(b Answer[T]) bool { return b.sponsor != a.sponsor && b.From != a.sponsor }
+			return a.sponsor != r.client.Endpoint.ID() && Count(group, independent) < ring.Quorum-1
 		})
 	}
 	needs := r.Needs()

@@ -125,6 +125,7 @@ func TestRelaysCountOnlyIfTwoAreLeftWithoutAnyOneSponsor(t *testing.T) {
 		"our own choice":             {[]int{1, 2, 3}, []transport.ID{self, self, self}, true},
 		"one sponsor":                {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ann, ann}, false},
 		"all but one from a sponsor": {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ann, ben}, false},
+		"a sponsor that relays too":  {[]int{20, 2, 3}, []transport.ID{self, ann, ben}, false},
 		"a relay heard twice":        {[]int{1, 2, 2}, []transport.ID{ann, ben, cat}, false},
 	} {
 		r := Round[int]{client: client}
