@@ -52,6 +52,9 @@ func classOf(r rune) class {
 // lookUp returns r's class, and whether Unicode 15.0 has r. A later character
 // takes the class of the block that is set aside for it.
 func lookUp(r rune) (c class, known bool) {
+	if isCommonHan(r) {
+		return unspaced, true
+	}
 	entry := rangeOf(r)
 	return class(entry & classMask), entry&unassignedBit == 0
 }
@@ -71,6 +74,9 @@ const (
 	zeroWidthJoiner = '\u200d'
 	keycap          = '\u20e3'
 )
+
+// isCommonHan spares nearly all Chinese characters the table and the normaliser.
+func isCommonHan(r rune) bool { return r >= 0x4e00 && r <= 0x9fff }
 
 func isSkinTone(r rune) bool   { return r >= 0x1f3fb && r <= 0x1f3ff }
 func isFlagLetter(r rune) bool { return r >= 0x1f1e6 && r <= 0x1f1ff }

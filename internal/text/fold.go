@@ -50,7 +50,7 @@ func foldUnicode(s string) []byte {
 			f.compose()
 			f.writeBase(r, c)
 			f.composed = len(f.out)
-		case c == invisible || keepsItsForm(r):
+		case c == invisible || isCommonHan(r) || keepsItsForm(r):
 			f.add(r, c)
 		default:
 			f.addDecomposed(r, c, norm.NFKD.PropertiesString(s[i:]).Decomposition())

@@ -149,6 +149,12 @@ var benchmarkPosts = map[string]string{
 	"ascii":    "The ferry to the north island is cancelled until noon, so take the bridge instead #HarbourStorm @ana",
 	"accented": "Le ferry pour l’île du nord est annulé jusqu’à midi, prenez plutôt le pont près du marché #Tempête",
 	"japanese": "北の島へのフェリーは正午まで欠航です。橋を使ってください ＃台風 🌀",
+	"longest": func() (post string) {
+		for i := range rune(MaxPostChars) {
+			post += string('一' + 7*i)
+		}
+		return post
+	}(),
 }
 
 func BenchmarkTerms(b *testing.B) {

@@ -15,6 +15,9 @@ const (
 	usualTokens = 64
 )
 
+// Up to fewTerms, searching a list for each term is faster than a map.
+const fewTerms = 64
+
 // Terms returns the distinct terms that a post is indexed under, in the order in
 // which they first appear. "#storm" gives "#storm" and "storm". A post of nothing
 // but punctuation has none.
@@ -25,14 +28,32 @@ func Terms(s string) []string {
 	terms := make([]string, 0, len(tokens)+2)
 	for i, t := range tokens {
 		if t.isHashtag(folded) {
-			terms = addTerm(terms, shared[t.tagStart:t.tagEnd])
+			terms = append(terms, cutTerm(shared[t.tagStart:t.tagEnd]))
 		}
-		terms = addTerm(terms, shared[t.start:t.end])
+		terms = append(terms, cutTerm(shared[t.start:t.end]))
 		if i > 0 && isKatakanaPair(folded, tokens[i-1], t) {
-			terms = addTerm(terms, shared[tokens[i-1].start:t.end])
+			terms = append(terms, cutTerm(shared[tokens[i-1].start:t.end]))
 		}
 	}
-	return terms
+	return distinct(terms)
+}
+
+// distinct keeps the first of each term, in place.
+func distinct(terms []string) []string {
+	kept := terms[:0]
+	if len(terms) <= fewTerms {
+		for _, term := range terms {
+			kept = addTerm(kept, term)
+		}
+		return kept
+	}
+	seen := make(map[string]struct{}, len(terms))
+	for _, term := range terms {
+		if seen[term] = struct{}{}; len(seen) > len(kept) {
+			kept = append(kept, term)
+		}
+	}
+	return kept
 }
 
 func (t token) isHashtag(folded []byte) bool {
@@ -50,17 +71,20 @@ func isKatakanaPair(folded []byte, a, b token) bool {
 	return isKatakana(first) && isKatakana(second)
 }
 
-// addTerm searches the list, which for the terms of one post is faster than a map.
 func addTerm(terms []string, term string) []string {
-	if len(term) > MaxTermBytes {
-		end := MaxTermBytes
-		for !utf8.RuneStart(term[end]) {
-			end--
-		}
-		term = term[:end]
-	}
-	if slices.Contains(terms, term) {
+	if term = cutTerm(term); slices.Contains(terms, term) {
 		return terms
 	}
 	return append(terms, term)
+}
+
+func cutTerm(term string) string {
+	if len(term) <= MaxTermBytes {
+		return term
+	}
+	end := MaxTermBytes
+	for !utf8.RuneStart(term[end]) {
+		end--
+	}
+	return term[:end]
 }
