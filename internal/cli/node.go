@@ -73,7 +73,7 @@ func (f *nodeFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	log := f.config.Log
-	defer tuneRuntime()()
+	tuneRuntime()
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
 	if f.lifeline {
