@@ -31,10 +31,12 @@ const (
 	MaxWork   = 40
 )
 
-// Encoded rules are version(1) nonce(16) rate(4) period in nanoseconds(8) work(1) public(1).
+// Encoded rules are version(1) nonce(16) rate(4) period in nanoseconds(8) work(1) flags(1).
 const (
 	rulesVersion = 1
 	rulesBytes   = 31
+
+	flagPublic, flagSparse = 1, 2
 )
 
 // ErrRules reports rules that are malformed or out of bounds.
@@ -47,6 +49,8 @@ type Rules struct {
 	Period time.Duration // the span over which Rate is counted
 	Work   int           // proof-of-work bits that a key needs
 	Public bool          // places follow from addresses, not from keys
+	// Sparse keeps even a small network's tables partial, so that it routes as a large one does.
+	Sparse bool
 }
 
 // Check reports whether the rules are within bounds.
@@ -68,16 +72,19 @@ func (r Rules) Encode() []byte {
 	b := append(append(make([]byte, 0, rulesBytes), rulesVersion), r.Nonce[:]...)
 	b = binary.BigEndian.AppendUint32(b, uint32(r.Rate))
 	b = binary.BigEndian.AppendUint64(b, uint64(r.Period))
-	var public byte
+	var flags byte
 	if r.Public {
-		public = 1
+		flags |= flagPublic
 	}
-	return append(b, byte(r.Work), public)
+	if r.Sparse {
+		flags |= flagSparse
+	}
+	return append(b, byte(r.Work), flags)
 }
 
 // Decode reverses Encode and checks the result.
 func Decode(b []byte) (Rules, error) {
-	if len(b) != rulesBytes || b[0] != rulesVersion || b[30] > 1 {
+	if len(b) != rulesBytes || b[0] != rulesVersion || b[30] > flagPublic|flagSparse {
 		return Rules{}, fmt.Errorf("%w: unknown format", ErrRules)
 	}
 	r := Rules{
@@ -85,7 +92,8 @@ func Decode(b []byte) (Rules, error) {
 		Rate:   int(binary.BigEndian.Uint32(b[17:])),
 		Period: time.Duration(binary.BigEndian.Uint64(b[21:])),
 		Work:   int(b[29]),
-		Public: b[30] == 1,
+		Public: b[30]&flagPublic != 0,
+		Sparse: b[30]&flagSparse != 0,
 	}
 	if err := r.Check(); err != nil {
 		return Rules{}, err

@@ -103,10 +103,10 @@ func (o *Overlay) digest(b band) (Status, error) {
 // loads it.
 func (o *Overlay) resize(ctx context.Context) {
 	o.mu.Lock()
-	t, want := o.table, radius(o.others.size())
+	t, want := o.table, radius(o.cfg.Rules, o.others.size())
 	if t.loaded {
 		members, arc := len(t.live), t.arc()
-		want = t.fit()
+		want = t.fit(o.cfg.Rules)
 		t.tidy(o.clock.Elapsed())
 		if members != len(t.live) || arc != t.arc() {
 			o.tableChanged()

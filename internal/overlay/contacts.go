@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -51,8 +52,8 @@ func spacing(size float64) uint64 {
 }
 
 // contactReach is how far from a contact a position can be and still lie well inside its table.
-func contactReach(size float64) uint64 {
-	if size <= wholeTable*3/4 {
+func contactReach(rules network.Rules, size float64) uint64 {
+	if size <= wholeUpTo(rules)*3/4 {
 		return halfRing
 	}
 	return uint64((1.5*math.Sqrt(size) - RoutePeers/2) / size * ringSize)

@@ -183,7 +183,7 @@ func (o *Overlay) keepSaved() {
 func (o *Overlay) save(all bool) error {
 	o.mu.Lock()
 	was := o.unsaved
-	small := len(o.table.live) <= wholeTable && len(o.contacts.list) <= wholeTable
+	small := len(o.table.live) <= smallTable && len(o.contacts.list) <= smallTable
 	withTables := was.arc || (all || small) && (was.tables || o.lease.frozen != nil)
 	if !was.own && !withTables {
 		o.mu.Unlock()

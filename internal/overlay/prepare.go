@@ -69,7 +69,7 @@ func Prepare(w store.Writer, r *Roster, self transport.Peer, rng *rand.Rand, rtt
 	own := savedOwn{Self: self, Verdict: unreachable, Fresh: true, Size: uint32(size)}
 	tables := savedTables[cbor.RawMessage]{Center: pos}
 	if e := r.all.find(self.ID, pos); e != nil {
-		t := table{center: pos, live: r.all.live, reach: [2]uint64{radius(size), radius(size)}}
+		t := table{center: pos, live: r.all.live, reach: [2]uint64{radius(r.rules, size), radius(r.rules, size)}}
 		own.Record, own.Member, own.Verdict, own.Fresh = e.Record, true, reachable, false
 		own.NearArc, own.Near = ring.Arc{From: pos - 1, To: pos}, []Fact{{Record: e.Record}}
 		tables.Reach = t.reach

@@ -8,13 +8,15 @@ import (
 	"sort"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
-	// wholeTable is the size up to which a table holds the whole network.
-	wholeTable = 128
+	// A table holds the whole network up to wholeTable members, which is under a third of a table at
+	// full size and spares every lookup. In a sparse network it does so only up to smallTable.
+	wholeTable, smallTable = 512, 128
 	// maxLive and maxGone bound a table. The rule gives 8,000 members to a network of 4 million.
 	maxLive = 8192
 	maxGone = 2048
@@ -240,22 +242,29 @@ func (t *table) size() float64 {
 	return max(size, 1)
 }
 
+func wholeUpTo(rules network.Rules) float64 {
+	if rules.Sparse {
+		return smallTable
+	}
+	return wholeTable
+}
+
 // radius is how far a table should reach each way in a network of the given size: to
 // 2*sqrt(size) members.
-func radius(size float64) uint64 {
-	if size <= wholeTable {
+func radius(rules network.Rules, size float64) uint64 {
+	if size <= wholeUpTo(rules) {
 		return halfRing
 	}
 	return uint64(2 / math.Sqrt(size) * ringSize)
 }
 
 // fit narrows a table that has grown too wide, and returns the radius that it should have.
-func (t *table) fit() uint64 {
+func (t *table) fit(rules network.Rules) uint64 {
 	size := t.size()
 	if !isWhole(t.arc()) && size > 0.85*t.outgrown {
-		size = max(size, wholeTable+1)
+		size = max(size, wholeUpTo(rules)+1)
 	}
-	want, wasWhole := radius(size), isWhole(t.arc())
+	want, wasWhole := radius(rules, size), isWhole(t.arc())
 	for d, reach := range t.reach {
 		if reach > want+want/4 {
 			t.reach[d] = want

@@ -24,6 +24,8 @@ const (
 	// vouchHeadroom is the share of the upload budget that asking them leaves for searches, and
 	// expectHeadroom the share that asking ahead of time leaves.
 	vouchHeadroom, expectHeadroom = 0.25, 0.5
+	// assuredVouches are made each second however short the upload, or writers would only come again.
+	assuredVouches = 40
 	// expectFor is how long signers that were looked up ahead of time are remembered.
 	expectFor   = 5 * time.Second
 	maxExpected = 256
@@ -107,7 +109,7 @@ func (o *Overlay) Vouch(ctx context.Context, pos ring.Position, signers []transp
 	switch {
 	case yes, ahead != nil && now-ahead.began <= expectFor && ahead.vouchesFor(ctx, req):
 		return true, nil
-	case o.ep.Headroom() < vouchHeadroom:
+	case o.ep.Headroom() < vouchHeadroom && !o.vouching.Allow():
 		return false, transport.ErrBusy
 	}
 	vouched, err := o.askJudges(ctx, req, len(signers), holders[:min(len(holders), ring.Replicas)])
@@ -205,5 +207,5 @@ func (t *table) vouches(req Vouch, now, goneFor time.Duration) (yes uint8) {
 func (o *Overlay) LooksUp() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return radius(o.size()) < halfRing
+	return radius(o.cfg.Rules, o.size()) < halfRing
 }

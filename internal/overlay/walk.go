@@ -212,7 +212,7 @@ func (o *Overlay) candidates(pos ring.Position, hurried bool) []transport.Peer {
 		cost float64
 	}
 	list := make([]ranked, 0, 3*minContacts)
-	reach := contactReach(o.size())
+	reach := contactReach(o.cfg.Rules, o.size())
 	add := func(m Member, rtt time.Duration, state health) {
 		if m.ID == o.id || slices.ContainsFunc(list, func(r ranked) bool { return r.peer.ID == m.ID }) {
 			return

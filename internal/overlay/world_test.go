@@ -65,7 +65,7 @@ func simulate(t *testing.T, seed uint64, story func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{
 			t: t, net: simnet.New(seed), rng: rand.New(rand.NewPCG(seed, 1)),
-			rules: network.Rules{Rate: network.DefaultRate, Period: network.DefaultPeriod},
+			rules: network.Rules{Rate: network.DefaultRate, Period: network.DefaultPeriod, Sparse: true},
 		}
 		defer func() {
 			for _, p := range w.peers {

@@ -19,7 +19,7 @@ const (
 	// Levels of the bucket.
 	repairFloor     = 0.5   // Repair replies leave this much, and below it senders are held to their share
 	strangerFloor   = 0.25  // answers to unauthenticated packets leave this much
-	publishFloor    = 0.25  // a write can wait and a search cannot, so Publish replies leave this much
+	publishFloor    = 0.25  // a write can wait and a search cannot, so writers' lookups leave this much
 	assuredFloor    = 0.12  // Repair leaves only this much until it has had its assuredShare, so that writes cannot starve it
 	searchFloor     = 0.1   // large replies leave this much for small ones
 	callFloor       = 0.06  // our own Publish calls wait for this much
@@ -28,9 +28,7 @@ const (
 	maxRepairWait = time.Second
 	callSpread    = 20 * time.Millisecond
 	// smallReplyBytes is a reply so short that ErrBusy in its place would save little.
-	smallReplyBytes = 750
-	// smallPublishBytes is the same for Publish, where it spares the acknowledgements of work already done.
-	smallPublishBytes = 200
+	smallReplyBytes, smallPublishBytes = 750, 200
 	// assuredShare is the part of the budget, as a divisor, that Repair gets ahead of Publish.
 	assuredShare = 3
 	// senderShares is how many senders it takes to use up a scarce budget.
@@ -85,14 +83,16 @@ func (g *governor) wait(now time.Duration, bytes int, floor float64) time.Durati
 	return max(g.bucket.owed(now)-room, 0)
 }
 
-// terms returns the level that a reply must leave, and how long it may wait for that.
-func (g *governor) terms(now time.Duration, priority Class) (floor float64, patience time.Duration) {
+// terms returns the level that a reply must leave, and how long it may wait for that. The zero floor is for one that always goes.
+func (g *governor) terms(now time.Duration, x *exchange, size int) (floor float64, patience time.Duration) {
 	switch {
-	case priority == Publish:
-		return publishFloor, 0
-	case priority != Repair:
+	case x.priority == Publish && x.handler.class == Search && size > smallPublishBytes:
+		return publishFloor, 0 // a writer's lookup, which others can answer
+	case size <= smallReplyBytes:
+		return 0, 0
+	case x.priority != Repair:
 		return searchFloor, 0
-	case g.assured.owed(now) < bucketDepth && now > g.searchesUntil:
+	case g.assured.owed(now) < bucketDepth && (now > g.searchesUntil || x.handler.urgent):
 		return assuredFloor, maxRepairWait
 	}
 	return repairFloor, maxRepairWait

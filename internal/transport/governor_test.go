@@ -108,8 +108,10 @@ func TestWritesCannotStarveRepair(t *testing.T) {
 		b := n.start(0, Config{})
 		var wg sync.WaitGroup
 		var writes, repairs outcomes
+		writersLookup := page
+		writersLookup.Class = Publish
 		for i := range 20 {
-			writes.offer(&wg, n.start(10+i, unlimited), b, write, 600, 50*time.Millisecond, span)
+			writes.offer(&wg, n.start(10+i, unlimited), b, writersLookup, 600, 50*time.Millisecond, span)
 		}
 		time.Sleep(2 * time.Second)
 		repairs.offer(&wg, n.start(1, Config{}), b, bulk, 8000, 500*time.Millisecond, span-2*time.Second)

@@ -40,14 +40,16 @@ type Method[Req, Rep any] struct {
 	// OnwardTrips is the number of round trips that the handler usually makes before it replies.
 	// The first resend waits for those too.
 	OnwardTrips int
-	// Urgent lets a Publish call go however short the upload is. Others wait for it.
+	// Urgent lets a Publish call go however short the upload is. Others wait for it. A Repair
+	// method keeps its assured share even while searches are turned away.
 	Urgent bool
 }
 
 // handler is a Method's server side, without its types.
 type handler struct {
-	class Class
-	serve func(ctx context.Context, from Peer, request []byte) ([]byte, error)
+	class  Class
+	urgent bool
+	serve  func(ctx context.Context, from Peer, request []byte) ([]byte, error)
 }
 
 // Call sends req and waits for the reply, resending until ctx ends. A call to the endpoint's
@@ -113,7 +115,7 @@ func (m Method[Req, Rep]) Handle(e *Endpoint, f func(ctx context.Context, from P
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.handlers[m.Code] = handler{class: m.Class, serve: serve}
+	e.handlers[m.Code] = handler{class: m.Class, urgent: m.Urgent, serve: serve}
 }
 
 // callSelf gives the results of a call over the network, without packets.

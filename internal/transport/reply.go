@@ -31,12 +31,12 @@ func replyCost(size int, pieces pieceSet, to netip.AddrPort) int {
 // payForReply takes a large reply out of the budget before any of it is sent, so that
 // concurrent replies cannot each count on the same bytes. Repair may wait briefly for them.
 func (e *Endpoint) payForReply(x *exchange, size int) error {
-	if size <= smallPublishBytes || size <= smallReplyBytes && x.priority != Publish {
-		return nil
-	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	floor, patience := e.governor.terms(e.now(), x.priority)
+	floor, patience := e.governor.terms(e.now(), x, size)
+	if floor == 0 {
+		return nil
+	}
 	cost := replyCost(size, allPieces(size)|firstPieces(size, x.class, x.window), x.addr)
 	for {
 		wait := e.governor.wait(e.now(), cost, floor)

@@ -20,7 +20,7 @@ var (
 	PollMethod = transport.Method[Poll, Polled]{Code: 21, Class: transport.Membership, ReplyBytes: 400}
 	// PullMethod fetches by tag. A lease depends on it, so it is served however short the upload.
 	PullMethod    = transport.Method[Fetch, Fetched]{Code: 24, Class: transport.Membership, Urgent: true, ReplyBytes: 1000}
-	CompareMethod = transport.Method[reconcile.Request, reconcile.Reply]{Code: 22, Class: transport.Repair, ReplyBytes: 1000}
+	CompareMethod = transport.Method[reconcile.Request, reconcile.Reply]{Code: 22, Class: transport.Repair, Urgent: true, ReplyBytes: 1000}
 	FetchMethod   = transport.Method[Fetch, Fetched]{Code: 23, Class: transport.Repair, ReplyBytes: 1000}
 )
 
