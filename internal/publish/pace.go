@@ -2,7 +2,6 @@ package publish
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,8 +16,6 @@ const (
 	assuredShare = 0.2
 	// paceBurst lets a usual post go at once.
 	paceBurst = 110_000
-	// thriftFor is how long after a replica was too busy the network counts as overloaded.
-	thriftFor = 20 * time.Second
 )
 
 // pacer decides when a round of writes may begin, and whether it should spend bytes to save time.
@@ -27,8 +24,6 @@ type pacer struct {
 	// most spreads out the writes of a post with many terms, which would all find the budget unspent.
 	// least lets a member post even while strangers keep the peer busy.
 	most, least *rate.Limiter
-	// overloadedUntil is a Unix time in nanoseconds.
-	overloadedUntil atomic.Int64
 }
 
 func newPacer(e *transport.Endpoint) *pacer {
@@ -54,10 +49,8 @@ func (p *pacer) await(ctx context.Context, bytes int) bool {
 	return true
 }
 
-// affords reports whether bytes can go at once, into a network that has not lately been too busy.
+// affords reports whether bytes can go at once, into a network that is not strained.
 func (p *pacer) affords(bytes int) bool {
-	return time.Now().UnixNano() > p.overloadedUntil.Load() && p.endpoint.Headroom() > 1-reserve &&
+	return !p.endpoint.Strained() && p.endpoint.Headroom() > 1-reserve &&
 		(p.most.Limit() == rate.Inf || p.most.Tokens() >= float64(bytes))
 }
-
-func (p *pacer) noteBusy() { p.overloadedUntil.Store(time.Now().Add(thriftFor).UnixNano()) }

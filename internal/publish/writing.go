@@ -165,9 +165,6 @@ func (w *writing) writeWanted(round *quorum.Round[wire.Written]) {
 
 func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[wire.Written], err error) {
 	defer func() {
-		if errors.Is(err, transport.ErrBusy) {
-			w.pace.noteBusy()
-		}
 		if err != nil || !reply.Serving || len(reply.Set) > 0 {
 			w.stumble()
 		}

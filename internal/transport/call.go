@@ -43,6 +43,7 @@ type call struct {
 	rounds    int           // bursts sent
 	progress  bool          // something new has arrived since the last burst
 	hinted    bool          // the last burst named us by hint
+	weighed   bool          // its first answer has counted towards the network's strain
 	measured  bool
 	window    int      // pieces in one burst
 	asked     pieceSet // the pieces last sent, or once the reply has begun, last pulled
@@ -207,6 +208,7 @@ func (e *Endpoint) receiveAnswer(p packet) {
 
 // learn takes from an answer what later calls can use.
 func (e *Endpoint) learn(c *call, f *frame) {
+	e.governor.noteAnswer(c, f)
 	now := e.now()
 	current := e.sessions.answered(c.peer, now)
 	if f.has(flagTimely) && !c.measured {

@@ -55,6 +55,8 @@ const (
 	flagTimely    // to a caller: prompted at once by its first transmission, so it measures the round trip
 
 	flagBits = iota
+
+	flagStrained = flagWantToken // to a caller: the server has spent half of its upload budget
 )
 
 const (

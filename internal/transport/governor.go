@@ -25,6 +25,10 @@ const (
 	callFloor       = 0.06  // our own Publish calls wait for this much
 	upkeepOverdraft = -0.25 // past this, Membership is served only to peers that have answered us
 
+	// The network counts as strained above strainedAbove of the last strainMemory answers or so.
+	strainedAbove = 0.12
+	strainMemory  = 128
+
 	maxRepairWait = time.Second
 	callSpread    = 20 * time.Millisecond
 	// smallReplyBytes is a reply so short that ErrBusy in its place would save little.
@@ -54,6 +58,9 @@ type governor struct {
 	waiting       int           // Repair replies
 	assured       pacer         // what those have cost
 	searchesUntil time.Duration // until then Repair is assured of nothing, since a search was turned away
+	// strain is the share of recent answers that came from peers short of upload.
+	strain float64
+
 	// Keys are free, so sockets have shares too. They are kept by a secret hash, in bounded room.
 	seed    maphash.Seed
 	sockets [256]pacer
@@ -172,4 +179,24 @@ func (e *Endpoint) Headroom() float64 {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return max(e.governor.level(e.now()), 0)
+}
+
+// noteAnswer counts a call's first answer. Upkeep and repair go to neighbours, who are no sample of the network.
+func (g *governor) noteAnswer(c *call, f *frame) {
+	if c.weighed || c.class != Search && c.class != Publish {
+		return
+	}
+	c.weighed = true
+	g.strain -= g.strain / strainMemory
+	if f.has(flagStrained) {
+		g.strain += 1.0 / strainMemory
+	}
+}
+
+// Strained reports whether many peers are short of upload, so that requests should spend time to save bytes.
+// It warns before they have to turn requests away, which costs bytes too.
+func (e *Endpoint) Strained() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.governor.strain > strainedAbove
 }

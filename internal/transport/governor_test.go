@@ -122,6 +122,32 @@ func TestWritesCannotStarveRepair(t *testing.T) {
 	})
 }
 
+func TestCallersLearnOfStrain(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		a, b := n.start(1, unlimited), n.start(2, Config{})
+		for range 18 {
+			b.ask(write, a, order{Cargo: make([]byte, 1)})
+		}
+		var wg sync.WaitGroup
+		var pages outcomes
+		for i := range 10 {
+			pages.offer(&wg, n.start(10+i, unlimited), b, page, 700, 60*time.Millisecond, 6*time.Second)
+		}
+		pages.offer(&wg, a, b, page, 10, 50*time.Millisecond, 6*time.Second)
+		wg.Wait()
+		if !a.Strained() || b.Strained() {
+			t.Errorf("the caller feels strain: %t; the server, whose own calls were easy: %t", a.Strained(), b.Strained())
+		}
+		time.Sleep(2 * bucketDepth)
+		for range 3 * strainMemory {
+			a.ask(page, b, order{Bytes: 10})
+		}
+		if a.Strained() {
+			t.Error("the strain outlasts the load")
+		}
+	})
+}
+
 func TestOwnWritesWaitForTheBudget(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		a, b := n.start(1, Config{}), n.start(2, unlimited)
