@@ -29,10 +29,12 @@ type gossip struct {
 	synced   map[transport.ID]time.Duration   // when SyncWith last acted
 	news     []Fact                           // yet to be forwarded to the watchers
 	proofs   int                              // candidates being asked
+
+	merges, tellings lanes
 }
 
 func newGossip() gossip {
-	return gossip{watchers: map[transport.Peer]time.Duration{}, synced: map[transport.ID]time.Duration{}}
+	return gossip{watchers: map[transport.Peer]time.Duration{}, synced: map[transport.ID]time.Duration{}, merges: lanes{}, tellings: lanes{}}
 }
 
 // SyncWith merges near views with a neighbour, both ways. It does not block, and ignores
@@ -51,7 +53,7 @@ func (o *Overlay) SyncWith(p transport.Peer) {
 
 func (o *Overlay) syncSoon(p transport.Peer) {
 	if p.ID != o.id {
-		o.tasks.spawn(func() { _, _ = o.syncNear(o.ctx, p) }) // the next round makes up for a failure
+		o.send(o.gossip.merges, p, nil, func([]Fact) { _, _ = o.syncNear(o.ctx, p) }) // the next round makes up for a failure
 	}
 }
 
@@ -115,7 +117,7 @@ func (o *Overlay) tell(p transport.Peer, facts []Fact) {
 	if p.ID == o.id || len(facts) == 0 {
 		return
 	}
-	o.tasks.spawn(func() {
+	o.send(o.gossip.tellings, p, facts, func(facts []Fact) {
 		ctx, cancel := context.WithTimeout(o.ctx, tellTime)
 		defer cancel()
 		_, _ = TellMethod.Call(ctx, o.ep, p, Tell{Facts: facts})

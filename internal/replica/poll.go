@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -18,6 +19,9 @@ const (
 	slowBeats = 2
 	// maxSilentBeats bounds the pause between polls of a peer that has left.
 	maxSilentBeats = 10
+	// pollBurst bounds the polls of one partner that follow each other at once. A poll can prompt one
+	// in return, so two peers that fail to read each other's replies would otherwise never pause.
+	pollBurst = 16
 	// backlogAfter is the time since a partner's last report after which its changes count as repair.
 	backlogAfter = 15 * time.Second
 	// maxLackingSpans bounds what a partner can make us remember. Beyond it, all is compared.
@@ -27,12 +31,16 @@ const (
 func (r *Replica) pollRegularly(ctx context.Context, p *partner) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	limit := rate.NewLimiter(rate.Every(beat/6), pollBurst)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
 		case <-p.nudge:
+		}
+		if limit.Wait(ctx) != nil {
+			return
 		}
 		more := r.poll(ctx, p)
 

@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -183,6 +184,9 @@ func (r *Replica) askPatiently(ctx context.Context, c *piece, firstCopy bool, ca
 			return errYield
 		}
 		urgency, err := r.urgency(r.table.Load().at(c.Hi), firstCopy), transport.ErrBusy
+		if s := r.table.Load().at(c.Hi); s != nil && s.rank < ring.Replicas && time.Since(start) > busyPatience/2 {
+			urgency = max(urgency, wire.Needed) // a joiner that never gets its turn can never take any load
+		}
 		if urgency > wire.Spare || r.Endpoint.Headroom() >= repairHeadroom {
 			err = call(urgency)
 		}
