@@ -1,0 +1,107 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/replica"
+	"github.com/murmur-search/murmur/internal/ring"
+)
+
+const holders = ring.Replicas + replica.Standbys
+
+// fill publishes posts whose words are spread over the ring, and waits until their claims have lapsed.
+func (w *world) fill(posts int) []api.Receipt {
+	receipts := w.publishMany(posts, 50*time.Millisecond, func(i int) api.Draft {
+		words := []string{"all"}
+		for n := range 20 {
+			words = append(words, fmt.Sprintf("w%dx%d", i, n))
+		}
+		return api.Draft{Text: strings.Join(words, " ")}
+	})
+	time.Sleep(2 * time.Minute)
+	return receipts
+}
+
+// totals adds up what the running peers store, and what they have sent for repair.
+func (w *world) totals() (postings int, repair int64) {
+	for _, p := range w.peers {
+		if p.up {
+			status := must(p.Status(w.ctx))
+			postings, repair = postings+status.Postings, repair+int64(status.BytesSent.Repair)
+		}
+	}
+	return postings, repair
+}
+
+func TestALostCopyIsSentOnceAndOnlyAfterANapWouldHaveEnded(t *testing.T) {
+	inWorld(t, 10, 1000, func(t *testing.T, w *world) {
+		w.fill(80)
+		postings, _ := w.totals()
+		gone := w.peers[3]
+		lost := must(gone.Status(w.ctx)).StoreBytes
+		w.kill(gone)
+		_, before := w.totals()
+
+		time.Sleep(4 * time.Minute)
+		if _, sent := w.totals(); sent-before > lost/3 {
+			t.Errorf("%d bytes were sent for %d that may yet return", sent-before, lost)
+		}
+		time.Sleep(9 * time.Minute)
+		if now, sent := w.totals(); now != postings || sent-before > lost {
+			t.Errorf("%d of %d postings, for %d bytes sent and %d lost", now, postings, sent-before, lost)
+		}
+	})
+}
+
+func TestARestartedPeerFetchesOnlyWhatItMissed(t *testing.T) {
+	inWorld(t, 8, 1000, func(t *testing.T, w *world) {
+		w.fill(80)
+		p := w.peers[3]
+		held := must(p.Status(w.ctx)).StoreBytes
+		w.kill(p)
+		w.fill(2)
+		_, before := w.totals()
+		w.start(p)
+		time.Sleep(5 * time.Second)
+		if _, sent := w.totals(); must(p.Status(w.ctx)).Role != api.Storing || sent-before > held/5 {
+			t.Errorf("it is %s after %d bytes of repair, and held %d", must(p.Status(w.ctx)).Role, sent-before, held)
+		}
+	})
+}
+
+// The losses come too fast for the standbys to be refilled, so most new replicas start from nothing.
+func TestReplicasWithoutStandbysCopyEverythingBeforeTheyAnswer(t *testing.T) {
+	inWorld(t, 12, 1000, func(t *testing.T, w *world) {
+		receipts := w.fill(80)
+		postings, _ := w.totals()
+		for _, p := range w.peers[ring.Replicas:] {
+			w.kill(p)
+			time.Sleep(30 * time.Second)
+			w.expect("all", receipts...)
+		}
+		if now, _ := w.totals(); now != postings/holders*ring.Replicas {
+			t.Errorf("the last five hold %d postings, and all held %d", now, postings)
+		}
+	})
+}
+
+func TestCopiesOutsideTheWindowAreKeptForAnHourAndThenDropped(t *testing.T) {
+	inWorld(t, holders, 1000, func(t *testing.T, w *world) {
+		receipts := w.fill(10)
+		postings, _ := w.totals()
+		w.grow(1)
+		time.Sleep(50 * time.Minute)
+		if now, _ := w.totals(); now <= postings {
+			t.Errorf("%d postings after a join, and %d before", now, postings)
+		}
+		time.Sleep(55 * time.Minute)
+		if now, _ := w.totals(); now != postings {
+			t.Errorf("%d postings are left, of which %d are needed", now, postings)
+		}
+		w.expect("all", receipts...)
+	})
+}
