@@ -19,7 +19,7 @@ const (
 	onDemand
 )
 
-const policy = afterANap
+const policy = sixthAtOnce
 
 const (
 	// standbyDelay is how long a place as a standby stays vacant before it is worth a first copy.
