@@ -39,7 +39,8 @@ type Config struct {
 	ClientOnly bool
 
 	// OnRoute is called for each lookup that this peer answers, its own included. The reply goes
-	// back as Route.Note. If neither note is empty, omitPeers leaves Route.Peers empty. It may block.
+	// back as Route.Note. If the lookup has a note, omitPeers leaves Route.Peers empty, and with no reply
+	// either the lookup goes unanswered. It may block.
 	OnRoute func(from transport.Peer, pos ring.Position, note []byte) (reply []byte, omitPeers bool)
 	// Verify replaces network.Verify, so that a simulation can share its results.
 	Verify func(pub, msg, sig []byte) bool

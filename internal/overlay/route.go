@@ -164,7 +164,7 @@ func (o *Overlay) annotate(from transport.Peer, pos ring.Position, note []byte, 
 		return nil, peers
 	}
 	reply, omitPeers := o.cfg.OnRoute(from, pos, note)
-	if omitPeers && len(note) > 0 && len(reply) > 0 {
+	if omitPeers && len(note) > 0 {
 		peers = nil
 	}
 	return reply, peers
@@ -178,7 +178,9 @@ func (o *Overlay) serveLookup(from transport.Peer, req Lookup) (rep LookupReply,
 	}
 	o.mu.Unlock()
 	if rep.Covers {
-		rep.Note, rep.Peers = o.annotate(from, req.Pos, req.Note, rep.Peers)
+		if rep.Note, rep.Peers = o.annotate(from, req.Pos, req.Note, rep.Peers); len(rep.Note)+len(rep.Peers) == 0 {
+			return rep, transport.ErrSilent
+		}
 		rep.Status.Wall = o.clock.Wall().UnixMilli() // OnRoute may have taken a while
 	}
 	return rep, nil

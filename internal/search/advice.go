@@ -35,6 +35,9 @@ const (
 	// earlyCrowd is how many readers may go to a swamped home while its outline is being fetched.
 	earlyCrowd = 300
 
+	// holderHeadroom is the share of the upload budget that a hot term's holders and roots keep from its lookups.
+	holderHeadroom = 0.7
+
 	relaysAdvised = 4
 	adviceBytes   = 40*relaysAdvised + 30
 	// A search asks this many contacts, and a write that many.
@@ -72,10 +75,24 @@ func (r *Reader) Advise(from transport.Peer, home ring.Position, note []byte) (r
 	} else {
 		omitPeers = r.adviseReader(&advice, from, home, errand.Query)
 	}
+	if omitPeers && from.ID != r.Endpoint.ID() && r.sheds(home) {
+		return nil, true
+	}
 	if len(advice.Counts)+len(advice.Lanes) == 0 && !relayed(advice) && !advice.Crowded && !advice.Hold {
 		return nil, false
 	}
 	return wire.EncodeNote(advice), omitPeers
+}
+
+// sheds reports whether to leave a hot query's lookup to the reader's other contacts, since any one
+// will do. The quickest get several times their share, and must keep upload for their own shards.
+func (r *Reader) sheds(home ring.Position) bool {
+	headroom := r.Endpoint.Headroom()
+	if headroom >= holderHeadroom {
+		return false
+	}
+	place := r.placeAt(home)
+	return headroom < readerHeadroom || place.holder || place.root
 }
 
 // relayed reports whether advice sends a reader to relays.

@@ -21,6 +21,9 @@ type feed struct {
 	// last is the last page, and refreshed says that one has been tried for.
 	last      *relayPage
 	refreshed bool
+	// lanes are those that the home last showed, and unsure says that the last refresh failed.
+	lanes  []shard.Handover
+	unsure bool
 
 	parents      []recommendation
 	parentsUntil time.Time
@@ -53,9 +56,11 @@ func (f *feed) refresh() *relayPage {
 		s.want, s.slack = int(f.depth)/2, extraRefs
 		s.relays, s.routes = true, f.routeFor(ctx, f.home, f.filter)
 	case f.root || !f.refreshed && f.inFlare():
-		if f.last != nil {
-			s.lanes = f.last.lanes
+		// Knowing the lanes, it can do without the home.
+		if f.unsure || len(f.lanes) > 0 {
+			f.refreshOutline(f.home.Home, current)
 		}
+		s.lanes = slices.Concat(f.lanes, f.outlines.peek(f.home.Home).lanes)
 	default:
 		// It asks for the whole depth, and makes do with less rather than turn to the replicas.
 		s.want, s.slack = int(f.depth)-extraRefs, extraRefs
@@ -66,6 +71,9 @@ func (f *feed) refresh() *relayPage {
 	f.reuseLast(s)
 
 	c := s.run(ctx)
+	if f.unsure = !c.progressed; len(c.lanes) > 0 || len(shard.Covering(f.lanes, posting.OrderAt(f.Verifier.Now()))) == 0 {
+		f.lanes = slices.DeleteFunc(c.lanes, func(h shard.Handover) bool { return h.LaneBits == 0 })
+	}
 	f.prefer(s.asked[:s.answered])
 	if !c.progressed {
 		return nil

@@ -90,9 +90,9 @@ func (r *Reader) lookUp(ctx context.Context, work *sync.WaitGroup, h *hints, ter
 	if relays := r.relayed.lastServed(term.Shard, p); len(relays) > 0 && h.recall(home, relays) {
 		return noLookup()
 	}
-	asksAround := !how.Sparing && r.mayMissCrowd(term)
+	asksAround := !how.Sparing && r.mayMissCrowd(term, p.matcher.Filter)
 	if asksAround {
-		how.Paths = witnesses
+		how.Paths = searchPaths
 	}
 	asked, found := time.Now(), r.Overlay.Route(ctx, home, how)
 	passed := make(chan overlay.Route, cap(found))
@@ -119,11 +119,16 @@ func (r *Reader) lookUp(ctx context.Context, work *sync.WaitGroup, h *hints, ter
 }
 
 // mayMissCrowd reports whether this peer would route by its own table to a term that may be hot. A
-// member that few have as their contact sees too few lookups to know, so it asks around first.
-func (r *Reader) mayMissCrowd(term shard.Term) bool {
-	view, seen := r.Overlay.View(), topic{term.Shard.Home, anyQuery}
-	return view.Arc.From != view.Arc.To && view.Covers(term.Shard.Home) && r.heat.peek(seen)*contacts(view)/searchPaths < shieldedAbove &&
-		(strings.HasPrefix(term.Name, "#") || r.heat.peek(seen) > 0)
+// member that few have as their contact sees too few lookups to know, so it asks around first. Where
+// every table holds the whole ring, that is left until busy replicas have sent it to relays.
+func (r *Reader) mayMissCrowd(term shard.Term, filter shard.Filter) bool {
+	view := r.Overlay.View()
+	if !view.Covers(term.Shard.Home) {
+		return false
+	}
+	seen := r.heat.peek(topic{term.Shard.Home, anyQuery})
+	suspect := view.Arc.From != view.Arc.To && (strings.HasPrefix(term.Name, "#") || seen > 0) || r.relayed.wasRelayed(term.Shard, filter)
+	return suspect && seen*contacts(view)/searchPaths < shieldedAbove
 }
 
 // noLookup starts a round whose relays are already known.

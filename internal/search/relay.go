@@ -20,7 +20,7 @@ import (
 
 const (
 	// A tree refreshes once a tick, from the roots outwards, so that the ages of its pages do not add up.
-	tick = 1250 * time.Millisecond
+	tick = 1100 * time.Millisecond
 	// earlyBy is how far ahead of its parent's refresh a relay may ask, and still wait for it.
 	earlyBy = 250 * time.Millisecond
 	// A reader is served a page that was fetched within servedFor, and another relay one within passedOnFor.
@@ -41,7 +41,7 @@ const (
 	readerHeadroom, followerHeadroom, readsHeadroom = 0.3, 0.15, 0.35
 	// Anyone can make a relay search, so its reads of shards are rationed. These are the rates a second for
 	// topics that are in demand, however short the upload and beyond that, and for new topics.
-	assuredReads, spareReads, newReads = 6, 12, 6
+	assuredReads, spareReads, newReads = 9, 12, 6
 )
 
 var errNotRelayed = errors.New("relays serve only a term's newest pages")
@@ -107,6 +107,15 @@ func (c *relayCache) noteServed(home shard.Shard, filter shard.Filter, relays []
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.served.Add(relayKey{home: home, filter: filter}, servedBy{relays, time.Now()})
+}
+
+// wasRelayed reports whether relays have lately served a query.
+func (c *relayCache) wasRelayed(home shard.Shard, filter shard.Filter) bool {
+	const lately = 30 * time.Second
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	last, ok := c.served.Peek(relayKey{home: home, filter: filter})
+	return ok && time.Since(last.at) < lately
 }
 
 // lastServed returns the relays that may still have a later page of a search.

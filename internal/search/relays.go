@@ -16,6 +16,9 @@ import (
 // relaysAsked is how many are asked before any proves slow: three from each of two contacts.
 const relaysAsked, maxRelaysAsked = 2 * ring.Quorum, 9
 
+// twoRelaysLink is the typical round trip from which a reader cannot wait to see if one relay answers.
+const twoRelaysLink = 100 * time.Millisecond
+
 // relayPlan is the state of a gather's use of relays.
 type relayPlan struct {
 	// spare are the relays that were recommended and not yet asked, and tried those that were.
@@ -98,7 +101,9 @@ func (g *gather) divert(route overlay.Route) bool {
 	if g.live = g.live || first && advice.Live; !g.live {
 		g.askRelays(min(quota, relaysAsked-len(g.tried)), full)
 	} else if first {
-		g.askRelays(fullPages, fullPages)
+		// One is enough for a reader who has the time to ask another.
+		n := 1 + btoi(g.Endpoint.TypicalRTT() >= twoRelaysLink)
+		g.askRelays(n, n)
 	}
 	return true
 }
@@ -153,12 +158,14 @@ func (g *gather) hedgeRelays() {
 		return
 	case g.live && g.pagesHeard() > 0:
 		g.live = false
-		g.askRelays(relaysAsked-fullPages, 0)
+		g.askRelays(ring.Replicas-1, 1)
 	case refusals > g.replaced:
 		g.askRelays(int(refusals-g.replaced), int(refusals-g.replaced))
 		g.replaced = refusals
 	case overdue && g.lone:
 		g.askRelays(1, 1)
+	case overdue && g.live:
+		g.askRelays(fullPages, fullPages)
 	case overdue:
 		g.askRelays(2, 1)
 	}

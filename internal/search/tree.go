@@ -20,9 +20,9 @@ const (
 	parentsKept                   = 6
 	// Readers keep to the relays beyond this part of the reach, so that those within only feed others.
 	readersFrom = 1.0 / 3
-	// relaysPerSearch is the members needed for each search a second. A search takes two pages,
-	// so the outer ones then send four a second, or about 200 kbit/s.
-	relaysPerSearch = 0.75
+	// relaysPerSearch is the members needed for each search a second. A search takes about
+	// 1.4 pages, so the outer ones then send four a second, or about 200 kbit/s.
+	relaysPerSearch = 0.5
 	// maxReach keeps the tree off the replicas in a small network.
 	maxReach = 0.75
 	// minRelayNetwork is the number of members below which everyone is somebody's replica.
@@ -31,7 +31,7 @@ const (
 	knownRelays = 10
 
 	// rootTime and hopTime are how long a refresh usually takes.
-	rootTime, hopTime = 250 * time.Millisecond, 90 * time.Millisecond
+	rootTime, hopTime = 200 * time.Millisecond, 75 * time.Millisecond
 )
 
 // before returns the arc that lies between two shares of the ring before a position.
