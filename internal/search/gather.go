@@ -163,7 +163,7 @@ func (g *gather) sendsRecords(to quorum.Target) bool {
 		return (to.Nth == ring.Replicas || to.Nth == ring.Replicas+ring.Quorum) && !g.crowded
 	case g.crowded || g.relaying:
 		senders = 1
-	case g.hurried:
+	case g.hurried || !g.padded: // of many shards read at once, one would be sure to need a second request
 		senders++
 	}
 	return (to.Nth+g.turn)%ring.Replicas < senders

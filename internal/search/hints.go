@@ -21,6 +21,9 @@ const witnesses = 2
 type hints struct {
 	mu    sync.Mutex
 	terms map[ring.Position]*termHints
+	// leader is the term whose shards are being read many at a time, and pace the span of orders between its postings.
+	leader ring.Position
+	pace   float64
 }
 
 type termHints struct {
@@ -161,4 +164,24 @@ func (h *hints) oldestMatch(terms []shard.Term) (low posting.ID, asOf time.Time)
 // swamped reports whether a contact has given an outline for one of a query's terms, in place of its home.
 func (h *hints) swamped(terms []shard.Term) bool {
 	return slices.ContainsFunc(terms, func(t shard.Term) bool { return len(h.get(t.Shard.Home).outlines) > 0 })
+}
+
+// leads reports whether a term is the one to read widely: the first to ask, unless another is far rarer.
+// Two at once would share the reader's upload, and each take twice as long.
+func (h *hints) leads(home ring.Position, pace float64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.pace == 0 || pace > 3*h.pace || h.leader == home {
+		h.leader, h.pace = home, pace
+	}
+	return h.leader == home
+}
+
+// resign lets another term lead, once a term's scan has ended.
+func (h *hints) resign(home ring.Position) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.leader == home {
+		h.pace = 0
+	}
 }

@@ -146,8 +146,13 @@ func (p *progress) startReads(ctx context.Context) bool {
 	}
 	results := p.pool.results(p.low)
 	width := p.width(len(results))
-	if width > fewLanes && len(p.sources) > fewLanes && p.sources[0].shard.LaneBits == 0 && p.deep != nil && !p.hints.swamped(p.pool.matcher.Terms()) {
-		p.deep()
+	if width > fewLanes && len(p.sources) > fewLanes && p.sources[0].shard.LaneBits == 0 && p.scanned > 0 {
+		if p.deep != nil && !p.hints.swamped(p.pool.matcher.Terms()) {
+			p.deep()
+		}
+		if pace := float64(min(p.high.Order(), posting.OrderAt(p.Verifier.Now()))-p.sources[0].high.Order()) / float64(p.scanned); !p.hints.leads(p.home.Home, pace) {
+			width = 1
+		}
 	}
 	running := p.running
 	if p.sources[0].first {
@@ -196,7 +201,8 @@ func (p *progress) take(got reading) bool {
 
 // width is how many shards it will probably take to fill the page, at the rate of matches so far.
 func (p *progress) width(found int) int {
-	needed := float64(max(p.want-found, 0)*p.scanned) / math.Max(float64(found), 0.25) / typicalChild
+	// A second wave costs two round trips, so the rate is taken to be on the low side of what chance allows.
+	needed := float64(max(p.want-found, 0)*p.scanned) / max(float64(found)-math.Sqrt(float64(found)), 0.25) / typicalChild
 	least := 1
 	for _, next := range p.sources[:min(len(p.sources), 2)] {
 		if lanes := 1 << next.shard.LaneBits; lanes == someLanes {

@@ -104,6 +104,7 @@ func (s *scan) run(ctx context.Context) coverage {
 		s.hints = &hints{}
 	}
 	c := s.cover(ctx)
+	s.hints.resign(s.home.Home)
 	if !s.proofs {
 		c.disputed = s.settleDisputes(ctx, c)
 		c.doubtful = c.doubtful || len(c.disputed) > 0
