@@ -75,7 +75,7 @@ func (r *Reader) Advise(from transport.Peer, home ring.Position, note []byte) (r
 	} else {
 		omitPeers = r.adviseReader(&advice, from, home, errand.Query)
 	}
-	if omitPeers && from.ID != r.Endpoint.ID() && r.sheds(home) {
+	if (omitPeers || advice.Outline != nil) && from.ID != r.Endpoint.ID() && r.sheds(home, omitPeers) {
 		return nil, true
 	}
 	if len(advice.Counts)+len(advice.Lanes) == 0 && !relayed(advice) && !advice.Crowded && !advice.Hold {
@@ -84,15 +84,15 @@ func (r *Reader) Advise(from transport.Peer, home ring.Position, note []byte) (r
 	return wire.EncodeNote(advice), omitPeers
 }
 
-// sheds reports whether to leave a hot query's lookup to the reader's other contacts, since any one
-// will do. The quickest get several times their share, and must keep upload for their own shards.
-func (r *Reader) sheds(home ring.Position) bool {
+// sheds reports whether to leave a lookup of a hot term to the reader's other contacts. The quickest get
+// several times their share, and must keep upload for their own shards. To name relays, any one will do.
+func (r *Reader) sheds(home ring.Position, anyWillDo bool) bool {
 	headroom := r.Endpoint.Headroom()
 	if headroom >= holderHeadroom {
 		return false
 	}
 	place := r.placeAt(home)
-	return headroom < readerHeadroom || place.holder || place.root
+	return place.holder || anyWillDo && (headroom < readerHeadroom || place.root)
 }
 
 // relayed reports whether advice sends a reader to relays.

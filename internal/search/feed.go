@@ -31,7 +31,7 @@ type feed struct {
 
 // untilNext returns the pause until this relay's turn in the next tick. Queries have different ticks, to even out the load.
 func (f *feed) untilNext() time.Duration {
-	if f.tier == forwardingTier {
+	if f.role == wire.AsContact {
 		return tick
 	}
 	phase := time.Duration(queryOf(f.home, f.filter)) + f.delay
@@ -52,7 +52,7 @@ func (f *feed) refresh() *relayPage {
 	s.ration = func() bool { return f.mayRead(f.refreshed) }
 	s.want, s.slack = int(f.depth)-pageSlack, pageSlack
 	switch {
-	case f.tier == forwardingTier:
+	case f.role == wire.AsContact:
 		s.want, s.slack = int(f.depth)/2, extraRefs
 		s.relays, s.routes = true, f.routeFor(ctx, f.home, f.filter)
 	case f.root || !f.refreshed && f.inFlare():

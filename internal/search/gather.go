@@ -86,7 +86,7 @@ func (g *gather) run(ctx context.Context) gathered {
 	if !g.first || routes == nil {
 		routes = g.Overlay.Route(ctx, g.read.Shard.Position(), overlay.RouteOptions{Class: transport.Search})
 	}
-	g.round = quorum.Start(ctx, g.Client, routes, g.asker(wire.ReadMethod, 0, g.sendsRecords))
+	g.round = quorum.Start(ctx, g.Client, routes, g.asker(wire.ReadMethod, wire.AsReplica, g.sendsRecords))
 	defer g.round.Close()
 	g.round.Standbys = true
 	if g.first && g.relays {
@@ -169,11 +169,11 @@ func (g *gather) sendsRecords(to quorum.Target) bool {
 	return (to.Nth+g.turn)%ring.Replicas < senders
 }
 
-// asker returns the request to replicas, or to one tier of relays.
-func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Reply[wire.Page]], tier uint8, full func(quorum.Target) bool) quorum.Ask[wire.Page] {
+// asker returns the request to replicas, or to relays in some role.
+func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Reply[wire.Page]], role wire.Role, full func(quorum.Target) bool) quorum.Ask[wire.Page] {
 	call := func(ctx context.Context, to quorum.Target, brief bool) (wire.Reply[wire.Page], error) {
 		method, read := method, g.read
-		if read.Tier, read.Brief = tier, brief; brief {
+		if read.Role, read.Brief = role, brief; brief {
 			read.Have, method.ReplyBytes = nil, 200+int(read.Limit+read.Extra)*refBytes
 		} else if g.padded {
 			method.ReplyBytes = min(200+int(read.Limit)*recordBytes, maxPadded)
@@ -191,7 +191,7 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 		}
 		if errors.Is(err, transport.ErrBusy) && !brief {
 			// A peer that is short of upload can still count towards the quorum.
-			if g.refusals.Add(1); tier == 0 && !to.Repeat {
+			if g.refusals.Add(1); role == wire.AsReplica && !to.Repeat {
 				g.refusers.Store(to.ID, nil)
 				reply, err = call(ctx, to, true)
 			}
@@ -209,7 +209,7 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 			}
 			return wire.Reply[wire.Page]{}, err
 		}
-		page.Handovers = slices.DeleteFunc(page.Handovers, func(h shard.Handover) bool { return tier > 0 || !g.read.Shard.Allows(h) })
+		page.Handovers = slices.DeleteFunc(page.Handovers, func(h shard.Handover) bool { return role != wire.AsReplica || !g.read.Shard.Allows(h) })
 		return reply, nil
 	}
 }

@@ -33,9 +33,6 @@ const (
 	usualDepth = 44
 	maxRelayed = 32
 
-	// A relay is asked as part of a tree, or as a contact that searches for a reader.
-	treeTier, forwardingTier = 1, 2
-
 	// These shares of the upload budget are left unspent by pages for readers, which leave a replica enough
 	// to take writes, by the pages that no other relay could send as well, and by more than the assured reads.
 	readerHeadroom, followerHeadroom, readsHeadroom = 0.3, 0.15, 0.35
@@ -50,7 +47,7 @@ type relayKey struct {
 	home   shard.Shard
 	filter shard.Filter
 	depth  uint8
-	tier   uint8
+	role   wire.Role
 }
 
 // relayCache is the pages that this peer serves as a relay, and the relays that last served it.
@@ -139,15 +136,15 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 	case read.Limit == 0:
 		return r.serveOutline(ctx, read.Shard)
 	case read.Low != posting.ID{} || int(read.Limit)+int(read.Extra) > maxLimit || len(read.Filter.Text) > text.MaxQueryBytes ||
-		read.Tier != treeTier && read.Tier != forwardingTier:
+		read.Role != wire.AsRelay && read.Role != wire.AsContact:
 		return reply, errNotRelayed
 	}
-	key := relayKey{read.Shard, read.Filter, usualDepth, read.Tier}
+	key := relayKey{read.Shard, read.Filter, usualDepth, read.Role}
 	if read.Limit+read.Extra > usualDepth {
 		key.depth = maxLimit
 	}
-	if key.tier == forwardingTier && r.isShielded(key) {
-		key.tier = treeTier
+	if key.role == wire.AsContact && r.isShielded(key) {
+		key.role = wire.AsRelay
 	}
 	freshFor, reserve := servedFor, readerHeadroom
 	if read.Relaying {
@@ -156,7 +153,8 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 	if read.Relaying || read.High != shard.Top() {
 		reserve = followerHeadroom
 	}
-	if !read.Brief && r.Endpoint.Headroom() < reserve {
+	if headroom := r.Endpoint.Headroom(); !read.Brief && headroom < reserve ||
+		key.role == wire.AsRelay && headroom < holderHeadroom && r.placeAt(key.home.Home).holder {
 		return reply, transport.ErrBusy
 	}
 
@@ -212,7 +210,7 @@ func (r *Reader) demand(key relayKey) (due time.Time, done <-chan struct{}) {
 		topic = &relayedTopic{due: time.Now(), done: make(chan struct{})}
 		cache.topics.Add(key, topic)
 		r.workers.Go(func() { r.keepFresh(key, topic) })
-	} else if key.tier == treeTier {
+	} else if key.role == wire.AsRelay {
 		topic.credit = min(topic.credit+2, idleTicks)
 	}
 	return topic.due, topic.done

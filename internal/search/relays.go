@@ -59,7 +59,7 @@ func (g *gather) divert(route overlay.Route) bool {
 	advice := wire.DecodeNote[wire.Advice](route.Note)
 	if g.flare = g.flare || advice.Flare; g.flare && !advice.Flare && len(g.tried) > 0 && !route.Local {
 		// The tree is still cold, so the contacts make up the quorum, even one that has yet to see the crowd.
-		if g.round.AskRelay(route.From, g.Endpoint.ID(), g.asker(wire.RelayMethod, forwardingTier, func(quorum.Target) bool { return false })) {
+		if g.round.AskRelay(route.From, g.Endpoint.ID(), g.asker(wire.RelayMethod, wire.AsContact, func(quorum.Target) bool { return false })) {
 			g.forwarded++
 		}
 	}
@@ -129,7 +129,7 @@ func (g *gather) askRelays(n, full int) {
 }
 
 func (g *gather) ask(next recommendation, records bool) bool {
-	if !g.round.AskRelay(next.relay, next.sponsor, g.asker(wire.RelayMethod, treeTier, func(quorum.Target) bool { return records })) {
+	if !g.round.AskRelay(next.relay, next.sponsor, g.asker(wire.RelayMethod, wire.AsRelay, func(quorum.Target) bool { return records })) {
 		return false
 	}
 	patience := g.Endpoint.TypicalRTT() * 3 / 2

@@ -33,7 +33,7 @@ func (g *gather) forward() {
 		return
 	}
 	for i, contact := range g.Overlay.Contacts(g.read.Shard.Home, ring.Quorum+1) {
-		if g.round.AskRelay(contact, g.Endpoint.ID(), g.asker(wire.RelayMethod, forwardingTier, func(quorum.Target) bool { return i < fullPages })) {
+		if g.round.AskRelay(contact, g.Endpoint.ID(), g.asker(wire.RelayMethod, wire.AsContact, func(quorum.Target) bool { return i < fullPages })) {
 			g.forwarded++
 		}
 	}

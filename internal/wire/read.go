@@ -35,9 +35,20 @@ type Read struct {
 	Proofs bool
 	// Relaying says that the page is for a relay, which serves many readers with it.
 	Relaying bool
-	// Tier says whether a relay is asked as one of a hot query's tree, or to search for the reader.
-	Tier uint8
+	Role     Role
 }
+
+// Role is what a peer is asked for a page as.
+type Role uint8
+
+// The roles in a Read.
+const (
+	AsReplica Role = iota
+	// AsRelay: one of a hot query's tree.
+	AsRelay
+	// AsContact: it searches for the reader, as any reader would.
+	AsContact
+)
 
 // Page is everything that matters to a Read from its High down to Floor. Besides matches it gives
 // shadows: the tombstones and non-matching profiles, which may supersede what another page shows.

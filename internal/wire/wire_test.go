@@ -97,7 +97,7 @@ func exchanges() []exchange {
 	lanes := shard.Handover{Range: shard.RangeAt(post.ID.Order(), shard.LaneDepth), LaneBits: 2}
 	key, value := (&shard.Entry{Shard: home, Record: post}).Encode()
 	tag, span, cursor := shard.Tag(key, post.Sum), wire.Span{Lo: 5, Hi: 1 << 63}, wire.Cursor{Run: 7, Seq: 9}
-	read := wire.Read{Shard: home, Filter: shard.Filter{Mode: shard.Query, Text: "storm"}, High: shard.Top(), Limit: 22, Have: []wire.Ref{ref}, Proofs: true, Tier: 1}
+	read := wire.Read{Shard: home, Filter: shard.Filter{Mode: shard.Query, Text: "storm"}, High: shard.Top(), Limit: 22, Have: []wire.Ref{ref}, Proofs: true, Role: wire.AsRelay}
 	page := wire.Page{
 		Records: [][]byte{tombstone.Raw}, Refs: []wire.Ref{ref}, Marks: []wire.Mark{wire.MarkOf(post.ID)}, Handovers: []shard.Handover{lanes},
 		Floor: post.ID, Scanned: 2, AgeMS: 1500, Responders: []transport.ID{peerOf(2).ID},

@@ -55,7 +55,7 @@ func floods() []volley {
 				// Nothing matches, so a replica scans all that it has, and a relay starts a search of its own.
 				request.Body.Filter = shard.Filter{Mode: shard.Query, Text: `"a ` + posting.FirstAt(n).String()[:8] + `"`}
 				if n%4 == 0 {
-					method, request.Body.Tier = wire.RelayMethod, 1
+					method, request.Body.Role = wire.RelayMethod, wire.AsRelay
 				}
 			}
 			_, _ = ask(ctx, a, method, v.Peer, request)
