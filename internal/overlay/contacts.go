@@ -36,6 +36,7 @@ type contact struct {
 	rtt       time.Duration
 	checkedAt time.Duration
 	triedAt   time.Duration // when the gap after it last could not be filled
+	busyUntil time.Duration // it refused a lookup, and is asked last until then
 	amongst   float32       // the size of the network when it was chosen
 	state     health
 }

@@ -3,6 +3,7 @@ package overlay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/ring"
@@ -47,7 +48,7 @@ func (o *Overlay) Route(ctx context.Context, pos ring.Position, opts RouteOption
 	usual := defaultPaths
 	if opts.Sparing {
 		usual = agreeingPaths
-	} else if opts.Class == transport.Search {
+	} else if o.hurries(opts.Class) {
 		usual = searchPaths
 	}
 	paths := min(cmp.Or(max(opts.Paths, 0), usual), maxHops)
@@ -76,6 +77,11 @@ func (o *Overlay) Route(ctx context.Context, pos ring.Position, opts RouteOption
 	return routes
 }
 
+// hurries reports whether lookups of a class spend bytes, and the quickest peers' upload, to save time.
+func (o *Overlay) hurries(class transport.Class) bool {
+	return class == transport.Search && !o.ep.Strained()
+}
+
 // lookUp returns the members at pos on one other peer's word, or nothing if ctx ends first.
 func (o *Overlay) lookUp(ctx context.Context, pos ring.Position) (peers []transport.Peer) {
 	o.lookup(pos, RouteOptions{Class: transport.Membership}, func(r Route) { peers = r.Peers }, 1).run(ctx)
@@ -86,9 +92,12 @@ func (o *Overlay) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 	method := LookupMethod
 	method.Class, method.ReplyBytes = opts.Class, lookupReplyBytes+opts.NoteBytes
 	w := &walk[Route]{
-		o: o, pos: pos, want: paths, hurried: opts.Class == transport.Search, needed: opts.Needed,
+		o: o, pos: pos, want: paths, hurried: o.hurries(opts.Class), needed: opts.Needed,
 		ask: func(ctx context.Context, p transport.Peer) step[Route] {
 			rep, err := ask(ctx, o, method, p, Lookup{Pos: pos, Note: opts.Note}, hopTime)
+			if errors.Is(err, transport.ErrBusy) {
+				o.spare(p)
+			}
 			if err != nil {
 				return step[Route]{}
 			}

@@ -17,6 +17,7 @@ const (
 	visitorTime   = time.Minute
 	maxDistrusted = 1024
 	distrustTime  = time.Hour
+	spareTime     = 5 * time.Second
 	// sampleTime is the slowest reply whose clock reading is used. A slower one may have waited
 	// for us to thaw.
 	sampleTime = time.Second
@@ -127,6 +128,16 @@ func (o *Overlay) heard(p transport.Peer, s Status, took time.Duration) {
 	}
 	if c != nil {
 		c.rtt, c.checkedAt, c.state = rtt, now, healthy
+	}
+}
+
+// spare notes that a peer was too busy for a lookup.
+func (o *Overlay) spare(p transport.Peer) {
+	m, now := o.place(p), o.clock.Elapsed()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if c := o.contacts.find(m); c != nil {
+		c.busyUntil = now + spareTime
 	}
 }
 

@@ -112,7 +112,7 @@ func (w *walk[T]) attempt(ctx context.Context) {
 		case r := <-w.results:
 			w.receive(ctx, r)
 		case <-w.needed:
-			w.want, w.needed = max(w.want, searchPaths), nil
+			w.want, w.needed = max(w.want, defaultPaths+btoi(w.hurried)), nil
 		case <-timer.C:
 			// Answers beyond those that must agree can wait.
 			ticks++
@@ -212,13 +212,16 @@ func (o *Overlay) candidates(pos ring.Position, hurried bool) []transport.Peer {
 		cost float64
 	}
 	list := make([]ranked, 0, 3*minContacts)
-	reach := contactReach(o.cfg.Rules, o.size())
-	add := func(m Member, rtt time.Duration, state health) {
+	reach, now := contactReach(o.cfg.Rules, o.size()), o.clock.Elapsed()
+	add := func(m Member, rtt time.Duration, state health, busy bool) {
 		if m.ID == o.id || slices.ContainsFunc(list, func(r ranked) bool { return r.peer.ID == m.ID }) {
 			return
 		}
 		if !hurried {
 			rtt = 0
+		}
+		if busy {
+			rtt += hopTime // after all others that cover it
 		}
 		// The random factor spreads the load over contacts that are about as quick.
 		r := ranked{m.Peer, 2 * int(state), float64(rtt+time.Millisecond) * (1 + o.rng.Float64()/2)}
@@ -231,17 +234,17 @@ func (o *Overlay) candidates(pos ring.Position, hurried bool) []transport.Peer {
 		list = append(list, r)
 	}
 	for _, c := range o.contacts.near(pos, minContacts) {
-		add(c.Member, c.rtt, c.state)
+		add(c.Member, c.rtt, c.state, now < c.busyUntil)
 	}
 	if o.reach.verdict.stores() && len(o.table.live) > 0 {
 		unknownRTT := 2 * o.ep.TypicalRTT()
 		for _, e := range pick(o.rng, o.table.around(pos, closerPeers), closerPeers) {
-			add(e.member(), unknownRTT, healthy)
+			add(e.member(), unknownRTT, healthy, false)
 		}
 	}
 	if len(list) < minContacts {
 		for _, p := range o.others.seeds {
-			add(o.place(p), 0, failed)
+			add(o.place(p), 0, failed, false)
 		}
 	}
 	slices.SortFunc(list, func(a, b ranked) int { return cmp.Or(cmp.Compare(a.tier, b.tier), cmp.Compare(a.cost, b.cost)) })

@@ -69,7 +69,7 @@ func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather 
 	if src.first && s.relays && !s.relaying {
 		extra = extraRefs
 	}
-	crowded := s.crowded || src.shard.LaneBits > 0 || s.strain.high()
+	crowded := s.crowded || src.shard.LaneBits > 0 || s.Endpoint.Strained()
 	return &gather{
 		crowded: crowded,
 		hurried: src.first && !s.relaying && !crowded && s.Endpoint.TypicalRTT() >= hurriedLink,
@@ -186,9 +186,6 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 	return func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Page], error) {
 		brief := !to.Repeat && !full(to)
 		reply, err := call(ctx, to, brief)
-		if busy := errors.Is(err, transport.ErrBusy); !brief && (busy || err == nil) {
-			g.strain.note(busy)
-		}
 		if errors.Is(err, transport.ErrBusy) && !brief {
 			// A peer that is short of upload can still count towards the quorum.
 			if g.refusals.Add(1); role == wire.AsReplica && !to.Repeat {

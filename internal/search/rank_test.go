@@ -27,23 +27,3 @@ func TestAGuessAvoidsHashtagsAndWordsThatMayBeCommon(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyManyRecentRefusalsAreAStrain(t *testing.T) {
-	var s strain
-	for range strainedAt {
-		if s.high() {
-			t.Fatal("strained too soon")
-		}
-		s.note(true)
-		s.note(false)
-	}
-	if !s.high() {
-		t.Fatal("not strained")
-	}
-	for range 32 {
-		s.note(false)
-	}
-	if s.high() {
-		t.Error("still strained")
-	}
-}

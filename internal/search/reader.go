@@ -39,7 +39,6 @@ type Reader struct {
 	// Sample estimates how common terms are.
 	Sample Sample
 
-	strain   strain
 	heat     *heat
 	outlines *outlineCache
 	relayed  *relayCache

@@ -23,7 +23,7 @@ const (
 // forwards reports whether the reader's link is so slow that it has its searches forwarded.
 func (r *Reader) forwards() bool {
 	typical := r.Endpoint.TypicalRTT()
-	return typical >= forwardedLink && !r.strain.high() && typical >= ownLinkRatio*(r.Endpoint.LateRTT()-typical)
+	return typical >= forwardedLink && !r.Endpoint.Strained() && typical >= ownLinkRatio*(r.Endpoint.LateRTT()-typical)
 }
 
 // forward asks our own contacts to search for us, as relays, while we search too.
