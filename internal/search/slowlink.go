@@ -5,6 +5,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/variant"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -22,8 +23,11 @@ const (
 
 // forwards reports whether the reader's link is so slow that it has its searches forwarded.
 func (r *Reader) forwards() bool {
+	if variant.NeverForward || variant.AlwaysForward {
+		return variant.AlwaysForward
+	}
 	typical := r.Endpoint.TypicalRTT()
-	return typical >= forwardedLink && !r.Endpoint.Strained() && typical >= ownLinkRatio*(r.Endpoint.LateRTT()-typical)
+	return typical >= forwardedLink && !r.Endpoint.Strained() && typical >= ownLinkRatio*r.Endpoint.LateMargin()
 }
 
 // forward asks our own contacts to search for us, as relays, while we search too.
