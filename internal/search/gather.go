@@ -16,7 +16,6 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
-	"github.com/murmur-search/murmur/internal/variant"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -97,15 +96,7 @@ func (g *gather) run(ctx context.Context) gathered {
 	if g.hurried {
 		g.round.Widen()
 	}
-	var directAt time.Time
-	if variant.AlwaysForward && g.forwarded > 0 {
-		directAt, g.round.Divert = time.Now().Add(g.Endpoint.TypicalRTT()*9/4), func(overlay.Route) bool { return true }
-		g.round.WakeAt(directAt)
-	}
 	for g.round.Next() {
-		if !directAt.IsZero() && !time.Now().Before(directAt) {
-			g.round.Undivert()
-		}
 		if got := g.beyondDoubt(); got.ok {
 			return got
 		}
@@ -129,9 +120,6 @@ func (g *gather) makeDo(got gathered) bool {
 		g.quorate = time.Now()
 	}
 	typical := g.Endpoint.TypicalRTT()
-	if variant.FixedHedges {
-		typical = 85 * time.Millisecond
-	}
 	patience := typical * 5 / 2
 	switch {
 	case got.full && got.doubters >= ring.Replicas:

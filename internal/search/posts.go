@@ -14,7 +14,6 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/text"
-	"github.com/murmur-search/murmur/internal/variant"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -161,13 +160,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *
 		if started == 1 {
 			patience = max(patience-time.Since(began), 2*r.Endpoint.TypicalRTT())
 		}
-		if variant.FixedHedges {
-			patience = 300*time.Millisecond - time.Since(began)/time.Duration(started)
-		}
 		hedge.Reset(max(minHedge, patience))
-	}
-	for variant.EveryTerm && started < len(contenders)-1 && ctx.Err() == nil {
-		startNext()
 	}
 	var winner *contender
 	for startNext(); running > 0 && winner == nil; {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/transport"
-	"github.com/murmur-search/murmur/internal/variant"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -25,7 +24,7 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, told *hints, co
 
 	// A forwarded search would gain nothing if it waited for advice.
 	guessing := r.forwards() && putSafeGuessFirst(contenders)
-	informed := len(contenders) == 1 || guessing || variant.EveryTerm || r.Sample.Large()
+	informed := len(contenders) == 1 || guessing || r.Sample.Large()
 
 	var terms []uint32
 	for _, c := range contenders {

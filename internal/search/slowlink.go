@@ -5,7 +5,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/variant"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -23,11 +22,8 @@ const (
 
 // forwards reports whether the reader's link is so slow that it has its searches forwarded.
 func (r *Reader) forwards() bool {
-	if variant.NeverForward || variant.AlwaysForward {
-		return variant.AlwaysForward
-	}
 	typical := r.Endpoint.TypicalRTT()
-	return typical >= forwardedLink && !r.Endpoint.Strained() && typical >= ownLinkRatio*r.Endpoint.LateMargin()
+	return typical >= forwardedLink && !r.Endpoint.Strained() && typical >= ownLinkRatio*(r.Endpoint.LateRTT()-typical)
 }
 
 // forward asks our own contacts to search for us, as relays, while we search too.

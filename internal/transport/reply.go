@@ -3,8 +3,6 @@ package transport
 import (
 	"net/netip"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/variant"
 )
 
 const (
@@ -19,7 +17,7 @@ const (
 // firstPieces is what a server sends of a reply without being asked.
 func firstPieces(size int, class Class, window int) pieceSet {
 	pieces := allPieces(size)
-	if class == Search && size > pieceBytes && !variant.NoParity {
+	if class == Search && size > pieceBytes {
 		pieces |= parityPiece(size)
 	}
 	return pieces.first(window)
@@ -112,9 +110,6 @@ func (e *Endpoint) flush(x *exchange) burst {
 		f.data = piece(x.reply, f.index)
 		if !e.add(x, &b, f) {
 			break
-		}
-		if variant.Twice && x.class == Search && x.sent == 0 && rest == 0 {
-			e.add(x, &b, f)
 		}
 		x.owed = rest
 		x.sent++

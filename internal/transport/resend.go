@@ -1,10 +1,6 @@
 package transport
 
-import (
-	"time"
-
-	"github.com/murmur-search/murmur/internal/variant"
-)
+import "time"
 
 const (
 	// Windows, in pieces. A burst of 16 takes 32 ms at 5 Mbit/s.
@@ -152,9 +148,6 @@ func (c *call) addRequest(b *burst, now time.Duration, silence bool) {
 	// be lost: once, and not if it went twice.
 	if shortfall > 0 && (!silence || c.rounds == 1 && c.creditWanted() <= maxDatagram) {
 		b.pad(c.creditWanted())
-	}
-	if variant.Twice && c.class == Search && c.rounds == 0 && len(b.frames) == 1 {
-		b.frames = append(b.frames, b.frames[0])
 	}
 	b.frames[len(b.frames)-1].flags |= flagLast
 }

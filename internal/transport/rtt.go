@@ -1,10 +1,6 @@
 package transport
 
-import (
-	"time"
-
-	"github.com/murmur-search/murmur/internal/variant"
-)
+import "time"
 
 const (
 	// assumedRTT stands in until the first answer.
@@ -90,15 +86,7 @@ func (e *Endpoint) TypicalRTT() time.Duration {
 // LateRTT returns a round trip that few peers exceed. Our own link adds the same to all of them,
 // so the margin over the median comes from their spread and is no multiple of it.
 func (e *Endpoint) LateRTT() time.Duration {
-	if variant.FixedHedges {
-		return 120 * time.Millisecond
-	}
-	return e.TypicalRTT() + e.LateMargin()
-}
-
-// LateMargin is by how much a late round trip exceeds a typical one.
-func (e *Endpoint) LateMargin() time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return min(max(2*e.typical.lead, minLateMargin), max(e.typical.median, minLateMargin))
+	return e.typical.median + min(max(2*e.typical.lead, minLateMargin), max(e.typical.median, minLateMargin))
 }
