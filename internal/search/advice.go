@@ -98,9 +98,9 @@ func (r *Reader) sheds(home ring.Position, anyWillDo bool) bool {
 // relayed reports whether advice sends a reader to relays.
 func relayed(advice wire.Advice) bool { return len(advice.Relays) > 0 || advice.Reach > 0 }
 
-// contacts is the number of members among which a position's lookups seem to be divided. Three
-// quarters of a table can be its contacts, but peers favour the quick ones, who see twice their share.
-func contacts(view *overlay.View) float64 { return float64(len(view.Members)) * 3 / 4 / 2 }
+// contacts is the number of members among which a position's lookups seem to be divided. About three times
+// the square root of all members can be its contacts, but peers favour the quick ones, who see twice their share.
+func contacts(view *overlay.View) float64 { return max(1.5/math.Sqrt(view.Gap), minRelayNetwork/2) }
 
 func (r *Reader) adviseWriter(advice *wire.Advice, from transport.Peer, home ring.Position) {
 	posts := r.heat.note(topic{home: home}, from.ID, math.Inf(1)).rate * contacts(r.Overlay.View()) / writePaths

@@ -55,6 +55,12 @@ func (f *feed) refresh() *relayPage {
 	case f.role == wire.AsContact:
 		s.want, s.slack = int(f.depth)/2, extraRefs
 		s.relays, s.routes = true, f.routeFor(ctx, f.home, f.filter)
+		// A deep search is the reader's own to do.
+		reads := 0
+		s.ration = func() bool {
+			reads++
+			return reads <= 1+fewLanes && f.mayRead(false)
+		}
 	case f.root || !f.refreshed && f.inFlare():
 		// Knowing the lanes, it can do without the home.
 		if f.unsure || len(f.lanes) > 0 {

@@ -123,14 +123,14 @@ func (r *Reader) lookUp(ctx context.Context, work *sync.WaitGroup, h *hints, ter
 
 // mayMissCrowd reports whether this peer would route by its own table to a term that may be hot. A
 // member that few have as their contact sees too few lookups to know, so it asks around first. Where
-// every table holds the whole ring, that is left until busy replicas have sent it to relays.
+// every table holds the whole ring, most members are such for most terms, so a word must have given cause.
 func (r *Reader) mayMissCrowd(term shard.Term, filter shard.Filter) bool {
 	view := r.Overlay.View()
-	if !view.Covers(term.Shard.Home) {
+	if !view.Covers(term.Shard.Home) || view.Gap*minRelayNetwork > 1 {
 		return false
 	}
 	seen := r.heat.peek(topic{term.Shard.Home, anyQuery})
-	suspect := view.Arc.From != view.Arc.To && (strings.HasPrefix(term.Name, "#") || seen > 0) || r.relayed.wasRelayed(term.Shard, filter)
+	suspect := strings.HasPrefix(term.Name, "#") || seen > 0 && view.Arc.From != view.Arc.To || r.relayed.seemedHot(term.Shard, filter)
 	return suspect && seen*contacts(view)/searchPaths < shieldedAbove
 }
 

@@ -180,7 +180,7 @@ func (p *progress) take(got reading) bool {
 	p.running--
 	if got.from.first {
 		p.asked, p.answered = got.by.answered()
-		p.coverage.lanes = got.handovers
+		p.coverage.lanes, p.metBusy = got.handovers, got.by.refusals.Load() > 0
 	}
 	if !p.coverage.responded || got.from.first && got.ok {
 		p.responders = got.responders

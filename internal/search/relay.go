@@ -99,15 +99,15 @@ func (r *Reader) mayRead(inDemand bool) bool {
 	return r.Endpoint.Headroom() > readsHeadroom && r.relayed.spareReads.Allow() || r.relayed.assuredReads.Allow()
 }
 
-// noteServed remembers who sent a first page.
+// noteServed remembers that a query seems hot, and which relays sent its first page, if any did.
 func (c *relayCache) noteServed(home shard.Shard, filter shard.Filter, relays []recommendation) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.served.Add(relayKey{home: home, filter: filter}, servedBy{relays, time.Now()})
 }
 
-// wasRelayed reports whether relays have lately served a query.
-func (c *relayCache) wasRelayed(home shard.Shard, filter shard.Filter) bool {
+// seemedHot reports whether a query has lately had relays, or replicas too busy to answer.
+func (c *relayCache) seemedHot(home shard.Shard, filter shard.Filter) bool {
 	const lately = 30 * time.Second
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -54,6 +55,8 @@ type scan struct {
 	// asked are the relays that were recommended, of which the first answered have.
 	asked    []recommendation
 	answered int
+	// metBusy says that a peer was too busy to send the first page.
+	metBusy bool
 	// ration, if set, says whether one more shard may be read.
 	ration func() bool
 	// relaying says that this is a relay's refresh, and lone that one parent's page will probably prove itself.
@@ -137,8 +140,8 @@ func (s *scan) cover(ctx context.Context) coverage {
 		await(ctx, first) // it may bring the outline
 	}
 	c := s.coverFrom(ctx, s.pool.low, s.pool.high)
-	if s.answered > 0 && !s.relaying {
-		s.relayed.noteServed(s.home, s.pool.matcher.Filter, s.asked[:min(len(s.asked), relaysAsked)])
+	if timedOut := errors.Is(ctx.Err(), context.DeadlineExceeded) && !c.responded; s.relays && !s.relaying && (len(s.asked) > 0 || s.metBusy || timedOut) {
+		s.relayed.noteServed(s.home, s.pool.matcher.Filter, s.asked[:min(len(s.asked), relaysAsked*min(s.answered, 1))])
 	}
 	return c
 }
