@@ -148,7 +148,7 @@ func (l *leasing) follow(t *table, self ring.Position, standing overlay.Standing
 		return &table{slices.Clone(t.stretches)}, false
 	}
 	var vacant spans
-	next := t.redraw(view, self, now, func(s stretch) (lease.State, bool) {
+	next := t.redraw(view, self, now, standing == overlay.Split, func(s stretch) (lease.State, bool) {
 		if l.founded {
 			return lease.Founded(s.Named), true
 		}
@@ -172,6 +172,9 @@ func (l *leasing) renew(t *table, now time.Duration) (next *table, adopt []*offe
 	wall := l.Clock.Now()
 	next = &table{make([]stretch, 0, len(t.stretches))}
 	for _, s := range t.stretches {
+		if slices.Contains(l.repairs.requested, s.name) {
+			s.confirmed = nil
+		}
 		if !s.held() || s.resting(now) {
 			next.stretches = append(next.stretches, s)
 			continue
@@ -182,6 +185,7 @@ func (l *leasing) renew(t *table, now time.Duration) (next *table, adopt []*offe
 			next.stretches = append(next.stretches, s)
 		}
 	}
+	l.repairs.requested = nil
 	next.coalesce()
 	return next, adopt
 }
@@ -221,6 +225,10 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 	heard := l.reportsOn(s, now)
 	desperate := !s.stuck.IsZero() && time.Since(s.stuck) >= lease.Patience
 	s.State = s.Age(wall)
+	if l.weighProposals(s, heard, now, wall, desperate); s.confirmed != nil {
+		s.noteStuck(heard)
+		return nil
+	}
 	state, ok := s.Renew(l.self, heard.copied, now, desperate)
 	if ok {
 		state.DoubtUntil = min(state.DoubtUntil, wall.Add(lease.DoubtLasts).Unix())
@@ -240,11 +248,7 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 		l.Log.Debug("no quorum for a range", "to", s.Hi, "rank", s.rank, "named", s.Named, "history", &s.History,
 			"reports", len(heard.all), "copied", len(heard.copied), "dissenters", heard.dissenters)
 	}
-	switch {
-	case s.stuck.IsZero() || heard.dissenters >= ring.Quorum-1:
-		// Members who name another set may be serving under it, so they must not be given up.
-		s.stuck = time.Now()
-	case desperate:
+	if !s.noteStuck(heard) && desperate && !s.awaitsConfirmation() {
 		// Copies under way are not waited for: they would give no quorum either.
 		if state, ok := s.Reform(l.self, heard.copied, wall); ok {
 			if s.DoubtUntil == 0 && s.Named.Has(l.self) {
@@ -260,11 +264,23 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 	return nil
 }
 
+// noteStuck follows a failed renewal, and reports whether the wait for re-forming starts afresh.
+func (s *stretch) noteStuck(h hearing) bool {
+	// Members who name another set may be serving under it, so they must not be given up.
+	afresh := s.stuck.IsZero() || h.dissenters >= ring.Quorum-1
+	if afresh {
+		s.stuck = time.Now()
+	}
+	return afresh
+}
+
 // hearing is what the partners have lately said about one stretch.
 type hearing struct {
 	// all name our set. Of those, copied come from partners whose data is all here.
 	all, copied []lease.Report
-	copying     bool
+	// proposed are not among them, since they only propose our set.
+	proposed []lease.Report
+	copying  bool
 	// dissenters are the members of our sets that name another.
 	dissenters int
 }
@@ -287,7 +303,9 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 			if uncopied && p.failures >= maxCopyFailures {
 				continue // one that keeps its data from us is as good as silent
 			}
-			if h.all = append(h.all, report); uncopied {
+			if p.proposes(s.span) {
+				h.proposed = append(h.proposed, report)
+			} else if h.all = append(h.all, report); uncopied {
 				h.copying = true
 			} else if !l.offeredBy(id, s.span) {
 				h.copied = append(h.copied, report)

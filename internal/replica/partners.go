@@ -90,6 +90,10 @@ func (p *partner) reportOn(s span) (history lease.History, named lease.Name, ok 
 	return history, named, false
 }
 
+func (p *partner) proposes(s span) bool {
+	return slices.ContainsFunc(p.stretches, func(reported wire.Stretch) bool { return reported.Proposed && spans{s}.overlaps(reported.Span) })
+}
+
 // choosePartners starts and stops polling, so that every set that the window depends on is heard.
 func (l *leasing) choosePartners(t *table, self overlay.Member, standing overlay.Standing, now time.Duration) {
 	l.mu.Lock()

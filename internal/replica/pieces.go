@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -23,6 +24,8 @@ type repairs struct {
 	pieces []*piece
 	// pulling holds the tags that are being fetched, and since when. Each partner adds one batch at most.
 	pulling map[uint64]time.Time
+	// requested are the proposed sets that partners have asked us to confirm.
+	requested []lease.Name
 	// served is when a neighbour last asked us for something, by urgency.
 	served [wire.Vital + 1]time.Time
 }

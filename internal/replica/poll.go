@@ -60,11 +60,11 @@ func (r *Replica) pollRegularly(ctx context.Context, p *partner) {
 	}
 }
 
-// poll asks a partner for its report and changes, and reports whether it has more.
+// poll asks a partner for its report and changes, and reports whether it is about to have more.
 func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 	r.mu.Lock()
 	in, last := p.interest, p.heard
-	request := wire.Poll{Arc: in.arc, Cursor: p.cursor, Seen: p.digest}
+	request := wire.Poll{Arc: in.arc, Cursor: p.cursor, Seen: p.digest, Confirm: r.table.Load().toConfirm(p)}
 	r.mu.Unlock()
 
 	// Entries are kept only where the table has a stretch, so nothing else may count as copied.
@@ -119,7 +119,7 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 		r.Overlay.SyncWith(in.peer)
 	}
 	signal(r.wake)
-	return false
+	return len(request.Confirm) > 0
 }
 
 func (r *Replica) disagreesWith(p *partner) bool {
@@ -141,13 +141,14 @@ func (r *Replica) servePoll(ctx context.Context, from transport.Peer, poll wire.
 			continue
 		}
 		if n := len(polled.Stretches) - 1; n >= 0 {
-			if last := &polled.Stretches[n]; last.Span.Hi+1 == s.Lo && last.Named == s.name && last.History.Equal(&s.History) {
+			if last := &polled.Stretches[n]; last.Span.Hi+1 == s.Lo && last.Named == s.name &&
+				last.Proposed == (s.confirmed != nil) && last.History.Equal(&s.History) {
 				last.Span.Hi = s.Hi
 				continue
 			}
 		}
 		if len(polled.Stretches) < wire.MaxStretches {
-			polled.Stretches = append(polled.Stretches, wire.Stretch{Span: s.span, Named: s.name, History: s.History})
+			polled.Stretches = append(polled.Stretches, wire.Stretch{Span: s.span, Named: s.name, Proposed: s.confirmed != nil, History: s.History})
 		}
 	}
 	encoded, err := cbor.Marshal(polled.Stretches)
@@ -159,6 +160,7 @@ func (r *Replica) servePoll(ctx context.Context, from transport.Peer, poll wire.
 	}
 
 	r.mu.Lock()
+	r.noteRequests(t, poll.Confirm)
 	if p := r.partners[from.ID]; p != nil && p.silent > 0 {
 		if !p.member {
 			p.peer = from // it may be back at another address, and only its key can answer there

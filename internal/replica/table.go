@@ -31,6 +31,10 @@ type stretch struct {
 	span
 	lease.State
 	name lease.Name
+	// confirmed is the state to go back to, while Named is only proposed.
+	confirmed *lease.State
+	// asking is since when it has been asking partners to confirm Named.
+	asking time.Time
 	// rank is the number of members that come before this peer, seen from the stretch.
 	rank int
 	// left is when the rank first passed the window.
@@ -66,8 +70,8 @@ func (t *table) spans() (all spans) {
 }
 
 // redraw cuts the stretches to a view. A span that is new to the window gets its state from
-// blank, which may also leave it out.
-func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration, blank func(stretch) (lease.State, bool)) *table {
+// blank, which may also leave it out. If wary, stretches without a lease only propose their new sets.
+func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration, wary bool, blank func(stretch) (lease.State, bool)) *table {
 	ends := []ring.Position{self}
 	for _, m := range view.Predecessors(self, witnessRanks) {
 		if m.Pos != self {
@@ -95,7 +99,8 @@ func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration
 					s.left = time.Now()
 				}
 				if s.rank = rank; s.held() || time.Since(s.left) < witnessFor {
-					s.State, s.name, s.tried = s.Rename(named, now), name, 0
+					s.rename(named, wary, now)
+					s.name, s.tried = name, 0
 					next.stretches, unknown = append(next.stretches, s), unknown.minus(s.span)
 				}
 			}
@@ -106,7 +111,10 @@ func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration
 				continue
 			}
 			if state, ok := blank(s); ok {
-				s.State = state
+				if s.State = state; !s.Rooted && (wary || !s.Proven) {
+					state.Named = nil
+					s.confirmed = &state
+				}
 				next.stretches = append(next.stretches, s)
 			}
 		}
@@ -130,7 +138,7 @@ func (t *table) coalesce() {
 	for _, s := range t.stretches {
 		if n := len(joined) - 1; n >= 0 {
 			if last := &joined[n]; last.Hi+1 == s.Lo && last.rank == s.rank && last.name == s.name && last.AsOf == s.AsOf &&
-				last.Settled() == s.Settled() && last.Equal(&s.History) {
+				last.Settled() == s.Settled() && last.Equal(&s.History) && last.sameProposal(&s) {
 				last.Hi, last.Since = s.Hi, max(last.Since, s.Since)
 				continue
 			}

@@ -27,7 +27,10 @@ func walk(members []overlay.Member, from ring.Position) []overlay.Member {
 	return slices.SortedFunc(slices.Values(members), func(a, b overlay.Member) int { return cmp.Compare(a.Pos-from, b.Pos-from) })
 }
 
-func blank(s stretch) (lease.State, bool) { return s.State, true }
+func blank(s stretch) (lease.State, bool) {
+	s.Proven = true
+	return s.State, true
+}
 
 func TestRedrawnTableFollowsTheViewAndForgetsNoSet(t *testing.T) {
 	for seed := range uint64(60) {
@@ -42,7 +45,7 @@ func TestRedrawnTableFollowsTheViewAndForgetsNoSet(t *testing.T) {
 		for step := range 10 {
 			// Peer 1 stays, so that there is a view even while we are no member.
 			members := slices.DeleteFunc(slices.Clone(everyone), func(m overlay.Member) bool { return m != everyone[1] && rng.IntN(6) == 0 })
-			next := old.redraw(&overlay.View{Members: walk(members, 0)}, self.Pos, time.Hour, blank)
+			next := old.redraw(&overlay.View{Members: walk(members, 0)}, self.Pos, time.Hour, false, blank)
 			for i, s := range next.stretches {
 				if s.Lo > s.Hi || i > 0 && next.stretches[i-1].Hi >= s.Lo {
 					t.Fatalf("seed %d step %d: stretch %d is out of order", seed, step, i)

@@ -14,9 +14,11 @@ var errBadReport = errors.New("a report is out of bounds")
 
 // Stretch is what a peer believes about a span.
 type Stretch struct {
-	Span    Span
-	Named   lease.Name
-	History lease.History
+	Span  Span
+	Named lease.Name
+	// Proposed says that the peer would name the set, and is not yet bound by it.
+	Proposed bool
+	History  lease.History
 }
 
 // Report is a peer's stretches, in ascending order. When many peers are lost, neighbouring
@@ -37,6 +39,7 @@ type packedStretch struct {
 	Open, Owed             []uint16
 	DoubtUntil             int64
 	Rooted, Proven, Active bool
+	Proposed               bool
 }
 
 // MarshalCBOR encodes the report, and an empty one as null.
@@ -68,7 +71,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		h := s.History
 		packed.Stretches = append(packed.Stretches, packedStretch{
 			Span: s.Span, Named: s.Named, Open: pack(h.Open), Owed: pack(h.Owed),
-			DoubtUntil: h.DoubtUntil, Rooted: h.Rooted, Proven: h.Proven, Active: h.Active,
+			DoubtUntil: h.DoubtUntil, Rooted: h.Rooted, Proven: h.Proven, Active: h.Active, Proposed: s.Proposed,
 		})
 	}
 	return cbor.Marshal(packed)
@@ -87,7 +90,7 @@ func (r *Report) UnmarshalCBOR(encoded []byte) error {
 	}
 	*r = nil
 	for _, s := range packed.Stretches {
-		*r = append(*r, Stretch{Span: s.Span, Named: s.Named, History: lease.History{
+		*r = append(*r, Stretch{Span: s.Span, Named: s.Named, Proposed: s.Proposed, History: lease.History{
 			Open: pick(sets, s.Open, lease.MaxSets, &valid), Owed: pick(sets, s.Owed, lease.MaxSets, &valid),
 			DoubtUntil: s.DoubtUntil, Rooted: s.Rooted, Proven: s.Proven, Active: s.Active,
 		}})

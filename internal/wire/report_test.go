@@ -26,8 +26,8 @@ func randomReport(rng *rand.Rand, stretches int) (report wire.Report) {
 		return list
 	}
 	for i := range ring.Position(stretches) {
-		flags := rng.IntN(8)
-		report = append(report, wire.Stretch{Span: wire.Span{Lo: 10 * i, Hi: 10*i + 9}, Named: lease.Name(rng.Uint64()), History: lease.History{
+		flags := rng.IntN(16)
+		report = append(report, wire.Stretch{Span: wire.Span{Lo: 10 * i, Hi: 10*i + 9}, Named: lease.Name(rng.Uint64()), Proposed: flags&8 > 0, History: lease.History{
 			Open: sets(), Owed: sets(), DoubtUntil: rng.Int64N(3), Rooted: flags&1 > 0, Proven: flags&2 > 0, Active: flags&4 > 0,
 		}})
 	}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -27,6 +28,8 @@ type Poll struct {
 	Cursor Cursor
 	// Seen is the Digest of the last reply, whose stretches need not be repeated.
 	Seen uint32
+	// Confirm asks it to name these sets, where it has only proposed them.
+	Confirm []lease.Name
 }
 
 // Polled answers a Poll.
