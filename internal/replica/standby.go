@@ -9,20 +9,8 @@ import (
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-// standbyPolicy says when the sixth and seventh peers copy a stretch.
-type standbyPolicy int
-
 const (
-	atOnce standbyPolicy = iota
-	afterANap
-	sixthAtOnce
-	onDemand
-)
-
-const policy = sixthAtOnce
-
-const (
-	// standbyDelay is how long a place as a standby stays vacant before it is worth a first copy.
+	// standbyDelay is how long the place of the second standby stays vacant before it is worth a first copy.
 	// Most vacancies are naps, and end sooner.
 	standbyDelay = 6 * time.Minute
 	// cheapCopy is a number of entries that is not worth waiting for.
@@ -52,16 +40,13 @@ func (v *vacancies) due() spans {
 	return v.lasting
 }
 
-// mayStandBy reports whether to take up a vacancy: once it has lasted, or if little is to be copied.
-// The stretches where the peer is a replica come first.
+// mayStandBy reports whether to take up a vacancy. The stretches where the peer is a replica come
+// first. The first standby is what replaces a replica at once, so only the second waits.
 func (l *leasing) mayStandBy(t *table, s span, rank int, now time.Duration) bool {
-	switch {
-	case policy == atOnce:
-		return true
-	case policy == onDemand || len(t.stretches) == 0 || t.behind(now):
+	if len(t.stretches) == 0 || t.behind(now) {
 		return false
 	}
-	return policy == sixthAtOnce && rank == ring.Replicas || l.vacant.due().overlaps(s) || l.entriesLacking(t, s) <= cheapCopy
+	return rank == ring.Replicas || l.vacant.due().overlaps(s) || l.entriesLacking(t, s) <= cheapCopy
 }
 
 // entriesLacking estimates what a first copy of a span would fetch. A store holds an unbroken arc

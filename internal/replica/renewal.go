@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/ring"
+)
+
+// renew applies the partners' reports to every stretch in the window. It also returns the
+// hand-overs that must be taken on one partner's word, because there is no quorum without it.
+func (l *leasing) renew(t *table, now time.Duration) (next *table, adopt []*offer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	wall := l.Clock.Now()
+	next = &table{make([]stretch, 0, len(t.stretches))}
+	for _, s := range t.stretches {
+		if slices.Contains(l.repairs.requested, s.name) {
+			s.confirmed = nil
+		}
+		if !s.held() || s.resting(now) {
+			next.stretches = append(next.stretches, s)
+			continue
+		}
+		s.tried = now
+		for _, s := range l.cutToReports(s) {
+			adopt = append(adopt, l.renewStretch(&s, now, wall)...)
+			next.stretches = append(next.stretches, s)
+		}
+	}
+	l.repairs.requested = nil
+	next.coalesce()
+	return next, adopt
+}
+
+// resting reports whether an attempt to renew would be wasted. After a cut there are hundreds of
+// sets to look through, and every reply to a poll would set that off.
+func (s *stretch) resting(now time.Duration) bool {
+	return s.Settled() && now-s.AsOf < restFor || s.longStuck() && now-s.tried < restFor
+}
+
+func (s *stretch) longStuck() bool { return !s.stuck.IsZero() && time.Since(s.stuck) > beat }
+
+// cutToReports splits a stretch wherever the history of a partner that names the same set changes.
+func (l *leasing) cutToReports(s stretch) []stretch {
+	var ends []ring.Position
+	for _, p := range l.partners {
+		for _, reported := range p.stretches {
+			if reported.Named == s.name && s.Lo <= reported.Span.Hi && reported.Span.Hi < s.Hi && len(ends) < window {
+				ends = append(ends, reported.Span.Hi)
+			}
+		}
+	}
+	if s.Settled() && s.Fresh(l.lastStep) && l.lastStep-s.AsOf < ageing {
+		ends = nil // nothing is amiss, so a liar must not make us split
+	}
+	slices.Sort(ends)
+	var pieces []stretch
+	for _, end := range append(slices.Compact(ends), s.Hi) {
+		piece := s
+		piece.Hi, s.Lo = end, end+1
+		pieces = append(pieces, piece)
+	}
+	return pieces
+}
+
+func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (adopt []*offer) {
+	heard := l.reportsOn(s, now)
+	desperate := !s.stuck.IsZero() && time.Since(s.stuck) >= lease.Patience
+	s.State = s.Age(wall)
+	if l.weighProposals(s, heard, now, wall, desperate); s.confirmed != nil {
+		s.noteStuck(heard)
+		return nil
+	}
+	state, ok := s.Renew(l.self, heard.copied, now, desperate)
+	if ok {
+		state.DoubtUntil = min(state.DoubtUntil, wall.Add(lease.DoubtLasts).Unix())
+		s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven
+		l.settleOffers(s)
+		return nil
+	}
+	if _, ok := s.Renew(l.self, heard.all, now, desperate); ok {
+		// The peers are there; only their data is not here yet.
+		s.stuck = time.Time{}
+		if !heard.copying {
+			return l.overdueOffers(s.span)
+		}
+		return nil
+	}
+	if desperate && now-l.chosen > beat/4 {
+		l.Log.Debug("no quorum for a range", "to", s.Hi, "rank", s.rank, "named", s.Named, "history", &s.History,
+			"reports", len(heard.all), "copied", len(heard.copied), "dissenters", heard.dissenters)
+	}
+	if !s.noteStuck(heard) && desperate && !s.awaitsConfirmation() {
+		// Copies under way are not waited for: they would give no quorum either.
+		if state, ok := s.Reform(l.self, heard.copied, wall); ok {
+			if s.DoubtUntil == 0 && s.Named.Has(l.self) {
+				l.Log.Warn("most replicas of a range are lost; its answers are partial until they return", "from", s.Lo, "to", s.Hi)
+			}
+			s.State, s.stuck = state, time.Now()
+			signal(l.wake)
+		}
+		if !heard.copying {
+			return l.overdueOffers(s.span)
+		}
+	}
+	return nil
+}
+
+// noteStuck follows a failed renewal, and reports whether the wait for re-forming starts afresh.
+func (s *stretch) noteStuck(h hearing) bool {
+	// Members who name another set may be serving under it, so they must not be given up.
+	afresh := s.stuck.IsZero() || h.dissenters >= ring.Quorum-1
+	if afresh {
+		s.stuck = time.Now()
+	}
+	return afresh
+}
+
+// hearing is what the partners have lately said about one stretch.
+type hearing struct {
+	// all name our set. Of those, copied come from partners whose data is all here.
+	all, copied []lease.Report
+	// proposed are not among them, since they only propose our set.
+	proposed []lease.Report
+	copying  bool
+	// dissenters are the members of our sets that name another.
+	dissenters int
+}
+
+func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
+	for id, p := range l.partners {
+		if now-p.asked >= lease.Term {
+			continue
+		}
+		history, named, ok := p.reportOn(s.span)
+		switch {
+		case !ok:
+		case named != s.name:
+			if p.member && (s.Named.Has(id) || slices.ContainsFunc(s.Open, func(open lease.Set) bool { return open.Has(id) })) {
+				h.dissenters++
+			}
+		default:
+			report := lease.Report{From: id, Asked: p.asked, History: history}
+			uncopied := p.lacking.overlaps(s.span) || p.comparing.overlaps(s.span)
+			if uncopied && p.failures >= maxCopyFailures {
+				continue // one that keeps its data from us is as good as silent
+			}
+			if p.proposes(s.span) {
+				h.proposed = append(h.proposed, report)
+			} else if h.all = append(h.all, report); uncopied {
+				h.copying = true
+			} else if !l.offeredBy(id, s.span) {
+				h.copied = append(h.copied, report)
+			}
+		}
+	}
+	return h
+}
