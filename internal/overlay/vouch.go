@@ -69,7 +69,7 @@ func (o *Overlay) Expect(req Vouch) {
 		ctx, cancel := context.WithTimeout(o.ctx, o.patience())
 		defer cancel()
 		// Any of them but one make an admission, and one that is in doubt is not worth waiting for.
-		e.yes, _ = o.askJudges(ctx, req, len(req.Signers)-1, nil)
+		e.yes, _ = o.askJudges(ctx, req, len(req.Signers)-1, nil, 1)
 	}) {
 		o.expected[req.Pos] = e
 	}
@@ -112,7 +112,7 @@ func (o *Overlay) Vouch(ctx context.Context, pos ring.Position, signers []transp
 	case o.ep.Headroom() < vouchHeadroom && !o.vouching.Allow():
 		return false, transport.ErrBusy
 	}
-	vouched, err := o.askJudges(ctx, req, len(signers), holders[:min(len(holders), ring.Replicas)])
+	vouched, err := o.askJudges(ctx, req, len(signers), holders[:min(len(holders), ring.Replicas)], 0)
 	return bits.OnesCount8(vouched) == len(signers), err
 }
 
@@ -125,13 +125,13 @@ func (o *Overlay) Remembers(pos ring.Position, signers []transport.ID) bool {
 }
 
 // askJudges returns a bit for each signer that most judges vouch for, as soon as it is clear whether
-// those are enough. The judges are the holders, or without any the contacts.
-func (o *Overlay) askJudges(ctx context.Context, req Vouch, enough int, holders []transport.Peer) (yes uint8, err error) {
+// those are enough. The judges are the holders, or without any the contacts. spare more than a majority are asked at once.
+func (o *Overlay) askJudges(ctx context.Context, req Vouch, enough int, holders []transport.Peer, spare int) (yes uint8, err error) {
 	judges := cmp.Or(len(holders), vouchContacts)
 	majority, heard, decided := judges/2+1, 0, false
 	var ayes [vouchRanks]int
 	w := walk[uint8]{
-		o: o, pos: req.Pos, want: majority, optional: len(holders) > 0, from: holders,
+		o: o, pos: req.Pos, want: majority + spare, optional: len(holders) > 0, from: holders,
 		take: func(verdict uint8) int {
 			heard++
 			hopeful := 0

@@ -106,7 +106,7 @@ func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, 
 		if depth > maxRedirects || !j.pace.await(ctx, writeCost(record, d.thrifty)) {
 			return false
 		}
-		w := &writing{job: j, delivery: d, ticket: t, subject: record, write: wire.Write{Shard: to, Record: record.Raw, Hinted: hinted}}
+		w := &writing{job: j, delivery: d, ticket: t, subject: record, retry: d.tried, write: wire.Write{Shard: to, Record: record.Raw, Hinted: hinted}}
 		h := w.run(ctx)
 		if h.held {
 			d.holds++

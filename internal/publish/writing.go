@@ -46,8 +46,9 @@ type writing struct {
 	ticket   *ticket
 	subject  *posting.Record
 	write    wire.Write
+	// retry says that an earlier round has failed.
+	retry bool
 
-	offerFirst bool
 	// stumbled is closed when a replica fails to store the record, and finished once it is saved.
 	stumbled, finished chan struct{}
 	stumble            func()
@@ -73,14 +74,14 @@ func (w *writing) run(ctx context.Context) hop {
 	w.stumbled, w.finished = make(chan struct{}), make(chan struct{})
 	w.stumble = sync.OnceFunc(func() { close(w.stumbled) })
 	hints := w.write.Shard.IsHome() && !w.delivery.direct && w.subject.Kind == posting.Post
-	how := overlay.RouteOptions{Class: transport.Publish, Sparing: true}
+	// While the admission is on its way, offers find the right shard and let its replicas look up the signers.
+	early := !w.ticket.isGranted() && w.Overlay.LooksUp() && !w.delivery.thrifty
+	// A post waits for the slowest of its lookups, so it pays to ask a contact more than are needed.
+	how := overlay.RouteOptions{Class: transport.Publish, Sparing: !early}
 	if hints && w.Verifier.Now().Sub(w.subject.ID.Time()) < time.Minute {
 		how.Note = wire.EncodeNote(wire.Errand{Write: true})
 	}
 	routes := w.Overlay.Route(lasting, w.write.Shard.Position(), how)
-	// While the admission is on its way, offers find the right shard and let its replicas look up the signers.
-	early := !w.ticket.isGranted() && w.Overlay.LooksUp() && !w.delivery.thrifty
-	w.offerFirst = early || w.delivery.tried
 	if early && await(lasting, w.ticket.named) {
 		quorum.Sleep(lasting, giveWay)
 	} else {
@@ -181,7 +182,8 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 
 	// Only a write shows a profile the other versions that its author's shard knows of.
 	meets := w.write.Shard == shard.Author(w.subject.Author, shard.People)
-	if rank < 0 && !meets && (w.offerFirst || again) {
+	offers := rank < 0 && !meets && (again || w.retry || !w.ticket.isGranted())
+	if offers {
 		offer := wire.Offer{Shard: w.write.Shard, Record: wire.RefOf(w.subject.ID, w.subject.Sum), Hinted: w.write.Hinted}
 		if !w.ticket.isGranted() {
 			offer.Signers = w.ticket.signers
@@ -198,7 +200,7 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 		}
 	}
 	// Replicas are always asked in one order, so records take turns at which are spare.
-	spare := rank >= ring.Quorum || rank < 0 && !w.offerFirst && (to.Nth+int(w.subject.Sum[1]))%ring.Replicas >= ring.Quorum
+	spare := rank >= ring.Quorum || rank < 0 && !offers && (to.Nth+int(w.subject.Sum[1]))%ring.Replicas >= ring.Quorum
 	if spare && !w.awaitNeed(ctx) {
 		return wire.Reply[wire.Written]{}, errNotNeeded
 	}
