@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -89,6 +90,8 @@ func (d *process) spawn(args []string) error {
 	defer log.Close()
 	cmd := exec.Command(d.peer.fleet.config.Binary, args...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
+	// A limit on the lab's own threads would give every peer that many.
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "GOMAXPROCS=") })
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -157,7 +160,6 @@ func (p *Peer) PID() int {
 	return d.running.Pid
 }
 
-// freeUDPPort finds a port for a process. If another takes it first, the start fails and is retried.
 // unusedPort never gives a port twice. One is free until its process binds it, and the relay tells senders by it.
 func (f *Fleet) unusedPort() (netip.AddrPort, error) {
 	for {
@@ -168,6 +170,7 @@ func (f *Fleet) unusedPort() (netip.AddrPort, error) {
 	}
 }
 
+// freeUDPPort finds a port for a process. If another takes it first, the start fails and is retried.
 func freeUDPPort() (netip.AddrPort, error) {
 	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
