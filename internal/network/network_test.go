@@ -96,3 +96,14 @@ func TestVerify(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyRoutedAddressesArePublic(t *testing.T) {
+	for addr, want := range map[string]bool{
+		"198.20.0.1": true, "2a00::1": true, "::ffff:100.128.0.1": true,
+		"10.0.0.1": false, "100.127.0.1": false, "192.0.2.2": false, "198.19.0.1": false, "fd00::2": false, "127.0.0.1": false,
+	} {
+		if IsPublic(netip.MustParseAddr(addr)) != want {
+			t.Errorf("%s should be public: %t", addr, want)
+		}
+	}
+}

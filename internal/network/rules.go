@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -115,11 +116,17 @@ func (r Rules) Position(p transport.Peer) ring.Position {
 	return ring.Place("subnet", r.Nonce[:], ip[:6])
 }
 
+// reserved are the blocks of RFC 6890 that look public. Carriers, VPNs and sandboxes put them on interfaces.
+var reserved = []netip.Prefix{
+	netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("192.0.0.0/24"), netip.MustParsePrefix("192.0.2.0/24"),
+	netip.MustParsePrefix("198.18.0.0/15"), netip.MustParsePrefix("198.51.100.0/24"), netip.MustParsePrefix("203.0.113.0/24"),
+	netip.MustParsePrefix("240.0.0.0/4"), netip.MustParsePrefix("2001:db8::/32"),
+}
+
 // IsPublic reports whether strangers on the internet could send to addr.
 func IsPublic(addr netip.Addr) bool {
 	addr = addr.Unmap()
-	carrierNAT := addr.Is4() && addr.As4()[0] == 100 && addr.As4()[1]&0xc0 == 64 // RFC 6598
-	return addr.IsGlobalUnicast() && !addr.IsPrivate() && !carrierNAT
+	return addr.IsGlobalUnicast() && !addr.IsPrivate() && !slices.ContainsFunc(reserved, func(p netip.Prefix) bool { return p.Contains(addr) })
 }
 
 // ParseRate reads a rate such as "30/1m".

@@ -74,7 +74,9 @@ func establish(ctx context.Context, cfg *Config) (s self, isNew bool, err error)
 		return s, false, cmp.Or(err, agree(cfg, s.rules))
 	}
 	if s.founder = len(cfg.Join) == 0; s.founder {
-		s.rules, err = foundingRules(cfg)
+		if s.rules, err = foundingRules(cfg); err == nil {
+			cfg.Log.Info("founding a network", "public", s.rules.Public)
+		}
 	} else if s.rules, err = askRules(ctx, cfg); err == nil {
 		err = agree(cfg, s.rules)
 	}

@@ -69,12 +69,16 @@ func (n *Node) problems(role api.Role, health replica.Health) []api.Problem {
 			problems = append(problems, api.Problem{Code: code, Message: message, Advice: advice})
 		}
 	}
+	reachAdvice := "Forward its UDP port and set --advertise, or run it with --client-only."
+	if n.rules.Public {
+		reachAdvice += " The network was founded on a public address, so only peers on public addresses store."
+	}
 	joined, standing, skew := o.Joined(), o.Standing(), n.clock.Skew()
 	report(!joined, "not_joined", "No other peer of the network has answered.",
 		"Check the connection, or restart with --join and the address of a running peer.")
 	report(joined && n.replica != nil && o.Unreachable(), "not_reachable",
 		"Other peers cannot reach this one, so it stores no shards. It can still search and publish.",
-		"Forward its UDP port and set --advertise, or run it with --client-only.")
+		reachAdvice)
 	report(role != api.Client && standing == overlay.CutOff, "cut_off", "Most of the network does not answer, so this peer serves nothing.",
 		"Check the connection. It resumes by itself.")
 	report(role == api.CatchingUp && standing != overlay.CutOff, "catching_up", "The peer is copying its shards from its neighbours.",

@@ -161,7 +161,7 @@ func TestNewAddressIsALeaveAndAJoin(t *testing.T) {
 
 // publicAddr is in the range set aside for benchmarks, and exists only in the simulated network.
 func publicAddr(subnet, host int) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(subnet), byte(host)}), 7000)
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 20, byte(subnet), byte(host)}), 7000)
 }
 
 func TestLowestKeyHoldsASubnet(t *testing.T) {
