@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 const (
@@ -17,9 +18,11 @@ const (
 	// The rest is for its relays and writers, without whom the crowd would only grow, and for other shards.
 	shardShare  = 0.25
 	scarceBelow = 0.6
-	shareBurst  = 32 << 10
-	regulars    = 4
-	maxShares   = 32
+	// Below direBelow references are metered too, since a crowd can use up the budget with those alone.
+	direBelow  = 0.35
+	shareBurst = 32 << 10
+	regulars   = 4
+	maxShares  = 32
 )
 
 // shares meters the pages that the busiest shards have sent to readers.
@@ -34,11 +37,15 @@ type share struct {
 	readers []netip.AddrPort
 }
 
-// mayServe reports whether a shard may send a reader this many bytes of records. Only a crowd is
+// mayServe reports whether a shard may send a reader a page. Only a crowd is
 // metered. A reader who comes again and again has the transport's share, and must not use up the crowd's.
-func (r *Replica) mayServe(at ring.Position, reader netip.AddrPort, bytes int) bool {
-	if bytes == 0 || r.Endpoint.Headroom() >= scarceBelow {
+func (r *Replica) mayServe(at ring.Position, reader netip.AddrPort, page *wire.Page) bool {
+	if headroom := r.Endpoint.Headroom(); headroom >= scarceBelow || len(page.Records) == 0 && headroom >= direBelow {
 		return true
+	}
+	bytes := len(page.Refs) * len(wire.Ref{})
+	for _, record := range page.Records {
+		bytes += len(record)
 	}
 	r.shares.mu.Lock()
 	defer r.shares.mu.Unlock()

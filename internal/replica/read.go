@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -41,11 +42,7 @@ func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire
 		page = readPage(tx, read, matcher)
 		return nil
 	})
-	size := 0
-	for _, record := range page.Records {
-		size += len(record)
-	}
-	if !read.Relaying && !r.mayServe(read.Shard.Position(), from.Addr, size) {
+	if !read.Relaying && read.Limit > 0 && !r.mayServe(read.Shard.Position(), from.Addr, &page) {
 		return wire.Reply[wire.Page]{}, transport.ErrBusy
 	}
 	page.AgeMS, page.Partial = uint32(role.Age.Milliseconds()), role.Partial
@@ -100,9 +97,9 @@ func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher) wire.Pag
 		page.Since, page.Vacant = extent(tx, at)
 	}
 	page.Handovers = handovers(tx, at, page.Floor.Order(), high.Order())
-	if len(page.Handovers) > wire.MaxPageHandovers {
-		page.Floor = posting.FirstAt(max(page.Handovers[wire.MaxPageHandovers].Range.Last(), page.Floor.Order()) + 1)
-		page.Handovers = page.Handovers[:wire.MaxPageHandovers]
+	if most := cmp.Or(int(read.Handovers), wire.MaxPageHandovers); len(page.Handovers) > most {
+		page.Floor = posting.FirstAt(max(page.Handovers[most].Range.Last(), page.Floor.Order()) + 1)
+		page.Handovers = page.Handovers[:most]
 	}
 	return page
 }

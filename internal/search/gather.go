@@ -25,9 +25,9 @@ const (
 	// notYetDue is the span before now in which no post can have been saved, or deleted, 10 s ago:
 	// what is left of the 10 s after the slack that clocks are allowed.
 	notYetDue = 5 * time.Second
-	// recordBytes and refBytes size the padding that earns a page in one round trip.
-	recordBytes, refBytes = 270, 17
-	maxPadded             = 6800
+	// These size the padding that earns a page in one round trip.
+	recordBytes, refBytes, handoverBytes = 270, 17, 14
+	maxPadded                            = 6800
 	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words.
 	fewMatchesBytes = 2200
 	extraRefs       = 10
@@ -65,7 +65,11 @@ func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather 
 	if src.shard.LaneBits > 0 && 1<<src.shard.LaneBits <= someLanes && found == 0 {
 		wanted = (wanted + 1) / 2 // the few lanes share the page between them
 	}
-	var extra uint8
+	// A long list's home first names only one wave of shards, so that even a page of references fits a packet.
+	extra, handovers := uint8(0), uint8(math.MaxUint8)
+	if src.first {
+		handovers = maxReads
+	}
 	if src.first && s.relays && !s.relaying {
 		extra = extraRefs
 	}
@@ -76,7 +80,7 @@ func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather 
 		scan:    s, first: src.first, wanted: wanted, padded: width <= fewLanes || src.shard.LaneBits > 0 && width <= someLanes/2, turn: s.Rand.IntN(ring.Replicas),
 		read: wire.Read{
 			Shard: src.shard, Filter: s.pool.matcher.Filter, Low: low, High: src.high,
-			Limit: uint8(wanted + s.slack), Extra: extra, Proofs: s.proofs, Relaying: s.relaying, Have: s.have[:min(len(s.have), 2*wanted)],
+			Limit: uint8(wanted + s.slack), Extra: extra, Handovers: handovers, Proofs: s.proofs, Relaying: s.relaying, Have: s.have[:min(len(s.have), 2*wanted)],
 		},
 	}
 }
@@ -175,6 +179,9 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 		method, read := method, g.read
 		if read.Role, read.Brief = role, brief; brief {
 			read.Have, method.ReplyBytes = nil, 200+int(read.Limit+read.Extra)*refBytes
+			if g.first && len(g.pool.matcher.Terms()) > 1 {
+				method.ReplyBytes = max(method.ReplyBytes, 200+int(read.Handovers)*handoverBytes)
+			}
 		} else if g.padded {
 			method.ReplyBytes = min(200+int(read.Limit)*recordBytes, maxPadded)
 			if len(g.pool.matcher.Terms()) > 2 {

@@ -151,7 +151,7 @@ func (g *gather) hedgeRelays() {
 	case before == 0:
 		if refusals >= fullPages && g.replaced == 0 && g.read.High == shard.Top() {
 			// The replicas have more readers than our contacts knew.
-			g.spare = append(g.spare, recommended(g.Endpoint.ID(), g.relaysFor(g.home.Home, 0, relaysAdvised))...)
+			g.spare = append(g.spare, recommended(g.Endpoint.ID(), g.relaysFor(g.home.Home, reachFor(shieldedAbove, g.Overlay.View().Gap), relaysAdvised))...)
 			g.replaced = refusals
 			g.askRelays(relaysAdvised, 1)
 		}

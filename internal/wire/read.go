@@ -36,6 +36,8 @@ type Read struct {
 	// Relaying says that the page is for a relay, which serves many readers with it.
 	Relaying bool
 	Role     Role
+	// Handovers, if not 0, is the most that the page should list.
+	Handovers uint8
 }
 
 // Role is what a peer is asked for a page as.
