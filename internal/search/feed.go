@@ -54,7 +54,7 @@ func (f *feed) refresh() *relayPage {
 	switch {
 	case f.role == wire.AsContact:
 		s.want, s.slack = int(f.depth)/2, extraRefs
-		s.relays, s.routes = true, f.routeFor(ctx, f.home, f.filter)
+		s.relays, s.forwarding, s.routes = true, true, f.routeFor(ctx, f.home, f.filter)
 		// A deep search is the reader's own to do.
 		reads := 0
 		s.ration = func() bool {

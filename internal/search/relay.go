@@ -143,7 +143,7 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 	if read.Limit+read.Extra > usualDepth {
 		key.depth = maxLimit
 	}
-	if key.role == wire.AsContact && r.isShielded(key) {
+	if key.role == wire.AsContact && r.isRelayed(key) {
 		key.role = wire.AsRelay
 	}
 	freshFor, reserve := servedFor, readerHeadroom
@@ -175,9 +175,9 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 	return wire.Reply[wire.Page]{Serving: true, Body: page.answer(read)}, nil
 }
 
-// isShielded reports whether this peer, as a contact, keeps a query's readers from its replicas.
-func (r *Reader) isShielded(key relayKey) bool {
-	return r.heat.peek(topic{key.home.Home, queryOf(key.home, key.filter)})*contacts(r.Overlay.View())/searchPaths >= shieldedAbove
+// isRelayed reports whether this peer, as a contact, sends a query's readers to relays.
+func (r *Reader) isRelayed(key relayKey) bool {
+	return r.heat.peek(topic{key.home.Home, queryOf(key.home, key.filter)})*contacts(r.Overlay.View())/searchPaths >= relayedAbove
 }
 
 // pageFor returns the newest page that can answer a read, or nil.

@@ -61,6 +61,8 @@ type scan struct {
 	ration func() bool
 	// relaying says that this is a relay's refresh, and lone that one parent's page will probably prove itself.
 	relaying, lone bool
+	// forwarding says that the refresh is for one reader, and so gets no more than that reader would.
+	forwarding bool
 	// crowded says that the term has so many readers that each should take its records only once.
 	crowded bool
 	// responded and deep, if set, are called when the home has answered, and if many more shards must be read.
