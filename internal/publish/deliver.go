@@ -25,7 +25,9 @@ const (
 	maxRedirects = 8
 	maxRivals    = 4
 	// A contact can make a post wait while its term gains lanes, but not for long, since it may be lying.
-	holdPause, maxHolds = 700 * time.Millisecond, 8
+	holdPause, maxHolds = 700 * time.Millisecond, 3
+	// maxLaneTries is how often a post is tried at a lane before its way there is checked.
+	maxLaneTries = 4
 )
 
 // delivery is the writing of a record to one term. Publisher.mu guards replicas and acked.
@@ -33,6 +35,10 @@ type delivery struct {
 	term shard.Term
 	// direct is set while the last hint has failed, so that the home is asked itself.
 	direct bool
+	// lane is where the last try led, so that a backlog does not swamp the term's contacts, and laneTries counts the tries there.
+	lane       shard.Shard
+	laneHinted bool
+	laneTries  int
 	// holds counts the times that a contact has had the record wait.
 	holds int
 	// thrifty is set if the record is to go to three replicas at first. The others can copy it from those.
@@ -110,9 +116,12 @@ func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, 
 		h := w.run(ctx)
 		if h.held {
 			d.holds++
-			return quorum.Sleep(ctx, holdPause) && follow(to, hinted, depth)
+			return quorum.Sleep(ctx, holdPause<<(d.holds-1)) && follow(to, hinted, depth)
 		}
 		admitted = admitted && !h.notAdmitted
+		if depth == 1 && record.Kind == posting.Post && to.LaneBits > 0 && !h.unconfirmed {
+			d.lane, d.laneHinted = to, hinted
+		}
 		for i, handover := range h.onward {
 			// A new post goes one way. What supersedes must reach every shard that the old version may be in.
 			if i > 0 && (record.Kind == posting.Post || i == maxRivals) {
@@ -126,7 +135,14 @@ func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, 
 		}
 		return h.saved
 	}
-	d.saved = follow(d.term.Shard, false, 0)
+	lane := d.lane
+	if d.lane = (shard.Shard{}); lane.LaneBits > 0 && d.laneTries < maxLaneTries {
+		d.laneTries++
+		d.saved = follow(lane, d.laneHinted, 1)
+	} else {
+		d.laneTries = 0
+		d.saved = follow(d.term.Shard, false, 0)
+	}
 	d.tried = d.tried || ctx.Err() == nil
 	return admitted
 }

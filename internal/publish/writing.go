@@ -30,7 +30,7 @@ type written = quorum.Answer[wire.Written]
 
 // hop is what came of writing to one shard.
 type hop struct {
-	saved, notAdmitted bool
+	saved, notAdmitted, unconfirmed bool
 	// onward are the hand-overs to follow. hinted says that they are only a contact's word.
 	onward []shard.Handover
 	hinted bool
@@ -79,7 +79,7 @@ func (w *writing) run(ctx context.Context) hop {
 	// A post waits for the slowest of its lookups, so it pays to ask a contact more than are needed.
 	how := overlay.RouteOptions{Class: transport.Publish, Sparing: !early}
 	if hints && w.Verifier.Now().Sub(w.subject.ID.Time()) < time.Minute {
-		how.Note = wire.EncodeNote(wire.Errand{Write: true})
+		how.Note = wire.EncodeNote(wire.Errand{Write: w.subject.ID.Order()})
 	}
 	routes := w.Overlay.Route(lasting, w.write.Shard.Position(), how)
 	if early && await(lasting, w.ticket.named) {
@@ -119,7 +119,7 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 	}
 	if hints {
 		round.Divert = func(route overlay.Route) bool {
-			if round.Asked() == 0 {
+			if round.Asked() == 0 || len(route.Peers) == 0 {
 				advice := wire.DecodeNote[wire.Advice](route.Note)
 				h.onward, h.held = usable(advice.Lanes), advice.Hold && w.delivery.holds < maxHolds
 				h.hinted = len(h.onward) > 0
@@ -136,7 +136,8 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 		h.saved = len(stored) >= ring.Quorum
 		h.onward = usable(redirects(answers))
 		h.notAdmitted = quorum.Count(answers, comesTo(wire.NotAdmitted)) >= ring.Quorum
-		if h.saved || len(h.onward) > 0 || h.notAdmitted || quorum.Count(answers, comesTo(wire.Unconfirmed)) >= ring.Quorum {
+		h.unconfirmed = quorum.Count(answers, comesTo(wire.Unconfirmed)) >= ring.Quorum
+		if h.saved || len(h.onward) > 0 || h.notAdmitted || h.unconfirmed {
 			break
 		}
 		if quorum.Count(answers, settled) >= ring.Quorum && time.Since(repeated) > disagreementPause {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -20,7 +21,7 @@ const (
 	relayedAbove = 12
 	// From shieldedAbove on, routes leave the replicas out, because even the stragglers would swamp them.
 	shieldedAbove = 30
-	// swampedAbove is the rate of a term's lookups at which its other readers are given its outline.
+	// swampedAbove is the rate of a term's lookups at which its other readers take its outline in place of its home.
 	swampedAbove = 100
 	// liveAbove is the rate of posts that fills a page before any is due.
 	liveAbove = 14
@@ -35,8 +36,11 @@ const (
 	// earlyCrowd is how many readers may go to a swamped home while its outline is being fetched.
 	earlyCrowd = 300
 
-	// holderHeadroom is the share of the upload budget that a hot term's holders and roots keep from its lookups.
-	holderHeadroom = 0.7
+	// Below these shares of their upload budgets, a hot term's holders and its other contacts answer only so many lookups a second.
+	holderHeadroom, holderLookups   = 0.7, 15
+	contactHeadroom, contactLookups = 0.3, 100
+	// A term whose oldest post is younger than youngFor is outlined as soon as it is crowded, since that ends other terms' scans.
+	youngFor = 30 * 24 * time.Hour
 
 	relaysAdvised = 4
 	adviceBytes   = 40*relaysAdvised + 30
@@ -70,12 +74,9 @@ func (r *Reader) Advise(from transport.Peer, home ring.Position, note []byte) (r
 	for _, term := range errand.Terms[:min(len(errand.Terms), maxContenders)] {
 		advice.Counts = append(advice.Counts, r.Sample.Count(term))
 	}
-	if errand.Write {
-		r.adviseWriter(&advice, from, home)
-	} else {
-		omitPeers = r.adviseReader(&advice, from, home, errand.Query)
-	}
-	if (omitPeers || advice.Outline != nil) && from.ID != r.Endpoint.ID() && r.sheds(home, omitPeers) {
+	if errand.Write != 0 {
+		omitPeers = r.adviseWriter(&advice, from, home, errand.Write)
+	} else if omitPeers = r.adviseReader(&advice, from, home, errand.Query); from.ID != r.Endpoint.ID() && r.sheds(home, omitPeers) {
 		return nil, true
 	}
 	if len(advice.Counts)+len(advice.Lanes) == 0 && !relayed(advice) && !advice.Crowded && !advice.Hold {
@@ -86,13 +87,14 @@ func (r *Reader) Advise(from transport.Peer, home ring.Position, note []byte) (r
 
 // sheds reports whether to leave a lookup of a hot term to the reader's other contacts. The quickest get
 // several times their share, and must keep upload for their own shards. To name relays, any one will do.
+// Each still answers its share, or in a strained network none would.
 func (r *Reader) sheds(home ring.Position, anyWillDo bool) bool {
-	headroom := r.Endpoint.Headroom()
-	if headroom >= holderHeadroom {
+	seen, headroom := r.heat.peek(topic{home, anyQuery}), r.Endpoint.Headroom()
+	if seen <= holderLookups || headroom >= holderHeadroom {
 		return false
 	}
-	place := r.placeAt(home)
-	return place.holder || anyWillDo && (headroom < readerHeadroom || place.root)
+	place, draw := r.placeAt(home), r.Rand.Float64()*seen
+	return (place.holder || place.root && anyWillDo) && draw > holderLookups || anyWillDo && headroom < contactHeadroom && draw > contactLookups
 }
 
 // relayed reports whether advice sends a reader to relays.
@@ -102,7 +104,7 @@ func relayed(advice wire.Advice) bool { return len(advice.Relays) > 0 || advice.
 // the square root of all members can be its contacts, but peers favour the quick ones, who see twice their share.
 func contacts(view *overlay.View) float64 { return max(1.5/math.Sqrt(view.Gap), minRelayNetwork/2) }
 
-func (r *Reader) adviseWriter(advice *wire.Advice, from transport.Peer, home ring.Position) {
+func (r *Reader) adviseWriter(advice *wire.Advice, from transport.Peer, home ring.Position, order uint64) (omitPeers bool) {
 	posts := r.heat.note(topic{home: home}, from.ID, math.Inf(1)).rate * contacts(r.Overlay.View()) / writePaths
 	known := r.outlines.peek(home)
 	capacity := known.capacity(r.Verifier.Now())
@@ -112,16 +114,21 @@ func (r *Reader) adviseWriter(advice *wire.Advice, from transport.Peer, home rin
 	case posts >= hintedAbove:
 		r.refreshOutline(home, relaxed)
 	}
-	advice.Lanes = known.lanes
+	covering := shard.Covering(known.lanes, order)
+	advice.Lanes = covering[:min(len(covering), 1)]
 	advice.Hold = posts > heldAbove*capacity && r.Rand.Float64()*posts > heldAbove/2*capacity
+	// Without the replicas the reply is so small that it is sent however short the upload.
+	return len(advice.Lanes) > 0
 }
 
 func (r *Reader) adviseReader(advice *wire.Advice, from transport.Peer, home ring.Position, query uint32) (shielded bool) {
 	view := r.Overlay.View()
 	perSighting := contacts(view) / searchPaths
-	all := r.heat.note(topic{home, anyQuery}, from.ID, swampedAbove/perSighting)
+	all, known := r.heat.note(topic{home, anyQuery}, from.ID, relayedAbove/perSighting), r.outlines.peek(home)
 	crowd := all.rate * perSighting
-	if crowd >= swampedAbove {
+	young := known.asOf.IsZero() || known.since > posting.OrderAt(r.Verifier.Now().Add(-youngFor))
+	outlined := crowd >= swampedAbove || crowd >= relayedAbove && young
+	if outlined {
 		r.refreshOutline(home, current)
 	}
 	if query != 0 {
@@ -134,9 +141,8 @@ func (r *Reader) adviseReader(advice *wire.Advice, from transport.Peer, home rin
 			}
 		}
 	}
-	known := r.outlines.peek(home)
 	advice.Lanes = known.lanes
-	if crowd >= swampedAbove {
+	if outlined {
 		if advice.Outline = known.encode(); advice.Outline == nil && all.hotFor.Seconds()*crowd < earlyCrowd {
 			return shielded // without the outline, the query's other terms may have to be read to their ends
 		}

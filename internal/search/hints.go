@@ -34,6 +34,8 @@ type termHints struct {
 	outlines  []outline
 	witnessed chan struct{}
 	local     bool
+	// swamped says that a contact has counted more readers than the home can bear.
+	swamped bool
 	// relayed says that the query has relays, and relays are those that served the page before this one.
 	relayed bool
 	relays  []recommendation
@@ -59,6 +61,7 @@ func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	t := h.of(home)
+	t.swamped = t.swamped || advice.Outline != nil && advice.Crowd >= swampedAbove
 	if t.relayed = t.relayed || relayed(advice); !t.relayed && t.lanes == nil && len(advice.Lanes) > 0 {
 		t.lanes = advice.Lanes
 		close(t.told)
@@ -96,6 +99,8 @@ func (r *Reader) lookUp(ctx context.Context, work *sync.WaitGroup, h *hints, ter
 	asksAround := !how.Sparing && r.mayMissCrowd(term, p.matcher.Filter)
 	if asksAround {
 		how.Paths = searchPaths
+	} else if how.Sparing && strings.HasPrefix(term.Name, "#") {
+		how.Paths = witnesses + 1 // its outline may be needed though its shard is not
 	}
 	asked, found := time.Now(), r.Overlay.Route(ctx, home, how)
 	passed := make(chan overlay.Route, cap(found))
@@ -163,7 +168,7 @@ func (h *hints) oldestMatch(terms []shard.Term) (low posting.ID, asOf time.Time)
 
 // swamped reports whether a contact has given an outline for one of a query's terms, in place of its home.
 func (h *hints) swamped(terms []shard.Term) bool {
-	return slices.ContainsFunc(terms, func(t shard.Term) bool { return len(h.get(t.Shard.Home).outlines) > 0 })
+	return slices.ContainsFunc(terms, func(t shard.Term) bool { return h.get(t.Shard.Home).swamped })
 }
 
 // leads reports whether a term is the one to read widely: the first to ask, unless another is far rarer.

@@ -70,7 +70,7 @@ func (s *scan) coverFrom(ctx context.Context, low, high posting.ID) coverage {
 
 // skipHome takes the outline of a swamped home in place of its page, as far as that goes.
 func (p *progress) skipHome(ctx context.Context) {
-	if told := p.hints.get(p.home.Home); len(p.given) > 0 || p.proofs || told.relayed || len(told.outlines) == 0 {
+	if told := p.hints.get(p.home.Home); len(p.given) > 0 || p.proofs || told.relayed || !told.swamped {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.Endpoint.LateRTT())

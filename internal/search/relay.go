@@ -33,9 +33,9 @@ const (
 	usualDepth = 44
 	maxRelayed = 32
 
-	// These shares of the upload budget are left unspent by pages for readers, which leave a replica enough
-	// to take writes, by the pages that no other relay could send as well, and by more than the assured reads.
-	readerHeadroom, followerHeadroom, readsHeadroom = 0.3, 0.15, 0.35
+	// These shares of the upload budget are left unspent by new topics, by first pages for readers, so
+	// that those which no other relay could send as well come first, and by more than the assured reads.
+	newTopicHeadroom, readerHeadroom, readsHeadroom = 0.12, 0.2, 0.35
 	// Anyone can make a relay search, so its reads of shards are rationed. These are the rates a second for
 	// topics that are in demand, however short the upload and beyond that, and for new topics.
 	assuredReads, spareReads, newReads = 9, 12, 6
@@ -94,7 +94,7 @@ func newRelayCache() *relayCache {
 // mayRead holds a relay's own reads to its upload budget, which the transport does only for replies.
 func (r *Reader) mayRead(inDemand bool) bool {
 	if !inDemand {
-		return r.Endpoint.Headroom() > followerHeadroom && r.relayed.newReads.Allow()
+		return r.Endpoint.Headroom() > newTopicHeadroom && r.relayed.newReads.Allow()
 	}
 	return r.Endpoint.Headroom() > readsHeadroom && r.relayed.spareReads.Allow() || r.relayed.assuredReads.Allow()
 }
@@ -151,7 +151,7 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 		freshFor = passedOnFor
 	}
 	if read.Relaying || read.High != shard.Top() {
-		reserve = followerHeadroom
+		reserve = 0
 	}
 	if headroom := r.Endpoint.Headroom(); !read.Brief && headroom < reserve ||
 		key.role == wire.AsRelay && headroom < holderHeadroom && r.placeAt(key.home.Home).holder {
@@ -204,7 +204,7 @@ func (r *Reader) demand(key relayKey) (due time.Time, done <-chan struct{}) {
 	defer cache.mu.Unlock()
 	topic, ok := cache.topics.Get(key)
 	if !ok || topic.done == nil {
-		if r.Endpoint.Headroom() < followerHeadroom || !cache.newTopics.Allow() {
+		if r.Endpoint.Headroom() < newTopicHeadroom || !cache.newTopics.Allow() {
 			return time.Now().Add(time.Hour), nil
 		}
 		topic = &relayedTopic{due: time.Now(), done: make(chan struct{})}

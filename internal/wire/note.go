@@ -14,8 +14,8 @@ type Errand struct {
 	Query uint32
 	// Terms are those whose frequencies the reader wants, as the high bits of their homes.
 	Terms []uint32
-	// Write is set when the lookup is for a new post.
-	Write bool
+	// Write is the order of the new post that the lookup is for; else 0.
+	Write uint64
 }
 
 // Advice is what a contact adds to a route. None of it is trusted on one contact's word.

@@ -139,7 +139,7 @@ func exchanges() []exchange {
 }
 
 var (
-	errand = wire.Errand{Query: 19, Terms: []uint32{23}, Write: true}
+	errand = wire.Errand{Query: 19, Terms: []uint32{23}, Write: 31}
 	advice = wire.Advice{Counts: []uint16{29}, Relays: []transport.Peer{peerOf(1)}, Reach: 2, Outline: &wire.Outline{Since: 3, Vacant: 5, AgeMS: 7}, Lanes: []shard.Handover{{Range: shard.RangeAt(1<<50, shard.LaneDepth), LaneBits: 2}}}
 )
 
