@@ -155,10 +155,12 @@ func (r *Reader) adviseReader(advice *wire.Advice, from transport.Peer, home rin
 
 // adviseRelays reports false if the network is too small to have any.
 func (r *Reader) adviseRelays(advice *wire.Advice, home ring.Position, reach float64) bool {
-	if gap := r.Overlay.View().Gap; (1-readersFrom)*reach >= knownRelays*overlay.ContactSpacing(gap) {
-		advice.Reach = uint16(reach * (1 << 16))
-	} else {
+	gap := r.Overlay.View().Gap
+	if gap*minRelayNetwork > 1 {
+		return false
+	}
+	if advice.Reach = uint16(math.Ceil(reach * (1 << 16))); (1-readersFrom)*reach < knownRelays*overlay.ContactSpacing(gap) {
 		advice.Relays = r.relaysFor(home, reach, relaysAdvised)
 	}
-	return relayed(*advice)
+	return true
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // relaysAsked is how many are asked before any proves slow: three from each of two contacts.
-const relaysAsked, maxRelaysAsked = 2 * ring.Quorum, 9
+const relaysAsked, maxRelaysAsked = 2 * ring.Quorum, 14
 
 // twoRelaysLink is the typical round trip from which a reader cannot wait to see if one relay answers.
 const twoRelaysLink = 100 * time.Millisecond
@@ -86,17 +86,16 @@ func (g *gather) divert(route overlay.Route) bool {
 		full = max(full-1, 0)
 	}
 	quota := ring.Quorum
-	switch {
-	case len(advice.Relays) > 0:
-		g.spare = append(recommended(route.From.ID, advice.Relays[:min(len(advice.Relays), relaysAdvised)]), g.spare...)
-	case g.drawn:
+	g.spare = append(recommended(route.From.ID, advice.Relays[:min(len(advice.Relays), relaysAdvised)]), g.spare...)
+	if len(advice.Relays) == 0 && g.drawn {
 		return true
-	default:
+	} else if len(advice.Relays) == 0 && !advice.Flare {
+		quota = ring.Replicas
+	}
+	if advice.Reach > 0 && !g.drawn {
 		reach := min(float64(advice.Reach)/(1<<16), maxReach)
-		g.spare = append(recommended(self, g.Overlay.Among(readersArc(g.home.Home, reach), maxRelaysAsked)), g.spare...)
-		if g.spare, g.drawn = append(g.spare, recommendation{route.From, self}), true; !advice.Flare {
-			quota = ring.Replicas
-		}
+		own := append(g.Overlay.Among(readersArc(g.home.Home, reach), maxRelaysAsked), route.From)
+		g.spare, g.drawn = append(g.spare, recommended(self, own)...), true
 	}
 	if g.live = g.live || first && advice.Live; !g.live {
 		g.askRelays(min(quota, relaysAsked-len(g.tried)), full)

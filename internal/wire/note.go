@@ -23,8 +23,8 @@ type Advice struct {
 	_ struct{} `cbor:",toarray"`
 	// Counts say how many of the contact's sample of posts hold each of the errand's terms.
 	Counts []uint16
-	// Relays serve the query while it is hot. When there are so many that every reader knows some,
-	// Reach is given instead: how far before the home they lie, in 65,536ths of the ring.
+	// Relays serve the query while it is hot, and Reach is how far before the home they lie, in 65,536ths
+	// of the ring. None is named when there are so many that every reader knows enough.
 	Relays []transport.Peer
 	Reach  uint16
 	// Flare says that the query has only just become hot, so that the contact relays it too.

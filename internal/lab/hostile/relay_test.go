@@ -76,9 +76,9 @@ func TestACrowdReadsTwoPagesWithoutTheReplicas(t *testing.T) {
 		}
 		throng(crowd, 2*time.Second, func(by *device) { w.pages(by, word, 1) })
 		reads.Store(0)
-		throng(crowd, time.Second/4, search)
-		if n := reads.Load(); n > 2 {
-			w.Errorf("a replica was asked for %d of 40 pages", n)
+		throng(crowd, 5*time.Second/4, search)
+		if n := reads.Load(); n > 10 {
+			w.Errorf("a replica was asked for %d of 208 pages", n)
 		}
 	})
 }
