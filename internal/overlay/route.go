@@ -93,10 +93,12 @@ func (o *Overlay) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 	method.Class, method.ReplyBytes = opts.Class, lookupReplyBytes+opts.NoteBytes
 	w := &walk[Route]{
 		o: o, pos: pos, want: paths, hurried: o.hurries(opts.Class), needed: opts.Needed,
+		tolerated: btoi(opts.Class == transport.Search),
 		ask: func(ctx context.Context, p transport.Peer) step[Route] {
 			rep, err := ask(ctx, o, method, p, Lookup{Pos: pos, Note: opts.Note}, hopTime)
 			if errors.Is(err, transport.ErrBusy) {
 				o.spare(p)
+				return step[Route]{busy: true}
 			}
 			if err != nil {
 				return step[Route]{}

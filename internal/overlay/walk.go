@@ -30,6 +30,7 @@ type step[T any] struct {
 	value T
 	final bool             // the peer covers the position, and value is its answer
 	peers []transport.Peer // whom it named
+	busy  bool
 }
 
 // path is a chain of requests that began at one contact. It gives one answer at most, so a
@@ -56,6 +57,8 @@ type walk[T any] struct {
 	needed <-chan struct{}
 	// disputed makes a third answer urgent.
 	disputed bool
+	// refusals counts the peers that were busy. Beyond tolerated, each further one waits for a longer pause.
+	refusals, tolerated int
 	// from, if set, are the peers at which paths begin, instead of our contacts.
 	from []transport.Peer
 
@@ -102,10 +105,12 @@ func (w *walk[T]) attempt(ctx context.Context) {
 	timer := time.NewTimer(pace)
 	defer timer.Stop()
 	for ticks := 0; w.answers < w.want; {
-		for range w.want - w.answers - w.active() {
-			w.start(ctx)
+		if !w.deterred() {
+			for range w.want - w.answers - w.active() {
+				w.start(ctx)
+			}
 		}
-		if w.active() == 0 {
+		if w.active() == 0 && (!w.deterred() || w.urgent() <= 0 || len(w.starts) == 0) {
 			return
 		}
 		select {
@@ -114,17 +119,29 @@ func (w *walk[T]) attempt(ctx context.Context) {
 		case <-w.needed:
 			w.want, w.needed = max(w.want, defaultPaths+btoi(w.hurried)), nil
 		case <-timer.C:
-			// Answers beyond those that must agree can wait.
 			ticks++
-			if urgent := min(agreeingPaths+btoi(w.disputed), w.want) - w.answers; urgent > 0 || ticks > quickHedges {
+			slowing := max(0, ticks-quickHedges)
+			switch urgent := w.urgent(); {
+			case w.deterred():
+				if slowing = max(slowing, w.refusals-w.tolerated); urgent > 0 && !w.start(ctx) && w.active() == 0 {
+					return
+				}
+			case urgent > 0 || ticks > quickHedges:
 				w.hedge(ctx, max(urgent+btoi(w.hurried), 1))
 			}
-			timer.Reset(backoff(pace, maxHedge, max(0, ticks-quickHedges)))
+			timer.Reset(backoff(pace, maxHedge, slowing))
 		case <-ctx.Done():
 			return
 		}
 	}
 }
+
+// urgent is the number of answers that are lacking of those that must agree. The rest can wait.
+func (w *walk[T]) urgent() int { return min(agreeingPaths+btoi(w.disputed), w.want) - w.answers }
+
+// deterred reports whether the position's contacts seem overloaded, so that asking one after
+// another would keep them so.
+func (w *walk[T]) deterred() bool { return w.refusals > w.tolerated }
 
 // active is the number of paths that may yet give an answer.
 func (w *walk[T]) active() (n int) {
@@ -182,6 +199,7 @@ func (w *walk[T]) send(ctx context.Context, p *path, queue *[]transport.Peer) bo
 func (w *walk[T]) receive(ctx context.Context, r result[T]) {
 	p := r.path
 	p.waiting--
+	w.refusals += btoi(r.busy)
 	if p.done {
 		return
 	}

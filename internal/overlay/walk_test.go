@@ -50,3 +50,30 @@ func TestASparingLookupWidensOnceItIsNeeded(t *testing.T) {
 		}
 	})
 }
+
+func TestALookupBacksOffFromBusyContactsAndStillSucceeds(t *testing.T) {
+	simulate(t, 27, func(w *world) {
+		w.quiet = true
+		w.prepared(40, 1)
+		client, pos, refusals := w.peers[40], w.position(), make(chan struct{}, 1000)
+		relief := time.Now().Add(3 * time.Second)
+		for _, p := range w.peers[:40] {
+			LookupMethod.Handle(p.endpoint, func(_ context.Context, from transport.Peer, req Lookup) (LookupReply, error) {
+				if req.Pos == pos && time.Now().Before(relief) {
+					refusals <- struct{}{}
+					return LookupReply{}, transport.ErrBusy
+				}
+				return p.serveLookup(from, req)
+			})
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+		defer cancel()
+		routes := 0
+		for range client.Route(ctx, pos, RouteOptions{Class: transport.Publish, Sparing: true}) {
+			routes++
+		}
+		if routes != agreeingPaths || len(refusals) > 7 {
+			t.Errorf("%d routes after %d refusals", routes, len(refusals))
+		}
+	})
+}
