@@ -85,3 +85,36 @@ Without the showing, two hostile replicas get 12 again.
 
 The check rests on timing: an attacker who can also keep the honest replicas from hearing each other gets
 up to three times the rate. It is the slow path because it costs a second round and the wait for the silent.
+
+## A hole: free admissions
+
+A post that the author's shard already held was admitted for free, so that a retry cost no second slot. But repair
+checks no admissions. One hostile replica of the author's shard, or one standby, could hand its fellows any number of
+signed posts, and each then earned three honest signatures. At 5% hostile peers that is three identities in ten. No test had
+tried it; it came up while rereading the rules for another change.
+
+| Remedy | Why not |
+|---|---|
+| Store the admission with the entry, and check it in repair | 400 bytes on seven peers for each post, and the signers of an old one are long gone. |
+| Free only for a post that this replica took first-hand | After a restart of all, every pending post would take a second slot. |
+| **Free only if the writer shows the former admission** | Kept. It is in the outbox already, and replicas remember departed neighbours for an hour. |
+
+The same post from a second device has no former admission. The replicas then show that they hold it, and the device
+asks its terms whether they do too. It takes a slot only if one does not.
+
+## Races for a slot
+
+Two claims on one slot that reach the five replicas in different orders leave neither with four signatures. The slot
+cannot be given to either afterwards: a 3 to 2 split among honest replicas looks just like an admission made by two
+honest and two hostile ones.
+
+| Rule | Result |
+|---|---|
+| Every claim of a shared identity goes to the first replica first | Safe from races, but costs each such post a round trip. |
+| Skip that for the period's first claim | At ten times the true rates most posts are not the first, so p50 stayed at 428 ms. |
+| **Skip it unless another claim came in the last second** | 353 to 399 ms. Kept. |
+| The losers of a race wait for the next period in the slot's place | Schedule 135: two posts of one microsecond were pending for a minute. Schedule 203: 11 refused early, because a loser had not heard that it held the slot. |
+| **The losers take other slots, and replicas count records before they refuse** | Kept. Whoever finds the period full but a record short waits instead. |
+
+The wrong guess was that the claimants had to find out who holds the slot, which lost packets make impossible. The replicas
+can see the waste without them: if every slot is claimed by fewer records than the rate, some record has claimed two.

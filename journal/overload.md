@@ -40,9 +40,32 @@ Figures are single runs of 400 peers on one 8-core machine, real time, cold, rea
   With 40 shards, flooders again drive a relay to 2.3 to 3.4 Mbit/s in two storms of three. Stopping after ten shards while upload is
   short was tried once, on six machines: 927 of 8,682 answers were partial, so it was not kept.
 
+## Collapse after a mass failure
+
+At twenty times the true rates, 200 peers never recovered from losing power and then half of their number: 84% of answers stayed partial, and one
+peer offered 17 Mbit/s. Pacing the outbox's retries (923a34e) changed nothing. A count of bytes by method, every ten seconds, showed why.
+
+| What the count showed | Cause | Remedy |
+|---|---|---|
+| Almost no repair, for minutes | Repair needed half of the bucket, and writes held it at a third. Writes were failing for want of that repair. | Repair is assured of a third of the budget ahead of writes. |
+| 10,000 admissions and as many reads a second, to replicas without a lease | Each round asked them five times. | A reply says that the replica is *down*, and is not asked again for 1.5 s. |
+| 6 MB/s of lookups on 100 peers | A walk answered silence and refusals by asking more contacts. | Walks stop widening without budget, and a peer's own writes wait for it. |
+| Half of the network outside the ring, with its data | Returning peers waited for a lease from survivors that had none. | They rejoin at once ([repair.md](repair.md)). |
+| Writes refused, offered and refused again, after the traffic had ended | A refusal costs as much upload as an acknowledgement, and the writer comes back. | Writes are not refused for want of upload. Only lookups, which others can answer, are. |
+
+Saying *busy* comes too late, and costs bytes itself. So answers now carry one bit, set when the sender has spent half of its bucket.
+A peer that sees it on an eighth of its answers writes to three replicas, makes no early offers and asks for one full page.
+
+| 200 reachable peers at 20x | Bytes a second | Calls a second | Outboxes after 90 s |
+|---|--:|--:|--:|
+| Tables of 4√N, no thrift, cold | 13.5 MB, rising to 18 | 16,000, rising to 27,000 | 2,500 writes |
+| The same with thrifty writes | 12.4 MB, rising to 17 | 15,000, rising to 25,000 | 1,700 |
+| Whole tables, not cold | 9.3 MB | 7,100 | 130 |
+
+The first two ran on eight cores that they saturated, so they overstate the collapse. But lookups and the checks of signers were half of all calls,
+in a network smaller than one table at full size. Up to 512 members a table now holds the whole ring, which spares both. That helps only
+small networks, so cold runs keep the partial tables.
+
 ## What is left
 
-The event at ten times the true rates is still beyond the budget; [docs/performance.md](../docs/performance.md) has
-the figures. A post costs about 140 KB over all peers: 75 writes of 800 bytes, and 150 lookups by which replicas check
-its admission ([admission.md](admission.md)). No tuning halves that. Writing to four replicas and letting the fifth
-copy would save an estimated 16%; a cheaper proof of admission is the real remedy.
+The event at ten times the true rates, doubled, is still beyond the budget; [docs/performance.md](../docs/performance.md) has the figures.

@@ -70,7 +70,7 @@ func (j *job) admit(record *posting.Record, t *ticket) (r ruled) {
 			// Replicas count this record when they refuse others, so it cannot be refused itself.
 			j.waitsOut = period
 			return ruled{err: errAgain}
-		case r.admission != nil && r.admission.Slot.Number == wire.FreeSlot && claim != nil && !j.Admitted:
+		case r.admission != nil && r.admission.Slot.Number == wire.FreeSlot && claim != nil && j.counted != period:
 			j.slots.release(record.Author, j.Slot)
 		case own && errors.Is(r.err, errNoSuchPost):
 			r.err = &api.RateLimitError{RetryAfter: max(wire.PeriodEnd(period, j.Rules.Period).Sub(j.Verifier.Now()), time.Millisecond)}

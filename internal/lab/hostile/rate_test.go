@@ -14,6 +14,7 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -95,6 +96,35 @@ func TestAdmissionsCannotBeHoarded(t *testing.T) {
 		if a.write(w.ctx, wordShard(), late.Raw, second) {
 			w.Error("an old admission was taken")
 		}
+	})
+}
+
+func TestAPostThatOutlastsItsAdmissionTakesNoSecondSlot(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		w.rules.Rate, w.rules.Period = 1, time.Minute
+		var stalling atomic.Bool
+		stalling.Store(true)
+		w.corrupt(w.replicas(wordShard())[:3], []trick{on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
+			if stalling.Load() && c.request.Body.Shard == wordShard() {
+				return wire.Reply[wire.Written]{}, transport.ErrSilent
+			}
+			return c.honest()
+		}), on(wire.OfferMethod, func(offerCall) (wire.Reply[wire.Written], error) {
+			return wire.Reply[wire.Written]{Serving: true, Body: wire.Written{Outcome: wire.Wanted}}, nil
+		})})
+		w.start()
+		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute)))
+		stalled, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
+		if err != nil || stalled.State != api.Pending {
+			w.Fatalf("a post that three replicas stall is %q: %v", stalled.State, err)
+		}
+		time.Sleep(time.Minute + wire.AdmissionGrace + due)
+		stalling.Store(false)
+		time.Sleep(due)
+		if receipt, err := w.writer.Receipt(w.ctx, stalled.ID); err != nil || receipt.State != api.Saved {
+			w.Fatalf("the post is %q after the stall: %v", receipt.State, err)
+		}
+		w.publish(1)
 	})
 }
 

@@ -1,0 +1,41 @@
+# A publish in three round trips
+
+**Problem.** A post took 570 ms to save in a calm cold network and 740 to 830 ms in the storm, against an aim of 400. It made
+five round trips in a row: find the author's replicas, ask the first, ask the rest, write, and each term replica's lookup
+of the signers. It then waited for the slowest of some 15 shards.
+
+The second trip now happens only in a rush of claims ([admission.md](admission.md#races-for-a-slot)). This page is about the last.
+
+## Hiding the lookup of the signers
+
+| Option | Verdict |
+|---|---|
+| Judge signers by how near they are | Built earlier, and cheap to fake ([admission.md](admission.md)). |
+| Acknowledge first, and look up afterwards | A stale or lying contact could then unsave a saved post. Not built. |
+| One replica looks up for its fellows | A round trip more, and a stall at that one holds the shard. Not built. |
+| Every peer keeps 8 bytes of every member | An estimated 1.4 kbit/s against 7.7 for the lookups, but it grows with the network. Not built. |
+| Send the text ahead, and the signatures later | An estimated 5% fewer bytes than offers, but replicas would hold strangers' unadmitted posts. Not built. |
+| **Send an offer ahead, naming the likely signers** | Kept (a7cc62a). About 290 bytes for each replica, or 14% of a post's cost. |
+
+The offer leaves as soon as the term's route and the author's are both in, so the replica's lookup runs beside the admission.
+It also finds hand-overs a round trip sooner, and is what a retry sends in place of the record.
+
+    murmur-lab run calm --mode virtual --peers 600 --load 1 --for 1m --set cold=on --set data=10 --posts posts.jsonl.gz
+
+gave a p50 of 362 to 386 ms on three seeds, where it had been 543 on one (with invented posts).
+
+## Waiting for the slowest of fifteen
+
+In the storm one contact in five is silent. With two asked for each term, both are silent for some term of every second post; with
+two judges for each replica, a shard has three slow replicas one time in six. Early lookups therefore ask three. On three storms of
+500 peers that took p50 from 495, 475 and 507 ms to 471, 433 and 472.
+
+The writes of one post fill a 5 Mbit/s link for over 100 ms. Those for each shard's three quickest replicas are queued first.
+
+## What is left
+
+A trace of failed rounds in the storm showed no fault of the writer. Each had three of five replicas frozen, asleep and not yet
+replaced, or hostile; or a set that had to be re-formed because three had gone within seconds. With 8% of replicas silent, some shard of one post in
+fifteen has three. Counting standbys would hide that, but a write's quorum must lie within one named set.
+
+A post of 70 terms takes 270 KB even on three replicas, which is 3 s of a peer's budget. Only fewer terms would help.
