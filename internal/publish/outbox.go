@@ -144,7 +144,9 @@ func (p *Publisher) Wake() {
 			halted := record.Kind == posting.Post && p.halted[record.ID] > 0
 			if p.jobs[string(key)] == nil && !halted && (t.Pause == 0 || len(p.jobs) < maxJobs/2) {
 				p.slots.hold(record.Author, t.Slot)
-				close(p.newJob(key, t, record).stored)
+				j := p.newJob(key, t, record)
+				j.counted = t.Slot.Period // replicas may hold its claim from before a restart
+				close(j.stored)
 			}
 			return len(p.jobs) < maxJobs
 		})
