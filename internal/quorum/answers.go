@@ -47,6 +47,13 @@ func (r *Round[T]) Relayed() (answers []Answer[T]) {
 
 func (p *respondent[T]) gave(a Answer[T]) bool { return a.From == p.target.ID }
 
+// Unable counts the replicas that have said that they do not serve, or whose answers are useless.
+func (r *Round[T]) Unable(useless func(T) bool) int {
+	return Count(r.asked, func(p *respondent[T]) bool {
+		return p.sponsor == nil && (p.declined || p.answer != nil && useless(p.answer.Body)) && r.roster.vouchesFor(p.target.ID)
+	})
+}
+
 // Convincing reports whether a reader may rely on a group, chosen out of so many answers from
 // Answers or from Relayed. Liars can make their answers the ones that are chosen, so the group must
 // be a quorum by itself. Two relays must be left without any one contact and its relays, and a standby

@@ -104,8 +104,9 @@ type respondent[T any] struct {
 	ask    Ask[T]
 	// sponsor is the contact that recommended a relay; nil for a replica.
 	sponsor *transport.ID
-	waiting bool
-	answer  *Answer[T]
+	// declined is set while its latest reply is that it does not serve.
+	waiting, declined bool
+	answer            *Answer[T]
 }
 
 type event[T any] struct {
@@ -220,6 +221,7 @@ func (r *Round[T]) receive(e event[T]) {
 	if e.err != nil {
 		return
 	}
+	from.declined = !e.reply.Serving
 	if n := len(e.reply.Set); n > 0 && n <= ring.Replicas {
 		from.set = e.reply.Set
 	}

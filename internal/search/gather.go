@@ -107,6 +107,9 @@ func (g *gather) run(ctx context.Context) gathered {
 		if got := g.merge(); got.good || g.makeDo(got) {
 			return got
 		}
+		if g.first && g.troubled != nil && g.round.Unable(func(p wire.Page) bool { return p.Partial }) >= ring.Quorum {
+			g.troubled()
+		}
 	}
 	return gathered{responders: respondersOf(g.round.Answers())}
 }

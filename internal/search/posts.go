@@ -135,6 +135,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *
 	})
 
 	done, deep := make(chan *contender, len(contenders)), make(chan struct{}, 1)
+	troubled := make(chan struct{}, len(contenders))
 	hedge := time.NewTimer(0)
 	defer hedge.Stop()
 	started, running := 0, 0
@@ -148,6 +149,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *
 		c.needed()
 		s := &scan{Reader: r, home: c.Shard, pool: c.pool, want: limit, slack: pageSlack, routes: c.routes, hints: told, relays: firstPage, crowded: c.crowded}
 		s.responded = func() { c.responded.Store(true) }
+		s.troubled = sync.OnceFunc(func() { troubled <- struct{}{} })
 		if started == 1 {
 			s.deep = sync.OnceFunc(func() { deep <- struct{}{} })
 		}
@@ -169,6 +171,8 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *
 			if !slices.ContainsFunc(contenders, func(c *contender) bool { return c.responded.Load() }) {
 				startNext()
 			}
+		case <-troubled:
+			startNext()
 		case <-deep:
 			// A hashtag can be common now and have no past, and close counts are mostly noise.
 			if started == 1 && len(contenders) > 1 && (strings.HasPrefix(contenders[1].Name, "#") || contenders[1].count <= contenders[0].count+2) {

@@ -67,6 +67,8 @@ type scan struct {
 	crowded bool
 	// responded and deep, if set, are called when the home has answered, and if many more shards must be read.
 	responded, deep func()
+	// troubled, if set, is called while too many of the home's replicas have no lease for the rest to be a quorum.
+	troubled func()
 }
 
 // coverage says how far a scan can vouch for its pool.

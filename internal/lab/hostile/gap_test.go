@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -72,5 +74,24 @@ func TestAReplicaThatRefersToAPostIsHeardOut(t *testing.T) {
 		saved := w.publish(3)
 		time.Sleep(due)
 		w.expect(saved)
+	})
+}
+
+func TestAShardWithoutLeasesIsLeftForTheNextTermAtOnce(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		declined := make(chan struct{}, 100)
+		w.corrupt(w.members, []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			if c.request.Body.Shard != wordShard() {
+				return c.honest()
+			}
+			declined <- struct{}{}
+			return wire.Reply[wire.Page]{}, nil
+		})})
+		w.start()
+		answer, err := w.reader.Search(w.ctx, api.Request{Query: word + " sea"})
+		w.check(err)
+		if !answer.Partial || !answer.Shards[0].Covered || len(declined) > overlay.RoutePeers {
+			w.Errorf("after %d refusals: %+v", len(declined), answer)
+		}
 	})
 }
