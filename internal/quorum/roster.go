@@ -1,13 +1,15 @@
 package quorum
 
 import (
+	"slices"
+
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// A peer counts as a replica on the word of our own table, of two contacts, of one contact and two
+// A peer counts as a replica on the word of our own table, of two contacts, of one contact and two other
 // replicas, or of three replicas. So neither one contact nor two replicas can bring in an accomplice.
 const (
 	routePoints   = 3
@@ -53,10 +55,15 @@ func (r *roster) routed(id transport.ID, n int) (points int) {
 	return points
 }
 
+// routedBy reports whether a peer has already named id as a contact. Replicas are often contacts too.
+func (r *roster) routedBy(contact, id transport.ID) bool {
+	return slices.ContainsFunc(r.routes, func(route overlay.Route) bool { return route.From.ID == contact && fiveOf(route).Has(id) })
+}
+
 func (r *roster) vouchesFor(id transport.ID) bool {
 	points := r.routed(id, ring.Replicas)
 	for witness, set := range r.words {
-		if points < enoughPoints && witness != id && set.Has(id) && r.routed(witness, ring.Replicas+2) >= enoughPoints {
+		if points < enoughPoints && witness != id && set.Has(id) && !r.routedBy(witness, id) && r.routed(witness, ring.Replicas+2) >= enoughPoints {
 			points += replicaPoints
 		}
 	}

@@ -170,3 +170,17 @@ func TestAStandbyMakesABareQuorumOnlyIfNoAnswerIsLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaThatIsAlsoTheContactHasOneVoice(t *testing.T) {
+	const accomplice = 9
+	lie := routeTo(1, 2, accomplice, 10, 11, 12, 13)
+	lie.From.ID = idOf(1)
+	var r roster
+	r.addRoute(lie)
+	r.addRoute(routeTo(1, 2, 3, 4, 5, 6, 7))
+	r.addWord(idOf(1), fiveOf(lie))
+	r.addWord(idOf(2), fiveOf(lie))
+	if r.vouchesFor(idOf(accomplice)) {
+		t.Error("two peers have brought in a third")
+	}
+}
