@@ -134,7 +134,10 @@ func (j *job) attemptAtOnce(post *posting.Record) error {
 	ctx, cancel := context.WithCancel(j.ctx)
 	defer cancel()
 	t, deliveries, delivered := newTicket(), j.plan(post), make(chan error)
-	go func() { delivered <- j.deliverAll(ctx, deliveries, post, t) }()
+	go func() {
+		quorum.Sleep(ctx, giveWay) // everything waits for the admission, so its lookup goes first
+		delivered <- j.deliverAll(ctx, deliveries, post, t)
+	}()
 	admission, err := j.admitOrMoveOn(post, t)
 	if admission == nil {
 		cancel()
