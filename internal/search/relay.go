@@ -33,9 +33,10 @@ const (
 	usualDepth = 44
 	maxRelayed = 32
 
-	// These shares of the upload budget are left unspent by new topics, by first pages for readers, so
-	// that those which no other relay could send as well come first, and by more than the assured reads.
-	newTopicHeadroom, readerHeadroom, readsHeadroom = 0.12, 0.2, 0.35
+	// A new topic needs newTopicHeadroom of the upload budget unspent. Below spareHeadroom a relay's pages get
+	// only relayShare of it, since another relay can send them and no other peer can serve its shards.
+	newTopicHeadroom, spareHeadroom = 0.12, 0.4
+	relayShare, relayBurst          = 0.25, 40 << 10
 	// Anyone can make a relay search, so its reads of shards are rationed. These are the rates a second for
 	// topics that are in demand, however short the upload and beyond that, and for new topics.
 	assuredReads, spareReads, newReads = 9, 12, 6
@@ -52,7 +53,7 @@ type relayKey struct {
 
 // relayCache is the pages that this peer serves as a relay, and the relays that last served it.
 type relayCache struct {
-	assuredReads, spareReads, newReads, newTopics *rate.Limiter
+	assuredReads, spareReads, newReads, newTopics, pages *rate.Limiter
 
 	mu     sync.Mutex
 	topics *simplelru.LRU[relayKey, *relayedTopic]
@@ -86,7 +87,7 @@ func newRelayCache() *relayCache {
 	served, _ := simplelru.NewLRU[relayKey, servedBy](maxRelayed, nil)
 	perSecond := func(n int) *rate.Limiter { return rate.NewLimiter(rate.Limit(n), 3*n) }
 	return &relayCache{
-		topics: topics, served: served,
+		topics: topics, served: served, pages: rate.NewLimiter(1, relayBurst),
 		assuredReads: perSecond(assuredReads), spareReads: perSecond(spareReads), newReads: perSecond(newReads), newTopics: perSecond(newReads),
 	}
 }
@@ -96,7 +97,7 @@ func (r *Reader) mayRead(inDemand bool) bool {
 	if !inDemand {
 		return r.Endpoint.Headroom() > newTopicHeadroom && r.relayed.newReads.Allow()
 	}
-	return r.Endpoint.Headroom() > readsHeadroom && r.relayed.spareReads.Allow() || r.relayed.assuredReads.Allow()
+	return r.Endpoint.Headroom() > spareHeadroom && r.relayed.spareReads.Allow() || r.relayed.assuredReads.Allow()
 }
 
 // noteServed remembers that a query seems hot, and which relays sent its first page, if any did.
@@ -146,16 +147,12 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 	if key.role == wire.AsContact && r.isRelayed(key) {
 		key.role = wire.AsRelay
 	}
-	freshFor, reserve := servedFor, readerHeadroom
+	if key.role == wire.AsRelay && r.Endpoint.Headroom() < holderHeadroom && r.placeAt(key.home.Home).holder {
+		return reply, transport.ErrBusy
+	}
+	freshFor := servedFor
 	if read.Relaying {
 		freshFor = passedOnFor
-	}
-	if read.Relaying || read.High != shard.Top() {
-		reserve = 0
-	}
-	if headroom := r.Endpoint.Headroom(); !read.Brief && headroom < reserve ||
-		key.role == wire.AsRelay && headroom < holderHeadroom && r.placeAt(key.home.Home).holder {
-		return reply, transport.ErrBusy
 	}
 
 	page := r.pageFor(key, read)
@@ -172,7 +169,26 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 	if page == nil {
 		return reply, transport.ErrBusy
 	}
-	return wire.Reply[wire.Page]{Serving: true, Body: page.answer(read)}, nil
+	answer := page.answer(read)
+	if !r.maySend(&answer, read.Relaying || read.High != shard.Top()) {
+		return reply, transport.ErrBusy
+	}
+	return wire.Reply[wire.Page]{Serving: true, Body: answer}, nil
+}
+
+// maySend holds a relay that is short of upload to its share. First pages for readers leave half of
+// that to the pages which no other relay could send as well.
+func (r *Reader) maySend(page *wire.Page, preferred bool) bool {
+	if len(page.Records) == 0 || r.Endpoint.Headroom() >= spareHeadroom {
+		return true
+	}
+	size := 0
+	for _, record := range page.Records {
+		size += len(record)
+	}
+	share := r.relayed.pages
+	share.SetLimit(rate.Limit(float64(r.Endpoint.Budget()) / 8 * relayShare))
+	return (preferred || share.Tokens() >= relayBurst/2) && share.AllowN(time.Now(), min(size, relayBurst))
 }
 
 // isRelayed reports whether this peer, as a contact, sends a query's readers to relays.
