@@ -193,7 +193,7 @@ func (r *Reader) maySend(page *wire.Page, preferred bool) bool {
 
 // isRelayed reports whether this peer, as a contact, sends a query's readers to relays.
 func (r *Reader) isRelayed(key relayKey) bool {
-	return r.heat.peek(topic{key.home.Home, queryOf(key.home, key.filter)})*contacts(r.Overlay.View())/searchPaths >= relayedAbove
+	return r.heat.peek(topic{key.home.Home, queryOf(key.home, key.filter)})*contacts(r.Overlay.View())/searchPaths >= r.relayThreshold()
 }
 
 // pageFor returns the newest page that can answer a read, or nil.

@@ -42,7 +42,7 @@ func before(at ring.Position, near, far float64) ring.Arc {
 
 // reachFor returns the share of the ring that relays a query with this many searches a second.
 func reachFor(searches, gap float64) float64 {
-	return min(max(searches*relaysPerSearch, roots)*gap, maxReach)
+	return min(max(searches*relaysPerSearch, 2*roots)*gap, maxReach)
 }
 
 func readersArc(home ring.Position, reach float64) ring.Arc {
