@@ -18,7 +18,7 @@ const (
 	// The rest is for its relays and writers, without whom the crowd would only grow, and for other shards.
 	shardShare  = 0.25
 	scarceBelow = 0.6
-	// Below direBelow references are metered too, since a crowd can use up the budget with those alone.
+	// Below direBelow the share is halved. References are then metered too, since a crowd can use up the budget with those alone.
 	direBelow  = 0.35
 	shareBurst = 32 << 10
 	regulars   = 4
@@ -33,19 +33,23 @@ type shares struct {
 
 type share struct {
 	*rate.Limiter
-	// readers are the last to ask.
+	// readers are the last to be served. One that was refused asks again at once, and is no regular for that.
 	readers []netip.AddrPort
 }
 
 // mayServe reports whether a shard may send a reader a page. Only a crowd is
 // metered. A reader who comes again and again has the transport's share, and must not use up the crowd's.
 func (r *Replica) mayServe(at ring.Position, reader netip.AddrPort, page *wire.Page) bool {
-	if headroom := r.Endpoint.Headroom(); headroom >= scarceBelow || len(page.Records) == 0 && headroom >= direBelow {
+	headroom := r.Endpoint.Headroom()
+	if headroom >= scarceBelow || len(page.Records) == 0 && headroom >= direBelow {
 		return true
 	}
 	bytes := len(page.Refs) * len(wire.Ref{})
 	for _, record := range page.Records {
 		bytes += len(record)
+	}
+	if headroom < direBelow {
+		bytes *= 2
 	}
 	r.shares.mu.Lock()
 	defer r.shares.mu.Unlock()
@@ -60,6 +64,9 @@ func (r *Replica) mayServe(at ring.Position, reader netip.AddrPort, page *wire.P
 	if slices.Contains(s.readers, reader) {
 		return true
 	}
+	if !s.AllowN(time.Now(), min(bytes, shareBurst)) {
+		return false
+	}
 	s.readers = append(s.readers[max(len(s.readers)-regulars+1, 0):], reader)
-	return s.AllowN(time.Now(), min(bytes, shareBurst))
+	return true
 }

@@ -137,7 +137,7 @@ func (r *Reader) adviseReader(advice *wire.Advice, from transport.Peer, home rin
 		if searches := seen.rate * perSighting; searches >= threshold && r.adviseRelays(advice, home, reachFor(searches, view.Gap)) {
 			advice.Flare = seen.hotFor < flareLasts && seen.rate >= flareAbove && !r.placeAt(home).holder
 			advice.Live = !advice.Flare && r.heat.peek(topic{home: home})*contacts(view)/writePaths >= liveAbove
-			if shielded = searches >= shieldedAbove; searches > crowd/3 {
+			if shielded = searches >= threshold*shieldedAbove/relayedAbove; searches > crowd/3 {
 				return shielded // it is the query that the crowd has come for
 			}
 		}

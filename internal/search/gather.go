@@ -126,6 +126,9 @@ func (g *gather) makeDo(got gathered) bool {
 	if g.quorate.IsZero() {
 		g.quorate = time.Now()
 	}
+	if !got.usable && g.refusals.Load() > 0 {
+		g.hedgeRelays()
+	}
 	typical := g.Endpoint.TypicalRTT()
 	patience := typical * 5 / 2
 	switch {

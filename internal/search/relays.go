@@ -148,7 +148,7 @@ func (g *gather) hedgeRelays() {
 	case !g.first || !g.relays:
 		return
 	case before == 0:
-		if refusals >= fullPages && g.replaced == 0 && g.read.High == shard.Top() && !g.relaying && len(g.pool.matcher.Terms()) <= 1 {
+		if (refusals >= fullPages || refusals > 0 && len(g.spare) > 0) && g.replaced == 0 && g.read.High == shard.Top() && !g.relaying && len(g.pool.matcher.Terms()) <= 1 {
 			// The replicas have more readers than our contacts knew. Those who ask for several words seldom ask for the same.
 			g.spare = append(g.spare, recommended(g.Endpoint.ID(), g.relaysFor(g.home.Home, reachFor(shieldedAbove, g.Overlay.View().Gap), relaysAdvised))...)
 			g.replaced = refusals
