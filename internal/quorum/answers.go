@@ -5,6 +5,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // Heard returns every answer, even those that do not count. Only what proves itself may be taken from them.
@@ -46,6 +47,22 @@ func (r *Round[T]) Relayed() (answers []Answer[T]) {
 }
 
 func (p *respondent[T]) gave(a Answer[T]) bool { return a.From == p.target.ID }
+
+// Surprising reports whether each answer names a fellow that two contacts do not know there, and no more than
+// a quorum are from peers that they do. The set has just changed, or these are bringing in accomplices.
+func (r *Round[T]) Surprising(answers []Answer[T]) bool {
+	unknown := func(p transport.Peer) bool { return r.roster.routed(p.ID, overlay.RoutePeers) < enoughPoints }
+	known := 0
+	for _, a := range answers {
+		if a.Relay || !slices.ContainsFunc(a.Set, unknown) {
+			return false
+		}
+		if !unknown(transport.Peer{ID: a.From}) {
+			known++
+		}
+	}
+	return known <= ring.Quorum
+}
 
 // Unable counts the replicas that have said that they do not serve, or whose answers are useless.
 func (r *Round[T]) Unable(useless func(T) bool) int {

@@ -139,10 +139,14 @@ func (g *gather) makeDo(got gathered) bool {
 		patience = g.Endpoint.LateRTT()
 	case got.doubtful && len(g.tried) > 0:
 		patience = tick / 2 // the relays that are sure may have had to fetch their pages first
+	case got.full && !got.doubtful && got.surprising:
+		patience = max(g.Endpoint.LateRTT(), minHedge)
 	case got.full && !got.doubtful && got.contested:
 		patience = typical / 2 // the proofs take two round trips, and one more page may spare them
 	case !g.round.Late() && g.refusals.Load() < fullPages && !g.waited(typical/2), g.askForRecords():
 		return false
+	case !g.askedForRecords.IsZero():
+		patience = max(patience, g.askedForRecords.Sub(g.quorate)+max(g.Endpoint.LateRTT(), minHedge))
 	}
 	if !g.waited(patience) {
 		return false

@@ -26,7 +26,9 @@ type gathered struct {
 	doubtful bool
 	doubters int
 	// contested says that one page alone marks some result as superseded.
-	contested  bool
+	contested bool
+	// surprising says that no page agrees with the contacts about the replicas, so that another is worth a wait.
+	surprising bool
 	floor      posting.ID
 	handovers  []shard.Handover
 	marks      []wire.Mark
@@ -73,8 +75,8 @@ func (g *gather) mergeAnswers(answers []quorum.Answer[wire.Page]) gathered {
 	if !g.round.Convincing(answers, len(answers)) {
 		return gathered{}
 	}
-	pages := g.ranked(answers)
-	sure := without(pages, func(p rankedPage) bool { return p.Body.Partial })
+	heard := g.ranked(answers)
+	pages, sure := heard, without(heard, func(p rankedPage) bool { return p.Body.Partial })
 	doubtful := !g.convincing(sure, len(sure))
 	if !doubtful {
 		pages = sure
@@ -89,10 +91,12 @@ func (g *gather) mergeAnswers(answers []quorum.Answer[wire.Page]) gathered {
 			got.contested = len(pages)-len(unmarked) == 1
 		}
 	}
+	got.full = got.full && !slices.ContainsFunc(heard, g.dissents)
 	if got.doubtful = doubtful; doubtful {
 		got.doubters = len(answers) - len(sure)
 	}
-	got.good, got.responders = got.full && !doubtful && !got.contested, respondersOf(answers)
+	got.surprising = g.round.Surprising(answers)
+	got.good, got.responders = got.full && !doubtful && !got.contested && !got.surprising, respondersOf(answers)
 	return got
 }
 
@@ -145,7 +149,7 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 	found := g.matchesAbove(got.floor)
 	progress := got.floor.Compare(g.read.High) <= 0 && (found > 0 || len(got.handovers) > 0 || !g.lacksDue(candidates[n-1]))
 	got.usable = progress && lone <= maxLoneHandovers
-	got.full = progress && lone == 0 && (complete || found >= g.wanted) && !slices.ContainsFunc(all, g.dissents)
+	got.full = progress && lone == 0 && (complete || found >= g.wanted)
 	return got
 }
 

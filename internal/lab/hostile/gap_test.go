@@ -95,3 +95,15 @@ func TestAShardWithoutLeasesIsLeftForTheNextTermAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestReplicasThatContradictTheContactsMustWaitForTheOthers(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		members := w.from(wordShard().Position())
+		w.corrupt(members[:3], withholdPages(concealments()[0]), lieAboutSets()[:1])
+		w.corrupt(members[10:12])
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		w.expect(saved)
+	})
+}
