@@ -69,6 +69,7 @@ type Endpoint struct {
 	sessions     *sessionCache
 	lastCall     uint64
 	calls        map[uint64]*call
+	queues       map[ID]*callQueue
 	hellos       map[uint64]*greeter
 	exchanges    exchangeTable
 	tokens       tokenMint
@@ -104,6 +105,7 @@ func New(cfg Config) (*Endpoint, error) {
 		sessions:     newSessionCache(),
 		lastCall:     randomCallID(),
 		calls:        make(map[uint64]*call),
+		queues:       make(map[ID]*callQueue),
 		hellos:       make(map[uint64]*greeter),
 		exchanges:    newExchangeTable(),
 		tokens:       newTokenMint(),

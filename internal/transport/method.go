@@ -43,6 +43,8 @@ type Method[Req, Rep any] struct {
 	// Urgent lets a Publish call go however short the upload is. Others wait for it. A Repair
 	// method keeps its assured share even while searches are turned away.
 	Urgent bool
+	// Queued makes a call wait here while so many others to the same peer are running that it would get ErrBusy.
+	Queued bool
 }
 
 // handler is a Method's server side, without its types.
@@ -62,6 +64,13 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 	}
 	if err := ctx.Err(); err != nil {
 		return none, err
+	}
+	if m.Queued {
+		done, err := e.awaitTurn(ctx, to.ID)
+		if err != nil {
+			return none, err
+		}
+		defer done()
 	}
 	request, err := encode(req)
 	if err == nil && !m.Urgent && to.ID != e.ID() {
