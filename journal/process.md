@@ -24,6 +24,73 @@ thread cost a fifth more CPU and half a megabyte, and Go preempts a long scan an
 2.4 MB for 6% more CPU. So `murmur node` sets one thread and 50, unless those variables are set. The
 price is that a peer never uses more than one core. The root package sets nothing: an app owns its runtime.
 
+## Where the CPU goes
+
+At 1125ea7 the costliest of 200 processes took 13 to 15 ms a second at 1x. The suspects were signatures, syncs, key agreements
+and CBOR. `perf` on the processes showed the largest single cost elsewhere: a quarter went to Go's monitor thread, `sysmon`. Every
+system call wakes it, and it then naps for 20 µs at a time until the process is idle. Signatures were 13%, key agreements 2%, and
+finding terms 1.5%.
+
+The same build varied by a quarter with the machine's other load, so variants ran side by side, on the same seed and the same 40 s of
+`murmur-lab run calm --mode process --peers 100 --set data=100`. Each row changes one thing in cf4ba4f. The figure is the mean
+CPU of the storing half against the unchanged build's (4.4 to 5.2 ms/s), on two seeds. Two copies of one build differed by under 1%.
+
+| Variant | CPU | |
+|---|--:|---|
+| No timer slack (`murmur node` does not start itself over) | +21%, +20% | slack kept |
+| Ordinary system calls in place of `quietio` | +16%, +13% | `quietio` kept |
+| No [write-ahead log](storage.md#a-log-in-front-of-bbolt) | +10%, +10% | log kept |
+| Go's Ed25519 in place of curve25519-voi | +9%, +7% | voi kept |
+| Stacks left to grow by doubling | +5%, +5% | one early growth kept |
+| Two idle goroutines reused for handlers | -2%, -2% | not worth two more stacks a peer in a large simulation |
+| `GOGC=100` | -1%, -3% | costs 2 MB |
+| No check of the meta pages before a read | +2%, +2% | no gain |
+
+- **Timer slack** of 1 ms stretches the monitor's naps. A thread can only inherit it or set it for itself, and the monitor starts
+  before any of our code, hence the `exec`. With 2 or 5 ms the CPU fell by a further 2 to 3%, which is not worth later resends.
+- **curve25519-voi** verifies in 27 µs against 45 for the old rule (43 without its amd64 assembly). It has had no release since 2023, so
+  it only verifies and never sees a secret, and a test holds it to the standard library on the signatures that split libraries. Its batches
+  would be faster still, but accept more than the standard library does.
+- **Profile-guided optimisation** made a peer 8% dearer, twice. Our guess is that a peer always runs from cold caches, so larger code
+  costs more than inlining saves.
+- **A ballast** for the collector (b36cd18, removed in 901e1a8) seemed to save 3 to 6% and then nothing, and it breaks the memory target, below.
+- **A cache of verified signatures** was not built. It would help where a peer holds many of a post's terms, which is only in a small network.
+
+### What is left
+
+The target of 4 ms/s is missed: side by side with 1125ea7 on three seeds, the costliest of 200 went from 13.7, 12.9 and 14.6 ms/s to
+9.9, 8.5 and 9.1 at b716819, which also has a new write path. The profile is now flat. Sleeping and waking take 13%, signatures 12%, syncs 11%, and nothing else 10%. A storing
+peer's threads wake about 50 times a second at 100 µs each, 20 of them when idle (1.4 ms/s). The costliest peer takes nearly twice the
+mean of those that store, and the fullest store is 2.2 times the mean. So what would close the gap is fewer packets and an even ring, not faster code.
+
+The lab's own process takes a fifth to two fifths as much as its peers, and half of that is Go's scheduler looking for work. With
+`GOMAXPROCS=2` instead of 8 it took 0.43 cores instead of 0.69, for 80 peers at 20x. Peer processes do not inherit that variable.
+
+### Memory at full size
+
+No run has 200,000 members, so this is partly an estimate. One member's tables for that size (1,823 neighbours and 908 contacts) hold 0.6 MB more heap
+than in a network of 100, and a full cache of sessions 1.6 MB:
+
+    go test ./internal/overlay -v -run MeasureMemory -members 200000
+    go test ./internal/transport -run - -bench FullSessionCache -benchtime 20000x
+
+Processes at 1x that held 2.2 MB of dummy objects in their place had at most this much private dirty memory:
+
+| | `GOGC=50` (chosen) | `GOGC=75` | 50 with a ballast of 4 MiB |
+|---|--:|--:|--:|
+| As they are | 7.0 MB | 7.4 MB | 9.4 MB |
+| With 2.2 MB more | 10.6 MB | 11.6 MB | 13.1 MB |
+
+## The slowest path
+
+`BenchmarkPaths` in `cmd/murmur` times sixteen kinds of request through the package, the API and the command. The API adds under
+2 ms to a search and the command about 8. The outlier was a post of 500 Chinese characters: 744 ms, or 1.6 ms a term against 0.55 for words.
+
+The first guess was `text.Terms`, which was quadratic and runs at every replica of every term. Making it linear, with a shortcut for common Han characters (416 µs to 44) left
+570 to 690 ms. The peers were idle for half of that. Each of the seven got over 300 writes at once, refused those beyond its 64 handlers
+for one sender, and the author then paused for 500 ms. Without that bound the post took 352 ms. With the bound kept and the writes
+queued at the author it takes 365 to 434.
+
 ## Starting many at once
 
 `murmur up --peers 200` first started every peer at once. On six cores that took 79 s until all stored

@@ -32,6 +32,33 @@ or an estimated 2.5 GB a day at one a second.
 Checksums make a full scan 4.5 times slower. We kept them because bbolt has none, and a flipped bit in a key, the peer's
 identity or its outbox would otherwise be taken for the truth.
 
+## A log in front of bbolt
+
+That estimate of one insert a second was low. With standbys and admissions a storing peer takes several, and
+`perf` on real processes put bbolt's commit at 11% of their CPU at 1x and 15% at 20x, before its share of garbage and of thread
+hand-overs. Each commit was about seven writes and two syncs.
+
+| | bbolt alone | Log of 64 edits (chosen, eb9ce61) |
+|---|--:|--:|
+| Lone synced insert, `BenchmarkFile` | 413 µs | 158 µs |
+| With 16 writers | 89 µs | 94 µs |
+| CPU of a storing peer at 1x, [side by side](process.md#where-the-cpu-goes), two seeds | 4.95, 5.68 ms/s | 4.51, 5.16 ms/s |
+| Private memory of the costliest, two runs | 6.8, 6.8 MB | 7.4, 7.1 MB |
+
+The gain in a process is far smaller than in the benchmark. A lone sync after 20 ms of sleep costs this virtual machine 177 µs
+whatever is in it, and bbolt still rewrites a leaf for each edit, only later. `O_DIRECT` with `O_DSYNC` took 173 µs, so the log is
+a plain file. A longer log was not tried: keys are random, so edits would seldom share a leaf, and a checkpoint holds all its pages in memory.
+
+The log had to keep what bbolt alone gave:
+
+- **Deletes on a full disk.** A full log whose checkpoint has no room would block every delete. So room for the checkpoint is
+  written to the file before an edit is logged, and without it the commit goes straight to bbolt.
+- **Damage is not a torn write.** Each record has its own block and is synced before the next, so a good record after a bad one
+  is damage. The checksum is salted, or a post could be written to look like such a record.
+- **Going back one commit** after damage to bbolt's newest meta page would now lose 64 edits. The log names the transaction that it
+  follows, which shows that, and closing commits twice.
+- **Deleted text** would stay in the log, so a scrub first empties it into bbolt and then zeroes it.
+
 ## Group commit
 
 bbolt's `Batch` made a lone update wait 10.9 ms, against 0.3 ms for `Update`, and it may run a function twice. Ours lets the
