@@ -8,7 +8,6 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -148,9 +147,8 @@ func (g *gather) hedgeRelays() {
 	case !g.first || !g.relays:
 		return
 	case before == 0:
-		if (refusals >= fullPages || refusals > 0 && len(g.spare) > 0) && g.replaced == 0 && g.read.High == shard.Top() && !g.relaying && len(g.pool.matcher.Terms()) <= 1 {
-			// The replicas have more readers than our contacts knew. Those who ask for several words seldom ask for the same.
-			g.spare = append(g.spare, recommended(g.Endpoint.ID(), g.relaysFor(g.home.Home, reachFor(shieldedAbove, g.Overlay.View().Gap), relaysAdvised))...)
+		// Only relays that a contact has named are warm. Cold ones would only add to the busy replicas' readers.
+		if refusals > 0 && len(g.spare) > 0 {
 			g.replaced = refusals
 			g.askRelays(relaysAdvised, 1)
 		}
