@@ -17,8 +17,8 @@ import (
 
 // Rates are searches or new posts a second, in the whole network.
 const (
-	// relayedAbove is the rate of one query that five replicas should not carry. In a strained network they have room for less.
-	relayedAbove, relayedIfStrained = 12, 4
+	// relayedAbove is the rate of one query that five replicas should not carry.
+	relayedAbove = 12
 	// From shieldedAbove on, routes leave the replicas out, because even the stragglers would swamp them.
 	shieldedAbove = 30
 	// swampedAbove is the rate of a term's lookups at which its other readers take its outline in place of its home.
@@ -132,12 +132,11 @@ func (r *Reader) adviseReader(advice *wire.Advice, from transport.Peer, home rin
 		r.refreshOutline(home, current)
 	}
 	if query != 0 {
-		threshold := r.relayThreshold()
-		seen := r.heat.note(topic{home, query}, from.ID, threshold/perSighting)
-		if searches := seen.rate * perSighting; searches >= threshold && r.adviseRelays(advice, home, reachFor(searches, view.Gap)) {
+		seen := r.heat.note(topic{home, query}, from.ID, relayedAbove/perSighting)
+		if searches := seen.rate * perSighting; searches >= relayedAbove && r.adviseRelays(advice, home, reachFor(searches, view.Gap)) {
 			advice.Flare = seen.hotFor < flareLasts && seen.rate >= flareAbove && !r.placeAt(home).holder
 			advice.Live = !advice.Flare && r.heat.peek(topic{home: home})*contacts(view)/writePaths >= liveAbove
-			if shielded = searches >= threshold*shieldedAbove/relayedAbove; searches > crowd/3 {
+			if shielded = searches >= shieldedAbove; searches > crowd/3 {
 				return shielded // it is the query that the crowd has come for
 			}
 		}
@@ -152,13 +151,6 @@ func (r *Reader) adviseReader(advice *wire.Advice, from transport.Peer, home rin
 		advice.Crowded, advice.Crowd = true, uint16(min(crowd, math.MaxUint16))
 	}
 	return shielded
-}
-
-func (r *Reader) relayThreshold() float64 {
-	if r.Endpoint.Strained() {
-		return relayedIfStrained
-	}
-	return relayedAbove
 }
 
 // adviseRelays reports false if the network is too small to have any.

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -23,7 +24,7 @@ const (
 	tick = 1100 * time.Millisecond
 	// earlyBy is how far ahead of its parent's refresh a relay may ask, and still wait for it.
 	earlyBy = 250 * time.Millisecond
-	// A reader is served a page that was fetched within servedFor, and another relay one within passedOnFor.
+	// A reader is served at once from a page that was fetched within servedFor. Another relay only gets one within passedOnFor.
 	servedFor, passedOnFor = tick + time.Second, tick + earlyBy
 	// idleTicks is how long a page that was in demand is kept fresh without being asked for.
 	idleTicks = 2
@@ -33,7 +34,7 @@ const (
 	usualDepth = 44
 	maxRelayed = 32
 
-	// A new topic needs newTopicHeadroom of the upload budget unspent. Below spareHeadroom a relay's pages get
+	// A new topic needs newTopicHeadroom of the upload budget unspent. Below spareHeadroom a relay's readers get
 	// only relayShare of it, since another relay can send them and no other peer can serve its shards.
 	newTopicHeadroom, spareHeadroom = 0.12, 0.4
 	relayShare, relayBurst          = 0.25, 40 << 10
@@ -150,19 +151,22 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 	if key.role == wire.AsRelay && r.Endpoint.Headroom() < holderHeadroom && r.placeAt(key.home.Home).holder {
 		return reply, transport.ErrBusy
 	}
-	freshFor := servedFor
-	if read.Relaying {
-		freshFor = passedOnFor
-	}
 
 	page := r.pageFor(key, read)
 	if read.High == shard.Top() {
 		due, done := r.demand(key)
-		if soon := time.Until(due) < earlyBy; soon && (read.Relaying || page == nil || time.Since(page.fetched) > freshFor) {
+		switch soon := time.Until(due) < earlyBy; {
+		case soon && (read.Relaying || page == nil):
 			await(ctx, done)
 			page = r.pageFor(key, read)
+		case soon && time.Since(page.fetched) > servedFor:
+			// When the tree falters an older page is better than none, which would send readers round every relay.
+			briefly, cancel := context.WithTimeout(ctx, earlyBy)
+			defer cancel()
+			await(briefly, done)
+			page = cmp.Or(r.pageFor(key, read), page)
 		}
-		if page != nil && time.Since(page.fetched) > freshFor {
+		if read.Relaying && page != nil && time.Since(page.fetched) > passedOnFor {
 			page = nil
 		}
 	}
@@ -170,15 +174,15 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 		return reply, transport.ErrBusy
 	}
 	answer := page.answer(read)
-	if !r.maySend(&answer, read.Relaying || read.High != shard.Top()) {
+	if !read.Relaying && read.High == shard.Top() && !r.maySend(&answer) {
 		return reply, transport.ErrBusy
 	}
 	return wire.Reply[wire.Page]{Serving: true, Body: answer}, nil
 }
 
-// maySend holds a relay that is short of upload to its share. First pages for readers leave half of
-// that to the pages which no other relay could send as well.
-func (r *Reader) maySend(page *wire.Page, preferred bool) bool {
+// maySend holds a relay that is short of upload to its share for first pages. Later pages
+// and those for other relays are few, and more depends on them.
+func (r *Reader) maySend(page *wire.Page) bool {
 	if len(page.Records) == 0 || r.Endpoint.Headroom() >= spareHeadroom {
 		return true
 	}
@@ -188,12 +192,12 @@ func (r *Reader) maySend(page *wire.Page, preferred bool) bool {
 	}
 	share := r.relayed.pages
 	share.SetLimit(rate.Limit(float64(r.Endpoint.Budget()) / 8 * relayShare))
-	return (preferred || share.Tokens() >= relayBurst/2) && share.AllowN(time.Now(), min(size, relayBurst))
+	return share.AllowN(time.Now(), min(size, relayBurst))
 }
 
 // isRelayed reports whether this peer, as a contact, sends a query's readers to relays.
 func (r *Reader) isRelayed(key relayKey) bool {
-	return r.heat.peek(topic{key.home.Home, queryOf(key.home, key.filter)})*contacts(r.Overlay.View())/searchPaths >= r.relayThreshold()
+	return r.heat.peek(topic{key.home.Home, queryOf(key.home, key.filter)})*contacts(r.Overlay.View())/searchPaths >= relayedAbove
 }
 
 // pageFor returns the newest page that can answer a read, or nil.
