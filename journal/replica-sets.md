@@ -23,15 +23,24 @@ no separate change protocol that runs rarely and rots.
 ## Tags, not summaries, in heartbeats
 
 The starting design had heartbeats carry summaries. Under load two replicas are always a few writes apart, so every
-heartbeat would have started a comparison, and finding one scattered difference costs 1.1 KB
+heartbeat would have started a comparison, and finding one scattered difference cost 1.1 KB
 ([summaries.md](summaries.md)), four times the posting. A log of 8-byte tags costs 8 bytes. Summaries are used only
-for a new neighbour or after 90 s without contact.
+for a new neighbour or after 6 minutes without contact.
 
-## Standbys
+## Sets that were never used
 
-Copying on demand was not built. A stretch holds about 2.5 MB at the storm's density, and at the repair budget of
-the survivors that takes 15 to 40 s on top of the 12 to 14 s of an eviction, against a goal of 20 s for both. Two
-warm standbys cost 40% more disk and about 10 KB a post.
+After a power cut to all of 200 peers, with half of them back 35 s after the rest, 55% of stretches ended up `partial` for a day. It looked like
+overload, but it happened at half the true rates too. Evictions and returns arrive one by one, so each stretch named up to 23 sets. Restarted peers need all
+five members of each as witnesses, and some members were dead when the set was named, or never named it.
+
+| Option | Verdict |
+|---|---|
+| Count a member that never named the set as a witness | Not built. It cannot be told from one that has forgotten the set, and that gives a silent gap. |
+| Wait until the view has been calm for some seconds | Not built. Evictions come in waves 12 s apart, and the sets between waves hold dead peers. |
+| Propose a set, and name it only when that would give a quorum | Chosen. It needs no new safety rule, since a peer may always be late to follow its view. |
+
+In the same run, 81% of stretches then had a lease 5 s after the second half returned, against 37%, and 9% stayed in doubt. About half of those
+had lost a replica for good while it was down. The rest come from sets named by peers that still had a lease.
 
 ## Wrong guesses
 

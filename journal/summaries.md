@@ -47,11 +47,26 @@ Measured with the package's benchmarks and the constant changed, at 100,000 item
 A few differences are limited by round trips, and many by bytes. Sharing the parts gets the fewest round trips in the first
 case and about the fewest bytes in the second.
 
+## Short hashes under a salt
+
+The tables above are from when every part carried a 20-byte digest and the remote listed whole leaves, at 56 bytes an item. Long hashes are
+only needed against sets crafted in advance, so each comparison now draws a salt, parts carry 8 bytes, and the asker names what it holds by 6.
+
+| Held, lacking | Bytes before | After |
+|---|--:|--:|
+| 100,000, 1 | 2,855 | 1,674 |
+| 100,000, 100 | 110,973 | 65,857 |
+| 100,000, 10,000 | 3,937,445 | 1,593,012 |
+| 1,000, 10,000 | 581,677 | 8,694 |
+
+The last is a new replica, which has a few scattered writes from its heartbeats before its first copy is done. It now fetches such a range
+whole, at the price of up to an eighth in duplicates.
+
 ## Wrong guesses and weak points
 
 - The first version always split into as many parts as allowed. It cut into every leaf of a range of a few thousand items, so both
   sides read them all: 4,382 reads for one difference. Splits of large ranges now stop at leaves, and a test holds one
   difference under 2,500 reads.
-- Scattered differences are dear. With 100 among 100,000, finding one costs 1.1 KB, four times the posting itself. Comparison
+- Scattered differences are dear. With 100 among 100,000, finding one costs 660 bytes, over twice the posting itself. Comparison
   suits the last few stragglers and empty ranges. It does not replace spreading each write when it arrives.
 - We did not send requests in parallel. One 8 KB reply every 85 ms is already 750 kbit/s, most of a peer's upload budget.
