@@ -86,6 +86,9 @@ resigns, and returns when it can copy again.
 **Traffic began on a network of four** (seeds 274, 281, 288). A joiner said that it was ready 4.5 s after its start,
 even while it waited for its turn. While the network has under five members it now waits until it stores, up to 30 s.
 
+**Three peers that were cut off voted out all the others** (seed 29, about one run in six). They were healing from an earlier split, and borrowed
+their standing from each other. That counted as an answer from the wider network. A borrowed standing now counts only once its lenders' leases have run out.
+
 ## Joining at once
 
 There were two kinds of turn: one from the seed, and one from the joiner's successor. These are single runs of 200
