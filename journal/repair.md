@@ -15,7 +15,7 @@ A join costs as much as a departure and loses nothing, so sending every copy exa
 | [Short salted hashes](summaries.md#short-hashes-under-a-salt) | 40 to 60% fewer bytes a comparison (measured). |
 | Drop lapsed claims everywhere at once | They went at each peer's own sweep, so any two peers differed by about 17 a stretch (estimate). |
 
-With naps and stalls on 200 peers, 94% of the bytes are now first copies, 4% are comparisons and 2% are backlogs. Duplicates are under 1% of what is copied.
+With naps and stalls on 200 peers, 97% of the bytes are now first copies, and comparisons and backlogs share the rest. Duplicates are under 1% of what is copied.
 
 Sending a post once for all of its terms in a range was not built. It would help only networks so small that one range holds several of a post's terms.
 
