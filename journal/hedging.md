@@ -33,8 +33,8 @@ asked and had not answered is `missing`, which makes the answer `partial` even w
 "the" in it would go to the replicas of "the", which are the first to run out of upload. And the first quorum wins,
 so a hostile majority on any one of a query's shards could hide its posts, and up to four times as many peers see its words.
 
-An earlier comparison in real time (24512b1, four words only) found 384 against 283 ms. Most of that gap was not the
-choice of design but [a lookup that was too sparing](tail.md).
+An earlier comparison in real time (24512b1, four words only) found 384 against 283 ms. That was before
+[the second term's lookup could widen](tail.md), which the rival did not need.
 
 ## The reader asks, or a contact forwards
 
