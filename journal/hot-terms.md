@@ -1,8 +1,41 @@
 # Hand-overs, lanes and relays
 
 **Problem.** In an event one hashtag takes 12,000 searches and 1,500 posts a second: 420 Mbit/s of pages from five
-peers with 1 Mbit/s each. These mechanisms were built with the first version, so there is no run without them to
-compare; [overload.md](overload.md) shows how they failed at first.
+peers with 1 Mbit/s each. Figures are single runs in virtual time with real posts, unless stated.
+
+## Before and after
+
+    murmur-lab run hot --mode virtual --peers 1000 --load 10 --for 45s --set data=20 --posts posts.jsonl.gz
+
+![Answers flagged partial](hot-partial.svg) ![Search wait](hot-wait.svg)
+
+| | Hot tag, p50 / p99 | Its newest result, p99 | Partial | Posts never saved | Busiest upload |
+|---|--:|--:|--:|--:|--:|
+| Lanes, relays and outlines switched off | ∞ / ∞ | 31 s | 26% | 37% | 917 kbit/s |
+| Lanes, and tiers of relays (1125ea7) | ∞ / ∞ | 31 s | 21% | 49% | 1,052 kbit/s |
+| A tree of relays, and outlines (db6c689) | 152 / 337 ms | 2.5 s | 0.09% | 0 | 906 kbit/s |
+
+The rows also differ in the write path and the hedging, which changed between them. The second has the oldest, and was given 10 s to recover
+where the others had 15. The upload budget holds in all three: a meltdown shows as refusals, not as bytes.
+
+## Why the first design collapsed
+
+Its limits had been tuned three ways, and each seemed to make it worse. A count of what the home was asked, every 2 s, showed a
+chain that no limit could break. This was on 2,000 peers, with 600 searches and 75 short posts a second for the tag, doubled after 9 s.
+
+| Seen at each replica of the home | Cause | Remedy |
+|---|---|---|
+| Up to 140 reads a second for later pages | Relays served only first pages. | They hold two. Later ones skip the home by its outline. |
+| About 30 first pages a second, though routes left the replicas out | Members near the home route by their own tables, and the slow ones are nobody's contact, so they saw no heat. | They ask around. |
+| Its budget 90% spent within 4 s, and then lanes answering `unconfirmed` to two writes in three | A lane's check with the home was sent as a write, and writes are refused first. | It is sent as a search. |
+| Every writer, once its hint had failed | A failed hint was never used again. | A post keeps its lane, and goes home only every fifth try. |
+| About 10 reads a second for `#hot word` | A new tag has few posts, so the word's shard did not fill the page, and the reader turned to the tag's. | The tag's outline ends the scan. |
+
+Once the writes had stopped, no page was filled by new posts, so every reader needed a quorum of relays and then turned to the lanes.
+At the same rates the hot tag's p99 then went from ∞ to 385 ms, and that of its newest result's age from 23 s to 2.1 s.
+
+Hints also listed only the current range, so after the change to the next one a backlog went to the home. That fits a stall that began three quarters
+into one storm, but was not shown to be its cause. A storm with 60 posts a second for the tag now crosses that change with no pause in the writes.
 
 ## Who may hand a range over
 
@@ -33,14 +66,52 @@ which hides some of both.
 
 ## Relays
 
-Making the contacts themselves the relays would save a round trip. But at 20,000 peers a term has about 400 contacts, and
+Making the contacts themselves the relays would save a round trip. But at 20,000 peers a term has about 300 contacts, and
 420 Mbit/s over those is above the budget; for a merely warm term each sees a search a second, too few to cache. So
-contacts only measure the heat and name relays, whose number can follow it.
+contacts measure the heat and name relays, whose number can follow it. They relay only in a flare's first second.
 
-The first design compared three relays' pages for every search. The hottest pages do not need that. If twenty signed
-matches are under 5 s old, nothing among or above them can have been saved 10 s ago, so the page is complete whoever
-sent it. A hostile relay can still choose which of those newest posts to show.
+If twenty signed matches are under 5 s old, nothing among or above them can have been saved 10 s ago, so the page is complete whoever
+sent it. The hottest searches therefore need one relay and not three. A hostile relay can still choose which of those newest posts to show.
 
 Pages of different ages turned out not to overlap: the newest listed posts that the others lacked, and ended above them.
 Readers then fetched the rest from the replicas, which was 60% of those replicas' page bytes. Every first page now lists ten
 more references than it has records.
+
+| Option | Age of the newest result | Verdict |
+|---|---|---|
+| Tiers of 8, 48, 288, each refreshed on demand, with parents found by lookups (until 6efa555) | 1.9 / 2.6 s at p50 / p99 with three or four tiers, before the collapse. Each tier adds up to 0.9 s. | Removed. |
+| A tree by ring distance, refreshed in step every 1 s | 1.5 / 2.1 s with 700 relays | |
+| The same every 1.25 s | 1.9 / 3.5 s on 600 saturated peers | Too old. 1.1 s is kept: 2.0 / 2.9 s with 1,700 relays. |
+| Readers remember the relays and skip the lookup | Not built | At 400,000 peers few search for a tag twice. Only a second page does so. |
+
+### Under strain
+
+At ten times the true rates the mean storing peer spends about 60% of its budget, so it matters what is refused first. These are runs of
+`hot --mode virtual --peers 1000 --load 10 --for 24s --set cold=on`, with 20,800 searches each. Other work landed between them.
+
+| Relays | Partial | Hot tag, p99 |
+|---|--:|--:|
+| Refuse readers below 20% of headroom (759085d) | 396 | ∞ |
+| Ration all pages below 40%, other relays' too (6e27b56) | 390 | ∞ |
+| Also begin at 4 searches a second when the network is strained (4e84a51, 8da819d) | 1,307 | ∞ |
+| Begin at 12, and a refused reader wakes no relays by itself | 74 | 692 ms |
+| Also ration only readers, and serve older pages when the tree falters (db6c689) | 76 | 499 ms |
+
+## Wrong guesses
+
+- **That relaying sooner would spare a strained replica.** Six roots that each want 44 records cost it more than a few searches do. Noise in
+  the estimates kept some fifty trees alive.
+- **That a refused reader should try relays.** Cold ones all went to the same busy replicas.
+- **That contacts see a fair share.** Everyone has the same quick peers as contacts, so the median estimate was twice the truth and the
+  highest six times. Estimates are halved, and a contact that is short of upload leaves the excess unanswered.
+- **That a home can count the writes that it takes.** Loaded writers send to three replicas of five and an overloaded replica refuses some, so a word with 45 posts a
+  second never got lanes. Counting copies from fellows as they arrived (596163e) then gave a dozen common words 16 lanes, because copies come in bursts. Posts are
+  now counted by their dates.
+- **That a reader who comes again is not part of the crowd.** A refused reader asks again at once, for references, and so passed the shard's meter.
+- **That a deep search was slow because of its many shards.** A list of a million has over 700 hand-overs, and the reader waited as for a page that was cut
+  short. With one wave of 64 named first, p50 / p99 went from 673 / 1,100 ms to 406 / 853 ms, cold. Reading only one of two long terms widely had gained less: p95 from 1,420 to 957 ms.
+
+## What is left
+
+Words with 10 to 30 searches a second are the weak spot at ten times the true rates. They are too warm for five strained replicas, and too cool for a slow contact to
+notice within a few seconds. Only the replicas know that they are overloaded, and they have no way to tell the contacts.

@@ -30,15 +30,14 @@ Figures are single runs of 400 peers on one 8-core machine, real time, cold, rea
 - **That replicas are a safe fallback when relays are slow.** On 2,000 peers at three times the true rates, half of
   the hot searches failed and the tag's newest result was a minute old. Readers' stragglers and second pages filled
   the home's budget, so its writes and its relays were refused, so more readers fell back. Routes now leave the
-  replicas out from the second tier on, and one shard's readers get a quarter of a scarce budget.
+  replicas out of a hot query, and one shard's readers get a quarter of a scarce budget.
 - **That a relay could run any search.** In the storm, flooders asked relays for phrases that match nothing, and one
-  honest relay read so many shards for them that it offered 7.5 Mbit/s. A refresh now reads 40 shards at most.
+  honest relay read so many shards for them that it offered 7.5 Mbit/s. A limit of 40 shards a refresh still let them drive one to 3.4 Mbit/s.
+  Its reads are now rationed by the second, and the busiest peer in a storm of 2,000 uploads 894 kbit/s.
 - **That tighter limits would protect the home further.** Commit 1058dc0 tried three at once: 15% for a shard's readers, lanes
   from 14 posts a second, and 12 shards a refresh. In `hot` on 2,000 peers at 3x, one machine of seven counted these partial
   answers among 6,800, one run each: all three, 777; the first two, 809; the last alone, 581; none (and 40 shards), 53.
-  None is kept. The collapse comes once the event has doubled, and feeds itself, so single runs may mislead.
-  With 40 shards, flooders again drive a relay to 2.3 to 3.4 Mbit/s in two storms of three. Stopping after ten shards while upload is
-  short was tried once, on six machines: 927 of 8,682 answers were partial, so it was not kept.
+  None is kept: the collapse had [another cause](hot-terms.md#why-the-first-design-collapsed).
 
 ## Collapse after a mass failure
 
