@@ -46,6 +46,8 @@ CPU of the storing half against the unchanged build's (4.4 to 5.2 ms/s), on two 
 | `GOGC=100` | -1%, -3% | costs 2 MB |
 | No check of the meta pages before a read | +2%, +2% | no gain |
 
+- **`quietio`** has a price, by reasoning and not measured. The monitor now sleeps until the next timer or sync, and until then it cannot
+  interrupt a long computation for a packet that has just arrived.
 - **Timer slack** of 1 ms stretches the monitor's naps. A thread can only inherit it or set it for itself, and the monitor starts
   before any of our code, hence the `exec`. With 2 or 5 ms the CPU fell by a further 2 to 3%, which is not worth later resends.
 - **curve25519-voi** verifies in 27 µs against 45 for the old rule (43 without its amd64 assembly). It has had no release since 2023, so
