@@ -65,6 +65,9 @@ The target of 4 ms/s is missed: side by side with 1125ea7 on three seeds, the co
 peer's threads wake about 50 times a second at 100 µs each, 20 of them when idle (1.4 ms/s). The costliest peer takes nearly twice the
 mean of those that store, and the fullest store is 2.2 times the mean. So what would close the gap is fewer packets and an even ring, not faster code.
 
+Two later runs each had one process with 14 to 17 ms/s, from about 15,000 extra wake-ups. Four attempts to catch that again failed.
+The count would fit a sweep of a store whose pages had left the cache, but that is a guess.
+
 The lab's own process takes a fifth to two fifths as much as its peers, and half of that is Go's scheduler looking for work. With
 `GOMAXPROCS=2` instead of 8 it took 0.43 cores instead of 0.69, for 80 peers at 20x. Peer processes do not inherit that variable.
 
