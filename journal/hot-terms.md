@@ -111,7 +111,20 @@ At ten times the true rates the mean storing peer spends about 60% of its budget
 - **That a deep search was slow because of its many shards.** A list of a million has over 700 hand-overs, and the reader waited as for a page that was cut
   short. With one wave of 64 named first, p50 / p99 went from 673 / 1,100 ms to 406 / 853 ms, cold. Reading only one of two long terms widely had gained less: p95 from 1,420 to 957 ms.
 
+## At the absolute rate
+
+| Run of `hot` | Event | Hot tag, p50 / p99 | Newest result, p99 | Busiest upload |
+|---|---|--:|--:|--:|
+| 20,000 peers at about 64e5cf2, stopped after 6 s of the event | 12,000 searches and 1,500 posts a second | 212 / 793 ms | 4.9 s | 891 kbit/s |
+| 6,000 peers at about 8da819d, 10 s, with the tag's posts cut to one word | 2,000 searches and 1,500 posts a second | 155 / 420 ms | 3.1 s | 931 kbit/s |
+
+In the first, the tag's writes fell behind: each retry looked the term up again, until its contacts saw six times the true rate. A post now keeps its lane. In the
+second, the term had 64 lanes after 3 s and its backlog was clearing a second later.
+
 ## What is left
+
+On 2,000 peers at ten times the true rates, doubled, the hot tag's p99 is 571 ms and its newest result 3.9 s old, in virtual time. Cold and in real
+time the network still collapses once the event has doubled.
 
 Words with 10 to 30 searches a second are the weak spot at ten times the true rates. They are too warm for five strained replicas, and too cool for a slow contact to
 notice within a few seconds. Only the replicas know that they are overloaded, and they have no way to tell the contacts.
