@@ -38,9 +38,10 @@ func (v verdict) stores() bool { return v >= assumed }
 // reachability is the state of finding out our address, and whether strangers get through to it.
 type reachability struct {
 	verdict   verdict
-	nonce     uint64 // of the latest test; 0 once it has succeeded
-	failures  int    // tests in a row in which knocks went unanswered
-	vague     int    // tests in a row that proved nothing
+	nonce     uint64        // of the latest test; 0 once it has succeeded
+	expires   time.Duration // when a knock no longer counts for it
+	failures  int           // tests in a row in which knocks went unanswered
+	vague     int           // tests in a row that proved nothing
 	notBefore time.Duration
 
 	seenAt netip.AddrPort // another address at which peers have begun to see us
@@ -90,7 +91,7 @@ func (o *Overlay) testReach(ctx context.Context) {
 	if len(o.others.seeds) > 0 && (len(via) == 0 || r.verdict == assumed && r.vague%4 != 3) {
 		via = pick(o.rng, slices.Clone(o.others.seeds), 1)
 	}
-	r.nonce = o.rng.Uint64() | 1
+	r.nonce, r.expires = o.rng.Uint64()|1, o.clock.Elapsed()+4*o.patience()
 	req := Reach{Addr: o.cfg.Advertise, Nonce: r.nonce}
 	o.mu.Unlock()
 	if len(via) == 0 {
@@ -168,7 +169,9 @@ func (o *Overlay) serveKnock(from transport.Peer, req Knock) (KnockResult, error
 	r := &o.reach
 	// A storing peer changes its address only to one that its partners have observed.
 	expected := addr == o.self.Addr || !o.cfg.Advertise.IsValid() && (!r.verdict.stores() || r.moved && addr == r.seenAt)
-	if !stranger || r.nonce == 0 || req.Nonce != r.nonce || !expected || !o.dialable(addr) {
+	// After a pause, packets that were held up may have opened a NAT to peers that we no longer remember sending to.
+	late := o.clock.Elapsed() > r.expires
+	if !stranger || late || r.nonce == 0 || req.Nonce != r.nonce || !expected || !o.dialable(addr) {
 		return KnockFamiliar, nil
 	}
 	r.nonce, r.failures = 0, 0
