@@ -31,7 +31,9 @@ commits, and most causes below were removed together, so their gains are not kno
 | Slow readers with several words | They forwarded only after a round trip for counts, which is all that forwarding saves. | They guess a long word. |
 | Common words on relays | Routes with and without replicas could leave no quorum possible, and lukewarm relays had no page ready. | The [relay tree](hot-terms.md). |
 
-Four-word searches with 15% asleep and 5% frozen went from 330 to 293 ms at p99, and from 8.1 to 9.9 KB.
+Four-word searches with 15% asleep and 5% frozen went from 330 to 293 ms at p99, and from 8.1 to 9.9 KB. In real time on four cores
+of a busy machine, the same run gave 666 ms before, and 557 and 703 after. That shows nothing either way: the lab's timers ran up to 0.6 s late,
+and the slowest searches came in bunches.
 
 ## Wrong guesses
 
@@ -64,7 +66,7 @@ On 2,000 peers with the hot tag (`--for 75s`, seeds 51 and 52, a199837), the p99
 several, and 458 and 391 for people. The last change was made after a first run of these seeds.
 
 - **Ranges in doubt.** 1.5% to 2.6% of answers are `partial`, against a target of 1%, nearly all because a range has lost its majority to naps
-  and hostile peers together. No reader can mend that. They are also two thirds of the searches over 400 ms, and a search for people meets two shards.
+  and hostile peers together. No reader can mend that. They are also about 60% of the searches over 400 ms, and a search for people meets two shards.
 - **Three hostile replicas of five.** With 5% hostile, about one set in a thousand has them, so most runs of this size have one. Those seeds have 2 and 7 silent gaps in
   11,600 searches, against a target of 1. Waiting for a fourth page when all three contradict the contacts brought the 7 down from 17. Posts that
   only such a majority acknowledged are on no honest disk.
