@@ -45,3 +45,5 @@ are now each bounded for each peer, whatever prompts them.
 - Runs of a few minutes see a handful of joins and departures, so their ratio is mostly luck. They also start with no stand-in holding a copy.
 - When a fifth of the peers leave within a minute, a few neighbourhoods must copy tens of megabytes from three or four survivors. That takes over two minutes at their budget.
 - A replica that answers polls and supplies nothing is never evicted, so two naps beside it leave a range `partial` until one sleeper wakes.
+- In an hour with naps on 600 peers, 3 of 65 losses seemed not to be made good for 4 to 9 minutes. A peer behind NAT had become a member nearby. The likely cause is that packets held
+  up by a nap open its NAT to peers that it no longer remembers sending to. Knocks now count only during their own test, but it still happened in one run of three.
