@@ -209,6 +209,7 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	if write.Admission = *w.ticket.admission; rank >= 0 {
 		method.OnwardTrips = 0 // it has looked the signers up
 	}
+	method.Queued = true // in a small network, a long post has hundreds of shards on each peer
 	return quorum.Call(w.Client, method, write)(ctx, to)
 }
 
