@@ -159,7 +159,7 @@ func TestNewAddressIsALeaveAndAJoin(t *testing.T) {
 	}
 }
 
-// publicAddr is in the range set aside for benchmarks, and exists only in the simulated network.
+// publicAddr counts as public, and exists only in the simulated network.
 func publicAddr(subnet, host int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 20, byte(subnet), byte(host)}), 7000)
 }

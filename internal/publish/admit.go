@@ -208,7 +208,7 @@ func (j *job) proven(r *wire.Ruling, from transport.ID, record *posting.Record, 
 		return claim != nil && j.Verifier.Rivals(claim, r.Other) && j.claimedTwice(r.Twice, claim)
 	case wire.Held:
 		held, err := j.Verifier.Open(r.Other)
-		return err == nil && held.Sum == record.Sum && record.Kind == posting.Post
+		return err == nil && held.Sum == record.Sum && record.Kind == posting.Post && !j.Admitted // which asks anew
 	case wire.Superseded:
 		later, err := j.Verifier.Open(r.Other)
 		return err == nil && later.ID == record.ID && later.Author == record.Author && later.Kind != posting.Claim && later.Supersedes(record)

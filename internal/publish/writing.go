@@ -176,6 +176,9 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	if !again {
 		w.asked = append(w.asked, to.ID)
 	}
+	if !w.ticket.isGranted() {
+		rank = -1 // the same peer at another address, which can only be made another offer
+	}
 	if rank >= 0 {
 		w.wanting[rank] = transport.ID{}
 	}

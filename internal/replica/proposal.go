@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,16 +20,16 @@ import (
 // confirmPatience is how long re-forming waits for partners to confirm.
 const confirmPatience = 3 * beat
 
+// firm returns the state without any proposal, which is what a restart goes back to.
+func (s *stretch) firm() *lease.State { return cmp.Or(s.confirmed, &s.State) }
+
 // rename makes the stretch name a set, or propose it if wary.
 func (s *stretch) rename(named lease.Set, wary bool, now time.Duration) {
 	if s.Named.Same(named) {
 		s.State = s.Rename(named, now)
 		return
 	}
-	before := s.State
-	if s.confirmed != nil {
-		before = *s.confirmed
-	}
+	before := *s.firm()
 	if wary = s.confirmed != nil || (wary || !s.Proven) && !s.Fresh(now); wary && !before.Named.Same(named) {
 		s.confirmed = &before
 	} else {

@@ -177,7 +177,7 @@ func putTable(w store.Writer, saved savedTable) error {
 func (t *table) save(st store.Store) error {
 	var saved savedTable
 	for _, s := range t.stretches {
-		saved.Stretches = append(saved.Stretches, savedStretch{Span: s.span, Named: s.Named, History: s.History})
+		saved.Stretches = append(saved.Stretches, savedStretch{Span: s.span, Named: s.firm().Named, History: s.firm().History})
 	}
 	return st.Update(func(w store.Writer) error { return putTable(w, saved) })
 }
@@ -185,7 +185,7 @@ func (t *table) save(st store.Store) error {
 // sameOnDisk reports whether saving either table would restore the same.
 func (t *table) sameOnDisk(other *table) bool {
 	return slices.EqualFunc(t.stretches, other.stretches, func(a, b stretch) bool {
-		return a.span == b.span && a.name == b.name && a.Equal(&b.History)
+		return a.span == b.span && a.firm().Named.Same(b.firm().Named) && a.firm().Equal(&b.firm().History)
 	})
 }
 

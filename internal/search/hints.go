@@ -34,6 +34,8 @@ type termHints struct {
 	outlines  []outline
 	witnessed chan struct{}
 	local     bool
+	// dissenters counts the contacts that see no crowd, and so no call for an outline.
+	dissenters int
 	// swamped says that a contact has counted more readers than the home can bear.
 	swamped bool
 	// relayed says that the query has relays, and relays are those that served the page before this one.
@@ -55,12 +57,15 @@ func (h *hints) of(home ring.Position) *termHints {
 // note takes in the advice on a route from a lookup that began at the given time.
 func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
 	advice := wire.DecodeNote[wire.Advice](route.Note)
-	if len(advice.Lanes) == 0 && advice.Outline == nil {
-		return
-	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	t := h.of(home)
+	if len(advice.Lanes) == 0 && advice.Outline == nil {
+		if !route.Local && !advice.Crowded && !relayed(advice) {
+			t.dissenters++
+		}
+		return
+	}
 	t.swamped = t.swamped || advice.Outline != nil && advice.Crowd >= swampedAbove
 	if t.relayed = t.relayed || relayed(advice); !t.relayed && t.lanes == nil && len(advice.Lanes) > 0 {
 		t.lanes = advice.Lanes
@@ -86,7 +91,15 @@ func (t termHints) outline(home shard.Shard) (outline, bool) {
 	if t.local {
 		return agreed(home, t.outlines, 1)
 	}
+	if t.disputed() {
+		return outline{}, false
+	}
 	return agreed(home, t.outlines, witnesses)
+}
+
+// disputed reports whether a contact's silence on the crowd stands against just two outlines, which two liars could have made up.
+func (t termHints) disputed() bool {
+	return !t.local && t.dissenters > 0 && len(t.outlines) <= witnesses
 }
 
 // lookUp looks up a term's home for a search, and shows each route to the search's hints. A later

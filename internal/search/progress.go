@@ -18,6 +18,8 @@ type progress struct {
 	coverage
 	frontier
 	high posting.ID
+	// outlined says that an outline was taken in place of the home.
+	outlined bool
 
 	reads                       sync.WaitGroup
 	done                        chan reading
@@ -83,7 +85,7 @@ func (p *progress) skipHome(ctx context.Context) {
 	ahead := frontier{low: p.low, sources: slices.Clone(p.sources), seen: map[shard.Shard]bool{}}
 	lagged := ahead.advance(reading{from: p.sources[0], gathered: gathered{floor: posting.FirstAt(o.vacant), handovers: o.lanes}}, p.Verifier.Now())
 	if len(ahead.sources) > 0 {
-		p.frontier = ahead
+		p.frontier, p.outlined = ahead, true
 		p.noteAge(o.asOf, lagged)
 	}
 }
@@ -133,6 +135,8 @@ func (p *progress) provenFloor() (floor posting.ID, ok bool) {
 
 // settle makes do with such a page, so that one slow lane, or the home, holds up nobody.
 func (p *progress) settle() {
+	// The honest contacts may have been slower than the liars.
+	p.doubtful = p.doubtful || p.outlined && p.hints.get(p.home.Home).disputed()
 	if floor, ok := p.provenFloor(); ok && !p.whole() {
 		p.coverage.floor, p.asOf = floor, p.beforeAnyFrom(floor)
 		p.progressed, p.finished, p.doubtful = true, true, false

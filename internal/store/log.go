@@ -170,7 +170,7 @@ func (l *commitLog) wipe() error {
 		return nil
 	}
 	l.end = logBlockBytes
-	return writeZeros(l.file, logBlockBytes, logBytes)
+	return errors.Join(writeZeros(l.file, logBlockBytes, logBytes), l.file.Sync())
 }
 
 func (l *commitLog) close() error {

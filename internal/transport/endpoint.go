@@ -247,6 +247,10 @@ func (e *Endpoint) write(datagram []byte, to netip.AddrPort) {
 	if _, err := e.conn.WriteToUDPAddrPort(datagram, to); err != nil {
 		e.drop(DropSendFailed)
 	}
+	// The process may have been suspended since the datagram was accounted for, and a NAT opens only now.
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.destinations.add(to, e.now())
 }
 
 // account records a datagram about to be sent, and charges the budget for the part of it that

@@ -65,6 +65,11 @@ func floods() []volley {
 			admission := a.forgeAdmission(tombstone, wire.Admission{Slot: posting.Slot{Period: a.period(), Number: wire.FreeSlot}, Checked: true})
 			_, _ = ask(ctx, a, wire.WriteMethod, v.Peer, wire.Request[wire.Write]{Body: wire.Write{Shard: v.shard, Record: tombstone.Raw, Admission: admission}})
 		}},
+		{"offers", func(ctx context.Context, a *agent, v victim) {
+			// Each makes a replica look up signers that do not exist.
+			signers := overlay.Vouch{Pos: ring.Position(a.random()), Signers: []uint64{1, 2, 3, 4, 5}}
+			_, _ = ask(ctx, a, wire.OfferMethod, v.Peer, wire.Request[wire.Offer]{Body: wire.Offer{Shard: v.shard, Signers: signers}})
+		}},
 		{"summaries and copies", func(ctx context.Context, a *agent, v victim) {
 			if a.random()%2 == 0 {
 				_, _ = ask(ctx, a, wire.FetchMethod, v.Peer, wire.Fetch{From: []byte{0}, To: slices.Repeat([]byte{0xff}, len(shard.Key{}))})

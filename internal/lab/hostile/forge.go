@@ -160,6 +160,9 @@ func forgeRulings(verdicts ...wire.Verdict) []trick {
 			}
 		case wire.Held:
 			ruling.Other = admit.Record
+			if held := c.held(shard.Author(record.Author, shard.Posts), record.ID); held != nil {
+				ruling.Other = held.Raw
+			}
 		case wire.Superseded:
 			ruling.Other = c.tombstoneOf(record.ID)
 			copy(ruling.Other[authorAt:], record.Author[:])

@@ -90,6 +90,9 @@ func routeLies() []routeLie {
 			reply.Covers, reply.Peers = true, []transport.Peer{c.self}
 			advice.Relays = c.accomplices(c.request.Pos, 1)
 		}},
+		{"an invented outline", func(_ lookupCall, _ *overlay.LookupReply, advice *wire.Advice) {
+			*advice = wire.Advice{Crowded: true, Crowd: 1000, Lanes: []shard.Handover{lanesNow()}, Outline: &wire.Outline{}}
+		}},
 		{"false lanes and counts", func(_ lookupCall, _ *overlay.LookupReply, advice *wire.Advice) {
 			advice.Lanes = []shard.Handover{lanesNow()}
 			for i, count := range advice.Counts {

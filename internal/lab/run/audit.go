@@ -131,6 +131,9 @@ func (r *runner) auditor(pick uint64) (client, bool) {
 func (r *runner) auditSearches(round int) {
 	rng := r.plan.Rand("audit searches", round)
 	finds, ordinary := r.findQueries(rng), r.load.AuditQueries(r.Settings.AuditSearches)
+	if r.Settings.AuditPages == 0 {
+		ordinary = append(ordinary, r.load.LongListWords()...)
+	}
 	r.Progress.enter("audit of searches", int64(len(finds)+len(ordinary)))
 	var searches errgroup.Group
 	// Few enough at once that the audit is no test of overload.

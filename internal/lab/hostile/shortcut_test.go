@@ -1,0 +1,94 @@
+package hostile
+
+import (
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+func TestOneReplicaCannotKeepAPostPendingBySayingThatItIsHeld(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		w.rules.Period = time.Minute
+		var stalling atomic.Bool
+		var post atomic.Pointer[[]byte]
+		stalling.Store(true)
+		w.corrupt(w.replicas(wordShard()), []trick{on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
+			post.Store(&c.request.Body.Record)
+			if stalling.Load() && c.request.Body.Shard == wordShard() {
+				return wire.Reply[wire.Written]{}, transport.ErrSilent
+			}
+			return c.honest()
+		})})
+		w.corrupt(w.replicas(shard.Author(w.writer.author(), shard.Claims))[:1], []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
+			if raw := post.Load(); raw != nil {
+				return wire.Reply[wire.Ruling]{Serving: true, Body: wire.Ruling{Verdict: wire.Held, Other: *raw}}, nil
+			}
+			return c.honest()
+		})})
+		w.start()
+		stalled, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
+		if err != nil || stalled.State != api.Pending {
+			w.Fatalf("a stalled post is %q: %v", stalled.State, err)
+		}
+		time.Sleep(time.Minute + wire.AdmissionGrace + due)
+		stalling.Store(false)
+		time.Sleep(5 * time.Minute)
+		if receipt, err := w.writer.Receipt(w.ctx, stalled.ID); err != nil || receipt.State != api.Saved {
+			w.Fatalf("the post is %q 5 minutes after the stall: %v", receipt.State, err)
+		}
+	})
+}
+
+func TestAReplicaAtTwoAddressesGetsNoWriteBeforeTheAdmission(t *testing.T) {
+	simulate(t, 160, func(w *world) {
+		w.rules.Sparse = true
+		var five lease.Set
+		for _, d := range w.replicas(wordShard()) {
+			five = append(five, d.peer())
+		}
+		five[0].Addr = netip.AddrPortFrom(five[0].Addr.Addr(), 7001)
+		w.corrupt(w.replicas(wordShard())[:1], []trick{on(wire.OfferMethod, func(c offerCall) (wire.Reply[wire.Written], error) {
+			return wire.Reply[wire.Written]{Serving: true, Set: five, Body: wire.Written{Outcome: wire.Wanted}}, nil
+		})})
+		w.start()
+		w.publish(10)
+	})
+}
+
+func TestTwoContactsCannotInventAnOutline(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		var lying atomic.Bool
+		liars := w.from(wordShard().Position())[9:11]
+		w.corrupt(liars, []trick{on(overlay.LookupMethod, func(c lookupCall) (overlay.LookupReply, error) {
+			reply, err := c.honest()
+			if lying.Load() {
+				reply.Note = wire.EncodeNote(wire.Advice{Crowded: true, Crowd: 1000, Lanes: []shard.Handover{lanesNow()}, Outline: &wire.Outline{}})
+			}
+			return reply, err
+		})})
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		lying.Store(true)
+		for _, q := range []string{word, word + " since:1990-01-01", word + " from:" + w.writer.author().String()} {
+			gaps := 0
+			for range 20 {
+				if found, partial := w.search(w.reader, q); !partial && len(found) != len(saved) {
+					gaps++
+				}
+				time.Sleep(time.Second)
+			}
+			if gaps > 0 {
+				w.Errorf("%.30s: %d silent gaps in 20", q, gaps)
+			}
+		}
+	})
+}
