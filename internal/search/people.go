@@ -80,7 +80,7 @@ func (r *Reader) People(ctx context.Context, request api.Request) (answer api.An
 }
 
 func (r *Reader) scanPeople(ctx context.Context, l *list, limit int) coverage {
-	s := &scan{Reader: r, home: l.Shard, pool: l.pool, want: limit, slack: pageSlack, relays: l.pool.high == shard.Top()}
+	s := &scan{Reader: r, home: l.Shard, pool: l.pool, want: limit, slack: pageSlack, relays: l.pool.high == shard.Top(), giveUp: r.stuckAt(time.Now())}
 	if s.relays {
 		s.routes = r.routeFor(ctx, l.Shard, l.pool.matcher.Filter)
 	}

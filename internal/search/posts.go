@@ -125,6 +125,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *
 	began, p := time.Now(), contenders[0].pool
 	ctx, cancel := context.WithTimeout(ctx, deadline)
 	defer cancel()
+	giveUp := r.stuckAt(began)
 	firstPage := p.low == posting.ID{} && p.high == shard.Top()
 	told := &hints{}
 	contenders = r.rank(ctx, &work, told, contenders, func(c *contender) uint32 {
@@ -140,14 +141,14 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *
 	defer hedge.Stop()
 	started, running := 0, 0
 	startNext := func() {
-		if started == len(contenders) || ctx.Err() != nil && started > 0 {
+		if started == len(contenders) || started > 0 && (ctx.Err() != nil || !time.Now().Before(giveUp)) {
 			return
 		}
 		c := contenders[started]
 		started, running = started+1, running+1
 		c.started = started
 		c.needed()
-		s := &scan{Reader: r, home: c.Shard, pool: c.pool, want: limit, slack: pageSlack, routes: c.routes, hints: told, relays: firstPage, crowded: c.crowded}
+		s := &scan{Reader: r, home: c.Shard, pool: c.pool, want: limit, slack: pageSlack, routes: c.routes, hints: told, relays: firstPage, crowded: c.crowded, giveUp: giveUp}
 		s.responded = func() { c.responded.Store(true) }
 		s.troubled = sync.OnceFunc(func() { troubled <- struct{}{} })
 		if started == 1 {

@@ -196,6 +196,9 @@ func (p *progress) take(got reading) bool {
 		p.scan.responded()
 	}
 	p.coverage.responded, p.scanned, p.doubtful = true, p.scanned+got.scanned, p.doubtful || got.doubtful
+	if p.stuck != nil && !p.doubtful {
+		p.stuck.Stop()
+	}
 	for _, mark := range got.marks {
 		p.marks[mark] = true
 	}

@@ -19,9 +19,6 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// deadline leaves a search time to put its answer together within 2 s.
-const deadline = 1750 * time.Millisecond
-
 // Config is what a reader is made of.
 type Config struct {
 	// Client may be filled in after New, but before Serve or any search.
@@ -74,7 +71,7 @@ func (r *Reader) find(ctx context.Context, home shard.Shard, id posting.ID) (*po
 	ctx, cancel := context.WithTimeout(ctx, deadline)
 	defer cancel()
 	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
-	s := &scan{Reader: r, home: home, pool: r.newPool(everything, id, id), want: 1, proofs: true}
+	s := &scan{Reader: r, home: home, pool: r.newPool(everything, id, id), want: 1, proofs: true, giveUp: r.stuckAt(time.Now())}
 	covered := s.run(ctx)
 	return s.pool.version(id), covered
 }

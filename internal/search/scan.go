@@ -69,6 +69,9 @@ type scan struct {
 	responded, deep func()
 	// troubled, if set, is called while too many of the home's replicas have no lease for the rest to be a quorum.
 	troubled func()
+	// giveUp, if set, is when stuck ends a scan that has no sure page yet.
+	giveUp time.Time
+	stuck  *time.Timer
 }
 
 // coverage says how far a scan can vouch for its pool.
@@ -110,6 +113,8 @@ func (s *scan) run(ctx context.Context) coverage {
 	if s.hints == nil {
 		s.hints = &hints{}
 	}
+	ctx, cancel := s.unlessStuck(ctx)
+	defer cancel()
 	c := s.cover(ctx)
 	s.hints.resign(s.home.Home)
 	if !s.proofs {
@@ -144,7 +149,7 @@ func (s *scan) cover(ctx context.Context) coverage {
 		await(ctx, first) // it may bring the outline
 	}
 	c := s.coverFrom(ctx, s.pool.low, s.pool.high)
-	if timedOut := errors.Is(ctx.Err(), context.DeadlineExceeded) && !c.responded; s.relays && !s.relaying && (len(s.asked) > 0 || s.metBusy || timedOut) {
+	if timedOut := errors.Is(context.Cause(ctx), context.DeadlineExceeded) && !c.responded; s.relays && !s.relaying && (len(s.asked) > 0 || s.metBusy || timedOut) {
 		s.relayed.noteServed(s.home, s.pool.matcher.Filter, s.asked[:min(len(s.asked), relaysAsked*min(s.answered, 1))])
 	}
 	return c

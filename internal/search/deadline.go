@@ -1,0 +1,33 @@
+package search
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// deadline leaves a search time to put its answer together within 2 s.
+	deadline = 1750 * time.Millisecond
+	// A scan that has no sure page after stuckAfter, and stuckTrips round trips, gives up. Hardly any get one
+	// later, and many are stuck when the network is in trouble, which is also when timers run late.
+	stuckAfter = 1250 * time.Millisecond
+	stuckTrips = 6
+)
+
+// stuckAt is when a search that began at start gives up on a term of which it has no sure page.
+func (r *Reader) stuckAt(start time.Time) time.Time {
+	return start.Add(max(stuckAfter, stuckTrips*r.Endpoint.TypicalRTT()))
+}
+
+// unlessStuck returns a context that ends at s.giveUp, if that is set and the scan has made no headway by then.
+func (s *scan) unlessStuck(ctx context.Context) (context.Context, context.CancelFunc) {
+	if s.giveUp.IsZero() {
+		return ctx, func() {}
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	s.stuck = time.AfterFunc(time.Until(s.giveUp), func() { cancel(context.DeadlineExceeded) })
+	return ctx, func() {
+		s.stuck.Stop()
+		cancel(nil)
+	}
+}
