@@ -22,7 +22,7 @@ const (
 type Gap struct {
 	From, To Key
 	// Items are those that we lack, or hold with another Sum. If it is nil, we hold at
-	// most an eighth as many as the remote from From to To, and it holds some.
+	// most an eighth as many as the remote says it has from From to To, and it says it has some.
 	Items []Item
 }
 

@@ -43,7 +43,7 @@ func TestMissingReportsExactlyWhatWeLack(t *testing.T) {
 		}
 		for _, g := range e.gaps {
 			ours, theirs := len(local.between(g.From, g.To)), len(remote.between(g.From, g.To))
-			if slices.ContainsFunc(g.Items, local.has) || g.Items == nil && (ours > theirs/sparse || theirs == 0) {
+			if slices.ContainsFunc(g.Items, local.has) || g.Items == nil && (8*ours > theirs || theirs == 0) {
 				t.Fatalf("seed %d: a false gap", seed)
 			}
 		}
@@ -224,28 +224,60 @@ func FuzzAnswer(f *testing.F) {
 	})
 }
 
-// FuzzMissing plays a sequence of replies.
-func FuzzMissing(f *testing.F) {
-	items := postings(seeded(1), 600)
-	local, remote := newSet(items[3:]), newSet(items)
-	s := span{local.items[10].Key, local.items[590].Key}
-	var script []byte
-	must(f, local.Missing(f.Context(), s.from, s.to, func(_ context.Context, req Request) (Reply, error) {
-		reply, err := remote.Answer(req)
-		encoded, encodeErr := cbor.Marshal(reply)
-		script = append(script, encoded...)
-		return reply, errors.Join(err, encodeErr)
-	}, func(Gap) error { return nil }))
-	f.Add(script)
-	f.Fuzz(func(t *testing.T, script []byte) {
-		ask := func(context.Context, Request) (reply Reply, err error) {
-			script, err = cbor.UnmarshalFirst(script, &reply)
-			return reply, err
-		}
-		_ = local.Missing(t.Context(), s.from, s.to, ask, func(g Gap) error {
-			if !s.has(&g.From) || !s.has(&g.To) || slices.ContainsFunc(g.Items, local.has) {
-				t.Fatalf("a false gap: %x", g)
+// claimedIn returns the most items that one verdict of a reply claims to hold in a gap.
+func claimedIn(reply Reply, g Gap, whole span) (most int) {
+	gap := span{g.From, g.To}
+	for _, verdict := range reply.Verdicts {
+		claimed := 0
+		for _, part := range verdict.Parts {
+			p, ok := decodePrefix(part.Prefix)
+			if s := whole.within(p); ok && gap.has(&s.from) && gap.has(&s.to) {
+				claimed += int(part.Count)
 			}
+		}
+		most = max(most, claimed)
+	}
+	return most
+}
+
+// FuzzMissing plays a sequence of replies. Whatever they say, gaps lie in the range and apart, and
+// name no item that we hold. A gap without items has at most an eighth of what the remote claims there.
+func FuzzMissing(f *testing.F) {
+	items := postings(seeded(1), 12_000)
+	local := newSet(items[3:600])
+	s := span{local.items[10].Key, local.items[590].Key}
+	for _, held := range []int{600, 2400, 4800, 12_000} {
+		remote := newSet(items[:held])
+		var script []byte
+		must(f, local.Missing(f.Context(), s.from, s.to, func(_ context.Context, req Request) (Reply, error) {
+			reply, err := remote.Answer(req)
+			encoded, encodeErr := cbor.Marshal(reply)
+			script = append(script, encoded...)
+			return reply, errors.Join(err, encodeErr)
+		}, func(Gap) error { return nil }))
+		f.Add(script)
+	}
+	f.Fuzz(func(t *testing.T, script []byte) {
+		var last Reply
+		ask := func(context.Context, Request) (_ Reply, err error) {
+			last = Reply{}
+			script, err = cbor.UnmarshalFirst(script, &last)
+			return last, err
+		}
+		var earlier []span
+		_ = local.Missing(t.Context(), s.from, s.to, ask, func(g Gap) error {
+			gap := span{g.From, g.To}
+			switch ours := len(local.between(g.From, g.To)); {
+			case gap.empty() || !s.has(&g.From) || !s.has(&g.To):
+				t.Fatalf("a gap outside the range: %x", g)
+			case slices.ContainsFunc(earlier, func(e span) bool { return e.has(&g.From) || gap.has(&e.from) }):
+				t.Fatalf("a gap that overlaps an earlier one: %x", g)
+			case slices.ContainsFunc(g.Items, func(it Item) bool { return local.has(it) || !gap.has(&it.Key) }):
+				t.Fatalf("an item that we hold, or outside its gap: %x", g)
+			case g.Items == nil && 8*ours > claimedIn(last, g, s):
+				t.Fatalf("we hold %d items of a whole gap, and the remote claims %d", ours, claimedIn(last, g, s))
+			}
+			earlier = append(earlier, gap)
 			return nil
 		})
 	})
