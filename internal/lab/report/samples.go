@@ -52,6 +52,8 @@ type Gauge struct {
 	Max  Number            `json:"max"`
 }
 
+var shareGauges = []history.GaugeName{history.SilentReplicas, history.AbsentReplicas, history.FirstContacts, history.MachineLoad}
+
 func measureGauges(record *history.Record) []Gauge {
 	readings := map[history.GaugeName][]Number{}
 	for _, g := range record.Gauges {
@@ -62,7 +64,7 @@ func measureGauges(record *history.Record) []Gauge {
 	var gauges []Gauge
 	for _, name := range slices.Sorted(maps.Keys(readings)) {
 		g := Gauge{Name: name, Mean: mean(readings[name]), Max: slices.Max(readings[name])}
-		if name == history.SilentReplicas || name == history.FirstContacts || name == history.MachineLoad {
+		if slices.Contains(shareGauges, name) {
 			g.Unit = share
 		}
 		gauges = append(gauges, g)

@@ -41,21 +41,27 @@ func (c census) middle(i int) float64 {
 	return math.Mod(from+math.Mod(to-from+1, 1)/2, 1)
 }
 
-// copies counts the peers that serve a point as caught-up replicas. A stall of
-// a few seconds takes no copy away, but a nap does.
-func (c census) copies(point float64) int {
+// copies counts the peers that serve a point as caught-up replicas. A nap takes a copy away at once,
+// and a stall once the lease has lapsed. stalled counts the replicas that are lacking for that reason.
+func (c census) copies(point float64) (serving, stalled int) {
 	position := ring.Position(point*(1<<63)) << 1
 	first, _ := slices.BinarySearch(c.places, point)
-	serving := 0
 	for i := 0; i < min(searchedPeers, len(c.members)) && serving < ring.Replicas; i++ {
 		p := c.members[(first+i)%len(c.members)]
 		if n := nodeOf(p.Session()); n != nil && !p.Asleep() {
-			if _, ok := n.Serving(position); ok {
+			if named, ok := n.Serving(position); ok {
 				serving++
+			} else if !p.Awake() && slices.Contains(named, n.Client().Endpoint.ID()) {
+				stalled++
 			}
 		}
 	}
-	return serving
+	return serving, min(stalled, ring.Replicas-serving)
+}
+
+func (c census) whole(point float64) bool {
+	serving, _ := c.copies(point)
+	return serving == ring.Replicas
 }
 
 func (s *sampler) sampleCopies(at time.Duration) {
@@ -66,13 +72,15 @@ func (s *sampler) sampleCopies(at time.Duration) {
 	if len(c.members) == 0 {
 		return
 	}
-	sample, absent := history.Copies{At: at}, 0
+	sample, absent, allStalled := history.Copies{At: at}, 0, 0
 	for i := range c.members {
-		serving := c.copies(c.middle(i))
+		serving, stalled := c.copies(c.middle(i))
 		sample.Ranges[serving]++
-		absent += ring.Replicas - serving
+		absent, allStalled = absent+ring.Replicas-serving, allStalled+stalled
 	}
-	s.rec.Add(sample, history.Gauge{At: at, Name: history.SilentReplicas, Value: float64(absent) / float64(ring.Replicas*len(c.members))})
+	places := float64(ring.Replicas * len(c.members))
+	s.rec.Add(sample, history.Gauge{At: at, Name: history.SilentReplicas, Value: float64(absent) / places},
+		history.Gauge{At: at, Name: history.AbsentReplicas, Value: float64(absent-allStalled) / places})
 	s.losses.review(s.runner, c)
 }
 
@@ -123,7 +131,7 @@ func (w *lossWatch) review(r *runner, c census) {
 		if _, listed := slices.BinarySearch(c.places, l.place); listed {
 			return false // the census is from before it left
 		}
-		l.short = slices.DeleteFunc(l.short, func(point float64) bool { return c.copies(point) == ring.Replicas })
+		l.short = slices.DeleteFunc(l.short, c.whole)
 		if l.Took, l.Restored = r.now()-l.At, len(l.short) == 0; l.Restored {
 			r.rec.Add(l.Loss)
 		}
