@@ -11,12 +11,13 @@ import (
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
-	// opaqueBytes is the start of a post's value, up to its text. It is mostly a signature and a
+	// opaqueBytes is the start of a post, up to its text. It is mostly a signature and a
 	// key, which would only spoil the text's compression.
-	opaqueBytes = 114
+	opaqueBytes = 113
 	// deflateAbove is the length of text from which compression is worth its time.
 	deflateAbove = 2 << 10
 )
@@ -42,20 +43,22 @@ func Abridge(key shard.Key, value shard.Value) Stocked {
 // Entry decodes the entry, which is then still to be checked and verified.
 func (s Stocked) Entry() (shard.Entry, error) { return shard.DecodeAbridged(s.Key, s.Value) }
 
-// Stock is the entries of one reply. Keys go without their trailing zeros, and texts are compressed together.
+// Stock is the entries of one reply. Those of one shard share their key and the start of their value,
+// and texts are compressed together.
 type Stock []Stocked
 
 type packedStock struct {
-	_        struct{} `cbor:",toarray"`
-	Entries  []packedEntry
-	Text     []byte
-	Deflated bool
+	_            struct{} `cbor:",toarray"`
+	Runs         []packedRun
+	Opaque, Text []byte
+	Deflated     bool
 }
 
-type packedEntry struct {
+// packedRun is entries that differ only in their records. Key goes without its trailing zeros.
+type packedRun struct {
 	_           struct{} `cbor:",toarray"`
-	Key, Opaque []byte
-	TextBytes   uint16
+	Key, Naming []byte
+	RecordBytes []uint16
 }
 
 // MarshalCBOR encodes the entries, and none as null.
@@ -64,13 +67,17 @@ func (s Stock) MarshalCBOR() ([]byte, error) {
 		return cbor.Marshal(nil)
 	}
 	var packed packedStock
+	var run *packedRun
 	for i := range s {
-		value := s[i].Value
-		cut := min(len(value), opaqueBytes)
-		packed.Entries = append(packed.Entries, packedEntry{
-			Key: bytes.TrimRight(s[i].Key[:], "\x00"), Opaque: value[:cut], TextBytes: uint16(len(value) - cut),
-		})
-		packed.Text = append(packed.Text, value[cut:]...)
+		record := s[i].Value.Record()
+		key, naming := bytes.TrimRight(s[i].Key[:], "\x00"), s[i].Value[:len(s[i].Value)-len(record)]
+		if run == nil || !bytes.Equal(run.Key, key) || !bytes.Equal(run.Naming, naming) {
+			packed.Runs = append(packed.Runs, packedRun{Key: key, Naming: naming})
+			run = &packed.Runs[len(packed.Runs)-1]
+		}
+		run.RecordBytes = append(run.RecordBytes, uint16(len(record)))
+		cut := min(len(record), opaqueBytes)
+		packed.Opaque, packed.Text = append(packed.Opaque, record[:cut]...), append(packed.Text, record[cut:]...)
 	}
 	if len(packed.Text) > deflateAbove {
 		var out bytes.Buffer
@@ -102,13 +109,21 @@ func (s *Stock) UnmarshalCBOR(encoded []byte) (err error) {
 		}
 	}
 	*s = nil
-	for _, e := range packed.Entries {
+	opaque, size := packed.Opaque, 0
+	for _, run := range packed.Runs {
 		var stocked Stocked
-		if copy(stocked.Key[:], e.Key) < len(e.Key) || int(e.TextBytes) > len(text) {
+		if copy(stocked.Key[:], run.Key) < len(run.Key) {
 			return errBadStock
 		}
-		stocked.Value, text = slices.Concat(e.Opaque, text[:e.TextBytes]), text[e.TextBytes:]
-		*s = append(*s, stocked)
+		for _, length := range run.RecordBytes {
+			cut := min(int(length), opaqueBytes)
+			rest := int(length) - cut
+			if size += len(stocked.Key) + len(run.Naming) + int(length); size > transport.MaxMessageBytes || cut > len(opaque) || rest > len(text) {
+				return errBadStock
+			}
+			stocked.Value, opaque, text = slices.Concat(run.Naming, opaque[:cut], text[:rest]), opaque[cut:], text[rest:]
+			*s = append(*s, stocked)
+		}
 	}
 	return nil
 }

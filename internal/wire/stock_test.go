@@ -51,6 +51,13 @@ func TestAStockInflatesToNoMoreThanAReplyHolds(t *testing.T) {
 	}
 }
 
+func TestAStockCannotRepeatOneNamingWithoutEnd(t *testing.T) {
+	run := []any{[]byte{1}, make([]byte, 1000), make([]uint16, 1000)}
+	if cbor.Unmarshal(must(cbor.Marshal([]any{[]any{run}, nil, nil, false})), new(wire.Stock)) == nil {
+		t.Error("two kilobytes made a megabyte")
+	}
+}
+
 func FuzzStock(f *testing.F) {
 	var seed wire.Stock
 	for _, e := range storedEntries(30) {
