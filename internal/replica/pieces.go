@@ -65,7 +65,7 @@ func (r *Replica) pieceWidth() ring.Position {
 func onePiece(s span, width ring.Position) bool { return width == 0 || s.Hi-s.Lo <= width+width/2 }
 
 // nextSpan returns the most urgent of what is to be copied from p and is not reserved. The lower our
-// rank in a stretch, the fewer copies are ahead of ours.
+// rank in a stretch, the fewer copies are ahead of ours. Nothing outside the window is worth copying.
 func (r *Replica) nextSpan(p *partner) (next span, urgency wire.Urgency, ok bool) {
 	free := p.lacking
 	for _, c := range r.repairs.pieces {
@@ -73,20 +73,20 @@ func (r *Replica) nextSpan(p *partner) (next span, urgency wire.Urgency, ok bool
 			free = free.minus(c.span)
 		}
 	}
-	if len(free) == 0 {
-		return next, urgency, false
-	}
-	next, rank, t := free[0], window, r.table.Load()
+	rank, t := window, r.table.Load()
 	for i := range t.stretches {
 		s := &t.stretches[i]
-		own := r.urgency(s, false)
 		for _, f := range free {
-			if both, hit := overlap(f, s.span); hit && (own > urgency || own == urgency && s.rank < rank) {
-				next, urgency, rank = both, own, s.rank
+			both, hit := overlap(f, s.span)
+			if !hit || !s.held() {
+				continue
+			}
+			if own := r.urgency(s, false); own > urgency || own == urgency && s.rank < rank {
+				next, urgency, rank, ok = both, own, s.rank, true
 			}
 		}
 	}
-	return next, urgency, true
+	return next, urgency, ok
 }
 
 // takePiece reserves a piece to copy from p, if any is free. left says whether there is any at all.
@@ -96,7 +96,7 @@ func (r *Replica) takePiece(p *partner) (c *piece, left bool) {
 	defer r.mu.Unlock()
 	next, _, ok := r.nextSpan(p)
 	if !ok {
-		return nil, len(p.lacking) > 0
+		return nil, slices.ContainsFunc(p.lacking, r.table.Load().holdsAny)
 	}
 	if !onePiece(next, width) {
 		next.Lo = next.Hi - width
@@ -128,12 +128,13 @@ func (r *Replica) returnPiece(c *piece, finished, failed bool) {
 	signal(r.wake)
 }
 
-// outranked reports whether the piece's partner has something more urgent for us.
+// outranked reports whether the piece has left the window, or its partner has something more urgent for us.
 func (r *Replica) outranked(c *piece) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	t := r.table.Load()
 	_, urgency, ok := r.nextSpan(c.partner)
-	return ok && urgency > r.urgency(r.table.Load().at(c.Hi), false)
+	return !t.holdsAny(c.span) || ok && urgency > r.urgency(t.at(c.Hi), false)
 }
 
 // contested reports whether another partner is sending part of the piece too.

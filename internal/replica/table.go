@@ -58,6 +58,16 @@ func (t *table) at(p ring.Position) *stretch {
 	return nil
 }
 
+// holdsAny reports whether any part of a span is in the window.
+func (t *table) holdsAny(part span) bool {
+	for i := range t.stretches {
+		if _, hit := overlap(t.stretches[i].span, part); hit && t.stretches[i].held() {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *table) spans() (all spans) {
 	for i := range t.stretches {
 		if s, n := t.stretches[i].span, len(all)-1; n >= 0 && all[n].Hi+1 == s.Lo {
