@@ -27,6 +27,9 @@
 #define INHERIT_OWED     16
 #define LEARN_EVICTION   17
 #define DROP_WHEN_HELD   18
+#define PROPOSAL_UNHEARD 19
+#define CONFIRM_OPENS    20
+#define POLLS_SINCE_PROPOSAL 21
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -54,6 +57,9 @@
 #ifndef DROPS
 #define DROPS 0     /* former replicas that drop the range */
 #endif
+#ifndef PROPOSALS
+#define PROPOSALS 0 /* 0, or 1 to let a change of view be a proposal */
+#endif
 #ifndef CUTS
 #define CUTS 0      /* 0 or 1 */
 #endif
@@ -74,7 +80,9 @@ typedef Peer {
 	bit rooted;
 	bit steady;
 	bit holds;  /* the post */
-	bit leased  /* lapses only at a restart or a cut, which allows the most */
+	bit leased; /* lapses only at a restart, a cut or a proposal, which allows the most */
+	bit proposing;    /* named is only proposed, and so not open */
+	unsigned last : 2 /* the set that it named before its proposals */
 }
 
 /* The reports that one peer has gathered. */
@@ -133,7 +141,8 @@ inline poll(box, q) {
 	:: else
 	fi;
 	polls[box].heard = polls[box].heard | one(q);
-	copy(polls[box].report[q], peer[q])
+	copy(polls[box].report[q], peer[q]);
+	polls[box].report[q].open = peer[q].open | (peer[q].proposing -> one(peer[q].named) : 0)
 }
 
 inline name(set) {
@@ -143,6 +152,27 @@ inline name(set) {
 	:: rule(FRESH_POLLS) -> forgetMyPolls()
 	:: else
 	fi
+}
+
+/*
+ * A proposal leaves no trace when the view moves on, and a view that comes back
+ * to the set before it ends it. A newcomer has no such set.
+ */
+inline propose(set) {
+	me.last = (me.proposing -> me.last : me.named);
+	me.named = set; me.leased = 0;
+	me.proposing = set != me.last || me.open == 0;
+	me.last = (me.proposing && me.open != 0 -> me.last : 0);
+	if
+	:: rule(POLLS_SINCE_PROPOSAL) -> forgetMyPolls()
+	:: else
+	fi
+}
+
+/* Any partner may ask for this at any time. The polls sent since the proposal go on counting. */
+inline confirm() {
+	me.open = me.open | (rule(CONFIRM_OPENS) || me.open == 0 -> one(me.named) : 0);
+	me.proposing = 0; me.last = 0
 }
 
 /*
@@ -236,6 +266,10 @@ inline acknowledge() {
  */
 inline restart() {
 	restarts++;
+	if
+	:: me.proposing && me.open != 0 -> propose(me.last) /* the disk has no proposal */
+	:: else
+	fi;
 	me.steady = 0; me.leased = 0;
 	forgetMyPolls();
 	if
@@ -254,8 +288,12 @@ inline restart() {
 #define handedOver(s) (tookOver(s, s) + tookOver(s + 1, s) + tookOver(s + 2, s) >= 2)
 
 #define CHANGE_VIEW(s) \
-	:: d_step { s < SETS && s % STRIDE == 0 && s != me.named && changes < CHANGES -> \
+	:: d_step { s < SETS && s % STRIDE == 0 && s != me.named && changes < CHANGES && !me.proposing -> \
 		changes++; name(s); printf("peer %d names set %d\n", _pid, s) }
+
+#define PROPOSE(s) \
+	:: d_step { s < SETS && s % STRIDE == 0 && s != me.named && changes < CHANGES -> \
+		changes++; propose(s); printf("peer %d proposes set %d\n", _pid, s) }
 
 #define REJOIN(s) \
 	:: d_step { has(cutOff, _pid) && \
@@ -264,7 +302,8 @@ inline restart() {
 		cutOff = cutOff & ~one(_pid); lapsed = lapsed & cutOff; evicted = evicted & cutOff; \
 		printf("peer %d rejoins, naming set %d\n", _pid, s) }
 
-#define pollable(q) (q < PEERS && q != _pid && reaches(q) && agrees(q))
+#define pollable(q) (q < PEERS && q != _pid && reaches(q) && agrees(q) && \
+	(!peer[q].proposing || !rule(PROPOSAL_UNHEARD)))
 
 #define MAYBE_POLL(q) \
 	if \
@@ -279,14 +318,19 @@ inline restart() {
 
 #define SLOW_RENEWAL(box) \
 	POLL_SLOWLY(box, 0) POLL_SLOWLY(box, 1) POLL_SLOWLY(box, 2) POLL_SLOWLY(box, 3) POLL_SLOWLY(box, 4) \
-	:: d_step { box < SLOW && polls[box].owner == one(_pid) -> renew(box) }
+	:: d_step { box < SLOW && polls[box].owner == one(_pid) && !me.proposing -> renew(box) }
 
 active [PEERS] proctype replica() {
 	founded;
 end:	do
 	CHANGE_VIEW(0) CHANGE_VIEW(1) CHANGE_VIEW(2)
+#if PROPOSALS > 0
+	PROPOSE(0) PROPOSE(1) PROPOSE(2)
+	:: d_step { me.proposing -> confirm(); printf("peer %d confirms set %d\n", _pid, me.named) }
+#endif
 
 	:: atomic {
+		!me.proposing ->
 		MAYBE_POLL(0); MAYBE_POLL(1); MAYBE_POLL(2); MAYBE_POLL(3); MAYBE_POLL(4);
 		d_step { renew(SLOW); skip }
 	}
@@ -303,10 +347,10 @@ end:	do
 	}
 
 #if RESTARTS > 0
-	:: d_step { restarts == 0 && backupOf == 0 -> backupOf = one(_pid); copy(backup, me) }
+	:: d_step { restarts == 0 && backupOf == 0 && !me.proposing -> backupOf = one(_pid); copy(backup, me) }
 	:: d_step {
 		restarts == 0 && backupOf == one(_pid) ->
-		copy(me, backup); erase(backup); backupOf = 0; restart();
+		copy(me, backup); me.proposing = 0; me.last = 0; erase(backup); backupOf = 0; restart();
 		printf("peer %d restarts from an old disk\n", _pid)
 	}
 	:: d_step {
@@ -332,12 +376,13 @@ end:	do
 	od
 }
 
-/* Set 0 founded the network. Each later peer is a newcomer that names the last set. */
+/* Set 0 founded the network. Each later peer is a newcomer that names or proposes the last set. */
 init {
 	d_step {
 		for (i : 0 .. PEERS - 1) {
 			peer[i].named = (i < 3 -> 0 : SETS - 1);
-			peer[i].open = one(peer[i].named);
+			peer[i].proposing = PROPOSALS && i >= 3;
+			peer[i].open = (peer[i].proposing -> 0 : one(peer[i].named));
 			peer[i].rooted = i < 3;
 			peer[i].leased = i < 3;
 			peer[i].steady = 1

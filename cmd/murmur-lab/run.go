@@ -22,8 +22,8 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/workload"
 )
 
-// scheduleScenario names the scenario that is drawn from the seed.
-const scheduleScenario = "schedule"
+// The scenarios that are drawn from the seed.
+const scheduleScenario, handoverScenario = "schedule", "handover"
 
 // settingFlags are the settings that have a flag of their own, as name and usage.
 var settingFlags = [][2]string{
@@ -49,7 +49,7 @@ func runCommand() *cobra.Command {
 		Use:   "run SCENARIO",
 		Short: "Run a scenario and check it",
 		Long: "Run a scenario and check it. SCENARIO is the path of a scenario file or one of:\n  " +
-			strings.Join(append(scenario.Names(), scheduleScenario), ", ") +
+			strings.Join(append(scenario.Names(), scheduleScenario, handoverScenario), ", ") +
 			"\nThe exit code is 1 if a promise was broken, and 2 if the run could not be done.",
 		Example: "  murmur-lab run storm --peers 2000 --load 10 --strict\n  murmur-lab run calm --mode virtual --set stalls=5%",
 		Args:    cobra.ExactArgs(1),
@@ -89,10 +89,15 @@ func (o *runOptions) settings(cmd *cobra.Command, name string) (scenario.Setting
 	if err != nil {
 		return s, err
 	}
-	if name == scheduleScenario {
+	switch name {
+	case scheduleScenario:
 		s = plan.Schedule(s.Seed)
-	} else if s, err = scenario.Load(name); err != nil {
-		return s, err
+	case handoverScenario:
+		s = plan.HandoverSchedule(s.Seed)
+	default:
+		if s, err = scenario.Load(name); err != nil {
+			return s, err
+		}
 	}
 	if o.binary != "" {
 		s.Mode = scenario.Process

@@ -25,6 +25,7 @@ type schedulesOptions struct {
 	seeds, out string
 	jobs       int
 	set        []string
+	handovers  bool
 }
 
 func schedulesCommand() *cobra.Command {
@@ -33,15 +34,24 @@ func schedulesCommand() *cobra.Command {
 		Use:   "schedules",
 		Short: "Run seeded fault schedules on small networks, in virtual time",
 		Long: "Run seeded fault schedules on small networks, in virtual time, one process a core.\n" +
-			"A failure prints its seed and keeps its history. `murmur-lab run schedule --seed S` repeats one.",
+			"A failure prints its seed and keeps its history. `murmur-lab run schedule --seed S` repeats one,\n" +
+			"and `murmur-lab run handover --seed S` one of those with hand-overs.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	cmd.Flags().StringVar(&o.seeds, "seeds", "1-100", "the seeds to run, as `FIRST-LAST` or one number")
+	cmd.Flags().BoolVar(&o.handovers, "handovers", false, "run the schedules whose faults and hostile peers strike during hand-overs")
 	cmd.Flags().IntVar(&o.jobs, "jobs", runtime.GOMAXPROCS(0), "run `N` schedules at once")
 	cmd.Flags().StringVar(&o.out, "out", "", "keep failed runs under `DIR` (default: a new temporary folder)")
 	cmd.Flags().StringArrayVar(&o.set, "set", nil, "override a setting in every schedule, as `NAME=VALUE`")
 	return cmd
+}
+
+func (o *schedulesOptions) scenario() string {
+	if o.handovers {
+		return handoverScenario
+	}
+	return scheduleScenario
 }
 
 func parseSeeds(seeds string) (first, last uint64, err error) {
@@ -65,7 +75,7 @@ func (o *schedulesOptions) run(cmd *cobra.Command) error {
 	if o.jobs < 1 {
 		return errors.New("--jobs must be 1 or more")
 	}
-	if _, err := (&runOptions{set: o.set}).settings(runCommand(), scheduleScenario); err != nil {
+	if _, err := (&runOptions{set: o.set}).settings(runCommand(), o.scenario()); err != nil {
 		return err
 	}
 	if o.out == "" {
@@ -122,7 +132,7 @@ func (o *schedulesOptions) runOne(ctx context.Context, seed uint64) error {
 		return err
 	}
 	dir := filepath.Join(o.out, fmt.Sprintf("seed-%d", seed))
-	args := []string{"run", scheduleScenario, "--seed", strconv.FormatUint(seed, 10), "--out", dir, "--quiet"}
+	args := []string{"run", o.scenario(), "--seed", strconv.FormatUint(seed, 10), "--out", dir, "--quiet"}
 	for _, assignment := range o.set {
 		args = append(args, "--set", assignment)
 	}

@@ -128,6 +128,7 @@ func Run(record *history.Record) *Result {
 	c.checkSearches(r)
 	c.checkLookups(r)
 	c.checkSeen()
+	c.checkHandovers()
 	if r.Results == 0 {
 		c.found.add(Violation{Kind: NothingChecked, Op: "the run", Detail: "no answer held a result"})
 	}

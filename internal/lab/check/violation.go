@@ -39,6 +39,7 @@ const (
 	RefusedAppears Kind = "refused write appeared"
 
 	NothingChecked Kind = "nothing checked"
+	NoHandover     Kind = "no hand-over"
 )
 
 // Promise gives the number of the promise that k breaks, or zero if it is the

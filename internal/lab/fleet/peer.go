@@ -16,6 +16,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/store"
 )
 
 // ErrDown means that a peer is not running, or has not become ready.
@@ -132,6 +133,17 @@ func (p *Peer) SwapDisk(swap func() error) error {
 	p.mu.Unlock()
 	p.remembers, p.founds = false, false
 	return swap()
+}
+
+// EditDisk changes the store of a peer that has been killed, as the peer might have just before.
+func (p *Peer) EditDisk(edit func(store.Writer) error) error {
+	p.turn <- struct{}{}
+	defer func() { <-p.turn }()
+	opened, err := p.Disk.Open()
+	if err != nil {
+		return err
+	}
+	return errors.Join(opened.Update(edit), opened.Close())
 }
 
 func (p *Peer) release() {

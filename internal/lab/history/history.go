@@ -30,6 +30,9 @@ type Run struct {
 	// BeyondPromise is set if three or more replicas of a shard may have been
 	// lost for good. The audit then accepts a gap that is flagged partial.
 	BeyondPromise bool `json:"beyond_promise"`
+	// NeedsRanges and NeedsLanes are set if the run is a test of that kind of hand-over.
+	NeedsRanges bool `json:"needs_ranges"`
+	NeedsLanes  bool `json:"needs_lanes"`
 
 	// Machine is the writer's place among Machines. Zero Machines means one.
 	Machine  int `json:"-"`
@@ -105,6 +108,7 @@ type Record struct {
 	Losses    []Loss
 	Processes []Process
 	Gauges    []Gauge
+	Handovers []Handover
 }
 
 // Entry is anything that a Recorder takes: a value of one of the element types
@@ -135,4 +139,5 @@ func (e Stores) addTo(r *Record)      { r.Stores = append(r.Stores, e) }
 func (e Copies) addTo(r *Record)      { r.Copies = append(r.Copies, e) }
 func (e Loss) addTo(r *Record)        { r.Losses = append(r.Losses, e) }
 func (e Process) addTo(r *Record)     { r.Processes = append(r.Processes, e) }
+func (e Handover) addTo(r *Record)    { r.Handovers = append(r.Handovers, e) }
 func (e Gauge) addTo(r *Record)       { r.Gauges = append(r.Gauges, e) }

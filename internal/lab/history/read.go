@@ -135,6 +135,7 @@ func (r *Record) merge(o *Record) {
 	r.Losses = append(r.Losses, o.Losses...)
 	r.Processes = append(r.Processes, o.Processes...)
 	r.Gauges = append(r.Gauges, o.Gauges...)
+	r.Handovers = append(r.Handovers, o.Handovers...)
 }
 
 // appendNew is for what every machine records alike.

@@ -51,6 +51,17 @@ type Loss struct {
 	Restored bool
 }
 
+// Handover is one that a term's home made during the run, as the disks show it after the audit.
+type Handover struct {
+	At      time.Duration // by when it had been made
+	Term    string
+	Lanes   int  // zero if the range went to one shard
+	Rival   bool // it overlaps an earlier one
+	Holders int  // the home's replicas that have it
+	// Moved and Left count the range's records that a quorum holds, in the children and in the home.
+	Moved, Left int
+}
+
 // Process is the cost of a peer that has a process to itself, over the traffic.
 type Process struct {
 	Peer       int

@@ -93,7 +93,7 @@ func (*Coalition) Behaviours() (names []string) {
 
 // Corrupt gives a peer that is about to start its behaviour.
 func (c *Coalition) Corrupt(captive *fleet.Captive) fleet.Misbehaviour {
-	for _, b := range behaviours() {
+	for _, b := range append(behaviours(), placedBehaviours()...) {
 		if b.name == captive.Behaviour {
 			return c.enlist(captive, b.tricks).run
 		}

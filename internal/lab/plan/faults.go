@@ -36,6 +36,8 @@ const (
 	ClockWrong      Kind = "clock-wrong"
 	ClockJump       Kind = "clock-jump"
 	Double          Kind = "double"
+	// Rival needs a hand-over to be under way, so it is not among "all".
+	Rival Kind = "rival"
 )
 
 // Fault is one fault. Its victims are chosen when it strikes, from the ring as it then is.
@@ -108,6 +110,13 @@ func chosenKinds(s *scenario.Settings) ([]traits, error) {
 	}
 	var chosen []traits
 	for _, name := range s.Faults {
+		if name == string(Rival) {
+			if len(s.Handovers) == 0 {
+				return nil, errors.New("rival needs the handovers setting")
+			}
+			chosen = append(chosen, traits{kind: Rival})
+			continue
+		}
 		i := slices.Index(Kinds(), name)
 		if i < 0 {
 			return nil, fmt.Errorf("there is no fault %q; the kinds are %s", name, strings.Join(Kinds(), ", "))

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"iter"
 	"math"
 	"reflect"
@@ -123,6 +125,43 @@ func TestOnlyASmallRemnantOfTheBaselineIsOutnumbered(t *testing.T) {
 		}
 		if got := p.Outnumbered(c.changes); got != c.want {
 			t.Errorf("%s: outnumbered is %v", name, got)
+		}
+	}
+}
+
+// Seeds are quoted in bug reports, so each must keep its plan.
+func TestSchedulesKeepTheirPlans(t *testing.T) {
+	sum := sha256.New()
+	for seed := uint64(1); seed <= 1000; seed++ {
+		p := mustPlan(t, Schedule(seed))
+		s := &p.Settings
+		fmt.Fprintln(sum, s.Peers, s.Load, s.For, s.Burst, s.Start, s.NAT, s.Faults, p.Beyond, len(p.Peers))
+		for _, f := range p.Faults {
+			fmt.Fprintln(sum, f.Kind, f.At.Milliseconds(), f.Span.Milliseconds(), f.ForGood)
+		}
+	}
+	if got := fmt.Sprintf("%.8x", sum.Sum(nil)); got != "736bb592c9c73da8" {
+		t.Errorf("the plans have changed: their digest is %s", got)
+	}
+}
+
+func TestHandoverSchedulesStayWithinThePromise(t *testing.T) {
+	seen := map[string]bool{}
+	for seed := range uint64(300) {
+		p := mustPlan(t, HandoverSchedule(seed))
+		if p.Beyond || p.Settings.HostileReplicas > 2 || p.Settings.HostileRelays > 2 {
+			t.Errorf("seed %d goes beyond the promise", seed)
+		}
+		for _, f := range p.Faults {
+			seen[string(f.Kind)] = true
+		}
+		if p.Settings.HostileReplicas == 2 {
+			seen[p.Settings.ReplicaBehaviour] = true
+		}
+	}
+	for _, want := range []string{string(KillTwo), string(PowerAll), string(Cut), string(Pause), string(Rival), "invent", "echo", "withhold"} {
+		if !seen[want] {
+			t.Errorf("no schedule has %s", want)
 		}
 	}
 }

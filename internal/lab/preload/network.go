@@ -62,6 +62,15 @@ func (n *Network) successor(p ring.Position) int {
 	return sort.Search(len(n.members), func(i int) bool { return n.members[i].Pos >= p }) % len(n.members)
 }
 
+// From returns the storing devices in the order of the ring, from a position on.
+func (n *Network) From(p ring.Position) []int {
+	devices, first := make([]int, len(n.members)), n.successor(p)
+	for i := range devices {
+		devices[i] = n.byID[n.members[(first+i)%len(n.members)].ID]
+	}
+	return devices
+}
+
 // Holds returns the arc whose entries a device keeps, and false if it keeps none.
 func (n *Network) Holds(device int) (ring.Arc, bool) {
 	own, size := n.Rules.Position(n.devices[device].peer()), len(n.members)

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/murmur-search/murmur/internal/lab/history"
 )
 
 // table is a part of the report, laid out once for both text and HTML.
@@ -58,6 +60,9 @@ func (r *Report) figureTable() table {
 		a.Timed, a.Partial, a.Failed, a.Flagged, a.Silent)
 	if a.Partial > 0 {
 		figure("answers flagged partial", "%s", tally(a.Causes))
+	}
+	for _, h := range r.record.Handovers {
+		figure("hand-over", "%s", describeHandover(h))
 	}
 	if len(r.Faults) > 0 {
 		figure("faults", "%s", tally(r.Faults))
@@ -147,4 +152,15 @@ func (r *Report) WriteText(w io.Writer) error {
 	}
 	_, err := fmt.Fprintf(w, "%s\n%s\n", b.String(), r.Summary())
 	return err
+}
+
+func describeHandover(h history.Handover) string {
+	to := "one shard"
+	if h.Lanes > 0 {
+		to = fmt.Sprint(h.Lanes, " lanes")
+	}
+	if h.Rival {
+		to += ", as a rival"
+	}
+	return fmt.Sprintf("%q to %s, by %.0f s: on %d replicas, %d records there and %d left", h.Term, to, h.At.Seconds(), h.Holders, h.Moved, h.Left)
 }

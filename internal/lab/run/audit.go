@@ -132,7 +132,7 @@ func (r *runner) auditSearches(round int) {
 	rng := r.plan.Rand("audit searches", round)
 	finds, ordinary := r.findQueries(rng), r.load.AuditQueries(r.Settings.AuditSearches)
 	if r.Settings.AuditPages == 0 {
-		ordinary = append(ordinary, r.load.LongListWords()...)
+		ordinary = append(ordinary, r.load.BusyTerms()...)
 	}
 	r.Progress.enter("audit of searches", int64(len(finds)+len(ordinary)))
 	var searches errgroup.Group
@@ -148,7 +148,7 @@ func (r *runner) auditSearches(round int) {
 			pages = r.Settings.AuditPages
 		}
 		searches.Go(func() error {
-			c.readPages(query, pages)
+			c.readPages(c.now(), query, pages)
 			r.Progress.advance(1)
 			return nil
 		})
@@ -179,13 +179,13 @@ func (r *runner) findQueries(rng *rand.Rand) []string {
 }
 
 // readPages reads that many pages, or all of them if pages is 0.
-func (c client) readPages(query string, pages int) {
+func (c client) readPages(due time.Duration, query string, pages int) {
 	request := api.Request{Query: query}
 	if pages == 0 {
 		request.Limit = api.MaxLimit
 	}
-	for page := 1; ; page++ {
-		next := c.search(c.now(), request, "").Answer.Next
+	for page := 1; ; page, due = page+1, c.now() {
+		next := c.search(due, request, "").Answer.Next
 		if next == "" || next == request.Cursor || page == pages {
 			return
 		}

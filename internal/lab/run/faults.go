@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/workload"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
 )
 
 // strike is one fault in progress. Each of its methods returns once the fault has healed.
@@ -18,10 +19,18 @@ type strike struct {
 	*runner
 	plan.Fault
 	rng *rand.Rand
+	// target is the shard whose replicas it strikes, if it is aimed at a hand-over.
+	target   *shard.Shard
+	handover handover
 }
 
 func (s *strike) hit() {
+	if len(s.Settings.Handovers) > 0 && !s.aim() {
+		return
+	}
 	switch s.Kind {
+	case plan.Rival:
+		s.plantRival()
 	case plan.KillTwo:
 		s.kill(s.replicas(2))
 	case plan.KillTwoChanging:
@@ -62,8 +71,11 @@ func (s *strike) hold(detail string, victims []*fleet.Peer, heal func()) {
 	heal()
 }
 
-// replicas draws n of the five replicas of a random position.
+// replicas draws n of the five replicas of its target, or else of a random position.
 func (s *strike) replicas(n int) []*fleet.Peer {
+	if s.target != nil {
+		return s.draw(s.replicasOf(*s.target), n)
+	}
 	members := s.fleet.Ring()
 	if len(members) == 0 {
 		return nil
@@ -126,6 +138,9 @@ func (s *strike) killAuthor() {
 	}
 	author := s.ownAuthor(s.rng)
 	request := workload.Request{Due: s.now(), Author: author, Text: fmt.Sprintf("last words spoken at moment%d before the crash", s.now().Milliseconds())}
+	if s.target != nil {
+		request.Text += " " + s.handover.term.Name
+	}
 	if s.Kind == plan.KillPublisher {
 		s.requests.Go(func() { c.write(request, time.Time{}) })
 	} else if p, ok := c.write(request, time.Time{}); ok {

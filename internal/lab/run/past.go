@@ -10,7 +10,6 @@ import (
 // pastYear numbers the preloaded posts, and after them the authors' profiles.
 type pastYear struct {
 	*runner
-	network      [16]byte
 	first, posts int
 	// share is the record of every item that falls to this machine to report.
 	share []history.Entry
@@ -25,7 +24,7 @@ func (r *runner) signPast(net *preload.Network) (*preload.Index, []history.Entry
 		count += r.load.Authors()
 	}
 	r.Progress.enter("laying out and signing the past year", 2*int64(count))
-	y := &pastYear{r, net.Rules.ID(), first, end - first, make([]history.Entry, (count+machines-1-r.Machine)/machines)}
+	y := &pastYear{r, first, end - first, make([]history.Entry, (count+machines-1-r.Machine)/machines)}
 	index, err := preload.NewIndex(preload.Past{Count: count, Draft: y.draft, Sign: y.sign},
 		net.HeldBy(func(peer int) bool { return peer%machines == r.Machine }))
 	if err != nil {

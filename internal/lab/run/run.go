@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,14 +64,17 @@ type runner struct {
 	fleet   *fleet.Fleet
 	authors *authors
 	rec     *history.Recorder
+	// network is known once the start has been prepared.
+	network [16]byte
 	// resumed is when this machine took up a run that was under way; before that it was down.
 	resumed time.Duration
 
-	weather  sync.WaitGroup // faults, naps and churn
-	requests sync.WaitGroup // the traffic's requests, and the following up of writes
-	posts    ledger[post]
-	losses   lossWatch
-	changes  ledger[plan.Change]
+	weather   sync.WaitGroup // faults, naps and churn
+	requests  sync.WaitGroup // the traffic's requests, and the following up of writes
+	posts     ledger[post]
+	losses    lossWatch
+	changes   ledger[plan.Change]
+	handovers handoverWatch
 }
 
 // Run carries out a run. An error means that it could not be done, or that a
@@ -83,6 +87,9 @@ func Run(ctx context.Context, config Config) error {
 	r.ctx, r.cancel = context.WithCancelCause(context.Background())
 	defer r.cancel(nil)
 	var err error
+	if s := &r.Settings; len(r.Hosts) > 0 && len(s.Handovers)+s.HostileReplicas+s.HostileRelays > 0 {
+		return errors.New("handovers, hostile-replicas and hostile-relays need all peers on one machine")
+	}
 	if r.plan, err = plan.New(r.Settings); err != nil {
 		return err
 	}
@@ -153,6 +160,9 @@ func (r *runner) perform() error {
 
 	stopSampling := r.startSampling()
 	defer stopSampling()
+	if len(r.Settings.Handovers) > 0 {
+		r.watchHandovers()
+	}
 	r.startWeather()
 	r.wait("warming up", 0)
 	costs := r.readProcesses()
@@ -160,6 +170,9 @@ func (r *runner) perform() error {
 	r.recordProcesses(costs)
 	r.weather.Wait()
 	r.audit()
+	if len(r.Settings.Handovers) > 0 {
+		r.recordHandovers()
+	}
 	for _, p := range r.fleet.Peers {
 		if p.Session() == nil && !p.Gone() && p.Behaviour == "" {
 			r.cancel(fmt.Errorf("%w: %w", ErrPeerFailed, notReady(p, "after the faults had healed")))
@@ -174,6 +187,7 @@ func (r *runner) header() history.Run {
 		Scenario: s.Name, Seed: s.Seed, Peers: s.Peers, Load: s.Load, Epoch: r.Epoch, Duration: s.For,
 		Mode: r.describeMode(), Virtual: s.Mode == scenario.Virtual, Cold: s.Cold,
 		DelaysDoubled: s.Links == scenario.DoubledLinks, Naps: s.Stalls+s.Sleepers > 0, BeyondPromise: r.plan.Beyond,
+		NeedsRanges: slices.Contains(s.Handovers, scenario.Ranges), NeedsLanes: slices.Contains(s.Handovers, scenario.Lanes),
 		Machine: r.Machine, Machines: len(r.Hosts),
 	}
 	run.Rate, run.Period, _ = network.ParseRate(s.Rate) // checked with the settings

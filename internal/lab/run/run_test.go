@@ -27,7 +27,7 @@ func runVirtually(t *testing.T, s scenario.Settings, limit time.Duration) (recor
 	synctest.Test(t, func(*testing.T) {
 		ctx, cancel := context.WithTimeout(context.Background(), limit)
 		defer cancel()
-		runErr = Run(ctx, Config{Settings: s, History: &file})
+		runErr = Run(ctx, Config{Settings: s, History: &file, Adversary: adversaryOf(s)})
 	})
 	record, err := history.Read(bytes.NewReader(file.Bytes()))
 	if err != nil {

@@ -66,13 +66,17 @@ func (r *runner) preloaded() (first, end int) {
 // returns this machine's share of the record of that past.
 func (r *runner) prepare() ([]history.Entry, error) {
 	s := &r.Settings
-	if s.Start != scenario.PreparedStart || r.isResuming() {
+	if s.Start != scenario.PreparedStart {
 		return nil, nil
 	}
 	net, err := r.firstNetwork()
 	if err != nil {
 		return nil, err
 	}
+	if r.network = net.Rules.ID(); r.isResuming() {
+		return nil, nil
+	}
+	r.placeHostile(net.From)
 	peers := r.fleet.Select(func(p *fleet.Peer) bool { return p.Joins == 0 })
 	index, past, err := r.signPast(net)
 	if err != nil {

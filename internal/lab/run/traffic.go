@@ -9,6 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/workload"
+	"github.com/murmur-search/murmur/internal/posting"
 )
 
 const (
@@ -97,7 +98,9 @@ func (c client) send(request workload.Request) {
 	page := api.Request{Query: request.Query}
 	switch request.Kind {
 	case workload.Search:
-		if page.Cursor = c.search(request.Due, page, "").Answer.Next; request.PageOn && page.Cursor != "" {
+		if request.Pages > 0 {
+			c.readPages(request.Due, request.Query+datesOf(request), request.Pages)
+		} else if page.Cursor = c.search(request.Due, page, "").Answer.Next; request.PageOn && page.Cursor != "" {
 			c.search(c.now(), page, "")
 		}
 	case workload.People:
@@ -109,7 +112,30 @@ func (c client) send(request workload.Request) {
 	case workload.UpdateProfile:
 		c.update(request.Due, request.Author, request.Profile)
 	case workload.Publish:
-		c.write(request, time.Time{})
+		var backdated time.Time
+		if request.Age > 0 {
+			backdated = time.Now().Add(-request.Age)
+		}
+		c.write(request, backdated)
+	case workload.DeletePast:
+		c.removePast(c.load.Past(request.Past))
+	}
+}
+
+func datesOf(request workload.Request) string {
+	until := time.Now().Add(-request.Age).UTC()
+	dates := " until:" + until.Format(time.RFC3339Nano)
+	if request.Span > 0 {
+		dates += " since:" + until.Add(-request.Span).Format(time.RFC3339Nano)
+	}
+	return dates
+}
+
+// removePast deletes a post that was loaded. Signing it again gives its id.
+func (c client) removePast(past workload.PastPost) {
+	record, err := posting.Signer{Network: c.network, Secret: c.authors.secret(past.Author)}.Post(past.Time, past.Text)
+	if c.fail("signing a past post", err); err == nil {
+		c.removeFully(post{author: past.Author, id: record.ID.String()})
 	}
 }
 

@@ -18,7 +18,7 @@ func newWorkload(c *Config) (*workload.Workload, error) {
 	s := &c.Settings
 	config := workload.Config{
 		Seed: s.Seed, Peers: s.Peers, Load: s.Load, Duration: s.For, Epoch: c.Epoch, Corpus: c.Corpus,
-		PostsPerPeer: s.Data + importsPerPeer(s), Events: events(s), Words: s.Words,
+		PostsPerPeer: s.Data + importsPerPeer(s), Events: events(s), Words: s.Words, Surges: s.Surges, Comb: s.Comb,
 	}
 	if config.Epoch.IsZero() {
 		config.Epoch = time.Now()

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/network"
@@ -32,6 +33,12 @@ const (
 	DoublingEvent = "doubling"
 	AbsoluteEvent = "absolute"
 	UntidyEvents  = "untidy"
+)
+
+// The values in Settings.Handovers.
+const (
+	Ranges = "ranges"
+	Lanes  = "lanes"
 )
 
 // The values of Settings.Disks and Settings.Start.
@@ -68,6 +75,12 @@ type Settings struct {
 	Import               int
 	Burst                bool
 
+	Surges                         []Surge
+	Comb                           int
+	Handovers                      []string
+	HostileReplicas, HostileRelays int
+	ReplicaBehaviour               string
+
 	Faults       []string
 	FaultGap     time.Duration
 	LongestPause time.Duration
@@ -83,7 +96,7 @@ func Defaults() Settings {
 	return Settings{
 		Seed: 1, Load: 1, For: 3 * time.Minute,
 		Mode: Packed, Disks: MemoryDisks, Start: PreparedStart, Rate: "30/1m",
-		Links: PerfectLinks, Event: NoEvent,
+		Links: PerfectLinks, Event: NoEvent, ReplicaBehaviour: "invent",
 		Warmup: 10 * time.Second, LongList: 1_000_000,
 		FaultGap: 20 * time.Second, LongestPause: time.Minute,
 		Settle: 2 * time.Minute, AuditPosts: 5000, AuditSearches: 200, AuditPages: 2,
@@ -127,6 +140,14 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(count{&s.Import}, "import", "backdated posts published through the API during the traffic; 5% are deleted")
 	f.Var(count{&s.Words}, "words", "if not 0, the only traffic is searches of this many words")
 	f.Var(toggle{&s.Burst}, "burst", "one author publishes three times the rate at once")
+
+	f.Var(surges{&s.Surges}, "surges", "extra searches and short posts a second for words or hashtags, as TERM FROM TO SEARCHES POSTS, with commas; or none")
+	f.Var(count{&s.Comb}, "comb", "backdated posts, deletes and searches by date, a second, on the terms of long lists and surges")
+	f.Var(list{&s.Handovers}, "handovers", "the kinds of hand-over, of ranges and lanes, that those terms must make; faults then wait for one and strike its shards")
+	f.Var(count{&s.HostileReplicas}, "hostile-replicas", "hostile replicas in the home of one of those terms, and in every twelve members from there on")
+	f.Var(choice{&s.ReplicaBehaviour, []string{"invent", "echo", "shorten", "withhold", "resurrect", "forge", "silent"}}, "replica-behaviour",
+		"what they do: invent, echo, shorten, withhold, resurrect, forge or silent")
+	f.Var(count{&s.HostileRelays}, "hostile-relays", "relays of the last of those terms that serve stale or shortened pages")
 
 	f.Var(list{&s.Faults}, "faults", "kinds of fault to draw from, with commas; or all, or none")
 	f.Var(span{&s.FaultGap}, "fault-gap", "mean time from one fault's start to the next")
@@ -175,6 +196,12 @@ func (s *Settings) Check() error {
 		return fmt.Errorf("work is at most %d bits", network.MaxWork)
 	case s.Start == JoinStart && (s.Data > 0 || s.LongLists > 0):
 		return errors.New("peers that start by joining have empty stores: set data=0 and long-lists=0, and use import")
+	case slices.ContainsFunc(s.Handovers, func(kind string) bool { return kind != Ranges && kind != Lanes }):
+		return errors.New("handovers takes ranges, lanes, both or none")
+	case s.HostileReplicas > 5:
+		return errors.New("a set has only 5 replicas")
+	case len(s.Handovers)+s.HostileReplicas+s.HostileRelays > 0 && (!s.InMemory() || s.Start != PreparedStart):
+		return errors.New("handovers, hostile-replicas and hostile-relays need simulated disks and a prepared start")
 	case s.Mode == Process && (s.Cold || s.Hostile > 0):
 		return errors.New("peer processes are unmodified, so they cannot be cold or hostile: set cold=off and hostile=0")
 	}

@@ -74,7 +74,7 @@ func (w *Workload) Events() []history.Event {
 			Read: e.SearchShare+e.SearchRate > 0, Written: e.PostShare+e.PostRate > 0,
 		})
 	}
-	return events
+	return append(events, w.surgeEvents()...)
 }
 
 // hotTag gives the tag of the event whose share a draw from 0 to 1 falls in.

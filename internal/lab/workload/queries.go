@@ -135,14 +135,6 @@ func (w *Workload) AuditQueries(n int) []string {
 	return queries
 }
 
-// LongListWords returns the words that have long lists.
-func (w *Workload) LongListWords() (words []string) {
-	for _, list := range w.cfg.LongLists {
-		words = append(words, list.Word)
-	}
-	return words
-}
-
 // FindQuery makes a query that finds the post with this text and time through
 // one of its words. There is none for a post with no clear word.
 func FindQuery(text string, at time.Time) (query string, ok bool) {

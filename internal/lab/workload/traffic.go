@@ -18,6 +18,7 @@ const (
 	ReadProfile
 	Publish
 	UpdateProfile
+	DeletePast
 )
 
 // Request is one thing that a member does. The loop is open: it is due at its
@@ -29,6 +30,11 @@ type Request struct {
 
 	Query  string // Search, People
 	PageOn bool   // also ask for the next page, if there is one
+	Pages  int    // if not 0, the most pages to read
+
+	// Age backdates a Publish, or is how long ago a Search's until: lies. Span is from its since: to that.
+	Age, Span time.Duration
+	Past      int // DeletePast
 
 	Author      int           // Publish, UpdateProfile, ReadProfile
 	Text        string        // Publish
@@ -130,6 +136,12 @@ func (g *generator) streams() []stream {
 			streams = append(streams, g.burst(burst, author))
 		}
 	}
+	for _, s := range g.cfg.Surges {
+		streams = append(streams, g.surgeStreams(s)...)
+	}
+	if g.cfg.Comb > 0 {
+		streams = append(streams, g.poisson(float64(g.cfg.Comb), 0, end, g.comb))
+	}
 	return streams
 }
 
@@ -181,14 +193,22 @@ func (g *generator) publish(at time.Duration, tag string) Request {
 	if tag != "" {
 		request.Text = clip(request.Text, maxPostChars-1-len(tag)) + " " + tag
 	}
-	// A probed post is never deleted: its probes could not tell that from a loss.
+	return g.fate(at, request)
+}
+
+// fate decides whether a post is deleted or probed. It is never both: its probes could not tell that from a loss.
+func (g *generator) fate(at time.Duration, request Request) Request {
 	switch draw := g.r.Float64(); {
 	case draw < deleteShare:
-		request.DeleteAfter = 1 + time.Duration(g.r.Int64N(int64(min(latestDelete, g.cfg.Duration-at))))
+		request.DeleteAfter = g.lifetime(at)
 	case draw < deleteShare+probeShare:
 		request.Probe = true
 	}
 	return request
+}
+
+func (g *generator) lifetime(at time.Duration) time.Duration {
+	return 1 + time.Duration(g.r.Int64N(int64(min(latestDelete, g.cfg.Duration-at))))
 }
 
 func (g *generator) nextText() string {

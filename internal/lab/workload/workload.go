@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/scenario"
 )
 
 // The true figures for each peer online: a load of 1.
@@ -36,6 +38,9 @@ type Config struct {
 	Events    []Event
 	LongLists []LongList
 	Bursts    []Burst
+	Surges    []scenario.Surge
+	// Comb is backdated posts, deletes of past posts and searches by date, a second, on the busy terms.
+	Comb int
 	// ProfileRate is profile updates a second in the whole network. Zero means
 	// one for every twenty posts.
 	ProfileRate float64
@@ -75,7 +80,7 @@ func New(cfg Config) (*Workload, error) {
 		}
 		w.past += list.Posts
 	}
-	if err := w.settleEvents(); err != nil {
+	if err := errors.Join(w.settleEvents(), w.checkSurges()); err != nil {
 		return nil, err
 	}
 	w.cfg.Bursts = slices.SortedStableFunc(slices.Values(cfg.Bursts), func(a, b Burst) int { return cmp.Compare(a.At, b.At) })
