@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -16,12 +19,17 @@ const (
 	offerPatience       = 4 * time.Second
 	offersKept          = 10 * time.Minute
 	maxOffersPerPartner = 16384
+	// A partner's word for a credible hand-over is taken maxCredit times in a row, and then once in creditEvery.
+	maxCredit, creditEvery = 8, time.Minute
 )
 
 var errTooManyOffers = errors.New("a neighbour has too many hand-overs that no other has")
 
 // offer is a hand-over that a partner has and we lack. Nothing signs a hand-over, so it is copied
-// only when a quorum of partners has it: two hostile replicas cannot spread an invented one.
+// at once only when a quorum of partners has it: two hostile replicas cannot spread an invented one.
+//
+// But one that only one or two honest replicas made must spread too. Others can make up a quorum for
+// it before a writer, and then die or deny it, which would hide what was written to the child.
 type offer struct {
 	entry shard.Entry
 	at    ring.Position
@@ -30,6 +38,8 @@ type offer struct {
 	// open is true until a quorum without those partners has shown that nobody relies on the
 	// hand-over. Until then their data is not all here, so their reports do not count.
 	open bool
+	// overdue says that the stretch has long had no lease without those partners.
+	overdue bool
 }
 
 // seconded notes that a partner has a hand-over, and reports whether it is now to be copied.
@@ -82,57 +92,99 @@ func (r *Replica) offeredBy(id transport.ID, within span) bool {
 	return false
 }
 
-// settleOffers follows a renewal of the stretch.
-func (r *Replica) settleOffers(s *stretch) {
+// settleOffers follows a renewal of the stretch, and returns the offers that it has shown to lack a quorum.
+func (r *Replica) settleOffers(s *stretch) (settled []*offer) {
 	for key, o := range r.offers {
-		if contains(s.span, o.at) && s.AsOf > o.since {
-			o.open = false
+		if o.open && contains(s.span, o.at) && s.AsOf > o.since {
+			o.open, o.overdue, settled = false, false, append(settled, o)
 		}
 		if s.AsOf-o.since > offersKept && !o.open || !slices.ContainsFunc(o.from, r.isPartner) {
 			r.forgetOffer(key)
 		}
 	}
+	return settled
 }
 
 func (r *Replica) overdueOffers(within span) (overdue []*offer) {
 	for _, o := range r.offers {
 		if o.open && contains(within, o.at) && r.Clock.Elapsed()-o.since > offerPatience {
-			overdue = append(overdue, o)
+			o.overdue, overdue = true, append(overdue, o)
 		}
 	}
 	return overdue
 }
 
-// adopt stores offered hand-overs. One that has a single partner's word, and nothing in our own
-// records to bear it out, is passed over instead: if anyone relied on it, a second member of any
-// quorum would have it. adopt takes Replica.mu itself.
+// adopt stores the offered hand-overs that are credible, and those that are overdue and have two
+// partners' word. It passes over the rest, and takes Replica.mu itself.
 func (r *Replica) adopt(offers []*offer) {
 	var entries []shard.Entry
+	looked, latest := map[shard.Shard]contents{}, posting.OrderAt(r.Clock.Now().Add(2*renewBefore))
 	for _, o := range offers {
-		r.mu.Lock()
-		seconded := len(o.from) > 1
-		r.mu.Unlock()
-		if seconded || r.borneOut(o.entry.Shard, o.entry.Handover) {
-			entries = append(entries, o.entry)
-			continue
+		s, h := o.entry.Shard, o.entry.Handover
+		if _, ok := looked[s]; !ok {
+			looked[s], _ = r.contentsOf(s) // an empty shard bears nothing out
 		}
+		credible := looked[s].bearOut(h, latest)
 		r.mu.Lock()
-		o.open = false
+		switch {
+		case !o.overdue:
+			credible = credible && r.spendCredit(o.from)
+		case len(o.from) > 1 || credible || looked[s].fill(h):
+			credible = true
+		default:
+			o.open = false
+		}
 		r.mu.Unlock()
+		if credible {
+			entries = append(entries, o.entry)
+		}
 	}
 	if len(offers) > 0 && r.keep(entries, false) == nil {
 		signal(r.wake)
 	}
 }
 
-// borneOut reports whether we hold records in a hand-over's range, and enough in all to call for it.
-func (r *Replica) borneOut(s shard.Shard, h shard.Handover) bool {
-	c, err := r.contentsOf(s)
-	inRange := quorum.Count(c.own, h.Range.Contains)
-	if h.LaneBits > 0 {
-		return err == nil && inRange >= shard.LaneRate<<h.LaneBits/8
+// spendCredit reports whether one of these partners may still have a hand-over taken on its word. It needs Replica.mu.
+func (r *Replica) spendCredit(partners []transport.ID) bool {
+	return slices.ContainsFunc(partners, func(id transport.ID) bool {
+		p := r.partners[id]
+		if p != nil && p.credit == nil {
+			p.credit = rate.NewLimiter(rate.Every(creditEvery), maxCredit)
+		}
+		return p != nil && p.credit.Allow()
+	})
+}
+
+// bearOut reports whether an honest replica with about these contents could have made a hand-over,
+// and it would cost readers little if none did. Lanes begin no later than the given order.
+func (c contents) bearOut(h shard.Handover, latest uint64) bool {
+	if h.LaneBits == 0 {
+		split := slices.ContainsFunc(c.handovers, func(held shard.Handover) bool { return held.LaneBits == 0 })
+		// A shard that splits keeps its newer half, so nobody can send its coming posts away like this.
+		kept := quorum.Count(c.own, func(order uint64) bool { return order > h.Range.Last() })
+		return kept >= shard.Capacity/3 && (split || len(c.own) > shard.Capacity*3/4)
 	}
-	return err == nil && inRange > 0 && inRange <= shard.Capacity/2 && len(c.own) > shard.Capacity*3/4
+	follows := slices.ContainsFunc(c.handovers, func(held shard.Handover) bool {
+		beside := held.Range == h.Range || held.Range.Last()+1 == h.Range.Start
+		return beside && held.LaneBits > 0 && h.LaneBits <= max(held.LaneBits, firstLaneBits)
+	})
+	return h.Range.Start <= latest && (follows || h.LaneBits <= firstLaneBits && c.flareIn(h.Range))
+}
+
+// flareIn reports whether half a surge of posts came at half the cool rate, in a range or just before it.
+func (c contents) flareIn(r shard.Range) bool {
+	const posts, within = surge / 2, uint64(surge * time.Second / coolRate / time.Microsecond)
+	for i := posts; i < len(c.own); i++ {
+		if first := c.own[i-posts]; c.own[i]-first <= within && r.Overlaps(first, c.own[i]+uint64(remembered.Microseconds())) {
+			return true
+		}
+	}
+	return false
+}
+
+// fill reports whether there are enough records in the range of some lanes to call for that many.
+func (c contents) fill(h shard.Handover) bool {
+	return h.LaneBits > 0 && quorum.Count(c.own, h.Range.Contains) >= shard.LaneRate<<h.LaneBits/8
 }
 
 // heldNow forgets the offer of a hand-over that has been stored. It takes Replica.mu itself.

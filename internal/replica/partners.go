@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -38,8 +40,9 @@ type partner struct {
 	// they can hold what was written on the other side of a cut.
 	unmerged, merging spans
 	failures          int
-	// offered counts its entries in Replica.offers.
+	// offered counts its entries in Replica.offers, and credit limits those that are taken on its word.
 	offered int
+	credit  *rate.Limiter
 
 	// asked is when the last poll began whose changes are all here, and stretches is its report.
 	// heard is the same, but stays when the report is withdrawn.

@@ -9,7 +9,7 @@ import (
 )
 
 // renew applies the partners' reports to every stretch in the window. It also returns the
-// hand-overs that must be taken on one partner's word, because there is no quorum without it.
+// offered hand-overs that must now be taken or left on the word of less than a quorum.
 func (l *leasing) renew(t *table, now time.Duration) (next *table, adopt []*offer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -77,8 +77,7 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 	if ok {
 		state.DoubtUntil = min(state.DoubtUntil, wall.Add(lease.DoubtLasts).Unix())
 		s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven
-		l.settleOffers(s)
-		return nil
+		return l.settleOffers(s)
 	}
 	if _, ok := s.Renew(l.self, heard.all, now, desperate); ok {
 		// The peers are there; only their data is not here yet.

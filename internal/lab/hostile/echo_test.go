@@ -1,0 +1,77 @@
+package hostile
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// plant puts entries on disks before the start.
+func (w *world) plant(on []*device, entries ...shard.Entry) {
+	for _, d := range on {
+		w.check(d.store.Update(func(tx store.Writer) error {
+			for _, e := range entries {
+				key, value := e.Encode()
+				if err := tx.Put(store.Postings, key[:], value); err != nil {
+					return err
+				}
+			}
+			return nil
+		}))
+	}
+}
+
+// plantNewer gives the word's holders as many recent posts as a shard has left when it has just split.
+func (w *world) plantNewer() {
+	signer := posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}
+	entries := make([]shard.Entry, shard.Capacity/2)
+	for i := range entries {
+		entries[i] = shard.Entry{Shard: wordShard(), Record: must(signer.Post(time.Now().Add(-time.Duration(i+1)*time.Second), word))}
+	}
+	w.plant(w.from(wordShard().Position())[:7], entries...)
+}
+
+func TestAHandoverThatOneHonestReplicaMadeHidesNothing(t *testing.T) {
+	const age = 1000 * time.Hour
+	for name, rivals := range map[string]func(order uint64) (common, rare shard.Handover){
+		"more lanes": func(order uint64) (common, rare shard.Handover) {
+			minute := shard.RangeAt(order, shard.LaneDepth)
+			return shard.Handover{Range: minute, LaneBits: 2}, shard.Handover{Range: minute, LaneBits: 4}
+		},
+		"a wider range": func(order uint64) (common, rare shard.Handover) {
+			return shard.Handover{Range: shard.RangeAt(order, 27)}, shard.Handover{Range: shard.RangeAt(order, 26)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 12, func(w *world) {
+				dated, holders := time.Now().Add(-age), w.from(wordShard().Position())[:7]
+				common, rare := rivals(posting.OrderAt(dated))
+				if w.plant(holders, shard.Entry{Shard: wordShard(), Handover: common}); rare.LaneBits == 0 {
+					w.plantNewer()
+				}
+				w.corrupt(holders[:2], echoHandovers())
+				// It is the slowest replica, so a reader has a quorum without it.
+				w.plant(holders[2:3], shard.Entry{Shard: wordShard(), Handover: rare})
+				holders[2].host.SetLink(simnet.Link{Delay: 3 * honestDelay})
+				w.start()
+				query := word + " until:" + dated.Add(time.Second).Format(time.RFC3339)
+				w.search(w.reader, query)
+				time.Sleep(2 * time.Second)
+				receipt, err := w.writer.Publish(w.ctx, api.Draft{Text: word, Time: dated})
+				if err != nil || receipt.State != api.Saved {
+					w.Fatalf("the post is %q: %v", receipt.State, err)
+				}
+				time.Sleep(due)
+				if found, partial := w.search(w.reader, query); partial || !slices.Equal(found, []string{receipt.ID}) {
+					w.Errorf("found %d posts (partial: %t)", len(found), partial)
+				}
+			})
+		})
+	}
+}
