@@ -196,7 +196,10 @@ func (g *gather) beyondDoubt() gathered {
 		return gathered{}
 	}
 	heard := g.round.Heard()
-	i := slices.IndexFunc(heard, func(a quorum.Answer[wire.Page]) bool { return a.Relay && len(a.Body.Records) > 0 })
+	i := slices.IndexFunc(heard, func(a quorum.Answer[wire.Page]) bool {
+		// The answer must name a quorum of the shard, and has only this relay's word for it.
+		return a.Relay && len(a.Body.Records) > 0 && len(respondersOf([]quorum.Answer[wire.Page]{a})) >= g.round.Needs()
+	})
 	newest := g.pool.results(posting.FirstAt(g.dueUpTo() + 1))
 	if i < 0 || len(newest) < g.want {
 		return gathered{}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -18,8 +19,8 @@ const (
 	crowdPause              = 12 * time.Millisecond
 )
 
-func (w *world) addCrowd() (crowd []*device) {
-	for range crowdSize {
+func (w *world) addCrowd(size int) (crowd []*device) {
+	for range size {
 		crowd = append(crowd, w.add(false))
 	}
 	return crowd
@@ -64,7 +65,7 @@ func (w *world) pages(by *device, query string, n int) (ids []string, partial bo
 func TestACrowdReadsTwoPagesWithoutTheReplicas(t *testing.T) {
 	simulate(t, relayNetwork, func(w *world) {
 		var reads atomic.Int64
-		crowd := w.addCrowd()
+		crowd := w.addCrowd(crowdSize)
 		w.corrupt(w.replicas(wordShard())[:1], countReads(wordShard(), &reads))
 		w.start()
 		saved := w.publish(2*api.DefaultLimit + 10)
@@ -83,12 +84,68 @@ func TestACrowdReadsTwoPagesWithoutTheReplicas(t *testing.T) {
 	})
 }
 
+// A contact takes only six different askers for a crowd, so that one peer cannot wake a tree. Among
+// a dozen, some contacts never see as many, and their readers still go to the replicas.
+func TestADozenBusyReadersGetWholePagesMostlyFromRelays(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		var reads, flagged atomic.Int64
+		dozen := w.addCrowd(12)
+		w.corrupt(w.replicas(wordShard())[:1], countReads(wordShard(), &reads))
+		w.start()
+		saved := w.publish(2*api.DefaultLimit + 10)
+		time.Sleep(due)
+		throng(dozen, 2*time.Second, func(by *device) { w.pages(by, word, 1) })
+		reads.Store(0)
+		throng(dozen, 4*time.Second, func(by *device) {
+			if found, partial := w.pages(by, word, 2); partial {
+				flagged.Add(1)
+			} else if !slices.Equal(found, saved[:2*api.DefaultLimit]) {
+				w.Errorf("found %d posts, and did not say that any is lacking", len(found))
+			}
+		})
+		if reads.Load() > 333 || flagged.Load() > 10 {
+			w.Errorf("a replica was asked for %d of 666 pages, and %d of 333 searches were flagged", reads.Load(), flagged.Load())
+		}
+	})
+}
+
+func TestARelayCannotLeaveAnAnswerWithoutItsResponders(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		members, crowd := w.from(wordShard().Position()), w.addCrowd(crowdSize)
+		relaying := slices.DeleteFunc(withholdPages(lostResponders()), func(t trick) bool { return t.code != wire.RelayMethod.Code })
+		w.corrupt([]*device{members[relayNetwork-14], members[relayNetwork-17]}, relaying)
+		w.start()
+		// New posts fill the page, so one relay's is enough.
+		var writing sync.WaitGroup
+		defer writing.Wait()
+		writing.Go(func() {
+			throng(crowd, 5*time.Second, func(by *device) {
+				if slices.Index(crowd, by)%4 == 0 {
+					_, _ = by.Publish(w.ctx, api.Draft{Text: word}) // the searches below show what came of it
+				}
+			})
+		})
+		time.Sleep(2 * time.Second)
+		var whole atomic.Int64
+		throng(crowd, 3*time.Second, func(by *device) {
+			if answer, err := by.Search(w.ctx, api.Request{Query: word}); err == nil && !answer.Partial {
+				if whole.Add(1); len(answer.Shards[0].Responders) < ring.Quorum {
+					w.Errorf("a whole answer names %d responders", len(answer.Shards[0].Responders))
+				}
+			}
+		})
+		if whole.Load() < 200 {
+			w.Errorf("%d of 250 answers were whole", whole.Load())
+		}
+	})
+}
+
 func TestTwoRelaysCannotWithhold(t *testing.T) {
 	for _, kind := range concealments() {
 		t.Run(kind.name, func(t *testing.T) {
 			simulate(t, relayNetwork, func(w *world) {
 				// One feeds other relays, and one serves readers.
-				members, crowd := w.from(wordShard().Position()), w.addCrowd()
+				members, crowd := w.from(wordShard().Position()), w.addCrowd(crowdSize)
 				var relayed atomic.Int64
 				w.corrupt([]*device{members[relayNetwork-3], members[relayNetwork-14]}, onPages(func(_ *agent, read *wire.Read, page *wire.Page) {
 					relayed.Add(1)
