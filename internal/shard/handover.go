@@ -15,8 +15,10 @@ const (
 	LaneDepth = 64 - 26
 	// MaxLaneBits allows 256 lanes.
 	MaxLaneBits = 8
-	// HomeRate and LaneRate are the new posts a second that a home and a lane are meant to take at most.
-	HomeRate, LaneRate = 40, 30
+	// HomeRate is the new posts a second that a home is meant to take at most.
+	HomeRate = 40
+	// LaneRate is the same for a lane.
+	LaneRate = 30
 	// Lanes take turns in slices of 33 ms, so the newest page of a hot term lies in a few of them.
 	sliceBits = 15
 )

@@ -55,7 +55,7 @@ func TestAReplicaAtTwoAddressesGetsNoWriteBeforeTheAdmission(t *testing.T) {
 			five = append(five, d.peer())
 		}
 		five[0].Addr = netip.AddrPortFrom(five[0].Addr.Addr(), 7001)
-		w.corrupt(w.replicas(wordShard())[:1], []trick{on(wire.OfferMethod, func(c offerCall) (wire.Reply[wire.Written], error) {
+		w.corrupt(w.replicas(wordShard())[:1], []trick{on(wire.OfferMethod, func(offerCall) (wire.Reply[wire.Written], error) {
 			return wire.Reply[wire.Written]{Serving: true, Set: five, Body: wire.Written{Outcome: wire.Wanted}}, nil
 		})})
 		w.start()
