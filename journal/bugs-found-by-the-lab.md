@@ -1,6 +1,6 @@
 # Bugs found by the lab
 
-Each entry gives the symptom, the cause and the fix. A seed is that of `murmur-lab run schedule --seed S`. It fixes the
+Each entry gives the symptom, the cause and the fix. A seed is that of `murmur-lab run schedule --seed S`, or of `run handover` where that is said. It fixes the
 faults and not the order of goroutines, so the same seed can pass and fail.
 
 ## Wrong answers
@@ -19,8 +19,32 @@ signature, and the rename must reach its shards before it is saved (eaf4306).
 a rename was saved, the name of an update made 6 s before it was still found. Updates went to all their shards at once,
 and only the author's replicas, in the background, cleared a name that the later device had never seen. We infer that
 they were late, being overloaded. An update now goes to the author's shard first and is told which version it met there,
-so its own device clears the name before it reports `saved` (923a34e). One window is left: a rename that is still pending has
-not cleared its predecessor's name, and a third update that is saved meanwhile does not know that name.
+so its own device clears the name before it reports `saved` (923a34e). That left one window: a rename that was still pending had
+not cleared its predecessor's name, and a third update that was saved meanwhile did not know that name. The author's replicas
+now name every version that they have yet to clear, and the later update clears those too (c40e8c9).
+
+**A hand-over that one honest replica made hid posts** (found while its rules were put into the model; 60 hand-over schedules had not shown it).
+Replicas decide on their own, so one can hold a wider range or more lanes than its fellows. They never copied it, since nobody should rely on
+less than a quorum. But two hostile replicas can make up that quorum for a writer, and deny it to readers. The post was then saved in a child
+that a reader who missed the one honest holder never read, with no flag (`TestAHandoverThatOneHonestReplicaMadeHidesNothing`).
+
+| Option | Verdict |
+|---|---|
+| Writers wait for four replicas | No write with two down. Not built. |
+| Copy every hand-over, as a post is copied | One hostile replica could give any term 256 lanes. Two doing so had [made every search time out](hot-terms.md#who-may-hand-a-range-over). |
+| Copy one whose child holds records | Anyone can write to a child, and 256 lanes must be asked. Not built. |
+| Copy one that the replica's own records make credible, with a ration for each fellow | Kept. |
+
+The price is that one hostile replica can now give a term that has flared 16 lanes, or split a nearly full shard, about once a minute. Two gaps are left. An honest
+replica's lone jump to 64 lanes or more is copied only while its fellows see that heat themselves. And two hostile replicas can force an invented
+hand-over on honest ones while a third is away for 4 s, and then hide posts from that third; that takes three faults in one set.
+
+**Two contacts invented an outline** (`TestTwoContactsCannotInventAnOutline`). They said that a quiet term was crowded and that its home held
+nothing, so readers skipped the home and answered with no flag. Two outlines no longer suffice if another contact sees no crowd (372a9a9).
+
+**One relay left an answer without responders** (seen in hand-over seed 35, with more hostile relays than a reader can bear; `TestARelayCannotLeaveAnAnswerWithoutItsResponders`).
+A page of new posts is taken from a single relay, and so was its list of the replicas that had answered. With that list emptied, 85 of 250 whole answers named
+no replica. Such a page no longer stands alone.
 
 **Newcomers were whole on one side of a split** (seed 152; seen in the logs, with no wrong answer recorded). Peers that
 joined just after a cut borrowed a standing from before it, and took their side for the whole network. A peer now goes
@@ -28,6 +52,12 @@ back to borrowing when a third of those it asks have found a split. A split also
 of view, merged or not. It now waits for the other side's members and data.
 
 ## Writes that never resumed
+
+**One replica kept a post pending** (`TestOneReplicaCannotKeepAPostPendingBySayingThatItIsHeld`). Once a stalled post's admission had lapsed, one of its
+author's replicas kept saying that it held the post, and the writer never asked for a new slot (372a9a9).
+
+**A replica at two addresses crashed a writer** (`TestAReplicaAtTwoAddressesGetsNoWriteBeforeTheAdmission`). It asked for the record and named itself at a second address,
+so the writer went on to send the record before it had an admission. The second address now gets only another offer (372a9a9).
 
 **A healed split emptied the ring** (seeds 1, 152, 158, 472). Each side had evicted the other. A peer that learnt of its
 eviction within 30 s of a restart or lapse dropped out to catch up, and after a loss of power that was every peer. Its
@@ -72,10 +102,16 @@ orders, and a fresh identity saved 28 of its 30 posts. A shared identity's claim
 At 19 to 25% loss, or with replicas down, that one is often late and slots were still lost (seeds 623, 632, 728, 828). A
 write that spoils a slot now stays pending for the next period, so no other is refused early (ba63a63).
 
-That is not closed. Seed 828 still failed 5 of 40 runs: two claims each reached one replica, and both moved on. We
+That did not close it. Seed 828 still failed 5 of 40 runs: two claims each reached one replica, and both moved on. We
 guessed at lost replies, and counting them as signatures did not help (11 of 100). Counting replicas that find the slot
-vacant after a signature left 3 of 100. The rest are probably claims whose only signature is never heard. Waiting on
-those would hold a write back for a period whenever a first replica is down. The error is a refusal one write early.
+vacant after a signature left 3 of 100. The claimants cannot find out who holds a slot when packets are lost, but the replicas can
+see the waste. Losers now take other slots, and replicas [count records, not slots](admission.md#races-for-a-slot), before they refuse (4847d95).
+
+**A proposed set came back from a restart as a real one.** The table was saved with the proposal in it, so a set that nobody else had heard of could stay owed, and its range flagged.
+Only the set before a proposal is saved now (372a9a9).
+
+**A network founded on a reserved address took no storing peers.** A founder with such an address on any interface made a public network, in which
+none of its joiners on the same LAN could store. Reserved blocks now count as private (06aa356).
 
 **A search for people failed on a full or slow disk** (seeds 13, 27). The newest profile shown must be on disk first, and
 the failed write became the search's error. It now gives an answer (a27077c).
@@ -104,4 +140,6 @@ processes started at once with `--work 0`, on two cores of a busy machine.
 
 - With every peer down, a newcomer was given the founder's address even if the founder was gone for good (seeds 158, 245).
 - Two peer processes could be given one port. The second failed to bind it, and the relay then dropped the first one's packets, so calm runs failed.
+- The hand-over schedules' hostile replicas at first lied as relays too. That made eight hostile relays of 40, three of them met in one search, and it lacked a post (seed 35). Each now lies in one role.
+- Their faults could take the network down for the whole surge, so that no term got lanes (seed 57). Faults now wait until both kinds of hand-over have begun.
 - The checker demanded five replicas in any run that started with 20 peers, also when four were left (seed 118).
