@@ -47,18 +47,21 @@ func drainPause(rank int) time.Duration {
 	return drainRetry
 }
 
-// confirmations remembers what has been established about hand-overs.
+// confirmations remembers what has been established about hand-overs and displaced records.
 type confirmations struct {
 	links   *lru.Cache[[2]shard.Shard, struct{}]
 	pending *singleflight.Group
 	// moved holds the tags of records that we saw saved in a child, lest neighbours copy them back.
 	moved *lru.Cache[uint64, struct{}]
+	// owed holds the displaced versions whose shards the courier has been told to clear.
+	owed *lru.Cache[posting.Sum, struct{}]
 }
 
 func newConfirmations() confirmations {
 	links, _ := lru.New[[2]shard.Shard, struct{}](256) // fails only for a size below 1
 	moved, _ := lru.New[uint64, struct{}](drainedKept)
-	return confirmations{links: links, pending: new(singleflight.Group), moved: moved}
+	owed, _ := lru.New[posting.Sum, struct{}](1024)
+	return confirmations{links: links, pending: new(singleflight.Group), moved: moved, owed: owed}
 }
 
 func (c confirmations) drained(tag uint64) bool { return c.moved.Contains(tag) }

@@ -27,7 +27,7 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 		return nil
 	}
 	var logged *batch
-	var displaced bool
+	var displaced []posting.Sum
 	var fresh []*shard.Entry
 	keys := make(map[uint64]shard.Key, len(entries))
 	err := r.Store.Update(func(w store.Writer) error {
@@ -39,9 +39,10 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 			key, value := e.Encode()
 			wins, rival, err := against(w.Get(store.Postings, key[:]), e)
 			if err == nil && rival != nil {
-				var owed bool
-				owed, err = r.noteDisplaced(w, e, rival, wins)
-				displaced = displaced || owed
+				var loser *posting.Record
+				if loser, err = r.noteDisplaced(w, e, rival, wins); loser != nil {
+					displaced = append(displaced, loser.Sum)
+				}
 			}
 			if err == nil && wins {
 				keys[shard.Tag(key, value.Sum())], fresh = key, append(fresh, e)
@@ -68,7 +69,10 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 	if err != nil {
 		return err
 	}
-	if displaced {
+	for _, sum := range displaced {
+		r.confirmed.owed.Add(sum, struct{}{})
+	}
+	if len(displaced) > 0 {
 		r.Courier.Wake()
 	}
 	for _, e := range fresh {
@@ -90,23 +94,25 @@ func against(stored shard.Value, e *shard.Entry) (wins bool, rival *posting.Reco
 
 // noteDisplaced makes an author's first replicas responsible for taking a tombstone or a rename to
 // the old version's shards, in case the author's device never does. Three, so that two may crash.
-func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.Record, wins bool) (bool, error) {
+// It returns the old version if this replica now has that duty.
+func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.Record, wins bool) (*posting.Record, error) {
 	winner, loser := e.Record, rival
 	if !wins {
 		winner, loser = loser, winner
 	}
 	if e.Shard.Home != shard.Author(winner.Author, e.Shard.Content()).Home || winner.Kind == loser.Kind && winner.Name == loser.Name {
-		return false, nil
+		return nil, nil
 	}
 	s := r.table.Load().at(e.Shard.Position())
-	if s == nil {
-		return false, nil
+	// Once is enough, however often a neighbour brings the old version back.
+	if s == nil || !wins && r.confirmed.owed.Contains(loser.Sum) {
+		return nil, nil
 	}
 	rank := s.Named.Rank(r.self)
 	if rank < 0 || rank >= ring.Quorum {
-		return false, nil
+		return nil, nil
 	}
-	return true, r.Courier.Owe(w, winner, loser, rank)
+	return loser, r.Courier.Owe(w, winner, loser, rank)
 }
 
 func (r *Replica) noteKept(e *shard.Entry, bulk bool) {

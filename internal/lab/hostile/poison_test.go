@@ -9,6 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -140,5 +141,25 @@ func TestMutedPostsLeaveFullPages(t *testing.T) {
 		w.check(w.reader.SetMuted(w.ctx, spammer.author().String(), true))
 		time.Sleep(due)
 		w.expect(wanted)
+	})
+}
+
+func TestBringingADeletedPostBackCausesNoEndlessDeliveries(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		authors := w.replicas(shard.Author(w.writer.author(), shard.Posts))
+		w.corrupt(authors[4:], resurrect())
+		w.start()
+		id := w.publish(1)[0]
+		time.Sleep(due)
+		if state, err := w.writer.Delete(w.ctx, id, ""); err != nil || state != api.Saved {
+			w.Fatalf("the delete is %q: %v", state, err)
+		}
+		time.Sleep(2 * due)
+		for range 20 {
+			if waiting := authors[0].store.Count(store.Outbox) + authors[2].store.Count(store.Outbox); waiting > 0 {
+				w.Fatal("the author's replicas are still delivering the tombstone")
+			}
+			time.Sleep(time.Second)
+		}
 	})
 }
