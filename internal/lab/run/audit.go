@@ -12,6 +12,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
+	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/workload"
@@ -118,6 +119,28 @@ func (r *runner) auditRound(round int) {
 		c := client{runner: r, peer: p.origin, auditing: true}
 		if session := p.origin.Session(); p.pending && session != nil && session.Generation == p.generation {
 			r.rec.Add(c.poll(p.id))
+		}
+	}
+	r.auditDeletes(rng)
+}
+
+// auditDeletes repeats the deletes that nobody has heard to be saved. Only a post that was saved at
+// once is sure to be on its author's shard, and only within the promise.
+func (r *runner) auditDeletes(rng *rand.Rand) {
+	var deletes sync.WaitGroup
+	defer deletes.Wait()
+	for _, d := range r.deletions.all() {
+		if d.saved.Load() || d.pending || r.plan.Beyond {
+			continue
+		}
+		if c, ok := r.auditor(rng.Uint64()); ok {
+			deletes.Go(func() {
+				for end := r.now() + dueAfter; r.now() < end && r.ctx.Err() == nil; {
+					if c.remove(r.now(), d.author, d.id).State != history.Pending {
+						return
+					}
+				}
+			})
 		}
 	}
 }

@@ -72,6 +72,7 @@ type runner struct {
 	weather   sync.WaitGroup // faults, naps and churn
 	requests  sync.WaitGroup // the traffic's requests, and the following up of writes
 	posts     ledger[post]
+	deletions ledger[*deletion]
 	losses    lossWatch
 	changes   ledger[plan.Change]
 	handovers handoverWatch

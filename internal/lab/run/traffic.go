@@ -3,6 +3,7 @@ package run
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -29,6 +30,12 @@ type post struct {
 	id, text   string
 	time       time.Time
 	pending    bool // when it was published
+}
+
+// deletion is a post that its author has tried to delete.
+type deletion struct {
+	post
+	saved atomic.Bool
 }
 
 // ledger is a list that many goroutines add to.
@@ -203,8 +210,15 @@ func (c client) followUp(p post, due time.Duration) {
 
 // removeFully deletes a post, and asks again until the delete is saved.
 func (c client) removeFully(p post) {
-	if first := c.remove(c.now(), p.author, p.id); first.State == history.Pending || first.Own == history.Away {
-		c.retry(first.Generation, func() bool { return c.remove(c.now(), p.author, p.id).State != history.Pending })
+	d := &deletion{post: p}
+	c.deletions.add(d)
+	try := func() history.Delete {
+		entry := c.remove(c.now(), p.author, p.id)
+		d.saved.Store(entry.State == history.Saved)
+		return entry
+	}
+	if first := try(); first.State == history.Pending || first.Own == history.Away {
+		c.retry(first.Generation, func() bool { return try().State != history.Pending })
 	}
 }
 
