@@ -53,6 +53,15 @@ of view, merged or not. It now waits for the other side's members and data.
 
 ## Writes that never resumed
 
+**One replica's hand-over stopped a shard's writes** (hand-over seed 126, in 1 run of 6; `TestAHandoverThatOneReplicaIsLeftWithStopsNoWrite`). A restarted replica needed two
+inventors' reports for its lease, and so copied what they offered. Its two honest fellows had leases and did not. It then redirected every write in that range to a
+child that no writer would follow to, and the other two were no quorum. A writer that finds the replicas divided for two rounds now has them store the record
+anyway, which is safe because readers read the parent too. Marking such a hand-over as second-hand, shown to readers but never to writers, would also close the gap
+that is left above. It needs a flag on disk, in repair and on pages, and was not built.
+
+**Inventors kept a restarted replica from its lease** (hand-over seed 126, in another run of the 6; `TestEverNewInventionsKeepNoReplicaFromItsLease`). Each offered hand-over held its sender's
+report back for 4 s, and a new one came with every poll. Since the reports were there, the set never re-formed either. All of a stretch's offers are now settled once one is overdue.
+
 **One replica kept a post pending** (`TestOneReplicaCannotKeepAPostPendingBySayingThatItIsHeld`). Once a stalled post's admission had lapsed, one of its
 author's replicas kept saying that it held the post, and the writer never asked for a new slot (372a9a9).
 
@@ -92,6 +101,9 @@ is not the cure: the same run still sends as much and still fails, while the lab
 virtual time. The next thing to try is to hold a peer's own `Publish` calls to the budget in the transport.
 
 ## Needless flags and refusals
+
+**A tombstone was delivered for ever** (most hand-over seeds with `resurrect`; seen only as outboxes that never emptied). Each time that a hostile replica offered a deleted post again,
+the author's first three replicas wrote its tombstone to all of its terms. They now remember the last 1,024 that they have delivered.
 
 **A stale view kept a range partial** (`TestLosingThreeReplicasFlagsAnswersUntilTheyReturn`, in about one run of six).
 A restarted peer's saved view was older than its table of sets. It named sets that nobody could witness any more, so the
@@ -142,4 +154,5 @@ processes started at once with `--work 0`, on two cores of a busy machine.
 - Two peer processes could be given one port. The second failed to bind it, and the relay then dropped the first one's packets, so calm runs failed.
 - The hand-over schedules' hostile replicas at first lied as relays too. That made eight hostile relays of 40, three of them met in one search, and it lacked a post (seed 35). Each now lies in one role.
 - Their faults could take the network down for the whole surge, so that no term got lanes (seed 57). Faults now wait until both kinds of hand-over have begun.
+- The checker had a rule for deletes that are still pending in the audit, but the audit never sent one. It now repeats those that were not saved.
 - The checker demanded five replicas in any run that started with 20 peers, also when four were left (seed 118).

@@ -4,7 +4,7 @@
  * of replicas, so here they stay the same.
  *
  * Properties: a search that begins after the post is saved finds it, and a range
- * that a quorum of the parent has emptied stays empty.
+ * that a quorum of the parent has emptied stays empty, unless a writer insists.
  *
  * -DWITHOUT=RULE takes one rule out, and a property must then fail.
  */
@@ -48,8 +48,13 @@ end:	do
 		printf("parent %d acknowledges\n", _pid);
 		assert(!(majority(parentAcks) && majority(emptied)) || majority(childHolds))
 	}
+#ifdef INSISTS /* a writer that finds the replicas divided has them store the post all the same */
+	:: d_step { !has(parentAcks, _pid) -> parentHolds = parentHolds | one(_pid); parentAcks = parentAcks | one(_pid) }
+#endif
 	:: d_step { parentHolds != 0 -> parentHolds = parentHolds | one(_pid) } /* repair */
+#ifndef INSISTS
 	:: d_step { has(fact & ~parentHolds, _pid) -> emptied = emptied | one(_pid) }
+#endif
 	:: d_step {
 		has(fact & parentHolds, _pid) &&
 		(majority(childHolds) || !rule(DROP_WHEN_SAVED)) &&

@@ -41,6 +41,7 @@ var scenarios = []scenario{
 		[]string{"OFFER_HOLDS_LEASE"}},
 	{"hostile offers", "offers.pml", []string{"HOSTILE=24"},
 		[]string{"QUORUM_REDIRECTS", "COPY_CREDIBLE", "COPY_ONLY_CREDIBLE", "PAIR_ONLY_OVERDUE", "READ_ON_ONE_WORD"}},
+	{"insisting writer", "handover.pml", []string{"INSISTS=1"}, nil},
 	{"hand-over", "handover.pml", nil,
 		[]string{"REDIRECT", "FACT_BEFORE_CHILD", "DROP_WHEN_SAVED", "DROP_WAITS", "READ_PARENT", "READ_CHILD"}},
 }

@@ -28,6 +28,8 @@ const (
 	holdPause, maxHolds = 700 * time.Millisecond, 3
 	// maxLaneTries is how often a post is tried at a lane before its way there is checked.
 	maxLaneTries = 4
+	// After this many divided rounds a hand-over is not about to spread. Readers read its parent too, so the record may stay there.
+	insistAfter = 2
 )
 
 // delivery is the writing of a record to one term. Publisher.mu guards replicas and acked.
@@ -41,6 +43,9 @@ type delivery struct {
 	laneTries  int
 	// holds counts the times that a contact has had the record wait.
 	holds int
+	// divided counts the rounds that a minority's hand-over has spoilt at one shard.
+	divided   int
+	dividedAt shard.Shard
 	// thrifty is set if the record is to go to three replicas at first. The others can copy it from those.
 	thrifty bool
 	// tried is set once a try has failed.
@@ -113,7 +118,14 @@ func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, 
 			return false
 		}
 		w := &writing{job: j, delivery: d, ticket: t, subject: record, retry: d.tried, write: wire.Write{Shard: to, Record: record.Raw, Hinted: hinted}}
+		w.write.Insists = d.dividedAt == to && d.divided >= insistAfter
 		h := w.run(ctx)
+		if h.divided {
+			if d.dividedAt != to {
+				d.dividedAt, d.divided = to, 0
+			}
+			d.divided++
+		}
 		if h.held {
 			d.holds++
 			return quorum.Sleep(ctx, holdPause<<(d.holds-1)) && follow(to, hinted, depth)

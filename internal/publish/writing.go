@@ -31,6 +31,8 @@ type written = quorum.Answer[wire.Written]
 // hop is what came of writing to one shard.
 type hop struct {
 	saved, notAdmitted, unconfirmed bool
+	// divided says that some replicas have stored the record and others redirect it, and neither are a quorum.
+	divided bool
 	// onward are the hand-overs to follow. hinted says that they are only a contact's word.
 	onward []shard.Handover
 	hinted bool
@@ -138,8 +140,10 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 		h.notAdmitted = quorum.Count(answers, comesTo(wire.NotAdmitted)) >= ring.Quorum
 		h.unconfirmed = quorum.Count(answers, comesTo(wire.Unconfirmed)) >= ring.Quorum
 		if h.saved || len(h.onward) > 0 || h.notAdmitted || h.unconfirmed {
+			h.divided = false
 			break
 		}
+		h.divided = len(stored) > 0 && len(stored)+quorum.Count(answers, comesTo(wire.Redirected)) >= ring.Quorum
 		if quorum.Count(answers, settled) >= ring.Quorum && time.Since(repeated) > disagreementPause {
 			// The replicas are between two sets, or some have a hand-over that the rest soon will.
 			repeated = time.Now()
@@ -188,7 +192,7 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	meets := w.write.Shard == shard.Author(w.subject.Author, shard.People)
 	offers := rank < 0 && !meets && (again || w.retry || !w.ticket.isGranted())
 	if offers {
-		offer := wire.Offer{Shard: w.write.Shard, Record: wire.RefOf(w.subject.ID, w.subject.Sum), Hinted: w.write.Hinted}
+		offer := wire.Offer{Shard: w.write.Shard, Record: wire.RefOf(w.subject.ID, w.subject.Sum), Hinted: w.write.Hinted, Insists: w.write.Insists}
 		if !w.ticket.isGranted() {
 			offer.Signers = w.ticket.signers
 		}

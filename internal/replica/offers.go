@@ -105,13 +105,20 @@ func (r *Replica) settleOffers(s *stretch) (settled []*offer) {
 	return settled
 }
 
-func (r *Replica) overdueOffers(within span) (overdue []*offer) {
+// overdueOffers returns all the open ones once any has waited too long, or a partner with a new one at each poll would never count.
+func (r *Replica) overdueOffers(within span) (open []*offer) {
 	for _, o := range r.offers {
-		if o.open && contains(within, o.at) && r.Clock.Elapsed()-o.since > offerPatience {
-			o.overdue, overdue = true, append(overdue, o)
+		if o.open && contains(within, o.at) {
+			open = append(open, o)
 		}
 	}
-	return overdue
+	if !slices.ContainsFunc(open, func(o *offer) bool { return r.Clock.Elapsed()-o.since > offerPatience }) {
+		return nil
+	}
+	for _, o := range open {
+		o.overdue = true
+	}
+	return open
 }
 
 // adopt stores the offered hand-overs that are credible, and those that are overdue and have two

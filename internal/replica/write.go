@@ -35,7 +35,7 @@ func (r *Replica) serveOffer(ctx context.Context, _ transport.Peer, request wire
 		return wire.Reply[wire.Written]{}, shard.ErrMisplaced
 	}
 	return r.acknowledge(ctx, offer.Shard, request.Named, func(ctx context.Context) (wire.Written, error) {
-		written := r.consider(ctx, offer.Shard, offer.Record, offer.Hinted)
+		written := r.consider(ctx, offer.Shard, offer.Record, offer.Hinted, offer.Insists)
 		if written.Outcome == wire.Wanted {
 			r.Overlay.Expect(offer.Signers)
 		}
@@ -58,8 +58,8 @@ func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, named lease.Na
 }
 
 // consider says what would become of a record, short of its checks.
-func (r *Replica) consider(ctx context.Context, s shard.Shard, record wire.Ref, hinted bool) wire.Written {
-	if covering := r.handoversAt(s, record.Order()); len(covering) > 0 {
+func (r *Replica) consider(ctx context.Context, s shard.Shard, record wire.Ref, hinted, insists bool) wire.Written {
+	if covering := r.handoversAt(s, record.Order()); len(covering) > 0 && !insists {
 		return wire.Written{Outcome: wire.Redirected, Handovers: covering}
 	}
 	if hinted && !r.confirm(ctx, shard.Shard{Home: s.Home}, s) {
@@ -93,7 +93,7 @@ func (r *Replica) write(ctx context.Context, w *wire.Write) (wire.Written, error
 	if err := entry.Check(); err != nil || record.Kind == posting.Claim {
 		return wire.Written{}, shard.ErrMisplaced
 	}
-	if written := r.consider(ctx, w.Shard, wire.RefOf(record.ID, record.Sum), w.Hinted); written.Outcome != wire.Wanted {
+	if written := r.consider(ctx, w.Shard, wire.RefOf(record.ID, record.Sum), w.Hinted, w.Insists); written.Outcome != wire.Wanted {
 		return r.withUncleared(written, entry), nil
 	}
 	if err := r.checkAdmission(ctx, record, &w.Admission); err != nil {

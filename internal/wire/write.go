@@ -130,14 +130,17 @@ type Write struct {
 	Admission Admission
 	// Hinted says that the writer skipped the term's home, so the replica must confirm the hand-over.
 	Hinted bool
+	// Insists asks for the record to be stored in spite of a hand-over, because too few replicas have that to follow it.
+	Insists bool
 }
 
 // Offer asks a replica what it would do with a Write. It is a fifth of the size, and needs no admission.
 type Offer struct {
-	_      struct{} `cbor:",toarray"`
-	Shard  shard.Shard
-	Record Ref
-	Hinted bool
+	_       struct{} `cbor:",toarray"`
+	Shard   shard.Shard
+	Record  Ref
+	Hinted  bool
+	Insists bool
 	// Signers, if any, are about to admit the record, so the replica may look them up meanwhile.
 	Signers overlay.Vouch
 }

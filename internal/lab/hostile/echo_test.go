@@ -8,8 +8,10 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // plant puts entries on disks before the start.
@@ -74,4 +76,44 @@ func TestAHandoverThatOneHonestReplicaMadeHidesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Restarted replicas make no majority, so these need the inventor's report too.
+func TestEverNewInventionsKeepNoReplicaFromItsLease(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		replicas := w.replicas(wordShard())
+		w.corrupt(replicas[:1], peddle(func(a *agent, _ ring.Arc) []wire.Stocked {
+			return []wire.Stocked{stocked(shard.Entry{Shard: wordShard(), Handover: shard.Handover{Range: shard.RangeAt(a.random()>>16, 64)}})}
+		}))
+		w.start()
+		saved := w.publish(3)
+		for _, d := range replicas[1:3] {
+			w.restart(d)
+		}
+		time.Sleep(2 * due)
+		for _, d := range replicas[1:3] {
+			if _, ok := d.Serving(wordShard().Position()); !ok {
+				w.Fatal("a restarted replica has no lease")
+			}
+		}
+		w.expect(saved)
+		w.expectStored(saved)
+	})
+}
+
+func TestAHandoverThatOneReplicaIsLeftWithStopsNoWrite(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		replicas := w.replicas(wordShard())
+		w.corrupt(replicas[:2], keepSilent())
+		w.plant(replicas[2:3], shard.Entry{Shard: wordShard(), Handover: shard.Handover{Range: shard.RangeAt(0, 1)}})
+		w.start()
+		receipt, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
+		w.check(err)
+		time.Sleep(2 * due)
+		if receipt, err = w.writer.Receipt(w.ctx, receipt.ID); err != nil || receipt.State != api.Saved {
+			w.Fatalf("the post is %q: %v", receipt.State, err)
+		}
+		time.Sleep(due)
+		w.expect([]string{receipt.ID})
+	})
 }

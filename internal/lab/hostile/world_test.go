@@ -53,6 +53,7 @@ type device struct {
 	*node.Node
 	preload.Device
 	host          *simnet.Host
+	disk          *store.Disk
 	store         store.Store
 	hostile, rash bool
 	tricks        []trick
@@ -86,7 +87,8 @@ func (w *world) add(storing bool) *device {
 	host, err := w.net.Add(simnet.Link{Delay: delay})
 	w.check(err)
 	key := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", n))
-	d := &device{Device: preload.Device{Key: key, Addr: host.Addr(), Storing: storing, Delay: delay}, host: host, store: store.NewDisk().Open()}
+	d := &device{Device: preload.Device{Key: key, Addr: host.Addr(), Storing: storing, Delay: delay}, host: host, disk: store.NewDisk()}
+	d.store = d.disk.Open()
 	w.all = append(w.all, d)
 	return d
 }
@@ -136,6 +138,15 @@ func (w *world) start() {
 		}
 	}
 	time.Sleep(due)
+}
+
+// restart stops an honest member and starts it again.
+func (w *world) restart(d *device) {
+	w.check(d.Close())
+	var err error
+	d.store = d.disk.Open()
+	d.Node, err = node.Start(w.ctx, node.Config{Store: d.store, Conn: d.host.Listen(), Rand: rand.NewChaCha8([32]byte(d.Key.Seed()))})
+	w.check(err)
 }
 
 func sharedVerifier() func(key, message, signature []byte) bool {
