@@ -102,6 +102,12 @@ virtual time. The next thing to try is to hold a peer's own `Publish` calls to t
 
 ## Needless flags and refusals
 
+**Forced inventions scatter a shard for good** (hand-over seed 126, in 1 run of 2 once the two faults above were fixed; **not fixed**). While a third replica was down, two inventors
+made the honest two copy some hundred hand-overs of one microsecond each. Searches for that word then read about eleven of the empty children before they ran out of time, and 31 of the
+audit's answers lacked a post, under a flag. The two honest replicas cannot tell this from a true hand-over whose third holder has crashed, and to pass that over would lose posts. Asking
+whether the children hold anything would stop the lab's inventors, but not ones that spend a post on each. The schedules keep this case, as one beyond the promise: a silent
+gap or a stuck write still fails it. Reading empty children more widely would shorten it, and was not tried.
+
 **A tombstone was delivered for ever** (most hand-over seeds with `resurrect`; seen only as outboxes that never emptied). Each time that a hostile replica offered a deleted post again,
 the author's first three replicas wrote its tombstone to all of its terms. They now remember the last 1,024 that they have delivered.
 

@@ -32,7 +32,7 @@ type Plan struct {
 	// Peers begins with those present from the start. The first is the founder.
 	Peers  []Peer
 	Faults []Fault
-	// Beyond is set if three or more replicas of a shard may be lost for good.
+	// Beyond is set if three or more replicas of a shard may be lost for good, or be faulty in a way that lasts.
 	Beyond bool
 }
 
@@ -52,6 +52,7 @@ func New(s scenario.Settings) (*Plan, error) {
 	if err := p.drawFaults(); err != nil {
 		return nil, err
 	}
+	p.Beyond = p.Beyond || p.forcesInventions()
 	p.drawJoins()
 	p.drawLinks()
 	p.drawDepartures()
