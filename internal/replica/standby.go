@@ -10,11 +10,13 @@ import (
 )
 
 const (
-	// standbyDelay is how long the place of the second standby stays vacant before it is worth a first copy.
+	// standbyDelay is how long the place of a standby stays vacant before it is worth a first copy.
 	// Most vacancies are naps, and end sooner.
 	standbyDelay = 6 * time.Minute
 	// cheapCopy is a number of entries that is not worth waiting for.
 	cheapCopy = 64
+	// slowCopy is a number of entries that a new replica could not be sure to copy within half a minute.
+	slowCopy = 32768
 )
 
 // vacancies are the spans in which a peer would be a standby, and has no stretch yet.
@@ -41,12 +43,13 @@ func (v *vacancies) due() spans {
 }
 
 // mayStandBy reports whether to take up a vacancy. The stretches where the peer is a replica come
-// first. The first standby is what replaces a replica at once, so only the second waits.
+// first. The first standby does not wait where a copy on demand would leave the range short for too long.
 func (l *leasing) mayStandBy(t *table, s span, rank int, now time.Duration) bool {
 	if len(t.stretches) == 0 || t.behind(now) {
 		return false
 	}
-	return rank == ring.Replicas || l.vacant.due().overlaps(s) || l.entriesLacking(t, s) <= cheapCopy
+	lacking := l.entriesLacking(t, s)
+	return lacking <= cheapCopy || rank == ring.Replicas && lacking >= slowCopy || l.vacant.due().overlaps(s)
 }
 
 // entriesLacking estimates what a first copy of a span would fetch. A store holds an unbroken arc
