@@ -153,7 +153,7 @@ func (l *leasing) follow(t *table, self ring.Position, standing overlay.Standing
 			return lease.Founded(s.Named), true
 		}
 		// The window has no holes: a partner is polled for one arc.
-		if s.rank >= ring.Replicas && (len(vacant) > 0 || !l.mayStandBy(t, s.span, s.rank, now)) {
+		if s.rank >= ring.Replicas && (len(vacant) > 0 || !l.mayStandBy(t, s.span, now)) {
 			vacant = vacant.plus(s.span)
 			return lease.State{}, false
 		}

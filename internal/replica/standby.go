@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -15,8 +14,6 @@ const (
 	standbyDelay = 6 * time.Minute
 	// cheapCopy is a number of entries that is not worth waiting for.
 	cheapCopy = 64
-	// slowCopy is a number of entries that a new replica could not be sure to copy within half a minute.
-	slowCopy = 32768
 )
 
 // vacancies are the spans in which a peer would be a standby, and has no stretch yet.
@@ -43,13 +40,12 @@ func (v *vacancies) due() spans {
 }
 
 // mayStandBy reports whether to take up a vacancy. The stretches where the peer is a replica come
-// first. The first standby does not wait where a copy on demand would leave the range short for too long.
-func (l *leasing) mayStandBy(t *table, s span, rank int, now time.Duration) bool {
+// first. A sleeper still holds its copy, so only a place that outlasts a nap is worth a new one.
+func (l *leasing) mayStandBy(t *table, s span, now time.Duration) bool {
 	if len(t.stretches) == 0 || t.behind(now) {
 		return false
 	}
-	lacking := l.entriesLacking(t, s)
-	return lacking <= cheapCopy || rank == ring.Replicas && lacking >= slowCopy || l.vacant.due().overlaps(s)
+	return l.vacant.due().overlaps(s) || l.entriesLacking(t, s) <= cheapCopy
 }
 
 // entriesLacking estimates what a first copy of a span would fetch. A store holds an unbroken arc
