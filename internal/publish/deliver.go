@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,8 @@ const (
 	maxLaneTries = 4
 	// After this many divided rounds a hand-over is not about to spread. Readers read its parent too, so the record may stay there.
 	insistAfter = 2
+	// longestPause bounds the wait between two tries.
+	longestPause = 20 * time.Second
 )
 
 // delivery is the writing of a record to one term. Publisher.mu guards replicas and acked.
@@ -48,6 +51,9 @@ type delivery struct {
 	dividedAt shard.Shard
 	// thrifty is set if the record is to go to three replicas at first. The others can copy it from those.
 	thrifty bool
+	// since is when the first try began, and pause the last wait between two.
+	since time.Time
+	pause time.Duration
 	// tried is set once a try has failed.
 	tried    bool
 	saved    bool
@@ -55,6 +61,17 @@ type delivery struct {
 	acked    uint8
 	// met are the other versions of a profile that the replicas said they held.
 	met [][]byte
+}
+
+// nextPause is the wait before a try. It grows with the wait so far, or the backlog of a
+// common term would spend the upload of its replicas on asking.
+func (d *delivery) nextPause() time.Duration {
+	if d.since.IsZero() {
+		d.since = time.Now()
+		return 0
+	}
+	d.pause = longer(d.pause)
+	return max(d.pause, rand.N(min(time.Since(d.since)/3, longestPause)+1))
 }
 
 // deliverAll writes to the terms that lack the record, and keeps at each for as long as the admission lasts.
@@ -69,7 +86,7 @@ func (j *job) deliverAll(ctx context.Context, deliveries []*delivery, record *po
 		}
 		d.thrifty = thrifty
 		writes.Go(func() {
-			for pause := time.Duration(0); !d.saved && usable() && quorum.Sleep(ctx, pause); pause = longer(pause) {
+			for !d.saved && usable() && quorum.Sleep(ctx, d.nextPause()) {
 				if !j.deliver(ctx, d, record, t) {
 					refused.Store(true)
 				}

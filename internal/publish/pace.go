@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,6 +17,12 @@ const (
 	assuredShare = 0.2
 	// paceBurst lets a usual post go at once.
 	paceBurst = 110_000
+
+	// A write can wait and a search cannot. From a strain of yieldAbove, a peer's rounds a second halve with each
+	// further yieldStep, from yieldRounds down to leastRounds. The last is over a usual member's rate,
+	// and usualRounds go at once, so peers that feign strain slow only heavy writers.
+	yieldAbove, yieldStep                 = 0.15, 0.04
+	yieldRounds, leastRounds, usualRounds = 16, 0.3, 32
 )
 
 // pacer decides when a round of writes may begin, and whether it should spend bytes to save time.
@@ -24,6 +31,7 @@ type pacer struct {
 	// most spreads out the writes of a post with many terms, which would all find the budget unspent.
 	// least lets a member post even while strangers keep the peer busy.
 	most, least *rate.Limiter
+	yielding    *rate.Limiter
 }
 
 func newPacer(e *transport.Endpoint) *pacer {
@@ -33,12 +41,12 @@ func newPacer(e *transport.Endpoint) *pacer {
 		}
 		return rate.NewLimiter(rate.Limit(float64(e.Budget())/8*share), paceBurst)
 	}
-	return &pacer{endpoint: e, most: share(1 - reserve), least: share(assuredShare)}
+	return &pacer{endpoint: e, most: share(1 - reserve), least: share(assuredShare), yielding: rate.NewLimiter(yieldRounds, usualRounds)}
 }
 
 // await returns when bytes may be sent, and false if ctx ends first.
 func (p *pacer) await(ctx context.Context, bytes int) bool {
-	if p.most.WaitN(ctx, bytes) != nil {
+	if !yield(ctx, p.yielding, p.endpoint.Strain) || p.most.WaitN(ctx, bytes) != nil {
 		return false
 	}
 	for !p.least.AllowN(time.Now(), bytes) && p.endpoint.Headroom() < reserve {
@@ -47,6 +55,23 @@ func (p *pacer) await(ctx context.Context, bytes int) bool {
 		}
 	}
 	return true
+}
+
+// yield holds a round back while the network is short of upload.
+func yield(ctx context.Context, rounds *rate.Limiter, strain func() float64) bool {
+	for {
+		excess := (strain() - yieldAbove) / yieldStep
+		if excess <= 0 {
+			return true
+		}
+		rounds.SetLimit(rate.Limit(max(yieldRounds*math.Exp2(-excess), leastRounds)))
+		if rounds.Allow() {
+			return true
+		}
+		if !quorum.Sleep(ctx, 250*time.Millisecond) {
+			return false
+		}
+	}
 }
 
 // affords reports whether bytes can go at once, into a network that is not strained.

@@ -27,12 +27,16 @@ func (r *Round[T]) Answers() (answers []Answer[T]) {
 			continue
 		}
 		a := *p.answer
-		if a.standby = !r.roster.vouchesFor(a.From); !a.standby || r.late && r.roster.routed(a.From, overlay.RoutePeers) >= enoughPoints {
+		if a.standby = !r.roster.vouchesFor(a.From); !a.standby || r.late && !r.overloaded() && r.roster.routed(a.From, overlay.RoutePeers) >= enoughPoints {
 			answers = append(answers, a)
 		}
 	}
 	return answers
 }
+
+// overloaded reports whether late replicas may be busy and not gone. Liars are never busy, so with
+// the standbys they could then make a quorum that no honest replica is in.
+func (r *Round[T]) overloaded() bool { return r.busy || r.client.Endpoint.Strained() }
 
 // Relayed returns the relays' answers, one for each peer. They never add up with the replicas'.
 func (r *Round[T]) Relayed() (answers []Answer[T]) {

@@ -158,8 +158,9 @@ func (r *Round[T]) Next() bool {
 	case e := <-r.events:
 		r.receive(e)
 	case <-r.standbys.C:
-		// For a write, peers that answer or are busy show that the routes are not what is wrong.
-		if r.late = r.Standbys && len(r.followed) > 0; r.late || !r.Standbys && len(r.roster.words) <= 1 && !r.busy {
+		// Peers that answer or are busy show that the routes are not what is wrong.
+		stale := len(r.roster.words) <= 1 && !r.busy
+		if r.late = r.Standbys && len(r.followed) > 0; r.late && !r.overloaded() || stale && (r.late || !r.Standbys) {
 			r.askStandbys()
 		}
 	case <-r.Wake:
@@ -203,7 +204,7 @@ func (r *Round[T]) follow(route overlay.Route) {
 	}
 	r.followed = append(r.followed, route)
 	r.askSet(fiveOf(route), false)
-	if r.wide || r.late {
+	if r.wide || r.late && !r.overloaded() {
 		r.askStandbys()
 	}
 }

@@ -8,11 +8,21 @@ import (
 const (
 	// deadline leaves a search time to put its answer together within 2 s.
 	deadline = 1750 * time.Millisecond
+	// strainedDeadline leaves more in a network that is short of upload, where work queues up.
+	strainedDeadline = 1450 * time.Millisecond
 	// A scan that has no sure page after stuckAfter, and stuckTrips round trips, gives up. Hardly any get one
 	// later, and many are stuck when the network is in trouble, which is also when timers run late.
 	stuckAfter = 1250 * time.Millisecond
 	stuckTrips = 6
 )
+
+// inTime returns the context of a member's search.
+func (r *Reader) inTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	if r.Endpoint.Strained() {
+		return context.WithTimeout(ctx, strainedDeadline)
+	}
+	return context.WithTimeout(ctx, deadline)
+}
 
 // stuckAt is when a search that began at start gives up on a term of which it has no sure page.
 func (r *Reader) stuckAt(start time.Time) time.Time {

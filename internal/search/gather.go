@@ -105,6 +105,8 @@ func (g *gather) run(ctx context.Context) gathered {
 			return got
 		}
 		if got := g.merge(); got.good || g.makeDo(got) {
+			// A peer that will not send what it refers to is a liar, unless many are too busy to.
+			got.doubtful = got.doubtful || got.dissent && g.Endpoint.Strained()
 			return got
 		}
 		if g.first && g.troubled != nil && g.round.Unable(func(p wire.Page) bool { return p.Partial }) >= ring.Quorum {

@@ -25,6 +25,8 @@ type gathered struct {
 	// doubtful says that no quorum is sure of its pages, and doubters how many are not.
 	doubtful bool
 	doubters int
+	// dissent says that a page refers to a due result that nobody has sent.
+	dissent bool
 	// contested says that one page alone marks some result as superseded.
 	contested bool
 	// surprising says that no page agrees with the contacts about the replicas, so that another is worth a wait.
@@ -91,7 +93,8 @@ func (g *gather) mergeAnswers(answers []quorum.Answer[wire.Page]) gathered {
 			got.contested = len(pages)-len(unmarked) == 1
 		}
 	}
-	got.full = got.full && !slices.ContainsFunc(heard, g.dissents)
+	got.dissent = slices.ContainsFunc(heard, g.dissents)
+	got.full = got.full && !got.dissent
 	if got.doubtful = doubtful; doubtful {
 		got.doubters = len(answers) - len(sure)
 	}

@@ -37,7 +37,7 @@ func (r *Reader) People(ctx context.Context, request api.Request) (answer api.An
 	}
 
 	lists := []*list{{Term: shard.Username(name)}, {Term: shard.Prefix(name)}}
-	within, cancel := context.WithTimeout(ctx, deadline)
+	within, cancel := r.inTime(ctx)
 	defer cancel()
 	var work sync.WaitGroup
 	for i, high := int(from.list), from.high; i < len(lists); i, high = i+1, shard.Top() {

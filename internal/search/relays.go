@@ -79,7 +79,7 @@ func (g *gather) divert(route overlay.Route) bool {
 	}
 	first, full := len(g.tried) == 0, 0
 	if first {
-		full = fullPages
+		full = fullPages - btoi(g.Endpoint.Strained())
 	}
 	if advice.Flare && g.ask(recommendation{route.From, self}, first) {
 		full = max(full-1, 0)

@@ -208,7 +208,7 @@ func (e *Endpoint) receiveAnswer(p packet) {
 
 // learn takes from an answer what later calls can use.
 func (e *Endpoint) learn(c *call, f *frame) {
-	e.governor.noteAnswer(c, f)
+	e.governor.noteAnswer(e.now(), c, f)
 	now := e.now()
 	current := e.sessions.answered(c.peer, now)
 	if f.has(flagTimely) && !c.measured {

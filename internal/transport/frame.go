@@ -56,7 +56,7 @@ const (
 
 	flagBits = iota
 
-	flagStrained = flagWantToken // to a caller: the server has spent half of its upload budget
+	flagStrained = flagWantToken // to a caller: the server has spent most of its upload budget
 )
 
 const (

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"hash/maphash"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -18,6 +19,7 @@ const (
 
 	// Levels of the bucket.
 	repairFloor     = 0.5   // Repair replies leave this much, and below it senders are held to their share
+	strainedBelow   = 0.4   // answers are flagged, which repair alone cannot bring about
 	strangerFloor   = 0.25  // answers to unauthenticated packets leave this much
 	publishFloor    = 0.25  // a write can wait and a search cannot, so writers' lookups leave this much
 	assuredFloor    = 0.12  // Repair leaves only this much until it has had its assuredShare, so that writes cannot starve it
@@ -28,6 +30,8 @@ const (
 	// The network counts as strained above strainedAbove of the last strainMemory answers or so.
 	strainedAbove = 0.12
 	strainMemory  = 128
+	// While no answers come, what the last ones showed fades.
+	strainKept, strainFades = time.Second, 10 * time.Second
 
 	maxRepairWait = time.Second
 	callSpread    = 20 * time.Millisecond
@@ -59,7 +63,8 @@ type governor struct {
 	assured       pacer         // what those have cost
 	searchesUntil time.Duration // until then Repair is assured of nothing, since a search was turned away
 	// strain is the share of recent answers that came from peers short of upload.
-	strain float64
+	strain     float64
+	answeredAt time.Duration
 
 	// Keys are free, so sockets have shares too. They are kept by a secret hash, in bounded room.
 	seed    maphash.Seed
@@ -182,21 +187,28 @@ func (e *Endpoint) Headroom() float64 {
 }
 
 // noteAnswer counts a call's first answer. Upkeep and repair go to neighbours, who are no sample of the network.
-func (g *governor) noteAnswer(c *call, f *frame) {
+func (g *governor) noteAnswer(now time.Duration, c *call, f *frame) {
 	if c.weighed || c.class != Search && c.class != Publish {
 		return
 	}
 	c.weighed = true
-	g.strain -= g.strain / strainMemory
+	g.strain, g.answeredAt = g.strainAt(now)*(1-1.0/strainMemory), now
 	if f.has(flagStrained) {
 		g.strain += 1.0 / strainMemory
 	}
 }
 
-// Strained reports whether many peers are short of upload, so that requests should spend time to save bytes.
-// It warns before they have to turn requests away, which costs bytes too.
-func (e *Endpoint) Strained() bool {
+func (g *governor) strainAt(now time.Duration) float64 {
+	return g.strain * math.Exp(-float64(max(now-g.answeredAt-strainKept, 0))/float64(strainFades))
+}
+
+// Strain returns the share of recent answers that came from peers short of upload.
+func (e *Endpoint) Strain() float64 {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.governor.strain > strainedAbove
+	return e.governor.strainAt(e.now())
 }
+
+// Strained reports whether many peers are short of upload, so that requests should spend time to save bytes.
+// It warns before they have to turn requests away, which costs bytes too.
+func (e *Endpoint) Strained() bool { return e.Strain() > strainedAbove }

@@ -142,7 +142,7 @@ func (e *Endpoint) stamp(x *exchange, f *frame, withToken bool) {
 	if withToken {
 		f.setToken(e.tokens.issue(Peer{ID: x.key.sender, Addr: x.addr}, now))
 	}
-	if e.governor.level(now) < repairFloor {
+	if e.governor.level(now) < strainedBelow {
 		f.flags |= flagStrained
 	}
 	if x.startedAt != 0 && now-x.startedAt <= timelyHandler {
