@@ -26,7 +26,7 @@ func BenchmarkRun(b *testing.B) {
 		p := load.Past(i)
 		w.Add(history.PastPost{ID: strconv.Itoa(i), Author: author, Time: p.Time, Text: p.Text})
 	}
-	for _, query := range load.AuditQueries(500_000) {
+	for _, query := range load.AuditQueries(500_000, 0) {
 		w.Add(history.Search{Op: w.op(), Query: query})
 	}
 	l := newLedger(&w.Record)

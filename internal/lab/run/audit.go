@@ -153,7 +153,7 @@ func (r *runner) auditor(pick uint64) (client, bool) {
 
 func (r *runner) auditSearches(round int) {
 	rng := r.plan.Rand("audit searches", round)
-	finds, ordinary := r.findQueries(rng), r.load.AuditQueries(r.Settings.AuditSearches)
+	finds, ordinary := r.findQueries(rng), r.load.AuditQueries(r.Settings.AuditSearches, r.Machine)
 	if r.Settings.AuditPages == 0 {
 		ordinary = append(ordinary, r.load.BusyTerms()...)
 	}

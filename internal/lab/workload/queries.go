@@ -125,9 +125,9 @@ func (w *Workload) peopleQuery(r *rand.Rand) string {
 	return name[:1+r.IntN(len(name))]
 }
 
-// AuditQueries draws n ordinary searches, for after the run.
-func (w *Workload) AuditQueries(n int) []string {
-	r := w.random(forAudit, 0)
+// AuditQueries draws n ordinary searches, for after the run. Each machine has its own, or they would make a crowd.
+func (w *Workload) AuditQueries(n, machine int) []string {
+	r := w.random(forAudit, machine)
 	queries := make([]string, n)
 	for i := range queries {
 		queries[i] = w.vocabulary.query(r, 0)

@@ -71,7 +71,7 @@ func TestTheStormsMix(t *testing.T) {
 
 func TestQueriesAreSkewedAndMostlyFindAPost(t *testing.T) {
 	w := build(t, Config{Peers: 1, PostsPerPeer: 2000})
-	v, queries := w.vocabulary, w.AuditQueries(20_000)
+	v, queries := w.vocabulary, w.AuditQueries(20_000, 0)
 	for _, rank := range []int{1, 10} {
 		first := func(q string) bool { return strings.Fields(q)[0] == v.words[v.ranked[rank-1]] }
 		near(t, "first words", count(queries, first), 20_000/float64(rank)/v.zipf[len(v.zipf)-1])
@@ -116,7 +116,7 @@ func TestMachinesShareAbsoluteAndDoubledRates(t *testing.T) {
 func TestTheSeedDecidesEverything(t *testing.T) {
 	sample := func(seed uint64) []any {
 		w := build(t, Config{Seed: seed, Peers: 20, Load: 5, Duration: time.Minute, PostsPerPeer: 5, Events: UntidyEvents(time.Minute)})
-		return []any{slices.Collect(w.Requests(1, 2)), w.Past(17), w.Author(3), w.Events(), w.AuditQueries(5)}
+		return []any{slices.Collect(w.Requests(1, 2)), w.Past(17), w.Author(3), w.Events(), w.AuditQueries(5, 0)}
 	}
 	first, again, other := sample(1), sample(1), sample(2)
 	for i := range first {
