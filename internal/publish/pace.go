@@ -21,7 +21,7 @@ const (
 	// A write can wait and a search cannot. From a strain of yieldAbove, a peer's rounds a second halve with each
 	// further yieldStep, from yieldRounds down to leastRounds. The last is over a usual member's rate,
 	// and usualRounds go at once, so peers that feign strain slow only heavy writers.
-	yieldAbove, yieldStep                 = 0.15, 0.04
+	yieldAbove, yieldStep                 = 0.2, 0.03
 	yieldRounds, leastRounds, usualRounds = 16, 0.3, 32
 )
 

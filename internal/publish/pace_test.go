@@ -17,7 +17,7 @@ func TestStrainSlowsAHeavyWriterAndNotAUsualOne(t *testing.T) {
 	}{
 		"no strain":         {0.1, 100, 0, 0, 0},
 		"a usual member":    {1, 20, 80 * time.Second, 0, 0},
-		"an import":         {0.27, 10, 0, 50 * time.Second, 70 * time.Second},
+		"an import":         {0.29, 10, 0, 50 * time.Second, 70 * time.Second},
 		"never a full stop": {1, 10, 0, 5 * time.Minute, 8 * time.Minute},
 	} {
 		synctest.Test(t, func(t *testing.T) {

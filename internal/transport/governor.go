@@ -39,6 +39,9 @@ const (
 	smallReplyBytes, smallPublishBytes = 750, 200
 	// assuredShare is the part of the budget, as a divisor, that Repair gets ahead of Publish.
 	assuredShare = 3
+	// leastShare is the part that it gets from an empty bucket. Small replies can keep one empty, and
+	// a shard's writers keep asking for those until its replicas have been repaired.
+	leastShare = 6
 	// senderShares is how many senders it takes to use up a scarce budget.
 	senderShares      = 8
 	refusalsPerSecond = 50
@@ -61,6 +64,7 @@ type governor struct {
 	bucket        pacer
 	waiting       int           // Repair replies
 	assured       pacer         // what those have cost
+	least         pacer         // the same, against leastShare
 	searchesUntil time.Duration // until then Repair is assured of nothing, since a search was turned away
 	// strain is the share of recent answers that came from peers short of upload.
 	strain     float64
@@ -96,7 +100,7 @@ func (g *governor) wait(now time.Duration, bytes int, floor float64) time.Durati
 }
 
 // terms returns the level that a reply must leave, and how long it may wait for that. The zero floor is for one that always goes.
-func (g *governor) terms(now time.Duration, x *exchange, size int) (floor float64, patience time.Duration) {
+func (g *governor) terms(now time.Duration, x *exchange, size int, vital bool) (floor float64, patience time.Duration) {
 	switch {
 	case x.priority == Publish && x.handler.class == Search && size > smallPublishBytes:
 		return publishFloor, 0 // a writer's lookup, which others can answer
@@ -104,10 +108,17 @@ func (g *governor) terms(now time.Duration, x *exchange, size int) (floor float6
 		return 0, 0
 	case x.priority != Repair:
 		return searchFloor, 0
+	case g.starved(now, x) && (vital || x.handler.urgent || now > g.searchesUntil):
+		return -1, 0
 	case g.assured.owed(now) < bucketDepth && (now > g.searchesUntil || x.handler.urgent):
 		return assuredFloor, maxRepairWait
 	}
 	return repairFloor, maxRepairWait
+}
+
+// starved reports whether x is a known peer's repair, of which there has been less than its leastShare.
+func (g *governor) starved(now time.Duration, x *exchange) bool {
+	return x.priority == Repair && x.peer.known() && g.least.owed(now) == 0 && g.level(now) > upkeepOverdraft
 }
 
 // awaitBudget holds back a call that can wait. Otherwise a peer would offer more, the less the network takes.
@@ -150,6 +161,7 @@ func (g *governor) shares(x *exchange) [2]*pacer {
 func (g *governor) chargeSender(now time.Duration, x *exchange, bytes int) {
 	if x.priority == Repair {
 		g.assured.spend(now, assuredShare*g.cost(bytes), 2*bucketDepth)
+		g.least.spend(now, leastShare*g.cost(bytes), 2*bucketDepth)
 		return
 	}
 	for _, share := range g.shares(x) {

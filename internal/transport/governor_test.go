@@ -122,6 +122,26 @@ func TestWritesCannotStarveRepair(t *testing.T) {
 	})
 }
 
+func TestSmallRepliesCannotStarveANeighboursRepair(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		const span = 10 * time.Second
+		b, neighbour := n.start(0, Config{}), n.start(1, unlimited)
+		b.ask(page, neighbour, order{Bytes: 10})
+		var wg sync.WaitGroup
+		var writes, repairs outcomes
+		for i := range 40 {
+			writes.offer(&wg, n.start(10+i, unlimited), b, write, 100, 25*time.Millisecond, span)
+		}
+		time.Sleep(2 * bucketDepth)
+		repairs.offer(&wg, neighbour, b, bulk, 10_000, 100*time.Millisecond, span-2*bucketDepth)
+		peak := peakUpload(b, span)
+		wg.Wait()
+		if repairs.served.Load() < 7 || writes.served.Load() < 4000 || peak > 1_000_000 {
+			t.Errorf("%d repairs and %d writes served, at %d bit/s", repairs.served.Load(), writes.served.Load(), peak)
+		}
+	})
+}
+
 func TestCallersLearnOfStrain(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		a, b := n.start(1, unlimited), n.start(2, Config{})

@@ -51,8 +51,11 @@ type Method[Req, Rep any] struct {
 type handler struct {
 	class  Class
 	urgent bool
-	serve  func(ctx context.Context, from Peer, request []byte) ([]byte, error)
+	serve  func(ctx context.Context, from Peer, request []byte) (reply []byte, vital bool, err error)
 }
+
+// vitalRequest is a Repair request that may say that others wait for it. It is then served even while searches are turned away.
+type vitalRequest interface{ IsVital() bool }
 
 // Call sends req and waits for the reply, resending until ctx ends. A call to the endpoint's
 // own ID runs the handler directly.
@@ -99,12 +102,12 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 // from.Addr is only where the datagram claims to come from. The caller sees f's error as
 // ErrBusy if it wraps that, and otherwise as ErrRefused.
 func (m Method[Req, Rep]) Handle(e *Endpoint, f func(ctx context.Context, from Peer, req Req) (Rep, error)) {
-	serve := func(ctx context.Context, from Peer, request []byte) ([]byte, error) {
+	serve := func(ctx context.Context, from Peer, request []byte) ([]byte, bool, error) {
 		growForHandler(0)
 		var req Req
 		if err := decoding.Unmarshal(request, &req); err != nil {
 			e.drop(DropMalformed)
-			return nil, err
+			return nil, false, err
 		}
 		var rep any
 		var err error
@@ -114,13 +117,14 @@ func (m Method[Req, Rep]) Handle(e *Endpoint, f func(ctx context.Context, from P
 			rep, err = e.intercept(ctx, m.Code, from, req, func() (any, error) { return f(ctx, from, req) })
 		}
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		reply, err := encode(rep)
 		if err != nil {
 			e.log.Warn("cannot send a reply", "method", m.Code, "err", err)
 		}
-		return reply, err
+		v, ok := any(&req).(vitalRequest)
+		return reply, ok && v.IsVital(), err
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -147,7 +151,7 @@ func (e *Endpoint) callSelf(ctx context.Context, self Peer, code uint8, request 
 	either, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(e.ctx, cancel)()
-	reply, err := h.serve(either, self, request)
+	reply, _, err := h.serve(either, self, request)
 	if errors.Is(err, ErrSilent) {
 		<-either.Done()
 	}

@@ -30,10 +30,10 @@ func replyCost(size int, pieces pieceSet, to netip.AddrPort) int {
 
 // payForReply takes a large reply out of the budget before any of it is sent, so that
 // concurrent replies cannot each count on the same bytes. Repair may wait briefly for them.
-func (e *Endpoint) payForReply(x *exchange, size int) error {
+func (e *Endpoint) payForReply(x *exchange, size int, vital bool) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	floor, patience := e.governor.terms(e.now(), x, size)
+	floor, patience := e.governor.terms(e.now(), x, size, vital)
 	if floor == 0 {
 		return nil
 	}

@@ -142,7 +142,7 @@ func (e *Endpoint) newExchange(key exchangeKey, s *session, f *frame, now time.D
 func (e *Endpoint) admit(x *exchange, f *frame, now time.Duration) (refusal burst, admitted bool) {
 	level := e.governor.level(now)
 	switch {
-	case level <= 0 && (x.priority != Membership || !x.peer.known() && level <= upkeepOverdraft):
+	case level <= 0 && !e.governor.starved(now, x) && (x.priority != Membership || !x.peer.known() && level <= upkeepOverdraft):
 		e.stats.Drops[DropOverBudget]++
 		return burst{}, false
 	case e.governor.overShare(now, x):
@@ -194,9 +194,9 @@ func (e *Endpoint) receiveRequestPiece(x *exchange, f *frame, now time.Duration)
 
 // handle runs x's handler and sends the start of its reply.
 func (e *Endpoint) handle(x *exchange, from Peer, request []byte) {
-	reply, err := x.handler.serve(e.ctx, from, request)
+	reply, vital, err := x.handler.serve(e.ctx, from, request)
 	if err == nil {
-		err = e.payForReply(x, len(reply))
+		err = e.payForReply(x, len(reply), vital)
 	}
 
 	var answer burst

@@ -60,6 +60,9 @@ type Fetch struct {
 	Urgency  Urgency
 }
 
+// IsVital tells the transport to serve the request even from a spent budget.
+func (f *Fetch) IsVital() bool { return f.Urgency == Vital }
+
 // Urgency orders the requests of repair at the peer that serves them.
 type Urgency = uint8
 
