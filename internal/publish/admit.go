@@ -131,10 +131,21 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 	}
 
 	var enough time.Time
+	counted := j.counted
 	for round.Next() {
 		answers := round.Answers()
-		if slices.ContainsFunc(answers, says(wire.Signed, wire.SignedChecked, wire.Wait)) {
+		if enough.IsZero() && len(answers) >= ring.Quorum {
+			enough = time.Now().Add(j.Endpoint.TypicalRTT() * 3 / 2)
+			round.WakeAt(enough)
+		}
+		full, patient := quorum.Count(answers, says(wire.Full)), round.Waiting() && time.Now().Before(enough)
+		if full >= ring.Quorum {
+			j.counted = counted // the period was full without it, and any replica that took its claim had missed another
+		} else if slices.ContainsFunc(answers, says(wire.Signed, wire.SignedChecked, wire.Wait)) {
 			j.counted = period
+		}
+		if patient && full > 0 && full < ring.Quorum && j.counted != counted {
+			continue // the rest may show that
 		}
 		if exhausted && quorum.Count(answers, says(wire.Vacant, wire.Taken, wire.Full, wire.Wait)) >= ring.Quorum {
 			return ruled{err: errNoSuchPost} // this device's own posts are about to take what is left
@@ -151,11 +162,7 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 		if wire.PeriodAt(j.Verifier.Now(), j.Rules.Period) != period {
 			break
 		}
-		if enough.IsZero() {
-			enough = time.Now().Add(j.Endpoint.TypicalRTT() * 3 / 2)
-			round.WakeAt(enough)
-		}
-		if round.Waiting() && time.Now().Before(enough) {
+		if patient {
 			continue
 		}
 		// The rest are slow, so go on with those that have answered.
