@@ -36,8 +36,9 @@ const (
 	ClockWrong      Kind = "clock-wrong"
 	ClockJump       Kind = "clock-jump"
 	Double          Kind = "double"
-	// Rival needs a hand-over to be under way, so it is not among "all".
-	Rival Kind = "rival"
+	// These need a hand-over to be under way, so they are not among "all".
+	Rival     Kind = "rival"
+	KillChild Kind = "kill-child"
 )
 
 // Fault is one fault. Its victims are chosen when it strikes, from the ring as it then is.
@@ -110,11 +111,11 @@ func chosenKinds(s *scenario.Settings) ([]traits, error) {
 	}
 	var chosen []traits
 	for _, name := range s.Faults {
-		if name == string(Rival) {
+		if kind := Kind(name); kind == Rival || kind == KillChild {
 			if len(s.Handovers) == 0 {
-				return nil, errors.New("rival needs the handovers setting")
+				return nil, errors.New(name + " needs the handovers setting")
 			}
-			chosen = append(chosen, traits{kind: Rival})
+			chosen = append(chosen, traits{kind: kind})
 			continue
 		}
 		i := slices.Index(Kinds(), name)
@@ -152,14 +153,16 @@ func (p *Plan) drawFaults() error {
 			if !p.has(Pause) {
 				f.Span = s.LongestPause
 			}
+		case KillChild: // it lies in wait from the start, and outlasts the standbys' first try at the move
+			f.At, f.Span = 0, Between(rng, longestFault*2/3, longestFault)
 		case Double:
 			f.Span = time.Minute
 		case DiskOld, KillTwoChanging: // these take two steps
 			f.Span = Between(rng, longestFault/2, longestFault)
 		}
-		f.Span = min(f.Span, s.For-at)
+		f.Span = min(f.Span, s.For-f.At)
 		f.ForGood = t.loses > 0 && (t.always || rng.IntN(2) == 0) && p.mayLose(t, at)
-		if t.always && !f.ForGood || t.kind == Double && p.has(Double) {
+		if t.always && !f.ForGood || (t.kind == Double || t.kind == KillChild) && p.has(t.kind) {
 			continue
 		}
 		p.Beyond = p.Beyond || f.ForGood && !p.withinPromise(t, at)

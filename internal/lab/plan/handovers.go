@@ -24,6 +24,10 @@ func HandoverSchedule(seed uint64) scenario.Settings {
 	s.LongLists, s.LongList, s.Comb = 1, shard.Capacity-rng.IntN(10), 12
 
 	hot := scenario.Surge{Term: "#surge1", From: Between(rng, 0, 10*time.Second).Round(time.Second), Searches: 8, Posts: 3 * shard.HomeRate / 2}
+	blocked := seed%8 == 0
+	if blocked {
+		hot.From = 0 // no fault strikes before the lanes, and the move must not be over by then
+	}
 	hot.To = hot.From + 12*time.Second
 	if rng.IntN(3) == 0 {
 		hot.Term = "longlist1" // both kinds of hand-over in one shard
@@ -56,6 +60,8 @@ func HandoverSchedule(seed uint64) scenario.Settings {
 	rng.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	if seed%4 == 1 || s.ReplicaBehaviour == "echo" {
 		faults[0] = Rival
+	} else if blocked {
+		faults[0] = KillChild
 	}
 	for _, kind := range faults[:min(len(faults), 1+rng.IntN(4))] {
 		s.Faults = append(s.Faults, string(kind))

@@ -159,7 +159,7 @@ func TestHandoverSchedulesStayWithinThePromise(t *testing.T) {
 			seen[p.Settings.ReplicaBehaviour] = true
 		}
 	}
-	for _, want := range []string{string(KillTwo), string(PowerAll), string(Cut), string(Pause), string(Rival), "invent", "echo", "withhold"} {
+	for _, want := range []string{string(KillTwo), string(PowerAll), string(Cut), string(Pause), string(Rival), string(KillChild), "invent", "echo", "withhold"} {
 		if !seen[want] {
 			t.Errorf("no schedule has %s", want)
 		}

@@ -33,12 +33,13 @@ func (s *strike) aim() bool {
 		awaited := slices.ContainsFunc(s.Settings.Handovers, func(kind string) bool {
 			return !slices.ContainsFunc(made, func(h handover) bool { return h.LaneBits > 0 == (kind == scenario.Lanes) })
 		})
-		if targets := slices.DeleteFunc(made, func(h handover) bool { return awaited || !s.underWay(h) }); len(targets) > 0 {
+		spared := func(h handover) bool { return awaited || !s.underWay(h) || s.Kind == plan.KillChild && h.LaneBits > 0 }
+		if targets := slices.DeleteFunc(made, spared); len(targets) > 0 {
 			if s.handover = targets[len(targets)-1]; s.now() < s.At+ambushLook { // else it has been waiting for the latest
 				s.handover = targets[s.rng.IntN(len(targets))]
 			}
 			s.target = &s.handover.term.Shard
-			if children := s.target.Children(s.handover.Handover); s.Kind != plan.Rival && s.rng.IntN(2) == 0 {
+			if children := s.target.Children(s.handover.Handover); s.Kind == plan.KillChild || s.Kind != plan.Rival && s.rng.IntN(2) == 0 {
 				s.target = &children[s.rng.IntN(len(children))]
 			}
 			s.At = s.now()

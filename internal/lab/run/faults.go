@@ -35,7 +35,7 @@ func (s *strike) hit() {
 		s.kill(s.replicas(2))
 	case plan.KillTwoChanging:
 		s.killDuringChange()
-	case plan.KillThree:
+	case plan.KillThree, plan.KillChild:
 		s.kill(s.replicas(3 + s.rng.IntN(3)))
 	case plan.KillHalf:
 		s.kill(s.share(0.5))
