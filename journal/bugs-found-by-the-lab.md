@@ -59,7 +59,7 @@ child that no writer would follow to, and the other two were no quorum. A writer
 anyway, which is safe because readers read the parent too. Marking such a hand-over as second-hand, shown to readers but never to writers, would also close the gap
 that is left above. It needs a flag on disk, in repair and on pages, and was not built.
 
-**Inventors kept a restarted replica from its lease** (hand-over seed 126, in another run of the 6; `TestEverNewInventionsKeepNoReplicaFromItsLease`). Each offered hand-over held its sender's
+**Inventors kept a restarted replica from its lease** (probably the cause in another of those 6 runs; `TestEverNewInventionsKeepNoReplicaFromItsLease`). Each offered hand-over held its sender's
 report back for 4 s, and a new one came with every poll. Since the reports were there, the set never re-formed either. All of a stretch's offers are now settled once one is overdue.
 
 **One replica kept a post pending** (`TestOneReplicaCannotKeepAPostPendingBySayingThatItIsHeld`). Once a stalled post's admission had lapsed, one of its
@@ -162,3 +162,17 @@ processes started at once with `--work 0`, on two cores of a busy machine.
 - Their faults could take the network down for the whole surge, so that no term got lanes (seed 57). Faults now wait until both kinds of hand-over have begun.
 - The checker had a rule for deletes that are still pending in the audit, but the audit never sent one. It now repeats those that were not saved.
 - The checker demanded five replicas in any run that started with 20 peers, also when four were left (seed 118).
+
+## What the hand-over schedules can see
+
+Bugs were planted one at a time, and each run on a few seeds.
+
+| Planted bug | Seeds that failed |
+|---|---|
+| A reader follows only the hand-overs that every page shows | 1 of 3 with hostile replicas |
+| One relay's page is enough | 2 of 2 with hostile relays |
+| A reader skips a rival with more lanes | 2 of 2 |
+| A record is dropped although its move failed | 0 of 4, since any of seven holders can make up for the rest. So `kill-child` was added: 1 of 3. |
+| A tombstone is dropped and not moved | 0 of 2. It shows only if the post moves while its tombstone is on the way. |
+
+No schedule splits a child again, an author's shard or a username prefix.
