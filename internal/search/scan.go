@@ -177,7 +177,8 @@ func (s *scan) settleDisputes(ctx context.Context, c coverage) []*posting.Record
 		return nil
 	}
 	proof := &scan{Reader: s.Reader, home: s.home, pool: s.pool, want: math.MaxInt32, proofs: true, hints: &hints{}, ration: s.ration}
-	if proof.coverFrom(ctx, disputed[len(disputed)-1].ID, disputed[0].ID).whole() {
+	// An answer that is flagged anyway can do with doubtful pages, or one liar could empty it for as long as the doubt lasts.
+	if proven := proof.coverFrom(ctx, disputed[len(disputed)-1].ID, disputed[0].ID); proven.whole() || proven.finished && c.doubtful {
 		return nil
 	}
 	return disputed

@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -206,4 +207,22 @@ func (w *world) publishAmid(inventors int, kind invention) []string {
 	saved := append(w.publish(3), first...)
 	time.Sleep(due)
 	return saved
+}
+
+// A set that has re-formed flags its pages for a day, so no quorum is sure that a mark has no proof.
+func TestFalseMarksHideNothingWhileASetIsInDoubt(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		holders := w.from(wordShard().Position())
+		w.corrupt(holders[:1], withholdPages(concealments()[slices.IndexFunc(concealments(), func(c concealment) bool { return c.name == "false marks" })]))
+		w.corrupt(holders[:3], onPages(func(_ *agent, _ *wire.Read, page *wire.Page) { page.Partial = true }))
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		w.net.Cut(addresses(w.reader), addresses(holders[3:7]...))
+		for range 10 {
+			if found, partial := w.search(w.reader, word); !partial || !slices.Equal(found, saved) {
+				w.Fatalf("found %d of 3 posts (partial: %t)", len(found), partial)
+			}
+		}
+	})
 }
