@@ -25,6 +25,7 @@ const (
 	assuredFloor    = 0.12  // Repair leaves only this much until it has had its assuredShare, so that writes cannot starve it
 	searchFloor     = 0.1   // large replies leave this much for small ones
 	callFloor       = 0.06  // our own Publish calls wait for this much
+	vitalFloor      = -0.1  // a page may overdraw this much if a crowd waits for it, or pages have had less than their pageShare
 	upkeepOverdraft = -0.25 // past this, Membership is served only to peers that have answered us
 
 	// The network counts as strained above strainedAbove of the last strainMemory answers or so.
@@ -42,6 +43,8 @@ const (
 	// leastShare is the part that it gets from an empty bucket. Small replies can keep one empty, and
 	// a shard's writers keep asking for those until its replicas have been repaired.
 	leastShare = 6
+	// pageShare is the part that large replies to searches get, however many small ones writers ask for.
+	pageShare = 4
 	// senderShares is how many senders it takes to use up a scarce budget.
 	senderShares      = 8
 	refusalsPerSecond = 50
@@ -64,6 +67,7 @@ type governor struct {
 	bucket        pacer
 	waiting       int           // Repair replies
 	assured       pacer         // what those have cost
+	pages         pacer         // what large replies to searches have cost, against pageShare
 	least         pacer         // the same, against leastShare
 	searchesUntil time.Duration // until then Repair is assured of nothing, since a search was turned away
 	// strain is the share of recent answers that came from peers short of upload.
@@ -106,6 +110,8 @@ func (g *governor) terms(now time.Duration, x *exchange, size int, vital bool) (
 		return publishFloor, 0 // a writer's lookup, which others can answer
 	case size <= smallReplyBytes:
 		return 0, 0
+	case x.priority == Search && (vital || g.pages.owed(now) == 0):
+		return vitalFloor, 0
 	case x.priority != Repair:
 		return searchFloor, 0
 	case g.starved(now, x) && (vital || x.handler.urgent || now > g.searchesUntil):

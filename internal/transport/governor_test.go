@@ -142,6 +142,27 @@ func TestSmallRepliesCannotStarveANeighboursRepair(t *testing.T) {
 	})
 }
 
+func TestSmallRepliesCannotStarvePages(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		const span = 10 * time.Second
+		b := n.start(0, Config{})
+		var wg sync.WaitGroup
+		var writes, pages outcomes
+		for i := range 40 {
+			writes.offer(&wg, n.start(10+i, unlimited), b, write, 100, 25*time.Millisecond, span)
+		}
+		time.Sleep(2 * bucketDepth)
+		for i := range 5 {
+			pages.offer(&wg, n.start(1+i, unlimited), b, page, 4000, 200*time.Millisecond, span-2*bucketDepth)
+		}
+		peak := peakUpload(b, span)
+		wg.Wait()
+		if pages.served.Load() < 15 || writes.served.Load() < 4000 || peak > 1_000_000 {
+			t.Errorf("%d pages and %d writes served, at %d bit/s", pages.served.Load(), writes.served.Load(), peak)
+		}
+	})
+}
+
 func TestCallersLearnOfStrain(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		a, b := n.start(1, unlimited), n.start(2, Config{})

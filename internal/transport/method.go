@@ -54,7 +54,7 @@ type handler struct {
 	serve  func(ctx context.Context, from Peer, request []byte) (reply []byte, vital bool, err error)
 }
 
-// vitalRequest is a Repair request that may say that others wait for it. It is then served even while searches are turned away.
+// vitalRequest may say that many others wait for its reply, which then goes even while searches are turned away.
 type vitalRequest interface{ IsVital() bool }
 
 // Call sends req and waits for the reply, resending until ctx ends. A call to the endpoint's

@@ -43,7 +43,9 @@ func (e *Endpoint) payForReply(x *exchange, size int, vital bool) error {
 		if wait == 0 || x.priority == Membership {
 			e.governor.spend(e.now(), cost)
 			e.governor.chargeSender(e.now(), x, cost)
-			x.prepaid = cost
+			if x.prepaid = cost; x.priority == Search {
+				e.governor.pages.spend(e.now(), pageShare*e.governor.cost(cost), 2*bucketDepth)
+			}
 			return nil
 		}
 		if patience -= wait; patience < 0 || e.ctx.Err() != nil {

@@ -44,3 +44,9 @@ type Reply[T any] struct {
 	Set  lease.Set
 	Body T
 }
+
+// IsVital tells the transport whether one relay asks another, so that a branch of the tree waits for the page.
+func (r *Request[T]) IsVital() bool {
+	read, ok := any(&r.Body).(*Read)
+	return ok && read.Relaying && read.Role == AsRelay
+}
