@@ -65,6 +65,35 @@ The first two ran on eight cores that they saturated, so they overstate the coll
 in a network smaller than one table at full size. Up to 512 members a table now holds the whole ring, which spares both. That helps only
 small networks, so cold runs keep the partial tables.
 
-## What is left
+## The storm at ten times the rates
 
-The event at ten times the true rates, doubled, is still beyond the budget; [docs/performance.md](../docs/performance.md) has the figures.
+Here the network has no room: before the event begins, the mean storing peer that is awake already spends about three quarters of its
+budget. No rule makes that fast. The aim was that it bends and recovers. At 372a9a9 it did neither: on 2,000 peers 38% of answers were partial, and a minute after the
+traffic had ended 6,500 writes were still pending. Each row is one run of `storm --load 10 --seed 71 --for 90s` in real time.
+
+| Change | Peers | Partial | Lack a due post | Afterwards |
+|---|--:|--:|--:|---|
+| 372a9a9 | 300 | 11.3% | 1,751 of 20,400 | 3 silent gaps |
+| Writes slow down with strain (12f5c1e) | 300 | 2.1%, 2.4% | 20, 40 | all saved |
+| The same | 2,000 | 25.5% | 26,276 of 137,000 | 3,078 writes pending after 2 min |
+| Repair keeps a sixth of an empty budget (8efcc39) | 2,000 | 25.5% | 26,391 | all saved |
+
+| What the record showed | Cause | Remedy |
+|---|---|---|
+| Write traffic rose as searches failed | A writer's limit was its own uplink, which it never nears. It posts once in 8 s, so only a pause can slow it. | A peer's rounds a second fall with the share of answers that are flagged. A burst and a floor spare usual members, whatever liars flag. |
+| 2,154 of the pending posts lacked only the word "i", on a set of five honest peers | Three had slept. The other two were kept at an empty bucket by writers' offers, whose replies are small and always went. So the three never caught up, and the writers never stopped. | A neighbour's repair goes even then. Retries also pause longer as a write grows older. |
+| Three silent gaps, all in one stretch with four hostile peers among its seven | Honest replicas were busy and liars never are, so the standbys made their quorum. | Standbys do not count for busy replicas. |
+| Roots never failed to refresh the hot tag, but 37% of the other relays' refreshes did | A parent refused a child as it would one reader. | Pages for relays go first: 2% failed, and the tag's partial answers on 1,000 peers fell from 1,593 to 498. |
+| With that, common words did worse | Roots' reads, which also went first, emptied their homes' buckets. | Only reads between relays go first, and readers' pages keep a quarter of the budget. |
+
+The wrong guess was that the load was too high everywhere. After writes yielded, nine peers in ten had room, and the rest of the failure was in
+a handful of shards. The second was that their leases had lapsed for want of polls. Polls always go.
+
+## Answering within 2 s on a busy machine
+
+With 400 processes on 32 cores, 40 answers took over 2 s while 200 of them restarted. All were searches that had waited out the 1.75 s, and then
+waited up to 0.5 s for the processor. The record also showed what the wait had bought: of 96,600 whole answers, 11 came after 1.3 s, while 13,000 partial ones waited to the end.
+So a search without a sure page gives up at 1.25 s, or six round trips on a slow link (c69000b).
+
+That failed worse, on a machine that other work kept busier: 489 late answers. Starved peers measure long round trips, so they took their links for slow ones.
+A profile of a mass restart was flat, with nothing over 13%. A search now allows four round trips, and watches how late its own timers are.
