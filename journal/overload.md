@@ -95,5 +95,7 @@ With 400 processes on 32 cores, 40 answers took over 2 s while 200 of them resta
 waited up to 0.5 s for the processor. The record also showed what the wait had bought: of 96,600 whole answers, 11 came after 1.3 s, while 13,000 partial ones waited to the end.
 So a search without a sure page gives up at 1.25 s, or six round trips on a slow link (c69000b).
 
-That failed worse, on a machine that other work kept busier: 489 late answers. Starved peers measure long round trips, so they took their links for slow ones.
-A profile of a mass restart was flat, with nothing over 13%. A search now allows four round trips, and watches how late its own timers are.
+The next run failed worse, with 489 late answers, but shared its machine with ten cores of other work. The first guess was a burst of work in restarting peers, and
+a profile of them was flat. The second was that the peers' timers ran late, so a search now watches its own. But when the lab printed the peers' times beside its
+own, they had answered after 1.74 s, and the lab had taken another 0.2 s to read it. The lab also relays every packet, so its lag had stretched the round trips, and the
+peers had taken their links for slow ones. A slow link now earns 1.45 s at most. The watch on timers stays for busy phones, and its gain has not been measured.

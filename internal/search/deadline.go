@@ -42,7 +42,7 @@ func (r *Reader) inTime(ctx context.Context) (context.Context, context.CancelFun
 
 // stuckAt is when a search that began at start gives up on a term of which it has no sure page.
 func (r *Reader) stuckAt(start time.Time) time.Time {
-	return start.Add(max(stuckAfter, stuckTrips*r.Endpoint.TypicalRTT()))
+	return start.Add(min(max(stuckAfter, stuckTrips*r.Endpoint.TypicalRTT()), strainedDeadline))
 }
 
 // unlessStuck returns a context that ends at s.giveUp, if that is set and the scan has made no headway by then.

@@ -107,7 +107,9 @@ func (r *runner) auditRound(round int) {
 	rng := r.plan.Rand("audit writes", round*r.fleet.Machines()+r.Machine)
 	var writes sync.WaitGroup
 	for i := range auditWrites {
-		request := workload.Request{Due: r.now(), Author: r.ownAuthor(rng), Text: fmt.Sprintf("audit%x write%d still works", rng.Uint32(), i)}
+		// Machines share no word, or their audits together would be a breaking event.
+		text := fmt.Sprintf("audit%x write%dm%[3]d still%[3]d works%[3]d", rng.Uint32(), i, r.Machine)
+		request := workload.Request{Due: r.now(), Author: r.ownAuthor(rng), Text: text}
 		if c, ok := r.auditor(rng.Uint64()); ok {
 			writes.Go(func() { c.write(request, time.Time{}) })
 		}
