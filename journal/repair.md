@@ -10,12 +10,17 @@ A join costs as much as a departure and loses nothing, so sending every copy exa
 | Change | Effect |
 |---|---|
 | Leave out the id and the digest of terms, and deflate the texts of a page together | 95 MB of entries took 66 MB (measured). Signatures, keys and salts are kept out of the compressor. |
-| [Fill the second standby late](standbys.md) | A third fewer bytes with naps (measured). |
+| Name each shard once in a page | A copy, packets included, went from 75% to 68% of its size in the store (measured). |
+| [Fill the standbys late](standbys.md) | A third fewer bytes with naps for the second, and three fifths fewer in the storm for the first (measured). |
+| Stop a copy whose stretch has left the window | When all sleepers woke at once, such copies fell from 33 MB to under 1 (measured). |
 | Keep the log for 6 minutes, not 90 s | A sleeper pays 8 bytes a neighbour for each missed entry, not about 1,100 to find it (estimate). |
 | [Short salted hashes](summaries.md#short-hashes-under-a-salt) | 40 to 60% fewer bytes a comparison (measured). |
 | Drop lapsed claims everywhere at once | They went at each peer's own sweep, so any two peers differed by about 17 a stretch (estimate). |
 
 With naps and stalls on 200 peers, 97% of the bytes are now first copies, and comparisons and backlogs share the rest. Duplicates are under 1% of what is copied.
+
+At ten times the true rates, 32 of 42 MB counted as repair were records on their way from full shards to their children. Writes cause that and losses do
+not, so it now counts as publishing. This corrects the books and saves nothing.
 
 Sending a post once for all of its terms in a range was not built. It would help only networks so small that one range holds several of a post's terms.
 
@@ -40,10 +45,29 @@ One storm once showed three neighbours in an endless exchange of membership mess
 candidate: a poll from a silent partner prompts a poll in return, so two peers that cannot read each other's replies never pause. Polls, pushes and merges
 are now each bounded for each peer, whatever prompts them.
 
+## Sleepers behind NAT
+
+In an hour with naps on 600 peers, 3 of 65 losses seemed not to be made good for 4 to 9 minutes. A peer behind NAT had become a member nearby. Packets held
+up by a nap had opened its NAT to peers that it no longer remembered sending to. Counting knocks only during their own test was not enough. A destination is now
+noted again once its datagram has left. Among 900 peers behind NAT, 40% of them asleep, two became members in 12 minutes without that, and none with it. In an hour with
+naps on 1,000 peers, the slowest of 91 losses then took 37 s.
+
+## Silent replicas
+
+The goal is under 3% at any time. A nap is noticed after about 12 s, which a stall of 10 s forbids shortening, and that alone makes 1.3%. A stall of over
+5 s or so outlasts its lease, and adds 0.9%. The rest is chance: of 425 members that are awake, 10 are silent on average, and a count of 10 varies by 3.
+
+| With naps and stalls | Mean | Deviation | That of a Poisson count | Most | Seconds at 3% or more |
+|---|--:|--:|--:|--:|--:|
+| 1,000 peers, an hour | 2.39% | 0.71 | 0.75 | 5.7% | 19% |
+| the same, stalled ones aside | 1.51% | 0.56 | 0.60 | 3.7% | 0.9% |
+H2000
+The deviation falls with the square root of the size, so the peak of an hour should pass under 3% at about 20,000 peers (an estimate). An earlier peak
+of 15% came with a warm-up of 10 s, into which the lab packs the start of every nap that is under way.
+
 ## Weak points
 
-- Runs of a few minutes see a handful of joins and departures, so their ratio is mostly luck. They also start with no stand-in holding a copy.
+- Runs of a few minutes see a handful of joins and departures, so their ratio is mostly luck. They also start with no stand-in holding a copy, and end before any standby is refilled.
 - When a fifth of the peers leave within a minute, a few neighbourhoods must copy tens of megabytes from three or four survivors. That takes over two minutes at their budget.
-- A replica that answers polls and supplies nothing is never evicted, so two naps beside it leave a range `partial` until one sleeper wakes.
-- In an hour with naps on 600 peers, 3 of 65 losses seemed not to be made good for 4 to 9 minutes. A peer behind NAT had become a member nearby. The likely cause is that packets held
-  up by a nap open its NAT to peers that it no longer remembers sending to. Knocks now count only during their own test, but it still happened in one run of three.
+- A replica that answers polls and supplies nothing is never evicted, so two naps beside it leave a range `partial` until one sleeper wakes. Two such replicas and
+  a run of naps left one range without a lease for 80 s.

@@ -61,6 +61,24 @@ func TestALostCopyIsSentOnceAndOnlyAfterANapWouldHaveEnded(t *testing.T) {
 	})
 }
 
+// Among eight peers nearly every range has both sleepers among its seven holders, and so no standby left.
+func TestTwoNapsAtOnceCostNoFirstCopies(t *testing.T) {
+	inWorld(t, 8, 1000, func(t *testing.T, w *world) {
+		receipts, held := w.fill(80), int64(0)
+		_, before := w.totals()
+		for _, p := range w.peers[3:5] {
+			status := must(p.Status(w.ctx))
+			held, before = held+status.StoreBytes, before-int64(status.BytesSent.Repair)
+			w.kill(p)
+		}
+		time.Sleep(4 * time.Minute)
+		w.expect("all", receipts...)
+		if _, sent := w.totals(); sent-before > held/10 {
+			t.Errorf("%d bytes were sent for %d that may yet return", sent-before, held)
+		}
+	})
+}
+
 func TestARestartedPeerFetchesOnlyWhatItMissed(t *testing.T) {
 	inWorld(t, 8, 1000, func(t *testing.T, w *world) {
 		w.fill(80)
