@@ -61,9 +61,11 @@ The goal is under 3% at any time. A nap is noticed after about 12 s, which a sta
 |---|--:|--:|--:|--:|--:|
 | 1,000 peers, an hour | 2.39% | 0.71 | 0.75 | 5.7% | 19% |
 | the same, stalled ones aside | 1.51% | 0.56 | 0.60 | 3.7% | 0.9% |
-H2000
-The deviation falls with the square root of the size, so the peak of an hour should pass under 3% at about 20,000 peers (an estimate). An earlier peak
-of 15% came with a warm-up of 10 s, into which the lab packs the start of every nap that is under way.
+| 2,000 peers, 36 minutes | 2.37% | 0.51 | 0.53 | 4.3% | 11% |
+| the same, stalled ones aside | 1.51% | 0.39 | 0.42 | 2.9% | none |
+
+The deviation falls with the square root of the size, so the peak of an hour should pass under 3% at about 25,000 peers (an estimate). Peaks
+of 15 to 20% come with a warm-up of 10 s, into which the lab packs the start of every nap that is under way.
 
 ## Weak points
 

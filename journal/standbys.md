@@ -31,7 +31,7 @@ A count of copied bytes by the rank of the peer that asked showed why (600 peers
 | First standbys, with the copies that went on after a sleeper's return made them second | 502 |
 | Joiners | 59 |
 | New replicas and returning sleepers | 54 |
-| Sleepers' backlogs, single entries and duplicates | 9 |
+| Sleepers' backlogs, single entries and duplicates | 8 |
 
 Comparisons were under 4% of what was sent, and hand-overs under 1%. So it was nearly all stand-ins, and they are a cost of starting. The lab's
 network begins with seven copies, and an hour of naps leaves about ten. A count on an abstract ring (an estimate, with no protocol in it) gives 7.3 times
