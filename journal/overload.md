@@ -96,6 +96,6 @@ waited up to 0.5 s for the processor. The record also showed what the wait had b
 So a search without a sure page gives up at 1.25 s, or six round trips on a slow link (c69000b).
 
 The next run failed worse, with 489 late answers, but shared its machine with ten cores of other work. The first guess was a burst of work in restarting peers, and
-a profile of them was flat. The second was that the peers' timers ran late, so a search now watches its own. But when the lab printed the peers' times beside its
+a profile of them was flat. The second was that the peers' timers ran late, so a search watched its own (fab4fd8). But when the lab printed the peers' times beside its
 own, they had answered after 1.74 s, and the lab had taken another 0.2 s to read it. The lab also relays every packet, so its lag had stretched the round trips, and the
-peers had taken their links for slow ones. A slow link now earns 1.45 s at most. The watch on timers stays for busy phones, and its gain has not been measured.
+peers had taken their links for slow ones. A slow link now earns 1.45 s at most. The watch on timers was removed: it showed no gain, and on 20,000 peers one search ended empty after 0.5 s, which only it could have caused.

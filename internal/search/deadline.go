@@ -3,8 +3,6 @@ package search
 import (
 	"context"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/quorum"
 )
 
 const (
@@ -16,28 +14,14 @@ const (
 	// later, and many are stuck when the network is in trouble, which is also when timers run late.
 	stuckAfter = 1250 * time.Millisecond
 	stuckTrips = 4
-	// A search checks every checkEvery how late its timers are. Its answer will wait for the processor about lateWaits times.
-	checkEvery = 250 * time.Millisecond
-	lateWaits  = 5
 )
 
-// inTime returns the context of a member's search. It ends sooner on a device that is short of processor time.
+// inTime returns the context of a member's search.
 func (r *Reader) inTime(ctx context.Context) (context.Context, context.CancelFunc) {
-	limit := deadline
 	if r.Endpoint.Strained() {
-		limit = strainedDeadline
+		return context.WithTimeout(ctx, strainedDeadline)
 	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	start := time.Now()
-	go func() {
-		for due := start.Add(checkEvery); quorum.Sleep(ctx, time.Until(due)); due = time.Now().Add(checkEvery) {
-			if limit = min(limit, deadline-lateWaits*time.Since(due)); time.Since(start)+checkEvery > limit {
-				quorum.Sleep(ctx, limit-time.Since(start))
-				cancel()
-			}
-		}
-	}()
-	return ctx, cancel
+	return context.WithTimeout(ctx, deadline)
 }
 
 // stuckAt is when a search that began at start gives up on a term of which it has no sure page.
