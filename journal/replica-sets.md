@@ -54,3 +54,18 @@ The model ([docs/model.md](../docs/model.md)) and the review found these before 
 - An acknowledgement seemed safe to keep until the post was saved. Its replica can restart from an old disk meanwhile.
 
 What only runs found is in [bugs-found-by-the-lab.md](bugs-found-by-the-lab.md).
+
+## Two liars and a loss
+
+A set without a majority is re-formed after 25 s, unless two of its members name another set: they and an unheard third might be serving under it.
+On 20,000 peers some writes were never saved, all on a few sets with two peers that lie about sets. Once such a set loses a member, the liars' word puts re-forming
+off for ever. In a test the post was still pending after five minutes. No smaller run had shown it, since it takes about a thousand sets to get one such pair.
+
+| Option | Verdict |
+|---|---|
+| Count only dissenters who name the same set | Sound, and enough against the lab's liars, who name random ones. Accomplices would simply agree. |
+| Ask for proof that the third is alive | Sound, but the overlay has no such proof to pass on. Not built. |
+| **Heed dissent for a minute** | Kept. |
+
+The last rests on an argument and not on the model. Dissenters are heard by polls, which go both ways and carry each side's writes whatever set it names. Honest ones
+that are in touch for 85 s have therefore exchanged views many times, and if they still differ they hold our writes all the same. Cuts are guarded by standing, not by this rule.

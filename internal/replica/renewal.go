@@ -8,6 +8,12 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 )
 
+// dissentLasts is how long members who name another set can put off re-forming.
+const dissentLasts = time.Minute
+
+// dissent is a spell in which they have.
+type dissent struct{ first, last time.Time }
+
 // renew applies the partners' reports to every stretch in the window. It also returns the
 // offered hand-overs that must now be taken or left on the word of less than a quorum.
 func (l *leasing) renew(t *table, now time.Duration) (next *table, adopt []*offer) {
@@ -109,8 +115,16 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 
 // noteStuck follows a failed renewal, and reports whether the wait for re-forming starts afresh.
 func (s *stretch) noteStuck(h hearing) bool {
-	// Members who name another set may be serving under it, so they must not be given up.
-	afresh := s.stuck.IsZero() || h.dissenters >= ring.Quorum-1
+	afresh := s.stuck.IsZero()
+	if h.dissenters >= ring.Quorum-1 {
+		// Members who name another set may be serving under it, so they are not given up. Honest views
+		// that are in touch soon agree, though, and two liars could otherwise stop writes for ever.
+		if time.Since(s.dissent.last) > 2*lease.Patience {
+			s.dissent.first = time.Now()
+		}
+		s.dissent.last = time.Now()
+		afresh = afresh || time.Since(s.dissent.first) < dissentLasts
+	}
 	if afresh {
 		s.stuck = time.Now()
 	}

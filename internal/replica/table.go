@@ -40,7 +40,8 @@ type stretch struct {
 	// left is when the rank first passed the window.
 	left time.Time
 	// stuck is when renewals began to fail for want of peers.
-	stuck time.Time
+	stuck   time.Time
+	dissent dissent
 	// tried is when a renewal was last attempted.
 	tried time.Duration
 }
