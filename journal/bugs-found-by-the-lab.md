@@ -62,6 +62,9 @@ that is left above. It needs a flag on disk, in repair and on pages, and was not
 **Inventors kept a restarted replica from its lease** (probably the cause in another of those 6 runs; `TestEverNewInventionsKeepNoReplicaFromItsLease`). Each offered hand-over held its sender's
 report back for 4 s, and a new one came with every poll. Since the reports were there, the set never re-formed either. All of a stretch's offers are now settled once one is overdue.
 
+That was not all (hand-over seed 366, in 3 runs of 6; `TestEndlessCopiesKeepNoRestartedReplicaWaitingForEver`). Offers were settled only when no copy was under way, and a restarted replica waited for copies
+without limit, so a fellow that always had more to compare stopped both. Offers are now settled as soon as their senders would make up a quorum. A restarted replica that has waited 50 s for copies goes on to re-form the set.
+
 **One replica kept a post pending** (`TestOneReplicaCannotKeepAPostPendingBySayingThatItIsHeld`). Once a stalled post's admission had lapsed, one of its
 author's replicas kept saying that it held the post, and the writer never asked for a new slot (372a9a9).
 

@@ -85,10 +85,16 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 		s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven
 		return l.settleOffers(s)
 	}
-	if _, ok := s.Renew(l.self, heard.all, now, desperate); ok {
+	// A restarted peer may need every fellow, and one of those can keep it copying for ever.
+	waitedOut := s.Rooted && !s.Proven && s.DoubtUntil == 0 && now-s.Since > 2*lease.Patience
+	onlyOffers := false
+	if len(heard.offering) > 0 {
+		_, onlyOffers = s.Renew(l.self, slices.Concat(heard.copied, heard.offering), now, desperate)
+	}
+	if _, ok := s.Renew(l.self, heard.all, now, desperate); onlyOffers || ok && !waitedOut {
 		// The peers are there; only their data is not here yet.
 		s.stuck = time.Time{}
-		if !heard.copying {
+		if onlyOffers || !heard.copying {
 			return l.overdueOffers(s.span)
 		}
 		return nil
@@ -106,7 +112,7 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 			s.State, s.stuck = state, time.Now()
 			signal(l.wake)
 		}
-		if !heard.copying {
+		if waitedOut || !heard.copying {
 			return l.overdueOffers(s.span)
 		}
 	}
@@ -133,8 +139,9 @@ func (s *stretch) noteStuck(h hearing) bool {
 
 // hearing is what the partners have lately said about one stretch.
 type hearing struct {
-	// all name our set. Of those, copied come from partners whose data is all here.
-	all, copied []lease.Report
+	// all name our set. Of those, copied come from partners whose data is all here, and offering
+	// from those of whose data only some hand-overs are not.
+	all, copied, offering []lease.Report
 	// proposed are not among them, since they only propose our set.
 	proposed []lease.Report
 	copying  bool
@@ -164,7 +171,9 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 				h.proposed = append(h.proposed, report)
 			} else if h.all = append(h.all, report); uncopied {
 				h.copying = true
-			} else if !l.offeredBy(id, s.span) {
+			} else if l.offeredBy(id, s.span) {
+				h.offering = append(h.offering, report)
+			} else {
 				h.copied = append(h.copied, report)
 			}
 		}

@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
@@ -115,5 +117,38 @@ func TestAHandoverThatOneReplicaIsLeftWithStopsNoWrite(t *testing.T) {
 		}
 		time.Sleep(due)
 		w.expect([]string{receipt.ID})
+	})
+}
+
+// dawdle always has something more for its fellows to compare, and takes its time over that without ever failing.
+func dawdle() []trick {
+	return []trick{
+		on(wire.PollMethod, func(c pollCall) (wire.Polled, error) {
+			polled, err := c.honest()
+			polled.Changed = []wire.Span{{Hi: math.MaxUint64}}
+			return polled, err
+		}),
+		on(wire.CompareMethod, func(c compareCall) (reconcile.Reply, error) {
+			time.Sleep(2 * time.Second)
+			return c.honest()
+		}),
+	}
+}
+
+func TestEndlessCopiesKeepNoRestartedReplicaWaitingForEver(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		replicas := w.replicas(wordShard())
+		w.corrupt(replicas[:2], dawdle())
+		w.start()
+		for _, d := range replicas[2:] {
+			w.restart(d)
+		}
+		time.Sleep(2 * time.Minute)
+		for _, d := range replicas[2:] {
+			if _, ok := d.Serving(wordShard().Position()); !ok {
+				w.Fatal("a restarted replica has no lease")
+			}
+		}
+		w.publish(1)
 	})
 }
