@@ -58,7 +58,7 @@ func Start(ctx context.Context, cfg Config) (*Node, error) {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	if cfg.Verify == nil {
-		cfg.Verify = network.Verify
+		cfg.Verify = (&goodSignatures{check: network.Verify}).verify
 	}
 	cfg.Rand = &lockedReader{r: cfg.Rand}
 	n := &Node{cfg: cfg, clock: clock.New(cfg.Wall)}
