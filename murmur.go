@@ -35,6 +35,8 @@ type Config struct {
 	Listen string
 	// Join lists the HOST:PORT of running peers. A new peer without any founds a network.
 	Join []string
+	// Unanswered, if set, is called once while Start waits, when a new peer has heard from none of Join for 3 s.
+	Unanswered func()
 	// Advertise is the HOST:PORT at which others reach it, if that is not what they see.
 	Advertise string
 
@@ -72,7 +74,7 @@ func Start(ctx context.Context, cfg Config) (*Peer, error) {
 		return nil, err
 	}
 	if inner.Store, err = store.Open(filepath.Join(cfg.Dir, "store.db"), store.Options{MaxBytes: cfg.MaxDiskBytes}); err != nil {
-		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
+		return nil, err
 	}
 	conn, err := net.ListenUDP("udp", listen)
 	if err != nil {
@@ -89,7 +91,9 @@ func Start(ctx context.Context, cfg Config) (*Peer, error) {
 
 // resolve checks the configuration before anything is written.
 func (cfg Config) resolve() (inner node.Config, listen *net.UDPAddr, err error) {
-	inner = node.Config{Work: cfg.Work, ClientOnly: cfg.ClientOnly, UploadBitsPerSecond: cfg.UploadBitsPerSecond, Log: cfg.Log}
+	inner = node.Config{
+		Work: cfg.Work, ClientOnly: cfg.ClientOnly, UploadBitsPerSecond: cfg.UploadBitsPerSecond, Unanswered: cfg.Unanswered, Log: cfg.Log,
+	}
 	invalid := func(what string, err error) error { return api.Errorf(ErrInvalid, "%s: %w", what, err) }
 	if cfg.Dir == "" {
 		return inner, nil, api.Errorf(ErrInvalid, "a peer needs a folder")

@@ -390,7 +390,7 @@ components:
       required: [peer, ready, postings, bytes_sent, network, rate, work, role, position, neighbours,
         outbox, store_bytes, dropped, problems]
       properties:
-        peer: {$ref: "#/components/schemas/Key"}
+        peer: {type: string, pattern: "^([0-9a-f]{64})?$", description: "Empty, as are the rules, until a new peer has joined."}
         ready: {type: boolean, description: "It has joined, and can search and publish."}
         postings: {$ref: "#/components/schemas/Count"}
         bytes_sent:

@@ -53,6 +53,49 @@ func TestALonePeerKeepsItsKeyPortAndPendingPost(t *testing.T) {
 	stopCleanly(t, node, os.Interrupt)
 }
 
+func TestANewPeerSaysThatItsSeedIsSilentAndJoinsWhenItWakes(t *testing.T) {
+	t.Parallel()
+	founder, joiner := newUser(t, t.TempDir()), newUser(t, t.TempDir())
+	stopCleanly(t, founder.startNode("--work", "0"), syscall.SIGTERM)
+	joiner.start(onLoopback("--join", readFile(t, founder.dir, httpapi.PeerAddressFile))...)
+	joiner.awaitOutput("Check the address after --join", "status")
+	joiner.run(3, "has not joined", "post", "too early")
+
+	founder.startNode()
+	joiner.awaitOutput(runJSON[api.Status](founder, "status").Network, "status")
+}
+
+func TestJoiningAnotherNetworkFromAUsedFolderIsReported(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, t.TempDir())
+	stopCleanly(t, u.startNode("--work", "0"), syscall.SIGTERM)
+	u.startNode("--join", sharedPeers(t)[0].Address())
+	u.awaitOutput("is of another network", "status")
+}
+
+func TestAClientSaysWhenNobodyAnswers(t *testing.T) {
+	t.Parallel()
+	founder, client := newUser(t, t.TempDir()), newUser(t, t.TempDir())
+	node := founder.startNode("--work", "0")
+	client.startNode("--client-only", "--join", readFile(t, founder.dir, httpapi.PeerAddressFile))
+	client.run(0, "Problems  none", "status")
+	stopCleanly(t, node, syscall.SIGTERM)
+	client.run(3, "could not ask", "search", "storm")
+	client.awaitOutput("No other peer answers", "status")
+
+	founder.startNode()
+	client.awaitOutput("Nothing matches", "search", "storm")
+	client.awaitOutput("Problems  none", "status")
+}
+
+func (u user) awaitOutput(says string, args ...string) {
+	u.t.Helper()
+	eventually(u.t, "murmur says "+says, func() bool {
+		output, _ := u.command(args...).CombinedOutput()
+		return bytes.Contains(output, []byte(says))
+	})
+}
+
 func TestAClientOnlyPeerIsFoundWithoutFlags(t *testing.T) {
 	peers := sharedPeers(t)
 	u := newUser(t, "")
@@ -79,7 +122,12 @@ func TestBadFlagsGetAClearError(t *testing.T) {
 		newUser(t, t.TempDir()).run(2, says, onLoopback(flags...)...)
 	}
 	newUser(t, t.TempDir()).run(1, "--listen", onLoopback("--listen", founder.Address())...)
-	newUser(t, t.TempDir()).run(1, "--api", onLoopback("--api", founder.Client().Address())...)
+	untouched := filepath.Join(t.TempDir(), "peer")
+	newUser(t, untouched).run(1, "--api", onLoopback("--api", founder.Client().Address())...)
+	if _, err := os.Stat(untouched); err == nil {
+		t.Error("a start that failed has founded a network")
+	}
+	newUser(t, founder.Dir).run(1, "in use by another peer", onLoopback("--api", founder.Client().Address())...)
 	newUser(t, "").run(2, "peers", "up", "--peers", "1")
 }
 

@@ -48,7 +48,11 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		return exitOK
 	}
 	if !began {
-		err = api.Errorf(api.ErrInvalid, "%w\nSee '%s --help'.", err, cmd.CommandPath())
+		usage := ""
+		if cmd.HasParent() {
+			usage = "\nUsage: " + cmd.UseLine()
+		}
+		err = api.Errorf(api.ErrInvalid, "%s%s\nSee '%s --help'.", strings.TrimSpace(err.Error()), usage, cmd.CommandPath())
 	}
 	report(cmd, err)
 	return exitCode(err)

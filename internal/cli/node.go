@@ -15,10 +15,8 @@ import (
 
 	"github.com/murmur-search/murmur"
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/httpapi"
 	"github.com/murmur-search/murmur/internal/localnet"
 	"github.com/murmur-search/murmur/internal/network"
-	"github.com/murmur-search/murmur/internal/web"
 )
 
 const (
@@ -84,17 +82,9 @@ func (f *nodeFlags) run(cmd *cobra.Command) error {
 		}()
 	}
 
-	peer, err := startPeer(ctx, f.config)
+	peer, server, err := f.start(ctx)
 	if err != nil {
 		return unlessInterrupted(ctx, err)
-	}
-	listen := httpapi.Dialable(peer.Addr())
-	if err := httpapi.WriteLine(f.config.Dir, httpapi.PeerAddressFile, listen.String()); err != nil {
-		return errors.Join(err, peer.Close())
-	}
-	server, err := serve(f.config.Dir, f.api, httpapi.Config{Peer: peer, Log: log})
-	if err != nil {
-		return errors.Join(err, peer.Close())
 	}
 	log.Info("peer started", "version", buildVersion(), "dir", f.config.Dir, "listen", peer.Addr(), "api", server.Client().Address())
 	if bound, err := netip.ParseAddrPort(f.api); err == nil && !bound.Addr().IsLoopback() || f.api[0] == ':' {
@@ -139,40 +129,6 @@ func checkAddress(flag, address string) error {
 		return api.Errorf(api.ErrInvalid, "--%s must be HOST:PORT, not %q", flag, address)
 	}
 	return nil
-}
-
-// startPeer takes port 0 to mean the port of the last run while that is free, because that is
-// the one that other peers remember.
-func startPeer(ctx context.Context, config murmur.Config) (*murmur.Peer, error) {
-	host, port, _ := net.SplitHostPort(config.Listen)
-	last, _ := httpapi.ReadLine(config.Dir, httpapi.PeerAddressFile)
-	if _, lastPort, err := net.SplitHostPort(last); err == nil && port == "0" {
-		again := config
-		again.Listen = net.JoinHostPort(host, lastPort)
-		if peer, err := murmur.Start(ctx, again); !isListenError(err) {
-			return peer, err
-		}
-	}
-	peer, err := murmur.Start(ctx, config)
-	if isListenError(err) {
-		err = fmt.Errorf("%w\nChoose another address with --listen; port 0 picks a free one", err)
-	}
-	return peer, err
-}
-
-// serve starts the API and the web page, for a peer or for a local network.
-func serve(dir, address string, config httpapi.Config) (*httpapi.Server, error) {
-	config.Page = web.Handler()
-	server, err := httpapi.Listen(dir, address, config)
-	if isListenError(err) {
-		err = fmt.Errorf("%w\nChoose another address with --api; port 0 picks a free one", err)
-	}
-	return server, err
-}
-
-func isListenError(err error) bool {
-	failure, ok := errors.AsType[*net.OpError](err)
-	return ok && failure.Op == "listen"
 }
 
 // unlessInterrupted drops the error of a start that the user cut short.

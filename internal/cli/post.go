@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -50,7 +52,7 @@ func postCommand() *cobra.Command {
 
 // failedWrite says "refused" only when the post is sure never to appear.
 func failedWrite(err error) string {
-	if code := exitCode(err); code == exitRateLimited || code == exitUsage {
+	if code := exitCode(err); code == exitRateLimited || code == exitUsage || errors.Is(err, api.ErrNotFound) {
 		return "refused"
 	}
 	return "not confirmed"
@@ -73,7 +75,7 @@ func (s *session) showReceipt(receipt api.Receipt) error {
 		fmt.Fprintln(s.out, text.Printable(string(receipt.State)), id)
 		var shards []string
 		for _, shard := range receipt.Shards {
-			shards = append(shards, fmt.Sprintf("%s %d/%d", text.Printable(shard.Term), len(shard.Acked), len(shard.Replicas)))
+			shards = append(shards, fmt.Sprintf("%s %d/%d", text.Printable(shard.Term), len(shard.Acked), cmp.Or(len(shard.Replicas), ring.Replicas)))
 		}
 		if shards != nil {
 			fmt.Fprintf(s.notes, "Replicas that have it: %s.\n", strings.Join(shards, ", "))

@@ -116,6 +116,14 @@ func probe(ctx context.Context, dir string) (*httpapi.Client, error) {
 	return peer, nil
 }
 
+func isRunning(ctx context.Context, dir string) bool {
+	peer, err := probe(ctx, dir)
+	if err == nil {
+		peer.Close()
+	}
+	return err == nil
+}
+
 // peerDir applies the defaults of --dir.
 func peerDir(flag string) (string, error) {
 	if flag != "" {

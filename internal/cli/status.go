@@ -33,16 +33,18 @@ func printStatus(out io.Writer, status api.Status) {
 	if status.Ready {
 		readiness = "ready"
 	}
-	sent := status.BytesSent
 	row("State", "%s, %s", readiness, status.Role)
-	row("Peer", "%s", status.Peer)
-	if status.Network != "" {
-		row("Network", "%s (rate %s, work %d bits), %s", status.Network, status.Rate, status.Work, count(status.Neighbours, "neighbour"))
+	if sent := status.BytesSent; status.Peer != "" { // a new peer has no key until it has joined
+		row("Peer", "%s", status.Peer)
+		row("Network", "%s (rate %s, work %d bits)", status.Network, status.Rate, status.Work)
+		if status.Role != api.Client {
+			row("Nearby", "%s", count(status.Neighbours, "storing peer"))
+		}
+		row("Store", "%s in %s, %s not yet saved", count(status.Postings, "posting"), formatBytes(status.StoreBytes), count(status.Outbox, "own write"))
+		row("Sent", "search %s, publish %s, repair %s, membership %s",
+			formatBytes(sent.Search), formatBytes(sent.Publish), formatBytes(sent.Repair), formatBytes(sent.Membership))
+		row("Dropped", "%s", count(int(status.Dropped), "packet"))
 	}
-	row("Store", "%s in %s, %s not yet saved", count(status.Postings, "posting"), formatBytes(status.StoreBytes), count(status.Outbox, "own write"))
-	row("Sent", "search %s, publish %s, repair %s, membership %s",
-		formatBytes(sent.Search), formatBytes(sent.Publish), formatBytes(sent.Repair), formatBytes(sent.Membership))
-	row("Dropped", "%s", count(int(status.Dropped), "packet"))
 	if len(status.Problems) == 0 {
 		row("Problems", "none")
 	}

@@ -117,9 +117,8 @@ func (f *upFlags) run(ctx context.Context, out, notes io.Writer) (err error) {
 // will look for the API.
 func (f *upFlags) prepareFolders(ctx context.Context) (dir string, cleanUp func(), err error) {
 	if dir = f.config.Dir; dir != "" {
-		if running, err := probe(ctx, dir); err == nil {
-			running.Close()
-			return "", nil, fmt.Errorf("%s is in use by a network or peer that is running", dir)
+		if isRunning(ctx, dir) {
+			return "", nil, folderInUse(dir)
 		}
 		return dir, func() {}, os.MkdirAll(dir, 0o700)
 	}
@@ -153,8 +152,9 @@ In another terminal, try:
   %[5]s post%[6]s "Hello, #murmur"
   %[5]s people%[6]s har
 
+Further peers and apps can join at %[7]s.
 Ctrl-C stops every peer.
-`, report.Peers, report.ReadyMS/1000, report.PeersDir, report.URL, program, flags)
+`, report.Peers, report.ReadyMS/1000, report.PeersDir, report.URL, program, flags, report.Join)
 	return err
 }
 

@@ -15,6 +15,7 @@ import (
 
 // Config describes an API.
 type Config struct {
+	// Peer is nil while a new peer waits to join. The status then says so, and the rest is unavailable.
 	Peer api.Peer
 	// Token must come with every request but those for Page. If empty, all of them are refused.
 	Token string
@@ -54,6 +55,10 @@ func newHandler(config Config) *handler {
 		mux:       http.NewServeMux(),
 		followers: make(chan struct{}, maxFollowers),
 		streams:   context.Background(),
+	}
+	if config.Peer == nil {
+		h.serveJoining()
+		return h
 	}
 	for _, routes := range []map[string]Route{h.peerRoutes(), config.Routes} {
 		for pattern, route := range routes {

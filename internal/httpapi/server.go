@@ -10,8 +10,10 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/quietio"
 )
 
@@ -26,6 +28,7 @@ const (
 // Server serves the API of the peer in one folder, and tells that folder where.
 type Server struct {
 	http        *http.Server
+	handler     atomic.Pointer[handler]
 	client      *Client
 	dir         string
 	stopStreams context.CancelFunc
@@ -52,8 +55,9 @@ func Listen(dir, address string, config Config) (*Server, error) {
 	h := newHandler(config)
 	s := &Server{client: NewClient(bound.String(), config.Token), dir: dir, done: make(chan struct{})}
 	h.streams, s.stopStreams = context.WithCancel(context.Background())
+	s.handler.Store(h)
 	s.http = &http.Server{
-		Handler:     h,
+		Handler:     http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.handler.Load().ServeHTTP(w, r) }),
 		ReadTimeout: readTimeout,
 		IdleTimeout: idleTimeout,
 		ErrorLog:    slog.NewLogLogger(h.Log.Handler(), slog.LevelWarn),
@@ -65,6 +69,16 @@ func Listen(dir, address string, config Config) (*Server, error) {
 		s.err = s.http.Serve(quietio.Listener(listener))
 	}()
 	return s, nil
+}
+
+// SetPeer serves the API of a peer that has joined since the server started without one.
+func (s *Server) SetPeer(peer api.Peer) {
+	before := s.handler.Load()
+	config := before.Config
+	config.Peer = peer
+	h := newHandler(config)
+	h.streams = before.streams
+	s.handler.Store(h)
 }
 
 // Client returns a client for this server.

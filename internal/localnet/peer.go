@@ -162,14 +162,14 @@ func (p *Peer) launch(ctx context.Context, flags ...string) error {
 		if p.State() == Exited {
 			return p.exitError()
 		}
-		if client, err := httpapi.Dial(p.Dir); err == nil {
-			address, err := httpapi.ReadLine(p.Dir, httpapi.PeerAddressFile)
+		client, err := httpapi.Dial(p.Dir)
+		if address, _ := httpapi.ReadLine(p.Dir, httpapi.PeerAddressFile); err == nil && address != "" {
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			if p.client == nil {
 				p.client, p.address = client, address
 			}
-			return err
+			return nil
 		}
 		if err := pause(ctx); err != nil {
 			return fmt.Errorf("peer %d did not start: %w", p.Index, err)

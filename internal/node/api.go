@@ -19,6 +19,8 @@ type Config struct {
 	Conn      transport.PacketConn
 	Join      []netip.AddrPort
 	Advertise netip.AddrPort
+	// Unanswered is called if a new peer has waited a while for Join, and has returned before Start does.
+	Unanswered func()
 
 	// Rate, Period and Work are the rules of a network that this peer founds. A joiner checks
 	// those that are set against its network's.

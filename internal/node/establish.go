@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -123,11 +124,18 @@ func foundedInPublic(cfg *Config) bool {
 }
 
 func askRules(ctx context.Context, cfg *Config) (network.Rules, error) {
-	slow := time.AfterFunc(3*time.Second, func() {
+	told := make(chan struct{})
+	slow := time.AfterFunc(seedPatience, func() {
+		defer close(told)
 		cfg.Log.Warn("no peer to join has answered yet; check the address, and that its UDP port is open", "join", cfg.Join)
+		if cfg.Unanswered != nil {
+			cfg.Unanswered()
+		}
 	})
-	defer slow.Stop()
 	welcome, err := transport.Hello(ctx, cfg.Conn, cfg.Join...)
+	if !slow.Stop() {
+		<-told
+	}
 	if err != nil {
 		return network.Rules{}, fmt.Errorf("joining %v: %w", cfg.Join, err)
 	}
@@ -137,12 +145,17 @@ func askRules(ctx context.Context, cfg *Config) (network.Rules, error) {
 // agree checks the rules that the caller set against the network's.
 func agree(cfg *Config, rules network.Rules) error {
 	if cfg.Rate != 0 && (cfg.Rate != rules.Rate || cfg.Period != rules.Period) {
-		return api.Errorf(api.ErrInvalid, "the rate %d/%s disagrees with the network's, which is %d/%s", cfg.Rate, cfg.Period, rules.Rate, rules.Period)
+		return api.Errorf(api.ErrInvalid, "the rate %s disagrees with the network's, which is %s", formatRate(cfg.Rate, cfg.Period), formatRate(rules.Rate, rules.Period))
 	}
 	if cfg.Work != nil && *cfg.Work != rules.Work {
 		return api.Errorf(api.ErrInvalid, "the work of %d bits disagrees with the network's, which is %d", *cfg.Work, rules.Work)
 	}
 	return nil
+}
+
+// formatRate writes a rate as it is typed: 30/1m, not 30/1m0s.
+func formatRate(rate int, period time.Duration) string {
+	return fmt.Sprintf("%d/%s", rate, strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(period.String()))
 }
 
 // Prepared describes a peer of a network that starts from written stores instead of by joining.

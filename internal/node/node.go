@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
@@ -44,6 +45,9 @@ type Node struct {
 	lastVersion atomic.Uint64
 	// settled is set once there is no more reason to hold Ready back.
 	settled atomic.Bool
+	// otherNetwork is set by seedChecks if they meet one.
+	otherNetwork atomic.Pointer[api.Problem]
+	seedChecks   sync.WaitGroup
 
 	close func() error
 }
@@ -101,6 +105,11 @@ func (n *Node) start(ctx context.Context) error {
 	if n.client.Endpoint, err = transport.New(endpoint); err != nil {
 		return err
 	}
+	if !isNew {
+		for _, seed := range cfg.Join {
+			n.seedChecks.Go(func() { n.checkSeed(seed) })
+		}
+	}
 	n.reader = search.New(search.Config{Client: &n.client, Store: cfg.Store, Verifier: verifier, Rand: shared, Muted: n.muted.has})
 	assembled := make(chan struct{})
 	defer close(assembled)
@@ -141,6 +150,7 @@ func (n *Node) stop() error {
 	} else {
 		errs = append(errs, n.cfg.Conn.Close())
 	}
+	n.seedChecks.Wait()
 	if n.replica != nil {
 		n.replica.Close()
 	}

@@ -49,7 +49,7 @@ func (n *Node) Status(context.Context) (api.Status, error) {
 			Search: stats.BytesSent[transport.Search], Publish: stats.BytesSent[transport.Publish],
 			Repair: stats.BytesSent[transport.Repair], Membership: stats.BytesSent[transport.Membership],
 		},
-		Network: fmt.Sprintf("%x", n.rules.ID()), Rate: fmt.Sprintf("%d/%s", n.rules.Rate, n.rules.Period), Work: n.rules.Work,
+		Network: fmt.Sprintf("%x", n.rules.ID()), Rate: formatRate(n.rules.Rate, n.rules.Period), Work: n.rules.Work,
 		Role: role, Position: float64(self.Pos) / math.Exp2(64), Neighbours: o.Sizes().Members,
 		Outbox: n.cfg.Store.Count(store.Outbox), StoreBytes: n.cfg.Store.Bytes(),
 		Problems: n.problems(role, health),
@@ -69,6 +69,9 @@ func (n *Node) problems(role api.Role, health replica.Health) []api.Problem {
 			problems = append(problems, api.Problem{Code: code, Message: message, Advice: advice})
 		}
 	}
+	if other := n.otherNetwork.Load(); other != nil {
+		problems = append(problems, *other)
+	}
 	reachAdvice := "Forward its UDP port and set --advertise, or run it with --client-only."
 	if n.rules.Public {
 		reachAdvice += " The network was founded on a public address, so only peers on public addresses store."
@@ -80,6 +83,8 @@ func (n *Node) problems(role api.Role, health replica.Health) []api.Problem {
 		"Other peers cannot reach this one, so it stores no shards. It can still search and publish.",
 		reachAdvice)
 	report(role != api.Client && standing == overlay.CutOff, "cut_off", "Most of the network does not answer, so this peer serves nothing.",
+		"Check the connection. It resumes by itself.")
+	report(joined && role == api.Client && o.Offline(), "cut_off", "No other peer answers, so searches fail and posts stay pending.",
 		"Check the connection. It resumes by itself.")
 	report(role == api.CatchingUp && standing != overlay.CutOff, "catching_up", "The peer is copying its shards from its neighbours.",
 		"Wait. It can already search and publish.")

@@ -29,6 +29,7 @@ type strangers struct {
 	visitors   []transport.Peer // the peers that lately joined through us
 	visitedAt  time.Duration
 	heardAt    time.Duration // when anyone last answered us
+	unheardAt  time.Duration // when a check of the contacts last began that nobody answered
 	timed      bool          // the clock has a sample
 	sizes      []sizeReport  // the latest, oldest first
 	median     float64       // of sizes

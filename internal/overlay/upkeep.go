@@ -214,12 +214,20 @@ func (o *Overlay) checkContacts(ctx context.Context, routine bool) (doubts, onli
 		}
 	}
 	if !online {
+		o.others.unheardAt = began
 		select {
 		case <-o.wakeUpkeep: // raised by our own pings
 		default:
 		}
 	}
 	return doubts, online && !lonely
+}
+
+// Offline reports whether nobody has answered since the contacts were last checked in vain.
+func (o *Overlay) Offline() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.others.unheardAt > o.others.heardAt
 }
 
 // fillGaps looks for contacts in a few of the gaps, and reports whether there were any to try.

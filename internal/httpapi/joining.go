@@ -1,0 +1,23 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+var notJoined = api.Problem{
+	Code:    "not_joined",
+	Message: "No peer that this new one was told to join has answered.",
+	Advice:  "Check the address after --join, that a peer runs there, and that its UDP port is open. This peer keeps trying.",
+}
+
+// serveJoining stands in for a new peer, which has neither key nor rules until a seed has answered.
+func (h *handler) serveJoining() {
+	h.mux.HandleFunc("GET /v1/status", h.asJSON(func(*http.Request) (int, any, error) {
+		return http.StatusOK, api.Status{Role: api.Client, Problems: []api.Problem{notJoined}}, nil
+	}))
+	h.mux.HandleFunc("/", h.asJSON(func(*http.Request) (int, any, error) {
+		return 0, nil, api.Errorf(api.ErrUnavailable, "the peer has not joined a network yet; see 'murmur status'")
+	}))
+}

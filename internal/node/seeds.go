@@ -1,0 +1,32 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+// seedPatience is how long a seed gets to answer before the member is told, or it is let be.
+const seedPatience = 3 * time.Second
+
+// checkSeed notices when a folder of one network is told to join another. That is not fatal, since
+// the address of an old seed may have passed to a stranger. It ends when the endpoint is closed.
+func (n *Node) checkSeed(seed netip.AddrPort) {
+	ctx, cancel := context.WithTimeout(context.Background(), seedPatience)
+	defer cancel()
+	welcome, err := n.client.Endpoint.Hello(ctx, seed)
+	if err != nil || bytes.Equal(welcome.Greeting, n.rules.Encode()) {
+		return
+	}
+	problem := api.Problem{
+		Code:    "other_network",
+		Message: fmt.Sprintf("The peer at %v is of another network than this folder, so it was not joined.", seed),
+		Advice:  "To join that network, start a new peer on an empty --dir.",
+	}
+	n.otherNetwork.Store(&problem)
+	n.cfg.Log.Warn("the peer to join is of another network than this folder; to join it, use an empty --dir", "join", seed)
+}
