@@ -183,3 +183,11 @@ func ReadCached(f *os.File, b []byte, offset int64) (int, error) {
 	}
 	return f.ReadAt(b, offset)
 }
+
+// KeepAccessTime must come before ReadCached. A read after a write would otherwise note its time in
+// the file system's journal, and wait for that on a busy disk.
+func KeepAccessTime(f *os.File) {
+	if flags, err := unix.FcntlInt(f.Fd(), unix.F_GETFL, 0); err == nil {
+		_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, flags|unix.O_NOATIME) // only the file's owner may
+	}
+}

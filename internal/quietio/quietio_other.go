@@ -14,3 +14,6 @@ func stream(conn *net.TCPConn) net.Conn { return conn }
 
 // ReadCached is f.ReadAt.
 func ReadCached(f *os.File, b []byte, offset int64) (int, error) { return f.ReadAt(b, offset) }
+
+// KeepAccessTime does nothing, since ReadCached holds up no other goroutine here.
+func KeepAccessTime(*os.File) {}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"sync"
@@ -26,8 +27,7 @@ type file struct {
 	log      commitLog
 	claimed  int64 // The disk has given the file room up to here.
 
-	readers    sync.RWMutex // Shared by views. Scrubbing and closing exclude them.
-	committing sync.Mutex
+	readers sync.RWMutex // Shared by views. Never held exclusively across a write, except to close.
 }
 
 // syncedState is what is known to be on disk: a transaction of bbolt's, and the logged edits since.
@@ -39,6 +39,8 @@ type syncedState struct {
 	// The writes that made the pending edits, and their bytes.
 	sets         int
 	pendingBytes int64
+	// reverting is set during a checkpoint. These edits turn bbolt's next transaction back into this state.
+	reverting *pending
 }
 
 func (f *file) synced() totals { return f.state.Load().totals }
@@ -59,28 +61,29 @@ func (f *file) View(read func(Reader) error) error {
 	f.readers.RLock()
 	defer f.readers.RUnlock()
 	return f.guard(func() error {
-		tx, state, err := f.beginSynced()
+		tx, edits, err := f.beginSynced()
 		if err != nil {
 			return err
 		}
 		defer func() { _ = tx.Rollback() }()
-		return read(&mergedReader{fileReader{tx: tx}, &state.pending})
+		return read(&mergedReader{fileReader{tx: tx}, edits})
 	})
 }
 
-// beginSynced starts a read. bbolt shows a commit to readers just before its last sync, so a read
-// that falls into that moment waits for the outcome.
-func (f *file) beginSynced() (*bolt.Tx, *syncedState, error) {
-	state := f.state.Load()
-	tx, err := f.beginTx(false)
-	if err != nil || tx.ID() == state.txID {
-		return tx, state, err
+// beginSynced starts a read, and returns the edits that make it the synced state. bbolt shows a commit
+// to readers before its last sync, and a search must neither see that nor wait for a slow disk.
+func (f *file) beginSynced() (*bolt.Tx, *pending, error) {
+	for {
+		state := f.state.Load()
+		tx, err := f.beginTx(false)
+		switch {
+		case err != nil || tx.ID() == state.txID:
+			return tx, &state.pending, err
+		case f.state.Load() == state:
+			return tx, cmp.Or(state.reverting, &state.pending), nil
+		}
+		_ = tx.Rollback()
 	}
-	_ = tx.Rollback()
-	f.committing.Lock()
-	defer f.committing.Unlock()
-	tx, err = f.beginTx(false)
-	return tx, f.state.Load(), err
 }
 
 // beginTx first checks the meta pages, because bbolt reads them under locks that a panic would leave held.

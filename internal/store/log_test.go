@@ -229,3 +229,22 @@ func TestReadersSeeWholeUpdatesAcrossCheckpoints(t *testing.T) {
 	}
 	readers.Wait()
 }
+
+// bbolt shows a commit while its last sync is still under way, which on a slow disk is for seconds.
+func TestReadersNeitherSeeNorWaitForAnUnsyncedCheckpoint(t *testing.T) {
+	rng, s, m := rand.New(rand.NewPCG(1, 1)), openFile(t, tempPath(t), Options{}), model{}
+	for range maxLoggedEdits {
+		m = editRandomly(t, rng, s, m)
+	}
+	f := s.(*committer).medium.(*file)
+	tx, err := f.begin()
+	must(t, err)
+	for key := range m {
+		tx.set(Postings, []byte(key), nil, true)
+	}
+	tx.set(Postings, []byte("new"), []byte("unsynced"), false)
+	tx.abort()
+	_, err = f.commitToBolt(tx.(*fileWriter).next)
+	must(t, err)
+	wantContents(t, s, m)
+}

@@ -15,6 +15,8 @@ import (
 	"github.com/gofrs/flock"
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+
+	"github.com/murmur-search/murmur/internal/quietio"
 )
 
 const (
@@ -88,7 +90,9 @@ func (f *file) attach(path string, readOnly bool) (err error) {
 		ReadOnly: readOnly,
 		OpenFile: func(name string, flag int, mode os.FileMode) (*os.File, error) {
 			var err error
-			f.raw, err = os.OpenFile(name, flag&^os.O_CREATE, mode)
+			if f.raw, err = os.OpenFile(name, flag&^os.O_CREATE, mode); err == nil {
+				quietio.KeepAccessTime(f.raw)
+			}
 			return f.raw, err
 		},
 	})

@@ -22,6 +22,17 @@ func (p *pending) set(t Table, e edit) {
 	}
 }
 
+// revertedTo returns the edits that give each of p's keys the value that it has in old.
+func (p *pending) revertedTo(old Reader) *pending {
+	var reverting pending
+	for t := range tableCount {
+		for _, e := range p[t] {
+			reverting[t] = append(reverting[t], newEdit(e.key(), old.Get(t, e.key())))
+		}
+	}
+	return &reverting
+}
+
 func (p *pending) between(t Table, from, to []byte) []edit {
 	first, _ := p.find(t, from)
 	edits := p[t][first:]

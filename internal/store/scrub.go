@@ -18,7 +18,7 @@ type scrubber struct {
 
 func (s *scrubber) wanted() bool { return s.due && !time.Now().Before(s.next) }
 
-// scrub zeroes the free pages and the log. No transaction may be open: an older reader could still be using them.
+// scrub zeroes the free pages and the log. No reader from before the last commit may be left: it could still be using them.
 func (f *file) scrub() error {
 	if !f.scrubber.due {
 		return nil

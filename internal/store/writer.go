@@ -34,6 +34,7 @@ type fileWriter struct {
 
 func (f *file) begin() (transaction, error) {
 	next := *f.state.Load()
+	next.reverting = nil
 	w := &fileWriter{file: f, next: &next, record: make([]byte, recordHeaderBytes, 512)}
 	w.edits = &next.pending
 	return w, f.guard(func() (err error) {
@@ -90,7 +91,7 @@ func (w *fileWriter) commit(sums totals) error {
 	}
 	// The update is saved, so a scrub that fails or has to give way to readers is only tried again.
 	if f.scrubber.wanted() && f.readers.TryLock() {
-		defer f.readers.Unlock()
+		f.readers.Unlock() // Readers from now on use no free page.
 		_ = f.scrub()
 	}
 	return nil
@@ -118,22 +119,7 @@ func (w *fileWriter) abort() { _ = w.base.tx.Rollback() } // It fails only if th
 
 // checkpoint commits a state to bbolt, and empties the log.
 func (f *file) checkpoint(next *syncedState) error {
-	f.committing.Lock()
-	defer f.committing.Unlock()
-	var id int
-	err := classify(f.guard(func() error {
-		tx, err := f.beginTx(true)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = tx.Rollback() }()
-		id = tx.ID()
-		next.applyTo(tx)
-		if err := errors.Join(f.failed(), writeTotals(tx, next.totals)); err != nil {
-			return err
-		}
-		return tx.Commit()
-	}))
+	id, err := f.commitToBolt(next)
 	switch {
 	case err == nil:
 		f.state.Store(&syncedState{txID: id, totals: next.totals})
@@ -145,6 +131,27 @@ func (f *file) checkpoint(next *syncedState) error {
 		return f.fail(err)
 	}
 	return err
+}
+
+// commitToBolt leaves readers with the state before next.
+func (f *file) commitToBolt(next *syncedState) (txID int, err error) {
+	err = f.guard(func() error {
+		tx, err := f.beginTx(true)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = tx.Rollback() }()
+		txID = tx.ID()
+		before := *f.state.Load()
+		before.reverting = next.pending.revertedTo(&mergedReader{fileReader{tx: tx}, &before.pending})
+		f.state.Store(&before)
+		next.applyTo(tx)
+		if err := errors.Join(f.failed(), writeTotals(tx, next.totals)); err != nil {
+			return err
+		}
+		return tx.Commit()
+	})
+	return txID, classify(err)
 }
 
 func (s *syncedState) add(t Table, k, v []byte) {
