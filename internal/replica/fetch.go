@@ -126,7 +126,7 @@ func (r *Replica) examine(e *shard.Entry, key shard.Key, from transport.ID, t *t
 		return false, err
 	}
 	if e.Record == nil {
-		return r.seconded(*e, from)
+		return r.seconded(*e, from, t.at(at))
 	}
 	if r.confirmed.drained(shard.Tag(key, e.Record.Sum)) {
 		return false, nil

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -35,6 +37,11 @@ type offer struct {
 	at    ring.Position
 	from  []transport.ID
 	since time.Duration
+	// seconds counts those of them that are in our own sets. Any fellow can make us poll its accomplices.
+	seconds int
+	// witnessed says that we had a lease when the last of them showed it. A hand-over that anyone relies
+	// on is then too new for its records to have been dropped, so we have what it was decided on.
+	witnessed bool
 	// open is true until a quorum without those partners has shown that nobody relies on the
 	// hand-over. Until then their data is not all here, so their reports do not count.
 	open bool
@@ -43,7 +50,7 @@ type offer struct {
 }
 
 // seconded notes that a partner has a hand-over, and reports whether it is now to be copied.
-func (r *Replica) seconded(e shard.Entry, from transport.ID) (bool, error) {
+func (r *Replica) seconded(e shard.Entry, from transport.ID, in *stretch) (bool, error) {
 	if r.plausible(e.Shard, e.Handover) {
 		return true, nil
 	}
@@ -55,7 +62,7 @@ func (r *Replica) seconded(e shard.Entry, from transport.ID) (bool, error) {
 	case p == nil:
 		return false, nil
 	case o != nil && slices.Contains(o.from, from):
-		return len(o.from) >= ring.Quorum, nil
+		return o.seconds >= ring.Quorum, nil
 	case p.offered >= maxOffersPerPartner:
 		return false, errTooManyOffers
 	case o == nil:
@@ -64,7 +71,11 @@ func (r *Replica) seconded(e shard.Entry, from transport.ID) (bool, error) {
 	}
 	p.offered++
 	o.from, o.since, o.open = append(o.from, from), r.Clock.Elapsed(), true
-	return len(o.from) >= ring.Quorum, nil
+	o.witnessed = in.Fresh(o.since) && in.DoubtUntil == 0
+	if has := func(set lease.Set) bool { return set.Has(from) }; has(in.Named) || slices.ContainsFunc(in.Open, has) {
+		o.seconds++
+	}
+	return o.seconds >= ring.Quorum, nil
 }
 
 // The methods below need Replica.mu.
@@ -121,34 +132,42 @@ func (r *Replica) overdueOffers(within span) (open []*offer) {
 	return open
 }
 
-// adopt stores the offered hand-overs that are credible, and those that are overdue and have two
-// partners' word. It passes over the rest, and takes Replica.mu itself.
+// adopt stores the offered hand-overs that are credible, and those that are overdue, have two
+// partners' word and could be true. It passes over the rest, and takes Replica.mu itself.
 func (r *Replica) adopt(offers []*offer) {
 	var entries []shard.Entry
 	looked, latest := map[shard.Shard]contents{}, posting.OrderAt(r.Clock.Now().Add(2*renewBefore))
+	slices.SortFunc(offers, func(a, b *offer) int { return groundsFirst(a.entry.Handover, b.entry.Handover) })
 	for _, o := range offers {
 		s, h := o.entry.Shard, o.entry.Handover
-		if _, ok := looked[s]; !ok {
-			looked[s], _ = r.contentsOf(s) // an empty shard bears nothing out
+		c, ok := looked[s]
+		if !ok {
+			c, _ = r.contentsOf(s) // an empty shard bears nothing out
 		}
-		credible := looked[s].bearOut(h, latest)
+		taken := c.bearOut(h, latest)
 		r.mu.Lock()
 		switch {
 		case !o.overdue:
-			credible = credible && r.spendCredit(o.from)
-		case len(o.from) > 1 || credible || looked[s].fill(h):
-			credible = true
+			taken = taken && r.spendCredit(o.from)
+		case taken || c.fill(h) || len(o.from) > 1 && c.allow(h, latest, o.witnessed):
+			taken = true
 		default:
 			o.open = false
 		}
 		r.mu.Unlock()
-		if credible {
-			entries = append(entries, o.entry)
+		if taken {
+			entries, c.handovers = append(entries, o.entry), append(c.handovers, h)
 		}
+		looked[s] = c
 	}
 	if len(offers) > 0 && r.keep(entries, false) == nil {
 		signal(r.wake)
 	}
+}
+
+// groundsFirst puts hand-overs before those that they can account for: lanes as they grew, and then ranges.
+func groundsFirst(a, b shard.Handover) int {
+	return cmp.Or(cmp.Compare(min(b.LaneBits, 1), min(a.LaneBits, 1)), cmp.Compare(a.Range.Start, b.Range.Start), cmp.Compare(a.LaneBits, b.LaneBits))
 }
 
 // spendCredit reports whether one of these partners may still have a hand-over taken on its word. It needs Replica.mu.
@@ -171,18 +190,39 @@ func (c contents) bearOut(h shard.Handover, latest uint64) bool {
 		kept := quorum.Count(c.own, func(order uint64) bool { return order > h.Range.Last() })
 		return kept >= shard.Capacity/3 && (split || len(c.own) > shard.Capacity*3/4)
 	}
-	follows := slices.ContainsFunc(c.handovers, func(held shard.Handover) bool {
-		beside := held.Range == h.Range || held.Range.Last()+1 == h.Range.Start
-		return beside && held.LaneBits > 0 && h.LaneBits <= max(held.LaneBits, firstLaneBits)
-	})
-	return h.Range.Start <= latest && (follows || h.LaneBits <= firstLaneBits && c.flareIn(h.Range))
+	beside := c.lanesBeside(h.Range)
+	return h.Range.Start <= latest && h.LaneBits <= max(beside, firstLaneBits) && (beside > 0 || c.flareIn(h.Range, coolRate/2))
 }
 
-// flareIn reports whether half a surge of posts came at half the cool rate, in a range or just before it.
-func (c contents) flareIn(r shard.Range) bool {
-	const posts, within = surge / 2, uint64(surge * time.Second / coolRate / time.Microsecond)
-	for i := posts; i < len(c.own); i++ {
-		if first := c.own[i-posts]; c.own[i]-first <= within && r.Overlaps(first, c.own[i]+uint64(remembered.Microseconds())) {
+// allow reports whether these contents leave it possible that an honest replica made a hand-over. Two liars cannot be told from the
+// survivors of a true quorum, so only what cannot be true may be refused. Unless the hand-over was witnessed, lanes may have taken its grounds away.
+func (c contents) allow(h shard.Handover, latest uint64, witnessed bool) bool {
+	if h.LaneBits > 0 {
+		first := h.LaneBits <= firstLaneBits && (!witnessed || c.flareIn(h.Range, coolRate/5))
+		return h.Range.Start <= latest && (first || c.lanesBeside(h.Range) > 0)
+	}
+	// Only lanes take away the newer half that a shard keeps when it splits.
+	later := func(order uint64) bool { return order > h.Range.Last() }
+	kept := quorum.Count(c.own, later) + quorum.Count(c.handed, func(id posting.ID) bool { return later(id.Order()) })
+	return kept >= shard.Capacity/3 ||
+		!witnessed && slices.ContainsFunc(c.handovers, func(held shard.Handover) bool { return held.LaneBits > 0 && later(held.Range.Start) })
+}
+
+// lanesBeside returns the most lane bits that a range, or the one before it, has been given.
+func (c contents) lanesBeside(r shard.Range) (bits uint8) {
+	for _, held := range c.handovers {
+		if held.Range == r || held.Range.Last()+1 == r.Start {
+			bits = max(bits, held.LaneBits)
+		}
+	}
+	return bits
+}
+
+// flareIn reports whether posts came at some rate a second for as long as a surge takes at the cool rate, in a range or just before it.
+func (c contents) flareIn(r shard.Range, rate int) bool {
+	const within = uint64(surge * time.Second / coolRate / time.Microsecond)
+	for i, posts := 0, rate*surge/coolRate; i+posts < len(c.own); i++ {
+		if first, last := c.own[i], c.own[i+posts]; last-first <= within && r.Overlaps(first, last+uint64(remembered.Microseconds())) {
 			return true
 		}
 	}

@@ -43,4 +43,24 @@ func TestOnlyWhatAnHonestReplicaCouldDecideIsCredible(t *testing.T) {
 			t.Errorf("%s: credible is %t", name, got)
 		}
 	}
+
+	// Two partners' word is refused only for what no honest replica can have made.
+	for name, c := range map[string]struct {
+		contents
+		offered                shard.Handover
+		witnessed, unwitnessed bool
+	}{
+		"the oldest range of a shard that kept half": {contents{own: full[shard.Capacity/2:]}, oldest, true, true},
+		"that of a small shard":                      {contents{own: full[shard.Capacity-100:]}, oldest, false, false},
+		"that of one which lanes may have emptied":   {laned, oldest, false, true},
+		"first lanes for a warm word":                {contents{own: posts(1000, 200*time.Millisecond)}, lanes(minute, 4), true, true},
+		"first lanes for a quiet word":               {contents{own: full}, lanes(minute, 4), false, true},
+		"very many first lanes":                      {contents{own: posts(surge, 20*time.Millisecond)}, lanes(minute, 6), false, false},
+		"many more lanes":                            {laned, lanes(minute, 8), true, true},
+		"the next lanes, too early":                  {laned, lanes(next, 2), false, false},
+	} {
+		if witnessed, unwitnessed := c.allow(c.offered, now, true), c.allow(c.offered, now, false); witnessed != c.witnessed || unwitnessed != c.unwitnessed {
+			t.Errorf("%s: allowed is %t if witnessed, and else %t", name, witnessed, unwitnessed)
+		}
+	}
 }
