@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
@@ -54,6 +55,8 @@ type writing struct {
 	// stumbled is closed when a replica fails to store the record, and finished once it is saved.
 	stumbled, finished chan struct{}
 	stumble            func()
+	// redirected is set once a quorum has sent the record onward.
+	redirected atomic.Bool
 	// asking guards what follows: the replicas that have been asked, and those that want the record, quickest first.
 	asking         sync.Mutex
 	asked, wanting []transport.ID
@@ -98,7 +101,8 @@ func (w *writing) run(ctx context.Context) hop {
 		stop()
 		cancel()
 	}
-	if detach(); !h.saved {
+	w.redirected.Store(!h.saved && !h.hinted && len(h.onward) > 0)
+	if detach(); !h.saved && !w.redirected.Load() {
 		end()
 		return h
 	}
@@ -106,12 +110,35 @@ func (w *writing) run(ctx context.Context) hop {
 	round.Linger()
 	w.lingering.Go(func() {
 		defer end()
-		for round.Waiting() && round.Next() {
+		// Liars can settle a round by their answers to offers, before the others can be sent the record.
+		if !await(limited, w.ticket.granted) {
+			return
+		}
+		if !h.saved {
+			leaveWithDissenters(round, h.onward[0])
+			return
+		}
+		for more := true; more; more = round.Waiting() && round.Next() {
 			w.writeWanted(round)
 			w.noteAcks(w.delivery, quorum.Agreeing(round.Answers(), comesTo(wire.Stored)))
 		}
 	})
-	return hop{saved: true}
+	return hop{saved: h.saved, onward: h.onward}
+}
+
+// leaveWithDissenters has the replicas that lack a hand-over store the record that follows it. Two of the quorum
+// that showed it may be liars, who deny it to readers, and the third may be the only honest replica that ever has it.
+func leaveWithDissenters(round *quorum.Round[wire.Written], followed shard.Handover) {
+	told := map[transport.ID]bool{}
+	for more := true; more; more = round.Waiting() && round.Next() {
+		round.Again(0, func(a written) bool {
+			if told[a.From] || a.Body.Outcome == wire.Stored || slices.Contains(a.Body.Handovers, followed) {
+				return false
+			}
+			told[a.From] = true
+			return true
+		})
+	}
 }
 
 // follow takes a round's answers until they come to something.
@@ -190,13 +217,10 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 
 	// Only a write shows a profile the other versions that its author's shard knows of.
 	meets := w.write.Shard == shard.Author(w.subject.Author, shard.People)
-	offers := rank < 0 && !meets && (again || w.retry || !w.ticket.isGranted())
+	dissents := to.Repeat && w.redirected.Load() && w.ticket.isGranted()
+	offers := rank < 0 && !meets && !dissents && (again || w.retry || !w.ticket.isGranted())
 	if offers {
-		offer := wire.Offer{Shard: w.write.Shard, Record: wire.RefOf(w.subject.ID, w.subject.Sum), Hinted: w.write.Hinted, Insists: w.write.Insists}
-		if !w.ticket.isGranted() {
-			offer.Signers = w.ticket.signers
-		}
-		reply, err = quorum.Call(w.Client, wire.OfferMethod, offer)(ctx, to)
+		reply, err = w.offer(ctx, to)
 		if err != nil || !reply.Serving || reply.Body.Outcome != wire.Wanted {
 			return reply, err
 		}
@@ -209,15 +233,27 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	}
 	// Replicas are always asked in one order, so records take turns at which are spare.
 	spare := rank >= ring.Quorum || rank < 0 && !offers && (to.Nth+int(w.subject.Sum[1]))%ring.Replicas >= ring.Quorum
-	if spare && !w.awaitNeed(ctx) {
+	if spare && !dissents && !w.awaitNeed(ctx) {
+		if w.redirected.Load() {
+			return w.offer(ctx, to)
+		}
 		return wire.Reply[wire.Written]{}, errNotNeeded
 	}
 	write, method := w.write, wire.WriteMethod
+	write.Insists = write.Insists || dissents
 	if write.Admission = *w.ticket.admission; rank >= 0 {
 		method.OnwardTrips = 0 // it has looked the signers up
 	}
 	method.Queued = true // in a small network, a long post has hundreds of shards on each peer
 	return quorum.Call(w.Client, method, write)(ctx, to)
+}
+
+func (w *writing) offer(ctx context.Context, to quorum.Target) (wire.Reply[wire.Written], error) {
+	offer := wire.Offer{Shard: w.write.Shard, Record: wire.RefOf(w.subject.ID, w.subject.Sum), Hinted: w.write.Hinted, Insists: w.write.Insists}
+	if !w.ticket.isGranted() {
+		offer.Signers = w.ticket.signers
+	}
+	return quorum.Call(w.Client, wire.OfferMethod, offer)(ctx, to)
 }
 
 // awaitNeed holds back the write to a fourth or fifth replica, and reports whether it is still to go.

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -74,6 +76,21 @@ func TestAReplicaThatRefersToAPostIsHeardOut(t *testing.T) {
 		saved := w.publish(3)
 		time.Sleep(due)
 		w.expect(saved)
+	})
+}
+
+// In a large network a writer makes offers before it has its admission, and these three say that they have the post already.
+func TestFalseAnswersToOffersKeepNoPostFromHonestReplicas(t *testing.T) {
+	simulate(t, 150, func(w *world) {
+		w.rules.Sparse = true
+		w.corrupt(w.replicas(wordShard())[:3], dropWrites(), falseSummaries())
+		for _, d := range w.replicas(shard.Author(w.writer.author(), shard.Claims)) {
+			d.host.SetLink(simnet.Link{Delay: 4 * honestDelay})
+		}
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(time.Second)
+		w.expectStored(saved)
 	})
 }
 
