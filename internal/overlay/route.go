@@ -24,7 +24,9 @@ type Route struct {
 	From  transport.Peer
 	Local bool             // from this peer's own table
 	Peers []transport.Peer // the first seven members at or after the position, suspected ones last
-	Note  []byte           // what the answering peer's OnRoute replied
+	// Behind is how far each of those lies behind the position. It is left out of a Local route.
+	Behind []ring.Position
+	Note   []byte // what the answering peer's OnRoute replied
 }
 
 // RouteOptions tunes a lookup.
@@ -107,10 +109,14 @@ func (o *Overlay) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 			if !rep.Covers {
 				return step[Route]{peers: peers}
 			}
-			if noteOnly := len(rep.Peers) == 0 && len(rep.Note) > 0; !noteOnly && !o.plausible(pos, peers) {
+			behind := make([]ring.Position, len(peers))
+			for i, peer := range peers {
+				behind[i] = o.cfg.Rules.Position(peer) - pos
+			}
+			if noteOnly := len(rep.Peers) == 0 && len(rep.Note) > 0; !noteOnly && !o.plausible(behind) {
 				return step[Route]{}
 			}
-			return step[Route]{value: Route{From: p, Peers: peers, Note: rep.Note}, final: true, peers: slices.Clone(peers)}
+			return step[Route]{value: Route{From: p, Peers: peers, Behind: behind, Note: rep.Note}, final: true, peers: slices.Clone(peers)}
 		},
 	}
 	var first *Route
@@ -138,17 +144,15 @@ func shared(a, b []transport.Peer) (n int) {
 	return n
 }
 
-// plausible reports whether peers lie as close behind pos as the first members there would.
-func (o *Overlay) plausible(pos ring.Position, peers []transport.Peer) bool {
+// plausible reports whether peers lie as close behind a position as the first members there would.
+func (o *Overlay) plausible(behind []ring.Position) bool {
 	o.mu.Lock()
 	size := o.size()
 	o.mu.Unlock()
-	if len(peers) < RoutePeers {
-		return size <= float64(3*len(peers)) // it claims to name every member
+	if len(behind) < RoutePeers {
+		return size <= float64(3*len(behind)) // it claims to name every member
 	}
-	return !slices.ContainsFunc(peers, func(p transport.Peer) bool {
-		return float64(o.cfg.Rules.Position(p)-pos)/ringSize*size > maxSpan
-	})
+	return float64(slices.Max(behind))/ringSize*size <= maxSpan
 }
 
 // covers reports whether this peer can answer for pos from its own table.

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -23,7 +24,7 @@ func (r *Round[T]) Heard() []Answer[T] {
 // contact can vouch for a replica.
 func (r *Round[T]) Answers() (answers []Answer[T]) {
 	for _, p := range r.asked {
-		if p.answer == nil || p.sponsor != nil || slices.ContainsFunc(answers, p.gave) {
+		if p.answer == nil || p.sponsor != nil || slices.ContainsFunc(answers, p.gave) || r.outranked(p.target.ID) {
 			continue
 		}
 		a := *p.answer
@@ -32,6 +33,18 @@ func (r *Round[T]) Answers() (answers []Answer[T]) {
 		}
 	}
 	return answers
+}
+
+// outranked reports whether a peer's contacts have skipped nearer ones, who either serve or have yet to have their time to answer.
+func (r *Round[T]) outranked(id transport.ID) bool {
+	if r.contestEnds.IsZero() {
+		return false
+	}
+	nearer := r.roster.skipped(id)
+	serving := Count(nearer, func(id transport.ID) bool {
+		return slices.ContainsFunc(r.asked, func(p *respondent[T]) bool { return p.target.ID == id && p.sponsor == nil && p.answer != nil })
+	})
+	return len(nearer) >= ring.Quorum && (serving >= ring.Quorum-1 || time.Now().Before(r.contestEnds))
 }
 
 // overloaded reports whether late replicas may be busy and not gone. Liars are never busy, so with

@@ -70,6 +70,40 @@ func (r *roster) vouchesFor(id transport.ID) bool {
 	return points >= enoughPoints
 }
 
+// skipped returns the peers that some contact puts before id, and that every contact who names id leaves out. A
+// stale table misses one or two. A liar who names accomplices must pass over the true replicas, whose places anyone can check.
+func (r *roster) skipped(id transport.ID) (nearer []transport.ID) {
+	var behind ring.Position
+	names := func(route overlay.Route) bool { return lease.Set(route.Peers).Has(id) }
+	for _, route := range r.routes {
+		if i := lease.Set(route.Peers).Rank(id); i >= len(route.Behind) {
+			return nil // our own table names it
+		} else if i >= 0 {
+			behind = max(behind, route.Behind[i])
+		}
+	}
+	for _, other := range r.routes {
+		if names(other) {
+			continue
+		}
+		for i, at := range other.Behind {
+			peer := other.Peers[i].ID
+			alsoNames := func(route overlay.Route) bool { return names(route) && lease.Set(route.Peers).Has(peer) }
+			if at < behind && !slices.Contains(nearer, peer) && !slices.ContainsFunc(r.routes, alsoNames) {
+				nearer = append(nearer, peer)
+			}
+		}
+	}
+	return nearer
+}
+
+// contested reports whether the contacts who name some peer skip a quorum of nearer ones.
+func (r *roster) contested() bool {
+	return slices.ContainsFunc(r.routes, func(route overlay.Route) bool {
+		return slices.ContainsFunc(route.Peers, func(p transport.Peer) bool { return len(r.skipped(p.ID)) >= ring.Quorum })
+	})
+}
+
 func (r *roster) needs() int {
 	largest := 0
 	for _, route := range r.routes {

@@ -91,6 +91,8 @@ type Round[T any] struct {
 	roster roster
 	// followed are the routes that were not diverted.
 	followed []overlay.Route
+	// contestEnds is set once the routes disagree by more than a stale one would. By then the nearer peers should have answered.
+	contestEnds time.Time
 	// busy is set once a peer has said that it is overloaded.
 	busy bool
 	// wide is set once the standbys are to be asked, and late once they count.
@@ -122,8 +124,16 @@ type event[T any] struct {
 func Start[T any](ctx context.Context, c *Client, routes <-chan overlay.Route, ask Ask[T]) *Round[T] {
 	r := &Round[T]{client: c, routes: routes, ask: ask, events: make(chan event[T], ring.Replicas)}
 	r.ctx, r.cancel = context.WithCancel(ctx)
-	r.standbys = time.NewTimer(max(standbysAfter, 4*c.Endpoint.TypicalRTT()))
+	r.standbys = time.NewTimer(r.timeToAnswer())
 	return r
+}
+
+// timeToAnswer is how long nearly all replicas take. Reads are quick, and other requests may need lookups and a sync.
+func (r *Round[T]) timeToAnswer() time.Duration {
+	if r.Standbys {
+		return max(r.client.Endpoint.LateRTT(), minLate)
+	}
+	return max(standbysAfter, 4*r.client.Endpoint.TypicalRTT())
 }
 
 // Close abandons the calls that are still out.
@@ -151,7 +161,10 @@ func (r *Round[T]) Next() bool {
 			r.roster.close()
 			break
 		}
-		r.roster.addRoute(route)
+		if r.roster.addRoute(route); r.contestEnds.IsZero() && r.roster.contested() {
+			r.contestEnds = time.Now().Add(r.timeToAnswer())
+			r.WakeAt(r.contestEnds)
+		}
 		if r.Divert == nil || !r.Divert(route) {
 			r.follow(route)
 		}
@@ -200,7 +213,7 @@ func (r *Round[T]) follow(route overlay.Route) {
 		return
 	}
 	if r.Standbys && len(r.followed) == 0 {
-		r.standbys.Reset(max(r.client.Endpoint.LateRTT(), minLate))
+		r.standbys.Reset(r.timeToAnswer())
 	}
 	r.followed = append(r.followed, route)
 	r.askSet(fiveOf(route), false)

@@ -3,6 +3,7 @@ package hostile
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -141,4 +142,26 @@ func (w *world) expectRefusal(by *device) {
 	if limited, ok := errors.AsType[*api.RateLimitError](err); !ok || limited.RetryAfter <= 0 || limited.RetryAfter > w.rules.Period {
 		w.Fatalf("a post over the rate is %q, not refused with a time to retry: %v", receipt.State, err)
 	}
+}
+
+// Their word would make replicas of the accomplices, if honest contacts did not name nearer peers.
+func TestTwoContactsCannotSkipTheNearerReplicas(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		var lying atomic.Bool
+		members, lie := w.from(wordShard().Position()), lieAboutRoutes(routeLies()[0])[0]
+		w.corrupt(members[9:11], []trick{on(overlay.LookupMethod, func(c lookupCall) (overlay.LookupReply, error) {
+			if !lying.Load() {
+				return c.honest()
+			}
+			reply, err := lie.serve(c.ctx, c.agent, c.from, c.request, func() (any, error) { return c.honest() })
+			return reply.(overlay.LookupReply), err
+		})})
+		w.corrupt(members[11:12])
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		lying.Store(true)
+		w.expect(saved)
+		w.requireLured()
+	})
 }
