@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -16,6 +17,8 @@ const (
 	// Patience is how long a peer goes without a majority before it re-forms the set. By then
 	// the standing of any replicas on the small side of a cut has run out.
 	Patience = 25 * time.Second
+	// Suspicion is how long it goes without one before it takes on a set that only one peer lists.
+	Suspicion = Patience + 2*Term
 	// DoubtLasts is how long answers stay partial when lost replicas never return.
 	DoubtLasts = 24 * time.Hour
 	// MaxSets bounds the sets that a history lists.
@@ -45,6 +48,10 @@ type Report struct {
 	// Asked is when the poll began, on the lease clock.
 	Asked time.Duration
 	History
+	// Liar says that the peer has been caught lying, and that the report shows only that it answers.
+	// It could have been a witness by saying that we lack nothing, so taking it for one gives it
+	// no new power, and it can no longer put a set in doubt by refusing to be one.
+	Liar bool
 }
 
 // State is a peer's standing in one stretch of the ring.
@@ -93,9 +100,9 @@ func (s State) Restarted(since time.Duration) State {
 	return s
 }
 
-// Renew advances the state as far as the reports allow, and says whether they sufficed. A peer with
-// a whole history joins others' doubt only when desperate, so that one liar cannot spread it.
-func (s State) Renew(self transport.ID, reports []Report, now time.Duration, desperate bool) (State, bool) {
+// Renew advances the state as far as the reports allow, and says whether they sufficed. stuck is how
+// long they have not. A peer with a whole history joins others' doubt only when out of Patience.
+func (s State) Renew(self transport.ID, reports []Report, now, stuck time.Duration) (State, bool) {
 	if now < s.Since {
 		return s, false
 	}
@@ -112,10 +119,10 @@ func (s State) Renew(self transport.ID, reports []Report, now time.Duration, des
 		s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
 		return s, true
 	}
-	if s.Rooted && s.DoubtUntil == 0 && !desperate {
+	if s.Rooted && s.DoubtUntil == 0 && stuck < Patience {
 		return s, false
 	}
-	group := newestQuorum(s.Named, usable, sinceReforming)
+	group := newestQuorum(s.Named, seconded(s.Named, usable, stuck), sinceReforming)
 	if !s.mayJoin(self, group) {
 		return s, false
 	}
@@ -143,13 +150,13 @@ func (s *State) mayJoin(self transport.ID, group []Report) bool {
 
 // Reform gives up on the open sets, so that writes can go on, and marks answers partial.
 // It needs reports from a majority of the named set.
-func (s State) Reform(self transport.ID, reports []Report, wall time.Time) (State, bool) {
-	group, owed, rooted := []Report{{From: self, History: s.History}}, union(s.Owed, s.Open...), s.Rooted
-	for _, r := range reports {
-		if s.Named.Has(r.From) && r.Asked >= s.Since {
-			group = append(group, r)
-			owed, rooted = union(union(owed, r.Open...), r.Owed...), rooted || r.Rooted
-		}
+func (s State) Reform(self transport.ID, reports []Report, wall time.Time, stuck time.Duration) (State, bool) {
+	group := slices.DeleteFunc(seconded(s.Named, append([]Report{{From: self, History: s.History}}, reports...), stuck), func(r Report) bool {
+		return r.From != self && (!s.Named.Has(r.From) || r.Asked < s.Since)
+	})
+	owed, rooted := s.Owed, false
+	for _, r := range group {
+		owed, rooted = union(union(owed, r.Open...), r.Owed...), rooted || r.Rooted
 	}
 	present := len(group)
 	if !s.Named.Has(self) {
@@ -165,6 +172,29 @@ func (s State) Reform(self transport.ID, reports []Report, wall time.Time) (Stat
 	s.DoubtUntil = wall.Add(DoubtLasts).Unix()
 	s.bound()
 	return s, true
+}
+
+// seconded leaves out those that list a set which no other does, for as long as the rest may do. Whoever
+// takes on an invented set is in doubt for a day. The first report is the peer's own.
+func seconded(named Set, reports []Report, stuck time.Duration) []Report {
+	if stuck >= Suspicion {
+		return reports
+	}
+	kept := reports[:1:1]
+	for _, r := range reports[1:] {
+		alone := func(s Set) bool {
+			return !s.Same(named) && !slices.ContainsFunc(reports, func(other Report) bool {
+				return other.From != r.From && (holds(other.Open, s) || holds(other.Owed, s))
+			})
+		}
+		if !slices.ContainsFunc(r.Owed, alone) && !slices.ContainsFunc(r.Open, alone) {
+			kept = append(kept, r)
+		}
+	}
+	if len(reports)-len(kept) >= named.Majority() {
+		return reports // too many to be liars
+	}
+	return kept
 }
 
 // Age ends a doubt whose day is over: the lost replicas then count as crashed.
@@ -223,17 +253,21 @@ func (h *History) anchors(in scope) bool {
 // witnessed reports whether the group holds a steady majority of a set, or else all of it. A member
 // that has forgotten the set cannot say what followed it, and is no witness.
 func witnessed(s, named Set, group []Report, in scope) bool {
-	present, steady := 0, 0
+	present, steady, liars := 0, 0, 0
 	for i := range group {
 		r := &group[i]
-		if s.Has(r.From) && (r.anchors(in) || r.Rooted || s.Same(named) || holds(r.Open, s) || holds(r.Owed, s)) {
+		if r.Liar {
+			if s.Has(r.From) && len(s) == ring.Replicas {
+				liars = 1 // however many there are, so that two honest members are always heard
+			}
+		} else if s.Has(r.From) && (r.anchors(in) || r.Rooted || s.Same(named) || holds(r.Open, s) || holds(r.Owed, s)) {
 			present++
 			if r.Proven || in == sinceReforming && r.Active {
 				steady++
 			}
 		}
 	}
-	return len(s) > 0 && (steady >= s.Majority() || present == len(s))
+	return len(s) > 0 && (steady+liars >= s.Majority() || present+liars == len(s))
 }
 
 // Equal reports whether two histories say the same.

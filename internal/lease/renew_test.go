@@ -55,6 +55,8 @@ func TestWhichReportsRenewALease(t *testing.T) {
 	liar := History{Open: []Set{setOf(20, 21, 22, 23, 24)}, Rooted: true, Proven: true}
 	expired := reports(caughtUp, 1, 2)
 	expired[0].Asked = now - Term
+	caught := reports(History{}, 0, 3)
+	caught[0].Liar, caught[1].Liar = true, true
 
 	for name, c := range map[string]struct {
 		state   State
@@ -66,6 +68,9 @@ func TestWhichReportsRenewALease(t *testing.T) {
 		"one fellow and strangers":           {steady, reports(caughtUp, 1, 8, 9), false},
 		"an expired poll":                    {steady, expired, false},
 		"a liar who lists dead peers":        {steady, slices.Concat(reports(liar, 0), reports(caughtUp, 1, 2)), true},
+		"one fellow and a caught liar":       {steady, slices.Concat(caught[:1], reports(caughtUp, 1)), true},
+		"two caught liars":                   {steady, caught, false},
+		"a caught liar as the only past":     {newcomer, slices.Concat(caught, reports(newcomer.History, 5, 6)), false},
 		"restarted, with two fellows":        {restarted, reports(caughtUp, 1, 2), false},
 		"restarted, with three fellows":      {restarted, reports(caughtUp, 0, 1, 2), true},
 		"just restarted":                     {steady.Restarted(now), reports(caughtUp, 0, 1, 2), false},
@@ -77,7 +82,7 @@ func TestWhichReportsRenewALease(t *testing.T) {
 		"a fellow's open set, unheard":       {newcomer, reports(jumped.History, 3, 5), false},
 		"only peers without a past":          {newcomer, reports(newcomer.History, 3, 5, 6, 7), false},
 	} {
-		got, ok := c.state.Renew(idOf(4), c.reports, now, false)
+		got, ok := c.state.Renew(idOf(4), c.reports, now, 0)
 		if ok != c.want || got.Fresh(now) != c.want || ok && !got.Settled() {
 			t.Errorf("%s: renewed %v, to %+v", name, ok, got)
 		}
@@ -87,7 +92,7 @@ func TestWhichReportsRenewALease(t *testing.T) {
 func TestALeaseRunsFromTheOldestPollThatItNeeds(t *testing.T) {
 	polls := reports(caughtUp, 1, 2, 3)
 	polls[0].Asked, polls[2].Asked = now-5*time.Second, now-2*time.Second
-	s, _ := Founded(oldSet).Renew(idOf(4), polls, now, false)
+	s, _ := Founded(oldSet).Renew(idOf(4), polls, now, 0)
 	if end := polls[2].Asked + Term; !s.Fresh(end-1) || s.Fresh(end) {
 		t.Errorf("the lease runs from %v before now", now-s.AsOf)
 	}
@@ -95,18 +100,18 @@ func TestALeaseRunsFromTheOldestPollThatItNeeds(t *testing.T) {
 
 func TestReformedSetDoubtsUntilTheLostReturnOrADayPasses(t *testing.T) {
 	self, stuck := idOf(4), Founded(oldSet).Rename(farSet, now-Patience)
-	if _, ok := stuck.Reform(self, reports(stuck.History, 3), noon); ok {
+	if _, ok := stuck.Reform(self, reports(stuck.History, 3), noon, Patience); ok {
 		t.Fatal("two of five re-formed the set")
 	}
-	reformed, _ := stuck.Reform(self, reports(stuck.History, 3, 5), noon)
+	reformed, _ := stuck.Reform(self, reports(stuck.History, 3, 5), noon, Patience)
 	fellows := reports(reformed.History, 3, 5)
-	s, ok := reformed.Renew(self, fellows, now, false)
+	s, ok := reformed.Renew(self, fellows, now, 0)
 	if !ok || !s.Settled() || s.DoubtUntil == 0 {
 		t.Fatalf("writes do not go on under doubt: %+v", s)
 	}
 
 	returned := slices.Concat(fellows, reports(stuck.History, 0))
-	if merged, _ := s.Renew(self, returned, now, false); !merged.Equal(&caughtUp) {
+	if merged, _ := s.Renew(self, returned, now, 0); !merged.Equal(&caughtUp) {
 		t.Errorf("with a majority of the old set back: %+v", merged)
 	}
 	if s.Age(noon.Add(DoubtLasts-time.Second)).DoubtUntil == 0 {
@@ -119,10 +124,29 @@ func TestReformedSetDoubtsUntilTheLostReturnOrADayPasses(t *testing.T) {
 
 func TestDoubtSpreadsToAWholePeerOnlyWhenItIsDesperate(t *testing.T) {
 	doubters := reports(History{Owed: []Set{setOf(20, 21, 22, 23, 24)}, DoubtUntil: noon.Unix(), Active: true}, 1, 2)
-	for _, desperate := range []bool{false, true} {
-		s, ok := Founded(oldSet).Renew(idOf(4), doubters, now, desperate)
+	for stuck, desperate := range map[time.Duration]bool{Patience - 1: false, Patience: true} {
+		s, ok := Founded(oldSet).Renew(idOf(4), doubters, now, stuck)
 		if ok != desperate || (s.DoubtUntil != 0) != desperate || (len(s.Owed) == 1) != desperate {
 			t.Errorf("desperate %v: renewed %v, to %+v", desperate, ok, s)
+		}
+	}
+}
+
+func TestASetThatOnePeerListsIsOwedOnlyIfNothingElseWillDo(t *testing.T) {
+	self, stuck, invented := idOf(4), Founded(oldSet).Rename(farSet, now-Suspicion), setOf(20, 21, 22, 23, 24)
+	liar := reports(History{Owed: []Set{invented}, DoubtUntil: noon.Unix(), Rooted: true, Active: true}, 6)
+	liar[0].Asked = now
+
+	reformed, ok := stuck.Reform(self, slices.Concat(liar, reports(stuck.History, 3, 5)), noon, Patience)
+	if !ok || holds(reformed.Owed, invented) || !holds(reformed.Owed, oldSet) {
+		t.Fatalf("re-formed %v, to %+v", ok, reformed)
+	}
+	if s, ok := reformed.Renew(self, slices.Concat(liar, reports(reformed.History, 3, 5)), now, 0); !ok || holds(s.Owed, invented) {
+		t.Errorf("with two fellows: renewed %v, to %+v", ok, s)
+	}
+	for waited, want := range map[time.Duration]bool{Suspicion - 1: false, Suspicion: true} {
+		if s, ok := reformed.Renew(self, slices.Concat(liar, reports(reformed.History, 3)), now, waited); ok != want || holds(s.Owed, invented) != want {
+			t.Errorf("with one fellow, after %v: renewed %v, to %+v", waited, ok, s)
 		}
 	}
 }

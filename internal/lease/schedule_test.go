@@ -90,7 +90,7 @@ func (s *simulation) run(span time.Duration, fault func(p *simPeer)) {
 		case n < 75:
 			s.advancePoll()
 		case n < 85:
-			s.renew(i, false)
+			s.renew(i, 0)
 		case n < 96:
 			s.offerWrite(i)
 		case fault != nil:
@@ -128,10 +128,10 @@ func (s *simulation) reportsOf(p *simPeer) (reports []Report, writes *big.Int) {
 	return reports, writes
 }
 
-func (s *simulation) renew(i int, desperate bool) bool {
+func (s *simulation) renew(i int, stuck time.Duration) bool {
 	p := &s.peers[i]
 	reports, writes := s.reportsOf(p)
-	state, ok := p.Renew(idOf(i), reports, s.now, desperate)
+	state, ok := p.Renew(idOf(i), reports, s.now, stuck)
 	if !ok {
 		return false
 	}
@@ -205,11 +205,12 @@ func (s *simulation) agreeOn(named Set) {
 
 // insist is what a peer does after Patience without a renewal, if no fellow names another set.
 func (s *simulation) insist(p *simPeer) {
-	if p.Settled() || s.renew(p.index, true) {
+	stuck := []time.Duration{Patience, Suspicion}[s.now%2]
+	if p.Settled() || s.renew(p.index, stuck) {
 		return
 	}
 	reports, writes := s.reportsOf(p)
-	if state, ok := p.Reform(idOf(p.index), reports, noon); ok {
+	if state, ok := p.Reform(idOf(p.index), reports, noon, stuck); ok {
 		p.disk = disk{state, writes}
 	}
 }

@@ -23,7 +23,10 @@ const (
 	bulkAbove = 8
 )
 
-var errNoProgress = errors.New("a neighbour's reply gets no further")
+var (
+	errNoProgress = errors.New("a neighbour's reply gets no further")
+	errFalseEntry = errors.New("a neighbour has sent a false entry")
+)
 
 // pull fetches the entries with these tags that are not here yet. All partners list much the same
 // ones, and each is asked for those that no other is sending. A backlog is what an absence left.
@@ -103,6 +106,7 @@ func (r *Replica) take(from transport.Peer, stock wire.Stock, copied bool) (last
 		if err != nil {
 			if !errors.Is(err, posting.ErrFuture) && !errors.Is(err, errTooManyOffers) {
 				r.Overlay.Distrust(from.ID)
+				err = errors.Join(errFalseEntry, err)
 			}
 			return last, 0, err
 		}

@@ -40,6 +40,8 @@ type partner struct {
 	// they can hold what was written on the other side of a cut.
 	unmerged, merging spans
 	failures          int
+	// lied is when it was last caught lying.
+	lied time.Time
 	// offered counts its entries in Replica.offers, and credit limits those that are taken on its word.
 	offered int
 	credit  *rate.Limiter

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -111,21 +112,23 @@ func (r *Replica) takePiece(p *partner) (c *piece, left bool) {
 }
 
 // returnPiece ends a reservation. An unfinished piece is to be compared again.
-func (r *Replica) returnPiece(c *piece, finished, failed bool) {
+func (r *Replica) returnPiece(c *piece, err error) (failed bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := c.partner
 	r.repairs.pieces = slices.DeleteFunc(r.repairs.pieces, func(other *piece) bool { return other == c })
-	if finished {
+	if err == nil {
 		p.failures = 0
 		p.endComparing()
 	} else {
 		p.endComparing(c.span)
 	}
-	if failed {
+	if failed = err != nil && !errors.Is(err, errYield); failed {
 		p.failures++
+		r.noteIfLie(p, err)
 	}
 	signal(r.wake)
+	return failed
 }
 
 // outranked reports whether the piece has left the window, or its partner has something more urgent for us.

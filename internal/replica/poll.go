@@ -91,7 +91,9 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p.silent = 0
-	if err != nil {
+	if r.noteIfLie(p, err) {
+		forgotten = true // its log is no guide to what it holds
+	} else if err != nil {
 		return false
 	}
 	unseen := covered.minus(p.covered...)
@@ -114,6 +116,9 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 	}
 	if p.asked, p.heard = asked, asked; polled.Digest != request.Seen {
 		p.stretches, p.digest = polled.Stretches, polled.Digest
+		if r.noteIfLie(p, r.checkSets(p.stretches)) {
+			p.stretches, p.digest = nil, 0
+		}
 	}
 	if r.disagreesWith(p) {
 		r.Overlay.SyncWith(in.peer)

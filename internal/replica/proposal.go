@@ -44,21 +44,21 @@ func (s *stretch) sameProposal(other *stretch) bool {
 }
 
 // weighProposals confirms the stretch's set, and asks the partners to, if that would get it further.
-func (l *leasing) weighProposals(s *stretch, h hearing, now time.Duration, wall time.Time, desperate bool) {
+func (l *leasing) weighProposals(s *stretch, h hearing, now time.Duration, wall time.Time, stuck time.Duration) {
 	asking := s.asking
 	if s.asking = (time.Time{}); s.confirmed == nil && len(h.proposed) == 0 {
 		return
 	}
 	hoped := slices.Concat(h.all, h.proposed)
-	then, helps := s.Renew(l.self, hoped, now, desperate)
-	if !helps && desperate {
-		then, helps = s.Reform(l.self, hoped, wall)
+	then, helps := s.Renew(l.self, hoped, now, stuck)
+	if !helps && stuck >= lease.Patience {
+		then, helps = s.Reform(l.self, hoped, wall, stuck)
 	}
 	if !helps {
 		return
 	}
 	s.confirmed = nil
-	if without, ok := s.Renew(l.self, h.all, now, desperate); len(h.proposed) > 0 && (!ok || without.DoubtUntil != 0 && then.DoubtUntil == 0) {
+	if without, ok := s.Renew(l.self, h.all, now, stuck); len(h.proposed) > 0 && (!ok || without.DoubtUntil != 0 && then.DoubtUntil == 0) {
 		if s.asking = asking; asking.IsZero() {
 			s.asking = time.Now()
 			l.nextHurry = time.Time{}

@@ -26,14 +26,14 @@ func TestOnlyConfirmedSetsStayOpen(t *testing.T) {
 	}
 
 	s.rename(passing, false, 2*time.Second)
-	if l.weighProposals(&s, reports(1, 5, 6, 7), time.Minute, time.Now(), false); s.confirmed == nil {
+	if l.weighProposals(&s, reports(1, 5, 6, 7), time.Minute, time.Now(), 0); s.confirmed == nil {
 		t.Fatal("confirmed a set without the one before it")
 	}
 	s.rename(last, false, 3*time.Second)
 	if len(s.Open) != 1 || !s.Open[0].Same(first) {
 		t.Fatalf("%v are open", s.Open)
 	}
-	if l.weighProposals(&s, reports(1, 2, 3, 4, 5), time.Minute, time.Now(), false); s.confirmed != nil || !s.awaitsConfirmation() {
+	if l.weighProposals(&s, reports(1, 2, 3, 4, 5), time.Minute, time.Now(), 0); s.confirmed != nil || !s.awaitsConfirmation() {
 		t.Fatal("all six propose the set, and it is not confirmed or not asked for")
 	}
 	s.rename(first, false, 2*time.Minute)

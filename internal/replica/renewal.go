@@ -6,13 +6,8 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
 )
-
-// dissentLasts is how long members who name another set can put off re-forming.
-const dissentLasts = time.Minute
-
-// dissent is a spell in which they have.
-type dissent struct{ first, last time.Time }
 
 // renew applies the partners' reports to every stretch in the window. It also returns the
 // offered hand-overs that must now be taken or left on the word of less than a quorum.
@@ -46,7 +41,14 @@ func (s *stretch) resting(now time.Duration) bool {
 	return s.Settled() && now-s.AsOf < restFor || s.longStuck() && now-s.tried < restFor
 }
 
-func (s *stretch) longStuck() bool { return !s.stuck.IsZero() && time.Since(s.stuck) > beat }
+func (s *stretch) longStuck() bool { return s.stuckFor() > beat }
+
+func (s *stretch) stuckFor() time.Duration {
+	if s.stuck.IsZero() {
+		return 0
+	}
+	return time.Since(s.stuck)
+}
 
 // cutToReports splits a stretch wherever the history of a partner that names the same set changes.
 func (l *leasing) cutToReports(s stretch) []stretch {
@@ -73,13 +75,14 @@ func (l *leasing) cutToReports(s stretch) []stretch {
 
 func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (adopt []*offer) {
 	heard := l.reportsOn(s, now)
-	desperate := !s.stuck.IsZero() && time.Since(s.stuck) >= lease.Patience
+	stuck := min(s.stuckFor(), s.dissent.quietFor())
+	desperate := stuck >= lease.Patience
 	s.State = s.Age(wall)
-	if l.weighProposals(s, heard, now, wall, desperate); s.confirmed != nil {
+	if l.weighProposals(s, heard, now, wall, stuck); s.confirmed != nil {
 		s.noteStuck(heard)
 		return nil
 	}
-	state, ok := s.Renew(l.self, heard.copied, now, desperate)
+	state, ok := s.Renew(l.self, heard.copied, now, stuck)
 	if ok {
 		state.DoubtUntil = min(state.DoubtUntil, wall.Add(lease.DoubtLasts).Unix())
 		s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven
@@ -89,9 +92,9 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 	waitedOut := s.Rooted && !s.Proven && s.DoubtUntil == 0 && now-s.Since > 2*lease.Patience
 	onlyOffers := false
 	if len(heard.offering) > 0 {
-		_, onlyOffers = s.Renew(l.self, slices.Concat(heard.copied, heard.offering), now, desperate)
+		_, onlyOffers = s.Renew(l.self, slices.Concat(heard.copied, heard.offering), now, stuck)
 	}
-	if _, ok := s.Renew(l.self, heard.all, now, desperate); onlyOffers || ok && !waitedOut {
+	if _, ok := s.Renew(l.self, heard.all, now, stuck); onlyOffers || ok && !waitedOut {
 		// The peers are there; only their data is not here yet.
 		s.stuck = time.Time{}
 		if onlyOffers || !heard.copying {
@@ -101,11 +104,11 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 	}
 	if desperate && now-l.chosen > beat/4 {
 		l.Log.Debug("no quorum for a range", "to", s.Hi, "rank", s.rank, "named", s.Named, "history", &s.History,
-			"reports", len(heard.all), "copied", len(heard.copied), "dissenters", heard.dissenters)
+			"reports", len(heard.all), "copied", len(heard.copied), "dissenters", len(heard.dissenters))
 	}
-	if !s.noteStuck(heard) && desperate && !s.awaitsConfirmation() {
+	if s.noteStuck(heard); desperate && s.dissent.quietFor() >= lease.Patience && !s.awaitsConfirmation() {
 		// Copies under way are not waited for: they would give no quorum either.
-		if state, ok := s.Reform(l.self, heard.copied, wall); ok {
+		if state, ok := s.Reform(l.self, heard.copied, wall, stuck); ok {
 			if s.DoubtUntil == 0 && s.Named.Has(l.self) {
 				l.Log.Warn("most replicas of a range are lost; its answers are partial until they return", "from", s.Lo, "to", s.Hi)
 			}
@@ -119,22 +122,12 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 	return nil
 }
 
-// noteStuck follows a failed renewal, and reports whether the wait for re-forming starts afresh.
-func (s *stretch) noteStuck(h hearing) bool {
-	afresh := s.stuck.IsZero()
-	if h.dissenters >= ring.Quorum-1 {
-		// Members who name another set may be serving under it, so they are not given up. Honest views
-		// that are in touch soon agree, though, and two liars could otherwise stop writes for ever.
-		if time.Since(s.dissent.last) > 2*lease.Patience {
-			s.dissent.first = time.Now()
-		}
-		s.dissent.last = time.Now()
-		afresh = afresh || time.Since(s.dissent.first) < dissentLasts
-	}
-	if afresh {
+// noteStuck follows a failed renewal.
+func (s *stretch) noteStuck(h hearing) {
+	if s.stuck.IsZero() {
 		s.stuck = time.Now()
 	}
-	return afresh
+	s.dissent.note(h)
 }
 
 // hearing is what the partners have lately said about one stretch.
@@ -146,20 +139,23 @@ type hearing struct {
 	proposed []lease.Report
 	copying  bool
 	// dissenters are the members of our sets that name another.
-	dissenters int
+	dissenters []transport.ID
 }
 
 func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
+	var liars []lease.Report
 	for id, p := range l.partners {
 		if now-p.asked >= lease.Term {
 			continue
 		}
 		history, named, ok := p.reportOn(s.span)
 		switch {
+		case p.lying():
+			liars = append(liars, lease.Report{From: id, Asked: p.asked, Liar: true})
 		case !ok:
 		case named != s.name:
 			if p.member && (s.Named.Has(id) || slices.ContainsFunc(s.Open, func(open lease.Set) bool { return open.Has(id) })) {
-				h.dissenters++
+				h.dissenters = append(h.dissenters, id)
 			}
 		default:
 			report := lease.Report{From: id, Asked: p.asked, History: history}
@@ -177,6 +173,9 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 				h.copied = append(h.copied, report)
 			}
 		}
+	}
+	if !h.copying && s.hasWaitedForTheHonest(now) {
+		h.all, h.copied = append(h.all, liars...), append(h.copied, liars...)
 	}
 	return h
 }

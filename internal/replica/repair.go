@@ -56,9 +56,7 @@ func (r *Replica) copyAsNeeded(ctx context.Context, p *partner) {
 				continue
 			}
 			err := r.copyPiece(ctx, c)
-			failed := err != nil && !errors.Is(err, errYield)
-			r.returnPiece(c, err == nil, failed)
-			if failed {
+			if failed := r.returnPiece(c, err); failed {
 				r.Log.Debug("copying from a neighbour failed", "peer", c.from, "error", err)
 				break // its next report starts us again
 			}

@@ -1,0 +1,82 @@
+package hostile
+
+import (
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+func TestALiarCaughtInRepairLeavesNoRangeInDoubt(t *testing.T) {
+	for name, tricks := range map[string][]trick{"forger": poisonRepair(forgeries()...), "endless summaries": endlessSummaries()} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 14, func(w *world) {
+				replicas := w.replicas(wordShard())
+				w.corrupt(replicas[:2], tricks)
+				w.start()
+				saved := w.publish(3)
+				time.Sleep(due)
+				replicas[2].host.Unplug()
+				time.Sleep(3 * due)
+				saved = append(w.publish(1), saved...)
+				time.Sleep(due)
+				w.expect(saved)
+			})
+		})
+	}
+}
+
+func TestACaughtLiarAndTwoNapsLeaveNoRangeInDoubt(t *testing.T) {
+	for name, tricks := range map[string][]trick{
+		"forger": poisonRepair(forgeries()...), "endless summaries": endlessSummaries(), "invented sets": lieAboutSets()[1:],
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 14, func(w *world) {
+				replicas := w.replicas(wordShard())
+				w.corrupt(replicas[:1], tricks)
+				w.start()
+				saved := w.publish(3)
+				time.Sleep(due)
+				for _, d := range replicas[1:3] {
+					d.host.SetState(simnet.Asleep)
+				}
+				time.Sleep(2 * due)
+				saved = append(w.publish(1), saved...)
+				time.Sleep(due)
+				w.expect(saved)
+			})
+		})
+	}
+}
+
+// These sets are in ring order, so nothing proves them false.
+func TestInventedSetsDoNotProlongADoubt(t *testing.T) {
+	simulate(t, 14, func(w *world) {
+		replicas := w.replicas(wordShard())
+		w.corrupt(replicas[:1], []trick{on(wire.PollMethod, func(c pollCall) (wire.Polled, error) {
+			polled, err := c.honest()
+			for i := range polled.Stretches {
+				dead := lease.Set{{ID: transport.ID(c.noise(len(c.self.ID))), Addr: c.self.Addr}}
+				history := &polled.Stretches[i].History
+				history.Owed, history.DoubtUntil = []lease.Set{dead}, time.Now().Add(lease.DoubtLasts).Unix()
+			}
+			return polled, err
+		})})
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		for _, d := range replicas[1:3] {
+			d.host.SetState(simnet.Asleep)
+		}
+		time.Sleep(90 * time.Second)
+		if _, partial := w.search(w.reader, word); !partial {
+			w.Fatal("two honest replicas of five made a majority")
+		}
+		replicas[1].host.SetState(simnet.Awake)
+		time.Sleep(time.Minute)
+		w.expect(saved)
+	})
+}

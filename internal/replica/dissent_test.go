@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+func TestDissentPutsOffReformingUntilItsMembersComeRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var d dissent
+		two := hearing{dissenters: []transport.ID{{1}, {2}}}
+		d.note(two)
+		time.Sleep(beat)
+		if d.note(hearing{}); d.quietFor() != beat {
+			t.Fatal("dissenters that fell silent are not waited out")
+		}
+		if d.note(hearing{all: []lease.Report{{From: transport.ID{1}}}}); d.quietFor() < lease.Patience {
+			t.Fatal("one has come round, and the wait goes on")
+		}
+		for start := time.Now(); time.Since(start) < dissentLasts+lease.Patience; time.Sleep(beat) {
+			d.note(two)
+		}
+		if d.quietFor() < lease.Patience {
+			t.Fatal("dissent never ends")
+		}
+	})
+}

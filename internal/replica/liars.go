@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// lieLasts is how long after its last lie nothing that a partner reports is believed.
+const lieLasts = time.Minute
+
+var errFalseSet = errors.New("a neighbour lists a set that no view gives")
+
+// noteIfLie marks a partner whose reply no honest peer gives, however slow or busy. It needs Replica.mu.
+func (r *Replica) noteIfLie(p *partner, err error) bool {
+	if !errors.Is(err, errNoProgress) && !errors.Is(err, errFalseEntry) && !errors.Is(err, errFalseSet) {
+		return false
+	}
+	if !p.lying() {
+		r.Log.Debug("caught a neighbour lying", "peer", p.peer, "error", err)
+	}
+	p.lied = time.Now()
+	return true
+}
+
+func (p *partner) lying() bool { return !p.lied.IsZero() && time.Since(p.lied) < lieLasts }
+
+// checkSets requires the members of every listed set to be in ring order, as every view gives them.
+func (r *Replica) checkSets(reported []wire.Stretch) error {
+	for _, s := range reported {
+		if slices.ContainsFunc(slices.Concat(s.History.Open, s.History.Owed), r.outOfOrder) {
+			return errFalseSet
+		}
+	}
+	return nil
+}
+
+func (r *Replica) outOfOrder(set lease.Set) bool {
+	if len(set) == 0 {
+		return false
+	}
+	first := r.Rules.Position(set[0])
+	last := first
+	for _, member := range set[1:] {
+		at := r.Rules.Position(member)
+		if at-first <= last-first {
+			return true
+		}
+		last = at
+	}
+	return false
+}
+
+// hasWaitedForTheHonest reports whether the stretch has been in need for as long as a poll takes.
+// Only then may a liar make up a majority, since it may hide what a slower fellow would show.
+func (s *stretch) hasWaitedForTheHonest(now time.Duration) bool {
+	return now-s.Since > pollTimeout && (!s.Settled() || now-s.AsOf > ageing+pollTimeout)
+}
