@@ -37,6 +37,8 @@ type leasing struct {
 	vacant vacancies
 	// drawn is when the table was last cut to the view.
 	drawn, lastStep time.Duration
+	// stirred is when the near view last changed.
+	stirred time.Duration
 	// chosen is when partners were last chosen, and needy the number of stretches then in need.
 	chosen    time.Duration
 	needy     int
@@ -76,7 +78,9 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 			next.stretches[i].stuck = time.Time{}
 		}
 	}
-	l.lastStep = now
+	if l.lastStep = now; renamed {
+		l.stirred = now
+	}
 
 	var adopt []*offer
 	if standing != overlay.CutOff {

@@ -17,8 +17,13 @@ import (
 // forgotten without trace when the view moves on. It is confirmed once the proposals would give a
 // quorum, or a partner that has seen as much asks for it.
 
-// confirmPatience is how long re-forming waits for partners to confirm.
-const confirmPatience = 3 * beat
+const (
+	// confirmPatience is how long re-forming waits for partners to confirm.
+	confirmPatience = 3 * beat
+	// Partners' proposals are taken up once the near view has been calm for calmFor, or the set has lasted
+	// for calmLimit. If the view moves on while only some have confirmed, the rest can never be its witnesses.
+	calmFor, calmLimit = 4 * time.Second, 15 * time.Second
+)
 
 // firm returns the state without any proposal, which is what a restart goes back to.
 func (s *stretch) firm() *lease.State { return cmp.Or(s.confirmed, &s.State) }
@@ -48,6 +53,9 @@ func (l *leasing) weighProposals(s *stretch, h hearing, now time.Duration, wall 
 	asking := s.asking
 	if s.asking = (time.Time{}); s.confirmed == nil && len(h.proposed) == 0 {
 		return
+	}
+	if now-l.stirred < calmFor && now-s.Since < calmLimit {
+		h.proposed = nil
 	}
 	hoped := slices.Concat(h.all, h.proposed)
 	then, helps := s.Renew(l.self, hoped, now, stuck)
