@@ -268,6 +268,15 @@ func TestPeersDoNotOutliveAKilledUpWhichStartsAgain(t *testing.T) {
 	})
 }
 
+func TestAnEarlierUpIsFoundAgainWhenALaterOneEnds(t *testing.T) {
+	u := newUser(t, "")
+	first := u.startUp("--peers", "3", "--no-samples")
+	second := u.startUp("--peers", "3", "--no-samples")
+	u.run(0, second.URL, "page")
+	stopCleanly(t, second.cmd, os.Interrupt)
+	u.awaitOutput(first.URL, "page")
+}
+
 func TestCouldNotAskIsNotNothingMatches(t *testing.T) {
 	u := newUser(t, "")
 	n := u.startUp("--peers", "5", "--no-samples")

@@ -104,13 +104,27 @@ func (f *upFlags) run(ctx context.Context, out, notes io.Writer) (err error) {
 	}
 	err = f.print(out, upReport{server.Client().PageURL(), dir, f.config.Dir, f.config.Peers, own.Address(), float64(ready.Milliseconds())})
 	if err == nil {
-		select {
-		case <-ctx.Done():
-		case <-server.Done():
-		}
+		stayFindable(ctx, dir, server)
 	}
 	fmt.Fprintln(notes, "Stopping.")
 	return errors.Join(err, server.Close())
+}
+
+// stayFindable returns when the network is to stop. A later `murmur up` takes over the address
+// in dir and removes it at its end, so this one then puts its own back.
+func stayFindable(ctx context.Context, dir string, server *httpapi.Server) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-server.Done():
+			return
+		case <-time.After(500 * time.Millisecond):
+		}
+		if _, err := httpapi.ReadLine(dir, httpapi.AddressFile); errors.Is(err, os.ErrNotExist) {
+			_ = httpapi.WriteLine(dir, httpapi.AddressFile, server.Client().Address()) // tried again at the next turn
+		}
+	}
 }
 
 // prepareFolders settles where the peers live, and returns the folder in which other commands
