@@ -58,6 +58,7 @@ func TestProfilesAndMuting(t *testing.T) {
 	name := "@Tidepool [" + key[:4] + "-" + key[4:8]
 	reader.run(0, "Tide Pool\n  │ Mostly crabs.", "profile", key)
 	reader.run(0, name, "people", "tid")
+	reader.run(0, "murmur people", "search", "@tidepool")
 	eventually(t, "the post shows its author's name", func() bool {
 		return strings.Contains(reader.run(0, "", "search", "from:"+key), name)
 	})
@@ -139,6 +140,8 @@ func TestBadInputGetsAClearError(t *testing.T) {
 		{"quote the whole query", []string{"search", "storm", "-wind"}},
 		{"follow", []string{"search", "storm", "--follow", "--cursor", "x"}},
 		{"hex", []string{"mute", "nonsense"}},
+		{"murmur people NAME", []string{"mute", "2bd3-89c0-0b40-6733"}},
+		{"murmur people NAME", []string{"profile", "@birder"}},
 		{"username", []string{"profile", "--username", "two words"}},
 		{"no secret", []string{"identity", "import", "empty"}},
 		{"unknown command", []string{"serch"}},

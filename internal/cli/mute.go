@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -49,7 +50,7 @@ func (s *session) setMuted(ctx context.Context, key string, muted bool) error {
 		return api.Errorf(api.ErrInvalid, "KEY is empty")
 	}
 	if err := s.peer.SetMuted(ctx, key, muted); err != nil {
-		return err
+		return adviseOnKey(err)
 	}
 	return s.show(map[string]any{"key": key, "muted": muted}, func() {
 		verb := "unmuted"
@@ -58,4 +59,12 @@ func (s *session) setMuted(ctx context.Context, key string, muted bool) error {
 		}
 		fmt.Fprintln(s.out, verb, byline(key, ""))
 	})
+}
+
+// adviseOnKey is for those who give the name or the fingerprint that they see beside a post.
+func adviseOnKey(err error) error {
+	if errors.Is(err, api.ErrInvalid) {
+		return fmt.Errorf("%w\n'murmur people NAME' and 'murmur search --json' show whole keys", err)
+	}
+	return err
 }

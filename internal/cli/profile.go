@@ -41,7 +41,7 @@ func profileCommand() *cobra.Command {
 		if len(args) > 0 {
 			answer, err := s.peer.Profile(ctx, args[0])
 			if err != nil {
-				return err
+				return adviseOnKey(err)
 			}
 			return showAnswer(s, answer, s.printProfiles)
 		}

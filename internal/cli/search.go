@@ -63,7 +63,11 @@ Quote the whole query to keep #, " and - from the shell and from the flags.`,
 		if err != nil {
 			return err
 		}
-		return showAnswer(s, answer, func(posts []api.Post) { names.print(ctx, s, posts...) })
+		err = showAnswer(s, answer, func(posts []api.Post) { names.print(ctx, s, posts...) })
+		if err == nil && !s.json && len(answer.Results) == 0 && strings.HasPrefix(request.Query, "@") {
+			fmt.Fprintln(s.notes, "That looked for posts that mention the name. To find the person, use 'murmur people'.")
+		}
+		return err
 	})
 }
 
