@@ -3,6 +3,17 @@
 //
 // [Start] runs a peer on a folder and a UDP port. Its methods publish signed posts and profiles,
 // and search those of everyone else. The murmur command and its HTTP API are thin layers on them.
+//
+//	receipt, err := peer.Publish(ctx, murmur.Draft{Text: "The ferry runs again #storm"})
+//	state, err := peer.Delete(ctx, receipt.ID, murmur.DefaultIdentity)
+//	posts, err := peer.Search(ctx, murmur.Request{Query: "#storm ferry"})
+//	people, err := peer.People(ctx, murmur.Request{Query: "harb"})
+//	for post, err := range peer.Follow(ctx, "#storm") { ... }
+//
+// [api.Peer] lists all the methods. The types here are aliases of those beside it, so this shows
+// their fields:
+//
+//	go doc -all github.com/murmur-search/murmur/internal/api
 package murmur
 
 import (
@@ -34,6 +45,7 @@ type Config struct {
 	// Listen is the HOST:PORT of its UDP socket. The default is any free port on all addresses.
 	Listen string
 	// Join lists the HOST:PORT of running peers. A new peer without any founds a network.
+	// Start returns ErrUnavailable if no name server answers for one of them.
 	Join []string
 	// Unanswered, if set, is called once while Start waits, when a new peer has heard from none of Join for 3 s.
 	Unanswered func()
@@ -94,7 +106,6 @@ func (cfg Config) resolve() (inner node.Config, listen *net.UDPAddr, err error) 
 	inner = node.Config{
 		Work: cfg.Work, ClientOnly: cfg.ClientOnly, UploadBitsPerSecond: cfg.UploadBitsPerSecond, Unanswered: cfg.Unanswered, Log: cfg.Log,
 	}
-	invalid := func(what string, err error) error { return api.Errorf(ErrInvalid, "%s: %w", what, err) }
 	if cfg.Dir == "" {
 		return inner, nil, api.Errorf(ErrInvalid, "a peer needs a folder")
 	}
@@ -103,21 +114,21 @@ func (cfg Config) resolve() (inner node.Config, listen *net.UDPAddr, err error) 
 	}
 	if cfg.Rate != "" {
 		if inner.Rate, inner.Period, err = network.ParseRate(cfg.Rate); err != nil {
-			return inner, nil, invalid("rate", err)
+			return inner, nil, badSetting("rate", err)
 		}
 	}
 	if listen, err = net.ResolveUDPAddr("udp", cmp.Or(cfg.Listen, ":0")); err != nil {
-		return inner, nil, invalid("listen address", err)
+		return inner, nil, badSetting("listen address", err)
 	}
 	if cfg.Advertise != "" {
 		if inner.Advertise, err = resolvePeer(cfg.Advertise); err != nil {
-			return inner, nil, invalid("advertised address", err)
+			return inner, nil, badSetting("advertised address", err)
 		}
 	}
 	for _, seed := range cfg.Join {
 		addr, err := resolvePeer(seed)
 		if err != nil {
-			return inner, nil, invalid("address to join", err)
+			return inner, nil, badSetting("address to join", err)
 		}
 		inner.Join = append(inner.Join, addr)
 	}
@@ -125,6 +136,15 @@ func (cfg Config) resolve() (inner node.Config, listen *net.UDPAddr, err error) 
 		inner.UploadBitsPerSecond = cmp.Or(inner.UploadBitsPerSecond, -1)
 	}
 	return inner, listen, nil
+}
+
+// badSetting does not blame the caller for a name server that is away, as it often is while a device boots.
+func badSetting(what string, err error) error {
+	kind := ErrInvalid
+	if lookup, ok := errors.AsType[*net.DNSError](err); ok && !lookup.IsNotFound {
+		kind = ErrUnavailable
+	}
+	return api.Errorf(kind, "%s: %w", what, err)
 }
 
 func resolvePeer(hostPort string) (netip.AddrPort, error) {

@@ -156,6 +156,17 @@ func TestASecretFromTheFirstReleaseImports(t *testing.T) {
 	}
 }
 
+func TestANameServerThatIsAwayIsNoMistakeInTheConfig(t *testing.T) {
+	defer func(usual *net.Resolver) { net.DefaultResolver = usual }(net.DefaultResolver)
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		return nil, errors.New("the network is down")
+	}}
+	_, err := murmur.Start(t.Context(), murmur.Config{Dir: t.TempDir(), Join: []string{"seed.example:7707"}})
+	if !errors.Is(err, murmur.ErrUnavailable) {
+		t.Errorf("got %v, want ErrUnavailable", err)
+	}
+}
+
 func FuzzSecret(f *testing.F) {
 	ctx := context.Background()
 	peer := must(murmur.Start(ctx, murmur.Config{Dir: f.TempDir(), Listen: loopback, Work: new(0)}))
