@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// importWorkers posts are under way at once, since each waits a few round trips.
+	// importWorkers posts are under way at most, since each waits a few round trips.
 	importWorkers = 32
 	// importWindow is how far the import may run ahead of a post that is slow to be saved.
 	importWindow = 4096
@@ -68,6 +68,7 @@ func (im *importer) run(ctx context.Context, found *survey) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(importWorkers)
 	inOrder := make(chan chan bool, importWindow) // each post's outcome, in the order of the file
+	turns := newTurns()
 	var counter sync.WaitGroup
 	counter.Go(func() { im.countSettled(inOrder) })
 
@@ -79,7 +80,7 @@ func (im *importer) run(ctx context.Context, found *survey) error {
 		succeeded := make(chan bool, 1)
 		inOrder <- succeeded
 		workers.Go(func() error {
-			err := im.publish(ctx, post)
+			err := im.publish(ctx, turns, post)
 			succeeded <- err == nil
 			return err
 		})
@@ -104,10 +105,15 @@ func (im *importer) countSettled(inOrder <-chan chan bool) {
 
 // publish returns once the post is saved. Pending is not enough: the network may yet
 // refuse such a post for the rate, and then it has to be offered again.
-func (im *importer) publish(ctx context.Context, post archive.Record) error {
-	answered := time.Now()
+func (im *importer) publish(ctx context.Context, turns *turns, post archive.Record) (err error) {
+	draft, answered := api.Draft{Text: post.Text, Time: post.Time, As: im.as}, time.Now()
+	var receipt api.Receipt
 	for {
-		receipt, err := im.peer.Publish(ctx, api.Draft{Text: post.Text, Time: post.Time, As: im.as})
+		if receipt.State == api.Pending {
+			receipt, err = im.peer.Publish(ctx, draft) // this adds no work, and a stuck post must not hold a turn
+		} else {
+			receipt, err = turns.offer(ctx, im.peer, draft)
+		}
 		pause, reason := importRetry, "waiting for replicas"
 		switch limited, _ := errors.AsType[*api.RateLimitError](err); {
 		case limited != nil:
