@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -17,6 +18,10 @@ const (
 	// honest route is wider once in a billion times, or once in 700 if we think the network
 	// twice its size. A liar who names only accomplices needs a fifth of all members.
 	maxSpan = 35
+	// usualSpan holds the five replicas of 19 positions in 20. Two liars seldom have three accomplices so near.
+	usualSpan = 9
+	// minAnswerTime keeps quick liars, who shorten the typical round trip, from making honest contacts seem late.
+	minAnswerTime = 100 * time.Millisecond
 )
 
 // Route is one peer's answer to the question of who holds a position.
@@ -27,6 +32,8 @@ type Route struct {
 	// Behind is how far each of those lies behind the position. It is left out of a Local route.
 	Behind []ring.Position
 	Note   []byte // what the answering peer's OnRoute replied
+	// OthersDue is when the other contacts that were asked should have answered too.
+	OthersDue time.Time
 }
 
 // RouteOptions tunes a lookup.
@@ -42,6 +49,8 @@ type RouteOptions struct {
 	Sparing bool
 	// Needed, once it is closed, ends the sparing.
 	Needed <-chan struct{}
+	// Weighty, if set, selects the notes that a sparing lookup must check with a third contact.
+	Weighty func(note []byte) bool
 }
 
 // Route finds the members at pos. Each Route on the channel comes from a different peer, by a
@@ -120,28 +129,45 @@ func (o *Overlay) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 		},
 	}
 	var first *Route
+	asked := time.Now()
 	w.take = func(r Route) int {
-		found(r)
-		// Two that differ by more than a stale entry or two need a third to settle it.
+		want := w.want
 		if first == nil {
 			first = &r
-		} else if shared(first.Peers, r.Peers) < min(ring.Replicas-1, max(len(first.Peers), len(r.Peers))) {
-			w.disputed = true
-			if opts.Sparing {
-				return max(w.want, defaultPaths)
+		} else if !alike(first.Peers, r.Peers) {
+			// Two honest contacts settle it, even against two liars.
+			if w.disputed = true; len(first.Peers) > 0 && len(r.Peers) > 0 {
+				want = max(want, 2*agreeingPaths)
 			}
 		}
-		return w.want
+		// A route that two liars could have agreed on takes a third.
+		if opts.Sparing && (w.disputed || o.farFetched(r.Behind) || opts.Weighty != nil && opts.Weighty(r.Note)) {
+			want = max(want, defaultPaths)
+		}
+		if want > w.want {
+			asked = time.Now()
+		}
+		r.OthersDue = asked.Add(max(o.ep.LateRTT(), minAnswerTime))
+		found(r)
+		return want
 	}
 	return w
 }
 
-// shared counts the peers that are among the replicas of both routes.
-func shared(a, b []transport.Peer) (n int) {
+// farFetched reports whether a route's replicas lie unusually far behind its position.
+func (o *Overlay) farFetched(behind []ring.Position) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(behind) > 0 && float64(slices.Max(behind[:min(len(behind), ring.Replicas)]))/ringSize*o.size() > usualSpan
+}
+
+// alike reports whether two routes name the same replicas, but for a stale entry.
+func alike(a, b []transport.Peer) bool {
+	n := 0
 	for _, p := range a[:min(len(a), ring.Replicas)] {
 		n += btoi(slices.Contains(b[:min(len(b), ring.Replicas)], p))
 	}
-	return n
+	return n >= min(ring.Replicas-1, max(len(a), len(b)))
 }
 
 // plausible reports whether peers lie as close behind a position as the first members there would.

@@ -150,7 +150,9 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 		round.Divert = func(route overlay.Route) bool {
 			if round.Asked() == 0 || len(route.Peers) == 0 {
 				advice := wire.DecodeNote[wire.Advice](route.Note)
-				h.onward, h.held = usable(advice.Lanes), advice.Hold && w.delivery.holds < maxHolds
+				// A liar could choose, among ranges of any depth, one whose replicas are hostile.
+				lanes := slices.DeleteFunc(advice.Lanes, func(h shard.Handover) bool { return h.LaneBits == 0 })
+				h.onward, h.held = usable(lanes), advice.Hold && w.delivery.holds < maxHolds
 				h.hinted = len(h.onward) > 0
 			}
 			return h.hinted || h.held

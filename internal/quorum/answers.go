@@ -23,6 +23,9 @@ func (r *Round[T]) Heard() []Answer[T] {
 // Answers returns the replicas' answers that count towards a quorum, one for each peer. No single
 // contact can vouch for a replica.
 func (r *Round[T]) Answers() (answers []Answer[T]) {
+	if r.premature() {
+		return nil
+	}
 	for _, p := range r.asked {
 		if p.answer == nil || p.sponsor != nil || slices.ContainsFunc(answers, p.gave) || r.outranked(p.target.ID) {
 			continue
@@ -35,7 +38,16 @@ func (r *Round[T]) Answers() (answers []Answer[T]) {
 	return answers
 }
 
-// outranked reports whether a peer's contacts have skipped nearer ones, who either serve or have yet to have their time to answer.
+// premature reports whether a third contact has yet to have its time to answer. Two quick liars and
+// their accomplices could otherwise be done before any honest contact has been heard.
+func (r *Round[T]) premature() bool {
+	return r.routes != nil && time.Now().Before(r.roster.thirdDue())
+}
+
+// Routes returns those that have come so far.
+func (r *Round[T]) Routes() []overlay.Route { return r.roster.routes }
+
+// outranked reports whether a peer's contacts have skipped nearer ones that have yet to have their time to answer, or a quorum that serves.
 func (r *Round[T]) outranked(id transport.ID) bool {
 	if r.contestEnds.IsZero() {
 		return false
@@ -44,7 +56,7 @@ func (r *Round[T]) outranked(id transport.ID) bool {
 	serving := Count(nearer, func(id transport.ID) bool {
 		return slices.ContainsFunc(r.asked, func(p *respondent[T]) bool { return p.target.ID == id && p.sponsor == nil && p.answer != nil })
 	})
-	return len(nearer) >= ring.Quorum && (serving >= ring.Quorum-1 || time.Now().Before(r.contestEnds))
+	return len(nearer) > 0 && time.Now().Before(r.contestEnds) || len(nearer) >= ring.Quorum && serving >= ring.Quorum-1
 }
 
 // overloaded reports whether late replicas may be busy and not gone. Liars are never busy, so with
@@ -53,6 +65,9 @@ func (r *Round[T]) overloaded() bool { return r.busy || r.client.Endpoint.Strain
 
 // Relayed returns the relays' answers, one for each peer. They never add up with the replicas'.
 func (r *Round[T]) Relayed() (answers []Answer[T]) {
+	if r.premature() {
+		return nil
+	}
 	for _, p := range r.asked {
 		if p.answer != nil && p.sponsor != nil && !slices.ContainsFunc(answers, p.gave) {
 			a := *p.answer

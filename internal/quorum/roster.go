@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
@@ -32,6 +33,17 @@ func fiveOf(route overlay.Route) lease.Set {
 func (r *roster) addRoute(route overlay.Route) { r.routes = append(r.routes, route) }
 
 func (r *roster) close() { r.alone = len(r.routes) == 1 && len(r.routes[0].Peers) < ring.Replicas }
+
+// thirdDue returns when a third route should have come, or the zero time if none is wanted.
+func (r *roster) thirdDue() (due time.Time) {
+	if len(r.routes) >= ring.Quorum || slices.ContainsFunc(r.routes, func(route overlay.Route) bool { return route.Local }) {
+		return due
+	}
+	for _, route := range r.routes {
+		due = route.OthersDue
+	}
+	return due
+}
 
 // addWord notes the set that a peer names, and reports whether it is worth following.
 func (r *roster) addWord(from transport.ID, set lease.Set) bool {
@@ -97,10 +109,10 @@ func (r *roster) skipped(id transport.ID) (nearer []transport.ID) {
 	return nearer
 }
 
-// contested reports whether the contacts who name some peer skip a quorum of nearer ones.
+// contested reports whether the contacts who name some peer skip nearer ones.
 func (r *roster) contested() bool {
 	return slices.ContainsFunc(r.routes, func(route overlay.Route) bool {
-		return slices.ContainsFunc(route.Peers, func(p transport.Peer) bool { return len(r.skipped(p.ID)) >= ring.Quorum })
+		return slices.ContainsFunc(route.Peers, func(p transport.Peer) bool { return len(r.skipped(p.ID)) > 0 })
 	})
 }
 

@@ -91,7 +91,7 @@ type Round[T any] struct {
 	roster roster
 	// followed are the routes that were not diverted.
 	followed []overlay.Route
-	// contestEnds is set once the routes disagree by more than a stale one would. By then the nearer peers should have answered.
+	// contestEnds is set once the routes disagree about who is nearest. By then the nearer peers should have answered.
 	contestEnds time.Time
 	// busy is set once a peer has said that it is overloaded.
 	busy bool
@@ -244,6 +244,9 @@ func (r *Round[T]) receive(e event[T]) {
 	}
 	if e.reply.Serving {
 		from.answer = &Answer[T]{From: from.target.ID, Set: from.set, Asked: e.asked, At: time.Now(), Body: e.reply.Body, Relay: from.sponsor != nil, Repeat: from.answer != nil}
+		if r.premature() {
+			r.WakeAt(r.roster.thirdDue())
+		}
 	}
 }
 

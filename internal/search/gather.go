@@ -58,6 +58,8 @@ type gather struct {
 	askedForRecords time.Time
 	// quorate is when a quorum had first answered.
 	quorate time.Time
+	// checkEnds is when the peers should have answered that were asked because contacts disagree about relays.
+	checkEnds time.Time
 }
 
 func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather {

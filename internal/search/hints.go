@@ -36,6 +36,8 @@ type termHints struct {
 	local     bool
 	// dissenters counts the contacts that see no crowd, and so no call for an outline.
 	dissenters int
+	// othersDue is when the contacts that have not answered should have.
+	othersDue time.Time
 	// swamped says that a contact has counted more readers than the home can bear.
 	swamped bool
 	// relayed says that the query has relays, and relays are those that served the page before this one.
@@ -60,6 +62,7 @@ func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	t := h.of(home)
+	t.othersDue = route.OthersDue
 	if len(advice.Lanes) == 0 && advice.Outline == nil {
 		if !route.Local && !advice.Crowded && !relayed(advice) {
 			t.dissenters++
@@ -94,7 +97,8 @@ func (t termHints) outline(home shard.Shard) (outline, bool) {
 	if t.disputed() {
 		return outline{}, false
 	}
-	return agreed(home, t.outlines, witnesses)
+	// Two may be liars, so a third that has come must agree too.
+	return agreed(home, t.outlines, min(max(len(t.outlines), witnesses), witnesses+1))
 }
 
 // disputed reports whether a contact's silence on the crowd stands against just two outlines, which two liars could have made up.
@@ -115,6 +119,7 @@ func (r *Reader) lookUp(ctx context.Context, work *sync.WaitGroup, h *hints, ter
 	} else if how.Sparing && strings.HasPrefix(term.Name, "#") {
 		how.Paths = witnesses + 1 // its outline may be needed though its shard is not
 	}
+	how.Weighty = divertsReader
 	asked, found := time.Now(), r.Overlay.Route(ctx, home, how)
 	passed := make(chan overlay.Route, cap(found))
 	work.Go(func() {
@@ -172,7 +177,8 @@ func (h *hints) recall(home ring.Position, relays []recommendation) bool {
 // oldestMatch returns the ID below which one of a query's terms is known to have nothing, and as of when.
 func (h *hints) oldestMatch(terms []shard.Term) (low posting.ID, asOf time.Time) {
 	for _, term := range terms {
-		if o, ok := h.get(term.Shard.Home).outline(term.Shard); ok && o.since > low.Order() {
+		t := h.get(term.Shard.Home)
+		if o, ok := t.outline(term.Shard); ok && o.since > low.Order() && !t.awaitsThird() {
 			low, asOf = posting.FirstAt(o.since), o.asOf
 		}
 	}

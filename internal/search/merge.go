@@ -62,7 +62,7 @@ func (g *gather) merge() gathered {
 	if replicas.good {
 		return replicas
 	}
-	relays := g.mergeAnswers(g.round.Relayed())
+	relays := g.mergeAnswers(g.credibleRelays())
 	if slices.CompareFunc(relays.merits(), replicas.merits(), prefer) < 0 {
 		return relays
 	}
@@ -178,8 +178,8 @@ func (g *gather) convincing(pages []rankedPage, outOf int) bool {
 	return g.round.Convincing(answers, outOf)
 }
 
-func without(pages []rankedPage, which func(rankedPage) bool) []rankedPage {
-	return slices.DeleteFunc(slices.Clone(pages), which)
+func without[T any](items []T, which func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(items), which)
 }
 
 // handoversOf returns the hand-overs to follow, and the number of shards behind those that no quorum shows. Nobody

@@ -184,7 +184,7 @@ func (g *gather) answered() (relays []recommendation, n int) {
 	has := func(r recommendation) bool {
 		return slices.ContainsFunc(heard, func(a quorum.Answer[wire.Page]) bool { return a.Relay && a.From == r.relay.ID })
 	}
-	relays = slices.Concat(g.tried, g.spare)
+	relays = asOneVoice(slices.Concat(g.tried, g.spare), g.suspects())
 	slices.SortStableFunc(relays, func(a, b recommendation) int { return prefer(has(a), has(b)) })
 	return relays, quorum.Count(relays, has)
 }

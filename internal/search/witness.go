@@ -1,0 +1,98 @@
+package search
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// Advice takes a reader away from a term's replicas, and two contacts can agree on false advice. So it
+// stands only until a third contact contradicts it.
+
+// divertsReader reports whether a route's note offers something in place of the replicas' pages.
+func divertsReader(note []byte) bool {
+	advice := wire.DecodeNote[wire.Advice](note)
+	return relayed(advice) || advice.Outline != nil
+}
+
+// awaitsThird reports whether two outlines stand alone, and another contact may yet contradict them in time.
+func (t termHints) awaitsThird() bool {
+	return !t.local && len(t.outlines) <= witnesses && time.Now().Before(t.othersDue)
+}
+
+// credibleRelays returns the relays' answers that may be merged. A quorum that rests on disputed advice is left
+// out until two other pages bear it out, or those have had their time and none has more to say.
+func (g *gather) credibleRelays() []quorum.Answer[wire.Page] {
+	answers := g.round.Relayed()
+	if !g.round.Convincing(answers, len(answers)) {
+		return answers
+	}
+	suspects := g.suspects()
+	unsuspected := func(answers []quorum.Answer[wire.Page]) []quorum.Answer[wire.Page] {
+		return without(answers, func(a quorum.Answer[wire.Page]) bool { return slices.Contains(suspects, a.From) })
+	}
+	others := unsuspected(answers)
+	if g.round.Convincing(others, len(others)) {
+		return others
+	}
+	if g.checkEnds.IsZero() {
+		g.checkEnds = time.Now().Add(max(g.Endpoint.LateRTT(), minHedge))
+		g.round.WakeAt(g.checkEnds)
+		g.spare = without(g.spare, func(r recommendation) bool { return slices.Contains(suspects, r.relay.ID) })
+		if len(g.spare)+len(others) < witnesses {
+			g.round.Undivert()
+		}
+		g.askRelays(ring.Quorum-len(others), 0)
+	}
+	checks := g.ranked(unsuspected(g.round.Heard()))
+	if slices.ContainsFunc(checks, g.hasMore) || len(checks) < witnesses && time.Now().Before(g.checkEnds) {
+		return others
+	}
+	return answers
+}
+
+// asOneVoice keeps two of the suspects among some relays, under one sponsor, so that they make no quorum for a later page either.
+func asOneVoice(relays []recommendation, suspects []transport.ID) (kept []recommendation) {
+	n := 0
+	for _, r := range relays {
+		if !slices.Contains(suspects, r.relay.ID) {
+			kept = append(kept, r)
+		} else if n++; n < ring.Quorum {
+			kept = append(kept, recommendation{r.relay, suspects[0]})
+		}
+	}
+	return kept
+}
+
+// hasMore reports whether a page knows of something that bears on the results and is not in the pool.
+func (g *gather) hasMore(p rankedPage) bool {
+	exhausted := p.floor == g.read.Low && len(p.Body.Handovers) == 0
+	return g.marksResult(p.Body.Marks) != nil || !exhausted && g.matchesAbove(p.floor) < g.wanted
+}
+
+// suspects returns the contacts that advise relays, and the peers that only they name, if those
+// contacts are at most two and another sees no call for any.
+func (g *gather) suspects() (ids []transport.ID) {
+	var advisers int
+	var undisputed lease.Set
+	for _, route := range g.round.Routes() {
+		advice := wire.DecodeNote[wire.Advice](route.Note)
+		if relayed(advice) {
+			advisers, ids = advisers+1, append(ids, route.From.ID)
+			for _, named := range slices.Concat(route.Peers, advice.Relays[:min(len(advice.Relays), relaysAdvised)]) {
+				ids = append(ids, named.ID)
+			}
+		} else if !route.Local && !advice.Crowded {
+			undisputed = append(undisputed, route.Peers...)
+		}
+	}
+	if len(undisputed) == 0 || advisers > witnesses {
+		return nil
+	}
+	return slices.DeleteFunc(ids, undisputed.Has)
+}
