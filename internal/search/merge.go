@@ -31,6 +31,8 @@ type gathered struct {
 	contested bool
 	// surprising says that no page agrees with the contacts about the replicas, so that another is worth a wait.
 	surprising bool
+	// meagre says that the quorum is a bare one, of which a page has nothing or less than the others, so that a fourth is worth a wait.
+	meagre     bool
 	floor      posting.ID
 	handovers  []shard.Handover
 	marks      []wire.Mark
@@ -99,7 +101,8 @@ func (g *gather) mergeAnswers(answers []quorum.Answer[wire.Page]) gathered {
 		got.doubters = len(answers) - len(sure)
 	}
 	got.surprising = g.round.Surprising(answers)
-	got.good, got.responders = got.full && !doubtful && !got.contested && !got.surprising, respondersOf(answers)
+	got.meagre = len(answers) == ring.Quorum && slices.ContainsFunc(heard, g.meagre)
+	got.good, got.responders = got.full && !doubtful && !got.contested && !got.surprising && !got.meagre, respondersOf(answers)
 	return got
 }
 
@@ -160,6 +163,14 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 // to be asked for it. Hearing it out costs a liar's round trip at most, and defeats even three withholders.
 func (g *gather) dissents(p rankedPage) bool {
 	return !p.Repeat && g.lacksDue(p) && g.matchesAbove(p.floor) < g.wanted
+}
+
+// meagre reports whether a replica's page lists nothing, or fewer due matches than the pool has in its span.
+func (g *gather) meagre(p rankedPage) bool {
+	listed, due := len(p.Body.Records)+len(p.Body.Refs), g.dueUpTo()
+	return !p.Relay && len(p.Body.Handovers) == 0 && (listed == 0 || listed < len(g.pool.versions(p.floor, func(v version) bool {
+		return v.matches && v.ID.Order() <= due && v.ID.Compare(g.read.High) <= 0 && g.read.Shard.Holds(v.ID.Order())
+	})))
 }
 
 func (g *gather) lacksDue(p rankedPage) bool { return p.floor != higher(p.Body.Floor, g.read.Low) }

@@ -79,6 +79,28 @@ func TestAReplicaThatRefersToAPostIsHeardOut(t *testing.T) {
 	})
 }
 
+// So does one whose quorum has answered with nothing, or with pages that differ, if a fourth replica is not late.
+func TestAMeagreQuorumWaitsForAFourthReplica(t *testing.T) {
+	empty, thinned := concealments()[0], concealments()[1]
+	oldest := concealment{apply: func(_ *wire.Read, page *wire.Page) {
+		page.Records, page.Refs = page.Records[max(len(page.Records)-1, 0):], page.Refs[max(len(page.Refs)-1, 0):]
+	}}
+	for name, kinds := range map[string][]concealment{"nothing": {empty, empty, empty}, "pages that differ": {thinned, thinned, oldest}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 8, func(w *world) {
+				for i, kind := range kinds {
+					w.corrupt(w.replicas(wordShard())[i:i+1], withholdPages(kind))
+					w.replicas(wordShard())[i].host.SetLink(simnet.Link{Delay: honestDelay - hostileDelay})
+				}
+				w.start()
+				saved := w.publish(10)
+				time.Sleep(due)
+				w.expect(saved)
+			})
+		})
+	}
+}
+
 // In a large network a writer makes offers before it has its admission, and these three say that they have the post already.
 func TestFalseAnswersToOffersKeepNoPostFromHonestReplicas(t *testing.T) {
 	simulate(t, 150, func(w *world) {
