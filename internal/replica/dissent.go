@@ -18,39 +18,40 @@ const dissentLasts = time.Minute
 // and an unheard third may be serving under it, so the wait for re-forming starts again.
 type dissent struct {
 	first, last time.Time
-	// heeded is when it last did, on account of those in by. Older tables share that array.
-	heeded time.Time
-	by     []transport.ID
+	// heeded are the members, the latest last. Older tables share the array.
+	heeded []dissenter
+}
+
+type dissenter struct {
+	id transport.ID
+	at time.Time
 }
 
 // note follows a failed renewal. Views change a moment apart, so most dissenters come round at the
 // next poll. They then report every set that they served under, and are no reason to wait.
 func (d *dissent) note(h hearing) {
-	cameRound := func(id transport.ID) bool {
-		return slices.ContainsFunc(h.all, func(r lease.Report) bool { return r.From == id })
-	}
-	d.by = slices.DeleteFunc(slices.Clone(d.by), cameRound)
+	d.heeded = slices.DeleteFunc(slices.Clone(d.heeded), func(member dissenter) bool {
+		return slices.ContainsFunc(h.all, func(r lease.Report) bool { return r.From == member.id })
+	})
 	if len(h.dissenters) < ring.Quorum-1 {
 		return
 	}
 	if time.Since(d.last) > 2*lease.Patience {
-		d.first, d.by = time.Now(), nil
+		d.first, d.heeded = time.Now(), nil
 	}
 	if d.last = time.Now(); time.Since(d.first) >= dissentLasts {
 		return
 	}
-	d.heeded = d.last
+	d.heeded = slices.DeleteFunc(d.heeded, func(member dissenter) bool { return slices.Contains(h.dissenters, member.id) })
 	for _, id := range h.dissenters {
-		if !slices.Contains(d.by, id) {
-			d.by = append(d.by, id)
-		}
+		d.heeded = append(d.heeded, dissenter{id, d.last})
 	}
 }
 
-// quietFor is the time since the last dissent that still stands.
+// quietFor is the time since two members last dissented that have not come round.
 func (d *dissent) quietFor() time.Duration {
-	if len(d.by) < ring.Quorum-1 {
-		return math.MaxInt64
+	if i := len(d.heeded) - (ring.Quorum - 1); i >= 0 {
+		return time.Since(d.heeded[i].at)
 	}
-	return time.Since(d.heeded)
+	return math.MaxInt64
 }

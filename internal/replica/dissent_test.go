@@ -18,6 +18,10 @@ func TestDissentPutsOffReformingUntilItsMembersComeRound(t *testing.T) {
 		if d.note(hearing{}); d.quietFor() != beat {
 			t.Fatal("dissenters that fell silent are not waited out")
 		}
+		d.note(hearing{dissenters: []transport.ID{{3}, {4}}})
+		if d.note(hearing{all: []lease.Report{{From: transport.ID{3}}, {From: transport.ID{4}}}}); d.quietFor() != beat {
+			t.Fatal("a dissent that has ended prolongs an earlier one")
+		}
 		if d.note(hearing{all: []lease.Report{{From: transport.ID{1}}}}); d.quietFor() < lease.Patience {
 			t.Fatal("one has come round, and the wait goes on")
 		}
