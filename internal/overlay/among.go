@@ -8,6 +8,9 @@ import (
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
+// shortWeight is the chance of a peer that is short of upload, against that of another.
+const shortWeight = 0.05
+
 // Among draws up to n other members on an arc from those that this peer knows to be well. A contact
 // stands for the members around it, so that many peers' draws fall evenly on the arc.
 func (o *Overlay) Among(arc ring.Arc, n int) []transport.Peer {
@@ -20,6 +23,9 @@ func (o *Overlay) Among(arc ring.Arc, n int) []transport.Peer {
 	var tickets []ticket
 	enter := func(m Member, weight float64) {
 		if arc.Contains(m.Pos) && m.ID != o.id && !o.suspected(m.ID) && !o.distrusted(m.ID) {
+			if o.ep.Short(m.ID) {
+				weight *= shortWeight
+			}
 			tickets = append(tickets, ticket{m.Peer, o.rng.ExpFloat64() / weight})
 		}
 	}

@@ -240,6 +240,8 @@ func (o *Overlay) candidates(pos ring.Position, hurried bool) []transport.Peer {
 		}
 		if busy {
 			rtt += hopTime // after all others that cover it
+		} else if o.ep.Short(m.ID) {
+			rtt += hopTime / 2 // or the quickest, who are everybody's contacts, would have none left for their shards
 		}
 		// The random factor spreads the load over contacts that are about as quick.
 		r := ranked{m.Peer, 2 * int(state), float64(rtt+time.Millisecond) * (1 + o.rng.Float64()/2)}

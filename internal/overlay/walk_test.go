@@ -3,9 +3,11 @@ package overlay
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -31,6 +33,39 @@ func TestABusyContactIsSparedForAWhile(t *testing.T) {
 				t.Fatalf("five lookups asked a busy contact %d times", asked)
 			}
 			time.Sleep(spareTime)
+		}
+	})
+}
+
+func TestWorkMovesOffAContactThatIsShortOfUpload(t *testing.T) {
+	simulate(t, 28, func(w *world) {
+		w.quiet = true
+		w.prepared(40, 2)
+		client, other, pos := w.peers[40], w.peers[41], w.position()
+		quickest := client.Contacts(pos, 1)[0]
+		short := w.peers[slices.IndexFunc(w.peers, func(p *peer) bool { return p.peer() == quickest })]
+		bulk := transport.Method[Empty, []byte]{Code: 17, Class: transport.Search}
+		bulk.Handle(short.endpoint, func(context.Context, transport.Peer, Empty) ([]byte, error) { return make([]byte, 55_000), nil })
+		var calls sync.WaitGroup
+		for _, p := range []*peer{other, client} {
+			calls.Go(func() {
+				if _, err := bulk.Call(context.Background(), p.endpoint, quickest, Empty{}); err != nil {
+					w.t.Error(err)
+				}
+			})
+		}
+		time.Sleep(100 * time.Millisecond)
+		client.routes(pos, RouteOptions{Class: transport.Search})
+		defer calls.Wait()
+		drawn := 0
+		for range 100 {
+			if slices.Contains(client.Contacts(pos, searchPaths), quickest) {
+				w.t.Fatal("it is still among the first to be asked")
+			}
+			drawn += btoi(slices.Contains(client.Among(ring.Arc{From: pos, To: pos - 1}, searchPaths), quickest))
+		}
+		if drawn > 10 {
+			w.t.Errorf("it is drawn %d times in 100", drawn)
 		}
 	})
 }

@@ -211,6 +211,9 @@ func (e *Endpoint) learn(c *call, f *frame) {
 	e.governor.noteAnswer(e.now(), c, f)
 	now := e.now()
 	current := e.sessions.answered(c.peer, now)
+	if current.shortUntil = 0; f.has(flagStrained) {
+		current.shortUntil = now + shortFor
+	}
 	if f.has(flagTimely) && !c.measured {
 		c.measured = true
 		current.rtt.add(now - c.startedAt)

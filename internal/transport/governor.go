@@ -33,6 +33,8 @@ const (
 	strainMemory  = 128
 	// While no answers come, what the last ones showed fades.
 	strainKept, strainFades = time.Second, 10 * time.Second
+	// shortFor is how long a peer that flagged its answer is taken to be short of upload.
+	shortFor = 20 * time.Second
 
 	maxRepairWait = time.Second
 	callSpread    = 20 * time.Millisecond
@@ -225,6 +227,14 @@ func (e *Endpoint) Strain() float64 {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.governor.strainAt(e.now())
+}
+
+// Short reports whether a peer has lately said that it is short of upload. Work that others can do should go to them.
+func (e *Endpoint) Short(id ID) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	s := e.sessions.find(id)
+	return s != nil && e.now() < s.shortUntil
 }
 
 // Strained reports whether many peers are short of upload, so that requests should spend time to save bytes.

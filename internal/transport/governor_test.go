@@ -179,11 +179,14 @@ func TestCallersLearnOfStrain(t *testing.T) {
 		if !a.Strained() || b.Strained() {
 			t.Errorf("the caller feels strain: %t; the server, whose own calls were easy: %t", a.Strained(), b.Strained())
 		}
+		if !a.Short(b.ID()) || b.Short(a.ID()) {
+			t.Errorf("the server seems short of upload: %t; the caller: %t", a.Short(b.ID()), b.Short(a.ID()))
+		}
 		time.Sleep(2 * bucketDepth)
 		for range 3 * strainMemory {
 			a.ask(page, b, order{Bytes: 10})
 		}
-		if a.Strained() {
+		if a.Strained() || a.Short(b.ID()) {
 			t.Error("the strain outlasts the load")
 		}
 	})

@@ -25,6 +25,7 @@ type session struct {
 
 	// As its caller.
 	answeredAt time.Duration // zero if it has never answered
+	shortUntil time.Duration // its last answer was flagged, and is believed until then
 	rtt        rttEstimate
 	token      token
 	tokenAt    time.Duration // zero without a token
