@@ -16,10 +16,11 @@ import (
 const (
 	// shardShare is the part of the upload budget that one shard's readers get once it is scarce.
 	// The rest is for its relays and writers, without whom the crowd would only grow, and for other shards.
-	shardShare  = 0.25
+	shardShare  = 0.5
 	scarceBelow = 0.6
-	// Below direBelow the share is halved. References are then metered too, since a crowd can use up the budget with those alone.
+	// Below direBelow the share is halved. Below spentBelow references are metered too, since a crowd can use up the budget with those alone.
 	direBelow  = 0.35
+	spentBelow = 0.08
 	shareBurst = 32 << 10
 	regulars   = 4
 	maxShares  = 32
@@ -41,7 +42,7 @@ type share struct {
 // metered. A reader who comes again and again has the transport's share, and must not use up the crowd's.
 func (r *Replica) mayServe(at ring.Position, reader netip.AddrPort, page *wire.Page) bool {
 	headroom := r.Endpoint.Headroom()
-	if headroom >= scarceBelow || len(page.Records) == 0 && headroom >= direBelow {
+	if headroom >= scarceBelow || len(page.Records) == 0 && headroom >= spentBelow {
 		return true
 	}
 	bytes := len(page.Refs) * len(wire.Ref{})

@@ -104,6 +104,12 @@ func relayed(advice wire.Advice) bool { return len(advice.Relays) > 0 || advice.
 // the square root of all members can be its contacts, but peers favour the quick ones, who see twice their share.
 func contacts(view *overlay.View) float64 { return max(1.5/math.Sqrt(view.Gap), minRelayNetwork/2) }
 
+// perSighting is the number of searches that one lookup here stands for. In a strained network
+// readers ask fewer contacts and stop favouring the quick ones, so that each sees half as many.
+func (r *Reader) perSighting() float64 {
+	return contacts(r.Overlay.View()) / searchPaths * float64(1+btoi(r.Endpoint.Strained()))
+}
+
 func (r *Reader) adviseWriter(advice *wire.Advice, from transport.Peer, home ring.Position, order uint64) (omitPeers bool) {
 	posts := r.heat.note(topic{home: home}, from.ID, math.Inf(1)).rate * contacts(r.Overlay.View()) / writePaths
 	known := r.outlines.peek(home)
@@ -122,8 +128,7 @@ func (r *Reader) adviseWriter(advice *wire.Advice, from transport.Peer, home rin
 }
 
 func (r *Reader) adviseReader(advice *wire.Advice, from transport.Peer, home ring.Position, query uint32) (shielded bool) {
-	view := r.Overlay.View()
-	perSighting := contacts(view) / searchPaths
+	view, perSighting := r.Overlay.View(), r.perSighting()
 	all, known := r.heat.note(topic{home, anyQuery}, from.ID, relayedAbove/perSighting), r.outlines.peek(home)
 	crowd := all.rate * perSighting
 	young := known.asOf.IsZero() || known.since > posting.OrderAt(r.Verifier.Now().Add(-youngFor))

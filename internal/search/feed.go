@@ -1,10 +1,12 @@
 package search
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -50,7 +52,8 @@ func (f *feed) refresh() *relayPage {
 	f.place = f.placeAt(f.home.Home)
 	s := &scan{Reader: f.Reader, home: f.home, pool: f.newPool(matcher, posting.ID{}, shard.Top()), relaying: true}
 	s.ration = func() bool { return f.mayRead(f.refreshed) }
-	s.want, s.slack = int(f.depth)-pageSlack, pageSlack
+	depth := f.nextDepth()
+	s.want, s.slack = depth-pageSlack, pageSlack
 	switch {
 	case f.role == wire.AsContact:
 		s.want, s.slack = int(f.depth)/2, extraRefs
@@ -69,7 +72,11 @@ func (f *feed) refresh() *relayPage {
 		s.lanes = slices.Concat(f.lanes, f.outlines.peek(f.home.Home).lanes)
 	default:
 		// It asks for the whole depth, and makes do with less rather than turn to the replicas.
-		s.want, s.slack = int(f.depth)-extraRefs, extraRefs
+		if s.want = depth - extraRefs; f.depth == usualDepth {
+			s.want = api.DefaultLimit
+		}
+		// A reader waits for the first page, so the parent must not hold it back until its own next one.
+		s.slack, s.forwarding = depth-s.want, !f.refreshed
 		if s.given = f.currentParents(); len(s.given) == 0 {
 			return nil
 		}
@@ -85,9 +92,9 @@ func (f *feed) refresh() *relayPage {
 		return nil
 	}
 	page := &relayPage{coverage: c, matches: c.undisputed(s.pool, c.floor), fetched: time.Now()}
-	if depth := int(f.depth); len(page.matches) > depth {
-		page.matches = page.matches[:depth]
-		page.floor = page.matches[depth-1].ID
+	if len(page.matches) > int(f.depth) {
+		page.matches = page.matches[:f.depth]
+		page.floor = page.matches[f.depth-1].ID
 	}
 	page.shadows = s.pool.versions(page.floor, func(v version) bool { return !v.result })
 	for _, record := range slices.Concat(page.matches, page.shadows) {
@@ -95,6 +102,19 @@ func (f *feed) refresh() *relayPage {
 	}
 	f.last = page
 	return page
+}
+
+// nextDepth is the number of results to fetch. If a whole page of posts comes within a tick, one page will do:
+// none of them is due, so the page of the tick before can follow it.
+func (f *feed) nextDepth() int {
+	if f.depth != usualDepth || f.last == nil || len(f.last.matches) < api.DefaultLimit {
+		return int(f.depth)
+	}
+	newest, oldest := f.last.matches[0].ID.Time(), f.last.matches[api.DefaultLimit-1].ID.Time()
+	if newest.Sub(oldest) < tick*3/4 && f.Verifier.Now().Sub(oldest) < notYetDue {
+		return usualPage
+	}
+	return usualDepth
 }
 
 // inFlare reports whether this peer is a contact that has just stopped sending a query's readers to
@@ -125,12 +145,15 @@ func (f *feed) currentParents() []recommendation {
 	return f.parents
 }
 
-// prefer moves the parents that have answered to the front. If none has, others are drawn.
+// prefer moves the parents that have upload to spare to the front, and of those the ones that have answered.
+// If none has, others are drawn.
 func (f *feed) prefer(answered []recommendation) {
 	if len(answered) == 0 {
 		f.parentsUntil = time.Time{}
 	}
 	slices.SortStableFunc(f.parents, func(a, b recommendation) int {
-		return prefer(slices.Contains(answered, a), slices.Contains(answered, b))
+		return cmp.Or(
+			prefer(!f.Endpoint.Short(a.relay.ID), !f.Endpoint.Short(b.relay.ID)),
+			prefer(slices.Contains(answered, a), slices.Contains(answered, b)))
 	})
 }

@@ -149,7 +149,7 @@ func (g *gather) makeDo(got gathered) bool {
 		patience = typical / 2 // the proofs take two round trips, and one more page may spare them
 	case got.full && !got.doubtful && got.meagre:
 		return g.round.Late() || !g.round.Waiting()
-	case !g.round.Late() && g.refusals.Load() < fullPages && !g.waited(typical/2), g.askForRecords():
+	case !g.round.Late() && g.refusals.Load() < int32(fullPages-btoi(g.crowded)) && !g.waited(typical/2), g.askForRecords():
 		return false
 	case !g.askedForRecords.IsZero():
 		patience = max(patience, g.askedForRecords.Sub(g.quorate)+max(g.Endpoint.LateRTT(), minHedge))

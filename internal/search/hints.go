@@ -154,7 +154,7 @@ func (r *Reader) mayMissCrowd(term shard.Term, filter shard.Filter) bool {
 	}
 	seen := r.heat.peek(topic{term.Shard.Home, anyQuery})
 	suspect := strings.HasPrefix(term.Name, "#") || seen > 0 && view.Arc.From != view.Arc.To || r.relayed.seemedHot(term.Shard, filter)
-	return suspect && seen*contacts(view)/searchPaths < shieldedAbove
+	return suspect && seen*r.perSighting() < shieldedAbove
 }
 
 // noLookup starts a round whose relays are already known.

@@ -11,6 +11,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -30,14 +31,17 @@ const (
 	idleTicks = 2
 	// pagesKept lets a reader's second page come from the same one as its first.
 	pagesKept = 3
-	// usualDepth is two pages of the usual size.
-	usualDepth = 44
+	// usualPage is a page of the usual size with its slack, and usualDepth what a relay keeps for such readers.
+	usualPage  = api.DefaultLimit + pageSlack
+	usualDepth = 2 * usualPage
 	maxRelayed = 32
 
-	// A new topic needs newTopicHeadroom of the upload budget unspent. Below spareHeadroom a relay's readers get
-	// only relayShare of it, since another relay can send them and no other peer can serve its shards.
+	// A new topic needs newTopicHeadroom of the upload budget unspent. Below spareHeadroom a relay's first pages are
+	// rationed, since another relay can send them and no other peer can serve its shards. Readers get at most
+	// readerShare of the budget, and less as it runs out. Other relays get branchShare, which is two or three pages a tick.
 	newTopicHeadroom, spareHeadroom = 0.12, 0.4
-	relayShare, relayBurst          = 0.25, 40 << 10
+	readerShare, branchShare        = 0.25, 0.15
+	relayBurst                      = 20 << 10
 	// Anyone can make a relay search, so its reads of shards are rationed. These are the rates a second for
 	// topics that are in demand, however short the upload and beyond that, and for new topics.
 	assuredReads, spareReads, newReads = 9, 12, 6
@@ -54,7 +58,7 @@ type relayKey struct {
 
 // relayCache is the pages that this peer serves as a relay, and the relays that last served it.
 type relayCache struct {
-	assuredReads, spareReads, newReads, newTopics, pages *rate.Limiter
+	assuredReads, spareReads, newReads, newTopics, pages, branches *rate.Limiter
 
 	mu     sync.Mutex
 	topics *simplelru.LRU[relayKey, *relayedTopic]
@@ -88,7 +92,7 @@ func newRelayCache() *relayCache {
 	served, _ := simplelru.NewLRU[relayKey, servedBy](maxRelayed, nil)
 	perSecond := func(n int) *rate.Limiter { return rate.NewLimiter(rate.Limit(n), 3*n) }
 	return &relayCache{
-		topics: topics, served: served, pages: rate.NewLimiter(1, relayBurst),
+		topics: topics, served: served, pages: rate.NewLimiter(1, relayBurst), branches: rate.NewLimiter(1, relayBurst),
 		assuredReads: perSecond(assuredReads), spareReads: perSecond(spareReads), newReads: perSecond(newReads), newTopics: perSecond(newReads),
 	}
 }
@@ -142,7 +146,8 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 		return reply, errNotRelayed
 	}
 	key := relayKey{read.Shard, read.Filter, usualDepth, read.Role}
-	if read.Limit+read.Extra > usualDepth {
+	// Only a member's own read asks for extra references. The usual tree may hold no more than one page for it.
+	if read.Limit+read.Extra > usualDepth || read.Extra > 0 && read.Limit > usualPage {
 		key.depth = maxLimit
 	}
 	if key.role == wire.AsContact && r.isRelayed(key) {
@@ -174,30 +179,33 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 		return reply, transport.ErrBusy
 	}
 	answer := page.answer(read)
-	if !read.Relaying && read.High == shard.Top() && !r.maySend(&answer) {
+	if read.High == shard.Top() && !r.maySend(&answer, read.Relaying) {
 		return reply, transport.ErrBusy
 	}
 	return wire.Reply[wire.Page]{Serving: true, Body: answer}, nil
 }
 
-// maySend holds a relay that is short of upload to its share for first pages. Later pages
-// and those for other relays are few, and more depends on them.
-func (r *Reader) maySend(page *wire.Page) bool {
-	if len(page.Records) == 0 || r.Endpoint.Headroom() >= spareHeadroom {
+// maySend holds a relay that is short of upload to its shares for first pages. Later pages are few, and no other relay has them.
+func (r *Reader) maySend(page *wire.Page, toRelay bool) bool {
+	headroom := r.Endpoint.Headroom()
+	if len(page.Records) == 0 || headroom >= spareHeadroom {
 		return true
 	}
 	size := 0
 	for _, record := range page.Records {
 		size += len(record)
 	}
-	share := r.relayed.pages
-	share.SetLimit(rate.Limit(float64(r.Endpoint.Budget()) / 8 * relayShare))
+	share, part := r.relayed.pages, readerShare*headroom/spareHeadroom
+	if toRelay {
+		share, part = r.relayed.branches, branchShare
+	}
+	share.SetLimit(rate.Limit(float64(r.Endpoint.Budget()) / 8 * part))
 	return share.AllowN(time.Now(), min(size, relayBurst))
 }
 
 // isRelayed reports whether this peer, as a contact, sends a query's readers to relays.
 func (r *Reader) isRelayed(key relayKey) bool {
-	return r.heat.peek(topic{key.home.Home, queryOf(key.home, key.filter)})*contacts(r.Overlay.View())/searchPaths >= relayedAbove
+	return r.heat.peek(topic{key.home.Home, queryOf(key.home, key.filter)})*r.perSighting() >= relayedAbove
 }
 
 // pageFor returns the newest page that can answer a read, or nil.
@@ -227,7 +235,7 @@ func (r *Reader) demand(key relayKey) (due time.Time, done <-chan struct{}) {
 		if r.Endpoint.Headroom() < newTopicHeadroom || !cache.newTopics.Allow() {
 			return time.Now().Add(time.Hour), nil
 		}
-		topic = &relayedTopic{due: time.Now(), done: make(chan struct{})}
+		topic = &relayedTopic{due: time.Now(), done: make(chan struct{}), credit: btoi(key.role == wire.AsRelay)}
 		cache.topics.Add(key, topic)
 		r.workers.Go(func() { r.keepFresh(key, topic) })
 	} else if key.role == wire.AsRelay {

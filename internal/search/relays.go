@@ -131,7 +131,7 @@ func (g *gather) ask(next recommendation, records bool) bool {
 		return false
 	}
 	patience := g.Endpoint.TypicalRTT() * 3 / 2
-	if g.relaying {
+	if g.read.Relaying {
 		patience += earlyBy // a parent may be waiting for its own
 	}
 	g.tried, g.hedgeAt = append(g.tried, next), time.Now().Add(patience)
@@ -157,7 +157,9 @@ func (g *gather) hedgeRelays() {
 		g.live = false
 		g.askRelays(ring.Replicas-1, 1)
 	case refusals > g.replaced:
-		g.askRelays(int(refusals-g.replaced), int(refusals-g.replaced))
+		// A reader has no time for a second refusal.
+		more := int(refusals-g.replaced) + btoi(g.replaced == 0 && !g.read.Relaying && g.live)
+		g.askRelays(more, more)
 		g.replaced = refusals
 	case overdue && g.lone:
 		g.askRelays(1, 1)
