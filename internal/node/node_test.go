@@ -225,6 +225,9 @@ func TestAReplicaWithAFullDiskResignsAndReturns(t *testing.T) {
 		if slices.Contains(w.replicasOf(third, "granary"), full) {
 			w.t.Fatal("a peer that cannot store is still a replica")
 		}
+		if problems := must(full.Status(w.ctx)).Problems; len(problems) != 1 || problems[0].Code != "disk_full" {
+			w.t.Errorf("its problems are %+v", problems)
+		}
 		full.disk.SetFull(false)
 		w.settle()
 		time.Sleep(due)

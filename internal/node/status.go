@@ -86,13 +86,13 @@ func (n *Node) problems(role api.Role, health replica.Health) []api.Problem {
 		"Check the connection. It resumes by itself.")
 	report(joined && role == api.Client && o.Offline(), "cut_off", "No other peer answers, so searches fail and posts stay pending.",
 		"Check the connection. It resumes by itself.")
-	report(role == api.CatchingUp && standing != overlay.CutOff, "catching_up", "The peer is copying its shards from its neighbours.",
+	report(role == api.CatchingUp && standing != overlay.CutOff && !health.DiskFull, "catching_up", "The peer is copying its shards from its neighbours.",
 		"Wait. It can already search and publish.")
 	report(health.Doubtful, "replicas_lost", "Too many peers were lost at once, so this peer's answers are marked partial.",
 		"Bring the lost peers back. Otherwise the mark lapses after a day.")
 	report(role == api.Storing && o.Sizes().Members < 3, "too_few_peers", "The network has fewer than three storing peers, so posts stay pending.",
 		"Start more peers with --join.")
-	report(health.DiskFull, "disk_full", "The disk is full, so the peer takes no new postings.", "Free some space, or raise its disk limit.")
+	report(health.DiskFull, "disk_full", "The disk is full, so the peer takes no new postings.", "Free some space, or raise --max-disk.")
 	report(skew.Abs() > noticeableSkew, "clock_wrong", fmt.Sprintf("This device's clock is %s off the network's, which the peer uses instead.", skew.Abs().Round(time.Second)),
 		"Turn on automatic time.")
 	return problems
