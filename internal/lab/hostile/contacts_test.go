@@ -142,6 +142,7 @@ func TestTwoContactsCannotCutASearchShortByAnotherTermsOutline(t *testing.T) {
 		child := wordShard().Child(moved, 0)
 		w.plant(w.from(wordShard().Position())[:overlay.RoutePeers], shard.Entry{Shard: wordShard(), Handover: moved})
 		w.plant(w.from(child.Position())[:overlay.RoutePeers], shard.Entry{Shard: child, Record: old})
+		w.reader.host.SetLink(simnet.Link{Delay: 2 * honestDelay}) // so that a third contact would be overdue
 		w.start()
 		answer, err := w.reader.Search(w.ctx, api.Request{Query: word + " " + other})
 		if err != nil || len(answer.Results) != 1 {

@@ -11,6 +11,8 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/reconcile"
+	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -156,9 +158,19 @@ func TestEndlessSummariesDoNotHoldUpRepair(t *testing.T) {
 
 // Two such replicas and one loss leave the old set without a majority. That may cost a flag, but not the shard.
 func TestEndlessSummariesCannotKeepAShardDown(t *testing.T) {
+	testCopiesThatFail(t, endlessSummaries())
+}
+
+// A refusal proves no lie.
+func TestRefusedCopiesCannotKeepAShardDown(t *testing.T) {
+	refuse := on(wire.CompareMethod, func(compareCall) (none reconcile.Reply, _ error) { return none, transport.ErrTooLarge })
+	testCopiesThatFail(t, append([]trick{refuse}, endlessSummaries()...))
+}
+
+func testCopiesThatFail(t *testing.T, tricks []trick) {
 	simulate(t, 12, func(w *world) {
 		members := w.from(wordShard().Position())
-		w.corrupt(members[3:5], endlessSummaries())
+		w.corrupt(members[3:5], tricks)
 		w.start()
 		before := w.publish(3)
 		time.Sleep(due)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -138,11 +139,32 @@ func TestAShardWithoutLeasesIsLeftForTheNextTermAtOnce(t *testing.T) {
 func TestReplicasThatContradictTheContactsMustWaitForTheOthers(t *testing.T) {
 	simulate(t, 16, func(w *world) {
 		members := w.from(wordShard().Position())
-		w.corrupt(members[:3], withholdPages(concealments()[0]), lieAboutSets()[:1])
-		w.corrupt(members[10:12])
+		var strangers lease.Set
+		for _, d := range slices.Concat(members[:3], members[10:12]) {
+			strangers = append(strangers, d.peer())
+		}
+		// Their pages agree and are not empty, so only the set gives them away.
+		w.corrupt(members[:3], withholdPages(concealments()[1]), []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			reply, err := c.honest()
+			reply.Set = strangers
+			return reply, err
+		})})
 		w.start()
-		saved := w.publish(3)
+		saved := w.publish(10)
 		time.Sleep(due)
 		w.expect(saved)
+	})
+}
+
+func TestPagesThatMayPredateADuePostDoNotCount(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		w.corrupt(w.members, onPages(func(_ *agent, read *wire.Read, page *wire.Page) {
+			*page = emptyPage(read)
+			page.AgeMS = uint32(due.Milliseconds())
+		}))
+		w.start()
+		saved := w.publish(1)
+		time.Sleep(due)
+		w.expectFlaggedOr(saved)
 	})
 }

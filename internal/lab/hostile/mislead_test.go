@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -94,14 +95,29 @@ func TestLiesAboutTimeAndSizeChangeNothing(t *testing.T) {
 	})
 }
 
-func TestTwoVotesEvictNobody(t *testing.T) { testVotes(t, 2) }
+func TestTwoVotesEvictNobody(t *testing.T) { testVotes(t, 2, voteAgainstLive()) }
 
 // Three votes are enough against a member that is silent, so each peer must ask it too.
-func TestThreeVotesEvictNobody(t *testing.T) { testVotes(t, 3) }
+func TestThreeVotesEvictNobody(t *testing.T) { testVotes(t, 3, voteAgainstLive()) }
 
-func testVotes(t *testing.T, voters int) {
+// A member's vote against itself is a resignation, which nobody checks by a probe.
+func TestAForgedResignationEvictsNobody(t *testing.T) {
+	testVotes(t, 1, every(time.Second, func(ctx context.Context, a *agent) {
+		near := a.Overlay.View().Successors(a.position+1, 2)
+		table, _ := ask(ctx, a, overlay.ExchangeMethod, near[0].Peer, overlay.Exchange{Span: overlay.Span{Parts: 1}, Wanted: 1, Center: a.position, Limit: 8})
+		for _, fact := range table.Facts {
+			vote := overlay.SignVote(a.signer.Network, a.signer.Secret, fact.Record)
+			if vote.Voter = fact.Record.Peer.ID; vote.Voter != a.self.ID {
+				fact.Votes, fact.Evicted = []overlay.Vote{vote}, true
+				_, _ = ask(ctx, a, overlay.TellMethod, near[1].Peer, overlay.Tell{Facts: []overlay.Fact{fact}}) // the views show what came of it
+			}
+		}
+	}))
+}
+
+func testVotes(t *testing.T, voters int, votes []trick) {
 	simulate(t, 12, func(w *world) {
-		w.corrupt(w.from(wordShard().Position())[3:][:voters], voteAgainstLive())
+		w.corrupt(w.from(wordShard().Position())[3:][:voters], votes)
 		w.start()
 		for range 3000 {
 			time.Sleep(10 * time.Millisecond)

@@ -1,13 +1,17 @@
 package hostile
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -46,6 +50,18 @@ func TestForgersAreDistrustedOnlyByTheirVictims(t *testing.T) {
 		for _, d := range w.members {
 			if id := d.peer().ID; w.reader.Client().Overlay.Distrusted(id) != d.hostile || w.writer.Client().Overlay.Distrusted(id) {
 				w.Errorf("peer %v (hostile: %t) is misjudged", d.peer(), d.hostile)
+			}
+		}
+		round := quorum.Begin(w.ctx, w.reader.Client(), wordShard().Position(), overlay.RouteOptions{},
+			func(_ context.Context, to quorum.Target) (wire.Reply[int], error) {
+				return wire.Reply[int]{Serving: true, Body: to.Nth}, nil
+			})
+		defer round.Close()
+		for round.Next() && len(round.Heard()) < ring.Replicas {
+		}
+		for _, a := range round.Heard() {
+			if forger := w.coalition.member(a.From) != nil; forger != (a.Body >= ring.Quorum) {
+				w.Errorf("a peer (forger: %t) was asked after %d others", forger, a.Body)
 			}
 		}
 	})

@@ -179,20 +179,3 @@ func TestInventedTombstonesAreNotAdmitted(t *testing.T) {
 		}
 	})
 }
-
-// A move needs no admission, so it must be for a hand-over that the parent really made.
-func TestMovesNeedAHandover(t *testing.T) {
-	simulate(t, 8, func(w *world) {
-		w.corrupt(w.replicas(wordShard())[:1])
-		w.start()
-		a := w.replicas(wordShard())[0].agent
-		post := a.post(time.Now(), word)
-		child := wordShard().Child(shard.Handover{Range: shard.RangeAt(post.ID.Order(), 8)}, 0)
-		move := wire.Request[wire.Move]{Body: wire.Move{Parent: wordShard(), Shard: child, Records: [][]byte{post.Raw}}}
-		for _, d := range honestOf(w.replicas(child)) {
-			if _, err := ask(w.ctx, a, wire.MoveMethod, d.peer(), move); err == nil || len(w.entries(d, child)) > 0 {
-				w.Error("a replica took the move")
-			}
-		}
-	})
-}

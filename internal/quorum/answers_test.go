@@ -1,0 +1,78 @@
+package quorum
+
+import (
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/ring"
+)
+
+// placed is a route whose members lie as far behind the position as their numbers say.
+func placed(members ...int) overlay.Route {
+	route := routeTo(members...)
+	for _, n := range members {
+		route.Behind = append(route.Behind, ring.Position(n))
+	}
+	return route
+}
+
+func answeredBy(peers []int, routes ...overlay.Route) *Round[int] {
+	r := &Round[int]{routes: make(chan overlay.Route), roster: roster{routes: routes}}
+	for _, peer := range setOf(peers...) {
+		r.asked = append(r.asked, &respondent[int]{target: Target{Peer: peer}, answer: &Answer[int]{From: peer.ID}})
+	}
+	return r
+}
+
+func TestTwoContactsWordWaitsForAThird(t *testing.T) {
+	overdue := placed(1, 2, 3, 4, 5, 6, 7)
+	early, own := overdue, overdue
+	early.OthersDue, own.Local = time.Now().Add(time.Hour), true
+	for name, c := range map[string]struct {
+		routes []overlay.Route
+		over   bool
+		want   int
+	}{
+		"a third may yet answer": {[]overlay.Route{early, early}, false, 0},
+		"it has":                 {[]overlay.Route{early, early, early}, false, 3},
+		"it is overdue":          {[]overlay.Route{overdue, overdue}, false, 3},
+		"none was asked":         {[]overlay.Route{early, early}, true, 3},
+		"our own table":          {[]overlay.Route{own, early}, false, 3},
+	} {
+		r := answeredBy([]int{1, 2, 3}, c.routes...)
+		if c.over {
+			r.routes = nil
+		}
+		if got := len(r.Answers()); got != c.want {
+			t.Errorf("%s: %d answers count, not %d", name, got, c.want)
+		}
+	}
+}
+
+func TestPeersBehindAQuorumThatServesNeverCount(t *testing.T) {
+	lie, truth := placed(20, 21, 22, 23, 24, 25, 26), placed(1, 2, 3, 4, 5, 6, 7)
+	for name, c := range map[string]struct {
+		answering []int
+		want      int
+	}{
+		"two nearer peers serve": {[]int{20, 21, 22, 1, 2}, 0},
+		"they have all left":     {[]int{20, 21, 22}, 3},
+	} {
+		r := answeredBy(c.answering, lie, lie, truth)
+		r.contestEnds = time.Now().Add(-time.Second)
+		if got := len(r.Answers()); got != c.want {
+			t.Errorf("%s: %d answers count, not %d", name, got, c.want)
+		}
+	}
+}
+
+func TestAStandbyCountsOnlyOnceTheReplicasAreLate(t *testing.T) {
+	route := placed(1, 2, 3, 4, 5, 6, 7)
+	r := answeredBy([]int{1, 2, 6}, route, route, route)
+	r.client = &Client{Endpoint: testEndpoint(t)}
+	early := len(r.Answers())
+	if r.late = true; early != 2 || len(r.Answers()) != 3 {
+		t.Errorf("%d answers count at first, and %d later", early, len(r.Answers()))
+	}
+}

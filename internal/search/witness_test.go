@@ -1,0 +1,42 @@
+package search
+
+import (
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// The other pages do not say what supersedes such a record, so a deleted post could come back that way.
+func TestAPageAddsNothingOutsideTheRangeThatItWasAskedFor(t *testing.T) {
+	p, post := stormPool(shard.Top()), must(alice.Post(noon, "storm"))
+	if err := p.take(&wire.Page{Records: [][]byte{post.Raw}}, p.low, posting.FirstAt(post.ID.Order()-1)); err != nil || len(p.results(p.low)) > 0 {
+		t.Errorf("the post is a result, or the page was refused: %v", err)
+	}
+}
+
+func TestTwoOutlinesEndASearchOnlyIfNoThirdDisagrees(t *testing.T) {
+	term := shard.Word("storm")
+	for name, c := range map[string]struct {
+		sinces    []uint64
+		othersDue time.Duration
+		want      uint64
+	}{
+		"a third may yet answer": {[]uint64{9, 9}, time.Hour, 0},
+		"it is overdue":          {[]uint64{9, 9}, -time.Second, 9},
+		"it knows an older post": {[]uint64{9, 9, 5}, time.Hour, 5},
+		"one of four is lying":   {[]uint64{9, 9, 0, 9}, time.Hour, 9},
+	} {
+		var h hints
+		for _, since := range c.sinces {
+			note := wire.EncodeNote(wire.Advice{Outline: &wire.Outline{Since: since}})
+			h.note(term.Shard.Home, overlay.Route{Note: note, OthersDue: time.Now().Add(c.othersDue)}, time.Now())
+		}
+		if low, _ := h.oldestMatch([]shard.Term{term}); low.Order() != c.want {
+			t.Errorf("%s: the search ends at %d, not %d", name, low.Order(), c.want)
+		}
+	}
+}
