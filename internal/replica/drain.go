@@ -81,9 +81,13 @@ func (r *Replica) confirm(ctx context.Context, parent, child shard.Shard) bool {
 	}
 	from, to := shard.KeyAt(parent.Position(), posting.ID{}), shard.KeyAt(child.Position(), posting.ID{})
 	_, err, _ := r.confirmed.pending.Do(string(from[:8])+string(to[:8]), func() (any, error) {
-		if r.Survey(ctx, parent, h.Range.Start, h.Range.Start, controlClass, func(pages []wire.Page) bool {
-			return quorum.Count(pages, func(p wire.Page) bool { return slices.Contains(p.Handovers, h) }) >= ring.Quorum
-		}) == nil {
+		shows := func(p wire.Page) bool { return slices.Contains(p.Handovers, h) }
+		// A quorum without it settles the matter too, or a false hint would wait out every silent replica.
+		pages := r.Survey(ctx, parent, h.Range.Start, h.Range.Start, controlClass, func(pages []wire.Page) bool {
+			shown := quorum.Count(pages, shows)
+			return max(shown, len(pages)-shown) >= ring.Quorum
+		})
+		if quorum.Count(pages, shows) < ring.Quorum {
 			return nil, errUnconfirmed
 		}
 		return r.confirmed.links.Add(link, struct{}{}), nil

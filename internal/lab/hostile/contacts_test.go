@@ -126,6 +126,23 @@ func TestOneContactCannotSendAPostToARangeOfItsChoice(t *testing.T) {
 	})
 }
 
+func TestFalseLanesAndASilentReplicaDoNotKeepAPostPending(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		var lying atomic.Bool
+		members := w.from(wordShard().Position())
+		w.corrupt(members[:1], keepSilent())
+		w.corrupt(members[ring.Replicas:], lieWhen(func() bool { return lying.Swap(false) }, routeLie{apply: func(_ lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
+			reply.Peers, advice.Lanes = nil, []shard.Handover{lanesNow()}
+		}}))
+		w.start()
+		for range 5 {
+			lying.Store(true)
+			w.publish(1)
+			time.Sleep(due)
+		}
+	})
+}
+
 func TestTwoContactsCannotCutASearchShortByAnotherTermsOutline(t *testing.T) {
 	simulate(t, 16, func(w *world) {
 		const other = "sea"

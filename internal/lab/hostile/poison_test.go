@@ -57,7 +57,10 @@ func TestForgersAreDistrustedOnlyByTheirVictims(t *testing.T) {
 				return wire.Reply[int]{Serving: true, Body: to.Nth}, nil
 			})
 		defer round.Close()
-		for round.Next() && len(round.Heard()) < ring.Replicas {
+		for len(round.Heard()) < ring.Replicas {
+			if !round.Next() {
+				w.Fatal("not every replica was asked")
+			}
 		}
 		for _, a := range round.Heard() {
 			if forger := w.coalition.member(a.From) != nil; forger != (a.Body >= ring.Quorum) {
