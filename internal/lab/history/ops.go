@@ -76,6 +76,8 @@ type Answer[T Post | Profile] struct {
 	Partial bool    `json:"partial"`
 	Next    string  `json:"next"` // empty for null
 	Shards  []Shard `json:"shards"`
+	// Took is the peer's own word, which only explains a wait and never counts as one.
+	Took time.Duration `json:"-"`
 }
 
 // Shard is what an answer says of one term.

@@ -71,7 +71,7 @@ func traceHead(title string, more ...string) table {
 }
 
 func (t tracer) searchTable(title string, outcomes []*check.Outcome, n int) table {
-	list := traceHead(title, "class", "results", "partial", "query", "shards (responders)")
+	list := traceHead(title, "in the peer", "class", "results", "partial", "query", "shards (responders)")
 	for _, out := range slowest(outcomes, n, func(out *check.Outcome) time.Duration { return out.Wait }) {
 		if s := out.Search; s != nil {
 			list.add(false, append(t.origin(s.Op, out.Wait), answerCells(out, s.Query, s.Cursor, s.Err, s.Answer)...)...)
@@ -98,7 +98,7 @@ func answerCells[T history.Post | history.Profile](out *check.Outcome, query, cu
 	if failure != "" {
 		states = append(states, fmt.Sprintf("failed: %q", failure))
 	}
-	return []string{string(out.Class), fmt.Sprint(len(a.Results)), cmp.Or(string(out.Cause), "no"), query, strings.Join(states, ", ")}
+	return []string{millis.format(inMillis(a.Took)), string(out.Class), fmt.Sprint(len(a.Results)), cmp.Or(string(out.Cause), "no"), query, strings.Join(states, ", ")}
 }
 
 func (t tracer) publishTable() table {

@@ -168,7 +168,7 @@ func isRefusal(err error) bool {
 }
 
 func recordAnswer[From any, To history.Post | history.Profile](answer api.Answer[From], convert func(From) To) history.Answer[To] {
-	recorded := history.Answer[To]{Partial: answer.Partial}
+	recorded := history.Answer[To]{Partial: answer.Partial, Took: time.Duration(answer.TookMS * float64(time.Millisecond))}
 	if answer.Next != nil {
 		recorded.Next = *answer.Next
 	}
