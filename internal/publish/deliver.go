@@ -31,7 +31,7 @@ const (
 	maxLaneTries = 4
 	// After this many divided rounds a hand-over is not about to spread. Readers read its parent too, so the record may stay there.
 	insistAfter = 2
-	// longestPause bounds the wait between two tries.
+	// longestPause bounds the wait between two tries at replicas that are swamped.
 	longestPause = 20 * time.Second
 )
 
@@ -54,6 +54,8 @@ type delivery struct {
 	// since is when the first try began, and pause the last wait between two.
 	since time.Time
 	pause time.Duration
+	// swamped says that the last round's replicas were short of upload.
+	swamped bool
 	// tried is set once a try has failed.
 	tried    bool
 	saved    bool
@@ -63,14 +65,16 @@ type delivery struct {
 	met [][]byte
 }
 
-// nextPause is the wait before a try. It grows with the wait so far, or the backlog of a
-// common term would spend the upload of its replicas on asking.
+// nextPause is the wait before a try. At swamped replicas it grows with the wait so far, or the
+// backlog of a common term would spend their upload on asking.
 func (d *delivery) nextPause() time.Duration {
 	if d.since.IsZero() {
 		d.since = time.Now()
 		return 0
 	}
-	d.pause = longer(d.pause)
+	if d.pause = longer(d.pause); !d.swamped {
+		return d.pause
+	}
 	return max(d.pause, rand.N(min(time.Since(d.since)/3, longestPause)+1))
 }
 

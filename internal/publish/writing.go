@@ -96,6 +96,7 @@ func (w *writing) run(ctx context.Context) hop {
 	round := quorum.Start(limited, w.Client, routes, w.ask)
 	round.Wake = w.ticket.granted
 	h := w.follow(round, hints)
+	w.delivery.swamped = round.Swamped()
 	end := func() {
 		round.Close()
 		stop()

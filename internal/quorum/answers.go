@@ -63,6 +63,13 @@ func (r *Round[T]) outranked(id transport.ID) bool {
 // the standbys they could then make a quorum that no honest replica is in.
 func (r *Round[T]) overloaded() bool { return r.busy || r.client.Endpoint.Strained() }
 
+// Swamped reports whether some peer that was asked is short of upload, or none has answered.
+func (r *Round[T]) Swamped() bool {
+	short := func(p *respondent[T]) bool { return r.client.Endpoint.Short(p.target.ID) }
+	heard := func(p *respondent[T]) bool { return p.answer != nil || p.declined }
+	return r.overloaded() || slices.ContainsFunc(r.asked, short) || !slices.ContainsFunc(r.asked, heard)
+}
+
 // Relayed returns the relays' answers, one for each peer. They never add up with the replicas'.
 func (r *Round[T]) Relayed() (answers []Answer[T]) {
 	if r.premature() {
