@@ -20,7 +20,7 @@ func TestTheTraceNamesTheSlowestAndWhyTheyArePartial(t *testing.T) {
 	flag(2, "", history.Shard{Term: "snow", State: history.Missing})
 	flag(3, "more")
 	flag(4, "more", history.Shard{Term: "snow", State: history.Missing, Covered: true})
-	record.Searches[1].Peer, record.Searches[1].End = 7, 1900*ms
+	record.Searches[1].Peer, record.Searches[1].End, record.Searches[1].Answer.Took = 7, 1900*ms, 1750*ms
 	r := New(record)
 
 	if want := map[check.Cause]int{check.MissingCovered: 1, check.MissingShard: 1, check.RanOut: 2}; !maps.Equal(r.Answers.Causes, want) {
@@ -28,7 +28,7 @@ func TestTheTraceNamesTheSlowestAndWhyTheyArePartial(t *testing.T) {
 	}
 	tables := strings.Split(strings.TrimSpace(output(t, r.WriteTrace)), "\n\n")
 	searches := strings.Split(tables[0], "\n")[1:]
-	const want = `0.100s 7 63 ms NAT 1800 ms 0 ms one word 1 missing and covered "rain" "rain" responded (5), "snow" missing and covered (0)`
+	const want = `0.100s 7 63 ms NAT 1800 ms 0 ms 1750 ms one word 1 missing and covered "rain" "rain" responded (5), "snow" missing and covered (0)`
 	if got := strings.Join(strings.Fields(searches[0]), " "); got != want || len(searches) != tracedSearches {
 		t.Errorf("%d searches are listed, and the first is %s", len(searches), got)
 	}
