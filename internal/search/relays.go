@@ -99,8 +99,8 @@ func (g *gather) divert(route overlay.Route) bool {
 	if g.live = g.live || first && advice.Live; !g.live {
 		g.askRelays(min(quota, relaysAsked-len(g.tried)), full)
 	} else if first {
-		// One is enough for a reader who has the time to ask another.
-		n := 1 + btoi(g.Endpoint.TypicalRTT() >= twoRelaysLink)
+		// One relay in five is silent or cold. Where upload is short, only a reader without the time to ask another asks two.
+		n := 1 + btoi(!g.Endpoint.Strained() || g.Endpoint.TypicalRTT() >= twoRelaysLink)
 		g.askRelays(n, n)
 	}
 	return true

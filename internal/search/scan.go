@@ -135,17 +135,18 @@ func (s *scan) run(ctx context.Context) coverage {
 
 func (s *scan) cover(ctx context.Context) coverage {
 	if recalled := s.hints.get(s.home.Home).relays; recalled != nil {
-		if c := s.coverFromRecalled(ctx, recalled); c.finished {
-			return c
-		}
 		var work sync.WaitGroup
 		defer work.Wait()
 		lasting, cancel := context.WithCancel(ctx)
 		defer cancel()
 		how := overlay.RouteOptions{Class: transport.Search, Note: wire.EncodeNote(wire.Errand{}), NoteBytes: adviceBytes}
 		first := make(chan struct{})
-		s.routes = peek(lasting, &work, s.lookUp(lasting, &work, s.hints, shard.Term{Shard: s.home}, s.pool, how), func(overlay.Route) { close(first) })
-		s.crowded = true
+		// The relays fail one later page in eight, and then there is no time left for a lookup.
+		routes := peek(lasting, &work, s.lookUp(lasting, &work, s.hints, shard.Term{Shard: s.home}, s.pool, how), func(overlay.Route) { close(first) })
+		if c := s.coverFromRecalled(ctx, recalled); c.finished {
+			return c
+		}
+		s.routes, s.crowded = routes, true
 		await(ctx, first) // it may bring the outline
 	}
 	c := s.coverFrom(ctx, s.pool.low, s.pool.high)
