@@ -103,6 +103,12 @@ func (r *Round[T]) Surprising(answers []Answer[T]) bool {
 	return known <= ring.Quorum
 }
 
+// Bare reports whether no more than a quorum of answers are from the five that the contacts name. Three
+// hostile replicas can bring in any number of others.
+func (r *Round[T]) Bare(answers []Answer[T]) bool {
+	return Count(answers, func(a Answer[T]) bool { return r.roster.routed(a.From, ring.Replicas) >= enoughPoints }) <= ring.Quorum
+}
+
 // Unable counts the replicas that have said that they do not serve, or whose answers are useless.
 func (r *Round[T]) Unable(useless func(T) bool) int {
 	return Count(r.asked, func(p *respondent[T]) bool {

@@ -101,7 +101,7 @@ func (g *gather) mergeAnswers(answers []quorum.Answer[wire.Page]) gathered {
 		got.doubters = len(answers) - len(sure)
 	}
 	got.surprising = g.round.Surprising(answers)
-	got.meagre = len(answers) == ring.Quorum && slices.ContainsFunc(heard, g.meagre)
+	got.meagre = g.round.Bare(answers) && slices.ContainsFunc(heard, g.meagre)
 	got.good, got.responders = got.full && !doubtful && !got.contested && !got.surprising && !got.meagre, respondersOf(answers)
 	return got
 }

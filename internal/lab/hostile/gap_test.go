@@ -102,6 +102,25 @@ func TestAMeagreQuorumWaitsForAFourthReplica(t *testing.T) {
 	}
 }
 
+func TestAnAccompliceIsNoFourthReplica(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		holders := w.from(wordShard().Position())
+		liars := []*device{holders[0], holders[1], holders[2], holders[5]}
+		var named lease.Set
+		for _, d := range liars {
+			named = append(named, d.peer())
+		}
+		w.corrupt(liars, []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			return wire.Reply[wire.Page]{Serving: true, Set: named, Body: emptyPage(&c.request.Body)}, nil
+		})})
+		w.reader.host.SetLink(simnet.Link{Delay: hostileDelay})
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		w.expect(saved)
+	})
+}
+
 // In a large network a writer makes offers before it has its admission, and these three say that they have the post already.
 func TestFalseAnswersToOffersKeepNoPostFromHonestReplicas(t *testing.T) {
 	simulate(t, 150, func(w *world) {
