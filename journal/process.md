@@ -96,6 +96,22 @@ The first guess was `text.Terms`, which was quadratic and runs at every replica 
 for one sender, and the author then paused for 500 ms. Without that bound the post took 352 ms. With the bound kept and the writes
 queued at the author it takes 365 to 434.
 
+## An import beside the member's own posts
+
+An import first kept 32 posts under way. That looked harmless on loopback, where upload has no limit. At the default
+800 kbit/s a peer sends two posts a second, in order, so a new post stood behind all 32.
+
+Both runs import 200 real posts through a client-only peer into five storing ones, all with `--max-upload 800kbit`
+and a rate that does not bind. Meanwhile another identity on that peer posts every 4 s, 15 times.
+
+| Posts offered at once | The import | A new post until saved: least, median, most |
+|---|--:|--:|
+| 32 | 102 s | 14.6, 15.9, 19.6 s |
+| **One more after a save within 1 s, one fewer after a slower answer** | 102 s | 0.2, 0.9, 6.4 s |
+
+Two other ways were set aside by reasoning. A small fixed number would slow a wide but distant link. A priority in the peer
+would need a new field in the API, and a second queue at each of the publisher's limits.
+
 ## Starting many at once
 
 `murmur up --peers 200` first started every peer at once. On six cores that took 79 s until all stored
