@@ -71,5 +71,4 @@ of 15 to 20% come with a warm-up of 10 s, into which the lab packs the start of 
 
 - Runs of a few minutes see a handful of joins and departures, so their ratio is mostly luck. They also start with no stand-in holding a copy, and end before any standby is refilled.
 - When a fifth of the peers leave within a minute, a few neighbourhoods must copy tens of megabytes from three or four survivors. That takes over two minutes at their budget.
-- A replica that answers polls and supplies nothing is never evicted, so two naps beside it leave a range `partial` until one sleeper wakes. Two such replicas and
-  a run of naps left one range without a lease for 80 s.
+- A replica that answers polls and supplies nothing is never evicted, and [cannot be caught lying](replica-sets.md#one-liar-and-two-naps). Two naps beside it can leave a range `partial` until one sleeper wakes.

@@ -42,6 +42,12 @@ five members of each as witnesses, and some members were dead when the set was n
 In the same run, 81% of stretches then had a lease 5 s after the second half returned, against 37%, and 9% stayed in doubt. About half of those
 had lost a replica for good while it was down. The rest come from sets named by peers that still had a lease.
 
+That left a race. With half of the peers down for a further 35 s and two lost for good, 9 to 11% of the ring stayed in doubt, where the two losses explain under 3%.
+When the half returned, all members of a passing set proposed it, some confirmed it, and the view moved on before the rest did. Those can never be its witnesses.
+Waiting for calm does help as a condition on proposals, which already keep dead peers out: with 4 s of it, 3%, 5% and, at twenty times the load, 2% stayed in doubt.
+
+    murmur-lab run faults --mode virtual --peers 200 --load 1 --for 160s --set data=10 --set faults=KINDS   # all kinds that process mode has
+
 ## Wrong guesses
 
 The model ([docs/model.md](../docs/model.md)) and the review found these before any run did.
@@ -69,3 +75,34 @@ off for ever. In a test the post was still pending after five minutes. No smalle
 
 The last rests on an argument and not on the model. Dissenters are heard by polls, which go both ways and carry each side's writes whatever set it names. Honest ones
 that are in touch for 85 s have therefore exchanged views many times, and if they still differ they hold our writes all the same. Cuts are guarded by standing, not by this rule.
+
+## One liar and two naps
+
+**Problem.** In the storm 1.5 to 2.5% of answers were `partial`, and the slowest 5% of posts took half a minute or more. A dump of every stuck stretch showed
+that the longest had no three naps. They had two, and a hostile replica whose reports never counted: its pulls held forgeries, its copies never ended, or it
+listed invented sets. About one set in eight has such a member. Once the range re-formed, its members took on the invented sets, and the doubt would have lasted a day.
+
+| Option | Verdict |
+|---|---|
+| Evict replicas that fail every copy | Not built. The peer refutes that with a new record, so neighbours would need a ban that they agree on. An overloaded honest peer fails copies too. |
+| Excuse comparisons that are older than our own lease | Not built. It would cover the silent replica, but an honest one can acknowledge an entry that it has held for long, without logging it again. |
+| **Count one caught liar as a witness** | Kept. Only a reply that no honest peer gives counts as proof, and the liar could have been a witness at will. |
+
+    murmur-lab run storm --mode virtual --peers 1000 --seed S --for 90s --set data=50 --posts FILE
+
+| | Seed | `partial` | Lacking, flagged / silent | Saved p95 | Saved p99 |
+|---|--:|--:|--:|--:|--:|
+| Before (ee5700b) | 5 | 1.58% | 3 / 1 | 57 s | 105 s |
+| After | 5 | 0.26% | 0 / 0 | 2.4 s | 8.9 s |
+| | 6 | 0.49% | 0 / 0 | 4.0 s | 7.4 s |
+| | 7 | 0.27% | 0 / 0 | 3.1 s | 10.7 s |
+
+On 500 peers, seeds 8 and 9 flagged 0.06% and saved in 1.2 and 1.4 s at p95. Seed 5 has three naps in one wide range, and flagged 1.4% with 5.3 s.
+
+An attacker who tells no provable lie, and just names another set, still has the old effect. That is two of five hostile or absent, plus one, and so beyond the promise.
+
+The p95 still misses 2 s, and leases are no longer why. At any moment about 8% of replicas give no acknowledgement: 5% are frozen, 1.3% asleep and not yet evicted, and 1.7% hostile.
+Three of five are then out on 0.45% of shards. A post has about 17, and half of those spells outlast 1.6 s, which makes 4% of posts (an estimate).
+
+The same dump showed that re-forming often took 40 to 50 s and not 25. Each eviction reaches the members a moment apart, and that passing dissent started the wait again.
+A member that has come round reports every set that it served under, so its dissent is now forgotten.

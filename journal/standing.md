@@ -41,3 +41,17 @@ otherwise. In the storm at 1,000 members, none of 2,435 looks at a running membe
 
 A split is whole again 17 to 20 s after the heal, of which 15 s is the wait for calm. Losing 3 of 10 peers for good at
 once flags answers for a day. That is the price of never having two sides that both claim to be complete.
+
+## Where the pings go
+
+In 30 s of the storm on 1,000 peers (virtual time, seed 7), the overlay made 39,000 pings, 39,000 lookups and 73,000 requests to vouch. Resends are not counted, and sleepers' lost calls are.
+
+| Pings for | Share |
+|---|--:|
+| Checks of standing, beyond their pulls | 47% |
+| Races for a new contact, and tests of being online | 22% |
+| Contacts that were due or had missed a request | 17% |
+| Suspected neighbours | 14% |
+
+Pings follow naps and not traffic, so at lower loads they outnumber lookups. They were left as they are. A check could ask only as many as it still
+needs instead of doubling, but each further chance to stop raises the odds of finding half a network whole. Replies to polls and lookups would be free, and are no random sample.
