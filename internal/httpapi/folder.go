@@ -55,8 +55,8 @@ func ReadLine(dir, name string) (string, error) {
 	return strings.TrimSpace(string(data)), err
 }
 
-// WriteLine replaces one of the files above. Only its owner may read it, and never half of it.
-// It adds no newline, so that the content can go into a header as it is.
+// WriteLine replaces one of the files above. Only its owner may read it, and never half of it,
+// even after a power cut. It adds no newline, so that the content can go into a header as it is.
 func WriteLine(dir, name, line string) error {
 	file, err := os.CreateTemp(dir, name+".*")
 	if err != nil {
@@ -64,7 +64,7 @@ func WriteLine(dir, name, line string) error {
 	}
 	defer os.Remove(file.Name())
 	_, err = file.WriteString(line)
-	if err = errors.Join(err, file.Close()); err != nil {
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), filepath.Join(dir, name))
