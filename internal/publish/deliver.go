@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// maxRounds bounds the shards that a peer writes to at once, and maxRetries those that it tries again.
 	// A round that fails is slow and one that succeeds is quick, so retries follow what the network takes.
 	maxRounds, maxRetries = 128, 4
+	// maxNews bounds the new posts' hashtags that it writes to besides, and newsFor is how long a post is new.
+	maxNews, newsFor = 32, 5 * time.Second
 	// writeOverhead is what a write to one replica takes besides the record.
 	writeOverhead = 560
 	// maxRedirects bounds a chain of hand-overs, and maxRivals those that a tombstone follows side by side.
@@ -104,6 +107,12 @@ func (j *job) deliverAll(ctx context.Context, deliveries []*delivery, record *po
 	return nil
 }
 
+// isNews reports whether this is the first try at a hashtag of a post that has just been written. That neither yields to
+// strain nor queues behind rounds that do, since a hot tag's page is cheap to serve only while new posts fill it.
+func (d *delivery) isNews(record *posting.Record, now time.Time) bool {
+	return !d.tried && record.Kind == posting.Post && strings.HasPrefix(d.term.Name, "#") && now.Sub(record.ID.Time()) < newsFor
+}
+
 // writeCost is the bytes that it takes to save a record in one shard.
 func writeCost(record *posting.Record, thrifty bool) int {
 	if thrifty {
@@ -124,9 +133,11 @@ func acquire(ctx context.Context, places chan<- struct{}) bool {
 
 // deliver makes one try at a term, and reports false if its replicas will not take the admission.
 func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, t *ticket) (admitted bool) {
-	places := j.rounds
+	places, news := j.rounds, d.isNews(record, j.Verifier.Now())
 	if d.tried {
 		places = j.retries
+	} else if news {
+		places = j.news
 	}
 	if !acquire(ctx, places) {
 		return true
@@ -135,7 +146,7 @@ func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, 
 	admitted = true
 	var follow func(to shard.Shard, hinted bool, depth int) bool
 	follow = func(to shard.Shard, hinted bool, depth int) (saved bool) {
-		if depth > maxRedirects || !j.pace.await(ctx, writeCost(record, d.thrifty)) {
+		if depth > maxRedirects || !j.pace.await(ctx, writeCost(record, d.thrifty), !news) {
 			return false
 		}
 		w := &writing{job: j, delivery: d, ticket: t, subject: record, retry: d.tried, write: wire.Write{Shard: to, Record: record.Raw, Hinted: hinted}}

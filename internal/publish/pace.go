@@ -45,8 +45,8 @@ func newPacer(e *transport.Endpoint) *pacer {
 }
 
 // await returns when bytes may be sent, and false if ctx ends first.
-func (p *pacer) await(ctx context.Context, bytes int) bool {
-	if !yield(ctx, p.yielding, p.endpoint.Strain) || p.most.WaitN(ctx, bytes) != nil {
+func (p *pacer) await(ctx context.Context, bytes int, yields bool) bool {
+	if yields && !yield(ctx, p.yielding, p.endpoint.Strain) || p.most.WaitN(ctx, bytes) != nil {
 		return false
 	}
 	for !p.least.AllowN(time.Now(), bytes) && p.endpoint.Headroom() < reserve {

@@ -47,10 +47,10 @@ type Publisher struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
-	// rounds and retries bound the first tries and the later ones that are under way.
-	rounds, retries chan struct{}
-	slots           slots
-	pace            *pacer
+	// rounds and retries bound the first tries and the later ones that are under way, and news the first tries that go ahead.
+	rounds, retries, news chan struct{}
+	slots                 slots
+	pace                  *pacer
 
 	// mu guards what follows.
 	mu     sync.Mutex
@@ -65,7 +65,7 @@ type Publisher struct {
 // Start resumes the writes that are in the outbox.
 func Start(cfg Config) *Publisher {
 	p := &Publisher{Config: cfg, rounds: make(chan struct{}, maxRounds), jobs: map[string]*job{}, halted: map[posting.ID]int{}}
-	p.retries = make(chan struct{}, maxRetries)
+	p.retries, p.news = make(chan struct{}, maxRetries), make(chan struct{}, maxNews)
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
 	p.pace = newPacer(cfg.Endpoint)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
