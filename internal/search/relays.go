@@ -31,6 +31,8 @@ type relayPlan struct {
 	hedgeAt  time.Time
 	// coldRoutes counts the routes that recommended none, and shields those that left the replicas out.
 	coldRoutes, shields int
+	// awaitsAdvice says that a route's replicas were spared because the query has lately seemed hot.
+	awaitsAdvice bool
 	// drawn is set once relays have been drawn from our own tables.
 	drawn bool
 	// flare is set once a contact has said that the query has only just become hot.
@@ -63,11 +65,7 @@ func (g *gather) divert(route overlay.Route) bool {
 		}
 	}
 	if !relayed(advice) {
-		if g.coldRoutes++; g.coldRoutes == 2 && len(g.tried) > 0 && g.shields < 2 {
-			g.round.Undivert() // the first contact was wrong, or lied
-			return true
-		}
-		return len(g.tried) > 0
+		return g.divertCold(route)
 	}
 	if len(route.Peers) == 0 {
 		g.shields++
@@ -104,6 +102,21 @@ func (g *gather) divert(route overlay.Route) bool {
 		g.askRelays(n, n)
 	}
 	return true
+}
+
+// divertCold is divert for a route that recommends no relays.
+func (g *gather) divertCold(route overlay.Route) bool {
+	switch g.coldRoutes++; {
+	case g.coldRoutes == 2 && (len(g.tried) > 0 || g.awaitsAdvice) && g.shields < 2:
+		g.round.Undivert() // the first contact was wrong, or lied, or the query has cooled
+		return true
+	case g.coldRoutes == 1 && len(g.tried) == 0 && !route.Local && g.relayed.seemedHot(g.home, g.read.Filter):
+		// The contacts that have seen the crowd are the first to run short of upload, and so are asked last.
+		g.awaitsAdvice, g.hedgeAt = true, time.Now().Add(g.Endpoint.TypicalRTT()/2)
+		g.round.WakeAt(g.hedgeAt)
+		return true
+	}
+	return len(g.tried) > 0
 }
 
 // askGiven asks a relay's parents, or the relays that sent a reader its first page.
@@ -147,6 +160,9 @@ func (g *gather) hedgeRelays() {
 	case !g.first || !g.relays:
 		return
 	case before == 0:
+		if g.awaitsAdvice && overdue && g.shields < 2 {
+			g.round.Undivert()
+		}
 		// Only relays that a contact has named are warm. Cold ones would only add to the busy replicas' readers.
 		if refusals > 0 && len(g.spare) > 0 {
 			g.replaced = refusals
