@@ -71,9 +71,9 @@ func (f *nodeFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	log := f.config.Log
-	tuneRuntime()
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
+	tuneRuntime(ctx)
 	if f.lifeline {
 		// A read cannot be cancelled, so this goroutine ends with the process.
 		go func() {
