@@ -104,6 +104,7 @@ type Record struct {
 
 	Uploads   []Uploads
 	Stores    []Stores
+	Tables    []Tables
 	Copies    []Copies
 	Losses    []Loss
 	Processes []Process
@@ -136,6 +137,7 @@ func (e Search) addTo(r *Record)      { r.Searches = append(r.Searches, e) }
 func (e Lookup) addTo(r *Record)      { r.Lookups = append(r.Lookups, e) }
 func (e Uploads) addTo(r *Record)     { r.Uploads = append(r.Uploads, e) }
 func (e Stores) addTo(r *Record)      { r.Stores = append(r.Stores, e) }
+func (e Tables) addTo(r *Record)      { r.Tables = append(r.Tables, e) }
 func (e Copies) addTo(r *Record)      { r.Copies = append(r.Copies, e) }
 func (e Loss) addTo(r *Record)        { r.Losses = append(r.Losses, e) }
 func (e Process) addTo(r *Record)     { r.Processes = append(r.Processes, e) }

@@ -131,6 +131,7 @@ func (r *Record) merge(o *Record) {
 	r.Lookups = append(r.Lookups, o.Lookups...)
 	r.Uploads = append(r.Uploads, o.Uploads...)
 	r.Stores = append(r.Stores, o.Stores...)
+	r.Tables = append(r.Tables, o.Tables...)
 	r.Copies = append(r.Copies, o.Copies...)
 	r.Losses = append(r.Losses, o.Losses...)
 	r.Processes = append(r.Processes, o.Processes...)

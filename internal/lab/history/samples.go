@@ -32,6 +32,19 @@ type Store struct {
 	Bytes, Postings int64
 }
 
+// Tables is what the routing tables of a machine's members list.
+type Tables struct {
+	At      time.Duration
+	Members []Table
+}
+
+// Table is that of the member at Place. It covers the places after From up to To, or all if those are
+// equal, and lists so many members there, whose places add up to Sum.
+type Table struct {
+	Place, From, To, Sum uint64
+	Listed               int
+}
+
 // Copies counts the ranges of the ring by how many live, caught-up copies each
 // has. Ranges[5] counts those with five or more. Machines' samples with the
 // same At add up.

@@ -32,6 +32,7 @@ type Report struct {
 	Answers Answers        `json:"answers"`
 	Upload  *Upload        `json:"upload,omitempty"`
 	Stores  *Stores        `json:"stores,omitempty"`
+	Tables  *Tables        `json:"tables,omitempty"`
 	Gauges  []Gauge        `json:"gauges"`
 	Faults  map[string]int `json:"faults"` // how many of each kind were applied
 
@@ -77,6 +78,7 @@ func New(record *history.Record) *Report {
 		Broken: result.Counts, Violations: result.Violations, Excused: result.Excused,
 		Answers: countAnswers(result.Answers),
 		Stores:  measureStores(record),
+		Tables:  measureTables(record),
 		Gauges:  measureGauges(record),
 		Faults:  map[string]int{},
 		record:  record, result: result,

@@ -79,6 +79,9 @@ func (r *Report) figureTable() table {
 	if s := r.Stores; s != nil {
 		figure("stores", "mean %s, fullest %s", s.Unit.format(s.Mean), s.Unit.format(s.Fullest))
 	}
+	if r.Tables != nil {
+		figure("tables as the traffic starts", "%s", r.Tables)
+	}
 	for _, g := range r.Gauges {
 		figure(string(g.Name), "mean %s, most %s", g.Unit.format(g.Mean), g.Unit.format(g.Max))
 	}

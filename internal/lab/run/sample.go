@@ -17,6 +17,8 @@ const (
 	readyGauge history.GaugeName = "seconds until every peer was ready"
 	// Stores and tables change slowly, and are sampled once in this many seconds.
 	slowSamples = 10
+	// What tables list is sampled once in this many seconds, until the traffic starts.
+	tableSamples = 5
 )
 
 // sampler reads the fleet once a second.
@@ -80,6 +82,9 @@ func (s *sampler) sample(at time.Duration) {
 	if at/time.Second%slowSamples == 0 {
 		s.recordStores(at)
 		s.recordFirstContacts(at)
+	}
+	if at <= 0 && at/time.Second%tableSamples == 0 {
+		s.recordTables(at)
 	}
 	s.fail("recording", s.rec.Flush())
 }
@@ -154,6 +159,30 @@ func (s *sampler) recordStores(at time.Duration) {
 	if len(stores.Peers) > 0 {
 		s.rec.Add(stores, history.Gauge{At: at, Name: history.TableSize, Value: float64(neighbours) / float64(len(stores.Peers))})
 	}
+}
+
+func (s *sampler) recordTables(at time.Duration) {
+	tables := history.Tables{At: at}
+	for i := range s.readings {
+		n := nodeOf(s.readings[i].session)
+		if n == nil {
+			continue
+		}
+		view, member := n.Client().Overlay.View(), false
+		table := history.Table{From: uint64(view.Arc.From), To: uint64(view.Arc.To)}
+		for _, m := range view.Members {
+			if m.ID == n.Client().Endpoint.ID() {
+				table.Place, member = uint64(m.Pos), true
+			}
+			if view.Arc.Contains(m.Pos) {
+				table.Listed, table.Sum = table.Listed+1, table.Sum+uint64(m.Pos)
+			}
+		}
+		if member {
+			tables.Members = append(tables.Members, table)
+		}
+	}
+	s.rec.Add(tables)
 }
 
 // recordFirstContacts covers the requests of searches and publishes, which are the ones that members wait for.

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"time"
@@ -24,6 +25,8 @@ const (
 	bootTime = 10 * time.Second
 	// readyWithin is how long one machine waits for its peers before it gives up.
 	readyWithin = 3 * time.Minute
+	// doublingTime is how often a machine's peers double while they join. The earlier ones are the seeds of the later.
+	doublingTime = 6 * time.Second
 	// startedFile marks a machine's folder once its peers are loaded and their past is on record.
 	startedFile = "started"
 )
@@ -179,7 +182,8 @@ func notReady(p *fleet.Peer, when string) error {
 // bootInStep starts this machine's peers at the same time as the other machines
 // start theirs, or at once if it comes late to the run.
 func (r *runner) bootInStep() {
-	r.wait("waiting for the common start", -r.Settings.Idle-r.Settings.Warmup-bootTime)
+	start := -r.Settings.Idle - r.Settings.Warmup - bootTime
+	r.wait("waiting for the common start", start)
 	r.resumed = r.now()
 	swaps := 0
 	for _, f := range r.plan.Faults {
@@ -187,14 +191,17 @@ func (r *runner) bootInStep() {
 			swaps++
 		}
 	}
-	for _, p := range r.fleet.Peers {
+	for i, p := range r.fleet.Peers {
 		// Which peers' disks were swapped before this machine stopped is forgotten.
 		for range swaps {
 			_ = p.SwapDisk(func() error { return nil })
 		}
-		if p.Leaves <= r.resumed {
+		switch {
+		case p.Leaves <= r.resumed:
 			p.Leave()
-		} else if p.Joins <= max(0, r.resumed) {
+		case p.Joins == 0 && r.Settings.Start == scenario.JoinStart:
+			r.at(start+time.Duration(bits.Len(uint(i)))*doublingTime, p.Boot)
+		case p.Joins <= max(0, r.resumed):
 			p.Boot()
 		}
 	}
