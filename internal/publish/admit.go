@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -139,13 +140,14 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 			round.WakeAt(enough)
 		}
 		full, patient := quorum.Count(answers, says(wire.Full)), round.Waiting() && time.Now().Before(enough)
-		if full >= ring.Quorum {
+		lost := lostSlot(answers)
+		if lost {
 			j.counted = counted // the period was full without it, and any replica that took its claim had missed another
 		} else if slices.ContainsFunc(answers, says(wire.Signed, wire.SignedChecked, wire.Wait)) {
 			j.counted = period
 		}
-		if patient && full > 0 && full < ring.Quorum && j.counted != counted {
-			continue // the rest may show that
+		if patient && full > 0 && !lost && (full >= ring.Quorum || j.counted != counted) {
+			continue // the rest may show that, or that they count it
 		}
 		if exhausted && quorum.Count(answers, says(wire.Vacant, wire.Taken, wire.Full, wire.Wait)) >= ring.Quorum {
 			return ruled{err: errNoSuchPost} // this device's own posts are about to take what is left
@@ -179,6 +181,16 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 		j.Admission = nil // too few still know its signers, and free signatures do not add up with others
 	}
 	return ruled{err: errAgain}
+}
+
+// lostSlot reports whether a quorum had a full period, and one and the same rival in the slot, when they first saw
+// the claim. Anything less may be a race, in which each record would be refused on account of the others.
+func lostSlot(answers []ruling) bool {
+	return slices.ContainsFunc(answers, func(a ruling) bool {
+		return quorum.Count(answers, func(b ruling) bool {
+			return b.Body.Verdict == wire.Full && !b.Repeat && bytes.Equal(a.Body.Other, b.Body.Other)
+		}) >= ring.Quorum
+	})
 }
 
 func says(verdicts ...wire.Verdict) func(ruling) bool {

@@ -142,3 +142,22 @@ func TestAWriterFollowsOnlyHandoversThatAQuorumHolds(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestOnlyOneRivalAtAQuorumMakesASlotLost(t *testing.T) {
+	full := func(rival string) ruling { return ruling{Body: wire.Ruling{Verdict: wire.Full, Other: []byte(rival)}} }
+	again := full("x")
+	again.Repeat = true
+	signed := ruling{Body: wire.Ruling{Verdict: wire.Signed}}
+	for name, c := range map[string]struct {
+		answers []ruling
+		lost    bool
+	}{
+		"one replica missed the holder":      {[]ruling{signed, full("x"), full("x"), full("x")}, true},
+		"each replica took another racer":    {[]ruling{signed, full("x"), full("y"), full("x"), full("z")}, false},
+		"one may have signed the first time": {[]ruling{again, full("x"), full("x")}, false},
+	} {
+		if lostSlot(c.answers) != c.lost {
+			t.Errorf("%s: lost is %v", name, !c.lost)
+		}
+	}
+}
