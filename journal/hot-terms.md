@@ -111,6 +111,47 @@ At ten times the true rates the mean storing peer spends about 60% of its budget
 - **That a deep search was slow because of its many shards.** A list of a million has over 700 hand-overs, and the reader waited as for a page that was cut
   short. With one wave of 64 named first, p50 / p99 went from 673 / 1,100 ms to 406 / 853 ms, cold. Reading only one of two long terms widely had gained less: p95 from 1,420 to 957 ms.
 
+## The second collapse
+
+Cold and in real time, 2,000 peers still collapsed once the event had doubled. These are runs of `hot --peers 2000 --load 10 --for 80s --seed 101 --set cold=on`
+on eight machines, the busiest of which was 89% to 98% used. Other work landed between them.
+
+![Answers flagged partial](hot-cold.svg)
+
+| | Partial | Lack a due post | Newest result, p99 | Saved, p50 / p95 | Busiest upload |
+|---|--:|--:|--:|--:|--:|
+| Before (ee5700b) | 7.0% | 5.9% | 54 s | 15 / 83 s | 1,073 kbit/s |
+| Work moves off peers that are short of upload | 4.7% | 3.5% | 49 s | 4.0 / 83 s | 928 kbit/s |
+| And a new post's hashtags do not yield | 2.4% | 1.4% | 3.9 s | 1.8 / 37 s | 987 kbit/s |
+
+A count of each peer's bytes by method showed two causes.
+
+**The quickest peers did everybody's work.** They are everybody's contacts, and relays are drawn from contacts. With the median storing peer at 565 kbit/s,
+dozens were at an empty bucket. They gave many of the answers, so every writer saw strain and yielded. Answers already carried the flag, and
+now the asker remembers whose it was. These are cold runs of 1,000 peers for 30 s, with 26,000 searches each. Each row adds to the one before.
+
+| | Search p99 | Partial | Saved, p95 |
+|---|--:|--:|--:|
+| Before | 664 ms | 170 | 18.7 s |
+| A tag that fills a page each tick is relayed one page deep, contacts allow for strain, and a shard's readers get twice the share | 455 ms | 69 | 14.7 s |
+| Askers prefer peers that have not flagged an answer | 377 ms | 33 | 1.9 s |
+| A short relay feeds few others, and its readers' share falls with its budget | 367 ms | 19 | 1.5 s |
+
+A peer of a full-size network meets each contact far less often, so the memory does less there.
+
+**Yielding made the tag dearer.** Once writers had yielded, new posts no longer filled the tag's page. Each reader then needed five relays, and each root all
+16 lanes, which is more than it may read. That kept up the strain. On 500 cold peers with `surges = #tag1 2s 32s 300 200`, 2,011 of
+7,000 searches for the tag lacked a due post, and 78 once a new post's hashtags went ahead.
+
+| Also tried, and not kept | Measured on | Without | With |
+|---|---|--:|--:|
+| A peer's own writes leave a fifth of its bucket for 0.6 s | 1,000 peers: search p99; saved p95 | 367 ms; 1.5 s | 362 ms; 2.2 s |
+| No lanes below 40 posts a second, since they multiply a common word's reads | 2,000 peers: one word, p99 | 674 ms | 888 ms |
+| A word keeps its relays for 30 s, down to a third of the rate | The same, and partial answers | 674 ms; 109 | 607 ms; 109 |
+| Standbys send the records that replicas refuse | The same | 674 ms; 109 | 655 ms; 99 |
+| `#hot word` waits 0.4 s longer before it hedges into the tag's lanes | 500 peers: those that lack a post | 24 | 86 |
+| Other relays get 30% of a short relay's budget, not 15% | 500 peers: all that lack a post | 602 | 589 |
+
 ## At the absolute rate
 
 | Run of `hot` | Event | Hot tag, p50 / p99 | Newest result, p99 | Busiest upload |
@@ -123,8 +164,8 @@ second, the term had 64 lanes after 3 s and its backlog was clearing a second la
 
 ## What is left
 
-On 2,000 peers at ten times the true rates, doubled, the hot tag's p99 is 571 ms and its newest result 3.9 s old, in virtual time. Cold and in real
-time the network still collapses once the event has doubled.
+`hot --peers 2000 --load 10 --strict` still fails. With the event doubled the mean storing peer needs over 600 of its 800 kbit/s, so those with a common
+word or a lane have no room, and writes queue. About half of those bytes are writes, with their lookups, checks of signers and copies.
 
 Words with 10 to 30 searches a second are the weak spot at ten times the true rates. They are too warm for five strained replicas, and too cool for a slow contact to
 notice within a few seconds. Only the replicas know that they are overloaded, and they have no way to tell the contacts.
