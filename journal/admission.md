@@ -118,3 +118,8 @@ honest and two hostile ones.
 
 The wrong guess was that the claimants had to find out who holds the slot, which lost packets make impossible. The replicas
 can see the waste without them: if every slot is claimed by fewer records than the rate, some record has claimed two.
+
+Schedule 203 later failed in another way, in nine runs of ten. Two records raced for the last slot, and replicas came to hold both claims. Each record then
+found five others and was refused, so only four were accepted. We first blamed the writer, which forgot a signature once three replicas said *full*. That was a
+real hole (8d4a800), but closing it changed nothing: the writers had never heard a signature. A trace of the rulings showed it. A replica now never says *full*
+to a record that it counts. *Wait* has lost its proof with that, which gives a liar nothing, since signing the claim already kept a post pending.

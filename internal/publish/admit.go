@@ -221,10 +221,8 @@ func (j *job) proven(r *wire.Ruling, from transport.ID, record *posting.Record, 
 		}
 		former, err := j.Verifier.Open(r.Other)
 		return err == nil && former.ID == record.ID && former.Author == record.Author && record.Supersedes(former)
-	case wire.Taken, wire.Full:
+	case wire.Taken, wire.Full, wire.Wait:
 		return claim != nil && j.Verifier.Rivals(claim, r.Other)
-	case wire.Wait:
-		return claim != nil && j.Verifier.Rivals(claim, r.Other) && j.claimedTwice(r.Twice, claim)
 	case wire.Held:
 		held, err := j.Verifier.Open(r.Other)
 		return err == nil && held.Sum == record.Sum && record.Kind == posting.Post && !j.Admitted // which asks anew
@@ -233,17 +231,6 @@ func (j *job) proven(r *wire.Ruling, from transport.ID, record *posting.Record, 
 		return err == nil && later.ID == record.ID && later.Author == record.Author && later.Kind != posting.Claim && later.Supersedes(record)
 	}
 	return true
-}
-
-// claimedTwice reports whether two claims are the author's, for one record and two slots in our claim's period.
-func (j *job) claimedTwice(raws [][]byte, ours *posting.Record) bool {
-	var ids []posting.ID
-	for _, raw := range raws[:min(len(raws), 2)] {
-		if c, err := j.Verifier.Open(raw); err == nil && c.Kind == posting.Claim && c.Author == ours.Author && c.ID.Order() == ours.ID.Order() {
-			ids = append(ids, c.ID)
-		}
-	}
-	return len(ids) == 2 && ids[0] != ids[1] && ids[0].Claimant() == ids[1].Claimant()
 }
 
 // decide returns the outcome of proven rulings, if they make one.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -184,27 +183,21 @@ func (r *Replica) rivalOf(tx store.Reader, claim *posting.Record) (refusal wire.
 			return refusal
 		}
 	}
-	if refusal.Twice = r.wastedSlot(tx, claim); refusal.Twice != nil {
+	if r.mayWait(tx, claim) {
 		refusal.Verdict = wire.Wait
 	}
 	return refusal
 }
 
-// wastedSlot returns two claims of one record, if a full period's claims are for fewer other records than the rate.
-func (r *Replica) wastedSlot(tx store.Reader, claim *posting.Record) (twice [][]byte) {
-	period, first := claim.ID.Order(), map[posting.Sum][]byte{}
-	ascend(tx, shard.Author(claim.Author, shard.Claims).Home, posting.FirstAt(period), posting.LastAt(period), func(id posting.ID, v shard.Value) bool {
-		if earlier := first[id.Claimant()]; earlier == nil {
-			first[id.Claimant()] = v.Record()
-		} else if twice == nil {
-			twice = [][]byte{bytes.Clone(earlier), bytes.Clone(v.Record())}
-		}
+// mayWait reports whether a full period's claims are for fewer records than the rate, or for this record among others.
+// Those that are counted against the rest cannot be refused, or two that raced for a slot would each refuse the other.
+func (r *Replica) mayWait(tx store.Reader, claim *posting.Record) bool {
+	period, claimants := claim.ID.Order(), map[posting.Sum]bool{}
+	ascend(tx, shard.Author(claim.Author, shard.Claims).Home, posting.FirstAt(period), posting.LastAt(period), func(id posting.ID, _ shard.Value) bool {
+		claimants[id.Claimant()] = true
 		return true
 	})
-	if delete(first, claim.ID.Claimant()); len(first) >= r.Rules.Rate {
-		return nil
-	}
-	return twice
+	return claimants[claim.ID.Claimant()] || len(claimants) < r.Rules.Rate
 }
 
 // showFellows gives a claim to the other replicas, and returns the refusal of one that has a rival.

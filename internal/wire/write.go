@@ -78,8 +78,8 @@ const (
 	NotAlone
 	// Held: the author's shard has the post, and Other shows it.
 	Held
-	// Wait: like Full, but a race has wasted a slot, so the record may wait for the next period in its
-	// place. Twice shows one record's claims on two slots.
+	// Wait: like Full, but the record is one of those that fill the period, or a race has wasted a slot.
+	// It may wait for the next period.
 	Wait
 )
 
@@ -90,7 +90,6 @@ type Ruling struct {
 	Signature []byte
 	Other     []byte
 	Vacant    uint32
-	Twice     [][]byte
 }
 
 // Admission proves that an author's replicas let a record in.
