@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -20,6 +21,9 @@ const (
 	maxPause   = 4 * time.Second
 	// dutyLasts bounds a duty that the author's replicas no longer recognise.
 	dutyLasts = 10 * time.Minute
+	// A delete that was called pending waits postAwaited for a post that the replicas lack. What held
+	// it up may have held the post up too, on another device.
+	postAwaited = time.Minute
 )
 
 var (
@@ -51,6 +55,8 @@ type job struct {
 
 	// retrying says that an attempt has failed, so that nothing is begun ahead of an admission.
 	retrying bool
+	// promised says that a client may have been told that the job goes on.
+	promised atomic.Bool
 	// counted is the last period in which a replica took one of the record's claims, and waitsOut one in
 	// which it then found no slot.
 	counted, waitsOut uint64
@@ -66,6 +72,7 @@ func (j *job) await(ctx context.Context, patience time.Duration) (api.State, err
 	case <-j.done:
 		return j.state, j.err
 	case <-timer.C:
+		j.promised.Store(true)
 		return api.Pending, nil
 	case <-ctx.Done():
 		return api.Pending, ctx.Err()
@@ -77,12 +84,17 @@ func longer(pause time.Duration) time.Duration { return min(max(2*pause, firstPa
 
 func (j *job) run() {
 	j.state = api.Pending
-	start := time.Now()
+	start, unknownSince := time.Now(), time.Time{}
 	for pause := j.Pause; quorum.Sleep(j.ctx, pause); pause = longer(pause) {
 		err := j.attempt()
 		j.retrying = true
+		if unknownSince.IsZero() && errors.Is(err, errNoSuchPost) {
+			unknownSince = time.Now()
+		}
 		var limited *api.RateLimitError
 		switch {
+		case errors.Is(err, errNoSuchPost) && j.promised.Load() && time.Since(unknownSince) < postAwaited:
+			continue
 		case errors.Is(err, errNoSuchPost) && j.Pause > 0 && time.Since(start) < dutyLasts:
 			continue
 		case errors.As(err, &limited) && j.Admitted:

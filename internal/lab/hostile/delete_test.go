@@ -1,0 +1,39 @@
+package hostile
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+func TestAPendingDeleteWaitsForAPostThatIsPendingOnAnotherDevice(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		var takesDeletes, takesPosts atomic.Bool
+		w.corrupt(w.replicas(shard.Author(w.writer.author(), shard.Claims)), []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
+			if takesPosts.Load() || takesDeletes.Load() && posting.KindOf(c.request.Body.Record) == posting.Tombstone {
+				return c.honest()
+			}
+			return wire.Reply[wire.Ruling]{}, transport.ErrSilent
+		})})
+		w.start()
+		_, err := w.reader.CreateIdentity(w.ctx, "shared", node.SecretOf(w.writer.Key))
+		w.check(err)
+		post, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
+		w.check(err)
+		if state, err := w.reader.Delete(w.ctx, post.ID, "shared"); state != api.Pending || post.State != api.Pending {
+			w.Fatalf("the post is %q and its delete %q: %v", post.State, state, err)
+		}
+		takesDeletes.Store(true)
+		time.Sleep(2 * due)
+		takesPosts.Store(true)
+		time.Sleep(3 * due)
+		w.expect(nil)
+	})
+}
