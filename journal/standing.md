@@ -36,6 +36,11 @@ otherwise. In the storm at 1,000 members, none of 2,435 looks at a running membe
   14 of 60 cut off. A peer that is cut off now needs two such findings in a row.
 - **A stalled peer looks cut off to itself.** The second pass therefore asks three peers that have already answered.
   If nobody answers, the check is void and the lease just runs on.
+- **One day became two.** Giving up dropped only the silent of the frozen baseline. Members that had joined during the
+  split and were lost too stayed in the table, made the next baseline, and cut the survivors off for another day
+  (schedule 592, about one run in twelve). Dropping them at once would make the small side of a cut whole if the cut
+  came just before the day's end. So what is left of the table stays frozen, dated from the peer's last standing.
+  That date is not saved: after a restart it is the start, so the wait can still reach two days.
 
 ## Cost
 

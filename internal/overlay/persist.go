@@ -118,6 +118,7 @@ func (o *Overlay) restore(s *snapshot) {
 	o.self, o.reach.verdict = o.place(s.own.Self), s.own.Verdict
 	o.own.member = s.own.Member
 	o.lease.fresh, o.lease.split = s.own.Fresh, s.own.Split
+	o.lease.checkedAt = now // not saved; too late is the safe guess for giveUp
 	for _, p := range s.tables.Frozen {
 		o.lease.frozen, o.lease.frozenAt = append(o.lease.frozen, o.place(p)), now-s.tables.FrozenFor
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -228,15 +230,23 @@ func (c *census) confirms(before Standing) bool {
 // giveUp starts over with the peers that still answer, after a day without the others.
 func (o *Overlay) giveUp(c *census) {
 	o.log.Warn("giving up on peers that have been silent for a day", "left", c.answers)
+	judged := map[transport.ID]bool{o.id: true}
 	for _, m := range c.baseline {
+		judged[m.ID] = true
 		if !c.hasHeard(m.ID) && m.ID != o.id {
 			o.table.remove(m.ID, m.Pos)
 		}
 	}
-	o.lease.frozen, o.lease.departed, o.lease.split, o.lease.calmAt = nil, nil, false, 0
-	o.lease.fresh, o.lease.healedAt = false, o.clock.Elapsed()
-	o.unsaved.arc = true
 	o.tableChanged()
+	l := &o.lease
+	l.frozen, l.departed, l.split, l.calmAt = nil, nil, false, 0
+	l.fresh, l.healedAt = false, o.clock.Elapsed()
+	// Members that joined after the freeze were not asked, and may be lost too, or beyond a newer
+	// cut. Their day runs from when we last had standing.
+	if left := o.currentView().Members; slices.ContainsFunc(left, func(m Member) bool { return !judged[m.ID] }) {
+		l.frozen, l.frozenAt = left, max(l.frozenAt, l.checkedAt)
+	}
+	o.unsaved.arc = true
 	o.saveSoon()
 	o.wakeRounds.raise()
 }

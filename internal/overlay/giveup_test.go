@@ -1,0 +1,76 @@
+package overlay
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// splitThenGrow loses half of a network for good, and lets newcomers join the half that is left.
+func splitThenGrow(w *world) (old, newcomers []*peer) {
+	w.prepared(12, 0)
+	for _, p := range w.peers[6:] {
+		p.kill()
+	}
+	old = slices.Clone(w.peers[:6])
+	w.await("the split", 30*time.Second, func() error { return errors.Join(standing(old, Split), agreeFully(old)) })
+	newcomers = w.grow(6, false)
+	w.await("the joins", time.Minute, func() error { return agreeFully(slices.Concat(old, newcomers)) })
+	return old, newcomers
+}
+
+// skip moves the peers' wall clocks on, as a suspend does.
+func skip(peers []*peer, d time.Duration) {
+	for _, p := range peers {
+		p.clock.Elapsed()
+		p.skew.Add(int64(d))
+	}
+}
+
+func TestLostNewcomersCostNoSecondDay(t *testing.T) {
+	simulate(t, 21, func(w *world) {
+		old, newcomers := splitThenGrow(w)
+		time.Sleep(2 * time.Minute)
+		rest := old[:3]
+		for _, p := range slices.Concat(old[3:], newcomers) {
+			p.kill()
+		}
+		time.Sleep(time.Minute)
+		skip(rest, lostAfter-5*time.Minute)
+		w.hold("they wait out the newcomers' day", 3*time.Minute, func() error { return standing(rest, CutOff) })
+		w.await("a new start", 3*time.Minute, func() error { return errors.Join(standing(rest, Whole), agreeFully(rest)) })
+	})
+}
+
+func TestTheEndOfADayDoesNotFreeTheSmallSideOfANewCut(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		t.Run(fmt.Sprint("restart ", restart), func(t *testing.T) {
+			simulate(t, 22, func(w *world) {
+				old, newcomers := splitThenGrow(w)
+				side := slices.Concat(old, newcomers)
+				skip(side, lostAfter-3*time.Minute)
+				w.await("the split again", time.Minute, func() error { return standing(side, Split) })
+				small, large := side[:2], side[2:]
+				w.cut(small, large)
+				time.Sleep(leaseTime)
+				if restart {
+					for _, p := range small {
+						p.mu.Lock()
+						p.unsaved.arc = true
+						p.saveSoon()
+						p.mu.Unlock()
+						time.Sleep(5 * time.Second)
+						p.kill()
+						p.start()
+					}
+				}
+				w.hold("the small side stops", 5*time.Minute, func() error { return standing(small, CutOff) })
+				if err := standing(large, Whole); err != nil {
+					t.Fatal(err)
+				}
+			})
+		})
+	}
+}
