@@ -41,6 +41,11 @@ otherwise. In the storm at 1,000 members, none of 2,435 looks at a running membe
   (schedule 592, about one run in twelve). Dropping them at once would make the small side of a cut whole if the cut
   came just before the day's end. So what is left of the table stays frozen, dated from the peer's last standing.
   That date is not saved: after a restart it is the start, so the wait can still reach two days.
+- **Days end at different times.** The lab moves all clocks at once, which hid this. With days that end 30 s apart, 2 to 5
+  survivors of 16 failed to agree within ten minutes in 57 of 80 runs; now in 0 of 240, though the slowest took nearly that long.
+  A late survivor borrowed from the early ones and kept the dead, against whom nobody would vote any more. It now drops
+  those that stay silent for longer than a lease while its lenders are whole. Or all its eight neighbours were dead, so the
+  merge that must precede standing never succeeded. It now also merges with whole peers whose tables cover it, or gives up.
 
 ## Cost
 

@@ -185,3 +185,13 @@ func (c *census) silent() (ids []transport.ID) {
 	}
 	return ids
 }
+
+// lenders returns a few of the peers that answered that they are Whole.
+func (c *census) lenders() (peers []transport.Peer) {
+	for _, p := range c.order[:c.asked] {
+		if c.heard[p.ID].Standing == Whole && len(peers) < mergeRanks {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}

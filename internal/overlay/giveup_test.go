@@ -33,8 +33,8 @@ func TestLostNewcomersCostNoSecondDay(t *testing.T) {
 	simulate(t, 21, func(w *world) {
 		old, newcomers := splitThenGrow(w)
 		time.Sleep(2 * time.Minute)
-		rest := old[:3]
-		for _, p := range slices.Concat(old[3:], newcomers) {
+		rest := old[:2]
+		for _, p := range slices.Concat(old[2:], newcomers) {
 			p.kill()
 		}
 		time.Sleep(time.Minute)
@@ -70,6 +70,25 @@ func TestTheEndOfADayDoesNotFreeTheSmallSideOfANewCut(t *testing.T) {
 				if err := standing(large, Whole); err != nil {
 					t.Fatal(err)
 				}
+			})
+		})
+	}
+}
+
+func TestSurvivorsWhoseDaysEndApartAgree(t *testing.T) {
+	for _, left := range []int{2, 3, 4, 5} {
+		t.Run(fmt.Sprint(left, " of 16"), func(t *testing.T) {
+			simulate(t, 18, func(w *world) {
+				w.prepared(16, 0)
+				for _, p := range w.peers[left:] {
+					p.kill()
+				}
+				rest := w.peers[:left]
+				time.Sleep(time.Minute)
+				for i := range rest {
+					skip(rest[i:i+1], lostAfter-2*time.Minute-time.Duration(i)*30*time.Second)
+				}
+				w.await("a new start", 10*time.Minute, func() error { return errors.Join(standing(rest, Whole), agreeFully(rest)) })
 			})
 		})
 	}

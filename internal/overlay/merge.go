@@ -37,8 +37,9 @@ func (m merged) enough() bool {
 }
 
 // merge merges near views with the neighbours in the table, and with those that the wider
-// network names for our position.
-func (o *Overlay) merge(ctx context.Context) merged {
+// network names for our position. If too few answer it tries the spare peers, since every
+// neighbour may be lost.
+func (o *Overlay) merge(ctx context.Context, spare ...transport.Peer) merged {
 	m := merged{tally: tally{began: o.clock.Elapsed()}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -79,6 +80,12 @@ func (o *Overlay) merge(ctx context.Context) merged {
 		case <-impatient:
 		}
 		locating = false
+	}
+	if !m.enough() && len(spare) > 0 {
+		// They may be far away, so only those count whose tables cover our position.
+		var far merged
+		o.mergeWave(ctx, spare, &far)
+		m.informed, m.lacking = far.informed, far.lacking
 	}
 
 	o.mu.Lock()

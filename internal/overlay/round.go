@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -202,14 +200,18 @@ func (r *rounds) check(ctx context.Context, merged bool) {
 	}
 	borrows = borrows && (fresh || found != Whole) && c.consensus(fresh) != CutOff
 	merged = merged && before == CutOff
-	if lapsed && !merged && !c.void && (found != CutOff || borrows) && !r.merge(ctx).enough() {
-		return
+	if lapsed && !merged && !c.void && (found != CutOff || borrows) && !r.merge(ctx, c.lenders()...).enough() {
+		if !overdue || found == Whole {
+			return
+		}
+		borrows = false // every neighbour may be lost, so no merge can succeed until we give up on them
 	}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
 	case borrows && !c.void && r.borrow(c.tally):
+		r.shed(c)
 	case overdue && (fresh || found != Whole) && (!c.void || c.answers == 0 && r.others.visitedLately(r.clock.Elapsed())):
 		r.giveUp(c)
 	case !c.void && !fresh:
@@ -225,30 +227,6 @@ func (c *census) confirms(before Standing) bool {
 	share := float64(c.answers) / float64(max(c.asked, 1))
 	return c.void || c.answers >= c.lead+silentCost*(c.asked-c.answers) ||
 		before == Split && share > 0.42 && share < 0.62 || before == CutOff && share < 0.25
-}
-
-// giveUp starts over with the peers that still answer, after a day without the others.
-func (o *Overlay) giveUp(c *census) {
-	o.log.Warn("giving up on peers that have been silent for a day", "left", c.answers)
-	judged := map[transport.ID]bool{o.id: true}
-	for _, m := range c.baseline {
-		judged[m.ID] = true
-		if !c.hasHeard(m.ID) && m.ID != o.id {
-			o.table.remove(m.ID, m.Pos)
-		}
-	}
-	o.tableChanged()
-	l := &o.lease
-	l.frozen, l.departed, l.split, l.calmAt = nil, nil, false, 0
-	l.fresh, l.healedAt = false, o.clock.Elapsed()
-	// Members that joined after the freeze were not asked, and may be lost too, or beyond a newer
-	// cut. Their day runs from when we last had standing.
-	if left := o.currentView().Members; slices.ContainsFunc(left, func(m Member) bool { return !judged[m.ID] }) {
-		l.frozen, l.frozenAt = left, max(l.frozenAt, l.checkedAt)
-	}
-	o.unsaved.arc = true
-	o.saveSoon()
-	o.wakeRounds.raise()
 }
 
 // reunite merges views with the former neighbours that a split has taken from the table. Each

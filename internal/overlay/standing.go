@@ -83,6 +83,10 @@ type lease struct {
 	departed []Member       // evicted since, and not yet counted as silent by a Whole check
 	silent   []transport.ID // those that the last Whole check did without
 
+	waitedLong bool           // borrowed late in a frozen baseline's day, and not Whole by its own check since
+	missing    []transport.ID // silent since missingAt, while the lenders were Whole
+	missingAt  time.Duration
+
 	fresh    bool          // never yet Whole, so the table may be that of one side of a split
 	borrowed bool          // the standing is on other peers' word
 	split    bool          // found Split, and has not settled since
@@ -234,7 +238,7 @@ func (o *Overlay) conclude(c *census, found Standing) {
 	}
 	standing := l.heal(found, now)
 	if standing == Whole {
-		l.silent = c.silent()
+		l.silent, l.waitedLong = c.silent(), false
 		l.departed = slices.Delete(l.departed, 0, min(c.departed, len(l.departed)))
 	} else if l.frozen == nil {
 		l.frozen, l.frozenAt, l.departed = c.baseline, now, nil
@@ -246,7 +250,7 @@ func (o *Overlay) conclude(c *census, found Standing) {
 	if standing != CutOff {
 		l.checkedAt = c.began
 	}
-	l.borrowed = false
+	l.borrowed, l.missing = false, nil
 	o.grant(standing, c.began+leaseTime)
 }
 
@@ -260,6 +264,7 @@ func (o *Overlay) borrow(t tally) bool {
 		return false
 	}
 	l.departed = nil
+	l.waitedLong = l.waitedLong || l.frozen != nil && now-l.frozenAt > lostAfter/2
 	if l.fresh {
 		// The peers that we were told of and cannot reach belong in the first baseline.
 		for _, c := range o.pending {
