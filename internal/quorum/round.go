@@ -152,6 +152,9 @@ func (r *Round[T]) Linger() {
 
 // Next waits for something to happen, and reports false once the round's time is up.
 func (r *Round[T]) Next() bool {
+	if r.ctx.Err() != nil {
+		return false // or answers that have queued up would still be worked through
+	}
 	select {
 	case <-r.ctx.Done():
 		return false

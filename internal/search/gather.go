@@ -216,7 +216,8 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 				reply, err = call(ctx, to, true)
 			}
 		}
-		if err != nil || !reply.Serving {
+		// Checking the pages of dozens of shards after the deadline would make the answer late.
+		if err = cmp.Or(err, ctx.Err()); err != nil || !reply.Serving {
 			return reply, err
 		}
 		page := &reply.Body
