@@ -11,7 +11,7 @@ admissions: with the check taken out, the lab's modified client saves 24 posts o
 
 - **Nearness.** A signer's place must lie within 20 mean gaps behind the author's shard. It asks nobody. With
   fewer gaps honest sets fail: the fifth replica is further than 20 once in 60,000 times (computed). Commit
-  f628e1a, on the branch `tried/admission-by-nearness`.
+  f628e1a has it.
 - **Lookup, one yes.** The replica asks a contact whose table covers the author's shard whether the signers
   are among the first eight members there. One yes is enough.
 - **Lookup, by majority.** The same, but two of three contacts must agree. A replica whose own table covers
@@ -48,7 +48,7 @@ author, and the right-hand columns apply. The cost grows only with the three-qua
 size, is paid once, and needs no address and no running peer.
 
 Nearness also fails where it matters most. In a public network a place follows from the address, and a
-signature does not prove an address. The branch therefore works only in private networks.
+signature does not prove an address. It therefore works only in private networks.
 
 One yes fell to a test at once. The client names any three accomplices as signers, and writes to one term
 replica after another until one asks a hostile contact; repair then spreads the post. With three hostile
@@ -57,10 +57,11 @@ tables, meant to forgive stale ones, only gave the liar more chances. By majorit
 
 ## The choice
 
-Lookup, by majority. It costs a round trip, which is more than the median publish can spare under its aim of
-400 ms, but signers then have to be running members. It does not stop an attacker who has three members within
-eight places of each other, or two of the three contacts that one term replica asks; docs/threats.md prices
-the first.
+Lookup, by majority, because signers then have to be running members. Its round trip was more than the median
+publish could spare under its aim of 400 ms, so the lookup now [runs beside the admission](publishing.md#hiding-the-lookup-of-the-signers):
+a p50 of 362 to 386 ms among as many peers, with offers that are 14% of a post's bytes. It does not stop an attacker who has three members within
+eight places of each other, or two of the three contacts that one term replica asks. [Threats](../docs/threats.md#what-it-costs)
+prices the first.
 
 ## How many signatures
 
