@@ -14,6 +14,8 @@ import (
 
 // tellAll sends facts from p to every other peer.
 func (p *peer) tellAll(facts ...Fact) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	for _, other := range p.w.peers {
 		p.tell(other.peer(), facts)
 	}
@@ -39,9 +41,11 @@ func TestTooFewVotesEvictNobody(t *testing.T) {
 		holdBack(w.peers)
 		victim, a, b, outsiders := w.peers[0], w.peers[1], w.peers[2], w.peers[10:]
 		for _, f := range []Fact{w.votes(victim, a, a, a), w.votes(victim, a, b, outsiders[0]), w.votes(victim, outsiders...)} {
+			a.mu.Lock()
 			for _, p := range w.peers[1:10] {
 				a.tell(p.peer(), []Fact{f})
 			}
+			a.mu.Unlock()
 		}
 		w.hold("the victim stays", 10*time.Second, func() error { return agreeFully(w.peers[:10]) })
 	})
