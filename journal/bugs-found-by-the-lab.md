@@ -183,3 +183,13 @@ Bugs were planted one at a time, and each run on a few seeds.
 | A tombstone is dropped and not moved | 0 of 2. It shows only if the post moves while its tombstone is on the way. |
 
 No schedule splits a child again, an author's shard or a username prefix.
+
+## Found by running the 1,000 schedules again
+
+The order of goroutines differs from run to run, and any change moves every packet. So each full run of the same seeds has met something new.
+
+| Seed | Finding | Cause |
+|--:|---|---|
+| 203 | Refused under the rate | [Two racers for a slot refused each other](admission.md#races-for-a-slot). |
+| 592 | Writes did not resume | [Dead members outlived the day of a split](standing.md). |
+| 565 | A refused post appeared | It was pending when its peer's disk was copied, was refused later, and was published when the copy was restored. A post that is found in the outbox at a start is now never refused, so both histories agree. A snapshot of a running peer can still do this. |

@@ -99,3 +99,16 @@ The next run failed worse, with 489 late answers, but shared its machine with te
 a profile of them was flat. The second was that the peers' timers ran late, so a search watched its own (fab4fd8). But when the lab printed the peers' times beside its
 own, they had answered after 1.74 s, and the lab had taken another 0.2 s to read it. The lab also relays every packet, so its lag had stretched the round trips, and the
 peers had taken their links for slow ones. A slow link now earns 1.45 s at most. The watch on timers was removed: it showed no gain, and on 20,000 peers one search ended empty after 0.5 s, which only it could have caused.
+
+At ee5700b the same run still had 6 late answers of 187,688, again while 200 processes restarted, and with other work on the machine. To study that, we overloaded 8-core machines on
+purpose: 110 processes that double, at 25 times the true rates, with kills and bad packets. The table has the answers over 2 s, of about 54,000, on seeds 1 to 4. Machines differ, so compare only the last two rows closely.
+
+| Variant | Late answers | Verdict |
+|---|--:|---|
+| As it was | 0, 450, 108, 70 | |
+| A search samples its process's run queue, and ends sooner if that is long | 7, 703, 592, 74 | Dropped. The peers had answered in 1.25 s, and seen no queue. The rest of the wait was outside them. |
+| Peers run at a lower priority than the lab | 3,093, 5,175, 1,160, 2,443 | Dropped. Now the peers starve, for 5 s. |
+| As it was, later code | 3, 2,252, 46, 150 | |
+| The same machines, [fewer collections while busy](process.md#threads-and-garbage-collection) | 3, 1,113, 7, 53 | Kept. |
+
+So no deadline can make up for a machine without processor time, and only less work helps. A profile of the recovery had one large part that was not the work itself: 21% in the garbage collector.

@@ -24,6 +24,9 @@ thread cost a fifth more CPU and half a megabyte, and Go preempts a long scan an
 2.4 MB for 6% more CPU. So `murmur node` sets one thread and 50, unless those variables are set. The
 price is that a peer never uses more than one core. The root package sets nothing: an app owns its runtime.
 
+The 6% was measured on searches. A peer that recovers from a mass failure has thousands of stacks to scan, and spent 21% of its time collecting.
+So after 10 s of allocating over 1.6 MB a second it now runs at 200, until it is calm again. [Overload](overload.md#answering-within-2-s-on-a-busy-machine) has the effect.
+
 ## Where the CPU goes
 
 At 1125ea7 the costliest of 200 processes took 13 to 15 ms a second at 1x. The suspects were signatures, syncs, key agreements

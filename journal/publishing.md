@@ -32,6 +32,19 @@ two judges for each replica, a shard has three slow replicas one time in six. Ea
 
 The writes of one post fill a 5 Mbit/s link for over 100 ms. Those for each shard's three quickest replicas are queued first.
 
+Sending to the farthest replicas first, so that all replies arrive together, gained nothing: p50 385 ms against 386 twice, on 400 cold peers in virtual time.
+
+## Retries
+
+Pauses once grew with a write's age, to 20 s, to spare a swamped shard ([overload.md](overload.md)). That also left a post lying for 20 s after a stall had ended, which
+a test met in one run of four. They now grow beyond 4 s only if a replica of the last round was busy or short of upload, or none answered.
+
+## A delete that overtook its post
+
+A check by a second harness found a post that outlived its delete. It was pending on one device, because the author's replicas were away, and was deleted from another. That
+delete was pending too, came through first, met no post and ended, and nobody was told. Signing tombstones for unknown posts would let an author fill shards.
+So a delete that has been called pending now goes on for a minute after the replicas first lack its post (3da08c4). A post that stays pending for longer must be deleted on its own device.
+
 ## What is left
 
 A trace of failed rounds in the storm showed no fault of the writer. Each had three of five replicas frozen, asleep and not yet

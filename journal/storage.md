@@ -81,3 +81,9 @@ updates that queued during one sync share the next, and undoes a failed one from
 Five replicas hold each posting and each post comes under about 15 terms, so a tree for each disk would repeat a post 75
 times, with a pointer for each. By arithmetic that is over 300 bytes for each copy of a posting. Disks instead share ranges of one
 flat sorted run, measured at 81 bytes a posting however many disks hold it, and keep only their own changes in a copy-on-write tree.
+
+## Reads that waited for a sync
+
+In a run of `faults` on a busy disk, single peers took 4 to 10 s to answer, while the rest took under 2. A scrub of deleted text kept readers out while it synced, and so did a
+checkpoint during its last sync. On an idle disk that is 4 ms, which is why no test had seen it. Readers now go on through both (090dce7), and a test holds a sync and reads meanwhile.
+The slowest answer of the next run took 2.3 s, [for another reason](overload.md#answering-within-2-s-on-a-busy-machine).

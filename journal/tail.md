@@ -60,6 +60,17 @@ the code for every way to one. Any of the first three fits an overloaded network
 The suspected fault of renames was real. A test stalls the old name's shard, and a third update was reported `saved` while the first
 name still showed. The author's replicas now tell the writer which names are not yet cleared (c40e8c9).
 
+## The hot tag's tail
+
+In real time on 2,000 peers (ee5700b, seeds 101 and 102) the hot tag had a p99 of 436 and 468 ms. Sorting its searches by the reader's link showed two groups that no slow link explained.
+
+| Over 400 ms | Cause | Remedy |
+|---|---|---|
+| 22 and 44 of about 3,600 first pages on quick links | They asked one relay, and one in five is silent or cold. | Two are asked, unless upload is short. |
+| 26 of about 215 later pages, on both seeds | The first page's relays had moved on, and only then was the term looked up. | The lookup runs beside them. |
+
+With both, and with fewer ranges in doubt, seed 102 gave 431 ms. That is a small gain for the bytes, and the target is still missed.
+
 ## What is left
 
 On 2,000 peers with the hot tag (`--for 75s`, seeds 51 and 52, a199837), the p99s are 403 and 377 ms for one word, 382 and 380 for

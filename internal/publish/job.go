@@ -55,7 +55,9 @@ type job struct {
 
 	// retrying says that an attempt has failed, so that nothing is begun ahead of an admission.
 	retrying bool
-	// promised says that a client may have been told that the job goes on.
+	// resumed says that the task was found on disk.
+	resumed bool
+	// promised says that a client has been told that the job goes on.
 	promised atomic.Bool
 	// counted is the last period in which a replica took one of the record's claims, and waitsOut one in
 	// which it then found no slot.
@@ -93,12 +95,12 @@ func (j *job) run() {
 		}
 		var limited *api.RateLimitError
 		switch {
-		case errors.Is(err, errNoSuchPost) && j.promised.Load() && time.Since(unknownSince) < postAwaited:
+		case errors.Is(err, errNoSuchPost) && (j.promised.Load() || j.resumed) && time.Since(unknownSince) < postAwaited:
 			continue
 		case errors.Is(err, errNoSuchPost) && j.Pause > 0 && time.Since(start) < dutyLasts:
 			continue
-		case errors.As(err, &limited) && j.Admitted:
-			continue // it is on some shards, so it cannot be refused now; the next period has room
+		case errors.As(err, &limited) && (j.Admitted || j.resumed):
+			continue // it is on some shards, or may be in a backup, so it cannot be refused now; a later period has room
 		case err != nil && !errors.Is(err, errNoSuchPost) && limited == nil:
 			continue
 		}

@@ -146,7 +146,7 @@ func (p *Publisher) Wake() {
 				p.slots.hold(record.Author, t.Slot)
 				j := p.newJob(key, t, record)
 				j.counted = t.Slot.Period // replicas may hold its claim from before a restart
-				j.promised.Store(true)
+				j.resumed = true
 				close(j.stored)
 			}
 			return len(p.jobs) < maxJobs

@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"bytes"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,5 +36,36 @@ func TestAPendingDeleteWaitsForAPostThatIsPendingOnAnotherDevice(t *testing.T) {
 		takesPosts.Store(true)
 		time.Sleep(3 * due)
 		w.expect(nil)
+	})
+}
+
+// Whoever restored a backup from that stop would publish the post after all.
+func TestAPostThatWasPendingWhenItsPeerStoppedIsNeverRefused(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.rules.Rate, w.rules.Period = 1, 2*time.Minute
+		var stalling atomic.Bool
+		w.corrupt(w.replicas(shard.Author(w.writer.author(), shard.Claims)), []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
+			if stalling.Load() && bytes.HasSuffix(c.request.Body.Record, []byte("later")) {
+				return wire.Reply[wire.Ruling]{}, transport.ErrSilent
+			}
+			return c.honest()
+		})})
+		w.start()
+		stalling.Store(true)
+		post, err := w.writer.Publish(w.ctx, api.Draft{Text: "later"})
+		w.check(err)
+		w.restart(w.writer)
+		time.Sleep(time.Until(time.Now().Truncate(w.rules.Period).Add(w.rules.Period + due)))
+		_, err = w.reader.CreateIdentity(w.ctx, "shared", node.SecretOf(w.writer.Key))
+		w.check(err)
+		_, err = w.reader.Publish(w.ctx, api.Draft{Text: word, As: "shared"})
+		w.check(err)
+		stalling.Store(false)
+		for _, want := range []api.State{api.Pending, api.Saved} {
+			time.Sleep(70 * time.Second)
+			if receipt, err := w.writer.Receipt(w.ctx, post.ID); receipt.State != want {
+				w.Fatalf("the post is %q, not %q: %v", receipt.State, want, err)
+			}
+		}
 	})
 }
