@@ -31,7 +31,8 @@ func (p *Progress) advance(steps int64) {
 func (p *Progress) beat() { p.beats.Add(1) }
 
 // Beats grows for as long as the run moves. If it stands still, virtual time is stuck.
-func (p *Progress) Beats() int64 { return p.beats.Load() }
+// Searches count too, since a large network can take minutes from one beat to the next.
+func (p *Progress) Beats() int64 { return p.beats.Load() + p.searches.Load() }
 
 // String describes the run in one short line.
 func (p *Progress) String() string {
