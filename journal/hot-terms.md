@@ -157,10 +157,22 @@ A peer of a full-size network meets each contact far less often, so the memory d
 | Run of `hot` | Event | Hot tag, p50 / p99 | Newest result, p99 | Busiest upload |
 |---|---|--:|--:|--:|
 | 20,000 peers at about 64e5cf2, stopped after 6 s of the event | 12,000 searches and 1,500 posts a second | 212 / 793 ms | 4.9 s | 891 kbit/s |
+| 20,000 peers at 802cfb5, ended after 9.8 s of the event | The same | 294 / 1,250 ms | 6.2 s | 918 kbit/s |
 | 6,000 peers at about 8da819d, 10 s, with the tag's posts cut to one word | 2,000 searches and 1,500 posts a second | 155 / 420 ms | 3.1 s | 931 kbit/s |
 
 In the first, the tag's writes fell behind: each retry looked the term up again, until its contacts saw six times the true rate. A post now keeps its lane. In the
-second, the term had 64 lanes after 3 s and its backlog was clearing a second later.
+third, the term had 64 lanes after 3 s and its backlog was clearing a second later.
+
+The second predates the remedies for the second collapse. It kept every promise in 140,000 searches and flagged 1.1%, a share that was rising. When it
+ended, 37% of its posts were not yet saved, and there was no audit. Its last 10 s window holds only 9 s of the event. Over those alone, the busiest peer sent 981 kbit/s.
+
+## A million postings, and untidy events
+
+| Run, cold unless stated | Result |
+|---|---|
+| `calm --peers 1000 --for 80s --set long-lists=2 --set audit-pages=0` at a6ae8fe | Both lists paged to their ends, 2 million results, with no gap or repeat. The fullest store is 2.03 times the mean. 149 deep searches, p99 797 ms. |
+| `calm --peers 200 --load 5 --for 2m --set long-lists=2` at a6ae8fe, in real time | 224 deep searches, p50 / p99 378 / 702 ms. The fullest store is 2.05 times the mean. |
+| `untidy` at a6ae8fe, not cold, seeds 1 and 2 | Nothing flagged in 19,500 searches. Hot tag, p99 451 and 423 ms. Busiest upload 897 kbit/s. |
 
 ## What is left
 
