@@ -23,6 +23,8 @@ type feed struct {
 	// last is the last page, and refreshed says that one has been tried for.
 	last      *relayPage
 	refreshed bool
+	// inDemand says that more than one request has come for the topic.
+	inDemand bool
 	// lanes are those that the home last showed, and unsure says that the last refresh failed.
 	lanes  []shard.Handover
 	unsure bool
@@ -51,7 +53,7 @@ func (f *feed) refresh() *relayPage {
 	defer cancel()
 	f.place = f.placeAt(f.home.Home)
 	s := &scan{Reader: f.Reader, home: f.home, pool: f.newPool(matcher, posting.ID{}, shard.Top()), relaying: true}
-	s.ration = func() bool { return f.mayRead(f.refreshed) }
+	s.ration = func() bool { return f.mayRead(f.inDemand) }
 	depth := f.nextDepth()
 	s.want, s.slack = depth-pageSlack, pageSlack
 	switch {

@@ -70,6 +70,8 @@ type relayedTopic struct {
 	pages []*relayPage
 	// credit is the refreshes that the requests so far have earned.
 	credit int
+	// askedAgain says that more than one request has come. Until then its reads count as those of a new topic.
+	askedAgain bool
 	// due is when the next refresh begins or began, and done is closed at its end. It is nil if there will be none.
 	due  time.Time
 	done chan struct{}
@@ -239,7 +241,7 @@ func (r *Reader) demand(key relayKey) (due time.Time, done <-chan struct{}) {
 		cache.topics.Add(key, topic)
 		r.workers.Go(func() { r.keepFresh(key, topic) })
 	} else if key.role == wire.AsRelay {
-		topic.credit = min(topic.credit+2, idleTicks)
+		topic.credit, topic.askedAgain = min(topic.credit+2, idleTicks), true
 	}
 	return topic.due, topic.done
 }
@@ -261,6 +263,7 @@ func (r *Reader) keepFresh(key relayKey, topic *relayedTopic) {
 		wanted = quorum.Sleep(r.ctx, pause)
 		cache.mu.Lock()
 		held, _ := cache.topics.Peek(key)
+		feed.inDemand = topic.askedAgain
 		if topic.credit--; !wanted || topic.credit < 0 || held != topic {
 			close(topic.done)
 			topic.done, wanted = nil, false
