@@ -67,8 +67,33 @@ The goal is under 3% at any time. A nap is noticed after about 12 s, which a sta
 The deviation falls with the square root of the size, so the peak of an hour should pass under 3% at about 25,000 peers (an estimate). Peaks
 of 15 to 20% come with a warm-up of 10 s, into which the lab packs the start of every nap that is under way.
 
+## Hours of churn
+
+    murmur-lab run churn --mode virtual --peers N --for 1h --load 0.25 --seed S --posts FILE --set steady=0s --set data=D
+    # with naps and stalls: --set sleepers=15% --set stalls=5% --set warmup=5m
+
+Every run kept the promises, and no answer lacked a post. The two that were stopped early had no audit. Those on 2,000 peers are of ee5700b, with seed 1, and the others have seed 2.
+
+| Peers | Posts a peer | Naps | Minutes | Departures | Repair against lost | Slowest return to five | Silent replicas, mean / most | `partial` |
+|--:|--:|---|--:|--:|--:|--:|--:|--:|
+| 2,000 | 40 | no | 60 | 431 | 1.02 | 23 s | 0.06 / 0.4% | 1 of 137,489 |
+| 600 | 375 | no | 60 | 126 | 0.86 | 33 s | 0.07 / 0.9% | none of 41,314 |
+| 2,000 | 40 | yes | 51 | 372 | 2.27 | 39 s | 2.3 / 4.5% | 0.09% |
+| 500 | 60 | yes | 60 | 100 | 1.87 | 29 s | 2.3 / 7.2% | 0.23% |
+| 600 | 375 | yes | 31 | 71 | 1.59 | **172 s** | 2.8 / 6.5% | 0.18% |
+
+So with full stores and naps, the 60 s is missed. The likely cause is a first copy of a wide range whose standbys were not yet filled, but that was not traced.
+The hour with naps on 2,000 peers needs over 8 GB, and slowed to half its speed against a `GOMEMLIMIT` of that.
+
+Faster churn, on 600 peers with full stores at the true rates, also kept the promises:
+
+| Setting | `partial` | Search p99 | Saved p95 / p99.9 | Slowest return to five | Where it breaks |
+|---|--:|--:|--:|--:|---|
+| `churn=200%`, 5 minutes | 0.80% | 293 ms | 642 ms / 33 s | 73 s | Three of one set left within seconds. Three ranges took no writes for about 30 s, and stay in doubt for a day. |
+| `exodus=20%`, 4 minutes | 0.14% | 292 ms | 640 ms / 29 s | 75 s | The return to five copies. |
+
 ## Weak points
 
 - Runs of a few minutes see a handful of joins and departures, so their ratio is mostly luck. They also start with no stand-in holding a copy, and end before any standby is refilled.
-- When a fifth of the peers leave within a minute, a few neighbourhoods must copy tens of megabytes from three or four survivors. That takes over two minutes at their budget.
+- When a fifth of the peers leave within a minute, a few neighbourhoods must copy tens of megabytes from three or four survivors. That can take over two minutes at their budget.
 - A replica that answers polls and supplies nothing is never evicted, and [cannot be caught lying](replica-sets.md#one-liar-and-two-naps). Two naps beside it can leave a range `partial` until one sleeper wakes.
