@@ -8,8 +8,12 @@ import (
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-// showDeadline is how long after its start a search waits for the disk.
-const showDeadline = deadline + 100*time.Millisecond
+// A search for profiles waits for the network until peopleDeadline, and for the disk until showDeadline. A
+// disk that is that slow means a busy device, on which the answer then takes long to get out.
+const (
+	peopleDeadline = strainedDeadline
+	showDeadline   = peopleDeadline + 100*time.Millisecond
+)
 
 // Seen returns the newest profile of a key that this peer has shown or made, or nil.
 func (r *Reader) Seen(key posting.Key) (seen *posting.Record) {

@@ -136,7 +136,7 @@ func testVotes(t *testing.T, voters int, votes []trick) {
 func TestFalseRulingsNeitherRefuseNorDelay(t *testing.T) {
 	for name, verdict := range map[string]wire.Verdict{
 		"unknown": wire.Unknown, "false signature": wire.Signed, "free": wire.SignedFree, "taken": wire.Taken,
-		"full": wire.Full, "superseded": wire.Superseded, "wrong period": wire.WrongPeriod,
+		"full": wire.Full, "wait": wire.Wait, "superseded": wire.Superseded, "wrong period": wire.WrongPeriod,
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 8, func(w *world) {
