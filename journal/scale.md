@@ -12,7 +12,8 @@
 | dd7aca9, seeds 201 to 203 | 466, 475, 393 | 0.4 to 0.5% | 0.46 / 3.1 to 4.0 | The busiest upload rose to 1,137 kbit/s. |
 
 The last was a side effect. A relay's new topic had been given one free refresh, so that a hot tree stays warm. That refresh counted as demand, and so a flooder's
-one-off query could start 63 reads at once: 6.5 Mbit in a second. The bytes by second showed it, and e48a26f rations those reads again.
+one-off query could start 63 reads at once: 6.5 Mbit in a second. The bytes by second showed it, and e48a26f rations those reads again. That
+brought three of four runs under 900 kbit/s. The fourth has 1,067, from a cause that we did not trace.
 
 The two slower seeds of that row ran on machines whose timers were up to 0.7 s late, and the quick one on machines within 31 ms. Machines of one kind differed by up to 1.9 times in speed.
 
@@ -36,6 +37,9 @@ at this size and not at the smaller, but have not divided them up.
 
 12,000 searches and 1,500 posts a second are eight and six times the usual load of 20,000 peers. So this is not only a hot term, but nearly the tenfold storm, in which the mean storing peer is at its
 [budget](overload.md). It also makes every common word a hot term, since the tag's posts have other words. At 400,000 peers the same event is under half of the usual load, so this rung is harsher than full size in everything but the tag.
+
+It collapsed: 66% of answers were partial, and the tag's newest result stayed as old as the event. Machines reached 99% of their CPU, with timers up to 0.85 s late, so the run
+cannot tell a fault of the design from a lack of machines. The same rate without stalls, naps and hostile peers, in virtual time, flagged 1.1% in its first 9 s.
 
 ## Why we stopped there
 
