@@ -114,5 +114,5 @@ purpose: 110 processes that double, at 25 times the true rates, with kills and b
 So no deadline can make up for a machine without processor time, and only less work helps. A profile of the recovery had one large part that was not the work itself: 21% in the garbage collector.
 
 The run itself was then repeated. With about eight cores of other work on the machine (dd7aca9) it had 470 late answers and 3 writes pending. With under two (e48a26f) it had 3, late by at most 13 ms.
-The peers' own times showed that all three were searches for people, which waited for the shared disk until 1.85 s. Those now end at 1.55 s (aba78a7).
-One thing got worse between ee5700b and these runs, and we have not found why: a spell of bad packets now leaves a backlog of writes for minutes, and the median to save rose from 0.44 to 3.1 s.
+The peers' own times showed that all three were searches for people, which waited for the shared disk until 1.85 s. Those now end at 1.55 s (aba78a7), and the next run passed.
+One thing got worse between ee5700b and these runs, and we have not found why: a spell of bad packets now leaves a backlog of writes for minutes, and the median to save rose from 0.44 s to 3.1 and 9.0 s.
