@@ -49,6 +49,8 @@ const (
 	JoinStart     = "join"
 )
 
+const tickingPeers = 200
+
 // Settings is everything that decides a run. The table in define says what each means.
 type Settings struct {
 	Name  string
@@ -59,6 +61,7 @@ type Settings struct {
 	Posts string
 
 	Mode, Disks, Start string
+	Tick               time.Duration
 	Cold               bool
 	Rate               string
 	Work, Upload       int
@@ -95,7 +98,7 @@ type Settings struct {
 func Defaults() Settings {
 	return Settings{
 		Seed: 1, Load: 1, For: 3 * time.Minute,
-		Mode: Packed, Disks: MemoryDisks, Start: PreparedStart, Rate: "30/1m",
+		Mode: Packed, Disks: MemoryDisks, Start: PreparedStart, Tick: time.Millisecond, Rate: "30/1m",
 		Links: PerfectLinks, Event: NoEvent, ReplicaBehaviour: "invent",
 		Warmup: 10 * time.Second, LongList: 1_000_000,
 		FaultGap: 20 * time.Second, LongestPause: time.Minute,
@@ -113,6 +116,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.StringVar(&s.Posts, "posts", s.Posts, "JSON lines with a text field, gzipped or not; empty makes up posts")
 
 	f.Var(choice{&s.Mode, []string{Virtual, Packed, Process}}, "mode", "how the peers run: virtual, packed or process")
+	f.Var(span{&s.Tick}, "tick", "in virtual time and from 200 peers on, packets are read at multiples of this, so that peers run in parallel; 0s is exact")
 	f.Var(choice{&s.Disks, []string{MemoryDisks, FileDisks}}, "disks", "the stores of packed peers: memory or files")
 	f.Var(choice{&s.Start, []string{PreparedStart, JoinStart}}, "start", "prepared tables and stores, or the real join protocol: prepared or join")
 	f.Var(toggle{&s.Cold}, "cold", "reuse sessions and address proofs no more often than among 400,000 peers")
@@ -211,6 +215,14 @@ func (s *Settings) Check() error {
 // InMemory reports whether the stores are simulated disks.
 func (s *Settings) InMemory() bool {
 	return s.Mode == Virtual || s.Mode == Packed && s.Disks == MemoryDisks
+}
+
+// PacketTick is Tick where it helps. A small network has too few packets in a tick to share among cores.
+func (s *Settings) PacketTick() time.Duration {
+	if s.Peers < tickingPeers {
+		return 0
+	}
+	return s.Tick
 }
 
 // Fit chooses a number of peers that the given cores can carry, unless one is set.

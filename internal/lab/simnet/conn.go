@@ -99,7 +99,7 @@ func (c *Conn) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error) {
 		}
 		p, ok := c.takeDue(now)
 		if len(c.inbox) > 0 {
-			c.wakeBy(c.inbox[0].at, now)
+			c.wakeBy(h.net.nextTick(c.inbox[0].at), now)
 		}
 		if ok {
 			return copy(buf, p.payload), p.from, nil
@@ -173,7 +173,7 @@ func (c *Conn) enqueue(p packet, now time.Duration) {
 	p.order = c.arrivals
 	c.bytes += len(p.payload) + HeaderBytes
 	heap.Push(&c.inbox, &p)
-	c.wakeBy(p.at, now)
+	c.wakeBy(c.host.net.nextTick(p.at), now)
 }
 
 // takeDue removes the first packet that the reader may have by now.

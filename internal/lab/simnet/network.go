@@ -21,6 +21,7 @@ type Network struct {
 	seed    uint64
 	start   time.Time
 	sockets bool
+	tick    time.Duration
 
 	mu    sync.RWMutex
 	hosts map[netip.AddrPort]*Host
@@ -33,6 +34,14 @@ type cut struct{ from, to map[netip.AddrPort]bool }
 // New returns a network that carries packets in memory.
 func New(seed uint64) *Network {
 	return &Network{seed: seed, start: time.Now(), hosts: map[netip.AddrPort]*Host{}}
+}
+
+// NewTicking is New for a large network in virtual time, where only what happens at the same instant
+// runs in parallel: a reader wakes for a packet at the next multiple of tick. Links keep exact time.
+func NewTicking(seed uint64, tick time.Duration) *Network {
+	n := New(seed)
+	n.tick = tick
+	return n
 }
 
 // NewSockets returns a network that carries packets over UDP sockets. Its hosts
@@ -124,6 +133,13 @@ func (n *Network) Close() error {
 }
 
 func (n *Network) now() time.Duration { return time.Since(n.start) }
+
+func (n *Network) nextTick(at time.Duration) time.Duration {
+	if n.tick == 0 {
+		return at
+	}
+	return (at + n.tick - 1).Truncate(n.tick)
+}
 
 // route finds the host at to, which is nil if it is in another process, and
 // reports whether the way there is open.

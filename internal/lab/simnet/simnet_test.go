@@ -72,6 +72,19 @@ func TestPathCrossesBothLinksInOrder(t *testing.T) {
 	})
 }
 
+func TestTickDelaysTheReaderButNotTheLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := NewTicking(1, 4*ms)
+		defer n.Close()
+		// A full packet takes 1 ms, so the tenth arrives after 31 ms.
+		a, b := listen(t, n, Link{Delay: 21 * ms}), listen(t, n, Link{DownBitsPerSecond: MTU * 8 * 1000})
+		send(a, b, 10, MTU-HeaderBytes)
+		if got, last := drain(b); len(got) != 10 || !slices.IsSorted(got) || last != 32*ms {
+			t.Errorf("got %v, the last after %v", got, last)
+		}
+	})
+}
+
 func TestLossDuplicationAndReordering(t *testing.T) {
 	inBubble(t, Link{Loss: 0.1}, Link{Duplicate: 1, Reorder: 0.5}, func(t *testing.T, _ *Network, a, b *Conn) {
 		send(a, b, 10000, 1)
