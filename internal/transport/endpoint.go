@@ -250,15 +250,22 @@ func (e *Endpoint) write(datagram []byte, to netip.AddrPort) {
 	// The process may have been suspended since the datagram was accounted for, and a NAT opens only now.
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.destinations.add(to, e.now())
+	now := e.now()
+	e.destinations.add(to, now)
+	e.governor.ceiling.left(now, wireBytes(len(datagram), to))
 }
 
-// account records a datagram about to be sent, and charges the budget for the part of it that
-// is not prepaid. The caller holds e.mu.
-func (e *Endpoint) account(to netip.AddrPort, class Class, size, prepaid int) {
+// account reports whether a datagram may be sent, and then it must be. It charges the budget for the
+// part that is not prepaid. One that is held back is as good as lost. The caller holds e.mu.
+func (e *Endpoint) account(to netip.AddrPort, class, priority Class, size, prepaid int) bool {
 	now := e.now()
+	if !e.governor.clears(now, priority, size) {
+		e.stats.Drops[DropOverBudget]++
+		return false
+	}
 	e.stats.PacketsSent++
 	e.stats.BytesSent[class] += uint64(size)
 	e.governor.spend(now, size-prepaid)
 	e.destinations.add(to, now)
+	return true
 }

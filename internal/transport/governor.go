@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// DefaultUploadBitsPerSecond keeps any 10 s under 1 Mbit/s, with room for traffic that always goes.
+// DefaultUploadBitsPerSecond puts the ceiling of any 10 s at 1 Mbit/s.
 const DefaultUploadBitsPerSecond = 800_000
 
 const (
@@ -67,6 +67,7 @@ func (p *pacer) spend(now, cost, limit time.Duration) {
 type governor struct {
 	bitsPerSecond int // negative: unlimited
 	bucket        pacer
+	ceiling       ceiling
 	waiting       int           // Repair replies
 	assured       pacer         // what those have cost
 	pages         pacer         // what large replies to searches have cost, against pageShare
@@ -88,9 +89,15 @@ func (g *governor) cost(bytes int) time.Duration {
 	return time.Duration(bytes) * 8 * time.Second / time.Duration(g.bitsPerSecond)
 }
 
-// level is 1 when the bucket is full, and negative when traffic that always goes has overdrawn it.
+// owed is how long the bucket needs to fill. A debt that it has forgotten counts again near
+// the ceiling, so that the peer turns work away there instead of falling silent.
+func (g *governor) owed(now time.Duration) time.Duration {
+	return max(g.bucket.owed(now), g.cost(g.ceiling.used(now))-ceilingSpan-ceilingSlot)
+}
+
+// level is 1 when the bucket is full, and negative when the peer's own calls or upkeep have overdrawn it.
 func (g *governor) level(now time.Duration) float64 {
-	return 1 - float64(g.bucket.owed(now))/float64(bucketDepth)
+	return 1 - float64(g.owed(now))/float64(bucketDepth)
 }
 
 // spend bounds the debt, so that a peer serves again soon after a burst of its own calls.
@@ -102,7 +109,7 @@ func (g *governor) spend(now time.Duration, bytes int) {
 // too large ever to fit goes when the bucket is full.
 func (g *governor) wait(now time.Duration, bytes int, floor float64) time.Duration {
 	room := max(time.Duration((1-floor)*float64(bucketDepth))-g.cost(bytes), 0)
-	return max(g.bucket.owed(now)-room, 0)
+	return max(g.owed(now)-room, 0)
 }
 
 // terms returns the level that a reply must leave, and how long it may wait for that. The zero floor is for one that always goes.

@@ -86,9 +86,11 @@ func (e *Endpoint) Hello(ctx context.Context, addr netip.AddrPort) (Welcome, err
 	}()
 	return g.greet(ctx, e.ctx.Done(), func(hello []byte, to netip.AddrPort) {
 		e.mu.Lock()
-		e.account(to, Membership, wireBytes(len(hello), to), 0)
+		cleared := e.account(to, Membership, Membership, wireBytes(len(hello), to), 0)
 		e.mu.Unlock()
-		e.write(hello, to)
+		if cleared {
+			e.write(hello, to)
+		}
 	})
 }
 

@@ -152,17 +152,16 @@ func (e *Endpoint) stamp(x *exchange, f *frame, withToken bool) {
 	}
 }
 
-// add puts f in the burst and pays for it, unless the address has not earned it. Everything
-// that a server seals passes through here.
+// add puts f in the burst and pays for it, unless the address has not earned it or the ceiling is reached.
+// Everything that a server seals passes through here.
 func (e *Endpoint) add(x *exchange, b *burst, f frame) bool {
 	size := b.wireBytes(&f)
-	if !x.proven && size > x.credit {
+	prepaid := min(x.prepaid, size)
+	if !x.proven && size > x.credit || !e.account(x.addr, x.class, x.priority, size, prepaid) {
 		return false
 	}
 	x.credit -= size
-	prepaid := min(x.prepaid, size)
 	x.prepaid -= prepaid
-	e.account(x.addr, x.class, size, prepaid)
 	e.governor.chargeSender(e.now(), x, size-prepaid)
 	b.frames = append(b.frames, f)
 	return true

@@ -1,6 +1,9 @@
 package transport
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// Windows, in pieces. A burst of 16 takes 32 ms at 5 Mbit/s.
@@ -64,9 +67,7 @@ func (e *Endpoint) nextBurst(c *call) burst {
 	} else {
 		c.addRequest(&b, now, silence)
 	}
-	for i := range b.frames {
-		e.account(c.to, c.class, b.wireBytes(&b.frames[i]), 0)
-	}
+	b.frames = slices.DeleteFunc(b.frames, func(f frame) bool { return !e.account(c.to, c.class, c.class, b.wireBytes(&f), 0) })
 	c.rounds++
 	c.progress = false
 	c.timer.Reset(c.delay + time.Duration(len(b.frames)-1)*pieceTime)

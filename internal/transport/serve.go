@@ -76,8 +76,7 @@ func (e *Endpoint) mayAnswerStranger(to netip.AddrPort, bytes int) bool {
 	case !e.work.allow(to, now):
 		e.stats.Drops[DropAgreementRate]++
 	default:
-		e.account(to, Membership, wireBytes(bytes, to), 0)
-		return true
+		return e.account(to, Membership, Membership, wireBytes(bytes, to), 0)
 	}
 	return false
 }
