@@ -14,6 +14,10 @@ const (
 	// later, and many are stuck when the network is in trouble, which is also when timers run late.
 	stuckAfter = 1250 * time.Millisecond
 	stuckTrips = 4
+	// twoWaves is the late round trips in which shards can be looked up and read, and then more, if a packet is lost.
+	twoWaves = 5
+	// lastWaveReads is the least number of shards that are read at once for several terms, if no more can follow.
+	lastWaveReads = 8
 )
 
 // inTime returns the context of a member's search.
@@ -27,6 +31,12 @@ func (r *Reader) inTime(ctx context.Context) (context.Context, context.CancelFun
 // stuckAt is when a search that began at start gives up on a term of which it has no sure page.
 func (r *Reader) stuckAt(start time.Time) time.Time {
 	return start.Add(min(max(stuckAfter, stuckTrips*r.Endpoint.TypicalRTT()), strainedDeadline))
+}
+
+// isLastWave reports whether the shards that are read now are the last for which there is surely time.
+func (r *Reader) isLastWave(ctx context.Context) bool {
+	end, limited := ctx.Deadline()
+	return limited && time.Until(end) < twoWaves*r.Endpoint.LateRTT()
 }
 
 // unlessStuck returns a context that ends at s.giveUp, if that is set and the scan has made no headway by then.

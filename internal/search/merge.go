@@ -167,17 +167,18 @@ func (g *gather) dissents(p rankedPage) bool {
 
 // meagre reports whether a replica's page lists nothing, or fewer due matches than the pool has in its span.
 func (g *gather) meagre(p rankedPage) bool {
-	listed, due := len(p.Body.Records)+len(p.Body.Refs), g.dueUpTo()
-	return !p.Relay && len(p.Body.Handovers) == 0 && (listed == 0 || listed < len(g.pool.versions(p.floor, func(v version) bool {
-		return v.matches && v.ID.Order() <= due && v.ID.Compare(g.read.High) <= 0 && g.read.Shard.Holds(v.ID.Order())
-	})))
+	listed, due := len(p.Body.Records)+len(p.Body.Refs), lower(g.read.High, posting.LastAt(g.dueUpTo()))
+	return !p.Relay && len(p.Body.Handovers) == 0 && (listed == 0 || listed < g.matchesBetween(p.floor, due))
 }
 
 func (g *gather) lacksDue(p rankedPage) bool { return p.floor != higher(p.Body.Floor, g.read.Low) }
 
-func (g *gather) matchesAbove(floor posting.ID) int {
+func (g *gather) matchesAbove(floor posting.ID) int { return g.matchesBetween(floor, g.read.High) }
+
+// matchesBetween counts the pool's matches that belong to this shard.
+func (g *gather) matchesBetween(floor, high posting.ID) int {
 	return len(g.pool.versions(floor, func(v version) bool {
-		return v.matches && v.ID.Compare(g.read.High) <= 0 && g.read.Shard.Holds(v.ID.Order())
+		return v.matches && v.ID.Compare(high) <= 0 && g.read.Shard.Holds(v.ID.Order())
 	}))
 }
 

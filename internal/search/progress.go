@@ -149,8 +149,14 @@ func (p *progress) startReads(ctx context.Context) bool {
 		return false
 	}
 	results := p.pool.results(p.low)
-	width := p.width(len(results))
-	if width > fewLanes && len(p.sources) > fewLanes && p.sources[0].shard.LaneBits == 0 && p.scanned > 0 {
+	width, next := p.width(len(results)), p.sources[0]
+	last := p.coverage.responded && !p.relaying && next.shard.LaneBits == 0 && p.isLastWave(ctx)
+	if last && len(p.pool.matcher.Terms()) > 1 {
+		width = min(max(2*width, lastWaveReads), maxReads, len(p.sources))
+	} else if last {
+		width = max(width, 2) // the first may hold less than a page
+	}
+	if (last || width > fewLanes && len(p.sources) > fewLanes) && next.shard.LaneBits == 0 && p.scanned > 0 {
 		if p.deep != nil && !p.hints.swamped(p.pool.matcher.Terms()) {
 			p.deep()
 		}
@@ -174,6 +180,7 @@ func (p *progress) startReads(ctx context.Context) bool {
 		}
 		src.reading, p.running, p.allowance, running = true, p.running+1, p.allowance-1, running+btoi(!src.first)
 		g := p.newGather(src, p.low, len(results), width)
+		g.padded = g.padded || last && width <= lastWaveReads
 		p.reads.Go(func() { p.done <- reading{src, g.run(ctx), g} })
 	}
 	return p.running > 0

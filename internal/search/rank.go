@@ -22,8 +22,8 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, told *hints, co
 	slices.SortStableFunc(contenders, byRarity)
 	contenders = contenders[:min(len(contenders), maxContenders)]
 
-	// A forwarded search would gain nothing if it waited for advice.
-	guessing := r.forwards() && putSafeGuessFirst(contenders)
+	// A forwarded search would gain nothing if it waited for advice. Only first pages are forwarded.
+	guessing := r.forwards() && query(contenders[0]) != 0 && putSafeGuessFirst(contenders)
 	informed := len(contenders) == 1 || guessing || r.Sample.Large()
 
 	var terms []uint32

@@ -1,0 +1,82 @@
+package hostile
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+// plantPast writes posts, one an hour and oldest first, into the shards that their terms would have spread to.
+func (w *world) plantPast(n int, text func(i int) string) (posts []*posting.Record) {
+	signer, lists := posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}, map[shard.Shard][]*posting.Record{}
+	for i := range n {
+		post, err := signer.Post(time.Now().Add(time.Duration(i-n)*time.Hour), text(i))
+		w.check(err)
+		posts = append(posts, post)
+		for _, term := range shard.TermsOf(post) {
+			lists[term.Shard] = append(lists[term.Shard], post)
+		}
+	}
+	for home, list := range lists {
+		ids := make([]posting.ID, len(list))
+		for i, post := range list {
+			ids[i] = post.ID
+		}
+		for _, part := range shard.Layout(home, ids) {
+			var entries []shard.Entry
+			for _, post := range list[part.First:part.End] {
+				entries = append(entries, shard.Entry{Shard: part.Shard, Record: post})
+			}
+			for _, h := range part.Handovers {
+				entries = append(entries, shard.Entry{Shard: part.Shard, Handover: h})
+			}
+			w.plant(w.replicas(part.Shard), entries...)
+		}
+	}
+	return posts
+}
+
+// The reader has time for five round trips. Each wave of shards takes two, and the home is the first.
+func TestADeepPageEndsInTimeOnASlowLink(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		const every = 160
+		posts := w.plantPast(10_000, func(i int) string {
+			if i%every == 0 {
+				return "thank kindly"
+			}
+			return "kindly thank"
+		})
+		w.reader.host.SetLink(simnet.Link{Delay: 125 * time.Millisecond})
+		w.start()
+		for range 20 {
+			w.search(w.reader, word) // it learns its round trip
+		}
+		var want, found []string
+		for _, post := range slices.Backward(posts) {
+			if post.Text == "thank kindly" {
+				want = append(want, post.ID.String())
+			}
+		}
+		for request := (api.Request{Query: `"thank kindly"`}); ; time.Sleep(due) {
+			answer, err := w.reader.Search(w.ctx, request)
+			if w.check(err); answer.Partial {
+				w.Fatalf("after %d results a page is partial: it took %.0f ms", len(found), answer.TookMS)
+			}
+			for _, post := range answer.Results {
+				found = append(found, post.ID)
+			}
+			if answer.Next == nil {
+				break
+			}
+			request.Cursor = *answer.Next
+		}
+		if !slices.Equal(found, want) {
+			w.Fatalf("found %d posts of %d", len(found), len(want))
+		}
+	})
+}
