@@ -47,21 +47,20 @@ type leasing struct {
 }
 
 func (l *leasing) run() {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	due := time.After(0)
 	for {
 		select {
 		case <-l.ctx.Done():
 			return
 		case <-l.Overlay.Changed():
 		case <-l.wake:
-		case <-timer.C:
+		case <-due:
 		}
 		pause := ageing
 		if self, ok := l.Overlay.Self(); ok {
 			pause = l.step(self)
 		}
-		timer.Reset(pause)
+		due = time.After(pause)
 		// The replies to one beat come close together, and one step can take them all.
 		quorum.Sleep(l.ctx, min(l.Endpoint.TypicalRTT()/4, maxStepPause))
 	}

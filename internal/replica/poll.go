@@ -29,14 +29,13 @@ const (
 )
 
 func (r *Replica) pollRegularly(ctx context.Context, p *partner) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	due := time.After(0)
 	limit := rate.NewLimiter(rate.Every(beat/6), pollBurst)
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-timer.C:
+		case <-due:
 		case <-p.nudge:
 		}
 		if limit.Wait(ctx) != nil {
@@ -53,9 +52,9 @@ func (r *Replica) pollRegularly(ctx context.Context, p *partner) {
 		}
 		r.mu.Unlock()
 		if more {
-			timer.Reset(firstHurry)
+			due = time.After(firstHurry)
 		} else {
-			timer.Reset(time.Duration(beats)*beat - time.Since(r.epoch)%beat)
+			due = time.After(time.Duration(beats)*beat - time.Since(r.epoch)%beat)
 		}
 	}
 }

@@ -35,7 +35,7 @@ type call struct {
 	id    uint64
 	to    netip.AddrPort
 	peer  *session
-	timer *time.Timer
+	timer alarm
 	done  chan struct{} // closed once reply is complete or err is set
 
 	startedAt time.Duration
@@ -111,7 +111,7 @@ func (e *Endpoint) attempt(ctx context.Context, c *call) ([]byte, error) {
 			return nil, ctx.Err()
 		case <-e.ctx.Done():
 			return nil, ErrClosed
-		case <-c.timer.C:
+		case <-c.timer.rung:
 			e.mu.Lock()
 			next := e.nextBurst(c)
 			e.mu.Unlock()
@@ -135,7 +135,7 @@ func (e *Endpoint) begin(c *call) (burst, error) {
 	c.startedAt = e.now()
 	c.window = startingWindow(c.peer, c.class)
 	c.delay = e.resendDelay(c)
-	c.timer = time.NewTimer(c.delay)
+	c.timer.rung = make(chan struct{}, 1)
 	c.done = make(chan struct{})
 	e.calls[c.id] = c
 	return e.nextBurst(c), nil
@@ -145,7 +145,7 @@ func (e *Endpoint) end(c *call) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	delete(e.calls, c.id)
-	c.timer.Stop()
+	c.timer.stop()
 	if c.class == Repair {
 		c.peer.bulkWindow = c.window
 		if c.rounds == 1 && c.reply.have.count() >= c.window {
@@ -168,7 +168,7 @@ func (e *Endpoint) receiveWho(p packet) {
 	c.asked = 0 // nothing was lost to congestion
 	c.measured = true
 	c.peer.tokenAt = 0 // if it restarted, its tokens are void
-	c.timer.Reset(0)
+	c.timer.set(0)
 }
 
 func (e *Endpoint) receiveAnswer(p packet) {
@@ -246,7 +246,7 @@ func (e *Endpoint) receivePiece(c *call, f *frame) {
 		return
 	}
 	c.progress = true
-	c.timer.Reset(c.gapDelay(e.resendDelay(c), f.has(flagLast)))
+	c.timer.set(c.gapDelay(e.resendDelay(c), f.has(flagLast)))
 }
 
 func (c *call) receiveStatus(f *frame) {
@@ -259,7 +259,7 @@ func (c *call) receiveStatus(f *frame) {
 	c.ready = c.ready || nowReady
 	if nowReady || news != 0 && c.undelivered() != 0 {
 		c.progress = true
-		c.timer.Reset(0)
+		c.timer.set(0)
 	}
 }
 

@@ -70,7 +70,7 @@ func (e *Endpoint) nextBurst(c *call) burst {
 	b.frames = slices.DeleteFunc(b.frames, func(f frame) bool { return !e.account(c.to, c.class, c.class, b.wireBytes(&f), 0) })
 	c.rounds++
 	c.progress = false
-	c.timer.Reset(c.delay + time.Duration(len(b.frames)-1)*pieceTime)
+	c.timer.set(c.delay + time.Duration(len(b.frames)-1)*pieceTime)
 	return b
 }
 

@@ -59,7 +59,7 @@ func New(config Config) (*Fleet, error) {
 	f := &Fleet{config: config}
 	switch s.Mode {
 	case scenario.Virtual:
-		f.Net, f.shared = simnet.NewTicking(s.Seed, s.PacketTick()), newSharedCrypto()
+		f.Net, f.shared = simnet.NewTicking(s.Seed, s.PacketTick()), &sharedCrypto{}
 	case scenario.Packed:
 		f.Net = simnet.NewSockets(s.Seed)
 	case scenario.Process:

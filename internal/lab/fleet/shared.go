@@ -4,27 +4,20 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-
-	lru "github.com/hashicorp/golang-lru/v2"
+	"sync"
 
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-const sharedResults = 1 << 20
+// resultsAPart makes a memo keep the last one to two million results.
+const resultsAPart = 4096
 
 // sharedCrypto lets the peers of a run in virtual time reuse each other's
 // results, since signatures would otherwise take most of the run.
 type sharedCrypto struct {
-	verdicts *lru.Cache[[sha256.Size]byte, bool]
-	secrets  *lru.Cache[[2]transport.ID, []byte]
-}
-
-func newSharedCrypto() *sharedCrypto {
-	s := &sharedCrypto{}
-	s.verdicts, _ = lru.New[[sha256.Size]byte, bool](sharedResults) // fails only for a size below 1
-	s.secrets, _ = lru.New[[2]transport.ID, []byte](sharedResults)
-	return s
+	verdicts memo[bool]
+	secrets  memo[[32]byte]
 }
 
 func (s *sharedCrypto) verify(key, message, signature []byte) bool {
@@ -33,10 +26,10 @@ func (s *sharedCrypto) verify(key, message, signature []byte) bool {
 		input = append(binary.AppendUvarint(input, uint64(len(part))), part...)
 	}
 	sum := sha256.Sum256(input)
-	valid, known := s.verdicts.Get(sum)
+	valid, known := s.verdicts.get(sum)
 	if !known {
 		valid = network.Verify(key, message, signature)
-		s.verdicts.Add(sum, valid)
+		s.verdicts.add(sum, valid)
 	}
 	return valid
 }
@@ -45,12 +38,41 @@ func (s *sharedCrypto) agree(a, b transport.ID, compute func() ([]byte, error)) 
 	if bytes.Compare(a[:], b[:]) > 0 {
 		a, b = b, a
 	}
-	if secret, known := s.secrets.Get([2]transport.ID{a, b}); known {
-		return secret, nil
+	pair := sha256.Sum256(append(a[:], b[:]...))
+	if secret, known := s.secrets.get(pair); known {
+		return secret[:], nil
 	}
 	secret, err := compute()
 	if err == nil {
-		s.secrets.Add([2]transport.ID{a, b}, secret)
+		s.secrets.add(pair, [32]byte(secret))
 	}
 	return secret, err
+}
+
+// memo keeps recent results by a hash of their input. It has many locks, for peers that run in parallel,
+// and no pointer in an entry, which spares the garbage collector.
+type memo[V any] [256]struct {
+	sync.Mutex
+	young, old map[[sha256.Size]byte]V
+}
+
+func (m *memo[V]) get(sum [sha256.Size]byte) (V, bool) {
+	part := &m[sum[0]]
+	part.Lock()
+	defer part.Unlock()
+	result, known := part.young[sum]
+	if !known {
+		result, known = part.old[sum]
+	}
+	return result, known
+}
+
+func (m *memo[V]) add(sum [sha256.Size]byte, result V) {
+	part := &m[sum[0]]
+	part.Lock()
+	defer part.Unlock()
+	if len(part.young) == 0 || len(part.young) >= resultsAPart {
+		part.old, part.young = part.young, map[[sha256.Size]byte]V{}
+	}
+	part.young[sum] = result
 }

@@ -22,14 +22,16 @@ const (
 // heap, and its reader sleeps on one timer set to the earliest, so a packet
 // costs one wake-up and no goroutine.
 type Conn struct {
-	host  *Host
-	timer *time.Timer
+	host   *Host
+	timer  *time.Timer
+	ticked chan struct{} // takes the timer's place for packets, if the network ticks
 
 	// Guarded by host.mu.
 	inbox    inbox
 	bytes    int
 	arrivals uint64
 	wakeAt   time.Duration // what the timer is set to
+	tickAt   time.Duration // the last tick booked
 	deadline time.Duration
 	resumed  chan struct{} // nil unless paused; closed when the pause ends
 	closed   bool
@@ -44,7 +46,7 @@ type packet struct {
 }
 
 func newConn(h *Host) *Conn {
-	c := &Conn{host: h, timer: time.NewTimer(time.Hour), wakeAt: never, deadline: never}
+	c := &Conn{host: h, timer: time.NewTimer(time.Hour), ticked: make(chan struct{}, 1), wakeAt: never, deadline: never}
 	c.timer.Stop()
 	return c
 }
@@ -99,16 +101,20 @@ func (c *Conn) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error) {
 		}
 		p, ok := c.takeDue(now)
 		if len(c.inbox) > 0 {
-			c.wakeBy(h.net.nextTick(c.inbox[0].at), now)
+			c.wakeForPacket(c.inbox[0].at, now)
 		}
 		if ok {
 			return copy(buf, p.payload), p.from, nil
 		}
 		c.wakeBy(c.deadline, now)
 		h.mu.Unlock()
-		<-c.timer.C
-		h.mu.Lock()
-		c.wakeAt = never
+		select {
+		case <-c.timer.C:
+			h.mu.Lock()
+			c.wakeAt = never
+		case <-c.ticked:
+			h.mu.Lock()
+		}
 	}
 }
 
@@ -160,6 +166,26 @@ func (c *Conn) wakeBy(at, now time.Duration) {
 	}
 }
 
+// wakeForPacket makes sure that a reader wakes for a packet that is due at the given time.
+func (c *Conn) wakeForPacket(at, now time.Duration) {
+	ticks := c.host.net.ticks
+	if ticks == nil {
+		c.wakeBy(at, now)
+	} else if at = ticks.next(at); at <= now {
+		c.tick()
+	} else if c.tickAt <= now || at < c.tickAt {
+		c.tickAt = at
+		ticks.book(c, at, now)
+	}
+}
+
+func (c *Conn) tick() {
+	select {
+	case c.ticked <- struct{}{}:
+	default:
+	}
+}
+
 func (c *Conn) enqueue(p packet, now time.Duration) {
 	limit := awakeBuffer
 	if c.resumed != nil {
@@ -173,7 +199,7 @@ func (c *Conn) enqueue(p packet, now time.Duration) {
 	p.order = c.arrivals
 	c.bytes += len(p.payload) + HeaderBytes
 	heap.Push(&c.inbox, &p)
-	c.wakeBy(c.host.net.nextTick(p.at), now)
+	c.wakeForPacket(p.at, now)
 }
 
 // takeDue removes the first packet that the reader may have by now.

@@ -21,7 +21,7 @@ type Network struct {
 	seed    uint64
 	start   time.Time
 	sockets bool
-	tick    time.Duration
+	ticks   *calendar // nil if time is exact
 
 	mu    sync.RWMutex
 	hosts map[netip.AddrPort]*Host
@@ -40,7 +40,9 @@ func New(seed uint64) *Network {
 // runs in parallel: a reader wakes for a packet at the next multiple of tick. Links keep exact time.
 func NewTicking(seed uint64, tick time.Duration) *Network {
 	n := New(seed)
-	n.tick = tick
+	if tick > 0 {
+		n.ticks = &calendar{tick: tick, readers: map[time.Duration][]*Conn{}}
+	}
 	return n
 }
 
@@ -133,13 +135,6 @@ func (n *Network) Close() error {
 }
 
 func (n *Network) now() time.Duration { return time.Since(n.start) }
-
-func (n *Network) nextTick(at time.Duration) time.Duration {
-	if n.tick == 0 {
-		return at
-	}
-	return (at + n.tick - 1).Truncate(n.tick)
-}
 
 // route finds the host at to, which is nil if it is in another process, and
 // reports whether the way there is open.
