@@ -194,9 +194,6 @@ The order of goroutines differs from run to run, and any change moves every pack
 | 592 | Writes did not resume | [Dead members outlived the day of a split](standing.md). |
 | 565 | A refused post appeared | It was pending when its peer's disk was copied, was refused later, and was published when the copy was restored. A post that is found in the outbox at a start is now never refused, so both histories agree. A snapshot of a running peer can still do this. |
 
-## Found by a second harness, and not fixed
+## Found by a second harness
 
-A harness that shares nothing with the lab restored three replicas together from copies 8 s old (e48a26f). Ten whole answers then lacked one of two saved posts. The post that was traced had been
-acknowledged only by those three. A set without a steady majority is renewed by all five of its members, which is right after a restart and wrong after three rollbacks. The lab's `disk-old` strikes one replica at a time.
-
-Flagging every restart of three would leave a network in doubt for a day after each power cut. A counter on each disk, which fellows remember from their polls, would show a rollback if a survivor had polled since the copy. It is not built.
+Three replicas that were restored together lost posts without a flag. [Old disks](old-disks.md) tells of the fix.

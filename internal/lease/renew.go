@@ -48,10 +48,17 @@ type Report struct {
 	// Asked is when the poll began, on the lease clock.
 	Asked time.Duration
 	History
+	Runs Runs
 	// Liar says that the peer has been caught lying, and that the report shows only that it answers.
 	// It could have been a witness by saying that we lack nothing, so taking it for one gives it
 	// no new power, and it can no longer put a set in doubt by refusing to be one.
 	Liar bool
+}
+
+// Self is the peer that renews.
+type Self struct {
+	ID   transport.ID
+	Runs Runs
 }
 
 // State is a peer's standing in one stretch of the ring.
@@ -102,11 +109,11 @@ func (s State) Restarted(since time.Duration) State {
 
 // Renew advances the state as far as the reports allow, and says whether they sufficed. stuck is how
 // long they have not. A peer with a whole history joins others' doubt only when out of Patience.
-func (s State) Renew(self transport.ID, reports []Report, now, stuck time.Duration) (State, bool) {
+func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (State, bool) {
 	if now < s.Since {
 		return s, false
 	}
-	usable := append(make([]Report, 0, len(reports)+1), Report{From: self, Asked: now, History: s.History})
+	usable := append(make([]Report, 0, len(reports)+1), Report{From: self.ID, Asked: now, History: s.History, Runs: self.Runs})
 	for _, r := range reports {
 		if r.Asked >= s.Since && now-r.Asked < Term {
 			usable = append(usable, r)
@@ -114,7 +121,7 @@ func (s State) Renew(self transport.ID, reports []Report, now, stuck time.Durati
 	}
 	slices.SortStableFunc(usable, func(a, b Report) int { return cmp.Compare(b.Asked, a.Asked) })
 
-	if group := newestQuorum(s.Named, usable, whole); s.mayJoin(self, group) {
+	if group := newestQuorum(s.Named, usable, whole); s.mayJoin(self.ID, group) {
 		s.History = Founded(nil).History
 		s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
 		return s, true
@@ -123,10 +130,10 @@ func (s State) Renew(self transport.ID, reports []Report, now, stuck time.Durati
 		return s, false
 	}
 	group := newestQuorum(s.Named, seconded(s.Named, usable, stuck), sinceReforming)
-	if !s.mayJoin(self, group) {
+	if !s.mayJoin(self.ID, group) {
 		return s, false
 	}
-	if group[0].From != self {
+	if group[0].From != self.ID {
 		s.Owed = union(s.Owed, s.Open...)
 	}
 	for _, r := range group {
@@ -150,16 +157,16 @@ func (s *State) mayJoin(self transport.ID, group []Report) bool {
 
 // Reform gives up on the open sets, so that writes can go on, and marks answers partial.
 // It needs reports from a majority of the named set.
-func (s State) Reform(self transport.ID, reports []Report, wall time.Time, stuck time.Duration) (State, bool) {
-	group := slices.DeleteFunc(seconded(s.Named, append([]Report{{From: self, History: s.History}}, reports...), stuck), func(r Report) bool {
-		return r.From != self && (!s.Named.Has(r.From) || r.Asked < s.Since)
+func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Duration) (State, bool) {
+	group := slices.DeleteFunc(seconded(s.Named, append([]Report{{From: self.ID, History: s.History, Runs: self.Runs}}, reports...), stuck), func(r Report) bool {
+		return r.From != self.ID && (!s.Named.Has(r.From) || r.Asked < s.Since)
 	})
 	owed, rooted := s.Owed, false
 	for _, r := range group {
 		owed, rooted = union(union(owed, r.Open...), r.Owed...), rooted || r.Rooted
 	}
 	present := len(group)
-	if !s.Named.Has(self) {
+	if !s.Named.Has(self.ID) {
 		present--
 	}
 	if present < s.Named.Majority() {
@@ -267,7 +274,16 @@ func witnessed(s, named Set, group []Report, in scope) bool {
 			}
 		}
 	}
-	return len(s) > 0 && (steady+liars >= s.Majority() || present+liars == len(s))
+	if len(s) > 0 && steady+liars >= s.Majority() {
+		return true
+	}
+	if len(s) == 0 || present+liars < len(s) {
+		return false
+	}
+	// The restarted could have saved a write by themselves. If one's disk has gone back, so may all of theirs.
+	return in == sinceReforming || present-steady < s.Majority() || !slices.ContainsFunc(group, func(r Report) bool {
+		return !r.Proven && !r.Liar && s.Has(r.From) && distrusted(&r, s, group)
+	})
 }
 
 // Equal reports whether two histories say the same.

@@ -82,9 +82,40 @@ func TestWhichReportsRenewALease(t *testing.T) {
 		"a fellow's open set, unheard":       {newcomer, reports(jumped.History, 3, 5), false},
 		"only peers without a past":          {newcomer, reports(newcomer.History, 3, 5, 6, 7), false},
 	} {
-		got, ok := c.state.Renew(idOf(4), c.reports, now, 0)
+		got, ok := c.state.Renew(Self{ID: idOf(4)}, c.reports, now, 0)
 		if ok != c.want || got.Fresh(now) != c.want || ok && !got.Settled() {
 			t.Errorf("%s: renewed %v, to %+v", name, ok, got)
+		}
+	}
+}
+
+func TestAllFiveDoNotRenewIfAMemberHasSeenADiskGoBack(t *testing.T) {
+	restarted := Founded(oldSet).Restarted(0)
+	const present, earlier = 2, 1
+	for name, c := range map[string]struct {
+		witness, subject int
+		trusted          uint32
+		want             bool
+	}{
+		"a member trusts the present run":    {0, 1, present, true},
+		"a member trusts an earlier run":     {0, 1, earlier, false},
+		"it is the renewing peer's own disk": {0, 4, earlier, false},
+		"the renewing peer has seen it":      {4, 1, earlier, false},
+		"a stranger says so":                 {9, 1, earlier, true},
+		"it is a stranger's disk":            {0, 9, earlier, true},
+	} {
+		all := reports(restarted.History, 4, 0, 1, 2, 3, 9)
+		for i := range all {
+			if all[i].Runs.Own = present; all[i].From == idOf(c.witness) {
+				all[i].Runs.Trusted = []Run{RunOf(idOf(c.subject), c.trusted)}
+			}
+		}
+		self := Self{ID: all[0].From, Runs: all[0].Runs}
+		if _, ok := restarted.Renew(self, all[1:], now, 0); ok != c.want {
+			t.Errorf("%s: renewed %v", name, ok)
+		}
+		if reformed, _ := restarted.Reform(self, all[1:], noon, Patience); holds(reformed.Owed, oldSet) == c.want {
+			t.Errorf("%s: a re-forming owes %v", name, reformed.Owed)
 		}
 	}
 }
@@ -92,14 +123,14 @@ func TestWhichReportsRenewALease(t *testing.T) {
 func TestALeaseRunsFromTheOldestPollThatItNeeds(t *testing.T) {
 	polls := reports(caughtUp, 1, 2, 3)
 	polls[0].Asked, polls[2].Asked = now-5*time.Second, now-2*time.Second
-	s, _ := Founded(oldSet).Renew(idOf(4), polls, now, 0)
+	s, _ := Founded(oldSet).Renew(Self{ID: idOf(4)}, polls, now, 0)
 	if end := polls[2].Asked + Term; !s.Fresh(end-1) || s.Fresh(end) {
 		t.Errorf("the lease runs from %v before now", now-s.AsOf)
 	}
 }
 
 func TestReformedSetDoubtsUntilTheLostReturnOrADayPasses(t *testing.T) {
-	self, stuck := idOf(4), Founded(oldSet).Rename(farSet, now-Patience)
+	self, stuck := Self{ID: idOf(4)}, Founded(oldSet).Rename(farSet, now-Patience)
 	if _, ok := stuck.Reform(self, reports(stuck.History, 3), noon, Patience); ok {
 		t.Fatal("two of five re-formed the set")
 	}
@@ -125,7 +156,7 @@ func TestReformedSetDoubtsUntilTheLostReturnOrADayPasses(t *testing.T) {
 func TestDoubtSpreadsToAWholePeerOnlyWhenItIsDesperate(t *testing.T) {
 	doubters := reports(History{Owed: []Set{setOf(20, 21, 22, 23, 24)}, DoubtUntil: noon.Unix(), Active: true}, 1, 2)
 	for stuck, desperate := range map[time.Duration]bool{Patience - 1: false, Patience: true} {
-		s, ok := Founded(oldSet).Renew(idOf(4), doubters, now, stuck)
+		s, ok := Founded(oldSet).Renew(Self{ID: idOf(4)}, doubters, now, stuck)
 		if ok != desperate || (s.DoubtUntil != 0) != desperate || (len(s.Owed) == 1) != desperate {
 			t.Errorf("desperate %v: renewed %v, to %+v", desperate, ok, s)
 		}
@@ -133,7 +164,7 @@ func TestDoubtSpreadsToAWholePeerOnlyWhenItIsDesperate(t *testing.T) {
 }
 
 func TestASetThatOnePeerListsIsOwedOnlyIfNothingElseWillDo(t *testing.T) {
-	self, stuck, invented := idOf(4), Founded(oldSet).Rename(farSet, now-Suspicion), setOf(20, 21, 22, 23, 24)
+	self, stuck, invented := Self{ID: idOf(4)}, Founded(oldSet).Rename(farSet, now-Suspicion), setOf(20, 21, 22, 23, 24)
 	liar := reports(History{Owed: []Set{invented}, DoubtUntil: noon.Unix(), Rooted: true, Active: true}, 6)
 	liar[0].Asked = now
 

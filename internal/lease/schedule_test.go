@@ -131,7 +131,7 @@ func (s *simulation) reportsOf(p *simPeer) (reports []Report, writes *big.Int) {
 func (s *simulation) renew(i int, stuck time.Duration) bool {
 	p := &s.peers[i]
 	reports, writes := s.reportsOf(p)
-	state, ok := p.Renew(idOf(i), reports, s.now, stuck)
+	state, ok := p.Renew(Self{ID: idOf(i)}, reports, s.now, stuck)
 	if !ok {
 		return false
 	}
@@ -210,7 +210,7 @@ func (s *simulation) insist(p *simPeer) {
 		return
 	}
 	reports, writes := s.reportsOf(p)
-	if state, ok := p.Reform(idOf(p.index), reports, noon, stuck); ok {
+	if state, ok := p.Reform(Self{ID: idOf(p.index)}, reports, noon, stuck); ok {
 		p.disk = disk{state, writes}
 	}
 }

@@ -27,10 +27,11 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 		return nil
 	}
 	var logged *batch
+	var stamp uint32
 	var displaced []posting.Sum
 	var fresh []*shard.Entry
 	keys := make(map[uint64]shard.Key, len(entries))
-	err := r.Store.Update(func(w store.Writer) error {
+	err := r.Store.Update(func(w store.Writer) (err error) {
 		if err := check(w); err != nil {
 			return err
 		}
@@ -54,8 +55,9 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 		}
 		if len(keys) > 0 {
 			logged = r.changes.begin(keys, bulk)
+			stamp, err = r.stamps.add(w, stampGap)
 		}
-		return nil
+		return err
 	})
 	for _, key := range keys {
 		r.index.Touch(key)
@@ -69,6 +71,7 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 	if err != nil {
 		return err
 	}
+	r.stamps.confirm(stamp)
 	for _, sum := range displaced {
 		r.confirmed.owed.Add(sum, struct{}{})
 	}

@@ -30,7 +30,8 @@ type leasing struct {
 	// founded is set until the first window of a founded store is drawn.
 	founded bool
 	// steady says that the disk cannot be an old one, for stretches with no history.
-	steady bool
+	steady  bool
+	renewer lease.Self
 
 	view   *overlay.View
 	near   []overlay.Member

@@ -50,6 +50,7 @@ type partner struct {
 	// heard is the same, but stays when the report is withdrawn.
 	asked, heard time.Duration
 	stretches    []wire.Stretch
+	runs         lease.Runs
 	digest       uint32
 	silent       int
 }

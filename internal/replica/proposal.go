@@ -58,15 +58,15 @@ func (l *leasing) weighProposals(s *stretch, h hearing, now time.Duration, wall 
 		h.proposed = nil
 	}
 	hoped := slices.Concat(h.all, h.proposed)
-	then, helps := s.Renew(l.self, hoped, now, stuck)
+	then, helps := s.Renew(l.renewer, hoped, now, stuck)
 	if !helps && stuck >= lease.Patience {
-		then, helps = s.Reform(l.self, hoped, wall, stuck)
+		then, helps = s.Reform(l.renewer, hoped, wall, stuck)
 	}
 	if !helps {
 		return
 	}
 	s.confirmed = nil
-	if without, ok := s.Renew(l.self, h.all, now, stuck); len(h.proposed) > 0 && (!ok || without.DoubtUntil != 0 && then.DoubtUntil == 0) {
+	if without, ok := s.Renew(l.renewer, h.all, now, stuck); len(h.proposed) > 0 && (!ok || without.DoubtUntil != 0 && then.DoubtUntil == 0) {
 		if s.asking = asking; asking.IsZero() {
 			s.asking = time.Now()
 			l.nextHurry = time.Time{}

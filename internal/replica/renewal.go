@@ -15,6 +15,7 @@ func (l *leasing) renew(t *table, now time.Duration) (next *table, adopt []*offe
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wall := l.Clock.Now()
+	l.renewer = lease.Self{ID: l.self, Runs: l.stamps.recall()}
 	next = &table{make([]stretch, 0, len(t.stretches))}
 	for _, s := range t.stretches {
 		if slices.Contains(l.repairs.requested, s.name) {
@@ -82,7 +83,7 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 		s.noteStuck(heard)
 		return nil
 	}
-	state, ok := s.Renew(l.self, heard.copied, now, stuck)
+	state, ok := s.Renew(l.renewer, heard.copied, now, stuck)
 	if ok {
 		state.DoubtUntil = min(state.DoubtUntil, wall.Add(lease.DoubtLasts).Unix())
 		s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven
@@ -92,9 +93,9 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 	waitedOut := s.Rooted && !s.Proven && s.DoubtUntil == 0 && now-s.Since > 2*lease.Patience
 	onlyOffers := false
 	if len(heard.offering) > 0 {
-		_, onlyOffers = s.Renew(l.self, slices.Concat(heard.copied, heard.offering), now, stuck)
+		_, onlyOffers = s.Renew(l.renewer, slices.Concat(heard.copied, heard.offering), now, stuck)
 	}
-	if _, ok := s.Renew(l.self, heard.all, now, stuck); onlyOffers || ok && !waitedOut {
+	if _, ok := s.Renew(l.renewer, heard.all, now, stuck); onlyOffers || ok && !waitedOut {
 		// The peers are there; only their data is not here yet.
 		s.stuck = time.Time{}
 		if onlyOffers || !heard.copying {
@@ -108,7 +109,7 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 	}
 	if s.noteStuck(heard); desperate && s.dissent.quietFor() >= lease.Patience && !s.awaitsConfirmation() {
 		// Copies under way are not waited for: they would give no quorum either.
-		if state, ok := s.Reform(l.self, heard.copied, wall, stuck); ok {
+		if state, ok := s.Reform(l.renewer, heard.copied, wall, stuck); ok {
 			if s.DoubtUntil == 0 && s.Named.Has(l.self) {
 				l.Log.Warn("most replicas of a range are lost; its answers are partial until they return", "from", s.Lo, "to", s.Hi)
 			}
@@ -158,7 +159,7 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 				h.dissenters = append(h.dissenters, id)
 			}
 		default:
-			report := lease.Report{From: id, Asked: p.asked, History: history}
+			report := lease.Report{From: id, Asked: p.asked, History: history, Runs: p.runs}
 			uncopied := p.lacking.overlaps(s.span) || p.comparing.overlaps(s.span)
 			if uncopied && p.failures >= maxCopyFailures {
 				continue // one that keeps its data from us is as good as silent

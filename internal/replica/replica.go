@@ -68,6 +68,7 @@ type Replica struct {
 
 	table    atomic.Pointer[table]
 	changes  *changelog
+	stamps   *stamps
 	index    *reconcile.Index
 	diskFull atomic.Bool
 	// wake asks the leasing loop to look at new reports.
@@ -96,9 +97,14 @@ func Start(cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	changes := newChangelog(cfg.Rand.Uint32())
+	stamps, err := loadStamps(cfg.Store, changes.run)
+	if err != nil {
+		return nil, err
+	}
 	r := &Replica{
 		Config: cfg, self: cfg.Endpoint.ID(),
-		changes: newChangelog(cfg.Rand.Uint32()), index: reconcile.NewIndex(storedSet{cfg.Store}),
+		changes: changes, stamps: stamps, index: reconcile.NewIndex(storedSet{cfg.Store}),
 		wake: make(chan struct{}, 1), swapping: make(chan struct{}, 1),
 		epoch:   time.Now().Add(-time.Duration(cfg.Rand.Int64N(int64(beat)))),
 		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(),
@@ -122,6 +128,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.workers.Go(func() { r.draining.run(r.ctx, r.drain) })
 	r.workers.Go(r.sweepRegularly)
 	r.workers.Go(r.expireClaims)
+	r.workers.Go(r.stampWhileIdle)
 	return r, nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -67,6 +68,22 @@ func (t *table) holdsAny(part span) bool {
 		}
 	}
 	return false
+}
+
+// lists reports whether a peer is in any set that the table has yet to retire.
+func (t *table) lists(id transport.ID) bool {
+	has := func(set lease.Set) bool { return set.Has(id) }
+	for i := range t.stretches {
+		if s := &t.stretches[i]; has(s.Named) || slices.ContainsFunc(s.Open, has) || slices.ContainsFunc(s.Owed, has) {
+			return true
+		}
+	}
+	return false
+}
+
+// proven reports whether the peer has caught up in every stretch since it started.
+func (t *table) proven() bool {
+	return len(t.stretches) > 0 && !slices.ContainsFunc(t.stretches, func(s stretch) bool { return !s.Proven })
 }
 
 func (t *table) spans() (all spans) {

@@ -39,6 +39,8 @@ const (
 	// These need a hand-over to be under way, so they are not among "all".
 	Rival     Kind = "rival"
 	KillChild Kind = "kill-child"
+	// DiskOldThree always loses saved posts, so it is not among "all" either.
+	DiskOldThree Kind = "disk-old-three"
 )
 
 // Fault is one fault. Its victims are chosen when it strikes, from the ring as it then is.
@@ -118,6 +120,13 @@ func chosenKinds(s *scenario.Settings) ([]traits, error) {
 			chosen = append(chosen, traits{kind: kind})
 			continue
 		}
+		if Kind(name) == DiskOldThree {
+			if !s.Beyond {
+				return nil, errors.New(name + " needs beyond = on")
+			}
+			chosen = append(chosen, traits{kind: DiskOldThree, loses: ring.Quorum, always: true})
+			continue
+		}
 		i := slices.Index(Kinds(), name)
 		if i < 0 {
 			return nil, fmt.Errorf("there is no fault %q; the kinds are %s", name, strings.Join(Kinds(), ", "))
@@ -157,7 +166,7 @@ func (p *Plan) drawFaults() error {
 			f.At, f.Span = 0, Between(rng, longestFault*2/3, longestFault)
 		case Double:
 			f.Span = time.Minute
-		case DiskOld, KillTwoChanging: // these take two steps
+		case DiskOld, DiskOldThree, KillTwoChanging: // these take two steps
 			f.Span = Between(rng, longestFault/2, longestFault)
 		}
 		f.Span = min(f.Span, s.For-f.At)
@@ -185,6 +194,9 @@ func (p *Plan) withinPromise(t traits, at time.Duration) bool {
 	lost := t.loses
 	for _, f := range p.Faults {
 		if f.ForGood && at-f.At < repairTime+p.Settings.LongestPause {
+			if f.Kind == DiskOldThree {
+				return false
+			}
 			lost += kinds[slices.Index(Kinds(), string(f.Kind))].loses
 		}
 	}

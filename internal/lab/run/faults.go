@@ -51,6 +51,8 @@ func (s *strike) hit() {
 		s.spoilDisks()
 	case plan.DiskEmpty, plan.DiskOld:
 		s.swapDisk()
+	case plan.DiskOldThree:
+		s.restoreThree()
 	case plan.Pause:
 		s.pause()
 	case plan.Cut, plan.CutOneWay:
@@ -180,14 +182,10 @@ func (s *strike) swapDisk() {
 	for _, p := range s.replicas(1) {
 		swap := p.Disk.Wipe
 		if s.Kind == plan.DiskOld {
-			restart := p.Kill()
-			restore, err := p.Backup()
-			restart()
-			if s.fail("copying a disk", err); err != nil {
+			var ok bool
+			if swap, ok = s.backUp(p); !ok {
 				return
 			}
-			s.recordFault("restart", s.now(), s.now(), "to copy its disk", p)
-			swap = restore
 			s.until(s.At + s.Span - plan.Between(s.rng, 0, s.Span/8))
 		}
 		restart := p.Kill()
@@ -197,6 +195,40 @@ func (s *strike) swapDisk() {
 		}
 		s.hold("", []*fleet.Peer{p}, restart)
 	}
+}
+
+// restoreThree puts three replicas back on old copies of their disks, just after they alone have saved some posts.
+func (s *strike) restoreThree() {
+	set := s.replicas(ring.Replicas)
+	victims, fellows := set[:min(ring.Quorum, len(set))], set[min(ring.Quorum, len(set)):]
+	restores := make([]func() error, len(victims))
+	for i, p := range victims {
+		var ok bool
+		if restores[i], ok = s.backUp(p); !ok {
+			return
+		}
+	}
+	s.until(s.At + s.Span*3/4)
+	s.recordFault("nap", s.now(), s.At+s.Span, "to miss the last posts", fellows...)
+	for _, p := range fellows {
+		defer p.Suspend()()
+	}
+	s.until(s.At + s.Span*15/16)
+	restart := killAll(victims)
+	for i, p := range victims {
+		s.fail("swapping a disk", p.SwapDisk(restores[i]))
+	}
+	s.hold("", victims, restart)
+}
+
+// backUp stops a peer for as long as it takes to copy its disk.
+func (s *strike) backUp(p *fleet.Peer) (restore func() error, ok bool) {
+	restart := p.Kill()
+	restore, err := p.Backup()
+	restart()
+	s.fail("copying a disk", err)
+	s.recordFault("restart", s.now(), s.now(), "to copy its disk", p)
+	return restore, err == nil
 }
 
 func (s *strike) pause() {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,5 +97,13 @@ func TestAnInterruptedRunLeavesASoundHistory(t *testing.T) {
 	record, _, err := runVirtually(t, small(t, "faults", "data=5", "load=5", "fault-gap=2s"), 25*time.Second)
 	if r := report.New(record); !errors.Is(err, ErrInterrupted) || len(record.Lost) > 0 || !r.Passed(false) {
 		t.Errorf("error %v, lost %v: %s", err, record.Lost, r.Summary())
+	}
+}
+
+func TestThreeOldDisksCostAFlagAndNoSilentGap(t *testing.T) {
+	t.Parallel()
+	r := mustPass(t, small(t, "faults", "peers=16", "data=10", "load=40", "for=1m", "faults=disk-old-three", "beyond=on", "fault-gap=1m"))
+	if !slices.ContainsFunc(r.Searches, func(s history.Search) bool { return s.Audit && s.Answer.Partial }) {
+		t.Error("no range was left in doubt")
 	}
 }

@@ -187,7 +187,7 @@ func (r *runner) bootInStep() {
 	r.resumed = r.now()
 	swaps := 0
 	for _, f := range r.plan.Faults {
-		if f.At < r.resumed && (f.Kind == plan.DiskEmpty || f.Kind == plan.DiskOld) {
+		if f.At < r.resumed && (f.Kind == plan.DiskEmpty || f.Kind == plan.DiskOld || f.Kind == plan.DiskOldThree) {
 			swaps++
 		}
 	}
