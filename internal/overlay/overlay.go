@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -58,8 +56,6 @@ type Overlay struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  tasks
-	// vouching meters the lookups of signers while upload is short.
-	vouching *rate.Limiter
 
 	changed    signal // to the overlay's user
 	wakeRounds signal
@@ -108,7 +104,6 @@ func New(cfg Config) (*Overlay, error) {
 		wakeReach: newSignal(), wakeSaver: newSignal(),
 		gossip:   newGossip(),
 		pending:  map[transport.ID]*candidate{},
-		vouching: rate.NewLimiter(assuredVouches, assuredVouches),
 		expected: map[ring.Position]*expected{},
 		suspects: map[transport.ID]struct{}{},
 		others:   strangers{distrusted: map[transport.ID]time.Duration{}},

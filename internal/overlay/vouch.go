@@ -21,11 +21,8 @@ const (
 	vouchMemory = 2 * time.Minute
 	// vouchContacts is how many contacts' tables decide, by majority. One may be out of date, or lying.
 	vouchContacts = 3
-	// vouchHeadroom is the share of the upload budget that asking them leaves for searches, and
-	// expectHeadroom the share that asking ahead of time leaves.
-	vouchHeadroom, expectHeadroom = 0.25, 0.5
-	// assuredVouches are made each second however short the upload, or writers would only come again.
-	assuredVouches = 40
+	// expectHeadroom is the share of the upload budget that asking them ahead of time leaves.
+	expectHeadroom = 0.5
 	// expectFor is how long signers that were looked up ahead of time are remembered.
 	expectFor   = 5 * time.Second
 	maxExpected = 256
@@ -96,6 +93,7 @@ func (e *expected) vouchesFor(ctx context.Context, req Vouch) bool {
 // Vouch reports whether all the signers are among the first eight members at pos, or were in
 // the last two minutes. This peer's own yes is enough. Its no is overruled only by most of the
 // replicas that it knows there. Without a table of its own, it takes the word of most of three contacts.
+// It asks however short the upload is, or writers would only come again, so the caller must ration it.
 func (o *Overlay) Vouch(ctx context.Context, pos ring.Position, signers []transport.ID) (bool, error) {
 	if len(signers) > vouchRanks {
 		return false, nil
@@ -106,11 +104,8 @@ func (o *Overlay) Vouch(ctx context.Context, pos ring.Position, signers []transp
 	yes := local && bits.OnesCount8(o.table.vouches(req, now, vouchMemory)) == len(signers)
 	ahead := o.expected[pos]
 	o.mu.Unlock()
-	switch {
-	case yes, ahead != nil && now-ahead.began <= expectFor && ahead.vouchesFor(ctx, req):
+	if yes || ahead != nil && now-ahead.began <= expectFor && ahead.vouchesFor(ctx, req) {
 		return true, nil
-	case o.ep.Headroom() < vouchHeadroom && !o.vouching.Allow():
-		return false, transport.ErrBusy
 	}
 	vouched, err := o.askJudges(ctx, req, len(signers), holders[:min(len(holders), ring.Replicas)], 0)
 	return bits.OnesCount8(vouched) == len(signers), err

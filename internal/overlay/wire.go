@@ -15,7 +15,7 @@ var (
 	PingMethod     = transport.Method[Empty, Status]{Code: 1, Class: transport.Membership}
 	GreetMethod    = transport.Method[Greet, Status]{Code: 2, Class: transport.Membership}
 	LookupMethod   = transport.Method[Lookup, LookupReply]{Code: 3, Class: transport.Search, ReplyBytes: lookupReplyBytes}
-	VouchMethod    = transport.Method[Vouch, VouchReply]{Code: 4, Class: transport.Publish}
+	VouchMethod    = transport.Method[Vouch, VouchReply]{Code: 4, Class: transport.Publish, Urgent: true}
 	DigestMethod   = transport.Method[Digest, DigestReply]{Code: 5, Class: transport.Membership}
 	ExchangeMethod = transport.Method[Exchange, ExchangeReply]{Code: 6, Class: transport.Membership}
 	TellMethod     = transport.Method[Tell, Empty]{Code: 7, Class: transport.Membership}

@@ -21,7 +21,7 @@ const (
 	// peer gets longer, or the retries would keep it busy.
 	firstRetry = 120 * time.Millisecond
 	busyRetry  = 500 * time.Millisecond
-	// downRetry is for a peer that has had no lease for a while.
+	// downRetry is for a peer that has had no lease for a while, or that neither the first route nor its own table makes a replica.
 	downRetry = 1500 * time.Millisecond
 	// standbysAfter is when a round also asks the standbys, in case its routes are out of date.
 	standbysAfter = 400 * time.Millisecond
@@ -350,7 +350,7 @@ func (r *Round[T]) call(p *respondent[T], pause time.Duration) {
 			}
 			if pause = max(2*pause, firstRetry); err != nil {
 				pause = max(pause, busyRetry)
-			} else if reply.Down {
+			} else if reply.Down || !r.Standbys && target.Nth >= ring.Replicas && len(reply.Set) > 0 && !reply.Set.Has(target.ID) {
 				pause = max(pause, downRetry)
 			}
 		}

@@ -82,6 +82,7 @@ type Replica struct {
 	heat              writeHeat
 	claimants         claimants
 	shares            shares
+	intake            intake
 	confirmed         confirmations
 
 	// mu guards what follows, and the partners' fields.
@@ -110,6 +111,7 @@ func Start(cfg Config) (*Replica, error) {
 		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(),
 		partners: map[transport.ID]*partner{}, offers: map[shard.Key]*offer{},
 	}
+	r.intake = newIntake(cfg.Endpoint.Budget(), cfg.Endpoint.Headroom)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.table.Store(t)
 

@@ -20,8 +20,12 @@ import (
 var errNoAdmission = errors.New("the record has no valid admission")
 
 func (r *Replica) serveWrite(ctx context.Context, _ transport.Peer, request wire.Request[wire.Write]) (wire.Reply[wire.Written], error) {
-	return r.acknowledge(ctx, request.Body.Shard, request.Named, func(ctx context.Context) (wire.Written, error) {
-		written, err := r.write(ctx, &request.Body)
+	record, err := posting.Parse(request.Body.Record)
+	if err != nil {
+		return wire.Reply[wire.Written]{}, err
+	}
+	return r.acknowledge(ctx, request.Body.Shard, wire.RefOf(record.ID, record.Sum), request.Named, func(ctx context.Context) (wire.Written, error) {
+		written, err := r.write(ctx, &request.Body, record)
 		if errors.Is(err, errNoAdmission) {
 			return wire.Written{Outcome: wire.NotAdmitted}, nil
 		}
@@ -34,7 +38,7 @@ func (r *Replica) serveOffer(ctx context.Context, _ transport.Peer, request wire
 	if !offer.Shard.Valid() || !offer.Shard.Holds(offer.Record.Order()) {
 		return wire.Reply[wire.Written]{}, shard.ErrMisplaced
 	}
-	return r.acknowledge(ctx, offer.Shard, request.Named, func(ctx context.Context) (wire.Written, error) {
+	return r.acknowledge(ctx, offer.Shard, offer.Record, request.Named, func(ctx context.Context) (wire.Written, error) {
 		written := r.consider(ctx, offer.Shard, offer.Record, offer.Hinted, offer.Insists)
 		if written.Outcome == wire.Wanted {
 			r.Overlay.Expect(offer.Signers)
@@ -44,7 +48,10 @@ func (r *Replica) serveOffer(ctx context.Context, _ transport.Peer, request wire
 }
 
 // acknowledge runs a request that may end in an acknowledgement, which counts only under a lease.
-func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, named lease.Name, run func(context.Context) (wire.Written, error)) (wire.Reply[wire.Written], error) {
+func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Ref, named lease.Name, run func(context.Context) (wire.Written, error)) (wire.Reply[wire.Written], error) {
+	if !r.intake.take(rankOf(record, r.recent(posting.FirstAt(record.Order())), r.Clock.Now()), answerBytes) {
+		return wire.Reply[wire.Written]{}, transport.ErrSilent
+	}
 	at := s.Position()
 	if before := r.RoleAt(at); !before.Writes {
 		return reply(before, named, false, wire.Written{}), nil
@@ -84,11 +91,7 @@ func holds(tx store.Reader, at ring.Position, ref wire.Ref) (held bool) {
 	return held
 }
 
-func (r *Replica) write(ctx context.Context, w *wire.Write) (wire.Written, error) {
-	record, err := posting.Parse(w.Record)
-	if err != nil {
-		return wire.Written{}, err
-	}
+func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Record) (wire.Written, error) {
 	entry := shard.Entry{Shard: w.Shard, Record: record}
 	if err := entry.Check(); err != nil || record.Kind == posting.Claim {
 		return wire.Written{}, shard.ErrMisplaced
@@ -169,6 +172,9 @@ func (r *Replica) signed(record *posting.Record, a *wire.Admission) bool {
 
 // vouch checks that peers are replicas of a position.
 func (r *Replica) vouch(ctx context.Context, at ring.Position, peers []transport.ID) error {
+	if r.Overlay.LooksUp() && !r.intake.take(0, vouchBytes) {
+		return transport.ErrBusy
+	}
 	switch ok, err := r.Overlay.Vouch(ctx, at, peers); {
 	case err != nil:
 		return errors.Join(transport.ErrBusy, err)
