@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
@@ -57,6 +56,8 @@ type delivery struct {
 	// since is when the first try began, and pause the last wait between two.
 	since time.Time
 	pause time.Duration
+	// queued is when the coming try got in line. It keeps that place while its admission is renewed.
+	queued time.Time
 	// swamped says that the last round's replicas were short of upload.
 	swamped bool
 	// tried is set once a try has failed.
@@ -75,6 +76,9 @@ func (d *delivery) nextPause() time.Duration {
 		d.since = time.Now()
 		return 0
 	}
+	if !d.queued.IsZero() {
+		return 0
+	}
 	if d.pause = longer(d.pause); !d.swamped {
 		return d.pause
 	}
@@ -84,8 +88,9 @@ func (d *delivery) nextPause() time.Duration {
 // deliverAll writes to the terms that lack the record, and keeps at each for as long as the admission lasts.
 func (j *job) deliverAll(ctx context.Context, deliveries []*delivery, record *posting.Record, t *ticket) error {
 	var writes sync.WaitGroup
-	var refused atomic.Bool
-	usable := func() bool { return !refused.Load() && (!t.isGranted() || j.current(t.admission)) }
+	// Once the admission is of no use, the tries that are under way go on and the others stop waiting.
+	usable, void := context.WithCancel(ctx)
+	defer void()
 	thrifty := !j.pace.affords(len(deliveries) * writeCost(record, false))
 	for _, d := range deliveries {
 		if d.saved {
@@ -93,9 +98,9 @@ func (j *job) deliverAll(ctx context.Context, deliveries []*delivery, record *po
 		}
 		d.thrifty = thrifty
 		writes.Go(func() {
-			for !d.saved && usable() && quorum.Sleep(ctx, d.nextPause()) {
-				if !j.deliver(ctx, d, record, t) {
-					refused.Store(true)
+			for !d.saved && quorum.Sleep(usable, d.nextPause()) {
+				if !j.deliverInTurn(ctx, usable, d, record, t) {
+					void()
 				}
 			}
 		})
@@ -121,32 +126,39 @@ func writeCost(record *posting.Record, thrifty bool) int {
 	return ring.Replicas * (len(record.Raw) + writeOverhead)
 }
 
-// acquire takes a place in a semaphore, and reports false if ctx ended first.
-func acquire(ctx context.Context, places chan<- struct{}) bool {
-	select {
-	case places <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
+// deliverInTurn waits in line for as long as the admission is usable, and makes one try. It reports false if it is not.
+func (j *job) deliverInTurn(ctx, usable context.Context, d *delivery, record *posting.Record, t *ticket) bool {
+	if d.queued.IsZero() {
+		d.queued = time.Now()
 	}
-}
-
-// deliver makes one try at a term, and reports false if its replicas will not take the admission.
-func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, t *ticket) (admitted bool) {
 	places, news := j.rounds, d.isNews(record, j.Verifier.Now())
 	if d.tried {
 		places = j.retries
 	} else if news {
 		places = j.news
 	}
-	if !acquire(ctx, places) {
-		return true
+	if !places.enter(usable, d.queued) {
+		return false
 	}
-	defer func() { <-places }()
+	defer places.leave()
+	queued := d.queued
+	pay := func(ctx context.Context) bool {
+		return (news || j.pace.awaitTurn(ctx, queued)) && j.pace.await(ctx, writeCost(record, d.thrifty))
+	}
+	if !pay(usable) || t.isGranted() && !j.current(t.admission) {
+		return false
+	}
+	d.queued = time.Time{}
+	return j.deliver(ctx, d, record, t, func() bool { return pay(ctx) })
+}
+
+// deliver makes one try at a term, and reports false if its replicas will not take the admission. It must pay for each further round.
+func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, t *ticket, pay func() bool) (admitted bool) {
 	admitted = true
+	rounds := 0
 	var follow func(to shard.Shard, hinted bool, depth int) bool
 	follow = func(to shard.Shard, hinted bool, depth int) (saved bool) {
-		if depth > maxRedirects || !j.pace.await(ctx, writeCost(record, d.thrifty), !news) {
+		if rounds++; depth > maxRedirects || rounds > 1 && !pay() {
 			return false
 		}
 		w := &writing{job: j, delivery: d, ticket: t, subject: record, retry: d.tried, write: wire.Write{Shard: to, Record: record.Raw, Hinted: hinted}}

@@ -55,7 +55,7 @@ type job struct {
 
 	// retrying says that an attempt has failed, so that nothing is begun ahead of an admission.
 	retrying bool
-	// resumed says that the task was found on disk.
+	// resumed says that the task was found on disk: a duty, or a write that a restart or a failed delete has stopped.
 	resumed bool
 	// promised says that a client has been told that the job goes on.
 	promised atomic.Bool
@@ -86,7 +86,7 @@ func longer(pause time.Duration) time.Duration { return min(max(2*pause, firstPa
 
 func (j *job) run() {
 	j.state = api.Pending
-	start, unknownSince := time.Now(), time.Time{}
+	var unknownSince time.Time
 	for pause := j.Pause; quorum.Sleep(j.ctx, pause); pause = longer(pause) {
 		err := j.attempt()
 		j.retrying = true
@@ -95,9 +95,7 @@ func (j *job) run() {
 		}
 		var limited *api.RateLimitError
 		switch {
-		case errors.Is(err, errNoSuchPost) && (j.promised.Load() || j.resumed) && time.Since(unknownSince) < postAwaited:
-			continue
-		case errors.Is(err, errNoSuchPost) && j.Pause > 0 && time.Since(start) < dutyLasts:
+		case errors.Is(err, errNoSuchPost) && time.Since(unknownSince) < j.awaitsPost():
 			continue
 		case errors.As(err, &limited) && (j.Admitted || j.resumed):
 			continue // it is on some shards, or may be in a backup, so it cannot be refused now; a later period has room
@@ -113,6 +111,17 @@ func (j *job) run() {
 		}
 		return
 	}
+}
+
+// awaitsPost is how long the job goes on once the author's replicas have said that they lack its post.
+func (j *job) awaitsPost() time.Duration {
+	switch {
+	case j.Pause > 0:
+		return dutyLasts
+	case j.promised.Load() || j.resumed:
+		return postAwaited
+	}
+	return 0
 }
 
 // attempt gets an admission if there is none, and writes to every shard that still lacks the record.
@@ -165,12 +174,29 @@ func (j *job) attemptAtOnce(post *posting.Record) error {
 // admitInTurn keeps a full outbox from flooding a network that is in trouble.
 func (j *job) admitInTurn(record *posting.Record, t *ticket) (*wire.Admission, error) {
 	if j.retrying {
-		if !acquire(j.ctx, j.retries) {
+		if !j.retries.enter(j.ctx, j.waitingSince()) {
 			return nil, j.ctx.Err()
 		}
-		defer func() { <-j.retries }()
+		defer j.retries.leave()
 	}
-	return j.admitOrMoveOn(record, t)
+	admission, err := j.admitOrMoveOn(record, t)
+	if admission == nil {
+		for _, d := range j.progress {
+			d.queued = time.Time{} // or an author whose replicas are away would keep the head of the line
+		}
+	}
+	return admission, err
+}
+
+// waitingSince is the place in line of the try that needs the next admission, or the end of the line.
+func (j *job) waitingSince() time.Time {
+	since := time.Now()
+	for _, d := range j.progress {
+		if !d.queued.IsZero() && d.queued.Before(since) {
+			since = d.queued
+		}
+	}
+	return since
 }
 
 // meet takes in the other versions of a profile. A later one takes over, and earlier ones must be displaced.
@@ -279,7 +305,7 @@ func (j *job) restorePost() error {
 	}
 	t := newTicket()
 	if ruled := j.admit(post, t); ruled.admission != nil {
-		j.deliver(j.ctx, &delivery{term: shard.From(post.Author, shard.Posts)}, post, t.grant(ruled.admission))
+		j.deliverInTurn(j.ctx, j.ctx, &delivery{term: shard.From(post.Author, shard.Posts)}, post, t.grant(ruled.admission))
 	}
 	return errAgain
 }

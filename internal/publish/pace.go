@@ -31,7 +31,9 @@ type pacer struct {
 	// most spreads out the writes of a post with many terms, which would all find the budget unspent.
 	// least lets a member post even while strangers keep the peer busy.
 	most, least *rate.Limiter
-	yielding    *rate.Limiter
+	// yielding is asked only by the first in line.
+	yielding *rate.Limiter
+	line     *line
 }
 
 func newPacer(e *transport.Endpoint) *pacer {
@@ -41,12 +43,21 @@ func newPacer(e *transport.Endpoint) *pacer {
 		}
 		return rate.NewLimiter(rate.Limit(float64(e.Budget())/8*share), paceBurst)
 	}
-	return &pacer{endpoint: e, most: share(1 - reserve), least: share(assuredShare), yielding: rate.NewLimiter(yieldRounds, usualRounds)}
+	return &pacer{endpoint: e, most: share(1 - reserve), least: share(assuredShare), yielding: rate.NewLimiter(yieldRounds, usualRounds), line: newLine(1)}
+}
+
+// awaitTurn holds a round back behind those that have waited longer, and then yields.
+func (p *pacer) awaitTurn(ctx context.Context, since time.Time) bool {
+	if !p.line.enter(ctx, since) {
+		return false
+	}
+	defer p.line.leave()
+	return yield(ctx, p.yielding, p.endpoint.Strain)
 }
 
 // await returns when bytes may be sent, and false if ctx ends first.
-func (p *pacer) await(ctx context.Context, bytes int, yields bool) bool {
-	if yields && !yield(ctx, p.yielding, p.endpoint.Strain) || p.most.WaitN(ctx, bytes) != nil {
+func (p *pacer) await(ctx context.Context, bytes int) bool {
+	if p.most.WaitN(ctx, bytes) != nil {
 		return false
 	}
 	for !p.least.AllowN(time.Now(), bytes) && p.endpoint.Headroom() < reserve {

@@ -48,7 +48,7 @@ type Publisher struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 	// rounds and retries bound the first tries and the later ones that are under way, and news the first tries that go ahead.
-	rounds, retries, news chan struct{}
+	rounds, retries, news *line
 	slots                 slots
 	pace                  *pacer
 
@@ -64,8 +64,8 @@ type Publisher struct {
 
 // Start resumes the writes that are in the outbox.
 func Start(cfg Config) *Publisher {
-	p := &Publisher{Config: cfg, rounds: make(chan struct{}, maxRounds), jobs: map[string]*job{}, halted: map[posting.ID]int{}}
-	p.retries, p.news = make(chan struct{}, maxRetries), make(chan struct{}, maxNews)
+	p := &Publisher{Config: cfg, rounds: newLine(maxRounds), jobs: map[string]*job{}, halted: map[posting.ID]int{}}
+	p.retries, p.news = newLine(maxRetries), newLine(maxNews)
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
 	p.pace = newPacer(cfg.Endpoint)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
