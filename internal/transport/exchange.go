@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// exchangeLife is how long an idle exchange is kept for resends. It outlasts maxResendDelay.
-	exchangeLife = 6 * time.Second
+	// exchangeLife is how long an idle exchange is kept for resends. A caller that has backed off
+	// fully may lose two in a row.
+	exchangeLife = 3*maxResendDelay + 2*time.Second
 	// maxIdleBytes bounds the partial requests and finished replies that are kept, each
 	// counted with exchangeBytes for its bookkeeping.
 	maxIdleBytes  = 2 << 20
@@ -62,6 +63,8 @@ type exchange struct {
 	owed     pieceSet // of the reply, to send as credit allows
 	sent     int      // pieces, resends included
 	prepaid  int      // bytes taken from the budget and not yet sent
+
+	answered []fingerprint // of the packets that drew pieces, so no more of them than sent
 
 	idle      *list.Element // nil while the handler runs
 	idleSince time.Duration

@@ -90,9 +90,16 @@ func parsePacket(b []byte) (p packet, ok bool) {
 	return p, true
 }
 
+func (p packet) nonce() []byte { return p.header[len(p.header)-nonceBytes:] }
+
+// fingerprint is the same for copies of a sealed packet, and differs for a resend, which is sealed anew.
+type fingerprint [4]byte
+
+func (p packet) fingerprint() fingerprint { return fingerprint(p.nonce()) }
+
 // open decrypts the packet in place and returns the frame's bytes.
 func (p packet) open(key cipher.AEAD) ([]byte, error) {
-	return key.Open(p.body[:0], p.header[len(p.header)-nonceBytes:], p.body, p.header)
+	return key.Open(p.body[:0], p.nonce(), p.body, p.header)
 }
 
 func appendPrefix(b []byte, kind packetKind, call uint64) []byte {

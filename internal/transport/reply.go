@@ -9,7 +9,7 @@ const (
 	// timelyHandler is the longest a request may be held for its answer still to measure the path.
 	timelyHandler = 10 * time.Millisecond
 	// A reply of n pieces is sent at most resendFactor*n + resendAllowance pieces, so that
-	// replayed pulls cannot make us flood even a proven address.
+	// one admitted request cannot draw on the upload without end. Then its caller gets ErrBusy.
 	resendFactor    = 3
 	resendAllowance = 8
 )
@@ -75,12 +75,12 @@ func (e *Endpoint) beginReply(x *exchange, reply []byte) burst {
 func (e *Endpoint) continueReply(x *exchange, f *frame, asked bool, now time.Duration) burst {
 	all := allPieces(len(x.reply))
 	switch {
-	case x.sent >= resendFactor*all.count()+resendAllowance:
-		e.stats.Drops[DropReplay]++
-		return burst{}
 	case x.priority != Membership && x.prepaid < stride(len(x.reply)) && e.governor.level(now) <= 0:
 		e.stats.Drops[DropOverBudget]++
 		return burst{}
+	case asked && x.sent >= resendFactor*all.count()+resendAllowance:
+		e.stats.BusyReplies++
+		return e.signal(x, frame{typ: frameBusy})
 	case f.pieces&all != 0:
 		x.owed = (f.pieces & all).first(maxWindow)
 	case asked && x.owed == 0 && all.count() == 1:
@@ -92,7 +92,6 @@ func (e *Endpoint) continueReply(x *exchange, f *frame, asked bool, now time.Dur
 	}
 	if asked {
 		x.startedAt = 0
-		e.exchanges.park(x, now)
 	}
 	return e.flush(x)
 }

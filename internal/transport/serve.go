@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -24,7 +25,7 @@ func (e *Endpoint) receiveFromCaller(p packet, from netip.AddrPort, size int) {
 		return
 	}
 	e.mu.Lock()
-	answer := e.serveFrame(e.sessions.use(s), p.call, &f, from, size)
+	answer := e.serveFrame(e.sessions.use(s), p, &f, from, size)
 	e.mu.Unlock()
 	e.send(answer)
 }
@@ -82,14 +83,19 @@ func (e *Endpoint) mayAnswerStranger(to netip.AddrPort, bytes int) bool {
 }
 
 // serveFrame advances the exchange that f belongs to. The caller holds e.mu.
-func (e *Endpoint) serveFrame(s *session, call uint64, f *frame, from netip.AddrPort, size int) burst {
+func (e *Endpoint) serveFrame(s *session, p packet, f *frame, from netip.AddrPort, size int) burst {
 	now := e.now()
 	e.exchanges.expire(now)
-	key := exchangeKey{sender: s.id, call: call}
+	key := exchangeKey{sender: s.id, call: p.call}
 	x := e.exchanges.byKey[key]
 	isNew := x == nil
-	if isNew {
+	switch {
+	case isNew:
 		x = e.newExchange(key, s, f, now)
+	case slices.Contains(x.answered, p.fingerprint()):
+		// A copy must not use up the resends that the caller may yet need.
+		e.stats.Drops[DropReplay]++
+		return burst{}
 	}
 	if x.addr != from {
 		x.addr, x.proven, x.credit = from, false, 0
@@ -107,11 +113,20 @@ func (e *Endpoint) serveFrame(s *session, call uint64, f *frame, from netip.Addr
 	}
 
 	asked := f.typ == framePull || f.has(flagAgain) && f.has(flagLast)
+	if asked && x.idle != nil {
+		// Whether or not it is answered: a caller that we forgot would have the handler run again.
+		e.exchanges.park(x, now)
+	}
 	switch {
 	case x.state == receiving && f.typ == frameRequest:
 		return e.receiveRequestPiece(x, f, now)
 	case x.state == replied:
-		return e.continueReply(x, f, asked, now)
+		sent := x.sent
+		answer := e.continueReply(x, f, asked, now)
+		if x.sent > sent {
+			x.answered = append(x.answered, p.fingerprint())
+		}
+		return answer
 	case x.state == failed && asked:
 		return e.signal(x, frame{typ: x.failure})
 	case x.state == handling && asked:

@@ -30,7 +30,7 @@ const (
 	DropAgreementRate             // too many new keys or hellos
 	DropUnauthentic               // forged, damaged or from another network
 	DropLate                      // answers no call in progress
-	DropReplay                    // repeats a request that is long finished
+	DropReplay                    // repeats a request that is long finished, or copies a packet that was answered
 	DropOverBudget                // the upload budget is spent
 	DropOverShare                 // the sender has had its share of a scarce budget
 	DropHandlersFull              // too many requests are running
@@ -61,7 +61,7 @@ type Stats struct {
 	FirstContacts [NumClasses]uint64 // those of Requests to a peer that had not answered us before
 	Resends       uint64             // times a call repeated itself after silence
 	Served        uint64             // requests from others that reached a handler
-	BusyReplies   uint64             // replies that the upload budget turned into ErrBusy
+	BusyReplies   uint64             // replies that the upload budget or the bound on resends turned into ErrBusy
 }
 
 // Stats returns a snapshot of the counters.
