@@ -158,7 +158,12 @@ func (o *Overlay) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 func (o *Overlay) farFetched(behind []ring.Position) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(behind) > 0 && float64(slices.Max(behind[:min(len(behind), ring.Replicas)]))/ringSize*o.size() > usualSpan
+	return len(behind) > 0 && o.spanInGaps(behind[:min(len(behind), ring.Replicas)]) > usualSpan
+}
+
+// spanInGaps is how far the last of some peers lies behind a position, in mean gaps between members.
+func (o *Overlay) spanInGaps(behind []ring.Position) float64 {
+	return float64(slices.Max(behind)) / ringSize * o.size()
 }
 
 // alike reports whether two routes name the same replicas, but for a stale entry.
@@ -173,12 +178,11 @@ func alike(a, b []transport.Peer) bool {
 // plausible reports whether peers lie as close behind a position as the first members there would.
 func (o *Overlay) plausible(behind []ring.Position) bool {
 	o.mu.Lock()
-	size := o.size()
-	o.mu.Unlock()
+	defer o.mu.Unlock()
 	if len(behind) < RoutePeers {
-		return size <= float64(3*len(behind)) // it claims to name every member
+		return o.size() <= float64(3*len(behind)) // it claims to name every member
 	}
-	return float64(slices.Max(behind))/ringSize*size <= maxSpan
+	return o.spanInGaps(behind) <= maxSpan
 }
 
 // covers reports whether this peer can answer for pos from its own table.
