@@ -127,3 +127,22 @@ func TestCopiesOutsideTheWindowAreKeptForAnHourAndThenDropped(t *testing.T) {
 		w.expect("all", receipts...)
 	})
 }
+
+func TestNapsThatKeepComingFillTheStandbys(t *testing.T) {
+	inWorld(t, 10, 1000, func(t *testing.T, w *world) {
+		postings, sleeper := len(w.fill(80))*terms*holders, w.peers[3]
+		held := must(sleeper.Status(w.ctx)).Postings
+		w.kill(sleeper)
+		time.Sleep(3 * time.Minute)
+		if now, _ := w.totals(); now > postings-held/2 {
+			t.Errorf("%d of %d postings during the first nap, of which the sleeper has %d", now, postings, held)
+		}
+		w.start(sleeper)
+		time.Sleep(10 * time.Minute)
+		w.kill(sleeper)
+		time.Sleep(3 * time.Minute)
+		if now, _ := w.totals(); now < postings {
+			t.Errorf("%d of %d postings during the second nap", now, postings)
+		}
+	})
+}

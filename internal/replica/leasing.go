@@ -163,7 +163,7 @@ func (l *leasing) follow(t *table, self ring.Position, standing overlay.Standing
 		}
 		return lease.State{Named: s.Named, Since: now, History: lease.History{Proven: l.steady, Active: l.steady}}, true
 	})
-	l.vacant.update(vacant)
+	l.vacant.update(vacant, now)
 	l.drawn = now
 	return next, changed
 }

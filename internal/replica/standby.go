@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// standbyDelay is how long the place of a standby stays vacant before it is worth a first copy.
-	// Most vacancies are naps, and end sooner.
-	standbyDelay = 6 * time.Minute
+	// standbyDelay is how long a peer leaves the place of a standby vacant, in all, before it makes first
+	// copies for it. One nap ends sooner.
+	standbyDelay = 5 * time.Minute
 	// cheapCopy is a number of entries that is not worth waiting for.
 	cheapCopy = 64
 )
@@ -19,33 +19,38 @@ const (
 // vacancies are the spans in which a peer would be a standby, and has no stretch yet.
 type vacancies struct {
 	open spans
-	// lasting has been open ever since a time.
-	lasting spans
-	since   time.Time
+	// waited is for how long any have been open, in our running time, since an hour last passed without one.
+	waited time.Duration
+	// seen is when one was last open.
+	seen time.Duration
 }
 
 // update takes the spans that are open now.
-func (v *vacancies) update(open spans) {
-	if v.open, v.lasting = open, v.lasting.within(open); len(v.lasting) == 0 {
-		v.lasting, v.since = open, time.Now()
+func (v *vacancies) update(open spans, now time.Duration) {
+	if len(v.open) > 0 {
+		v.waited += min(now-v.seen, 2*ageing)
+	} else if now-v.seen >= spareFor {
+		v.waited = 0
 	}
+	if len(v.open)+len(open) > 0 {
+		v.seen = now
+	}
+	v.open = open
 }
 
-// due returns the spans that have been open for longer than a nap.
-func (v *vacancies) due() spans {
-	if time.Since(v.since) < standbyDelay {
-		return nil
-	}
-	return v.lasting
+// due reports whether places have been vacant for longer than one nap explains.
+func (v *vacancies) due(now time.Duration) bool {
+	return v.waited >= standbyDelay && now-v.seen < spareFor
 }
 
-// mayStandBy reports whether to take up a vacancy. The stretches where the peer is a replica come
-// first. A sleeper still holds its copy, so only a place that outlasts a nap is worth a new one.
+// mayStandBy reports whether to take up a vacancy. The stretches where the peer is a replica come first.
+// A sleeper still holds its copy, so one nap is not worth a new one. Where naps keep coming, three will
+// soon overlap, and a wide range takes minutes to copy on demand.
 func (l *leasing) mayStandBy(t *table, s span, now time.Duration) bool {
 	if len(t.stretches) == 0 || t.behind(now) {
 		return false
 	}
-	return l.vacant.due().overlaps(s) || l.entriesLacking(t, s) <= cheapCopy
+	return l.vacant.due(now) || l.entriesLacking(t, s) <= cheapCopy
 }
 
 // entriesLacking estimates what a first copy of a span would fetch. A store holds an unbroken arc
