@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -143,6 +144,31 @@ func TestNapsThatKeepComingFillTheStandbys(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		if now, _ := w.totals(); now < postings {
 			t.Errorf("%d of %d postings during the second nap", now, postings)
+		}
+	})
+}
+
+// Two shards hold everything, and no cut by position divides a shard.
+func TestEveryReplicaSendsPartOfALargeShard(t *testing.T) {
+	inWorld(t, ring.Replicas-1, 10_000, func(t *testing.T, w *world) {
+		const posts = 2000
+		for range posts {
+			w.save(w.peers[0], api.Draft{Text: "all"})
+			time.Sleep(300 * time.Millisecond) // too slow for lanes
+		}
+		time.Sleep(2 * time.Minute)
+		var sent []int64
+		for _, p := range w.peers {
+			sent = append(sent, -int64(must(p.Status(w.ctx)).BytesSent.Repair))
+		}
+		w.grow(1)
+		joined, total := must(w.peers[len(sent)].Status(w.ctx)), int64(0)
+		for i := range sent {
+			sent[i] += int64(must(w.peers[i].Status(w.ctx)).BytesSent.Repair)
+			total += sent[i]
+		}
+		if joined.Postings < 2*posts || total > joined.StoreBytes || slices.Min(sent) < total/20 {
+			t.Errorf("%d bytes were sent for %d postings of %d bytes", sent, joined.Postings, joined.StoreBytes)
 		}
 	})
 }

@@ -38,6 +38,7 @@ type piece struct {
 	from    transport.Peer
 	// began is when it was reserved, and moved when the partner last replied.
 	began, moved time.Time
+	lots
 }
 
 func (c *piece) reserved() bool {
@@ -111,7 +112,7 @@ func (r *Replica) takePiece(p *partner) (c *piece, left bool) {
 	return c, true
 }
 
-// returnPiece ends a reservation. An unfinished piece is to be compared again.
+// returnPiece ends a reservation. A piece that its partner has not sent all of is to be compared again.
 func (r *Replica) returnPiece(c *piece, err error) (failed bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -119,6 +120,8 @@ func (r *Replica) returnPiece(c *piece, err error) (failed bool) {
 	r.repairs.pieces = slices.DeleteFunc(r.repairs.pieces, func(other *piece) bool { return other == c })
 	if err == nil {
 		p.failures = 0
+	}
+	if err == nil && !c.helped {
 		p.endComparing()
 	} else {
 		p.endComparing(c.span)

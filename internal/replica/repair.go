@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -50,6 +49,10 @@ func (r *Replica) copyAsNeeded(ctx context.Context, p *partner) {
 			c, left := r.takePiece(p)
 			if !left {
 				break
+			}
+			if c == nil && r.help(ctx, p) {
+				blocked = time.Now()
+				continue
 			}
 			if c == nil {
 				quorum.Sleep(ctx, min(max(time.Since(blocked)/4, 20*time.Millisecond), 500*time.Millisecond))
@@ -101,14 +104,6 @@ func (r *Replica) equalTo(ctx context.Context, peer transport.Peer, s span) bool
 func (r *Replica) copyPiece(ctx context.Context, c *piece) error {
 	ctx, cancel := context.WithTimeout(ctx, pieceTimeout)
 	defer cancel()
-	compare := func(ctx context.Context, request reconcile.Request) (reply reconcile.Reply, err error) {
-		err = r.askPatiently(ctx, c, false, func(urgency wire.Urgency) (err error) {
-			request.Urgency = urgency
-			reply, err = callWithin(ctx, r.Endpoint, wire.CompareMethod, c.from, request)
-			return err
-		})
-		return reply, err
-	}
 	var keys []shard.Key
 	flush := func(atLeast int) error {
 		for len(keys) >= atLeast {
@@ -125,9 +120,9 @@ func (r *Replica) copyPiece(ctx context.Context, c *piece) error {
 		return nil
 	}
 	first, last := shard.KeyAt(c.Lo, posting.ID{}), lastKeyAt(c.Hi)
-	err := r.index.Missing(ctx, first, last, compare, func(gap reconcile.Gap) error {
+	err := r.index.Missing(ctx, first, last, r.comparer(c, false), func(gap reconcile.Gap) error {
 		if gap.Items == nil {
-			return r.copyAll(ctx, c, gap.From[:], gap.To[:])
+			return r.copyAll(ctx, c, gap)
 		}
 		for _, item := range gap.Items {
 			keys = append(keys, item.Key)
@@ -140,17 +135,15 @@ func (r *Replica) copyPiece(ctx context.Context, c *piece) error {
 	return flush(1)
 }
 
-func (r *Replica) copyAll(ctx context.Context, c *piece, first, last []byte) error {
-	// One page may be all that a lease is waiting for. A gap that goes on is a first copy.
-	for firstCopy := false; ; firstCopy = true {
-		reached, rest, err := r.fetch(ctx, c, wire.Fetch{From: first, To: last}, firstCopy)
-		if err != nil || rest == 0 {
+// comparer asks a piece's partner about its summaries.
+func (r *Replica) comparer(c *piece, firstCopy bool) func(context.Context, reconcile.Request) (reconcile.Reply, error) {
+	return func(ctx context.Context, request reconcile.Request) (reply reconcile.Reply, err error) {
+		err = r.askPatiently(ctx, c, firstCopy, func(urgency wire.Urgency) (err error) {
+			request.Urgency = urgency
+			reply, err = callWithin(ctx, r.Endpoint, wire.CompareMethod, c.from, request)
 			return err
-		}
-		if bytes.Compare(reached[:], first) < 0 || bytes.Compare(reached[:], last) > 0 {
-			return errNoProgress
-		}
-		first = append(reached[:], 0)
+		})
+		return reply, err
 	}
 }
 
