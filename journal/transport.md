@@ -72,3 +72,18 @@ whose requests are larger and less urgent.
 - `Membership` replies were charged to the budget as they left. A flooder could have a round trip's worth admitted
   before any was charged, and 3 of 16 honest calls failed beside it. Now every large reply is charged, to the
   budget and to its caller's share, before the first piece goes, and all 16 succeed.
+
+## Requests that ran twice
+
+`TestAnyMessageSurvivesABadNetworkAndRunsOnce` (5% loss, 20% duplicates) failed in 5 of 1,900 runs with one handler too many.
+Each time the server had forgotten a live call, and the caller had asked again under a new id. There were two causes, and
+the first hid the second: a longer life for exchanges, tried alone, seemed to do nothing.
+
+- **Copies of a pull spent the reply's resends.** Each copy drew the whole window again. At the bound the server fell silent and
+  no longer counted the caller as heard. We now know a copy by its nonce. Numbering the pulls would do as well but changes the wire, and
+  dropping the bound would let one admitted request draw on the upload without end. At the bound the caller now gets `ErrBusy`.
+  After this, no reply in 320,000 calls used over 70% of its resends.
+- **One lost resend was enough.** Resends back off to 4 s and exchanges lived 6 s. With the first cause gone, this failed 1 run in about 5,000,
+  and 6 in 1,000 at 10% loss. With a life of 14 s, none of 1,000 did at 10%. Kept replies have the same bound of 2 MiB.
+
+The test then passed 6,000 runs of 6,000. `once_test.go` forces each cause.
