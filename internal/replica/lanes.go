@@ -94,7 +94,7 @@ func (w *warmth) note(dated time.Time, bearable float64) (hot bool) {
 // laneBitsFor goes in steps of four lanes, so that replicas with close estimates decide alike.
 func laneBitsFor(rate float64) uint8 {
 	bits := uint8(2)
-	for bits < shard.MaxLaneBits && rate > float64(int(shard.LaneRate)<<bits) {
+	for bits < shard.MaxLaneBits && rate > shard.LanesRate(bits) {
 		bits += 2
 	}
 	return bits
@@ -157,7 +157,7 @@ func (r *Replica) watchLanes(home shard.Shard, all []shard.Handover) (again time
 
 	bits, hot := lanes.LaneBits, true
 	if rate, ok := r.measure(home, lanes, look); ok {
-		if rate > overrun*float64(int(shard.LaneRate)<<bits) || !young && look == longLook {
+		if rate > overrun*shard.LanesRate(bits) || !young && look == longLook {
 			bits = laneBitsFor(rate)
 		}
 		hot = young || rate >= coolRate

@@ -23,6 +23,8 @@ type feed struct {
 	// last is the last page, and refreshed says that one has been tried for.
 	last      *relayPage
 	refreshed bool
+	// turnsOver says that a whole page of posts came within the last tick.
+	turnsOver bool
 	// inDemand says that more than one request has come for the topic.
 	inDemand bool
 	// lanes are those that the home last showed, and unsure says that the last refresh failed.
@@ -90,10 +92,10 @@ func (f *feed) refresh() *relayPage {
 		f.lanes = slices.DeleteFunc(c.lanes, func(h shard.Handover) bool { return h.LaneBits == 0 })
 	}
 	f.prefer(s.asked[:s.answered])
-	if !c.progressed {
+	page := &relayPage{coverage: c, matches: c.undisputed(s.pool, c.floor), fetched: time.Now()}
+	if !c.progressed || f.last != nil && !page.answers() && f.last.answers() && time.Since(f.last.asOf) < maxAge {
 		return nil
 	}
-	page := &relayPage{coverage: c, matches: c.undisputed(s.pool, c.floor), fetched: time.Now()}
 	if len(page.matches) > int(f.depth) {
 		page.matches = page.matches[:f.depth]
 		page.floor = page.matches[f.depth-1].ID
@@ -102,21 +104,17 @@ func (f *feed) refresh() *relayPage {
 	for _, record := range slices.Concat(page.matches, page.shadows) {
 		delete(page.marks, wire.MarkOf(record.ID))
 	}
-	f.last = page
+	f.turnsOver, f.last = page.replaces(f.last), page
 	return page
 }
 
 // nextDepth is the number of results to fetch. If a whole page of posts comes within a tick, one page will do:
-// none of them is due, so the page of the tick before can follow it.
+// none of them is due, so the pages of the ticks before can follow it.
 func (f *feed) nextDepth() int {
-	if f.depth != usualDepth || f.last == nil || len(f.last.matches) < api.DefaultLimit {
-		return int(f.depth)
-	}
-	newest, oldest := f.last.matches[0].ID.Time(), f.last.matches[api.DefaultLimit-1].ID.Time()
-	if newest.Sub(oldest) < tick*3/4 && f.Verifier.Now().Sub(oldest) < notYetDue {
+	if f.depth == usualDepth && f.turnsOver && f.Verifier.Now().Sub(f.last.matches[api.DefaultLimit-1].ID.Time()) < notYetDue {
 		return usualPage
 	}
-	return usualDepth
+	return int(f.depth)
 }
 
 // inFlare reports whether this peer is a contact that has just stopped sending a query's readers to

@@ -28,10 +28,24 @@ func (f *frontier) floor() (posting.ID, bool) {
 func (f *frontier) advance(got reading, now time.Time) (lagged bool) {
 	from := got.from
 	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return s == from })
+	if got.relayed {
+		f.lowerAll(got.floor)
+	}
 	if below, ok := got.floor.Previous(); ok {
 		f.add(from.shard, below)
 	}
 	return f.follow(from.shard, from.high, got.handovers, now)
+}
+
+// lowerAll leaves only what lies below a floor to be read.
+func (f *frontier) lowerAll(floor posting.ID) {
+	below, ok := floor.Previous()
+	if !ok || below.Compare(f.low) < 0 {
+		f.sources = nil
+	}
+	for _, s := range f.sources {
+		s.high = lower(s.high, below)
+	}
 }
 
 // follow adds the shards that a parent's hand-overs lead to, from an ID downwards, and reports as advance does.

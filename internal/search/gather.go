@@ -30,8 +30,10 @@ const (
 	maxPadded                            = 6800
 	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words.
 	fewMatchesBytes = 2200
-	extraRefs       = 10
-	maxLimit        = 120
+	// After paddedRefusals, the padding would mostly buy more of them, and keep the network short of upload.
+	paddedRefusals = 3
+	extraRefs      = 10
+	maxLimit       = 120
 	// fullPages is the number of peers that are asked for records at first.
 	fullPages = 2
 )
@@ -198,7 +200,7 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 			if g.first && len(g.pool.matcher.Terms()) > 1 {
 				method.ReplyBytes = max(method.ReplyBytes, 200+int(read.Handovers)*handoverBytes)
 			}
-		} else if g.padded {
+		} else if g.padded && g.refusals.Load() < paddedRefusals {
 			method.ReplyBytes = min(200+int(read.Limit)*recordBytes, maxPadded)
 			if len(g.pool.matcher.Terms()) > 2 {
 				method.ReplyBytes = min(method.ReplyBytes, fewMatchesBytes)

@@ -62,7 +62,7 @@ func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	t := h.of(home)
-	t.othersDue = route.OthersDue
+	t.othersDue, t.relayed = route.OthersDue, t.relayed || relayed(advice)
 	if len(advice.Lanes) == 0 && advice.Outline == nil {
 		if !route.Local && !advice.Crowded && !relayed(advice) {
 			t.dissenters++
@@ -70,7 +70,7 @@ func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
 		return
 	}
 	t.swamped = t.swamped || advice.Outline != nil && advice.Crowd >= swampedAbove
-	if t.relayed = t.relayed || relayed(advice); !t.relayed && t.lanes == nil && len(advice.Lanes) > 0 {
+	if !t.relayed && t.lanes == nil && len(advice.Lanes) > 0 {
 		t.lanes = advice.Lanes
 		close(t.told)
 	}

@@ -32,7 +32,9 @@ type gathered struct {
 	// surprising says that no page agrees with the contacts about the replicas, so that another is worth a wait.
 	surprising bool
 	// meagre says that the quorum is a bare one, of which a page has nothing or less than the others, so that a fourth is worth a wait.
-	meagre     bool
+	meagre bool
+	// relayed says that the page is from relays, and so stands for all of the term's shards.
+	relayed    bool
 	floor      posting.ID
 	handovers  []shard.Handover
 	marks      []wire.Mark
@@ -100,6 +102,7 @@ func (g *gather) mergeAnswers(answers []quorum.Answer[wire.Page]) gathered {
 	if got.doubtful = doubtful; doubtful {
 		got.doubters = len(answers) - len(sure)
 	}
+	got.relayed = answers[0].Relay
 	got.surprising = g.round.Surprising(answers)
 	got.meagre = g.round.Bare(answers) && slices.ContainsFunc(heard, g.meagre)
 	got.good, got.responders = got.full && !doubtful && !got.contested && !got.surprising && !got.meagre, respondersOf(answers)

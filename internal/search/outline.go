@@ -62,7 +62,7 @@ func (o outline) encode() *wire.Outline {
 // capacity is the new posts a second that the term is meant to take.
 func (o outline) capacity(now time.Time) float64 {
 	if covering := shard.Covering(o.lanes, posting.OrderAt(now)); len(covering) > 0 {
-		return float64(int(shard.LaneRate) << covering[0].LaneBits)
+		return shard.LanesRate(covering[0].LaneBits)
 	}
 	return shard.HomeRate
 }

@@ -121,16 +121,16 @@ func (p *progress) isFinished() bool {
 	return p.finished
 }
 
-// provenFloor returns the end of a first page that is filled by posts too new for any among them to be due.
+// provenFloor returns the end of a page that is filled by posts too new for any among them to be due.
 func (p *progress) provenFloor() (floor posting.ID, ok bool) {
-	if p.high != shard.Top() || p.home.Content() != shard.Posts || !p.coverage.responded {
+	if p.proofs || p.home.Content() != shard.Posts || !p.coverage.responded {
 		return floor, false
 	}
 	newest := p.pool.results(posting.FirstAt(posting.OrderAt(p.Verifier.Now().Add(-notYetDue)) + 1))
-	if len(newest) < p.want {
+	if len(newest) < p.least() {
 		return floor, false
 	}
-	return newest[p.want-1].ID, true
+	return newest[min(len(newest), p.want)-1].ID, true
 }
 
 // settle makes do with such a page, so that one slow lane, or the home, holds up nobody.

@@ -82,13 +82,6 @@ type servedBy struct {
 	at     time.Time
 }
 
-// relayPage is the outcome of a scan, cut to a depth. It never changes.
-type relayPage struct {
-	coverage
-	matches, shadows []*posting.Record
-	fetched          time.Time
-}
-
 func newRelayCache() *relayCache {
 	topics, _ := simplelru.NewLRU[relayKey, *relayedTopic](maxRelayed, nil) // fails only for a size below 1
 	served, _ := simplelru.NewLRU[relayKey, servedBy](maxRelayed, nil)
@@ -218,11 +211,15 @@ func (r *Reader) pageFor(key relayKey, read *wire.Read) *relayPage {
 	if !ok {
 		return nil
 	}
-	for _, page := range topic.pages {
+	serves := func(page *relayPage) bool {
 		reaches := read.High == shard.Top() || page.floor == posting.ID{} || len(page.upTo(read.High)) >= int(read.Limit)-pageSlack
-		if reaches && time.Since(page.asOf) < maxAge {
-			return page
-		}
+		return reaches && time.Since(page.asOf) < maxAge
+	}
+	if i := slices.IndexFunc(topic.pages, serves); i >= 0 {
+		return topic.pages[i]
+	}
+	if page := r.spliced(topic.pages, read); page != nil && serves(page) {
+		return page
 	}
 	return nil
 }
@@ -270,44 +267,4 @@ func (r *Reader) keepFresh(key relayKey, topic *relayedTopic) {
 		}
 		cache.mu.Unlock()
 	}
-}
-
-// upTo returns the matches with an ID of at most high.
-func (p *relayPage) upTo(high posting.ID) []*posting.Record {
-	return p.matches[quorum.Count(p.matches, func(r *posting.Record) bool { return r.ID.Compare(high) > 0 }):]
-}
-
-func (p *relayPage) answer(read *wire.Read) wire.Page {
-	page := wire.Page{
-		Floor: p.floor, AgeMS: uint32(time.Since(p.asOf).Milliseconds()), Partial: p.doubtful, Responders: p.responders,
-	}
-	size, matches := 0, p.upTo(read.High)
-	for i, record := range matches {
-		if ref := refOf(record); read.Brief || i >= int(read.Limit) || slices.Contains(read.Have, ref) {
-			page.Refs = append(page.Refs, ref)
-		} else {
-			page.Records, size = append(page.Records, record.Raw), size+len(record.Raw)
-		}
-		if i+1 < len(matches) && (size > wire.MaxPageBytes || i+1 == int(read.Limit)+int(read.Extra)) {
-			page.Floor = record.ID
-			break
-		}
-	}
-	for _, record := range p.shadows {
-		switch {
-		case record.ID.Compare(page.Floor) < 0 || record.ID.Compare(read.High) > 0:
-		case read.Brief || len(p.shadows) > wire.FewShadows:
-			page.Marks = append(page.Marks, wire.MarkOf(record.ID))
-		default:
-			page.Records = append(page.Records, record.Raw)
-		}
-	}
-	for mark := range p.marks {
-		page.Marks = append(page.Marks, mark)
-	}
-	// Without all its marks a page could not stop another from bringing a deleted post back.
-	if len(page.Marks) > 4*wire.MaxPageMarks {
-		page.Marks, page.Partial = nil, true
-	}
-	return page
 }

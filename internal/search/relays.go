@@ -145,7 +145,7 @@ func (g *gather) ask(next recommendation, records bool) bool {
 	}
 	patience := g.Endpoint.TypicalRTT() * 3 / 2
 	if g.read.Relaying {
-		patience += earlyBy // a parent may be waiting for its own
+		patience += tick / 2 // a parent may be waiting for its own, and then so would another
 	}
 	g.tried, g.hedgeAt = append(g.tried, next), time.Now().Add(patience)
 	g.round.WakeAt(g.hedgeAt)
@@ -223,7 +223,7 @@ func (g *gather) beyondDoubt() gathered {
 		return gathered{}
 	}
 	floor := newest[min(len(newest), g.want+g.slack)-1].ID
-	return gathered{ok: true, floor: floor, responders: respondersOf(heard[i : i+1]), asOf: g.beforeAnyFrom(floor)}
+	return gathered{ok: true, relayed: true, floor: floor, responders: respondersOf(heard[i : i+1]), asOf: g.beforeAnyFrom(floor)}
 }
 
 // beforeAnyFrom returns a time at which no post with an ID of at least floor can have been saved.

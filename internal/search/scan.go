@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -122,7 +123,7 @@ func (s *scan) run(ctx context.Context) coverage {
 		c.doubtful = c.doubtful || len(c.disputed) > 0
 	}
 	// A dispute may have cost the page a result.
-	for c.whole() && c.floor != s.pool.low && len(s.pool.results(c.floor)) < s.want {
+	for c.whole() && c.floor != s.pool.low && len(s.pool.results(c.floor)) < s.least() {
 		below, _ := c.floor.Previous()
 		rest := &scan{Reader: s.Reader, home: s.home, pool: s.pool, want: s.want, slack: s.slack, proofs: true, hints: s.hints, ration: s.ration}
 		more := rest.coverFrom(ctx, s.pool.low, below)
@@ -131,6 +132,14 @@ func (s *scan) run(ctx context.Context) coverage {
 		}
 	}
 	return c
+}
+
+// least is the number of results that will do. A relay's second page is not worth keeping its tree waiting.
+func (s *scan) least() int {
+	if s.relaying && s.want <= usualDepth {
+		return min(s.want, api.DefaultLimit)
+	}
+	return s.want
 }
 
 func (s *scan) cover(ctx context.Context) coverage {

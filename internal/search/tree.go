@@ -22,7 +22,7 @@ const (
 	readersFrom = 1.0 / 3
 	// relaysPerSearch is the members needed for each search a second. A search takes about 1.4 pages, so the
 	// outer ones then send about 120 kbit/s, which fits beside the rest of a busy peer's work.
-	relaysPerSearch = 0.9
+	relaysPerSearch = 0.65
 	// maxReach keeps the tree off the replicas in a small network.
 	maxReach = 0.75
 	// minRelayNetwork is the number of members below which everyone is somebody's replica.

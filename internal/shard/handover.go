@@ -17,11 +17,19 @@ const (
 	MaxLaneBits = 8
 	// HomeRate is the new posts a second that a home is meant to take at most.
 	HomeRate = 40
-	// LaneRate is the same for a lane.
-	LaneRate = 30
+	// LaneRate is the same for a lane. The first four take less, because readers of the term read all of them.
+	LaneRate, firstLaneRate = 30, 20
 	// Lanes take turns in slices of 33 ms, so the newest page of a hot term lies in a few of them.
 	sliceBits = 15
 )
+
+// LanesRate returns the new posts a second that 2^bits lanes are meant to take at most.
+func LanesRate(bits uint8) float64 {
+	if bits <= 2 {
+		return float64(int(firstLaneRate) << bits)
+	}
+	return float64(int(LaneRate) << bits)
+}
 
 // Range is the orders that share their first Depth bits with Start. Ranges nest or are disjoint.
 type Range struct {

@@ -39,7 +39,7 @@ const (
 	maxRepairWait = time.Second
 	callSpread    = 20 * time.Millisecond
 	// smallReplyBytes is a reply so short that ErrBusy in its place would save little.
-	smallReplyBytes, smallPublishBytes = 750, 200
+	smallReplyBytes, smallPublishBytes = 900, 200
 	// assuredShare is the part of the budget, as a divisor, that Repair gets ahead of Publish.
 	assuredShare = 3
 	// leastShare is the part that it gets from an empty bucket. Small replies can keep one empty, and
