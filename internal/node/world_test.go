@@ -25,6 +25,8 @@ type world struct {
 	net   *simnet.Network
 	rate  int
 	peers []*peer
+	// tune, if set, adjusts the peers that start from now on.
+	tune func(*node.Config)
 }
 
 type peer struct {
@@ -48,14 +50,16 @@ func newWorld(t *testing.T, size, rate int) *world {
 
 func (w *world) grow(by int) {
 	for range by {
-		host, err := w.net.Add(simnet.Link{Delay: simnet.LogNormalDelay(w.rng, 10*time.Millisecond, 0.5), Loss: 0.005})
-		if err != nil {
-			w.t.Fatal(err)
-		}
-		w.peers = append(w.peers, &peer{host: host, disk: store.NewDisk()})
-		w.start(w.peers[len(w.peers)-1])
+		w.add()
 	}
 	w.settle()
+}
+
+func (w *world) add() *peer {
+	p := &peer{host: must(w.net.Add(simnet.Link{Delay: simnet.LogNormalDelay(w.rng, 10*time.Millisecond, 0.5), Loss: 0.005})), disk: store.NewDisk()}
+	w.peers = append(w.peers, p)
+	w.start(p)
+	return p
 }
 
 func (w *world) start(p *peer) {
@@ -65,6 +69,9 @@ func (w *world) start(p *peer) {
 	}
 	if p != w.peers[0] {
 		cfg.Join = []netip.AddrPort{w.peers[0].host.Addr()}
+	}
+	if w.tune != nil {
+		w.tune(&cfg)
 	}
 	if os.Getenv("MURMUR_TEST_LOG") != "" {
 		cfg.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("peer", slices.Index(w.peers, p))

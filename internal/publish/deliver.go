@@ -143,7 +143,10 @@ func (j *job) deliverInTurn(ctx, usable context.Context, d *delivery, record *po
 	defer places.leave()
 	queued := d.queued
 	pay := func(ctx context.Context) bool {
-		return (news || j.pace.awaitTurn(ctx, queued)) && j.pace.await(ctx, writeCost(record, d.thrifty))
+		if news {
+			return j.pace.await(ctx, writeCost(record, d.thrifty))
+		}
+		return j.pace.awaitTurn(ctx, queued, writeCost(record, d.thrifty))
 	}
 	if !pay(usable) || t.isGranted() && !j.current(t.admission) {
 		return false

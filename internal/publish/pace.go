@@ -31,9 +31,9 @@ type pacer struct {
 	// most spreads out the writes of a post with many terms, which would all find the budget unspent.
 	// least lets a member post even while strangers keep the peer busy.
 	most, least *rate.Limiter
-	// yielding is asked only by the first in line.
-	yielding *rate.Limiter
-	line     *line
+	yielding    *rate.Limiter
+	// Only the first in line waits for those, so that nothing is spent on a round that gives up further back.
+	line *line
 }
 
 func newPacer(e *transport.Endpoint) *pacer {
@@ -46,13 +46,13 @@ func newPacer(e *transport.Endpoint) *pacer {
 	return &pacer{endpoint: e, most: share(1 - reserve), least: share(assuredShare), yielding: rate.NewLimiter(yieldRounds, usualRounds), line: newLine(1)}
 }
 
-// awaitTurn holds a round back behind those that have waited longer, and then yields.
-func (p *pacer) awaitTurn(ctx context.Context, since time.Time) bool {
+// awaitTurn is await for a round that yields to strain, and to rounds that have waited longer.
+func (p *pacer) awaitTurn(ctx context.Context, since time.Time, bytes int) bool {
 	if !p.line.enter(ctx, since) {
 		return false
 	}
 	defer p.line.leave()
-	return yield(ctx, p.yielding, p.endpoint.Strain)
+	return yield(ctx, p.yielding, p.endpoint.Strain) && p.await(ctx, bytes)
 }
 
 // await returns when bytes may be sent, and false if ctx ends first.

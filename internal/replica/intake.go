@@ -15,14 +15,15 @@ const (
 	writersShare = 0.25
 	writersBurst = 2 * time.Second
 	// Beyond that share, every writer is answered while takeAllAbove of the budget is unspent, and none below takeNoneBelow.
-	takeAllAbove, takeNoneBelow = 0.6, 0.3
+	// That is about where writers' lookups are refused, or those would take the upload from the writes that they are for.
+	takeAllAbove, takeNoneBelow = 0.3, 0.12
 	// halvings is how often the part that is answered halves between those two.
 	halvings = 6
 	// Every record comes first once in turnEvery. New posts are newsLead times as likely to, since only those earn a term lanes.
 	turnEvery, newsLead = 30 * time.Second, 4
 
-	// What it takes to answer a writer, and to look up signers.
-	answerBytes, vouchBytes = 90, 300
+	// What it takes to answer a writer, to tell it the set besides, and to look up signers.
+	answerBytes, setBytes, vouchBytes = 90, 200, 300
 )
 
 // intake chooses the writers that a replica answers. The others hear nothing, since a refusal costs as much as an

@@ -49,11 +49,15 @@ func (r *Replica) serveOffer(ctx context.Context, _ transport.Peer, request wire
 
 // acknowledge runs a request that may end in an acknowledgement, which counts only under a lease.
 func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Ref, named lease.Name, run func(context.Context) (wire.Written, error)) (wire.Reply[wire.Written], error) {
-	if !r.intake.take(rankOf(record, r.recent(posting.FirstAt(record.Order())), r.Clock.Now()), answerBytes) {
+	at, bytes := s.Position(), answerBytes
+	before := r.RoleAt(at)
+	if named != before.name {
+		bytes += setBytes
+	}
+	if !r.intake.take(rankOf(record, r.recent(posting.FirstAt(record.Order())), r.Clock.Now()), bytes) {
 		return wire.Reply[wire.Written]{}, transport.ErrSilent
 	}
-	at := s.Position()
-	if before := r.RoleAt(at); !before.Writes {
+	if !before.Writes {
 		return reply(before, named, false, wire.Written{}), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
