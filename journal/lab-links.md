@@ -20,6 +20,43 @@ Dropping a paused peer's packets is not enough: it would go on writing to its di
 stale heartbeats on waking. Its sends and its store's updates block instead. Reads of the store do not, because
 they affect nobody, and blocking one under a mutex would stop virtual time.
 
+## Making virtual time faster
+
+**Problem.** A bubble used little more than one core. An hour of churn on 2,000 peers took over two hours, and nine seconds of the hot tag's
+absolute rate on 20,000 peers took 100 minutes. Neither run had ever reached its audit.
+
+| Cause | Remedy |
+|---|---|
+| Events fell on distinct nanoseconds, so each woke a thread and put it to sleep again. Scheduling was over 30% of the CPU time. | Readers wake on a tick of 1 ms, never early. Queues and bandwidth keep exact time. |
+| When a pending timer has been reset, the runtime goes through every timer of the bubble, on one core. With the tick in, that was a third of the elapsed time on 20,000 peers. | The network keeps one timer a tick. Calls, polls and leasing make a new timer instead of moving one. |
+| The peers' own timers still fall between ticks. | `scripts/build-ticking-lab` rounds the bubble's clock. It is optional, since it changes a line of the runtime. |
+
+The caches that peers share also had one lock each and a million linked entries for the collector to follow. They now have neither; that was not measured apart.
+
+These are single runs on a busy shared machine, with `GOGC` raised in all but the first row. The hot runs differ in the peers' code too, and the first had less memory.
+
+| Real seconds | Churn, 2,000 peers, five cores: a second of traffic | Hot tag, 20,000 peers, seven cores: until the traffic starts | The event's first 9 s |
+|---|--:|--:|--:|
+| Exact time | 3.5 | 480 | 6,000 |
+| Packets on ticks | 1.1 | 145 | 740 |
+| Timers too | 0.9 | 120 | 500 |
+
+The figures agree. Each cell has seeds 1 and 2 of `churn --mode virtual --peers 500 --load 1 --for 3m`, with `steady=0s`, `sleepers=15%`, `stalls=5%`, `warmup=3m`, `data=20` and `churn=100%`.
+
+| | Exact (9c0307c) | `tick=1ms` | Timers too | `tick=5ms` |
+|---|--:|--:|--:|--:|
+| Search p50, ms | 130, 122 | 132, 124 | 132, 124 | 139, 130 |
+| Search p99, ms | 299, 290 | 305, 288 | 301, 287 | 314, 301 |
+| Saved p50, ms | 385, 354 | 387, 361 | 388, 361 | 396, 376 |
+| Repair against bytes lost | 1.65, 1.85 | 1.64, 1.85 | 1.64, 1.85 | 1.64, 1.87 |
+| Slowest return to five copies, s | 20, 24 | 20, 24 | 20, 24 | 20, 24 |
+| Silent replicas, mean % | 2.62, 2.80 | 2.63, 2.81 | 2.64, 2.73 | 2.63, 2.73 |
+
+On two cores those runs gained only a quarter. Smaller networks, and so the fault schedules, keep exact time.
+
+What is left is flat: key agreements 10%, allocation 8%, and the lab's sampling 2%. Huge pages for the heap saved 15% of the CPU time in one run and no elapsed time, and were left out.
+Memory grows with what the peers really hold: in churn the copies that repair makes, and in the hot run sessions, kept replies and a million stacks.
+
 ## Wrong guesses
 
 - The loader gave profiles a flag that only posts carry. Both ways produced the same number of entries, and

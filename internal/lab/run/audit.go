@@ -66,9 +66,10 @@ func (r *runner) audit() {
 // settle waits until all peers have looked well for a while. If the settings'
 // patience ends first, the record says who was still in trouble.
 func (r *runner) settle(calmFor time.Duration) {
-	r.Progress.enter("recovering", 0)
+	r.Progress.enter("recovering", int64(r.Settings.Settle/time.Second))
 	start := r.now()
 	for troubled := start; r.now() < troubled+calmFor && r.sleep(time.Second); {
+		r.Progress.advance(1)
 		peers := r.fleet.Select(func(p *fleet.Peer) bool { return r.trouble(p) != "" })
 		if len(peers) > 0 {
 			troubled = r.now()
