@@ -6,7 +6,7 @@ and wrong after three rollbacks. The lab had missed it, because `disk-old` strik
 
 ## Options
 
-Only the last was built.
+Only the last two were built.
 
 | Option | Verdict |
 |---|---|
@@ -14,12 +14,19 @@ Only the last was built.
 | Notice a copy by its inode or dates | It differs by system, misses a volume's snapshot, and mistakes a move to another disk for a rollback. |
 | Tell a fellow before each acknowledgement | It closes the last seconds too, at a round trip more for every write. It still cannot see five rollbacks. |
 | One counter that fellows remember | A restored peer that copies for a while and restarts again overtakes its old count. |
-| **Stamps for each run, and fellows report the runs that they trust** | Kept. |
+| Stamps for each run, and each fellow reports the runs that it trusts | Built (f9d09a3) and replaced: see below. |
+| **Stamps for each run, and the renewing peer judges them stretch by stretch** | Kept. |
+
+## The wrong guess
+
+Trust was first one bit for a whole peer, restored once it had caught up everywhere. But a peer with one range in doubt never has. The second harness restored three, and a
+minute later restarted all 12 storing peers with no disk touched. The flagged share of terms went from 6% to 83%. A fellow could also withhold trust just because the restarted peer had no reason to poll it.
+
+Now each stretch keeps the run in which it last caught up, and a fellow keeps the run in which it saw the disk fall back. The peer that renews polls both anyway, and compares the two.
 
 ## Choices within it
 
-- **Reports list trust, not blame.** A list of culprits is empty until its sender has heard from the restarted peer, and others could renew on it meanwhile. A trusted
-  run that is not the present one objects by itself, so there is no race.
+- **Stamps are sent only in need.** They change every second, so they would defeat the digest that keeps a quiet poll small. A report without them does not count towards all five.
 - **One old disk among three restarts is enough to flag.** One alone loses nothing, but the other two may have gone back unseen. The price is a day of `partial` on five ranges
   when a cut of power and a restore coincide.
 - **Only the set's members may object.** They could already spoil a renewal by all five through silence, so a liar gains nothing.
@@ -36,7 +43,7 @@ Only the last was built.
 | With it | 11 to 30 | 0 |
 | With it, and `power-all,pause,cut` besides | 31 to 50 | 0 |
 
-A steady peer's poll grows by about 12 bytes.
+A steady peer's poll grows by about 12 bytes, and its reply by one.
 
 ## What cannot be seen
 

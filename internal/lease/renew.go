@@ -39,6 +39,8 @@ type History struct {
 	// Proven and Active mean that since it last started, with a disk that might be an old one,
 	// the peer has caught up with all writes, or with those since the re-forming.
 	Proven, Active bool
+	// ProvenIn is, until it is Proven again, the last run in which it was.
+	ProvenIn uint32
 }
 
 // Report is another peer's history, from a poll at which it named the same set as we do, and
@@ -48,7 +50,9 @@ type Report struct {
 	// Asked is when the poll began, on the lease clock.
 	Asked time.Duration
 	History
-	Runs Runs
+	Memory Memory
+	// NoMemory says that the poll did not ask for it.
+	NoMemory bool
 	// Liar says that the peer has been caught lying, and that the report shows only that it answers.
 	// It could have been a witness by saying that we lack nothing, so taking it for one gives it
 	// no new power, and it can no longer put a set in doubt by refusing to be one.
@@ -57,8 +61,8 @@ type Report struct {
 
 // Self is the peer that renews.
 type Self struct {
-	ID   transport.ID
-	Runs Runs
+	ID     transport.ID
+	Memory Memory
 }
 
 // State is a peer's standing in one stretch of the ring.
@@ -113,7 +117,7 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 	if now < s.Since {
 		return s, false
 	}
-	usable := append(make([]Report, 0, len(reports)+1), Report{From: self.ID, Asked: now, History: s.History, Runs: self.Runs})
+	usable := append(make([]Report, 0, len(reports)+1), Report{From: self.ID, Asked: now, History: s.History, Memory: self.Memory})
 	for _, r := range reports {
 		if r.Asked >= s.Since && now-r.Asked < Term {
 			usable = append(usable, r)
@@ -158,7 +162,7 @@ func (s *State) mayJoin(self transport.ID, group []Report) bool {
 // Reform gives up on the open sets, so that writes can go on, and marks answers partial.
 // It needs reports from a majority of the named set.
 func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Duration) (State, bool) {
-	group := slices.DeleteFunc(seconded(s.Named, append([]Report{{From: self.ID, History: s.History, Runs: self.Runs}}, reports...), stuck), func(r Report) bool {
+	group := slices.DeleteFunc(seconded(s.Named, append([]Report{{From: self.ID, History: s.History, Memory: self.Memory}}, reports...), stuck), func(r Report) bool {
 		return r.From != self.ID && (!s.Named.Has(r.From) || r.Asked < s.Since)
 	})
 	owed, rooted := s.Owed, false
@@ -281,15 +285,13 @@ func witnessed(s, named Set, group []Report, in scope) bool {
 		return false
 	}
 	// The restarted could have saved a write by themselves. If one's disk has gone back, so may all of theirs.
-	return in == sinceReforming || present-steady < s.Majority() || !slices.ContainsFunc(group, func(r Report) bool {
-		return !r.Proven && !r.Liar && s.Has(r.From) && distrusted(&r, s, group)
-	})
+	return in == sinceReforming || present-steady < s.Majority() || onlyRestarted(s, group)
 }
 
 // Equal reports whether two histories say the same.
 func (h *History) Equal(other *History) bool {
 	return h.Rooted == other.Rooted && h.DoubtUntil == other.DoubtUntil && h.Proven == other.Proven && h.Active == other.Active &&
-		slices.EqualFunc(h.Open, other.Open, Set.Same) && slices.EqualFunc(h.Owed, other.Owed, Set.Same)
+		h.ProvenIn == other.ProvenIn && slices.EqualFunc(h.Open, other.Open, Set.Same) && slices.EqualFunc(h.Owed, other.Owed, Set.Same)
 }
 
 // String describes the history for a log.

@@ -91,26 +91,36 @@ func TestWhichReportsRenewALease(t *testing.T) {
 
 func TestAllFiveDoNotRenewIfAMemberHasSeenADiskGoBack(t *testing.T) {
 	restarted := Founded(oldSet).Restarted(0)
-	const present, earlier = 2, 1
+	lineage := Lineage{{Run: 30, Count: 1}, {Run: 20, Count: 5}, {Run: 10, Count: 7}}
+	kept, lost, present := lineage[1], Stamp{Run: 20, Count: 6}, Stamp{Run: 30, Count: 9}
 	for name, c := range map[string]struct {
 		witness, subject int
-		trusted          uint32
-		want             bool
+		last             Stamp
+		fell, provenIn   uint32
+		unasked, want    bool
 	}{
-		"a member trusts the present run":    {0, 1, present, true},
-		"a member trusts an earlier run":     {0, 1, earlier, false},
-		"it is the renewing peer's own disk": {0, 4, earlier, false},
-		"the renewing peer has seen it":      {4, 1, earlier, false},
-		"a stranger says so":                 {9, 1, earlier, true},
-		"it is a stranger's disk":            {0, 9, earlier, true},
+		"a stamp that the disk has":          {subject: 1, last: kept, want: true},
+		"a later stamp of the present run":   {subject: 1, last: present, want: true},
+		"a stamp that it lacks":              {subject: 1, last: lost},
+		"a run that it lacks":                {subject: 1, last: Stamp{Run: 25, Count: 1}},
+		"it went back at this start":         {subject: 1, last: present, fell: 30, provenIn: 20},
+		"it went back and restarted again":   {subject: 1, last: present, fell: 20, provenIn: 10},
+		"it went back and caught up":         {subject: 1, last: present, fell: 20, provenIn: 20, want: true},
+		"it went back long ago":              {subject: 1, last: present, fell: 5, provenIn: 20, want: true},
+		"it went back and never caught up":   {subject: 1, last: present, fell: 5, provenIn: 4},
+		"it is the renewing peer's own disk": {subject: 4, last: lost},
+		"the renewing peer has seen it":      {witness: 4, subject: 1, last: lost},
+		"a stranger says so":                 {witness: 9, subject: 1, last: lost, want: true},
+		"it is a stranger's disk":            {subject: 9, last: lost, want: true},
+		"a member was not asked":             {subject: 1, last: kept, unasked: true},
 	} {
 		all := reports(restarted.History, 4, 0, 1, 2, 3, 9)
 		for i := range all {
-			if all[i].Runs.Own = present; all[i].From == idOf(c.witness) {
-				all[i].Runs.Trusted = []Run{RunOf(idOf(c.subject), c.trusted)}
+			if all[i].Memory.Own, all[i].ProvenIn = lineage, c.provenIn; all[i].From == idOf(c.witness) {
+				all[i].Memory.Fellows, all[i].NoMemory = []Heard{{Peer: Tag(idOf(c.subject)), Last: c.last, Fell: c.fell}}, c.unasked
 			}
 		}
-		self := Self{ID: all[0].From, Runs: all[0].Runs}
+		self := Self{ID: all[0].From, Memory: all[0].Memory}
 		if _, ok := restarted.Renew(self, all[1:], now, 0); ok != c.want {
 			t.Errorf("%s: renewed %v", name, ok)
 		}

@@ -287,3 +287,18 @@ func TestAHotTermSpreadsOverLanesAndCools(t *testing.T) {
 		w.expect("quake", append(posts, late)...)
 	})
 }
+
+func TestAFullDiskShowsTheProfileThatItHasShownBefore(t *testing.T) {
+	inWorld(t, 12, 100, func(t *testing.T, w *world) {
+		author, reader := w.peers[1], w.peers[7]
+		first := must(author.SetProfile(w.ctx, api.ProfileDraft{Username: "heron"}))
+		time.Sleep(due)
+		must(reader.Profile(w.ctx, first.Key))
+		reader.disk.SetFull(true)
+		must(author.SetProfile(w.ctx, api.ProfileDraft{Username: "heron", Bio: "a version that takes more room"}))
+		time.Sleep(due)
+		if answer := must(reader.Profile(w.ctx, first.Key)); !answer.Partial || len(answer.Results) != 1 || answer.Results[0].Version != first.Version {
+			t.Fatalf("got %+v", answer)
+		}
+	})
+}

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,4 +59,38 @@ func TestThreeOldDisksAreFlaggedAndThreeRestartsAreNot(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALaterCutOfPowerFlagsOnlyWhatThreeOldDisksLeftInDoubt(t *testing.T) {
+	inWorld(t, 12, 1000, func(t *testing.T, w *world) {
+		restored := w.replicasOf(w.save(w.anyUp(), api.Draft{Text: "beacon"}), "beacon")[:3]
+		var copies []*store.Disk
+		for _, p := range restored {
+			copies = append(copies, p.disk.Snapshot())
+		}
+		time.Sleep(2 * time.Minute)
+		for i, p := range restored {
+			w.kill(p)
+			p.disk = copies[i]
+		}
+		flaggedAfterStarting := func(peers []*peer) (words []int) {
+			for _, p := range peers {
+				w.start(p)
+			}
+			time.Sleep(90 * time.Second)
+			for i := range 100 {
+				if must(w.anyUp().Search(w.ctx, api.Request{Query: fmt.Sprint("word", i)})).Partial {
+					words = append(words, i)
+				}
+			}
+			return words
+		}
+		before := flaggedAfterStarting(restored)
+		for _, p := range w.peers {
+			w.kill(p)
+		}
+		if after := flaggedAfterStarting(w.peers); len(before) == 0 || !slices.Equal(before, after) {
+			t.Fatalf("flagged before the cut %v, and after it %v", before, after)
+		}
+	})
 }

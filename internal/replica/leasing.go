@@ -88,7 +88,7 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	}
 	changed := !next.sameOnDisk(old)
 	if changed {
-		if err := next.save(l.Store); err != nil {
+		if err := next.save(l.Store, l.changes.run); err != nil {
 			l.Log.Warn("cannot save the replica sets, so leases will lapse", "error", err)
 			l.near = nil
 			l.resignIfBehind(old, now)

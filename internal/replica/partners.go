@@ -50,7 +50,7 @@ type partner struct {
 	// heard is the same, but stays when the report is withdrawn.
 	asked, heard time.Duration
 	stretches    []wire.Stretch
-	runs         lease.Runs
+	memory       *lease.Memory
 	digest       uint32
 	silent       int
 }

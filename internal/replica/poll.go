@@ -64,7 +64,7 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 	disk := r.stamps.own(r.table.Load().proven())
 	r.mu.Lock()
 	in, last := p.interest, p.heard
-	request := wire.Poll{Arc: in.arc, Cursor: p.cursor, Seen: p.digest, Confirm: r.table.Load().toConfirm(p), Disk: disk}
+	request := wire.Poll{Arc: in.arc, Cursor: p.cursor, Seen: p.digest, Confirm: r.table.Load().toConfirm(p), Disk: disk, Recall: r.needsMemories()}
 	r.mu.Unlock()
 
 	// Entries are kept only where the table has a stretch, so nothing else may count as copied.
@@ -73,7 +73,8 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 	call, cancel := context.WithTimeout(ctx, max(pollTimeout, 6*r.Endpoint.TypicalRTT()))
 	polled, err := wire.PollMethod.Call(call, r.Endpoint, in.peer, request)
 	cancel()
-	if len(polled.Changed) > wire.MaxStretches || len(polled.Changes) > wire.MaxChanges || len(polled.Trusted) > wire.MaxTrusted {
+	if len(polled.Changed) > wire.MaxStretches || len(polled.Changes) > wire.MaxChanges ||
+		polled.Memory != nil && (len(polled.Memory.Own) > wire.MaxRuns || len(polled.Memory.Fellows) > wire.MaxFellows) {
 		err = transport.ErrBadReply
 	}
 	if err != nil {
@@ -114,8 +115,8 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 		p.asked = 0
 		return true
 	}
-	if p.asked, p.heard, p.runs.Own = asked, asked, polled.Cursor.Run; polled.Digest != request.Seen {
-		p.stretches, p.runs.Trusted, p.digest = polled.Stretches, polled.Trusted, polled.Digest
+	if p.asked, p.heard, p.memory = asked, asked, polled.Memory; polled.Digest != request.Seen {
+		p.stretches, p.digest = polled.Stretches, polled.Digest
 		if r.noteIfLie(p, r.checkSets(p.stretches)) {
 			p.stretches, p.digest = nil, 0
 		}
@@ -159,14 +160,15 @@ func (r *Replica) servePoll(ctx context.Context, from transport.Peer, poll wire.
 	if t.lists(from.ID) {
 		r.stamps.hear(from.ID, poll.Disk)
 	}
-	trusted := r.stamps.recall().Trusted
-	polled.Trusted = trusted[:min(len(trusted), wire.MaxTrusted)]
-	encoded, err := cbor.Marshal([]any{polled.Stretches, polled.Trusted})
+	if poll.Recall {
+		polled.Memory = new(r.stamps.recall())
+	}
+	encoded, err := cbor.Marshal(polled.Stretches)
 	if err != nil {
 		return polled, err
 	}
 	if polled.Digest = crc32.ChecksumIEEE(encoded) | 1; polled.Digest == poll.Seen {
-		polled.Stretches, polled.Trusted = nil, nil
+		polled.Stretches = nil
 	}
 
 	r.mu.Lock()

@@ -15,7 +15,7 @@ func (l *leasing) renew(t *table, now time.Duration) (next *table, adopt []*offe
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wall := l.Clock.Now()
-	l.renewer = lease.Self{ID: l.self, Runs: l.stamps.recall()}
+	l.renewer = lease.Self{ID: l.self, Memory: l.stamps.recall()}
 	next = &table{make([]stretch, 0, len(t.stretches))}
 	for _, s := range t.stretches {
 		if slices.Contains(l.repairs.requested, s.name) {
@@ -159,7 +159,10 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 				h.dissenters = append(h.dissenters, id)
 			}
 		default:
-			report := lease.Report{From: id, Asked: p.asked, History: history, Runs: p.runs}
+			report := lease.Report{From: id, Asked: p.asked, History: history, NoMemory: p.memory == nil}
+			if p.memory != nil {
+				report.Memory = *p.memory
+			}
 			uncopied := p.lacking.overlaps(s.span) || p.comparing.overlaps(s.span)
 			if uncopied && p.failures >= maxCopyFailures {
 				continue // one that keeps its data from us is as good as silent

@@ -130,7 +130,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.workers.Go(func() { r.draining.run(r.ctx, r.drain) })
 	r.workers.Go(r.sweepRegularly)
 	r.workers.Go(r.expireClaims)
-	r.workers.Go(r.stampWhileIdle)
+	r.workers.Go(r.stampRegularly)
 	return r, nil
 }
 

@@ -17,13 +17,11 @@ import (
 )
 
 // Nothing on a disk shows that it is an old copy. So a replica stamps its disk as time goes on, tells
-// its fellows each stamp once it is synced, and must show them after a restart that it still has it.
+// its fellows each stamp once it is synced, and is believed after a restart only if it still has what they remember.
 
 const (
 	// A stamp rides on a write at most every stampGap, and gets a sync of its own after idleStampGap.
 	stampGap, idleStampGap = time.Second, time.Minute
-	// runsKept bounds the earlier runs whose last stamps a disk keeps.
-	runsKept = 8
 
 	stampsKey = "replica/stamps"
 )
@@ -31,39 +29,31 @@ const (
 // stamps are those of the peer's own disk, and the last that it has heard from each fellow.
 type stamps struct {
 	// earlier has the last stamp of each earlier run, newest first. It never changes.
-	earlier []wire.Stamp
+	earlier lease.Lineage
 
 	mu sync.Mutex
 	// synced is the newest stamp on disk, and issued the count of the newest that may be.
-	synced   wire.Stamp
+	synced   lease.Stamp
 	issued   uint32
 	issuedAt time.Time
-	fellows  map[transport.ID]fellow
-}
-
-// fellow is what is remembered of another peer's disk.
-type fellow struct {
-	_ struct{} `cbor:",toarray"`
-	// Trusted is its last run that began with everything that it had told us of, or has caught up since.
-	Trusted uint32
-	Stamp   wire.Stamp
+	fellows  map[transport.ID]lease.Heard
 }
 
 type savedStamps struct {
 	_       struct{} `cbor:",toarray"`
-	Own     []wire.Stamp
-	Fellows map[transport.ID]fellow
+	Own     lease.Lineage
+	Fellows map[transport.ID]lease.Heard
 }
 
 func loadStamps(st store.Store, run uint32) (*stamps, error) {
-	saved := savedStamps{Fellows: map[transport.ID]fellow{}}
+	saved := savedStamps{Fellows: map[transport.ID]lease.Heard{}}
 	err := st.View(func(tx store.Reader) error {
 		if encoded := tx.Get(store.Meta, []byte(stampsKey)); encoded != nil && (cbor.Unmarshal(encoded, &saved) != nil || saved.Fellows == nil) {
 			return fmt.Errorf("%w: the stamps do not decode", store.ErrDamaged)
 		}
 		return nil
 	})
-	return &stamps{earlier: saved.Own[:min(len(saved.Own), runsKept)], synced: wire.Stamp{Run: run}, fellows: saved.Fellows}, err
+	return &stamps{earlier: saved.Own[:min(len(saved.Own), wire.MaxRuns-1)], synced: lease.Stamp{Run: run}, fellows: saved.Fellows}, err
 }
 
 // add puts a new stamp into an update, unless the last is younger than gap. confirm must follow its sync.
@@ -74,8 +64,8 @@ func (s *stamps) add(w store.Writer, gap time.Duration) (count uint32, err error
 		return 0, nil
 	}
 	s.issued, s.issuedAt = s.issued+1, time.Now()
-	stamp := wire.Stamp{Run: s.synced.Run, Count: s.issued}
-	encoded, err := cbor.Marshal(savedStamps{Own: append([]wire.Stamp{stamp}, s.earlier...), Fellows: s.fellows})
+	stamp := lease.Stamp{Run: s.synced.Run, Count: s.issued}
+	encoded, err := cbor.Marshal(savedStamps{Own: append(lease.Lineage{stamp}, s.earlier...), Fellows: s.fellows})
 	s.mu.Unlock()
 	if err != nil {
 		return 0, err
@@ -103,52 +93,64 @@ func (s *stamps) stampAlone(st store.Store, gap time.Duration) error {
 }
 
 // own returns what a poll says of the disk. Only a peer that has yet to catch up needs its past believed.
-func (s *stamps) own(proven bool) wire.Disk {
+func (s *stamps) own(proven bool) lease.Lineage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if proven {
-		return wire.Disk{Stamp: s.synced, Proven: true}
+		return lease.Lineage{s.synced}
 	}
-	return wire.Disk{Stamp: s.synced, Earlier: s.earlier}
+	return append(lease.Lineage{s.synced}, s.earlier...)
 }
 
-// hear takes in what a fellow says of its disk, unless that disk has gone back.
-func (s *stamps) hear(from transport.ID, disk wire.Disk) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	f := s.fellows[from]
-	reaches := func(last wire.Stamp) bool { return last.Run == f.Stamp.Run && last.Count >= f.Stamp.Count }
-	if !disk.Proven && disk.Stamp.Run != f.Trusted && f.Stamp.Count > 0 && !slices.ContainsFunc(disk.Earlier, reaches) {
+// hear takes in what a fellow says of its disk, once that has a stamp of the present run.
+func (s *stamps) hear(from transport.ID, disk lease.Lineage) {
+	if len(disk) == 0 || disk[0].Count == 0 {
 		return
 	}
-	if f.Trusted = disk.Stamp.Run; disk.Stamp.Count > 0 || disk.Proven {
-		f.Stamp = disk.Stamp
-	}
-	s.fellows[from] = f
-}
-
-// recall returns the peer's own run and those that it trusts, in an order that does not change.
-func (s *stamps) recall() lease.Runs {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	runs := lease.Runs{Own: s.synced.Run}
-	for id, f := range s.fellows {
-		runs.Trusted = append(runs.Trusted, lease.RunOf(id, f.Trusted))
+	heard, known := s.fellows[from]
+	if known && !disk.Holds(heard.Last) {
+		heard.Fell = disk[0].Run
 	}
-	slices.Sort(runs.Trusted)
-	return runs
+	heard.Peer, heard.Last = lease.Tag(from), disk[0]
+	s.fellows[from] = heard
+}
+
+func (s *stamps) recall() lease.Memory {
+	own := s.own(false)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fellows := slices.Collect(maps.Values(s.fellows))
+	return lease.Memory{Own: own, Fellows: fellows[:min(len(fellows), wire.MaxFellows)]}
 }
 
 func (s *stamps) keepOnly(listed func(transport.ID) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.fellows, func(id transport.ID, _ fellow) bool { return !listed(id) })
+	maps.DeleteFunc(s.fellows, func(id transport.ID, _ lease.Heard) bool { return !listed(id) })
 }
 
-// stampWhileIdle keeps an old copy from passing for the disk of a peer that has had nothing to store.
-func (r *Replica) stampWhileIdle() {
-	for quorum.Sleep(r.ctx, idleStampGap) {
-		r.stamps.keepOnly(r.table.Load().lists)
+// needsMemories reports whether a renewal may have to rest on restarted peers. It needs Replica.mu.
+func (r *Replica) needsMemories() bool {
+	t, now := r.table.Load(), r.Clock.Elapsed()
+	restarts := !t.proven()
+	for _, p := range r.partners {
+		restarts = restarts || slices.ContainsFunc(p.stretches, func(s wire.Stretch) bool { return !s.History.Proven })
+	}
+	// A stretch that is stuck asks ahead, so that it can renew as soon as its last member returns.
+	return slices.ContainsFunc(t.stretches, func(s stretch) bool {
+		return inNeed(&s, now) && (restarts || s.longStuck()) || s.DoubtUntil != 0 && restarts
+	})
+}
+
+// stampRegularly keeps an old copy from passing for the disk of a peer that has had nothing to store.
+func (r *Replica) stampRegularly() {
+	for {
 		_ = r.stamps.stampAlone(r.Store, idleStampGap/2) // a disk that takes no stamp takes no writes either
+		if !quorum.Sleep(r.ctx, idleStampGap) {
+			return
+		}
+		r.stamps.keepOnly(r.table.Load().lists)
 	}
 }

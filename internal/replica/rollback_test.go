@@ -2,11 +2,13 @@ package replica
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // stamping is a peer that does nothing but stamp its disk.
@@ -34,8 +36,8 @@ func (p *stamping) stamp() {
 	}
 }
 
-func TestAFellowDistrustsExactlyTheDisksThatLackAStampItHasHeard(t *testing.T) {
-	id, distrusts := transport.ID{7}, 0
+func TestAFellowNoticesExactlyTheDisksThatLackAStampItHasHeard(t *testing.T) {
+	id, falls := transport.ID{7}, 0
 	for seed := range uint64(300) {
 		rng, peer, fellow := rand.New(rand.NewPCG(seed, 0)), &stamping{t: t}, &stamping{t: t}
 		peer.start(store.NewDisk(), 1)
@@ -43,7 +45,7 @@ func TestAFellowDistrustsExactlyTheDisksThatLackAStampItHasHeard(t *testing.T) {
 		var backup *store.Disk
 		// Of the stamps since the backup, one has been made, or heard. lost says that a heard one was rolled back.
 		var made, heard, lost bool
-		for run := uint32(1); run <= runsKept; {
+		for run := uint32(1); run < wire.MaxRuns; {
 			switch step := rng.IntN(10); {
 			case step < 3:
 				peer.stamp()
@@ -51,10 +53,11 @@ func TestAFellowDistrustsExactlyTheDisksThatLackAStampItHasHeard(t *testing.T) {
 			case step < 6:
 				fellow.hear(id, peer.own(false))
 				heard = heard || made && peer.synced.Count > 0
-				if trusted := fellow.recall().Trusted[0] == lease.RunOf(id, run); trusted == lost {
-					t.Fatalf("seed %d, run %d: trusted %v after a loss: %v", seed, run, trusted, lost)
-				} else if !trusted {
-					distrusts++
+				suspects := func(h lease.Heard) bool { return h.Fell != 0 || !peer.own(false).Holds(h.Last) }
+				if noticed := slices.ContainsFunc(fellow.recall().Fellows, suspects); noticed != lost {
+					t.Fatalf("seed %d, run %d: noticed %v, lost %v", seed, run, noticed, lost)
+				} else if noticed {
+					falls++
 				}
 			case step == 6 && backup == nil:
 				backup = peer.disk.Snapshot()
@@ -70,11 +73,8 @@ func TestAFellowDistrustsExactlyTheDisksThatLackAStampItHasHeard(t *testing.T) {
 				fellow.start(fellow.disk, 1)
 			}
 		}
-		if fellow.hear(id, peer.own(true)); fellow.recall().Trusted[0] != lease.RunOf(id, peer.synced.Run) {
-			t.Fatalf("seed %d: a peer that has caught up is not trusted", seed)
-		}
 	}
-	if distrusts == 0 {
+	if falls == 0 {
 		t.Fatal("no disk went back")
 	}
 }

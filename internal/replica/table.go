@@ -202,10 +202,15 @@ func putTable(w store.Writer, saved savedTable) error {
 	return w.Put(store.Meta, []byte(tableKey), encoded)
 }
 
-func (t *table) save(st store.Store) error {
+// save writes the table in the given run of the peer.
+func (t *table) save(st store.Store, run uint32) error {
 	var saved savedTable
 	for _, s := range t.stretches {
-		saved.Stretches = append(saved.Stretches, savedStretch{Span: s.span, Named: s.firm().Named, History: s.firm().History})
+		history := s.firm().History
+		if history.Proven {
+			history.ProvenIn = run
+		}
+		saved.Stretches = append(saved.Stretches, savedStretch{Span: s.span, Named: s.firm().Named, History: history})
 	}
 	return st.Update(func(w store.Writer) error { return putTable(w, saved) })
 }

@@ -67,15 +67,18 @@ func (r *Reader) See(profiles []*posting.Record) (newest []*posting.Record, err 
 }
 
 // show is See for a search that began at start. If the disk is full or slow, it returns only the
-// profiles that were on it already, and false.
+// versions that were on it already, and false.
 func (r *Reader) show(start time.Time, profiles []*posting.Record) (shown []*posting.Record, all bool) {
+	all = true
 	for _, p := range profiles {
-		if seen := r.Seen(p.Author); seen != nil && !p.Supersedes(seen) {
+		seen := r.Seen(p.Author)
+		if seen != nil {
 			shown = append(shown, seen)
 		}
+		all = all && seen != nil && !p.Supersedes(seen)
 	}
-	if len(shown) == len(profiles) || r.ctx.Err() != nil {
-		return shown, len(shown) == len(profiles)
+	if all || r.ctx.Err() != nil {
+		return shown, all
 	}
 	synced := make(chan []*posting.Record, 1)
 	r.workers.Go(func() {

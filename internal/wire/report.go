@@ -39,6 +39,7 @@ type packedStretch struct {
 	Open, Owed             []uint16
 	DoubtUntil             int64
 	Rooted, Proven, Active bool
+	ProvenIn               uint32
 	Proposed               bool
 }
 
@@ -71,7 +72,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		h := s.History
 		packed.Stretches = append(packed.Stretches, packedStretch{
 			Span: s.Span, Named: s.Named, Open: pack(h.Open), Owed: pack(h.Owed),
-			DoubtUntil: h.DoubtUntil, Rooted: h.Rooted, Proven: h.Proven, Active: h.Active, Proposed: s.Proposed,
+			DoubtUntil: h.DoubtUntil, Rooted: h.Rooted, Proven: h.Proven, Active: h.Active, ProvenIn: h.ProvenIn, Proposed: s.Proposed,
 		})
 	}
 	return cbor.Marshal(packed)
@@ -92,7 +93,7 @@ func (r *Report) UnmarshalCBOR(encoded []byte) error {
 	for _, s := range packed.Stretches {
 		*r = append(*r, Stretch{Span: s.Span, Named: s.Named, Proposed: s.Proposed, History: lease.History{
 			Open: pick(sets, s.Open, lease.MaxSets, &valid), Owed: pick(sets, s.Owed, lease.MaxSets, &valid),
-			DoubtUntil: s.DoubtUntil, Rooted: s.Rooted, Proven: s.Proven, Active: s.Active,
+			DoubtUntil: s.DoubtUntil, Rooted: s.Rooted, Proven: s.Proven, Active: s.Active, ProvenIn: s.ProvenIn,
 		}})
 	}
 	if !valid {

@@ -10,7 +10,8 @@ import (
 const (
 	MaxChanges    = 1024
 	MaxStretches  = 96
-	MaxTrusted    = 256
+	MaxRuns       = 9
+	MaxFellows    = 256
 	MaxFetchKeys  = 128
 	MaxFetchBytes = 16 << 10
 )
@@ -31,22 +32,10 @@ type Poll struct {
 	Seen uint32
 	// Confirm asks it to name these sets, where it has only proposed them.
 	Confirm []lease.Name
-	Disk    Disk
-}
-
-// Stamp is a point in the life of a peer's disk. Count is 0 until the run has synced one.
-type Stamp struct {
-	_          struct{} `cbor:",toarray"`
-	Run, Count uint32
-}
-
-// Disk is what a peer tells its fellows, so that they notice if it returns with an old copy.
-type Disk struct {
-	_     struct{} `cbor:",toarray"`
-	Stamp Stamp
-	// Proven says that it has caught up everywhere since it started. Until then, Earlier has its last stamp of each earlier run.
-	Proven  bool
-	Earlier []Stamp
+	// Disk has the sender's last synced stamp and, until it has caught up everywhere, those of its earlier runs.
+	Disk lease.Lineage
+	// Recall asks for the neighbour's Memory.
+	Recall bool
 }
 
 // Polled answers a Poll.
@@ -60,8 +49,7 @@ type Polled struct {
 	More      bool
 	Digest    uint32
 	Stretches Report
-	// Trusted are the runs of its fellows whose disks it has found whole. Digest covers them too.
-	Trusted []lease.Run
+	Memory    *lease.Memory
 }
 
 // Span is the positions from Lo to Hi, both included. Unlike an arc it does not wrap.

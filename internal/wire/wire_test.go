@@ -102,7 +102,8 @@ func exchanges() []exchange {
 		Records: [][]byte{tombstone.Raw}, Refs: []wire.Ref{ref}, Marks: []wire.Mark{wire.MarkOf(post.ID)}, Handovers: []shard.Handover{lanes},
 		Floor: post.ID, Scanned: 2, AgeMS: 1500, Responders: []transport.ID{peerOf(2).ID},
 	}
-	history := lease.History{Open: []lease.Set{{peerOf(2)}}, Owed: []lease.Set{{peerOf(3)}}, Rooted: true, DoubtUntil: epoch.Unix(), Active: true}
+	history := lease.History{Open: []lease.Set{{peerOf(2)}}, Owed: []lease.Set{{peerOf(3)}}, Rooted: true, DoubtUntil: epoch.Unix(), Active: true, ProvenIn: 3}
+	lineage := lease.Lineage{{Run: 5, Count: 1}, {Run: 3, Count: 8}}
 
 	var compare reconcile.Request
 	var compared reconcile.Reply
@@ -129,8 +130,9 @@ func exchanges() []exchange {
 			wire.Move{Parent: home, Shard: home.Child(lanes, post.ID.Order()), Offer: []wire.Ref{ref}, Records: [][]byte{post.Raw}},
 			wire.Moved{Lacks: []uint16{0}}),
 		exchangeOf("poll", wire.PollMethod,
-			wire.Poll{Cursor: cursor, Seen: 11, Disk: wire.Disk{Stamp: wire.Stamp{Run: 5, Count: 1}, Earlier: []wire.Stamp{{Run: 3, Count: 8}}}},
-			wire.Polled{Cursor: cursor, Changes: []uint64{tag}, Changed: []wire.Span{span}, Digest: 13, Stretches: []wire.Stretch{{Span: span, Named: 17, History: history}}, Trusted: []lease.Run{15}}),
+			wire.Poll{Cursor: cursor, Seen: 11, Disk: lineage, Recall: true},
+			wire.Polled{Cursor: cursor, Changes: []uint64{tag}, Changed: []wire.Span{span}, Digest: 13, Stretches: []wire.Stretch{{Span: span, Named: 17, History: history}},
+				Memory: &lease.Memory{Own: lineage, Fellows: []lease.Heard{{Peer: 15, Last: lineage[1], Fell: 2}}}}),
 		exchangeOf("compare", wire.CompareMethod, compare, compared),
 		exchangeOf("fetch", wire.FetchMethod,
 			wire.Fetch{Tags: []uint64{tag}, Keys: []shard.Key{key}, From: key[:4], To: key[:]},
