@@ -54,7 +54,7 @@ func (f *feed) refresh() *relayPage {
 	ctx, cancel := context.WithTimeout(f.ctx, deadline)
 	defer cancel()
 	f.place = f.placeAt(f.home.Home)
-	s := &scan{Reader: f.Reader, home: f.home, pool: f.newPool(matcher, posting.ID{}, shard.Top()), relaying: true}
+	s := &scan{Reader: f.Reader, home: f.home, pool: f.newPool(matcher, posting.ID{}, shard.Top()), relaying: true, lively: f.turnsOver}
 	s.ration = func() bool { return f.mayRead(f.inDemand) }
 	depth := f.nextDepth()
 	s.want, s.slack = depth-pageSlack, pageSlack
@@ -69,6 +69,9 @@ func (f *feed) refresh() *relayPage {
 			return reads <= 1+fewLanes && f.mayRead(false)
 		}
 	case f.root || !f.refreshed && f.inFlare():
+		if !f.root && f.depth == usualDepth {
+			s.want = api.DefaultLimit // many contacts do this at once
+		}
 		// Knowing the lanes, it can do without the home.
 		if f.unsure || len(f.lanes) > 0 {
 			f.refreshOutline(f.home.Home, current)

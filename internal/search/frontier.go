@@ -54,7 +54,7 @@ func (f *frontier) follow(parent shard.Shard, from posting.ID, handovers []shard
 		high := from
 		if h.LaneBits > 0 {
 			limit := now.Add(posting.ClockSlack)
-			if 1<<h.LaneBits > fewLanes {
+			if 1<<h.LaneBits > someLanes {
 				limit, lagged = now.Add(-laneLag), true
 			}
 			high = lower(high, posting.LastAt(posting.OrderAt(limit)))

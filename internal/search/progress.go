@@ -148,6 +148,9 @@ func (p *progress) startReads(ctx context.Context) bool {
 	if len(p.sources) == 0 {
 		return false
 	}
+	if _, proven := p.provenFloor(); proven && p.sources[0].shard.LaneBits > 0 {
+		return p.running > 0 // another wave of lanes would not be waited for
+	}
 	results := p.pool.results(p.low)
 	width, next := p.width(len(results)), p.sources[0]
 	last := p.coverage.responded && !p.relaying && next.shard.LaneBits == 0 && p.isLastWave(ctx)
@@ -219,7 +222,7 @@ func (p *progress) width(found int) int {
 	needed := float64(max(p.want-found, 0)*p.scanned) / max(float64(found)-math.Sqrt(float64(found)), 0.25) / typicalChild
 	least := 1
 	for _, next := range p.sources[:min(len(p.sources), 2)] {
-		if lanes := 1 << next.shard.LaneBits; lanes == someLanes {
+		if lanes := 1 << next.shard.LaneBits; lanes == someLanes && !p.lively {
 			least = someLanes / 2
 		} else if lanes > 1 {
 			least = max(least, fewLanes)

@@ -156,6 +156,8 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 	if read.High == shard.Top() {
 		due, done := r.demand(key)
 		switch soon := time.Until(due) < earlyBy; {
+		case !read.Brief && r.spent(read.Relaying):
+			return reply, transport.ErrBusy // at once, or the asker would wait for the refresh and then be refused
 		case soon && (read.Relaying || page == nil):
 			await(ctx, done)
 			page = r.pageFor(key, read)
@@ -182,20 +184,32 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 
 // maySend holds a relay that is short of upload to its shares for first pages. Later pages are few, and no other relay has them.
 func (r *Reader) maySend(page *wire.Page, toRelay bool) bool {
-	headroom := r.Endpoint.Headroom()
-	if len(page.Records) == 0 || headroom >= spareHeadroom {
-		return true
-	}
 	size := 0
 	for _, record := range page.Records {
 		size += len(record)
+	}
+	share := r.shareFor(toRelay)
+	return size == 0 || share == nil || share.AllowN(time.Now(), min(size, relayBurst))
+}
+
+// spent reports whether a share has too little left for any full page.
+func (r *Reader) spent(toRelay bool) bool {
+	share := r.shareFor(toRelay)
+	return share != nil && share.Tokens() < api.DefaultLimit*recordBytes/2
+}
+
+// shareFor returns the share of other relays or of readers, or nil if there is upload to spare.
+func (r *Reader) shareFor(toRelay bool) *rate.Limiter {
+	headroom := r.Endpoint.Headroom()
+	if headroom >= spareHeadroom {
+		return nil
 	}
 	share, part := r.relayed.pages, readerShare*headroom/spareHeadroom
 	if toRelay {
 		share, part = r.relayed.branches, branchShare
 	}
 	share.SetLimit(rate.Limit(float64(r.Endpoint.Budget()) / 8 * part))
-	return share.AllowN(time.Now(), min(size, relayBurst))
+	return share
 }
 
 // isRelayed reports whether this peer, as a contact, sends a query's readers to relays.

@@ -145,7 +145,7 @@ func (g *gather) ask(next recommendation, records bool) bool {
 	}
 	patience := g.Endpoint.TypicalRTT() * 3 / 2
 	if g.read.Relaying {
-		patience += tick / 2 // a parent may be waiting for its own, and then so would another
+		patience += tick / 3 // a parent may be waiting for its own, and then so would another
 	}
 	g.tried, g.hedgeAt = append(g.tried, next), time.Now().Add(patience)
 	g.round.WakeAt(g.hedgeAt)

@@ -24,12 +24,10 @@ const (
 	readsPerScan = 400
 	// typicalChild is the number of records in a range that was handed over.
 	typicalChild = shard.Capacity / 3
-	// fewLanes are all read at once. Of more, the first read are those whose turn was laneLag ago,
-	// because later posts are still on their way.
-	fewLanes = 4
-	laneLag  = 500 * time.Millisecond
-	// Up to someLanes, a page is spread over half of them.
-	someLanes = 16
+	// fewLanes are all read at once. Up to someLanes, a page is spread over half of them.
+	fewLanes, someLanes = 4, 16
+	// Of more, the first read are those whose turn was laneLag ago, because later posts are still on their way.
+	laneLag = 500 * time.Millisecond
 )
 
 // scan reads one term, newest first, through its home and every shard that the home leads to.
@@ -62,6 +60,8 @@ type scan struct {
 	ration func() bool
 	// relaying says that this is a relay's refresh, and lone that one parent's page will probably prove itself.
 	relaying, lone bool
+	// lively says that a whole page of posts came in the relay's last tick, so that a few lanes will fill the next.
+	lively bool
 	// forwarding says that the refresh is for one reader, and so gets no more than that reader would.
 	forwarding bool
 	// crowded says that the term has so many readers that each should take its records only once.

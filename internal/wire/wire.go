@@ -45,8 +45,8 @@ type Reply[T any] struct {
 	Body T
 }
 
-// IsVital tells the transport whether a relay asks another, or a lane, so that a branch of the tree waits for the page.
+// IsVital tells the transport whether a relay asks, so that a branch of its tree waits for the page.
 func (r *Request[T]) IsVital() bool {
 	read, ok := any(&r.Body).(*Read)
-	return ok && read.Relaying && (read.Role == AsRelay || read.Shard.LaneBits > 0)
+	return ok && read.Relaying
 }
