@@ -47,6 +47,8 @@ const (
 	leastShare = 6
 	// pageShare is the part that large replies to searches get, however many small ones writers ask for.
 	pageShare = 4
+	// callShare is the part that our own Publish calls get, or the owner of a busy replica could never post.
+	callShare = 8
 	// senderShares is how many senders it takes to use up a scarce budget.
 	senderShares      = 8
 	refusalsPerSecond = 50
@@ -72,6 +74,7 @@ type governor struct {
 	assured       pacer         // what those have cost
 	pages         pacer         // what large replies to searches have cost, against pageShare
 	least         pacer         // the same, against leastShare
+	calls         pacer         // what our own Publish calls have cost, against callShare
 	searchesUntil time.Duration // until then Repair is assured of nothing, since a search was turned away
 	// strain is the share of recent answers that came from peers short of upload.
 	strain     float64
@@ -136,11 +139,20 @@ func (g *governor) starved(now time.Duration, x *exchange) bool {
 	return x.priority == Repair && x.peer.known() && g.least.owed(now) == 0 && g.level(now) > upkeepOverdraft
 }
 
+// callWait is how long one of our own Publish calls must wait. If that is no time, it counts towards their callShare.
+func (g *governor) callWait(now time.Duration, bytes int) time.Duration {
+	wait := min(g.wait(now, bytes, callFloor), max(g.calls.owed(now)-2*bucketDepth, 0))
+	if wait == 0 {
+		g.calls.spend(now, callShare*g.cost(bytes), 3*bucketDepth)
+	}
+	return wait
+}
+
 // awaitBudget holds back a call that can wait. Otherwise a peer would offer more, the less the network takes.
 func (e *Endpoint) awaitBudget(ctx context.Context, class Class, bytes int) error {
 	for class == Publish {
 		e.mu.Lock()
-		wait := e.governor.wait(e.now(), bytes, callFloor)
+		wait := e.governor.callWait(e.now(), bytes)
 		e.mu.Unlock()
 		if wait == 0 {
 			break

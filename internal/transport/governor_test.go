@@ -206,6 +206,34 @@ func TestOwnWritesWaitForTheBudget(t *testing.T) {
 	})
 }
 
+func TestOwnWritesKeepAShareOfAnEmptyBudget(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		const span, cargo = 20 * time.Second, 1000
+		a, b := n.start(1, Config{}), n.start(2, unlimited)
+		a.mu.Lock()
+		a.governor.spend(a.now(), DefaultUploadBitsPerSecond/4)
+		a.mu.Unlock()
+		always := write
+		always.Urgent = true
+		var wg sync.WaitGroup
+		var sent atomic.Int64
+		for start := time.Now(); time.Since(start) < span; time.Sleep(10 * time.Millisecond) {
+			wg.Go(func() { _ = a.try(always, b, order{Cargo: make([]byte, 960)}, time.Second) })
+			if a.Headroom() == 0 {
+				wg.Go(func() {
+					if a.try(write, b, order{Cargo: make([]byte, cargo)}, time.Second) == nil {
+						sent.Add(cargo)
+					}
+				})
+			}
+		}
+		wg.Wait()
+		if share := float64(sent.Load()) * 8 / DefaultUploadBitsPerSecond / span.Seconds(); share < 0.05 || share > 0.2 {
+			t.Errorf("writes had %.0f%% of the budget", 100*share)
+		}
+	})
+}
+
 func TestOneFlooderStarvesNobody(t *testing.T) {
 	posing := page
 	posing.Class = Membership
