@@ -62,12 +62,7 @@ func (f *feed) refresh() *relayPage {
 	case f.role == wire.AsContact:
 		s.want, s.slack = int(f.depth)/2, extraRefs
 		s.relays, s.forwarding, s.routes = true, true, f.routeFor(ctx, f.home, f.filter)
-		// A deep search is the reader's own to do.
-		reads := 0
-		s.ration = func() bool {
-			reads++
-			return reads <= 1+fewLanes && f.mayRead(false)
-		}
+		s.ration = f.rationForAReader()
 	case f.root || !f.refreshed && f.inFlare():
 		if !f.root && f.depth == usualDepth {
 			s.want = api.DefaultLimit // many contacts do this at once
@@ -95,17 +90,9 @@ func (f *feed) refresh() *relayPage {
 		f.lanes = slices.DeleteFunc(c.lanes, func(h shard.Handover) bool { return h.LaneBits == 0 })
 	}
 	f.prefer(s.asked[:s.answered])
-	page := &relayPage{coverage: c, matches: c.undisputed(s.pool, c.floor), fetched: time.Now()}
+	page := newRelayPage(c, s.pool, int(f.depth))
 	if !c.progressed || f.last != nil && !page.answers() && f.last.answers() && time.Since(f.last.asOf) < maxAge {
 		return nil
-	}
-	if len(page.matches) > int(f.depth) {
-		page.matches = page.matches[:f.depth]
-		page.floor = page.matches[f.depth-1].ID
-	}
-	page.shadows = s.pool.versions(page.floor, func(v version) bool { return !v.result })
-	for _, record := range slices.Concat(page.matches, page.shadows) {
-		delete(page.marks, wire.MarkOf(record.ID))
 	}
 	f.turnsOver, f.last = page.replaces(f.last), page
 	return page

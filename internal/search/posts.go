@@ -128,7 +128,8 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *
 	giveUp := r.stuckAt(began)
 	firstPage := p.low == posting.ID{} && p.high == shard.Top()
 	told := &hints{}
-	contenders = r.rank(ctx, &work, told, contenders, func(c *contender) uint32 {
+	delegated := r.delegates(ctx, firstPage, len(contenders))
+	contenders = r.rank(ctx, &work, told, contenders, delegated, func(c *contender) uint32 {
 		if !firstPage {
 			return 0
 		}
@@ -152,6 +153,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *
 		s.responded = func() { c.responded.Store(true) }
 		s.troubled = sync.OnceFunc(func() { troubled <- struct{}{} })
 		if started == 1 {
+			s.delegated = delegated
 			s.deep = sync.OnceFunc(func() { deep <- struct{}{} })
 		}
 		work.Go(func() {

@@ -14,7 +14,7 @@ import (
 
 // rank starts the lookups of the likeliest terms and returns them, rarest first. A peer with too
 // small a sample of its own takes the counts of the first contact to answer.
-func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, told *hints, contenders []*contender, query func(*contender) uint32) []*contender {
+func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, told *hints, contenders []*contender, delegated bool, query func(*contender) uint32) []*contender {
 	byRarity := func(a, b *contender) int { return cmp.Or(a.count-b.count, len(b.Name)-len(a.Name)) }
 	for _, c := range contenders {
 		c.count = int(r.Sample.Count(sampleKey(c.Shard.Home)))
@@ -22,8 +22,8 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, told *hints, co
 	slices.SortStableFunc(contenders, byRarity)
 	contenders = contenders[:min(len(contenders), maxContenders)]
 
-	// A forwarded search would gain nothing if it waited for advice. Only first pages are forwarded.
-	guessing := r.forwards() && query(contenders[0]) != 0 && putSafeGuessFirst(contenders)
+	// A forwarded or delegated search would gain nothing if it waited for advice. Only first pages are forwarded.
+	guessing := (delegated || r.forwards() && query(contenders[0]) != 0) && putSafeGuessFirst(contenders)
 	informed := len(contenders) == 1 || guessing || r.Sample.Large()
 
 	var terms []uint32
@@ -43,7 +43,7 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, told *hints, co
 		c.routes = r.lookUp(ctx, work, told, c.Term, c.pool, overlay.RouteOptions{
 			Class: transport.Search, Note: errand, NoteBytes: adviceBytes, Sparing: i > 0, Needed: needed,
 		})
-		if !guessing && len(contenders) > 1 || query(c) == 0 {
+		if !guessing && len(contenders) > 1 || query(c) == 0 && !delegated {
 			c.advice = make(chan wire.Advice, 1)
 			c.routes = peek(ctx, work, c.routes, func(first overlay.Route) {
 				advice := wire.DecodeNote[wire.Advice](first.Note)

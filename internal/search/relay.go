@@ -136,8 +136,11 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 		return reply, errNotRelayed
 	case read.Limit == 0:
 		return r.serveOutline(ctx, read.Shard)
-	case read.Low != posting.ID{} || int(read.Limit)+int(read.Extra) > maxLimit || len(read.Filter.Text) > text.MaxQueryBytes ||
-		read.Role != wire.AsRelay && read.Role != wire.AsContact:
+	case int(read.Limit)+int(read.Extra) > maxLimit || len(read.Filter.Text) > text.MaxQueryBytes || read.High.Compare(shard.Top()) > 0:
+		return reply, errNotRelayed
+	case read.Role == wire.AsContact && (read.Low != posting.ID{} || read.High != shard.Top()):
+		return r.serveRange(ctx, read)
+	case read.Low != posting.ID{} || read.Role != wire.AsRelay && read.Role != wire.AsContact:
 		return reply, errNotRelayed
 	}
 	key := relayKey{read.Shard, read.Filter, usualDepth, read.Role}

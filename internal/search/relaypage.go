@@ -18,6 +18,19 @@ type relayPage struct {
 	fetched          time.Time
 }
 
+func newRelayPage(c coverage, p *pool, depth int) *relayPage {
+	page := &relayPage{coverage: c, matches: c.undisputed(p, c.floor), fetched: time.Now()}
+	if len(page.matches) > depth {
+		page.matches = page.matches[:depth]
+		page.floor = page.matches[depth-1].ID
+	}
+	page.shadows = p.versions(page.floor, func(v version) bool { return !v.result })
+	for _, record := range slices.Concat(page.matches, page.shadows) {
+		delete(page.marks, wire.MarkOf(record.ID))
+	}
+	return page
+}
+
 // answers reports whether the page is all that a usual search needs.
 func (p *relayPage) answers() bool { return p.finished || len(p.matches) >= api.DefaultLimit }
 

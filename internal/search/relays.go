@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -140,7 +141,7 @@ func (g *gather) askRelays(n, full int) {
 }
 
 func (g *gather) ask(next recommendation, records bool) bool {
-	if !g.round.AskRelay(next.relay, next.sponsor, g.asker(wire.RelayMethod, wire.AsRelay, func(quorum.Target) bool { return records })) {
+	if !g.round.AskRelay(next.relay, next.sponsor, g.asker(wire.RelayMethod, cmp.Or(g.role, wire.AsRelay), func(quorum.Target) bool { return records })) {
 		return false
 	}
 	patience := g.Endpoint.TypicalRTT() * 3 / 2

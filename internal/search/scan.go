@@ -51,6 +51,9 @@ type scan struct {
 	relays  bool
 	given   []recommendation
 	abandon func()
+	// role, if set, is what those are asked as, and delegated says that contacts search too.
+	role      wire.Role
+	delegated bool
 	// asked are the relays that were recommended, of which the first answered have.
 	asked    []recommendation
 	answered int
@@ -155,10 +158,15 @@ func (s *scan) cover(ctx context.Context) coverage {
 		if c := s.coverFromRecalled(ctx, recalled); c.finished {
 			return c
 		}
-		s.routes, s.crowded = routes, true
+		s.routes, s.crowded, s.delegated = routes, true, false
 		await(ctx, first) // it may bring the outline
 	}
-	c := s.coverFrom(ctx, s.pool.low, s.pool.high)
+	var c coverage
+	if s.delegated {
+		c = s.coverWithContacts(ctx)
+	} else {
+		c = s.coverFrom(ctx, s.pool.low, s.pool.high)
+	}
 	if timedOut := errors.Is(context.Cause(ctx), context.DeadlineExceeded) && !c.responded; s.relays && !s.relaying && (len(s.asked) > 0 || s.metBusy || timedOut) {
 		s.relayed.noteServed(s.home, s.pool.matcher.Filter, s.asked[:min(len(s.asked), relaysAsked*min(s.answered, 1))])
 	}

@@ -29,7 +29,7 @@ func (r *Reader) forwards() bool {
 // forward asks our own contacts to search for us, as relays, while we search too.
 // That crosses our link twice instead of four times, which pays only if the link is slow.
 func (g *gather) forward() {
-	if g.relaying || len(g.given) > 0 || !g.forwards() || g.Overlay.View().Covers(g.read.Shard.Home) {
+	if g.relaying || g.delegated || len(g.given) > 0 || !g.forwards() || g.Overlay.View().Covers(g.read.Shard.Home) {
 		return
 	}
 	for i, contact := range g.Overlay.Contacts(g.read.Shard.Home, ring.Quorum+1) {

@@ -42,7 +42,12 @@ func (w *world) plantPast(n int, text func(i int) string) (posts []*posting.Reco
 }
 
 // The reader has time for five round trips. Each wave of shards takes two, and the home is the first.
-func TestADeepPageEndsInTimeOnASlowLink(t *testing.T) {
+func TestADeepPageEndsInTimeOnASlowLink(t *testing.T) { pageDeeply(t, 125*time.Millisecond) }
+
+// The reader has time for no more than the home.
+func TestContactsReadADeepPageForTheSlowestLinks(t *testing.T) { pageDeeply(t, 280*time.Millisecond) }
+
+func pageDeeply(t *testing.T, delay time.Duration) {
 	simulate(t, 20, func(w *world) {
 		const every = 160
 		posts := w.plantPast(10_000, func(i int) string {
@@ -51,7 +56,7 @@ func TestADeepPageEndsInTimeOnASlowLink(t *testing.T) {
 			}
 			return "kindly thank"
 		})
-		w.reader.host.SetLink(simnet.Link{Delay: 125 * time.Millisecond})
+		w.reader.host.SetLink(simnet.Link{Delay: delay})
 		w.start()
 		for range 20 {
 			w.search(w.reader, word) // it learns its round trip
@@ -61,6 +66,10 @@ func TestADeepPageEndsInTimeOnASlowLink(t *testing.T) {
 			if post.Text == "thank kindly" {
 				want = append(want, post.ID.String())
 			}
+		}
+		oldest := posts[0].ID.Time().Add(time.Second).UTC().Format(time.RFC3339)
+		if ids, partial := w.search(w.reader, "thank until:"+oldest); partial || !slices.Equal(ids, want[len(want)-1:]) {
+			w.Fatalf("the search for the oldest post found %d, partial %t", len(ids), partial)
 		}
 		for request := (api.Request{Query: `"thank kindly"`}); ; time.Sleep(due) {
 			answer, err := w.reader.Search(w.ctx, request)
