@@ -152,6 +152,36 @@ A peer of a full-size network meets each contact far less often, so the memory d
 | `#hot word` waits 0.4 s longer before it hedges into the tag's lanes | 500 peers: those that lack a post | 24 | 86 |
 | Other relays get 30% of a short relay's budget, not 15% | 500 peers: all that lack a post | 602 | 589 |
 
+## The third collapse
+
+The remedies above left 1.3% of answers lacking a post, most of them for the tag. A temporary tracer counted each peer's bytes and refusals by method, and logged the requests of slow searches.
+
+| What it showed | Cause | Remedy |
+|---|---|---|
+| 71% of the tag's later pages took over 400 ms, though a relay had sent the page within 120 | The lookup beside it named the lanes, and the scan then wanted those too. First pages did the same when a member's own table named them. | A relay's page stands for the lanes. After that, 4%. |
+| Four lanes at 37 posts a second each, with empty buckets | More came only above 150 a second, counted in posts that had got in. | Sixteen from 100. |
+| Roots waiting 1.75 s, and then serving an empty page | They wanted 42 results, a lane refused them as it did readers, and any page replaced the last. | They go first, settle for 20, and keep the better page. |
+| 72 kbit/s a peer of requests to relays that had no page | Each reader tried fourteen, with 2.3 kB of padding. | No padding after three refusals. |
+| Four seconds of `partial` answers when a word flared | Its home refused the roots' first reads. | Every relay's read goes first. This once failed, when noise kept fifty trees alive. |
+
+These are runs of `hot --peers 2000 --load 10 --for 90s --seed 201 --set cold=on`, the seed that we tuned on. The write path changed between them too.
+
+| | Machines, CPU | Partial | Lack a due post: all, the tag's | Hot tag, p99 | Newest result, p99 | Bytes a search | Busiest upload |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| dd7aca9 | 10, 59% | 2.2% | 2,051, 1,143 | ∞ | 4.1 s | 26.7 kB | 1,003 kbit/s |
+| After | 14, 65% | 1.0% | 740, 14 | 618 ms | 2.98 s | 24.4 kB | 937 kbit/s |
+
+The runs with the tracer lasted 66 s and had a quarter of the data. The first two had ten machines, which they probably saturated, and the others fourteen. Compare only within a row.
+
+| Tried, and not kept | Without | With | Why |
+|---|--:|--:|---|
+| A second flag on answers, whose chance rises with the use of the budget, so that work moves before a bucket is empty | 743 kbit/s at the third quartile | 730 | The peers with room are the slow ones, who are nobody's contact. |
+| Writers' requests dropped below 18% of the bucket, so that pages always have room | 0.7% partial | 3.3% | Writers resend into silence, and the tag's posts stop arriving. |
+| Relays wait for a quorum if a page only just proves itself (1x storm, virtual time) | Newest result 2.2 s at p99 | 3.6 s | The slowest of three parents holds up the branch. |
+
+We looked for a cheaper search and found little. A strained reader already takes one page, of which half is signatures and keys. The largest part that serves no reader directly is
+the tree, at half of the tag's bytes: the quickest contacts overestimate the crowd twofold, so it nearly always has its full size.
+
 ## At the absolute rate
 
 | Run of `hot` | Event | Hot tag, p50 / p99 | Newest result, p99 | Busiest upload |
@@ -177,7 +207,7 @@ ended, 37% of its posts were not yet saved, and there was no audit. Its last 10 
 ## What is left
 
 `hot --peers 2000 --load 10 --strict` still fails. With the event doubled the mean storing peer needs over 600 of its 800 kbit/s, so those with a common
-word or a lane have no room, and writes queue. About half of those bytes are writes, with their lookups, checks of signers and copies.
+word have no room for its pages, and writes queue. The busiest tenth spend only a third of that on their own shards; the rest is their work as contacts, relays and writers. About half of those bytes are writes, with their lookups, checks of signers and copies.
 
 Words with 10 to 30 searches a second are the weak spot at ten times the true rates. They are too warm for five strained replicas, and too cool for a slow contact to
 notice within a few seconds. Only the replicas know that they are overloaded, and they have no way to tell the contacts.

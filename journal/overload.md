@@ -89,6 +89,12 @@ traffic had ended 6,500 writes were still pending. Each row is one run of `storm
 The wrong guess was that the load was too high everywhere. After writes yielded, nine peers in ten had room, and the rest of the failure was in
 a handful of shards. The second was that their leases had lapsed for want of polls. Polls always go.
 
+## A ceiling above the budget
+
+The budget governs replies, so peers still passed 1 Mbit/s: by 7% in the storm, and twice over at the absolute rate. Two tests show how. A peer's own searches always went (1,091 kbit/s), and
+a frozen peer sent on waking what the bucket had allowed it all the while (1,568). A second token bucket would have forbidden the 800 kB burst of the deepest search. So a sliding window of 10 s
+is checked for each datagram, and one that the socket has not yet taken stays in it. The busiest peer has since sent 878 kbit/s in a storm, and 937 in `hot` at ten times the rates.
+
 ## Answering within 2 s on a busy machine
 
 With 400 processes on 32 cores, 40 answers took over 2 s while 200 of them restarted. All were searches that had waited out the 1.75 s, and then

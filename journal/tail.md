@@ -71,6 +71,17 @@ In real time on 2,000 peers (ee5700b, seeds 101 and 102) the hot tag had a p99 o
 
 With both, and with fewer ranges in doubt, seed 102 gave 431 ms. That is a small gain for the bytes, and the target is still missed.
 
+## Deep searches on slow links
+
+With delays doubled, the audit of seed 201 failed twice, each time on one search that ran out of time and said so.
+
+| Search | Round trip | Cause | Remedy |
+|---|--:|---|---|
+| A later page of "kind thank" | 300 ms | By our reading, it guessed the commoner word, as if it were forwarded. Past the home it had few matches to estimate from, so it read one shard and then the rest: six round trips. | The last wave for which there is time is wide, and a page that is not forwarded waits for the counts. |
+| One old post of "to" | 630 ms | The home and one more shard are four round trips. | Contacts do the whole search. That crosses the slow link once. |
+
+A test repeats each on a small network. A reader whose round trip passes about 1.1 s still cannot finish such a search.
+
 ## What is left
 
 On 2,000 peers with the hot tag (`--for 75s`, seeds 51 and 52, a199837), the p99s are 403 and 377 ms for one word, 382 and 380 for
