@@ -52,10 +52,33 @@ up by a nap had opened its NAT to peers that it no longer remembered sending to.
 noted again once its datagram has left. Among 900 peers behind NAT, 40% of them asleep, two became members in 12 minutes without that, and none with it. In an hour with
 naps on 1,000 peers, the slowest of 91 losses then took 37 s.
 
+## The slowest returns to five
+
+One departure among 600 peers with full stores took 172 s. Its history shows four survivors sending at their whole budget throughout, about 55 MB in all. Two neighbours were already away, and a third
+fell asleep 35 s in, so one stand-in after another needed a first copy. A dump of every range that was short for over 25 s, in other runs, gave three causes.
+
+| Cause | Remedy |
+|---|---|
+| Standbys were never filled among nappers | [Vacancies add up](standbys.md#naps-that-keep-coming). |
+| One page a round trip: a stand-in on a slow link got 430 entries a second from four idle suppliers | Two streams from each. Time spent on first copies fell by a tenth, in two runs. |
+| The last piece held several full shards, and came from one supplier for 30 s | Idle suppliers take over lots of it. One run gained a further quarter; the other, whose suppliers were at their budgets, nothing. |
+
+Two stand-ins that start from opposite ends of a range, so as to supply each other, gained nothing. The same departure now takes under 20 s.
+
 ## Silent replicas
 
-The goal is under 3% at any time. A nap is noticed after about 12 s, which a stall of 10 s forbids shortening, and that alone makes 1.3%. A stall of over
-5 s or so outlasts its lease, and adds 0.9%. The rest is chance: of 425 members that are awake, 10 are silent on average, and a count of 10 varies by 3.
+The goal is under 3% at any time. The mean meets it and the peaks do not. Every place in every set was classed once a second, on 600 peers with full stores and seed 2, for 34 minutes:
+
+| A place is not served because its peer | Mean | Floor |
+|---|--:|---|
+| is asleep or gone, and not yet evicted | 1.24% | About 1.1%. Eviction takes 11 to 12 s, and must outlast a stall of 10 s. |
+| is stalled for longer than its lease | 0.92% | The same, since a stall must replace nobody. |
+| is waiting for a quorum or a poll | 0.16% | A round trip after each stall and each change. |
+| is making a first copy | 0.13% | None. It was 0.32% before the changes above, in a run with other departures. |
+| other | 0.09% | |
+
+So no design that sits out a stall of 10 s gets under about 2.0%. The rest is chance: of 425 members that are awake, 10 are silent on average, and a count of 10 varies by 3. At that floor
+the peak of an hour would still be about 3.7% on 2,000 peers (an estimate). The next table is from before the changes, with small stores.
 
 | With naps and stalls | Mean | Deviation | That of a Poisson count | Most | Seconds at 3% or more |
 |---|--:|--:|--:|--:|--:|
@@ -94,6 +117,7 @@ Faster churn, on 600 peers with full stores at the true rates, also kept the pro
 
 ## Weak points
 
-- Runs of a few minutes see a handful of joins and departures, so their ratio is mostly luck. They also start with no stand-in holding a copy, and end before any standby is refilled.
+- Runs of a few minutes see a handful of joins and departures, so their ratio is mostly luck. One on 100 peers missed 1.5 because a joiner took 19.7 MB, for 14.0 MB sent, and the one peer that left held 9.3 MB. With no waste at all, `churn --strict` should fail so in 2% of seeds on 200 peers and 9% on 1,000 (an estimate).
+  They also start with no stand-in holding a copy, and end before any standby is refilled.
 - When a fifth of the peers leave within a minute, a few neighbourhoods must copy tens of megabytes from three or four survivors. That can take over two minutes at their budget.
 - A replica that answers polls and supplies nothing is never evicted, and [cannot be caught lying](replica-sets.md#one-liar-and-two-naps). Two naps beside it can leave a range `partial` until one sleeper wakes.

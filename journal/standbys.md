@@ -50,6 +50,38 @@ the p99 in virtual time, where verifying the copies costs nothing. A network tha
 
 Keeping nine or ten copies at rest would remove the transient too, and was not built. It would change nothing but the state in which a run starts.
 
+## Naps that keep coming
+
+A place had to be vacant for 6 minutes without a break, which naps never cause. So the standbys of a napping neighbourhood were never filled, and each
+new depth of overlapping naps needed [a copy on demand](repair.md#the-slowest-returns-to-five). The options were counted on an abstract ring: 300 members, 10,000 entries a gap, 400 entries a
+second from each supplier, 30 first hours. These are estimates, with no protocol in them.
+
+| Standbys are filled | Absences not made good in 60 s | Repair against lost: first 3 minutes | First hour |
+|---|--:|--:|--:|
+| after 6 minutes without a break | 0.93% | 4.6 | 1.5 |
+| the same, and the first at once until it lacks only 20,000 entries | 0.52% | 5.9 | 1.6 |
+| **after 4 minutes in all** | 0.35% | 4.6 | 2.0 |
+| the first at once | 0.15% | 10.6 | 1.8 |
+| both at once | 0.06% | 17.7 | 2.0 |
+
+No option reaches zero, and the last two put the storm far over its limit of 4. Vacancies now add up, to 5 minutes, which is the longest nap. Nearly all that is left falls in the
+first ten minutes after naps begin, or where five or six neighbours sleep at once.
+
+    murmur-lab run churn --mode virtual --peers 300 --load 0.25 --for 25m --seed S --posts FILE \
+        --set steady=0s --set sleepers=15% --set stalls=5% --set warmup=5m
+
+Each cell gives before and after this and [the lots](repair.md#the-slowest-returns-to-five). The runs of seeds 8 and 9 were cut short, after 16 minutes with the change and 21 or 23 without, so their ratios do not compare.
+
+| Seed | Slowest return to five after a departure | Times that a range was short for over 60 s, naps included | Repair against lost |
+|--:|--:|--:|--:|
+| 5 | 84, 59 s | 17, 12 | 2.5, 3.6 |
+| 6 | 67, 47 s | 16, 9 | 1.8, 3.0 |
+| 7 | 46, 22 s | 9, 2 | 2.2, 4.0 |
+| 8 | 96, 96 s | 24, 16 | 2.2, 3.6 |
+| 9 | 69, 70 s | 19, 12 | 3.3, 7.3 |
+
+The price is nearly twice the bytes in the first 25 minutes. With departures alone, an hour on 300 peers still costs 0.88 times the bytes lost.
+
 ## Wrong guesses
 
 - Copying on demand was expected to send the least. It sent twice as much as the laziest standbys, since every nap needs a first copy, and
