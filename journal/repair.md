@@ -64,6 +64,7 @@ fell asleep 35 s in, so one stand-in after another needed a first copy. A dump o
 | The last piece held several full shards, and came from one supplier for 30 s | Idle suppliers take over lots of it. One run gained a further quarter; the other, whose suppliers were at their budgets, nothing. |
 
 Two stand-ins that start from opposite ends of a range, so as to supply each other, gained nothing. The same departure now takes under 20 s.
+In eight pairs of storms on 600 peers, in virtual time, the search p99 averaged 424 ms before and 423 after. Four of the pairs were cut short.
 
 ## Silent replicas
 
@@ -95,7 +96,8 @@ of 15 to 20% come with a warm-up of 10 s, into which the lab packs the start of 
     murmur-lab run churn --mode virtual --peers N --for 1h --load 0.25 --seed S --posts FILE --set steady=0s --set data=D
     # with naps and stalls: --set sleepers=15% --set stalls=5% --set warmup=5m
 
-Every run kept the promises, and no answer lacked a post. The two that were stopped early had no audit. Those on 2,000 peers are of ee5700b, with seed 1, and the others have seed 2.
+Every run kept the promises, and no answer lacked a post. Those that were stopped early had no audit. The runs on 2,000 peers are of ee5700b, with seed 1, and the last has seed 7; the others have seed 2.
+Only the last three have [the changes above](#the-slowest-returns-to-five).
 
 | Peers | Posts a peer | Naps | Minutes | Departures | Repair against lost | Slowest return to five | Silent replicas, mean / most | `partial` |
 |--:|--:|---|--:|--:|--:|--:|--:|--:|
@@ -104,16 +106,19 @@ Every run kept the promises, and no answer lacked a post. The two that were stop
 | 2,000 | 40 | yes | 51 | 372 | 2.27 | 39 s | 2.3 / 4.5% | 0.09% |
 | 500 | 60 | yes | 60 | 100 | 1.87 | 29 s | 2.3 / 7.2% | 0.23% |
 | 600 | 375 | yes | 31 | 71 | 1.59 | **172 s** | 2.8 / 6.5% | 0.18% |
+| 300 | 375 | no | 60 | 69 | 0.88 | 22 s | 0.07 / 1.7% | none |
+| 600 | 375 | yes | 34 | 78 | 2.40 | 43 s | 2.5 / 6.1% | 0.15% |
+| 300 | 375 | yes | 60 | 61 | 2.46 | 31 s | 2.2 / 7.4% | 0.02% |
 
-So with full stores and naps, the 60 s is missed. The likely cause is a first copy of a wide range whose standbys were not yet filled, but that was not traced.
+With full stores and naps the 60 s is now usually met, but [two of five shorter runs](standbys.md#naps-that-keep-coming) missed it. A larger network has more losses, and so more chances to.
 The hour with naps on 2,000 peers needs over 8 GB, and slowed to half its speed against a `GOMEMLIMIT` of that.
 
 Faster churn, on 600 peers with full stores at the true rates, also kept the promises:
 
 | Setting | `partial` | Search p99 | Saved p95 / p99.9 | Slowest return to five | Where it breaks |
 |---|--:|--:|--:|--:|---|
-| `churn=200%`, 5 minutes | 0.80% | 293 ms | 642 ms / 33 s | 73 s | Three of one set left within seconds. Three ranges took no writes for about 30 s, and stay in doubt for a day. |
-| `exodus=20%`, 4 minutes | 0.14% | 292 ms | 640 ms / 29 s | 75 s | The return to five copies. |
+| `churn=200%`, 5 minutes | 0.80% | 295 ms | 647 ms / 33 s | 62 s | Three of one set left within seconds. Three ranges took no writes for about 30 s, and stay in doubt for a day. |
+| `exodus=20%`, 4 minutes | 0.15% | 295 ms | 628 ms / 25 s | 69 s | The return to five copies. |
 
 ## Weak points
 

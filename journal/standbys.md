@@ -80,7 +80,8 @@ Each cell gives before and after this and [the lots](repair.md#the-slowest-retur
 | 8 | 96, 96 s | 24, 16 | 2.2, 3.6 |
 | 9 | 69, 70 s | 19, 12 | 3.3, 7.3 |
 
-The price is nearly twice the bytes in the first 25 minutes. With departures alone, an hour on 300 peers still costs 0.88 times the bytes lost.
+The price is nearly twice the bytes in the first 25 minutes, and fuller stores, which also make each loss count for more. A whole hour of seed 7 costs 2.5 times the bytes lost.
+With departures alone, an hour on 300 peers still costs 0.88 times the bytes lost.
 
 ## Wrong guesses
 
