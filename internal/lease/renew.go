@@ -40,7 +40,7 @@ type History struct {
 	// the peer has caught up with all writes, or with those since the re-forming.
 	Proven, Active bool
 	// ProvenIn is, until it is Proven again, the last run in which it was.
-	ProvenIn uint32
+	ProvenIn uint32 `cbor:"-"`
 }
 
 // Report is another peer's history, from a poll at which it named the same set as we do, and

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"cmp"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -25,6 +27,8 @@ const (
 	witnessFor   = 2 * time.Minute
 
 	tableKey = "replica/table"
+	// provenKey has each saved stretch's History.ProvenIn, in four bytes.
+	provenKey = "replica/proven"
 )
 
 // stretch is a span of the ring with one replica set and one history.
@@ -205,14 +209,18 @@ func putTable(w store.Writer, saved savedTable) error {
 // save writes the table in the given run of the peer.
 func (t *table) save(st store.Store, run uint32) error {
 	var saved savedTable
+	proven := []byte{}
 	for _, s := range t.stretches {
 		history := s.firm().History
 		if history.Proven {
 			history.ProvenIn = run
 		}
+		proven = binary.BigEndian.AppendUint32(proven, history.ProvenIn)
 		saved.Stretches = append(saved.Stretches, savedStretch{Span: s.span, Named: s.firm().Named, History: history})
 	}
-	return st.Update(func(w store.Writer) error { return putTable(w, saved) })
+	return st.Update(func(w store.Writer) error {
+		return errors.Join(putTable(w, saved), w.Put(store.Meta, []byte(provenKey), proven))
+	})
 }
 
 // sameOnDisk reports whether saving either table would restore the same.
@@ -227,6 +235,10 @@ func loadTable(st store.Store, now time.Duration) (t *table, founded bool, err e
 	err = st.View(func(tx store.Reader) error {
 		if encoded := tx.Get(store.Meta, []byte(tableKey)); encoded != nil && cbor.Unmarshal(encoded, &saved) != nil {
 			return fmt.Errorf("%w: the table of replica sets does not decode", store.ErrDamaged)
+		}
+		proven := tx.Get(store.Meta, []byte(provenKey))
+		for i := range min(len(saved.Stretches), len(proven)/4) {
+			saved.Stretches[i].History.ProvenIn = binary.BigEndian.Uint32(proven[4*i:])
 		}
 		return nil
 	})

@@ -95,17 +95,18 @@ func putSavedTable(t *testing.T, encoded []byte) store.Store {
 // A later release must still open this, and must not take its word that it is caught up.
 func TestASavedTableComesBackUnproven(t *testing.T) {
 	const pinned = "82f4818382050981582601000000000000000000000000000000000000000000000000000000000000000a000001581b" +
-		"878181582602000000000000000000000000000000000000000000000000000000000000000a000002581b" +
-		"8181582603000000000000000000000000000000000000000000000000000000000000000a000003581bf51863f5f501"
+		"868181582602000000000000000000000000000000000000000000000000000000000000000a000002581b" +
+		"8181582603000000000000000000000000000000000000000000000000000000000000000a000003581bf51863f5f5"
 	history := lease.History{Open: []lease.Set{{peerOf(2)}}, Owed: []lease.Set{{peerOf(3)}}, Rooted: true, DoubtUntil: 99, Proven: true, Active: true}
 	saved := &table{[]stretch{{span: span{Lo: 5, Hi: 9}, State: lease.State{Named: lease.Set{peerOf(1)}, History: history, AsOf: time.Hour}}}}
 	old, current := putSavedTable(t, must(hex.DecodeString(pinned))), putSavedTable(t, nil)
-	if err := saved.save(current, 1); err != nil {
+	if err := saved.save(current, 7); err != nil {
 		t.Fatal(err)
 	}
 
-	history.Proven, history.Active, history.ProvenIn = false, false, 1
-	for _, st := range []store.Store{old, current} {
+	history.Proven, history.Active = false, false
+	for st, provenIn := range map[store.Store]uint32{old: 0, current: 7} {
+		history.ProvenIn = provenIn
 		loaded, founded, err := loadTable(st, 0)
 		if err != nil || founded || len(loaded.stretches) != 1 {
 			t.Fatalf("loaded %+v, %v, %v", loaded, founded, err)
