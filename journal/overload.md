@@ -122,3 +122,51 @@ So no deadline can make up for a machine without processor time, and only less w
 The run itself was then repeated. With about eight cores of other work on the machine (dd7aca9) it had 470 late answers and 3 writes pending. With under two (e48a26f) it had 3, late by at most 13 ms.
 The peers' own times showed that all three were searches for people, which waited for the shared disk until 1.85 s. Those now end at 1.55 s (aba78a7), and the next run passed.
 One thing got worse between ee5700b and these runs, and we have not found why: a spell of bad packets now leaves a backlog of writes for minutes, and the median to save rose from 0.44 s to 3.1 and 9.0 s.
+[The next section](#a-backlog-that-stored-nothing) has what we found later.
+
+## A backlog that stored nothing
+
+In `storm --peers 2000 --load 10 --for 90s --seed 203`, 3,448 writes were pending two minutes after the traffic. We took that for a slow drain. A count of bytes by
+method and outcome, on eleven machines, showed a full stop. This is one of the five replicas, each second:
+
+| Answers to offers | *Busy*, and "still at work" | Requests dropped | Lookups of signers | Posts stored |
+|--:|--:|--:|--:|--:|
+| 680, 52 kB | 620, 42 kB | 1,700 | 0 | 0 |
+
+Small replies always go, so they held the bucket at zero. The 40 lookups of signers that it was assured of each second waited for a level of 6%, which never came.
+Lanes were no help, since only posts under 5 s old earn them.
+
+| Option | Verdict |
+|---|---|
+| Refuse sooner, or name a time to come back | A refusal costs as much as an acknowledgement, and a liar could name any time. Not built. |
+| Drop requests at random, as an empty bucket does | Each replica takes other records, so few reach three in one round. |
+| One replica looks the signers up for its fellows | An estimated sixth of a write's bytes, for a round trip more. Not built. |
+| **Ignore the excess, and have all five rank records alike** | Kept (fd1c3e4). At 30 times their capacity, five such intakes still give a quorum to over 90% of what one could take. |
+| Stop taking writes at 60 to 30% of the bucket, to keep the set unflagged | Writers' lookups, which go on to 25%, took the upload. At 30 to 12%, a backlog's median fell from 43 to 49 s to 37 to 41 s (three seeds). |
+
+The same counts showed three faults of the writer.
+
+| Fault | Remedy |
+|---|---|
+| Rounds queued for longer than their admission lasted, were sent all the same, and went to the back. Just after the storm that was four rounds in ten. | One line, oldest first, in which a write keeps its place while it gets a new admission (83dc039). |
+| Every queued round had reserved its bytes. On a link of 100 kbit/s, 100 posts were not saved in an hour. | Only the first in line reserves (dea9ff7). They take under 7 minutes. |
+| After a doubling, its fellows' pulls held a busy replica's bucket at zero, and its owner's posts waited for up to 170 s. | Own writes get an eighth of an empty budget (afa0879). In virtual time that peer saved 4.8 shards a second where it had saved 2.8, which is still too few. |
+
+A small version of the collapse runs in two minutes:
+
+    murmur-lab run calm --mode virtual --peers 140 --load 0.1 --for 10s --seed S --set nat=0% --set cold=on --set data=1 --set idle=0s \
+        --set upload=100 --set "surges=rain 0s 1s 0 1" --set comb=150 --set audit-posts=20 --set audit-searches=5
+
+| | Before | After |
+|---|---|---|
+| That run, seeds 1 to 3: writes pending | 115, 186, 0 | 0, 0, 0 |
+| The median to save, s | 107, 135, 91 | 59, 67, 57 |
+| The storm: writes pending | 3,448 | 0 (dea9ff7) |
+| The median to save; answers flagged | 75 s; 9.3% | 59 s; 8.5% |
+
+That storm still failed, with 8 answers of up to 2.3 s, while machines peaked at 96% of their CPU. Its median stays long by design: while searches fill the
+network, writers yield to under a third of the 3,750 shards a second that they need.
+
+The slow median of the `faults` run remains unexplained. We suspected the shorter pauses of 9b35161. But 200 s of `double` and `bad-packets` on three machines gave medians of 411 ms at ee5700b,
+421 ms with that commit, and 426 ms at dea9ff7, and p99s of 13, 6 and 27 s, in one run each. In the slow run the worst posts date from the doubling, before any bad packets, and waited
+for longer than an admission lasts. So the writer's faults above probably had a part in it.

@@ -51,4 +51,8 @@ A trace of failed rounds in the storm showed no fault of the writer. Each had th
 replaced, or hostile; or a set that had to be re-formed because three had gone within seconds. With 8% of replicas silent, some shard of one post in
 fifteen has three. Counting standbys would hide that, but a write's quorum must lie within one named set.
 
+A second trace, of 3,165 posts among 2,000 peers, had 208 over 2 s, where the target allows 158. Of those, 21 had waited that long for their admission, and 32 others had 40 terms or more.
+The rest, as far as we sampled them, waited for one shard. The median was 389 ms for posts of under 15 terms and 455 ms for those of 15 to 24, and an admission took 182 ms. No change to the writer
+promised to meet either target, so none was tried.
+
 A post of 70 terms takes 270 KB even on three replicas, which is 3 s of a peer's budget. Only fewer terms would help.
