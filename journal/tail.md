@@ -80,7 +80,8 @@ With delays doubled, the audit of seed 201 failed twice, each time on one search
 | A later page of "kind thank" | 300 ms | By our reading, it guessed the commoner word, as if it were forwarded. Past the home it had few matches to estimate from, so it read one shard and then the rest: six round trips. | The last wave for which there is time is wide, and a page that is not forwarded waits for the counts. |
 | One old post of "to" | 630 ms | The home and one more shard are four round trips. | Contacts do the whole search. That crosses the slow link once. |
 
-A test repeats each on a small network. A reader whose round trip passes about 1.1 s still cannot finish such a search.
+A test repeats each on a small network, and the run then kept its promises. Its p99 was 903 ms, against 791 at first, on machines whose CPUs were 58% used and not 44%. We have not
+told those causes apart. With 3,000 audit searches in virtual time none ran out of time on a slow link, but so many were a crowd for "the", and its busy replicas failed 23. A reader whose round trip passes about 1.1 s still cannot finish such a search.
 
 ## What is left
 
