@@ -54,7 +54,7 @@ The figures agree. Each cell has seeds 1 and 2 of `churn --mode virtual --peers 
 
 On two cores those runs gained only a quarter. Smaller networks, and so the fault schedules, keep exact time.
 
-What is left is flat: key agreements 10%, allocation 8%, and the lab's sampling 2%. Huge pages for the heap saved 15% of the CPU time in one run and no elapsed time, and were left out.
+What is left is flat: key agreements 10%, allocation 8%, and the lab's sampling 2%. Huge pages for the heap saved 15% of the CPU time in one run and no elapsed time, and were left out, though the long runs above and in the manual had them.
 Memory grows with what the peers really hold: in churn the copies that repair makes, and in the hot run sessions, kept replies and a million stacks.
 
 ## Wrong guesses
