@@ -81,8 +81,9 @@ type governor struct {
 	answeredAt time.Duration
 
 	// Keys are free, so sockets have shares too. They are kept by a secret hash, in bounded room.
+	// Each is charged in both rows and judged by the lesser, so that few answer for another's flood.
 	seed    maphash.Seed
-	sockets [256]pacer
+	sockets [2][128]pacer
 }
 
 func (g *governor) cost(bytes int) time.Duration {
@@ -168,20 +169,22 @@ func (e *Endpoint) awaitBudget(ctx context.Context, class Class, bytes int) erro
 	return nil
 }
 
-// shares returns the accounts that an exchange is charged to: its sender's and its socket's.
+// shares returns the accounts that an exchange is charged to: its sender's and its socket's two.
 // Membership has its own, so that a busy neighbour's heartbeats still pass. So have unproven
 // addresses, so that a false source cannot use up its owner's share.
-func (g *governor) shares(x *exchange) [2]*pacer {
+func (g *governor) shares(x *exchange) [3]*pacer {
 	type account struct {
 		addr           netip.AddrPort
 		proven, upkeep bool
 	}
 	upkeep := x.priority == Membership
-	socket := &g.sockets[maphash.Comparable(g.seed, account{x.addr, x.proven, upkeep})%uint64(len(g.sockets))]
+	sender := &x.peer.share
 	if upkeep {
-		return [2]*pacer{&x.peer.upkeepShare, socket}
+		sender = &x.peer.upkeepShare
 	}
-	return [2]*pacer{&x.peer.share, socket}
+	const width = uint64(len(g.sockets[0]))
+	hash := maphash.Comparable(g.seed, account{x.addr, x.proven, upkeep})
+	return [3]*pacer{sender, &g.sockets[0][hash%width], &g.sockets[1][hash/width%width]}
 }
 
 // chargeSender notes what a sender's requests cost us. Repair is limited by its floor instead.
@@ -203,7 +206,7 @@ func (g *governor) overShare(now time.Duration, x *exchange) bool {
 		return false
 	}
 	shares := g.shares(x)
-	return shares[0].owed(now) > 2*bucketDepth || !x.peer.known() && shares[1].owed(now) > 2*bucketDepth
+	return shares[0].owed(now) > 2*bucketDepth || !x.peer.known() && min(shares[1].owed(now), shares[2].owed(now)) > 2*bucketDepth
 }
 
 // mayRefuse rations ErrBusy to a sender over its share, or refusals would be a flood of their own.
