@@ -73,7 +73,8 @@ type governor struct {
 	waiting       int           // Repair replies
 	assured       pacer         // what those have cost
 	pages         pacer         // what large replies to searches have cost, against pageShare
-	least         pacer         // the same, against leastShare
+	entries       pacer         // searches let in from an empty bucket, against pageShare
+	least         pacer         // what Repair replies have cost, against leastShare
 	calls         pacer         // what our own Publish calls have cost, against callShare
 	searchesUntil time.Duration // until then Repair is assured of nothing, since a search was turned away
 	// strain is the share of recent answers that came from peers short of upload.
@@ -133,6 +134,17 @@ func (g *governor) terms(now time.Duration, x *exchange, size int, vital bool) (
 		return assuredFloor, maxRepairWait
 	}
 	return repairFloor, maxRepairWait
+}
+
+// letsSearchIn reports whether x may begin from an empty bucket, to claim a pageShare that is unspent.
+// Its reply may turn out small, which that share does not count, so each entry is paced as one.
+// Resends stay out: their callers may give up before they collect a page that has been paid for.
+func (g *governor) letsSearchIn(now time.Duration, x *exchange) bool {
+	if x.priority != Search || x.startedAt == 0 || g.level(now) <= vitalFloor || g.pages.owed(now) > 0 || g.entries.owed(now) > 0 {
+		return false
+	}
+	g.entries.spend(now, pageShare*g.cost(smallReplyBytes), bucketDepth)
+	return true
 }
 
 // starved reports whether x is a known peer's repair, of which there has been less than its leastShare.

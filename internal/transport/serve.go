@@ -156,7 +156,8 @@ func (e *Endpoint) newExchange(key exchangeKey, s *session, f *frame, now time.D
 func (e *Endpoint) admit(x *exchange, f *frame, now time.Duration) (refusal burst, admitted bool) {
 	level := e.governor.level(now)
 	switch {
-	case level <= 0 && !e.governor.starved(now, x) && (x.priority != Membership || !x.peer.known() && level <= upkeepOverdraft):
+	case level <= 0 && !e.governor.starved(now, x) && !e.governor.letsSearchIn(now, x) &&
+		(x.priority != Membership || !x.peer.known() && level <= upkeepOverdraft):
 		e.stats.Drops[DropOverBudget]++
 		return burst{}, false
 	case e.governor.overShare(now, x):

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"hash/maphash"
+	"sync"
 	"testing"
 	"time"
 )
@@ -24,4 +25,29 @@ func TestFewSocketsAnswerForAnothersFlood(t *testing.T) {
 	if blamed > sockets/1000 {
 		t.Errorf("%d of %d sockets are held to the flooder's share", blamed, sockets)
 	}
+}
+
+func TestEmptyBucketLetsInOnlyTheSearchesThatPagesAreOwed(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		b := n.start(0, Config{})
+		// The requests of a round arrive together, at a bucket that has just been overdrawn.
+		admitted := func(m Method[order, []byte], size int, pause time.Duration) uint64 {
+			time.Sleep(pause)
+			before := b.Stats().Served
+			var wg sync.WaitGroup
+			for i := range 5 {
+				a := n.start(1+i, unlimited)
+				wg.Go(func() { _ = a.try(m, b, order{Bytes: size}, testRTT*3/4) })
+			}
+			b.mu.Lock()
+			b.governor.bucket = pacer(b.now() + bucketDepth + testRTT*3/4)
+			b.mu.Unlock()
+			wg.Wait()
+			return b.Stats().Served - before
+		}
+		got := [...]uint64{admitted(write, 10, 0), admitted(page, 10, 0), admitted(page, 4000, time.Second), admitted(page, 4000, 0)}
+		if got != [...]uint64{0, 1, 1, 0} {
+			t.Errorf("let in %v of five writes, small searches, pages and further pages", got)
+		}
+	})
 }
