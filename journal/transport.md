@@ -87,3 +87,15 @@ the first hid the second: a longer life for exchanges, tried alone, seemed to do
   and 6 in 1,000 at 10% loss. With a life of 14 s, none of 1,000 did at 10%. Kept replies have the same bound of 2 MiB.
 
 The test then passed 6,000 runs of 6,000. `once_test.go` forces each cause.
+
+## Two shares that were left to chance
+
+Both showed as tests that failed now and then.
+
+- **Sockets that shared an account.** Strangers' sockets were hashed into 256 accounts, so one in 256 was turned away with any flooder
+  (`TestOneFlooderStarvesNobody`, 4 of 100 runs). Each now has two accounts, in rows of 128, and is judged by the lesser.
+- **The pages' quarter.** An empty bucket dropped a search before its page could claim that share. Of the 175 pages in
+  `TestSmallRepliesCannotStarvePages`, 10 to 37 were served. Letting in any search while the share is unspent gave 10 to 39,
+  probably because late resends took the places and gave up before collecting their pages. Letting in only first transmissions gives 24 to 38 over 90 runs.
+  In `murmur-lab run hot --mode virtual --peers 200 --load 100 --set data=5`, where nearly every bucket is empty, it changed little: of 15,200 answers in
+  the event's first 10 s, 3,916 lacked a due post before and 3,511 after, in one run each.
