@@ -96,6 +96,7 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 		request.Claim = claim.Raw
 	}
 	var check atomic.Bool
+	check.Store(j.lacksFourth)
 	exhausted := claim != nil && j.Slot.Number == noSlot
 	first := newArbiter(claim != nil && !exhausted && j.Shared(record.Author), j.Endpoint.TypicalRTT())
 	method := wire.AdmitMethod
@@ -153,6 +154,7 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 			return ruled{err: errNoSuchPost} // this device's own posts are about to take what is left
 		}
 		if r, decided := decide(answers, record, period, claim); decided {
+			j.lacksFourth = false
 			return r
 		}
 		if i := slices.IndexFunc(answers, says(wire.Taken)); i >= 0 && first.hasRefused.Load() {
@@ -161,6 +163,8 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 		if len(answers) < ring.Quorum {
 			continue
 		}
+		signed := len(quorum.Agreeing(answers, says(wire.Signed, wire.SignedChecked))) >= ring.Quorum
+		j.lacksFourth = j.lacksFourth || signed
 		if wire.PeriodAt(j.Verifier.Now(), j.Rules.Period) != period {
 			break
 		}
@@ -171,7 +175,7 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 		if i := slices.IndexFunc(answers, says(wire.Taken, wire.Full, wire.Wait)); i >= 0 && !exhausted {
 			return ruled{err: errAgain, taken: true, vacant: answers[i].Body.Vacant}
 		}
-		if len(quorum.Agreeing(answers, says(wire.Signed, wire.SignedChecked))) >= ring.Quorum && !check.Swap(true) {
+		if signed && !check.Swap(true) {
 			round.Again(0, says(wire.Signed))
 		} else {
 			round.Again(disagreementPause, func(ruling) bool { return true })

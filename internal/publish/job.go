@@ -55,6 +55,9 @@ type job struct {
 
 	// retrying says that an attempt has failed, so that nothing is begun ahead of an admission.
 	retrying bool
+	// lacksFourth says that a round has ended with three signatures of the four that need no check. On a slow
+	// link the next has no time to find that out again, so it asks for checked ones at once.
+	lacksFourth bool
 	// resumed says that the task was found on disk: a duty, or a write that a restart or a failed delete has stopped.
 	resumed bool
 	// promised says that a client has been told that the job goes on.

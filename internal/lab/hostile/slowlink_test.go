@@ -89,3 +89,18 @@ func pageDeeply(t *testing.T, delay time.Duration) {
 		}
 	})
 }
+
+// Three signers must show the claim to their fellows. One round has no time to find that out and to have it done.
+func TestASlowLinkIsAdmittedByThreeReplicas(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		w.corrupt(w.replicas(shard.Author(w.writer.author(), shard.Claims))[:2], keepSilent())
+		w.writer.host.SetLink(simnet.Link{Delay: 270 * time.Millisecond})
+		w.start()
+		receipt, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
+		w.check(err)
+		time.Sleep(30 * time.Second)
+		if receipt, err = w.writer.Receipt(w.ctx, receipt.ID); err != nil || receipt.State != api.Saved {
+			w.Fatalf("the post is %q: %v", receipt.State, err)
+		}
+	})
+}
