@@ -8,8 +8,10 @@ import (
 const (
 	// deadline leaves a search time to put its answer together within 2 s.
 	deadline = 1750 * time.Millisecond
+	// shallowDeadline is for a search that has no long list to read through.
+	shallowDeadline = 1450 * time.Millisecond
 	// strainedDeadline leaves more in a network that is short of upload, where work queues up.
-	strainedDeadline = 1450 * time.Millisecond
+	strainedDeadline = 1150 * time.Millisecond
 	// A scan that has no sure page after stuckAfter, and stuckTrips round trips, gives up. Hardly any get one
 	// later, and many are stuck when the network is in trouble, which is also when timers run late.
 	stuckAfter = 1250 * time.Millisecond
@@ -20,17 +22,25 @@ const (
 	lastWaveReads = 8
 )
 
-// inTime returns the context of a member's search.
-func (r *Reader) inTime(ctx context.Context) (context.Context, context.CancelFunc) {
-	if r.Endpoint.Strained() {
-		return context.WithTimeout(ctx, strainedDeadline)
+// inTime returns the context of a member's search. Strain is judged at strainedDeadline, since a peer that
+// has been idle, or has just started, learns of it only from this search's own replies.
+func (r *Reader) inTime(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	ctx, cut := context.WithCancelCause(ctx)
+	strained := time.AfterFunc(strainedDeadline, func() {
+		if r.Endpoint.Strained() {
+			cut(context.DeadlineExceeded)
+		}
+	})
+	return ctx, func() {
+		strained.Stop()
+		cancel()
 	}
-	return context.WithTimeout(ctx, deadline)
 }
 
 // stuckAt is when a search that began at start gives up on a term of which it has no sure page.
 func (r *Reader) stuckAt(start time.Time) time.Time {
-	return start.Add(min(max(stuckAfter, stuckTrips*r.Endpoint.TypicalRTT()), strainedDeadline))
+	return start.Add(min(max(stuckAfter, stuckTrips*r.Endpoint.TypicalRTT()), shallowDeadline))
 }
 
 // isLastWave reports whether the shards that are read now are the last for which there is surely time.

@@ -37,7 +37,7 @@ func (r *Reader) People(ctx context.Context, request api.Request) (answer api.An
 	}
 
 	lists := []*list{{Term: shard.Username(name)}, {Term: shard.Prefix(name)}}
-	within, cancel := context.WithTimeout(ctx, peopleDeadline)
+	within, cancel := r.inTime(ctx, shallowDeadline)
 	defer cancel()
 	var work sync.WaitGroup
 	for i, high := int(from.list), from.high; i < len(lists); i, high = i+1, shard.Top() {
@@ -90,7 +90,7 @@ func (r *Reader) scanPeople(ctx context.Context, l *list, limit int) coverage {
 // Profile returns an answer with the newest profile of a key, if it has one.
 func (r *Reader) Profile(ctx context.Context, key posting.Key) (answer api.Answer[api.Profile], err error) {
 	start, term := time.Now(), shard.From(key, shard.People)
-	within, cancel := context.WithTimeout(ctx, peopleDeadline)
+	within, cancel := r.inTime(ctx, shallowDeadline)
 	defer cancel()
 	found, covered := r.find(within, term.Shard, posting.ID(key))
 	if found == nil {

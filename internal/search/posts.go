@@ -123,7 +123,7 @@ func (r *Reader) postOf(record *posting.Record) api.Post {
 func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *contender {
 	var work sync.WaitGroup
 	began, p := time.Now(), contenders[0].pool
-	ctx, cancel := r.inTime(ctx)
+	ctx, cancel := r.inTime(ctx, deadline)
 	defer cancel()
 	giveUp := r.stuckAt(began)
 	firstPage := p.low == posting.ID{} && p.high == shard.Top()

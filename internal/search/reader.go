@@ -68,7 +68,7 @@ func (r *Reader) Find(ctx context.Context, home shard.Shard, id posting.ID) (fou
 }
 
 func (r *Reader) find(ctx context.Context, home shard.Shard, id posting.ID) (*posting.Record, coverage) {
-	ctx, cancel := r.inTime(ctx)
+	ctx, cancel := r.inTime(ctx, deadline)
 	defer cancel()
 	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
 	s := &scan{Reader: r, home: home, pool: r.newPool(everything, id, id), want: 1, proofs: true, giveUp: r.stuckAt(time.Now())}

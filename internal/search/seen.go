@@ -8,12 +8,9 @@ import (
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-// A search for profiles waits for the network until peopleDeadline, and for the disk until showDeadline. A
-// disk that is that slow means a busy device, on which the answer then takes long to get out.
-const (
-	peopleDeadline = strainedDeadline
-	showDeadline   = peopleDeadline + 100*time.Millisecond
-)
+// A search for profiles waits for the disk until showDeadline. A disk that is that slow means a busy
+// device, on which the answer then takes long to get out.
+const showDeadline = shallowDeadline + 100*time.Millisecond
 
 // Seen returns the newest profile of a key that this peer has shown or made, or nil.
 func (r *Reader) Seen(key posting.Key) (seen *posting.Record) {
