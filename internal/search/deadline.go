@@ -10,8 +10,9 @@ const (
 	deadline = 1750 * time.Millisecond
 	// shallowDeadline is for a search that has no long list to read through.
 	shallowDeadline = 1450 * time.Millisecond
-	// strainedDeadline leaves more in a network that is short of upload, where work queues up.
-	strainedDeadline = 1150 * time.Millisecond
+	// In a network that is short of upload, work queues up. A search then ends strainMargin sooner, and so
+	// does a scan without a sure page, however slow its link.
+	strainMargin = 300 * time.Millisecond
 	// A scan that has no sure page after stuckAfter, and stuckTrips round trips, gives up. Hardly any get one
 	// later, and many are stuck when the network is in trouble, which is also when timers run late.
 	stuckAfter = 1250 * time.Millisecond
@@ -22,20 +23,25 @@ const (
 	lastWaveReads = 8
 )
 
-// inTime returns the context of a member's search. Strain is judged at strainedDeadline, since a peer that
-// has been idle, or has just started, learns of it only from this search's own replies.
+// inTime returns the context of a member's search.
 func (r *Reader) inTime(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	ctx, cut := context.WithCancelCause(ctx)
-	strained := time.AfterFunc(strainedDeadline, func() {
-		if r.Endpoint.Strained() {
-			cut(context.DeadlineExceeded)
-		}
-	})
+	strained := r.cutIfStrained(time.Now().Add(limit-strainMargin), cut)
 	return ctx, func() {
 		strained.Stop()
 		cancel()
 	}
+}
+
+// cutIfStrained judges the strain only when the time comes, since a peer that has been idle, or has just
+// started, learns of it from this search's own replies.
+func (r *Reader) cutIfStrained(at time.Time, cut context.CancelCauseFunc) *time.Timer {
+	return time.AfterFunc(time.Until(at), func() {
+		if r.Endpoint.Strained() {
+			cut(context.DeadlineExceeded)
+		}
+	})
 }
 
 // stuckAt is when a search that began at start gives up on a term of which it has no sure page.
@@ -55,9 +61,18 @@ func (s *scan) unlessStuck(ctx context.Context) (context.Context, context.Cancel
 		return ctx, func() {}
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	s.stuck = time.AfterFunc(time.Until(s.giveUp), func() { cancel(context.DeadlineExceeded) })
+	timers := []*time.Timer{time.AfterFunc(time.Until(s.giveUp), func() { cancel(context.DeadlineExceeded) })}
+	if !s.began.IsZero() {
+		timers = append(timers, s.cutIfStrained(s.began.Add(shallowDeadline-strainMargin), cancel))
+	}
+	unstuck := func() {
+		for _, timer := range timers {
+			timer.Stop()
+		}
+	}
+	s.unstuck = unstuck
 	return ctx, func() {
-		s.stuck.Stop()
+		unstuck()
 		cancel(nil)
 	}
 }

@@ -78,7 +78,8 @@ func (got gathered) merits() []bool {
 }
 
 func (g *gather) mergeAnswers(answers []quorum.Answer[wire.Page]) gathered {
-	if !g.round.Convincing(answers, len(answers)) {
+	// The answer must name a quorum of the shard, which relays may fail to.
+	if !g.round.Convincing(answers, len(answers)) || answers[0].Relay && len(respondersOf(answers)) < g.round.Needs() {
 		return gathered{}
 	}
 	heard := g.ranked(answers)

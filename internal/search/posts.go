@@ -149,7 +149,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *
 		started, running = started+1, running+1
 		c.started = started
 		c.needed()
-		s := &scan{Reader: r, home: c.Shard, pool: c.pool, want: limit, slack: pageSlack, routes: c.routes, hints: told, relays: firstPage, crowded: c.crowded, giveUp: giveUp}
+		s := &scan{Reader: r, home: c.Shard, pool: c.pool, want: limit, slack: pageSlack, routes: c.routes, hints: told, relays: firstPage, crowded: c.crowded, giveUp: giveUp, began: began}
 		s.responded = func() { c.responded.Store(true) }
 		s.troubled = sync.OnceFunc(func() { troubled <- struct{}{} })
 		if started == 1 {

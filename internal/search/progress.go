@@ -206,8 +206,8 @@ func (p *progress) take(got reading) bool {
 		p.scan.responded()
 	}
 	p.coverage.responded, p.scanned, p.doubtful = true, p.scanned+got.scanned, p.doubtful || got.doubtful
-	if p.stuck != nil && !p.doubtful {
-		p.stuck.Stop()
+	if p.unstuck != nil && !p.doubtful {
+		p.unstuck()
 	}
 	for _, mark := range got.marks {
 		p.marks[mark] = true

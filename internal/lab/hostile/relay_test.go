@@ -140,6 +140,22 @@ func TestARelayCannotLeaveAnAnswerWithoutItsResponders(t *testing.T) {
 	})
 }
 
+func TestAQuorumOfRelaysCannotLeaveAnAnswerWithoutItsResponders(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		crowd := w.addCrowd(crowdSize)
+		w.corrupt(w.members, slices.DeleteFunc(withholdPages(lostResponders()), func(t trick) bool { return t.code != wire.RelayMethod.Code }))
+		w.start()
+		w.publish(1)
+		time.Sleep(due)
+		throng(crowd, 4*time.Second, func(by *device) {
+			answer, err := by.Search(w.ctx, api.Request{Query: word})
+			if err != nil || answer.Shards[0].State == api.Responded && len(answer.Shards[0].Responders) < ring.Quorum {
+				w.Errorf("got %+v, %v", answer.Shards, err)
+			}
+		})
+	})
+}
+
 func TestTwoRelaysCannotWithhold(t *testing.T) {
 	for _, kind := range concealments() {
 		t.Run(kind.name, func(t *testing.T) {
