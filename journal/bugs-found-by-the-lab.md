@@ -197,3 +197,31 @@ The order of goroutines differs from run to run, and any change moves every pack
 ## Found by a second harness
 
 Three replicas that were restored together lost posts without a flag. [Old disks](old-disks.md) tells of the fix.
+
+It also found that **a profile could vanish.** When a newer version could not be synced in time, the answer left out the version that had been shown before. That one is now shown, under a flag.
+
+## Found by fresh seeds
+
+| Run | Finding | Cause and remedy |
+|---|---|---|
+| Storm 301, delays doubled | A post stayed pending for ever. | Its author had two hostile replicas, and its writer a round trip of 400 ms. Each round spent its 2.5 s finding that no fourth signature would come. The next round now asks for checked ones at once. |
+| Storm 303 at 10x | A whole answer named no responders. | A lone relay had to name them, but a quorum of relays did not. A test gave the same answer, and the rule now covers both. |
+| Hand-over 139 | A page of 100 ran out of time in the audit. | Rival hand-overs left 40 lanes under it, read eight at a time. See below. |
+| Schedule 149 | Writes did not resume, in 2 of 80 reruns. | Just those had no day skipped by the lab, while most survivors were cut off with 19 members against a baseline of 32. The lab and the peers seem to reckon that baseline differently. Not fixed. |
+
+Seed 139 passed 6 of 6 runs at 9c0307c, and terms now go from 4 to 16 lanes sooner. Our first guesses were a shorter deadline, delegated searches and less padding; it failed without each.
+
+| Lanes read at once | Runs that failed |
+|---|--:|
+| Eight | 5 of 13 |
+| Twice as many as have been read | 3 of 8 |
+| All, once four have not settled the page | 3 of 28: the last few stalled, with 800 records fetched for a page of 100 |
+| **The same, with a third of a page from each** | 1 of 31 |
+
+## Late answers, once more
+
+At 005b772 each of three storms at 10x had one answer over 2 s, and the faults run had 18. A strained search without a sure page now ends at 1.15 s, and strain is judged then and not at its start.
+The storms then had none. The faults run had 27: its restarting peers lose up to a second to the scheduler, which no deadline absorbs. That run had passed at aba78a7, with the machine 62% used against 71% now,
+and a median to save of 9 s against 25. We have not found which change costs that. One suspect is a busy replica that served 55 kB/s of pulls for minutes after the network doubled.
+
+Cutting every strained search at 1.15 s (a20ae01) was needlessly harsh on those that were making headway, and they have their 1.45 s back.

@@ -41,6 +41,10 @@ at this size and not at the smaller, but have not divided them up.
 It collapsed: 66% of answers were partial, and the tag's newest result stayed as old as the event. Machines reached 99% of their CPU, with timers up to 0.85 s late, so the run
 cannot tell a fault of the design from a lack of machines. The same rate without stalls, naps and hostile peers, in virtual time, flagged 1.1% in its first 9 s.
 
+A second run (005b772, seed 304) had 80 machines, and replicas that [ignore excess writers](overload.md). Writes pending fell from 7,705 to 7, and four of the five that the report
+prints wait for one set with three hostile replicas. Searches did no better: 68% were partial, and machines again reached 100% with timers 0.77 s late. The calm run in virtual
+time now finishes, with 13% flagged, and so the design is short of upload at this rate even with no stall or liar.
+
 ## Why we stopped there
 
 A rung is climbed only when the one below passes, and this one does not. 100,000 peers would take about 750 cores, by the 0.007 a peer of these runs, and its history more memory to check than one of these machines has.
