@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -67,10 +66,7 @@ type gather struct {
 
 func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather {
 	wanted := min(s.want, maxLimit-s.slack)
-	switch {
-	case src.shard.LaneBits > 0 && width > someLanes:
-		wanted = min(wanted, max(wanted/3, api.DefaultLimit)) // long pages from so many would spend their replicas' upload
-	case src.shard.LaneBits > 0 && 1<<src.shard.LaneBits <= someLanes && found == 0:
+	if src.shard.LaneBits > 0 && 1<<src.shard.LaneBits <= someLanes && found == 0 {
 		wanted = (wanted + 1) / 2 // the few lanes share the page between them
 	}
 	// A long list's home first names only one wave of shards, so that even a page of references fits a packet.

@@ -24,7 +24,6 @@ type progress struct {
 	reads                       sync.WaitGroup
 	done                        chan reading
 	running, scanned, allowance int
-	lanesRead                   int
 }
 
 // coverFrom reads the sources with the highest unread IDs until enough results lie above them all.
@@ -160,9 +159,6 @@ func (p *progress) startReads(ctx context.Context) bool {
 	} else if last {
 		width = max(width, 2) // the first may hold less than a page
 	}
-	if next.shard.LaneBits > 0 && p.lanesRead >= fewLanes && !p.relaying && !p.Endpoint.Strained() {
-		width = maxReads // a page that the first lanes do not settle may lie in any, and there is time for few waves
-	}
 	if (last || width > fewLanes && len(p.sources) > fewLanes) && next.shard.LaneBits == 0 && p.scanned > 0 {
 		if p.deep != nil && !p.hints.swamped(p.pool.matcher.Terms()) {
 			p.deep()
@@ -213,7 +209,6 @@ func (p *progress) take(got reading) bool {
 	if p.unstuck != nil && !p.doubtful {
 		p.unstuck()
 	}
-	p.lanesRead += btoi(got.from.shard.LaneBits > 0)
 	for _, mark := range got.marks {
 		p.marks[mark] = true
 	}
