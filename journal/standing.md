@@ -46,6 +46,10 @@ otherwise. In the storm at 1,000 members, none of 2,435 looks at a running membe
   A late survivor borrowed from the early ones and kept the dead, against whom nobody would vote any more. It now drops
   those that stay silent for longer than a lease while its lenders are whole. Or all its eight neighbours were dead, so the
   merge that must precede standing never succeeded. It now also merges with whole peers whose tables cover it, or gives up.
+- **The dead kept themselves in the table.** A peer that missed the pushes of some evictions had only its pulls to learn of them, and drew
+  their partners from a band that was then mostly dead. One drew seven dead partners in a row, which failed `TestSplitHeals` in 2 of 81 runs (half of them on other seeds).
+  A pull now goes on to three spares, whose answers the check does not count. After a cut of 60 in halves, all had their true neighbours
+  after 45.5 s at the median and 64 s at worst, and now after 26 s and 32 s (120 runs each).
 
 ## Cost
 

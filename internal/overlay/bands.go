@@ -19,12 +19,15 @@ const (
 	// widenPages is enough to fetch one side of the largest table.
 	widenPages = maxLive / 2 / maxFacts
 	widenTries = 4
+	// sparePartners is how many others a pull tries, one by one, if its partner is silent.
+	sparePartners = 3
 )
 
 // band is a part of the table and the partner with whom it is compared this round.
 type band struct {
 	span    Span
 	partner transport.Peer
+	spares  []transport.Peer
 	near    bool
 }
 
@@ -61,7 +64,8 @@ func (o *Overlay) bands() []band {
 				if first > 0 && o.rng.IntN(2) == 0 {
 					partners = partners[:min(len(partners), first*3/4)]
 				}
-				bands = append(bands, band{span, partners[o.rng.IntN(len(partners))].Peer, first == 0})
+				partner := partners[o.rng.IntN(len(partners))].Peer
+				bands = append(bands, band{span, partner, o.spares(partners, partner), first == 0})
 			}
 			inner = outer
 		}
@@ -69,13 +73,27 @@ func (o *Overlay) bands() []band {
 	return bands
 }
 
+// spares draws the members that stand in for a silent partner. A band that has missed many
+// evictions is mostly dead, so without them it would be the slowest to be put right.
+func (o *Overlay) spares(members []*entry, partner transport.Peer) (spares []transport.Peer) {
+	others := slices.DeleteFunc(slices.Clone(members), func(e *entry) bool { return e.Peer == partner || o.suspected(e.Peer.ID) })
+	for _, e := range pick(o.rng, others, sparePartners) {
+		spares = append(spares, e.Peer)
+	}
+	return spares
+}
+
 // digest asks a band's partner whether it agrees with us, and fetches the difference in the
-// background if it does not.
+// background if it does not. Only the first partner's status is returned, so a census stays fair.
 func (o *Overlay) digest(b band) (Status, error) {
 	o.mu.Lock()
 	ours, total := o.table.sums(b.span)
 	o.mu.Unlock()
 	rep, err := ask(o.ctx, o, DigestMethod, b.partner, Digest{Span: b.span, Sum: total}, 2*o.patience())
+	if !answered(err) && len(b.spares) > 0 {
+		next := band{b.span, b.spares[0], b.spares[1:], b.near}
+		o.tasks.spawn(func() { _, _ = o.digest(next) })
+	}
 	if err != nil || len(rep.Sums) != len(ours) || rep.Status.Standing == CutOff || o.Distrusted(b.partner.ID) {
 		return rep.Status, err
 	}

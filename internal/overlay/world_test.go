@@ -311,9 +311,11 @@ func agreeNearby(peers []*peer) error {
 		if !p.IsMember() {
 			return fmt.Errorf("%v is no member (%v)", p.peer(), p.Standing())
 		}
-		if !slices.Equal(view.Successors(self.Pos, RoutePeers), truth.Successors(self.Pos, RoutePeers)) ||
-			!slices.Equal(view.Predecessors(self.Pos, RoutePeers), truth.Predecessors(self.Pos, RoutePeers)) {
-			return fmt.Errorf("%v (%v) has the wrong neighbours", p.peer(), p.Standing())
+		around := func(v *View) []Member {
+			return slices.Concat(v.Predecessors(self.Pos, RoutePeers), v.Successors(self.Pos, RoutePeers))
+		}
+		if got, want := around(view), around(truth); !slices.Equal(got, want) {
+			return fmt.Errorf("%v (%v) has the neighbours %v, want %v", p.peer(), p.Standing(), peersOf(got), peersOf(want))
 		}
 	}
 	return nil
