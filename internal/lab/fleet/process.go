@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/httpapi"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // ErrCrashed marks the Problem of a peer process that ended without being killed.
@@ -65,9 +67,8 @@ func (d *process) arguments(listen netip.AddrPort, join []netip.AddrPort) []stri
 	args := []string{
 		"node", "--dir", d.dir, "--listen", listen.String(), "--api", "127.0.0.1:0",
 		"--rate", s.Rate, "--work", strconv.Itoa(s.Work),
-	}
-	if s.Upload > 0 {
-		args = append(args, "--max-upload", fmt.Sprintf("%dkbit", s.Upload))
+		// Left to itself, a peer on loopback has no budget.
+		"--max-upload", fmt.Sprintf("%dkbit", cmp.Or(s.Upload, transport.DefaultUploadBitsPerSecond/1000)),
 	}
 	if !d.peer.Link.NAT {
 		args = append(args, "--advertise", d.peer.Host.Addr().String())

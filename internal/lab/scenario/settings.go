@@ -122,7 +122,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(toggle{&s.Cold}, "cold", "reuse sessions and address proofs no more often than among 400,000 peers")
 	f.StringVar(&s.Rate, "rate", s.Rate, "the network's publishes per identity")
 	f.Var(count{&s.Work}, "work", "the network's proof-of-work bits")
-	f.Var(count{&s.Upload}, "upload", "each peer's upload budget in kbit/s; 0 leaves the peer's default")
+	f.Var(count{&s.Upload}, "upload", "each peer's upload budget in kbit/s; 0 is a peer's default on a real network")
 
 	f.Var(choice{&s.Links, []string{PerfectLinks, StormLinks, DoubledLinks}}, "links",
 		"perfect; storm (20 ms median access delay, 1% loss, 5 Mbit/s up, 20 down); or doubled (twice that delay)")
