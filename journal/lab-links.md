@@ -57,6 +57,21 @@ On two cores those runs gained only a quarter. Smaller networks, and so the faul
 What is left is flat: key agreements 10%, allocation 8%, and the lab's sampling 2%. Huge pages for the heap saved 15% of the CPU time in one run and no elapsed time, and were left out, though the long runs above and in the manual had them.
 Memory grows with what the peers really hold: in churn the copies that repair makes, and in the hot run sessions, kept replies and a million stacks.
 
+## Uploads over the ceiling
+
+**Problem.** No peer should send over 992 kbit/s in 10 s, yet reports showed up to 4,182, mostly on saturated machines. We suspected late samples for all. There were three causes.
+
+| Seen | Cause | Now |
+|---|---|---|
+| 3,838 and 4,182, one process a peer | Real traffic, for minutes. A peer on loopback has no budget unless it is given one, and the lab gave none. | The lab gives it. `faults --peers 24 --load 60 --for 40s` went from 3,001 to 961. |
+| 1,931, packed | The lab noted the time and then read the peers one by one, which took seconds. The last ones' bytes were put in too short a span. | The link finds the peak as packets pass. On one saturated run of 160 peers the old count gives 1,099 and the new 928. The large run was not repeated. |
+| Up to 1,228, in a hand-over schedule | A busy peer restarts within a second, with a fresh count and a full outbox. | Left. |
+
+The old count also erred the other way, since its windows began on whole seconds: 926 against 939 on another run.
+
+To hold the ceiling across a crash, a peer would have to sync its count ahead of sending, or stay silent for 10 s after each start, while its leases lapse. Assuming
+that the last run had used its budget evenly bounds nothing, since it may have ended in a burst.
+
 ## Wrong guesses
 
 - The loader gave profiles a flag that only posts carry. Both ways produced the same number of entries, and

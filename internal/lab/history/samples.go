@@ -13,6 +13,8 @@ type Uploads struct {
 type Upload struct {
 	Peer                                int32
 	Search, Publish, Repair, Membership uint32
+	// Peak is the most bytes in any 10 s that ended since the peer's last sample.
+	Peak int64
 }
 
 // Total is the bytes of every kind.

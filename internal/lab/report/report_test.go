@@ -54,7 +54,7 @@ func goodRun() *history.Record {
 	for at := -19 * time.Second; at <= r.Run.Duration; at += time.Second {
 		storing := history.Upload{Membership: 500}
 		if at > 0 {
-			storing.Search, storing.Repair = 2000, 2000
+			storing.Search, storing.Repair, storing.Peak = 2000, 2000, 45_000
 		}
 		r.Add(
 			history.Uploads{At: at, Span: time.Second, Peers: []history.Upload{storing, {Peer: 1, Membership: 100}}},
@@ -83,7 +83,9 @@ func slow(searches []history.Search, by time.Duration) {
 // surge adds bytes to each of n seconds of the first peer, from a second on.
 func surge(r *history.Record, from, n int, bytes uint32) {
 	for i := range n {
-		r.Uploads[20+from+i].Peers[0].Search += bytes
+		sent := &r.Uploads[20+from+i].Peers[0]
+		sent.Search += bytes
+		sent.Peak += int64(min(i+1, 10)) * int64(bytes)
 	}
 }
 

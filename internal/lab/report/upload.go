@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
 // No peer may upload more than uploadLimit, in kbit/s, over any uploadWindow.
 const (
 	uploadLimit  = 1000
-	uploadWindow = 10 * time.Second
+	uploadWindow = simnet.PeakSpan
 )
 
 var trafficKinds = [...]string{"search", "publish", "repair", "membership"}
@@ -62,7 +63,6 @@ func measureUpload(record *history.Record, searches int) *Upload {
 	samples := slices.SortedStableFunc(slices.Values(record.Uploads), func(a, b history.Uploads) int { return cmp.Compare(a.At, b.At) })
 	hostile := peersWhere(record, isHostile)
 	u := &Upload{Mean: map[string]Number{}, peaks: map[int32]Number{}}
-	windows := map[int32]*slidingWindow{}
 	var total uploadMoment
 	for _, sample := range samples {
 		if sample.At <= 0 || sample.At-sample.Span >= record.Run.Duration {
@@ -73,10 +73,7 @@ func measureUpload(record *history.Record, searches int) *Upload {
 			if hostile[sent.Peer] {
 				continue
 			}
-			if windows[sent.Peer] == nil {
-				windows[sent.Peer] = &slidingWindow{}
-			}
-			rate := windows[sent.Peer].add(sample.At-sample.Span, sample.At, sent.Total())
+			rate := inKbits(sent.Peak, uploadWindow)
 			u.peaks[sent.Peer] = max(u.peaks[sent.Peer], rate)
 			moment.busiest = max(moment.busiest, rate)
 			if rate > u.Busiest {
@@ -116,27 +113,6 @@ func (u *Upload) busiestIn(from, to time.Duration) (rate Number, samples int) {
 		}
 	}
 	return rate, samples
-}
-
-// slidingWindow holds a peer's latest samples: the fewest that span the window.
-type slidingWindow struct {
-	samples []windowSample
-	bytes   int64
-}
-
-type windowSample struct {
-	from  time.Duration
-	bytes int64
-}
-
-func (w *slidingWindow) add(from, to time.Duration, bytes int64) Number {
-	// Without this, jitter in the sampling would stretch half the windows to 11 s.
-	const jitter = 200 * time.Millisecond
-	w.samples, w.bytes = append(w.samples, windowSample{from, bytes}), w.bytes+bytes
-	for len(w.samples) > 1 && to-w.samples[1].from >= uploadWindow-jitter {
-		w.samples, w.bytes = w.samples[1:], w.bytes-w.samples[0].bytes
-	}
-	return inKbits(w.bytes, max(uploadWindow, to-w.samples[0].from))
 }
 
 // eachUpload visits honest peers' samples that lie inside a span.

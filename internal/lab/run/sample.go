@@ -74,7 +74,7 @@ func (s *sampler) sample(at time.Duration) {
 	now := s.now()
 	s.readPeers()
 	// The audit is no part of the load that upload is judged under.
-	if at <= s.Settings.For {
+	if s.last < s.Settings.For {
 		s.recordUploads(at, now-s.last)
 	}
 	s.last = now
@@ -135,6 +135,7 @@ func (r *reading) update(ctx context.Context, p *fleet.Peer) {
 	scale := min(1, total/float64(max(1, search+publish+repair+after.Membership-before.Membership)))
 	part := func(bytes uint64) uint32 { return uint32(float64(bytes) * scale) }
 	r.sent, r.upload = sent, history.Upload{Peer: int32(p.Index), Search: part(search), Publish: part(publish), Repair: part(repair)}
+	r.upload.Peak = p.Host.TakePeak()
 	r.upload.Membership = uint32(int64(total) - r.upload.Total())
 }
 

@@ -39,7 +39,7 @@ type Host struct {
 	up, down pipe
 	sentTo   map[netip.AddrPort]time.Duration // the NAT's table
 	pruneAt  time.Duration
-	sent     int64
+	meter    meter
 	drops    Drops
 }
 
@@ -96,13 +96,6 @@ func (h *Host) Unplug() {
 	}
 }
 
-// Sent returns the bytes, headers included, that the host has offered to its link.
-func (h *Host) Sent() int64 {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.sent
-}
-
 // Drops returns the host's counts of discarded packets.
 func (h *Host) Drops() Drops {
 	h.mu.Lock()
@@ -129,7 +122,7 @@ func (h *Host) depart(size int, to netip.AddrPort, open bool) (delays [2]time.Du
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now, link := h.net.now(), &h.link
-	h.sent += int64(size + HeaderBytes)
+	h.meter.add(now, int64(size+HeaderBytes))
 	if size+HeaderBytes > MTU {
 		h.drops.Oversize++
 		return delays, 0
