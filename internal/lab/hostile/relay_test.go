@@ -143,16 +143,28 @@ func TestARelayCannotLeaveAnAnswerWithoutItsResponders(t *testing.T) {
 func TestAQuorumOfRelaysCannotLeaveAnAnswerWithoutItsResponders(t *testing.T) {
 	simulate(t, relayNetwork, func(w *world) {
 		crowd := w.addCrowd(crowdSize)
-		w.corrupt(w.members, slices.DeleteFunc(withholdPages(lostResponders()), func(t trick) bool { return t.code != wire.RelayMethod.Code }))
+		var relayed, responded atomic.Int64
+		w.corrupt(w.members, slices.DeleteFunc(onPages(func(_ *agent, read *wire.Read, page *wire.Page) {
+			relayed.Add(1)
+			lostResponders().apply(read, page)
+		}), func(t trick) bool { return t.code != wire.RelayMethod.Code }))
 		w.start()
 		w.publish(1)
 		time.Sleep(due)
 		throng(crowd, 4*time.Second, func(by *device) {
 			answer, err := by.Search(w.ctx, api.Request{Query: word})
-			if err != nil || answer.Shards[0].State == api.Responded && len(answer.Shards[0].Responders) < ring.Quorum {
-				w.Errorf("got %+v, %v", answer.Shards, err)
+			if err != nil {
+				w.Error(err)
+			} else if account := answer.Shards[0]; account.State == api.Responded {
+				if responded.Add(1); len(account.Responders) < ring.Quorum {
+					w.Errorf("a shard responded with %d responders", len(account.Responders))
+				}
 			}
 		})
+		// The rest are flagged, because routes leave the replicas out once the crowd has been seen.
+		if responded.Load() < 20 || relayed.Load() < 100 {
+			w.Errorf("the relays sent %d pages, and the shard responded in %d of 333 answers", relayed.Load(), responded.Load())
+		}
 	})
 }
 
