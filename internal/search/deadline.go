@@ -23,56 +23,69 @@ const (
 	lastWaveReads = 8
 )
 
-// inTime returns the context of a member's search.
-func (r *Reader) inTime(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+// giveUp is when work ends: at usual, or at strained if the network is strained then.
+type giveUp struct {
+	usual, strained time.Time
+	isStrained      func() bool
+}
+
+// searchEnd is the give-up time of a whole search.
+func (r *Reader) searchEnd(usual time.Time) giveUp {
+	return giveUp{usual, usual.Add(-strainMargin), r.Endpoint.Strained}
+}
+
+// stuckAt is when a search that began at start gives up on a term of which it has no sure page.
+func (r *Reader) stuckAt(start time.Time) giveUp {
+	at := r.searchEnd(start.Add(shallowDeadline))
+	at.usual = earlier(at.usual, start.Add(max(stuckAfter, stuckTrips*r.Endpoint.TypicalRTT())))
+	return at
+}
+
+// timeLeft goes by the strain as it is now.
+func (at giveUp) timeLeft() time.Duration {
+	if at.isStrained() {
+		return time.Until(at.strained)
+	}
+	return time.Until(at.usual)
+}
+
+// bound judges the strain only when the time comes, since a peer that has been idle, or has just
+// started, learns of it from this search's own replies.
+func (at giveUp) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithDeadline(ctx, at.usual)
 	ctx, cut := context.WithCancelCause(ctx)
-	strained := r.cutIfStrained(time.Now().Add(limit-strainMargin), cut)
+	timer := time.AfterFunc(time.Until(at.strained), func() {
+		if at.timeLeft() <= 0 {
+			cut(context.DeadlineExceeded)
+		}
+	})
 	return ctx, func() {
-		strained.Stop()
+		timer.Stop()
 		cancel()
 	}
 }
 
-// cutIfStrained judges the strain only when the time comes, since a peer that has been idle, or has just
-// started, learns of it from this search's own replies.
-func (r *Reader) cutIfStrained(at time.Time, cut context.CancelCauseFunc) *time.Timer {
-	return time.AfterFunc(time.Until(at), func() {
-		if r.Endpoint.Strained() {
-			cut(context.DeadlineExceeded)
-		}
-	})
+// inTime returns the context of a member's search.
+func (r *Reader) inTime(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	return r.searchEnd(time.Now().Add(limit)).bound(ctx)
 }
 
-// stuckAt is when a search that began at start gives up on a term of which it has no sure page.
-func (r *Reader) stuckAt(start time.Time) time.Time {
-	return start.Add(min(max(stuckAfter, stuckTrips*r.Endpoint.TypicalRTT()), shallowDeadline))
-}
-
-// isLastWave reports whether the shards that are read now are the last for which there is surely time.
+// isLastWave reports whether the shards that a member's search reads now are the last for which there is surely time.
 func (r *Reader) isLastWave(ctx context.Context) bool {
 	end, limited := ctx.Deadline()
-	return limited && time.Until(end) < twoWaves*r.Endpoint.LateRTT()
+	return limited && r.searchEnd(end).timeLeft() < twoWaves*r.Endpoint.LateRTT()
 }
 
 // unlessStuck returns a context that ends at s.giveUp, if that is set and the scan has made no headway by then.
 func (s *scan) unlessStuck(ctx context.Context) (context.Context, context.CancelFunc) {
-	if s.giveUp.IsZero() {
+	if s.giveUp.usual.IsZero() {
 		return ctx, func() {}
 	}
+	stuck, release := s.giveUp.bound(ctx)
 	ctx, cancel := context.WithCancelCause(ctx)
-	timers := []*time.Timer{time.AfterFunc(time.Until(s.giveUp), func() { cancel(context.DeadlineExceeded) })}
-	if !s.began.IsZero() {
-		timers = append(timers, s.cutIfStrained(s.began.Add(shallowDeadline-strainMargin), cancel))
-	}
-	unstuck := func() {
-		for _, timer := range timers {
-			timer.Stop()
-		}
-	}
-	s.unstuck = unstuck
+	s.unstuck = context.AfterFunc(stuck, func() { cancel(context.Cause(stuck)) })
 	return ctx, func() {
-		unstuck()
 		cancel(nil)
+		release()
 	}
 }

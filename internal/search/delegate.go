@@ -63,9 +63,10 @@ func (r *Reader) serveRange(ctx context.Context, read *wire.Read) (reply wire.Re
 	}
 	ctx, cancel := context.WithTimeout(ctx, deadline)
 	defer cancel()
+	stuck := time.Now().Add(stuckAfter)
 	s := &scan{
 		Reader: r, home: read.Shard, pool: r.newPool(matcher, read.Low, read.High), want: int(read.Limit), slack: int(read.Extra),
-		relaying: true, forwarding: true, ration: r.rationForAReader(), giveUp: time.Now().Add(stuckAfter),
+		relaying: true, forwarding: true, ration: r.rationForAReader(), giveUp: giveUp{stuck, stuck, r.Endpoint.Strained},
 	}
 	c := s.run(ctx)
 	if !c.progressed {

@@ -125,7 +125,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *
 	began, p := time.Now(), contenders[0].pool
 	ctx, cancel := r.inTime(ctx, deadline)
 	defer cancel()
-	giveUp := r.stuckAt(began)
+	stuck := r.stuckAt(began)
 	firstPage := p.low == posting.ID{} && p.high == shard.Top()
 	told := &hints{}
 	delegated := r.delegates(ctx, firstPage, len(contenders))
@@ -142,14 +142,14 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *
 	defer hedge.Stop()
 	started, running := 0, 0
 	startNext := func() {
-		if started == len(contenders) || started > 0 && (ctx.Err() != nil || !time.Now().Before(giveUp)) {
+		if started == len(contenders) || started > 0 && (ctx.Err() != nil || stuck.timeLeft() <= 0) {
 			return
 		}
 		c := contenders[started]
 		started, running = started+1, running+1
 		c.started = started
 		c.needed()
-		s := &scan{Reader: r, home: c.Shard, pool: c.pool, want: limit, slack: pageSlack, routes: c.routes, hints: told, relays: firstPage, crowded: c.crowded, giveUp: giveUp, began: began}
+		s := &scan{Reader: r, home: c.Shard, pool: c.pool, want: limit, slack: pageSlack, routes: c.routes, hints: told, relays: firstPage, crowded: c.crowded, giveUp: stuck}
 		s.responded = func() { c.responded.Store(true) }
 		s.troubled = sync.OnceFunc(func() { troubled <- struct{}{} })
 		if started == 1 {

@@ -73,9 +73,9 @@ type scan struct {
 	responded, deep func()
 	// troubled, if set, is called while too many of the home's replicas have no lease for the rest to be a quorum.
 	troubled func()
-	// giveUp, if set, is when a scan ends unless a sure page has called unstuck. began is the start of a member's search.
-	giveUp, began time.Time
-	unstuck       func()
+	// giveUp, if set, is when a scan ends unless a sure page has called unstuck.
+	giveUp  giveUp
+	unstuck func() bool
 }
 
 // coverage says how far a scan can vouch for its pool.
