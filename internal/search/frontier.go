@@ -32,7 +32,7 @@ func (f *frontier) advance(got reading, now time.Time) (lagged bool) {
 		f.lowerAll(got.floor)
 	}
 	if below, ok := got.floor.Previous(); ok {
-		f.add(from.shard, below)
+		f.add(source{shard: from.shard, high: below, again: true})
 	}
 	return f.follow(from.shard, from.high, got.handovers, now)
 }
@@ -62,7 +62,7 @@ func (f *frontier) follow(parent shard.Shard, from posting.ID, handovers []shard
 		for _, child := range parent.Children(h) {
 			if !f.seen[child] {
 				f.seen[child] = true
-				f.add(child, high)
+				f.add(source{shard: child, high: high})
 			}
 		}
 	}
@@ -70,10 +70,10 @@ func (f *frontier) follow(parent shard.Shard, from posting.ID, handovers []shard
 	return lagged
 }
 
-func (f *frontier) add(s shard.Shard, high posting.ID) {
-	if newest, ok := s.Newest(high.Order()); ok {
-		if high = lower(high, posting.LastAt(newest)); high.Compare(f.low) >= 0 {
-			f.sources = append(f.sources, &source{shard: s, high: high})
+func (f *frontier) add(s source) {
+	if newest, ok := s.shard.Newest(s.high.Order()); ok {
+		if s.high = lower(s.high, posting.LastAt(newest)); s.high.Compare(f.low) >= 0 {
+			f.sources = append(f.sources, &s)
 		}
 	}
 }

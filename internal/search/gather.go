@@ -69,6 +69,9 @@ func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather 
 	if src.shard.LaneBits > 0 && 1<<src.shard.LaneBits <= someLanes && found == 0 {
 		wanted = (wanted + 1) / 2 // the few lanes share the page between them
 	}
+	if src.shard.LaneBits > 0 && !src.again && !s.relaying {
+		wanted = min(wanted, laneShare(s.want, src.shard.LaneBits))
+	}
 	// A long list's home first names only one wave of shards, so that even a page of references fits a packet.
 	extra, handovers := uint8(0), uint8(math.MaxUint8)
 	if src.first {

@@ -20,6 +20,7 @@ type progress struct {
 	high posting.ID
 	// outlined says that an outline was taken in place of the home.
 	outlined bool
+	yields   map[shard.Range]yield
 
 	reads                       sync.WaitGroup
 	done                        chan reading
@@ -31,7 +32,7 @@ func (s *scan) coverFrom(ctx context.Context, low, high posting.ID) coverage {
 	p := &progress{
 		scan: s, coverage: coverage{asOf: time.Now(), marks: map[wire.Mark]bool{}},
 		frontier: frontier{low: low, sources: []*source{{shard: s.home, high: high, first: true}}, seen: map[shard.Shard]bool{}},
-		high:     high, done: make(chan reading, maxReads), allowance: readsPerScan,
+		high:     high, done: make(chan reading, maxReads), allowance: readsPerScan, yields: map[shard.Range]yield{},
 	}
 	defer p.reads.Wait()
 	ctx, s.abandon = context.WithCancel(ctx)
@@ -172,18 +173,18 @@ func (p *progress) startReads(ctx context.Context) bool {
 		running -= btoi(p.sources[0].reading) // lanes that are expected do not wait for it
 	}
 	for _, src := range p.sources {
-		if running >= width || p.running == maxReads || p.allowance == 0 || len(results) >= p.want && src.high.Compare(results[p.want-1].ID) < 0 && p.running > 0 {
+		if p.running == maxReads || p.allowance == 0 || len(results) >= p.want && src.high.Compare(results[p.want-1].ID) < 0 && p.running > 0 {
 			break
 		}
 		if src.reading {
 			continue
 		}
-		if p.ration != nil && !p.ration() {
+		if running >= width && !p.joinsWave(src, results) || p.ration != nil && !p.ration() {
 			break
 		}
 		src.reading, p.running, p.allowance, running = true, p.running+1, p.allowance-1, running+btoi(!src.first)
-		g := p.newGather(src, p.low, len(results), width)
-		g.padded = g.padded || last && width <= lastWaveReads
+		g := p.newGather(src, p.lowFor(src, results), len(results), width)
+		g.padded = g.padded && running <= 2*someLanes || last && width <= lastWaveReads
 		p.reads.Go(func() { p.done <- reading{src, g.run(ctx), g} })
 	}
 	return p.running > 0
@@ -212,14 +213,14 @@ func (p *progress) take(got reading) bool {
 	for _, mark := range got.marks {
 		p.marks[mark] = true
 	}
+	p.noteYield(got)
 	p.noteAge(got.asOf, p.advance(got, p.Verifier.Now()))
 	return true
 }
 
 // width is how many shards it will probably take to fill the page, at the rate of matches so far.
 func (p *progress) width(found int) int {
-	// A second wave costs two round trips, so the rate is taken to be on the low side of what chance allows.
-	needed := float64(max(p.want-found, 0)*p.scanned) / max(float64(found)-math.Sqrt(float64(found)), 0.25) / typicalChild
+	needed := float64(max(p.want-found, 0)*p.scanned) / atLeast(found) / typicalChild
 	least := 1
 	for _, next := range p.sources[:min(len(p.sources), 2)] {
 		if lanes := 1 << next.shard.LaneBits; lanes == someLanes && !p.lively {
@@ -230,6 +231,9 @@ func (p *progress) width(found int) int {
 	}
 	return min(max(int(math.Ceil(1.5*needed)), least), maxReads)
 }
+
+// atLeast takes a count to be on the low side of what chance allows, since a second wave costs two round trips.
+func atLeast(found int) float64 { return max(float64(found)-math.Sqrt(float64(found)), 0.25) }
 
 func btoi(b bool) int {
 	if b {

@@ -104,7 +104,8 @@ type source struct {
 	shard   shard.Shard
 	high    posting.ID
 	reading bool
-	first   bool
+	// first is the home's first page, and again what is left below a page.
+	first, again bool
 }
 
 type reading struct {

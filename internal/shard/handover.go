@@ -31,6 +31,12 @@ func LanesRate(bits uint8) float64 {
 	return float64(int(LaneRate) << bits)
 }
 
+// PostsInATurn returns the posts that one of 2^bits lanes takes in its turn, at the rate that they are meant for.
+func PostsInATurn(bits uint8) int { return int(math.Ceil(LanesRate(bits) * (1 << sliceBits) / 1e6)) }
+
+// TurnStart returns the first order of the lane's turn that holds order.
+func TurnStart(order uint64) uint64 { return order >> sliceBits << sliceBits }
+
 // Range is the orders that share their first Depth bits with Start. Ranges nest or are disjoint.
 type Range struct {
 	_     struct{} `cbor:",toarray"`

@@ -1,0 +1,31 @@
+package search
+
+import (
+	"testing"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+func TestALaneIsAskedForItsShareOrOneTurn(t *testing.T) {
+	for _, c := range []struct{ page, laneBits, share int }{{1, 2, 1}, {20, 2, 10}, {100, 2, 35}, {100, 4, 16}, {20, 6, 20}, {100, 6, 63}, {100, 8, 100}} {
+		if share := laneShare(c.page, uint8(c.laneBits)); share != c.share {
+			t.Errorf("one of %d lanes is asked for %d of %d, not %d", 1<<c.laneBits, share, c.page, c.share)
+		}
+	}
+}
+
+func TestALaneIsReadOnlyAsFarAsCouldChangeThePage(t *testing.T) {
+	results := make([]*posting.Record, 30)
+	for i := range results {
+		results[i] = &posting.Record{ID: posting.FirstAt(uint64(100 - i))}
+	}
+	p := &progress{scan: &scan{want: 20}, frontier: frontier{low: posting.FirstAt(1)}}
+	lane := &source{shard: shard.Shard{LaneBits: 2}, high: shard.Top()}
+	if low := p.lowFor(lane, results); low != results[21].ID {
+		t.Errorf("with a page and more in hand, a lane is read down to %d", low.Order())
+	}
+	if p.lowFor(lane, results[:21]) != p.low || p.lowFor(&source{high: shard.Top()}, results) != p.low {
+		t.Error("a read was cut short without results to spare, or of a shard that is no lane")
+	}
+}
