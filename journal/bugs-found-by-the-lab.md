@@ -169,6 +169,10 @@ processes started at once with `--work 0`, on two cores of a busy machine.
 - Their faults could take the network down for the whole surge, so that no term got lanes (seed 57). Faults now wait until both kinds of hand-over have begun.
 - The checker had a rule for deletes that are still pending in the audit, but the audit never sent one. It now repeats those that were not saved.
 - The checker demanded five replicas in any run that started with 20 peers, also when four were left (seed 118).
+- The lab expected writes of survivors that were rightly cut off (seed 149). It counted among the baseline two peers that had been evicted while they were away, and one that had
+  started 1.4 s before the loss. That gave just over 40%, where most peers had 12 of 31 or 32. It now follows absences and the time that joining takes.
+  Letting the peers count such members instead would let a side go on with less than 40% of the baseline. That margin over 28% is needed, since baselines in that run ranged from 25 to 33.
+  Of the 45 schedules in 1,000 that lose most peers, the old and the new reckoning gave the same verdict in one run of each. A baseline within a peer of 40% can still be misjudged.
 
 ## What the hand-over schedules can see
 
@@ -207,7 +211,7 @@ It also found that **a profile could vanish.** When a newer version could not be
 | Storm 301, delays doubled | A post stayed pending for ever. | Its author had two hostile replicas, and its writer a round trip of 400 ms. Each round spent its 2.5 s finding that no fourth signature would come. The next round now asks for checked ones at once. |
 | Storm 303 at 10x | A whole answer named no responders. | A lone relay had to name them, but a quorum of relays did not. A test gave the same answer, and the rule now covers both. |
 | Hand-over 139 | A page of 100 ran out of time in the audit. | Rival hand-overs left 40 lanes under it, read eight at a time. Not fixed: see below. |
-| Schedule 149 | Writes did not resume, in 2 of 80 reruns. | Just those had no day skipped by the lab, while most survivors were cut off with 19 members against a baseline of 32. The lab and the peers seem to reckon that baseline differently. Not fixed. |
+| Schedule 149 | Writes did not resume, in 2 of 80 reruns. | The peers were right, and [the lab had the baseline wrong](#bugs-in-the-lab-itself). |
 
 Seed 139 passed 6 of 6 runs at 9c0307c, and terms now go from 4 to 16 lanes sooner. Our first guesses were a shorter deadline, delegated searches and less padding; it failed without each.
 

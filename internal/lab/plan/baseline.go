@@ -9,49 +9,127 @@ import (
 const (
 	// A network is whole with this percentage of its baseline, and cut off with less than that.
 	wholePercent, cutOffPercent = 72, 40
-	// A whole network has dropped its lost members from the baseline after this long.
-	baselineLag = 30 * time.Second
+	// A whole network drops a silent member from its baseline no sooner than it can evict it, and no
+	// later than the end of the next check of standing.
+	earliestDrop, latestDrop = 12 * time.Second, 24 * time.Second
+	// A peer that starts or returns takes between these two times to become a member.
+	earliestEntry, latestEntry = time.Second, 5 * time.Second
 )
 
-// Change is a peer that the lab adds to the network, or takes from it for good.
+// Change is a peer that the lab adds to the network, or takes from it.
 type Change struct {
 	At    time.Duration
 	Peer  int
 	Joins bool
+	Until time.Duration // when a peer that is taken returns; 0 if it never does
+}
+
+// life is one identity of a storing peer.
+type life struct {
+	joins, lost time.Duration
+	away        []Span // in order, and apart
+	inBaseline  bool
 }
 
 // Outnumbered reports whether the changes that the lab made leave under 40% of the
 // storing peers of the last whole baseline. The survivors cannot tell that from being
 // the small side of a cut, so they may refuse writes for a day.
 func (p *Plan) Outnumbered(made []Change) bool {
-	changes := slices.Clone(made)
-	// The baseline is its survivors, and the times at which its other members were lost.
-	survivors, losses := map[int]bool{}, []time.Duration{}
-	for i, peer := range p.Peers {
-		if peer.Joins > 0 {
-			changes = append(changes, Change{At: peer.Joins, Peer: i, Joins: true})
-		} else if !peer.Link.NAT {
-			survivors[i] = true
+	lives := p.lives(made)
+	var times []time.Duration
+	for _, l := range lives {
+		times = append(times, l.joins, l.lost)
+		for _, away := range l.away {
+			times = append(times, away.From, away.To)
 		}
 	}
-	slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(a.At, b.At) })
+	slices.Sort(times)
 
-	percent := func() int { return 100 * len(survivors) / (len(survivors) + len(losses)) }
-	for _, c := range changes {
-		if p.Peers[c.Peer].Link.NAT {
-			continue
+	percent := 100
+	for _, now := range slices.Compact(times) {
+		if now == Never {
+			break
 		}
-		whole := percent() >= wholePercent
-		if whole {
-			losses = slices.DeleteFunc(losses, func(at time.Duration) bool { return c.At-at >= baselineLag })
+		answering, total := 0, 0
+		for _, l := range lives {
+			if percent >= wholePercent {
+				l.review(now)
+			}
+			if l.inBaseline {
+				total++
+				if present, _ := l.at(now); present {
+					answering++
+				}
+			}
 		}
-		switch {
-		case c.Joins && whole:
-			survivors[c.Peer] = true
-		case !c.Joins && survivors[c.Peer]:
-			delete(survivors, c.Peer)
-			losses = append(losses, c.At)
+		if total > 0 {
+			percent = 100 * answering / total
 		}
 	}
-	return percent() < cutOffPercent
+	return percent < cutOffPercent
+}
+
+// lives sorts the plan's joins and the changes by the identity that they befell.
+func (p *Plan) lives(made []Change) (lives []*life) {
+	current := map[int]*life{}
+	join := func(peer int, at time.Duration) {
+		current[peer] = &life{joins: at, lost: Never, inBaseline: at == 0}
+		lives = append(lives, current[peer])
+	}
+	for i, peer := range p.Peers {
+		if !peer.Link.NAT {
+			join(i, peer.Joins)
+		}
+	}
+	for _, c := range slices.SortedStableFunc(slices.Values(made), func(a, b Change) int { return cmp.Compare(a.At, b.At) }) {
+		switch l := current[c.Peer]; {
+		case l == nil:
+		case c.Joins:
+			join(c.Peer, c.At)
+		case c.Until == 0:
+			l.lost = min(l.lost, c.At)
+		case len(l.away) > 0 && c.At <= l.away[len(l.away)-1].To:
+			last := &l.away[len(l.away)-1]
+			last.To = max(last.To, c.Until)
+		default:
+			l.away = append(l.away, Span{c.At, c.Until})
+		}
+	}
+	return lives
+}
+
+// at reports whether the peer answers at a time, and since when that has been so.
+func (l *life) at(now time.Duration) (present bool, since time.Duration) {
+	if now < l.joins {
+		return false, 0
+	}
+	since = l.joins
+	for _, away := range l.away {
+		switch {
+		case away.From > min(now, l.lost):
+		case away.To > min(now, l.lost):
+			return false, away.From
+		default:
+			since = max(since, away.To)
+		}
+	}
+	if now >= l.lost {
+		return false, l.lost
+	}
+	return true, since
+}
+
+// review brings the peer's place in a whole network's baseline up to the moment before now. Within the
+// seconds that the protocol leaves open, it takes what is worse for the survivors.
+func (l *life) review(now time.Duration) {
+	enters, drops := latestEntry, earliestDrop
+	if l.lost != Never {
+		enters, drops = earliestEntry, latestDrop
+	}
+	switch present, since := l.at(now - 1); {
+	case present && now-since >= enters:
+		l.inBaseline = true
+	case !present && now-since >= drops:
+		l.inBaseline = false
+	}
 }

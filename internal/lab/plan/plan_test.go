@@ -100,6 +100,13 @@ func TestOnlyASmallRemnantOfTheBaselineIsOutnumbered(t *testing.T) {
 		}
 		return changes
 	}
+	nap := func(at, until time.Duration, first, end int) []Change {
+		changes := lose(at, first, end)
+		for i := range changes {
+			changes[i].Until = until * time.Second
+		}
+		return changes
+	}
 	for name, c := range map[string]struct {
 		changes    []Change
 		nat, joins int // the last so many of 30 peers
@@ -115,6 +122,17 @@ func TestOnlyASmallRemnantOfTheBaselineIsOutnumbered(t *testing.T) {
 		"newcomers after the loss":      {changes: lose(10, 0, 10), joins: 15, want: true},
 		"newcomers before the loss":     {changes: lose(90, 0, 10), joins: 15},
 		"the same peers are lost twice": {changes: append(lose(10, 0, 15), lose(20, 0, 15)...)},
+
+		"newcomers that are no members yet": {changes: lose(62, 0, 10), joins: 15, want: true},
+		"newcomers that just are":           {changes: lose(65, 0, 10), joins: 15},
+		"newcomers lost as they start":      {changes: lose(60, 10, 30), joins: 15},
+		"a survivor was evicted meanwhile":  {changes: append(nap(10, 60, 29, 30), lose(30, 0, 18)...), want: true},
+		"a survivor was only just away":     {changes: append(nap(20, 60, 29, 30), lose(30, 0, 18)...)},
+		"a survivor was back in time":       {changes: append(nap(10, 60, 29, 30), lose(70, 0, 18)...)},
+		"the lost were long asleep":         {changes: append(nap(10, 90, 0, 5), lose(50, 0, 19)...)},
+		"a loss while all are down":         {changes: append(nap(10, 90, 0, 30), lose(50, 0, 18)...)},
+		"a loss while half are cut off":     {changes: append(nap(10, 90, 15, 30), lose(50, 0, 15)...)},
+		"most are away, and none is lost":   {changes: nap(10, 90, 0, 25)},
 	} {
 		p := &Plan{Peers: make([]Peer, 30)}
 		for i := range c.nat {

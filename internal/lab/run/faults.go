@@ -73,6 +73,18 @@ func (s *strike) hold(detail string, victims []*fleet.Peer, heal func()) {
 	heal()
 }
 
+// silence is hold for a fault whose victims the others cannot reach meanwhile.
+func (s *strike) silence(detail string, victims []*fleet.Peer, heal func()) {
+	s.noteAway(victims...)
+	s.hold(detail, victims, heal)
+}
+
+func (s *strike) noteAway(victims ...*fleet.Peer) {
+	for _, p := range victims {
+		s.changes.add(plan.Change{At: s.now(), Peer: p.Index, Until: max(s.At+s.Span, s.now())})
+	}
+}
+
 // replicas draws n of the five replicas of its target, or else of a random position.
 func (s *strike) replicas(n int) []*fleet.Peer {
 	if s.target != nil {
@@ -116,7 +128,7 @@ func (s *strike) kill(victims []*fleet.Peer) {
 		fleet.Each(victims, s.leave)
 		return
 	}
-	s.hold("", victims, killAll(victims))
+	s.silence("", victims, killAll(victims))
 }
 
 // killDuringChange puts one replica to sleep, and kills two others while it is being replaced.
@@ -127,6 +139,7 @@ func (s *strike) killDuringChange() {
 	}
 	defer victims[0].Suspend()()
 	s.recordFault("nap", s.now(), s.At+s.Span, "to start a change of replicas", victims[0])
+	s.noteAway(victims[0])
 	s.sleep(plan.Between(s.rng, 0, s.Span*2/3))
 	s.kill(victims[1:])
 	s.until(s.At + s.Span)
@@ -240,7 +253,7 @@ func (s *strike) pause() {
 	for _, p := range victims {
 		defer pause(p)()
 	}
-	s.hold(detail, victims, func() {})
+	s.silence(detail, victims, func() {})
 }
 
 // cut separates some of one shard's replicas, or up to half of the peers, from all the others.
@@ -263,11 +276,11 @@ func (s *strike) cut() {
 	}
 	switch {
 	case s.Kind == plan.Cut:
-		s.hold("", victims, s.fleet.Net.Cut(few, rest))
+		s.silence("", victims, s.fleet.Net.Cut(few, rest))
 	case s.rng.IntN(2) == 0:
-		s.hold("they are not heard", victims, s.fleet.Net.CutOneWay(few, rest))
+		s.silence("they are not heard", victims, s.fleet.Net.CutOneWay(few, rest))
 	default:
-		s.hold("they do not hear", victims, s.fleet.Net.CutOneWay(rest, few))
+		s.silence("they do not hear", victims, s.fleet.Net.CutOneWay(rest, few))
 	}
 }
 
