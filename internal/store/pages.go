@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/fnv"
 	"os"
+	"slices"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -42,7 +43,8 @@ const (
 type pages struct {
 	file             *os.File
 	size, root, txID uint64
-	claimed          []bool // By page number: found in the tree or on the freelist.
+	claimed          []bool   // By page number: found in the tree or on the freelist.
+	spare            [][]byte // Buffers of pages that have been checked.
 }
 
 func (f *file) pages(tx *bolt.Tx) *pages {
@@ -93,7 +95,11 @@ func (p *pages) claim(id uint64) error {
 }
 
 func (p *pages) readAt(id, count uint64) ([]byte, error) {
-	page := make([]byte, count*p.size)
+	var page []byte
+	if last := len(p.spare) - 1; last >= 0 {
+		page, p.spare = p.spare[last][:0], p.spare[:last]
+	}
+	page = slices.Grow(page, int(count*p.size))[:count*p.size]
 	if _, err := p.file.ReadAt(page, int64(id*p.size)); err != nil {
 		return nil, damaged("page %d: %v", id, err)
 	}
@@ -160,7 +166,9 @@ func (p *pages) checkSubtree(id uint64, low, high []byte, depth int) error {
 	if err != nil {
 		return err
 	}
-	return p.checkPage(page, low, high, depth)
+	err = p.checkPage(page, low, high, depth)
+	p.spare = append(p.spare, page)
+	return err
 }
 
 func (p *pages) checkPage(page, low, high []byte, depth int) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"runtime"
 
 	bolt "go.etcd.io/bbolt"
 )
@@ -35,6 +36,19 @@ func unseal(t Table, k, stored []byte) []byte {
 type fileReader struct {
 	tx      *bolt.Tx
 	buckets [tableCount]*bolt.Bucket
+	scanned int
+}
+
+// entriesPerTurn is a scan's work of about 0.1 ms. Go would let it keep a peer's only thread for 10 ms,
+// which on a starved device is long enough to make an answer late.
+const entriesPerTurn = 256
+
+// next returns the value of an entry that a scan has come to.
+func (r *fileReader) next(t Table, k, stored []byte) []byte {
+	if r.scanned++; r.scanned%entriesPerTurn == 0 {
+		runtime.Gosched()
+	}
+	return unseal(t, k, stored)
 }
 
 func (r *fileReader) bucket(t Table) *bolt.Bucket {
@@ -57,7 +71,7 @@ func (r *fileReader) get(t Table, key []byte) []byte {
 func (r *fileReader) ascend(t Table, from, to []byte, f func(k, v []byte) bool) {
 	c := r.bucket(t).Cursor()
 	k, v := c.Seek(from)
-	for k != nil && (to == nil || bytes.Compare(k, to) <= 0) && f(k, unseal(t, k, v)) {
+	for k != nil && (to == nil || bytes.Compare(k, to) <= 0) && f(k, r.next(t, k, v)) {
 		k, v = c.Next()
 	}
 }
@@ -81,7 +95,7 @@ func (r *fileReader) descend(t Table, from, to []byte, f func(k, v []byte) bool)
 		case k == nil:
 			panic(damaged("empty page in table %d", t))
 		case to != nil && bytes.Compare(k, to) > 0:
-		case !f(k, unseal(t, k, v)) || bytes.Compare(k, lowest) <= 0:
+		case !f(k, r.next(t, k, v)) || bytes.Compare(k, lowest) <= 0:
 			return
 		}
 	}
