@@ -22,6 +22,8 @@ const (
 // of heartbeat, with no comparing of sets that are always a few writes apart.
 type changelog struct {
 	run uint32
+	// commits is Store.Commits.
+	commits func() uint64
 
 	mu      sync.Mutex
 	first   uint64 // the sequence number of changes[0]
@@ -40,22 +42,24 @@ type change struct {
 }
 
 // batch is one update of the store. It is logged before its sync, so that nothing can be in the
-// store and not in the log, and readers of the log wait for that sync.
+// store and not in the log.
 type batch struct {
-	keys map[uint64]shard.Key
-	done chan struct{}
+	// first is the sequence number of its first change, and commits the number of the store's commits before it.
+	first, commits uint64
+	keys           map[uint64]shard.Key
+	done           chan struct{}
 }
 
-func newChangelog(run uint32) *changelog {
-	return &changelog{run: run | 1, synced: map[uint64]shard.Key{}, open: map[*batch]struct{}{}, claims: map[ring.Position]struct{}{}}
+func newChangelog(run uint32, commits func() uint64) *changelog {
+	return &changelog{run: run | 1, commits: commits, synced: map[uint64]shard.Key{}, open: map[*batch]struct{}{}, claims: map[ring.Position]struct{}{}}
 }
 
 // begin logs entries, given by tag, that are about to be synced. finish must follow.
 func (l *changelog) begin(keys map[uint64]shard.Key, bulk bool) *batch {
-	b, now := &batch{done: make(chan struct{})}, time.Now()
+	b, now := &batch{commits: l.commits(), done: make(chan struct{})}, time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.open[b] = struct{}{}
+	l.open[b], b.first = struct{}{}, l.first+uint64(len(l.changes))
 	hull := span{Lo: ^ring.Position(0)}
 	for tag, key := range keys {
 		at, _ := shard.SplitKey(key[:])
@@ -113,16 +117,43 @@ func (l *changelog) unknown(tags []uint64) []uint64 {
 	})
 }
 
-// since fills in what has changed on an arc after a cursor, and returns once all of that can be fetched.
-func (l *changelog) since(ctx context.Context, cursor wire.Cursor, arc ring.Arc, reply *wire.Polled) error {
+// settled returns the end of the log short of the batches that are still being synced. Nothing rests on
+// those yet, and to wait for them would let a slow disk cost the neighbours their leases.
+func (l *changelog) settled(ctx context.Context) (end uint64, err error) {
 	l.mu.Lock()
-	end := l.first + uint64(len(l.changes))
+	end = l.first + uint64(len(l.changes))
+	open := slices.Collect(maps.Keys(l.open))
+	l.mu.Unlock()
+	commits := l.commits()
+	for _, b := range open {
+		if b.commits == commits {
+			end = min(end, b.first)
+			continue
+		}
+		select {
+		case <-b.done:
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+	return end, nil
+}
+
+// since fills in what the store shows to have changed on an arc after a cursor. All of that can be fetched.
+func (l *changelog) since(ctx context.Context, cursor wire.Cursor, arc ring.Arc, reply *wire.Polled) error {
+	end, err := l.settled(ctx)
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	reply.Cursor = wire.Cursor{Run: l.run, Seq: end}
 	asked := spansOf(arc)
 	if cursor.Run != l.run || cursor.Seq < l.first || cursor.Seq > end {
-		reply.Changed, cursor.Seq = asked, end
+		reply.Changed = asked
+		return nil
 	}
-	for i, c := range l.changes[cursor.Seq-l.first:] {
+	for i, c := range l.changes[cursor.Seq-l.first : end-l.first] {
 		if len(reply.Changes) == wire.MaxChanges || len(reply.Changed) == wire.MaxStretches {
 			reply.Cursor.Seq, reply.More = cursor.Seq+uint64(i), true
 			break
@@ -133,16 +164,6 @@ func (l *changelog) since(ctx context.Context, cursor wire.Cursor, arc ring.Arc,
 			reply.Changed = spans(reply.Changed).plus(c.span)
 		default:
 			reply.Changes = append(reply.Changes, c.tag)
-		}
-	}
-	unsynced := slices.Collect(maps.Keys(l.open))
-	l.mu.Unlock()
-
-	for _, b := range unsynced {
-		select {
-		case <-b.done:
-		case <-ctx.Done():
-			return ctx.Err()
 		}
 	}
 	return nil

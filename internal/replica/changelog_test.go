@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,7 +31,7 @@ func pollLog(t *testing.T, l *changelog, cursor wire.Cursor, arc ring.Arc) (poll
 
 func TestANeighbourHearsOfEveryChangeOnItsArc(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		rng, l := rand.New(rand.NewPCG(1, 1)), newChangelog(1)
+		rng, l := rand.New(rand.NewPCG(1, 1)), newChangelog(1, new(atomic.Uint64).Load)
 		arc, cursor := ring.Arc{From: 3 << 62, To: 1 << 62}, wire.Cursor{}
 		tag, byTag, bySpan := uint64(0), 0, 0
 		for range 40 {
@@ -73,7 +74,7 @@ func TestANeighbourHearsOfEveryChangeOnItsArc(t *testing.T) {
 }
 
 func TestACursorFromElsewhereMeansCompareEverything(t *testing.T) {
-	l, arc := newChangelog(1), ring.Arc{From: 10, To: 20}
+	l, arc := newChangelog(1, new(atomic.Uint64).Load), ring.Arc{From: 10, To: 20}
 	own := pollLog(t, l, wire.Cursor{}, arc).Cursor
 	for _, cursor := range []wire.Cursor{{}, {Run: own.Run + 2}, {Run: own.Run, Seq: 1 << 63}} {
 		if polled := pollLog(t, l, cursor, arc); !slices.Equal(polled.Changed, spansOf(arc)) || polled.Cursor != own {
@@ -82,20 +83,29 @@ func TestACursorFromElsewhereMeansCompareEverything(t *testing.T) {
 	}
 }
 
-func TestAPollWaitsUntilWhatItListsIsSynced(t *testing.T) {
+func TestAPollListsWhatTheStoreShowsWithoutWaitingForTheDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newChangelog(1)
+		var commits atomic.Uint64
+		l := newChangelog(1, commits.Load)
 		cursor := pollLog(t, l, wire.Cursor{}, ring.Arc{}).Cursor
 		kept, failed := l.begin(keysAt(1, 5), false), l.begin(keysAt(2, 5), false)
 		l.finish(failed, false)
+		for _, from := range []wire.Cursor{cursor, {}} {
+			if polled := pollLog(t, l, from, ring.Arc{}); len(polled.Changes) > 0 || polled.Cursor != cursor {
+				t.Errorf("during the sync: %+v", polled)
+			}
+		}
 
+		// The store now shows the entry, so it may have been acknowledged, but it cannot be fetched yet.
+		commits.Add(1)
+		l.begin(keysAt(3, 5), false)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		if l.since(ctx, cursor, ring.Arc{}, new(wire.Polled)) == nil {
-			t.Error("a poll was answered before the sync")
+			t.Error("a poll was answered without an entry that the store shows")
 		}
 		time.AfterFunc(time.Second, func() { l.finish(kept, true) })
-		if polled := pollLog(t, l, cursor, ring.Arc{}); !slices.Contains(polled.Changes, 1) {
+		if polled := pollLog(t, l, cursor, ring.Arc{}); !slices.Equal(polled.Changes, []uint64{1, 2}) {
 			t.Errorf("got %+v", polled)
 		}
 		if unknown := l.unknown([]uint64{1, 2}); !slices.Equal(unknown, []uint64{2}) {

@@ -13,11 +13,17 @@ import (
 // They would otherwise copy, and it would wait for, what its own return makes needless.
 func (l *leasing) join(t *table, standing overlay.Standing, now time.Duration) {
 	own := slices.IndexFunc(t.stretches, func(s stretch) bool { return s.rank == 0 })
-	if own < 0 || l.Overlay.IsMember() {
+	if l.Overlay.IsMember() {
+		l.veteran.Store(true)
+		return
+	}
+	if own < 0 {
 		return
 	}
 	stuck := slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.rank < ring.Replicas && s.longStuck() })
-	returning := t.stretches[own].Rooted && !l.diskFull.Load()
+	// A newcomer that joined with part of its window would stop the writes to the rest until it had copied that.
+	copied := !slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.rank < ring.Replicas && !s.Rooted })
+	returning := (copied || l.veteran.Load() && t.stretches[own].Rooted) && !l.diskFull.Load()
 	if !t.behind(now) || stuck && len(l.view.Members) < ring.Replicas || returning && (stuck || standing == overlay.Split) {
 		l.Overlay.Announce()
 	}

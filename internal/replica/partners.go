@@ -47,7 +47,7 @@ type partner struct {
 	credit  *rate.Limiter
 
 	// asked is when the last poll began whose changes are all here, and stretches is its report.
-	// heard is the same, but stays when the report is withdrawn.
+	// heard is when the last poll began that reached the end of its log.
 	asked, heard time.Duration
 	stretches    []wire.Stretch
 	memory       *lease.Memory

@@ -29,6 +29,8 @@ type repairs struct {
 	requested []lease.Name
 	// served is when a neighbour last asked us for something, by urgency.
 	served [wire.Vital + 1]time.Time
+	// restUntil is when first copies may go on after a page that was slow to store.
+	restUntil time.Time
 }
 
 // piece is a span that is being copied from one partner.

@@ -22,7 +22,7 @@ const (
 	// pollBurst bounds the polls of one partner that follow each other at once. A poll can prompt one
 	// in return, so two peers that fail to read each other's replies would otherwise never pause.
 	pollBurst = 16
-	// backlogAfter is the time since a partner's last report after which its changes count as repair.
+	// backlogAfter is the time since a partner's last answer after which its changes count as repair.
 	backlogAfter = 15 * time.Second
 	// maxLackingSpans bounds what a partner can make us remember. Beyond it, all is compared.
 	maxLackingSpans = 64
@@ -30,6 +30,7 @@ const (
 
 func (r *Replica) pollRegularly(ctx context.Context, p *partner) {
 	due := time.After(0)
+	var behind arrears
 	limit := rate.NewLimiter(rate.Every(beat/6), pollBurst)
 	for {
 		select {
@@ -41,7 +42,7 @@ func (r *Replica) pollRegularly(ctx context.Context, p *partner) {
 		if limit.Wait(ctx) != nil {
 			return
 		}
-		more := r.poll(ctx, p)
+		more := r.poll(ctx, p, &behind)
 
 		r.mu.Lock()
 		beats := 1
@@ -60,7 +61,7 @@ func (r *Replica) pollRegularly(ctx context.Context, p *partner) {
 }
 
 // poll asks a partner for its report and changes, and reports whether it is about to have more.
-func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
+func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more bool) {
 	disk := r.stamps.own(r.table.Load().proven())
 	r.mu.Lock()
 	in, last := p.interest, p.heard
@@ -87,17 +88,20 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 		return false
 	}
 	backlog := asked-last > backlogAfter
-	forgotten, err := r.pull(ctx, in.peer, polled.Changes, backlog)
+	behind.add(r.changes.unknown(polled.Changes), backlog)
+	forgotten, err := r.pull(ctx, in.peer, behind)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p.silent = 0
-	if r.noteIfLie(p, err) {
-		forgotten = true // its log is no guide to what it holds
-	} else if err != nil {
-		return false
+	if r.noteIfLie(p, err) || len(behind.tags) > maxArrears {
+		forgotten, err, *behind = true, nil, arrears{} // its log is no guide to what it holds
 	}
 	unseen := covered.minus(p.covered...)
+	// The old report must not pass for one on the wider arc.
+	if polled.More || len(unseen) > 0 {
+		p.asked = 0
+	}
 	if backlog || polled.Cursor.Run != p.cursor.Run {
 		unseen = unseen.plus(polled.Changed...)
 	}
@@ -109,13 +113,13 @@ func (r *Replica) poll(ctx context.Context, p *partner) (more bool) {
 	if len(p.lacking) > 0 {
 		signal(p.work)
 	}
-	p.covered, p.cursor = covered, polled.Cursor
-	if polled.More {
-		// The old report must not pass for one on the wider arc.
-		p.asked = 0
-		return true
+	if p.covered, p.cursor = covered, polled.Cursor; !polled.More {
+		p.heard = asked
 	}
-	if p.asked, p.heard, p.memory = asked, asked, polled.Memory; polled.Digest != request.Seen {
+	if polled.More || err != nil {
+		return err == nil
+	}
+	if p.asked, p.memory = asked, polled.Memory; polled.Digest != request.Seen {
 		p.stretches, p.digest = polled.Stretches, polled.Digest
 		if r.noteIfLie(p, r.checkSets(p.stretches)) {
 			p.stretches, p.digest = nil, 0

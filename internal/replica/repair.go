@@ -24,6 +24,9 @@ const (
 	pieceTimeout = time.Minute
 	// maxCopyFailures is the number of failures in a row after which a partner is not waited for.
 	maxCopyFailures = 3
+	// A page that takes longer than slowPage to store shows a device that is struggling. First copies that no quorum
+	// waits for then rest for restFactor times the excess, up to maxRest, or they would hold up leases and answers.
+	slowPage, restFactor, maxRest = 150 * time.Millisecond, 4, busyPatience / 2
 )
 
 var (
@@ -161,11 +164,27 @@ func (r *Replica) fetch(ctx context.Context, c *piece, request wire.Fetch, first
 	if fetched.Rest > 0 && len(fetched.Entries) == 0 {
 		return reached, 0, errNoProgress
 	}
+	began := time.Now()
 	reached, kept, err := r.take(c.from, fetched.Entries, true)
+	r.noteStored(time.Since(began))
 	if err == nil && 2*kept < len(fetched.Entries) && r.contested(c) {
 		err = errYield // the other partner is ahead
 	}
 	return reached, int(fetched.Rest), err
+}
+
+func (r *Replica) noteStored(took time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if until := time.Now().Add(min(restFactor*(took-slowPage), maxRest)); until.After(r.repairs.restUntil) {
+		r.repairs.restUntil = until
+	}
+}
+
+func (r *Replica) resting() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Now().Before(r.repairs.restUntil)
 }
 
 // askPatiently repeats a call for as long as the partner puts other things first, and we do not.
@@ -178,7 +197,7 @@ func (r *Replica) askPatiently(ctx context.Context, c *piece, firstCopy bool, ca
 		if s := r.table.Load().at(c.Hi); s != nil && s.rank < ring.Replicas && time.Since(start) > busyPatience/2 {
 			urgency = max(urgency, wire.Needed) // a joiner that never gets its turn can never take any load
 		}
-		if urgency > wire.Spare || r.Endpoint.Headroom() >= repairHeadroom {
+		if (urgency > wire.Spare || r.Endpoint.Headroom() >= repairHeadroom) && (urgency == wire.Vital || !firstCopy || !r.resting()) {
 			err = call(urgency)
 		}
 		if err == nil {

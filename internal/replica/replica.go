@@ -71,6 +71,8 @@ type Replica struct {
 	stamps   *stamps
 	index    *reconcile.Index
 	diskFull atomic.Bool
+	// veteran says that the peer has been in a replica set, as far as its table shows.
+	veteran atomic.Bool
 	// wake asks the leasing loop to look at new reports.
 	wake chan struct{}
 	// swapping is held while a profile is replaced in its author's shard.
@@ -98,7 +100,7 @@ func Start(cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	changes := newChangelog(cfg.Rand.Uint32())
+	changes := newChangelog(cfg.Rand.Uint32(), cfg.Store.Commits)
 	stamps, err := loadStamps(cfg.Store, changes.run)
 	if err != nil {
 		return nil, err
@@ -114,6 +116,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.intake = newIntake(cfg.Endpoint.Budget(), cfg.Endpoint.Headroom)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.table.Store(t)
+	r.veteran.Store(t.lists(r.self))
 
 	wire.ReadMethod.Handle(cfg.Endpoint, r.serveRead)
 	wire.AdmitMethod.Handle(cfg.Endpoint, r.serveAdmit)

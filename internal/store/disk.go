@@ -106,6 +106,8 @@ func (m *mount) share(t Table, run *Run) error {
 
 func (m *mount) synced() totals { return m.visible.Load().totals }
 
+func (m *mount) Commits() uint64 { return m.visible.Load().commits }
+
 func (m *mount) guard(f func() error) error { return f() }
 
 func (m *mount) begin() (transaction, error) {
@@ -143,6 +145,7 @@ func (d *draft) fits(int64, bool) bool { return !d.mount.disk.full.Load() }
 
 func (d *draft) commit(sums totals) error {
 	d.totals = sums
+	d.commits++
 	m, next := d.mount, d.image
 	delay := time.Duration(m.disk.syncDelay.Load())
 	time.Sleep(delay / 2)

@@ -34,6 +34,7 @@ type file struct {
 // Once published it never changes.
 type syncedState struct {
 	txID    int
+	commits uint64
 	totals  totals // With the pending edits.
 	pending pending
 	// The writes that made the pending edits, and their bytes.
@@ -44,6 +45,8 @@ type syncedState struct {
 }
 
 func (f *file) synced() totals { return f.state.Load().totals }
+
+func (f *file) Commits() uint64 { return f.state.Load().commits }
 
 func (f *file) failed() error {
 	if err := f.failure.Load(); err != nil {

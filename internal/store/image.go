@@ -10,8 +10,9 @@ import (
 
 // image is the contents of a simulated disk. Once published it never changes, so readers need no lock.
 type image struct {
-	tables [tableCount]layers
-	totals totals
+	commits uint64
+	tables  [tableCount]layers
+	totals  totals
 }
 
 // layers is a table: bulk-loaded runs, under a copy-on-write tree of later edits.

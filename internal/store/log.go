@@ -22,7 +22,8 @@ import (
 // post made to look like one can pass for a new one.
 const (
 	logBlockBytes     = 4096
-	logBytes          = (1 + maxLoggedEdits) * logBlockBytes
+	logRecords        = 64
+	logBytes          = (1 + logRecords) * logBlockBytes
 	logHeaderBytes    = 16
 	recordHeaderBytes = 8
 	editHeaderBytes   = 7

@@ -70,6 +70,8 @@ type Store interface {
 	Count(t Table) int
 	// Bytes is the total length of all synced keys and values.
 	Bytes() int64
+	// Commits counts the commits that View can see. It rises past what an update reads here as that update's writes appear.
+	Commits() uint64
 	// Close waits for the calls in progress. It may be called again.
 	Close() error
 }

@@ -256,3 +256,22 @@ func TestMisuseIsRefused(t *testing.T) {
 		wantError(t, s.View(func(Reader) error { return nil }), ErrClosed)
 	})
 }
+
+func TestCommitsRiseAsWritesAppear(t *testing.T) {
+	onBoth(t, func(t *testing.T, open func() Store) {
+		s := open()
+		for i := range 3 * logRecords { // past some checkpoints
+			before := s.Commits()
+			must(t, s.Update(func(w Writer) error {
+				err := w.Put(Postings, []byte(numbered(i)), nil)
+				if s.Commits() != before {
+					t.Errorf("update %d counted before its sync", i)
+				}
+				return err
+			}))
+			if after := s.Commits(); after != before+1 {
+				t.Fatalf("update %d took the count from %d to %d", i, before, after)
+			}
+		}
+	})
+}

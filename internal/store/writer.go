@@ -12,9 +12,9 @@ const (
 	ownShare = 16
 	// pageOverhead is how many bytes of pages a byte of entries takes at worst: a split leaves two half-empty pages.
 	pageOverhead = 2
-	// maxLoggedEdits is enough to make bbolt's two syncs a small part of the whole. More would cost
-	// memory, as bbolt holds a copy of each edit's pages while it commits.
-	maxLoggedEdits = 64
+	// A slow disk puts many edits in each record, and the more a checkpoint has, the more pages they share.
+	// maxLoggedEdits bounds its memory, as bbolt holds a copy of each page while it commits.
+	maxLoggedEdits = 256
 	// pagesPerEdit allows for a leaf and its parent to be copied and split.
 	pagesPerEdit = 4
 	// bulkSets is the number of writes from which a transaction counts as a bulk load. Its keys come
@@ -74,6 +74,7 @@ func (w *fileWriter) withinLimit(more int64, postings bool) bool {
 func (w *fileWriter) commit(sums totals) error {
 	f := w.file
 	w.next.totals = sums
+	w.next.commits++
 	small := w.record != nil && !f.scrubber.wanted() && w.claimRoom()
 	w.abort()
 	if err := f.failed(); err != nil {
@@ -122,7 +123,7 @@ func (f *file) checkpoint(next *syncedState) error {
 	id, err := f.commitToBolt(next)
 	switch {
 	case err == nil:
-		f.state.Store(&syncedState{txID: id, totals: next.totals})
+		f.state.Store(&syncedState{txID: id, commits: next.commits, totals: next.totals})
 		_ = f.log.follow(id) // The next record tries again.
 	case errors.Is(err, ErrFull) && f.unchanged():
 		f.reserve.release()
