@@ -12,7 +12,9 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -25,7 +27,6 @@ func (w *world) interceptAll(f func(code uint8, at string, from transport.ID, re
 			return f(code, at, from.ID, request, next)
 		}
 	})
-	w.tune = nil
 }
 
 func TestReplicasWithSlowDisksKeepTheirLeases(t *testing.T) {
@@ -131,5 +132,39 @@ func TestAFirstCopyLeavesASlowDiskTimeForOtherWork(t *testing.T) {
 		}
 		w.settle()
 		w.expect("all", receipts...)
+	})
+}
+
+func TestRecordsThatHaveMovedAreNotFetchedFromAFellowThatStillHasThem(t *testing.T) {
+	inWorld(t, 5, 10000, func(t *testing.T, w *world) {
+		laggard := w.peers[4]
+		stuck := laggard.Client().Endpoint.ID()
+		var fetched atomic.Int64
+		// Its offers to the child shard go unanswered. In so small a network it is also one of the child's replicas.
+		w.interceptAll(func(code uint8, _ string, from transport.ID, _ any, next func() (any, error)) (any, error) {
+			if code == wire.MoveMethod.Code && from == stuck {
+				return nil, transport.ErrSilent
+			}
+			answer, err := next()
+			stock, _ := answer.(wire.Fetched)
+			for _, stocked := range stock.Entries {
+				if e := must(stocked.Entry()); e.Record != nil && e.Record.Kind == posting.Post {
+					fetched.Add(1)
+				}
+			}
+			return answer, err
+		})
+		w.publishMany(shard.Capacity+300, 10*time.Millisecond, func(i int) api.Draft {
+			return api.Draft{Text: "tide", Time: time.Now().Add(-time.Duration(i+1) * time.Hour)}
+		})
+		time.Sleep(3 * time.Minute)
+		surplus := must(laggard.Status(w.ctx)).Postings - must(w.peers[0].Status(w.ctx)).Postings
+		w.kill(laggard)
+		fetched.Store(0)
+		w.start(laggard) // so that all compare with it anew
+		time.Sleep(time.Minute)
+		if surplus < 100 || fetched.Load() > 0 {
+			t.Errorf("%d posts were fetched from a surplus of %d", fetched.Load(), surplus)
+		}
 	})
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,9 +28,8 @@ const (
 	// replica of the child that answers has it, and every replica here has the hand-over.
 	dropAfter = lease.Term + 2500*time.Millisecond
 	// moveBytes bounds a batch, which goes to five replicas at once.
-	moveBytes   = 8 << 10
-	drainRetry  = 30 * time.Second
-	drainedKept = 2 * shard.Capacity
+	moveBytes  = 8 << 10
+	drainRetry = 30 * time.Second
 	// drainShare is the part of the upload budget that moving takes, which keeps up with shard.HomeRate.
 	// It also bounds what the child's replicas must pass on to their standbys.
 	drainShare = 0.3
@@ -51,20 +51,15 @@ func drainPause(rank int) time.Duration {
 type confirmations struct {
 	links   *lru.Cache[[2]shard.Shard, struct{}]
 	pending *singleflight.Group
-	// moved holds the tags of records that we saw saved in a child, lest neighbours copy them back.
-	moved *lru.Cache[uint64, struct{}]
 	// owed holds the displaced versions whose shards the courier has been told to clear.
 	owed *lru.Cache[posting.Sum, struct{}]
 }
 
 func newConfirmations() confirmations {
 	links, _ := lru.New[[2]shard.Shard, struct{}](256) // fails only for a size below 1
-	moved, _ := lru.New[uint64, struct{}](drainedKept)
 	owed, _ := lru.New[posting.Sum, struct{}](1024)
-	return confirmations{links: links, pending: new(singleflight.Group), moved: moved, owed: owed}
+	return confirmations{links: links, pending: new(singleflight.Group), owed: owed}
 }
-
-func (c confirmations) drained(tag uint64) bool { return c.moved.Contains(tag) }
 
 // confirm reports whether a quorum of parent has handed records to child, so that readers will look there.
 func (r *Replica) confirm(ctx context.Context, parent, child shard.Shard) bool {
@@ -143,12 +138,8 @@ func (r *Replica) drain(s shard.Shard) (again time.Duration) {
 	if len(items) == 0 || !quorum.Sleep(r.ctx, dropAfter) {
 		return again
 	}
-	var moved []reconcile.Item
-	for _, item := range items {
-		r.confirmed.moved.Add(shard.Tag(item.Key, item.Sum), struct{}{})
-		moved = append(moved, item)
-	}
-	if r.drop(moved) != nil {
+	moved := slices.Collect(maps.Values(items))
+	if r.noteMoved(moved); r.drop(moved) != nil {
 		return drainRetry
 	}
 	return again

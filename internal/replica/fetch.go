@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -63,7 +64,7 @@ func (r *Replica) examine(e *shard.Entry, key shard.Key, from transport.ID, t *t
 	if e.Record == nil {
 		return r.seconded(*e, from, t.at(at))
 	}
-	if r.confirmed.drained(shard.Tag(key, e.Record.Sum)) {
+	if r.moved.has(reconcile.Item{Key: key, Sum: e.Record.Sum}) {
 		return false, nil
 	}
 	return true, r.Verifier.Verify(e.Record)

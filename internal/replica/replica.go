@@ -86,6 +86,7 @@ type Replica struct {
 	shares            shares
 	intake            intake
 	confirmed         confirmations
+	moved             movedRecords
 
 	// mu guards what follows, and the partners' fields.
 	mu       sync.Mutex
@@ -107,12 +108,13 @@ func Start(cfg Config) (*Replica, error) {
 	}
 	r := &Replica{
 		Config: cfg, self: cfg.Endpoint.ID(),
-		changes: changes, stamps: stamps, index: reconcile.NewIndex(storedSet{cfg.Store}),
+		changes: changes, stamps: stamps,
 		wake: make(chan struct{}, 1), swapping: make(chan struct{}, 1),
 		epoch:   time.Now().Add(-time.Duration(cfg.Rand.Int64N(int64(beat)))),
 		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(),
 		partners: map[transport.ID]*partner{}, offers: map[shard.Key]*offer{},
 	}
+	r.index = reconcile.NewIndex(summarised{storedSet{cfg.Store}, &r.moved})
 	r.intake = newIntake(cfg.Endpoint.Budget(), cfg.Endpoint.Headroom)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.table.Store(t)

@@ -93,6 +93,7 @@ func (r *Replica) sampleStore() {
 }
 
 func (s *sweeper) sweep() error {
+	s.noteMoved(nil)
 	now := s.table.Load().spans()
 	const remembered = int(spareFor/sweepEvery) + 1
 	s.inUse = append(s.inUse[max(len(s.inUse)-remembered+1, 0):], now)

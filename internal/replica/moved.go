@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/reconcile"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+const (
+	maxMoved = 2 * shard.Capacity
+	// movedKept is time enough for the neighbours to drop the same records.
+	movedKept = sweepEvery
+)
+
+// movedRecords are those that we have lately seen saved in a child shard, and dropped. The summaries still count
+// them, or every comparison with a neighbour that has yet to drop its own would fetch them all again.
+type movedRecords struct {
+	mu sync.Mutex
+	// batches are in the order in which they came. sorted has all their items, and is replaced when it changes.
+	batches []movedBatch
+	sorted  []reconcile.Item
+}
+
+type movedBatch struct {
+	items []reconcile.Item
+	at    time.Time
+}
+
+func byKey(a, b reconcile.Item) int { return bytes.Compare(a.Key[:], b.Key[:]) }
+
+// add takes in any items, and returns the old ones that it has forgotten.
+func (m *movedRecords) add(items []reconcile.Item) (forgotten []reconcile.Item) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(items) > 0 {
+		m.batches = append(m.batches, movedBatch{items, time.Now()})
+	}
+	var sorted []reconcile.Item
+	for i, batch := range slices.Backward(m.batches) {
+		if len(sorted)+len(batch.items) > maxMoved || time.Since(batch.at) > movedKept {
+			for _, old := range m.batches[:i+1] {
+				forgotten = append(forgotten, old.items...)
+			}
+			m.batches = slices.Delete(m.batches, 0, i+1)
+			break
+		}
+		sorted = append(sorted, batch.items...)
+	}
+	slices.SortStableFunc(sorted, byKey) // so that of two versions the later stays
+	m.sorted = slices.CompactFunc(sorted, func(a, b reconcile.Item) bool { return a.Key == b.Key })
+	return forgotten
+}
+
+// from returns the items from a key on, in order.
+func (m *movedRecords) from(key shard.Key) []reconcile.Item {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	first, _ := slices.BinarySearchFunc(m.sorted, reconcile.Item{Key: key}, byKey)
+	return m.sorted[first:]
+}
+
+func (m *movedRecords) has(item reconcile.Item) bool {
+	rest := m.from(item.Key)
+	return len(rest) > 0 && rest[0] == item
+}
+
+// noteMoved remembers items that are about to be dropped, and forgets the old ones.
+func (r *Replica) noteMoved(items []reconcile.Item) {
+	for _, item := range r.moved.add(items) {
+		r.index.Touch(item.Key)
+	}
+}
+
+// summarised is what the summaries cover: the stored entries, and the moved records that none has replaced.
+type summarised struct {
+	stored reconcile.Set
+	moved  *movedRecords
+}
+
+func (s summarised) Ascend(from, to reconcile.Key, f func(reconcile.Item) bool) error {
+	moved, more := s.moved.from(from), true
+	// upTo passes on the moved records before an item.
+	upTo := func(next reconcile.Item) {
+		for ; more && len(moved) > 0 && byKey(moved[0], next) < 0; moved = moved[1:] {
+			more = f(moved[0])
+		}
+	}
+	err := s.stored.Ascend(from, to, func(item reconcile.Item) bool {
+		if upTo(item); len(moved) > 0 && moved[0].Key == item.Key {
+			moved = moved[1:]
+		}
+		more = more && f(item)
+		return more
+	})
+	if err != nil {
+		return err
+	}
+	if upTo(reconcile.Item{Key: to}); more && len(moved) > 0 && moved[0].Key == to {
+		f(moved[0])
+	}
+	return nil
+}
