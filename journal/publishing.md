@@ -45,6 +45,25 @@ A check by a second harness found a post that outlived its delete. It was pendin
 delete was pending too, came through first, met no post and ended, and nobody was told. Signing tombstones for unknown posts would let an author fill shards.
 So a delete that has been called pending now goes on for a minute after the replicas first lack its post (3da08c4). A post that stays pending for longer must be deleted on its own device.
 
+## The slowest 1% among hostile peers
+
+`hostile` missed the 2 s until findable on two seeds, by 0.1 and 0.2 s. That figure is the second or third slowest of about 200 probes, so we timed every term of
+4,400 posts in place of those (200 peers, virtual time, `data=20`). The p99 was 1.0 s on seed 302 and 1.6 s on 303. With 0.3% over 2 s, two or three slow probes come by chance in some runs.
+
+| Wait of the slowest 1% | Seed 302 | Seed 303 |
+|---|--:|--:|
+| For the writer's own upload: a post of 200 to 340 kB, one that is in line behind it, or a busy replica's | 85% | 24% |
+| For an admission. On seed 303 one in twenty took 0.9 s or more, which fits [checked signatures](admission.md) | 8% | 76% |
+
+| Seed 302 | p99, ms | Over 2 s |
+|---|--:|--:|
+| Oldest first | 1,016 | 0.36% |
+| **A post's place in line is when it could have been sent in full** | 891 | 0.26% |
+| Also saving the assured share for when the budget is low | 823 | 0.20% |
+
+The last was left out: it lets one post take the bucket down to where searches are refused. A long post can be passed only for as long as it takes to send, so none starves.
+In the storm at ten times the rates (seeds 72 to 74) the order made no difference beyond that between reruns. On seed 72 nine tenths of that tail waited for an admission or a retry.
+
 ## What is left
 
 A trace of failed rounds in the storm showed no fault of the writer. Each had three of five replicas frozen, asleep and not yet

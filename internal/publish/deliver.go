@@ -58,6 +58,8 @@ type delivery struct {
 	pause time.Duration
 	// queued is when the coming try got in line. It keeps that place while its admission is renewed.
 	queued time.Time
+	// handicap puts the first try further back, so that a short post does not wait for all of a long one.
+	handicap time.Duration
 	// swamped says that the last round's replicas were short of upload.
 	swamped bool
 	// tried is set once a try has failed.
@@ -96,7 +98,7 @@ func (j *job) deliverAll(ctx context.Context, deliveries []*delivery, record *po
 		if d.saved {
 			continue
 		}
-		d.thrifty = thrifty
+		d.thrifty, d.handicap = thrifty, j.pace.timeFor(len(deliveries)*writeCost(record, true))
 		writes.Go(func() {
 			for !d.saved && quorum.Sleep(usable, d.nextPause()) {
 				if !j.deliverInTurn(ctx, usable, d, record, t) {
@@ -129,7 +131,9 @@ func writeCost(record *posting.Record, thrifty bool) int {
 // deliverInTurn waits in line for as long as the admission is usable, and makes one try. It reports false if it is not.
 func (j *job) deliverInTurn(ctx, usable context.Context, d *delivery, record *posting.Record, t *ticket) bool {
 	if d.queued.IsZero() {
-		d.queued = time.Now()
+		if d.queued = time.Now(); !d.tried {
+			d.queued = d.queued.Add(d.handicap)
+		}
 	}
 	places, news := j.rounds, d.isNews(record, j.Verifier.Now())
 	if d.tried {

@@ -68,6 +68,11 @@ func (p *pacer) await(ctx context.Context, bytes int) bool {
 	return true
 }
 
+// timeFor is how long bytes take once the burst is spent.
+func (p *pacer) timeFor(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / float64(p.most.Limit()) * float64(time.Second))
+}
+
 // yield holds a round back while the network is short of upload.
 func yield(ctx context.Context, rounds *rate.Limiter, strain func() float64) bool {
 	for {
