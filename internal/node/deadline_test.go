@@ -1,10 +1,14 @@
 package node_test
 
 import (
+	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/overlay"
 )
 
 func TestASearchThatGetsNowhereLeavesRoomForLateTimers(t *testing.T) {
@@ -17,6 +21,29 @@ func TestASearchThatGetsNowhereLeavesRoomForLateTimers(t *testing.T) {
 		answer := must(w.anyUp().Search(w.ctx, api.Request{Query: "lighthouse"}))
 		if took := time.Since(start); !answer.Partial || took > 1300*time.Millisecond {
 			t.Fatalf("partial %v after %v of virtual time", answer.Partial, took)
+		}
+	})
+}
+
+func TestSearchesEndSoonerInASplitNetwork(t *testing.T) {
+	inWorld(t, 20, 1000, func(t *testing.T, w *world) {
+		for _, p := range w.peers[10:] {
+			w.kill(p)
+		}
+		reader := w.peers[0]
+		w.eventually("the reader finds the network split", func() bool { return reader.Client().Overlay.Standing() == overlay.Split })
+		took := make([]time.Duration, 50)
+		var searching sync.WaitGroup
+		for i := range took {
+			searching.Go(func() {
+				start := time.Now()
+				must(reader.Search(w.ctx, api.Request{Query: fmt.Sprint("word", i)}))
+				took[i] = time.Since(start)
+			})
+		}
+		searching.Wait()
+		if slowest := slices.Max(took); slowest != 1150*time.Millisecond {
+			t.Errorf("the slowest took %v of virtual time", slowest)
 		}
 	})
 }

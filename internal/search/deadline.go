@@ -3,6 +3,8 @@ package search
 import (
 	"context"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/overlay"
 )
 
 const (
@@ -10,7 +12,7 @@ const (
 	deadline = 1750 * time.Millisecond
 	// shallowDeadline is for a search that has no long list to read through.
 	shallowDeadline = 1450 * time.Millisecond
-	// In a network that is short of upload, work queues up. A search then ends strainMargin sooner, and so
+	// In a network that is split or short of upload, work queues up. A search then ends strainMargin sooner, and so
 	// does a scan without a sure page, however slow its link.
 	strainMargin = 300 * time.Millisecond
 	// A scan that has no sure page after stuckAfter, and stuckTrips round trips, gives up. Hardly any get one
@@ -31,7 +33,12 @@ type giveUp struct {
 
 // searchEnd is the give-up time of a whole search.
 func (r *Reader) searchEnd(usual time.Time) giveUp {
-	return giveUp{usual, usual.Add(-strainMargin), r.Endpoint.Strained}
+	return giveUp{usual, usual.Add(-strainMargin), r.inTrouble}
+}
+
+// inTrouble also counts a split, since peers that recover from one are short of processor time.
+func (r *Reader) inTrouble() bool {
+	return r.Endpoint.Strained() || r.Overlay.Standing() == overlay.Split
 }
 
 // stuckAt is when a search that began at start gives up on a term of which it has no sure page.

@@ -84,12 +84,14 @@ func (r *Reader) show(start time.Time, profiles []*posting.Record) (shown []*pos
 		}
 		close(synced)
 	})
+	within, cancel := r.searchEnd(start.Add(showDeadline)).bound(r.ctx)
+	defer cancel()
 	select {
 	case newest, ok := <-synced:
 		if ok {
 			return newest, true
 		}
-	case <-time.After(time.Until(start.Add(showDeadline))):
+	case <-within.Done():
 	}
 	return shown, false
 }

@@ -25,6 +25,7 @@ type outgoing struct {
 	class       Class
 	replyBytes  int
 	onwardTrips int
+	habitual    bool
 	request     []byte
 }
 

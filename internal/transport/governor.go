@@ -242,7 +242,7 @@ func (e *Endpoint) Headroom() float64 {
 
 // noteAnswer counts a call's first answer. Upkeep and repair go to neighbours, who are no sample of the network.
 func (g *governor) noteAnswer(now time.Duration, c *call, f *frame) {
-	if c.weighed || c.class != Search && c.class != Publish {
+	if c.weighed || c.habitual || c.class != Search && c.class != Publish {
 		return
 	}
 	c.weighed = true

@@ -175,7 +175,13 @@ func TestCallersLearnOfStrain(t *testing.T) {
 			pages.offer(&wg, n.start(10+i, unlimited), b, page, 700, 60*time.Millisecond, 6*time.Second)
 		}
 		pages.offer(&wg, a, b, page, 10, 50*time.Millisecond, 6*time.Second)
+		regular, habit := n.start(3, unlimited), page
+		habit.Habitual = true
+		pages.offer(&wg, regular, b, habit, 10, 50*time.Millisecond, 6*time.Second)
 		wg.Wait()
+		if regular.Strained() || !regular.Short(b.ID()) {
+			t.Errorf("a habitual caller feels strain: %t; knows that this server is short: %t", regular.Strained(), regular.Short(b.ID()))
+		}
 		if !a.Strained() || b.Strained() {
 			t.Errorf("the caller feels strain: %t; the server, whose own calls were easy: %t", a.Strained(), b.Strained())
 		}

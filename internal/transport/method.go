@@ -45,6 +45,8 @@ type Method[Req, Rep any] struct {
 	Urgent bool
 	// Queued makes a call wait here while so many others to the same peer are running that it would get ErrBusy.
 	Queued bool
+	// Habitual says that calls go to the same few peers, whose answers are no sample of the network's strain.
+	Habitual bool
 }
 
 // handler is a Method's server side, without its types.
@@ -86,7 +88,7 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 	if to.ID == e.ID() {
 		reply, err = e.callSelf(ctx, to, m.Code, request)
 	} else {
-		reply, err = e.call(ctx, to, outgoing{code: m.Code, class: m.Class, replyBytes: m.ReplyBytes, onwardTrips: m.OnwardTrips, request: request})
+		reply, err = e.call(ctx, to, outgoing{code: m.Code, class: m.Class, replyBytes: m.ReplyBytes, onwardTrips: m.OnwardTrips, habitual: m.Habitual, request: request})
 	}
 	if err != nil {
 		return none, err

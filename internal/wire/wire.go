@@ -12,7 +12,7 @@ import (
 var (
 	ReadMethod  = transport.Method[Request[Read], Reply[Page]]{Code: 16, Class: transport.Search}
 	RelayMethod = transport.Method[Request[Read], Reply[Page]]{Code: 17, Class: transport.Search}
-	AdmitMethod = transport.Method[Request[Admit], Reply[Ruling]]{Code: 18, Class: transport.Publish}
+	AdmitMethod = transport.Method[Request[Admit], Reply[Ruling]]{Code: 18, Class: transport.Publish, Habitual: true}
 	WriteMethod = transport.Method[Request[Write], Reply[Written]]{Code: 19, Class: transport.Publish, OnwardTrips: 1}
 	OfferMethod = transport.Method[Request[Offer], Reply[Written]]{Code: 25, Class: transport.Publish}
 	// MoveMethod is part of the cost of writes, which fill shards. No loss causes it.
@@ -20,7 +20,7 @@ var (
 
 	PollMethod = transport.Method[Poll, Polled]{Code: 21, Class: transport.Membership, ReplyBytes: 400}
 	// PullMethod fetches by tag. A lease depends on it, so it is served however short the upload.
-	PullMethod    = transport.Method[Fetch, Fetched]{Code: 24, Class: transport.Membership, Urgent: true, ReplyBytes: 1000}
+	PullMethod    = transport.Method[Fetch, Fetched]{Code: 24, Class: transport.Membership, Habitual: true, Urgent: true, ReplyBytes: 1000}
 	CompareMethod = transport.Method[reconcile.Request, reconcile.Reply]{Code: 22, Class: transport.Repair, Urgent: true, ReplyBytes: 1000}
 	FetchMethod   = transport.Method[Fetch, Fetched]{Code: 23, Class: transport.Repair, ReplyBytes: 1000}
 )
