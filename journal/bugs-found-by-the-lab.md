@@ -210,21 +210,21 @@ It also found that **a profile could vanish.** When a newer version could not be
 |---|---|---|
 | Storm 301, delays doubled | A post stayed pending for ever. | Its author had two hostile replicas, and its writer a round trip of 400 ms. Each round spent its 2.5 s finding that no fourth signature would come. The next round now asks for checked ones at once. |
 | Storm 303 at 10x | A whole answer named no responders. | A lone relay had to name them, but a quorum of relays did not. A test gave the same answer, and the rule now covers both. |
-| Hand-over 139 | A page of 100 ran out of time in the audit. | Rival hand-overs left 40 lanes under it, read eight at a time. Not fixed: see below. |
+| Hand-over 139 | A page of 100 ran out of time in the audit. | Rival hand-overs left 40 lanes under it, read eight at a time. See below. |
 | Schedule 149 | Writes did not resume, in 2 of 80 reruns. | The peers were right, and [the lab had the baseline wrong](#bugs-in-the-lab-itself). |
 
 Seed 139 passed 6 of 6 runs at 9c0307c, and terms now go from 4 to 16 lanes sooner. Our first guesses were a shorter deadline, delegated searches and less padding; it failed without each.
 
 | Lanes read at once | Seed 139 failed | Seeds 149 and 179 failed |
 |---|--:|--:|
-| **Eight** | 5 of 13 | 0 of 16 |
+| Eight | 5 of 13 | 0 of 16 |
 | Twice as many as have been read | 3 of 8 | |
 | All, once four have not settled the page | 3 of 28 | |
 | The same, with a third of a page from each (6673a2a) | 1 of 31 | 4 of 16 |
 | Sixteen, with a third of a page from each | 5 of 16 | 1 of 32 |
+| **One range's, with its share from each** | 0 of 20 | 0 of 40 |
 
-Wider waves only moved the failure, probably because they spend the upload of a small network's replicas. None is kept. The reader fetches some 800 records for a page of 100,
-so asking lanes for references first is what we would try next.
+Wider waves alone only moved the failure, probably because they spend the upload of a small network's replicas. [The last row](hot-terms.md#a-page-across-many-lanes) is kept.
 
 ## Late answers, once more
 

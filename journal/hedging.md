@@ -66,6 +66,20 @@ In the storm on 2,000 peers, 0.8% of searches ended at the deadline with two ans
 add up to about a tenth of replicas. The standbys hold a lease too, but counting them from the start would let two hostile replicas
 and one hostile standby hide a post. They count once a round trip is late, when an honest replica that can answer probably has.
 
+## Is strain remembered too long?
+
+A check saw 3 of 763 answers cut short by strain a minute after the last fault. We compared each reader's estimate with the share of all answers in the network that
+were flagged in the last two seconds. This is `calm` on 40 peers at 10x in virtual time, with `surges = #tram 0s 15s 30 150`.
+
+| Seconds into the run | 20 to 30 | 30 to 40 | 40 to 50 | 60 to 70 | 70 to 80 | 80 to 90 |
+|---|--:|--:|--:|--:|--:|--:|
+| Answers flagged | 100% | 55% | 19% | 16% | 0% | 0% |
+| Mean estimate | 99% | 66% | 25% | 16% | 5% | 1% |
+| Searches that ended strained | 100% | 96% | 88% | 69% | 6% | 0% |
+| Searches cut short | 473 | 17 | 0 | 0 | 0 | 0 |
+
+The estimate lags by under ten seconds. What lasts is the strain itself, here for 45 s after the surge. Neither the memory nor the threshold was changed.
+
 ## Contacts
 
 A lookup asks four contacts, not three. It needs two answers, one contact in five is asleep or frozen, and with three

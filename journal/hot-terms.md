@@ -182,6 +182,33 @@ The runs with the tracer lasted 66 s and had a quarter of the data. The first tw
 We looked for a cheaper search and found little. A strained reader already takes one page, of which half is signatures and keys. The largest part that serves no reader directly is
 the tree, at half of the tag's bytes: the quickest contacts overestimate the crowd twofold, so it nearly always has its full size.
 
+## A page across many lanes
+
+Hand-over schedule 139 failed its audit in four runs of ten. Its reader has a round trip of 200 ms, and so time for eight. One page of 100 lay in two ranges, each with
+4 and 16 lanes. After the lookup and the home, eight at a time made five waves, and a withholder or a lost packet added a ninth trip.
+
+Each lane was also asked for a whole page, which came to 900 records. Reading all lanes at once (6673a2a) kept much of that cost, and broke seeds 149 and 179.
+Width and size have to change together, and by range: the next range is often not needed at all.
+
+| Option | Result |
+|---|---|
+| References first, then only the records of the page | Not built. It adds a round trip to every wave, and trips are what is short. |
+| A short page with a cursor | It already was one. The checker rightly counts it as a gap. |
+| A share from each lane, and one wave a range | A slow lane of the first range held back the second: 1,465 ms. |
+| **The same, and a range's wave starts with its first lane** | See below. |
+
+These are the audits' pages of 100 that took twenty reads or more, in virtual time. Before is 10 runs in all at b86ae8c, and after is 20 of each seed, which all passed.
+
+| Seed | Median wait | Longest | Records a page |
+|---|--:|--:|--:|
+| 139 | 1,185 → 989 ms | 1,750 (cut) → 1,321 ms | 460 → 436 |
+| 149 | 231 → 179 ms | 761 → 775 ms | 411 → 351 |
+| 179 | 1,083 → 908 ms | 1,458 → 1,339 ms | 658 → 549 |
+| 23 | 851 → 521 ms | 1,065 → 1,294 ms | 930 → 662 |
+
+The gain is in round trips: a page still fetches four to seven times what it shows. One earlier run of 139 had a page of 1,509 ms, so the margin is about one trip.
+The same rule lets a reader page through a term whose 64 lanes have fallen silent, which got 2 results of 20 before.
+
 ## At the absolute rate
 
 | Run of `hot` | Event | Hot tag, p50 / p99 | Newest result, p99 | Busiest upload |
