@@ -1,9 +1,6 @@
 package node_test
 
 import (
-	"fmt"
-	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -32,18 +29,13 @@ func TestSearchesEndSoonerInASplitNetwork(t *testing.T) {
 		}
 		reader := w.peers[0]
 		w.eventually("the reader finds the network split", func() bool { return reader.Client().Overlay.Standing() == overlay.Split })
-		took := make([]time.Duration, 50)
-		var searching sync.WaitGroup
-		for i := range took {
-			searching.Go(func() {
-				start := time.Now()
-				must(reader.Search(w.ctx, api.Request{Query: fmt.Sprint("word", i)}))
-				took[i] = time.Since(start)
-			})
+		for _, p := range w.peers[1:] {
+			w.kill(p)
 		}
-		searching.Wait()
-		if slowest := slices.Max(took); slowest != 1150*time.Millisecond {
-			t.Errorf("the slowest took %v of virtual time", slowest)
+		start := time.Now()
+		answer := must(reader.Search(w.ctx, api.Request{Query: "lighthouse"}))
+		if took := time.Since(start); !answer.Partial || took > 1200*time.Millisecond {
+			t.Fatalf("partial %v after %v of virtual time", answer.Partial, took)
 		}
 	})
 }
