@@ -33,8 +33,15 @@ type life struct {
 
 // Outnumbered reports whether the changes that the lab made leave under 40% of the
 // storing peers of the last whole baseline. The survivors cannot tell that from being
-// the small side of a cut, so they may refuse writes for a day.
-func (p *Plan) Outnumbered(made []Change) bool {
+// the small side of a cut, so they may refuse writes for a day. The two results
+// differ if that turns on the seconds that the protocol leaves open.
+func (p *Plan) Outnumbered(made []Change) (surely, possibly bool) {
+	best, worst := p.remnant(made, true), p.remnant(made, false)
+	return max(best, worst) < cutOffPercent, min(best, worst) < cutOffPercent
+}
+
+// remnant returns the percentage of the baseline that is left, if luck is with the survivors or against them.
+func (p *Plan) remnant(made []Change, lucky bool) int {
 	lives := p.lives(made)
 	var times []time.Duration
 	for _, l := range lives {
@@ -53,7 +60,7 @@ func (p *Plan) Outnumbered(made []Change) bool {
 		answering, total := 0, 0
 		for _, l := range lives {
 			if percent >= wholePercent {
-				l.review(now)
+				l.review(now, lucky)
 			}
 			if l.inBaseline {
 				total++
@@ -66,7 +73,7 @@ func (p *Plan) Outnumbered(made []Change) bool {
 			percent = 100 * answering / total
 		}
 	}
-	return percent < cutOffPercent
+	return percent
 }
 
 // lives sorts the plan's joins and the changes by the identity that they befell.
@@ -119,11 +126,10 @@ func (l *life) at(now time.Duration) (present bool, since time.Duration) {
 	return true, since
 }
 
-// review brings the peer's place in a whole network's baseline up to the moment before now. Within the
-// seconds that the protocol leaves open, it takes what is worse for the survivors.
-func (l *life) review(now time.Duration) {
+// review brings the peer's place in a whole network's baseline up to the moment before now.
+func (l *life) review(now time.Duration, lucky bool) {
 	enters, drops := latestEntry, earliestDrop
-	if l.lost != Never {
+	if lost := l.lost != Never; lost != lucky {
 		enters, drops = earliestEntry, latestDrop
 	}
 	switch present, since := l.at(now - 1); {

@@ -108,9 +108,9 @@ func TestOnlyASmallRemnantOfTheBaselineIsOutnumbered(t *testing.T) {
 		return changes
 	}
 	for name, c := range map[string]struct {
-		changes    []Change
-		nat, joins int // the last so many of 30 peers
-		want       bool
+		changes        []Change
+		nat, joins     int // the last so many of 30 peers
+		want, doubtful bool
 	}{
 		"no loss":                       {},
 		"40% are left":                  {changes: lose(10, 0, 18)},
@@ -123,10 +123,12 @@ func TestOnlyASmallRemnantOfTheBaselineIsOutnumbered(t *testing.T) {
 		"newcomers before the loss":     {changes: lose(90, 0, 10), joins: 15},
 		"the same peers are lost twice": {changes: append(lose(10, 0, 15), lose(20, 0, 15)...)},
 
-		"newcomers that are no members yet": {changes: lose(62, 0, 10), joins: 15, want: true},
+		"newcomers that are no members yet": {changes: lose(60, 0, 10), joins: 15, want: true},
+		"newcomers that may be":             {changes: lose(62, 0, 10), joins: 15, doubtful: true},
 		"newcomers that just are":           {changes: lose(65, 0, 10), joins: 15},
 		"newcomers lost as they start":      {changes: lose(60, 10, 30), joins: 15},
-		"a survivor was evicted meanwhile":  {changes: append(nap(10, 60, 29, 30), lose(30, 0, 18)...), want: true},
+		"a survivor was evicted meanwhile":  {changes: append(nap(5, 60, 29, 30), lose(30, 0, 18)...), want: true},
+		"a survivor may have been":          {changes: append(nap(10, 60, 29, 30), lose(30, 0, 18)...), doubtful: true},
 		"a survivor was only just away":     {changes: append(nap(20, 60, 29, 30), lose(30, 0, 18)...)},
 		"a survivor was back in time":       {changes: append(nap(10, 60, 29, 30), lose(70, 0, 18)...)},
 		"the lost were long asleep":         {changes: append(nap(10, 90, 0, 5), lose(50, 0, 19)...)},
@@ -141,8 +143,8 @@ func TestOnlyASmallRemnantOfTheBaselineIsOutnumbered(t *testing.T) {
 		for i := range c.joins {
 			p.Peers[29-i].Joins = time.Minute
 		}
-		if got := p.Outnumbered(c.changes); got != c.want {
-			t.Errorf("%s: outnumbered is %v", name, got)
+		if surely, possibly := p.Outnumbered(c.changes); surely != c.want || possibly != (c.want || c.doubtful) {
+			t.Errorf("%s: outnumbered surely %t, possibly %t", name, surely, possibly)
 		}
 	}
 }

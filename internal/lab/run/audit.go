@@ -34,7 +34,7 @@ const (
 // every post is looked for.
 func (r *runner) audit() {
 	s := &r.Settings
-	if s.Mode == scenario.Virtual && r.plan.Outnumbered(r.changes.all()) {
+	if s.Mode == scenario.Virtual && r.needsDay() {
 		r.skipDay()
 	}
 	if len(r.Hosts) > 0 {

@@ -1,13 +1,30 @@
 package run
 
 import (
+	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 )
 
 // dayAndABit outlasts the time for which a network waits for its lost peers.
 const dayAndABit = 24*time.Hour + 10*time.Minute
+
+// needsDay reports whether the survivors are right to wait for a day. Where the protocol allows
+// them either course, they get the day only if they have taken that one.
+func (r *runner) needsDay() bool {
+	surely, possibly := r.plan.Outnumbered(r.changes.all())
+	if surely || !possibly {
+		return surely
+	}
+	r.sleep(calmAfterFaults)
+	storing := r.fleet.Select(func(p *fleet.Peer) bool { return !p.Gone() && !p.Link.NAT })
+	return slices.ContainsFunc(storing, func(p *fleet.Peer) bool {
+		status, err := p.Status(r.ctx)
+		return err == nil && slices.ContainsFunc(status.Problems, func(problem api.Problem) bool { return problem.Code == "cut_off" })
+	})
+}
 
 // skipDay suspends every peer for a day, as a device sees it: the wall clock moves
 // on and the timers do not. On the run's clock it takes one period of the rate,
