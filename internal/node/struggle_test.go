@@ -111,6 +111,30 @@ func TestANewcomerDoesNotJoinWithPartOfItsWindow(t *testing.T) {
 	})
 }
 
+func TestANewcomerAsksOnlyForSpareUpload(t *testing.T) {
+	inWorld(t, 7, 1000, func(t *testing.T, w *world) {
+		var newcomer atomic.Pointer[peer]
+		var spare, other atomic.Int64
+		w.interceptAll(func(_ uint8, _ string, from transport.ID, request any, next func() (any, error)) (any, error) {
+			fetch, ok := request.(wire.Fetch)
+			if p := newcomer.Load(); ok && p != nil && from == p.Client().Endpoint.ID() && !p.Client().Overlay.IsMember() {
+				if fetch.Urgency == wire.Spare {
+					spare.Add(1)
+				} else {
+					other.Add(1)
+				}
+			}
+			return next()
+		})
+		w.fill(20)
+		newcomer.Store(w.add())
+		w.publishMany(50, 50*time.Millisecond, func(i int) api.Draft { return api.Draft{Text: fmt.Sprint("meanwhile ", i)} })
+		if w.settle(); spare.Load() == 0 || other.Load() > 0 {
+			t.Errorf("%d of its fetches were spare, and %d were not", spare.Load(), other.Load())
+		}
+	})
+}
+
 func TestAFirstCopyLeavesASlowDiskTimeForOtherWork(t *testing.T) {
 	inWorld(t, 5, 1000, func(t *testing.T, w *world) {
 		const syncTakes = 500 * time.Millisecond

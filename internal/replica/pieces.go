@@ -51,7 +51,7 @@ func (c *piece) reserved() bool {
 // differences, which are soon done.
 func (r *Replica) urgency(s *stretch, firstCopy bool) wire.Urgency {
 	switch {
-	case s == nil || !s.held() || firstCopy && !s.Named.Has(r.self):
+	case s == nil || !s.held() || r.unneeded() || firstCopy && !s.Named.Has(r.self):
 		return wire.Spare
 	case s.rank >= ring.Replicas:
 		return wire.Needed
@@ -60,6 +60,12 @@ func (r *Replica) urgency(s *stretch, firstCopy bool) wire.Urgency {
 	default:
 		return wire.Needed
 	}
+}
+
+// unneeded reports whether the peer is a newcomer that no set waits for. A crowd of those
+// would take the upload that keeps the replicas in step, and so get only what is spare.
+func (r *Replica) unneeded() bool {
+	return !r.veteran.Load() && len(r.Overlay.View().Members) >= ring.Replicas
 }
 
 func (r *Replica) pieceWidth() ring.Position {

@@ -38,9 +38,8 @@ func (r *Replica) pull(ctx context.Context, from transport.Peer, a *arrears) (fo
 	if a.backlog {
 		method, patience = wire.FetchMethod, idlePatience
 	}
-	// No set waits for a newcomer, and a crowd of them would take the upload that keeps the replicas in step.
-	if !r.veteran.Load() {
-		method, urgency, patience = wire.FetchMethod, wire.Needed, idlePatience
+	if r.unneeded() {
+		method, urgency, patience = wire.FetchMethod, wire.Spare, idlePatience
 	}
 	for a.tags = r.changes.unknown(a.tags); len(a.tags) > 0; a.tags = r.changes.unknown(a.tags) {
 		batch := r.claimTags(a.tags, patience)
