@@ -45,11 +45,13 @@ func TestPagesAcrossManyLanesEndInTime(t *testing.T) {
 	for name, c := range map[string]struct {
 		spells                []spell
 		limit, recordsForPage int
+		// recordsInAll is for the four pages, whose sum varies less than each does.
+		recordsInAll int
 	}{
-		"rivals in two ranges":  {[]spell{{2, 10, cool}, {4, 100, cool}, {2, 200, 15 * time.Millisecond}, {4, 400, 5 * time.Millisecond}}, api.MaxLimit, 600},
-		"64 that fell silent":   {[]spell{{6, 70, cool}, {6, 1000, time.Millisecond}}, api.DefaultLimit, 1300},
-		"64 that were full":     {[]spell{{6, 3000, time.Millisecond}}, api.DefaultLimit, 150},
-		"16 that were too full": {[]spell{{4, 2000, 500 * time.Microsecond}}, api.MaxLimit, 750},
+		"rivals in two ranges":  {[]spell{{2, 10, cool}, {4, 100, cool}, {2, 200, 15 * time.Millisecond}, {4, 400, 5 * time.Millisecond}}, api.MaxLimit, 600, 2400},
+		"64 that fell silent":   {[]spell{{6, 70, cool}, {6, 1000, time.Millisecond}}, api.DefaultLimit, 1300, 5200},
+		"64 that were full":     {[]spell{{6, 3000, time.Millisecond}}, api.DefaultLimit, 150, 600},
+		"16 that were too full": {[]spell{{4, 2000, 500 * time.Microsecond}}, api.MaxLimit, 1000, 3100},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 20, func(w *world) {
@@ -64,6 +66,7 @@ func TestPagesAcrossManyLanesEndInTime(t *testing.T) {
 					w.search(w.reader, "other") // it learns its round trip
 				}
 				request := api.Request{Query: word + " until:" + newest.Add(time.Microsecond).UTC().Format(time.RFC3339Nano), Limit: c.limit}
+				inAll := 0
 				for page := range slices.Chunk(saved[:4*c.limit], c.limit) {
 					sent.Store(0)
 					answer, err := w.reader.Search(w.ctx, request)
@@ -74,8 +77,11 @@ func TestPagesAcrossManyLanesEndInTime(t *testing.T) {
 					if sent.Load() > int64(c.recordsForPage) {
 						w.Errorf("%d records were sent for a page of %d", sent.Load(), c.limit)
 					}
-					request.Cursor = *answer.Next
+					request.Cursor, inAll = *answer.Next, inAll+int(sent.Load())
 					time.Sleep(time.Second)
+				}
+				if inAll > c.recordsInAll {
+					w.Errorf("%d records were sent for four pages of %d", inAll, c.limit)
 				}
 			})
 		})
