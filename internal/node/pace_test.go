@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -32,6 +34,28 @@ func TestAShortPostDoesNotWaitForALongOne(t *testing.T) {
 		publishing.Wait()
 		if short > long/2 {
 			t.Errorf("the short post was saved after %v of virtual time, and the long one after %v", short, long)
+		}
+	})
+}
+
+func TestABacklogDoesNotMakeABusyPeerCallItselfStrained(t *testing.T) {
+	inWorld(t, 7, 1000, func(t *testing.T, w *world) {
+		writer := w.addWriter(transport.DefaultUploadBitsPerSecond)
+		endpoint, replica := writer.Client().Endpoint, transport.Peer{ID: w.peers[0].Client().Endpoint.ID(), Addr: w.peers[0].Addr()}
+		other := transport.Method[[]byte, struct{}]{Code: 200, Class: transport.Search}
+		other.Handle(w.peers[0].Client().Endpoint, func(context.Context, transport.Peer, []byte) (struct{}, error) { return struct{}{}, nil })
+		var work sync.WaitGroup
+		defer work.Wait()
+		work.Go(func() { w.saveAll(writer, 100, "one two three four five six seven eight") })
+		var headroom []float64
+		for range 1500 { // other traffic takes most of its budget
+			work.Go(func() { must(other.Call(w.ctx, endpoint, replica, make([]byte, 1100))) })
+			time.Sleep(20 * time.Millisecond)
+			headroom = append(headroom, endpoint.Headroom())
+		}
+		last := slices.Sorted(slices.Values(headroom[1000:]))
+		if median := last[len(last)/2]; median < 0.4 || median > 0.6 {
+			t.Errorf("at the median %.2f of its budget was unspent", median)
 		}
 	})
 }

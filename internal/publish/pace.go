@@ -15,6 +15,9 @@ const (
 	// reserve is the share of the upload budget that publishing leaves for others, beyond its assuredShare.
 	reserve      = 0.35
 	assuredShare = 0.2
+	// unflagged is the headroom that it leaves, just above where a peer calls itself strained. Otherwise
+	// every writer with a backlog would make the others yield.
+	unflagged = 0.48
 	// paceBurst lets a usual post go at once.
 	paceBurst = 110_000
 
@@ -60,7 +63,7 @@ func (p *pacer) await(ctx context.Context, bytes int) bool {
 	if p.most.WaitN(ctx, bytes) != nil {
 		return false
 	}
-	for !p.least.AllowN(time.Now(), bytes) && p.endpoint.Headroom() < reserve {
+	for !p.least.AllowN(time.Now(), bytes) && p.endpoint.Headroom() < unflagged {
 		if !quorum.Sleep(ctx, 100*time.Millisecond) {
 			return false
 		}

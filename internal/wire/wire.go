@@ -16,7 +16,7 @@ var (
 	WriteMethod = transport.Method[Request[Write], Reply[Written]]{Code: 19, Class: transport.Publish, OnwardTrips: 1}
 	OfferMethod = transport.Method[Request[Offer], Reply[Written]]{Code: 25, Class: transport.Publish}
 	// MoveMethod is part of the cost of writes, which fill shards. No loss causes it.
-	MoveMethod = transport.Method[Request[Move], Reply[Moved]]{Code: 20, Class: transport.Publish}
+	MoveMethod = transport.Method[Request[Move], Reply[Moved]]{Code: 20, Class: transport.Publish, Habitual: true}
 
 	PollMethod = transport.Method[Poll, Polled]{Code: 21, Class: transport.Membership, ReplyBytes: 400}
 	// PullMethod fetches by tag. A lease depends on it, so it is served however short the upload.
