@@ -230,6 +230,6 @@ Wider waves alone only moved the failure, probably because they spend the upload
 
 At 005b772 each of three storms at 10x had one answer over 2 s, and the faults run had 18. A strained search without a sure page now ends at 1.15 s, and strain is judged then and not at its start.
 The storms then had none. The faults run had 27: its restarting peers lose up to a second to the scheduler, which no deadline absorbs. That run had passed at aba78a7, with the machine 62% used against 71% now,
-and a median to save of 9 s against 25. We have not found which change costs that. One suspect is a busy replica that served 55 kB/s of pulls for minutes after the network doubled.
+and a median to save of 9 s against 25. Those peers had no upload budget, by a mistake of the lab's. [With one](slow-disks.md), the run showed other faults.
 
 Cutting every strained search at 1.15 s (a20ae01) was needlessly harsh on those that were making headway, and they have their 1.45 s back.
