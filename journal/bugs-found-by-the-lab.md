@@ -170,7 +170,7 @@ processes started at once with `--work 0`, on two cores of a busy machine.
 - The checker had a rule for deletes that are still pending in the audit, but the audit never sent one. It now repeats those that were not saved.
 - The checker demanded five replicas in any run that started with 20 peers, also when four were left (seed 118).
 - The lab expected writes of survivors that were rightly cut off (seed 149). It counted among the baseline two peers that had been evicted while they were away, and one that had
-  started 1.4 s before the loss. That gave just over 40%, where most peers had 12 of 31 or 32. It now follows absences and the time that joining takes.
+  started 1.4 s before the loss. That gave just over 40%, where most peers had 12 of 31 or 32. It now follows absences and the time that joining takes, and where those leave a doubt, grants the day only to survivors that did stop.
   Letting the peers count such members instead would let a side go on with less than 40% of the baseline. That margin over 28% is needed, since baselines in that run ranged from 25 to 33.
   Of the 45 schedules in 1,000 that lose most peers, the old and the new reckoning gave the same verdict in one run of each. A baseline within a peer of 40% can still be misjudged.
 

@@ -43,6 +43,27 @@ Each of these turned a slow moment into a lasting one, and each has a test that 
 | And rests, with checkpoints of 256 | 4.6% | 400 |
 | And polls that do not wait (the full run, on 32 cores) | not comparable | under 10 |
 
+## The whole run
+
+`run faults --peers 200 --load 20 --for 10m` with the budget, one run of each, on 32 cores. All but the last two shared them with other work for some minutes, and the first for all of its time.
+
+| With | Verdict | Slowest answer | Saved, p50 |
+|---|---|--:|--:|
+| None of this | Stopped, with nearly every outbox still full | | |
+| The first four remedies | 264 writes did not resume | 1.81 s | 9.0 s |
+| Moved records in the summaries | 1 answer over 2 s | 2.03 s | 13 s |
+| Admissions and pulls left out of a peer's strain; earlier ends in a split | 68 writes did not resume, and 3 posts were out of the audit's reach, under a flag | 1.92 s | 25 s |
+| Only spare upload for newcomers | 2 writes did not resume | 1.88 s | 23 s |
+| A writer stops short of the mark of strain; moves left out too | **Promises kept** | 1.75 s | 3.3 s |
+
+Once the leases held, what was left was the backlog. Peers with hundreds of pending shards sent a tenth of their budget, because they were yielding to strain. We first blamed the sample: a writer's admissions
+always go to the same five peers. Then we blamed newcomers, whose comparisons went as vital. Both were faults, but neither run was faster for the remedy, and single runs cannot tell that from chance. A count of what the
+saturated peers were sending gave the cause: the largest part was their own posts. A writer took its budget down to 35%, and flags its answers under 40%, so the backlog was its own strain. It now stops at 48%.
+
+We did not make writers stop yielding when nobody searches. It would have passed this run, whose searches end before its audit, and done nothing for a real network.
+
+The margin is small. Two minutes after the traffic, 33 peers still had writes pending and 53 were catching up, and the last writes were saved during the audit. The budget also has a price at this load: 9% of answers lack a due post, under a flag, against 4.6% without it.
+
 ## Options that lost
 
 | Option | Verdict |
