@@ -54,7 +54,10 @@ func (r *Replica) pull(ctx context.Context, from transport.Peer, a *arrears) (fo
 			err = errNoProgress
 		}
 		if err == nil {
-			_, _, err = r.take(from, fetched.Entries, false)
+			// An entry that cannot be taken, such as one dated ahead, must not block those behind it for ever.
+			if _, _, err = r.take(from, fetched.Entries, false); err != nil {
+				*a, forgotten = arrears{}, true
+			}
 		}
 		r.releaseTags(batch)
 		if err != nil {
