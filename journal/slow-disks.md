@@ -58,7 +58,7 @@ Each of these turned a slow moment into a lasting one, and each has a test that 
 
 Once the leases held, what was left was the backlog. Peers with hundreds of pending shards sent a tenth of their budget, because they were yielding to strain. We first blamed the sample: a writer's admissions
 always go to the same five peers. Then we blamed newcomers, whose comparisons went as vital. Both were faults, but neither run was faster for the remedy, and single runs cannot tell that from chance. A count of what the
-saturated peers were sending gave the cause: the largest part was their own posts. A writer took its budget down to 35%, and flags its answers under 40%, so the backlog was its own strain. It now stops at 48%.
+saturated peers were sending gave the cause: the largest part was their own posts. A writer took its budget down to 35%, and flags its answers under 40%, so the backlog was its own strain. It now stops at 48%, though with several threads a burst of rounds can overshoot that.
 
 We did not make writers stop yielding when nobody searches. It would have passed this run, whose searches end before its audit, and done nothing for a real network.
 
@@ -73,5 +73,7 @@ The margin is small. Two minutes after the traffic, 33 peers still had writes pe
 | A longer timeout for polls | A poll of a stalled peer would then renew from an older moment, and the eviction of a dead one would start later. Not built. |
 | Keep the moved records when they come back | The sets would be equal at once. But each copy makes the neighbours compare again, so they would hand the records to each other for ever. Not built. |
 | Put the lab's folders in memory | That hides the fault, and eases the test. |
+
+The remembered tags brought a fault of their own, which the tests with a forging replica caught: one entry dated ahead blocked all behind it. An entry that cannot be taken now drops the tags, and the sets are compared instead.
 
 Long scans now also give way every 256 entries, and the check of a store's pages reuses its buffers. Those two came from reading the profile, and were not measured alone.
