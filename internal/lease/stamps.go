@@ -41,9 +41,8 @@ func Tag(peer transport.ID) uint32 { return binary.BigEndian.Uint32(peer[:]) }
 
 // Memory is what it takes to tell restarts from returns with old disks.
 type Memory struct {
-	_       struct{} `cbor:",toarray"`
-	Own     Lineage
-	Fellows []Heard
+	Own     Lineage `cbor:"1,keyasint,omitzero"`
+	Fellows []Heard `cbor:"2,keyasint,omitzero"`
 }
 
 // wentBack reports whether r's disk has lost something that h remembers, and r has not caught up since.

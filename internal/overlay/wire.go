@@ -26,75 +26,65 @@ var (
 )
 
 // lookupReplyBytes holds a status and seven IPv4 peers.
-const lookupReplyBytes = 310
+const lookupReplyBytes = 314
 
 // Empty is a message that says nothing.
-type Empty struct {
-	_ struct{} `cbor:",toarray"`
-}
+type Empty struct{}
 
 // Status is what a peer says of itself in most replies.
 type Status struct {
-	_        struct{} `cbor:",toarray"`
-	Member   bool
-	Standing Standing
+	Member   bool     `cbor:"1,keyasint,omitzero"`
+	Standing Standing `cbor:"2,keyasint,omitzero"`
 	// Found explains a Split standing: Split by its own census, Whole while it heals, or CutOff if borrowed.
-	Found Standing
-	Lease uint8  // whole seconds for which Standing still holds
-	Size  uint32 // its estimate of the number of members
-	Wall  int64  // its uncorrected clock, in Unix milliseconds
+	Found Standing `cbor:"3,keyasint,omitzero"`
+	Lease uint8    `cbor:"4,keyasint,omitzero"` // whole seconds for which Standing still holds
+	Size  uint32   `cbor:"5,keyasint,omitzero"` // its estimate of the number of members
+	Wall  int64    `cbor:"6,keyasint,omitzero"` // its uncorrected clock, in Unix milliseconds
 }
 
 // Greet is a peer's first request to a seed.
 type Greet struct {
-	_      struct{} `cbor:",toarray"`
-	Dialed netip.AddrPort
+	Dialed netip.AddrPort `cbor:"1,keyasint,omitzero"`
 }
 
 // Turn asks a seed for a turn to enter the ring, or gives the turn back.
 type Turn struct {
-	_    struct{} `cbor:",toarray"`
-	Done bool
+	Done bool `cbor:"1,keyasint,omitzero"`
 }
 
 // TurnReply says when to ask again. Zero grants the turn.
 type TurnReply struct {
-	_          struct{} `cbor:",toarray"`
-	WaitMillis uint16
+	WaitMillis uint16 `cbor:"1,keyasint,omitzero"`
 }
 
 // Lookup asks who holds a position.
 type Lookup struct {
-	_    struct{} `cbor:",toarray"`
-	Pos  ring.Position
-	Note []byte
+	Pos  ring.Position `cbor:"1,keyasint,omitzero"`
+	Note []byte        `cbor:"2,keyasint,omitzero"`
 }
 
 // LookupReply names the first members at or after the position if Covers is set, and otherwise
 // peers to ask instead.
 type LookupReply struct {
-	_      struct{} `cbor:",toarray"`
-	Status Status
-	Covers bool
-	Peers  []transport.Peer
-	Note   []byte
+	Status Status           `cbor:"1,keyasint,omitzero"`
+	Covers bool             `cbor:"2,keyasint,omitzero"`
+	Peers  []transport.Peer `cbor:"3,keyasint,omitzero"`
+	Note   []byte           `cbor:"4,keyasint,omitzero"`
 }
 
 // Vouch asks whether some peers are among the first members at a position.
 type Vouch struct {
-	_       struct{} `cbor:",toarray"`
-	Pos     ring.Position
-	Signers []uint64 // the first eight bytes of each ID
+	Pos     ring.Position `cbor:"1,keyasint,omitzero"`
+	Signers []uint64      `cbor:"2,keyasint,omitzero"` // the first eight bytes of each ID
 }
 
 // VouchReply has a bit in Yes for each signer that is among them, if Covers is set. Otherwise it
 // names peers to ask instead.
 type VouchReply struct {
-	_      struct{} `cbor:",toarray"`
-	Status Status
-	Covers bool
-	Yes    uint8
-	Closer []transport.Peer
+	Status Status           `cbor:"1,keyasint,omitzero"`
+	Covers bool             `cbor:"2,keyasint,omitzero"`
+	Yes    uint8            `cbor:"3,keyasint,omitzero"`
+	Closer []transport.Peer `cbor:"4,keyasint,omitzero"`
 }
 
 // Span is an arc cut into equal parts, and the salt under which its records are hashed.
@@ -107,78 +97,69 @@ type Span struct {
 
 // Digest asks whether the live records of a span add up to Sum.
 type Digest struct {
-	_    struct{} `cbor:",toarray"`
-	Span Span
-	Sum  uint32
+	Span Span   `cbor:"1,keyasint,omitzero"`
+	Sum  uint32 `cbor:"2,keyasint,omitzero"`
 }
 
 // DigestReply has the sum of each part, or nothing if the totals agree.
 type DigestReply struct {
-	_      struct{} `cbor:",toarray"`
-	Status Status
-	Sums   []uint32
+	Status Status   `cbor:"1,keyasint,omitzero"`
+	Sums   []uint32 `cbor:"2,keyasint,omitzero"`
 }
 
 // Exchange asks for the facts that the sender lacks in some parts of a span.
 type Exchange struct {
-	_      struct{} `cbor:",toarray"`
-	Span   Span
-	Wanted uint64   // a bit for each part
-	Have   []uint32 // tags of the live records that the sender holds there
-	Center ring.Position
-	Limit  uint8  // of the facts, send this many, the nearest to Center
-	Facts  []Fact // the sender's own record, if it is introducing itself
+	Span   Span          `cbor:"1,keyasint,omitzero"`
+	Wanted uint64        `cbor:"2,keyasint,omitzero"` // a bit for each part
+	Have   []uint32      `cbor:"3,keyasint,omitzero"` // tags of the live records that the sender holds there
+	Center ring.Position `cbor:"4,keyasint,omitzero"`
+	Limit  uint8         `cbor:"5,keyasint,omitzero"` // of the facts, send this many, the nearest to Center
+	Facts  []Fact        `cbor:"6,keyasint,omitzero"` // the sender's own record, if it is introducing itself
 	// Outward leaves out the far records that are nearer to Center than to the replying peer.
 	// Records then flow only away from where they are checked, so a false one dies out.
-	Outward bool
-	Watch   bool // the sender is about to become a member: forward news to it for a while
+	Outward bool `cbor:"7,keyasint,omitzero"`
+	Watch   bool `cbor:"8,keyasint,omitzero"` // the sender is about to become a member: forward news to it for a while
 }
 
 // ExchangeReply is the difference between two tables.
 type ExchangeReply struct {
-	_        struct{} `cbor:",toarray"`
-	Status   Status
-	Arc      ring.Arc // what the replying peer's table covers
-	Facts    []Fact
-	More     bool     // Limit cut Facts short
-	Unknown  []uint32 // those of Have that are not live here
-	Observed netip.AddrPort
+	Status   Status         `cbor:"1,keyasint,omitzero"`
+	Arc      ring.Arc       `cbor:"2,keyasint,omitzero"` // what the replying peer's table covers
+	Facts    []Fact         `cbor:"3,keyasint,omitzero"`
+	More     bool           `cbor:"4,keyasint,omitzero"` // Limit cut Facts short
+	Unknown  []uint32       `cbor:"5,keyasint,omitzero"` // those of Have that are not live here
+	Observed netip.AddrPort `cbor:"6,keyasint,omitzero"`
 }
 
 // Tell pushes facts.
 type Tell struct {
-	_     struct{} `cbor:",toarray"`
-	Facts []Fact
+	Facts []Fact `cbor:"1,keyasint,omitzero"`
 }
 
 // Reach asks a peer to have others knock at the sender's address.
 type Reach struct {
-	_     struct{}       `cbor:",toarray"`
-	Addr  netip.AddrPort // unset: the address from which the request came
-	Nonce uint64
+	Addr  netip.AddrPort `cbor:"1,keyasint,omitzero"` // unset: the address from which the request came
+	Nonce uint64         `cbor:"2,keyasint,omitzero"`
 }
 
 // ReachReply says what became of the knocks.
 type ReachReply struct {
-	_          struct{} `cbor:",toarray"`
-	Status     Status
-	Observed   netip.AddrPort
-	Helpers    uint8 // peers asked to knock
-	Unanswered uint8 // those that knocked in vain
+	Status     Status         `cbor:"1,keyasint,omitzero"`
+	Observed   netip.AddrPort `cbor:"2,keyasint,omitzero"`
+	Helpers    uint8          `cbor:"3,keyasint,omitzero"` // peers asked to knock
+	Unanswered uint8          `cbor:"4,keyasint,omitzero"` // those that knocked in vain
 }
 
 // DialBack asks a peer to knock.
 type DialBack struct {
-	_      struct{} `cbor:",toarray"`
-	Target transport.Peer
-	Nonce  uint64
+	Target transport.Peer `cbor:"1,keyasint,omitzero"`
+	Nonce  uint64         `cbor:"2,keyasint,omitzero"`
 }
 
 // Knock tests whether a stranger gets through to Addr.
 type Knock struct {
-	_     struct{} `cbor:",toarray"`
-	Addr  netip.AddrPort
-	Nonce uint64
+	Addr  netip.AddrPort `cbor:"1,keyasint,omitzero"`
+	Nonce uint64         `cbor:"2,keyasint,omitzero"`
 }
 
 // KnockResult is the outcome of a knock.

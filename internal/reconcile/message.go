@@ -22,12 +22,12 @@ var ErrProtocol = errors.New("reconcile: the other side broke the protocol")
 
 // Request asks how the remote's items in a range differ from ours.
 type Request struct {
-	_        struct{} `cbor:",toarray"`
-	From, To []byte   // Keys, without their trailing 0x00 and 0xFF bytes respectively.
-	Probes   []Probe
-	Salt     Salt
+	From   []byte  `cbor:"1,keyasint,omitzero"` // Keys, without their trailing 0x00 and 0xFF bytes respectively.
+	To     []byte  `cbor:"2,keyasint,omitzero"`
+	Probes []Probe `cbor:"3,keyasint,omitzero"`
+	Salt   Salt    `cbor:"4,keyasint,omitzero"`
 	// Urgency is for the remote's scheduling, and has no effect on the answer.
-	Urgency uint8
+	Urgency uint8 `cbor:"5,keyasint,omitzero"`
 }
 
 // Salt is drawn for each comparison. Nobody can craft a collision under a salt that is not yet
@@ -59,8 +59,7 @@ type Probe struct {
 
 // Reply has a verdict on each of the request's first probes, as many as its limits allow and at least one.
 type Reply struct {
-	_        struct{} `cbor:",toarray"`
-	Verdicts []Verdict
+	Verdicts []Verdict `cbor:"1,keyasint,omitzero"`
 }
 
 // Verdict gives all that the remote holds under a probe's prefix, as parts or as items, but
@@ -81,7 +80,7 @@ type Part struct {
 
 // The most that CBOR adds to each.
 const (
-	replyFraming   = 3
+	replyFraming   = 4
 	verdictFraming = 6
 	partFraming    = 3 + 5 + 9 // With the count and the mark.
 )

@@ -59,7 +59,7 @@ func TestEqualSetsConfirmInOneSmallMessageWithoutReading(t *testing.T) {
 		pullFrom(t, local, remote, s)
 		before := local.reads.Load() + remote.reads.Load()
 		e := pullFrom(t, local, remote, s)
-		if reads := local.reads.Load() + remote.reads.Load() - before; e.rounds != 1 || e.bytes > 128 || reads > 0 {
+		if reads := local.reads.Load() + remote.reads.Load() - before; e.rounds != 1 || e.bytes > 132 || reads > 0 {
 			t.Fatalf("%+v and %d items read", e, reads)
 		}
 	}
@@ -83,7 +83,7 @@ func TestOneDifferenceCostsLittle(t *testing.T) {
 
 func TestWhatWeHoldNothingOfComesAsWholeGaps(t *testing.T) {
 	remote := newSet(postings(seeded(1), 20_000))
-	if e := pullFrom(t, newSet(nil), remote, everything); e.rounds != 1 || len(e.gaps) != 1 || e.bytes > 128 {
+	if e := pullFrom(t, newSet(nil), remote, everything); e.rounds != 1 || len(e.gaps) != 1 || e.bytes > 132 {
 		t.Fatalf("with nothing: %+v", e)
 	}
 	if e := pullFrom(t, newSet(remote.items[:7000]), remote, everything); len(e.gaps) > 5 || e.bytes > 5000 {

@@ -25,9 +25,8 @@ const (
 
 // Filter is the test that a reader sends to replicas, and then repeats itself.
 type Filter struct {
-	_    struct{} `cbor:",toarray"`
-	Mode Mode
-	Text string
+	Mode Mode   `cbor:"1,keyasint,omitzero"`
+	Text string `cbor:"2,keyasint,omitzero"`
 }
 
 // Matcher is a compiled Filter.

@@ -37,10 +37,9 @@ type Welcome struct {
 }
 
 type welcomeBody struct {
-	_        struct{} `cbor:",toarray"`
-	ID       ID
-	Observed netip.AddrPort
-	Greeting []byte
+	ID       ID             `cbor:"1,keyasint,omitzero"`
+	Observed netip.AddrPort `cbor:"2,keyasint,omitzero"`
+	Greeting []byte         `cbor:"3,keyasint,omitzero"`
 }
 
 // Hello asks who listens at addrs, resending until ctx ends, and returns the first answer.

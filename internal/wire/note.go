@@ -9,46 +9,44 @@ import (
 
 // Errand tells a contact what a lookup is for.
 type Errand struct {
-	_ struct{} `cbor:",toarray"`
 	// Query is a hash of a first page's request, which relays could serve; else 0.
-	Query uint32
+	Query uint32 `cbor:"1,keyasint,omitzero"`
 	// Terms are those whose frequencies the reader wants, as the high bits of their homes.
-	Terms []uint32
+	Terms []uint32 `cbor:"2,keyasint,omitzero"`
 	// Write is the order of the new post that the lookup is for; else 0.
-	Write uint64
+	Write uint64 `cbor:"3,keyasint,omitzero"`
 }
 
 // Advice is what a contact adds to a route. None of it is trusted on one contact's word.
 type Advice struct {
-	_ struct{} `cbor:",toarray"`
 	// Counts say how many of the contact's sample of posts hold each of the errand's terms.
-	Counts []uint16
+	Counts []uint16 `cbor:"1,keyasint,omitzero"`
 	// Relays serve the query while it is hot, and Reach is how far before the home they lie, in 65,536ths
 	// of the ring. None is named when there are so many that every reader knows enough.
-	Relays []transport.Peer
-	Reach  uint16
+	Relays []transport.Peer `cbor:"2,keyasint,omitzero"`
+	Reach  uint16           `cbor:"3,keyasint,omitzero"`
 	// Flare says that the query has only just become hot, so that the contact relays it too.
-	Flare bool
+	Flare bool `cbor:"4,keyasint,omitzero"`
 	// Live says that posts come so fast that any one relay's page will probably prove itself.
-	Live bool
+	Live bool `cbor:"5,keyasint,omitzero"`
 	// Crowded says that the term's shard has more readers than it should, whatever they ask, and Crowd how many a second.
-	Crowded bool
-	Crowd   uint16
+	Crowded bool   `cbor:"6,keyasint,omitzero"`
+	Crowd   uint16 `cbor:"7,keyasint,omitzero"`
 	// Lanes are the hand-overs that take a hot term's new posts.
-	Lanes []shard.Handover
+	Lanes []shard.Handover `cbor:"8,keyasint,omitzero"`
 	// Outline lets a reader do without a home that has too many.
-	Outline *Outline
+	Outline *Outline `cbor:"9,keyasint,omitzero"`
 	// Hold asks a writer to look again in a moment, because posts come faster than the term can yet take.
-	Hold bool
+	Hold bool `cbor:"10,keyasint,omitzero"`
 }
 
 // Outline says where a term's records lie, by order, without holding any.
 type Outline struct {
-	_ struct{} `cbor:",toarray"`
 	// The term has nothing below Since. From Vacant up, it has nothing outside the lanes that come with the outline.
-	Since, Vacant uint64
+	Since  uint64 `cbor:"1,keyasint,omitzero"`
+	Vacant uint64 `cbor:"2,keyasint,omitzero"`
 	// AgeMS is how long ago that was last known to be so.
-	AgeMS uint32
+	AgeMS uint32 `cbor:"3,keyasint,omitzero"`
 }
 
 // Note is what rides on a lookup, which the overlay carries as bytes.

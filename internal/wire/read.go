@@ -19,25 +19,25 @@ const (
 
 // Read asks for a shard's newest matches with Low <= ID <= High.
 type Read struct {
-	_         struct{} `cbor:",toarray"`
-	Shard     shard.Shard
-	Filter    shard.Filter
-	Low, High posting.ID
+	Shard  shard.Shard  `cbor:"1,keyasint,omitzero"`
+	Filter shard.Filter `cbor:"2,keyasint,omitzero"`
+	Low    posting.ID   `cbor:"3,keyasint,omitzero"`
+	High   posting.ID   `cbor:"4,keyasint,omitzero"`
 	// Limit 0 asks only for the hand-overs, the number of records, and where they lie.
-	Limit uint8
+	Limit uint8 `cbor:"5,keyasint,omitzero"`
 	// Extra asks for references to this many more, so that a page which is a few posts ahead of the
 	// others still reaches as far down as they do.
-	Extra uint8
+	Extra uint8 `cbor:"6,keyasint,omitzero"`
 	// Brief asks for references instead of records, and Have does so for just those that it lists.
-	Brief bool
-	Have  []Ref
+	Brief bool  `cbor:"7,keyasint,omitzero"`
+	Have  []Ref `cbor:"8,keyasint,omitzero"`
 	// Proofs asks for every shadow in full.
-	Proofs bool
+	Proofs bool `cbor:"9,keyasint,omitzero"`
 	// Relaying says that the page is for a relay, which serves many readers with it.
-	Relaying bool
-	Role     Role
+	Relaying bool `cbor:"10,keyasint,omitzero"`
+	Role     Role `cbor:"11,keyasint,omitzero"`
 	// Handovers, if not 0, is the most that the page should list.
-	Handovers uint8
+	Handovers uint8 `cbor:"12,keyasint,omitzero"`
 }
 
 // Role is what a peer is asked for a page as.
@@ -55,23 +55,23 @@ const (
 // Page is everything that matters to a Read from its High down to Floor. Besides matches it gives
 // shadows: the tombstones and non-matching profiles, which may supersede what another page shows.
 type Page struct {
-	_       struct{} `cbor:",toarray"`
-	Records [][]byte
+	Records [][]byte `cbor:"1,keyasint,omitzero"`
 	// Refs stand for matches that are not in Records.
-	Refs []Ref
+	Refs []Ref `cbor:"2,keyasint,omitzero"`
 	// Marks stand for shadows that are not in Records.
-	Marks     []Mark
-	Handovers []shard.Handover
-	Floor     posting.ID
+	Marks     []Mark           `cbor:"3,keyasint,omitzero"`
+	Handovers []shard.Handover `cbor:"4,keyasint,omitzero"`
+	Floor     posting.ID       `cbor:"5,keyasint,omitzero"`
 	// Scanned is the number of records looked at.
-	Scanned uint32
+	Scanned uint32 `cbor:"6,keyasint,omitzero"`
 	// AgeMS is how long ago the page was last known to be complete.
-	AgeMS   uint32
-	Partial bool
+	AgeMS   uint32 `cbor:"7,keyasint,omitzero"`
+	Partial bool   `cbor:"8,keyasint,omitzero"`
 	// Responders are the replicas that a relay's page came from.
-	Responders []transport.ID
+	Responders []transport.ID `cbor:"9,keyasint,omitzero"`
 	// Since and Vacant are those of the shard's Outline, in the answer to a Limit of 0.
-	Since, Vacant uint64
+	Since  uint64 `cbor:"10,keyasint,omitzero"`
+	Vacant uint64 `cbor:"11,keyasint,omitzero"`
 }
 
 // Ref names one version of a record: its order, then half of its sum.

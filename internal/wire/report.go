@@ -26,21 +26,22 @@ type Stretch struct {
 type Report []Stretch
 
 type packedReport struct {
-	_         struct{} `cbor:",toarray"`
-	Peers     []transport.Peer
-	Sets      [][]uint16
-	Stretches []packedStretch
+	Peers     []transport.Peer `cbor:"1,keyasint,omitzero"`
+	Sets      [][]uint16       `cbor:"2,keyasint,omitzero"`
+	Stretches []packedStretch  `cbor:"3,keyasint,omitzero"`
 }
 
 type packedStretch struct {
-	_                      struct{} `cbor:",toarray"`
-	Span                   Span
-	Named                  lease.Name
-	Open, Owed             []uint16
-	DoubtUntil             int64
-	Rooted, Proven, Active bool
-	ProvenIn               uint32
-	Proposed               bool
+	Span       Span       `cbor:"1,keyasint,omitzero"`
+	Named      lease.Name `cbor:"2,keyasint,omitzero"`
+	Open       []uint16   `cbor:"3,keyasint,omitzero"`
+	Owed       []uint16   `cbor:"4,keyasint,omitzero"`
+	DoubtUntil int64      `cbor:"5,keyasint,omitzero"`
+	Rooted     bool       `cbor:"6,keyasint,omitzero"`
+	Proven     bool       `cbor:"7,keyasint,omitzero"`
+	Active     bool       `cbor:"8,keyasint,omitzero"`
+	ProvenIn   uint32     `cbor:"9,keyasint,omitzero"`
+	Proposed   bool       `cbor:"10,keyasint,omitzero"`
 }
 
 // MarshalCBOR encodes the report, and an empty one as null.

@@ -25,31 +25,29 @@ type Cursor struct {
 
 // Poll is the heartbeat. It asks what a neighbour believes about an arc, and what it has stored there since.
 type Poll struct {
-	_      struct{} `cbor:",toarray"`
-	Arc    ring.Arc
-	Cursor Cursor
+	Arc    ring.Arc `cbor:"1,keyasint,omitzero"`
+	Cursor Cursor   `cbor:"2,keyasint,omitzero"`
 	// Seen is the Digest of the last reply, whose stretches need not be repeated.
-	Seen uint32
+	Seen uint32 `cbor:"3,keyasint,omitzero"`
 	// Confirm asks it to name these sets, where it has only proposed them.
-	Confirm []lease.Name
+	Confirm []lease.Name `cbor:"4,keyasint,omitzero"`
 	// Disk has the sender's last synced stamp and, until it has caught up everywhere, those of its earlier runs.
-	Disk lease.Lineage
+	Disk lease.Lineage `cbor:"5,keyasint,omitzero"`
 	// Recall asks for the neighbour's Memory.
-	Recall bool
+	Recall bool `cbor:"6,keyasint,omitzero"`
 }
 
 // Polled answers a Poll.
 type Polled struct {
-	_      struct{} `cbor:",toarray"`
-	Cursor Cursor
+	Cursor Cursor `cbor:"1,keyasint,omitzero"`
 	// Changes are the tags of new entries, and Changed the spans that changed too much to list.
-	Changes []uint64
-	Changed []Span
+	Changes []uint64 `cbor:"2,keyasint,omitzero"`
+	Changed []Span   `cbor:"3,keyasint,omitzero"`
 	// More says that the log goes on past Cursor.
-	More      bool
-	Digest    uint32
-	Stretches Report
-	Memory    *lease.Memory
+	More      bool          `cbor:"4,keyasint,omitzero"`
+	Digest    uint32        `cbor:"5,keyasint,omitzero"`
+	Stretches Report        `cbor:"6,keyasint,omitzero"`
+	Memory    *lease.Memory `cbor:"7,keyasint,omitzero"`
 }
 
 // Span is the positions from Lo to Hi, both included. Unlike an arc it does not wrap.
@@ -60,11 +58,11 @@ type Span struct {
 
 // Fetch asks for entries: by tag, else by key, else all from From to To.
 type Fetch struct {
-	_        struct{} `cbor:",toarray"`
-	Tags     []uint64
-	Keys     []shard.Key
-	From, To []byte
-	Urgency  Urgency
+	Tags    []uint64    `cbor:"1,keyasint,omitzero"`
+	Keys    []shard.Key `cbor:"2,keyasint,omitzero"`
+	From    []byte      `cbor:"3,keyasint,omitzero"`
+	To      []byte      `cbor:"4,keyasint,omitzero"`
+	Urgency Urgency     `cbor:"5,keyasint,omitzero"`
 }
 
 // IsVital tells the transport to serve the request even from a spent budget.
@@ -85,10 +83,9 @@ const (
 
 // Fetched holds as many entries as fit.
 type Fetched struct {
-	_       struct{} `cbor:",toarray"`
-	Entries Stock
+	Entries Stock `cbor:"1,keyasint,omitzero"`
 	// Rest is the number of tags or keys left unserved, or 1 if a range goes on.
-	Rest uint16
+	Rest uint16 `cbor:"2,keyasint,omitzero"`
 	// Forgotten says that a tag has left the log, so that the sets must be compared instead.
-	Forgotten bool
+	Forgotten bool `cbor:"3,keyasint,omitzero"`
 }

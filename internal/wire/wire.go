@@ -1,5 +1,9 @@
 // Package wire declares the requests that readers, writers and replicas send to each other.
-// The transport's version byte covers their encoding. docs/protocol.md describes them.
+// docs/protocol.md describes them.
+//
+// Fields go by number. A peer skips those that it does not know and takes missing ones as zero, so a
+// new field takes the next number, and its zero must mean what peers did without it. A number is never
+// reused. Structs marked toarray are values of a fixed shape, some of which are also on disk.
 package wire
 
 import (
@@ -27,22 +31,20 @@ var (
 
 // Request is addressed to the replicas of a position.
 type Request[T any] struct {
-	_ struct{} `cbor:",toarray"`
 	// Named is the set that the sender believes in.
-	Named lease.Name
-	Body  T
+	Named lease.Name `cbor:"1,keyasint,omitzero"`
+	Body  T          `cbor:"2,keyasint,omitzero"`
 }
 
 // Reply is one replica's answer to a Request.
 type Reply[T any] struct {
-	_ struct{} `cbor:",toarray"`
 	// Serving is false if the peer is not a replica there, or has no lease.
-	Serving bool
+	Serving bool `cbor:"1,keyasint,omitzero"`
 	// Down says that this is not about to change, so that asking again at once would only add to the trouble.
-	Down bool
+	Down bool `cbor:"2,keyasint,omitzero"`
 	// Set is the set that the peer names, unless that is the one in the request.
-	Set  lease.Set
-	Body T
+	Set  lease.Set `cbor:"3,keyasint,omitzero"`
+	Body T         `cbor:"4,keyasint,omitzero"`
 }
 
 // IsVital tells the transport whether a relay asks, so that a branch of its tree waits for the page.

@@ -145,7 +145,7 @@ var (
 	advice = wire.Advice{Counts: []uint16{29}, Relays: []transport.Peer{peerOf(1)}, Reach: 2, Outline: &wire.Outline{Since: 3, Vacant: 5, AgeMS: 7}, Lanes: []shard.Handover{{Range: shard.RangeAt(1<<50, shard.LaneDepth), LaneBits: 2}}}
 )
 
-// Fields and verdicts go by position, so a change here needs a new transport version.
+// These bytes are what released peers send. A new field leaves them as they are, because it is left out while zero.
 func TestMessagesStayAsTheyAre(t *testing.T) {
 	var got strings.Builder
 	pin := func(name string, message any) {

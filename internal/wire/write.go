@@ -31,22 +31,21 @@ func PeriodEnd(number uint64, period time.Duration) time.Time {
 
 // Admit asks an author's replicas to let a record into the term shards.
 type Admit struct {
-	_ struct{} `cbor:",toarray"`
 	// Record has its signature blanked, unless it is a tombstone, so that nobody can show a refused post.
-	Record []byte
-	Period uint64
+	Record []byte `cbor:"1,keyasint,omitzero"`
+	Period uint64 `cbor:"2,keyasint,omitzero"`
 	// Claim is the author's claim on a slot. Without one, only a free admission can be had.
-	Claim []byte
+	Claim []byte `cbor:"3,keyasint,omitzero"`
 	// Check asks the replica to show the claim to its fellows before it signs.
-	Check bool
+	Check bool `cbor:"4,keyasint,omitzero"`
 	// Peek asks only whether the claim has a rival.
-	Peek bool
+	Peek bool `cbor:"5,keyasint,omitzero"`
 	// IfAlone asks the replica to take the claim only if no other of the author's has just come.
-	IfAlone bool
+	IfAlone bool `cbor:"6,keyasint,omitzero"`
 	// Former is an earlier admission of a post, which earns a free one. Anew asks for a slot failing that,
 	// even though the author's shard holds the post.
-	Former *Admission
-	Anew   bool
+	Former *Admission `cbor:"7,keyasint,omitzero"`
+	Anew   bool       `cbor:"8,keyasint,omitzero"`
 }
 
 // Verdict is the kind of a Ruling.
@@ -85,11 +84,10 @@ const (
 
 // Ruling is a replica's answer to an Admit.
 type Ruling struct {
-	_         struct{} `cbor:",toarray"`
-	Verdict   Verdict
-	Signature []byte
-	Other     []byte
-	Vacant    uint32
+	Verdict   Verdict `cbor:"1,keyasint,omitzero"`
+	Signature []byte  `cbor:"2,keyasint,omitzero"`
+	Other     []byte  `cbor:"3,keyasint,omitzero"`
+	Vacant    uint32  `cbor:"4,keyasint,omitzero"`
 }
 
 // Admission proves that an author's replicas let a record in.
@@ -123,25 +121,23 @@ func (a *Admission) Message(network [16]byte, r *posting.Record) []byte {
 
 // Write asks a replica to put a record on disk.
 type Write struct {
-	_         struct{} `cbor:",toarray"`
-	Shard     shard.Shard
-	Record    []byte
-	Admission Admission
+	Shard     shard.Shard `cbor:"1,keyasint,omitzero"`
+	Record    []byte      `cbor:"2,keyasint,omitzero"`
+	Admission Admission   `cbor:"3,keyasint,omitzero"`
 	// Hinted says that the writer skipped the term's home, so the replica must confirm the hand-over.
-	Hinted bool
+	Hinted bool `cbor:"4,keyasint,omitzero"`
 	// Insists asks for the record to be stored in spite of a hand-over, because too few replicas have that to follow it.
-	Insists bool
+	Insists bool `cbor:"5,keyasint,omitzero"`
 }
 
 // Offer asks a replica what it would do with a Write. It is a fifth of the size, and needs no admission.
 type Offer struct {
-	_       struct{} `cbor:",toarray"`
-	Shard   shard.Shard
-	Record  Ref
-	Hinted  bool
-	Insists bool
+	Shard   shard.Shard `cbor:"1,keyasint,omitzero"`
+	Record  Ref         `cbor:"2,keyasint,omitzero"`
+	Hinted  bool        `cbor:"3,keyasint,omitzero"`
+	Insists bool        `cbor:"4,keyasint,omitzero"`
 	// Signers, if any, are about to admit the record, so the replica may look them up meanwhile.
-	Signers overlay.Vouch
+	Signers overlay.Vouch `cbor:"5,keyasint,omitzero"`
 }
 
 // Outcome is the kind of a Written.
@@ -163,26 +159,24 @@ const MaxOthers = 8
 
 // Written is a replica's answer to a Write or an Offer.
 type Written struct {
-	_       struct{} `cbor:",toarray"`
-	Outcome Outcome
+	Outcome Outcome `cbor:"1,keyasint,omitzero"`
 	// Handovers are those that contain a redirected record.
-	Handovers []shard.Handover
+	Handovers []shard.Handover `cbor:"2,keyasint,omitzero"`
 	// Others are versions of a profile, from the author's shard: the one that it held before, earlier or
 	// later, and those whose names may not have been cleared yet.
-	Others [][]byte
+	Others [][]byte `cbor:"3,keyasint,omitzero"`
 }
 
 // Move carries records from a replica of Parent to a shard that it handed them to.
 // It first offers references, and then sends the records that were lacking.
 type Move struct {
-	_             struct{} `cbor:",toarray"`
-	Parent, Shard shard.Shard
-	Offer         []Ref
-	Records       [][]byte
+	Parent  shard.Shard `cbor:"1,keyasint,omitzero"`
+	Shard   shard.Shard `cbor:"2,keyasint,omitzero"`
+	Offer   []Ref       `cbor:"3,keyasint,omitzero"`
+	Records [][]byte    `cbor:"4,keyasint,omitzero"`
 }
 
 // Moved lists, by index, the offered records that the replica lacks.
 type Moved struct {
-	_     struct{} `cbor:",toarray"`
-	Lacks []uint16
+	Lacks []uint16 `cbor:"1,keyasint,omitzero"`
 }
