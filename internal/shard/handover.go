@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-
-	"github.com/murmur-search/murmur/internal/posting"
 )
 
 const (
@@ -119,12 +117,20 @@ func Covering(handovers []Handover, order uint64) []Handover {
 // of the records that no hand-over covers, ascending. Replicas with the same oldest records
 // decide alike, so they need not confer.
 func (s Shard) NextHandover(orders []uint64, earlier []Handover) (Handover, bool) {
-	if len(orders) <= Capacity || s.Content() == Claims {
+	if len(orders) <= Capacity {
+		return Handover{}, false
+	}
+	return s.oldestRange(orders[0], orders[Capacity/2], earlier)
+}
+
+// oldestRange finds the widest free range that holds the order oldest and not the order kept.
+func (s Shard) oldestRange(oldest, kept uint64, earlier []Handover) (Handover, bool) {
+	if s.Content() == Claims {
 		return Handover{}, false
 	}
 	for depth := s.Range.Depth + 1; depth <= 64; depth++ {
-		r := RangeAt(orders[0], depth)
-		small := depth == 64 || !r.Contains(orders[Capacity/2])
+		r := RangeAt(oldest, depth)
+		small := depth == 64 || !r.Contains(kept)
 		if small && !slices.ContainsFunc(earlier, func(h Handover) bool { return h.Range.Overlaps(r.Start, r.Last()) }) {
 			return Handover{Range: r}, true
 		}
@@ -132,32 +138,27 @@ func (s Shard) NextHandover(orders []uint64, earlier []Handover) (Handover, bool
 	return Handover{}, false
 }
 
-// Part is one shard of a term at rest: it holds IDs[First:End] of the list given to Layout.
+// Part is one shard of a term at rest: it holds the records from First up to End of the list given to Layout.
 type Part struct {
 	Shard      Shard
 	First, End int
 	Handovers  []Handover
 }
 
-// Layout returns the shards that a term ends up with when these IDs, ascending, are published to it.
-func Layout(home Shard, ids []posting.ID) []Part {
-	if len(ids) <= Capacity {
-		return []Part{{Shard: home, End: len(ids)}}
-	}
-	orders := make([]uint64, len(ids))
-	for i, id := range ids {
-		orders[i] = id.Order()
-	}
+// Layout returns the shards that a term ends up with when n records with ascending orders are
+// published to it. It looks at only a few orders for each shard.
+func Layout(home Shard, n int, order func(i int) uint64) []Part {
 	var parts []Part
-	rest := Part{Shard: home, End: len(ids)}
-	for {
+	rest := Part{Shard: home, End: n}
+	for n-rest.First > Capacity {
 		// Ranges leave in ascending order, so only the last can overlap the next.
-		h, ok := home.NextHandover(orders[rest.First:], rest.Handovers[max(len(rest.Handovers)-1, 0):])
+		h, ok := home.oldestRange(order(rest.First), order(rest.First+Capacity/2), rest.Handovers[max(len(rest.Handovers)-1, 0):])
 		if !ok {
-			return append(parts, rest)
+			break
 		}
-		end := sort.Search(len(orders), func(i int) bool { return orders[i] > h.Range.Last() })
+		end := sort.Search(n, func(i int) bool { return order(i) > h.Range.Last() })
 		parts = append(parts, Part{Shard: home.Child(h, 0), First: rest.First, End: end})
 		rest.First, rest.Handovers = end, append(rest.Handovers, h)
 	}
+	return append(parts, rest)
 }

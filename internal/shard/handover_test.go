@@ -136,7 +136,7 @@ func TestLayoutIsWhatPublishingOneByOneGives(t *testing.T) {
 			}
 		}
 
-		parts, next := Layout(storm, ids), 0
+		parts, next := Layout(storm, len(ids), func(i int) uint64 { return ids[i].Order() }), 0
 		if home := parts[len(parts)-1]; home.Shard != storm || home.End != len(ids) || !slices.Equal(home.Handovers, handovers) {
 			t.Fatalf("seed %d: the home is %+v, want hand-overs %+v", seed, home, handovers)
 		}

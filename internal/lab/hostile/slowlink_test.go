@@ -23,11 +23,7 @@ func (w *world) plantPast(n int, text func(i int) string) (posts []*posting.Reco
 		}
 	}
 	for home, list := range lists {
-		ids := make([]posting.ID, len(list))
-		for i, post := range list {
-			ids[i] = post.ID
-		}
-		for _, part := range shard.Layout(home, ids) {
+		for _, part := range shard.Layout(home, len(list), func(i int) uint64 { return list[i].ID.Order() }) {
 			var entries []shard.Entry
 			for _, post := range list[part.First:part.End] {
 				entries = append(entries, shard.Entry{Shard: part.Shard, Record: post})

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -78,11 +77,7 @@ func (l *layout) layOut(past Past, wanted func(ring.Position) bool) error {
 
 func (l *layout) addTerm(list []entry, orders []uint64, wanted func(ring.Position) bool) {
 	slices.SortFunc(list, func(a, b entry) int { return cmp.Compare(orders[a.item], orders[b.item]) })
-	ids := make([]posting.ID, len(list))
-	for i, e := range list {
-		ids[i] = posting.FirstAt(orders[e.item])
-	}
-	for _, part := range shard.Layout(shard.Shard{Home: list[0].position()}, ids) {
+	for _, part := range shard.Layout(shard.Shard{Home: list[0].position()}, len(list), func(i int) uint64 { return orders[list[i].item] }) {
 		if wanted(part.Shard.Position()) {
 			l.addPart(part, list[part.First:part.End], len(orders))
 		}
