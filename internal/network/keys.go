@@ -21,6 +21,36 @@ func HasWork(pub []byte, work int) bool {
 	return bits.LeadingZeros64(binary.BigEndian.Uint64(sum[:])) >= work
 }
 
+// nonceBits is what a nonce needs beyond a key's work. A try at one is a hash alone, and a try at a key
+// is a step on the curve too, so with these bits neither way to an identity is much the cheaper.
+const nonceBits = 6
+
+// ProvesWork reports whether an author has paid for a key: by grinding the key itself, with a nonce of zero,
+// or else by grinding a nonce for it.
+func ProvesWork(pub []byte, nonce uint64, work int) bool {
+	if ground := HasWork(pub, work); ground || nonce == 0 {
+		return ground && nonce == 0
+	}
+	return nonceFits(pub, nonce, work)
+}
+
+func nonceFits(pub []byte, nonce uint64, work int) bool {
+	return HasWork(binary.BigEndian.AppendUint64(append(make([]byte, 0, 40), pub...), nonce), work+nonceBits)
+}
+
+// FindNonce returns the least nonce that proves work for a key, so that all of an author's devices find the same.
+func FindNonce(ctx context.Context, pub []byte, work int) (uint64, error) {
+	if HasWork(pub, work) {
+		return 0, nil
+	}
+	for nonce := uint64(1); nonce%4096 != 0 || ctx.Err() == nil; nonce++ {
+		if nonceFits(pub, nonce, work) {
+			return nonce, nil
+		}
+	}
+	return 0, ctx.Err()
+}
+
 // NewKey draws keys until one has the work, which takes 2^work tries on average.
 func NewKey(ctx context.Context, rand io.Reader, work int) (ed25519.PrivateKey, error) {
 	seed := make([]byte, ed25519.SeedSize)

@@ -10,6 +10,13 @@
 //	tombstone  the post's ID (32)
 //	profile    version (8) | length (2) | username | length (2) | display name | bio
 //	claim      period (8) | slot (4) | sum of the record that claims it (16)
+//
+// Format 2 puts this before the body, and is used only by records that need it:
+//
+//	nonce (8) | length (2) | extra
+//
+// The nonce is the work of a key that has none itself. The extra is a post's or profile's payload,
+// or the permit of a claim that a delegate signed.
 package posting
 
 import (
@@ -25,10 +32,10 @@ import (
 	"github.com/murmur-search/murmur/internal/text"
 )
 
-// Kind is a record's first byte: the format version in the high four bits, then what it is.
+// Kind is what a record is. It is the record's first byte in format 1; the high four bits there are the format.
 type Kind uint8
 
-// The kinds of record in format 1.
+// The kinds of record.
 const (
 	Post      Kind = 0x11
 	Tombstone Kind = 0x12
@@ -43,7 +50,13 @@ const (
 	MaxVersion          = 1<<53 - 1
 )
 
+// MaxPayload bounds the bytes of its own that an app may put in a post or profile. Every term's shard stores them.
+const MaxPayload = 512
+
 const (
+	formatBits, formatOne, formatTwo = 0xf0, 0x10, 0x20
+
+	signedPrefix  = "murmur"
 	signatureSize = ed25519.SignatureSize
 	headerSize    = signatureSize + 1 + len(Key{})
 	maxRecordSize = 4096
@@ -73,6 +86,12 @@ type Record struct {
 
 	// Text is a post's text or a profile's bio.
 	Text string
+	// Payload is an app's own part of a post or profile. It is signed, and not indexed.
+	Payload []byte
+	// Nonce is zero if the author's key has the work itself.
+	Nonce uint64
+	// permit is set in a claim that a delegate signed: the delegate's key, then the author's signature.
+	permit []byte
 
 	Version     uint64
 	Username    string
@@ -89,6 +108,12 @@ func Parse(raw []byte) (*Record, error) {
 	raw = bytes.Clone(raw)
 	r := &Record{Kind: KindOf(raw), Author: AuthorOf(raw), Sum: SumOf(raw), Raw: raw}
 	body := raw[headerSize:]
+	if raw[signatureSize]&formatBits == formatTwo {
+		var ok bool
+		if body, ok = r.parseExtra(body); !ok {
+			return nil, ErrMalformed
+		}
+	}
 	switch {
 	case r.Kind == Post && len(body) > 16 && binary.BigEndian.Uint64(body) <= math.MaxInt64:
 		r.ID, r.Text = postID(binary.BigEndian.Uint64(body), r.Author, r.Sum), string(body[16:])
@@ -107,6 +132,27 @@ func Parse(raw []byte) (*Record, error) {
 		return nil, ErrMalformed
 	}
 	return r, nil
+}
+
+// parseExtra reads what format 2 adds, and returns the body. A record that format 1 can hold has only that form.
+func (r *Record) parseExtra(b []byte) (body []byte, ok bool) {
+	const fixed = 8 + 2
+	if len(b) < fixed {
+		return nil, false
+	}
+	r.Nonce = binary.BigEndian.Uint64(b)
+	size := int(binary.BigEndian.Uint16(b[8:]))
+	switch b = b[fixed:]; {
+	case size == 0:
+		return b, r.Nonce != 0
+	case size > len(b):
+		return nil, false
+	case r.Kind == Claim:
+		r.permit = b[:size:size]
+		return b[size:], size == len(Key{})+signatureSize
+	}
+	r.Payload = b[:size:size]
+	return b[size:], size <= MaxPayload && r.Kind != Tombstone
 }
 
 func (r *Record) parseProfile(body []byte) (err error) {
@@ -140,7 +186,13 @@ func CheckProfile(username, displayName, bio string) (string, error) {
 }
 
 // KindOf reads the kind of a well-formed record without parsing it.
-func KindOf(raw []byte) Kind { return Kind(raw[signatureSize]) }
+func KindOf(raw []byte) Kind {
+	kind := Kind(raw[signatureSize])
+	if kind&formatBits == formatTwo {
+		return kind&^formatBits | formatOne
+	}
+	return kind
+}
 
 // AuthorOf reads the author of a well-formed record without parsing it.
 func AuthorOf(raw []byte) Key { return Key(raw[signatureSize+1 : headerSize]) }
@@ -163,9 +215,8 @@ func (r *Record) Unsigned() []byte {
 func (r *Record) Signed(network [16]byte) []byte { return signedBytes(network, r.Raw) }
 
 func signedBytes(network [16]byte, raw []byte) []byte {
-	const prefix = "murmur"
-	signed := make([]byte, 0, len(prefix)+len(network)+len(raw)-signatureSize)
-	return append(append(append(signed, prefix...), network[:]...), raw[signatureSize:]...)
+	signed := make([]byte, 0, len(signedPrefix)+len(network)+len(raw)-signatureSize)
+	return append(append(append(signed, signedPrefix...), network[:]...), raw[signatureSize:]...)
 }
 
 // Claimed returns the slot that a claim takes, and the sum of the record that it takes it for.

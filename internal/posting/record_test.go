@@ -118,13 +118,13 @@ func TestWellSignedNonsenseIsMalformed(t *testing.T) {
 		"blank post":           {Post, stamp + " \n"},
 		"invalid UTF-8":        {Post, stamp + "storm\xff"},
 		"negative time":        {Post, "\x80" + stamp[1:] + "storm"},
-		"later format":         {Post + 0x10, stamp + "storm"},
+		"later format":         {Post + 0x20, stamp + "storm"},
 		"overlong tombstone":   {Tombstone, string(post.ID[:]) + "x"},
 		"overlong claim":       {Claim, strings.Repeat("x", 29)},
 		"field past the end":   {Profile, "\x00\x00\x00\x00\x00\x00\x00\x01\x00\x09alice"},
 		"profile with no name": {Profile, "\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x00\x00"},
 	} {
-		if _, err := alice.sign(c.kind, []byte(c.body)); !errors.Is(err, ErrMalformed) {
+		if _, err := alice.sign(c.kind, nil, []byte(c.body)); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -199,10 +199,10 @@ func TestClaimsOnOneSlotLieTogether(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	for _, r := range samples() {
+	genuine := append(samples(), formatTwoSamples()...)
+	for _, r := range genuine {
 		f.Add(r.Raw)
 	}
-	genuine := samples()
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		r, err := Parse(raw)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"time"
 )
 
@@ -12,10 +13,28 @@ import (
 type Signer struct {
 	Network [16]byte
 	Secret  ed25519.PrivateKey
+	// For is set if the author keeps the secret elsewhere, and Secret is a delegate's. The signer then
+	// signs only claims. Its other records have a blank signature, for the author to fill.
+	For *Principal
+
+	payload []byte
 }
 
-// Key is the signer's public key.
-func (s Signer) Key() Key { return Key(s.Secret[ed25519.SeedSize:]) }
+// Key is the author's public key.
+func (s Signer) Key() Key {
+	if s.For != nil {
+		return s.For.Key
+	}
+	return s.ownKey()
+}
+
+func (s Signer) ownKey() Key { return Key(s.Secret[ed25519.SeedSize:]) }
+
+// WithPayload returns a signer whose posts and profiles carry an app's bytes.
+func (s Signer) WithPayload(payload []byte) Signer {
+	s.payload = payload
+	return s
+}
 
 // Post signs a post. The salt keeps a deleted post's ID from confirming a guess at its text. It
 // derives from the secret, so that signing the same text and time again gives the same post.
@@ -24,11 +43,12 @@ func (s Signer) Post(at time.Time, text string) (*Record, error) {
 	salt := hmac.New(sha256.New, s.Secret.Seed())
 	salt.Write(body)
 	salt.Write([]byte(text))
-	return s.sign(Post, append(append(body, salt.Sum(nil)[:8]...), text...))
+	salt.Write(s.payload)
+	return s.sign(Post, s.payload, append(append(body, salt.Sum(nil)[:8]...), text...))
 }
 
 // Tombstone signs the deletion of one of the signer's posts.
-func (s Signer) Tombstone(id ID) (*Record, error) { return s.sign(Tombstone, id[:]) }
+func (s Signer) Tombstone(id ID) (*Record, error) { return s.sign(Tombstone, nil, id[:]) }
 
 // Profile signs a version of the signer's profile.
 func (s Signer) Profile(version uint64, username, displayName, bio string) (*Record, error) {
@@ -36,19 +56,41 @@ func (s Signer) Profile(version uint64, username, displayName, bio string) (*Rec
 	for _, field := range []string{username, displayName} {
 		body = append(binary.BigEndian.AppendUint16(body, uint16(len(field))), field...)
 	}
-	return s.sign(Profile, append(body, bio...))
+	return s.sign(Profile, s.payload, append(body, bio...))
 }
 
 // Claim signs the taking of a slot, so that nobody else can use up the author's allowance.
 func (s Signer) Claim(slot Slot, sum Sum) (*Record, error) {
 	id := SlotID(slot, sum)
-	return s.sign(Claim, id[:12+len(sum)])
+	var permit []byte
+	if s.For != nil {
+		delegate := s.ownKey()
+		permit = append(delegate[:], s.For.Permit...)
+	}
+	return s.sign(Claim, permit, id[:12+len(sum)])
 }
 
-func (s Signer) sign(kind Kind, body []byte) (*Record, error) {
-	key := s.Key()
-	raw := append(make([]byte, signatureSize, headerSize+len(body)), byte(kind))
-	raw = append(append(raw, key[:]...), body...)
-	copy(raw, ed25519.Sign(s.Secret, signedBytes(s.Network, raw)))
+func (s Signer) sign(kind Kind, extra, body []byte) (*Record, error) {
+	if len(extra) > MaxPayload {
+		return nil, fmt.Errorf("%w: a payload holds at most %d bytes", ErrMalformed, MaxPayload)
+	}
+	var nonce uint64
+	if s.For != nil {
+		nonce = s.For.Nonce
+	}
+	raw := header(kind, s.Key())
+	if nonce != 0 || len(extra) > 0 {
+		raw[signatureSize] = byte(kind&^formatBits | formatTwo)
+		raw = append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(raw, nonce), uint16(len(extra))), extra...)
+	}
+	raw = append(raw, body...)
+	if s.For == nil || kind == Claim {
+		copy(raw, ed25519.Sign(s.Secret, signedBytes(s.Network, raw)))
+	}
 	return Parse(raw)
+}
+
+// header begins a record, with a blank signature.
+func header(kind Kind, author Key) []byte {
+	return append(append(make([]byte, signatureSize, 256), byte(kind)), author[:]...)
 }

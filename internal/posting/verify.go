@@ -30,7 +30,17 @@ func (v *Verifier) Verify(r *Record) error {
 	if (r.Kind == Post || r.Kind == Tombstone) && r.ID.Order() > OrderAt(v.Now().Add(ClockSlack)) {
 		return ErrFuture
 	}
-	if !network.HasWork(r.Author[:], v.Work) || !v.Signature(r.Author[:], r.Signed(v.Network), r.Signature()) {
+	if !network.ProvesWork(r.Author[:], r.Nonce, v.Work) {
+		return ErrForged
+	}
+	signer := r.Author
+	if r.permit != nil {
+		signer = Key(r.permit)
+		if !v.Signature(r.Author[:], permitBytes(v.Network, r.Author, signer), r.permit[len(signer):]) {
+			return ErrForged
+		}
+	}
+	if !v.Signature(signer[:], r.Signed(v.Network), r.Signature()) {
 		return ErrForged
 	}
 	return nil

@@ -15,8 +15,11 @@ func verifierAt(now time.Time) *Verifier {
 }
 
 func TestNoAlteredRecordOpens(t *testing.T) {
-	v := verifierAt(noon)
-	for _, r := range samples() {
+	expectNoAlteredRecordOpens(t, verifierAt(noon), samples())
+}
+
+func expectNoAlteredRecordOpens(t *testing.T, v *Verifier, records []*Record) {
+	for _, r := range records {
 		for i := range r.Raw {
 			flipped := bytes.Clone(r.Raw)
 			flipped[i] ^= 1 << (i % 8)

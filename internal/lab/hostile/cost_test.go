@@ -25,4 +25,11 @@ func BenchmarkKeyTry(b *testing.B) {
 			network.HasWork(point.Add(point, step).Bytes(), network.DefaultWork)
 		}
 	})
+	// A key that an app already holds pays with a nonce, which takes 64 times the tries.
+	b.Run("at a nonce", func(b *testing.B) {
+		keyAndNonce := make([]byte, 40)
+		for b.Loop() {
+			network.HasWork(keyAndNonce, network.DefaultWork)
+		}
+	})
 }
