@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/murmur-search/murmur/internal/lab/check"
 	"github.com/murmur-search/murmur/internal/text"
 )
 
@@ -26,6 +27,7 @@ type schedulesOptions struct {
 	jobs       int
 	set        []string
 	handovers  bool
+	cuts       bool
 }
 
 func schedulesCommand() *cobra.Command {
@@ -35,12 +37,14 @@ func schedulesCommand() *cobra.Command {
 		Short: "Run seeded fault schedules on small networks, in virtual time",
 		Long: "Run seeded fault schedules on small networks, in virtual time, one process a core.\n" +
 			"A failure prints its seed and keeps its history. `murmur-lab run schedule --seed S` repeats one,\n" +
-			"and `murmur-lab run handover --seed S` one of those with hand-overs.",
+			"`murmur-lab run handover --seed S` one of those with hand-overs, and `murmur-lab run cuts --seed S` a sequence of cuts.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	cmd.Flags().StringVar(&o.seeds, "seeds", "1-100", "the seeds to run, as `FIRST-LAST` or one number")
 	cmd.Flags().BoolVar(&o.handovers, "handovers", false, "run the schedules whose faults and hostile peers strike during hand-overs")
+	cmd.Flags().BoolVar(&o.cuts, "cuts", false, "run the sequences of cuts, half of them on 200 peers or more")
+	cmd.MarkFlagsMutuallyExclusive("handovers", "cuts")
 	cmd.Flags().IntVar(&o.jobs, "jobs", runtime.GOMAXPROCS(0), "run `N` schedules at once")
 	cmd.Flags().StringVar(&o.out, "out", "", "keep failed runs under `DIR` (default: a new temporary folder)")
 	cmd.Flags().StringArrayVar(&o.set, "set", nil, "override a setting in every schedule, as `NAME=VALUE`")
@@ -48,8 +52,11 @@ func schedulesCommand() *cobra.Command {
 }
 
 func (o *schedulesOptions) scenario() string {
-	if o.handovers {
+	switch {
+	case o.handovers:
 		return handoverScenario
+	case o.cuts:
+		return cutsScenario
 	}
 	return scheduleScenario
 }
@@ -91,15 +98,19 @@ func (o *schedulesOptions) run(cmd *cobra.Command) error {
 		mu     sync.Mutex
 		ran    int
 		failed []uint64
+		mended mendings
 	)
 	jobs.SetLimit(o.jobs)
 	for seed := first; seed <= last && ctx.Err() == nil; seed++ {
 		jobs.Go(func() error {
-			failure := o.runOne(ctx, seed)
+			mending, failure := o.runOne(ctx, seed)
 			mu.Lock()
 			defer mu.Unlock()
 			if ctx.Err() != nil {
 				return nil
+			}
+			if mending != nil {
+				mended = append(mended, seededMending{seed, *mending})
 			}
 			if ran++; failure != nil {
 				failed = append(failed, seed)
@@ -113,6 +124,7 @@ func (o *schedulesOptions) run(cmd *cobra.Command) error {
 	}
 	_ = jobs.Wait() // the jobs report for themselves
 	took := time.Since(start).Round(time.Second)
+	mended.write(cmd.OutOrStdout())
 	switch slices.Sort(failed); {
 	case len(failed) > 0:
 		fmt.Fprintf(cmd.OutOrStdout(), "FAIL: %d of %d schedules failed in %v, with seeds %v\n", len(failed), ran, took, failed)
@@ -126,10 +138,10 @@ func (o *schedulesOptions) run(cmd *cobra.Command) error {
 
 // runOne gives a schedule a process of its own: a bubble is fastest on one core,
 // and a panic then costs one seed.
-func (o *schedulesOptions) runOne(ctx context.Context, seed uint64) error {
+func (o *schedulesOptions) runOne(ctx context.Context, seed uint64) (*check.Mending, error) {
 	self, err := os.Executable()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	dir := filepath.Join(o.out, fmt.Sprintf("seed-%d", seed))
 	args := []string{"run", o.scenario(), "--seed", strconv.FormatUint(seed, 10), "--out", dir, "--quiet"}
@@ -139,11 +151,12 @@ func (o *schedulesOptions) runOne(ctx context.Context, seed uint64) error {
 	child := exec.CommandContext(ctx, self, args...)
 	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
 	output, err := child.CombinedOutput()
+	mending := readMending(dir)
 	if err == nil || ctx.Err() != nil {
-		return os.RemoveAll(dir)
+		return mending, os.RemoveAll(dir)
 	}
 	_ = os.WriteFile(filepath.Join(dir, "output.txt"), output, 0o644) // the failure is reported either way
-	return fmt.Errorf("%s (kept in %s)", gist(output), dir)
+	return mending, fmt.Errorf("%s (kept in %s)", gist(output), dir)
 }
 
 // gist is a run's panic, or else its last line.

@@ -102,6 +102,8 @@ type Result struct {
 
 	Results, Signatures, Receipts, Refusals, Audits int // how many were checked
 
+	Mending *Mending // nil unless the run says when every peer was back
+
 	Hostile bool // the run had hostile peers
 	// Violations are the earliest few of each kind, and Counts has the totals.
 	Violations []Violation
@@ -129,6 +131,7 @@ func Run(record *history.Record) *Result {
 	c.checkLookups(r)
 	c.checkSeen()
 	c.checkHandovers()
+	r.Mending = c.checkMending()
 	if r.Results == 0 {
 		c.found.add(Violation{Kind: NothingChecked, Op: "the run", Detail: "no answer held a result"})
 	}

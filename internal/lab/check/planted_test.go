@@ -269,7 +269,7 @@ var profilePlants = []plant{
 }
 
 func TestPlantedFaults(t *testing.T) {
-	for _, p := range slices.Concat(postPlants, answerPlants, writePlants, profilePlants) {
+	for _, p := range slices.Concat(postPlants, answerPlants, writePlants, profilePlants, mendingPlants) {
 		t.Run(p.name, func(t *testing.T) {
 			s := newScene()
 			p.do(s)

@@ -23,6 +23,9 @@ const (
 	BadReceipt  Kind = "bad receipt"
 	StuckWrite  Kind = "write did not resume"
 
+	LingeringWrite Kind = "write pending after 60 s"
+	LingeringFlag  Kind = "flag after 60 s"
+
 	Forged         Kind = "forged or altered result"
 	NeverPublished Kind = "result never published"
 	NotMatching    Kind = "result does not match"
@@ -46,11 +49,11 @@ const (
 // run itself that is at fault.
 func (k Kind) Promise() int {
 	switch k {
-	case SilentGap, Lost, DeletedBack, BadReceipt, StuckWrite:
+	case SilentGap, Lost, DeletedBack, BadReceipt, StuckWrite, LingeringWrite:
 		return 1
 	case Forged, NeverPublished, NotMatching:
 		return 2
-	case Late, NoAnswer, BadShards, BadPage:
+	case Late, NoAnswer, BadShards, BadPage, LingeringFlag:
 		return 3
 	case WentBack:
 		return 4

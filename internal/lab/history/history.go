@@ -80,6 +80,7 @@ const (
 	Idle   PhaseName = "idle"   // no client traffic: upkeep is measured
 	Steady PhaseName = "steady" // traffic without churn, to compare Churn with
 	Churn  PhaseName = "churn"  // the same traffic while peers leave
+	Whole  PhaseName = "whole"  // after a fault, no cut is left and every peer that will return has
 )
 
 // Record is a whole history in memory. Equal results share one *Post or *Profile.

@@ -32,6 +32,8 @@ type Plan struct {
 	// Peers begins with those present from the start. The first is the founder.
 	Peers  []Peer
 	Faults []Fault
+	// Stages is the sequence of cuts, if the settings name a story. The first and the last are whole.
+	Stages []Stage
 	// Beyond is set if three or more replicas of a shard may be lost for good, or be faulty in a way that lasts.
 	Beyond bool
 }
@@ -50,6 +52,9 @@ type Peer struct {
 func New(s scenario.Settings) (*Plan, error) {
 	p := &Plan{Settings: s, Peers: make([]Peer, s.Peers), Beyond: s.Exodus > 0}
 	if err := p.drawFaults(); err != nil {
+		return nil, err
+	}
+	if err := p.drawCuts(); err != nil {
 		return nil, err
 	}
 	p.Beyond = p.Beyond || p.forcesInventions()

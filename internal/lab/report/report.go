@@ -33,6 +33,7 @@ type Report struct {
 	Upload  *Upload        `json:"upload,omitempty"`
 	Stores  *Stores        `json:"stores,omitempty"`
 	Tables  *Tables        `json:"tables,omitempty"`
+	Mending *check.Mending `json:"mending,omitempty"`
 	Gauges  []Gauge        `json:"gauges"`
 	Faults  map[string]int `json:"faults"` // how many of each kind were applied
 
@@ -79,6 +80,7 @@ func New(record *history.Record) *Report {
 		Answers: countAnswers(result.Answers),
 		Stores:  measureStores(record),
 		Tables:  measureTables(record),
+		Mending: result.Mending,
 		Gauges:  measureGauges(record),
 		Faults:  map[string]int{},
 		record:  record, result: result,
@@ -157,6 +159,9 @@ func (r *Report) Summary() string {
 		if r.Run.Virtual {
 			line += " in virtual time"
 		}
+	}
+	if m := r.Mending; m != nil {
+		line += fmt.Sprintf("; with every peer back, flags lasted %.1f s and pending posts %.1f s", m.Flags.Seconds(), m.Writes.Seconds())
 	}
 	if len(r.record.Lost) > 0 {
 		line += fmt.Sprintf("; machines lost: %d", len(r.record.Lost))

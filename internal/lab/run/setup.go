@@ -129,7 +129,7 @@ func loadPeer(p *fleet.Peer, net *preload.Network, index *preload.Index, shared 
 func (r *runner) firstNetwork() (*preload.Network, error) {
 	s := &r.Settings
 	r.Progress.enter("making keys", int64(s.Peers))
-	rules := network.Rules{Work: s.Work, Sparse: s.Cold}
+	rules := network.Rules{Work: s.Work, Sparse: s.Cold || s.Sparse}
 	rules.Rate, rules.Period, _ = network.ParseRate(s.Rate) // checked with the settings
 	_, _ = r.plan.Source("network", 0).Read(rules.Nonce[:]) // it cannot fail
 	devices := make([]preload.Device, s.Peers)

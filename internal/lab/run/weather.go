@@ -25,6 +25,9 @@ func (r *runner) startWeather() {
 		r.weather.Go(func() { r.absences(p, "stall", r.plan.Stalls(p.Index), p.Freeze) })
 		r.weather.Go(func() { r.absences(p, "nap", r.plan.Naps(p.Index), p.Suspend) })
 	}
+	if len(r.plan.Stages) > 0 {
+		r.at(0, r.runCuts)
+	}
 	for i, f := range r.plan.Faults {
 		// Machines take the faults in turn, but a power cut is everywhere.
 		if mine := i%r.fleet.Machines() == r.Machine || f.Kind == plan.PowerAll; mine && f.At >= r.resumed {

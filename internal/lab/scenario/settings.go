@@ -62,7 +62,7 @@ type Settings struct {
 
 	Mode, Disks, Start string
 	Tick               time.Duration
-	Cold               bool
+	Cold, Sparse       bool
 	Rate               string
 	Work, Upload       int
 
@@ -88,6 +88,7 @@ type Settings struct {
 	FaultGap     time.Duration
 	LongestPause time.Duration
 	Beyond       bool
+	Cuts         string
 
 	Settle                                time.Duration
 	AuditPosts, AuditSearches, AuditPages int
@@ -120,6 +121,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(choice{&s.Disks, []string{MemoryDisks, FileDisks}}, "disks", "the stores of packed peers: memory or files")
 	f.Var(choice{&s.Start, []string{PreparedStart, JoinStart}}, "start", "prepared tables and stores, or the real join protocol: prepared or join")
 	f.Var(toggle{&s.Cold}, "cold", "reuse sessions and address proofs no more often than among 400,000 peers")
+	f.Var(toggle{&s.Sparse}, "sparse", "from 128 members on, a prepared table holds only its neighbourhood; cold implies it")
 	f.StringVar(&s.Rate, "rate", s.Rate, "the network's publishes per identity")
 	f.Var(count{&s.Work}, "work", "the network's proof-of-work bits")
 	f.Var(count{&s.Upload}, "upload", "each peer's upload budget in kbit/s; 0 is a peer's default on a real network")
@@ -157,6 +159,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(span{&s.FaultGap}, "fault-gap", "mean time from one fault's start to the next")
 	f.Var(span{&s.LongestPause}, "longest-pause", "the longest pause fault")
 	f.Var(toggle{&s.Beyond}, "beyond", "faults may lose three or more replicas of a shard for good")
+	f.StringVar(&s.Cuts, "cuts", s.Cuts, "the story of a sequence of cuts, such as growing; empty for none")
 
 	f.Var(span{&s.Settle}, "settle", "the longest wait for the network to recover before the audit")
 	f.Var(count{&s.AuditPosts}, "audit-posts", "the most posts of the run that the audit looks for; 0 for all")
@@ -206,6 +209,8 @@ func (s *Settings) Check() error {
 		return errors.New("a set has only 5 replicas")
 	case len(s.Handovers)+s.HostileReplicas+s.HostileRelays > 0 && (!s.InMemory() || s.Start != PreparedStart):
 		return errors.New("handovers, hostile-replicas and hostile-relays need simulated disks and a prepared start")
+	case s.Cuts != "" && (s.NAT+s.Churn+s.Exodus > 0 || len(s.Faults) > 0):
+		return errors.New("a sequence of cuts decides who is there: set nat, churn and exodus to 0%, and faults=none")
 	case s.Mode == Process && (s.Cold || s.Hostile > 0):
 		return errors.New("peer processes are unmodified, so they cannot be cold or hostile: set cold=off and hostile=0")
 	}

@@ -1,0 +1,186 @@
+package run
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/check"
+	"github.com/murmur-search/murmur/internal/lab/fleet"
+	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/plan"
+	"github.com/murmur-search/murmur/internal/lab/workload"
+)
+
+const (
+	// The time between two requests of each kind, in a network of any size.
+	postGap, deleteGap, renameGap = 800 * time.Millisecond, 4 * time.Second, 5 * time.Second
+	searchGap, lookupGap          = 200 * time.Millisecond, 2 * time.Second
+	floodGap                      = time.Second
+
+	// Words are few enough to be written on several sides, and many enough that a page holds all of a word's posts.
+	crowdWords, wordsInPost = 120, 3
+	renamers                = 8
+	// recentPosts is how many of the latest saved posts half of the searches aim at.
+	recentPosts = 40
+	// sweepGap is the time between searches of every word, while flags outlast their limit.
+	sweepGap = 20 * time.Second
+)
+
+// crowd is the clients of a sequence of cuts. Each request goes to any side with the same chance, however small it is.
+type crowd struct {
+	*cutter
+	// saved is the posts that were saved at once, in that order.
+	saved ledger[post]
+	// flooding counts the flooder's posts that are not yet saved or refused, on each side.
+	flooding [plan.Sides]atomic.Int64
+}
+
+func crowdWord(i int) string { return fmt.Sprintf("word%dx", i) }
+
+// The flooder and the renamers come after the workload's authors.
+func (c *crowd) flooder() int               { return c.load.Authors() }
+func (c *crowd) renamer(rng *rand.Rand) int { return c.flooder() + 1 + rng.IntN(renamers) }
+
+// start has the crowd write until the last stage, and read for as long after that as flags may last.
+func (c *crowd) start() {
+	writing, reading := c.Settings.For, c.Settings.For+check.MendWithin
+	c.every("posts", postGap, writing, c.post)
+	c.every("deletes", deleteGap, writing, c.delete)
+	c.every("renames", renameGap, writing, c.rename)
+	c.every("flood", floodGap, writing, func(client, *rand.Rand) { c.flood() })
+	c.every("searches", searchGap, reading, c.search)
+	c.every("lookups", lookupGap, reading, c.lookUp)
+}
+
+// every starts a request after each gap, whatever became of the others.
+func (c *crowd) every(purpose string, gap, until time.Duration, request func(client, *rand.Rand)) {
+	c.requests.Go(func() {
+		for i := 0; c.sleep(gap) && c.now() < until; i++ {
+			rng := c.plan.Rand(purpose, i)
+			if member, ok := c.anyone(rng); ok {
+				c.requests.Go(func() { request(member, rng) })
+			}
+		}
+	})
+}
+
+func (c *crowd) anyone(rng *rand.Rand) (client, bool) {
+	sides := *c.sides.Load()
+	for _, side := range rng.Perm(len(sides)) {
+		if member, ok := c.firstAwake(sides[side], rng.IntN(len(sides[side]))); ok {
+			return member, true
+		}
+	}
+	return client{}, false
+}
+
+func (c *crowd) firstAwake(side []*fleet.Peer, from int) (client, bool) {
+	for i := range side {
+		if p := side[(from+i)%len(side)]; p.Usable() {
+			return client{runner: c.runner, peer: p}, true
+		}
+	}
+	return client{}, false
+}
+
+func (c *crowd) post(member client, rng *rand.Rand) {
+	var words []string
+	for _, i := range rng.Perm(crowdWords)[:wordsInPost] {
+		words = append(words, crowdWord(i))
+	}
+	request := workload.Request{Due: c.now(), Author: rng.IntN(c.load.Authors()), Text: strings.Join(words, " ")}
+	if p, ok := member.write(request, time.Time{}); ok && !p.pending {
+		c.saved.add(p)
+	}
+}
+
+func (c *crowd) delete(member client, rng *rand.Rand) {
+	if saved := c.saved.all(); len(saved) > 0 {
+		member.removeFully(saved[rng.IntN(len(saved))])
+	}
+}
+
+func (c *crowd) rename(member client, rng *rand.Rand) {
+	member.update(c.now(), c.renamer(rng), workload.Profile{Username: crowdWord(rng.IntN(renamers))})
+}
+
+// flood has one author post on every side, faster than the rate. A side that keeps
+// a period's worth pending gets no more, or the run would have to wait for them all.
+func (c *crowd) flood() {
+	for i, side := range *c.sides.Load() {
+		member, ok := c.firstAwake(side, 0)
+		if !ok || c.flooding[i].Load() >= int64(c.header().Rate) {
+			continue
+		}
+		c.flooding[i].Add(1)
+		c.requests.Go(func() {
+			defer c.flooding[i].Add(-1)
+			request := workload.Request{Due: c.now(), Author: c.flooder(), Text: fmt.Sprintf("flood%dx%d", c.now()/time.Second, i)}
+			if p, ok := member.write(request, time.Time{}); ok && p.pending {
+				member.retry(p.generation, func() bool { return member.poll(p.id).Receipt.State != history.Pending })
+			}
+		})
+	}
+}
+
+func (c *crowd) search(member client, rng *rand.Rand) {
+	word := crowdWord(rng.IntN(crowdWords))
+	if saved := c.saved.all(); len(saved) > 0 && rng.IntN(2) == 0 {
+		word = strings.Fields(saved[len(saved)-1-rng.IntN(min(len(saved), recentPosts))].text)[rng.IntN(wordsInPost)]
+	}
+	member.search(c.now(), api.Request{Query: word}, "")
+}
+
+func (c *crowd) lookUp(member client, rng *rand.Rand) {
+	if rng.IntN(2) == 0 {
+		member.lookUp(c.now(), api.Request{Query: crowdWord(rng.IntN(renamers))}, "")
+	} else {
+		member.lookUp(c.now(), api.Request{}, c.authors.key(c.renamer(rng)))
+	}
+}
+
+// watchRecovery looks for flags and unsaved posts once their time is up, and goes on looking while it finds any.
+func (c *crowd) watchRecovery() {
+	back := c.now()
+	c.sleep(check.MendWithin)
+	for round := 0; c.ctx.Err() == nil; round++ {
+		unsaved, flagged := c.pollPending(), c.sweep(round)
+		if !unsaved && !flagged || c.now()+sweepGap > back+c.Settings.Settle {
+			return
+		}
+		c.sleep(sweepGap)
+	}
+}
+
+// pollPending records the receipt of every post that is still pending, and reports whether there is one.
+func (c *crowd) pollPending() (found bool) {
+	for _, p := range c.posts.all() {
+		if p.pending && p.origin.Awake() {
+			if poll := (client{runner: c.runner, peer: p.origin}).poll(p.id); poll.Receipt.State == history.Pending {
+				c.rec.Add(poll)
+				found = true
+			}
+		}
+	}
+	return found
+}
+
+// sweep searches for every word, and for enough unwritten ones to meet most ranges. It reports whether any answer was flagged.
+func (c *crowd) sweep(round int) bool {
+	const lasts = 3 * time.Second
+	var searches sync.WaitGroup
+	rng, flagged := c.plan.Rand("sweep", round), make([]bool, crowdWords+len(c.seated))
+	for i := range flagged {
+		if member, ok := c.anyone(rng); ok && c.sleep(lasts/time.Duration(len(flagged))) {
+			searches.Go(func() { flagged[i] = member.search(c.now(), api.Request{Query: crowdWord(i)}, "").Answer.Partial })
+		}
+	}
+	searches.Wait()
+	return slices.Contains(flagged, true)
+}
