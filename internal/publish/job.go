@@ -211,7 +211,7 @@ func (j *job) meet(others [][]byte, profile *posting.Record) error {
 		case other.Supersedes(profile):
 			j.moveOn(other)
 			return errAgain
-		case other.Name != profile.Name:
+		case !other.SameNames(profile):
 			j.addFormer(other)
 		}
 	}

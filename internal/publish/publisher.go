@@ -155,7 +155,7 @@ func (p *Publisher) Delete(ctx context.Context, author posting.Signer, id postin
 func (p *Publisher) Profile(ctx context.Context, profile *posting.Record, former []*posting.Record, started time.Time) (api.State, error) {
 	t := task{Record: profile.Raw}
 	for _, old := range former {
-		if old != nil && old.Name != profile.Name {
+		if old != nil && !old.SameNames(profile) {
 			t.Former = append(t.Former, old.Raw)
 		}
 	}

@@ -72,7 +72,7 @@ func (r *Replica) rule(ctx context.Context, record *posting.Record, admit *wire.
 		return wire.Ruling{Verdict: wire.Superseded, Other: held.Raw}, nil
 	case admit.Claim != nil && record.Kind != posting.Tombstone:
 		ruling, err := r.ruleOnClaim(ctx, record, admit, role)
-		if ruling.Signature != nil && held != nil && held.Name != record.Name {
+		if ruling.Signature != nil && held != nil && !held.SameNames(record) {
 			ruling.Other = held.Raw // a rename must reach the old name's shards before it counts as saved
 		}
 		return ruling, err

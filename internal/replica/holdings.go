@@ -103,7 +103,7 @@ func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.R
 	if !wins {
 		winner, loser = loser, winner
 	}
-	if e.Shard.Home != shard.Author(winner.Author, e.Shard.Content()).Home || winner.Kind == loser.Kind && winner.Name == loser.Name {
+	if e.Shard.Home != shard.Author(winner.Author, e.Shard.Content()).Home || winner.Kind == loser.Kind && winner.SameNames(loser) {
 		return nil, nil
 	}
 	s := r.table.Load().at(e.Shard.Position())
