@@ -18,6 +18,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/run"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
 const (
@@ -36,7 +37,7 @@ type clusterOptions struct {
 func (o *clusterOptions) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringSliceVar(&o.hosts, "hosts", nil, "the `MACHINES` of a run on several, each HOST or HOST:FIRSTPORT, with commas")
 	cmd.Flags().IntVar(&o.index, "index", 0, "this machine's place in --hosts, from 0")
-	cmd.Flags().StringVar(&o.epoch, "epoch", "", "the `TIME` at which all machines start the traffic: Unix seconds or RFC 3339")
+	cmd.Flags().StringVar(&o.epoch, "epoch", "", "the real `TIME` at which all machines start the traffic: Unix seconds or RFC 3339")
 	cmd.MarkFlagsRequiredTogether("hosts", "index", "epoch")
 }
 
@@ -65,19 +66,20 @@ func (o *clusterOptions) place(ctx context.Context, config *run.Config) error {
 	} else if config.Epoch, err = time.Parse(time.RFC3339, o.epoch); err != nil {
 		return fmt.Errorf("--epoch %q is neither Unix seconds nor an RFC 3339 time", o.epoch)
 	}
-	if time.Since(config.Epoch) > config.Settings.For+config.Settings.Settle {
+	if _, end := realSpan(config); time.Now().After(end) {
 		return errors.New("--epoch is so far past that the run is over")
 	}
 	p, err := plan.New(config.Settings)
 	if err != nil {
 		return err
 	}
+	layout := simnet.Layout{Hosts: len(p.Peers), Machines: make([]netip.AddrPort, len(o.hosts))}
 	for _, host := range o.hosts {
 		first, err := resolve(ctx, host)
 		if err != nil {
 			return fmt.Errorf("--hosts: %w", err)
 		}
-		if int(first.Port())+len(p.Peers)/len(o.hosts) > math.MaxUint16 {
+		if int(first.Port())+layout.Ports()-1 > math.MaxUint16 {
 			return fmt.Errorf("--hosts: %s has too few ports for its peers", host)
 		}
 		config.Hosts = append(config.Hosts, first)

@@ -20,7 +20,7 @@ import (
 
 // Exit codes.
 const (
-	exitFailed = 1 // a promise was broken, or with --strict a target missed
+	exitFailed = 1 // a promise was broken, the run was starved, or with --strict a target missed
 	exitError  = 2 // the run could not be done
 )
 

@@ -9,10 +9,11 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/run"
+	"github.com/murmur-search/murmur/internal/lab/slowclock"
 )
 
 const (
-	// In a log, progress gets a line this often; a terminal is redrawn every second.
+	// In a log, progress gets a line this often; a terminal is redrawn all the time.
 	logEvery = 15
 	// Virtual time that stands still for this many real seconds never moves again.
 	stuckAfter = 180
@@ -24,18 +25,21 @@ func showProgress(w io.Writer, progress *run.Progress, virtual bool) (stop func(
 	done := make(chan struct{})
 	var showing sync.WaitGroup
 	showing.Go(func() {
-		ticker := time.NewTicker(time.Second)
+		// A slowed clock slows the ticker too.
+		ticker := time.NewTicker(time.Second / 4)
 		defer ticker.Stop()
 		var beats int64
-		for seconds, movedAt := 1, 0; ; seconds++ {
+		for start, movedAt, loggedAt := slowclock.Real(), 0, 0; ; {
 			select {
 			case <-done:
 				return
 			case <-ticker.C:
 			}
+			seconds := int(slowclock.Real().Sub(start) / time.Second)
 			if line := fmt.Sprintf("%d:%02d %s", seconds/60, seconds%60, progress); terminal {
 				fmt.Fprint(w, "\r\x1b[K", line)
-			} else if seconds%logEvery == 0 {
+			} else if seconds >= loggedAt+logEvery {
+				loggedAt = seconds
 				fmt.Fprintln(w, line)
 			}
 			if now := progress.Beats(); now != beats {

@@ -39,7 +39,7 @@ type runOptions struct {
 	verdictOptions
 	clusterOptions
 	set                []string
-	dir, binary        string
+	dir, binary, slow  string
 	quiet, log, pprofs bool
 }
 
@@ -50,7 +50,7 @@ func runCommand() *cobra.Command {
 		Short: "Run a scenario and check it",
 		Long: "Run a scenario and check it. SCENARIO is the path of a scenario file or one of:\n  " +
 			strings.Join(append(scenario.Names(), scheduleScenario, handoverScenario, cutsScenario), ", ") +
-			"\nThe exit code is 1 if a promise was broken, and 2 if the run could not be done.",
+			"\nThe exit code is 1 if a promise was broken or the run was starved of CPU, and 2 if the run could not be done.",
 		Example: "  murmur-lab run storm --peers 2000 --load 10 --strict\n  murmur-lab run calm --mode virtual --set stalls=5%",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
@@ -61,6 +61,7 @@ func runCommand() *cobra.Command {
 		flags.String(f[0], "", f[1])
 	}
 	flags.StringArrayVar(&o.set, "set", nil, "override a setting, as `NAME=VALUE`; may be repeated")
+	flags.StringVar(&o.slow, "slow", "1", "run every clock `FACTOR` times slower, so that a core carries more peers; auto fits the run to the cores")
 	o.verdictOptions.addFlags(cmd)
 	flags.StringVar(&o.dir, "dir", "", "keep the peers' folders and logs in `DIR` (default: under --out, until the run passes)")
 	flags.StringVar(&o.binary, "binary", "", "the murmur `PROGRAM` of the process mode (default: built from the source here)")
@@ -127,6 +128,9 @@ func (o *runOptions) run(cmd *cobra.Command, name string) error {
 		return err
 	}
 	config := run.Config{Settings: settings, Progress: &run.Progress{}, Binary: o.binary, Adversary: hostile.New()}
+	if config.Slow, err = slowFactor(o.slow, &settings, len(o.hosts)); err != nil {
+		return err
+	}
 	if settings.Posts != "" {
 		if config.Corpus, err = workload.LoadCorpus(settings.Posts); err != nil {
 			return err
@@ -153,6 +157,9 @@ func (o *runOptions) run(cmd *cobra.Command, name string) error {
 	}
 	fmt.Fprintf(progress, "%s: %d peers, %s, load %g, %v, seed %d; results in %s\n",
 		settings.Name, settings.Peers, settings.Mode, settings.Load, settings.For, settings.Seed, o.out)
+	if config.Slow > 1 {
+		fmt.Fprintln(progress, describeSlowing(&config))
+	}
 	path, runErr := o.perform(cmd.Context(), config, progress)
 	if info, err := os.Stat(path); err != nil || info.Size() == 0 {
 		return runErr

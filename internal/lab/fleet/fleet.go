@@ -61,7 +61,11 @@ func New(config Config) (*Fleet, error) {
 	case scenario.Virtual:
 		f.Net, f.shared = simnet.NewTicking(s.Seed, s.PacketTick()), &sharedCrypto{}
 	case scenario.Packed:
-		f.Net = simnet.NewSockets(s.Seed)
+		var err error
+		f.Net, err = simnet.NewSockets(s.Seed, simnet.Layout{Hosts: len(config.Plan.Peers), Machines: config.Hosts, Machine: config.Machine})
+		if err != nil {
+			return nil, err
+		}
 	case scenario.Process:
 		f.Net = simnet.New(s.Seed)
 		f.relay = simnet.NewRelay(f.Net)
@@ -78,25 +82,21 @@ func New(config Config) (*Fleet, error) {
 
 func (f *Fleet) addHost(i int) (*simnet.Host, error) {
 	link := f.config.Plan.Peers[i].Link
-	switch {
-	case f.relay != nil:
+	if f.relay != nil {
 		return f.relay.Add(link)
-	case len(f.config.Hosts) > 0:
-		return f.Net.AddAt(f.Addr(i), link)
 	}
-	return f.Net.Add(link)
+	return f.Net.AddAt(f.Addr(i), link)
 }
 
 // Machines is the number of machines in the run.
 func (f *Fleet) Machines() int { return max(1, len(f.config.Hosts)) }
 
-// Addr is the address of any of the plan's peers. Machines take peers in turn.
+// Addr is the address of any of the plan's peers.
 func (f *Fleet) Addr(i int) netip.AddrPort {
-	if len(f.config.Hosts) == 0 {
+	if f.relay != nil {
 		return f.Peers[i].Host.Addr()
 	}
-	first := f.config.Hosts[i%f.Machines()]
-	return netip.AddrPortFrom(first.Addr(), first.Port()+uint16(i/f.Machines()))
+	return simnet.PrivateAddr(i)
 }
 
 // Select returns the peers that keep accepts.

@@ -97,8 +97,8 @@ func (m *merger) admit(run Run) error {
 		m.record.Run = run
 	}
 	first := m.record.Run
-	if run.Scenario != first.Scenario || run.Seed != first.Seed || !run.Epoch.Equal(first.Epoch) {
-		return errors.New("it is of another run: the scenario, seed or start differs")
+	if run.Scenario != first.Scenario || run.Seed != first.Seed || !run.Epoch.Equal(first.Epoch) || run.Slow != first.Slow {
+		return errors.New("it is of another run: the scenario, seed, start or --slow differs")
 	}
 	m.files[run.Machine]++
 	return nil

@@ -18,8 +18,10 @@ import (
 type Report struct {
 	Run history.Run `json:"run"`
 	// Notes say what limits the meaning of the figures.
-	Notes   []string `json:"notes"`
-	Checked Checked  `json:"checked"`
+	Notes []string `json:"notes"`
+	// Starved, unless empty, says why the run is invalid.
+	Starved string  `json:"starved,omitempty"`
+	Checked Checked `json:"checked"`
 
 	Promises   []Promise          `json:"promises"`
 	Broken     map[check.Kind]int `json:"broken"`
@@ -97,6 +99,7 @@ func New(record *history.Record) *Report {
 		r.Faults[fault.Kind]++
 	}
 	r.Upload = measureUpload(record, r.Answers.Timed)
+	r.Starved = starvation(r.Gauges)
 	r.measureWaits()
 	r.judgeTargets()
 	r.addNotes()
@@ -104,7 +107,7 @@ func New(record *history.Record) *Report {
 }
 
 func (r *Report) addNotes() {
-	const coldBelow, overloaded, enoughForP99 = 20_000, 0.85, 100
+	const coldBelow, enoughForP99 = 20_000, 100
 	note := func(format string, args ...any) { r.Notes = append(r.Notes, fmt.Sprintf(format, args...)) }
 	if r.Run.Virtual {
 		note("Virtual time: waits count simulated delays and no computing. They are not real-time figures.")
@@ -114,10 +117,11 @@ func (r *Report) addNotes() {
 	if lost := r.record.Lost; len(lost) > 0 {
 		note("The history of machines %v is absent or cut short. What they sent last could not be checked.", lost)
 	}
-	for _, g := range r.Gauges {
-		if g.Name == history.MachineLoad && g.Mean > overloaded && !r.Run.Virtual {
-			note("Overloaded: %s of the CPU was in use, so waits include queueing for it. Shrink the run.", share.format(g.Mean))
-		}
+	if r.Run.Slow > 1 {
+		note("Slowed %g times: every figure is on the slowed clock, where computing takes that much less time.", r.Run.Slow)
+	}
+	if r.Starved != "" {
+		note("Starved, and so invalid: %s. Raise --slow, or shrink the run.", r.Starved)
 	}
 	var few []string
 	for _, s := range r.Waits {
@@ -130,10 +134,10 @@ func (r *Report) addNotes() {
 	}
 }
 
-// Passed reports whether every promise was kept and, if strict, every measured
+// Passed reports whether the run is valid, every promise was kept and, if strict, every measured
 // target met.
 func (r *Report) Passed(strict bool) bool {
-	return len(r.Broken) == 0 && (!strict || r.missed() == 0)
+	return r.Starved == "" && len(r.Broken) == 0 && (!strict || r.missed() == 0)
 }
 
 func (r *Report) missed() int {
@@ -152,6 +156,9 @@ func (r *Report) Summary() string {
 	if len(r.Broken) > 0 {
 		verdict = "FAILED (" + tally(r.Broken) + ")"
 	}
+	if r.Starved != "" {
+		verdict = "INVALID (starved of CPU), " + verdict
+	}
 	line := fmt.Sprintf("%s seed %d, %d peers: %s; %d answers checked; %d of %d targets met",
 		r.Run.Scenario, r.Run.Seed, r.Run.Peers, verdict, r.Checked.Answers, len(r.Targets)-r.missed(), len(r.Targets))
 	if len(r.Waits) > 0 {
@@ -162,6 +169,9 @@ func (r *Report) Summary() string {
 	}
 	if m := r.Mending; m != nil {
 		line += fmt.Sprintf("; with every peer back, flags lasted %.1f s and pending posts %.1f s", m.Flags.Seconds(), m.Writes.Seconds())
+	}
+	if r.Run.Slow > 1 {
+		line += fmt.Sprintf("; slowed %g times", r.Run.Slow)
 	}
 	if len(r.record.Lost) > 0 {
 		line += fmt.Sprintf("; machines lost: %d", len(r.record.Lost))
@@ -184,5 +194,5 @@ func (r *Report) WriteJSON(w io.Writer) error {
 		PromisesKept bool   `json:"promises_kept"`
 		TargetsMet   bool   `json:"targets_met"`
 		Summary      string `json:"summary"`
-	}{r, r.Passed(false), r.missed() == 0, r.Summary()})
+	}{r, len(r.Broken) == 0, r.missed() == 0, r.Summary()})
 }

@@ -52,7 +52,7 @@ type Gauge struct {
 	Max  Number            `json:"max"`
 }
 
-var shareGauges = []history.GaugeName{history.SilentReplicas, history.AbsentReplicas, history.FirstContacts, history.MachineLoad}
+var shareGauges = []history.GaugeName{history.SilentReplicas, history.AbsentReplicas, history.FirstContacts, history.MachineLoad, history.VeryLatePackets}
 
 func measureGauges(record *history.Record) []Gauge {
 	readings := map[history.GaugeName][]Number{}

@@ -31,6 +31,9 @@ func (r *Report) title() string {
 	if r.Run.Cold {
 		title += ", cold"
 	}
+	if r.Run.Slow > 1 {
+		title += fmt.Sprintf(", slowed %g times", r.Run.Slow)
+	}
 	if r.Run.Machines > 1 {
 		title += fmt.Sprintf(", on %d machines", r.Run.Machines)
 	}

@@ -42,6 +42,8 @@ type Config struct {
 	// Epoch is when the traffic starts on every machine. On one machine it is
 	// zero, and the traffic starts when the peers are ready.
 	Epoch time.Time
+	// Slow, if above 1, is how many times slower than real time the clock runs during the traffic. Epoch is in real time.
+	Slow float64
 }
 
 var (
@@ -90,6 +92,9 @@ func Run(ctx context.Context, config Config) error {
 	var err error
 	if s := &r.Settings; len(r.Hosts) > 0 && len(s.Handovers)+s.HostileReplicas+s.HostileRelays > 0 {
 		return errors.New("handovers, hostile-replicas and hostile-relays need all peers on one machine")
+	}
+	if r.Slow > 1 && len(r.Hosts) > 0 {
+		r.followTimetable()
 	}
 	if r.plan, err = plan.New(r.Settings); err != nil {
 		return err
@@ -140,6 +145,8 @@ func (r *runner) perform() error {
 	if err != nil {
 		return err
 	}
+	stopHurrying := r.hurry()
+	defer stopHurrying()
 	if len(r.Hosts) > 0 {
 		r.bootInStep()
 	} else {
@@ -165,10 +172,13 @@ func (r *runner) perform() error {
 		r.watchHandovers()
 	}
 	r.startWeather()
-	r.wait("warming up", 0)
+	r.wait("warming up", -paceMargin)
+	stopHurrying()
+	r.until(0)
 	costs := r.readProcesses()
 	r.sendTraffic()
 	r.recordProcesses(costs)
+	defer r.hurry()()
 	r.weather.Wait()
 	r.audit()
 	if len(r.Settings.Handovers) > 0 {
@@ -186,7 +196,7 @@ func (r *runner) header() history.Run {
 	s := &r.Settings
 	run := history.Run{
 		Scenario: s.Name, Seed: s.Seed, Peers: s.Peers, Load: s.Load, Epoch: r.Epoch, Duration: s.For,
-		Mode: r.describeMode(), Virtual: s.Mode == scenario.Virtual, Cold: s.Cold,
+		Mode: r.describeMode(), Virtual: s.Mode == scenario.Virtual, Slow: max(1, r.Slow), Cold: s.Cold,
 		DelaysDoubled: s.Links == scenario.DoubledLinks, Naps: s.Stalls+s.Sleepers > 0, BeyondPromise: r.plan.Beyond,
 		NeedsRanges: slices.Contains(s.Handovers, scenario.Ranges), NeedsLanes: slices.Contains(s.Handovers, scenario.Lanes),
 		Machine: r.Machine, Machines: len(r.Hosts),

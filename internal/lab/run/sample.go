@@ -9,6 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -27,6 +28,7 @@ type sampler struct {
 	readings []reading // one for each of the fleet's peers
 	last     time.Duration
 	cpu      cpuTicks
+	late     simnet.Lateness
 }
 
 // reading is what the sampler last saw of a peer.
@@ -97,6 +99,12 @@ func (s *sampler) recordMembers() {
 
 func (s *sampler) sampleMachine(at time.Duration) {
 	s.rec.Add(history.Gauge{At: at, Name: history.Lateness, Value: (s.now() - at).Seconds() * 1000})
+	before := s.late
+	s.late = s.fleet.Net.Lateness()
+	if late := s.late.Since(before); late.Packets > 0 {
+		s.rec.Add(history.Gauge{At: at, Name: history.PacketLateness, Value: late.Mean().Seconds() * 1000},
+			history.Gauge{At: at, Name: history.VeryLatePackets, Value: float64(late.Very) / float64(late.Packets)})
+	}
 	cpu, ok := readCPU()
 	if ok && s.cpu.all > 0 && cpu.all > s.cpu.all {
 		s.rec.Add(history.Gauge{At: at, Name: history.MachineLoad, Value: (cpu.busy - s.cpu.busy) / (cpu.all - s.cpu.all)})

@@ -34,12 +34,14 @@ type Conn struct {
 	tickAt   time.Duration // the last tick booked
 	deadline time.Duration
 	resumed  chan struct{} // nil unless paused; closed when the pause ends
+	awakeAt  time.Duration // when the last pause ended
 	closed   bool
 }
 
 type packet struct {
 	at       time.Duration
-	order    uint64 // keeps packets that arrive together in order
+	late     time.Duration // its wait in a socket
+	order    uint64        // keeps packets that arrive together in order
 	admitted bool
 	from     netip.AddrPort
 	payload  []byte
@@ -104,6 +106,7 @@ func (c *Conn) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error) {
 			c.wakeForPacket(c.inbox[0].at, now)
 		}
 		if ok {
+			h.late.add(p.late + now - max(p.at, c.awakeAt))
 			return copy(buf, p.payload), p.from, nil
 		}
 		c.wakeBy(c.deadline, now)
@@ -154,7 +157,7 @@ func (c *Conn) setPaused(paused bool) {
 		c.resumed = make(chan struct{})
 	} else if !paused && c.resumed != nil {
 		close(c.resumed)
-		c.resumed = nil
+		c.resumed, c.awakeAt = nil, c.host.net.now()
 	}
 }
 

@@ -6,7 +6,7 @@ import "net/netip"
 // carries it: on sockets it is dropped, so nothing forged ever leaves the process.
 func (c *Conn) WriteAs(source netip.AddrPort, payload []byte, to netip.AddrPort) {
 	h := c.host
-	if h.socket != nil || !c.WaitAwake() {
+	if h.net.trunks != nil || !c.WaitAwake() {
 		return
 	}
 	dest, open := h.net.route(h.addr, unmap(to))

@@ -27,9 +27,8 @@ type Drops struct {
 // Host is one device with one address. It outlives the connections that a peer
 // opens on it, as a machine outlives a process.
 type Host struct {
-	net    *Network
-	addr   netip.AddrPort
-	socket *socket // nil in memory
+	net  *Network
+	addr netip.AddrPort
 
 	mu       sync.Mutex // guards the fields below and those of the host's Conns
 	link     Link
@@ -41,6 +40,7 @@ type Host struct {
 	pruneAt  time.Duration
 	meter    meter
 	drops    Drops
+	late     Lateness
 }
 
 // Addr is the address at which other hosts reach this one.
@@ -108,8 +108,8 @@ func (h *Host) send(payload []byte, to netip.AddrPort) {
 	dest, open := h.net.route(h.addr, to)
 	delays, copies := h.depart(len(payload), to, open)
 	for _, delay := range delays[:copies] {
-		if h.socket != nil {
-			h.socket.send(payload, to, delay)
+		if t := h.net.trunks; t != nil {
+			t.send(payload, h.addr, to, delay)
 		} else if dest != nil {
 			dest.receive(payload, h.addr, delay)
 		}
@@ -180,7 +180,11 @@ func (h *Host) receive(payload []byte, from netip.AddrPort, delay time.Duration)
 		h.conn.discardUntil(now)
 	}
 	at := now + delay + h.link.Delay + wireTime(len(payload), h.link.DownBitsPerSecond)
-	h.conn.enqueue(packet{at: at, from: from, payload: slices.Clone(payload)}, now)
+	p := packet{at: at, from: from, payload: slices.Clone(payload)}
+	if t := h.net.trunks; t != nil {
+		p.late = time.Duration(t.backlog.Load())
+	}
+	h.conn.enqueue(p, now)
 }
 
 // admit passes an arrived packet through the NAT and the downlink's queue, and

@@ -7,7 +7,6 @@
 package simnet
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -18,10 +17,10 @@ import (
 
 // Network is a set of hosts that can reach each other.
 type Network struct {
-	seed    uint64
-	start   time.Time
-	sockets bool
-	ticks   *calendar // nil if time is exact
+	seed   uint64
+	start  time.Time
+	trunks *trunks   // nil in memory
+	ticks  *calendar // nil if time is exact
 
 	mu    sync.RWMutex
 	hosts map[netip.AddrPort]*Host
@@ -46,16 +45,14 @@ func NewTicking(seed uint64, tick time.Duration) *Network {
 	return n
 }
 
-// NewSockets returns a network that carries packets over UDP sockets. Its hosts
-// can reach those of other such networks, in any process or machine.
-func NewSockets(seed uint64) *Network {
-	n := New(seed)
-	n.sockets = true
-	return n
+// NewSockets returns one machine's part of a network that carries packets over UDP sockets.
+func NewSockets(seed uint64, layout Layout) (n *Network, err error) {
+	n = New(seed)
+	n.trunks, err = openTrunks(n, layout)
+	return n, err
 }
 
-// Add adds a host at a free address: a private one in memory, and a loopback
-// one on sockets. Only sockets can fail.
+// Add adds a host at a free private address.
 func (n *Network) Add(link Link) (*Host, error) { return n.AddAt(netip.AddrPort{}, link) }
 
 // AddAt adds a host at addr.
@@ -66,25 +63,16 @@ func (n *Network) AddAt(addr netip.AddrPort, link Link) (*Host, error) {
 		return nil, fmt.Errorf("simnet: address %s is taken", addr)
 	}
 	h := &Host{net: n, addr: addr, link: link}
-	if n.sockets {
-		var err error
-		if h.socket, h.addr, err = bind(addr); err != nil {
-			return nil, err
-		}
-	}
 	for i := len(n.hosts); !h.addr.IsValid() || n.hosts[h.addr] != nil; i++ {
 		h.addr = PrivateAddr(i)
 	}
 	ip := h.addr.Addr().As16()
 	h.rng = rand.New(rand.NewPCG(n.seed, uint64(ip[13])<<32|uint64(ip[14])<<24|uint64(ip[15])<<16|uint64(h.addr.Port())))
 	n.hosts[h.addr] = h
-	if h.socket != nil {
-		h.socket.serve(h)
-	}
 	return h, nil
 }
 
-// PrivateAddr is the address that Add gives to the i-th host in memory.
+// PrivateAddr is the address that Add gives to the i-th host.
 func PrivateAddr(i int) netip.AddrPort {
 	i++
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(i >> 16), byte(i >> 8), byte(i)}), 7000)
@@ -124,14 +112,13 @@ func (n *Network) Close() error {
 	hosts := n.hosts
 	n.hosts = map[netip.AddrPort]*Host{}
 	n.mu.Unlock()
-	var errs []error
 	for _, h := range hosts {
 		h.Unplug()
-		if h.socket != nil {
-			errs = append(errs, h.socket.close())
-		}
 	}
-	return errors.Join(errs...)
+	if n.trunks == nil {
+		return nil
+	}
+	return n.trunks.close()
 }
 
 func (n *Network) now() time.Duration { return time.Since(n.start) }

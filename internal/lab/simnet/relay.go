@@ -26,10 +26,11 @@ func NewRelay(n *Network) *Relay {
 
 // Add adds a host at a free loopback address.
 func (r *Relay) Add(link Link) (*Host, error) {
-	front, addr, err := bind(netip.AddrPort{})
+	front, err := bind(netip.AddrPort{})
 	if err != nil {
 		return nil, err
 	}
+	addr := front.addr
 	r.mu.Lock()
 	r.fronts[addr] = front
 	r.mu.Unlock()

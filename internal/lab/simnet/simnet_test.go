@@ -174,10 +174,26 @@ func TestCloseFreesEveryReader(t *testing.T) {
 }
 
 func TestSocketsJoinSeparateNetworks(t *testing.T) {
-	here, there := NewSockets(1), NewSockets(2)
-	defer here.Close()
-	defer there.Close()
-	a, b := listen(t, here, Link{Delay: 5 * ms}), listen(t, there, Link{Delay: 5 * ms})
+	layout := Layout{Hosts: 2}
+	for range 2 {
+		free, err := bind(netip.AddrPort{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		layout.Machines = append(layout.Machines, free.addr)
+		_ = free.close()
+	}
+	var conns [2]*Conn
+	for layout.Machine = range conns {
+		n, err := NewSockets(1, layout)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer n.Close()
+		h, _ := n.AddAt(PrivateAddr(layout.Machine), Link{Delay: 5 * ms})
+		conns[layout.Machine] = h.Listen()
+	}
+	a, b := conns[0], conns[1]
 	start := time.Now()
 	send(a, b, 1, 100)
 	_ = b.SetReadDeadline(start.Add(time.Minute))
@@ -197,7 +213,7 @@ func TestRelayShowsProcessesTheirPublicAddresses(t *testing.T) {
 	var hosts [2]*Host
 	var processes [2]quietio.PacketConn
 	for i := range hosts {
-		s, private, err := bind(netip.AddrPort{})
+		s, err := bind(netip.AddrPort{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -205,7 +221,7 @@ func TestRelayShowsProcessesTheirPublicAddresses(t *testing.T) {
 		if hosts[i], err = relay.Add(Link{Delay: ms}); err != nil {
 			t.Fatal(err)
 		}
-		relay.Attach(hosts[i], private)
+		relay.Attach(hosts[i], s.addr)
 		processes[i] = s.udp
 	}
 	_, _ = processes[0].WriteToUDPAddrPort([]byte("hello"), hosts[1].Addr())

@@ -1,0 +1,41 @@
+package simnet
+
+import "time"
+
+// VeryLate is the lateness from which a packet counts in Lateness.Very.
+const VeryLate = 20 * time.Millisecond
+
+// Lateness is how much later packets were read than their links delivered them. It is the time that they
+// spent waiting for the machine: in a socket, for a timer, and in the queue for a core.
+type Lateness struct {
+	Packets, Very int64
+	Sum           time.Duration
+}
+
+func (l *Lateness) add(late time.Duration) {
+	l.Packets++
+	if l.Sum += late; late >= VeryLate {
+		l.Very++
+	}
+}
+
+// Since covers the packets that were read after an earlier reading.
+func (l Lateness) Since(before Lateness) Lateness {
+	return Lateness{l.Packets - before.Packets, l.Very - before.Very, l.Sum - before.Sum}
+}
+
+// Mean is zero if there were no packets.
+func (l Lateness) Mean() time.Duration { return l.Sum / time.Duration(max(1, l.Packets)) }
+
+// Lateness covers every packet that the network's hosts have read.
+func (n *Network) Lateness() Lateness {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	var all Lateness
+	for _, h := range n.hosts {
+		h.mu.Lock()
+		all = Lateness{all.Packets + h.late.Packets, all.Very + h.late.Very, all.Sum + h.late.Sum}
+		h.mu.Unlock()
+	}
+	return all
+}
