@@ -1,5 +1,5 @@
-// Package archive reads a member's old posts from JSON lines, CSV, and the archives
-// that Mastodon and Twitter export. It streams: one record is in memory at a time.
+// Package archive reads a member's old posts from JSON lines, CSV, and what Mastodon,
+// Twitter, Misskey and Nostr export. It streams: one record is in memory at a time.
 //
 // Reading is repeatable. The same file and options always give the same texts and
 // times, which is what lets an import run twice without making duplicates.
@@ -29,6 +29,11 @@ type Options struct {
 	Undated time.Time
 	// Circle treats all tweets from the time of Twitter Circle as not public.
 	Circle bool
+	// NoCircle and NoLocalOnly are the member's word that they never posted to a Twitter
+	// Circle, or to their glitch-soc server alone. The archives do not always say.
+	NoCircle, NoLocalOnly bool
+	// Ignore names fields that are not about who could read a post, however they look.
+	Ignore []string
 }
 
 // A Reason says why a record is left out, in words that follow a count.
@@ -37,6 +42,9 @@ type Reason string
 // The reasons to leave a record out.
 const (
 	NotPublic  Reason = "not public"
+	Doubtful   Reason = "not known to be public"
+	Withdrawn  Reason = "deleted"
+	Repeated   Reason = "repeated"
 	Repost     Reason = "reposted"
 	Superseded Reason = "edited later"
 	NoText     Reason = "without text"
@@ -51,12 +59,20 @@ type Record struct {
 
 	Text string
 	Time time.Time
-	// MaybeCircle marks a tweet that the archive does not show to have been public.
-	MaybeCircle bool
+	// Origin is the post's id where it was first published, if the file gives one.
+	Origin string
+	// Edited is when the text was last changed there, and zero if it never was.
+	Edited time.Time
+	// Former is the text that the first release of the importer made of this record, if it differs.
+	Former string
+	// Withdraws lists the origins of posts that this record deletes.
+	Withdraws []string
+	// Caution is something that the member should know before the post is published.
+	Caution string
 
 	// LeftOut is empty for a post that can be published.
 	LeftOut Reason
-	// Problem explains TooLong and Unreadable.
+	// Problem explains Doubtful, TooLong and Unreadable.
 	Problem error
 }
 
@@ -81,16 +97,23 @@ type reader struct {
 	Options
 	yield func(Record) error
 	// archive holds the file being read, and so the files that say more about it.
-	archive container
-	account *twitterAccount // nil until the first tweet
+	archive  container
+	account  *twitterAccount // nil until the first tweet
+	actor    *mastodonActor  // nil until the first activity
+	glitch   bool            // the outbox is from glitch-soc
+	meanings map[string]meaning
 }
 
 // A draft is a record as its format gives it, before the checks that all formats share.
 type draft struct {
-	text, time string
-	leftOut    Reason
-	problem    error
-	isTweet    bool
+	text, former, caution string
+	time, edited          string
+	origin                string
+	withdraws             []string
+	leftOut               Reason
+	problem               error
+	// fatal ends the read.
+	fatal error
 }
 
 func unreadable(format string, args ...any) draft {
@@ -100,20 +123,31 @@ func unreadable(format string, args ...any) draft {
 var errNotUTF8 = errors.New("the text is not UTF-8: save the file again with that encoding")
 
 func (r *reader) emit(file string, line int, d draft) error {
+	if d.fatal != nil {
+		return fmt.Errorf("%s: %w", place(file, line), d.fatal)
+	}
 	record := Record{LeftOut: d.leftOut, Problem: d.problem}
 	if d.leftOut == "" {
 		record = r.check(d)
 	}
-	record.File, record.Line = file, line
+	record.File, record.Line, record.Origin, record.Withdraws = file, line, d.origin, d.withdraws
+	if d.edited != "" {
+		var err error
+		if record.Edited, err = parseTime(d.edited, r.Zone, r.Order); err != nil && record.LeftOut == "" {
+			record.LeftOut, record.Problem = Unreadable, err
+		}
+	}
 	return r.yield(record)
 }
+
+// tidy undoes differences that must not make another post, such as how a system stores accents.
+func tidy(s string) string { return norm.NFC.String(strings.TrimSpace(s)) }
 
 func (r *reader) check(d draft) Record {
 	if !utf8.ValidString(d.text) {
 		return Record{LeftOut: Unreadable, Problem: errNotUTF8}
 	}
-	// Systems differ in how they store accents, and that must not make another post.
-	body := norm.NFC.String(strings.TrimSpace(d.text))
+	body := tidy(d.text)
 	if err := text.CheckPost(body); err != nil {
 		if utf8.RuneCountInString(body) > text.MaxPostChars {
 			return Record{LeftOut: TooLong, Problem: err}
@@ -124,11 +158,11 @@ func (r *reader) check(d draft) Record {
 	if err != nil {
 		return Record{LeftOut: Unreadable, Problem: err}
 	}
-	circleTime := d.isTweet && at.After(circleOpened) && at.Before(circleClosed)
-	if circleTime && r.Circle {
-		return Record{LeftOut: NotPublic}
+	record := Record{Text: body, Time: at.UTC(), Caution: d.caution}
+	if d.former != d.text && tidy(d.former) != body {
+		record.Former = tidy(d.former)
 	}
-	return Record{Text: body, Time: at.UTC(), MaybeCircle: circleTime && len(r.account.circleTweets) == 0}
+	return record
 }
 
 func (r *reader) timeOf(value, body string) (time.Time, error) {

@@ -7,35 +7,30 @@ import (
 	"strings"
 )
 
-// A field is something that a CSV column or a JSON key can tell about a post.
+// A field is a part of a post that a CSV column or a JSON key can hold. Those that say who could
+// read it are in audience.go.
 type field int
 
 const (
 	textField field = iota
 	timeField
 	dateField // the day, where timeField holds only the time of day
-	visibilityField
-	publicField
-	privateField
+	warningField
+	editedField
+	originField
 	repostField
 	fieldCount
 )
 
 // fieldNames lists the usual names of each field, the preferred first, as plainName writes them.
 var fieldNames = [fieldCount][]string{
-	textField:       {"fulltext", "text", "content", "body", "message", "post", "tweet", "tweettext"},
-	timeField:       {"createdat", "time", "timestamp", "datetime", "published", "publishedat", "postedat", "created", "date"},
-	dateField:       {"date"},
-	visibilityField: {"visibility", "privacy", "audience"},
-	publicField:     {"public", "ispublic"},
-	privateField:    {"private", "isprivate", "protected"},
-	repostField:     {"retweetedstatusid", "retweetedstatus", "reblog", "isretweet"},
-}
-
-var nameSeparators = strings.NewReplacer("_", "", "-", "", " ", "")
-
-func plainName(name string) string {
-	return nameSeparators.Replace(strings.ToLower(strings.TrimSpace(name)))
+	textField:    {"fulltext", "text", "content", "body", "message", "post", "tweet", "tweettext"},
+	timeField:    {"createdat", "time", "timestamp", "datetime", "published", "publishedat", "postedat", "created", "date"},
+	dateField:    {"date"},
+	warningField: {"spoilertext", "cw", "contentwarning"},
+	editedField:  {"editedat"},
+	originField:  {"uri", "id"},
+	repostField:  {"retweetedstatusid", "retweetedstatus", "reblog", "isretweet"},
 }
 
 // columns holds the position of each field in a row, or -1.
@@ -67,57 +62,43 @@ func findColumns(names []string) (columns, error) {
 
 var timeOfDay = regexp.MustCompile(`^\d?\d:\d\d`)
 
-func (c columns) draft(row []string) draft {
+// fromCells reads a record whose fields are known only by their names.
+func (r *reader) fromCells(c columns, row []cell) draft {
 	get := func(f field) string {
 		if c[f] < 0 {
 			return ""
 		}
-		return strings.TrimSpace(row[c[f]])
+		return strings.TrimSpace(row[c[f]].value)
 	}
-	for _, f := range []field{visibilityField, publicField, privateField} {
-		if c[f] < 0 {
-			continue
-		}
-		value := get(f)
-		public, understood := isPublic(f, value)
-		if !understood {
-			// Publishing cannot be taken back, so an unknown word never counts as public.
-			return unreadable("cannot tell from %s %.40q whether the post was public", fieldNames[f][0], value)
-		}
-		if !public {
-			return draft{leftOut: NotPublic}
-		}
-	}
-	if repost := strings.ToLower(get(repostField)); repost != "" && !slices.Contains(noWords, repost) {
-		return draft{leftOut: Repost}
-	}
-	d := draft{text: get(textField), time: get(timeField)}
+	d := draft{text: get(textField), former: get(textField), time: get(timeField), edited: get(editedField)}
 	if c[dateField] != c[timeField] && (d.time == "" || timeOfDay.MatchString(d.time)) {
 		d.time = get(dateField) + " " + d.time
 	}
-	return d
+	if id := get(originField); id != "" {
+		d.origin = id + " " + d.time // files that were joined may each count from 1
+	}
+	if isStatus(row[c[textField]], row) {
+		d.text = plainText(d.text, statusMentions(row))
+		if cellNamed(row, "local_only").isBlank() && markedLocalOnly(d.text) {
+			d.leftOut = NotPublic
+		}
+	}
+	d.text = withWarning(get(warningField), d.text)
+	if repost := strings.ToLower(get(repostField)); repost != "" && !slices.Contains(noWords, repost) {
+		d.leftOut = Repost
+	}
+	others := make([]cell, 0, len(row))
+	for i, other := range row {
+		if !slices.Contains(c[:], i) {
+			others = append(others, other)
+		}
+	}
+	return r.screen(d, others)
 }
 
-var (
-	yesWords     = []string{"true", "yes", "y", "1"}
-	noWords      = []string{"false", "no", "n", "0"}
-	publicWords  = []string{"public", "everyone"}
-	privateWords = []string{"private", "unlisted", "direct", "followers", "followersonly", "friends", "protected", "limited", "local", "onlyme"}
-)
-
-func isPublic(f field, value string) (public, understood bool) {
-	yes, no := publicWords, privateWords
-	switch f {
-	case publicField:
-		yes, no = yesWords, noWords
-	case privateField:
-		yes, no = noWords, yesWords
+func withWarning(warning, body string) string {
+	if warning == "" {
+		return body
 	}
-	// Where public posts are the marked ones, a blank is not one of them.
-	if value == "" {
-		return f != publicField, true
-	}
-	value = plainName(value)
-	public = slices.Contains(yes, value)
-	return public, public || slices.Contains(no, value)
+	return "CW: " + warning + "\n\n" + body
 }

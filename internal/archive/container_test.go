@@ -21,7 +21,7 @@ const everyone = `["https://www.w3.org/ns/activitystreams#Public"]`
 
 func toot(content, to, more string) string {
 	return fmt.Sprintf(`{"type":"Create","published":"2020-01-02T03:04:05Z","to":%s,
-		"object":{"type":"Note","summary":null,"content":%q,"to":%[1]s%[3]s}}`, to, content, more)
+		"object":{"type":"Note","content":%q,"to":%[1]s%[3]s}}`, to, content, more)
 }
 
 var outbox = `{"@context":["https://www.w3.org/ns/activitystreams",{"toot":"x"}],"totalItems":8,"orderedItems":[` + strings.Join([]string{
@@ -115,19 +115,25 @@ func TestTwitterArchive(t *testing.T) {
 }
 
 func TestTweetsFromTheTimeOfCircle(t *testing.T) {
-	path := writeFile(t, "tweets.js", tweets)
-	var doubtful []string
-	err := Read(path, Options{}, func(r Record) error {
-		if r.MaybeCircle {
-			doubtful = append(doubtful, fmt.Sprint(r.Line, " ", r.Text))
+	const published = "2023-01-01T10:00:00Z for my circle"
+	for _, c := range []struct {
+		circles string
+		options Options
+		want    string
+	}{
+		{"", Options{}, "not known to be public"},
+		{`[{"twitterCircle":{"id":"1"}}]`, Options{}, "not known to be public"},
+		{"[]", Options{}, published},
+		{"", Options{NoCircle: true}, published},
+		{"[]", Options{Circle: true}, "not public"},
+	} {
+		files := map[string]string{"tweets.js": tweets}
+		if c.circles != "" {
+			files["twitter-circle.js"] = "window.YTD.twitter_circle.part0 = " + c.circles
 		}
-		return nil
-	})
-	if err != nil || !slices.Equal(doubtful, []string{"6 for my circle"}) {
-		t.Errorf("marked %q, %v", doubtful, err)
-	}
-	if got := summarise(path, Options{Circle: true}); got[4] != "not public" || got[3] == "not public" {
-		t.Errorf("with Circle set: %q", got)
+		if got := summarise(pack(t, files)[0], c.options); !strings.HasPrefix(got[4], c.want) || !strings.HasSuffix(got[3], "typo") {
+			t.Errorf("%+v gives %q", c, got)
+		}
 	}
 }
 

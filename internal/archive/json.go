@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"unicode/utf8"
 )
@@ -55,32 +54,34 @@ func (r *reader) emitJSON(file string, line int, raw []byte, convert func([]byte
 
 // fromObject reads an object with named fields, or an item copied out of an archive.
 func (r *reader) fromObject(raw []byte) (draft, error) {
-	var object map[string]json.RawMessage
-	if err := json.Unmarshal(raw, &object); err != nil {
+	if err := json.Unmarshal(raw, &struct{}{}); err != nil {
 		return badJSON(err), nil
 	}
+	cells := cellsOf(raw)
+	has := func(name string) bool { return cellNamed(cells, name).value != "" }
 	switch {
-	case bytes.HasPrefix(object["tweet"], []byte("{")), object["id_str"] != nil && object["full_text"] != nil:
+	case cellNamed(cells, "tweet").nested, has("id_str") && has("full_text"):
 		return r.fromTweet(raw)
-	case object["type"] != nil && (object["object"] != nil || object["to"] != nil):
-		return fromActivity(raw)
+	case has("type") && (has("object") || has("to")):
+		return r.fromActivity(raw)
+	case has("pubkey") && has("kind"):
+		return r.fromNostr(raw, cells), nil
 	}
-	names := slices.Sorted(maps.Keys(object))
+	if has("content") { // some servers put "text": null beside it
+		cells = slices.DeleteFunc(cells, func(c cell) bool { return c == cell{name: "text"} })
+	}
+	names := make([]string, len(cells))
+	for i, c := range cells {
+		names[i] = c.name
+	}
 	columns, err := findColumns(names)
 	if err != nil {
 		return draft{leftOut: Unreadable, problem: err}, nil
 	}
-	values := make([]string, len(names))
-	for i, name := range names {
-		if json.Unmarshal(object[name], &values[i]) == nil {
-			continue
-		}
-		values[i] = string(object[name])
-		if i == columns[textField] && (values[i][0] == '{' || values[i][0] == '[') {
-			return unreadable("%q is not a string", name), nil
-		}
+	if body := cells[columns[textField]]; body.nested {
+		return unreadable("%q is not a string", body.name), nil
 	}
-	return columns.draft(values), nil
+	return r.fromCells(columns, cells), nil
 }
 
 func badJSON(err error) draft {

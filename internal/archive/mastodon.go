@@ -1,11 +1,15 @@
 package archive
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
 	"slices"
 	"strings"
-
-	"golang.org/x/net/html"
 )
 
 // outboxKey holds the activities in an ActivityPub outbox.
@@ -25,9 +29,16 @@ func (r *reader) readOutbox(f *textFile) error {
 		case err != nil:
 			err = stream.fail(err)
 		case key == outboxKey:
-			err = stream.elements(func(line int, raw []byte) error { return r.emitJSON(f.name, line, raw, fromActivity) })
+			err = stream.elements(func(line int, raw []byte) error { return r.emitJSON(f.name, line, raw, r.fromActivity) })
 		default:
-			_, _, err = stream.value()
+			var raw []byte
+			_, raw, err = stream.value()
+			if key == "@context" && isGlitchContext(raw) {
+				r.glitch = true
+				if r.actor != nil && !r.NoLocalOnly { // posts came before the context
+					err = f.failAt(stream.line(), errMaybeLocalOnly)
+				}
+			}
 		}
 		if err != nil {
 			return err
@@ -39,71 +50,105 @@ func (r *reader) readOutbox(f *textFile) error {
 	return stream.end()
 }
 
-type activity struct {
-	Type      string
-	Published string
-	To        any // one address or a list
-	Object    json.RawMessage
+// mastodonActor is what an archive's actor.json says about the account.
+type mastodonActor struct{ optedOut bool }
+
+var actorFile = regexp.MustCompile(`^actor\.json$`)
+
+func (s *mastodonActor) read(name string, content io.Reader) error {
+	_, actor, err := newJSONStream(newTextFile(name, content)).value()
+	if err != nil {
+		return fmt.Errorf("cannot read the account's settings: %w", err)
+	}
+	s.optedOut = slices.ContainsFunc(cellsOf(actor), optsOut)
+	return nil
 }
 
-type note struct {
-	Published string
-	Summary   string // the content warning
-	Content   string // HTML
-	To        any
-	LocalOnly bool // set by forks of Mastodon on posts that must not leave their server
+// glitch-soc exports a local-only post as addressed to everyone. The post used to end in an eye, which
+// an edit could remove. Since glitchDropsEye nothing marks it.
+const glitchDropsEye = "2026-01-26"
+
+var errMaybeLocalOnly = errors.New("glitch-soc does not mark a local-only post that was edited, or made since January 2026. " +
+	"If you made none, add --no-local-only")
+
+// isGlitchContext knows glitch-soc by an extension that Mastodon itself does not declare.
+func isGlitchContext(context []byte) bool { return bytes.Contains(context, []byte(`"directMessage"`)) }
+
+func markedLocalOnly(body string) bool {
+	return strings.HasSuffix(strings.TrimRight(body, " \n\ufe0f\u200b"), "👁")
 }
 
-func fromActivity(raw []byte) (draft, error) {
-	var a activity
-	if err := json.Unmarshal(raw, &a); err != nil {
-		return badJSON(err), nil
-	}
-	if a.Type == "Announce" {
-		return draft{leftOut: Repost}, nil
-	}
-	if a.Type != "Create" {
-		return unreadable(`expected an activity of type "Create" or "Announce", found %.40q`, a.Type), nil
-	}
-	n := note{Published: a.Published, To: a.To} // the note's own, if it has them, replace these
-	if err := json.Unmarshal(a.Object, &n); err != nil {
-		return unreadable(`the activity's "object" is not a post`), nil
-	}
-	// An unlisted post has everyone only in "cc". Its author asked to stay out of searches.
-	if !addressesEveryone(n.To) || n.LocalOnly {
-		return draft{leftOut: NotPublic}, nil
-	}
-	d := draft{text: plainText(n.Content), time: n.Published}
-	if n.Summary != "" {
-		d.text = "CW: " + n.Summary + "\n\n" + d.text
-	}
-	return d, nil
-}
-
-func addressesEveryone(to any) bool {
-	if list, ok := to.([]any); ok {
-		return slices.ContainsFunc(list, addressesEveryone)
-	}
-	address, _ := to.(string)
-	return slices.Contains(publicAudience, address)
-}
-
-// plainText undoes Mastodon's markup. Links come out whole, because the parts that
-// its pages hide are still in the text.
-func plainText(markup string) string {
-	var out strings.Builder
-	tokens := html.NewTokenizer(strings.NewReader(markup))
-	for kind := tokens.Next(); kind != html.ErrorToken; kind = tokens.Next() {
-		switch token := tokens.Token(); {
-		case kind == html.TextToken:
-			out.WriteString(token.Data)
-		case token.Data == "br", kind == html.EndTagToken && token.Data == "li":
-			out.WriteString("\n")
-		case kind == html.EndTagToken && slices.Contains(paragraphTags, token.Data):
-			out.WriteString("\n\n")
+func (r *reader) fromActivity(raw []byte) (draft, error) {
+	if r.actor == nil {
+		r.actor = new(mastodonActor)
+		if err := r.archive(actorFile, r.actor.read); err != nil {
+			return draft{}, err
 		}
 	}
-	return out.String()
+	if err := json.Unmarshal(raw, &struct{}{}); err != nil {
+		return badJSON(err), nil
+	}
+	activity := cellsOf(raw)
+	object := cellNamed(activity, "object")
+	switch kind := cellNamed(activity, "type").value; {
+	case kind == "Announce":
+		return draft{leftOut: Repost}, nil
+	case kind == "Delete":
+		return draft{leftOut: Withdrawn, withdraws: []string{cmp.Or(cellNamed(object.members(), "id").value, object.value)}}, nil
+	case kind != "Create" && kind != "Update":
+		return unreadable(`expected an activity of type "Create" or "Announce", found %.40q`, kind), nil
+	case !strings.HasPrefix(object.value, "{"):
+		return unreadable(`the activity's "object" is not a post`), nil
+	}
+	return r.fromNote(object.members(), without(activity, "object")), nil
 }
 
-var paragraphTags = []string{"p", "div", "pre", "blockquote", "h1", "h2", "h3", "h4", "h5", "h6"}
+func (r *reader) fromNote(note, activity []cell) draft {
+	get := func(name string) string { return cellNamed(note, name).value }
+	content, warning := get("content"), get("summary")
+	d := draft{
+		text:   withWarning(warning, plainText(content, mentionsIn(cellNamed(note, "tag"), "name", "href"))),
+		time:   cmp.Or(get("published"), cellNamed(activity, "published").value),
+		edited: get("updated"), origin: get("id"),
+	}
+	if strings.Contains(d.text, "@") {
+		d.former = withWarning(warning, stripMarkup(content, func(_, _ string) string { return "" }))
+	}
+	if r.actor.optedOut {
+		d.caution = optedOutOfSearch
+	}
+	both := slices.Concat(note, activity)
+	switch {
+	case !addressesEveryone(both), markedLocalOnly(d.text):
+		d.leftOut = NotPublic
+	case r.glitch && !r.NoLocalOnly && get("localOnly") == "" && (d.edited != "" || d.time >= glitchDropsEye):
+		d.leftOut, d.problem = Doubtful, errMaybeLocalOnly
+	}
+	return r.screen(d, without(both, "to", "cc", "attributedTo", "published", "oneOf", "anyOf", "signature", "proof"))
+}
+
+// addressesEveryone reports whether there is a "to", and each one names everyone. An unlisted post has
+// everyone only in "cc": its author asked to stay out of searches.
+func addressesEveryone(fields []cell) (public bool) {
+	isEveryone := func(c cell) bool { return slices.Contains(publicAudience, c.value) }
+	for _, c := range fields {
+		if c.name != "to" {
+			continue
+		}
+		if public = isEveryone(c) || slices.ContainsFunc(c.members(), isEveryone); !public {
+			break
+		}
+	}
+	return public
+}
+
+// isStatus reports whether a record is a status of Mastodon's API, whose content is HTML.
+func isStatus(body cell, row []cell) bool {
+	statusOnly := func(c cell) bool { return c.name == "spoiler_text" || c.name == "reblogs_count" }
+	paragraphs := strings.HasPrefix(body.value, "<p>") && strings.HasSuffix(body.value, "</p>")
+	return plainName(body.name) == "content" && (paragraphs || slices.ContainsFunc(row, statusOnly))
+}
+
+func statusMentions(status []cell) []mention {
+	return mentionsIn(cellNamed(status, "mentions"), "acct", "url")
+}

@@ -17,7 +17,7 @@ const maxTitleLines = 20
 type header struct {
 	line      int
 	separator rune
-	width     int // up to the last named column
+	names     []string // up to the last that is not blank
 	columns   columns
 }
 
@@ -43,7 +43,7 @@ func findHeader(f *textFile) (header, error) {
 		for _, separator := range ",;\t|" {
 			names, _ := newTableReader(strings.NewReader(line), separator).Read() // a bad line is no header
 			found, err := findColumns(names)
-			switch h := (header{i + 1, separator, filledWidth(names), found}); {
+			switch h := (header{i + 1, separator, names[:filledWidth(names)], found}); {
 			case found[textField] < 0:
 			case err != nil:
 				return header{}, f.failAt(h.line, err)
@@ -103,7 +103,11 @@ func (r *reader) readTable(f *textFile) error {
 		default:
 			line, _ = rows.FieldPos(0)
 			line += h.line
-			d = h.draft(row)
+			if again, isHeader := h.repeatedIn(row); isHeader { // files were joined
+				h.names, h.columns = slices.Clone(row[:filledWidth(row)]), again
+				continue
+			}
+			d = r.fromRow(h, row)
 		}
 		if err := r.emit(f.name, line, d); err != nil {
 			return err
@@ -111,10 +115,46 @@ func (r *reader) readTable(f *textFile) error {
 	}
 }
 
-func (h header) draft(row []string) draft {
-	if len(row) < h.width || filledWidth(row) > h.width {
-		return unreadable("the header names %d columns and this row has %d: a text with %q or a line break in it must be in quotes",
-			h.width, len(row), h.separator)
+// repeatedIn returns the columns that row names, if it is a header. A post has a time in it, and a header has no digit.
+func (h header) repeatedIn(row []string) (columns, bool) {
+	if at := h.columns[timeField]; at >= 0 && at < len(row) && strings.ContainsAny(row[at], "0123456789") {
+		return columns{}, false
 	}
-	return h.columns.draft(row)
+	found, err := findColumns(row)
+	return found, err == nil && found[timeField] >= 0
+}
+
+func (r *reader) fromRow(h header, row []string) draft {
+	if len(row) < len(h.names) || filledWidth(row) > len(h.names) {
+		return unreadable("the header names %d columns and this row has %d: a text with %q or a line break in it must be in quotes",
+			len(h.names), len(row), h.separator)
+	}
+	cells := make([]cell, len(h.names))
+	for i, name := range h.names {
+		if swallowsRow(row[i], string(h.separator)) {
+			return unreadable(`a quote seems to open here and close in a later row, which may not be public: ` +
+				`put the field in quotes, and write "" for a quote inside it`)
+		}
+		if cells[i] = (cell{name: strings.TrimSpace(name), value: row[i]}); cells[i].name == "" {
+			cells[i].name = fmt.Sprint("column ", i+1)
+		}
+	}
+	return r.fromCells(h.columns, cells)
+}
+
+// swallowsRow reports whether a quoted field holds the end of one row and the start of another. Files
+// that quote nothing give such a field when one text starts with a quote and a later one ends with one.
+func swallowsRow(value, separator string) bool {
+	if !strings.Contains(value, "\n") || !strings.Contains(value, separator) {
+		return false
+	}
+	if separator == "\t" {
+		return true
+	}
+	// The first and last pieces are text. Prose has commas too, so a piece between them must look like a cell.
+	pieces := strings.Split(strings.ReplaceAll(value, "\n", separator), separator)
+	return slices.ContainsFunc(pieces[1:len(pieces)-1], func(piece string) bool {
+		word := strings.ToLower(piece) // in prose a space would follow the comma
+		return isTime(strings.TrimSpace(piece)) || slices.Contains(slices.Concat(publicWords, privateWords, yesWords[:2], noWords[:2]), word)
+	})
 }

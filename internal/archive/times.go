@@ -3,6 +3,7 @@ package archive
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -30,8 +31,14 @@ var timeLayouts = func() []string {
 			}
 		}
 	}
+	for _, clock := range []string{"", "1504", "150405", "T1504", "T150405", "T150405Z0700", " 1504", " 150405", " 15:04", " 15:04:05"} {
+		layouts = append(layouts, "20060102"+clock)
+	}
 	return layouts
 }()
+
+// firstUnixTime is 1990. A smaller number is more likely a date without its separators, such as 202401310930.
+const firstUnixTime = 631152000
 
 var (
 	yearLast = regexp.MustCompile(`^(\d\d?)([./-])(\d\d?)[./-](\d{4}),?(.*)$`)
@@ -45,7 +52,9 @@ func parseTime(value string, zone *time.Location, order DateOrder) (time.Time, e
 	if parts := unixTime.FindStringSubmatch(value); parts != nil {
 		seconds, _ := strconv.ParseInt(parts[1], 10, 64) // the pattern admits only numbers
 		nanoseconds, _ := strconv.ParseInt((parts[2] + parts[3] + "000000000")[:9], 10, 64)
-		return checkTime(value, time.Unix(seconds, nanoseconds))
+		if seconds >= firstUnixTime {
+			return checkTime(value, time.Unix(seconds, nanoseconds))
+		}
 	}
 	plain := namedUTC.Replace(strings.ToUpper(strings.Join(strings.Fields(value), " ")))
 	if parts := yearLast.FindStringSubmatch(plain); parts != nil {
@@ -74,4 +83,12 @@ func checkTime(value string, t time.Time) (time.Time, error) {
 		return t, fmt.Errorf("the time %q is too early: posts date from 1970 on", value)
 	}
 	return t, nil
+}
+
+// isTime reports whether value is a time in either order of day and month.
+func isTime(value string) bool {
+	return strings.ContainsAny(value, "0123456789") && slices.ContainsFunc([]DateOrder{DayFirst, MonthFirst}, func(order DateOrder) bool {
+		_, err := parseTime(value, time.UTC, order)
+		return err == nil
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,7 +19,7 @@ const twitterPrefix = "window.YTD."
 
 var (
 	assignment   = regexp.MustCompile(`^\s*window\.YTD\.(\w+)\.part\d+[ \t]*=`)
-	accountFiles = regexp.MustCompile(`^(twitter-circle-tweet(-part\d+)?|protected-history)\.js$`)
+	accountFiles = regexp.MustCompile(`^(twitter-circle(-tweet)?|protected-history|note-tweet)(-part\d+)?\.js$`)
 
 	// Twitter Circle, its trial included. Tweets to a circle look like any others.
 	circleOpened = time.Date(2022, time.May, 1, 0, 0, 0, 0, time.UTC)
@@ -89,9 +90,12 @@ func decodeTweet(raw []byte) (tweet, error) {
 	return bare, err
 }
 
+var errMaybeCircle = errors.New("the archive does not say which tweets from May 2022 to November 2023 went only to a Twitter Circle. " +
+	"If you never used Circle, add --no-circle")
+
 func (r *reader) fromTweet(raw []byte) (draft, error) {
 	if r.account == nil {
-		r.account = &twitterAccount{circleTweets: map[string]bool{}}
+		r.account = &twitterAccount{circleTweets: map[string]bool{}, longTweets: map[int64][]tweet{}}
 		if err := r.archive(accountFiles, r.account.read); err != nil {
 			return draft{}, err
 		}
@@ -100,21 +104,34 @@ func (r *reader) fromTweet(raw []byte) (draft, error) {
 	if err != nil {
 		return badJSON(err), nil
 	}
-	body := cmp.Or(t.FullText, t.Text)
+	t.Text = cmp.Or(t.FullText, t.Text)
+	d := draft{text: t.plainText(), time: t.CreatedAt, origin: t.ID}
+	at, _ := parseTime(t.CreatedAt, r.Zone, r.Order) // check reports a bad one
+	if whole, found := r.account.wholeText(t, at); found {
+		d.text, d.former = whole, d.text
+	}
+	if r.account.changedAt == "" {
+		d.caution = "a Twitter archive does not show that an account is protected if that was set over six months before. If yours was, stop now."
+	}
+	circleTime := at.After(circleOpened) && at.Before(circleClosed)
 	versions := slices.Concat(t.EditInfo.Initial.EditTweetIDs, t.EditInfo.Edit.EditControlInitial.EditTweetIDs)
 	switch {
-	case r.account.protected, r.account.circleTweets[t.ID]:
-		return draft{leftOut: NotPublic}, nil
-	case strings.HasPrefix(body, "RT @"): // the "retweeted" field is false even for these
-		return draft{leftOut: Repost}, nil
+	case r.account.protected, r.account.circleTweets[t.ID], circleTime && r.Circle:
+		d.leftOut = NotPublic
+	case strings.HasPrefix(t.Text, "RT @"): // the "retweeted" field is false even for these
+		d.leftOut = Repost
 	case len(versions) > 1 && versions[len(versions)-1] != t.ID:
-		return draft{leftOut: Superseded}, nil
+		d.leftOut = Superseded
+	case circleTime && !r.NoCircle && !r.account.hadNoCircle && len(r.account.circleTweets) == 0:
+		d.leftOut, d.problem = Doubtful, errMaybeCircle
 	}
-	return draft{text: t.expandLinks(unescapeTweet.Replace(body)), time: t.CreatedAt, isTweet: true}, nil
+	fields := cellsOf(raw)
+	fields = slices.Concat(cellNamed(fields, "tweet").members(), without(fields, "tweet"))
+	return r.screen(d, without(fields, "full_text", "display_text_range")), nil
 }
 
-// expandLinks puts real addresses in place of t.co links, and drops links to pictures.
-func (t tweet) expandLinks(body string) string {
+// plainText puts real addresses in place of t.co links, and drops links to pictures.
+func (t tweet) plainText() string {
 	var replacements []string
 	for _, link := range t.Entities.URLs {
 		if link.URL != "" && link.Expanded != "" {
@@ -124,24 +141,37 @@ func (t tweet) expandLinks(body string) string {
 	for _, link := range t.Entities.Media {
 		replacements = append(replacements, link.URL, "")
 	}
-	return strings.NewReplacer(replacements...).Replace(body)
+	return strings.NewReplacer(replacements...).Replace(unescapeTweet.Replace(t.Text))
 }
 
-// twitterAccount is what an archive's other files say about who could read its tweets.
+// twitterAccount is what an archive's other files say about its tweets.
 type twitterAccount struct {
 	circleTweets map[string]bool
-	protected    bool   // as of the export, which hides earlier tweets too
-	changedAt    string // RFC 3339 in UTC, so it orders as text
+	hadNoCircle  bool
+	longTweets   map[int64][]tweet // by their second
+	protected    bool              // as of the export, which hides earlier tweets too
+	changedAt    string            // RFC 3339 in UTC, so it orders as text
 }
 
 func (a *twitterAccount) read(name string, content io.Reader) error {
 	f := newTextFile(name, content)
-	return readAssignment(f, func(kind string, line int, raw []byte) error {
-		note := a.noteCircleTweet
-		if kind == "protected_history" {
-			note = a.noteProtection
+	if path.Base(name) == "twitter-circle.js" {
+		a.hadNoCircle = true // unless it lists one
+	}
+	return readAssignment(f, func(kind string, line int, raw []byte) (err error) {
+		switch kind {
+		case "note_tweet":
+			if err := a.noteLongTweet(raw); err != nil {
+				return f.failAt(line, err)
+			}
+		case "twitter_circle":
+			a.hadNoCircle = false
+		case "protected_history":
+			err = a.noteProtection(raw)
+		default:
+			err = a.noteCircleTweet(raw)
 		}
-		if err := note(raw); err != nil {
+		if err != nil {
 			return f.failAt(line, fmt.Errorf("cannot tell which tweets were public: %w", err))
 		}
 		return nil

@@ -15,17 +15,19 @@ import (
 
 // importFlags are the flags that say how to read the file.
 type importFlags struct {
-	zone, undated        string
-	dayFirst, monthFirst bool
-	circle, skipBad      bool
+	zone, undated         string
+	dayFirst, monthFirst  bool
+	circle, skipBad       bool
+	noCircle, noLocalOnly bool
+	ignore                []string
 }
 
 func importCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import FILE",
 		Short: "Publish your old posts, with their dates",
-		Long: `Publish the public posts in a Mastodon or Twitter archive (zip, tar.gz or folder), or in
-a JSON lines or CSV file with the fields "text" and "time".
+		Long: `Publish the public posts in a Mastodon or Twitter archive (zip, tar.gz or folder), in an
+export of Misskey or Nostr, or in a JSON lines or CSV file with the fields "text" and "time".
 
 The whole file is checked before anything is published. Stop at any time: running the
 same command again goes on from there, and never makes a post twice.`,
@@ -43,6 +45,10 @@ same command again goes on from there, and never makes a post twice.`,
 	flags.BoolVar(&f.dayFirst, "day-first", false, "read 01/02/2024 as 1 February")
 	flags.BoolVar(&f.monthFirst, "month-first", false, "read 01/02/2024 as January 2")
 	flags.BoolVar(&f.circle, "circle", false, "you used Twitter Circle: leave out all tweets from May 2022 to November 2023")
+	flags.BoolVar(&f.noCircle, "no-circle", false, "you never used Twitter Circle: tweets from its time were public")
+	flags.BoolVar(&f.noLocalOnly, "no-local-only", false, "you made no local-only posts on your glitch-soc server")
+	flags.StringArrayVar(&f.ignore, "ignore-field", nil, "this `field` says nothing about who could read a post; may be repeated")
+	cmd.MarkFlagsMutuallyExclusive("circle", "no-circle")
 	cmd.MarkFlagsMutuallyExclusive("day-first", "month-first")
 
 	publish := withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
@@ -67,7 +73,7 @@ same command again goes on from there, and never makes a post twice.`,
 }
 
 func (f importFlags) options() (options archive.Options, err error) {
-	options.Circle = f.circle
+	options = archive.Options{Circle: f.circle, NoCircle: f.noCircle, NoLocalOnly: f.noLocalOnly, Ignore: f.ignore}
 	if options.Zone, err = time.LoadLocation(f.zone); err != nil {
 		return options, api.Errorf(api.ErrInvalid, "--zone takes a name such as Europe/Berlin, or Local: %w", err)
 	}

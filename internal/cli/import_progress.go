@@ -27,9 +27,10 @@ const (
 type importResult struct {
 	Posts int `json:"posts"`
 	// Saved includes the posts of an earlier run.
-	Saved   int                    `json:"saved"`
-	Deleted int                    `json:"deleted"`
-	LeftOut map[archive.Reason]int `json:"left_out"`
+	Saved    int                    `json:"saved"`
+	Deleted  int                    `json:"deleted"`
+	Replaced int                    `json:"replaced,omitempty"`
+	LeftOut  map[archive.Reason]int `json:"left_out"`
 }
 
 func (s *session) importPosts(ctx context.Context, found *survey, as string) error {
@@ -47,7 +48,11 @@ func (s *session) importPosts(ctx context.Context, found *survey, as string) err
 			status.Rate, time.Duration((found.posts-earlier-1)/rate)*period)
 	}
 
-	im := &importer{peer: s.peer, as: as, state: importState{settled: earlier}}
+	key, err := s.keyOf(ctx, as)
+	if err != nil {
+		return err
+	}
+	im := &importer{peer: s.peer, as: as, key: key, state: importState{settled: earlier}}
 	finished := make(chan error, 1)
 	go func() { finished <- im.run(ctx, found) }()
 	err = watchImport(s.notes, finished, func() string {
@@ -57,7 +62,7 @@ func (s *session) importPosts(ctx context.Context, found *survey, as string) err
 	})
 
 	state := im.snapshot()
-	result := importResult{found.posts, earlier + state.saved, state.deleted, found.leftOut}
+	result := importResult{found.posts, earlier + state.saved, state.deleted, state.replaced, found.leftOut}
 	if err != nil {
 		mark.save(state.settled)
 		if ctx.Err() != nil {
@@ -68,6 +73,9 @@ func (s *session) importPosts(ctx context.Context, found *survey, as string) err
 	mark.remove()
 	return s.show(result, func() {
 		fmt.Fprintf(s.out, "imported %s\n", count(result.Saved, "post"))
+		if result.Replaced > 0 {
+			fmt.Fprintf(s.notes, "Replaced: %s from an earlier import.\n", count(result.Replaced, "older version"))
+		}
 		if result.Deleted > 0 {
 			fmt.Fprintf(s.notes, "Not brought back: %s that you deleted after an earlier import.\n", count(result.Deleted, "post"))
 		}

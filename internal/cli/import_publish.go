@@ -29,11 +29,19 @@ type publisher interface {
 	Publish(ctx context.Context, draft api.Draft) (api.Receipt, error)
 }
 
+// importTarget adds what it takes to replace a post's earlier version.
+type importTarget interface {
+	publisher
+	Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error)
+	Delete(ctx context.Context, id, as string) (api.State, error)
+}
+
 // An importer publishes posts until each is saved. It may offer one any number of times,
 // because the same text, time and identity always make the same post.
 type importer struct {
-	peer publisher
+	peer importTarget
 	as   string
+	key  string // empty if the identity is new, and so has no earlier posts
 
 	mu    sync.Mutex
 	state importState
@@ -46,6 +54,8 @@ type importState struct {
 	settled int
 	// saved and deleted count this run's posts, in whatever order they finished.
 	saved, deleted int
+	// replaced counts the earlier versions that were deleted.
+	replaced int
 	// waiting says why a post was last held back, and until when.
 	waiting      string
 	waitingUntil time.Time
@@ -80,7 +90,7 @@ func (im *importer) run(ctx context.Context, found *survey) error {
 		succeeded := make(chan bool, 1)
 		inOrder <- succeeded
 		workers.Go(func() error {
-			err := im.publish(ctx, turns, post)
+			err := im.publish(ctx, turns, found, post)
 			succeeded <- err == nil
 			return err
 		})
@@ -105,7 +115,7 @@ func (im *importer) countSettled(inOrder <-chan chan bool) {
 
 // publish returns once the post is saved. Pending is not enough: the network may yet
 // refuse such a post for the rate, and then it has to be offered again.
-func (im *importer) publish(ctx context.Context, turns *turns, post archive.Record) (err error) {
+func (im *importer) publish(ctx context.Context, turns *turns, found *survey, post archive.Record) (err error) {
 	draft, answered := api.Draft{Text: post.Text, Time: post.Time, As: im.as}, time.Now()
 	var receipt api.Receipt
 	for {
@@ -113,6 +123,9 @@ func (im *importer) publish(ctx context.Context, turns *turns, post archive.Reco
 			receipt, err = im.peer.Publish(ctx, draft) // this adds no work, and a stuck post must not hold a turn
 		} else {
 			receipt, err = turns.offer(ctx, im.peer, draft)
+		}
+		if err == nil && receipt.State == api.Saved {
+			err = im.replaceEarlier(ctx, found, post)
 		}
 		pause, reason := importRetry, "waiting for replicas"
 		switch limited, _ := errors.AsType[*api.RateLimitError](err); {

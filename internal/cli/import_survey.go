@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/archive"
@@ -23,11 +24,12 @@ type survey struct {
 	path    string
 	options archive.Options
 
-	posts       int
-	maybeCircle int
-	leftOut     map[archive.Reason]int
-	problems    map[archive.Reason][]string // the first few
-	digest      []byte                      // of the posts, in order
+	posts    int
+	chosen   map[archive.Fingerprint]int // the posts, and where each first stands
+	leftOut  map[archive.Reason]int
+	problems map[archive.Reason][]string // the first few
+	cautions []string
+	digest   []byte // of the records, in order
 }
 
 // survey reads the file once, and says on notes what it found.
@@ -38,16 +40,21 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 	}
 	s := &survey{path: path, options: options, leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{}}
 	digest := sha256.New()
+	var selection archive.Selection
 	err = archive.Read(path, options, func(record archive.Record) error {
 		s.add(record, digest)
+		selection.Add(record)
 		return ctx.Err()
 	})
+	s.chosen = selection.Settle(s.leftOut)
+	s.posts = len(s.chosen)
+	fmt.Fprintln(digest, s.posts)
 	s.digest = digest.Sum(nil)
 	switch bad := s.leftOut[archive.Unreadable]; {
 	case ctx.Err() != nil:
 		return nil, fmt.Errorf("stopped before anything was published: %w", ctx.Err())
 	case err != nil:
-		return nil, api.Errorf(api.ErrInvalid, "%w", err)
+		return nil, api.Errorf(api.ErrInvalid, "%s", text.Printable(err.Error()))
 	case bad > 0 && !f.skipBad:
 		return nil, api.Errorf(api.ErrInvalid, "%s\n%s cannot be read, so nothing was published. To import the rest, add --skip-bad.",
 			strings.Join(s.problems[archive.Unreadable], "\n"), count(bad, "record"))
@@ -61,14 +68,17 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 func (s *survey) add(record archive.Record, digest io.Writer) {
 	if reason := record.LeftOut; reason != "" {
 		s.leftOut[reason]++
-		if record.Problem != nil && len(s.problems[reason]) < maxListedProblems {
+		listed := maxListedProblems
+		if reason == archive.Doubtful {
+			listed = 1 // they have one cause
+		}
+		if record.Problem != nil && len(s.problems[reason]) < listed {
 			s.problems[reason] = append(s.problems[reason], text.Printable(record.Place()+": "+record.Problem.Error()))
 		}
 		return
 	}
-	s.posts++
-	if record.MaybeCircle {
-		s.maybeCircle++
+	if record.Caution != "" && !slices.Contains(s.cautions, record.Caution) {
+		s.cautions = append(s.cautions, record.Caution)
 	}
 	fmt.Fprintln(digest, record.Time.UnixMicro(), len(record.Text), record.Text)
 }
@@ -81,18 +91,34 @@ func (s *survey) describe(notes io.Writer) {
 			fmt.Fprintln(notes, "  "+problem)
 		}
 	}
-	if s.maybeCircle > 0 {
-		fmt.Fprintf(notes, "Warning: this archive does not say which tweets went only to a Twitter Circle, and has %s\n"+
-			"from that time. If you used Circle, stop now and add --circle.\n", count(s.maybeCircle, "tweet"))
+	for _, caution := range s.cautions {
+		fmt.Fprintln(notes, "Warning: "+caution)
 	}
 }
 
-// eachPost reads the file again, and passes on the posts to publish.
+// holds reports whether a post is one of those to publish.
+func (s *survey) holds(text string, at time.Time) bool {
+	_, found := s.chosen[archive.FingerprintOf(text, at)]
+	return found
+}
+
+// eachPost reads the file again, and passes on the posts to publish. If the file has changed since,
+// nothing gets through that the survey did not choose.
 func (s *survey) eachPost(ctx context.Context, each func(archive.Record) error) error {
-	return archive.Read(s.path, s.options, func(record archive.Record) error {
+	rank, passed := -1, 0
+	err := archive.Read(s.path, s.options, func(record archive.Record) error {
 		if ctx.Err() != nil || record.LeftOut != "" {
 			return ctx.Err()
 		}
+		rank++
+		if first, found := s.chosen[archive.FingerprintOf(record.Text, record.Time)]; !found || first != rank {
+			return nil
+		}
+		passed++
 		return each(record)
 	})
+	if err == nil && passed != s.posts {
+		err = fmt.Errorf("%s changed while it was being read", s.path)
+	}
+	return err
 }

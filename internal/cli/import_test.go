@@ -22,7 +22,8 @@ import (
 
 // scriptedPublisher answers the nth offer of a text as its script says.
 type scriptedPublisher struct {
-	script func(text string, offer int) (api.State, error)
+	importTarget // only Publish is called
+	script       func(text string, offer int) (api.State, error)
 
 	mu     sync.Mutex
 	offers map[string]int
@@ -72,7 +73,7 @@ func numberedPostsFile(t *testing.T, posts int, more string) string {
 	return path
 }
 
-func importNumberedPosts(t *testing.T, posts int, peer publisher) (importState, error) {
+func importNumberedPosts(t *testing.T, posts int, peer importTarget) (importState, error) {
 	t.Helper()
 	found, err := importFlags{}.survey(t.Context(), numberedPostsFile(t, posts, ""), io.Discard)
 	if err != nil {

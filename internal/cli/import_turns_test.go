@@ -12,6 +12,7 @@ import (
 
 // uplink sends posts one after the other, and each is saved a round trip later.
 type uplink struct {
+	importTarget       // only Publish is called
 	perPost, roundTrip time.Duration
 	// stuck is how long the post p0 stays pending.
 	stuck time.Duration

@@ -1,0 +1,76 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/maphash"
+	"time"
+)
+
+// A Fingerprint stands for a text and a time, which with an identity make a post.
+type Fingerprint [16]byte
+
+// FingerprintOf returns the fingerprint of a post. A post's time counts to the microsecond.
+func FingerprintOf(text string, at time.Time) Fingerprint {
+	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, uint64(at.UnixMicro())), text...))
+	return Fingerprint(sum[:])
+}
+
+// A Selection settles what no record can tell alone: that a post is in the file twice, or that
+// another record edits, deletes or hides it. The zero value is ready for use.
+type Selection struct {
+	seed       maphash.Seed
+	candidates []candidate
+	lastEdit   map[uint64]int64 // by origin
+	gone       map[uint64]Reason
+}
+
+type candidate struct {
+	post   Fingerprint
+	origin uint64
+	edited int64
+}
+
+// Add takes the next record of the file.
+func (s *Selection) Add(r Record) {
+	if s.gone == nil {
+		s.seed, s.lastEdit, s.gone = maphash.MakeSeed(), map[uint64]int64{}, map[uint64]Reason{}
+	}
+	for _, origin := range r.Withdraws {
+		s.gone[maphash.String(s.seed, origin)] = Withdrawn
+	}
+	var c candidate
+	if r.Origin != "" {
+		c.origin = maphash.String(s.seed, r.Origin)
+		if !r.Edited.IsZero() {
+			c.edited = r.Edited.UnixMicro()
+			s.lastEdit[c.origin] = max(s.lastEdit[c.origin], c.edited)
+		}
+		if r.LeftOut == NotPublic {
+			s.gone[c.origin] = NotPublic
+		}
+	}
+	if r.LeftOut == "" {
+		c.post = FingerprintOf(r.Text, r.Time)
+		s.candidates = append(s.candidates, c)
+	}
+}
+
+// Settle returns the posts to publish, each with its rank among the records that were not left out.
+// It counts the others in leftOut.
+func (s *Selection) Settle(leftOut map[Reason]int) map[Fingerprint]int {
+	chosen := make(map[Fingerprint]int, len(s.candidates))
+	for rank, c := range s.candidates {
+		switch _, repeated := chosen[c.post]; {
+		case s.gone[c.origin] != "":
+			leftOut[s.gone[c.origin]]++
+		case c.edited < s.lastEdit[c.origin]:
+			leftOut[Superseded]++
+		case repeated:
+			leftOut[Repeated]++
+		default:
+			chosen[c.post] = rank
+		}
+	}
+	return chosen
+}
