@@ -118,6 +118,7 @@ func (o *runOptions) settings(cmd *cobra.Command, name string) (scenario.Setting
 	if err := s.Check(); err != nil {
 		return s, err
 	}
+	plan.FitCuts(&s)
 	_, err = plan.New(s)
 	return s, err
 }

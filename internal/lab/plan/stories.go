@@ -57,10 +57,15 @@ func CutStory(name string, peers int, seed uint64) scenario.Settings {
 	// The run brings its own clients, so the usual traffic is a trickle.
 	s.Load, s.Rate, s.Warmup = 2/float64(peers), "4/10s", 3*time.Second
 	s.AuditPosts, s.AuditSearches = 0, 0
-	if stages, err := drawStages(&s); err == nil { // New reports the error
+	FitCuts(&s)
+	return s
+}
+
+// FitCuts makes the traffic last as long as the settings' story, if they name one that exists.
+func FitCuts(s *scenario.Settings) {
+	if stages, err := drawStages(s); err == nil {
 		s.For = stages[len(stages)-1].At
 	}
-	return s
 }
 
 func drawStages(s *scenario.Settings) ([]Stage, error) {
