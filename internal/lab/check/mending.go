@@ -1,6 +1,8 @@
 package check
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/history"
@@ -8,6 +10,9 @@ import (
 
 // MendWithin is how long flags and unsaved writes may last once every peer is back.
 const MendWithin = time.Minute
+
+// UnsavedWrites is the kind of a history.Fault that lists peers whose status counts writes that are not yet saved.
+const UnsavedWrites = "unsaved writes"
 
 // Mending is how long the marks of a fault lasted after every peer was back, at worst.
 type Mending struct {
@@ -27,10 +32,21 @@ func (c *checker) checkMending() (worst *Mending) {
 			worst = &Mending{}
 		}
 		worst.Flags = max(worst.Flags, c.checkFlagsEnd(whole))
-		worst.Writes = max(worst.Writes, c.checkPostsResume(whole))
+		waiting := c.backlogAt(whole.From)
+		worst.Writes = max(worst.Writes, c.checkPostsResume(whole, waiting))
 		c.checkDeletesResume(whole)
+		c.checkOutboxesEmpty(whole, waiting)
 	}
 	return worst
+}
+
+// fewestResponders is under a quorum only where cuts can leave a small network with sets of under five.
+// A write still needs three of those, so fewer readers are sure to meet it.
+func (c *checker) fewestResponders() int {
+	if c.Run.Peers < fewPeers && slices.ContainsFunc(c.Phases, func(p history.Phase) bool { return p.Name == history.Whole }) {
+		return 1
+	}
+	return quorum
 }
 
 // into gives how far into a span a request began, and is negative unless an awake peer made it within the span.
@@ -61,26 +77,44 @@ func (c *checker) checkFlagsEnd(whole history.Phase) (lasted time.Duration) {
 	return lasted
 }
 
-// checkPostsResume gives an author with more posts waiting than the rate allows at once the periods that they need.
-func (c *checker) checkPostsResume(whole history.Phase) (lasted time.Duration) {
-	waiting, backlog := map[*post]bool{}, map[string]int{}
+// backlog is the writes that may have been unsaved at some moment.
+type backlog struct {
+	posts map[*post]bool
+	// allowance is how long each identity's must wait for the rate, beyond those that it allows at once.
+	allowance map[string]time.Duration
+}
+
+func (c *checker) backlogAt(at time.Duration) backlog {
+	b, counts := backlog{map[*post]bool{}, map[string]time.Duration{}}, map[string]int{}
 	for _, publish := range c.Publishes {
-		if p := c.posts.find(publish.Receipt.ID); p != nil && !waiting[p] && p.sent <= whole.From && p.saved > whole.From {
-			waiting[p] = true
-			backlog[p.author]++
+		if p := c.posts.find(publish.Receipt.ID); p != nil && !b.posts[p] && p.sent <= at && p.saved > at {
+			b.posts[p] = true
+			counts[p.author]++
 		}
 	}
-	allowance := func(p *post) time.Duration {
-		return time.Duration((backlog[p.author]-1)/max(1, c.Run.Rate)) * c.Run.Period
+	for _, u := range c.Updates {
+		if u.Start <= at && u.State != history.Saved && u.State != history.Refused {
+			counts[u.Key]++
+		}
 	}
-	for p := range waiting {
-		if p.saved < whole.To && allowance(p) == 0 {
+	for identity, n := range counts {
+		b.allowance[identity] = time.Duration((n-1)/max(1, c.Run.Rate)) * c.Run.Period
+	}
+	return b
+}
+
+func (c *checker) checkPostsResume(whole history.Phase, waiting backlog) (lasted time.Duration) {
+	for p := range waiting.posts {
+		if p.saved < whole.To && waiting.allowance[p.author] == 0 {
 			lasted = max(lasted, p.saved-whole.From)
 		}
 	}
 	for _, poll := range c.Polls {
 		p := c.posts.find(poll.Receipt.ID)
-		if waiting[p] && poll.Receipt.State == history.Pending && p.deleteSent > poll.End && into(whole, poll.Op) >= MendWithin+allowance(p) {
+		if !waiting.posts[p] || poll.Receipt.State != history.Pending || p.deleteSent <= poll.End {
+			continue
+		}
+		if into(whole, poll.Op) >= MendWithin+waiting.allowance[p.author] {
 			c.blame(request{Op: poll.Op, verb: "receipt of", object: poll.Receipt.ID}, LingeringWrite,
 				"it is pending, and every peer has been back since %s%s", moment(whole.From), c.shortfall(poll.Receipt))
 		}
@@ -99,6 +133,22 @@ func (c *checker) checkDeletesResume(whole history.Phase) {
 		if waiting[d.ID] && d.State == history.Pending && into(whole, d.Op) >= MendWithin {
 			delete(waiting, d.ID)
 			c.blame(request{Op: d.Op, verb: "delete", object: d.ID}, LingeringWrite, "it is pending, and every peer has been back since %s", moment(whole.From))
+		}
+	}
+}
+
+// checkOutboxesEmpty covers renames, which have no receipt to ask for. A status does not say whose writes it counts.
+func (c *checker) checkOutboxesEmpty(whole history.Phase, waiting backlog) {
+	limit := whole.From + MendWithin
+	for _, allowance := range waiting.allowance {
+		limit = max(limit, whole.From+MendWithin+allowance)
+	}
+	for _, f := range c.Faults {
+		if f.Kind == UnsavedWrites && f.At >= limit && f.At < whole.To {
+			c.found.add(Violation{
+				Kind: LingeringWrite, At: f.At, Op: fmt.Sprintf("status of peers %v at %s", f.Peers, moment(f.At)),
+				Detail: "their outboxes are not empty, and every peer has been back since " + moment(whole.From),
+			})
 		}
 	}
 }

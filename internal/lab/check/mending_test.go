@@ -31,6 +31,21 @@ func (s *scene) deletePending(after time.Duration) {
 	s.Add(history.Delete{Op: s.op(), ID: s.rain[0].ID, State: history.Pending})
 }
 
+// outboxAfter has a peer's status count unsaved writes, some time after so many renames were left pending under a rate of 3.
+func (s *scene) outboxAfter(renames int, after time.Duration) {
+	s.Run.Rate = 3
+	for range renames {
+		s.Add(history.Update{Op: s.op(), Key: keyOf("eve"), Username: "eve", State: history.Pending})
+	}
+	s.backFor(after)
+	s.Add(history.Fault{At: s.now, Kind: UnsavedWrites, Peers: []int{1}})
+}
+
+func (s *scene) twoRespond(peers int) {
+	s.Run.Peers = peers
+	s.search("rain", 20, "").Answer.Shards[0].Responders = five[:2]
+}
+
 var mendingPlants = []plant{
 	{"flag within a minute", "", func(s *scene) { s.backFor(59 * time.Second); flag(&s.search("rain", 20, "").Answer) }},
 	{"flag after a minute", LingeringFlag, func(s *scene) { s.backFor(time.Minute); flag(&s.search("rain", 20, "").Answer) }},
@@ -44,6 +59,11 @@ var mendingPlants = []plant{
 	{"pending after a minute", LingeringWrite, func(s *scene) { s.stillPending(3, time.Minute) }},
 	{"pending for its allowance", "", func(s *scene) { s.stillPending(4, 119*time.Second) }},
 	{"pending beyond its allowance", LingeringWrite, func(s *scene) { s.stillPending(6, 2*time.Minute) }},
+	{"rename pending after a minute", LingeringWrite, func(s *scene) { s.outboxAfter(3, time.Minute) }},
+	{"rename pending for its allowance", "", func(s *scene) { s.outboxAfter(4, 119*time.Second) }},
+	{"two respond in a small network with cuts", "", func(s *scene) { s.twoRespond(19); s.backFor(0) }},
+	{"two respond in a larger one", BadShards, func(s *scene) { s.twoRespond(20); s.backFor(0) }},
+	{"two respond in a small one without cuts", BadShards, func(s *scene) { s.twoRespond(19) }},
 	{"delete pending within a minute", "", func(s *scene) { s.deletePending(59 * time.Second) }},
 	{"delete pending after a minute", LingeringWrite, func(s *scene) { s.deletePending(time.Minute) }},
 }

@@ -39,13 +39,8 @@ var pauseStory = story{"pause", (*sequence).pause}
 func CutSchedule(seed uint64) scenario.Settings {
 	rng := rand.New(rand.NewPCG(seed, 2))
 	turns := uint64(len(stories))
-	peers := 200 + rng.IntN(41)
-	switch seed / turns % 6 {
-	case 0, 3:
-		peers = 20 + rng.IntN(37)
-	case 5:
-		peers = ring.Replicas + rng.IntN(4)*rng.IntN(5)
-	}
+	sizes := []int{20 + rng.IntN(37), 200 + rng.IntN(21), ring.Replicas + rng.IntN(4)*rng.IntN(5)}
+	peers := sizes[seed/turns%uint64(len(sizes))]
 	return CutStory(stories[seed%turns].name, peers, seed)
 }
 
@@ -141,7 +136,7 @@ func (q *sequence) halves() {
 }
 
 func (q *sequence) halfHealed() {
-	q.anyShape()
+	q.oneOf(q.across, q.anyShape)
 	q.split()
 	q.healInPart()
 	q.hold(45, 70)

@@ -28,8 +28,8 @@ const (
 	renamers                = 8
 	// recentPosts is how many of the latest saved posts half of the searches aim at.
 	recentPosts = 40
-	// sweepGap is the time between searches of every word, while flags outlast their limit.
-	sweepGap = 20 * time.Second
+	// A sweep takes sweepTime, and is repeated after sweepGap while flags outlast their limit.
+	sweepTime, sweepGap = 3 * time.Second, 20 * time.Second
 )
 
 // crowd is the clients of a sequence of cuts. Each request goes to any side with the same chance, however small it is.
@@ -145,12 +145,13 @@ func (c *crowd) lookUp(member client, rng *rand.Rand) {
 	}
 }
 
-// watchRecovery looks for flags and unsaved posts once their time is up, and goes on looking while it finds any.
+// watchRecovery looks for flags and unsaved writes once their time is up, and goes on looking while it finds any.
 func (c *crowd) watchRecovery() {
 	back := c.now()
 	c.sleep(check.MendWithin)
-	for round := 0; c.ctx.Err() == nil; round++ {
-		unsaved, flagged := c.pollPending(), c.sweep(round)
+	for c.ctx.Err() == nil {
+		c.pollPending()
+		unsaved, flagged := c.readOutboxes(), c.sweep(crowdWords+len(c.seated), c.anyone)
 		if !unsaved && !flagged || c.now()+sweepGap > back+c.Settings.Settle {
 			return
 		}
@@ -158,26 +159,45 @@ func (c *crowd) watchRecovery() {
 	}
 }
 
-// pollPending records the receipt of every post that is still pending, and reports whether there is one.
-func (c *crowd) pollPending() (found bool) {
+// pollPending records the receipt of every post that is still pending.
+func (c *crowd) pollPending() {
 	for _, p := range c.posts.all() {
 		if p.pending && p.origin.Awake() {
 			if poll := (client{runner: c.runner, peer: p.origin}).poll(p.id); poll.Receipt.State == history.Pending {
 				c.rec.Add(poll)
-				found = true
 			}
 		}
 	}
-	return found
 }
 
-// sweep searches for every word, and for enough unwritten ones to meet most ranges. It reports whether any answer was flagged.
-func (c *crowd) sweep(round int) bool {
-	const lasts = 3 * time.Second
+// readOutboxes records which peers still have unsaved writes, and reports whether any has.
+func (c *crowd) readOutboxes() bool {
+	peers := c.fleet.Select(func(p *fleet.Peer) bool {
+		status, err := p.Status(c.ctx)
+		return err == nil && status.Outbox > 0
+	})
+	if len(peers) > 0 {
+		c.recordFault(check.UnsavedWrites, c.now(), c.now(), "", peers...)
+	}
+	return len(peers) > 0
+}
+
+// sweepSides searches for every word on each side, since a side may be wrong about only a few ranges.
+func (c *crowd) sweepSides() {
+	for _, side := range *c.sides.Load() {
+		c.requests.Go(func() {
+			c.sweep(crowdWords, func(rng *rand.Rand) (client, bool) { return c.firstAwake(side, rng.IntN(len(side))) })
+		})
+	}
+}
+
+// sweep searches for so many words, and reports whether any answer was flagged. Those past the
+// crowd's are never written, and serve to meet more ranges.
+func (c *crowd) sweep(words int, reader func(*rand.Rand) (client, bool)) bool {
 	var searches sync.WaitGroup
-	rng, flagged := c.plan.Rand("sweep", round), make([]bool, crowdWords+len(c.seated))
+	rng, flagged := c.plan.Rand("sweep", int(c.now()/time.Second)), make([]bool, words)
 	for i := range flagged {
-		if member, ok := c.anyone(rng); ok && c.sleep(lasts/time.Duration(len(flagged))) {
+		if member, ok := reader(rng); ok && c.sleep(sweepTime/time.Duration(words)) {
 			searches.Go(func() { flagged[i] = member.search(c.now(), api.Request{Query: crowdWord(i)}, "").Answer.Partial })
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/lab/check"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/plan"
@@ -41,6 +42,9 @@ func (r *runner) runCuts() {
 			until = stages[i+1].At
 		}
 		c.record(&stages[i], until)
+		if until != plan.Never && until-stages[i].At > sweepGap && r.until(until-sweepTime-check.Deadline) {
+			crowd.sweepSides()
+		}
 	}
 	crowd.watchRecovery()
 }
