@@ -111,7 +111,7 @@ func (o *clusterOptions) createHistory(out string, config *run.Config) (*os.File
 		return os.Create(filepath.Join(out, "run"+historyExtension))
 	}
 	for start := 1; ; start++ {
-		name := fmt.Sprintf("%d-machine%d-start%d%s", config.Epoch.Unix(), o.index, start, historyExtension)
+		name := fmt.Sprintf("%s-start%d%s", machinePrefix(config), start, historyExtension)
 		file, err := os.OpenFile(filepath.Join(out, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_SYNC, 0o644)
 		if errors.Is(err, fs.ErrExist) && config.Settings.InMemory() {
 			return nil, errors.New("this machine has been in the run before, and its peers' simulated disks are gone: choose a new --epoch")

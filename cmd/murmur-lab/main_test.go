@@ -47,6 +47,7 @@ func TestBasicsOnProcesses(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it waits out the 10 s of promise 1, twice")
 	}
+	t.Parallel()
 	out := t.TempDir()
 	code, output := lab("run basics --peers 8 --for 3s --quiet --out " + out +
 		" --set import=100 --set audit-posts=30 --set audit-searches=30 --set settle=15s")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -152,6 +153,14 @@ func (o *runOptions) run(cmd *cobra.Command, name string) error {
 		return err
 	}
 
+	var own *share
+	if len(o.hosts) > 0 {
+		if own, err = openShare(&config, o.out); err != nil {
+			return err
+		}
+		defer own.Close()
+	}
+
 	progress := cmd.ErrOrStderr()
 	if o.quiet {
 		progress = io.Discard
@@ -166,8 +175,7 @@ func (o *runOptions) run(cmd *cobra.Command, name string) error {
 		return runErr
 	}
 	if len(o.hosts) > 0 {
-		fmt.Fprintf(cmd.OutOrStdout(), "machine %d of %d wrote %s; check the run with `murmur-lab merge`\n", o.index, len(o.hosts), path)
-		return runErr
+		return cmp.Or(runErr, own.finish(cmd.Context(), &o.verdictOptions, cmd.OutOrStdout(), progress))
 	}
 	err = o.judge(cmd.OutOrStdout(), []string{path})
 	if runErr != nil {

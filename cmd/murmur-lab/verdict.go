@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/murmur-search/murmur/internal/lab/check"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/report"
 )
@@ -35,10 +36,23 @@ func (o *verdictOptions) judge(stdout io.Writer, histories []string) error {
 	if err != nil {
 		return err
 	}
+	return o.report(stdout, record, check.Run(record))
+}
+
+// judgeSummaries is judge for machines that have checked their own answers.
+func (o *verdictOptions) judgeSummaries(stdout io.Writer, summaries []*check.Summary) error {
+	record, result, err := check.Merge(summaries)
+	if err != nil {
+		return err
+	}
+	return o.report(stdout, record, result)
+}
+
+func (o *verdictOptions) report(stdout io.Writer, record *history.Record, result *check.Result) (err error) {
 	if err := writeFaults(filepath.Join(o.out, "faults.txt"), record); err != nil {
 		return err
 	}
-	r := report.New(record)
+	r := report.Of(record, result)
 	for name, write := range map[string]func(io.Writer) error{
 		"report.txt": r.WriteText, "report.json": r.WriteJSON, "report.html": r.WriteHTML, "trace.txt": r.WriteTrace,
 	} {
@@ -70,10 +84,15 @@ func mergeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "merge PATH...",
 		Short: "Check the histories of a run's machines as one, or a kept history again",
-		Long:  "Check the histories of a run's machines as one. Each PATH is a history, or a folder that is searched for them.",
-		Args:  cobra.MinimumNArgs(1),
+		Long: "Check the histories of a run's machines as one. Each PATH is a history, or a folder that is searched for them.\n" +
+			"If there is none, add up the summaries that the machines wrote when they checked their own answers.",
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			histories, err := findHistories(paths)
+			histories, err := findFiles(paths, historyExtension)
+			var summaries []*check.Summary
+			if summaryPaths, noSummaries := findFiles(paths, summaryExtension); err != nil && noSummaries == nil {
+				summaries, err = loadSummaries(summaryPaths)
+			}
 			if err != nil {
 				return err
 			}
@@ -85,6 +104,9 @@ func mergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if len(summaries) > 0 {
+				return o.judgeSummaries(cmd.OutOrStdout(), summaries)
+			}
 			return o.judge(cmd.OutOrStdout(), histories)
 		},
 	}
@@ -92,13 +114,15 @@ func mergeCommand() *cobra.Command {
 	return cmd
 }
 
-// findHistories leaves out empty files, which come from starts that failed before the run.
-func findHistories(paths []string) ([]string, error) {
-	var histories []string
+// findFiles leaves out empty files, which come from starts that failed before the run.
+func findFiles(paths []string, extension string) ([]string, error) {
+	var found []string
 	for _, root := range paths {
 		err := filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
-			if err == nil && !info.IsDir() && info.Size() > 0 && (path == root || strings.HasSuffix(path, historyExtension)) {
-				histories = append(histories, path)
+			// A history that is named may be called anything.
+			isNamed := path == root && extension == historyExtension && !strings.HasSuffix(path, summaryExtension)
+			if err == nil && !info.IsDir() && info.Size() > 0 && (isNamed || strings.HasSuffix(path, extension)) {
+				found = append(found, path)
 			}
 			return err
 		})
@@ -106,8 +130,8 @@ func findHistories(paths []string) ([]string, error) {
 			return nil, err
 		}
 	}
-	if len(histories) == 0 {
-		return nil, fmt.Errorf("no %s file in %s", historyExtension, strings.Join(paths, ", "))
+	if len(found) == 0 {
+		return nil, fmt.Errorf("no %s file in %s", extension, strings.Join(paths, ", "))
 	}
-	return histories, nil
+	return found, nil
 }

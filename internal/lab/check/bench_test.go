@@ -1,10 +1,6 @@
 package check
 
 import (
-	"crypto/ed25519"
-	"maps"
-	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -21,26 +17,22 @@ func BenchmarkRun(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	author, secret := keyOf("ann"), secretOf("ann")
-	for i := range load.PastCount() {
-		p := load.Past(i)
-		w.Add(history.PastPost{ID: strconv.Itoa(i), Author: author, Time: p.Time, Text: p.Text})
-	}
+	w.Past = load.Past.Past
 	for _, query := range load.AuditQueries(500_000, 0) {
 		w.Add(history.Search{Op: w.op(), Query: query})
 	}
-	l := newLedger(&w.Record)
+	l := newLedger(load.Past, &w.Record)
 	queries, signed := indexQueries(l, w.Searches), map[int32]*history.Post{}
 	for i := range w.Searches {
 		q, a := queries[w.Searches[i].Query], &w.Searches[i].Answer
 		a.Shards = shardsFor(strings.Fields(w.Searches[i].Query)...)
-		for _, place := range window(q.lists).within(0, int32(len(l.posts))).newestFirst() {
-			p := &l.posts[place]
+		for _, place := range window(q.lists).within(0, l.size()).newestFirst() {
+			p := l.at(place)
 			if q.verdict(place, p.text) != match.Yes {
 				continue
 			}
 			if signed[place] == nil {
-				signed[place] = &history.Post{ID: p.id, Author: author, Time: p.time, Text: p.text, Signed: []byte(p.text)}
+				signed[place] = pastResult(load.Past, int(place))
 			}
 			if a.Results = append(a.Results, signed[place]); len(a.Results) == defaultLimit {
 				a.Next = p.time.Format(time.RFC3339Nano)
@@ -48,13 +40,11 @@ func BenchmarkRun(b *testing.B) {
 			}
 		}
 	}
-	results := slices.Collect(maps.Values(signed))
-	parallel(len(results), func(i int) { results[i].Signature = ed25519.Sign(secret, results[i].Signed) })
 
 	for b.Loop() {
 		if result := Run(&w.Record); len(result.Violations) > 0 {
 			b.Fatal(result.Violations)
 		}
 	}
-	b.ReportMetric(float64(len(results)), "signatures")
+	b.ReportMetric(float64(len(signed)), "signatures")
 }

@@ -7,6 +7,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"runtime"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/workload"
 )
 
 const (
@@ -62,7 +64,7 @@ type Outcome struct {
 	Lacking bool  // it lacks a due post or profile
 	Silent  bool  // and claims to lack nothing
 
-	// One of these is the request.
+	// One of these is the request, unless a Summary has left it out.
 	Search *history.Search
 	Lookup *history.Lookup
 }
@@ -88,8 +90,8 @@ func Waits(saves []Save) []time.Duration {
 
 // Save is how long a publish took from being due until it was saved.
 type Save struct {
-	*history.Publish
-	Wait time.Duration
+	Publish *history.Publish // nil if a Summary has left it out
+	Wait    time.Duration
 }
 
 // Result is all that the checker found.
@@ -100,7 +102,7 @@ type Result struct {
 	// HotAges are the ages of the hot tag's newest result.
 	Finds, HotAges []time.Duration
 
-	Results, Signatures, Receipts, Refusals, Audits int // how many were checked
+	Results, Signatures, Receipts, Refusals, Audits, Published int // how many were checked
 
 	Mending *Mending // nil unless the run says when every peer was back
 
@@ -114,24 +116,41 @@ type Result struct {
 
 type checker struct {
 	*history.Record
+	// writes has the writes, members and faults of all machines.
+	writes   *history.Record
 	found    findings
 	posts    *ledger
 	profiles *directory
 }
 
-// Run checks a history, on all cores.
-func Run(record *history.Record) *Result {
-	c := &checker{Record: record}
-	r := &Result{Hostile: slices.ContainsFunc(record.Members, func(m history.Member) bool { return m.Hostile != "" })}
-	c.posts, c.profiles = newLedger(record), newDirectory(record)
+// Run checks the history of a whole run, on all cores.
+func Run(record *history.Record) *Result { return Conclude(record, Share(record)) }
 
+// Share checks the requests in a record, which may be that of one machine among several. All writes
+// of an author must be in one share. What can only be said of the whole run is left to Conclude.
+func Share(record *history.Record) *Result {
+	past, writes := workload.NewPast(record.Past), record.WithOthers()
+	c := &checker{Record: record, writes: writes, posts: newLedger(past, writes), profiles: newDirectory(past, writes)}
+	r := &Result{Published: len(record.Publishes)}
 	c.checkWrites(r)
 	c.checkRate(r)
 	c.checkSearches(r)
 	c.checkLookups(r)
 	c.checkSeen()
-	c.checkHandovers()
 	r.Mending = c.checkMending()
+	r.Violations, r.Counts = c.found.sorted()
+	return r
+}
+
+// Conclude adds up the shares of a run. Its record needs none of the requests.
+func Conclude(record *history.Record, shares ...*Result) *Result {
+	c := &checker{Record: record}
+	r := &Result{Hostile: slices.ContainsFunc(record.Members, func(m history.Member) bool { return m.Hostile != "" })}
+	for _, share := range shares {
+		r.add(share)
+		c.found.addAll(share.Violations, share.Counts)
+	}
+	c.checkHandovers()
 	if r.Results == 0 {
 		c.found.add(Violation{Kind: NothingChecked, Op: "the run", Detail: "no answer held a result"})
 	}
@@ -143,6 +162,17 @@ func Run(record *history.Record) *Result {
 		delete(r.Counts, SilentGap)
 	}
 	return r
+}
+
+func (r *Result) add(o *Result) {
+	r.Answers, r.Saves = append(r.Answers, o.Answers...), append(r.Saves, o.Saves...)
+	r.Finds, r.HotAges = append(r.Finds, o.Finds...), append(r.HotAges, o.HotAges...)
+	r.Results, r.Signatures, r.Receipts = r.Results+o.Results, r.Signatures+o.Signatures, r.Receipts+o.Receipts
+	r.Refusals, r.Audits, r.Published = r.Refusals+o.Refusals, r.Audits+o.Audits, r.Published+o.Published
+	if o.Mending != nil {
+		before := cmp.Or(r.Mending, o.Mending)
+		r.Mending = &Mending{Flags: max(before.Flags, o.Mending.Flags), Writes: max(before.Writes, o.Mending.Writes)}
+	}
 }
 
 // isDue reports whether something saved at one time must show in a request that

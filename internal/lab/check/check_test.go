@@ -62,7 +62,7 @@ func TestFaultlessTrafficPassesAndAnyDroppedPostIsCaught(t *testing.T) {
 		first := slices.IndexFunc(w.Searches[1:], func(s history.Search) bool { return s.Cursor == "" })
 		page := &w.Searches[r.IntN(first+1)]
 		victim := slices.IndexFunc(page.Answer.Results, func(p *history.Post) bool {
-			return slices.Contains(w.posts, p) && slices.ContainsFunc(w.PastPosts, func(past history.PastPost) bool { return past.ID == p.ID })
+			return slices.Contains(w.posts, p) && slices.ContainsFunc(w.Others[0].Publishes, func(past history.Publish) bool { return past.Receipt.ID == p.ID })
 		})
 		if victim < 0 || page.Limit == 1 || victim == len(page.Answer.Results)-1 {
 			continue

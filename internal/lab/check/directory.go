@@ -10,6 +10,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lab/check/match"
 	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/workload"
 )
 
 // version is what clients were told of one version of a profile.
@@ -36,15 +37,21 @@ type directory struct {
 
 type naming struct{ folded, key string }
 
-func newDirectory(r *history.Record) *directory {
-	d := &directory{versions: map[string][]*version{}}
+func newDirectory(past *workload.Past, r *history.Record) *directory {
+	d := &directory{versions: make(map[string][]*version, past.Profiles)}
 	add := func(key string, v *version) {
 		v.folded = match.Username(v.username)
 		d.versions[key] = append(d.versions[key], v)
 		d.names = append(d.names, naming{v.folded, key})
 	}
-	for _, p := range r.PastProfiles {
-		add(p.Key, &version{number: p.Version, username: p.Username, displayName: p.DisplayName, bio: p.Bio, sent: beforeRun, saved: beforeRun})
+	keys, firsts := make([]string, past.Profiles), make([]version, past.Profiles)
+	parallel(past.Profiles, func(author int) {
+		p := past.Author(author).Profile
+		keys[author] = past.Signer(author).Key().String()
+		firsts[author] = version{number: past.Version, username: p.Username, displayName: p.DisplayName, bio: p.Bio, sent: beforeRun, saved: beforeRun}
+	})
+	for author, key := range keys {
+		add(key, &firsts[author])
 	}
 	for _, u := range r.Updates {
 		v := &version{number: u.Version, username: u.Username, displayName: u.DisplayName, bio: u.Bio, sent: u.Start, saved: Never}
@@ -105,7 +112,7 @@ func (c *checker) judgeProfile(result *history.Profile) flaw {
 			return flaw{}
 		}
 	}
-	if verdict.kind == NeverPublished && len(c.Lost) > 0 {
+	if verdict.kind == NeverPublished && len(c.writes.Lost) > 0 {
 		return flaw{}
 	}
 	return verdict

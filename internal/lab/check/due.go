@@ -43,7 +43,7 @@ func (s *searchChecker) scopeOf(i int, q *query, limit int) scope {
 	sc.span = len(sc.window[0])
 	matches := 0
 	for read, place := range sc.newestFirst() {
-		if p := &l.posts[place]; p.sent <= search.Start && p.deleteSaved > search.Start && !p.refused {
+		if p := l.at(place); p.sent <= search.Start && p.deleteSaved > search.Start && !p.refused {
 			if matches++; matches == limit {
 				sc.span = read
 				break
@@ -91,7 +91,7 @@ func (s *searchChecker) firstLacking(i int, q *query, limit int, sc scope) *post
 		held[n] = s.results[result].place
 	}
 	// Posts of the same time as its oldest result may be on the next page.
-	floor := int32(len(s.posts.posts))
+	floor := s.posts.size()
 	if n := len(answer.Results); n > 0 {
 		floor = s.posts.upTo(answer.Results[n-1].Time)
 	}
@@ -103,17 +103,17 @@ func (s *searchChecker) firstLacking(i int, q *query, limit int, sc scope) *post
 		if answer.Next != "" && place < floor && (len(held) >= limit || sc.deep && read > deepReach) {
 			break
 		}
-		p := &s.posts.posts[place]
+		p := s.posts.at(place)
 		if slices.Contains(held, place) || !p.dueIn(sc.start, search.End) {
 			continue
 		}
 		if last != nil && p.time.Equal(last.Time) {
-			if shown, since := s.tiesBefore(i, p.time); holdsID(shown, p.id) || !isDue(p.saved, since) {
+			if shown, since := s.tiesBefore(i, p.time); holdsID(shown, s.posts.identified(p).id) || !isDue(p.saved, since) {
 				continue
 			}
 		}
 		if q.verdict(place, p.text) == match.Yes {
-			return p
+			return s.posts.identified(p)
 		}
 	}
 	return nil

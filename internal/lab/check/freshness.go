@@ -43,7 +43,7 @@ func (s *searchChecker) hotAges(outcomes []Outcome) []time.Duration {
 		}
 		firstSent, firstSaved := Never, Never
 		for _, place := range q.lists[0] {
-			if p := &s.posts.posts[place]; p.sent >= event.From && p.saved < firstSaved {
+			if p := s.posts.at(place); p.sent >= event.From && p.saved < firstSaved {
 				firstSent, firstSaved = p.sent, p.saved
 			}
 		}
@@ -56,7 +56,7 @@ func (s *searchChecker) hotAges(outcomes []Outcome) []time.Duration {
 			newest := firstSent
 			for _, result := range search.Answer.Results {
 				if place := s.results[result].place; place >= 0 {
-					newest = max(newest, s.posts.posts[place].sent)
+					newest = max(newest, s.posts.at(place).sent)
 				}
 			}
 			ages = append(ages, search.End-newest)

@@ -3,7 +3,9 @@ package check
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/murmur-search/murmur/internal/lab/check/match"
 	"github.com/murmur-search/murmur/internal/lab/history"
@@ -47,28 +49,52 @@ func indexQueries(l *ledger, searches []history.Search) map[string]*query {
 		}
 	}
 
-	held := make([][]int32, len(l.posts))
-	parallel(len(l.posts), func(i int) {
-		keys := append(match.Keys(l.posts[i].text), authorKey(l.posts[i].author))
-		held[i] = make([]int32, 0, len(keys))
-		for _, key := range keys {
-			if n, ok := numbers[key]; ok {
-				held[i] = append(held[i], n)
-			}
-		}
-	})
-	lists := make([][]int32, len(numbers))
-	for place, keys := range held {
-		for _, n := range keys {
-			lists[n] = append(lists[n], int32(place))
-		}
-	}
+	lists := l.listsOf(numbers)
 	for q, keys := range keysOf {
 		for _, key := range keys {
 			q.lists = append(q.lists, lists[numbers[key]])
 		}
 	}
 	return queries
+}
+
+// listsOf returns the places of the posts with each key, under the key's number.
+func (l *ledger) listsOf(numbers map[string]int32) [][]int32 {
+	listed := holders(numbers, len(l.posts), func(i int) []string { return append(match.Keys(l.posts[i].text), authorKey(l.posts[i].author)) })
+	texts := holders(numbers, len(l.past.Texts), func(i int) []string { return match.Keys(l.past.Texts[i]) })
+	lists := make([][]int32, len(numbers))
+	parallel(len(lists), func(n int) {
+		length, at := l.past.With(texts[n])
+		lists[n] = l.interleave(listed[n], length, at)
+	})
+	if l.past.Posts > 0 && slices.ContainsFunc(slices.Collect(maps.Keys(numbers)), func(key string) bool { return strings.HasPrefix(key, authorKey("")) }) {
+		parallel(l.past.Authors, func(author int) {
+			if n, asked := numbers[authorKey(l.past.Signer(author).Key().String())]; asked {
+				posts := l.past.By(author)
+				lists[n] = l.interleave(listed[n], len(posts), func(i int) int32 { return posts[i] })
+			}
+		})
+	}
+	return lists
+}
+
+// holders returns, under each key's number, the rising numbers of the things that have it.
+func holders(numbers map[string]int32, things int, keysOf func(i int) []string) [][]int32 {
+	held := make([][]int32, things)
+	parallel(things, func(i int) {
+		for _, key := range keysOf(i) {
+			if n, ok := numbers[key]; ok {
+				held[i] = append(held[i], n)
+			}
+		}
+	})
+	lists := make([][]int32, len(numbers))
+	for thing, keys := range held {
+		for _, n := range keys {
+			lists[n] = append(lists[n], int32(thing))
+		}
+	}
+	return lists
 }
 
 // authorKey holds a space, which no word does.

@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/workload"
 )
 
 // post is what clients were told of one post. Times that never came are Never.
 type post struct {
 	id, author, text string
 	time             time.Time
+	place            int32
 
 	sent, saved             time.Duration
 	deleteSent, deleteSaved time.Duration
@@ -34,8 +36,11 @@ type authoredText struct{ author, text string }
 
 // ledger is every post that was ever sent.
 type ledger struct {
-	posts []post // oldest first
-	byID  map[string]int32
+	past        *workload.Past
+	deletedPast map[int32]*post // by place
+	posts       []post          // of the run, oldest first
+	places      []int32         // of those
+	byID        map[string]*post
 	// nameless holds the publishes that got no id, and whether all of them were
 	// refused. The others failed in a way that leaves their fate open.
 	nameless map[authoredText]bool
@@ -44,12 +49,16 @@ type ledger struct {
 	members map[string]history.Member // by id
 }
 
-func newLedger(r *history.Record) *ledger {
-	l := &ledger{nameless: map[authoredText]bool{}, members: map[string]history.Member{}}
+func newLedger(past *workload.Past, r *history.Record) *ledger {
+	l := &ledger{
+		past: past, deletedPast: map[int32]*post{}, byID: map[string]*post{},
+		nameless: map[authoredText]bool{}, members: map[string]history.Member{},
+	}
 	for _, m := range r.Members {
 		l.members[m.ID] = m
 	}
 	l.list(r)
+	l.placePosts()
 	for _, p := range r.Publishes {
 		l.hear(p.Op, p.Receipt)
 	}
@@ -57,7 +66,10 @@ func newLedger(r *history.Record) *ledger {
 		l.hear(p.Op, p.Receipt)
 	}
 	for _, d := range r.Deletes {
-		if p := l.find(d.ID); p != nil {
+		if p := l.findAny(d.ID); p != nil {
+			if p.sent == beforeRun {
+				l.byID[p.id], l.deletedPast[p.place] = p, p
+			}
 			p.deleteSent = min(p.deleteSent, d.Start)
 			if d.State == history.Saved && d.Own != history.Hostile {
 				p.deleteSaved = min(p.deleteSaved, d.End)
@@ -68,20 +80,14 @@ func newLedger(r *history.Record) *ledger {
 }
 
 func (l *ledger) list(r *history.Record) {
-	l.posts = make([]post, 0, len(r.PastPosts)+len(r.Publishes))
-	add := func(id, author, text string, at time.Time, sent, saved time.Duration) {
-		l.posts = append(l.posts, post{
-			id: id, author: author, text: text, time: at,
-			sent: sent, saved: saved, deleteSent: Never, deleteSaved: Never,
-		})
-		l.ahead = max(l.ahead, at.Sub(r.Run.Epoch)-max(sent, 0))
-	}
-	for _, p := range r.PastPosts {
-		add(p.ID, p.Author, p.Text, p.Time, beforeRun, beforeRun)
-	}
+	l.posts = make([]post, 0, len(r.Publishes))
 	for _, p := range r.Publishes {
 		if p.Receipt.ID != "" {
-			add(p.Receipt.ID, p.Author, p.Text, p.Receipt.Time, p.Start, Never)
+			l.posts = append(l.posts, post{
+				id: p.Receipt.ID, author: p.Author, text: p.Text, time: p.Receipt.Time,
+				sent: p.Start, saved: Never, deleteSent: Never, deleteSaved: Never,
+			})
+			l.ahead = max(l.ahead, p.Receipt.Time.Sub(r.Run.Epoch)-max(p.Start, 0))
 			continue
 		}
 		key := authoredText{p.Author, p.Text}
@@ -94,12 +100,8 @@ func (l *ledger) list(r *history.Record) {
 		}
 		return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.sent, b.sent))
 	})
-	// A retry makes the same post, and so do machines that load the same one.
+	// A retry makes the same post.
 	l.posts = slices.CompactFunc(l.posts, func(a, b post) bool { return a.id == b.id })
-	l.byID = make(map[string]int32, len(l.posts))
-	for i := range l.posts {
-		l.byID[l.posts[i].id] = int32(i)
-	}
 }
 
 func (l *ledger) hear(op history.Op, receipt history.Receipt) {
@@ -116,18 +118,5 @@ func (l *ledger) hear(op history.Op, receipt history.Receipt) {
 	}
 }
 
-func (l *ledger) find(id string) *post {
-	if i, ok := l.byID[id]; ok {
-		return &l.posts[i]
-	}
-	return nil
-}
-
-// before counts the posts older than t, which is also the place of the next one.
-func (l *ledger) before(t time.Time) int32 {
-	i, _ := slices.BinarySearchFunc(l.posts, t, func(p post, t time.Time) int { return p.time.Compare(t) })
-	return int32(i)
-}
-
-// upTo counts the posts no newer than t.
-func (l *ledger) upTo(t time.Time) int32 { return l.before(t.Add(time.Nanosecond)) }
+// find returns a post that was sent or deleted in the run, or nil.
+func (l *ledger) find(id string) *post { return l.byID[id] }

@@ -125,7 +125,7 @@ func (c *checker) checkRefusal(identity string, refusal attempt, attempts []atte
 			others++
 		}
 	}
-	if others < c.Run.Rate && len(c.Lost) == 0 {
+	if others < c.Run.Rate && len(c.writes.Lost) == 0 {
 		c.blame(refusal.request, RefusedUnder, "%.16s had used at most %d of its %d", identity, others, c.Run.Rate)
 	}
 }

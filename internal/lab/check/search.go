@@ -60,23 +60,23 @@ func (c *checker) judgePost(result *history.Post) judgedPost {
 	if wrong := checkSignature(result.Author, result.Signed, result.Signature, result.Text); wrong != "" {
 		return judgedPost{flaw{Forged, wrong}, -1}
 	}
-	place, known := c.posts.byID[result.ID]
-	if !known {
+	p := c.posts.findAny(result.ID)
+	if p == nil {
 		switch refused, sent := c.posts.nameless[authoredText{result.Author, result.Text}]; {
 		case refused:
 			return judgedPost{flaw{RefusedAppears, "its author was told that it was over the rate"}, -1}
-		case !sent && len(c.Lost) == 0:
+		case !sent && len(c.writes.Lost) == 0:
 			return judgedPost{flaw{NeverPublished, "no client sent it"}, -1}
 		}
 		return judgedPost{place: -1}
 	}
-	switch p := &c.posts.posts[place]; {
+	switch {
 	case p.author != result.Author || p.text != result.Text || !p.time.Equal(result.Time):
 		return judgedPost{flaw{Forged, "it differs from " + p.String()}, -1}
 	case p.refused:
-		return judgedPost{flaw{RefusedAppears, "its receipt says refused"}, place}
+		return judgedPost{flaw{RefusedAppears, "its receipt says refused"}, p.place}
 	}
-	return judgedPost{place: place}
+	return judgedPost{place: p.place}
 }
 
 func (s *searchChecker) check(i int) Outcome {
@@ -121,7 +121,7 @@ func (s *searchChecker) checkResult(r request, q *query, result *history.Post, w
 		return
 	}
 	// Without a quorum the tombstone may be out of reach, and the flag says so.
-	if p := &s.posts.posts[judged.place]; isDue(p.deleteSaved, r.Start) && (whole || r.Audit && !s.Run.BeyondPromise) {
+	if p := s.posts.at(judged.place); isDue(p.deleteSaved, r.Start) && (whole || r.Audit && !s.Run.BeyondPromise) {
 		s.blame(r, DeletedBack, "%s, whose tombstone was saved at %s%s", p, moment(p.deleteSaved), s.whereSaved(p, q))
 	}
 }

@@ -90,16 +90,23 @@ type findings struct {
 	counts map[Kind]int
 }
 
-func (f *findings) add(v Violation) {
+func (f *findings) add(v Violation) { f.addAll([]Violation{v}, map[Kind]int{v.Kind: 1}) }
+
+// addAll takes the earliest few of some violations, and the counts of them all.
+func (f *findings) addAll(earliest []Violation, counts map[Kind]int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.kept == nil {
 		f.kept, f.counts = map[Kind][]Violation{}, map[Kind]int{}
 	}
-	f.counts[v.Kind]++
-	kept := append(f.kept[v.Kind], v)
-	slices.SortFunc(kept, earlier)
-	f.kept[v.Kind] = kept[:min(len(kept), keptPerKind)]
+	for kind, n := range counts {
+		f.counts[kind] += n
+	}
+	for _, v := range earliest {
+		kept := append(f.kept[v.Kind], v)
+		slices.SortFunc(kept, earlier)
+		f.kept[v.Kind] = kept[:min(len(kept), keptPerKind)]
+	}
 }
 
 func (f *findings) sorted() ([]Violation, map[Kind]int) {

@@ -30,6 +30,7 @@ var five = []string{"a1", "b2", "c3", "d4", "e5"}
 func newWorld() *world {
 	w := &world{profiles: map[string]*history.Profile{}}
 	w.Run = history.Run{Peers: 50, Rate: 1000, Period: time.Minute, Epoch: time.Date(2026, 6, 1, 0, 0, 0, 0, time.UTC)}
+	w.Others = make([]history.Record, 1)
 	for i, id := range five {
 		w.Add(history.Member{Peer: i, ID: id})
 	}
@@ -67,11 +68,19 @@ func (w *world) show(p *history.Post) {
 	w.posts = slices.Insert(w.posts, i, p)
 }
 
+// preload adds a post that was saved long ago, through another machine.
 func (w *world) preload(text string, age time.Duration) *history.Post {
 	p := w.sign("ann", text, w.Run.Epoch.Add(-age))
-	w.Add(history.PastPost{ID: p.ID, Author: p.Author, Time: p.Time, Text: text})
+	w.Others[0].Add(savedLongAgo(p))
 	w.show(p)
 	return p
+}
+
+func savedLongAgo(p *history.Post) history.Publish {
+	return history.Publish{
+		Op: history.Op{Start: -time.Hour, End: -time.Hour}, Author: p.Author, Text: p.Text,
+		Receipt: history.Receipt{ID: p.ID, Time: p.Time, State: history.Saved},
+	}
 }
 
 func (w *world) publish(author, text string) *history.Post {

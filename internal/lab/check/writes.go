@@ -72,12 +72,12 @@ func (c *checker) fewestReplicas(from, to time.Duration) int {
 		return replicas
 	}
 	storing := map[int]bool{}
-	for _, m := range c.Members {
+	for _, m := range c.writes.Members {
 		if !m.ClientOnly && m.Peer < c.Run.Peers {
 			storing[m.Peer] = true
 		}
 	}
-	for _, f := range c.Faults {
+	for _, f := range c.writes.Faults {
 		if f.At <= to && (f.Until == 0 || f.Until >= from-rejoinTime) && stopsStoring(f.Kind) {
 			for _, peer := range f.Peers {
 				delete(storing, peer)

@@ -89,20 +89,21 @@ type Record struct {
 	Run Run
 	// Lost lists the machines whose history is absent or was cut short.
 	Lost []int
+	// Others has the Writes of the other machines, if this is the record of just one.
+	Others []Record
 
 	Members []Member
 	Faults  []Fault
 	Events  []Event
 	Phases  []Phase
 
-	PastPosts    []PastPost
-	PastProfiles []PastProfile
-	Publishes    []Publish
-	Polls        []Poll
-	Deletes      []Delete
-	Updates      []Update
-	Searches     []Search
-	Lookups      []Lookup
+	Past      Past
+	Publishes []Publish
+	Polls     []Poll
+	Deletes   []Delete
+	Updates   []Update
+	Searches  []Search
+	Lookups   []Lookup
 
 	Uploads   []Uploads
 	Stores    []Stores
@@ -114,8 +115,8 @@ type Record struct {
 	Handovers []Handover
 }
 
-// Entry is anything that a Recorder takes: a value of one of the element types
-// of Record's slices.
+// Entry is anything that a Recorder takes: a Past, or a value of one of the element
+// types of Record's slices.
 type Entry interface{ addTo(*Record) }
 
 // Add appends entries to the record.
@@ -125,23 +126,22 @@ func (r *Record) Add(entries ...Entry) {
 	}
 }
 
-func (e Member) addTo(r *Record)      { r.Members = append(r.Members, e) }
-func (e Fault) addTo(r *Record)       { r.Faults = append(r.Faults, e) }
-func (e Event) addTo(r *Record)       { r.Events = append(r.Events, e) }
-func (e Phase) addTo(r *Record)       { r.Phases = append(r.Phases, e) }
-func (e PastPost) addTo(r *Record)    { r.PastPosts = append(r.PastPosts, e) }
-func (e PastProfile) addTo(r *Record) { r.PastProfiles = append(r.PastProfiles, e) }
-func (e Publish) addTo(r *Record)     { r.Publishes = append(r.Publishes, e) }
-func (e Poll) addTo(r *Record)        { r.Polls = append(r.Polls, e) }
-func (e Delete) addTo(r *Record)      { r.Deletes = append(r.Deletes, e) }
-func (e Update) addTo(r *Record)      { r.Updates = append(r.Updates, e) }
-func (e Search) addTo(r *Record)      { r.Searches = append(r.Searches, e) }
-func (e Lookup) addTo(r *Record)      { r.Lookups = append(r.Lookups, e) }
-func (e Uploads) addTo(r *Record)     { r.Uploads = append(r.Uploads, e) }
-func (e Stores) addTo(r *Record)      { r.Stores = append(r.Stores, e) }
-func (e Tables) addTo(r *Record)      { r.Tables = append(r.Tables, e) }
-func (e Copies) addTo(r *Record)      { r.Copies = append(r.Copies, e) }
-func (e Loss) addTo(r *Record)        { r.Losses = append(r.Losses, e) }
-func (e Process) addTo(r *Record)     { r.Processes = append(r.Processes, e) }
-func (e Handover) addTo(r *Record)    { r.Handovers = append(r.Handovers, e) }
-func (e Gauge) addTo(r *Record)       { r.Gauges = append(r.Gauges, e) }
+func (e Member) addTo(r *Record)   { r.Members = append(r.Members, e) }
+func (e Fault) addTo(r *Record)    { r.Faults = append(r.Faults, e) }
+func (e Event) addTo(r *Record)    { r.Events = append(r.Events, e) }
+func (e Phase) addTo(r *Record)    { r.Phases = append(r.Phases, e) }
+func (e Past) addTo(r *Record)     { r.Past = e }
+func (e Publish) addTo(r *Record)  { r.Publishes = append(r.Publishes, e) }
+func (e Poll) addTo(r *Record)     { r.Polls = append(r.Polls, e) }
+func (e Delete) addTo(r *Record)   { r.Deletes = append(r.Deletes, e) }
+func (e Update) addTo(r *Record)   { r.Updates = append(r.Updates, e) }
+func (e Search) addTo(r *Record)   { r.Searches = append(r.Searches, e) }
+func (e Lookup) addTo(r *Record)   { r.Lookups = append(r.Lookups, e) }
+func (e Uploads) addTo(r *Record)  { r.Uploads = append(r.Uploads, e) }
+func (e Stores) addTo(r *Record)   { r.Stores = append(r.Stores, e) }
+func (e Tables) addTo(r *Record)   { r.Tables = append(r.Tables, e) }
+func (e Copies) addTo(r *Record)   { r.Copies = append(r.Copies, e) }
+func (e Loss) addTo(r *Record)     { r.Losses = append(r.Losses, e) }
+func (e Process) addTo(r *Record)  { r.Processes = append(r.Processes, e) }
+func (e Handover) addTo(r *Record) { r.Handovers = append(r.Handovers, e) }
+func (e Gauge) addTo(r *Record)    { r.Gauges = append(r.Gauges, e) }

@@ -27,7 +27,7 @@ func everything() []Entry {
 	receipt := Receipt{ID: "id", Time: testRun.Epoch, State: Saved, Shards: []Placement{{"q", []string{"a", "c"}, []string{"c"}}}}
 	return []Entry{
 		Member{ID: "a"}, Fault{Kind: "cut", Peers: []int{1}}, Event{Tag: "#t"}, Phase{Name: Idle},
-		PastPost{ID: "old", Time: testRun.Epoch}, PastProfile{Key: "key"},
+		Past{Authors: 1, Posts: 2, Texts: []string{"old"}, Until: testRun.Epoch},
 		Publish{Text: "q", Receipt: receipt}, Poll{Receipt: receipt}, Delete{ID: "id"}, Update{Version: 2},
 		search("q"), search("altered"), search("q"),
 		Lookup{Key: "key", Answer: Answer[Profile]{Results: []*Profile{{Key: "key", Version: 2}}}},
@@ -58,7 +58,7 @@ func TestEverythingComesBack(t *testing.T) {
 		t.Fatalf("got %+v, %v\nwant %+v", got, err, want)
 	}
 	for field, value := range reflect.ValueOf(*got).Fields() {
-		if value.IsZero() && field.Name != "Lost" {
+		if value.IsZero() && field.Name != "Lost" && field.Name != "Others" {
 			t.Errorf("%s is not covered", field.Name)
 		}
 	}

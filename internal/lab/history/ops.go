@@ -103,17 +103,18 @@ type Placement struct {
 	Acked    []string `json:"acked"`
 }
 
-// PastPost is a post that was saved before the run began.
-type PastPost struct {
-	ID, Author string
-	Time       time.Time
-	Text       string
-}
-
-// PastProfile is a profile that was saved before the run began.
-type PastProfile struct {
-	Key, Username, DisplayName, Bio string
-	Version                         uint64
+// Past describes the posts and profiles that were saved before the run began. workload.NewPast makes any of them.
+type Past struct {
+	Seed    uint64
+	Network [16]byte // which the signatures are for
+	Work    int      // bits of it in the authors' keys
+	// The first Profiles of the authors have one, of that Version.
+	Authors, Profiles int
+	Version           uint64
+	// The Posts take the Texts in turn, through the year before Until.
+	Posts int
+	Texts []string
+	Until time.Time
 }
 
 // Publish is a new post. A refusal has only Receipt.State.

@@ -78,7 +78,7 @@ func (m *merger) read(r io.Reader) error {
 		if !ok {
 			return errBadRef
 		}
-		m.record.merge(&f.Entries)
+		m.record.Merge(&f.Entries)
 		if f.End {
 			if m.whole[head.Run.Machine] {
 				return fmt.Errorf("machine %d was given twice", head.Run.Machine)
@@ -96,8 +96,7 @@ func (m *merger) admit(run Run) error {
 	if len(m.files) == 0 {
 		m.record.Run = run
 	}
-	first := m.record.Run
-	if run.Scenario != first.Scenario || run.Seed != first.Seed || !run.Epoch.Equal(first.Epoch) || run.Slow != first.Slow {
+	if !run.Same(&m.record.Run) {
 		return errors.New("it is of another run: the scenario, seed, start or --slow differs")
 	}
 	m.files[run.Machine]++
@@ -116,13 +115,16 @@ func (m *merger) finish() (*Record, error) {
 	return &m.record, nil
 }
 
-func (r *Record) merge(o *Record) {
+// Merge adds the entries of another part of the same run.
+func (r *Record) Merge(o *Record) {
+	r.Lost = appendNew(r.Lost, o.Lost)
 	r.Members = append(r.Members, o.Members...)
 	r.Faults = append(r.Faults, o.Faults...)
 	r.Events = appendNew(r.Events, o.Events)
 	r.Phases = appendNew(r.Phases, o.Phases)
-	r.PastPosts = append(r.PastPosts, o.PastPosts...)
-	r.PastProfiles = append(r.PastProfiles, o.PastProfiles...)
+	if o.Past.Authors > 0 { // every machine records the same
+		r.Past = o.Past
+	}
 	r.Publishes = append(r.Publishes, o.Publishes...)
 	r.Polls = append(r.Polls, o.Polls...)
 	r.Deletes = append(r.Deletes, o.Deletes...)

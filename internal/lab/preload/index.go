@@ -4,7 +4,6 @@ package preload
 
 import (
 	"bytes"
-	"cmp"
 	"iter"
 	"runtime"
 	"slices"
@@ -13,112 +12,93 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/murmur-search/murmur/internal/lab/workload"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-// Past is the records of a network, by number. Its functions are called on all cores.
-type Past struct {
-	Count int
-	// Draft returns as much of a record as decides its shards: kind, author, text or
-	// folded name, and the order of its ID. It is called for every record.
-	Draft func(i int) (*posting.Record, error)
-	// Sign returns the whole record. It is called only for those that are wanted.
-	Sign func(i int) (*posting.Record, error)
-}
-
 // Index is every entry of the wanted shards, in the order of their keys.
 type Index struct {
-	layout
-	items []item // in the order of their IDs, and numbered so in the layout
+	past    *workload.Past
+	parts   []part  // by position
+	numbers []int32 // of the records in them, rising
+	records []record
 }
 
-// item is a record or a hand-over, held once however many shards have it.
-type item struct {
+// record is held once however many shards have it.
+type record struct {
 	id     posting.ID
 	atHome shard.Value
-	number uint32 // before the items were sorted
 }
 
-// NewIndex lays out the past, and keeps the entries at positions that wanted accepts.
-func NewIndex(past Past, wanted func(ring.Position) bool) (*Index, error) {
-	x := &Index{}
-	if err := x.layOut(past, wanted); err != nil {
-		return nil, err
+// NewIndex lays out the past, and keeps the shards at positions that wanted accepts. They have no entries until Sign.
+func NewIndex(past *workload.Past, wanted func(ring.Position) bool) (*Index, error) {
+	parts, err := layOut(past, wanted)
+	x := &Index{past: past, parts: parts}
+	for _, p := range parts {
+		x.numbers = append(x.numbers, p.records...)
 	}
-	places := make([]uint32, past.Count+len(x.handovers))
-	for _, sector := range x.sectors {
-		for _, e := range sector {
-			if places[e.item] == 0 {
-				places[e.item], x.items = 1, append(x.items, item{number: e.item})
-			}
+	slices.Sort(x.numbers)
+	x.numbers = slices.Clone(slices.Compact(x.numbers))
+	return x, err
+}
+
+// Records counts the distinct records in the wanted shards.
+func (x *Index) Records() int { return len(x.numbers) }
+
+// Sign makes those records. It calls step for each, on all cores, and stops if that fails.
+func (x *Index) Sign(step func() error) error {
+	x.records = make([]record, len(x.numbers))
+	return Parallel(len(x.numbers), func(i int) (err error) {
+		var e shard.Entry
+		if n := int(x.numbers[i]); n < x.past.Posts {
+			e.Record, err = x.past.SignPost(n)
+		} else {
+			e.Record, err = x.past.SignProfile(n - x.past.Posts)
 		}
-	}
-	if err := Parallel(len(x.items), func(i int) error { return x.fill(&x.items[i], past) }); err != nil {
-		return nil, err
-	}
-	slices.SortFunc(x.items, func(a, b item) int { return a.id.Compare(b.id) })
-	for place, it := range x.items {
-		places[it.number] = uint32(place)
-	}
-	return x, Parallel(sectors, func(sector int) error {
-		entries := x.sectors[sector]
-		for i := range entries {
-			entries[i].item = places[entries[i].item]
+		if err != nil {
+			return err
 		}
-		slices.SortFunc(entries, func(a, b entry) int {
-			return cmp.Or(cmp.Compare(a.position(), b.position()), cmp.Compare(a.item, b.item))
-		})
-		x.sectors[sector] = slices.CompactFunc(entries, func(a, b entry) bool {
-			return a.position() == b.position() && x.items[a.item].id == x.items[b.item].id
-		})
-		return nil
+		_, value := e.Encode()
+		x.records[i] = record{e.Record.ID, value}
+		return step()
 	})
 }
 
-func (x *Index) fill(it *item, past Past) (err error) {
-	var e shard.Entry
-	if n := int(it.number); n >= past.Count {
-		e.Handover = x.handovers[n-past.Count]
-	} else if e.Record, err = past.Sign(n); err != nil {
-		return err
-	}
-	key, value := e.Encode()
-	_, it.id = shard.SplitKey(key[:])
-	it.atHome = value
-	return nil
-}
-
-// encode returns an entry's key and value. Away from home, a value starts by naming
-// its shard. Putting that in front spares splitting the post into terms again.
-func (x *Index) encode(e entry) (shard.Key, shard.Value) {
-	it := &x.items[e.item]
-	key := shard.KeyAt(e.position(), it.id)
-	naming, away := x.namings[e.position()]
-	if !away {
-		return key, it.atHome
-	}
-	value := slices.Concat(naming, it.atHome[1:])
-	value[0] |= it.atHome[0]
-	return key, value
-}
-
-// Entries yields the keys and values on an arc, in rising order of key.
+// Entries yields the keys and values on an arc, in rising order of key. It reuses their memory.
 func (x *Index) Entries(arc ring.Arc) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		for _, s := range stretches(arc) {
-			for _, sector := range x.sectors[sectorOf(s.first) : sectorOf(s.last)+1] {
-				i := sort.Search(len(sector), func(i int) bool { return sector[i].position() >= s.first })
-				for ; i < len(sector) && sector[i].position() <= s.last; i++ {
-					if key, value := x.encode(sector[i]); !yield(key[:], value) {
-						return
-					}
+			i := sort.Search(len(x.parts), func(i int) bool { return x.parts[i].position >= s.first })
+			for ; i < len(x.parts) && x.parts[i].position <= s.last; i++ {
+				if !x.yieldPart(&x.parts[i], yield) {
+					return
 				}
 			}
 		}
 	}
+}
+
+func (x *Index) yieldPart(p *part, yield func(key, value []byte) bool) bool {
+	// Away from home, a value starts by naming its shard. Putting that in front spares splitting the post into terms again.
+	key, naming := (&shard.Entry{Shard: p.shard}).Encode()
+	var value []byte
+	for _, number := range p.records {
+		i, _ := slices.BinarySearch(x.numbers, number)
+		r := &x.records[i]
+		key, value = shard.KeyAt(p.position, r.id), append(append(value[:0], naming...), r.atHome[1:]...)
+		if value[0] |= r.atHome[0]; !yield(key[:], value) {
+			return false
+		}
+	}
+	for _, h := range p.handovers {
+		if key, value = (&shard.Entry{Shard: p.shard, Handover: h}).Encode(); !yield(key[:], value) {
+			return false
+		}
+	}
+	return true
 }
 
 // stretch is the positions from one to another, both included.

@@ -6,49 +6,115 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/murmur-search/murmur/internal/lab/workload"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/text"
 )
 
-// The ring is cut into this many sectors by its top byte, so that cores can sort them apart.
-const sectors = 256
-
-func sectorOf(p ring.Position) int { return int(p >> 56) }
-
-// entry says that an item belongs at a position. That is split so that an entry
-// takes 12 bytes and not 16: there are hundreds of millions.
-type entry struct{ high, low, item uint32 }
-
-func entryAt(p ring.Position, item int) entry { return entry{uint32(p >> 32), uint32(p), uint32(item)} }
-
-func (e entry) position() ring.Position { return ring.Position(e.high)<<32 | ring.Position(e.low) }
-
-// layout says which items lie at the wanted positions. The records of the past
-// are the first items, and the hand-overs follow.
-type layout struct {
-	mu        sync.Mutex
-	sectors   [sectors][]entry
+// part is one shard at rest. Records are numbered: the past's posts, and after them the authors' profiles.
+type part struct {
+	position  ring.Position
+	shard     shard.Shard
+	records   []int32 // in the order of their IDs
 	handovers []shard.Handover
-	// namings has, for each shard that is not a home, the start of its values.
-	namings map[ring.Position]shard.Value
 }
 
-// layOut needs a draft of every record: a range that a long list hands over lands
-// anywhere on the ring, and its bounds depend on the whole list.
-func (l *layout) layOut(past Past, wanted func(ring.Position) bool) error {
-	l.namings = map[ring.Position]shard.Value{}
-	workers := runtime.GOMAXPROCS(0)
-	atHomes, orders := make([][sectors][]entry, workers), make([]uint64, past.Count)
-	err := Parallel(workers, func(worker int) error {
-		for i := worker * past.Count / workers; i < (worker+1)*past.Count/workers; i++ {
-			draft, err := past.Draft(i)
+// layout finds the shards at the wanted positions. It must visit every term, since a range that a long
+// list hands over lands anywhere on the ring, but it makes no more of a list than is wanted.
+type layout struct {
+	past   *workload.Past
+	wanted func(ring.Position) bool
+
+	mu    sync.Mutex
+	parts []part
+}
+
+func layOut(past *workload.Past, wanted func(ring.Position) bool) ([]part, error) {
+	l := &layout{past: past, wanted: wanted}
+	for _, add := range []func() error{l.addWords, l.addAuthors, l.addProfiles} {
+		if err := add(); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(l.parts, func(a, b part) int { return cmp.Compare(a.position, b.position) })
+	return l.parts, nil
+}
+
+func (l *layout) postOrder(n int32) uint64 { return posting.OrderAt(l.past.Time(int(n))) }
+
+func (l *layout) addWords() error {
+	return byHome(len(l.past.Texts), func(i int) ([]shard.Term, error) {
+		return shard.TermsOf(&posting.Record{Kind: posting.Post, Text: l.past.Texts[i]})[1:], nil // but for the author's
+	}, func(home shard.Shard, texts []int32) {
+		length, at := l.past.With(texts)
+		l.add(home, length, at, l.postOrder)
+	})
+}
+
+func (l *layout) addAuthors() error {
+	if l.past.Posts == 0 {
+		return nil
+	}
+	return Parallel(l.past.Authors, func(author int) error {
+		if count := l.past.CountBy(author); count > 0 {
+			posts := sync.OnceValue(func() []int32 { return l.past.By(author) })
+			l.add(shard.Author(l.past.Signer(author).Key(), shard.Posts), count, func(i int) int32 { return posts()[i] }, l.postOrder)
+		}
+		return nil
+	})
+}
+
+func (l *layout) addProfiles() error {
+	orders := make([]uint64, l.past.Profiles)
+	order := func(record int32) uint64 { return orders[int(record)-l.past.Posts] }
+	return byHome(l.past.Profiles, func(author int) ([]shard.Term, error) {
+		key, profile := l.past.Signer(author).Key(), l.past.Author(author).Profile
+		name, err := text.FoldUsername(profile.Username)
+		orders[author] = posting.ID(key).Order()
+		return shard.TermsOf(&posting.Record{Kind: posting.Profile, Author: key, Name: name, DisplayName: profile.DisplayName}), err
+	}, func(home shard.Shard, authors []int32) {
+		slices.SortFunc(authors, func(a, b int32) int { return cmp.Compare(orders[a], orders[b]) })
+		l.add(home, len(authors), func(i int) int32 { return int32(l.past.Posts) + authors[i] }, order)
+	})
+}
+
+// add keeps the wanted parts of a term's list.
+func (l *layout) add(home shard.Shard, length int, at func(i int) int32, order func(record int32) uint64) {
+	for _, laid := range shard.Layout(home, length, func(i int) uint64 { return order(at(i)) }) {
+		p := part{position: laid.Shard.Position(), shard: laid.Shard, handovers: laid.Handovers}
+		if !l.wanted(p.position) {
+			continue
+		}
+		p.records = make([]int32, laid.End-laid.First)
+		for i := range p.records {
+			p.records[i] = at(laid.First + i)
+		}
+		l.mu.Lock()
+		l.parts = append(l.parts, p)
+		l.mu.Unlock()
+	}
+}
+
+// byHome calls visit, on all cores, with each home and the rising numbers of the things whose terms name it.
+func byHome(things int, termsOf func(i int) ([]shard.Term, error), visit func(home shard.Shard, things []int32)) error {
+	// The ring is cut into sectors by its top byte, so that cores can sort them apart.
+	const sectors = 256
+	type entry struct {
+		home  ring.Position
+		thing int32
+	}
+	found := make([][sectors][]entry, runtime.GOMAXPROCS(0))
+	err := Parallel(len(found), func(worker int) error {
+		for i := worker; i < things; i += len(found) {
+			terms, err := termsOf(i)
 			if err != nil {
 				return err
 			}
-			orders[i] = draft.ID.Order()
-			for _, term := range shard.TermsOf(draft) {
-				list := &atHomes[worker][sectorOf(term.Shard.Home)]
-				*list = append(*list, entryAt(term.Shard.Home, i))
+			for _, term := range terms {
+				sector := &found[worker][term.Shard.Home>>56]
+				*sector = append(*sector, entry{term.Shard.Home, int32(i)})
 			}
 		}
 		return nil
@@ -58,45 +124,17 @@ func (l *layout) layOut(past Past, wanted func(ring.Position) bool) error {
 	}
 	return Parallel(sectors, func(sector int) error {
 		var all []entry
-		for worker := range atHomes {
-			all = append(all, atHomes[worker][sector]...)
-			atHomes[worker][sector] = nil
+		for worker := range found {
+			all, found[worker][sector] = append(all, found[worker][sector]...), nil
 		}
-		slices.SortFunc(all, func(a, b entry) int { return cmp.Compare(a.position(), b.position()) })
-		for len(all) > 0 {
-			n := 1
-			for n < len(all) && all[n].position() == all[0].position() {
-				n++
+		slices.SortFunc(all, func(a, b entry) int { return cmp.Or(cmp.Compare(a.home, b.home), cmp.Compare(a.thing, b.thing)) })
+		var list []int32
+		for i, e := range all {
+			if list = append(list, e.thing); i+1 == len(all) || all[i+1].home != e.home {
+				visit(shard.Shard{Home: e.home}, slices.Compact(list))
+				list = list[:0]
 			}
-			l.addTerm(all[:n], orders, wanted)
-			all = all[n:]
 		}
 		return nil
 	})
-}
-
-func (l *layout) addTerm(list []entry, orders []uint64, wanted func(ring.Position) bool) {
-	slices.SortFunc(list, func(a, b entry) int { return cmp.Compare(orders[a.item], orders[b.item]) })
-	for _, part := range shard.Layout(shard.Shard{Home: list[0].position()}, len(list), func(i int) uint64 { return orders[list[i].item] }) {
-		if wanted(part.Shard.Position()) {
-			l.addPart(part, list[part.First:part.End], len(orders))
-		}
-	}
-}
-
-func (l *layout) addPart(part shard.Part, list []entry, records int) {
-	position := part.Shard.Position()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	sector := &l.sectors[sectorOf(position)]
-	for _, e := range list {
-		*sector = append(*sector, entryAt(position, int(e.item)))
-	}
-	for _, handover := range part.Handovers {
-		*sector = append(*sector, entryAt(position, records+len(l.handovers)))
-		l.handovers = append(l.handovers, handover)
-	}
-	if !part.Shard.IsHome() {
-		_, l.namings[position] = (&shard.Entry{Shard: part.Shard}).Encode()
-	}
 }

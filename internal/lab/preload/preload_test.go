@@ -5,15 +5,17 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/lab/workload"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -35,22 +37,20 @@ func keyFrom(n int) ed25519.PrivateKey {
 
 func everywhere(ring.Position) bool { return true }
 
-func pastOf(records []*posting.Record) Past {
-	record := func(i int) (*posting.Record, error) { return records[i], nil }
-	return Past{Count: len(records), Draft: record, Sign: record}
+// pastOf has a word in every post, and takes its texts in turn more than once.
+func pastOf(rules network.Rules, authors, posts int) *workload.Past {
+	rng, texts := rand.New(rand.NewPCG(1, 1)), make([]string, 1000)
+	for i := range texts {
+		if texts[i] = "common"; i%50 == 0 {
+			texts[i] += fmt.Sprintf(" word%d #tag%d 天気", rng.IntN(40), rng.IntN(5))
+		}
+	}
+	return workload.NewPast(history.Past{Network: rules.ID(), Authors: authors, Profiles: authors, Posts: posts, Texts: texts, Until: time.Now()})
 }
 
-// pastPosts makes n posts in order of time. All share a word.
-func pastPosts(signer posting.Signer, n int) []*posting.Record {
-	rng, records := rand.New(rand.NewPCG(1, 1)), make([]*posting.Record, n)
-	for i := range records {
-		text := "common"
-		if i%50 == 0 {
-			text += fmt.Sprintf(" word%d #tag%d 天気", rng.IntN(40), rng.IntN(5))
-		}
-		records[i] = must(signer.Post(time.Now().Add(-time.Duration(n-i)*time.Hour), text))
-	}
-	return records
+func indexOf(past *workload.Past, wanted func(ring.Position) bool) *Index {
+	index := must(NewIndex(past, wanted))
+	return must(index, index.Sign(func() error { return nil }))
 }
 
 // contents returns a store's entries, but for the rate limit's claims, which lapse.
@@ -95,18 +95,18 @@ func TestPublishingGivesTheSameStores(t *testing.T) {
 		time.Sleep(time.Minute)
 
 		// Enough posts that the common word and the author each hand a range over.
-		signer := posting.Signer{Network: net.Rules.ID(), Secret: keyFrom(-1)}
-		records := pastPosts(signer, shard.Capacity+100)
-		must(peer.CreateIdentity(ctx, "author", node.SecretOf(signer.Secret)))
-		for _, r := range records {
-			must(peer.Publish(ctx, api.Draft{Text: r.Text, Time: r.ID.Time(), As: "author"}))
+		past := pastOf(net.Rules, 1, shard.Capacity+100)
+		must(peer.CreateIdentity(ctx, "author", node.SecretOf(past.Signer(0).Secret)))
+		for n := range past.Posts {
+			must(peer.Publish(ctx, api.Draft{Text: past.Text(n), Time: past.Time(n), As: "author"}))
 			time.Sleep(100 * time.Millisecond)
 		}
-		version := must(peer.SetProfile(ctx, api.ProfileDraft{Username: "Ada_Lovelace", Bio: "notes", As: "author"})).Version
-		records = append(records, must(signer.Profile(version, "Ada_Lovelace", "", "notes")))
+		profile := past.Author(0).Profile
+		draft := api.ProfileDraft{Username: profile.Username, DisplayName: profile.DisplayName, Bio: profile.Bio, As: "author"}
+		past.Version = must(peer.SetProfile(ctx, draft)).Version
 		time.Sleep(10 * time.Minute)
 
-		index := must(NewIndex(pastOf(records), everywhere))
+		index := indexOf(past, everywhere)
 		for i, published := range stores {
 			arc, _ := net.Holds(i)
 			disk := store.NewDisk()
@@ -131,10 +131,11 @@ func TestAMachineKeepsJustWhatItsPeersHold(t *testing.T) {
 	for i := range devices {
 		devices[i] = Device{Key: keyFrom(i), Storing: i%2 == 0}
 	}
-	net, records := must(NewNetwork(network.Rules{}, devices)), pastPosts(posting.Signer{Secret: keyFrom(-1)}, 2000)
-	flatten := func(wanted func(ring.Position) bool, arc ring.Arc) []byte {
+	net, past := must(NewNetwork(network.Rules{}, devices)), pastOf(network.Rules{}, 20, 2000)
+	all := indexOf(past, everywhere)
+	flatten := func(index *Index, arc ring.Arc) []byte {
 		var all bytes.Buffer
-		for key, value := range must(NewIndex(pastOf(records), wanted)).Entries(arc) {
+		for key, value := range index.Entries(arc) {
 			all.Write(key)
 			all.Write(value)
 		}
@@ -143,26 +144,45 @@ func TestAMachineKeepsJustWhatItsPeersHold(t *testing.T) {
 	total := 0
 	for device := range devices {
 		if arc, stores := net.Holds(device); stores {
-			own := flatten(net.HeldBy(func(d int) bool { return d == device }), ring.Arc{})
-			if total += len(own); !bytes.Equal(own, flatten(everywhere, arc)) {
+			own := flatten(indexOf(past, net.HeldBy(func(d int) bool { return d == device })), ring.Arc{})
+			if total += len(own); !bytes.Equal(own, flatten(all, arc)) {
 				t.Errorf("device %d keeps other entries than those of its arc", device)
 			}
 		}
 	}
-	if whole := len(flatten(everywhere, ring.Arc{})); total != holders*whole {
+	if whole := len(flatten(all, ring.Arc{})); total != holders*whole {
 		t.Errorf("the devices hold %d bytes, want %d copies of %d", total, holders, whole)
 	}
 }
 
-func TestOnlyWantedRecordsAreSigned(t *testing.T) {
-	records := pastPosts(posting.Signer{Secret: keyFrom(-1)}, 2000)
-	past, signed := pastOf(records), atomic.Int64{}
-	past.Sign = func(i int) (*posting.Record, error) {
-		signed.Add(1)
-		return records[i], nil
+func TestOnlyWantedRecordsAreMade(t *testing.T) {
+	past, home := pastOf(network.Rules{}, 20, 2_000_000), shard.Word("common").Shard.Home
+	past.Texts = []string{"common"}
+	if n := indexOf(past, func(p ring.Position) bool { return p == home }).Records(); n == 0 || n > shard.Capacity {
+		t.Errorf("%d records were made, want those of one shard", n)
 	}
-	must(NewIndex(past, func(p ring.Position) bool { return p == shard.Word("天").Shard.Home }))
-	if want := int64(len(records) / 50); signed.Load() != want {
-		t.Errorf("%d records were signed, want the %d that hold the word", signed.Load(), want)
+}
+
+// The layout never splits most posts into terms, so it is held against one that does.
+func TestEveryRecordLiesInEachOfItsHomes(t *testing.T) {
+	past, want := pastOf(network.Rules{}, 30, 2500), map[string]string{}
+	add := func(record *posting.Record) {
+		for _, term := range shard.TermsOf(record) {
+			key, value := (&shard.Entry{Shard: term.Shard, Record: record}).Encode()
+			want[string(key[:])] = string(value)
+		}
+	}
+	for n := range past.Posts {
+		add(must(past.SignPost(n)))
+	}
+	for author := range past.Profiles {
+		add(must(past.SignProfile(author)))
+	}
+	disk := store.NewDisk()
+	if err := indexOf(past, everywhere).Fill(disk, ring.Arc{}, nil); err != nil {
+		t.Fatal(err)
+	}
+	if got := contents(disk.Open()); !maps.Equal(got, want) {
+		t.Errorf("the index has %d entries, want %d and the same", len(got), len(want))
 	}
 }

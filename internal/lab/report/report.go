@@ -70,13 +70,15 @@ var promiseNames = []string{
 }
 
 // New checks a history and measures it.
-func New(record *history.Record) *Report {
-	result := check.Run(record)
+func New(record *history.Record) *Report { return Of(record, check.Run(record)) }
+
+// Of measures a run that has been checked. Its record needs none of the requests.
+func Of(record *history.Record, result *check.Result) *Report {
 	r := &Report{
 		Run: record.Run,
 		Checked: Checked{
 			Answers: len(result.Answers), Audits: result.Audits, Results: result.Results, Signatures: result.Signatures,
-			Receipts: result.Receipts, Refusals: result.Refusals, PastPosts: len(record.PastPosts),
+			Receipts: result.Receipts, Refusals: result.Refusals, PastPosts: record.Past.Posts,
 		},
 		Broken: result.Counts, Violations: result.Violations, Excused: result.Excused,
 		Answers: countAnswers(result.Answers),

@@ -23,8 +23,11 @@ func goodRun() *history.Record {
 	post := &history.Post{ID: "p", Author: hex.EncodeToString(secret[32:]), Time: epoch.Add(-time.Hour), Text: "rain <b>"}
 	post.Signed = []byte(post.Text)
 	post.Signature = ed25519.Sign(secret, post.Signed)
+	r.Others = []history.Record{{Publishes: []history.Publish{{
+		Op: history.Op{Start: -time.Hour, End: -time.Hour}, Author: post.Author, Text: post.Text,
+		Receipt: history.Receipt{ID: post.ID, Time: post.Time, State: history.Saved},
+	}}}}
 	r.Add(
-		history.PastPost{ID: post.ID, Author: post.Author, Time: post.Time, Text: post.Text},
 		history.Member{Peer: 1, ClientOnly: true},
 		history.Event{Tag: "#quake", From: 40 * time.Second, Doubled: 60 * time.Second, To: 80 * time.Second, Read: true},
 		history.Phase{Name: history.Idle, From: -20 * time.Second},

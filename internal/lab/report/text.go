@@ -58,7 +58,7 @@ func (r *Report) figureTable() table {
 	c, a := r.Checked, r.Answers
 	figure("checked", "%d answers (%d in the audit), %d results, %d signatures, %d receipts, %d refusals",
 		c.Answers, c.Audits, c.Results, c.Signatures, c.Receipts, c.Refusals)
-	figure("posts", "%d loaded, %d published", c.PastPosts, len(r.record.Publishes))
+	figure("posts", "%d loaded, %d published", c.PastPosts, r.result.Published)
 	figure("timed searches", "%d: %d partial, %d failed; lacking a due post: %d flagged, %d silent",
 		a.Timed, a.Partial, a.Failed, a.Flagged, a.Silent)
 	if a.Partial > 0 {

@@ -31,7 +31,7 @@ func (r *Report) WriteTrace(w io.Writer) error {
 	var whole, lacking []*check.Outcome
 	for i := range r.result.Answers {
 		switch out := &r.result.Answers[i]; {
-		case out.Class == "":
+		case out.Class == "", out.Search == nil && out.Lookup == nil:
 		case wait(*out) == check.Never:
 			lacking = append(lacking, out)
 		default:
@@ -103,22 +103,23 @@ func answerCells[T history.Post | history.Profile](out *check.Outcome, query, cu
 
 func (t tracer) publishTable() table {
 	list := traceHead("Slowest publishes", "first reply", "terms", "text", "shards then short of a quorum (acks)")
-	for _, save := range slowest(t.result.Saves, tracedPublishes, func(s check.Save) time.Duration { return s.Wait }) {
+	kept := slices.DeleteFunc(slices.Clone(t.result.Saves), func(s check.Save) bool { return s.Publish == nil })
+	for _, save := range slowest(kept, tracedPublishes, func(s check.Save) time.Duration { return s.Wait }) {
 		var short []string
-		for _, at := range save.Receipt.Shards {
+		for _, at := range save.Publish.Receipt.Shards {
 			if len(at.Acked) < ring.Quorum {
 				short = append(short, fmt.Sprintf("%.24q (%d)", at.Term, len(at.Acked)))
 			}
 		}
-		reply := save.Receipt.State
-		if save.Err != "" {
-			reply = fmt.Sprintf("%.40q", save.Err)
+		reply := save.Publish.Receipt.State
+		if save.Publish.Err != "" {
+			reply = fmt.Sprintf("%.40q", save.Publish.Err)
 		}
-		if len(short) > 1 && len(short) == len(save.Receipt.Shards) {
+		if len(short) > 1 && len(short) == len(save.Publish.Receipt.Shards) {
 			short = []string{"all"}
 		}
-		list.add(false, append(t.origin(save.Op, save.Wait),
-			reply, fmt.Sprint(len(save.Receipt.Shards)), fmt.Sprintf("%.30q", save.Text), cmp.Or(strings.Join(short, ", "), "none"))...)
+		list.add(false, append(t.origin(save.Publish.Op, save.Wait),
+			reply, fmt.Sprint(len(save.Publish.Receipt.Shards)), fmt.Sprintf("%.30q", save.Publish.Text), cmp.Or(strings.Join(short, ", "), "none"))...)
 	}
 	return list
 }

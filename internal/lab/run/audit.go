@@ -26,7 +26,7 @@ const (
 	calmAfterFaults = 30 * time.Second
 
 	auditWrites = 20
-	// auditWindow is how long the machines of a run stay up for each other's audits.
+	// auditWindow is how long the audit of one machine among several may take.
 	auditWindow = time.Minute
 )
 
@@ -40,7 +40,8 @@ func (r *runner) audit() {
 	if len(r.Hosts) > 0 {
 		// No machine can see whether the others have recovered.
 		r.wait("recovering", s.For+s.Settle)
-		defer r.wait("waiting for the other machines", s.For+s.Settle+auditWindow)
+		defer r.Audited(r.ctx)
+		defer r.Progress.enter("waiting for the other machines", 0)
 	} else if len(r.plan.Faults) > 0 || s.Stalls+s.Sleepers+s.Churn+s.Exodus > 0 {
 		r.settle(calmAfterFaults)
 	} else {
@@ -155,15 +156,15 @@ func (r *runner) auditor(pick uint64) (client, bool) {
 }
 
 func (r *runner) auditSearches(round int) {
-	rng := r.plan.Rand("audit searches", round)
+	rng := r.plan.Rand("audit searches", round*r.fleet.Machines()+r.Machine)
 	finds, ordinary := r.findQueries(rng), r.load.AuditQueries(r.Settings.AuditSearches, r.Machine)
 	if r.Settings.AuditPages == 0 {
 		ordinary = append(ordinary, r.load.BusyTerms()...)
 	}
 	r.Progress.enter("audit of searches", int64(len(finds)+len(ordinary)))
 	var searches errgroup.Group
-	// Few enough at once that the audit is no test of overload.
-	searches.SetLimit(max(2, len(r.fleet.Peers)/8))
+	// Few enough at once that the audit is no test of overload, neither of the peers nor of a machine that they fill.
+	searches.SetLimit(max(2, min(len(r.fleet.Peers)/8, 32+len(r.fleet.Peers)/64)))
 	for i, query := range slices.Concat(finds, ordinary) {
 		c, ok := r.auditor(rng.Uint64())
 		if !ok || r.ctx.Err() != nil || len(r.Hosts) > 0 && r.now() > r.Settings.For+r.Settings.Settle+auditWindow-dueAfter {
@@ -189,9 +190,9 @@ func (r *runner) findQueries(rng *rand.Rand) []string {
 	if most := r.Settings.AuditPosts; most > 0 {
 		posts = posts[:min(most, len(posts))]
 	}
-	if first, end := r.preloaded(); first < end {
+	if loaded := r.load.Past.Posts; loaded > 0 {
 		for range r.Settings.AuditSearches {
-			past := r.load.Past(first + rng.IntN(end-first))
+			past := r.load.Past.Post(rng.IntN(loaded))
 			posts = append(posts, post{text: past.Text, time: past.Time})
 		}
 	}

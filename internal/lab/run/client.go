@@ -41,13 +41,15 @@ func (c client) call(due time.Duration, request func(context.Context, *fleet.Ses
 	return op
 }
 
+func (r *runner) keyOf(author int) string { return r.load.Past.Signer(author).Key().String() }
+
 // identity gives the peer an author's key, if it lacks it, and returns its name there.
 func (c client) identity(ctx context.Context, session *fleet.Session, author int) (string, error) {
 	name := fmt.Sprintf("author%d", author)
 	if _, held := session.Identities.Load(author); held {
 		return name, nil
 	}
-	_, err := session.Client.CreateIdentity(ctx, name, node.SecretOf(c.authors.secret(author)))
+	_, err := session.Client.CreateIdentity(ctx, name, node.SecretOf(c.load.Past.Signer(author).Secret))
 	if err != nil && !errors.Is(err, api.ErrExists) {
 		return "", err
 	}
@@ -92,7 +94,7 @@ func (c client) count(partial bool) {
 }
 
 func (c client) publish(due time.Duration, author int, draft api.Draft) history.Publish {
-	entry := history.Publish{Author: c.authors.key(author), Text: draft.Text}
+	entry := history.Publish{Author: c.keyOf(author), Text: draft.Text}
 	entry.Op = c.call(due, func(ctx context.Context, s *fleet.Session) (err error) {
 		if draft.As, err = c.identity(ctx, s, author); err != nil {
 			return err
@@ -143,7 +145,7 @@ func (c client) remove(due time.Duration, author int, id string) history.Delete 
 }
 
 func (c client) update(due time.Duration, author int, profile workload.Profile) {
-	entry := history.Update{Key: c.authors.key(author), Username: profile.Username, DisplayName: profile.DisplayName, Bio: profile.Bio}
+	entry := history.Update{Key: c.keyOf(author), Username: profile.Username, DisplayName: profile.DisplayName, Bio: profile.Bio}
 	entry.Op = c.call(due, func(ctx context.Context, s *fleet.Session) error {
 		name, err := c.identity(ctx, s, author)
 		if err != nil {

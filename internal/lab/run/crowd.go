@@ -141,7 +141,7 @@ func (c *crowd) lookUp(member client, rng *rand.Rand) {
 	if rng.IntN(2) == 0 {
 		member.lookUp(c.now(), api.Request{Query: crowdWord(rng.IntN(renamers))}, "")
 	} else {
-		member.lookUp(c.now(), api.Request{}, c.authors.key(c.renamer(rng)))
+		member.lookUp(c.now(), api.Request{}, c.keyOf(c.renamer(rng)))
 	}
 }
 

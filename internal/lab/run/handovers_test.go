@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/report"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
+	"github.com/murmur-search/murmur/internal/lab/workload"
 )
 
 func adversaryOf(s scenario.Settings) fleet.Adversary {
@@ -34,12 +35,12 @@ func TestASampleOfHandoverSchedules(t *testing.T) {
 			if slices.ContainsFunc(record.Members, func(m history.Member) bool { return m.Hostile != "" }) != (adversaryOf(s) != nil) {
 				t.Error("the hostile peers are not those of the plan")
 			}
-			past := map[string]bool{}
-			for _, p := range record.PastPosts {
-				past[p.ID] = true
-			}
+			past := workload.NewPast(record.Past)
 			for what, happened := range map[string]bool{
-				"delete of a past post": slices.ContainsFunc(record.Deletes, func(d history.Delete) bool { return past[d.ID] && d.State == history.Saved }),
+				"delete of a past post": slices.ContainsFunc(record.Deletes, func(d history.Delete) bool {
+					_, loaded := past.Find(d.ID)
+					return loaded != nil && d.State == history.Saved
+				}),
 				"backdated post": slices.ContainsFunc(record.Publishes, func(p history.Publish) bool {
 					return p.Receipt.State == history.Saved && record.Run.Epoch.Sub(p.Receipt.Time) > time.Hour
 				}),

@@ -44,6 +44,8 @@ type Config struct {
 	Epoch time.Time
 	// Slow, if above 1, is how many times slower than real time the clock runs during the traffic. Epoch is in real time.
 	Slow float64
+	// Audited, on several machines, tells the others that this one has done its audit, and waits for theirs.
+	Audited func(context.Context)
 }
 
 var (
@@ -61,13 +63,10 @@ type runner struct {
 	// outside is only ever polled: waiting on it would stop virtual time.
 	outside context.Context
 
-	plan    *plan.Plan
-	load    *workload.Workload
-	fleet   *fleet.Fleet
-	authors *authors
-	rec     *history.Recorder
-	// network is known once the start has been prepared.
-	network [16]byte
+	plan  *plan.Plan
+	load  *workload.Workload
+	fleet *fleet.Fleet
+	rec   *history.Recorder
 	// resumed is when this machine took up a run that was under way; before that it was down.
 	resumed time.Duration
 
@@ -99,10 +98,9 @@ func Run(ctx context.Context, config Config) error {
 	if r.plan, err = plan.New(r.Settings); err != nil {
 		return err
 	}
-	if r.load, err = newWorkload(&r.Config); err != nil {
+	if r.load, err = newWorkload(&r.Config, r.firstRules()); err != nil {
 		return err
 	}
-	r.authors = newAuthors(r.load, r.Settings.Work)
 	r.fleet, err = fleet.New(fleet.Config{
 		Plan: r.plan, Dir: r.Dir, Binary: r.Binary, Hosts: r.Hosts, Machine: r.Machine, Adversary: r.Adversary, Log: r.Log,
 	})
@@ -141,12 +139,12 @@ func (r *runner) watchOutside() {
 }
 
 func (r *runner) perform() error {
-	entries, err := r.prepare()
-	if err != nil {
+	if err := r.prepare(); err != nil {
 		return err
 	}
 	stopHurrying := r.hurry()
 	defer stopHurrying()
+	entries := []history.Entry{r.load.Past.Past}
 	if len(r.Hosts) > 0 {
 		r.bootInStep()
 	} else {

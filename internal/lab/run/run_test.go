@@ -82,7 +82,7 @@ func TestASmallStormIsFullyRecorded(t *testing.T) {
 	t.Parallel()
 	r := mustPass(t, small(t, "storm", "peers=40", "data=10", "load=5", "churn=2000%"))
 	for what, n := range map[string]int{
-		"past posts": len(r.PastPosts), "past profiles": len(r.PastProfiles), "publishes": len(r.Publishes),
+		"past posts": r.Past.Posts, "past profiles": r.Past.Profiles, "publishes": len(r.Publishes),
 		"searches": len(r.Searches), "lookups": len(r.Lookups), "events": len(r.Events), "joiners": len(r.Members) - 40,
 		"uploads": len(r.Uploads), "stores": len(r.Stores), "copies": len(r.Copies), "losses": len(r.Losses),
 	} {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/fleet"
-	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/preload"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
@@ -60,44 +59,31 @@ func (r *runner) markStarted() error {
 	})
 }
 
-// preloaded is the span of the workload's past posts that go straight into the stores.
-func (r *runner) preloaded() (first, end int) {
-	return importsPerPeer(&r.Settings) * r.Settings.Peers, r.load.PastCount()
-}
-
-// prepare writes the tables and the past of this machine's first peers, and
-// returns this machine's share of the record of that past.
-func (r *runner) prepare() ([]history.Entry, error) {
+// prepare writes the tables and the past of this machine's first peers.
+func (r *runner) prepare() error {
 	s := &r.Settings
-	if s.Start != scenario.PreparedStart {
-		return nil, nil
+	if s.Start != scenario.PreparedStart || r.isResuming() {
+		return nil
 	}
 	net, err := r.firstNetwork()
 	if err != nil {
-		return nil, err
-	}
-	if r.network = net.Rules.ID(); r.isResuming() {
-		return nil, nil
+		return err
 	}
 	r.placeHostile(net.From)
 	peers := r.fleet.Select(func(p *fleet.Peer) bool { return p.Joins == 0 })
-	index, past, err := r.signPast(net)
+	index, err := r.signPast(net)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	r.Progress.enter("loading the stores", int64(len(peers)))
 	var shared *store.Run
 	if s.Mode == scenario.Virtual {
 		if shared, err = store.NewRun(index.Entries(ring.Arc{})); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return past, preload.Parallel(len(peers), func(i int) error {
-		defer r.Progress.advance(1)
-		if r.outside.Err() != nil {
-			return ErrInterrupted
-		}
-		return loadPeer(peers[i], net, index, shared)
+	return preload.Parallel(len(peers), func(i int) error {
+		return errors.Join(loadPeer(peers[i], net, index, shared), r.step())
 	})
 }
 
@@ -125,13 +111,19 @@ func loadPeer(p *fleet.Peer, net *preload.Network, index *preload.Index, shared 
 	return net.Prepare(opened, p.Index)
 }
 
-// firstNetwork makes the rules, and the keys of the first peers of all machines.
-func (r *runner) firstNetwork() (*preload.Network, error) {
+// firstRules are those of a prepared network.
+func (r *runner) firstRules() network.Rules {
 	s := &r.Settings
-	r.Progress.enter("making keys", int64(s.Peers))
 	rules := network.Rules{Work: s.Work, Sparse: s.Cold || s.Sparse}
 	rules.Rate, rules.Period, _ = network.ParseRate(s.Rate) // checked with the settings
 	_, _ = r.plan.Source("network", 0).Read(rules.Nonce[:]) // it cannot fail
+	return rules
+}
+
+// firstNetwork makes the keys of the first peers of all machines.
+func (r *runner) firstNetwork() (*preload.Network, error) {
+	s := &r.Settings
+	r.Progress.enter("making keys", int64(s.Peers))
 	devices := make([]preload.Device, s.Peers)
 	err := preload.Parallel(s.Peers, func(i int) (err error) {
 		defer r.Progress.advance(1)
@@ -144,7 +136,7 @@ func (r *runner) firstNetwork() (*preload.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return preload.NewNetwork(rules, devices)
+	return preload.NewNetwork(r.firstRules(), devices)
 }
 
 // boot starts a run on one machine: it returns when all the first peers are

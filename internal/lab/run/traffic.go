@@ -10,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/workload"
-	"github.com/murmur-search/murmur/internal/posting"
 )
 
 const (
@@ -82,7 +81,7 @@ func (r *runner) sendTraffic() {
 func (r *runner) sendImports() {
 	s, rng := &r.Settings, r.plan.Rand("imports", 0)
 	for i := range s.Import {
-		past := r.load.Past(i)
+		past := r.load.Import(i)
 		request := workload.Request{
 			Due: time.Duration(float64(s.For) * float64(i) / float64(s.Import)), Pick: rng.Uint64(), Author: past.Author, Text: past.Text,
 		}
@@ -115,7 +114,7 @@ func (c client) send(request workload.Request) {
 			c.lookUp(c.now(), page, "")
 		}
 	case workload.ReadProfile:
-		c.lookUp(request.Due, page, c.authors.key(request.Author))
+		c.lookUp(request.Due, page, c.keyOf(request.Author))
 	case workload.UpdateProfile:
 		c.update(request.Due, request.Author, request.Profile)
 	case workload.Publish:
@@ -125,7 +124,7 @@ func (c client) send(request workload.Request) {
 		}
 		c.write(request, backdated)
 	case workload.DeletePast:
-		c.removePast(c.load.Past(request.Past))
+		c.removePast(request.Past)
 	}
 }
 
@@ -139,10 +138,10 @@ func datesOf(request workload.Request) string {
 }
 
 // removePast deletes a post that was loaded. Signing it again gives its id.
-func (c client) removePast(past workload.PastPost) {
-	record, err := posting.Signer{Network: c.network, Secret: c.authors.secret(past.Author)}.Post(past.Time, past.Text)
+func (c client) removePast(n int) {
+	record, err := c.load.Past.SignPost(n)
 	if c.fail("signing a past post", err); err == nil {
-		c.removeFully(post{author: past.Author, id: record.ID.String()})
+		c.removeFully(post{author: c.load.Past.Post(n).Author, id: record.ID.String()})
 	}
 }
 

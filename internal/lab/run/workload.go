@@ -1,12 +1,7 @@
 package run
 
 import (
-	"context"
-	"crypto/ed25519"
-	"encoding/hex"
 	"fmt"
-	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/scenario"
@@ -14,11 +9,12 @@ import (
 	"github.com/murmur-search/murmur/internal/network"
 )
 
-func newWorkload(c *Config) (*workload.Workload, error) {
+func newWorkload(c *Config, rules network.Rules) (*workload.Workload, error) {
 	s := &c.Settings
 	config := workload.Config{
 		Seed: s.Seed, Peers: s.Peers, Load: s.Load, Duration: s.For, Epoch: c.Epoch, Corpus: c.Corpus,
-		PostsPerPeer: s.Data + importsPerPeer(s), Events: events(s), Words: s.Words, Surges: s.Surges, Comb: s.Comb,
+		Network: rules.ID(), Work: s.Work, PostsPerPeer: s.Data, Imports: s.Import,
+		Events: events(s), Words: s.Words, Surges: s.Surges, Comb: s.Comb,
 	}
 	if config.Epoch.IsZero() {
 		config.Epoch = time.Now()
@@ -31,9 +27,6 @@ func newWorkload(c *Config) (*workload.Workload, error) {
 	}
 	return workload.New(config)
 }
-
-// importsPerPeer makes room for the imports, which are the workload's first past posts.
-func importsPerPeer(s *scenario.Settings) int { return (s.Import + s.Peers - 1) / s.Peers }
 
 // events leaves the first third of the traffic ordinary, so that the event comes without warning.
 func events(s *scenario.Settings) []workload.Event {
@@ -50,29 +43,4 @@ func events(s *scenario.Settings) []workload.Event {
 		return workload.UntidyEvents(s.For)
 	}
 	return nil
-}
-
-// authors makes the workload's keys as they are needed.
-type authors struct {
-	load *workload.Workload
-	work int
-	keys sync.Map // by index
-}
-
-func newAuthors(load *workload.Workload, work int) *authors {
-	return &authors{load: load, work: work}
-}
-
-func (a *authors) secret(author int) ed25519.PrivateKey {
-	key, known := a.keys.Load(author)
-	if !known {
-		// Neither the context nor the generator can fail.
-		made, _ := network.NewKey(context.Background(), rand.NewChaCha8(a.load.Author(author).KeySeed), a.work)
-		key, _ = a.keys.LoadOrStore(author, made)
-	}
-	return key.(ed25519.PrivateKey)
-}
-
-func (a *authors) key(author int) string {
-	return hex.EncodeToString(a.secret(author)[ed25519.SeedSize:])
 }

@@ -24,42 +24,42 @@ type Profile struct{ Username, DisplayName, Bio string }
 func (w *Workload) Authors() int { return w.cfg.Peers * AuthorsPerPeer }
 
 // Author makes the i-th author.
-func (w *Workload) Author(i int) Author {
-	r := w.random(forKeys, i)
+func (s source) Author(i int) Author {
+	r := s.random(forKeys, i)
 	var a Author
 	for at := 0; at < len(a.KeySeed); at += 8 {
 		binary.BigEndian.PutUint64(a.KeySeed[at:], r.Uint64())
 	}
-	a.Profile = w.profile(r, i, 0)
+	a.Profile = s.profile(r, i, 0)
 	return a
 }
 
-func (w *Workload) profile(r *rand.Rand, author, name int) Profile {
+func (s source) profile(r *rand.Rand, author, name int) Profile {
 	bio := make([]string, 2+r.IntN(8))
 	for i := range bio {
 		bio[i] = word(skewed(r, inventedWords, wordSkew))
 	}
 	return Profile{
-		Username:    w.username(author, name),
+		Username:    s.username(author, name),
 		DisplayName: "Member " + strconv.Itoa(author),
 		Bio:         strings.Join(bio, " "),
 	}
 }
 
 // username makes names that often share a start, and now and then are the same.
-func (w *Workload) username(author, name int) string {
-	r := w.random(forNames, author*namesPerAuthor+name)
-	s := word(100 + skewed(r, 20_000, 20))
+func (s source) username(author, name int) string {
+	r := s.random(forNames, author*namesPerAuthor+name)
+	username := word(100 + skewed(r, 20_000, 20))
 	if r.IntN(4) > 0 {
-		s += pick(r, []string{"", "_"}) + word(r.IntN(5000))
+		username += pick(r, []string{"", "_"}) + word(r.IntN(5000))
 	}
 	if r.IntN(3) == 0 {
-		s += strconv.Itoa(r.IntN(100))
+		username += strconv.Itoa(r.IntN(100))
 	}
 	if r.IntN(5) == 0 {
-		s = strings.ToUpper(s[:1]) + s[1:]
+		username = strings.ToUpper(username[:1]) + username[1:]
 	}
-	return s
+	return username
 }
 
 // restless is how many authors, from the first on, change their profiles. Were

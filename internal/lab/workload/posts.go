@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"github.com/murmur-search/murmur/internal/lab/history"
 )
 
 const (
@@ -15,49 +17,67 @@ const (
 	// One in longListOverlap posts of a long list also holds the next list's
 	// word, so a page for both words spans at most about 80,000 postings.
 	longListOverlap = 4000
+	// maxPast lets records be numbered in 32 bits.
+	maxPast = 1 << 30
 )
 
-// PastPost is a post to load before the run.
-type PastPost struct {
-	Author int
-	Time   time.Time // in whole milliseconds
-	Text   string
+// describePast makes the texts that the past's posts take in turn: as many ordinary ones as the
+// corpus or the vocabulary has, and among them each long list's share.
+func (w *Workload) describePast(posts int) {
+	ordinary := min(w.ordinary, maxLearned)
+	if w.cfg.Corpus != nil {
+		ordinary = min(w.ordinary, max(ordinary, len(w.cfg.Corpus.texts)))
+	}
+	texts, r := make([]string, ordinary), w.random(forPast, 0)
+	for i := range texts {
+		texts[i] = w.text(i)
+	}
+	for n, list := range w.cfg.LongLists {
+		if ordinary < w.ordinary {
+			list.Posts = (list.Posts*ordinary + w.ordinary - 1) / w.ordinary
+		}
+		for range list.Posts {
+			texts = append(texts, w.longListText(r, n))
+		}
+	}
+	past := history.Past{
+		Seed: w.cfg.Seed, Network: w.cfg.Network, Work: w.cfg.Work, Authors: w.Authors(), Version: 1,
+		Posts: posts, Until: w.cfg.Epoch.Add(-pastMargin).UTC(),
+	}
+	for place, i := range r.Perm(len(texts)) {
+		if past.Texts = append(past.Texts, texts[i]); i >= ordinary {
+			w.longTexts = append(w.longTexts, int32(place))
+		}
+	}
+	if w.ordinary > 0 {
+		past.Profiles = past.Authors
+	}
+	w.Past = NewPast(past)
 }
 
-// PastCount is the number of past posts, those of long lists included.
-func (w *Workload) PastCount() int { return w.past }
+// longListText is short, so that the other words' lists keep their length.
+func (w *Workload) longListText(r *rand.Rand, n int) string {
+	lists := w.cfg.LongLists
+	text := lists[n].Word + " " + word(r.IntN(inventedWords))
+	if len(lists) > 1 && r.IntN(longListOverlap) == 0 {
+		text += " " + lists[(n+1)%len(lists)].Word
+	}
+	return text
+}
 
-// Past makes the i-th past post. They come in no order of time.
-func (w *Workload) Past(i int) PastPost {
-	r := w.random(forPast, i)
+// Import makes the i-th of the old posts that are published during the run. They come in no order of time.
+func (w *Workload) Import(i int) PastPost {
+	r := w.random(forImports, i)
 	age := pastMargin + time.Duration(r.Int64N(int64(year-pastMargin)))
 	// Squaring makes a few authors far busier than the rest.
-	post := PastPost{
+	return PastPost{
 		Author: int(math.Pow(r.Float64(), 2) * float64(w.Authors())),
 		Time:   w.cfg.Epoch.Add(-age).Truncate(time.Millisecond).UTC(),
+		Text:   w.text(w.ordinary + i),
 	}
-	if i < w.ordinary {
-		post.Text = w.text(i)
-		return post
-	}
-	i -= w.ordinary
-	lists := w.cfg.LongLists
-	for n, list := range lists {
-		if i >= list.Posts {
-			i -= list.Posts
-			continue
-		}
-		// A short text, so that the other words' lists keep their length.
-		post.Text = list.Word + " " + word(r.IntN(inventedWords))
-		if len(lists) > 1 && r.IntN(longListOverlap) == 0 {
-			post.Text += " " + lists[(n+1)%len(lists)].Word
-		}
-		break
-	}
-	return post
 }
 
-// text is the i-th of the run's texts: past posts first, then live ones.
+// text is the i-th of the run's texts: past posts first, then imports, then live ones.
 func (w *Workload) text(i int) string {
 	r := w.random(forTexts, i)
 	if w.cfg.Corpus == nil {

@@ -86,9 +86,10 @@ func (g *generator) comb(at time.Duration) Request {
 			request.DeleteAfter = g.lifetime(at)
 		}
 		return request
-	case draw == 5 && g.past > g.ordinary:
-		if i := g.ordinary + g.r.IntN(g.past-g.ordinary); g.Past(i).Author%g.machines == g.machine {
-			return Request{Kind: DeletePast, Past: i}
+	case draw == 5 && len(g.longTexts) > 0:
+		length, at := g.Past.With(g.longTexts)
+		if n := int(at(g.r.IntN(length))); g.Past.Post(n).Author%g.machines == g.machine {
+			return Request{Kind: DeletePast, Past: n}
 		}
 	}
 	request := Request{Kind: Search, Query: term, Pages: 1 + g.r.IntN(combedPages), Age: age}

@@ -213,7 +213,7 @@ func (g *generator) lifetime(at time.Duration) time.Duration {
 
 func (g *generator) nextText() string {
 	g.posts++
-	return g.text(g.ordinary + (g.posts-1)*g.machines + g.machine)
+	return g.text(g.ordinary + g.cfg.Imports + (g.posts-1)*g.machines + g.machine)
 }
 
 func (g *generator) updateProfile(time.Duration) Request {

@@ -29,7 +29,12 @@ type Config struct {
 	Duration time.Duration
 	Epoch    time.Time // when the traffic starts, and the past year ends
 
+	// Network and Work are the network's id, and the bits of work that it asks of a key.
+	Network [16]byte
+	Work    int
+
 	PostsPerPeer int     // loaded beforehand
+	Imports      int     // old posts that are published during the run
 	Corpus       *Corpus // nil for generated texts
 
 	// Words, if not 0, makes all traffic searches of that many words, to measure their cost alone.
@@ -61,9 +66,13 @@ type Burst struct {
 
 // Workload is immutable, and safe for concurrent use.
 type Workload struct {
+	// Past is what is loaded before the run.
+	Past *Past
+
+	source
 	cfg        Config
-	ordinary   int // past posts, not counting those of long lists
-	past       int
+	ordinary   int     // past posts, not counting those of long lists
+	longTexts  []int32 // those of the past's texts that belong to long lists
 	vocabulary *vocabulary
 }
 
@@ -72,20 +81,24 @@ func New(cfg Config) (*Workload, error) {
 	if cfg.Peers < 1 || !(cfg.Load >= 0) || cfg.Duration < 0 || cfg.PostsPerPeer < 0 || !(cfg.ProfileRate >= 0) {
 		return nil, errors.New("a workload needs a peer, and no negative load, duration, rate or count of posts")
 	}
-	w := &Workload{cfg: cfg, ordinary: cfg.Peers * cfg.PostsPerPeer}
-	w.past = w.ordinary
+	w := &Workload{source: source(cfg.Seed), cfg: cfg, ordinary: cfg.Peers * cfg.PostsPerPeer}
+	posts := w.ordinary
 	for _, list := range cfg.LongLists {
 		if !isOneWord(list.Word) || list.Posts < 0 {
 			return nil, fmt.Errorf("the long list %q needs one plain word and a count of posts", list.Word)
 		}
-		w.past += list.Posts
+		posts += list.Posts
 	}
+	if posts+w.Authors() > maxPast {
+		return nil, fmt.Errorf("the past can hold %d posts and profiles at most", maxPast)
+	}
+	w.describePast(posts)
 	if err := errors.Join(w.settleEvents(), w.checkSurges()); err != nil {
 		return nil, err
 	}
 	w.cfg.Bursts = slices.SortedStableFunc(slices.Values(cfg.Bursts), func(a, b Burst) int { return cmp.Compare(a.At, b.At) })
 
-	texts := max(1, w.ordinary+int(w.postRate()*cfg.Duration.Seconds()))
+	texts := max(1, w.ordinary+cfg.Imports+int(w.postRate()*cfg.Duration.Seconds()))
 	if cfg.Corpus != nil {
 		texts = min(texts, len(cfg.Corpus.texts))
 	}
@@ -108,12 +121,16 @@ const (
 	forTags
 	forTraffic
 	forAudit
+	forImports
 )
+
+// source is a seed, and makes what follows from that alone.
+type source uint64
 
 // random gives the stream for the index-th thing of a purpose, so that any of
 // them can be made without making those before it.
-func (w *Workload) random(p purpose, index int) *rand.Rand {
-	return rand.New(rand.NewPCG(mix(w.cfg.Seed^mix(uint64(p))), mix(uint64(index))))
+func (s source) random(p purpose, index int) *rand.Rand {
+	return rand.New(rand.NewPCG(mix(uint64(s)^mix(uint64(p))), mix(uint64(index))))
 }
 
 // mix is the finaliser of SplitMix64. Near seeds would give PCG related streams.

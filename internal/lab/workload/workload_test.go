@@ -116,7 +116,7 @@ func TestMachinesShareAbsoluteAndDoubledRates(t *testing.T) {
 func TestTheSeedDecidesEverything(t *testing.T) {
 	sample := func(seed uint64) []any {
 		w := build(t, Config{Seed: seed, Peers: 20, Load: 5, Duration: time.Minute, PostsPerPeer: 5, Events: UntidyEvents(time.Minute)})
-		return []any{slices.Collect(w.Requests(1, 2)), w.Past(17), w.Author(3), w.Events(), w.AuditQueries(5, 0)}
+		return []any{slices.Collect(w.Requests(1, 2)), w.Past.Post(17), w.Author(3), w.Events(), w.AuditQueries(5, 0)}
 	}
 	first, again, other := sample(1), sample(1), sample(2)
 	for i := range first {
@@ -131,8 +131,8 @@ func TestPastPostsAndLongLists(t *testing.T) {
 	corpus := &Corpus{texts: []string{"hello @user", long}}
 	w := build(t, Config{Peers: 2, PostsPerPeer: 10, Corpus: corpus, LongLists: []LongList{{"left", 20_000}, {"right", 100}}})
 	var texts []string
-	for i := range w.PastCount() {
-		p := w.Past(i)
+	for i := range w.Past.Posts {
+		p := w.Past.Post(i)
 		if age := epoch.Sub(p.Time); age <= 0 || age > year || p.Author >= w.Authors() ||
 			strings.Contains(p.Text, "@user") || utf8.RuneCountInString(p.Text) > maxPostChars {
 			t.Fatalf("post %d is %+v", i, p)
