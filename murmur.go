@@ -19,6 +19,7 @@ package murmur
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -157,6 +158,12 @@ func resolvePeer(hostPort string) (netip.AddrPort, error) {
 		return addr, fmt.Errorf("%q needs a host and a port", hostPort)
 	}
 	return addr, nil
+}
+
+// WithSigner returns the peer's methods with one identity: an Ed25519 key that the caller holds, in memory or in hardware.
+// The peer never sees the secret, and does the key's proof of work itself. A pending write goes on without the signer.
+func (p *Peer) WithSigner(signer crypto.Signer) (Methods, error) {
+	return api.WithSigner(p.Methods, signer)
 }
 
 // Addr is the address of the peer's UDP socket, which others can join.

@@ -14,6 +14,20 @@ type (
 	Draft = api.Draft
 	// ProfileDraft replaces an identity's profile.
 	ProfileDraft = api.ProfileDraft
+	// ProfileChange sets some fields of a profile.
+	ProfileChange = api.ProfileChange
+	// PendingWrite is a write that the peer has accepted and not yet saved.
+	PendingWrite = api.PendingWrite
+	// WriteKind says what a PendingWrite is.
+	WriteKind = api.WriteKind
+	// Wait says what a PendingWrite is waiting for.
+	Wait = api.Wait
+	// Write is a write by a key that the caller holds.
+	Write = api.Write
+	// Prepared is a Write as bytes to sign.
+	Prepared = api.Prepared
+	// Outcome is what came of a signed Write.
+	Outcome = api.Outcome
 	// State says how far a post, delete or profile has got.
 	State = api.State
 	// Receipt tells where a post has been stored.
@@ -48,10 +62,21 @@ type (
 
 // The states of a write.
 const (
-	Pending = api.Pending
-	Saved   = api.Saved
-	Refused = api.Refused
-	Deleted = api.Deleted
+	Pending   = api.Pending
+	Saved     = api.Saved
+	Refused   = api.Refused
+	Deleted   = api.Deleted
+	Cancelled = api.Cancelled
+)
+
+// The kinds of pending write, and what one may be waiting for.
+const (
+	PostWrite    = api.PostWrite
+	DeleteWrite  = api.DeleteWrite
+	ProfileWrite = api.ProfileWrite
+
+	ForNetwork = api.ForNetwork
+	ForRate    = api.ForRate
 )
 
 // The states of a shard in an Answer.
@@ -81,6 +106,7 @@ var (
 	ErrNotFound    = api.ErrNotFound
 	ErrForbidden   = api.ErrForbidden
 	ErrExists      = api.ErrExists
+	ErrConflict    = api.ErrConflict
 	ErrUnavailable = api.ErrUnavailable
 	ErrDiskFull    = api.ErrDiskFull
 )

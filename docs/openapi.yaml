@@ -73,14 +73,7 @@ paths:
         required: true
         content:
           application/json:
-            schema:
-              type: object
-              required: [text]
-              additionalProperties: false
-              properties:
-                text: {type: string, minLength: 1, maxLength: 500}
-                as: {type: string, default: default}
-                time: {type: string, format: date-time, description: May lie in the past. Now by default.}
+            schema: {$ref: "#/components/schemas/Draft"}
       responses:
         "201": {description: Saved, content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
         "202": {description: Still pending after 2 s, content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
@@ -146,10 +139,86 @@ paths:
                 username: {type: string}
                 display_name: {type: string, maxLength: 64}
                 bio: {type: string, maxLength: 300}
+                payload: {$ref: "#/components/schemas/Payload"}
                 as: {type: string, default: default}
       responses:
         "200": {description: Saved, content: {application/json: {schema: {$ref: "#/components/schemas/ProfileReceipt"}}}}
         "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/ProfileReceipt"}}}}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: changeProfile
+      summary: Change some fields of an identity's newest profile, even one that is pending
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ProfileChange"}}}
+      responses:
+        "200": {description: Saved, content: {application/json: {schema: {$ref: "#/components/schemas/ProfileReceipt"}}}}
+        "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/ProfileReceipt"}}}}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/pending:
+    get:
+      operationId: listPending
+      summary: The writes that are not yet saved, oldest first
+      responses:
+        "200":
+          description: The writes
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [pending]
+                properties:
+                  pending: {type: array, items: {$ref: "#/components/schemas/PendingWrite"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/pending/{id}:
+    delete:
+      operationId: cancel
+      summary: Give up a pending write
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Cancelled
+          content: {application/json: {schema: {type: object, required: [state], properties: {state: {type: string, enum: [cancelled]}}}}}
+        "202": {description: "The post had partly gone out, and its delete is pending", content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/writes/prepare:
+    post:
+      operationId: prepare
+      summary: The bytes to sign for a write with a key that the caller holds. It changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: Has exactly one of post, delete and profile.
+              required: [key]
+              additionalProperties: false
+              properties:
+                key: {$ref: "#/components/schemas/Key"}
+                post: {$ref: "#/components/schemas/Draft"}
+                delete: {$ref: "#/components/schemas/PostID"}
+                profile: {$ref: "#/components/schemas/ProfileChange"}
+      responses:
+        "200": {description: What to sign, content: {application/json: {schema: {$ref: "#/components/schemas/Prepared"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/writes:
+    post:
+      operationId: submit
+      summary: Make a prepared write, with its signatures. Safe to repeat.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Prepared"}}}
+      responses:
+        "200": {description: Saved, content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}}
+        "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}}
         "429": {$ref: "#/components/responses/RateLimited"}
         default: {$ref: "#/components/responses/Error"}
 
@@ -284,7 +353,7 @@ components:
           properties:
             code:
               type: string
-              enum: [invalid, unauthorized, forbidden, not_found, method_not_allowed, exists, too_large,
+              enum: [invalid, unauthorized, forbidden, not_found, method_not_allowed, exists, conflict, too_large,
                 rate_limited, internal, unavailable, disk_full]
             message: {type: string}
             retry_after: {type: integer, description: Seconds. Only with rate_limited.}
@@ -295,6 +364,62 @@ components:
       properties:
         name: {type: string}
         key: {$ref: "#/components/schemas/Key"}
+
+    Payload: {type: string, format: byte, description: "Up to 512 bytes of the app's own, signed and not searched."}
+
+    Draft:
+      type: object
+      required: [text]
+      additionalProperties: false
+      properties:
+        text: {type: string, minLength: 1, maxLength: 500}
+        as: {type: string, default: default}
+        time: {type: string, format: date-time, description: May lie in the past. Now by default.}
+        payload: {$ref: "#/components/schemas/Payload"}
+        request_id: {type: string, maxLength: 128, description: A repeat with the same one makes no second post.}
+
+    ProfileChange:
+      type: object
+      additionalProperties: false
+      properties:
+        username: {type: string}
+        display_name: {type: string, maxLength: 64}
+        bio: {type: string, maxLength: 300}
+        payload: {$ref: "#/components/schemas/Payload"}
+        as: {type: string, default: default}
+
+    PendingWrite:
+      type: object
+      required: [id, kind, key, as, since, waiting, cancellable]
+      properties:
+        id: {type: string, description: "What cancels it. For a post or a delete, the post's id."}
+        kind: {type: string, enum: [post, delete, profile]}
+        key: {$ref: "#/components/schemas/Key"}
+        as: {type: string, description: Empty if an app holds the key.}
+        since: {type: string, format: date-time}
+        waiting: {type: string, enum: [network, rate]}
+        cancellable: {type: boolean}
+        text: {type: string, description: The post's. A delete has it if this peer knows it.}
+        time: {type: string, format: date-time, description: The post's.}
+        payload: {$ref: "#/components/schemas/Payload"}
+        profile: {$ref: "#/components/schemas/ProfileChange"}
+
+    Prepared:
+      type: object
+      required: [messages]
+      additionalProperties: false
+      properties:
+        messages: {type: array, items: {type: string, format: byte}}
+        signatures: {type: array, items: {type: string, format: byte}, description: "The caller adds an Ed25519 signature of each message, in order."}
+        request_id: {type: string}
+
+    Outcome:
+      type: object
+      required: [state]
+      properties:
+        state: {type: string, enum: [pending, saved, deleted]}
+        post: {$ref: "#/components/schemas/Receipt"}
+        profile: {$ref: "#/components/schemas/ProfileReceipt"}
 
     Receipt:
       type: object

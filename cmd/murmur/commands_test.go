@@ -50,7 +50,7 @@ func TestProfilesAndMuting(t *testing.T) {
 	author, reader := newUser(t, peers[3].Dir), newUser(t, peers[4].Dir)
 
 	author.run(0, "no profile yet", "profile")
-	author.run(2, "--username", "profile", "--bio", "nameless")
+	author.run(2, "needs a username", "profile", "--bio", "nameless")
 	key := runJSON[api.ProfileReceipt](author, "profile", "--username", "Tidepool", "--bio", "Mostly crabs.").Key
 	author.run(0, "saved", "profile", "--display-name", "Tide Pool")
 	author.run(0, "saved", "post", "limpets")

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers/legacy"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/httpapi"
 	"github.com/murmur-search/murmur/internal/localnet"
 )
@@ -31,7 +34,10 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	check(t, err)
 	called := map[string]bool{}
 
-	call := func(status int, method, path, body string) (fields struct{ ID, Key string }) {
+	call := func(status int, method, path, body string) (fields struct {
+		ID, Key  string
+		Messages [][]byte
+	}) {
 		t.Helper()
 		request, err := http.NewRequestWithContext(t.Context(), method, server.URL+path, strings.NewReader(body))
 		check(t, err)
@@ -87,6 +93,21 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(200, "DELETE", "/v1/posts/"+id+"?as=a", "")
 	call(200, "GET", "/v1/posts/"+id, "")
 
+	call(201, "POST", "/v1/identities", `{"name": "b"}`)
+	call(400, "PATCH", "/v1/profile", `{"bio": "No name yet.", "as": "b"}`)
+	call(200, "PATCH", "/v1/profile", `{"username": "patch", "payload": "AQI=", "as": "b"}`)
+
+	public, secret, err := ed25519.GenerateKey(nil)
+	check(t, err)
+	signed := api.Prepared{Messages: call(200, "POST", "/v1/writes/prepare", fmt.Sprintf(`{"key": "%x", "post": {"text": "own key"}}`, public)).Messages}
+	for _, message := range signed.Messages {
+		signed.Signatures = append(signed.Signatures, ed25519.Sign(secret, message))
+	}
+	body, err := json.Marshal(signed)
+	check(t, err)
+	call(200, "POST", "/v1/writes", string(body))
+	call(400, "POST", "/v1/writes", `{"messages": ["AQI="], "signatures": ["AQI="]}`)
+
 	call(200, "PUT", "/v1/muted/"+key, "")
 	call(200, "GET", "/v1/muted", "")
 	call(200, "DELETE", "/v1/muted/"+key, "")
@@ -97,7 +118,11 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	for _, peer := range []string{"1", "2", "3"} {
 		call(200, "POST", "/v1/network/peers/"+peer+"/kill", "")
 	}
-	call(202, "POST", "/v1/posts", `{"text": "too few are left"}`)
+	id = call(202, "POST", "/v1/posts", `{"text": "too few are left", "request_id": "1"}`).ID
+	call(409, "POST", "/v1/posts", `{"text": "another text", "request_id": "1"}`)
+	call(200, "GET", "/v1/pending", "")
+	call(200, "DELETE", "/v1/pending/"+id, "")
+	call(404, "DELETE", "/v1/pending/"+id, "")
 	call(200, "POST", "/v1/network/event", "")
 	call(200, "GET", "/v1/network", "")
 

@@ -32,6 +32,17 @@ type Peer interface {
 	// Delete returns Saved or Pending. It is safe to repeat.
 	Delete(ctx context.Context, id, as string) (State, error)
 	SetProfile(ctx context.Context, draft ProfileDraft) (ProfileReceipt, error)
+	ChangeProfile(ctx context.Context, change ProfileChange) (ProfileReceipt, error)
+
+	// Pending lists the writes that are not yet saved, oldest first. None of them will be refused.
+	Pending(ctx context.Context) ([]PendingWrite, error)
+	// Cancel gives up a pending write, and returns Cancelled. A post that has partly gone out is deleted
+	// instead, and Pending means that its delete is.
+	Cancel(ctx context.Context, id string) (State, error)
+
+	// Prepare and Submit make a write with a key that the caller holds. [WithSigner] calls both.
+	Prepare(ctx context.Context, write Write) (Prepared, error)
+	Submit(ctx context.Context, signed Prepared) (Outcome, error)
 
 	Search(ctx context.Context, request Request) (Answer[Post], error)
 	// Follow yields the newest matches, oldest first, and then each new one until ctx ends.
@@ -56,6 +67,10 @@ type Draft struct {
 	As   string `json:"as,omitempty"`
 	// Time may lie in the past. The same text, time and identity always make the same post.
 	Time time.Time `json:"time,omitzero"`
+	// Payload is up to 512 bytes of the app's own, which are signed with the post and not searched.
+	Payload []byte `json:"payload,omitempty"`
+	// RequestID makes a retry safe: on this peer, drafts with the same one and the same identity make one post.
+	RequestID string `json:"request_id,omitempty"`
 }
 
 // ProfileDraft replaces an identity's profile.
@@ -63,6 +78,7 @@ type ProfileDraft struct {
 	Username    string `json:"username"`
 	DisplayName string `json:"display_name,omitempty"`
 	Bio         string `json:"bio,omitempty"`
+	Payload     []byte `json:"payload,omitempty"`
 	As          string `json:"as,omitempty"`
 }
 
@@ -73,8 +89,10 @@ type State string
 const (
 	Pending State = "pending" // on this peer's disk, which keeps trying
 	Saved   State = "saved"   // on a quorum of every one of its shards
-	Refused State = "refused" // over the rate; it never appears
+	Refused State = "refused" // only in receipts that the first release left; a refusal is a RateLimitError
 	Deleted State = "deleted"
+	// Cancelled is what Cancel returns. The receipt of a cancelled post says Deleted.
+	Cancelled State = "cancelled"
 )
 
 // Receipt tells where a post has been stored.

@@ -12,6 +12,8 @@ var (
 	ErrNotFound  = errors.New("not found")
 	ErrForbidden = errors.New("forbidden")
 	ErrExists    = errors.New("already exists")
+	// ErrConflict means that it is too late to cancel a write, or that a request id has made another post.
+	ErrConflict = errors.New("conflict")
 	// ErrUnavailable means that the peer cannot do this now: it has not joined, is closing or has a full outbox.
 	ErrUnavailable = errors.New("unavailable")
 	ErrDiskFull    = errors.New("disk full")

@@ -71,7 +71,7 @@ func rootCommand() *cobra.Command {
 	}
 	addGroup(root, "Run peers:", upCommand(), nodeCommand(), statusCommand())
 	addGroup(root, "Use a running peer:",
-		searchCommand(), peopleCommand(), postCommand(), receiptCommand(), deleteCommand(),
+		searchCommand(), peopleCommand(), postCommand(), receiptCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
 		profileCommand(), identityCommand(), importCommand(), muteCommand(), unmuteCommand(), pageCommand())
 	return root
 }

@@ -32,8 +32,9 @@ func postCommand() *cobra.Command {
 	}
 	as := asFlag(cmd)
 	date := cmd.Flags().String("time", "", "date the post in the past, with an RFC 3339 `time` or YYYY-MM-DD")
-	return withPeer(cmd, func(ctx context.Context, s *session, args []string) (err error) {
-		draft := api.Draft{Text: strings.Join(args, " "), As: *as}
+	requestID := cmd.Flags().String("request-id", "", "any `string`; running the command again with it makes no second post")
+	return withAuthor(cmd, func(ctx context.Context, s *session, author api.Peer, args []string) (err error) {
+		draft := api.Draft{Text: strings.Join(args, " "), As: *as, RequestID: *requestID}
 		if draft.Time, err = parseTime(*date); err != nil {
 			return err
 		}
@@ -42,7 +43,7 @@ func postCommand() *cobra.Command {
 				return err
 			}
 		}
-		receipt, err := s.peer.Publish(ctx, draft)
+		receipt, err := author.Publish(ctx, draft)
 		if err != nil {
 			return fmt.Errorf("%s: %w", failedWrite(err), err)
 		}
@@ -82,7 +83,7 @@ func (s *session) showReceipt(receipt api.Receipt) error {
 		}
 		switch receipt.State {
 		case api.Pending:
-			fmt.Fprintf(s.notes, "It is saved once %d replicas of each word have it. %s\nCheck with 'murmur receipt %s'.\n", ring.Quorum, keepsTrying, id)
+			fmt.Fprintf(s.notes, "It is saved once %d replicas of each word have it. %s\nCheck with 'murmur receipt %s', or 'murmur pending'.\n", ring.Quorum, keepsTrying, id)
 		case api.Refused:
 			fmt.Fprintln(s.notes, "It was over this identity's rate and will never appear. Post it again later.")
 		}
@@ -92,8 +93,8 @@ func (s *session) showReceipt(receipt api.Receipt) error {
 func deleteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "delete ID", Short: "Delete one of your posts, from any of your devices", Args: cobra.ExactArgs(1)}
 	as := asFlag(cmd)
-	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
-		state, err := s.peer.Delete(ctx, args[0], *as)
+	return withAuthor(cmd, func(ctx context.Context, s *session, author api.Peer, args []string) error {
+		state, err := author.Delete(ctx, args[0], *as)
 		if err != nil {
 			return err
 		}

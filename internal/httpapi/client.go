@@ -88,7 +88,7 @@ func (c *Client) Secret(ctx context.Context, name string) (string, error) {
 
 // Publish implements api.Peer.
 func (c *Client) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
-	if err := checkUTF8(draft.Text, draft.As); err != nil {
+	if err := checkUTF8(draft.Text, draft.As, draft.RequestID); err != nil {
 		return api.Receipt{}, err
 	}
 	return Call[api.Receipt](ctx, c, http.MethodPost, "/v1/posts", draft)

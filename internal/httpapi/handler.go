@@ -104,7 +104,7 @@ func (h *handler) hasRoute(r *http.Request) bool {
 func (h *handler) refuseRoute(w http.ResponseWriter, r *http.Request) {
 	var allowed []string
 	probe := r.Clone(r.Context())
-	for _, probe.Method = range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
+	for _, probe.Method = range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
 		if h.hasRoute(probe) {
 			allowed = append(allowed, probe.Method)
 		}

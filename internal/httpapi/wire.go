@@ -42,6 +42,7 @@ var errorKinds = []struct {
 	{api.ErrNotFound, http.StatusNotFound, "not_found"},
 	{errMethod, http.StatusMethodNotAllowed, "method_not_allowed"},
 	{api.ErrExists, http.StatusConflict, "exists"},
+	{api.ErrConflict, http.StatusConflict, "conflict"},
 	{api.ErrDiskFull, http.StatusInsufficientStorage, "disk_full"},
 	{api.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},
 	{context.Canceled, http.StatusServiceUnavailable, "unavailable"},

@@ -39,8 +39,9 @@ type Node struct {
 	// replica is nil on a client-only peer.
 	replica *replica.Replica
 
-	keyring *keyring
-	muted   mutedKeys
+	keyring   *keyring
+	delegates delegates
+	muted     mutedKeys
 	// lastVersion keeps apart the profiles that are signed here at the same moment.
 	lastVersion atomic.Uint64
 	// settled is set once there is no more reason to hold Ready back.
@@ -83,6 +84,7 @@ func (n *Node) start(ctx context.Context) error {
 	if n.keyring, err = loadKeyring(cfg.Store, n.rules, cfg.Rand); err != nil {
 		return err
 	}
+	n.delegates = delegates{store: cfg.Store, network: n.rules.ID(), seed: self.key.Seed()}
 	if err := n.muted.load(cfg.Store); err != nil {
 		return err
 	}
@@ -127,7 +129,7 @@ func (n *Node) start(ctx context.Context) error {
 	}
 	n.publisher = publish.Start(publish.Config{
 		Client: &n.client, Rules: n.rules, Store: cfg.Store, Verifier: verifier, Log: cfg.Log, Rand: shared,
-		Signer: n.keyring.byKey, Shared: n.keyring.isShared, See: n.reader.See,
+		Signer: n.claimant, Shared: n.mayBeElsewhere, See: n.reader.See,
 	})
 	if cfg.ClientOnly {
 		return nil

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -41,46 +40,78 @@ type ruled struct {
 
 type ruling = quorum.Answer[wire.Ruling]
 
-// admit asks the author's replicas to let a record in, claiming a slot for it if it is this peer's own.
+// admit asks the author's replicas to let a record in, claiming a slot for it if it needs one.
 func (j *job) admit(record *posting.Record, t *ticket) (r ruled) {
-	signer, own := j.Signer(record.Author)
-	// A record that we are only passing on is already on its author's shard.
-	own = own && j.Pause == 0 && record.Kind != posting.Tombstone && (record.Kind == posting.Post || record.Sum == j.record.Sum)
 	for range maxSlotTries {
-		now := j.Verifier.Now()
-		period := wire.PeriodAt(now, j.Rules.Period)
-		var claim *posting.Record
-		if own {
-			if j.waitsOut == period {
-				return ruled{err: errAgain}
-			}
-			if j.Slot.Period != period || r.taken {
-				if j.Slot = j.slots.pickFrom(record.Author, period, r.vacant); j.save() != nil {
-					return ruled{err: errAgain}
-				}
-			}
-			slot := j.Slot
-			if slot.Number == noSlot {
-				slot.Number = 0 // only to ask whether one was wasted
-			}
-			claim, _ = signer.Claim(slot, record.Sum) // a claim is always well-formed
+		period := wire.PeriodAt(j.Verifier.Now(), j.Rules.Period)
+		claim, err := j.claim(record, period, r)
+		if err != nil && record.Kind != posting.Tombstone { // whose post may come meanwhile, and earn it a free admission
+			return ruled{err: err}
 		}
 		r = j.askAuthor(record, period, claim, t)
-		switch {
-		case own && errors.Is(r.err, errNoSuchPost) && j.counted == period:
-			// Replicas count this record when they refuse others, so it cannot be refused itself.
+		switch full := claim != nil && errors.Is(r.err, errNoSuchPost); {
+		case full && (j.counted == period || j.inOutbox.Load() && !j.Admitted):
+			// If replicas count this record when they refuse others, it cannot be refused itself.
 			j.waitsOut = period
+			j.spent.Store(period)
 			return ruled{err: errAgain}
+		case full:
+			j.spent.Store(period)
+			r.err = j.overRate(period)
 		case r.admission != nil && r.admission.Slot.Number == wire.FreeSlot && claim != nil && j.counted != period:
-			j.slots.release(record.Author, j.Slot)
-		case own && errors.Is(r.err, errNoSuchPost):
-			r.err = &api.RateLimitError{RetryAfter: max(wire.PeriodEnd(period, j.Rules.Period).Sub(j.Verifier.Now()), time.Millisecond)}
+			if j.slots.release(record.Author, j.Slot); !j.Sent {
+				j.slots.uncount(record)
+			}
+		}
+		if r.admission != nil {
+			j.spent.Store(0)
 		}
 		if !r.taken {
 			return r
 		}
 	}
 	return r
+}
+
+// takesSlot reports whether the record is this peer's own, and cannot count on a free admission.
+func (j *job) takesSlot(record *posting.Record) bool {
+	// A record that we are only passing on is already on its author's shard.
+	if j.Pause > 0 || record.Kind != posting.Post && record.Sum != j.record.Sum {
+		return false
+	}
+	// A post may be pending on another device for any time. With a slot, its tombstone can get there first.
+	return record.Kind != posting.Tombstone || j.postUnknown && len(j.Former) == 0
+}
+
+// claim returns the record's claim in a period, or nil if it makes none. last is the ruling on the claim before.
+func (j *job) claim(record *posting.Record, period uint64, last ruled) (*posting.Record, error) {
+	if !j.takesSlot(record) {
+		return nil, nil
+	}
+	signer, ok := j.Signer(record.Author)
+	if !ok {
+		return nil, nil
+	}
+	if j.waitsOut == period {
+		return nil, errAgain
+	}
+	before, waits := j.Slot, j.inOutbox.Load()
+	if last.taken {
+		j.Slot = j.slots.pickFrom(record.Author, period, last.vacant)
+	} else if before.Period != period || before.Number == noSlot && waits {
+		j.Slot = j.slots.pick(record.Author, period)
+	}
+	slot := j.Slot
+	switch {
+	case slot.Number == noSlot && waits && !j.Admitted:
+		j.spent.Store(period) // a backlog waits here, and costs the network nothing
+		return nil, errAgain
+	case slot.Number == noSlot:
+		slot.Number = 0 // only to ask whether one was wasted, or none is needed
+	case slot != before && j.save() != nil:
+		return nil, errAgain
+	}
+	return signer.Claim(slot, record.Sum)
 }
 
 // askAuthor runs one round. errNoSuchPost means that a quorum has neither a slot nor a free admission for the record.

@@ -21,9 +21,6 @@ const (
 	maxPause   = 4 * time.Second
 	// dutyLasts bounds a duty that the author's replicas no longer recognise.
 	dutyLasts = 10 * time.Minute
-	// A delete that was called pending waits postAwaited for a post that the replicas lack. What held
-	// it up may have held the post up too, on another device.
-	postAwaited = time.Minute
 )
 
 var (
@@ -36,6 +33,7 @@ var (
 type job struct {
 	*Publisher
 	task
+	fate
 	key []byte
 	// record is the one that was submitted. task.Record moves on if that is superseded.
 	record *posting.Record
@@ -45,23 +43,22 @@ type job struct {
 	// lingering are the rounds that go on offering a saved record to the other replicas.
 	lingering sync.WaitGroup
 
-	// stored is closed once the task is on disk, or storeErr says why not.
-	stored   chan struct{}
-	storeErr error
-	// done is closed when the job has ended, with state and err.
+	// done is closed when the job has ended, and saved says that it was not just stopped.
 	done  chan struct{}
-	state api.State
-	err   error
+	saved bool
+	// overCount says that the device had accepted the period's allowance already. Such a write is let in
+	// only to learn whether the network has it, which costs no slot.
+	overCount bool
 
 	// retrying says that an attempt has failed, so that nothing is begun ahead of an admission.
 	retrying bool
 	// lacksFourth says that a round has ended with three signatures of the four that need no check. On a slow
 	// link the next has no time to find that out again, so it asks for checked ones at once.
 	lacksFourth bool
-	// resumed says that the task was found on disk: a duty, or a write that a restart or a failed delete has stopped.
-	resumed bool
-	// promised says that a client has been told that the job goes on.
-	promised atomic.Bool
+	// postUnknown says that the author's replicas lack the post of a pending delete.
+	postUnknown bool
+	// spent is the last period that had no slot for the record.
+	spent atomic.Uint64
 	// counted is the last period in which a replica took one of the record's claims, and waitsOut one in
 	// which it then found no slot.
 	counted, waitsOut uint64
@@ -69,62 +66,57 @@ type job struct {
 	progress []*delivery
 }
 
-// await returns how the job ended, or Pending if it has not within the patience.
+// await returns Saved, or the reason for a refusal. Failing either within the patience, it keeps the write and returns Pending.
 func (j *job) await(ctx context.Context, patience time.Duration) (api.State, error) {
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	select {
 	case <-j.done:
-		return j.state, j.err
+		if j.saved {
+			return api.Saved, nil
+		}
+		if err := j.unlessDropped(func() error { return nil }); err != nil {
+			return "", err
+		}
 	case <-timer.C:
-		j.promised.Store(true)
-		return api.Pending, nil
 	case <-ctx.Done():
-		return api.Pending, ctx.Err()
 	}
+	if j.overCount {
+		j.refuse(j.overRate(wire.PeriodAt(time.UnixMicro(j.Accepted), j.Rules.Period)))
+	}
+	if err := j.keep(); err != nil {
+		return "", err
+	}
+	return api.Pending, ctx.Err()
 }
 
 // longer returns the pause before the try after next.
 func longer(pause time.Duration) time.Duration { return min(max(2*pause, firstPause), maxPause) }
 
 func (j *job) run() {
-	j.state = api.Pending
 	var unknownSince time.Time
 	for pause := j.Pause; quorum.Sleep(j.ctx, pause); pause = longer(pause) {
 		err := j.attempt()
 		j.retrying = true
-		if unknownSince.IsZero() && errors.Is(err, errNoSuchPost) {
+		unknown := errors.Is(err, errNoSuchPost)
+		if unknown && unknownSince.IsZero() {
 			unknownSince = time.Now()
 		}
-		var limited *api.RateLimitError
-		switch {
-		case errors.Is(err, errNoSuchPost) && time.Since(unknownSince) < j.awaitsPost():
-			continue
-		case errors.As(err, &limited) && (j.Admitted || j.resumed):
-			continue // it is on some shards, or may be in a backup, so it cannot be refused now; a later period has room
-		case err != nil && !errors.Is(err, errNoSuchPost) && limited == nil:
+		if _, limited := errors.AsType[*api.RateLimitError](err); limited || unknown {
+			j.refuse(err)
+		}
+		j.postUnknown = j.postUnknown || unknown
+		if lapsed := unknown && j.Pause > 0 && time.Since(unknownSince) >= dutyLasts; err != nil && !lapsed {
 			continue
 		}
-		if storeErr := j.finish(err); storeErr != nil {
-			j.Log.Warn("cannot record the end of a write", "error", storeErr)
-			continue
+		if err = j.unlessDropped(j.finish); err == nil {
+			j.saved = true
+			return
 		}
-		if j.err = err; err == nil {
-			j.state = api.Saved
+		if j.ctx.Err() == nil {
+			j.Log.Warn("cannot record the end of a write", "error", err)
 		}
-		return
 	}
-}
-
-// awaitsPost is how long the job goes on once the author's replicas have said that they lack its post.
-func (j *job) awaitsPost() time.Duration {
-	switch {
-	case j.Pause > 0:
-		return dutyLasts
-	case j.promised.Load() || j.resumed:
-		return postAwaited
-	}
-	return 0
 }
 
 // attempt gets an admission if there is none, and writes to every shard that still lacks the record.
@@ -140,6 +132,11 @@ func (j *job) attempt() error {
 	admission, err := j.admitInTurn(record, t)
 	if admission == nil {
 		return err
+	}
+	if record.Kind == posting.Profile && j.Pause == 0 {
+		if _, err := j.See([]*posting.Record{record}); err != nil {
+			return err
+		}
 	}
 	t.grant(admission)
 	// The author's replicas come first: they see a delete through if this device does not, and they
@@ -224,6 +221,7 @@ func (j *job) meet(others [][]byte, profile *posting.Record) error {
 // moveOn carries on with a later version, since what may have been written of ours must be displaced too.
 func (j *job) moveOn(later *posting.Record) {
 	j.Record, j.Former = later.Raw, append(j.Former, j.Record)
+	j.Unfinished = j.Unfinished || j.record.Kind == posting.Post
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.progress = nil
@@ -284,17 +282,13 @@ func (j *job) admitOrMoveOn(record *posting.Record, t *ticket) (*wire.Admission,
 	if record.Kind == posting.Post && len(ruled.admission.Signers) > 0 {
 		j.Admission = ruled.admission
 	}
-	if len(j.Former) == known && (j.Admitted || j.Pause > 0) {
+	if len(j.Former) == known && (j.Sent || j.Pause > 0) {
 		return ruled.admission, nil
 	}
-	if record.Kind == posting.Profile {
-		if _, err := j.See([]*posting.Record{record}); err != nil {
-			return nil, err
-		}
-	}
-	j.Admitted = true
+	admitted, sent := j.Admitted, j.Sent
+	j.Admitted, j.Sent = true, true
 	if err := j.save(); err != nil {
-		j.Admitted = false
+		j.Admitted, j.Sent = admitted, sent
 		return nil, err
 	}
 	return ruled.admission, nil
@@ -313,28 +307,22 @@ func (j *job) restorePost() error {
 	return errAgain
 }
 
-func (j *job) save() error {
-	return j.Store.Update(func(w store.Writer) error { return j.put(w, j.key) })
-}
-
 // finish takes the task out of the outbox, and leaves a receipt if it concerns a post of this peer.
-func (j *job) finish(outcome error) error {
+func (j *job) finish() error {
 	id := j.record.ID
 	j.mu.Lock()
 	receipt := kept{State: api.Saved, Record: j.Record, Shards: keptShards(j.progress)}
 	j.mu.Unlock()
-	return j.Store.Update(func(w store.Writer) error {
+	return j.update(func(w store.Writer) error {
 		if err := w.Delete(store.Outbox, j.key); err != nil || j.record.Kind == posting.Profile {
 			return err
 		}
 		before, madeHere := keptIn(w, id)
 		switch {
-		case j.record.Kind == posting.Tombstone && (outcome != nil || j.Pause > 0 || !madeHere && !j.Unfinished), before.State == api.Deleted:
+		case j.record.Kind == posting.Tombstone && (j.Pause > 0 || !madeHere && !j.Unfinished), before.State == api.Deleted:
 			return nil
 		case posting.KindOf(j.Record) == posting.Tombstone:
 			receipt = kept{State: api.Deleted}
-		case outcome != nil:
-			receipt = kept{State: api.Refused}
 		}
 		return receipt.put(w, id)
 	})

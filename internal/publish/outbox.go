@@ -1,11 +1,8 @@
 package publish
 
 import (
-	"bytes"
 	"context"
 	"time"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -22,105 +19,57 @@ const (
 
 var errClosed = api.Errorf(api.ErrUnavailable, "the peer is stopping")
 
-// task is a write in the outbox. Its key is the record's ID and sum; for a duty, the ID, the sum
-// of the version that it displaces, and one more byte.
-type task struct {
-	_      struct{} `cbor:",toarray"`
-	Record []byte
-	// Former are the versions that Record supersedes, whose shards it must reach too.
-	Former [][]byte
-	// Slot is the one that was last claimed, so that a retry does not take a second.
-	Slot posting.Slot
-	// Admitted says that the record, or a tombstone's post, may be on some shard.
-	Admitted bool
-	// Admission is a post's last, which earns it the next.
-	Admission *wire.Admission
-	// Unfinished says that a tombstone's post was still in this outbox.
-	Unfinished bool
-	// Pause is set for a duty: a write that we took on as one of the author's replicas.
-	Pause time.Duration
-}
-
-func (t *task) put(w store.Writer, key []byte) error {
-	encoded, err := cbor.Marshal(t)
-	if err != nil {
-		return err
-	}
-	return w.Put(store.Outbox, key, encoded)
-}
-
-// tasksOf calls f for the tasks with a record ID, or for all if id is nil, until it returns false.
-func tasksOf(tx store.Reader, id *posting.ID, f func(key []byte, t task, r *posting.Record) bool) {
-	var from, to []byte
-	if id != nil {
-		from, to = id[:], append(id[:len(id):len(id)], bytes.Repeat([]byte{0xff}, len(posting.Sum{})+1)...)
-	}
-	tx.Ascend(store.Outbox, from, to, func(k, v []byte) bool {
-		var t task
-		if cbor.Unmarshal(v, &t) != nil {
-			return true
-		}
-		record, err := posting.Parse(t.Record)
-		return err != nil || f(bytes.Clone(k), t, record)
-	})
-}
-
-// submit puts a task on disk and starts it, or returns the job that is already at it.
-func (p *Publisher) submit(t task, record *posting.Record) (*job, error) {
-	key := append(record.ID[:len(record.ID):len(record.ID)], record.Sum[:]...)
+// submit starts a write, or returns the job that is already at it. alongside is written with it, if it is kept.
+func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongside func(store.Writer) error) (*job, error) {
+	key, now := taskKey(record.ID, record.Sum), p.Verifier.Now()
 	p.mu.Lock()
-	j, running := p.jobs[string(key)]
-	var err error
+	defer p.mu.Unlock()
+	if j := p.jobAt(key); j != nil {
+		return j, nil
+	}
 	switch {
-	case running:
 	case record.Kind == posting.Post && p.halted[record.ID] > 0:
-		err = api.Errorf(api.ErrUnavailable, "the post is being deleted")
+		return nil, api.Errorf(api.ErrUnavailable, "the post is being deleted")
 	case p.closed:
-		err = errClosed
+		return nil, errClosed
 	case len(p.jobs) >= maxJobs:
-		err = api.Errorf(api.ErrUnavailable, "%d writes are waiting for the network; try again later", len(p.jobs))
+		return nil, api.Errorf(api.ErrUnavailable, "%d writes are waiting for the network; try again later, or cancel some", len(p.jobs))
+	}
+	period, overCount := wire.PeriodAt(now, p.Rules.Period), false
+	switch t.Accepted = now.UnixMicro(); {
+	case record.Kind == posting.Tombstone:
+	case p.slots.count(record, period):
+		t.Slot = p.slots.pick(record.Author, period)
+	case origin.New:
+		return nil, p.overRate(period)
 	default:
-		j = p.newJob(key, t, record)
+		t.Slot, overCount = posting.Slot{Period: period, Number: noSlot}, true
 	}
-	p.mu.Unlock()
-	if err != nil {
-		return nil, err
-	}
-	if !running {
-		if record.Kind != posting.Tombstone {
-			j.Slot = p.slots.pick(record.Author, wire.PeriodAt(p.Verifier.Now(), p.Rules.Period))
-		}
-		j.storeErr = p.Store.Update(func(w store.Writer) error {
-			// The tombstone takes the post's place in one step, so that a crash leaves one or the other.
-			if t.Unfinished {
-				sum := posting.SumOf(t.Former[0])
-				if err := w.Delete(store.Outbox, append(key[:len(record.ID):len(record.ID)], sum[:]...)); err != nil {
-					return err
-				}
-			}
-			return j.put(w, key)
-		})
-		if j.storeErr != nil {
-			p.slots.release(record.Author, j.Slot)
-		}
-		close(j.stored)
-	}
-	<-j.stored
-	return j, j.storeErr
+	j := p.newJob(key, t, record)
+	j.overCount, j.alongside = overCount, alongside
+	p.start(j)
+	return j, nil
 }
 
-// newJob starts a job, which first waits for its stored channel to close. It needs p.mu.
+func (p *Publisher) overRate(period uint64) error {
+	return &api.RateLimitError{RetryAfter: max(wire.PeriodEnd(period, p.Rules.Period).Sub(p.Verifier.Now()), time.Millisecond)}
+}
+
 func (p *Publisher) newJob(key []byte, t task, record *posting.Record) *job {
-	j := &job{Publisher: p, task: t, key: key, record: record, stored: make(chan struct{}), done: make(chan struct{})}
+	j := &job{Publisher: p, task: t, key: key, record: record, done: make(chan struct{})}
+	j.deciding, j.latest = make(chan struct{}, 1), t
 	j.ctx, j.stop = context.WithCancel(p.ctx)
-	p.jobs[string(key)] = j
+	return j
+}
+
+// start needs p.mu.
+func (p *Publisher) start(j *job) {
+	p.jobs[string(j.key)] = j
 	p.workers.Go(func() {
-		if <-j.stored; j.storeErr == nil {
-			j.run()
-		}
+		j.run()
 		p.mu.Lock()
-		delete(p.jobs, string(key))
-		backlog := p.Store.Count(store.Outbox) > len(p.jobs)
+		delete(p.jobs, string(j.key))
+		backlog := p.hasBacklog()
 		p.mu.Unlock()
 		close(j.done)
 		if backlog {
@@ -129,7 +78,45 @@ func (p *Publisher) newJob(key []byte, t task, record *posting.Record) *job {
 		j.lingering.Wait()
 		j.stop()
 	})
-	return j
+}
+
+// hasBacklog reports whether the outbox has tasks that are not running. It needs p.mu.
+func (p *Publisher) hasBacklog() bool {
+	idle := p.Store.Count(store.Outbox)
+	for _, j := range p.jobs {
+		if j.inOutbox.Load() {
+			idle--
+		}
+	}
+	return idle > 0
+}
+
+// resumeTask starts a task that is on disk, unless it is a post that is being deleted. It needs p.mu.
+func (p *Publisher) resumeTask(key []byte, t task, record *posting.Record) {
+	if p.closed || record.Kind == posting.Post && p.halted[record.ID] > 0 {
+		return
+	}
+	p.slots.hold(record.Author, t.Slot)
+	if period := wire.PeriodAt(p.Verifier.Now(), p.Rules.Period); record.Kind != posting.Tombstone && period == wire.PeriodAt(time.UnixMicro(t.Accepted), p.Rules.Period) {
+		p.slots.count(record, period)
+	}
+	j := p.newJob(key, t, record)
+	j.inOutbox.Store(true)
+	j.counted = t.Slot.Period // replicas may hold its claim from before a restart
+	p.start(j)
+}
+
+// jobAt returns the job of a task, or nil. It starts one that was waiting on disk for its turn. It needs p.mu.
+func (p *Publisher) jobAt(key []byte) *job {
+	if p.jobs[string(key)] == nil && len(key) > 0 {
+		_ = p.Store.View(func(tx store.Reader) error { // with a failed store there is nothing to start
+			if t, record, err := decodeTask(tx.Get(store.Outbox, key)); err == nil {
+				p.resumeTask(key, t, record)
+			}
+			return nil
+		})
+	}
+	return p.jobs[string(key)]
 }
 
 // Wake starts the tasks on disk that are not running.
@@ -141,13 +128,8 @@ func (p *Publisher) Wake() {
 	}
 	_ = p.Store.View(func(tx store.Reader) error { // with a failed store there is nothing to start
 		tasksOf(tx, nil, func(key []byte, t task, record *posting.Record) bool {
-			halted := record.Kind == posting.Post && p.halted[record.ID] > 0
-			if p.jobs[string(key)] == nil && !halted && (t.Pause == 0 || len(p.jobs) < maxJobs/2) {
-				p.slots.hold(record.Author, t.Slot)
-				j := p.newJob(key, t, record)
-				j.counted = t.Slot.Period // replicas may hold its claim from before a restart
-				j.resumed = true
-				close(j.stored)
+			if p.jobs[string(key)] == nil && (t.Pause == 0 || len(p.jobs) < maxJobs/2) {
+				p.resumeTask(key, t, record)
 			}
 			return len(p.jobs) < maxJobs
 		})
@@ -167,6 +149,7 @@ func (p *Publisher) halt(id posting.ID) (halted task, ok bool) {
 	}
 	p.mu.Unlock()
 	for _, j := range stopping {
+		_ = j.keep() // or it is dropped, and there is nothing to delete
 		j.stop()
 		<-j.done
 	}
@@ -186,7 +169,7 @@ func (p *Publisher) resume(id posting.ID) {
 	if p.halted[id]--; p.halted[id] == 0 {
 		delete(p.halted, id)
 	}
-	backlog := p.Store.Count(store.Outbox) > len(p.jobs)
+	backlog := p.hasBacklog()
 	p.mu.Unlock()
 	if backlog {
 		p.Wake()
@@ -196,7 +179,7 @@ func (p *Publisher) resume(id posting.ID) {
 // Owe records, as part of an update, the duty to take winner to the shards of loser.
 func (p *Publisher) Owe(w store.Writer, winner, loser *posting.Record, rank int) error {
 	t := task{Record: winner.Raw, Former: [][]byte{loser.Raw}, Pause: time.Duration(rank+1) * dutyPause}
-	return t.put(w, append(append(loser.ID[:len(loser.ID):len(loser.ID)], loser.Sum[:]...), 0))
+	return t.put(w, append(taskKey(loser.ID, loser.Sum), 0))
 }
 
 // Undelivered returns the post of a tombstone that is still in the outbox, or nil.

@@ -4,6 +4,7 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -33,7 +34,7 @@ type Config struct {
 	Log      *slog.Logger
 	// Rand must be safe for concurrent use.
 	Rand *rand.Rand
-	// Signer returns the local identity with a key.
+	// Signer returns what can claim an author's slots on this peer.
 	Signer func(posting.Key) (posting.Signer, bool)
 	// Shared reports whether an identity's secret is on other devices too.
 	Shared func(posting.Key) bool
@@ -51,6 +52,8 @@ type Publisher struct {
 	rounds, retries, news *line
 	slots                 slots
 	pace                  *pacer
+	// turns maps the names that are held to channels that close when they are let go.
+	turns sync.Map
 
 	// mu guards what follows.
 	mu     sync.Mutex
@@ -82,34 +85,57 @@ func (p *Publisher) Close() {
 	p.workers.Wait()
 }
 
-// Post publishes a post, dated now if at is zero.
-func (p *Publisher) Post(ctx context.Context, author posting.Signer, body string, at time.Time) (api.Receipt, error) {
-	if err := text.CheckPost(body); err != nil {
-		return api.Receipt{}, api.Errorf(api.ErrInvalid, "%w", err)
+// Origin is what the caller knows of a write beyond its record.
+type Origin struct {
+	// New says that the record has just been made, so that the network cannot have it yet.
+	New bool
+	// RequestID, if set, makes a repeat of the request give the same post.
+	RequestID string
+}
+
+// Compose makes the record of a draft, dated now unless that names a time.
+func (p *Publisher) Compose(author posting.Signer, draft api.Draft) (*posting.Record, error) {
+	if err := text.CheckPost(draft.Text); err != nil {
+		return nil, api.Errorf(api.ErrInvalid, "%w", err)
 	}
 	switch now := p.Verifier.Now(); {
-	case at.IsZero():
-		at = p.stamp(now)
-	case at.After(now.Add(futureSlack)):
-		return api.Receipt{}, api.Errorf(api.ErrInvalid, "the post is dated in the future; the network's time is %s", now.UTC().Format(time.RFC3339))
-	case at.Unix() < 0:
-		return api.Receipt{}, api.Errorf(api.ErrInvalid, "the post is dated before 1970")
+	case draft.Time.IsZero():
+		draft.Time = p.stamp(now)
+	case draft.Time.After(now.Add(futureSlack)):
+		return nil, api.Errorf(api.ErrInvalid, "the post is dated in the future; the network's time is %s", now.UTC().Format(time.RFC3339))
+	case draft.Time.Unix() < 0:
+		return nil, api.Errorf(api.ErrInvalid, "the post is dated before 1970")
 	}
-	record, err := author.Post(at, body)
+	post, err := author.WithPayload(draft.Payload).Post(draft.Time, draft.Text)
 	if err != nil {
-		return api.Receipt{}, err
+		return nil, api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	if receipt, err := p.Receipt(record.ID); err == nil && (receipt.State == api.Saved || receipt.State == api.Deleted || p.Undelivered(record.ID) != nil) {
+	return post, nil
+}
+
+// Post publishes a signed post.
+func (p *Publisher) Post(ctx context.Context, post *posting.Record, origin Origin) (api.Receipt, error) {
+	switch {
+	case len(origin.RequestID) > api.MaxRequestID:
+		return api.Receipt{}, api.Errorf(api.ErrInvalid, "a request id holds at most %d bytes", api.MaxRequestID)
+	case origin.RequestID != "":
+		return p.postOnce(ctx, post, origin)
+	}
+	return p.post(ctx, post, origin, nil)
+}
+
+func (p *Publisher) post(ctx context.Context, post *posting.Record, origin Origin, alongside func(store.Writer) error) (api.Receipt, error) {
+	if receipt, err := p.Receipt(post.ID); err == nil && (receipt.State == api.Saved || receipt.State == api.Deleted || p.Undelivered(post.ID) != nil) {
 		return receipt, nil
 	}
-	j, err := p.submit(task{Record: record.Raw}, record)
+	j, err := p.submit(task{Record: post.Raw}, post, origin, alongside)
 	if err != nil {
 		return api.Receipt{}, err
 	}
 	if _, err := j.await(ctx, patience); err != nil {
 		return api.Receipt{}, err
 	}
-	return p.Receipt(record.ID)
+	return p.Receipt(post.ID)
 }
 
 func (p *Publisher) stamp(now time.Time) time.Time {
@@ -123,27 +149,39 @@ func (p *Publisher) stamp(now time.Time) time.Time {
 	return now
 }
 
-// Delete publishes the tombstone of one of the author's posts, wherever that was made.
-func (p *Publisher) Delete(ctx context.Context, author posting.Signer, id posting.ID) (api.State, error) {
+// Tombstone makes the record that deletes one of the author's posts.
+func (p *Publisher) Tombstone(author posting.Signer, id posting.ID) (*posting.Record, error) {
 	if !id.By(author.Key()) {
-		return "", api.Errorf(api.ErrForbidden, "the post is another identity's")
+		return nil, api.Errorf(api.ErrForbidden, "the post is another identity's")
 	}
 	tombstone, err := author.Tombstone(id)
-	if err != nil || p.Verifier.Verify(tombstone) != nil {
-		return "", errNoSuchPost
+	if err != nil || errors.Is(p.Verifier.Verify(tombstone), posting.ErrFuture) {
+		return nil, errNoSuchPost
 	}
+	return tombstone, nil
+}
+
+// Delete publishes a signed tombstone, wherever its post was made.
+func (p *Publisher) Delete(ctx context.Context, tombstone *posting.Record) (api.State, error) {
+	id := tombstone.ID
 	kept, _ := p.kept(id)
 	if kept.State == api.Deleted {
 		return api.Saved, nil
 	}
 	t := task{Record: tombstone.Raw}
+	var replacePost func(store.Writer) error
 	if post, ok := p.halt(id); ok {
 		t.Former, t.Slot, t.Unfinished = [][]byte{post.Record}, post.Slot, true
 		t.Admitted, t.Admission = post.Admitted, post.Admission
+		// The tombstone takes the post's place in one step, so that a crash leaves one or the other.
+		replacePost = func(w store.Writer) error { return w.Delete(store.Outbox, taskKey(id, posting.SumOf(post.Record))) }
 	} else if kept, _ = p.kept(id); kept.State == api.Saved {
 		t.Former, t.Admitted = [][]byte{kept.Record}, true
 	}
-	j, err := p.submit(t, tombstone)
+	j, err := p.submit(t, tombstone, Origin{}, replacePost)
+	if err == nil && t.Unfinished {
+		err = j.keep()
+	}
 	p.resume(id)
 	if err != nil {
 		return "", err
@@ -151,17 +189,21 @@ func (p *Publisher) Delete(ctx context.Context, author posting.Signer, id postin
 	return j.await(ctx, patience)
 }
 
-// Profile publishes a profile, also to the shards of the former ones' names. The caller's wait counts from started.
-func (p *Publisher) Profile(ctx context.Context, profile *posting.Record, former []*posting.Record, started time.Time) (api.State, error) {
-	t := task{Record: profile.Raw}
+// Profile publishes a signed profile, also to the shards of the former ones' names. The caller's wait counts from started.
+func (p *Publisher) Profile(ctx context.Context, profile *posting.Record, former []*posting.Record, origin Origin, started time.Time) (api.ProfileReceipt, error) {
+	t, names := task{Record: profile.Raw}, map[string]bool{profile.Name: true}
 	for _, old := range former {
-		if old != nil && !old.SameNames(profile) {
-			t.Former = append(t.Former, old.Raw)
+		if !names[old.Name] {
+			t.Former, names[old.Name] = append(t.Former, old.Raw), true
 		}
 	}
-	j, err := p.submit(t, profile)
+	j, err := p.submit(t, profile, origin, nil)
 	if err != nil {
-		return "", err
+		return api.ProfileReceipt{}, err
 	}
-	return j.await(ctx, patience-time.Since(started))
+	state, err := j.await(ctx, patience-time.Since(started))
+	if err != nil {
+		return api.ProfileReceipt{}, err
+	}
+	return api.ProfileReceipt{Key: profile.Author.String(), Version: profile.Version, State: state}, nil
 }

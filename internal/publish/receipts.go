@@ -9,7 +9,8 @@ import (
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// kept is a receipt on disk. That of a deleted or refused post has neither its text nor its terms.
+// kept is a receipt on disk. That of a deleted or cancelled post has neither its text nor its terms.
+// A cancelled one shows as deleted, but has no tombstone, which matters if another device made the same post.
 type kept struct {
 	_      struct{} `cbor:",toarray"`
 	State  api.State
@@ -81,6 +82,9 @@ func (p *Publisher) Receipt(id posting.ID) (api.Receipt, error) {
 	}
 	p.mu.Unlock()
 
+	if k.State == api.Cancelled {
+		k.State = api.Deleted
+	}
 	receipt := api.Receipt{ID: id.String(), Time: id.Time(), State: k.State, Shards: []api.ShardReceipt{}}
 	for _, s := range k.Shards {
 		shown := api.ShardReceipt{Term: s.Term, Replicas: []string{}, Acked: []string{}}

@@ -8,8 +8,8 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 )
 
-// slots is what this device knows of its identities' allowances in the current period. The authors'
-// replicas decide; this only keeps the device from colliding with itself.
+// slots is what this device knows of its identities' allowances in the current period. The authors' replicas
+// decide; this keeps the device from colliding with itself, and from accepting more than the rate while they are away.
 type slots struct {
 	rate int
 	rand *rand.Rand
@@ -22,6 +22,8 @@ type slots struct {
 type allowance struct {
 	period uint64
 	taken  map[uint32]bool
+	// accepted are the writes that members made in the period. The slots may have gone to older ones.
+	accepted map[posting.Sum]bool
 }
 
 // noSlot is the number that pick gives when this device knows every slot to be taken.
@@ -34,10 +36,30 @@ func (s *slots) of(author posting.Key, period uint64) *allowance {
 	}
 	a := s.authors[author]
 	if a == nil || a.period != period {
-		a = &allowance{period: period, taken: map[uint32]bool{}}
+		a = &allowance{period: period, taken: map[uint32]bool{}, accepted: map[posting.Sum]bool{}}
 		s.authors[author] = a
 	}
 	return a
+}
+
+// count adds a write to those accepted in a period, and reports false if the rate's worth already were.
+func (s *slots) count(record *posting.Record, period uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a := s.of(record.Author, period)
+	if len(a.accepted) < s.rate {
+		a.accepted[record.Sum] = true
+	}
+	return a.accepted[record.Sum]
+}
+
+// uncount undoes count for a write that was refused, cancelled or free.
+func (s *slots) uncount(record *posting.Record) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if a := s.authors[record.Author]; a != nil {
+		delete(a.accepted, record.Sum)
+	}
 }
 
 // pick takes a slot at random, so that an author's devices seldom go for the same one at once.

@@ -58,7 +58,7 @@ func (r *Replica) rule(ctx context.Context, record *posting.Record, admit *wire.
 	free := wire.Admission{Slot: posting.Slot{Period: admit.Period, Number: wire.FreeSlot}, Checked: true}
 	switch {
 	case held != nil && record.Kind == posting.Tombstone:
-		// Only a post that was admitted earns a tombstone, so deletes need no allowance of their own.
+		// A post that was admitted earns its tombstone, so the rate never holds up its delete.
 		post := held.Raw
 		if held.Kind == posting.Tombstone {
 			post = r.Courier.Undelivered(record.ID)
@@ -70,7 +70,8 @@ func (r *Replica) rule(ctx context.Context, record *posting.Record, admit *wire.
 		return wire.Ruling{Verdict: wire.Held, Other: held.Raw}, nil
 	case held != nil && held.Supersedes(record):
 		return wire.Ruling{Verdict: wire.Superseded, Other: held.Raw}, nil
-	case admit.Claim != nil && record.Kind != posting.Tombstone:
+	case admit.Claim != nil && (record.Kind != posting.Tombstone || sure && !role.Partial):
+		// A tombstone that comes before its post pays with a slot, as the post would have.
 		ruling, err := r.ruleOnClaim(ctx, record, admit, role)
 		if ruling.Signature != nil && held != nil && !held.SameNames(record) {
 			ruling.Other = held.Raw // a rename must reach the old name's shards before it counts as saved

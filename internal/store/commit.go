@@ -116,7 +116,7 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 	}()
 	err := c.guard(func() error { return f(w) })
 	// Room is judged on the whole update, so that a post can always give way to its tombstone.
-	if err == nil && b.totals.Bytes > before.Bytes {
+	if err == nil && b.totals.Bytes > before.Bytes && !w.usesReserve {
 		postings := b.totals.Entries[Postings] > before.Entries[Postings]
 		if !b.tx.fits(b.totals.Bytes-c.synced().Bytes, postings) {
 			err = ErrFull
@@ -160,10 +160,13 @@ func (c *committer) Close() error {
 // writer is one update's part of a batch. It remembers what it replaced, so that it can be undone alone.
 type writer struct {
 	Reader
-	batch      *batch
-	replaced   []entry
-	iterations int
+	batch       *batch
+	replaced    []entry
+	iterations  int
+	usesReserve bool
 }
+
+func (w *writer) UseReserve() { w.usesReserve = true }
 
 type entry struct {
 	table      Table

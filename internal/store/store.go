@@ -56,6 +56,9 @@ type Writer interface {
 	Reader
 	Put(t Table, k, v []byte) error
 	Delete(t Table, k []byte) error
+	// UseReserve lets the update grow a full store, into the room that is kept for deletes. It is for
+	// small entries that soon go again.
+	UseReserve()
 }
 
 // Store is safe for concurrent use. A function given to View or Update must not wait for anything,

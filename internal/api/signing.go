@@ -1,0 +1,107 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+)
+
+// Write is one write by a key whose secret the peer lacks. Exactly one of Post, Delete and Profile is set.
+type Write struct {
+	Key  string `json:"key"`
+	Post *Draft `json:"post,omitempty"`
+	// Delete is a post's id.
+	Delete  string         `json:"delete,omitempty"`
+	Profile *ProfileChange `json:"profile,omitempty"`
+}
+
+// Prepared is a Write as bytes to sign. The app adds a plain Ed25519 signature of each message, in order, and submits it.
+type Prepared struct {
+	// Messages are the record, and the first time on a peer also its permit to go on with pending writes.
+	Messages   [][]byte `json:"messages"`
+	Signatures [][]byte `json:"signatures,omitempty"`
+	RequestID  string   `json:"request_id,omitempty"`
+}
+
+// Outcome is what came of a submitted write. Post and Profile are set for a write of their kind.
+type Outcome struct {
+	State   State           `json:"state"`
+	Post    *Receipt        `json:"post,omitempty"`
+	Profile *ProfileReceipt `json:"profile,omitempty"`
+}
+
+// WithSigner returns a view of a peer in which the default identity, and the only one, is an Ed25519 key that the
+// caller holds. The signer is used only during a call: a write that is pending goes on without it.
+func WithSigner(peer Peer, signer crypto.Signer) (Peer, error) {
+	key, ok := signer.Public().(ed25519.PublicKey)
+	if !ok {
+		return nil, Errorf(ErrInvalid, "the key is not an Ed25519 key")
+	}
+	return &signing{Peer: peer, signer: signer, key: hex.EncodeToString(key)}, nil
+}
+
+type signing struct {
+	Peer
+	signer crypto.Signer
+	key    string
+}
+
+var errOwnKey = Errorf(ErrInvalid, "with a key of your own there is no other identity, and no secret on the peer")
+
+func (s *signing) Identities(context.Context) ([]Identity, error) {
+	return []Identity{{Name: DefaultIdentity, Key: s.key}}, nil
+}
+
+func (s *signing) Secret(context.Context, string) (string, error) { return "", errOwnKey }
+
+func (s *signing) Publish(ctx context.Context, draft Draft) (Receipt, error) {
+	outcome, err := s.write(ctx, Write{Post: &draft})
+	if outcome.Post == nil {
+		return Receipt{}, err
+	}
+	return *outcome.Post, err
+}
+
+func (s *signing) Delete(ctx context.Context, id, as string) (State, error) {
+	if as != "" && as != DefaultIdentity {
+		return "", errOwnKey
+	}
+	outcome, err := s.write(ctx, Write{Delete: id})
+	return outcome.State, err
+}
+
+func (s *signing) SetProfile(ctx context.Context, draft ProfileDraft) (ProfileReceipt, error) {
+	return s.ChangeProfile(ctx, draft.Change())
+}
+
+func (s *signing) ChangeProfile(ctx context.Context, change ProfileChange) (ProfileReceipt, error) {
+	outcome, err := s.write(ctx, Write{Profile: &change})
+	if outcome.Profile == nil {
+		return ProfileReceipt{}, err
+	}
+	return *outcome.Profile, err
+}
+
+func (s *signing) write(ctx context.Context, write Write) (Outcome, error) {
+	write.Key = s.key
+	prepared, err := s.Prepare(ctx, write)
+	if err != nil {
+		return Outcome{}, err
+	}
+	for _, message := range prepared.Messages {
+		// The key may have other uses, which a peer must not be able to borrow.
+		if !bytes.HasPrefix(message, []byte("murmur")) {
+			return Outcome{}, Errorf(ErrForbidden, "the peer asked for a signature of something that is not Murmur's")
+		}
+		signature, err := s.signer.Sign(rand.Reader, message, crypto.Hash(0))
+		if err != nil {
+			return Outcome{}, fmt.Errorf("signing: %w", err)
+		}
+		prepared.Signatures = append(prepared.Signatures, signature)
+	}
+	return s.Submit(ctx, prepared)
+}

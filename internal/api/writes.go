@@ -1,0 +1,60 @@
+package api
+
+import "time"
+
+// MaxRequestID bounds the bytes of Draft.RequestID.
+const MaxRequestID = 128
+
+// ProfileChange sets the fields that are not nil. The others stay as in the newest version, even one that is pending.
+type ProfileChange struct {
+	Username    *string `json:"username,omitempty"`
+	DisplayName *string `json:"display_name,omitempty"`
+	Bio         *string `json:"bio,omitempty"`
+	Payload     *[]byte `json:"payload,omitempty"`
+	As          string  `json:"as,omitempty"`
+}
+
+// Change returns the change that sets every field.
+func (d ProfileDraft) Change() ProfileChange {
+	payload := append([]byte{}, d.Payload...) // in JSON, nil would read as "keep it"
+	return ProfileChange{Username: &d.Username, DisplayName: &d.DisplayName, Bio: &d.Bio, Payload: &payload, As: d.As}
+}
+
+// WriteKind says what a pending write is.
+type WriteKind string
+
+// The kinds of write.
+const (
+	PostWrite    WriteKind = "post"
+	DeleteWrite  WriteKind = "delete"
+	ProfileWrite WriteKind = "profile"
+)
+
+// Wait says what a pending write is waiting for.
+type Wait string
+
+// The causes of a wait.
+const (
+	ForNetwork Wait = "network" // too few replicas have answered
+	ForRate    Wait = "rate"    // the identity's allowance is used up until the next period
+)
+
+// PendingWrite is a write that this peer has accepted and not yet saved.
+type PendingWrite struct {
+	// ID is what Cancel takes. For a post or a delete it is the post's.
+	ID   string    `json:"id"`
+	Kind WriteKind `json:"kind"`
+	Key  string    `json:"key"`
+	// As is the local identity, and empty if an app holds the key.
+	As      string    `json:"as"`
+	Since   time.Time `json:"since"`
+	Waiting Wait      `json:"waiting"`
+	// Cancellable is false once the write may have reached others and this peer cannot take it back.
+	Cancellable bool `json:"cancellable"`
+
+	// Text, Time and Payload are the post's. A delete has the text only if this peer knows it.
+	Text    string        `json:"text,omitempty"`
+	Time    time.Time     `json:"time,omitzero"`
+	Payload []byte        `json:"payload,omitempty"`
+	Profile *ProfileDraft `json:"profile,omitempty"`
+}

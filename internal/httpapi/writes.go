@@ -1,0 +1,102 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+type pendingReply struct {
+	Pending []api.PendingWrite `json:"pending"`
+}
+
+func (h *handler) pending(r *http.Request) (int, any, error) {
+	writes, err := h.Peer.Pending(r.Context())
+	return http.StatusOK, pendingReply{orEmpty(writes)}, err
+}
+
+// Pending implements api.Peer.
+func (c *Client) Pending(ctx context.Context) ([]api.PendingWrite, error) {
+	reply, err := Call[pendingReply](ctx, c, http.MethodGet, "/v1/pending", nil)
+	return reply.Pending, err
+}
+
+func (h *handler) cancel(r *http.Request) (int, any, error) {
+	state, err := h.Peer.Cancel(r.Context(), r.PathValue("id"))
+	return writeStatus(state, http.StatusOK), stateReply{state}, err
+}
+
+// Cancel implements api.Peer.
+func (c *Client) Cancel(ctx context.Context, id string) (api.State, error) {
+	reply, err := Call[stateReply](ctx, c, http.MethodDelete, "/v1/pending/"+url.PathEscape(id), nil)
+	return reply.State, err
+}
+
+func (h *handler) changeProfile(r *http.Request) (int, any, error) {
+	change, err := ReadBody[api.ProfileChange](r)
+	if err != nil {
+		return 0, nil, err
+	}
+	receipt, err := h.Peer.ChangeProfile(r.Context(), change)
+	return writeStatus(receipt.State, http.StatusOK), receipt, err
+}
+
+// ChangeProfile implements api.Peer.
+func (c *Client) ChangeProfile(ctx context.Context, change api.ProfileChange) (api.ProfileReceipt, error) {
+	if err := checkChange(&change); err != nil {
+		return api.ProfileReceipt{}, err
+	}
+	return Call[api.ProfileReceipt](ctx, c, http.MethodPatch, "/v1/profile", change)
+}
+
+func checkChange(change *api.ProfileChange) error {
+	texts := []string{change.As}
+	for _, field := range []*string{change.Username, change.DisplayName, change.Bio} {
+		if field != nil {
+			texts = append(texts, *field)
+		}
+	}
+	return checkUTF8(texts...)
+}
+
+func (h *handler) prepare(r *http.Request) (int, any, error) {
+	write, err := ReadBody[api.Write](r)
+	if err != nil {
+		return 0, nil, err
+	}
+	prepared, err := h.Peer.Prepare(r.Context(), write)
+	return http.StatusOK, prepared, err
+}
+
+// Prepare implements api.Peer.
+func (c *Client) Prepare(ctx context.Context, write api.Write) (api.Prepared, error) {
+	var err error
+	if write.Post != nil {
+		err = checkUTF8(write.Post.Text, write.Post.RequestID)
+	} else if write.Profile != nil {
+		err = checkChange(write.Profile)
+	}
+	if err != nil {
+		return api.Prepared{}, err
+	}
+	return Call[api.Prepared](ctx, c, http.MethodPost, "/v1/writes/prepare", write)
+}
+
+func (h *handler) submit(r *http.Request) (int, any, error) {
+	signed, err := ReadBody[api.Prepared](r)
+	if err != nil {
+		return 0, nil, err
+	}
+	outcome, err := h.Peer.Submit(r.Context(), signed)
+	if outcome.Post != nil {
+		outcome.Post = new(withLists(*outcome.Post))
+	}
+	return writeStatus(outcome.State, http.StatusOK), outcome, err
+}
+
+// Submit implements api.Peer.
+func (c *Client) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
+	return Call[api.Outcome](ctx, c, http.MethodPost, "/v1/writes", signed)
+}

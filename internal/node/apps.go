@@ -1,0 +1,157 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/publish"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// delegates are the keys with which this peer claims slots for apps that hold their own. Each derives from the
+// peer's seed and the app's key, so the store needs only "app/" | the app's key → nonce (8) | permit (64).
+type delegates struct {
+	store   store.Store
+	network [16]byte
+	seed    []byte
+}
+
+func permitKey(app posting.Key) []byte { return append([]byte("app/"), app[:]...) }
+
+// of returns the delegate for an app's key, and whether the app has given it a permit.
+func (d delegates) of(app posting.Key) (delegate posting.Signer, permitted bool) {
+	principal := &posting.Principal{Key: app}
+	_ = d.store.View(func(tx store.Reader) error { // a failed store also fails the write
+		if held := tx.Get(store.Meta, permitKey(app)); len(held) == 8+ed25519.SignatureSize {
+			principal.Nonce, principal.Permit = binary.BigEndian.Uint64(held), bytes.Clone(held[8:])
+		}
+		return nil
+	})
+	seed := hmac.New(sha256.New, d.seed)
+	seed.Write(permitKey(app))
+	return posting.Signer{Network: d.network, Secret: ed25519.NewKeyFromSeed(seed.Sum(nil)), For: principal}, principal.Permit != nil
+}
+
+func (d delegates) permit(app posting.Principal) error {
+	return d.store.Update(func(w store.Writer) error {
+		return w.Put(store.Meta, permitKey(app.Key), append(binary.BigEndian.AppendUint64(nil, app.Nonce), app.Permit...))
+	})
+}
+
+// claimant returns what claims an author's slots here: the author's own secret, or a delegate.
+func (n *Node) claimant(author posting.Key) (posting.Signer, bool) {
+	if signer, ok := n.keyring.byKey(author); ok {
+		return signer, true
+	}
+	return n.delegates.of(author)
+}
+
+// mayBeElsewhere reports whether other devices may write as an author too.
+func (n *Node) mayBeElsewhere(author posting.Key) bool {
+	_, here := n.keyring.byKey(author)
+	return !here || n.keyring.isShared(author)
+}
+
+// Prepare returns the bytes that an app must sign to make a write with its own key. It changes nothing.
+func (n *Node) Prepare(ctx context.Context, write api.Write) (prepared api.Prepared, err error) {
+	key, err := parseKey(write.Key)
+	if err != nil {
+		return prepared, err
+	}
+	delegate, permitted := n.delegates.of(key)
+	if !permitted {
+		if delegate.For.Nonce, err = network.FindNonce(ctx, key[:], n.rules.Work); err != nil {
+			return prepared, err
+		}
+	}
+	record, err := n.compose(ctx, delegate, write)
+	if err != nil {
+		return prepared, explained(err)
+	}
+	if prepared.Messages = [][]byte{record.Signed(delegate.Network)}; !permitted {
+		prepared.Messages = append(prepared.Messages, delegate.PermitBytes())
+	}
+	if write.Post != nil {
+		prepared.RequestID = write.Post.RequestID
+	}
+	return prepared, nil
+}
+
+func (n *Node) compose(ctx context.Context, author posting.Signer, write api.Write) (*posting.Record, error) {
+	unnamed := func(as string) bool { return as == "" || as == api.DefaultIdentity }
+	switch post, remove, profile := write.Post != nil, write.Delete != "", write.Profile != nil; {
+	case post && !remove && !profile && unnamed(write.Post.As):
+		return n.publisher.Compose(author, *write.Post)
+	case remove && !post && !profile:
+		id, err := parseID(write.Delete)
+		if err != nil {
+			return nil, err
+		}
+		return n.publisher.Tombstone(author, id)
+	case profile && !post && !remove && unnamed(write.Profile.As):
+		record, _, err := n.composeProfile(ctx, author, *write.Profile, time.Now())
+		return record, err
+	}
+	return nil, api.Errorf(api.ErrInvalid, "a write with a key of its own is one post, delete or profile, and names no local identity")
+}
+
+// Submit makes a write that Prepare gave and the app has signed. It is safe to repeat.
+func (n *Node) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
+	started := time.Now()
+	record, err := n.open(signed)
+	if err != nil {
+		return api.Outcome{}, explained(err)
+	}
+	var outcome api.Outcome
+	switch record.Kind {
+	case posting.Post:
+		var receipt api.Receipt
+		receipt, err = n.publisher.Post(ctx, record, publish.Origin{RequestID: signed.RequestID})
+		outcome = api.Outcome{State: receipt.State, Post: &receipt}
+	case posting.Tombstone:
+		outcome.State, err = n.publisher.Delete(ctx, record)
+	default:
+		var receipt api.ProfileReceipt
+		former, _, _ := n.knownProfiles(ctx, record.Author, started) // a failed store also fails the write
+		receipt, err = n.publisher.Profile(ctx, record, former, publish.Origin{}, started)
+		outcome = api.Outcome{State: receipt.State, Profile: &receipt}
+	}
+	if err != nil {
+		return api.Outcome{}, explained(err)
+	}
+	return outcome, nil
+}
+
+// open verifies a signed write, and keeps the permit that comes with a key's first.
+func (n *Node) open(signed api.Prepared) (*posting.Record, error) {
+	if count := len(signed.Messages); count < 1 || count > 2 || len(signed.Signatures) != count {
+		return nil, api.Errorf(api.ErrInvalid, "send the messages as they were prepared, with one signature for each")
+	}
+	record, err := posting.Assemble(n.rules.ID(), signed.Messages[0], signed.Signatures[0])
+	if err == nil && record.Kind == posting.Claim {
+		err = posting.ErrMalformed
+	}
+	if err == nil {
+		err = n.publisher.Verifier.Verify(record)
+	}
+	if err != nil {
+		return nil, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	delegate, permitted := n.delegates.of(record.Author)
+	if permitted {
+		return record, nil
+	}
+	permit := signed.Signatures[len(signed.Signatures)-1]
+	if !network.Verify(record.Author[:], delegate.PermitBytes(), permit) {
+		return nil, api.Errorf(api.ErrInvalid, "the key's permit for this peer is missing or badly signed; prepare the write here, and sign every message")
+	}
+	return record, n.delegates.permit(posting.Principal{Key: record.Author, Nonce: record.Nonce, Permit: permit})
+}

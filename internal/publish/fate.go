@@ -1,0 +1,130 @@
+package publish
+
+import (
+	"sync/atomic"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// fate makes sure that a write is refused at once or never.
+//
+//	undecided ──admitted, or its caller is told "pending"──▶ kept ──▶ saved
+//	    │                                                      │
+//	    └──refused──▶ dropped ◀──cancelled before it was sent──┘
+//
+// An undecided write is only in memory, so no copy of the folder holds one that is then refused.
+// A kept one is in the outbox. Nothing of a dropped one has left the device but its claims.
+type fate struct {
+	// deciding is a lock on what follows. It is not a mutex, as its holder waits for the disk.
+	deciding chan struct{}
+	// latest is the task as the job last saved it, or would have.
+	latest task
+	// alongside, if set, is written with the task the first time.
+	alongside func(store.Writer) error
+	// inOutbox may be read without the lock.
+	inOutbox atomic.Bool
+	// dropped is the reason, if it was.
+	dropped error
+}
+
+var (
+	errCancelled = api.Errorf(api.ErrConflict, "the write was cancelled")
+	errSent      = api.Errorf(api.ErrConflict, "too late to cancel: the write may already have reached other peers")
+)
+
+// unlessDropped runs f under the lock, or returns why the write was dropped.
+func (j *job) unlessDropped(f func() error) error {
+	j.deciding <- struct{}{}
+	defer func() { <-j.deciding }()
+	if j.dropped != nil {
+		return j.dropped
+	}
+	return f()
+}
+
+// save records the job's progress. Only its own goroutine calls it, and must before it sends the record.
+func (j *job) save() error {
+	return j.unlessDropped(func() error {
+		if j.latest = j.task; !j.inOutbox.Load() && !j.Sent {
+			return nil
+		}
+		return j.write()
+	})
+}
+
+// keep puts the write in the outbox if it is not there yet. If it returns nil, the write will never be refused.
+func (j *job) keep() error {
+	if j.inOutbox.Load() {
+		return nil
+	}
+	return j.unlessDropped(j.write)
+}
+
+// refuse drops the write, unless it has been kept.
+func (j *job) refuse(reason error) {
+	_ = j.unlessDropped(func() error { // an earlier reason stands
+		if !j.inOutbox.Load() {
+			j.drop(reason)
+		}
+		return nil
+	})
+}
+
+// withdraw drops a kept write that has not been sent, and has leave write what takes its place.
+func (j *job) withdraw(leave func(store.Writer, task) error) error {
+	return j.unlessDropped(func() error {
+		if j.latest.Sent {
+			return errSent
+		}
+		err := j.Store.Update(func(w store.Writer) error {
+			if w.Get(store.Outbox, j.key) == nil {
+				return errNotPending
+			}
+			if err := w.Delete(store.Outbox, j.key); err != nil {
+				return err
+			}
+			return leave(w, j.latest)
+		})
+		if err == nil {
+			j.drop(errCancelled)
+		}
+		return err
+	})
+}
+
+func (j *job) drop(reason error) {
+	j.dropped = reason
+	j.slots.uncount(j.record)
+	j.stop()
+}
+
+// write drops an undecided write that the disk will not take.
+func (j *job) write() error {
+	err := j.update(func(w store.Writer) error {
+		if j.alongside != nil {
+			if err := j.alongside(w); err != nil {
+				return err
+			}
+		}
+		return j.latest.put(w, j.key)
+	})
+	if err == nil {
+		j.alongside = nil
+		j.inOutbox.Store(true)
+	} else if !j.inOutbox.Load() {
+		j.drop(err)
+	}
+	return err
+}
+
+// update lets a member's delete through on a full disk.
+func (j *job) update(f func(store.Writer) error) error {
+	return j.Store.Update(func(w store.Writer) error {
+		if j.record.Kind == posting.Tombstone && j.latest.Pause == 0 {
+			w.UseReserve()
+		}
+		return f(w)
+	})
+}

@@ -1,0 +1,71 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// request ties a caller's request id to the post that it first made. On disk it is
+//
+//	"request/" | hash of the id and the author (16)  →  the post's ID (32) | hash of the id and the content (16)
+//
+// The id itself is not stored, so the entry of a deleted post confirms no guess at its text.
+type request struct{ key, content []byte }
+
+func requestOf(id string, post *posting.Record) request {
+	hash := func(data []byte) []byte {
+		mac := hmac.New(sha256.New, []byte(id))
+		mac.Write(data)
+		return mac.Sum(nil)[:16]
+	}
+	content := append(binary.BigEndian.AppendUint16(nil, uint16(len(post.Payload))), post.Payload...)
+	return request{key: append([]byte("request/"), hash(post.Author[:])...), content: hash(append(content, post.Text...))}
+}
+
+// postOnce publishes a post unless the request has made one before, whose receipt it then returns.
+func (p *Publisher) postOnce(ctx context.Context, post *posting.Record, origin Origin) (api.Receipt, error) {
+	r := requestOf(origin.RequestID, post)
+	done, err := p.TakeTurn(ctx, string(r.key))
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	defer done()
+	var made []byte
+	if err := p.Store.View(func(tx store.Reader) error {
+		made = bytes.Clone(tx.Get(store.Meta, r.key))
+		return nil
+	}); err != nil {
+		return api.Receipt{}, err
+	}
+	switch id, same := bytes.CutSuffix(made, r.content); {
+	case made == nil:
+		return p.post(ctx, post, origin, func(w store.Writer) error { return w.Put(store.Meta, r.key, append(post.ID[:], r.content...)) })
+	case same && len(id) == len(post.ID):
+		return p.Receipt(posting.ID(id))
+	}
+	return api.Receipt{}, api.Errorf(api.ErrConflict, "this request id has already made a different post")
+}
+
+// TakeTurn waits until nobody else holds a name, and holds it until done is called.
+func (p *Publisher) TakeTurn(ctx context.Context, name string) (done func(), err error) {
+	mine := make(chan struct{})
+	for {
+		held, taken := p.turns.LoadOrStore(name, mine)
+		if !taken {
+			return func() {
+				p.turns.Delete(name)
+				close(mine)
+			}, nil
+		}
+		if !await(ctx, held.(chan struct{})) {
+			return nil, ctx.Err()
+		}
+	}
+}

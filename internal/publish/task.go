@@ -1,0 +1,83 @@
+package publish
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// task is a write in the outbox. Its key is the record's ID and sum; for a duty, the ID, the sum
+// of the version that it displaces, and one more byte.
+type task struct {
+	Record []byte `cbor:"1,keyasint"`
+	// Former are the versions that Record supersedes, whose shards it must reach too.
+	Former [][]byte `cbor:"2,keyasint,omitzero"`
+	// Slot is the one that was last claimed, so that a retry does not take a second.
+	Slot posting.Slot `cbor:"3,keyasint,omitzero"`
+	// Admitted says that the record, or a tombstone's post, may be on some shard.
+	Admitted bool `cbor:"4,keyasint,omitzero"`
+	// Admission is a post's last, which earns it the next.
+	Admission *wire.Admission `cbor:"5,keyasint,omitzero"`
+	// Unfinished says that a tombstone's post was still in this outbox.
+	Unfinished bool `cbor:"6,keyasint,omitzero"`
+	// Pause is set for a duty: a write that we took on as one of the author's replicas.
+	Pause time.Duration `cbor:"7,keyasint,omitzero"`
+	// Sent says that the record itself may be on some shard, so that it cannot be withdrawn.
+	Sent bool `cbor:"8,keyasint,omitzero"`
+	// Accepted is when the member asked for the write, in microseconds since 1970.
+	Accepted int64 `cbor:"9,keyasint,omitzero"`
+}
+
+// firstTask is a task as the first release stored it. Its admission is left behind, which may cost a post a second slot.
+type firstTask struct {
+	_          struct{} `cbor:",toarray"`
+	Record     []byte
+	Former     [][]byte
+	Slot       posting.Slot
+	Admitted   bool
+	Admission  cbor.RawMessage
+	Unfinished bool
+	Pause      time.Duration
+}
+
+func decodeTask(encoded []byte) (t task, record *posting.Record, err error) {
+	if cbor.Unmarshal(encoded, &t) != nil {
+		var old firstTask
+		if err := cbor.Unmarshal(encoded, &old); err != nil {
+			return t, nil, err
+		}
+		t = task{
+			Record: old.Record, Former: old.Former, Slot: old.Slot, Admitted: old.Admitted, Sent: old.Admitted,
+			Unfinished: old.Unfinished, Pause: old.Pause,
+		}
+	}
+	record, err = posting.Parse(t.Record)
+	return t, record, err
+}
+
+func (t *task) put(w store.Writer, key []byte) error {
+	encoded, err := cbor.Marshal(t)
+	if err != nil {
+		return err
+	}
+	return w.Put(store.Outbox, key, encoded)
+}
+
+func taskKey(id posting.ID, sum posting.Sum) []byte { return append(id[:], sum[:]...) }
+
+// tasksOf calls f for the tasks with a record ID, or for all if id is nil, until it returns false.
+func tasksOf(tx store.Reader, id *posting.ID, f func(key []byte, t task, r *posting.Record) bool) {
+	var from, to []byte
+	if id != nil {
+		from, to = id[:], append(id[:len(id):len(id)], bytes.Repeat([]byte{0xff}, len(posting.Sum{})+1)...)
+	}
+	tx.Ascend(store.Outbox, from, to, func(k, v []byte) bool {
+		t, record, err := decodeTask(v)
+		return err != nil || f(bytes.Clone(k), t, record)
+	})
+}
