@@ -57,8 +57,12 @@ func TestDeletesGoOnWhileTheAuthorsRangeIsInDoubt(t *testing.T) {
 			w.start(p)
 		}
 		w.eventually("the delete has left the outbox", func() bool { return must(author.Status(w.ctx)).Outbox == 0 })
-		if _, err := author.Delete(w.ctx, unknown, ""); !errors.Is(err, api.ErrNotFound) {
-			t.Errorf("once the doubt is over, deleting it gives %v", err)
+		if state, err := author.Delete(w.ctx, unknown, ""); state != api.Saved {
+			t.Errorf("once the doubt is over, the delete that was pending is %q: %v", state, err)
+		}
+		id[len(id)-1]++
+		if _, err := author.Delete(w.ctx, base64.RawURLEncoding.EncodeToString(id), ""); !errors.Is(err, api.ErrNotFound) {
+			t.Errorf("once the doubt is over, deleting another that they lack gives %v", err)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -121,10 +122,16 @@ func (j *job) write() error {
 
 // update lets a member's delete through on a full disk.
 func (j *job) update(f func(store.Writer) error) error {
-	return j.Store.Update(func(w store.Writer) error {
-		if j.record.Kind == posting.Tombstone && j.latest.Pause == 0 {
-			w.UseReserve()
-		}
+	if j.record.Kind != posting.Tombstone || j.latest.Pause > 0 {
+		return j.Store.Update(f)
+	}
+	fromReserve := func(w store.Writer) error {
+		w.UseReserve()
 		return f(w)
-	})
+	}
+	err := j.Store.Update(fromReserve)
+	if errors.Is(err, store.ErrFull) {
+		err = j.Store.Update(fromReserve) // the commit that first meets a full disk fails, and frees the reserve
+	}
+	return err
 }

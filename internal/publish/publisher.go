@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -191,10 +192,10 @@ func (p *Publisher) Delete(ctx context.Context, tombstone *posting.Record) (api.
 
 // Profile publishes a signed profile, also to the shards of the former ones' names. The caller's wait counts from started.
 func (p *Publisher) Profile(ctx context.Context, profile *posting.Record, former []*posting.Record, origin Origin, started time.Time) (api.ProfileReceipt, error) {
-	t, names := task{Record: profile.Raw}, map[string]bool{profile.Name: true}
-	for _, old := range former {
-		if !names[old.Name] {
-			t.Former, names[old.Name] = append(t.Former, old.Raw), true
+	t := task{Record: profile.Raw}
+	for i, old := range former {
+		if !old.SameNames(profile) && !slices.ContainsFunc(former[:i], old.SameNames) {
+			t.Former = append(t.Former, old.Raw)
 		}
 	}
 	j, err := p.submit(t, profile, origin, nil)
