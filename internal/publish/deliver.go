@@ -25,7 +25,7 @@ const (
 	// writeOverhead is what a write to one replica takes besides the record.
 	writeOverhead = 560
 	// maxRedirects bounds a chain of hand-overs, and maxRivals those that a tombstone follows side by side.
-	maxRedirects = 8
+	maxRedirects = 16
 	maxRivals    = 4
 	// A contact can make a post wait while its term gains lanes, but not for long, since it may be lying.
 	holdPause, maxHolds = 700 * time.Millisecond, 3

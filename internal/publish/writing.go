@@ -145,7 +145,7 @@ func leaveWithDissenters(round *quorum.Round[wire.Written], followed shard.Hando
 // follow takes a round's answers until they come to something.
 func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) {
 	usable := func(offered []shard.Handover) []shard.Handover {
-		return slices.DeleteFunc(shard.Covering(offered, w.subject.ID.Order()), func(h shard.Handover) bool { return !w.write.Shard.Allows(h) })
+		return slices.DeleteFunc(shard.Covering(offered, w.write.Shard.OrderOf(w.subject.ID)), func(h shard.Handover) bool { return !w.write.Shard.Allows(h) })
 	}
 	if hints {
 		round.Divert = func(route overlay.Route) bool {

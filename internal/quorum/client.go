@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -37,12 +36,13 @@ func Begin[T any](ctx context.Context, c *Client, at ring.Position, how overlay.
 	return r
 }
 
-// Survey asks a shard's replicas for their hand-overs and record counts between two orders. It
+// Survey asks a shard's replicas for their hand-overs and record counts between two of its orders. It
 // returns the first group of a quorum or more of their pages that satisfies enough, or nil.
 func (c *Client) Survey(ctx context.Context, s shard.Shard, first, last uint64, class transport.Class, enough func([]wire.Page) bool) []wire.Page {
 	method := wire.ReadMethod
 	method.Class = class
-	read := wire.Read{Shard: s, Low: posting.FirstAt(first), High: posting.LastAt(last)}
+	read := wire.Read{Shard: s}
+	read.Low, read.High = s.Between(first, last)
 	round := Begin(ctx, c, s.Position(), overlay.RouteOptions{Class: class}, Call(c, method, read))
 	defer round.Close()
 	for round.Next() {

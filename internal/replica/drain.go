@@ -112,7 +112,7 @@ func (r *Replica) drain(s shard.Shard) (again time.Duration) {
 			continue
 		}
 		items[id] = reconcile.Item{Key: key, Sum: record.Sum}
-		for i, h := range shard.Covering(c.handovers, id.Order()) {
+		for i, h := range shard.Covering(c.handovers, s.OrderOf(id)) {
 			// What a record supersedes may have gone by any of several rival hand-overs.
 			if i == 0 || record.Kind != posting.Post {
 				child := s.Child(h, id.Order())
@@ -207,11 +207,7 @@ func (r *Replica) serveMove(ctx context.Context, from transport.Peer, request wi
 		return wire.Reply[wire.Moved]{}, errUnconfirmed
 	}
 	err := r.Store.View(func(tx store.Reader) error {
-		for i, ref := range move.Offer {
-			if !holds(tx, at, ref) {
-				moved.Lacks = append(moved.Lacks, uint16(i))
-			}
-		}
+		moved.Lacks = lacking(tx, at, move.Offer)
 		return nil
 	})
 	if err == nil && len(move.Records) > 0 {

@@ -125,7 +125,7 @@ func (r *Replica) noteKept(e *shard.Entry, bulk bool) {
 		r.tending.add(e.Shard, 0)
 	case e.Record.Sum[0]%sizeCheckOdds == 0 && e.Shard.Content() != shard.Claims:
 		r.tending.add(e.Shard, 0)
-	case !bulk && len(r.handoversAt(e.Shard, e.Record.ID.Order())) > 0:
+	case !bulk && len(r.handoversAt(e.Shard, e.Shard.OrderOf(e.Record.ID))) > 0:
 		r.tending.add(e.Shard, 0)
 	}
 	if terms := e.PostTerms(); terms != nil && !bulk {

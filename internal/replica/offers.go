@@ -186,9 +186,7 @@ func (r *Replica) spendCredit(partners []transport.ID) bool {
 func (c contents) bearOut(h shard.Handover, latest uint64) bool {
 	if h.LaneBits == 0 {
 		split := slices.ContainsFunc(c.handovers, func(held shard.Handover) bool { return held.LaneBits == 0 })
-		// A shard that splits keeps its newer half, so nobody can send its coming posts away like this.
-		kept := quorum.Count(c.own, func(order uint64) bool { return order > h.Range.Last() })
-		return kept >= shard.Capacity/3 && (split || len(c.own) > shard.Capacity*3/4)
+		return quorum.Count(c.own, grounds(h)) >= shard.Capacity/3 && (split || len(c.own) > shard.Capacity*3/4)
 	}
 	beside := c.lanesBeside(h.Range)
 	return h.Range.Start <= latest && h.LaneBits <= max(beside, firstLaneBits) && (beside > 0 || c.flareIn(h.Range, coolRate/2))
@@ -202,10 +200,16 @@ func (c contents) allow(h shard.Handover, latest uint64, witnessed bool) bool {
 		return h.Range.Start <= latest && (first || c.lanesBeside(h.Range) > 0)
 	}
 	// Only lanes take away the newer half that a shard keeps when it splits.
-	later := func(order uint64) bool { return order > h.Range.Last() }
-	kept := quorum.Count(c.own, later) + quorum.Count(c.handed, func(id posting.ID) bool { return later(id.Order()) })
+	later := grounds(h)
+	kept := quorum.Count(c.own, later) + quorum.Count(c.handed, func(id posting.ID) bool { return later(c.shard.OrderOf(id)) })
 	return kept >= shard.Capacity/3 ||
 		!witnessed && slices.ContainsFunc(c.handovers, func(held shard.Handover) bool { return held.LaneBits > 0 && later(held.Range.Start) })
+}
+
+// grounds returns a test for the orders of the records that call for a split. A shard that splits keeps its newer half, so
+// nobody can send its coming posts away like this. Only a single order may take more than half along, and nothing else.
+func grounds(h shard.Handover) func(order uint64) bool {
+	return func(order uint64) bool { return order > h.Range.Last() || h.Range == shard.RangeAt(order, 64) }
 }
 
 // lanesBeside returns the most lane bits that a range, or the one before it, has been given.

@@ -30,7 +30,7 @@ func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire
 	if !role.Current && (role.Age < lapsedAfter || read.Limit == 0) {
 		return reply(role, request.Named, false, wire.Page{}), nil
 	}
-	if len(read.Have) > 2*int(read.Limit) {
+	if len(read.Have) > 2*int(read.Limit) || len(read.Doubted) > wire.MaxDoubted {
 		return wire.Reply[wire.Page]{}, transport.ErrTooLarge
 	}
 	matcher, err := read.Filter.Compile()
@@ -64,10 +64,10 @@ func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher) wire.Pag
 	descend(tx, at, read.Low, high, func(id posting.ID, value shard.Value) bool {
 		page.Scanned++
 		switch record := value.Record(); {
-		case read.Limit == 0:
+		case read.Limit == 0, len(read.Doubted) > 0 && !slices.Contains(read.Doubted, id):
 		case posting.KindOf(record) != posting.Tombstone && matcher.MatchStored(value):
 			matches++
-			if ref := wire.RefOf(id, posting.SumOf(record)); read.Brief || matches > int(read.Limit) || slices.Contains(read.Have, ref) {
+			if ref := wire.RefTo(id, record); read.Brief || matches > int(read.Limit) || slices.Contains(read.Have, ref) {
 				page.Refs = append(page.Refs, ref)
 			} else {
 				page.Records, size = append(page.Records, bytes.Clone(record)), size+len(record)
@@ -96,10 +96,11 @@ func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher) wire.Pag
 	if read.Limit == 0 {
 		page.Since, page.Vacant = extent(tx, at)
 	}
-	page.Handovers = handovers(tx, at, page.Floor.Order(), high.Order())
+	floor := read.Shard.OrderOf(page.Floor)
+	page.Handovers = handovers(tx, at, floor, read.Shard.OrderOf(high))
 	if most := cmp.Or(int(read.Handovers), wire.MaxPageHandovers); len(page.Handovers) > most {
-		page.Floor = posting.FirstAt(max(page.Handovers[most].Range.Last(), page.Floor.Order()) + 1)
-		page.Handovers = page.Handovers[:most]
+		_, unlisted := read.Shard.Between(0, max(page.Handovers[most].Range.Last(), floor))
+		page.Floor, page.Handovers = unlisted.Next(), page.Handovers[:most]
 	}
 	return page
 }

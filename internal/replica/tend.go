@@ -23,24 +23,27 @@ func (r *Replica) handOver(s shard.Shard, h shard.Handover) bool {
 
 // contents is a shard's records, parted by whether they have been handed over.
 type contents struct {
+	shard     shard.Shard
 	handovers []shard.Handover
 	own       []uint64
 	handed    []posting.ID
 }
 
 func (r *Replica) contentsOf(s shard.Shard) (c contents, err error) {
+	c.shard = s
 	err = r.Store.View(func(tx store.Reader) error {
 		c.handovers = handovers(tx, s.Position(), 0, math.MaxUint64)
 		// Both come latest first, so a hand-over that starts above a record is passed for good.
 		ahead := c.handovers
 		descend(tx, s.Position(), posting.ID{}, shard.Top(), func(id posting.ID, _ shard.Value) bool {
-			for len(ahead) > 0 && ahead[0].Range.Start > id.Order() {
+			order := s.OrderOf(id)
+			for len(ahead) > 0 && ahead[0].Range.Start > order {
 				ahead = ahead[1:]
 			}
-			if len(ahead) > 0 && ahead[0].Range.Contains(id.Order()) {
+			if len(ahead) > 0 && ahead[0].Range.Contains(order) {
 				c.handed = append(c.handed, id)
 			} else {
-				c.own = append(c.own, id.Order())
+				c.own = append(c.own, order)
 			}
 			return true
 		})

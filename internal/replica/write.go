@@ -35,11 +35,17 @@ func (r *Replica) serveWrite(ctx context.Context, _ transport.Peer, request wire
 
 func (r *Replica) serveOffer(ctx context.Context, _ transport.Peer, request wire.Request[wire.Offer]) (wire.Reply[wire.Written], error) {
 	offer := &request.Body
-	if !offer.Shard.Valid() || !offer.Shard.Holds(offer.Record.Order()) {
+	if !offer.Shard.Valid() || !offer.Shard.Spans(offer.Record.Order()) {
 		return wire.Reply[wire.Written]{}, shard.ErrMisplaced
 	}
 	return r.acknowledge(ctx, offer.Shard, offer.Record, request.Named, func(ctx context.Context) (wire.Written, error) {
-		written := r.consider(ctx, offer.Shard, offer.Record, offer.Hinted, offer.Insists)
+		// A reference does not say where among its ties a record lies.
+		written := wire.Written{Outcome: wire.Wanted}
+		if !offer.Shard.IsTied() {
+			written = r.consider(ctx, offer.Shard, offer.Record.Order(), offer.Hinted, offer.Insists, func(tx store.Reader) bool {
+				return len(lacking(tx, offer.Shard.Position(), []wire.Ref{offer.Record})) == 0
+			})
+		}
 		if written.Outcome == wire.Wanted {
 			r.Overlay.Expect(offer.Signers)
 		}
@@ -68,9 +74,9 @@ func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Re
 	return reply(after, named, after.Writes, written), err
 }
 
-// consider says what would become of a record, short of its checks.
-func (r *Replica) consider(ctx context.Context, s shard.Shard, record wire.Ref, hinted, insists bool) wire.Written {
-	if covering := r.handoversAt(s, record.Order()); len(covering) > 0 && !insists {
+// consider says what would become of a record of some order in the shard, short of its checks.
+func (r *Replica) consider(ctx context.Context, s shard.Shard, order uint64, hinted, insists bool, held func(store.Reader) bool) wire.Written {
+	if covering := r.handoversAt(s, order); len(covering) > 0 && !insists {
 		return wire.Written{Outcome: wire.Redirected, Handovers: covering}
 	}
 	if hinted && !r.confirm(ctx, shard.Shard{Home: s.Home}, s) {
@@ -78,7 +84,7 @@ func (r *Replica) consider(ctx context.Context, s shard.Shard, record wire.Ref, 
 	}
 	outcome := wire.Wanted
 	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed also fails the write that follows
-		if holds(tx, s.Position(), record) {
+		if held(tx) {
 			outcome = wire.Stored
 		}
 		return nil
@@ -86,13 +92,24 @@ func (r *Replica) consider(ctx context.Context, s shard.Shard, record wire.Ref, 
 	return wire.Written{Outcome: outcome}
 }
 
-// holds reports whether the shard at a position has the record that ref names.
-func holds(tx store.Reader, at ring.Position, ref wire.Ref) (held bool) {
-	ascend(tx, at, posting.FirstAt(ref.Order()), posting.LastAt(ref.Order()), func(id posting.ID, v shard.Value) bool {
-		held = len(v.Record()) > 0 && wire.RefOf(id, v.Sum()) == ref
-		return !held
-	})
-	return held
+// lacking returns the indexes of the references to records that the shard at a position lacks. It passes each run of ties once.
+func lacking(tx store.Reader, at ring.Position, refs []wire.Ref) (lacks []uint16) {
+	held, passed := map[wire.Ref]bool{}, map[uint64]bool{}
+	for i, ref := range refs {
+		if order := ref.Order(); !passed[order] {
+			passed[order] = true
+			ascend(tx, at, posting.FirstAt(order), posting.LastAt(order), func(id posting.ID, v shard.Value) bool {
+				if record := v.Record(); len(record) > 0 {
+					held[wire.RefTo(id, record)] = true
+				}
+				return true
+			})
+		}
+		if !held[ref] {
+			lacks = append(lacks, uint16(i))
+		}
+	}
+	return lacks
 }
 
 func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Record) (wire.Written, error) {
@@ -100,7 +117,12 @@ func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Reco
 	if err := entry.Check(); err != nil || record.Kind == posting.Claim {
 		return wire.Written{}, shard.ErrMisplaced
 	}
-	if written := r.consider(ctx, w.Shard, wire.RefOf(record.ID, record.Sum), w.Hinted, w.Insists); written.Outcome != wire.Wanted {
+	held := func(tx store.Reader) bool {
+		key := entry.Key()
+		value := shard.Value(tx.Get(store.Postings, key[:]))
+		return value != nil && value.Sum() == record.Sum
+	}
+	if written := r.consider(ctx, w.Shard, w.Shard.OrderOf(record.ID), w.Hinted, w.Insists, held); written.Outcome != wire.Wanted {
 		return r.withUncleared(written, entry), nil
 	}
 	if err := r.checkAdmission(ctx, record, &w.Admission); err != nil {

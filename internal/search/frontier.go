@@ -71,9 +71,8 @@ func (f *frontier) follow(parent shard.Shard, from posting.ID, handovers []shard
 }
 
 func (f *frontier) add(s source) {
-	if newest, ok := s.shard.Newest(s.high.Order()); ok {
-		if s.high = lower(s.high, posting.LastAt(newest)); s.high.Compare(f.low) >= 0 {
-			f.sources = append(f.sources, &s)
-		}
+	if newest, ok := s.shard.Newest(s.high); ok && newest.Compare(f.low) >= 0 {
+		s.high = newest
+		f.sources = append(f.sources, &s)
 	}
 }

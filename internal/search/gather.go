@@ -87,7 +87,7 @@ func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather 
 		scan:    s, first: src.first, wanted: wanted, padded: width <= fewLanes || src.shard.LaneBits > 0 && width <= someLanes/2, turn: s.Rand.IntN(ring.Replicas),
 		read: wire.Read{
 			Shard: src.shard, Filter: s.pool.matcher.Filter, Low: low, High: src.high,
-			Limit: uint8(wanted + s.slack), Extra: extra, Handovers: handovers, Proofs: s.proofs, Relaying: s.relaying && !s.forwarding, Have: s.have[:min(len(s.have), 2*wanted)],
+			Limit: uint8(wanted + s.slack), Extra: extra, Handovers: handovers, Proofs: s.proofs, Doubted: s.doubted, Relaying: s.relaying && !s.forwarding, Have: s.have[:min(len(s.have), 2*wanted)],
 		},
 	}
 }

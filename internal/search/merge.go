@@ -182,7 +182,7 @@ func (g *gather) matchesAbove(floor posting.ID) int { return g.matchesBetween(fl
 // matchesBetween counts the pool's matches that belong to this shard.
 func (g *gather) matchesBetween(floor, high posting.ID) int {
 	return len(g.pool.versions(floor, func(v version) bool {
-		return v.matches && v.ID.Compare(high) <= 0 && g.read.Shard.Holds(v.ID.Order())
+		return v.matches && v.ID.Compare(high) <= 0 && g.read.Shard.Holds(v.ID)
 	}))
 }
 
@@ -201,11 +201,11 @@ func without[T any](items []T, which func(T) bool) []T {
 // handoversOf returns the hand-overs to follow, and the number of shards behind those that no quorum shows. Nobody
 // relies on a hand-over before every replica with a lease has it, so one that a quorum lacks is left.
 func (g *gather) handoversOf(pages []rankedPage, floor posting.ID) (follow []shard.Handover, lone int) {
-	shown := map[shard.Handover]int{}
+	shown, orderOf := map[shard.Handover]int{}, g.read.Shard.OrderOf
 	for _, p := range pages {
 		onPage := map[shard.Handover]bool{}
 		for _, h := range p.Body.Handovers {
-			if !onPage[h] && h.Range.Overlaps(floor.Order(), g.read.High.Order()) {
+			if !onPage[h] && h.Range.Overlaps(orderOf(floor), orderOf(g.read.High)) {
 				onPage[h] = true
 				shown[h]++
 			}
@@ -214,7 +214,7 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID) (follow []sha
 	// Pages in doubt get here only if the answer will be flagged, and must not leave it to one replica's inventions.
 	for h, n := range shown {
 		mayHave := func(p rankedPage) bool {
-			return p.Relay || p.Body.Floor.Order() > h.Range.Last() || slices.Contains(p.Body.Handovers, h)
+			return p.Relay || orderOf(p.Body.Floor) > h.Range.Last() || slices.Contains(p.Body.Handovers, h)
 		}
 		if n == len(pages) || !g.convincing(without(pages, mayHave), len(pages)) {
 			follow = append(follow, h)

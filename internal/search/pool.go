@@ -105,17 +105,32 @@ func (p *pool) reachOf(page *wire.Page, dueUpTo uint64) reach {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r := reach{floor: page.Floor, resolved: true}
+	above := shard.Top()
 	for _, ref := range page.Refs {
-		if p.known[ref] != nil {
+		if known := p.known[ref]; known != nil {
+			above = lower(above, known.ID)
 			continue
 		}
 		if r.resolved = false; ref.Order() <= dueUpTo {
-			r.floor = higher(r.floor, posting.FirstAt(ref.Order()+1))
-		} else if r.excused == 0 || ref.Order() < r.excused {
+			// A reference gives only a time. Among its ties, it lies below all that the page has listed before it.
+			r.floor = higher(r.floor, lower(posting.FirstAt(ref.Order()+1), lower(above, lastPostOf(page))))
+			break
+		}
+		if r.excused == 0 || ref.Order() < r.excused {
 			r.excused = ref.Order()
 		}
 	}
 	return r
+}
+
+// lastPostOf returns the ID of the last post that a page gives in full, or else the greatest there is.
+func lastPostOf(page *wire.Page) posting.ID {
+	for _, raw := range slices.Backward(page.Records) {
+		if record, err := posting.Parse(raw); err == nil && record.Kind == posting.Post {
+			return record.ID
+		}
+	}
+	return shard.Top()
 }
 
 // absorb adds what another pool holds. Nobody may be using either.

@@ -144,7 +144,7 @@ func FuzzPage(f *testing.F) {
 		ahead := frontier{sources: []*source{home}, seen: map[shard.Shard]bool{}}
 		ahead.advance(reading{from: home, gathered: gathered{floor: floor, handovers: allowed}}, noon)
 		for _, s := range ahead.sources {
-			if !s.shard.Valid() || s.shard.Home != home.shard.Home || !s.shard.Holds(s.high.Order()) {
+			if !s.shard.Valid() || s.shard.Home != home.shard.Home || !s.shard.Holds(s.high) {
 				t.Fatalf("the page leads to %+v", s)
 			}
 		}

@@ -95,7 +95,7 @@ func (p *relayPage) answer(read *wire.Read) wire.Page {
 		page.Marks = append(page.Marks, mark)
 	}
 	// Without all its marks a page could not stop another from bringing a deleted post back.
-	if len(page.Marks) > 4*wire.MaxPageMarks {
+	if len(page.Marks) > wire.MaxPageMarks {
 		page.Marks, page.Partial = nil, true
 	}
 	return page

@@ -38,8 +38,9 @@ type scan struct {
 	want int
 	// slack is how many more are asked for, so that pages a few writes apart still overlap in a full one.
 	slack int
-	// proofs asks for shadows in full.
-	proofs bool
+	// proofs asks for shadows in full, and doubted for nothing but the records with these IDs.
+	proofs  bool
+	doubted []posting.ID
 	// have are the records that need not be sent again.
 	have []wire.Ref
 	// routes, if set, is a lookup of the home that is already under way.
@@ -196,6 +197,11 @@ func (s *scan) settleDisputes(ctx context.Context, c coverage) []*posting.Record
 		return nil
 	}
 	proof := &scan{Reader: s.Reader, home: s.home, pool: s.pool, want: math.MaxInt32, proofs: true, hints: &hints{}, ration: s.ration}
+	if len(disputed) <= wire.MaxDoubted {
+		for _, record := range disputed {
+			proof.doubted = append(proof.doubted, record.ID)
+		}
+	}
 	// An answer that is flagged anyway can do with doubtful pages, or one liar could empty it for as long as the doubt lasts.
 	if proven := proof.coverFrom(ctx, disputed[len(disputed)-1].ID, disputed[0].ID); proven.whole() || proven.finished && c.doubtful {
 		return nil

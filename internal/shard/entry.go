@@ -83,7 +83,7 @@ func (e *Entry) Check() error {
 	case !s.Valid():
 	case r == nil:
 		fits = s.Allows(e.Handover)
-	case !s.Holds(r.ID.Order()) || r.ID.Compare(Top()) > 0:
+	case !s.Holds(r.ID) || r.ID.Compare(Top()) > 0:
 	case r.Kind == posting.Post:
 		fits = slices.ContainsFunc(e.PostTerms(), func(t Term) bool { return t.Shard.Home == s.Home })
 	case r.Kind == posting.Tombstone:
@@ -101,12 +101,13 @@ func (e *Entry) Check() error {
 
 // Value is an entry in the store:
 //
-//	flags (1) | the shard, unless it is a home (19) | the digest of a post's terms (16) | the record
+//	flags (1) | the shard, unless it is a home (19) | its tie, if any (25) | the digest of a post's terms (16) | the record
 type Value []byte
 
 const (
 	hasShard = 1 << iota
 	hasDigest
+	hasTie
 )
 
 // Encode returns the entry's key and value in the store.
@@ -119,6 +120,9 @@ func (e *Entry) Encode() (Key, Value) {
 	if !e.Shard.IsHome() {
 		value[0] |= hasShard
 		value = e.Shard.appendTo(value)
+	}
+	if e.Shard.Tie.Words > 0 {
+		value[0] |= hasTie
 	}
 	if terms := e.PostTerms(); terms != nil {
 		value[0] |= hasDigest
@@ -154,7 +158,11 @@ func (v Value) Shard(position ring.Position) Shard {
 	if v[0]&hasShard == 0 {
 		return Shard{Home: position}
 	}
-	return readShard(v[1:])
+	s := readShard(v[1:])
+	if v[0]&hasTie != 0 {
+		s.Tie = readTie(v[1+shardSize:])
+	}
+	return s
 }
 
 // Record returns the encoded record, which is empty in a hand-over.
@@ -169,7 +177,7 @@ func (v Value) Sum() posting.Sum {
 }
 
 func (v Value) recordOffset() int {
-	return 1 + int(v[0]&hasShard)*shardSize + int(v[0]&hasDigest)/hasDigest*digestSize
+	return 1 + int(v[0]&hasShard)*shardSize + int(v[0]&hasTie)/hasTie*tieSize + int(v[0]&hasDigest)/hasDigest*digestSize
 }
 
 // Tag is a short name for one version of one entry.

@@ -47,6 +47,9 @@ func RangeAt(order uint64, depth uint8) Range {
 	return Range{Start: order &^ (math.MaxUint64 >> depth), Depth: depth}
 }
 
+// IsZero lets messages leave the whole of time out.
+func (r Range) IsZero() bool { return r == Range{} }
+
 // Last is the greatest order in the range.
 func (r Range) Last() uint64 { return r.Start | math.MaxUint64>>r.Depth }
 
@@ -73,11 +76,13 @@ func (s Shard) Allows(h Handover) bool {
 	if h.LaneBits > 0 && (!s.IsHome() || s.Content() != Posts || h.Range.Depth != LaneDepth || h.LaneBits > MaxLaneBits) {
 		return false
 	}
-	return s.Content() != Claims && h.Range.valid() && h.Range.Depth > s.Range.Depth && s.Range.Contains(h.Range.Start)
+	_, within := s.divided()
+	return s.Content() != Claims && h.Range.valid() && h.Range.Depth > within.Depth && within.Contains(h.Range.Start)
 }
 
 // Child returns the shard to which s hands the records of this order.
 func (s Shard) Child(h Handover, order uint64) Shard {
+	s.Tie, _ = s.divided()
 	s.Range = h.Range
 	if h.LaneBits > 0 {
 		s.LaneBits, s.Lane = h.LaneBits, laneOf(order, h.LaneBits)
@@ -120,7 +125,11 @@ func (s Shard) NextHandover(orders []uint64, earlier []Handover) (Handover, bool
 	if len(orders) <= Capacity {
 		return Handover{}, false
 	}
-	return s.oldestRange(orders[0], orders[Capacity/2], earlier)
+	leaving := Capacity / 2
+	if s.IsTied() {
+		leaving = Capacity / 8 // ties come in any order and fill every child, so halves would make a deep tree
+	}
+	return s.oldestRange(orders[0], orders[leaving], earlier)
 }
 
 // oldestRange finds the widest free range that holds the order oldest and not the order kept.
@@ -128,7 +137,8 @@ func (s Shard) oldestRange(oldest, kept uint64, earlier []Handover) (Handover, b
 	if s.Content() == Claims {
 		return Handover{}, false
 	}
-	for depth := s.Range.Depth + 1; depth <= 64; depth++ {
+	_, within := s.divided()
+	for depth := within.Depth + 1; depth <= 64; depth++ {
 		r := RangeAt(oldest, depth)
 		small := depth == 64 || !r.Contains(kept)
 		if small && !slices.ContainsFunc(earlier, func(h Handover) bool { return h.Range.Overlaps(r.Start, r.Last()) }) {
@@ -146,7 +156,7 @@ type Part struct {
 }
 
 // Layout returns the shards that a term ends up with when n records with ascending orders are
-// published to it. It looks at only a few orders for each shard.
+// published to it. It looks at only a few orders for each shard, and leaves ties for replicas to divide.
 func Layout(home Shard, n int, order func(i int) uint64) []Part {
 	var parts []Part
 	rest := Part{Shard: home, End: n}

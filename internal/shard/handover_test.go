@@ -3,12 +3,13 @@ package shard
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
 )
 
 func TestRangesNestOrAreDisjoint(t *testing.T) {
@@ -39,7 +40,7 @@ func TestEveryChainOfHandoversLeadsToOneShard(t *testing.T) {
 		for s := storm; s.Range.Depth < 64; {
 			h := randomHandover(rng, s, order)
 			child := s.Child(h, order)
-			holders := slices.DeleteFunc(s.Children(h), func(c Shard) bool { return !c.Holds(order) })
+			holders := slices.DeleteFunc(s.Children(h), func(c Shard) bool { return !c.Spans(order) })
 			if !s.Allows(h) || !child.Valid() || !slices.Equal(holders, []Shard{child}) {
 				t.Fatalf("%+v hands %d over by %+v to %+v, and readers look in %+v", s, order, h, child, holders)
 			}
@@ -65,13 +66,13 @@ func TestNewestIsTheLastOrderThatAShardHolds(t *testing.T) {
 		// Whether a shard holds an order changes only at the ends of its range and of slices.
 		want, wantOK := min(limit, s.Range.Last()), false
 		for want >= s.Range.Start {
-			if wantOK = s.Holds(want); wantOK || want < slice {
+			if wantOK = s.Spans(want); wantOK || want < slice {
 				break
 			}
 			want = want&^(slice-1) - 1
 		}
-		if got, ok := s.Newest(limit); ok != wantOK || ok && got != want {
-			t.Fatalf("%+v up to %d: got %d, %v; want %d, %v", s, limit, got, ok, want, wantOK)
+		if got, ok := s.Newest(posting.LastAt(limit)); ok != wantOK || ok && got != posting.LastAt(want) {
+			t.Fatalf("%+v up to %d: got %v, %v; want %d, %v", s, limit, got, ok, want, wantOK)
 		}
 	}
 }
@@ -176,12 +177,54 @@ func TestHandoverAvoidsEarlierOnesAndLeavesTheNewerHalf(t *testing.T) {
 	}
 }
 
-func TestRecordsOfOneMicrosecondLeaveTogetherAndStayThere(t *testing.T) {
-	for _, order := range []uint64{0, posting.OrderAt(noon), math.MaxUint64 - 1} {
-		orders := slices.Repeat([]uint64{order}, Capacity+1)
-		h, full := storm.NextHandover(orders, nil)
-		if _, again := storm.Child(h, order).NextHandover(orders, nil); !full || h.Range != RangeAt(order, 64) || again {
-			t.Errorf("order %d: %+v, %v, and again %v", order, h, full, again)
+// divide hands ranges over, as replicas would if ids came at once, and returns the shards at rest and the longest chain.
+func divide(t *testing.T, s Shard, ids []posting.ID, into map[Shard][]posting.ID) (chain int) {
+	var earlier []Handover
+	orders := make([]uint64, len(ids))
+	for i, id := range ids {
+		orders[i] = s.OrderOf(id)
+	}
+	for {
+		h, full := s.NextHandover(orders, earlier)
+		if !full {
+			into[s] = ids
+			return chain
+		}
+		n, child := sort.Search(len(orders), func(i int) bool { return orders[i] > h.Range.Last() }), s.Child(h, 0)
+		if !s.Allows(h) || !child.Valid() {
+			t.Fatalf("%+v hands %+v to %+v", s, h, child)
+		}
+		chain = max(chain, 1+divide(t, child, ids[:n], into))
+		earlier, ids, orders = append(earlier, h), ids[n:], orders[n:]
+	}
+}
+
+func TestRecordsOfOneMicrosecondAreDividedLikeAnyOthers(t *testing.T) {
+	rng := rand.NewChaCha8([32]byte{})
+	// The IDs differ from the author on, from the post's hash on, or only in the last word.
+	for _, shared := range []int{8, 20, 24} {
+		ids := make([]posting.ID, 5*Capacity)
+		for i := range ids {
+			ids[i] = posting.LastAt(posting.OrderAt(noon))
+			_, _ = rng.Read(ids[i][shared:])
+		}
+		slices.SortFunc(ids, posting.ID.Compare)
+		parts, positions := map[Shard][]posting.ID{}, map[ring.Position]bool{}
+		if chain := divide(t, storm, ids, parts); chain > idWords {
+			t.Errorf("%d shared bytes: a chain of %d hand-overs", shared, chain)
+		}
+		for s, held := range parts {
+			key, value := (&Entry{Shard: s, Handover: Handover{Range: RangeAt(1, 64)}}).Encode()
+			if e, err := Decode(key[:], value); err != nil || e.Shard != s || positions[s.Position()] {
+				t.Fatalf("%+v is stored as %+v, %v", s, e.Shard, err)
+			}
+			positions[s.Position()] = true
+			if len(held) > Capacity || slices.ContainsFunc(held, func(id posting.ID) bool { return !s.Holds(id) }) {
+				t.Fatalf("%+v has %d records, or some that it should not", s, len(held))
+			}
+			if newest, ok := s.Newest(Top()); !ok || !s.Holds(newest) || !s.IsHome() && s.Holds(newest.Next()) {
+				t.Fatalf("%+v ends at %v", s, newest)
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -26,12 +27,14 @@ const MaxPrefixChars = 8
 
 // Shard is a term's home, or a part of it that was handed over.
 type Shard struct {
-	_    struct{} `cbor:",toarray"`
-	Home ring.Position
+	Home ring.Position `cbor:"1,keyasint,omitzero"`
 	// Range is the whole of time in a home shard.
-	Range Range
+	Range Range `cbor:"2,keyasint,omitzero"`
 	// The shard holds one of 2^LaneBits lanes of its range.
-	LaneBits, Lane uint8
+	LaneBits uint8 `cbor:"3,keyasint,omitzero"`
+	Lane     uint8 `cbor:"4,keyasint,omitzero"`
+	// Tie is zero unless the shard is a part of one microsecond.
+	Tie Tie `cbor:"5,keyasint,omitzero"`
 }
 
 // Term is a home shard, with the name under which receipts and answers show it.
@@ -91,7 +94,7 @@ func (s Shard) IsHome() bool { return s == Shard{Home: s.Home} }
 // Valid reports whether some chain of hand-overs could lead to s.
 func (s Shard) Valid() bool {
 	return s.Content() <= Claims && s.Range.valid() && s.LaneBits <= MaxLaneBits && int(s.Lane) < 1<<s.LaneBits &&
-		(s.LaneBits == 0 || s.Range.Depth >= LaneDepth)
+		(s.LaneBits == 0 || s.times().Depth >= LaneDepth) && s.Tie.valid() && (s.Tie.Words == 0 || s.Range.Depth > 0)
 }
 
 // Position is the shard's place on the ring.
@@ -102,28 +105,55 @@ func (s Shard) Position() ring.Position {
 	return ring.Place("range", s.appendTo(make([]byte, 0, shardSize)))
 }
 
-// Holds reports whether IDs of this order belong in the shard.
-func (s Shard) Holds(order uint64) bool {
-	return s.Range.Contains(order) && laneOf(order, s.LaneBits) == s.Lane
+// times returns the range of the first words of the shard's IDs.
+func (s Shard) times() Range {
+	if s.Tie.Words > 0 {
+		return RangeAt(s.Tie.Prefix[0], 64)
+	}
+	return s.Range
 }
 
-// Newest returns the greatest order, up to limit, that belongs in the shard.
-func (s Shard) Newest(limit uint64) (uint64, bool) {
-	order := min(limit, s.Range.Last())
+// bounds returns the least and the greatest ID of the shard's range.
+func (s Shard) bounds() (low, high posting.ID) {
+	return s.Tie.idAt(s.Range.Start, 0), s.Tie.idAt(s.Range.Last(), math.MaxUint64)
+}
+
+// Spans reports whether some IDs that begin with this word belong in the shard.
+func (s Shard) Spans(order uint64) bool {
+	return s.times().Contains(order) && laneOf(order, s.LaneBits) == s.Lane
+}
+
+// Holds reports whether an ID belongs in the shard.
+func (s Shard) Holds(id posting.ID) bool {
+	low, high := s.bounds()
+	return s.Spans(id.Order()) && low.Compare(id) <= 0 && id.Compare(high) <= 0
+}
+
+// Newest returns the greatest ID, up to limit, that belongs in the shard.
+func (s Shard) Newest(limit posting.ID) (posting.ID, bool) {
+	low, id := s.bounds()
+	if limit.Compare(id) < 0 {
+		id = limit
+	}
+	order := id.Order()
 	if behind := uint64(laneOf(order, s.LaneBits)-s.Lane) & (1<<s.LaneBits - 1); behind > 0 {
 		if order>>sliceBits < behind {
-			return 0, false
+			return posting.ID{}, false
 		}
-		order = (order>>sliceBits-behind+1)<<sliceBits - 1
+		id = posting.LastAt((order>>sliceBits-behind+1)<<sliceBits - 1)
 	}
-	return order, order >= s.Range.Start
+	return id, id.Compare(low) >= 0
 }
 
 const shardSize = 8 + 8 + 3
 
 func (s Shard) appendTo(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(s.Home))
-	return append(binary.BigEndian.AppendUint64(b, s.Range.Start), s.Range.Depth, s.LaneBits, s.Lane)
+	b = append(binary.BigEndian.AppendUint64(b, s.Range.Start), s.Range.Depth, s.LaneBits, s.Lane)
+	if s.Tie.Words > 0 {
+		b = s.Tie.appendTo(b)
+	}
+	return b
 }
 
 func readShard(b []byte) Shard {

@@ -11,8 +11,10 @@ import (
 // Bounds of a Page. A replica that reaches one raises the page's floor.
 const (
 	MaxPageBytes     = 24 << 10
-	MaxPageMarks     = 1024
+	MaxPageMarks     = shard.Capacity // so that a deleted import costs no more reads than any other
 	MaxPageHandovers = 512
+	// MaxDoubted bounds Read.Doubted.
+	MaxDoubted = 128
 	// FewShadows is the number of shadows that a page gives in full without being asked.
 	FewShadows = 3
 )
@@ -38,6 +40,8 @@ type Read struct {
 	Role     Role `cbor:"11,keyasint,omitzero"`
 	// Handovers, if not 0, is the most that the page should list.
 	Handovers uint8 `cbor:"12,keyasint,omitzero"`
+	// Doubted, if set, are the only IDs that matter. Anyone can fill the range between them with tombstones.
+	Doubted []posting.ID `cbor:"13,keyasint,omitzero"`
 }
 
 // Role is what a peer is asked for a page as.
@@ -56,7 +60,8 @@ const (
 // shadows: the tombstones and non-matching profiles, which may supersede what another page shows.
 type Page struct {
 	Records [][]byte `cbor:"1,keyasint,omitzero"`
-	// Refs stand for matches that are not in Records.
+	// Refs stand for matches that are not in Records. Both are listed newest first, and only a reference that
+	// was in Have comes before a record.
 	Refs []Ref `cbor:"2,keyasint,omitzero"`
 	// Marks stand for shadows that are not in Records.
 	Marks     []Mark           `cbor:"3,keyasint,omitzero"`
@@ -82,6 +87,16 @@ func RefOf(id posting.ID, sum posting.Sum) (ref Ref) {
 	copy(ref[:8], id[:])
 	copy(ref[8:], sum[:])
 	return ref
+}
+
+// RefTo is RefOf for a well-formed record. A post's ID ends with the start of its sum, so ties are passed without hashing.
+func RefTo(id posting.ID, record []byte) Ref {
+	if posting.KindOf(record) != posting.Post {
+		return RefOf(id, posting.SumOf(record))
+	}
+	var sum posting.Sum
+	copy(sum[:], id[20:])
+	return RefOf(id, sum)
 }
 
 // Order is the order of the record.

@@ -97,7 +97,7 @@ func (a *agent) tombstoneOf(id posting.ID) []byte {
 }
 
 // must is for records made of parts that are known to be valid.
-func must(record *posting.Record, err error) *posting.Record {
+func must[T any](record T, err error) T {
 	if err != nil {
 		panic(err)
 	}
