@@ -61,7 +61,7 @@ func randomCallID() uint64 {
 	return binary.BigEndian.Uint64(b[:])
 }
 
-func (e *Endpoint) call(ctx context.Context, to Peer, out outgoing) ([]byte, error) {
+func (e *Endpoint) call(ctx context.Context, to Peer, out outgoing) (reply []byte, err error) {
 	if !to.Addr.IsValid() || to.Addr.Port() == 0 || to.Addr.Addr().IsMulticast() {
 		return nil, fmt.Errorf("transport: peer %v has no usable address", to)
 	}
@@ -69,9 +69,15 @@ func (e *Endpoint) call(ctx context.Context, to Peer, out outgoing) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
+	sends := 0
+	if e.meter != nil {
+		ended := e.meter.Calling(ctx, out.code, out.class, to)
+		defer func() { ended(sends, err) }()
+	}
 	for range 1 + maxRestarts {
-		reply, err := e.attempt(ctx, &call{outgoing: out, to: unmap(to.Addr), peer: s})
-		if !errors.Is(err, errStale) {
+		c := &call{outgoing: out, to: unmap(to.Addr), peer: s}
+		reply, err := e.attempt(ctx, c)
+		if sends += c.rounds; !errors.Is(err, errStale) {
 			return reply, err
 		}
 	}

@@ -208,21 +208,21 @@ func TestBulkBacksOffOnANarrowLink(t *testing.T) {
 	})
 }
 
-func TestReuseMakesCallsCold(t *testing.T) {
+func TestReuseMakesCallsColdAtBothEnds(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		agreements := 0
-		a := n.start(1, Config{
+		cold := Config{
 			Reuse: func(ID) bool { return false },
 			Agree: func(_, _ ID, compute func() ([]byte, error)) ([]byte, error) {
 				agreements++
 				return compute()
 			},
-		})
-		b := n.start(2, Config{})
+		}
+		a, b := n.start(1, cold), n.start(2, cold)
 		for range 3 {
 			a.ask(page, b, order{Bytes: 4000})
 		}
-		if stats := a.Stats(); agreements != 3 || stats.FirstContacts[Search] != 3 || stats.BytesSent[Search] < 3*1500 {
+		if stats := a.Stats(); agreements != 2*3 || stats.FirstContacts[Search] != 3 || stats.BytesSent[Search] < 3*1500 {
 			t.Errorf("%d agreements, %+v", agreements, stats)
 		}
 	})

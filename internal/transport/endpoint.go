@@ -42,8 +42,9 @@ type Config struct {
 	// The rest is for simulations, and nil otherwise.
 	Intercept Interceptor
 	Agree     Agreement
-	// Reuse is asked before each call. If it says false, the peer's key, token and round trip
-	// are forgotten first, as they would be in a larger network.
+	Meter     Meter
+	// Reuse is asked before each call, made or served. If it says false, the peer's key, token and
+	// round trip are forgotten first, as they would be in a larger network.
 	Reuse func(ID) bool
 }
 
@@ -55,6 +56,7 @@ type Endpoint struct {
 	greeting  []byte
 	intercept Interceptor
 	reuse     func(ID) bool
+	meter     Meter
 	log       *slog.Logger
 	epoch     time.Time
 
@@ -99,6 +101,7 @@ func New(cfg Config) (*Endpoint, error) {
 		greeting:     bytes.Clone(cfg.Greeting),
 		intercept:    cfg.Intercept,
 		reuse:        cfg.Reuse,
+		meter:        cfg.Meter,
 		log:          cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		epoch:        time.Now().Add(-time.Nanosecond),
 		handlers:     make(map[uint8]handler),
@@ -219,6 +222,8 @@ type burst struct {
 	peer   *session
 	kind   packetKind
 	call   uint64
+	code   uint8
+	class  Class
 	frames []frame
 }
 
@@ -238,6 +243,9 @@ func (e *Endpoint) send(b burst) {
 	buf, _ := buffers.Get().(*[maxDatagram]byte)
 	defer buffers.Put(buf)
 	for i := range b.frames {
+		if e.meter != nil {
+			e.meter.Sent(b.code, b.class, b.to, b.kind == kindAnswer, b.wireBytes(&b.frames[i]))
+		}
 		e.write(sealPacket(buf, b.peer.out.key, b.kind, b.call, sender, &b.frames[i]), b.to)
 	}
 }

@@ -45,6 +45,7 @@ type exchange struct {
 	key      exchangeKey
 	peer     *session
 	state    exchangeState
+	code     uint8
 	class    Class // as the caller counts it
 	priority Class // as the governor treats it
 	handler  handler

@@ -58,7 +58,7 @@ func (e *Endpoint) nextBurst(c *call) burst {
 
 	// A search always carries our key: 32 bytes cost less than the risk of a round trip.
 	c.hinted = c.rounds == 0 && c.class != Search && c.peer.known() && now-c.peer.answeredAt < hintLife
-	b := burst{to: c.to, peer: c.peer, kind: kindKeyed, call: c.id}
+	b := burst{to: c.to, peer: c.peer, kind: kindKeyed, call: c.id, code: c.code, class: c.class}
 	if c.hinted {
 		b.kind = kindHinted
 	}

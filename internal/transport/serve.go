@@ -38,6 +38,9 @@ func (e *Endpoint) sessionForPacket(p packet, from netip.AddrPort) *session {
 	if p.kind == kindHinted {
 		s = e.sessions.byHint[hint(p.sender)]
 	} else {
+		if id := ID(p.sender); e.reuse != nil && e.exchanges.byKey[exchangeKey{id, p.call}] == nil && !e.reuse(id) {
+			e.sessions.forget(id)
+		}
 		s = e.sessions.find(ID(p.sender))
 	}
 	mayAgree := s == nil && p.kind == kindKeyed && e.work.allow(from, e.now())
@@ -137,7 +140,7 @@ func (e *Endpoint) serveFrame(s *session, p packet, f *frame, from netip.AddrPor
 }
 
 func (e *Endpoint) newExchange(key exchangeKey, s *session, f *frame, now time.Duration) *exchange {
-	x := &exchange{key: key, peer: s, class: f.class, priority: f.class, window: min(f.window, maxWindow)}
+	x := &exchange{key: key, peer: s, code: f.code, class: f.class, priority: f.class, window: min(f.window, maxWindow)}
 	if f.typ != frameRequest {
 		return x
 	}

@@ -47,6 +47,7 @@ type Fleet struct {
 	relay  *simnet.Relay // nil unless the peers are processes
 	// ports are those that have been given to processes.
 	ports  sync.Map
+	ledger ledger
 	shared *sharedCrypto // nil unless time is virtual
 
 	mu      sync.Mutex

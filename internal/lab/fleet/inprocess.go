@@ -86,6 +86,7 @@ func (d *inProcess) config(join []netip.AddrPort, conn *simnet.Conn) node.Config
 
 func (d *inProcess) tune(c *transport.Config, rules network.Rules) {
 	f := d.peer.fleet
+	c.Meter = meter{d.peer}
 	if f.shared != nil {
 		c.Agree = f.shared.agree
 	}

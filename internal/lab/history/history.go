@@ -112,6 +112,7 @@ type Record struct {
 	Losses    []Loss
 	Processes []Process
 	Gauges    []Gauge
+	Costs     []Costs
 	Handovers []Handover
 }
 

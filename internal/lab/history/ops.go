@@ -78,6 +78,8 @@ type Answer[T Post | Profile] struct {
 	Shards  []Shard `json:"shards"`
 	// Took is the peer's own word, which only explains a wait and never counts as one.
 	Took time.Duration `json:"-"`
+	// Calls are kept for slow and partial answers of peers in the lab's process.
+	Calls []Call `json:"-"`
 }
 
 // Shard is what an answer says of one term.

@@ -102,6 +102,8 @@ const (
 	TableSize       GaugeName = "mean peers in a routing table"
 	MachineLoad     GaugeName = "share of the machine's CPU in use" // 0 to 1
 	Lateness        GaugeName = "lateness of the lab's timers, ms"
+	PackedCPU       GaugeName = "CPU of a packed peer, ms a second"
+	PackedMemory    GaugeName = "live memory of a packed peer, MB"
 	PacketLateness  GaugeName = "wait of a packet for the machine, ms"
 	VeryLatePackets GaugeName = "share of packets that waited 20 ms for it" // 0 to 1
 )

@@ -49,6 +49,7 @@ const (
 	seconds   Unit = "s"
 	times     Unit = "times"
 	kbits     Unit = "kbit/s"
+	kilobytes Unit = "kB"
 	megabytes Unit = "MB"
 	mbPerDay  Unit = "MB a day"
 	msPerSec  Unit = "ms a second"

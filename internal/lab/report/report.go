@@ -33,6 +33,7 @@ type Report struct {
 	Writes  []Spread       `json:"writes"`
 	Answers Answers        `json:"answers"`
 	Upload  *Upload        `json:"upload,omitempty"`
+	Ledger  *Ledger        `json:"ledger,omitempty"`
 	Stores  *Stores        `json:"stores,omitempty"`
 	Tables  *Tables        `json:"tables,omitempty"`
 	Mending *check.Mending `json:"mending,omitempty"`
@@ -82,6 +83,7 @@ func Of(record *history.Record, result *check.Result) *Report {
 		},
 		Broken: result.Counts, Violations: result.Violations, Excused: result.Excused,
 		Answers: countAnswers(result.Answers),
+		Ledger:  measureLedger(record),
 		Stores:  measureStores(record),
 		Tables:  measureTables(record),
 		Mending: result.Mending,

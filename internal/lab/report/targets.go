@@ -30,6 +30,7 @@ func (r *Report) judgeTargets() {
 	r.judgeAnswers()
 	r.judgeWrites()
 	r.judgeLoad()
+	r.judgeLedger()
 	r.judgeRepair()
 	r.judgeUpkeep()
 	r.judgeProcesses()

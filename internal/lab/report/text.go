@@ -77,7 +77,9 @@ func (r *Report) figureTable() table {
 		}
 		figure("mean upload", "%s", strings.Join(kinds, ", "))
 		figure("busiest upload", "%s, by peer %d in the 10 s up to %.0f s", kbits.format(u.Busiest), u.BusiestPeer, u.BusiestAt.Seconds())
-		figure("bytes a search", "%s, by all peers together", plain.format(u.BytesPerSearch))
+		if r.Ledger == nil { // peer processes tell only their bytes by kind
+			figure("bytes a search", "%s, by all peers together", plain.format(u.BytesPerSearch))
+		}
 	}
 	if s := r.Stores; s != nil {
 		figure("stores", "mean %s, fullest %s", s.Unit.format(s.Mean), s.Unit.format(s.Fullest))
@@ -119,7 +121,7 @@ func (r *Report) promiseTable() table {
 
 func (r *Report) tables() []table {
 	return []table{
-		r.promiseTable(), r.waitTable("Search wait", r.Waits), r.waitTable("Freshness", r.Writes), r.figureTable(), r.targetTable(),
+		r.promiseTable(), r.waitTable("Search wait", r.Waits), r.waitTable("Freshness", r.Writes), r.figureTable(), r.ledgerTable(), r.targetTable(),
 	}
 }
 

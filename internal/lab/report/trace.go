@@ -19,12 +19,19 @@ const tracedSearches, tracedPublishes, tracedLacking = 30, 15, 15
 type tracer struct {
 	*Report
 	members map[int]history.Member
+	faults  map[int][]history.Fault
+	trips   *table
 }
 
 // WriteTrace lists the slowest searches and publishes among those that were timed.
 // Answers that lack a due post count as infinitely slow, so they get a list of their own.
 func (r *Report) WriteTrace(w io.Writer) error {
-	t := tracer{r, map[int]history.Member{}}
+	t := tracer{r, map[int]history.Member{}, map[int][]history.Fault{}, &table{Head: []string{"Their calls", "method", "asked and answered, in ms from the start"}}}
+	for _, f := range r.record.Faults {
+		for _, peer := range f.Peers {
+			t.faults[peer] = append(t.faults[peer], f)
+		}
+	}
 	for _, m := range r.record.Members {
 		t.members[m.Peer] = m
 	}
@@ -38,11 +45,8 @@ func (r *Report) WriteTrace(w io.Writer) error {
 			whole = append(whole, out)
 		}
 	}
-	err := writeTables(w, []table{
-		t.searchTable("Slowest searches", whole, tracedSearches),
-		t.searchTable("Failed, or lack a due post", lacking, tracedLacking),
-		t.publishTable(),
-	})
+	searches := []table{t.searchTable("Slowest searches", whole, tracedSearches), t.searchTable("Failed, or lack a due post", lacking, tracedLacking)}
+	err := writeTables(w, append(searches, *t.trips, t.publishTable()))
 	if err == nil {
 		_, err = fmt.Fprintln(w)
 	}
@@ -75,9 +79,11 @@ func (t tracer) searchTable(title string, outcomes []*check.Outcome, n int) tabl
 	for _, out := range slowest(outcomes, n, func(out *check.Outcome) time.Duration { return out.Wait }) {
 		if s := out.Search; s != nil {
 			list.add(false, append(t.origin(s.Op, out.Wait), answerCells(out, s.Query, s.Cursor, s.Err, s.Answer)...)...)
+			t.addTrips(s.Op, s.Answer.Calls)
 		} else {
 			l := out.Lookup
 			list.add(false, append(t.origin(l.Op, out.Wait), answerCells(out, l.Query, l.Cursor, l.Err, l.Answer)...)...)
+			t.addTrips(l.Op, l.Answer.Calls)
 		}
 	}
 	return list

@@ -59,11 +59,15 @@ func (c client) identity(ctx context.Context, session *fleet.Session, author int
 
 func (c client) search(due time.Duration, request api.Request, probe string) history.Search {
 	entry := history.Search{Query: request.Query, Limit: request.Limit, Cursor: request.Cursor, Probe: probe}
-	entry.Op = c.call(due, func(ctx context.Context, s *fleet.Session) error {
+	var calls []history.Call
+	entry.Op, calls = c.tracedCall(due, func(ctx context.Context, s *fleet.Session) error {
 		answer, err := s.Client.Search(ctx, request)
 		entry.Answer = recordAnswer(answer, func(p api.Post) history.Post { return history.Post(p) })
 		return err
 	})
+	if probe == "" && c.worthTracing(entry.Op, entry.Answer.Partial) {
+		entry.Answer.Calls = calls
+	}
 	c.count(entry.Answer.Partial)
 	c.rec.Add(entry)
 	return entry
@@ -72,7 +76,8 @@ func (c client) search(due time.Duration, request api.Request, probe string) his
 // lookUp searches for people, or reads one profile if key is set.
 func (c client) lookUp(due time.Duration, request api.Request, key string) history.Lookup {
 	entry := history.Lookup{Key: key, Query: request.Query, Limit: request.Limit, Cursor: request.Cursor}
-	entry.Op = c.call(due, func(ctx context.Context, s *fleet.Session) (err error) {
+	var calls []history.Call
+	entry.Op, calls = c.tracedCall(due, func(ctx context.Context, s *fleet.Session) (err error) {
 		var answer api.Answer[api.Profile]
 		if key != "" {
 			answer, err = s.Client.Profile(ctx, key)
@@ -82,6 +87,9 @@ func (c client) lookUp(due time.Duration, request api.Request, key string) histo
 		entry.Answer = recordAnswer(answer, func(p api.Profile) history.Profile { return history.Profile(p) })
 		return err
 	})
+	if key == "" && c.worthTracing(entry.Op, entry.Answer.Partial) {
+		entry.Answer.Calls = calls
+	}
 	c.count(entry.Answer.Partial)
 	c.rec.Add(entry)
 	return entry
@@ -94,6 +102,7 @@ func (c client) count(partial bool) {
 }
 
 func (c client) publish(due time.Duration, author int, draft api.Draft) history.Publish {
+	c.written.Add(1)
 	entry := history.Publish{Author: c.keyOf(author), Text: draft.Text}
 	entry.Op = c.call(due, func(ctx context.Context, s *fleet.Session) (err error) {
 		if draft.As, err = c.identity(ctx, s, author); err != nil {
@@ -145,6 +154,7 @@ func (c client) remove(due time.Duration, author int, id string) history.Delete 
 }
 
 func (c client) update(due time.Duration, author int, profile workload.Profile) {
+	c.written.Add(1)
 	entry := history.Update{Key: c.keyOf(author), Username: profile.Username, DisplayName: profile.DisplayName, Bio: profile.Bio}
 	entry.Op = c.call(due, func(ctx context.Context, s *fleet.Session) error {
 		name, err := c.identity(ctx, s, author)

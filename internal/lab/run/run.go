@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/fleet"
@@ -77,6 +78,8 @@ type runner struct {
 	losses    lossWatch
 	changes   ledger[plan.Change]
 	handovers handoverWatch
+	written   atomic.Int64 // posts, deletes and changes of profile, without repeats
+	slowest   slowWaits
 }
 
 // Run carries out a run. An error means that it could not be done, or that a
@@ -174,7 +177,9 @@ func (r *runner) perform() error {
 	stopHurrying()
 	r.until(0)
 	costs := r.readProcesses()
+	recordCosts := r.openLedger()
 	r.sendTraffic()
+	recordCosts()
 	r.recordProcesses(costs)
 	defer r.hurry()()
 	r.weather.Wait()

@@ -211,6 +211,7 @@ func (c client) followUp(p post, due time.Duration) {
 func (c client) removeFully(p post) {
 	d := &deletion{post: p}
 	c.deletions.add(d)
+	c.written.Add(1)
 	try := func() history.Delete {
 		entry := c.remove(c.now(), p.author, p.id)
 		d.saved.Store(entry.State == history.Saved)

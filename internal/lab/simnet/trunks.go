@@ -72,7 +72,7 @@ func (t *trunks) trunkOf(host int) int { return host / t.machines() % len(t.sock
 
 // send drops a packet for an address that no host has, so nothing goes beyond the run's machines.
 func (t *trunks) send(payload []byte, from, to netip.AddrPort, delay time.Duration) {
-	sender, receiver := hostNumber(from), hostNumber(to)
+	sender, receiver := HostNumber(from), HostNumber(to)
 	if receiver < 0 || receiver >= t.Hosts {
 		return
 	}
@@ -112,8 +112,8 @@ func (t *trunks) close() error {
 	return errors.Join(errs...)
 }
 
-// hostNumber undoes PrivateAddr. It is negative for any other address.
-func hostNumber(addr netip.AddrPort) int {
+// HostNumber undoes PrivateAddr. It is negative for any other address.
+func HostNumber(addr netip.AddrPort) int {
 	ip := addr.Addr().As16()
 	if i := int(ip[13])<<16 | int(ip[14])<<8 | int(ip[15]); PrivateAddr(i-1) == addr {
 		return i - 1
