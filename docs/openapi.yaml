@@ -467,6 +467,15 @@ components:
         author: {$ref: "#/components/schemas/Key"}
         time: {type: string, format: date-time}
         text: {type: string}
+        hashtags:
+          type: array
+          description: Where the text's hashtags are, if it has any, in code points. `end` is the first after the tag.
+          items:
+            type: object
+            required: [start, end]
+            properties:
+              start: {type: integer}
+              end: {type: integer}
         signed: {type: string, format: byte, description: Holds the text verbatim as UTF-8.}
         signature: {type: string, format: byte, description: The author's Ed25519 signature of `signed`.}
 

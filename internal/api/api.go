@@ -162,6 +162,7 @@ type Post struct {
 	Author    string    `json:"author"`
 	Time      time.Time `json:"time"`
 	Text      string    `json:"text"`
+	Hashtags  []Span    `json:"hashtags,omitempty"`
 	Signed    []byte    `json:"signed"`
 	Signature []byte    `json:"signature"`
 }
