@@ -261,7 +261,9 @@ func TestPeersDoNotOutliveAKilledUpWhichStartsAgain(t *testing.T) {
 	check(t, n.cmd.Process.Kill())
 	n.expectStopped(t, 5)
 
-	u.startUp("--peers", "5", "--no-samples", "--dir", u.dir)
+	if again := u.startUp("--peers", "5", "--no-samples", "--dir", u.dir); again.URL != n.URL {
+		t.Errorf("the page has moved from %s to %s", n.URL, again.URL)
+	}
 	eventually(t, "the post is found", func() bool {
 		out, _ := u.command("search", "evergreen").Output()
 		return bytes.Contains(out, []byte("evergreen"))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,6 +20,8 @@ import (
 
 // upTimeout is for a start that is stuck. A slow machine needs a fraction of it.
 const upTimeout = 3 * time.Minute
+
+const pagePortFile = "page-port"
 
 type upFlags struct {
 	config          localnet.Config
@@ -54,7 +57,7 @@ The other commands find it without flags. Ctrl-C stops every peer.`,
 	flags := cmd.Flags()
 	flags.IntVar(&f.config.Peers, "peers", 20, "the number of peers")
 	flags.StringVar(&f.config.Dir, "dir", "", "keep the network in this `folder`, to start it again later (default: a temporary one)")
-	flags.StringVar(&f.api, "api", "127.0.0.1:0", "the `HOST:PORT` of the page and the API; port 0 picks one")
+	flags.StringVar(&f.api, "api", "127.0.0.1:0", "the `HOST:PORT` of the page and the API; port 0 picks one, and --dir keeps it")
 	flags.StringVar(&f.config.Rate, "rate", "120/1m", "publishes an identity may make, as `N/DURATION`")
 	flags.IntVar(&f.config.Work, "work", 8, "proof-of-work `bits` for a new key")
 	flags.BoolVar(&f.noSamples, "no-samples", false, "start with no posts")
@@ -98,7 +101,7 @@ func (f *upFlags) run(ctx context.Context, out, notes io.Writer) (err error) {
 	}
 	// This process serves the page, so that it outlives any peer that is killed from it.
 	own := network.Peers[0]
-	server, err := serve(dir, f.api, httpapi.Config{Peer: own.Client(), Routes: network.Routes()})
+	server, err := f.serve(dir, httpapi.Config{Peer: own.Client(), Routes: network.Routes()})
 	if err != nil {
 		return err
 	}
@@ -108,6 +111,25 @@ func (f *upFlags) run(ctx context.Context, out, notes io.Writer) (err error) {
 	}
 	fmt.Fprintln(notes, "Stopping.")
 	return errors.Join(err, server.Close())
+}
+
+// serve takes port 0 to mean that of a kept network's last run while it is free, so that open pages reconnect.
+func (f *upFlags) serve(dir string, config httpapi.Config) (*httpapi.Server, error) {
+	host, port, _ := net.SplitHostPort(f.api)
+	if last, _ := httpapi.ReadLine(f.config.Dir, pagePortFile); last != "" && port == "0" {
+		if server, err := serve(dir, net.JoinHostPort(host, last), config); !isListenError(err) {
+			return server, err
+		}
+	}
+	server, err := serve(dir, f.api, config)
+	if err != nil {
+		return nil, err
+	}
+	_, port, _ = net.SplitHostPort(server.Client().Address())
+	if err := httpapi.WriteLine(f.config.Dir, pagePortFile, port); err != nil {
+		return nil, errors.Join(err, server.Close())
+	}
+	return server, nil
 }
 
 // stayFindable returns when the network is to stop. A later `murmur up` takes over the address
