@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -200,10 +201,8 @@ func (c *Client) unreachable(ctx context.Context, cause error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if wrapped, ok := cause.(*url.Error); ok { //nolint:errorlint // strips only the outer layer, which repeats the query
-		cause = wrapped.Err
-	}
-	return fmt.Errorf("%w at %s: %w", ErrUnreachable, c.address, cause)
+	// The cause can be tested for, but is left out of the message, which members read.
+	return api.Errorf(errors.Join(ErrUnreachable, cause), "%v at %s", ErrUnreachable, c.address)
 }
 
 func pageQuery(request api.Request) string {
