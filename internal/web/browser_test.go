@@ -57,8 +57,19 @@ func serve(t *testing.T, config httpapi.Config) *httpapi.Client {
 	return server.Client()
 }
 
-// open starts a browser at url. A script error or a breach of the content policy fails the test.
-func open(t *testing.T, url string) *tab {
+// browser is started by the first test that needs it. Each test has a port, and so storage, of its own.
+var browser struct {
+	ctx  context.Context
+	stop context.CancelFunc
+}
+
+func TestMain(m *testing.M) {
+	if m.Run(); browser.stop != nil {
+		browser.stop()
+	}
+}
+
+func startBrowser(t *testing.T) {
 	t.Helper()
 	options := append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]),
 		chromedp.ExecPath(findBrowser(t)),
@@ -69,9 +80,22 @@ func open(t *testing.T, url string) *tab {
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // Chromium does not start as root otherwise
 	)
-	allocator, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
-	t.Cleanup(stopBrowser)
-	ctx, closeTab := chromedp.NewContext(allocator)
+	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, _ := chromedp.NewContext(allocator) // it ends with the allocator
+	if err := chromedp.Do(ctx); err != nil {
+		stop()
+		t.Fatal(err)
+	}
+	browser.ctx, browser.stop = ctx, stop
+}
+
+// open opens url in a new tab. A script error or a breach of the content policy fails the test.
+func open(t *testing.T, url string) *tab {
+	t.Helper()
+	if browser.ctx == nil {
+		startBrowser(t)
+	}
+	ctx, closeTab := chromedp.NewContext(browser.ctx)
 	if err := chromedp.Do(ctx); err != nil {
 		closeTab()
 		t.Fatal(err)
@@ -132,7 +156,7 @@ func (p *tab) until(expression string) {
 	p.t.Helper()
 	for deadline := time.Now().Add(patience); !p.holds(expression); time.Sleep(25 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			p.t.Fatalf("never true: %s\nThe page says:\n%s", expression, run(p, chromedp.Evaluate[string]("document.body.innerText")))
+			p.t.Fatalf("never true: %s\nThe page says:\n%s", expression, run(p, chromedp.Evaluate[string]("document.body.innerText.replace(/\\n+/g, ' | ')")))
 		}
 	}
 }
@@ -149,6 +173,23 @@ func (p *tab) sees(selector, text string) {
 func (p *tab) counts(selector string, n int) {
 	p.t.Helper()
 	p.until(fmt.Sprintf("%s.length === %d", script(visible, selector), n))
+}
+
+// inView waits for an element to lie wholly within the window.
+func (p *tab) inView(selector string) {
+	p.t.Helper()
+	p.until(script(visible+`.map((node) => node.getBoundingClientRect()).some(({top, bottom}) => top >= 0 && bottom <= innerHeight)`, selector))
+}
+
+func (p *tab) hasValue(selector, value string) {
+	p.t.Helper()
+	p.until(script(visible+`.some((node) => node.value === %s)`, selector+":enabled", value))
+}
+
+// setHidden does to the page what a switch of tabs does, which a headless browser cannot make.
+func (p *tab) setHidden(hidden bool) {
+	p.t.Helper()
+	p.holds(fmt.Sprintf(`Object.defineProperty(document, "hidden", {value: %t, configurable: true}).dispatchEvent(new Event("visibilitychange"))`, hidden))
 }
 
 func (p *tab) focusIsOn(selector string) {

@@ -1,12 +1,8 @@
 package web_test
 
 import (
-	"context"
-	"iter"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -14,76 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/httpapi"
 )
-
-var stranger = strings.Repeat("0123abcd", 8)
-
-// scriptedPeer gives the answers that a real network gives only by chance.
-type scriptedPeer struct {
-	api.Peer
-	answers map[string]api.Answer[api.Post] // by query
-	profile api.Profile
-	live    chan api.Post
-	refused atomic.Bool
-}
-
-func (*scriptedPeer) Status(context.Context) (api.Status, error) {
-	return api.Status{Ready: true, Problems: []api.Problem{{Message: "The clock is wrong.", Advice: "Set it."}}}, nil
-}
-
-func (*scriptedPeer) Identities(context.Context) ([]api.Identity, error) { return nil, nil }
-
-func (s *scriptedPeer) Search(_ context.Context, request api.Request) (api.Answer[api.Post], error) {
-	if answer, ok := s.answers[request.Query+request.Cursor]; ok {
-		return answer, nil
-	}
-	return api.Answer[api.Post]{}, api.Errorf(api.ErrUnavailable, "this peer has not joined yet")
-}
-
-func (s *scriptedPeer) Profile(context.Context, string) (api.Answer[api.Profile], error) {
-	return api.Answer[api.Profile]{Results: []api.Profile{s.profile}}, nil
-}
-
-func (s *scriptedPeer) Follow(ctx context.Context, _ string) iter.Seq2[api.Post, error] {
-	return func(yield func(api.Post, error) bool) {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case post := <-s.live:
-				if !yield(post, nil) {
-					return
-				}
-			}
-		}
-	}
-}
-
-func (s *scriptedPeer) Publish(context.Context, api.Draft) (api.Receipt, error) {
-	if s.refused.Load() {
-		return api.Receipt{}, &api.RateLimitError{RetryAfter: 10 * time.Minute}
-	}
-	return api.Receipt{ID: "id", State: api.Pending}, nil
-}
-
-func (s *scriptedPeer) Receipt(_ context.Context, id string) (api.Receipt, error) {
-	if s.refused.Load() {
-		return api.Receipt{ID: id, State: api.Refused}, nil
-	}
-	return api.Receipt{ID: id, State: api.Pending}, nil
-}
-
-func postsOf(texts ...string) []api.Post {
-	var posts []api.Post
-	for _, text := range texts {
-		posts = append(posts, api.Post{ID: text, Author: stranger, Time: time.Now(), Text: text})
-	}
-	return posts
-}
-
-func openScripted(t *testing.T, peer *scriptedPeer) *tab {
-	t.Helper()
-	return open(t, serve(t, httpapi.Config{Peer: peer}).PageURL())
-}
 
 func TestTheTokenIsAskedForAndLeavesTheAddress(t *testing.T) {
 	client := serve(t, httpapi.Config{Peer: &scriptedPeer{}})

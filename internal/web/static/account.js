@@ -1,6 +1,8 @@
 // Says what an answer is worth: whether it is whole, and which shards gave it.
 import { explain } from "./api.js";
 import { byId, count, element, setText } from "./dom.js";
+import { isMuted, mutable, muteButton } from "./mute.js";
+import { nameLabel } from "./names.js";
 
 /** A missing shard that another one covers costs no result. */
 export const lacksShard = (answer) => answer.shards.some(({ state, covered }) => state === "missing" && !covered);
@@ -10,29 +12,44 @@ const ranOutOfTime = (answer) => answer.partial && answer.next !== null && !answ
 function say(tone, text) {
   byId("summary").className = tone;
   setText(byId("summary"), text);
+  // The member who has just asked for more is at the other end of the list.
+  byId("summary-below").className = tone;
+  setText(byId("summary-below"), tone && byId("results").children.length > 0 ? text : "");
 }
 
 export function clearAccount() {
   say("", "");
+  nameMuted([]);
   drawShards([]);
 }
 
 export function showFailure(error) {
   if (error.code === "invalid") say("warn", explain(error));
   else say("bad", `Could not ask: ${error.message}.`);
-  drawShards([]);
+  nameMuted([]);
 }
 
 /** shown counts the results of every page so far, and gaps says that some page lacked a shard. */
-export function summarize({ kind, shown, answer, gaps }) {
+export function summarize({ kind, query, shown, answer, gaps }) {
+  const mutedAuthors = [...query.toLowerCase().matchAll(/from:([0-9a-f]{64})/g)].map(([, key]) => key).filter(isMuted);
+  nameMuted(shown === 0 ? mutedAuthors : []);
   const results = kind === "posts" ? count(shown, "post") : count(shown, "person", "people");
   const took = `${Math.max(1, Math.round(answer.took_ms))} ms`;
   const unsure = gaps || (answer.partial && answer.shards.every(({ covered }) => !covered) && !ranOutOfTime(answer));
   if (unsure && shown === 0) say("bad", "Could not ask: too few of the peers that hold this answered. There may be matches.");
   else if (unsure) say("warn", `Partial: ${results}, but too few peers answered, so some may be missing.`);
   else if (ranOutOfTime(answer)) say("warn", `Partial: ${results} before time ran out. Older ones are not searched yet.`);
+  else if (shown === 0 && mutedAuthors.length > 0) say("", "Muted, so their posts are hidden:");
   else if (shown === 0 && answer.next === null) say("", "Nothing matches.");
   else say("", `${results}${answer.next === null ? "" : " so far"} · ${took}`);
+}
+
+function nameMuted(keys) {
+  const named = byId("muted-authors");
+  if (named.dataset.keys === keys.join()) return;
+  if (named.contains(document.activeElement)) byId("summary").focus();
+  named.dataset.keys = keys.join();
+  named.replaceChildren(...keys.map((key) => mutable(key, element("li", { class: "row" }, nameLabel(key), muteButton(key)))));
 }
 
 export function drawShards(shards) {

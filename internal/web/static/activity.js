@@ -1,9 +1,13 @@
 // The member's latest changes, each with how far it has got.
 import { button, byId, element, repeat, setText } from "./dom.js";
 
-const maxShown = 3;
+const goodNewsMs = 10_000;
 const pollMs = 1500;
 const tones = { saved: "good", deleted: "good", pending: "warn", refused: "bad", failed: "bad" };
+
+// The tray floats at the foot of the window, since the member may be anywhere in a long list.
+byId("tray").showPopover();
+new ResizeObserver(() => document.documentElement.style.setProperty("--tray", `${byId("tray").offsetHeight}px`)).observe(byId("tray"));
 
 /** Adds a line about a subject, such as a post's text. Fill it in with show. */
 export function addActivity(subject) {
@@ -17,16 +21,18 @@ export function addActivity(subject) {
     button("×", () => dismiss(line), { class: "plain", "aria-label": "Dismiss" }));
   const list = byId("activity");
   list.prepend(line);
-  // Whatever is unfinished or went wrong stays until the member dismisses it.
-  [...list.children].slice(maxShown).filter((old) => old.dataset.settled === "true").forEach((old) => old.remove());
+  let fading = 0;
 
   return {
     show(state, text, action) {
       badge.className = `badge ${tones[state] ?? ""}`;
-      line.dataset.settled = !["warn", "bad"].includes(tones[state]);
+      // Whatever is unfinished or went wrong stays until the member dismisses it.
+      clearTimeout(fading);
+      if (tones[state] === "good") fading = setTimeout(() => dismiss(line), goodNewsMs);
       setText(badge, state);
       setText(detail, text);
       slot.replaceChildren(action ?? "");
+      if (tones[state] === "bad") raise(line);
     },
     /** Calls check until it says that the change is no longer pending, or the line is dismissed. */
     whilePending(check) {
@@ -36,7 +42,14 @@ export function addActivity(subject) {
   };
 }
 
+/** Brings a line in front of any dialog. What was shown last is on top. */
+function raise(line) {
+  byId("tray").hidePopover();
+  byId("tray").showPopover();
+  line.scrollIntoView({ block: "nearest" });
+}
+
 function dismiss(line) {
-  if (line.contains(document.activeElement)) byId("query").focus();
+  if (line.contains(document.activeElement)) byId("query").focus({ preventScroll: true });
   line.remove();
 }

@@ -2,22 +2,19 @@
 import { deletePost } from "./compose.js";
 import { button, element } from "./dom.js";
 import { ownerOf } from "./identity.js";
-import { mute } from "./mute.js";
+import { mutable, muteButton } from "./mute.js";
 import { avatar, nameLabel, remember } from "./names.js";
 
-const hashtag = /((?<![\p{L}\p{M}\p{N}_])#[\p{L}\p{M}\p{N}_]+)/u;
 const clock = new Intl.DateTimeFormat(undefined, { timeStyle: "medium" });
 const calendar = new Intl.DateTimeFormat(undefined, { dateStyle: "medium" });
 
-export function postCard(post, onDeleted) {
+export function postCard(post) {
   const time = new Date(post.time);
   const isToday = time.toDateString() === new Date().toDateString();
   const stamp = element("time", { datetime: post.time, title: time.toLocaleString() }, (isToday ? clock : calendar).format(time));
   const owner = ownerOf(post.author);
-  const action = owner
-    ? button("Delete", () => deletePost(post, owner, onDeleted), { class: "plain delete" })
-    : muteButton(post.author);
-  return card(post.author, [stamp, action], linkHashtags(post.text));
+  const action = owner ? button("Delete", () => deletePost(post, owner), { class: "plain delete" }) : muteButton(post.author);
+  return card(post.author, [stamp, action], linkHashtags(post));
 }
 
 export function profileCard(profile) {
@@ -26,18 +23,23 @@ export function profileCard(profile) {
   return card(profile.key, [action], profile.bio ? [profile.bio] : []);
 }
 
-const muteButton = (key) => button("Mute", () => mute(key), { class: "plain mute" });
+/** Stands for a person whom an answer leaves out because they are muted. */
+export const mutedCard = ({ key }) => card(key, [muteButton(key)], []);
 
 function card(key, corner, text) {
-  return element("li", { tabindex: -1 },
+  return mutable(key, element("li", { tabindex: -1 },
     avatar(key),
     nameLabel(key),
-    element("span", { class: "corner" }, ...corner),
-    text.length > 0 && element("p", { class: "text", dir: "auto" }, ...text));
+    element("span", { class: "corner" }, element("span", { class: "badge muted-badge" }, "muted"), ...corner),
+    text.length > 0 && element("p", { class: "text", dir: "auto" }, ...text)));
 }
 
-function linkHashtags(text) {
-  // Splitting on a group leaves the hashtags at the odd places.
-  return text.split(hashtag).map((part, i) =>
-    (i % 2 ? element("a", { dir: "auto", href: `#${new URLSearchParams({ posts: part })}` }, part) : part));
+/** The peer says where the hashtags are, so that a link is always one that finds its post. */
+function linkHashtags({ text, hashtags = [] }) {
+  const characters = [...text];
+  const cuts = [0, ...hashtags.flatMap(({ start, end }) => [start, end])];
+  return cuts.map((cut, i) => {
+    const part = characters.slice(cut, cuts[i + 1]).join("");
+    return i % 2 ? element("a", { dir: "auto", href: `#${new URLSearchParams({ posts: part })}` }, part) : part;
+  });
 }

@@ -1,8 +1,10 @@
 // Writes and deletes posts.
 import { addActivity } from "./activity.js";
 import { call, explain } from "./api.js";
-import { button, byId, count, repeat, setText } from "./dom.js";
-import { chosenName, loadIdentities } from "./identity.js";
+import { button, byId, count, repeat, setText, showError } from "./dom.js";
+import { choose, drawChoice, loadIdentities } from "./identity.js";
+import { keep, kept } from "./kept.js";
+import { noteDeleted } from "./results.js";
 
 const maxChars = 500;
 const quorum = 3;
@@ -15,15 +17,22 @@ let retryAt = 0;
 export function startCompose() {
   byId("open-compose").addEventListener("click", openCompose);
   byId("compose").addEventListener("submit", publish);
-  draft.addEventListener("input", drawControls);
+  byId("post-as").addEventListener("change", ({ target }) => choose(target.value));
+  draft.value = kept("draft") ?? "";
+  draft.addEventListener("input", () => setDraft(draft.value));
   draft.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) byId("publish").click();
   });
 }
 
+function setDraft(text) {
+  if (draft.value !== text) draft.value = text;
+  keep("draft", text);
+  drawControls();
+}
+
 function openCompose() {
-  const name = chosenName();
-  setText(byId("compose-title"), name === "default" ? "New post" : `New post as ${name}`);
+  drawChoice(byId("post-as"));
   drawControls();
   byId("compose-dialog").showModal();
 }
@@ -49,15 +58,15 @@ async function publish(event) {
   setText(byId("compose-error"), "");
   drawControls();
   try {
-    const receipt = await call("POST", "/v1/posts", { body: { text, as: chosenName() } });
+    const receipt = await call("POST", "/v1/posts", { body: { text, as: byId("post-as").value } });
     await loadIdentities().catch(() => {}); // a first post has just made the key
-    draft.value = "";
+    setDraft("");
     byId("compose-dialog").close();
     track(text, receipt);
   } catch (error) {
     if (error.retryAfter) retryAt = performance.now() + error.retryAfter * 1000;
-    setText(byId("compose-error"), whyNotPosted(error));
     if (!byId("compose-dialog").open) openCompose();
+    showError(byId("compose-error"), whyNotPosted(error));
   }
   sending = false;
   repeat(1000, drawControls);
@@ -78,7 +87,7 @@ function track(text, first) {
     if (state === "deleted") line.show(state, "");
     if (state === "refused") {
       line.show(state, "Over the posting rate, so it will never appear.", button("Edit again", () => {
-        draft.value = [draft.value, text].filter(Boolean).join("\n");
+        setDraft([draft.value, text].filter(Boolean).join("\n"));
         openCompose();
       }));
     }
@@ -87,8 +96,8 @@ function track(text, first) {
   if (show(first) === "pending") line.whilePending(async () => show(await call("GET", `/v1/posts/${first.id}`)));
 }
 
-/** Asks first, and calls onGone once the peer has taken the delete on. */
-export function deletePost(post, as, onGone) {
+/** Asks first. */
+export function deletePost(post, as) {
   const dialog = byId("delete-dialog");
   setText(byId("delete-text"), post.text);
   byId("confirm-delete").onclick = async () => {
@@ -104,7 +113,7 @@ export function deletePost(post, as, onGone) {
     };
     try {
       if ((await send()) === "pending") line.whilePending(send);
-      onGone();
+      noteDeleted(post.id);
     } catch (error) {
       line.show("failed", `Could not delete. ${explain(error)}`);
     }

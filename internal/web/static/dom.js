@@ -40,3 +40,29 @@ export async function repeat(ms, step) {
     while (document.hidden);
   }
 }
+
+/** Makes a list hold these items. Those that stay are left in place, or they would lose the focus. */
+export function arrange(list, items, lastResort) {
+  const staying = new Set(items);
+  for (const item of [...list.children].filter((each) => !staying.has(each))) {
+    if (item.contains(document.activeElement)) (item.nextElementSibling ?? lastResort).focus({ preventScroll: true });
+    item.remove();
+  }
+  items.forEach((item, i) => list.children[i] === item || list.insertBefore(item, list.children[i] ?? null));
+}
+
+/** Makes a change, and scrolls so that the list's focused item, or else its first in view, stays where it was. */
+export function keepingPlace(list, change) {
+  const top = (item) => item.getBoundingClientRect().top;
+  const inView = scrollY > 0 ? [...list.children].filter((item) => item.getBoundingClientRect().bottom > 0 && top(item) < innerHeight) : [];
+  const anchors = [...inView.filter((item) => item.contains(document.activeElement)), ...inView].map((item) => [item, top(item)]);
+  change();
+  const [anchor, before] = anchors.find(([item]) => item.isConnected) ?? [];
+  if (anchor) scrollBy(0, top(anchor) - before);
+}
+
+/** Shows why something failed, and brings that into view. An empty text clears it. */
+export function showError(node, text) {
+  setText(node, text);
+  if (text) node.scrollIntoView({ block: "nearest" });
+}

@@ -3,6 +3,7 @@ import { call, explain, hasToken, setToken } from "./api.js";
 import { startCompose } from "./compose.js";
 import { byId, element, repeat, setText } from "./dom.js";
 import { loadIdentities } from "./identity.js";
+import { loadMuted } from "./mute.js";
 import { startNetwork } from "./network.js";
 import { startProfile } from "./profile.js";
 import { startSearch } from "./search.js";
@@ -31,6 +32,7 @@ function setLocked(locked, reason = "") {
 }
 
 function showHealth(tone, label, problems) {
+  if (tone === "good" && byId("peer-state").matches(".warn, .bad")) document.dispatchEvent(new Event("searchagain"));
   byId("peer-state").className = `badge ${tone}`;
   setText(byId("peer-state"), label);
   if (problemsShown === JSON.stringify(problems)) return;
@@ -42,7 +44,8 @@ function showHealth(tone, label, problems) {
 async function checkPeer() {
   if (!hasToken()) return setLocked(true);
   try {
-    const [{ ready, problems }] = await Promise.all([call("GET", "/v1/status"), loadIdentities()]);
+    const { ready, problems } = await call("GET", "/v1/status");
+    await Promise.allSettled([loadIdentities(), loadMuted()]); // a peer that has yet to join has a status and nothing else
     showHealth(ready ? "good" : "warn", ready ? "connected" : "not ready", problems);
   } catch (error) {
     if (error.code === "unauthorized") return setLocked(true, "This peer does not accept that token.");

@@ -1,32 +1,48 @@
-// Mutes keys. The peer does the hiding, so a change only has to run the search again.
+// Mutes keys. The peer leaves them out of later answers, and what is on the screen folds up in place.
 import { addActivity } from "./activity.js";
 import { call, explain } from "./api.js";
-import { button, byId, element } from "./dom.js";
+import { button, byId, element, keepingPlace, setText } from "./dom.js";
 import { fingerprint, nameLabel } from "./names.js";
 
-async function setMuted(key, muted) {
+let muted = new Set();
+
+export const isMuted = (key) => muted.has(key);
+
+export async function loadMuted() {
+  muted = new Set((await call("GET", "/v1/muted")).keys);
+  drawAll();
+}
+
+export const muteButton = (key) => button(isMuted(key) ? "Unmute" : "Mute", () => setMuted(key, !isMuted(key)), { class: "plain mute" });
+
+/** Makes a card that holds a muteButton show whether its key is muted. */
+export function mutable(key, card) {
+  card.dataset.author = key;
+  return drawMute(card);
+}
+
+export function drawMute(card) {
+  const control = card.querySelector(".mute");
+  card.classList.toggle("muted", isMuted(card.dataset.author));
+  if (control) setText(control, isMuted(card.dataset.author) ? "Unmute" : "Mute");
+  return card;
+}
+
+const drawAll = () => keepingPlace(byId("results"), () => document.querySelectorAll("[data-author]").forEach(drawMute));
+
+async function setMuted(key, mute) {
   try {
-    await call(muted ? "PUT" : "DELETE", `/v1/muted/${key}`);
+    await call(mute ? "PUT" : "DELETE", `/v1/muted/${key}`);
   } catch (error) {
-    addActivity(fingerprint(key)).show("failed", `Could not ${muted ? "mute" : "unmute"}. ${explain(error)}`);
-    return false;
+    return addActivity(fingerprint(key)).show("failed", `Could not ${mute ? "mute" : "unmute"}. ${explain(error)}`);
   }
-  document.dispatchEvent(new Event("searchagain"));
-  return true;
+  muted[mute ? "add" : "delete"](key);
+  drawAll();
+  if (!mute) document.dispatchEvent(new Event("searchagain"));
 }
 
-export async function mute(key) {
-  if (!(await setMuted(key, true))) return;
-  const line = addActivity(fingerprint(key));
-  const undo = button("Undo", async () => (await setMuted(key, false)) && line.dismiss());
-  line.show("muted", "Hidden from your searches. They are not told.", undo);
-  undo.focus();
-}
-
-export async function drawMuted() {
-  const { keys } = await call("GET", "/v1/muted").catch(() => ({ keys: [] }));
-  byId("muted-section").hidden = keys.length === 0;
-  byId("muted").replaceChildren(...keys.map((key) => element("li", { class: "row" },
-    nameLabel(key),
-    button("Unmute", async () => (await setMuted(key, false)) && drawMuted(), { class: "push" }))));
+export async function listMuted() {
+  await loadMuted().catch(() => {}); // those that were known before will do
+  byId("muted-section").hidden = muted.size === 0;
+  byId("muted").replaceChildren(...[...muted].map((key) => mutable(key, element("li", { class: "row" }, nameLabel(key), muteButton(key)))));
 }

@@ -1,6 +1,6 @@
 // The network view of `murmur up`. A peer on its own has no such routes, and the view stays hidden.
 import { call, explain } from "./api.js";
-import { button, byId, count, repeat, setText } from "./dom.js";
+import { button, byId, count, repeat, setText, showError } from "./dom.js";
 import { drawRing, peerName, startRing } from "./ring.js";
 
 const refreshMs = 1000;
@@ -52,9 +52,9 @@ function draw() {
 
   const busiest = Math.max(...peers.map((each) => each.upload_bits_per_second));
   setText(byId("chosen-peer"), peer ? describe(peer) : `The busiest peer sends ${bitRate(busiest)}. Choose one to pause or kill it.`);
-  const hadFocus = byId("peer-controls").contains(document.activeElement);
+  const focused = actions.find((each) => each.button === document.activeElement)?.button;
   for (const each of actions) each.button.hidden = !each.states.includes(peer?.state);
-  if (hadFocus && document.activeElement.hidden !== false) actions.find((each) => !each.button.hidden)?.button.focus();
+  if (focused?.hidden) actions.find((each) => !each.button.hidden)?.button.focus();
 
   setText(byId("event"), event ? `Follow ${event.tag}` : "Start a breaking event");
   setText(byId("event-state"), event ? `${Math.max(0, Math.ceil((Date.parse(event.ends) - Date.now()) / 1000))} s left` : "");
@@ -82,7 +82,7 @@ async function command(path) {
     await refresh();
     return reply;
   } catch (error) {
-    setText(byId("network-error"), explain(error));
+    showError(byId("network-error"), explain(error));
   }
 }
 

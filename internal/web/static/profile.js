@@ -1,9 +1,10 @@
 // Edits the member's profile.
 import { addActivity } from "./activity.js";
 import { call, explain } from "./api.js";
-import { byId, element, setText } from "./dom.js";
-import { choose, chosenName, identityNames, keyOf, loadIdentities } from "./identity.js";
-import { drawMuted } from "./mute.js";
+import { byId, setText, showError } from "./dom.js";
+import { choose, chosenName, drawChoice, keyOf, loadIdentities } from "./identity.js";
+import { keep, kept } from "./kept.js";
+import { listMuted } from "./mute.js";
 import { fingerprint, remember } from "./names.js";
 
 const fields = { username: byId("username"), display_name: byId("display-name"), bio: byId("bio") };
@@ -13,7 +14,14 @@ export function startProfile() {
   byId("open-profile").addEventListener("click", () => {
     byId("profile-dialog").showModal();
     load();
-    drawMuted();
+    listMuted();
+  });
+  for (const [name, field] of Object.entries(fields)) {
+    field.addEventListener("input", () => keep(editsOf(chosenName()), { ...kept(editsOf(chosenName())), [name]: field.value }));
+  }
+  byId("discard-profile").addEventListener("click", () => {
+    keep(editsOf(chosenName()), null);
+    load();
   });
   byId("identity").addEventListener("change", ({ target }) => {
     choose(target.value);
@@ -21,6 +29,8 @@ export function startProfile() {
   });
   byId("profile").addEventListener("submit", save);
 }
+
+const editsOf = (identity) => `profile-${identity}`;
 
 function setBusy(busy) {
   byId("profile-fields").disabled = byId("save-profile").disabled = busy;
@@ -41,18 +51,17 @@ async function load() {
   }
   if (signal.aborted) return;
   drawIdentity();
-  for (const [name, field] of Object.entries(fields)) field.value = answer.results[0]?.[name] ?? "";
+  const edits = kept(editsOf(chosenName()));
+  for (const [name, field] of Object.entries(fields)) field.value = edits?.[name] ?? answer.results[0]?.[name] ?? "";
+  byId("unsaved").hidden = !edits;
   setText(byId("profile-error"), answer.partial && answer.results.length === 0 ? warning : "");
   setBusy(false);
   if (document.activeElement !== byId("identity")) fields.username.focus();
 }
 
 function drawIdentity() {
-  const names = identityNames();
   const key = keyOf(chosenName());
-  byId("identity-choice").hidden = names.length === 1;
-  byId("identity").replaceChildren(...names.map((name) => element("option", { value: name }, name)));
-  byId("identity").value = chosenName();
+  drawChoice(byId("identity"));
   setText(byId("own-key"), key
     ? `Anyone can take any username, so people know you by your fingerprint: ${fingerprint(key)}`
     : "Your key is made when you first post or save a profile.");
@@ -62,9 +71,12 @@ async function save(event) {
   event.preventDefault();
   const profile = Object.fromEntries(Object.entries(fields).map(([name, field]) => [name, field.value.trim()]));
   profile.username = profile.username.replace(/^@/, "");
+  const as = byId("identity").value;
+  const sent = JSON.stringify(kept(editsOf(as)));
   byId("save-profile").disabled = true;
   try {
-    const { key, version, state } = await call("PUT", "/v1/profile", { body: { ...profile, as: chosenName() } });
+    const { key, version, state } = await call("PUT", "/v1/profile", { body: { ...profile, as } });
+    if (JSON.stringify(kept(editsOf(as))) === sent) keep(editsOf(as), null);
     await loadIdentities().catch(() => {}); // a first profile has just made the key
     remember(key, { ...profile, version });
     byId("profile-dialog").close();
@@ -81,7 +93,8 @@ async function save(event) {
       });
     }
   } catch (error) {
-    setText(byId("profile-error"), `${error.code === "rate_limited" ? "Refused." : "Not saved."} ${explain(error)}`);
+    if (!byId("profile-dialog").open) byId("profile-dialog").showModal();
+    showError(byId("profile-error"), `${error.code === "rate_limited" ? "Refused." : "Not saved."} ${explain(error)}`);
   }
   setBusy(false);
 }

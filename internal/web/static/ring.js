@@ -6,7 +6,7 @@ const radius = 142;
 const longestBar = 40;
 const largestDot = 13;
 const maxTerms = 5;
-const maxTermChars = 18;
+const maxTermChars = 14;
 // Bars are on a fixed log scale, so that an idle network looks idle.
 const [leastBits, mostBits] = [1e3, 5e6];
 
@@ -73,7 +73,7 @@ function drawTerms(shards) {
   terms.replaceChildren(...shards.map(({ term, state }, i) => {
     const characters = [...term];
     const short = characters.length > maxTermChars ? `${characters.slice(0, maxTermChars).join("")}…` : term;
-    return shape("text", { class: state, y: (i - (shards.length - 1) / 2) * lineHeight }, short);
+    return shape("text", { class: state, y: (i - (shards.length - 1) / 2) * lineHeight }, state === "missing" ? `${short} (missing)` : short);
   }));
 }
 

@@ -1,0 +1,162 @@
+package web_test
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/httpapi"
+)
+
+var stranger = strings.Repeat("0123abcd", 8)
+
+// scriptedPeer gives the answers that a real network gives only by chance.
+type scriptedPeer struct {
+	api.Peer
+	answers map[string]api.Answer[api.Post] // by query
+	profile api.Profile
+	live    chan api.Post
+	refused atomic.Bool
+
+	identities []api.Identity
+	// writes gets each post and profile that is sent. If outcomes is set, it says how each ends.
+	writes   chan any
+	outcomes chan error
+
+	mu    sync.Mutex // guards answers and what follows
+	muted []string
+}
+
+func (s *scriptedPeer) setAnswer(query string, answer api.Answer[api.Post]) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.answers[query] = answer
+}
+
+// setPages answers a query with these posts, a page at a time.
+func (s *scriptedPeer) setPages(query string, posts []api.Post) {
+	for cursor := ""; len(posts) > 0; {
+		answer := api.Answer[api.Post]{Results: posts[:min(len(posts), api.DefaultLimit)]}
+		if posts = posts[len(answer.Results):]; len(posts) > 0 {
+			answer.Next = &posts[0].ID
+		}
+		if s.setAnswer(query+cursor, answer); answer.Next != nil {
+			cursor = *answer.Next
+		}
+	}
+}
+
+func (s *scriptedPeer) write(ctx context.Context, what any) error {
+	if s.writes != nil {
+		s.writes <- what
+	}
+	s.mu.Lock()
+	outcomes := s.outcomes
+	s.mu.Unlock()
+	if outcomes == nil {
+		return nil
+	}
+	select {
+	case err := <-outcomes:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *scriptedPeer) Muted(context.Context) ([]string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.muted), nil
+}
+
+func (s *scriptedPeer) SetMuted(ctx context.Context, key string, muted bool) error {
+	if err := s.write(ctx, key); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.muted = slices.DeleteFunc(s.muted, func(other string) bool { return other == key }); muted {
+		s.muted = append(s.muted, key)
+	}
+	return nil
+}
+
+func (*scriptedPeer) People(context.Context, api.Request) (api.Answer[api.Profile], error) {
+	return api.Answer[api.Profile]{}, nil
+}
+
+func (s *scriptedPeer) SetProfile(ctx context.Context, draft api.ProfileDraft) (api.ProfileReceipt, error) {
+	return api.ProfileReceipt{Key: stranger, State: api.Saved}, s.write(ctx, draft)
+}
+
+func (*scriptedPeer) Status(context.Context) (api.Status, error) {
+	return api.Status{Ready: true, Problems: []api.Problem{{Message: "The clock is wrong.", Advice: "Set it."}}}, nil
+}
+
+func (s *scriptedPeer) Identities(context.Context) ([]api.Identity, error) { return s.identities, nil }
+
+func (s *scriptedPeer) Search(_ context.Context, request api.Request) (api.Answer[api.Post], error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if answer, ok := s.answers[request.Query+request.Cursor]; ok {
+		return answer, nil
+	}
+	return api.Answer[api.Post]{}, api.Errorf(api.ErrUnavailable, "this peer has not joined yet")
+}
+
+func (s *scriptedPeer) Profile(context.Context, string) (api.Answer[api.Profile], error) {
+	return api.Answer[api.Profile]{Results: []api.Profile{s.profile}}, nil
+}
+
+func (s *scriptedPeer) Follow(ctx context.Context, _ string) iter.Seq2[api.Post, error] {
+	return func(yield func(api.Post, error) bool) {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case post := <-s.live:
+				if !yield(post, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *scriptedPeer) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
+	if err := s.write(ctx, draft); err != nil {
+		return api.Receipt{}, err
+	}
+	if s.refused.Load() {
+		return api.Receipt{}, &api.RateLimitError{RetryAfter: 10 * time.Minute}
+	}
+	return api.Receipt{ID: "id", State: api.Pending}, nil
+}
+
+func (s *scriptedPeer) Receipt(_ context.Context, id string) (api.Receipt, error) {
+	if s.refused.Load() {
+		return api.Receipt{ID: id, State: api.Refused}, nil
+	}
+	return api.Receipt{ID: id, State: api.Pending}, nil
+}
+
+func postsOf(texts ...string) []api.Post {
+	var posts []api.Post
+	now := time.Now()
+	for _, text := range texts {
+		posts = append(posts, api.Post{ID: text, Author: stranger, Time: now, Text: text, Hashtags: api.HashtagsIn(text)})
+	}
+	return posts
+}
+
+func openScripted(t *testing.T, peer *scriptedPeer) *tab {
+	t.Helper()
+	return open(t, serve(t, httpapi.Config{Peer: peer}).PageURL())
+}
