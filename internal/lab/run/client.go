@@ -62,7 +62,9 @@ func (c client) search(due time.Duration, request api.Request, probe string) his
 	var calls []history.Call
 	entry.Op, calls = c.tracedCall(due, func(ctx context.Context, s *fleet.Session) error {
 		answer, err := s.Client.Search(ctx, request)
-		entry.Answer = recordAnswer(answer, func(p api.Post) history.Post { return history.Post(p) })
+		entry.Answer = recordAnswer(answer, func(p api.Post) history.Post {
+			return history.Post{ID: p.ID, Author: p.Author, Time: p.Time, Text: p.Text, Signed: p.Signed, Signature: p.Signature}
+		})
 		return err
 	})
 	if probe == "" && c.worthTracing(entry.Op, entry.Answer.Partial) {
