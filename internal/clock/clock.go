@@ -25,10 +25,13 @@ const (
 type Clock struct {
 	wall  func() time.Time
 	start time.Time
+	// asleep tells a suspend from a wall clock that was set forward.
+	asleep func() time.Duration
 
 	mu        sync.Mutex
 	offset    time.Duration // the own wall clock's, as of its last jump
 	gaps      time.Duration // the sum of its forward jumps
+	slept     time.Duration // asleep, as of its last jump
 	samples   []sample      // oldest first, one a peer
 	low, high time.Duration // the middle offsets of the samples; equal if their number is odd
 	senior    bool
@@ -42,10 +45,12 @@ type sample struct {
 
 // New returns a clock over the given wall clock; nil means the system's.
 func New(wall func() time.Time) *Clock {
+	c := &Clock{wall: wall, start: time.Now(), asleep: func() time.Duration { return 0 }}
 	if wall == nil {
-		wall = time.Now
+		c.wall, c.asleep = time.Now, asleep
 	}
-	return &Clock{wall: wall, start: time.Now(), offset: time.Duration(wall().UnixNano())}
+	c.offset, c.slept = time.Duration(c.wall().UnixNano()), c.asleep()
+	return c
 }
 
 // Wall is this device's uncorrected time. Peers tell each other this and not Now, so that
@@ -91,8 +96,8 @@ func (c *Clock) Observe(peer [32]byte, wall time.Time, roundTrip time.Duration) 
 	defer c.mu.Unlock()
 	mono, own := c.read()
 	offset := time.Duration(wall.UnixNano()) + roundTrip/2 - mono
-	// If the peer agrees with a wall clock that jumped, the device was suspended, and the
-	// samples from before have fallen behind with the monotonic clock.
+	// If the peer agrees with a wall clock that jumped, the samples from before have fallen behind with
+	// the monotonic clock, in a stop that the system did not count, such as that of a virtual machine.
 	agrees := (offset - own).Abs() <= tolerance
 	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool {
 		return s.peer == peer || agrees && s.gaps != c.gaps
@@ -138,6 +143,16 @@ func (c *Clock) read() (mono, offset time.Duration) {
 	if jump := offset - c.offset; jump.Abs() >= minGap {
 		c.gaps += max(jump, 0)
 		c.offset = offset
+		c.catchUp()
 	}
 	return mono, offset
+}
+
+// catchUp moves the peers' clocks on by the time that the device has been suspended.
+func (c *Clock) catchUp() {
+	missed := c.asleep() - c.slept
+	c.slept, c.low, c.high = c.slept+missed, c.low+missed, c.high+missed
+	for i := range c.samples {
+		c.samples[i].offset += missed
+	}
 }

@@ -73,3 +73,23 @@ func TestOneSampleEndsASuspend(t *testing.T) {
 		}
 	})
 }
+
+func TestTheTimeIsRightAtOnceAfterASuspend(t *testing.T) {
+	for _, wrongBy := range []time.Duration{0, 10 * time.Minute, -10 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			var slept time.Duration
+			d := newDevice(wrongBy)
+			d.asleep = func() time.Duration { return slept }
+			d.hear(0, 0, 0, 0, 0)
+			for range 2 {
+				slept, d.off = slept+time.Hour, d.off+time.Hour
+				if got := time.Until(d.Now()); got != slept {
+					t.Errorf("a clock that is wrong by %v advanced by %v in %v asleep", wrongBy, got, slept)
+				}
+			}
+			if d.off += time.Hour; time.Until(d.Now()) != slept {
+				t.Errorf("setting the clock passed for a suspend")
+			}
+		})
+	}
+}
