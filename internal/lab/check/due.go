@@ -43,7 +43,7 @@ func (s *searchChecker) scopeOf(i int, q *query, limit int) scope {
 	sc.span = len(sc.window[0])
 	matches := 0
 	for read, place := range sc.newestFirst() {
-		if p := l.at(place); p.sent <= search.Start && p.deleteSaved > search.Start && !p.refused {
+		if p := l.at(place); p.sent <= search.Start && p.deleteSaved > search.Start {
 			if matches++; matches == limit {
 				sc.span = read
 				break

@@ -18,7 +18,6 @@ type post struct {
 
 	sent, saved             time.Duration
 	deleteSent, deleteSaved time.Duration
-	refused                 bool
 	unwatched               bool                // its peer was away while it was pending
 	placements              []history.Placement // from the receipt that said it was saved
 }
@@ -110,11 +109,8 @@ func (l *ledger) hear(op history.Op, receipt history.Receipt) {
 		return
 	}
 	p.unwatched = p.unwatched || op.Own == history.Away
-	switch {
-	case receipt.State == history.Saved && op.End < p.saved:
+	if receipt.State == history.Saved && op.End < p.saved {
 		p.saved, p.placements = op.End, receipt.Shards
-	case receipt.State == history.Refused:
-		p.refused = true
 	}
 }
 

@@ -213,12 +213,10 @@ var writePlants = []plant{
 		s.refuse("eve", "rain")
 		s.searchWith(s.sign("eve", "rain", s.Run.Epoch))
 	}},
-	{"post shown that was refused later", RefusedAppears, func(s *scene) {
-		s.Run.Rate = 3
-		p, receipt := s.pending("rain")
+	{"refused after pending", RefusedLate, func(s *scene) {
+		_, receipt := s.pending("rain")
 		receipt.State = history.Refused
 		s.Add(history.Poll{Op: s.op(), Receipt: receipt})
-		s.searchWith(p)
 	}},
 }
 

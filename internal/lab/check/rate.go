@@ -33,20 +33,14 @@ func (c *checker) checkRate(result *Result) {
 }
 
 func (c *checker) attempts() map[string][]attempt {
-	refusedAt := map[string]time.Duration{}
-	for _, poll := range c.Polls {
-		if at, seen := refusedAt[poll.Receipt.ID]; poll.Receipt.State == history.Refused && (!seen || poll.End < at) {
-			refusedAt[poll.Receipt.ID] = poll.End
-		}
-	}
 	shownAt := c.firstShown()
 	byIdentity := map[string][]attempt{}
 	counted := map[*post]bool{}
 	for _, publish := range c.Publishes {
 		a := attempt{request: request{Op: publish.Op, verb: "publish", object: publish.Text}, settled: Never}
 		switch p := c.posts.find(publish.Receipt.ID); {
-		case c.isRefused(publish):
-			a.refused, a.settled = true, max(publish.End, refusedAt[publish.Receipt.ID])
+		case isRefused(publish):
+			a.refused, a.settled = true, publish.End
 		case p != nil && counted[p]:
 			continue // a retry uses the allowance once
 		case p != nil:
@@ -66,6 +60,12 @@ func (c *checker) attempts() map[string][]attempt {
 			a.settled = u.End
 		}
 		byIdentity[u.Key] = append(byIdentity[u.Key], a)
+	}
+	// A pending delete takes a slot if the network lacks its post.
+	for _, d := range c.Deletes {
+		if p := c.posts.find(d.ID); p != nil && d.State == history.Pending && p.saved > d.Start {
+			byIdentity[p.author] = append(byIdentity[p.author], attempt{request: request{Op: d.Op}, settled: p.deleteSaved})
+		}
 	}
 	return byIdentity
 }

@@ -73,8 +73,6 @@ func (c *checker) judgePost(result *history.Post) judgedPost {
 	switch {
 	case p.author != result.Author || p.text != result.Text || !p.time.Equal(result.Time):
 		return judgedPost{flaw{Forged, "it differs from " + p.String()}, -1}
-	case p.refused:
-		return judgedPost{flaw{RefusedAppears, "its receipt says refused"}, p.place}
 	}
 	return judgedPost{place: p.place}
 }

@@ -40,6 +40,7 @@ const (
 	OverRate       Kind = "saved over the rate"
 	RefusedUnder   Kind = "refused under the rate"
 	RefusedAppears Kind = "refused write appeared"
+	RefusedLate    Kind = "refused after pending"
 
 	NothingChecked Kind = "nothing checked"
 	NoHandover     Kind = "no hand-over"
@@ -57,7 +58,7 @@ func (k Kind) Promise() int {
 		return 3
 	case WentBack:
 		return 4
-	case OverRate, RefusedUnder, RefusedAppears:
+	case OverRate, RefusedUnder, RefusedAppears, RefusedLate:
 		return 5
 	}
 	return 0

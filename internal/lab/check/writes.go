@@ -30,15 +30,19 @@ func (c *checker) checkWrites(result *Result) {
 		if c.isTimed(publish) {
 			result.Saves = append(result.Saves, Save{&c.Publishes[i], since(publish.Due, saved)})
 		}
-		if refused := c.isRefused(publish); publish.Audit && publish.Own == history.Awake && saved == Never && !refused {
+		if refused := isRefused(publish); publish.Audit && publish.Own == history.Awake && saved == Never && !refused {
 			c.blame(r, StuckWrite, "it was never saved: state %q, error %q", publish.Receipt.State, publish.Err)
 		}
 	}
 	for _, poll := range c.Polls {
 		r := request{Op: poll.Op, verb: "receipt of", object: poll.Receipt.ID}
 		c.checkReceipt(result, r, poll.Receipt)
+		if poll.Receipt.State == history.Refused && poll.Own != history.Hostile {
+			c.blame(r, RefusedLate, "its peer had accepted it")
+			continue
+		}
 		p := c.posts.find(poll.Receipt.ID)
-		if poll.Audit && poll.Own == history.Awake && p != nil && p.saved == Never && !p.refused && p.deleteSent == Never {
+		if poll.Audit && poll.Own == history.Awake && p != nil && p.saved == Never && p.deleteSent == Never {
 			c.blame(r, StuckWrite, "it was never saved: state %q, error %q%s", poll.Receipt.State, poll.Err, c.shortfall(poll.Receipt))
 		}
 	}
@@ -50,16 +54,13 @@ func (c *checker) checkWrites(result *Result) {
 	}
 }
 
-func (c *checker) isRefused(publish history.Publish) bool {
-	p := c.posts.find(publish.Receipt.ID)
-	return publish.Receipt.State == history.Refused || p != nil && p.refused
-}
+func isRefused(publish history.Publish) bool { return publish.Receipt.State == history.Refused }
 
 // isTimed leaves out posts that were refused, or deleted before they were saved,
 // and those whose peer went away while they were pending.
 func (c *checker) isTimed(publish history.Publish) bool {
 	p := c.posts.find(publish.Receipt.ID)
-	return timed(publish.Op) && !c.isRefused(publish) && (p == nil || !p.unwatched && p.deleteSent >= p.saved)
+	return timed(publish.Op) && !isRefused(publish) && (p == nil || !p.unwatched && p.deleteSent >= p.saved)
 }
 
 // fewestReplicas returns the size that a set must have had throughout a span. It is under five only
@@ -104,9 +105,6 @@ func (c *checker) checkReceipt(result *Result, r request, receipt history.Receip
 			c.blame(r, BadReceipt, "it is saved, and has no id")
 		}
 		return
-	}
-	if p.refused {
-		c.blame(r, BadReceipt, "%s was called both saved and refused", p)
 	}
 	for _, at := range receipt.Shards {
 		named := distinct(at.Replicas)

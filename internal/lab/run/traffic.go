@@ -182,7 +182,7 @@ func (c client) retry(generation int, done func() bool) {
 	}
 }
 
-// followUp learns when a pending post is saved or refused. If its peer was away
+// followUp learns when a pending post is saved. If its peer was away
 // at any time since the post was due, the wait is no fault of the network's.
 func (c client) followUp(p post, due time.Duration) {
 	c.auditing = false
