@@ -30,24 +30,30 @@ func randomHandover(rng *rand.Rand, s Shard, order uint64) Handover {
 	if s.IsHome() && rng.IntN(2) == 0 {
 		return Handover{Range: RangeAt(order, LaneDepth), LaneBits: uint8(1 + rng.IntN(MaxLaneBits))}
 	}
-	return Handover{Range: RangeAt(order, s.Range.Depth+1+uint8(rng.IntN(64-int(s.Range.Depth))))}
+	_, within := s.divided()
+	return Handover{Range: RangeAt(order, within.Depth+1+uint8(rng.IntN(64-int(within.Depth))))}
 }
 
 func TestEveryChainOfHandoversLeadsToOneShard(t *testing.T) {
 	rng := rand.New(rand.NewPCG(2, 2))
+	depth := func(s Shard) int { return 64*int(s.Tie.Words) + int(s.Range.Depth) }
 	for range 500 {
-		order := rng.Uint64() >> rng.IntN(64)
-		for s := storm; s.Range.Depth < 64; {
-			h := randomHandover(rng, s, order)
-			child := s.Child(h, order)
-			holders := slices.DeleteFunc(s.Children(h), func(c Shard) bool { return !c.Spans(order) })
+		id := Tie{Words: 3, Prefix: [3]uint64{rng.Uint64() >> rng.IntN(64), rng.Uint64(), rng.Uint64()}}.idAt(rng.Uint64(), 0)
+		s := storm
+		for depth(s) < 8*len(id) {
+			h := randomHandover(rng, s, s.OrderOf(id))
+			child := s.Child(h, id.Order())
+			holders := slices.DeleteFunc(s.Children(h), func(c Shard) bool { return !c.Holds(id) })
 			if !s.Allows(h) || !child.Valid() || !slices.Equal(holders, []Shard{child}) {
-				t.Fatalf("%+v hands %d over by %+v to %+v, and readers look in %+v", s, order, h, child, holders)
+				t.Fatalf("%+v hands %v over by %+v to %+v, and readers look in %+v", s, id, h, child, holders)
 			}
-			if child.Allows(h) || child.Position() == s.Position() {
+			if depth(child) <= depth(s) || h.Range.Depth < 64 && child.Allows(h) || child.Position() == s.Position() {
 				t.Fatalf("%+v leads %+v back to itself", h, s)
 			}
 			s = child
+		}
+		if s.Allows(Handover{Range: s.Range}) {
+			t.Fatalf("the chain goes on from %+v", s)
 		}
 	}
 }
