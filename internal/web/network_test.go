@@ -154,6 +154,5 @@ func TestOnRealPeers(t *testing.T) {
 		page.press(kb.Enter)
 		page.sees("#peer-state", "connected")
 		page.focusIsOn("#pause")
-		page.sees("#summary", "posts")
 	})
 }

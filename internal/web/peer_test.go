@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,7 +21,6 @@ type scriptedPeer struct {
 	answers map[string]api.Answer[api.Post] // by query
 	profile api.Profile
 	live    chan api.Post
-	refused atomic.Bool
 
 	identities []api.Identity
 	// writes gets each post and profile that is sent. If outcomes is set, it says how each ends.
@@ -92,7 +90,7 @@ func (*scriptedPeer) People(context.Context, api.Request) (api.Answer[api.Profil
 	return api.Answer[api.Profile]{}, nil
 }
 
-func (s *scriptedPeer) SetProfile(ctx context.Context, draft api.ProfileDraft) (api.ProfileReceipt, error) {
+func (s *scriptedPeer) ChangeProfile(ctx context.Context, draft api.ProfileChange) (api.ProfileReceipt, error) {
 	return api.ProfileReceipt{Key: stranger, State: api.Saved}, s.write(ctx, draft)
 }
 
@@ -134,18 +132,10 @@ func (s *scriptedPeer) Publish(ctx context.Context, draft api.Draft) (api.Receip
 	if err := s.write(ctx, draft); err != nil {
 		return api.Receipt{}, err
 	}
-	if s.refused.Load() {
-		return api.Receipt{}, &api.RateLimitError{RetryAfter: 10 * time.Minute}
-	}
-	return api.Receipt{ID: "id", State: api.Pending}, nil
+	return api.Receipt{ID: "id", State: api.Saved}, nil
 }
 
-func (s *scriptedPeer) Receipt(_ context.Context, id string) (api.Receipt, error) {
-	if s.refused.Load() {
-		return api.Receipt{ID: id, State: api.Refused}, nil
-	}
-	return api.Receipt{ID: id, State: api.Pending}, nil
-}
+func (*scriptedPeer) Pending(context.Context) ([]api.PendingWrite, error) { return nil, nil }
 
 func postsOf(texts ...string) []api.Post {
 	var posts []api.Post

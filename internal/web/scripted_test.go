@@ -3,6 +3,7 @@ package web_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -64,13 +65,11 @@ func TestAnAnswerSaysWhatItIsWorth(t *testing.T) {
 }
 
 func TestARefusedPostKeepsItsTextAndSaysWhenToRetry(t *testing.T) {
-	peer := &scriptedPeer{}
+	peer := &scriptedPeer{outcomes: make(chan error, 1)}
+	peer.outcomes <- &api.RateLimitError{RetryAfter: 10 * time.Minute}
 	page := openScripted(t, peer)
-	page.post("one too many")
-	page.sees("#activity .badge", "pending")
-	peer.refused.Store(true)
-	page.sees("#activity .badge", "refused")
-	page.click("#activity span button")
+	page.click("#open-compose")
+	page.fill("#draft", "one too many")
 	page.press(kb.Enter, chromedp.ModifierCtrl)
 	page.sees("#compose-error", "Refused")
 	page.sees("#retry-wait", "Try again in 10 min")

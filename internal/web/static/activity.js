@@ -3,7 +3,9 @@ import { button, byId, element, repeat, setText } from "./dom.js";
 
 const goodNewsMs = 10_000;
 const pollMs = 1500;
-const tones = { saved: "good", deleted: "good", pending: "warn", refused: "bad", failed: "bad" };
+const tones = { saved: "good", deleted: "good", pending: "warn", failed: "bad" };
+
+export const pendingNote = "Your peer has it and keeps trying, even after a restart.";
 
 // The tray floats at the foot of the window, since the member may be anywhere in a long list.
 byId("tray").showPopover();
@@ -36,7 +38,7 @@ export function addActivity(subject) {
     },
     /** Calls check until it says that the change is no longer pending, or the line is dismissed. */
     whilePending(check) {
-      repeat(pollMs, async () => line.isConnected && (await check().catch(() => "pending")) === "pending");
+      return repeat(pollMs, async () => line.isConnected && (await check().catch(() => "pending")) === "pending");
     },
     dismiss: () => dismiss(line),
   };

@@ -1,16 +1,16 @@
 // Writes and deletes posts.
-import { addActivity } from "./activity.js";
+import { addActivity, pendingNote } from "./activity.js";
 import { call, explain } from "./api.js";
 import { button, byId, count, repeat, setText, showError } from "./dom.js";
 import { choose, drawChoice, loadIdentities } from "./identity.js";
 import { keep, kept } from "./kept.js";
+import { loadPending, pendingWrites } from "./pending.js";
 import { noteDeleted } from "./results.js";
 
 const maxChars = 500;
-const quorum = 3;
-const pendingNote = "Your peer has it and keeps trying, even after a restart.";
 
 const draft = byId("draft");
+const tracked = new Map(); // the lines of pending posts and deletes, by the post's id
 let sending = false;
 let retryAt = 0;
 
@@ -23,12 +23,23 @@ export function startCompose() {
   draft.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) byId("publish").click();
   });
+  document.addEventListener("cancelled", ({ detail: { id } }) => tracked.get(id)?.dismiss());
 }
 
 function setDraft(text) {
   if (draft.value !== text) draft.value = text;
   keep("draft", text);
   drawControls();
+}
+
+/** Keeps the words of a cancelled post within reach. */
+export function offerAsDraft({ text }) {
+  const line = addActivity(text);
+  line.show("cancelled", "It will not appear.", button("Edit again", () => {
+    line.dismiss();
+    setDraft([draft.value, text].filter(Boolean).join("\n"));
+    openCompose();
+  }));
 }
 
 function openCompose() {
@@ -44,11 +55,18 @@ function drawControls() {
   byId("draft-length").classList.toggle("bad", length > maxChars);
   setText(byId("retry-wait"), wait > 0 ? `Try again in ${duration(wait)}` : "");
   byId("publish").disabled = sending || length > maxChars || !draft.value.trim();
-  draft.readOnly = sending;
+  byId("post-as").disabled = draft.readOnly = sending;
   return wait > 0;
 }
 
 const duration = (seconds) => (seconds < 120 ? `${seconds} s` : `${Math.ceil(seconds / 60)} min`);
+
+/** Until a post is answered, every try at it has one request id, so that the peer makes it once. */
+function requestFor(text, as) {
+  const last = kept("request");
+  if (last?.text !== text || last.as !== as) keep("request", { text, as, request_id: crypto.getRandomValues(new Uint32Array(4)).join("-") });
+  return kept("request");
+}
 
 async function publish(event) {
   event.preventDefault();
@@ -56,11 +74,13 @@ async function publish(event) {
   sending = true;
   retryAt = 0;
   setText(byId("compose-error"), "");
+  draft.focus(); // the button is about to be disabled
   drawControls();
   try {
-    const receipt = await call("POST", "/v1/posts", { body: { text, as: byId("post-as").value } });
-    await loadIdentities().catch(() => {}); // a first post has just made the key
+    const receipt = await call("POST", "/v1/posts", { body: requestFor(text, byId("post-as").value) });
     setDraft("");
+    keep("request", null);
+    await Promise.allSettled([loadIdentities(), loadPending()]); // a first post has just made the key
     byId("compose-dialog").close();
     track(text, receipt);
   } catch (error) {
@@ -74,26 +94,23 @@ async function publish(event) {
 
 function whyNotPosted(error) {
   if (error.code === "rate_limited") return "Refused: you are over this network’s posting rate. Nothing was posted.";
-  if (error.code === "unreachable") return "Your peer did not answer, so this may or may not have been posted.";
+  if (["unreachable", "unavailable"].includes(error.code)) return `${explain(error)} Try again: it will not be posted twice.`;
   return `Not posted. ${explain(error)}`;
 }
 
 function track(text, first) {
   const line = addActivity(text);
   const show = ({ state, shards }) => {
-    const done = shards.filter(({ acked }) => acked.length >= quorum).length;
-    if (state === "saved") line.show(state, `Stored on ${count(shards.length, "shard")}.`);
-    if (state === "pending") line.show(state, `${done ? `${done} of ${shards.length} shards so far. ` : ""}${pendingNote}`);
-    if (state === "deleted") line.show(state, "");
-    if (state === "refused") {
-      line.show(state, "Over the posting rate, so it will never appear.", button("Edit again", () => {
-        setDraft([draft.value, text].filter(Boolean).join("\n"));
-        openCompose();
-      }));
-    }
+    line.show(state, { saved: `Stored on ${count(shards.length, "shard")}.`, pending: pendingNote }[state] ?? "");
     return state;
   };
-  if (show(first) === "pending") line.whilePending(async () => show(await call("GET", `/v1/posts/${first.id}`)));
+  if (show(first) === "pending") follow(first.id, line, async () => show(await call("GET", `/v1/posts/${first.id}`)));
+}
+
+async function follow(id, line, check) {
+  tracked.set(id, line);
+  await line.whilePending(check);
+  if (tracked.get(id) === line) tracked.delete(id);
 }
 
 /** Asks first. */
@@ -103,17 +120,20 @@ export function deletePost(post, as) {
   byId("confirm-delete").onclick = async () => {
     dialog.close();
     const line = addActivity(post.text);
-    line.show("pending", "Deleting…");
-    // Repeating a delete is safe, and is how its state is read.
-    const send = async () => {
-      const { state } = await call("DELETE", `/v1/posts/${post.id}`, { query: { as } });
-      if (state === "pending") line.show(state, `The delete is not saved yet. ${pendingNote}`);
-      else line.show("deleted", "It is gone from every search within 10 s.");
+    const show = (state) => {
+      line.show(state, state === "pending" ? `The delete is not saved yet. ${pendingNote}` : "It is gone from every search within 10 s.");
       return state;
     };
+    const check = async () => {
+      await loadPending();
+      return show(pendingWrites("delete").some(({ id }) => id === post.id) ? "pending" : "deleted");
+    };
+    line.show("pending", "Deleting…");
     try {
-      if ((await send()) === "pending") line.whilePending(send);
+      const { state } = await call("DELETE", `/v1/posts/${post.id}`, { query: { as } });
       noteDeleted(post.id);
+      if (state === "pending") follow(post.id, line, check);
+      else show("deleted");
     } catch (error) {
       line.show("failed", `Could not delete. ${explain(error)}`);
     }

@@ -1,14 +1,18 @@
 // Edits the member's profile.
-import { addActivity } from "./activity.js";
+import { addActivity, pendingNote } from "./activity.js";
 import { call, explain } from "./api.js";
 import { byId, setText, showError } from "./dom.js";
 import { choose, chosenName, drawChoice, keyOf, loadIdentities } from "./identity.js";
 import { keep, kept } from "./kept.js";
 import { listMuted } from "./mute.js";
 import { fingerprint, remember } from "./names.js";
+import { loadPending, pendingWrites } from "./pending.js";
+
+const savedNote = "Your profile is updated.";
 
 const fields = { username: byId("username"), display_name: byId("display-name"), bio: byId("bio") };
 let loading = new AbortController();
+let loaded; // the profile that the form began with
 
 export function startProfile() {
   byId("open-profile").addEventListener("click", () => {
@@ -43,21 +47,26 @@ async function load() {
   let answer = { results: [], partial: false };
   setBusy(true);
   try {
-    await loadIdentities();
+    await Promise.all([loadIdentities(), loadPending()]);
     const key = keyOf(chosenName());
-    if (key) answer = await call("GET", `/v1/profiles/${key}`, { signal });
+    const waiting = pendingProfiles(key).at(-1);
+    if (waiting) answer.results = [waiting.profile];
+    else if (key) answer = await call("GET", `/v1/profiles/${key}`, { signal });
   } catch {
     answer.partial = true;
   }
   if (signal.aborted) return;
+  [loaded] = answer.results;
   drawIdentity();
   const edits = kept(editsOf(chosenName()));
-  for (const [name, field] of Object.entries(fields)) field.value = edits?.[name] ?? answer.results[0]?.[name] ?? "";
+  for (const [name, field] of Object.entries(fields)) field.value = edits?.[name] ?? loaded?.[name] ?? "";
   byId("unsaved").hidden = !edits;
-  setText(byId("profile-error"), answer.partial && answer.results.length === 0 ? warning : "");
+  setText(byId("profile-error"), answer.partial && !loaded ? warning : "");
   setBusy(false);
   if (document.activeElement !== byId("identity")) fields.username.focus();
 }
+
+const pendingProfiles = (key) => pendingWrites("profile").filter((write) => write.key === key);
 
 function drawIdentity() {
   const key = keyOf(chosenName());
@@ -71,30 +80,34 @@ async function save(event) {
   event.preventDefault();
   const profile = Object.fromEntries(Object.entries(fields).map(([name, field]) => [name, field.value.trim()]));
   profile.username = profile.username.replace(/^@/, "");
+  // Sending only what changed keeps what another tab or device has changed meanwhile.
+  const changes = Object.fromEntries(Object.entries(profile).filter(([name, value]) => !loaded || value !== (loaded[name] ?? "")));
   const as = byId("identity").value;
   const sent = JSON.stringify(kept(editsOf(as)));
   byId("save-profile").disabled = true;
   try {
-    const { key, version, state } = await call("PUT", "/v1/profile", { body: { ...profile, as } });
+    const receipt = await call("PATCH", "/v1/profile", { body: { ...changes, as } });
     if (JSON.stringify(kept(editsOf(as))) === sent) keep(editsOf(as), null);
-    await loadIdentities().catch(() => {}); // a first profile has just made the key
-    remember(key, { ...profile, version });
+    await Promise.allSettled([loadIdentities(), loadPending()]); // a first profile has just made the key
     byId("profile-dialog").close();
-    const line = addActivity(`@${profile.username}`);
-    if (state === "saved") line.show(state, "Your profile is updated.");
-    else line.show(state, "Your peer has the new profile and keeps trying to save it.");
-    // A profile has no receipt to read again, and it is only certain once the peer has nothing left to send.
-    if (state === "pending") {
-      line.whilePending(async () => {
-        if ((await call("GET", "/v1/status")).outbox > 0) return "pending";
-        const { results } = await call("GET", `/v1/profiles/${key}`);
-        if (!(results[0]?.version >= version)) return "pending";
-        line.show("saved", "Your profile is updated.");
-      });
-    }
+    track(`@${profile.username}`, receipt);
   } catch (error) {
     if (!byId("profile-dialog").open) byId("profile-dialog").showModal();
     showError(byId("profile-error"), `${error.code === "rate_limited" ? "Refused." : "Not saved."} ${explain(error)}`);
   }
   setBusy(false);
+}
+
+/** A profile has no receipt to read again. It is saved if it has left the outbox and the peer has its version. */
+function track(subject, { key, version, state }) {
+  const line = addActivity(subject);
+  line.show(state, state === "pending" ? pendingNote : savedNote);
+  line.whilePending(async () => {
+    await loadPending();
+    if (state === "pending" && pendingProfiles(key).length > 0) return "pending";
+    const [profile] = (await call("GET", `/v1/profiles/${key}`)).results;
+    remember(key, profile);
+    if (state === "saved" || profile?.version >= version) line.show("saved", savedNote);
+    else line.show("cancelled", "Your profile stays as it was.");
+  });
 }

@@ -30,6 +30,12 @@ export function noteDeleted(id) {
   document.dispatchEvent(new Event("redraw"));
 }
 
+document.addEventListener("cancelled", ({ detail: { kind, id } }) => {
+  if (kind !== "delete") return;
+  deleted.delete(id);
+  document.dispatchEvent(new Event("searchagain"));
+});
+
 /** The last query's results stay on the screen until the first page of this one comes. */
 export class Results {
   #loading = null; // the controller of the pages on their way
