@@ -37,7 +37,7 @@ const (
 	rulesVersion = 1
 	rulesBytes   = 31
 
-	flagPublic, flagSparse = 1, 2
+	flagPublic, flagSparse, flagFar, flagWide = 1, 2, 4, 8
 )
 
 // ErrRules reports rules that are malformed or out of bounds.
@@ -52,6 +52,9 @@ type Rules struct {
 	Public bool          // places follow from addresses, not from keys
 	// Sparse keeps even a small network's tables partial, so that it routes as a large one does.
 	Sparse bool
+	// Far and Wide give a small network the costs of a full one, to measure them. With Far a peer's own
+	// table spares it as few lookups, and with Wide the table holds as many members.
+	Far, Wide bool
 }
 
 // Check reports whether the rules are within bounds.
@@ -80,12 +83,18 @@ func (r Rules) Encode() []byte {
 	if r.Sparse {
 		flags |= flagSparse
 	}
+	if r.Far {
+		flags |= flagFar
+	}
+	if r.Wide {
+		flags |= flagWide
+	}
 	return append(b, byte(r.Work), flags)
 }
 
 // Decode reverses Encode and checks the result.
 func Decode(b []byte) (Rules, error) {
-	if len(b) != rulesBytes || b[0] != rulesVersion || b[30] > flagPublic|flagSparse {
+	if len(b) != rulesBytes || b[0] != rulesVersion || b[30] > flagPublic|flagSparse|flagFar|flagWide {
 		return Rules{}, fmt.Errorf("%w: unknown format", ErrRules)
 	}
 	r := Rules{
@@ -95,6 +104,8 @@ func Decode(b []byte) (Rules, error) {
 		Work:   int(b[29]),
 		Public: b[30]&flagPublic != 0,
 		Sparse: b[30]&flagSparse != 0,
+		Far:    b[30]&flagFar != 0,
+		Wide:   b[30]&flagWide != 0,
 	}
 	if err := r.Check(); err != nil {
 		return Rules{}, err

@@ -66,7 +66,7 @@ func (o *Overlay) Route(ctx context.Context, pos ring.Position, opts RouteOption
 	routes := make(chan Route, max(paths, searchPaths)+1)
 	o.mu.Lock()
 	self := o.self.Peer
-	peers, local := o.holders(pos)
+	peers, local := o.ownHolders(pos)
 	o.mu.Unlock()
 
 	started := o.tasks.spawn(func() {
@@ -201,6 +201,19 @@ func (o *Overlay) holders(pos ring.Position) ([]transport.Peer, bool) {
 	}
 	slices.SortStableFunc(peers, func(a, b transport.Peer) int { return btoi(o.suspected(a.ID)) - btoi(o.suspected(b.ID)) })
 	return peers, true
+}
+
+// ownHolders is holders for this peer's own lookups.
+func (o *Overlay) ownHolders(pos ring.Position) ([]transport.Peer, bool) {
+	if o.tooFar(pos) {
+		return nil, false
+	}
+	return o.holders(pos)
+}
+
+// tooFar reports whether the rules keep this peer from using its table for pos.
+func (o *Overlay) tooFar(pos ring.Position) bool {
+	return o.cfg.Rules.Far && distance(o.table.center, pos) > radius(o.cfg.Rules, fullSize)
 }
 
 // annotate lets the overlay's user add to an answer.

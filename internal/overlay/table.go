@@ -17,6 +17,8 @@ const (
 	// A table holds the whole network up to wholeTable members, which is under a third of a table at
 	// full size and spares every lookup. In a sparse network it does so only up to smallTable.
 	wholeTable, smallTable = 512, 128
+	// A full network has fullSize members, and its tables fullTable.
+	fullSize, fullTable = 200_000, 1789
 	// maxLive and maxGone bound a table. The rule gives 8,000 members to a network of 4 million.
 	maxLive = 8192
 	maxGone = 2048
@@ -252,8 +254,11 @@ func wholeUpTo(rules network.Rules) float64 {
 // radius is how far a table should reach each way in a network of the given size: to
 // 2*sqrt(size) members.
 func radius(rules network.Rules, size float64) uint64 {
-	if size <= wholeUpTo(rules) {
+	switch {
+	case size <= wholeUpTo(rules) || rules.Wide && size <= fullTable:
 		return halfRing
+	case rules.Wide && size < fullSize:
+		return uint64(fullTable / 2 / size * ringSize)
 	}
 	return uint64(2 / math.Sqrt(size) * ringSize)
 }

@@ -58,7 +58,7 @@ func (o *Overlay) Expect(req Vouch) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	maps.DeleteFunc(o.expected, func(_ ring.Position, old *expected) bool { return e.began-old.began > expectFor })
-	if o.expected[req.Pos] != nil || len(o.expected) >= maxExpected || o.covers(req.Pos) {
+	if o.expected[req.Pos] != nil || len(o.expected) >= maxExpected || o.covers(req.Pos) && !o.tooFar(req.Pos) {
 		return
 	}
 	if o.tasks.spawn(func() {
@@ -100,7 +100,7 @@ func (o *Overlay) Vouch(ctx context.Context, pos ring.Position, signers []transp
 	}
 	req, now := VouchFor(pos, signers), o.clock.Elapsed()
 	o.mu.Lock()
-	holders, local := o.holders(pos)
+	holders, local := o.ownHolders(pos)
 	yes := local && bits.OnesCount8(o.table.vouches(req, now, vouchMemory)) == len(signers)
 	ahead := o.expected[pos]
 	o.mu.Unlock()
@@ -202,5 +202,5 @@ func (t *table) vouches(req Vouch, now, goneFor time.Duration) (yes uint8) {
 func (o *Overlay) LooksUp() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return radius(o.cfg.Rules, o.size()) < halfRing
+	return o.cfg.Rules.Far || radius(o.cfg.Rules, o.size()) < halfRing
 }

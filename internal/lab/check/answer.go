@@ -29,7 +29,7 @@ func (c *checker) begin(r request, partial bool) Outcome {
 }
 
 // timed reports whether a request counts in the waits.
-func timed(op history.Op) bool { return op.Own == history.Awake && !op.Audit }
+func timed(op history.Op) bool { return op.Own == history.Awake && !op.Audit && op.Due >= 0 }
 
 // checkShape checks what an answer says of itself. terms must each have an entry.
 func checkShape[T history.Post | history.Profile](c *checker, r request, a history.Answer[T], limit int, terms []string) {

@@ -2,46 +2,67 @@ package plan
 
 import (
 	"iter"
+	"math/rand/v2"
 	"time"
 )
 
 // Span is a stretch of a run.
 type Span struct{ From, To time.Duration }
 
+// absence is a way of being away: for a share of the time, in spans of some length.
+type absence struct {
+	purpose           string
+	share             float64
+	shortest, longest time.Duration
+}
+
+func (p *Plan) napping() absence {
+	return absence{"naps", p.Settings.Sleepers, 30 * time.Second, 5 * time.Minute}
+}
+
 // Stalls yields, in order, the spans in which a peer is frozen.
 func (p *Plan) Stalls(peer int) iter.Seq[Span] {
-	return p.absences("stalls", peer, p.Settings.Stalls, 2*time.Second, 10*time.Second)
+	return p.inRun(absence{"stalls", p.Settings.Stalls, 2 * time.Second, 10 * time.Second}, peer)
 }
 
 // Naps yields, in order, the spans in which a peer is asleep.
-func (p *Plan) Naps(peer int) iter.Seq[Span] {
-	return p.absences("naps", peer, p.Settings.Sleepers, 30*time.Second, 5*time.Minute)
+func (p *Plan) Naps(peer int) iter.Seq[Span] { return p.inRun(p.napping(), peer) }
+
+// AllNaps is Naps from over an hour before the run on, and without regard to its warm-up.
+func (p *Plan) AllNaps(peer int) iter.Seq[Span] {
+	a := p.napping()
+	return a.spans(p.Rand(a.purpose, peer), p.Settings.For)
 }
 
-// absences keeps the given share of peers away at every moment of the traffic.
-// The process starts long before, so that it has evened out. Peers that are
-// away when the traffic starts go during the warm-up, and not all at once.
-func (p *Plan) absences(purpose string, peer int, share float64, shortest, longest time.Duration) iter.Seq[Span] {
+// inRun leaves out the past. Peers that are away when the traffic starts go during the warm-up, and not all at once.
+func (p *Plan) inRun(a absence, peer int) iter.Seq[Span] {
 	return func(yield func(Span) bool) {
-		if share == 0 {
-			return
-		}
-		s, rng := &p.Settings, p.Rand(purpose, peer)
-		meanPresence := float64(shortest+longest) / 2 * (1 - share) / share
-		for at := -20 * longest; ; {
-			from := float64(at) + meanPresence*rng.ExpFloat64()
-			if from >= float64(s.For) {
-				return
-			}
-			away := Span{From: time.Duration(from)}
-			at = away.From + Between(rng, shortest, longest)
-			if away.To = min(at, s.For); away.To <= 0 {
+		s, rng := &p.Settings, p.Rand(a.purpose, peer)
+		for away := range a.spans(rng, s.For) {
+			if away.To <= 0 {
 				continue
 			}
 			if away.From < -s.Warmup {
 				away.From = Between(rng, -s.Warmup, 0)
 			}
 			if !yield(away) {
+				return
+			}
+		}
+	}
+}
+
+// spans keeps the share of peers away at every moment up to end. It starts long before, so that it has evened out.
+func (a absence) spans(rng *rand.Rand, end time.Duration) iter.Seq[Span] {
+	return func(yield func(Span) bool) {
+		meanPresence := float64(a.shortest+a.longest) / 2 * (1 - a.share) / a.share
+		for at := -20 * a.longest; a.share > 0; {
+			from := float64(at) + meanPresence*rng.ExpFloat64()
+			if from >= float64(end) {
+				return
+			}
+			at = time.Duration(from) + Between(rng, a.shortest, a.longest)
+			if !yield(Span{time.Duration(from), min(at, end)}) {
 				return
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sort"
 	"time"
 
@@ -38,6 +39,9 @@ type Network struct {
 	byID    map[transport.ID]int
 	roster  *overlay.Roster
 	members []overlay.Member // the storing devices, by position
+	// depths says how many members' ranges each member holds: its own, and those before it.
+	depths  []int
+	deepest int
 }
 
 // NewNetwork places the devices on the ring. At least one must be storing.
@@ -54,6 +58,8 @@ func NewNetwork(rules network.Rules, devices []Device) (*Network, error) {
 		return nil, err
 	}
 	n.members = n.roster.View().Members
+	n.deepest = min(holders, len(n.members))
+	n.depths = slices.Repeat([]int{n.deepest}, len(n.members))
 	return n, nil
 }
 
@@ -74,7 +80,8 @@ func (n *Network) From(p ring.Position) []int {
 // Holds returns the arc whose entries a device keeps, and false if it keeps none.
 func (n *Network) Holds(device int) (ring.Arc, bool) {
 	own, size := n.Rules.Position(n.devices[device].peer()), len(n.members)
-	from := n.members[(n.successor(own)+size-min(holders, size))%size].Pos
+	at := n.successor(own)
+	from := n.members[(at+size-n.depths[at])%size].Pos
 	return ring.Arc{From: from, To: own}, n.devices[device].Storing
 }
 
@@ -82,8 +89,8 @@ func (n *Network) Holds(device int) (ring.Arc, bool) {
 func (n *Network) HeldBy(chosen func(device int) bool) func(ring.Position) bool {
 	return func(p ring.Position) bool {
 		first := n.successor(p)
-		for i := range holders {
-			if chosen(n.byID[n.members[(first+i)%len(n.members)].ID]) {
+		for i := range n.deepest {
+			if at := (first + i) % len(n.members); i < n.depths[at] && chosen(n.byID[n.members[at].ID]) {
 				return true
 			}
 		}

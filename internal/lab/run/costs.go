@@ -66,7 +66,7 @@ func (s *slowWaits) admit(wait time.Duration) bool {
 
 // worthTracing reports whether a search may be among those that the trace lists.
 func (r *runner) worthTracing(op history.Op, partial bool) bool {
-	return op.Own == history.Awake && !op.Audit && (partial || r.slowest.admit(op.End-op.Due))
+	return op.Own == history.Awake && !op.Audit && op.Due >= 0 && (partial || r.slowest.admit(op.End-op.Due))
 }
 
 // tracedCall is call, with the calls that the peer made for the request.

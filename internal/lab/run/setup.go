@@ -114,7 +114,7 @@ func loadPeer(p *fleet.Peer, net *preload.Network, index *preload.Index, shared 
 // firstRules are those of a prepared network.
 func (r *runner) firstRules() network.Rules {
 	s := &r.Settings
-	rules := network.Rules{Work: s.Work, Sparse: s.Cold || s.Sparse}
+	rules := network.Rules{Work: s.Work, Sparse: s.Cold || s.Sparse, Far: s.Cold, Wide: s.FullTables}
 	rules.Rate, rules.Period, _ = network.ParseRate(s.Rate) // checked with the settings
 	_, _ = r.plan.Source("network", 0).Read(rules.Nonce[:]) // it cannot fail
 	return rules
@@ -136,7 +136,11 @@ func (r *runner) firstNetwork() (*preload.Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return preload.NewNetwork(r.firstRules(), devices)
+	net, err := preload.NewNetwork(r.firstRules(), devices)
+	if err == nil && s.StandIns {
+		net.AddStandIns(r.plan.AllNaps)
+	}
+	return net, err
 }
 
 // boot starts a run on one machine: it returns when all the first peers are

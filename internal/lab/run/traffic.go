@@ -75,7 +75,6 @@ func (r *runner) sendTraffic() {
 			}
 		}
 	})
-	r.wait("traffic", r.Settings.For)
 }
 
 func (r *runner) sendImports() {

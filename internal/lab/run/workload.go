@@ -12,7 +12,7 @@ import (
 func newWorkload(c *Config, rules network.Rules) (*workload.Workload, error) {
 	s := &c.Settings
 	config := workload.Config{
-		Seed: s.Seed, Peers: s.Peers, Load: s.Load, Duration: s.For, Epoch: c.Epoch, Corpus: c.Corpus,
+		Seed: s.Seed, Peers: s.Peers, Load: s.Load, From: s.TrafficFrom(), Duration: s.For, Epoch: c.Epoch, Corpus: c.Corpus,
 		Network: rules.ID(), Work: s.Work, PostsPerPeer: s.Data, Imports: s.Import,
 		Events: events(s), Words: s.Words, Surges: s.Surges, Comb: s.Comb,
 	}

@@ -60,17 +60,19 @@ type Settings struct {
 	For   time.Duration
 	Posts string
 
-	Mode, Disks, Start string
-	Tick               time.Duration
-	Cold, Sparse       bool
-	Rate               string
-	Work, Upload       int
+	Mode, Disks, Start   string
+	Tick                 time.Duration
+	Cold, Sparse         bool
+	FullTables, StandIns bool
+	Rate                 string
+	Work, Upload         int
 
 	Links                                 string
 	NAT, Stalls, Sleepers, Churn, Hostile float64
 	Event                                 string
 	Data                                  int
 
+	LeadIn               time.Duration
 	Idle, Warmup, Steady time.Duration
 	Exodus               float64
 	LongLists, LongList  int
@@ -120,8 +122,10 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(span{&s.Tick}, "tick", "in virtual time and from 200 peers on, packets are read at multiples of this, so that peers run in parallel; 0s is exact")
 	f.Var(choice{&s.Disks, []string{MemoryDisks, FileDisks}}, "disks", "the stores of packed peers: memory or files")
 	f.Var(choice{&s.Start, []string{PreparedStart, JoinStart}}, "start", "prepared tables and stores, or the real join protocol: prepared or join")
-	f.Var(toggle{&s.Cold}, "cold", "reuse sessions and address proofs no more often than among 400,000 peers")
+	f.Var(toggle{&s.Cold}, "cold", "reuse sessions, address proofs and a peer's own table no more often than among 400,000 peers")
 	f.Var(toggle{&s.Sparse}, "sparse", "from 128 members on, a prepared table holds only its neighbourhood; cold implies it")
+	f.Var(toggle{&s.FullTables}, "full-tables", "a prepared table holds 1,789 members, as among 400,000 peers, or all if there are fewer")
+	f.Var(toggle{&s.StandIns}, "stand-ins", "prepared stores also hold the copies that an hour of naps would have left in them")
 	f.StringVar(&s.Rate, "rate", s.Rate, "the network's publishes per identity")
 	f.Var(count{&s.Work}, "work", "the network's proof-of-work bits")
 	f.Var(count{&s.Upload}, "upload", "each peer's upload budget in kbit/s; 0 is a peer's default on a real network")
@@ -139,6 +143,7 @@ func (s *Settings) define() *flag.FlagSet {
 
 	f.Var(span{&s.Idle}, "idle", "quiet time before the warm-up, in which upkeep is measured")
 	f.Var(span{&s.Warmup}, "warmup", "time before the traffic, in which stalls and naps set in")
+	f.Var(span{&s.LeadIn}, "lead-in", "the end of the warm-up has traffic that is checked but not timed, so that busy terms have their relays and lanes")
 	f.Var(span{&s.Steady}, "steady", "traffic before churn begins, to compare the rest with")
 	f.Var(share{&s.Exodus, 0.9}, "exodus", "share of peers that leave within one minute, a third of the way in")
 	f.Var(count{&s.LongLists}, "long-lists", "words whose lists have full length")
@@ -221,6 +226,9 @@ func (s *Settings) Check() error {
 func (s *Settings) InMemory() bool {
 	return s.Mode == Virtual || s.Mode == Packed && s.Disks == MemoryDisks
 }
+
+// TrafficFrom is when the first requests are sent. Those before 0 are not timed.
+func (s *Settings) TrafficFrom() time.Duration { return -min(s.LeadIn, s.Warmup) }
 
 // PacketTick is Tick where it helps. A small network has too few packets in a tick to share among cores.
 func (s *Settings) PacketTick() time.Duration {

@@ -110,8 +110,8 @@ func (g *generator) streams() []stream {
 	end := g.cfg.Duration
 	g.watch = Request{Kind: ReadProfile}
 	streams := []stream{
-		g.poisson(g.searchRate(), 0, end, g.search),
-		g.poisson(g.postRate(), 0, end, func(at time.Duration) Request {
+		g.poisson(g.searchRate(), g.cfg.From, end, g.search),
+		g.poisson(g.postRate(), g.cfg.From, end, func(at time.Duration) Request {
 			return g.publish(at, g.hotTag(at, g.r.Float64(), func(e Event) float64 { return e.PostShare }))
 		}),
 		g.poisson(updates, 0, end, g.updateProfile),

@@ -27,7 +27,8 @@ type Config struct {
 	Peers    int
 	Load     float64 // multiplies the true rates
 	Duration time.Duration
-	Epoch    time.Time // when the traffic starts, and the past year ends
+	From     time.Duration // when the ordinary searches and posts start: 0, or before
+	Epoch    time.Time     // when the traffic starts, and the past year ends
 
 	// Network and Work are the network's id, and the bits of work that it asks of a key.
 	Network [16]byte

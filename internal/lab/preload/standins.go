@@ -1,0 +1,44 @@
+package preload
+
+import (
+	"iter"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/plan"
+)
+
+const (
+	// A stand-in keeps its copy for an hour, which is looked at in so many moments.
+	copyKept = time.Hour
+	moments  = 60
+)
+
+// AddStandIns gives each storing device the copies that it made in the last hour, when sleepers
+// before it on the ring brought it among the holders of their ranges.
+func (n *Network) AddStandIns(naps func(device int) iter.Seq[plan.Span]) {
+	size := len(n.members)
+	asleep := make([][moments]bool, size)
+	for i, m := range n.members {
+		for nap := range naps(n.byID[m.ID]) {
+			for moment := range moments {
+				if at := -copyKept * time.Duration(moment+1) / moments; nap.From <= at && at < nap.To {
+					asleep[i][moment] = true
+				}
+			}
+		}
+	}
+	for i := range n.members {
+		for moment := range moments {
+			if asleep[i][moment] {
+				continue
+			}
+			depth := 0
+			for awake := 0; awake < holders && depth < size; {
+				if depth++; !asleep[(i+size-depth)%size][moment] {
+					awake++
+				}
+			}
+			n.depths[i], n.deepest = max(n.depths[i], depth), max(n.deepest, depth)
+		}
+	}
+}
