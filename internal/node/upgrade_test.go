@@ -1,0 +1,115 @@
+package node_test
+
+import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+func unpack(archive, dir string) {
+	files := tar.NewReader(must(gzip.NewReader(bytes.NewReader(must(os.ReadFile(archive))))))
+	for {
+		header, err := files.Next()
+		if errors.Is(err, io.EOF) {
+			return
+		}
+		path := filepath.Join(dir, must(header, err).Name)
+		must(0, os.MkdirAll(filepath.Dir(path), 0o700))
+		must(0, os.WriteFile(path, must(io.ReadAll(files)), 0o600))
+	}
+}
+
+func printed[T any](dir, name string) (values []T) {
+	for lines := json.NewDecoder(bytes.NewReader(must(os.ReadFile(filepath.Join(dir, name))))); lines.More(); {
+		var value T
+		must(0, lines.Decode(&value))
+		values = append(values, value)
+	}
+	return values
+}
+
+// testdata/make-first-release tells the story of these folders.
+func TestTheFirstReleasesFoldersOpenWholeAndTheirOutboxIsSaved(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	unpack("testdata/first-release.tar.gz", dir)
+	receipts := printed[api.Receipt](dir, "receipts.jsonl")
+	kept, imported, deleted, regretted := receipts[0], receipts[1], receipts[2], receipts[3]
+	halfway, waiting, withdrawn := receipts[4:8], receipts[8], receipts[9]
+
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 0)
+		ahead := time.Until(withdrawn.Time.Add(time.Hour))
+		reopen := func(i int) *peer {
+			addr := netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:1710", i))
+			p := &peer{host: must(w.net.AddAt(addr, simnet.Link{Delay: 5 * time.Millisecond})), disk: store.NewDisk(), up: true}
+			p.Node = must(node.Start(w.ctx, node.Config{
+				Store: must(store.Open(filepath.Join(dir, fmt.Sprint(i), "store.db"), store.Options{})),
+				Conn:  p.host.Listen(), Wall: func() time.Time { return time.Now().Add(ahead) },
+			}))
+			w.peers = append(w.peers, p)
+			return p
+		}
+		author := reopen(0)
+		before, now := printed[api.Status](dir, "status.json")[0], must(author.Status(w.ctx))
+		identities := printed[struct{ Identities []api.Identity }](dir, "identities.json")[0].Identities
+		switch {
+		case now.Peer != before.Peer || now.Network != before.Network || now.Postings != before.Postings || now.Outbox != before.Outbox:
+			t.Fatalf("the status is %+v, and was %+v", now, before)
+		case !slices.Equal(must(author.Identities(w.ctx)), identities), len(must(author.Muted(w.ctx))) != 1,
+			must(author.Secret(w.ctx, "ann")) != printed[struct{ Secret string }](dir, "secret.json")[0].Secret:
+			t.Fatal("an identity, a secret or the muted key has changed")
+		case !reflect.DeepEqual(must(author.Receipt(w.ctx, kept.ID)).Shards[0].Replicas, kept.Shards[0].Replicas):
+			t.Fatal("a receipt has changed")
+		}
+		want := append([]string{"delete storm regretted", "delete storm withdrawn", "post storm waiting", "profile egret/wades"},
+			slices.Repeat([]string{"post storm halfway alpha beta gamma delta epsilon"}, len(halfway))...)
+		if got := w.listed(author); !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+			t.Fatalf("pending are %q", got)
+		}
+
+		for i := 1; i < 7; i++ {
+			reopen(i)
+		}
+		w.settle()
+		w.drain(author)
+		time.Sleep(due)
+		w.expect("storm", append([]api.Receipt{kept, imported, waiting}, halfway...)...)
+		for _, word := range []string{"alpha", "beta", "gamma", "delta", "epsilon"} {
+			w.expect(word, halfway...)
+		}
+		w.expect("#weather 東京 zürich", imported)
+		for _, post := range []api.Receipt{deleted, regretted, withdrawn} {
+			if state := must(author.Receipt(w.ctx, post.ID)).State; state != api.Deleted {
+				t.Errorf("a deleted post is %s", state)
+			}
+		}
+		for name, want := range map[string]int{"heron": 0, "egret": 1, "ann": 1} {
+			if found := must(w.peers[3].People(w.ctx, api.Request{Query: name})); len(found.Results) != want || found.Partial {
+				t.Errorf("%q finds %+v", name, found)
+			}
+		}
+		// A repeated import must make the same post as it did then.
+		again := api.Draft{Text: "storm kept from Zürich, 東京 #weather", Time: imported.Time, As: "ann"}
+		if id := must(author.Publish(w.ctx, again)).ID; id != imported.ID {
+			t.Errorf("the same draft made %s, and now %s", imported.ID, id)
+		}
+	})
+}
