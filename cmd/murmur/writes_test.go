@@ -1,0 +1,66 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/hex"
+	"encoding/pem"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/localnet"
+)
+
+func TestPendingWritesAreListedChangedAndCancelled(t *testing.T) {
+	t.Parallel()
+	network, err := localnet.Start(t.Context(), localnet.Config{Binary: self, Dir: t.TempDir(), Peers: 3, Rate: "4/720h"})
+	check(t, err)
+	defer network.Close()
+	u := newUser(t, network.Peers[0].Dir)
+	u.run(0, "saved", "profile", "--username", "heron", "--display-name", "Grey")
+	u.run(0, "Nothing is pending", "pending")
+	network.Peers[1].Kill()
+	network.Peers[2].Kill()
+
+	post := runJSON[api.Receipt](u, "post", "--request-id", "1", "Second thoughts\x1b[2J")
+	u.run(0, "pending "+post.ID, "post", "--request-id", "1", "Second thoughts\x1b[2J")
+	u.run(0, "pending", "profile", "--username", "egret")
+	u.run(0, "pending", "profile", "--bio", "Wades.")
+	u.run(4, "over this identity's rate", "post", "One too many")
+	listed := u.run(0, "@egret Grey\n  │ Wades.", "pending")
+	if strings.Count(listed, "Second thoughts") != 1 || strings.Contains(listed, "\x1b") {
+		t.Errorf("the list is %q", listed)
+	}
+
+	u.run(0, "cancelled "+post.ID, "cancel", post.ID)
+	u.run(1, "no write with this id is pending", "cancel", post.ID)
+	for _, write := range runJSON[struct{ Pending []api.PendingWrite }](u, "pending").Pending {
+		u.run(0, "cancelled", "cancel", write.ID)
+	}
+	u.run(0, "Nothing is pending", "pending")
+}
+
+func TestCommandsSignWithAKeyFile(t *testing.T) {
+	public, secret, err := ed25519.GenerateKey(nil)
+	check(t, err)
+	encoded, err := x509.MarshalPKCS8PrivateKey(secret)
+	check(t, err)
+	file, key := filepath.Join(t.TempDir(), "key.pem"), hex.EncodeToString(public)
+	check(t, os.WriteFile(file, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), 0o600))
+	peers := sharedPeers(t)
+	here, there := newUser(t, peers[1].Dir), newUser(t, peers[2].Dir)
+
+	post := runJSON[api.Receipt](here, "post", "--key", file, "Signed elsewhere")
+	here.run(0, "saved", "profile", "--key", file, "--username", "keyholder")
+	there.run(0, "Signed elsewhere", "search", "from:"+key)
+	there.run(0, "@keyholder", "profile", "--key", file)
+	there.run(0, "deleted", "delete", "--key", file, post.ID)
+	if listed := here.run(0, "", "identity"); strings.Contains(listed, key) {
+		t.Errorf("the peer holds the key: %s", listed)
+	}
+	here.run(2, "holds no unencrypted Ed25519 key", "post", "--key", filepath.Join(peers[1].Dir, "api-address"), "No key")
+	here.run(2, "[key as]", "post", "--key", file, "--as", "default", "Two authors")
+}
