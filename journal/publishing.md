@@ -43,7 +43,7 @@ a test met in one run of four. They now grow beyond 4 s only if a replica of the
 
 A check by a second harness found a post that outlived its delete. It was pending on one device, because the author's replicas were away, and was deleted from another. That
 delete was pending too, came through first, met no post and ended, and nobody was told. Signing tombstones for unknown posts would let an author fill shards.
-So a delete that has been called pending now goes on for a minute after the replicas first lack its post (3da08c4). A post that stays pending for longer must be deleted on its own device.
+A first remedy went on asking for a minute (3da08c4). Such a tombstone now [takes a slot](pending-writes.md#a-delete-that-overtakes-its-post).
 
 ## The slowest 1% among hostile peers
 

@@ -184,6 +184,27 @@ func TestAPendingDeleteStopsAPostThatComesMuchLater(t *testing.T) {
 	})
 }
 
+// The laptop stands for a backup of the phone that still holds the post.
+func TestAPostThatWasDeletedBeforeItLeftNeverAppears(t *testing.T) {
+	inWorld(t, 6, 10, func(t *testing.T, w *world) {
+		phone, draft := w.phone(), api.Draft{Text: "regret", Time: time.Now()}
+		laptop := w.laptopOf(phone)
+		offline(phone, true)
+		offline(laptop, true)
+		post := w.pend(phone, draft)
+		w.pend(laptop, draft)
+		must(phone.Delete(w.ctx, post.ID, ""))
+		for _, device := range []*peer{phone, laptop} {
+			offline(device, false)
+			w.drain(device)
+			w.expect("regret")
+			if state := must(device.Receipt(w.ctx, post.ID)).State; state != api.Deleted {
+				t.Fatalf("the post is %s", state)
+			}
+		}
+	})
+}
+
 func TestPendingWritesAreListedAndCancelled(t *testing.T) {
 	inWorld(t, 6, 10, func(t *testing.T, w *world) {
 		phone := w.phone()

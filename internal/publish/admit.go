@@ -79,8 +79,8 @@ func (j *job) takesSlot(record *posting.Record) bool {
 	if j.Pause > 0 || record.Kind != posting.Post && record.Sum != j.record.Sum {
 		return false
 	}
-	// A post may be pending on another device for any time. With a slot, its tombstone can get there first.
-	return record.Kind != posting.Tombstone || j.postUnknown && len(j.Former) == 0
+	// A post may be pending for any time on another device, or in a backup. With a slot, its tombstone can get there first.
+	return record.Kind != posting.Tombstone || j.postUnknown && !j.Admitted
 }
 
 // claim returns the record's claim in a period, or nil if it makes none. last is the ruling on the claim before.

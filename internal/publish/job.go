@@ -268,10 +268,13 @@ func (j *job) admitOrMoveOn(record *posting.Record, t *ticket) (*wire.Admission,
 		j.moveOn(ruled.superseding)
 		return nil, errAgain
 	case errors.Is(ruled.err, errNoSuchPost) && len(j.Former) > 0 && j.Pause == 0:
-		if !j.Admitted {
-			return nil, nil // the post never left this device
+		if j.Admitted {
+			return nil, j.restorePost()
 		}
-		return nil, j.restorePost()
+		if record.Sum != j.record.Sum {
+			return nil, nil // ours never left this device, and what superseded it is not ours to write
+		}
+		return nil, ruled.err
 	case ruled.err != nil:
 		return nil, ruled.err
 	}
@@ -286,7 +289,7 @@ func (j *job) admitOrMoveOn(record *posting.Record, t *ticket) (*wire.Admission,
 		return ruled.admission, nil
 	}
 	admitted, sent := j.Admitted, j.Sent
-	j.Admitted, j.Sent = true, true
+	j.Admitted, j.Sent = admitted || record.Kind != posting.Tombstone, true
 	if err := j.save(); err != nil {
 		j.Admitted, j.Sent = admitted, sent
 		return nil, err

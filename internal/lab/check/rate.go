@@ -61,10 +61,10 @@ func (c *checker) attempts() map[string][]attempt {
 		}
 		byIdentity[u.Key] = append(byIdentity[u.Key], a)
 	}
-	// A pending delete takes a slot if the network lacks its post.
-	for _, d := range c.Deletes {
-		if p := c.posts.find(d.ID); p != nil && d.State == history.Pending && p.saved > d.Start {
-			byIdentity[p.author] = append(byIdentity[p.author], attempt{request: request{Op: d.Op}, settled: p.deleteSaved})
+	// A delete takes a slot if the network lacks its post.
+	for p := range counted {
+		if p.deleteSent < p.saved {
+			byIdentity[p.author] = append(byIdentity[p.author], attempt{request: request{Op: history.Op{Start: p.deleteSent}}, settled: p.deleteSaved})
 		}
 	}
 	return byIdentity
