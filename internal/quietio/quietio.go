@@ -9,6 +9,7 @@ package quietio
 import (
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 )
 
@@ -19,6 +20,21 @@ type PacketConn interface {
 	SetReadDeadline(time.Time) error
 	LocalAddr() net.Addr
 	Close() error
+}
+
+// truncating has room for any datagram. Windows fails the read of one that is too long for its buffer,
+// which a reader cannot tell from a broken socket.
+type truncating struct {
+	PacketConn
+	mu    sync.Mutex
+	whole [1 << 16]byte
+}
+
+func (c *truncating) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n, from, err := c.PacketConn.ReadFromUDPAddrPort(c.whole[:])
+	return copy(buf, c.whole[:max(n, 0)]), from, err
 }
 
 // Listener returns a listener whose TCP connections read and write quietly.

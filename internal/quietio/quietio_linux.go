@@ -87,7 +87,11 @@ func UDP(conn *net.UDPConn) PacketConn {
 		return conn
 	}
 	_, ipv6 := local.(*unix.SockaddrInet6)
-	return &udpConn{UDPConn: conn, in: receiver(raw), out: sender(raw), ipv6: ipv6}
+	quiet := &udpConn{UDPConn: conn, in: receiver(raw), out: sender(raw), ipv6: ipv6}
+	if bound, ok := conn.LocalAddr().(*net.UDPAddr); ok && bound.IP.IsUnspecified() {
+		return onEveryAddress(quiet, raw)
+	}
+	return quiet
 }
 
 func (t *transfer) peer4() *unix.RawSockaddrInet4 {
@@ -103,6 +107,12 @@ func (c *udpConn) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error) {
 	t := c.in
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return c.read(buf)
+}
+
+// read needs the lock of c.in.
+func (c *udpConn) read(buf []byte) (int, netip.AddrPort, error) {
+	t := c.in
 	n, err := t.run(c, buf)
 	if err != nil {
 		return 0, netip.AddrPort{}, err
@@ -117,13 +127,18 @@ func (c *udpConn) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error) {
 }
 
 func (c *udpConn) WriteToUDPAddrPort(buf []byte, to netip.AddrPort) (int, error) {
+	c.out.mu.Lock()
+	defer c.out.mu.Unlock()
+	return c.write(buf, to)
+}
+
+// write needs the lock of c.out.
+func (c *udpConn) write(buf []byte, to netip.AddrPort) (int, error) {
 	addr := to.Addr()
 	if !addr.IsValid() || addr.Zone() != "" || !c.ipv6 && !addr.Is4() {
 		return c.UDPConn.WriteToUDPAddrPort(buf, to) // it looks up zones, and words the errors
 	}
 	t := c.out
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	if c.ipv6 {
 		t.peer = unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: swapPort(to.Port()), Addr: addr.As16()}
 		t.peerLength = unix.SizeofSockaddrInet6

@@ -7,8 +7,8 @@ import (
 	"os"
 )
 
-// UDP returns conn.
-func UDP(conn *net.UDPConn) PacketConn { return conn }
+// UDP returns conn, which cuts short a datagram that does not fit.
+func UDP(conn *net.UDPConn) PacketConn { return &truncating{PacketConn: conn} }
 
 func stream(conn *net.TCPConn) net.Conn { return conn }
 

@@ -93,3 +93,23 @@ func TestReadCachedIsReadAt(t *testing.T) {
 		t.Fatalf("got %q, %v", buf[:n], err)
 	}
 }
+
+// strict fails the read of a datagram that does not fit, as Windows does.
+type strict struct {
+	PacketConn
+	datagram []byte
+}
+
+func (c strict) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error) {
+	if len(buf) < len(c.datagram) {
+		return copy(buf, c.datagram), netip.AddrPort{}, errors.New("the message was larger than the buffer")
+	}
+	return copy(buf, c.datagram), netip.AddrPort{}, nil
+}
+
+func TestTheLargestDatagramIsCutShortWithoutAnError(t *testing.T) {
+	conn, buf := &truncating{PacketConn: strict{datagram: bytes.Repeat([]byte("x"), 65527)}}, make([]byte, 4)
+	if n, _, err := conn.ReadFromUDPAddrPort(buf); err != nil || string(buf[:n]) != "xxxx" {
+		t.Fatalf("got %q, %v", buf[:n], err)
+	}
+}

@@ -115,6 +115,7 @@ func (e *Endpoint) attempt(ctx context.Context, c *call) ([]byte, error) {
 		case <-c.done:
 			return c.reply.message, c.err
 		case <-ctx.Done():
+			e.probeIfDeaf(c)
 			return nil, ctx.Err()
 		case <-e.ctx.Done():
 			return nil, ErrClosed
@@ -217,6 +218,7 @@ func (e *Endpoint) receiveAnswer(p packet) {
 func (e *Endpoint) learn(c *call, f *frame) {
 	e.governor.noteAnswer(e.now(), c, f)
 	now := e.now()
+	e.versions.answeredAt = now
 	current := e.sessions.answered(c.peer, now)
 	if current.shortUntil = 0; f.has(flagStrained) {
 		current.shortUntil = now + shortFor

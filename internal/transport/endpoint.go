@@ -28,6 +28,26 @@ type PacketConn interface {
 	Close() error
 }
 
+// multihomed is a PacketConn that listens at several of the host's addresses. An answer must leave from
+// the one that was asked, or the caller's NAT or firewall takes it for a stranger's.
+type multihomed interface {
+	ReadAt(buf []byte) (n int, local netip.Addr, from netip.AddrPort, err error)
+	// WriteAt leaves the choice of address to the system if local is unset.
+	WriteAt(buf []byte, local netip.Addr, to netip.AddrPort) (int, error)
+}
+
+// singleHomed has no choice of address.
+type singleHomed struct{ PacketConn }
+
+func (c singleHomed) ReadAt(buf []byte) (int, netip.Addr, netip.AddrPort, error) {
+	n, from, err := c.ReadFromUDPAddrPort(buf)
+	return n, netip.Addr{}, from, err
+}
+
+func (c singleHomed) WriteAt(buf []byte, _ netip.Addr, to netip.AddrPort) (int, error) {
+	return c.WriteToUDPAddrPort(buf, to)
+}
+
 // Config describes an Endpoint. Conn and Key are required.
 type Config struct {
 	Conn    PacketConn // closed by Endpoint.Close
@@ -51,6 +71,7 @@ type Config struct {
 // Endpoint is one peer's socket. It is safe for concurrent use.
 type Endpoint struct {
 	conn      PacketConn
+	socket    multihomed // conn
 	key       ed25519.PrivateKey
 	keys      *keyring
 	greeting  []byte
@@ -78,6 +99,8 @@ type Endpoint struct {
 	governor     governor
 	work         workLimiter
 	destinations destinations
+	strangerAt   time.Duration // when a request last came from an address that we had not sent to
+	versions     versions
 	typical      typicalRTT
 	stats        Stats
 }
@@ -117,6 +140,10 @@ func New(cfg Config) (*Endpoint, error) {
 		destinations: destinations{seed: maphash.MakeSeed()},
 		typical:      typicalRTT{median: assumedRTT},
 	}
+	var several bool
+	if e.socket, several = cfg.Conn.(multihomed); !several {
+		e.socket = singleHomed{cfg.Conn}
+	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.running.Go(e.readLoop)
 	return e, nil
@@ -155,13 +182,13 @@ const readErrorPause = 5 * time.Millisecond
 func (e *Endpoint) readLoop() {
 	buf := make([]byte, maxDatagram+1) // one more, to notice oversized datagrams
 	for failures := 0; ; {
-		n, from, err := e.conn.ReadFromUDPAddrPort(buf)
+		n, local, from, err := e.socket.ReadAt(buf)
 		switch {
 		case e.ctx.Err() != nil || errors.Is(err, net.ErrClosed):
 			return
 		case err == nil:
 			failures = 0
-			e.receive(buf[:n], unmap(from))
+			e.receive(buf[:n], local, unmap(from))
 		default:
 			e.log.Debug("cannot read from the socket", "err", err)
 			e.sleep(time.Duration(min(failures, 200)) * readErrorPause)
@@ -178,7 +205,7 @@ func (e *Endpoint) sleep(d time.Duration) {
 	}
 }
 
-func (e *Endpoint) receive(datagram []byte, from netip.AddrPort) {
+func (e *Endpoint) receive(datagram []byte, local netip.Addr, from netip.AddrPort) {
 	size := wireBytes(len(datagram), from)
 	e.mu.Lock()
 	e.stats.PacketsReceived++
@@ -186,6 +213,10 @@ func (e *Endpoint) receive(datagram []byte, from netip.AddrPort) {
 	e.mu.Unlock()
 
 	p, ok := parsePacket(datagram)
+	p.local = local
+	if p.version != WireVersion && p.version != 0 && p.kind < numKinds && p.kind != kindWelcome {
+		e.receiveOtherVersion(p, from, size)
+	}
 	switch {
 	case !ok:
 		e.drop(DropMalformed)
@@ -218,6 +249,7 @@ func (e *Endpoint) unseal(p packet, s *session) (f frame, authentic, ok bool) {
 // burst is frames for one peer. It is planned and accounted for under Endpoint.mu, and sent
 // once that is released.
 type burst struct {
+	local  netip.Addr // unset for a caller
 	to     netip.AddrPort
 	peer   *session
 	kind   packetKind
@@ -246,13 +278,13 @@ func (e *Endpoint) send(b burst) {
 		if e.meter != nil {
 			e.meter.Sent(b.code, b.class, b.to, b.kind == kindAnswer, b.wireBytes(&b.frames[i]))
 		}
-		e.write(sealPacket(buf, b.peer.out.key, b.kind, b.call, sender, &b.frames[i]), b.to)
+		e.write(sealPacket(buf, b.peer.out.key, b.kind, b.call, sender, &b.frames[i]), b.local, b.to)
 	}
 }
 
 // write treats a failure as loss, since a route or a buffer may be back by the next resend.
-func (e *Endpoint) write(datagram []byte, to netip.AddrPort) {
-	if _, err := e.conn.WriteToUDPAddrPort(datagram, to); err != nil {
+func (e *Endpoint) write(datagram []byte, local netip.Addr, to netip.AddrPort) {
+	if _, err := e.socket.WriteAt(datagram, local, to); err != nil {
 		e.drop(DropSendFailed)
 	}
 	// The process may have been suspended since the datagram was accounted for, and a NAT opens only now.

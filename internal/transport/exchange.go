@@ -51,6 +51,7 @@ type exchange struct {
 	handler  handler
 	window   int
 
+	local     netip.Addr
 	addr      netip.AddrPort
 	proven    bool
 	credit    int // bytes that addr may still be sent while it is unproven

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -25,9 +24,6 @@ const (
 	// welcomeContext keeps these signatures apart from all others that the key makes.
 	welcomeContext = "murmur transport welcome\x00"
 )
-
-// ErrVersion means that a peer speaks another version of the protocol.
-var ErrVersion = errors.New("transport: peer speaks another protocol version")
 
 // Welcome is a peer's signed answer to Hello.
 type Welcome struct {
@@ -83,14 +79,20 @@ func (e *Endpoint) Hello(ctx context.Context, addr netip.AddrPort) (Welcome, err
 		defer e.mu.Unlock()
 		delete(e.hellos, g.firstCall)
 	}()
-	return g.greet(ctx, e.ctx.Done(), func(hello []byte, to netip.AddrPort) {
-		e.mu.Lock()
-		cleared := e.account(to, Membership, Membership, wireBytes(len(hello), to), 0)
-		e.mu.Unlock()
-		if cleared {
-			e.write(hello, to)
-		}
-	})
+	return g.greet(ctx, e.ctx.Done(), e.sendHello)
+}
+
+func (e *Endpoint) sendHello(hello []byte, to netip.AddrPort) {
+	e.mu.Lock()
+	cleared := e.account(to, Membership, Membership, wireBytes(len(hello), to), 0)
+	e.mu.Unlock()
+	if cleared {
+		e.write(hello, netip.Addr{}, to)
+	}
+}
+
+func newHello(call uint64) []byte {
+	return appendPrefix(make([]byte, 0, helloBytes), kindHello, call)[:helloBytes]
 }
 
 // greeter says hello to some addresses, each under its own call id, until one answers.
@@ -112,8 +114,7 @@ func newGreeter(addrs []netip.AddrPort) *greeter {
 func (g *greeter) greet(ctx context.Context, closed <-chan struct{}, send func([]byte, netip.AddrPort)) (Welcome, error) {
 	for delay := firstHelloDelay; ; delay = min(2*delay, maxHelloDelay) {
 		for i, addr := range g.addrs {
-			hello := appendPrefix(make([]byte, 0, helloBytes), kindHello, g.firstCall+uint64(i))
-			send(hello[:helloBytes], unmap(addr))
+			send(newHello(g.firstCall+uint64(i)), unmap(addr))
 		}
 		select {
 		case r := <-g.result:
@@ -155,7 +156,7 @@ func (g *greeter) offer(p packet) bool {
 	}
 	addr := unmap(g.addrs[asked])
 	if p.version != WireVersion {
-		g.report(Welcome{}, fmt.Errorf("%w: %v has %d and we have %d", ErrVersion, addr, p.version, WireVersion))
+		g.report(Welcome{}, &VersionError{Addr: addr, Version: p.version})
 		return true
 	}
 	if len(p.body) < ed25519.SignatureSize {
@@ -183,11 +184,17 @@ func signedWelcome(prefix, body []byte) []byte {
 
 func (e *Endpoint) receiveWelcome(p packet) {
 	e.mu.Lock()
-	g := e.hellos[p.call]
+	g, probed := e.hellos[p.call], e.versions.probed
+	isProbe := probed.IsValid() && p.call == e.versions.call
 	e.mu.Unlock()
-	if g == nil {
+	switch {
+	case isProbe:
+		e.noteVersion(p, probed)
+	case g == nil:
 		e.drop(DropLate)
-	} else if !g.offer(p) {
+	case g.offer(p):
+		e.noteVersion(p, g.addrs[0])
+	default:
 		e.drop(DropUnauthentic)
 	}
 }
@@ -203,5 +210,5 @@ func (e *Endpoint) receiveHello(p packet, from netip.AddrPort) {
 		return
 	}
 	prefix := appendPrefix(nil, kindWelcome, p.call)
-	e.write(slices.Concat(prefix, ed25519.Sign(e.key, signedWelcome(prefix, body)), body), from)
+	e.write(slices.Concat(prefix, ed25519.Sign(e.key, signedWelcome(prefix, body)), body), p.local, from)
 }

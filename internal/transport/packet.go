@@ -60,6 +60,7 @@ func (k packetKind) senderBytes() int {
 func (k packetKind) overhead() int { return prefixBytes + k.senderBytes() + sealBytes }
 
 type packet struct {
+	local   netip.Addr // where it arrived, if the socket has several addresses
 	version uint8
 	kind    packetKind
 	call    uint64

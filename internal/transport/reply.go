@@ -167,5 +167,5 @@ func (e *Endpoint) add(x *exchange, b *burst, f frame) bool {
 }
 
 func (x *exchange) burst() burst {
-	return burst{to: x.addr, peer: x.peer, kind: kindAnswer, call: x.key.call, code: x.code, class: x.class}
+	return burst{local: x.local, to: x.addr, peer: x.peer, kind: kindAnswer, call: x.key.call, code: x.code, class: x.class}
 }

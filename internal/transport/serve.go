@@ -64,7 +64,7 @@ func (e *Endpoint) sessionForPacket(p packet, from netip.AddrPort) *session {
 
 func (e *Endpoint) askWho(p packet, from netip.AddrPort) {
 	if e.mayAnswerStranger(from, prefixBytes) {
-		e.write(appendPrefix(nil, kindWho, p.call), from)
+		e.write(appendPrefix(nil, kindWho, p.call), p.local, from)
 	}
 }
 
@@ -95,12 +95,15 @@ func (e *Endpoint) serveFrame(s *session, p packet, f *frame, from netip.AddrPor
 	switch {
 	case isNew:
 		x = e.newExchange(key, s, f, now)
+		if p.kind == kindKeyed && !e.destinations.mayContain(from, now) {
+			e.strangerAt = now
+		}
 	case slices.Contains(x.answered, p.fingerprint()):
 		// A copy must not use up the resends that the caller may yet need.
 		e.stats.Drops[DropReplay]++
 		return burst{}
 	}
-	if x.addr != from {
+	if x.local = p.local; x.addr != from {
 		x.addr, x.proven, x.credit = from, false, 0
 	}
 	x.credit += amplification * size

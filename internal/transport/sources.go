@@ -93,3 +93,10 @@ func (e *Endpoint) SentTo(addr netip.AddrPort) bool {
 	defer e.mu.Unlock()
 	return e.destinations.mayContain(unmap(addr), e.now())
 }
+
+// StrangerCame reports whether a request has come within d from an address for which SentTo said false.
+func (e *Endpoint) StrangerCame(d time.Duration) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.strangerAt != 0 && e.now()-e.strangerAt <= d
+}

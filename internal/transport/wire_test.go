@@ -125,9 +125,9 @@ func FuzzEndpoint(f *testing.F) {
 		if p, ok := parsePacket(raw); ok {
 			(&greeter{addrs: []netip.AddrPort{from}, firstCall: p.call}).offer(p)
 		}
-		e.receive(bytes.Clone(raw), from)
+		e.receive(bytes.Clone(raw), netip.Addr{}, from)
 		for _, plain := range [][]byte{first, second, first} {
-			e.receive(seal(kindKeyed, 1, plain), from)
+			e.receive(seal(kindKeyed, 1, plain), netip.Addr{}, from)
 			runtime.Gosched()
 		}
 		stats := e.Stats()
@@ -139,7 +139,7 @@ func FuzzEndpoint(f *testing.F) {
 		e.send(must(e.begin(c)))
 		defer e.end(c)
 		for _, plain := range [][]byte{first, second, first} {
-			e.receive(seal(kindAnswer, c.id, plain), from)
+			e.receive(seal(kindAnswer, c.id, plain), netip.Addr{}, from)
 			e.mu.Lock()
 			next := e.nextBurst(c)
 			e.mu.Unlock()

@@ -1,0 +1,120 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+)
+
+// Only hellos and welcomes cross versions. Their prefix never changes, and a welcome holds the greeting
+// verbatim. So a peer that seems to speak another version is sent one hello, and its welcome settles it.
+const (
+	probeEvery = 5 * time.Second
+	// versionMemory is how long another version is reported after it was last met, and the time between log lines.
+	versionMemory = time.Minute
+)
+
+// ErrVersion means that a peer speaks another version of the protocol.
+var ErrVersion = errors.New("transport: peer speaks another protocol version")
+
+// VersionError is an ErrVersion that names the peer and its version.
+type VersionError struct {
+	Addr    netip.AddrPort
+	Version uint8
+}
+
+func (e *VersionError) Error() string {
+	return fmt.Sprintf("the peer at %v speaks wire version %d, and this one speaks version %d", e.Addr, e.Version, WireVersion)
+}
+
+func (e *VersionError) Unwrap() error { return ErrVersion }
+
+// versions is what an Endpoint knows of peers that it cannot understand.
+type versions struct {
+	answeredAt time.Duration // when anyone last answered a call
+
+	probed   netip.AddrPort
+	call     uint64
+	probedAt time.Duration
+
+	met   *VersionError
+	metAt time.Duration
+
+	metLoggedAt, helloLoggedAt time.Duration
+}
+
+// pace reports whether interval has passed since *last, and then starts it again.
+func pace(last *time.Duration, now, interval time.Duration) bool {
+	if *last != 0 && now-*last < interval {
+		return false
+	}
+	*last = now
+	return true
+}
+
+// OtherVersion returns a peer of this network that was lately found to speak another version, or nil.
+func (e *Endpoint) OtherVersion() *VersionError {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.now()-e.versions.metAt > versionMemory {
+		return nil
+	}
+	return e.versions.met
+}
+
+// receiveOtherVersion acts on a packet that anyone could have made, so it only asks: a peer that we
+// have sent to ourselves, and with no more than the packet has earned.
+func (e *Endpoint) receiveOtherVersion(p packet, from netip.AddrPort, size int) {
+	if p.kind != kindHello {
+		if amplification*size >= wireBytes(helloBytes, from) && e.SentTo(from) {
+			e.probeVersion(from)
+		}
+		return
+	}
+	e.mu.Lock()
+	news := len(p.header)+len(p.body) == helloBytes && pace(&e.versions.helloLoggedAt, e.now(), versionMemory)
+	e.mu.Unlock()
+	if news {
+		e.log.Info("a peer of another wire version said hello, and was told ours", "peer", from, "theirs", p.version, "ours", WireVersion)
+	}
+}
+
+// probeIfDeaf follows up an unanswered call when nobody else answers either. Peers ignore calls of another version.
+func (e *Endpoint) probeIfDeaf(c *call) {
+	e.mu.Lock()
+	deaf := c.rounds > 1 && e.now()-e.versions.answeredAt > probeEvery
+	e.mu.Unlock()
+	if deaf {
+		e.probeVersion(c.to)
+	}
+}
+
+func (e *Endpoint) probeVersion(addr netip.AddrPort) {
+	e.mu.Lock()
+	v := &e.versions
+	if !pace(&v.probedAt, e.now(), probeEvery) {
+		e.mu.Unlock()
+		return
+	}
+	v.probed, v.call = addr, randomCallID()
+	hello := newHello(v.call)
+	e.mu.Unlock()
+	e.sendHello(hello, addr)
+}
+
+// noteVersion learns from a welcome that answers a hello of ours.
+func (e *Endpoint) noteVersion(welcome packet, from netip.AddrPort) {
+	if welcome.version == WireVersion || !bytes.Contains(welcome.body, e.greeting) {
+		return
+	}
+	e.mu.Lock()
+	v := &e.versions
+	v.met, v.metAt = &VersionError{Addr: from, Version: welcome.version}, e.now()
+	news := pace(&v.metLoggedAt, e.now(), versionMemory)
+	e.mu.Unlock()
+	if news {
+		e.log.Warn("a peer of this network speaks another wire version; upgrade the older one", "peer", from, "theirs", welcome.version, "ours", WireVersion)
+	}
+}
