@@ -15,6 +15,7 @@ type medium interface {
 	// synced is the size of the state that View sees.
 	synced() totals
 	Commits() uint64
+	Check() error
 	// begin is called only when no other transaction is open.
 	begin() (transaction, error)
 	// guard runs f, and turns any damage that f runs into into an error.

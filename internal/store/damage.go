@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"strings"
-	"syscall"
 
 	bolterrors "go.etcd.io/bbolt/errors"
 )
@@ -23,7 +22,7 @@ func classify(err error) error {
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		return ErrLocked
 	}
-	for _, full := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG} {
+	for _, full := range noRoom {
 		// bbolt passes some of these on only as text.
 		if errors.Is(err, full) || strings.HasSuffix(err.Error(), full.Error()) {
 			return fmt.Errorf("%w: %w", ErrFull, err)

@@ -13,13 +13,14 @@ import (
 
 // file is the medium of a store in a bbolt file and its log.
 type file struct {
-	lock     *flock.Flock
-	db       *bolt.DB
-	raw      *os.File // Owned by db.
-	pageSize int64
-	maxBytes int64
-	state    atomic.Pointer[syncedState]
-	failure  atomic.Pointer[error] // Once set, every call fails.
+	lock      *flock.Flock
+	db        *bolt.DB
+	raw       *os.File // Owned by db.
+	pageSize  int64
+	maxBytes  int64
+	state     atomic.Pointer[syncedState]
+	failure   atomic.Pointer[error] // Once set, every call fails.
+	onFailure func(error)
 
 	// Only the holder of the committer's turn uses these.
 	reserve  reserve
@@ -56,7 +57,9 @@ func (f *file) failed() error {
 }
 
 func (f *file) fail(err error) error {
-	f.failure.CompareAndSwap(nil, &err)
+	if f.failure.CompareAndSwap(nil, &err) && f.onFailure != nil {
+		f.onFailure(err)
+	}
 	return err
 }
 

@@ -41,6 +41,8 @@ type Options struct {
 	// MaxBytes limits the pages in use; zero is no limit. New postings are refused a little earlier,
 	// so that other people's data cannot keep a peer from saving its own.
 	MaxBytes int64
+	// Failed, if set, is called once, when the open store fails for good. It must not use the store.
+	Failed func(error)
 }
 
 // Open opens the store at path, or creates it. It reads the whole file, and writes nothing to one
@@ -55,6 +57,7 @@ func Open(path string, options Options) (Store, error) {
 	if err := f.open(path); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, classify(err)), f.lock.Close())
 	}
+	f.onFailure = options.Failed
 	return newCommitter(f), nil
 }
 

@@ -75,6 +75,8 @@ type Store interface {
 	Bytes() int64
 	// Commits counts the commits that View can see. It rises past what an update reads here as that update's writes appear.
 	Commits() uint64
+	// Check returns the reason if the store has failed for good, or if what it takes now would not be there after a restart.
+	Check() error
 	// Close waits for the calls in progress. It may be called again.
 	Close() error
 }
