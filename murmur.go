@@ -27,13 +27,13 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/quietio"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // socketBuffer holds a burst of requests while the process is not running.
@@ -46,7 +46,8 @@ type Config struct {
 	// Listen is the HOST:PORT of its UDP socket. The default is any free port on all addresses.
 	Listen string
 	// Join lists the HOST:PORT of running peers. A new peer without any founds a network.
-	// Start returns ErrUnavailable if no name server answers for one of them.
+	// Names are looked up whenever they are needed. Only a new peer fails to start if none has an address,
+	// with ErrUnavailable if no name server answers.
 	Join []string
 	// Unanswered, if set, is called once while Start waits, when a new peer has heard from none of Join for 3 s.
 	Unanswered func()
@@ -86,7 +87,13 @@ func Start(ctx context.Context, cfg Config) (*Peer, error) {
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	if inner.Store, err = store.Open(filepath.Join(cfg.Dir, "store.db"), store.Options{MaxBytes: cfg.MaxDiskBytes}); err != nil {
+	options := store.Options{MaxBytes: cfg.MaxDiskBytes}
+	if cfg.Log != nil {
+		options.Failed = func(err error) {
+			cfg.Log.Error("the store has failed, and saves nothing more until the peer is restarted", "err", err)
+		}
+	}
+	if inner.Store, err = store.Open(filepath.Join(cfg.Dir, "store.db"), options); err != nil {
 		return nil, err
 	}
 	conn, err := net.ListenUDP("udp", listen)
@@ -95,6 +102,9 @@ func Start(ctx context.Context, cfg Config) (*Peer, error) {
 	}
 	_ = conn.SetReadBuffer(socketBuffer) // a smaller buffer only costs resends
 	inner.Conn = quietio.UDP(conn)
+	inner.SpareSocket = func() (transport.PacketConn, error) {
+		return net.ListenUDP("udp", &net.UDPAddr{IP: listen.IP, Zone: listen.Zone})
+	}
 	n, err := node.Start(ctx, inner)
 	if err != nil {
 		return nil, err
@@ -115,49 +125,51 @@ func (cfg Config) resolve() (inner node.Config, listen *net.UDPAddr, err error) 
 	}
 	if cfg.Rate != "" {
 		if inner.Rate, inner.Period, err = network.ParseRate(cfg.Rate); err != nil {
-			return inner, nil, badSetting("rate", err)
+			return inner, nil, node.BadSetting("rate", err)
 		}
 	}
 	if listen, err = net.ResolveUDPAddr("udp", cmp.Or(cfg.Listen, ":0")); err != nil {
-		return inner, nil, badSetting("listen address", err)
+		return inner, nil, node.BadSetting("listen address", err)
 	}
 	if cfg.Advertise != "" {
-		if inner.Advertise, err = resolvePeer(cfg.Advertise); err != nil {
-			return inner, nil, badSetting("advertised address", err)
+		if inner.Advertise, inner.AdvertiseName, err = parsePeer(cfg.Advertise); err != nil {
+			return inner, nil, node.BadSetting("advertised address", err)
 		}
 	}
+	onLoopback := listen.IP.IsLoopback()
 	for _, seed := range cfg.Join {
-		addr, err := resolvePeer(seed)
-		if err != nil {
-			return inner, nil, badSetting("address to join", err)
+		addr, name, err := parsePeer(seed)
+		switch {
+		case err != nil:
+			return inner, nil, node.BadSetting("address to join", err)
+		case addr.IsValid():
+			inner.Join = append(inner.Join, addr)
+		default:
+			inner.JoinNames = append(inner.JoinNames, name)
 		}
-		inner.Join = append(inner.Join, addr)
+		onLoopback = onLoopback || addr.Addr().IsLoopback() || name.Host == "localhost"
 	}
-	if listen.IP.IsLoopback() || slices.ContainsFunc(inner.Join, func(a netip.AddrPort) bool { return a.Addr().IsLoopback() }) {
+	if onLoopback {
 		inner.UploadBitsPerSecond = cmp.Or(inner.UploadBitsPerSecond, -1)
 	}
 	return inner, listen, nil
 }
 
-// badSetting does not blame the caller for a name server that is away, as it often is while a device boots.
-func badSetting(what string, err error) error {
-	kind := ErrInvalid
-	if lookup, ok := errors.AsType[*net.DNSError](err); ok && !lookup.IsNotFound {
-		kind = ErrUnavailable
-	}
-	return api.Errorf(kind, "%s: %w", what, err)
-}
-
-func resolvePeer(hostPort string) (netip.AddrPort, error) {
-	resolved, err := net.ResolveUDPAddr("udp", hostPort)
+// parsePeer reads a HOST:PORT as an address or else as a name.
+func parsePeer(hostPort string) (addr netip.AddrPort, name node.Name, err error) {
+	host, service, err := net.SplitHostPort(hostPort)
 	if err != nil {
-		return netip.AddrPort{}, err
+		return addr, name, err
 	}
-	addr := netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), resolved.AddrPort().Port())
-	if !addr.IsValid() || addr.Addr().IsUnspecified() || addr.Port() == 0 {
-		return addr, fmt.Errorf("%q needs a host and a port", hostPort)
+	port, err := net.LookupPort("udp", service)
+	ip, notIP := netip.ParseAddr(host)
+	switch {
+	case err != nil || port == 0 || host == "" || ip.IsUnspecified():
+		return addr, name, fmt.Errorf("%q needs a host and a port", hostPort)
+	case notIP != nil:
+		return addr, node.Name{Host: host, Port: uint16(port)}, nil
 	}
-	return addr, nil
+	return netip.AddrPortFrom(ip.Unmap(), uint16(port)), name, nil
 }
 
 // WithSigner returns the peer's methods with one identity: an Ed25519 key that the caller holds, in memory or in hardware.

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"net/netip"
@@ -19,6 +20,13 @@ type Config struct {
 	Conn      transport.PacketConn
 	Join      []netip.AddrPort
 	Advertise netip.AddrPort
+	// JoinNames add to Join, and AdvertiseName stands in for Advertise.
+	JoinNames     []Name
+	AdvertiseName Name
+	// LookupHost stands in for the system's resolver.
+	LookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	// SpareSocket opens another port on the same host, from which to test other peers' reachability.
+	SpareSocket func() (transport.PacketConn, error)
 	// Unanswered is called if a new peer has waited a while for Join, and has returned before Start does.
 	Unanswered func()
 

@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/netip"
-	"slices"
 	"strings"
 	"time"
 
@@ -74,8 +73,8 @@ func establish(ctx context.Context, cfg *Config) (s self, isNew bool, err error)
 	if err != nil || found {
 		return s, false, cmp.Or(err, agree(cfg, s.rules))
 	}
-	if s.founder = len(cfg.Join) == 0; s.founder {
-		if s.rules, err = foundingRules(cfg); err == nil {
+	if s.founder = len(cfg.Join)+len(cfg.JoinNames) == 0; s.founder {
+		if s.rules, err = foundingRules(ctx, cfg); err == nil {
 			cfg.Log.Info("founding a network", "public", s.rules.Public)
 		}
 	} else if s.rules, err = askRules(ctx, cfg); err == nil {
@@ -95,10 +94,14 @@ func establish(ctx context.Context, cfg *Config) (s self, isNew bool, err error)
 	})
 }
 
-func foundingRules(cfg *Config) (network.Rules, error) {
+func foundingRules(ctx context.Context, cfg *Config) (network.Rules, error) {
+	public, err := foundedInPublic(ctx, cfg)
+	if err != nil {
+		return network.Rules{}, err
+	}
 	rules := network.Rules{
 		Rate: cmp.Or(cfg.Rate, network.DefaultRate), Period: cmp.Or(cfg.Period, network.DefaultPeriod),
-		Work: *cmp.Or(cfg.Work, new(network.DefaultWork)), Public: foundedInPublic(cfg),
+		Work: *cmp.Or(cfg.Work, new(network.DefaultWork)), Public: public,
 	}
 	if cfg.ClientOnly {
 		return rules, api.Errorf(api.ErrInvalid, "a client-only peer cannot found a network; give it a peer to join")
@@ -106,38 +109,31 @@ func foundingRules(cfg *Config) (network.Rules, error) {
 	if err := rules.Check(); err != nil {
 		return rules, api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	_, err := io.ReadFull(cfg.Rand, rules.Nonce[:])
+	_, err = io.ReadFull(cfg.Rand, rules.Nonce[:])
 	return rules, err
 }
 
-// foundedInPublic reports whether the founder has an address that the whole internet can reach.
-func foundedInPublic(cfg *Config) bool {
-	addr := cmp.Or(cfg.Advertise, localAddr(cfg.Conn)).Addr()
-	if !addr.IsUnspecified() {
-		return network.IsPublic(addr)
-	}
-	own, _ := net.InterfaceAddrs() // a machine that cannot list its addresses counts as private
-	return slices.ContainsFunc(own, func(a net.Addr) bool {
-		prefix, err := netip.ParsePrefix(a.String())
-		return err == nil && prefix.Addr().Is4() && network.IsPublic(prefix.Addr())
-	})
-}
-
 func askRules(ctx context.Context, cfg *Config) (network.Rules, error) {
+	seeds, err := cfg.lookUp(ctx, cfg.JoinNames...)
+	if seeds = append(seeds, cfg.Join...); len(seeds) == 0 {
+		return network.Rules{}, BadSetting("address to join", err)
+	}
 	told := make(chan struct{})
 	slow := time.AfterFunc(seedPatience, func() {
 		defer close(told)
-		cfg.Log.Warn("no peer to join has answered yet; check the address, and that its UDP port is open", "join", cfg.Join)
+		cfg.Log.Warn("no peer to join has answered yet; check the address, and that its UDP port is open", "join", seeds)
 		if cfg.Unanswered != nil {
 			cfg.Unanswered()
 		}
 	})
-	welcome, err := transport.Hello(ctx, cfg.Conn, cfg.Join...)
+	welcome, err := transport.Hello(ctx, cfg.Conn, seeds...)
 	if !slow.Stop() {
 		<-told
 	}
-	if err != nil {
-		return network.Rules{}, fmt.Errorf("joining %v: %w", cfg.Join, err)
+	if errors.Is(err, transport.ErrVersion) {
+		return network.Rules{}, fmt.Errorf("cannot join: %w\n%s", err, upgradeAdvice)
+	} else if err != nil {
+		return network.Rules{}, fmt.Errorf("joining %v: %w", seeds, err)
 	}
 	return network.Decode(welcome.Greeting)
 }

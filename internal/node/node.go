@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -47,8 +48,9 @@ type Node struct {
 	// settled is set once there is no more reason to hold Ready back.
 	settled atomic.Bool
 	// otherNetwork is set by seedChecks if they meet one.
-	otherNetwork atomic.Pointer[api.Problem]
-	seedChecks   sync.WaitGroup
+	otherNetwork  atomic.Pointer[api.Problem]
+	seedChecks    sync.WaitGroup
+	endSeedChecks context.CancelFunc
 
 	close func() error
 }
@@ -64,6 +66,9 @@ func Start(ctx context.Context, cfg Config) (*Node, error) {
 	}
 	if cfg.Verify == nil {
 		cfg.Verify = (&goodSignatures{check: network.Verify}).verify
+	}
+	if cfg.LookupHost == nil {
+		cfg.LookupHost = net.DefaultResolver.LookupNetIP
 	}
 	cfg.Rand = &lockedReader{r: cfg.Rand}
 	n := &Node{cfg: cfg, clock: clock.New(cfg.Wall)}
@@ -107,10 +112,9 @@ func (n *Node) start(ctx context.Context) error {
 	if n.client.Endpoint, err = transport.New(endpoint); err != nil {
 		return err
 	}
+	where := n.whereabouts(ctx, self)
 	if !isNew {
-		for _, seed := range cfg.Join {
-			n.seedChecks.Go(func() { n.checkSeed(seed) })
-		}
+		n.checkSeeds(where.lookUpSeeds)
 	}
 	n.reader = search.New(search.Config{Client: &n.client, Store: cfg.Store, Verifier: verifier, Rand: shared, Muted: n.muted.has})
 	assembled := make(chan struct{})
@@ -118,7 +122,8 @@ func (n *Node) start(ctx context.Context) error {
 	n.client.Overlay, err = overlay.New(overlay.Config{
 		Endpoint: n.client.Endpoint, Key: self.key, Rules: n.rules, Store: cfg.Store, Clock: n.clock,
 		Rand: rand.New(rand.NewChaCha8(seeds[1])), Log: cfg.Log, Verify: cfg.Verify,
-		Seeds: cfg.Join, Advertise: cfg.Advertise, Founder: self.founder, ClientOnly: cfg.ClientOnly,
+		Seeds: cfg.Join, Advertise: where.advertise, Founder: self.founder, ClientOnly: cfg.ClientOnly,
+		LookUpSeeds: where.lookUpSeeds, LookUpAdvertise: where.lookUpAdvertise, PublicIP: where.publicIP, SpareSocket: cfg.SpareSocket,
 		OnRoute: func(from transport.Peer, pos ring.Position, note []byte) ([]byte, bool) {
 			<-assembled // advice needs the overlay that is asking for it
 			return n.reader.Advise(from, pos, note)
@@ -151,6 +156,9 @@ func (n *Node) stop() error {
 		errs = append(errs, n.client.Endpoint.Close())
 	} else {
 		errs = append(errs, n.cfg.Conn.Close())
+	}
+	if n.endSeedChecks != nil {
+		n.endSeedChecks()
 	}
 	n.seedChecks.Wait()
 	if n.replica != nil {

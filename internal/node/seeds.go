@@ -13,10 +13,22 @@ import (
 // seedPatience is how long a seed gets to answer before the member is told, or it is let be.
 const seedPatience = 3 * time.Second
 
+func (n *Node) checkSeeds(lookUp func(context.Context) []netip.AddrPort) {
+	var ctx context.Context
+	ctx, n.endSeedChecks = context.WithCancel(context.Background())
+	check := func(seeds []netip.AddrPort) {
+		for _, seed := range seeds {
+			n.seedChecks.Go(func() { n.checkSeed(ctx, seed) })
+		}
+	}
+	check(n.cfg.Join)
+	n.seedChecks.Go(func() { check(lookUp(ctx)) })
+}
+
 // checkSeed notices when a folder of one network is told to join another. That is not fatal, since
-// the address of an old seed may have passed to a stranger. It ends when the endpoint is closed.
-func (n *Node) checkSeed(seed netip.AddrPort) {
-	ctx, cancel := context.WithTimeout(context.Background(), seedPatience)
+// the address of an old seed may have passed to a stranger.
+func (n *Node) checkSeed(ctx context.Context, seed netip.AddrPort) {
+	ctx, cancel := context.WithTimeout(ctx, seedPatience)
 	defer cancel()
 	welcome, err := n.client.Endpoint.Hello(ctx, seed)
 	if err != nil || bytes.Equal(welcome.Greeting, n.rules.Encode()) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -23,19 +24,22 @@ const (
 	noticeableSkew  = 2 * time.Second
 )
 
+const upgradeAdvice = "Upgrade whichever is older. All the peers of a network need the same wire version."
+
 // Status returns the peer's account of itself.
 func (n *Node) Status(context.Context) (api.Status, error) {
 	o, stats := n.client.Overlay, n.Stats()
 	self, mayStore := o.Self()
+	presence, broken := o.Presence(), n.cfg.Store.Check()
 	var health replica.Health
 	role := api.Client
-	if n.replica != nil && mayStore {
+	if n.replica != nil && mayStore && !presence.Rival.Addr.IsValid() && broken == nil {
 		if health, role = n.replica.Health(), api.CatchingUp; health.Serving && o.IsMember() {
 			role = api.Storing
 		}
 	}
 	patience := storingPatience
-	if n.isNew && !o.Unreachable() && o.Sizes().Network < ring.Replicas {
+	if n.isNew && !presence.Unreachable && !presence.Rival.Addr.IsValid() && o.Sizes().Network < ring.Replicas {
 		patience = formingPatience
 	}
 	if n.replica == nil || role == api.Storing || time.Since(n.started) > patience {
@@ -43,7 +47,7 @@ func (n *Node) Status(context.Context) (api.Status, error) {
 	}
 	status := api.Status{
 		Peer:     n.client.Endpoint.ID().String(),
-		Ready:    o.Joined() && n.settled.Load(),
+		Ready:    o.Joined() && n.settled.Load() && broken == nil,
 		Postings: n.cfg.Store.Count(store.Postings),
 		BytesSent: api.BytesSent{
 			Search: stats.BytesSent[transport.Search], Publish: stats.BytesSent[transport.Publish],
@@ -52,7 +56,7 @@ func (n *Node) Status(context.Context) (api.Status, error) {
 		Network: fmt.Sprintf("%x", n.rules.ID()), Rate: formatRate(n.rules.Rate, n.rules.Period), Work: n.rules.Work,
 		Role: role, Position: float64(self.Pos) / math.Exp2(64), Neighbours: o.Sizes().Members,
 		Outbox: n.cfg.Store.Count(store.Outbox), StoreBytes: n.cfg.Store.Bytes(),
-		Problems: n.problems(role, health),
+		Problems: n.problems(role, health, presence, broken),
 	}
 	for _, dropped := range stats.Drops {
 		status.Dropped += dropped
@@ -62,31 +66,44 @@ func (n *Node) Status(context.Context) (api.Status, error) {
 	return status, nil
 }
 
-func (n *Node) problems(role api.Role, health replica.Health) []api.Problem {
+func (n *Node) problems(role api.Role, health replica.Health, presence overlay.Presence, broken error) []api.Problem {
 	o, problems := n.client.Overlay, []api.Problem{}
 	report := func(wrong bool, code, message, advice string) {
 		if wrong {
 			problems = append(problems, api.Problem{Code: code, Message: message, Advice: advice})
 		}
 	}
+	report(broken != nil, "store_failed", fmt.Sprintf("The peer's store has failed, so nothing can be saved here (%v).", broken),
+		"Restart the peer. If it will not start, restore its folder from a backup, or join again on an empty --dir and import your identities.")
+	version := n.client.Endpoint.OtherVersion()
+	if version != nil {
+		report(true, "other_version", fmt.Sprintf("The peer at %v speaks wire version %d and this one version %d, so they cannot talk.",
+			version.Addr, version.Version, transport.WireVersion), upgradeAdvice)
+	}
 	if other := n.otherNetwork.Load(); other != nil {
 		problems = append(problems, *other)
 	}
-	reachAdvice := "Forward its UDP port and set --advertise, or run it with --client-only."
+	reachAdvice := fmt.Sprintf("Open or forward its UDP port for %v, with --advertise if the port differs, or run it with --client-only. It tests again by itself.", presence.Realm)
 	if n.rules.Public {
 		reachAdvice += " The network was founded on a public address, so only peers on public addresses store."
 	}
 	joined, standing, skew := o.Joined(), o.Standing(), n.clock.Skew()
-	report(!joined, "not_joined", "No other peer of the network has answered.",
+	report(presence.Outside, "other_addresses", fmt.Sprintf("The network's members are at %v addresses, and this device cannot reach them there.", presence.Realm), outsideAdvice(presence.Realm))
+	report(!joined && !presence.Outside && version == nil, "not_joined", "No other peer of the network has answered.",
 		"Check the connection, or restart with --join and the address of a running peer.")
-	report(joined && n.replica != nil && o.Unreachable(), "not_reachable",
+	report(joined && n.replica != nil && presence.Unreachable, "not_reachable",
 		"Other peers cannot reach this one, so it stores no shards. It can still search and publish.",
 		reachAdvice)
+	report(presence.Rival.Addr.IsValid(), "subnet_taken",
+		fmt.Sprintf("The peer at %v stores for this subnet, and a public network takes one from each. This one stands by, and can search and publish.", presence.Rival.Addr),
+		"Nothing, if it is meant as a spare. Otherwise move it to another /24 (IPv6: /48), or run it with --client-only.")
+	report(presence.Displaced, "advertise_unused", "The advertised address does not work for this network, so the peer stores at the one at which others see it.",
+		"Correct --advertise. If the address changes, give a name that follows it.")
 	report(role != api.Client && standing == overlay.CutOff, "cut_off", "Most of the network does not answer, so this peer serves nothing.",
 		"Check the connection. It resumes by itself.")
 	report(joined && role == api.Client && o.Offline(), "cut_off", "No other peer answers, so searches fail and posts stay pending.",
 		"Check the connection. It resumes by itself.")
-	report(role == api.CatchingUp && standing != overlay.CutOff && !health.DiskFull, "catching_up", "The peer is copying its shards from its neighbours.",
+	report(role == api.CatchingUp && standing != overlay.CutOff && !health.DiskFull && version == nil, "catching_up", "The peer is copying its shards from its neighbours.",
 		"Wait. It can already search and publish.")
 	report(health.Doubtful, "replicas_lost", "Too many peers were lost at once, so this peer's answers are marked partial.",
 		"Bring the lost peers back. Otherwise the mark lapses after a day.")
@@ -96,4 +113,11 @@ func (n *Node) problems(role api.Role, health replica.Health) []api.Problem {
 	report(skew.Abs() > noticeableSkew, "clock_wrong", fmt.Sprintf("This device's clock is %s off the network's, which the peer uses instead.", skew.Abs().Round(time.Second)),
 		"Turn on automatic time.")
 	return problems
+}
+
+func outsideAdvice(realm network.Realm) string {
+	if realm == network.Loopback4 || realm == network.Loopback6 {
+		return "That network serves only its own machine. For one that others can join, give every --join the machine's own address."
+	}
+	return fmt.Sprintf("Connect this device to %v, and let --listen include it. The peer keeps trying.", realm)
 }

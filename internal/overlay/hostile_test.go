@@ -113,7 +113,7 @@ func FuzzMessages(f *testing.F) {
 		Greet{}, Lookup{Note: []byte{1}}, Vouch{Signers: []uint64{1}}, Digest{Span: span}, Tell{Facts: []Fact{fact}},
 		Exchange{Span: span, Wanted: 7, Have: []uint32{1}, Limit: 9, Facts: []Fact{fact}}, Reach{}, Knock{},
 		Status{Member: true, Standing: 9}, DigestReply{Sums: []uint32{1}}, ExchangeReply{Facts: []Fact{fact}, More: true},
-		LookupReply{Covers: true, Peers: []transport.Peer{fact.Record.Peer}}, ReachReply{Unanswered: 1},
+		LookupReply{Covers: true, Peers: []transport.Peer{fact.Record.Peer}}, ReachReply{FailedDisguised: true},
 	} {
 		data, err := cbor.Marshal(seed)
 		if err != nil {

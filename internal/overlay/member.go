@@ -1,11 +1,13 @@
 package overlay
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/reach"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -85,13 +87,13 @@ func (o *Overlay) incarnate() {
 // found starts a network of one.
 func (o *Overlay) found() {
 	o.own.founder = true
-	o.reach.verdict = reachable
 	o.standAlone(o.guessAddress())
 }
 
 // standAlone makes this peer the only member, at addr.
 func (o *Overlay) standAlone(addr netip.AddrPort) {
 	o.self = o.place(transport.Peer{ID: o.id, Addr: addr})
+	o.setJudge(reach.Founder(addr, o.clock.Elapsed()))
 	o.table = newTable(o.self.Pos)
 	o.table.reach, o.table.loaded = [2]uint64{halfRing, halfRing}, true
 	o.joined, o.lease.fresh = true, false
@@ -111,7 +113,7 @@ func (o *Overlay) guessAddress() netip.AddrPort {
 	local, _ := netip.ParseAddrPort(o.ep.LocalAddr().String())
 	ip := local.Addr().Unmap()
 	if !ip.IsValid() || ip.IsUnspecified() {
-		ip = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+		ip = cmp.Or(o.cfg.PublicIP, netip.AddrFrom4([4]byte{127, 0, 0, 1}))
 	}
 	return netip.AddrPortFrom(ip, local.Port())
 }

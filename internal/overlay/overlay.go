@@ -35,6 +35,12 @@ type Config struct {
 	Advertise  netip.AddrPort // unset: the address that other peers observe
 	Founder    bool           // start a network, unless Store already holds a table
 	ClientOnly bool
+	// LookUpSeeds and LookUpAdvertise, if set, give the present addresses of names. They may block.
+	LookUpSeeds, LookUpAdvertise func(context.Context) []netip.AddrPort
+	// PublicIP is where a founder that listens on every address takes itself to be.
+	PublicIP netip.Addr
+	// SpareSocket, if set, opens a new port, from which this peer is a stranger to any NAT.
+	SpareSocket func() (transport.PacketConn, error)
 
 	// OnRoute is called for each lookup that this peer answers, its own included. The reply goes
 	// back as Route.Note. If the lookup has a note, omitPeers leaves Route.Peers empty, and with no reply
@@ -133,12 +139,16 @@ func (o *Overlay) start() error {
 	o.self = o.place(transport.Peer{ID: o.id, Addr: o.cfg.Advertise})
 	o.table = newTable(o.self.Pos)
 	o.lease.fresh = true
+	if o.cfg.Advertise.IsValid() {
+		o.reach.advertised = []netip.AddrPort{o.cfg.Advertise}
+	}
 	founding := saved == nil && o.cfg.Founder && !o.cfg.ClientOnly
 	if founding {
 		o.found()
 	} else if saved != nil {
 		o.restore(saved)
 	}
+	o.advertise(nil)
 	if o.own.founder {
 		o.clock.PreferOwn()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/reach"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -37,7 +38,7 @@ type savedOwn struct {
 	Record  Record
 	Member  bool
 	Founder bool
-	Verdict verdict
+	Verdict reach.Verdict
 	Fresh   bool
 	Split   bool
 	Size    uint32
@@ -108,14 +109,12 @@ func (o *Overlay) restore(s *snapshot) {
 	if o.cfg.ClientOnly || s.own.Self.ID != o.id {
 		return
 	}
-	if s.own.Verdict == unreachable {
-		o.reach.verdict, o.reach.notBefore = unreachable, now+natMemory
-	}
-	if !s.own.Verdict.stores() {
+	o.setJudge(reach.Resume(s.own.Verdict, s.own.Self.Addr, int(s.own.Size), now, o.rng.Float64()))
+	if !s.own.Verdict.Stores() {
 		return
 	}
 
-	o.self, o.reach.verdict = o.place(s.own.Self), s.own.Verdict
+	o.self = o.place(s.own.Self)
 	o.own.member = s.own.Member
 	o.lease.fresh, o.lease.split = s.own.Fresh, s.own.Split
 	o.lease.checkedAt = now // not saved; too late is the safe guess for giveUp
@@ -124,13 +123,8 @@ func (o *Overlay) restore(s *snapshot) {
 	}
 	o.restoreTable(s, now)
 
-	switch addr := o.cfg.Advertise; {
-	case o.alone() && len(o.contacts.list) == 0:
+	if o.alone() && len(o.contacts.list) == 0 {
 		o.standAlone(o.guessAddress())
-	case addr.IsValid() && addr != o.self.Addr:
-		o.dropOut()
-		o.move(addr)
-		o.reach.verdict = untested
 	}
 }
 
@@ -214,7 +208,7 @@ func (o *Overlay) save(all bool) error {
 func (o *Overlay) ownToSave() savedOwn {
 	s := savedOwn{
 		Self: o.self.Peer, Record: o.own.record, Member: o.own.member, Founder: o.own.founder,
-		Verdict: o.reach.verdict, Fresh: o.lease.fresh, Split: o.lease.split,
+		Verdict: o.reach.Verdict(), Fresh: o.lease.fresh, Split: o.lease.split,
 		Size: uint32(min(o.size(), maxSize)), NearArc: o.table.nearArc(nearRanks),
 	}
 	for e := range o.table.within(s.NearArc) {

@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/reach"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -66,11 +67,11 @@ func (r *Roster) View() *View { return r.view }
 // a member, by which contacts are chosen.
 func Prepare(w store.Writer, r *Roster, self transport.Peer, rng *rand.Rand, rtt func(transport.Peer) time.Duration) error {
 	size, pos := float64(max(len(r.all.live), 1)), r.rules.Position(self)
-	own := savedOwn{Self: self, Verdict: unreachable, Fresh: true, Size: uint32(size)}
+	own := savedOwn{Self: self, Verdict: reach.Unreachable, Fresh: true, Size: uint32(size)}
 	tables := savedTables[cbor.RawMessage]{Center: pos}
 	if e := r.all.find(self.ID, pos); e != nil {
 		t := table{center: pos, live: r.all.live, reach: [2]uint64{radius(r.rules, size), radius(r.rules, size)}}
-		own.Record, own.Member, own.Verdict, own.Fresh = e.Record, true, reachable, false
+		own.Record, own.Member, own.Verdict, own.Fresh = e.Record, true, reach.Reachable, false
 		own.NearArc, own.Near = ring.Arc{From: pos - 1, To: pos}, []Fact{{Record: e.Record}}
 		tables.Reach = t.reach
 		for e := range t.within(t.arc()) {

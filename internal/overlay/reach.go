@@ -1,286 +1,262 @@
 package overlay
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/reach"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-const (
-	// knockers is how many peers are asked to knock in one test.
-	knockers  = 2
-	maxKnocks = 32
-	// maxReachTests bounds the tests that we run for others at once.
-	maxReachTests = 512
-	// natMemory outlasts the holes that an earlier process has left in a NAT.
-	natMemory = 2 * time.Minute
-	// tinyNetwork is the size up to which there may well be no stranger to knock.
-	tinyNetwork = 4
-	// vagueTests is how many tests may prove nothing before we assume the best.
-	vagueTests = 3
-)
+// verdict is the judge's, as last acted on.
+type verdict reach.Verdict
 
-// verdict says whether strangers can reach this peer.
-type verdict uint8
-
-const (
-	untested verdict = iota
-	unreachable
-	assumed // there was no stranger to try
-	reachable
-)
-
-func (v verdict) stores() bool { return v >= assumed }
+func (v verdict) stores() bool { return reach.Verdict(v).Stores() }
 
 // reachability is the state of finding out our address, and whether strangers get through to it.
 type reachability struct {
-	verdict   verdict
-	nonce     uint64        // of the latest test; 0 once it has succeeded
-	expires   time.Duration // when a knock no longer counts for it
-	failures  int           // tests in a row in which knocks went unanswered
-	vague     int           // tests in a row that proved nothing
-	notBefore time.Duration
+	reach.Judge
+	verdict    verdict
+	advertised []netip.AddrPort
+	test       *reachTest // the one that is running
+	rounds     int
+	// outsider is a member that a seed has named and that does not answer, in a realm other than the seed's.
+	outsider netip.AddrPort
 
-	seenAt netip.AddrPort // another address at which peers have begun to see us
-	seenBy transport.ID   // the first of them
-	moved  bool           // a second has confirmed it
-
-	knocks, tests int // running for others
+	knocks, disguises, tests int // running for others
 }
 
-// Unreachable reports whether the last test found that strangers cannot reach this peer.
-func (o *Overlay) Unreachable() bool {
+// reachTest collects the knocks at one address.
+type reachTest struct {
+	Reach
+	via     transport.ID
+	expires time.Duration
+	knocked netip.AddrPort // where any knock arrived
+	helped  bool           // one came from another peer than via
+	passed  bool
+}
+
+// Presence says how a peer is placed to be a member.
+type Presence struct {
+	Unreachable bool
+	// Realm is that of the members' addresses, and Outside says that this peer cannot send to it.
+	Realm   network.Realm
+	Outside bool
+	// Displaced says that a storing peer is at another address than it was told to advertise.
+	Displaced bool
+	// Rival is the member that holds this peer's place, if any.
+	Rival transport.Peer
+}
+
+// Presence returns what the tests of reachability have found.
+func (o *Overlay) Presence() Presence {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.reach.verdict == unreachable
+	r := &o.reach
+	p := Presence{Unreachable: r.Verdict() == reach.Unreachable, Realm: o.realm()}
+	if !o.joined && r.outsider.IsValid() {
+		p.Realm, p.Outside = network.RealmOf(r.outsider), true
+	}
+	p.Displaced = o.own.member && len(r.advertised) > 0 && !slices.Contains(r.advertised, o.self.Addr)
+	if o.storing() && o.outranked(&entry{Record: Record{Peer: o.self.Peer}, pos: o.self.Pos}) {
+		p.Rival = o.table.at(o.self.Pos).Peer
+	}
+	return p
 }
 
-// keepReachable repeats the test, ever more rarely, until it succeeds.
-func (o *Overlay) keepReachable() {
-	for tries := 0; o.wakeReach.wait(o.ctx, backoff(time.Second, time.Hour, tries)); tries++ {
-		o.mu.Lock()
-		r := o.reach
-		due := o.joined && (r.verdict != reachable || r.moved)
-		o.mu.Unlock()
-		if r.moved && r.failures == 0 || r.verdict == untested {
-			tries = min(tries, 2)
-		} else if r.verdict == assumed {
-			tries = min(tries, 4) // often enough to catch any visitor of a seed
+// realm is that of most members nearby or, failing those, of most contacts or of the seeds.
+func (o *Overlay) realm() network.Realm {
+	var count [network.NumRealms]int
+	if o.storing() {
+		for _, e := range o.table.around(o.self.Pos, nearRanks) {
+			count[network.RealmOf(e.Peer.Addr)]++
 		}
-		if due && sleep(o.ctx, r.notBefore-o.clock.Elapsed()) {
+		count[network.RealmOf(o.self.Addr)]++
+	} else {
+		for _, c := range o.contacts.near(o.self.Pos, nearRanks) {
+			count[network.RealmOf(c.Addr)]++
+		}
+	}
+	most := slices.Max(count[:])
+	if n := len(o.others.seeds); most == 0 && n > 0 {
+		return network.RealmOf(o.others.seeds[n-1].Addr)
+	}
+	return network.Realm(slices.Index(count[:], most))
+}
+
+// keepReachable tests whenever the judge asks for it.
+func (o *Overlay) keepReachable() {
+	for pause := time.Duration(0); o.wakeReach.wait(o.ctx, pause); {
+		o.mu.Lock()
+		joined := o.joined
+		pause = o.reach.Due() - o.clock.Elapsed()
+		o.mu.Unlock()
+		if !joined {
+			pause = time.Hour // joining wakes us
+		} else if pause <= 0 {
 			o.testReach(o.ctx)
 		}
-		if r.verdict == untested && r.vague > 0 && r.vague < vagueTests {
-			tries = -1 // a new network is waiting for this peer
-		}
-		if r.verdict == reachable && !r.moved {
-			tries = 16 // nothing to do until woken
-		}
 	}
 }
 
-// testReach has strangers knock at our address. serveKnock handles a success.
+// testReach runs one round of tests.
 func (o *Overlay) testReach(ctx context.Context) {
+	var advertised []netip.AddrPort
+	if o.cfg.LookUpAdvertise != nil {
+		advertised = o.cfg.LookUpAdvertise(ctx)
+	}
 	o.mu.Lock()
 	r := &o.reach
-	via := o.contacts.sample(o.rng, 1)
-	// Where every member is familiar, the only strangers are the seeds' visitors.
-	if len(o.others.seeds) > 0 && (len(via) == 0 || r.verdict == assumed && r.vague%4 != 3) {
-		via = pick(o.rng, slices.Clone(o.others.seeds), 1)
-	}
-	r.nonce, r.expires = o.rng.Uint64()|1, o.clock.Elapsed()+4*o.patience()
-	req := Reach{Addr: o.cfg.Advertise, Nonce: r.nonce}
+	o.advertise(advertised)
+	plan, via := r.Plan(o.clock.Elapsed(), int(o.size()+0.5)), o.arranger()
 	o.mu.Unlock()
-	if len(via) == 0 {
-		return
+
+	var findings []reach.Finding
+	for _, addr := range plan.Addrs {
+		f := reach.Finding{Addr: addr, Outcome: reach.Passed}
+		if !plan.Routine || !o.ep.StrangerCame(reach.NATMemory) {
+			f = o.testAddress(ctx, via, Reach{Addr: addr, Disguise: plan.Disguise})
+		}
+		if findings = append(findings, f); f.Outcome == reach.Passed || f.Outcome == reach.Void {
+			break
+		}
 	}
-	rep, err := ask(ctx, o, ReachMethod, via[0], req, 4*o.patience())
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	r.notBefore = o.clock.Elapsed() + time.Second
-	addr := o.cfg.Advertise
-	if !addr.IsValid() {
-		addr = netip.AddrPortFrom(rep.Observed.Addr().Unmap(), rep.Observed.Port())
-	}
-	switch {
-	case err != nil || r.nonce == 0:
-	case r.verdict == reachable && (!r.moved || addr != r.seenAt): // it does not confirm the move
-	case rep.Unanswered > 0 || !o.dialable(addr):
-		// A peer that has passed before gets a second test, because a stall looks like a NAT.
-		if r.failures++; r.failures > 1 || r.verdict != reachable {
-			o.setVerdict(unreachable, addr)
-		}
-	default:
-		r.vague++
-		// Peers that start together become each other's strangers a moment later.
-		nobody := rep.Helpers == 0 && o.size() <= tinyNetwork && (r.vague > 1 || addr.Addr().IsLoopback())
-		if (nobody || r.vague >= vagueTests) && (r.verdict == untested || r.moved && addr == r.seenAt) {
-			o.setVerdict(assumed, addr)
-		}
-	}
+	o.log.Debug("tested reachability", "via", via, "findings", findings)
+	r.Conclude(o.clock.Elapsed(), findings)
+	o.followVerdict()
 }
 
-func (o *Overlay) setVerdict(v verdict, addr netip.AddrPort) {
+// advertise gives the judge the advertised address that is in the network's realm. If there are none, the last still hold.
+func (o *Overlay) advertise(addrs []netip.AddrPort) {
 	r := &o.reach
-	if v != r.verdict {
-		o.log.Info("tested whether strangers can reach this peer", "address", addr, "stores", v.stores())
+	if len(addrs) > 0 {
+		r.advertised = addrs
 	}
-	if v.stores() {
-		o.move(addr)
+	if len(r.advertised) == 0 {
+		return
+	}
+	addr, realm := netip.AddrPortFrom(netip.Addr{}, r.advertised[0].Port()), o.realm()
+	for _, a := range r.advertised {
+		if network.RealmOf(a) == realm && (!addr.IsValid() || a == o.self.Addr) {
+			addr = a
+		}
+	}
+	r.Advertise(addr, o.clock.Elapsed())
+}
+
+// arranger chooses the peer that is to have others knock. It may be unset.
+func (o *Overlay) arranger() transport.Peer {
+	contacts, seeds := o.contacts.sample(o.rng, nearRanks), pick(o.rng, slices.Clone(o.others.seeds), maxSeeds)
+	peers, realm := slices.Concat(contacts, seeds), o.realm()
+	// Where every member is familiar, the only true strangers are the seeds' visitors.
+	if o.reach.rounds++; o.reach.Verdict() == reach.Assumed && o.reach.rounds%4 != 0 {
+		peers = slices.Concat(seeds, contacts)
+	}
+	for _, p := range peers {
+		if network.RealmOf(p.Addr) == realm {
+			return p
+		}
+	}
+	return transport.Peer{}
+}
+
+// testAddress has others knock, and goes by what arrives here. The reply only says who tried in vain.
+func (o *Overlay) testAddress(ctx context.Context, via transport.Peer, req Reach) reach.Finding {
+	if !via.Addr.IsValid() {
+		return reach.Finding{}
+	}
+	limit := 5 * o.patience()
+	o.mu.Lock()
+	req.Nonce = o.rng.Uint64()
+	t := &reachTest{Reach: req, via: via.ID, expires: o.clock.Elapsed() + limit}
+	o.reach.test = t
+	o.mu.Unlock()
+	rep, err := ask(ctx, o, ReachMethod, via, req, limit)
+	if rep.Misdirected {
+		o.greetSeeds(ctx) // the network has taken its realm since we were greeted
+	}
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.reach.test = nil
+	o.observe(via, rep.Observed)
+	stranger := slices.ContainsFunc(rep.Failed, func(addr netip.AddrPort) bool { return !o.ep.SentTo(addr) })
+	f := reach.Finding{Addr: cmp.Or(t.knocked, req.Addr), Disguised: !stranger}
+	switch {
+	case t.passed:
+		f.Outcome = reach.Passed
+	case err != nil:
+		f.Outcome = reach.Void
+	case t.knocked.IsValid() && (stranger || rep.FailedDisguised):
+		f.Outcome = reach.Blocked
+	case !t.knocked.IsValid() || len(rep.Failed) > 0 && !t.helped:
+		f.Outcome = reach.Silent
+	case rep.Helpers == 0:
+		f.Outcome = reach.Alone
+	default:
+		f.Outcome = reach.Familiar
+	}
+	return f
+}
+
+func (o *Overlay) serveKnock(from transport.Peer, req Knock) (KnockResult, error) {
+	stranger, now := !o.ep.SentTo(from.Addr), o.clock.Elapsed()
+	addr := netip.AddrPortFrom(req.Addr.Addr().Unmap(), req.Addr.Port())
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	t := o.reach.test
+	if t == nil || t.passed || req.Nonce != t.Nonce || t.Addr.IsValid() && addr != t.Addr || !o.dialable(addr) {
+		return KnockFamiliar, nil
+	}
+	t.knocked, t.helped = addr, t.helped || from.ID != t.via
+	// After a pause, packets that were held up may have opened a NAT to peers that we no longer remember sending to.
+	if t.passed = stranger && now <= t.expires && (req.Disguised || o.reach.Trusts(now)); t.passed {
+		return KnockProved, nil
+	}
+	return KnockFamiliar, nil
+}
+
+// followVerdict makes the membership agree with the judge.
+func (o *Overlay) followVerdict() {
+	r := &o.reach
+	v, was := r.Verdict(), reach.Verdict(r.verdict)
+	if v == was && (!v.Stores() || r.Addr() == o.self.Addr) {
+		return
+	}
+	if v.Stores() {
+		o.log.Info("tested whether strangers can reach this peer", "verdict", v, "address", r.Addr(), "stores", true)
+		o.move(r.Addr())
 	} else {
+		o.log.Info("tested whether strangers can reach this peer", "verdict", v, "stores", false)
 		o.resign()
 		o.grant(CutOff, 0)
 	}
-	if v.stores() != r.verdict.stores() || !o.table.loaded {
+	if v.Stores() != was.Stores() || !o.table.loaded {
 		o.wakeRounds.raise()
 	}
-	r.verdict, r.moved, r.vague, r.seenAt = v, false, 0, netip.AddrPort{}
+	r.verdict = verdict(v)
 	o.tableChanged()
 	o.saveSoon()
 }
 
-// observe notes where a partner saw our request come from. Two in a row that agree on a new
-// address start a test of it.
+// setJudge starts over from a verdict that the membership already agrees with.
+func (o *Overlay) setJudge(j reach.Judge) {
+	o.reach.Judge, o.reach.verdict = j, verdict(j.Verdict())
+}
+
+// observe notes where a partner saw our request come from.
 func (o *Overlay) observe(by transport.Peer, addr netip.AddrPort) {
-	r := &o.reach
-	switch {
-	case o.cfg.Advertise.IsValid() || !addr.IsValid() || addr.Addr().IsLoopback() && !o.self.Addr.Addr().IsLoopback():
-	case addr == o.self.Addr:
-		r.seenAt, r.moved = netip.AddrPort{}, false
-	case addr == r.seenAt && (by.ID != r.seenBy || len(o.table.live) <= 2):
-		if !r.moved {
-			r.moved, r.failures = true, 0
-			o.wakeReach.raise()
-		}
-	default:
-		r.seenAt, r.seenBy = addr, by.ID
+	if addr != o.self.Addr && (!o.dialable(addr) || network.RealmOf(addr) != o.realm()) {
+		return
 	}
-}
-
-func (o *Overlay) serveKnock(from transport.Peer, req Knock) (KnockResult, error) {
-	stranger := !o.ep.SentTo(from.Addr)
-	addr := netip.AddrPortFrom(req.Addr.Addr().Unmap(), req.Addr.Port())
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	r := &o.reach
-	// A storing peer changes its address only to one that its partners have observed.
-	expected := addr == o.self.Addr || !o.cfg.Advertise.IsValid() && (!r.verdict.stores() || r.moved && addr == r.seenAt)
-	// After a pause, packets that were held up may have opened a NAT to peers that we no longer remember sending to.
-	late := o.clock.Elapsed() > r.expires
-	if !stranger || late || r.nonce == 0 || req.Nonce != r.nonce || !expected || !o.dialable(addr) {
-		return KnockFamiliar, nil
+	if addr.IsValid() && o.reach.Observe(by.ID, addr, len(o.table.live) <= 2, o.clock.Elapsed()) {
+		o.wakeReach.raise()
 	}
-	r.nonce, r.failures = 0, 0
-	o.setVerdict(reachable, addr)
-	return KnockProved, nil
-}
-
-// serveReach has others knock at the asker's address. Peers that have just joined through us
-// serve too: while a network is forming, they are the only strangers there are.
-func (o *Overlay) serveReach(from transport.Peer, req Reach) (ReachReply, error) {
-	target := from
-	if req.Addr.IsValid() {
-		target.Addr = req.Addr
-	}
-	o.mu.Lock()
-	rep := ReachReply{Status: o.status(), Observed: from.Addr}
-	busy := o.reach.tests >= maxReachTests
-	helpers := o.helpers(from)
-	o.mu.Unlock()
-	if busy {
-		return rep, transport.ErrBusy
-	}
-	if !o.dialable(target.Addr) || o.cfg.Rules.Public && target.Addr.Addr() != from.Addr.Addr() {
-		rep.Unanswered = 1
-		return rep, nil
-	}
-	defer o.count(&o.reach.tests)()
-
-	ctx, cancel := context.WithTimeout(o.ctx, 2*o.patience())
-	defer cancel()
-	results := make(chan KnockResult, len(helpers))
-	for _, p := range helpers {
-		rep.Helpers += uint8(btoi(o.tasks.spawn(func() {
-			result, err := DialBackMethod.Call(ctx, o.ep, p, DialBack{Target: target, Nonce: req.Nonce})
-			if err != nil {
-				result = KnockFamiliar // it proves nothing either
-			}
-			results <- result
-		})))
-	}
-	for range rep.Helpers {
-		switch <-results {
-		case KnockProved:
-			rep.Unanswered = 0
-			return rep, nil
-		case KnockUnanswered:
-			rep.Unanswered++
-		}
-	}
-	rep.Status.Wall = o.clock.Wall().UnixMilli()
-	return rep, nil
-}
-
-// helpers chooses peers to knock for an asker.
-func (o *Overlay) helpers(asker transport.Peer) []transport.Peer {
-	var visitors []transport.Peer
-	preferred := 1
-	if o.others.visitedLately(o.clock.Elapsed()) {
-		// Two that knock for each other make holes for each other. So a newcomer gets those that
-		// came before it, and a member, which has had its turn at knocking, the latest.
-		visitors = o.others.visitors
-		if o.table.find(asker.ID, o.cfg.Rules.Position(asker)) != nil {
-			visitors, preferred = visitors[max(0, len(visitors)-knockers):], knockers
-		} else if i := slices.Index(visitors, asker); i >= 0 {
-			visitors = visitors[:i]
-		}
-	}
-	members := o.contacts.sample(o.rng, knockers+1)
-	for _, e := range pick(o.rng, o.table.around(o.self.Pos, nearRanks), knockers+1) {
-		members = append(members, e.Peer)
-	}
-	var helpers []transport.Peer
-	add := func(from []transport.Peer, limit int) {
-		for _, p := range pick(o.rng, slices.Clone(from), len(from)) {
-			if len(helpers) < limit && p.ID != asker.ID && p.ID != o.id && !slices.Contains(helpers, p) {
-				helpers = append(helpers, p)
-			}
-		}
-	}
-	add(visitors, preferred)
-	add(members, knockers)
-	add(visitors, knockers)
-	return helpers
-}
-
-func (o *Overlay) serveDialBack(_ transport.Peer, req DialBack) (KnockResult, error) {
-	o.mu.Lock()
-	busy := o.reach.knocks >= maxKnocks
-	o.mu.Unlock()
-	if busy || !o.admissible(req.Target) {
-		return 0, transport.ErrBusy
-	}
-	defer o.count(&o.reach.knocks)()
-	ctx, cancel := context.WithTimeout(o.ctx, o.patience())
-	defer cancel()
-	result, err := KnockMethod.Call(ctx, o.ep, req.Target, Knock{Addr: req.Target.Addr, Nonce: req.Nonce})
-	if !answered(err) {
-		return KnockUnanswered, o.ctx.Err()
-	}
-	return max(result, KnockFamiliar), nil
-}
-
-// count adds one to a guarded counter until the returned function is called.
-func (o *Overlay) count(n *int) (undo func()) {
-	add := func(delta int) {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		*n += delta
-	}
-	add(1)
-	return func() { add(-1) }
 }

@@ -14,10 +14,10 @@ func TestAKnockCountsOnlyDuringItsTest(t *testing.T) {
 		p, stranger := w.peers[0], transport.Peer{Addr: netip.MustParseAddrPort("10.9.9.9:7000")}
 		for delay, want := range map[time.Duration]KnockResult{0: KnockProved, time.Minute: KnockFamiliar} {
 			p.mu.Lock()
-			p.reach.nonce, p.reach.expires = 7, p.clock.Elapsed()+time.Second
+			p.reach.test = &reachTest{Reach: Reach{Nonce: 7}, expires: p.clock.Elapsed() + time.Second}
 			p.mu.Unlock()
 			time.Sleep(delay)
-			if got, err := p.serveKnock(stranger, Knock{Addr: p.host.Addr(), Nonce: 7}); err != nil || got != want {
+			if got, err := p.serveKnock(stranger, Knock{Addr: p.host.Addr(), Nonce: 7, Disguised: true}); err != nil || got != want {
 				t.Errorf("a knock after %v: %v, %v", delay, got, err)
 			}
 		}

@@ -3,11 +3,11 @@ package overlay
 import (
 	"cmp"
 	"context"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/reach"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -75,7 +75,7 @@ func (o *Overlay) join(ctx context.Context) bool {
 
 	// The test of reachability goes first, while most peers are still strangers.
 	o.mu.Lock()
-	untested := !o.cfg.ClientOnly && o.reach.verdict == untested
+	untested := !o.cfg.ClientOnly && o.reach.Verdict() == reach.Untested
 	o.mu.Unlock()
 	if untested {
 		o.testReach(ctx)
@@ -108,52 +108,6 @@ func (o *Overlay) hasStanding() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.standing() != CutOff
-}
-
-// greetSeeds returns as soon as one seed of our network has answered.
-func (o *Overlay) greetSeeds(ctx context.Context) bool {
-	o.mu.Lock()
-	seeds := pick(o.rng, slices.Clone(o.cfg.Seeds), maxSeeds)
-	o.mu.Unlock()
-	greeted := make(chan bool, len(seeds))
-	for _, addr := range seeds {
-		if !o.tasks.spawn(func() { greeted <- o.greetSeed(ctx, addr) }) {
-			return false
-		}
-	}
-	for range seeds {
-		if <-greeted {
-			return true
-		}
-	}
-	return false
-}
-
-func (o *Overlay) greetSeed(ctx context.Context, addr netip.AddrPort) bool {
-	ctx, cancel := context.WithTimeout(ctx, exchangeTime)
-	defer cancel()
-	welcome, err := o.ep.Hello(ctx, addr)
-	if err != nil || welcome.Peer.ID == o.id {
-		return false
-	}
-	o.mu.Lock()
-	o.others.seeds = appendLast(o.others.seeds, welcome.Peer, maxSeeds)
-	o.mu.Unlock()
-	// A peer of another network can say hello, but cannot read this.
-	_, err = ask(ctx, o, GreetMethod, welcome.Peer, Greet{Dialed: welcome.Peer.Addr}, exchangeTime)
-	return err == nil
-}
-
-func (o *Overlay) serveGreet(from transport.Peer, req Greet) (Status, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.others.visitors = appendLast(o.others.visitors, from, maxVisitors)
-	o.others.visitedAt = o.clock.Elapsed()
-	dialed := netip.AddrPortFrom(req.Dialed.Addr().Unmap(), req.Dialed.Port())
-	if o.alone() && !o.cfg.Advertise.IsValid() && o.self.Addr.Addr().IsLoopback() && !dialed.Addr().IsLoopback() && o.dialable(dialed) {
-		o.standAlone(dialed)
-	}
-	return o.status(), nil
 }
 
 // checkContacts pings the doubted contacts and, as a routine, the one that we heard from longest

@@ -13,7 +13,7 @@ import (
 // The overlay's methods.
 var (
 	PingMethod     = transport.Method[Empty, Status]{Code: 1, Class: transport.Membership}
-	GreetMethod    = transport.Method[Greet, Status]{Code: 2, Class: transport.Membership}
+	GreetMethod    = transport.Method[Greet, Greeted]{Code: 2, Class: transport.Membership}
 	LookupMethod   = transport.Method[Lookup, LookupReply]{Code: 3, Class: transport.Search, ReplyBytes: lookupReplyBytes}
 	VouchMethod    = transport.Method[Vouch, VouchReply]{Code: 4, Class: transport.Publish, Urgent: true}
 	DigestMethod   = transport.Method[Digest, DigestReply]{Code: 5, Class: transport.Membership}
@@ -45,6 +45,14 @@ type Status struct {
 // Greet is a peer's first request to a seed.
 type Greet struct {
 	Dialed netip.AddrPort `cbor:"1,keyasint,omitzero"`
+}
+
+// Greeted answers a Greet.
+type Greeted struct {
+	Status   Status         `cbor:"1,keyasint,omitzero"`
+	Observed netip.AddrPort `cbor:"2,keyasint,omitzero"`
+	// Instead is a member to greet, if the members' addresses are of another realm than the one dialed.
+	Instead transport.Peer `cbor:"3,keyasint,omitzero"`
 }
 
 // Turn asks a seed for a turn to enter the ring, or gives the turn back.
@@ -140,26 +148,34 @@ type Tell struct {
 type Reach struct {
 	Addr  netip.AddrPort `cbor:"1,keyasint,omitzero"` // unset: the address from which the request came
 	Nonce uint64         `cbor:"2,keyasint,omitzero"`
+	// Disguise asks the knockers to use a new port.
+	Disguise bool `cbor:"3,keyasint,omitzero"`
 }
 
 // ReachReply says what became of the knocks.
 type ReachReply struct {
-	Status     Status         `cbor:"1,keyasint,omitzero"`
-	Observed   netip.AddrPort `cbor:"2,keyasint,omitzero"`
-	Helpers    uint8          `cbor:"3,keyasint,omitzero"` // peers asked to knock
-	Unanswered uint8          `cbor:"4,keyasint,omitzero"` // those that knocked in vain
+	Status   Status         `cbor:"1,keyasint,omitzero"`
+	Observed netip.AddrPort `cbor:"2,keyasint,omitzero"`
+	Helpers  uint8          `cbor:"3,keyasint,omitzero"` // peers asked to knock
+	// Failed are those that knocked in vain, and FailedDisguised says that some did so from a new port.
+	Failed          []netip.AddrPort `cbor:"4,keyasint,omitzero"`
+	FailedDisguised bool             `cbor:"5,keyasint,omitzero"`
+	// Misdirected says that the request came from outside the members' realm.
+	Misdirected bool `cbor:"6,keyasint,omitzero"`
 }
 
 // DialBack asks a peer to knock.
 type DialBack struct {
-	Target transport.Peer `cbor:"1,keyasint,omitzero"`
-	Nonce  uint64         `cbor:"2,keyasint,omitzero"`
+	Target   transport.Peer `cbor:"1,keyasint,omitzero"`
+	Nonce    uint64         `cbor:"2,keyasint,omitzero"`
+	Disguise bool           `cbor:"3,keyasint,omitzero"`
 }
 
 // Knock tests whether a stranger gets through to Addr.
 type Knock struct {
-	Addr  netip.AddrPort `cbor:"1,keyasint,omitzero"`
-	Nonce uint64         `cbor:"2,keyasint,omitzero"`
+	Addr      netip.AddrPort `cbor:"1,keyasint,omitzero"`
+	Nonce     uint64         `cbor:"2,keyasint,omitzero"`
+	Disguised bool           `cbor:"3,keyasint,omitzero"`
 }
 
 // KnockResult is the outcome of a knock.
@@ -170,6 +186,7 @@ const (
 	KnockUnanswered KnockResult = iota
 	KnockFamiliar               // it arrived, but the target had sent to the knocker, so it proves nothing
 	KnockProved
+	KnockUnansweredDisguised
 )
 
 // reporter is a reply that carries a Status.

@@ -1,0 +1,103 @@
+package overlay
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// greetSeeds returns as soon as one seed of our network has answered.
+func (o *Overlay) greetSeeds(ctx context.Context) bool {
+	seeds := slices.Clone(o.cfg.Seeds)
+	if o.cfg.LookUpSeeds != nil {
+		seeds = append(seeds, o.cfg.LookUpSeeds(ctx)...)
+	}
+	o.mu.Lock()
+	seeds = pick(o.rng, seeds, maxSeeds)
+	o.mu.Unlock()
+	greeted := make(chan bool, len(seeds))
+	for _, addr := range seeds {
+		if !o.tasks.spawn(func() { greeted <- o.greetSeed(ctx, addr) }) {
+			return false
+		}
+	}
+	for range seeds {
+		if <-greeted {
+			return true
+		}
+	}
+	return false
+}
+
+// greetSeed goes on to a member's own address if the seed was dialed in another realm than the members'.
+// Others will then see this peer in theirs.
+func (o *Overlay) greetSeed(ctx context.Context, addr netip.AddrPort) bool {
+	helloCtx, cancel := context.WithTimeout(ctx, exchangeTime)
+	defer cancel()
+	welcome, err := o.ep.Hello(helloCtx, addr)
+	if err != nil || welcome.Peer.ID == o.id {
+		return false
+	}
+	instead, ok := o.greet(ctx, welcome.Peer)
+	if ok || !o.admissible(instead) {
+		return ok
+	}
+	_, ok = o.greet(ctx, instead)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.reach.outsider = instead.Addr; ok {
+		o.reach.outsider = netip.AddrPort{}
+	}
+	return ok
+}
+
+// greet makes a peer one of our seeds, unless it is silent or names another instead.
+func (o *Overlay) greet(ctx context.Context, seed transport.Peer) (instead transport.Peer, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTime)
+	defer cancel()
+	began := o.clock.Elapsed()
+	// A peer of another network can say hello, but cannot read this.
+	rep, err := GreetMethod.Call(ctx, o.ep, seed, Greet{Dialed: seed.Addr})
+	if err != nil || rep.Instead.Addr.IsValid() {
+		return rep.Instead, false
+	}
+	o.mu.Lock()
+	o.others.seeds = slices.DeleteFunc(slices.Clone(o.others.seeds), func(p transport.Peer) bool { return p.ID == seed.ID && p != seed })
+	o.others.seeds = appendLast(o.others.seeds, seed, maxSeeds)
+	o.observe(seed, rep.Observed)
+	o.mu.Unlock()
+	o.heard(seed, rep.Status, o.clock.Elapsed()-began)
+	return transport.Peer{}, true
+}
+
+func (o *Overlay) serveGreet(from transport.Peer, req Greet) (Greeted, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	dialed := netip.AddrPortFrom(req.Dialed.Addr().Unmap(), req.Dialed.Port())
+	guessed := len(o.reach.advertised) == 0 && o.self.Addr.Addr().IsLoopback()
+	if o.alone() && guessed && network.RealmOf(dialed) != o.realm() && o.dialable(dialed) {
+		o.standAlone(dialed)
+	}
+	if member := o.memberIn(o.realm()); member.Addr.IsValid() && network.RealmOf(member.Addr) != network.RealmOf(dialed) {
+		return Greeted{Instead: member}, nil
+	}
+	o.others.visitors = appendLast(o.others.visitors, from, maxVisitors)
+	o.others.visitedAt = o.clock.Elapsed()
+	return Greeted{Status: o.status(), Observed: from.Addr}, nil
+}
+
+// memberIn returns this peer or a contact, or nothing if none is a member in the realm.
+func (o *Overlay) memberIn(realm network.Realm) transport.Peer {
+	if o.own.member && network.RealmOf(o.self.Addr) == realm {
+		return o.self.Peer
+	}
+	for _, p := range o.contacts.sample(o.rng, nearRanks) {
+		if network.RealmOf(p.Addr) == realm {
+			return p
+		}
+	}
+	return transport.Peer{}
+}

@@ -1,0 +1,76 @@
+package reach
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// sighting is an address other than its own at which others have begun to see the peer.
+type sighting struct {
+	addr      netip.AddrPort
+	by        transport.ID
+	confirmed bool // a second peer agrees, so it is not one liar's proxy
+}
+
+func (s *sighting) forget(own netip.AddrPort) {
+	if s.addr == own {
+		*s = sighting{}
+	}
+}
+
+// Advertise tells the judge where the operator says that the peer is reached. With an unset IP, only the
+// port is known. It reports whether that has made a round due.
+func (j *Judge) Advertise(addr netip.AddrPort, now time.Duration) bool {
+	news := addr != j.advertised && (addr != j.addr || !j.verdict.Stores())
+	if j.advertised = addr; news {
+		j.due, j.pause = min(j.due, now), 0
+	}
+	return news
+}
+
+// Observe notes where a peer saw a request come from. sole says that there is nobody else to ask.
+// It reports whether that has made a round due.
+func (j *Judge) Observe(by transport.ID, addr netip.AddrPort, sole bool, now time.Duration) bool {
+	if port := j.advertised.Port(); port != 0 {
+		addr = netip.AddrPortFrom(addr.Addr(), port) // a forwarded port outlasts the router's address
+	}
+	s := &j.sighting
+	switch {
+	case addr == j.addr && j.verdict.Stores():
+		*s = sighting{}
+		return false
+	case addr != s.addr:
+		*s = sighting{addr: addr, by: by}
+	}
+	if s.confirmed || by == s.by && !sole || !j.verdict.Stores() {
+		return false
+	}
+	s.confirmed, j.due, j.pause = true, min(j.due, now), 0
+	return true
+}
+
+// candidates lists the addresses that the peer might have, the one that it would rather have first.
+func (j *Judge) candidates() (addrs []netip.AddrPort) {
+	add := func(addr netip.AddrPort, worthTrying bool) {
+		if worthTrying && addr.IsValid() && !slices.Contains(addrs, addr) {
+			addrs = append(addrs, addr)
+		}
+	}
+	stores, seen := j.verdict.Stores(), j.sighting
+	switch {
+	case j.advertised.Port() != 0:
+		add(j.advertised, true)
+		add(j.addr, stores && (j.addr.Port() == j.advertised.Port() || len(addrs) == 0))
+		add(seen.addr, !stores || seen.confirmed && j.failures > 0)
+	case stores:
+		add(seen.addr, seen.confirmed)
+		add(j.addr, true)
+	}
+	if len(addrs) == 0 {
+		return []netip.AddrPort{{}}
+	}
+	return addrs
+}
