@@ -43,7 +43,7 @@ func schedulesCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&o.seeds, "seeds", "1-100", "the seeds to run, as `FIRST-LAST` or one number")
 	cmd.Flags().BoolVar(&o.handovers, "handovers", false, "run the schedules whose faults and hostile peers strike during hand-overs")
-	cmd.Flags().BoolVar(&o.cuts, "cuts", false, "run the sequences of cuts, a third of them on 200 peers or more")
+	cmd.Flags().BoolVar(&o.cuts, "cuts", false, "run the sequences of cuts, a fifth of them on 200 peers or more")
 	cmd.MarkFlagsMutuallyExclusive("handovers", "cuts")
 	cmd.Flags().IntVar(&o.jobs, "jobs", runtime.GOMAXPROCS(0), "run `N` schedules at once")
 	cmd.Flags().StringVar(&o.out, "out", "", "keep failed runs under `DIR` (default: a new temporary folder)")

@@ -97,8 +97,9 @@ func (q *sequence) across() {
 }
 
 // inRuns makes the next cuts take runs of neighbours, from part of a replica set to several sets.
-func (q *sequence) inRuns() {
-	length := 2 + q.rng.IntN(max(2, q.peers/8))
+func (q *sequence) inRuns() { q.inRunsOf(2 + q.rng.IntN(max(2, q.peers/8))) }
+
+func (q *sequence) inRunsOf(length int) {
 	q.order = q.order[:0]
 	for _, run := range q.rng.Perm((q.peers + length - 1) / length) {
 		for seat := run * length; seat < min(q.peers, (run+1)*length); seat++ {

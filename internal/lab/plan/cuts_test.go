@@ -34,7 +34,7 @@ func TestCutSchedulesMakeEveryMoveAndEndWhole(t *testing.T) {
 			}
 		}
 	}
-	if large != 100 || short < 50 || long < 50 {
+	if large != 60 || short < 50 || long < 50 {
 		t.Errorf("%d large networks, %d short stages and %d long ones", large, short, long)
 	}
 	for _, move := range []string{

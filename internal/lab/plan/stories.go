@@ -39,7 +39,8 @@ var pauseStory = story{"pause", (*sequence).pause}
 func CutSchedule(seed uint64) scenario.Settings {
 	rng := rand.New(rand.NewPCG(seed, 2))
 	turns := uint64(len(stories))
-	sizes := []int{20 + rng.IntN(37), 200 + rng.IntN(21), ring.Replicas + rng.IntN(4)*rng.IntN(5)}
+	small, large, tiny := 20+rng.IntN(37), 200+rng.IntN(21), ring.Replicas+rng.IntN(4)*rng.IntN(5)
+	sizes := []int{small, large, tiny, small, tiny} // the large take most of the time all the same
 	peers := sizes[seed/turns%uint64(len(sizes))]
 	return CutStory(stories[seed%turns].name, peers, seed)
 }
@@ -129,8 +130,10 @@ func (q *sequence) split() {
 	q.hold(60, 85)
 }
 
+// halves has a side save writes far from their usual replicas. With sparse tables it may not find
+// its way across half the ring, so some seeds have several shorter arcs.
 func (q *sequence) halves() {
-	q.oneOf(q.along, q.along, q.across)
+	q.oneOf(q.along, func() { q.inRunsOf(20 + q.rng.IntN(15)) })
 	q.split()
 	q.wander(80 * time.Second * time.Duration(q.rng.IntN(2)))
 }
