@@ -44,6 +44,10 @@ type (
 	ShardState = api.ShardState
 	// Post is a verified search result.
 	Post = api.Post
+	// Event is one item of a live search.
+	Event = api.Event
+	// EventKind says what an Event has to tell.
+	EventKind = api.EventKind
 	// Profile is a verified result of a people search.
 	Profile = api.Profile
 	// Status is a peer's account of itself.
@@ -86,6 +90,14 @@ const (
 	Skipped   = api.Skipped
 )
 
+// The kinds of Event.
+const (
+	EventPost    = api.EventPost
+	EventDeleted = api.EventDeleted
+	EventSkipped = api.EventSkipped
+	EventCurrent = api.EventCurrent
+)
+
 // The roles of a peer.
 const (
 	Client     = api.Client
@@ -108,6 +120,7 @@ var (
 	ErrExists      = api.ErrExists
 	ErrConflict    = api.ErrConflict
 	ErrUnavailable = api.ErrUnavailable
+	ErrSkipped     = api.ErrSkipped
 	ErrDiskFull    = api.ErrDiskFull
 )
 

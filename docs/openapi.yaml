@@ -105,6 +105,7 @@ paths:
       summary: One page of matching posts, newest first
       parameters:
         - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/me"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:
@@ -114,12 +115,15 @@ paths:
   /v1/search/live:
     get:
       operationId: follow
-      summary: The newest matches, oldest first, and then each new one
+      summary: The newest matches, oldest first, and then what happens to those and to newer ones
       parameters:
         - $ref: "#/components/parameters/q"
+        - $ref: "#/components/parameters/me"
       responses:
         "200":
-          description: Server-sent events. The data of a `post` event is a Post, and that of an `error` event an Error.
+          description: >-
+            Server-sent events. The data of a `post` event is a Post, and that of an `error` event an Error. That of `deleted` has
+            an `id`. That of `skipped` has `since` and `until`, and that of `current` has `since`. A missing `since` is no bound.
           content: {text/event-stream: {}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -322,6 +326,7 @@ components:
 
   parameters:
     q: {name: q, in: query, required: true, schema: {type: string}}
+    me: {name: as, in: query, description: "Whom `from:me` stands for: a local identity, or a key.", schema: {type: string, default: default}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
     cursor: {name: cursor, in: query, description: The `next` of the page before., schema: {type: string}}
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}

@@ -100,6 +100,26 @@ func TestFollowPrintsOldAndNewMatches(t *testing.T) {
 	expect("#tide is in")
 }
 
+func TestFollowReportsDeletesOfAlternatives(t *testing.T) {
+	u := newUser(t, sharedPeers(t)[5].Dir)
+	u.run(0, "", "identity", "create", "otter")
+	u.run(0, "saved", "post", "--as", "otter", "otters below the weir")
+	_, lines := u.start("search", "--follow", "--json", "--events", "--as", "otter", "otters OR beavers from:me")
+	next := func(kind api.EventKind) (event api.Event) {
+		if !lines.Scan() || json.Unmarshal(lines.Bytes(), &event) != nil || event.Kind != kind {
+			t.Fatalf("got %q, want a %s event", lines.Text(), kind)
+		}
+		return event
+	}
+	id := next(api.EventPost).Post.ID
+	next(api.EventCurrent)
+	u.run(0, "deleted", "delete", "--as", "otter", id)
+	if deleted := next(api.EventDeleted); deleted.ID != id {
+		t.Errorf("deleted %s, want %s", deleted.ID, id)
+	}
+	u.run(2, "no lang: operator", "search", "otters lang:en")
+}
+
 func TestAPostOverTheRateIsRefused(t *testing.T) {
 	u := newUser(t, sharedPeers(t)[1].Dir)
 	u.run(0, "", "identity", "create", "chatty")

@@ -45,7 +45,10 @@ type Peer interface {
 	Submit(ctx context.Context, signed Prepared) (Outcome, error)
 
 	Search(ctx context.Context, request Request) (Answer[Post], error)
-	// Follow yields the newest matches, oldest first, and then each new one until ctx ends.
+	// Watch yields the newest matches of a request's Query, oldest first, and then what happens to those and
+	// to newer ones, until ctx ends. It goes on after an ErrUnavailable, and catches up.
+	Watch(ctx context.Context, request Request) iter.Seq2[Event, error]
+	// Follow is Watch with only the posts, and ErrSkipped where it has left some out.
 	Follow(ctx context.Context, query string) iter.Seq2[Post, error]
 	People(ctx context.Context, request Request) (Answer[Profile], error)
 	Profile(ctx context.Context, key string) (Answer[Profile], error)
@@ -124,6 +127,8 @@ type Request struct {
 	Limit int
 	// Cursor is the Next of the page before, or empty.
 	Cursor string
+	// As is whom from:me stands for: the name of a local identity, or a key.
+	As string
 }
 
 // Answer is one page of verified results, with an account of who answered.

@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
+	"iter"
 )
 
 // Write is one write by a key whose secret the peer lacks. Exactly one of Post, Delete and Profile is set.
@@ -57,6 +58,20 @@ func (s *signing) Identities(context.Context) ([]Identity, error) {
 }
 
 func (s *signing) Secret(context.Context, string) (string, error) { return "", errOwnKey }
+
+func (s *signing) Search(ctx context.Context, request Request) (Answer[Post], error) {
+	request.As = s.key
+	return s.Peer.Search(ctx, request)
+}
+
+func (s *signing) Watch(ctx context.Context, request Request) iter.Seq2[Event, error] {
+	request.As = s.key
+	return s.Peer.Watch(ctx, request)
+}
+
+func (s *signing) Follow(ctx context.Context, query string) iter.Seq2[Post, error] {
+	return PostsOf(s.Watch(ctx, Request{Query: query}))
+}
 
 func (s *signing) Publish(ctx context.Context, draft Draft) (Receipt, error) {
 	outcome, err := s.write(ctx, Write{Post: &draft})

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/httpapi"
 	"github.com/murmur-search/murmur/internal/text"
 )
 
@@ -30,15 +28,20 @@ func searchCommand() *cobra.Command {
 		Short: "Find the newest posts that hold all the words",
 		Long: `Find the newest posts that hold all the words, whatever their case.
 
-A query may hold words, #hashtags, "a phrase", -word, from:KEY, since:DATE and until:DATE.
+A query may hold words, #hashtags, "a phrase", -word, since:DATE and until:DATE (or after:
+and before:), and any number of from:KEY, from:@name and from:me. Join them with OR, AND, NOT and
+parentheses. OR binds tighter than a space.
 Quote the whole query to keep #, " and - from the shell and from the flags.`,
 		Example: `  murmur search storm ferry
   murmur search '#storm -ferry since:2026-01-01'
+  murmur search 'flood OR earthquake from:@ana from:me'
   murmur search --follow '#storm'`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	page := pageFlags(cmd)
 	follow := cmd.Flags().BoolP("follow", "f", false, "go on printing new matches until interrupted")
+	events := cmd.Flags().Bool("events", false, "with --follow --json, print deletes and gaps too, each line an event")
+	as := cmd.Flags().String("as", api.DefaultIdentity, "the local identity's `name`, or the key, that from:me stands for")
 	cmd.MarkFlagsMutuallyExclusive("follow", "cursor")
 	cmd.MarkFlagsMutuallyExclusive("follow", "limit")
 	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
@@ -56,8 +59,11 @@ Quote the whole query to keep #, " and - from the shell and from the flags.`,
 		if err != nil {
 			return err
 		}
-		if *follow {
-			return s.follow(ctx, request.Query, names)
+		if *events && (!*follow || !s.json) {
+			return api.Errorf(api.ErrInvalid, "--events goes with --follow and --json")
+		}
+		if request.As = *as; *follow {
+			return s.follow(ctx, request, *events, names)
 		}
 		answer, err := s.peer.Search(ctx, request)
 		if err != nil {
@@ -137,28 +143,6 @@ func showAnswer[T any](s *session, answer api.Answer[T], printResults func([]T))
 		return shownError{api.Errorf(api.ErrUnavailable, "could not ask the network. Try again, or see 'murmur status'")}
 	}
 	return err
-}
-
-func (s *session) follow(ctx context.Context, query string, names *usernames) error {
-	if !s.json {
-		fmt.Fprintln(s.notes, "Following. Ctrl-C stops.")
-	}
-	for post, err := range s.peer.Follow(ctx, query) {
-		if errors.Is(err, api.ErrUnavailable) && !errors.Is(err, httpapi.ErrUnreachable) {
-			fmt.Fprintln(s.notes, "Could not ask the network: "+text.Printable(err.Error()))
-			continue
-		}
-		if err == nil {
-			err = s.show(post, func() { names.print(ctx, s, post) })
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if ctx.Err() == nil {
-		return api.Errorf(api.ErrUnavailable, "the live search has ended")
-	}
-	return nil
 }
 
 // usernames remembers authors' names for the length of one command.

@@ -213,6 +213,9 @@ func pageQuery(request api.Request) string {
 	if request.Cursor != "" {
 		values.Set("cursor", request.Cursor)
 	}
+	if request.As != "" {
+		values.Set("as", request.As)
+	}
 	return values.Encode()
 }
 

@@ -33,7 +33,7 @@ func FuzzReadEvents(f *testing.F) {
 	f.Add("event: post\ndata: {\"text\":\"a\"}\n\n: comment\nevent: error\ndata: {\"error\":{\"code\":\"invalid\"}}\n\n")
 	f.Fuzz(func(t *testing.T, stream string) {
 		events := 0
-		err := readEvents(strings.NewReader(stream), func(api.Post, error) bool { events++; return true })
+		err := readEvents(strings.NewReader(stream), func(api.Event, error) bool { events++; return true })
 		if err == nil || events > strings.Count(stream, "data: ") {
 			t.Errorf("%d events, and the end was %v", events, err)
 		}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
@@ -26,7 +27,7 @@ type scriptedPeer struct {
 	api.Peer
 	state api.State
 	err   error
-	live  chan api.Post
+	live  chan api.Event
 }
 
 func (p *scriptedPeer) Status(context.Context) (api.Status, error) {
@@ -37,12 +38,12 @@ func (p *scriptedPeer) Publish(_ context.Context, draft api.Draft) (api.Receipt,
 	return api.Receipt{ID: draft.Text, State: p.state}, p.err
 }
 
-func (p *scriptedPeer) Follow(ctx context.Context, _ string) iter.Seq2[api.Post, error] {
-	return func(yield func(api.Post, error) bool) {
-		for more := p.err == nil || yield(api.Post{}, p.err); more; {
+func (p *scriptedPeer) Watch(ctx context.Context, _ api.Request) iter.Seq2[api.Event, error] {
+	return func(yield func(api.Event, error) bool) {
+		for more := p.err == nil || yield(api.Event{}, p.err); more; {
 			select {
-			case post := <-p.live:
-				more = yield(post, nil)
+			case event := <-p.live:
+				more = yield(event, nil)
 			case <-ctx.Done():
 				return
 			}
@@ -182,8 +183,10 @@ func TestRefusedAndPendingPosts(t *testing.T) {
 
 func TestFollowCarriesErrorsAndPostsUntilTheServerStops(t *testing.T) {
 	const text = "two\n\nevent: error\ndata: lines"
-	peer := &scriptedPeer{err: api.ErrUnavailable, live: make(chan api.Post, 1)}
-	peer.live <- api.Post{Text: text}
+	peer := &scriptedPeer{err: api.ErrUnavailable, live: make(chan api.Event, 3)}
+	peer.live <- api.Event{Kind: api.EventCurrent}
+	peer.live <- api.Event{Kind: api.EventPost, Post: api.Post{Text: text}}
+	peer.live <- api.Event{Kind: api.EventSkipped}
 	server := listen(t, peer)
 	next, stop := iter.Pull2(server.Client().Follow(t.Context(), "two"))
 	defer stop()
@@ -193,11 +196,28 @@ func TestFollowCarriesErrorsAndPostsUntilTheServerStops(t *testing.T) {
 	if post, err, _ := next(); err != nil || post.Text != text {
 		t.Fatalf("second: %q, %v", post.Text, err)
 	}
+	if _, err, _ := next(); !errors.Is(err, api.ErrSkipped) || !errors.Is(err, api.ErrUnavailable) {
+		t.Fatalf("third: %v, want ErrSkipped", err)
+	}
 	if err := server.Close(); err != nil {
 		t.Fatal(err)
 	}
 	if _, err, _ := next(); !errors.Is(err, ErrUnreachable) {
 		t.Fatalf("last: %v, want ErrUnreachable", err)
+	}
+}
+
+func TestWatchCarriesEveryKindOfEvent(t *testing.T) {
+	at := time.Date(2026, 1, 2, 3, 4, 5, 6000, time.UTC)
+	events := []api.Event{{Kind: api.EventDeleted, ID: "x"}, {Kind: api.EventSkipped, Since: at, Until: at.Add(time.Hour)}, {Kind: api.EventCurrent}}
+	peer := &scriptedPeer{live: make(chan api.Event, 1)}
+	next, stop := iter.Pull2(listen(t, peer).Client().Watch(t.Context(), api.Request{Query: "a OR b"}))
+	defer stop()
+	for _, want := range events {
+		peer.live <- want
+		if got, err, _ := next(); err != nil || !reflect.DeepEqual(got, want) {
+			t.Fatalf("got %+v, %v; want %+v", got, err, want)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -19,11 +20,8 @@ import (
 // maxFollowers bounds the live searches of one peer, each of which goes on asking the network.
 const maxFollowers = 64
 
-// The server-sent events of a live search.
-const (
-	eventPost  = "post"
-	eventError = "error"
-)
+// eventError is the server-sent event of an error. The others are named by api.EventKind.
+const eventError = "error"
 
 func (h *handler) follow(w http.ResponseWriter, r *http.Request) {
 	request, err := readPageRequest(r)
@@ -32,7 +30,7 @@ func (h *handler) follow(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	// Checked here because the status has to be sent before the first match is known.
-	if _, err := text.ParseQuery(request.Query); err != nil {
+	if _, err := text.ParseSearch(request.Query); err != nil {
 		h.fail(w, r, api.Errorf(api.ErrInvalid, "%w", err))
 		return
 	}
@@ -51,14 +49,16 @@ func (h *handler) follow(w http.ResponseWriter, r *http.Request) {
 	if r.Method == http.MethodHead || send(w, ": following\n\n") != nil {
 		return
 	}
-	for post, err := range h.Peer.Follow(ctx, request.Query) {
-		event, body := eventPost, any(post)
+	for event, err := range h.Peer.Watch(ctx, request) {
+		name, body := event.Kind, any(event)
 		if err != nil {
-			event = eventError
+			name = eventError
 			_, body = EncodeError(err)
+		} else if name == api.EventPost {
+			body = event.Post
 		}
 		data, err := json.Marshal(body) // one line, since JSON escapes line breaks
-		if err != nil || ctx.Err() != nil || send(w, fmt.Sprintf("event: %s\ndata: %s\n\n", event, data)) != nil {
+		if err != nil || ctx.Err() != nil || send(w, fmt.Sprintf("event: %s\ndata: %s\n\n", name, data)) != nil {
 			return
 		}
 	}
@@ -73,48 +73,60 @@ func send(w http.ResponseWriter, event string) error {
 	return control.Flush()
 }
 
-// Follow implements api.Peer. If the peer goes away, the last thing yielded is an ErrUnreachable.
+// Follow implements api.Peer.
 func (c *Client) Follow(ctx context.Context, query string) iter.Seq2[api.Post, error] {
-	return func(yield func(api.Post, error) bool) {
-		stream, err := c.open(ctx, http.MethodGet, "/v1/search/live?"+pageQuery(api.Request{Query: query}), nil)
+	return api.PostsOf(c.Watch(ctx, api.Request{Query: query}))
+}
+
+// Watch implements api.Peer. If the peer goes away, the last thing yielded is an ErrUnreachable.
+func (c *Client) Watch(ctx context.Context, request api.Request) iter.Seq2[api.Event, error] {
+	return func(yield func(api.Event, error) bool) {
+		stream, err := c.open(ctx, http.MethodGet, "/v1/search/live?"+pageQuery(request), nil)
 		if err == nil {
 			defer stream.Close()
-			if err = readEvents(stream, yield); err == nil {
+			goesOn := func(event api.Event, err error) bool {
+				return yield(event, err) && (err == nil || errors.Is(err, api.ErrUnavailable))
+			}
+			if err = readEvents(stream, goesOn); err == nil {
 				return
 			}
 			err = c.unreachable(ctx, err)
 		}
 		if ctx.Err() == nil {
-			yield(api.Post{}, err)
+			yield(api.Event{}, err)
 		}
 	}
 }
 
 // readEvents returns nil if yield stopped it, and otherwise why the stream ended.
-func readEvents(stream io.Reader, yield func(api.Post, error) bool) error {
+func readEvents(stream io.Reader, yield func(api.Event, error) bool) error {
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(nil, maxReplyBytes)
-	var event string
+	var kind api.EventKind
 	for lines.Scan() {
-		field, value, _ := bytes.Cut(lines.Bytes(), []byte(": "))
-		if string(field) == "event" {
-			event = string(value)
-		}
-		if string(field) != "data" {
-			continue
-		}
-		var post api.Post
-		var failure ErrorBody
-		switch {
-		case event == eventPost && json.Unmarshal(value, &post) == nil:
-			if !yield(post, nil) {
-				return nil
-			}
-		case event == eventError && json.Unmarshal(value, &failure) == nil:
-			if !yield(api.Post{}, failure.decode()) {
+		switch field, value, _ := bytes.Cut(lines.Bytes(), []byte(": ")); string(field) {
+		case "event":
+			kind = api.EventKind(value)
+		case "data":
+			if !yield(decodeEvent(kind, value)) {
 				return nil
 			}
 		}
 	}
 	return cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
+}
+
+func decodeEvent(kind api.EventKind, data []byte) (api.Event, error) {
+	event, failure := api.Event{Kind: kind}, ErrorBody{}
+	switch kind {
+	case eventError:
+		err := json.Unmarshal(data, &failure)
+		return api.Event{}, cmp.Or(err, failure.decode())
+	case api.EventPost:
+		err := json.Unmarshal(data, &event.Post)
+		return event, err
+	default:
+		err := json.Unmarshal(data, &event)
+		return event, err
+	}
 }

@@ -99,7 +99,7 @@ func readPageRequest(r *http.Request) (api.Request, error) {
 	if err != nil {
 		return api.Request{}, err
 	}
-	request := api.Request{Query: values.Get("q"), Cursor: values.Get("cursor")}
+	request := api.Request{Query: values.Get("q"), Cursor: values.Get("cursor"), As: values.Get("as")}
 	if limit := values.Get("limit"); limit != "" {
 		request.Limit, err = strconv.Atoi(limit)
 		if err != nil || request.Limit < 1 || request.Limit > api.MaxLimit {

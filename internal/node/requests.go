@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -61,16 +60,6 @@ func (n *Node) Secret(ctx context.Context, name string) (string, error) {
 		n.keyring.remember(cmp.Or(name, api.DefaultIdentity), signer.Secret, true)
 	}
 	return SecretOf(signer.Secret), nil
-}
-
-// Search returns a page of the posts that match a query, newest first.
-func (n *Node) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
-	return n.reader.Posts(ctx, request)
-}
-
-// Follow yields the newest matches, oldest first, and then each new one until ctx ends.
-func (n *Node) Follow(ctx context.Context, query string) iter.Seq2[api.Post, error] {
-	return n.reader.Follow(ctx, query)
 }
 
 // People returns a page of the profiles whose usernames start with the query, exact matches first.

@@ -54,7 +54,7 @@ const anyQuery = 2
 // queryOf names a first page's request.
 func queryOf(home shard.Shard, filter shard.Filter) uint32 {
 	head := append(binary.BigEndian.AppendUint64(nil, uint64(home.Home)), byte(filter.Mode))
-	return crc32.ChecksumIEEE(append(head, filter.Text...)) | 1
+	return crc32.ChecksumIEEE(append(append(head, filter.Text...), filter.Among...)) | 1
 }
 
 // routeFor looks up a term's home for a first page, so that contacts can count it and advise relays.

@@ -124,7 +124,7 @@ func (f *feed) reuseLast(s *scan) {
 		return // none of them will still be on it
 	}
 	for _, record := range matches {
-		s.pool.known[refOf(record)], s.have = record, append(s.have, refOf(record))
+		s.hold(record)
 	}
 }
 

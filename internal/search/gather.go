@@ -80,6 +80,7 @@ func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather 
 	if src.first && s.relays && !s.relaying {
 		extra = extraRefs
 	}
+	have := without(s.have, func(r wire.Ref) bool { return r.Order() > src.high.Order() || !src.shard.Spans(r.Order()) })
 	crowded := s.crowded || src.shard.LaneBits > 0 || s.Endpoint.Strained()
 	return &gather{
 		crowded: crowded,
@@ -87,7 +88,7 @@ func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather 
 		scan:    s, first: src.first, wanted: wanted, padded: width <= fewLanes || src.shard.LaneBits > 0 && width <= someLanes/2, turn: s.Rand.IntN(ring.Replicas),
 		read: wire.Read{
 			Shard: src.shard, Filter: s.pool.matcher.Filter, Low: low, High: src.high,
-			Limit: uint8(wanted + s.slack), Extra: extra, Handovers: handovers, Proofs: s.proofs, Doubted: s.doubted, Relaying: s.relaying && !s.forwarding, Have: s.have[:min(len(s.have), 2*wanted)],
+			Limit: uint8(wanted + s.slack), Extra: extra, Handovers: handovers, Proofs: s.proofs, Doubted: s.doubted, Relaying: s.relaying && !s.forwarding, Have: have[:min(len(have), 2*wanted)],
 		},
 	}
 }

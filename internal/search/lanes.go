@@ -42,8 +42,13 @@ func (p *progress) joinsWave(src *source, results []*posting.Record) bool {
 
 // laneShare is the most results that one of so many lanes is likely to have in a page.
 func laneShare(page int, laneBits uint8) int {
-	even := float64(page) / float64(int(1)<<laneBits)
-	return min(page, max(int(math.Ceil(even+2*math.Sqrt(even))), shard.PostsInATurn(laneBits)))
+	return min(page, max(likelyShare(page, 1<<laneBits), shard.PostsInATurn(laneBits)))
+}
+
+// likelyShare is an even share of a page and two standard deviations.
+func likelyShare(page, among int) int {
+	even := float64(page) / float64(among)
+	return min(page, int(math.Ceil(even+2*math.Sqrt(even))))
 }
 
 // lowFor returns the ID down to which a source is read. A lane's records of a whole minute lie between

@@ -133,6 +133,18 @@ func lastPostOf(page *wire.Page) posting.ID {
 	return shard.Top()
 }
 
+// unlisted returns those of some known records that are within the pool's bounds, and that no page has listed.
+func (p *pool) unlisted(refs []wire.Ref) (records []*posting.Record) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, ref := range refs {
+		if r := p.known[ref]; p.newest[r.ID].Record == nil && r.ID.Compare(p.low) >= 0 && r.ID.Compare(p.high) <= 0 {
+			records = append(records, r)
+		}
+	}
+	return records
+}
+
 // absorb adds what another pool holds. Nobody may be using either.
 func (p *pool) absorb(other *pool) {
 	for _, v := range other.newest {

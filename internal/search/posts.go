@@ -44,55 +44,94 @@ type contender struct {
 }
 
 // Posts returns a page of the posts that match a query, newest first.
-func (r *Reader) Posts(ctx context.Context, request api.Request) (answer api.Answer[api.Post], err error) {
+func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer api.Answer[api.Post], err error) {
 	start := time.Now()
 	limit, err := limitOf(request)
 	if err != nil {
 		return answer, err
 	}
-	query, err := text.ParseQuery(request.Query)
+	search, err := parseSearch(request.Query)
 	if err != nil {
-		return answer, api.Errorf(api.ErrInvalid, "%w", err)
+		return answer, err
 	}
-	matcher := shard.MatchQuery(query)
-	from, err := parseCursor(request.Cursor, matcher.Filter)
+	tie := shard.Filter{Text: search.String()}
+	at, err := parseCursor(request.Cursor, tie)
+	if err != nil {
+		return answer, err
+	}
+	within, cancel := r.inTime(ctx, deadline)
+	defer cancel()
+	p, err := r.plan(within, search, me)
 	if err != nil {
 		return answer, err
 	}
 
-	contenders := make([]*contender, len(matcher.Terms()))
-	for i, term := range matcher.Terms() {
-		contenders[i] = &contender{Term: term, needed: func() {}}
+	q := quest{high: at.high, want: limit}
+	found := p.run(within, q)
+	results, next := found.page(q)
+	answer.Results = make([]api.Post, len(results))
+	for i, record := range results {
+		answer.Results[i] = r.postOf(record)
 	}
-	answer.Results = []api.Post{}
-	var best *contender
-	if low, high, possible := boundsOf(query, from.high); possible {
-		for _, c := range contenders {
-			c.pool = r.newPool(matcher, low, high)
-			c.pool.hidden = r.Muted
-		}
-		best = r.race(ctx, slices.Clone(contenders), limit)
-		results, next := best.pool.page(best.coverage, limit)
-		for _, record := range results {
-			answer.Results = append(answer.Results, r.postOf(record))
-		}
-		if next != nil {
-			answer.Next = cursor{high: *next}.encode(matcher.Filter)
-		}
-		answer.Partial = !best.coverage.whole()
+	if next != nil {
+		answer.Next = cursor{high: *next}.encode(tie)
 	}
-	for _, c := range contenders {
-		account := skipped(c.Term)
-		if c.started > 0 && (c.started <= best.started || c.coverage.responded || !best.coverage.responded) {
-			account = shardAnswer(c.Term, c.coverage)
-		}
-		if account.State == api.Missing {
-			answer.Partial, account.Covered = true, best.coverage.progressed && !best.coverage.doubtful
-		}
-		answer.Shards = append(answer.Shards, account)
-	}
-	answer.TookMS = millisecondsSince(start)
+	answer.Partial, answer.Shards, answer.TookMS = found.partial(), found.shards, millisecondsSince(start)
 	return answer, ctx.Err()
+}
+
+// oneQuery finds a query's posts, apart from some authors', in the shards of whichever of its terms answers.
+func (r *Reader) oneQuery(matcher *shard.Matcher, query *text.Query, hidden func(posting.Key) bool) finder {
+	return func(ctx context.Context, q quest) finding {
+		contenders := make([]*contender, len(matcher.Terms()))
+		for i, term := range matcher.Terms() {
+			contenders[i] = &contender{Term: term, needed: func() {}, pool: r.poolFor(matcher, query, q)}
+		}
+		f := finding{floor: q.low, progressed: true, finished: true}
+		var best *contender
+		if contenders[0].pool != nil {
+			for _, c := range contenders {
+				c.pool.hidden = hidden
+			}
+			best = r.race(ctx, slices.Clone(contenders), q)
+			f = findingOf(best.pool, best.coverage, q)
+		}
+		for _, c := range contenders {
+			account := skipped(c.Term)
+			if c.started > 0 && (c.started <= best.started || c.coverage.responded || !best.coverage.responded) {
+				account = shardAnswer(c.Term, c.coverage)
+			}
+			account.Covered = account.State == api.Missing && f.sure()
+			f.shards = append(f.shards, account)
+		}
+		return f
+	}
+}
+
+// poolFor returns an empty pool for the part of a quest that a query's dates leave, or nil if they leave none.
+func (r *Reader) poolFor(matcher *shard.Matcher, query *text.Query, q quest) *pool {
+	low, high, possible := boundsOf(query, q.high)
+	if low = higher(low, q.low); !possible || low.Compare(high) > 0 {
+		return nil
+	}
+	return r.newPool(matcher, low, high)
+}
+
+// scanFor returns a scan of one term for a quest.
+func (r *Reader) scanFor(home shard.Shard, p *pool, q quest) *scan {
+	s := &scan{Reader: r, home: home, pool: p, want: q.want, enough: q.enough}
+	if q.reading != nil {
+		s.ration = func() bool {
+			q.reading()
+			return true
+		}
+	}
+	for _, record := range q.held {
+		if p.matcher.Match(record) {
+			s.hold(record)
+		}
+	}
+	return s
 }
 
 // boundsOf turns a query's dates and a cursor into IDs. Posts are dated in whole microseconds.
@@ -120,10 +159,10 @@ func (r *Reader) postOf(record *posting.Record) api.Post {
 
 // race scans the term that is probably rarest, and the next ones if it stalls or runs deep. It
 // returns the contender that got furthest.
-func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *contender {
+func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *contender {
 	var work sync.WaitGroup
 	began, p := time.Now(), contenders[0].pool
-	ctx, cancel := r.inTime(ctx, deadline)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stuck := r.stuckAt(began)
 	firstPage := p.low == posting.ID{} && p.high == shard.Top()
@@ -149,7 +188,8 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, limit int) *
 		started, running = started+1, running+1
 		c.started = started
 		c.needed()
-		s := &scan{Reader: r, home: c.Shard, pool: c.pool, want: limit, slack: pageSlack, routes: c.routes, hints: told, relays: firstPage, crowded: c.crowded, giveUp: stuck}
+		s := r.scanFor(c.Shard, c.pool, q)
+		s.slack, s.routes, s.hints, s.relays, s.crowded, s.giveUp = pageSlack, c.routes, told, firstPage, c.crowded, stuck
 		s.responded = func() { c.responded.Store(true) }
 		s.troubled = sync.OnceFunc(func() { troubled <- struct{}{} })
 		if started == 1 {

@@ -120,22 +120,8 @@ func parseCursor(encoded string, filter shard.Filter) (cursor, error) {
 // A scan that stopped early gives only what lies above its floor, so that no result comes twice.
 // One that got nowhere gives whatever arrived.
 func (p *pool) page(c coverage, limit int) (results []*posting.Record, next *posting.ID) {
-	floor := p.low
-	if c.progressed {
-		floor = c.floor
-	}
-	results = c.undisputed(p, floor)
-	if !c.progressed && len(results) == 0 && p.high != shard.Top() {
-		return nil, &p.high
-	}
-	if len(results) > limit || len(results) == limit && floor != p.low {
-		results = results[:limit]
-		floor = results[limit-1].ID
-	}
-	if below, ok := floor.Previous(); ok && floor != p.low {
-		next = &below
-	}
-	return results, next
+	q := quest{low: p.low, high: p.high, want: limit}
+	return findingOf(p, c, q).page(q)
 }
 
 func shardAnswer(term shard.Term, c coverage) api.ShardAnswer {

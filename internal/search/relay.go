@@ -136,7 +136,7 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 		return reply, errNotRelayed
 	case read.Limit == 0:
 		return r.serveOutline(ctx, read.Shard)
-	case int(read.Limit)+int(read.Extra) > maxLimit || len(read.Filter.Text) > text.MaxQueryBytes || read.High.Compare(shard.Top()) > 0:
+	case int(read.Limit)+int(read.Extra) > maxLimit || len(read.Filter.Text) > text.MaxQueryBytes || len(read.Filter.Among) > shard.MaxAmongBytes || read.High.Compare(shard.Top()) > 0:
 		return reply, errNotRelayed
 	case read.Role == wire.AsContact && (read.Low != posting.ID{} || read.High != shard.Top()):
 		return r.serveRange(ctx, read)

@@ -36,6 +36,8 @@ type scan struct {
 	home shard.Shard
 	pool *pool
 	want int
+	// enough, if set, returns an ID below which nothing more is needed.
+	enough func() posting.ID
 	// slack is how many more are asked for, so that pages a few writes apart still overlap in a full one.
 	slack int
 	// proofs asks for shadows in full, and doubted for nothing but the records with these IDs.
@@ -93,7 +95,9 @@ type coverage struct {
 	asOf time.Time
 	// lanes are those that the home showed.
 	lanes []shard.Handover
-	marks map[wire.Mark]bool
+	// relayed says that relays were asked.
+	relayed bool
+	marks   map[wire.Mark]bool
 	// disputed are results that a mark bears on, whose proof did not come in time.
 	disputed []*posting.Record
 }
@@ -123,12 +127,13 @@ func (s *scan) run(ctx context.Context) coverage {
 	defer cancel()
 	c := s.cover(ctx)
 	s.hints.resign(s.home.Home)
+	c.relayed = len(s.asked)+len(s.hints.get(s.home.Home).relays) > 0
 	if !s.proofs {
 		c.disputed = s.settleDisputes(ctx, c)
 		c.doubtful = c.doubtful || len(c.disputed) > 0
 	}
 	// A dispute may have cost the page a result.
-	for c.whole() && c.floor != s.pool.low && len(s.pool.results(c.floor)) < s.least() {
+	for c.whole() && c.floor != s.pool.low && len(s.pool.results(c.floor)) < s.least() && !s.suffices(c.floor) {
 		below, _ := c.floor.Previous()
 		rest := &scan{Reader: s.Reader, home: s.home, pool: s.pool, want: s.want, slack: s.slack, proofs: true, hints: s.hints, ration: s.ration}
 		more := rest.coverFrom(ctx, s.pool.low, below)
@@ -137,6 +142,15 @@ func (s *scan) run(ctx context.Context) coverage {
 		}
 	}
 	return c
+}
+
+// hold spares the scan a record that is at hand. It is a result only if a page refers to it.
+func (s *scan) hold(record *posting.Record) {
+	s.pool.known[refOf(record)], s.have = record, append(s.have, refOf(record))
+}
+
+func (s *scan) suffices(floor posting.ID) bool {
+	return s.enough != nil && floor.Compare(s.enough()) <= 0
 }
 
 // least is the number of results that will do. A relay's second page is not worth keeping its tree waiting.
@@ -191,8 +205,12 @@ func (s *scan) settleDisputes(ctx context.Context, c coverage) []*posting.Record
 	if c.progressed {
 		floor = c.floor
 	}
-	results := s.pool.results(floor)
-	disputed := slices.DeleteFunc(results, func(r *posting.Record) bool { return !c.marks[wire.MarkOf(r.ID)] })
+	suspects := s.pool.results(floor)
+	if !s.relaying {
+		suspects = append(suspects, s.pool.unlisted(s.have)...) // the reader wants to know what has become of them
+	}
+	disputed := slices.DeleteFunc(suspects, func(r *posting.Record) bool { return !c.marks[wire.MarkOf(r.ID)] })
+	slices.SortFunc(disputed, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) })
 	if len(disputed) == 0 {
 		return nil
 	}

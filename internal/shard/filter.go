@@ -27,12 +27,15 @@ const (
 type Filter struct {
 	Mode Mode   `cbor:"1,keyasint,omitzero"`
 	Text string `cbor:"2,keyasint,omitzero"`
+	// Among, if set, narrows a Query to some authors.
+	Among Among `cbor:"3,keyasint,omitzero"`
 }
 
 // Matcher is a compiled Filter.
 type Matcher struct {
 	Filter
 	query *text.Query
+	among authorSet
 	// terms are the homes that hold every match of a query.
 	terms  []Term
 	digest digest
@@ -48,7 +51,10 @@ func (f Filter) Compile() (*Matcher, error) {
 		if err != nil {
 			return nil, err
 		}
-		return MatchQuery(query), nil
+		m := MatchQuery(query)
+		m.Among = f.Among
+		m.among, err = decodeAmong(f.Among)
+		return m, err
 	}
 	return nil, errors.New("unknown kind of filter")
 }
@@ -66,6 +72,14 @@ func MatchQuery(query *text.Query) *Matcher {
 	return m
 }
 
+// MatchAmong returns the matcher of a query's posts by some authors, and by the few others who pass for them.
+func MatchAmong(query *text.Query, authors []posting.Key) *Matcher {
+	m := MatchQuery(query)
+	m.Among = AmongAuthors(authors)
+	m.among, _ = decodeAmong(m.Among) // it has just been encoded
+	return m
+}
+
 // Terms returns the homes of a query's terms. Any one of them holds every match.
 func (m *Matcher) Terms() []Term { return m.terms }
 
@@ -73,7 +87,7 @@ func (m *Matcher) Terms() []Term { return m.terms }
 func (m *Matcher) Match(r *posting.Record) bool {
 	switch m.Mode {
 	case Query:
-		return r.Kind == posting.Post && (m.query.From == nil || *m.query.From == r.Author) && m.query.Match(r.Text)
+		return r.Kind == posting.Post && m.Concerns(r.ID) && (m.query.From == nil || *m.query.From == r.Author) && m.query.Match(r.Text)
 	case Named:
 		return r.Kind == posting.Profile && r.Name == m.Text
 	case Extending:

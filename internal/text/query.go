@@ -18,7 +18,7 @@ const (
 	MaxQueryTerms = 32
 )
 
-// A Query is a parsed search. It is safe for concurrent use.
+// A Query is one alternative of a Search, as replicas see it. It is safe for concurrent use.
 type Query struct {
 	// From, if set, is the key of the only author whose posts match.
 	From *[32]byte
@@ -33,14 +33,16 @@ type Query struct {
 
 // ParseQuery parses words, #hashtags, "phrases", -exclusions, from:KEY, since:DATE
 // and until:DATE. Its errors are written for the person who typed the query.
-func ParseQuery(s string) (*Query, error) {
+func ParseQuery(s string) (*Query, error) { return parseQuery(s, nil) }
+
+func parseQuery(s string, from *[32]byte) (*Query, error) {
 	if len(s) > MaxQueryBytes {
 		return nil, tooLong(len(s))
 	}
 	if !utf8.ValidString(s) {
-		return nil, errors.New("the query is not valid UTF-8")
+		return nil, errNotUTF8
 	}
-	q := new(Query)
+	q := &Query{From: from}
 	// Folding comes first so that curly quotes and full-width signs work as syntax.
 	for rest := string(fold(nil, hyphenateLigatures(s))); rest != ""; {
 		var c clause
@@ -128,9 +130,9 @@ func (c clause) String() string {
 
 func (q *Query) add(c clause) error {
 	name, value, found := strings.Cut(c.body, ":")
-	if found && !c.quoted && (name == "from" || name == "since" || name == "until") {
+	if found && !c.quoted && slices.Contains([]string{"from", "since", "after", "until", "before"}, name) {
 		if c.negated {
-			return fmt.Errorf("%s: cannot be excluded with a minus sign", name)
+			return fmt.Errorf("%s: cannot be excluded with a minus sign or NOT", name)
 		}
 		return q.addFilter(name, value)
 	}
@@ -155,7 +157,7 @@ func (q *Query) add(c clause) error {
 	return nil
 }
 
-// addFilter applies from:, since: or until:. Of two bounds, the narrower holds.
+// addFilter applies from: or a date. Of two bounds, the narrower holds.
 func (q *Query) addFilter(name, value string) error {
 	if name == "from" {
 		return q.setAuthor(value)
@@ -164,9 +166,9 @@ func (q *Query) addFilter(name, value string) error {
 	switch {
 	case !ok:
 		return fmt.Errorf("%s: needs a date such as 2025-03-14 or 2025-03-14T09:30:00Z, not %q", name, value)
-	case name == "since" && t.After(q.Since):
+	case (name == "since" || name == "after") && t.After(q.Since):
 		q.Since = t
-	case name == "until" && (q.Until.IsZero() || t.Before(q.Until)):
+	case (name == "until" || name == "before") && (q.Until.IsZero() || t.Before(q.Until)):
 		q.Until = t
 	}
 	return nil

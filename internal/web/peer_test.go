@@ -113,14 +113,14 @@ func (s *scriptedPeer) Profile(context.Context, string) (api.Answer[api.Profile]
 	return api.Answer[api.Profile]{Results: []api.Profile{s.profile}}, nil
 }
 
-func (s *scriptedPeer) Follow(ctx context.Context, _ string) iter.Seq2[api.Post, error] {
-	return func(yield func(api.Post, error) bool) {
+func (s *scriptedPeer) Watch(ctx context.Context, _ api.Request) iter.Seq2[api.Event, error] {
+	return func(yield func(api.Event, error) bool) {
 		for {
 			select {
 			case <-ctx.Done():
 				return
 			case post := <-s.live:
-				if !yield(post, nil) {
+				if !yield(api.Event{Kind: api.EventPost, Post: post}, nil) {
 					return
 				}
 			}

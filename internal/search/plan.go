@@ -1,0 +1,130 @@
+package search
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/text"
+)
+
+// Me returns the key that from:me stands for. It is called only if a query has that.
+type Me func() (posting.Key, error)
+
+// plan is a search whose authors have become keys.
+type plan struct {
+	find finder
+	// names are the accounts of the usernames' shards. If any is missing, so may be an author.
+	names []api.ShardAnswer
+	sure  bool
+}
+
+func parseSearch(query string) (text.Search, error) {
+	search, err := text.ParseSearch(query)
+	if err != nil {
+		return nil, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	return search, nil
+}
+
+func (r *Reader) plan(ctx context.Context, search text.Search, me Me) (plan, error) {
+	p := plan{sure: true}
+	bearers, err := r.bearersOf(ctx, search, &p)
+	if err != nil {
+		return p, err
+	}
+	var parts []finder
+	for _, a := range search {
+		var authors []posting.Key
+		for _, key := range a.Keys {
+			authors = append(authors, key)
+		}
+		for _, name := range a.Names {
+			authors = append(authors, bearers[name]...)
+		}
+		if a.Me {
+			key, err := me()
+			if err != nil {
+				return p, err
+			}
+			authors = append(authors, key)
+		}
+		slices.SortFunc(authors, func(a, b posting.Key) int { return posting.ID(a).Compare(posting.ID(b)) })
+		switch authors = slices.Compact(authors); {
+		case !a.HasAuthors():
+			parts = append(parts, r.oneQuery(shard.MatchQuery(a.Query), a.Query, r.Muted))
+		case len(authors) > 0:
+			parts = append(parts, r.among(a.Query, authors))
+		default:
+			parts = append(parts, unasked(a.Query))
+		}
+	}
+	p.find = union(parts, whole)
+	return p, nil
+}
+
+// unasked stands for a query whose authors could not be found out.
+func unasked(query *text.Query) finder {
+	return func(_ context.Context, q quest) finding {
+		f := finding{floor: q.low}
+		for _, term := range shard.MatchQuery(query).Terms() {
+			f.shards = append(f.shards, skipped(term))
+		}
+		return f
+	}
+}
+
+// run finds posts, and accounts for the usernames too.
+func (p plan) run(ctx context.Context, q quest) finding {
+	f := p.find(ctx, q)
+	f.shards, f.doubtful = slices.Concat(f.shards, p.names), f.doubtful || !p.sure
+	return f
+}
+
+// bearersOf returns the keys that have each of a search's usernames. Usernames are not unique, and nothing says which bearer is the real one.
+func (r *Reader) bearersOf(ctx context.Context, search text.Search, p *plan) (map[string][]posting.Key, error) {
+	var names []string
+	for _, a := range search {
+		names = append(names, a.Names...)
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	found := make([]finding, len(names))
+	var work sync.WaitGroup
+	for i, name := range names {
+		work.Go(func() { found[i] = r.findBearers(ctx, name) })
+	}
+	work.Wait()
+
+	bearers := map[string][]posting.Key{}
+	for i, f := range found {
+		switch {
+		case len(f.results) > api.MaxLimit:
+			return nil, api.Errorf(api.ErrInvalid, "more than %d people are called @%s: find the right one among people, and use from:KEY", api.MaxLimit, names[i])
+		case len(f.results) == 0 && f.whole():
+			return nil, api.Errorf(api.ErrInvalid, "nobody is called @%s", names[i])
+		}
+		for _, profile := range f.results {
+			bearers[names[i]] = append(bearers[names[i]], profile.Author)
+		}
+		p.names, p.sure = append(p.names, f.shards...), p.sure && f.whole()
+	}
+	return bearers, nil
+}
+
+func (r *Reader) findBearers(ctx context.Context, name string) finding {
+	term, q := shard.Username(name), quest{high: shard.Top(), want: api.MaxLimit + 1}
+	matcher, _ := shard.Filter{Mode: shard.Named, Text: name}.Compile() // this mode always compiles
+	p := r.newPool(matcher, q.low, q.high)
+	p.upgrade = r.newestSeen
+	s := r.scanFor(term.Shard, p, q)
+	s.giveUp = r.stuckAt(time.Now())
+	covered := s.run(ctx)
+	f := findingOf(p, covered, q)
+	f.shards = []api.ShardAnswer{shardAnswer(term, covered)}
+	return f
+}

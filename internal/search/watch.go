@@ -1,0 +1,244 @@
+package search
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+// Replicas keep posts by their dates, not by when they came, and know nothing of followers. So a live search reads:
+//
+//	the head     the first page, at each turn, which relays serve when it is hot
+//	a catch-up   what lies between that and the posts that were last seen whole after they were due
+//	a sweep      one page of the older posts that it looks after, for those that came late and for deletes
+
+const (
+	turnEvery = time.Second
+	// A catch-up waits for lookBackEvery, unless the head is all new. So does the next page of a sweep, unless the last ended in news.
+	lookBackEvery = 3 * time.Second
+	// A search of many shards takes its turns, and sweeps, this much less often for each.
+	turnPerRead, sweepPerRead = 50 * time.Millisecond, time.Second
+	// settledAfter is the age at which a post that was sent at once is due.
+	settledAfter = 12 * time.Second
+	// catchUpPages bounds a catch-up. Posts that come faster than it can follow are sampled.
+	catchUpPages = 5
+	// A stream looks after at most mostWatched posts, and then lets the oldest go down to keptWatched.
+	mostWatched, keptWatched = 1000, 750
+	// faltersAfter failures in a row are reported. One costs nothing but a turn.
+	faltersAfter = 2
+)
+
+// watch decides what a live search reads and says. It has no clock, and reaches the network only through find.
+type watch struct {
+	find   func(quest) finding
+	postOf func(*posting.Record) api.Post
+
+	// given has the posts that were given, from horizon upwards, and nil for those that were then deleted.
+	given map[posting.ID]*posting.Record
+	// Every match from horizon up to settled has been looked for after it was due, or else said to be skipped.
+	horizon, settled posting.ID
+	// began is when the stream did, and opened says that it has had a sure head.
+	began  posting.ID
+	opened bool
+	// crowded says that the query has relays. It then reads only what those hold, or its followers would swamp the replicas.
+	crowded bool
+	// sampling says that a catch-up fell short, and that the head has been all new ever since.
+	sampling bool
+
+	// sweepAt is where the sweep goes on.
+	sweepAt                     posting.ID
+	nextCatchUp, nextSweep      time.Time
+	headFailures, sweepFailures int
+	// faltering says that failures have been reported, and told is the horizon that was, if any.
+	faltering bool
+	told      *posting.ID
+
+	// These are of the present turn.
+	news   []*posting.Record
+	events []api.Event
+	reads  atomic.Int64
+}
+
+// turn is what to say, and how long to wait. falters comes after the events.
+type turn struct {
+	events  []api.Event
+	falters bool
+	pause   time.Duration
+}
+
+func newWatch(now time.Time, postOf func(*posting.Record) api.Post, find func(quest) finding) *watch {
+	return &watch{find: find, postOf: postOf, given: map[posting.ID]*posting.Record{}, began: posting.FirstAt(posting.OrderAt(now)), sweepAt: shard.Top()}
+}
+
+func (w *watch) turn(now time.Time) (t turn) {
+	w.news, w.events = nil, nil
+	reached, ok := w.readHead(now)
+	t.pause = max(turnEvery, time.Duration(w.reads.Swap(0))*turnPerRead)
+	if w.headFailures = (w.headFailures + 1) * btoi(!ok); ok && !now.Before(w.nextSweep) {
+		w.sweep(now, reached)
+	}
+	if len(w.given) > mostWatched {
+		w.trim()
+	}
+
+	slices.SortFunc(w.news, func(a, b *posting.Record) int { return a.ID.Compare(b.ID) })
+	for _, record := range w.news {
+		t.events = append(t.events, api.Event{Kind: api.EventPost, Post: w.postOf(record)})
+	}
+	t.events = append(t.events, w.events...)
+	switch {
+	case !w.opened || max(w.headFailures, w.sweepFailures) >= faltersAfter:
+		t.falters, w.faltering, w.told = !w.faltering, true, nil
+	case ok && (w.told == nil || *w.told != w.horizon):
+		w.faltering, w.told = false, new(w.horizon)
+		t.events = append(t.events, api.Event{Kind: api.EventCurrent, Since: timeOf(w.horizon)})
+	}
+	return t
+}
+
+// readHead reads the head and any catch-up, and returns how far down they reached.
+func (w *watch) readHead(now time.Time) (reached posting.ID, ok bool) {
+	q := w.firstPage(api.DefaultLimit)
+	head := w.read(q)
+	if !w.opened {
+		opening, next := head.page(q)
+		if w.opened = head.sure(); !w.opened {
+			head.results = opening
+		} else if next != nil {
+			// What was posted while the stream could not open is news, however much it is.
+			w.horizon = higher(w.horizon, lower(next.Next(), w.began))
+			w.settled = w.horizon
+		}
+	}
+	overtaken := !slices.ContainsFunc(head.results, func(r *posting.Record) bool { return w.given[r.ID] != nil })
+	if w.take(head); !head.sure() {
+		return reached, false
+	}
+	reached, w.crowded, w.sampling = head.floor, head.relayed, w.sampling && overtaken
+	if reached.Compare(w.settled) > 0 && !w.sampling {
+		if !overtaken && now.Before(w.nextCatchUp) {
+			return reached, true
+		}
+		if reached, ok = w.catchUp(reached); !ok {
+			return reached, false
+		}
+		w.nextCatchUp = now.Add(lookBackEvery)
+	}
+	if w.sampling = reached.Compare(w.settled) > 0; w.sampling {
+		w.letGo(reached, false)
+	} else {
+		w.settled = higher(w.settled, posting.FirstAt(posting.OrderAt(now.Add(-settledAfter))))
+	}
+	return reached, true
+}
+
+func (w *watch) firstPage(size int) quest {
+	settled := w.settled
+	return quest{high: shard.Top(), want: size, enough: func() posting.ID { return settled }}
+}
+
+func (w *watch) catchUp(reached posting.ID) (_ posting.ID, ok bool) {
+	if w.crowded {
+		f := w.read(w.firstPage(api.MaxLimit))
+		w.take(f)
+		return f.floor, f.sure()
+	}
+	return w.readDown(reached, w.settled)
+}
+
+// readDown reads some pages below what has been reached, and returns how near to low they came.
+func (w *watch) readDown(reached, low posting.ID) (_ posting.ID, ok bool) {
+	for page := 0; page < catchUpPages && reached.Compare(low) > 0; page++ {
+		high, _ := reached.Previous()
+		f := w.read(quest{low: low, high: high, want: api.MaxLimit})
+		if w.take(f); !f.sure() {
+			return reached, false
+		}
+		reached = f.floor
+	}
+	return reached, true
+}
+
+// sweep reads the next page of the posts below those that this turn has reached.
+func (w *watch) sweep(now time.Time, reached posting.ID) {
+	if reached.Compare(w.horizon) <= 0 {
+		w.sweepFailures = 0
+		return
+	}
+	if w.sweepAt.Compare(w.horizon) < 0 {
+		w.sweepAt = shard.Top()
+	}
+	below, _ := reached.Previous()
+	q := quest{low: w.horizon, high: lower(w.sweepAt, below), want: api.MaxLimit}
+	if w.crowded {
+		q = quest{high: shard.Top(), want: api.MaxLimit, enough: func() posting.ID { return w.horizon }}
+	}
+	f := w.read(q)
+	backlog := len(f.results) > 0 && w.given[f.results[len(f.results)-1].ID] == nil
+	w.take(f)
+	w.sweepFailures = (w.sweepFailures + 1) * btoi(!f.sure())
+	w.nextSweep = now.Add(max(lookBackEvery*time.Duration(btoi(!backlog)), time.Duration(w.reads.Swap(0))*sweepPerRead))
+	switch {
+	case !f.sure():
+	case f.floor.Compare(w.horizon) <= 0:
+		w.sweepAt = shard.Top()
+	case w.crowded:
+		w.letGo(f.floor, !backlog)
+	default:
+		w.sweepAt, _ = f.floor.Previous()
+	}
+}
+
+func (w *watch) read(q quest) finding {
+	for id, record := range w.given {
+		if record != nil && id.Compare(q.high) <= 0 && id.Compare(q.low) >= 0 {
+			q.held = append(q.held, record)
+		}
+	}
+	slices.SortFunc(q.held, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) })
+	q.held, q.reading = q.held[:min(len(q.held), q.want+pageSlack)], func() { w.reads.Add(1) }
+	return w.find(q)
+}
+
+// take notes a finding's posts and deletes.
+func (w *watch) take(f finding) {
+	for _, record := range from(f.results, w.horizon) {
+		if _, given := w.given[record.ID]; !given {
+			w.given[record.ID], w.news = record, append(w.news, record)
+		}
+	}
+	for _, id := range f.deleted {
+		if w.given[id] != nil {
+			w.given[id], w.events = nil, append(w.events, api.Event{Kind: api.EventDeleted, ID: id.String()})
+		}
+	}
+}
+
+// trim lets the oldest posts go, after a last look among them.
+func (w *watch) trim() {
+	below := slices.SortedFunc(maps.Keys(w.given), posting.ID.Compare)[len(w.given)-keptWatched]
+	reached, ok := w.readDown(below, w.horizon)
+	w.letGo(below, ok && reached == w.horizon)
+}
+
+// letGo raises the horizon. It owns up to what it leaves behind, unless that was settled and has just been looked at.
+func (w *watch) letGo(below posting.ID, looked bool) {
+	if !looked || w.settled.Compare(below) < 0 {
+		w.events = append(w.events, api.Event{Kind: api.EventSkipped, Since: timeOf(w.horizon), Until: below.Time().Add(time.Microsecond)})
+	}
+	maps.DeleteFunc(w.given, func(id posting.ID, _ *posting.Record) bool { return id.Compare(below) < 0 })
+	w.horizon, w.settled = below, higher(w.settled, below)
+}
+
+// timeOf gives the zero time for the lowest ID.
+func timeOf(id posting.ID) time.Time {
+	if id.Order() == 0 {
+		return time.Time{}
+	}
+	return id.Time()
+}
