@@ -53,7 +53,7 @@ func TestPostsOfOneTimeAreFoundInLanes(t *testing.T) {
 	inWorld(t, 12, 10000, func(t *testing.T, w *world) {
 		// Whole seconds, as a bridge from another network gives.
 		posts := w.publishAround(nil, 400, 10*time.Millisecond, func(i int) api.Draft { return tiedAt(time.Now().Truncate(time.Second))(i) })
-		if slices.Equal(posts[0].Shards[0].Replicas, posts[len(posts)-1].Shards[0].Replicas) {
+		if !slices.ContainsFunc(posts, func(p api.Receipt) bool { return !slices.Equal(p.Shards[0].Replicas, posts[0].Shards[0].Replicas) }) {
 			t.Error("the term has no lanes")
 		}
 		time.Sleep(due)

@@ -47,9 +47,6 @@ func RangeAt(order uint64, depth uint8) Range {
 	return Range{Start: order &^ (math.MaxUint64 >> depth), Depth: depth}
 }
 
-// IsZero lets messages leave the whole of time out.
-func (r Range) IsZero() bool { return r == Range{} }
-
 // Last is the greatest order in the range.
 func (r Range) Last() uint64 { return r.Start | math.MaxUint64>>r.Depth }
 

@@ -15,15 +15,11 @@ const idWords = len(posting.ID{}) / 8
 
 // Tie is the leading words that all IDs of a shard share, before the word that its Range is of.
 type Tie struct {
-	_      struct{} `cbor:",toarray"`
-	Words  uint8
-	Prefix [idWords - 1]uint64
+	Words  uint8               `cbor:"1,keyasint,omitzero"`
+	Prefix [idWords - 1]uint64 `cbor:"2,keyasint,omitzero"`
 }
 
 const tieSize = 1 + 8*(idWords-1)
-
-// IsZero lets messages leave the tie out.
-func (t Tie) IsZero() bool { return t == Tie{} }
 
 func wordOf(id posting.ID, n int) uint64 { return binary.BigEndian.Uint64(id[8*n:]) }
 
