@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -67,7 +68,7 @@ func runCommand() *cobra.Command {
 	flags.StringVar(&o.dir, "dir", "", "keep the peers' folders and logs in `DIR` (default: under --out, until the run passes)")
 	flags.StringVar(&o.binary, "binary", "", "the murmur `PROGRAM` of the process mode (default: built from the source here)")
 	flags.BoolVar(&o.log, "log", false, "write the logs of in-process peers to peers.log under --out")
-	flags.BoolVar(&o.pprofs, "profile", false, "write the lab's CPU profile to cpu.pprof under --out")
+	flags.BoolVar(&o.pprofs, "profile", false, "write the lab's CPU profile, and its heap as the traffic ends, to cpu.pprof and heap.pprof under --out")
 	flags.BoolVar(&o.quiet, "quiet", false, "show no progress")
 	o.clusterOptions.addFlags(cmd)
 	return cmd
@@ -241,15 +242,27 @@ func (o *runOptions) perform(ctx context.Context, config run.Config, progress io
 			return "", err
 		}
 		defer pprof.StopCPUProfile()
+		heap, err := os.Create(filepath.Join(o.out, "heap.pprof"))
+		if err != nil {
+			return "", err
+		}
+		defer heap.Close()
+		config.HeapProfile = heap
 	}
 	isVirtual := config.Settings.Mode == scenario.Virtual
 	defer showProgress(progress, config.Progress, isVirtual)()
 	if isVirtual {
-		virtual.Run(func() { err = run.Run(ctx, config) })
+		virtual.Run(virtualOptions(&config.Settings), func() { err = run.Run(ctx, config) })
 	} else {
 		err = run.Run(ctx, config)
 	}
 	return history.Name(), err
+}
+
+// virtualOptions give up replay only where more cores help, and never for a schedule.
+func virtualOptions(s *scenario.Settings) virtual.Options {
+	isSchedule := slices.Contains([]string{scheduleScenario, handoverScenario, cutsScenario}, s.Name)
+	return virtual.Options{Tick: s.PacketTick(), Seed: s.Seed, Replay: isSchedule || s.PacketTick() == 0 || runtime.GOMAXPROCS(0) == 1}
 }
 
 // findMurmur builds the peer program from the source at hand, or else finds one

@@ -29,7 +29,7 @@ type changelog struct {
 	first   uint64 // the sequence number of changes[0]
 	changes []change
 	synced  map[uint64]shard.Key // by tag
-	open    map[*batch]struct{}
+	open    []*batch
 	// claims are the shards of that content that have been written to since they were last taken.
 	claims map[ring.Position]struct{}
 }
@@ -51,7 +51,7 @@ type batch struct {
 }
 
 func newChangelog(run uint32, commits func() uint64) *changelog {
-	return &changelog{run: run | 1, commits: commits, synced: map[uint64]shard.Key{}, open: map[*batch]struct{}{}, claims: map[ring.Position]struct{}{}}
+	return &changelog{run: run | 1, commits: commits, synced: map[uint64]shard.Key{}, claims: map[ring.Position]struct{}{}}
 }
 
 // begin logs entries, given by tag, that are about to be synced. finish must follow.
@@ -59,7 +59,7 @@ func (l *changelog) begin(keys map[uint64]shard.Key, bulk bool) *batch {
 	b, now := &batch{commits: l.commits(), done: make(chan struct{})}, time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.open[b], b.first = struct{}{}, l.first+uint64(len(l.changes))
+	l.open, b.first = append(l.open, b), l.first+uint64(len(l.changes))
 	hull := span{Lo: ^ring.Position(0)}
 	for tag, key := range keys {
 		at, _ := shard.SplitKey(key[:])
@@ -89,7 +89,7 @@ func (l *changelog) finish(b *batch, synced bool) {
 	if synced {
 		maps.Copy(l.synced, b.keys)
 	}
-	delete(l.open, b)
+	l.open = slices.DeleteFunc(l.open, func(other *batch) bool { return other == b })
 	close(b.done)
 }
 
@@ -122,7 +122,7 @@ func (l *changelog) unknown(tags []uint64) []uint64 {
 func (l *changelog) settled(ctx context.Context) (end uint64, err error) {
 	l.mu.Lock()
 	end = l.first + uint64(len(l.changes))
-	open := slices.Collect(maps.Keys(l.open))
+	open := slices.Clone(l.open)
 	l.mu.Unlock()
 	commits := l.commits()
 	for _, b := range open {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime/metrics"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,9 @@ func (r *runner) openLedger() (record func()) {
 		costs := history.Costs{
 			Searches: r.Progress.searches.Load() - searches, Writes: r.written.Load() - writes,
 			PeerTime: time.Duration(peers) * (r.now() - from), Lines: r.fleet.TakeCosts(),
+		}
+		if r.HeapProfile != nil {
+			defer func() { r.fail("profiling", pprof.WriteHeapProfile(r.HeapProfile)) }()
 		}
 		if len(costs.Lines) == 0 || costs.PeerTime <= 0 {
 			return

@@ -1,25 +1,27 @@
 package run
 
 import (
+	"cmp"
 	"fmt"
-	"sync"
 	"sync/atomic"
 )
 
 // Progress says how far a run has got. It may be read from outside the run's bubble.
 type Progress struct {
-	mu    sync.Mutex
-	stage string
-	steps int64
+	// It has no lock, since a wait for one that is held outside would change the order within a bubble.
+	stage atomic.Pointer[stage]
 
 	done, beats                       atomic.Int64
 	searches, partial, writes, faults atomic.Int64
 }
 
-func (p *Progress) enter(stage string, steps int64) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.stage, p.steps = stage, steps
+type stage struct {
+	name  string
+	steps int64
+}
+
+func (p *Progress) enter(name string, steps int64) {
+	p.stage.Store(&stage{name, steps})
 	p.done.Store(0)
 }
 
@@ -36,11 +38,10 @@ func (p *Progress) Beats() int64 { return p.beats.Load() + p.searches.Load() }
 
 // String describes the run in one short line.
 func (p *Progress) String() string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	line := p.stage
-	if p.steps > 0 {
-		line += fmt.Sprintf(" %d%%", min(100, p.done.Load()*100/p.steps))
+	s := cmp.Or(p.stage.Load(), &stage{})
+	line := s.name
+	if s.steps > 0 {
+		line += fmt.Sprintf(" %d%%", min(100, p.done.Load()*100/s.steps))
 	}
 	if p.searches.Load() > 0 {
 		line += fmt.Sprintf(": %d searches (%d partial), %d writes, %d faults",

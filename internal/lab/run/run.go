@@ -30,6 +30,8 @@ type Config struct {
 	Corpus *workload.Corpus
 	// History takes the record.
 	History io.Writer
+	// HeapProfile, if set, takes a profile of the heap as the traffic ends.
+	HeapProfile io.Writer
 	// Progress, if set, is kept up to date.
 	Progress *Progress
 

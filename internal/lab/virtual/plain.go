@@ -1,0 +1,5 @@
+//go:build !labruntime
+
+package virtual
+
+func (Options) apply() {}
