@@ -85,10 +85,9 @@ func (e *Endpoint) call(ctx context.Context, to Peer, out outgoing) (reply []byt
 }
 
 func (e *Endpoint) sessionForCall(id ID, class Class) (*session, error) {
-	cold := e.reuse != nil && !e.reuse(id)
 	e.mu.Lock()
-	if cold {
-		e.sessions.forget(id)
+	if e.cold != nil {
+		e.cold(id, e.sessions.forget)
 	}
 	s := e.sessions.find(id)
 	e.stats.Requests[class]++

@@ -208,11 +208,19 @@ func TestBulkBacksOffOnANarrowLink(t *testing.T) {
 	})
 }
 
-func TestReuseMakesCallsColdAtBothEnds(t *testing.T) {
+func forgetUnless(warm bool) Cold {
+	return func(id ID, forget func(ID)) {
+		if !warm {
+			forget(id)
+		}
+	}
+}
+
+func TestColdCallsAgreeAKeyAtBothEnds(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		agreements := 0
 		cold := Config{
-			Reuse: func(ID) bool { return false },
+			Cold: forgetUnless(false),
 			Agree: func(_, _ ID, compute func() ([]byte, error)) ([]byte, error) {
 				agreements++
 				return compute()

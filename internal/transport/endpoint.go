@@ -63,9 +63,7 @@ type Config struct {
 	Intercept Interceptor
 	Agree     Agreement
 	Meter     Meter
-	// Reuse is asked before each call, made or served. If it says false, the peer's key, token and
-	// round trip are forgotten first, as they would be in a larger network.
-	Reuse func(ID) bool
+	Cold      Cold
 }
 
 // Endpoint is one peer's socket. It is safe for concurrent use.
@@ -76,7 +74,7 @@ type Endpoint struct {
 	keys      *keyring
 	greeting  []byte
 	intercept Interceptor
-	reuse     func(ID) bool
+	cold      Cold
 	meter     Meter
 	log       *slog.Logger
 	epoch     time.Time
@@ -123,7 +121,7 @@ func New(cfg Config) (*Endpoint, error) {
 		keys:         keys,
 		greeting:     bytes.Clone(cfg.Greeting),
 		intercept:    cfg.Intercept,
-		reuse:        cfg.Reuse,
+		cold:         cfg.Cold,
 		meter:        cfg.Meter,
 		log:          cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		epoch:        time.Now().Add(-time.Nanosecond),

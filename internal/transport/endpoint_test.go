@@ -190,7 +190,7 @@ func BenchmarkCall(b *testing.B) {
 			serverConn, addr := listenLoopback(b)
 			conn, _ := listenLoopback(b)
 			server := Peer{startOn(b, serverConn, 1, unlimited).ID(), addr}
-			client := startOn(b, conn, 2, Config{Reuse: func(ID) bool { return c.reuse }})
+			client := startOn(b, conn, 2, Config{Cold: forgetUnless(c.reuse)})
 			b.ReportAllocs()
 			for b.Loop() {
 				if _, err := c.method.Call(b.Context(), client, server, order{Bytes: c.size}); err != nil {

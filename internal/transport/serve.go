@@ -38,10 +38,10 @@ func (e *Endpoint) sessionForPacket(p packet, from netip.AddrPort) *session {
 	if p.kind == kindHinted {
 		s = e.sessions.byHint[hint(p.sender)]
 	} else {
-		if id := ID(p.sender); e.reuse != nil && e.exchanges.byKey[exchangeKey{id, p.call}] == nil && !e.reuse(id) {
-			e.sessions.forget(id)
-		}
 		s = e.sessions.find(ID(p.sender))
+	}
+	if e.cold != nil {
+		s = e.coldSession(p, s)
 	}
 	mayAgree := s == nil && p.kind == kindKeyed && e.work.allow(from, e.now())
 	e.mu.Unlock()

@@ -35,7 +35,7 @@ func TestSearchTail(t *testing.T) {
 				peers = peers[:2*clients]
 			}
 			for i := range peers {
-				peers[i] = n.start(i, Config{UploadBitsPerSecond: -1, Agree: skipX25519, Reuse: func(ID) bool { return c.warm }})
+				peers[i] = n.start(i, Config{UploadBitsPerSecond: -1, Agree: skipX25519, Cold: forgetUnless(c.warm)})
 				delay := c.stretch * float64(20*time.Millisecond) * math.Exp(0.5*n.rand.NormFloat64())
 				peers[i].socket.setLink(time.Duration(delay), 5_000_000)
 			}

@@ -2,9 +2,7 @@ package fleet
 
 import (
 	"encoding/binary"
-	"maps"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/network"
@@ -18,6 +16,8 @@ const (
 	fellows = 8
 	// oneOperation is the gap within which calls belong to the same search or publish.
 	oneOperation = time.Second
+	// dropAfter is when a session that will not be used again gives up its memory. Its last call has then ended.
+	dropAfter = 5 * time.Second
 )
 
 // coldRule lets a peer of a small network keep only the sessions that it would
@@ -31,15 +31,14 @@ type coldRule struct {
 	reach  ring.Position
 	chance float64
 
-	mu      sync.Mutex
-	called  map[transport.ID]time.Time
+	met     map[transport.ID]time.Time
 	pruneAt time.Time
 }
 
 func newColdRule(self transport.ID, rules network.Rules, peers int, natShare float64, behindNAT bool) *coldRule {
 	c := &coldRule{
 		self: self, rules: rules, place: rules.Position(transport.Peer{ID: self}),
-		chance: float64(peers) / fullSize, called: map[transport.ID]time.Time{},
+		chance: float64(peers) / fullSize, met: map[transport.ID]time.Time{},
 	}
 	if !behindNAT {
 		c.reach = ring.Position(min(0.5, fellows/(float64(peers)*(1-natShare))) * math.MaxUint64)
@@ -47,20 +46,24 @@ func newColdRule(self transport.ID, rules network.Rules, peers int, natShare flo
 	return c
 }
 
-func (c *coldRule) reuse(id transport.ID) bool {
+func (c *coldRule) meet(id transport.ID, forget func(transport.ID)) {
 	pair := binary.BigEndian.Uint64(id[:]) ^ binary.BigEndian.Uint64(c.self[:])
 	place := c.rules.Position(transport.Peer{ID: id})
 	if min(place-c.place, c.place-place) <= c.reach || float64(pair)/math.MaxUint64 < c.chance {
-		return true
+		return
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	now := time.Now()
-	if now.After(c.pruneAt) {
-		maps.DeleteFunc(c.called, func(_ transport.ID, at time.Time) bool { return now.Sub(at) > oneOperation })
-		c.pruneAt = now.Add(oneOperation)
+	if now.Sub(c.met[id]) > oneOperation {
+		forget(id)
 	}
-	recent := now.Sub(c.called[id]) <= oneOperation
-	c.called[id] = now
-	return recent
+	if c.met[id] = now; now.Before(c.pruneAt) {
+		return
+	}
+	c.pruneAt = now.Add(dropAfter)
+	for other, at := range c.met {
+		if now.Sub(at) > dropAfter {
+			delete(c.met, other)
+			forget(other)
+		}
+	}
 }

@@ -125,11 +125,17 @@ func TestAColdPeerKeepsFewSessions(t *testing.T) {
 			_, _ = random.Read(ids[i][:])
 		}
 		rule := newColdRule(ids[0], network.Rules{}, peers, 0, false)
+		sessions := map[transport.ID]bool{}
+		forget := func(id transport.ID) { delete(sessions, id) }
+		for _, id := range ids {
+			sessions[id] = true
+		}
 		reused := func() (n int) {
 			for _, id := range ids[1:] {
-				if rule.reuse(id) {
+				if rule.meet(id, forget); sessions[id] {
 					n++
 				}
+				sessions[id] = true
 			}
 			return n
 		}
@@ -138,6 +144,10 @@ func TestAColdPeerKeepsFewSessions(t *testing.T) {
 		// 16 neighbours, and 1% by chance.
 		if later := reused(); first < 35 || first > 80 || again != peers-1 || later != first {
 			t.Errorf("reused %d sessions at first, %d at once after, and %d later", first, again, later)
+		}
+		time.Sleep(2 * dropAfter)
+		if rule.meet(transport.ID{}, forget); len(sessions) != first+1 {
+			t.Errorf("%d sessions are kept, and only %d will be used again", len(sessions), first)
 		}
 	})
 }

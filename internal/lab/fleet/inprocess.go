@@ -92,7 +92,7 @@ func (d *inProcess) tune(c *transport.Config, rules network.Rules) {
 	}
 	if s := &f.config.Plan.Settings; s.Cold {
 		self := transport.ID(c.Key.Public().(ed25519.PublicKey))
-		c.Reuse = newColdRule(self, rules, s.Peers, s.NAT, d.peer.Link.NAT).reuse
+		c.Cold = newColdRule(self, rules, s.Peers, s.NAT, d.peer.Link.NAT).meet
 	}
 }
 
