@@ -28,6 +28,12 @@ type (
 	Prepared = api.Prepared
 	// Outcome is what came of a signed Write.
 	Outcome = api.Outcome
+	// Purge asks for all of an identity's posts to be deleted, or those of one import.
+	Purge = api.Purge
+	// PurgeReceipt says how far a Purge has got.
+	PurgeReceipt = api.PurgeReceipt
+	// Import is the posts that were published on a peer under one name.
+	Import = api.Import
 	// State says how far a post, delete or profile has got.
 	State = api.State
 	// Receipt tells where a post has been stored.
@@ -78,6 +84,7 @@ const (
 	PostWrite    = api.PostWrite
 	DeleteWrite  = api.DeleteWrite
 	ProfileWrite = api.ProfileWrite
+	PurgeWrite   = api.PurgeWrite
 
 	ForNetwork = api.ForNetwork
 	ForRate    = api.ForRate

@@ -51,6 +51,20 @@ paths:
         "201": {description: The identity, content: {application/json: {schema: {$ref: "#/components/schemas/Identity"}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/identities/{name}:
+    delete:
+      operationId: removeIdentity
+      summary: Take an identity's secret off this peer. 409 while it has pending writes.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Removed
+          content:
+            application/json:
+              schema: {type: object, required: [state], properties: {state: {type: string, enum: [deleted]}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/identities/{name}/secret:
     get:
       operationId: exportIdentity
@@ -99,6 +113,62 @@ paths:
         "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/posts/{id}/content:
+    get:
+      operationId: fetchPost
+      summary: Anyone's post, by its id
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: One post or none, content: {application/json: {schema: {$ref: "#/components/schemas/PostAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/purges:
+    post:
+      operationId: deletePosts
+      summary: Delete all of an identity's posts, or those of one import
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                all: {type: boolean}
+                import: {type: string}
+                until: {type: string, format: date-time, description: Spares the posts dated then or later. The default is now.}
+                as: {type: string, default: default}
+      responses:
+        "200": {description: All are deleted, content: {application/json: {schema: {$ref: "#/components/schemas/PurgeReceipt"}}}}
+        "202": {description: It goes on, content: {application/json: {schema: {$ref: "#/components/schemas/PurgeReceipt"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/imports:
+    get:
+      operationId: listImports
+      summary: The imports made on this peer that still have posts
+      responses:
+        "200":
+          description: The imports
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [imports]
+                properties:
+                  imports:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, as, key, posts]
+                      properties:
+                        name: {type: string}
+                        as: {type: string}
+                        key: {$ref: "#/components/schemas/Key"}
+                        posts: {$ref: "#/components/schemas/Count"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/search:
     get:
       operationId: search
@@ -128,6 +198,16 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 
   /v1/profile:
+    delete:
+      operationId: removeProfile
+      summary: Remove an identity's profile
+      parameters:
+        - {name: as, in: query, schema: {type: string, default: default}}
+      responses:
+        "200": {description: Saved, content: {application/json: {schema: {$ref: "#/components/schemas/ProfileReceipt"}}}}
+        "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/ProfileReceipt"}}}}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        default: {$ref: "#/components/responses/Error"}
     put:
       operationId: setProfile
       summary: Replace an identity's profile
@@ -382,6 +462,7 @@ components:
         time: {type: string, format: date-time, description: May lie in the past. Now by default.}
         payload: {$ref: "#/components/schemas/Payload"}
         request_id: {type: string, maxLength: 128, description: A repeat with the same one makes no second post.}
+        import: {type: string, maxLength: 128, description: Names a batch that can be deleted as one. Only this peer knows it.}
 
     ProfileChange:
       type: object
@@ -392,13 +473,14 @@ components:
         bio: {type: string, maxLength: 300}
         payload: {$ref: "#/components/schemas/Payload"}
         as: {type: string, default: default}
+        remove: {type: boolean, description: Removes the profile. No field may be set with it.}
 
     PendingWrite:
       type: object
       required: [id, kind, key, as, since, waiting, cancellable]
       properties:
         id: {type: string, description: "What cancels it. For a post or a delete, the post's id."}
-        kind: {type: string, enum: [post, delete, profile]}
+        kind: {type: string, enum: [post, delete, profile, purge]}
         key: {$ref: "#/components/schemas/Key"}
         as: {type: string, description: Empty if an app holds the key.}
         since: {type: string, format: date-time}
@@ -408,6 +490,8 @@ components:
         time: {type: string, format: date-time, description: The post's.}
         payload: {$ref: "#/components/schemas/Payload"}
         profile: {$ref: "#/components/schemas/ProfileChange"}
+        import: {type: string}
+        deleted: {$ref: "#/components/schemas/Count"}
 
     Prepared:
       type: object
@@ -449,6 +533,14 @@ components:
       properties:
         state: {type: string, enum: [pending, saved]}
 
+    PurgeReceipt:
+      type: object
+      required: [state, deleted, until]
+      properties:
+        state: {type: string, enum: [saved, pending]}
+        deleted: {$ref: "#/components/schemas/Count"}
+        until: {type: string, format: date-time}
+
     ProfileReceipt:
       type: object
       required: [key, version, state]
@@ -483,6 +575,7 @@ components:
               end: {type: integer}
         signed: {type: string, format: byte, description: Holds the text verbatim as UTF-8.}
         signature: {type: string, format: byte, description: The author's Ed25519 signature of `signed`.}
+        payload: {$ref: "#/components/schemas/Payload"}
 
     Profile:
       type: object
@@ -495,6 +588,7 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         signed: {type: string, format: byte, description: Holds the username verbatim as UTF-8.}
         signature: {type: string, format: byte, description: The key's Ed25519 signature of `signed`.}
+        payload: {$ref: "#/components/schemas/Payload"}
 
     Answer:
       type: object

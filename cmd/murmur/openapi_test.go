@@ -97,6 +97,15 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(400, "PATCH", "/v1/profile", `{"bio": "No name yet.", "as": "b"}`)
 	call(200, "PATCH", "/v1/profile", `{"username": "patch", "payload": "AQI=", "as": "b"}`)
 
+	call(201, "POST", "/v1/identities", `{"name": "c"}`)
+	id = call(201, "POST", "/v1/posts", `{"text": "imported", "payload": "AQI=", "import": "old", "as": "c"}`).ID
+	call(200, "GET", "/v1/posts/"+id+"/content", "")
+	call(200, "GET", "/v1/imports", "")
+	call(400, "POST", "/v1/purges", `{"as": "c"}`)
+	call(200, "POST", "/v1/purges", `{"import": "old", "as": "c"}`)
+	call(200, "DELETE", "/v1/profile?as=c", "")
+	call(200, "DELETE", "/v1/identities/c", "")
+
 	public, secret, err := ed25519.GenerateKey(nil)
 	check(t, err)
 	signed := api.Prepared{Messages: call(200, "POST", "/v1/writes/prepare", fmt.Sprintf(`{"key": "%x", "post": {"text": "own key"}}`, public)).Messages}

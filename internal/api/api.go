@@ -24,6 +24,8 @@ type Peer interface {
 	CreateIdentity(ctx context.Context, name, secret string) (Identity, error)
 	Identities(ctx context.Context) ([]Identity, error)
 	Secret(ctx context.Context, name string) (string, error)
+	// RemoveIdentity takes a secret off this peer. It fails with ErrConflict while the identity has pending writes.
+	RemoveIdentity(ctx context.Context, name string) error
 
 	// Publish returns once the post is saved, or after 2 s with a pending receipt.
 	Publish(ctx context.Context, draft Draft) (Receipt, error)
@@ -31,6 +33,13 @@ type Peer interface {
 	Receipt(ctx context.Context, id string) (Receipt, error)
 	// Delete returns Saved or Pending. It is safe to repeat.
 	Delete(ctx context.Context, id, as string) (State, error)
+	// DeletePosts deletes all of an identity's posts, or those of one import. If that takes over 2 s it is
+	// pending, and goes on across restarts.
+	DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, error)
+	// Imports lists the names under which posts were published here, as Draft.Import.
+	Imports(ctx context.Context) ([]Import, error)
+	// RemoveProfile makes an identity one without a profile. It may set a new one later.
+	RemoveProfile(ctx context.Context, as string) (ProfileReceipt, error)
 	SetProfile(ctx context.Context, draft ProfileDraft) (ProfileReceipt, error)
 	ChangeProfile(ctx context.Context, change ProfileChange) (ProfileReceipt, error)
 
@@ -50,6 +59,8 @@ type Peer interface {
 	Watch(ctx context.Context, request Request) iter.Seq2[Event, error]
 	// Follow is Watch with only the posts, and ErrSkipped where it has left some out.
 	Follow(ctx context.Context, query string) iter.Seq2[Post, error]
+	// Post fetches anyone's post by its id. The answer holds none if that is deleted or was never made.
+	Post(ctx context.Context, id string) (Answer[Post], error)
 	People(ctx context.Context, request Request) (Answer[Profile], error)
 	Profile(ctx context.Context, key string) (Answer[Profile], error)
 
@@ -70,6 +81,8 @@ type Draft struct {
 	As   string `json:"as,omitempty"`
 	// Time may lie in the past. The same text, time and identity always make the same post.
 	Time time.Time `json:"time,omitzero"`
+	// Import, if set, names a batch that DeletePosts can take back. Only this peer knows it.
+	Import string `json:"import,omitempty"`
 	// Payload is up to 512 bytes of the app's own, which are signed with the post and not searched.
 	Payload []byte `json:"payload,omitempty"`
 	// RequestID makes a retry safe: on this peer, drafts with the same one and the same identity make one post.
@@ -168,6 +181,7 @@ type Post struct {
 	Time      time.Time `json:"time"`
 	Text      string    `json:"text"`
 	Hashtags  []Span    `json:"hashtags,omitempty"`
+	Payload   []byte    `json:"payload,omitempty"`
 	Signed    []byte    `json:"signed"`
 	Signature []byte    `json:"signature"`
 }
@@ -179,6 +193,7 @@ type Profile struct {
 	DisplayName string `json:"display_name"`
 	Bio         string `json:"bio"`
 	Version     uint64 `json:"version"`
+	Payload     []byte `json:"payload,omitempty"`
 	Signed      []byte `json:"signed"`
 	Signature   []byte `json:"signature"`
 }

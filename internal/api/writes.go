@@ -12,6 +12,8 @@ type ProfileChange struct {
 	Bio         *string `json:"bio,omitempty"`
 	Payload     *[]byte `json:"payload,omitempty"`
 	As          string  `json:"as,omitempty"`
+	// Remove, with no field set, removes the profile.
+	Remove bool `json:"remove,omitempty"`
 }
 
 // Change returns the change that sets every field.
@@ -28,6 +30,7 @@ const (
 	PostWrite    WriteKind = "post"
 	DeleteWrite  WriteKind = "delete"
 	ProfileWrite WriteKind = "profile"
+	PurgeWrite   WriteKind = "purge"
 )
 
 // Wait says what a pending write is waiting for.
@@ -52,9 +55,13 @@ type PendingWrite struct {
 	// Cancellable is false once the write may have reached others and this peer cannot take it back.
 	Cancellable bool `json:"cancellable"`
 
+	// A Profile without a username is a removal.
 	// Text, Time and Payload are the post's. A delete has the text only if this peer knows it.
 	Text    string        `json:"text,omitempty"`
 	Time    time.Time     `json:"time,omitzero"`
 	Payload []byte        `json:"payload,omitempty"`
 	Profile *ProfileDraft `json:"profile,omitempty"`
+	// Import and Deleted are those of a purge.
+	Import  string `json:"import,omitempty"`
+	Deleted int    `json:"deleted,omitempty"`
 }

@@ -71,8 +71,8 @@ func rootCommand() *cobra.Command {
 	}
 	addGroup(root, "Run peers:", upCommand(), nodeCommand(), statusCommand())
 	addGroup(root, "Use a running peer:",
-		searchCommand(), peopleCommand(), postCommand(), receiptCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
-		profileCommand(), identityCommand(), importCommand(), muteCommand(), unmuteCommand(), pageCommand())
+		searchCommand(), peopleCommand(), postCommand(), receiptCommand(), showCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
+		profileCommand(), identityCommand(), leaveCommand(), importCommand(), importsCommand(), muteCommand(), unmuteCommand(), pageCommand())
 	return root
 }
 

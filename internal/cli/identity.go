@@ -14,7 +14,7 @@ import (
 func identityCommand() *cobra.Command {
 	cmd := withPeer(&cobra.Command{
 		Use:   "identity",
-		Short: "List, create, export and import your signing keys",
+		Short: "List, create, export, import and remove your signing keys",
 		Example: `  murmur identity create work
   murmur identity export work > work.secret
   murmur identity import work < work.secret    # on another device`,
@@ -26,6 +26,7 @@ func identityCommand() *cobra.Command {
 			func(ctx context.Context, s *session, args []string) error { return s.addIdentity(ctx, args[0], "") }),
 		withPeer(&cobra.Command{Use: "export [NAME]", Short: "Print an identity's secret", Args: cobra.MaximumNArgs(1)}, exportIdentity),
 		withPeer(&cobra.Command{Use: "import NAME", Short: "Add an identity whose secret is on standard input", Args: cobra.ExactArgs(1)}, importIdentity),
+		removeIdentityCommand(),
 	)
 	return cmd
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -38,6 +39,7 @@ same command again goes on from there, and never makes a post twice.`,
 	var f importFlags
 	as := asFlag(cmd)
 	flags := cmd.Flags()
+	name := flags.String("name", "", "call the import this, for 'murmur delete --import' (default: from the file's name and posts)")
 	dryRun := flags.Bool("dry-run", false, "print the posts and publish nothing; needs no peer")
 	flags.BoolVar(&f.skipBad, "skip-bad", false, "leave out records that cannot be read, instead of stopping")
 	flags.StringVar(&f.zone, "zone", "UTC", "the `zone` of times that name none, such as Europe/Berlin or Local")
@@ -56,7 +58,7 @@ same command again goes on from there, and never makes a post twice.`,
 		if err != nil {
 			return err
 		}
-		return s.importPosts(ctx, found, *as)
+		return s.importPosts(ctx, found, *as, cmp.Or(*name, found.name()))
 	}).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !*dryRun {

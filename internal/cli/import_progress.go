@@ -13,6 +13,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/archive"
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/text"
 )
 
 const (
@@ -31,14 +32,15 @@ type importResult struct {
 	Deleted  int                    `json:"deleted"`
 	Replaced int                    `json:"replaced,omitempty"`
 	LeftOut  map[archive.Reason]int `json:"left_out"`
+	Name     string                 `json:"name"`
 }
 
-func (s *session) importPosts(ctx context.Context, found *survey, as string) error {
+func (s *session) importPosts(ctx context.Context, found *survey, as, name string) error {
 	status, err := s.peer.Status(ctx)
 	if err != nil {
 		return err
 	}
-	mark := bookmarkFor(status.Peer, status.Network, as, found.digest)
+	mark := bookmarkFor(status.Peer, status.Network, as, name, found.digest)
 	earlier := mark.load(found.posts)
 	if earlier > 0 {
 		fmt.Fprintf(s.notes, "Going on after the first %s, which an earlier run saved.\n", count(earlier, "post"))
@@ -52,7 +54,7 @@ func (s *session) importPosts(ctx context.Context, found *survey, as string) err
 	if err != nil {
 		return err
 	}
-	im := &importer{peer: s.peer, as: as, key: key, state: importState{settled: earlier}}
+	im := &importer{peer: s.peer, as: as, name: name, key: key, state: importState{settled: earlier}}
 	finished := make(chan error, 1)
 	go func() { finished <- im.run(ctx, found) }()
 	err = watchImport(s.notes, finished, func() string {
@@ -62,7 +64,7 @@ func (s *session) importPosts(ctx context.Context, found *survey, as string) err
 	})
 
 	state := im.snapshot()
-	result := importResult{found.posts, earlier + state.saved, state.deleted, state.replaced, found.leftOut}
+	result := importResult{found.posts, earlier + state.saved, state.deleted, state.replaced, found.leftOut, name}
 	if err != nil {
 		mark.save(state.settled)
 		if ctx.Err() != nil {
@@ -73,6 +75,7 @@ func (s *session) importPosts(ctx context.Context, found *survey, as string) err
 	mark.remove()
 	return s.show(result, func() {
 		fmt.Fprintf(s.out, "imported %s\n", count(result.Saved, "post"))
+		fmt.Fprintln(s.notes, text.Printable(fmt.Sprintf("To take it back: murmur delete --as %s --import %q", as, name)))
 		if result.Replaced > 0 {
 			fmt.Fprintf(s.notes, "Replaced: %s from an earlier import.\n", count(result.Replaced, "older version"))
 		}
@@ -122,12 +125,12 @@ func watchImport(notes io.Writer, finished <-chan error, tick func() string) err
 // are offered again, and come out as the same posts.
 type bookmark string
 
-func bookmarkFor(peer, networkID, identity string, posts []byte) bookmark {
+func bookmarkFor(peer, networkID, identity, importName string, posts []byte) bookmark {
 	dir, err := under(os.UserCacheDir, "murmur-import")
 	if err != nil {
 		return ""
 	}
-	name := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %x", peer, networkID, identity, posts))
+	name := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %x", peer, networkID, identity, importName, posts))
 	return bookmark(filepath.Join(dir, fmt.Sprintf("%x", name[:16])))
 }
 

@@ -39,9 +39,9 @@ type importTarget interface {
 // An importer publishes posts until each is saved. It may offer one any number of times,
 // because the same text, time and identity always make the same post.
 type importer struct {
-	peer importTarget
-	as   string
-	key  string // empty if the identity is new, and so has no earlier posts
+	peer     importTarget
+	as, name string
+	key      string // empty if the identity is new, and so has no earlier posts
 
 	mu    sync.Mutex
 	state importState
@@ -113,10 +113,9 @@ func (im *importer) countSettled(inOrder <-chan chan bool) {
 	}
 }
 
-// publish returns once the post is saved. Pending is not enough: the network may yet
-// refuse such a post for the rate, and then it has to be offered again.
+// publish returns once the post is saved. If pending were enough, an import would fill the outbox.
 func (im *importer) publish(ctx context.Context, turns *turns, found *survey, post archive.Record) (err error) {
-	draft, answered := api.Draft{Text: post.Text, Time: post.Time, As: im.as}, time.Now()
+	draft, answered := api.Draft{Text: post.Text, Time: post.Time, As: im.as, Import: im.name}, time.Now()
 	var receipt api.Receipt
 	for {
 		if receipt.State == api.Pending {

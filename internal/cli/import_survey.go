@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/archive"
@@ -94,6 +96,17 @@ func (s *survey) describe(notes io.Writer) {
 	for _, caution := range s.cautions {
 		fmt.Fprintln(notes, "Warning: "+caution)
 	}
+}
+
+// name tells an import from that of another file of the same name, and is the same for each run.
+func (s *survey) name() string {
+	plain := func(r rune) rune {
+		if unicode.In(r, unicode.L, unicode.N) || r == '.' || r == '_' { // so that a shell takes it as it is
+			return r
+		}
+		return '-'
+	}
+	return fmt.Sprintf("%.28s-%x", strings.Map(plain, filepath.Base(s.path)), s.digest[:3])
 }
 
 // holds reports whether a post is one of those to publish.

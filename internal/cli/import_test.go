@@ -177,7 +177,7 @@ func TestImportResumes(t *testing.T) {
 	bookmark(files[0]).save(60)
 
 	code, stdout, stderr := run("--json", path)
-	if want := `{"posts":100,"saved":100,"deleted":0,"left_out":{"not public":1}}` + "\n"; code != exitOK || stdout != want {
+	if want := `{"posts":100,"saved":100,"deleted":0,"left_out":{"not public":1},"name":"posts.csv-`; code != exitOK || !strings.HasPrefix(stdout, want) {
 		t.Errorf("exit %d: %s%s", code, stdout, stderr)
 	}
 	peer.mu.Lock()

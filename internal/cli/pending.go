@@ -41,7 +41,12 @@ func (s *session) printPending(write api.PendingWrite) {
 	}
 	fmt.Fprintln(s.out, text.Printable(head))
 	body := write.Text
-	if p := write.Profile; p != nil {
+	switch p := write.Profile; {
+	case write.Kind == api.PurgeWrite:
+		body = fmt.Sprintf("%s: %s deleted so far", cmp.Or(write.Import, "All posts"), count(write.Deleted, "post"))
+	case p != nil && p.Username == "":
+		body = "Remove the profile"
+	case p != nil:
 		body = strings.TrimSpace("@" + p.Username + " " + p.DisplayName + "\n" + p.Bio)
 	}
 	printIndented(s.out, body)

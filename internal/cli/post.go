@@ -32,11 +32,17 @@ func postCommand() *cobra.Command {
 	}
 	as := asFlag(cmd)
 	date := cmd.Flags().String("time", "", "date the post in the past, with an RFC 3339 `time` or YYYY-MM-DD")
+	payloadOf := payloadFlags(cmd)
 	requestID := cmd.Flags().String("request-id", "", "any `string`; running the command again with it makes no second post")
 	return withAuthor(cmd, func(ctx context.Context, s *session, author api.Peer, args []string) (err error) {
 		draft := api.Draft{Text: strings.Join(args, " "), As: *as, RequestID: *requestID}
 		if draft.Time, err = parseTime(*date); err != nil {
 			return err
+		}
+		if payload, err := payloadOf(); err != nil {
+			return err
+		} else if payload != nil {
+			draft.Payload = *payload
 		}
 		if draft.Text == "-" {
 			if draft.Text, err = s.readInput(); err != nil {
@@ -91,9 +97,23 @@ func (s *session) showReceipt(receipt api.Receipt) error {
 }
 
 func deleteCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "delete ID", Short: "Delete one of your posts, from any of your devices", Args: cobra.ExactArgs(1)}
-	as := asFlag(cmd)
+	cmd := &cobra.Command{
+		Use:   "delete {ID | --all | --import NAME}",
+		Short: "Delete one of your posts, from any of your devices, or many",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	as, yes := asFlag(cmd), yesFlag(cmd)
+	var many api.Purge
+	cmd.Flags().BoolVar(&many.All, "all", false, "delete every post of the identity")
+	cmd.Flags().StringVar(&many.Import, "import", "", "delete the posts of the import with this `name`; see 'murmur imports'")
+	cmd.MarkFlagsMutuallyExclusive("all", "import")
 	return withAuthor(cmd, func(ctx context.Context, s *session, author api.Peer, args []string) error {
+		if many.As = *as; (many.Check() == nil) == (len(args) == 1) {
+			return api.Errorf(api.ErrInvalid, "give one of a post's id, --all and --import\nUsage: %s", cmd.UseLine())
+		}
+		if len(args) == 0 {
+			return s.deleteMany(ctx, author, many, *yes)
+		}
 		state, err := author.Delete(ctx, args[0], *as)
 		if err != nil {
 			return err

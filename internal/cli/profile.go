@@ -23,6 +23,8 @@ func profileCommand() *cobra.Command {
 	cmd.Flags().String("username", "", "the `name` that people search for; it need not be unique")
 	cmd.Flags().String("display-name", "", "a `name` in any form")
 	cmd.Flags().String("bio", "", "some `text` about you")
+	remove := cmd.Flags().Bool("remove", false, "remove your profile, so that no search for people finds you")
+	payloadOf := payloadFlags(cmd)
 	return withAuthor(cmd, func(ctx context.Context, s *session, author api.Peer, args []string) error {
 		given := func(flag string) *string {
 			if !cmd.Flags().Changed(flag) {
@@ -30,7 +32,16 @@ func profileCommand() *cobra.Command {
 			}
 			return new(cmd.Flag(flag).Value.String())
 		}
-		change := api.ProfileChange{Username: given("username"), DisplayName: given("display-name"), Bio: given("bio"), As: *as}
+		payload, err := payloadOf()
+		if err != nil {
+			return err
+		}
+		change := api.ProfileChange{
+			Username: given("username"), DisplayName: given("display-name"), Bio: given("bio"), Payload: payload, As: *as, Remove: *remove,
+		}
+		if change == (api.ProfileChange{As: *as, Remove: true}) && len(args) == 0 {
+			return s.removeProfile(ctx, author, *as)
+		}
 		if change != (api.ProfileChange{As: *as}) {
 			if len(args) > 0 {
 				return api.Errorf(api.ErrInvalid, "you can change only your own profile: leave out KEY, and choose an identity with --as")

@@ -88,6 +88,8 @@ func (n *Node) Prepare(ctx context.Context, write api.Write) (prepared api.Prepa
 func (n *Node) compose(ctx context.Context, author posting.Signer, write api.Write) (*posting.Record, error) {
 	unnamed := func(as string) bool { return as == "" || as == api.DefaultIdentity }
 	switch post, remove, profile := write.Post != nil, write.Delete != "", write.Profile != nil; {
+	case post && write.Post.Import != "":
+		return nil, api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
 	case post && !remove && !profile && unnamed(write.Post.As):
 		return n.publisher.Compose(author, *write.Post)
 	case remove && !post && !profile:
@@ -136,7 +138,7 @@ func (n *Node) open(signed api.Prepared) (*posting.Record, error) {
 		return nil, api.Errorf(api.ErrInvalid, "send the messages as they were prepared, with one signature for each")
 	}
 	record, err := posting.Assemble(n.rules.ID(), signed.Messages[0], signed.Signatures[0])
-	if err == nil && record.Kind == posting.Claim {
+	if err == nil && (record.Kind == posting.Claim || record.Kind == posting.Card) {
 		err = posting.ErrMalformed
 	}
 	if err == nil {

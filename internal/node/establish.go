@@ -44,7 +44,7 @@ func (s self) put(w store.Writer) error {
 	if err != nil {
 		return err
 	}
-	return w.Put(store.Meta, []byte(selfKey), encoded)
+	return cmp.Or(w.Put(store.Meta, []byte(selfKey), encoded), replica.MarkCardsDone(w))
 }
 
 func loadSelf(st store.Store) (s self, found bool, err error) {

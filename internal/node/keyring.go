@@ -104,17 +104,11 @@ func (k *keyring) byKey(key posting.Key) (posting.Signer, bool) {
 
 // named returns an identity. The default one is made on first use.
 func (k *keyring) named(ctx context.Context, name string) (posting.Signer, error) {
-	name = cmp.Or(name, api.DefaultIdentity)
-	k.mu.Lock()
-	signer, ok := k.signer[k.names[name]]
-	k.mu.Unlock()
-	switch {
-	case ok:
-		return signer, nil
-	case name != api.DefaultIdentity:
-		return signer, api.Errorf(api.ErrNotFound, "this peer has no identity named %q", name)
+	signer, err := k.existing(name)
+	if err == nil || cmp.Or(name, api.DefaultIdentity) != api.DefaultIdentity {
+		return signer, err
 	}
-	signer, err := k.create(ctx, name, "")
+	signer, err = k.create(ctx, api.DefaultIdentity, "")
 	if errors.Is(err, api.ErrExists) {
 		return signer, nil // another request made it meanwhile
 	}

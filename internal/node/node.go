@@ -42,6 +42,7 @@ type Node struct {
 
 	keyring   *keyring
 	delegates delegates
+	purges    purges
 	muted     mutedKeys
 	// lastVersion keeps apart the profiles that are signed here at the same moment.
 	lastVersion atomic.Uint64
@@ -136,8 +137,9 @@ func (n *Node) start(ctx context.Context) error {
 		Client: &n.client, Rules: n.rules, Store: cfg.Store, Verifier: verifier, Log: cfg.Log, Rand: shared,
 		Signer: n.claimant, Shared: n.mayBeElsewhere, See: n.reader.See,
 	})
-	if cfg.ClientOnly {
-		return nil
+	n.purges.running = map[string]*purge{}
+	if err := n.resumePurges(); err != nil || cfg.ClientOnly {
+		return err
 	}
 	n.reader.Serve()
 	n.replica, err = replica.Start(replica.Config{
@@ -161,6 +163,7 @@ func (n *Node) stop() error {
 		n.endSeedChecks()
 	}
 	n.seedChecks.Wait()
+	n.purges.close()
 	if n.replica != nil {
 		n.replica.Close()
 	}

@@ -100,7 +100,7 @@ func TestARestartedPeerFetchesOnlyWhatItMissed(t *testing.T) {
 func TestReplicasWithoutStandbysCopyEverythingBeforeTheyAnswer(t *testing.T) {
 	inWorld(t, 12, 1000, func(t *testing.T, w *world) {
 		receipts := w.fill(80)
-		postings := len(receipts) * terms * ring.Replicas
+		postings := (len(receipts)*terms + len(w.peers)) * ring.Replicas // each peer's author has a card
 		for _, p := range w.peers[ring.Replicas:] {
 			w.kill(p)
 			time.Sleep(30 * time.Second)

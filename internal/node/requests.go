@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -76,4 +77,13 @@ func (n *Node) Profile(ctx context.Context, hexKey string) (api.Answer[api.Profi
 	}
 	answer, err := n.reader.Profile(ctx, key)
 	return answer, explained(err)
+}
+
+// Post returns an answer that holds the post with this id, or none.
+func (n *Node) Post(ctx context.Context, encodedID string) (api.Answer[api.Post], error) {
+	id, err := posting.ParseID(encodedID)
+	if err != nil || id.Order() > math.MaxInt64 {
+		return api.Answer[api.Post]{}, api.Errorf(api.ErrInvalid, "that is not a post id")
+	}
+	return n.reader.Post(ctx, id)
 }

@@ -72,8 +72,8 @@ func TestEntriesThatABusyNeighbourCannotSendAreListedOnce(t *testing.T) {
 		w.save(w.peers[0], api.Draft{Text: "one two three"})
 		time.Sleep(30 * time.Second)
 		busy.Store(false)
-		time.Sleep(2 * time.Minute) // and its claim has lapsed
-		if postings, _ := w.totals(); postings != 4*holders || refused.Load() == 0 || repeated.Load() > 0 {
+		time.Sleep(2 * time.Minute) // and its claim has lapsed, which leaves its four shards and its author's card
+		if postings, _ := w.totals(); postings != (4+1)*holders || refused.Load() == 0 || repeated.Load() > 0 {
 			t.Errorf("%d postings, after %d refusals and %d tags listed again", postings, refused.Load(), repeated.Load())
 		}
 	})

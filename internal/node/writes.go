@@ -22,8 +22,11 @@ func (n *Node) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error
 		return api.Receipt{}, explained(err)
 	}
 	post, err := n.publisher.Compose(author, draft)
+	if err == nil {
+		err = n.noteImport(draft.Import, post)
+	}
 	if err != nil {
-		return api.Receipt{}, err
+		return api.Receipt{}, explained(err)
 	}
 	receipt, err := n.publisher.Post(ctx, post, publish.Origin{New: draft.Time.IsZero(), RequestID: draft.RequestID})
 	return receipt, explained(err)
@@ -64,6 +67,7 @@ func (n *Node) Pending(context.Context) ([]api.PendingWrite, error) {
 		names[identity.Key] = identity.Name
 	}
 	writes, err := n.publisher.Pending()
+	writes = n.withPurges(writes)
 	for i := range writes {
 		writes[i].As = names[writes[i].Key]
 	}
@@ -72,6 +76,9 @@ func (n *Node) Pending(context.Context) ([]api.PendingWrite, error) {
 
 // Cancel gives up a pending write.
 func (n *Node) Cancel(ctx context.Context, id string) (api.State, error) {
+	if found, err := n.cancelPurge(id); found {
+		return api.Cancelled, explained(err)
+	}
 	state, err := n.publisher.Cancel(ctx, id)
 	return state, explained(err)
 }
@@ -119,6 +126,13 @@ func (n *Node) composeProfile(ctx context.Context, author posting.Signer, change
 	former, sure, err := n.knownProfiles(ctx, author.Key(), started)
 	if err != nil {
 		return nil, nil, err
+	}
+	if change.Remove {
+		if change != (api.ProfileChange{Remove: true, As: change.As}) {
+			return nil, nil, api.Errorf(api.ErrInvalid, "a change that removes the profile sets no fields")
+		}
+		removal, err := author.Profile(n.nextVersion(former), "", "", "")
+		return removal, former, err
 	}
 	if !sure && len(former) == 0 && (change.Username == nil || change.DisplayName == nil || change.Bio == nil) {
 		return nil, nil, api.Errorf(api.ErrUnavailable, "could not read the profile, to keep its other fields; try again, or give the username, display name and bio")

@@ -2,7 +2,6 @@ package posting
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
@@ -28,6 +27,7 @@ func ParseKey(s string) (Key, error) {
 //
 //	post, tombstone  microseconds since 1970 (8) | hash of the author (12) | hash of the post (12)
 //	profile          the author's key
+//	card             zeros (8) | hash of the author (12) | zeros (12)
 //	claim            period (8) | slot (4) | sum of the record that claims it (16) | zeros (4)
 type ID [32]byte
 
@@ -70,10 +70,7 @@ func (id ID) Previous() (ID, bool) {
 }
 
 // By reports whether the post with this ID can only be the given author's.
-func (id ID) By(author Key) bool {
-	tag := sha256.Sum256(author[:])
-	return bytes.Equal(id[8:20], tag[:12])
-}
+func (id ID) By(author Key) bool { return id.Author() == author.Tag() }
 
 func (id ID) String() string { return base64.RawURLEncoding.EncodeToString(id[:]) }
 
@@ -87,7 +84,7 @@ func ParseID(s string) (ID, error) {
 }
 
 func postID(order uint64, author Key, sum Sum) ID {
-	id, tag := FirstAt(order), sha256.Sum256(author[:])
+	id, tag := FirstAt(order), author.Tag()
 	copy(id[8:20], tag[:])
 	copy(id[20:], sum[:])
 	return id

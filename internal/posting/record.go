@@ -10,6 +10,7 @@
 //	tombstone  the post's ID (32)
 //	profile    version (8) | length (2) | username | length (2) | display name | bio
 //	claim      period (8) | slot (4) | sum of the record that claims it (16)
+//	card       nothing, and its signature is blank
 //
 // Format 2 puts this before the body, and is used only by records that need it:
 //
@@ -41,6 +42,7 @@ const (
 	Tombstone Kind = 0x12
 	Profile   Kind = 0x13
 	Claim     Kind = 0x14
+	Card      Kind = 0x16 // 0x25 begins a permit
 )
 
 // Limits of a profile. Versions stay exact as JSON numbers.
@@ -128,6 +130,7 @@ func Parse(raw []byte) (*Record, error) {
 		}
 	case r.Kind == Claim && len(body) == 12+len(Sum{}):
 		copy(r.ID[:], body)
+	case r.Kind == Card && r.parseCard(body):
 	default:
 		return nil, ErrMalformed
 	}
@@ -168,9 +171,15 @@ func (r *Record) parseProfile(body []byte) (err error) {
 	if r.Version > MaxVersion {
 		return errors.New("the version is too high")
 	}
+	if r.Username == "" && r.DisplayName == "" && r.Text == "" && len(r.Payload) == 0 {
+		return nil
+	}
 	r.Name, err = CheckProfile(r.Username, r.DisplayName, r.Text)
 	return err
 }
+
+// IsRemoval reports whether r is a profile without a name, which takes the place of one that was removed.
+func (r *Record) IsRemoval() bool { return r.Kind == Profile && r.Name == "" }
 
 // CheckProfile checks a profile's fields against their limits, and returns the folded username.
 func CheckProfile(username, displayName, bio string) (string, error) {

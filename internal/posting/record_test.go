@@ -115,14 +115,15 @@ func TestWellSignedNonsenseIsMalformed(t *testing.T) {
 		kind Kind
 		body string
 	}{
-		"blank post":           {Post, stamp + " \n"},
-		"invalid UTF-8":        {Post, stamp + "storm\xff"},
-		"negative time":        {Post, "\x80" + stamp[1:] + "storm"},
-		"later format":         {Post + 0x20, stamp + "storm"},
-		"overlong tombstone":   {Tombstone, string(post.ID[:]) + "x"},
-		"overlong claim":       {Claim, strings.Repeat("x", 29)},
-		"field past the end":   {Profile, "\x00\x00\x00\x00\x00\x00\x00\x01\x00\x09alice"},
-		"profile with no name": {Profile, "\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x00\x00"},
+		"blank post":            {Post, stamp + " \n"},
+		"invalid UTF-8":         {Post, stamp + "storm\xff"},
+		"negative time":         {Post, "\x80" + stamp[1:] + "storm"},
+		"later format":          {Post + 0x20, stamp + "storm"},
+		"overlong tombstone":    {Tombstone, string(post.ID[:]) + "x"},
+		"overlong claim":        {Claim, strings.Repeat("x", 29)},
+		"field past the end":    {Profile, "\x00\x00\x00\x00\x00\x00\x00\x01\x00\x09alice"},
+		"a bio with no name":    {Profile, "\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x00\x00bio"},
+		"a card that is signed": {Card, ""},
 	} {
 		if _, err := alice.sign(c.kind, nil, []byte(c.body)); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: %v", name, err)

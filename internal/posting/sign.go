@@ -80,8 +80,7 @@ func (s Signer) sign(kind Kind, extra, body []byte) (*Record, error) {
 	}
 	raw := header(kind, s.Key())
 	if nonce != 0 || len(extra) > 0 {
-		raw[signatureSize] = byte(kind&^formatBits | formatTwo)
-		raw = append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(raw, nonce), uint16(len(extra))), extra...)
+		raw = withExtra(raw, nonce, extra)
 	}
 	raw = append(raw, body...)
 	if s.For == nil || kind == Claim {
@@ -93,4 +92,10 @@ func (s Signer) sign(kind Kind, extra, body []byte) (*Record, error) {
 // header begins a record, with a blank signature.
 func header(kind Kind, author Key) []byte {
 	return append(append(make([]byte, signatureSize, 256), byte(kind)), author[:]...)
+}
+
+// withExtra turns a header into that of format 2.
+func withExtra(header []byte, nonce uint64, extra []byte) []byte {
+	header[signatureSize] = header[signatureSize]&^formatBits | formatTwo
+	return append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(header, nonce), uint16(len(extra))), extra...)
 }

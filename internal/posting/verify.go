@@ -33,6 +33,9 @@ func (v *Verifier) Verify(r *Record) error {
 	if !network.ProvesWork(r.Author[:], r.Nonce, v.Work) {
 		return ErrForged
 	}
+	if r.Kind == Card {
+		return nil
+	}
 	signer := r.Author
 	if r.permit != nil {
 		signer = Key(r.permit)

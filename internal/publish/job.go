@@ -125,6 +125,9 @@ func (j *job) attempt() error {
 	if err != nil {
 		return err
 	}
+	if record.Kind == posting.Card {
+		return j.deliverCard(record)
+	}
 	if record.Kind == posting.Post && !j.retrying && !j.Admitted && j.Slot.Number != noSlot {
 		return j.attemptAtOnce(record)
 	}
@@ -317,7 +320,7 @@ func (j *job) finish() error {
 	receipt := kept{State: api.Saved, Record: j.Record, Shards: keptShards(j.progress)}
 	j.mu.Unlock()
 	return j.update(func(w store.Writer) error {
-		if err := w.Delete(store.Outbox, j.key); err != nil || j.record.Kind == posting.Profile {
+		if err := w.Delete(store.Outbox, j.key); err != nil || j.record.Kind == posting.Profile || j.record.Kind == posting.Card {
 			return err
 		}
 		before, madeHere := keptIn(w, id)

@@ -26,7 +26,7 @@ var (
 
 func (r *Replica) serveAdmit(ctx context.Context, _ transport.Peer, request wire.Request[wire.Admit]) (wire.Reply[wire.Ruling], error) {
 	record, err := posting.Parse(request.Body.Record)
-	if err != nil || record.Kind == posting.Claim {
+	if err != nil || record.Kind == posting.Claim || record.Kind == posting.Card {
 		return wire.Reply[wire.Ruling]{}, posting.ErrMalformed
 	}
 	at := shard.Author(record.Author, shard.Claims).Home

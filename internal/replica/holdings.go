@@ -29,6 +29,7 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 	var logged *batch
 	var stamp uint32
 	var displaced []posting.Sum
+	var owesCard bool
 	var fresh []*shard.Entry
 	keys := make(map[uint64]shard.Key, len(entries))
 	err := r.Store.Update(func(w store.Writer) (err error) {
@@ -44,6 +45,11 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 				if loser, err = r.noteDisplaced(w, e, rival, wins); loser != nil {
 					displaced = append(displaced, loser.Sum)
 				}
+			}
+			if err == nil && wins && !bulk {
+				var owed bool
+				owed, err = r.oweCard(w, e)
+				owesCard = owesCard || owed
 			}
 			if err == nil && wins {
 				keys[shard.Tag(key, value.Sum())], fresh = key, append(fresh, e)
@@ -75,7 +81,7 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 	for _, sum := range displaced {
 		r.confirmed.owed.Add(sum, struct{}{})
 	}
-	if len(displaced) > 0 {
+	if len(displaced) > 0 || owesCard {
 		r.Courier.Wake()
 	}
 	for _, e := range fresh {

@@ -50,6 +50,8 @@ type Config struct {
 type Courier interface {
 	// Owe records that duty as part of an update. Couriers of higher rank wait longer.
 	Owe(w store.Writer, winner, loser *posting.Record, rank int) error
+	// OweCard records the duty to publish an author's card, likewise.
+	OweCard(w store.Writer, card *posting.Record, rank int) error
 	// Wake follows the update's sync.
 	Wake()
 	// Undelivered returns the post of a tombstone that is still on its way, or nil.
@@ -135,6 +137,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.workers.Go(func() { r.draining.run(r.ctx, r.drain) })
 	r.workers.Go(r.sweepRegularly)
 	r.workers.Go(r.expireClaims)
+	r.workers.Go(r.oweOldCards)
 	r.workers.Go(r.stampRegularly)
 	return r, nil
 }

@@ -169,6 +169,9 @@ func (r *Replica) swapProfile(entry shard.Entry) (wire.Written, error) {
 
 // checkAdmission verifies a record and its admission, with the costly steps last.
 func (r *Replica) checkAdmission(ctx context.Context, record *posting.Record, a *wire.Admission) error {
+	if record.Kind == posting.Card {
+		return r.Verifier.Verify(record)
+	}
 	now := r.Clock.Now()
 	oldest := wire.PeriodAt(now.Add(-wire.AdmissionGrace), r.Rules.Period)
 	newest := wire.PeriodAt(now.Add(posting.ClockSlack), r.Rules.Period)

@@ -100,6 +100,7 @@ func (r *Reader) Profile(ctx context.Context, key posting.Key) (answer api.Answe
 	if found != nil {
 		shown, all = r.show(start, []*posting.Record{found})
 	}
+	shown = slices.DeleteFunc(shown, (*posting.Record).IsRemoval)
 	answer.Results, answer.Partial = r.profilesOf(shown), !covered.whole() || !all
 	answer.Shards, answer.TookMS = []api.ShardAnswer{shardAnswer(term, covered)}, millisecondsSince(start)
 	return answer, ctx.Err()
@@ -109,7 +110,7 @@ func (r *Reader) profilesOf(records []*posting.Record) []api.Profile {
 	profiles := make([]api.Profile, len(records))
 	for i, p := range records {
 		profiles[i] = api.Profile{
-			Key: p.Author.String(), Username: p.Username, DisplayName: p.DisplayName, Bio: p.Text, Version: p.Version,
+			Key: p.Author.String(), Username: p.Username, DisplayName: p.DisplayName, Bio: p.Text, Version: p.Version, Payload: p.Payload,
 			Signed: p.Signed(r.Verifier.Network), Signature: p.Signature(),
 		}
 	}

@@ -153,7 +153,7 @@ func boundsOf(query *text.Query, high posting.ID) (_, _ posting.ID, possible boo
 func (r *Reader) postOf(record *posting.Record) api.Post {
 	return api.Post{
 		ID: record.ID.String(), Author: record.Author.String(), Time: record.ID.Time(), Text: record.Text, Hashtags: api.HashtagsIn(record.Text),
-		Signed: record.Signed(r.Verifier.Network), Signature: record.Signature(),
+		Payload: record.Payload, Signed: record.Signed(r.Verifier.Network), Signature: record.Signature(),
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -39,6 +41,7 @@ type Reader struct {
 	heat     *heat
 	outlines *outlineCache
 	relayed  *relayCache
+	authors  *lru.Cache[posting.AuthorTag, posting.Key]
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -48,6 +51,7 @@ type Reader struct {
 // New returns a reader.
 func New(cfg Config) *Reader {
 	r := &Reader{Config: cfg, heat: newHeat(), outlines: newOutlineCache(), relayed: newRelayCache()}
+	r.authors, _ = lru.New[posting.AuthorTag, posting.Key](knownAuthors) // fails only for a size below 1
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
 }

@@ -90,6 +90,8 @@ func (e *Entry) Check() error {
 		fits = s.Content() == Posts
 	case r.Kind == posting.Profile:
 		fits = s.Content() == People
+	case r.Kind == posting.Card:
+		fits = s == CardOf(r.ID.Author()).Shard
 	case r.Kind == posting.Claim:
 		fits = s == Author(r.Author, Claims)
 	}

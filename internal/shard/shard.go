@@ -4,6 +4,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"math"
 
 	"github.com/murmur-search/murmur/internal/posting"
@@ -68,8 +69,19 @@ func Prefix(prefix string) Term {
 	return Term{"prefix:" + prefix, home(People, "prefix", []byte(prefix))}
 }
 
+// CardOf returns the home of the card that gives the key of the author with this tag.
+func CardOf(tag posting.AuthorTag) Term {
+	return Term{"author:" + hex.EncodeToString(tag[:]), home(People, "card", tag[:])}
+}
+
 // TermsOf lists the homes of a post or profile, the author's own first.
 func TermsOf(r *posting.Record) []Term {
+	if r.Kind == posting.Card {
+		return []Term{CardOf(r.ID.Author())}
+	}
+	if r.IsRemoval() {
+		return []Term{From(r.Author, People)}
+	}
 	if r.Kind == posting.Profile {
 		terms, letters := []Term{From(r.Author, People), Username(r.Name)}, []rune(r.Name)
 		for n := 1; n < len(letters) && n <= MaxPrefixChars; n++ {

@@ -66,6 +66,7 @@ type Profile struct {
 	DisplayName string `json:"display_name"`
 	Bio         string `json:"bio"`
 	Version     uint64 `json:"version"`
+	Payload     []byte `json:"payload,omitempty"`
 	Signed      []byte `json:"signed"`
 	Signature   []byte `json:"signature"`
 }

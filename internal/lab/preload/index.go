@@ -55,8 +55,10 @@ func (x *Index) Sign(step func() error) error {
 		var e shard.Entry
 		if n := int(x.numbers[i]); n < x.past.Posts {
 			e.Record, err = x.past.SignPost(n)
+		} else if n -= x.past.Posts; n < x.past.Profiles {
+			e.Record, err = x.past.SignProfile(n)
 		} else {
-			e.Record, err = x.past.SignProfile(n - x.past.Posts)
+			e.Record = (&posting.Record{Author: x.past.Signer(n - x.past.Profiles).Key()}).Card()
 		}
 		if err != nil {
 			return err

@@ -13,7 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/text"
 )
 
-// part is one shard at rest. Records are numbered: the past's posts, and after them the authors' profiles.
+// part is one shard at rest. Records are numbered: the past's posts, then the authors' profiles, then their cards.
 type part struct {
 	position  ring.Position
 	shard     shard.Shard
@@ -60,7 +60,10 @@ func (l *layout) addAuthors() error {
 	return Parallel(l.past.Authors, func(author int) error {
 		if count := l.past.CountBy(author); count > 0 {
 			posts := sync.OnceValue(func() []int32 { return l.past.By(author) })
-			l.add(shard.Author(l.past.Signer(author).Key(), shard.Posts), count, func(i int) int32 { return posts()[i] }, l.postOrder)
+			key := l.past.Signer(author).Key()
+			l.add(shard.Author(key, shard.Posts), count, func(i int) int32 { return posts()[i] }, l.postOrder)
+			card := func(int) int32 { return int32(l.past.Posts + l.past.Profiles + author) }
+			l.add(shard.CardOf(key.Tag()).Shard, 1, card, func(int32) uint64 { return 0 })
 		}
 		return nil
 	})

@@ -173,7 +173,9 @@ func TestEveryRecordLiesInEachOfItsHomes(t *testing.T) {
 		}
 	}
 	for n := range past.Posts {
-		add(must(past.SignPost(n)))
+		post := must(past.SignPost(n))
+		add(post)
+		add(post.Card())
 	}
 	for author := range past.Profiles {
 		add(must(past.SignProfile(author)))

@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/text"
+)
+
+// leavePoll is the wait between two looks at a write that must be saved before the next step.
+const leavePoll = 500 * time.Millisecond
+
+func yesFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("yes", false, "do not ask first")
+}
+
+// confirm stands before what cannot be undone. A script has nobody to ask, and must say --yes.
+func (s *session) confirm(yes bool, warning string) error {
+	if yes {
+		return nil
+	}
+	if !isTerminal(s.notes) {
+		return api.Errorf(api.ErrInvalid, "%s\nTo go ahead, add --yes.", warning)
+	}
+	fmt.Fprint(s.notes, warning, "\nType yes to go ahead: ")
+	if answer, _ := bufio.NewReader(s.in).ReadString('\n'); !strings.EqualFold(strings.TrimSpace(answer), "yes") {
+		return errors.New("nothing was changed")
+	}
+	return nil
+}
+
+// purge follows a delete of many posts to its end.
+func (s *session) purge(ctx context.Context, author api.Peer, request api.Purge) (receipt api.PurgeReceipt, err error) {
+	for receipt.State != api.Saved {
+		deleted := receipt.Deleted
+		if receipt, err = author.DeletePosts(ctx, request); err != nil {
+			if !request.Until.IsZero() && author == api.Peer(s.peer) {
+				err = fmt.Errorf("%w\n%s See 'murmur pending'", err, keepsTrying)
+			}
+			return receipt, err
+		}
+		// If it ended between two requests, the second found nothing left to count.
+		if request.Until, receipt.Deleted = receipt.Until, max(receipt.Deleted, deleted); receipt.State == api.Pending {
+			fmt.Fprintf(s.notes, "Deleted %s so far.\n", count(receipt.Deleted, "post"))
+		}
+	}
+	return receipt, nil
+}
+
+func (s *session) deleteMany(ctx context.Context, author api.Peer, request api.Purge, yes bool) error {
+	which := "every post of this identity"
+	if !request.All {
+		which = fmt.Sprintf("the posts of the import %q", request.Import)
+	}
+	if err := s.confirm(yes, "This deletes "+which+" for good. Importing them again does not bring them back."); err != nil {
+		return err
+	}
+	receipt, err := s.purge(ctx, author, request)
+	if err != nil {
+		return err
+	}
+	return s.show(receipt, func() { fmt.Fprintln(s.out, "deleted", count(receipt.Deleted, "post")) })
+}
+
+func (s *session) removeProfile(ctx context.Context, author api.Peer, as string) error {
+	receipt, err := author.RemoveProfile(ctx, as)
+	if err != nil {
+		return fmt.Errorf("%s: %w", failedWrite(err), err)
+	}
+	return s.show(receipt, func() {
+		if receipt.State == api.Pending {
+			fmt.Fprintln(s.out, "pending removal of the profile of", byline(receipt.Key, ""))
+			fmt.Fprintln(s.notes, keepsTrying)
+		} else {
+			fmt.Fprintln(s.out, "removed the profile of", byline(receipt.Key, ""))
+		}
+	})
+}
+
+func removeIdentityCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "remove NAME", Short: "Take an identity's secret off this peer; its posts stay", Args: cobra.ExactArgs(1)}
+	yes := yesFlag(cmd)
+	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
+		err := s.confirm(*yes, "Unless you have its secret elsewhere, nobody can ever delete this identity's posts or change its profile.")
+		if err == nil {
+			err = s.peer.RemoveIdentity(ctx, args[0])
+		}
+		if err != nil {
+			return err
+		}
+		return s.show(map[string]api.State{"state": api.Deleted}, func() { fmt.Fprintln(s.out, "removed", text.Printable(args[0])) })
+	})
+}
+
+func leaveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "leave",
+		Short: "Delete your posts, your profile and your identity",
+		Long: `Delete all of an identity's posts, remove its profile, and then take its secret off this peer.
+The secret stays until the rest is saved. If the command is stopped, run it again.`,
+		Args: cobra.NoArgs,
+	}
+	as, yes := asFlag(cmd), yesFlag(cmd)
+	return withPeer(cmd, func(ctx context.Context, s *session, _ []string) error {
+		if err := s.confirm(*yes, fmt.Sprintf("This deletes every post of the identity %q, its profile and its secret, for good.", *as)); err != nil {
+			return err
+		}
+		receipt, err := s.purge(ctx, s.peer, api.Purge{All: true, As: *as})
+		if err == nil {
+			err = s.persist(ctx, func() error { _, err := s.peer.RemoveProfile(ctx, *as); return err })
+		}
+		if err == nil {
+			err = s.persist(ctx, func() error { return s.peer.RemoveIdentity(ctx, *as) })
+		}
+		if err != nil {
+			return err
+		}
+		return s.show(receipt, func() {
+			fmt.Fprintf(s.out, "deleted %s, the profile and the identity %s\n", count(receipt.Deleted, "post"), text.Printable(*as))
+		})
+	})
+}
+
+// persist repeats a step for as long as it only has to wait: for the rate, or for a write that is pending.
+func (s *session) persist(ctx context.Context, step func() error) error {
+	for told := false; ; told = true {
+		err, pause := step(), leavePoll
+		if limited, ok := errors.AsType[*api.RateLimitError](err); ok {
+			pause = limited.RetryAfter
+		} else if !errors.Is(err, api.ErrConflict) {
+			return err
+		}
+		if !told {
+			fmt.Fprintln(s.notes, "Waiting:", text.Printable(err.Error()))
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func importsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "imports", Short: "List the imports made on this peer", Args: cobra.NoArgs}
+	return withPeer(cmd, func(ctx context.Context, s *session, _ []string) error {
+		imports, err := s.peer.Imports(ctx)
+		if err != nil {
+			return err
+		}
+		return s.show(map[string]any{"imports": imports}, func() {
+			for _, one := range imports {
+				fmt.Fprintln(s.out, text.Printable(fmt.Sprintf("%s  %s as %s", one.Name, count(one.Posts, "post"), one.As)))
+			}
+			if len(imports) == 0 {
+				fmt.Fprintln(s.notes, "No imports.")
+			} else {
+				fmt.Fprintln(s.notes, "Take one back with 'murmur delete --import NAME'.")
+			}
+		})
+	})
+}

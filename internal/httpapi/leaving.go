@@ -1,0 +1,66 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+type importsReply struct {
+	Imports []api.Import `json:"imports"`
+}
+
+func (h *handler) imports(r *http.Request) (int, any, error) {
+	imports, err := h.Peer.Imports(r.Context())
+	return http.StatusOK, importsReply{orEmpty(imports)}, err
+}
+
+// Imports implements api.Peer.
+func (c *Client) Imports(ctx context.Context) ([]api.Import, error) {
+	reply, err := Call[importsReply](ctx, c, http.MethodGet, "/v1/imports", nil)
+	return reply.Imports, err
+}
+
+func (h *handler) purge(r *http.Request) (int, any, error) {
+	purge, err := ReadBody[api.Purge](r)
+	if err != nil {
+		return 0, nil, err
+	}
+	receipt, err := h.Peer.DeletePosts(r.Context(), purge)
+	return writeStatus(receipt.State, http.StatusOK), receipt, err
+}
+
+// DeletePosts implements api.Peer.
+func (c *Client) DeletePosts(ctx context.Context, purge api.Purge) (api.PurgeReceipt, error) {
+	if err := checkUTF8(purge.As, purge.Import); err != nil {
+		return api.PurgeReceipt{}, err
+	}
+	return Call[api.PurgeReceipt](ctx, c, http.MethodPost, "/v1/purges", purge)
+}
+
+func (h *handler) removeProfile(r *http.Request) (int, any, error) {
+	values, err := readQuery(r)
+	if err != nil {
+		return 0, nil, err
+	}
+	receipt, err := h.Peer.RemoveProfile(r.Context(), values.Get("as"))
+	return writeStatus(receipt.State, http.StatusOK), receipt, err
+}
+
+// RemoveProfile implements api.Peer.
+func (c *Client) RemoveProfile(ctx context.Context, as string) (api.ProfileReceipt, error) {
+	return Call[api.ProfileReceipt](ctx, c, http.MethodDelete, "/v1/profile?as="+url.QueryEscape(as), nil)
+}
+
+func (h *handler) removeIdentity(r *http.Request) (int, any, error) {
+	return http.StatusOK, stateReply{api.Deleted}, h.Peer.RemoveIdentity(r.Context(), r.PathValue("name"))
+}
+
+// RemoveIdentity implements api.Peer.
+func (c *Client) RemoveIdentity(ctx context.Context, name string) error {
+	_, err := Call[stateReply](ctx, c, http.MethodDelete, "/v1/identities/"+url.PathEscape(cmp.Or(name, api.DefaultIdentity)), nil)
+	return err
+}

@@ -1,0 +1,22 @@
+package publish
+
+import (
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// OweCard records, as part of an update, the duty to publish an author's card. Rank 0 begins at once.
+func (p *Publisher) OweCard(w store.Writer, card *posting.Record, rank int) error {
+	t := task{Record: card.Raw, Pause: time.Duration(rank)*dutyPause + 1}
+	return t.put(w, append(taskKey(card.ID, card.Sum), 0))
+}
+
+// deliverCard asks for no admission, since each key has only one card.
+func (j *job) deliverCard(card *posting.Record) error {
+	none := &wire.Admission{Slot: posting.Slot{Period: wire.PeriodAt(j.Verifier.Now(), j.Rules.Period), Number: wire.FreeSlot}}
+	return j.deliverAll(j.ctx, []*delivery{{term: shard.CardOf(card.ID.Author())}}, card, newTicket().grant(none))
+}

@@ -1,0 +1,60 @@
+package search
+
+import (
+	"context"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+// knownAuthors is how many cards a reader remembers. A thread has few authors.
+const knownAuthors = 256
+
+// Post returns an answer with the post that has this ID, unless it is deleted or was never made.
+// The ID leads to the author's card, and that to the author's shard.
+func (r *Reader) Post(ctx context.Context, id posting.ID) (api.Answer[api.Post], error) {
+	start, answer := time.Now(), api.Answer[api.Post]{Results: []api.Post{}}
+	within, cancel := r.inTime(ctx, deadline)
+	defer cancel()
+	read := func(term shard.Term, id posting.ID) *posting.Record {
+		found, covered := r.find(within, term.Shard, id)
+		answer.Shards, answer.Partial = append(answer.Shards, shardAnswer(term, covered)), !covered.whole()
+		return found
+	}
+	author, known := r.authors.Get(id.Author())
+	if !known {
+		if card := read(shard.CardOf(id.Author()), posting.CardID(id.Author())); card != nil && id.By(card.Author) {
+			author, known = card.Author, true
+			r.authors.Add(id.Author(), author)
+		}
+	}
+	if known {
+		if post := read(shard.From(author, shard.Posts), id); post != nil && post.Kind == posting.Post {
+			answer.Results = append(answer.Results, r.postOf(post))
+		}
+	}
+	for i, account := range answer.Shards {
+		if account.State == api.Missing { // any one replica's card will do
+			answer.Shards[i].Covered, answer.Partial = known && i+1 < len(answer.Shards), true
+		}
+	}
+	answer.TookMS = millisecondsSince(start)
+	return answer, ctx.Err()
+}
+
+// PostsBy returns a page of an author's posts from high down, muted or not, and where the next page
+// begins, if there is one. whole says that the page lacks nothing.
+func (r *Reader) PostsBy(ctx context.Context, author posting.Key, high posting.ID) (posts []*posting.Record, next *posting.ID, whole bool) {
+	ctx, cancel := r.inTime(ctx, deadline)
+	defer cancel()
+	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
+	s := &scan{
+		Reader: r, home: shard.Author(author, shard.Posts), pool: r.newPool(everything, posting.ID{}, high),
+		want: api.MaxLimit, slack: pageSlack, giveUp: r.stuckAt(time.Now()),
+	}
+	covered := s.run(ctx)
+	posts, next = s.pool.page(covered, api.MaxLimit)
+	return posts, next, covered.whole() || covered.progressed && !covered.doubtful && next != nil
+}
