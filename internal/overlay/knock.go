@@ -33,13 +33,15 @@ func (o *Overlay) serveReach(from transport.Peer, req Reach) (ReachReply, error)
 		return rep, transport.ErrBusy
 	}
 	rep.Misdirected = network.RealmOf(from.Addr) != realm
-	elsewhere := o.cfg.Rules.Position(target) != o.cfg.Rules.Position(from)
-	if !o.dialable(target.Addr) || network.RealmOf(target.Addr) != realm || elsewhere {
+	if !o.dialable(target.Addr) || network.RealmOf(target.Addr) != realm {
 		return rep, nil
 	}
 	defer o.count(&o.reach.tests)()
 
 	knock := DialBack{Target: target, Nonce: req.Nonce, Disguise: req.Disguise}
+	if target != from && o.knock(o.ep, DialBack{Target: target, Nonce: req.Nonce}) == KnockUnanswered {
+		return rep, nil // it may be somebody else's address
+	}
 	if rep.Helpers = uint8(len(helpers)); len(helpers) == 0 && req.Disguise {
 		helpers = []transport.Peer{o.self.Peer}
 	}

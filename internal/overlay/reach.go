@@ -121,7 +121,7 @@ func (o *Overlay) testReach(ctx context.Context) {
 		if !plan.Routine || !o.ep.StrangerCame(reach.NATMemory) {
 			f = o.testAddress(ctx, via, Reach{Addr: addr, Disguise: plan.Disguise})
 		}
-		if findings = append(findings, f); f.Outcome == reach.Passed || f.Outcome == reach.Void {
+		if findings = append(findings, f); f.Outcome.EndsRound() {
 			break
 		}
 	}

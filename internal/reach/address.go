@@ -66,8 +66,9 @@ func (j *Judge) candidates() (addrs []netip.AddrPort) {
 		add(j.addr, stores && (j.addr.Port() == j.advertised.Port() || len(addrs) == 0))
 		add(seen.addr, !stores || seen.confirmed && j.failures > 0)
 	case stores:
-		add(seen.addr, seen.confirmed)
+		// A host with several addresses is seen at one and then another, and keeps the one that it has while that works.
 		add(j.addr, true)
+		add(seen.addr, seen.confirmed)
 	}
 	if len(addrs) == 0 {
 		return []netip.AddrPort{{}}

@@ -70,6 +70,9 @@ const (
 
 func (o Outcome) vague() bool { return o == Alone || o == Familiar }
 
+// EndsRound reports whether the addresses after this one need no test.
+func (o Outcome) EndsRound() bool { return o != Silent && o != Blocked }
+
 // Finding is the result of one test.
 type Finding struct {
 	Addr    netip.AddrPort
@@ -80,7 +83,7 @@ type Finding struct {
 
 // Plan is a round of tests.
 type Plan struct {
-	// Addrs are to be tested in turn, until one passes. An unset one is wherever the request is seen to come from.
+	// Addrs are to be tested in turn, until an outcome ends the round. An unset one is wherever the request is seen to come from.
 	Addrs []netip.AddrPort
 	// Disguise asks the knockers to use a new port, which makes strangers of them to a NAT or firewall.
 	Disguise bool
@@ -143,7 +146,7 @@ func (j *Judge) Plan(now time.Duration, members int) Plan {
 	// A quorum that works through its members' own holes is not given up for the sake of a stranger who has yet to come.
 	needed := j.verdict.Stores() && members <= ring.Quorum
 	p := Plan{Addrs: j.candidates(), Disguise: (j.noStrangers || !j.Trusts(now)) && !needed}
-	p.Routine = j.verdict == Reachable && j.failures == 0 && j.Trusts(now) && slices.Equal(p.Addrs, []netip.AddrPort{j.addr})
+	p.Routine = j.verdict == Reachable && j.failures == 0 && !j.sighting.confirmed && j.Trusts(now) && slices.Equal(p.Addrs, []netip.AddrPort{j.addr})
 	return p
 }
 
@@ -171,7 +174,7 @@ func (j *Judge) Conclude(now time.Duration, findings []Finding) {
 		j.pause = min(j.pause, restPause)
 	case j.verdict != Reachable || j.failures > 0 || f.Outcome == Void || f.Outcome.vague() && j.vague == 1:
 		j.pause = min(j.pause, openPause)
-	case j.sighting.confirmed:
+	case j.sighting.confirmed || j.advertised.IsValid() && j.advertised != j.addr:
 		j.pause = watchPause
 	default:
 		j.pause = restPause
@@ -179,11 +182,10 @@ func (j *Judge) Conclude(now time.Duration, findings []Finding) {
 	j.due = now + j.pause
 }
 
-// decisive picks the finding that a round comes down to. A peer leaves an address that works only for one that is proved or advertised.
+// decisive picks the finding that a round comes down to. A NAT found at one address is not escaped by a vague finding at another.
 func (j *Judge) decisive(findings []Finding) Finding {
 	for _, decides := range []func(Finding) bool{
 		func(f Finding) bool { return f.Outcome == Passed },
-		func(f Finding) bool { return f.Outcome.vague() && f.Addr == j.advertised },
 		func(f Finding) bool { return f.Outcome.vague() && f.Addr == j.addr && j.verdict.Stores() },
 		func(f Finding) bool { return f.Outcome == Void },
 		func(f Finding) bool { return f.Outcome == Blocked },

@@ -44,7 +44,9 @@ func (f *file) guard(run func() error) (err error) {
 		switch reported, _ := cause.(error); {
 		case errors.Is(reported, ErrDamaged):
 			err = f.fail(reported)
-		case fault || panickedInBolt():
+		case fault:
+			err = f.fail(damaged("part of it cannot be read"))
+		case panickedInBolt():
 			err = f.fail(damaged("%v", cause))
 		default:
 			panic(cause)
