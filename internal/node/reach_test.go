@@ -76,7 +76,7 @@ func TestStallsDuringTestsOfReachabilityLeaveThreePeersWriting(t *testing.T) {
 			mu.Unlock()
 			return next()
 		}
-	}, func(t *testing.T, w *world) {
+	}, func(_ *testing.T, w *world) {
 		w.grow(3)
 		victim := w.peers[1]
 		set := func(f func()) {
@@ -189,7 +189,7 @@ func TestAnAdvertisedAddressMayChange(t *testing.T) {
 				default:
 					cfg.Advertise = before
 				}
-			}, func(t *testing.T, w *world) {
+			}, func(_ *testing.T, w *world) {
 				w.grow(5)
 				p := w.addAt(before.String(), homeLink)
 				w.settle()
@@ -212,7 +212,7 @@ func TestAnAdvertisedAddressMayChange(t *testing.T) {
 
 // These addresses count as public, and exist only in the simulated network.
 func TestASecondPeerInASubnetSaysThatItStandsByAndTakesOver(t *testing.T) {
-	inEmptyWorld(t, nil, func(t *testing.T, w *world) {
+	inEmptyWorld(t, nil, func(_ *testing.T, w *world) {
 		for _, addr := range []string{"198.20.1.1", "198.20.2.1", "198.20.3.1", "198.20.4.1", "198.20.5.1", "198.20.5.2"} {
 			w.addAt(addr+":7707", homeLink)
 		}
