@@ -5,7 +5,9 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/pem"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -63,4 +65,47 @@ func TestCommandsSignWithAKeyFile(t *testing.T) {
 	}
 	here.run(2, "holds no unencrypted Ed25519 key", "post", "--key", filepath.Join(peers[1].Dir, "api-address"), "No key")
 	here.run(2, "[key as]", "post", "--key", file, "--as", "default", "Two authors")
+}
+
+func TestTheExampleAppRepliesAndSearchesAmongFollows(t *testing.T) {
+	dir, seed := t.TempDir(), sharedPeers(t)[0].Address()
+	binary := filepath.Join(dir, "chirp.exe")
+	if out, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary, filepath.Join("..", "..", "examples", "chirp")).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	chirp := func(member string, args ...string) string {
+		t.Helper()
+		flags := []string{"-dir", filepath.Join(dir, member), "-listen", "127.0.0.1:0", "-join", seed}
+		out, err := exec.CommandContext(t.Context(), binary, append(flags, args...)...).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%s: %q: %v: %s", member, args, err, out)
+		}
+		return string(out)
+	}
+	saved := func(member string, args ...string) string {
+		t.Helper()
+		id, ok := strings.CutPrefix(strings.TrimSpace(chirp(member, args...)), "saved ")
+		if !ok {
+			t.Fatalf("%s: %q: %s", member, args, id)
+		}
+		return id
+	}
+
+	ann, bob, cyd := saved("ann", "name", "annchirps"), saved("bob", "name", "bobchirps"), saved("cyd", "name", "cydchirps")
+	question := saved("cyd", "post", "Has the kingfisher come back?")
+	reply := saved("bob", "reply", question, "The kingfisher is by the weir")
+	saved("bob", "post", "Lunch")
+	own := saved("ann", "post", "No kingfisher here")
+	chirp("ann", "follow", bob)
+
+	want := fmt.Sprintf(`%s "annchirps" [%.16s]: "No kingfisher here"
+%s "bobchirps" [%.16s]: "The kingfisher is by the weir"
+  in reply to "cydchirps" [%.16s]: "Has the kingfisher come back?"
+`, own, ann, reply, bob, cyd)
+	if got := chirp("ann", "feed", "kingfisher"); got != want {
+		t.Errorf("the feed is\n%swant\n%s", got, want)
+	}
+	if all := chirp("ann", "feed"); !strings.Contains(all, "Lunch") || strings.Contains(all, question) {
+		t.Errorf("the whole feed is\n%s", all)
+	}
 }
