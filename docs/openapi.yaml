@@ -319,7 +319,7 @@ paths:
   /v1/people:
     get:
       operationId: people
-      summary: One page of the profiles whose username starts with q, exact matches first
+      summary: One page of the profiles whose username, or a word of whose names, starts with q; exact usernames first
       parameters:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/limit"
@@ -617,6 +617,9 @@ components:
       allOf:
         - $ref: "#/components/schemas/Answer"
         - {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/Profile"}}}}
+        - type: object
+          properties:
+            muted: {type: array, items: {$ref: "#/components/schemas/Key"}, description: The matching keys that a page of people leaves out because they are muted.}
 
     Status:
       type: object

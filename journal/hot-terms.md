@@ -49,7 +49,7 @@ A hand-over only ever adds places to look, and a holder drops a record only afte
 one can cost time but never a post.
 
 Username prefixes were to split by the next letter. They split by ranges of the profiles' keys instead, because that is
-the code that splits terms by time. The price is that people who share a prefix come in no useful order after the exact matches.
+the code that splits terms by time. So a shard's order is of no use to members, and [replicas rank its names](people.md).
 
 ## Slices or stripes
 

@@ -58,6 +58,7 @@ func TestProfilesAndMuting(t *testing.T) {
 	name := "@Tidepool [" + key[:4] + "-" + key[4:8]
 	reader.run(0, "Tide Pool\n  │ Mostly crabs.", "profile", key)
 	reader.run(0, name, "people", "tid")
+	reader.run(0, name, "people", "pool", "ti")
 	reader.run(0, "murmur people", "search", "@tidepool")
 	eventually(t, "the post shows its author's name", func() bool {
 		return strings.Contains(reader.run(0, "", "search", "from:"+key), name)
@@ -66,6 +67,7 @@ func TestProfilesAndMuting(t *testing.T) {
 	reader.run(0, "muted", "mute", key)
 	reader.run(0, key, "mute")
 	reader.run(0, "Nothing matches", "search", "limpets")
+	reader.run(0, "you have muted them: "+key, "people", "tidepool")
 	reader.run(0, "unmuted", "unmute", key)
 	reader.run(0, "1 result", "search", "limpets")
 }

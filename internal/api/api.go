@@ -61,6 +61,7 @@ type Peer interface {
 	Follow(ctx context.Context, query string) iter.Seq2[Post, error]
 	// Post fetches anyone's post by its id. The answer holds none if that is deleted or was never made.
 	Post(ctx context.Context, id string) (Answer[Post], error)
+	// People finds profiles by the start of their username, or of words in their display name.
 	People(ctx context.Context, request Request) (Answer[Profile], error)
 	Profile(ctx context.Context, key string) (Answer[Profile], error)
 
@@ -153,6 +154,8 @@ type Answer[T any] struct {
 	Next   *string       `json:"next"`
 	TookMS float64       `json:"took_ms"`
 	Shards []ShardAnswer `json:"shards"`
+	// Muted are the keys that a page of people leaves out because they are muted.
+	Muted []string `json:"muted,omitempty"`
 }
 
 // ShardState says what became of one term's shard in a search.

@@ -79,14 +79,16 @@ Quote the whole query to keep #, " and - from the shell and from the flags.`,
 
 func peopleCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "people PREFIX",
-		Short:   "Find people by the start of their username",
-		Example: "  murmur people har",
-		Args:    cobra.ExactArgs(1),
+		Use:   "people NAME...",
+		Short: "Find people by their username or display name",
+		Long: `Find people by the start of their username, or of words in their display name.
+Exact usernames come first, then the keys that you know, then the nearest names.`,
+		Example: "  murmur people har\n  murmur people night sky",
+		Args:    cobra.MinimumNArgs(1),
 	}
 	page := pageFlags(cmd)
 	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
-		request, err := page(args[0])
+		request, err := page(strings.Join(args, " "))
 		if err != nil {
 			return err
 		}
@@ -125,7 +127,9 @@ func showAnswer[T any](s *session, answer api.Answer[T], printResults func([]T))
 	})
 	err := s.show(answer, func() {
 		printResults(answer.Results)
-		if len(answer.Results) == 0 && !answer.Partial {
+		if len(answer.Muted) > 0 {
+			fmt.Fprintf(s.notes, "Left out because you have muted them: %s.\n", text.Printable(strings.Join(answer.Muted, ", ")))
+		} else if len(answer.Results) == 0 && !answer.Partial {
 			fmt.Fprintln(s.notes, "Nothing matches.")
 		}
 		fmt.Fprintf(s.notes, "%s in %.0f ms. Shards: %s.\n", count(len(answer.Results), "result"), answer.TookMS, describeShards(answer.Shards))

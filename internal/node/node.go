@@ -53,6 +53,9 @@ type Node struct {
 	seedChecks    sync.WaitGroup
 	endSeedChecks context.CancelFunc
 
+	reindexing    sync.WaitGroup
+	endReindexing context.CancelFunc
+
 	close func() error
 }
 
@@ -77,6 +80,7 @@ func Start(ctx context.Context, cfg Config) (*Node, error) {
 	if err := n.start(ctx); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.reindexProfiles()
 	return n, nil
 }
 
@@ -164,6 +168,10 @@ func (n *Node) stop() error {
 	}
 	n.seedChecks.Wait()
 	n.purges.close()
+	if n.endReindexing != nil {
+		n.endReindexing()
+	}
+	n.reindexing.Wait()
 	if n.replica != nil {
 		n.replica.Close()
 	}

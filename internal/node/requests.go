@@ -63,7 +63,7 @@ func (n *Node) Secret(ctx context.Context, name string) (string, error) {
 	return SecretOf(signer.Secret), nil
 }
 
-// People returns a page of the profiles whose usernames start with the query, exact matches first.
+// People returns a page of the profiles that a name, or the start of one, finds.
 func (n *Node) People(ctx context.Context, request api.Request) (api.Answer[api.Profile], error) {
 	answer, err := n.reader.People(ctx, request)
 	return answer, explained(err)

@@ -106,6 +106,10 @@ func TestTheFirstReleasesFoldersOpenWholeAndTheirOutboxIsSaved(t *testing.T) {
 				t.Errorf("%q finds %+v", name, found)
 			}
 		}
+		time.Sleep(time.Minute)
+		if answer := must(w.peers[3].Profile(w.ctx, identities[0].Key)); len(answer.Results) != 1 || answer.Results[0].Signed[len("murmur")+16] != 0x23 {
+			t.Errorf("the profile of %s has not been saved again under all its names: %+v", identities[0].Name, answer)
+		}
 		// A repeated import must make the same post as it did then.
 		again := api.Draft{Text: "storm kept from Zürich, 東京 #weather", Time: imported.Time, As: "ann"}
 		if id := must(author.Publish(w.ctx, again)).ID; id != imported.ID {

@@ -12,7 +12,7 @@
 //	claim      period (8) | slot (4) | sum of the record that claims it (16)
 //	card       nothing, and its signature is blank
 //
-// Format 2 puts this before the body, and is used only by records that need it:
+// Format 2 puts this before the body, and is used only by profiles and by records that need it:
 //
 //	nonce (8) | length (2) | extra
 //
@@ -100,6 +100,9 @@ type Record struct {
 	DisplayName string
 	// Name is Username folded for matching.
 	Name string
+	// UsernameOnly marks a profile in format 1, which is in no shard but its username's. Copies of it were left
+	// under its former names and never brought up to date, so its other names must not find it there.
+	UsernameOnly bool
 }
 
 // Parse decodes a record and checks its form, but not its signature. It copies raw.
@@ -137,7 +140,7 @@ func Parse(raw []byte) (*Record, error) {
 	return r, nil
 }
 
-// parseExtra reads what format 2 adds, and returns the body. A record that format 1 can hold has only that form.
+// parseExtra reads what format 2 adds, and returns the body. Any record but a profile has only format 1 if that can hold it.
 func (r *Record) parseExtra(b []byte) (body []byte, ok bool) {
 	const fixed = 8 + 2
 	if len(b) < fixed {
@@ -147,7 +150,7 @@ func (r *Record) parseExtra(b []byte) (body []byte, ok bool) {
 	size := int(binary.BigEndian.Uint16(b[8:]))
 	switch b = b[fixed:]; {
 	case size == 0:
-		return b, r.Nonce != 0
+		return b, r.Nonce != 0 || r.Kind == Profile
 	case size > len(b):
 		return nil, false
 	case r.Kind == Claim:
@@ -167,7 +170,7 @@ func (r *Record) parseProfile(body []byte) (err error) {
 		end := 2 + int(binary.BigEndian.Uint16(body))
 		*field, body = string(body[2:end]), body[end:]
 	}
-	r.Text = string(body)
+	r.Text, r.UsernameOnly = string(body), Kind(r.Raw[signatureSize]) == Profile
 	if r.Version > MaxVersion {
 		return errors.New("the version is too high")
 	}

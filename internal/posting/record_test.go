@@ -41,7 +41,7 @@ func samples() []*Record {
 	return []*Record{
 		post,
 		must(alice.Tombstone(post.ID)),
-		must(alice.Profile(7, "Alice", "Alice A.", "Watches clouds.")),
+		must(alice.UsernameOnly().Profile(7, "Alice", "Alice A.", "Watches clouds.")),
 		must(alice.Claim(Slot{Period: 29455920, Number: 3}, post.Sum)),
 	}
 }

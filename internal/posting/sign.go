@@ -17,7 +17,8 @@ type Signer struct {
 	// signs only claims. Its other records have a blank signature, for the author to fill.
 	For *Principal
 
-	payload []byte
+	payload      []byte
+	usernameOnly bool
 }
 
 // Key is the author's public key.
@@ -33,6 +34,12 @@ func (s Signer) ownKey() Key { return Key(s.Secret[ed25519.SeedSize:]) }
 // WithPayload returns a signer whose posts and profiles carry an app's bytes.
 func (s Signer) WithPayload(payload []byte) Signer {
 	s.payload = payload
+	return s
+}
+
+// UsernameOnly returns a signer whose profiles are as the first release made them.
+func (s Signer) UsernameOnly() Signer {
+	s.usernameOnly = true
 	return s
 }
 
@@ -79,7 +86,7 @@ func (s Signer) sign(kind Kind, extra, body []byte) (*Record, error) {
 		nonce = s.For.Nonce
 	}
 	raw := header(kind, s.Key())
-	if nonce != 0 || len(extra) > 0 {
+	if nonce != 0 || len(extra) > 0 || kind == Profile && !s.usernameOnly {
 		raw = withExtra(raw, nonce, extra)
 	}
 	raw = append(raw, body...)

@@ -58,13 +58,14 @@ func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher) wire.Pag
 	if top := shard.Top(); high.Compare(top) > 0 {
 		high = top
 	}
+	read, farther := nearest(tx, read, matcher)
 	page := wire.Page{Floor: read.Low}
 	var shadows [][]byte
 	matches, size := 0, 0
 	descend(tx, at, read.Low, high, func(id posting.ID, value shard.Value) bool {
 		page.Scanned++
 		switch record := value.Record(); {
-		case read.Limit == 0, !matcher.Concerns(id), len(read.Doubted) > 0 && !slices.Contains(read.Doubted, id):
+		case read.Limit == 0, farther[id], !matcher.Concerns(id), len(read.Doubted) > 0 && !slices.Contains(read.Doubted, id):
 		case posting.KindOf(record) != posting.Tombstone && matcher.MatchStored(value):
 			matches++
 			if ref := wire.RefTo(id, record); read.Brief || matches > int(read.Limit) || slices.Contains(read.Have, ref) {

@@ -55,6 +55,7 @@ func (g *gather) ranked(answers []quorum.Answer[wire.Page]) []rankedPage {
 	for i, a := range answers {
 		pages[i] = rankedPage{a, g.pool.reachOf(&a.Body, due)}
 		pages[i].floor = higher(pages[i].floor, g.read.Low)
+		pages[i].Body.Marks = g.marksOf(&a.Body, a.Relay)
 	}
 	slices.SortStableFunc(pages, func(a, b rankedPage) int { return cmp.Or(a.floor.Compare(b.floor), prefer(a.resolved, b.resolved)) })
 	return pages

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -9,110 +10,224 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/text"
 )
 
-// list is one of the two that a people search reads: the exact name, then the names that extend it.
-type list struct {
-	shard.Term
-	pool     *pool
-	coverage coverage
-}
+// maxPromoted bounds the familiar keys that go ahead of their lists in one search. Its cursor names them all.
+const maxPromoted = 20
 
-// People returns a page of the profiles whose usernames start with the query, exact matches first.
+// People returns a page of the profiles that a name, or the start of one, finds. Exact usernames come first.
+// Among those, and then among the rest, keys that the member knows go ahead of the nearest names.
 func (r *Reader) People(ctx context.Context, request api.Request) (answer api.Answer[api.Profile], err error) {
 	start := time.Now()
-	limit, err := limitOf(request)
-	if err != nil {
+	s := &peopleSearch{Reader: r}
+	if s.limit, err = limitOf(request); err != nil {
 		return answer, err
 	}
-	name, err := text.FoldUsername(request.Query)
-	if err != nil {
+	if s.lists, err = shard.PeopleLists(request.Query); err != nil {
 		return answer, api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	tie := shard.Filter{Text: "@" + name}
-	from, err := parseCursor(request.Cursor, tie)
-	if err != nil {
+	if s.at, err = parsePeopleCursor(request.Cursor, s.lists); err != nil {
 		return answer, err
 	}
-
-	lists := []*list{{Term: shard.Username(name)}, {Term: shard.Prefix(name)}}
 	within, cancel := r.inTime(ctx, shallowDeadline)
-	defer cancel()
-	var work sync.WaitGroup
-	for i, high := int(from.list), from.high; i < len(lists); i, high = i+1, shard.Top() {
-		l := lists[i]
-		matcher, _ := shard.Filter{Mode: []shard.Mode{shard.Named, shard.Extending}[i], Text: name}.Compile() // these modes always compile
-		l.pool = r.newPool(matcher, posting.ID{}, high)
-		l.pool.hidden, l.pool.upgrade = r.Muted, r.newestSeen
-		work.Go(func() { l.coverage = r.scanPeople(within, l, limit) })
-	}
-	work.Wait()
+	s.begin(within)
+	more := s.fill(within)
+	cancel()
+	s.reads.Wait()
 
-	var page []*posting.Record
-	open := true
-	for i, l := range lists {
-		if l.pool == nil || !open {
-			answer.Shards = append(answer.Shards, skipped(l.Term))
+	shown, all := r.show(start, s.page)
+	// A rename may have been seen since a pool took the old name.
+	shown = slices.DeleteFunc(shown, func(p *posting.Record) bool { _, ok := rankIn(s.lists, p); return !ok })
+	answer.Results, answer.Muted, answer.Shards = r.profilesOf(shown), s.muted, s.accounts
+	if answer.Partial = s.partial || !all || len(shown) < len(s.page); more {
+		answer.Next = s.at.encode(s.lists)
+	}
+	if request.Cursor == "" && !answer.Partial {
+		r.acquaint(met, s.unmistakable(shown)...)
+	}
+	answer.TookMS = millisecondsSince(start)
+	return answer, ctx.Err()
+}
+
+// peopleSearch fills one page from the lists of a query, in turn.
+type peopleSearch struct {
+	*Reader
+	lists []shard.List
+	limit int
+	at    peopleCursor
+
+	// first waits for the stretch with which each list begins on this page. All are read at once.
+	first []func() *stretch
+	reads sync.WaitGroup
+	// familiar and remembered are what Reader.acquaintances returns.
+	familiar   map[posting.Key]acquaintance
+	remembered []*posting.Record
+
+	page     []*posting.Record
+	muted    []string
+	accounts []api.ShardAnswer
+	partial  bool
+}
+
+func (s *peopleSearch) begin(ctx context.Context) {
+	s.first = make([]func() *stretch, len(s.lists))
+	for i, list := range s.lists {
+		if s.accounts = append(s.accounts, skipped(list.Term)); i < s.at.list {
 			continue
 		}
-		answer.Shards = append(answer.Shards, shardAnswer(l.Term, l.coverage))
-		answer.Partial = answer.Partial || !l.coverage.whole()
-		if len(page) == limit {
-			if len(l.pool.results(posting.ID{})) > 0 || !l.coverage.whole() {
-				answer.Next = cursor{list: uint8(i), high: shard.Top()}.encode(tie)
+		from, read := listStart, make(chan stretch, 1)
+		if i == s.at.list {
+			from = s.at.bookmark
+		}
+		s.reads.Go(func() { read <- s.readStretch(ctx, list, from, s.limit) })
+		s.first[i] = sync.OnceValue(func() *stretch { return s.account(i, <-read) })
+	}
+	s.familiar, s.remembered = s.acquaintances(func(p *posting.Record) bool { _, ok := rankIn(s.lists, p); return ok })
+}
+
+// account notes that the page rests on a stretch.
+func (s *peopleSearch) account(list int, got stretch) *stretch {
+	if s.accounts[list].State != api.Missing {
+		s.accounts[list] = shardAnswer(s.lists[list].Term, got.coverage)
+	}
+	s.partial = s.partial || !got.whole()
+	return &got
+}
+
+// fill moves the cursor on until the page is full or a list cannot be read further, and reports whether anything is left.
+func (s *peopleSearch) fill(ctx context.Context) (more bool) {
+	for ; s.at.list < len(s.lists); s.at.list, s.at.bookmark = s.at.list+1, listStart {
+		if s.at.bookmark == listStart && !s.promote(ctx) {
+			return true
+		}
+		list := s.lists[s.at.list]
+		for got := s.first[s.at.list](); ; got = s.account(s.at.list, s.readStretch(ctx, list, s.at.bookmark, s.limit)) {
+			for i, p := range got.people {
+				if !slices.Contains(s.at.promoted, p.ID.Order()) && !s.add(p.Record) {
+					s.at.bookmark = got.before(i, list)
+					return true
+				}
 			}
-			continue
-		}
-		results, next := l.pool.page(l.coverage, limit-len(page))
-		shown, all := r.show(start, results)
-		// A rename may have been seen since the pool took the old name.
-		shown = slices.DeleteFunc(shown, func(p *posting.Record) bool {
-			return !l.pool.matcher.Match(p) || slices.ContainsFunc(page, func(earlier *posting.Record) bool { return earlier.ID == p.ID })
-		})
-		page, answer.Partial = append(page, shown...), answer.Partial || !all || len(shown) < len(results)
-		if next != nil {
-			answer.Next, open = cursor{list: uint8(i), high: *next}.encode(tie), false
+			if got.next == nil {
+				break
+			}
+			if s.at.bookmark = *got.next; !got.whole() || len(s.page) == s.limit {
+				return true
+			}
 		}
 	}
-	answer.Results, answer.TookMS = r.profilesOf(page), millisecondsSince(start)
-	return answer, ctx.Err()
+	return false
 }
 
-func (r *Reader) scanPeople(ctx context.Context, l *list, limit int) coverage {
-	s := &scan{Reader: r, home: l.Shard, pool: l.pool, want: limit, slack: pageSlack, relays: l.pool.high == shard.Top(), giveUp: r.stuckAt(time.Now())}
-	if s.relays {
-		s.routes = r.routeFor(ctx, l.Shard, l.pool.matcher.Filter)
+// add reports false if the page has no room.
+func (s *peopleSearch) add(p *posting.Record) bool {
+	switch {
+	case slices.ContainsFunc(s.page, func(earlier *posting.Record) bool { return earlier.ID == p.ID }): // under another name
+	case len(s.page) == s.limit:
+		return false
+	case s.Muted(p.Author):
+		s.muted = append(s.muted, p.Author.String())
+	default:
+		s.page = append(s.page, p)
 	}
-	return s.run(ctx)
+	return true
 }
 
-// Profile returns an answer with the newest profile of a key, if it has one.
-func (r *Reader) Profile(ctx context.Context, key posting.Key) (answer api.Answer[api.Profile], err error) {
-	start, term := time.Now(), shard.From(key, shard.People)
-	within, cancel := r.inTime(ctx, shallowDeadline)
-	defer cancel()
-	found, covered := r.find(within, term.Shard, posting.ID(key))
-	if found == nil {
-		found = r.Seen(key)
+// promote adds familiar keys, once before the exact usernames and once before all the other lists. It reports false if the page is full.
+func (s *peopleSearch) promote(ctx context.Context) bool {
+	at, group := s.at.list, s.lists[s.at.list:]
+	if !group[0].Ranks() {
+		group = group[:1]
+	} else if at > 0 && s.lists[at-1].Ranks() {
+		return true
 	}
-	shown, all := []*posting.Record{}, true
-	if found != nil {
-		shown, all = r.show(start, []*posting.Record{found})
-	}
-	shown = slices.DeleteFunc(shown, (*posting.Record).IsRemoval)
-	answer.Results, answer.Partial = r.profilesOf(shown), !covered.whole() || !all
-	answer.Shards, answer.TookMS = []api.ShardAnswer{shardAnswer(term, covered)}, millisecondsSince(start)
-	return answer, ctx.Err()
-}
-
-func (r *Reader) profilesOf(records []*posting.Record) []api.Profile {
-	profiles := make([]api.Profile, len(records))
-	for i, p := range records {
-		profiles[i] = api.Profile{
-			Key: p.Author.String(), Username: p.Username, DisplayName: p.DisplayName, Bio: p.Text, Version: p.Version, Payload: p.Payload,
-			Signed: p.Signed(r.Verifier.Network), Signature: p.Signature(),
+	listed := map[posting.ID]*posting.Record{}
+	for i, list := range group {
+		if list.Mode == shard.Scattered {
+			break // it may be slow, and a full page does not need it
+		}
+		got := s.first[at+i]()
+		for _, p := range got.people {
+			listed[p.ID] = p.Record
 		}
 	}
-	return profiles
+	candidates := s.familiarIn(group, listed)
+	candidates = candidates[:min(len(candidates), maxPromoted-len(s.at.promoted))]
+	if len(candidates) > 0 && len(s.page) == s.limit {
+		return false
+	}
+	// A profile that was only remembered may have changed its name since. If that cannot be told, it keeps its place in its list.
+	var lookups sync.WaitGroup
+	for i, p := range candidates {
+		if listed[p.ID] == nil {
+			lookups.Go(func() { candidates[i] = s.confirmed(ctx, p, group) })
+		}
+	}
+	lookups.Wait()
+	for _, p := range slices.DeleteFunc(candidates, func(p *posting.Record) bool { return p == nil }) {
+		if !s.add(p) {
+			return false
+		}
+		s.at.promoted = append(s.at.promoted, p.ID.Order())
+	}
+	return true
+}
+
+// familiarIn returns the familiar profiles of some lists that are yet to be shown: the chosen first, then the nearest, then the longest known.
+func (s *peopleSearch) familiarIn(group []shard.List, listed map[posting.ID]*posting.Record) (familiar []*posting.Record) {
+	var people []person
+	consider := func(p *posting.Record) {
+		if _, known := s.familiar[p.Author]; known && !s.Muted(p.Author) && !slices.Contains(s.at.promoted, p.ID.Order()) {
+			if rank, ok := rankIn(group, p); ok {
+				people = append(people, person{p, rank})
+			}
+		}
+	}
+	for _, p := range listed {
+		consider(p)
+	}
+	for _, p := range s.remembered {
+		if listed[p.ID] == nil {
+			consider(p)
+		}
+	}
+	slices.SortFunc(people, func(p, q person) int {
+		a, b := s.familiar[p.Author], s.familiar[q.Author]
+		return cmp.Or(cmp.Compare(b.level, a.level), cmp.Compare(p.rank.Distance, q.rank.Distance), cmp.Compare(a.since, b.since), p.rank.Compare(q.rank))
+	})
+	for _, p := range people {
+		familiar = append(familiar, p.Record)
+	}
+	return familiar
+}
+
+// confirmed returns the current version of a profile, or nil unless that surely is in one of some lists.
+func (s *peopleSearch) confirmed(ctx context.Context, p *posting.Record, group []shard.List) *posting.Record {
+	found, sure := s.Find(ctx, shard.Author(p.Author, shard.People), p.ID)
+	if found == nil || !sure {
+		return nil
+	}
+	found = s.newestSeen(found)
+	if _, ok := rankIn(group, found); !ok {
+		return nil
+	}
+	return found
+}
+
+// unmistakable returns the key that a first page shows alone, or alone under the exact username.
+func (s *peopleSearch) unmistakable(shown []*posting.Record) []posting.Key {
+	isExact := func(p *posting.Record) bool { return !s.lists[0].Ranks() && s.lists[0].Match(p) }
+	if len(shown) == 1 && s.at.list == len(s.lists) || len(shown) > 1 && isExact(shown[0]) && !isExact(shown[1]) {
+		return []posting.Key{shown[0].Author}
+	}
+	return nil
+}
+
+func rankIn(lists []shard.List, p *posting.Record) (shard.Rank, bool) {
+	for _, list := range lists {
+		if rank, ok := list.Rank(p); ok {
+			return rank, true
+		}
+	}
+	return shard.Rank{}, false
 }

@@ -43,6 +43,7 @@ func (r *Reader) plan(ctx context.Context, search text.Search, me Me) (plan, err
 		for _, key := range a.Keys {
 			authors = append(authors, key)
 		}
+		r.acquaint(chosen, authors...)
 		for _, name := range a.Names {
 			authors = append(authors, bearers[name]...)
 		}

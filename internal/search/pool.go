@@ -25,6 +25,9 @@ type pool struct {
 	// known holds what need not be verified again, whether or not a page of this search has listed it.
 	known  map[wire.Ref]*posting.Record
 	newest map[posting.ID]version
+	// horizon is the nearest of those of its pages of people, and ranks are what rankOf has worked out.
+	horizon shard.Rank
+	ranks   map[*posting.Record]shard.Rank
 }
 
 type version struct {

@@ -227,9 +227,9 @@ func (s *scan) settleDisputes(ctx context.Context, c coverage) []*posting.Record
 	return disputed
 }
 
-// undisputed returns the pool's results from a floor upwards, less those in dispute.
+// undisputed returns the pool's results from a floor upwards, less those in dispute or beyond its horizon.
 func (c coverage) undisputed(p *pool, floor posting.ID) []*posting.Record {
-	return slices.DeleteFunc(p.results(floor), func(r *posting.Record) bool { return slices.Contains(c.disputed, r) })
+	return slices.DeleteFunc(p.results(floor), func(r *posting.Record) bool { return slices.Contains(c.disputed, r) || p.isBeyondHorizon(r) })
 }
 
 func earlier(a, b time.Time) time.Time {

@@ -40,7 +40,7 @@ func samples() []Entry {
 		{Shard: storm, Record: post},
 		{Shard: storm.Child(past, order), Record: post},
 		{Shard: storm.Child(lanes, order), Record: must(alice.Tombstone(post.ID))},
-		{Shard: Prefix("al").Shard, Record: must(alice.Profile(7, "Alice", "Alice A.", "Watches clouds."))},
+		{Shard: Prefix("al").Shard, Record: must(alice.UsernameOnly().Profile(7, "Alice", "Alice A.", "Watches clouds."))},
 		{Shard: Author(alice.Key(), Claims), Record: must(alice.Claim(posting.Slot{Period: 29455920, Number: 3}, post.Sum))},
 		{Shard: storm, Handover: lanes},
 		{Shard: storm.Child(past, order), Handover: Handover{Range: RangeAt(order, 30)}},
@@ -50,7 +50,7 @@ func samples() []Entry {
 // Stores hold these bytes at these positions, and all peers must compute the same.
 func TestPositionsAndEntriesStayAsTheyAre(t *testing.T) {
 	var got strings.Builder
-	terms := slices.Concat(TermsOf(samples()[0].Record), TermsOf(must(alice.Profile(1, "Alexandrina", "", ""))))
+	terms := slices.Concat(TermsOf(samples()[0].Record), TermsOf(must(alice.UsernameOnly().Profile(1, "Alexandrina", "", ""))))
 	for _, term := range terms {
 		fmt.Fprintf(&got, "home  %016x %s\n", term.Shard.Position(), term.Name)
 	}
@@ -149,21 +149,6 @@ func TestEveryMatchIsInTheShardsOfItsQueryAndPassesTheDigest(t *testing.T) {
 	}
 	if matches < 500 {
 		t.Errorf("only %d matches were tried", matches)
-	}
-}
-
-func TestEveryPrefixOfANameFindsItsProfileInOneList(t *testing.T) {
-	for _, name := range []string{"a", "ÅSA", "eightlet", "nineletrs", "Alexandrina_Victoria", "山田太郎"} {
-		profile := must(alice.Profile(1, name, "", ""))
-		letters, terms := []rune(profile.Name), TermsOf(profile)
-		for n := 1; n <= len(letters); n++ {
-			prefix := string(letters[:n])
-			exact := slices.Contains(terms, Username(prefix)) && must(Filter{Mode: Named, Text: prefix}.Compile()).Match(profile)
-			longer := slices.Contains(terms, Prefix(prefix)) && must(Filter{Mode: Extending, Text: prefix}.Compile()).Match(profile)
-			if exact != (n == len(letters)) || longer == exact {
-				t.Errorf("%q by %q: exact %v, by prefix %v", name, prefix, exact, longer)
-			}
-		}
 	}
 }
 

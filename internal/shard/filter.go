@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"strings"
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/text"
@@ -19,8 +18,12 @@ const (
 	Query
 	// Named matches the profiles with this folded username.
 	Named
-	// Extending matches the profiles whose folded usernames start with this and go on.
+	// Extending matches the other profiles whose usernames start with a search for people that has punctuation.
 	Extending
+	// Resembling matches the rest that have its plain form in a name, from the start of a word on.
+	Resembling
+	// Scattered matches the rest that have each of its words so.
+	Scattered
 )
 
 // Filter is the test that a reader sends to replicas, and then repeats itself.
@@ -29,6 +32,8 @@ type Filter struct {
 	Text string `cbor:"2,keyasint,omitzero"`
 	// Among, if set, narrows a Query to some authors.
 	Among Among `cbor:"3,keyasint,omitzero"`
+	// Past, if set, leaves out the people up to this rank.
+	Past Rank `cbor:"4,keyasint,omitzero"`
 }
 
 // Matcher is a compiled Filter.
@@ -36,6 +41,7 @@ type Matcher struct {
 	Filter
 	query *text.Query
 	among authorSet
+	name  text.NameQuery
 	// terms are the homes that hold every match of a query.
 	terms  []Term
 	digest digest
@@ -44,8 +50,11 @@ type Matcher struct {
 // Compile prepares a filter for use.
 func (f Filter) Compile() (*Matcher, error) {
 	switch f.Mode {
-	case Everything, Named, Extending:
+	case Everything, Named:
 		return &Matcher{Filter: f}, nil
+	case Extending, Resembling, Scattered:
+		name, err := text.ParseNameQuery(f.Text)
+		return &Matcher{Filter: f, name: name}, err
 	case Query:
 		query, err := text.ParseQuery(f.Text)
 		if err != nil {
@@ -88,10 +97,9 @@ func (m *Matcher) Match(r *posting.Record) bool {
 	switch m.Mode {
 	case Query:
 		return r.Kind == posting.Post && m.Concerns(r.ID) && (m.query.From == nil || *m.query.From == r.Author) && m.query.Match(r.Text)
-	case Named:
-		return r.Kind == posting.Profile && r.Name == m.Text
-	case Extending:
-		return r.Kind == posting.Profile && r.Name != m.Text && strings.HasPrefix(r.Name, m.Text)
+	case Named, Extending, Resembling, Scattered:
+		_, ok := m.Rank(r)
+		return ok
 	default:
 		return r.Kind == posting.Post || r.Kind == posting.Profile
 	}

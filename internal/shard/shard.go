@@ -23,9 +23,6 @@ const (
 	Claims
 )
 
-// MaxPrefixChars is the longest username prefix with a shard. Longer ones filter that shard.
-const MaxPrefixChars = 8
-
 // Shard is a term's home, or a part of it that was handed over.
 type Shard struct {
 	Home ring.Position `cbor:"1,keyasint,omitzero"`
@@ -59,16 +56,6 @@ func From(key posting.Key, content Content) Term {
 	return Term{"from:" + key.String(), Author(key, content)}
 }
 
-// Username returns the home of the profiles with exactly this folded name.
-func Username(name string) Term { return Term{"name:" + name, home(People, "name", []byte(name))} }
-
-// Prefix returns the home of the profiles whose folded names start with prefix and go on.
-func Prefix(prefix string) Term {
-	letters := []rune(prefix)
-	prefix = string(letters[:min(len(letters), MaxPrefixChars)])
-	return Term{"prefix:" + prefix, home(People, "prefix", []byte(prefix))}
-}
-
 // CardOf returns the home of the card that gives the key of the author with this tag.
 func CardOf(tag posting.AuthorTag) Term {
 	return Term{"author:" + hex.EncodeToString(tag[:]), home(People, "card", tag[:])}
@@ -83,11 +70,7 @@ func TermsOf(r *posting.Record) []Term {
 		return []Term{From(r.Author, People)}
 	}
 	if r.Kind == posting.Profile {
-		terms, letters := []Term{From(r.Author, People), Username(r.Name)}, []rune(r.Name)
-		for n := 1; n < len(letters) && n <= MaxPrefixChars; n++ {
-			terms = append(terms, Prefix(string(letters[:n])))
-		}
-		return terms
+		return profileTerms(r)
 	}
 	words := text.Terms(r.Text)
 	terms := append(make([]Term, 0, 1+len(words)), From(r.Author, Posts))

@@ -109,11 +109,17 @@ func TestOnRealPeers(t *testing.T) {
 	})
 
 	step("people and mute", func(_ *testing.T, page *tab) {
-		page.fill("#query", "@harb")
+		page.click(`[value="people"]`)
+		page.fill("#query", "sky cl")
+		page.sees("#results .username", "@nightsky")
+		page.fill("#query", "harbour w")
+		page.sees("#results .username", "@harbourwatch")
 		page.sees("#summary", "1 person")
 		page.sees("#results .text", "Tides, ferries")
 		page.click("#results .mute")
 		page.sees("#results .muted-badge", "muted")
+		page.do(chromedp.Reload())
+		page.sees("#results .muted", "Harbour Watch")
 		page.click("#results .who")
 		page.sees("#summary", "Muted, so their posts are hidden")
 		page.sees("#muted-authors", "Harbour Watch")

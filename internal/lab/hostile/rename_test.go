@@ -1,6 +1,8 @@
 package hostile
 
 import (
+	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -33,6 +35,51 @@ func TestAnUpdateIsNotSavedWhileAnEarlierRenameStillShowsItsOldName(t *testing.T
 		for name, want := range map[string]int{"ada": 0, "grace": 0, "hopper": 1} {
 			if answer, err := w.reader.People(w.ctx, api.Request{Query: name}); err != nil || answer.Partial || len(answer.Results) != want {
 				w.Errorf("%s has %d results (partial: %t): %v", name, len(answer.Results), answer.Partial, err)
+			}
+		}
+	})
+}
+
+// A page of the nearest names leaves out the far one that has replaced a near one, so it has no shadow to show.
+func TestOldPagesCannotBringBackANearName(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		var renamed atomic.Bool
+		var old sync.Map // pages, by whether they are brief
+		w.corrupt(w.replicas(shard.Prefix("ad").Shard)[:2], []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			reply, err := c.honest()
+			if read := c.request.Body; read.Filter.Mode == shard.Resembling && !renamed.Load() {
+				old.Store(read.Brief, reply.Body)
+			} else if page, ok := old.Load(read.Brief); ok && read.Filter.Mode == shard.Resembling {
+				reply.Body = page.(wire.Page)
+			}
+			return reply, err
+		})})
+		w.start()
+		for i := range 5 {
+			name := fmt.Sprint("adam", i)
+			_, err := w.writer.CreateIdentity(w.ctx, name, "")
+			if _, saving := w.writer.SetProfile(w.ctx, api.ProfileDraft{Username: name, As: name}); err != nil || saving != nil {
+				w.Fatal(err, saving)
+			}
+		}
+		w.rename("ada")
+		nearest := func(p *device) string {
+			time.Sleep(time.Second)
+			answer, err := p.People(w.ctx, api.Request{Query: "ad", Limit: 2})
+			if err != nil || answer.Partial || len(answer.Results) != 2 {
+				w.Fatalf("%+v, %v", answer, err)
+			}
+			return answer.Results[0].Username
+		}
+		for range 10 {
+			nearest(w.writer)
+		}
+		renamed.Store(true)
+		w.rename("ada_countess_of_lovelace")
+		time.Sleep(due)
+		for range 10 {
+			if nearest(w.reader) == "ada" {
+				w.Fatal("the old name has come back")
 			}
 		}
 	})

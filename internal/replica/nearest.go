@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// nearest turns a read of more people than a page holds into one of the nearest names. It returns the read
+// of the stretch that it has ranked, and the farther matches there, which the page passes over. Such a
+// page always lists exactly its limit, which is how a reader knows that there may be more.
+func nearest(tx store.Reader, read *wire.Read, matcher *shard.Matcher) (stretch *wire.Read, farther map[posting.ID]bool) {
+	if !matcher.Ranks() || read.Limit == 0 || read.Proofs {
+		return read, nil
+	}
+	type match struct {
+		shard.Rank
+		size int
+	}
+	var matches []match
+	ranked, shadows := *read, 0
+	descend(tx, read.Shard.Position(), read.Low, read.High, func(id posting.ID, value shard.Value) bool {
+		record, err := posting.Parse(value.Record())
+		if err != nil {
+			return true // a hand-over
+		}
+		if rank, ok := matcher.Rank(record); ok {
+			matches = append(matches, match{rank, len(record.Raw)})
+		} else {
+			shadows++
+		}
+		if shadows == wire.MaxPageMarks || len(matches)+shadows == shard.Capacity {
+			ranked.Low = id
+		}
+		return ranked.Low == read.Low
+	})
+	if len(matches) <= int(read.Limit) {
+		return read, nil
+	}
+	slices.SortFunc(matches, func(a, b match) int { return a.Compare(b.Rank) })
+	size := 0
+	for _, m := range matches[:read.Limit] {
+		size += m.size
+	}
+	if size > wire.MaxPageBytes {
+		return read, nil
+	}
+	farther = make(map[posting.ID]bool, len(matches))
+	for _, m := range matches[read.Limit:] {
+		farther[m.ID] = true
+	}
+	ranked.Extra = 1 // so that the page does not end at its last match
+	return &ranked, farther
+}
