@@ -26,7 +26,7 @@ type version struct {
 func (v *version) open() bool { return v.saved == Never }
 
 func (v *version) String() string {
-	return fmt.Sprintf("version %d, named %q, saved at %s", v.number, v.username, moment(v.saved))
+	return fmt.Sprintf("version %d, named %q (%q), saved at %s", v.number, v.username, v.displayName, moment(v.saved))
 }
 
 // directory is every profile that was ever sent.
@@ -35,14 +35,17 @@ type directory struct {
 	names    []naming              // sorted
 }
 
-type naming struct{ folded, key string }
+// naming says that a key has had a name that ends so, from one of its words on.
+type naming struct{ tail, key string }
 
 func newDirectory(past *workload.Past, r *history.Record) *directory {
 	d := &directory{versions: make(map[string][]*version, past.Profiles)}
 	add := func(key string, v *version) {
 		v.folded = match.Username(v.username)
 		d.versions[key] = append(d.versions[key], v)
-		d.names = append(d.names, naming{v.folded, key})
+		for _, tail := range match.Tails(v.username, v.displayName) {
+			d.names = append(d.names, naming{tail, key})
+		}
 	}
 	keys, firsts := make([]string, past.Profiles), make([]version, past.Profiles)
 	parallel(past.Profiles, func(author int) {
@@ -63,7 +66,7 @@ func newDirectory(past *workload.Past, r *history.Record) *directory {
 		}
 		add(u.Key, v)
 	}
-	slices.SortFunc(d.names, func(a, b naming) int { return cmp.Or(cmp.Compare(a.folded, b.folded), cmp.Compare(a.key, b.key)) })
+	slices.SortFunc(d.names, func(a, b naming) int { return cmp.Or(cmp.Compare(a.tail, b.tail), cmp.Compare(a.key, b.key)) })
 	d.names = slices.Compact(d.names)
 	return d
 }
@@ -87,12 +90,12 @@ func (d *directory) mayReplace(key string, due *version, end time.Duration, othe
 	})
 }
 
-// named yields, exact ones first, every name that ever started with prefix.
+// named yields, exact ones first, every tail of a name that ever started with prefix.
 func (d *directory) named(prefix string) iter.Seq[naming] {
 	return func(yield func(naming) bool) {
-		i, _ := slices.BinarySearchFunc(d.names, prefix, func(n naming, prefix string) int { return cmp.Compare(n.folded, prefix) })
+		i, _ := slices.BinarySearchFunc(d.names, prefix, func(n naming, prefix string) int { return cmp.Compare(n.tail, prefix) })
 		for _, n := range d.names[i:] {
-			if !strings.HasPrefix(n.folded, prefix) || !yield(n) {
+			if !strings.HasPrefix(n.tail, prefix) || !yield(n) {
 				return
 			}
 		}

@@ -63,12 +63,12 @@ func (l *lookupChecker) check(i int) Outcome {
 	out.Cause = causeOf(lookup.Answer, limit)
 	whole := claimsWhole(lookup.Answer, limit)
 
-	prefix, lacking := match.Username(lookup.Query), ""
+	lacking := ""
 	for _, result := range lookup.Answer.Results {
 		if flaw := l.results[result]; flaw.kind != "" {
 			l.blame(r, flaw.kind, "%s: %s", describeProfile(result), flaw.detail)
 		}
-		if byKey && result.Key != lookup.Key || !strings.HasPrefix(match.Username(result.Username), prefix) {
+		if byKey && result.Key != lookup.Key || !match.Person(lookup.Query, result.Username, result.DisplayName) {
 			l.blame(r, NotMatching, "%s", describeProfile(result))
 		}
 		if due := l.profiles.due(result.Key, r.Start); due != nil && result.Version < due.number {
@@ -76,7 +76,7 @@ func (l *lookupChecker) check(i int) Outcome {
 		}
 	}
 	if !byKey {
-		lacking = cmp.Or(lacking, l.checkPages(r, i, prefix))
+		lacking = cmp.Or(lacking, l.checkPages(r, i, match.Username(lookup.Query)))
 	} else if due := l.profiles.due(lookup.Key, r.Start); due != nil && len(lookup.Answer.Results) == 0 {
 		lacking = due.String()
 	}
@@ -89,7 +89,7 @@ func (l *lookupChecker) check(i int) Outcome {
 // checkPages checks a page of people together with those before it, and names a
 // due profile that they lack. Only exact matches have a promised place, so the
 // others can be missed only once the last page is reached.
-func (l *lookupChecker) checkPages(r request, i int, prefix string) (lacking string) {
+func (l *lookupChecker) checkPages(r request, i int, exact string) (lacking string) {
 	first, paged, flagged := &l.Lookups[i], false, false
 	var shown []*history.Profile
 	for at := l.previous[i]; at >= 0; at = l.previous[at] {
@@ -98,13 +98,13 @@ func (l *lookupChecker) checkPages(r request, i int, prefix string) (lacking str
 		shown = append(shown, first.Answer.Results...)
 	}
 	earlier := len(shown)
-	inexact := func(p *history.Profile) bool { return match.Username(p.Username) != prefix }
+	inexact := func(p *history.Profile) bool { return match.Username(p.Username) != exact }
 	pastExact := slices.ContainsFunc(shown, inexact)
 	answer := l.Lookups[i].Answer
 	for _, result := range answer.Results {
 		// A rename between pages may move a key to a later one.
 		for n, p := range shown {
-			if p.Key == result.Key && (n >= earlier || p.Username == result.Username) {
+			if p.Key == result.Key && (n >= earlier || p.Username == result.Username && p.DisplayName == result.DisplayName) {
 				l.blame(r, BadPage, "%s came twice", describeProfile(result))
 			}
 		}
@@ -117,16 +117,23 @@ func (l *lookupChecker) checkPages(r request, i int, prefix string) (lacking str
 	if flagged || first.Cursor != "" {
 		return ""
 	}
-	for name := range l.profiles.named(prefix) {
-		if answer.Next != "" && (name.folded != prefix || !pastExact) {
+	// Whatever a query finds has a word that starts with its first, and an exact match has the whole of it.
+	start := match.PlainName(first.Query)
+	if words := strings.Fields(strings.TrimPrefix(first.Query, "@")); answer.Next == "" && len(words) > 1 {
+		start = match.PlainName(words[0])
+	}
+	for name := range l.profiles.named(start) {
+		if answer.Next != "" && (name.tail != start || !pastExact) {
 			break
 		}
+		finds := func(v *version) bool { return match.Person(first.Query, v.username, v.displayName) }
 		due := l.profiles.due(name.key, first.Start)
-		if due == nil || due.folded != name.folded || slices.ContainsFunc(shown, func(p *history.Profile) bool { return p.Key == name.key }) {
+		if due == nil || answer.Next != "" && due.folded != exact || !finds(due) ||
+			slices.ContainsFunc(shown, func(p *history.Profile) bool { return p.Key == name.key }) {
 			continue
 		}
 		elsewhere := func(v *version) bool {
-			return !strings.HasPrefix(v.folded, prefix) || v.folded != due.folded && (paged || answer.Next != "")
+			return !finds(v) || (v.folded != due.folded || v.displayName != due.displayName && due.folded != exact) && (paged || answer.Next != "")
 		}
 		if !l.profiles.mayReplace(name.key, due, r.End, elsewhere) {
 			return fmt.Sprintf("the profile of %.16s, %s", name.key, due)
@@ -136,5 +143,5 @@ func (l *lookupChecker) checkPages(r request, i int, prefix string) (lacking str
 }
 
 func describeProfile(p *history.Profile) string {
-	return fmt.Sprintf("version %d of %.16q, named %q", p.Version, p.Key, p.Username)
+	return fmt.Sprintf("version %d of %.16q, named %q (%q)", p.Version, p.Key, p.Username, p.DisplayName)
 }

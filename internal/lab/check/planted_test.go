@@ -228,6 +228,14 @@ func (s *scene) burst(n int) {
 	}
 }
 
+// nameEve gives eve one display name and then another, and returns the first version once both are due.
+func (s *scene) nameEve() *history.Profile {
+	first := s.name("eve", "night_owl", "Grace Hopper")
+	s.name("eve", "night_owl", "Ada King")
+	s.now, s.peer = s.now+time.Minute, s.peer+1
+	return first
+}
+
 // seeThenRegress has the peer see a version that is not yet due, and then the one before.
 func (s *scene) seeThenRegress() *history.Lookup {
 	s.peer = 2
@@ -260,6 +268,10 @@ var profilePlants = []plant{
 		a := &s.people("robe", 20, s.people("robe", 1, "").Answer.Next).Answer
 		a.Results = append(a.Results, s.profiles[keyOf("cat")])
 	}},
+	{"left out of a search for a display name", SilentGap, func(s *scene) { s.nameEve(); s.lookUp(history.Lookup{Query: "king a"}) }},
+	{"left out of a search without punctuation", SilentGap, func(s *scene) { s.nameEve(); s.lookUp(history.Lookup{Query: "nighto"}) }},
+	{"found by a display name given up", SilentGap, func(s *scene) { s.lookUp(history.Lookup{Query: "grace"}, s.nameEve()) }},
+	{"found by the middle of a word", NotMatching, func(s *scene) { s.lookUp(history.Lookup{Query: "ing"}, s.name("eve", "eve", "King")) }},
 	{"wrong prefix", NotMatching, func(s *scene) { s.lookUp(history.Lookup{Query: "zed"}, s.new) }},
 	{"another's profile", NotMatching, func(s *scene) { s.lookUp(history.Lookup{Key: keyOf("eve")}, s.new) }},
 	{"altered username", Forged, func(s *scene) { s.new.Username = "robo"; s.readProfile("bob") }},

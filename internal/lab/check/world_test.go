@@ -144,13 +144,15 @@ func (w *world) search(query string, limit int, cursor string) *history.Search {
 
 func cursorAt(p *history.Post) string { return fmt.Sprintf("%d/%s", p.Time.UnixNano(), p.ID) }
 
-func (w *world) update(author, username string) *history.Profile {
+func (w *world) update(author, username string) *history.Profile { return w.name(author, username, "") }
+
+func (w *world) name(author, username, displayName string) *history.Profile {
 	w.count++
-	p := &history.Profile{Key: keyOf(author), Username: username, Version: uint64(w.count)}
+	p := &history.Profile{Key: keyOf(author), Username: username, DisplayName: displayName, Version: uint64(w.count)}
 	p.Signed = fmt.Append(nil, p.Version, username)
 	p.Signature = ed25519.Sign(secretOf(author), p.Signed)
 	w.profiles[p.Key] = p
-	w.Add(history.Update{Op: w.op(), Key: p.Key, Username: username, Version: p.Version, State: history.Saved})
+	w.Add(history.Update{Op: w.op(), Key: p.Key, Username: username, DisplayName: displayName, Version: p.Version, State: history.Saved})
 	return p
 }
 

@@ -3,11 +3,12 @@ package workload
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 )
 
-// namesPerAuthor is how many usernames an author moves between. It is small so
+// namesPerAuthor is how many usernames, and how many display names, an author moves between. It is small so
 // that searches often ask for a name that was just taken or given up.
 const namesPerAuthor = 3
 
@@ -34,14 +35,15 @@ func (s source) Author(i int) Author {
 	return a
 }
 
-func (s source) profile(r *rand.Rand, author, name int) Profile {
+// profile takes one of the namesPerAuthor² pairs of the two names.
+func (s source) profile(r *rand.Rand, author, names int) Profile {
 	bio := make([]string, 2+r.IntN(8))
 	for i := range bio {
 		bio[i] = word(skewed(r, inventedWords, wordSkew))
 	}
 	return Profile{
-		Username:    s.username(author, name),
-		DisplayName: "Member " + strconv.Itoa(author),
+		Username:    s.username(author, names%namesPerAuthor),
+		DisplayName: s.displayName(author, names/namesPerAuthor),
 		Bio:         strings.Join(bio, " "),
 	}
 }
@@ -60,6 +62,36 @@ func (s source) username(author, name int) string {
 		username = strings.ToUpper(username[:1]) + username[1:]
 	}
 	return username
+}
+
+// displayName is mostly a given name and a family name, of which there are more.
+func (s source) displayName(author, name int) string {
+	r := s.random(forNames, -1-(author*namesPerAuthor+name))
+	words := []string{word(100 + skewed(r, 5000, 20)), word(100 + skewed(r, 100_000, 100)), word(100 + skewed(r, 100_000, 100))}
+	words = words[:pick(r, []int{1, 2, 2, 2, 2, 3})]
+	for i, w := range words {
+		words[i] = strings.ToUpper(w[:1]) + w[1:]
+	}
+	return strings.Join(words, " ")
+}
+
+// typedName is how somebody would type one of an author's names. Four in ten go by the display name.
+func (s source) typedName(author, name int) string {
+	words := strings.Fields(s.displayName(author, name))
+	switch (author + name) % 10 {
+	case 0, 1:
+		return strings.Join(words, " ")
+	case 2:
+		return strings.ToLower(words[len(words)-1])
+	case 3:
+		slices.Reverse(words)
+		return strings.Join(words, " ")
+	case 4:
+		return strings.ReplaceAll(s.username(author, name), "_", "")
+	case 5:
+		return strings.ReplaceAll(s.username(author, name), "_", " ")
+	}
+	return s.username(author, name)
 }
 
 // restless is how many authors, from the first on, change their profiles. Were

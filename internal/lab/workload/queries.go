@@ -113,11 +113,11 @@ func (w *Workload) longListQuery(r *rand.Rand) string {
 	return lists[n].Word + " " + w.vocabulary.words[w.vocabulary.draw(r)]
 }
 
-// peopleQuery is a whole username or the start of one.
+// peopleQuery is a whole name or the start of one.
 func (w *Workload) peopleQuery(r *rand.Rand) string {
-	name := w.username(r.IntN(w.Authors()), 0)
+	name := w.typedName(r.IntN(w.Authors()), 0)
 	if r.IntN(4) == 0 {
-		name = w.username(r.IntN(w.restless()), r.IntN(namesPerAuthor))
+		name = w.typedName(r.IntN(w.restless()), r.IntN(namesPerAuthor))
 	}
 	if r.IntN(2) == 0 {
 		return name

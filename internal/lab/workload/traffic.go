@@ -218,7 +218,7 @@ func (g *generator) nextText() string {
 
 func (g *generator) updateProfile(time.Duration) Request {
 	author := g.ownAuthor(g.restless())
-	update := Request{Kind: UpdateProfile, Pick: g.r.Uint64(), Author: author, Profile: g.profile(g.r, author, g.r.IntN(namesPerAuthor))}
+	update := Request{Kind: UpdateProfile, Pick: g.r.Uint64(), Author: author, Profile: g.profile(g.r, author, g.r.IntN(namesPerAuthor*namesPerAuthor))}
 	g.watch.Author, g.watch.Pick = author, pick(g.r, []uint64{update.Pick, g.r.Uint64()})
 	return update
 }

@@ -162,6 +162,3 @@ func (q *Query) PlainTerms() []string {
 	}
 	return terms
 }
-
-// Username folds a username, or the start of one, for comparing.
-func Username(s string) string { return narrowFold(strings.TrimPrefix(s, "@")) }
