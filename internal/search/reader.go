@@ -120,6 +120,14 @@ func parseCursor(encoded string, filter shard.Filter) (cursor, error) {
 	return cursor{}, api.Errorf(api.ErrInvalid, "the cursor is not the \"next\" of a page of this search")
 }
 
+// page cuts the results of a scan to a limit, and says where the search goes on, if it does.
+// A scan that stopped early gives only what lies above its floor, so that no result comes twice.
+// One that got nowhere gives whatever arrived.
+func (p *pool) page(c coverage, limit int) (results []*posting.Record, next *posting.ID) {
+	q := quest{low: p.low, high: p.high, want: limit}
+	return findingOf(p, c, q).page(q)
+}
+
 func shardAnswer(term shard.Term, c coverage) api.ShardAnswer {
 	answer := api.ShardAnswer{Term: term.Name, State: api.Missing, Responders: []string{}}
 	if c.responded && !c.doubtful {

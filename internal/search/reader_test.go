@@ -70,7 +70,7 @@ func TestPagingGivesEachResultOnceHoweverFarEachScanGets(t *testing.T) {
 				reached.floor = floor
 			}
 			var results []*posting.Record
-			if results, next = cutToPage(p, reached, limit); len(results) > limit {
+			if results, next = p.page(reached, limit); len(results) > limit {
 				t.Fatalf("round %d: %d results for a limit of %d", round, len(results), limit)
 			}
 			shown = append(shown, idsOf(results)...)
@@ -79,11 +79,6 @@ func TestPagingGivesEachResultOnceHoweverFarEachScanGets(t *testing.T) {
 			t.Fatalf("round %d: the pages held %v", round, shown)
 		}
 	}
-}
-
-func cutToPage(p *pool, c coverage, limit int) (results []*posting.Record, next *posting.ID) {
-	q := quest{low: p.low, high: p.high, want: limit}
-	return findingOf(p, c, q).page(q)
 }
 
 func TestSinceIsIncludedAndUntilIsNot(t *testing.T) {
@@ -106,7 +101,7 @@ func TestSinceIsIncludedAndUntilIsNot(t *testing.T) {
 
 func TestALaterPageThatGotNowhereCanBeAskedAgain(t *testing.T) {
 	high := posting.LastAt(posting.OrderAt(noon))
-	if _, next := cutToPage(stormPool(high), coverage{}, api.DefaultLimit); next == nil || *next != high {
+	if _, next := stormPool(high).page(coverage{}, api.DefaultLimit); next == nil || *next != high {
 		t.Errorf("the search goes on at %v", next)
 	}
 }
