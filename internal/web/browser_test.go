@@ -216,6 +216,14 @@ func (p *tab) fill(selector, text string) {
 	p.press(text)
 }
 
+// choose picks an option by the keyboard.
+func (p *tab) choose(selector, option string) {
+	p.t.Helper()
+	p.sees(selector, option)
+	p.holds(script(`document.querySelector(%s).focus()`, selector))
+	p.press(option)
+}
+
 func (p *tab) post(text string) {
 	p.t.Helper()
 	p.click("#open-compose")

@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -37,13 +38,15 @@ func startNetwork(t *testing.T) *localnet.Network {
 	return network
 }
 
-func publish(t *testing.T, peer *localnet.Peer, text string) {
+func publish(t *testing.T, peer *localnet.Peer, text string) (id string) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	if _, err := localnet.PublishAndWait(ctx, peer.Client(), api.Draft{Text: text}); err != nil {
+	receipt, err := localnet.PublishAndWait(ctx, peer.Client(), api.Draft{Text: text})
+	if err != nil {
 		t.Fatal(err)
 	}
+	return receipt.ID
 }
 
 func TestOnRealPeers(t *testing.T) {
@@ -98,12 +101,15 @@ func TestOnRealPeers(t *testing.T) {
 		page.counts("#activity .badge.good", 2)
 		page.sees("#results .who", "Ada L.@ada")
 		page.picture("posted")
+		page.click("#results .stamp")
+		page.sees(".shard", "from:")
+		page.sees("#results .text", "A kingfisher by the weir")
 		page.click("#results .delete")
-		page.click("#confirm-delete")
+		page.click("#confirm")
 		page.sees("#activity .badge", "deleted")
 		page.counts("#results li", 0)
 		page.do(chromedp.Reload())
-		page.sees("#summary", "Nothing matches.")
+		page.sees("#summary", "There is no such post.")
 		page.click("#open-profile")
 		page.until(`document.querySelector("#display-name").value === "Ada L."`)
 	})
@@ -129,6 +135,60 @@ func TestOnRealPeers(t *testing.T) {
 		page.click("#muted button")
 		page.press(kb.Escape)
 		page.sees("#results .text", "Flat calm this morning")
+	})
+
+	step("either word, and a delete from elsewhere", func(t *testing.T, page *tab) {
+		page.fill("#query", "ptarmigan OR capercaillie")
+		page.sees("#ring .terms", "ptarmigancapercaillie")
+		id := publish(t, network.Peers[2], "a capercaillie in the pines")
+		page.sees("#results .text", "a capercaillie")
+		if _, err := network.Peers[2].Client().Delete(t.Context(), id, ""); err != nil {
+			t.Fatal(err)
+		}
+		page.counts("#results li", 0)
+		page.fill("#query", "storm lang:en")
+		page.sees("#summary.warn", "lang:")
+	})
+
+	step("leave", func(t *testing.T, page *tab) {
+		own := network.Peers[0].Client()
+		_, err := own.CreateIdentity(t.Context(), "visitor", "")
+		if err == nil {
+			_, err = own.SetProfile(t.Context(), api.ProfileDraft{Username: "visitor", As: "visitor"})
+		}
+		for _, draft := range []api.Draft{{Text: "passing through", As: "visitor"}, {Text: "from before", As: "visitor", Import: "old site"}} {
+			if err == nil {
+				_, err = localnet.PublishAndWait(t.Context(), own, draft)
+			}
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		page.click("#open-profile")
+		page.choose("#identity", "visitor")
+		page.click("#leaving summary")
+		page.sees("#leaving-steps", "Delete the import “old site” (1 post)")
+		page.picture("leaving")
+		page.press(kb.Escape)
+		page.fill("#query", "from:me")
+		page.counts("#results .username", 2)
+		take := func(step string) {
+			page.click("#open-profile")
+			page.sees("#profile-fields:enabled", "")
+			page.until(script(`[...document.querySelectorAll("#leaving-steps button")].find((b) => b.textContent.includes(%s))?.click() ?? document.querySelector("#confirm-dialog").open`, step))
+			page.click("#confirm")
+			page.sees("#activity li:first-child:has(.good)", step)
+		}
+		take("old site")
+		page.counts("#results li", 1)
+		take("your profile")
+		page.counts("#results .username", 0)
+		take("all your posts")
+		page.counts("#results li", 0)
+		take("the identity “visitor”")
+		if _, err := own.Secret(t.Context(), "visitor"); !errors.Is(err, api.ErrNotFound) {
+			t.Errorf("the secret is still there: %v", err)
+		}
 	})
 
 	step("faults and an event", func(_ *testing.T, page *tab) {

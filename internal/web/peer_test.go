@@ -15,12 +15,18 @@ import (
 
 var stranger = strings.Repeat("0123abcd", 8)
 
+type streamed struct {
+	api.Event
+	err error
+}
+
 // scriptedPeer gives the answers that a real network gives only by chance.
 type scriptedPeer struct {
 	api.Peer
 	answers map[string]api.Answer[api.Post] // by query
 	profile api.Profile
 	live    chan api.Post
+	events  chan streamed
 
 	identities []api.Identity
 	// writes gets each post and profile that is sent. If outcomes is set, it says how each ends.
@@ -123,6 +129,10 @@ func (s *scriptedPeer) Watch(ctx context.Context, _ api.Request) iter.Seq2[api.E
 				if !yield(api.Event{Kind: api.EventPost, Post: post}, nil) {
 					return
 				}
+			case item := <-s.events:
+				if !yield(item.Event, item.err) {
+					return
+				}
 			}
 		}
 	}
@@ -136,6 +146,8 @@ func (s *scriptedPeer) Publish(ctx context.Context, draft api.Draft) (api.Receip
 }
 
 func (*scriptedPeer) Pending(context.Context) ([]api.PendingWrite, error) { return nil, nil }
+
+func (*scriptedPeer) Imports(context.Context) ([]api.Import, error) { return nil, nil }
 
 func postsOf(texts ...string) []api.Post {
 	var posts []api.Post

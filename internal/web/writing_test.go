@@ -16,9 +16,7 @@ func TestANewTabPostsAsTheChosenIdentityAndSaysSo(t *testing.T) {
 	url := serve(t, httpapi.Config{Peer: peer}).PageURL()
 	page := open(t, url)
 	page.click("#open-profile")
-	page.sees("#identity", "work")
-	page.holds(`document.querySelector("#identity").focus()`)
-	page.press(kb.ArrowDown)
+	page.choose("#identity", "work")
 	page.sees("#own-key", "abab-abab")
 
 	other := open(t, url)

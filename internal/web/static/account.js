@@ -4,6 +4,9 @@ import { byId, count, element, setText } from "./dom.js";
 import { isMuted, mutable, muteButton } from "./mute.js";
 import { nameLabel } from "./names.js";
 
+const maxChips = 5;
+const states = ["missing", "responded", "skipped"];
+
 /** A missing shard that another one covers costs no result. */
 export const lacksShard = (answer) => answer.shards.some(({ state, covered }) => state === "missing" && !covered);
 
@@ -33,13 +36,14 @@ export function showFailure(error) {
 export function summarize({ kind, query, shown, answer, gaps }) {
   const mutedAuthors = [...query.toLowerCase().matchAll(/from:([0-9a-f]{64})/g)].map(([, key]) => key).filter(isMuted);
   nameMuted(shown === 0 ? mutedAuthors : []);
-  const results = kind === "posts" ? count(shown, "post") : count(shown, "person", "people");
+  const results = kind === "people" ? count(shown, "person", "people") : count(shown, "post");
   const took = `${Math.max(1, Math.round(answer.took_ms))} ms`;
   const unsure = gaps || (answer.partial && answer.shards.every(({ covered }) => !covered) && !ranOutOfTime(answer));
   if (unsure && shown === 0) say("bad", "Could not ask: too few of the peers that hold this answered. There may be matches.");
   else if (unsure) say("warn", `Partial: ${results}, but too few peers answered, so some may be missing.`);
   else if (ranOutOfTime(answer)) say("warn", `Partial: ${results} before time ran out. Older ones are not searched yet.`);
   else if (shown === 0 && mutedAuthors.length > 0) say("", "Muted, so their posts are hidden:");
+  else if (shown === 0 && kind === "post") say("", "There is no such post. It may have been deleted.");
   else if (shown === 0 && answer.next === null) say("", "Nothing matches.");
   else say("", `${results}${answer.next === null ? "" : " so far"} · ${took}`);
 }
@@ -52,15 +56,19 @@ function nameMuted(keys) {
   named.replaceChildren(...keys.map((key) => mutable(key, element("li", { class: "row" }, nameLabel(key), muteButton(key)))));
 }
 
-export function drawShards(shards) {
-  byId("shards").replaceChildren(...shards.map(shardChip));
+/** A search can have a thousand shards. Those that matter most come first, and the rest are counted. */
+export function drawShards(all) {
+  const shards = all.map((shard) => ({ ...shard, term: shard.term.replace(/^((?:from|author):[0-9a-f]{8})[0-9a-f]+$/, "$1…") }));
+  if (shards.length > maxChips) shards.sort((a, b) => states.indexOf(a.state) - states.indexOf(b.state));
+  const rest = shards.length - maxChips;
+  byId("shards").replaceChildren(...shards.slice(0, maxChips).map(shardChip), rest > 0 ? element("span", { class: "shard" }, `and ${rest} more`) : "");
   document.dispatchEvent(new CustomEvent("shards", { detail: shards }));
 }
 
 function shardChip({ term, state, responders, covered }) {
   const [tone, label, meaning] = {
     responded: ["good", `${count(responders.length, "peer")} answered`, "A quorum answered."],
-    skipped: ["", "not needed", "Another word’s shard holds every match."],
+    skipped: ["", "not needed", "Other shards hold all that this page needs."],
     missing: covered
       ? ["warn", "missing, but covered", "No quorum answered, but another word’s shard holds every match."]
       : ["bad", "missing", "No quorum answered."],

@@ -48,13 +48,12 @@ export async function call(method, path, { query, body, signal } = {}) {
 }
 
 /**
- * Passes on each server-sent event of a live search, starting with "open", until the stream ends.
+ * Passes on each server-sent event of a live search, until the stream ends.
  * EventSource cannot do this job, as it cannot send the token in a header.
  */
-export async function follow(q, signal, onEvent) {
-  const response = await open("GET", "/v1/search/live", { query: { q }, signal });
+export async function follow(query, signal, onEvent) {
+  const response = await open("GET", "/v1/search/live", { query, signal });
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  onEvent("open");
   let rest = "";
   let event = "";
   for (let chunk; !(chunk = await reader.read()).done; ) {

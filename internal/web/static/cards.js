@@ -8,10 +8,14 @@ import { avatar, nameLabel, remember } from "./names.js";
 const clock = new Intl.DateTimeFormat(undefined, { timeStyle: "medium" });
 const calendar = new Intl.DateTimeFormat(undefined, { dateStyle: "medium" });
 
+/** The id in a query that asks for one post, as the link on a post's time does. */
+export const postIn = (query) => query.match(/^post:([\w-]+)$/)?.[1];
+
 export function postCard(post) {
   const time = new Date(post.time);
   const isToday = time.toDateString() === new Date().toDateString();
-  const stamp = element("time", { datetime: post.time, title: time.toLocaleString() }, (isToday ? clock : calendar).format(time));
+  const stamp = element("a", { class: "stamp", href: `#${new URLSearchParams({ posts: `post:${post.id}` })}`, title: time.toLocaleString() },
+    element("time", { datetime: post.time }, (isToday ? clock : calendar).format(time)));
   const owner = ownerOf(post.author);
   const action = owner ? button("Delete", () => deletePost(post, owner), { class: "plain delete" }) : muteButton(post.author);
   return card(post.author, [stamp, action], linkHashtags(post));

@@ -1,6 +1,7 @@
 // Writes and deletes posts.
 import { addActivity, pendingNote } from "./activity.js";
 import { call, explain } from "./api.js";
+import { confirmFirst } from "./confirm.js";
 import { button, byId, count, repeat, setText, showError } from "./dom.js";
 import { choose, drawChoice, loadIdentities } from "./identity.js";
 import { keep, kept } from "./kept.js";
@@ -115,10 +116,7 @@ async function follow(id, line, check) {
 
 /** Asks first. */
 export function deletePost(post, as) {
-  const dialog = byId("delete-dialog");
-  setText(byId("delete-text"), post.text);
-  byId("confirm-delete").onclick = async () => {
-    dialog.close();
+  confirmFirst({ question: "Delete this post for everyone?", about: post.text, verb: "Delete" }, async () => {
     const line = addActivity(post.text);
     const show = (state) => {
       line.show(state, state === "pending" ? `The delete is not saved yet. ${pendingNote}` : "It is gone from every search within 10 s.");
@@ -126,7 +124,11 @@ export function deletePost(post, as) {
     };
     const check = async () => {
       await loadPending();
-      return show(pendingWrites("delete").some(({ id }) => id === post.id) ? "pending" : "deleted");
+      if (pendingWrites("delete").some(({ id }) => id === post.id)) return show("pending");
+      // It may have left the outbox by a cancel from elsewhere.
+      const { results, partial } = await call("GET", `/v1/posts/${post.id}/content`);
+      if (partial) return "pending";
+      return results.length > 0 ? line.show("cancelled", "The post stays.") : show("deleted");
     };
     line.show("pending", "Deleting…");
     try {
@@ -137,6 +139,5 @@ export function deletePost(post, as) {
     } catch (error) {
       line.show("failed", `Could not delete. ${explain(error)}`);
     }
-  };
-  dialog.showModal();
+  });
 }

@@ -24,6 +24,7 @@ export function chosenName() {
 
 export function choose(name) {
   for (const storage of [sessionStorage, localStorage]) storage.setItem(chosenKey, name);
+  document.dispatchEvent(new Event("identity"));
 }
 
 /** Fills a labelled <select> with the identities. It is hidden while there has only been one to choose. */

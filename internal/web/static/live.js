@@ -3,19 +3,44 @@ import { follow } from "./api.js";
 import { byId, setText, sleep } from "./dom.js";
 
 const reconnectMs = 2000;
+// A hot query skips posts every second. Fetching those would never end, so that waits for a lull.
+const lullMs = 3000;
 
-/** Runs until signal ends it. onGap is called when the stream goes on after it may have left something out. */
-export async function keepFollowing(query, signal, { onPost, onGap }) {
+/** Runs until signal ends it. newest is the time of the latest post shown. onGap is called when a search would find what the stream left out. */
+export async function keepFollowing(query, newest, signal, { onPost, onDeleted, onGap }) {
   const state = (text) => setText(byId("live-state"), text);
-  signal.addEventListener("abort", () => state(""));
-  for (let isFirst = true; !signal.aborted; isFirst = false) {
-    await follow(query, signal, (event, body) => {
-      if (signal.aborted) return;
-      state(event === "error" ? `Live results may be missing: ${body.error.message}.` : "");
-      if (event === "open" && !isFirst) onGap();
-      if (event === "post") onPost(body);
-    }).catch(() => {}); // however the stream ended, the cure is the same
-    if (!signal.aborted) state("Live results stopped. Reconnecting…");
+  let lull = 0;
+  let isBehind = false;
+  const catchUp = () => {
+    state("");
+    onGap();
+  };
+  const skipped = () => {
+    state("Posts are coming too fast to show them all.");
+    clearTimeout(lull);
+    lull = setTimeout(catchUp, lullMs);
+  };
+  const fallBehind = (why) => {
+    state(why);
+    clearTimeout(lull);
+    isBehind = true;
+  };
+  const handlers = {
+    post: onPost,
+    deleted: ({ id }) => onDeleted(id),
+    skipped,
+    error: ({ error }) => fallBehind(`Live results may be missing: ${error.message}.`),
+    current: ({ since }) => {
+      if (isBehind) catchUp();
+      else if (Date.parse(since) > newest) skipped(); // more than a page came before the stream opened
+      [isBehind, newest] = [false, Infinity];
+    },
+  };
+  signal.addEventListener("abort", () => fallBehind(""));
+  while (!signal.aborted) {
+    // However the stream ends, the cure is the same.
+    await follow(query, signal, (event, body) => signal.aborted || handlers[event]?.(body)).catch(() => {});
+    if (!signal.aborted) fallBehind("Live results stopped. Reconnecting…");
     await sleep(reconnectMs);
   }
 }

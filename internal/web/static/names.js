@@ -34,7 +34,7 @@ export function avatar(key) {
 export function remember(key, profile) {
   const before = known.get(key)?.profile;
   known.delete(key);
-  known.set(key, { profile: before?.version > (profile?.version ?? -1) ? before : profile, at: Date.now() });
+  known.set(key, { profile: before?.version > profile?.version ? before : profile, at: Date.now() });
   if (known.size > maxKnown) known.delete(known.keys().next().value);
   document.querySelectorAll(`.who[data-key="${CSS.escape(key)}"]`).forEach(draw);
 }

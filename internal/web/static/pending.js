@@ -4,7 +4,7 @@ import { offerAsDraft } from "./compose.js";
 import { arrange, button, byId, element, setText, showError } from "./dom.js";
 import { fingerprint } from "./names.js";
 
-const kinds = { post: "Post", delete: "Delete", profile: "Profile" };
+const kinds = { post: "Post", delete: "Delete", profile: "Profile", purge: "Deletes" };
 const waits = { network: "waits for the network", rate: "waits for its turn under the posting rate" };
 const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
@@ -35,18 +35,24 @@ function draw() {
   setText(byId("open-pending"), `${writes.length} pending`);
   if (!byId("pending-dialog").open) return;
   byId("none-pending").hidden = writes.length > 0;
-  rows = new Map(writes.map((write) => [JSON.stringify(write), rows.get(JSON.stringify(write)) ?? row(write)]));
+  const sayings = writes.map(({ id, kind, waiting, cancellable }) => [id, kind, waiting, cancellable].join());
+  rows = new Map(writes.map((write, i) => [sayings[i], rows.get(sayings[i]) ?? row(write)]));
   arrange(byId("pending"), [...rows.values()], byId("close-pending"));
 }
 
 function row(write) {
-  const { kind, as, key, since, waiting, profile } = write;
-  const text = profile ? [`@${profile.username}`, profile.display_name, profile.bio].filter(Boolean).join(" · ") : write.text;
+  const { kind, as, key, since, waiting } = write;
   return element("li", { tabindex: -1 },
     element("span", { class: "about" },
-      element("span", { class: "text", dir: "auto" }, text || write.id),
+      element("span", { class: "text", dir: "auto" }, describe(write)),
       element("span", { class: "detail" }, `${kinds[kind]} by ${as || fingerprint(key)}, ${moment.format(new Date(since))}; ${waits[waiting]}`)),
     write.cancellable ? button("Cancel", () => cancel(write)) : element("span", { class: "detail" }, "Already sent"));
+}
+
+function describe({ id, kind, text, profile, import: name }) {
+  if (kind === "purge") return name ? `The posts of the import “${name}”` : "All posts";
+  if (profile) return profile.username ? [`@${profile.username}`, profile.display_name, profile.bio].filter(Boolean).join(" · ") : "No profile";
+  return text || id;
 }
 
 async function cancel(write) {

@@ -4,11 +4,10 @@ import { call, explain } from "./api.js";
 import { byId, setText, showError } from "./dom.js";
 import { choose, chosenName, drawChoice, keyOf, loadIdentities } from "./identity.js";
 import { keep, kept } from "./kept.js";
+import { drawLeaving } from "./leave.js";
 import { listMuted } from "./mute.js";
 import { fingerprint, remember } from "./names.js";
 import { loadPending, pendingWrites } from "./pending.js";
-
-const savedNote = "Your profile is updated.";
 
 const fields = { username: byId("username"), display_name: byId("display-name"), bio: byId("bio") };
 let loading = new AbortController();
@@ -58,6 +57,7 @@ async function load() {
   if (signal.aborted) return;
   [loaded] = answer.results;
   drawIdentity();
+  drawLeaving(chosenName());
   const edits = kept(editsOf(chosenName()));
   for (const [name, field] of Object.entries(fields)) field.value = edits?.[name] ?? loaded?.[name] ?? "";
   byId("unsaved").hidden = !edits;
@@ -90,7 +90,7 @@ async function save(event) {
     if (JSON.stringify(kept(editsOf(as))) === sent) keep(editsOf(as), null);
     await Promise.allSettled([loadIdentities(), loadPending()]); // a first profile has just made the key
     byId("profile-dialog").close();
-    track(`@${profile.username}`, receipt);
+    trackProfile(addActivity(`@${profile.username}`), receipt);
   } catch (error) {
     if (!byId("profile-dialog").open) byId("profile-dialog").showModal();
     showError(byId("profile-error"), `${error.code === "rate_limited" ? "Refused." : "Not saved."} ${explain(error)}`);
@@ -98,16 +98,16 @@ async function save(event) {
   setBusy(false);
 }
 
-/** A profile has no receipt to read again. It is saved if it has left the outbox and the peer has its version. */
-function track(subject, { key, version, state }) {
-  const line = addActivity(subject);
+/** A profile has no receipt to read again. It is saved if it has left the outbox and the peer shows its outcome. */
+export function trackProfile(line, { key, version, state }, { isRemoval = false } = {}) {
+  const savedNote = `Your profile is ${isRemoval ? "removed" : "updated"}.`;
   line.show(state, state === "pending" ? pendingNote : savedNote);
   line.whilePending(async () => {
     await loadPending();
     if (state === "pending" && pendingProfiles(key).length > 0) return "pending";
     const [profile] = (await call("GET", `/v1/profiles/${key}`)).results;
     remember(key, profile);
-    if (state === "saved" || profile?.version >= version) line.show("saved", savedNote);
+    if (state === "saved" || (profile ? profile.version >= version : isRemoval)) line.show("saved", savedNote);
     else line.show("cancelled", "Your profile stays as it was.");
   });
 }

@@ -1,12 +1,12 @@
 // One query and its results: pages, live posts, and catching up after a gap.
 import { drawShards, lacksShard, showFailure, summarize } from "./account.js";
 import { call } from "./api.js";
-import { mutedCard, postCard, profileCard } from "./cards.js";
+import { mutedCard, postCard, postIn, profileCard } from "./cards.js";
 import { arrange, byId, count, keepingPlace, setText } from "./dom.js";
+import { chosenName } from "./identity.js";
 import { keepFollowing } from "./live.js";
 import { drawMute, isMuted } from "./mute.js";
 
-const paths = { posts: "/v1/search", people: "/v1/people" };
 const [firstRetryMs, lastRetryMs] = [2000, 30_000];
 // An answer need not hold a post that was saved less than this long before.
 const dueMs = 10_000;
@@ -116,6 +116,12 @@ export class Results {
     this.#settle();
   }
 
+  #request() {
+    if (this.kind === "people") return { path: "/v1/people", query: { q: this.query } };
+    if (postIn(this.query)) return { path: `/v1/posts/${postIn(this.query)}/content` };
+    return { path: "/v1/search", query: { q: this.query, as: chosenName() } };
+  }
+
   #isTooMany(results) {
     return results.length >= this.#asked + maxUnasked;
   }
@@ -129,7 +135,8 @@ export class Results {
     clearTimeout(this.#retry.timer);
     try {
       do {
-        pages.answer = await call("GET", paths[this.kind], { query: { q: this.query, ...(cursor && { cursor }) }, signal });
+        const { path, query } = this.#request();
+        pages.answer = await call("GET", path, { query: { ...query, ...(cursor && { cursor }) }, signal });
         pages.results.push(...pages.answer.results, ...(pages.answer.muted ?? []).map((key) => ({ key, isMuted: true })));
         pages.gaps ||= lacksShard(pages.answer);
         cursor = pages.answer.next;
@@ -186,7 +193,7 @@ export class Results {
     keepingPlace(list, () => {
       arrange(list, [...this.#cards.values()], byId("summary"));
       if (this.#failure) showFailure(this.#failure);
-      else summarize({ kind: this.kind, query: this.query, shown: shown.length, answer: this.#answer, gaps: this.#gaps });
+      else summarize({ kind: postIn(this.query) ? "post" : this.kind, query: this.query, shown: shown.length, answer: this.#answer, gaps: this.#gaps });
     });
     offer(byId("newer"), this.#overgrown ? "Show new posts" : held > 0 && `Show ${count(held, "new post")}`);
     if (this.#failure) offer(byId("more"), this.#failure.code !== "invalid" && "Try again");
@@ -203,7 +210,7 @@ export class Results {
     return card;
   }
 
-  /** For when the tab is hidden or shown, or Live is switched. What came meanwhile is fetched. */
+  /** For when the tab is hidden or shown, or Live or the identity is switched. What came meanwhile is fetched. */
   restartLive() {
     this.#stopLive();
     if (!document.hidden) this.refresh();
@@ -215,9 +222,10 @@ export class Results {
   }
 
   #startLive() {
-    if (this.kind !== "posts" || !byId("live").checked || document.hidden) return;
+    if (this.kind !== "posts" || postIn(this.query) || !byId("live").checked || document.hidden) return;
     this.#live = new AbortController();
-    keepFollowing(this.query, this.#live.signal, { onPost: (post) => this.#arrive(post), onGap: () => this.refresh() });
+    keepFollowing(this.#request().query, Date.parse(this.#results[0]?.time) || 0, this.#live.signal,
+      { onPost: (post) => this.#arrive(post), onDeleted: noteDeleted, onGap: () => this.refresh() });
   }
 
   #arrive(post) {

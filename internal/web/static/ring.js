@@ -45,7 +45,7 @@ export function drawRing({ peers, shards, chosen, onChoose }) {
   links.replaceChildren(...peers
     .filter((peer) => peer !== own && answered.has(peer.peer))
     .map((peer) => shape("path", { class: "link", d: `M${point(own, radius)} Q0,0 ${point(peer, radius)}` })));
-  drawTerms(shards.slice(0, maxTerms));
+  drawTerms(shards.length > maxTerms ? [...shards.slice(0, maxTerms), { term: `and ${shards.length - maxTerms} more`, state: "skipped" }] : shards);
 }
 
 function addPeer(peer, onChoose) {

@@ -40,6 +40,7 @@ export function startSearch() {
   });
   byId("live").addEventListener("change", () => current?.restartLive());
   document.addEventListener("visibilitychange", () => current?.restartLive());
+  document.addEventListener("identity", () => current?.restartLive());
   document.addEventListener("searchagain", () => current?.refresh());
   document.addEventListener("redraw", () => current?.draw());
   document.addEventListener("keydown", moveFocus);
