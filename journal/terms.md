@@ -72,3 +72,24 @@ stability. A test pins a digest of the terms of every assigned character. It pas
   half of the words that were not findable. A repeated vowel now starts a new term.
 - The buffer for folding escaped to the heap through the non-ASCII path, so every match allocated 512 bytes.
   With that path on its own buffer, ASCII posts match with no allocation.
+
+## Other spellings: in the match, the query or the post
+
+Members type `dont`, `1200` and `قطار`, and mean `don't`, `1,200` and `القطار` too. Changing the folding would have moved stored posts to
+shards that nobody reads, so every old term stays, and a seeded test holds the new rules against the old.
+
+| Where a rule acts | Costs | Covers stored posts | Used for |
+|---|---|---|---|
+| The match alone | nothing | yes | tickers, `C++`, hosts, mentions: all that only narrow |
+| The query, as a choice of shards | a read for each spelling | yes | contractions, separators, kana, the Arabic article and final letters |
+| The post, as a second reading | a write for each added term | no | what no query can list |
+
+On the 200,000 sample posts, second readings add 0.8% to the terms, in 8.8% of the posts. Of 632,755 words drawn from those posts,
+4.5% have no single shard as a query, which adds 6% to the shards that one-word searches read. The measuring code was not kept.
+
+The query is preferred, as it covers stored posts. It was not built for the rest, by this count: all the Arabic prefixes would be 9 spellings
+of every Arabic word, and twice that with a final letter; a hidden possessive would add a read of a common word's long list to every query
+that ends in s; and `ﷺ` would add two reads to every Arabic word. Indexing the article too would have cost 0.6% more terms and spared
+many of those 6%, but left stored Arabic posts as hard to find as before.
+
+Exclusions were first meant to use every spelling. That would hide posts that a query finds today, so they go by the letter.

@@ -35,7 +35,7 @@ func (r *Reader) among(query *text.Query, authors []posting.Key) finder {
 		}
 		return likelyShare(want, len(authors))
 	})
-	if len(authors) <= fewAuthors || len(query.Terms()) == 0 {
+	if len(authors) <= fewAuthors || len(query.Terms())+len(query.Choices()) == 0 {
 		return byAuthor
 	}
 	byWord := r.oneQuery(shard.MatchAmong(query, authors), query, func(k posting.Key) bool { return !wanted[k] || r.Muted(k) })
@@ -105,6 +105,7 @@ func (r *Reader) oneAuthor(query *text.Query) finder {
 				f.shards = append(f.shards, skipped(term))
 			}
 		}
+		f.shards = append(f.shards, unreadSpellings(query)...)
 		return f
 	}
 }

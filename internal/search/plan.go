@@ -71,7 +71,7 @@ func (r *Reader) plan(ctx context.Context, search text.Search, me Me) (plan, err
 // unasked stands for a query whose authors could not be found out.
 func unasked(query *text.Query) finder {
 	return func(_ context.Context, q quest) finding {
-		f := finding{floor: q.low}
+		f := finding{floor: q.low, shards: unreadSpellings(query)}
 		for _, term := range shard.MatchQuery(query).Terms() {
 			f.shards = append(f.shards, skipped(term))
 		}

@@ -80,8 +80,8 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	return answer, ctx.Err()
 }
 
-// oneQuery finds a query's posts, apart from some authors', in the shards of whichever of its terms answers.
-func (r *Reader) oneQuery(matcher *shard.Matcher, query *text.Query, hidden func(posting.Key) bool) finder {
+// anyTerm finds a query's posts, apart from some authors', in the shards of whichever of its terms answers.
+func (r *Reader) anyTerm(matcher *shard.Matcher, query *text.Query, hidden func(posting.Key) bool) finder {
 	return func(ctx context.Context, q quest) finding {
 		contenders := make([]*contender, len(matcher.Terms()))
 		for i, term := range matcher.Terms() {

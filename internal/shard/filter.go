@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/text"
@@ -71,9 +72,7 @@ func (f Filter) Compile() (*Matcher, error) {
 // MatchQuery returns the matcher of a parsed query.
 func MatchQuery(query *text.Query) *Matcher {
 	m := &Matcher{Filter: Filter{Mode: Query, Text: query.String()}, query: query}
-	for _, word := range query.Terms() {
-		m.terms = append(m.terms, Word(word))
-	}
+	m.terms = Words(query.Terms())
 	if query.From != nil {
 		m.terms = append(m.terms, From(*query.From, Posts))
 	}
@@ -87,6 +86,22 @@ func MatchAmong(query *text.Query, authors []posting.Key) *Matcher {
 	m.Among = AmongAuthors(authors)
 	m.among, _ = decodeAmong(m.Among) // it has just been encoded
 	return m
+}
+
+// Spelled returns a matcher with the same filter, for a search among the posts that also have these terms.
+func (m *Matcher) Spelled(words []string) *Matcher {
+	spelled := *m
+	spelled.terms = append(slices.DeleteFunc(Words(words), func(t Term) bool { return slices.Contains(m.terms, t) }), m.terms...)
+	return &spelled
+}
+
+// Words returns the homes of some words or hashtags.
+func Words(words []string) []Term {
+	terms := make([]Term, len(words))
+	for i, word := range words {
+		terms[i] = Word(word)
+	}
+	return terms
 }
 
 // Terms returns the homes of a query's terms. Any one of them holds every match.

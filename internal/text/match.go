@@ -1,6 +1,9 @@
 package text
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // maxSyllableTerms bounds the terms taken from one run of an unspaced script. Any
 // one of them finds every match, so more would only lengthen the answer.
@@ -9,8 +12,14 @@ const maxSyllableTerms = 8
 // A pattern is a run of tokens that a post must hold side by side and in order:
 // one word, a phrase, "example.org" or a Chinese word.
 type pattern struct {
-	folded []byte
-	tokens []token
+	reading
+	choices []respelling
+}
+
+func newPattern(folded string) pattern {
+	p := pattern{reading: reading{folded: []byte(folded)}}
+	p.tokens = scan(nil, p.folded)
+	return p
 }
 
 // Match reports whether a post's text satisfies the query's words, phrases and
@@ -20,63 +29,95 @@ func (q *Query) Match(text string) bool {
 		return true
 	}
 	folded := fold(make([]byte, 0, usualBytes), text)
-	// Most posts of a long scan fail here, before they are cut into tokens.
+	first := reading{folded, make([]token, 0, usualTokens)}
+	var second reading
 	for _, p := range q.required {
-		if !p.mayBeIn(folded) {
+		// Most posts of a long scan fail mayBeIn, and are never cut into tokens.
+		if p.mayBeIn(folded) {
+			if first = first.scanned(); p.isIn(first) {
+				continue
+			}
+		}
+		if second.folded == nil {
+			second.folded = reread(text, folded)
+		}
+		if !p.mayBeIn(second.folded) || slices.ContainsFunc(p.tokens, func(t token) bool { return t.tagEnd > 0 }) {
 			return false
 		}
-	}
-	tokens := scan(make([]token, 0, usualTokens), folded)
-	for _, p := range q.required {
-		if !p.isIn(folded, tokens) {
+		if second = second.scanned(); !p.isIn(second) {
 			return false
 		}
 	}
 	for _, p := range q.excluded {
-		if p.isIn(folded, tokens) {
+		if first = first.scanned(); p.isIn(first) {
 			return false
 		}
 	}
 	return true
+}
+
+func (r reading) scanned() reading {
+	if len(r.tokens) == 0 {
+		r.tokens = scan(r.tokens, r.folded)
+	}
+	return r
 }
 
 func (p pattern) mayBeIn(post []byte) bool {
-	for _, t := range p.tokens {
-		if !bytes.Contains(post, t.in(p.folded)) {
+	for i, t := range p.tokens {
+		if bytes.Contains(post, t.in(p.folded)) {
+			continue
+		}
+		if !slices.ContainsFunc(p.choiceAround(i).others, func(other pattern) bool { return other.mayBeIn(post) }) {
 			return false
 		}
 	}
 	return true
 }
 
-func (p pattern) isIn(post []byte, tokens []token) bool {
-	for ; len(tokens) >= len(p.tokens); tokens = tokens[1:] {
-		if p.begins(post, tokens) {
+// choiceAround returns the choice that token i is part of, which has no spellings if there is none.
+func (p pattern) choiceAround(i int) respelling {
+	for _, c := range p.choices {
+		if c.from <= i && i < c.to {
+			return c
+		}
+	}
+	return respelling{from: i, to: i + 1}
+}
+
+func (p pattern) isIn(post reading) bool {
+	for j := range post.tokens {
+		if p.goesOn(0, post, j) {
 			return true
 		}
 	}
 	return false
 }
 
-func (p pattern) begins(post []byte, tokens []token) bool {
-	for i, want := range p.tokens {
-		got := tokens[i]
-		if !bytes.Equal(want.in(p.folded), got.in(post)) {
-			return false
-		}
-		if want.tagEnd > 0 && !bytes.Equal(want.tagIn(p.folded), got.tagIn(post)) {
-			return false
-		}
-		if i > 0 && !p.allowsGap(i, post[tokens[i-1].end:got.start]) {
-			return false
+// goesOn reports whether the pattern from its token i on is in the post from its token j on.
+func (p pattern) goesOn(i int, post reading, j int) bool {
+	switch {
+	case i == len(p.tokens):
+		return true
+	case j == len(post.tokens), i > 0 && !p.allowsGap(i, post.gap(j)):
+		return false
+	case p.isToken(p.tokens[i], post, j) && p.goesOn(i+1, post, j+1):
+		return true
+	}
+	c := p.choiceAround(i)
+	for _, other := range c.others {
+		if c.from == i && other.goesOn(0, post, j) && p.goesOn(c.to, post, j+len(other.tokens)) {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
-// gap returns what stands between token i and the one before it.
-func (p pattern) gap(i int) []byte {
-	return p.folded[p.tokens[i-1].end:p.tokens[i].start]
+func (p pattern) isToken(want token, post reading, j int) bool {
+	got := post.tokens[j]
+	return bytes.Equal(want.in(p.folded), got.in(post.folded)) &&
+		(want.tagEnd == 0 || bytes.Equal(want.tagIn(p.folded), got.tagIn(post.folded))) &&
+		(want.edges == 0 || p.meetsEdges(want, post, j))
 }
 
 // allowsGap reports whether a post may have got before the pattern's token i.
@@ -88,7 +129,7 @@ func (p pattern) allowsGap(i int, got []byte) bool {
 		insideWord := p.tokens[i-1].class == unspaced && p.tokens[i].class == unspaced
 		return !insideWord || len(got) == 0
 	}
-	return bytes.ContainsAny(want, " ,") || string(want) == "-" || bytes.Equal(want, got)
+	return bytes.ContainsAny(want, " ,") || string(want) == "-" || string(want) == tie || bytes.Equal(want, got)
 }
 
 // split parts an unquoted pattern at commas and around emoji, where people mean
@@ -98,18 +139,21 @@ func (p pattern) split() []pattern {
 	start := 0
 	for i := 1; i < len(p.tokens); i++ {
 		if p.tokens[i-1].class == symbol || p.tokens[i].class == symbol || bytes.ContainsRune(p.gap(i), ',') {
-			parts = append(parts, pattern{p.folded, p.tokens[start:i]})
+			parts = append(parts, pattern{reading: reading{p.folded, p.tokens[start:i]}})
 			start = i
 		}
 	}
-	return append(parts, pattern{p.folded, p.tokens[start:]})
+	return append(parts, pattern{reading: reading{p.folded, p.tokens[start:]}})
 }
 
-// addTerms adds terms that every post holding the pattern has. Where a narrower
-// term covers a token, as its hashtag does, the token's own is left out.
+// addTerms adds terms that every post holding the pattern has, in any spelling. Where a
+// narrower term covers a token, as its hashtag does, the token's own is left out.
 func (p pattern) addTerms(terms []string) []string {
 	coveredTo, syllables := 0, 0
 	for i, t := range p.tokens {
+		if len(p.choiceAround(i).others) > 0 {
+			continue
+		}
 		if i > 0 && len(p.gap(i)) > 0 {
 			syllables = 0
 		}
@@ -117,7 +161,7 @@ func (p pattern) addTerms(terms []string) []string {
 		switch {
 		case t.isHashtag(p.folded):
 			terms, coveredTo = addTerm(terms, string(t.tagIn(p.folded))), t.tagEnd
-		case i+1 < len(p.tokens) && t.end > coveredTo && isKatakanaPair(p.folded, t, p.tokens[i+1]):
+		case i+1 < len(p.tokens) && t.end > coveredTo && len(p.choiceAround(i+1).others) == 0 && isKatakanaPair(p.folded, t, p.tokens[i+1]):
 			end = p.tokens[i+1].end
 		}
 		if end <= coveredTo {
@@ -131,4 +175,13 @@ func (p pattern) addTerms(terms []string) []string {
 		terms, coveredTo = addTerm(terms, string(p.folded[t.start:end])), end
 	}
 	return terms
+}
+
+// termsOf returns the terms of each spelling of a choice, the typed one first.
+func (p pattern) termsOf(c respelling) [][]string {
+	spellings := [][]string{pattern{reading: reading{p.folded, p.tokens[c.from:c.to]}}.addTerms(nil)}
+	for _, other := range c.others {
+		spellings = append(spellings, other.addTerms(nil))
+	}
+	return spellings
 }

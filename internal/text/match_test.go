@@ -23,8 +23,8 @@ var matchCases = []struct {
 	{"Мой ёж ест моро\u0301женое, Київ", []string{"МОЙ", "мои\u0306", "еж", "мороженое", "КИЇВ"}, []string{"мои", "киів"}},
 	{"ᲗᲑᲘᲚᲘᲡᲘ Երևան", []string{"თბილისი", "ԵՐԵՒԱՆ"}, nil},
 	{"𝐁𝐨𝐥𝐝 ﬁre ＴＡＸＩ Acme™", []string{"bold", "fire", "taxi", "acme", "™"}, []string{"acmetm"}},
-	{"أَهْلاً بالمطـــر ﻻ", []string{"اهلا", "بالمطر", "لا"}, []string{"مطر"}},
-	{"کتاب را می\u200cخوانم ۱۴۰۳", []string{"كتاب", "میخوانم", "مي\u200cخوانم", "1403", "١٤٠٣"}, []string{"خوانم", "140"}},
+	{"أَهْلاً بالمطـــر ﻻ", []string{"اهلا", "بالمطر", "لا", "مطر"}, []string{"طر"}},
+	{"کتاب را می\u200cخوانم ۱۴۰۳", []string{"كتاب", "میخوانم", "مي\u200cخوانم", "1403", "١٤٠٣", "خوانم"}, []string{"خوان", "140"}},
 	{"גֶּשֶׁם בתל־אביב, דו״ח", []string{"גשם", "אביב", `דו"ח`}, nil},
 	{"قال \ufdfa", []string{"\ufdfa", "\"قال \ufdfa\"", "الله"}, []string{"\ufdfb", "قال -\ufdfa"}},
 	{"صلى الله عليه وسلم جل جلاله", []string{"\ufdfa", "\ufdfb"}, nil},
@@ -37,7 +37,7 @@ var matchCases = []struct {
 	{"明天北京下雪，山路封了3天", []string{"雪", "北京", "山路，明天", "3天", "北京 -上海"}, []string{"京北", "雪山", "北京 -下雪"}},
 	{"6月7、8号，9，10点", []string{"8号", "7", "10点"}, nil},
 	{"買了 usb 線和ipad保護殼", []string{"usb線", "ipad", "ipad 保護"}, []string{"pad"}},
-	{"ｺﾝﾋﾟｭｰﾀｰでパンを買う", []string{"コンピュータ", "ハ\u309aン", "パ", "を", "買う"}, []string{"バン", "ハ", "ぱん"}},
+	{"ｺﾝﾋﾟｭｰﾀｰでパンを買う", []string{"コンピュータ", "ハ\u309aン", "パ", "を", "買う", "ぱん"}, []string{"バン", "ハ", "ばん"}},
 	{"부산에서 태풍이 온대 ㅋㅠ", []string{"부산", "태풍", "\u1110\u1162\u1111\u116e\u11bc", "ㅋ"}, []string{"부사", "이온", "큐"}},
 	{"เห็นงูที่ตลาดน้ำ", []string{"งู", "ตลาด", "น้ำ", "เห็น"}, []string{"ที", "ห็น"}},
 	{"ดีจ้าาา", []string{"จ้า"}, []string{"จ้"}},
@@ -100,18 +100,24 @@ func checkRules(t *testing.T, post, query string) bool {
 	if again.String() != q.String() || !slices.Equal(again.Terms(), q.Terms()) || again.Match(post) != q.Match(post) {
 		t.Fatalf("%+q is written %+q, which is another query", query, q)
 	}
-	if len(q.Terms()) == 0 && q.From == nil {
+	if len(q.Terms()) == 0 && len(q.Choices()) == 0 && q.From == nil {
 		t.Fatalf("%+q has no shard to ask", query)
 	}
 	if !q.Match(post) {
 		return false
 	}
-	for _, term := range q.Terms() {
-		if !slices.Contains(terms, term) {
-			t.Fatalf("%+q matches %+q, which is not indexed under %+q", query, post, term)
-		}
+	if !reaches(q, terms) {
+		t.Fatalf("%+q asks for %+q and %+q, and matches %+q, which has %+q", query, q.Terms(), q.Choices(), post, terms)
 	}
 	return true
+}
+
+// reaches reports whether a post with these terms is in every shard that a search may rely on.
+func reaches(q *Query, terms []string) bool {
+	lacks := func(term string) bool { return !slices.Contains(terms, term) }
+	held := func(spelling []string) bool { return len(spelling) > 0 && !slices.ContainsFunc(spelling, lacks) }
+	return !slices.ContainsFunc(q.Terms(), lacks) &&
+		!slices.ContainsFunc(q.Choices(), func(spellings [][]string) bool { return !slices.ContainsFunc(spellings, held) })
 }
 
 func TestEveryMatchIsInEveryShardOfItsQuery(t *testing.T) {
@@ -137,6 +143,9 @@ func TestEveryMatchIsInEveryShardOfItsQuery(t *testing.T) {
 func FuzzQuery(f *testing.F) {
 	for _, c := range matchCases {
 		f.Add(c.post, c.finds[0])
+	}
+	for _, c := range kindCases {
+		f.Add(slices.Concat(c.finds, c.misses)[0], c.query)
 	}
 	f.Add("a", "a since:2024-01-01 until:2025-01-01T00:00:00.5+02:00 from:"+someKey)
 	f.Fuzz(func(t *testing.T, post, query string) {

@@ -14,7 +14,7 @@ import (
 const (
 	// MaxQueryBytes bounds a query both as typed and as String writes it.
 	MaxQueryBytes = 512
-	// MaxQueryTerms bounds the length of Query.Terms.
+	// MaxQueryTerms bounds the terms of a query as it is spelled.
 	MaxQueryTerms = 32
 )
 
@@ -29,6 +29,8 @@ type Query struct {
 	required []pattern
 	excluded []pattern
 	terms    []string
+	choices  [][][]string
+	typed    []string // the terms as they were spelled
 }
 
 // ParseQuery parses words, #hashtags, "phrases", -exclusions, from:KEY, since:DATE
@@ -44,7 +46,7 @@ func parseQuery(s string, from *[32]byte) (*Query, error) {
 	}
 	q := &Query{From: from}
 	// Folding comes first so that curly quotes and full-width signs work as syntax.
-	for rest := string(fold(nil, hyphenateLigatures(s))); rest != ""; {
+	for rest := string(fold(nil, hyphenateLigatures(markTies(s)))); rest != ""; {
 		var c clause
 		c, rest = cutClause(rest)
 		if err := q.add(c); err != nil {
@@ -52,11 +54,11 @@ func parseQuery(s string, from *[32]byte) (*Query, error) {
 		}
 	}
 	switch {
-	case len(q.terms) > MaxQueryTerms:
-		return nil, fmt.Errorf("the query has too many words: %d terms, and at most %d are allowed", len(q.terms), MaxQueryTerms)
+	case len(q.typed) > MaxQueryTerms:
+		return nil, fmt.Errorf("the query has too many words: %d terms, and at most %d are allowed", len(q.typed), MaxQueryTerms)
 	case len(q.String()) > MaxQueryBytes:
 		return nil, tooLong(len(q.String()))
-	case len(q.terms) > 0 || q.From != nil:
+	case len(q.typed) > 0 || q.From != nil:
 		return q, nil
 	case len(q.excluded) > 0:
 		return nil, errors.New("the query only excludes words: add a word to search for")
@@ -79,9 +81,13 @@ func tooLong(size int) error {
 	return fmt.Errorf("the query is too long: %d bytes, and at most %d are allowed", size, MaxQueryBytes)
 }
 
-// Terms returns index terms that every matching post has, at least one for each
-// required word. It is empty only if From is set.
+// Terms returns index terms that every matching post has, at least one for each required
+// word that is not among the Choices.
 func (q *Query) Terms() []string { return slices.Clone(q.terms) }
+
+// Choices returns, for each required word that has several spellings, the terms of each, the typed one
+// first. A matching post has all the terms of one spelling of every such word. Callers must not change it.
+func (q *Query) Choices() [][][]string { return q.choices }
 
 // String returns the query in a canonical form, which parses back to the same query.
 func (q *Query) String() string {
@@ -136,12 +142,13 @@ func (q *Query) add(c clause) error {
 		}
 		return q.addFilter(name, value)
 	}
-	p := pattern{folded: []byte(c.body)}
-	p.tokens = scan(nil, p.folded)
+	c.body = untie(c)
+	p := newPattern(c.body)
 	if len(p.tokens) == 0 || slices.Contains(q.clauses, c.String()) {
 		return nil
 	}
 	q.clauses = append(q.clauses, c.String())
+	p.markEdges()
 	if c.negated {
 		q.excluded = append(q.excluded, p)
 		return nil
@@ -151,10 +158,19 @@ func (q *Query) add(c clause) error {
 		parts = p.split()
 	}
 	for _, part := range parts {
-		q.required = append(q.required, part)
-		q.terms = part.addTerms(q.terms)
+		q.require(part.bareLink())
 	}
 	return nil
+}
+
+func (q *Query) require(p pattern) {
+	q.typed = p.addTerms(q.typed)
+	p.choices = p.findChoices()
+	q.required = append(q.required, p)
+	q.terms = p.addTerms(q.terms)
+	for _, c := range p.choices {
+		q.choices = append(q.choices, p.termsOf(c))
+	}
 }
 
 // addFilter applies from: or a date. Of two bounds, the narrower holds.

@@ -14,13 +14,20 @@ func TestQueryTerms(t *testing.T) {
 		`"very very cold"`:        "very cold",
 		"@ana example.org":        "ana example org",
 		"#台風 地震":                  "#台風 地 震",
-		"ラーメン屋":                   "ラー メン 屋",
+		"ラーメン屋":                   "屋 [[ラー メン] [ら ー め ん]]",
+		"dont 1200":               "[[dont] [don't]] [[1200] [1,200] [1.200]]",
+		"https://www.a.org":       "a org",
 		"一二三四五六七八九十 雪":            "一 二 三 四 五 六 七 八 雪",
 		"from:" + someKey:         "",
 		"-spam from:" + someKey:   "",
 		`"from:ana" to:li`:        "from ana to li",
 	} {
-		if got := strings.Join(mustParse(t, query).Terms(), " "); got != want {
+		q := mustParse(t, query)
+		terms := q.Terms()
+		for _, spellings := range q.Choices() {
+			terms = append(terms, fmt.Sprint(spellings))
+		}
+		if got := strings.Join(terms, " "); got != want {
 			t.Errorf("terms of %q are %q, want %q", query, got, want)
 		}
 	}

@@ -13,10 +13,22 @@ type token struct {
 	// span several tokens. Both are 0 if there is none.
 	tagStart, tagEnd int
 	class            class // letter, unspaced or symbol
+	edges            edge  // only in a query
 }
 
 func (t token) in(folded []byte) []byte    { return folded[t.start:t.end] }
 func (t token) tagIn(folded []byte) []byte { return folded[t.tagStart:t.tagEnd] }
+
+// A reading is a folded text and its tokens.
+type reading struct {
+	folded []byte
+	tokens []token
+}
+
+func (r reading) word(i int) string { return string(r.tokens[i].in(r.folded)) }
+
+// gap returns what stands between token i and the one before it.
+func (r reading) gap(i int) []byte { return r.folded[r.tokens[i-1].end:r.tokens[i].start] }
 
 // at returns the character at offset i and the offset after it. The end of the
 // text reads as a space.

@@ -19,15 +19,24 @@ const (
 const fewTerms = 64
 
 // Terms returns the distinct terms that a post is indexed under, in the order in
-// which they first appear. "#storm" gives "#storm" and "storm". A post of nothing
+// which they first appear, and then those of its second reading.
+// "#storm" gives "#storm" and "storm". A post of nothing
 // but punctuation has none.
 func Terms(s string) []string {
 	folded := fold(make([]byte, 0, usualBytes), s)
+	terms := appendTerms(nil, folded, true)
+	if second := reread(s, folded); second != nil {
+		terms = appendTerms(terms, second, false)
+	}
+	return distinct(terms)
+}
+
+func appendTerms(terms []string, folded []byte, withHashtags bool) []string {
 	tokens := scan(make([]token, 0, usualTokens), folded)
 	shared := string(folded) // one allocation for all the terms
-	terms := make([]string, 0, len(tokens)+2)
+	terms = slices.Grow(terms, len(tokens)+2)
 	for i, t := range tokens {
-		if t.isHashtag(folded) {
+		if withHashtags && t.isHashtag(folded) {
 			terms = append(terms, cutTerm(shared[t.tagStart:t.tagEnd]))
 		}
 		terms = append(terms, cutTerm(shared[t.start:t.end]))
@@ -35,7 +44,7 @@ func Terms(s string) []string {
 			terms = append(terms, cutTerm(shared[tokens[i-1].start:t.end]))
 		}
 	}
-	return distinct(terms)
+	return terms
 }
 
 // distinct keeps the first of each term, in place.

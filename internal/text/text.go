@@ -7,6 +7,9 @@
 //
 // Text passes through two steps. Folding (fold.go) removes the differences that
 // search ignores, and scanning (scan.go) cuts the folded text into tokens.
+// Where a word has several spellings, a query asks for each (spellings.go), or a
+// post is read twice (reread.go). Where punctuation matters, the match alone sees
+// to it (edges.go, hosts.go).
 package text
 
 import (
@@ -18,8 +21,8 @@ import (
 	"unicode/utf8"
 )
 
-// Version numbers the rules that turn text into terms. Any change to what Terms
-// or Match return needs a new one.
+// Version numbers the rules that turn text into terms. It places every shard, so a new one
+// hides all stored posts. A change that takes a term from a post needs one; adding terms does not.
 const Version = 1
 
 // MaxPostChars is the length of the longest post, in Unicode code points.

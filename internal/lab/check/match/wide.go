@@ -12,6 +12,8 @@ type reading struct {
 	joinInvisible   bool // an invisible character is dropped rather than a break
 	joinApostrophes bool // "don't" is "dont"
 	joinSymbols     bool // a symbol such as ™ turns into letters of its neighbour
+	joinThousands   bool // "1,200" and "1 200" are "1200"
+	signsApart      bool // a sign such as ﷺ is a word of its own
 }
 
 // atom is the smallest thing a reading can find: a run of letters and digits,
@@ -24,9 +26,9 @@ type atom struct {
 
 // couldHold reports whether any reading finds the word or phrase in the text.
 func couldHold(text, word string) bool {
-	for choice := range 8 {
-		r := reading{choice&1 == 0, choice&2 != 0, choice&4 == 0}
-		if holdsAtoms(r.atoms(text), r.atoms(word)) {
+	for choice := range 32 {
+		r := reading{choice&1 == 0, choice&2 != 0, choice&4 == 0, choice&8 != 0, choice&16 != 0}
+		if holdsAtoms(r.atoms(text), r.atoms(bareLink(word))) {
 			return true
 		}
 	}
@@ -35,7 +37,7 @@ func couldHold(text, word string) bool {
 
 func holdsAtoms(post, want []atom) bool {
 	for ; len(post) >= len(want); post = post[1:] {
-		if !slices.EqualFunc(post[:len(want)], want, func(p, w atom) bool { return p.text == w.text && (p.tag || !w.tag) }) {
+		if !slices.EqualFunc(post[:len(want)], want, func(p, w atom) bool { return couldSpell(p.text, w.text) && (p.tag || !w.tag) }) {
 			continue
 		}
 		if last := len(want) - 1; last < 0 || !want[0].tag || post[last].tied == want[last].tied {
@@ -80,6 +82,9 @@ func (r reading) atoms(text string) []atom {
 var keycap = regexp.MustCompile("[0-9]\ufe0f?\u20e3")
 
 func (r reading) fold(text string) string {
+	if r.signsApart {
+		text = setSignsApart(text)
+	}
 	if !r.joinSymbols {
 		text = keycap.ReplaceAllString(text, " $0")
 	}
@@ -96,7 +101,10 @@ func (r reading) fold(text string) string {
 		}
 		return c
 	}, text)
-	return wideFold(text)
+	if text = strings.Map(toKatakana, wideFold(text)); r.joinThousands {
+		return withoutSeparators(text)
+	}
+	return text
 }
 
 // continues reports whether c belongs to the same atom as the rune before it.
