@@ -463,6 +463,7 @@ components:
         payload: {$ref: "#/components/schemas/Payload"}
         request_id: {type: string, maxLength: 128, description: A repeat with the same one makes no second post.}
         import: {type: string, maxLength: 128, description: Names a batch that can be deleted as one. Only this peer knows it.}
+        unless_deleted: {type: boolean, description: Publish nothing if the author has deleted a post of this very time.}
 
     ProfileChange:
       type: object

@@ -52,4 +52,11 @@ func TestANewerArchiveReplacesAnEditedPost(t *testing.T) {
 	reader.awaitPosts(key, "Same second", "Typo")
 	member.run(0, "Not brought back: 1 post", "import", "--as", "editor", older)
 	reader.awaitPosts(key, "Same second", "Typo")
+
+	// A later edit does not undo a delete, even one from another device.
+	reader.typing(member.run(0, "", "identity", "export", "editor")).run(0, key, "identity", "import", "editor")
+	reader.run(0, "deleted", "delete", "--as", "editor", runJSON[api.Answer[api.Post]](reader, "search", "typo from:"+key).Results[0].ID)
+	newest := outboxOf(t, `"id":"1","content":"Type","updated":"2024-05-01T00:00:00Z"`, other)
+	member.run(0, "Not brought back: 1 post", "import", "--as", "editor", newest)
+	reader.awaitPosts(key, "Same second")
 }

@@ -84,6 +84,9 @@ type Draft struct {
 	Time time.Time `json:"time,omitzero"`
 	// Import, if set, names a batch that DeletePosts can take back. Only this peer knows it.
 	Import string `json:"import,omitempty"`
+	// UnlessDeleted publishes nothing, and gives a Deleted receipt, if the author has deleted a post of this very Time.
+	// It keeps an import from bringing back a post whose text has changed.
+	UnlessDeleted bool `json:"unless_deleted,omitempty"`
 	// Payload is up to 512 bytes of the app's own, which are signed with the post and not searched.
 	Payload []byte `json:"payload,omitempty"`
 	// RequestID makes a retry safe: on this peer, drafts with the same one and the same identity make one post.

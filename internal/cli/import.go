@@ -37,7 +37,7 @@ same command again goes on from there, and never makes a post twice.`,
 		Args: cobra.ExactArgs(1),
 	}
 	var f importFlags
-	as := asFlag(cmd)
+	as, yes := asFlag(cmd), yesFlag(cmd)
 	flags := cmd.Flags()
 	name := flags.String("name", "", "call the import this, for 'murmur delete --import' (default: from the file's name and posts)")
 	dryRun := flags.Bool("dry-run", false, "print the posts and publish nothing; needs no peer")
@@ -57,6 +57,12 @@ same command again goes on from there, and never makes a post twice.`,
 		found, err := f.survey(ctx, args[0], s.notes)
 		if err != nil {
 			return err
+		}
+		// Nothing in the file can settle a warning, so a member who is there to read it gets the last word.
+		if keyboard, ok := s.in.(io.Writer); ok && isTerminal(keyboard) && isTerminal(s.notes) && len(found.cautions) > 0 {
+			if err := s.confirm(*yes, "These posts are about to become public."); err != nil {
+				return err
+			}
 		}
 		return s.importPosts(ctx, found, *as, cmp.Or(*name, found.name()))
 	}).RunE

@@ -115,17 +115,10 @@ func (im *importer) countSettled(inOrder <-chan chan bool) {
 
 // publish returns once the post is saved. If pending were enough, an import would fill the outbox.
 func (im *importer) publish(ctx context.Context, turns *turns, found *survey, post archive.Record) (err error) {
-	draft, answered := api.Draft{Text: post.Text, Time: post.Time, As: im.as, Import: im.name}, time.Now()
+	answered := time.Now()
 	var receipt api.Receipt
 	for {
-		if receipt.State == api.Pending {
-			receipt, err = im.peer.Publish(ctx, draft) // this adds no work, and a stuck post must not hold a turn
-		} else {
-			receipt, err = turns.offer(ctx, im.peer, draft)
-		}
-		if err == nil && receipt.State == api.Saved {
-			err = im.replaceEarlier(ctx, found, post)
-		}
+		receipt, err = im.offer(ctx, turns, found, post, receipt.State == api.Pending)
 		pause, reason := importRetry, "waiting for replicas"
 		switch limited, _ := errors.AsType[*api.RateLimitError](err); {
 		case limited != nil:

@@ -88,7 +88,7 @@ func (n *Node) Prepare(ctx context.Context, write api.Write) (prepared api.Prepa
 func (n *Node) compose(ctx context.Context, author posting.Signer, write api.Write) (*posting.Record, error) {
 	unnamed := func(as string) bool { return as == "" || as == api.DefaultIdentity }
 	switch post, remove, profile := write.Post != nil, write.Delete != "", write.Profile != nil; {
-	case post && write.Post.Import != "":
+	case post && (write.Post.Import != "" || write.Post.UnlessDeleted):
 		return nil, api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
 	case post && !remove && !profile && unnamed(write.Post.As):
 		return n.publisher.Compose(author, *write.Post)

@@ -22,6 +22,12 @@ func (n *Node) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error
 		return api.Receipt{}, explained(err)
 	}
 	post, err := n.publisher.Compose(author, draft)
+	if err == nil && draft.UnlessDeleted {
+		var deleted bool
+		if deleted, err = n.reader.DeletedAt(ctx, post.Author, post.ID.Order()); deleted {
+			return api.Receipt{ID: post.ID.String(), Time: post.ID.Time(), State: api.Deleted, Shards: []api.ShardReceipt{}}, nil
+		}
+	}
 	if err == nil {
 		err = n.noteImport(draft.Import, post)
 	}
