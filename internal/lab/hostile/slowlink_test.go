@@ -22,6 +22,12 @@ func (w *world) plantPast(n int, text func(i int) string) (posts []*posting.Reco
 			lists[term.Shard] = append(lists[term.Shard], post)
 		}
 	}
+	w.plantLists(lists)
+	return posts
+}
+
+// plantLists writes each term's posts, which are oldest first, into the shards that it would have spread to.
+func (w *world) plantLists(lists map[shard.Shard][]*posting.Record) {
 	for home, list := range lists {
 		for _, part := range shard.Layout(home, len(list), func(i int) uint64 { return list[i].ID.Order() }) {
 			var entries []shard.Entry
@@ -34,7 +40,6 @@ func (w *world) plantPast(n int, text func(i int) string) (posts []*posting.Reco
 			w.plant(w.replicas(part.Shard), entries...)
 		}
 	}
-	return posts
 }
 
 // The reader has time for five round trips. Each wave of shards takes two, and the home is the first.

@@ -1,0 +1,133 @@
+package hostile
+
+import (
+	"crypto/ed25519"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+var measured = flag.Int("members", 0, "run the measurements, with this many members")
+
+// crowd is the posts of a year, by some followed authors and by a stranger who stands for everybody else.
+type crowd struct {
+	*world
+	followed []posting.Signer
+	lists    map[shard.Shard][]*posting.Record
+	rng      *rand.Rand
+}
+
+func (w *world) crowd(followed int) *crowd {
+	c := &crowd{world: w, lists: map[shard.Shard][]*posting.Record{}, rng: rand.New(rand.NewPCG(1, 1))}
+	for i := range followed {
+		c.followed = append(c.followed, posting.Signer{Network: w.rules.ID(), Secret: ed25519.NewKeyFromSeed(fmt.Appendf(nil, "followed%24d", i))})
+	}
+	return c
+}
+
+// say makes posts with a word, and returns the ids of those by the followed, newest first.
+func (c *crowd) say(word string, byStranger, byFollowed int) (ids []string) {
+	var posts []*posting.Record
+	for i := range byStranger + byFollowed {
+		signer := posting.Signer{Network: c.rules.ID(), Secret: c.writer.Key}
+		if i < byFollowed {
+			signer = c.followed[c.rng.IntN(len(c.followed))]
+		}
+		// The dots make a post of the usual length.
+		post := must(signer.Post(time.Now().Add(-time.Duration(c.rng.Int64N(int64(365*24*time.Hour)))), word+strings.Repeat(".", 90)))
+		c.lists[shard.Word(word).Shard] = append(c.lists[shard.Word(word).Shard], post)
+		if i < byFollowed {
+			own := shard.Author(post.Author, shard.Posts)
+			c.lists[own], posts = append(c.lists[own], post), append(posts, post)
+		}
+	}
+	slices.SortFunc(posts, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) })
+	for _, post := range posts {
+		ids = append(ids, post.ID.String())
+	}
+	return ids
+}
+
+func (c *crowd) settle() {
+	for _, list := range c.lists {
+		slices.SortFunc(list, func(a, b *posting.Record) int { return a.ID.Compare(b.ID) })
+	}
+	c.plantLists(c.lists)
+	c.start()
+}
+
+func (c *crowd) from(n int) (query string) {
+	for _, author := range c.followed[:n] {
+		query += " from:" + author.Key().String()
+	}
+	return query
+}
+
+func TestAuthorsShardsFinishWhatACommonWordBegins(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		c := w.crowd(5)
+		saved := c.say(word, 3*shard.Capacity, 30)
+		c.settle()
+		answer := must(w.reader.Search(w.ctx, api.Request{Query: word + c.from(5)}))
+		if answer.Partial || !slices.EqualFunc(answer.Results, saved[:api.DefaultLimit], func(p api.Post, id string) bool { return p.ID == id }) {
+			w.Fatalf("%d results, partial %t", len(answer.Results), answer.Partial)
+		}
+		if len(answer.Shards) != 1+5 || slices.ContainsFunc(answer.Shards, func(s api.ShardAnswer) bool { return s.State != api.Responded }) {
+			w.Errorf("the shards are %+v", answer.Shards)
+		}
+	})
+}
+
+// The followed write their share of each word, if they are 300 of two million members.
+func TestMeasureSearchesAmongAuthors(t *testing.T) {
+	if *measured == 0 {
+		t.Skip("needs -members")
+	}
+	simulate(t, *measured, func(w *world) {
+		c := w.crowd(300)
+		c.say("rare", 3000, 1)
+		c.say("usual", 30_000, 5)
+		c.say("common", 200_000, 30)
+		c.say("other", 0, 300*75)
+		for _, d := range w.all {
+			d.host.SetLink(simnet.Link{Delay: simnet.LogNormalDelay(c.rng, 20*time.Millisecond, 0.5), Loss: 0.01, UpBitsPerSecond: 5e6, DownBitsPerSecond: 20e6})
+		}
+		w.reader.host.SetLink(simnet.Link{Delay: 20 * time.Millisecond, Loss: 0.01, UpBitsPerSecond: 5e6, DownBitsPerSecond: 20e6})
+		c.settle()
+		time.Sleep(10 * time.Minute) // the standbys take their copies
+		sent := func(by []*device) (bytes uint64) {
+			for _, d := range by {
+				bytes += must(d.Status(w.ctx)).BytesSent.Search
+			}
+			return bytes
+		}
+		for _, q := range []struct {
+			words   string
+			authors int
+		}{{"rare", 0}, {"rare OR usual", 0}, {"", 1}, {"rare", 300}, {"usual", 300}, {"common", 300}, {"", 300}, {"common", 30}, {"", 30}} {
+			const tries = 9
+			var waits []float64
+			all, own, partial, results := sent(w.all), sent([]*device{w.reader}), 0, 0
+			for range tries {
+				time.Sleep(time.Minute)
+				answer := must(w.reader.Search(w.ctx, api.Request{Query: q.words + c.from(q.authors)}))
+				if waits, results = append(waits, answer.TookMS), len(answer.Results); answer.Partial {
+					partial++
+				}
+			}
+			time.Sleep(due)
+			slices.Sort(waits)
+			w.Logf("%-14s %3d authors: %2d results, median %4.0f ms, slowest %4.0f ms, %d of %d partial, reader sends %4d kB, all %4d kB",
+				q.words, q.authors, results, waits[tries/2], waits[tries-1], partial, tries, (sent([]*device{w.reader})-own)/tries/1000, (sent(w.all)-all)/tries/1000)
+		}
+	})
+}
