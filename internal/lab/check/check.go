@@ -45,6 +45,9 @@ const (
 	SeveralWords Class = "several words"
 	HotTag       Class = "hot tag"
 	HotPlusWord  Class = "hot tag plus word"
+	EitherWord   Class = "either word"
+	AmongAuthors Class = "words among authors"
+	AuthorsAlone Class = "authors alone"
 	People       Class = "people"
 	Deep         Class = "deep"
 )

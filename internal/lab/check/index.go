@@ -14,8 +14,8 @@ import (
 // query is a parsed query with the posts that could be due in it.
 type query struct {
 	*match.Query
-	// lists has, for each of its keys, the places in the ledger of the posts with
-	// that key, in order. If exact, a post on all of them surely has its words.
+	// lists has, for each of its keys, ORs and set of authors, the places in the ledger
+	// of the posts with that, in order. If exact, a post on all of them surely has its words.
 	lists [][]int32
 	exact bool
 }
@@ -24,7 +24,7 @@ type query struct {
 // query that does not parse maps to nil.
 func indexQueries(l *ledger, searches []history.Search) map[string]*query {
 	queries := map[string]*query{}
-	keysOf := map[*query][]string{}
+	keysOf := map[*query][][]string{}
 	numbers := map[string]int32{}
 	for i := range searches {
 		text := searches[i].Query
@@ -37,12 +37,18 @@ func indexQueries(l *ledger, searches []history.Search) map[string]*query {
 			continue
 		}
 		keys, exact := parsed.Keys()
-		if parsed.From != "" {
-			keys = append(keys, authorKey(parsed.From))
+		groups, exactly := parsed.EitherKeys()
+		groups = slices.AppendSeq(groups, slices.Chunk(keys, 1))
+		if len(parsed.From) > 0 {
+			var authors []string
+			for _, author := range parsed.From {
+				authors = append(authors, authorKey(author))
+			}
+			groups = append(groups, authors)
 		}
-		q := &query{Query: parsed, exact: exact}
-		queries[text], keysOf[q] = q, keys
-		for _, key := range keys {
+		q := &query{Query: parsed, exact: exact && exactly}
+		queries[text], keysOf[q] = q, groups
+		for _, key := range slices.Concat(groups...) {
 			if _, ok := numbers[key]; !ok {
 				numbers[key] = int32(len(numbers))
 			}
@@ -50,9 +56,18 @@ func indexQueries(l *ledger, searches []history.Search) map[string]*query {
 	}
 
 	lists := l.listsOf(numbers)
-	for q, keys := range keysOf {
-		for _, key := range keys {
-			q.lists = append(q.lists, lists[numbers[key]])
+	for q, groups := range keysOf {
+		for _, group := range groups {
+			list := lists[numbers[group[0]]]
+			if len(group) > 1 {
+				list = nil
+				for _, key := range group {
+					list = append(list, lists[numbers[key]]...)
+				}
+				slices.Sort(list)
+				list = slices.Compact(list)
+			}
+			q.lists = append(q.lists, list)
 		}
 	}
 	return queries

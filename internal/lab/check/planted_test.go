@@ -41,6 +41,16 @@ func (s *scene) searchWith(p *history.Post) {
 	s.search("rain", 20, "")
 }
 
+var byAnnOrBob = "from:" + keyOf("ann") + " from:" + keyOf("bob")
+
+// searchAs records a query whose answer is the posts with any of some words.
+func (s *scene) searchAs(query string, words ...string) {
+	search := s.search(strings.Join(words, " "), 20, "")
+	search.Query, search.Answer.Results = query, slices.DeleteFunc(slices.Clone(s.posts), func(p *history.Post) bool {
+		return !slices.ContainsFunc(words, func(word string) bool { return strings.Contains(p.Text, word) })
+	})
+}
+
 // alter spoils a result that is not yet due, so that the answer lacks nothing.
 func (s *scene) alter(change func(*history.Post)) {
 	s.publish("bob", "rain today")
@@ -73,6 +83,25 @@ var postPlants = []plant{
 	{"nothing wrong", "", func(*scene) {}},
 	{"newest post withheld", SilentGap, func(s *scene) { s.hide(s.rain[0]); s.search("rain", 2, "") }},
 	{"oldest post withheld", SilentGap, func(s *scene) { s.hide(s.rain[4]); s.search("rain today", 20, "") }},
+	{"both sides of an OR", "", func(s *scene) {
+		s.publish("bob", "snow")
+		s.now += time.Minute
+		s.searchAs("snow OR rain", "snow", "rain")
+	}},
+	{"one side of an OR withheld", SilentGap, func(s *scene) {
+		s.hide(s.publish("bob", "snow"))
+		s.now += time.Minute
+		s.searchAs("snow OR rain", "snow", "rain")
+	}},
+	{"neither side of an OR", NotMatching, func(s *scene) { s.publish("bob", "fog"); s.searchAs("snow OR rain", "snow", "fog", "rain") }},
+	{"one side of an OR not accounted for", BadShards, func(s *scene) { s.searchAs("snow OR rain", "rain") }},
+	{"both of two authors", "", func(s *scene) { s.publish("bob", "rain"); s.now += time.Minute; s.searchAs(byAnnOrBob, "rain") }},
+	{"one of two authors withheld", SilentGap, func(s *scene) {
+		s.hide(s.publish("bob", "rain"))
+		s.now += time.Minute
+		s.searchAs(byAnnOrBob, "rain")
+	}},
+	{"neither of two authors", NotMatching, func(s *scene) { s.publish("cat", "rain"); s.searchAs(byAnnOrBob, "rain") }},
 	{"list ends early", SilentGap, func(s *scene) { s.search("rain", 3, "").Answer.Next = "" }},
 	{"gap that is flagged", "", func(s *scene) { s.hide(s.rain[0]); flag(&s.search("rain", 20, "").Answer) }},
 	{"gap called covered", SilentGap, func(s *scene) {

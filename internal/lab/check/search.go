@@ -165,6 +165,12 @@ func (s *searchChecker) classify(due time.Duration, q *query, scope scope) Class
 	switch several := len(q.Required) > 1; {
 	case scope.deep:
 		return Deep
+	case len(q.From) > 1 && len(q.Required)+len(q.Either) == 0:
+		return AuthorsAlone
+	case len(q.From) > 1:
+		return AmongAuthors
+	case len(q.Either) > 0:
+		return EitherWord
 	case hot && several:
 		return HotPlusWord
 	case hot:

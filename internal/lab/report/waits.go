@@ -16,7 +16,10 @@ const (
 	hotAge      = "age of the hot tag's newest result"
 )
 
-var classes = []check.Class{check.OneWord, check.SeveralWords, check.HotTag, check.HotPlusWord, check.People, check.Deep}
+var classes = []check.Class{
+	check.OneWord, check.SeveralWords, check.HotTag, check.HotPlusWord, check.People, check.Deep,
+	check.EitherWord, check.AmongAuthors, check.AuthorsAlone,
+}
 
 // Answers counts the searches that were timed: those of the open loop whose own
 // peer was awake and honest.

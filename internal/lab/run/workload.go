@@ -15,6 +15,7 @@ func newWorkload(c *Config, rules network.Rules) (*workload.Workload, error) {
 		Seed: s.Seed, Peers: s.Peers, Load: s.Load, From: s.TrafficFrom(), Duration: s.For, Epoch: c.Epoch, Corpus: c.Corpus,
 		Network: rules.ID(), Work: s.Work, PostsPerPeer: s.Data, Imports: s.Import,
 		Events: events(s), Words: s.Words, Surges: s.Surges, Comb: s.Comb,
+		Operators: workload.Operators{Either: s.Either, Among: s.Among, Alone: s.Alone, Followed: s.Followed},
 	}
 	if config.Epoch.IsZero() {
 		config.Epoch = time.Now()

@@ -77,6 +77,8 @@ type Settings struct {
 	Exodus               float64
 	LongLists, LongList  int
 	Words                int
+	Either, Among, Alone float64
+	Followed             int
 	Import               int
 	Burst                bool
 
@@ -103,7 +105,7 @@ func Defaults() Settings {
 		Seed: 1, Load: 1, For: 3 * time.Minute,
 		Mode: Packed, Disks: MemoryDisks, Start: PreparedStart, Tick: time.Millisecond, Rate: "30/1m",
 		Links: PerfectLinks, Event: NoEvent, ReplicaBehaviour: "invent",
-		Warmup: 10 * time.Second, LongList: 1_000_000,
+		Warmup: 10 * time.Second, LongList: 1_000_000, Followed: 300,
 		FaultGap: 20 * time.Second, LongestPause: time.Minute,
 		Settle: 2 * time.Minute, AuditPosts: 5000, AuditSearches: 200, AuditPages: 2,
 	}
@@ -152,6 +154,10 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(count{&s.Words}, "words", "if not 0, the only traffic is searches of this many words")
 	f.Var(toggle{&s.Burst}, "burst", "one author publishes three times the rate at once")
 
+	f.Var(share{&s.Either, 1}, "either", "share of ordinary searches that join words with OR")
+	f.Var(share{&s.Among, 1}, "among", "share of ordinary searches that are among the followed authors")
+	f.Var(share{&s.Alone, 1}, "authors-alone", "share of ordinary searches that are for the followed authors' posts, without a word")
+	f.Var(count{&s.Followed}, "followed", "authors in such a search")
 	f.Var(surges{&s.Surges}, "surges", "extra searches and short posts a second for words or hashtags, as TERM FROM TO SEARCHES POSTS, with commas; or none")
 	f.Var(count{&s.Comb}, "comb", "backdated posts, deletes and searches by date, a second, on the terms of long lists and surges")
 	f.Var(list{&s.Handovers}, "handovers", "the kinds of hand-over, of ranges and lanes, that those terms must make; faults then wait for one and strike its shards")

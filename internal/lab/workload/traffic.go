@@ -181,7 +181,7 @@ func (g *generator) search(at time.Duration) Request {
 	if len(g.cfg.LongLists) > 0 && g.r.Float64() < longListShare {
 		return g.page(Search, g.longListQuery(g.r))
 	}
-	return g.page(Search, g.vocabulary.query(g.r, 0))
+	return g.page(Search, g.ordinaryQuery(g.r))
 }
 
 func (g *generator) page(kind Kind, query string) Request {

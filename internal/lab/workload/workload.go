@@ -41,6 +41,8 @@ type Config struct {
 	// Words, if not 0, makes all traffic searches of that many words, to measure their cost alone.
 	Words int
 
+	Operators Operators
+
 	Events    []Event
 	LongLists []LongList
 	Bursts    []Burst

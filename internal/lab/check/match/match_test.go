@@ -66,6 +66,18 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+func TestAlternatives(t *testing.T) {
+	q, err := Parse("late tram OR bus OR ferry -strike from:ab from:cd")
+	if err != nil || !q.Admits("cd", time.Time{}) || q.Admits("ef", time.Time{}) {
+		t.Fatalf("%+v, %v", q, err)
+	}
+	for post, want := range map[string]Verdict{"late bus": Yes, "the ferry is late": Yes, "tram": No, "late": No, "late or": No, "late tram strike": No} {
+		if got := q.Match(post); got != want {
+			t.Errorf("%q: verdict %d, want %d", post, got, want)
+		}
+	}
+}
+
 func TestFilters(t *testing.T) {
 	q, err := Parse("from:AB since:2026-03-01 until:2026-03-02T00:00:00Z")
 	if err != nil {
@@ -75,7 +87,7 @@ func TestFilters(t *testing.T) {
 	if !q.Admits("ab", since) || q.Admits("cd", since) || q.Admits("ab", since.Add(-1)) || q.Admits("ab", since.AddDate(0, 0, 1)) {
 		t.Errorf("%+v must admit only its author, from since up to but not at until", q)
 	}
-	for _, bad := range []string{"", "-tram", "tram since:soon"} {
+	for _, bad := range []string{"", "-tram", "tram since:soon", "tram OR", "OR tram", "tram OR -bus"} {
 		if _, err := Parse(bad); err == nil {
 			t.Errorf("Parse(%q) succeeded", bad)
 		}

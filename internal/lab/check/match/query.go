@@ -24,15 +24,19 @@ const (
 type Query struct {
 	// Required and Excluded hold folded words and phrases.
 	Required, Excluded []string
-	From               string
-	Since, Until       time.Time // zero if unset
+	// Either holds the groups that OR joins. A post needs one of each.
+	Either [][]string
+	// From lists the authors, any of whom will do.
+	From         []string
+	Since, Until time.Time // zero if unset
 }
 
 var quotes = strings.NewReplacer("“", `"`, "”", `"`)
 
-// Parse reads the query language.
+// Parse reads the query language, with OR only between words and phrases.
 func Parse(s string) (*Query, error) {
 	q := &Query{}
+	joining, inGroup := false, false
 	for s = quotes.Replace(s); ; {
 		if s = strings.TrimSpace(s); s == "" {
 			break
@@ -46,19 +50,33 @@ func Parse(s string) (*Query, error) {
 			item, s, _ = strings.Cut(rest, `"`)
 		} else {
 			end := strings.IndexFunc(s+" ", unicode.IsSpace)
-			item, s = s[:end], s[end:]
+			if item, s = s[:end], s[end:]; item == "OR" {
+				joining = true
+				continue
+			}
 			if done, err := q.filter(item); err != nil {
 				return nil, err
 			} else if done {
 				continue
 			}
 		}
-		if word := strings.Join(strings.Fields(narrowFold(item)), " "); word != "" && !slices.Contains(*list, word) {
-			*list = append(*list, word)
+		switch word := strings.Join(strings.Fields(narrowFold(item)), " "); {
+		case !joining:
+			if inGroup = false; word != "" && !slices.Contains(*list, word) {
+				*list = append(*list, word)
+			}
+		case list != &q.Required || word == "" || !inGroup && len(q.Required) == 0:
+			return nil, errors.New("an OR joins something other than words")
+		case inGroup:
+			q.Either[len(q.Either)-1] = append(q.Either[len(q.Either)-1], word)
+		default:
+			last := len(q.Required) - 1
+			q.Either, q.Required, inGroup = append(q.Either, []string{q.Required[last], word}), q.Required[:last], true
 		}
+		joining = false
 	}
-	if len(q.Required) == 0 && q.From == "" {
-		return nil, errors.New("the query requires nothing")
+	if len(q.Required)+len(q.Either)+len(q.From) == 0 || joining {
+		return nil, errors.New("the query requires nothing, or ends in OR")
 	}
 	return q, nil
 }
@@ -67,7 +85,7 @@ func (q *Query) filter(item string) (isFilter bool, err error) {
 	name, value, found := strings.Cut(item, ":")
 	switch {
 	case found && name == "from":
-		q.From = strings.ToLower(value)
+		q.From = append(q.From, strings.ToLower(value))
 	case found && name == "since":
 		q.Since, err = parseDate(value)
 	case found && name == "until":
@@ -89,7 +107,7 @@ func parseDate(s string) (time.Time, error) {
 
 // Admits applies from:, since: and until:.
 func (q *Query) Admits(author string, at time.Time) bool {
-	return (q.From == "" || q.From == author) && !at.Before(q.Since) && (q.Until.IsZero() || at.Before(q.Until))
+	return (len(q.From) == 0 || slices.Contains(q.From, author)) && !at.Before(q.Since) && (q.Until.IsZero() || at.Before(q.Until))
 }
 
 // Match applies the words, phrases and exclusions.
@@ -98,6 +116,13 @@ func (q *Query) Match(text string) Verdict {
 	verdict := Yes
 	for _, word := range q.Required {
 		verdict = min(verdict, holds(text, sure, word))
+	}
+	for _, group := range q.Either {
+		best := No
+		for _, word := range group {
+			best = max(best, holds(text, sure, word))
+		}
+		verdict = min(verdict, best)
 	}
 	for _, word := range q.Excluded {
 		verdict = min(verdict, Yes-holds(text, sure, word))
@@ -148,12 +173,26 @@ func (q *Query) Keys() (keys []string, enough bool) {
 	return keys, enough
 }
 
-// PlainTerms gives the required words and hashtags that any peer must index
+// EitherKeys gives for each OR some keys of which every sure match has one, and enough as Keys does.
+func (q *Query) EitherKeys() (groups [][]string, enough bool) {
+	enough = true
+	for _, group := range q.Either {
+		var some []string
+		for _, word := range group {
+			keys, exact := (&Query{Required: []string{word}}).Keys()
+			some, enough = append(some, keys[0]), enough && exact
+		}
+		groups = append(groups, some)
+	}
+	return groups, enough
+}
+
+// PlainTerms gives the words and hashtags, required or joined by OR, that any peer must index
 // under just that spelling.
 func (q *Query) PlainTerms() []string {
 	const longest = 24
 	var terms []string
-	for _, required := range q.Required {
+	for _, required := range slices.Concat(q.Required, slices.Concat(q.Either...)) {
 		for word := range strings.FieldsSeq(required) {
 			if len(word) <= longest && all(strings.TrimPrefix(word, "#"), isPlain) {
 				terms = append(terms, word)
