@@ -7,16 +7,18 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/text"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
 	// The shards of up to fewAuthors cost no more than trying a word's would.
 	fewAuthors = 4
 	// authorsPerRead is how many authors' shards can be asked for the price of one of a word's, which is sent them all.
-	authorsPerRead = 3
+	authorsPerRead = 5
 )
 
 // among finds a query's posts by any of some authors. A word's replicas can filter by author, which takes one
@@ -94,6 +96,9 @@ func (r *Reader) oneAuthor(query *text.Query) finder {
 		f, covered := finding{floor: q.low, progressed: true, finished: true}, (*coverage)(nil)
 		if p := r.poolFor(matcher, query, q); p != nil && !r.Muted(*query.From) {
 			s := r.scanFor(home.Shard, p, q)
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			s.routes = r.Overlay.Route(ctx, home.Shard.Home, overlay.RouteOptions{Class: transport.Search, Sparing: true})
 			s.crowded, s.giveUp = true, r.stuckAt(time.Now())
 			covered = new(s.run(ctx))
 			f = findingOf(p, *covered, q)

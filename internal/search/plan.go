@@ -123,7 +123,7 @@ func (r *Reader) findBearers(ctx context.Context, name string) finding {
 	p := r.newPool(matcher, q.low, q.high)
 	p.upgrade = r.newestSeen
 	s := r.scanFor(term.Shard, p, q)
-	s.giveUp = r.stuckAt(time.Now())
+	s.relays, s.routes, s.giveUp = true, r.routeFor(ctx, term.Shard, matcher.Filter), r.stuckAt(time.Now())
 	covered := s.run(ctx)
 	f := findingOf(p, covered, q)
 	f.shards = []api.ShardAnswer{shardAnswer(term, covered)}

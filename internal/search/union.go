@@ -14,7 +14,7 @@ import (
 type finder func(context.Context, quest) finding
 
 // partsAtOnce bounds the parts of a union that are under way.
-const partsAtOnce = 2 * maxReads
+const partsAtOnce = maxReads
 
 // union finds what any of its parts does. Each is first asked for a share of the page. Those that may have more
 // for it are then asked again, down to the last result so far. No part reads on once the others have filled the page above it.

@@ -103,7 +103,7 @@ func TestMeasureSearchesAmongAuthors(t *testing.T) {
 		}
 		w.reader.host.SetLink(simnet.Link{Delay: 20 * time.Millisecond, Loss: 0.01, UpBitsPerSecond: 5e6, DownBitsPerSecond: 20e6})
 		c.settle()
-		time.Sleep(10 * time.Minute) // the standbys take their copies
+		time.Sleep(3 * time.Minute) // the standbys take their copies
 		sent := func(by []*device) (bytes uint64) {
 			for _, d := range by {
 				bytes += must(d.Status(w.ctx)).BytesSent.Search
@@ -114,11 +114,11 @@ func TestMeasureSearchesAmongAuthors(t *testing.T) {
 			words   string
 			authors int
 		}{{"rare", 0}, {"rare OR usual", 0}, {"", 1}, {"rare", 300}, {"usual", 300}, {"common", 300}, {"", 300}, {"common", 30}, {"", 30}} {
-			const tries = 9
+			const tries = 5
 			var waits []float64
 			all, own, partial, results := sent(w.all), sent([]*device{w.reader}), 0, 0
 			for range tries {
-				time.Sleep(time.Minute)
+				time.Sleep(2 * due)
 				answer := must(w.reader.Search(w.ctx, api.Request{Query: q.words + c.from(q.authors)}))
 				if waits, results = append(waits, answer.TookMS), len(answer.Results); answer.Partial {
 					partial++
