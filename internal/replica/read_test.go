@@ -33,7 +33,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func storeOf(t *testing.T, entries []shard.Entry) store.Store {
+func storeOf(t testing.TB, entries []shard.Entry) store.Store {
 	st := store.NewDisk().Open()
 	t.Cleanup(func() { st.Close() })
 	if err := st.Update(func(w store.Writer) (err error) {
@@ -48,7 +48,7 @@ func storeOf(t *testing.T, entries []shard.Entry) store.Store {
 	return st
 }
 
-func pageOf(t *testing.T, st store.Store, read wire.Read) (page wire.Page) {
+func pageOf(t testing.TB, st store.Store, read wire.Read) (page wire.Page) {
 	if err := st.View(func(tx store.Reader) error {
 		page = readPage(tx, &read, must(read.Filter.Compile()))
 		return nil

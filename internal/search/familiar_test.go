@@ -1,0 +1,56 @@
+package search
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+func readerOnDisk(t testing.TB, now func() time.Time) *Reader {
+	r := New(Config{Store: store.NewDisk().Open(), Verifier: &posting.Verifier{Now: now}})
+	t.Cleanup(func() {
+		r.Close()
+		r.Store.Close()
+	})
+	return r
+}
+
+func TestTheEarliestMetAreForgottenAndTheChosenKept(t *testing.T) {
+	now := noon
+	r := readerOnDisk(t, func() time.Time { now = now.Add(time.Second); return now })
+	keys := make([]posting.Key, maxMet+2)
+	for i := range keys {
+		keys[i] = sha256.Sum256(fmt.Append(nil, i))
+	}
+	<-r.acquaint(chosen, keys[0])
+	<-r.acquaint(met, keys...)
+	r.acquaintances(nil)
+	r.workers.Wait()
+	all, _ := r.acquaintances(nil)
+	if len(all) != maxMet/2+1 || all[keys[0]].level != chosen || all[keys[1]].level != 0 || all[keys[maxMet]].level != met {
+		t.Errorf("%d are left, the first two as %v and %v", len(all), all[keys[0]].level, all[keys[1]].level)
+	}
+}
+
+func BenchmarkAcquaintances(b *testing.B) {
+	for _, n := range []int{100, maxMet} {
+		b.Run(fmt.Sprint(n), func(b *testing.B) {
+			r, lists := readerOnDisk(b, time.Now), must(shard.PeopleLists("heron w"))
+			for i := range n {
+				seed := sha256.Sum256(fmt.Append(nil, i))
+				profile := must(posting.Signer{Secret: ed25519.NewKeyFromSeed(seed[:])}.Profile(1, fmt.Sprint("ada", i), "Countess of Lovelace", ""))
+				must(r.See([]*posting.Record{profile}))
+				<-r.acquaint(met, profile.Author)
+			}
+			for b.Loop() {
+				r.acquaintances(func(p *posting.Record) bool { _, ok := rankIn(lists, p); return ok })
+			}
+		})
+	}
+}
