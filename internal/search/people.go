@@ -19,7 +19,7 @@ const maxPromoted = 20
 // Among those, and then among the rest, keys that the member knows go ahead of the nearest names.
 func (r *Reader) People(ctx context.Context, request api.Request) (answer api.Answer[api.Profile], err error) {
 	start := time.Now()
-	s := &peopleSearch{Reader: r}
+	s := &peopleSearch{Reader: r, current: map[posting.ID]chan *posting.Record{}}
 	if s.limit, err = limitOf(request); err != nil {
 		return answer, err
 	}
@@ -62,6 +62,8 @@ type peopleSearch struct {
 	// familiar and remembered are what Reader.acquaintances returns.
 	familiar   map[posting.Key]acquaintance
 	remembered []*posting.Record
+	// current gives what confirm has found, or nil if it is not sure.
+	current map[posting.ID]chan *posting.Record
 
 	page     []*posting.Record
 	muted    []string
@@ -83,7 +85,14 @@ func (s *peopleSearch) begin(ctx context.Context) {
 		s.first[i] = sync.OnceValue(func() *stretch { return s.account(i, <-read) })
 	}
 	s.familiar, s.remembered = s.acquaintances(func(p *posting.Record) bool { _, ok := rankIn(s.lists, p); return ok })
+	// Waiting to see which of them the lists hold would cost a short prefix a second round trip.
+	if !s.lists[s.at.list].Ranks() || s.at.bookmark == listStart && s.promotesAt(s.at.list) {
+		s.confirm(ctx, s.familiarIn(s.lists[s.at.list:], nil))
+	}
 }
+
+// promotesAt reports whether familiar keys come before a list: the exact usernames, or the first of the others.
+func (s *peopleSearch) promotesAt(list int) bool { return list == 0 || !s.lists[list-1].Ranks() }
 
 // account notes that the page rests on a stretch.
 func (s *peopleSearch) account(list int, got stretch) *stretch {
@@ -133,13 +142,14 @@ func (s *peopleSearch) add(p *posting.Record) bool {
 	return true
 }
 
-// promote adds familiar keys, once before the exact usernames and once before all the other lists. It reports false if the page is full.
+// promote adds the familiar keys that come before the next list. It reports false if the page is full.
 func (s *peopleSearch) promote(ctx context.Context) bool {
 	at, group := s.at.list, s.lists[s.at.list:]
+	if !s.promotesAt(at) {
+		return true
+	}
 	if !group[0].Ranks() {
 		group = group[:1]
-	} else if at > 0 && s.lists[at-1].Ranks() {
-		return true
 	}
 	listed := map[posting.ID]*posting.Record{}
 	for i, list := range group {
@@ -152,19 +162,20 @@ func (s *peopleSearch) promote(ctx context.Context) bool {
 		}
 	}
 	candidates := s.familiarIn(group, listed)
-	candidates = candidates[:min(len(candidates), maxPromoted-len(s.at.promoted))]
 	if len(candidates) > 0 && len(s.page) == s.limit {
 		return false
 	}
-	// A profile that was only remembered may have changed its name since. If that cannot be told, it keeps its place in its list.
-	var lookups sync.WaitGroup
-	for i, p := range candidates {
+	s.confirm(ctx, without(candidates, func(p *posting.Record) bool { return listed[p.ID] != nil }))
+	for _, p := range candidates {
 		if listed[p.ID] == nil {
-			lookups.Go(func() { candidates[i] = s.confirmed(ctx, p, group) })
+			p = <-s.current[p.ID]
+			if p == nil {
+				continue // it keeps its place in its list
+			}
+			if _, ok := rankIn(group, p); !ok {
+				continue
+			}
 		}
-	}
-	lookups.Wait()
-	for _, p := range slices.DeleteFunc(candidates, func(p *posting.Record) bool { return p == nil }) {
 		if !s.add(p) {
 			return false
 		}
@@ -195,23 +206,27 @@ func (s *peopleSearch) familiarIn(group []shard.List, listed map[posting.ID]*pos
 		a, b := s.familiar[p.Author], s.familiar[q.Author]
 		return cmp.Or(cmp.Compare(b.level, a.level), cmp.Compare(p.rank.Distance, q.rank.Distance), cmp.Compare(a.since, b.since), p.rank.Compare(q.rank))
 	})
-	for _, p := range people {
+	for _, p := range people[:min(len(people), maxPromoted-len(s.at.promoted))] {
 		familiar = append(familiar, p.Record)
 	}
 	return familiar
 }
 
-// confirmed returns the current version of a profile, or nil unless that surely is in one of some lists.
-func (s *peopleSearch) confirmed(ctx context.Context, p *posting.Record, group []shard.List) *posting.Record {
-	found, sure := s.Find(ctx, shard.Author(p.Author, shard.People), p.ID)
-	if found == nil || !sure {
-		return nil
+// confirm asks for the current versions of remembered profiles, which may have changed their names since.
+func (s *peopleSearch) confirm(ctx context.Context, remembered []*posting.Record) {
+	for _, p := range remembered {
+		if s.current[p.ID] != nil {
+			continue
+		}
+		current := make(chan *posting.Record, 1)
+		s.current[p.ID] = current
+		s.reads.Go(func() {
+			if found, sure := s.Find(ctx, shard.Author(p.Author, shard.People), p.ID); found != nil && sure {
+				current <- s.newestSeen(found)
+			}
+			close(current)
+		})
 	}
-	found = s.newestSeen(found)
-	if _, ok := rankIn(group, found); !ok {
-		return nil
-	}
-	return found
 }
 
 // unmistakable returns the key that a first page shows alone, or alone under the exact username.
