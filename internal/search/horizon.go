@@ -82,3 +82,32 @@ func nearer(a, b shard.Rank) shard.Rank {
 	}
 	return a
 }
+
+// nearestFirst returns some of the pool's results by their ranks, or nil if they have none.
+func (p *pool) nearestFirst(results []*posting.Record) []*posting.Record {
+	if !p.matcher.Ranks() {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.SortedFunc(slices.Values(results), func(a, b *posting.Record) int {
+		first, _ := p.rankOf(a)
+		second, _ := p.rankOf(b)
+		return first.Compare(second)
+	})
+}
+
+// nearest keeps, of more people than a page holds, those that a replica would send.
+func (p *relayPage) nearest(matches []*posting.Record, limit int) []*posting.Record {
+	if len(matches) <= limit || len(matches) != len(p.ranked) {
+		return matches
+	}
+	size := 0
+	for _, record := range p.ranked[:limit] {
+		size += len(record.Raw)
+	}
+	if size > wire.MaxPageBytes {
+		return matches
+	}
+	return without(matches, func(r *posting.Record) bool { return !slices.Contains(p.ranked[:limit], r) })
+}

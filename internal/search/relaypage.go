@@ -15,7 +15,9 @@ import (
 type relayPage struct {
 	coverage
 	matches, shadows []*posting.Record
-	fetched          time.Time
+	// ranked are the matches, nearest first, if they are people with such an order.
+	ranked  []*posting.Record
+	fetched time.Time
 }
 
 func newRelayPage(c coverage, p *pool, depth int) *relayPage {
@@ -24,6 +26,7 @@ func newRelayPage(c coverage, p *pool, depth int) *relayPage {
 		page.matches = page.matches[:depth]
 		page.floor = page.matches[depth-1].ID
 	}
+	page.ranked = p.nearestFirst(page.matches)
 	page.shadows = p.versions(page.floor, func(v version) bool { return !v.result })
 	for _, record := range slices.Concat(page.matches, page.shadows) {
 		delete(page.marks, wire.MarkOf(record.ID))
@@ -70,7 +73,7 @@ func (p *relayPage) answer(read *wire.Read) wire.Page {
 	page := wire.Page{
 		Floor: p.floor, AgeMS: uint32(time.Since(p.asOf).Milliseconds()), Partial: p.doubtful, Responders: p.responders,
 	}
-	size, matches := 0, p.upTo(read.High)
+	size, matches := 0, p.nearest(p.upTo(read.High), int(read.Limit))
 	for i, record := range matches {
 		if ref := refOf(record); read.Brief || i >= int(read.Limit) || slices.Contains(read.Have, ref) {
 			page.Refs = append(page.Refs, ref)
