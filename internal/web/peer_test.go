@@ -33,8 +33,9 @@ type scriptedPeer struct {
 	writes   chan any
 	outcomes chan error
 
-	mu    sync.Mutex // guards answers and what follows
-	muted []string
+	mu     sync.Mutex // guards answers and what follows
+	muted  []string
+	people []api.Profile
 }
 
 func (s *scriptedPeer) setAnswer(query string, answer api.Answer[api.Post]) {
@@ -92,8 +93,12 @@ func (s *scriptedPeer) SetMuted(ctx context.Context, key string, muted bool) err
 	return nil
 }
 
-func (*scriptedPeer) People(context.Context, api.Request) (api.Answer[api.Profile], error) {
-	return api.Answer[api.Profile]{}, nil
+// People turns its list round after each search.
+func (s *scriptedPeer) People(context.Context, api.Request) (api.Answer[api.Profile], error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer slices.Reverse(s.people)
+	return api.Answer[api.Profile]{Results: slices.Clone(s.people)}, nil
 }
 
 func (s *scriptedPeer) ChangeProfile(ctx context.Context, draft api.ProfileChange) (api.ProfileReceipt, error) {

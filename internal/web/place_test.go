@@ -55,6 +55,17 @@ func TestBackKeepsThePlaceAndTheFocus(t *testing.T) {
 	page.counts("#results li", 60)
 }
 
+func TestBackLeavesPeopleInTheirOrder(t *testing.T) {
+	page := openScripted(t, &scriptedPeer{people: []api.Profile{{Key: strings.Repeat("a", 64), Username: "ada"}, {Key: stranger, Username: "adam"}}})
+	page.fill("#query", "@ad")
+	page.click("#results li:nth-child(2) .who")
+	page.sees("#summary", "Could not ask")
+	page.holds("history.back()")
+	page.sees("#summary", "2 people")
+	page.press(kb.ArrowUp)
+	page.focusIsOn(`#results li:first-child[data-author^="aaaa"]`)
+}
+
 func TestMutingKeepsThePlace(t *testing.T) {
 	_, page, stillThere := readAt(t)
 	page.click("#results li:nth-child(30) .mute")

@@ -24,16 +24,16 @@ export function postCard(post) {
 export function profileCard(profile) {
   remember(profile.key, profile);
   const action = ownerOf(profile.key) ? element("span", { class: "badge" }, "you") : muteButton(profile.key);
-  return card(profile.key, [action], profile.bio ? [profile.bio] : []);
+  return card(profile.key, [action], profile.bio ? [profile.bio] : [], { isKnown: true });
 }
 
 /** Stands for a person whom an answer leaves out because they are muted. */
 export const mutedCard = ({ key }) => card(key, [muteButton(key)], []);
 
-function card(key, corner, text) {
+function card(key, corner, text, naming) {
   return mutable(key, element("li", { tabindex: -1 },
     avatar(key),
-    nameLabel(key),
+    nameLabel(key, naming),
     element("span", { class: "corner" }, element("span", { class: "badge muted-badge" }, "muted"), ...corner),
     text.length > 0 && element("p", { class: "text", dir: "auto" }, ...text)));
 }

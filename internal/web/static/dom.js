@@ -41,14 +41,16 @@ export async function repeat(ms, step) {
   }
 }
 
-/** Makes a list hold these items. Those that stay are left in place, or they would lose the focus. */
+/** Makes a list hold these items. The focus stays where it is, or goes on from an item that leaves. */
 export function arrange(list, items, lastResort) {
   const staying = new Set(items);
   for (const item of [...list.children].filter((each) => !staying.has(each))) {
     if (item.contains(document.activeElement)) (item.nextElementSibling ?? lastResort).focus({ preventScroll: true });
     item.remove();
   }
+  const focused = document.activeElement;
   items.forEach((item, i) => list.children[i] === item || list.insertBefore(item, list.children[i] ?? null));
+  if (focused !== document.activeElement) focused.focus({ preventScroll: true });
 }
 
 /** Makes a change, and scrolls so that the list's focused item, or else its first in view, stays where it was. */

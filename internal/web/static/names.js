@@ -15,11 +15,12 @@ export const fingerprint = (key) => key.slice(0, 16).match(/.{4}/g).join("-");
 
 export const postsBy = (key) => `#${new URLSearchParams({ posts: `from:${key}` })}`;
 
-export function nameLabel(key) {
+/** isKnown spares the lookup, which would also make the peer count the key as met. */
+export function nameLabel(key, { isKnown = false } = {}) {
   const label = element("a", { class: "who", href: postsBy(key), "data-key": key, title: `Posts by ${key}` });
   draw(label);
   // The observer reports each label once straight away. Labels below the fold wait for a scroll.
-  watcher.observe(label);
+  if (!isKnown) watcher.observe(label);
   return label;
 }
 

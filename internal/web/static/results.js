@@ -65,7 +65,9 @@ export class Results {
       this.#place.focus?.focus({ preventScroll: true });
       scrollTo(0, this.#place.scroll);
     }
-    this.refresh();
+    // A new search for people would move the one whom the member has just opened to the top.
+    if (this.#answer && this.kind === "people") this.#settle();
+    else this.refresh();
   }
 
   leave() {
