@@ -8,7 +8,7 @@
 //	state, err := peer.Delete(ctx, receipt.ID, murmur.DefaultIdentity)
 //	posts, err := peer.Search(ctx, murmur.Request{Query: "#storm ferry"})
 //	people, err := peer.People(ctx, murmur.Request{Query: "harb"})
-//	for post, err := range peer.Follow(ctx, "#storm") { ... }
+//	for event, err := range peer.Watch(ctx, murmur.Request{Query: "#storm OR #flood"}) { ... }
 //
 // [api.Peer] lists all the methods. The types here are aliases of those beside it, so this shows
 // their fields:

@@ -69,6 +69,15 @@ func printProfile(out io.Writer, profile api.Profile) {
 }
 
 func describeShards(shards []api.ShardAnswer) string {
+	// A search among many authors has a shard for each.
+	const mostListed = 40
+	if len(shards) > mostListed {
+		states := map[api.ShardState]int{}
+		for _, shard := range shards {
+			states[shard.State]++
+		}
+		return fmt.Sprintf("%d responded, %d missing, %d skipped", states[api.Responded], states[api.Missing], states[api.Skipped])
+	}
 	parts := make([]string, len(shards))
 	for i, shard := range shards {
 		parts[i] = text.Printable(shard.Term + " " + string(shard.State))

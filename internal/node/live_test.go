@@ -17,6 +17,7 @@ type stream struct {
 	mu sync.Mutex
 	// shown are the posts that it has given and not taken back, and said its other events.
 	shown, said []string
+	skips       []api.Event
 }
 
 func (w *world) watch(p *peer, query string) *stream {
@@ -35,6 +36,8 @@ func (w *world) watch(p *peer, query string) *stream {
 				s.shown = append(s.shown, event.Post.ID)
 			case event.Kind == api.EventDeleted:
 				s.shown = slices.DeleteFunc(s.shown, func(id string) bool { return id == event.ID })
+			case event.Kind == api.EventSkipped:
+				s.skips, s.said = append(s.skips, event), append(s.said, string(event.Kind))
 			default:
 				s.said = append(s.said, string(event.Kind))
 			}
@@ -93,5 +96,47 @@ func TestALiveSearchGivesEveryMatchAndEveryDelete(t *testing.T) {
 		offline(follower, false)
 		time.Sleep(15 * time.Second)
 		s.expect(t, "current unavailable current", append(posts, missed...))
+	})
+}
+
+// owesNothing checks that every post is shown or said to be skipped, and returns how many are not shown.
+func (s *stream) owesNothing(t *testing.T, posts []api.Receipt) (skipped int) {
+	t.Helper()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, post := range posts {
+		if slices.Contains(s.shown, post.ID) {
+			continue
+		}
+		if skipped++; !slices.ContainsFunc(s.skips, func(e api.Event) bool { return !post.Time.Before(e.Since) && post.Time.Before(e.Until) }) {
+			t.Fatalf("the post of %v was dropped in silence; the stream said %v", post.Time, s.said)
+		}
+	}
+	return skipped
+}
+
+func TestACrowdOfFollowersLosesNothingInSilence(t *testing.T) {
+	inWorld(t, 34, 10000, func(t *testing.T, w *world) {
+		var streams []*stream
+		for _, p := range w.peers[:18] {
+			streams = append(streams, w.watch(p, "#tide"))
+		}
+		tide := func(int) api.Draft { return api.Draft{Text: "#tide"} }
+		steady := w.publishAround(nil, 40, 250*time.Millisecond, tide)
+		time.Sleep(due)
+		for _, s := range streams {
+			if skipped := s.owesNothing(t, steady); skipped > 0 {
+				t.Errorf("at four posts a second it skipped %d", skipped)
+			}
+		}
+		flood := w.publishAround(nil, 150, 5*time.Millisecond, tide)
+		time.Sleep(due)
+		skipped := 0
+		for _, s := range streams {
+			skipped += s.owesNothing(t, flood)
+		}
+		if skipped == 0 {
+			t.Error("all of them read past the relays")
+		}
 	})
 }

@@ -94,18 +94,20 @@ func (r *Replica) consider(ctx context.Context, s shard.Shard, order uint64, hin
 
 // lacking returns the indexes of the references to records that the shard at a position lacks. It passes each run of ties once.
 func lacking(tx store.Reader, at ring.Position, refs []wire.Ref) (lacks []uint16) {
-	held, passed := map[wire.Ref]bool{}, map[uint64]bool{}
+	lacked, orders := map[wire.Ref]bool{}, map[uint64]bool{}
+	for _, ref := range refs {
+		lacked[ref], orders[ref.Order()] = true, true
+	}
+	for order := range orders {
+		ascend(tx, at, posting.FirstAt(order), posting.LastAt(order), func(id posting.ID, v shard.Value) bool {
+			if record := v.Record(); len(record) > 0 {
+				delete(lacked, wire.RefTo(id, record))
+			}
+			return len(lacked) > 0
+		})
+	}
 	for i, ref := range refs {
-		if order := ref.Order(); !passed[order] {
-			passed[order] = true
-			ascend(tx, at, posting.FirstAt(order), posting.LastAt(order), func(id posting.ID, v shard.Value) bool {
-				if record := v.Record(); len(record) > 0 {
-					held[wire.RefTo(id, record)] = true
-				}
-				return true
-			})
-		}
-		if !held[ref] {
+		if lacked[ref] {
 			lacks = append(lacks, uint16(i))
 		}
 	}

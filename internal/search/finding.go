@@ -93,9 +93,10 @@ func from(records []*posting.Record, floor posting.ID) []*posting.Record {
 	return records
 }
 
-// followedBy joins a finding to that of the quest's rest, below its floor. The rest's shards are left to the caller.
+// followedBy joins a finding to that of the quest's rest, below its floor.
 func (f finding) followedBy(rest finding) finding {
-	if f.finished = rest.finished; rest.progressed {
+	f.finished, f.shards = rest.finished, onePerTerm(slices.Concat(f.shards, rest.shards))
+	if rest.progressed {
 		f.results, f.floor, f.doubtful = slices.Concat(f.results, rest.results), rest.floor, f.doubtful || rest.doubtful
 		f.deleted = slices.Concat(f.deleted, rest.deleted)
 	}

@@ -5,16 +5,18 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/murmur-search/murmur/internal/posting"
 )
 
 // finder is one way of answering quests.
 type finder func(context.Context, quest) finding
 
-// partsAtOnce bounds the parts of a union that are under way.
-const partsAtOnce = maxReads
+const (
+	// partsAtOnce bounds the parts of a union that are under way. More would only queue on a member's uplink.
+	partsAtOnce = maxReads
+	// One part in stragglers is not waited for before the others are asked again. Among hundreds, some are always slow.
+	stragglers = 10
+)
 
 // union finds what any of its parts does. Each is first asked for a share of the page. Those that may have more
 // for it are then asked again, down to the last result so far. No part reads on once the others have filled the page above it.
@@ -23,21 +25,17 @@ func union(parts []finder, share func(want int) int) finder {
 		return parts[0]
 	}
 	return func(ctx context.Context, q quest) finding {
-		u := &uniting{quest: q, found: make([]finding, len(parts))}
+		u := &uniting{quest: q, parts: parts, found: make([]finding, len(parts)), mostHeard: make(chan struct{}), places: make(chan struct{}, partsAtOnce)}
 		first := q
 		first.want, first.enough = share(q.want), u.bar
-		u.each(func(i int) finding { return parts[i](ctx, first) })
-		for ctx.Err() == nil && slices.ContainsFunc(u.found, u.mayHaveMore) {
-			before, bar := slices.Clone(u.found), u.bar()
-			u.each(func(i int) finding {
-				f, rest := before[i], q
-				if !u.mayHaveMore(f) {
-					return f
-				}
-				rest.high, _ = f.floor.Previous()
-				rest.low, rest.want, rest.enough = bar, max(q.want-len(f.results), 1), u.bar
-				return f.followedBy(parts[i](ctx, rest))
-			})
+		u.each(func(i int) {
+			u.hear(i, u.ask(ctx, i, first))
+			<-u.mostHeard
+			u.readOn(ctx, i)
+		})
+		// A straggler's tombstones may have taken results away.
+		for ctx.Err() == nil && slices.ContainsFunc(u.found, func(f finding) bool { return f.mayHaveMore(u.bar()) }) {
+			u.each(func(i int) { u.readOn(ctx, i) })
 		}
 		return unite(u.found, q)
 	}
@@ -47,27 +45,49 @@ func whole(want int) int { return want }
 
 type uniting struct {
 	quest
+	parts             []finder
+	places, mostHeard chan struct{}
+
+	// mu guards what follows. Only a part's own goroutine sets its finding.
 	mu    sync.Mutex
 	found []finding
+	heard int
 	// last is the ID of the last result of a full page, or zero, as of the findings so far unless stale.
 	last  posting.ID
 	stale bool
 }
 
-// each replaces every part's finding.
-func (u *uniting) each(find func(part int) finding) {
-	var work errgroup.Group
-	work.SetLimit(partsAtOnce)
-	for i := range u.found {
-		work.Go(func() error {
-			f := find(i)
-			u.mu.Lock()
-			defer u.mu.Unlock()
-			u.found[i], u.stale = f, true
-			return nil
-		})
+func (u *uniting) each(do func(part int)) {
+	var work sync.WaitGroup
+	for i := range u.parts {
+		work.Go(func() { do(i) })
 	}
-	_ = work.Wait() // failures are in the findings
+	work.Wait()
+}
+
+func (u *uniting) ask(ctx context.Context, part int, q quest) finding {
+	u.places <- struct{}{}
+	defer func() { <-u.places }()
+	return u.parts[part](ctx, q)
+}
+
+func (u *uniting) hear(part int, f finding) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.found[part], u.stale = f, true
+	if u.heard++; u.heard == len(u.parts)-len(u.parts)/stragglers {
+		close(u.mostHeard)
+	}
+}
+
+// readOn asks a part for the rest of what it may have for the page.
+func (u *uniting) readOn(ctx context.Context, part int) {
+	f, rest := u.found[part], u.quest
+	if rest.low = u.bar(); ctx.Err() == nil && f.mayHaveMore(rest.low) {
+		rest.high, _ = f.floor.Previous()
+		rest.want, rest.enough = max(u.want-len(f.results), 1), u.bar
+		u.hear(part, f.followedBy(u.ask(ctx, part, rest)))
+	}
 }
 
 // bar returns the ID below which no result can get on the page.
@@ -83,4 +103,4 @@ func (u *uniting) bar() posting.ID {
 	return higher(u.last, u.stopsAt())
 }
 
-func (u *uniting) mayHaveMore(f finding) bool { return f.finished && f.floor.Compare(u.bar()) > 0 }
+func (f finding) mayHaveMore(bar posting.ID) bool { return f.finished && f.floor.Compare(bar) > 0 }

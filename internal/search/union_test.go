@@ -1,0 +1,90 @@
+package search
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+// listed answers quests exactly from some posts, newest first, unless it meets the limit of its depth.
+func listed(posts []*posting.Record, takes time.Duration, depth int) finder {
+	return func(_ context.Context, q quest) finding {
+		time.Sleep(takes)
+		f := finding{floor: q.low, progressed: true, finished: true}
+		for _, post := range from(posts, q.low) {
+			if post.ID.Compare(q.high) > 0 {
+				continue
+			}
+			if f.results = append(f.results, post); len(f.results) == min(q.want, depth) {
+				f.floor, f.finished = post.ID, len(f.results) == q.want
+				break
+			}
+		}
+		return f
+	}
+}
+
+func numberedPosts(n int) (posts []*posting.Record) {
+	for i := range n {
+		posts = append(posts, &posting.Record{ID: posting.FirstAt(uint64(n - i))})
+	}
+	return posts
+}
+
+func TestPagesOfAUnionGiveEachResultOnceAndInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rng, posts := rand.New(rand.NewPCG(1, 1)), numberedPosts(150)
+		for round := range 60 {
+			lists, shallow := make([][]*posting.Record, 2+rng.IntN(1<<rng.IntN(8))), round%3 == 0
+			for _, post := range posts {
+				// Some lists are far longer than others, and some posts are on two.
+				a, b := rng.IntN(1+rng.IntN(len(lists))), rng.IntN(8*len(lists))
+				if lists[a] = append(lists[a], post); b < len(lists) && b != a {
+					lists[b] = append(lists[b], post)
+				}
+			}
+			var parts []finder
+			for _, list := range lists {
+				parts = append(parts, listed(list, time.Duration(rng.IntN(200))*time.Millisecond, 3+len(posts)*btoi(!shallow)))
+			}
+			find := union(parts, func(want int) int { return likelyShare(want, len(parts)) })
+			var shown []*posting.Record
+			for next := new(shard.Top()); next != nil; {
+				q := quest{high: *next, want: 1 + rng.IntN(40)}
+				f := find(t.Context(), q)
+				var results []*posting.Record
+				if results, next = f.page(q); f.partial() != (len(results) < q.want && next != nil) || f.partial() && !shallow {
+					t.Fatalf("round %d: %d of %d results, partial %t", round, len(results), q.want, f.partial())
+				}
+				shown = append(shown, results...)
+			}
+			if !slices.Equal(shown, posts) {
+				t.Fatalf("round %d: the pages held %v", round, idsOf(shown))
+			}
+		}
+	})
+}
+
+func TestAPartThatIsStuckHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		posts := numberedPosts(30)
+		parts := append(slices.Repeat([]finder{listed(nil, time.Millisecond, 1)}, 20), listed(posts, time.Millisecond, len(posts)), func(ctx context.Context, q quest) finding {
+			<-ctx.Done()
+			return finding{floor: q.low, shards: []api.ShardAnswer{{Term: "stuck", State: api.Missing}}}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), deadline)
+		defer cancel()
+		q := quest{high: shard.Top(), want: api.DefaultLimit}
+		f := union(parts, func(int) int { return 1 })(ctx, q)
+		if results, next := f.page(q); !f.partial() || !slices.Equal(results, posts[:q.want]) || next == nil {
+			t.Errorf("%d results, partial %t", len(results), f.partial())
+		}
+	})
+}
