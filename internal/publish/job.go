@@ -128,6 +128,9 @@ func (j *job) attempt() error {
 	if record.Kind == posting.Card {
 		return j.deliverCard(record)
 	}
+	if j.relieved(record) {
+		return nil
+	}
 	if record.Kind == posting.Post && !j.retrying && !j.Admitted && j.Slot.Number != noSlot {
 		return j.attemptAtOnce(record)
 	}

@@ -10,12 +10,8 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-const (
-	// maxJobs bounds the writes in progress. Of those, at most half are on others' behalf.
-	maxJobs = 1024
-	// dutyPause, times a replica's rank and one, gives the author's own device the first go.
-	dutyPause = 2 * time.Second
-)
+// maxJobs bounds the writes in progress. Of those, at most half are on others' behalf.
+const maxJobs = 1024
 
 var errClosed = api.Errorf(api.ErrUnavailable, "the peer is stopping")
 
@@ -174,12 +170,6 @@ func (p *Publisher) resume(id posting.ID) {
 	if backlog {
 		p.Wake()
 	}
-}
-
-// Owe records, as part of an update, the duty to take winner to the shards of loser.
-func (p *Publisher) Owe(w store.Writer, winner, loser *posting.Record, rank int) error {
-	t := task{Record: winner.Raw, Former: [][]byte{loser.Raw}, Pause: time.Duration(rank+1) * dutyPause}
-	return t.put(w, append(taskKey(loser.ID, loser.Sum), 0))
 }
 
 // Undelivered returns the post of a tombstone that is still in the outbox, or nil.

@@ -51,13 +51,13 @@ func drainPause(rank int) time.Duration {
 type confirmations struct {
 	links   *lru.Cache[[2]shard.Shard, struct{}]
 	pending *singleflight.Group
-	// owed holds the displaced versions whose shards the courier has been told to clear.
-	owed *lru.Cache[posting.Sum, struct{}]
+	// owed holds the displaced versions whose shards the courier has been told to clear, and whether the duty is foremost.
+	owed *lru.Cache[posting.Sum, bool]
 }
 
 func newConfirmations() confirmations {
 	links, _ := lru.New[[2]shard.Shard, struct{}](256) // fails only for a size below 1
-	owed, _ := lru.New[posting.Sum, struct{}](1024)
+	owed, _ := lru.New[posting.Sum, bool](1024)
 	return confirmations{links: links, pending: new(singleflight.Group), owed: owed}
 }
 

@@ -28,7 +28,7 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 	}
 	var logged *batch
 	var stamp uint32
-	var displaced []posting.Sum
+	var displaced []*duty
 	var owesCard bool
 	var fresh []*shard.Entry
 	keys := make(map[uint64]shard.Key, len(entries))
@@ -41,9 +41,9 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 			key, value := e.Encode()
 			wins, rival, err := against(w.Get(store.Postings, key[:]), e)
 			if err == nil && rival != nil {
-				var loser *posting.Record
-				if loser, err = r.noteDisplaced(w, e, rival, wins); loser != nil {
-					displaced = append(displaced, loser.Sum)
+				var owed *duty
+				if owed, err = r.noteDisplaced(w, e, rival, wins); owed != nil {
+					displaced = append(displaced, owed)
 				}
 			}
 			if err == nil && wins && !bulk {
@@ -78,8 +78,8 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 		return err
 	}
 	r.stamps.confirm(stamp)
-	for _, sum := range displaced {
-		r.confirmed.owed.Add(sum, struct{}{})
+	for _, owed := range displaced {
+		r.confirmed.owed.Add(owed.loser, owed.foremost)
 	}
 	if len(displaced) > 0 || owesCard {
 		r.Courier.Wake()
@@ -99,29 +99,6 @@ func against(stored shard.Value, e *shard.Entry) (wins bool, rival *posting.Reco
 		return false, nil, err
 	}
 	return e.Record.Supersedes(rival), rival, nil
-}
-
-// noteDisplaced makes an author's first replicas responsible for taking a tombstone or a rename to
-// the old version's shards, in case the author's device never does. Three, so that two may crash.
-// It returns the old version if this replica now has that duty.
-func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.Record, wins bool) (*posting.Record, error) {
-	winner, loser := e.Record, rival
-	if !wins {
-		winner, loser = loser, winner
-	}
-	if e.Shard.Home != shard.Author(winner.Author, e.Shard.Content()).Home || winner.Kind == loser.Kind && winner.SameNames(loser) {
-		return nil, nil
-	}
-	s := r.table.Load().at(e.Shard.Position())
-	// Once is enough, however often a neighbour brings the old version back.
-	if s == nil || !wins && r.confirmed.owed.Contains(loser.Sum) {
-		return nil, nil
-	}
-	rank := s.Named.Rank(r.self)
-	if rank < 0 || rank >= ring.Quorum {
-		return nil, nil
-	}
-	return loser, r.Courier.Owe(w, winner, loser, rank)
 }
 
 func (r *Replica) noteKept(e *shard.Entry, bulk bool) {

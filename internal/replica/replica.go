@@ -126,6 +126,7 @@ func Start(cfg Config) (*Replica, error) {
 	wire.AdmitMethod.Handle(cfg.Endpoint, r.serveAdmit)
 	wire.WriteMethod.Handle(cfg.Endpoint, r.serveWrite)
 	wire.OfferMethod.Handle(cfg.Endpoint, r.serveOffer)
+	wire.OwesMethod.Handle(cfg.Endpoint, r.serveOwes)
 	wire.MoveMethod.Handle(cfg.Endpoint, r.serveMove)
 	wire.PollMethod.Handle(cfg.Endpoint, r.servePoll)
 	wire.PullMethod.Handle(cfg.Endpoint, r.servePull)

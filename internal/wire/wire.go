@@ -19,6 +19,7 @@ var (
 	AdmitMethod = transport.Method[Request[Admit], Reply[Ruling]]{Code: 18, Class: transport.Publish, Habitual: true}
 	WriteMethod = transport.Method[Request[Write], Reply[Written]]{Code: 19, Class: transport.Publish, OnwardTrips: 1}
 	OfferMethod = transport.Method[Request[Offer], Reply[Written]]{Code: 25, Class: transport.Publish}
+	OwesMethod  = transport.Method[Request[Owes], Reply[bool]]{Code: 30, Class: transport.Publish, Habitual: true}
 	// MoveMethod is part of the cost of writes, which fill shards. No loss causes it.
 	MoveMethod = transport.Method[Request[Move], Reply[Moved]]{Code: 20, Class: transport.Publish, Habitual: true}
 

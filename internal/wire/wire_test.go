@@ -126,6 +126,7 @@ func exchanges() []exchange {
 		replicated("offer", wire.OfferMethod,
 			wire.Offer{Shard: home, Record: ref, Hinted: true, Signers: overlay.VouchFor(home.Home, admission.Signers)},
 			wire.Written{Outcome: wire.Wanted}),
+		replicated("owes", wire.OwesMethod, wire.Owes{At: home.Home, Loser: post.Sum}, true),
 		replicated("move", wire.MoveMethod,
 			wire.Move{Parent: home, Shard: home.Child(lanes, post.ID.Order()), Offer: []wire.Ref{ref}, Records: [][]byte{post.Raw}},
 			wire.Moved{Lacks: []uint16{0}}),

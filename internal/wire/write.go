@@ -167,6 +167,12 @@ type Written struct {
 	Others [][]byte `cbor:"3,keyasint,omitzero"`
 }
 
+// Owes asks the replicas of an author's shard whether they have met a displaced version, and will clear its shards.
+type Owes struct {
+	At    ring.Position `cbor:"1,keyasint,omitzero"`
+	Loser posting.Sum   `cbor:"2,keyasint,omitzero"`
+}
+
 // Move carries records from a replica of Parent to a shard that it handed them to.
 // It first offers references, and then sends the records that were lacking.
 type Move struct {

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -83,4 +85,49 @@ func TestOldPagesCannotBringBackANearName(t *testing.T) {
 			}
 		}
 	})
+}
+
+// This is what a healed split leaves: a version that was saved under its names, and that the later one's device and
+// first replicas never hear of. Its holders in the author's shard get the later one before they have passed it on.
+func TestANameIsClearedWhereverItsVersionMeetsALaterOne(t *testing.T) {
+	for rank := range ring.Replicas + 2 {
+		t.Run(fmt.Sprint("at rank ", rank), func(t *testing.T) {
+			simulate(t, 16, func(w *world) {
+				home := shard.Author(w.writer.author(), shard.People)
+				holder := w.from(home.Position())[rank]
+				hide := func(fetchCall) (wire.Fetched, error) { return wire.Fetched{}, transport.ErrSilent }
+				w.corrupt([]*device{holder}, []trick{on(wire.FetchMethod, hide), on(wire.PullMethod, hide)})
+				w.corrupt([]*device{w.writer})
+				w.start()
+				old := must(w.writer.agent.signer.Profile(1, "ada", "Countess Lovelace", ""))
+				w.leave(holder, shard.Entry{Shard: home, Record: old})
+				for _, term := range shard.TermsOf(old)[1:] {
+					for _, d := range w.replicas(term.Shard) {
+						w.leave(d, shard.Entry{Shard: term.Shard, Record: old})
+					}
+				}
+				found := func(name string) int {
+					answer, err := w.reader.People(w.ctx, api.Request{Query: name})
+					if err != nil || answer.Partial {
+						w.Fatalf("%s: %+v, %v", name, answer, err)
+					}
+					return len(answer.Results)
+				}
+				if found("ada") != 1 || found("lovelace") != 1 {
+					w.Fatal("the old version is not found to begin with")
+				}
+				w.rename("grace")
+				time.Sleep(2 * due)
+				if found("ada") != 0 || found("lovelace") != 0 || found("grace") != 1 {
+					w.Error("the old version is still found, or the new one is not")
+				}
+			})
+		})
+	}
+}
+
+// leave puts an entry in a store, as if it had been there all along.
+func (w *world) leave(d *device, e shard.Entry) {
+	key, value := e.Encode()
+	w.check(d.store.Update(func(tx store.Writer) error { return tx.Put(store.Postings, key[:], value) }))
 }

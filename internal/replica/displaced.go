@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// duty is that of taking a tombstone or a rename to the shards of the version that it displaces.
+type duty struct {
+	loser posting.Sum
+	// foremost is set at the author's first three replicas, which do it without asking whether another will.
+	foremost bool
+}
+
+// noteDisplaced gives that duty to every holder of an author's shard at which two versions meet, in case the author's
+// device never knew of both. After a cut any of them may have had the only copy of the loser. It returns nil if there is none.
+func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.Record, wins bool) (*duty, error) {
+	winner, loser := e.Record, rival
+	if !wins {
+		winner, loser = loser, winner
+	}
+	if e.Shard.Home != shard.Author(winner.Author, e.Shard.Content()).Home || winner.Kind == loser.Kind && winner.SameNames(loser) {
+		return nil, nil
+	}
+	// Once is enough, however often a neighbour brings the old version back.
+	if !wins && r.confirmed.owed.Contains(loser.Sum) {
+		return nil, nil
+	}
+	rank := ring.Replicas
+	if s := r.table.Load().at(e.Shard.Position()); s != nil && s.Named.Has(r.self) {
+		rank = s.Named.Rank(r.self)
+	}
+	return &duty{loser.Sum, rank < ring.Quorum}, r.Courier.Owe(w, winner, loser, rank)
+}
+
+func (r *Replica) serveOwes(_ context.Context, _ transport.Peer, request wire.Request[wire.Owes]) (wire.Reply[bool], error) {
+	role := r.RoleAt(request.Body.At)
+	foremost, _ := r.confirmed.owed.Peek(request.Body.Loser)
+	return reply(role, request.Named, role.Writes, foremost), nil
+}
