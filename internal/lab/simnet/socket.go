@@ -36,7 +36,7 @@ func bind(addr netip.AddrPort) (*socket, error) {
 // read hands each datagram to deliver until the socket closes.
 func (s *socket) read(deliver func(datagram []byte, from netip.AddrPort)) {
 	s.reader.Go(func() {
-		buf := make([]byte, 2*MTU)
+		buf := make([]byte, maxBundleBytes)
 		for {
 			n, from, err := s.udp.ReadFromUDPAddrPort(buf)
 			if errors.Is(err, net.ErrClosed) {

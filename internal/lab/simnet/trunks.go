@@ -12,11 +12,6 @@ import (
 // maxTrunks is how many sockets a machine's hosts share. So a run of any size fits any limit on open files.
 const maxTrunks = 64
 
-// A datagram starts with four numbers of four bytes: the numbers of its sender and its receiver, the
-// microseconds that the sender's link adds, and those on the sender's clock. The receiver holds it
-// once for both links, which halves the timers and needs no common clock.
-const labelBytes = 16
-
 // Layout says where the hosts of a network on sockets are. Host i has the address
 // PrivateAddr(i), and the machines take the hosts in turn.
 type Layout struct {
@@ -39,12 +34,15 @@ type trunks struct {
 	sockets []*socket
 	// backlog is how long the last datagram between two hosts of this machine took to be read.
 	backlog atomic.Int64
+	bundles []bundle // by machine
+	closed  chan struct{}
+	flusher sync.WaitGroup
 }
 
-var datagrams = sync.Pool{New: func() any { return new([labelBytes + MTU]byte) }}
+var datagrams = sync.Pool{New: func() any { return new([labelBytes + MTU + stampBytes]byte) }}
 
 func openTrunks(n *Network, layout Layout) (*trunks, error) {
-	t := &trunks{Layout: layout, net: n}
+	t := &trunks{Layout: layout, net: n, bundles: make([]bundle, len(layout.Machines)), closed: make(chan struct{})}
 	for i := range t.Ports() {
 		var addr netip.AddrPort
 		if len(t.Machines) > 0 {
@@ -56,6 +54,9 @@ func openTrunks(n *Network, layout Layout) (*trunks, error) {
 		}
 		t.sockets = append(t.sockets, s)
 		s.read(t.deliver)
+	}
+	if len(t.Machines) > 1 {
+		t.flusher.Go(t.flushUntilClosed)
 	}
 	return t, nil
 }
@@ -71,40 +72,44 @@ func (t *trunks) port(machine, trunk int) netip.AddrPort {
 func (t *trunks) trunkOf(host int) int { return host / t.machines() % len(t.sockets) }
 
 // send drops a packet for an address that no host has, so nothing goes beyond the run's machines.
+// The receiver holds a packet once for both links, which halves the timers and needs no common clock.
 func (t *trunks) send(payload []byte, from, to netip.AddrPort, delay time.Duration) {
 	sender, receiver := HostNumber(from), HostNumber(to)
 	if receiver < 0 || receiver >= t.Hosts {
 		return
 	}
-	buf := datagrams.Get().(*[labelBytes + MTU]byte)
-	defer datagrams.Put(buf)
-	datagram := buf[:0]
-	for _, field := range [...]uint32{uint32(sender), uint32(receiver), micros(delay), micros(t.net.now())} {
-		datagram = binary.BigEndian.AppendUint32(datagram, field)
+	l, machine := label{sender: uint32(sender), receiver: uint32(receiver), delay: micros(delay), sent: micros(t.net.now())}, receiver%t.machines()
+	if machine != t.Machine && delay > bundleWait {
+		t.join(machine, l, payload)
+		return
 	}
-	port := t.port(receiver%t.machines(), t.trunkOf(receiver))
-	_, _ = t.sockets[t.trunkOf(sender)].udp.WriteToUDPAddrPort(append(datagram, payload...), port) // a failed send is a lost packet
+	buf := datagrams.Get().(*[labelBytes + MTU + stampBytes]byte)
+	defer datagrams.Put(buf)
+	t.write(appendPacket(buf[:0], l, payload), t.trunkOf(sender), t.port(machine, t.trunkOf(receiver)))
+}
+
+func (t *trunks) write(packets []byte, trunk int, to netip.AddrPort) {
+	_, _ = t.sockets[trunk].udp.WriteToUDPAddrPort(binary.BigEndian.AppendUint32(packets, micros(t.net.now())), to) // a failed send is a loss
 }
 
 func (t *trunks) deliver(datagram []byte, _ netip.AddrPort) {
-	if len(datagram) < labelBytes {
-		return
-	}
-	field := func(i int) uint32 { return binary.BigEndian.Uint32(datagram[4*i:]) }
-	sender, receiver := int(field(0)), int(field(1))
-	if sender%t.machines() == t.Machine {
-		t.backlog.Store(int64(time.Duration(micros(t.net.now())-field(3)) * time.Microsecond))
-	}
-	// The sender may be on another machine, which knows nothing of our cuts.
-	from := PrivateAddr(sender)
-	if h, open := t.net.route(from, PrivateAddr(receiver)); open && h != nil {
-		h.receive(datagram[labelBytes:], from, time.Duration(field(2))*time.Microsecond)
-	}
+	eachPacket(datagram, func(l label, payload []byte, delay time.Duration) {
+		if int(l.sender)%t.machines() == t.Machine {
+			t.backlog.Store(int64(time.Duration(micros(t.net.now())-l.sent) * time.Microsecond))
+		}
+		// The sender may be on another machine, which knows nothing of our cuts.
+		from := PrivateAddr(int(l.sender))
+		if h, open := t.net.route(from, PrivateAddr(int(l.receiver))); open && h != nil {
+			h.receive(payload, from, delay)
+		}
+	})
 }
 
 func micros(d time.Duration) uint32 { return uint32(d / time.Microsecond) }
 
 func (t *trunks) close() error {
+	close(t.closed)
+	t.flusher.Wait()
 	var errs []error
 	for _, s := range t.sockets {
 		errs = append(errs, s.close())
