@@ -19,32 +19,37 @@ const (
 	busyShare = 0.6
 	// paceMargin is how long before the traffic the clock already runs at the traffic's factor.
 	paceMargin = 3 * time.Second
-	// wakingTime is what several machines allow, at the traffic's factor, for all sleepers waking at once.
+	// wakingTime is what several machines allow for all sleepers waking at once.
 	wakingTime = 20 * time.Second
-	// quietShare is the share of the traffic's CPU that several machines allow a network without traffic or naps.
-	quietShare = 0.4
 	// hurriedLateness is the mean lateness of packets at which a hurried clock slows down again.
 	hurriedLateness = 3 * time.Millisecond
 )
 
 // SlowFactor estimates how many times the clock must be slowed for a run to fit on so many cores.
-// The costs are those of the storm, in seconds of a server's core.
 func SlowFactor(s *scenario.Settings, cores int) float64 {
-	const upkeep, search, post = 0.0035, 0.008, 0.2
+	upkeep, traffic := coresNeeded(s)
+	return math.Ceil((upkeep + traffic) / busyShare / float64(cores))
+}
+
+// coresNeeded estimates a run's cost in real time, from the storm's in seconds of a server's core.
+func coresNeeded(s *scenario.Settings) (upkeep, traffic float64) {
+	const peer, search, post = 0.004, 0.015, 0.25
 	searches, posts := workload.SearchesPerSecond*s.Load*float64(s.Peers), workload.PostsPerSecond*s.Load*float64(s.Peers)
 	if s.Event == scenario.AbsoluteEvent {
 		event := workload.AbsoluteEvent(0, s.For)
-		searches, posts = max(searches, event.SearchRate), max(posts, event.PostRate)
+		searches, posts = searches+event.SearchRate, posts+event.PostRate
 	}
-	return math.Ceil((upkeep*float64(s.Peers) + search*searches + post*posts) / busyShare / float64(cores))
+	return peer * float64(s.Peers), search*searches + post*posts
 }
 
 // Timetable is the course of the clock in a run on several machines, from the start of their peers to their end.
 // It follows from the settings alone, so the machines keep in step without a word.
 func Timetable(s *scenario.Settings, slow float64) (beforeTraffic, fromTraffic []slowclock.Stage) {
-	quiet, waking := max(1, slow*quietShare), min(wakingTime, s.Settle)
-	return []slowclock.Stage{{For: bootTime, Factor: slow}, {For: s.Idle, Factor: quiet}, {For: s.Warmup, Factor: slow}},
-		[]slowclock.Stage{{For: s.For + waking, Factor: slow}, {For: s.Settle - waking, Factor: quiet}, {For: auditWindow, Factor: slow}}
+	upkeep, traffic := coresNeeded(s)
+	quiet := max(1, slow*upkeep/(upkeep+traffic))
+	light, leadIn, waking := (quiet+slow)/2, min(s.Warmup, s.LeadIn+paceMargin), min(wakingTime, s.Settle)
+	return []slowclock.Stage{{For: bootTime, Factor: slow}, {For: s.Idle + s.Warmup - leadIn, Factor: quiet}, {For: leadIn, Factor: slow}},
+		[]slowclock.Stage{{For: s.For, Factor: slow}, {For: waking, Factor: light}, {For: s.Settle - waking, Factor: quiet}, {For: auditWindow, Factor: light}}
 }
 
 // followTimetable slows the clock of one of several machines, and moves the epoch from real time onto that clock.
