@@ -111,9 +111,6 @@ func testPublicNetwork(t *testing.T, host, mask, withPort string) {
 		peers = append(peers, peerOn(t, listen[i], "--join", seed, fmt.Sprint("--client-only=", i == len(hosts)-1)))
 	}
 	client, rivals := peers[6], peers[4:6]
-	for _, u := range rivals {
-		u.awaitOutput("Network", "status")
-	}
 	slices.SortFunc(rivals, func(a, b user) int { return strings.Compare(a.peerID(), b.peerID()) })
 	awaitStoring(peers[:5]...)
 	rivals[1].awaitOutput("stores for this subnet", "status")
@@ -121,8 +118,10 @@ func testPublicNetwork(t *testing.T, host, mask, withPort string) {
 }
 
 func (u user) peerID() string {
-	output, _ := u.command("status", "--json").Output() // it exits with 3 until the peer is ready
 	var status api.Status
-	check(u.t, json.Unmarshal(output, &status))
+	eventually(u.t, "the peer has a key", func() bool {
+		output, _ := u.command("status", "--json").Output() // it exits with 3 until the peer is ready
+		return json.Unmarshal(output, &status) == nil && status.Peer != ""
+	})
 	return status.Peer
 }

@@ -39,10 +39,10 @@ func (n *Node) Status(context.Context) (api.Status, error) {
 		}
 	}
 	patience := storingPatience
-	if n.isNew && !presence.Unreachable && !presence.Rival.Addr.IsValid() && o.Sizes().Network < ring.Replicas {
+	if n.isNew && !presence.Unreachable && o.Sizes().Network < ring.Replicas {
 		patience = formingPatience
 	}
-	if n.replica == nil || role == api.Storing || time.Since(n.started) > patience {
+	if n.replica == nil || role == api.Storing || presence.Rival.Addr.IsValid() || time.Since(n.started) > patience {
 		n.settled.Store(true)
 	}
 	status := api.Status{
