@@ -21,6 +21,8 @@ const (
 	paceMargin = 3 * time.Second
 	// wakingTime is what several machines allow for all sleepers waking at once.
 	wakingTime = 20 * time.Second
+	// maxBraking bounds how much slower than during the traffic a hurried clock may have to go.
+	maxBraking = 3
 	// hurriedLateness is the mean lateness of packets at which a hurried clock slows down again.
 	hurriedLateness = 3 * time.Millisecond
 )
@@ -75,7 +77,7 @@ func (r *runner) hurry() (stop func()) {
 			wasAt, wasUsed, wasLate := at, used, late
 			at, used, late = slowclock.Real(), processCPU(os.Getpid()), r.fleet.Net.Lateness()
 			busy := float64(used-wasUsed) / float64(at.Sub(wasAt)) / float64(runtime.GOMAXPROCS(0))
-			factor = min(r.Slow, nextFactor(factor, busy, late.Since(wasLate).Mean()))
+			factor = min(maxBraking*r.Slow, nextFactor(factor, busy, late.Since(wasLate).Mean()))
 		}
 	})
 	return func() {

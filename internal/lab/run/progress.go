@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"sync/atomic"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
 // Progress says how far a run has got. It may be read from outside the run's bubble.
@@ -11,6 +14,7 @@ type Progress struct {
 	// It has no lock, since a wait for one that is held outside would change the order within a bubble.
 	stage atomic.Pointer[stage]
 
+	late                              atomic.Int64 // the mean wait of a packet for the machine, in the last second
 	done, beats                       atomic.Int64
 	searches, partial, writes, faults atomic.Int64
 }
@@ -46,6 +50,9 @@ func (p *Progress) String() string {
 	if p.searches.Load() > 0 {
 		line += fmt.Sprintf(": %d searches (%d partial), %d writes, %d faults",
 			p.searches.Load(), p.partial.Load(), p.writes.Load(), p.faults.Load())
+	}
+	if late := time.Duration(p.late.Load()); late >= simnet.VeryLate {
+		line += fmt.Sprintf("; STARVED: packets wait %d ms for the machine", late.Milliseconds())
 	}
 	return line
 }

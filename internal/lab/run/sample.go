@@ -102,6 +102,7 @@ func (s *sampler) sampleMachine(at time.Duration) {
 	before := s.late
 	s.late = s.fleet.Net.Lateness()
 	if late := s.late.Since(before); late.Packets > 0 {
+		s.Progress.late.Store(int64(late.Mean()))
 		s.rec.Add(history.Gauge{At: at, Name: history.PacketLateness, Value: late.Mean().Seconds() * 1000},
 			history.Gauge{At: at, Name: history.VeryLatePackets, Value: float64(late.Very) / float64(late.Packets)})
 	}

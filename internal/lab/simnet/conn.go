@@ -35,6 +35,7 @@ type Conn struct {
 	deadline time.Duration
 	resumed  chan struct{} // nil unless paused; closed when the pause ends
 	awakeAt  time.Duration // when the last pause ended
+	wokenAt  time.Duration // when a reader last came back from waiting
 	closed   bool
 }
 
@@ -91,9 +92,12 @@ func (c *Conn) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error) {
 	h := c.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for {
+	for waited := false; ; waited = true {
 		c.waitAwakeLocked()
 		now := h.net.now()
+		if waited {
+			c.wokenAt = now
+		}
 		if c.closed || now >= c.deadline {
 			c.wakeBy(now, now) // any other reader must leave too
 			if c.closed {
@@ -106,7 +110,7 @@ func (c *Conn) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error) {
 			c.wakeForPacket(c.inbox[0].at, now)
 		}
 		if ok {
-			h.late.add(p.late + now - max(p.at, c.awakeAt))
+			h.late.add(p.late + max(0, c.wokenAt-max(p.at, c.awakeAt)))
 			return copy(buf, p.payload), p.from, nil
 		}
 		c.wakeBy(c.deadline, now)

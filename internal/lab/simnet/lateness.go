@@ -5,8 +5,8 @@ import "time"
 // VeryLate is the lateness from which a packet counts in Lateness.Very.
 const VeryLate = 20 * time.Millisecond
 
-// Lateness is how much later packets were read than their links delivered them. It is the time that they
-// spent waiting for the machine: in a socket, for a timer, and in the queue for a core.
+// Lateness is how long packets waited for the machine: in a socket, for their reader's timer, and while it
+// queued for a core. It leaves out the wait behind earlier packets, which a peer with a core of its own has too.
 type Lateness struct {
 	Packets, Very int64
 	Sum           time.Duration
