@@ -15,7 +15,7 @@ one letter short could come last of 41. The class's p99 was already at its targe
 | The username's prefix shards, for each word of either name | 2 | 32 | Chosen. |
 
 `heronwatch` with *Heron Watch* has 15 shards, `taro` with *山田太郎* 16, and a name of nine words 113. Among 60 peers in virtual time,
-the first of these profiles costs 135 kB to save where it cost 45, and a post of 14 words 78 kB. Changing both of its names costs 500 kB,
+the profile of `night_owl` costs 135 kB to save where it cost 45, and a post of 14 words 78 kB. Changing both of its names costs 500 kB,
 where it cost 180. More than half of that is three of the author's replicas each clearing the old shards again, in case the device has gone.
 In the storm below, where nearly every update is a rename, all publishing takes 11% more upload.
 
