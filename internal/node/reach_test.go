@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -37,7 +37,7 @@ func inEmptyWorld(t *testing.T, tune func(*node.Config), test func(*testing.T, *
 }
 
 func (w *world) addAt(addr string, link simnet.Link) *peer {
-	p := &peer{host: must(w.net.AddAt(netip.MustParseAddrPort(addr), link)), disk: store.NewDisk()}
+	p := &peer{host: must(w.net.AddAt(netip.MustParseAddrPort(addr), link)), disk: simdisk.NewDisk()}
 	w.peers = append(w.peers, p)
 	w.start(p)
 	return p
@@ -167,7 +167,7 @@ func TestOnlyANewPeerNeedsItsSeedsNameToResolve(t *testing.T) {
 		w.start(w.peers[2])
 		w.settle()
 
-		cfg := node.Config{Store: store.NewDisk().Open(), Conn: must(w.net.Add(homeLink)).Listen(), Join: []netip.AddrPort{w.peers[0].host.Addr()}}
+		cfg := node.Config{Store: simdisk.NewDisk().Open(), Conn: must(w.net.Add(homeLink)).Listen(), Join: []netip.AddrPort{w.peers[0].host.Addr()}}
 		byName(&cfg)
 		if _, err := node.Start(w.ctx, cfg); !errors.Is(err, api.ErrInvalid) {
 			t.Errorf("a new peer started with %v", err)

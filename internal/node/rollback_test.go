@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 )
 
 func TestThreeOldDisksAreFlaggedAndThreeRestartsAreNot(t *testing.T) {
@@ -20,7 +20,7 @@ func TestThreeOldDisksAreFlaggedAndThreeRestartsAreNot(t *testing.T) {
 			inWorld(t, 20, 1000, func(t *testing.T, w *world) {
 				first := w.save(w.anyUp(), api.Draft{Text: "beacon first"})
 				set := w.replicasOf(first, "beacon")
-				var copies []*store.Disk
+				var copies []*simdisk.Disk
 				for _, p := range set[:3] {
 					copies = append(copies, p.disk.Snapshot())
 				}
@@ -64,7 +64,7 @@ func TestThreeOldDisksAreFlaggedAndThreeRestartsAreNot(t *testing.T) {
 func TestALaterCutOfPowerFlagsOnlyWhatThreeOldDisksLeftInDoubt(t *testing.T) {
 	inWorld(t, 12, 1000, func(t *testing.T, w *world) {
 		restored := w.replicasOf(w.save(w.anyUp(), api.Draft{Text: "beacon"}), "beacon")[:3]
-		var copies []*store.Disk
+		var copies []*simdisk.Disk
 		for _, p := range restored {
 			copies = append(copies, p.disk.Snapshot())
 		}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/store"
@@ -59,7 +60,7 @@ func TestTheFirstReleasesFoldersOpenWholeAndTheirOutboxIsSaved(t *testing.T) {
 		ahead := time.Until(withdrawn.Time.Add(time.Hour))
 		reopen := func(i int) *peer {
 			addr := netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:1710", i))
-			p := &peer{host: must(w.net.AddAt(addr, simnet.Link{Delay: 5 * time.Millisecond})), disk: store.NewDisk(), up: true}
+			p := &peer{host: must(w.net.AddAt(addr, simnet.Link{Delay: 5 * time.Millisecond})), disk: simdisk.NewDisk(), up: true}
 			p.Node = must(node.Start(w.ctx, node.Config{
 				Store: must(store.Open(filepath.Join(dir, fmt.Sprint(i), "store.db"), store.Options{})),
 				Conn:  p.host.Listen(), Wall: func() time.Time { return time.Now().Add(ahead) },

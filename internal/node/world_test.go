@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/store"
 )
 
 // world is a small network of real peers in virtual time.
@@ -33,7 +33,7 @@ type peer struct {
 	*node.Node
 	id   string
 	host *simnet.Host
-	disk *store.Disk
+	disk *simdisk.Disk
 	up   bool
 }
 
@@ -56,7 +56,7 @@ func (w *world) grow(by int) {
 }
 
 func (w *world) add() *peer {
-	p := &peer{host: must(w.net.Add(simnet.Link{Delay: simnet.LogNormalDelay(w.rng, 10*time.Millisecond, 0.5), Loss: 0.005})), disk: store.NewDisk()}
+	p := &peer{host: must(w.net.Add(simnet.Link{Delay: simnet.LogNormalDelay(w.rng, 10*time.Millisecond, 0.5), Loss: 0.005})), disk: simdisk.NewDisk()}
 	w.peers = append(w.peers, p)
 	w.start(p)
 	return p

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 )
 
 func joined(peers []*peer) error {
@@ -125,7 +125,7 @@ func TestEveryPeerRestartsWithoutSeeds(t *testing.T) {
 func TestRestartFromAnOldDisk(t *testing.T) {
 	simulate(t, 7, func(w *world) {
 		w.prepared(12, 0)
-		p, old := w.peers[3], (*store.Disk)(nil)
+		p, old := w.peers[3], (*simdisk.Disk)(nil)
 		old = p.disk.Snapshot()
 		for range 2 {
 			p.kill()

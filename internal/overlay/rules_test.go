@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -143,7 +144,7 @@ func BenchmarkPrepare(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	st := store.NewDisk().Open()
+	st := simdisk.NewDisk().Open()
 	defer st.Close()
 	for b.Loop() {
 		self := roster.View().Members[rng.IntN(len(members))].Peer

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/clock"
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -42,7 +43,7 @@ type peer struct {
 	*Overlay
 	w          *world
 	host       *simnet.Host
-	disk       *store.Disk
+	disk       *simdisk.Disk
 	key        ed25519.PrivateKey
 	endpoint   *transport.Endpoint
 	config     func(*Config)
@@ -93,7 +94,7 @@ func (w *world) deviceAt(addr netip.AddrPort, nat bool) *peer {
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	p := &peer{w: w, host: host, disk: store.NewDisk(), key: testKey(w.rng)}
+	p := &peer{w: w, host: host, disk: simdisk.NewDisk(), key: testKey(w.rng)}
 	w.peers = append(w.peers, p)
 	return p
 }

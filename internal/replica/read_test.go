@@ -12,6 +12,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -34,7 +35,7 @@ func must[T any](v T, err error) T {
 }
 
 func storeOf(t testing.TB, entries []shard.Entry) store.Store {
-	st := store.NewDisk().Open()
+	st := simdisk.NewDisk().Open()
 	t.Cleanup(func() { st.Close() })
 	if err := st.Update(func(w store.Writer) (err error) {
 		for i := 0; i < len(entries) && err == nil; i++ {

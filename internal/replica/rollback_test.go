@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -15,11 +16,11 @@ import (
 type stamping struct {
 	*stamps
 	t     *testing.T
-	disk  *store.Disk
+	disk  *simdisk.Disk
 	store store.Store
 }
 
-func (p *stamping) start(disk *store.Disk, run uint32) {
+func (p *stamping) start(disk *simdisk.Disk, run uint32) {
 	if p.disk != nil {
 		p.disk.PowerLoss()
 	}
@@ -40,9 +41,9 @@ func TestAFellowNoticesExactlyTheDisksThatLackAStampItHasHeard(t *testing.T) {
 	id, falls := transport.ID{7}, 0
 	for seed := range uint64(300) {
 		rng, peer, fellow := rand.New(rand.NewPCG(seed, 0)), &stamping{t: t}, &stamping{t: t}
-		peer.start(store.NewDisk(), 1)
-		fellow.start(store.NewDisk(), 1)
-		var backup *store.Disk
+		peer.start(simdisk.NewDisk(), 1)
+		fellow.start(simdisk.NewDisk(), 1)
+		var backup *simdisk.Disk
 		// Of the stamps since the backup, one has been made, or heard. lost says that a heard one was rolled back.
 		var made, heard, lost bool
 		for run := uint32(1); run < wire.MaxRuns; {

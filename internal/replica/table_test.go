@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -84,7 +85,7 @@ func TestRedrawnTableFollowsTheViewAndForgetsNoSet(t *testing.T) {
 }
 
 func putSavedTable(t *testing.T, encoded []byte) store.Store {
-	st := store.NewDisk().Open()
+	st := simdisk.NewDisk().Open()
 	t.Cleanup(func() { st.Close() })
 	if err := st.Update(func(w store.Writer) error { return w.Put(store.Meta, []byte("replica/table"), encoded) }); err != nil {
 		t.Fatal(err)

@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/store"
 )
 
 func readerOnDisk(t testing.TB, now func() time.Time) *Reader {
-	r := New(Config{Store: store.NewDisk().Open(), Verifier: &posting.Verifier{Now: now}})
+	r := New(Config{Store: simdisk.NewDisk().Open(), Verifier: &posting.Verifier{Now: now}})
 	t.Cleanup(func() {
 		r.Close()
 		r.Store.Close()

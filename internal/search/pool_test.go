@@ -10,10 +10,10 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -104,7 +104,7 @@ func TestAReferenceToAnUnseenPostKeepsTheFloorAboveIt(t *testing.T) {
 }
 
 func TestAProfileNeverGoesBackEvenAfterAPowerLoss(t *testing.T) {
-	rng, disk := rand.New(rand.NewPCG(2, 2)), store.NewDisk()
+	rng, disk := rand.New(rand.NewPCG(2, 2)), simdisk.NewDisk()
 	newest := uint64(0)
 	for range 100 {
 		offered := must(alice.Profile(1+rng.Uint64N(50), "alice", "", ""))

@@ -59,7 +59,7 @@ func BenchmarkFile(b *testing.B) {
 }
 
 func BenchmarkDisk(b *testing.B) {
-	s := NewDisk().Open()
+	s := Simulated()()
 	benchStore(b, s, loadPostings(b, s))
 }
 
@@ -96,26 +96,4 @@ func benchStore(b *testing.B, s Store, keys [][]byte) {
 			}
 		})
 	})
-}
-
-// BenchmarkRun builds a million postings in which each post comes under 15 terms.
-func BenchmarkRun(b *testing.B) {
-	const entries, terms = 1_000_000, 15
-	posts := make([][]byte, entries/terms)
-	for i := range posts {
-		posts[i] = randomBytes(230)
-	}
-	for b.Loop() {
-		run, err := NewRun(func(yield func(k, v []byte) bool) {
-			key := make([]byte, 40)
-			for i := range entries {
-				binary.BigEndian.PutUint64(key, uint64(i))
-				if !yield(key, posts[i%len(posts)]) {
-					return
-				}
-			}
-		})
-		must(b, err)
-		b.ReportMetric(float64(cap(run.data)+16*cap(run.slots))/entries, "bytes/entry")
-	}
 }

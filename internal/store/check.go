@@ -2,13 +2,11 @@ package store
 
 import "os"
 
-func (m *mount) Check() error { return m.ifPowered(func() {}) }
-
 // Check also looks at the file itself, since an idle peer might not touch the part that has gone for days.
 func (f *file) Check() error {
 	f.readers.RLock()
 	defer f.readers.RUnlock()
-	return f.guard(func() error {
+	return f.Guard(func() error {
 		tx, err := f.beginTx(false)
 		if err != nil {
 			return err

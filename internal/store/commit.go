@@ -9,36 +9,36 @@ import (
 // maxBatchUpdates keeps a steady stream of updates from putting off the first one's sync for ever.
 const maxBatchUpdates = 256
 
-// medium is what differs between a file and a simulated disk.
-type medium interface {
+// Medium is what differs between a file and a simulated disk.
+type Medium interface {
 	View(func(Reader) error) error
-	// synced is the size of the state that View sees.
-	synced() totals
+	// Synced is the size of the state that View sees.
+	Synced() Totals
 	Commits() uint64
 	Check() error
-	// begin is called only when no other transaction is open.
-	begin() (transaction, error)
-	// guard runs f, and turns any damage that f runs into into an error.
-	guard(f func() error) error
-	close() error
+	// Begin is called only when no other transaction is open.
+	Begin() (Transaction, error)
+	// Guard runs f, and turns any damage that f runs into into an error.
+	Guard(f func() error) error
+	Close() error
 }
 
-// transaction is a medium's pending writes. It ends with commit or abort, on any goroutine.
-type transaction interface {
+// Transaction is a medium's pending writes. It ends with Commit or Abort, on any goroutine.
+type Transaction interface {
 	Reader
-	// set stores a copy of k and v. A nil v deletes, and replaces says that the key was there.
-	set(t Table, k, v []byte, replaces bool)
-	// fits reports whether the transaction may add this many bytes, new postings among them or not.
-	fits(growth int64, postings bool) bool
-	commit(totals) error
-	abort()
+	// Set stores a copy of k and v. A nil v deletes, and replaces says that the key was there.
+	Set(t Table, k, v []byte, replaces bool)
+	// Fits reports whether the transaction may add this many bytes, new postings among them or not.
+	Fits(growth int64, postings bool) bool
+	Commit(Totals) error
+	Abort()
 }
 
 // committer adds group commit to a medium. Updates that queued up during one sync run in the next
 // transaction, each on its caller's goroutine, and the last in line commits for all. Nobody waits
 // for company, so a lone update is not delayed.
 type committer struct {
-	medium
+	Medium
 	turn    chan struct{} // A lock on the fields below. Not a mutex, as its holder may sleep.
 	waiting atomic.Int32  // Updates that are certain to take the turn.
 	open    *batch
@@ -47,26 +47,27 @@ type committer struct {
 
 // batch is the updates that share a transaction.
 type batch struct {
-	tx      transaction
-	totals  totals
+	tx      Transaction
+	totals  Totals
 	updates int
 	changed bool
 	err     error // Fails every update. Final once done is closed.
 	done    chan struct{}
 }
 
-func newCommitter(m medium) *committer {
-	return &committer{medium: m, turn: make(chan struct{}, 1)}
+// On returns the store that m holds.
+func On(m Medium) Store {
+	return &committer{Medium: m, turn: make(chan struct{}, 1)}
 }
 
 func (c *committer) Count(t Table) int {
-	if t >= tableCount {
+	if t >= TableCount {
 		return 0
 	}
-	return int(c.synced().Entries[t])
+	return int(c.Synced().Entries[t])
 }
 
-func (c *committer) Bytes() int64 { return c.synced().Bytes }
+func (c *committer) Bytes() int64 { return c.Synced().Bytes }
 
 func (c *committer) Update(f func(Writer) error) error {
 	c.waiting.Add(1)
@@ -91,11 +92,11 @@ func (c *committer) join() (*batch, error) {
 		return nil, ErrClosed
 	}
 	if c.open == nil {
-		tx, err := c.begin()
+		tx, err := c.Begin()
 		if err != nil {
 			return nil, err
 		}
-		c.open = &batch{tx: tx, totals: c.synced(), done: make(chan struct{})}
+		c.open = &batch{tx: tx, totals: c.Synced(), done: make(chan struct{})}
 	}
 	c.open.updates++
 	return c.open, nil
@@ -107,7 +108,7 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 	before, keep := b.totals, false
 	defer func() {
 		if !keep {
-			b.err = c.guard(w.undo)
+			b.err = c.Guard(w.undo)
 		}
 		b.changed = b.changed || len(w.replaced) > 0
 		if b.err != nil || b.updates >= maxBatchUpdates || c.waiting.Load() == 0 {
@@ -115,11 +116,11 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 		}
 		<-c.turn
 	}()
-	err := c.guard(func() error { return f(w) })
+	err := c.Guard(func() error { return f(w) })
 	// Room is judged on the whole update, so that a post can always give way to its tombstone.
 	if err == nil && b.totals.Bytes > before.Bytes && !w.usesReserve {
 		postings := b.totals.Entries[Postings] > before.Entries[Postings]
-		if !b.tx.fits(b.totals.Bytes-c.synced().Bytes, postings) {
+		if !b.tx.Fits(b.totals.Bytes-c.Synced().Bytes, postings) {
 			err = ErrFull
 		}
 	}
@@ -130,9 +131,9 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 func (c *committer) finish() {
 	b := c.open
 	if b.err == nil && b.changed {
-		b.err = b.tx.commit(b.totals)
+		b.err = b.tx.Commit(b.totals)
 	} else {
-		b.tx.abort()
+		b.tx.Abort()
 	}
 	c.open = nil
 	close(b.done)
@@ -154,7 +155,7 @@ func (c *committer) Close() error {
 			return nil
 		}
 		c.closed = true
-		return c.close()
+		return c.Medium.Close()
 	})
 }
 
@@ -198,7 +199,7 @@ func (w *writer) Put(t Table, k, v []byte) error {
 func (w *writer) Delete(t Table, k []byte) error { return w.write(t, k, nil) }
 
 func (w *writer) write(t Table, k, v []byte) error {
-	if err := checkEntry(t, k, v); err != nil {
+	if err := CheckEntry(t, k, v); err != nil {
 		return err
 	}
 	if w.iterations > 0 {
@@ -209,16 +210,16 @@ func (w *writer) write(t Table, k, v []byte) error {
 		return nil
 	}
 	w.replaced = append(w.replaced, entry{t, bytes.Clone(k), old})
-	w.batch.tx.set(t, k, v, old != nil)
-	w.batch.totals.replace(t, k, old, v)
+	w.batch.tx.Set(t, k, v, old != nil)
+	w.batch.totals.Replace(t, k, old, v)
 	return nil
 }
 
 func (w *writer) undo() error {
 	for i := len(w.replaced) - 1; i >= 0; i-- {
 		e := w.replaced[i]
-		w.batch.totals.replace(e.table, e.key, w.Get(e.table, e.key), e.value)
-		w.batch.tx.set(e.table, e.key, e.value, true)
+		w.batch.totals.Replace(e.table, e.key, w.Get(e.table, e.key), e.value)
+		w.batch.tx.Set(e.table, e.key, e.value, true)
 	}
 	w.replaced = nil
 	return nil

@@ -33,7 +33,7 @@ func classify(err error) error {
 
 // guard turns a wrong checksum, a fault in the mapped file or a panic in bbolt into ErrDamaged, after
 // which the store stays failed. A panic in the caller's own code goes on its way.
-func (f *file) guard(run func() error) (err error) {
+func (f *file) Guard(run func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		cause := recover()

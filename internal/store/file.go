@@ -36,7 +36,7 @@ type file struct {
 type syncedState struct {
 	txID    int
 	commits uint64
-	totals  totals // With the pending edits.
+	totals  Totals // With the pending edits.
 	pending pending
 	// The writes that made the pending edits, and their bytes.
 	sets         int
@@ -45,7 +45,7 @@ type syncedState struct {
 	reverting *pending
 }
 
-func (f *file) synced() totals { return f.state.Load().totals }
+func (f *file) Synced() Totals { return f.state.Load().totals }
 
 func (f *file) Commits() uint64 { return f.state.Load().commits }
 
@@ -66,7 +66,7 @@ func (f *file) fail(err error) error {
 func (f *file) View(read func(Reader) error) error {
 	f.readers.RLock()
 	defer f.readers.RUnlock()
-	return f.guard(func() error {
+	return f.Guard(func() error {
 		tx, edits, err := f.beginSynced()
 		if err != nil {
 			return err
@@ -115,7 +115,7 @@ func (f *file) beginTx(writable bool) (*bolt.Tx, error) {
 	return tx, nil
 }
 
-func (f *file) close() error {
+func (f *file) Close() error {
 	f.readers.Lock()
 	defer f.readers.Unlock()
 	var err error
@@ -124,7 +124,7 @@ func (f *file) close() error {
 	}
 	closed := ErrClosed
 	f.failure.Store(&closed)
-	return errors.Join(err, f.log.close(), f.db.Close(), f.lock.Close())
+	return errors.Join(err, f.log.Close(), f.db.Close(), f.lock.Close())
 }
 
 // settle leaves everything in bbolt's file, and no deleted entry.
@@ -140,7 +140,7 @@ func (f *file) settle() error {
 	}
 	switch {
 	case err == nil:
-		return errors.Join(f.scrub(), f.log.close(), os.Remove(f.log.path))
+		return errors.Join(f.scrub(), f.log.Close(), os.Remove(f.log.path))
 	case f.failed() == nil:
 		return f.scrub() // The disk is full, and the log stays for the next run.
 	default:

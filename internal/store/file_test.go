@@ -64,7 +64,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 func fill(t *testing.T, s Store) model {
 	const step = 20
 	for n := 0; n < 100_000; n += step {
-		if err := Load(s, Postings, numberedModel(n, n+step).entries); err != nil {
+		if err := Load(s, Postings, numberedModel(n, n+step).Entries); err != nil {
 			wantError(t, err, ErrFull)
 			return numberedModel(0, n)
 		}
@@ -88,7 +88,7 @@ func TestMaxBytes(t *testing.T) {
 	for k := range numberedModel(0, 200) {
 		must(t, remove(s, k))
 	}
-	must(t, Load(s, Postings, numberedModel(0, 20).entries))
+	must(t, Load(s, Postings, numberedModel(0, 20).Entries))
 }
 
 func TestDeletedTextLeavesTheFile(t *testing.T) {
@@ -99,7 +99,7 @@ func TestDeletedTextLeavesTheFile(t *testing.T) {
 	for k := range numberedModel(0, 2000) {
 		texts[k] = "regrettable " + k
 	}
-	must(t, Load(s, Postings, texts.entries))
+	must(t, Load(s, Postings, texts.Entries))
 	must(t, s.Close())
 
 	s = openFile(t, path, Options{})
@@ -110,7 +110,7 @@ func TestDeletedTextLeavesTheFile(t *testing.T) {
 	for k := range texts {
 		texts[k] = "tombstone"
 	}
-	must(t, Load(s, Postings, texts.entries))
+	must(t, Load(s, Postings, texts.Entries))
 	must(t, s.Close())
 	if !gone("regrettable") {
 		t.Fatal("closing did not scrub")
@@ -123,7 +123,7 @@ func sampleFile(tb testing.TB) ([]byte, model) {
 	path, want := tempPath(tb), numberedModel(0, 120)
 	want["long"] = string(bytes.Repeat([]byte("x"), 9000))
 	s := openFile(tb, path, Options{})
-	must(tb, Load(s, Postings, want.entries))
+	must(tb, Load(s, Postings, want.Entries))
 	// bbolt falls back on the commit before if the last meta page is torn, so give that the same contents.
 	must(tb, s.Update(func(w Writer) error {
 		return errors.Join(w.Put(Meta, []byte("k"), nil), w.Delete(Meta, []byte("k")))

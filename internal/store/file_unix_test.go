@@ -69,6 +69,6 @@ func wantSurvivesFullDisk(t *testing.T, path string, makeRoom func()) {
 		wantContents(t, s, want)
 		makeRoom()
 		time.Sleep(reserveRetry)
-		must(t, Load(s, Postings, numberedModel(8000, 9000).entries))
+		must(t, Load(s, Postings, numberedModel(8000, 9000).Entries))
 	})
 }

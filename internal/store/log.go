@@ -55,7 +55,7 @@ func parseEdits(edits []byte, apply func(t Table, k, v []byte)) bool {
 		if edits = edits[editHeaderBytes:]; deleted {
 			length = 0
 		}
-		if keyLength+length > uint64(len(edits)) || checkEntry(t, edits[:keyLength], nil) != nil {
+		if keyLength+length > uint64(len(edits)) || CheckEntry(t, edits[:keyLength], nil) != nil {
 			return false
 		}
 		v := edits[keyLength:][:length]
@@ -125,7 +125,7 @@ func (l *commitLog) create(txID int) (err error) {
 		return err
 	}
 	l.base = 0
-	if err := errors.Join(writeZeros(l.file, 0, logBytes), l.follow(txID), l.file.Sync(), l.close()); err != nil {
+	if err := errors.Join(writeZeros(l.file, 0, logBytes), l.follow(txID), l.file.Sync(), l.Close()); err != nil {
 		return err
 	}
 	if err := errors.Join(os.Rename(temp, l.path), syncDir(filepath.Dir(l.path))); err != nil {
@@ -174,7 +174,7 @@ func (l *commitLog) wipe() error {
 	return errors.Join(writeZeros(l.file, logBlockBytes, logBytes), l.file.Sync())
 }
 
-func (l *commitLog) close() error {
+func (l *commitLog) Close() error {
 	file := l.file
 	if l.file = nil; file == nil {
 		return nil

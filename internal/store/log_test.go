@@ -72,7 +72,7 @@ func tear(rng *rand.Rand, before, after []byte) []byte {
 func TestPowerLossKeepsEveryUpdateButTheOneInProgress(t *testing.T) {
 	rng, path, crashed := rand.New(rand.NewPCG(1, 0)), tempPath(t), tempPath(t)
 	s, want := openFile(t, path, Options{}), numberedModel(100, 300)
-	must(t, Load(s, Postings, want.entries))
+	must(t, Load(s, Postings, want.Entries))
 	outcomes := map[bool]int{}
 	for range 150 {
 		old, before := want, filesOf(t, path)
@@ -103,7 +103,7 @@ func TestPowerLossKeepsEveryUpdateButTheOneInProgress(t *testing.T) {
 func loggedFiles(t *testing.T) files {
 	path := tempPath(t)
 	s := openFile(t, path, Options{})
-	for k, v := range numberedModel(0, 5).entries {
+	for k, v := range numberedModel(0, 5).Entries {
 		must(t, put(s, string(k), string(v)))
 	}
 	left := filesOf(t, path)
@@ -236,14 +236,14 @@ func TestReadersNeitherSeeNorWaitForAnUnsyncedCheckpoint(t *testing.T) {
 	for range maxLoggedEdits {
 		m = editRandomly(t, rng, s, m)
 	}
-	f := s.(*committer).medium.(*file)
-	tx, err := f.begin()
+	f := s.(*committer).Medium.(*file)
+	tx, err := f.Begin()
 	must(t, err)
 	for key := range m {
-		tx.set(Postings, []byte(key), nil, true)
+		tx.Set(Postings, []byte(key), nil, true)
 	}
-	tx.set(Postings, []byte("new"), []byte("unsynced"), false)
-	tx.abort()
+	tx.Set(Postings, []byte("new"), []byte("unsynced"), false)
+	tx.Abort()
 	_, err = f.commitToBolt(tx.(*fileWriter).next)
 	must(t, err)
 	wantContents(t, s, m)

@@ -58,7 +58,7 @@ func Open(path string, options Options) (Store, error) {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, classify(err)), f.lock.Close())
 	}
 	f.onFailure = options.Failed
-	return newCommitter(f), nil
+	return On(f), nil
 }
 
 func (f *file) open(path string) error {
@@ -78,7 +78,7 @@ func (f *file) open(path string) error {
 	}
 	// A killed process may have left its last commit written but not synced.
 	if err := errors.Join(f.db.Sync(), f.log.resume()); err != nil {
-		return errors.Join(err, f.log.close(), f.db.Close())
+		return errors.Join(err, f.log.Close(), f.db.Close())
 	}
 	f.db.AllocSize = growthBytes
 	f.pageSize = int64(f.db.Info().PageSize)
@@ -136,7 +136,7 @@ func syncDir(path string) error {
 }
 
 func format(tx *bolt.Tx) error {
-	for t := range tableCount {
+	for t := range TableCount {
 		if _, err := tx.CreateBucket([]byte{byte(t)}); err != nil {
 			return err
 		}
@@ -148,10 +148,10 @@ func format(tx *bolt.Tx) error {
 	if err := header.Put([]byte(versionKey), binary.BigEndian.AppendUint32(nil, formatVersion)); err != nil {
 		return err
 	}
-	return writeTotals(tx, totals{})
+	return writeTotals(tx, Totals{})
 }
 
-func writeTotals(tx *bolt.Tx, sums totals) error {
+func writeTotals(tx *bolt.Tx, sums Totals) error {
 	encoded, err := binary.Append(nil, binary.BigEndian, sums)
 	if err != nil {
 		return err
@@ -159,7 +159,7 @@ func writeTotals(tx *bolt.Tx, sums totals) error {
 	return tx.Bucket([]byte(headerBucket)).Put([]byte(totalsKey), encoded)
 }
 
-func readHeader(tx *bolt.Tx) (sums totals, err error) {
+func readHeader(tx *bolt.Tx) (sums Totals, err error) {
 	header := tx.Bucket([]byte(headerBucket))
 	if header == nil {
 		return sums, damaged("no header")
@@ -186,7 +186,7 @@ func (f *file) inspect(path string) error {
 	if info.Size() < minFileBytes {
 		return damaged("truncated to %d bytes", info.Size())
 	}
-	if err := f.guard(func() error { return f.attach(path, true) }); err != nil {
+	if err := f.Guard(func() error { return f.attach(path, true) }); err != nil {
 		var system syscall.Errno
 		if errors.Is(err, bolterrors.ErrTimeout) || errors.As(err, &system) {
 			return err
@@ -194,7 +194,7 @@ func (f *file) inspect(path string) error {
 		_ = f.raw.Close() // Still open if bbolt panicked.
 		return damaged("%v", err)
 	}
-	err = f.guard(func() error {
+	err = f.Guard(func() error {
 		return f.db.View(func(tx *bolt.Tx) error {
 			if err := f.pages(tx).check(); err != nil {
 				return err
@@ -211,11 +211,11 @@ func (f *file) checkEntries(tx *bolt.Tx) error {
 	if err != nil {
 		return err
 	}
-	var got totals
+	var got Totals
 	r := &fileReader{tx: tx}
-	for t := range tableCount {
+	for t := range TableCount {
 		r.ascend(t, nil, nil, func(k, v []byte) bool {
-			got.replace(t, k, nil, v)
+			got.Replace(t, k, nil, v)
 			return true
 		})
 	}
@@ -226,12 +226,12 @@ func (f *file) checkEntries(tx *bolt.Tx) error {
 }
 
 // replayLog finds the synced state: bbolt's, and whatever the log adds to it.
-func (f *file) replayLog(tx *bolt.Tx, sums totals) error {
+func (f *file) replayLog(tx *bolt.Tx, sums Totals) error {
 	state := &syncedState{txID: tx.ID(), totals: sums}
 	f.state.Store(state)
 	r := mergedReader{fileReader{tx: tx}, &state.pending}
 	return f.log.replay(tx.ID(), func(t Table, k, v []byte) {
-		state.totals.replace(t, k, r.Get(t, k), v)
+		state.totals.Replace(t, k, r.Get(t, k), v)
 		state.add(t, k, v)
 	})
 }

@@ -35,7 +35,7 @@ func unseal(t Table, k, stored []byte) []byte {
 // fileReader reads a bbolt transaction. Like bbolt it panics on damage, and file.guard catches that.
 type fileReader struct {
 	tx      *bolt.Tx
-	buckets [tableCount]*bolt.Bucket
+	buckets [TableCount]*bolt.Bucket
 	scanned int
 }
 

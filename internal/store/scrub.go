@@ -24,7 +24,7 @@ func (f *file) scrub() error {
 		return nil
 	}
 	f.scrubber.next = time.Now().Add(scrubInterval)
-	err := f.guard(func() error {
+	err := f.Guard(func() error {
 		tx, err := f.beginTx(false)
 		if err != nil {
 			return err

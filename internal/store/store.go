@@ -1,4 +1,4 @@
-// Package store keeps a peer's state in ordered key-value tables, in a file or on a simulated disk.
+// Package store keeps a peer's state in ordered key-value tables, in a file or on another Medium.
 package store
 
 import "errors"
@@ -15,7 +15,7 @@ const (
 	Identities
 	Profiles
 	Muted
-	tableCount
+	TableCount
 )
 
 // Limits on one entry. A key is never empty; a value may be.
@@ -81,21 +81,22 @@ type Store interface {
 	Close() error
 }
 
-func checkEntry(t Table, k, v []byte) error {
-	if t >= tableCount || len(k) == 0 || len(k) > MaxKeyBytes || len(v) > MaxValueBytes {
+// CheckEntry returns ErrBadEntry if no store would take an entry.
+func CheckEntry(t Table, k, v []byte) error {
+	if t >= TableCount || len(k) == 0 || len(k) > MaxKeyBytes || len(v) > MaxValueBytes {
 		return ErrBadEntry
 	}
 	return nil
 }
 
-// totals is the size of a store's contents.
-type totals struct {
-	Entries [tableCount]int64
+// Totals is the size of a store's contents.
+type Totals struct {
+	Entries [TableCount]int64
 	Bytes   int64
 }
 
-// replace accounts for a key's value changing from old to next. Nil is absent.
-func (s *totals) replace(t Table, k, old, next []byte) {
+// Replace accounts for a key's value changing from old to next. Nil is absent.
+func (s *Totals) Replace(t Table, k, old, next []byte) {
 	if old != nil {
 		s.Entries[t]--
 		s.Bytes -= int64(len(k) + len(old))

@@ -42,7 +42,7 @@ func onBoth(t *testing.T, test func(t *testing.T, open func() Store)) {
 		path := tempPath(t)
 		test(t, func() Store { return openFile(t, path, Options{}) })
 	})
-	t.Run("disk", func(t *testing.T) { test(t, NewDisk().Open) })
+	t.Run("disk", func(t *testing.T) { test(t, Simulated()) })
 }
 
 func put(s Store, key, value string) error {
@@ -62,7 +62,7 @@ func get(tb testing.TB, s Store, key string) (value string) {
 // model is what one table should hold.
 type model map[string]string
 
-func (m model) entries(yield func(k, v []byte) bool) {
+func (m model) Entries(yield func(k, v []byte) bool) {
 	for _, k := range slices.Sorted(maps.Keys(m)) {
 		if !yield([]byte(k), []byte(m[k])) {
 			return
@@ -121,8 +121,8 @@ func checkRandomRead(t *testing.T, rng *rand.Rand, r Reader, m model) {
 		}
 	}
 	var got, want []string
-	for k, v := range m.entries {
-		if within(k, bounds[0], bounds[1]) {
+	for k, v := range m.Entries {
+		if bytes.Compare(bounds[0], k) <= 0 && (bounds[1] == nil || bytes.Compare(k, bounds[1]) <= 0) {
 			want = append(want, string(k)+string(v))
 		}
 	}
@@ -164,7 +164,7 @@ func TestMatchesModel(t *testing.T) {
 			t.Log("seed", seed)
 			rng, s, m := rand.New(rand.NewPCG(seed, 0)), open(), model{}
 			for _, part := range []model{numberedModel(300, 500), numberedModel(50, 200), numberedModel(190, 210)} {
-				must(t, Load(s, Postings, part.entries))
+				must(t, Load(s, Postings, part.Entries))
 				maps.Copy(m, part)
 			}
 			for range 150 {
@@ -243,7 +243,7 @@ func TestMisuseIsRefused(t *testing.T) {
 			wantError(t, w.Put(Meta, nil, nil), ErrBadEntry)
 			wantError(t, w.Put(Meta, make([]byte, MaxKeyBytes+1), nil), ErrBadEntry)
 			wantError(t, w.Put(Meta, key, make([]byte, MaxValueBytes+1)), ErrBadEntry)
-			wantError(t, w.Put(tableCount, key, nil), ErrBadEntry)
+			wantError(t, w.Put(TableCount, key, nil), ErrBadEntry)
 			must(t, w.Put(Muted, key, nil))
 			w.Ascend(Muted, nil, nil, func(k, _ []byte) bool { wantError(t, w.Delete(Muted, k), errIterating); return true })
 			return nil
@@ -274,4 +274,16 @@ func TestCommitsRiseAsWritesAppear(t *testing.T) {
 			}
 		}
 	})
+}
+
+// wantShrinks checks that a full store can put a tombstone in a post's place, and delete.
+func wantShrinks(t *testing.T, s Store, want model) {
+	t.Helper()
+	must(t, put(s, numbered(0), "tombstone"))
+	want[numbered(0)] = "tombstone"
+	for i := len(want) - 1; i > 0; i -= 2 {
+		must(t, remove(s, numbered(i)))
+		delete(want, numbered(i))
+	}
+	wantContents(t, s, want)
 }

@@ -28,22 +28,22 @@ type fileWriter struct {
 	mergedReader
 	file   *file
 	next   *syncedState
-	owned  [tableCount]bool // The tables whose edits it has cloned.
+	owned  [TableCount]bool // The tables whose edits it has cloned.
 	record []byte           // For the log. Nil once it is too large.
 }
 
-func (f *file) begin() (transaction, error) {
+func (f *file) Begin() (Transaction, error) {
 	next := *f.state.Load()
 	next.reverting = nil
 	w := &fileWriter{file: f, next: &next, record: make([]byte, recordHeaderBytes, 512)}
 	w.edits = &next.pending
-	return w, f.guard(func() (err error) {
+	return w, f.Guard(func() (err error) {
 		w.base.tx, err = f.beginTx(false)
 		return err
 	})
 }
 
-func (w *fileWriter) set(t Table, k, v []byte, replaces bool) {
+func (w *fileWriter) Set(t Table, k, v []byte, replaces bool) {
 	if replaces && t != Meta {
 		w.file.scrubber.due = true
 	}
@@ -58,7 +58,7 @@ func (w *fileWriter) set(t Table, k, v []byte, replaces bool) {
 	}
 }
 
-func (w *fileWriter) fits(growth int64, postings bool) bool {
+func (w *fileWriter) Fits(growth int64, postings bool) bool {
 	f := w.file
 	return f.reserve.restore() && w.withinLimit((growth+f.state.Load().pendingBytes)*pageOverhead, postings)
 }
@@ -71,12 +71,12 @@ func (w *fileWriter) withinLimit(more int64, postings bool) bool {
 	return limit <= 0 || w.base.tx.Size()-int64(w.file.db.Stats().FreeAlloc)+more <= limit
 }
 
-func (w *fileWriter) commit(sums totals) error {
+func (w *fileWriter) Commit(sums Totals) error {
 	f := w.file
 	w.next.totals = sums
 	w.next.commits++
 	small := w.record != nil && !f.scrubber.wanted() && w.claimRoom()
-	w.abort()
+	w.Abort()
 	if err := f.failed(); err != nil {
 		return err
 	}
@@ -116,7 +116,7 @@ func (w *fileWriter) claimRoom() bool {
 	return true
 }
 
-func (w *fileWriter) abort() { _ = w.base.tx.Rollback() } // It fails only if the transaction has ended.
+func (w *fileWriter) Abort() { _ = w.base.tx.Rollback() } // It fails only if the transaction has ended.
 
 // checkpoint commits a state to bbolt, and empties the log.
 func (f *file) checkpoint(next *syncedState) error {
@@ -136,7 +136,7 @@ func (f *file) checkpoint(next *syncedState) error {
 
 // commitToBolt leaves readers with the state before next.
 func (f *file) commitToBolt(next *syncedState) (txID int, err error) {
-	err = f.guard(func() error {
+	err = f.Guard(func() error {
 		tx, err := f.beginTx(true)
 		if err != nil {
 			return err
@@ -156,23 +156,23 @@ func (f *file) commitToBolt(next *syncedState) (txID int, err error) {
 }
 
 func (s *syncedState) add(t Table, k, v []byte) {
-	s.pending.set(t, newEdit(k, v))
+	s.pending.set(t, NewEdit(k, v))
 	s.sets++
 	s.pendingBytes += int64(len(k) + len(v))
 }
 
 func (s *syncedState) applyTo(tx *bolt.Tx) {
 	r := fileReader{tx: tx}
-	for t := range tableCount {
+	for t := range TableCount {
 		if len(s.pending[t]) >= bulkSets {
 			r.bucket(t).FillPercent = 0.9
 		}
 		for _, e := range s.pending[t] {
 			var err error
 			if e.deleted {
-				err = r.bucket(t).Delete(e.key())
+				err = r.bucket(t).Delete(e.Key())
 			} else {
-				err = r.bucket(t).Put(e.key(), seal(t, e.key(), e.value()))
+				err = r.bucket(t).Put(e.Key(), seal(t, e.Key(), e.Value()))
 			}
 			if err != nil {
 				panic(damaged("table %d: %v", t, err)) // The entry was checked, so only damage is left.

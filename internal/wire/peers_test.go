@@ -12,11 +12,11 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -29,7 +29,7 @@ func startPeers(t *testing.T, intercept transport.Interceptor) (peers []*node.No
 	}
 	roster, links := must(overlay.NewRoster(rules, enrolled)), simnet.New(1)
 	for n, m := range enrolled {
-		st, source := store.NewDisk().Open(), rand.NewChaCha8([32]byte{byte(n)})
+		st, source := simdisk.NewDisk().Open(), rand.NewChaCha8([32]byte{byte(n)})
 		if err := node.Prepare(st, node.Prepared{Rules: rules, Key: m.Key, Addr: m.Addr, Roster: roster, Member: true, Rand: rand.New(source)}); err != nil {
 			t.Fatal(err)
 		}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -29,23 +30,23 @@ type Disk interface {
 // MemoryDisk is a simulated disk.
 type MemoryDisk struct {
 	mu   sync.Mutex
-	disk *store.Disk
+	disk *simdisk.Disk
 }
 
 func newMemoryDisk() *MemoryDisk {
 	d := &MemoryDisk{}
-	d.replace(store.NewDisk())
+	d.replace(simdisk.NewDisk())
 	return d
 }
 
 // Device returns the disk that is now in the peer.
-func (d *MemoryDisk) Device() *store.Disk {
+func (d *MemoryDisk) Device() *simdisk.Disk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.disk
 }
 
-func (d *MemoryDisk) replace(disk *store.Disk) {
+func (d *MemoryDisk) replace(disk *simdisk.Disk) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	disk.SetFull(false)
@@ -58,7 +59,7 @@ func (d *MemoryDisk) Open() (store.Store, error) { return d.Device().Open(), nil
 
 // Wipe implements Disk.
 func (d *MemoryDisk) Wipe() error {
-	d.replace(store.NewDisk())
+	d.replace(simdisk.NewDisk())
 	return nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/preload"
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
@@ -53,7 +54,7 @@ type device struct {
 	*node.Node
 	preload.Device
 	host          *simnet.Host
-	disk          *store.Disk
+	disk          *simdisk.Disk
 	store         store.Store
 	hostile, rash bool
 	tricks        []trick
@@ -87,7 +88,7 @@ func (w *world) add(storing bool) *device {
 	host, err := w.net.Add(simnet.Link{Delay: delay})
 	w.check(err)
 	key := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", n))
-	d := &device{Device: preload.Device{Key: key, Addr: host.Addr(), Storing: storing, Delay: delay}, host: host, disk: store.NewDisk()}
+	d := &device{Device: preload.Device{Key: key, Addr: host.Addr(), Storing: storing, Delay: delay}, host: host, disk: simdisk.NewDisk()}
 	d.store = d.disk.Open()
 	w.all = append(w.all, d)
 	return d

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/workload"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -116,9 +117,9 @@ func stretches(arc ring.Arc) []stretch {
 
 // Fill puts an arc's entries on a simulated disk. If shared is not nil it must
 // hold the whole index, and the disk refers to it instead of taking a copy.
-func (x *Index) Fill(disk *store.Disk, arc ring.Arc, shared *store.Run) (err error) {
+func (x *Index) Fill(disk *simdisk.Disk, arc ring.Arc, shared *simdisk.Run) (err error) {
 	if shared == nil {
-		if shared, err = store.NewRun(x.Entries(arc)); err != nil {
+		if shared, err = simdisk.NewRun(x.Entries(arc)); err != nil {
 			return err
 		}
 	}

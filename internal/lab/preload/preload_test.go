@@ -14,6 +14,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/lab/workload"
 	"github.com/murmur-search/murmur/internal/network"
@@ -82,7 +83,7 @@ func TestPublishingGivesTheSameStores(t *testing.T) {
 		var peer *node.Node
 		var verdicts sync.Map // every signature here is good, so the first verdict on it will do
 		for i, host := range hosts {
-			stores = append(stores, store.NewDisk().Open())
+			stores = append(stores, simdisk.NewDisk().Open())
 			if err := net.Prepare(stores[i], i); err != nil {
 				t.Fatal(err)
 			}
@@ -109,7 +110,7 @@ func TestPublishingGivesTheSameStores(t *testing.T) {
 		index := indexOf(past, everywhere)
 		for i, published := range stores {
 			arc, _ := net.Holds(i)
-			disk := store.NewDisk()
+			disk := simdisk.NewDisk()
 			if err := index.Fill(disk, arc, nil); err != nil {
 				t.Fatal(err)
 			}
@@ -180,7 +181,7 @@ func TestEveryRecordLiesInEachOfItsHomes(t *testing.T) {
 	for author := range past.Profiles {
 		add(must(past.SignProfile(author)))
 	}
-	disk := store.NewDisk()
+	disk := simdisk.NewDisk()
 	if err := indexOf(past, everywhere).Fill(disk, ring.Arc{}, nil); err != nil {
 		t.Fatal(err)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/preload"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
@@ -76,9 +77,9 @@ func (r *runner) prepare() error {
 		return err
 	}
 	r.Progress.enter("loading the stores", int64(len(peers)))
-	var shared *store.Run
+	var shared *simdisk.Run
 	if s.Mode == scenario.Virtual {
-		if shared, err = store.NewRun(index.Entries(ring.Arc{})); err != nil {
+		if shared, err = simdisk.NewRun(index.Entries(ring.Arc{})); err != nil {
 			return err
 		}
 	}
@@ -87,7 +88,7 @@ func (r *runner) prepare() error {
 	})
 }
 
-func loadPeer(p *fleet.Peer, net *preload.Network, index *preload.Index, shared *store.Run) (err error) {
+func loadPeer(p *fleet.Peer, net *preload.Network, index *preload.Index, shared *simdisk.Run) (err error) {
 	if err := p.Disk.Wipe(); err != nil {
 		return err
 	}
@@ -104,7 +105,7 @@ func loadPeer(p *fleet.Peer, net *preload.Network, index *preload.Index, shared 
 	}
 	defer func() { err = errors.Join(err, opened.Close()) }()
 	if stores && !inMemory {
-		if err := store.Load(opened, store.Postings, index.Entries(arc)); err != nil {
+		if err := simdisk.Load(opened, store.Postings, index.Entries(arc)); err != nil {
 			return err
 		}
 	}

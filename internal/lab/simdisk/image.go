@@ -1,4 +1,4 @@
-package store
+package simdisk
 
 import (
 	"bytes"
@@ -6,71 +6,53 @@ import (
 	"slices"
 
 	"github.com/google/btree"
+
+	"github.com/murmur-search/murmur/internal/store"
 )
 
 // image is the contents of a simulated disk. Once published it never changes, so readers need no lock.
 type image struct {
 	commits uint64
-	tables  [tableCount]layers
-	totals  totals
+	tables  [store.TableCount]layers
+	totals  store.Totals
 }
 
 // layers is a table: bulk-loaded runs, under a copy-on-write tree of later edits.
 type layers struct {
 	runs  []Run // Sorted, not empty, and not overlapping.
-	edits *btree.BTreeG[edit]
-}
-
-// edit holds its key and value in one allocation.
-type edit struct {
-	data    []byte
-	keyLen  uint32
-	deleted bool // Hides the key in the layer below.
+	edits *btree.BTreeG[store.Edit]
 }
 
 // editsDegree keeps the nodes small, since each commit copies a path of them.
 const editsDegree = 8
 
-func newEdit(k, v []byte) edit { return edit{slices.Concat(k, v), uint32(len(k)), v == nil} }
-
-func probe(key []byte) edit { return edit{data: key, keyLen: uint32(len(key))} }
-
-func (e edit) key() []byte { return e.data[:e.keyLen:e.keyLen] }
-
-func (e edit) value() []byte {
-	if e.deleted {
-		return nil
-	}
-	return slices.Clip(e.data[e.keyLen:])
+func newEdits() *btree.BTreeG[store.Edit] {
+	less := func(a, b store.Edit) bool { return bytes.Compare(a.Key(), b.Key()) < 0 }
+	return btree.NewWithFreeListG(editsDegree, less, btree.NewFreeListG[store.Edit](0))
 }
 
-func newEdits() *btree.BTreeG[edit] {
-	less := func(a, b edit) bool { return bytes.Compare(a.key(), b.key()) < 0 }
-	return btree.NewWithFreeListG(editsDegree, less, btree.NewFreeListG[edit](0))
-}
-
-func (m *image) Get(t Table, key []byte) []byte {
-	if t >= tableCount {
+func (m *image) Get(t store.Table, key []byte) []byte {
+	if t >= store.TableCount {
 		return nil
 	}
 	l := &m.tables[t]
 	if l.edits != nil {
-		if e, ok := l.edits.Get(probe(key)); ok {
-			return e.value()
+		if e, ok := l.edits.Get(store.Probe(key)); ok {
+			return e.Value()
 		}
 	}
 	return l.loaded(key)
 }
 
-func (m *image) Ascend(t Table, from, to []byte, f func(k, v []byte) bool) {
-	if t < tableCount {
-		m.tables[t].scan(from, to, upward, f)
+func (m *image) Ascend(t store.Table, from, to []byte, f func(k, v []byte) bool) {
+	if t < store.TableCount {
+		m.tables[t].scan(from, to, store.Upward, f)
 	}
 }
 
-func (m *image) Descend(t Table, from, to []byte, f func(k, v []byte) bool) {
-	if t < tableCount {
-		m.tables[t].scan(from, to, downward, f)
+func (m *image) Descend(t store.Table, from, to []byte, f func(k, v []byte) bool) {
+	if t < store.TableCount {
+		m.tables[t].scan(from, to, store.Downward, f)
 	}
 }
 
@@ -86,51 +68,43 @@ func (l *layers) loaded(key []byte) []byte {
 // set needs a tree of edits that no published image shares.
 func (l *layers) set(k, v []byte) {
 	if v == nil && l.loaded(k) == nil {
-		l.edits.Delete(probe(k))
+		l.edits.Delete(store.Probe(k))
 		return
 	}
-	l.edits.ReplaceOrInsert(newEdit(k, v))
+	l.edits.ReplaceOrInsert(store.NewEdit(k, v))
 }
-
-// direction is the sign of bytes.Compare(later, earlier) along a scan.
-type direction int
-
-const (
-	upward   direction = 1
-	downward direction = -1
-)
 
 func within(k, from, to []byte) bool {
 	return bytes.Compare(from, k) <= 0 && (to == nil || bytes.Compare(k, to) <= 0)
 }
 
 // scan merges the runs with the edits.
-func (l *layers) scan(from, to []byte, dir direction, f func(k, v []byte) bool) {
+func (l *layers) scan(from, to []byte, dir store.Direction, f func(k, v []byte) bool) {
 	loaded := runCursor{dir: dir}
 	for i := range l.runs {
 		if part := l.runs[i].between(from, to); len(part.slots) > 0 {
 			loaded.runs = append(loaded.runs, part)
 		}
 	}
-	if dir == downward {
+	if dir == store.Downward {
 		slices.Reverse(loaded.runs)
 	}
 	more := true
-	visit := func(e edit) bool {
-		if !within(e.key(), from, to) {
+	visit := func(e store.Edit) bool {
+		if !within(e.Key(), from, to) {
 			return false
 		}
-		more = loaded.visitBefore(e.key(), f) && (e.deleted || f(e.key(), e.value()))
+		more = loaded.visitBefore(e.Key(), f) && (e.Value() == nil || f(e.Key(), e.Value()))
 		return more
 	}
 	switch {
 	case l.edits == nil:
-	case dir == upward:
-		l.edits.AscendGreaterOrEqual(probe(from), visit)
+	case dir == store.Upward:
+		l.edits.AscendGreaterOrEqual(store.Probe(from), visit)
 	case to == nil:
 		l.edits.Descend(visit)
 	default:
-		l.edits.DescendLessOrEqual(probe(to), visit)
+		l.edits.DescendLessOrEqual(store.Probe(to), visit)
 	}
 	if more {
 		loaded.visitBefore(nil, f)
@@ -140,7 +114,7 @@ func (l *layers) scan(from, to []byte, dir direction, f func(k, v []byte) bool) 
 // runCursor walks through runs that are listed in the order of the scan.
 type runCursor struct {
 	runs  []Run
-	dir   direction
+	dir   store.Direction
 	taken int // From runs[0].
 }
 
@@ -149,7 +123,7 @@ type runCursor struct {
 func (c *runCursor) visitBefore(key []byte, f func(k, v []byte) bool) bool {
 	for len(c.runs) > 0 {
 		run, i := &c.runs[0], c.taken
-		if c.dir == downward {
+		if c.dir == store.Downward {
 			i = len(run.slots) - 1 - i
 		}
 		k, v := run.at(i)
@@ -170,10 +144,11 @@ func (c *runCursor) visitBefore(key []byte, f func(k, v []byte) bool) bool {
 	return true
 }
 
-var errOccupied = errors.New("store: the table already has keys in the range to be shared")
+// ErrOccupied refuses to share a run among keys that are already there.
+var ErrOccupied = errors.New("simdisk: the table already has keys in the range to be shared")
 
 // withRun returns a copy of the image that also holds run, which is not empty.
-func (m *image) withRun(t Table, run Run) (*image, error) {
+func (m *image) withRun(t store.Table, run Run) (*image, error) {
 	first, _ := run.at(0)
 	last, _ := run.at(len(run.slots) - 1)
 	next := *m
@@ -188,13 +163,13 @@ func (m *image) withRun(t Table, run Run) (*image, error) {
 			occupied = true
 		}
 	}
-	l.scan(first, last, upward, func(_, _ []byte) bool { occupied = true; return false })
+	l.scan(first, last, store.Upward, func(_, _ []byte) bool { occupied = true; return false })
 	if occupied {
-		return nil, errOccupied
+		return nil, ErrOccupied
 	}
 	l.runs = slices.Insert(slices.Clone(l.runs), place, run)
 	for k, v := range run.all() {
-		next.totals.replace(t, k, nil, v)
+		next.totals.Replace(t, k, nil, v)
 	}
 	return &next, nil
 }

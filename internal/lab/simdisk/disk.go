@@ -1,9 +1,12 @@
-package store
+// Package simdisk gives stores a simulated disk in memory, and loads stores in bulk.
+package simdisk
 
 import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/store"
 )
 
 // Disk is a simulated disk in memory, for running many peers in one process. It holds no channel
@@ -21,12 +24,12 @@ type Disk struct {
 func NewDisk() *Disk { return &Disk{durable: &image{}} }
 
 // Open returns a store on the disk. An earlier store that is still open fails from now on.
-func (d *Disk) Open() Store {
+func (d *Disk) Open() store.Store {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.mounted = &mount{disk: d}
 	d.mounted.visible.Store(d.durable)
-	return newCommitter(d.mounted)
+	return opened{store.On(d.mounted), d.mounted}
 }
 
 // PowerLoss makes the open store fail with ErrClosed from now on. A write reaches the disk halfway
@@ -52,15 +55,15 @@ func (d *Disk) SetFull(full bool) { d.full.Store(full) }
 
 // Share adds the entries of run with from <= key <= to (nil is open) to a table, without copying
 // them. The table must have no keys among them, and no update may be in progress.
-func (d *Disk) Share(t Table, run *Run, from, to []byte) error {
+func (d *Disk) Share(t store.Table, run *Run, from, to []byte) error {
 	part := run.between(from, to)
 	switch {
-	case t >= tableCount:
-		return ErrBadEntry
+	case t >= store.TableCount:
+		return store.ErrBadEntry
 	case len(part.slots) == 0:
 		return nil
 	case d.full.Load():
-		return ErrFull
+		return store.ErrFull
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -75,6 +78,12 @@ func (d *Disk) Share(t Table, run *Run, from, to []byte) error {
 	return nil
 }
 
+// opened is a store on a Disk.
+type opened struct {
+	store.Store
+	mount *mount
+}
+
 // mount is the medium of a store on a Disk.
 type mount struct {
 	disk    *Disk
@@ -86,13 +95,13 @@ func (m *mount) ifPowered(f func()) error {
 	m.disk.mu.Lock()
 	defer m.disk.mu.Unlock()
 	if m.disk.mounted != m {
-		return ErrClosed
+		return store.ErrClosed
 	}
 	f()
 	return nil
 }
 
-func (m *mount) View(f func(Reader) error) error {
+func (m *mount) View(f func(store.Reader) error) error {
 	var state *image
 	if err := m.ifPowered(func() { state = m.visible.Load() }); err != nil {
 		return err
@@ -100,22 +109,24 @@ func (m *mount) View(f func(Reader) error) error {
 	return f(state)
 }
 
-func (m *mount) share(t Table, run *Run) error {
-	return m.View(func(Reader) error { return m.disk.Share(t, run, nil, nil) })
+func (m *mount) share(t store.Table, run *Run) error {
+	return m.View(func(store.Reader) error { return m.disk.Share(t, run, nil, nil) })
 }
 
-func (m *mount) synced() totals { return m.visible.Load().totals }
+func (m *mount) Synced() store.Totals { return m.visible.Load().totals }
 
 func (m *mount) Commits() uint64 { return m.visible.Load().commits }
 
-func (m *mount) guard(f func() error) error { return f() }
+func (m *mount) Check() error { return m.ifPowered(func() {}) }
 
-func (m *mount) begin() (transaction, error) {
+func (m *mount) Guard(f func() error) error { return f() }
+
+func (m *mount) Begin() (store.Transaction, error) {
 	tx := &draft{mount: m}
 	return tx, m.ifPowered(func() { tx.image = *m.visible.Load() })
 }
 
-func (m *mount) close() error {
+func (m *mount) Close() error {
 	_ = m.ifPowered(func() { m.disk.mounted = nil }) // Nothing is left to close after a power loss.
 	return nil
 }
@@ -124,10 +135,10 @@ func (m *mount) close() error {
 type draft struct {
 	image
 	mount *mount
-	owned [tableCount]bool // The tables whose edits it has cloned.
+	owned [store.TableCount]bool // The tables whose edits it has cloned.
 }
 
-func (d *draft) set(t Table, k, v []byte, _ bool) {
+func (d *draft) Set(t store.Table, k, v []byte, _ bool) {
 	l := &d.tables[t]
 	switch {
 	case l.edits == nil:
@@ -141,9 +152,9 @@ func (d *draft) set(t Table, k, v []byte, _ bool) {
 	l.set(k, v)
 }
 
-func (d *draft) fits(int64, bool) bool { return !d.mount.disk.full.Load() }
+func (d *draft) Fits(int64, bool) bool { return !d.mount.disk.full.Load() }
 
-func (d *draft) commit(sums totals) error {
+func (d *draft) Commit(sums store.Totals) error {
 	d.totals = sums
 	d.commits++
 	m, next := d.mount, d.image
@@ -156,4 +167,4 @@ func (d *draft) commit(sums totals) error {
 	return m.ifPowered(func() { m.visible.Store(&next) })
 }
 
-func (d *draft) abort() {}
+func (d *draft) Abort() {}

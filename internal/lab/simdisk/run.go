@@ -1,4 +1,4 @@
-package store
+package simdisk
 
 import (
 	"bytes"
@@ -6,6 +6,8 @@ import (
 	"hash/maphash"
 	"iter"
 	"sort"
+
+	"github.com/murmur-search/murmur/internal/store"
 )
 
 // Run is an immutable sorted list of entries that any number of simulated disks can share.
@@ -28,7 +30,7 @@ func NewRun(entries iter.Seq2[[]byte, []byte]) (*Run, error) {
 	seed, seen := maphash.MakeSeed(), map[uint64]extent{}
 	var last []byte
 	for k, v := range entries {
-		if err := errors.Join(checkEntry(Meta, k, v), checkOrder(last, k)); err != nil {
+		if err := errors.Join(store.CheckEntry(store.Meta, k, v), checkOrder(last, k)); err != nil {
 			return nil, err
 		}
 		key, hash := r.add(k), maphash.Bytes(seed, v)

@@ -1,35 +1,36 @@
-package store
+package simdisk
 
 import (
 	"bytes"
 	"errors"
 	"fmt"
 	"iter"
+
+	"github.com/murmur-search/murmur/internal/store"
 )
 
 // loadBatchBytes bounds the memory that one transaction of a bulk load takes.
 const loadBatchBytes = 4 << 20
 
 // Load puts entries, whose keys must rise, into a table. It copies them, so the iterator may reuse
-// its buffers. It is not atomic. To fill many simulated disks with the same entries, see Disk.Share.
-func Load(s Store, t Table, entries iter.Seq2[[]byte, []byte]) error {
-	if c, ok := s.(*committer); ok {
-		if m, ok := c.medium.(*mount); ok {
-			run, err := NewRun(entries)
-			if err != nil {
-				return err
-			}
-			if err = c.alone(func() error { return m.share(t, run) }); !errors.Is(err, errOccupied) {
-				return err
-			}
-			entries = run.all()
+// its buffers. It is not atomic, and no update may be in progress.
+// To fill many simulated disks with the same entries, see Disk.Share.
+func Load(s store.Store, t store.Table, entries iter.Seq2[[]byte, []byte]) error {
+	if o, simulated := s.(opened); simulated {
+		run, err := NewRun(entries)
+		if err != nil {
+			return err
 		}
+		if err = o.mount.share(t, run); !errors.Is(err, ErrOccupied) {
+			return err
+		}
+		entries = run.all()
 	}
 	next, stop := iter.Pull2(entries)
 	defer stop()
 	var last []byte
 	for more := true; more; {
-		err := s.Update(func(w Writer) error {
+		err := s.Update(func(w store.Writer) error {
 			for size := 0; size < loadBatchBytes; {
 				var k, v []byte
 				if k, v, more = next(); !more {
@@ -52,7 +53,7 @@ func Load(s Store, t Table, entries iter.Seq2[[]byte, []byte]) error {
 
 func checkOrder(last, key []byte) error {
 	if bytes.Compare(last, key) >= 0 {
-		return fmt.Errorf("%w: key %x does not come after %x", ErrBadEntry, key, last)
+		return fmt.Errorf("%w: key %x does not come after %x", store.ErrBadEntry, key, last)
 	}
 	return nil
 }
