@@ -41,7 +41,15 @@ type History struct {
 	Proven, Active bool
 	// ProvenIn is, until it is Proven again, the last run in which it was.
 	ProvenIn uint32 `cbor:"-"`
+	// BrokenUntil is the Unix time until which answers are partial, because other peers may have re-formed
+	// the set without this one's knowledge; else 0. Rooted then holds only of the writes before SureAt.
+	BrokenUntil int64 `cbor:"-"`
+	// SureAt is, in doubt or after a break, the Unix time at which no set was unknown yet.
+	SureAt int64 `cbor:"-"`
 }
+
+// Partial reports whether saved writes may be lacking in spite of a lease.
+func (h *History) Partial() bool { return h.DoubtUntil != 0 || h.BrokenUntil != 0 }
 
 // Report is another peer's history, from a poll at which it named the same set as we do, and
 // after which everything that it held was copied.
@@ -73,6 +81,8 @@ type State struct {
 	Since time.Duration
 	// AsOf is the time before which every saved write is here.
 	AsOf time.Duration
+	// called is the latest DoubtUntil that a roll call of this peer has answered.
+	called int64
 }
 
 // Founded returns the state of a peer that holds everything ever written.
@@ -120,15 +130,21 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 	usable := append(make([]Report, 0, len(reports)+1), Report{From: self.ID, Asked: now, History: s.History, Memory: self.Memory})
 	for _, r := range reports {
 		if r.Asked >= s.Since && now-r.Asked < Term {
-			usable = append(usable, r)
+			usable = append(usable, s.discount(r))
 		}
 	}
 	slices.SortStableFunc(usable, func(a, b Report) int { return cmp.Compare(b.Asked, a.Asked) })
 
-	if group := newestQuorum(s.Named, usable, whole); s.mayJoin(self.ID, group) {
-		s.History = Founded(nil).History
-		s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
-		return s, true
+	for _, in := range [...]scope{unbroken, whole} {
+		if group := newestQuorum(s.Named, usable, in); s.mayJoin(self.ID, group) {
+			s.History = Founded(nil).History
+			if in == whole {
+				s.Rooted = false
+				s.inherit(group)
+			}
+			s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
+			return s, true
+		}
 	}
 	if s.Rooted && s.DoubtUntil == 0 && stuck < Patience {
 		return s, false
@@ -141,8 +157,9 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 		s.Owed = union(s.Owed, s.Open...)
 	}
 	for _, r := range group {
-		s.Owed, s.Rooted, s.DoubtUntil = union(s.Owed, r.Owed...), s.Rooted || r.Rooted, max(s.DoubtUntil, r.DoubtUntil)
+		s.Owed, s.DoubtUntil = union(s.Owed, r.Owed...), max(s.DoubtUntil, r.DoubtUntil)
 	}
+	s.inherit(group)
 	s.Open, s.Active, s.AsOf = nil, true, max(s.AsOf, group[len(group)-1].Asked)
 	s.bound()
 	return s, true
@@ -165,9 +182,9 @@ func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Du
 	group := slices.DeleteFunc(seconded(s.Named, append([]Report{{From: self.ID, History: s.History, Memory: self.Memory}}, reports...), stuck), func(r Report) bool {
 		return r.From != self.ID && (!s.Named.Has(r.From) || r.Asked < s.Since)
 	})
-	owed, rooted := s.Owed, false
+	owed := s.Owed
 	for _, r := range group {
-		owed, rooted = union(union(owed, r.Open...), r.Owed...), rooted || r.Rooted
+		owed = union(union(owed, r.Open...), r.Owed...)
 	}
 	present := len(group)
 	if !s.Named.Has(self.ID) {
@@ -179,7 +196,9 @@ func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Du
 	if !witnessed(s.Named, s.Named, group, whole) {
 		owed = union(owed, s.Named)
 	}
-	s.Open, s.Owed, s.Rooted, s.Active = nil, owed, rooted, true
+	s.inherit(group)
+	s.Open, s.Owed, s.Active = nil, owed, true
+	s.SureAt = earlier(s.RollSince(), wall.Add(-stuck-Term).Unix())
 	s.DoubtUntil = wall.Add(DoubtLasts).Unix()
 	s.bound()
 	return s, true
@@ -208,20 +227,27 @@ func seconded(named Set, reports []Report, stuck time.Duration) []Report {
 	return kept
 }
 
-// Age ends a doubt whose day is over: the lost replicas then count as crashed.
+// Age ends a doubt or a break whose day is over: the lost replicas then count as crashed.
 func (s State) Age(wall time.Time) State {
 	if s.DoubtUntil != 0 && wall.Unix() >= s.DoubtUntil {
 		s.Owed, s.DoubtUntil, s.Rooted, s.Proven = nil, 0, true, s.Active
+	}
+	if wall.Unix() >= s.BrokenUntil {
+		s.BrokenUntil = 0
+	}
+	if !s.Partial() {
+		s.SureAt = 0
 	}
 	return s
 }
 
 // scope is the part of the past that a quorum accounts for.
-type scope bool
+type scope uint8
 
 const (
-	whole          scope = true
-	sinceReforming scope = false
+	unbroken       scope = iota // every write
+	whole                       // those of the sets that its members know of
+	sinceReforming              // those of the re-formed set
 )
 
 // newestQuorum returns a quorum from the shortest prefix of reports that holds one, in their order.
@@ -242,7 +268,7 @@ func quorum(named Set, group []Report, in scope) []Report {
 	for witnessed(named, named, group, in) && slices.ContainsFunc(group, func(r Report) bool { return r.anchors(in) }) {
 		unmet := func(s Set) bool { return !witnessed(s, named, group, in) }
 		needy := func(r Report) bool {
-			return slices.ContainsFunc(r.Open, unmet) || in == whole && slices.ContainsFunc(r.Owed, unmet)
+			return slices.ContainsFunc(r.Open, unmet) || in != sinceReforming && slices.ContainsFunc(r.Owed, unmet)
 		}
 		first := slices.IndexFunc(group, needy)
 		if first < 0 {
@@ -255,13 +281,14 @@ func quorum(named Set, group []Report, in scope) []Report {
 
 // anchors reports whether a history reaches back far enough to say which sets could have saved writes.
 func (h *History) anchors(in scope) bool {
-	if in == whole {
-		return h.Rooted
+	if in == sinceReforming {
+		return h.DoubtUntil != 0
 	}
-	return h.DoubtUntil != 0
+	return h.Rooted && (in == whole || h.BrokenUntil == 0)
 }
 
-// witnessed reports whether the group holds a steady majority of a set, or else all of it. A member
+// witnessed reports whether the group holds a steady majority of a set, or else all of it but one, which
+// is two of any three that saved a write. A member
 // that has forgotten the set cannot say what followed it, and is no witness.
 func witnessed(s, named Set, group []Report, in scope) bool {
 	present, steady, liars := 0, 0, 0
@@ -281,20 +308,22 @@ func witnessed(s, named Set, group []Report, in scope) bool {
 	if len(s) > 0 && steady+liars >= s.Majority() {
 		return true
 	}
-	if len(s) == 0 || present+liars < len(s) {
+	if len(s) == 0 || present+liars < len(s)-btoi(len(s) >= ring.Quorum && liars == 0) {
 		return false
 	}
 	// The restarted could have saved a write by themselves. If one's disk has gone back, so may all of theirs.
-	return in == sinceReforming || present-steady < s.Majority() || onlyRestarted(s, group)
+	return in == sinceReforming || len(s)-liars-steady < s.Majority() || onlyRestarted(s, group)
 }
 
 // Equal reports whether two histories say the same.
 func (h *History) Equal(other *History) bool {
 	return h.Rooted == other.Rooted && h.DoubtUntil == other.DoubtUntil && h.Proven == other.Proven && h.Active == other.Active &&
-		h.ProvenIn == other.ProvenIn && slices.EqualFunc(h.Open, other.Open, Set.Same) && slices.EqualFunc(h.Owed, other.Owed, Set.Same)
+		h.ProvenIn == other.ProvenIn && h.BrokenUntil == other.BrokenUntil && h.SureAt == other.SureAt &&
+		slices.EqualFunc(h.Open, other.Open, Set.Same) && slices.EqualFunc(h.Owed, other.Owed, Set.Same)
 }
 
 // String describes the history for a log.
 func (h *History) String() string {
-	return fmt.Sprintf("open %d, owed %d, rooted %t, doubt %t, proven %t", len(h.Open), len(h.Owed), h.Rooted, h.DoubtUntil != 0, h.Proven)
+	return fmt.Sprintf("open %d, owed %d, rooted %t, doubt %t, broken %t, proven %t",
+		len(h.Open), len(h.Owed), h.Rooted, h.DoubtUntil != 0, h.BrokenUntil != 0, h.Proven)
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/standing"
 )
 
 func TestASearchThatGetsNowhereLeavesRoomForLateTimers(t *testing.T) {
@@ -28,7 +28,7 @@ func TestSearchesEndSoonerInASplitNetwork(t *testing.T) {
 			w.kill(p)
 		}
 		reader := w.peers[0]
-		w.eventually("the reader finds the network split", func() bool { return reader.Client().Overlay.Standing() == overlay.Split })
+		w.eventually("the reader finds the network split", func() bool { return reader.Client().Overlay.Standing().Level == standing.Split })
 		for _, p := range w.peers[1:] {
 			w.kill(p)
 		}

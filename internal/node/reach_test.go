@@ -65,13 +65,13 @@ func setNAT(p *peer, on bool) {
 }
 
 func TestStallsDuringTestsOfReachabilityLeaveThreePeersWriting(t *testing.T) {
-	var stall func()
+	var stall func(transport.Peer)
 	var mu sync.Mutex
 	inEmptyWorld(t, func(cfg *node.Config) {
-		cfg.Intercept = func(_ context.Context, code uint8, _ transport.Peer, _ any, next func() (any, error)) (any, error) {
+		cfg.Intercept = func(_ context.Context, code uint8, from transport.Peer, _ any, next func() (any, error)) (any, error) {
 			mu.Lock()
 			if code == overlay.ReachMethod.Code && stall != nil {
-				stall()
+				stall(from)
 			}
 			mu.Unlock()
 			return next()
@@ -79,13 +79,16 @@ func TestStallsDuringTestsOfReachabilityLeaveThreePeersWriting(t *testing.T) {
 	}, func(_ *testing.T, w *world) {
 		w.grow(3)
 		victim := w.peers[1]
-		set := func(f func()) {
+		set := func(f func(transport.Peer)) {
 			mu.Lock()
 			defer mu.Unlock()
 			stall = f
 		}
 		// Every knock is lost, and the victim is back in time for the reply.
-		set(func() {
+		set(func(asker transport.Peer) {
+			if asker.Addr != victim.Addr() {
+				return // the end of another's stall would let a knock through
+			}
 			victim.host.SetState(simnet.Asleep)
 			time.AfterFunc(2500*time.Millisecond, func() { victim.host.SetState(simnet.Awake) })
 		})

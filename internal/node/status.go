@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -87,7 +88,7 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 	if n.rules.Public {
 		reachAdvice += " The network was founded on a public address, so only peers on public addresses store."
 	}
-	joined, standing, skew := o.Joined(), o.Standing(), n.clock.Skew()
+	joined, level, skew := o.Joined(), o.Standing().Level, n.clock.Skew()
 	report(presence.Outside, "other_addresses", fmt.Sprintf("The network's members are at %v addresses, and this device cannot reach them there.", presence.Realm), outsideAdvice(presence.Realm))
 	report(!joined && !presence.Outside && version == nil, "not_joined", "No other peer of the network has answered.",
 		"Check the connection, or restart with --join and the address of a running peer.")
@@ -99,11 +100,11 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		"Nothing, if it is meant as a spare. Otherwise move it to another /24 (IPv6: /48), or run it with --client-only.")
 	report(presence.Displaced, "advertise_unused", "The advertised address does not work for this network, so the peer stores at the one at which others see it.",
 		"Correct --advertise. If the address changes, give a name that follows it.")
-	report(role != api.Client && standing == overlay.CutOff, "cut_off", "Most of the network does not answer, so this peer serves nothing.",
+	report(role != api.Client && level == standing.CutOff, "cut_off", "Most of the network does not answer, so this peer serves nothing.",
 		"Check the connection. It resumes by itself.")
 	report(joined && role == api.Client && o.Offline(), "cut_off", "No other peer answers, so searches fail and posts stay pending.",
 		"Check the connection. It resumes by itself.")
-	report(role == api.CatchingUp && standing != overlay.CutOff && !health.DiskFull && version == nil, "catching_up", "The peer is copying its shards from its neighbours.",
+	report(role == api.CatchingUp && level != standing.CutOff && !health.DiskFull && version == nil, "catching_up", "The peer is copying its shards from its neighbours.",
 		"Wait. It can already search and publish.")
 	report(health.Doubtful, "replicas_lost", "Too many peers were lost at once, so this peer's answers are marked partial.",
 		"Bring the lost peers back. Otherwise the mark lapses after a day.")

@@ -172,13 +172,12 @@ func (o *Overlay) admit(e *entry) {
 		o.log.Info("a peer with a lower key holds this subnet's place", "peer", e.Peer)
 		o.dropOut()
 	}
-	returned := o.table.gone[e.Peer.ID] != nil || slices.Contains(o.lease.frozen, e.member())
 	o.table.put(e)
 	o.tableChanged()
+	if o.footing.admitted++; 8*o.footing.admitted > len(o.table.live) {
+		o.wakeRounds.raise() // until they are in the baseline, all depend on those who were there before
+	}
 	if o.isNear(e.pos) {
-		if returned {
-			o.lease.unsettle(o.clock.Elapsed())
-		}
 		o.nearChanged(e.fact(false))
 	}
 }

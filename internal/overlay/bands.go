@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -84,18 +85,18 @@ func (o *Overlay) spares(members []*entry, partner transport.Peer) (spares []tra
 }
 
 // digest asks a band's partner whether it agrees with us, and fetches the difference in the
-// background if it does not. Only the first partner's status is returned, so a census stays fair.
-func (o *Overlay) digest(b band) (Status, error) {
+// background if it does not. Only the first partner gets the ballot, so a census stays fair.
+func (o *Overlay) digest(b band, ballot *Ballot) (DigestReply, error) {
 	o.mu.Lock()
 	ours, total := o.table.sums(b.span)
 	o.mu.Unlock()
-	rep, err := ask(o.ctx, o, DigestMethod, b.partner, Digest{Span: b.span, Sum: total}, 2*o.patience())
+	rep, err := ask(o.ctx, o, DigestMethod, b.partner, Digest{Span: b.span, Sum: total, Ballot: ballot}, 2*o.patience())
 	if !answered(err) && len(b.spares) > 0 {
 		next := band{b.span, b.spares[0], b.spares[1:], b.near}
-		o.tasks.spawn(func() { _, _ = o.digest(next) })
+		o.tasks.spawn(func() { _, _ = o.digest(next, nil) })
 	}
-	if err != nil || len(rep.Sums) != len(ours) || rep.Status.Standing == CutOff || o.Distrusted(b.partner.ID) {
-		return rep.Status, err
+	if err != nil || len(rep.Sums) != len(ours) || rep.Status.Standing == standing.CutOff || o.Distrusted(b.partner.ID) {
+		return rep, err
 	}
 	f := fetch{span: b.span, limit: maxFacts, pages: pullPages, near: b.near}
 	for i, sum := range ours {
@@ -114,7 +115,7 @@ func (o *Overlay) digest(b band) (Status, error) {
 		o.mu.Unlock()
 		_, _ = o.exchange(o.ctx, b.partner, f) // the next round makes up for a failure
 	})
-	return rep.Status, nil
+	return rep, nil
 }
 
 // resize brings the table to the width that the network's size calls for. The first time, that

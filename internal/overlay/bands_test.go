@@ -38,7 +38,7 @@ func TestAPullGoesOnPastSilentPartners(t *testing.T) {
 				q.start()
 			}
 		}
-		if _, err := p.digest(b); answered(err) {
+		if _, err := p.digest(b, nil); answered(err) {
 			t.Error("a census would count the silent partner as heard")
 		}
 		w.await("the last spare to be asked", 20*time.Second, func() error {

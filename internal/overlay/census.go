@@ -5,16 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
-	maxCensus = 256
-	// A sample shows the network whole once it has a lead of answers, and silentCost more for
-	// each peer that is silent. The lead is larger when there is reason for doubt.
-	usualLead  = 6
-	doubtLead  = 18
-	silentCost = 3
 	// slowPass is one of the two passes of a census that may end a Whole standing. Together they
 	// outlast most stalls. quickPass serves when there is no such standing to lose.
 	slowPass  = 3500 * time.Millisecond
@@ -23,129 +18,98 @@ const (
 	canaries = 3
 )
 
-// census is one check of standing. It asks a growing random sample of the baseline, and stops
-// as soon as the answers show the network whole.
+// census sends the requests of one check of standing.
 type census struct {
-	tally
-	baseline []Member
-	departed int  // how many of lease.departed the baseline includes
-	counted  bool // this peer counts itself
-	lead     int
-	pass     time.Duration
-	// borrowing, if set, ends the census early when it says that the tally will do.
-	borrowing func(tally) bool
-
-	order   []transport.Peer // the sample, the bands' partners first
-	bands   []band           // for the first of order
-	asked   int
-	heard   map[transport.ID]Status
+	*standing.Census
+	ballot Ballot
+	// bands are pulled by the same requests, where their partners are voters.
+	bands   []band
+	pass    time.Duration
 	replies chan reply
-	void    bool // we were paused or offline, so it says nothing about the others
+	// buried says that some voter has evicted our present record.
+	buried bool
 }
 
 type reply struct {
-	from   transport.ID
-	status Status
-	err    error
+	from transport.Peer
+	DigestReply
+	err error
 }
 
-// newCensus draws a sample of at most limit peers, after the bands' partners.
-func (o *Overlay) newCensus(bands []band, limit int) *census {
-	l := &o.lease
-	c := &census{
-		tally: tally{began: o.clock.Elapsed()}, baseline: o.baseline(), departed: len(l.departed),
-		counted: o.own.member, lead: doubtLead, pass: max(quickPass, o.patience()), heard: map[transport.ID]Status{},
-	}
-	if o.standing() == Whole {
-		c.lead, c.pass = usualLead+silentCost*max(0, len(o.suspects)-1), slowPass
-	}
-	drawn := map[transport.ID]bool{o.id: true}
+func (o *Overlay) newCensus(bands []band) *census {
+	var partners []transport.Peer
 	for _, b := range bands {
-		// While the baseline is frozen the table is one side's, and its members are no fair sample.
-		if drawn[b.partner.ID] || l.frozen != nil {
-			o.tasks.spawn(func() { _, _ = o.digest(b) })
-			continue
-		}
-		drawn[b.partner.ID] = true
-		c.order, c.bands = append(c.order, b.partner), append(c.bands, b)
+		partners = append(partners, b.partner)
 	}
-	for _, i := range o.rng.Perm(len(c.baseline)) {
-		m := c.baseline[i]
-		c.counted = c.counted || m.ID == o.id
-		if len(c.order) < limit && !drawn[m.ID] {
-			c.order = append(c.order, m.Peer)
-		}
+	state, level := o.baseline(), o.level()
+	o.footing.admitted = 0
+	c := &census{Census: state.Begin(partners, len(o.suspects), o.now(), o.rng), bands: bands, pass: max(quickPass, o.patience()), replies: make(chan reply)}
+	if c.ballot.Motions = c.Motions; level == standing.Whole {
+		c.pass = slowPass
 	}
-	c.replies = make(chan reply)
+	// After a lapse the record stays unsent: a peer that has forgotten its eviction would take it.
+	if o.own.member && level != standing.CutOff && (level == standing.Split || state.Borrows()) {
+		c.ballot.Record = new(o.own.record)
+	}
 	return c
 }
 
-// take runs the census.
-func (o *Overlay) take(ctx context.Context, c *census) {
+// take runs the census. It is void if we were paused or offline, and then says nothing about the others.
+func (o *Overlay) take(ctx context.Context, c *census) (void bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	call := func(p transport.Peer, f func() (Status, error)) {
+	poll := func(p transport.Peer) {
+		call := func() (DigestReply, error) { return ask(ctx, o, DigestMethod, p, Digest{Ballot: &c.ballot}, c.pass) }
+		if i := slices.IndexFunc(c.bands, func(b band) bool { return b.partner == p }); i >= 0 {
+			b := c.bands[i]
+			c.bands, call = slices.Delete(c.bands, i, i+1), func() (DigestReply, error) { return o.digest(b, &c.ballot) }
+		}
 		o.tasks.spawn(func() {
-			status, err := f()
+			rep, err := call()
 			select {
-			case c.replies <- reply{p.ID, status, err}:
+			case c.replies <- reply{p, rep, err}:
 			case <-ctx.Done():
 			}
 		})
 	}
-	ping := func(p transport.Peer) { call(p, func() (Status, error) { return o.ping(ctx, p, c.pass) }) }
 
-	for step := max(c.lead, len(c.bands)); c.asked < len(c.order); step = max(usualLead, c.asked) {
-		for end := min(c.asked+step, len(c.order)); c.asked < end; c.asked++ {
-			if i := c.asked; i < len(c.bands) {
-				call(c.order[i], func() (Status, error) { return o.digest(c.bands[i]) })
-			} else {
-				ping(c.order[i])
-			}
+	for wave := c.Next(); len(wave) > 0; wave = c.Next() {
+		for _, p := range wave {
+			poll(p)
 		}
-		if c.collect(ctx, o.grace()) < 0 {
-			return
+		for _, b := range c.bands {
+			o.tasks.spawn(func() { _, _ = o.digest(b, nil) })
 		}
-		if c.answers == 0 && c.asked >= doubtLead {
-			break // asking more is no use while nobody answers
+		if c.bands = nil; c.collect(ctx, o.grace(), func() bool { return c.Decided() && !c.Hopeful() }) < 0 {
+			return false
 		}
 	}
-	if c.collect(ctx, c.began+c.pass-o.clock.Elapsed()) < 0 {
-		return
+	if c.collect(ctx, c.Began()+c.pass-o.clock.Elapsed(), c.Decided) < 0 {
+		return false
 	}
 
 	// The second pass asks the silent again. Some that have answered are asked too: if they are
 	// silent now, the fault is ours.
-	began, again := o.clock.Elapsed(), 0
-	sparse := c.asked < len(c.order)
-	for _, p := range c.order[:c.asked] {
-		if c.hasHeard(p.ID) {
-			if again++; again > canaries {
-				continue
-			}
-		}
-		ping(p)
+	began := o.clock.Elapsed()
+	heard, silent := c.Asked()
+	for _, p := range append(silent, heard[:min(len(heard), canaries)]...) {
+		poll(p)
 	}
-	if replies := c.collect(ctx, c.pass); replies >= 0 {
-		paused := o.clock.Elapsed()-began > c.pass+lateBy
-		c.void = paused || replies == 0 && len(c.order) > 1 || sparse && replies > 0 || ctx.Err() != nil
-	}
+	replies := c.collect(ctx, c.pass, c.Decided)
+	paused, unfinished := o.clock.Elapsed()-began > c.pass+lateBy, len(heard)+len(silent) < c.Size()
+	return replies >= 0 && (paused || replies == 0 && c.Size() > 1 || unfinished && replies > 0 || ctx.Err() != nil)
 }
 
-// collect counts the answers that come within d, or returns -1 as soon as the census is decided.
-func (c *census) collect(ctx context.Context, d time.Duration) (replies int) {
+// collect counts the answers that come within d, or returns -1 as soon as it is done.
+func (c *census) collect(ctx context.Context, d time.Duration, done func() bool) (replies int) {
 	timer := time.NewTimer(d)
 	defer timer.Stop()
-	for !c.decided() {
+	for !done() {
 		select {
 		case r := <-c.replies:
-			if !answered(r.err) {
-				continue
-			}
-			replies++
-			if !c.hasHeard(r.from) {
-				c.heard[r.from] = r.status
-				c.add(r.status)
+			if replies += btoi(answered(r.err)); r.err == nil {
+				c.Hear(r.from, r.Vote)
+				c.buried = c.buried || r.Buried && c.ballot.Record != nil
 			}
 		case <-timer.C:
 			return replies
@@ -156,42 +120,24 @@ func (c *census) collect(ctx context.Context, d time.Duration) (replies int) {
 	return -1
 }
 
-func (c *census) hasHeard(id transport.ID) bool {
-	_, ok := c.heard[id]
-	return ok
-}
-
-func (c *census) decided() bool {
-	return c.finding() == Whole || c.borrowing != nil && 2*c.count[Whole] > c.asked && c.borrowing(c.tally)
-}
-
-// finding is the standing if every peer that has not answered yet stays silent.
-func (c *census) finding() Standing {
-	if c.answers >= c.lead+silentCost*(c.asked-c.answers) {
-		return Whole
+// vote answers another peer's census.
+func (o *Overlay) vote(from transport.Peer, ballot *Ballot, rep *DigestReply) {
+	asker := o.place(from)
+	o.mu.Lock()
+	returning := ballot.Record != nil && ballot.Record.Peer.ID == from.ID && o.baseline().Knows(asker)
+	o.mu.Unlock()
+	if returning {
+		o.absorb(from, []Fact{{Record: *ballot.Record}}, nil)
 	}
-	self := 0
-	if c.counted {
-		self = 1
-	}
-	return judge(c.answers+self, len(c.order)+self)
-}
 
-func (c *census) silent() (ids []transport.ID) {
-	for p := range slices.Values(c.order[:c.asked]) {
-		if !c.hasHeard(p.ID) {
-			ids = append(ids, p.ID)
-		}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.storing() {
+		return
 	}
-	return ids
-}
-
-// lenders returns a few of the peers that answered that they are Whole.
-func (c *census) lenders() (peers []transport.Peer) {
-	for _, p := range c.order[:c.asked] {
-		if c.heard[p.ID].Standing == Whole && len(peers) < mergeRanks {
-			peers = append(peers, p)
-		}
+	rep.Vote = o.baseline().Vote(asker, ballot.Motions, o.clock.Elapsed())
+	rep.Buried = returning && o.buried(*ballot.Record)
+	if rep.Vote.Seat == standing.Missing && rep.Vote.Level != standing.Whole {
+		o.wakeRounds.raise() // the cut may have healed
 	}
-	return peers
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -33,7 +34,7 @@ func (o *Overlay) Suspect(p transport.Peer) {
 
 func (o *Overlay) suspect(e *entry) {
 	if o.suspected(e.Peer.ID) || e.Peer.ID == o.id || len(o.suspects) >= maxSuspects ||
-		o.standing() == CutOff || len(e.votes) < maxVotes && o.table.rank(o.self.Pos, e.pos) >= nearRanks {
+		o.level() == standing.CutOff || len(e.votes) < maxVotes && o.table.rank(o.self.Pos, e.pos) >= nearRanks {
 		return
 	}
 	o.suspects[e.Peer.ID] = struct{}{}
@@ -55,14 +56,10 @@ func (o *Overlay) inquire(e *entry) {
 	since, accusations := o.clock.Elapsed(), 0
 	for range maxProbes {
 		o.mu.Lock()
-		open := o.table.at(e.pos) == e && o.standing() != CutOff
+		open := o.table.at(e.pos) == e && o.level() != standing.CutOff
 		// The fault is the suspect's only if the wider network has answered us since it fell
 		// silent, and it still does not answer after that.
-		connected := o.lease.checkedAt > since
-		if o.lease.borrowed {
-			// The lenders may be cut off with us, on leases from before.
-			connected = o.lease.checkedAt > since+leaseTime
-		}
+		connected := o.footing.state.ConnectedSince(since)
 		o.mu.Unlock()
 		if !open {
 			return
@@ -106,7 +103,7 @@ func (o *Overlay) accuse(e *entry) {
 	vote := SignVote(o.network, o.cfg.Key, e.Record)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.table.at(e.pos) != e || o.standing() == CutOff {
+	if o.table.at(e.pos) != e || o.level() == standing.CutOff {
 		return
 	}
 	if o.own.member {
@@ -148,7 +145,7 @@ func (o *Overlay) takeVotes(f Fact) {
 	}
 	// Three voters may collude, and a healing split brings old votes against our whole side, so
 	// we must find the peer silent ourselves, if we can ask it.
-	unconfirmed := live != nil && !live.silent && (live == e && o.suspected(r.Peer.ID) || o.lease.split && o.isNear(pos))
+	unconfirmed := live != nil && !live.silent && (live == e && o.suspected(r.Peer.ID) || o.wasSplit() && o.isNear(pos))
 	if len(e.votes) >= o.table.votesNeeded(len(o.table.live)-btoi(live != nil)) && !unconfirmed {
 		o.evict(e)
 	}
@@ -174,7 +171,7 @@ func (o *Overlay) enoughVotes(votes []Vote, subject ring.Position) bool {
 func (o *Overlay) mayVote(voter transport.ID, subject ring.Position) bool {
 	if gone := o.table.gone[voter]; gone != nil {
 		// After a split, the members that we evicted bring votes against our whole side.
-		return !o.lease.split && o.clock.Elapsed()-gone.since < voterMemory &&
+		return !o.wasSplit() && o.clock.Elapsed()-gone.since < voterMemory &&
 			o.table.rank(gone.pos, subject) < voterRanks
 	}
 	return slices.ContainsFunc(o.table.around(subject, voterRanks), func(e *entry) bool { return e.Peer.ID == voter })
@@ -182,7 +179,6 @@ func (o *Overlay) mayVote(voter transport.ID, subject ring.Position) bool {
 
 func (o *Overlay) evict(e *entry) {
 	if o.table.find(e.Peer.ID, e.pos) != nil {
-		o.lease.depart(e.member())
 		o.tableChanged()
 		if o.isNear(e.pos) {
 			o.log.Debug("evicted a neighbour", "peer", e.Peer)

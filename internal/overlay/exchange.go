@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -89,13 +90,19 @@ func (t *table) difference(from transport.ID, req Exchange) (facts []Fact, unkno
 	return facts, unknown, more
 }
 
-func (o *Overlay) serveDigest(_ transport.Peer, req Digest) (DigestReply, error) {
-	if !req.Span.valid() {
-		return DigestReply{}, errBadRequest
+func (o *Overlay) serveDigest(from transport.Peer, req Digest) (rep DigestReply, _ error) {
+	compares := req.Span != Span{} || req.Ballot == nil
+	if compares && !req.Span.valid() {
+		return rep, errBadRequest
+	}
+	if req.Ballot != nil {
+		o.vote(from, req.Ballot, &rep)
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	rep := DigestReply{Status: o.status()}
+	if rep.Status = o.status(); !compares {
+		return rep, nil
+	}
 	if parts, total := o.table.sums(req.Span); total != req.Sum {
 		rep.Sums = parts
 	}
@@ -143,7 +150,7 @@ type outcome struct {
 
 // knows reports whether the partner's table can be relied on at pos.
 func (out outcome) knows(pos ring.Position) bool {
-	return out.status.Standing != CutOff && out.arc.Contains(pos)
+	return out.status.Standing != standing.CutOff && out.arc.Contains(pos)
 }
 
 // exchange fetches the facts that we lack from a partner.
@@ -194,7 +201,7 @@ func (o *Overlay) exchangeRequest(f fetch, seen []uint32) Exchange {
 	req.Have = slices.Compact(req.Have)
 	req.Watch = f.near && !o.own.member
 	// After a lapse the record stays unsent: a peer that has forgotten its eviction would take it.
-	if f.near && o.own.member && o.standing() != CutOff {
+	if f.near && o.own.member && o.level() != standing.CutOff {
 		req.Facts = []Fact{{Record: o.own.record}}
 	}
 	return req
@@ -222,7 +229,7 @@ func (o *Overlay) compare(p transport.Peer, f fetch, req Exchange, rep ExchangeR
 		case r.Peer.ID == o.id && !o.own.member && f.near:
 			// We answer its polls, so it would go on naming us in sets that we do not take part in.
 			lacking = append(lacking, o.resignation())
-		case o.buried(r) && (!o.lease.split || r.Peer.ID == p.ID): // the other side would not count our votes
+		case o.buried(r) && (!o.wasSplit() || r.Peer.ID == p.ID): // the other side would not count our votes
 			lacking = append(lacking, o.table.gone[r.Peer.ID].fact(true))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/standing"
 )
 
 func setState(peers []*peer, state simnet.State) {
@@ -33,11 +34,11 @@ func release(peers []*peer) {
 func knowTheyAreOut(w *world, peers []*peer) func() error {
 	return func() error {
 		for _, p := range peers {
-			if p.Standing() != CutOff && p.IsMember() {
+			if p.Standing().Level != standing.CutOff && p.IsMember() {
 				w.t.Fatalf("%v has standing but does not know of its eviction", p.peer())
 			}
 		}
-		return standing(peers, Whole)
+		return stand(peers, standing.Whole)
 	}
 }
 
@@ -57,7 +58,7 @@ func TestSilentPeersAreEvicted(t *testing.T) {
 					return nil
 				})
 				w.await("the evictions", 11*time.Second, func() error { return agreeNearby(rest) })
-				w.hold("the rest stand", 20*time.Second, func() error { return standing(rest, Whole) })
+				w.hold("the rest stand", 20*time.Second, func() error { return stand(rest, standing.Whole) })
 				w.await("all tables", 20*time.Second, func() error { return agreeFully(rest) })
 			})
 		})
@@ -71,7 +72,7 @@ func TestStallsCostNothing(t *testing.T) {
 		for frozen := range slices.Chunk(w.peers[:20], 2) {
 			setState(frozen, simnet.Frozen)
 			stall := 2*time.Second + time.Duration(w.rng.Int64N(int64(8*time.Second)))
-			w.hold("all stand", stall, func() error { return errors.Join(standing(w.peers, Whole), agreeFully(w.peers)) })
+			w.hold("all stand", stall, func() error { return errors.Join(stand(w.peers, standing.Whole), agreeFully(w.peers)) })
 			setState(frozen, simnet.Awake)
 		}
 	})
@@ -120,9 +121,9 @@ func TestSmallSideOfACutStops(t *testing.T) {
 				small, large := w.peers[:c.small], w.peers[c.small:]
 				holdBack(w.peers)
 				heal := w.cut(small, large)
-				w.hold("the large side stands", leaseTime, func() error { return standing(large, Whole) })
+				w.hold("the large side stands", standing.Term, func() error { return stand(large, standing.Whole) })
 				w.hold("only the large side stands", 30*time.Second, func() error {
-					return errors.Join(standing(large, Whole), standing(small, CutOff))
+					return errors.Join(stand(large, standing.Whole), stand(small, standing.CutOff))
 				})
 				if err := agreeNearby(large); err != nil {
 					t.Fatal(err)
@@ -146,20 +147,23 @@ func TestSplitHeals(t *testing.T) {
 				w.prepared(c.size, 0)
 				a, b := w.peers[:c.size/2], w.peers[c.size/2:]
 				holdBack(w.peers)
+				breaks := map[*peer]int{}
+				for _, p := range w.peers {
+					breaks[p] = p.Standing().Breaks
+				}
 				heal := w.cut(a, b)
-				time.Sleep(leaseTime)
-				w.hold("both sides go on, flagged", c.cut, func() error { return standing(w.peers, Split) })
+				time.Sleep(standing.Term)
+				w.hold("both sides go on, flagged", c.cut, func() error { return stand(w.peers, standing.Split) })
 				if err := errors.Join(agreeNearby(a), agreeNearby(b)); err != nil {
 					t.Fatal(err)
 				}
 				heal()
 				w.await("the end of the split", time.Minute, func() error {
-					if slices.ContainsFunc(w.peers, func(p *peer) bool { return p.Standing() == Whole }) {
-						if err := agreeNearby(w.peers); err != nil {
-							t.Fatalf("whole before the ring has merged: %v", err)
-						}
+					// A break keeps a peer's answers partial until it has copied from the other side.
+					if i := slices.IndexFunc(w.peers, func(p *peer) bool { return p.Standing().Breaks == breaks[p] }); i >= 0 {
+						t.Fatalf("%v does not know that others went on without it", w.peers[i].peer())
 					}
-					return standing(w.peers, Whole)
+					return errors.Join(stand(w.peers, standing.Whole), agreeNearby(w.peers))
 				})
 				w.await("all tables", 20*time.Second, func() error { return agreeFully(w.peers) })
 			})
@@ -183,7 +187,7 @@ func TestNobodyDropsOutOfASplitThatHealsAfterARestart(t *testing.T) {
 		}
 		holdBack(w.peers)
 		defer release(w.peers)
-		w.await("one ring", time.Minute, func() error { return errors.Join(standing(w.peers, Whole), agreeFully(w.peers)) })
+		w.await("one ring", time.Minute, func() error { return errors.Join(stand(w.peers, standing.Whole), agreeFully(w.peers)) })
 	})
 }
 
@@ -194,7 +198,7 @@ func TestSplitSurvivesRestartsAndIsInherited(t *testing.T) {
 			p.kill()
 		}
 		side := slices.Clone(w.peers[:6])
-		w.await("the split", 30*time.Second, func() error { return errors.Join(standing(side, Split), agreeFully(side)) })
+		w.await("the split", 30*time.Second, func() error { return errors.Join(stand(side, standing.Split), agreeFully(side)) })
 		time.Sleep(5 * time.Second)
 		for _, p := range side {
 			p.kill()
@@ -203,8 +207,8 @@ func TestSplitSurvivesRestartsAndIsInherited(t *testing.T) {
 			p.start()
 		}
 		side = append(side, w.grow(3, false)...)
-		w.await("the split again", 30*time.Second, func() error { return errors.Join(standing(side, Split), agreeFully(side)) })
-		w.hold("it lasts", time.Minute, func() error { return standing(side, Split) })
+		w.await("the split again", 30*time.Second, func() error { return errors.Join(stand(side, standing.Split), agreeFully(side)) })
+		w.hold("it lasts", time.Minute, func() error { return stand(side, standing.Split) })
 	})
 }
 
@@ -219,10 +223,10 @@ func TestSurvivorsStartOverAfterADay(t *testing.T) {
 		time.Sleep(time.Minute)
 		for _, p := range rest {
 			p.clock.Elapsed()
-			p.skew.Store(int64(lostAfter - 2*time.Minute)) // as after a suspend
+			p.skew.Store(int64(standing.LostAfter - 2*time.Minute)) // as after a suspend
 		}
-		w.hold("they wait out the day", time.Minute, func() error { return standing(rest, CutOff) })
-		w.await("a new start", 3*time.Minute, func() error { return errors.Join(standing(rest, Whole), agreeFully(rest)) })
+		w.hold("they wait out the day", time.Minute, func() error { return stand(rest, standing.CutOff) })
+		w.await("a new start", 3*time.Minute, func() error { return errors.Join(stand(rest, standing.Whole), agreeFully(rest)) })
 	})
 }
 
@@ -235,7 +239,7 @@ func TestChurnStaysWhole(t *testing.T) {
 			live[i].kill()
 			live = slices.Delete(live, i, i+1)
 			joiner := w.grow(1, false)
-			w.hold("all stand", 6*time.Second, func() error { return standing(live, Whole) })
+			w.hold("all stand", 6*time.Second, func() error { return stand(live, standing.Whole) })
 			w.await("the join", 20*time.Second, func() error {
 				if !joiner[0].IsMember() {
 					return errors.New("not yet a member")

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/standing"
 )
 
 // splitThenGrow loses half of a network for good, and lets newcomers join the half that is left.
@@ -15,7 +17,7 @@ func splitThenGrow(w *world) (old, newcomers []*peer) {
 		p.kill()
 	}
 	old = slices.Clone(w.peers[:6])
-	w.await("the split", 30*time.Second, func() error { return errors.Join(standing(old, Split), agreeFully(old)) })
+	w.await("the split", 30*time.Second, func() error { return errors.Join(stand(old, standing.Split), agreeFully(old)) })
 	newcomers = w.grow(6, false)
 	w.await("the joins", time.Minute, func() error { return agreeFully(slices.Concat(old, newcomers)) })
 	return old, newcomers
@@ -38,9 +40,9 @@ func TestLostNewcomersCostNoSecondDay(t *testing.T) {
 			p.kill()
 		}
 		time.Sleep(time.Minute)
-		skip(rest, lostAfter-5*time.Minute)
-		w.hold("they wait out the newcomers' day", 3*time.Minute, func() error { return standing(rest, CutOff) })
-		w.await("a new start", 3*time.Minute, func() error { return errors.Join(standing(rest, Whole), agreeFully(rest)) })
+		skip(rest, standing.LostAfter-5*time.Minute)
+		w.hold("they wait out the newcomers' day", 3*time.Minute, func() error { return stand(rest, standing.CutOff) })
+		w.await("a new start", 3*time.Minute, func() error { return errors.Join(stand(rest, standing.Whole), agreeFully(rest)) })
 	})
 }
 
@@ -50,11 +52,11 @@ func TestTheEndOfADayDoesNotFreeTheSmallSideOfANewCut(t *testing.T) {
 			simulate(t, 22, func(w *world) {
 				old, newcomers := splitThenGrow(w)
 				side := slices.Concat(old, newcomers)
-				skip(side, lostAfter-3*time.Minute)
-				w.await("the split again", time.Minute, func() error { return standing(side, Split) })
+				skip(side, standing.LostAfter-3*time.Minute)
+				w.await("the split again", time.Minute, func() error { return stand(side, standing.Split) })
 				small, large := side[:2], side[2:]
 				w.cut(small, large)
-				time.Sleep(leaseTime)
+				time.Sleep(standing.Term)
 				if restart {
 					for _, p := range small {
 						p.mu.Lock()
@@ -66,8 +68,8 @@ func TestTheEndOfADayDoesNotFreeTheSmallSideOfANewCut(t *testing.T) {
 						p.start()
 					}
 				}
-				w.hold("the small side stops", 5*time.Minute, func() error { return standing(small, CutOff) })
-				if err := standing(large, Whole); err != nil {
+				w.hold("the small side stops", 5*time.Minute, func() error { return stand(small, standing.CutOff) })
+				if err := stand(large, standing.Whole); err != nil {
 					t.Fatal(err)
 				}
 			})
@@ -86,9 +88,9 @@ func TestSurvivorsWhoseDaysEndApartAgree(t *testing.T) {
 				rest := w.peers[:left]
 				time.Sleep(time.Minute)
 				for i := range rest {
-					skip(rest[i:i+1], lostAfter-2*time.Minute-time.Duration(i)*30*time.Second)
+					skip(rest[i:i+1], standing.LostAfter-2*time.Minute-time.Duration(i)*30*time.Second)
 				}
-				w.await("a new start", 10*time.Minute, func() error { return errors.Join(standing(rest, Whole), agreeFully(rest)) })
+				w.await("a new start", 10*time.Minute, func() error { return errors.Join(stand(rest, standing.Whole), agreeFully(rest)) })
 			})
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -68,7 +69,7 @@ func (o *Overlay) syncNear(ctx context.Context, p transport.Peer) (outcome, erro
 // greetNeighbours introduces our current record to each neighbour once. The replies name nearer
 // neighbours, who are greeted in turn, so the ring closes however many join at once.
 func (o *Overlay) greetNeighbours() {
-	if !o.own.member || o.standing() == CutOff {
+	if !o.own.member || o.level() == standing.CutOff {
 		return
 	}
 	for _, e := range o.table.around(o.self.Pos, pushRanks) {
@@ -140,7 +141,7 @@ func (o *Overlay) absorbPushed(from transport.Peer, facts []Fact) {
 	for _, f := range facts[:min(len(facts), 2*nearRanks)] {
 		if f.Record.Peer.ID == o.id {
 			// An eviction that our view cannot confirm is believed only from a neighbour that we ask.
-			f.Evicted = f.Evicted && o.lease.steady(o.clock.Elapsed()) && o.enoughVotes(f.Votes, o.self.Pos)
+			f.Evicted = f.Evicted && o.steady() && o.enoughVotes(f.Votes, o.self.Pos)
 			near = append(near, f)
 		} else if o.table.rank(o.self.Pos, o.cfg.Rules.Position(f.Record.Peer)) < nearRanks {
 			near = append(near, f)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -76,7 +77,7 @@ func TestDeadAndForgedRecordsStayOut(t *testing.T) {
 		forged.Incarnation++
 		forged.Peer.Addr = members[1].host.Addr()
 		members[1].tellAll(Fact{Record: forged})
-		w.hold("the views stay true", 20*time.Second, func() error { return errors.Join(agreeFully(members), standing(members, Whole)) })
+		w.hold("the views stay true", 20*time.Second, func() error { return errors.Join(agreeFully(members), stand(members, standing.Whole)) })
 		if !members[3].Distrusted(members[1].id) || members[3].Distrusted(members[0].id) {
 			t.Error("only the forger should be distrusted")
 		}

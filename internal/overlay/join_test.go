@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
+	"github.com/murmur-search/murmur/internal/standing"
 )
 
 func joined(peers []*peer) error {
@@ -33,7 +34,7 @@ func TestLoneFounderIsWhole(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		founder := w.grow(1, false)[0]
 		w.hold("a founder stands", time.Minute, func() error {
-			return errors.Join(joined(w.peers), standing(w.peers, Whole), agreeFully(w.peers))
+			return errors.Join(joined(w.peers), stand(w.peers, standing.Whole), agreeFully(w.peers))
 		})
 		for _, paths := range []int{0, 3} {
 			routes := founder.routes(7, RouteOptions{Paths: paths})
@@ -49,7 +50,7 @@ func TestPeersJoinOneByOne(t *testing.T) {
 		for range 8 {
 			w.grow(1, false)
 			w.await("a join", 10*time.Second, func() error {
-				return errors.Join(joined(w.peers), agreeFully(w.peers), standing(w.peers, Whole))
+				return errors.Join(joined(w.peers), agreeFully(w.peers), stand(w.peers, standing.Whole))
 			})
 		}
 	})
@@ -68,7 +69,7 @@ func TestManyJoinAtOnce(t *testing.T) {
 		}
 		w.await("all to join", 15*time.Second, func() error { return joined(w.peers) })
 		w.await("the ring to close", 30*time.Second, func() error { return errors.Join(agreeNearby(members), storeNothing(hidden)) })
-		w.await("the tables to fill", 30*time.Second, func() error { return errors.Join(agreeFully(members), standing(w.peers, Whole)) })
+		w.await("the tables to fill", 30*time.Second, func() error { return errors.Join(agreeFully(members), stand(w.peers, standing.Whole)) })
 	})
 }
 
@@ -117,7 +118,7 @@ func TestEveryPeerRestartsWithoutSeeds(t *testing.T) {
 			p.start()
 		}
 		w.await("the restart", 5*time.Second, func() error {
-			return errors.Join(joined(members), storeNothing(hidden), standing(w.peers, Whole), agreeFully(members))
+			return errors.Join(joined(members), storeNothing(hidden), stand(w.peers, standing.Whole), agreeFully(members))
 		})
 	})
 }

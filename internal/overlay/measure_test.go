@@ -11,6 +11,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -110,7 +111,7 @@ func TestMeasureStorm(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 			p := w.peers[w.rng.IntN(members)]
 			if _, away := busy.Load(p); !away {
-				looks, lapsed = looks+1, lapsed+btoi(p.Standing() != Whole)
+				looks, lapsed = looks+1, lapsed+btoi(p.Standing().Level != standing.Whole)
 			}
 			pos, from := w.position(), w.peers[members+i%20]
 			truth := w.replicasAt(pos, &busy)
@@ -142,7 +143,7 @@ func TestMeasureStorm(t *testing.T) {
 func (w *world) replicasAt(pos ring.Position, busy *sync.Map) []transport.Peer {
 	var nearest *peer
 	for _, p := range w.peers {
-		if _, away := busy.Load(p); !away && p.IsMember() && p.Standing() == Whole &&
+		if _, away := busy.Load(p); !away && p.IsMember() && p.Standing().Level == standing.Whole &&
 			(nearest == nil || p.self.Pos-pos < nearest.self.Pos-pos) {
 			nearest = p
 		}

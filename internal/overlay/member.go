@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/reach"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -54,7 +55,7 @@ func (o *Overlay) Announce() {
 // renewRecord signs a new incarnation if one is called for and allowed.
 func (o *Overlay) renewRecord() {
 	now := o.clock.Elapsed()
-	if !o.storing() || o.standing() == CutOff {
+	if !o.storing() || o.level() == standing.CutOff {
 		return
 	}
 	if o.own.member && o.own.stale && now-o.own.signedAt >= refuteEvery ||
@@ -96,13 +97,13 @@ func (o *Overlay) standAlone(addr netip.AddrPort) {
 	o.setJudge(reach.Founder(addr, o.clock.Elapsed()))
 	o.table = newTable(o.self.Pos)
 	o.table.reach, o.table.loaded = [2]uint64{halfRing, halfRing}, true
-	o.joined, o.lease.fresh = true, false
-	o.grant(Whole, o.clock.Elapsed()+leaseTime)
+	o.joined = true
+	o.startStanding(standing.Found(o.self, o.now()))
 	o.incarnate()
 }
 
 func (o *Overlay) alone() bool {
-	return o.own.member && len(o.table.live) == 1 && len(o.pending) == 0 && o.lease.frozen == nil
+	return o.own.member && len(o.table.live) == 1 && len(o.pending) == 0 && o.baseline().Alone()
 }
 
 // guessAddress is a lone member's address until a joiner says which one it dialed.
@@ -124,6 +125,9 @@ func (o *Overlay) takeOwn(f Fact) {
 	if f.Record.Incarnation < o.own.record.Incarnation {
 		return
 	}
+	if f.Record.Incarnation > o.own.record.Incarnation {
+		o.footing.state.Break() // the disk has missed whatever called for that record
+	}
 	o.own.record = f.Record
 	if !o.own.member {
 		return
@@ -132,11 +136,12 @@ func (o *Overlay) takeOwn(f Fact) {
 	if !f.Evicted || len(f.Votes) == 0 {
 		return
 	}
+	o.footing.state.Break()
+	o.changed.raise()
 	// After a split every member has been evicted by the other side. If all of them dropped out,
 	// nobody would be left to catch up from.
-	if now := o.clock.Elapsed(); o.lease.steady(now) || o.lease.split {
+	if o.steady() || o.wasSplit() {
 		o.log.Debug("refuting an eviction")
-		o.lease.unsettle(now)
 		o.renewRecord()
 		return
 	}
@@ -187,8 +192,7 @@ func (o *Overlay) move(addr netip.AddrPort) {
 	o.self = o.place(transport.Peer{ID: o.id, Addr: addr})
 	if o.self.Pos != o.table.center {
 		o.table = newTable(o.self.Pos)
-		o.grant(CutOff, 0)
-		o.lease.fresh, o.lease.frozen, o.lease.split = true, nil, false
+		o.startStanding(standing.New(o.self, o.now()))
 		clear(o.pending)
 		o.tableChanged()
 	}

@@ -19,10 +19,9 @@ const (
 
 // merged is the result of merging near views after a lapse.
 type merged struct {
-	tally
-	asked    int
-	informed int // partners in good standing whose tables cover our position
-	lacking  int // those of them that do not hold us as a member
+	asked, answers int
+	informed       int // partners in good standing whose tables cover our position
+	lacking        int // those of them that do not hold us as a member
 }
 
 // vouched reports whether peers that would know of our eviction have answered.
@@ -30,17 +29,11 @@ func (m merged) vouched() bool {
 	return m.informed >= informants || m.informed > 0 && m.answers == m.asked
 }
 
-// enough also accepts partners that have lapsed themselves, as after a restart of every peer,
-// once the others have had their time to answer.
-func (m merged) enough() bool {
-	return m.informed > 0 || m.answers >= maxVotes || judge(m.answers+1, m.asked+1) != CutOff
-}
-
 // merge merges near views with the neighbours in the table, and with those that the wider
 // network names for our position. If too few answer it tries the spare peers, since every
 // neighbour may be lost.
 func (o *Overlay) merge(ctx context.Context, spare ...transport.Peer) merged {
-	m := merged{tally: tally{began: o.clock.Elapsed()}}
+	var m merged
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	located := make(chan []transport.Peer, 1)
@@ -81,7 +74,7 @@ func (o *Overlay) merge(ctx context.Context, spare ...transport.Peer) merged {
 		}
 		locating = false
 	}
-	if !m.enough() && len(spare) > 0 {
+	if m.informed == 0 && len(spare) > 0 {
 		// They may be far away, so only those count whose tables cover our position.
 		var far merged
 		o.mergeWave(ctx, spare, &far)
@@ -90,14 +83,23 @@ func (o *Overlay) merge(ctx context.Context, spare ...transport.Peer) merged {
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	switch forgotten := o.own.member && 2*m.lacking > m.informed && m.vouched(); {
-	case forgotten && o.lease.split:
-		o.own.stale = true // only the other side has
-	case forgotten:
-		o.log.Info("the network has forgotten this peer, which will catch up")
-		o.dropOut()
+	if 2*m.lacking > m.informed && m.vouched() {
+		o.forgotten()
 	}
 	return m
+}
+
+// forgotten acts on finding, after a lapse, that the others do not hold this peer as a member.
+func (o *Overlay) forgotten() {
+	if !o.own.member {
+		return
+	}
+	if o.footing.state.Break(); o.wasSplit() {
+		o.own.stale = true // only the other side has
+		return
+	}
+	o.log.Info("the network has forgotten this peer, which will catch up")
+	o.dropOut()
 }
 
 // mergeWave merges with some partners, and waits until it has heard from enough of them.
@@ -125,7 +127,7 @@ func (o *Overlay) mergeWave(ctx context.Context, partners []transport.Peer, m *m
 			if out == nil {
 				continue
 			}
-			m.add(out.status)
+			m.answers++
 			if out.knows(self.Pos) {
 				m.informed++
 				m.lacking += btoi(out.lacksUs)
@@ -168,10 +170,8 @@ func (o *Overlay) revisit() {
 func (o *Overlay) anyoneThere(ctx context.Context) bool {
 	o.mu.Lock()
 	var known []transport.Peer
-	for _, m := range o.baseline() {
-		if m.ID != o.id {
-			known = append(known, m.Peer)
-		}
+	for m := range o.baseline().Voters() {
+		known = append(known, m.Peer)
 	}
 	peers := slices.Concat(pick(o.rng, known, 2), o.contacts.sample(o.rng, 1), o.others.seeds)
 	few := len(known) <= 1 // a pair goes on without its other half

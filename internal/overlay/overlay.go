@@ -11,12 +11,14 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -75,7 +77,7 @@ type Overlay struct {
 	self     Member
 	own      membership
 	reach    reachability
-	lease    lease
+	footing  footing
 	table    *table
 	view     *View // nil when out of date
 	gossip   gossip
@@ -138,7 +140,7 @@ func (o *Overlay) start() error {
 	o.mu.Lock()
 	o.self = o.place(transport.Peer{ID: o.id, Addr: o.cfg.Advertise})
 	o.table = newTable(o.self.Pos)
-	o.lease.fresh = true
+	o.startStanding(standing.New(o.self, o.now()))
 	if o.cfg.Advertise.IsValid() {
 		o.reach.advertised = []netip.AddrPort{o.cfg.Advertise}
 	}
@@ -166,8 +168,8 @@ func (o *Overlay) Close() error {
 		return nil
 	}
 	o.mu.Lock()
-	if o.lease.expiry != nil {
-		o.lease.expiry.Stop()
+	if o.footing.expiry != nil {
+		o.footing.expiry.Stop()
 	}
 	o.mu.Unlock()
 	return o.save(true)
@@ -220,12 +222,8 @@ func (o *Overlay) currentView() *View {
 		return &View{Gap: 1 / o.size()}
 	}
 	if o.view == nil {
-		o.view = &View{Members: make([]Member, 0, len(o.table.live)), Arc: o.table.arc(), Gap: 1 / o.table.size()}
-		for _, e := range o.table.live {
-			if o.view.Arc.Contains(e.pos) {
-				o.view.Members = append(o.view.Members, e.member())
-			}
-		}
+		members := slices.AppendSeq(make([]Member, 0, len(o.table.live)), o.table.members)
+		o.view = &View{Members: members, Arc: o.table.arc(), Gap: 1 / o.table.size()}
 	}
 	return o.view
 }
@@ -242,7 +240,7 @@ func (o *Overlay) size() float64 {
 }
 
 func (o *Overlay) tableChanged() {
-	o.view = nil
+	o.view, o.footing.behind = nil, true
 	o.unsaved.tables = true
 	o.changed.raise()
 }
@@ -255,6 +253,9 @@ func (o *Overlay) place(p transport.Peer) Member {
 func (o *Overlay) admissible(p transport.Peer) bool {
 	return o.dialable(p.Addr) && network.HasWork(p.ID[:], o.cfg.Rules.Work)
 }
+
+// Admissible is admissible for the overlay's user, which must not be pointed at other hosts either.
+func (o *Overlay) Admissible(p transport.Peer) bool { return o.admissible(p) }
 
 // dialable keeps other people's words from pointing this peer at a group of hosts or, on a
 // public network, at its own private ones.
@@ -272,11 +273,7 @@ func (o *Overlay) patience() time.Duration {
 }
 
 func (o *Overlay) status() Status {
-	standing, left := o.lease.at(o.clock.Elapsed())
-	return Status{
-		Member: o.own.member, Standing: standing, Found: o.lease.found(), Lease: uint8(left / time.Second),
-		Size: uint32(min(o.size()+0.5, maxSize)), Wall: o.clock.Wall().UnixMilli(),
-	}
+	return Status{Member: o.own.member, Standing: o.level(), Size: uint32(min(o.size()+0.5, maxSize)), Wall: o.clock.Wall().UnixMilli()}
 }
 
 func (o *Overlay) servePing(transport.Peer, Empty) (Status, error) {

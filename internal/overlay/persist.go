@@ -9,15 +9,17 @@ import (
 
 	"github.com/murmur-search/murmur/internal/reach"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// The state is kept under two keys of store.Meta. The small one is written soon after every
-// change nearby, and the large one now and then.
+// The state is kept under three keys of store.Meta. The first is written soon after every change
+// nearby, the tables now and then, and the baseline with those or when it has changed enough.
 const (
-	ownKey    = "overlay/own"
-	tablesKey = "overlay/tables"
+	ownKey      = "overlay/own"
+	tablesKey   = "overlay/tables"
+	baselineKey = "overlay/baseline"
 
 	saveDelay  = 200 * time.Millisecond // gathers a burst of changes
 	saveEvery  = 2 * time.Second
@@ -28,7 +30,7 @@ const (
 type unsaved struct {
 	own    bool
 	tables bool
-	arc    bool // the table's arc or the baseline: without them the rest is no use
+	arc    bool // the table's arc: without it the rest is no use
 }
 
 // savedOwn is this peer's own state and its near view.
@@ -39,11 +41,11 @@ type savedOwn struct {
 	Member  bool
 	Founder bool
 	Verdict reach.Verdict
-	Fresh   bool
-	Split   bool
-	Size    uint32
-	NearArc ring.Arc
-	Near    []Fact
+	// Fresh and Split, like savedTables.Frozen, are read only from a store that has no baseline.
+	Fresh, Split bool
+	Size         uint32
+	NearArc      ring.Arc
+	Near         []Fact
 }
 
 // savedTables is the rest. R is Record, or its encoding when many tables share records.
@@ -65,8 +67,9 @@ type savedContact struct {
 }
 
 type snapshot struct {
-	own    savedOwn
-	tables savedTables[Record]
+	own      savedOwn
+	tables   savedTables[Record]
+	baseline *standing.Saved
 }
 
 // readSnapshot returns nil if the store holds no state.
@@ -79,6 +82,11 @@ func readSnapshot(st store.Store) (s *snapshot, err error) {
 		s = new(snapshot)
 		if tables := r.Get(store.Meta, []byte(tablesKey)); tables != nil {
 			if err := cbor.Unmarshal(tables, &s.tables); err != nil {
+				return err
+			}
+		}
+		if baseline := r.Get(store.Meta, []byte(baselineKey)); baseline != nil {
+			if err := cbor.Unmarshal(baseline, &s.baseline); err != nil {
 				return err
 			}
 		}
@@ -116,16 +124,29 @@ func (o *Overlay) restore(s *snapshot) {
 
 	o.self = o.place(s.own.Self)
 	o.own.member = s.own.Member
-	o.lease.fresh, o.lease.split = s.own.Fresh, s.own.Split
-	o.lease.checkedAt = now // not saved; too late is the safe guess for giveUp
-	for _, p := range s.tables.Frozen {
-		o.lease.frozen, o.lease.frozenAt = append(o.lease.frozen, o.place(p)), now-s.tables.FrozenFor
-	}
 	o.restoreTable(s, now)
+	o.startStanding(standing.Restore(o.self, o.savedBaseline(s), o.cfg.Rules.Position, o.now()))
 
 	if o.alone() && len(o.contacts.list) == 0 {
 		o.standAlone(o.guessAddress())
 	}
+}
+
+// savedBaseline returns the baseline, which in a store that has none is the table or the peers that were frozen.
+func (o *Overlay) savedBaseline(s *snapshot) standing.Saved {
+	if s.baseline != nil {
+		return *s.baseline
+	}
+	saved := standing.Saved{WholeArc: o.table.arc(), WholeAt: 1, WholeAgo: s.tables.FrozenFor, Enrolled: int64(btoi(!s.own.Fresh)), Split: s.own.Split}
+	for _, p := range s.tables.Frozen {
+		saved.Seats = append(saved.Seats, standing.SavedSeat{Peer: p, Silent: uint32(saved.WholeAgo / time.Minute)})
+	}
+	if len(saved.Seats) == 0 {
+		for m := range o.table.members {
+			saved.Seats = append(saved.Seats, standing.SavedSeat{Peer: m.Peer})
+		}
+	}
+	return saved
 }
 
 func (o *Overlay) restoreTable(s *snapshot, now time.Duration) {
@@ -177,10 +198,11 @@ func (o *Overlay) keepSaved() {
 // save writes what is urgent, or all that has changed.
 func (o *Overlay) save(all bool) error {
 	o.mu.Lock()
-	was := o.unsaved
+	was, state := o.unsaved, o.baseline()
 	small := len(o.table.live) <= smallTable && len(o.contacts.list) <= smallTable
-	withTables := was.arc || (all || small) && (was.tables || o.lease.frozen != nil)
-	if !was.own && !withTables {
+	withTables := was.arc || (all || small) && (was.tables || o.storing() && o.level() != standing.Whole)
+	withBaseline := withTables || state.Unsaved()
+	if !was.own && !withBaseline {
 		o.mu.Unlock()
 		return nil
 	}
@@ -188,19 +210,29 @@ func (o *Overlay) save(all bool) error {
 	if withTables {
 		tables = o.tablesToSave()
 	}
+	var baseline standing.Saved
+	synced := func() {}
+	if withBaseline {
+		baseline, synced = state.Save(o.clock.Elapsed())
+	}
 	o.unsaved = unsaved{tables: was.tables && !withTables}
 	o.mu.Unlock()
 
 	err := o.cfg.Store.Update(func(w store.Writer) error {
-		if err := put(w, ownKey, own); err != nil || !withTables {
+		if err := put(w, ownKey, own); err != nil || !withBaseline {
+			return err
+		}
+		if err := put(w, baselineKey, baseline); err != nil || !withTables {
 			return err
 		}
 		return put(w, tablesKey, tables)
 	})
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	if err != nil {
-		o.mu.Lock()
-		defer o.mu.Unlock()
 		o.unsaved = unsaved{own: true, tables: true, arc: true}
+	} else {
+		synced()
 	}
 	return err
 }
@@ -208,8 +240,8 @@ func (o *Overlay) save(all bool) error {
 func (o *Overlay) ownToSave() savedOwn {
 	s := savedOwn{
 		Self: o.self.Peer, Record: o.own.record, Member: o.own.member, Founder: o.own.founder,
-		Verdict: o.reach.Verdict(), Fresh: o.lease.fresh, Split: o.lease.split,
-		Size: uint32(min(o.size(), maxSize)), NearArc: o.table.nearArc(nearRanks),
+		Verdict: o.reach.Verdict(),
+		Size:    uint32(min(o.size(), maxSize)), NearArc: o.table.nearArc(nearRanks),
 	}
 	for e := range o.table.within(s.NearArc) {
 		s.Near = append(s.Near, Fact{Record: e.Record})
@@ -230,9 +262,6 @@ func (o *Overlay) tablesToSave() savedTables[Record] {
 	}
 	for _, c := range o.contacts.list {
 		s.Contacts = append(s.Contacts, savedContact{Peer: c.Peer, RTT: c.rtt, Amongst: c.amongst})
-	}
-	for _, m := range o.lease.frozen {
-		s.Frozen, s.FrozenFor = append(s.Frozen, m.Peer), o.clock.Elapsed()-o.lease.frozenAt
 	}
 	return s
 }

@@ -236,7 +236,8 @@ func (o *Overlay) followVerdict() {
 	} else {
 		o.log.Info("tested whether strangers can reach this peer", "verdict", v, "stores", false)
 		o.resign()
-		o.grant(CutOff, 0)
+		o.footing.state.Lapse()
+		o.standingChanged()
 	}
 	if v.Stores() != was.Stores() || !o.table.loaded {
 		o.wakeRounds.raise()

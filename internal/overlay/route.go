@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -187,7 +188,7 @@ func (o *Overlay) plausible(behind []ring.Position) bool {
 
 // covers reports whether this peer can answer for pos from its own table.
 func (o *Overlay) covers(pos ring.Position) bool {
-	return o.storing() && o.table.arc().Contains(pos) && o.standing() != CutOff && o.currentView().Covers(pos)
+	return o.storing() && o.table.arc().Contains(pos) && o.level() != standing.CutOff && o.currentView().Covers(pos)
 }
 
 // holders returns the first members at pos, if the table covers it.

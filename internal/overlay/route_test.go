@@ -9,6 +9,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -105,7 +106,7 @@ func TestNotesTravelWithRoutes(t *testing.T) {
 			}
 			p.start()
 		}
-		w.await("the ring", 10*time.Second, func() error { return errors.Join(agreeFully(w.peers), standing(w.peers, Whole)) })
+		w.await("the ring", 10*time.Second, func() error { return errors.Join(agreeFully(w.peers), stand(w.peers, standing.Whole)) })
 		routes := w.peers[0].routes(1, RouteOptions{Note: []byte("hot"), Paths: 2})
 		if len(routes) != 3 || !routes[0].Local {
 			t.Fatalf("routes = %v", routes)

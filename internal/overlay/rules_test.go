@@ -14,50 +14,6 @@ import (
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-func TestOneWholeSideCutsOffAllOthers(t *testing.T) {
-	for total := 1; total <= 300; total++ {
-		for side := range total + 1 {
-			if side > 0 && judge(side, total) < judge(side-1, total) {
-				t.Fatalf("%d of %d stands worse than one fewer", side, total)
-			}
-			if judge(side, total) == Whole && judge(total-side, total) != CutOff {
-				t.Fatalf("%d of %d is whole, and the rest %v", side, total, judge(total-side, total))
-			}
-		}
-	}
-}
-
-// TestSamplesRarelyMislead plays the stopping rule against sides of a large cut.
-func TestSamplesRarelyMislead(t *testing.T) {
-	rng := rand.New(rand.NewPCG(1, 2))
-	for _, c := range []struct {
-		share    float64
-		lead     int
-		low, top float64 // bounds on how often it finds Whole
-	}{
-		{0.93, usualLead, 1, 1}, {0.80, usualLead, 0.995, 1},
-		{0.50, usualLead, 0, 0.025}, {0.28, usualLead, 0, 0.001},
-		{0.50, doubtLead, 0, 0.0002}, {0.28, doubtLead, 0, 0},
-	} {
-		const trials = 20_000
-		whole := 0
-		for range trials {
-			s := census{lead: c.lead, order: make([]transport.Peer, 0, maxCensus)[:maxCensus]}
-			for step := s.lead; s.asked < maxCensus && !s.decided(); step = max(usualLead, s.asked) {
-				for range min(step, maxCensus-s.asked) {
-					s.asked, s.answers = s.asked+1, s.answers+btoi(rng.Float64() < c.share)
-				}
-			}
-			whole += btoi(s.finding() == Whole)
-		}
-		rate := float64(whole) / trials
-		t.Logf("share %.2f, lead %d: whole in %.3f%%", c.share, c.lead, 100*rate)
-		if rate < c.low || rate > c.top {
-			t.Errorf("outside %v to %v", c.low, c.top)
-		}
-	}
-}
-
 func randomTable(rng *rand.Rand, n int) *table {
 	t := newTable(ring.Position(rng.Uint64()))
 	for range n {

@@ -106,6 +106,7 @@ func (o *Overlay) heard(p transport.Peer, s Status, took time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.others.heardAt = now
+	o.footing.state.Saw(m, now)
 	c := o.contacts.find(m)
 	if !s.Member || o.distrusted(p.ID) {
 		if c != nil {

@@ -161,6 +161,16 @@ func (t *table) tidy(now time.Duration) {
 	})
 }
 
+// members yields the live members on the arc, in ring order.
+func (t *table) members(yield func(Member) bool) {
+	arc := t.arc()
+	for _, e := range t.live {
+		if arc.Contains(e.pos) && !yield(e.member()) {
+			return
+		}
+	}
+}
+
 // from yields the live entries once round the ring, from pos outwards. One at pos is left out.
 func (t *table) from(pos ring.Position, d direction) iter.Seq[*entry] {
 	return func(yield func(*entry) bool) {

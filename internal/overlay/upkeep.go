@@ -9,6 +9,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/reach"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -107,7 +108,7 @@ func (o *Overlay) hasTime() bool {
 func (o *Overlay) hasStanding() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.standing() != CutOff
+	return o.level() != standing.CutOff
 }
 
 // checkContacts pings the doubted contacts and, as a routine, the one that we heard from longest

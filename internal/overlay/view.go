@@ -4,17 +4,14 @@ import (
 	"sort"
 
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/standing"
 )
 
 // RoutePeers is the number of members that a route names: the replicas and two standbys.
 const RoutePeers = ring.Replicas + 2
 
 // Member is a storing peer and its place.
-type Member struct {
-	transport.Peer
-	Pos ring.Position
-}
+type Member = standing.Member
 
 // View is an immutable snapshot of a neighbourhood. A peer that stores nothing has an empty one.
 type View struct {

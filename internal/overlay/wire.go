@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -33,13 +34,10 @@ type Empty struct{}
 
 // Status is what a peer says of itself in most replies.
 type Status struct {
-	Member   bool     `cbor:"1,keyasint,omitzero"`
-	Standing Standing `cbor:"2,keyasint,omitzero"`
-	// Found explains a Split standing: Split by its own census, Whole while it heals, or CutOff if borrowed.
-	Found Standing `cbor:"3,keyasint,omitzero"`
-	Lease uint8    `cbor:"4,keyasint,omitzero"` // whole seconds for which Standing still holds
-	Size  uint32   `cbor:"5,keyasint,omitzero"` // its estimate of the number of members
-	Wall  int64    `cbor:"6,keyasint,omitzero"` // its uncorrected clock, in Unix milliseconds
+	Member   bool           `cbor:"1,keyasint,omitzero"`
+	Standing standing.Level `cbor:"2,keyasint,omitzero"`
+	Size     uint32         `cbor:"3,keyasint,omitzero"` // its estimate of the number of members
+	Wall     int64          `cbor:"4,keyasint,omitzero"` // its uncorrected clock, in Unix milliseconds
 }
 
 // Greet is a peer's first request to a seed.
@@ -103,16 +101,27 @@ type Span struct {
 	Salt  uint32
 }
 
-// Digest asks whether the live records of a span add up to Sum.
+// Digest asks whether the live records of a span, if it has one, add up to Sum.
 type Digest struct {
-	Span Span   `cbor:"1,keyasint,omitzero"`
-	Sum  uint32 `cbor:"2,keyasint,omitzero"`
+	Span   Span    `cbor:"1,keyasint,omitzero"`
+	Sum    uint32  `cbor:"2,keyasint,omitzero"`
+	Ballot *Ballot `cbor:"3,keyasint,omitzero"`
+}
+
+// Ballot asks for a vote in a census.
+type Ballot struct {
+	Motions []standing.Motion `cbor:"1,keyasint,omitzero"`
+	// Record is the sender's own, if voters may have evicted an earlier one.
+	Record *Record `cbor:"2,keyasint,omitzero"`
 }
 
 // DigestReply has the sum of each part, or nothing if the totals agree.
 type DigestReply struct {
-	Status Status   `cbor:"1,keyasint,omitzero"`
-	Sums   []uint32 `cbor:"2,keyasint,omitzero"`
+	Status Status        `cbor:"1,keyasint,omitzero"`
+	Sums   []uint32      `cbor:"2,keyasint,omitzero"`
+	Vote   standing.Vote `cbor:"3,keyasint,omitzero"`
+	// Buried says that the ballot's record is evicted too.
+	Buried bool `cbor:"4,keyasint,omitzero"`
 }
 
 // Exchange asks for the facts that the sender lacks in some parts of a span.

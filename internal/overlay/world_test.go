@@ -21,6 +21,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -139,7 +140,7 @@ func (w *world) prepared(members, behindNAT int) {
 	for _, p := range w.peers {
 		p.start()
 	}
-	w.await("the prepared network to stand", 10*time.Second, func() error { return standing(w.peers, Whole) })
+	w.await("the prepared network to stand", 10*time.Second, func() error { return stand(w.peers, standing.Whole) })
 }
 
 func (w *world) verify(pub, msg, sig []byte) bool {
@@ -284,9 +285,9 @@ func (w *world) cut(a, b []*peer) (heal func()) {
 
 func (w *world) position() ring.Position { return ring.Position(w.rng.Uint64()) }
 
-func standing(peers []*peer, want Standing) error {
+func stand(peers []*peer, want standing.Level) error {
 	for _, p := range peers {
-		if got := p.Standing(); got != want {
+		if got := p.Standing().Level; got != want {
 			return fmt.Errorf("%v is %v, want %v", p.peer(), got, want)
 		}
 	}
@@ -297,7 +298,7 @@ func standing(peers []*peer, want Standing) error {
 func ringOf(peers []*peer) *View {
 	v := &View{}
 	for _, p := range peers {
-		v.Members = append(v.Members, Member{p.peer(), p.w.rules.Position(p.peer())})
+		v.Members = append(v.Members, Member{Peer: p.peer(), Pos: p.w.rules.Position(p.peer())})
 	}
 	slices.SortFunc(v.Members, func(a, b Member) int { return btoi(a.Pos > b.Pos) - btoi(a.Pos < b.Pos) })
 	return v
@@ -310,13 +311,13 @@ func agreeNearby(peers []*peer) error {
 		self, _ := p.Self()
 		view := p.View()
 		if !p.IsMember() {
-			return fmt.Errorf("%v is no member (%v)", p.peer(), p.Standing())
+			return fmt.Errorf("%v is no member (%v)", p.peer(), p.Standing().Level)
 		}
 		around := func(v *View) []Member {
 			return slices.Concat(v.Predecessors(self.Pos, RoutePeers), v.Successors(self.Pos, RoutePeers))
 		}
 		if got, want := around(view), around(truth); !slices.Equal(got, want) {
-			return fmt.Errorf("%v (%v) has the neighbours %v, want %v", p.peer(), p.Standing(), peersOf(got), peersOf(want))
+			return fmt.Errorf("%v (%v) has the neighbours %v, want %v", p.peer(), p.Standing().Level, peersOf(got), peersOf(want))
 		}
 	}
 	return nil

@@ -36,6 +36,9 @@ type ruled struct {
 	// taken goes with errAgain, and says to try another slot, from vacant on.
 	taken  bool
 	vacant uint32
+	// rationed says that the slot must be among the first ration.
+	rationed bool
+	ration   uint32
 }
 
 type ruling = quorum.Answer[wire.Ruling]
@@ -48,7 +51,10 @@ func (j *job) admit(record *posting.Record, t *ticket) (r ruled) {
 		if err != nil && record.Kind != posting.Tombstone { // whose post may come meanwhile, and earn it a free admission
 			return ruled{err: err}
 		}
-		r = j.askAuthor(record, period, claim, t)
+		last := r
+		if r = j.askAuthor(record, period, claim, t); last.rationed && !r.rationed {
+			r.rationed, r.ration = true, last.ration
+		}
 		switch full := claim != nil && errors.Is(r.err, errNoSuchPost); {
 		case full && (j.counted == period || j.inOutbox.Load() && !j.Admitted):
 			// If replicas count this record when they refuse others, it cannot be refused itself.
@@ -96,8 +102,14 @@ func (j *job) claim(record *posting.Record, period uint64, last ruled) (*posting
 		return nil, errAgain
 	}
 	before, waits := j.Slot, j.inOutbox.Load()
-	if last.taken {
-		j.Slot = j.slots.pickFrom(record.Author, period, last.vacant)
+	if last.rationed {
+		// The write is under the rate, so it waits, and asks again in case the ration has been lifted.
+		if j.Slot = j.slots.pickFrom(record.Author, period, last.vacant, last.ration); j.Slot.Number == noSlot {
+			j.Slot = posting.Slot{}
+			return nil, errAgain
+		}
+	} else if last.taken {
+		j.Slot = j.slots.pickFrom(record.Author, period, last.vacant, uint32(j.Rules.Rate))
 	} else if before.Period != period || before.Number == noSlot && waits {
 		j.Slot = j.slots.pick(record.Author, period)
 	}
@@ -203,6 +215,12 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 			continue
 		}
 		// The rest are slow, so go on with those that have answered.
+		if ration, rationed := rationIn(answers); rationed && !signed && claim != nil {
+			if j.counted != period {
+				j.slots.release(record.Author, claim.ID.Slot())
+			}
+			return ruled{err: errAgain, taken: true, vacant: claim.ID.Slot().Number, rationed: true, ration: min(ration, uint32(j.Rules.Rate))}
+		}
 		if i := slices.IndexFunc(answers, says(wire.Taken, wire.Full, wire.Wait)); i >= 0 && !exhausted {
 			return ruled{err: errAgain, taken: true, vacant: answers[i].Body.Vacant}
 		}
@@ -216,6 +234,16 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 		j.Admission = nil // too few still know its signers, and free signatures do not add up with others
 	}
 	return ruled{err: errAgain}
+}
+
+// rationIn returns the widest ration that the answers give, if two say that there is one.
+func rationIn(answers []ruling) (ration uint32, rationed bool) {
+	for _, a := range answers {
+		if a.Body.Verdict == wire.Rationed {
+			ration = max(ration, a.Body.Vacant)
+		}
+	}
+	return ration, quorum.Count(answers, says(wire.Rationed)) >= ring.Quorum-1
 }
 
 // lostSlot reports whether a quorum had a full period, and one and the same rival in the slot, when they first saw

@@ -64,16 +64,16 @@ func (s *slots) uncount(record *posting.Record) {
 
 // pick takes a slot at random, so that an author's devices seldom go for the same one at once.
 func (s *slots) pick(author posting.Key, period uint64) posting.Slot {
-	return s.pickFrom(author, period, uint32(s.rand.IntN(s.rate)))
+	return s.pickFrom(author, period, uint32(s.rand.IntN(s.rate)), uint32(s.rate))
 }
 
-// pickFrom takes the first slot, from a number on and round again, that is not known to be taken.
-func (s *slots) pickFrom(author posting.Key, period uint64, from uint32) posting.Slot {
+// pickFrom takes the first slot, from a number on and round again below limit, that is not known to be taken.
+func (s *slots) pickFrom(author posting.Key, period uint64, from, limit uint32) posting.Slot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a := s.of(author, period)
-	for i := range s.rate {
-		if number := uint32((uint64(from) + uint64(i)) % uint64(s.rate)); !a.taken[number] {
+	for i := range limit {
+		if number := uint32((uint64(from) + uint64(i)) % uint64(limit)); !a.taken[number] {
 			a.taken[number] = true
 			return posting.Slot{Period: period, Number: number}
 		}

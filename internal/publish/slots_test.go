@@ -30,7 +30,7 @@ func TestADeviceUsesEverySlotOfAPeriodAndNoneTwice(t *testing.T) {
 					known[slot.Number] = true
 					continue
 				case 2:
-					slot = s.pickFrom(author, period, rng.Uint32())
+					slot = s.pickFrom(author, period, rng.Uint32(), uint32(s.rate))
 				default:
 					slot = s.pick(author, period)
 				}

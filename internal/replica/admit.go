@@ -120,6 +120,9 @@ func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit
 		slot.Period != admit.Period || int64(slot.Number) >= int64(r.Rules.Rate) {
 		return wire.Ruling{}, errBadClaim
 	}
+	if ration := r.ration(claim.Author, slot.Period, role); slot.Number >= ration {
+		return wire.Ruling{Verdict: wire.Rationed, Vacant: ration}, nil
+	}
 	if !r.claimants.alone(claim) && admit.IfAlone {
 		return wire.Ruling{Verdict: wire.NotAlone}, nil
 	}

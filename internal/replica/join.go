@@ -4,14 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 )
 
 // join announces a peer that has copied its window as a non-member. It does not wait where the
 // replicas are in trouble and it can help: they are fewer than five, or it brings their data back.
 // They would otherwise copy, and it would wait for, what its own return makes needless.
-func (l *leasing) join(t *table, standing overlay.Standing, now time.Duration) {
+func (l *leasing) join(t *table, level standing.Level, now time.Duration) {
 	own := slices.IndexFunc(t.stretches, func(s stretch) bool { return s.rank == 0 })
 	if l.Overlay.IsMember() {
 		l.veteran.Store(true)
@@ -24,7 +24,7 @@ func (l *leasing) join(t *table, standing overlay.Standing, now time.Duration) {
 	// A newcomer that joined with part of its window would stop the writes to the rest until it had copied that.
 	copied := !slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.rank < ring.Replicas && !s.Rooted })
 	returning := (copied || l.veteran.Load() && t.stretches[own].Rooted) && !l.diskFull.Load()
-	if !t.behind(now) || stuck && len(l.view.Members) < ring.Replicas || returning && (stuck || standing == overlay.Split) {
+	if !t.behind(now) || stuck && len(l.view.Members) < ring.Replicas || returning && (stuck || level == standing.Split) {
 		l.Overlay.Announce()
 	}
 }

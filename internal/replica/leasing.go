@@ -8,6 +8,7 @@ import (
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 )
 
 const (
@@ -32,6 +33,10 @@ type leasing struct {
 	// steady says that the disk cannot be an old one, for stretches with no history.
 	steady  bool
 	renewer lease.Self
+	// sureAt is when the peer had last been Whole, as of the last step.
+	sureAt int64
+	// calling says that some roll call has peers to ask.
+	calling bool
 
 	view   *overlay.View
 	near   []overlay.Member
@@ -48,6 +53,7 @@ type leasing struct {
 }
 
 func (l *leasing) run() {
+	l.sureAt = l.Overlay.Standing().WholeAt
 	due := time.After(0)
 	for {
 		select {
@@ -70,9 +76,13 @@ func (l *leasing) run() {
 // step brings the table up to date, and returns how long it can then be left.
 func (l *leasing) step(self overlay.Member) time.Duration {
 	old, now := l.table.Load(), l.Clock.Elapsed()
-	standing := l.Overlay.Standing()
-	next, renamed := l.follow(old, self.Pos, standing, now)
-	if standing == overlay.CutOff || now-l.lastStep > 2*ageing {
+	stands := l.Overlay.Standing()
+	level := stands.Level
+	next, renamed := l.follow(old, self.Pos, level, now)
+	if stands.Breaks != old.breaks {
+		next.noteBreak(func(*stretch) bool { return true }, l.sureAt, l.Clock.Now())
+	}
+	if level == standing.CutOff || now-l.lastStep > 2*ageing {
 		// Time spent paused or cut off says nothing about the others.
 		for i := range next.stretches {
 			next.stretches[i].stuck = time.Time{}
@@ -83,9 +93,12 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	}
 
 	var adopt []*offer
-	if standing != overlay.CutOff {
-		next, adopt = l.renew(next, now)
+	if level != standing.CutOff {
+		next, adopt = l.renew(next, level, now)
 	}
+	// This follows the renewal, since a fellow that has yet to notice still vouches for the past.
+	next.noteBreak(func(s *stretch) bool { return s.BrokenUntil == 0 && l.mayHaveRivals(s, stands) }, l.sureAt, l.Clock.Now())
+	l.callRolls(next, stands, now)
 	changed := !next.sameOnDisk(old)
 	if changed {
 		if err := next.save(l.Store, l.changes.run); err != nil {
@@ -96,50 +109,29 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 		}
 		l.founded = false
 	}
+	next.breaks, l.sureAt = stands.Breaks, stands.WholeAt
 	l.table.Store(next)
 	l.adopt(adopt)
 
 	if l.diskFull.Load() {
 		l.resignIfBehind(next, now)
 	}
-	if standing == overlay.Split && l.merging(next, now) {
-		l.Overlay.StillMerging()
-	}
-	l.join(next, standing, now)
+	l.join(next, level, now)
 	needy := quorum.Count(next.stretches, func(s stretch) bool { return inNeed(&s, now) })
-	if standing != overlay.CutOff && (renamed || changed || needy != l.needy || now-l.chosen > beat/4) {
-		l.choosePartners(next, self, standing, now)
+	if level != standing.CutOff && (renamed || changed || l.calling || needy != l.needy || now-l.chosen > beat/4) {
+		l.choosePartners(next, self, now)
 		l.needy, l.chosen = needy, now
 	}
 	return l.hasten(next, renamed, now)
 }
 
-// merging reports whether a partner that answers may still have data from the other side of a cut
-// that we lack. A standby without a lease does not answer, and will copy from replicas that have merged.
-func (l *leasing) merging(t *table, now time.Duration) bool {
-	var answering spans
-	for i := range t.stretches {
-		if s := &t.stretches[i]; s.rank < ring.Replicas || s.held() && s.Fresh(now) {
-			answering = answering.plus(s.span)
-		}
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, p := range l.partners {
-		if p.silent == 0 && p.failures < maxCopyFailures && slices.ContainsFunc(slices.Concat(p.unmerged, p.merging), answering.overlaps) {
-			return true
-		}
-	}
-	return false
-}
-
 // follow returns a copy of the table that fits the view, and whether the view's near part is new.
-func (l *leasing) follow(t *table, self ring.Position, standing overlay.Standing, now time.Duration) (*table, bool) {
+func (l *leasing) follow(t *table, self ring.Position, level standing.Level, now time.Duration) (*table, bool) {
 	view, changed := l.Overlay.View(), false
-	if standing == overlay.CutOff && len(t.stretches) > 0 {
+	if level == standing.CutOff && len(t.stretches) > 0 {
 		// The view may be older than the table, or half merged. Its sets would stay open with nobody to witness them.
 		l.view, l.near = view, nil
-		return &table{slices.Clone(t.stretches)}, false
+		return &table{stretches: slices.Clone(t.stretches)}, false
 	}
 	if view != l.view || l.near == nil {
 		near := append(slices.Clone(view.Predecessors(self, witnessRanks)), view.Successors(self, ring.Replicas)...)
@@ -149,10 +141,10 @@ func (l *leasing) follow(t *table, self ring.Position, standing overlay.Standing
 	expired := slices.ContainsFunc(t.stretches, func(s stretch) bool { return !s.held() && time.Since(s.left) > witnessFor })
 	review := len(l.vacant.open) > 0 && now-l.drawn >= beat
 	if len(view.Members) == 0 || !changed && !expired && !review {
-		return &table{slices.Clone(t.stretches)}, false
+		return &table{stretches: slices.Clone(t.stretches)}, false
 	}
 	var vacant spans
-	next := t.redraw(view, self, now, standing == overlay.Split, func(s stretch) (lease.State, bool) {
+	next := t.redraw(view, self, now, level == standing.Split, func(s stretch) (lease.State, bool) {
 		if l.founded {
 			return lease.Founded(s.Named), true
 		}

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,13 +16,8 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-const (
-	// maxHearsay bounds the partners that are polled only because another's history lists them.
-	maxHearsay = 16
-	// splitRanks is how far to either side a peer copies from while the network is in two. The
-	// other side's replicas lie among ours, and are in no set that we know.
-	splitRanks = 16
-)
+// maxHearsay bounds the partners that are polled only because another's history lists them.
+const maxHearsay = 16
 
 // partner is a peer that we poll and copy from. Replica.mu guards its fields, apart from the channels.
 type partner struct {
@@ -36,10 +33,7 @@ type partner struct {
 	// lacking is where the partner may hold entries that its log will not tell us of, and
 	// comparing is the part of that which is being copied now.
 	lacking, comparing spans
-	// unmerged and merging are the parts of those two that date from before we were in touch. Only
-	// they can hold what was written on the other side of a cut.
-	unmerged, merging spans
-	failures          int
+	failures           int
 	// lied is when it was last caught lying.
 	lied time.Time
 	// offered counts its entries in Replica.offers, and credit limits those that are taken on its word.
@@ -51,8 +45,11 @@ type partner struct {
 	asked, heard time.Duration
 	stretches    []wire.Stretch
 	memory       *lease.Memory
-	digest       uint32
-	silent       int
+	// attendance is its answer in that poll to a roll call since attendedSince.
+	attendance    *lease.Attendance
+	attendedSince int64
+	digest        uint32
+	silent        int
 }
 
 // interest is why a peer is a partner.
@@ -63,17 +60,17 @@ type interest struct {
 	// fellow says that we are both replicas somewhere, or that a stretch there is in need.
 	fellow bool
 	member bool
+	// rollSince is the earliest time that a roll call which waits for it must account for, or 0.
+	rollSince int64
 }
 
 // beginComparing takes some spans off what is lacking, so that changes from now on add them again.
 func (p *partner) beginComparing(taken ...span) {
-	p.comparing, p.merging = taken, p.unmerged.within(taken)
-	p.lacking, p.unmerged = p.lacking.minus(taken...), p.unmerged.minus(taken...)
+	p.comparing, p.lacking = taken, p.lacking.minus(taken...)
 }
 
 func (p *partner) endComparing(unfinished ...span) {
-	p.lacking, p.unmerged = p.lacking.plus(unfinished...), p.unmerged.plus(p.merging.within(unfinished)...)
-	p.comparing, p.merging = nil, nil
+	p.comparing, p.lacking = nil, p.lacking.plus(unfinished...)
 }
 
 // reportOn returns the partner's report on a span, if one covers all of it.
@@ -101,7 +98,7 @@ func (p *partner) proposes(s span) bool {
 }
 
 // choosePartners starts and stops polling, so that every set that the window depends on is heard.
-func (l *leasing) choosePartners(t *table, self overlay.Member, standing overlay.Standing, now time.Duration) {
+func (l *leasing) choosePartners(t *table, self overlay.Member, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wanted := make(map[transport.ID]interest, 2*window)
@@ -135,13 +132,16 @@ func (l *leasing) choosePartners(t *table, self overlay.Member, standing overlay
 		if needy || s.DoubtUntil != 0 {
 			want(s, needy, l.hearsay(s)...)
 		}
-		if standing == overlay.Split {
-			for _, m := range slices.Concat(l.view.Predecessors(self.Pos, splitRanks), l.view.Successors(self.Pos, splitRanks)) {
-				want(s, false, m.Peer)
-			}
+		for _, m := range s.roll.ask {
+			want(s, false, m.Peer)
+			in := wanted[m.ID]
+			in.rollSince = min(cmp.Or(in.rollSince, s.RollSince()), s.RollSince())
+			wanted[m.ID] = in
 		}
 	}
-	delete(wanted, l.self)
+	maps.DeleteFunc(wanted, func(id transport.ID, in interest) bool {
+		return id == l.self || l.partners[id] == nil && !l.Overlay.Admissible(in.peer)
+	})
 
 	for id, p := range l.partners {
 		if _, ok := wanted[id]; !ok {
@@ -185,7 +185,7 @@ func (l *leasing) engage(in interest) {
 		l.workers.Go(func() { l.copyAsNeeded(ctx, p) })
 		return
 	}
-	if in.arc != p.arc && len(spansOf(in.arc).minus(p.covered...)) > 0 || in.member && !p.member {
+	if in.arc != p.arc && len(spansOf(in.arc).minus(p.covered...)) > 0 || in.member && !p.member || in.rollSince != 0 && p.rollSince == 0 {
 		signal(p.nudge)
 	}
 	p.interest = in

@@ -9,6 +9,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -48,7 +50,7 @@ func (r *Replica) pollRegularly(ctx context.Context, p *partner) {
 		beats := 1
 		if !p.member && p.silent > 0 {
 			beats = min(p.silent, maxSilentBeats)
-		} else if !p.fellow {
+		} else if !p.fellow && p.rollSince == 0 {
 			beats = slowBeats
 		}
 		r.mu.Unlock()
@@ -65,7 +67,7 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	disk := r.stamps.own(r.table.Load().proven())
 	r.mu.Lock()
 	in, last := p.interest, p.heard
-	request := wire.Poll{Arc: in.arc, Cursor: p.cursor, Seen: p.digest, Confirm: r.table.Load().toConfirm(p), Disk: disk, Recall: r.needsMemories()}
+	request := wire.Poll{Arc: in.arc, Cursor: p.cursor, Seen: p.digest, Confirm: r.table.Load().toConfirm(p), Disk: disk, Recall: r.needsMemories(), RollSince: in.rollSince}
 	r.mu.Unlock()
 
 	// Entries are kept only where the table has a stretch, so nothing else may count as copied.
@@ -75,6 +77,7 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	polled, err := wire.PollMethod.Call(call, r.Endpoint, in.peer, request)
 	cancel()
 	if len(polled.Changed) > wire.MaxStretches || len(polled.Changes) > wire.MaxChanges ||
+		polled.Attendance != nil && (len(polled.Attendance.Absent) > wire.MaxAbsentees || len(polled.Attendance.Next) > lease.MaxNext) ||
 		polled.Memory != nil && (len(polled.Memory.Own) > wire.MaxRuns || len(polled.Memory.Fellows) > wire.MaxFellows) {
 		err = transport.ErrBadReply
 	}
@@ -102,13 +105,9 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	if polled.More || len(unseen) > 0 {
 		p.asked = 0
 	}
-	if backlog || polled.Cursor.Run != p.cursor.Run {
-		unseen = unseen.plus(polled.Changed...)
-	}
 	p.lacking = p.lacking.plus(polled.Changed...).plus(unseen...).within(covered)
-	p.unmerged = p.unmerged.plus(unseen...).within(covered)
-	if forgotten || len(p.lacking)+len(p.unmerged) > maxLackingSpans {
-		p.lacking, p.unmerged = covered, covered
+	if forgotten || len(p.lacking) > maxLackingSpans {
+		p.lacking = covered
 	}
 	if len(p.lacking) > 0 {
 		signal(p.work)
@@ -119,6 +118,7 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	if polled.More || err != nil {
 		return err == nil
 	}
+	p.attendance, p.attendedSince = polled.Attendance, request.RollSince
 	if p.asked, p.memory = asked, polled.Memory; polled.Digest != request.Seen {
 		p.stretches, p.digest = polled.Stretches, polled.Digest
 		if r.noteIfLie(p, r.checkSets(p.stretches)) {
@@ -143,22 +143,26 @@ func (r *Replica) disagreesWith(p *partner) bool {
 // servePoll reads the table before the log. An acknowledgement is logged before its check of the
 // table, so a report that names a new set comes with every write acknowledged under the old one.
 func (r *Replica) servePoll(ctx context.Context, from transport.Peer, poll wire.Poll) (wire.Polled, error) {
+	stands := r.Overlay.Standing()
 	t, asked := r.table.Load(), spansOf(poll.Arc)
-	var polled wire.Polled
+	polled := wire.Polled{Attendance: r.attend(poll, stands)}
 	for i := range t.stretches {
 		s := &t.stretches[i]
 		if !asked.overlaps(s.span) {
 			continue
 		}
+		// Until it knows whether others went on without it, a peer cannot vouch for the past.
+		history := s.History
+		history.Rooted = history.Rooted && stands.Level != standing.CutOff && stands.Breaks == t.breaks
 		if n := len(polled.Stretches) - 1; n >= 0 {
 			if last := &polled.Stretches[n]; last.Span.Hi+1 == s.Lo && last.Named == s.name &&
-				last.Proposed == (s.confirmed != nil) && last.History.Equal(&s.History) {
+				last.Proposed == (s.confirmed != nil) && last.History.Equal(&history) {
 				last.Span.Hi = s.Hi
 				continue
 			}
 		}
 		if len(polled.Stretches) < wire.MaxStretches {
-			polled.Stretches = append(polled.Stretches, wire.Stretch{Span: s.span, Named: s.name, Proposed: s.confirmed != nil, History: s.History})
+			polled.Stretches = append(polled.Stretches, wire.Stretch{Span: s.span, Named: s.name, Proposed: s.confirmed != nil, History: history})
 		}
 	}
 	if t.lists(from.ID) {

@@ -6,17 +6,18 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // renew applies the partners' reports to every stretch in the window. It also returns the
 // offered hand-overs that must now be taken or left on the word of less than a quorum.
-func (l *leasing) renew(t *table, now time.Duration) (next *table, adopt []*offer) {
+func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next *table, adopt []*offer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wall := l.Clock.Now()
 	l.renewer = lease.Self{ID: l.self, Memory: l.stamps.recall()}
-	next = &table{make([]stretch, 0, len(t.stretches))}
+	next = &table{stretches: make([]stretch, 0, len(t.stretches))}
 	for _, s := range t.stretches {
 		if slices.Contains(l.repairs.requested, s.name) {
 			s.confirmed = nil
@@ -25,7 +26,9 @@ func (l *leasing) renew(t *table, now time.Duration) (next *table, adopt []*offe
 			next.stretches = append(next.stretches, s)
 			continue
 		}
-		s.tried = now
+		if s.tried = now; level == standing.Whole {
+			s.State = s.Age(wall)
+		}
 		for _, s := range l.cutToReports(s) {
 			adopt = append(adopt, l.renewStretch(&s, now, wall)...)
 			next.stretches = append(next.stretches, s)
@@ -78,14 +81,17 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 	heard := l.reportsOn(s, now)
 	stuck := min(s.stuckFor(), s.dissent.quietFor())
 	desperate := stuck >= lease.Patience
-	s.State = s.Age(wall)
 	if l.weighProposals(s, heard, now, wall, stuck); s.confirmed != nil {
 		s.noteStuck(heard)
 		return nil
 	}
 	state, ok := s.Renew(l.renewer, heard.copied, now, stuck)
 	if ok {
-		state.DoubtUntil = min(state.DoubtUntil, wall.Add(lease.DoubtLasts).Unix())
+		day := wall.Add(lease.DoubtLasts).Unix()
+		state.DoubtUntil, state.BrokenUntil = min(state.DoubtUntil, day), min(state.BrokenUntil, day)
+		if !s.lately(now) {
+			s.resumed, s.roll = wall, roll{}
+		}
 		s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven
 		return l.settleOffers(s)
 	}

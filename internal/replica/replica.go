@@ -14,12 +14,12 @@ import (
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/network"
-	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -168,24 +168,24 @@ type Role struct {
 
 // RoleAt returns the peer's role at a position.
 func (r *Replica) RoleAt(p ring.Position) Role {
-	standing := r.Overlay.Standing()
-	s := r.table.Load().at(p)
+	stands, t := r.Overlay.Standing(), r.table.Load()
+	level, s := stands.Level, t.at(p)
 	if s == nil {
-		if view := r.Overlay.View(); standing != overlay.CutOff && view.Covers(p) {
+		if view := r.Overlay.View(); level != standing.CutOff && view.Covers(p) {
 			set := setAt(view, p)
 			return Role{Set: set, name: set.Name()}
 		}
 		return Role{}
 	}
-	if standing == overlay.CutOff {
+	if level == standing.CutOff {
 		return Role{}
 	}
 	now := r.Clock.Elapsed()
-	role := Role{Set: s.Named, name: s.name, Age: now - s.AsOf, Partial: s.DoubtUntil != 0 || standing == overlay.Split}
-	role.lately = s.AsOf > 0 && role.Age < 2*lease.Term
+	role := Role{Set: s.Named, name: s.name, Age: now - s.AsOf, lately: s.lately(now)}
+	role.Partial = s.Partial() || level == standing.Split || stands.Breaks != t.breaks
 	role.Current = s.Fresh(now) && s.held()
 	role.Reads = role.Current && s.Named.Has(r.self)
-	role.Writes = role.Reads && s.Settled()
+	role.Writes = role.Reads && s.Settled() && (s.DoubtUntil == 0 || r.Overlay.Confirms(p, r.Rules.Position(s.Named[len(s.Named)-1])))
 	return role
 }
 
@@ -213,7 +213,7 @@ func (r *Replica) Health() Health {
 	for _, s := range t.stretches {
 		if s.rank < ring.Replicas {
 			role := r.RoleAt(s.Hi)
-			h.Serving, h.Doubtful = h.Serving && role.Writes, h.Doubtful || role.Partial
+			h.Serving, h.Doubtful = h.Serving && role.Writes, h.Doubtful || s.DoubtUntil != 0 || role.Current && role.Partial
 		}
 	}
 	return h

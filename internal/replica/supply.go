@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -48,9 +49,9 @@ func (r *Replica) awaitTurn(ctx context.Context, from transport.Peer, urgency wi
 func (r *Replica) nearby(p transport.Peer) bool {
 	self, _ := r.Overlay.Self()
 	view, at := r.Overlay.View(), r.Rules.Position(p)
-	ahead, behind := view.Successors(self.Pos, splitRanks), view.Predecessors(self.Pos, splitRanks)
-	return len(ahead) < splitRanks || len(behind) < splitRanks ||
-		at-self.Pos <= ahead[splitRanks-1].Pos-self.Pos || self.Pos-at <= self.Pos-behind[splitRanks-1].Pos
+	ahead, behind := view.Successors(self.Pos, lease.RollLength), view.Predecessors(self.Pos, lease.RollLength)
+	return len(ahead) < lease.RollLength || len(behind) < lease.RollLength ||
+		at-self.Pos <= ahead[lease.RollLength-1].Pos-self.Pos || self.Pos-at <= self.Pos-behind[lease.RollLength-1].Pos
 }
 
 func (r *Replica) serveCompare(ctx context.Context, from transport.Peer, request reconcile.Request) (reconcile.Reply, error) {

@@ -29,6 +29,8 @@ const (
 	tableKey = "replica/table"
 	// provenKey has each saved stretch's History.ProvenIn, in four bytes.
 	provenKey = "replica/proven"
+	// brokenKey has each one's BrokenUntil and SureAt, in eight bytes each.
+	brokenKey = "replica/broken"
 )
 
 // stretch is a span of the ring with one replica set and one history.
@@ -49,12 +51,22 @@ type stretch struct {
 	dissent dissent
 	// tried is when a renewal was last attempted.
 	tried time.Duration
+	// resumed is when it last got a lease after a spell without one.
+	resumed time.Time
+	roll    roll
 }
 
 func (s *stretch) held() bool { return s.rank < window }
 
+// lately reports whether it has had a lease within two terms, and so may have one again at any moment.
+func (s *stretch) lately(now time.Duration) bool { return s.AsOf > 0 && now-s.AsOf < 2*lease.Term }
+
 // table is the stretches that a peer has a history of, in ascending order. A published table never changes.
-type table struct{ stretches []stretch }
+type table struct {
+	stretches []stretch
+	// breaks is the count of the standing's breaks that the stretches take account of.
+	breaks int
+}
 
 func (t *table) at(p ring.Position) *stretch {
 	i, _ := slices.BinarySearchFunc(t.stretches, p, func(s stretch, p ring.Position) int { return cmp.Compare(s.Hi, p) })
@@ -170,8 +182,11 @@ func (t *table) coalesce() {
 	for _, s := range t.stretches {
 		if n := len(joined) - 1; n >= 0 {
 			if last := &joined[n]; last.Hi+1 == s.Lo && last.rank == s.rank && last.name == s.name && last.AsOf == s.AsOf &&
-				last.Settled() == s.Settled() && last.Equal(&s.History) && last.sameProposal(&s) {
+				last.Settled() == s.Settled() && last.Equal(&s.History) && last.sameProposal(&s) && last.roll.same(&s.roll) {
 				last.Hi, last.Since = s.Hi, max(last.Since, s.Since)
+				if s.resumed.After(last.resumed) {
+					last.resumed = s.resumed
+				}
 				continue
 			}
 		}
@@ -209,17 +224,18 @@ func putTable(w store.Writer, saved savedTable) error {
 // save writes the table in the given run of the peer.
 func (t *table) save(st store.Store, run uint32) error {
 	var saved savedTable
-	proven := []byte{}
+	proven, broken := []byte{}, []byte{}
 	for _, s := range t.stretches {
 		history := s.firm().History
 		if history.Proven {
 			history.ProvenIn = run
 		}
 		proven = binary.BigEndian.AppendUint32(proven, history.ProvenIn)
+		broken = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(broken, uint64(history.BrokenUntil)), uint64(history.SureAt))
 		saved.Stretches = append(saved.Stretches, savedStretch{Span: s.span, Named: s.firm().Named, History: history})
 	}
 	return st.Update(func(w store.Writer) error {
-		return errors.Join(putTable(w, saved), w.Put(store.Meta, []byte(provenKey), proven))
+		return errors.Join(putTable(w, saved), w.Put(store.Meta, []byte(provenKey), proven), w.Put(store.Meta, []byte(brokenKey), broken))
 	})
 }
 
@@ -239,6 +255,11 @@ func loadTable(st store.Store, now time.Duration) (t *table, founded bool, err e
 		proven := tx.Get(store.Meta, []byte(provenKey))
 		for i := range min(len(saved.Stretches), len(proven)/4) {
 			saved.Stretches[i].History.ProvenIn = binary.BigEndian.Uint32(proven[4*i:])
+		}
+		broken := tx.Get(store.Meta, []byte(brokenKey))
+		for i := range min(len(saved.Stretches), len(broken)/16) {
+			h := &saved.Stretches[i].History
+			h.BrokenUntil, h.SureAt = int64(binary.BigEndian.Uint64(broken[16*i:])), int64(binary.BigEndian.Uint64(broken[16*i+8:]))
 		}
 		return nil
 	})

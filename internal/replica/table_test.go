@@ -99,7 +99,7 @@ func TestASavedTableComesBackUnproven(t *testing.T) {
 		"868181582602000000000000000000000000000000000000000000000000000000000000000a000002581b" +
 		"8181582603000000000000000000000000000000000000000000000000000000000000000a000003581bf51863f5f5"
 	history := lease.History{Open: []lease.Set{{peerOf(2)}}, Owed: []lease.Set{{peerOf(3)}}, Rooted: true, DoubtUntil: 99, Proven: true, Active: true}
-	saved := &table{[]stretch{{span: span{Lo: 5, Hi: 9}, State: lease.State{Named: lease.Set{peerOf(1)}, History: history, AsOf: time.Hour}}}}
+	saved := &table{stretches: []stretch{{span: span{Lo: 5, Hi: 9}, State: lease.State{Named: lease.Set{peerOf(1)}, History: history, AsOf: time.Hour}}}}
 	old, current := putSavedTable(t, must(hex.DecodeString(pinned))), putSavedTable(t, nil)
 	if err := saved.save(current, 7); err != nil {
 		t.Fatal(err)

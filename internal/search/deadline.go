@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/standing"
 )
 
 const (
@@ -38,7 +38,7 @@ func (r *Reader) searchEnd(usual time.Time) giveUp {
 
 // inTrouble also counts a split, since peers that recover from one are short of processor time.
 func (r *Reader) inTrouble() bool {
-	return r.Endpoint.Strained() || r.Overlay.Standing() == overlay.Split
+	return r.Endpoint.Strained() || r.Overlay.Standing().Level == standing.Split
 }
 
 // stuckAt is when a search that began at start gives up on a term of which it has no sure page.

@@ -32,16 +32,18 @@ type packedReport struct {
 }
 
 type packedStretch struct {
-	Span       Span       `cbor:"1,keyasint,omitzero"`
-	Named      lease.Name `cbor:"2,keyasint,omitzero"`
-	Open       []uint16   `cbor:"3,keyasint,omitzero"`
-	Owed       []uint16   `cbor:"4,keyasint,omitzero"`
-	DoubtUntil int64      `cbor:"5,keyasint,omitzero"`
-	Rooted     bool       `cbor:"6,keyasint,omitzero"`
-	Proven     bool       `cbor:"7,keyasint,omitzero"`
-	Active     bool       `cbor:"8,keyasint,omitzero"`
-	ProvenIn   uint32     `cbor:"9,keyasint,omitzero"`
-	Proposed   bool       `cbor:"10,keyasint,omitzero"`
+	Span        Span       `cbor:"1,keyasint,omitzero"`
+	Named       lease.Name `cbor:"2,keyasint,omitzero"`
+	Open        []uint16   `cbor:"3,keyasint,omitzero"`
+	Owed        []uint16   `cbor:"4,keyasint,omitzero"`
+	DoubtUntil  int64      `cbor:"5,keyasint,omitzero"`
+	Rooted      bool       `cbor:"6,keyasint,omitzero"`
+	Proven      bool       `cbor:"7,keyasint,omitzero"`
+	Active      bool       `cbor:"8,keyasint,omitzero"`
+	ProvenIn    uint32     `cbor:"9,keyasint,omitzero"`
+	Proposed    bool       `cbor:"10,keyasint,omitzero"`
+	BrokenUntil int64      `cbor:"11,keyasint,omitzero"`
+	SureAt      int64      `cbor:"12,keyasint,omitzero"`
 }
 
 // MarshalCBOR encodes the report, and an empty one as null.
@@ -74,6 +76,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		packed.Stretches = append(packed.Stretches, packedStretch{
 			Span: s.Span, Named: s.Named, Open: pack(h.Open), Owed: pack(h.Owed),
 			DoubtUntil: h.DoubtUntil, Rooted: h.Rooted, Proven: h.Proven, Active: h.Active, ProvenIn: h.ProvenIn, Proposed: s.Proposed,
+			BrokenUntil: h.BrokenUntil, SureAt: h.SureAt,
 		})
 	}
 	return cbor.Marshal(packed)
@@ -95,6 +98,7 @@ func (r *Report) UnmarshalCBOR(encoded []byte) error {
 		*r = append(*r, Stretch{Span: s.Span, Named: s.Named, Proposed: s.Proposed, History: lease.History{
 			Open: pick(sets, s.Open, lease.MaxSets, &valid), Owed: pick(sets, s.Owed, lease.MaxSets, &valid),
 			DoubtUntil: s.DoubtUntil, Rooted: s.Rooted, Proven: s.Proven, Active: s.Active, ProvenIn: s.ProvenIn,
+			BrokenUntil: s.BrokenUntil, SureAt: s.SureAt,
 		}})
 	}
 	if !valid {

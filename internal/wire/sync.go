@@ -12,6 +12,7 @@ const (
 	MaxStretches  = 96
 	MaxRuns       = 9
 	MaxFellows    = 256
+	MaxAbsentees  = 256
 	MaxFetchKeys  = 128
 	MaxFetchBytes = 16 << 10
 )
@@ -35,6 +36,8 @@ type Poll struct {
 	Disk lease.Lineage `cbor:"5,keyasint,omitzero"`
 	// Recall asks for the neighbour's Memory.
 	Recall bool `cbor:"6,keyasint,omitzero"`
+	// RollSince makes the poll a roll call, for what has happened since that Unix time.
+	RollSince int64 `cbor:"7,keyasint,omitzero"`
 }
 
 // Polled answers a Poll.
@@ -48,6 +51,8 @@ type Polled struct {
 	Digest    uint32        `cbor:"5,keyasint,omitzero"`
 	Stretches Report        `cbor:"6,keyasint,omitzero"`
 	Memory    *lease.Memory `cbor:"7,keyasint,omitzero"`
+	// Attendance answers a roll call, once the peer is Whole.
+	Attendance *lease.Attendance `cbor:"8,keyasint,omitzero"`
 }
 
 // Span is the positions from Lo to Hi, both included. Unlike an arc it does not wrap.

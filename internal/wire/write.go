@@ -80,6 +80,8 @@ const (
 	// Wait: like Full, but the record is one of those that fill the period, or a race has wasted a slot.
 	// It may wait for the next period.
 	Wait
+	// Rationed: another side of a cut may be granting slots too, so only the first Vacant are granted here.
+	Rationed
 )
 
 // Ruling is a replica's answer to an Admit.

@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -167,13 +168,19 @@ func lieAboutSets() []trick {
 // lieAboutStatus reports a wrong time, and a network that is far larger and in two.
 func lieAboutStatus() []trick {
 	falsify := func(s *overlay.Status) {
-		s.Wall, s.Size, s.Standing = s.Wall+time.Hour.Milliseconds(), s.Size*1000, overlay.Split
+		s.Wall, s.Size, s.Standing = s.Wall+time.Hour.Milliseconds(), s.Size*1000, standing.Split
 	}
 	return []trick{
 		on(overlay.PingMethod, func(c call[overlay.Empty, overlay.Status]) (overlay.Status, error) {
 			status, err := c.honest()
 			falsify(&status)
 			return status, err
+		}),
+		on(overlay.DigestMethod, func(c call[overlay.Digest, overlay.DigestReply]) (overlay.DigestReply, error) {
+			reply, err := c.honest()
+			falsify(&reply.Status)
+			reply.Vote.Seat, reply.Vote.Level, reply.Vote.Dissent, reply.Buried = standing.Out, standing.Split, ^uint64(0), true
+			return reply, err
 		}),
 		on(overlay.LookupMethod, func(c lookupCall) (overlay.LookupReply, error) {
 			reply, err := c.honest()

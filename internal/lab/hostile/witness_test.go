@@ -72,9 +72,7 @@ func TestInventedSetsDoNotProlongADoubt(t *testing.T) {
 			d.host.SetState(simnet.Asleep)
 		}
 		time.Sleep(90 * time.Second)
-		if _, partial := w.search(w.reader, word); !partial {
-			w.Fatal("two honest replicas of five made a majority")
-		}
+		w.expect(saved) // the set has re-formed, and its roll call has reached all but two
 		replicas[1].host.SetState(simnet.Awake)
 		time.Sleep(time.Minute)
 		w.expect(saved)

@@ -1,0 +1,223 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// While a peer was evicted or on one side of a split, others may have re-formed its sets and saved
+// writes that no set it knows of has. They keep those until the present replicas lack nothing. So
+// the peer calls the roll: it copies from everyone who could have been among them.
+
+// RollLength is how many members a roll call goes past that have been in the baseline throughout.
+// A Whole side's sets lie before the fifth of those, and a Split side's before the SplitRanks-th.
+const RollLength = standing.SplitRanks + ring.Replicas + ring.Quorum
+
+// MaxNext bounds Attendance.Next, and maxBeyond how far a call follows those. Past that it waits for the day.
+const MaxNext, maxBeyond = 8, 512
+
+// Attendance is a peer's answer to a roll call.
+type Attendance struct {
+	// Enrolled is the Unix time since which it has been in the baseline, or 0 if it is not.
+	Enrolled int64 `cbor:"1,keyasint,omitzero"`
+	// Absent are those whom it has lost from its table, between the range and itself.
+	Absent []Absentee `cbor:"2,keyasint,omitzero"`
+	// Next are the members after it, by which a call goes on beyond the caller's table.
+	Next []transport.Peer `cbor:"3,keyasint,omitzero"`
+}
+
+// Absentee is a peer that may have been storing until a Unix time.
+type Absentee struct {
+	_     struct{} `cbor:",toarray"`
+	Peer  uint32   // its Tag
+	Pos   ring.Position
+	Until int64
+}
+
+// Present is a peer that has answered a roll call. It takes no more writes in the range but under our
+// set, and all that it held has been copied.
+type Present struct {
+	// Report has its history of the range, if Restarted.
+	Report
+	Attendance
+	// Restarted says that it has a history of the range, and has not caught up since it last started.
+	Restarted bool
+}
+
+// Roll is what a peer knows when it calls the roll for a range.
+type Roll struct {
+	// From is the range's first position.
+	From ring.Position
+	// Members are those of the view from the range onwards. Whole says that they go all the way round.
+	Members []standing.Member
+	Whole   bool
+	// Present has the caller first.
+	Present []Present
+	Place   func(transport.Peer) ring.Position
+}
+
+// Break notes that other peers may have re-formed the set at any time since sureAt.
+func (s State) Break(sureAt int64, wall time.Time) State {
+	if s.Rooted {
+		s.SureAt = earlier(s.RollSince(), max(sureAt, 1))
+		s.BrokenUntil, s.called = wall.Add(DoubtLasts).Unix(), 0
+	}
+	return s
+}
+
+// inherit takes on the best claim to the past among a group's members.
+func (h *History) inherit(group []Report) {
+	for i := range group {
+		switch r := &group[i].History; {
+		case !r.Rooted || h.anchors(unbroken) && !r.anchors(unbroken):
+		case !h.Rooted || r.anchors(unbroken) && !h.anchors(unbroken):
+			h.Rooted, h.BrokenUntil, h.SureAt = true, r.BrokenUntil, r.SureAt
+		default:
+			h.BrokenUntil, h.SureAt = max(h.BrokenUntil, r.BrokenUntil), max(h.SureAt, r.SureAt)
+		}
+	}
+}
+
+// RollSince returns the Unix time since which a roll call must account for everyone, or 0 if
+// there is no partial mark that one could end.
+func (h *History) RollSince() int64 {
+	switch {
+	case !h.Rooted || !h.Partial():
+		return 0
+	case h.SureAt == 0: // it took on the doubt of peers without a past
+		return max(h.DoubtUntil-int64((DoubtLasts+Suspicion+Term)/time.Second), 1)
+	default:
+		return h.SureAt
+	}
+}
+
+// Progress is how far a roll call has come.
+type Progress struct {
+	// Ask are the members that have yet to answer.
+	Ask []standing.Member
+	// Constant counts those that have been in the baseline throughout, and Unheard those that may hold writes which the caller lacks.
+	Constant, Unheard int
+}
+
+// Call ends the partial mark if fewer than a quorum of those who may hold writes are unheard. The
+// peer must be Whole and have a lease.
+func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
+	present := map[uint32]*Present{}
+	for i := range roll.Present {
+		present[Tag(roll.Present[i].From)] = &roll.Present[i]
+	}
+	progress, end, done := roll.walk(present, s.RollSince())
+	unheard := map[uint32]bool{}
+	for _, m := range progress.Ask {
+		unheard[Tag(m.ID)] = true
+	}
+	for _, p := range slices.Concat(s.Owed...) {
+		if tag := Tag(p.ID); present[tag] == nil && !unheard[tag] {
+			progress.Ask, unheard[tag] = append(progress.Ask, standing.Member{Peer: p, Pos: roll.Place(p)}), true
+		}
+	}
+	for _, tag := range s.absentees(roll, ring.Arc{From: roll.From - 1, To: end}) {
+		if present[tag] == nil {
+			unheard[tag] = true
+		}
+	}
+	if progress.Unheard = len(unheard) + distrusted(roll.Present); done && progress.Unheard < ring.Quorum {
+		s.History, s.called = Founded(nil).History, wall.Add(DoubtLasts).Unix()
+	}
+	return s, progress
+}
+
+// walk goes along the ring from the range, for as far as anyone may have saved writes for it. It stops
+// sooner, and is not done, where that depends on answers that have yet to come.
+func (roll *Roll) walk(present map[uint32]*Present, since int64) (progress Progress, end ring.Position, done bool) {
+	var next []transport.Peer
+	pass := func(m standing.Member) {
+		if p := present[Tag(m.ID)]; p == nil {
+			progress.Ask = append(progress.Ask, m)
+		} else {
+			progress.Constant, next = progress.Constant+btoi(p.Enrolled != 0 && p.Enrolled <= since), p.Next
+		}
+		end = m.Pos
+	}
+	for _, m := range roll.Members {
+		if pass(m); progress.Constant == RollLength || progress.Constant+len(progress.Ask) >= RollLength+ring.Quorum {
+			return progress, end, progress.Constant == RollLength
+		}
+	}
+	if roll.Whole {
+		return progress, roll.From - 1, true
+	}
+	// No Split peer saves writes for a range outside its table, so beyond ours only a Whole side's sets can lie.
+	for beyond := 0; progress.Constant < ring.Replicas; beyond++ {
+		if len(next) == 0 || beyond == maxBeyond {
+			return progress, end, false
+		}
+		m := standing.Member{Peer: next[0], Pos: roll.Place(next[0])}
+		if len(roll.Members) > 0 && m.ID == roll.Members[0].ID && beyond > 0 {
+			return progress, roll.From - 1, true
+		}
+		if next = next[1:]; m.Pos-roll.From > end-roll.From {
+			pass(m)
+		}
+	}
+	return progress, end, true
+}
+
+// absentees returns those on an arc whom the caller or two others have lately lost.
+func (s *State) absentees(roll Roll, arc ring.Arc) (tags []uint32) {
+	namedBy := map[uint32]transport.ID{}
+	for i, p := range roll.Present {
+		for _, a := range p.Absent {
+			if a.Until < s.RollSince() || !arc.Contains(a.Pos) {
+				continue
+			}
+			if other, named := namedBy[a.Peer]; i == 0 || named && other != p.From {
+				tags = append(tags, a.Peer)
+			}
+			namedBy[a.Peer] = p.From
+		}
+	}
+	return tags
+}
+
+// distrusted counts the restarted peers that may have lost writes: one, or all if one is known to have.
+func distrusted(present []Present) (restarted int) {
+	old := false
+	for i := range present {
+		if p := &present[i]; p.Restarted {
+			restarted++
+			old = old || slices.ContainsFunc(present, func(fellow Present) bool { return slices.ContainsFunc(fellow.Memory.Fellows, p.wentBack) })
+		}
+	}
+	if old {
+		return restarted
+	}
+	return min(restarted, 1)
+}
+
+// discount takes from a fellow's report a doubt that our own roll call has since ended.
+func (s *State) discount(r Report) Report {
+	if r.DoubtUntil != 0 && r.DoubtUntil <= s.called {
+		r.Owed, r.DoubtUntil, r.Proven = nil, 0, r.Proven || r.Active
+	}
+	return r
+}
+
+// earlier returns the earlier of two Unix times, of which 0 is none.
+func earlier(a, b int64) int64 {
+	if a == 0 || b == 0 {
+		return max(a, b)
+	}
+	return min(a, b)
+}
+
+func btoi(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

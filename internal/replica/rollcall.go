@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// roll is the progress of a stretch's roll call. Older tables share its arrays.
+type roll struct {
+	// began is when it did. Earlier polls say nothing of what a peer may have stored since.
+	began   time.Duration
+	present []lease.Present
+	ask     []overlay.Member
+}
+
+func (r *roll) same(other *roll) bool {
+	return r.began == other.began && slices.EqualFunc(r.present, other.present, func(a, b lease.Present) bool { return a.From == b.From })
+}
+
+// noteBreak marks the stretches in which others may have gone on without this peer since sureAt.
+func (t *table) noteBreak(which func(*stretch) bool, sureAt int64, wall time.Time) {
+	for i := range t.stretches {
+		if s := &t.stretches[i]; which(s) {
+			s.State, s.roll = s.Break(sureAt, wall), roll{}
+			if s.confirmed != nil {
+				s.confirmed = new(s.confirmed.Break(sureAt, wall))
+			}
+		}
+	}
+}
+
+// mayHaveRivals reports whether peers that this one cannot reach may be saving writes for a stretch now.
+func (l *leasing) mayHaveRivals(s *stretch, stands standing.Report) bool {
+	if stands.Level == standing.Split || len(stands.Contested) < ring.Quorum || len(s.Named) == 0 {
+		return stands.Level == standing.Split
+	}
+	self, _ := l.Overlay.Self()
+	passed := ring.Arc{From: s.Lo - 1, To: s.Lo + max(l.Rules.Position(s.Named[len(s.Named)-1])-s.Lo, self.Pos-s.Lo)}
+	return quorum.Count(stands.Contested, passed.Contains) >= ring.Quorum
+}
+
+// callRolls takes the partners' answers to roll calls, and ends the partial mark where they suffice.
+func (l *leasing) callRolls(t *table, stands standing.Report, now time.Duration) {
+	l.calling = false
+	for i := range t.stretches {
+		s := &t.stretches[i]
+		if stands.Level != standing.Whole || !s.held() || s.RollSince() == 0 {
+			s.roll = roll{}
+			continue
+		}
+		if s.roll.began == 0 {
+			s.roll.began = now
+		}
+		if !s.Fresh(now) || !s.Settled() || s.confirmed != nil {
+			continue // its own set is polled anyway, and an anchor there would make the call needless
+		}
+		l.takeAttendance(s)
+		known := l.Overlay.Roll(ring.Arc{From: s.Lo - 1, To: s.Lo - 1}, s.RollSince())
+		own := lease.Present{
+			Report:     lease.Report{From: l.self, History: s.History, Memory: l.renewer.Memory},
+			Attendance: attendance(known, stands), Restarted: !s.Proven,
+		}
+		present := append([]lease.Present{own}, s.roll.present...)
+		state, progress := s.Call(lease.Roll{From: s.Lo, Members: known.Members, Whole: known.Whole, Present: present, Place: l.Rules.Position}, l.Clock.Now())
+		if len(progress.Ask) != len(s.roll.ask) || !state.Partial() {
+			l.Log.Debug("called the roll", "to", s.Hi, "whole", !state.Partial(), "present", len(s.roll.present), "constant", progress.Constant, "unheard", progress.Unheard, "asking", len(progress.Ask))
+		}
+		s.State, s.roll.ask = state, progress.Ask
+		if !s.Partial() {
+			s.roll = roll{}
+		}
+		l.calling = l.calling || len(s.roll.ask) > 0
+	}
+}
+
+// takeAttendance notes the partners that have answered the roll call, and have nothing left to copy.
+func (l *leasing) takeAttendance(s *stretch) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, m := range s.roll.ask {
+		p := l.partners[m.ID]
+		if p == nil || p.attendance == nil || p.asked < s.roll.began || p.attendedSince > s.RollSince() || p.lying() ||
+			len(spans{s.span}.minus(p.covered...)) > 0 || p.lacking.overlaps(s.span) || p.comparing.overlaps(s.span) || l.offeredBy(m.ID, s.span) {
+			continue
+		}
+		present, rival := lease.Present{Report: lease.Report{From: m.ID}, Attendance: *p.attendance}, false
+		for _, reported := range p.stretches {
+			if _, hit := overlap(reported.Span, s.span); hit {
+				if rival = rival || reported.Named != s.name; !reported.History.Proven {
+					present.History, present.Restarted = reported.History, true
+				}
+			}
+		}
+		if p.memory != nil {
+			present.Memory = *p.memory
+		}
+		if !rival && (p.memory != nil || !present.Restarted) {
+			s.roll.present = append(slices.Clip(s.roll.present), present)
+		}
+	}
+}
+
+// attend answers a poll that is a roll call. Only a Whole peer knows who was lost, and whether it was itself.
+func (r *Replica) attend(poll wire.Poll, stands standing.Report) *lease.Attendance {
+	if poll.RollSince == 0 || stands.Level != standing.Whole {
+		return nil
+	}
+	self, _ := r.Overlay.Self()
+	answer := attendance(r.Overlay.Roll(ring.Arc{From: poll.Arc.From, To: self.Pos}, poll.RollSince), stands)
+	for _, m := range r.Overlay.View().Successors(self.Pos+1, lease.MaxNext) {
+		answer.Next = append(answer.Next, m.Peer)
+	}
+	return &answer
+}
+
+func attendance(known standing.Roll, stands standing.Report) lease.Attendance {
+	answer := lease.Attendance{Enrolled: stands.Enrolled}
+	for _, a := range known.Absent[:min(len(known.Absent), wire.MaxAbsentees)] {
+		answer.Absent = append(answer.Absent, lease.Absentee{Peer: lease.Tag(a.ID), Pos: a.Pos, Until: a.Until})
+	}
+	return answer
+}

@@ -1,0 +1,250 @@
+package standing
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+)
+
+const (
+	// SplitRanks is the most members of its baseline that may lie between a Split peer and a range
+	// for whose re-formed set it saves writes.
+	SplitRanks = 24
+	// memoryRanks is how near a member must be for its departure to be remembered.
+	memoryRanks = 128
+)
+
+// seat is a peer's record of one member. The member is, in turn:
+//
+//	entering  listed, live           in the table, but not yet in most voters' tables
+//	seated    listed, counts, live   in the baseline
+//	missing   not live               evicted, perhaps by one side of a cut; we still exchange votes
+//	struck    struck                 missing while we were Whole; its votes and ours no longer make a side
+//	dropped   not listed             struck by most voters; remembered only for roll calls
+//
+// Whoever is listed here may count elsewhere already. So it takes a share of the listed to be Whole, as
+// well as of those who count.
+type seat struct {
+	Member
+	live, listed, counts, struck bool
+	// ousted says that most voters had it evicted at the last census, and contested that one had just heard from it.
+	ousted, contested bool
+	// heardAt is when it was last taken to be running, seenAt when it last spoke to us, and votedAt when we last seated it in a vote.
+	heardAt, seenAt, votedAt time.Duration
+	leftAt                   int64
+	// struckIn is the count of changes at which it was struck.
+	struckIn int
+}
+
+// baseline is the members whose votes count, among those that have lately been in the table.
+type baseline struct {
+	seats []seat // in ring order
+	// arc is what the table covers, and wholeArc what it covered when the peer was last Whole.
+	arc, wholeArc ring.Arc
+	// changes counts the changes of the seats, and saved those that would outlast a restart.
+	changes, saved int
+}
+
+func order(a, b Member) int {
+	return cmp.Or(cmp.Compare(a.Pos, b.Pos), bytes.Compare(a.ID[:], b.ID[:]))
+}
+
+// Follow takes in the table: its arc, and its members in ring order.
+func (s *State) Follow(arc ring.Arc, members iter.Seq[Member], now Time) {
+	s.arc = arc
+	next, known := 0, len(s.seats)
+	passTo := func(m *Member) {
+		for ; next < known && (m == nil || order(s.seats[next].Member, *m) < 0); next++ {
+			if st := &s.seats[next]; st.live && arc.Contains(st.Pos) {
+				st.live, st.ousted, st.contested, st.leftAt = false, false, false, now.Unix
+			}
+		}
+	}
+	for m := range members {
+		if passTo(&m); next < known && order(s.seats[next].Member, m) == 0 {
+			st := &s.seats[next]
+			s.changes += btoi(!st.listed)
+			st.Member, st.live, st.listed = m, true, true
+			next++
+		} else {
+			s.seats = append(s.seats, seat{Member: m, live: true, listed: true, heardAt: now.Elapsed})
+			s.changes++
+		}
+	}
+	if passTo(nil); len(s.seats) > known {
+		slices.SortFunc(s.seats, func(a, b seat) int { return order(a.Member, b.Member) })
+	}
+}
+
+func (b *baseline) search(pos ring.Position) int {
+	return sort.Search(len(b.seats), func(i int) bool { return b.seats[i].Pos >= pos })
+}
+
+func (b *baseline) find(m Member) *seat {
+	for i := b.search(m.Pos); i < len(b.seats) && b.seats[i].Pos == m.Pos; i++ {
+		if b.seats[i].ID == m.ID {
+			return &b.seats[i]
+		}
+	}
+	return nil
+}
+
+// within yields the seats on an arc.
+func (b *baseline) within(arc ring.Arc) iter.Seq[*seat] {
+	return func(yield func(*seat) bool) {
+		n, first := len(b.seats), b.search(arc.From+1)
+		for i := range n {
+			if st := &b.seats[(first+i)%n]; !arc.Contains(st.Pos) || !yield(st) {
+				return
+			}
+		}
+	}
+}
+
+// around returns the arc that reaches n members of the baseline to each side of pos.
+func (b *baseline) around(pos ring.Position, n int) ring.Arc {
+	if total, _ := b.size(); total <= 2*n+1 {
+		return ring.Arc{From: pos, To: pos}
+	}
+	return ring.Arc{From: b.nth(pos, -1, n) - 1, To: b.nth(pos, 1, n)}
+}
+
+// nth returns the place of the baseline's nth member from pos, one way round, or of the last that there is.
+func (b *baseline) nth(pos ring.Position, step, n int) (at ring.Position) {
+	at, count, first := pos, len(b.seats), b.search(pos)+min(step, 0)
+	for i := 0; i < count && n > 0; i++ {
+		if st := &b.seats[(first+i*step+count)%count]; st.counts && st.Pos != pos {
+			at, n = st.Pos, n-1
+		}
+	}
+	return at
+}
+
+// size counts the baseline's members, and those of them that are in the table.
+func (b *baseline) size() (total, live int) {
+	for i := range b.seats {
+		total, live = total+btoi(b.seats[i].counts), live+btoi(b.seats[i].counts && b.seats[i].live)
+	}
+	return total, live
+}
+
+// Knows reports whether a member is in the table or has lately been.
+func (s *State) Knows(m Member) bool { return s.find(m) != nil }
+
+// Voters yields the other members of the baseline and of the table.
+func (s *State) Voters() iter.Seq[Member] {
+	return func(yield func(Member) bool) {
+		for i := range s.seats {
+			if st := &s.seats[i]; st.listed && st.ID != s.self.ID && !yield(st.Member) {
+				return
+			}
+		}
+	}
+}
+
+// Alone reports whether there is no other voter.
+func (s *State) Alone() bool {
+	for range s.Voters() {
+		return false
+	}
+	return true
+}
+
+// changing reports whether a large part of the baseline is entering or leaving.
+func (b *baseline) changing() bool {
+	total, changing := 0, 0
+	for i := range b.seats {
+		total, changing = total+btoi(b.seats[i].counts), changing+btoi(b.seats[i].counts != b.seats[i].live)
+	}
+	return 8*changing > total
+}
+
+// Absentee is a member that has left the table.
+type Absentee struct {
+	Member
+	// Until is the latest Unix time at which it may have stored for some side.
+	Until int64
+}
+
+// Roll is the members on an arc, in ring order.
+type Roll struct {
+	Members []Member
+	Absent  []Absentee
+	// Whole says that the table holds the whole ring. Otherwise Members stop at its edge.
+	Whole bool
+}
+
+// Roll returns who is on an arc, and who has left it and may have stored since a Unix time.
+func (s *State) Roll(arc ring.Arc, since int64, now Time) Roll {
+	roll := Roll{Whole: s.arc.From == s.arc.To}
+	for st := range s.within(arc) {
+		until := st.leftAt
+		if st.listed {
+			until = now.Unix
+		}
+		switch {
+		case st.live && !roll.Whole && !(ring.Arc{From: arc.From, To: s.arc.To}).Contains(st.Pos):
+		case st.live:
+			roll.Members = append(roll.Members, st.Member)
+		case st.ID != s.self.ID && until >= since:
+			roll.Absent = append(roll.Absent, Absentee{st.Member, until})
+		}
+	}
+	return roll
+}
+
+// String describes the baseline for a log.
+func (s *State) String() string {
+	total, live := s.size()
+	struck := 0
+	for i := range s.seats {
+		struck += btoi(s.seats[i].struck)
+	}
+	return fmt.Sprintf("%d, of which %d live and %d struck; enrolled %t, breaks %d", total, live, struck, !s.Borrows(), s.breaks)
+}
+
+func (b *baseline) enter(st *seat) {
+	b.changes += btoi(!st.counts || st.struck)
+	st.counts, st.struck = true, false
+}
+
+func (b *baseline) strike(st *seat) {
+	if !st.struck {
+		b.changes++
+		st.struck, st.struckIn = true, b.changes
+	}
+}
+
+func (b *baseline) drop(st *seat, at int64) {
+	b.changes++
+	st.live, st.listed, st.counts, st.struck, st.leftAt = false, false, false, false, at
+}
+
+func (b *baseline) listed() (n int) {
+	for i := range b.seats {
+		n += btoi(b.seats[i].listed)
+	}
+	return n
+}
+
+// Saw notes that a member has just spoken to this peer.
+func (s *State) Saw(m Member, now time.Duration) {
+	if st := s.find(m); st != nil {
+		st.seenAt = now
+	}
+}
+
+// tidy forgets what lies outside the table, and dropped members that no roll call will ask for.
+func (s *State) tidy(now Time) {
+	near := s.around(s.self.Pos, memoryRanks)
+	s.wholeArc = s.arc
+	s.seats = slices.DeleteFunc(s.seats, func(st seat) bool {
+		return !s.arc.Contains(st.Pos) || !st.listed && (!near.Contains(st.Pos) || now.Unix-st.leftAt > int64(LostAfter/time.Second))
+	})
+}

@@ -1,0 +1,341 @@
+package standing
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const (
+	// A baseline is sampled up to fullSample. A smaller one confirms a level that is not Whole, if it is clear enough.
+	fullSample, quickSample = 256, 48
+	// A sample shows a majority once it has a lead of votes, and againstCost more for each peer that
+	// is silent or against. The lead is larger when there is reason for doubt.
+	usualLead, doubtLead = 6, 18
+	againstCost          = 3
+)
+
+// Census is one check of standing. It asks a growing random sample of the baseline, and is
+// decided as soon as the votes show the peer Whole.
+type Census struct {
+	began  Time
+	before Level
+	// Motions go with every request.
+	Motions   []Motion
+	proposals []proposal
+
+	voters []voter // the sample, in the order of asking
+	// opening is how many of them the first wave must hold.
+	opening, asked int
+	// own is this peer, which votes for itself while it is in its own baseline.
+	own  voter
+	lead int
+	// listed is how many members the peer lists, itself included.
+	listed         int
+	borrows, quick bool
+	// pressed says that so many changes are waiting that the motions are worth more votes.
+	pressed bool
+	// over says that no more votes will come.
+	over bool
+	// overdue says that the peer has not been Whole for LostAfter.
+	overdue bool
+}
+
+// voter is a member of the sample, with our seat for it as the census began.
+type voter struct {
+	Member
+	counts, struck bool
+	heard          bool
+	Vote
+}
+
+// seats reports whether the two count each other in full, which it takes to be Whole.
+func (v *voter) seats() bool { return !v.struck && v.Seat == Seated }
+
+// sides reports whether neither has struck the other, which it takes to be one side of a split.
+func (v *voter) sides() bool { return v.counts && !v.struck && v.Seat >= Missing }
+
+// keeps reports whether neither has dropped the other. With a Whole share of those no other side
+// is left, whatever was struck.
+func (v *voter) keeps() bool { return v.Seat >= Struck }
+
+// enrolled reports whether it has answered from a baseline of its own.
+func (v *voter) enrolled() bool { return v.heard && !v.Borrowed }
+
+// Begin starts a census. The sample opens with those of first that are fit to be in it, so that
+// requests which go to them anyway serve for both. suspects is the number of neighbours that are silent.
+func (s *State) Begin(first []transport.Peer, suspects int, now Time, rng *rand.Rand) *Census {
+	before, _ := s.At(now.Elapsed)
+	c := &Census{
+		began: now, before: before, lead: doubtLead, borrows: s.Borrows(),
+		listed: s.listed(), overdue: now.Elapsed-s.wholeAt.Elapsed > LostAfter,
+	}
+	if c.borrows {
+		for i := range s.seats {
+			if st := &s.seats[i]; st.live {
+				s.enter(st)
+			}
+		}
+	}
+	total, live := s.size()
+	// The table is a fair sample of the baseline only while it holds nearly all of it.
+	if before == Whole && 8*(total-live) <= total {
+		c.lead = usualLead + againstCost*max(0, suspects-1)
+	} else {
+		first = nil
+	}
+	if c.borrows && s.split {
+		for st := range s.within(s.around(s.self.Pos, SplitRanks)) {
+			first = append(first, st.Peer) // its sponsors are among these
+		}
+	}
+	c.proposals, c.pressed = s.proposals(before, rng), s.changing()
+	for _, p := range c.proposals {
+		c.Motions = append(c.Motions, p.Motion)
+	}
+	if st := s.find(s.self); st != nil && st.listed {
+		c.own = voter{Member: s.self, counts: st.counts, heard: true, Vote: Vote{Seat: Seated}}
+	}
+
+	limit := fullSample
+	if c.quick = before != Whole && s.found == before && !s.unsure && !c.overdue && total > 2*quickSample; c.quick {
+		limit = quickSample
+	} else if c.overdue {
+		limit = len(s.seats)
+	}
+	s.draw(c, first, limit, rng)
+	return c
+}
+
+// draw fills a census with a random sample of the listed members.
+func (s *State) draw(c *Census, first []transport.Peer, limit int, rng *rand.Rand) {
+	add := func(st *seat) {
+		c.voters = append(c.voters, voter{Member: st.Member, counts: st.counts, struck: st.struck})
+	}
+	var rest []*seat
+	for i := range s.seats {
+		switch st := &s.seats[i]; {
+		case st.ID == s.self.ID || !st.listed:
+		case slices.Contains(first, st.Peer):
+			add(st)
+		default:
+			rest = append(rest, st)
+		}
+	}
+	c.opening = len(c.voters)
+	for i := range min(limit, len(rest)) {
+		j := i + rng.IntN(len(rest)-i)
+		rest[i], rest[j] = rest[j], rest[i]
+		add(rest[i])
+	}
+}
+
+// Began returns when the census began.
+func (c *Census) Began() time.Duration { return c.began.Elapsed }
+
+// Next returns the voters to ask now, or none if asking more is no use. Each wave doubles the sample.
+func (c *Census) Next() (wave []transport.Peer) {
+	from := c.asked
+	if from >= doubtLead && c.Answers() == 0 {
+		return nil
+	}
+	c.asked = min(max(c.lead, c.opening, 2*c.asked), len(c.voters))
+	for _, v := range c.voters[from:c.asked] {
+		wave = append(wave, v.Peer)
+	}
+	return wave
+}
+
+// Asked returns the voters that have been asked, parted by whether they have answered.
+func (c *Census) Asked() (heard, silent []transport.Peer) {
+	for _, v := range c.voters[:c.asked] {
+		if v.heard {
+			heard = append(heard, v.Peer)
+		} else {
+			silent = append(silent, v.Peer)
+		}
+	}
+	return heard, silent
+}
+
+// Lenders returns the voters that have a level themselves.
+func (c *Census) Lenders() (lenders []transport.Peer) {
+	for _, v := range c.voters[:c.asked] {
+		if v.Level != CutOff {
+			lenders = append(lenders, v.Peer)
+		}
+	}
+	return lenders
+}
+
+// Size returns the number of voters in the sample.
+func (c *Census) Size() int { return len(c.voters) }
+
+// Answers returns the number of voters that have answered.
+func (c *Census) Answers() int { return c.others(func(v *voter) bool { return v.heard }) }
+
+// Hear takes a vote. A later one from the same voter replaces it.
+func (c *Census) Hear(from transport.Peer, vote Vote) {
+	if i := slices.IndexFunc(c.voters[:c.asked], func(v voter) bool { return v.Peer == from }); i >= 0 && vote.Level <= Whole && vote.Seat <= Seated {
+		c.voters[i].heard, c.voters[i].Vote = true, vote
+	}
+}
+
+// Hopeful reports whether a few more votes may carry a motion that the peer is pressed for. A census
+// that stopped at the last vote that its level needs would carry none against a single dissent.
+func (c *Census) Hopeful() bool {
+	for i := range c.proposals {
+		agrees := c.agreesTo(i)
+		if c.pressed && c.proposals[i].kind() != oust && 100*c.others(agrees) >= 72*c.Answers() && !c.carries(agrees) && !(c.borrows && c.prevails(agrees)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Census) agreesTo(motion int) func(*voter) bool {
+	return func(v *voter) bool { return v.heard && v.Dissent>>motion&1 == 0 }
+}
+
+// Decided reports whether more votes could not give a better level.
+func (c *Census) Decided() bool {
+	answers := c.Answers()
+	if answers == len(c.voters) || !c.borrows && c.carries((*voter).seats) {
+		return true
+	}
+	level, left := c.lent()
+	// A borrower that has a level can afford to wait for as many votes as it needs to enrol.
+	enough := answers >= c.lead || c.before == CutOff && 2*answers > len(c.voters) || judge(answers+1, len(c.voters)+1) == Whole
+	if c.mayBorrow() && level == Whole && left > Term/3 && enough && 2*c.lenders(Whole) > c.asked {
+		return true
+	}
+	return !c.borrows && c.asked == len(c.voters) && c.hopeless() && c.carries((*voter).keeps)
+}
+
+// hopeless reports whether too many have voted against the peer for it to be Whole, whatever the rest say.
+func (c *Census) hopeless() bool {
+	return judge(c.total()-c.count(func(v *voter) bool { return v.counts && v.heard && !v.seats() }), c.total()) != Whole
+}
+
+// others counts the voters that have been asked, and count this peer as well.
+func (c *Census) others(which func(*voter) bool) (n int) {
+	for i := range c.voters[:c.asked] {
+		n += btoi(which(&c.voters[i]))
+	}
+	return n
+}
+
+func (c *Census) count(which func(*voter) bool) int {
+	return c.others(which) + btoi(c.own.heard && which(&c.own))
+}
+
+// total is the number of votes in the sample, asked for or not.
+func (c *Census) total() (n int) {
+	for i := range c.voters {
+		n += btoi(c.voters[i].counts)
+	}
+	return n + btoi(c.own.counts)
+}
+
+// carries reports whether a Whole share is for something, if all who are silent stay so: both of those
+// who count, and of all who are listed here or by many voters.
+func (c *Census) carries(isFor func(*voter) bool) bool {
+	shown := func(votes, asked int) bool { return votes >= c.lead+againstCost*(asked-votes) }
+	counting := func(v *voter) bool { return v.counts && isFor(v) }
+	if !shown(c.others(counting), c.others(func(v *voter) bool { return v.counts })) && judge(c.count(counting), c.total()) != Whole {
+		return false
+	}
+	return shown(c.others(isFor), c.widened(c.asked)) || c.judgeListed(isFor) == Whole
+}
+
+func (c *Census) judgeListed(isFor func(*voter) bool) Level {
+	return judge(c.count(isFor), c.widened(len(c.voters)+btoi(c.own.heard)))
+}
+
+// widened adds to a number of voters their share of the members that we do not know of.
+func (c *Census) widened(n int) int {
+	return (n*max(c.listed, c.listedByMany()) + c.listed/2) / max(c.listed, 1)
+}
+
+// listedByMany returns the number of members that over 28% of those who answered list at least.
+func (c *Census) listedByMany() int {
+	var larger []uint32
+	for _, v := range c.voters[:c.asked] {
+		if int(v.Listed) > c.listed {
+			larger = append(larger, v.Listed)
+		}
+	}
+	slices.Sort(larger)
+	if i := len(larger) - 1 - (c.Answers()+1)*28/100; i >= 0 {
+		return int(larger[i])
+	}
+	return 0
+}
+
+// prevails reports whether a Whole share of those who answer is for something.
+func (c *Census) prevails(isFor func(*voter) bool) bool {
+	answering := func(v *voter) bool { return v.heard && v.counts }
+	both := func(v *voter) bool { return answering(v) && isFor(v) }
+	votes := c.others(both)
+	return votes >= c.lead+againstCost*(c.others(answering)-votes) ||
+		judge(c.count(both), c.total()) == Whole || c.asked == len(c.voters) && 100*c.count(both) >= 72*c.count(answering)
+}
+
+// finding is the level that the peer's own baseline gives.
+func (c *Census) finding() Level {
+	switch {
+	case c.carries((*voter).seats):
+		return Whole
+	case c.carries((*voter).keeps):
+		return Split
+	default:
+		side := judge(c.count(func(v *voter) bool { return v.sides() && !v.Unbacked }), c.total())
+		return min(side, c.judgeListed(func(v *voter) bool { return v.heard }), Split)
+	}
+}
+
+// inconclusive reports whether the sample was a quick one, and too near a bound to go by.
+func (c *Census) inconclusive() bool {
+	share := float64(c.count((*voter).sides)) / float64(max(c.total(), 1))
+	clear := c.before == Split && share > 0.42 && share < 0.62 || c.before == CutOff && share < 0.25
+	return c.quick && !clear && !c.mayBorrow() && c.finding() != Whole
+}
+
+// refused reports whether it is the votes that are lacking, and not the voters.
+func (c *Census) refused() bool {
+	against := c.others(func(v *voter) bool { return v.enrolled() && v.Seat != Seated })
+	everyone := c.asked == len(c.voters) && (c.over || c.hopeless())
+	return against > 0 && (2*against > c.others((*voter).enrolled) || everyone && c.carries(func(v *voter) bool { return v.heard }))
+}
+
+func (c *Census) mayBorrow() bool { return c.borrows || c.refused() }
+
+func (c *Census) lenders(level Level) int {
+	return c.others(func(v *voter) bool { return v.Level == level })
+}
+
+// lent returns the level that the voters have themselves, and for how long. Lending never extends
+// a level, and a few liars cannot either.
+func (c *Census) lent() (level Level, left time.Duration) {
+	whole := c.lenders(Whole)
+	// Borrowers must not keep each other Split once those whose own baselines showed it are Whole.
+	split := c.others(func(v *voter) bool { return v.Level == Split && !v.Borrowed })
+	switch standing := whole + c.lenders(Split); {
+	case standing == 0 || 3*standing < c.Answers():
+		return CutOff, 0
+	case whole > 0 && 100*whole >= 72*(whole+split):
+		level = Whole
+	default:
+		level = Split
+	}
+	var seconds []uint8
+	for _, v := range c.voters[:c.asked] {
+		if v.Level >= level {
+			seconds = append(seconds, v.Seconds)
+		}
+	}
+	slices.Sort(seconds)
+	return level, min(time.Duration(seconds[len(seconds)-1-len(seconds)/8])*time.Second, Term)
+}

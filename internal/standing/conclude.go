@@ -1,0 +1,174 @@
+package standing
+
+// Outcome is what a census calls for, beyond the new level.
+type Outcome struct {
+	// Refused says that most voters do not hold this peer as a member.
+	Refused bool
+	// Broken says that there are more breaks or contested neighbours than before.
+	Broken bool
+	// Lost are members that have been silent for a day, and must leave the table.
+	Lost []Member
+	// Unsettled says that the next census may well find more, and should follow soon.
+	Unsettled bool
+}
+
+// Conclude sets the level by a census, and makes the changes of the baseline that it carried.
+func (s *State) Conclude(c *Census, now Time) (out Outcome) {
+	c.over = true
+	s.backed = 3*c.count((*voter).sides) >= c.total() || c.finding() == Whole
+	if s.unsure = c.inconclusive(); s.unsure {
+		return Outcome{Unsettled: true}
+	}
+	for _, v := range c.voters[:c.asked] {
+		if st := s.find(v.Member); st != nil && v.heard {
+			st.heardAt = c.began.Elapsed
+		}
+	}
+	found, last := c.finding(), s.found
+	lent, left := c.lent()
+	if c.borrows {
+		// A young network whose founder is lost has only newcomers, and nobody to lend.
+		orphaned := s.newcomer && s.wholeAt.Unix != 0 && lent == CutOff && found == Whole
+		if s.enrol(int64(btoi(orphaned)) * c.began.Unix); !orphaned {
+			found = CutOff
+		}
+	}
+	borrows := c.mayBorrow() && lent > found && c.began.Elapsed+left > now.Elapsed
+	before, _ := s.At(now.Elapsed)
+	breaks := s.breaks
+	s.found = found
+
+	switch {
+	case borrows:
+		out.Refused = c.refused()
+		s.borrow(c, before, lent)
+		s.grant(lent, c.began, c.began.Elapsed+left)
+	case c.overdue && found != Whole && !s.isCurrent(now):
+		return s.startOver(now)
+	case found == CutOff:
+		s.Lapse()
+		return out
+	case found == Split && before == CutOff && last != Split && !c.carries((*voter).keeps):
+		return Outcome{Unsettled: true} // a census during which a cut heals finds part of the network, so it takes two
+	default:
+		if found == Split {
+			s.breaks += btoi(before != Split)
+			s.horizons = []horizon{{s.self.Pos, s.splitReach(c)}}
+		}
+		s.grant(found, c.began, c.began.Elapsed+Term)
+	}
+	if unlisted := c.others(func(v *voter) bool { return v.heard && v.Seat <= Entering }); !s.Borrows() && unlisted > 1 && 100*unlisted > 28*c.Answers() {
+		s.enrol(c.began.Unix) // it was dropped, and is entering again
+	}
+	contested := len(s.contested)
+	s.amend(c, now)
+	out.Broken = s.breaks != breaks || len(s.contested) > contested
+	out.Unsettled = s.level == Whole && (s.changing() || s.Borrows()) || s.level == Split && c.carries((*voter).keeps)
+	return out
+}
+
+// borrow prepares for a level that rests on the voters' own.
+func (s *State) borrow(c *Census, before, lent Level) {
+	s.found = lent
+	evicted := c.others(func(v *voter) bool { return v.Seat == Missing || v.Seat == Struck })
+	if !c.borrows || before == CutOff || lent == Split && before != Split || 3*evicted > c.Answers() {
+		s.breaks++
+	}
+	// Fellow newcomers seat each other without a vote, so only the others can say that we are in the baseline.
+	seating := c.others(func(v *voter) bool { return v.enrolled() && v.Seat == Seated })
+	var since int64
+	if c.borrows && lent == Whole && c.finding() == Whole && 2*seating > c.others((*voter).enrolled) {
+		since = max(c.began.Unix, 1)
+	}
+	s.newcomer = s.newcomer && lent == Whole && 3*evicted <= c.Answers()
+	s.enrol(since)
+	s.horizons = nil
+	for _, v := range c.voters[:c.asked] {
+		if v.enrolled() && v.Level == Split && v.Seat != Out {
+			s.horizons = append(s.horizons, horizon{v.Pos, v.Reach})
+		}
+	}
+}
+
+func (s *State) enrol(since int64) {
+	if since != s.enrolled {
+		s.enrolled, s.newcomer = since, false
+		s.saveSoon()
+	}
+}
+
+// amend makes the changes of the baseline that a census allows.
+func (s *State) amend(c *Census, now Time) {
+	// A borrower's baseline may be mostly gone, so it goes by those who answer.
+	carries := c.carries
+	if s.Borrows() {
+		carries = c.prevails
+	}
+	whole := s.level == Whole
+	s.contested = nil
+	for i, p := range c.proposals {
+		st := s.find(p.subject)
+		agrees := c.agreesTo(i)
+		switch {
+		case st == nil:
+		case p.kind() == oust && !st.live:
+			st.ousted = c.prevails(agrees)
+			if st.contested = !st.ousted && (st.contested || c.others(func(v *voter) bool { return v.Alive>>i&1 == 1 }) > 0); st.contested {
+				s.contested = append(s.contested, st.Pos)
+			}
+		case p.kind() == enter && st.live && (whole || st.struck) && carries(agrees):
+			s.enter(st)
+		case p.kind() == leave && st.struck && !st.live && whole && carries(agrees):
+			s.drop(st, now.Unix)
+		}
+	}
+	if !whole {
+		return
+	}
+	// Two sides that had evicted each other must not both strike the other when they meet.
+	if total, live := s.size(); s.Borrows() || judge(live, total) == Whole {
+		for i := range s.seats {
+			if st := &s.seats[i]; st.listed && !st.live {
+				s.strike(st)
+			}
+		}
+	}
+	s.tidy(now)
+}
+
+// belongs reports whether a member is to be in the baseline when the survivors start over.
+func (s *State) belongs(st *seat, now Time) bool {
+	return st.listed && (st.ID == s.self.ID || now.Elapsed-st.heardAt <= LostAfter)
+}
+
+// isCurrent reports whether starting over would change nothing.
+func (s *State) isCurrent(now Time) bool {
+	for i := range s.seats {
+		if st := &s.seats[i]; st.listed && (st.struck || !st.counts || !s.belongs(st, now)) {
+			return false
+		}
+	}
+	return !s.Borrows()
+}
+
+// startOver makes a baseline of those who have been heard within a day, with no vote. Those
+// who are beyond a newer cut stay in it, so the end of the day does not free that cut's small side.
+func (s *State) startOver(now Time) Outcome {
+	out := Outcome{Unsettled: true}
+	for i := range s.seats {
+		st := &s.seats[i]
+		if s.belongs(st, now) {
+			s.enter(st)
+			continue
+		}
+		if st.live {
+			out.Lost = append(out.Lost, st.Member)
+		}
+		s.drop(st, 0)
+	}
+	if s.Borrows() {
+		s.enrol(now.Unix)
+	}
+	s.saveSoon()
+	return out
+}

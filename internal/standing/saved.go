@@ -1,0 +1,72 @@
+package standing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// Saved is the part of a State that outlasts a restart. Time spent stopped does not count towards a day.
+type Saved struct {
+	Seats    []SavedSeat   `cbor:"1,keyasint,omitzero"`
+	WholeArc ring.Arc      `cbor:"2,keyasint,omitzero"`
+	WholeAt  int64         `cbor:"3,keyasint,omitzero"`
+	WholeAgo time.Duration `cbor:"4,keyasint,omitzero"`
+	Enrolled int64         `cbor:"5,keyasint,omitzero"`
+	Split    bool          `cbor:"6,keyasint,omitzero"`
+	Newcomer bool          `cbor:"7,keyasint,omitzero"`
+}
+
+// SavedSeat is one member of a saved baseline, or one that has lately left it.
+type SavedSeat struct {
+	Peer      transport.Peer `cbor:"1,keyasint,omitzero"`
+	Uncounted bool           `cbor:"2,keyasint,omitzero"`
+	Dropped   bool           `cbor:"6,keyasint,omitzero"`
+	Struck    bool           `cbor:"3,keyasint,omitzero"`
+	// Silent is the time since it was last heard, in minutes.
+	Silent uint32 `cbor:"4,keyasint,omitzero"`
+	// LeftAt is the Unix time at which it left the table, or 0.
+	LeftAt int64 `cbor:"5,keyasint,omitzero"`
+}
+
+// Unsaved reports whether a restart would undo more of the baseline than the gap between the
+// shares for Whole and for Split can bear.
+func (s *State) Unsaved() bool { return 32*(s.changes-s.saved) > len(s.seats) }
+
+func (s *State) saveSoon() { s.changes += len(s.seats) }
+
+// Save returns what to write, and a function to call once that is synced.
+func (s *State) Save(now time.Duration) (saved Saved, synced func()) {
+	saved = Saved{WholeArc: s.wholeArc, WholeAt: s.wholeAt.Unix, WholeAgo: now - s.wholeAt.Elapsed, Enrolled: s.enrolled, Split: s.split, Newcomer: s.newcomer}
+	saved.Seats = slices.Grow(saved.Seats, len(s.seats))
+	for _, st := range s.seats {
+		seat := SavedSeat{Peer: st.Peer, Uncounted: !st.counts, Dropped: !st.listed, Struck: st.struck, Silent: uint32((now - st.heardAt) / time.Minute)}
+		if !st.live {
+			seat.LeftAt = max(st.leftAt, 1)
+		}
+		saved.Seats = append(saved.Seats, seat)
+	}
+	written := s.changes
+	return saved, func() { s.saved = max(s.saved, written) }
+}
+
+// Restore returns a saved state, which has no level until its first census.
+func Restore(self Member, saved Saved, place func(transport.Peer) ring.Position, now Time) *State {
+	s := &State{self: self, wholeAt: Time{Elapsed: now.Elapsed - saved.WholeAgo, Unix: saved.WholeAt}}
+	s.wholeArc, s.enrolled, s.split, s.newcomer = saved.WholeArc, saved.Enrolled, saved.Split, saved.Newcomer
+	if s.split {
+		s.breaks, s.splitAt = 1, now.Unix
+	}
+	s.seats = make([]seat, len(saved.Seats))
+	for i, st := range saved.Seats {
+		s.seats[i] = seat{
+			Member: Member{Peer: st.Peer, Pos: place(st.Peer)}, live: st.LeftAt == 0, listed: !st.Dropped, counts: !st.Uncounted, struck: st.Struck,
+			heardAt: now.Elapsed - time.Duration(st.Silent)*time.Minute, votedAt: now.Elapsed, leftAt: st.LeftAt,
+		}
+	}
+	slices.SortFunc(s.seats, func(a, b seat) int { return order(a.Member, b.Member) })
+	s.seats = slices.CompactFunc(s.seats, func(a, b seat) bool { return order(a.Member, b.Member) == 0 })
+	return s
+}

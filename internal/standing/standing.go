@@ -1,0 +1,238 @@
+// Package standing decides how much of the network a peer can count on, by dynamic voting. It does
+// no I/O: the caller asks the voters that a Census names, and passes in their votes.
+//
+// A peer is Whole with the votes of 72% of its baseline and Split with 40%, so the two never hold on
+// different sides of a cut. That needs both sides to mean the same baseline. So a member joins or
+// leaves it only once 72% of it have seen the change, and a voter that has seen a member leave no
+// longer votes for it. docs/cuts.md gives the argument, and model/standing.pml checks it.
+package standing
+
+import (
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// Level says how much of the network a peer can reach.
+type Level uint8
+
+// The levels, from worst to best.
+const (
+	// CutOff means that others may have replaced this peer: it must not acknowledge, answer or evict.
+	CutOff Level = iota
+	// Split means that much of the network is lost, and may be going on without this side.
+	Split
+	// Whole means that no other side of a cut can be going on.
+	Whole
+)
+
+// String returns the level in words.
+func (l Level) String() string {
+	switch l {
+	case Whole:
+		return "whole"
+	case Split:
+		return "split"
+	default:
+		return "cut off"
+	}
+}
+
+const (
+	// Term is how long a level holds, from the start of the census that found it.
+	Term = 18 * time.Second
+	// LostAfter is how long silent members stay in the baseline of a peer that is not Whole.
+	LostAfter = 24 * time.Hour
+)
+
+// judge gives the level of a side that holds some of total votes. If one side is Whole, every
+// other is CutOff, and at most two are Split.
+func judge(votes, total int) Level {
+	whole := func(side int) bool { return side*100 >= total*72 || total-side <= 2 && 2*side > total }
+	switch {
+	case votes == 0:
+		return CutOff
+	case whole(votes):
+		return Whole
+	case votes*100 >= total*40 && !whole(total-votes):
+		return Split
+	default:
+		return CutOff
+	}
+}
+
+// Member is a storing peer and its place.
+type Member struct {
+	transport.Peer
+	Pos ring.Position
+}
+
+// Time is one moment on both clocks. Levels run out by the first. The second dates what peers tell
+// each other about the past.
+type Time struct {
+	Elapsed time.Duration
+	Unix    int64
+}
+
+// State is one peer's standing and the baseline that it rests on.
+type State struct {
+	self Member
+	baseline
+
+	level Level
+	until time.Duration
+	// checkedAt is the start of the last census that gave a level, and wholeAt of the last that gave Whole.
+	checkedAt time.Duration
+	wholeAt   Time
+	// found is what the last census found, whether or not that became the level.
+	found Level
+	// unsure says that it was a quick one, and too near a bound to go by.
+	unsure bool
+	// backed says that it found a third of the baseline on this peer's side.
+	backed bool
+	// contested are the places of the evicted neighbours that voters still hear from.
+	contested []ring.Position
+	// horizons say where a Split peer may save writes for a re-formed set: its own, or else its lenders'.
+	horizons []horizon
+
+	// enrolled is since when the peer has been in the others' baselines, or 0 if it is not. Its own
+	// baseline then says nothing, and it borrows the level of those who have one.
+	enrolled int64
+	// newcomer says that it never has been, nor has it been Split or evicted, so its table is no one side's.
+	newcomer bool
+	// split is set from a Split level until the next Whole one, and splitAt is when it last held.
+	split   bool
+	splitAt int64
+	breaks  int
+}
+
+// New returns the state of a newcomer.
+func New(self Member, now Time) *State {
+	return &State{self: self, wholeAt: Time{Elapsed: now.Elapsed}, newcomer: true}
+}
+
+// Found returns the state of a network's only member.
+func Found(self Member, now Time) *State {
+	s := New(self, now)
+	s.seats = []seat{{Member: self, live: true, listed: true, counts: true}}
+	s.enrol(1)
+	s.grant(Whole, now, now.Elapsed+Term)
+	return s
+}
+
+// Succeed makes s the state of a peer that had another at its last place.
+func (s *State) Succeed(old *State) {
+	if len(old.seats) > 0 {
+		s.breaks += old.breaks + btoi(!old.Alone())
+	}
+}
+
+// Report is what a peer's storing side needs to know of its standing.
+type Report struct {
+	Level Level
+	// Breaks counts the times that others may have begun to save writes without this peer.
+	Breaks int
+	// WholeAt and SplitAt are the Unix times at which it last had those levels.
+	WholeAt, SplitAt int64
+	// Enrolled is the Unix time since which it has been in the baseline, or 0 if it is not.
+	Enrolled int64
+	// Contested are the places of neighbours that it has evicted, and that its voters still hear from. They
+	// may be Whole too, beyond a cut that others bridge, and may re-form a set that passes over them.
+	Contested []ring.Position
+}
+
+// Report returns the standing at a time.
+func (s *State) Report(now time.Duration) Report {
+	level, _ := s.At(now)
+	return Report{Level: level, Breaks: s.breaks, WholeAt: s.wholeAt.Unix, SplitAt: s.splitAt, Enrolled: s.enrolled, Contested: s.contested}
+}
+
+// At returns the level at a time, and for how long it holds.
+func (s *State) At(now time.Duration) (Level, time.Duration) {
+	if now >= s.until {
+		return CutOff, 0
+	}
+	return s.level, s.until - now
+}
+
+// Borrows reports whether the level rests on other peers' word.
+func (s *State) Borrows() bool { return s.enrolled == 0 }
+
+// WasSplit reports whether the peer has been Split since it was last Whole.
+func (s *State) WasSplit() bool { return s.split }
+
+// ConnectedSince reports whether the wider network has answered since a time. Lenders may be cut
+// off with us on levels from before, so theirs show that only a Term later.
+func (s *State) ConnectedSince(t time.Duration) bool {
+	if s.Borrows() {
+		t += Term
+	}
+	return s.checkedAt > t
+}
+
+// Break notes that this peer was evicted, so that others may have gone on without it.
+func (s *State) Break() { s.breaks, s.newcomer = s.breaks+1, false }
+
+// Lapse ends the level at once.
+func (s *State) Lapse() { s.level, s.until = CutOff, 0 }
+
+// Confirms reports whether the peer may save writes at pos for a re-formed set that ends at last.
+// The members that the set passes over must be evicted by most voters, or they could still be
+// Whole. A Split peer must also be near, so that they can find it when the split has healed.
+func (s *State) Confirms(pos, last ring.Position, now time.Duration) bool {
+	level, _ := s.At(now)
+	if level == CutOff || level == Split && !s.reaches(pos) {
+		return false
+	}
+	for st := range s.within(ring.Arc{From: pos - 1, To: last}) {
+		if st.listed && !st.live && !st.ousted {
+			return false
+		}
+	}
+	return true
+}
+
+// horizon is how far behind its place a roll call is sure to reach a member.
+type horizon struct {
+	from  ring.Position
+	reach uint64
+}
+
+// sponsors is how many lenders a roll call must reach, to learn of a borrower that it never knew:
+// two may be unheard, and two must name it.
+const sponsors = 4
+
+func (s *State) reaches(pos ring.Position) bool {
+	n := 0
+	for _, h := range s.horizons {
+		n += btoi(uint64(h.from-pos) <= h.reach)
+	}
+	return n > 0 && n >= min(sponsors, len(s.horizons))
+}
+
+func (s *State) grant(level Level, began Time, until time.Duration) {
+	s.level, s.until, s.checkedAt = level, until, began.Elapsed
+	if level == Split {
+		s.splitAt = began.Unix + int64(Term/time.Second)
+	} else {
+		s.wholeAt = began
+	}
+	if s.split != (level == Split) {
+		s.split = level == Split
+		s.saveSoon()
+	}
+	// A member that falls silent from now on is evicted, so those in the table count as heard.
+	for i := range s.seats {
+		if st := &s.seats[i]; st.live || level == Whole {
+			st.heardAt = began.Elapsed
+		}
+	}
+}
+
+func btoi(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

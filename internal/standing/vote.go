@@ -1,0 +1,175 @@
+package standing
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+)
+
+// Seat is what a voter takes the asker for.
+type Seat uint8
+
+// The seats. See the type seat for their meaning.
+const (
+	Out Seat = iota
+	Entering
+	Struck
+	Missing
+	Seated
+)
+
+// Motion asks voters whether they have seen a change of the baseline. It has the first 30 bits of a
+// member's place, and then its kind.
+type Motion uint32
+
+const (
+	enter Motion = iota // it is in the table
+	oust                // it is not
+	leave               // it gets no votes
+	kinds = 4
+)
+
+const (
+	// MaxMotions bounds those of one census.
+	MaxMotions = 64
+	// lately is less than the silence that it takes to be evicted.
+	lately = 8 * time.Second
+)
+
+func move(kind Motion, pos ring.Position) Motion { return Motion(pos>>32)/kinds*kinds + kind }
+
+func (m Motion) kind() Motion { return m % kinds }
+
+func (m Motion) places() ring.Arc {
+	first := ring.Position(m-m.kind()) << 32
+	return ring.Arc{From: first - 1, To: first + kinds<<32 - 1}
+}
+
+// Vote is a voter's reply to a census.
+type Vote struct {
+	Seat Seat `cbor:"1,keyasint,omitzero"`
+	// Dissent has a bit for each motion whose change the voter has not seen.
+	Dissent uint64 `cbor:"2,keyasint,omitzero"`
+	// Alive has one for each motion to oust a member that has just spoken to it.
+	Alive uint64 `cbor:"7,keyasint,omitzero"`
+	// Listed is the number of members that it lists, if its table holds the whole ring.
+	Listed uint32 `cbor:"8,keyasint,omitzero"`
+	// Unbacked says that its own last census found under a third on its side. Two voters that have
+	// struck each other would otherwise make a side for a third that has struck neither.
+	Unbacked bool `cbor:"9,keyasint,omitzero"`
+
+	// The rest is the voter's own standing, for an asker that must borrow.
+	Level    Level  `cbor:"3,keyasint,omitzero"`
+	Seconds  uint8  `cbor:"4,keyasint,omitzero"`
+	Borrowed bool   `cbor:"5,keyasint,omitzero"`
+	Reach    uint64 `cbor:"6,keyasint,omitzero"`
+}
+
+// Vote answers another peer's census.
+func (s *State) Vote(asker Member, motions []Motion, now time.Duration) Vote {
+	level, left := s.At(now)
+	v := Vote{Seat: s.seatOf(asker), Level: level, Seconds: uint8(left / time.Second), Borrowed: s.Borrows(), Unbacked: !s.backed}
+	if st := s.find(asker); st != nil {
+		if st.seenAt = now; v.Seat == Seated {
+			st.votedAt = now
+		}
+	}
+	if s.arc.From == s.arc.To && !s.Borrows() {
+		v.Listed = uint32(s.listed())
+	}
+	if level == Split && !s.Borrows() {
+		v.Reach = s.horizons[0].reach
+	}
+	for i, m := range motions[:min(len(motions), MaxMotions)] {
+		agrees, alive := s.weigh(m, now)
+		v.Dissent, v.Alive = v.Dissent|uint64(btoi(!agrees))<<i, v.Alive|uint64(btoi(alive))<<i
+	}
+	return v
+}
+
+func (s *State) seatOf(m Member) Seat {
+	switch st := s.find(m); {
+	case st == nil && len(s.seats) > 0 && !s.arc.Contains(m.Pos):
+		return Seated // tables are not centred alike, and we know nothing against it
+	case st == nil || !st.listed:
+		return Out
+	case !st.counts:
+		return Entering
+	case st.struck:
+		return Struck
+	case !st.live:
+		return Missing
+	default:
+		return Seated
+	}
+}
+
+// weigh says whether this peer has seen a motion's change, and whether it has heard from one that is to be ousted.
+func (s *State) weigh(m Motion, now time.Duration) (agrees, alive bool) {
+	live, standing, unstruck := false, false, false
+	for st := range s.within(m.places()) {
+		// A restart must not take a strike back.
+		live, unstruck = live || st.live, unstruck || st.listed && !st.struck || st.struckIn > s.saved && s.Unsaved()
+		alive = alive || st.seenAt != 0 && now-st.seenAt < lately
+		standing = standing || st.votedAt != 0 && now-st.votedAt < Term // it may still be Whole on our vote
+	}
+	switch m.kind() {
+	case enter:
+		return live || !s.arc.Contains(m.places().To), false
+	case oust:
+		return !live && !standing, live && alive
+	case leave:
+		return !unstruck && !standing, false
+	default:
+		return false, false
+	}
+}
+
+// proposal is a motion and the member that it is about.
+type proposal struct {
+	Motion
+	subject Member
+}
+
+// proposals draws the changes to put to the voters. Evictions that a re-formed set may be waiting for come first.
+func (s *State) proposals(level Level, rng *rand.Rand) []proposal {
+	var urgent, others []proposal
+	near := s.around(s.self.Pos, SplitRanks)
+	for i := range s.seats {
+		st := &s.seats[i]
+		if st.listed && !st.live && near.Contains(st.Pos) {
+			urgent = append(urgent, proposal{move(oust, st.Pos), st.Member})
+		}
+		switch {
+		case st.live && (st.struck && level != CutOff || !st.counts && level == Whole):
+			others = append(others, proposal{move(enter, st.Pos), st.Member})
+		case st.struck && !st.live && level == Whole:
+			others = append(others, proposal{move(leave, st.Pos), st.Member})
+		}
+	}
+	rng.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return append(urgent, others...)[:min(len(urgent)+len(others), MaxMotions)]
+}
+
+// splitReach finds how far behind its place a Split peer may save writes. Where tables hold part of
+// the ring, its voters must also be a third of the table of whoever else holds the range, who then cannot be Whole.
+func (s *State) splitReach(c *Census) uint64 {
+	reach := uint64(math.MaxUint64)
+	if total, _ := s.size(); total > SplitRanks+1 {
+		reach = uint64(s.self.Pos - s.nth(s.self.Pos, -1, SplitRanks))
+	}
+	if s.wholeArc.From == s.wholeArc.To {
+		return reach
+	}
+	radius := uint64(s.wholeArc.To-s.wholeArc.From) / 2
+	for shift := uint64(0); shift <= min(reach, radius); shift += radius / 32 {
+		centre := s.self.Pos - ring.Position(shift)
+		theirs := ring.Arc{From: centre - ring.Position(radius), To: centre + ring.Position(radius)}
+		if votes := c.count(func(v *voter) bool { return v.sides() && theirs.Contains(v.Pos) }); 3*votes < c.total() {
+			return shift - min(shift, radius/32)
+		}
+	}
+	return min(reach, radius)
+}
