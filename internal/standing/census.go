@@ -188,11 +188,16 @@ func (c *Census) Hear(from transport.Peer, vote Vote) {
 func (c *Census) Hopeful() bool {
 	for i := range c.proposals {
 		agrees := c.agreesTo(i)
-		if c.pressed && c.proposals[i].kind() != oust && 100*c.others(agrees) >= 72*c.Answers() && !c.carries(agrees) && !(c.borrows && c.prevails(agrees)) {
+		if c.pressed && c.proposals[i].kind() != oust && 100*c.others(agrees) >= 72*c.Answers() && !c.passes(agrees) {
 			return true
 		}
 	}
 	return false
+}
+
+// passes reports whether a motion is carried. A borrower's baseline may be mostly gone, so it goes by those who answer.
+func (c *Census) passes(agrees func(*voter) bool) bool {
+	return c.carries(agrees) || c.borrows && c.prevails(agrees)
 }
 
 func (c *Census) agreesTo(motion int) func(*voter) bool {
@@ -299,8 +304,8 @@ func (c *Census) finding() Level {
 // inconclusive reports whether the sample was a quick one, and too near a bound to go by.
 func (c *Census) inconclusive() bool {
 	share := float64(c.count((*voter).sides)) / float64(max(c.total(), 1))
-	clear := c.before == Split && share > 0.42 && share < 0.62 || c.before == CutOff && share < 0.25
-	return c.quick && !clear && !c.mayBorrow() && c.finding() != Whole
+	plain := c.before == Split && share > 0.42 && share < 0.62 || c.before == CutOff && share < 0.25
+	return c.quick && !plain && !c.mayBorrow()
 }
 
 // refused reports whether it is the votes that are lacking, and not the voters.

@@ -34,11 +34,13 @@ func (s *State) Conclude(c *Census, now Time) (out Outcome) {
 		}
 	}
 	borrows := c.mayBorrow() && lent > found && c.began.Elapsed+left > now.Elapsed
-	before, _ := s.At(now.Elapsed)
+	before, lasts := s.At(now.Elapsed)
 	breaks := s.breaks
 	s.found = found
 
 	switch {
+	case before == Whole && lasts > Term/2 && !c.borrows && found != Whole && c.carries(func(v *voter) bool { return v.heard }):
+		return Outcome{Unsettled: true} // the voters are there, and among many joiners may be only a moment behind
 	case borrows:
 		out.Refused = c.refused()
 		s.borrow(c, before, lent)
@@ -99,11 +101,6 @@ func (s *State) enrol(since int64) {
 
 // amend makes the changes of the baseline that a census allows.
 func (s *State) amend(c *Census, now Time) {
-	// A borrower's baseline may be mostly gone, so it goes by those who answer.
-	carries := c.carries
-	if s.Borrows() {
-		carries = c.prevails
-	}
 	whole := s.level == Whole
 	s.contested = nil
 	for i, p := range c.proposals {
@@ -116,9 +113,9 @@ func (s *State) amend(c *Census, now Time) {
 			if st.contested = !st.ousted && (st.contested || c.others(func(v *voter) bool { return v.Alive>>i&1 == 1 }) > 0); st.contested {
 				s.contested = append(s.contested, st.Pos)
 			}
-		case p.kind() == enter && st.live && (whole || st.struck) && carries(agrees):
+		case p.kind() == enter && st.live && (whole || st.struck) && c.passes(agrees):
 			s.enter(st)
-		case p.kind() == leave && st.struck && !st.live && whole && carries(agrees):
+		case p.kind() == leave && st.struck && !st.live && whole && c.passes(agrees):
 			s.drop(st, now.Unix)
 		}
 	}
