@@ -256,7 +256,11 @@ func (c *Census) carries(isFor func(*voter) bool) bool {
 }
 
 func (c *Census) judgeListed(isFor func(*voter) bool) Level {
-	return judge(c.count(isFor), c.widened(len(c.voters)+btoi(c.own.heard)))
+	votes, total := c.count(isFor), c.widened(len(c.voters)+btoi(c.own.heard))
+	if 100*votes < 72*total && c.others(func(v *voter) bool { return int(v.Listed) > c.listed }) > 0 {
+		return min(judge(votes, total), Split) // two silent are too few to save a write only if we know of everyone
+	}
+	return judge(votes, total)
 }
 
 // widened adds to a number of voters their share of the members that we do not know of.

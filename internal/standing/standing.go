@@ -204,11 +204,13 @@ type horizon struct {
 const sponsors = 4
 
 func (s *State) reaches(pos ring.Position) bool {
-	n := 0
+	after, reaching := 0, 0
 	for _, h := range s.horizons {
-		n += btoi(uint64(h.from-pos) <= h.reach)
+		if h.from-pos >= s.self.Pos-pos { // a roll call hears of those between the range and who answers
+			after, reaching = after+1, reaching+btoi(uint64(h.from-pos) <= h.reach)
+		}
 	}
-	return n > 0 && n >= min(sponsors, len(s.horizons))
+	return reaching > 0 && reaching >= min(sponsors, after)
 }
 
 func (s *State) grant(level Level, began Time, until time.Duration) {
