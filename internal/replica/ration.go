@@ -13,9 +13,11 @@ import (
 func (r *Replica) ration(author posting.Key, period uint64, role Role) uint32 {
 	within := func(t time.Time) bool { return wire.PeriodAt(t, r.Rules.Period) >= period }
 	s := r.table.Load().at(shard.Author(author, shard.Claims).Home)
-	switch {
+	switch split := r.Overlay.Standing().SplitAt; {
 	case s == nil || role.Partial && within(s.resumed):
 		return 0 // whoever served before it may have granted them all
+	case split != 0 && within(time.Unix(split, 0)):
+		return uint32(r.Rules.Rate / 2) // at most two sides go on
 	default:
 		return uint32(r.Rules.Rate)
 	}

@@ -55,7 +55,7 @@ func judge(votes, total int) Level {
 		return CutOff
 	case whole(votes):
 		return Whole
-	case 2*votes > total:
+	case votes*100 >= total*40 && !whole(total-votes):
 		return Split
 	default:
 		return CutOff
