@@ -1,0 +1,189 @@
+package lease
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// The cut came ten minutes before noon. Peer n is the nth after the range, and peer 0 calls the roll.
+var (
+	cutAt  = noon.Add(-10 * time.Minute).Unix()
+	broken = Founded(oldSet).Break(cutAt, noon)
+)
+
+func placeOf(p transport.Peer) ring.Position { return ring.Position(p.ID[0]) + 1 }
+
+func span(from, to int) (peers []int) {
+	for n := from; n < to; n++ {
+		peers = append(peers, n)
+	}
+	return peers
+}
+
+// rollOf returns a roll of a ring of n peers, in which all but the silent have answered, and have always been enrolled.
+func rollOf(n int, silent ...int) Roll {
+	roll := Roll{From: 1, Whole: true, Place: placeOf}
+	for i, p := range setOf(span(0, n)...) {
+		roll.Members = append(roll.Members, standing.Member{Peer: p, Pos: placeOf(p)})
+		if !slices.Contains(silent, i) {
+			roll.Present = append(roll.Present, Present{Report: Report{From: p.ID}, Attendance: Attendance{Enrolled: 1, Next: setOf(i+1, i+2, i+3)}})
+		}
+	}
+	return roll
+}
+
+func (roll *Roll) of(n int) *Present {
+	return &roll.Present[slices.IndexFunc(roll.Present, func(p Present) bool { return p.From == idOf(n) })]
+}
+
+// without returns a roll in which some peers have left the table, and the namers remember that they stored until a time.
+func (roll Roll) without(gone []int, until int64, namers ...int) Roll {
+	roll.Members = slices.DeleteFunc(slices.Clone(roll.Members), func(m standing.Member) bool { return setOf(gone...).Has(m.ID) })
+	roll.Present = slices.DeleteFunc(slices.Clone(roll.Present), func(p Present) bool { return setOf(gone...).Has(p.From) })
+	for _, n := range namers {
+		for _, p := range setOf(gone...) {
+			roll.of(n).Absent = append(roll.of(n).Absent, Absentee{Peer: Tag(p.ID), Pos: placeOf(p), Until: until})
+		}
+	}
+	return roll
+}
+
+// with returns a roll in which some peers' answers are changed.
+func (roll Roll) with(peers []int, change func(*Present)) Roll {
+	for _, n := range peers {
+		change(roll.of(n))
+	}
+	return roll
+}
+
+func TestWhichRollCallsEndABreak(t *testing.T) {
+	three, last := []int{10, 11, 12}, span(RollLength-3, RollLength)
+	joinedSince := func(p *Present) { p.Enrolled = cutAt + 1 }
+	borrowing := func(p *Present) { p.Enrolled = 0 }
+	restarted := func(p *Present) { p.Restarted, p.Memory.Own = true, Lineage{{Run: 2}, {Run: 1, Count: 5}} }
+	sawAnOldDisk := func(p *Present) { p.Memory.Fellows = []Heard{{Peer: Tag(idOf(10)), Last: Stamp{Run: 1, Count: 6}}} }
+
+	for name, c := range map[string]struct {
+		roll Roll
+		want bool
+	}{
+		"everyone answers":                          {rollOf(100), true},
+		"everyone in a small ring answers":          {rollOf(8), true},
+		"two are silent":                            {rollOf(100, 10, 11), true},
+		"three are silent":                          {rollOf(100, three...), false},
+		"three in a small ring are silent":          {rollOf(8, 5, 6, 7), false},
+		"the last three on the roll are silent":     {rollOf(100, last...), false},
+		"all past the roll are silent":              {rollOf(100, span(RollLength, 100)...), true},
+		"the holders lie past a side that rejoined": {rollOf(100, 60, 61, 62).with(span(0, 56), joinedSince), false},
+		"the holders lie past many borrowers":       {rollOf(100, 60, 61, 62).with(span(0, 56), borrowing), false},
+		"those holders answer":                      {rollOf(100).with(span(0, 56), joinedSince), true},
+
+		"the caller has lost three":               {rollOf(100).without(three, noon.Unix(), 0), false},
+		"two others have lost three":              {rollOf(100).without(three, noon.Unix(), 20, 21), false},
+		"one other says that it has lost three":   {rollOf(100).without(three, noon.Unix(), 20, 20), true},
+		"three were lost before the cut":          {rollOf(100).without(three, cutAt-1, 0), true},
+		"three were lost past the roll":           {rollOf(100).without([]int{70, 71, 72}, noon.Unix(), 0), true},
+		"two are lost and one is silent":          {rollOf(100, 12).without([]int{10, 11}, noon.Unix(), 0), false},
+		"all have restarted and one is silent":    {rollOf(100, 20).with(span(0, 20), restarted), true},
+		"one has restarted and two are silent":    {rollOf(100, 20, 21).with(three[:1], restarted), false},
+		"three have restarted, one's disk is old": {rollOf(100).with(three, restarted).with([]int{5}, sawAnOldDisk), false},
+	} {
+		if got, progress := broken.Call(c.roll, noon); got.Equal(&caughtUp) != c.want || !c.want && !got.Equal(&broken.History) {
+			t.Errorf("%s: %+v leaves %v", name, progress, &got.History)
+		}
+	}
+}
+
+func TestARollCallAsksInWavesUntilItHasPassedEnoughConstantMembers(t *testing.T) {
+	everyone := rollOf(200).with(span(0, 56), func(p *Present) { p.Enrolled = cutAt + 1 })
+	roll, s := everyone, broken
+	roll.Present = everyone.Present[:1:1]
+	for wave := 0; s.Partial(); wave++ {
+		var progress Progress
+		if s, progress = s.Call(roll, noon); wave > 3 {
+			t.Fatalf("it is still at %+v", progress)
+		}
+		for _, m := range progress.Ask {
+			roll.Present = append(roll.Present, *everyone.of(int(m.ID[0])))
+		}
+	}
+	if asked := len(roll.Present); asked < 56+RollLength || asked > 56+RollLength+ring.Quorum {
+		t.Errorf("it asked %d peers", asked)
+	}
+}
+
+func TestARollCallGoesOnPastTheEdgeOfTheTable(t *testing.T) {
+	edged := func(silent ...int) Roll {
+		roll := rollOf(100, silent...).with(span(0, 56), func(p *Present) { p.Enrolled = cutAt + 1 })
+		roll.Members, roll.Whole = roll.Members[:40], false
+		return roll
+	}
+	s, progress := broken.Call(edged(56, 57, 58), noon)
+	if !s.Partial() || len(progress.Ask) != 3 || progress.Ask[0].ID != idOf(56) {
+		t.Fatalf("with the holders unheard: %+v leaves %v", progress, &s.History)
+	}
+	if s, progress = broken.Call(edged(), noon); s.Partial() {
+		t.Errorf("with everyone present: %+v", progress)
+	}
+}
+
+func TestARollCallWaitsForAnOwedSetThatNobodyRemembersLosing(t *testing.T) {
+	doubting := Founded(oldSet)
+	doubting.Owed, doubting.DoubtUntil, doubting.SureAt = []Set{setOf(3, 4, 10, 11, 12)}, noon.Add(DoubtLasts).Unix(), cutAt
+	if s, _ := doubting.Call(rollOf(100).without([]int{10, 11, 12}, cutAt-1, 0), noon); !s.Partial() {
+		t.Fatal("the doubt ends with a quorum of the owed set unheard")
+	}
+
+	s, _ := doubting.Call(rollOf(100).without([]int{10, 11}, cutAt-1, 0), noon)
+	if !s.Equal(&caughtUp) {
+		t.Fatalf("with one of them back: %v", &s.History)
+	}
+	if s, ok := s.Renew(Self{ID: idOf(0)}, reports(doubting.History, 1, 2), now, Patience); !ok || s.Partial() {
+		t.Errorf("with fellows that have yet to call the roll: renewed %v, to %v", ok, &s.History)
+	}
+}
+
+func TestABreakEndsOnlyThroughAFellowThatHadNone(t *testing.T) {
+	self := Self{ID: idOf(0)}
+	s, ok := broken.Renew(self, reports(broken.History, 1, 2, 3, 4), now, 0)
+	if !ok || !s.Settled() || !s.Partial() || s.RollSince() != cutAt {
+		t.Fatalf("with fellows from its own side: renewed %v, to %+v", ok, s)
+	}
+
+	lapsed := caughtUp
+	lapsed.Rooted = false // as a peer without standing reports
+	if s, _ := s.Renew(self, reports(lapsed, 1, 2), now, 0); !s.Partial() {
+		t.Error("fellows that do not know of their own break have ended this one")
+	}
+	if s, _ := s.Renew(self, slices.Concat(reports(broken.History, 1), reports(caughtUp, 2)), now, 0); !s.Equal(&caughtUp) {
+		t.Errorf("with a fellow that was whole throughout: %v", &s.History)
+	}
+}
+
+func TestANewcomerInheritsItsFellowsBreak(t *testing.T) {
+	newcomer := State{Named: newSet, History: History{Proven: true, Active: true}}
+	fellows := reports(broken.Rename(newSet, 0).History, 1, 2, 3)
+	s, ok := newcomer.Renew(Self{ID: idOf(5)}, fellows, now, 0)
+	if !ok || s.BrokenUntil != broken.BrokenUntil || s.RollSince() != cutAt {
+		t.Errorf("renewed %v, to %+v", ok, s)
+	}
+}
+
+func TestASecondBreakKeepsTheFirstsStartAndEndsAfterADay(t *testing.T) {
+	later := noon.Add(time.Hour)
+	s := broken.Break(later.Unix(), later)
+	if s.RollSince() != cutAt {
+		t.Errorf("a roll call would overlook the first %d s", s.RollSince()-cutAt)
+	}
+	if early := s.Age(later.Add(DoubtLasts - time.Second)); !early.Partial() {
+		t.Error("the break ends early")
+	}
+	if aged := s.Age(later.Add(DoubtLasts)); !aged.Equal(&caughtUp) {
+		t.Errorf("after a day: %+v", aged)
+	}
+}

@@ -1,0 +1,69 @@
+package standing
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+func TestOneWholeSideCutsOffAllOthers(t *testing.T) {
+	for total := 1; total <= 300; total++ {
+		for side := range total + 1 {
+			if side > 0 && judge(side, total) < judge(side-1, total) {
+				t.Fatalf("%d of %d stands worse than one fewer", side, total)
+			}
+			if judge(side, total) == Whole && judge(total-side, total) != CutOff {
+				t.Fatalf("%d of %d is whole, and the rest %v", side, total, judge(total-side, total))
+			}
+		}
+	}
+}
+
+// TestSamplesRarelyMislead plays the stopping rule against sides of a large cut.
+func TestSamplesRarelyMislead(t *testing.T) {
+	t.Parallel()
+	rng := rand.New(rand.NewPCG(1, 2))
+	voters := make([]voter, fullSample)
+	for _, c := range []struct {
+		share    float64
+		lead     int
+		low, top float64 // bounds on how often it finds Whole
+	}{
+		{0.93, usualLead, 1, 1}, {0.80, usualLead, 0.995, 1},
+		{0.50, usualLead, 0, 0.025}, {0.28, usualLead, 0, 0.001},
+		{0.50, doubtLead, 0, 0.0002}, {0.28, doubtLead, 0, 0},
+	} {
+		const trials = 20_000
+		whole := 0
+		for range trials {
+			for i := range voters {
+				voters[i] = voter{counts: true}
+			}
+			census := Census{lead: c.lead, voters: voters}
+			for from := 0; !census.Decided() && len(census.Next()) > 0; from = census.asked {
+				for i := from; i < census.asked; i++ {
+					if rng.Float64() < c.share {
+						voters[i].heard, voters[i].Seat = true, Seated
+					}
+				}
+			}
+			whole += btoi(census.finding() == Whole)
+		}
+		rate := float64(whole) / trials
+		t.Logf("share %.2f, lead %d: whole in %.3f%%", c.share, c.lead, 100*rate)
+		if rate < c.low || rate > c.top {
+			t.Errorf("outside %v to %v", c.low, c.top)
+		}
+	}
+}
+
+func TestAQuickCensusDoesNotFindASideOfASplitWhole(t *testing.T) {
+	w := newWorld(t, 100, 1)
+	larger := w.peers[:58]
+	w.cut(larger)
+	w.run(time.Minute)
+	for range 20 {
+		w.census(larger...)
+		w.expect(Split, larger...)
+	}
+}

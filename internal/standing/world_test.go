@@ -1,0 +1,336 @@
+package standing
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// The times of the overlay and of the lease, neither of which this package can import.
+const (
+	round      = 6 * time.Second
+	briskRound = 2 * time.Second
+	silence    = 9 * time.Second
+	patience   = 25 * time.Second
+)
+
+// world plays the overlay for many states: it keeps their tables, and carries their censuses.
+// A story either lets time run, or takes single steps to put them in an unlucky order.
+type world struct {
+	t     *testing.T
+	rng   *rand.Rand
+	now   Time
+	peers []*peer // in the order of joining
+	ring  []*peer
+	byID  map[transport.ID]*peer
+	// apart says which peers cannot reach each other.
+	apart func(a, b *peer) bool
+	cutAt time.Duration
+}
+
+type peer struct {
+	*State
+	n      int
+	asleep bool
+	table  map[*peer]bool
+	// lost is since when it has had a level and been unable to reach a peer.
+	lost map[*peer]time.Duration
+	// mended is its count of breaks when it was last Whole and could have called the roll of everyone.
+	mended int
+	// evicted says that some table has lost it, which it learns before it is taken back.
+	evicted bool
+	disk    Saved
+	// taking is its census under way. That ends at due, or else the next one begins then.
+	taking *Census
+	due    time.Duration
+}
+
+func (p *peer) String() string { return fmt.Sprintf("peer %d (baseline %v)", p.n, p.State) }
+
+// newWorld returns a network that its founder and n-1 joiners have lived in for a while.
+func newWorld(t *testing.T, n int, seed uint64) *world {
+	t.Helper()
+	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 0)), now: Time{Elapsed: time.Hour, Unix: 1_800_000_000}, byID: map[transport.ID]*peer{}}
+	w.heal()
+	founder := w.add(Found)
+	w.admit(founder, founder)
+	w.join(founder, n-1)
+	w.run(time.Minute)
+	w.expectOneNetwork()
+	return w
+}
+
+func (w *world) add(start func(Member, Time) *State) *peer {
+	m := Member{Pos: ring.Position(w.rng.Uint64())}
+	binary.BigEndian.PutUint64(m.ID[:], uint64(m.Pos))
+	p := &peer{State: start(m, w.now), n: len(w.peers), table: map[*peer]bool{}, lost: map[*peer]time.Duration{}}
+	w.peers, w.ring, w.byID[m.ID] = append(w.peers, p), append(w.ring, p), p
+	slices.SortFunc(w.ring, func(a, b *peer) int { return order(a.self, b.self) })
+	return p
+}
+
+// join starts newcomers with a copy of a peer's table.
+func (w *world) join(through *peer, n int) (joined []*peer) {
+	for range n {
+		p := w.add(New)
+		for q, live := range through.table {
+			p.table[q] = live
+		}
+		w.follow(p)
+		joined = append(joined, p)
+	}
+	return joined
+}
+
+// cut parts the groups from each other and from the rest, in place of any earlier cut.
+func (w *world) cut(groups ...[]*peer) {
+	side := sidesOf(groups)
+	w.cutAt, w.apart = w.now.Elapsed, func(a, b *peer) bool { return side[a] != side[b] }
+}
+
+// bridge parts two groups that both still reach the rest.
+func (w *world) bridge(one, other []*peer) {
+	side := sidesOf([][]*peer{one, other})
+	w.cutAt, w.apart = w.now.Elapsed, func(a, b *peer) bool { return side[a]*side[b] == 2 }
+}
+
+func sidesOf(groups [][]*peer) map[*peer]int {
+	side := map[*peer]int{}
+	for i, group := range groups {
+		for _, p := range group {
+			side[p] = i + 1
+		}
+	}
+	return side
+}
+
+func (w *world) heal() { w.cut() }
+
+func (w *world) reaches(a, b *peer) bool { return !a.asleep && !b.asleep && !w.apart(a, b) }
+
+func nap(peers []*peer, asleep bool) {
+	for _, p := range peers {
+		p.asleep, p.taking = asleep, nil
+	}
+}
+
+// restart replaces a peer's state with what it last had to save.
+func (w *world) restart(p *peer) {
+	breaks := p.breaks // the replicas' table keeps them
+	p.State = Restore(p.self, p.disk, func(of transport.Peer) ring.Position { return w.byID[of.ID].self.Pos }, w.now)
+	p.breaks, p.taking, p.due = p.breaks+breaks, nil, 0
+	clear(p.lost)
+	w.follow(p)
+}
+
+func (w *world) level(p *peer) Level {
+	level, _ := p.At(w.now.Elapsed)
+	return level
+}
+
+func (w *world) follow(p *peer) {
+	p.Follow(ring.Arc{}, func(yield func(Member) bool) {
+		for _, q := range w.ring {
+			if p.table[q] && !yield(q.self) {
+				return
+			}
+		}
+	}, w.now)
+}
+
+func (w *world) admit(p *peer, members ...*peer) {
+	for _, q := range members {
+		if p.table[q] = true; q.evicted {
+			q.evicted = false
+			q.Break()
+		}
+	}
+	w.follow(p)
+}
+
+func (w *world) evict(p *peer, members ...*peer) {
+	for _, q := range members {
+		p.table[q], q.evicted = false, true
+	}
+	w.follow(p)
+}
+
+// ask begins a census and gathers its votes.
+func (w *world) ask(p *peer) *Census {
+	c := p.Begin(nil, 0, w.now, w.rng)
+	for wave := c.Next(); len(wave) > 0; wave = c.Next() {
+		for _, to := range wave {
+			if q := w.byID[to.ID]; w.reaches(p, q) {
+				c.Hear(to, q.Vote(p.self, c.Motions, w.now.Elapsed))
+			}
+		}
+		if c.Decided() {
+			break
+		}
+	}
+	return c
+}
+
+func (w *world) conclude(p *peer, c *Census) Outcome {
+	out := p.Conclude(c, w.now)
+	for _, m := range out.Lost {
+		w.evict(p, w.byID[m.ID])
+	}
+	if p.Unsaved() {
+		var synced func()
+		p.disk, synced = p.Save(w.now.Elapsed)
+		synced()
+	}
+	return out
+}
+
+// census has each peer take one, in no time.
+func (w *world) census(peers ...*peer) {
+	for _, p := range peers {
+		w.conclude(p, w.ask(p))
+	}
+}
+
+// skip moves the clocks while nobody acts.
+func (w *world) skip(d time.Duration) {
+	w.now = Time{Elapsed: w.now.Elapsed + d, Unix: w.now.Unix + int64(d/time.Second)}
+}
+
+// run lets every peer act for a while, and checks each second that no two sides go on unaware.
+func (w *world) run(d time.Duration) {
+	w.t.Helper()
+	for range d / time.Second {
+		w.skip(time.Second)
+		for _, p := range w.peers {
+			if !p.asleep {
+				w.keepTable(p)
+				w.keepStanding(p)
+			}
+			if p.asleep || w.level(p) == CutOff {
+				clear(p.lost)
+			} else if w.level(p) == Whole && len(p.lost) == 0 {
+				p.mended = p.breaks
+			}
+		}
+		w.checkSides()
+	}
+}
+
+// keepTable evicts the silent and admits those who have a level, each after a random delay.
+// A peer that is cut off evicts nobody itself, but takes the evictions of those that are not.
+func (w *world) keepTable(p *peer) {
+	informer := w.peers[w.rng.IntN(len(w.peers))]
+	informed := w.level(p) == CutOff && w.reaches(p, informer) && w.level(informer) != CutOff
+	var gone, back []*peer
+	for _, q := range w.peers {
+		since, lost := p.lost[q]
+		switch {
+		case w.reaches(p, q):
+			if delete(p.lost, q); !p.table[q] && w.level(q) != CutOff && w.rng.IntN(2) == 0 {
+				back = append(back, q)
+			}
+		case informed && p.table[q] && !informer.table[q]:
+			gone = append(gone, q)
+		case !lost:
+			p.lost[q] = w.now.Elapsed
+		case p.table[q] && w.now.Elapsed-since >= silence && p.ConnectedSince(since) && w.rng.IntN(2) == 0:
+			gone = append(gone, q)
+		}
+	}
+	if len(gone)+len(back) > 0 {
+		w.evict(p, gone...)
+		w.admit(p, back...)
+	}
+}
+
+func (w *world) keepStanding(p *peer) {
+	if w.now.Elapsed < p.due {
+		return
+	}
+	if p.taking == nil {
+		if p.taking = w.ask(p); !p.taking.Decided() {
+			p.due = w.now.Elapsed + briskRound + round*time.Duration(btoi(w.level(p) == Whole))
+			return
+		}
+	}
+	p.due = p.taking.Began() + round
+	if out := w.conclude(p, p.taking); out.Unsettled || w.level(p) == CutOff {
+		p.due = w.now.Elapsed + briskRound
+	}
+	_, left := p.At(w.now.Elapsed)
+	if p.taking = nil; left > 0 {
+		p.due = min(p.due, w.now.Elapsed+left/2)
+	}
+}
+
+// savesWithout reports whether p may save writes for a set that it has re-formed without q.
+func (w *world) savesWithout(p, q *peer) bool {
+	since, lost := p.lost[q]
+	return lost && w.now.Elapsed-since >= patience && !p.table[q] && p.Confirms(q.self.Pos, q.self.Pos, w.now.Elapsed)
+}
+
+// checkSides fails if a peer is Whole while a quorum that it cannot reach goes on without it. When a cut moves, a peer
+// may meet voters whose own levels are about to end. It may be Whole for that long, but only while a break marks its answers.
+func (w *world) checkSides() {
+	w.t.Helper()
+	for _, q := range w.peers {
+		if q.asleep || w.level(q) != Whole || w.now.Elapsed-w.cutAt < patience && q.breaks != q.mended {
+			continue
+		}
+		var rivals []*peer
+		for _, p := range w.peers {
+			if w.apart(p, q) && w.savesWithout(p, q) {
+				rivals = append(rivals, p)
+			}
+		}
+		if len(rivals) >= ring.Quorum {
+			w.t.Fatalf("%v is whole, while %v and %d others save without it", q, rivals[0], len(rivals)-1)
+		}
+	}
+}
+
+func (w *world) expect(want Level, peers ...*peer) {
+	w.t.Helper()
+	for _, p := range peers {
+		if got := w.level(p); got != want {
+			w.t.Fatalf("%v is %v, want %v", p, got, want)
+		}
+	}
+}
+
+func (w *world) expectBaseline(want int, peers ...*peer) {
+	w.t.Helper()
+	for _, p := range peers {
+		if total, _ := p.size(); total != want || p.Borrows() {
+			w.t.Fatalf("%v should have a baseline of %d, and be in it", p, want)
+		}
+	}
+}
+
+func (w *world) expectOneNetwork() {
+	w.t.Helper()
+	w.expect(Whole, w.peers...)
+	w.expectBaseline(len(w.peers), w.peers...)
+}
+
+// watchBreaks returns a check that the given peers, and no others, have had a break since now.
+func (w *world) watchBreaks() (expect func(broken ...*peer)) {
+	before := map[*peer]int{}
+	for _, p := range w.peers {
+		before[p] = p.Report(w.now.Elapsed).Breaks
+	}
+	return func(broken ...*peer) {
+		w.t.Helper()
+		for p, breaks := range before {
+			if got := p.Report(w.now.Elapsed).Breaks != breaks; got != slices.Contains(broken, p) {
+				w.t.Fatalf("%v has had a break: %v", p, got)
+			}
+		}
+	}
+}
