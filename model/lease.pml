@@ -5,6 +5,8 @@
  * Property: a peer that answers without the partial flag holds the post if the
  * post was saved before that peer's lease began.
  *
+ * With sets of five, all but one member satisfy a set where this model needs all: see restart.pml.
+ *
  * Groups of peers and lists of sets are bit masks. -DWITHOUT=RULE takes one
  * rule out, and the property must then fail.
  */

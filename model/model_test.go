@@ -20,6 +20,21 @@ type scenario struct {
 }
 
 var scenarios = []scenario{
+	{"three cuts", "standing.pml", []string{"CUTS=3"},
+		[]string{"SHARES_EXCLUDE", "UNSTRUCK_SIDES", "BACKED_SIDES", "DROP_BY_VOTE", "RESEAT_BY_VOTE"}},
+	{"cuts and joins", "standing.pml", []string{"WEIGHTS=25472899", "NEWCOMERS=8"},
+		[]string{"ENTER_BY_VOTE", "LISTED_SHARE", "LONGER_LISTS", "SPLIT_OF_LISTED"}},
+	{"bridged cuts", "standing.pml", []string{"WEIGHTS=40202020", "BRIDGES=1"},
+		[]string{"SEATED_VOTES", "OUST_BY_VOTE", "VOTES_EXPIRE"}},
+	{"cuts and restarts", "standing.pml", []string{"RESTARTS=1"},
+		[]string{"DURABLE_STRIKES"}},
+	{"merging", "merge.pml", nil, []string{
+		"EVICTION_BREAKS", "SPLIT_BREAKS", "SPLIT_STAYS_BROKEN", "CONTEST_BREAKS", "UNBROKEN_ANCHOR", "ANCHOR_STANDS",
+		"NEAR_THE_RANGE", "SPONSORS", "ROLL_LENGTH", "ONLY_CONSTANTS", "OWN_ABSENTEES", "OTHERS_ABSENTEES",
+		"OWED_MEMBERS", "UNDER_A_QUORUM", "DISTRUST_RESTART", "NO_RIVAL_SET", "KEEP_UNTIL_WHOLE",
+	}},
+	{"five restarts", "restart.pml", nil,
+		[]string{"FOUR_OF_FIVE"}},
 	{"cut", "lease.pml", []string{"PEERS=5", "CUTS=1", "CHANGES=2"},
 		[]string{"FORCE_WAITS", "FORCE_ONLY_LOST", "FLAG_OWED", "INHERIT_OWED", "LEARN_EVICTION"}},
 	{"newcomers", "lease.pml", []string{"PEERS=5", "CHANGES=4"},

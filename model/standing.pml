@@ -1,0 +1,207 @@
+/*
+ * Standing by dynamic voting, through a sequence of cuts. docs/model.md explains the
+ * rules and the bounds.
+ *
+ * The network is four blocs of peers. A bloc's peers share their fate and act as one,
+ * and its weight is their number, so the shares are the product's own.
+ *
+ * Properties: no bloc is Whole while one on another side of a cut has a level; and
+ * no bloc is Whole, even by an earlier census, while one that has a level has ousted it.
+ *
+ * Groups of blocs are bit masks. -DWITHOUT=RULE takes one rule out, and a property
+ * must then fail.
+ */
+
+#define SHARES_EXCLUDE   1
+#define SEATED_VOTES     2
+#define UNSTRUCK_SIDES   3
+#define BACKED_SIDES     4
+#define DROP_BY_VOTE     5
+#define DURABLE_STRIKES  6
+#define ENTER_BY_VOTE    7
+#define RESEAT_BY_VOTE   8
+#define LISTED_SHARE     9
+#define LONGER_LISTS    10
+#define SPLIT_OF_LISTED 11
+#define OUST_BY_VOTE    12
+#define VOTES_EXPIRE    13
+#ifndef WITHOUT
+#define WITHOUT 0
+#endif
+#define rule(r) (WITHOUT != r)
+
+/* Bounds. Evictions, admissions and censuses are not limited in number. */
+#ifndef WEIGHTS
+#define WEIGHTS 11176012 /* two digits a bloc */
+#endif
+#ifndef NEWCOMERS
+#define NEWCOMERS 0 /* the blocs that have yet to join */
+#endif
+#ifndef CUTS
+#define CUTS 2      /* changes of the cut */
+#endif
+#ifndef BRIDGES
+#define BRIDGES 0   /* 1 lets a cut part just blocs 2 and 3, and the level of 3 outlast a change */
+#endif
+#ifndef RESTARTS
+#define RESTARTS 0  /* 1 lets strikes wait for the disk, and restarts undo them */
+#endif
+
+#define BLOCS        4
+#define ALL          15
+#define one(i)       (1 << (i))
+#define has(mask, i) (((mask) >> (i)) & 1)
+#define weigh(m)     (has(m, 0) * (WEIGHTS / 1000000) + has(m, 1) * (WEIGHTS / 10000 % 100) + \
+	has(m, 2) * (WEIGHTS / 100 % 100) + has(m, 3) * (WEIGHTS % 100))
+#define WHOLE_SHARE  (rule(SHARES_EXCLUDE) -> 72 : 60)
+
+typedef Bloc {
+	unsigned reach : 4;
+	unsigned live : 4;   /* its table */
+	unsigned listed : 4;
+	unsigned counts : 4;
+	unsigned struck : 4;
+	unsigned unsaved : 4 /* strikes that a restart would undo */
+}
+
+Bloc bloc[BLOCS];
+byte cuts;
+bit bridged;
+byte earlier, backers; /* a bloc that is still Whole by an earlier census, and its voters then */
+
+/* What a census would find now. */
+byte whole, split;
+
+hidden byte weight[ALL + 1];
+hidden byte p, q, u, answer, seats, sides[BLOCS], keeps, backed, longest, longer, agree, carried, entered, dropped, stricken;
+
+#define share(votes, total) (100 * weight[votes] >= WHOLE_SHARE * (total))
+#define me bloc[p]
+
+/* Sets longest to the weight that p lists, or that over 28% of its voters list, if that is more. */
+inline widen() {
+	answer = me.reach & me.listed;
+	longest = weight[me.listed];
+	for (q : 0 .. BLOCS - 1) {
+		longer = 0;
+		for (u : 0 .. BLOCS - 1) {
+			longer = longer | (has(answer & ~NEWCOMERS, u) && weight[bloc[u].listed] >= weight[bloc[q].listed]) << u
+		}
+		longest = (rule(LONGER_LISTS) && 100 * weight[longer] > 28 * weight[answer] && weight[bloc[q].listed] > longest ->
+			weight[bloc[q].listed] : longest)
+	}
+}
+
+#define carries(votes) (share((votes) & me.counts, weight[me.counts]) && \
+	(rule(LISTED_SHARE) -> share(votes, longest) : share(votes, longest - weight[me.listed & ~me.counts])))
+
+/* The voters of p that have a bloc in one of their masks. */
+#define having(mask, b) (me.reach & me.listed & (has(bloc[0].mask, b) | has(bloc[1].mask, b) << 1 | \
+	has(bloc[2].mask, b) << 2 | has(bloc[3].mask, b) << 3))
+#define unstruck   (having(counts, p) & ~having(struck, p) & ~me.struck)
+#define seatingMe  (rule(SEATED_VOTES) -> unstruck & having(live, p) : me.reach & me.listed)
+#define promised(b) (has(earlier, b) && rule(VOTES_EXPIRE) -> backers : 0)
+
+/* Finds every bloc's level, and checks the properties. */
+inline survey() {
+	whole = 0; split = 0; backed = 0;
+	for (p : 0 .. BLOCS - 1) {
+		widen();
+		seats = seatingMe;
+		keeps = having(counts, p);
+		sides[p] = (rule(UNSTRUCK_SIDES) -> unstruck : answer);
+		whole = whole | carries(seats) << p;
+		split = split | carries(keeps) << p;
+		backed = backed | (3 * weight[sides[p] & me.counts] >= weight[me.counts] || has(whole, p) || !rule(BACKED_SIDES)) << p
+	}
+	for (p : 0 .. BLOCS - 1) {
+		widen();
+		split = split | (100 * weight[sides[p] & backed & me.counts] >= 40 * weight[me.counts] &&
+			(100 * weight[answer] >= 40 * longest || !rule(SPLIT_OF_LISTED))) << p
+	}
+	whole = whole & ~NEWCOMERS; split = split & ~NEWCOMERS;
+
+	for (p : 0 .. BLOCS - 1) {
+		assert(!has(whole | split, p) || bridged || (whole & ~me.reach) == 0);
+		for (q : 0 .. BLOCS - 1) {
+			answer = me.reach & me.counts;
+			agree = answer & ~having(live, q) & ~promised(q);
+			assert(!(has(whole | split, p) && has(me.listed & ~me.live & (whole | earlier) & ~me.reach, q) &&
+				(share(agree, weight[answer]) || !rule(OUST_BY_VOTE))))
+		}
+	}
+}
+
+/* A table takes in all evictions and admissions at once. A newcomer seats all of its table without a vote. */
+inline follow() {
+	p = _pid;
+	me.live = me.reach; me.listed = me.listed | me.live;
+	me.counts = me.counts | (has(NEWCOMERS, p) -> me.live : 0);
+	printf("bloc %d has table %d\n", p, me.live)
+}
+
+/* Makes the changes of the baseline that a census carries. */
+inline amend() {
+	p = _pid; widen(); carried = 0;
+	for (q : 0 .. BLOCS - 1) {
+		agree = (has(me.live, q) -> having(live, q) :
+			answer & ~(having(listed, q) & ~having(struck, q)) & ~promised(q) & ~(rule(DURABLE_STRIKES) -> having(unsaved, q) : 0));
+		carried = carried | carries(agree) << q
+	}
+	entered = me.live & (me.struck & (rule(RESEAT_BY_VOTE) -> carried : ALL) |
+		~me.struck & (rule(ENTER_BY_VOTE) -> (has(whole, p) -> carried : 0) : ALL));
+	dropped = (has(whole, p) -> me.struck & ~me.live & (rule(DROP_BY_VOTE) -> carried : ALL) : 0);
+	me.listed = me.listed & ~dropped;
+	me.counts = (me.counts | entered) & ~dropped;
+	me.struck = me.struck & ~entered & ~dropped;
+	stricken = (has(whole, p) && share(me.counts & me.live, weight[me.counts]) ->
+		me.listed & ~me.live & ~me.struck : 0);
+	me.struck = me.struck | stricken;
+	me.unsaved = (me.unsaved | RESTARTS * stricken) & me.struck;
+	printf("bloc %d lists %d, counts %d and has struck %d\n", p, me.listed, me.counts, me.struck)
+}
+
+/* Bloc 0 is on the side that is not named. A bridged cut parts the two blocs that are. */
+inline cut(side, isBridged) {
+	cuts++; bridged = isBridged;
+	for (p : 0 .. BLOCS - 1) {
+		me.reach = (has(side, p) -> (bridged -> ALL & ~side | one(p) : side) : (bridged -> ALL : ALL & ~side))
+	}
+	printf("blocs %d are cut off, bridged %d\n", side, bridged)
+}
+
+#define own bloc[_pid]
+
+active [BLOCS] proctype peers() {
+end:	do
+	:: d_step { own.live != own.reach -> follow(); survey(); skip }
+	:: d_step { has(whole | split, _pid) && (own.live != own.counts || own.live != own.listed || own.struck != 0) -> amend(); survey(); skip }
+#if RESTARTS > 0
+	:: d_step { own.unsaved != 0 -> own.unsaved = 0; printf("bloc %d saves\n", _pid) }
+	:: d_step { own.unsaved != 0 -> own.struck = own.struck & ~own.unsaved; own.unsaved = 0; printf("bloc %d restarts\n", _pid); survey(); skip }
+#endif
+	od
+}
+
+byte side;
+
+active proctype network() {
+	d_step {
+		for (u : 0 .. ALL) { weight[u] = weigh(u) }
+		for (p : 0 .. BLOCS - 1) {
+			me.reach = ALL; me.live = ALL & ~NEWCOMERS | one(p); me.listed = me.live; me.counts = me.live
+		}
+		survey(); skip
+	}
+end:	do
+	:: atomic {
+		cuts < CUTS -> select (side : 0 .. 7);
+		d_step { side = 2 * side; cut(side, 0); side = 0; survey(); skip }
+	}
+#if BRIDGES > 0
+	:: d_step { cuts < CUTS -> cut(12, 1); survey(); skip }
+	:: d_step { earlier == 0 && has(whole, 3) -> p = 3; earlier = one(p); backers = seatingMe; printf("bloc 3 takes a census\n") }
+	:: d_step { earlier != 0 -> earlier = 0; backers = 0; printf("its level runs out\n"); survey(); skip }
+#endif
+	od
+}
