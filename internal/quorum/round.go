@@ -256,15 +256,19 @@ func (r *Round[T]) receive(e event[T]) {
 // askSet asks the members that have not been asked, with those caught lying last.
 func (r *Round[T]) askSet(set lease.Set, standbys bool) {
 	var named lease.Name
+	believed := set
+	if standbys {
+		believed = set[:min(len(set), ring.Replicas)] // or each would list the five, to set us right
+	}
 	for _, distrusted := range []bool{false, true} {
 		for _, peer := range set {
 			if r.wasAsked(peer, false) || r.client.Overlay.Distrusted(peer.ID) != distrusted {
 				continue
 			}
 			if named == 0 {
-				named = set.Name()
+				named = believed.Name()
 			}
-			r.add(&respondent[T]{target: Target{Peer: peer, Named: named, Standby: standbys}, set: set, ask: r.ask})
+			r.add(&respondent[T]{target: Target{Peer: peer, Named: named, Standby: standbys}, set: believed, ask: r.ask})
 		}
 	}
 }

@@ -23,6 +23,9 @@ const maxScanned = 4 * shard.Capacity
 // lapsedAfter is the age of a lease past which a reader gains nothing by waiting for its renewal.
 const lapsedAfter = lease.Term + 2*time.Second
 
+// settlesIn is the age from which every replica with a lease has a saved post.
+const settlesIn = 10 * time.Second
+
 func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire.Request[wire.Read]) (wire.Reply[wire.Page], error) {
 	read := &request.Body
 	role := r.RoleAt(read.Shard.Position())
@@ -39,7 +42,7 @@ func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire
 	}
 	var page wire.Page
 	err = r.Store.View(func(tx store.Reader) error {
-		page = readPage(tx, read, matcher)
+		page = readPage(tx, read, matcher, r.Clock.Now())
 		return nil
 	})
 	if !read.Relaying && read.Limit > 0 && !r.mayServe(read.Shard.Position(), from.Addr, &page) {
@@ -53,7 +56,7 @@ func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire
 }
 
 // readPage scans a shard, newest first, until the page is full.
-func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher) wire.Page {
+func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher, now time.Time) wire.Page {
 	at, high := read.Shard.Position(), read.High
 	if top := shard.Top(); high.Compare(top) > 0 {
 		high = top
@@ -61,13 +64,15 @@ func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher) wire.Pag
 	read, farther := nearest(tx, read, matcher)
 	page := wire.Page{Floor: read.Low}
 	var shadows [][]byte
-	matches, size := 0, 0
+	matches, ahead, size, settled := 0, 0, 0, posting.OrderAt(now.Add(-settlesIn))
 	descend(tx, at, read.Low, high, func(id posting.ID, value shard.Value) bool {
 		page.Scanned++
 		switch record := value.Record(); {
 		case read.Limit == 0, farther[id], !matcher.Concerns(id), len(read.Doubted) > 0 && !slices.Contains(read.Doubted, id):
 		case posting.KindOf(record) != posting.Tombstone && matcher.MatchStored(value):
-			matches++
+			if matches++; id.Order() > settled || read.Shard.Content() != shard.Posts {
+				ahead = min(ahead+1, int(read.Extra))
+			}
 			if ref := wire.RefTo(id, record); read.Brief || matches > int(read.Limit) || slices.Contains(read.Have, ref) {
 				page.Refs = append(page.Refs, ref)
 			} else {
@@ -81,7 +86,7 @@ func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher) wire.Pag
 				shadows = append(shadows, record)
 			}
 		}
-		if read.Limit > 0 && matches == int(read.Limit)+int(read.Extra) || size > wire.MaxPageBytes || len(page.Marks) == wire.MaxPageMarks || page.Scanned == maxScanned {
+		if read.Limit > 0 && matches == int(read.Limit)+ahead || size > wire.MaxPageBytes || len(page.Marks) == wire.MaxPageMarks || page.Scanned == maxScanned {
 			page.Floor = id
 			return false
 		}

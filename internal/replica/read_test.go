@@ -49,9 +49,11 @@ func storeOf(t testing.TB, entries []shard.Entry) store.Store {
 	return st
 }
 
-func pageOf(t testing.TB, st store.Store, read wire.Read) (page wire.Page) {
+func pageOf(t testing.TB, st store.Store, read wire.Read) wire.Page { return pageAt(t, st, read, noon) }
+
+func pageAt(t testing.TB, st store.Store, read wire.Read, now time.Time) (page wire.Page) {
 	if err := st.View(func(tx store.Reader) error {
-		page = readPage(tx, &read, must(read.Filter.Compile()))
+		page = readPage(tx, &read, must(read.Filter.Compile()), now)
 		return nil
 	}); err != nil {
 		t.Fatal(err)
@@ -180,6 +182,20 @@ func TestContentsAreHandedOverExactlyWhereAHandoverCoversThem(t *testing.T) {
 		covered := func(order uint64) bool { return len(r.handoversAt(storm, order)) > 0 }
 		if slices.ContainsFunc(c.own, covered) || slices.ContainsFunc(c.handed, func(id posting.ID) bool { return !covered(id.Order()) }) {
 			t.Fatalf("seed %d: draining and redirecting disagree about a record", seed)
+		}
+	}
+}
+
+func TestAPageReachesFurtherOnlyForPostsThatOthersMayLack(t *testing.T) {
+	var entries []shard.Entry
+	for i := range 40 {
+		entries = append(entries, shard.Entry{Shard: storm, Record: must(alice.Post(noon.Add(-time.Duration(i)*time.Second), "storm"))})
+	}
+	st, read := storeOf(t, entries), wire.Read{Shard: storm, High: shard.Top(), Limit: 20, Extra: 5}
+	for later, want := range map[time.Duration]int{0: 5, settlesIn - 2*time.Second: 2, settlesIn: 0} {
+		page := pageAt(t, st, read, noon.Add(later))
+		if len(page.Records) != 20 || len(page.Refs) != want || page.Floor != entries[19+want].Record.ID {
+			t.Errorf("after %v: %d records and %d references", later, len(page.Records), len(page.Refs))
 		}
 	}
 }

@@ -82,8 +82,10 @@ func (r *Replica) sampleStore() {
 	_ = r.Store.View(func(tx store.Reader) error { // the sample only guides guesses
 		tx.Ascend(store.Postings, nil, nil, func(k, v []byte) bool {
 			if seen++; seen%stride == 0 {
-				if e, err := shard.Decode(k, v); err == nil && e.PostTerms() != nil {
-					r.Sample(e.PostTerms(), e.Shard.Home)
+				if e, err := shard.Decode(k, v); err == nil {
+					if terms := e.PostTerms(); terms != nil {
+						r.Sample(terms, e.Shard.Home)
+					}
 				}
 			}
 			return true

@@ -26,7 +26,7 @@ const (
 	// what is left of the 10 s after the slack that clocks are allowed.
 	notYetDue = 5 * time.Second
 	// These size the padding that earns a page in one round trip.
-	recordBytes, refBytes, handoverBytes = 270, 17, 14
+	recordBytes, refBytes, handoverBytes = 235, 14, 14
 	maxPadded                            = 6800
 	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words.
 	fewMatchesBytes = 2200
@@ -181,18 +181,24 @@ func (g *gather) waited(d time.Duration) bool {
 // sendsRecords reports whether a replica is one of those asked for records. The others send
 // references, which show if those left any out. Replicas are always asked in one order, so they take turns.
 func (g *gather) sendsRecords(to quorum.Target) bool {
-	senders := fullPages
 	switch {
 	case to.Standby:
 		return false
 	case to.Nth >= ring.Replicas: // the first route was stale or false
 		return (to.Nth == ring.Replicas || to.Nth == ring.Replicas+ring.Quorum) && !g.crowded
-	case g.crowded || g.relaying:
-		senders = 1
-	case g.hurried || !g.padded: // of many shards read at once, one would be sure to need a second request
-		senders++
 	}
-	return (to.Nth+g.turn)%ring.Replicas < senders
+	return (to.Nth+g.turn)%ring.Replicas < g.senders()
+}
+
+// senders is the number of replicas that are asked for records at first.
+func (g *gather) senders() int {
+	switch {
+	case g.crowded || g.relaying:
+		return 1
+	case g.hurried || !g.padded: // of many shards read at once, one would be sure to need a second request
+		return fullPages + 1
+	}
+	return fullPages
 }
 
 // asker returns the request to replicas, or to relays in some role.
@@ -210,6 +216,7 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 				method.ReplyBytes = min(method.ReplyBytes, fewMatchesBytes)
 			}
 		}
+		method.Spared = role == wire.AsReplica && !to.Repeat && g.senders() > 1
 		return method.Call(ctx, g.Endpoint, to.Peer, wire.Request[wire.Read]{Named: to.Named, Body: read})
 	}
 	return func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Page], error) {

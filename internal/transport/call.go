@@ -26,6 +26,7 @@ type outgoing struct {
 	replyBytes  int
 	onwardTrips int
 	habitual    bool
+	parity      bool
 	request     []byte
 }
 

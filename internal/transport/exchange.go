@@ -50,6 +50,7 @@ type exchange struct {
 	priority Class // as the governor treats it
 	handler  handler
 	window   int
+	parity   bool
 
 	local     netip.Addr
 	addr      netip.AddrPort

@@ -57,6 +57,7 @@ const (
 	flagBits = iota
 
 	flagStrained = flagWantToken // to a caller: the server has spent most of its upload budget
+	flagNoParity = flagTimely    // request: a Search reply needs no parity piece
 )
 
 const (

@@ -40,6 +40,8 @@ type Method[Req, Rep any] struct {
 	// OnwardTrips is the number of round trips that the handler usually makes before it replies.
 	// The first resend waits for those too.
 	OnwardTrips int
+	// Spared says that another peer is asked for the same, so that a Search reply goes without its parity piece.
+	Spared bool
 	// Urgent lets a Publish call go however short the upload is. Others wait for it. A Repair
 	// method keeps its assured share even while searches are turned away.
 	Urgent bool
@@ -88,7 +90,7 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 	if to.ID == e.ID() {
 		reply, err = e.callSelf(ctx, to, m.Code, request)
 	} else {
-		reply, err = e.call(ctx, to, outgoing{code: m.Code, class: m.Class, replyBytes: m.ReplyBytes, onwardTrips: m.OnwardTrips, habitual: m.Habitual, request: request})
+		reply, err = e.call(ctx, to, outgoing{code: m.Code, class: m.Class, replyBytes: m.ReplyBytes, onwardTrips: m.OnwardTrips, habitual: m.Habitual, parity: m.Class == Search && !m.Spared, request: request})
 	}
 	if err != nil {
 		return none, err

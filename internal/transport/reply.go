@@ -15,9 +15,9 @@ const (
 )
 
 // firstPieces is what a server sends of a reply without being asked.
-func firstPieces(size int, class Class, window int) pieceSet {
+func firstPieces(size int, parity bool, window int) pieceSet {
 	pieces := allPieces(size)
-	if class == Search && size > pieceBytes {
+	if parity && size > pieceBytes {
 		pieces |= parityPiece(size)
 	}
 	return pieces.first(window)
@@ -37,7 +37,7 @@ func (e *Endpoint) payForReply(x *exchange, size int, vital bool) error {
 	if floor == 0 {
 		return nil
 	}
-	cost := replyCost(size, allPieces(size)|firstPieces(size, x.class, x.window), x.addr)
+	cost := replyCost(size, allPieces(size)|firstPieces(size, x.parity, x.window), x.addr)
 	for {
 		wait := e.governor.wait(e.now(), cost, floor)
 		if wait == 0 || x.priority == Membership {
@@ -66,7 +66,7 @@ func (e *Endpoint) payForReply(x *exchange, size int, vital bool) error {
 
 func (e *Endpoint) beginReply(x *exchange, reply []byte) burst {
 	x.state, x.reply = replied, reply
-	x.owed = firstPieces(len(reply), x.class, x.window)
+	x.owed = firstPieces(len(reply), x.parity, x.window)
 	e.exchanges.park(x, e.now())
 	return e.flush(x)
 }

@@ -123,6 +123,9 @@ func (c *call) addRequest(b *burst, now time.Duration, silence bool) {
 	if c.rounds > 0 {
 		f.flags |= flagAgain
 	}
+	if !c.parity {
+		f.flags |= flagNoParity
+	}
 	next := c.undelivered().first(c.window)
 	if silence {
 		next = 1 << next.highest()
@@ -159,7 +162,7 @@ func (c *call) creditWanted() int {
 		return 0
 	}
 	size := min(c.replyBytes, MaxMessageBytes)
-	return (replyCost(size, firstPieces(size, c.class, c.window), c.to) + amplification - 1) / amplification
+	return (replyCost(size, firstPieces(size, c.parity, c.window), c.to) + amplification - 1) / amplification
 }
 
 // pad grows the burst towards total bytes. A second datagram repeats the first, so that the

@@ -147,7 +147,7 @@ func (e *Endpoint) newExchange(key exchangeKey, s *session, f *frame, now time.D
 	if f.typ != frameRequest {
 		return x
 	}
-	x.handler = e.handlers[f.code]
+	x.handler, x.parity = e.handlers[f.code], f.class == Search && !f.has(flagNoParity)
 	if f.class == Membership || x.handler.class == Membership {
 		// Membership always goes, so the method decides that and not the caller's word.
 		x.priority = x.handler.class

@@ -27,8 +27,8 @@ type Read struct {
 	High   posting.ID   `cbor:"4,keyasint,omitzero"`
 	// Limit 0 asks only for the hand-overs, the number of records, and where they lie.
 	Limit uint8 `cbor:"5,keyasint,omitzero"`
-	// Extra asks for references to this many more, so that a page which is a few posts ahead of the
-	// others still reaches as far down as they do.
+	// Extra allows references to this many more, so that a page which is a few posts ahead of the
+	// others still reaches as far down as they do. A replica adds one for each post that the others may lack.
 	Extra uint8 `cbor:"6,keyasint,omitzero"`
 	// Brief asks for references instead of records, and Have does so for just those that it lists.
 	Brief bool  `cbor:"7,keyasint,omitzero"`
@@ -59,10 +59,10 @@ const (
 // Page is everything that matters to a Read from its High down to Floor. Besides matches it gives
 // shadows: the tombstones and non-matching profiles, which may supersede what another page shows.
 type Page struct {
-	Records [][]byte `cbor:"1,keyasint,omitzero"`
+	Records Records `cbor:"1,keyasint,omitzero"`
 	// Refs stand for matches that are not in Records. Both are listed newest first, and only a reference that
 	// was in Have comes before a record.
-	Refs []Ref `cbor:"2,keyasint,omitzero"`
+	Refs Refs `cbor:"2,keyasint,omitzero"`
 	// Marks stand for shadows that are not in Records.
 	Marks     []Mark           `cbor:"3,keyasint,omitzero"`
 	Handovers []shard.Handover `cbor:"4,keyasint,omitzero"`

@@ -3,6 +3,7 @@ package wire_test
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
@@ -52,9 +53,10 @@ func TestAStockInflatesToNoMoreThanAReplyHolds(t *testing.T) {
 }
 
 func TestAStockCannotRepeatOneNamingWithoutEnd(t *testing.T) {
-	run := []any{[]byte{1}, make([]byte, 1000), make([]uint16, 1000)}
-	if cbor.Unmarshal(must(cbor.Marshal([]any{[]any{run}, nil, nil, false})), new(wire.Stock)) == nil {
-		t.Error("two kilobytes made a megabyte")
+	run := []any{[]byte{1}, make([]byte, 1000), 1000}
+	err := cbor.Unmarshal(must(cbor.Marshal([]any{[]any{run}, make(wire.Records, 1000)})), new(wire.Stock))
+	if err == nil || !strings.Contains(err.Error(), "out of bounds") {
+		t.Errorf("two kilobytes made a megabyte: %v", err)
 	}
 }
 
