@@ -13,11 +13,11 @@ import (
 
 // The overlay's methods.
 var (
-	PingMethod     = transport.Method[Empty, Status]{Code: 1, Class: transport.Membership}
+	PingMethod     = transport.Method[Empty, Status]{Code: 1, Class: transport.Membership, Quick: true}
 	GreetMethod    = transport.Method[Greet, Greeted]{Code: 2, Class: transport.Membership}
-	LookupMethod   = transport.Method[Lookup, LookupReply]{Code: 3, Class: transport.Search, ReplyBytes: lookupReplyBytes}
+	LookupMethod   = transport.Method[Lookup, LookupReply]{Code: 3, Class: transport.Search, ReplyBytes: lookupReplyBytes, Quick: true}
 	VouchMethod    = transport.Method[Vouch, VouchReply]{Code: 4, Class: transport.Publish, Urgent: true}
-	DigestMethod   = transport.Method[Digest, DigestReply]{Code: 5, Class: transport.Membership}
+	DigestMethod   = transport.Method[Digest, DigestReply]{Code: 5, Class: transport.Membership, Quick: true}
 	ExchangeMethod = transport.Method[Exchange, ExchangeReply]{Code: 6, Class: transport.Membership}
 	TellMethod     = transport.Method[Tell, Empty]{Code: 7, Class: transport.Membership}
 	ReachMethod    = transport.Method[Reach, ReachReply]{Code: 8, Class: transport.Membership}

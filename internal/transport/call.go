@@ -34,11 +34,11 @@ type outgoing struct {
 // the calling goroutine sends.
 type call struct {
 	outgoing
-	id    uint64
-	to    netip.AddrPort
-	peer  *session
-	timer alarm
-	done  chan struct{} // closed once reply is complete or err is set
+	id     uint64
+	to     netip.AddrPort
+	peer   *session
+	timer  alarm                     // also rung when the call is finished
+	frames [maxPaddedDatagrams]frame // room for the usual burst
 
 	startedAt time.Duration
 	delay     time.Duration // to wait after the next burst
@@ -112,15 +112,15 @@ func (e *Endpoint) attempt(ctx context.Context, c *call) ([]byte, error) {
 	e.send(first)
 	for {
 		select {
-		case <-c.done:
-			return c.reply.message, c.err
 		case <-ctx.Done():
 			e.probeIfDeaf(c)
 			return nil, ctx.Err()
-		case <-e.ctx.Done():
-			return nil, ErrClosed
 		case <-c.timer.rung:
 			e.mu.Lock()
+			if e.calls[c.id] != c {
+				e.mu.Unlock()
+				return c.reply.message, c.err
+			}
 			next := e.nextBurst(c)
 			e.mu.Unlock()
 			e.send(next)
@@ -144,7 +144,6 @@ func (e *Endpoint) begin(c *call) (burst, error) {
 	c.window = startingWindow(c.peer, c.class)
 	c.delay = e.resendDelay(c)
 	c.timer.rung = make(chan struct{}, 1)
-	c.done = make(chan struct{})
 	e.calls[c.id] = c
 	return e.nextBurst(c), nil
 }
@@ -240,7 +239,7 @@ func (e *Endpoint) learn(c *call, f *frame) {
 func (e *Endpoint) finish(c *call, err error) {
 	delete(e.calls, c.id)
 	c.err = err
-	close(c.done)
+	c.timer.ring()
 }
 
 func (e *Endpoint) receivePiece(c *call, f *frame) {

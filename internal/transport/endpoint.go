@@ -82,6 +82,8 @@ type Endpoint struct {
 	ctx     context.Context // ends on Close
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	// quick is a request whose handler the reading goroutine is about to run. No other touches it.
+	quick job
 
 	// mu guards what follows, and the state of every session, call and exchange. It is never
 	// held across the socket, a handler or a key agreement.
@@ -158,6 +160,9 @@ func (e *Endpoint) Close() error {
 	e.mu.Lock()
 	first := e.ctx.Err() == nil
 	e.cancel()
+	for _, c := range e.calls {
+		e.finish(c, ErrClosed)
+	}
 	e.mu.Unlock()
 	var err error
 	if first {

@@ -185,12 +185,12 @@ func BenchmarkCall(b *testing.B) {
 		method Method[order, []byte]
 		size   int
 		reuse  bool
-	}{{"heartbeat", ping, 24, true}, {"page", page, 4096, true}, {"page with a new key", page, 4096, false}} {
+	}{{"quick", quick, 24, true}, {"heartbeat", ping, 24, true}, {"page", page, 4096, true}, {"page with a new key", page, 4096, false}} {
 		b.Run(c.name, func(b *testing.B) {
 			serverConn, addr := listenLoopback(b)
 			conn, _ := listenLoopback(b)
 			server := Peer{startOn(b, serverConn, 1, unlimited).ID(), addr}
-			client := startOn(b, conn, 2, Config{Cold: forgetUnless(c.reuse)})
+			client := startOn(b, conn, 2, Config{UploadBitsPerSecond: -1, Cold: forgetUnless(c.reuse)})
 			b.ReportAllocs()
 			for b.Loop() {
 				if _, err := c.method.Call(b.Context(), client, server, order{Bytes: c.size}); err != nil {

@@ -2,15 +2,15 @@ package transport
 
 import (
 	"crypto/cipher"
-	"crypto/ecdh"
 	"crypto/ed25519"
-	"crypto/hkdf"
-	"crypto/sha256"
-	"crypto/sha512"
+	"errors"
 	"fmt"
-	"slices"
 
-	"filippo.io/edwards25519"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
+	"golang.org/x/crypto/blake2b"
 	"golang.org/x/crypto/chacha20poly1305"
 )
 
@@ -30,15 +30,16 @@ type direction struct {
 // keyring derives pair keys from a peer's long-term key.
 type keyring struct {
 	self    ID
-	private *ecdh.PrivateKey
+	private *scalar.Scalar
 	network [16]byte
 	agree   Agreement
 }
 
+var errSmallOrder = errors.New("its order is small")
+
 // newKeyring converts the Ed25519 key to X25519 as libsodium and age do.
 func newKeyring(key ed25519.PrivateKey, network [16]byte, agree Agreement) (*keyring, error) {
-	scalar := sha512.Sum512(key.Seed())
-	private, err := ecdh.X25519().NewPrivateKey(scalar[:32])
+	private, err := scalar.NewFromBits(x25519.EdPrivateKeyToX25519(voi.PrivateKey(key)))
 	if err != nil {
 		return nil, fmt.Errorf("transport: convert key: %w", err)
 	}
@@ -54,40 +55,28 @@ func (k *keyring) newSession(peer ID) (*session, error) {
 	if err != nil {
 		return nil, fmt.Errorf("transport: peer %v has an unusable key: %w", peer, err)
 	}
-	root, err := hkdf.Extract(sha256.New, secret, k.network[:])
-	if err != nil {
-		return nil, err
-	}
-	s := &session{id: peer}
-	if s.out, err = deriveDirection(root, k.self, peer); err != nil {
-		return nil, err
-	}
-	if s.in, err = deriveDirection(root, peer, k.self); err != nil {
-		return nil, err
-	}
-	return s, nil
+	return &session{id: peer, out: k.derive(secret, k.self, peer), in: k.derive(secret, peer, k.self)}, nil
 }
 
+// sharedSecret is X25519. It multiplies before it converts the point, because the Edwards form has vector code.
 func (k *keyring) sharedSecret(peer ID) ([]byte, error) {
-	point, err := new(edwards25519.Point).SetBytes(peer[:])
-	if err != nil {
+	var point curve.EdwardsPoint
+	if _, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&peer)); err != nil {
 		return nil, err
 	}
-	public, err := ecdh.X25519().NewPublicKey(point.BytesMontgomery())
-	if err != nil {
-		return nil, err
+	if point.Mul(&point, k.private).IsIdentity() {
+		return nil, errSmallOrder
 	}
-	return k.private.ECDH(public)
+	return new(curve.MontgomeryPoint).SetEdwards(&point)[:], nil
 }
 
-// deriveDirection binds the key to both IDs, since several IDs share one X25519 key, and to
-// their order, so that a packet cannot be reflected at its sender.
-func deriveDirection(root []byte, from, to ID) (direction, error) {
-	info := slices.Concat([]byte("murmur transport"), []byte{WireVersion}, from[:], to[:])
-	material, err := hkdf.Expand(sha256.New, root, string(info), chacha20poly1305.KeySize+hintBytes)
-	if err != nil {
-		return direction{}, err
+// derive hashes the secret with BLAKE2b-512, like libsodium's crypto_kx. It binds the key to both IDs, since
+// several IDs share one X25519 key, and to their order, so that a packet cannot be reflected at its sender.
+func (k *keyring) derive(secret []byte, from, to ID) direction {
+	input := make([]byte, 0, 2*blake2b.BlockSize)
+	for _, part := range [...][]byte{secret, from[:], to[:], k.network[:], {WireVersion}, []byte("murmur transport")} {
+		input = append(input, part...)
 	}
-	key, err := chacha20poly1305.New(material[:chacha20poly1305.KeySize])
-	return direction{key: key, hint: hint(material[chacha20poly1305.KeySize:])}, err
+	material := blake2b.Sum512(input)
+	return direction{key: must(chacha20poly1305.New(material[:chacha20poly1305.KeySize])), hint: hint(material[chacha20poly1305.KeySize:])}
 }

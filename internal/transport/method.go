@@ -42,6 +42,9 @@ type Method[Req, Rep any] struct {
 	OnwardTrips int
 	// Spared says that another peer is asked for the same, so that a Search reply goes without its parity piece.
 	Spared bool
+	// Quick says that the handler takes microseconds, so that the goroutine that reads the socket runs it. Its context
+	// has then already ended. If it needs to wait it returns that error, and is run again on a goroutine of its own.
+	Quick bool
 	// Urgent lets a Publish call go however short the upload is. Others wait for it. A Repair
 	// method keeps its assured share even while searches are turned away.
 	Urgent bool
@@ -55,6 +58,7 @@ type Method[Req, Rep any] struct {
 type handler struct {
 	class  Class
 	urgent bool
+	quick  bool
 	serve  func(ctx context.Context, from Peer, request []byte) (reply []byte, vital bool, err error)
 }
 
@@ -101,13 +105,12 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 	return rep, nil
 }
 
-// Handle serves the method with f, replacing any handler for its code. Each request has its
+// Handle serves the method with f, replacing any handler for its code. Unless it is Quick, each request has its
 // own goroutine and may block; ctx ends when the endpoint closes. from.ID is authentic, while
 // from.Addr is only where the datagram claims to come from. The caller sees f's error as
 // ErrBusy if it wraps that, and otherwise as ErrRefused.
 func (m Method[Req, Rep]) Handle(e *Endpoint, f func(ctx context.Context, from Peer, req Req) (Rep, error)) {
 	serve := func(ctx context.Context, from Peer, request []byte) ([]byte, bool, error) {
-		growForHandler(0)
 		var req Req
 		if err := decoding.Unmarshal(request, &req); err != nil {
 			e.drop(DropMalformed)
@@ -132,7 +135,7 @@ func (m Method[Req, Rep]) Handle(e *Endpoint, f func(ctx context.Context, from P
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.handlers[m.Code] = handler{class: m.Class, urgent: m.Urgent, serve: serve}
+	e.handlers[m.Code] = handler{class: m.Class, urgent: m.Urgent, quick: m.Quick && e.intercept == nil, serve: serve}
 }
 
 // callSelf gives the results of a call over the network, without packets.

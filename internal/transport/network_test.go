@@ -203,15 +203,17 @@ var (
 	page  = Method[order, []byte]{Code: 2, Class: Search, ReplyBytes: pageBytes}
 	bulk  = Method[order, []byte]{Code: 3, Class: Repair}
 	write = Method[order, []byte]{Code: 4, Class: Publish}
+	quick = Method[order, []byte]{Code: 50, Class: Search, Quick: true}
 )
 
 func serveOrders(e *Endpoint) {
-	for _, m := range []Method[order, []byte]{ping, page, bulk, write} {
+	for _, m := range []Method[order, []byte]{ping, page, bulk, write, quick} {
 		m.Handle(e, func(ctx context.Context, _ Peer, o order) ([]byte, error) {
 			if o.Work > 0 {
 				select {
 				case <-time.After(o.Work):
 				case <-ctx.Done():
+					return nil, ctx.Err()
 				}
 			}
 			return o.fill(), nil

@@ -49,21 +49,18 @@ func (c *call) gapDelay(resendDelay time.Duration, burstEnded bool) time.Duratio
 
 // nextBurst decides what c sends now, and sets its timer. The caller holds e.mu.
 func (e *Endpoint) nextBurst(c *call) burst {
-	if e.calls[c.id] != c {
-		return burst{}
-	}
 	now := e.now()
 	silence := c.rounds > 0 && !c.progress
 	e.pace(c, silence)
 
 	// A search always carries our key: 32 bytes cost less than the risk of a round trip.
 	c.hinted = c.rounds == 0 && c.class != Search && c.peer.known() && now-c.peer.answeredAt < hintLife
-	b := burst{to: c.to, peer: c.peer, kind: kindKeyed, call: c.id, code: c.code, class: c.class}
+	b := burst{to: c.to, peer: c.peer, kind: kindKeyed, call: c.id, code: c.code, class: c.class, frames: c.frames[:0]}
 	if c.hinted {
 		b.kind = kindHinted
 	}
 	if c.reply.started() || c.undelivered() == 0 {
-		b.frames = []frame{c.pull()}
+		b.frames = append(b.frames, c.pull())
 	} else {
 		c.addRequest(&b, now, silence)
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"net/netip"
 	"slices"
@@ -28,6 +29,10 @@ func (e *Endpoint) receiveFromCaller(p packet, from netip.AddrPort, size int) {
 	answer := e.serveFrame(e.sessions.use(s), p, &f, from, size)
 	e.mu.Unlock()
 	e.send(answer)
+	if j := e.quick; j.exchange != nil {
+		e.quick = job{}
+		e.handleHere(j)
+	}
 }
 
 // sessionForPacket returns the session that p claims, or nil. A new one is not cached until
@@ -208,14 +213,48 @@ func (e *Endpoint) receiveRequestPiece(x *exchange, f *frame, now time.Duration)
 	}
 	x.state = handling
 	e.stats.Served++
-	from := Peer{ID: x.key.sender, Addr: x.addr}
-	e.running.Go(func() { e.handle(x, from, request) })
+	// The caller can have any method counted as Repair, whose reply may wait for the budget.
+	if j := (job{x, Peer{ID: x.key.sender, Addr: x.addr}, request}); x.handler.quick && x.priority != Repair {
+		e.quick = j
+	} else {
+		e.handleApart(j)
+	}
 	return burst{}
 }
 
-// handle runs x's handler and sends the start of its reply.
-func (e *Endpoint) handle(x *exchange, from Peer, request []byte) {
-	reply, vital, err := x.handler.serve(e.ctx, from, request)
+// job is a whole request, for its handler.
+type job struct {
+	*exchange
+	from    Peer
+	message []byte
+}
+
+// ended is the context of a handler that must not wait.
+var ended = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+func (e *Endpoint) handleHere(j job) {
+	reply, vital, err := j.handler.serve(ended, j.from, j.message)
+	if errors.Is(err, context.Canceled) {
+		e.handleApart(j)
+	} else {
+		e.conclude(j.exchange, reply, vital, err)
+	}
+}
+
+func (e *Endpoint) handleApart(j job) {
+	e.running.Go(func() {
+		growForHandler(0)
+		reply, vital, err := j.handler.serve(e.ctx, j.from, j.message)
+		e.conclude(j.exchange, reply, vital, err)
+	})
+}
+
+// conclude sends the start of a handler's reply, or its failure.
+func (e *Endpoint) conclude(x *exchange, reply []byte, vital bool, err error) {
 	if err == nil {
 		err = e.payForReply(x, len(reply), vital)
 	}

@@ -23,7 +23,7 @@ var (
 	// MoveMethod is part of the cost of writes, which fill shards. No loss causes it.
 	MoveMethod = transport.Method[Request[Move], Reply[Moved]]{Code: 20, Class: transport.Publish, Habitual: true}
 
-	PollMethod = transport.Method[Poll, Polled]{Code: 21, Class: transport.Membership, ReplyBytes: 400}
+	PollMethod = transport.Method[Poll, Polled]{Code: 21, Class: transport.Membership, ReplyBytes: 400, Quick: true}
 	// PullMethod fetches by tag. A lease depends on it, so it is served however short the upload.
 	PullMethod    = transport.Method[Fetch, Fetched]{Code: 24, Class: transport.Membership, Habitual: true, Urgent: true, ReplyBytes: 1000}
 	CompareMethod = transport.Method[reconcile.Request, reconcile.Reply]{Code: 22, Class: transport.Repair, Urgent: true, ReplyBytes: 1000}
