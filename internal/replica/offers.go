@@ -18,9 +18,9 @@ import (
 
 const (
 	// offerPatience is how long a stretch goes without a lease before fewer partners' word will do.
-	offerPatience       = 4 * time.Second
-	offersKept          = 10 * time.Minute
-	maxOffersPerPartner = 16384
+	offerPatience         = 4 * time.Second
+	offersKept, tidyEvery = 10 * time.Minute, 30 * time.Second
+	maxOffersPerPartner   = 16384
 	// A partner's word for a credible hand-over is taken maxCredit times in a row, and then once in creditEvery.
 	maxCredit, creditEvery = 8, time.Minute
 )
@@ -49,6 +49,17 @@ type offer struct {
 	overdue bool
 }
 
+// offerBook holds the offers. A hostile partner can leave thousands there, so a renewal looks only at the open ones.
+type offerBook struct {
+	all, open map[shard.Key]*offer
+	// tidied is when the others were last looked at.
+	tidied time.Duration
+}
+
+func newOfferBook() offerBook {
+	return offerBook{all: map[shard.Key]*offer{}, open: map[shard.Key]*offer{}}
+}
+
 // seconded notes that a partner has a hand-over, and reports whether it is now to be copied.
 func (r *Replica) seconded(e shard.Entry, from transport.ID, in *stretch) (bool, error) {
 	if r.plausible(e.Shard, e.Handover) {
@@ -57,7 +68,7 @@ func (r *Replica) seconded(e shard.Entry, from transport.ID, in *stretch) (bool,
 	key := e.Key()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	p, o := r.partners[from], r.offers[key]
+	p, o := r.partners[from], r.offers.all[key]
 	switch {
 	case p == nil:
 		return false, nil
@@ -67,9 +78,10 @@ func (r *Replica) seconded(e shard.Entry, from transport.ID, in *stretch) (bool,
 		return false, errTooManyOffers
 	case o == nil:
 		o = &offer{entry: e, at: e.Shard.Position()}
-		r.offers[key] = o
+		r.offers.all[key] = o
 	}
 	p.offered++
+	r.offers.open[key] = o
 	o.from, o.since, o.open = append(o.from, from), r.Clock.Elapsed(), true
 	o.witnessed = in.Fresh(o.since) && in.DoubtUntil == 0
 	if has := func(set lease.Set) bool { return set.Has(from) }; has(in.Named) || slices.ContainsFunc(in.Open, has) {
@@ -83,19 +95,20 @@ func (r *Replica) seconded(e shard.Entry, from transport.ID, in *stretch) (bool,
 func (r *Replica) isPartner(id transport.ID) bool { return r.partners[id] != nil }
 
 func (r *Replica) forgetOffer(key shard.Key) {
-	for _, id := range r.offers[key].from {
+	for _, id := range r.offers.all[key].from {
 		if p := r.partners[id]; p != nil {
 			p.offered = max(p.offered-1, 0)
 		}
 	}
-	delete(r.offers, key)
+	delete(r.offers.all, key)
+	delete(r.offers.open, key)
 }
 
 func (r *Replica) offeredBy(id transport.ID, within span) bool {
 	if r.partners[id].offered == 0 {
 		return false
 	}
-	for _, o := range r.offers {
+	for _, o := range r.offers.open {
 		if o.open && contains(within, o.at) && slices.Contains(o.from, id) {
 			return true
 		}
@@ -105,12 +118,22 @@ func (r *Replica) offeredBy(id transport.ID, within span) bool {
 
 // settleOffers follows a renewal of the stretch, and returns the offers that it has shown to lack a quorum.
 func (r *Replica) settleOffers(s *stretch) (settled []*offer) {
-	for key, o := range r.offers {
+	for key, o := range r.offers.open {
 		if o.open && contains(s.span, o.at) && s.AsOf > o.since {
 			o.open, o.overdue, settled = false, false, append(settled, o)
 		}
-		if s.AsOf-o.since > offersKept && !o.open || !slices.ContainsFunc(o.from, r.isPartner) {
+		if !slices.ContainsFunc(o.from, r.isPartner) {
 			r.forgetOffer(key)
+		} else if !o.open {
+			delete(r.offers.open, key)
+		}
+	}
+	if s.AsOf-r.offers.tidied > tidyEvery {
+		r.offers.tidied = s.AsOf
+		for key, o := range r.offers.all {
+			if s.AsOf-o.since > offersKept && !o.open || !slices.ContainsFunc(o.from, r.isPartner) {
+				r.forgetOffer(key)
+			}
 		}
 	}
 	return settled
@@ -118,7 +141,7 @@ func (r *Replica) settleOffers(s *stretch) (settled []*offer) {
 
 // overdueOffers returns all the open ones once any has waited too long, or a partner with a new one at each poll would never count.
 func (r *Replica) overdueOffers(within span) (open []*offer) {
-	for _, o := range r.offers {
+	for _, o := range r.offers.open {
 		if o.open && contains(within, o.at) {
 			open = append(open, o)
 		}
@@ -242,7 +265,7 @@ func (c contents) fill(h shard.Handover) bool {
 func (r *Replica) heldNow(key shard.Key) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.offers[key] != nil {
+	if r.offers.all[key] != nil {
 		r.forgetOffer(key)
 	}
 }

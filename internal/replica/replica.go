@@ -94,7 +94,7 @@ type Replica struct {
 	mu       sync.Mutex
 	partners map[transport.ID]*partner
 	repairs  repairs
-	offers   map[shard.Key]*offer
+	offers   offerBook
 }
 
 // Start loads a replica's state, and serves on the endpoint until Close.
@@ -114,7 +114,7 @@ func Start(cfg Config) (*Replica, error) {
 		wake: make(chan struct{}, 1), swapping: make(chan struct{}, 1),
 		epoch:   time.Now().Add(-time.Duration(cfg.Rand.Int64N(int64(beat)))),
 		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(),
-		partners: map[transport.ID]*partner{}, offers: map[shard.Key]*offer{},
+		partners: map[transport.ID]*partner{}, offers: newOfferBook(),
 	}
 	r.index = reconcile.NewIndex(summarised{storedSet{cfg.Store}, &r.moved})
 	r.intake = newIntake(cfg.Endpoint.Budget(), cfg.Endpoint.Headroom)
