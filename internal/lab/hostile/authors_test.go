@@ -113,7 +113,7 @@ func TestMeasureSearchesAmongAuthors(t *testing.T) {
 		for _, q := range []struct {
 			words   string
 			authors int
-		}{{"rare", 0}, {"rare OR usual", 0}, {"", 1}, {"rare", 300}, {"usual", 300}, {"common", 300}, {"", 300}, {"common", 30}, {"", 30}} {
+		}{{"rare", 0}, {"rare OR usual", 0}, {"usual -usual", 0}, {"rare", 300}, {"usual", 300}, {"common", 300}, {"", 300}, {"common", 30}, {"", 30}} {
 			const tries = 5
 			var waits []float64
 			all, own, partial, results := sent(w.all), sent([]*device{w.reader}), 0, 0
