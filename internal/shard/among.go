@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -11,18 +12,21 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 )
 
-// Among stands for a set of authors in a filter, at three bytes each. It passes a few strangers too, whom the reader leaves out.
+// Among stands for a set of authors in a filter, at about two bytes each, so that a read for 300 fits one datagram.
+// It passes a few strangers too, whom the reader leaves out.
 //
-//	multiplier (8) | tags (3 each), ascending
+//	multiplier (8) | the gaps between the authors' tags, ascending (varints)
 //
-// A tag is the top of the product of the multiplier and the hash of the author that an ID holds, so it takes no parsing and
+// A tag comes from the product of the multiplier and the hash of the author that an ID holds, so it takes no parsing and
 // covers tombstones. The multiplier is a hash of the set: one key cannot be ground to pass for a celebrity in everybody's.
 type Among = cbor.ByteString
 
-const tagBytes = 3
-
-// MaxAmongBytes has room for a search's keys and for all who bear its usernames.
-const MaxAmongBytes = 8 << 10
+const (
+	// There are tagsPerAuthor possible tags for each author, and so one stranger in that many passes.
+	tagsPerAuthor = 1 << 13
+	// MaxAmongBytes has room for a search's keys and for all who bear its usernames.
+	MaxAmongBytes = 8 << 10
+)
 
 var errBadAmong = errors.New("malformed set of authors")
 
@@ -32,14 +36,14 @@ func AmongAuthors(authors []posting.Key) Among {
 	for _, author := range authors {
 		all.Write(author[:])
 	}
-	set := authorSet{multiplier: binary.BigEndian.Uint64(all.Sum(nil)) | 1}
-	for _, author := range authors {
-		set.tags = append(set.tags, set.tagOf(posting.FirstBy(author)))
+	set := authorSet{multiplier: binary.BigEndian.Uint64(all.Sum(nil)) | 1, tags: make([]uint64, len(authors))}
+	for i, author := range authors {
+		set.tags[i] = set.tagOf(posting.FirstBy(author))
 	}
 	slices.Sort(set.tags)
-	encoded := binary.BigEndian.AppendUint64(nil, set.multiplier)
+	encoded, last := binary.BigEndian.AppendUint64(nil, set.multiplier), uint64(0)
 	for _, tag := range set.tags {
-		encoded = append(encoded, byte(tag>>16), byte(tag>>8), byte(tag))
+		encoded, last = binary.AppendUvarint(encoded, tag-last), tag
 	}
 	return Among(encoded)
 }
@@ -47,25 +51,31 @@ func AmongAuthors(authors []posting.Key) Among {
 // authorSet is a decoded Among. The zero value has everybody.
 type authorSet struct {
 	multiplier uint64
-	tags       []uint32
+	tags       []uint64
 }
 
 func decodeAmong(among Among) (set authorSet, err error) {
 	if among == "" {
 		return set, nil
 	}
-	if len(among) <= 8 || len(among) > MaxAmongBytes || (len(among)-8)%tagBytes != 0 {
+	if len(among) <= 8 || len(among) > MaxAmongBytes {
 		return set, errBadAmong
 	}
-	set.multiplier = binary.BigEndian.Uint64(among.Bytes())
-	for tag := range slices.Chunk(among.Bytes()[8:], tagBytes) {
-		set.tags = append(set.tags, uint32(tag[0])<<16|uint32(tag[1])<<8|uint32(tag[2]))
+	encoded, tag := among.Bytes(), uint64(0)
+	for set.multiplier, encoded = binary.BigEndian.Uint64(encoded), encoded[8:]; len(encoded) > 0; {
+		gap, size := binary.Uvarint(encoded)
+		if size <= 0 {
+			return set, errBadAmong
+		}
+		tag += gap
+		set.tags, encoded = append(set.tags, tag), encoded[size:]
 	}
 	return set, nil
 }
 
-func (s authorSet) tagOf(id posting.ID) uint32 {
-	return uint32(wordOf(id, 1) * s.multiplier >> (64 - 8*tagBytes))
+func (s authorSet) tagOf(id posting.ID) uint64 {
+	tag, _ := bits.Mul64(wordOf(id, 1)*s.multiplier, uint64(len(s.tags))*tagsPerAuthor)
+	return tag
 }
 
 // Concerns reports whether a record with this ID can be a match, or supersede one.

@@ -27,12 +27,12 @@ func TestASetOfAuthorsPassesThemAndFewOthers(t *testing.T) {
 			strangers++
 		}
 	}
-	if strangers > 12 { // 3.6 are expected
-		t.Errorf("%d strangers pass", strangers)
+	if strangers > 2*members/tagsPerAuthor || len(filter.Among) > 700 {
+		t.Errorf("%d strangers pass a set of %d bytes", strangers, len(filter.Among))
 	}
-	for _, size := range []int{1, 8, len(filter.Among) - 1} {
-		if _, err := (Filter{Mode: Query, Text: "storm", Among: filter.Among[:size]}).Compile(); err == nil {
-			t.Errorf("a set of %d bytes compiles", size)
+	for _, bad := range []Among{"1", filter.Among[:8], filter.Among + "\x80"} {
+		if _, err := (Filter{Mode: Query, Text: "storm", Among: bad}).Compile(); err == nil {
+			t.Errorf("a set of %d bytes compiles", len(bad))
 		}
 	}
 }

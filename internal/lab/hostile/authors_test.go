@@ -18,7 +18,7 @@ import (
 
 var measured = flag.Int("members", 0, "run the measurements, with this many members")
 
-// crowd is the posts of a year, by some followed authors and by a stranger who stands for everybody else.
+// crowd is the posts of a year, by some followed authors and by strangers, who have five each.
 type crowd struct {
 	*world
 	followed []posting.Signer
@@ -37,10 +37,12 @@ func (w *world) crowd(followed int) *crowd {
 // say makes posts with a word, and returns the ids of those by the followed, newest first.
 func (c *crowd) say(word string, byStranger, byFollowed int) (ids []string) {
 	var posts []*posting.Record
+	var signer posting.Signer
 	for i := range byStranger + byFollowed {
-		signer := posting.Signer{Network: c.rules.ID(), Secret: c.writer.Key}
 		if i < byFollowed {
 			signer = c.followed[c.rng.IntN(len(c.followed))]
+		} else if (i-byFollowed)%5 == 0 {
+			signer.Network, signer.Secret = c.rules.ID(), ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", c.rng.Uint64()))
 		}
 		// The dots make a post of the usual length.
 		post := must(signer.Post(time.Now().Add(-time.Duration(c.rng.Int64N(int64(365*24*time.Hour)))), word+strings.Repeat(".", 90)))
