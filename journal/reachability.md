@@ -19,7 +19,8 @@ And evidence could be had in one direction only.
 Only the last was built. A familiar peer also knocks after the others have failed, which tells a NAT from a stall or a dead address.
 
 On real processes in network namespaces, behind Linux's NAT, beside five other peers, a joiner was found unreachable in 1 s. Its port
-was forwarded 41 s later, and it stored 28 s after that, at its next test and without a restart.
+was forwarded 41 s later, and it stored 28 s after that, at its next test and without a restart. A member whose firewall closed resigned at its
+next test, 273 s later, and stored again 1 s after the firewall opened.
 
 ## IPv4 and IPv6
 
@@ -34,7 +35,25 @@ Seven peers joined three over IPv6, and a client with only IPv4 then found nothi
 A machine with a private IPv4 and a public IPv6 address still founds a private network. That is most homes, and as a public network
 a home would have one subnet and so one storing peer.
 
-## A wrong guess
+## When every peer moves
+
+Five peers that returned at new ports never found each other: each needed standing to sign its new address, and the others' addresses to get standing.
+
+| Option | Why not, or why |
+|---|---|
+| Sign the new address without standing | A new record overrides an eviction, so a peer that was long away would be a member again without catching up. |
+| Take the address that a peer's packets come from, as WireGuard does | Anyone who replays a request could redirect calls, and two peers that have both moved never get a packet from each other. |
+| **Pass new addresses on as hints, check them, and forward calls** | Chosen. Standing, leases and copying then see an ordinary restart of every peer. |
+
+Three things failed on the way. A peer that stopped asking once it was whole could be left with one witness to its new address,
+and it needs two. On a public network, movers that went as soon as the last was in the table left more old seats than the
+baseline could shed, and ended split for good; each now waits until the last one's old seat is dropped. And a census credited a vote to the first seat with
+the voter's key, which for a mover was the old one.
+
+## Wrong guesses
+
+A peer behind a simulated router took 47 s to more than 200 s to follow a new address. The fault was the test's: it still delivered
+packets for the old address, which kept the NAT's old entries alive. With that gone the peer moved in 8 s.
 
 A peer at first preferred the address at which it was last seen, as it always had. The first test with a founder on several
 subnets showed it moving twice in 20 ms, and taking another peer's place. It now keeps an address for as long as that works.

@@ -66,6 +66,9 @@ func (o *Overlay) take(ctx context.Context, c *census) (void bool) {
 		}
 		o.tasks.spawn(func() {
 			rep, err := call()
+			o.mu.Lock()
+			o.observe(p, rep.Observed)
+			o.mu.Unlock()
 			select {
 			case c.replies <- reply{p, rep, err}:
 			case <-ctx.Done():
@@ -122,8 +125,8 @@ func (c *census) collect(ctx context.Context, d time.Duration, done func() bool)
 
 // vote answers another peer's census.
 func (o *Overlay) vote(from transport.Peer, ballot *Ballot, rep *DigestReply) {
-	asker := o.place(from)
 	o.mu.Lock()
+	asker := o.listed(from)
 	returning := ballot.Record != nil && ballot.Record.Peer.ID == from.ID && o.baseline().Knows(asker)
 	o.mu.Unlock()
 	if returning {

@@ -100,7 +100,7 @@ func (o *Overlay) serveDigest(from transport.Peer, req Digest) (rep DigestReply,
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if rep.Status = o.status(); !compares {
+	if rep.Status, rep.Observed = o.status(), from.Addr; !compares {
 		return rep, nil
 	}
 	if parts, total := o.table.sums(req.Span); total != req.Sum {

@@ -45,11 +45,10 @@ func (o *Overlay) greetSeed(ctx context.Context, addr netip.AddrPort) bool {
 	if ok || !o.admissible(instead) {
 		return ok
 	}
-	_, ok = o.greet(ctx, instead)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.reach.outsider = instead.Addr; ok {
-		o.reach.outsider = netip.AddrPort{}
+	if _, ok = o.greet(ctx, instead); !ok {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.reach.outside = new(network.RealmOf(instead.Addr))
 	}
 	return ok
 }

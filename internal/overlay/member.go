@@ -183,14 +183,18 @@ func (o *Overlay) resignation() Fact {
 	return Fact{Record: o.own.record, Votes: []Vote{SignVote(o.network, o.cfg.Key, o.own.record)}, Evicted: true}
 }
 
-// move gives this peer a new address, which is a leave and a join.
+// move gives this peer a new address. In the same place that takes only a new record; otherwise it is a leave and a join.
 func (o *Overlay) move(addr netip.AddrPort) {
 	if addr == o.self.Addr {
 		return
 	}
-	o.resign()
-	o.self = o.place(transport.Peer{ID: o.id, Addr: addr})
-	if o.self.Pos != o.table.center {
+	next := o.place(transport.Peer{ID: o.id, Addr: addr})
+	if next.Pos == o.table.center {
+		o.self, o.own.stale = next, o.own.member
+		o.renewRecord()
+	} else {
+		o.resign()
+		o.self = next
 		o.table = newTable(o.self.Pos)
 		o.startStanding(standing.New(o.self, o.now()))
 		clear(o.pending)

@@ -86,6 +86,7 @@ type Overlay struct {
 	contacts contacts
 	others   strangers
 	turns    turns
+	moves    moves
 	unsaved  unsaved
 	expected map[ring.Position]*expected
 }
@@ -273,7 +274,10 @@ func (o *Overlay) patience() time.Duration {
 }
 
 func (o *Overlay) status() Status {
-	return Status{Member: o.own.member, Standing: o.level(), Size: uint32(min(o.size()+0.5, maxSize)), Wall: o.clock.Wall().UnixMilli()}
+	return Status{
+		Member: o.own.member, Standing: o.level(), Size: uint32(min(o.size()+0.5, maxSize)), Wall: o.clock.Wall().UnixMilli(),
+		Realm: network.RealmOf(o.self.Addr),
+	}
 }
 
 func (o *Overlay) servePing(transport.Peer, Empty) (Status, error) {

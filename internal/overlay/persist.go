@@ -123,7 +123,7 @@ func (o *Overlay) restore(s *snapshot) {
 	}
 
 	o.self = o.place(s.own.Self)
-	o.own.member = s.own.Member
+	o.own.member, o.own.stale = s.own.Member, s.own.Record.Peer != s.own.Self
 	o.restoreTable(s, now)
 	o.startStanding(standing.Restore(o.self, o.savedBaseline(s), o.cfg.Rules.Position, o.now()))
 

@@ -24,8 +24,8 @@ type reachability struct {
 	advertised []netip.AddrPort
 	test       *reachTest // the one that is running
 	rounds     int
-	// outsider is a member that a seed has named and that does not answer, in a realm other than the seed's.
-	outsider netip.AddrPort
+	// outside is where members are said to be, if none has answered as a member since.
+	outside *network.Realm
 
 	knocks, disguises, tests int // running for others
 }
@@ -58,8 +58,8 @@ func (o *Overlay) Presence() Presence {
 	defer o.mu.Unlock()
 	r := &o.reach
 	p := Presence{Unreachable: r.Verdict() == reach.Unreachable, Realm: o.realm()}
-	if !o.joined && r.outsider.IsValid() {
-		p.Realm, p.Outside = network.RealmOf(r.outsider), true
+	if r.outside != nil && !slices.ContainsFunc(o.contacts.list, func(c *contact) bool { return c.state == healthy }) {
+		p.Realm, p.Outside = *r.outside, true
 	}
 	p.Displaced = o.own.member && len(r.advertised) > 0 && !slices.Contains(r.advertised, o.self.Addr)
 	if o.storing() && o.outranked(&entry{Record: Record{Peer: o.self.Peer}, pos: o.self.Pos}) {
@@ -78,7 +78,7 @@ func (o *Overlay) realm() network.Realm {
 		count[network.RealmOf(o.self.Addr)]++
 	} else {
 		for _, c := range o.contacts.near(o.self.Pos, nearRanks) {
-			count[network.RealmOf(c.Addr)]++
+			count[network.RealmOf(c.Addr)] += btoi(c.state != failed)
 		}
 	}
 	most := slices.Max(count[:])
@@ -92,13 +92,15 @@ func (o *Overlay) realm() network.Realm {
 func (o *Overlay) keepReachable() {
 	for pause := time.Duration(0); o.wakeReach.wait(o.ctx, pause); {
 		o.mu.Lock()
-		joined := o.joined
+		joined, waiting := o.joined, !o.followVerdict()
 		pause = o.reach.Due() - o.clock.Elapsed()
 		o.mu.Unlock()
 		if !joined {
 			pause = time.Hour // joining wakes us
 		} else if pause <= 0 {
 			o.testReach(o.ctx)
+		} else if waiting {
+			pause = min(pause, time.Second)
 		}
 	}
 }
@@ -223,12 +225,15 @@ func (o *Overlay) serveKnock(from transport.Peer, req Knock) (KnockResult, error
 	return KnockFamiliar, nil
 }
 
-// followVerdict makes the membership agree with the judge.
-func (o *Overlay) followVerdict() {
+// followVerdict makes the membership agree with the judge, and reports false if that has to wait.
+func (o *Overlay) followVerdict() bool {
 	r := &o.reach
 	v, was := r.Verdict(), reach.Verdict(r.verdict)
 	if v == was && (!v.Stores() || r.Addr() == o.self.Addr) {
-		return
+		return true
+	}
+	if v.Stores() && !o.mayMove(r.Addr()) {
+		return false
 	}
 	if v.Stores() {
 		o.log.Info("tested whether strangers can reach this peer", "verdict", v, "address", r.Addr(), "stores", true)
@@ -245,6 +250,7 @@ func (o *Overlay) followVerdict() {
 	r.verdict = verdict(v)
 	o.tableChanged()
 	o.saveSoon()
+	return true
 }
 
 // setJudge starts over from a verdict that the membership already agrees with.
@@ -254,10 +260,10 @@ func (o *Overlay) setJudge(j reach.Judge) {
 
 // observe notes where a partner saw our request come from.
 func (o *Overlay) observe(by transport.Peer, addr netip.AddrPort) {
-	if addr != o.self.Addr && (!o.dialable(addr) || network.RealmOf(addr) != o.realm()) {
+	if !o.dialable(addr) || network.RealmOf(addr) != o.realm() {
 		return
 	}
-	if addr.IsValid() && o.reach.Observe(by.ID, addr, len(o.table.live) <= 2, o.clock.Elapsed()) {
+	if o.reach.Observe(by.ID, addr, len(o.table.live) <= 2, o.clock.Elapsed()) {
 		o.wakeReach.raise()
 	}
 }

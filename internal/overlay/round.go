@@ -75,6 +75,7 @@ func (r *rounds) run(ctx context.Context) time.Duration {
 	r.mu.Lock()
 	state := r.baseline()
 	r.log.Debug("ended a round", "standing", r.level(), "member", r.own.member, "members", len(r.table.live), "baseline", state)
+	r.seek()
 	if r.level() == standing.CutOff {
 		r.mu.Unlock()
 		if r.failures++; unsettled {

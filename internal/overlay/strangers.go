@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -108,12 +109,17 @@ func (o *Overlay) heard(p transport.Peer, s Status, took time.Duration) {
 	o.others.heardAt = now
 	o.footing.state.Saw(m, now)
 	c := o.contacts.find(m)
-	if !s.Member || o.distrusted(p.ID) {
+	elsewhere := s.Member && s.Realm != network.RealmOf(p.Addr)
+	if elsewhere && s.Realm < network.NumRealms {
+		o.reach.outside = new(s.Realm)
+	}
+	if !s.Member || elsewhere || o.distrusted(p.ID) {
 		if c != nil {
 			c.state, c.checkedAt = failed, now
 		}
 		return
 	}
+	o.reach.outside = nil
 	if took < sampleTime || !o.others.timed {
 		o.clock.Observe(p.ID, time.UnixMilli(s.Wall), rtt)
 		o.others.timed = true

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -22,8 +23,9 @@ var (
 	TellMethod     = transport.Method[Tell, Empty]{Code: 7, Class: transport.Membership}
 	ReachMethod    = transport.Method[Reach, ReachReply]{Code: 8, Class: transport.Membership}
 	DialBackMethod = transport.Method[DialBack, KnockResult]{Code: 9, Class: transport.Membership}
-	KnockMethod    = transport.Method[Knock, KnockResult]{Code: 10, Class: transport.Membership}
+	KnockMethod    = transport.Method[Knock, KnockResult]{Code: 10, Class: transport.Membership, Exact: true}
 	TurnMethod     = transport.Method[Turn, TurnReply]{Code: 11, Class: transport.Membership}
+	WhereMethod    = transport.Method[Empty, WhereReply]{Code: 12, Class: transport.Membership}
 )
 
 // lookupReplyBytes holds a status and seven IPv4 peers.
@@ -38,6 +40,7 @@ type Status struct {
 	Standing standing.Level `cbor:"2,keyasint,omitzero"`
 	Size     uint32         `cbor:"3,keyasint,omitzero"` // its estimate of the number of members
 	Wall     int64          `cbor:"4,keyasint,omitzero"` // its uncorrected clock, in Unix milliseconds
+	Realm    network.Realm  `cbor:"5,keyasint,omitzero"` // of its address as a member
 }
 
 // Greet is a peer's first request to a seed.
@@ -121,7 +124,8 @@ type DigestReply struct {
 	Sums   []uint32      `cbor:"2,keyasint,omitzero"`
 	Vote   standing.Vote `cbor:"3,keyasint,omitzero"`
 	// Buried says that the ballot's record is evicted too.
-	Buried bool `cbor:"4,keyasint,omitzero"`
+	Buried   bool           `cbor:"4,keyasint,omitzero"`
+	Observed netip.AddrPort `cbor:"5,keyasint,omitzero"`
 }
 
 // Exchange asks for the facts that the sender lacks in some parts of a span.
@@ -151,6 +155,13 @@ type ExchangeReply struct {
 // Tell pushes facts.
 type Tell struct {
 	Facts []Fact `cbor:"1,keyasint,omitzero"`
+}
+
+// WhereReply names members that answer at other addresses than their records give.
+type WhereReply struct {
+	Status   Status           `cbor:"1,keyasint,omitzero"`
+	Observed netip.AddrPort   `cbor:"2,keyasint,omitzero"`
+	Movers   []transport.Peer `cbor:"3,keyasint,omitzero"`
 }
 
 // Reach asks a peer to have others knock at the sender's address.
@@ -206,6 +217,7 @@ func (r LookupReply) status() Status   { return r.Status }
 func (r VouchReply) status() Status    { return r.Status }
 func (r DigestReply) status() Status   { return r.Status }
 func (r ExchangeReply) status() Status { return r.Status }
+func (r WhereReply) status() Status    { return r.Status }
 func (r ReachReply) status() Status    { return r.Status }
 
 // ask makes a call with a time limit, and learns from how it went.
@@ -251,4 +263,5 @@ func (o *Overlay) serveAll() {
 	serve(o, DialBackMethod, o.serveDialBack)
 	serve(o, KnockMethod, o.serveKnock)
 	serve(o, TurnMethod, o.serveTurn)
+	serve(o, WhereMethod, o.serveWhere)
 }

@@ -26,6 +26,7 @@ type outgoing struct {
 	replyBytes  int
 	onwardTrips int
 	habitual    bool
+	exact       bool
 	parity      bool
 	request     []byte
 }
@@ -40,6 +41,7 @@ type call struct {
 	timer  alarm                     // also rung when the call is finished
 	frames [maxPaddedDatagrams]frame // room for the usual burst
 
+	listedAt  netip.AddrPort // set if the call was forwarded from there
 	startedAt time.Duration
 	delay     time.Duration // to wait after the next burst
 	rounds    int           // bursts sent
@@ -140,6 +142,7 @@ func (e *Endpoint) begin(c *call) (burst, error) {
 	e.lastCall++
 	c.id = e.lastCall
 	c.peer = e.sessions.use(c.peer)
+	e.forward(c)
 	c.startedAt = e.now()
 	c.window = startingWindow(c.peer, c.class)
 	c.delay = e.resendDelay(c)
@@ -218,6 +221,7 @@ func (e *Endpoint) learn(c *call, f *frame) {
 	e.governor.noteAnswer(e.now(), c, f)
 	now := e.now()
 	e.versions.answeredAt = now
+	e.keepForwarding(c)
 	current := e.sessions.answered(c.peer, now)
 	if current.shortUntil = 0; f.has(flagStrained) {
 		current.shortUntil = now + shortFor

@@ -101,6 +101,7 @@ type Endpoint struct {
 	destinations destinations
 	strangerAt   time.Duration // when a request last came from an address that we had not sent to
 	versions     versions
+	forwardings  map[Peer]Forwarding
 	typical      typicalRTT
 	stats        Stats
 }

@@ -52,6 +52,8 @@ type Method[Req, Rep any] struct {
 	Queued bool
 	// Habitual says that calls go to the same few peers, whose answers are no sample of the network's strain.
 	Habitual bool
+	// Exact makes calls go to the address given, whatever Forward was told.
+	Exact bool
 }
 
 // handler is a Method's server side, without its types.
@@ -94,7 +96,7 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 	if to.ID == e.ID() {
 		reply, err = e.callSelf(ctx, to, m.Code, request)
 	} else {
-		reply, err = e.call(ctx, to, outgoing{code: m.Code, class: m.Class, replyBytes: m.ReplyBytes, onwardTrips: m.OnwardTrips, habitual: m.Habitual, parity: m.Class == Search && !m.Spared, request: request})
+		reply, err = e.call(ctx, to, outgoing{code: m.Code, class: m.Class, replyBytes: m.ReplyBytes, onwardTrips: m.OnwardTrips, habitual: m.Habitual, exact: m.Exact, parity: m.Class == Search && !m.Spared, request: request})
 	}
 	if err != nil {
 		return none, err

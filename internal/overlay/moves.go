@@ -1,0 +1,149 @@
+package overlay
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/standing"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// When most members return at new addresses, none has the standing to sign its new one. So peers that are
+// not whole first tell each other where they are, and calls are forwarded until the records have caught up.
+const (
+	// askedWhere is how many known members are asked at a time, besides the seeds.
+	askedWhere = 16
+	// maxMovers bounds those named in a reply, and those being checked.
+	maxMovers = 16
+)
+
+// moves is the state of finding members that have moved.
+type moves struct {
+	seeking  bool
+	checking []transport.ID
+	told     netip.AddrPort // the new address of our own that the neighbours have been shown
+}
+
+// seek asks around for members that have moved, for as long as some may have. It is called after each round.
+func (o *Overlay) seek() {
+	forwardings := o.ep.Forwardings()
+	if o.moves.seeking || len(forwardings) == 0 && o.level() == standing.Whole {
+		return
+	}
+	var voters, movers []transport.Peer
+	for m := range o.baseline().Voters() {
+		voters = append(voters, m.Peer)
+	}
+	for _, f := range forwardings {
+		movers = append(movers, f.New())
+		o.contacts.list = slices.DeleteFunc(o.contacts.list, func(c *contact) bool { return c.Peer == f.Old })
+	}
+	o.askAround(slices.Concat(o.others.seeds, pick(o.rng, movers, 1), pick(o.rng, voters, askedWhere)), o.moves.told)
+}
+
+// askAround also shows those asked where this peer is. It ends after they have had time to check that.
+func (o *Overlay) askAround(peers []transport.Peer, told netip.AddrPort) {
+	o.moves.seeking = o.tasks.spawn(func() {
+		var asking sync.WaitGroup
+		for _, p := range peers {
+			asking.Go(func() { o.askWhere(p) })
+		}
+		asking.Wait()
+		sleep(o.ctx, 2*o.patience())
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.moves.seeking, o.moves.told = false, told
+		o.wakeReach.raise()
+	})
+}
+
+func (o *Overlay) askWhere(p transport.Peer) {
+	rep, err := ask(o.ctx, o, WhereMethod, p, Empty{}, o.patience())
+	if err != nil {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.observe(p, rep.Observed)
+	o.follow(p)
+	for _, mover := range rep.Movers[:min(len(rep.Movers), maxMovers)] {
+		o.follow(mover)
+	}
+}
+
+func (o *Overlay) serveWhere(from transport.Peer, _ Empty) (WhereReply, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.follow(from)
+	rep := WhereReply{Status: o.status(), Observed: from.Addr}
+	for _, f := range pick(o.rng, o.ep.Forwardings(), maxMovers) {
+		rep.Movers = append(rep.Movers, f.New())
+	}
+	return rep, nil
+}
+
+// follow forwards to where a member is said to be, if it answers there and not where it is listed.
+func (o *Overlay) follow(p transport.Peer) {
+	listed, m := o.listed(p), &o.moves
+	if p.ID == o.id || listed.Peer == p || len(m.checking) >= maxMovers || slices.Contains(m.checking, p.ID) ||
+		!o.dialable(p.Addr) || network.RealmOf(p.Addr) != network.RealmOf(listed.Addr) ||
+		slices.ContainsFunc(o.ep.Forwardings(), func(f transport.Forwarding) bool { return f.New() == p }) {
+		return
+	}
+	m.checking = append(m.checking, p.ID)
+	o.tasks.spawn(func() {
+		if !o.anyAnswers(o.ctx, []transport.Peer{listed.Peer}) && o.anyAnswers(o.ctx, []transport.Peer{p}) {
+			o.log.Info("a member answers at a new address", "peer", listed.Peer, "address", p.Addr)
+			o.ep.Forward(listed.Peer, p.Addr)
+			o.wakeRounds.raise()
+		}
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		m.checking = slices.DeleteFunc(m.checking, func(id transport.ID) bool { return id == p.ID })
+	})
+}
+
+// listed returns the member with p's key, or else p at the place that its address gives.
+// A request need not come from a member's own address, if it has moved or has several.
+func (o *Overlay) listed(p transport.Peer) Member {
+	m := o.place(p)
+	if e := o.table.find(p.ID, m.Pos); e != nil {
+		return e.member()
+	}
+	for voter := range o.baseline().Voters() {
+		if voter.ID == p.ID {
+			return voter
+		}
+	}
+	return m
+}
+
+// mayMove reports whether this peer can take an address now, and if not, sees to it. For one in another place it has
+// to leave the ring and join again. Neighbours that have moved together do so one after another, or none would be left.
+func (o *Overlay) mayMove(addr netip.AddrPort) bool {
+	if !o.own.member || o.cfg.Rules.Position(transport.Peer{ID: o.id, Addr: addr}) == o.self.Pos {
+		return true
+	}
+	if o.moves.told != addr && !o.moves.seeking {
+		var neighbours []transport.Peer
+		for _, e := range o.table.around(o.self.Pos, pushRanks) {
+			neighbours = append(neighbours, e.Peer)
+		}
+		o.askAround(neighbours, addr)
+	}
+	return o.moves.told == addr && o.level() == standing.Whole && len(o.moves.checking) == 0 && !slices.ContainsFunc(o.ep.Forwardings(), o.goesFirst)
+}
+
+// goesFirst reports whether a neighbour has a lower key or has already left, and has yet to change its old seat for a new one.
+func (o *Overlay) goesFirst(f transport.Forwarding) bool {
+	old, next := o.place(f.Old), o.place(f.New())
+	if !o.isNear(old.Pos) || old.Pos == next.Pos {
+		return false
+	}
+	if o.table.find(old.ID, old.Pos) != nil {
+		return slices.Compare(old.ID[:], o.id[:]) < 0
+	}
+	return o.table.find(next.ID, next.Pos) == nil || slices.Contains(slices.Collect(o.baseline().Voters()), old)
+}
