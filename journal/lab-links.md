@@ -10,7 +10,7 @@ machines, and unmodified peer processes, all without root, which rules out `tc`.
 | A timer or goroutine for each packet, on each of the two links | Two timers and two goroutines (by design; not built) | Dropped. |
 | The sender works out its own link's delay; the packet waits once, in the receiver's heap, behind one timer | One wake-up. Sending and reading among 20,000 hosts took 0.84 µs without that wake-up (`BenchmarkSend`, one run on a busy machine) | Chosen. |
 
-On sockets the sender's delay travels in four bytes before the payload, so machines need no common clock for
+On sockets the sender's delay travels in a label before the payload, so machines need no common clock for
 it. Processes cannot read those bytes, so they talk through one stand-in socket each, and the lab passes their
 packets through the model in memory.
 
@@ -29,7 +29,7 @@ absolute rate on 20,000 peers took 100 minutes. Neither run had ever reached its
 |---|---|
 | Events fell on distinct nanoseconds, so each woke a thread and put it to sleep again. Scheduling was over 30% of the CPU time. | Readers wake on a tick of 1 ms, never early. Queues and bandwidth keep exact time. |
 | When a pending timer has been reset, the runtime goes through every timer of the bubble, on one core. With the tick in, that was a third of the elapsed time on 20,000 peers. | The network keeps one timer a tick. Calls, polls and leasing make a new timer instead of moving one. |
-| The peers' own timers still fall between ticks. | `scripts/build-ticking-lab` rounds the bubble's clock. It is optional, since it changes a line of the runtime. |
+| The peers' own timers still fall between ticks. | `scripts/build-lab` rounds the bubble's clock. It is optional, since it changes a line of the runtime. |
 
 The caches that peers share also had one lock each and a million linked entries for the collector to follow. They now have neither; that was not measured apart.
 
