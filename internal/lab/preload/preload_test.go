@@ -189,3 +189,12 @@ func TestEveryRecordLiesInEachOfItsHomes(t *testing.T) {
 		t.Errorf("the index has %d entries, want %d and the same", len(got), len(want))
 	}
 }
+
+// BenchmarkLayOutFullSize finds the shards of one ring position in ten thousand, among 150 million posts.
+func BenchmarkLayOutFullSize(b *testing.B) {
+	for b.Loop() {
+		load := must(workload.New(workload.Config{Peers: 400_000, PostsPerPeer: workload.PostsPerPeer, Epoch: time.Now()}))
+		index := must(NewIndex(load.Past, func(p ring.Position) bool { return p>>8%10_000 == 0 }))
+		b.ReportMetric(float64(index.Records()), "records")
+	}
+}
