@@ -140,3 +140,15 @@ func TestHostilePeersExcuseOnlyRareGaps(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterPostsDoNotMakeASearchDeep(t *testing.T) {
+	w := newWorld()
+	w.preload("rain", time.Hour)
+	w.search("rain", 1, "")
+	for range deepAfter {
+		w.publishAt("bob", "rain", w.Run.Epoch.Add(time.Hour))
+	}
+	if got := Run(&w.Record).Answers[0]; got.Class != OneWord || got.Span != 1 {
+		t.Errorf("it is %q, with a span of %d", got.Class, got.Span)
+	}
+}

@@ -40,9 +40,12 @@ func (s *searchChecker) scopeOf(i int, q *query, limit int) scope {
 		sc.window = all.within(low, ceiling)
 	}
 
-	sc.span = len(sc.window[0])
+	// A busy term gains thousands of posts within the ledger's allowance for clocks, and the search had none of them to read.
+	present := l.upTo(s.Run.Epoch.Add(search.Start))
+	all, toRead := all.within(low, present), sc.within(low, present)
+	sc.span = len(toRead[0])
 	matches := 0
-	for read, place := range sc.newestFirst() {
+	for read, place := range toRead.newestFirst() {
 		if p := l.at(place); p.sent <= search.Start && p.deleteSaved > search.Start {
 			if matches++; matches == limit {
 				sc.span = read
@@ -50,7 +53,7 @@ func (s *searchChecker) scopeOf(i int, q *query, limit int) scope {
 			}
 		}
 	}
-	sc.deep = len(all[0])-len(sc.window[0])+sc.span > deepAfter
+	sc.deep = len(all[0])-len(toRead[0])+sc.span > deepAfter
 	return sc
 }
 
