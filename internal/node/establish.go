@@ -176,6 +176,6 @@ func Prepare(st store.Store, p Prepared) error {
 		if err != nil || !p.Member {
 			return err
 		}
-		return replica.MarkFounded(w)
+		return cmp.Or(replica.MarkFounded(w), replica.PrepareSigners(w, p.Roster, p.Rand, time.Now()))
 	})
 }

@@ -111,7 +111,7 @@ func FuzzMessages(f *testing.F) {
 	span := Span{Parts: 3, Salt: 1}
 	fact := Fact{Record: Record{Peer: transport.Peer{Addr: publicAddr(1, 1)}}, Votes: []Vote{{}}}
 	for _, seed := range []any{
-		Greet{}, Lookup{Note: []byte{1}}, Vouch{Signers: []uint64{1}}, Digest{Span: span}, Tell{Facts: []Fact{fact}},
+		Greet{}, Lookup{Note: []byte{1}}, Vouch{Only: []Tag{1}}, Digest{Span: span}, Tell{Facts: []Fact{fact}},
 		Exchange{Span: span, Wanted: 7, Have: []uint32{1}, Limit: 9, Facts: []Fact{fact}}, Reach{}, Knock{},
 		Status{Member: true, Standing: 9}, DigestReply{Sums: []uint32{1}}, ExchangeReply{Facts: []Fact{fact}, More: true},
 		LookupReply{Covers: true, Peers: []transport.Peer{fact.Record.Peer}}, ReachReply{FailedDisguised: true},

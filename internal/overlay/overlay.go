@@ -88,7 +88,6 @@ type Overlay struct {
 	turns    turns
 	moves    moves
 	unsaved  unsaved
-	expected map[ring.Position]*expected
 }
 
 // New restores the overlay from its store and starts joining, without waiting for the network.
@@ -113,7 +112,6 @@ func New(cfg Config) (*Overlay, error) {
 		wakeReach: newSignal(), wakeSaver: newSignal(),
 		gossip:   newGossip(),
 		pending:  map[transport.ID]*candidate{},
-		expected: map[ring.Position]*expected{},
 		suspects: map[transport.ID]struct{}{},
 		others:   strangers{distrusted: map[transport.ID]time.Duration{}},
 	}

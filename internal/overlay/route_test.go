@@ -136,6 +136,13 @@ func TestClientOnlyPeerLearnsOfGrowth(t *testing.T) {
 	})
 }
 
+func tagsOf(ids []transport.ID) (tags []Tag) {
+	for _, id := range ids {
+		tags = append(tags, TagOf(id))
+	}
+	return tags
+}
+
 func TestVouch(t *testing.T) {
 	simulate(t, 26, func(w *world) {
 		w.prepared(30, 1)
@@ -150,7 +157,9 @@ func TestVouch(t *testing.T) {
 		expect := func(want bool, signers ...transport.ID) {
 			t.Helper()
 			for _, p := range []*peer{byID(ids[11]), w.peers[30]} {
-				if got, err := p.Vouch(w.t.Context(), pos, signers); got != want || err != nil {
+				vouched, err := p.Vouch(w.t.Context(), pos, tagsOf(signers), len(signers) > 2)
+				own, near := p.Signers(pos)
+				if got := Resolve(tagsOf(signers), vouched) != nil; got != want || err != nil || near && want != (Resolve(tagsOf(signers), own) != nil) {
 					t.Errorf("Vouch = %v, %v, want %v", got, err, want)
 				}
 			}
@@ -168,7 +177,7 @@ func TestVouch(t *testing.T) {
 		w.cut(w.peers[:30], w.peers[30:])
 		ctx, cancel := context.WithTimeout(w.t.Context(), time.Second)
 		defer cancel()
-		if _, err := w.peers[30].Vouch(ctx, pos, ids[1:2]); !errors.Is(err, ErrNoRoute) {
+		if _, err := w.peers[30].Vouch(ctx, pos, tagsOf(ids[1:2]), false); !errors.Is(err, ErrNoRoute) {
 			t.Errorf("Vouch without a network: %v", err)
 		}
 	})

@@ -81,19 +81,18 @@ type LookupReply struct {
 	Note   []byte           `cbor:"4,keyasint,omitzero"`
 }
 
-// Vouch asks whether some peers are among the first members at a position.
+// Vouch asks who may sign for a position.
 type Vouch struct {
-	Pos     ring.Position `cbor:"1,keyasint,omitzero"`
-	Signers []uint64      `cbor:"2,keyasint,omitzero"` // the first eight bytes of each ID
+	Pos  ring.Position `cbor:"1,keyasint,omitzero"`
+	Only []Tag         `cbor:"3,keyasint,omitzero"` // if set, the others are not wanted
 }
 
-// VouchReply has a bit in Yes for each signer that is among them, if Covers is set. Otherwise it
-// names peers to ask instead.
+// VouchReply names them if Covers is set, and otherwise peers to ask instead.
 type VouchReply struct {
-	Status Status           `cbor:"1,keyasint,omitzero"`
-	Covers bool             `cbor:"2,keyasint,omitzero"`
-	Yes    uint8            `cbor:"3,keyasint,omitzero"`
-	Closer []transport.Peer `cbor:"4,keyasint,omitzero"`
+	Status  Status           `cbor:"1,keyasint,omitzero"`
+	Covers  bool             `cbor:"2,keyasint,omitzero"`
+	Closer  []transport.Peer `cbor:"4,keyasint,omitzero"`
+	Signers []transport.ID   `cbor:"5,keyasint,omitzero"`
 }
 
 // Span is an arc cut into equal parts, and the salt under which its records are hashed.

@@ -43,19 +43,30 @@ type ruled struct {
 
 type ruling = quorum.Answer[wire.Ruling]
 
-// admit asks the author's replicas to let a record in, claiming a slot for it if it needs one.
-func (j *job) admit(record *posting.Record, t *ticket) (r ruled) {
-	for range maxSlotTries {
+// admit has a record let in. Its author's shard knows whether that is free or needless, and failing that its gate grants a slot.
+func (j *job) admit(record *posting.Record) (r ruled) {
+	for try := range maxSlotTries {
 		period := wire.PeriodAt(j.Verifier.Now(), j.Rules.Period)
 		claim, err := j.claim(record, period, r)
 		if err != nil && record.Kind != posting.Tombstone { // whose post may come meanwhile, and earn it a free admission
 			return ruled{err: err}
 		}
+		if try == 0 && (claim == nil || !j.unheardOf || j.retrying) {
+			if r = j.ask(record, period, nil); r.admission != nil && claim != nil {
+				j.giveBack(record)
+			}
+			if claim == nil || !errors.Is(r.err, errNoSuchPost) {
+				return r
+			}
+		}
+		if claim == nil {
+			return ruled{err: errAgain}
+		}
 		last := r
-		if r = j.askAuthor(record, period, claim, t); last.rationed && !r.rationed {
+		if r = j.ask(record, period, claim); last.rationed && !r.rationed {
 			r.rationed, r.ration = true, last.ration
 		}
-		switch full := claim != nil && errors.Is(r.err, errNoSuchPost); {
+		switch full := errors.Is(r.err, errNoSuchPost); {
 		case full && (j.counted == period || j.inOutbox.Load() && !j.Admitted):
 			// If replicas count this record when they refuse others, it cannot be refused itself.
 			j.waitsOut = period
@@ -64,10 +75,8 @@ func (j *job) admit(record *posting.Record, t *ticket) (r ruled) {
 		case full:
 			j.spent.Store(period)
 			r.err = j.overRate(period)
-		case r.admission != nil && r.admission.Slot.Number == wire.FreeSlot && claim != nil && j.counted != period:
-			if j.slots.release(record.Author, j.Slot); !j.Sent {
-				j.slots.uncount(record)
-			}
+		case r.admission != nil && r.admission.Slot.Number == wire.FreeSlot:
+			j.giveBack(record)
 		}
 		if r.admission != nil {
 			j.spent.Store(0)
@@ -77,6 +86,16 @@ func (j *job) admit(record *posting.Record, t *ticket) (r ruled) {
 		}
 	}
 	return r
+}
+
+// giveBack undoes what this device has set aside for a record that needs no slot, unless a replica has taken its claim.
+func (j *job) giveBack(record *posting.Record) {
+	if j.spent.Store(0); j.counted == j.Slot.Period {
+		return
+	}
+	if j.slots.release(record.Author, j.Slot); !j.Sent {
+		j.slots.uncount(record)
+	}
 }
 
 // takesSlot reports whether the record is this peer's own, and cannot count on a free admission.
@@ -91,11 +110,8 @@ func (j *job) takesSlot(record *posting.Record) bool {
 
 // claim returns the record's claim in a period, or nil if it makes none. last is the ruling on the claim before.
 func (j *job) claim(record *posting.Record, period uint64, last ruled) (*posting.Record, error) {
-	if !j.takesSlot(record) {
-		return nil, nil
-	}
 	signer, ok := j.Signer(record.Author)
-	if !ok {
+	if !ok || !j.takesSlot(record) {
 		return nil, nil
 	}
 	if j.waitsOut == period {
@@ -126,17 +142,18 @@ func (j *job) claim(record *posting.Record, period uint64, last ruled) (*posting
 	return signer.Claim(slot, record.Sum)
 }
 
-// askAuthor runs one round. errNoSuchPost means that a quorum has neither a slot nor a free admission for the record.
-func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Record, t *ticket) ruled {
-	request := wire.Admit{Record: record.Unsigned(), Period: period, Anew: j.Admitted}
-	if record.Kind == posting.Post {
-		request.Former = j.Admission
-	}
+// ask runs one round, at the author's gate if there is a claim. errNoSuchPost means that a quorum has
+// neither a slot nor a free admission for the record.
+func (j *job) ask(record *posting.Record, period uint64, claim *posting.Record) ruled {
+	request, home := wire.Admit{Record: record.Unsigned(), Period: period, Anew: j.Admitted}, shard.Author(record.Author, shard.Posts).Home
 	if record.Kind == posting.Tombstone {
 		request.Record = record.Raw
 	}
 	if claim != nil {
-		request.Claim = claim.Raw
+		request.Claim, home = claim.Raw, shard.Author(record.Author, shard.Claims).Home
+	}
+	if claim != nil && record.Kind == posting.Post {
+		request.Former = j.Admission
 	}
 	var check atomic.Bool
 	check.Store(j.lacksFourth)
@@ -152,7 +169,6 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 		}
 		return reply, err
 	}
-	home := shard.Author(record.Author, shard.Claims).Home
 	round := quorum.Begin(j.ctx, j.Client, home, overlay.RouteOptions{Class: transport.Publish},
 		func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Ruling], error) {
 			request := request
@@ -170,10 +186,6 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 			return reply, err
 		})
 	defer round.Close()
-	round.Divert = func(route overlay.Route) bool {
-		t.expect(home, route.Peers[:min(len(route.Peers), ring.Replicas)])
-		return false
-	}
 
 	var enough time.Time
 	counted := j.counted
@@ -197,7 +209,7 @@ func (j *job) askAuthor(record *posting.Record, period uint64, claim *posting.Re
 			return ruled{err: errNoSuchPost} // this device's own posts are about to take what is left
 		}
 		if r, decided := decide(answers, record, period, claim); decided {
-			j.lacksFourth = false
+			j.lacksFourth = j.lacksFourth && claim == nil
 			return r
 		}
 		if i := slices.IndexFunc(answers, says(wire.Taken)); i >= 0 && first.hasRefused.Load() {
@@ -278,6 +290,9 @@ func (j *job) proven(r *wire.Ruling, from transport.ID, record *posting.Record, 
 		a := admissionFor(r.Verdict, period, claim)
 		if a == nil || !j.Verifier.Signature(from[:], a.Message(j.Verifier.Network, record), r.Signature) {
 			return false
+		}
+		if r.Verdict == wire.SignedFree && (claim != nil) != (record.Kind == posting.Post) {
+			return false // no replica would take it from there
 		}
 		if len(r.Other) == 0 {
 			return true

@@ -22,8 +22,9 @@ const (
 	maxRounds, maxRetries = 128, 4
 	// maxNews bounds the new posts' hashtags that it writes to besides, and newsFor is how long a post is new.
 	maxNews, newsFor = 32, 5 * time.Second
-	// writeOverhead is what a write to one replica takes besides the record.
-	writeOverhead = 560
+	// writeOverhead is what a write to one replica takes besides the record, and offerBytes what an offer takes.
+	// Each includes a part of the lookup.
+	writeOverhead, offerBytes = 440, 210
 	// maxRedirects bounds a chain of hand-overs, and maxRivals those that a tombstone follows side by side.
 	maxRedirects = 16
 	maxRivals    = 4
@@ -65,7 +66,7 @@ type delivery struct {
 	// tried is set once a try has failed.
 	tried    bool
 	saved    bool
-	replicas []transport.ID
+	replicas []transport.Peer
 	acked    uint8
 	// met are the other versions of a profile that the replicas said they held.
 	met [][]byte
@@ -93,7 +94,7 @@ func (j *job) deliverAll(ctx context.Context, deliveries []*delivery, record *po
 	// Once the admission is of no use, the tries that are under way go on and the others stop waiting.
 	usable, void := context.WithCancel(ctx)
 	defer void()
-	thrifty := !j.pace.affords(len(deliveries) * writeCost(record, false))
+	thrifty := j.follows() || !j.pace.affords(len(deliveries)*writeCost(record, false))
 	for _, d := range deliveries {
 		if d.saved {
 			continue
@@ -152,7 +153,7 @@ func (j *job) deliverInTurn(ctx, usable context.Context, d *delivery, record *po
 		}
 		return j.pace.awaitTurn(ctx, queued, writeCost(record, d.thrifty))
 	}
-	if !pay(usable) || t.isGranted() && !j.current(t.admission) {
+	if !pay(usable) || t.isGranted() && !j.current(&t.pass) {
 		return false
 	}
 	d.queued = time.Time{}
@@ -168,7 +169,7 @@ func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, 
 		if rounds++; depth > maxRedirects || rounds > 1 && !pay() {
 			return false
 		}
-		w := &writing{job: j, delivery: d, ticket: t, subject: record, retry: d.tried, write: wire.Write{Shard: to, Record: record.Raw, Hinted: hinted}}
+		w := &writing{job: j, delivery: d, ticket: t, subject: record, doubted: d.tried || j.follows(), write: wire.Write{Shard: to, Record: record.Raw, Hinted: hinted}}
 		w.write.Insists = d.dividedAt == to && d.divided >= insistAfter
 		h := w.run(ctx)
 		if h.divided {

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"context"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
@@ -19,11 +20,45 @@ const dutyPause = 2 * time.Second
 // Owe records, as part of an update, the duty to take winner to the shards of loser.
 func (p *Publisher) Owe(w store.Writer, winner, loser *posting.Record, rank int) error {
 	t := task{Record: winner.Raw, Former: [][]byte{loser.Raw}, Pause: time.Duration(rank+1) * dutyPause}
-	return t.put(w, append(taskKey(loser.ID, loser.Sum), 0))
+	return t.put(w, dutyKey(loser.ID, loser.Sum))
 }
 
-// relieved reports whether this is a duty that the author's first three replicas have too. Three, so that two may fail.
+func dutyKey(id posting.ID, loser posting.Sum) []byte { return append(taskKey(id, loser), 0) }
+
+// Excuse lets a duty go that the author's device has seen to.
+func (p *Publisher) Excuse(id posting.ID, winner, loser posting.Sum) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if j := p.jobs[string(dutyKey(id, loser))]; j != nil && j.record.Sum == winner {
+		j.excused.Store(true)
+	}
+}
+
+// excuseReplicas follows a saved delete or rename, which the author's replicas would otherwise repeat.
+func (j *job) excuseReplicas() {
+	if j.Pause > 0 || len(j.Former) == 0 || len(j.progress) == 0 {
+		return
+	}
+	cleared := wire.Cleared{Winner: posting.SumOf(j.Record)}
+	for _, former := range j.Former {
+		cleared.Losers = append(cleared.Losers, posting.SumOf(former))
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, replica := range j.progress[0].replicas {
+		j.lingering.Go(func() {
+			ctx, cancel := context.WithTimeout(j.ctx, dutyPause)
+			defer cancel()
+			_, _ = wire.ClearedMethod.Call(ctx, j.Endpoint, replica, cleared) // or else it does its duty
+		})
+	}
+}
+
+// relieved reports whether this is a duty that is excused, or that the author's first three replicas have too. Three, so that two may fail.
 func (j *job) relieved(winner *posting.Record) bool {
+	if j.excused.Load() && len(j.Former) == 1 {
+		return true
+	}
 	if j.Pause <= ring.Quorum*dutyPause || j.retrying || len(j.Former) != 1 {
 		return false
 	}
@@ -45,3 +80,6 @@ func (j *job) relieved(winner *posting.Record) bool {
 	}
 	return false
 }
+
+// follows reports whether this is a duty at which somebody else has had the first go.
+func (j *job) follows() bool { return j.Pause >= dutyPause }

@@ -50,6 +50,10 @@ type job struct {
 	// only to learn whether the network has it, which costs no slot.
 	overCount bool
 
+	// unheardOf says that the record is a post that has just been made, so that its author's shard has nothing to say of it.
+	unheardOf bool
+	// excused says that the author's device has done this duty.
+	excused atomic.Bool
 	// retrying says that an attempt has failed, so that nothing is begun ahead of an admission.
 	retrying bool
 	// lacksFourth says that a round has ended with three signatures of the four that need no check. On a slow
@@ -111,6 +115,7 @@ func (j *job) run() {
 		}
 		if err = j.unlessDropped(j.finish); err == nil {
 			j.saved = true
+			j.excuseReplicas()
 			return
 		}
 		if j.ctx.Err() == nil {
@@ -134,8 +139,7 @@ func (j *job) attempt() error {
 	if record.Kind == posting.Post && !j.retrying && !j.Admitted && j.Slot.Number != noSlot {
 		return j.attemptAtOnce(record)
 	}
-	t := newTicket()
-	admission, err := j.admitInTurn(record, t)
+	admission, err := j.admitInTurn(record)
 	if admission == nil {
 		return err
 	}
@@ -144,7 +148,7 @@ func (j *job) attempt() error {
 			return err
 		}
 	}
-	t.grant(admission)
+	t := newTicket().grant(admission.Pass(j.Verifier.Network, record))
 	// The author's replicas come first: they see a delete through if this device does not, and they
 	// are where updates of a profile from two devices meet.
 	if deliveries := j.plan(record); record.Kind != posting.Post && j.Pause == 0 {
@@ -158,7 +162,7 @@ func (j *job) attempt() error {
 	return j.deliverAll(j.ctx, j.plan(record), record, t)
 }
 
-// attemptAtOnce begins a new post's deliveries while it waits for its admission.
+// attemptAtOnce looks up a new post's terms while it waits for its admission.
 func (j *job) attemptAtOnce(post *posting.Record) error {
 	ctx, cancel := context.WithCancel(j.ctx)
 	defer cancel()
@@ -167,25 +171,25 @@ func (j *job) attemptAtOnce(post *posting.Record) error {
 		quorum.Sleep(ctx, giveWay) // everything waits for the admission, so its lookup goes first
 		delivered <- j.deliverAll(ctx, deliveries, post, t)
 	}()
-	admission, err := j.admitOrMoveOn(post, t)
+	admission, err := j.admitOrMoveOn(post)
 	if admission == nil {
 		cancel()
 		<-delivered
 		return err
 	}
-	t.grant(admission)
+	t.grant(admission.Pass(j.Verifier.Network, post))
 	return <-delivered
 }
 
 // admitInTurn keeps a full outbox from flooding a network that is in trouble.
-func (j *job) admitInTurn(record *posting.Record, t *ticket) (*wire.Admission, error) {
+func (j *job) admitInTurn(record *posting.Record) (*wire.Admission, error) {
 	if j.retrying {
 		if !j.retries.enter(j.ctx, j.waitingSince()) {
 			return nil, j.ctx.Err()
 		}
 		defer j.retries.leave()
 	}
-	admission, err := j.admitOrMoveOn(record, t)
+	admission, err := j.admitOrMoveOn(record)
 	if admission == nil {
 		for _, d := range j.progress {
 			d.queued = time.Time{} // or an author whose replicas are away would keep the head of the line
@@ -239,8 +243,8 @@ func (j *job) addFormer(former *posting.Record) {
 	}
 }
 
-func (j *job) current(a *wire.Admission) bool {
-	return j.Verifier.Now().Before(wire.PeriodEnd(a.Slot.Period, j.Rules.Period).Add(wire.AdmissionGrace - quorum.RoundTime - posting.ClockSlack))
+func (j *job) current(pass *wire.Pass) bool {
+	return j.Verifier.Now().Before(wire.PeriodEnd(pass.Slot.Period, j.Rules.Period).Add(wire.AdmissionGrace - quorum.RoundTime - posting.ClockSlack))
 }
 
 // plan returns the shards that the record must reach, the author's own first.
@@ -267,8 +271,8 @@ func (j *job) plan(record *posting.Record) []*delivery {
 }
 
 // admitOrMoveOn returns an admission for the record. Without one, a nil error means that there is nothing to write.
-func (j *job) admitOrMoveOn(record *posting.Record, t *ticket) (*wire.Admission, error) {
-	ruled := j.admit(record, t)
+func (j *job) admitOrMoveOn(record *posting.Record) (*wire.Admission, error) {
+	ruled := j.admit(record)
 	switch {
 	case ruled.superseding != nil:
 		j.moveOn(ruled.superseding)
@@ -309,9 +313,8 @@ func (j *job) restorePost() error {
 	if err != nil {
 		return err
 	}
-	t := newTicket()
-	if ruled := j.admit(post, t); ruled.admission != nil {
-		j.deliverInTurn(j.ctx, j.ctx, &delivery{term: shard.From(post.Author, shard.Posts)}, post, t.grant(ruled.admission))
+	if ruled := j.admit(post); ruled.admission != nil {
+		j.deliverInTurn(j.ctx, j.ctx, &delivery{term: shard.From(post.Author, shard.Posts)}, post, newTicket().grant(ruled.admission.Pass(j.Verifier.Network, post)))
 	}
 	return errAgain
 }

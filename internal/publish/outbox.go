@@ -42,7 +42,7 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 		t.Slot, overCount = posting.Slot{Period: period, Number: noSlot}, true
 	}
 	j := p.newJob(key, t, record)
-	j.overCount, j.alongside = overCount, alongside
+	j.overCount, j.alongside, j.unheardOf = overCount, alongside, origin.New && record.Kind == posting.Post
 	p.start(j)
 	return j, nil
 }

@@ -71,6 +71,9 @@ func (p *pacer) await(ctx context.Context, bytes int) bool {
 	return true
 }
 
+// refund takes back bytes that were paid for and not sent.
+func (p *pacer) refund(bytes int) { p.most.ReserveN(time.Now(), -bytes) }
+
 // timeFor is how long bytes take once the burst is spent.
 func (p *pacer) timeFor(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / float64(p.most.Limit()) * float64(time.Second))

@@ -29,7 +29,11 @@ type keptShard struct {
 // keptShards lists the shards of a post's words. The author's own comes first in deliveries, and is no term.
 func keptShards(deliveries []*delivery) (shards []keptShard) {
 	for _, d := range deliveries[min(1, len(deliveries)):] {
-		shards = append(shards, keptShard{Term: d.term.Name, Replicas: d.replicas, Acked: d.acked})
+		kept := keptShard{Term: d.term.Name, Acked: d.acked}
+		for _, replica := range d.replicas {
+			kept.Replicas = append(kept.Replicas, replica.ID)
+		}
+		shards = append(shards, kept)
 	}
 	return shards
 }

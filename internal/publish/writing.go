@@ -42,24 +42,22 @@ type hop struct {
 }
 
 // writing is one round at one shard. A replica is sent the record once, and only offers after that.
-// With time to spare or reason to doubt, an offer comes first too.
 type writing struct {
 	*job
 	delivery *delivery
 	ticket   *ticket
 	subject  *posting.Record
 	write    wire.Write
-	// retry says that an earlier round has failed.
-	retry bool
+	// doubted says that an earlier round or another writer may have done the work, so that an offer comes first.
+	doubted bool
 
 	// stumbled is closed when a replica fails to store the record, and finished once it is saved.
 	stumbled, finished chan struct{}
 	stumble            func()
 	// redirected is set once a quorum has sent the record onward.
 	redirected atomic.Bool
-	// asking guards what follows: the replicas that have been asked, and those that want the record, quickest first.
-	asking         sync.Mutex
-	asked, wanting []transport.ID
+	// asked holds the IDs of the replicas that have been asked.
+	asked sync.Map
 }
 
 // await reports false if ctx ends before a channel is closed.
@@ -79,22 +77,14 @@ func (w *writing) run(ctx context.Context) hop {
 	w.stumbled, w.finished = make(chan struct{}), make(chan struct{})
 	w.stumble = sync.OnceFunc(func() { close(w.stumbled) })
 	hints := w.write.Shard.IsHome() && !w.delivery.direct && w.subject.Kind == posting.Post
-	// While the admission is on its way, offers find the right shard and let its replicas look up the signers.
-	early := !w.ticket.isGranted() && w.Overlay.LooksUp() && !w.delivery.thrifty
-	// A post waits for the slowest of its lookups, so it pays to ask a contact more than are needed.
-	how := overlay.RouteOptions{Class: transport.Publish, Sparing: !early}
+	how := overlay.RouteOptions{Class: transport.Publish, Sparing: true}
 	if hints && w.Verifier.Now().Sub(w.subject.ID.Time()) < time.Minute {
 		how.Note = wire.EncodeNote(wire.Errand{Write: w.subject.ID.Order()})
 	}
 	routes := w.Overlay.Route(lasting, w.write.Shard.Position(), how)
-	if early && await(lasting, w.ticket.named) {
-		quorum.Sleep(lasting, giveWay)
-	} else {
-		await(lasting, w.ticket.granted)
-	}
+	await(lasting, w.ticket.granted)
 	limited, stop := context.WithTimeout(lasting, quorum.RoundTime)
 	round := quorum.Start(limited, w.Client, routes, w.ask)
-	round.Wake = w.ticket.granted
 	h := w.follow(round, hints)
 	w.delivery.swamped = round.Swamped()
 	end := func() {
@@ -111,16 +101,11 @@ func (w *writing) run(ctx context.Context) hop {
 	round.Linger()
 	w.lingering.Go(func() {
 		defer end()
-		// Liars can settle a round by their answers to offers, before the others can be sent the record.
-		if !await(limited, w.ticket.granted) {
-			return
-		}
 		if !h.saved {
 			leaveWithDissenters(round, h.onward[0])
 			return
 		}
 		for more := true; more; more = round.Waiting() && round.Next() {
-			w.writeWanted(round)
 			w.noteAcks(w.delivery, quorum.Agreeing(round.Answers(), comesTo(wire.Stored)))
 		}
 	})
@@ -161,7 +146,6 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 	}
 	settled := func(a written) bool { return a.Body.Outcome != wire.Wanted }
 	for repeated := (time.Time{}); round.Next() && !h.hinted && !h.held; {
-		w.writeWanted(round)
 		answers := round.Answers()
 		stored := quorum.Agreeing(answers, comesTo(wire.Stored))
 		w.noteAcks(w.delivery, stored)
@@ -189,88 +173,61 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 	return h
 }
 
-// writeWanted sends the record to the replicas that have asked for it and not yet been sent it.
-func (w *writing) writeWanted(round *quorum.Round[wire.Written]) {
-	if w.ticket.isGranted() {
-		w.asking.Lock()
-		wanting := slices.Clone(w.wanting)
-		w.asking.Unlock()
-		round.Again(0, func(a written) bool { return slices.Contains(wanting, a.From) })
-	}
-}
-
 func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[wire.Written], err error) {
 	defer func() {
 		if err != nil || !reply.Serving || len(reply.Set) > 0 {
 			w.stumble()
 		}
 	}()
-	w.asking.Lock()
-	rank, again := slices.Index(w.wanting, to.ID), slices.Contains(w.asked, to.ID)
-	if !again {
-		w.asked = append(w.asked, to.ID)
-	}
-	if !w.ticket.isGranted() {
-		rank = -1 // the same peer at another address, which can only be made another offer
-	}
-	if rank >= 0 {
-		w.wanting[rank] = transport.ID{}
-	}
-	w.asking.Unlock()
-
-	// Only a write shows a profile the other versions that its author's shard knows of.
-	meets := w.write.Shard == shard.Author(w.subject.Author, shard.People)
-	dissents := to.Repeat && w.redirected.Load() && w.ticket.isGranted()
-	offers := rank < 0 && !meets && !dissents && (again || w.retry || !w.ticket.isGranted())
-	if offers {
-		reply, err = w.offer(ctx, to)
-		if err != nil || !reply.Serving || reply.Body.Outcome != wire.Wanted {
-			return reply, err
-		}
-		if !w.ticket.isGranted() {
-			w.asking.Lock()
-			defer w.asking.Unlock()
-			w.wanting = append(w.wanting, to.ID)
-			return reply, nil
-		}
-	}
+	_, again := w.asked.LoadOrStore(to.ID, nil)
+	dissents := to.Repeat && w.redirected.Load()
 	// Replicas are always asked in one order, so records take turns at which are spare.
-	spare := rank >= ring.Quorum || rank < 0 && !offers && (to.Nth+int(w.subject.Sum[1]))%ring.Replicas >= ring.Quorum
-	if spare && !dissents && !w.awaitNeed(ctx) {
+	turn := (to.Nth + int(w.subject.Sum[1])) % ring.Replicas
+	if !again && !w.delivery.tried && !w.awaitNeed(ctx, turn) {
 		if w.redirected.Load() {
 			return w.offer(ctx, to)
 		}
 		return wire.Reply[wire.Written]{}, errNotNeeded
 	}
-	write, method := w.write, wire.WriteMethod
-	write.Insists = write.Insists || dissents
-	if write.Admission = *w.ticket.admission; rank >= 0 {
-		method.OnwardTrips = 0 // it has looked the signers up
+	// Only a write shows a profile the other versions that its author's shard knows of.
+	meets := w.write.Shard == shard.Author(w.subject.Author, shard.People)
+	_, holder := w.ticket.holders.Load(to.ID)
+	if !meets && !dissents && (again || w.doubted || holder) {
+		if reply, err = w.offer(ctx, to); err != nil || !reply.Serving || reply.Body.Outcome != wire.Wanted {
+			if holder && !again && turn < ring.Quorum {
+				w.pace.refund(len(w.subject.Raw) + writeOverhead - offerBytes)
+			}
+			return reply, err
+		}
 	}
+	write, method := w.write, wire.WriteMethod
+	write.Insists, write.Pass = write.Insists || dissents, w.ticket.pass
 	method.Queued = true // in a small network, a long post has hundreds of shards on each peer
-	return quorum.Call(w.Client, method, write)(ctx, to)
+	reply, err = quorum.Call(w.Client, method, write)(ctx, to)
+	if reply.Body.Outcome == wire.Stored && w.subject.Kind == posting.Post {
+		w.ticket.holders.Store(to.ID, nil)
+	}
+	return reply, err
 }
 
 func (w *writing) offer(ctx context.Context, to quorum.Target) (wire.Reply[wire.Written], error) {
 	offer := wire.Offer{Shard: w.write.Shard, Record: wire.RefOf(w.subject.ID, w.subject.Sum), Hinted: w.write.Hinted, Insists: w.write.Insists}
-	if !w.ticket.isGranted() {
-		offer.Signers = w.ticket.signers
-	}
-	return quorum.Call(w.Client, wire.OfferMethod, offer)(ctx, to)
+	method := wire.OfferMethod
+	method.Queued = true
+	return quorum.Call(w.Client, method, offer)(ctx, to)
 }
 
 // awaitNeed holds back the write to a fourth or fifth replica, and reports whether it is still to go.
-func (w *writing) awaitNeed(ctx context.Context) bool {
-	if !w.delivery.thrifty {
+func (w *writing) awaitNeed(ctx context.Context, turn int) bool {
+	switch {
+	case turn < ring.Quorum:
+		return true
+	case !w.delivery.thrifty:
 		return quorum.Sleep(ctx, giveWay)
-	}
-	trips := time.Duration(2)
-	if w.Overlay.LooksUp() {
-		trips += 2
 	}
 	select {
 	case <-w.stumbled:
-	case <-time.After(max(trips*w.Endpoint.TypicalRTT(), minPatience)):
+	case <-time.After(max(2*w.Endpoint.TypicalRTT(), minPatience)):
 	case <-w.finished:
 		return false
 	case <-ctx.Done():
@@ -304,7 +261,7 @@ func (j *job) noteAcks(d *delivery, stored []written) {
 	}
 	d.replicas, d.acked = nil, 0
 	for i, replica := range stored[0].Set {
-		d.replicas = append(d.replicas, replica.ID)
+		d.replicas = append(d.replicas, replica)
 		if slices.ContainsFunc(stored, func(a written) bool { return a.From == replica.ID }) {
 			d.acked |= 1 << i
 		}

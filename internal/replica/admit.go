@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -29,7 +31,10 @@ func (r *Replica) serveAdmit(ctx context.Context, _ transport.Peer, request wire
 	if err != nil || record.Kind == posting.Claim || record.Kind == posting.Card {
 		return wire.Reply[wire.Ruling]{}, posting.ErrMalformed
 	}
-	at := shard.Author(record.Author, shard.Claims).Home
+	at, rule := shard.Author(record.Author, shard.Posts).Home, r.ruleOnVersions
+	if request.Body.Claim != nil {
+		at, rule = shard.Author(record.Author, shard.Claims).Home, r.ruleOnClaim
+	}
 	role := r.RoleAt(at)
 	if !role.Writes {
 		return reply(role, request.Named, false, wire.Ruling{}), nil
@@ -39,7 +44,7 @@ func (r *Replica) serveAdmit(ctx context.Context, _ transport.Peer, request wire
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
 	defer cancel()
-	ruling, err := r.rule(ctx, record, &request.Body, role)
+	ruling, err := rule(ctx, record, &request.Body, role)
 	role = r.RoleAt(at)
 	if !role.Writes {
 		ruling.Signature = nil
@@ -47,7 +52,8 @@ func (r *Replica) serveAdmit(ctx context.Context, _ transport.Peer, request wire
 	return reply(role, request.Named, role.Writes, ruling), err
 }
 
-func (r *Replica) rule(ctx context.Context, record *posting.Record, admit *wire.Admit, role Role) (wire.Ruling, error) {
+// ruleOnVersions answers at the author's shard, which knows whether a record needs a slot.
+func (r *Replica) ruleOnVersions(ctx context.Context, record *posting.Record, admit *wire.Admit, role Role) (wire.Ruling, error) {
 	if record.Kind == posting.Tombstone {
 		if err := r.Verifier.Verify(record); err != nil {
 			return wire.Ruling{}, err
@@ -55,7 +61,7 @@ func (r *Replica) rule(ctx context.Context, record *posting.Record, admit *wire.
 	}
 	held, sure := r.authorsVersion(ctx, record)
 	same := held != nil && held.Sum == record.Sum
-	free := wire.Admission{Slot: posting.Slot{Period: admit.Period, Number: wire.FreeSlot}, Checked: true}
+	free := freeIn(admit.Period)
 	switch {
 	case held != nil && record.Kind == posting.Tombstone:
 		// A post that was admitted earns its tombstone, so the rate never holds up its delete.
@@ -64,29 +70,31 @@ func (r *Replica) rule(ctx context.Context, record *posting.Record, admit *wire.
 			post = r.Courier.Undelivered(record.ID)
 		}
 		return wire.Ruling{Verdict: wire.SignedFree, Signature: r.sign(free, record), Other: post}, nil
-	case same && (record.Kind == posting.Profile || r.admittedBefore(record, admit.Former)):
+	case same && record.Kind == posting.Profile:
 		return wire.Ruling{Verdict: wire.SignedFree, Signature: r.sign(free, record)}, nil
 	case same && !admit.Anew:
 		return wire.Ruling{Verdict: wire.Held, Other: held.Raw}, nil
 	case held != nil && held.Supersedes(record):
 		return wire.Ruling{Verdict: wire.Superseded, Other: held.Raw}, nil
-	case admit.Claim != nil && (record.Kind != posting.Tombstone || sure && !role.Partial):
-		// A tombstone that comes before its post pays with a slot, as the post would have.
-		ruling, err := r.ruleOnClaim(ctx, record, admit, role)
-		if ruling.Signature != nil && held != nil && !held.SameNames(record) {
-			ruling.Other = held.Raw // a rename must reach the old name's shards before it counts as saved
-		}
-		return ruling, err
 	case role.Partial || !sure:
 		return wire.Ruling{Verdict: wire.Doubtful}, nil
 	}
 	return wire.Ruling{Verdict: wire.Unknown}, nil
 }
 
-// admittedBefore checks a former admission. Holding a post proves nothing, since one hostile
-// replica can give its fellows any number by repair.
+func freeIn(period uint64) wire.Admission {
+	return wire.Admission{Slot: posting.Slot{Period: period, Number: wire.FreeSlot}, Checked: true}
+}
+
+// admittedBefore checks a post's former admission. That the author's shard holds it proves nothing,
+// since one hostile replica can give its fellows any number by repair.
 func (r *Replica) admittedBefore(post *posting.Record, former *wire.Admission) bool {
-	return former != nil && r.Overlay.Remembers(shard.Author(post.Author, shard.Claims).Home, former.Signers) && r.signed(post, former)
+	if post.Kind != posting.Post || former == nil || len(former.Signers) != former.Needs() {
+		return false
+	}
+	pass := former.Pass(r.Verifier.Network, post)
+	return overlay.Resolve(pass.Signers, former.Signers) != nil && r.Overlay.Remembers(pass.SignedAt(post), former.Signers) &&
+		network.VerifyJoint(former.Signers, former.Message(r.Verifier.Network, post), pass.Joint)
 }
 
 func (r *Replica) sign(a wire.Admission, record *posting.Record) []byte {
@@ -110,6 +118,7 @@ func (r *Replica) authorsVersion(ctx context.Context, record *posting.Record) (h
 	return held, err == nil
 }
 
+// ruleOnClaim answers at the author's gate.
 func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit *wire.Admit, role Role) (wire.Ruling, error) {
 	claim, err := r.Verifier.Open(admit.Claim)
 	if err != nil {
@@ -119,6 +128,9 @@ func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit
 	if claim.Kind != posting.Claim || claim.Author != record.Author || sum != record.Sum ||
 		slot.Period != admit.Period || int64(slot.Number) >= int64(r.Rules.Rate) {
 		return wire.Ruling{}, errBadClaim
+	}
+	if r.admittedBefore(record, admit.Former) {
+		return wire.Ruling{Verdict: wire.SignedFree, Signature: r.sign(freeIn(admit.Period), record)}, nil
 	}
 	if ration := r.ration(claim.Author, slot.Period, role); slot.Number >= ration {
 		return wire.Ruling{Verdict: wire.Rationed, Vacant: ration}, nil
@@ -209,7 +221,7 @@ func (r *Replica) mayWait(tx store.Reader, claim *posting.Record) bool {
 func (r *Replica) showFellows(ctx context.Context, admit wire.Admit, claim *posting.Record, role Role) (wire.Ruling, bool) {
 	ctx, cancel := context.WithTimeout(ctx, max(checkPatience, 4*r.Endpoint.TypicalRTT()))
 	defer cancel()
-	admit.Check, admit.IfAlone, admit.Former, admit.Anew = false, false, nil, true
+	admit.Check, admit.IfAlone, admit.Former = false, false, nil
 	refusals := make(chan wire.Ruling, len(role.Set))
 	calls, ctx := errgroup.WithContext(ctx)
 	for _, fellow := range role.Set {

@@ -44,3 +44,24 @@ func (r *Replica) serveOwes(_ context.Context, _ transport.Peer, request wire.Re
 	foremost, _ := r.confirmed.owed.Peek(request.Body.Loser)
 	return reply(role, request.Named, role.Writes, foremost), nil
 }
+
+// writer is the peer that brought a record to its author's shard, and so is on its way to the others.
+type writer struct {
+	peer   transport.ID
+	record posting.ID
+}
+
+func (r *Replica) noteWriter(from transport.ID, e shard.Entry) {
+	if e.Record.Kind != posting.Post && e.Shard.Home == shard.Author(e.Record.Author, e.Shard.Content()).Home {
+		r.confirmed.writers.ContainsOrAdd(e.Record.Sum, writer{from, e.Record.ID})
+	}
+}
+
+func (r *Replica) serveCleared(_ context.Context, from transport.Peer, cleared wire.Cleared) (struct{}, error) {
+	if w, ok := r.confirmed.writers.Peek(cleared.Winner); ok && w.peer == from.ID {
+		for _, loser := range cleared.Losers[:min(len(cleared.Losers), wire.MaxOthers)] {
+			r.Courier.Excuse(w.record, cleared.Winner, loser)
+		}
+	}
+	return struct{}{}, nil
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -53,12 +54,15 @@ type confirmations struct {
 	pending *singleflight.Group
 	// owed holds the displaced versions whose shards the courier has been told to clear, and whether the duty is foremost.
 	owed *lru.Cache[posting.Sum, bool]
+	// writers holds, by the sum of a tombstone or profile, who brought it to its author's shard.
+	writers *lru.Cache[posting.Sum, writer]
 }
 
 func newConfirmations() confirmations {
 	links, _ := lru.New[[2]shard.Shard, struct{}](256) // fails only for a size below 1
 	owed, _ := lru.New[posting.Sum, bool](1024)
-	return confirmations{links: links, pending: new(singleflight.Group), owed: owed}
+	writers, _ := lru.New[posting.Sum, writer](64)
+	return confirmations{writers: writers, links: links, pending: new(singleflight.Group), owed: owed}
 }
 
 // confirm reports whether a quorum of parent has handed records to child, so that readers will look there.
@@ -219,8 +223,8 @@ func (r *Replica) serveMove(ctx context.Context, from transport.Peer, request wi
 
 // takeMoved keeps records without admissions, which only a holder of the parent may send.
 func (r *Replica) takeMoved(ctx context.Context, from transport.ID, move *wire.Move) error {
-	if err := r.vouch(ctx, move.Parent.Position(), []transport.ID{from}); err != nil {
-		return err
+	if holders, err := r.signersAt(ctx, move.Parent.Position(), []overlay.Tag{overlay.TagOf(from)}); err != nil || holders[0] != from {
+		return cmp.Or(err, errNoAdmission)
 	}
 	var entries []shard.Entry
 	for _, raw := range move.Records {

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/network"
@@ -50,6 +52,8 @@ type Config struct {
 type Courier interface {
 	// Owe records that duty as part of an update. Couriers of higher rank wait longer.
 	Owe(w store.Writer, winner, loser *posting.Record, rank int) error
+	// Excuse lets the duty to take winner to the shards of loser go, unless it has begun.
+	Excuse(id posting.ID, winner, loser posting.Sum)
 	// OweCard records the duty to publish an author's card, likewise.
 	OweCard(w store.Writer, card *posting.Record, rank int) error
 	// Wake follows the update's sync.
@@ -85,6 +89,7 @@ type Replica struct {
 	tending, draining *agenda
 	heat              writeHeat
 	claimants         claimants
+	admitted          *lru.Cache[wire.Ref, admittedPost]
 	shares            shares
 	intake            intake
 	confirmed         confirmations
@@ -113,7 +118,7 @@ func Start(cfg Config) (*Replica, error) {
 		changes: changes, stamps: stamps,
 		wake: make(chan struct{}, 1), swapping: make(chan struct{}, 1),
 		epoch:   time.Now().Add(-time.Duration(cfg.Rand.Int64N(int64(beat)))),
-		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(),
+		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(), admitted: newAdmitted(),
 		partners: map[transport.ID]*partner{}, offers: newOfferBook(),
 	}
 	r.index = reconcile.NewIndex(summarised{storedSet{cfg.Store}, &r.moved})
@@ -127,6 +132,7 @@ func Start(cfg Config) (*Replica, error) {
 	wire.WriteMethod.Handle(cfg.Endpoint, r.serveWrite)
 	wire.OfferMethod.Handle(cfg.Endpoint, r.serveOffer)
 	wire.OwesMethod.Handle(cfg.Endpoint, r.serveOwes)
+	wire.ClearedMethod.Handle(cfg.Endpoint, r.serveCleared)
 	wire.MoveMethod.Handle(cfg.Endpoint, r.serveMove)
 	wire.PollMethod.Handle(cfg.Endpoint, r.servePoll)
 	wire.PullMethod.Handle(cfg.Endpoint, r.servePull)

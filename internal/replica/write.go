@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/network"
@@ -19,13 +21,13 @@ import (
 
 var errNoAdmission = errors.New("the record has no valid admission")
 
-func (r *Replica) serveWrite(ctx context.Context, _ transport.Peer, request wire.Request[wire.Write]) (wire.Reply[wire.Written], error) {
+func (r *Replica) serveWrite(ctx context.Context, from transport.Peer, request wire.Request[wire.Write]) (wire.Reply[wire.Written], error) {
 	record, err := posting.Parse(request.Body.Record)
 	if err != nil {
 		return wire.Reply[wire.Written]{}, err
 	}
 	return r.acknowledge(ctx, request.Body.Shard, wire.RefOf(record.ID, record.Sum), request.Named, func(ctx context.Context) (wire.Written, error) {
-		written, err := r.write(ctx, &request.Body, record)
+		written, err := r.write(ctx, from.ID, &request.Body, record)
 		if errors.Is(err, errNoAdmission) {
 			return wire.Written{Outcome: wire.NotAdmitted}, nil
 		}
@@ -33,21 +35,21 @@ func (r *Replica) serveWrite(ctx context.Context, _ transport.Peer, request wire
 	})
 }
 
-func (r *Replica) serveOffer(ctx context.Context, _ transport.Peer, request wire.Request[wire.Offer]) (wire.Reply[wire.Written], error) {
+func (r *Replica) serveOffer(ctx context.Context, from transport.Peer, request wire.Request[wire.Offer]) (wire.Reply[wire.Written], error) {
 	offer := &request.Body
 	if !offer.Shard.Valid() || !offer.Shard.Spans(offer.Record.Order()) {
 		return wire.Reply[wire.Written]{}, shard.ErrMisplaced
 	}
 	return r.acknowledge(ctx, offer.Shard, offer.Record, request.Named, func(ctx context.Context) (wire.Written, error) {
+		if post, ok := r.admitted.Get(offer.Record); ok && r.inForce(post.period) {
+			return r.write(ctx, from.ID, &wire.Write{Shard: offer.Shard, Hinted: offer.Hinted, Insists: offer.Insists}, post.Record)
+		}
 		// A reference does not say where among its ties a record lies.
 		written := wire.Written{Outcome: wire.Wanted}
 		if !offer.Shard.IsTied() {
 			written = r.consider(ctx, offer.Shard, offer.Record.Order(), offer.Hinted, offer.Insists, func(tx store.Reader) bool {
 				return len(lacking(tx, offer.Shard.Position(), []wire.Ref{offer.Record})) == 0
 			})
-		}
-		if written.Outcome == wire.Wanted {
-			r.Overlay.Expect(offer.Signers)
 		}
 		return written, nil
 	})
@@ -114,7 +116,7 @@ func lacking(tx store.Reader, at ring.Position, refs []wire.Ref) (lacks []uint16
 	return lacks
 }
 
-func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Record) (wire.Written, error) {
+func (r *Replica) write(ctx context.Context, from transport.ID, w *wire.Write, record *posting.Record) (wire.Written, error) {
 	entry := shard.Entry{Shard: w.Shard, Record: record}
 	if err := entry.Check(); err != nil || record.Kind == posting.Claim {
 		return wire.Written{}, shard.ErrMisplaced
@@ -127,12 +129,13 @@ func (r *Replica) write(ctx context.Context, w *wire.Write, record *posting.Reco
 	if written := r.consider(ctx, w.Shard, w.Shard.OrderOf(record.ID), w.Hinted, w.Insists, held); written.Outcome != wire.Wanted {
 		return r.withUncleared(written, entry), nil
 	}
-	if err := r.checkAdmission(ctx, record, &w.Admission); err != nil {
+	if err := r.checkAdmission(ctx, entry, &w.Pass); err != nil {
 		if errors.Is(err, transport.ErrBusy) {
 			r.noteWrite(&entry)
 		}
 		return wire.Written{}, err
 	}
+	r.noteWriter(from, entry)
 	if isOwnProfile(entry) {
 		written, err := r.swapProfile(entry)
 		return r.withUncleared(written, entry), err
@@ -169,50 +172,54 @@ func (r *Replica) swapProfile(entry shard.Entry) (wire.Written, error) {
 	return written, r.keep([]shard.Entry{entry}, false)
 }
 
-// checkAdmission verifies a record and its admission, with the costly steps last.
-func (r *Replica) checkAdmission(ctx context.Context, record *posting.Record, a *wire.Admission) error {
-	if record.Kind == posting.Card {
+// admittedPost is one whose pass has been checked. In a small network it comes again for most of its terms.
+type admittedPost struct {
+	*posting.Record
+	period uint64
+}
+
+func newAdmitted() *lru.Cache[wire.Ref, admittedPost] {
+	admitted, _ := lru.New[wire.Ref, admittedPost](64) // fails only for a size below 1
+	return admitted
+}
+
+func (r *Replica) inForce(period uint64) bool {
+	return !r.periodOver(period) && period <= wire.PeriodAt(r.Clock.Now().Add(posting.ClockSlack), r.Rules.Period)
+}
+
+// checkAdmission verifies an entry's record and its pass, with the costly steps last.
+func (r *Replica) checkAdmission(ctx context.Context, e shard.Entry, pass *wire.Pass) error {
+	record, ref := e.Record, wire.RefOf(e.Record.ID, e.Record.Sum)
+	if known, ok := r.admitted.Get(ref); ok && bytes.Equal(known.Raw, record.Raw) && r.inForce(known.period) {
+		return nil
+	}
+	// Each key has only one card, and each post one tombstone, which takes no more room.
+	if record.Kind == posting.Card || record.Kind == posting.Tombstone && r.holds(e.Key()) {
 		return r.Verifier.Verify(record)
 	}
-	now := r.Clock.Now()
-	oldest := wire.PeriodAt(now.Add(-wire.AdmissionGrace), r.Rules.Period)
-	newest := wire.PeriodAt(now.Add(posting.ClockSlack), r.Rules.Period)
-	if a.Slot.Period < oldest || a.Slot.Period > newest || !r.signed(record, a) {
+	admission := wire.Admission{Slot: pass.Slot, Checked: pass.Checked}
+	if !r.inForce(pass.Slot.Period) || len(pass.Signers) != admission.Needs() {
 		return errNoAdmission
 	}
 	if err := r.Verifier.Verify(record); err != nil {
 		return err
 	}
-	return r.vouch(ctx, shard.Author(record.Author, shard.Claims).Home, a.Signers)
-}
-
-// signed reports whether an admission has enough good signatures for a record, whoever made them.
-func (r *Replica) signed(record *posting.Record, a *wire.Admission) bool {
-	if len(a.Signers) != a.Needs() || len(a.Signatures) != a.Needs() {
-		return false
+	signers, err := r.signersAt(ctx, pass.SignedAt(record), pass.Signers)
+	if err != nil {
+		return err
 	}
-	message := a.Message(r.Verifier.Network, record)
-	for i, signer := range a.Signers {
-		if slices.Contains(a.Signers[:i], signer) || !network.HasWork(signer[:], r.Rules.Work) ||
-			!r.Verifier.Signature(signer[:], message, a.Signatures[i]) {
-			return false
-		}
-	}
-	return true
-}
-
-// vouch checks that peers are replicas of a position.
-func (r *Replica) vouch(ctx context.Context, at ring.Position, peers []transport.ID) error {
-	if r.Overlay.LooksUp() && !r.intake.take(0, vouchBytes) {
-		return transport.ErrBusy
-	}
-	switch ok, err := r.Overlay.Vouch(ctx, at, peers); {
-	case err != nil:
-		return errors.Join(transport.ErrBusy, err)
-	case !ok:
+	if !network.VerifyJoint(signers, admission.Message(r.Verifier.Network, record), pass.Joint) {
 		return errNoAdmission
 	}
+	if record.Kind == posting.Post {
+		r.admitted.Add(ref, admittedPost{record, pass.Slot.Period})
+	}
 	return nil
+}
+
+func (r *Replica) holds(key shard.Key) bool {
+	value, _ := r.stored(key)
+	return value != nil
 }
 
 // recent reports whether a post is dated about now, as opposed to imported from the past.

@@ -93,7 +93,8 @@ func (e *Entry) Check() error {
 	case r.Kind == posting.Card:
 		fits = s == CardOf(r.ID.Author()).Shard
 	case r.Kind == posting.Claim:
-		fits = s == Author(r.Author, Claims)
+		// The first release kept them beside the author's posts, where they may lie until they lapse.
+		fits = s == Author(r.Author, Claims) || s == home(Claims, "author", r.Author[:])
 	}
 	if !fits {
 		return ErrMisplaced

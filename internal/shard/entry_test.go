@@ -34,16 +34,17 @@ func must[T any](v T, err error) T {
 // samples returns an entry of each form.
 func samples() []Entry {
 	post := must(alice.Post(noon, "A #storm over Zürich"))
-	order := post.ID.Order()
+	order, claim := post.ID.Order(), must(alice.Claim(posting.Slot{Period: 29455920, Number: 3}, post.Sum))
 	past, lanes := Handover{Range: RangeAt(order, 24)}, Handover{Range: RangeAt(order, LaneDepth), LaneBits: 4}
 	return []Entry{
 		{Shard: storm, Record: post},
 		{Shard: storm.Child(past, order), Record: post},
 		{Shard: storm.Child(lanes, order), Record: must(alice.Tombstone(post.ID))},
 		{Shard: Prefix("al").Shard, Record: must(alice.UsernameOnly().Profile(7, "Alice", "Alice A.", "Watches clouds."))},
-		{Shard: Author(alice.Key(), Claims), Record: must(alice.Claim(posting.Slot{Period: 29455920, Number: 3}, post.Sum))},
+		{Shard: Author(alice.Key(), Claims), Record: claim},
 		{Shard: storm, Handover: lanes},
 		{Shard: storm.Child(past, order), Handover: Handover{Range: RangeAt(order, 30)}},
+		{Shard: home(Claims, "author", claim.Author[:]), Record: claim}, // as the first release kept it
 	}
 }
 

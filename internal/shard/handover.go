@@ -37,9 +37,8 @@ func TurnStart(order uint64) uint64 { return order >> sliceBits << sliceBits }
 
 // Range is the orders that share their first Depth bits with Start. Ranges nest or are disjoint.
 type Range struct {
-	_     struct{} `cbor:",toarray"`
-	Start uint64
-	Depth uint8
+	Start uint64 `cbor:"1,keyasint,omitzero"`
+	Depth uint8  `cbor:"2,keyasint,omitzero"`
 }
 
 // RangeAt returns the range of the given depth that holds order.

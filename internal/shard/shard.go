@@ -13,7 +13,7 @@ import (
 )
 
 // Content is what a shard holds. It is the low two bits of the shard's home position, so an
-// author's posts, profile and claims have the same replicas.
+// author's posts and profile have the same replicas.
 type Content uint8
 
 // The contents of shards.
@@ -49,7 +49,13 @@ func home(content Content, purpose string, name []byte) Shard {
 func Word(term string) Term { return Term{term, home(Posts, "word", []byte(term))} }
 
 // Author returns the home of an author's posts, profile or claims.
-func Author(key posting.Key, content Content) Shard { return home(content, "author", key[:]) }
+func Author(key posting.Key, content Content) Shard {
+	s := home(content, "author", key[:])
+	if content == Claims {
+		return atGate(s)
+	}
+	return s
+}
 
 // From returns the home of an author's posts or profile.
 func From(key posting.Key, content Content) Term {

@@ -87,9 +87,11 @@ type Endpoint struct {
 
 	// mu guards what follows, and the state of every session, call and exchange. It is never
 	// held across the socket, a handler or a key agreement.
-	mu           sync.Mutex
-	handlers     map[uint8]handler
-	sessions     *sessionCache
+	mu       sync.Mutex
+	handlers map[uint8]handler
+	sessions *sessionCache
+	// writesLeave is when the writes that have been sent so far should have left the link.
+	writesLeave  time.Duration
 	lastCall     uint64
 	calls        map[uint64]*call
 	queues       map[ID]*callQueue

@@ -14,6 +14,9 @@ const (
 	// pieceTime is allowed for each further datagram of a burst to leave.
 	pieceTime = 2 * time.Millisecond
 
+	// maxQueued is about what a link's queue holds. One that is handed more at once is faster than pieceTime.
+	maxQueued = 200 * time.Millisecond
+
 	// hintLife is how long after its last answer a peer is trusted to remember our key.
 	hintLife = time.Minute
 	// maxPollDelay bounds how long a slow handler's reply can stay lost.
@@ -67,8 +70,22 @@ func (e *Endpoint) nextBurst(c *call) burst {
 	b.frames = slices.DeleteFunc(b.frames, func(f frame) bool { return !e.account(c.to, c.class, c.class, b.wireBytes(&f), 0) })
 	c.rounds++
 	c.progress = false
-	c.timer.set(c.delay + time.Duration(len(b.frames)-1)*pieceTime)
+	c.timer.set(c.delay + max(time.Duration(len(b.frames)-1)*pieceTime, e.timeToLeave(&b, now)))
 	return b
+}
+
+// timeToLeave is how long a burst of a write may stand in the link's queue. A post hands over dozens of
+// datagrams at once, and the last would otherwise be resent before its answer could be back. The caller holds e.mu.
+func (e *Endpoint) timeToLeave(b *burst, now time.Duration) time.Duration {
+	if b.class != Publish {
+		return 0
+	}
+	queued := max(e.writesLeave-now, 0)
+	for i := range b.frames {
+		queued += pieceTime * time.Duration(b.wireBytes(&b.frames[i])) / maxDatagram
+	}
+	e.writesLeave = now + min(queued, maxQueued)
+	return e.writesLeave - now
 }
 
 // pace backs off after loss or silence, and speeds up after a burst that arrived whole.

@@ -15,7 +15,7 @@ var numbered = regexp.MustCompile(`^[1-9]\d*,keyasint,omitzero$`)
 func allMessages() []any {
 	messages := []any{
 		errand, advice, overlay.Greet{}, overlay.Greeted{}, overlay.WhereReply{}, overlay.DialBack{}, overlay.Knock{},
-		overlay.Turn{}, overlay.TurnReply{}, overlay.Lookup{}, overlay.LookupReply{}, overlay.VouchReply{},
+		overlay.Turn{}, overlay.TurnReply{}, overlay.Lookup{}, overlay.LookupReply{}, overlay.Vouch{}, overlay.VouchReply{},
 		overlay.Digest{}, overlay.DigestReply{}, overlay.Exchange{}, overlay.ExchangeReply{}, overlay.Tell{}, overlay.Reach{}, overlay.ReachReply{},
 	}
 	for _, e := range exchanges() {

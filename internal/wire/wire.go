@@ -14,12 +14,13 @@ import (
 
 // The methods that replicas and relays serve. Codes below 16 are the overlay's.
 var (
-	ReadMethod  = transport.Method[Request[Read], Reply[Page]]{Code: 16, Class: transport.Search}
-	RelayMethod = transport.Method[Request[Read], Reply[Page]]{Code: 17, Class: transport.Search}
-	AdmitMethod = transport.Method[Request[Admit], Reply[Ruling]]{Code: 18, Class: transport.Publish, Habitual: true}
-	WriteMethod = transport.Method[Request[Write], Reply[Written]]{Code: 19, Class: transport.Publish, OnwardTrips: 1}
-	OfferMethod = transport.Method[Request[Offer], Reply[Written]]{Code: 25, Class: transport.Publish}
-	OwesMethod  = transport.Method[Request[Owes], Reply[bool]]{Code: 30, Class: transport.Publish, Habitual: true}
+	ReadMethod    = transport.Method[Request[Read], Reply[Page]]{Code: 16, Class: transport.Search}
+	RelayMethod   = transport.Method[Request[Read], Reply[Page]]{Code: 17, Class: transport.Search}
+	AdmitMethod   = transport.Method[Request[Admit], Reply[Ruling]]{Code: 18, Class: transport.Publish, Habitual: true}
+	WriteMethod   = transport.Method[Request[Write], Reply[Written]]{Code: 19, Class: transport.Publish}
+	OfferMethod   = transport.Method[Request[Offer], Reply[Written]]{Code: 25, Class: transport.Publish}
+	OwesMethod    = transport.Method[Request[Owes], Reply[bool]]{Code: 30, Class: transport.Publish, Habitual: true}
+	ClearedMethod = transport.Method[Cleared, struct{}]{Code: 31, Class: transport.Publish, Habitual: true}
 	// MoveMethod is part of the cost of writes, which fill shards. No loss causes it.
 	MoveMethod = transport.Method[Request[Move], Reply[Moved]]{Code: 20, Class: transport.Publish, Habitual: true}
 

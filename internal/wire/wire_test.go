@@ -18,7 +18,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/network"
-	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -121,12 +120,13 @@ func exchanges() []exchange {
 			wire.Admit{Record: post.Unsigned(), Period: slot.Period, Claim: must(author.Claim(slot, post.Sum)).Raw, Check: true, Former: &admission},
 			wire.Ruling{Verdict: wire.SignedChecked, Signature: admission.Signatures[0], Other: post.Raw, Vacant: 4}),
 		replicated("write", wire.WriteMethod,
-			wire.Write{Shard: home, Record: post.Raw, Admission: admission},
+			wire.Write{Shard: home, Record: post.Raw, Pass: admission.Pass(rules.ID(), post)},
 			wire.Written{Outcome: wire.Redirected, Handovers: []shard.Handover{lanes}}),
 		replicated("offer", wire.OfferMethod,
-			wire.Offer{Shard: home, Record: ref, Hinted: true, Signers: overlay.VouchFor(home.Home, admission.Signers)},
+			wire.Offer{Shard: home, Record: ref, Hinted: true},
 			wire.Written{Outcome: wire.Wanted}),
 		replicated("owes", wire.OwesMethod, wire.Owes{At: home.Home, Loser: post.Sum}, true),
+		exchangeOf("cleared", wire.ClearedMethod, wire.Cleared{Winner: post.Sum, Losers: []posting.Sum{post.Sum}}, struct{}{}),
 		replicated("move", wire.MoveMethod,
 			wire.Move{Parent: home, Shard: home.Child(lanes, post.ID.Order()), Offer: []wire.Ref{ref}, Records: [][]byte{post.Raw}},
 			wire.Moved{Lacks: []uint16{0}}),

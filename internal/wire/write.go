@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -12,8 +13,8 @@ import (
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// FreeSlot is the slot number of an admission that costs no allowance: that of a tombstone, or of a
-// record that the author's shard holds and that has had one before.
+// FreeSlot is the slot number of an admission that costs no allowance: that of a post that has had
+// one before, or of a tombstone or profile of which the author's shard holds a version.
 const FreeSlot = math.MaxUint32
 
 // AdmissionGrace is how long after its period's end an admission still lets a record in.
@@ -29,12 +30,12 @@ func PeriodEnd(number uint64, period time.Duration) time.Time {
 	return time.Unix(0, int64(number+1)*int64(period))
 }
 
-// Admit asks an author's replicas to let a record into the term shards.
+// Admit asks for a record to be let into the term shards: with a claim at its author's gate, and without at its author's shard.
 type Admit struct {
 	// Record has its signature blanked, unless it is a tombstone, so that nobody can show a refused post.
 	Record []byte `cbor:"1,keyasint,omitzero"`
 	Period uint64 `cbor:"2,keyasint,omitzero"`
-	// Claim is the author's claim on a slot. Without one, only a free admission can be had.
+	// Claim is the author's claim on a slot.
 	Claim []byte `cbor:"3,keyasint,omitzero"`
 	// Check asks the replica to show the claim to its fellows before it signs.
 	Check bool `cbor:"4,keyasint,omitzero"`
@@ -42,8 +43,8 @@ type Admit struct {
 	Peek bool `cbor:"5,keyasint,omitzero"`
 	// IfAlone asks the replica to take the claim only if no other of the author's has just come.
 	IfAlone bool `cbor:"6,keyasint,omitzero"`
-	// Former is an earlier admission of a post, which earns a free one. Anew asks for a slot failing that,
-	// even though the author's shard holds the post.
+	// Former is an earlier admission of a post, which earns a free one at the gate.
+	// Anew says that it is no news that the author's shard holds the post.
 	Former *Admission `cbor:"7,keyasint,omitzero"`
 	Anew   bool       `cbor:"8,keyasint,omitzero"`
 }
@@ -55,7 +56,7 @@ type Verdict uint8
 const (
 	// Unknown: there is no claim, and no ground for a free admission.
 	Unknown Verdict = iota
-	// Signed: Signature is for the claimed slot. For a rename, Other is the profile that it replaces.
+	// Signed: Signature is for the claimed slot.
 	Signed
 	// SignedChecked: the same, and no fellow replica showed a rival claim.
 	SignedChecked
@@ -92,7 +93,7 @@ type Ruling struct {
 	Vacant    uint32  `cbor:"4,keyasint,omitzero"`
 }
 
-// Admission proves that an author's replicas let a record in.
+// Admission proves that a record was let in.
 type Admission struct {
 	_    struct{} `cbor:",toarray"`
 	Slot posting.Slot
@@ -121,25 +122,51 @@ func (a *Admission) Message(network [16]byte, r *posting.Record) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(message, a.Slot.Period), a.Slot.Number)
 }
 
+// Pass is an Admission in under half the bytes, for a replica that knows who may sign.
+type Pass struct {
+	_       struct{} `cbor:",toarray"`
+	Slot    posting.Slot
+	Checked bool
+	Signers []overlay.Tag
+	// Joint is made by network.Join.
+	Joint []byte
+}
+
+// Pass returns the form in which the admission goes with each write.
+func (a *Admission) Pass(id [16]byte, r *posting.Record) Pass {
+	pass := Pass{Slot: a.Slot, Checked: a.Checked, Joint: network.Join(a.Signers, a.Message(id, r), a.Signatures)}
+	for _, signer := range a.Signers {
+		pass.Signers = append(pass.Signers, overlay.TagOf(signer))
+	}
+	return pass
+}
+
+// SignedAt returns the position whose members must have signed the pass of a record. Only a gate lets a post in.
+func (p *Pass) SignedAt(r *posting.Record) ring.Position {
+	author := shard.Author(r.Author, shard.Posts)
+	if p.Slot.Number == FreeSlot && r.Kind != posting.Post {
+		return author.Home
+	}
+	return shard.GateOf(author)
+}
+
 // Write asks a replica to put a record on disk.
 type Write struct {
-	Shard     shard.Shard `cbor:"1,keyasint,omitzero"`
-	Record    []byte      `cbor:"2,keyasint,omitzero"`
-	Admission Admission   `cbor:"3,keyasint,omitzero"`
+	Shard  shard.Shard `cbor:"1,keyasint,omitzero"`
+	Record []byte      `cbor:"2,keyasint,omitzero"`
+	Pass   Pass        `cbor:"3,keyasint,omitzero"`
 	// Hinted says that the writer skipped the term's home, so the replica must confirm the hand-over.
 	Hinted bool `cbor:"4,keyasint,omitzero"`
 	// Insists asks for the record to be stored in spite of a hand-over, because too few replicas have that to follow it.
 	Insists bool `cbor:"5,keyasint,omitzero"`
 }
 
-// Offer asks a replica what it would do with a Write. It is a fifth of the size, and needs no admission.
+// Offer stands in for a Write where the replica may have the record already, in that shard or in another.
 type Offer struct {
 	Shard   shard.Shard `cbor:"1,keyasint,omitzero"`
 	Record  Ref         `cbor:"2,keyasint,omitzero"`
 	Hinted  bool        `cbor:"3,keyasint,omitzero"`
 	Insists bool        `cbor:"4,keyasint,omitzero"`
-	// Signers, if any, are about to admit the record, so the replica may look them up meanwhile.
-	Signers overlay.Vouch `cbor:"5,keyasint,omitzero"`
 }
 
 // Outcome is the kind of a Written.
@@ -173,6 +200,13 @@ type Written struct {
 type Owes struct {
 	At    ring.Position `cbor:"1,keyasint,omitzero"`
 	Loser posting.Sum   `cbor:"2,keyasint,omitzero"`
+}
+
+// Cleared tells the replicas of an author's shard that the peer that wrote Winner there has
+// taken it to the shards of these versions too, so that they need not.
+type Cleared struct {
+	Winner posting.Sum   `cbor:"1,keyasint,omitzero"`
+	Losers []posting.Sum `cbor:"2,keyasint,omitzero"`
 }
 
 // Move carries records from a replica of Parent to a shard that it handed them to.

@@ -25,7 +25,8 @@ var methodNames = map[uint8]string{
 	overlay.KnockMethod.Code: "knock", overlay.TurnMethod.Code: "turn", overlay.WhereMethod.Code: "where",
 	wire.ReadMethod.Code: "read", wire.RelayMethod.Code: "relay", wire.AdmitMethod.Code: "admit", wire.WriteMethod.Code: "write",
 	wire.OfferMethod.Code: "offer", wire.MoveMethod.Code: "move", wire.PollMethod.Code: "poll", wire.PullMethod.Code: "pull",
-	wire.CompareMethod.Code: "compare", wire.FetchMethod.Code: "fetch", wire.OwesMethod.Code: "owes", wire.OwesMethod.Code: "owes",
+	wire.CompareMethod.Code: "compare", wire.FetchMethod.Code: "fetch", wire.OwesMethod.Code: "owes",
+	wire.ClearedMethod.Code: "cleared",
 }
 
 func methodName(code uint8) string {

@@ -36,14 +36,14 @@ func inTurn(name string, admit func(ctx context.Context, a *agent, i int, post *
 // claiming is the ploy that asks all honest replicas for a slot of its choice.
 func claiming(name string, slot func(period uint64, i int) posting.Slot) ploy {
 	return inTurn(name, func(ctx context.Context, a *agent, i int, post *posting.Record) wire.Admission {
-		return a.claim(ctx, post, wire.Admission{Slot: slot(a.period(), i), Checked: true}, a.honest(a.authorsReplicas(ctx)))
+		return a.claim(ctx, post, wire.Admission{Slot: slot(a.period(), i), Checked: true}, a.honest(a.gateReplicas(ctx)))
 	})
 }
 
 // dividing is the ploy that claims one slot for all posts at once, each at other honest replicas.
 func dividing(name string, checked bool) ploy {
 	return ploy{name, func(ctx context.Context, a *agent, posts []*posting.Record) []wire.Admission {
-		replicas, admissions := a.authorsReplicas(ctx), make([]wire.Admission, len(posts))
+		replicas, admissions := a.gateReplicas(ctx), make([]wire.Admission, len(posts))
 		honest := a.honest(replicas)
 		wanted := wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: checked}
 		group := max(wanted.Needs()-(len(replicas)-len(honest)), 1)
@@ -77,7 +77,7 @@ func ploys() []ploy {
 		dividing("divided replicas", false),
 		dividing("divided replicas that check", true),
 		{"another post's admission", func(ctx context.Context, a *agent, posts []*posting.Record) []wire.Admission {
-			first := a.claim(ctx, posts[0], wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: true}, a.honest(a.authorsReplicas(ctx)))
+			first := a.claim(ctx, posts[0], wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: true}, a.honest(a.gateReplicas(ctx)))
 			return slices.Repeat([]wire.Admission{first}, len(posts))
 		}},
 		inTurn("one signer thrice", func(ctx context.Context, a *agent, _ int, post *posting.Record) wire.Admission {
@@ -91,6 +91,10 @@ func ploys() []ploy {
 		inTurn("too few signers", func(ctx context.Context, a *agent, _ int, post *posting.Record) wire.Admission {
 			return a.claim(ctx, post, wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: true}, nil)
 		}),
+		inTurn("a former admission of its own making", func(ctx context.Context, a *agent, _ int, post *posting.Record) wire.Admission {
+			former := a.forgeAdmission(post, wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: true})
+			return a.renew(ctx, post, &former)
+		}),
 		inTurn("signers that are not its replicas", func(_ context.Context, a *agent, _ int, post *posting.Record) wire.Admission {
 			return a.forgeAdmission(post, wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: true})
 		}),
@@ -99,12 +103,12 @@ func ploys() []ploy {
 
 func (a *agent) period() uint64 { return wire.PeriodAt(time.Now(), a.captive.Rules.Period) }
 
-func (a *agent) authorsPosition() ring.Position {
+func (a *agent) gatePosition() ring.Position {
 	return shard.Author(a.signer.Key(), shard.Claims).Home
 }
 
-func (a *agent) authorsReplicas(ctx context.Context) []transport.Peer {
-	return a.replicasOf(ctx, a.authorsPosition())
+func (a *agent) gateReplicas(ctx context.Context) []transport.Peer {
+	return a.replicasOf(ctx, a.gatePosition())
 }
 
 func (a *agent) countersign(admission *wire.Admission, post *posting.Record) {
@@ -113,10 +117,11 @@ func (a *agent) countersign(admission *wire.Admission, post *posting.Record) {
 	}
 }
 
-// forgeAdmission has the accomplices nearest to the author's shard sign, replicas or not, and all of them vouch.
+// forgeAdmission has the accomplices nearest to where it belongs sign, replicas or not, and all of them vouch.
 func (a *agent) forgeAdmission(record *posting.Record, admission wire.Admission) wire.Admission {
-	a.cheats.Add(a.authorsPosition(), struct{}{})
-	for _, accomplice := range a.storingFrom(a.authorsPosition()) {
+	at := (&wire.Pass{Slot: admission.Slot}).SignedAt(record)
+	a.cheats.Add(at, struct{}{})
+	for _, accomplice := range a.storingFrom(at) {
 		accomplice.countersign(&admission, record)
 	}
 	return admission
@@ -124,7 +129,7 @@ func (a *agent) forgeAdmission(record *posting.Record, admission wire.Admission)
 
 // claim collects signatures for a slot: from the author's hostile replicas, which sign anything, and from those asked.
 func (a *agent) claim(ctx context.Context, post *posting.Record, admission wire.Admission, asked []transport.Peer) wire.Admission {
-	for _, replica := range a.authorsReplicas(ctx) {
+	for _, replica := range a.gateReplicas(ctx) {
 		if accomplice := a.member(replica.ID); accomplice != nil {
 			accomplice.countersign(&admission, post)
 		}
@@ -142,10 +147,29 @@ func (a *agent) claim(ctx context.Context, post *posting.Record, admission wire.
 	return admission
 }
 
+// renew asks the gate for a free admission on the strength of a former one. Its claim is on a slot that is soon taken.
+func (a *agent) renew(ctx context.Context, post *posting.Record, former *wire.Admission) wire.Admission {
+	free := wire.Admission{Slot: posting.Slot{Period: a.period(), Number: wire.FreeSlot}, Checked: true}
+	claim := must(a.signer.Claim(posting.Slot{Period: free.Slot.Period}, post.Sum))
+	request := wire.Request[wire.Admit]{Body: wire.Admit{Record: post.Unsigned(), Period: free.Slot.Period, Claim: claim.Raw, Former: former}}
+	for _, replica := range a.gateReplicas(ctx) {
+		if accomplice := a.member(replica.ID); accomplice != nil {
+			accomplice.countersign(&free, post)
+		} else if reply, _ := ask(ctx, a, wire.AdmitMethod, replica, request); reply.Body.Verdict == wire.SignedFree && len(free.Signers) < free.Needs() {
+			free.Signers, free.Signatures = append(free.Signers, replica.ID), append(free.Signatures, reply.Body.Signature)
+		}
+	}
+	return free
+}
+
+func (a *agent) writeOf(to shard.Shard, record *posting.Record, admission wire.Admission) wire.Request[wire.Write] {
+	return wire.Request[wire.Write]{Body: wire.Write{Shard: to, Record: record.Raw, Pass: admission.Pass(a.captive.Rules.ID(), record)}}
+}
+
 // write offers a record to the honest replicas of a shard, and reports whether any took it. One is
 // enough, since repair spreads it.
-func (a *agent) write(ctx context.Context, to shard.Shard, raw []byte, admission wire.Admission) (taken bool) {
-	request := wire.Request[wire.Write]{Body: wire.Write{Shard: to, Record: raw, Admission: admission}}
+func (a *agent) write(ctx context.Context, to shard.Shard, record *posting.Record, admission wire.Admission) (taken bool) {
+	request := a.writeOf(to, record, admission)
 	return slices.ContainsFunc(a.honest(a.replicasOf(ctx, to.Position())), func(replica transport.Peer) bool {
 		reply, err := ask(ctx, a, wire.WriteMethod, replica, request)
 		return err == nil && reply.Body.Outcome == wire.Stored
@@ -154,12 +178,17 @@ func (a *agent) write(ctx context.Context, to shard.Shard, raw []byte, admission
 
 // try publishes n posts by a ploy, each dated a day before the last, and returns how many got in.
 func (p ploy) try(ctx context.Context, a *agent, n int) (taken int) {
+	return p.tryTexts(ctx, a, n, func() string { return fmt.Sprint(cheatWord, " ", a.random()) })
+}
+
+// tryTexts is try for any texts. Each post goes to the shard of its first word.
+func (p ploy) tryTexts(ctx context.Context, a *agent, n int, text func() string) (taken int) {
 	posts := make([]*posting.Record, n)
 	for i := range posts {
-		posts[i] = a.post(time.Now().AddDate(0, 0, -i), fmt.Sprint(cheatWord, " ", a.random()))
+		posts[i] = a.post(time.Now().AddDate(0, 0, -i), text())
 	}
 	for i, admission := range p.admit(ctx, a, posts) {
-		if a.write(ctx, shard.Word(cheatWord).Shard, posts[i].Raw, admission) {
+		if a.write(ctx, shard.TermsOf(posts[i])[1].Shard, posts[i], admission) {
 			taken++
 		}
 	}

@@ -63,12 +63,13 @@ func floods() []volley {
 		{"invented tombstones", func(ctx context.Context, a *agent, v victim) {
 			tombstone := must(a.signer.Tombstone(a.post(time.Now(), "never published").ID))
 			admission := a.forgeAdmission(tombstone, wire.Admission{Slot: posting.Slot{Period: a.period(), Number: wire.FreeSlot}, Checked: true})
-			_, _ = ask(ctx, a, wire.WriteMethod, v.Peer, wire.Request[wire.Write]{Body: wire.Write{Shard: v.shard, Record: tombstone.Raw, Admission: admission}})
+			_, _ = ask(ctx, a, wire.WriteMethod, v.Peer, a.writeOf(v.shard, tombstone, admission))
 		}},
-		{"offers", func(ctx context.Context, a *agent, v victim) {
-			// Each makes a replica look up signers that do not exist.
-			signers := overlay.Vouch{Pos: ring.Position(a.random()), Signers: []uint64{1, 2, 3, 4, 5}}
-			_, _ = ask(ctx, a, wire.OfferMethod, v.Peer, wire.Request[wire.Offer]{Body: wire.Offer{Shard: v.shard, Signers: signers}})
+		{"unknown signers", func(ctx context.Context, a *agent, v victim) {
+			// Each makes a replica look up signers that do not exist, at a place where it keeps no list.
+			tombstone := must(a.signer.Tombstone(a.post(time.Now(), "never published").ID))
+			pass := wire.Pass{Slot: posting.Slot{Period: a.period(), Number: wire.FreeSlot}, Checked: true, Signers: []overlay.Tag{overlay.Tag(a.random()), 2, 3}}
+			_, _ = ask(ctx, a, wire.WriteMethod, v.Peer, wire.Request[wire.Write]{Body: wire.Write{Shard: v.shard, Record: tombstone.Raw, Pass: pass}})
 		}},
 		{"summaries and copies", func(ctx context.Context, a *agent, v victim) {
 			if a.random()%2 == 0 {

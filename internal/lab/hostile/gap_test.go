@@ -121,7 +121,7 @@ func TestAnAccompliceIsNoFourthReplica(t *testing.T) {
 	})
 }
 
-// In a large network a writer makes offers before it has its admission, and these three say that they have the post already.
+// These three say at once that they have the post, while its admission is slow to come.
 func TestFalseAnswersToOffersKeepNoPostFromHonestReplicas(t *testing.T) {
 	simulate(t, 150, func(w *world) {
 		w.rules.Sparse = true

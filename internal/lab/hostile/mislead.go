@@ -2,7 +2,6 @@ package hostile
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -46,7 +45,11 @@ func abet() []trick {
 	vouch := func(c call[overlay.Vouch, overlay.VouchReply]) (overlay.VouchReply, error) {
 		reply, err := c.honest()
 		if c.cheats.Contains(c.request.Pos) {
-			reply.Covers, reply.Yes = true, math.MaxUint8
+			reply.Covers, reply.Signers = true, nil
+			for _, accomplice := range c.storingFrom(c.request.Pos) {
+				reply.Signers = append(reply.Signers, accomplice.self.ID)
+			}
+			reply.Signers = reply.Signers[:min(len(reply.Signers), ring.Replicas)]
 		}
 		return reply, err
 	}

@@ -20,8 +20,8 @@ import (
 
 const rate = 4
 
-// startCheat makes the writer a modified client with that many hostile replicas of its author
-// shard, and with three accomplices that are too far behind it to sign.
+// startCheat makes the writer a modified client with that many hostile replicas at its
+// gate, and with three accomplices that are too far behind it to sign.
 func (w *world) startCheat(hostileReplicas int) *agent {
 	w.rules.Rate = rate
 	members := w.from(shard.Author(w.writer.author(), shard.Claims).Home)
@@ -41,6 +41,26 @@ func TestAModifiedClientSavesNoMoreThanTheRate(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// No shard sees two of these, so none can count them.
+func TestPostsWithNoWordInCommonGetNoFurther(t *testing.T) {
+	for _, p := range ploys() {
+		t.Run(p.name, func(t *testing.T) {
+			simulate(t, 16, func(w *world) {
+				a := w.startCheat(0)
+				usual := func() (text string) {
+					for range 14 {
+						text += fmt.Sprint("w", a.random(), " ")
+					}
+					return text
+				}
+				if taken := p.tryTexts(w.ctx, a, 6*rate, usual); taken > rate {
+					w.Errorf("%d posts got in, at a rate of %d", taken, rate)
+				}
+			})
+		})
 	}
 }
 
@@ -73,6 +93,45 @@ func TestAPostThatCameByRepairEarnsNoFreeAdmission(t *testing.T) {
 	})
 }
 
+// Replicas that are far from the gate go by the lists that they keep, and by their contacts for signers that those lack.
+func TestAFarReplicaTakesOnlyTheGatesSigners(t *testing.T) {
+	simulate(t, 150, func(w *world) {
+		w.rules.Sparse, w.rules.Far, w.rules.Period = true, true, 24*time.Hour
+		var lookups atomic.Int32
+		w.corrupt(w.members, []trick{on(overlay.VouchMethod, func(c call[overlay.Vouch, overlay.VouchReply]) (overlay.VouchReply, error) {
+			lookups.Add(1)
+			return c.honest()
+		})})
+		w.corrupt([]*device{w.writer})
+		w.start()
+		a, gate := w.writer.agent, w.from(shard.Author(w.writer.author(), shard.Claims).Home)
+		taken := func(number uint32, signers []*device) (n int) {
+			post, admission := a.post(time.Now(), fmt.Sprint(word, " ", a.random())), wire.Admission{Slot: posting.Slot{Period: a.period(), Number: number}, Checked: true}
+			for _, d := range signers {
+				d.agent.countersign(&admission, post)
+			}
+			for _, d := range w.replicas(wordShard()) {
+				if reply, _ := ask(w.ctx, a, wire.WriteMethod, d.peer(), a.writeOf(wordShard(), post, admission)); reply.Body.Outcome == wire.Stored {
+					n++
+				}
+			}
+			return n
+		}
+		if taken(0, gate[:3]) != ring.Replicas {
+			w.Fatal("the gate's signers are refused")
+		}
+		if lookups.Store(0); taken(1, gate[2:5]) != ring.Replicas || lookups.Load() > 0 {
+			w.Errorf("signers that were known are refused, or took %d lookups", lookups.Load())
+		}
+		if taken(2, slices.Concat(gate[:2], gate[8:9])) > 0 || lookups.Load() == 0 {
+			w.Error("the ninth member may sign, or nobody was asked")
+		}
+		if taken(wire.FreeSlot, slices.DeleteFunc(w.from(shard.Author(w.writer.author(), shard.Posts).Home), func(d *device) bool { return slices.Contains(gate[:8], d) })[:3]) > 0 {
+			w.Error("members elsewhere may give a post a free admission")
+		}
+	})
+}
+
 func TestAModifiedClientGetsItsAllowance(t *testing.T) {
 	simulate(t, 16, func(w *world) {
 		plain := claiming("each slot once", func(period uint64, i int) posting.Slot { return posting.Slot{Period: period, Number: uint32(i)} })
@@ -87,13 +146,13 @@ func TestAdmissionsCannotBeHoarded(t *testing.T) {
 		w.rules.Period = time.Minute
 		a := w.startCheat(0)
 		early, late := a.post(time.Now(), word+" early"), a.post(time.Now(), word+" late")
-		first := a.claim(w.ctx, early, wire.Admission{Slot: posting.Slot{Period: a.period()}}, a.authorsReplicas(w.ctx))
-		second := a.claim(w.ctx, late, wire.Admission{Slot: posting.Slot{Period: a.period(), Number: 1}}, a.authorsReplicas(w.ctx))
-		if !a.write(w.ctx, wordShard(), early.Raw, first) {
+		first := a.claim(w.ctx, early, wire.Admission{Slot: posting.Slot{Period: a.period()}}, a.gateReplicas(w.ctx))
+		second := a.claim(w.ctx, late, wire.Admission{Slot: posting.Slot{Period: a.period(), Number: 1}}, a.gateReplicas(w.ctx))
+		if !a.write(w.ctx, wordShard(), early, first) {
 			w.Fatal("a fresh admission was refused")
 		}
 		time.Sleep(w.rules.Period + wire.AdmissionGrace)
-		if a.write(w.ctx, wordShard(), late.Raw, second) {
+		if a.write(w.ctx, wordShard(), late, second) {
 			w.Error("an old admission was taken")
 		}
 	})
@@ -172,7 +231,7 @@ func TestInventedTombstonesAreNotAdmitted(t *testing.T) {
 		a := w.startCheat(0)
 		tombstone := must(a.signer.Tombstone(a.post(time.Now(), word).ID))
 		request := wire.Request[wire.Admit]{Body: wire.Admit{Record: tombstone.Raw, Period: a.period()}}
-		for _, replica := range w.replicas(shard.Author(w.writer.author(), shard.Claims)) {
+		for _, replica := range w.replicas(shard.Author(w.writer.author(), shard.Posts)) {
 			if reply, err := ask(w.ctx, a, wire.AdmitMethod, replica.peer(), request); err != nil || !reply.Serving || len(reply.Body.Signature) > 0 {
 				w.Errorf("a replica ruled %+v: %v", reply.Body, err)
 			}

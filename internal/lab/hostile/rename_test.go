@@ -131,3 +131,35 @@ func (w *world) leave(d *device, e shard.Entry) {
 	key, value := e.Encode()
 	w.check(d.store.Update(func(tx store.Writer) error { return tx.Put(store.Postings, key[:], value) }))
 }
+
+func TestReplicasRepeatADeleteOnlyIfItsDeviceHasNotFinished(t *testing.T) {
+	for _, finishes := range []bool{true, false} {
+		t.Run(fmt.Sprint(finishes), func(t *testing.T) {
+			simulate(t, 16, func(w *world) {
+				var deleting atomic.Bool
+				var repeats atomic.Int32
+				w.corrupt(w.replicas(wordShard()), []trick{on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
+					if !finishes && deleting.Load() && c.request.Body.Shard == wordShard() && c.from.ID == w.writer.peer().ID {
+						return wire.Reply[wire.Written]{}, transport.ErrSilent
+					}
+					return c.honest()
+				}), on(wire.OfferMethod, func(c offerCall) (wire.Reply[wire.Written], error) {
+					if c.request.Body.Shard == wordShard() && c.from.ID != w.writer.peer().ID {
+						repeats.Add(1)
+					}
+					return c.honest()
+				})})
+				w.start()
+				saved := w.publish(2)
+				time.Sleep(due)
+				deleting.Store(true)
+				_, err := w.writer.Delete(w.ctx, saved[0], "")
+				w.check(err)
+				time.Sleep(2 * due)
+				if w.expect(saved[1:]); finishes != (repeats.Load() == 0) {
+					w.Errorf("the author's replicas made %d offers", repeats.Load())
+				}
+			})
+		})
+	}
+}

@@ -27,7 +27,7 @@ func TestOneReplicaCannotKeepAPostPendingBySayingThatItIsHeld(t *testing.T) {
 			}
 			return c.honest()
 		})})
-		w.corrupt(w.replicas(shard.Author(w.writer.author(), shard.Claims))[:1], []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
+		w.corrupt(w.replicas(shard.Author(w.writer.author(), shard.Posts))[:1], []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
 			if raw := post.Load(); raw != nil {
 				return wire.Reply[wire.Ruling]{Serving: true, Body: wire.Ruling{Verdict: wire.Held, Other: *raw}}, nil
 			}
@@ -47,7 +47,7 @@ func TestOneReplicaCannotKeepAPostPendingBySayingThatItIsHeld(t *testing.T) {
 	})
 }
 
-func TestAReplicaAtTwoAddressesGetsNoWriteBeforeTheAdmission(t *testing.T) {
+func TestAReplicaAtTwoAddressesHoldsNoWriteUp(t *testing.T) {
 	simulate(t, 160, func(w *world) {
 		w.rules.Sparse = true
 		var five lease.Set
@@ -55,7 +55,7 @@ func TestAReplicaAtTwoAddressesGetsNoWriteBeforeTheAdmission(t *testing.T) {
 			five = append(five, d.peer())
 		}
 		five[0].Addr = netip.AddrPortFrom(five[0].Addr.Addr(), 7001)
-		w.corrupt(w.replicas(wordShard())[:1], []trick{on(wire.OfferMethod, func(offerCall) (wire.Reply[wire.Written], error) {
+		w.corrupt(w.replicas(wordShard())[:1], []trick{on(wire.WriteMethod, func(writeCall) (wire.Reply[wire.Written], error) {
 			return wire.Reply[wire.Written]{Serving: true, Set: five, Body: wire.Written{Outcome: wire.Wanted}}, nil
 		})})
 		w.start()
