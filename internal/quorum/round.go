@@ -70,8 +70,6 @@ type Round[T any] struct {
 	// Standbys lets a read that is still waiting for replicas count the standbys too. They count
 	// only once it is Late, so that an honest replica that can answer has, and is merged with them.
 	Standbys bool
-	// Wake, if set, makes Next return once when it is closed.
-	Wake <-chan struct{}
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -179,8 +177,6 @@ func (r *Round[T]) Next() bool {
 		if r.late = r.Standbys && len(r.followed) > 0; r.late && !r.overloaded() || stale && (r.late || !r.Standbys) {
 			r.askStandbys()
 		}
-	case <-r.Wake:
-		r.Wake = nil
 	case <-r.alarm:
 		if r.alarms = r.alarms[1:]; len(r.alarms) > 0 {
 			r.alarm = time.After(time.Until(r.alarms[0]))

@@ -21,14 +21,13 @@ var errStale = errors.New("transport: call id is stale")
 
 // outgoing is a request to be made.
 type outgoing struct {
-	code        uint8
-	class       Class
-	replyBytes  int
-	onwardTrips int
-	habitual    bool
-	exact       bool
-	parity      bool
-	request     []byte
+	code       uint8
+	class      Class
+	replyBytes int
+	habitual   bool
+	exact      bool
+	parity     bool
+	request    []byte
 }
 
 // call is a request in progress. The reader records what arrives and moves the timer; only

@@ -37,9 +37,6 @@ type Method[Req, Rep any] struct {
 	// ReplyBytes is the size of reply to expect. While our address is unproven the request is
 	// padded to earn that much. A larger reply costs one more round trip.
 	ReplyBytes int
-	// OnwardTrips is the number of round trips that the handler usually makes before it replies.
-	// The first resend waits for those too.
-	OnwardTrips int
 	// Spared says that another peer is asked for the same, so that a Search reply goes without its parity piece.
 	Spared bool
 	// Quick says that the handler takes microseconds, so that the goroutine that reads the socket runs it. Its context
@@ -96,7 +93,7 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 	if to.ID == e.ID() {
 		reply, err = e.callSelf(ctx, to, m.Code, request)
 	} else {
-		reply, err = e.call(ctx, to, outgoing{code: m.Code, class: m.Class, replyBytes: m.ReplyBytes, onwardTrips: m.OnwardTrips, habitual: m.Habitual, exact: m.Exact, parity: m.Class == Search && !m.Spared, request: request})
+		reply, err = e.call(ctx, to, outgoing{code: m.Code, class: m.Class, replyBytes: m.ReplyBytes, habitual: m.Habitual, exact: m.Exact, parity: m.Class == Search && !m.Spared, request: request})
 	}
 	if err != nil {
 		return none, err

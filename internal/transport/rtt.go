@@ -62,7 +62,6 @@ func (e *Endpoint) resendDelay(c *call) time.Duration {
 	} else if c.class == Search {
 		slack /= 4 // a needless resend costs two small packets, and a late one is the tail
 	}
-	expected += time.Duration(c.onwardTrips) * e.typical.median
 	return min(expected+max(slack, minResendSlack), maxResendDelay)
 }
 
