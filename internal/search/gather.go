@@ -237,7 +237,7 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 		if time.Duration(page.AgeMS)*time.Millisecond > maxAge {
 			return wire.Reply[wire.Page]{}, errStale
 		}
-		if err := g.pool.take(page, g.read.Low, g.read.High); err != nil {
+		if err := g.pool.take(page, g.read.Low, g.read.High, g.read.Doubted...); err != nil {
 			if !errors.Is(err, posting.ErrFuture) {
 				g.Overlay.Distrust(to.ID)
 			}

@@ -46,10 +46,10 @@ func (r *Reader) newPool(matcher *shard.Matcher, low, high posting.ID) *pool {
 func refOf(r *posting.Record) wire.Ref { return wire.RefOf(r.ID, r.Sum) }
 
 // take verifies a page's records and adds them. Any bad one condemns the page. Those outside the
-// range that was asked for are left, since the other pages do not say what supersedes them.
-func (p *pool) take(page *wire.Page, low, high posting.ID) error {
+// range that was asked for, or not among the only IDs that were, are left, since the other pages do not say what supersedes them.
+func (p *pool) take(page *wire.Page, low, high posting.ID, only ...posting.ID) error {
 	add := func(r *posting.Record) {
-		if r.ID.Compare(low) >= 0 && r.ID.Compare(high) <= 0 {
+		if r.ID.Compare(low) >= 0 && r.ID.Compare(high) <= 0 && (len(only) == 0 || slices.Contains(only, r.ID)) {
 			p.add(r)
 		}
 	}

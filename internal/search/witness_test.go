@@ -18,6 +18,14 @@ func TestAPageAddsNothingOutsideTheRangeThatItWasAskedFor(t *testing.T) {
 	}
 }
 
+func TestAPageOfProofsAddsOnlyWhatWasDoubted(t *testing.T) {
+	p, doubted, slipped := stormPool(shard.Top()), must(alice.Post(noon, "storm")), must(alice.Post(noon, "another storm"))
+	err := p.take(&wire.Page{Records: [][]byte{doubted.Raw, slipped.Raw}}, p.low, p.high, doubted.ID)
+	if results := p.results(p.low); err != nil || len(results) != 1 || results[0].ID != doubted.ID {
+		t.Errorf("%d posts are results: %v", len(results), err)
+	}
+}
+
 func TestTwoOutlinesEndASearchOnlyIfNoThirdDisagrees(t *testing.T) {
 	term := shard.Word("storm")
 	for name, c := range map[string]struct {
