@@ -148,7 +148,7 @@ func (j *job) attempt() error {
 			return err
 		}
 	}
-	t := newTicket().grant(j.pass(admission, record))
+	t := newTicket().grant(admission.Pass(j.Verifier.Network, record))
 	// The author's replicas come first: they see a delete through if this device does not, and they
 	// are where updates of a profile from two devices meet.
 	if deliveries := j.plan(record); record.Kind != posting.Post && j.Pause == 0 {
@@ -177,7 +177,7 @@ func (j *job) attemptAtOnce(post *posting.Record) error {
 		<-delivered
 		return err
 	}
-	t.grant(j.pass(admission, post))
+	t.grant(admission.Pass(j.Verifier.Network, post))
 	return <-delivered
 }
 
@@ -338,13 +338,4 @@ func (j *job) finish() error {
 		}
 		return receipt.put(w, id)
 	})
-}
-
-func (j *job) pass(admission *wire.Admission, record *posting.Record) wire.Pass {
-	if signer, ok := j.Signer(record.Author); ok && record.Kind == posting.Post && admission.Slot.Number != wire.FreeSlot {
-		if claim, err := signer.Claim(admission.Slot, record.Sum); err == nil {
-			return wire.Claiming(claim)
-		}
-	}
-	return admission.Pass(j.Verifier.Network, record)
 }

@@ -88,7 +88,6 @@ type Replica struct {
 
 	tending, draining *agenda
 	heat              writeHeat
-	spot              spotChecks
 	claimants         claimants
 	admitted          *lru.Cache[wire.Ref, admittedPost]
 	shares            shares
@@ -119,7 +118,7 @@ func Start(cfg Config) (*Replica, error) {
 		changes: changes, stamps: stamps,
 		wake: make(chan struct{}, 1), swapping: make(chan struct{}, 1),
 		epoch:   time.Now().Add(-time.Duration(cfg.Rand.Int64N(int64(beat)))),
-		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(), admitted: newAdmitted(), spot: newSpotChecks(),
+		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(), admitted: newAdmitted(),
 		partners: map[transport.ID]*partner{}, offers: newOfferBook(),
 	}
 	r.index = reconcile.NewIndex(summarised{storedSet{cfg.Store}, &r.moved})
@@ -134,7 +133,6 @@ func Start(cfg Config) (*Replica, error) {
 	wire.OfferMethod.Handle(cfg.Endpoint, r.serveOffer)
 	wire.OwesMethod.Handle(cfg.Endpoint, r.serveOwes)
 	wire.ClearedMethod.Handle(cfg.Endpoint, r.serveCleared)
-	wire.GrantedMethod.Handle(cfg.Endpoint, r.serveGranted)
 	wire.MoveMethod.Handle(cfg.Endpoint, r.serveMove)
 	wire.PollMethod.Handle(cfg.Endpoint, r.servePoll)
 	wire.PullMethod.Handle(cfg.Endpoint, r.servePull)

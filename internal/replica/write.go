@@ -197,9 +197,6 @@ func (r *Replica) checkAdmission(ctx context.Context, e shard.Entry, pass *wire.
 	if record.Kind == posting.Card || record.Kind == posting.Tombstone && r.holds(e.Key()) {
 		return r.Verifier.Verify(record)
 	}
-	if record.Kind == posting.Post && pass.Slot.Number != wire.FreeSlot {
-		return r.spotCheck(ctx, e, pass)
-	}
 	admission := wire.Admission{Slot: pass.Slot, Checked: pass.Checked}
 	if !r.inForce(pass.Slot.Period) || len(pass.Signers) != admission.Needs() {
 		return errNoAdmission

@@ -21,7 +21,6 @@ var (
 	OfferMethod   = transport.Method[Request[Offer], Reply[Written]]{Code: 25, Class: transport.Publish}
 	OwesMethod    = transport.Method[Request[Owes], Reply[bool]]{Code: 30, Class: transport.Publish, Habitual: true}
 	ClearedMethod = transport.Method[Cleared, struct{}]{Code: 31, Class: transport.Publish, Habitual: true}
-	GrantedMethod = transport.Method[Request[[40]byte], Reply[bool]]{Code: 32, Class: transport.Publish}
 	// MoveMethod is part of the cost of writes, which fill shards. No loss causes it.
 	MoveMethod = transport.Method[Request[Move], Reply[Moved]]{Code: 20, Class: transport.Publish, Habitual: true}
 

@@ -141,11 +141,6 @@ func (a *Admission) Pass(id [16]byte, r *posting.Record) Pass {
 	return pass
 }
 
-// Claiming returns the pass of a post that shows only its author's claim on a slot.
-func Claiming(claim *posting.Record) Pass {
-	return Pass{Slot: claim.ID.Slot(), Joint: claim.Signature()}
-}
-
 // SignedAt returns the position whose members must have signed the pass of a record. Only a gate lets a post in.
 func (p *Pass) SignedAt(r *posting.Record) ring.Position {
 	author := shard.Author(r.Author, shard.Posts)

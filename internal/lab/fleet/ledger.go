@@ -26,7 +26,7 @@ var methodNames = map[uint8]string{
 	wire.ReadMethod.Code: "read", wire.RelayMethod.Code: "relay", wire.AdmitMethod.Code: "admit", wire.WriteMethod.Code: "write",
 	wire.OfferMethod.Code: "offer", wire.MoveMethod.Code: "move", wire.PollMethod.Code: "poll", wire.PullMethod.Code: "pull",
 	wire.CompareMethod.Code: "compare", wire.FetchMethod.Code: "fetch", wire.OwesMethod.Code: "owes",
-	wire.ClearedMethod.Code: "cleared", wire.GrantedMethod.Code: "granted",
+	wire.ClearedMethod.Code: "cleared",
 }
 
 func methodName(code uint8) string {

@@ -163,13 +163,6 @@ func (a *agent) renew(ctx context.Context, post *posting.Record, former *wire.Ad
 }
 
 func (a *agent) writeOf(to shard.Shard, record *posting.Record, admission wire.Admission) wire.Request[wire.Write] {
-	if record.Kind == posting.Post && admission.Slot.Number != wire.FreeSlot {
-		// Without signatures to show, it may as well name a slot that the replica is unlikely to have seen.
-		if len(admission.Signers) < admission.Needs() {
-			admission.Slot.Number = uint32(a.random() % uint64(a.captive.Rules.Rate))
-		}
-		return wire.Request[wire.Write]{Body: wire.Write{Shard: to, Record: record.Raw, Pass: wire.Claiming(must(a.signer.Claim(admission.Slot, record.Sum)))}}
-	}
 	return wire.Request[wire.Write]{Body: wire.Write{Shard: to, Record: record.Raw, Pass: admission.Pass(a.captive.Rules.ID(), record)}}
 }
 
