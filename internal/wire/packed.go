@@ -22,8 +22,8 @@ const (
 
 var errOutOfBounds = errors.New("a list of records or references is out of bounds")
 
-// Records travel with their texts under one Huffman code. Posts are too short and too unlike for
-// deflate to do much better, and it takes thirty times as long.
+// Records travel with their texts under one Huffman code. Deflate would take another twentieth
+// off a page, but needs a megabyte of tables.
 type Records [][]byte
 
 type packedRecords struct {
