@@ -174,7 +174,7 @@ func (o *Overlay) admit(e *entry) {
 	}
 	o.table.put(e)
 	o.tableChanged()
-	if o.footing.admitted++; 8*o.footing.admitted > len(o.table.live) {
+	if o.footing.admitted++; 32*o.footing.admitted > len(o.table.live) {
 		o.wakeRounds.raise() // until they are in the baseline, all depend on those who were there before
 	}
 	if o.isNear(e.pos) {

@@ -5,6 +5,8 @@ import (
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/standing"
+	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -12,13 +14,34 @@ import (
 // holds over all sides of a cut together.
 func (r *Replica) ration(author posting.Key, period uint64, role Role) uint32 {
 	within := func(t time.Time) bool { return wire.PeriodAt(t, r.Rules.Period) >= period }
-	s := r.table.Load().at(shard.Author(author, shard.Claims).Home)
-	switch split := r.Overlay.Standing().SplitAt; {
+	rivalAt := r.Overlay.Standing().RivalAt
+	rivalled := func(by standing.Rival) bool { return rivalAt[by] != 0 && within(time.Unix(rivalAt[by], 0)) }
+	switch s, rate := r.table.Load().at(shard.Author(author, shard.Claims).Home), uint32(r.Rules.Rate); {
 	case s == nil || role.Partial && within(s.resumed):
 		return 0 // whoever served before it may have granted them all
-	case split != 0 && within(time.Unix(split, 0)):
-		return uint32(r.Rules.Rate / 2) // at most two sides go on
+	case !role.Partial && (rivalled(standing.EqualRival) || rivalled(standing.SmallerRival)):
+		return rate - min(r.doubled(author, period), rate/2) // the sides have merged their claims
+	case rivalled(standing.EqualRival):
+		return rate / 2 // at most two sides go on
+	case rivalled(standing.SmallerRival):
+		return rate - rate/2
 	default:
-		return uint32(r.Rules.Rate)
+		return rate
 	}
+}
+
+// doubled counts an author's claims in a period that are on the same slot as another.
+func (r *Replica) doubled(author posting.Key, period uint64) (n uint32) {
+	var last posting.Slot
+	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed takes no claim either
+		ascend(tx, shard.Author(author, shard.Claims).Home, posting.FirstAt(period), posting.LastAt(period), func(id posting.ID, _ shard.Value) bool {
+			if id.Slot() == last {
+				n++
+			}
+			last = id.Slot()
+			return true
+		})
+		return nil
+	})
+	return n
 }

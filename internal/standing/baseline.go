@@ -37,6 +37,7 @@ type seat struct {
 	ousted, contested bool
 	// heardAt is when it was last taken to be running, seenAt when it last spoke to us, and votedAt when we last seated it in a vote.
 	heardAt, seenAt, votedAt time.Duration
+	seatedAt                 time.Duration
 	leftAt                   int64
 	// struckIn is the count of changes at which it was struck.
 	struckIn int
@@ -156,13 +157,14 @@ func (s *State) Alone() bool {
 	return true
 }
 
-// changing reports whether a large part of the baseline is entering or leaving.
+// changing reports whether enough of the baseline is entering or leaving to sway a census.
 func (b *baseline) changing() bool {
-	total, changing := 0, 0
+	total, live := b.size()
+	entering := 0
 	for i := range b.seats {
-		total, changing = total+btoi(b.seats[i].counts), changing+btoi(b.seats[i].counts != b.seats[i].live)
+		entering += btoi(b.seats[i].live && !b.seats[i].counts)
 	}
-	return 8*changing > total
+	return 32*entering > total || 8*(total-live) > total
 }
 
 // Absentee is a member that has left the table.
@@ -209,9 +211,11 @@ func (s *State) String() string {
 	return fmt.Sprintf("%d, of which %d live and %d struck; enrolled %t, breaks %d", total, live, struck, !s.Borrows(), s.breaks)
 }
 
-func (b *baseline) enter(st *seat) {
-	b.changes += btoi(!st.counts || st.struck)
-	st.counts, st.struck = true, false
+func (b *baseline) enter(st *seat, now Time) {
+	if !st.counts || st.struck {
+		b.changes++
+		st.counts, st.struck, st.seatedAt = true, false, now.Elapsed
+	}
 }
 
 func (b *baseline) strike(st *seat) {
@@ -226,11 +230,12 @@ func (b *baseline) drop(st *seat, at int64) {
 	st.live, st.listed, st.counts, st.struck, st.leftAt = false, false, false, false, at
 }
 
-func (b *baseline) listed() (n int) {
+// listed counts the listed members, and those of them that are not struck.
+func (b *baseline) listed() (all, unstruck int) {
 	for i := range b.seats {
-		n += btoi(b.seats[i].listed)
+		all, unstruck = all+btoi(b.seats[i].listed), unstruck+btoi(b.seats[i].listed && !b.seats[i].struck)
 	}
-	return n
+	return all, unstruck
 }
 
 // Saw notes that a member has just spoken to this peer.

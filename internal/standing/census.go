@@ -37,6 +37,8 @@ type Census struct {
 	borrows, quick bool
 	// pressed says that so many changes are waiting that the motions are worth more votes.
 	pressed bool
+	// sparse says that the table holds only part of the ring.
+	sparse bool
 	// over says that no more votes will come.
 	over bool
 	// overdue says that the peer has not been Whole for LostAfter.
@@ -47,7 +49,9 @@ type Census struct {
 type voter struct {
 	Member
 	counts, struck bool
-	heard          bool
+	// fresh says that it was seated within a Term, so that levels may still rest on a baseline without it.
+	fresh bool
+	heard bool
 	Vote
 }
 
@@ -55,7 +59,7 @@ type voter struct {
 func (v *voter) seats() bool { return !v.struck && v.Seat == Seated }
 
 // sides reports whether neither has struck the other, which it takes to be one side of a split.
-func (v *voter) sides() bool { return v.counts && !v.struck && v.Seat >= Missing }
+func (v *voter) sides() bool { return v.counts && !v.struck && v.Seat >= Missing && !v.Returning }
 
 // keeps reports whether neither has dropped the other. With a Whole share of those no other side
 // is left, whatever was struck.
@@ -70,15 +74,16 @@ func (s *State) Begin(first []transport.Peer, suspects int, now Time, rng *rand.
 	before, _ := s.At(now.Elapsed)
 	c := &Census{
 		began: now, before: before, lead: doubtLead, borrows: s.Borrows(),
-		listed: s.listed(), overdue: now.Elapsed-s.wholeAt.Elapsed > LostAfter,
+		sparse: s.arc.From != s.arc.To, overdue: now.Elapsed-s.wholeAt.Elapsed > LostAfter,
 	}
 	if c.borrows {
 		for i := range s.seats {
 			if st := &s.seats[i]; st.live {
-				s.enter(st)
+				s.enter(st, now)
 			}
 		}
 	}
+	c.listed, _ = s.listed()
 	total, live := s.size()
 	// The table is a fair sample of the baseline only while it holds nearly all of it.
 	if before == Whole && 8*(total-live) <= total {
@@ -112,7 +117,7 @@ func (s *State) Begin(first []transport.Peer, suspects int, now Time, rng *rand.
 // draw fills a census with a random sample of the listed members.
 func (s *State) draw(c *Census, first []transport.Peer, limit int, rng *rand.Rand) {
 	add := func(st *seat) {
-		c.voters = append(c.voters, voter{Member: st.Member, counts: st.counts, struck: st.struck})
+		c.voters = append(c.voters, voter{Member: st.Member, counts: st.counts, struck: st.struck, fresh: st.seatedAt != 0 && c.began.Elapsed-st.seatedAt < Term})
 	}
 	var rest []*seat
 	for i := range s.seats {
@@ -201,7 +206,8 @@ func (c *Census) passes(agrees func(*voter) bool) bool {
 }
 
 func (c *Census) agreesTo(motion int) func(*voter) bool {
-	return func(v *voter) bool { return v.heard && v.Dissent>>motion&1 == 0 }
+	entry := c.proposals[motion].kind() == enter
+	return func(v *voter) bool { return v.heard && v.Dissent>>motion&1 == 0 && (entry || !v.fresh) }
 }
 
 // Decided reports whether more votes could not give a better level.
@@ -244,6 +250,14 @@ func (c *Census) total() (n int) {
 	return n + btoi(c.own.counts)
 }
 
+// unstruck is the number of the sample's listed members that are not struck, or of those that count.
+func (c *Census) unstruck(counting bool) (n int) {
+	for i := range c.voters {
+		n += btoi(!c.voters[i].struck && (c.voters[i].counts || !counting))
+	}
+	return n + btoi(c.own.heard && (c.own.counts || !counting))
+}
+
 // carries reports whether a Whole share is for something, if all who are silent stay so: both of those
 // who count, and of all who are listed here or by many voters.
 func (c *Census) carries(isFor func(*voter) bool) bool {
@@ -257,8 +271,12 @@ func (c *Census) carries(isFor func(*voter) bool) bool {
 
 func (c *Census) judgeListed(isFor func(*voter) bool) Level {
 	votes, total := c.count(isFor), c.widened(len(c.voters)+btoi(c.own.heard))
-	if 100*votes < 72*total && c.others(func(v *voter) bool { return int(v.Listed) > c.listed }) > 0 {
-		return min(judge(votes, total), Split) // two silent are too few to save a write only if we know of everyone
+	// Two that are silent can make no side only if their baseline is ours. It may have more members, or lack some of our voters.
+	differs := func(v *voter) bool {
+		return int(v.Listed) > c.listed || int(v.Counted) > c.total() || isFor(v) && (v.struck || v.Seat == Struck || v.Returning)
+	}
+	if 100*votes < 72*total && c.others(differs) > 0 {
+		return min(judge(votes, total), Split)
 	}
 	return judge(votes, total)
 }
@@ -300,14 +318,31 @@ func (c *Census) finding() Level {
 	case c.carries((*voter).keeps):
 		return Split
 	default:
-		side := judge(c.count(func(v *voter) bool { return v.sides() && !v.Unbacked }), c.total())
-		return min(side, c.judgeListed(func(v *voter) bool { return v.heard }), Split)
+		// The struck can be left out: 40% of the rest is over 28% of all.
+		side := judge(c.count(func(v *voter) bool { return v.sides() && !v.Unbacked }), c.unstruck(true))
+		answering := judge(c.count(func(v *voter) bool { return v.heard && !v.struck }), c.widened(c.unstruck(false)))
+		return min(side, answering, Split)
+	}
+}
+
+// rival returns the largest side that the silent could make. Only a count of everyone shows that it is smaller.
+func (c *Census) rival() Rival {
+	votes, total := c.count((*voter).sides), c.widened(c.unstruck(false))
+	switch {
+	case c.carries((*voter).keeps):
+		return NoRival
+	case len(c.voters)+1 < c.listed || c.sparse || 2*votes <= total:
+		return EqualRival
+	case judge(total-votes, total) != CutOff:
+		return SmallerRival
+	default:
+		return NoRival
 	}
 }
 
 // inconclusive reports whether the sample was a quick one, and too near a bound to go by.
 func (c *Census) inconclusive() bool {
-	share := float64(c.count((*voter).sides)) / float64(max(c.total(), 1))
+	share := float64(c.count((*voter).sides)) / float64(max(c.unstruck(true), 1))
 	plain := c.before == Split && share > 0.42 && share < 0.62 || c.before == CutOff && share < 0.25
 	return c.quick && !plain && !c.mayBorrow()
 }
@@ -332,7 +367,7 @@ func (c *Census) lent() (level Level, left time.Duration) {
 	// Borrowers must not keep each other Split once those whose own baselines showed it are Whole.
 	split := c.others(func(v *voter) bool { return v.Level == Split && !v.Borrowed })
 	switch standing := whole + c.lenders(Split); {
-	case standing == 0 || 3*standing < c.Answers():
+	case standing == 0 || 3*standing < c.others(func(v *voter) bool { return v.enrolled() || v.Level != CutOff }):
 		return CutOff, 0
 	case whole > 0 && 100*whole >= 72*(whole+split):
 		level = Whole

@@ -1,5 +1,7 @@
 package standing
 
+import "time"
+
 // Outcome is what a census calls for, beyond the new level.
 type Outcome struct {
 	// Refused says that most voters do not hold this peer as a member.
@@ -15,7 +17,7 @@ type Outcome struct {
 // Conclude sets the level by a census, and makes the changes of the baseline that it carried.
 func (s *State) Conclude(c *Census, now Time) (out Outcome) {
 	c.over = true
-	s.backed = 3*c.count((*voter).sides) >= c.total() || c.finding() == Whole
+	s.backed = 3*c.count((*voter).sides) >= c.unstruck(true) || c.finding() == Whole
 	if s.unsure = c.inconclusive(); s.unsure {
 		return Outcome{Unsettled: true}
 	}
@@ -44,7 +46,9 @@ func (s *State) Conclude(c *Census, now Time) (out Outcome) {
 	case borrows:
 		out.Refused = c.refused()
 		s.borrow(c, before, lent)
-		s.grant(lent, c.began, c.began.Elapsed+left)
+		if s.grant(lent, c.began, c.began.Elapsed+left); !s.Borrows() {
+			return Outcome{Refused: out.Refused, Broken: s.breaks != breaks} // its baseline counts from now on, and changes only by its own votes
+		}
 	case c.overdue && found != Whole && !s.isCurrent(now):
 		return s.startOver(now)
 	case found == CutOff:
@@ -55,7 +59,7 @@ func (s *State) Conclude(c *Census, now Time) (out Outcome) {
 	default:
 		if found == Split {
 			s.breaks += btoi(before != Split)
-			s.horizons = []horizon{{s.self.Pos, s.splitReach(c)}}
+			s.horizons, s.rival = []horizon{{s.self.Pos, s.splitReach(c)}}, c.rival()
 		}
 		s.grant(found, c.began, c.began.Elapsed+Term)
 	}
@@ -77,24 +81,32 @@ func (s *State) borrow(c *Census, before, lent Level) {
 		s.breaks++
 	}
 	// Fellow newcomers seat each other without a vote, so only the others can say that we are in the baseline.
-	seating := c.others(func(v *voter) bool { return v.enrolled() && v.Seat == Seated })
+	// Ours is just our table, and must be close to theirs before we go by it.
+	total, _ := s.size()
+	seating := c.others(func(v *voter) bool {
+		return v.enrolled() && v.Seat == Seated && (v.Counted == 0 || 8*max(total-int(v.Counted), int(v.Counted)-total) <= total)
+	})
 	var since int64
 	if c.borrows && lent == Whole && c.finding() == Whole && 2*seating > c.others((*voter).enrolled) {
 		since = max(c.began.Unix, 1)
 	}
 	s.newcomer = s.newcomer && lent == Whole && 3*evicted <= c.Answers()
+	s.returning = s.returning || !c.borrows || 3*evicted > c.Answers()
 	s.enrol(since)
-	s.horizons = nil
+	s.horizons, s.rival = nil, NoRival
 	for _, v := range c.voters[:c.asked] {
 		if v.enrolled() && v.Level == Split && v.Seat != Out {
-			s.horizons = append(s.horizons, horizon{v.Pos, v.Reach})
+			s.horizons, s.rival = append(s.horizons, horizon{v.Pos, v.Reach}), max(s.rival, min(v.Rival, EqualRival))
 		}
+	}
+	if len(s.horizons) == 0 {
+		s.rival = EqualRival
 	}
 }
 
 func (s *State) enrol(since int64) {
 	if since != s.enrolled {
-		s.enrolled, s.newcomer = since, false
+		s.enrolled, s.newcomer, s.returning = since, false, s.returning && since == 0
 		s.saveSoon()
 	}
 }
@@ -114,7 +126,7 @@ func (s *State) amend(c *Census, now Time) {
 				s.contested = append(s.contested, st.Pos)
 			}
 		case p.kind() == enter && st.live && (whole || st.struck) && c.passes(agrees):
-			s.enter(st)
+			s.enter(st, now)
 		case p.kind() == leave && st.struck && !st.live && whole && c.passes(agrees):
 			s.drop(st, now.Unix)
 		}
@@ -122,12 +134,13 @@ func (s *State) amend(c *Census, now Time) {
 	if !whole {
 		return
 	}
-	// Two sides that had evicted each other must not both strike the other when they meet.
-	if total, live := s.size(); s.Borrows() || judge(live, total) == Whole {
-		for i := range s.seats {
-			if st := &s.seats[i]; st.listed && !st.live {
-				s.strike(st)
-			}
+	// The shares overlap only if a baseline loses at most 28% at a time, however few those are. Nor may two
+	// sides that had evicted each other both strike the other when they meet.
+	total, live := s.size()
+	for i := range s.seats {
+		st := &s.seats[i]
+		if st.listed && !st.live && (s.Borrows() || !st.counts || 100*live >= 72*total || now.Unix-st.leftAt > int64(LostAfter/time.Second)) {
+			s.strike(st)
 		}
 	}
 	s.tidy(now)
@@ -155,7 +168,7 @@ func (s *State) startOver(now Time) Outcome {
 	for i := range s.seats {
 		st := &s.seats[i]
 		if s.belongs(st, now) {
-			s.enter(st)
+			s.enter(st, now)
 			continue
 		}
 		if st.live {

@@ -99,7 +99,7 @@ func TestABorrowerCannotMakeABaselineOfThoseWhomTheRestHaveDropped(t *testing.T)
 		w.run(40 * time.Second)
 		newcomer := w.join(w.peers[0], 1)[0]
 		w.run(20 * time.Second)
-		w.expectBaseline(4, newcomer)
+		w.expect(Whole, newcomer)
 
 		w.cut(append(dropped, newcomer))
 		w.run(6 * time.Second)

@@ -10,13 +10,14 @@ import (
 
 // Saved is the part of a State that outlasts a restart. Time spent stopped does not count towards a day.
 type Saved struct {
-	Seats    []SavedSeat   `cbor:"1,keyasint,omitzero"`
-	WholeArc ring.Arc      `cbor:"2,keyasint,omitzero"`
-	WholeAt  int64         `cbor:"3,keyasint,omitzero"`
-	WholeAgo time.Duration `cbor:"4,keyasint,omitzero"`
-	Enrolled int64         `cbor:"5,keyasint,omitzero"`
-	Split    bool          `cbor:"6,keyasint,omitzero"`
-	Newcomer bool          `cbor:"7,keyasint,omitzero"`
+	Seats     []SavedSeat   `cbor:"1,keyasint,omitzero"`
+	WholeArc  ring.Arc      `cbor:"2,keyasint,omitzero"`
+	WholeAt   int64         `cbor:"3,keyasint,omitzero"`
+	WholeAgo  time.Duration `cbor:"4,keyasint,omitzero"`
+	Enrolled  int64         `cbor:"5,keyasint,omitzero"`
+	Split     bool          `cbor:"6,keyasint,omitzero"`
+	Newcomer  bool          `cbor:"7,keyasint,omitzero"`
+	Returning bool          `cbor:"8,keyasint,omitzero"`
 }
 
 // SavedSeat is one member of a saved baseline, or one that has lately left it.
@@ -39,7 +40,7 @@ func (s *State) saveSoon() { s.changes += len(s.seats) }
 
 // Save returns what to write, and a function to call once that is synced.
 func (s *State) Save(now time.Duration) (saved Saved, synced func()) {
-	saved = Saved{WholeArc: s.wholeArc, WholeAt: s.wholeAt.Unix, WholeAgo: now - s.wholeAt.Elapsed, Enrolled: s.enrolled, Split: s.split, Newcomer: s.newcomer}
+	saved = Saved{WholeArc: s.wholeArc, WholeAt: s.wholeAt.Unix, WholeAgo: now - s.wholeAt.Elapsed, Enrolled: s.enrolled, Split: s.split, Newcomer: s.newcomer, Returning: s.returning}
 	saved.Seats = slices.Grow(saved.Seats, len(s.seats))
 	for _, st := range s.seats {
 		seat := SavedSeat{Peer: st.Peer, Uncounted: !st.counts, Dropped: !st.listed, Struck: st.struck, Silent: uint32((now - st.heardAt) / time.Minute)}
@@ -56,8 +57,9 @@ func (s *State) Save(now time.Duration) (saved Saved, synced func()) {
 func Restore(self Member, saved Saved, place func(transport.Peer) ring.Position, now Time) *State {
 	s := &State{self: self, wholeAt: Time{Elapsed: now.Elapsed - saved.WholeAgo, Unix: saved.WholeAt}}
 	s.wholeArc, s.enrolled, s.split, s.newcomer = saved.WholeArc, saved.Enrolled, saved.Split, saved.Newcomer
+	s.returning = saved.Returning
 	if s.split {
-		s.breaks, s.splitAt = 1, now.Unix
+		s.breaks, s.rivalAt[EqualRival] = 1, now.Unix
 	}
 	s.seats = make([]seat, len(saved.Seats))
 	for i, st := range saved.Seats {

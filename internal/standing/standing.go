@@ -39,6 +39,16 @@ func (l Level) String() string {
 	}
 }
 
+// Rival is the largest other side that may be saving writes beside a Split one.
+type Rival uint8
+
+// The kinds of rival.
+const (
+	NoRival Rival = iota
+	SmallerRival
+	EqualRival // or larger
+)
+
 const (
 	// Term is how long a level holds, from the start of the census that found it.
 	Term = 18 * time.Second
@@ -101,9 +111,13 @@ type State struct {
 	enrolled int64
 	// newcomer says that it never has been, nor has it been Split or evicted, so its table is no one side's.
 	newcomer bool
-	// split is set from a Split level until the next Whole one, and splitAt is when it last held.
-	split   bool
-	splitAt int64
+	// returning says that it borrows because it was evicted.
+	returning bool
+	// split is set from a Split level until the next Whole one.
+	split bool
+	// rival is what the last level allows for, and rivalAt when each kind last was.
+	rival   Rival
+	rivalAt [EqualRival + 1]int64
 	breaks  int
 }
 
@@ -133,8 +147,9 @@ type Report struct {
 	Level Level
 	// Breaks counts the times that others may have begun to save writes without this peer.
 	Breaks int
-	// WholeAt and SplitAt are the Unix times at which it last had those levels.
-	WholeAt, SplitAt int64
+	// WholeAt is the Unix time at which it was last Whole, and RivalAt those until which it may have had each kind of rival.
+	WholeAt int64
+	RivalAt [EqualRival + 1]int64
 	// Enrolled is the Unix time since which it has been in the baseline, or 0 if it is not.
 	Enrolled int64
 	// Contested are the places of neighbours that it has evicted, and that its voters still hear from. They
@@ -145,7 +160,7 @@ type Report struct {
 // Report returns the standing at a time.
 func (s *State) Report(now time.Duration) Report {
 	level, _ := s.At(now)
-	return Report{Level: level, Breaks: s.breaks, WholeAt: s.wholeAt.Unix, SplitAt: s.splitAt, Enrolled: s.enrolled, Contested: s.contested}
+	return Report{Level: level, Breaks: s.breaks, WholeAt: s.wholeAt.Unix, RivalAt: s.rivalAt, Enrolled: s.enrolled, Contested: s.contested}
 }
 
 // At returns the level at a time, and for how long it holds.
@@ -215,11 +230,10 @@ func (s *State) reaches(pos ring.Position) bool {
 
 func (s *State) grant(level Level, began Time, until time.Duration) {
 	s.level, s.until, s.checkedAt = level, until, began.Elapsed
-	if level == Split {
-		s.splitAt = began.Unix + int64(Term/time.Second)
-	} else {
-		s.wholeAt = began
+	if level == Whole {
+		s.wholeAt, s.rival = began, NoRival
 	}
+	s.rivalAt[s.rival] = began.Unix + int64(Term/time.Second)
 	if s.split != (level == Split) {
 		s.split = level == Split
 		s.saveSoon()

@@ -54,8 +54,12 @@ type Vote struct {
 	Dissent uint64 `cbor:"2,keyasint,omitzero"`
 	// Alive has one for each motion to oust a member that has just spoken to it.
 	Alive uint64 `cbor:"7,keyasint,omitzero"`
-	// Listed is the number of members that it lists, if its table holds the whole ring.
+	// Listed is the number of members that it lists and has not struck, if its table holds the whole ring.
 	Listed uint32 `cbor:"8,keyasint,omitzero"`
+	// Counted is then the size of its baseline.
+	Counted uint32 `cbor:"12,keyasint,omitzero"`
+	// Returning says that it borrows because it was evicted, and not because it is new.
+	Returning bool `cbor:"10,keyasint,omitzero"`
 	// Unbacked says that its own last census found under a third on its side. Two voters that have
 	// struck each other would otherwise make a side for a third that has struck neither.
 	Unbacked bool `cbor:"9,keyasint,omitzero"`
@@ -65,22 +69,25 @@ type Vote struct {
 	Seconds  uint8  `cbor:"4,keyasint,omitzero"`
 	Borrowed bool   `cbor:"5,keyasint,omitzero"`
 	Reach    uint64 `cbor:"6,keyasint,omitzero"`
+	Rival    Rival  `cbor:"11,keyasint,omitzero"`
 }
 
 // Vote answers another peer's census.
 func (s *State) Vote(asker Member, motions []Motion, now time.Duration) Vote {
 	level, left := s.At(now)
-	v := Vote{Seat: s.seatOf(asker), Level: level, Seconds: uint8(left / time.Second), Borrowed: s.Borrows(), Unbacked: !s.backed}
+	v := Vote{Seat: s.seatOf(asker), Level: level, Seconds: uint8(left / time.Second), Borrowed: s.Borrows(), Returning: s.returning, Unbacked: !s.backed}
 	if st := s.find(asker); st != nil {
 		if st.seenAt = now; v.Seat == Seated {
 			st.votedAt = now
 		}
 	}
 	if s.arc.From == s.arc.To && !s.Borrows() {
-		v.Listed = uint32(s.listed())
+		_, unstruck := s.listed()
+		total, _ := s.size()
+		v.Listed, v.Counted = uint32(unstruck), uint32(total)
 	}
 	if level == Split && !s.Borrows() {
-		v.Reach = s.horizons[0].reach
+		v.Reach, v.Rival = s.horizons[0].reach, s.rival
 	}
 	for i, m := range motions[:min(len(motions), MaxMotions)] {
 		agrees, alive := s.weigh(m, now)
@@ -156,6 +163,9 @@ func (s *State) proposals(level Level, rng *rand.Rand) []proposal {
 // splitReach finds how far behind its place a Split peer may save writes. Where tables hold part of
 // the ring, its voters must also be a third of the table of whoever else holds the range, who then cannot be Whole.
 func (s *State) splitReach(c *Census) uint64 {
+	if c.count((*voter).sides) < ring.Quorum {
+		return 0 // the rest may be Whole with two silent, so two must not save writes with borrowers' help
+	}
 	reach := uint64(math.MaxUint64)
 	if total, _ := s.size(); total > SplitRanks+1 {
 		reach = uint64(s.self.Pos - s.nth(s.self.Pos, -1, SplitRanks))

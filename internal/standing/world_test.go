@@ -290,6 +290,9 @@ func (w *world) checkSides() {
 			}
 		}
 		if len(rivals) >= ring.Quorum {
+			for _, p := range w.peers {
+				w.t.Log(w.now.Elapsed, p, w.level(p), "apart from the whole one:", w.apart(p, q))
+			}
 			w.t.Fatalf("%v is whole, while %v and %d others save without it", q, rivals[0], len(rivals)-1)
 		}
 	}
