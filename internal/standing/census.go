@@ -39,6 +39,8 @@ type Census struct {
 	pressed bool
 	// sparse says that the table holds only part of the ring.
 	sparse bool
+	// lately is the best level that the peer may have had within two Terms.
+	lately Level
 	// over says that no more votes will come.
 	over bool
 	// overdue says that the peer has not been Whole for LostAfter.
@@ -82,6 +84,11 @@ func (s *State) Begin(first []transport.Peer, suspects int, now Time, rng *rand.
 				s.enter(st, now)
 			}
 		}
+	}
+	if now.Elapsed-max(s.wholeAt.Elapsed, s.startedAt) <= 2*Term {
+		c.lately = Whole
+	} else if now.Elapsed-s.checkedAt <= 2*Term {
+		c.lately = Split
 	}
 	c.listed, _ = s.listed()
 	total, live := s.size()
@@ -273,7 +280,7 @@ func (c *Census) judgeListed(isFor func(*voter) bool) Level {
 	votes, total := c.count(isFor), c.widened(len(c.voters)+btoi(c.own.heard))
 	// Two that are silent can make no side only if their baseline is ours. It may have more members, or lack some of our voters.
 	differs := func(v *voter) bool {
-		return int(v.Listed) > c.listed || int(v.Counted) > c.total() || isFor(v) && (v.struck || v.Seat == Struck || v.Returning)
+		return int(v.Listed) > c.listed || int(v.Counted) > c.listed || isFor(v) && (v.struck || v.Seat == Struck || v.Returning)
 	}
 	if 100*votes < 72*total && c.others(differs) > 0 {
 		return min(judge(votes, total), Split)
@@ -354,7 +361,14 @@ func (c *Census) refused() bool {
 	return against > 0 && (2*against > c.others((*voter).enrolled) || everyone && c.carries(func(v *voter) bool { return v.heard }))
 }
 
-func (c *Census) mayBorrow() bool { return c.borrows || c.refused() }
+// leftBehind reports whether the others have had a level for longer than any lasts, and this peer has
+// not. It has then missed changes that they made, and could never make them by itself.
+func (c *Census) leftBehind() bool {
+	ahead := c.others(func(v *voter) bool { return v.enrolled() && v.Level > c.lately })
+	return c.over && ahead > 0 && 10*ahead >= 9*c.others((*voter).enrolled)
+}
+
+func (c *Census) mayBorrow() bool { return c.borrows || c.refused() || c.leftBehind() }
 
 func (c *Census) lenders(level Level) int {
 	return c.others(func(v *voter) bool { return v.Level == level })

@@ -1,6 +1,10 @@
 package standing
 
-import "time"
+import (
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+)
 
 // Outcome is what a census calls for, beyond the new level.
 type Outcome struct {
@@ -17,6 +21,7 @@ type Outcome struct {
 // Conclude sets the level by a census, and makes the changes of the baseline that it carried.
 func (s *State) Conclude(c *Census, now Time) (out Outcome) {
 	c.over = true
+	s.few = c.count((*voter).sides) < ring.Quorum
 	s.backed = 3*c.count((*voter).sides) >= c.unstruck(true) || c.finding() == Whole
 	if s.unsure = c.inconclusive(); s.unsure {
 		return Outcome{Unsettled: true}
@@ -77,7 +82,7 @@ func (s *State) Conclude(c *Census, now Time) (out Outcome) {
 func (s *State) borrow(c *Census, before, lent Level) {
 	s.found = lent
 	evicted := c.others(func(v *voter) bool { return v.Seat == Missing || v.Seat == Struck })
-	if !c.borrows || before == CutOff || lent == Split && before != Split || 3*evicted > c.Answers() {
+	if !c.borrows || before == CutOff || lent == Split && before != Split || lent == Whole && 3*evicted > c.Answers() {
 		s.breaks++
 	}
 	// Fellow newcomers seat each other without a vote, so only the others can say that we are in the baseline.

@@ -55,7 +55,7 @@ func (s *State) Save(now time.Duration) (saved Saved, synced func()) {
 
 // Restore returns a saved state, which has no level until its first census.
 func Restore(self Member, saved Saved, place func(transport.Peer) ring.Position, now Time) *State {
-	s := &State{self: self, wholeAt: Time{Elapsed: now.Elapsed - saved.WholeAgo, Unix: saved.WholeAt}}
+	s := &State{self: self, startedAt: now.Elapsed, wholeAt: Time{Elapsed: now.Elapsed - saved.WholeAgo, Unix: saved.WholeAt}}
 	s.wholeArc, s.enrolled, s.split, s.newcomer = saved.WholeArc, saved.Enrolled, saved.Split, saved.Newcomer
 	s.returning = saved.Returning
 	if s.split {

@@ -95,12 +95,15 @@ type State struct {
 	// checkedAt is the start of the last census that gave a level, and wholeAt of the last that gave Whole.
 	checkedAt time.Duration
 	wholeAt   Time
+	startedAt time.Duration
 	// found is what the last census found, whether or not that became the level.
 	found Level
 	// unsure says that it was a quick one, and too near a bound to go by.
 	unsure bool
 	// backed says that it found a third of the baseline on this peer's side.
 	backed bool
+	// few says that it found fewer than a quorum there.
+	few bool
 	// contested are the places of the evicted neighbours that voters still hear from.
 	contested []ring.Position
 	// horizons say where a Split peer may save writes for a re-formed set: its own, or else its lenders'.

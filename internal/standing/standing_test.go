@@ -271,3 +271,18 @@ func TestANewcomerInASplitSavesOnlyWhereARollCallWouldHearOfIt(t *testing.T) {
 		t.Fatalf("%d newcomers are far and %d near", far, near)
 	}
 }
+
+func TestAPeerThatMissedAQuickTurnoverBorrows(t *testing.T) {
+	w := newWorld(t, 9, 1)
+	slow, leavers := w.peers[0], slices.Clone(w.peers[6:])
+	// It votes, and takes no census of its own until the rest have dropped three in turn.
+	for _, leaver := range leavers {
+		nap([]*peer{leaver}, true)
+		w.evict(slow, leaver)
+		slow.due = w.now.Elapsed + time.Hour
+		w.run(40 * time.Second)
+	}
+	slow.due = 0
+	w.run(time.Minute)
+	w.expect(Whole, w.peers[:6]...)
+}

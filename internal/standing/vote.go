@@ -63,6 +63,8 @@ type Vote struct {
 	// Unbacked says that its own last census found under a third on its side. Two voters that have
 	// struck each other would otherwise make a side for a third that has struck neither.
 	Unbacked bool `cbor:"9,keyasint,omitzero"`
+	// Few says that it found fewer than a quorum there.
+	Few bool `cbor:"13,keyasint,omitzero"`
 
 	// The rest is the voter's own standing, for an asker that must borrow.
 	Level    Level  `cbor:"3,keyasint,omitzero"`
@@ -75,7 +77,7 @@ type Vote struct {
 // Vote answers another peer's census.
 func (s *State) Vote(asker Member, motions []Motion, now time.Duration) Vote {
 	level, left := s.At(now)
-	v := Vote{Seat: s.seatOf(asker), Level: level, Seconds: uint8(left / time.Second), Borrowed: s.Borrows(), Returning: s.returning, Unbacked: !s.backed}
+	v := Vote{Seat: s.seatOf(asker), Level: level, Seconds: uint8(left / time.Second), Borrowed: s.Borrows(), Returning: s.returning, Unbacked: !s.backed, Few: s.few}
 	if st := s.find(asker); st != nil {
 		if st.seenAt = now; v.Seat == Seated {
 			st.votedAt = now
@@ -163,7 +165,7 @@ func (s *State) proposals(level Level, rng *rand.Rand) []proposal {
 // splitReach finds how far behind its place a Split peer may save writes. Where tables hold part of
 // the ring, its voters must also be a third of the table of whoever else holds the range, who then cannot be Whole.
 func (s *State) splitReach(c *Census) uint64 {
-	if c.count((*voter).sides) < ring.Quorum {
+	if c.count(func(v *voter) bool { return v.sides() && !v.Few }) < ring.Quorum {
 		return 0 // the rest may be Whole with two silent, so two must not save writes with borrowers' help
 	}
 	reach := uint64(math.MaxUint64)
