@@ -69,6 +69,8 @@ type Record struct {
 	Withdraws []string
 	// Caution is something that the member should know before the post is published.
 	Caution string
+	// MaybeProtected marks a tweet whose file does not show that its account was public.
+	MaybeProtected bool
 
 	// LeftOut is empty for a post that can be published.
 	LeftOut Reason
@@ -110,6 +112,7 @@ type draft struct {
 	time, edited          string
 	origin                string
 	withdraws             []string
+	maybeProtected        bool
 	leftOut               Reason
 	problem               error
 	// fatal ends the read.
@@ -158,7 +161,7 @@ func (r *reader) check(d draft) Record {
 	if err != nil {
 		return Record{LeftOut: Unreadable, Problem: err}
 	}
-	record := Record{Text: body, Time: at.UTC(), Caution: d.caution}
+	record := Record{Text: body, Time: at.UTC(), Caution: d.caution, MaybeProtected: d.maybeProtected}
 	if d.former != d.text && tidy(d.former) != body {
 		record.Former = tidy(d.former)
 	}

@@ -110,9 +110,6 @@ func (r *reader) fromTweet(raw []byte) (draft, error) {
 	if whole, found := r.account.wholeText(t, at); found {
 		d.text, d.former = whole, d.text
 	}
-	if r.account.changedAt == "" {
-		d.caution = "a Twitter archive does not show that an account is protected if that was set over six months before. If yours was, stop now."
-	}
 	circleTime := at.After(circleOpened) && at.Before(circleClosed)
 	versions := slices.Concat(t.EditInfo.Initial.EditTweetIDs, t.EditInfo.Edit.EditControlInitial.EditTweetIDs)
 	switch {
@@ -127,6 +124,8 @@ func (r *reader) fromTweet(raw []byte) (draft, error) {
 	}
 	fields := cellsOf(raw)
 	fields = slices.Concat(cellNamed(fields, "tweet").members(), without(fields, "tweet"))
+	// An archive lists only recent changes of protection. A tweet from the API has the setting itself.
+	d.maybeProtected = r.account.changedAt == "" && cellNamed(cellNamed(fields, "user").members(), "protected").value != "false"
 	return r.screen(d, without(fields, "full_text", "display_text_range")), nil
 }
 

@@ -20,6 +20,7 @@ type importFlags struct {
 	dayFirst, monthFirst  bool
 	circle, skipBad       bool
 	noCircle, noLocalOnly bool
+	wasPublic             bool
 	ignore                []string
 }
 
@@ -46,6 +47,7 @@ same command again goes on from there, and never makes a post twice.`,
 	flags.StringVar(&f.undated, "undated", "", "spread posts without a time over this past `day` (YYYY-MM-DD)")
 	flags.BoolVar(&f.dayFirst, "day-first", false, "read 01/02/2024 as 1 February")
 	flags.BoolVar(&f.monthFirst, "month-first", false, "read 01/02/2024 as January 2")
+	flags.BoolVar(&f.wasPublic, "was-public", false, "your Twitter account was not protected, which its archive may not show")
 	flags.BoolVar(&f.circle, "circle", false, "you used Twitter Circle: leave out all tweets from May 2022 to November 2023")
 	flags.BoolVar(&f.noCircle, "no-circle", false, "you never used Twitter Circle: tweets from its time were public")
 	flags.BoolVar(&f.noLocalOnly, "no-local-only", false, "you made no local-only posts on your glitch-soc server")
@@ -59,10 +61,15 @@ same command again goes on from there, and never makes a post twice.`,
 			return err
 		}
 		// Nothing in the file can settle a warning, so a member who is there to read it gets the last word.
-		if keyboard, ok := s.in.(io.Writer); ok && isTerminal(keyboard) && isTerminal(s.notes) && len(found.cautions) > 0 {
-			if err := s.confirm(*yes, "These posts are about to become public."); err != nil {
-				return err
-			}
+		keyboard, ok := s.in.(io.Writer)
+		switch canAsk := ok && isTerminal(keyboard) && isTerminal(s.notes) && !*yes; {
+		case canAsk && len(found.cautions) > 0:
+			err = s.confirm(false, "These posts are about to become public.")
+		case found.maybeProtected:
+			err = errMaybeProtected
+		}
+		if err != nil {
+			return err
 		}
 		return s.importPosts(ctx, found, *as, cmp.Or(*name, found.name()))
 	}).RunE
@@ -74,7 +81,10 @@ same command again goes on from there, and never makes a post twice.`,
 		if err != nil {
 			return err
 		}
-		asJSON, _ := flags.GetBool("json") // withPeer defines it
+		asJSON, _ := flags.GetBool("json")  // withPeer defines it
+		if asJSON && found.maybeProtected { // the lines could be imported, and would not carry the doubt
+			return errMaybeProtected
+		}
 		return previewImport(cmd.Context(), found, cmd.OutOrStdout(), asJSON)
 	}
 	return cmd

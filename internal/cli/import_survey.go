@@ -20,6 +20,11 @@ import (
 // maxListedProblems keeps a file that is wrong on every line from filling the screen.
 const maxListedProblems = 5
 
+const maybeProtectedWarning = "a Twitter archive looks public if the account was protected over six months before it was made. Go on only if yours was public."
+
+var errMaybeProtected = api.Errorf(api.ErrInvalid,
+	"the archive does not show whether the Twitter account was protected, so nothing was published. If it was public, add --was-public")
+
 // A survey is the first reading of a file to import. It finds mistakes while nothing
 // is published yet, and gives the total that progress is measured against.
 type survey struct {
@@ -32,6 +37,8 @@ type survey struct {
 	problems map[archive.Reason][]string // the first few
 	cautions []string
 	digest   []byte // of the records, in order
+
+	maybeProtected bool // there are tweets of an account that is not known to have been public
 }
 
 // survey reads the file once, and says on notes what it found.
@@ -63,6 +70,9 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 	case s.posts == 0 && len(s.leftOut) == 0:
 		return nil, api.Errorf(api.ErrInvalid, "%s holds no posts", path)
 	}
+	if s.maybeProtected = s.maybeProtected && !f.wasPublic; s.maybeProtected {
+		s.cautions = append(s.cautions, maybeProtectedWarning)
+	}
 	s.describe(notes)
 	return s, nil
 }
@@ -82,6 +92,7 @@ func (s *survey) add(record archive.Record, digest io.Writer) {
 	if record.Caution != "" && !slices.Contains(s.cautions, record.Caution) {
 		s.cautions = append(s.cautions, record.Caution)
 	}
+	s.maybeProtected = s.maybeProtected || record.MaybeProtected
 	fmt.Fprintln(digest, record.Time.UnixMicro(), len(record.Text), record.Text)
 }
 

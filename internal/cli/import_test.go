@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/fstest"
 	"testing/synctest"
 	"time"
 
@@ -206,5 +207,40 @@ func TestImportChecksTheWholeFileFirst(t *testing.T) {
 	}
 	if code, stdout, stderr := run("--skip-bad", path); code != exitOK || stdout != "imported 2 posts\n" {
 		t.Errorf("exit %d: %s%s", code, stdout, stderr)
+	}
+}
+
+func TestImportStopsAtATwitterAccountThatMayHaveBeenProtected(t *testing.T) {
+	const unprotected = `{"protectedHistory":{"protectedAt":"2021-02-01T00:00:00.000Z","action":"Unprotect"}}`
+	for name, c := range map[string]struct {
+		history, user    string
+		flags            []string
+		stops, publishes bool
+	}{
+		"silent archive":      {stops: true},
+		"flags for other use": {flags: []string{"--yes", "--skip-bad", "--no-circle"}, stops: true},
+		"lines to import":     {flags: []string{"--dry-run", "--json"}, stops: true},
+		"preview":             {flags: []string{"--dry-run"}},
+		"the member's word":   {flags: []string{"--was-public"}, publishes: true},
+		"the archive's word":  {history: unprotected, publishes: true},
+		"the tweet's word":    {user: `"protected":false`, publishes: true},
+		"known to be private": {history: strings.Replace(unprotected, "Unprotect", "Protect", 1), flags: []string{"--was-public"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			if err := os.CopyFS(dir, fstest.MapFS{
+				"protected-history.js": {Data: []byte("window.YTD.protected_history.part0 = [" + c.history + "]")},
+				"tweets.js": {Data: []byte(`window.YTD.tweets.part0 = [{"tweet":{"id_str":"1","full_text":"hello",
+					"created_at":"Wed Jan 01 10:00:00 +0000 2020","user":{` + c.user + `}}}]`)},
+			}); err != nil {
+				t.Fatal(err)
+			}
+			peer := newScriptedPublisher(func(string, int) (api.State, error) { return api.Saved, nil })
+			code, stdout, stderr := importThrough(t, peer)(append(c.flags, dir)...)
+			stopped := code == exitUsage && !strings.Contains(stdout, "hello") && strings.Contains(stderr, "--was-public")
+			if stopped != c.stops || !stopped && code != exitOK || (len(peer.offers) > 0) != c.publishes {
+				t.Errorf("exit %d after offering %v: %s%s", code, peer.offers, stdout, stderr)
+			}
+		})
 	}
 }
