@@ -275,6 +275,3 @@ func (o *Overlay) awaitCandidates(ctx context.Context) {
 		}
 	}
 }
-
-// grace is the time in which nearly every running peer answers.
-func (o *Overlay) grace() time.Duration { return 200*time.Millisecond + 2*o.ep.TypicalRTT() }

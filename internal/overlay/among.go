@@ -13,27 +13,27 @@ const shortWeight = 0.05
 
 // Among draws up to n other members on an arc from those that this peer knows to be well. A contact
 // stands for the members around it, so that many peers' draws fall evenly on the arc.
-func (o *Overlay) Among(arc ring.Arc, n int) []transport.Peer {
+func (rt *router) Among(arc ring.Arc, n int) []transport.Peer {
 	type ticket struct {
 		peer transport.Peer
 		draw float64
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
 	var tickets []ticket
 	enter := func(m Member, weight float64) {
-		if arc.Contains(m.Pos) && m.ID != o.id && !o.suspected(m.ID) && !o.distrusted(m.ID) {
-			if o.ep.Short(m.ID) {
+		if arc.Contains(m.Pos) && m.ID != rt.id && !rt.near.suspected(m.ID) && !rt.distrusted(m.ID) {
+			if rt.ep.Short(m.ID) {
 				weight *= shortWeight
 			}
-			tickets = append(tickets, ticket{m.Peer, o.rng.ExpFloat64() / weight})
+			tickets = append(tickets, ticket{m.Peer, rt.rng.ExpFloat64() / weight})
 		}
 	}
-	view, size := o.currentView(), o.size()
+	view, size := rt.near.currentView(), rt.near.size()
 	for _, m := range view.Members {
 		enter(m, 1)
 	}
-	for _, c := range o.contacts.list {
+	for _, c := range rt.contacts.list {
 		if c.state == healthy && (len(view.Members) == 0 || !view.Arc.Contains(c.Pos)) {
 			enter(c.Member, ContactSpacing(1/size)*size)
 		}

@@ -90,7 +90,7 @@ func (o *Overlay) digest(b band, ballot *Ballot) (DigestReply, error) {
 	o.mu.Lock()
 	ours, total := o.table.sums(b.span)
 	o.mu.Unlock()
-	rep, err := ask(o.ctx, o, DigestMethod, b.partner, Digest{Span: b.span, Sum: total, Ballot: ballot}, 2*o.patience())
+	rep, err := ask(o.ctx, o.router, DigestMethod, b.partner, Digest{Span: b.span, Sum: total, Ballot: ballot}, 2*o.patience())
 	if !answered(err) && len(b.spares) > 0 {
 		next := band{b.span, b.spares[0], b.spares[1:], b.near}
 		o.tasks.spawn(func() { _, _ = o.digest(next, nil) })

@@ -59,7 +59,9 @@ func (o *Overlay) take(ctx context.Context, c *census) (void bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	poll := func(p transport.Peer) {
-		call := func() (DigestReply, error) { return ask(ctx, o, DigestMethod, p, Digest{Ballot: &c.ballot}, c.pass) }
+		call := func() (DigestReply, error) {
+			return ask(ctx, o.router, DigestMethod, p, Digest{Ballot: &c.ballot}, c.pass)
+		}
 		if i := slices.IndexFunc(c.bands, func(b band) bool { return b.partner == p }); i >= 0 {
 			b := c.bands[i]
 			c.bands, call = slices.Delete(c.bands, i, i+1), func() (DigestReply, error) { return o.digest(b, &c.ballot) }

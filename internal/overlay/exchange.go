@@ -162,7 +162,7 @@ func (o *Overlay) exchange(ctx context.Context, p transport.Peer, f fetch) (out 
 	var seen []uint32 // sent on earlier pages, whether or not we took them
 	for range f.pages {
 		req := o.exchangeRequest(f, seen)
-		rep, err := ask(ctx, o, ExchangeMethod, p, req, exchangeTime)
+		rep, err := ask(ctx, o.router, ExchangeMethod, p, req, exchangeTime)
 		if err != nil {
 			return out, err
 		}

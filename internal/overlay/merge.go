@@ -179,24 +179,3 @@ func (o *Overlay) anyoneThere(ctx context.Context) bool {
 	o.mu.Unlock()
 	return few || o.anyAnswers(ctx, peers) || visited
 }
-
-// anyAnswers pings peers at once and returns at the first answer.
-func (o *Overlay) anyAnswers(ctx context.Context, peers []transport.Peer) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results := make(chan bool, len(peers))
-	for _, p := range peers {
-		if !o.tasks.spawn(func() {
-			_, err := o.ping(ctx, p, o.patience())
-			results <- answered(err)
-		}) {
-			return false
-		}
-	}
-	for range peers {
-		if <-results {
-			return true
-		}
-	}
-	return false
-}

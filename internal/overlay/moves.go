@@ -60,7 +60,7 @@ func (o *Overlay) askAround(peers []transport.Peer, told netip.AddrPort) {
 }
 
 func (o *Overlay) askWhere(p transport.Peer) {
-	rep, err := ask(o.ctx, o, WhereMethod, p, Empty{}, o.patience())
+	rep, err := ask(o.ctx, o.router, WhereMethod, p, Empty{}, o.patience())
 	if err != nil {
 		return
 	}

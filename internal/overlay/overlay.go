@@ -12,8 +12,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/network"
@@ -52,27 +50,17 @@ type Config struct {
 	Verify func(pub, msg, sig []byte) bool
 }
 
-// Overlay is one peer's knowledge of the others. It is safe for concurrent use.
+// Overlay is one peer's knowledge of the others: its membership of the ring, and the router by which it
+// finds the rest. It is safe for concurrent use.
 type Overlay struct {
-	cfg     Config
-	ep      *transport.Endpoint
-	clock   *clock.Clock
-	log     *slog.Logger
-	id      transport.ID
-	network [16]byte
-
-	ctx    context.Context
-	cancel context.CancelFunc
-	tasks  tasks
+	*router
 
 	changed    signal // to the overlay's user
 	wakeRounds signal
-	wakeUpkeep signal
 	wakeReach  signal
 	wakeSaver  signal
 
-	mu       sync.Mutex // guards all below; never held while sending, verifying or waiting
-	rng      *rand.Rand
+	// host.mu guards all below.
 	joined   bool
 	self     Member
 	own      membership
@@ -83,8 +71,6 @@ type Overlay struct {
 	gossip   gossip
 	pending  map[transport.ID]*candidate
 	suspects map[transport.ID]struct{}
-	contacts contacts
-	others   strangers
 	turns    turns
 	moves    moves
 	unsaved  unsaved
@@ -106,22 +92,19 @@ func New(cfg Config) (*Overlay, error) {
 	}
 	cfg.Advertise = netip.AddrPortFrom(cfg.Advertise.Addr().Unmap(), cfg.Advertise.Port())
 	o := &Overlay{
-		cfg: cfg, ep: cfg.Endpoint, clock: cfg.Clock, log: cfg.Log, rng: cfg.Rand,
-		id: cfg.Endpoint.ID(), network: cfg.Rules.ID(),
-		changed: newSignal(), wakeRounds: newSignal(), wakeUpkeep: newSignal(),
+		changed: newSignal(), wakeRounds: newSignal(),
 		wakeReach: newSignal(), wakeSaver: newSignal(),
 		gossip:   newGossip(),
 		pending:  map[transport.ID]*candidate{},
 		suspects: map[transport.ID]struct{}{},
-		others:   strangers{distrusted: map[transport.ID]time.Duration{}},
 	}
-	o.ctx, o.cancel = context.WithCancel(context.Background())
+	o.router = newRouter(newHost(cfg), o)
 	if err := o.start(); err != nil {
 		o.cancel()
 		return nil, err
 	}
 	o.serveAll()
-	o.tasks.spawn(o.keepContacts)
+	o.tasks.spawn(o.keepJoined)
 	o.tasks.spawn(o.keepSaved)
 	if !cfg.ClientOnly {
 		o.tasks.spawn(o.keepStanding)
@@ -244,33 +227,6 @@ func (o *Overlay) tableChanged() {
 	o.changed.raise()
 }
 
-func (o *Overlay) place(p transport.Peer) Member {
-	return Member{Peer: p, Pos: o.cfg.Rules.Position(p)}
-}
-
-// admissible reports whether a peer that someone has named could be a member of this network.
-func (o *Overlay) admissible(p transport.Peer) bool {
-	return o.dialable(p.Addr) && network.HasWork(p.ID[:], o.cfg.Rules.Work)
-}
-
-// Admissible is admissible for the overlay's user, which must not be pointed at other hosts either.
-func (o *Overlay) Admissible(p transport.Peer) bool { return o.admissible(p) }
-
-// dialable keeps other people's words from pointing this peer at a group of hosts or, on a
-// public network, at its own private ones.
-func (o *Overlay) dialable(addr netip.AddrPort) bool {
-	ip := addr.Addr()
-	if o.cfg.Rules.Public {
-		return addr.Port() != 0 && network.IsPublic(ip)
-	}
-	return addr.Port() != 0 && ip.Zone() == "" && (ip.IsGlobalUnicast() || ip.IsLoopback())
-}
-
-// patience is how long to wait for a reply, resends included, before moving on.
-func (o *Overlay) patience() time.Duration {
-	return min(max(5*o.ep.TypicalRTT(), time.Second), 3*time.Second)
-}
-
 func (o *Overlay) status() Status {
 	return Status{
 		Member: o.own.member, Standing: o.level(), Size: uint32(min(o.size()+0.5, maxSize)), Wall: o.clock.Wall().UnixMilli(),
@@ -282,10 +238,6 @@ func (o *Overlay) servePing(transport.Peer, Empty) (Status, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.status(), nil
-}
-
-func (o *Overlay) ping(ctx context.Context, p transport.Peer, limit time.Duration) (Status, error) {
-	return ask(ctx, o, PingMethod, p, Empty{}, limit)
 }
 
 // pick returns up to n of the items, at random. It reorders items.

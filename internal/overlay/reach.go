@@ -180,7 +180,7 @@ func (o *Overlay) testAddress(ctx context.Context, via transport.Peer, req Reach
 	t := &reachTest{Reach: req, via: via.ID, expires: o.clock.Elapsed() + limit}
 	o.reach.test = t
 	o.mu.Unlock()
-	rep, err := ask(ctx, o, ReachMethod, via, req, limit)
+	rep, err := ask(ctx, o.router, ReachMethod, via, req, limit)
 	if rep.Misdirected {
 		o.greetSeeds(ctx) // the network has taken its realm since we were greeted
 	}

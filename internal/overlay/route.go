@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -56,30 +55,30 @@ type RouteOptions struct {
 
 // Route finds the members at pos. Each Route on the channel comes from a different peer, by a
 // different path. The channel is closed when all paths are done or ctx ends, and need not be drained.
-func (o *Overlay) Route(ctx context.Context, pos ring.Position, opts RouteOptions) <-chan Route {
+func (rt *router) Route(ctx context.Context, pos ring.Position, opts RouteOptions) <-chan Route {
 	usual := defaultPaths
 	if opts.Sparing {
 		usual = agreeingPaths
-	} else if o.hurries(opts.Class) {
+	} else if rt.hurries(opts.Class) {
 		usual = searchPaths
 	}
 	paths := min(cmp.Or(max(opts.Paths, 0), usual), maxHops)
 	routes := make(chan Route, max(paths, searchPaths)+1)
-	o.mu.Lock()
-	self := o.self.Peer
-	peers, local := o.ownHolders(pos)
-	o.mu.Unlock()
+	rt.mu.Lock()
+	self, _ := rt.near.whoAmI()
+	peers, local := rt.ownHolders(pos)
+	rt.mu.Unlock()
 
-	started := o.tasks.spawn(func() {
+	started := rt.tasks.spawn(func() {
 		defer close(routes)
 		if local {
-			note, peers := o.annotate(self, pos, opts.Note, peers)
-			routes <- Route{From: self, Local: true, Peers: peers, Note: note}
+			note, peers := rt.annotate(self.Peer, pos, opts.Note, peers)
+			routes <- Route{From: self.Peer, Local: true, Peers: peers, Note: note}
 			if opts.Paths <= 0 {
 				return
 			}
 		}
-		w := o.lookup(pos, opts, func(r Route) { routes <- r }, paths)
+		w := rt.lookup(pos, opts, func(r Route) { routes <- r }, paths)
 		w.optional = local
 		w.run(ctx)
 	})
@@ -90,40 +89,40 @@ func (o *Overlay) Route(ctx context.Context, pos ring.Position, opts RouteOption
 }
 
 // hurries reports whether lookups of a class spend bytes, and the quickest peers' upload, to save time.
-func (o *Overlay) hurries(class transport.Class) bool {
-	return class == transport.Search && !o.ep.Strained()
+func (rt *router) hurries(class transport.Class) bool {
+	return class == transport.Search && !rt.ep.Strained()
 }
 
 // lookUp returns the members at pos on one other peer's word, or nothing if ctx ends first.
-func (o *Overlay) lookUp(ctx context.Context, pos ring.Position) (peers []transport.Peer) {
-	o.lookup(pos, RouteOptions{Class: transport.Membership}, func(r Route) { peers = r.Peers }, 1).run(ctx)
+func (rt *router) lookUp(ctx context.Context, pos ring.Position) (peers []transport.Peer) {
+	rt.lookup(pos, RouteOptions{Class: transport.Membership}, func(r Route) { peers = r.Peers }, 1).run(ctx)
 	return slices.Clone(peers)
 }
 
-func (o *Overlay) lookup(pos ring.Position, opts RouteOptions, found func(Route), paths int) *walk[Route] {
+func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route), paths int) *walk[Route] {
 	method := LookupMethod
 	method.Class, method.ReplyBytes = opts.Class, lookupReplyBytes+opts.NoteBytes
 	w := &walk[Route]{
-		o: o, pos: pos, want: paths, hurried: o.hurries(opts.Class), needed: opts.Needed,
+		rt: rt, pos: pos, want: paths, hurried: rt.hurries(opts.Class), needed: opts.Needed,
 		tolerated: btoi(opts.Class == transport.Search),
 		ask: func(ctx context.Context, p transport.Peer) step[Route] {
-			rep, err := ask(ctx, o, method, p, Lookup{Pos: pos, Note: opts.Note}, hopTime)
+			rep, err := ask(ctx, rt, method, p, Lookup{Pos: pos, Note: opts.Note}, hopTime)
 			if errors.Is(err, transport.ErrBusy) {
-				o.spare(p)
+				rt.spare(p)
 				return step[Route]{busy: true}
 			}
 			if err != nil {
 				return step[Route]{}
 			}
-			peers := o.named(rep.Peers)
+			peers := rt.named(rep.Peers)
 			if !rep.Covers {
 				return step[Route]{peers: peers}
 			}
 			behind := make([]ring.Position, len(peers))
 			for i, peer := range peers {
-				behind[i] = o.cfg.Rules.Position(peer) - pos
+				behind[i] = rt.cfg.Rules.Position(peer) - pos
 			}
-			if noteOnly := len(rep.Peers) == 0 && len(rep.Note) > 0; !noteOnly && !o.plausible(behind) {
+			if noteOnly := len(rep.Peers) == 0 && len(rep.Note) > 0; !noteOnly && !rt.plausible(behind) {
 				return step[Route]{}
 			}
 			return step[Route]{value: Route{From: p, Peers: peers, Behind: behind, Note: rep.Note}, final: true, peers: slices.Clone(peers)}
@@ -142,13 +141,13 @@ func (o *Overlay) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 			}
 		}
 		// A route that two liars could have agreed on takes a third.
-		if opts.Sparing && (w.disputed || o.farFetched(r.Behind) || opts.Weighty != nil && opts.Weighty(r.Note)) {
+		if opts.Sparing && (w.disputed || rt.farFetched(r.Behind) || opts.Weighty != nil && opts.Weighty(r.Note)) {
 			want = max(want, defaultPaths)
 		}
 		if want > w.want {
 			asked = time.Now()
 		}
-		r.OthersDue = asked.Add(max(o.ep.LateRTT(), minAnswerTime))
+		r.OthersDue = asked.Add(max(rt.ep.LateRTT(), minAnswerTime))
 		found(r)
 		return want
 	}
@@ -156,15 +155,15 @@ func (o *Overlay) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 }
 
 // farFetched reports whether a route's replicas lie unusually far behind its position.
-func (o *Overlay) farFetched(behind []ring.Position) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return len(behind) > 0 && o.spanInGaps(behind[:min(len(behind), ring.Replicas)]) > usualSpan
+func (rt *router) farFetched(behind []ring.Position) bool {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	return len(behind) > 0 && rt.spanInGaps(behind[:min(len(behind), ring.Replicas)]) > usualSpan
 }
 
 // spanInGaps is how far the last of some peers lies behind a position, in mean gaps between members.
-func (o *Overlay) spanInGaps(behind []ring.Position) float64 {
-	return float64(slices.Max(behind)) / ringSize * o.size()
+func (rt *router) spanInGaps(behind []ring.Position) float64 {
+	return float64(slices.Max(behind)) / ringSize * rt.near.size()
 }
 
 // alike reports whether two routes name the same replicas, but for a stale entry.
@@ -177,90 +176,86 @@ func alike(a, b []transport.Peer) bool {
 }
 
 // plausible reports whether peers lie as close behind a position as the first members there would.
-func (o *Overlay) plausible(behind []ring.Position) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
+func (rt *router) plausible(behind []ring.Position) bool {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
 	if len(behind) < RoutePeers {
-		return o.size() <= float64(3*len(behind)) // it claims to name every member
+		return rt.near.size() <= float64(3*len(behind)) // it claims to name every member
 	}
-	return o.spanInGaps(behind) <= maxSpan
-}
-
-// covers reports whether this peer can answer for pos from its own table.
-func (o *Overlay) covers(pos ring.Position) bool {
-	return o.storing() && o.table.arc().Contains(pos) && o.level() != standing.CutOff && o.currentView().Covers(pos)
+	return rt.spanInGaps(behind) <= maxSpan
 }
 
 // holders returns the first members at pos, if the table covers it.
-func (o *Overlay) holders(pos ring.Position) ([]transport.Peer, bool) {
-	if !o.covers(pos) {
+func (rt *router) holders(pos ring.Position) ([]transport.Peer, bool) {
+	if !rt.near.covers(pos) {
 		return nil, false
 	}
 	peers := make([]transport.Peer, 0, RoutePeers)
-	for _, m := range o.currentView().Successors(pos, RoutePeers) {
+	for _, m := range rt.near.currentView().Successors(pos, RoutePeers) {
 		peers = append(peers, m.Peer)
 	}
-	slices.SortStableFunc(peers, func(a, b transport.Peer) int { return btoi(o.suspected(a.ID)) - btoi(o.suspected(b.ID)) })
+	slices.SortStableFunc(peers, func(a, b transport.Peer) int { return btoi(rt.near.suspected(a.ID)) - btoi(rt.near.suspected(b.ID)) })
 	return peers, true
 }
 
 // ownHolders is holders for this peer's own lookups.
-func (o *Overlay) ownHolders(pos ring.Position) ([]transport.Peer, bool) {
-	if o.tooFar(pos) {
+func (rt *router) ownHolders(pos ring.Position) ([]transport.Peer, bool) {
+	if rt.tooFar(pos) {
 		return nil, false
 	}
-	return o.holders(pos)
+	return rt.holders(pos)
 }
 
 // tooFar reports whether the rules keep this peer from using its table for pos.
-func (o *Overlay) tooFar(pos ring.Position) bool {
-	return o.cfg.Rules.Far && distance(o.table.center, pos) > radius(o.cfg.Rules, fullSize)
+func (rt *router) tooFar(pos ring.Position) bool {
+	self, _ := rt.near.whoAmI()
+	return rt.cfg.Rules.Far && distance(self.Pos, pos) > radius(rt.cfg.Rules, fullSize)
 }
 
 // annotate lets the overlay's user add to an answer.
-func (o *Overlay) annotate(from transport.Peer, pos ring.Position, note []byte, peers []transport.Peer) ([]byte, []transport.Peer) {
-	if o.cfg.OnRoute == nil {
+func (rt *router) annotate(from transport.Peer, pos ring.Position, note []byte, peers []transport.Peer) ([]byte, []transport.Peer) {
+	if rt.cfg.OnRoute == nil {
 		return nil, peers
 	}
-	reply, omitPeers := o.cfg.OnRoute(from, pos, note)
+	reply, omitPeers := rt.cfg.OnRoute(from, pos, note)
 	if omitPeers && len(note) > 0 {
 		peers = nil
 	}
 	return reply, peers
 }
 
-func (o *Overlay) serveLookup(from transport.Peer, req Lookup) (rep LookupReply, _ error) {
-	o.mu.Lock()
-	rep.Status = o.status()
-	if rep.Peers, rep.Covers = o.holders(req.Pos); !rep.Covers {
-		rep.Peers = o.closer(req.Pos, from.ID)
+func (rt *router) serveLookup(from transport.Peer, req Lookup) (rep LookupReply, _ error) {
+	rt.mu.Lock()
+	rep.Status = rt.near.status()
+	if rep.Peers, rep.Covers = rt.holders(req.Pos); !rep.Covers {
+		rep.Peers = rt.closer(req.Pos, from.ID)
 	}
-	o.mu.Unlock()
+	rt.mu.Unlock()
 	if rep.Covers {
-		if rep.Note, rep.Peers = o.annotate(from, req.Pos, req.Note, rep.Peers); len(rep.Note)+len(rep.Peers) == 0 {
+		if rep.Note, rep.Peers = rt.annotate(from, req.Pos, req.Note, rep.Peers); len(rep.Note)+len(rep.Peers) == 0 {
 			return rep, transport.ErrSilent
 		}
-		rep.Status.Wall = o.clock.Wall().UnixMilli() // OnRoute may have taken a while
+		rep.Status.Wall = rt.clock.Wall().UnixMilli() // OnRoute may have taken a while
 	}
 	return rep, nil
 }
 
 // Contacts returns up to n peers whose tables should cover pos, the quickest first.
-func (o *Overlay) Contacts(pos ring.Position, n int) []transport.Peer {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	peers := o.candidates(pos, true)
+func (rt *router) Contacts(pos ring.Position, n int) []transport.Peer {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	peers := rt.candidates(pos, true)
 	return peers[:min(len(peers), n)]
 }
 
 // PeerNear returns a live peer whose table should cover pos, or failing that the nearest known.
 // It chooses at random among those that would do.
-func (o *Overlay) PeerNear(pos ring.Position) (transport.Peer, bool) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	peers := o.candidates(pos, false)
+func (rt *router) PeerNear(pos ring.Position) (transport.Peer, bool) {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	peers := rt.candidates(pos, false)
 	if len(peers) == 0 {
 		return transport.Peer{}, false
 	}
-	return peers[o.rng.IntN(min(closerPeers, (len(peers)+1)/2))], true
+	return peers[rt.rng.IntN(min(closerPeers, (len(peers)+1)/2))], true
 }

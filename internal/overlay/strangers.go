@@ -69,70 +69,65 @@ func appendLast[T comparable](items []T, item T, limit int) []T {
 
 // Distrust notes that a peer has lied to this one. For an hour it is asked last, and what it
 // pushes is ignored. The evidence must be our own: distrust is never passed on.
-func (o *Overlay) Distrust(id transport.ID) {
-	now := o.clock.Elapsed()
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if len(o.others.distrusted) >= maxDistrusted {
-		first := slices.Min(slices.Collect(maps.Values(o.others.distrusted)))
-		maps.DeleteFunc(o.others.distrusted, func(_ transport.ID, until time.Duration) bool { return until <= max(first, now) })
+func (rt *router) Distrust(id transport.ID) {
+	now := rt.clock.Elapsed()
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	if len(rt.others.distrusted) >= maxDistrusted {
+		first := slices.Min(slices.Collect(maps.Values(rt.others.distrusted)))
+		maps.DeleteFunc(rt.others.distrusted, func(_ transport.ID, until time.Duration) bool { return until <= max(first, now) })
 	}
-	if id != o.id {
-		o.others.distrusted[id] = now + distrustTime
+	if id != rt.id {
+		rt.others.distrusted[id] = now + distrustTime
 	}
 }
 
 // Distrusted reports whether a peer has lately lied to this one.
-func (o *Overlay) Distrusted(id transport.ID) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.distrusted(id)
+func (rt *router) Distrusted(id transport.ID) bool {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	return rt.distrusted(id)
 }
 
-func (o *Overlay) distrusted(id transport.ID) bool {
-	until, ok := o.others.distrusted[id]
-	return ok && o.clock.Elapsed() < until
+func (rt *router) distrusted(id transport.ID) bool {
+	until, ok := rt.others.distrusted[id]
+	return ok && rt.clock.Elapsed() < until
 }
 
 // heard learns from a reply: the time, the network's size, and perhaps a contact.
-func (o *Overlay) heard(p transport.Peer, s Status, took time.Duration) {
-	if p.ID == o.id {
+func (rt *router) heard(p transport.Peer, s Status, took time.Duration) {
+	if p.ID == rt.id {
 		return
 	}
-	rtt, ok := o.ep.RTT(p.ID)
+	rtt, ok := rt.ep.RTT(p.ID)
 	if !ok || rtt > took {
 		rtt = took
 	}
-	m, now := o.place(p), o.clock.Elapsed()
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.others.heardAt = now
-	o.footing.state.Saw(m, now)
-	c := o.contacts.find(m)
-	elsewhere := s.Member && s.Realm != network.RealmOf(p.Addr)
-	if elsewhere && s.Realm < network.NumRealms {
-		o.reach.outside = new(s.Realm)
-	}
-	if !s.Member || elsewhere || o.distrusted(p.ID) {
+	m, now := rt.place(p), rt.clock.Elapsed()
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	rt.others.heardAt = now
+	rt.near.heardFrom(m, s)
+	c := rt.contacts.find(m)
+	if !s.Member || s.Realm != network.RealmOf(p.Addr) || rt.distrusted(p.ID) {
 		if c != nil {
 			c.state, c.checkedAt = failed, now
 		}
 		return
 	}
-	o.reach.outside = nil
-	if took < sampleTime || !o.others.timed {
-		o.clock.Observe(p.ID, time.UnixMilli(s.Wall), rtt)
-		o.others.timed = true
+	if took < sampleTime || !rt.others.timed {
+		rt.clock.Observe(p.ID, time.UnixMilli(s.Wall), rtt)
+		rt.others.timed = true
 	}
-	o.others.report(p.ID, s.Size, now)
+	rt.others.report(p.ID, s.Size, now)
 
-	if size := o.size(); c == nil && o.contacts.wants(m.Pos, size) && o.admissible(p) {
+	if size := rt.near.size(); c == nil && rt.contacts.wants(m.Pos, size) && rt.admissible(p) {
 		c = &contact{Member: m, amongst: float32(size)}
-		if slices.Contains(o.others.seeds, p) {
+		if slices.Contains(rt.others.seeds, p) {
 			c.amongst = 1 // everybody knows the seeds, so they are the first to be replaced
 		}
-		o.contacts.add(c, size)
-		o.unsaved.tables = true
+		rt.contacts.add(c, size)
+		rt.near.contactsChanged()
 	}
 	if c != nil {
 		c.rtt, c.checkedAt, c.state = rtt, now, healthy
@@ -140,22 +135,22 @@ func (o *Overlay) heard(p transport.Peer, s Status, took time.Duration) {
 }
 
 // spare notes that a peer was too busy for a lookup.
-func (o *Overlay) spare(p transport.Peer) {
-	m, now := o.place(p), o.clock.Elapsed()
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if c := o.contacts.find(m); c != nil {
+func (rt *router) spare(p transport.Peer) {
+	m, now := rt.place(p), rt.clock.Elapsed()
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	if c := rt.contacts.find(m); c != nil {
 		c.busyUntil = now + spareTime
 	}
 }
 
 // missed notes that a peer had not answered when we stopped waiting.
-func (o *Overlay) missed(p transport.Peer, waited time.Duration) {
-	m := o.place(p)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if c := o.contacts.find(m); c != nil && c.state == healthy && waited > c.rtt+c.rtt/2+50*time.Millisecond {
+func (rt *router) missed(p transport.Peer, waited time.Duration) {
+	m := rt.place(p)
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	if c := rt.contacts.find(m); c != nil && c.state == healthy && waited > c.rtt+c.rtt/2+50*time.Millisecond {
 		c.state = doubted
-		o.wakeUpkeep.raise()
+		rt.wakeUpkeep.raise()
 	}
 }

@@ -48,33 +48,33 @@ func Resolve(tags []Tag, members []transport.ID) (found []transport.ID) {
 
 // Signers returns, from this peer's own table, those who may sign for pos: the first eight members
 // there, and those who were in the last two minutes. near is false if the table does not reach so far.
-func (o *Overlay) Signers(pos ring.Position) (signers []transport.ID, near bool) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if !o.covers(pos) || o.tooFar(pos) {
+func (rt *router) Signers(pos ring.Position) (signers []transport.ID, near bool) {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	if !rt.near.covers(pos) || rt.tooFar(pos) {
 		return nil, false
 	}
-	return o.table.signers(pos, o.clock.Elapsed(), vouchMemory), true
+	return rt.near.signers(pos, vouchMemory), true
 }
 
 // Remembers reports whether peers are Signers, or were before they left up to an hour ago.
-func (o *Overlay) Remembers(pos ring.Position, peers []transport.ID) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if !o.covers(pos) {
+func (rt *router) Remembers(pos ring.Position, peers []transport.ID) bool {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	if !rt.near.covers(pos) {
 		return false
 	}
-	signers := o.table.signers(pos, o.clock.Elapsed(), forgetAfter)
+	signers := rt.near.signers(pos, forgetAfter)
 	return !slices.ContainsFunc(peers, func(id transport.ID) bool { return !slices.Contains(signers, id) })
 }
 
 // Vouch asks others for the Signers with some tags, and for the rest too if all is set. It returns those that most of three
 // contacts name. Where this peer has a table of its own, only most of the replicas that it knows there overrule that.
 // It asks however short the upload is, or writers would only come again, so the caller must ration it.
-func (o *Overlay) Vouch(ctx context.Context, pos ring.Position, tags []Tag, all bool) (vouched []transport.ID, err error) {
-	o.mu.Lock()
-	holders, _ := o.ownHolders(pos)
-	o.mu.Unlock()
+func (rt *router) Vouch(ctx context.Context, pos ring.Position, tags []Tag, all bool) (vouched []transport.ID, err error) {
+	rt.mu.Lock()
+	holders, _ := rt.ownHolders(pos)
+	rt.mu.Unlock()
 	holders = holders[:min(len(holders), ring.Replicas)]
 	method, req := VouchMethod, Vouch{Pos: pos, Only: tags}
 	if all {
@@ -84,7 +84,7 @@ func (o *Overlay) Vouch(ctx context.Context, pos ring.Position, tags []Tag, all 
 	majority, heard, decided := judges/2+1, 0, false
 	ayes, most := map[transport.ID]int{}, map[Tag]int{}
 	w := walk[[]transport.ID]{
-		o: o, pos: pos, want: majority, optional: len(holders) > 0, from: holders,
+		rt: rt, pos: pos, want: majority, optional: len(holders) > 0, from: holders,
 		take: func(named []transport.ID) int {
 			heard++
 			for i, id := range named {
@@ -103,30 +103,30 @@ func (o *Overlay) Vouch(ctx context.Context, pos ring.Position, tags []Tag, all 
 			return max(majority, heard+1)
 		},
 		ask: func(ctx context.Context, p transport.Peer) step[[]transport.ID] {
-			rep, err := ask(ctx, o, method, p, req, hopTime)
+			rep, err := ask(ctx, rt, method, p, req, hopTime)
 			named := rep.Signers[:min(len(rep.Signers), MaxSigners)]
-			return step[[]transport.ID]{value: named, final: err == nil && rep.Covers, peers: o.named(rep.Closer)}
+			return step[[]transport.ID]{value: named, final: err == nil && rep.Covers, peers: rt.named(rep.Closer)}
 		},
 	}
 	w.run(ctx)
-	if err := cmp.Or(ctx.Err(), o.ctx.Err()); err != nil && !decided {
+	if err := cmp.Or(ctx.Err(), rt.ctx.Err()); err != nil && !decided {
 		return nil, fmt.Errorf("%w: %w", ErrNoRoute, err)
 	}
 	return vouched, nil
 }
 
-func (o *Overlay) serveVouch(from transport.Peer, req Vouch) (VouchReply, error) {
+func (rt *router) serveVouch(from transport.Peer, req Vouch) (VouchReply, error) {
 	if len(req.Only) > vouchRanks {
 		return VouchReply{}, errBadRequest
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	rep := VouchReply{Status: o.status(), Covers: o.covers(req.Pos)}
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	rep := VouchReply{Status: rt.near.status(), Covers: rt.near.covers(req.Pos)}
 	if !rep.Covers {
-		rep.Closer = o.closer(req.Pos, from.ID)
+		rep.Closer = rt.closer(req.Pos, from.ID)
 		return rep, nil
 	}
-	for _, id := range o.table.signers(req.Pos, o.clock.Elapsed(), vouchMemory) {
+	for _, id := range rt.near.signers(req.Pos, vouchMemory) {
 		if len(rep.Signers) < MaxSigners && (len(req.Only) == 0 || slices.Contains(req.Only, TagOf(id))) {
 			rep.Signers = append(rep.Signers, id)
 		}
@@ -162,8 +162,8 @@ func (r *Roster) Signers(pos ring.Position) (signers []transport.ID) {
 }
 
 // LooksUp reports whether the network is so large that a table holds only part of it, and signers must be looked up.
-func (o *Overlay) LooksUp() bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.cfg.Rules.Far || radius(o.cfg.Rules, o.size()) < halfRing
+func (rt *router) LooksUp() bool {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	return rt.cfg.Rules.Far || radius(rt.cfg.Rules, rt.near.size()) < halfRing
 }

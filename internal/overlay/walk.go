@@ -43,7 +43,7 @@ type path struct {
 
 // walk gathers answers about a position over disjoint paths.
 type walk[T any] struct {
-	o   *Overlay
+	rt  *router
 	pos ring.Position
 	ask func(context.Context, transport.Peer) step[T]
 	// take is given each answer, and returns how many are wanted in all.
@@ -80,15 +80,15 @@ type result[T any] struct {
 func (w *walk[T]) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(w.o.ctx, cancel)()
+	defer context.AfterFunc(w.rt.ctx, cancel)()
 	w.results = make(chan result[T])
 	for tries := 0; ; tries++ {
-		w.o.mu.Lock()
+		w.rt.mu.Lock()
 		if w.starts = w.from; len(w.from) == 0 {
-			w.starts = w.o.candidates(w.pos, w.hurried)
+			w.starts = w.rt.candidates(w.pos, w.hurried)
 		}
-		w.o.mu.Unlock()
-		w.cold, w.paths, w.asked = len(w.starts) < defaultPaths, nil, map[transport.ID]bool{w.o.id: true}
+		w.rt.mu.Unlock()
+		w.cold, w.paths, w.asked = len(w.starts) < defaultPaths, nil, map[transport.ID]bool{w.rt.id: true}
 		w.attempt(ctx)
 		if w.answers > 0 || w.optional || !sleep(ctx, backoff(firstRetry/2, maxHedge, tries)) {
 			return
@@ -97,9 +97,9 @@ func (w *walk[T]) run(ctx context.Context) {
 }
 
 func (w *walk[T]) attempt(ctx context.Context) {
-	pace := w.o.ep.TypicalRTT() * 3 / 2
+	pace := w.rt.ep.TypicalRTT() * 3 / 2
 	if w.hurried {
-		pace = min(pace, w.o.ep.LateRTT())
+		pace = min(pace, w.rt.ep.LateRTT())
 	}
 	pace = min(max(pace, minHedge), maxHedge)
 	timer := time.NewTimer(pace)
@@ -174,7 +174,7 @@ func (w *walk[T]) start(ctx context.Context) bool {
 // send asks the first peer of the queue that no path has asked.
 func (w *walk[T]) send(ctx context.Context, p *path, queue *[]transport.Peer) bool {
 	limit := maxHops
-	if w.o.ep.Headroom() == 0 { // then the silence may be of our own making, and more requests would prolong it
+	if w.rt.ep.Headroom() == 0 { // then the silence may be of our own making, and more requests would prolong it
 		limit = min(w.want+spareHops, limit)
 	}
 	for len(*queue) > 0 && len(w.asked) <= limit {
@@ -184,7 +184,7 @@ func (w *walk[T]) send(ctx context.Context, p *path, queue *[]transport.Peer) bo
 			continue
 		}
 		w.asked[peer.ID] = true
-		sent := w.o.tasks.spawn(func() {
+		sent := w.rt.tasks.spawn(func() {
 			select {
 			case w.results <- result[T]{w.ask(ctx, peer), p}:
 			case <-ctx.Done():
@@ -213,7 +213,7 @@ func (w *walk[T]) receive(ctx context.Context, r result[T]) {
 		return
 	}
 	p.next = append(p.next, r.peers[:min(len(r.peers), closerPeers)]...)
-	rules := w.o.cfg.Rules
+	rules := w.rt.cfg.Rules
 	slices.SortFunc(p.next, func(a, b transport.Peer) int {
 		return cmp.Compare(distance(w.pos, rules.Position(a)), distance(w.pos, rules.Position(b)))
 	})
@@ -223,16 +223,16 @@ func (w *walk[T]) receive(ctx context.Context, r result[T]) {
 
 // candidates returns the peers from which to look for pos, best first: quick contacts that cover
 // it, then nearby ones that may know better, then those that have let us down.
-func (o *Overlay) candidates(pos ring.Position, hurried bool) []transport.Peer {
+func (rt *router) candidates(pos ring.Position, hurried bool) []transport.Peer {
 	type ranked struct {
 		peer transport.Peer
 		tier int
 		cost float64
 	}
 	list := make([]ranked, 0, 3*minContacts)
-	reach, now := contactReach(o.cfg.Rules, o.size()), o.clock.Elapsed()
+	reach, now := contactReach(rt.cfg.Rules, rt.near.size()), rt.clock.Elapsed()
 	add := func(m Member, rtt time.Duration, state health, busy bool) {
-		if m.ID == o.id || slices.ContainsFunc(list, func(r ranked) bool { return r.peer.ID == m.ID }) {
+		if m.ID == rt.id || slices.ContainsFunc(list, func(r ranked) bool { return r.peer.ID == m.ID }) {
 			return
 		}
 		if !hurried {
@@ -240,31 +240,31 @@ func (o *Overlay) candidates(pos ring.Position, hurried bool) []transport.Peer {
 		}
 		if busy {
 			rtt += hopTime // after all others that cover it
-		} else if o.ep.Short(m.ID) {
+		} else if rt.ep.Short(m.ID) {
 			rtt += hopTime / 2 // or the quickest, who are everybody's contacts, would have none left for their shards
 		}
 		// The random factor spreads the load over contacts that are about as quick.
-		r := ranked{m.Peer, 2 * int(state), float64(rtt+time.Millisecond) * (1 + o.rng.Float64()/2)}
+		r := ranked{m.Peer, 2 * int(state), float64(rtt+time.Millisecond) * (1 + rt.rng.Float64()/2)}
 		if far := distance(pos, m.Pos); far > reach {
 			r.tier, r.cost = r.tier+1, float64(far)
 		}
-		if o.distrusted(m.ID) || o.suspected(m.ID) {
+		if rt.distrusted(m.ID) || rt.near.suspected(m.ID) {
 			r.tier += 2 * int(failed+1)
 		}
 		list = append(list, r)
 	}
-	for _, c := range o.contacts.near(pos, minContacts) {
+	for _, c := range rt.contacts.near(pos, minContacts) {
 		add(c.Member, c.rtt, c.state, now < c.busyUntil)
 	}
-	if o.reach.verdict.stores() && len(o.table.live) > 0 {
-		unknownRTT := 2 * o.ep.TypicalRTT()
-		for _, e := range pick(o.rng, o.table.around(pos, closerPeers), closerPeers) {
-			add(e.member(), unknownRTT, healthy, false)
+	if around := rt.near.around(pos, closerPeers); len(around) > 0 {
+		unknownRTT := 2 * rt.ep.TypicalRTT()
+		for _, m := range pick(rt.rng, around, closerPeers) {
+			add(m, unknownRTT, healthy, false)
 		}
 	}
 	if len(list) < minContacts {
-		for _, p := range o.others.seeds {
-			add(o.place(p), 0, failed, false)
+		for _, p := range rt.others.seeds {
+			add(rt.place(p), 0, failed, false)
 		}
 	}
 	slices.SortFunc(list, func(a, b ranked) int { return cmp.Or(cmp.Compare(a.tier, b.tier), cmp.Compare(a.cost, b.cost)) })
@@ -276,22 +276,18 @@ func (o *Overlay) candidates(pos ring.Position, hurried bool) []transport.Peer {
 }
 
 // closer returns the live peers that we know nearest to pos, for an asker that we cannot answer.
-func (o *Overlay) closer(pos ring.Position, asker transport.ID) []transport.Peer {
+func (rt *router) closer(pos ring.Position, asker transport.ID) []transport.Peer {
 	var known []Member
-	for _, c := range o.contacts.near(pos, closerPeers) {
+	for _, c := range rt.contacts.near(pos, closerPeers) {
 		if c.state == healthy {
 			known = append(known, c.Member)
 		}
 	}
-	if o.reach.verdict.stores() {
-		for _, e := range o.table.around(pos, closerPeers/2+1) {
-			known = append(known, e.member())
-		}
-	}
+	known = append(known, rt.near.around(pos, closerPeers/2+1)...)
 	slices.SortFunc(known, func(a, b Member) int { return cmp.Compare(distance(pos, a.Pos), distance(pos, b.Pos)) })
 	var peers []transport.Peer
 	for _, m := range slices.Compact(known) {
-		if len(peers) < closerPeers && m.ID != o.id && m.ID != asker && !o.suspected(m.ID) && !o.distrusted(m.ID) {
+		if len(peers) < closerPeers && m.ID != rt.id && m.ID != asker && !rt.near.suspected(m.ID) && !rt.distrusted(m.ID) {
 			peers = append(peers, m.Peer)
 		}
 	}
@@ -299,10 +295,10 @@ func (o *Overlay) closer(pos ring.Position, asker transport.ID) []transport.Peer
 }
 
 // named cleans a list of peers from the wire.
-func (o *Overlay) named(peers []transport.Peer) []transport.Peer {
+func (rt *router) named(peers []transport.Peer) []transport.Peer {
 	clean := make([]transport.Peer, 0, RoutePeers)
 	for _, p := range peers[:min(len(peers), RoutePeers)] {
-		if o.admissible(p) && !slices.ContainsFunc(clean, func(q transport.Peer) bool { return q.ID == p.ID }) {
+		if rt.admissible(p) && !slices.ContainsFunc(clean, func(q transport.Peer) bool { return q.ID == p.ID }) {
 			clean = append(clean, p)
 		}
 	}

@@ -220,16 +220,16 @@ func (r WhereReply) status() Status    { return r.Status }
 func (r ReachReply) status() Status    { return r.Status }
 
 // ask makes a call with a time limit, and learns from how it went.
-func ask[Req any, Rep reporter](ctx context.Context, o *Overlay, m transport.Method[Req, Rep], to transport.Peer, req Req, limit time.Duration) (Rep, error) {
+func ask[Req any, Rep reporter](ctx context.Context, rt *router, m transport.Method[Req, Rep], to transport.Peer, req Req, limit time.Duration) (Rep, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	began := o.clock.Elapsed()
-	rep, err := m.Call(ctx, o.ep, to, req)
-	took := o.clock.Elapsed() - began
+	began := rt.clock.Elapsed()
+	rep, err := m.Call(ctx, rt.ep, to, req)
+	took := rt.clock.Elapsed() - began
 	if err == nil {
-		o.heard(to, rep.status(), took)
+		rt.heard(to, rep.status(), took)
 	} else if !answered(err) {
-		o.missed(to, took)
+		rt.missed(to, took)
 	}
 	return rep, err
 }

@@ -1,0 +1,44 @@
+package overlay
+
+import (
+	"time"
+
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// These methods, with a few that membership uses itself, make an Overlay its router's neighbourhood.
+
+func (o *Overlay) whoAmI() (Member, bool) { return o.self, o.own.member }
+
+func (o *Overlay) covers(pos ring.Position) bool {
+	return o.storing() && o.table.arc().Contains(pos) && o.level() != standing.CutOff && o.currentView().Covers(pos)
+}
+
+func (o *Overlay) around(pos ring.Position, n int) (members []Member) {
+	if o.reach.verdict.stores() {
+		for _, e := range o.table.around(pos, n) {
+			members = append(members, e.member())
+		}
+	}
+	return members
+}
+
+func (o *Overlay) signers(pos ring.Position, goneFor time.Duration) []transport.ID {
+	return o.table.signers(pos, o.clock.Elapsed(), goneFor)
+}
+
+func (o *Overlay) heardFrom(m Member, s Status) {
+	o.footing.state.Saw(m, o.clock.Elapsed())
+	switch elsewhere := s.Realm != network.RealmOf(m.Addr); {
+	case !s.Member:
+	case elsewhere && s.Realm < network.NumRealms:
+		o.reach.outside = new(s.Realm)
+	case !elsewhere && !o.distrusted(m.ID):
+		o.reach.outside = nil
+	}
+}
+
+func (o *Overlay) contactsChanged() { o.unsaved.tables = true }

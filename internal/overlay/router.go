@@ -1,0 +1,46 @@
+package overlay
+
+import (
+	"context"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// router finds the members at any position, through contacts all round the ring. It changes no membership.
+type router struct {
+	*host
+	near       neighbourhood
+	wakeUpkeep signal
+
+	// host.mu guards these.
+	contacts contacts
+	others   strangers
+}
+
+// neighbourhood is all that routing knows of membership. Its methods need host.mu.
+type neighbourhood interface {
+	// whoAmI returns this peer's place, and whether it is a member.
+	whoAmI() (Member, bool)
+	status() Status
+	size() float64
+	currentView() *View
+	// covers reports whether this peer can answer for a position from its own table.
+	covers(ring.Position) bool
+	// around returns up to n members of the table on each side of a position, even without standing.
+	around(pos ring.Position, n int) []Member
+	signers(pos ring.Position, goneFor time.Duration) []transport.ID
+	suspected(transport.ID) bool
+	// heardFrom is told of each reply, and contactsChanged of each new contact.
+	heardFrom(Member, Status)
+	contactsChanged()
+}
+
+func newRouter(h *host, near neighbourhood) *router {
+	return &router{host: h, near: near, wakeUpkeep: newSignal(), others: strangers{distrusted: map[transport.ID]time.Duration{}}}
+}
+
+func (rt *router) ping(ctx context.Context, p transport.Peer, limit time.Duration) (Status, error) {
+	return ask(ctx, rt, PingMethod, p, Empty{}, limit)
+}
