@@ -1,5 +1,7 @@
 # Knowing which side of a cut one is on
 
+This is the first design. [cuts.md](cuts.md) tells what replaced its baseline, borrowing and healing. The sampling is unchanged.
+
 **Problem.** Five replicas that hear each other may still be on the small side of a cut, while the large side replaces
 them. Ids are random, so a sample of the peers that were lately alive shows the side's share. But in the storm
 several percent of any sample is frozen or asleep, and that must cost nothing.
