@@ -50,8 +50,9 @@ func Timetable(s *scenario.Settings, slow float64) (beforeTraffic, fromTraffic [
 	upkeep, traffic := coresNeeded(s)
 	quiet := max(1, slow*upkeep/(upkeep+traffic))
 	light, leadIn, waking := (quiet+slow)/2, min(s.Warmup, s.LeadIn+paceMargin), min(wakingTime, s.Settle)
+	last := min(paceMargin, waking) // the last searches are still timed
 	return []slowclock.Stage{{For: bootTime, Factor: slow}, {For: s.Idle + s.Warmup - leadIn, Factor: quiet}, {For: leadIn, Factor: slow}},
-		[]slowclock.Stage{{For: s.For, Factor: slow}, {For: waking, Factor: light}, {For: s.Settle - waking, Factor: quiet}, {For: auditWindow, Factor: light}}
+		[]slowclock.Stage{{For: s.For + last, Factor: slow}, {For: waking - last, Factor: light}, {For: s.Settle - waking, Factor: quiet}, {For: auditWindow, Factor: light}}
 }
 
 // followTimetable slows the clock of one of several machines, and moves the epoch from real time onto that clock.
