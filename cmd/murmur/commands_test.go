@@ -191,16 +191,19 @@ func TestTheNodeJSClientChecksSignatures(t *testing.T) {
 	}
 	peer := sharedPeers(t)[4]
 	newUser(t, peer.Dir).run(0, "saved", "post", "Polyglot 言葉 🦜")
+	_, err := peer.Client().Publish(t.Context(), api.Draft{Text: "Polyglot reply", Payload: []byte("parent")})
+	check(t, err)
 	search := func(dir string) (string, error) {
 		out, err := exec.CommandContext(t.Context(), "node", filepath.Join("..", "..", "examples", "node", "search.mjs"), dir, "polyglot").CombinedOutput()
 		return string(out), err
 	}
-	if out, err := search(peer.Dir); err != nil || !strings.HasPrefix(out, "verified ") || !strings.Contains(out, "Polyglot 言葉 🦜") {
+	if out, err := search(peer.Dir); err != nil || !strings.HasPrefix(out, "verified ") || !strings.Contains(out, "Polyglot reply") || !strings.Contains(out, "Polyglot 言葉 🦜") {
 		t.Fatalf("%v: %s", err, out)
 	}
 
 	for name, alter := range map[string]func(*api.Post){
 		"text":      func(post *api.Post) { post.Text = "言葉 🦜" },
+		"payload":   func(post *api.Post) { post.Payload = []byte("another") },
 		"signature": func(post *api.Post) { post.Signature[0] ^= 1 },
 	} {
 		answer, err := peer.Client().Search(t.Context(), api.Request{Query: "polyglot"})

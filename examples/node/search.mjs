@@ -15,14 +15,25 @@ async function search(dir, query) {
   return body;
 }
 
+// The layout is under "Records" in docs/protocol.md.
+function contentOf(signed) {
+  const kindAt = 22, headerBytes = 55, nonceBytes = 8, timeAndSaltBytes = 16, postWithExtra = 0x21;
+  let start = headerBytes, end = headerBytes;
+  if (signed[kindAt] === postWithExtra) {
+    start += nonceBytes + 2;
+    end = start + signed.readUInt16BE(start - 2);
+  }
+  return { payload: signed.subarray(start, end), text: signed.subarray(end + timeAndSaltBytes) };
+}
+
 function isGenuine(post) {
   const x = Buffer.from(post.author, "hex").toString("base64url");
   const author = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x } });
   const signed = Buffer.from(post.signed, "base64");
-  // The signed bytes of a post are a header of fixed size, and then the text.
-  const headerBytes = 71;
+  const { payload, text } = contentOf(signed);
   return (
-    signed.subarray(headerBytes).equals(Buffer.from(post.text)) &&
+    text.equals(Buffer.from(post.text)) &&
+    payload.equals(Buffer.from(post.payload ?? "", "base64")) &&
     verify(null, signed, author, Buffer.from(post.signature, "base64"))
   );
 }
