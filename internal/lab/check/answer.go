@@ -52,7 +52,7 @@ func checkShape[T history.Post | history.Profile](c *checker, r request, a histo
 	}
 	for _, s := range a.Shards {
 		switch {
-		case s.State == history.Responded && distinct(s.Responders) < c.fewestResponders():
+		case s.State == history.Responded && distinct(s.Responders) < c.fewestResponders(r.Op, a.Partial):
 			c.blame(r, BadShards, "%q responded without a quorum", s.Term)
 		case s.State == history.Missing && !a.Partial:
 			c.blame(r, BadShards, "%q is missing, yet the answer is not partial", s.Term)

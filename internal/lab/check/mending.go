@@ -40,13 +40,18 @@ func (c *checker) checkMending() (worst *Mending) {
 	return worst
 }
 
-// fewestResponders is under a quorum only where cuts can leave a small network with sets of under five.
-// A write still needs three of those, so fewer readers are sure to meet it.
-func (c *checker) fewestResponders() int {
-	if c.Run.Peers < fewPeers && slices.ContainsFunc(c.Phases, func(p history.Phase) bool { return p.Name == history.Whole }) {
+// fewestResponders is under a quorum only once cuts may have left a small network with sets of under five.
+// A write still needs three of those, so two readers are sure to meet it. One alone must flag its answer.
+func (c *checker) fewestResponders(op history.Op, partial bool) int {
+	hasCuts := func(p history.Phase) bool { return p.Name == history.Whole }
+	struck := func(f history.Fault) bool { return f.At <= op.End && stopsStoring(f.Kind) }
+	switch {
+	case c.Run.Peers >= fewPeers || !slices.ContainsFunc(c.Phases, hasCuts) || !slices.ContainsFunc(c.Faults, struck):
+		return quorum
+	case partial:
 		return 1
 	}
-	return quorum
+	return 2
 }
 
 // into gives how far into a span a request began, and is negative unless an awake peer made it within the span.

@@ -41,9 +41,19 @@ func (s *scene) outboxAfter(renames int, after time.Duration) {
 	s.Add(history.Fault{At: s.now, Kind: UnsavedWrites, Peers: []int{1}})
 }
 
-func (s *scene) twoRespond(peers int) {
+// respond has so many replicas answer a search, in a network of so many peers.
+func (s *scene) respond(replicas, peers int) *history.Answer[history.Post] {
 	s.Run.Peers = peers
-	s.search("rain", 20, "").Answer.Shards[0].Responders = five[:2]
+	answer := &s.search("rain", 20, "").Answer
+	answer.Shards[0].Responders = five[:replicas]
+	return answer
+}
+
+func (s *scene) cutAndHeal() {
+	s.now += time.Second
+	s.Add(history.Fault{At: s.now, Until: s.now + time.Second, Kind: "cut", Peers: []int{1}})
+	s.now += time.Second
+	s.backFor(0)
 }
 
 var mendingPlants = []plant{
@@ -61,9 +71,13 @@ var mendingPlants = []plant{
 	{"pending beyond its allowance", LingeringWrite, func(s *scene) { s.stillPending(6, 2*time.Minute) }},
 	{"rename pending after a minute", LingeringWrite, func(s *scene) { s.outboxAfter(3, time.Minute) }},
 	{"rename pending for its allowance", "", func(s *scene) { s.outboxAfter(4, 119*time.Second) }},
-	{"two respond in a small network with cuts", "", func(s *scene) { s.twoRespond(19); s.backFor(0) }},
-	{"two respond in a larger one", BadShards, func(s *scene) { s.twoRespond(20); s.backFor(0) }},
-	{"two respond in a small one without cuts", BadShards, func(s *scene) { s.twoRespond(19) }},
+	{"two respond in a small network after a cut", "", func(s *scene) { s.cutAndHeal(); s.respond(2, 19) }},
+	{"two respond in a larger one", BadShards, func(s *scene) { s.cutAndHeal(); s.respond(2, 20) }},
+	{"two respond in a small one without cuts", BadShards, func(s *scene) { s.respond(2, 19) }},
+	{"two respond before the first cut", BadShards, func(s *scene) { s.respond(2, 19); s.cutAndHeal() }},
+	{"one responds after a cut", BadShards, func(s *scene) { s.cutAndHeal(); s.respond(1, 19) }},
+	{"one responds after a cut, under a flag", "", func(s *scene) { s.cutAndHeal(); s.respond(1, 19).Partial = true }},
+	{"none responds after a cut, under a flag", BadShards, func(s *scene) { s.cutAndHeal(); s.respond(0, 19).Partial = true }},
 	{"delete pending within a minute", "", func(s *scene) { s.deletePending(59 * time.Second) }},
 	{"delete pending after a minute", LingeringWrite, func(s *scene) { s.deletePending(time.Minute) }},
 }
