@@ -90,7 +90,7 @@ func TestWhichReportsRenewALease(t *testing.T) {
 	}
 }
 
-func TestAllFiveDoNotRenewIfAMemberHasSeenADiskGoBack(t *testing.T) {
+func TestTheRestartedDoNotRenewIfAMemberHasSeenADiskGoBack(t *testing.T) {
 	restarted := Founded(oldSet).Restarted(0)
 	lineage := Lineage{{Run: 30, Count: 1}, {Run: 20, Count: 5}, {Run: 10, Count: 7}}
 	kept, lost, present := lineage[1], Stamp{Run: 20, Count: 6}, Stamp{Run: 30, Count: 9}
@@ -98,6 +98,7 @@ func TestAllFiveDoNotRenewIfAMemberHasSeenADiskGoBack(t *testing.T) {
 		witness, subject int
 		last             Stamp
 		fell, provenIn   uint32
+		away             int // a member that does not report, if not 0
 		unasked, want    bool
 	}{
 		"a stamp that the disk has":          {subject: 1, last: kept, want: true},
@@ -114,8 +115,14 @@ func TestAllFiveDoNotRenewIfAMemberHasSeenADiskGoBack(t *testing.T) {
 		"a stranger says so":                 {witness: 9, subject: 1, last: lost, want: true},
 		"it is a stranger's disk":            {subject: 9, last: lost, want: true},
 		"a member was not asked":             {subject: 1, last: kept, unasked: true},
+		"four of five, with a stamp it has":  {away: 3, subject: 1, last: kept, want: true},
+		"four of five, with one it lacks":    {away: 3, subject: 1, last: lost},
+		"four of five, and it went back":     {away: 3, subject: 1, last: present, fell: 30, provenIn: 20},
+		"four of five, and one not asked":    {away: 3, subject: 1, last: kept, unasked: true},
+		"the absent fifth went back":         {away: 3, subject: 3, last: lost, want: true},
 	} {
 		all := reports(restarted.History, 4, 0, 1, 2, 3, 9)
+		all = slices.DeleteFunc(all, func(r Report) bool { return c.away != 0 && r.From == idOf(c.away) })
 		for i := range all {
 			if all[i].Memory.Own, all[i].ProvenIn = lineage, c.provenIn; all[i].From == idOf(c.witness) {
 				all[i].Memory.Fellows, all[i].NoMemory = []Heard{{Peer: Tag(idOf(c.subject)), Last: c.last, Fell: c.fell}}, c.unasked
