@@ -12,23 +12,25 @@ const (
 	// A whole network drops a silent member from its baseline no sooner than it can evict it, and no
 	// later than the end of the next check of standing.
 	earliestDrop, latestDrop = 12 * time.Second, 24 * time.Second
-	// A peer that starts or returns takes between these two times to become a member.
+	// A peer that starts or returns takes between these two times to be voted in.
+	// A newcomer first copies its ranges, so the longer time runs from when it stores.
 	earliestEntry, latestEntry = time.Second, 5 * time.Second
 )
 
 // Change is a peer that the lab adds to the network, or takes from it.
 type Change struct {
-	At    time.Duration
-	Peer  int
-	Joins bool
-	Until time.Duration // when a peer that is taken returns; 0 if it never does
+	At     time.Duration
+	Peer   int
+	Joins  bool
+	Stores bool          // it is first seen to have caught up
+	Until  time.Duration // when a peer that is taken returns; 0 if it never does
 }
 
 // life is one identity of a storing peer.
 type life struct {
-	joins, lost time.Duration
-	away        []Span // in order, and apart
-	inBaseline  bool
+	joins, stores, lost time.Duration
+	away                []Span // in order, and apart
+	inBaseline          bool
 }
 
 // Outnumbered reports whether the changes that the lab made leave under 40% of the
@@ -80,7 +82,10 @@ func (p *Plan) remnant(made []Change, lucky bool) int {
 func (p *Plan) lives(made []Change) (lives []*life) {
 	current := map[int]*life{}
 	join := func(peer int, at time.Duration) {
-		current[peer] = &life{joins: at, lost: Never, inBaseline: at == 0}
+		current[peer] = &life{joins: at, stores: Never, lost: Never}
+		if at == 0 {
+			current[peer].stores, current[peer].inBaseline = 0, true
+		}
 		lives = append(lives, current[peer])
 	}
 	for i, peer := range p.Peers {
@@ -93,6 +98,8 @@ func (p *Plan) lives(made []Change) (lives []*life) {
 		case l == nil:
 		case c.Joins:
 			join(c.Peer, c.At)
+		case c.Stores:
+			l.stores = min(l.stores, c.At)
 		case c.Until == 0:
 			l.lost = min(l.lost, c.At)
 		case len(l.away) > 0 && c.At <= l.away[len(l.away)-1].To:
@@ -128,14 +135,15 @@ func (l *life) at(now time.Duration) (present bool, since time.Duration) {
 
 // review brings the peer's place in a whole network's baseline up to the moment before now.
 func (l *life) review(now time.Duration, lucky bool) {
-	enters, drops := latestEntry, earliestDrop
+	present, since := l.at(now - 1)
+	enters, drops := max(since, min(l.stores, now))+latestEntry, since+earliestDrop
 	if lost := l.lost != Never; lost != lucky {
-		enters, drops = earliestEntry, latestDrop
+		enters, drops = since+earliestEntry, since+latestDrop
 	}
-	switch present, since := l.at(now - 1); {
-	case present && now-since >= enters:
+	switch {
+	case present && now >= enters:
 		l.inBaseline = true
-	case !present && now-since >= drops:
+	case !present && now >= drops:
 		l.inBaseline = false
 	}
 }

@@ -109,7 +109,8 @@ func TestOnlyASmallRemnantOfTheBaselineIsOutnumbered(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		changes        []Change
-		nat, joins     int // the last so many of 30 peers
+		nat, joins     int           // the last so many of 30 peers
+		catchUp        time.Duration // how long the newcomers take to store
 		want, doubtful bool
 	}{
 		"no loss":                       {},
@@ -126,6 +127,9 @@ func TestOnlyASmallRemnantOfTheBaselineIsOutnumbered(t *testing.T) {
 		"newcomers that are no members yet": {changes: lose(60, 0, 10), joins: 15, want: true},
 		"newcomers that may be":             {changes: lose(62, 0, 10), joins: 15, doubtful: true},
 		"newcomers that just are":           {changes: lose(65, 0, 10), joins: 15},
+		"newcomers still catching up":       {changes: lose(70, 0, 10), joins: 15, catchUp: 11 * time.Second, doubtful: true},
+		"newcomers that await their vote":   {changes: lose(70, 0, 10), joins: 15, catchUp: 6 * time.Second, doubtful: true},
+		"newcomers that were just voted in": {changes: lose(70, 0, 10), joins: 15, catchUp: 5 * time.Second},
 		"newcomers lost as they start":      {changes: lose(60, 10, 30), joins: 15},
 		"a survivor was evicted meanwhile":  {changes: append(nap(5, 60, 29, 30), lose(30, 0, 18)...), want: true},
 		"a survivor may have been":          {changes: append(nap(10, 60, 29, 30), lose(30, 0, 18)...), doubtful: true},
@@ -142,6 +146,7 @@ func TestOnlyASmallRemnantOfTheBaselineIsOutnumbered(t *testing.T) {
 		}
 		for i := range c.joins {
 			p.Peers[29-i].Joins = time.Minute
+			c.changes = append(c.changes, Change{At: time.Minute + c.catchUp, Peer: 29 - i, Stores: true})
 		}
 		if surely, possibly := p.Outnumbered(c.changes); surely != c.want || possibly != (c.want || c.doubtful) {
 			t.Errorf("%s: outnumbered surely %t, possibly %t", name, surely, possibly)

@@ -8,6 +8,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
@@ -36,6 +37,7 @@ type reading struct {
 	session *fleet.Session
 	status  api.Status
 	sent    int64 // by its link's meter
+	stores  bool  // it has been seen storing in this session
 
 	upload          history.Upload // since the reading before
 	requests, first uint64
@@ -75,6 +77,7 @@ func (s *sampler) sample(at time.Duration) {
 	s.recordMembers()
 	now := s.now()
 	s.readPeers()
+	s.noteCaughtUp(now)
 	// The audit is no part of the load that upload is judged under.
 	if s.last < s.Settings.For {
 		s.recordUploads(at, now-s.last)
@@ -146,6 +149,18 @@ func (r *reading) update(ctx context.Context, p *fleet.Peer) {
 	r.sent, r.upload = sent, history.Upload{Peer: int32(p.Index), Search: part(search), Publish: part(publish), Repair: part(repair)}
 	r.upload.Peak = p.Host.TakePeak()
 	r.upload.Membership = uint32(int64(total) - r.upload.Total())
+}
+
+// noteCaughtUp tells the baseline's model when peers begin to store, which no plan can foresee.
+func (s *sampler) noteCaughtUp(now time.Duration) {
+	for i := range s.readings {
+		if r := &s.readings[i]; !r.stores && r.status.Role == api.Storing {
+			r.stores = true
+			if now > 0 {
+				s.changes.add(plan.Change{At: now, Peer: i, Stores: true})
+			}
+		}
+	}
 }
 
 func (s *sampler) recordUploads(at, span time.Duration) {
