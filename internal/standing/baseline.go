@@ -135,6 +135,18 @@ func (b *baseline) size() (total, live int) {
 	return total, live
 }
 
+// sketch has a bit for the place of each member of a small baseline. Two differ in no more bits than members.
+func (b *baseline) sketch() (places uint64) {
+	total := 0
+	for i := range b.seats {
+		if total += btoi(b.seats[i].counts); total > 64 {
+			return 0
+		}
+		places |= uint64(btoi(b.seats[i].counts)) << (b.seats[i].Pos % 64)
+	}
+	return places
+}
+
 // Knows reports whether a member is in the table or has lately been.
 func (s *State) Knows(m Member) bool { return s.find(m) != nil }
 

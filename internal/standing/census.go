@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -270,22 +271,20 @@ func (c *Census) unstruck(counting bool) (n int) {
 func (c *Census) carries(isFor func(*voter) bool) bool {
 	shown := func(votes, asked int) bool { return votes >= c.lead+againstCost*(asked-votes) }
 	counting := func(v *voter) bool { return v.counts && isFor(v) }
-	if !shown(c.others(counting), c.others(func(v *voter) bool { return v.counts })) && judge(c.count(counting), c.total()) != Whole {
+	if !shown(c.others(counting), c.others(func(v *voter) bool { return v.counts })) && !c.isWhole(counting, c.total()) {
 		return false
 	}
-	return shown(c.others(isFor), c.widened(c.asked)) || c.judgeListed(isFor) == Whole
+	return shown(c.others(isFor), c.widened(c.asked)) || c.isWhole(isFor, c.widened(len(c.voters)+btoi(c.own.heard)))
 }
 
-func (c *Census) judgeListed(isFor func(*voter) bool) Level {
-	votes, total := c.count(isFor), c.widened(len(c.voters)+btoi(c.own.heard))
+// isWhole reports whether those who are for something are a Whole share of total.
+func (c *Census) isWhole(isFor func(*voter) bool, total int) bool {
+	votes := c.count(isFor)
 	// Two that are silent can make no side only if their baseline is ours. It may have more members, or lack some of our voters.
 	differs := func(v *voter) bool {
 		return int(v.Listed) > c.listed || int(v.Counted) > c.listed || isFor(v) && (v.struck || v.Seat == Struck || v.Returning)
 	}
-	if 100*votes < 72*total && c.others(differs) > 0 {
-		return min(judge(votes, total), Split)
-	}
-	return judge(votes, total)
+	return judge(votes, total) == Whole && (100*votes >= 72*total || c.others(differs) == 0)
 }
 
 // widened adds to a number of voters their share of the members that we do not know of.
@@ -368,7 +367,26 @@ func (c *Census) leftBehind() bool {
 	return c.over && ahead > 0 && 10*ahead >= 9*c.others((*voter).enrolled)
 }
 
-func (c *Census) mayBorrow() bool { return c.borrows || c.refused() || c.leftBehind() }
+// mayBorrow reports whether the peer's own baseline is no use. It gives that up only to one that has a
+// level without it, or all might give theirs up at once and leave none to lend.
+func (c *Census) mayBorrow() bool {
+	goesOn := func(v *voter) bool { return v.enrolled() && v.Level != CutOff && v.Seat != Seated }
+	return c.borrows || c.refused() && c.others(goesOn) > 0 || c.leftBehind()
+}
+
+// elders returns the size of the largest Whole baseline that lacks this peer, 1 if all have it, or 0 if none has answered.
+func (c *Census) elders() (n int) {
+	for _, v := range c.voters[:c.asked] {
+		switch {
+		case !v.enrolled() || v.Level != Whole:
+		case v.Seat == Seated:
+			n = max(n, 1)
+		default:
+			n = max(n, cmp.Or(int(v.Counted), c.listed))
+		}
+	}
+	return n
+}
 
 func (c *Census) lenders(level Level) int {
 	return c.others(func(v *voter) bool { return v.Level == level })

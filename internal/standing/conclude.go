@@ -1,6 +1,8 @@
 package standing
 
 import (
+	"cmp"
+	"math/bits"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
@@ -34,8 +36,11 @@ func (s *State) Conclude(c *Census, now Time) (out Outcome) {
 	found, last := c.finding(), s.found
 	lent, left := c.lent()
 	if c.borrows {
-		// A young network whose founder is lost has only newcomers, and nobody to lend.
-		orphaned := s.newcomer && s.wholeAt.Unix != 0 && lent == CutOff && found == Whole
+		// A young network whose founder is lost has only newcomers, and nobody to lend. But no number
+		// of newcomers outvotes a quorum of elders, who may be going on without having heard of them.
+		s.elders = cmp.Or(c.elders(), s.elders)
+		young := s.elders > 0 && s.elders-c.others((*voter).enrolled) < ring.Quorum
+		orphaned := s.newcomer && s.wholeAt.Unix != 0 && young && lent == CutOff && found == Whole
 		if s.enrol(int64(btoi(orphaned)) * c.began.Unix); !orphaned {
 			found = CutOff
 		}
@@ -88,8 +93,13 @@ func (s *State) borrow(c *Census, before, lent Level) {
 	// Fellow newcomers seat each other without a vote, so only the others can say that we are in the baseline.
 	// Ours is just our table, and must be close to theirs before we go by it.
 	total, _ := s.size()
+	sketch := s.sketch()
 	seating := c.others(func(v *voter) bool {
-		return v.enrolled() && v.Seat == Seated && (v.Counted == 0 || 8*max(total-int(v.Counted), int(v.Counted)-total) <= total)
+		apart := max(total-int(v.Counted), int(v.Counted)-total)
+		if sketch != 0 && v.Sketch != 0 {
+			apart = max(apart, bits.OnesCount64(sketch^v.Sketch))
+		}
+		return v.enrolled() && v.Seat == Seated && (v.Counted == 0 || 8*apart <= total)
 	})
 	var since int64
 	if c.borrows && lent == Whole && c.finding() == Whole && 2*seating > c.others((*voter).enrolled) {

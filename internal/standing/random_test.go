@@ -9,7 +9,11 @@ import (
 
 // TestAnySequenceOfCutsLeavesOneWholeSideAndHeals draws faults that follow each other at any distance.
 func TestAnySequenceOfCutsLeavesOneWholeSideAndHeals(t *testing.T) {
+	seeds := []uint64{24311, 50128, 78991, 80003, 122487, 133641, 149191, 191178, 206702, 213929} // each once failed
 	for seed := range uint64(200) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 5+int(seed%26), seed)

@@ -114,6 +114,8 @@ type State struct {
 	enrolled int64
 	// newcomer says that it never has been, nor has it been Split or evicted, so its table is no one side's.
 	newcomer bool
+	// elders is how many members could go on without it, by its lenders' last word, or 0 if none has said.
+	elders int
 	// returning says that it borrows because it was evicted.
 	returning bool
 	// split is set from a Split level until the next Whole one.

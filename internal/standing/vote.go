@@ -58,6 +58,8 @@ type Vote struct {
 	Listed uint32 `cbor:"8,keyasint,omitzero"`
 	// Counted is then the size of its baseline.
 	Counted uint32 `cbor:"12,keyasint,omitzero"`
+	// Sketch is then the sketch of its baseline, for an asker that compares its own.
+	Sketch uint64 `cbor:"14,keyasint,omitzero"`
 	// Returning says that it borrows because it was evicted, and not because it is new.
 	Returning bool `cbor:"10,keyasint,omitzero"`
 	// Unbacked says that its own last census found under a third on its side. Two voters that have
@@ -86,7 +88,7 @@ func (s *State) Vote(asker Member, motions []Motion, now time.Duration) Vote {
 	if s.arc.From == s.arc.To && !s.Borrows() {
 		_, unstruck := s.listed()
 		total, _ := s.size()
-		v.Listed, v.Counted = uint32(unstruck), uint32(total)
+		v.Listed, v.Counted, v.Sketch = uint32(unstruck), uint32(total), s.sketch()
 	}
 	if level == Split && !s.Borrows() {
 		v.Reach, v.Rival = s.horizons[0].reach, s.rival

@@ -41,7 +41,7 @@ type peer struct {
 	table  map[*peer]bool
 	// lost is since when it has had a level and been unable to reach a peer.
 	lost map[*peer]time.Duration
-	// mended is its count of breaks when it was last Whole and could have called the roll of everyone.
+	// mended is its count of breaks when it was last Whole and a roll call would have left fewer than a quorum unheard.
 	mended int
 	// evicted says that some table has lost it, which it learns before it is taken back.
 	evicted bool
@@ -56,13 +56,19 @@ func (p *peer) String() string { return fmt.Sprintf("peer %d (baseline %v)", p.n
 // newWorld returns a network that its founder and n-1 joiners have lived in for a while.
 func newWorld(t *testing.T, n int, seed uint64) *world {
 	t.Helper()
+	w := foundWorld(t, n, seed)
+	w.run(time.Minute)
+	w.expectOneNetwork()
+	return w
+}
+
+// foundWorld returns a network in which n-1 joiners have just met its founder.
+func foundWorld(t *testing.T, n int, seed uint64) *world {
 	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 0)), now: Time{Elapsed: time.Hour, Unix: 1_800_000_000}, byID: map[transport.ID]*peer{}}
 	w.heal()
 	founder := w.add(Found)
 	w.admit(founder, founder)
 	w.join(founder, n-1)
-	w.run(time.Minute)
-	w.expectOneNetwork()
 	return w
 }
 
@@ -113,6 +119,13 @@ func sidesOf(groups [][]*peer) map[*peer]int {
 func (w *world) heal() { w.cut() }
 
 func (w *world) reaches(a, b *peer) bool { return !a.asleep && !b.asleep && !w.apart(a, b) }
+
+func (w *world) unreached(p *peer) (n int) {
+	for _, q := range w.peers {
+		n += btoi(!w.reaches(p, q))
+	}
+	return n
+}
 
 func nap(peers []*peer, asleep bool) {
 	for _, p := range peers {
@@ -214,7 +227,7 @@ func (w *world) run(d time.Duration) {
 			}
 			if p.asleep || w.level(p) == CutOff {
 				clear(p.lost)
-			} else if w.level(p) == Whole && len(p.lost) == 0 {
+			} else if w.level(p) == Whole && w.unreached(p) < ring.Quorum {
 				p.mended = p.breaks
 			}
 		}
