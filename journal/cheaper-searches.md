@@ -10,7 +10,7 @@ No class of search was to get slower.
 | Before (8be5621) | 3.6 | 6.7 | 10.0 | 0.4 | 20.7 | 37.4 |
 | After (6453d6c) | 3.6 | 5.3 | 7.1 | 0.3 | 16.4 | 34.6 |
 
-**The target is missed.** What is left is mostly hedges: a second sender of records, four contacts, and about 3.5 kB of padding.
+**The target is missed,** and by more among 600 peers, whose pages are fuller ([19.7 kB](../docs/performance.md#the-cost-of-a-search-and-of-the-storm)). What is left is mostly hedges: a second sender of records, four contacts, and about 3.5 kB of padding.
 
 ## What was kept
 
