@@ -64,12 +64,17 @@ func (p *pacer) await(ctx context.Context, bytes int) bool {
 		return false
 	}
 	for !p.least.AllowN(time.Now(), bytes) && p.endpoint.Headroom() < unflagged {
+		// A round sends a while after it has seen the headroom, so a burst of them would all see the same.
+		p.most.AllowN(time.Now(), max(int(p.most.Tokens()), 0))
 		if !quorum.Sleep(ctx, 100*time.Millisecond) {
 			return false
 		}
 	}
 	return true
 }
+
+// charge counts bytes that could not wait against the share that is assured. It runs up no debt, which could hold writes back for long.
+func (p *pacer) charge(bytes int) { p.least.AllowN(time.Now(), min(bytes, int(p.least.Tokens()))) }
 
 // refund takes back bytes that were paid for and not sent.
 func (p *pacer) refund(bytes int) { p.most.ReserveN(time.Now(), -bytes) }

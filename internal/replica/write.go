@@ -179,7 +179,7 @@ type admittedPost struct {
 }
 
 func newAdmitted() *lru.Cache[wire.Ref, admittedPost] {
-	admitted, _ := lru.New[wire.Ref, admittedPost](64) // fails only for a size below 1
+	admitted, _ := lru.New[wire.Ref, admittedPost](256) // fails only for a size below 1
 	return admitted
 }
 
