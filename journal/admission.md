@@ -1,5 +1,7 @@
 # Checking an admission
 
+Posts are now admitted at [gates](#gates). The sections before that one say how the checks came about, when an author's own replicas did the counting.
+
 ## The problem
 
 No term shard sees all of an author's posts, so the author's own five replicas count them, and their
@@ -58,7 +60,7 @@ tables, meant to forgive stale ones, only gave the liar more chances. By majorit
 ## The choice
 
 Lookup, by majority, because signers then have to be running members. Its round trip was more than the median
-publish could spare under its aim of 400 ms, so the lookup now [runs beside the admission](publishing.md#hiding-the-lookup-of-the-signers):
+publish could spare under its aim of 400 ms, so the lookup then [ran beside the admission](publishing.md#hiding-the-lookup-of-the-signers):
 a p50 of 362 to 386 ms among as many peers, with offers that are 14% of a post's bytes. It does not stop an attacker who has three members within
 eight places of each other, or two of the three contacts that one term replica asks. [Threats](../docs/threats.md#what-it-costs)
 prices the first.
@@ -124,3 +126,57 @@ Schedule 203 later failed in another way, in nine runs of ten. Two records raced
 found five others and was refused, so only four were accepted. We first blamed the writer, which forgot a signature once three replicas said *full*. That was a
 real hole (8d4a800), but closing it changed nothing: the writers had never heard a signature. A trace of the rulings showed it. A replica now never says *full*
 to a record that it counts. *Wait* has lost its proof with that, which gives a liar nothing, since signing the claim already kept a post pending.
+
+## Gates
+
+**Problem.** The ledger showed that admission was half of a post's cost: every replica of every term looked up the signers, offers hid that wait, and each
+write carried four keys and four signatures. The aim was 70 kB and 270 packets. Two designs were built and measured, by the command in [performance](../docs/performance.md#what-a-post-costs).
+
+| | kB a post | Packets | Saved p50 / p95, ms | A modified client's posts that got in, of 24 at a rate of 4 |
+|---|--:|--:|--:|--:|
+| Every replica looks up the signers (6d94f9a) | 203 | 903 | 381 / 686 | at most 4 |
+| **Gates** (9346c83) | 88 | 299 | 348 / 556 | at most 4 |
+| Spot checks (9a9c9cb) | 98 | 414 | 387 / 608 | up to 20 |
+
+**Spot checks** send only the author's claim. Each replica refuses a slot that it has seen, and about nine a post ask the counting replicas whether it was granted; a failed
+check makes that replica check all of the author's posts. It fell to `TestPostsWithNoWordInCommonGetNoFurther`, with no hostile peer and no admission at all. The design
+assumes that a cheat writes to all 75 replicas, so that some check catches it. But one replica is enough, since repair spreads the post, and being caught by one costs nothing at the next.
+Nor was it cheaper: a check is a lookup and five calls. Asking three would have saved about 3 kB. It was measured on top of the other savings below.
+
+**Gates** put the claims at 256 fixed places, so that the signers are few enough to remember. What they cost:
+
+- **A busier replica.** At 5,000 posts a second each gate's five take 20 claims a second, and 200 at ten times that (computed). The lab's networks are too small to show this.
+  With 1,024 gates a replica would see each about seven times an hour, and look up one admission in eight.
+- **A shared fate.** A gate that is flooded or hostile holds up one author in 256. The share of authors that chance puts behind three hostile replicas about doubles, since a post needs both sets.
+- **A longer memory.** A list is kept for an hour. With the two minutes that a lookup allows, four admissions in five would still be looked up. [Threats](../docs/threats.md#what-it-costs) prices that.
+- **Two places to ask.** Only the author's shard knows whether a record is held or superseded. All but a post that has just been made ask it first.
+
+The lab starts its peers with lists of every age, as after hours of traffic, so 3.5% have lapsed. A peer that has just joined looks up each gate once, and churn adds more. A run of a minute shows neither.
+
+An author's claims keep a position of their own within the gate's, so their format and their repair did not change. Holding a post at its author's shard no longer matters for a
+free admission: a former one shows that it had a slot.
+
+### Where the bytes went next
+
+The third and fourth rows, and the next table, have `data=5`, in which many posts are their author's first and bring a card. Times in seconds are from a busy machine.
+
+| Change | Gain | Price |
+|---|---|---|
+| Signers by four bytes, and half-aggregated signatures | 411 bytes of each write become 193 | Published, but not a standard. Verifying takes as long as for four: 121 µs against 130 |
+| Two contacts for a term, not three | About 9 kB (computed) | Two liars need not wait for a third, as with deletes before |
+| A device tells its author's replicas that its delete is done, so that three need not repeat it | About 7 kB and 40 packets a write | Five small calls a delete |
+| A write's resend timer allows for those queued before it | 4 kB and 14 packets | It assumes a link of 5 Mbit/s, so on a faster one a loss can wait 0.2 s longer |
+| A replica that has the post takes it for another term by reference | On five peers, 140 Chinese characters in 0.4 s and 500 in 5.5 s, for 5.7 and 49 | Nothing is gained where each term has other replicas |
+
+Writing to fewer replicas at first lost. The others then copy the post, which takes back half of the gain, and a slow replica costs a round trip. These were measured before the timer and the deletes were changed, but for the storm.
+
+| Replicas written to at once | kB | Packets | Saved p50, calm, ms | In the storm, 400 peers |
+|--:|--:|--:|--:|--:|
+| **5** | 104 | 375 | 353 | 385 |
+| 4 | 97 | 353 | 373 | 449 |
+| 3 | 91 | 335 | 436 | |
+
+**The aim is missed,** by 18 kB and 29 packets. What is left grows with a post's terms: each takes five writes of 640 bytes with their answers, two lookups of 515 and two copies. Fewer terms would do it, by one stream for the commonest
+words. A long post in a large network is bound by its author's upload, and would need replicas to pass it on.
+
+Searches sent 7% more bytes in the same run, with the same waits. Our guess is that writes no longer inflate the round trips by which they time their hedges.

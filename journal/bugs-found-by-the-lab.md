@@ -226,6 +226,12 @@ Seed 139 passed 6 of 6 runs at 9c0307c, and terms now go from 4 to 16 lanes soon
 
 Wider waves alone only moved the failure, probably because they spend the upload of a small network's replicas. [The last row](hot-terms.md#a-page-across-many-lanes) is kept.
 
+## A deleted post in a page of proofs
+
+Hand-over seeds 10 and 14 brought deleted posts back. We first suspected a stale copy in a parent shard, and then the bounds of the second read. A trace showed that the post had not been
+in the first answer at all. A read for proofs names the records in doubt, and honest replicas leave out the rest, tombstones too. One liar added another post, and nothing displaced it.
+A reader now takes from such a page only what it asked for.
+
 ## Late answers, once more
 
 At 005b772 each of three storms at 10x had one answer over 2 s, and the faults run had 18. A strained search without a sure page now ends at 1.15 s, and strain is judged then and not at its start.

@@ -15,7 +15,7 @@ The second trip now happens only in a rush of claims ([admission.md](admission.m
 | One replica looks up for its fellows | A round trip more, and a stall at that one holds the shard. Not built. |
 | Every peer keeps 8 bytes of every member | An estimated 1.4 kbit/s against 7.7 for the lookups, but it grows with the network. Not built. |
 | Send the text ahead, and the signatures later | An estimated 5% fewer bytes than offers, but replicas would hold strangers' unadmitted posts. Not built. |
-| **Send an offer ahead, naming the likely signers** | Kept (a7cc62a). About 290 bytes for each replica, or 14% of a post's cost. |
+| **Send an offer ahead, naming the likely signers** | Kept (a7cc62a) until [gates](admission.md#gates) made it needless. About 290 bytes for each replica, or 14% of a post's cost. |
 
 The offer leaves as soon as the term's route and the author's are both in, so the replica's lookup runs beside the admission.
 It also finds hand-overs a round trip sooner, and is what a retry sends in place of the record.
@@ -27,7 +27,7 @@ gave a p50 of 362 to 386 ms on three seeds, where it had been 543 on one (with i
 ## Waiting for the slowest of fifteen
 
 In the storm one contact in five is silent. With two asked for each term, both are silent for some term of every second post; with
-two judges for each replica, a shard has three slow replicas one time in six. Early lookups therefore ask three. On three storms of
+two judges for each replica, a shard has three slow replicas one time in six. Early lookups therefore asked three, until [bytes mattered more](admission.md#where-the-bytes-went-next). On three storms of
 500 peers that took p50 from 495, 475 and 507 ms to 471, 433 and 472.
 
 The writes of one post fill a 5 Mbit/s link for over 100 ms. Those for each shard's three quickest replicas are queued first.
@@ -44,6 +44,12 @@ a test met in one run of four. They now grow beyond 4 s only if a replica of the
 A check by a second harness found a post that outlived its delete. It was pending on one device, because the author's replicas were away, and was deleted from another. That
 delete was pending too, came through first, met no post and ended, and nobody was told. Signing tombstones for unknown posts would let an author fill shards.
 A first remedy went on asking for a minute (3da08c4). Such a tombstone now [takes a slot](pending-writes.md#a-delete-that-overtakes-its-post).
+
+## A name that outlived a split
+
+One identity renamed on both sides of a split, and after the heal its older name was still found (`run cuts --seed 42`). Only the author's first three replicas cleared a displaced
+version's shards. The older version lay on other holders, which copied the later one over it and told nobody. Now every holder takes the duty on. Seven deliveries for
+each delete would be dear, so those beyond the first three ask whether these have it too, and then drop it.
 
 ## The slowest 1% among hostile peers
 

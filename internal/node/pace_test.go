@@ -40,6 +40,23 @@ func TestAShortPostDoesNotWaitForALongOne(t *testing.T) {
 	})
 }
 
+func TestALongPostIsSavedAtOnceInASmallNetwork(t *testing.T) {
+	inWorld(t, 7, 1000, func(t *testing.T, w *world) {
+		writer := w.addWriter(transport.DefaultUploadBitsPerSecond)
+		w.save(writer, api.Draft{Text: "hello"})
+		time.Sleep(10 * time.Second)
+		var text []rune
+		for i := range rune(140) {
+			text = append(text, '一'+i) // each is a word
+		}
+		post := must(writer.Publish(w.ctx, api.Draft{Text: string(text)}))
+		if post.State != api.Saved {
+			t.Fatalf("the post is %s after the usual wait", post.State)
+		}
+		w.expect(string(text[139]), post)
+	})
+}
+
 // This holds on one thread, as the command runs. On more, several rounds can pass the check before the first has sent.
 func TestABacklogDoesNotMakeABusyPeerCallItselfStrained(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
