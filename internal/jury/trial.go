@@ -1,0 +1,60 @@
+package jury
+
+import "time"
+
+const (
+	// AnswerTime is how long a summoned replica may work on a request. It must then say that it cannot serve.
+	AnswerTime = 1500 * time.Millisecond
+	// HearingTime is how long it is waited for, which leaves as long again for a slow link.
+	HearingTime = 2 * AnswerTime
+	// A replica earns a vote by ignoring three hearings before it has answered two. One answer does not
+	// acquit, or four accomplices could take turns at being the only one that serves.
+	toConvict, toAcquit = 3, 2
+	// TrialTime is the longest that a trial takes, with a hearing to spare for pings and messages.
+	TrialTime = (toConvict + toAcquit) * HearingTime
+)
+
+// Hearing is what came of one summons.
+type Hearing struct {
+	// Answered says that the replica signed an answer, whatever that says. An honest one can be
+	// made to lose its lease, or to doubt an admission, but not to keep silent.
+	Answered bool
+	// Present says that it answered pings as a member, both when it was summoned and when its time was up.
+	Present bool
+	// Took is the hearing's length by the juror's clock.
+	Took time.Duration
+}
+
+// Verdict is the state of a Trial.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Open Verdict = iota
+	Acquitted
+	Guilty
+)
+
+// Trial is one juror's own attempt to get one request answered. It takes nobody's word.
+type Trial struct {
+	Verdict           Verdict
+	ignored, answered int
+}
+
+// Hear takes in the next hearing.
+func (t *Trial) Hear(h Hearing) {
+	switch {
+	case t.Verdict != Open:
+	case h.Answered:
+		if t.answered++; t.answered == toAcquit {
+			t.Verdict = Acquitted
+		}
+	case !h.Present || h.Took >= 2*HearingTime:
+		// A peer that is paused, cut off or swamped misses pings too, and a juror that was paused has not been listening.
+		t.Verdict = Acquitted
+	default:
+		if t.ignored++; t.ignored == toConvict {
+			t.Verdict = Guilty
+		}
+	}
+}
