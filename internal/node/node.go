@@ -23,6 +23,7 @@ import (
 	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/search"
+	"github.com/murmur-search/murmur/internal/summons"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -39,6 +40,7 @@ type Node struct {
 	publisher *publish.Publisher
 	// replica is nil on a client-only peer.
 	replica *replica.Replica
+	court   *summons.Court
 
 	keyring   *keyring
 	delegates delegates
@@ -146,6 +148,7 @@ func (n *Node) start(ctx context.Context) error {
 		return err
 	}
 	n.reader.Serve()
+	n.court = summons.Open(summons.Config{Endpoint: n.client.Endpoint, Overlay: n.client.Overlay, Key: self.key, Verify: cfg.Verify})
 	n.replica, err = replica.Start(replica.Config{
 		Client: &n.client, Key: self.key, Rules: n.rules, Store: cfg.Store, Clock: n.clock, Verifier: verifier,
 		Log: cfg.Log, Rand: shared, NewPeer: isNew, Courier: n.publisher, Find: n.reader.Find, Sample: n.reader.Sample.Add,
@@ -172,6 +175,9 @@ func (n *Node) stop() error {
 		n.endReindexing()
 	}
 	n.reindexing.Wait()
+	if n.court != nil {
+		n.court.Close()
+	}
 	if n.replica != nil {
 		n.replica.Close()
 	}

@@ -49,7 +49,7 @@ func (o *Overlay) absorb(from transport.Peer, facts []Fact, also *ring.Arc) {
 	var news []Fact
 	o.mu.Lock()
 	for _, f := range facts[:min(len(facts), maxFacts)] {
-		if o.isNews(f, also) {
+		if !o.barred(from, f) && o.isNews(f, also) {
 			news = append(news, f)
 		}
 	}
@@ -157,7 +157,7 @@ func (o *Overlay) needsProof(e *entry) bool {
 func (o *Overlay) isNear(pos ring.Position) bool { return o.table.rank(o.self.Pos, pos) < nearRanks }
 
 func (o *Overlay) admit(e *entry) {
-	if o.outranked(e) {
+	if o.outranked(e) || o.banned(e.pos) {
 		return
 	}
 	if o.cfg.Rules.Public && !o.dropOldAddress(e) {

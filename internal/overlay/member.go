@@ -55,7 +55,7 @@ func (o *Overlay) Announce() {
 // renewRecord signs a new incarnation if one is called for and allowed.
 func (o *Overlay) renewRecord() {
 	now := o.clock.Elapsed()
-	if !o.storing() || o.level() == standing.CutOff {
+	if !o.storing() || o.level() == standing.CutOff || o.banned(o.self.Pos) {
 		return
 	}
 	if o.own.member && o.own.stale && now-o.own.signedAt >= refuteEvery ||

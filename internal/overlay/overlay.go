@@ -69,6 +69,7 @@ type Overlay struct {
 	table    *table
 	view     *View // nil when out of date
 	gossip   gossip
+	bans     bans
 	pending  map[transport.ID]*candidate
 	suspects map[transport.ID]struct{}
 	turns    turns
@@ -95,6 +96,7 @@ func New(cfg Config) (*Overlay, error) {
 		changed: newSignal(), wakeRounds: newSignal(),
 		wakeReach: newSignal(), wakeSaver: newSignal(),
 		gossip:   newGossip(),
+		bans:     newBans(),
 		pending:  map[transport.ID]*candidate{},
 		suspects: map[transport.ID]struct{}{},
 	}

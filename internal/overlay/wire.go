@@ -258,6 +258,7 @@ func (o *Overlay) serveAll() {
 	serve(o, DigestMethod, o.serveDigest)
 	serve(o, ExchangeMethod, o.serveExchange)
 	serve(o, TellMethod, o.serveTell)
+	serve(o, BanMethod, o.serveBan)
 	serve(o, ReachMethod, o.serveReach)
 	serve(o, DialBackMethod, o.serveDialBack)
 	serve(o, KnockMethod, o.serveKnock)

@@ -86,7 +86,7 @@ func (w *writing) run(ctx context.Context) hop {
 	limited, stop := context.WithTimeout(lasting, quorum.RoundTime)
 	round := quorum.Start(limited, w.Client, routes, w.ask)
 	h := w.follow(round, hints)
-	w.delivery.swamped = round.Swamped()
+	w.delivery.swamped = round.Swamped() && w.ticket.isGranted() // a round without an admission has asked nothing of them
 	end := func() {
 		round.Close()
 		stop()

@@ -19,12 +19,18 @@ const RoundTime = 2500 * time.Millisecond
 type Client struct {
 	Endpoint *transport.Endpoint
 	Overlay  *overlay.Overlay
+
+	grievances grievances
 }
 
 // Call returns the Ask that sends the same body to every replica.
 func Call[Req, Rep any](c *Client, method transport.Method[wire.Request[Req], wire.Reply[Rep]], body Req) Ask[Rep] {
 	return func(ctx context.Context, to Target) (wire.Reply[Rep], error) {
-		return method.Call(ctx, c.Endpoint, to.Peer, wire.Request[Req]{Named: to.Named, Body: body})
+		request := wire.Request[Req]{Named: to.Named, Body: body}
+		if wire.Summonable(method.Code) {
+			return insist(ctx, c, method, to.Peer, request)
+		}
+		return method.Call(ctx, c.Endpoint, to.Peer, request)
 	}
 }
 

@@ -136,6 +136,7 @@ func (r *Round[T]) timeToAnswer() time.Duration {
 
 // Close abandons the calls that are still out.
 func (r *Round[T]) Close() {
+	r.noteGrievances()
 	r.cancel()
 	r.standbys.Stop()
 	r.calls.Wait()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
@@ -17,8 +18,8 @@ func (r *Replica) ration(author posting.Key, period uint64, role Role) uint32 {
 	rivalAt := r.Overlay.Standing().RivalAt
 	rivalled := func(by standing.Rival) bool { return rivalAt[by] != 0 && within(time.Unix(rivalAt[by], 0)) }
 	switch s, rate := r.table.Load().at(shard.Author(author, shard.Claims).Home), uint32(r.Rules.Rate); {
-	case s == nil || role.Partial && within(s.resumed):
-		return 0 // whoever served before it may have granted them all
+	case s == nil || role.Partial && within(s.resumed) && !r.anyBanned(s.Owed, ring.Quorum):
+		return 0 // whoever served before it may have granted them all, and a hostile quorum knew no rate anyway
 	case !role.Partial && (rivalled(standing.EqualRival) || rivalled(standing.SmallerRival)):
 		return rate - min(r.doubled(author, period), rate/2) // the sides have merged their claims
 	case rivalled(standing.EqualRival):

@@ -184,6 +184,9 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 			}
 		}
 	}
+	if len(h.dissenters) > 0 && l.anyBanned(s.Open, 1) {
+		h.dissenters = nil // every table obeys a ban within seconds, so these are accomplices
+	}
 	if !h.copying && s.hasWaitedForTheHonest(now) {
 		h.all, h.copied = append(h.all, liars...), append(h.copied, liars...)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/summons"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -62,7 +63,7 @@ func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Re
 	if named != before.name {
 		bytes += setBytes
 	}
-	if !r.intake.take(rankOf(record, r.recent(posting.FirstAt(record.Order())), r.Clock.Now()), bytes) {
+	if !summons.Summoned(ctx) && !r.intake.take(rankOf(record, r.recent(posting.FirstAt(record.Order())), r.Clock.Now()), bytes) {
 		return wire.Reply[wire.Written]{}, transport.ErrSilent
 	}
 	if !before.Writes {

@@ -7,13 +7,16 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 var numbered = regexp.MustCompile(`^[1-9]\d*,keyasint,omitzero$`)
 
 func allMessages() []any {
 	messages := []any{
+		wire.Summons{Request: cbor.RawMessage{1}}, wire.Return{}, wire.Finding{}, jury.Ban{},
 		errand, advice, overlay.Greet{}, overlay.Greeted{}, overlay.WhereReply{}, overlay.DialBack{}, overlay.Knock{},
 		overlay.Turn{}, overlay.TurnReply{}, overlay.Lookup{}, overlay.LookupReply{}, overlay.Vouch{}, overlay.VouchReply{},
 		overlay.Digest{}, overlay.DigestReply{}, overlay.Exchange{}, overlay.ExchangeReply{}, overlay.Tell{}, overlay.Reach{}, overlay.ReachReply{},

@@ -26,7 +26,8 @@ var methodNames = map[uint8]string{
 	wire.ReadMethod.Code: "read", wire.RelayMethod.Code: "relay", wire.AdmitMethod.Code: "admit", wire.WriteMethod.Code: "write",
 	wire.OfferMethod.Code: "offer", wire.MoveMethod.Code: "move", wire.PollMethod.Code: "poll", wire.PullMethod.Code: "pull",
 	wire.CompareMethod.Code: "compare", wire.FetchMethod.Code: "fetch", wire.OwesMethod.Code: "owes",
-	wire.ClearedMethod.Code: "cleared",
+	wire.ClearedMethod.Code: "cleared", wire.AppealMethod.Code: "appeal", wire.SummonMethod.Code: "summon", wire.TryMethod.Code: "try",
+	overlay.BanMethod.Code: "ban",
 }
 
 func methodName(code uint8) string {

@@ -76,7 +76,7 @@ func TestTwoFalseAcknowledgementsSaveNothing(t *testing.T) {
 	simulate(t, 16, func(w *world) {
 		replicas := w.replicas(wordShard())
 		w.corrupt(replicas[:2], dropWrites())
-		w.corrupt(replicas[2:], []trick{on(wire.WriteMethod, func(writeCall) (none wire.Reply[wire.Written], _ error) {
+		w.corrupt(replicas[2:], makeExcuses(), []trick{on(wire.WriteMethod, func(writeCall) (none wire.Reply[wire.Written], _ error) {
 			return none, transport.ErrSilent
 		})})
 		w.start()

@@ -17,7 +17,7 @@ import (
 func TestAPendingDeleteWaitsForAPostThatIsPendingOnAnotherDevice(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		var takesDeletes, takesPosts atomic.Bool
-		w.corrupt(w.replicas(shard.Author(w.writer.author(), shard.Claims)), []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
+		w.corrupt(w.replicas(shard.Author(w.writer.author(), shard.Claims)), makeExcuses(), []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
 			if takesPosts.Load() || takesDeletes.Load() && posting.KindOf(c.request.Body.Record) == posting.Tombstone {
 				return c.honest()
 			}
@@ -44,7 +44,7 @@ func TestAPostThatWasPendingWhenItsPeerStoppedIsNeverRefused(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		w.rules.Rate, w.rules.Period = 1, 2*time.Minute
 		var stalling atomic.Bool
-		w.corrupt(w.replicas(shard.Author(w.writer.author(), shard.Claims)), []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
+		w.corrupt(w.replicas(shard.Author(w.writer.author(), shard.Claims)), makeExcuses(), []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
 			if stalling.Load() && bytes.HasSuffix(c.request.Body.Record, []byte("later")) {
 				return wire.Reply[wire.Ruling]{}, transport.ErrSilent
 			}

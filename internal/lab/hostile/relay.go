@@ -16,6 +16,7 @@ func placedBehaviours() []behaviour {
 	for i, b := range placed {
 		placed[i] = behaviour{b.name + " replica", slices.DeleteFunc(b.tricks, asRelay)}
 	}
+	placed = append(placed, refusals()...)
 	return append(placed, behaviour{"false relay", append(slices.DeleteFunc(short(), func(t trick) bool { return !asRelay(t) }), replayPages())})
 }
 

@@ -1,0 +1,143 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+
+	"github.com/murmur-search/murmur/internal/jury"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	// appealAfter is the wait for a replica's own answer, and then for each neighbour's.
+	appealAfter = 300 * time.Millisecond
+	// maxBailiffs is the number of neighbours that one appeal goes to: one more than the replica's accomplices.
+	maxBailiffs = 4
+	// appealRate keeps a backlog at swamped replicas from doubling their load.
+	appealRate, appealBurst = 4, 32
+	maxGrievances           = 256
+	// appealHeadroom is the share of its upload that a writer must have unspent. Below that, its rounds may fail for its own want of upload.
+	appealHeadroom = 0.7
+)
+
+// grievances are a writer's against the replicas that have ignored it. The zero value is ready.
+type grievances struct {
+	mu      sync.Mutex
+	against *simplelru.LRU[transport.ID, jury.Grievance]
+	appeals *rate.Limiter
+}
+
+func (g *grievances) note(replica transport.ID) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.against == nil {
+		g.against, _ = simplelru.NewLRU[transport.ID, jury.Grievance](maxGrievances, nil) // fails only for a size below 1
+		g.appeals = rate.NewLimiter(appealRate, appealBurst)
+	}
+	grievance, _ := g.against.Get(replica)
+	g.against.Add(replica, grievance.With(time.Now()))
+}
+
+func (g *grievances) ripe(replica transport.ID) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.against == nil {
+		return false
+	}
+	grievance, ok := g.against.Peek(replica)
+	return ok && grievance.Ripe(time.Now())
+}
+
+// noteGrievances follows a round. If it was a writer's and has run out of time, those who never answered have held it up.
+func (r *Round[T]) noteGrievances() {
+	if r.Standbys || r.final.Load() || !errors.Is(r.ctx.Err(), context.DeadlineExceeded) {
+		return
+	}
+	for _, p := range r.asked {
+		if (p.waiting || p.answer == nil) && !p.declined {
+			r.client.grievances.note(p.target.ID)
+		}
+	}
+}
+
+// insist sends a writer's request to a replica. If that has been ignoring us, its neighbours deliver the request too.
+func insist[Req, Rep any](ctx context.Context, c *Client, method transport.Method[Req, wire.Reply[Rep]], to transport.Peer, request Req) (wire.Reply[Rep], error) {
+	if !c.grievances.ripe(to.ID) || c.Endpoint.Headroom() < appealHeadroom {
+		return method.Call(ctx, c.Endpoint, to, request)
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	served := make(chan wire.Reply[Rep], 1)
+	calls.Go(func() {
+		defer close(served)
+		if !Sleep(ctx, max(appealAfter, 3*c.Endpoint.TypicalRTT())) || !c.grievances.appeals.Allow() {
+			return
+		}
+		if reply, ok := appeal[Rep](ctx, c, method.Code, to, request); ok {
+			served <- reply
+			cancel()
+		}
+	})
+	reply, err := method.Call(ctx, c.Endpoint, to, request)
+	if err != nil {
+		if delivered, ok := <-served; ok {
+			return delivered, nil
+		}
+	}
+	return reply, err
+}
+
+// appeal has a replica's neighbours summon it, one after another, and returns the first reply that it has signed.
+func appeal[Rep any](ctx context.Context, c *Client, code uint8, to transport.Peer, request any) (wire.Reply[Rep], bool) {
+	encoded, err := cbor.Marshal(request)
+	summons := wire.Summons{Replica: to, Code: code, Request: encoded, Nonce: rand.Uint64()}
+	if err != nil || !summons.Valid() {
+		return wire.Reply[Rep]{}, false
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var calls sync.WaitGroup
+	returns := make(chan []byte, maxBailiffs)
+	for i, bailiff := range c.bailiffs(ctx, to) {
+		calls.Go(func() {
+			if !Sleep(ctx, time.Duration(i)*max(appealAfter, 3*c.Endpoint.TypicalRTT())) {
+				return
+			}
+			answer, err := wire.AppealMethod.Call(ctx, c.Endpoint, bailiff, summons)
+			if err == nil && network.Verify(to.ID[:], summons.Message(answer.Reply), answer.Signature) {
+				returns <- answer.Reply
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	close(returns)
+	var reply wire.Reply[Rep]
+	return reply, transport.Decode(<-returns, &reply) == nil
+}
+
+// bailiffs returns some of the members that follow a replica, in random order.
+func (c *Client) bailiffs(ctx context.Context, replica transport.Peer) []transport.Peer {
+	for route := range c.Overlay.Route(ctx, c.Overlay.Place(replica), overlay.RouteOptions{Class: transport.Publish, Sparing: true}) {
+		// A contact that leaves the replica out has seen it evicted.
+		if len(route.Peers) > 0 && route.Peers[0] == replica {
+			peers := slices.Clone(route.Peers[1:])
+			rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+			return peers[:min(len(peers), maxBailiffs)]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package summons
+
+import (
+	"context"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/jury"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// spareVotesTime is the wait for more votes than a ban needs, since other tables may not count every juror.
+const spareVotesTime = time.Second
+
+// prosecute has a replica's jury try it, and proclaims their votes.
+func (c *Court) prosecute(s wire.Summons) {
+	if !c.Overlay.Present(c.ctx, s.Replica) {
+		return // if that lasts, it is evicted as silent
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, jury.TrialTime)
+	defer cancel()
+	jurors := c.Overlay.Jury(s.Replica)
+	votes := make(chan *jury.Vote, len(jurors))
+	for _, juror := range jurors {
+		c.work.Go(func() {
+			finding, _ := wire.TryMethod.Call(ctx, c.Endpoint, juror, s) // a failure leaves no vote
+			if finding.Vote != nil && finding.Vote.Juror != juror.ID {
+				finding.Vote = nil
+			}
+			votes <- finding.Vote
+		})
+	}
+	ban := jury.Ban{Place: c.Overlay.Place(s.Replica)}
+	for range jurors {
+		if v := <-votes; v != nil && c.Overlay.Signed(*v, ban.Place) {
+			if ban.Votes = append(ban.Votes, *v); len(ban.Votes) == jury.Needed(len(jurors)) {
+				time.AfterFunc(spareVotesTime, cancel)
+			}
+		}
+	}
+	c.Overlay.Proclaim(ban)
+}
+
+// serveTrial summons a replica until it answers or has earned this peer's vote.
+func (c *Court) serveTrial(ctx context.Context, from transport.Peer, s wire.Summons) (wire.Finding, error) {
+	if !c.hasCase(&s) || !c.Overlay.Neighbours(from) {
+		return wire.Finding{}, errNoCase
+	}
+	if !c.joined.allow(parties{from.ID, s.Replica.ID}) {
+		return wire.Finding{}, transport.ErrBusy
+	}
+	var trial jury.Trial
+	for trial.Verdict == jury.Open {
+		trial.Hear(c.hear(ctx, &s))
+	}
+	if trial.Verdict == jury.Guilty {
+		if vote, ok := c.Overlay.Condemn(s.Replica); ok {
+			return wire.Finding{Vote: &vote}, nil
+		}
+	}
+	return wire.Finding{}, nil
+}
+
+// hear takes its full time whatever the replica does, so that a trial outlasts a brief trouble or a brief good turn.
+func (c *Court) hear(ctx context.Context, s *wire.Summons) (h jury.Hearing) {
+	began := time.Now()
+	present := make(chan bool, 1)
+	c.work.Go(func() { present <- c.Overlay.Present(ctx, s.Replica) })
+	_, h.Answered = c.summon(ctx, s)
+	h.Present = <-present && quorum.Sleep(ctx, jury.HearingTime-time.Since(began)) && (h.Answered || c.Overlay.Present(ctx, s.Replica))
+	h.Took = time.Since(began)
+	return h
+}
