@@ -22,7 +22,7 @@ The two slower seeds of that row ran on machines whose timers were up to 0.7 s l
 **Three hostile replicas stop being rare.** A set has three of five 0.12% of the time, so there are a dozen such sets, and a post needs 15 or so. In the first run (ee5700b, seed 101) one held
 the word "me", and 1,155 writes were never saved. Its three were of kinds that do acknowledge. But none could witness a lease, so the two honest replicas had none either. With fcf978b, 50 of the 56
 triples of behaviours still save, and the second run (8d4a800, seed 201) left 9 writes pending. In that run the hot tag's answers named three hostile replicas, and 9% of its searches lacked a post under a flag.
-We did not reproduce that one, so its cause is likely and not shown. No fix is known that keeps five replicas and a quorum of three.
+We did not reproduce that one, so its cause is likely and not shown. Replicas that only keep silent are now [summoned, or banned](serving.md).
 
 **The event's first seconds are slower.** The hot tag's p99 in them was 1.0 and 1.3 s, against about 0.4 on 2,000 peers. The tree has ten times as many relays to fill.
 
