@@ -24,8 +24,8 @@ var scenarios = []scenario{
 		[]string{"SHARES_EXCLUDE", "UNSTRUCK_SIDES", "BACKED_SIDES", "DROP_BY_VOTE", "RESEAT_BY_VOTE"}},
 	{"cuts and joins", "standing.pml", []string{"WEIGHTS=25472899", "NEWCOMERS=8"},
 		[]string{"ENTER_BY_VOTE", "LISTED_SHARE", "LONGER_LISTS", "SPLIT_OF_LISTED"}},
-	{"bridged cuts", "standing.pml", []string{"WEIGHTS=40202020", "BRIDGES=1"},
-		[]string{"SEATED_VOTES", "OUST_BY_VOTE", "VOTES_EXPIRE"}},
+	{"bridged cuts", "standing.pml", []string{"WEIGHTS=40202020", "BRIDGES=1", "CUTS=3"},
+		[]string{"SEATED_VOTES", "OUST_BY_VOTE", "VOTES_EXPIRE", "FRESH_VOTERS", "FRESH_ASKERS"}},
 	{"cuts and restarts", "standing.pml", []string{"RESTARTS=1"},
 		[]string{"DURABLE_STRIKES"}},
 	{"merging", "merge.pml", nil, []string{

@@ -25,6 +25,8 @@
 #define SPLIT_OF_LISTED 11
 #define OUST_BY_VOTE    12
 #define VOTES_EXPIRE    13
+#define FRESH_VOTERS    14
+#define FRESH_ASKERS    15
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -61,6 +63,7 @@ typedef Bloc {
 	unsigned listed : 4;
 	unsigned counts : 4;
 	unsigned struck : 4;
+	unsigned fresh : 4;  /* seated since the earlier census, and so within a Term */
 	unsigned unsaved : 4 /* strikes that a restart would undo */
 }
 
@@ -101,6 +104,8 @@ inline widen() {
 #define unstruck   (having(counts, p) & ~having(struck, p) & ~me.struck)
 #define seatingMe  (rule(SEATED_VOTES) -> unstruck & having(live, p) : me.reach & me.listed)
 #define promised(b) (has(earlier, b) && rule(VOTES_EXPIRE) -> backers : 0)
+#define freshVoters (rule(FRESH_VOTERS) -> me.fresh : 0)
+#define freshAskers (rule(FRESH_ASKERS) -> having(fresh, p) : 0) /* those to whom p is fresh */
 
 /* Finds every bloc's level, and checks the properties. */
 inline survey() {
@@ -125,7 +130,7 @@ inline survey() {
 		assert(!has(whole | split, p) || bridged || (whole & ~me.reach) == 0);
 		for (q : 0 .. BLOCS - 1) {
 			answer = me.reach & me.counts;
-			agree = answer & ~having(live, q) & ~promised(q);
+			agree = answer & ~having(live, q) & ~promised(q) & ~freshVoters & ~freshAskers;
 			assert(!(has(whole | split, p) && has(me.listed & ~me.live & (whole | earlier) & ~me.reach, q) &&
 				(share(agree, weight[answer]) || !rule(OUST_BY_VOTE))))
 		}
@@ -145,12 +150,13 @@ inline amend() {
 	p = _pid; widen(); carried = 0;
 	for (q : 0 .. BLOCS - 1) {
 		agree = (has(me.live, q) -> having(live, q) :
-			answer & ~(having(listed, q) & ~having(struck, q)) & ~promised(q) & ~(rule(DURABLE_STRIKES) -> having(unsaved, q) : 0));
+			answer & ~(having(listed, q) & ~having(struck, q)) & ~promised(q) & ~freshVoters & ~(rule(DURABLE_STRIKES) -> having(unsaved, q) : 0));
 		carried = carried | carries(agree) << q
 	}
 	entered = me.live & (me.struck & (rule(RESEAT_BY_VOTE) -> carried : ALL) |
 		~me.struck & (rule(ENTER_BY_VOTE) -> (has(whole, p) -> carried : 0) : ALL));
 	dropped = (has(whole, p) -> me.struck & ~me.live & (rule(DROP_BY_VOTE) -> carried : ALL) : 0);
+	me.fresh = me.fresh | (earlier != 0 -> entered & (~me.counts | me.struck) : 0);
 	me.listed = me.listed & ~dropped;
 	me.counts = (me.counts | entered) & ~dropped;
 	me.struck = me.struck & ~entered & ~dropped;
@@ -201,7 +207,11 @@ end:	do
 #if BRIDGES > 0
 	:: d_step { cuts < CUTS -> cut(12, 1); survey(); skip }
 	:: d_step { earlier == 0 && has(whole, 3) -> p = 3; earlier = one(p); backers = seatingMe; printf("bloc 3 takes a census\n") }
-	:: d_step { earlier != 0 -> earlier = 0; backers = 0; printf("its level runs out\n"); survey(); skip }
+	:: d_step {
+		earlier != 0 -> earlier = 0; backers = 0;
+		for (p : 0 .. BLOCS - 1) { me.fresh = 0 }
+		printf("its level runs out\n"); survey(); skip
+	}
 #endif
 	od
 }

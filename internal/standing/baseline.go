@@ -43,6 +43,10 @@ type seat struct {
 	struckIn int
 }
 
+// fresh reports whether it was seated within a Term. Levels may then still rest on a baseline without it,
+// so it has no part in ousting anyone, as a voter or as an asker.
+func (st *seat) fresh(now time.Duration) bool { return st.seatedAt != 0 && now-st.seatedAt < Term }
+
 // baseline is the members whose votes count, among those that have lately been in the table.
 type baseline struct {
 	seats []seat // in ring order

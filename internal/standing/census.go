@@ -52,9 +52,7 @@ type Census struct {
 type voter struct {
 	Member
 	counts, struck bool
-	// fresh says that it was seated within a Term, so that levels may still rest on a baseline without it.
-	fresh bool
-	heard bool
+	fresh, heard   bool
 	Vote
 }
 
@@ -125,7 +123,7 @@ func (s *State) Begin(first []transport.Peer, suspects int, now Time, rng *rand.
 // draw fills a census with a random sample of the listed members.
 func (s *State) draw(c *Census, first []transport.Peer, limit int, rng *rand.Rand) {
 	add := func(st *seat) {
-		c.voters = append(c.voters, voter{Member: st.Member, counts: st.counts, struck: st.struck, fresh: st.seatedAt != 0 && c.began.Elapsed-st.seatedAt < Term})
+		c.voters = append(c.voters, voter{Member: st.Member, counts: st.counts, struck: st.struck, fresh: st.fresh(c.began.Elapsed)})
 	}
 	var rest []*seat
 	for i := range s.seats {

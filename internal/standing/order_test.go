@@ -121,3 +121,23 @@ func TestACutWhileOneSideHasSeatedACrowdThatTheOtherOnlyLists(t *testing.T) {
 	w.cut(slow)
 	w.run(2 * time.Minute)
 }
+
+func TestAPeerThatWasJustSeatedGetsNoVotesToOust(t *testing.T) {
+	w := newWorld(t, 10, 1)
+	voter, gone, elder := w.peers[0], w.peers[1], w.peers[2]
+	nap([]*peer{gone}, true)
+	w.run(40 * time.Second)
+	newcomer := w.join(voter, 1)[0]
+	w.run(10 * time.Second)
+	w.expectBaseline(10, voter)
+	agrees := func(asker *peer) bool {
+		return voter.Vote(asker.self, []Motion{move(oust, gone.self.Pos)}, w.now.Elapsed).Dissent == 0
+	}
+
+	if !agrees(elder) || agrees(newcomer) {
+		t.Errorf("it agrees with an elder: %t, and with the newcomer: %t", agrees(elder), agrees(newcomer))
+	}
+	if w.run(Term); !agrees(newcomer) {
+		t.Error("it still dissents a Term later")
+	}
+}

@@ -80,7 +80,9 @@ type Vote struct {
 func (s *State) Vote(asker Member, motions []Motion, now time.Duration) Vote {
 	level, left := s.At(now)
 	v := Vote{Seat: s.seatOf(asker), Level: level, Seconds: uint8(left / time.Second), Borrowed: s.Borrows(), Returning: s.returning, Unbacked: !s.backed, Few: s.few}
+	fresh := false
 	if st := s.find(asker); st != nil {
+		fresh = st.fresh(now)
 		if st.seenAt = now; v.Seat == Seated {
 			st.votedAt = now
 		}
@@ -95,6 +97,7 @@ func (s *State) Vote(asker Member, motions []Motion, now time.Duration) Vote {
 	}
 	for i, m := range motions[:min(len(motions), MaxMotions)] {
 		agrees, alive := s.weigh(m, now)
+		agrees = agrees && (m.kind() != oust || !fresh)
 		v.Dissent, v.Alive = v.Dissent|uint64(btoi(!agrees))<<i, v.Alive|uint64(btoi(alive))<<i
 	}
 	return v
