@@ -38,6 +38,7 @@ Sending to the farthest replicas first, so that all replies arrive together, gai
 
 Pauses once grew with a write's age, to 20 s, to spare a swamped shard ([overload.md](overload.md)). That also left a post lying for 20 s after a stall had ended, which
 a test met in one run of four. They now grow beyond 4 s only if a replica of the last round was busy or short of upload, or none answered.
+That took in a round that was called off for want of an admission, so a post that had waited for its rate lay up to 20 s more (schedule 766). Only a real try counts now.
 
 ## A delete that overtook its post
 

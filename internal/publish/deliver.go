@@ -75,11 +75,11 @@ type delivery struct {
 // nextPause is the wait before a try. At swamped replicas it grows with the wait so far, or the
 // backlog of a common term would spend their upload on asking.
 func (d *delivery) nextPause() time.Duration {
-	if d.since.IsZero() {
-		d.since = time.Now()
+	if !d.queued.IsZero() {
 		return 0
 	}
-	if !d.queued.IsZero() {
+	if !d.tried { // a round that was called off for want of an admission says nothing of the term
+		d.since = time.Now()
 		return 0
 	}
 	if d.pause = longer(d.pause); !d.swamped {

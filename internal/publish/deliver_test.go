@@ -2,6 +2,7 @@ package publish
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
@@ -29,4 +30,20 @@ func TestOnlyANewPostsFirstTryAtAHashtagGoesAhead(t *testing.T) {
 			t.Errorf("%s: news is %t", name, got)
 		}
 	}
+}
+
+func TestTheWaitForAnAdmissionAddsNoPauseAtTheTerms(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var d delivery
+		d.nextPause()
+		d.swamped = true // the round was called off, so nobody answered
+		time.Sleep(time.Hour)
+		if pause := d.nextPause(); pause != 0 {
+			t.Errorf("the first try waits %s", pause)
+		}
+		d.tried = true
+		if pause := d.nextPause(); pause != firstPause {
+			t.Errorf("the second try waits %s", pause)
+		}
+	})
 }
