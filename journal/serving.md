@@ -33,6 +33,7 @@ honest replicas ignore writers on purpose. Only rounds that run out of time coun
 | **after rounds that fail for 5 s** | 572 / 10,699 | 503 | 48 | 137 kB | 0 |
 
 On seed 2 the first and last rows were 421 / 1,322 and 401 / 991 ms, with 4 and 1 `partial`. The wait adds about 6 s to the time until a ban.
+Two later builds of the last row had 71 and 52 `partial` on seed 1, so a small cost under overload may remain.
 
 **Acquitting at the first answer.** Four replicas that took turns of 3 s were not convicted, and held a post for 74 s.
 
