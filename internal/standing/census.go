@@ -33,9 +33,11 @@ type Census struct {
 	// own is this peer, which votes for itself while it is in its own baseline.
 	own  voter
 	lead int
-	// listed is how many members the peer lists, itself included.
-	listed         int
-	borrows, quick bool
+	// listed is how many members the peer lists, itself included. Of those, counted are in its baseline and struck are struck.
+	listed, counted, struck int
+	borrows, quick          bool
+	// sketch is that of its baseline.
+	sketch uint64
 	// pressed says that so many changes are waiting that the motions are worth more votes.
 	pressed bool
 	// sparse says that the table holds only part of the ring.
@@ -89,8 +91,9 @@ func (s *State) Begin(first []transport.Peer, suspects int, now Time, rng *rand.
 	} else if now.Elapsed-s.checkedAt <= 2*Term {
 		c.lately = Split
 	}
-	c.listed, _ = s.listed()
+	listed, unstruck := s.listed()
 	total, live := s.size()
+	c.listed, c.counted, c.struck, c.sketch = listed, total, listed-unstruck, s.sketch()
 	// The table is a fair sample of the baseline only while it holds nearly all of it.
 	if before == Whole && 8*(total-live) <= total {
 		c.lead = usualLead + againstCost*max(0, suspects-1)
@@ -358,17 +361,24 @@ func (c *Census) refused() bool {
 	return against > 0 && (2*against > c.others((*voter).enrolled) || everyone && c.carries(func(v *voter) bool { return v.heard }))
 }
 
+// canLend reports whether a voter has a level that the peer's own baseline could not give it. One that is
+// Split on the same baseline has none. To borrow from it would cost their side a vote until it is Whole again.
+func (c *Census) canLend(v *voter) bool {
+	same := v.Seat >= Missing && c.struck == 0 && int(v.Listed) == c.listed && int(v.Counted) == c.counted && v.Sketch == c.sketch
+	return v.enrolled() && (v.Level == Whole || v.Level == Split && !same)
+}
+
 // leftBehind reports whether the others have had a level for longer than any lasts, and this peer has
 // not. It has then missed changes that they made, and could never make them by itself.
 func (c *Census) leftBehind() bool {
-	ahead := c.others(func(v *voter) bool { return v.enrolled() && v.Level > c.lately })
+	ahead := c.others(func(v *voter) bool { return c.canLend(v) && v.Level > c.lately })
 	return c.over && ahead > 0 && 10*ahead >= 9*c.others((*voter).enrolled)
 }
 
 // mayBorrow reports whether the peer's own baseline is no use. It gives that up only to one that has a
 // level without it, or all might give theirs up at once and leave none to lend.
 func (c *Census) mayBorrow() bool {
-	goesOn := func(v *voter) bool { return v.enrolled() && v.Level != CutOff && v.Seat != Seated }
+	goesOn := func(v *voter) bool { return c.canLend(v) && v.Seat != Seated }
 	return c.borrows || c.refused() && c.others(goesOn) > 0 || c.leftBehind()
 }
 
