@@ -97,7 +97,7 @@ func (h *History) RollSince() int64 {
 
 // Progress is how far a roll call has come.
 type Progress struct {
-	// Ask are the members that have yet to answer.
+	// Ask are the members that have yet to answer, and those that must answer again.
 	Ask []standing.Member
 	// Constant counts those that have been in the baseline throughout, and Unheard those that may hold writes which the caller lacks.
 	Constant, Unheard int
@@ -110,7 +110,7 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 	for i := range roll.Present {
 		present[Tag(roll.Present[i].From)] = &roll.Present[i]
 	}
-	progress, end, done := roll.walk(present, s.RollSince())
+	progress, guides, end, done := roll.walk(present, s.RollSince())
 	unheard := map[uint32]bool{}
 	for _, m := range progress.Ask {
 		unheard[Tag(m.ID)] = true
@@ -120,9 +120,14 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 			progress.Ask, unheard[tag] = append(progress.Ask, standing.Member{Peer: p, Pos: roll.Place(p)}), true
 		}
 	}
-	for _, tag := range s.absentees(roll, ring.Arc{From: roll.From - 1, To: end}) {
-		if present[tag] == nil {
-			unheard[tag] = true
+	for _, a := range s.absentees(roll, ring.Arc{From: roll.From - 1, To: end}) {
+		if present[a.Peer] != nil || unheard[a.Peer] {
+			continue
+		}
+		unheard[a.Peer] = true
+		// Beyond the table, only the guide that passed over it can tell of its return.
+		if i := slices.IndexFunc(guides, func(g guide) bool { return g.gap.Contains(a.Pos) }); i >= 0 && !slices.Contains(progress.Ask, guides[i].Member) {
+			progress.Ask = append(progress.Ask, guides[i].Member)
 		}
 	}
 	if progress.Unheard = len(unheard) + distrusted(roll.Present); done && progress.Unheard < ring.Quorum {
@@ -131,44 +136,53 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 	return s, progress
 }
 
+// guide is a member on whose word a call has stepped over a gap beyond the caller's table.
+type guide struct {
+	standing.Member
+	gap ring.Arc
+}
+
 // walk goes along the ring from the range, for as far as anyone may have saved writes for it. It stops
 // sooner, and is not done, where that depends on answers that have yet to come.
-func (roll *Roll) walk(present map[uint32]*Present, since int64) (progress Progress, end ring.Position, done bool) {
+func (roll *Roll) walk(present map[uint32]*Present, since int64) (progress Progress, guides []guide, end ring.Position, done bool) {
+	var last standing.Member
 	var next []transport.Peer
 	pass := func(m standing.Member) {
 		if p := present[Tag(m.ID)]; p == nil {
 			progress.Ask = append(progress.Ask, m)
 		} else {
-			progress.Constant, next = progress.Constant+btoi(p.Enrolled != 0 && p.Enrolled <= since), p.Next
+			progress.Constant += btoi(p.Enrolled != 0 && p.Enrolled <= since)
+			last, next = m, p.Next
 		}
 		end = m.Pos
 	}
 	for _, m := range roll.Members {
 		if pass(m); progress.Constant == RollLength || progress.Constant+len(progress.Ask) >= RollLength+ring.Quorum {
-			return progress, end, progress.Constant == RollLength
+			return progress, guides, end, progress.Constant == RollLength
 		}
 	}
 	if roll.Whole {
-		return progress, roll.From - 1, true
+		return progress, guides, roll.From - 1, true
 	}
 	// No Split peer saves writes for a range outside its table, so beyond ours only a Whole side's sets can lie.
 	for beyond := 0; progress.Constant < ring.Replicas; beyond++ {
 		if len(next) == 0 || beyond == maxBeyond {
-			return progress, end, false
+			return progress, guides, end, false
 		}
 		m := standing.Member{Peer: next[0], Pos: roll.Place(next[0])}
 		if len(roll.Members) > 0 && m.ID == roll.Members[0].ID && beyond > 0 {
-			return progress, roll.From - 1, true
+			return progress, guides, roll.From - 1, true
 		}
 		if next = next[1:]; m.Pos-roll.From > end-roll.From {
+			guides = append(guides, guide{last, ring.Arc{From: end, To: m.Pos}})
 			pass(m)
 		}
 	}
-	return progress, end, true
+	return progress, guides, end, true
 }
 
 // absentees returns those on an arc whom the caller or two others have lately lost.
-func (s *State) absentees(roll Roll, arc ring.Arc) (tags []uint32) {
+func (s *State) absentees(roll Roll, arc ring.Arc) (lost []Absentee) {
 	namedBy := map[uint32]transport.ID{}
 	for i, p := range roll.Present {
 		for _, a := range p.Absent {
@@ -176,12 +190,12 @@ func (s *State) absentees(roll Roll, arc ring.Arc) (tags []uint32) {
 				continue
 			}
 			if other, named := namedBy[a.Peer]; i == 0 || named && other != p.From {
-				tags = append(tags, a.Peer)
+				lost = append(lost, a)
 			}
 			namedBy[a.Peer] = p.From
 		}
 	}
-	return tags
+	return lost
 }
 
 // distrusted counts the restarted peers that may have lost writes: one, or all if one is known to have.

@@ -187,3 +187,22 @@ func TestASecondBreakKeepsTheFirstsStartAndEndsAfterADay(t *testing.T) {
 		t.Errorf("after a day: %+v", aged)
 	}
 }
+
+func TestAGuideIsAskedAgainAboutThoseWhomItPassedOver(t *testing.T) {
+	away := []int{12, 13, 14}
+	beyondTheTable := func(roll Roll, next ...int) Roll {
+		roll.Members, roll.Whole = roll.Members[:10], false
+		roll.of(11).Next = setOf(next...)
+		return roll.with(span(0, 12), func(p *Present) { p.Enrolled = cutAt + 1 })
+	}
+
+	state, progress := broken.Call(beyondTheTable(rollOf(40).without(away, cutAt+5, 15, 16), 15, 16), noon)
+	if !state.Partial() || len(progress.Ask) != 1 || progress.Ask[0].ID != idOf(11) || progress.Unheard != len(away) {
+		t.Fatalf("while its table lacks three: partial %t, %+v", state.Partial(), progress)
+	}
+
+	state, progress = broken.Call(beyondTheTable(rollOf(40).without(away, cutAt+5, 15, 16), 12, 13, 14, 15), noon)
+	if !state.Partial() || len(progress.Ask) != len(away) || progress.Ask[0].ID != idOf(12) {
+		t.Fatalf("once it lists them: partial %t, %+v", state.Partial(), progress)
+	}
+}
