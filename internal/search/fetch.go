@@ -37,7 +37,7 @@ func (r *Reader) Post(ctx context.Context, id posting.ID) (api.Answer[api.Post],
 	}
 	for i, account := range answer.Shards {
 		if account.State == api.Missing { // any one replica's card will do
-			answer.Shards[i].Covered, answer.Partial = known && i+1 < len(answer.Shards), true
+			answer.Shards[i].Covered, answer.Partial = i+1 < len(answer.Shards) && answer.Shards[i+1].State != api.Missing, true
 		}
 	}
 	answer.TookMS = millisecondsSince(start)
