@@ -107,11 +107,21 @@ func (r *runner) trouble(p *fleet.Peer) string {
 func (r *runner) auditRound(round int) {
 	r.Progress.enter("audit of writes", 0)
 	rng := r.plan.Rand("audit writes", round*r.fleet.Machines()+r.Machine)
+	// Sets that are still in doubt ration the rate: nothing in the period in which they re-formed,
+	// and then as little as one post an author. Within that, writes have no longer than elsewhere.
+	rationed, drawn := len(r.Hosts) == 0 && r.anyReports("replicas_lost"), map[int]bool{}
+	if rationed {
+		r.sleep(min(r.header().Period, r.Settings.Settle))
+	}
 	var writes sync.WaitGroup
 	for i := range auditWrites {
 		// Machines share no word, or their audits together would be a breaking event.
 		text := fmt.Sprintf("audit%x write%dm%[3]d still%[3]d works%[3]d", rng.Uint32(), i, r.Machine)
 		request := workload.Request{Due: r.now(), Author: r.ownAuthor(rng), Text: text}
+		for rationed && drawn[request.Author] && len(drawn) < r.load.Authors() {
+			request.Author = (request.Author + 1) % r.load.Authors()
+		}
+		drawn[request.Author] = true
 		if c, ok := r.auditor(rng.Uint64()); ok {
 			writes.Go(func() { c.write(request, time.Time{}) })
 		}

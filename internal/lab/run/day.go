@@ -19,10 +19,15 @@ func (r *runner) needsDay() bool {
 		return surely
 	}
 	r.sleep(calmAfterFaults)
+	return r.anyReports("cut_off")
+}
+
+// anyReports says whether some storing peer has a problem with this code.
+func (r *runner) anyReports(code string) bool {
 	storing := r.fleet.Select(func(p *fleet.Peer) bool { return !p.Gone() && !p.Link.NAT })
 	return slices.ContainsFunc(storing, func(p *fleet.Peer) bool {
 		status, err := p.Status(r.ctx)
-		return err == nil && slices.ContainsFunc(status.Problems, func(problem api.Problem) bool { return problem.Code == "cut_off" })
+		return err == nil && slices.ContainsFunc(status.Problems, func(problem api.Problem) bool { return problem.Code == code })
 	})
 }
 
