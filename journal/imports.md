@@ -21,7 +21,8 @@ None of these was measured on members' files, of which we have none.
   remove it, and that it was deprecated in January 2026. So later and edited posts from such a server wait for the member's word.
 - Tweets to a Circle look like any others. A warning used to be all, and now they wait too.
 - A Twitter account that has been protected for over six months looks public. A retweet would prove that an account was once public, but holding back
-  every tweet since the last retweet would hold back most of a quiet account. So this stays a warning, and a question at a terminal.
+  every tweet since the last retweet would hold back most of a quiet account. So the command asks at a terminal. At first a script got only a warning,
+  which leaked by default. It now needs `--was-public`.
 
 ## Edits
 
