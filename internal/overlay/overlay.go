@@ -59,6 +59,7 @@ type Overlay struct {
 	wakeRounds signal
 	wakeReach  signal
 	wakeSaver  signal
+	hurrySaver signal
 
 	// host.mu guards all below.
 	joined   bool
@@ -94,7 +95,7 @@ func New(cfg Config) (*Overlay, error) {
 	cfg.Advertise = netip.AddrPortFrom(cfg.Advertise.Addr().Unmap(), cfg.Advertise.Port())
 	o := &Overlay{
 		changed: newSignal(), wakeRounds: newSignal(),
-		wakeReach: newSignal(), wakeSaver: newSignal(),
+		wakeReach: newSignal(), wakeSaver: newSignal(), hurrySaver: newSignal(),
 		gossip:   newGossip(),
 		bans:     newBans(),
 		pending:  map[transport.ID]*candidate{},

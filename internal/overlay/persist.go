@@ -191,7 +191,8 @@ func (o *Overlay) keepSaved() {
 		if err := o.save(all); err != nil {
 			o.log.Warn("cannot save the routing tables", "err", err)
 		}
-		sleep(o.ctx, saveEvery)
+		// Others count on this peer's votes through a loss of power, so a changed baseline ends the rest.
+		o.hurrySaver.wait(o.ctx, saveEvery)
 	}
 }
 

@@ -89,6 +89,7 @@ func (o *Overlay) standingChanged() {
 	}
 	if o.level(); f.state.Unsaved() {
 		o.wakeSaver.raise()
+		o.hurrySaver.raise()
 	}
 }
 
