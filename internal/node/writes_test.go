@@ -184,6 +184,37 @@ func TestAPendingDeleteStopsAPostThatComesMuchLater(t *testing.T) {
 	})
 }
 
+func TestADeleteThatRacesItsPendingPostIsSavedOnlyOnceThePostCannotShow(t *testing.T) {
+	inWorld(t, 12, 100, func(t *testing.T, w *world) {
+		phone := w.phone()
+		laptop := w.laptopOf(phone)
+		offline(phone, true)
+		offline(laptop, true)
+		var posts []api.Receipt
+		for i := range 20 {
+			posts = append(posts, w.pend(phone, api.Draft{Text: fmt.Sprint("regret ", i)}))
+			must(laptop.Delete(w.ctx, posts[i].ID, ""))
+		}
+		offline(laptop, false)
+		offline(phone, false)
+		var deletes sync.WaitGroup
+		for i, post := range posts {
+			deletes.Go(func() {
+				for state := api.Pending; state != api.Saved; time.Sleep(50 * time.Millisecond) {
+					state, _ = laptop.Delete(w.ctx, post.ID, "")
+				}
+				for end := time.Now().Add(due); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+					if answer := must(w.peers[1].Search(w.ctx, api.Request{Query: fmt.Sprint("regret ", i)})); len(answer.Results) > 0 && !answer.Partial {
+						t.Errorf("post %d shows after its delete was saved", i)
+						return
+					}
+				}
+			})
+		}
+		deletes.Wait()
+	})
+}
+
 // The laptop stands for a backup of the phone that still holds the post.
 func TestAPostThatWasDeletedBeforeItLeftNeverAppears(t *testing.T) {
 	inWorld(t, 6, 10, func(t *testing.T, w *world) {

@@ -68,7 +68,7 @@ type delivery struct {
 	saved    bool
 	replicas []transport.Peer
 	acked    uint8
-	// met are the other versions of a profile that the replicas said they held.
+	// met are the other versions of the record that the replicas said they held.
 	met [][]byte
 }
 

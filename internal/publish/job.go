@@ -136,7 +136,7 @@ func (j *job) attempt() error {
 	if j.relieved(record) {
 		return nil
 	}
-	if record.Kind == posting.Post && !j.retrying && !j.Admitted && j.Slot.Number != noSlot {
+	if record.Kind == posting.Post && !j.retrying && !j.inOutbox.Load() && j.Slot.Number != noSlot {
 		return j.attemptAtOnce(record)
 	}
 	admission, err := j.admitInTurn(record)
@@ -150,8 +150,8 @@ func (j *job) attempt() error {
 	}
 	t := newTicket().grant(admission.Pass(j.Verifier.Network, record))
 	// The author's replicas come first: they see a delete through if this device does not, and they
-	// are where updates of a profile from two devices meet.
-	if deliveries := j.plan(record); record.Kind != posting.Post && j.Pause == 0 {
+	// are where two devices' updates of a profile meet, and a pending post and its delete.
+	if deliveries := j.plan(record); j.Pause == 0 {
 		if err := j.deliverAll(j.ctx, deliveries[:1], record, t); err != nil {
 			return err
 		}
@@ -178,7 +178,10 @@ func (j *job) attemptAtOnce(post *posting.Record) error {
 		return err
 	}
 	t.grant(admission.Pass(j.Verifier.Network, post))
-	return <-delivered
+	if err := <-delivered; err != nil {
+		return err
+	}
+	return j.meet(deliveries[0].met, post)
 }
 
 // admitInTurn keeps a full outbox from flooding a network that is in trouble.
@@ -209,16 +212,16 @@ func (j *job) waitingSince() time.Time {
 	return since
 }
 
-// meet takes in the other versions of a profile. A later one takes over, and earlier ones must be displaced.
-func (j *job) meet(others [][]byte, profile *posting.Record) error {
+// meet takes in the other versions of a record. A later one takes over, and earlier ones must be displaced.
+func (j *job) meet(others [][]byte, record *posting.Record) error {
 	known := len(j.Former)
 	for _, raw := range others {
 		switch other, err := j.Verifier.Open(raw); {
-		case err != nil || other.Kind != posting.Profile || other.ID != profile.ID:
-		case other.Supersedes(profile):
+		case err != nil || !rivals(record, other):
+		case other.Supersedes(record):
 			j.moveOn(other)
 			return errAgain
-		case !other.SameNames(profile):
+		case other.Kind == posting.Post || !other.SameNames(record):
 			j.addFormer(other)
 		}
 	}
@@ -226,6 +229,12 @@ func (j *job) meet(others [][]byte, profile *posting.Record) error {
 		return nil
 	}
 	return j.save()
+}
+
+// rivals reports whether two records are versions of one profile, or a post and its tombstone.
+func rivals(a, b *posting.Record) bool {
+	deletes := func(a, b *posting.Record) bool { return a.Kind == posting.Tombstone && b.Kind == posting.Post }
+	return a.ID == b.ID && a.Author == b.Author && (a.Kind == posting.Profile && b.Kind == posting.Profile || deletes(a, b) || deletes(b, a))
 }
 
 // moveOn carries on with a later version, since what may have been written of ours must be displaced too.

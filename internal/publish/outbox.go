@@ -186,16 +186,16 @@ func (p *Publisher) Undelivered(id posting.ID) (post []byte) {
 	return post
 }
 
-// Uncleared returns the versions of a profile that duties in the outbox have yet to displace.
-func (p *Publisher) Uncleared(id posting.ID) (profiles [][]byte) {
+// Uncleared returns the versions of a record that duties in the outbox have yet to displace.
+func (p *Publisher) Uncleared(id posting.ID) (versions [][]byte) {
 	_ = p.Store.View(func(tx store.Reader) error { // a failed store has already cost the replica its lease
-		tasksOf(tx, &id, func(_ []byte, t task, record *posting.Record) bool {
-			if record.Kind == posting.Profile && t.Pause > 0 && len(t.Former) > 0 {
-				profiles = append(profiles, t.Former[0])
+		tasksOf(tx, &id, func(_ []byte, t task, _ *posting.Record) bool {
+			if t.Pause > 0 && len(t.Former) > 0 {
+				versions = append(versions, t.Former[0])
 			}
-			return len(profiles) < wire.MaxOthers
+			return len(versions) < wire.MaxOthers
 		})
 		return nil
 	})
-	return profiles
+	return versions
 }

@@ -166,7 +166,7 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 		}
 	}
 	for _, a := range round.Answers() {
-		if w.subject.Kind == posting.Profile && len(a.Body.Others) <= wire.MaxOthers {
+		if w.isAtAuthor() && len(a.Body.Others) <= wire.MaxOthers {
 			w.delivery.met = append(w.delivery.met, a.Body.Others...)
 		}
 	}
@@ -189,8 +189,8 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 		}
 		return wire.Reply[wire.Written]{}, errNotNeeded
 	}
-	// Only a write shows a profile the other versions that its author's shard knows of.
-	meets := w.write.Shard == shard.Author(w.subject.Author, shard.People)
+	// Only a write shows the earlier versions that the author's shard knows of.
+	meets := w.isAtAuthor() && (w.subject.Kind == posting.Profile || w.subject.Kind == posting.Tombstone && w.Pause == 0)
 	_, holder := w.ticket.holders.Load(to.ID)
 	if !meets && !dissents && (again || w.doubted || holder) {
 		if reply, err = w.offer(ctx, to); err != nil || !reply.Serving || reply.Body.Outcome != wire.Wanted {
@@ -208,6 +208,10 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 		w.ticket.holders.Store(to.ID, nil)
 	}
 	return reply, err
+}
+
+func (w *writing) isAtAuthor() bool {
+	return (&shard.Entry{Shard: w.write.Shard, Record: w.subject}).IsAtAuthor()
 }
 
 func (w *writing) offer(ctx context.Context, to quorum.Target) (wire.Reply[wire.Written], error) {

@@ -25,7 +25,7 @@ func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.R
 	if !wins {
 		winner, loser = loser, winner
 	}
-	if e.Shard.Home != shard.Author(winner.Author, e.Shard.Content()).Home || winner.Kind == loser.Kind && winner.SameNames(loser) {
+	if !e.IsAtAuthor() || winner.Kind == loser.Kind && winner.SameNames(loser) {
 		return nil, nil
 	}
 	// Once is enough, however often a neighbour brings the old version back.
@@ -52,7 +52,7 @@ type writer struct {
 }
 
 func (r *Replica) noteWriter(from transport.ID, e shard.Entry) {
-	if e.Record.Kind != posting.Post && e.Shard.Home == shard.Author(e.Record.Author, e.Shard.Content()).Home {
+	if e.Record.Kind != posting.Post && e.IsAtAuthor() {
 		r.confirmed.writers.ContainsOrAdd(e.Record.Sum, writer{from, e.Record.ID})
 	}
 }

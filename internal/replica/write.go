@@ -137,8 +137,8 @@ func (r *Replica) write(ctx context.Context, from transport.ID, w *wire.Write, r
 		return wire.Written{}, err
 	}
 	r.noteWriter(from, entry)
-	if isOwnProfile(entry) {
-		written, err := r.swapProfile(entry)
+	if entry.IsAtAuthor() {
+		written, err := r.swap(entry)
 		return r.withUncleared(written, entry), err
 	}
 	if err := r.keep([]shard.Entry{entry}, false); err != nil {
@@ -147,30 +147,27 @@ func (r *Replica) write(ctx context.Context, from transport.ID, w *wire.Write, r
 	return wire.Written{Outcome: wire.Stored}, nil
 }
 
-func isOwnProfile(e shard.Entry) bool {
-	return e.Record.Kind == posting.Profile && e.Shard == shard.Author(e.Record.Author, shard.People)
-}
-
-// withUncleared adds the earlier versions that a rename has yet to displace under their names. Any
-// quorum has one of the three replicas that owe this, so no later update is saved before it is done.
+// withUncleared adds the earlier versions that a rename or delete has yet to displace under their terms. Any
+// quorum has one of the three replicas that owe this, so no later write is saved before it is done.
 func (r *Replica) withUncleared(written wire.Written, e shard.Entry) wire.Written {
-	if written.Outcome == wire.Stored && isOwnProfile(e) {
+	if written.Outcome == wire.Stored && e.IsAtAuthor() && e.Record.Kind != posting.Post {
 		written.Others = append(written.Others, r.Courier.Uncleared(e.Record.ID)...)
 		written.Others = written.Others[:min(len(written.Others), wire.MaxOthers)]
 	}
 	return written
 }
 
-// swapProfile stores a profile and names the version that it met. Of two updates that were admitted
-// side by side, one thus learns of the other, and clears the earlier one's name.
-func (r *Replica) swapProfile(entry shard.Entry) (wire.Written, error) {
-	r.swapping <- struct{}{}
-	defer func() { <-r.swapping }()
-	written := wire.Written{Outcome: wire.Stored}
-	if held, _ := r.stored(entry.Key()); held != nil {
-		written.Others = [][]byte{held.Record()}
-	}
-	return written, r.keep([]shard.Entry{entry}, false)
+// swap stores a record in its author's shard and names the version that it met. Of two that were admitted side
+// by side, such as two renames or a post and its delete, one thus learns of the other, and clears the loser's terms.
+func (r *Replica) swap(entry shard.Entry) (wire.Written, error) {
+	written, key := wire.Written{Outcome: wire.Stored}, entry.Key()
+	err := r.keepIf([]shard.Entry{entry}, false, func(tx store.Reader) error {
+		if held := shard.Value(tx.Get(store.Postings, key[:])); held != nil {
+			written.Others = [][]byte{bytes.Clone(held.Record())}
+		}
+		return nil
+	})
+	return written, err
 }
 
 // admittedPost is one whose pass has been checked. In a small network it comes again for most of its terms.

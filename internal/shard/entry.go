@@ -206,3 +206,8 @@ func (v Value) mayHold(d digest) bool {
 	stored := v[v.recordOffset()-digestSize:]
 	return binary.BigEndian.Uint64(stored)&d[0] == d[0] && binary.BigEndian.Uint64(stored[8:])&d[1] == d[1]
 }
+
+// IsAtAuthor reports whether the entry is a record in its own author's shard, or in one that this has handed over to.
+func (e *Entry) IsAtAuthor() bool {
+	return e.Record != nil && e.Shard.Home == Author(e.Record.Author, e.Shard.Content()).Home
+}

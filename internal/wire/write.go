@@ -191,8 +191,8 @@ type Written struct {
 	Outcome Outcome `cbor:"1,keyasint,omitzero"`
 	// Handovers are those that contain a redirected record.
 	Handovers []shard.Handover `cbor:"2,keyasint,omitzero"`
-	// Others are versions of a profile, from the author's shard: the one that it held before, earlier or
-	// later, and those whose names may not have been cleared yet.
+	// Others are versions of the record, from the author's shard: the one that it held before, earlier or
+	// later, and those whose terms may not have been cleared yet.
 	Others [][]byte `cbor:"3,keyasint,omitzero"`
 }
 
