@@ -180,3 +180,19 @@ Writing to fewer replicas at first lost. The others then copy the post, which ta
 words. A long post in a large network is bound by its author's upload, and would need replicas to pass it on.
 
 Searches sent 7% more bytes in the same run, with the same waits. Our guess is that writes no longer inflate the round trips by which they time their hedges.
+
+## A post and its delete
+
+Gates broke something that nobody had written down. While admission was at the author's shard, a post and its tombstone met there. A record of real processes under cuts
+then showed deleted posts in unflagged answers, 11 to 18 s after the delete was saved. The post was pending on one device and the delete on another. The tombstone found no post, and so
+was saved on the author's shard alone, while the post went to its terms. If its device then went away, it stayed. None of the lab's schedules deletes a pending post from a second device.
+
+Renames already had the cure: the author's replicas name the version that a write met, and two quorums share a replica. The question was which posts must go there first.
+
+| | Saved, p50 / p95 | What can still go wrong |
+|---|--:|---|
+| Only those that have been pending | 365 / 599 ms | A device that is lost during its first try leaves a post on a term that no other device can delete. |
+| **All** | 458 / 713 ms | |
+
+That is `calm --mode virtual --peers 200 --load 5 --for 30s --set cold=on --set data=5`, and the bytes are the same. The first meets the target of 400 ms and the second misses it, but the first
+is a wrong answer. Not tried: letting the author's shard hold the post, unserved, while the gate rules, which would win the round trip back.

@@ -162,26 +162,41 @@ func (j *job) attempt() error {
 	return j.deliverAll(j.ctx, j.plan(record), record, t)
 }
 
-// attemptAtOnce looks up a new post's terms while it waits for its admission.
+// attemptAtOnce looks up a new post's shards while it waits for its admission. Its terms are written
+// only once its author's shard has it, since a delete from another device learns of them there.
 func (j *job) attemptAtOnce(post *posting.Record) error {
+	var writes sync.WaitGroup
+	defer writes.Wait()
 	ctx, cancel := context.WithCancel(j.ctx)
 	defer cancel()
-	t, deliveries, delivered := newTicket(), j.plan(post), make(chan error)
-	go func() {
-		quorum.Sleep(ctx, giveWay) // everything waits for the admission, so its lookup goes first
-		delivered <- j.deliverAll(ctx, deliveries, post, t)
-	}()
+	deliveries, forAuthor, forTerms := j.plan(post), newTicket(), newTicket()
+	atAuthor, atTerms := make(chan struct{}), make(chan error, 1)
+	writes.Go(func() {
+		defer close(atAuthor)
+		// This takes no place in line, since the terms hold theirs while they wait for it.
+		pay := func() bool { return j.pace.await(ctx, writeCost(post, false)) }
+		if quorum.Sleep(ctx, giveWay) && pay() { // everything waits for the admission, so its lookup goes first
+			j.deliver(ctx, deliveries[0], post, forAuthor, pay)
+		}
+	})
+	writes.Go(func() {
+		quorum.Sleep(ctx, 2*giveWay)
+		atTerms <- j.deliverAll(ctx, deliveries[1:], post, forTerms)
+	})
 	admission, err := j.admitOrMoveOn(post)
 	if admission == nil {
-		cancel()
-		<-delivered
 		return err
 	}
-	t.grant(admission.Pass(j.Verifier.Network, post))
-	if err := <-delivered; err != nil {
+	pass := admission.Pass(j.Verifier.Network, post)
+	forAuthor.grant(pass)
+	if <-atAuthor; !deliveries[0].saved {
+		return errAgain
+	}
+	if err := j.meet(deliveries[0].met, post); err != nil {
 		return err
 	}
-	return j.meet(deliveries[0].met, post)
+	forTerms.grant(pass)
+	return <-atTerms
 }
 
 // admitInTurn keeps a full outbox from flooding a network that is in trouble.
