@@ -109,7 +109,7 @@ func (r *runner) auditRound(round int) {
 	rng := r.plan.Rand("audit writes", round*r.fleet.Machines()+r.Machine)
 	// Sets that are still in doubt ration the rate: nothing in the period in which they re-formed,
 	// and then as little as one post an author. Within that, writes have no longer than elsewhere.
-	rationed, drawn := len(r.Hosts) == 0 && r.anyReports("replicas_lost"), map[int]bool{}
+	rationed, drawn := r.plan.Beyond && len(r.Hosts) == 0 && r.anyReports("replicas_lost"), map[int]bool{}
 	if rationed {
 		r.sleep(min(r.header().Period, r.Settings.Settle))
 	}
