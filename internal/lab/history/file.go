@@ -26,7 +26,7 @@ type frame struct {
 	Refs    []uint32
 }
 
-const format = "murmur-lab history 2"
+const format = "murmur-lab history 3"
 
 var errBadRef = errors.New("a frame refers to something that was never written")
 
