@@ -2,8 +2,11 @@ package standing
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
 )
 
 // The sleeper wakes while its side is briefly too small, and the others' levels have yet to run out.
@@ -44,4 +47,31 @@ func TestASleeperBorrowsFromASplitWhoseBaselineHasChanged(t *testing.T) {
 	nap(sleeper, false)
 	w.run(time.Minute)
 	w.expect(Split, w.peers[:7]...)
+}
+
+// A cut along a large ring leaves the peers at its edge Split, and those behind them Whole.
+func TestAPeerAtTheEdgeOfACutDoesNotBorrowFromThoseBehindIt(t *testing.T) {
+	w := newWorld(t, 30, 1)
+	edge, beyond := w.ring[14], w.ring[:14]
+	edge.Follow(ring.Arc{From: w.ring[0].self.Pos - 1, To: w.ring[29].self.Pos}, func(yield func(Member) bool) {
+		for _, p := range w.ring {
+			if !yield(p.self) {
+				return
+			}
+		}
+	}, w.now)
+
+	for range 5 * Term / round {
+		w.skip(round)
+		c := edge.Begin(nil, 0, w.now, w.rng)
+		for wave := c.Next(); len(wave) > 0; wave = c.Next() {
+			for _, to := range wave {
+				if !slices.Contains(beyond, w.byID[to.ID]) {
+					c.Hear(to, Vote{Seat: Seated, Level: Whole, Seconds: uint8(Term / time.Second)})
+				}
+			}
+		}
+		edge.Conclude(c, w.now)
+		w.expect(Split, edge)
+	}
 }

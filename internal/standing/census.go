@@ -369,10 +369,11 @@ func (c *Census) canLend(v *voter) bool {
 }
 
 // leftBehind reports whether the others have had a level for longer than any lasts, and this peer has
-// not. It has then missed changes that they made, and could never make them by itself.
+// not. It has then missed changes that they made, and could never make them by itself. That follows only where all
+// tables hold the whole ring: otherwise peers further from a cut along it are rightly Whole, for their own arcs.
 func (c *Census) leftBehind() bool {
 	ahead := c.others(func(v *voter) bool { return c.canLend(v) && v.Level > c.lately })
-	return c.over && ahead > 0 && 10*ahead >= 9*c.others((*voter).enrolled)
+	return c.over && !c.sparse && ahead > 0 && 10*ahead >= 9*c.others((*voter).enrolled)
 }
 
 // mayBorrow reports whether the peer's own baseline is no use. It gives that up only to one that has a
