@@ -109,6 +109,10 @@ func (s *State) seatOf(m Member) Seat {
 		return Seated // tables are not centred alike, and we know nothing against it
 	case st == nil || !st.listed:
 		return Out
+	case !st.counts && (!s.arc.Contains(m.Pos) || st.live && !s.wholeArc.Contains(m.Pos)):
+		// The table has only moved over it. It can be neither seated nor forgotten until we are Whole,
+		// so to hold that against it would keep both from ever being so.
+		return Seated
 	case !st.counts:
 		return Entering
 	case st.struck:

@@ -39,6 +39,8 @@ type peer struct {
 	n      int
 	asleep bool
 	table  map[*peer]bool
+	// arc is the part of the table that the state is shown.
+	arc ring.Arc
 	// lost is since when it has had a level and been unable to reach a peer.
 	lost map[*peer]time.Duration
 	// mended is its count of breaks when it was last Whole and a roll call would have left fewer than a quorum unheard.
@@ -148,9 +150,9 @@ func (w *world) level(p *peer) Level {
 }
 
 func (w *world) follow(p *peer) {
-	p.Follow(ring.Arc{}, func(yield func(Member) bool) {
+	p.Follow(p.arc, func(yield func(Member) bool) {
 		for _, q := range w.ring {
-			if p.table[q] && !yield(q.self) {
+			if p.table[q] && p.arc.Contains(q.self.Pos) && !yield(q.self) {
 				return
 			}
 		}
