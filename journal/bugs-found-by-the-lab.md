@@ -109,6 +109,10 @@ virtual time. The next thing to try is to hold a peer's own `Publish` calls to t
 deleted is left out until a sure quorum has shown no proof, and a re-formed set is not sure for a day. Reruns showed results being left out in this way, though not those three. An answer that is
 flagged anyway now makes do with a doubtful quorum. With that term read 40 times over in the audit, 4 pages in three runs also ran out of time, and lacked posts under their flags.
 
+**Proofs were asked of every lane** (hand-over seed 179, the one failure of 200; `TestProofsAreAskedOnlyOfTheLanesThatCanHoldThem`). False marks put some results of an audit's page in dispute. The reader then
+asked all 20 lanes about all of them, padded for full pages, and its own requests delayed the last replies from 180 ms to over 530. Time ran out, and the disputed posts were left out under a flag.
+A shard is now asked only about the ids that it can hold, with padding for those, and not at all if there are none.
+
 **Forced inventions scatter a shard for good** (hand-over seed 126, in 1 run of 2 once the two faults above were fixed; **not fixed**). While a third replica was down, two inventors
 made the honest two copy some hundred hand-overs of one microsecond each. Searches for that word then read about eleven of the empty children before they ran out of time, and 31 of the
 audit's answers lacked a post, under a flag. The two honest replicas cannot tell this from a true hand-over whose third holder has crashed, and to pass that over would lose posts. Asking

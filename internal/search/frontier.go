@@ -13,6 +13,8 @@ type frontier struct {
 	low     posting.ID
 	sources []*source
 	seen    map[shard.Shard]bool
+	// only, if set, are the IDs that matter. A shard that can hold none of them is no source.
+	only []posting.ID
 }
 
 // floor returns the lowest ID above every unread one, and false if nothing is unread.
@@ -71,6 +73,9 @@ func (f *frontier) follow(parent shard.Shard, from posting.ID, handovers []shard
 }
 
 func (f *frontier) add(s source) {
+	if len(f.only) > 0 && len(s.mayHold(f.only)) == 0 {
+		return
+	}
 	if newest, ok := s.shard.Newest(s.high); ok && newest.Compare(f.low) >= 0 {
 		s.high = newest
 		f.sources = append(f.sources, &s)

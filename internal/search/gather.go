@@ -88,7 +88,7 @@ func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather 
 		scan:    s, first: src.first, wanted: wanted, padded: width <= fewLanes || src.shard.LaneBits > 0 && width <= someLanes/2, turn: s.Rand.IntN(ring.Replicas),
 		read: wire.Read{
 			Shard: src.shard, Filter: s.pool.matcher.Filter, Low: low, High: src.high,
-			Limit: uint8(wanted + s.slack), Extra: extra, Handovers: handovers, Proofs: s.proofs, Doubted: s.doubted, Relaying: s.relaying && !s.forwarding, Have: have[:min(len(have), 2*wanted)],
+			Limit: uint8(wanted + s.slack), Extra: extra, Handovers: handovers, Proofs: s.proofs, Doubted: src.mayHold(s.doubted), Relaying: s.relaying && !s.forwarding, Have: have[:min(len(have), 2*wanted)],
 		},
 	}
 }
@@ -211,7 +211,7 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 				method.ReplyBytes = max(method.ReplyBytes, 200+int(read.Handovers)*handoverBytes)
 			}
 		} else if g.padded && g.refusals.Load() < paddedRefusals {
-			method.ReplyBytes = min(200+int(read.Limit)*recordBytes, maxPadded)
+			method.ReplyBytes = min(g.pageBytes(), maxPadded)
 			if len(g.pool.matcher.Terms()) > 2 {
 				method.ReplyBytes = min(method.ReplyBytes, fewMatchesBytes)
 			}
@@ -246,6 +246,14 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 		page.Handovers = slices.DeleteFunc(page.Handovers, func(h shard.Handover) bool { return role != wire.AsReplica || !g.read.Shard.Allows(h) })
 		return reply, nil
 	}
+}
+
+// pageBytes is the likely size of a page of records.
+func (g *gather) pageBytes() int {
+	if n := len(g.read.Doubted); n > 0 {
+		return max(200+n*recordBytes, fewMatchesBytes) // so few may all be long
+	}
+	return 200 + int(g.read.Limit)*recordBytes
 }
 
 // dueUpTo returns the greatest order that a due post or tombstone can have.

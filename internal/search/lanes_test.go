@@ -1,6 +1,7 @@
 package search
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/posting"
@@ -27,5 +28,27 @@ func TestALaneIsReadOnlyAsFarAsCouldChangeThePage(t *testing.T) {
 	}
 	if p.lowFor(lane, results[:21]) != p.low || p.lowFor(&source{high: shard.Top()}, results) != p.low {
 		t.Error("a read was cut short without results to spare, or of a shard that is no lane")
+	}
+}
+
+func TestProofsAreAskedOnlyOfTheLanesThatCanHoldThem(t *testing.T) {
+	home, post := shard.Word("storm").Shard, must(alice.Post(noon, "storm")).ID
+	earlier := posting.FirstAt(shard.TurnStart(post.Order()) - 1)
+	lanes := shard.Handover{Range: shard.RangeAt(post.Order(), shard.LaneDepth), LaneBits: 4}
+	if !lanes.Range.Contains(earlier.Order()) {
+		t.Fatal("the two posts are in different ranges")
+	}
+	f := frontier{seen: map[shard.Shard]bool{}, only: []posting.ID{post, earlier}}
+	if f.follow(home, post, []shard.Handover{lanes}, noon); len(f.sources) != len(f.only) {
+		t.Fatalf("%d lanes are read for two posts", len(f.sources))
+	}
+	for i, id := range f.only {
+		if src := f.sources[i]; src.shard != home.Child(lanes, id.Order()) || !slices.Equal(src.mayHold(f.only), []posting.ID{id}) {
+			t.Errorf("lane %d is asked about %v, not %v", src.shard.Lane, src.mayHold(f.only), id)
+		}
+	}
+	lane := f.sources[0]
+	if f.advance(reading{from: lane, gathered: gathered{floor: post}}, noon); len(f.sources) != 1 {
+		t.Error("a lane is read on below its last doubted post")
 	}
 }

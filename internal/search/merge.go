@@ -180,10 +180,10 @@ func (g *gather) lacksDue(p rankedPage) bool { return p.floor != higher(p.Body.F
 
 func (g *gather) matchesAbove(floor posting.ID) int { return g.matchesBetween(floor, g.read.High) }
 
-// matchesBetween counts the pool's matches that belong to this shard.
+// matchesBetween counts the pool's matches that belong to this shard, and that were asked for.
 func (g *gather) matchesBetween(floor, high posting.ID) int {
 	return len(g.pool.versions(floor, func(v version) bool {
-		return v.matches && v.ID.Compare(high) <= 0 && g.read.Shard.Holds(v.ID)
+		return v.matches && v.ID.Compare(high) <= 0 && g.read.Shard.Holds(v.ID) && (len(g.read.Doubted) == 0 || slices.Contains(g.read.Doubted, v.ID))
 	}))
 }
 

@@ -31,7 +31,7 @@ type progress struct {
 func (s *scan) coverFrom(ctx context.Context, low, high posting.ID) coverage {
 	p := &progress{
 		scan: s, coverage: coverage{asOf: time.Now(), marks: map[wire.Mark]bool{}},
-		frontier: frontier{low: low, sources: []*source{{shard: s.home, high: high, first: true}}, seen: map[shard.Shard]bool{}},
+		frontier: frontier{low: low, sources: []*source{{shard: s.home, high: high, first: true}}, seen: map[shard.Shard]bool{}, only: s.doubted},
 		high:     high, done: make(chan reading, maxReads), allowance: readsPerScan, yields: map[shard.Range]yield{},
 	}
 	defer p.reads.Wait()

@@ -113,6 +113,11 @@ type source struct {
 	first, again bool
 }
 
+// mayHold returns those of some IDs that belong in the source.
+func (s *source) mayHold(ids []posting.ID) []posting.ID {
+	return without(ids, func(id posting.ID) bool { return id.Compare(s.high) > 0 || !s.shard.Holds(id) })
+}
+
 type reading struct {
 	from *source
 	gathered
