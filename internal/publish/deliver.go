@@ -70,6 +70,8 @@ type delivery struct {
 	acked    uint8
 	// met are the other versions of the record that the replicas said they held.
 	met [][]byte
+	// metAll says that one of them lacks no saved version.
+	metAll bool
 }
 
 // nextPause is the wait before a try. At swamped replicas it grows with the wait so far, or the

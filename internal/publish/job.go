@@ -159,7 +159,16 @@ func (j *job) attempt() error {
 			return err
 		}
 	}
-	return j.deliverAll(j.ctx, j.plan(record), record, t)
+	deliveries := j.plan(record)
+	if err := j.deliverAll(j.ctx, deliveries, record, t); err != nil {
+		return err
+	}
+	// A version from beyond a cut would still show under its name. So a profile can be found by now, but is not saved.
+	if record.Kind == posting.Profile && j.Pause == 0 && !deliveries[0].metAll {
+		deliveries[0].saved = false
+		return errAgain
+	}
+	return nil
 }
 
 // attemptAtOnce looks up a new post's shards while it waits for its admission. Its terms are written

@@ -168,6 +168,7 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 	for _, a := range round.Answers() {
 		if w.isAtAuthor() && len(a.Body.Others) <= wire.MaxOthers {
 			w.delivery.met = append(w.delivery.met, a.Body.Others...)
+			w.delivery.metAll = w.delivery.metAll || a.Body.Outcome == wire.Stored && !a.Body.Partial
 		}
 	}
 	return h

@@ -194,6 +194,8 @@ type Written struct {
 	// Others are versions of the record, from the author's shard: the one that it held before, earlier or
 	// later, and those whose terms may not have been cleared yet.
 	Others [][]byte `cbor:"3,keyasint,omitzero"`
+	// Partial says, for a profile, that the author's shard may lack versions that were saved beyond a cut.
+	Partial bool `cbor:"4,keyasint,omitzero"`
 }
 
 // Owes asks the replicas of an author's shard whether they have met a displaced version, and will clear its shards.
