@@ -66,3 +66,32 @@ func TestDeletesGoOnWhileTheAuthorsRangeIsInDoubt(t *testing.T) {
 		}
 	})
 }
+
+// The lost replicas may hold another version, whose name would go on showing it.
+func TestARenameIsPendingWhileItsAuthorsRangeIsInDoubt(t *testing.T) {
+	inWorld(t, 16, 1000, func(t *testing.T, w *world) {
+		author := w.peers[0]
+		must(author.SetProfile(w.ctx, api.ProfileDraft{Username: "heron"}))
+		home := shard.Author(must(posting.ParseKey(must(author.Identities(w.ctx))[0].Key)), shard.People).Home
+		lost := slices.DeleteFunc(slices.Clone(w.peers[1:]), func(p *peer) bool {
+			_, serving := p.Serving(home)
+			return !serving
+		})[:3]
+		w.drain(author)
+		for _, p := range lost {
+			w.kill(p)
+		}
+
+		must(author.SetProfile(w.ctx, api.ProfileDraft{Username: "egret"}))
+		w.eventually("the new name is found", func() bool {
+			return len(must(author.People(w.ctx, api.Request{Query: "egret"})).Results) == 1
+		})
+		if time.Sleep(3 * due); must(author.Status(w.ctx)).Outbox == 0 {
+			t.Fatal("the rename was taken for saved")
+		}
+		for _, p := range lost {
+			w.start(p)
+		}
+		w.drain(author)
+	})
+}
