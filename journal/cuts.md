@@ -78,3 +78,17 @@ faster than the shares overlap. Four of 4,000 random stories on five to eight pe
 
 A re-formed set cannot know what the lost one granted in its last seconds. Reserving slots needs an overlap that a set with no survivor does not have, and borrowing from the next
 period breaks the bound over a short span. So it grants nothing until the period ends. That keeps the promise, and can hold an author for longer than the 60 s that we aim for.
+
+## What 300 fresh sequences found
+
+The first hundred had passed. The next two hundred, and reruns after later changes, found five more faults. Four needed 200 peers or a rename.
+
+| Seeds | Fault | Cure |
+|---|---|---|
+| 114, 116 | Beyond its table a roll call follows each member's list of the next ones. A list taken just after the heal lacked members that others named as lost, so they were never asked. | The member that passed over them is asked again. |
+| 217 | **A wrong answer, from a cure for something else.** A peer whose voters had long been whole was allowed to borrow from them. At the edge of a cut along a large ring they are rightly whole, for their own arcs. | It does so only where tables hold the whole ring. |
+| 13, 163, 213, 214, 264 | The sides widened their tables during the split, and far members were "entering" for each other ever after. Nobody was whole again. | 6043beb |
+| 13, 202 | **A wrong answer.** A rename was saved on one side, and the other side's version showed under its name until the author's shard had merged. | A profile stays pending while that shard is partial. Checking each result there would add two round trips to every search for people. |
+| 130 | A range owed more than 32 sets, so its history was cut, and no roll call can end its mark. | None yet. Owing members in place of sets would bound the list. |
+
+The random driver has tables that hold the whole ring, which is why it missed the second and third. It should get sparse ones before any more rules are added.
