@@ -54,6 +54,7 @@ func (r *Replica) pull(ctx context.Context, from transport.Peer, a *arrears) (fo
 			err = errNoProgress
 		}
 		if err == nil {
+			r.holdTags(batch)
 			// An entry that cannot be taken, such as one dated ahead, must not block those behind it for ever.
 			if _, _, err = r.take(from, fetched.Entries, false); err != nil {
 				*a, forgotten = arrears{}, true
@@ -84,13 +85,23 @@ func (r *Replica) claimTags(tags []uint64, patience time.Duration) (batch []uint
 			r.repairs.pulling[tag] = now
 		}
 		// A late claim is not renewed, or partners that dawdle could take turns at holding it.
-		if !claimed || now.Sub(since) >= patience {
+		if !claimed || !since.IsZero() && now.Sub(since) >= patience {
 			if batch = append(batch, tag); len(batch) == pullBatch {
 				break
 			}
 		}
 	}
 	return batch
+}
+
+// holdTags keeps claims from running out once their entries have come. What is left is our own sync,
+// and a second fetch would only wait for the one after it.
+func (r *Replica) holdTags(batch []uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, tag := range batch {
+		r.repairs.pulling[tag] = time.Time{}
+	}
 }
 
 func (r *Replica) releaseTags(batch []uint64) {
