@@ -114,7 +114,7 @@ func Start(cfg Config) (*Replica, error) {
 	r := &Replica{
 		Config: cfg, self: cfg.Endpoint.ID(),
 		changes: changes, stamps: stamps,
-		wake: make(chan struct{}, 1),
+		wake:    make(chan struct{}, 1),
 		epoch:   time.Now().Add(-time.Duration(cfg.Rand.Int64N(int64(beat)))),
 		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(), admitted: newAdmitted(),
 		partners: map[transport.ID]*partner{}, offers: newOfferBook(),
