@@ -92,3 +92,18 @@ The first hundred had passed. The next two hundred, and reruns after later chang
 | 130 | A range owed more than 32 sets, so its history was cut, and no roll call can end its mark. | None yet. Owing members in place of sets would bound the list. |
 
 The random driver has tables that hold the whole ring, which is why it missed the second and third. It should get sparse ones before any more rules are added.
+
+## The run under load
+
+`run faults --peers 200 --load 20 --for 10m` was first run on these rules at 177dbce, which was too late, and it fails. No answer was silently wrong. But from the second minute on, after a loss of all power and
+of half of the peers, nearly every answer was flagged. Seven posts in ten were never saved, and 162 of 400 peers were still catching up at the end. The 400 processes shared one disk, the CPUs were 71% used, and the lab calls the run starved.
+
+Nothing has been bisected. The suspects, in the order in which we would try them:
+
+1. Peers that die for good during a split are unheard in every roll call, so three of them flag a range for a day. The run has several such kills.
+2. A post now waits for its author's shard, and after one failed try it needs one of a peer's four places for retries, twice.
+3. Roll calls copy from 35 members or more, with upload that the backlog needs.
+4. A changed baseline is synced at once, on a disk that is already the bottleneck.
+
+Records of real processes also showed a pending post saved on one side of a growing cut and its delete on the other. Keeping such a delete pending while its author's shard is partial would cure
+the case in which the delete comes second. Where it comes first, only holding the post back would.
