@@ -136,6 +136,9 @@ func (g *gather) makeDo(got gathered) bool {
 	if g.quorate.IsZero() {
 		g.quorate = time.Now()
 	}
+	if got.relayed && got.doubtful && got.doubters < ring.Quorum && g.replaceDoubters() {
+		return false
+	}
 	if !got.usable && g.refusals.Load() > 0 {
 		g.hedgeRelays()
 	}

@@ -193,6 +193,18 @@ func (g *gather) hedgeRelays() {
 	}
 }
 
+// replaceDoubters asks other relays, and then the replicas, since fewer than a quorum of doubters may all be liars.
+// It reports whether somebody may still answer.
+func (g *gather) replaceDoubters() bool {
+	if !g.round.Waiting() || !time.Now().Before(g.hedgeAt) {
+		before := len(g.tried)
+		if g.askRelays(2, 1); len(g.tried) == before && len(g.given) == 0 {
+			g.round.Undivert()
+		}
+	}
+	return g.round.Waiting() && !g.waited(tick)
+}
+
 func (g *gather) pagesHeard() int {
 	return quorum.Count(g.round.Heard(), func(a quorum.Answer[wire.Page]) bool { return a.Relay })
 }
