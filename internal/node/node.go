@@ -20,6 +20,7 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/relay"
 	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/search"
@@ -37,6 +38,7 @@ type Node struct {
 
 	client    quorum.Client
 	reader    *search.Reader
+	relay     *relay.Relay
 	publisher *publish.Publisher
 	// replica is nil on a client-only peer.
 	replica *replica.Replica
@@ -124,6 +126,8 @@ func (n *Node) start(ctx context.Context) error {
 		n.checkSeeds(where.lookUpSeeds)
 	}
 	n.reader = search.New(search.Config{Client: &n.client, Store: cfg.Store, Verifier: verifier, Rand: shared, Muted: n.muted.has})
+	n.relay = relay.New(relay.Config{Client: &n.client, Reader: n.reader, Verifier: verifier, Rand: shared})
+	n.reader.MayMissCrowd = n.relay.MayMissCrowd
 	assembled := make(chan struct{})
 	defer close(assembled)
 	n.client.Overlay, err = overlay.New(overlay.Config{
@@ -133,7 +137,7 @@ func (n *Node) start(ctx context.Context) error {
 		LookUpSeeds: where.lookUpSeeds, LookUpAdvertise: where.lookUpAdvertise, PublicIP: where.publicIP, SpareSocket: cfg.SpareSocket,
 		OnRoute: func(from transport.Peer, pos ring.Position, note []byte) ([]byte, bool) {
 			<-assembled // advice needs the overlay that is asking for it
-			return n.reader.Advise(from, pos, note)
+			return n.relay.Advise(from, pos, note)
 		},
 	})
 	if err != nil {
@@ -147,7 +151,7 @@ func (n *Node) start(ctx context.Context) error {
 	if err := n.resumePurges(); err != nil || cfg.ClientOnly {
 		return err
 	}
-	n.reader.Serve()
+	n.relay.Serve()
 	n.court = summons.Open(summons.Config{Endpoint: n.client.Endpoint, Overlay: n.client.Overlay, Key: self.key, Verify: cfg.Verify})
 	n.replica, err = replica.Start(replica.Config{
 		Client: &n.client, Key: self.key, Rules: n.rules, Store: cfg.Store, Clock: n.clock, Verifier: verifier,
@@ -189,6 +193,7 @@ func (n *Node) stop() error {
 	}
 	if n.reader != nil {
 		n.reader.Close()
+		n.relay.Close()
 	}
 	return errors.Join(append(errs, n.cfg.Store.Close())...)
 }

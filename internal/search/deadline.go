@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// deadline leaves a search time to put its answer together within 2 s.
-	deadline = 1750 * time.Millisecond
+	// Deadline leaves a search time to put its answer together within 2 s.
+	Deadline = 1750 * time.Millisecond
 	// shallowDeadline is for a search that has no long list to read through.
 	shallowDeadline = 1450 * time.Millisecond
 	// In a network that is split or short of upload, work queues up. A search then ends strainMargin sooner, and so
@@ -21,8 +21,8 @@ const (
 	stuckTrips = 4
 	// twoWaves is the late round trips in which shards can be looked up and read, and then more, if a packet is lost.
 	twoWaves = 5
-	// lastWaveReads is the least number of shards that are read at once for several terms, if no more can follow.
-	lastWaveReads = 8
+	// LastWaveReads is the least number of shards that are read at once for several terms, if no more can follow.
+	LastWaveReads = 8
 )
 
 // giveUp is when work ends: at usual, or at strained if the network is strained then.

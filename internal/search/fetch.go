@@ -16,7 +16,7 @@ const knownAuthors = 256
 // The ID leads to the author's card, and that to the author's shard.
 func (r *Reader) Post(ctx context.Context, id posting.ID) (api.Answer[api.Post], error) {
 	start, answer := time.Now(), api.Answer[api.Post]{Results: []api.Post{}}
-	within, cancel := r.inTime(ctx, deadline)
+	within, cancel := r.inTime(ctx, Deadline)
 	defer cancel()
 	read := func(term shard.Term, id posting.ID) *posting.Record {
 		found, covered := r.find(within, term.Shard, id)
@@ -47,12 +47,12 @@ func (r *Reader) Post(ctx context.Context, id posting.ID) (api.Answer[api.Post],
 // PostsBy returns a page of an author's posts from high down, muted or not, and where the next page
 // begins, if there is one. whole says that the page lacks nothing.
 func (r *Reader) PostsBy(ctx context.Context, author posting.Key, high posting.ID) (posts []*posting.Record, next *posting.ID, whole bool) {
-	ctx, cancel := r.inTime(ctx, deadline)
+	ctx, cancel := r.inTime(ctx, Deadline)
 	defer cancel()
 	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
 	s := &scan{
 		Reader: r, home: shard.Author(author, shard.Posts), pool: r.newPool(everything, posting.ID{}, high),
-		want: api.MaxLimit, slack: pageSlack, giveUp: r.stuckAt(time.Now()),
+		want: api.MaxLimit, slack: PageSlack, giveUp: r.stuckAt(time.Now()),
 	}
 	covered := s.run(ctx)
 	posts, next = s.pool.page(covered, api.MaxLimit)
@@ -61,7 +61,7 @@ func (r *Reader) PostsBy(ctx context.Context, author posting.Key, high posting.I
 
 // DeletedAt reports whether an author has deleted a post with this order.
 func (r *Reader) DeletedAt(ctx context.Context, author posting.Key, order uint64) (bool, error) {
-	ctx, cancel := r.inTime(ctx, deadline)
+	ctx, cancel := r.inTime(ctx, Deadline)
 	defer cancel()
 	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
 	s := &scan{

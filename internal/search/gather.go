@@ -20,20 +20,22 @@ import (
 )
 
 const (
-	// maxAge is the oldest that a page may be, so that it holds every post saved 10 s before.
-	maxAge = 9500 * time.Millisecond
-	// notYetDue is the span before now in which no post can have been saved, or deleted, 10 s ago:
+	// MaxAge is the oldest that a page may be, so that it holds every post saved 10 s before.
+	MaxAge = 9500 * time.Millisecond
+	// NotYetDue is the span before now in which no post can have been saved, or deleted, 10 s ago:
 	// what is left of the 10 s after the slack that clocks are allowed.
-	notYetDue = 5 * time.Second
-	// These size the padding that earns a page in one round trip.
-	recordBytes, refBytes, handoverBytes = 235, 14, 14
+	NotYetDue = 5 * time.Second
+	// RecordBytes and its fellows size the padding that earns a page in one round trip.
+	RecordBytes, refBytes, handoverBytes = 235, 14, 14
 	maxPadded                            = 6800
 	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words.
 	fewMatchesBytes = 2200
 	// After paddedRefusals, the padding would mostly buy more of them, and keep the network short of upload.
 	paddedRefusals = 3
-	extraRefs      = 10
-	maxLimit       = 120
+	// ExtraRefs is the most references that a page adds for posts that others may lack.
+	ExtraRefs = 10
+	// MaxLimit is the most results that one read asks for.
+	MaxLimit = 120
 	// fullPages is the number of peers that are asked for records at first.
 	fullPages = 2
 )
@@ -65,7 +67,7 @@ type gather struct {
 }
 
 func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather {
-	wanted := min(s.want, maxLimit-s.slack)
+	wanted := min(s.want, MaxLimit-s.slack)
 	if src.shard.LaneBits > 0 && 1<<src.shard.LaneBits <= someLanes && found == 0 {
 		wanted = (wanted + 1) / 2 // the few lanes share the page between them
 	}
@@ -78,7 +80,7 @@ func (s *scan) newGather(src *source, low posting.ID, found, width int) *gather 
 		handovers = maxReads
 	}
 	if src.first && s.relays && !s.relaying {
-		extra = extraRefs
+		extra = ExtraRefs
 	}
 	have := without(s.have, func(r wire.Ref) bool { return r.Order() > src.high.Order() || !src.shard.Spans(r.Order()) })
 	crowded := s.crowded || src.shard.LaneBits > 0 || s.Endpoint.Strained()
@@ -151,7 +153,7 @@ func (g *gather) makeDo(got gathered) bool {
 		g.round.Widen()
 		patience = g.Endpoint.LateRTT()
 	case got.doubtful && len(g.tried) > 0:
-		patience = tick / 2 // the relays that are sure may have had to fetch their pages first
+		patience = Tick / 2 // the relays that are sure may have had to fetch their pages first
 	case got.full && !got.doubtful && got.surprising:
 		patience = max(g.Endpoint.LateRTT(), minHedge)
 	case got.full && !got.doubtful && got.contested:
@@ -237,7 +239,7 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 			return reply, err
 		}
 		page := &reply.Body
-		if time.Duration(page.AgeMS)*time.Millisecond > maxAge {
+		if time.Duration(page.AgeMS)*time.Millisecond > MaxAge {
 			return wire.Reply[wire.Page]{}, errStale
 		}
 		if err := g.pool.take(page, g.read.Low, g.read.High, g.read.Doubted...); err != nil {
@@ -254,9 +256,9 @@ func (g *gather) asker(method transport.Method[wire.Request[wire.Read], wire.Rep
 // pageBytes is the likely size of a page of records.
 func (g *gather) pageBytes() int {
 	if n := len(g.read.Doubted); n > 0 {
-		return max(200+n*recordBytes, fewMatchesBytes) // so few may all be long
+		return max(200+n*RecordBytes, fewMatchesBytes) // so few may all be long
 	}
-	return 200 + int(g.read.Limit)*recordBytes
+	return 200 + int(g.read.Limit)*RecordBytes
 }
 
 // dueUpTo returns the greatest order that a due post or tombstone can have.
@@ -264,7 +266,7 @@ func (g *gather) dueUpTo() uint64 {
 	if g.read.Shard.Content() != shard.Posts {
 		return math.MaxUint64 - 1
 	}
-	return posting.OrderAt(g.Verifier.Now().Add(-notYetDue))
+	return posting.OrderAt(g.Verifier.Now().Add(-NotYetDue))
 }
 
 // askForRecords asks for their pages in full the likeliest of the peers whose references are unresolved.

@@ -31,7 +31,7 @@ type termHints struct {
 	lanes []shard.Handover
 	told  chan struct{}
 	// outlines are from different contacts, and witnessed is closed when they are enough.
-	outlines  []outline
+	outlines  []Outline
 	witnessed chan struct{}
 	local     bool
 	// dissenters counts the contacts that see no crowd, and so no call for an outline.
@@ -62,20 +62,20 @@ func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	t := h.of(home)
-	t.othersDue, t.relayed = route.OthersDue, t.relayed || relayed(advice)
+	t.othersDue, t.relayed = route.OthersDue, t.relayed || advice.Relayed()
 	if len(advice.Lanes) == 0 && advice.Outline == nil {
-		if !route.Local && !advice.Crowded && !relayed(advice) {
+		if !route.Local && !advice.Crowded && !advice.Relayed() {
 			t.dissenters++
 		}
 		return
 	}
-	t.swamped = t.swamped || advice.Outline != nil && advice.Crowd >= swampedAbove
+	t.swamped = t.swamped || advice.Outline != nil && advice.Crowd >= SwampedAbove
 	if !t.relayed && t.lanes == nil && len(advice.Lanes) > 0 {
 		t.lanes = advice.Lanes
 		close(t.told)
 	}
-	if advice.Outline != nil && !t.local && len(t.outlines) < searchPaths {
-		t.outlines, t.local = append(t.outlines, outlineOf(*advice.Outline, advice.Lanes, asked)), route.Local && len(t.outlines) == 0
+	if advice.Outline != nil && !t.local && len(t.outlines) < Paths {
+		t.outlines, t.local = append(t.outlines, OutlineOf(*advice.Outline, advice.Lanes, asked)), route.Local && len(t.outlines) == 0
 		if t.local || len(t.outlines) == witnesses {
 			close(t.witnessed)
 		}
@@ -90,15 +90,15 @@ func (h *hints) get(home ring.Position) termHints {
 }
 
 // outline returns the term's outline, if it can be relied on.
-func (t termHints) outline(home shard.Shard) (outline, bool) {
+func (t termHints) outline(home shard.Shard) (Outline, bool) {
 	if t.local {
-		return agreed(home, t.outlines, 1)
+		return Agreed(home, t.outlines, 1)
 	}
 	if t.disputed() {
-		return outline{}, false
+		return Outline{}, false
 	}
 	// Two may be liars, so a third that has come must agree too.
-	return agreed(home, t.outlines, min(max(len(t.outlines), witnesses), witnesses+1))
+	return Agreed(home, t.outlines, min(max(len(t.outlines), witnesses), witnesses+1))
 }
 
 // disputed reports whether a contact's silence on the crowd stands against just two outlines, which two liars could have made up.
@@ -113,9 +113,9 @@ func (r *Reader) lookUp(ctx context.Context, work *sync.WaitGroup, h *hints, ter
 	if relays := r.relayed.lastServed(term.Shard, p); len(relays) > 0 && h.recall(home, relays) {
 		return noLookup()
 	}
-	asksAround := !how.Sparing && r.mayMissCrowd(term, p.matcher.Filter)
+	asksAround := !how.Sparing && r.MayMissCrowd(term, r.relayed.seemedHot(term.Shard, p.matcher.Filter))
 	if asksAround {
-		how.Paths = searchPaths
+		how.Paths = Paths
 	} else if how.Sparing && strings.HasPrefix(term.Name, "#") {
 		how.Paths = witnesses + 1 // its outline may be needed though its shard is not
 	}
@@ -144,19 +144,6 @@ func (r *Reader) lookUp(ctx context.Context, work *sync.WaitGroup, h *hints, ter
 	return passed
 }
 
-// mayMissCrowd reports whether this peer would route by its own table to a term that may be hot. A
-// member that few have as their contact sees too few lookups to know, so it asks around first. Where
-// every table holds the whole ring, most members are such for most terms, so a word must have given cause.
-func (r *Reader) mayMissCrowd(term shard.Term, filter shard.Filter) bool {
-	view := r.Overlay.View()
-	if !view.Covers(term.Shard.Home) || view.Gap*minRelayNetwork > 1 {
-		return false
-	}
-	seen := r.heat.peek(topic{term.Shard.Home, anyQuery})
-	suspect := strings.HasPrefix(term.Name, "#") || seen > 0 && view.Arc.From != view.Arc.To || r.relayed.seemedHot(term.Shard, filter)
-	return suspect && seen*r.perSighting() < shieldedAbove
-}
-
 // noLookup starts a round whose relays are already known.
 func noLookup() <-chan overlay.Route {
 	routes := make(chan overlay.Route, 1)
@@ -178,8 +165,8 @@ func (h *hints) recall(home ring.Position, relays []recommendation) bool {
 func (h *hints) oldestMatch(terms []shard.Term) (low posting.ID, asOf time.Time) {
 	for _, term := range terms {
 		t := h.get(term.Shard.Home)
-		if o, ok := t.outline(term.Shard); ok && o.since > low.Order() && !t.awaitsThird() {
-			low, asOf = posting.FirstAt(o.since), o.asOf
+		if o, ok := t.outline(term.Shard); ok && o.Since > low.Order() && !t.awaitsThird() {
+			low, asOf = posting.FirstAt(o.Since), o.AsOf
 		}
 	}
 	return low, asOf

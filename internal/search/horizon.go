@@ -96,18 +96,3 @@ func (p *pool) nearestFirst(results []*posting.Record) []*posting.Record {
 		return first.Compare(second)
 	})
 }
-
-// nearest keeps, of more people than a page holds, those that a replica would send.
-func (p *relayPage) nearest(matches []*posting.Record, limit int) []*posting.Record {
-	if len(matches) <= limit || len(matches) != len(p.ranked) {
-		return matches
-	}
-	size := 0
-	for _, record := range p.ranked[:limit] {
-		size += len(record.Raw)
-	}
-	if size > wire.MaxPageBytes {
-		return matches
-	}
-	return without(matches, func(r *posting.Record) bool { return !slices.Contains(p.ranked[:limit], r) })
-}

@@ -32,7 +32,7 @@ func (p *progress) joinsWave(src *source, results []*posting.Record) bool {
 	if underWay == 0 {
 		return false
 	}
-	if 1<<src.shard.LaneBits <= someLanes && p.want > usualDepth {
+	if 1<<src.shard.LaneBits <= someLanes && p.want > UsualDepth {
 		return true // at most rates a long page lies in all of so few
 	}
 	y := p.yields[src.shard.Range]

@@ -3,9 +3,12 @@ package search
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 func TestALaneIsAskedForItsShareOrOneTurn(t *testing.T) {
@@ -50,5 +53,28 @@ func TestProofsAreAskedOnlyOfTheLanesThatCanHoldThem(t *testing.T) {
 	lane := f.sources[0]
 	if f.advance(reading{from: lane, gathered: gathered{floor: post}}, noon); len(f.sources) != 1 {
 		t.Error("a lane is read on below its last doubted post")
+	}
+}
+
+// Otherwise a contact's word on the lanes sends the reader to them, though it has the page.
+func TestARelaysPageStandsForTheLanes(t *testing.T) {
+	home, floor := shard.Word("storm").Shard, must(alice.Post(noon.Add(-2*time.Second), "storm")).ID
+	lanes := []shard.Handover{{Range: shard.RangeAt(posting.OrderAt(noon), shard.LaneDepth), LaneBits: 2}}
+	for _, relayed := range []bool{false, true} {
+		first := &source{shard: home, high: shard.Top(), first: true}
+		f := frontier{sources: []*source{first}, seen: map[shard.Shard]bool{}}
+		f.follow(home, shard.Top(), lanes, noon)
+		f.advance(reading{from: first, gathered: gathered{floor: floor, relayed: relayed}}, noon)
+		if reached, _ := f.floor(); (reached == floor) != relayed {
+			t.Errorf("relayed %t: the search has got down to %v, and the page to %v", relayed, reached.Time(), floor.Time())
+		}
+	}
+
+	var h hints
+	for _, advice := range []wire.Advice{{Reach: 100}, {Lanes: lanes}} {
+		h.note(home.Home, overlay.Route{Note: wire.EncodeNote(advice)}, time.Now())
+	}
+	if told := h.get(home.Home); told.lanes != nil {
+		t.Error("lanes are read ahead for a query that has relays")
 	}
 }

@@ -26,7 +26,7 @@ func (r *Reader) watch(ctx context.Context, query string, me Me, yield func(api.
 	}
 	var p plan
 	w := newWatch(r.Verifier.Now(), r.postOf, func(q quest) finding {
-		within, cancel := r.inTime(ctx, deadline)
+		within, cancel := r.inTime(ctx, Deadline)
 		defer cancel()
 		return p.run(within, q)
 	})

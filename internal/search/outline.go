@@ -1,239 +1,71 @@
 package search
 
 import (
-	"context"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
-	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
-	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// A hot term's home is needed by neither writers nor readers, because its contacts hand out an
-// outline of it. They have it from a few keepers just beyond the holders, and only those ask the home.
-const (
-	keepers, keepersAsked = 12, ring.Quorum + 1
-	// keptFor is how long a keeper answers from one look at the home.
-	keptFor = 500 * time.Millisecond
-	// outlineSpan is how far back an outline lists lanes, so that posts which were held up still find theirs.
-	outlineSpan     = 90 * time.Second
-	maxOutlineLanes = 8
-	maxOutlines     = 64
-	// stragglerTime is how long the rest get once a quorum has answered and is not of one mind.
-	stragglerTime = 250 * time.Millisecond
-)
+// maxOutlineLanes bounds the lanes that are taken from contacts.
+const maxOutlineLanes = 8
 
-// The pauses between a contact's requests for an outline.
-const (
-	// pressing: the term needs more lanes. current: readers rely on the outline. relaxed: its next lanes must be known in time.
-	pressing = 600 * time.Millisecond
-	current  = 2 * time.Second
-	relaxed  = 8 * time.Second
-)
-
-// outline is a wire.Outline with its lanes. It never changes, and the zero value says nothing.
-type outline struct {
-	since, vacant uint64
-	lanes         []shard.Handover
-	asOf          time.Time
+// Outline is a wire.Outline with its lanes. It never changes, and the zero value says nothing.
+type Outline struct {
+	Since, Vacant uint64
+	Lanes         []shard.Handover
+	AsOf          time.Time
 }
 
-func outlineOf(o wire.Outline, lanes []shard.Handover, sent time.Time) outline {
-	return outline{o.Since, o.Vacant, lanes, sent.Add(-time.Duration(o.AgeMS) * time.Millisecond)}
+// OutlineOf dates an outline by the request that it answers.
+func OutlineOf(o wire.Outline, lanes []shard.Handover, sent time.Time) Outline {
+	return Outline{o.Since, o.Vacant, lanes, sent.Add(-time.Duration(o.AgeMS) * time.Millisecond)}
 }
 
-// encode returns nil once the outline is too old for a reader to rely on.
-func (o outline) encode() *wire.Outline {
-	if age := time.Since(o.asOf); age < maxAge {
-		return &wire.Outline{Since: o.since, Vacant: o.vacant, AgeMS: uint32(age.Milliseconds())}
+// Encode returns nil once the outline is too old for a reader to rely on.
+func (o Outline) Encode() *wire.Outline {
+	if age := time.Since(o.AsOf); age < MaxAge {
+		return &wire.Outline{Since: o.Since, Vacant: o.Vacant, AgeMS: uint32(age.Milliseconds())}
 	}
 	return nil
 }
 
-// capacity is the new posts a second that the term is meant to take.
-func (o outline) capacity(now time.Time) float64 {
-	if covering := shard.Covering(o.lanes, posting.OrderAt(now)); len(covering) > 0 {
-		return shard.LanesRate(covering[0].LaneBits)
-	}
-	return shard.HomeRate
-}
-
-// agreed returns the most that some group of the given size supports, in each respect. It reports
+// Agreed returns the most that some group of the given size supports, in each respect. It reports
 // false if there is no such group. A hand-over that is neither held nor lacked by one is not ruled out.
-func agreed(home shard.Shard, all []outline, needs int) (o outline, ok bool) {
-	all = slices.DeleteFunc(slices.Clone(all), func(o outline) bool { return time.Since(o.asOf) >= maxAge })
+func Agreed(home shard.Shard, all []Outline, needs int) (o Outline, ok bool) {
+	all = slices.DeleteFunc(slices.Clone(all), func(o Outline) bool { return time.Since(o.AsOf) >= MaxAge })
 	if len(all) < needs {
 		return o, false
 	}
 	var sinces, vacants []uint64
 	var shown []shard.Handover
-	o.asOf = time.Now()
+	o.AsOf = time.Now()
 	for _, one := range all {
-		sinces, vacants, o.asOf = append(sinces, one.since), append(vacants, one.vacant), earlier(o.asOf, one.asOf)
-		for _, h := range one.lanes[:min(len(one.lanes), 4*maxOutlineLanes)] {
+		sinces, vacants, o.AsOf = append(sinces, one.Since), append(vacants, one.Vacant), earlier(o.AsOf, one.AsOf)
+		for _, h := range one.Lanes[:min(len(one.Lanes), 4*maxOutlineLanes)] {
 			if home.Allows(h) && !slices.Contains(shown, h) {
 				shown = append(shown, h)
 			}
 		}
-		if len(one.lanes) > 4*maxOutlineLanes {
+		if len(one.Lanes) > 4*maxOutlineLanes {
 			vacants[len(vacants)-1] = math.MaxUint64
 		}
 	}
 	slices.Sort(sinces)
 	slices.Sort(vacants)
-	o.since, o.vacant = sinces[len(all)-needs], vacants[needs-1]
+	o.Since, o.Vacant = sinces[len(all)-needs], vacants[needs-1]
 	for _, h := range shown {
-		holders := quorum.Count(all, func(one outline) bool { return slices.Contains(one.lanes, h) })
-		if holders >= needs && h.LaneBits > 0 && len(o.lanes) < maxOutlineLanes {
-			o.lanes = append(o.lanes, h)
-		} else if lackers := quorum.Count(all, func(one outline) bool {
-			return one.vacant <= o.vacant && !slices.Contains(one.lanes, h)
+		holders := quorum.Count(all, func(one Outline) bool { return slices.Contains(one.Lanes, h) })
+		if holders >= needs && h.LaneBits > 0 && len(o.Lanes) < maxOutlineLanes {
+			o.Lanes = append(o.Lanes, h)
+		} else if lackers := quorum.Count(all, func(one Outline) bool {
+			return one.Vacant <= o.Vacant && !slices.Contains(one.Lanes, h)
 		}); lackers < needs {
-			o.vacant = max(o.vacant, min(h.Range.Last(), math.MaxUint64-1)+1)
+			o.Vacant = max(o.Vacant, min(h.Range.Last(), math.MaxUint64-1)+1)
 		}
 	}
 	return o, true
-}
-
-// outlineCache is the outlines that this peer has as a contact, and as a keeper.
-type outlineCache struct {
-	mu    sync.Mutex
-	homes *simplelru.LRU[outlineKey, *keptOutline]
-}
-
-type outlineKey struct {
-	home   ring.Position
-	keeper bool
-}
-
-type keptOutline struct {
-	outline
-	// begun is when the last request for it began, and done is open while that lasts.
-	begun time.Time
-	done  chan struct{}
-}
-
-func newOutlineCache() *outlineCache {
-	homes, _ := simplelru.NewLRU[outlineKey, *keptOutline](maxOutlines, nil) // fails only for a size below 1
-	return &outlineCache{homes: homes}
-}
-
-// peek returns a contact's outline. Its lanes stay good however old it is.
-func (c *outlineCache) peek(home ring.Position) outline { return c.get(outlineKey{home: home}) }
-
-func (c *outlineCache) get(key outlineKey) outline {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if kept, ok := c.homes.Peek(key); ok {
-		return kept.outline
-	}
-	return outline{}
-}
-
-// renew fetches an outline in the background unless that was begun within the pause, and returns the end of a fetch that is under way.
-func (r *Reader) renew(key outlineKey, pause time.Duration) <-chan struct{} {
-	c := r.outlines
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	kept, ok := c.homes.Get(key)
-	if !ok {
-		if !r.relayed.newTopics.Allow() {
-			return nil
-		}
-		kept = &keptOutline{}
-		c.homes.Add(key, kept)
-	}
-	if kept.done == nil && time.Since(kept.begun) >= pause && r.mayRead(true) {
-		kept.begun, kept.done = time.Now(), make(chan struct{})
-		r.workers.Go(func() {
-			fetched, ok := r.fetchOutline(key)
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			if ok {
-				kept.outline = fetched
-			} else {
-				kept.begun = time.Now().Add(pressing - pause)
-			}
-			close(kept.done)
-			kept.done = nil
-		})
-	}
-	return kept.done
-}
-
-func (r *Reader) refreshOutline(home ring.Position, pause time.Duration) {
-	r.renew(outlineKey{home: home}, pause)
-}
-
-// serveOutline answers as a keeper.
-func (r *Reader) serveOutline(ctx context.Context, home shard.Shard) (reply wire.Reply[wire.Page], err error) {
-	if !r.Overlay.View().Covers(home.Home) {
-		return reply, errNotRelayed
-	}
-	key := outlineKey{home: home.Home, keeper: true}
-	if done := r.renew(key, keptFor); done != nil {
-		await(ctx, done)
-	}
-	kept := r.outlines.get(key)
-	encoded := kept.encode()
-	if encoded == nil {
-		return reply, transport.ErrBusy
-	}
-	page := wire.Page{Handovers: kept.lanes, Since: encoded.Since, Vacant: encoded.Vacant, AgeMS: encoded.AgeMS}
-	return wire.Reply[wire.Page]{Serving: true, Body: page}, nil
-}
-
-// fetchOutline asks a quorum of the keepers, or of the replicas if this peer is a keeper or sees too few.
-func (r *Reader) fetchOutline(key outlineKey) (o outline, ok bool) {
-	ctx, cancel := context.WithTimeout(r.ctx, deadline)
-	defer cancel()
-	home := shard.Shard{Home: key.home}
-	first := posting.OrderAt(r.Verifier.Now().Add(-outlineSpan))
-	read := wire.Read{Shard: home, Low: posting.FirstAt(first), High: shard.Top()}
-
-	var routes <-chan overlay.Route
-	var spare []transport.Peer
-	if near := r.Overlay.View().Successors(key.home, overlay.RoutePeers+keepers); !key.keeper && len(near) >= overlay.RoutePeers+2*keepersAsked {
-		spare = r.drawn(near[overlay.RoutePeers:], keepers)
-	} else {
-		routes = r.Overlay.Route(ctx, key.home, overlay.RouteOptions{Class: transport.Search})
-	}
-	round := quorum.Start(ctx, r.Client, routes, quorum.Call(r.Client, wire.ReadMethod, read))
-	defer round.Close()
-	var hedgeAt, settleAt time.Time
-	for more := keepersAsked; ; {
-		if !time.Now().Before(hedgeAt) || !round.Waiting() {
-			for ; more > 0 && len(spare) > 0; more, spare = more-1, spare[1:] {
-				round.AskRelay(spare[0], r.Endpoint.ID(), quorum.Call(r.Client, wire.RelayMethod, read))
-			}
-			more, hedgeAt = 2, time.Now().Add(2*stragglerTime)
-			round.WakeAt(hedgeAt)
-		}
-		if !round.Next() {
-			return o, ok
-		}
-		var all []outline
-		for _, a := range slices.Concat(round.Answers(), round.Relayed()) {
-			if page := a.Body; !page.Partial && page.Floor.Order() <= first {
-				all = append(all, outlineOf(wire.Outline{Since: page.Since, Vacant: max(page.Vacant, first), AgeMS: page.AgeMS}, page.Handovers, a.Asked))
-			}
-		}
-		if o, ok = agreed(home, all, round.Needs()); ok && settleAt.IsZero() {
-			settleAt = time.Now().Add(stragglerTime)
-			round.WakeAt(settleAt)
-		}
-		differs := func(one outline) bool { return one.since != o.since || len(one.lanes) != len(o.lanes) }
-		if ok && (!slices.ContainsFunc(all, differs) || !round.Waiting() || !time.Now().Before(settleAt)) {
-			return o, true
-		}
-	}
 }

@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	// maxContenders is the number of a query's terms whose shards may be asked.
-	maxContenders = 4
-	pageSlack     = 2
+	// MaxContenders is the number of a query's terms whose shards may be asked.
+	MaxContenders = 4
+	// PageSlack is how many more results are asked for than are needed.
+	PageSlack = 2
 	// minHedge keeps a fast network from asking a second term at every hiccup, which would flag the answer.
 	minHedge = 150 * time.Millisecond
 )
@@ -59,7 +60,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	if err != nil {
 		return answer, err
 	}
-	within, cancel := r.inTime(ctx, deadline)
+	within, cancel := r.inTime(ctx, Deadline)
 	defer cancel()
 	p, err := r.plan(within, search, me)
 	if err != nil {
@@ -172,7 +173,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		if !firstPage {
 			return 0
 		}
-		return queryOf(c.Shard, p.matcher.Filter)
+		return QueryOf(c.Shard, p.matcher.Filter)
 	})
 
 	done, deep := make(chan *contender, len(contenders)), make(chan struct{}, 1)
@@ -189,7 +190,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		c.started = started
 		c.needed()
 		s := r.scanFor(c.Shard, c.pool, q)
-		s.slack, s.routes, s.hints, s.relays, s.crowded, s.giveUp = pageSlack, c.routes, told, firstPage, c.crowded, stuck
+		s.slack, s.routes, s.hints, s.relays, s.crowded, s.giveUp = PageSlack, c.routes, told, firstPage, c.crowded, stuck
 		s.responded = func() { c.responded.Store(true) }
 		s.troubled = sync.OnceFunc(func() { troubled <- struct{}{} })
 		if started == 1 {

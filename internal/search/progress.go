@@ -80,14 +80,14 @@ func (p *progress) skipHome(ctx context.Context) {
 	defer cancel()
 	await(ctx, p.hints.get(p.home.Home).witnessed)
 	o, ok := p.hints.get(p.home.Home).outline(p.home)
-	if !ok || o.vacant > p.high.Order() {
+	if !ok || o.Vacant > p.high.Order() {
 		return
 	}
 	ahead := frontier{low: p.low, sources: slices.Clone(p.sources), seen: map[shard.Shard]bool{}}
-	lagged := ahead.advance(reading{from: p.sources[0], gathered: gathered{floor: posting.FirstAt(o.vacant), handovers: o.lanes}}, p.Verifier.Now())
+	lagged := ahead.advance(reading{from: p.sources[0], gathered: gathered{floor: posting.FirstAt(o.Vacant), handovers: o.Lanes}}, p.Verifier.Now())
 	if len(ahead.sources) > 0 {
 		p.frontier, p.outlined = ahead, true
-		p.noteAge(o.asOf, lagged)
+		p.noteAge(o.AsOf, lagged)
 	}
 }
 
@@ -127,7 +127,7 @@ func (p *progress) provenFloor() (floor posting.ID, ok bool) {
 	if p.proofs || p.home.Content() != shard.Posts || !p.coverage.responded {
 		return floor, false
 	}
-	newest := p.pool.results(posting.FirstAt(posting.OrderAt(p.Verifier.Now().Add(-notYetDue)) + 1))
+	newest := p.pool.results(posting.FirstAt(posting.OrderAt(p.Verifier.Now().Add(-NotYetDue)) + 1))
 	if len(newest) < p.least() {
 		return floor, false
 	}
@@ -139,7 +139,7 @@ func (p *progress) settle() {
 	// The honest contacts may have been slower than the liars.
 	p.doubtful = p.doubtful || p.outlined && p.hints.get(p.home.Home).disputed()
 	if floor, ok := p.provenFloor(); ok && !p.whole() {
-		p.coverage.floor, p.asOf = floor, p.beforeAnyFrom(floor)
+		p.coverage.floor, p.asOf = floor, BeforeAnyFrom(floor, time.Now(), p.Verifier.Now())
 		p.progressed, p.finished, p.doubtful = true, true, false
 	}
 }
@@ -156,7 +156,7 @@ func (p *progress) startReads(ctx context.Context) bool {
 	width, next := p.width(len(results)), p.sources[0]
 	last := p.coverage.responded && !p.relaying && next.shard.LaneBits == 0 && p.isLastWave(ctx)
 	if last && len(p.pool.matcher.Terms()) > 1 {
-		width = min(max(2*width, lastWaveReads), maxReads, len(p.sources))
+		width = min(max(2*width, LastWaveReads), maxReads, len(p.sources))
 	} else if last {
 		width = max(width, 2) // the first may hold less than a page
 	}
@@ -184,7 +184,7 @@ func (p *progress) startReads(ctx context.Context) bool {
 		}
 		src.reading, p.running, p.allowance, running = true, p.running+1, p.allowance-1, running+btoi(!src.first)
 		g := p.newGather(src, p.lowFor(src, results), len(results), width)
-		g.padded = g.padded && running <= 2*someLanes || last && width <= lastWaveReads
+		g.padded = g.padded && running <= 2*someLanes || last && width <= LastWaveReads
 		p.reads.Go(func() { p.done <- reading{src, g.run(ctx), g} })
 	}
 	return p.running > 0

@@ -20,7 +20,7 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, told *hints, co
 		c.count = int(r.Sample.Count(sampleKey(c.Shard.Home)))
 	}
 	slices.SortStableFunc(contenders, byRarity)
-	contenders = contenders[:min(len(contenders), maxContenders)]
+	contenders = contenders[:min(len(contenders), MaxContenders)]
 
 	// A forwarded or delegated search would gain nothing if it waited for advice. Only first pages are forwarded.
 	guessing := (delegated || r.forwards() && query(contenders[0]) != 0) && putSafeGuessFirst(contenders)

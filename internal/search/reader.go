@@ -1,5 +1,5 @@
 // Package search is the reading side of a peer. It finds a term's replicas or relays, merges and
-// verifies their pages, and says how complete the result is. It also serves as a relay for others.
+// verifies their pages, and says how complete the result is.
 package search
 
 import (
@@ -18,18 +18,19 @@ import (
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // Config is what a reader is made of.
 type Config struct {
-	// Client may be filled in after New, but before Serve or any search.
+	// Client may be filled in after New, but before any search.
 	*quorum.Client
 	Store    store.Store
 	Verifier *posting.Verifier
 	// Rand must be safe for concurrent use.
 	Rand  *rand.Rand
 	Muted func(posting.Key) bool
+	// MayMissCrowd reports whether this peer would route by its own table to a term whose crowd it may not see.
+	MayMissCrowd func(term shard.Term, seemedHot bool) bool
 }
 
 // Reader is safe for concurrent use.
@@ -38,10 +39,8 @@ type Reader struct {
 	// Sample estimates how common terms are.
 	Sample Sample
 
-	heat     *heat
-	outlines *outlineCache
-	relayed  *relayCache
-	authors  *lru.Cache[posting.AuthorTag, posting.Key]
+	relayed recall
+	authors *lru.Cache[posting.AuthorTag, posting.Key]
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -50,16 +49,14 @@ type Reader struct {
 
 // New returns a reader.
 func New(cfg Config) *Reader {
-	r := &Reader{Config: cfg, heat: newHeat(), outlines: newOutlineCache(), relayed: newRelayCache()}
+	r := &Reader{Config: cfg}
 	r.authors, _ = lru.New[posting.AuthorTag, posting.Key](knownAuthors) // fails only for a size below 1
+	r.relayed.served, _ = lru.New[hotQuery, servedBy](maxRecalled)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
 }
 
-// Serve makes the peer a relay for those who ask.
-func (r *Reader) Serve() { wire.RelayMethod.Handle(r.Endpoint, r.serveRelay) }
-
-// Close ends the work that relaying began. The endpoint must be closed first.
+// Close ends the live searches, and waits for the writes that searches began.
 func (r *Reader) Close() {
 	r.cancel()
 	r.workers.Wait()
@@ -72,7 +69,7 @@ func (r *Reader) Find(ctx context.Context, home shard.Shard, id posting.ID) (fou
 }
 
 func (r *Reader) find(ctx context.Context, home shard.Shard, id posting.ID) (*posting.Record, coverage) {
-	ctx, cancel := r.inTime(ctx, deadline)
+	ctx, cancel := r.inTime(ctx, Deadline)
 	defer cancel()
 	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
 	s := &scan{Reader: r, home: home, pool: r.newPool(everything, id, id), want: 1, proofs: true, giveUp: r.stuckAt(time.Now())}

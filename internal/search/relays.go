@@ -65,7 +65,7 @@ func (g *gather) divert(route overlay.Route) bool {
 			g.forwarded++
 		}
 	}
-	if !relayed(advice) {
+	if !advice.Relayed() {
 		return g.divertCold(route)
 	}
 	if len(route.Peers) == 0 {
@@ -73,7 +73,7 @@ func (g *gather) divert(route overlay.Route) bool {
 	}
 	self, atReplicas := g.Endpoint.ID(), g.round.Asked() > len(g.tried)+g.forwarded
 	if atReplicas && g.shields == 0 {
-		g.spare = append(g.spare, recommended(route.From.ID, advice.Relays[:min(len(advice.Relays), relaysAdvised)])...)
+		g.spare = append(g.spare, recommended(route.From.ID, advice.Relays[:min(len(advice.Relays), RelaysAdvised)])...)
 		return false
 	}
 	first, full := len(g.tried) == 0, 0
@@ -84,15 +84,15 @@ func (g *gather) divert(route overlay.Route) bool {
 		full = max(full-1, 0)
 	}
 	quota := ring.Quorum
-	g.spare = append(recommended(route.From.ID, advice.Relays[:min(len(advice.Relays), relaysAdvised)]), g.spare...)
+	g.spare = append(recommended(route.From.ID, advice.Relays[:min(len(advice.Relays), RelaysAdvised)]), g.spare...)
 	if len(advice.Relays) == 0 && g.drawn {
 		return true
 	} else if len(advice.Relays) == 0 && !advice.Flare {
 		quota = ring.Replicas
 	}
 	if advice.Reach > 0 && !g.drawn {
-		reach := min(float64(advice.Reach)/(1<<16), maxReach)
-		own := append(g.Overlay.Among(readersArc(g.home.Home, reach), maxRelaysAsked), route.From)
+		reach := min(float64(advice.Reach)/(1<<16), MaxReach)
+		own := append(g.Overlay.Among(ReadersArc(g.home.Home, reach), maxRelaysAsked), route.From)
 		g.spare, g.drawn = append(g.spare, recommended(self, own)...), true
 	}
 	if g.live = g.live || first && advice.Live; !g.live {
@@ -146,7 +146,7 @@ func (g *gather) ask(next recommendation, records bool) bool {
 	}
 	patience := g.Endpoint.TypicalRTT() * 3 / 2
 	if g.read.Relaying {
-		patience += tick / 3 // a parent may be waiting for its own, and then so would another
+		patience += Tick / 3 // a parent may be waiting for its own, and then so would another
 	}
 	g.tried, g.hedgeAt = append(g.tried, next), time.Now().Add(patience)
 	g.round.WakeAt(g.hedgeAt)
@@ -167,7 +167,7 @@ func (g *gather) hedgeRelays() {
 		// Only relays that a contact has named are warm. Cold ones would only add to the busy replicas' readers.
 		if refusals > 0 && len(g.spare) > 0 {
 			g.replaced = refusals
-			g.askRelays(relaysAdvised, 1)
+			g.askRelays(RelaysAdvised, 1)
 		}
 		return
 	case g.live && g.pagesHeard() > 0:
@@ -202,7 +202,7 @@ func (g *gather) replaceDoubters() bool {
 			g.round.Undivert()
 		}
 	}
-	return g.round.Waiting() && !g.waited(tick)
+	return g.round.Waiting() && !g.waited(Tick)
 }
 
 func (g *gather) pagesHeard() int {
@@ -236,10 +236,10 @@ func (g *gather) beyondDoubt() gathered {
 		return gathered{}
 	}
 	floor := newest[min(len(newest), g.want+g.slack)-1].ID
-	return gathered{ok: true, relayed: true, floor: floor, responders: respondersOf(heard[i : i+1]), asOf: g.beforeAnyFrom(floor)}
+	return gathered{ok: true, relayed: true, floor: floor, responders: respondersOf(heard[i : i+1]), asOf: BeforeAnyFrom(floor, time.Now(), g.Verifier.Now())}
 }
 
-// beforeAnyFrom returns a time at which no post with an ID of at least floor can have been saved.
-func (r *Reader) beforeAnyFrom(floor posting.ID) time.Time {
-	return time.Now().Add(floor.Time().Sub(r.Verifier.Now()) - posting.ClockSlack - time.Second)
+// BeforeAnyFrom returns a time at which no post with an ID of at least floor can have been saved. The network's clock shows networkNow at now.
+func BeforeAnyFrom(floor posting.ID, now, networkNow time.Time) time.Time {
+	return now.Add(floor.Time().Sub(networkNow) - posting.ClockSlack - time.Second)
 }

@@ -160,7 +160,7 @@ func (s *scan) suffices(floor posting.ID) bool {
 
 // least is the number of results that will do. A relay's second page is not worth keeping its tree waiting.
 func (s *scan) least() int {
-	if s.relaying && s.want <= usualDepth {
+	if s.relaying && s.want <= UsualDepth {
 		return min(s.want, api.DefaultLimit)
 	}
 	return s.want

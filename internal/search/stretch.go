@@ -84,7 +84,7 @@ func (s *stretch) before(n int, list shard.List) bookmark {
 }
 
 func (r *Reader) scanPeople(ctx context.Context, home shard.Shard, pool *pool, want int, first bool) coverage {
-	s := &scan{Reader: r, home: home, pool: pool, want: want, slack: pageSlack, relays: first, giveUp: r.stuckAt(time.Now())}
+	s := &scan{Reader: r, home: home, pool: pool, want: want, slack: PageSlack, relays: first, giveUp: r.stuckAt(time.Now())}
 	if first {
 		s.routes = r.routeFor(ctx, home, pool.matcher.Filter)
 	}

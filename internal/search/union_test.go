@@ -79,7 +79,7 @@ func TestAPartThatIsStuckHoldsUpNoOther(t *testing.T) {
 			<-ctx.Done()
 			return finding{floor: q.low, shards: []api.ShardAnswer{{Term: "stuck", State: api.Missing}}}
 		})
-		ctx, cancel := context.WithTimeout(t.Context(), deadline)
+		ctx, cancel := context.WithTimeout(t.Context(), Deadline)
 		defer cancel()
 		q := quest{high: shard.Top(), want: api.DefaultLimit}
 		f := union(parts, func(int) int { return 1 })(ctx, q)

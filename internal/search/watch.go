@@ -201,7 +201,7 @@ func (w *watch) read(q quest) finding {
 		}
 	}
 	slices.SortFunc(q.held, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) })
-	q.held, q.reading = q.held[:min(len(q.held), q.want+pageSlack)], func() { w.reads.Add(1) }
+	q.held, q.reading = q.held[:min(len(q.held), q.want+PageSlack)], func() { w.reads.Add(1) }
 	return w.find(q)
 }
 

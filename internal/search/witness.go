@@ -17,7 +17,7 @@ import (
 // divertsReader reports whether a route's note offers something in place of the replicas' pages.
 func divertsReader(note []byte) bool {
 	advice := wire.DecodeNote[wire.Advice](note)
-	return relayed(advice) || advice.Outline != nil
+	return advice.Relayed() || advice.Outline != nil
 }
 
 // awaitsThird reports whether two outlines stand alone, and another contact may yet contradict them in time.
@@ -82,9 +82,9 @@ func (g *gather) suspects() (ids []transport.ID) {
 	var undisputed lease.Set
 	for _, route := range g.round.Routes() {
 		advice := wire.DecodeNote[wire.Advice](route.Note)
-		if relayed(advice) {
+		if advice.Relayed() {
 			advisers, ids = advisers+1, append(ids, route.From.ID)
-			for _, named := range slices.Concat(route.Peers, advice.Relays[:min(len(advice.Relays), relaysAdvised)]) {
+			for _, named := range slices.Concat(route.Peers, advice.Relays[:min(len(advice.Relays), RelaysAdvised)]) {
 				ids = append(ids, named.ID)
 			}
 		} else if !route.Local && !advice.Crowded {

@@ -40,6 +40,9 @@ type Advice struct {
 	Hold bool `cbor:"10,keyasint,omitzero"`
 }
 
+// Relayed reports whether the advice sends a reader to relays.
+func (a Advice) Relayed() bool { return len(a.Relays) > 0 || a.Reach > 0 }
+
 // Outline says where a term's records lie, by order, without holding any.
 type Outline struct {
 	// The term has nothing below Since. From Vacant up, it has nothing outside the lanes that come with the outline.

@@ -1,14 +1,14 @@
-package search
+package relay
 
 import (
-	"cmp"
-	"context"
 	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -17,7 +17,7 @@ const parentsFor = 20 * time.Second
 
 // feed fetches one topic's pages for a relay, by the reader's own search.
 type feed struct {
-	*Reader
+	*Relay
 	relayKey
 	place
 	// last is the last page, and refreshed says that one has been tried for.
@@ -31,67 +31,61 @@ type feed struct {
 	lanes  []shard.Handover
 	unsure bool
 
-	parents      []recommendation
+	parents      []transport.Peer
 	parentsUntil time.Time
 }
 
 // untilNext returns the pause until this relay's turn in the next tick. Queries have different ticks, to even out the load.
 func (f *feed) untilNext() time.Duration {
 	if f.role == wire.AsContact {
-		return tick
+		return search.Tick
 	}
-	phase := time.Duration(queryOf(f.home, f.filter)) + f.delay
-	return tick - (time.Duration(f.Verifier.Now().UnixNano())-phase)%tick
+	phase := time.Duration(search.QueryOf(f.home, f.filter)) + f.delay
+	return search.Tick - (time.Duration(f.Verifier.Now().UnixNano())-phase)%search.Tick
 }
 
 // refresh returns the next page, or nil.
 func (f *feed) refresh() *relayPage {
 	defer func() { f.refreshed = true }()
-	matcher, err := f.filter.Compile()
-	if err != nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(f.ctx, deadline)
-	defer cancel()
 	f.place = f.placeAt(f.home.Home)
-	s := &scan{Reader: f.Reader, home: f.home, pool: f.newPool(matcher, posting.ID{}, shard.Top()), relaying: true, lively: f.turnsOver}
-	s.ration = func() bool { return f.mayRead(f.inDemand) }
 	depth := f.nextDepth()
-	s.want, s.slack = depth-pageSlack, pageSlack
+	order := search.Commission{
+		Home: f.home, Filter: f.filter, High: shard.Top(), Want: depth - search.PageSlack, Slack: search.PageSlack, Depth: int(f.depth),
+		Lively: f.turnsOver, Ration: func() bool { return f.mayRead(f.inDemand) },
+	}
 	switch {
 	case f.role == wire.AsContact:
-		s.want, s.slack = int(f.depth)/2, extraRefs
-		s.relays, s.forwarding, s.routes = true, true, f.routeFor(ctx, f.home, f.filter)
-		s.ration = f.rationForAReader()
+		order.Want, order.Slack = int(f.depth)/2, search.ExtraRefs
+		order.ForOne, order.Advised, order.Ration = true, true, f.rationForAReader()
 	case f.root || !f.refreshed && f.inFlare():
-		if !f.root && f.depth == usualDepth {
-			s.want = api.DefaultLimit // many contacts do this at once
+		if !f.root && f.depth == search.UsualDepth {
+			order.Want = api.DefaultLimit // many contacts do this at once
 		}
 		// Knowing the lanes, it can do without the home.
 		if f.unsure || len(f.lanes) > 0 {
 			f.refreshOutline(f.home.Home, current)
 		}
-		s.lanes = slices.Concat(f.lanes, f.outlines.peek(f.home.Home).lanes)
+		order.Lanes = slices.Concat(f.lanes, f.outlines.peek(f.home.Home).Lanes)
 	default:
 		// It asks for the whole depth, and makes do with less rather than turn to the replicas.
-		if s.want = depth - extraRefs; f.depth == usualDepth {
-			s.want = api.DefaultLimit
+		if order.Want = depth - search.ExtraRefs; f.depth == search.UsualDepth {
+			order.Want = api.DefaultLimit
 		}
 		// A reader waits for the first page, so the parent must not hold it back until its own next one.
-		s.slack, s.forwarding = depth-s.want, !f.refreshed
-		if s.given = f.currentParents(); len(s.given) == 0 {
+		order.Slack, order.ForOne = depth-order.Want, !f.refreshed
+		if order.Parents = f.currentParents(); len(order.Parents) == 0 {
 			return nil
 		}
 	}
-	f.reuseLast(s)
+	f.reuseLast(&order)
 
-	c := s.run(ctx)
-	if f.unsure = !c.progressed; len(c.lanes) > 0 || len(shard.Covering(f.lanes, posting.OrderAt(f.Verifier.Now()))) == 0 {
-		f.lanes = slices.DeleteFunc(c.lanes, func(h shard.Handover) bool { return h.LaneBits == 0 })
+	report := f.Reader.Commissioned(f.ctx, order)
+	if f.unsure = !report.Progressed; len(report.Lanes) > 0 || len(shard.Covering(f.lanes, posting.OrderAt(f.Verifier.Now()))) == 0 {
+		f.lanes = slices.DeleteFunc(report.Lanes, func(h shard.Handover) bool { return h.LaneBits == 0 })
 	}
-	f.prefer(s.asked[:s.answered])
-	page := newRelayPage(c, s.pool, int(f.depth))
-	if !c.progressed || f.last != nil && !page.answers() && f.last.answers() && time.Since(f.last.asOf) < maxAge {
+	f.prefer(report.Answered)
+	page := &relayPage{report, time.Now()}
+	if !report.Progressed || f.last != nil && !page.answers() && f.last.answers() && time.Since(f.last.AsOf) < search.MaxAge {
 		return nil
 	}
 	f.turnsOver, f.last = page.replaces(f.last), page
@@ -101,8 +95,8 @@ func (f *feed) refresh() *relayPage {
 // nextDepth is the number of results to fetch. If a whole page of posts comes within a tick, one page will do:
 // none of them is due, so the pages of the ticks before can follow it.
 func (f *feed) nextDepth() int {
-	if f.depth == usualDepth && f.turnsOver && f.Verifier.Now().Sub(f.last.matches[api.DefaultLimit-1].ID.Time()) < notYetDue {
-		return usualPage
+	if f.depth == search.UsualDepth && f.turnsOver && f.Verifier.Now().Sub(f.last.Matches[api.DefaultLimit-1].ID.Time()) < search.NotYetDue {
+		return search.UsualPage
 	}
 	return int(f.depth)
 }
@@ -110,40 +104,37 @@ func (f *feed) nextDepth() int {
 // inFlare reports whether this peer is a contact that has just stopped sending a query's readers to
 // the replicas. One read of its own is then less than it spares them, and is quicker than the tree.
 func (f *feed) inFlare() bool {
-	return f.heat.flaring(topic{f.home.Home, queryOf(f.home, f.filter)})
+	return f.heat.flaring(topic{f.home.Home, search.QueryOf(f.home, f.filter)})
 }
 
 // reuseLast spares a scan the records of the last page, and judges by it whether the next will prove itself.
-func (f *feed) reuseLast(s *scan) {
+func (f *feed) reuseLast(order *search.Commission) {
 	if f.last == nil {
 		return
 	}
-	matches := f.last.matches
-	s.lone = len(s.given) > 0 && len(matches) >= s.want && f.last.fetched.Sub(matches[s.want-1].ID.Time()) < notYetDue-time.Second
-	if len(matches) >= s.want && matches[0].ID.Time().Sub(matches[s.want-1].ID.Time()) < tick/2 {
+	matches := f.last.Matches
+	order.Lone = len(order.Parents) > 0 && len(matches) >= order.Want && f.last.fetched.Sub(matches[order.Want-1].ID.Time()) < search.NotYetDue-time.Second
+	if len(matches) >= order.Want && matches[0].ID.Time().Sub(matches[order.Want-1].ID.Time()) < search.Tick/2 {
 		return // none of them will still be on it
 	}
-	for _, record := range matches {
-		s.hold(record)
-	}
+	order.Held = matches
 }
 
-func (f *feed) currentParents() []recommendation {
+func (f *feed) currentParents() []transport.Peer {
 	if time.Now().After(f.parentsUntil) {
-		f.parents, f.parentsUntil = recommended(f.Endpoint.ID(), f.parentsAt(f.home.Home, f.place)), time.Now().Add(parentsFor)
+		f.parents, f.parentsUntil = f.parentsAt(f.home.Home, f.place), time.Now().Add(parentsFor)
 	}
 	return f.parents
 }
 
 // prefer moves the parents that have upload to spare to the front, and of those the ones that have answered.
 // If none has, others are drawn.
-func (f *feed) prefer(answered []recommendation) {
+func (f *feed) prefer(answered []transport.ID) {
 	if len(answered) == 0 {
 		f.parentsUntil = time.Time{}
 	}
-	slices.SortStableFunc(f.parents, func(a, b recommendation) int {
-		return cmp.Or(
-			prefer(!f.Endpoint.Short(a.relay.ID), !f.Endpoint.Short(b.relay.ID)),
-			prefer(slices.Contains(answered, a), slices.Contains(answered, b)))
-	})
+	rank := func(p transport.Peer) int {
+		return 2*btoi(f.Endpoint.Short(p.ID)) + btoi(!slices.Contains(answered, p.ID))
+	}
+	slices.SortStableFunc(f.parents, func(a, b transport.Peer) int { return rank(a) - rank(b) })
 }

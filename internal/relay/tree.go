@@ -1,4 +1,4 @@
-package search
+package relay
 
 import (
 	"math"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -18,13 +19,9 @@ const (
 	// A relay's parents lie between these parts of its own distance from the home.
 	nearestParent, furthestParent = 0.25, 0.6
 	parentsKept                   = 6
-	// Readers keep to the relays beyond this part of the reach, so that those within only feed others.
-	readersFrom = 1.0 / 3
 	// relaysPerSearch is the members needed for each search a second. A search takes about 1.4 pages, so the
 	// outer ones then send about 120 kbit/s, which fits beside the rest of a busy peer's work.
 	relaysPerSearch = 0.65
-	// maxReach keeps the tree off the replicas in a small network.
-	maxReach = 0.75
 	// minRelayNetwork is the number of members below which everyone is somebody's replica.
 	minRelayNetwork = 32
 	// knownRelays is how many of a reader's contacts must be relays for it to need no names.
@@ -34,23 +31,13 @@ const (
 	rootTime, hopTime = 200 * time.Millisecond, 75 * time.Millisecond
 )
 
-// before returns the arc that lies between two shares of the ring before a position.
-func before(at ring.Position, near, far float64) ring.Arc {
-	back := func(share float64) ring.Position { return at - 2*ring.Position(share*math.MaxInt64) }
-	return ring.Arc{From: back(far) - 2, To: back(near) - 1}
-}
-
 // reachFor returns the share of the ring that relays a query with this many searches a second.
 func reachFor(searches, gap float64) float64 {
-	return min(max(searches*relaysPerSearch, 2*roots)*gap, maxReach)
-}
-
-func readersArc(home ring.Position, reach float64) ring.Arc {
-	return before(home, readersFrom*reach, reach)
+	return min(max(searches*relaysPerSearch, 2*roots)*gap, search.MaxReach)
 }
 
 // relaysFor draws some of the relays that serve readers.
-func (r *Reader) relaysFor(home ring.Position, reach float64, n int) []transport.Peer {
+func (r *Relay) relaysFor(home ring.Position, reach float64, n int) []transport.Peer {
 	view := r.Overlay.View()
 	if view.Gap*minRelayNetwork > 1 {
 		return nil
@@ -59,10 +46,10 @@ func (r *Reader) relaysFor(home ring.Position, reach float64, n int) []transport
 	if count := int(reach / view.Gap); count < 3*roots {
 		return r.drawn(view.Predecessors(home, max(count, roots)), n)
 	}
-	return r.Overlay.Among(readersArc(home, reach), n)
+	return r.Overlay.Among(search.ReadersArc(home, reach), n)
 }
 
-func (r *Reader) drawn(members []overlay.Member, n int) (peers []transport.Peer) {
+func (r *Relay) drawn(members []overlay.Member, n int) (peers []transport.Peer) {
 	for _, i := range r.Rand.Perm(len(members)) {
 		if len(peers) < n && !r.Overlay.Distrusted(members[i].ID) {
 			peers = append(peers, members[i].Peer)
@@ -80,12 +67,12 @@ type place struct {
 	delay time.Duration
 }
 
-func (r *Reader) placeAt(home ring.Position) place {
+func (r *Relay) placeAt(home ring.Position) place {
 	view := r.Overlay.View()
 	isSelf := func(m overlay.Member) bool { return m.ID == r.Endpoint.ID() }
 	var p place
 	if i := slices.IndexFunc(view.Members, isSelf); i >= 0 {
-		if p.distance = (ring.Arc{From: view.Members[i].Pos, To: home}).Share(); p.distance > maxReach {
+		if p.distance = (ring.Arc{From: view.Members[i].Pos, To: home}).Share(); p.distance > search.MaxReach {
 			p.distance = 1 - p.distance
 		}
 	}
@@ -99,8 +86,8 @@ func (r *Reader) placeAt(home ring.Position) place {
 }
 
 // parentsAt draws the relays that one at this place may read from, the best placed first.
-func (r *Reader) parentsAt(home ring.Position, p place) []transport.Peer {
-	parents := r.Overlay.Among(before(home, nearestParent*p.distance, furthestParent*p.distance), parentsKept)
+func (r *Relay) parentsAt(home ring.Position, p place) []transport.Peer {
+	parents := r.Overlay.Among(search.Before(home, nearestParent*p.distance, furthestParent*p.distance), parentsKept)
 	add := func(more []transport.Peer) {
 		for _, peer := range more {
 			if len(parents) < parentsKept && !slices.Contains(parents, peer) {
@@ -108,7 +95,7 @@ func (r *Reader) parentsAt(home ring.Position, p place) []transport.Peer {
 			}
 		}
 	}
-	add(r.Overlay.Among(before(home, 0, furthestParent*p.distance), 2*parentsKept))
+	add(r.Overlay.Among(search.Before(home, 0, furthestParent*p.distance), 2*parentsKept))
 	add(r.drawn(r.Overlay.View().Predecessors(home, roots), roots))
 	return parents
 }

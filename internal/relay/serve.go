@@ -1,4 +1,4 @@
-package search
+package relay
 
 import (
 	"cmp"
@@ -14,6 +14,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/text"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -21,19 +22,12 @@ import (
 )
 
 const (
-	// A tree refreshes once a tick, from the roots outwards, so that the ages of its pages do not add up.
-	tick = 1100 * time.Millisecond
 	// earlyBy is how far ahead of its parent's refresh a relay may ask, and still wait for it.
 	earlyBy = 250 * time.Millisecond
 	// A reader is served at once from a page that was fetched within servedFor. Another relay only gets one within passedOnFor.
-	servedFor, passedOnFor = tick + time.Second, tick + earlyBy
+	servedFor, passedOnFor = search.Tick + time.Second, search.Tick + earlyBy
 	// idleTicks is how long a page that was in demand is kept fresh without being asked for.
-	idleTicks = 2
-	// pagesKept lets a reader's second page come from the same one as its first.
-	pagesKept = 3
-	// usualPage is a page of the usual size with its slack, and usualDepth what a relay keeps for such readers.
-	usualPage  = api.DefaultLimit + pageSlack
-	usualDepth = 2 * usualPage
+	idleTicks  = 2
 	maxRelayed = 32
 
 	// A new topic needs newTopicHeadroom of the upload budget unspent. Below spareHeadroom a relay's first pages are
@@ -56,13 +50,12 @@ type relayKey struct {
 	role   wire.Role
 }
 
-// relayCache is the pages that this peer serves as a relay, and the relays that last served it.
+// relayCache is the pages that this peer serves as a relay.
 type relayCache struct {
 	assuredReads, spareReads, newReads, newTopics, pages, branches *rate.Limiter
 
 	mu     sync.Mutex
 	topics *simplelru.LRU[relayKey, *relayedTopic]
-	served *simplelru.LRU[relayKey, servedBy]
 }
 
 type relayedTopic struct {
@@ -77,76 +70,41 @@ type relayedTopic struct {
 	done chan struct{}
 }
 
-type servedBy struct {
-	relays []recommendation
-	at     time.Time
-}
-
 func newRelayCache() *relayCache {
 	topics, _ := simplelru.NewLRU[relayKey, *relayedTopic](maxRelayed, nil) // fails only for a size below 1
-	served, _ := simplelru.NewLRU[relayKey, servedBy](maxRelayed, nil)
 	perSecond := func(n int) *rate.Limiter { return rate.NewLimiter(rate.Limit(n), 3*n) }
 	return &relayCache{
-		topics: topics, served: served, pages: rate.NewLimiter(1, relayBurst), branches: rate.NewLimiter(1, relayBurst),
+		topics: topics, pages: rate.NewLimiter(1, relayBurst), branches: rate.NewLimiter(1, relayBurst),
 		assuredReads: perSecond(assuredReads), spareReads: perSecond(spareReads), newReads: perSecond(newReads), newTopics: perSecond(newReads),
 	}
 }
 
 // mayRead holds a relay's own reads to its upload budget, which the transport does only for replies.
-func (r *Reader) mayRead(inDemand bool) bool {
+func (r *Relay) mayRead(inDemand bool) bool {
 	if !inDemand {
 		return r.Endpoint.Headroom() > newTopicHeadroom && r.relayed.newReads.Allow()
 	}
 	return r.Endpoint.Headroom() > spareHeadroom && r.relayed.spareReads.Allow() || r.relayed.assuredReads.Allow()
 }
 
-// noteServed remembers that a query seems hot, and which relays sent its first page, if any did.
-func (c *relayCache) noteServed(home shard.Shard, filter shard.Filter, relays []recommendation) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.served.Add(relayKey{home: home, filter: filter}, servedBy{relays, time.Now()})
-}
-
-// seemedHot reports whether a query has lately had relays, or replicas too busy to answer.
-func (c *relayCache) seemedHot(home shard.Shard, filter shard.Filter) bool {
-	const lately = 30 * time.Second
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	last, ok := c.served.Peek(relayKey{home: home, filter: filter})
-	return ok && time.Since(last.at) < lately
-}
-
-// lastServed returns the relays that may still have a later page of a search.
-func (c *relayCache) lastServed(home shard.Shard, p *pool) []recommendation {
-	if p.high == shard.Top() || p.low != (posting.ID{}) {
-		return nil
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if last, ok := c.served.Peek(relayKey{home: home, filter: p.matcher.Filter}); ok && time.Since(last.at) < (pagesKept-1)*tick {
-		return last.relays
-	}
-	return nil
-}
-
-func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.Request[wire.Read]) (reply wire.Reply[wire.Page], err error) {
+func (r *Relay) serveRelay(ctx context.Context, _ transport.Peer, request wire.Request[wire.Read]) (reply wire.Reply[wire.Page], err error) {
 	read := &request.Body
 	switch {
 	case !read.Shard.IsHome():
 		return reply, errNotRelayed
 	case read.Limit == 0:
 		return r.serveOutline(ctx, read.Shard)
-	case int(read.Limit)+int(read.Extra) > maxLimit || len(read.Filter.Text) > text.MaxQueryBytes || len(read.Filter.Among) > shard.MaxAmongBytes || read.High.Compare(shard.Top()) > 0:
+	case int(read.Limit)+int(read.Extra) > search.MaxLimit || len(read.Filter.Text) > text.MaxQueryBytes || len(read.Filter.Among) > shard.MaxAmongBytes || read.High.Compare(shard.Top()) > 0:
 		return reply, errNotRelayed
 	case read.Role == wire.AsContact && (read.Low != posting.ID{} || read.High != shard.Top()):
 		return r.serveRange(ctx, read)
 	case read.Low != posting.ID{} || read.Role != wire.AsRelay && read.Role != wire.AsContact:
 		return reply, errNotRelayed
 	}
-	key := relayKey{read.Shard, read.Filter, usualDepth, read.Role}
+	key := relayKey{read.Shard, read.Filter, search.UsualDepth, read.Role}
 	// Only a member's own read asks for extra references. The usual tree may hold no more than one page for it.
-	if read.Limit+read.Extra > usualDepth || read.Extra > 0 && read.Limit > usualPage {
-		key.depth = maxLimit
+	if read.Limit+read.Extra > search.UsualDepth || read.Extra > 0 && read.Limit > search.UsualPage {
+		key.depth = search.MaxLimit
 	}
 	if key.role == wire.AsContact && r.isRelayed(key) {
 		key.role = wire.AsRelay
@@ -186,7 +144,7 @@ func (r *Reader) serveRelay(ctx context.Context, _ transport.Peer, request wire.
 }
 
 // maySend holds a relay that is short of upload to its shares for first pages. Later pages are few, and no other relay has them.
-func (r *Reader) maySend(page *wire.Page, toRelay bool) bool {
+func (r *Relay) maySend(page *wire.Page, toRelay bool) bool {
 	size := 0
 	for _, record := range page.Records {
 		size += len(record)
@@ -196,13 +154,13 @@ func (r *Reader) maySend(page *wire.Page, toRelay bool) bool {
 }
 
 // spent reports whether a share has too little left for any full page.
-func (r *Reader) spent(toRelay bool) bool {
+func (r *Relay) spent(toRelay bool) bool {
 	share := r.shareFor(toRelay)
-	return share != nil && share.Tokens() < api.DefaultLimit*recordBytes/2
+	return share != nil && share.Tokens() < api.DefaultLimit*search.RecordBytes/2
 }
 
 // shareFor returns the share of other relays or of readers, or nil if there is upload to spare.
-func (r *Reader) shareFor(toRelay bool) *rate.Limiter {
+func (r *Relay) shareFor(toRelay bool) *rate.Limiter {
 	headroom := r.Endpoint.Headroom()
 	if headroom >= spareHeadroom {
 		return nil
@@ -216,12 +174,12 @@ func (r *Reader) shareFor(toRelay bool) *rate.Limiter {
 }
 
 // isRelayed reports whether this peer, as a contact, sends a query's readers to relays.
-func (r *Reader) isRelayed(key relayKey) bool {
-	return r.heat.peek(topic{key.home.Home, queryOf(key.home, key.filter)})*r.perSighting() >= relayedAbove
+func (r *Relay) isRelayed(key relayKey) bool {
+	return r.heat.peek(topic{key.home.Home, search.QueryOf(key.home, key.filter)})*r.perSighting() >= relayedAbove
 }
 
 // pageFor returns the newest page that can answer a read, or nil.
-func (r *Reader) pageFor(key relayKey, read *wire.Read) *relayPage {
+func (r *Relay) pageFor(key relayKey, read *wire.Read) *relayPage {
 	r.relayed.mu.Lock()
 	defer r.relayed.mu.Unlock()
 	topic, ok := r.relayed.topics.Peek(key)
@@ -229,8 +187,8 @@ func (r *Reader) pageFor(key relayKey, read *wire.Read) *relayPage {
 		return nil
 	}
 	serves := func(page *relayPage) bool {
-		reaches := read.High == shard.Top() || page.floor == posting.ID{} || len(page.upTo(read.High)) >= int(read.Limit)-pageSlack
-		return reaches && time.Since(page.asOf) < maxAge
+		reaches := read.High == shard.Top() || page.Floor == posting.ID{} || len(page.upTo(read.High)) >= int(read.Limit)-search.PageSlack
+		return reaches && time.Since(page.AsOf) < search.MaxAge
 	}
 	if i := slices.IndexFunc(topic.pages, serves); i >= 0 {
 		return topic.pages[i]
@@ -242,7 +200,7 @@ func (r *Reader) pageFor(key relayKey, read *wire.Read) *relayPage {
 }
 
 // demand notes a request for a topic, and returns the start and the end of its next refresh. That is never if there is none.
-func (r *Reader) demand(key relayKey) (due time.Time, done <-chan struct{}) {
+func (r *Relay) demand(key relayKey) (due time.Time, done <-chan struct{}) {
 	cache := r.relayed
 	cache.mu.Lock()
 	defer cache.mu.Unlock()
@@ -261,14 +219,14 @@ func (r *Reader) demand(key relayKey) (due time.Time, done <-chan struct{}) {
 }
 
 // keepFresh refreshes a topic now, and then at each tick for as long as it is in demand.
-func (r *Reader) keepFresh(key relayKey, topic *relayedTopic) {
-	cache, feed := r.relayed, &feed{Reader: r, relayKey: key}
+func (r *Relay) keepFresh(key relayKey, topic *relayedTopic) {
+	cache, feed := r.relayed, &feed{Relay: r, relayKey: key}
 	for wanted := true; wanted; {
 		page := feed.refresh()
 		pause := feed.untilNext()
 		cache.mu.Lock()
 		if page != nil {
-			topic.pages = append([]*relayPage{page}, topic.pages[:min(len(topic.pages), pagesKept-1)]...)
+			topic.pages = append([]*relayPage{page}, topic.pages[:min(len(topic.pages), search.PagesKept-1)]...)
 		}
 		close(topic.done)
 		topic.due, topic.done = time.Now().Add(pause), make(chan struct{})

@@ -1,4 +1,4 @@
-package search
+package relay
 
 import (
 	"slices"
@@ -7,46 +7,30 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // relayPage is the outcome of a scan, cut to a depth. It never changes.
 type relayPage struct {
-	coverage
-	matches, shadows []*posting.Record
-	// ranked are the matches, nearest first, if they are people with such an order.
-	ranked  []*posting.Record
+	search.Report
 	fetched time.Time
 }
 
-func newRelayPage(c coverage, p *pool, depth int) *relayPage {
-	page := &relayPage{coverage: c, matches: c.undisputed(p, c.floor), fetched: time.Now()}
-	if len(page.matches) > depth {
-		page.matches = page.matches[:depth]
-		page.floor = page.matches[depth-1].ID
-	}
-	page.ranked = p.nearestFirst(page.matches)
-	page.shadows = p.versions(page.floor, func(v version) bool { return !v.result })
-	for _, record := range slices.Concat(page.matches, page.shadows) {
-		delete(page.marks, wire.MarkOf(record.ID))
-	}
-	return page
-}
-
 // answers reports whether the page is all that a usual search needs.
-func (p *relayPage) answers() bool { return p.finished || len(p.matches) >= api.DefaultLimit }
+func (p *relayPage) answers() bool { return p.Finished || len(p.Matches) >= api.DefaultLimit }
 
 // replaces reports whether the page begins with a usual page of posts that the one before it lacked.
 func (p *relayPage) replaces(before *relayPage) bool {
-	return before != nil && len(p.matches) >= api.DefaultLimit && !slices.ContainsFunc(p.matches[:api.DefaultLimit], func(r *posting.Record) bool {
-		return slices.ContainsFunc(before.matches, func(old *posting.Record) bool { return old.ID == r.ID })
+	return before != nil && len(p.Matches) >= api.DefaultLimit && !slices.ContainsFunc(p.Matches[:api.DefaultLimit], func(r *posting.Record) bool {
+		return slices.ContainsFunc(before.Matches, func(old *posting.Record) bool { return old.ID == r.ID })
 	})
 }
 
 // spliced makes a later page of the posts of several ticks, or returns nil. It has gaps, so it
 // vouches only for the time before any of its posts can have been saved.
-func (r *Reader) spliced(pages []*relayPage, read *wire.Read) *relayPage {
+func (r *Relay) spliced(pages []*relayPage, read *wire.Read) *relayPage {
 	if read.High == shard.Top() || read.Shard.Content() != shard.Posts {
 		return nil
 	}
@@ -61,21 +45,21 @@ func (r *Reader) spliced(pages []*relayPage, read *wire.Read) *relayPage {
 	matches = slices.CompactFunc(matches, func(a, b *posting.Record) bool { return a.ID == b.ID })
 	matches = matches[:min(len(matches), int(read.Limit))]
 	floor := matches[len(matches)-1].ID
-	return &relayPage{coverage: coverage{floor: floor, asOf: r.beforeAnyFrom(floor), responders: pages[0].responders}, matches: matches}
+	return &relayPage{Report: search.Report{Floor: floor, AsOf: search.BeforeAnyFrom(floor, time.Now(), r.Verifier.Now()), Responders: pages[0].Responders, Matches: matches}}
 }
 
 // upTo returns the matches with an ID of at most high.
 func (p *relayPage) upTo(high posting.ID) []*posting.Record {
-	return p.matches[quorum.Count(p.matches, func(r *posting.Record) bool { return r.ID.Compare(high) > 0 }):]
+	return p.Matches[quorum.Count(p.Matches, func(r *posting.Record) bool { return r.ID.Compare(high) > 0 }):]
 }
 
 func (p *relayPage) answer(read *wire.Read) wire.Page {
 	page := wire.Page{
-		Floor: p.floor, AgeMS: uint32(time.Since(p.asOf).Milliseconds()), Partial: p.doubtful, Responders: p.responders,
+		Floor: p.Floor, AgeMS: uint32(time.Since(p.AsOf).Milliseconds()), Partial: p.Doubtful, Responders: p.Responders,
 	}
 	size, matches := 0, p.nearest(p.upTo(read.High), int(read.Limit))
 	for i, record := range matches {
-		if ref := refOf(record); read.Brief || i >= int(read.Limit) || slices.Contains(read.Have, ref) {
+		if ref := wire.RefOf(record.ID, record.Sum); read.Brief || i >= int(read.Limit) || slices.Contains(read.Have, ref) {
 			page.Refs = append(page.Refs, ref)
 		} else {
 			page.Records, size = append(page.Records, record.Raw), size+len(record.Raw)
@@ -85,21 +69,34 @@ func (p *relayPage) answer(read *wire.Read) wire.Page {
 			break
 		}
 	}
-	for _, record := range p.shadows {
+	for _, record := range p.Shadows {
 		switch {
 		case record.ID.Compare(page.Floor) < 0 || record.ID.Compare(read.High) > 0:
-		case read.Brief || len(p.shadows) > wire.FewShadows:
+		case read.Brief || len(p.Shadows) > wire.FewShadows:
 			page.Marks = append(page.Marks, wire.MarkOf(record.ID))
 		default:
 			page.Records = append(page.Records, record.Raw)
 		}
 	}
-	for mark := range p.marks {
-		page.Marks = append(page.Marks, mark)
-	}
+	page.Marks = append(page.Marks, p.Marks...)
 	// Without all its marks a page could not stop another from bringing a deleted post back.
 	if len(page.Marks) > wire.MaxPageMarks {
 		page.Marks, page.Partial = nil, true
 	}
 	return page
+}
+
+// nearest keeps, of more people than a page holds, those that a replica would send.
+func (p *relayPage) nearest(matches []*posting.Record, limit int) []*posting.Record {
+	if len(matches) <= limit || len(matches) != len(p.Ranked) {
+		return matches
+	}
+	size := 0
+	for _, record := range p.Ranked[:limit] {
+		size += len(record.Raw)
+	}
+	if size > wire.MaxPageBytes {
+		return matches
+	}
+	return slices.DeleteFunc(slices.Clone(matches), func(r *posting.Record) bool { return !slices.Contains(p.Ranked[:limit], r) })
 }

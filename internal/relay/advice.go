@@ -1,0 +1,164 @@
+package relay
+
+import (
+	"math"
+	"strings"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/search"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// Rates are searches or new posts a second, in the whole network.
+const (
+	// relayedAbove is the rate of one query that five replicas should not carry.
+	relayedAbove = 12
+	// From shieldedAbove on, routes leave the replicas out, because even the stragglers would swamp them.
+	shieldedAbove = 30
+	// liveAbove is the rate of posts that fills a page before any is due.
+	liveAbove = 14
+	// hintedAbove is the rate of posts at which a contact looks for a term's lanes.
+	hintedAbove = 24
+	// Writers are held back once they offer heldAbove times what a term can take.
+	heldAbove = 4
+
+	// A contact that itself sees a query flareAbove times a second relays it for flareLasts, while the tree warms up.
+	flareAbove = 3
+	flareLasts = 1200 * time.Millisecond
+	// earlyCrowd is how many readers may go to a swamped home while its outline is being fetched.
+	earlyCrowd = 300
+
+	// Below these shares of their upload budgets, a hot term's holders and its other contacts answer only so many lookups a second.
+	holderHeadroom, holderLookups   = 0.7, 15
+	contactHeadroom, contactLookups = 0.3, 100
+	// A term whose oldest post is younger than youngFor is outlined as soon as it is crowded, since that ends other terms' scans.
+	youngFor = 30 * 24 * time.Hour
+
+	// writePaths is the number of contacts that a write asks.
+	writePaths = 2
+)
+
+// anyQuery stands for all of a shard's queries together. search.QueryOf gives only odd numbers.
+const anyQuery = 2
+
+// Advise is what this peer, as somebody's contact, adds to a route. A term's contacts each see a
+// fair share of its lookups, so they know its heat without telling each other.
+func (r *Relay) Advise(from transport.Peer, home ring.Position, note []byte) (reply []byte, omitPeers bool) {
+	if len(note) == 0 {
+		return nil, false
+	}
+	errand := wire.DecodeNote[wire.Errand](note)
+	var advice wire.Advice
+	for _, term := range errand.Terms[:min(len(errand.Terms), search.MaxContenders)] {
+		advice.Counts = append(advice.Counts, r.Reader.Sample.Count(term))
+	}
+	if errand.Write != 0 {
+		omitPeers = r.adviseWriter(&advice, from, home, errand.Write)
+	} else if omitPeers = r.adviseReader(&advice, from, home, errand.Query); from.ID != r.Endpoint.ID() && r.sheds(home, omitPeers) {
+		return nil, true
+	}
+	if len(advice.Counts)+len(advice.Lanes) == 0 && !advice.Relayed() && !advice.Crowded && !advice.Hold {
+		return nil, false
+	}
+	return wire.EncodeNote(advice), omitPeers
+}
+
+// sheds reports whether to leave a lookup of a hot term to the reader's other contacts. The quickest get
+// several times their share, and must keep upload for their own shards. To name relays, any one will do.
+// Each still answers its share, or in a strained network none would.
+func (r *Relay) sheds(home ring.Position, anyWillDo bool) bool {
+	seen, headroom := r.heat.peek(topic{home, anyQuery}), r.Endpoint.Headroom()
+	if seen <= holderLookups || headroom >= holderHeadroom {
+		return false
+	}
+	place, draw := r.placeAt(home), r.Rand.Float64()*seen
+	return (place.holder || place.root && anyWillDo) && draw > holderLookups || anyWillDo && headroom < contactHeadroom && draw > contactLookups
+}
+
+// contacts is the number of members among which a position's lookups seem to be divided. About three times
+// the square root of all members can be its contacts, but peers favour the quick ones, who see twice their share.
+func contacts(view *overlay.View) float64 { return max(1.5/math.Sqrt(view.Gap), minRelayNetwork/2) }
+
+// perSighting is the number of searches that one lookup here stands for. In a strained network
+// readers ask fewer contacts and stop favouring the quick ones, so that each sees half as many.
+func (r *Relay) perSighting() float64 {
+	return contacts(r.Overlay.View()) / search.Paths * float64(1+btoi(r.Endpoint.Strained()))
+}
+
+func (r *Relay) adviseWriter(advice *wire.Advice, from transport.Peer, home ring.Position, order uint64) (omitPeers bool) {
+	posts := r.heat.note(topic{home: home}, from.ID, math.Inf(1)).rate * contacts(r.Overlay.View()) / writePaths
+	known := r.outlines.peek(home)
+	capacity := capacityOf(known, r.Verifier.Now())
+	switch {
+	case posts > 2*capacity:
+		r.refreshOutline(home, pressing)
+	case posts >= hintedAbove:
+		r.refreshOutline(home, relaxed)
+	}
+	covering := shard.Covering(known.Lanes, order)
+	advice.Lanes = covering[:min(len(covering), 1)]
+	advice.Hold = posts > heldAbove*capacity && r.Rand.Float64()*posts > heldAbove/2*capacity
+	// Without the replicas the reply is so small that it is sent however short the upload.
+	return len(advice.Lanes) > 0
+}
+
+func (r *Relay) adviseReader(advice *wire.Advice, from transport.Peer, home ring.Position, query uint32) (shielded bool) {
+	view, perSighting := r.Overlay.View(), r.perSighting()
+	all, known := r.heat.note(topic{home, anyQuery}, from.ID, relayedAbove/perSighting), r.outlines.peek(home)
+	crowd := all.rate * perSighting
+	young := known.AsOf.IsZero() || known.Since > posting.OrderAt(r.Verifier.Now().Add(-youngFor))
+	outlined := crowd >= search.SwampedAbove || crowd >= relayedAbove && young
+	if outlined {
+		r.refreshOutline(home, current)
+	}
+	if query != 0 {
+		seen := r.heat.note(topic{home, query}, from.ID, relayedAbove/perSighting)
+		if searches := seen.rate * perSighting; searches >= relayedAbove && r.adviseRelays(advice, home, reachFor(searches, view.Gap)) {
+			advice.Flare = seen.hotFor < flareLasts && seen.rate >= flareAbove && !r.placeAt(home).holder
+			advice.Live = !advice.Flare && r.heat.peek(topic{home: home})*contacts(view)/writePaths >= liveAbove
+			if shielded = searches >= shieldedAbove; searches > crowd/3 {
+				return shielded // it is the query that the crowd has come for
+			}
+		}
+	}
+	advice.Lanes = known.Lanes
+	if outlined {
+		if advice.Outline = known.Encode(); advice.Outline == nil && all.hotFor.Seconds()*crowd < earlyCrowd {
+			return shielded // without the outline, the query's other terms may have to be read to their ends
+		}
+	}
+	if crowd >= relayedAbove {
+		advice.Crowded, advice.Crowd = true, uint16(min(crowd, math.MaxUint16))
+	}
+	return shielded
+}
+
+// adviseRelays reports false if the network is too small to have any.
+func (r *Relay) adviseRelays(advice *wire.Advice, home ring.Position, reach float64) bool {
+	gap := r.Overlay.View().Gap
+	if gap*minRelayNetwork > 1 {
+		return false
+	}
+	if advice.Reach = uint16(math.Ceil(reach * (1 << 16))); (1-search.ReadersFrom)*reach < knownRelays*overlay.ContactSpacing(gap) {
+		advice.Relays = r.relaysFor(home, reach, search.RelaysAdvised)
+	}
+	return true
+}
+
+// MayMissCrowd reports whether this peer would route by its own table to a term that may be hot. A
+// member that few have as their contact sees too few lookups to know, so it asks around first. Where
+// every table holds the whole ring, most members are such for most terms, so a word must have given cause.
+func (r *Relay) MayMissCrowd(term shard.Term, seemedHot bool) bool {
+	view := r.Overlay.View()
+	if !view.Covers(term.Shard.Home) || view.Gap*minRelayNetwork > 1 {
+		return false
+	}
+	seen := r.heat.peek(topic{term.Shard.Home, anyQuery})
+	suspect := strings.HasPrefix(term.Name, "#") || seen > 0 && view.Arc.From != view.Arc.To || seemedHot
+	return suspect && seen*r.perSighting() < shieldedAbove
+}

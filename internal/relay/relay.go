@@ -1,0 +1,67 @@
+// Package relay is what a peer does for a hot term's other readers. As a contact it counts their lookups and advises
+// them, and as a relay or keeper it fetches pages and outlines once and serves them to many.
+package relay
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/search"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// Config is what a relay is made of.
+type Config struct {
+	// Client may be filled in after New, but before Serve or Advise.
+	*quorum.Client
+	Reader   *search.Reader
+	Verifier *posting.Verifier
+	// Rand must be safe for concurrent use.
+	Rand *rand.Rand
+}
+
+// Relay is safe for concurrent use.
+type Relay struct {
+	Config
+	heat     *heat
+	outlines *outlineCache
+	relayed  *relayCache
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// New returns a relay.
+func New(cfg Config) *Relay {
+	r := &Relay{Config: cfg, heat: newHeat(), outlines: newOutlineCache(), relayed: newRelayCache()}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	return r
+}
+
+// Serve makes the peer a relay for those who ask.
+func (r *Relay) Serve() { wire.RelayMethod.Handle(r.Endpoint, r.serveRelay) }
+
+// Close ends the work that relaying began. The endpoint must be closed first.
+func (r *Relay) Close() {
+	r.cancel()
+	r.workers.Wait()
+}
+
+// await returns when done is closed or ctx ends.
+func await(ctx context.Context, done <-chan struct{}) {
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+}
+
+func btoi(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
