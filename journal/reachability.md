@@ -50,6 +50,14 @@ and it needs two. On a public network, movers that went as soon as the last was 
 baseline could shed, and ended split for good; each now waits until the last one's old seat is dropped. And a census credited a vote to the first seat with
 the voter's key, which for a mover was the old one.
 
+A fourth showed as a test that failed in 23% of 600 runs: five of five moved, stored again, and 10 s later all were cut off for a day. Each mover starts as a borrower, and
+the last one with a baseline of its own had left while the other four still borrowed. The first guess, a gate that rations its slots after re-forming, was wrong. There were two causes.
+
+| Cause | Fix | Failures with the fixes so far |
+|---|---|--:|
+| A mover waited for the last one's old seat to be dropped, but not for anyone to be left to lend. | It waits for that too. | 0 of 300 |
+| A borrower ended its census at four votes of six. That is enough to borrow, but not to enrol if one is a returning peer's, so two of those could keep each other borrowing for good. With the first fix alone, six movers would then wait for ever. | It gives the last voters a moment more. | 0 of 600 |
+
 ## Wrong guesses
 
 A peer behind a simulated router took 47 s to more than 200 s to follow a new address. The fault was the test's: it still delivered

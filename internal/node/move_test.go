@@ -20,7 +20,7 @@ func TestPeersReturnAtNewAddresses(t *testing.T) {
 		seeded       bool
 	}{
 		{"10.1", 5, 5, true}, {"10.1", 5, 4, false}, {"10.1", 3, 3, true}, {"10.1", 12, 12, true}, {"10.1", 12, 7, false},
-		{"198.20", 6, 1, false}, {"198.20", 5, 5, true}, {"198.20", 9, 8, false},
+		{"198.20", 6, 1, false}, {"198.20", 5, 5, true}, {"198.20", 6, 6, true}, {"198.20", 9, 8, false},
 	} {
 		t.Run(fmt.Sprintf("%d of %d in %s", c.moving, c.size, c.block), func(t *testing.T) {
 			seeded := true

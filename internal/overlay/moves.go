@@ -133,7 +133,8 @@ func (o *Overlay) mayMove(addr netip.AddrPort) bool {
 		}
 		o.askAround(neighbours, addr)
 	}
-	return o.moves.told == addr && o.level() == standing.Whole && len(o.moves.checking) == 0 && !slices.ContainsFunc(o.ep.Forwardings(), o.goesFirst)
+	return o.moves.told == addr && o.baseline().MayLeave(o.clock.Elapsed()) && len(o.moves.checking) == 0 &&
+		!slices.ContainsFunc(o.ep.Forwardings(), o.goesFirst)
 }
 
 // goesFirst reports whether a neighbour has a lower key or has already left, and has yet to change its old seat for a new one.

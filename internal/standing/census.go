@@ -199,7 +199,11 @@ func (c *Census) Hear(from transport.Peer, vote Vote) {
 
 // Hopeful reports whether a few more votes may carry a motion that the peer is pressed for. A census
 // that stopped at the last vote that its level needs would carry none against a single dissent.
+// A borrower likewise has its level before it can enrol, for which its own baseline must show it Whole, and an enrolled voter answer.
 func (c *Census) Hopeful() bool {
+	if c.borrows && c.asked == len(c.voters) && c.Answers() < c.asked && (c.finding() != Whole || c.others((*voter).enrolled) == 0) {
+		return true
+	}
 	for i := range c.proposals {
 		agrees := c.agreesTo(i)
 		if c.pressed && c.proposals[i].kind() != oust && 100*c.others(agrees) >= 72*c.Answers() && !c.passes(agrees) {

@@ -104,6 +104,8 @@ type State struct {
 	backed bool
 	// few says that it found fewer than a quorum there.
 	few bool
+	// relieved says that a quorum of those who answered it, or all, had baselines of their own.
+	relieved bool
 	// contested are the places of the evicted neighbours that voters still hear from.
 	contested []ring.Position
 	// horizons say where a Split peer may save writes for a re-formed set: its own, or else its lenders'.
@@ -178,6 +180,13 @@ func (s *State) At(now time.Duration) (Level, time.Duration) {
 
 // Borrows reports whether the level rests on other peers' word.
 func (s *State) Borrows() bool { return s.enrolled == 0 }
+
+// MayLeave reports whether the peer may give up its baseline, as it must for a new place. It comes back as a
+// borrower, so others must be left to lend: a network of borrowers is cut off for a day.
+func (s *State) MayLeave(now time.Duration) bool {
+	level, _ := s.At(now)
+	return level == Whole && (s.relieved || s.Borrows())
+}
 
 // WasSplit reports whether the peer has been Split since it was last Whole.
 func (s *State) WasSplit() bool { return s.split }
