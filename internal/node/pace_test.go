@@ -2,8 +2,6 @@ package node_test
 
 import (
 	"context"
-	"runtime"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -11,6 +9,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 func TestAShortPostDoesNotWaitForALongOne(t *testing.T) {
@@ -57,9 +56,7 @@ func TestALongPostIsSavedAtOnceInASmallNetwork(t *testing.T) {
 	})
 }
 
-// This holds on one thread, as the command runs. On more, several rounds can pass the check before the first has sent.
 func TestABacklogDoesNotMakeABusyPeerCallItselfStrained(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 7, 1000)
 		writer := w.addWriter(transport.DefaultUploadBitsPerSecond)
@@ -69,15 +66,19 @@ func TestABacklogDoesNotMakeABusyPeerCallItselfStrained(t *testing.T) {
 		var work sync.WaitGroup
 		defer work.Wait()
 		work.Go(func() { w.saveAll(writer, 100, "one two three four five six seven eight") })
-		var headroom []float64
+		backlogged := 0
 		for range 1500 { // other traffic takes most of its budget
 			work.Go(func() { must(other.Call(w.ctx, endpoint, replica, make([]byte, 1100))) })
 			time.Sleep(20 * time.Millisecond)
-			headroom = append(headroom, endpoint.Headroom())
+			if endpoint.Pressed(upload.Pages) || endpoint.Pressed(upload.Storing) || endpoint.Pressed(upload.Guiding) {
+				t.Fatal("its answers would be flagged")
+			}
+			if endpoint.Pressed(upload.Posting) {
+				backlogged++
+			}
 		}
-		last := slices.Sorted(slices.Values(headroom[1000:]))
-		if median := last[len(last)/2]; median < 0.4 || median > 0.6 {
-			t.Errorf("at the median %.2f of its budget was unspent", median)
+		if backlogged == 0 {
+			t.Error("its writes never had to wait")
 		}
 	})
 }

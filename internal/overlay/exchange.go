@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 const (
@@ -117,7 +118,7 @@ func (o *Overlay) serveExchange(from transport.Peer, req Exchange) (ExchangeRepl
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	rep := ExchangeReply{Status: o.status(), Arc: o.table.arc(), Observed: from.Addr}
-	if req.Limit <= nearFacts && o.ep.Headroom() < 0.5 {
+	if req.Limit <= nearFacts && o.ep.Pressed(upload.Upkeep) {
 		// A seed has many askers at once. Their nearest neighbours can tell them the rest.
 		req.Limit = min(req.Limit, 2)
 	}

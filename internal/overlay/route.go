@@ -103,7 +103,7 @@ func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 	method := LookupMethod
 	method.Class, method.ReplyBytes = opts.Class, lookupReplyBytes+opts.NoteBytes
 	w := &walk[Route]{
-		rt: rt, pos: pos, want: paths, hurried: rt.hurries(opts.Class), needed: opts.Needed,
+		rt: rt, pos: pos, class: opts.Class, want: paths, hurried: rt.hurries(opts.Class), needed: opts.Needed,
 		tolerated: btoi(opts.Class == transport.Search),
 		ask: func(ctx context.Context, p transport.Peer) step[Route] {
 			rep, err := ask(ctx, rt, method, p, Lookup{Pos: pos, Note: opts.Note}, hopTime)

@@ -84,7 +84,7 @@ func (rt *router) Vouch(ctx context.Context, pos ring.Position, tags []Tag, all 
 	majority, heard, decided := judges/2+1, 0, false
 	ayes, most := map[transport.ID]int{}, map[Tag]int{}
 	w := walk[[]transport.ID]{
-		rt: rt, pos: pos, want: majority, optional: len(holders) > 0, from: holders,
+		rt: rt, pos: pos, class: transport.Membership, want: majority, optional: len(holders) > 0, from: holders,
 		take: func(named []transport.ID) int {
 			heard++
 			for i, id := range named {
@@ -159,11 +159,4 @@ func (r *Roster) Signers(pos ring.Position) (signers []transport.ID) {
 		signers = append(signers, m.ID)
 	}
 	return signers
-}
-
-// LooksUp reports whether the network is so large that a table holds only part of it, and signers must be looked up.
-func (rt *router) LooksUp() bool {
-	rt.mu.Lock()
-	defer rt.mu.Unlock()
-	return rt.cfg.Rules.Far || radius(rt.cfg.Rules, rt.near.size()) < halfRing
 }

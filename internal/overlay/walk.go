@@ -43,9 +43,10 @@ type path struct {
 
 // walk gathers answers about a position over disjoint paths.
 type walk[T any] struct {
-	rt  *router
-	pos ring.Position
-	ask func(context.Context, transport.Peer) step[T]
+	rt    *router
+	pos   ring.Position
+	class transport.Class
+	ask   func(context.Context, transport.Peer) step[T]
 	// take is given each answer, and returns how many are wanted in all.
 	take func(T) int
 	want int
@@ -174,7 +175,7 @@ func (w *walk[T]) start(ctx context.Context) bool {
 // send asks the first peer of the queue that no path has asked.
 func (w *walk[T]) send(ctx context.Context, p *path, queue *[]transport.Peer) bool {
 	limit := maxHops
-	if w.rt.ep.Headroom() == 0 { // then the silence may be of our own making, and more requests would prolong it
+	if w.rt.ep.PressedFor(w.class) { // then the silence may be of our own making, and more requests would prolong it
 		limit = min(w.want+spareHops, limit)
 	}
 	for len(*queue) > 0 && len(w.asked) <= limit {

@@ -155,7 +155,6 @@ func (j *job) ask(record *posting.Record, period uint64, claim *posting.Record) 
 	if claim != nil && record.Kind == posting.Post {
 		request.Former = j.Admission
 	}
-	j.pace.charge(ring.Replicas * (len(request.Record) + len(request.Claim) + offerBytes))
 	var check atomic.Bool
 	check.Store(j.lacksFourth)
 	exhausted := claim != nil && j.Slot.Number == noSlot

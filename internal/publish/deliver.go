@@ -96,12 +96,12 @@ func (j *job) deliverAll(ctx context.Context, deliveries []*delivery, record *po
 	// Once the admission is of no use, the tries that are under way go on and the others stop waiting.
 	usable, void := context.WithCancel(ctx)
 	defer void()
-	thrifty := j.follows() || !j.pace.affords(len(deliveries)*writeCost(record, false))
+	thrifty := j.follows() || j.Endpoint.Strain(transport.Publish) > transport.StrainedAbove || !j.Endpoint.AffordsPosting(len(deliveries)*writeCost(record, false))
 	for _, d := range deliveries {
 		if d.saved {
 			continue
 		}
-		d.thrifty, d.handicap = thrifty, j.pace.timeFor(len(deliveries)*writeCost(record, true))
+		d.thrifty, d.handicap = thrifty, j.timeFor(len(deliveries)*writeCost(record, true))
 		writes.Go(func() {
 			for !d.saved && quorum.Sleep(usable, d.nextPause()) {
 				if !j.deliverInTurn(ctx, usable, d, record, t) {
@@ -117,8 +117,8 @@ func (j *job) deliverAll(ctx context.Context, deliveries []*delivery, record *po
 	return nil
 }
 
-// isNews reports whether this is the first try at a hashtag of a post that has just been written. That neither yields to
-// strain nor queues behind rounds that do, since a hot tag's page is cheap to serve only while new posts fill it.
+// isNews reports whether this is the first try at a hashtag of a post that has just been written. That goes ahead
+// of a backlog, since a hot tag's page is cheap to serve only while new posts fill it.
 func (d *delivery) isNews(record *posting.Record, now time.Time) bool {
 	return !d.tried && record.Kind == posting.Post && strings.HasPrefix(d.term.Name, "#") && now.Sub(record.ID.Time()) < newsFor
 }
@@ -149,11 +149,11 @@ func (j *job) deliverInTurn(ctx, usable context.Context, d *delivery, record *po
 	}
 	defer places.leave()
 	queued := d.queued
+	if news {
+		queued = time.Time{}
+	}
 	pay := func(ctx context.Context) bool {
-		if news {
-			return j.pace.await(ctx, writeCost(record, d.thrifty))
-		}
-		return j.pace.awaitTurn(ctx, queued, writeCost(record, d.thrifty))
+		return j.awaitTurn(ctx, queued, writeCost(record, d.thrifty))
 	}
 	if !pay(usable) || t.isGranted() && !j.current(&t.pass) {
 		return false

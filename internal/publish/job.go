@@ -183,7 +183,7 @@ func (j *job) attemptAtOnce(post *posting.Record) error {
 	writes.Go(func() {
 		defer close(atAuthor)
 		// This takes no place in line, since the terms hold theirs while they wait for it.
-		pay := func() bool { return j.pace.await(ctx, writeCost(post, false)) }
+		pay := func() bool { return j.Endpoint.AwaitPosting(ctx, writeCost(post, false)) }
 		if quorum.Sleep(ctx, giveWay) && pay() { // everything waits for the admission, so its lookup goes first
 			j.deliver(ctx, deliveries[0], post, forAuthor, pay)
 		}

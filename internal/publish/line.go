@@ -10,8 +10,10 @@ import (
 
 // line is a semaphore whose places go to those who have waited longest, by their own account.
 type line struct {
-	mu      sync.Mutex
-	free    int
+	mu sync.Mutex
+	// places may change, but is never under one.
+	places  func() int
+	taken   int
 	waiting []*waiter
 }
 
@@ -20,7 +22,7 @@ type waiter struct {
 	called chan struct{}
 }
 
-func newLine(places int) *line { return &line{free: places} }
+func newLine(places func() int) *line { return &line{places: places} }
 
 // enter takes a place, and reports false if ctx ended first.
 func (l *line) enter(ctx context.Context, since time.Time) bool {
@@ -38,7 +40,7 @@ func (l *line) enter(ctx context.Context, since time.Time) bool {
 	if i := slices.Index(l.waiting, w); i >= 0 {
 		l.waiting = slices.Delete(l.waiting, i, i+1)
 	} else {
-		l.free++
+		l.taken--
 		l.callNext()
 	}
 	return false
@@ -47,14 +49,14 @@ func (l *line) enter(ctx context.Context, since time.Time) bool {
 func (l *line) leave() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.free++
+	l.taken--
 	l.callNext()
 }
 
 // callNext needs l.mu.
 func (l *line) callNext() {
-	if l.free > 0 && len(l.waiting) > 0 {
+	for len(l.waiting) > 0 && l.taken < l.places() {
 		close(l.waiting[0].called)
-		l.free, l.waiting = l.free-1, l.waiting[1:]
+		l.taken, l.waiting = l.taken+1, l.waiting[1:]
 	}
 }

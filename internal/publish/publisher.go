@@ -52,7 +52,8 @@ type Publisher struct {
 	// rounds and retries bound the first tries and the later ones that are under way, and news the first tries that go ahead.
 	rounds, retries, news *line
 	slots                 slots
-	pace                  *pacer
+	// paying is the line for the upload budget.
+	paying *line
 	// turns maps the names that are held to channels that close when they are let go.
 	turns sync.Map
 
@@ -68,10 +69,11 @@ type Publisher struct {
 
 // Start resumes the writes that are in the outbox.
 func Start(cfg Config) *Publisher {
-	p := &Publisher{Config: cfg, rounds: newLine(maxRounds), jobs: map[string]*job{}, halted: map[posting.ID]int{}}
-	p.retries, p.news = newLine(maxRetries), newLine(maxNews)
+	p := &Publisher{Config: cfg, jobs: map[string]*job{}, halted: map[posting.ID]int{}}
+	p.rounds, p.retries = p.yieldingLine(maxRounds), p.yieldingLine(maxRetries)
+	p.news = newLine(func() int { return maxNews })
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
-	p.pace = newPacer(cfg.Endpoint)
+	p.paying = newLine(func() int { return 1 })
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.Wake()
 	return p

@@ -195,9 +195,6 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	_, holder := w.ticket.holders.Load(to.ID)
 	if !meets && !dissents && (again || w.doubted || holder) {
 		if reply, err = w.offer(ctx, to); err != nil || !reply.Serving || reply.Body.Outcome != wire.Wanted {
-			if holder && !again && turn < ring.Quorum {
-				w.pace.refund(len(w.subject.Raw) + writeOverhead - offerBytes)
-			}
 			return reply, err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -27,8 +28,6 @@ const (
 	// appealRate keeps a backlog at swamped replicas from doubling their load.
 	appealRate, appealBurst = 4, 32
 	maxGrievances           = 256
-	// appealHeadroom is the share of its upload that a writer must have unspent. Below that, its rounds may fail for its own want of upload.
-	appealHeadroom = 0.7
 )
 
 // grievances are a writer's against the replicas that have ignored it. The zero value is ready.
@@ -73,7 +72,8 @@ func (r *Round[T]) noteGrievances() {
 
 // insist sends a writer's request to a replica. If that has been ignoring us, its neighbours deliver the request too.
 func insist[Req, Rep any](ctx context.Context, c *Client, method transport.Method[Req, wire.Reply[Rep]], to transport.Peer, request Req) (wire.Reply[Rep], error) {
-	if !c.grievances.ripe(to.ID) || c.Endpoint.Headroom() < appealHeadroom {
+	// A writer that is short of upload may be failing for that reason.
+	if !c.grievances.ripe(to.ID) || c.Endpoint.Pressed(upload.Posting) {
 		return method.Call(ctx, c.Endpoint, to, request)
 	}
 	var calls sync.WaitGroup

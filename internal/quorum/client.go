@@ -68,14 +68,3 @@ func (c *Client) Survey(ctx context.Context, s shard.Shard, first, last uint64, 
 	}
 	return nil
 }
-
-// AwaitHeadroom waits until the given share of the upload budget is unspent. Bulky work
-// begins with this, so that its calls are not left waiting for the budget halfway.
-func (c *Client) AwaitHeadroom(ctx context.Context, share float64) bool {
-	for c.Endpoint.Headroom() < share {
-		if !Sleep(ctx, 100*time.Millisecond) {
-			return false
-		}
-	}
-	return ctx.Err() == nil
-}

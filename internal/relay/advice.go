@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -33,9 +34,8 @@ const (
 	// earlyCrowd is how many readers may go to a swamped home while its outline is being fetched.
 	earlyCrowd = 300
 
-	// Below these shares of their upload budgets, a hot term's holders and its other contacts answer only so many lookups a second.
-	holderHeadroom, holderLookups   = 0.7, 15
-	contactHeadroom, contactLookups = 0.3, 100
+	// When short of upload, a hot term's holders and its other contacts answer only so many lookups a second.
+	holderLookups, contactLookups = 15, 100
 	// A term whose oldest post is younger than youngFor is outlined as soon as it is crowded, since that ends other terms' scans.
 	youngFor = 30 * 24 * time.Hour
 
@@ -72,12 +72,12 @@ func (r *Relay) Advise(from transport.Peer, home ring.Position, note []byte) (re
 // several times their share, and must keep upload for their own shards. To name relays, any one will do.
 // Each still answers its share, or in a strained network none would.
 func (r *Relay) sheds(home ring.Position, anyWillDo bool) bool {
-	seen, headroom := r.heat.peek(topic{home, anyQuery}), r.Endpoint.Headroom()
-	if seen <= holderLookups || headroom >= holderHeadroom {
+	seen := r.heat.peek(topic{home, anyQuery})
+	if seen <= holderLookups || !r.Endpoint.Pressed(upload.Pages) {
 		return false
 	}
 	place, draw := r.placeAt(home), r.Rand.Float64()*seen
-	return (place.holder || place.root && anyWillDo) && draw > holderLookups || anyWillDo && headroom < contactHeadroom && draw > contactLookups
+	return (place.holder || place.root && anyWillDo) && draw > holderLookups || anyWillDo && draw > contactLookups
 }
 
 // contacts is the number of members among which a position's lookups seem to be divided. About three times

@@ -11,13 +11,13 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/text"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -30,12 +30,6 @@ const (
 	idleTicks  = 2
 	maxRelayed = 32
 
-	// A new topic needs newTopicHeadroom of the upload budget unspent. Below spareHeadroom a relay's first pages are
-	// rationed, since another relay can send them and no other peer can serve its shards. Readers get at most
-	// readerShare of the budget, and less as it runs out. Other relays get branchShare, which is two or three pages a tick.
-	newTopicHeadroom, spareHeadroom = 0.12, 0.4
-	readerShare, branchShare        = 0.25, 0.15
-	relayBurst                      = 20 << 10
 	// Anyone can make a relay search, so its reads of shards are rationed. These are the rates a second for
 	// topics that are in demand, however short the upload and beyond that, and for new topics.
 	assuredReads, spareReads, newReads = 9, 12, 6
@@ -52,7 +46,7 @@ type relayKey struct {
 
 // relayCache is the pages that this peer serves as a relay.
 type relayCache struct {
-	assuredReads, spareReads, newReads, newTopics, pages, branches *rate.Limiter
+	assuredReads, spareReads, newReads, newTopics *rate.Limiter
 
 	mu     sync.Mutex
 	topics *simplelru.LRU[relayKey, *relayedTopic]
@@ -74,17 +68,18 @@ func newRelayCache() *relayCache {
 	topics, _ := simplelru.NewLRU[relayKey, *relayedTopic](maxRelayed, nil) // fails only for a size below 1
 	perSecond := func(n int) *rate.Limiter { return rate.NewLimiter(rate.Limit(n), 3*n) }
 	return &relayCache{
-		topics: topics, pages: rate.NewLimiter(1, relayBurst), branches: rate.NewLimiter(1, relayBurst),
+		topics:       topics,
 		assuredReads: perSecond(assuredReads), spareReads: perSecond(spareReads), newReads: perSecond(newReads), newTopics: perSecond(newReads),
 	}
 }
 
-// mayRead holds a relay's own reads to its upload budget, which the transport does only for replies.
+// mayRead rations a relay's own reads, or strangers could crowd out its member's searches.
 func (r *Relay) mayRead(inDemand bool) bool {
+	spare := !r.Endpoint.Pressed(upload.Asking)
 	if !inDemand {
-		return r.Endpoint.Headroom() > newTopicHeadroom && r.relayed.newReads.Allow()
+		return spare && r.relayed.newReads.Allow()
 	}
-	return r.Endpoint.Headroom() > spareHeadroom && r.relayed.spareReads.Allow() || r.relayed.assuredReads.Allow()
+	return spare && r.relayed.spareReads.Allow() || r.relayed.assuredReads.Allow()
 }
 
 func (r *Relay) serveRelay(ctx context.Context, _ transport.Peer, request wire.Request[wire.Read]) (reply wire.Reply[wire.Page], err error) {
@@ -109,7 +104,7 @@ func (r *Relay) serveRelay(ctx context.Context, _ transport.Peer, request wire.R
 	if key.role == wire.AsContact && r.isRelayed(key) {
 		key.role = wire.AsRelay
 	}
-	if key.role == wire.AsRelay && r.Endpoint.Headroom() < holderHeadroom && r.placeAt(key.home.Home).holder {
+	if key.role == wire.AsRelay && r.Endpoint.Pressed(upload.Pages) && r.placeAt(key.home.Home).holder {
 		return reply, transport.ErrBusy
 	}
 
@@ -117,8 +112,6 @@ func (r *Relay) serveRelay(ctx context.Context, _ transport.Peer, request wire.R
 	if read.High == shard.Top() {
 		due, done := r.demand(key)
 		switch soon := time.Until(due) < earlyBy; {
-		case !read.Brief && r.spent(read.Relaying):
-			return reply, transport.ErrBusy // at once, or the asker would wait for the refresh and then be refused
 		case soon && (read.Relaying || page == nil):
 			await(ctx, done)
 			page = r.pageFor(key, read)
@@ -136,41 +129,7 @@ func (r *Relay) serveRelay(ctx context.Context, _ transport.Peer, request wire.R
 	if page == nil {
 		return reply, transport.ErrBusy
 	}
-	answer := page.answer(read)
-	if read.High == shard.Top() && !r.maySend(&answer, read.Relaying) {
-		return reply, transport.ErrBusy
-	}
-	return wire.Reply[wire.Page]{Serving: true, Body: answer}, nil
-}
-
-// maySend holds a relay that is short of upload to its shares for first pages. Later pages are few, and no other relay has them.
-func (r *Relay) maySend(page *wire.Page, toRelay bool) bool {
-	size := 0
-	for _, record := range page.Records {
-		size += len(record)
-	}
-	share := r.shareFor(toRelay)
-	return size == 0 || share == nil || share.AllowN(time.Now(), min(size, relayBurst))
-}
-
-// spent reports whether a share has too little left for any full page.
-func (r *Relay) spent(toRelay bool) bool {
-	share := r.shareFor(toRelay)
-	return share != nil && share.Tokens() < api.DefaultLimit*search.RecordBytes/2
-}
-
-// shareFor returns the share of other relays or of readers, or nil if there is upload to spare.
-func (r *Relay) shareFor(toRelay bool) *rate.Limiter {
-	headroom := r.Endpoint.Headroom()
-	if headroom >= spareHeadroom {
-		return nil
-	}
-	share, part := r.relayed.pages, readerShare*headroom/spareHeadroom
-	if toRelay {
-		share, part = r.relayed.branches, branchShare
-	}
-	share.SetLimit(rate.Limit(float64(r.Endpoint.Budget()) / 8 * part))
-	return share
+	return wire.Reply[wire.Page]{Serving: true, Body: page.answer(read)}, nil
 }
 
 // isRelayed reports whether this peer, as a contact, sends a query's readers to relays.
@@ -206,7 +165,7 @@ func (r *Relay) demand(key relayKey) (due time.Time, done <-chan struct{}) {
 	defer cache.mu.Unlock()
 	topic, ok := cache.topics.Get(key)
 	if !ok || topic.done == nil {
-		if r.Endpoint.Headroom() < newTopicHeadroom || !cache.newTopics.Allow() {
+		if !cache.newTopics.Allow() {
 			return time.Now().Add(time.Hour), nil
 		}
 		topic = &relayedTopic{due: time.Now(), done: make(chan struct{}), credit: btoi(key.role == wire.AsRelay)}

@@ -158,7 +158,7 @@ func (r *Replica) move(parent, child shard.Shard, records []*posting.Record) (le
 		}
 		var sent atomic.Int64
 		start := time.Now()
-		if !r.AwaitHeadroom(r.ctx, scarceBelow) || !r.moveBatch(parent, child, records[:n], &sent) {
+		if !r.Endpoint.AwaitPosting(r.ctx, size) || !r.moveBatch(parent, child, records[:n], &sent) {
 			break
 		}
 		records = records[n:]

@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -118,7 +119,7 @@ func (r *Replica) noteWrite(e *shard.Entry) {
 		return
 	}
 	hot, bearable := false, float64(shard.HomeRate)
-	if r.Endpoint.Headroom() < scarceBelow {
+	if r.Endpoint.Pressed(upload.Storing) {
 		bearable = coolRate
 	}
 	if w := r.heat.update(e.Shard.Home, func(w *warmth) { hot = w.note(e.Record.ID.Time(), bearable) }); hot {

@@ -9,15 +9,15 @@ import (
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 const (
 	// beat is the time between polls of a fellow replica. A lease outlasts one missed beat.
 	beat = 3 * time.Second
 	// firstHurry is the first pause between the extra polls that a stretch in need gets. It doubles.
-	firstHurry    = 150 * time.Millisecond
-	hurryHeadroom = 0.4
-	maxStepPause  = 25 * time.Millisecond
+	firstHurry   = 150 * time.Millisecond
+	maxStepPause = 25 * time.Millisecond
 	// ageing is the age at which a lease is in need.
 	ageing = beat + 1200*time.Millisecond
 	// restFor spaces the attempts on a stretch that has just been renewed, or has been stuck for a beat.
@@ -187,8 +187,7 @@ func (l *leasing) hasten(t *table, renamed bool, now time.Duration) time.Duratio
 	if !time.Now().Before(l.nextHurry) {
 		l.hurry = min(max(l.hurry*3/2, firstHurry), beat)
 		l.nextHurry = time.Now().Add(l.hurry)
-		// Polls are never held back by the upload budget, and their replies would starve the repair that they wait for.
-		if l.Endpoint.Headroom() > hurryHeadroom {
+		if !l.Endpoint.Pressed(upload.Upkeep) {
 			l.pollNow(needy, renamed)
 		}
 	}

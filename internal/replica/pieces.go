@@ -27,8 +27,6 @@ type repairs struct {
 	pulling map[uint64]time.Time
 	// requested are the proposed sets that partners have asked us to confirm.
 	requested []lease.Name
-	// served is when a neighbour last asked us for something, by urgency.
-	served [wire.Vital + 1]time.Time
 	// restUntil is when first copies may go on after a page that was slow to store.
 	restUntil time.Time
 }

@@ -26,7 +26,7 @@ const lapsedAfter = lease.Term + 2*time.Second
 // settlesIn is the age from which every replica with a lease has a saved post.
 const settlesIn = 10 * time.Second
 
-func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire.Request[wire.Read]) (wire.Reply[wire.Page], error) {
+func (r *Replica) serveRead(_ context.Context, _ transport.Peer, request wire.Request[wire.Read]) (wire.Reply[wire.Page], error) {
 	read := &request.Body
 	role := r.RoleAt(read.Shard.Position())
 	// A page without a lease counts towards no quorum, but a flagged answer is the better for it.
@@ -45,9 +45,6 @@ func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire
 		page = readPage(tx, read, matcher, r.Clock.Now())
 		return nil
 	})
-	if !read.Relaying && read.Limit > 0 && !r.mayServe(read.Shard.Position(), from.Addr, &page) {
-		return wire.Reply[wire.Page]{}, transport.ErrBusy
-	}
 	page.AgeMS, page.Partial = uint32(role.Age.Milliseconds()), role.Partial
 	if !role.Current {
 		page.AgeMS, page.Partial = 0, true

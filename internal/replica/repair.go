@@ -18,8 +18,6 @@ import (
 const (
 	// busyPatience is how long one request of a repair may be put off.
 	busyPatience = 20 * time.Second
-	// repairHeadroom is the share of our own budget that the requests for a spare copy leave alone.
-	repairHeadroom = 0.3
 	// pieceTimeout ends an exchange that a partner would keep up for ever. What it copied is kept.
 	pieceTimeout = time.Minute
 	// maxCopyFailures is the number of failures in a row after which a partner is not waited for.
@@ -197,7 +195,7 @@ func (r *Replica) askPatiently(ctx context.Context, c *piece, firstCopy bool, ca
 		if s := r.table.Load().at(c.Hi); s != nil && s.rank < ring.Replicas && time.Since(start) > busyPatience/2 {
 			urgency = max(urgency, wire.Needed) // a joiner that never gets its turn can never take any load
 		}
-		if (urgency > wire.Spare || r.Endpoint.Headroom() >= repairHeadroom) && (urgency == wire.Vital || !firstCopy || !r.resting()) {
+		if urgency == wire.Vital || !firstCopy || !r.resting() {
 			err = call(urgency)
 		}
 		if err == nil {

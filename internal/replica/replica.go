@@ -88,8 +88,6 @@ type Replica struct {
 	heat              writeHeat
 	claimants         claimants
 	admitted          *lru.Cache[wire.Ref, admittedPost]
-	shares            shares
-	intake            intake
 	confirmed         confirmations
 	moved             movedRecords
 
@@ -120,7 +118,6 @@ func Start(cfg Config) (*Replica, error) {
 		partners: map[transport.ID]*partner{}, offers: newOfferBook(),
 	}
 	r.index = reconcile.NewIndex(summarised{storedSet{cfg.Store}, &r.moved})
-	r.intake = newIntake(cfg.Endpoint.Budget(), cfg.Endpoint.Headroom)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.table.Store(t)
 	r.veteran.Store(t.lists(r.self))
@@ -133,9 +130,7 @@ func Start(cfg Config) (*Replica, error) {
 	wire.ClearedMethod.Handle(cfg.Endpoint, r.serveCleared)
 	wire.MoveMethod.Handle(cfg.Endpoint, r.serveMove)
 	wire.PollMethod.Handle(cfg.Endpoint, r.servePoll)
-	wire.PullMethod.Handle(cfg.Endpoint, r.servePull)
-	wire.CompareMethod.Handle(cfg.Endpoint, r.serveCompare)
-	wire.FetchMethod.Handle(cfg.Endpoint, r.serveFetch)
+	r.serveRepair()
 
 	r.workers.Go((&leasing{Replica: r, founded: founded, steady: cfg.NewPeer}).run)
 	r.workers.Go(func() { r.tending.run(r.ctx, r.tend) })

@@ -72,9 +72,6 @@ func (r *Replica) signersAt(ctx context.Context, at ring.Position, tags []overla
 	if signers := overlay.Resolve(tags, members); signers != nil {
 		return signers, nil
 	}
-	if r.Overlay.LooksUp() && !r.intake.take(0, vouchBytes) {
-		return nil, transport.ErrBusy
-	}
 	members, err := r.Overlay.Vouch(ctx, at, tags, kept)
 	if err != nil {
 		return nil, errors.Join(transport.ErrBusy, err)

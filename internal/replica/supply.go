@@ -2,47 +2,42 @@ package replica
 
 import (
 	"context"
-	"slices"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-const (
-	// precedence is how long a request keeps less urgent ones waiting: long enough for its next.
-	precedence = 400 * time.Millisecond
-	// maxYield bounds that wait, so that a false claim of urgency slows others but cannot stop them.
-	maxYield = time.Second
-	// spareHeadroom is the share of the upload budget that must be unspent for a spare copy to be served.
-	spareHeadroom = 0.75
-	yieldStep     = 50 * time.Millisecond
-)
+var repairShares = [...]upload.Share{wire.Spare: upload.Spare, wire.Needed: upload.Needed, wire.Vital: upload.Vital}
 
-// awaitTurn holds a request of repair back behind more urgent ones. A spare copy also waits for,
-// and is refused without, upload that nothing else wants.
-func (r *Replica) awaitTurn(ctx context.Context, from transport.Peer, urgency wire.Urgency) error {
-	if urgency = min(urgency, wire.Vital); urgency != wire.Spare && !r.nearby(from) {
+// repairWork believes a claim of urgency only from a neighbour.
+func (r *Replica) repairWork(from transport.Peer, urgency wire.Urgency) upload.Work {
+	if urgency != wire.Spare && !r.nearby(from) {
 		urgency = wire.Spare
 	}
-	for start := time.Now(); ; {
-		r.mu.Lock()
-		r.repairs.served[urgency] = time.Now()
-		outranked := slices.ContainsFunc(r.repairs.served[urgency+1:], func(at time.Time) bool { return time.Since(at) < precedence })
-		r.mu.Unlock()
-		scarce, overdue := urgency == wire.Spare && r.Endpoint.Headroom() < spareHeadroom, time.Since(start) >= maxYield
-		if !scarce && (!outranked || overdue) {
-			return nil
-		}
-		if overdue || !quorum.Sleep(ctx, yieldStep) {
-			return transport.ErrBusy
-		}
+	return upload.Work{Share: repairShares[min(urgency, wire.Vital)]}
+}
+
+// serveRepair handles the requests for copies.
+func (r *Replica) serveRepair() {
+	compare, fetch := wire.CompareMethod, wire.FetchMethod
+	compare.Sort = func(from transport.Peer, request *reconcile.Request) upload.Work {
+		return r.repairWork(from, request.Urgency)
 	}
+	fetch.Sort = func(from transport.Peer, request *wire.Fetch) upload.Work { return r.repairWork(from, request.Urgency) }
+	compare.Handle(r.Endpoint, func(_ context.Context, _ transport.Peer, request reconcile.Request) (reconcile.Reply, error) {
+		return r.index.Answer(request)
+	})
+	fetch.Handle(r.Endpoint, func(_ context.Context, _ transport.Peer, request wire.Fetch) (wire.Fetched, error) {
+		return r.supply(request)
+	})
+	wire.PullMethod.Handle(r.Endpoint, func(_ context.Context, _ transport.Peer, request wire.Fetch) (wire.Fetched, error) {
+		return r.supply(wire.Fetch{Tags: request.Tags})
+	})
 }
 
 // nearby reports whether a peer's place is close enough to ours for it to need our data.
@@ -52,24 +47,6 @@ func (r *Replica) nearby(p transport.Peer) bool {
 	ahead, behind := view.Successors(self.Pos, lease.RollLength), view.Predecessors(self.Pos, lease.RollLength)
 	return len(ahead) < lease.RollLength || len(behind) < lease.RollLength ||
 		at-self.Pos <= ahead[lease.RollLength-1].Pos-self.Pos || self.Pos-at <= self.Pos-behind[lease.RollLength-1].Pos
-}
-
-func (r *Replica) serveCompare(ctx context.Context, from transport.Peer, request reconcile.Request) (reconcile.Reply, error) {
-	if err := r.awaitTurn(ctx, from, request.Urgency); err != nil {
-		return reconcile.Reply{}, err
-	}
-	return r.index.Answer(request)
-}
-
-func (r *Replica) serveFetch(ctx context.Context, from transport.Peer, request wire.Fetch) (wire.Fetched, error) {
-	if err := r.awaitTurn(ctx, from, request.Urgency); err != nil {
-		return wire.Fetched{}, err
-	}
-	return r.supply(request)
-}
-
-func (r *Replica) servePull(_ context.Context, _ transport.Peer, request wire.Fetch) (wire.Fetched, error) {
-	return r.supply(wire.Fetch{Tags: request.Tags})
 }
 
 // supply reads as many of the requested entries as fit in a reply.

@@ -60,12 +60,10 @@ func (r *Replica) serveOffer(ctx context.Context, from transport.Peer, request w
 
 // acknowledge runs a request that may end in an acknowledgement, which counts only under a lease.
 func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Ref, named lease.Name, run func(context.Context) (wire.Written, error)) (wire.Reply[wire.Written], error) {
-	at, bytes := s.Position(), answerBytes
+	at := s.Position()
 	before := r.RoleAt(at)
-	if named != before.name {
-		bytes += setBytes
-	}
-	if !summons.Summoned(ctx) && !r.intake.take(rankOf(record, r.recent(posting.FirstAt(record.Order())), r.Clock.Now()), bytes) {
+	// A refusal would cost as much as an acknowledgement.
+	if !summons.Summoned(ctx) && !r.Endpoint.StoresRank(rankOf(record, r.recent(posting.FirstAt(record.Order())), r.Clock.Now())) {
 		return wire.Reply[wire.Written]{}, transport.ErrSilent
 	}
 	if !before.Writes {

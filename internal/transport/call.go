@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"net/netip"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 const (
@@ -23,6 +25,7 @@ var errStale = errors.New("transport: call id is stale")
 type outgoing struct {
 	code       uint8
 	class      Class
+	share      upload.Share
 	replyBytes int
 	habitual   bool
 	exact      bool
@@ -39,6 +42,9 @@ type call struct {
 	peer   *session
 	timer  alarm                     // also rung when the call is finished
 	frames [maxPaddedDatagrams]frame // room for the usual burst
+	// planned is the next burst, which is queued until it is paid for.
+	planned      burst
+	queued, paid bool
 
 	listedAt  netip.AddrPort // set if the call was forwarded from there
 	startedAt time.Duration
@@ -154,6 +160,7 @@ func (e *Endpoint) end(c *call) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	delete(e.calls, c.id)
+	e.withdraw(c)
 	c.timer.stop()
 	if c.class == Repair {
 		c.peer.bulkWindow = c.window
@@ -217,8 +224,11 @@ func (e *Endpoint) receiveAnswer(p packet) {
 
 // learn takes from an answer what later calls can use.
 func (e *Endpoint) learn(c *call, f *frame) {
-	e.governor.noteAnswer(e.now(), c, f)
 	now := e.now()
+	if !c.weighed && !c.habitual {
+		c.weighed = true
+		e.strain[c.class].note(now, f.has(flagStrained))
+	}
 	e.versions.answeredAt = now
 	e.keepForwarding(c)
 	current := e.sessions.answered(c.peer, now)

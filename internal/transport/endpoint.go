@@ -98,7 +98,8 @@ type Endpoint struct {
 	hellos       map[uint64]*greeter
 	exchanges    exchangeTable
 	tokens       tokenMint
-	governor     governor
+	outflow      outflow
+	strain       [NumClasses]strain
 	work         workLimiter
 	destinations destinations
 	strangerAt   time.Duration // when a request last came from an address that we had not sent to
@@ -138,7 +139,7 @@ func New(cfg Config) (*Endpoint, error) {
 		hellos:       make(map[uint64]*greeter),
 		exchanges:    newExchangeTable(),
 		tokens:       newTokenMint(),
-		governor:     governor{bitsPerSecond: cmp.Or(cfg.UploadBitsPerSecond, DefaultUploadBitsPerSecond), seed: maphash.MakeSeed()},
+		outflow:      newOutflow(cmp.Or(cfg.UploadBitsPerSecond, DefaultUploadBitsPerSecond)),
 		work:         workLimiter{seed: maphash.MakeSeed()},
 		destinations: destinations{seed: maphash.MakeSeed()},
 		typical:      typicalRTT{median: assumedRTT},
@@ -163,6 +164,7 @@ func (e *Endpoint) Close() error {
 	e.mu.Lock()
 	first := e.ctx.Err() == nil
 	e.cancel()
+	e.outflow.stop()
 	for _, c := range e.calls {
 		e.finish(c, ErrClosed)
 	}
@@ -267,6 +269,13 @@ type burst struct {
 
 func (b *burst) wireBytes(f *frame) int { return wireBytes(b.kind.overhead()+f.encodedBytes(), b.to) }
 
+func (b *burst) bytes() (total int) {
+	for i := range b.frames {
+		total += b.wireBytes(&b.frames[i])
+	}
+	return total
+}
+
 // buffers holds no state between uses; it only spares the collector.
 var buffers = sync.Pool{New: func() any { return new([maxDatagram]byte) }}
 
@@ -298,20 +307,5 @@ func (e *Endpoint) write(datagram []byte, local netip.Addr, to netip.AddrPort) {
 	defer e.mu.Unlock()
 	now := e.now()
 	e.destinations.add(to, now)
-	e.governor.ceiling.left(now, wireBytes(len(datagram), to))
-}
-
-// account reports whether a datagram may be sent, and then it must be. It charges the budget for the
-// part that is not prepaid. One that is held back is as good as lost. The caller holds e.mu.
-func (e *Endpoint) account(to netip.AddrPort, class, priority Class, size, prepaid int) bool {
-	now := e.now()
-	if !e.governor.clears(now, priority, size) {
-		e.stats.Drops[DropOverBudget]++
-		return false
-	}
-	e.stats.PacketsSent++
-	e.stats.BytesSent[class] += uint64(size)
-	e.governor.spend(now, size-prepaid)
-	e.destinations.add(to, now)
-	return true
+	e.outflow.Left(now, wireBytes(len(datagram), to))
 }

@@ -4,6 +4,8 @@ import (
 	"container/list"
 	"net/netip"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 const (
@@ -47,7 +49,8 @@ type exchange struct {
 	state    exchangeState
 	code     uint8
 	class    Class // as the caller counts it
-	priority Class // as the governor treats it
+	priority Class // as we do
+	work     upload.Work
 	handler  handler
 	window   int
 	parity   bool
@@ -66,6 +69,7 @@ type exchange struct {
 	owed     pieceSet // of the reply, to send as credit allows
 	sent     int      // pieces, resends included
 	prepaid  int      // bytes taken from the budget and not yet sent
+	queued   bool     // its pieces wait for the budget
 
 	answered []fingerprint // of the packets that drew pieces, so no more of them than sent
 

@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 // A hello is a packet prefix and padding. A welcome is a prefix with the same call id, a
@@ -84,7 +86,7 @@ func (e *Endpoint) Hello(ctx context.Context, addr netip.AddrPort) (Welcome, err
 
 func (e *Endpoint) sendHello(hello []byte, to netip.AddrPort) {
 	e.mu.Lock()
-	cleared := e.account(to, Membership, Membership, wireBytes(len(hello), to), 0)
+	cleared := e.sendsNow(to, upload.Upkeep, wireBytes(len(hello), to))
 	e.mu.Unlock()
 	if cleared {
 		e.write(hello, netip.Addr{}, to)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 var (
@@ -42,9 +44,10 @@ type Method[Req, Rep any] struct {
 	// Quick says that the handler takes microseconds, so that the goroutine that reads the socket runs it. Its context
 	// has then already ended. If it needs to wait it returns that error, and is run again on a goroutine of its own.
 	Quick bool
-	// Urgent lets a Publish call go however short the upload is. Others wait for it. A Repair
-	// method keeps its assured share even while searches are turned away.
-	Urgent bool
+	// Stores says that answers come out of the share for storing, and Urgent that calls do, since they serve another's write.
+	Stores, Urgent bool
+	// Sort, if set where the method is handled, gives each request's share, topic and expected bytes.
+	Sort func(from Peer, req *Req) upload.Work
 	// Queued makes a call wait here while so many others to the same peer are running that it would get ErrBusy.
 	Queued bool
 	// Habitual says that calls go to the same few peers, whose answers are no sample of the network's strain.
@@ -56,13 +59,11 @@ type Method[Req, Rep any] struct {
 // handler is a Method's server side, without its types.
 type handler struct {
 	class  Class
-	urgent bool
+	stores bool
 	quick  bool
-	serve  func(ctx context.Context, from Peer, request []byte) (reply []byte, vital bool, err error)
+	// serve has no exchange for a call to ourselves.
+	serve func(ctx context.Context, x *exchange, from Peer, request []byte) (reply []byte, err error)
 }
-
-// vitalRequest may say that many others wait for its reply, which then goes even while searches are turned away.
-type vitalRequest interface{ IsVital() bool }
 
 // Call sends req and waits for the reply, resending until ctx ends. A call to the endpoint's
 // own ID runs the handler directly.
@@ -83,9 +84,6 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 		defer done()
 	}
 	request, err := encode(req)
-	if err == nil && !m.Urgent && to.ID != e.ID() {
-		err = e.awaitBudget(ctx, m.Class, len(request))
-	}
 	if err != nil {
 		return none, err
 	}
@@ -93,7 +91,7 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 	if to.ID == e.ID() {
 		reply, err = e.callSelf(ctx, to, m.Code, request)
 	} else {
-		reply, err = e.call(ctx, to, outgoing{code: m.Code, class: m.Class, replyBytes: m.ReplyBytes, habitual: m.Habitual, exact: m.Exact, parity: m.Class == Search && !m.Spared, request: request})
+		reply, err = e.call(ctx, to, outgoing{code: m.Code, class: m.Class, share: callShare(m.Class, m.Urgent), replyBytes: m.ReplyBytes, habitual: m.Habitual, exact: m.Exact, parity: m.Class == Search && !m.Spared, request: request})
 	}
 	if err != nil {
 		return none, err
@@ -109,11 +107,14 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 // from.Addr is only where the datagram claims to come from. The caller sees f's error as
 // ErrBusy if it wraps that, and otherwise as ErrRefused.
 func (m Method[Req, Rep]) Handle(e *Endpoint, f func(ctx context.Context, from Peer, req Req) (Rep, error)) {
-	serve := func(ctx context.Context, from Peer, request []byte) ([]byte, bool, error) {
+	serve := func(ctx context.Context, x *exchange, from Peer, request []byte) ([]byte, error) {
 		var req Req
 		if err := decoding.Unmarshal(request, &req); err != nil {
 			e.drop(DropMalformed)
-			return nil, false, err
+			return nil, err
+		}
+		if m.Sort != nil && x != nil && !e.admitsAs(x, m.Sort(from, &req)) {
+			return nil, ErrBusy
 		}
 		var rep any
 		var err error
@@ -123,18 +124,17 @@ func (m Method[Req, Rep]) Handle(e *Endpoint, f func(ctx context.Context, from P
 			rep, err = e.intercept(ctx, m.Code, from, req, func() (any, error) { return f(ctx, from, req) })
 		}
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
 		reply, err := encode(rep)
 		if err != nil {
 			e.log.Warn("cannot send a reply", "method", m.Code, "err", err)
 		}
-		v, ok := any(&req).(vitalRequest)
-		return reply, ok && v.IsVital(), err
+		return reply, err
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.handlers[m.Code] = handler{class: m.Class, urgent: m.Urgent, quick: m.Quick && e.intercept == nil, serve: serve}
+	e.handlers[m.Code] = handler{class: m.Class, stores: m.Stores, quick: m.Quick && e.intercept == nil, serve: serve}
 }
 
 // callSelf gives the results of a call over the network, without packets.
@@ -157,7 +157,7 @@ func (e *Endpoint) callSelf(ctx context.Context, self Peer, code uint8, request 
 	either, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(e.ctx, cancel)()
-	reply, _, err := h.serve(either, self, request)
+	reply, err := h.serve(either, nil, self, request)
 	if errors.Is(err, ErrSilent) {
 		<-either.Done()
 	}

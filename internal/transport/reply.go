@@ -3,6 +3,8 @@ package transport
 import (
 	"net/netip"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 const (
@@ -28,55 +30,56 @@ func replyCost(size int, pieces pieceSet, to netip.AddrPort) int {
 	return pieces.count() * wireBytes(kindAnswer.overhead()+maxFrameHeader+stride(size), to)
 }
 
-// payForReply takes a large reply out of the budget before any of it is sent, so that
-// concurrent replies cannot each count on the same bytes. Repair may wait briefly for them.
-func (e *Endpoint) payForReply(x *exchange, size int, vital bool) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	floor, patience := e.governor.terms(e.now(), x, size, vital)
-	if floor == 0 {
-		return nil
-	}
-	cost := replyCost(size, allPieces(size)|firstPieces(size, x.parity, x.window), x.addr)
-	for {
-		wait := e.governor.wait(e.now(), cost, floor)
-		if wait == 0 || x.priority == Membership {
-			e.governor.spend(e.now(), cost)
-			e.governor.chargeSender(e.now(), x, cost)
-			if x.prepaid = cost; x.priority == Search {
-				e.governor.pages.spend(e.now(), pageShare*e.governor.cost(cost), 2*bucketDepth)
-			}
-			return nil
-		}
-		if patience -= wait; patience < 0 || e.ctx.Err() != nil {
-			if e.stats.BusyReplies++; x.priority == Search {
-				e.governor.searchesUntil = e.now() + maxRepairWait/2
-			}
-			return ErrBusy
-		}
-		e.governor.waiting++
-		e.mu.Unlock()
-		e.sleep(wait)
-		e.mu.Lock()
-		e.governor.waiting--
-	}
-}
-
 // The methods below plan what a server sends. Their caller holds e.mu.
 
 func (e *Endpoint) beginReply(x *exchange, reply []byte) burst {
 	x.state, x.reply = replied, reply
 	x.owed = firstPieces(len(reply), x.parity, x.window)
 	e.exchanges.park(x, e.now())
-	return e.flush(x)
+	return e.payAndFlush(x, allPieces(len(reply))|x.owed)
+}
+
+// payAndFlush sends what is owed once some pieces have been paid for. A reply is paid for whole, so that none is left half sent.
+func (e *Endpoint) payAndFlush(x *exchange, pieces pieceSet) burst {
+	header := x.withToken(frame{typ: frameReply, size: len(x.reply)})
+	cost := pieces.count() * wireBytes(kindAnswer.overhead()+header.encodedBytes()+stride(len(x.reply)), x.addr)
+	if !x.proven && cost > x.credit {
+		cost += wireBytes(kindAnswer.overhead()+maxFrameHeader, x.addr) // for the status that brings a token
+	}
+	if x.work.Bytes = cost - x.prepaid; x.work.Bytes <= 0 {
+		return e.flush(x)
+	}
+	x.queued = true
+	return e.offer(x.work, x)
+}
+
+func (x *exchange) resume(e *Endpoint, paid bool) burst {
+	x.queued = false
+	if paid {
+		x.prepaid += x.work.Bytes
+		return e.flush(x)
+	}
+	if e.stats.BusyReplies++; x.sent > 0 {
+		return burst{} // its caller has part of it, and will ask again
+	}
+	x.reply = nil
+	return e.fail(x, frameBusy)
+}
+
+// withToken makes room in f for a token, if the caller wants one or will need one to get the rest.
+func (x *exchange) withToken(f frame) frame {
+	needed := f.typ == frameStatus || f.size > pieceBytes
+	if x.wantToken && (f.typ == frameReply || !x.proven) || needed && !x.proven {
+		f.flags |= flagToken
+	}
+	return f
 }
 
 // continueReply acts on a frame that arrives once the reply exists.
 func (e *Endpoint) continueReply(x *exchange, f *frame, asked bool, now time.Duration) burst {
 	all := allPieces(len(x.reply))
 	switch {
-	case x.priority != Membership && x.prepaid < stride(len(x.reply)) && e.governor.level(now) <= 0:
-		e.stats.Drops[DropOverBudget]++
+	case x.queued:
 		return burst{}
 	case asked && x.sent >= resendFactor*all.count()+resendAllowance:
 		e.stats.BusyReplies++
@@ -86,22 +89,23 @@ func (e *Endpoint) continueReply(x *exchange, f *frame, asked bool, now time.Dur
 	case asked && x.owed == 0 && all.count() == 1:
 		x.owed = all
 	case asked && x.owed == 0:
-		// Most likely the reply is on its way, so flush sends only a status.
+		x.startedAt = 0
+		return e.signal(x, x.status()) // most likely the reply is on its way
 	case x.owed == 0:
 		return burst{}
 	}
 	if asked {
 		x.startedAt = 0
 	}
-	return e.flush(x)
+	return e.payAndFlush(x, x.owed)
 }
 
 // flush sends the pieces owed, as far as credit goes. If none fits it sends a token instead.
 func (e *Endpoint) flush(x *exchange) burst {
 	b := x.burst()
 	b.frames = make([]frame, 0, x.owed.count())
-	f := frame{typ: frameReply, size: len(x.reply)}
-	e.stamp(x, &f, x.wantToken || !x.proven && len(x.reply) > pieceBytes)
+	f := x.withToken(frame{typ: frameReply, size: len(x.reply)})
+	e.stamp(x, &f)
 	for x.owed != 0 {
 		rest := x.owed & (x.owed - 1)
 		if rest == 0 {
@@ -116,34 +120,51 @@ func (e *Endpoint) flush(x *exchange) burst {
 		x.sent++
 	}
 	if len(b.frames) == 0 {
-		return e.status(x)
+		b = (&signal{x, x.withToken(x.status())}).resume(e, true)
 	}
+	x.prepaid = max(x.prepaid-b.bytes(), 0)
 	return b
 }
 
 // status tells the caller what has arrived, and whether the reply is ready.
-func (e *Endpoint) status(x *exchange) burst {
+func (x *exchange) status() frame {
 	f := frame{typ: frameStatus, pieces: x.received}
 	if x.state == replied {
 		f.flags |= flagLast
 	}
-	return e.signal(x, f)
+	return f
 }
 
-// signal sends one frame that holds no data.
+// signal is a frame that holds no data.
+type signal struct {
+	x *exchange
+	f frame
+}
+
+// signal sends f out of a share of its own, or refusals would take the upload from the work that could be done.
 func (e *Endpoint) signal(x *exchange, f frame) burst {
-	b := x.burst()
-	e.stamp(x, &f, !x.proven && (x.wantToken || f.typ == frameStatus))
-	e.add(x, &b, f)
+	f = x.withToken(f)
+	size := wireBytes(kindAnswer.overhead()+f.encodedBytes(), x.addr)
+	return e.offer(upload.Work{Share: upload.Signals, Sender: x.work.Sender, Bytes: size}, &signal{x, f})
+}
+
+func (s *signal) resume(e *Endpoint, paid bool) burst {
+	b := s.x.burst()
+	if !paid {
+		e.stats.Drops[DropOverBudget]++
+		return b
+	}
+	e.stamp(s.x, &s.f)
+	e.add(s.x, &b, s.f)
 	return b
 }
 
-func (e *Endpoint) stamp(x *exchange, f *frame, withToken bool) {
+func (e *Endpoint) stamp(x *exchange, f *frame) {
 	now := e.now()
-	if withToken {
+	if f.has(flagToken) {
 		f.setToken(e.tokens.issue(Peer{ID: x.key.sender, Addr: x.addr}, now))
 	}
-	if e.governor.level(now) < strainedBelow {
+	if e.outflow.Short(now, x.work.Share) {
 		f.flags |= flagStrained
 	}
 	if x.startedAt != 0 && now-x.startedAt <= timelyHandler {
@@ -151,17 +172,14 @@ func (e *Endpoint) stamp(x *exchange, f *frame, withToken bool) {
 	}
 }
 
-// add puts f in the burst and pays for it, unless the address has not earned it or the ceiling is reached.
+// add puts f in the burst, unless the address has not earned it or the ceiling is reached.
 // Everything that a server seals passes through here.
 func (e *Endpoint) add(x *exchange, b *burst, f frame) bool {
 	size := b.wireBytes(&f)
-	prepaid := min(x.prepaid, size)
-	if !x.proven && size > x.credit || !e.account(x.addr, x.class, x.priority, size, prepaid) {
+	if !x.proven && size > x.credit || !e.account(x.addr, x.class, x.work.Share, size) {
 		return false
 	}
 	x.credit -= size
-	x.prepaid -= prepaid
-	e.governor.chargeSender(e.now(), x, size-prepaid)
 	b.frames = append(b.frames, f)
 	return true
 }

@@ -3,6 +3,8 @@ package transport
 import (
 	"slices"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 const (
@@ -50,8 +52,16 @@ func (c *call) gapDelay(resendDelay time.Duration, burstEnded bool) time.Duratio
 	}
 }
 
-// nextBurst decides what c sends now, and sets its timer. The caller holds e.mu.
+// nextBurst decides what c sends now. If that must wait for the budget, c's timer rings when it may go. The caller holds e.mu.
 func (e *Endpoint) nextBurst(c *call) burst {
+	switch {
+	case c.progress:
+	case c.paid:
+		return e.launch(c)
+	case c.queued:
+		return burst{}
+	}
+	e.withdraw(c)
 	now := e.now()
 	silence := c.rounds > 0 && !c.progress
 	e.pace(c, silence)
@@ -67,9 +77,41 @@ func (e *Endpoint) nextBurst(c *call) burst {
 	} else {
 		c.addRequest(&b, now, silence)
 	}
-	b.frames = slices.DeleteFunc(b.frames, func(f frame) bool { return !e.account(c.to, c.class, c.class, b.wireBytes(&f), 0) })
+	c.planned, c.progress = b, false
+	work := upload.Work{Share: c.share, Own: true, Sender: uint64(c.code), Bytes: b.bytes()}
+	if e.outflow.Take(now, work) {
+		return e.launch(c)
+	}
+	c.timer.stop()
+	c.queued = true
+	e.queue(work, c)
+	return burst{}
+}
+
+// resume leaves the sending to the calling goroutine.
+func (c *call) resume(*Endpoint, bool) burst {
+	c.queued, c.paid = false, true
+	c.timer.ring()
+	return burst{}
+}
+
+// withdraw gives up a burst that has not been sent.
+func (e *Endpoint) withdraw(c *call) {
+	if c.queued {
+		e.outflow.Cancel(c.share, c)
+	}
+	c.queued, c.paid = false, false
+}
+
+// launch returns the burst that has been planned and paid for, and sets the timer for the next.
+func (e *Endpoint) launch(c *call) burst {
+	now, b := e.now(), c.planned
+	b.frames = slices.DeleteFunc(b.frames, func(f frame) bool { return !e.account(c.to, c.class, c.share, b.wireBytes(&f)) })
+	if c.rounds == 0 {
+		c.startedAt = now
+	}
 	c.rounds++
-	c.progress = false
+	c.paid = false
 	c.timer.set(c.delay + max(time.Duration(len(b.frames)-1)*pieceTime, e.timeToLeave(&b, now)))
 	return b
 }

@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 // receiveFromCaller checks a request or a pull, cheapest test first, and acts on it.
@@ -78,16 +80,11 @@ func (e *Endpoint) askWho(p packet, from netip.AddrPort) {
 func (e *Endpoint) mayAnswerStranger(to netip.AddrPort, bytes int) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	now := e.now()
-	switch {
-	case e.governor.level(now) < strangerFloor:
-		e.stats.Drops[DropOverBudget]++
-	case !e.work.allow(to, now):
+	if !e.work.allow(to, e.now()) {
 		e.stats.Drops[DropAgreementRate]++
-	default:
-		return e.account(to, Membership, Membership, wireBytes(bytes, to), 0)
+		return false
 	}
-	return false
+	return e.sendsNow(to, upload.Signals, wireBytes(bytes, to))
 }
 
 // serveFrame advances the exchange that f belongs to. The caller holds e.mu.
@@ -118,6 +115,7 @@ func (e *Endpoint) serveFrame(s *session, p packet, f *frame, from netip.AddrPor
 		x.wantToken = x.wantToken || !x.proven
 	}
 	if isNew {
+		x.work = e.workFor(x)
 		if refusal, admitted := e.admit(x, f, now); !admitted {
 			return refusal
 		}
@@ -141,7 +139,7 @@ func (e *Endpoint) serveFrame(s *session, p packet, f *frame, from netip.AddrPor
 	case x.state == failed && asked:
 		return e.signal(x, frame{typ: x.failure})
 	case x.state == handling && asked:
-		return e.status(x)
+		return e.signal(x, x.status())
 	default:
 		return burst{}
 	}
@@ -154,7 +152,7 @@ func (e *Endpoint) newExchange(key exchangeKey, s *session, f *frame, now time.D
 	}
 	x.handler, x.parity = e.handlers[f.code], f.class == Search && !f.has(flagNoParity)
 	if f.class == Membership || x.handler.class == Membership {
-		// Membership always goes, so the method decides that and not the caller's word.
+		// Membership has handlers and a share of its own, so the method decides that and not the caller's word.
 		x.priority = x.handler.class
 	}
 	if !f.has(flagAgain) {
@@ -165,17 +163,9 @@ func (e *Endpoint) newExchange(key exchangeKey, s *session, f *frame, now time.D
 
 // admit decides whether a new exchange may begin, and if not, what its caller is told.
 func (e *Endpoint) admit(x *exchange, f *frame, now time.Duration) (refusal burst, admitted bool) {
-	level := e.governor.level(now)
 	switch {
-	case level <= 0 && !e.governor.starved(now, x) && !e.governor.letsSearchIn(now, x) &&
-		(x.priority != Membership || !x.peer.known() && level <= upkeepOverdraft):
-		e.stats.Drops[DropOverBudget]++
-		return burst{}, false
-	case e.governor.overShare(now, x):
+	case !e.outflow.Admits(now, x.work):
 		e.stats.Drops[DropOverShare]++
-		if !mayRefuse(now, x.peer) {
-			return burst{}, false
-		}
 		return e.signal(x, frame{typ: frameBusy}), false
 	case f.typ == framePull || x.peer.isRetired(x.key.call):
 		e.stats.Drops[DropReplay]++
@@ -199,7 +189,7 @@ func (e *Endpoint) receiveRequestPiece(x *exchange, f *frame, now time.Duration)
 	if !x.request.complete() {
 		e.exchanges.park(x, now)
 		if f.has(flagLast) {
-			return e.status(x)
+			return e.signal(x, x.status())
 		}
 		return burst{}
 	}
@@ -213,8 +203,7 @@ func (e *Endpoint) receiveRequestPiece(x *exchange, f *frame, now time.Duration)
 	}
 	x.state = handling
 	e.stats.Served++
-	// The caller can have any method counted as Repair, whose reply may wait for the budget.
-	if j := (job{x, Peer{ID: x.key.sender, Addr: x.addr}, request}); x.handler.quick && x.priority != Repair {
+	if j := (job{x, Peer{ID: x.key.sender, Addr: x.addr}, request}); x.handler.quick {
 		e.quick = j
 	} else {
 		e.handleApart(j)
@@ -237,28 +226,24 @@ var ended = func() context.Context {
 }()
 
 func (e *Endpoint) handleHere(j job) {
-	reply, vital, err := j.handler.serve(ended, j.from, j.message)
+	reply, err := j.handler.serve(ended, j.exchange, j.from, j.message)
 	if errors.Is(err, context.Canceled) {
 		e.handleApart(j)
 	} else {
-		e.conclude(j.exchange, reply, vital, err)
+		e.conclude(j.exchange, reply, err)
 	}
 }
 
 func (e *Endpoint) handleApart(j job) {
 	e.running.Go(func() {
 		growForHandler(0)
-		reply, vital, err := j.handler.serve(e.ctx, j.from, j.message)
-		e.conclude(j.exchange, reply, vital, err)
+		reply, err := j.handler.serve(e.ctx, j.exchange, j.from, j.message)
+		e.conclude(j.exchange, reply, err)
 	})
 }
 
 // conclude sends the start of a handler's reply, or its failure.
-func (e *Endpoint) conclude(x *exchange, reply []byte, vital bool, err error) {
-	if err == nil {
-		err = e.payForReply(x, len(reply), vital)
-	}
-
+func (e *Endpoint) conclude(x *exchange, reply []byte, err error) {
 	var answer burst
 	e.mu.Lock()
 	e.exchanges.endHandler(x)

@@ -33,10 +33,7 @@ type session struct {
 
 	// As its server.
 	retired      uint64 // the newest of its calls that we served and have since forgotten
-	share        pacer  // what its Search and Publish requests have cost
-	upkeepShare  pacer  // the same for Membership
-	refusals     pacer
-	partialBytes int // held for its requests that are still arriving
+	partialBytes int    // held for its requests that are still arriving
 }
 
 func (s *session) known() bool { return s.answeredAt != 0 }

@@ -16,6 +16,17 @@ const (
 	workBurst      = 500 * time.Millisecond
 )
 
+// pacer is a token bucket in one word: the moment at which it will be full again.
+type pacer time.Duration
+
+// owed is how long the bucket needs to fill.
+func (p *pacer) owed(now time.Duration) time.Duration { return max(time.Duration(*p)-now, 0) }
+
+// spend takes cost out, running up a debt of at most limit.
+func (p *pacer) spend(now, cost, limit time.Duration) {
+	*p = pacer(now + min(p.owed(now)+cost, limit))
+}
+
 // workLimiter rations key agreements and signatures. Sources share a fixed number of buckets
 // by a secret hash, so that forged addresses cannot make it grow.
 type workLimiter struct {

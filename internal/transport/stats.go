@@ -31,8 +31,8 @@ const (
 	DropUnauthentic               // forged, damaged or from another network
 	DropLate                      // answers no call in progress
 	DropReplay                    // repeats a request that is long finished, or copies a packet that was answered
-	DropOverBudget                // the upload budget is spent
-	DropOverShare                 // the sender has had its share of a scarce budget
+	DropOverBudget                // not even a refusal could be afforded, or the ceiling is reached
+	DropOverShare                 // its answer would have waited too long for the budget
 	DropHandlersFull              // too many requests are running
 	DropSendFailed                // the socket refused a datagram
 	NumDrops          = iota

@@ -70,9 +70,6 @@ type Fetch struct {
 	Urgency Urgency     `cbor:"5,keyasint,omitzero"`
 }
 
-// IsVital tells the transport to serve the request even from a spent budget.
-func (f *Fetch) IsVital() bool { return f.Urgency == Vital }
-
 // Urgency orders the requests of repair at the peer that serves them.
 type Urgency = uint8
 

@@ -10,24 +10,25 @@ import (
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 // The methods that replicas and relays serve. Codes below 16 are the overlay's.
 var (
-	ReadMethod    = transport.Method[Request[Read], Reply[Page]]{Code: 16, Class: transport.Search}
-	RelayMethod   = transport.Method[Request[Read], Reply[Page]]{Code: 17, Class: transport.Search}
+	ReadMethod    = transport.Method[Request[Read], Reply[Page]]{Code: 16, Class: transport.Search, Sort: sortReads(upload.Pages)}
+	RelayMethod   = transport.Method[Request[Read], Reply[Page]]{Code: 17, Class: transport.Search, Sort: sortReads(upload.Crowds)}
 	AdmitMethod   = transport.Method[Request[Admit], Reply[Ruling]]{Code: 18, Class: transport.Publish, Habitual: true}
-	WriteMethod   = transport.Method[Request[Write], Reply[Written]]{Code: 19, Class: transport.Publish}
-	OfferMethod   = transport.Method[Request[Offer], Reply[Written]]{Code: 25, Class: transport.Publish}
+	WriteMethod   = transport.Method[Request[Write], Reply[Written]]{Code: 19, Class: transport.Publish, Stores: true}
+	OfferMethod   = transport.Method[Request[Offer], Reply[Written]]{Code: 25, Class: transport.Publish, Stores: true}
 	OwesMethod    = transport.Method[Request[Owes], Reply[bool]]{Code: 30, Class: transport.Publish, Habitual: true}
 	ClearedMethod = transport.Method[Cleared, struct{}]{Code: 31, Class: transport.Publish, Habitual: true}
 	// MoveMethod is part of the cost of writes, which fill shards. No loss causes it.
-	MoveMethod = transport.Method[Request[Move], Reply[Moved]]{Code: 20, Class: transport.Publish, Habitual: true}
+	MoveMethod = transport.Method[Request[Move], Reply[Moved]]{Code: 20, Class: transport.Publish, Stores: true, Habitual: true}
 
 	PollMethod = transport.Method[Poll, Polled]{Code: 21, Class: transport.Membership, ReplyBytes: 400, Quick: true}
-	// PullMethod fetches by tag. A lease depends on it, so it is served however short the upload.
-	PullMethod    = transport.Method[Fetch, Fetched]{Code: 24, Class: transport.Membership, Habitual: true, Urgent: true, ReplyBytes: 1000}
-	CompareMethod = transport.Method[reconcile.Request, reconcile.Reply]{Code: 22, Class: transport.Repair, Urgent: true, ReplyBytes: 1000}
+	// PullMethod fetches by tag. A lease depends on it, so writers are turned away before it is.
+	PullMethod    = transport.Method[Fetch, Fetched]{Code: 24, Class: transport.Membership, Habitual: true, Stores: true, Urgent: true, ReplyBytes: 1000}
+	CompareMethod = transport.Method[reconcile.Request, reconcile.Reply]{Code: 22, Class: transport.Repair, ReplyBytes: 1000}
 	FetchMethod   = transport.Method[Fetch, Fetched]{Code: 23, Class: transport.Repair, ReplyBytes: 1000}
 )
 
@@ -49,8 +50,16 @@ type Reply[T any] struct {
 	Body T         `cbor:"4,keyasint,omitzero"`
 }
 
-// IsVital tells the transport whether a relay asks, so that a branch of its tree waits for the page.
-func (r *Request[T]) IsVital() bool {
-	read, ok := any(&r.Body).(*Read)
-	return ok && read.Relaying
+// sortReads makes the readers of a shard one crowd, whose records come out of the given share.
+func sortReads(records upload.Share) func(transport.Peer, *Request[Read]) upload.Work {
+	return func(_ transport.Peer, request *Request[Read]) upload.Work {
+		read, topic := &request.Body, uint64(request.Body.Shard.Position())
+		switch {
+		case read.Relaying:
+			return upload.Work{Share: upload.Relaying, Topic: topic}
+		case read.Brief: // references are small, and must not wait for the crowd's records
+			return upload.Work{Share: upload.Pages, Topic: topic + 1}
+		}
+		return upload.Work{Share: records, Topic: topic}
+	}
 }

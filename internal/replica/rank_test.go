@@ -8,22 +8,24 @@ import (
 
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
 func TestSwampedReplicasTakeTheSameRecords(t *testing.T) {
 	const (
-		cost     = answerBytes + vouchBytes
+		cost     = 390
 		seconds  = 60
-		capacity = seconds * writersShare * transport.DefaultUploadBitsPerSecond / 8 / cost
+		capacity = seconds * transport.DefaultUploadBitsPerSecond / 8 / cost
 	)
 	for _, overload := range []float64{0.5, 2, 10, 30} {
 		synctest.Test(t, func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(1, 2))
-			var set [ring.Replicas]intake
+			var set [ring.Replicas]upload.Scheduler[int]
 			for i := range set {
-				set[i] = newIntake(transport.DefaultUploadBitsPerSecond, func() float64 { return 0 })
+				set[i] = upload.New[int](transport.DefaultUploadBitsPerSecond)
 			}
+			start := time.Now()
 			offered, saved := int(overload*capacity), 0.0
 			for range offered {
 				time.Sleep(time.Duration(rng.ExpFloat64() * float64(seconds*time.Second) / float64(offered)))
@@ -32,10 +34,14 @@ func TestSwampedReplicasTakeTheSameRecords(t *testing.T) {
 					record[i] = byte(rng.Uint32())
 				}
 				takers := 0
-				for _, in := range set {
+				for i := range set {
 					// Losses and clocks keep the replicas from being copies of each other.
-					if now := time.Now().Add(time.Duration(rng.IntN(100)) * time.Millisecond); rng.IntN(20) > 0 && in.take(rankOf(record, false, now), cost) {
+					if now := time.Now().Add(time.Duration(rng.IntN(100)) * time.Millisecond); rng.IntN(20) > 0 && set[i].AdmitsRank(time.Since(start), upload.Storing, rankOf(record, false, now)) {
+						set[i].Queue(time.Since(start), upload.Work{Share: upload.Storing, Bytes: cost}, 0)
 						takers++
+					}
+					for sent := true; sent; {
+						_, _, sent = set[i].Next(time.Since(start))
 					}
 				}
 				if takers >= ring.Quorum {

@@ -7,7 +7,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/upload"
 )
+
+// rest is long enough for every share to fill again.
+const rest = 3 * time.Second
 
 type outcomes struct{ served, busy, silent atomic.Int64 }
 
@@ -61,25 +66,25 @@ func TestOverloadStaysWithinBudgetAndSaysSo(t *testing.T) {
 			repairs.offer(&wg, neighbour, b, bulk, 8000, time.Second, span-3*time.Second)
 		})
 		peak := peakUpload(b, span)
-		if peak > 1_000_000 || peak < 800_000 || b.Headroom() > 0.2 {
-			t.Errorf("peak upload %d bit/s, headroom %.2f", peak, b.Headroom())
+		if peak > 1_000_000 || peak < 800_000 || !b.Pressed(upload.Pages) {
+			t.Errorf("peak upload %d bit/s, pressed: %t", peak, b.Pressed(upload.Pages))
 		}
 		wg.Wait()
 		t.Logf("peak %d bit/s; pages: %d served, %d busy, %d unanswered", peak, pages.served.Load(), pages.busy.Load(), pages.silent.Load())
 		if pages.served.Load() < 200 || pages.silent.Load() != 0 {
 			t.Error("every page should be served or told busy")
 		}
-		if beats.served.Load() != 75 || own.served.Load() != 30 || repairs.served.Load() != 0 {
+		if beats.served.Load() != 75 || own.served.Load() != 30 || repairs.served.Load() != 12 {
 			t.Errorf("served %d heartbeats, %d own calls, %d repairs", beats.served.Load(), own.served.Load(), repairs.served.Load())
 		}
-		time.Sleep(2 * bucketDepth)
-		if b.Headroom() != 1 {
-			t.Errorf("headroom %.2f after a rest", b.Headroom())
+		time.Sleep(rest)
+		if b.Pressed(upload.Pages) {
+			t.Error("still pressed after a rest")
 		}
 	})
 }
 
-func TestRepairLeavesHalfForSearches(t *testing.T) {
+func TestRepairDoesNotPressSearches(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		const span = 10 * time.Second
 		b := n.start(0, Config{})
@@ -91,8 +96,8 @@ func TestRepairLeavesHalfForSearches(t *testing.T) {
 		pages.offer(&wg, n.start(1, Config{}), b, page, 4000, time.Second, span)
 		for range 100 {
 			time.Sleep(span / 100)
-			if b.Headroom() < 0.4 {
-				t.Errorf("headroom fell to %.2f", b.Headroom())
+			if b.Pressed(upload.Pages) {
+				t.Error("pages are pressed")
 			}
 		}
 		wg.Wait()
@@ -132,8 +137,8 @@ func TestSmallRepliesCannotStarveANeighboursRepair(t *testing.T) {
 		for i := range 40 {
 			writes.offer(&wg, n.start(10+i, unlimited), b, write, 100, 25*time.Millisecond, span)
 		}
-		time.Sleep(2 * bucketDepth)
-		repairs.offer(&wg, neighbour, b, bulk, 10_000, 100*time.Millisecond, span-2*bucketDepth)
+		time.Sleep(rest)
+		repairs.offer(&wg, neighbour, b, bulk, 10_000, 100*time.Millisecond, span-rest)
 		peak := peakUpload(b, span)
 		wg.Wait()
 		if repairs.served.Load() < 7 || writes.served.Load() < 4000 || peak > 1_000_000 {
@@ -151,9 +156,9 @@ func TestSmallRepliesCannotStarvePages(t *testing.T) {
 		for i := range 40 {
 			writes.offer(&wg, n.start(10+i, unlimited), b, write, 100, 25*time.Millisecond, span)
 		}
-		time.Sleep(2 * bucketDepth)
+		time.Sleep(rest)
 		for i := range 5 {
-			pages.offer(&wg, n.start(1+i, unlimited), b, page, 4000, 200*time.Millisecond, span-2*bucketDepth)
+			pages.offer(&wg, n.start(1+i, unlimited), b, page, 4000, 200*time.Millisecond, span-rest)
 		}
 		peak := peakUpload(b, span)
 		wg.Wait()
@@ -188,7 +193,7 @@ func TestCallersLearnOfStrain(t *testing.T) {
 		if !a.Short(b.ID()) || b.Short(a.ID()) {
 			t.Errorf("the server seems short of upload: %t; the caller: %t", a.Short(b.ID()), b.Short(a.ID()))
 		}
-		time.Sleep(2 * bucketDepth)
+		time.Sleep(rest)
 		for range 3 * strainMemory {
 			a.ask(page, b, order{Bytes: 10})
 		}
@@ -212,26 +217,19 @@ func TestOwnWritesWaitForTheBudget(t *testing.T) {
 	})
 }
 
-func TestOwnWritesKeepAShareOfAnEmptyBudget(t *testing.T) {
+func TestOwnWritesKeepTheirShareBesideOwnSearches(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		const span, cargo = 20 * time.Second, 1000
 		a, b := n.start(1, Config{}), n.start(2, unlimited)
-		a.mu.Lock()
-		a.governor.spend(a.now(), DefaultUploadBitsPerSecond/4)
-		a.mu.Unlock()
-		always := write
-		always.Urgent = true
 		var wg sync.WaitGroup
 		var sent atomic.Int64
 		for start := time.Now(); time.Since(start) < span; time.Sleep(10 * time.Millisecond) {
-			wg.Go(func() { _ = a.try(always, b, order{Cargo: make([]byte, 960)}, time.Second) })
-			if a.Headroom() == 0 {
-				wg.Go(func() {
-					if a.try(write, b, order{Cargo: make([]byte, cargo)}, time.Second) == nil {
-						sent.Add(cargo)
-					}
-				})
-			}
+			wg.Go(func() { _ = a.try(page, b, order{Cargo: make([]byte, 960)}, time.Second) })
+			wg.Go(func() {
+				if a.try(write, b, order{Cargo: make([]byte, cargo)}, time.Second) == nil {
+					sent.Add(cargo)
+				}
+			})
 		}
 		wg.Wait()
 		if share := float64(sent.Load()) * 8 / DefaultUploadBitsPerSecond / span.Seconds(); share < 0.05 || share > 0.2 {
@@ -266,17 +264,28 @@ func TestOneFlooderStarvesNobody(t *testing.T) {
 	}
 }
 
-func TestSpentBudgetDropsRequestsButNotMembership(t *testing.T) {
+func TestOwnDebtHoldsUpNoAnswer(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		a, b := n.start(1, Config{}), n.start(2, Config{UploadBitsPerSecond: 80_000})
-		b.ask(write, a, order{Cargo: make([]byte, 40_000)}) // its own call overdraws it
-		if err := a.try(page, b, order{}, 3*testRTT); !errors.Is(err, context.DeadlineExceeded) {
-			t.Errorf("a search got %v", err)
+		b.ask(write, a, order{Cargo: make([]byte, 40_000)})
+		if !b.Pressed(upload.Posting) {
+			t.Error("its own call has not overdrawn it")
 		}
+		wantTrips(t, "a search", a.ask(page, b, order{}), 1)
 		wantTrips(t, "a heartbeat", a.ask(ping, b, order{}), 1)
-		if b.Headroom() != 0 || b.Stats().Drops[DropOverBudget] == 0 {
-			t.Errorf("headroom %.2f, %+v", b.Headroom(), b.Stats())
+	})
+}
+
+func TestACallThatIsGivenUpLeavesTheQueue(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		a, b := n.start(1, Config{UploadBitsPerSecond: 80_000}), n.start(2, unlimited)
+		a.ask(write, b, order{Cargo: make([]byte, 15_000)})
+		before := a.Stats().PacketsSent
+		if err := a.try(write, b, order{}, testRTT); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("a call from a share in debt got %v", err)
 		}
-		a.ask(page, b, order{}) // a resend gets through once the debt is paid
+		if time.Sleep(time.Minute); a.Stats().PacketsSent != before {
+			t.Error("it was sent all the same")
+		}
 	})
 }

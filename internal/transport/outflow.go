@@ -1,0 +1,194 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"hash/maphash"
+	"net/netip"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/upload"
+)
+
+// DefaultUploadBitsPerSecond puts the ceiling of any 10 s at 1 Mbit/s.
+const DefaultUploadBitsPerSecond = 800_000
+
+// strangers is the topic of all upkeep for peers that have never answered us, so that no number of them crowds out a neighbour.
+const strangers = 1
+
+// pending is something to be sent. resume is told under Endpoint.mu whether it has been paid for or turned away.
+type pending interface {
+	resume(e *Endpoint, paid bool) burst
+}
+
+// outflow drives the scheduler. Endpoint.mu guards it.
+type outflow struct {
+	upload.Scheduler[pending]
+	bitsPerSecond int
+	seed          maphash.Seed
+	// timer is set while anything waits, to go off at due.
+	timer *time.Timer
+	due   time.Duration
+}
+
+func newOutflow(bitsPerSecond int) outflow {
+	return outflow{Scheduler: upload.New[pending](bitsPerSecond), bitsPerSecond: bitsPerSecond, seed: maphash.MakeSeed()}
+}
+
+func (o *outflow) stop() {
+	if o.timer != nil {
+		o.timer.Stop()
+		o.timer = nil
+	}
+}
+
+func callShare(class Class, urgent bool) upload.Share {
+	switch {
+	case class == Search:
+		return upload.Asking
+	case class != Publish:
+		return upload.Upkeep // a request for repair is small, and must not wait for the debts of our answers
+	case urgent:
+		return upload.Storing
+	}
+	return upload.Posting
+}
+
+var answerShares = [NumClasses]upload.Share{Search: upload.Pages, Publish: upload.Guiding, Repair: upload.Vital, Membership: upload.Upkeep}
+
+// workFor says what is known of an answer before its request has been read.
+func (e *Endpoint) workFor(x *exchange) upload.Work {
+	w := upload.Work{Share: answerShares[x.priority], Sender: binary.BigEndian.Uint64(x.key.sender[:])}
+	if x.handler.stores {
+		w.Share = upload.Storing
+	}
+	if !x.peer.known() {
+		// Keys are free, so a stranger is its socket. A false source must not use up the turns of the socket's owner.
+		type socket struct {
+			addr   netip.AddrPort
+			proven bool
+		}
+		if w.Sender = maphash.Comparable(e.outflow.seed, socket{x.addr, x.proven}); w.Share == upload.Upkeep {
+			w.Topic = strangers
+		}
+	}
+	return w
+}
+
+// admitsAs reports whether an exchange may go on, now that its request has been read.
+func (e *Endpoint) admitsAs(x *exchange, w upload.Work) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	x.work.Share, x.work.Topic, x.work.Bytes = w.Share, w.Topic, w.Bytes
+	admitted := e.outflow.Admits(e.now(), x.work)
+	if !admitted {
+		e.stats.Drops[DropOverShare]++
+	}
+	return admitted
+}
+
+// offer resumes p at once, unless it can wait for its turn. The caller holds e.mu.
+func (e *Endpoint) offer(w upload.Work, p pending) burst {
+	now := e.now()
+	if paid := e.outflow.Take(now, w); paid || !e.outflow.Admits(now, w) {
+		return p.resume(e, paid)
+	}
+	e.queue(w, p)
+	return burst{}
+}
+
+func (e *Endpoint) queue(w upload.Work, p pending) {
+	now := e.now()
+	e.outflow.Queue(now, w, p)
+	e.awaitTurns(now)
+}
+
+func (e *Endpoint) awaitTurns(now time.Duration) {
+	o := &e.outflow
+	if pause, waiting := o.Pause(now); waiting && e.ctx.Err() == nil && (o.timer == nil || now+pause < o.due) {
+		o.stop()
+		o.timer, o.due = time.AfterFunc(pause, e.sendWaiting), now+pause
+	}
+}
+
+func (e *Endpoint) sendWaiting() {
+	var bursts []burst
+	e.mu.Lock()
+	now := e.now()
+	e.outflow.stop()
+	for p, paid, ok := e.outflow.Next(now); ok && e.ctx.Err() == nil; p, paid, ok = e.outflow.Next(now) {
+		bursts = append(bursts, p.resume(e, paid))
+	}
+	e.awaitTurns(now)
+	e.mu.Unlock()
+	for _, b := range bursts {
+		e.send(b)
+	}
+}
+
+// sendsNow pays and accounts for a datagram outside any call, which cannot wait. The caller holds e.mu.
+func (e *Endpoint) sendsNow(to netip.AddrPort, share upload.Share, size int) bool {
+	if !e.outflow.Take(e.now(), upload.Work{Share: share, Bytes: size}) {
+		e.stats.Drops[DropOverBudget]++
+		return false
+	}
+	return e.account(to, Membership, share, size)
+}
+
+// account reports whether a datagram that has been paid for may be sent, and then it must be.
+// One that is held back is as good as lost. The caller holds e.mu.
+func (e *Endpoint) account(to netip.AddrPort, class Class, share upload.Share, size int) bool {
+	now := e.now()
+	if !e.outflow.Clears(now, share, size) {
+		e.stats.Drops[DropOverBudget]++
+		return false
+	}
+	e.stats.PacketsSent++
+	e.stats.BytesSent[class] += uint64(size)
+	e.destinations.add(to, now)
+	return true
+}
+
+// Budget returns the upload budget in bits a second, which is negative if there is none.
+func (e *Endpoint) Budget() int { return e.outflow.bitsPerSecond }
+
+// Pressed reports whether a share of our own upload is short, so that work which can be left undone should be.
+func (e *Endpoint) Pressed(share upload.Share) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.outflow.Short(e.now(), share)
+}
+
+// PressedFor is Pressed for the share that our calls of a class come out of.
+func (e *Endpoint) PressedFor(class Class) bool { return e.Pressed(callShare(class, false)) }
+
+// StoresRank reports whether there is room for a write of some rank, from 0 for the first to 1 for the last.
+func (e *Endpoint) StoresRank(rank float64) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.outflow.AdmitsRank(e.now(), upload.Storing, rank)
+}
+
+// AffordsPosting reports whether our own writes of some bytes could all go at once.
+func (e *Endpoint) AffordsPosting(bytes int) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.outflow.Affords(e.now(), upload.Posting, bytes)
+}
+
+// AwaitPosting returns when our own writes of some bytes may begin, and false if ctx ends first.
+func (e *Endpoint) AwaitPosting(ctx context.Context, bytes int) bool {
+	for ctx.Err() == nil && e.ctx.Err() == nil {
+		e.mu.Lock()
+		pause := e.outflow.Begin(e.now(), upload.Posting, bytes)
+		e.mu.Unlock()
+		if pause == 0 {
+			return true
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+	return false
+}

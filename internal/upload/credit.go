@@ -1,0 +1,78 @@
+package upload
+
+import "time"
+
+// credit is what each share may send, in bytes. The budget flows to the shares that are not full, by their
+// percentages, and then to the pool. So what one leaves goes to the others, and no backlog takes another's burst.
+type credit struct {
+	bytesPerSecond float64
+	at             time.Duration
+	pool           float64
+	// spent is how far each share is from full. A message is paid for whole, so it can be more than the share holds.
+	spent [NumShares]float64
+}
+
+func newCredit(bytesPerSecond float64) credit {
+	return credit{bytesPerSecond: bytesPerSecond, pool: bytesPerSecond * pooled.Seconds()}
+}
+
+func (c *credit) advance(now time.Duration) {
+	inflow := max(now-c.at, 0).Seconds() * c.bytesPerSecond
+	c.at = max(now, c.at)
+	for inflow > 0 {
+		hungry, first := 0.0, -1
+		for s, spent := range c.spent {
+			if spent > 0 {
+				if hungry += terms[s].percent; first < 0 || spent/terms[s].percent < c.spent[first]/terms[first].percent {
+					first = s
+				}
+			}
+		}
+		if first < 0 {
+			c.pool = min(c.pool+inflow, c.bytesPerSecond*pooled.Seconds())
+			return
+		}
+		toFill := c.spent[first] / terms[first].percent
+		step := min(toFill, inflow/hungry)
+		for s := range c.spent {
+			c.spent[s] = max(c.spent[s]-step*terms[s].percent, 0)
+		}
+		if step < toFill {
+			return
+		}
+		c.spent[first], inflow = 0, inflow-step*hungry
+	}
+}
+
+func (c *credit) depth(s Share) float64 {
+	return c.bytesPerSecond * terms[s].burst.Seconds()
+}
+
+// left is negative while a share is in debt.
+func (c *credit) left(s Share) float64 { return c.pool + c.depth(s) - c.spent[s] }
+
+func (c *credit) spend(s Share, bytes float64) {
+	fromPool := min(bytes, c.pool)
+	c.pool -= fromPool
+	c.spent[s] += bytes - fromPool
+}
+
+// rate is the bytes a second that a share can count on while it is short.
+func (c *credit) rate(s Share) float64 {
+	hungry := 0.0
+	for other, spent := range c.spent {
+		if spent > 0 || Share(other) == s {
+			hungry += terms[other].percent
+		}
+	}
+	return c.bytesPerSecond * terms[s].percent / hungry
+}
+
+// timeUntil is how long a share takes to be out of debt after some more bytes.
+func (c *credit) timeUntil(s Share, bytes float64) time.Duration {
+	lacks := bytes - c.left(s)
+	if lacks < 0 {
+		return 0
+	}
+	return time.Duration((lacks + 1) / c.rate(s) * float64(time.Second))
+}
