@@ -69,7 +69,6 @@ type exchange struct {
 	owed     pieceSet // of the reply, to send as credit allows
 	sent     int      // pieces, resends included
 	prepaid  int      // bytes taken from the budget and not yet sent
-	queued   bool     // its pieces wait for the budget
 
 	answered []fingerprint // of the packets that drew pieces, so no more of them than sent
 

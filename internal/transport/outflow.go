@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"encoding/binary"
 	"hash/maphash"
 	"net/netip"
 	"time"
@@ -16,14 +15,9 @@ const DefaultUploadBitsPerSecond = 800_000
 // strangers is the topic of all upkeep for peers that have never answered us, so that no number of them crowds out a neighbour.
 const strangers = 1
 
-// pending is something to be sent. resume is told under Endpoint.mu whether it has been paid for or turned away.
-type pending interface {
-	resume(e *Endpoint, paid bool) burst
-}
-
 // outflow drives the scheduler. Endpoint.mu guards it.
 type outflow struct {
-	upload.Scheduler[pending]
+	upload.Scheduler[*call]
 	bitsPerSecond int
 	seed          maphash.Seed
 	// timer is set while anything waits, to go off at due.
@@ -32,7 +26,7 @@ type outflow struct {
 }
 
 func newOutflow(bitsPerSecond int) outflow {
-	return outflow{Scheduler: upload.New[pending](bitsPerSecond), bitsPerSecond: bitsPerSecond, seed: maphash.MakeSeed()}
+	return outflow{Scheduler: upload.New[*call](bitsPerSecond), bitsPerSecond: bitsPerSecond, seed: maphash.MakeSeed()}
 }
 
 func (o *outflow) stop() {
@@ -58,11 +52,13 @@ var answerShares = [NumClasses]upload.Share{Search: upload.Pages, Publish: uploa
 
 // workFor says what is known of an answer before its request has been read.
 func (e *Endpoint) workFor(x *exchange) upload.Work {
-	w := upload.Work{Share: answerShares[x.priority], Sender: binary.BigEndian.Uint64(x.key.sender[:])}
+	w := upload.Work{Share: answerShares[x.priority]}
 	if x.handler.stores {
 		w.Share = upload.Storing
 	}
-	if !x.peer.known() {
+	if x.peer.known() {
+		w.Sender = maphash.Comparable(e.outflow.seed, x.key.sender)
+	} else {
 		// Keys are free, so a stranger is its socket. A false source must not use up the turns of the socket's owner.
 		type socket struct {
 			addr   netip.AddrPort
@@ -87,48 +83,31 @@ func (e *Endpoint) admitsAs(x *exchange, w upload.Work) bool {
 	return admitted
 }
 
-// offer resumes p at once, unless it can wait for its turn. The caller holds e.mu.
-func (e *Endpoint) offer(w upload.Work, p pending) burst {
-	now := e.now()
-	if paid := e.outflow.Take(now, w); paid || !e.outflow.Admits(now, w) {
-		return p.resume(e, paid)
-	}
-	e.queue(w, p)
-	return burst{}
-}
-
-func (e *Endpoint) queue(w upload.Work, p pending) {
-	now := e.now()
-	e.outflow.Queue(now, w, p)
-	e.awaitTurns(now)
-}
-
+// awaitTurns sets the timer for the calls that wait. The caller holds e.mu.
 func (e *Endpoint) awaitTurns(now time.Duration) {
 	o := &e.outflow
 	if pause, waiting := o.Pause(now); waiting && e.ctx.Err() == nil && (o.timer == nil || now+pause < o.due) {
 		o.stop()
-		o.timer, o.due = time.AfterFunc(pause, e.sendWaiting), now+pause
+		o.timer, o.due = time.AfterFunc(pause, e.callWaiting), now+pause
 	}
 }
 
-func (e *Endpoint) sendWaiting() {
-	var bursts []burst
+// callWaiting leaves the sending to the calls' own goroutines.
+func (e *Endpoint) callWaiting() {
 	e.mu.Lock()
+	defer e.mu.Unlock()
 	now := e.now()
 	e.outflow.stop()
-	for p, paid, ok := e.outflow.Next(now); ok && e.ctx.Err() == nil; p, paid, ok = e.outflow.Next(now) {
-		bursts = append(bursts, p.resume(e, paid))
+	for c, ok := e.outflow.Next(now); ok; c, ok = e.outflow.Next(now) {
+		c.queued, c.paid = false, true
+		c.timer.ring()
 	}
 	e.awaitTurns(now)
-	e.mu.Unlock()
-	for _, b := range bursts {
-		e.send(b)
-	}
 }
 
 // sendsNow pays and accounts for a datagram outside any call, which cannot wait. The caller holds e.mu.
 func (e *Endpoint) sendsNow(to netip.AddrPort, share upload.Share, size int) bool {
-	if !e.outflow.Take(e.now(), upload.Work{Share: share, Bytes: size}) {
+	if !e.outflow.Answer(e.now(), upload.Work{Share: share, Sender: maphash.Comparable(e.outflow.seed, to), Bytes: size}) {
 		e.stats.Drops[DropOverBudget]++
 		return false
 	}

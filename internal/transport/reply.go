@@ -46,17 +46,8 @@ func (e *Endpoint) payAndFlush(x *exchange, pieces pieceSet) burst {
 	if !x.proven && cost > x.credit {
 		cost += wireBytes(kindAnswer.overhead()+maxFrameHeader, x.addr) // for the status that brings a token
 	}
-	if x.work.Bytes = cost - x.prepaid; x.work.Bytes <= 0 {
-		return e.flush(x)
-	}
-	x.queued = true
-	return e.offer(x.work, x)
-}
-
-func (x *exchange) resume(e *Endpoint, paid bool) burst {
-	x.queued = false
-	if paid {
-		x.prepaid += x.work.Bytes
+	if x.work.Bytes = cost - x.prepaid; x.work.Bytes <= 0 || e.outflow.Answer(e.now(), x.work) {
+		x.prepaid = max(cost, x.prepaid)
 		return e.flush(x)
 	}
 	if e.stats.BusyReplies++; x.sent > 0 {
@@ -79,8 +70,6 @@ func (x *exchange) withToken(f frame) frame {
 func (e *Endpoint) continueReply(x *exchange, f *frame, asked bool, now time.Duration) burst {
 	all := allPieces(len(x.reply))
 	switch {
-	case x.queued:
-		return burst{}
 	case asked && x.sent >= resendFactor*all.count()+resendAllowance:
 		e.stats.BusyReplies++
 		return e.signal(x, frame{typ: frameBusy})
@@ -120,7 +109,9 @@ func (e *Endpoint) flush(x *exchange) burst {
 		x.sent++
 	}
 	if len(b.frames) == 0 {
-		b = (&signal{x, x.withToken(x.status())}).resume(e, true)
+		f = x.withToken(x.status())
+		e.stamp(x, &f)
+		e.add(x, &b, f)
 	}
 	x.prepaid = max(x.prepaid-b.bytes(), 0)
 	return b
@@ -135,27 +126,16 @@ func (x *exchange) status() frame {
 	return f
 }
 
-// signal is a frame that holds no data.
-type signal struct {
-	x *exchange
-	f frame
-}
-
-// signal sends f out of a share of its own, or refusals would take the upload from the work that could be done.
+// signal sends one frame that holds no data. Those have a share of their own, or refusals would take the upload from the work that could be done.
 func (e *Endpoint) signal(x *exchange, f frame) burst {
+	b := x.burst()
 	f = x.withToken(f)
-	size := wireBytes(kindAnswer.overhead()+f.encodedBytes(), x.addr)
-	return e.offer(upload.Work{Share: upload.Signals, Sender: x.work.Sender, Bytes: size}, &signal{x, f})
-}
-
-func (s *signal) resume(e *Endpoint, paid bool) burst {
-	b := s.x.burst()
-	if !paid {
+	if !e.outflow.Answer(e.now(), upload.Work{Share: upload.Signals, Sender: x.work.Sender, Bytes: b.wireBytes(&f)}) {
 		e.stats.Drops[DropOverBudget]++
 		return b
 	}
-	e.stamp(s.x, &s.f)
-	e.add(s.x, &b, s.f)
+	e.stamp(x, &f)
+	e.add(x, &b, f)
 	return b
 }
 

@@ -3,8 +3,6 @@ package transport
 import (
 	"slices"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/upload"
 )
 
 const (
@@ -78,20 +76,12 @@ func (e *Endpoint) nextBurst(c *call) burst {
 		c.addRequest(&b, now, silence)
 	}
 	c.planned, c.progress = b, false
-	work := upload.Work{Share: c.share, Own: true, Sender: uint64(c.code), Bytes: b.bytes()}
-	if e.outflow.Take(now, work) {
+	if e.outflow.Call(now, c.share, b.bytes(), c) {
 		return e.launch(c)
 	}
 	c.timer.stop()
 	c.queued = true
-	e.queue(work, c)
-	return burst{}
-}
-
-// resume leaves the sending to the calling goroutine.
-func (c *call) resume(*Endpoint, bool) burst {
-	c.queued, c.paid = false, true
-	c.timer.ring()
+	e.awaitTurns(now)
 	return burst{}
 }
 

@@ -32,7 +32,7 @@ const (
 	DropLate                      // answers no call in progress
 	DropReplay                    // repeats a request that is long finished, or copies a packet that was answered
 	DropOverBudget                // not even a refusal could be afforded, or the ceiling is reached
-	DropOverShare                 // its answer would have waited too long for the budget
+	DropOverShare                 // its share of the budget is short, or its sender has had enough of that
 	DropHandlersFull              // too many requests are running
 	DropSendFailed                // the socket refused a datagram
 	NumDrops          = iota

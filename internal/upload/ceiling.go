@@ -60,7 +60,7 @@ func (c *ceiling) wait(now time.Duration, share Share) time.Duration {
 	return ceilingSlot - now%ceilingSlot
 }
 
-// isFar reports whether the last span has held so little that a whole burst could still follow within the budget.
+// isFar reports whether the last span has held so little that the rest of the next could have half of the budget.
 func (c *ceiling) isFar(now time.Duration) bool {
-	return float64(c.used(now)) < (ceilingSpan-allBursts).Seconds()*c.bytesPerSecond
+	return float64(c.used(now)) < (usualCeiling-ceilingSpan/2).Seconds()*c.bytesPerSecond
 }

@@ -2,12 +2,20 @@ package upload
 
 import "time"
 
+const (
+	// pooled is a further burst for whichever share comes first.
+	pooled = 550 * ms
+	// mostBorrowed is how far a peer's own searches may run ahead of the budget. Half of the budget goes to repay
+	// that, so that the rest is never held up by the ceiling.
+	mostBorrowed = 5 * time.Second
+)
+
 // credit is what each share may send, in bytes. The budget flows to the shares that are not full, by their
 // percentages, and then to the pool. So what one leaves goes to the others, and no backlog takes another's burst.
 type credit struct {
 	bytesPerSecond float64
 	at             time.Duration
-	pool           float64
+	pool, borrowed float64
 	// spent is how far each share is from full. A message is paid for whole, so it can be more than the share holds.
 	spent [NumShares]float64
 }
@@ -19,6 +27,8 @@ func newCredit(bytesPerSecond float64) credit {
 func (c *credit) advance(now time.Duration) {
 	inflow := max(now-c.at, 0).Seconds() * c.bytesPerSecond
 	c.at = max(now, c.at)
+	repaid := min(c.borrowed, inflow/2)
+	c.borrowed, inflow = c.borrowed-repaid, inflow-repaid
 	for inflow > 0 {
 		hungry, first := 0.0, -1
 		for s, spent := range c.spent {
@@ -55,6 +65,15 @@ func (c *credit) spend(s Share, bytes float64) {
 	fromPool := min(bytes, c.pool)
 	c.pool -= fromPool
 	c.spent[s] += bytes - fromPool
+}
+
+// borrow reports whether bytes can be had ahead of the budget, and takes them.
+func (c *credit) borrow(bytes float64) bool {
+	if c.borrowed+bytes > c.bytesPerSecond*mostBorrowed.Seconds() {
+		return false
+	}
+	c.borrowed += bytes
+	return true
 }
 
 // rate is the bytes a second that a share can count on while it is short.

@@ -4,24 +4,32 @@ package upload
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
 const (
 	// shortestWait keeps a driver from waking for every few bytes.
-	shortestWait = 4 * time.Millisecond
-	// rankHalvings is how often the part of ranked work that is taken halves, on the way from no wait to a share's patience.
-	rankHalvings = 12
+	shortestWait = 4 * ms
+	// rankHalvings is how often the part of ranked work that is taken halves, while a share goes from short to empty.
+	rankHalvings = 4
 )
 
-// Scheduler divides an upload budget. T names work that waits.
+// Scheduler divides an upload budget. Answers go at once or never, since a caller who is kept waiting
+// asks again, and asks others. The peer's own calls wait their turn, and T names them.
 type Scheduler[T comparable] struct {
 	unlimited bool
 	credit    credit
 	ceiling   ceiling
-	queues    [NumShares]queue[T]
-	// promised is what Begin has let begin, and is not sent yet.
-	promised [NumShares]float64
+	recent    recent
+	calls     [NumShares][]call[T]
+	// claimed is the bytes of the calls that wait, and promised those that Begin has let begin and that are not sent yet.
+	claimed, promised [NumShares]float64
+}
+
+type call[T comparable] struct {
+	name  T
+	bytes int
 }
 
 // New returns a scheduler that has its whole burst. A negative budget is no limit.
@@ -38,110 +46,106 @@ func (s *Scheduler[T]) advance(now time.Duration) {
 		}
 	}
 	s.credit.advance(now)
+	s.recent.advance(now)
 }
 
-// Take pays for work that may go at once, and reports whether it may.
-func (s *Scheduler[T]) Take(now time.Duration, w Work) bool {
-	if s.unlimited {
-		return true
-	}
-	s.advance(now)
-	q := &s.queues[w.Share]
-	if _, before := q.place(w); before > 0 || !s.pay(now, w) {
-		return false
-	}
-	q.sent(w.Bytes)
-	return true
-}
-
-func (s *Scheduler[T]) pay(now time.Duration, w Work) bool {
-	bytes, left := float64(w.Bytes), s.credit.left(w.Share)
-	switch {
-	case !s.ceiling.hasRoom(now, w.Share, min(w.Bytes, largestDatagram)):
-		return false
-	case w.Share == Asking && s.ceiling.isFar(now):
-		// The deepest searches send several bursts' worth. What a quiet peer has not used covers that.
-		bytes = min(bytes, max(left, 0))
-	case left < s.needs(w):
-		return false
-	}
-	s.credit.spend(w.Share, bytes)
-	s.promised[w.Share] = max(s.promised[w.Share]-bytes, 0)
-	return true
-}
-
-// needs is the credit that work waits for. Were it sent on less, the small answers behind it would wait for its debt.
-func (s *Scheduler[T]) needs(w Work) float64 { return min(float64(w.Bytes), s.credit.depth(w.Share)) }
-
-// Admits reports whether work would have its turn within its share's patience. Asked before the work is done, it spares that too.
+// Admits reports whether an answer could go now. Asked before the work is done, it spares that too.
+//
+// An answer must leave as much credit as it takes, and as its sender has lately had. So when a share runs
+// short, the large answers and the heavy senders are turned away, and the small and the light do not notice.
 func (s *Scheduler[T]) Admits(now time.Duration, w Work) bool {
-	return w.Own || s.wait(now, w) <= terms[w.Share].patience
-}
-
-// AdmitsRank is Admits for work that has a rank, from 0 for the first to 1 for the last. The longer the wait, the
-// fewer ranks are taken, so peers that rank work alike and are alike short take the same work.
-func (s *Scheduler[T]) AdmitsRank(now time.Duration, share Share, rank float64) bool {
 	if s.unlimited {
 		return true
 	}
 	s.advance(now)
-	wait := s.credit.timeUntil(share, float64(s.queues[share].bytes))
-	return rank <= math.Exp2(-rankHalvings*float64(wait)/float64(terms[share].patience))
+	overdraft := s.credit.bytesPerSecond * terms[w.Share].overdraft.Seconds()
+	price := min(float64(2*w.Bytes+s.recent.had(w)), s.credit.depth(w.Share)+overdraft)
+	return s.credit.left(w.Share)+overdraft >= price && s.ceiling.wait(now, w.Share) == 0
 }
 
-func (s *Scheduler[T]) wait(now time.Duration, w Work) time.Duration {
+// Answer pays for an answer if it is admitted.
+func (s *Scheduler[T]) Answer(now time.Duration, w Work) bool {
+	admitted := s.Admits(now, w)
+	if admitted && !s.unlimited {
+		s.credit.spend(w.Share, float64(w.Bytes))
+		s.recent.note(w)
+	}
+	return admitted
+}
+
+// AdmitsRank is Admits for work that has a rank, from 0 for the first to 1 for the last. The shorter a
+// share, the fewer ranks are taken, so peers that rank work alike and are alike short take the same work.
+func (s *Scheduler[T]) AdmitsRank(now time.Duration, share Share, rank float64) bool {
+	s.advance(now)
+	return s.unlimited || rank <= math.Exp2(rankHalvings*(s.credit.left(share)/s.shortBelow(share)-1))
+}
+
+// Call pays for a call of our own that may go now. Otherwise it waits until Next names it.
+func (s *Scheduler[T]) Call(now time.Duration, share Share, bytes int, name T) (paid bool) {
 	if s.unlimited {
-		return 0
+		return true
 	}
 	s.advance(now)
-	return max(s.credit.timeUntil(w.Share, float64(s.queues[w.Share].bytesBefore(w))), s.ceiling.wait(now, w.Share))
+	if len(s.calls[share]) == 0 && s.pay(now, share, bytes) {
+		return true
+	}
+	s.calls[share] = append(s.calls[share], call[T]{name, bytes})
+	s.claimed[share] += float64(bytes)
+	return false
 }
 
-// Queue has work wait until Next returns its item.
-func (s *Scheduler[T]) Queue(now time.Duration, w Work, item T) {
-	sending := time.Duration(s.needs(w) / s.credit.rate(w.Share) * float64(time.Second))
-	s.queues[w.Share].add(w, item, now+2*terms[w.Share].patience+sending)
+func (s *Scheduler[T]) pay(now time.Duration, share Share, size int) bool {
+	bytes := float64(size)
+	switch {
+	case s.ceiling.wait(now, share) > 0:
+		return false
+	case s.timeUntilCall(share) == 0:
+		s.credit.spend(share, bytes)
+		s.promised[share] = max(s.promised[share]-bytes, 0)
+		return true
+	}
+	// The deepest searches send several bursts' worth.
+	return share == Asking && s.ceiling.isFar(now) && s.credit.borrow(bytes)
 }
 
-// Cancel takes back an item whose caller has given up.
-func (s *Scheduler[T]) Cancel(share Share, item T) {
-	q := &s.queues[share]
-	for i := range q.waiting {
-		if q.waiting[i].item == item {
-			q.remove(i)
-			return
-		}
+func (s *Scheduler[T]) timeUntilCall(share Share) time.Duration {
+	return s.credit.timeUntil(share, -s.credit.bytesPerSecond*terms[share].overdraft.Seconds())
+}
+
+// Cancel takes back a call that has been given up.
+func (s *Scheduler[T]) Cancel(share Share, name T) {
+	if i := slices.IndexFunc(s.calls[share], func(c call[T]) bool { return c.name == name }); i >= 0 {
+		s.remove(share, i)
 	}
 }
 
-// Next returns an item that has waited long enough. Either it has been paid for and must go,
-// or so many have gone before it that it is turned away after all.
-func (s *Scheduler[T]) Next(now time.Duration) (item T, paid, ok bool) {
+func (s *Scheduler[T]) remove(share Share, i int) {
+	s.claimed[share] -= float64(s.calls[share][i].bytes)
+	if s.calls[share] = slices.Delete(s.calls[share], i, i+1); len(s.calls[share]) == 0 {
+		s.calls[share] = nil
+	}
+}
+
+// Next pays for a call whose turn has come, and names it.
+func (s *Scheduler[T]) Next(now time.Duration) (name T, ok bool) {
 	s.advance(now)
-	for share := range s.queues {
-		q := &s.queues[share]
-		if len(q.waiting) > 0 && s.pay(now, q.waiting[0].Work) {
-			w := q.remove(0)
-			q.sent(w.Bytes)
-			return w.item, true, true
+	for share := range Share(NumShares) {
+		if calls := s.calls[share]; len(calls) > 0 && s.pay(now, share, calls[0].bytes) {
+			name = calls[0].name
+			s.remove(share, 0)
+			return name, true
 		}
 	}
-	for share := range s.queues {
-		q := &s.queues[share]
-		if i := q.overdue(now); i >= 0 {
-			return q.remove(i).item, false, true
-		}
-	}
-	return item, false, false
+	return name, false
 }
 
-// Pause is how long Next will have nothing, unless more work is queued. It reports false if nothing waits.
+// Pause is how long Next will have nothing, unless more calls are made. It reports false if none waits.
 func (s *Scheduler[T]) Pause(now time.Duration) (pause time.Duration, waiting bool) {
 	s.advance(now)
 	pause = ceilingSlot
-	for i := range s.queues {
-		if share := Share(i); len(s.queues[share].waiting) > 0 {
-			pause, waiting = min(pause, max(s.credit.timeUntil(share, s.needs(s.queues[share].waiting[0].Work)), s.ceiling.wait(now, share))), true
+	for share := range Share(NumShares) {
+		if len(s.calls[share]) > 0 {
+			pause, waiting = min(pause, max(s.timeUntilCall(share), s.ceiling.wait(now, share))), true
 		}
 	}
 	return max(pause, shortestWait), waiting
@@ -154,28 +158,25 @@ func (s *Scheduler[T]) Begin(now time.Duration, share Share, bytes int) time.Dur
 		return 0
 	}
 	s.advance(now)
-	if wait := max(s.credit.timeUntil(share, s.claimed(share)), s.ceiling.wait(now, share)); wait > 0 {
+	if wait := max(s.credit.timeUntil(share, s.claimed[share]+s.promised[share]), s.ceiling.wait(now, share)); wait > 0 {
 		return max(wait, shortestWait)
 	}
 	s.promised[share] += float64(bytes)
 	return 0
 }
 
-// claimed is the bytes that a share is already bound to send.
-func (s *Scheduler[T]) claimed(share Share) float64 {
-	return float64(s.queues[share].bytes) + s.promised[share]
-}
-
 // Affords reports whether some bytes could all go at once.
 func (s *Scheduler[T]) Affords(now time.Duration, share Share, bytes int) bool {
 	s.advance(now)
-	return s.unlimited || s.credit.left(share)-s.claimed(share) >= float64(bytes)
+	return s.unlimited || s.credit.left(share)-s.claimed[share]-s.promised[share] >= float64(bytes)
 }
 
-// Short reports whether a share is using more than it gets, so that work will soon have to wait.
+// Short reports whether a share is using more than it gets, so that work will soon be turned away.
 func (s *Scheduler[T]) Short(now time.Duration, share Share) bool {
-	return !s.Affords(now, share, int(s.credit.depth(share)/2)) || !s.unlimited && s.ceiling.wait(now, share) > 0
+	return !s.Affords(now, share, int(s.shortBelow(share))) || !s.unlimited && s.ceiling.wait(now, share) > 0
 }
+
+func (s *Scheduler[T]) shortBelow(share Share) float64 { return s.credit.depth(share) / 2 }
 
 // Clears reports whether a datagram that has been paid for fits under the ceiling, and if so counts it as leaving.
 func (s *Scheduler[T]) Clears(now time.Duration, share Share, bytes int) bool {

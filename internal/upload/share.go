@@ -27,34 +27,28 @@ var terms = [NumShares]struct {
 	percent float64
 	// burst is what it can send at once whatever the others have done, as time at the budget's rate.
 	burst time.Duration
-	// patience is the longest that an answer may expect to wait. After that its caller has turned to others.
-	patience time.Duration
+	// overdraft is how far its answers may run into debt, because a lease or work already done depends on them.
+	overdraft time.Duration
 }{
-	Upkeep:   {18, 100 * ms, 1000 * ms},
-	Asking:   {18, 250 * ms, 0},
-	Pages:    {24, 200 * ms, 200 * ms},
-	Crowds:   {4, 60 * ms, 100 * ms},
-	Relaying: {7, 90 * ms, 400 * ms},
-	Posting:  {6, 100 * ms, 0},
-	Guiding:  {5, 70 * ms, 200 * ms},
-	Storing:  {9, 100 * ms, 1000 * ms},
-	Vital:    {4, 10 * ms, 1000 * ms},
-	Needed:   {2, 5 * ms, 1000 * ms},
-	Spare:    {0.5, 5 * ms, 1000 * ms},
-	Signals:  {2.5, 10 * ms, 200 * ms},
+	Upkeep:   {15, 100 * ms, 200 * ms},
+	Asking:   {15, 200 * ms, 0},
+	Pages:    {20, 300 * ms, 0},
+	Crowds:   {7, 100 * ms, 0},
+	Relaying: {7, 120 * ms, 0},
+	Posting:  {8, 100 * ms, 0},
+	Guiding:  {6, 70 * ms, 0},
+	Storing:  {10, 100 * ms, 300 * ms},
+	Vital:    {4, 20 * ms, 0},
+	Needed:   {2, 10 * ms, 0},
+	Spare:    {1, 10 * ms, 0},
+	Signals:  {5, 20 * ms, 0},
 }
 
-const (
-	ms = time.Millisecond
-	// pooled is a further burst for whichever share comes first, and allBursts the sum of them all.
-	pooled, allBursts = 700 * ms, 1700 * ms
-)
+const ms = time.Millisecond
 
-// Work is something to be sent.
+// Work is an answer to be sent.
 type Work struct {
 	Share Share
-	// Own work is this peer's. It waits for as long as its caller does, and is never turned away.
-	Own bool
 	// Sender is who asked for it. Senders divide a share evenly.
 	Sender uint64
 	// Topic, if set, makes all who ask for it count as one sender, so that a crowd leaves room for other readers.

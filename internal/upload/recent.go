@@ -1,0 +1,58 @@
+package upload
+
+import "time"
+
+// halfLife is how fast what a sender has had is forgotten.
+const halfLife = 350 * ms
+
+// recent is the bytes that each sender and topic has lately had, in bounded room. Each is
+// counted in two rows and judged by the lesser, so that few answer for another's flood.
+type recent struct {
+	rows   [2][256]uint32
+	halved time.Duration // in half lives
+}
+
+func (r *recent) advance(now time.Duration) {
+	halvings := now/halfLife - r.halved
+	if halvings <= 0 {
+		return
+	}
+	r.halved += halvings
+	for row := range r.rows {
+		for i := range r.rows[row] {
+			r.rows[row][i] >>= halvings
+		}
+	}
+}
+
+func (r *recent) cells(share Share, key uint64) (a, b *uint32) {
+	const golden = 0x9e3779b97f4a7c15
+	hash := (key*NumShares + uint64(share)) * golden
+	return &r.rows[0][uint8(hash>>56)], &r.rows[1][uint8(hash>>48)]
+}
+
+func (r *recent) of(share Share, key uint64) int {
+	a, b := r.cells(share, key)
+	return int(min(*a, *b))
+}
+
+func (r *recent) add(share Share, key uint64, bytes int) {
+	a, b := r.cells(share, key)
+	*a, *b = *a+uint32(bytes), *b+uint32(bytes)
+}
+
+// had is what counts against some work.
+func (r *recent) had(w Work) int {
+	if w.Topic == 0 {
+		return r.of(w.Share, w.Sender)
+	}
+	return max(r.of(w.Share, w.Sender), r.of(w.Share, w.Topic))
+}
+
+func (r *recent) note(w Work) {
+	// One who comes again and again is no crowd, and must not use up what a topic's other readers get.
+	if w.Topic != 0 && r.of(w.Share, w.Sender) < w.Bytes/2 {
+		r.add(w.Share, w.Topic, w.Bytes)
+	}
+	r.add(w.Share, w.Sender, w.Bytes)
+}
