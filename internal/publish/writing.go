@@ -99,6 +99,7 @@ func (w *writing) run(ctx context.Context) hop {
 	}
 	close(w.finished)
 	round.Linger()
+	thrifty := w.delivery.thrifty
 	w.lingering.Go(func() {
 		defer end()
 		if !h.saved {
@@ -108,6 +109,7 @@ func (w *writing) run(ctx context.Context) hop {
 		for more := true; more; more = round.Waiting() && round.Next() {
 			w.noteAcks(w.delivery, quorum.Agreeing(round.Answers(), comesTo(wire.Stored)))
 		}
+		w.spread(round, thrifty)
 	})
 	return hop{saved: h.saved, onward: h.onward}
 }

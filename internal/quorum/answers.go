@@ -103,10 +103,23 @@ func (r *Round[T]) Surprising(answers []Answer[T]) bool {
 	return known <= ring.Quorum
 }
 
-// Bare reports whether no more than a quorum of answers are from the five that the contacts name. Three
-// hostile replicas can bring in any number of others.
+// Bare reports whether no more than a quorum of answers are from the five that the contacts name, or once
+// a read is Late from those and their standbys. Three hostile replicas can bring in any number of others.
 func (r *Round[T]) Bare(answers []Answer[T]) bool {
-	return Count(answers, func(a Answer[T]) bool { return r.roster.routed(a.From, ring.Replicas) >= enoughPoints }) <= ring.Quorum
+	holders := ring.Replicas
+	if r.late {
+		holders = overlay.RoutePeers
+	}
+	return Count(answers, func(a Answer[T]) bool { return r.roster.routed(a.From, holders) >= enoughPoints }) <= ring.Quorum
+}
+
+// AwaitsMore reports whether a read's replicas, or the standbys after them, have yet to have their time to answer.
+func (r *Round[T]) AwaitsMore() bool {
+	if !r.late || !r.Waiting() {
+		return r.Waiting()
+	}
+	r.WakeAt(r.standbysDue)
+	return time.Now().Before(r.standbysDue)
 }
 
 // Unable counts the replicas that have said that they do not serve, or whose answers are useless.

@@ -95,7 +95,9 @@ type Round[T any] struct {
 	busy bool
 	// wide is set once the standbys are to be asked, and late once they count.
 	wide, late bool
-	asked      []*respondent[T]
+	// standbysDue is when those that were asked at that moment are late in turn.
+	standbysDue time.Time
+	asked       []*respondent[T]
 }
 
 type respondent[T any] struct {
@@ -175,6 +177,7 @@ func (r *Round[T]) Next() bool {
 	case <-r.standbys.C:
 		// Peers that answer or are busy show that the routes are not what is wrong.
 		stale := len(r.roster.words) <= 1 && !r.busy
+		r.standbysDue = time.Now().Add(r.timeToAnswer())
 		if r.late = r.Standbys && len(r.followed) > 0; r.late && !r.overloaded() || stale && (r.late || !r.Standbys) {
 			r.askStandbys()
 		}

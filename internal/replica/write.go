@@ -68,7 +68,8 @@ func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Re
 	if !summons.Summoned(ctx) && !r.intake.take(rankOf(record, r.recent(posting.FirstAt(record.Order())), r.Clock.Now()), bytes) {
 		return wire.Reply[wire.Written]{}, transport.ErrSilent
 	}
-	if !before.Writes {
+	// A member without a lease keeps the record all the same. Its fellows may be denying it one, and dropping what they acknowledge.
+	if !before.Writes && !before.Set.Has(r.self) {
 		return reply(before, named, false, wire.Written{}), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
@@ -76,7 +77,7 @@ func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Re
 	written, err := run(ctx)
 	// The role is checked again after the sync: the set may have been retired meanwhile.
 	after := r.RoleAt(at)
-	return reply(after, named, after.Writes, written), err
+	return reply(after, named, before.Writes && after.Writes, written), err
 }
 
 // consider says what would become of a record of some order in the shard, short of its checks.

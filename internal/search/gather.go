@@ -158,8 +158,8 @@ func (g *gather) makeDo(got gathered) bool {
 		patience = max(g.Endpoint.LateRTT(), minHedge)
 	case got.full && !got.doubtful && got.contested:
 		patience = typical / 2 // the proofs take two round trips, and one more page may spare them
-	case got.full && !got.doubtful && got.meagre:
-		return g.round.Late() || !g.round.Waiting()
+	case got.full && !got.doubtful && got.bare:
+		return !g.round.AwaitsMore()
 	case !g.round.Late() && g.refusals.Load() < int32(fullPages-btoi(g.crowded)) && !g.waited(typical/2), g.askForRecords():
 		return false
 	case !g.askedForRecords.IsZero():

@@ -31,8 +31,8 @@ type gathered struct {
 	contested bool
 	// surprising says that no page agrees with the contacts about the replicas, so that another is worth a wait.
 	surprising bool
-	// meagre says that the quorum is a bare one, of which a page has nothing or less than the others, so that a fourth is worth a wait.
-	meagre bool
+	// bare says that only three replicas have answered. They may agree to hide a post, so a fourth is worth a wait.
+	bare bool
 	// relayed says that the page is from relays, and so stands for all of the term's shards.
 	relayed    bool
 	floor      posting.ID
@@ -106,8 +106,8 @@ func (g *gather) mergeAnswers(answers []quorum.Answer[wire.Page]) gathered {
 	}
 	got.relayed = answers[0].Relay
 	got.surprising = g.round.Surprising(answers)
-	got.meagre = g.round.Bare(answers) && slices.ContainsFunc(heard, g.meagre)
-	got.good, got.responders = got.full && !doubtful && !got.contested && !got.surprising && !got.meagre, respondersOf(answers)
+	got.bare = !got.relayed && g.round.Bare(answers)
+	got.good, got.responders = got.full && !doubtful && !got.contested && !got.surprising && !got.bare, respondersOf(answers)
 	return got
 }
 
@@ -168,12 +168,6 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 // to be asked for it. Hearing it out costs a liar's round trip at most, and defeats even three withholders.
 func (g *gather) dissents(p rankedPage) bool {
 	return !p.Repeat && g.lacksDue(p) && g.matchesAbove(p.floor) < g.wanted
-}
-
-// meagre reports whether a replica's page lists nothing, or fewer due matches than the pool has in its span.
-func (g *gather) meagre(p rankedPage) bool {
-	listed, due := len(p.Body.Records)+len(p.Body.Refs), lower(g.read.High, posting.LastAt(g.dueUpTo()))
-	return !p.Relay && len(p.Body.Handovers) == 0 && (listed == 0 || listed < g.matchesBetween(p.floor, due))
 }
 
 func (g *gather) lacksDue(p rankedPage) bool { return p.floor != higher(p.Body.Floor, g.read.Low) }
