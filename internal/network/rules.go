@@ -53,7 +53,8 @@ type Rules struct {
 	// Sparse keeps even a small network's tables partial, so that it routes as a large one does.
 	Sparse bool
 	// Far and Wide give a small network the costs of a full one, to measure them. With Far a peer's own
-	// table spares it as few lookups, and with Wide the table holds as many members.
+	// table spares it as few lookups, and with Wide the table holds as many members. With both, a position's
+	// lookups are divided among as many contacts.
 	Far, Wide bool
 }
 

@@ -57,7 +57,15 @@ func contactReach(rules network.Rules, size float64) uint64 {
 	if size <= wholeUpTo(rules)*3/4 {
 		return halfRing
 	}
-	return uint64((1.5*math.Sqrt(size) - RoutePeers/2) / size * ringSize)
+	return uint64(min(contactsOfAPlace(rules, size)/2-RoutePeers/2, size/2) / size * ringSize)
+}
+
+// contactsOfAPlace is the number of members among which the lookups of one position are divided.
+func contactsOfAPlace(rules network.Rules, size float64) float64 {
+	if rules.Wide && size < fullSize {
+		return min(3*math.Sqrt(fullSize), size)
+	}
+	return 3 * math.Sqrt(size)
 }
 
 // contacts are spread evenly round the ring.

@@ -204,11 +204,11 @@ func (o *Overlay) storing() bool { return o.reach.verdict.stores() && o.table.lo
 
 func (o *Overlay) currentView() *View {
 	if !o.storing() {
-		return &View{Gap: 1 / o.size()}
+		return &View{Gap: 1 / o.size(), Contacts: contactsOfAPlace(o.cfg.Rules, o.size())}
 	}
 	if o.view == nil {
 		members := slices.AppendSeq(make([]Member, 0, len(o.table.live)), o.table.members)
-		o.view = &View{Members: members, Arc: o.table.arc(), Gap: 1 / o.table.size()}
+		o.view = &View{Members: members, Arc: o.table.arc(), Gap: 1 / o.table.size(), Contacts: contactsOfAPlace(o.cfg.Rules, o.table.size())}
 	}
 	return o.view
 }

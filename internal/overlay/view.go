@@ -18,6 +18,8 @@ type View struct {
 	Members []Member // live, sorted by Pos; this peer is among them only while it is a member
 	Arc     ring.Arc // the part of the ring in which Members is complete
 	Gap     float64  // the mean share of the ring between two members
+	// Contacts is the number of members among which the lookups of one position are divided.
+	Contacts float64
 }
 
 // Covers reports whether the view can name the replicas and standbys of pos.

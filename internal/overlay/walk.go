@@ -253,10 +253,14 @@ func (rt *router) candidates(pos ring.Position, hurried bool) []transport.Peer {
 		}
 		list = append(list, r)
 	}
-	for _, c := range rt.contacts.near(pos, minContacts) {
+	contacts, around := rt.contacts.near(pos, minContacts), rt.near.around(pos, closerPeers)
+	if rt.cfg.Rules.Wide && rt.tooFar(pos) {
+		contacts, around = pick(rt.rng, rt.contacts.near(pos, max(int(reach/spacing(rt.near.size())), minContacts)), minContacts), nil
+	}
+	for _, c := range contacts {
 		add(c.Member, c.rtt, c.state, now < c.busyUntil)
 	}
-	if around := rt.near.around(pos, closerPeers); len(around) > 0 {
+	if len(around) > 0 {
 		unknownRTT := 2 * rt.ep.TypicalRTT()
 		for _, m := range pick(rt.rng, around, closerPeers) {
 			add(m, unknownRTT, healthy, false)

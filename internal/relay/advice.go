@@ -80,9 +80,9 @@ func (r *Relay) sheds(home ring.Position, anyWillDo bool) bool {
 	return (place.holder || place.root && anyWillDo) && draw > holderLookups || anyWillDo && headroom < contactHeadroom && draw > contactLookups
 }
 
-// contacts is the number of members among which a position's lookups seem to be divided. About three times
-// the square root of all members can be its contacts, but peers favour the quick ones, who see twice their share.
-func contacts(view *overlay.View) float64 { return max(1.5/math.Sqrt(view.Gap), minRelayNetwork/2) }
+// contacts is the number of members among which a position's lookups seem to be divided.
+// Peers favour the quick ones, who see twice their share.
+func contacts(view *overlay.View) float64 { return max(view.Contacts/2, minRelayNetwork/2) }
 
 // perSighting is the number of searches that one lookup here stands for. In a strained network
 // readers ask fewer contacts and stop favouring the quick ones, so that each sees half as many.
