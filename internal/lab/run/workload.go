@@ -14,7 +14,7 @@ func newWorkload(c *Config, rules network.Rules) (*workload.Workload, error) {
 	config := workload.Config{
 		Seed: s.Seed, Peers: s.Peers, Load: s.Load, From: s.TrafficFrom(), Duration: s.For, Epoch: c.Epoch, Corpus: c.Corpus,
 		Network: rules.ID(), Work: s.Work, PostsPerPeer: s.Data, Imports: s.Import,
-		Events: events(s), Words: s.Words, Surges: s.Surges, Comb: s.Comb,
+		Events: events(s), Words: s.Words, Surges: s.Surges, BareSurges: s.BareSurges, Comb: s.Comb,
 		Operators: workload.Operators{Either: s.Either, Among: s.Among, Alone: s.Alone, Followed: s.Followed},
 	}
 	if config.Epoch.IsZero() {

@@ -83,6 +83,7 @@ type Settings struct {
 	Burst                bool
 
 	Surges                         []Surge
+	BareSurges                     bool
 	Comb                           int
 	Handovers                      []string
 	HostileReplicas, HostileRelays int
@@ -159,6 +160,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(share{&s.Alone, 1}, "authors-alone", "share of ordinary searches that are for the followed authors' posts, without a word")
 	f.Var(count{&s.Followed}, "followed", "authors in such a search")
 	f.Var(surges{&s.Surges}, "surges", "extra searches and short posts a second for words or hashtags, as TERM FROM TO SEARCHES POSTS, with commas; or none")
+	f.Var(toggle{&s.BareSurges}, "bare-surges", "their posts and searches have no other word, so that a small network can carry one term's full-size rate")
 	f.Var(count{&s.Comb}, "comb", "backdated posts, deletes and searches by date, a second, on the terms of long lists and surges")
 	f.Var(list{&s.Handovers}, "handovers", "the kinds of hand-over, of ranges and lanes, that those terms must make; faults then wait for one and strike its shards")
 	f.Var(count{&s.HostileReplicas}, "hostile-replicas", "hostile replicas in the home of one of those terms, and in every twelve members from there on")

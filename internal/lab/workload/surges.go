@@ -57,7 +57,7 @@ func (w *Workload) surgeEvents() (events []history.Event) {
 func (g *generator) surgeStreams(s scenario.Surge) []stream {
 	search := func(time.Duration) Request {
 		if g.r.IntN(4) == 0 {
-			return g.page(Search, s.Term+" "+g.surgeWord())
+			return g.page(Search, s.Term+g.secondWord())
 		}
 		return g.page(Search, s.Term)
 	}
@@ -65,10 +65,15 @@ func (g *generator) surgeStreams(s scenario.Surge) []stream {
 	return []stream{g.poisson(float64(s.Searches), s.From, s.To, search), g.poisson(float64(s.Posts), s.From, s.To, publish)}
 }
 
-func (g *generator) surgeWord() string { return word(g.r.IntN(surgeWords)) }
+func (g *generator) secondWord() string {
+	if g.cfg.BareSurges {
+		return ""
+	}
+	return " " + word(g.r.IntN(surgeWords))
+}
 
 func (g *generator) shortPost(term string) Request {
-	return Request{Kind: Publish, Author: g.ownAuthor(g.Authors()), Text: term + " " + g.surgeWord()}
+	return Request{Kind: Publish, Author: g.ownAuthor(g.Authors()), Text: term + g.secondWord()}
 }
 
 // comb makes a request that goes into a busy term's past, where its hand-overs are.
@@ -94,7 +99,7 @@ func (g *generator) comb(at time.Duration) Request {
 	}
 	request := Request{Kind: Search, Query: term, Pages: 1 + g.r.IntN(combedPages), Age: age}
 	if g.r.IntN(4) == 0 {
-		request.Query += " " + g.surgeWord()
+		request.Query += g.secondWord()
 	}
 	if g.r.IntN(2) == 0 {
 		request.Span = 1 + time.Duration(g.r.Int64N(int64(reach/20)))

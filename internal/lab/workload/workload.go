@@ -47,6 +47,8 @@ type Config struct {
 	LongLists []LongList
 	Bursts    []Burst
 	Surges    []scenario.Surge
+	// BareSurges leaves the second word out of their posts and searches.
+	BareSurges bool
 	// Comb is backdated posts, deletes of past posts and searches by date, a second, on the busy terms.
 	Comb int
 	// ProfileRate is profile updates a second in the whole network. Zero means
