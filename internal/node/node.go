@@ -16,6 +16,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/notice"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
@@ -38,6 +39,7 @@ type Node struct {
 
 	client    quorum.Client
 	reader    *search.Reader
+	crier     *notice.Crier
 	relay     *relay.Relay
 	publisher *publish.Publisher
 	// replica is nil on a client-only peer.
@@ -126,7 +128,8 @@ func (n *Node) start(ctx context.Context) error {
 		n.checkSeeds(where.lookUpSeeds)
 	}
 	n.reader = search.New(search.Config{Client: &n.client, Store: cfg.Store, Verifier: verifier, Rand: shared, Muted: n.muted.has})
-	n.relay = relay.New(relay.Config{Client: &n.client, Reader: n.reader, Verifier: verifier, Rand: shared})
+	n.crier = notice.New(notice.Config{Client: &n.client, Key: self.key, Network: n.rules.ID(), Now: n.clock.Now, Rand: shared})
+	n.relay = relay.New(relay.Config{Client: &n.client, Notices: n.crier, Reader: n.reader, Verifier: verifier, Rand: shared})
 	n.reader.MayMissCrowd = n.relay.MayMissCrowd
 	assembled := make(chan struct{})
 	defer close(assembled)
@@ -152,10 +155,11 @@ func (n *Node) start(ctx context.Context) error {
 		return err
 	}
 	n.relay.Serve()
+	n.crier.Serve()
 	n.court = summons.Open(summons.Config{Endpoint: n.client.Endpoint, Overlay: n.client.Overlay, Key: self.key, Verify: cfg.Verify})
 	n.replica, err = replica.Start(replica.Config{
 		Client: &n.client, Key: self.key, Rules: n.rules, Store: cfg.Store, Clock: n.clock, Verifier: verifier,
-		Log: cfg.Log, Rand: shared, NewPeer: isNew, Courier: n.publisher, Find: n.reader.Find, Sample: n.reader.Sample.Add,
+		Log: cfg.Log, Rand: shared, NewPeer: isNew, Courier: n.publisher, Notices: n.crier, Find: n.reader.Find, Sample: n.reader.Sample.Add,
 	})
 	return err
 }
@@ -184,6 +188,9 @@ func (n *Node) stop() error {
 	}
 	if n.replica != nil {
 		n.replica.Close()
+	}
+	if n.crier != nil {
+		n.crier.Close()
 	}
 	if n.publisher != nil {
 		n.publisher.Close()

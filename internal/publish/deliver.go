@@ -28,8 +28,8 @@ const (
 	// maxRedirects bounds a chain of hand-overs, and maxRivals those that a tombstone follows side by side.
 	maxRedirects = 16
 	maxRivals    = 4
-	// A contact can make a post wait while its term gains lanes, but not for long, since it may be lying.
-	holdPause, maxHolds = 700 * time.Millisecond, 3
+	// After so many false hints the home is asked itself. No other failure sends a writer there, or a slow lane would swamp it.
+	maxRefuted = 2
 	// maxLaneTries is how often a post is tried at a lane before its way there is checked.
 	maxLaneTries = 4
 	// After this many divided rounds a hand-over is not about to spread. Readers read its parent too, so the record may stay there.
@@ -41,14 +41,12 @@ const (
 // delivery is the writing of a record to one term. Publisher.mu guards replicas and acked.
 type delivery struct {
 	term shard.Term
-	// direct is set while the last hint has failed, so that the home is asked itself.
-	direct bool
+	// refuted counts the tries in a row at which a lane has denied a contact's hint.
+	refuted int
 	// lane is where the last try led, so that a backlog does not swamp the term's contacts, and laneTries counts the tries there.
 	lane       shard.Shard
 	laneHinted bool
 	laneTries  int
-	// holds counts the times that a contact has had the record wait.
-	holds int
 	// divided counts the rounds that a minority's hand-over has spoilt at one shard.
 	divided   int
 	dividedAt shard.Shard
@@ -180,9 +178,10 @@ func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, 
 			}
 			d.divided++
 		}
-		if h.held {
-			d.holds++
-			return quorum.Sleep(ctx, holdPause<<(d.holds-1)) && follow(to, hinted, depth)
+		if h.unconfirmed {
+			d.refuted++
+		} else if !h.hinted {
+			d.refuted = 0
 		}
 		admitted = admitted && !h.notAdmitted
 		if depth == 1 && record.Kind == posting.Post && to.LaneBits > 0 && !h.unconfirmed {
@@ -194,8 +193,6 @@ func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, 
 				break
 			}
 			if h.saved = follow(to.Child(handover, record.ID.Order()), h.hinted, depth+1); !h.saved {
-				// Hints come back after one try, or a hot term's home would keep every writer that a lane once failed.
-				d.direct = h.hinted
 				break
 			}
 		}

@@ -37,8 +37,6 @@ type hop struct {
 	// onward are the hand-overs to follow. hinted says that they are only a contact's word.
 	onward []shard.Handover
 	hinted bool
-	// held says that a contact has asked for a pause.
-	held bool
 }
 
 // writing is one round at one shard. A replica is sent the record once, and only offers after that.
@@ -76,16 +74,16 @@ func (w *writing) run(ctx context.Context) hop {
 	detach := context.AfterFunc(ctx, cancel)
 	w.stumbled, w.finished = make(chan struct{}), make(chan struct{})
 	w.stumble = sync.OnceFunc(func() { close(w.stumbled) })
-	hints := w.write.Shard.IsHome() && !w.delivery.direct && w.subject.Kind == posting.Post
+	hints := w.write.Shard.IsHome() && w.delivery.refuted < maxRefuted && w.subject.Kind == posting.Post
 	how := overlay.RouteOptions{Class: transport.Publish, Sparing: true}
-	if hints && w.Verifier.Now().Sub(w.subject.ID.Time()) < time.Minute {
+	if hints {
 		how.Note = wire.EncodeNote(wire.Errand{Write: w.subject.ID.Order()})
 	}
 	routes := w.Overlay.Route(lasting, w.write.Shard.Position(), how)
 	await(lasting, w.ticket.granted)
 	limited, stop := context.WithTimeout(lasting, quorum.RoundTime)
 	round := quorum.Start(limited, w.Client, routes, w.ask)
-	h := w.follow(round, hints)
+	h := w.follow(round, routes, hints)
 	w.delivery.swamped = round.Swamped() && w.ticket.isGranted() // a round without an admission has asked nothing of them
 	end := func() {
 		round.Close()
@@ -130,7 +128,7 @@ func leaveWithDissenters(round *quorum.Round[wire.Written], followed shard.Hando
 }
 
 // follow takes a round's answers until they come to something.
-func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) {
+func (w *writing) follow(round *quorum.Round[wire.Written], routes <-chan overlay.Route, hints bool) (h hop) {
 	usable := func(offered []shard.Handover) []shard.Handover {
 		return slices.DeleteFunc(shard.Covering(offered, w.write.Shard.OrderOf(w.subject.ID)), func(h shard.Handover) bool { return !w.write.Shard.Allows(h) })
 	}
@@ -140,14 +138,15 @@ func (w *writing) follow(round *quorum.Round[wire.Written], hints bool) (h hop) 
 				advice := wire.DecodeNote[wire.Advice](route.Note)
 				// A liar could choose, among ranges of any depth, one whose replicas are hostile.
 				lanes := slices.DeleteFunc(advice.Lanes, func(h shard.Handover) bool { return h.LaneBits == 0 })
-				h.onward, h.held = usable(lanes), advice.Hold && w.delivery.holds < maxHolds
+				h.onward = usable(lanes)
 				h.hinted = len(h.onward) > 0
 			}
-			return h.hinted || h.held
+			// A contact that has missed the notice sends nobody to the home, if another's answer is here.
+			return h.hinted || round.Asked() == 0 && len(routes) > 0
 		}
 	}
 	settled := func(a written) bool { return a.Body.Outcome != wire.Wanted }
-	for repeated := (time.Time{}); round.Next() && !h.hinted && !h.held; {
+	for repeated := (time.Time{}); round.Next() && !h.hinted; {
 		answers := round.Answers()
 		stored := quorum.Agreeing(answers, comesTo(wire.Stored))
 		w.noteAcks(w.delivery, stored)

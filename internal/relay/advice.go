@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/notice"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -17,15 +18,11 @@ import (
 // Rates are searches or new posts a second, in the whole network.
 const (
 	// relayedAbove is the rate of one query that five replicas should not carry.
-	relayedAbove = 12
+	relayedAbove = notice.CrowdRate
 	// From shieldedAbove on, routes leave the replicas out, because even the stragglers would swamp them.
 	shieldedAbove = 30
 	// liveAbove is the rate of posts that fills a page before any is due.
 	liveAbove = 14
-	// hintedAbove is the rate of posts at which a contact looks for a term's lanes.
-	hintedAbove = 24
-	// Writers are held back once they offer heldAbove times what a term can take.
-	heldAbove = 4
 
 	// A contact that itself sees a query flareAbove times a second relays it for flareLasts, while the tree warms up.
 	flareAbove = 3
@@ -43,7 +40,7 @@ const (
 	writePaths = 2
 )
 
-// anyQuery stands for all of a shard's queries together. search.QueryOf gives only odd numbers.
+// anyQuery stands for all of a shard's queries together. wire.QueryOf gives only odd numbers.
 const anyQuery = 2
 
 // Advise is what this peer, as somebody's contact, adds to a route. A term's contacts each see a
@@ -62,7 +59,7 @@ func (r *Relay) Advise(from transport.Peer, home ring.Position, note []byte) (re
 	} else if omitPeers = r.adviseReader(&advice, from, home, errand.Query); from.ID != r.Endpoint.ID() && r.sheds(home, omitPeers) {
 		return nil, true
 	}
-	if len(advice.Counts)+len(advice.Lanes) == 0 && !advice.Relayed() && !advice.Crowded && !advice.Hold {
+	if len(advice.Counts)+len(advice.Lanes) == 0 && !advice.Relayed() && !advice.Crowded {
 		return nil, false
 	}
 	return wire.EncodeNote(advice), omitPeers
@@ -90,19 +87,17 @@ func (r *Relay) perSighting() float64 {
 	return contacts(r.Overlay.View()) / search.Paths * float64(1+btoi(r.Endpoint.Strained()))
 }
 
+// searchesFor is a query's rate. What its replicas have counted stands until this peer has seen enough to judge for itself.
+func (r *Relay) searchesFor(home ring.Position, query uint32) float64 {
+	perSighting := r.perSighting()
+	return max(r.heat.peek(topic{home, query})*perSighting, r.Notices.Crowd(home, query, 2*maxSightings*perSighting))
+}
+
 func (r *Relay) adviseWriter(advice *wire.Advice, from transport.Peer, home ring.Position, order uint64) (omitPeers bool) {
-	posts := r.heat.note(topic{home: home}, from.ID, math.Inf(1)).rate * contacts(r.Overlay.View()) / writePaths
-	known := r.outlines.peek(home)
-	capacity := capacityOf(known, r.Verifier.Now())
-	switch {
-	case posts > 2*capacity:
-		r.refreshOutline(home, pressing)
-	case posts >= hintedAbove:
-		r.refreshOutline(home, relaxed)
+	if order > posting.OrderAt(r.Verifier.Now().Add(-search.NotYetDue)) {
+		r.heat.note(topic{home: home}, from.ID, math.Inf(1))
 	}
-	covering := shard.Covering(known.Lanes, order)
-	advice.Lanes = covering[:min(len(covering), 1)]
-	advice.Hold = posts > heldAbove*capacity && r.Rand.Float64()*posts > heldAbove/2*capacity
+	advice.Lanes = shard.Covering(r.Notices.Lanes(home), order)
 	// Without the replicas the reply is so small that it is sent however short the upload.
 	return len(advice.Lanes) > 0
 }
@@ -114,19 +109,22 @@ func (r *Relay) adviseReader(advice *wire.Advice, from transport.Peer, home ring
 	young := known.AsOf.IsZero() || known.Since > posting.OrderAt(r.Verifier.Now().Add(-youngFor))
 	outlined := crowd >= search.SwampedAbove || crowd >= relayedAbove && young
 	if outlined {
-		r.refreshOutline(home, current)
+		r.refreshOutline(home)
 	}
+	lanes := shard.Covering(r.Notices.Lanes(home), posting.OrderAt(r.Verifier.Now()))
 	if query != 0 {
 		seen := r.heat.note(topic{home, query}, from.ID, relayedAbove/perSighting)
-		if searches := seen.rate * perSighting; searches >= relayedAbove && r.adviseRelays(advice, home, reachFor(searches, view.Gap)) {
+		if searches := r.searchesFor(home, query); searches >= relayedAbove && r.adviseRelays(advice, home, reachFor(searches, view.Gap)) {
 			advice.Flare = seen.hotFor < flareLasts && seen.rate >= flareAbove && !r.placeAt(home).holder
-			advice.Live = !advice.Flare && r.heat.peek(topic{home: home})*contacts(view)/writePaths >= liveAbove
+			advice.Live = !advice.Flare && (len(lanes) > 0 || r.heat.peek(topic{home: home})*contacts(view)/writePaths >= liveAbove)
 			if shielded = searches >= shieldedAbove; searches > crowd/3 {
 				return shielded // it is the query that the crowd has come for
 			}
 		}
 	}
-	advice.Lanes = known.Lanes
+	if advice.Lanes = known.Lanes; !outlined || known.Encode() == nil {
+		advice.Lanes = lanes
+	}
 	if outlined {
 		if advice.Outline = known.Encode(); advice.Outline == nil && all.hotFor.Seconds()*crowd < earlyCrowd {
 			return shielded // without the outline, the query's other terms may have to be read to their ends

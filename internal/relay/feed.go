@@ -27,9 +27,8 @@ type feed struct {
 	turnsOver bool
 	// inDemand says that more than one request has come for the topic.
 	inDemand bool
-	// lanes are those that the home last showed, and unsure says that the last refresh failed.
-	lanes  []shard.Handover
-	unsure bool
+	// lanes are those that the home last showed.
+	lanes []shard.Handover
 
 	parents      []transport.Peer
 	parentsUntil time.Time
@@ -40,7 +39,7 @@ func (f *feed) untilNext() time.Duration {
 	if f.role == wire.AsContact {
 		return search.Tick
 	}
-	phase := time.Duration(search.QueryOf(f.home, f.filter)) + f.delay
+	phase := time.Duration(wire.QueryOf(f.home, f.filter)) + f.delay
 	return search.Tick - (time.Duration(f.Verifier.Now().UnixNano())-phase)%search.Tick
 }
 
@@ -62,10 +61,7 @@ func (f *feed) refresh() *relayPage {
 			order.Want = api.DefaultLimit // many contacts do this at once
 		}
 		// Knowing the lanes, it can do without the home.
-		if f.unsure || len(f.lanes) > 0 {
-			f.refreshOutline(f.home.Home, current)
-		}
-		order.Lanes = slices.Concat(f.lanes, f.outlines.peek(f.home.Home).Lanes)
+		order.Lanes = slices.Concat(f.lanes, f.Notices.Lanes(f.home.Home))
 	default:
 		// It asks for the whole depth, and makes do with less rather than turn to the replicas.
 		if order.Want = depth - search.ExtraRefs; f.depth == search.UsualDepth {
@@ -80,7 +76,7 @@ func (f *feed) refresh() *relayPage {
 	f.reuseLast(&order)
 
 	report := f.Reader.Commissioned(f.ctx, order)
-	if f.unsure = !report.Progressed; len(report.Lanes) > 0 || len(shard.Covering(f.lanes, posting.OrderAt(f.Verifier.Now()))) == 0 {
+	if len(report.Lanes) > 0 || len(shard.Covering(f.lanes, posting.OrderAt(f.Verifier.Now()))) == 0 {
 		f.lanes = slices.DeleteFunc(report.Lanes, func(h shard.Handover) bool { return h.LaneBits == 0 })
 	}
 	f.prefer(report.Answered)
@@ -104,7 +100,7 @@ func (f *feed) nextDepth() int {
 // inFlare reports whether this peer is a contact that has just stopped sending a query's readers to
 // the replicas. One read of its own is then less than it spares them, and is quicker than the tree.
 func (f *feed) inFlare() bool {
-	return f.heat.flaring(topic{f.home.Home, search.QueryOf(f.home, f.filter)})
+	return f.heat.flaring(topic{f.home.Home, wire.QueryOf(f.home, f.filter)})
 }
 
 // reuseLast spares a scan the records of the last page, and judges by it whether the next will prove itself.

@@ -31,21 +31,8 @@ const (
 	stragglerTime = 250 * time.Millisecond
 )
 
-// The pauses between a contact's requests for an outline.
-const (
-	// pressing: the term needs more lanes. current: readers rely on the outline. relaxed: its next lanes must be known in time.
-	pressing = 600 * time.Millisecond
-	current  = 2 * time.Second
-	relaxed  = 8 * time.Second
-)
-
-// capacityOf is the new posts a second that the term is meant to take.
-func capacityOf(o search.Outline, now time.Time) float64 {
-	if covering := shard.Covering(o.Lanes, posting.OrderAt(now)); len(covering) > 0 {
-		return shard.LanesRate(covering[0].LaneBits)
-	}
-	return shard.HomeRate
-}
+// A contact asks for an outline every outlineEvery, and after a failure sooner.
+const outlineEvery, retryOutline = 2 * time.Second, 600 * time.Millisecond
 
 // outlineCache is the outlines that this peer has as a contact, and as a keeper.
 type outlineCache struct {
@@ -104,7 +91,7 @@ func (r *Relay) renew(key outlineKey, pause time.Duration) <-chan struct{} {
 			if ok {
 				kept.Outline = fetched
 			} else {
-				kept.begun = time.Now().Add(pressing - pause)
+				kept.begun = time.Now().Add(retryOutline - pause)
 			}
 			close(kept.done)
 			kept.done = nil
@@ -113,8 +100,8 @@ func (r *Relay) renew(key outlineKey, pause time.Duration) <-chan struct{} {
 	return kept.done
 }
 
-func (r *Relay) refreshOutline(home ring.Position, pause time.Duration) {
-	r.renew(outlineKey{home: home}, pause)
+func (r *Relay) refreshOutline(home ring.Position) {
+	r.renew(outlineKey{home: home}, outlineEvery)
 }
 
 // serveOutline answers as a keeper.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/murmur-search/murmur/internal/notice"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/search"
@@ -17,6 +18,7 @@ import (
 type Config struct {
 	// Client may be filled in after New, but before Serve or Advise.
 	*quorum.Client
+	Notices  *notice.Crier
 	Reader   *search.Reader
 	Verifier *posting.Verifier
 	// Rand must be safe for concurrent use.

@@ -175,7 +175,7 @@ func (r *Relay) shareFor(toRelay bool) *rate.Limiter {
 
 // isRelayed reports whether this peer, as a contact, sends a query's readers to relays.
 func (r *Relay) isRelayed(key relayKey) bool {
-	return r.heat.peek(topic{key.home.Home, search.QueryOf(key.home, key.filter)})*r.perSighting() >= relayedAbove
+	return r.searchesFor(key.home.Home, wire.QueryOf(key.home, key.filter)) >= relayedAbove
 }
 
 // pageFor returns the newest page that can answer a read, or nil.

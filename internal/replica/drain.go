@@ -65,8 +65,9 @@ func newConfirmations() confirmations {
 	return confirmations{writers: writers, links: links, pending: new(singleflight.Group), owed: owed}
 }
 
-// confirm reports whether a quorum of parent has handed records to child, so that readers will look there.
-func (r *Replica) confirm(ctx context.Context, parent, child shard.Shard) bool {
+// confirm reports whether a quorum of parent has handed records to child, so that readers will look there. The
+// contacts of a hot term know, which spares its home. For a writer's hint they can say no too, since only they give hints.
+func (r *Replica) confirm(ctx context.Context, parent, child shard.Shard, hinted bool) bool {
 	link := [2]shard.Shard{parent, child}
 	if r.confirmed.links.Contains(link) {
 		return true
@@ -80,6 +81,13 @@ func (r *Replica) confirm(ctx context.Context, parent, child shard.Shard) bool {
 	}
 	from, to := shard.KeyAt(parent.Position(), posting.ID{}), shard.KeyAt(child.Position(), posting.ID{})
 	_, err, _ := r.confirmed.pending.Do(string(from[:8])+string(to[:8]), func() (any, error) {
+		if h.LaneBits > 0 {
+			if borneOut, denied := r.noticed(ctx, parent, h); borneOut {
+				return r.confirmed.links.Add(link, struct{}{}), nil
+			} else if denied && hinted {
+				return nil, errUnconfirmed
+			}
+		}
 		shows := func(p wire.Page) bool { return slices.Contains(p.Handovers, h) }
 		// A quorum without it settles the matter too, or a false hint would wait out every silent replica.
 		pages := r.Survey(ctx, parent, h.Range.Start, h.Range.Start, controlClass, func(pages []wire.Page) bool {
@@ -207,7 +215,7 @@ func (r *Replica) serveMove(ctx context.Context, from transport.Peer, request wi
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
 	defer cancel()
-	if len(move.Offer) > moveBytes/64 || !r.confirm(ctx, move.Parent, move.Shard) {
+	if len(move.Offer) > moveBytes/64 || !r.confirm(ctx, move.Parent, move.Shard, false) {
 		return wire.Reply[wire.Moved]{}, errUnconfirmed
 	}
 	err := r.Store.View(func(tx store.Reader) error {

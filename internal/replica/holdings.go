@@ -105,6 +105,7 @@ func (r *Replica) noteKept(e *shard.Entry, bulk bool) {
 	switch {
 	case e.Record == nil:
 		r.heldNow(e.Key())
+		r.attest(e.Shard, e.Handover)
 		r.tending.add(e.Shard, 0)
 	case e.Record.Sum[0]%sizeCheckOdds == 0 && e.Shard.Content() != shard.Claims:
 		r.tending.add(e.Shard, 0)

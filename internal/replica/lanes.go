@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -36,6 +38,8 @@ const (
 	writeLag = 700 * time.Millisecond
 
 	maxWarmHomes = 256
+	// leastWaitForContacts keeps a quick link from turning to the home because one contact is slow.
+	leastWaitForContacts = 500 * time.Millisecond
 	// controlClass is that of the few small requests on which a hot term's writes depend. As writes,
 	// they would be turned away just when they are needed.
 	controlClass = transport.Search
@@ -130,6 +134,35 @@ func (r *Replica) spread(home shard.Shard, order uint64, bits uint8) {
 	r.handOver(home, shard.Handover{Range: shard.RangeAt(order, shard.LaneDepth), LaneBits: bits})
 }
 
+// attest tells a home's contacts of lanes that we have on disk, so that writers skip the home.
+func (r *Replica) attest(home shard.Shard, h shard.Handover) {
+	if h.LaneBits > 0 && r.RoleAt(home.Home).Reads {
+		r.Notices.Attest(wire.Heat{Home: home.Home, Lanes: h})
+	}
+}
+
+// noticed asks a home's contacts for some lanes. Either verdict takes a quorum of them, or our own board.
+func (r *Replica) noticed(ctx context.Context, home shard.Shard, h shard.Handover) (borneOut, denied bool) {
+	ctx, cancel := context.WithTimeout(ctx, max(2*r.Endpoint.LateRTT(), leastWaitForContacts))
+	defer cancel()
+	how := overlay.RouteOptions{Class: controlClass, Note: wire.EncodeNote(wire.Errand{Write: h.Range.Start}), Paths: ring.Replicas}
+	if slices.Contains(r.Notices.Lanes(home.Home), h) {
+		return true, false
+	}
+	var these, others int
+	for route := range r.Overlay.Route(ctx, home.Home, how) {
+		if lanes := wire.DecodeNote[wire.Advice](route.Note).Lanes; slices.Contains(lanes, h) {
+			these++
+		} else if len(lanes) > 0 {
+			others++
+		}
+		if these == ring.Quorum {
+			return true, false
+		}
+	}
+	return false, these == 0 && others >= ring.Quorum
+}
+
 // watchLanes measures a hot term by one of its lanes, since writers skip the home. It adds lanes
 // if the term has grown hotter, and the next range's unless it is known to have cooled.
 func (r *Replica) watchLanes(home shard.Shard, all []shard.Handover) (again time.Duration) {
@@ -143,6 +176,11 @@ func (r *Replica) watchLanes(home shard.Shard, all []shard.Handover) (again time
 	lanes := lanesAt(posting.OrderAt(now))
 	if lanes.LaneBits == 0 {
 		return 0
+	}
+	for _, h := range all {
+		if h.Range.Last() >= posting.OrderAt(now) {
+			r.attest(home, h)
+		}
 	}
 	next := lanes.Range.Last() + 1
 	ending := next <= posting.OrderAt(now.Add(renewBefore))

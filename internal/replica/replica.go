@@ -16,6 +16,7 @@ import (
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/notice"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
@@ -42,6 +43,7 @@ type Config struct {
 	NewPeer bool
 
 	Courier Courier
+	Notices *notice.Crier
 	// Find reads the newest version of a record from the network. ok is false without a full answer.
 	Find func(ctx context.Context, home shard.Shard, id posting.ID) (r *posting.Record, ok bool)
 	// Sample is told the terms of posts that are stored, and the home of the shard that each is in.

@@ -85,7 +85,7 @@ func (r *Replica) consider(ctx context.Context, s shard.Shard, order uint64, hin
 	if covering := r.handoversAt(s, order); len(covering) > 0 && !insists {
 		return wire.Written{Outcome: wire.Redirected, Handovers: covering}
 	}
-	if hinted && !r.confirm(ctx, shard.Shard{Home: s.Home}, s) {
+	if hinted && !r.confirm(ctx, shard.Shard{Home: s.Home}, s, true) {
 		return wire.Written{Outcome: wire.Unconfirmed}
 	}
 	outcome := wire.Wanted

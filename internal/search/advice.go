@@ -2,8 +2,6 @@ package search
 
 import (
 	"context"
-	"encoding/binary"
-	"hash/crc32"
 	"math"
 	"time"
 
@@ -39,15 +37,9 @@ const (
 	Paths = 4
 )
 
-// QueryOf names a first page's request.
-func QueryOf(home shard.Shard, filter shard.Filter) uint32 {
-	head := append(binary.BigEndian.AppendUint64(nil, uint64(home.Home)), byte(filter.Mode))
-	return crc32.ChecksumIEEE(append(append(head, filter.Text...), filter.Among...)) | 1
-}
-
 // routeFor looks up a term's home for a first page, so that contacts can count it and advise relays.
 func (r *Reader) routeFor(ctx context.Context, home shard.Shard, filter shard.Filter) <-chan overlay.Route {
-	errand := wire.EncodeNote(wire.Errand{Query: QueryOf(home, filter)})
+	errand := wire.EncodeNote(wire.Errand{Query: wire.QueryOf(home, filter)})
 	return r.Overlay.Route(ctx, home.Home, overlay.RouteOptions{Class: transport.Search, Note: errand, NoteBytes: adviceBytes})
 }
 

@@ -173,7 +173,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		if !firstPage {
 			return 0
 		}
-		return QueryOf(c.Shard, p.matcher.Filter)
+		return wire.QueryOf(c.Shard, p.matcher.Filter)
 	})
 
 	done, deep := make(chan *contender, len(contenders)), make(chan struct{}, 1)

@@ -36,8 +36,6 @@ type Advice struct {
 	Lanes []shard.Handover `cbor:"8,keyasint,omitzero"`
 	// Outline lets a reader do without a home that has too many.
 	Outline *Outline `cbor:"9,keyasint,omitzero"`
-	// Hold asks a writer to look again in a moment, because posts come faster than the term can yet take.
-	Hold bool `cbor:"10,keyasint,omitzero"`
 }
 
 // Relayed reports whether the advice sends a reader to relays.

@@ -44,6 +44,11 @@ type Read struct {
 	Doubted []posting.ID `cbor:"13,keyasint,omitzero"`
 }
 
+// IsFirstPage reports whether a relay could serve the read.
+func (r *Read) IsFirstPage() bool {
+	return r.Shard.IsHome() && r.Limit > 0 && r.Low == posting.ID{} && r.High == shard.Top()
+}
+
 // Role is what a peer is asked for a page as.
 type Role uint8
 

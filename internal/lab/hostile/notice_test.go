@@ -1,0 +1,140 @@
+package hostile
+
+import (
+	"crypto/ed25519"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// advising counts the honest members whose advice on an errand to the word's home satisfies a test.
+func (w *world) advising(errand wire.Errand, test func(wire.Advice) bool) int {
+	return quorum.Count(honestOf(w.members), func(d *device) bool {
+		reply, err := overlay.LookupMethod.Call(w.ctx, w.reader.Client().Endpoint, d.peer(), overlay.Lookup{Pos: wordShard().Home, Note: wire.EncodeNote(errand)})
+		w.check(err)
+		return test(wire.DecodeNote[wire.Advice](reply.Note))
+	})
+}
+
+func (w *world) hintingLanes(order uint64) int {
+	return w.advising(wire.Errand{Write: order}, func(a wire.Advice) bool { return len(a.Lanes) > 0 })
+}
+
+// Members route by their own tables here, so no contact has seen a lookup of the word, as few have at full size.
+func TestOnceATermHasLanesNeitherWritersNorLanesNeedItsHome(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		var asked atomic.Int32
+		count := func(s shard.Shard) {
+			if s == wordShard() {
+				asked.Add(1)
+			}
+		}
+		// One replica only counts, and another signs nothing.
+		w.corrupt(w.replicas(wordShard())[:1], []trick{
+			on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) { count(c.request.Body.Shard); return c.honest() }),
+			on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) { count(c.request.Body.Shard); return c.honest() }),
+		})
+		w.corrupt(w.replicas(wordShard())[1:2], keepSilent())
+		w.start()
+		var flare sync.WaitGroup
+		for _, d := range honestOf(w.members) {
+			flare.Go(func() { _, _ = d.Publish(w.ctx, api.Draft{Text: word}) }) // any thirty of them make the term hot
+		}
+		time.Sleep(time.Second)
+		if n := w.hintingLanes(posting.OrderAt(time.Now())); n != len(honestOf(w.members)) {
+			w.Errorf("%d members know of the lanes", n)
+		}
+		flare.Wait()
+		time.Sleep(quorum.RoundTime)
+		asked.Store(0)
+		saved := w.publish(api.DefaultLimit)
+		if asked.Load() != 0 {
+			w.Errorf("the home was asked %d times", asked.Load())
+		}
+		time.Sleep(due)
+		w.expect(saved)
+	})
+}
+
+func TestReplicasStartTheRelaysOfACrowdThatNoContactHasSeen(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		w.start()
+		read := wire.Read{Shard: wordShard(), Filter: shard.Filter{Mode: shard.Query, Text: word}, High: shard.Top(), Limit: api.DefaultLimit}
+		errand := wire.Errand{Query: wire.QueryOf(read.Shard, read.Filter)}
+		relaying := func() int { return w.advising(errand, func(a wire.Advice) bool { return len(a.Relays) > 0 }) }
+		for _, c := range []struct{ perSecond, want int }{{8, 0}, {16, len(w.members)}} {
+			var calls sync.WaitGroup
+			for _, reader := range w.members {
+				for _, replica := range w.replicas(wordShard()) {
+					calls.Go(func() {
+						_, _ = wire.ReadMethod.Call(w.ctx, reader.Client().Endpoint, replica.peer(), wire.Request[wire.Read]{Body: read}) // only the asking matters
+					})
+				}
+				time.Sleep(time.Second / time.Duration(c.perSecond))
+			}
+			calls.Wait()
+			if n := relaying(); n != c.want {
+				w.Errorf("at %d searches a second, %d members name relays", c.perSecond, n)
+			}
+		}
+		if time.Sleep(time.Minute); relaying() != 0 {
+			w.Error("relays are still named a minute after the crowd")
+		}
+	})
+}
+
+func TestOnlyAQuorumOfTheHomeCanPutLanesOnTheBoards(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		w.start()
+		members := w.from(wordShard().Position())
+		heat := wire.Heat{Home: wordShard().Home, Lanes: lanesNow()}
+		other := wire.Heat{Home: heat.Home, Lanes: shard.Handover{Range: heat.Lanes.Range, LaneBits: heat.Lanes.LaneBits + 1}}
+		signedBy := func(signed wire.Heat, ranks ...int) wire.Notice {
+			n, message := wire.Notice{Heat: heat, Arc: &ring.Arc{}}, signed.Message(w.rules.ID())
+			var ids []transport.ID
+			var signatures [][]byte
+			for _, rank := range ranks {
+				d := members[rank]
+				ids, signatures = append(ids, d.peer().ID), append(signatures, ed25519.Sign(d.Key, message))
+				n.Signers = append(n.Signers, overlay.TagOf(d.peer().ID))
+			}
+			n.Joint = network.Join(ids, message, signatures)
+			return n
+		}
+		herald := members[len(members)-1].peer()
+		for name, n := range map[string]wire.Notice{
+			"two replicas": signedBy(heat, 0, 1), "one of them twice": signedBy(heat, 0, 1, 1),
+			"two and a standby": signedBy(heat, 0, 1, 5), "other lanes": signedBy(other, 0, 1, 2),
+		} {
+			if _, err := wire.NoticeMethod.Call(w.ctx, w.writer.Client().Endpoint, herald, n); err == nil {
+				w.Errorf("a notice was taken with the signatures of %s", name)
+			}
+		}
+		attest := func(rank int, signed wire.Heat) {
+			a := wire.Attestation{Heat: heat, Signature: ed25519.Sign(members[rank].Key, signed.Message(w.rules.ID()))}
+			_, _ = wire.AttestMethod.Call(w.ctx, members[rank].Client().Endpoint, herald, a) // the boards show what came of it
+		}
+		for _, rank := range []int{0, 1, 1, 5} {
+			attest(rank, heat)
+		}
+		attest(2, other)
+		if time.Sleep(time.Second); w.hintingLanes(heat.Lanes.Range.Start) != 0 {
+			w.Fatal("lanes that two replicas have signed are hinted")
+		}
+		attest(2, heat)
+		if time.Sleep(time.Second); w.hintingLanes(heat.Lanes.Range.Start) != len(members) {
+			w.Error("lanes that three replicas have signed are not hinted everywhere")
+		}
+	})
+}
