@@ -23,7 +23,7 @@ import (
 // Index is every entry of the wanted shards, in the order of their keys.
 type Index struct {
 	past    *workload.Past
-	parts   []part  // by position
+	parts   []part  // by position, with each record's place in numbers for its number
 	numbers []int32 // of the records in them, rising
 	records []record
 }
@@ -43,7 +43,16 @@ func NewIndex(past *workload.Past, wanted func(ring.Position) bool) (*Index, err
 	}
 	slices.Sort(x.numbers)
 	x.numbers = slices.Clone(slices.Compact(x.numbers))
-	return x, err
+	if err != nil {
+		return nil, err
+	}
+	return x, Parallel(len(parts), func(i int) error {
+		for j, number := range parts[i].records {
+			place, _ := slices.BinarySearch(x.numbers, number)
+			parts[i].records[j] = int32(place)
+		}
+		return nil
+	})
 }
 
 // Records counts the distinct records in the wanted shards.
@@ -52,7 +61,7 @@ func (x *Index) Records() int { return len(x.numbers) }
 // Sign makes those records. It calls step for each, on all cores, and stops if that fails.
 func (x *Index) Sign(step func() error) error {
 	x.records = make([]record, len(x.numbers))
-	return Parallel(len(x.numbers), func(i int) (err error) {
+	err := Parallel(len(x.numbers), func(i int) (err error) {
 		var e shard.Entry
 		if n := int(x.numbers[i]); n < x.past.Posts {
 			e.Record, err = x.past.SignPost(n)
@@ -68,17 +77,39 @@ func (x *Index) Sign(step func() error) error {
 		x.records[i] = record{e.Record.ID, value}
 		return step()
 	})
+	if err != nil {
+		return err
+	}
+	return Parallel(len(x.parts), func(i int) error {
+		p := &x.parts[i]
+		x.yieldPart(p, func(key, value []byte) bool {
+			p.bytes += len(key) + len(value)
+			return true
+		})
+		return nil
+	})
+}
+
+// partsOn yields the parts on an arc, in rising order of position.
+func (x *Index) partsOn(arc ring.Arc) iter.Seq[*part] {
+	return func(yield func(*part) bool) {
+		for _, s := range stretches(arc) {
+			i := sort.Search(len(x.parts), func(i int) bool { return x.parts[i].position >= s.first })
+			for ; i < len(x.parts) && x.parts[i].position <= s.last; i++ {
+				if !yield(&x.parts[i]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Entries yields the keys and values on an arc, in rising order of key. It reuses their memory.
 func (x *Index) Entries(arc ring.Arc) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		for _, s := range stretches(arc) {
-			i := sort.Search(len(x.parts), func(i int) bool { return x.parts[i].position >= s.first })
-			for ; i < len(x.parts) && x.parts[i].position <= s.last; i++ {
-				if !x.yieldPart(&x.parts[i], yield) {
-					return
-				}
+		for p := range x.partsOn(arc) {
+			if !x.yieldPart(p, yield) {
+				return
 			}
 		}
 	}
@@ -88,8 +119,7 @@ func (x *Index) yieldPart(p *part, yield func(key, value []byte) bool) bool {
 	// Away from home, a value starts by naming its shard. Putting that in front spares splitting the post into terms again.
 	key, naming := (&shard.Entry{Shard: p.shard}).Encode()
 	var value []byte
-	for _, number := range p.records {
-		i, _ := slices.BinarySearch(x.numbers, number)
+	for _, i := range p.records {
 		r := &x.records[i]
 		key, value = shard.KeyAt(p.position, r.id), append(append(value[:0], naming...), r.atHome[1:]...)
 		if value[0] |= r.atHome[0]; !yield(key[:], value) {
@@ -119,7 +149,11 @@ func stretches(arc ring.Arc) []stretch {
 // hold the whole index, and the disk refers to it instead of taking a copy.
 func (x *Index) Fill(disk *simdisk.Disk, arc ring.Arc, shared *simdisk.Run) (err error) {
 	if shared == nil {
-		if shared, err = simdisk.NewRun(x.Entries(arc)); err != nil {
+		count, size := 0, 0
+		for p := range x.partsOn(arc) {
+			count, size = count+len(p.records)+len(p.handovers), size+p.bytes
+		}
+		if shared, err = simdisk.NewSizedRun(x.Entries(arc), count, size); err != nil {
 			return err
 		}
 	}

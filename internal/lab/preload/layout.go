@@ -19,6 +19,7 @@ type part struct {
 	shard     shard.Shard
 	records   []int32 // in the order of their IDs
 	handovers []shard.Handover
+	bytes     int // of its keys and values, once the records are signed
 }
 
 // layout finds the shards at the wanted positions. It must visit every term, since a range that a long

@@ -2,7 +2,7 @@ package simdisk
 
 import (
 	"bytes"
-	"errors"
+	"cmp"
 	"hash/maphash"
 	"iter"
 	"sort"
@@ -11,7 +11,7 @@ import (
 )
 
 // Run is an immutable sorted list of entries that any number of simulated disks can share.
-// It costs 16 bytes an entry beyond the keys, keeps equal values once, and holds just two pointers.
+// It costs 16 bytes an entry beyond the keys and values, and holds just two pointers.
 type Run struct {
 	data  []byte
 	slots []slot
@@ -24,25 +24,38 @@ type extent uint64
 
 const lengthBits = 24
 
-// NewRun copies entries, whose keys must rise.
+// NewRun copies entries, whose keys must rise. It keeps equal values once.
 func NewRun(entries iter.Seq2[[]byte, []byte]) (*Run, error) {
 	r := &Run{}
 	seed, seen := maphash.MakeSeed(), map[uint64]extent{}
-	var last []byte
-	for k, v := range entries {
-		if err := errors.Join(store.CheckEntry(store.Meta, k, v), checkOrder(last, k)); err != nil {
-			return nil, err
-		}
-		key, hash := r.add(k), maphash.Bytes(seed, v)
+	return r, r.fill(entries, func(v []byte) extent {
+		hash := maphash.Bytes(seed, v)
 		value, ok := seen[hash]
 		if !ok || !bytes.Equal(r.read(value), v) {
 			value = r.add(v)
 			seen[hash] = value
 		}
-		r.slots = append(r.slots, slot{key, value})
-		last = r.read(key)
+		return value
+	})
+}
+
+// NewSizedRun is NewRun for so many entries, with so many bytes in their keys and values. It keeps every
+// value, and is many times quicker.
+func NewSizedRun(entries iter.Seq2[[]byte, []byte], count, size int) (*Run, error) {
+	r := &Run{data: inHugePages[byte](size), slots: inHugePages[slot](count)}
+	return r, r.fill(entries, r.add)
+}
+
+func (r *Run) fill(entries iter.Seq2[[]byte, []byte], addValue func([]byte) extent) error {
+	var last []byte
+	for k, v := range entries {
+		if err := cmp.Or(store.CheckEntry(store.Meta, k, v), checkOrder(last, k)); err != nil {
+			return err
+		}
+		key := r.add(k)
+		r.slots, last = append(r.slots, slot{key, addValue(v)}), r.read(key)
 	}
-	return r, nil
+	return nil
 }
 
 func (r *Run) add(b []byte) extent {
