@@ -185,7 +185,7 @@ type storedSet struct{ store.Store }
 func (s storedSet) Ascend(from, to reconcile.Key, f func(reconcile.Item) bool) error {
 	return s.View(func(tx store.Reader) error {
 		tx.Ascend(store.Postings, from[:], to[:], func(k, v []byte) bool {
-			return f(reconcile.Item{Key: reconcile.Key(k), Sum: shard.Value(v).Sum()})
+			return f(reconcile.Item{Key: reconcile.Key(k), Sum: shard.Value(v).SumUnder(k)})
 		})
 		return nil
 	})

@@ -104,13 +104,18 @@ func (e *Entry) Check() error {
 
 // Value is an entry in the store:
 //
-//	flags (1) | the shard, unless it is a home (19) | its tie, if any (25) | the digest of a post's terms (16) | the record
+//	flags (1) | the shard, unless it is a home (19) | its tie, if any (25) | the end of a post's sum (4) | the digest of its terms (16) | the record
 type Value []byte
 
 const (
 	hasShard = 1 << iota
 	hasDigest
 	hasTie
+	hasSumEnd
+
+	// sumEndSize is the part of a post's sum that its ID lacks.
+	sumEndSize = 4
+	sumInID    = len(posting.Sum{}) - sumEndSize
 )
 
 // Encode returns the entry's key and value in the store.
@@ -119,7 +124,7 @@ func (e *Entry) Encode() (Key, Value) {
 	if e.Record != nil {
 		raw = e.Record.Raw
 	}
-	value := make([]byte, 1, 1+shardSize+digestSize+len(raw))
+	value := make([]byte, 1, 1+shardSize+sumEndSize+digestSize+len(raw))
 	if !e.Shard.IsHome() {
 		value[0] |= hasShard
 		value = e.Shard.appendTo(value)
@@ -128,8 +133,9 @@ func (e *Entry) Encode() (Key, Value) {
 		value[0] |= hasTie
 	}
 	if terms := e.PostTerms(); terms != nil {
-		value[0] |= hasDigest
+		value[0] |= hasSumEnd | hasDigest
 		digest := digestOf(terms)
+		value = append(value, e.Record.Sum[sumInID:]...)
 		value = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, digest[0]), digest[1])
 	}
 	return e.Key(), append(value, raw...)
@@ -179,8 +185,22 @@ func (v Value) Sum() posting.Sum {
 	return posting.Sum{}
 }
 
+// SumUnder is Sum for a value in our own store. Its key spares it hashing a post.
+func (v Value) SumUnder(key []byte) (sum posting.Sum) {
+	if v[0]&hasSumEnd == 0 {
+		return v.Sum()
+	}
+	copy(sum[:], key[len(key)-sumInID:])
+	copy(sum[sumInID:], v[v.shardEnd():])
+	return sum
+}
+
+func (v Value) shardEnd() int {
+	return 1 + int(v[0]&hasShard)*shardSize + int(v[0]&hasTie)/hasTie*tieSize
+}
+
 func (v Value) recordOffset() int {
-	return 1 + int(v[0]&hasShard)*shardSize + int(v[0]&hasTie)/hasTie*tieSize + int(v[0]&hasDigest)/hasDigest*digestSize
+	return v.shardEnd() + int(v[0]&hasSumEnd)/hasSumEnd*sumEndSize + int(v[0]&hasDigest)/hasDigest*digestSize
 }
 
 // Tag is a short name for one version of one entry.

@@ -3,9 +3,11 @@ package shard
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -61,6 +63,18 @@ func TestPositionsAndEntriesStayAsTheyAre(t *testing.T) {
 	}
 	if got.String() != string(must(os.ReadFile("testdata/entries.txt"))) {
 		t.Errorf("the entries differ from testdata/entries.txt:\n%s", &got)
+	}
+}
+
+func TestEntriesOfTheFirstFormatReadAlike(t *testing.T) {
+	old := regexp.MustCompile(`value (\w+)`).FindAllSubmatch(must(os.ReadFile("testdata/entries-format-1.txt")), -1)
+	for i, e := range samples() {
+		key, value := e.Encode()
+		for _, stored := range []Value{value, must(hex.DecodeString(string(old[i][1])))} {
+			if _, again := new(must(Decode(key[:], stored))).Encode(); !bytes.Equal(again, value) || stored.SumUnder(key[:]) != value.Sum() {
+				t.Errorf("entry %d reads otherwise from %x", i, stored)
+			}
+		}
 	}
 }
 

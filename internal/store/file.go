@@ -27,6 +27,7 @@ type file struct {
 	scrubber scrubber
 	log      commitLog
 	claimed  int64 // The disk has given the file room up to here.
+	outdated bool  // The header has an older version, so the next commit may not go to the log.
 
 	readers sync.RWMutex // Shared by views. Never held exclusively across a write, except to close.
 }

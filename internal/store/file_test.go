@@ -60,6 +60,32 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	wantError(t, err, ErrVersion)
 }
 
+func TestAnOlderFormatOpensAndIsRaisedByTheFirstWrite(t *testing.T) {
+	path := tempPath(t)
+	must(t, openFile(t, path, Options{}).Close())
+	db, err := bolt.Open(path, fileMode, nil)
+	must(t, err)
+	must(t, db.Update(func(tx *bolt.Tx) error {
+		return tx.Bucket([]byte(headerBucket)).Put([]byte(versionKey), []byte{0, 0, 0, 1})
+	}))
+	must(t, db.Close())
+
+	s := openFile(t, path, Options{})
+	must(t, s.Update(func(w Writer) error { return w.Put(Postings, []byte("k"), []byte("v")) }))
+	crashed, err := os.ReadFile(path)
+	must(t, err)
+	must(t, os.WriteFile(path+".copy", crashed, fileMode))
+	db, err = bolt.Open(path+".copy", fileMode, nil)
+	must(t, err)
+	defer db.Close()
+	must(t, db.View(func(tx *bolt.Tx) error {
+		if outdated(tx) {
+			t.Error("after a crash an older program would read the new entry")
+		}
+		return nil
+	}))
+}
+
 // fill puts numbered entries until the store is full, and returns those that it took.
 func fill(t *testing.T, s Store) model {
 	const step = 20

@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// formatVersion 2 lets entries hold parts that a reader of 1 would take for their records.
+	formatVersion = 2
 	fileMode      = 0o600
 	// growthBytes is the step by which the file grows.
 	growthBytes = 1 << 20
@@ -141,22 +142,24 @@ func format(tx *bolt.Tx) error {
 			return err
 		}
 	}
-	header, err := tx.CreateBucket([]byte(headerBucket))
-	if err != nil {
+	if _, err := tx.CreateBucket([]byte(headerBucket)); err != nil {
 		return err
 	}
-	if err := header.Put([]byte(versionKey), binary.BigEndian.AppendUint32(nil, formatVersion)); err != nil {
-		return err
-	}
-	return writeTotals(tx, Totals{})
+	return writeHeader(tx, Totals{})
 }
 
-func writeTotals(tx *bolt.Tx, sums Totals) error {
+func writeHeader(tx *bolt.Tx, sums Totals) error {
 	encoded, err := binary.Append(nil, binary.BigEndian, sums)
 	if err != nil {
 		return err
 	}
-	return tx.Bucket([]byte(headerBucket)).Put([]byte(totalsKey), encoded)
+	header := tx.Bucket([]byte(headerBucket))
+	return errors.Join(header.Put([]byte(versionKey), binary.BigEndian.AppendUint32(nil, formatVersion)), header.Put([]byte(totalsKey), encoded))
+}
+
+// outdated reports whether an older program would still open the file.
+func outdated(tx *bolt.Tx) bool {
+	return binary.BigEndian.Uint32(tx.Bucket([]byte(headerBucket)).Get([]byte(versionKey))) < formatVersion
 }
 
 func readHeader(tx *bolt.Tx) (sums Totals, err error) {
@@ -211,6 +214,7 @@ func (f *file) checkEntries(tx *bolt.Tx) error {
 	if err != nil {
 		return err
 	}
+	f.outdated = outdated(tx)
 	var got Totals
 	r := &fileReader{tx: tx}
 	for t := range TableCount {

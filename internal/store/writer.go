@@ -75,7 +75,7 @@ func (w *fileWriter) Commit(sums Totals) error {
 	f := w.file
 	w.next.totals = sums
 	w.next.commits++
-	small := w.record != nil && !f.scrubber.wanted() && w.claimRoom()
+	small := w.record != nil && !f.outdated && !f.scrubber.wanted() && w.claimRoom()
 	w.Abort()
 	if err := f.failed(); err != nil {
 		return err
@@ -124,6 +124,7 @@ func (f *file) checkpoint(next *syncedState) error {
 	switch {
 	case err == nil:
 		f.state.Store(&syncedState{txID: id, commits: next.commits, totals: next.totals})
+		f.outdated = false
 		_ = f.log.follow(id) // The next record tries again.
 	case errors.Is(err, ErrFull) && f.unchanged():
 		f.reserve.release()
@@ -147,7 +148,7 @@ func (f *file) commitToBolt(next *syncedState) (txID int, err error) {
 		before.reverting = next.pending.revertedTo(&mergedReader{fileReader{tx: tx}, &before.pending})
 		f.state.Store(&before)
 		next.applyTo(tx)
-		if err := errors.Join(f.failed(), writeTotals(tx, next.totals)); err != nil {
+		if err := errors.Join(f.failed(), writeHeader(tx, next.totals)); err != nil {
 			return err
 		}
 		return tx.Commit()
