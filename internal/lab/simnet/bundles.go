@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Between machines a datagram costs far more than its bytes. So packets for one machine spend the
+// A datagram costs far more than its bytes, even within a machine. So packets for one machine spend the
 // first of their link's delay waiting for each other, and the receiver holds them that much less.
 const (
 	// bundleWait is shorter than nearly every access delay. A packet with less to spare does not wait.
@@ -34,11 +34,16 @@ func appendPacket(datagram []byte, l label, payload []byte) []byte {
 	return append(datagram, payload...)
 }
 
+// stampOf returns the microseconds on the sender's clock at which a datagram left.
+func stampOf(datagram []byte) uint32 {
+	return binary.BigEndian.Uint32(datagram[len(datagram)-stampBytes:])
+}
+
 // eachPacket visits a datagram's packets, each with what is left of its sender's delay.
 func eachPacket(datagram []byte, visit func(l label, payload []byte, delay time.Duration)) {
 	for len(datagram) >= labelBytes+stampBytes {
 		field := func(at int) uint32 { return binary.BigEndian.Uint32(datagram[at:]) }
-		l, left := label{field(0), field(4), field(8), field(12), field(16)}, field(len(datagram)-stampBytes)
+		l, left := label{field(0), field(4), field(8), field(12), field(16)}, stampOf(datagram)
 		if datagram = datagram[labelBytes:]; uint64(l.length) > uint64(len(datagram)-stampBytes) {
 			return
 		}

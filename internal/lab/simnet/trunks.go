@@ -42,7 +42,7 @@ type trunks struct {
 var datagrams = sync.Pool{New: func() any { return new([labelBytes + MTU + stampBytes]byte) }}
 
 func openTrunks(n *Network, layout Layout) (*trunks, error) {
-	t := &trunks{Layout: layout, net: n, bundles: make([]bundle, len(layout.Machines)), closed: make(chan struct{})}
+	t := &trunks{Layout: layout, net: n, bundles: make([]bundle, layout.machines()), closed: make(chan struct{})}
 	for i := range t.Ports() {
 		var addr netip.AddrPort
 		if len(t.Machines) > 0 {
@@ -55,9 +55,7 @@ func openTrunks(n *Network, layout Layout) (*trunks, error) {
 		t.sockets = append(t.sockets, s)
 		s.read(t.deliver)
 	}
-	if len(t.Machines) > 1 {
-		t.flusher.Go(t.flushUntilClosed)
-	}
+	t.flusher.Go(t.flushUntilClosed)
 	return t, nil
 }
 
@@ -79,7 +77,7 @@ func (t *trunks) send(payload []byte, from, to netip.AddrPort, delay time.Durati
 		return
 	}
 	l, machine := label{sender: uint32(sender), receiver: uint32(receiver), delay: micros(delay), sent: micros(t.net.now())}, receiver%t.machines()
-	if machine != t.Machine && delay > bundleWait {
+	if delay > bundleWait {
 		t.join(machine, l, payload)
 		return
 	}
@@ -95,7 +93,7 @@ func (t *trunks) write(packets []byte, trunk int, to netip.AddrPort) {
 func (t *trunks) deliver(datagram []byte, _ netip.AddrPort) {
 	eachPacket(datagram, func(l label, payload []byte, delay time.Duration) {
 		if int(l.sender)%t.machines() == t.Machine {
-			t.backlog.Store(int64(time.Duration(micros(t.net.now())-l.sent) * time.Microsecond))
+			t.backlog.Store(int64(time.Duration(micros(t.net.now())-stampOf(datagram)) * time.Microsecond))
 		}
 		// The sender may be on another machine, which knows nothing of our cuts.
 		from := PrivateAddr(int(l.sender))
