@@ -7,6 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/reach"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
@@ -99,7 +100,7 @@ func readSnapshot(st store.Store) (s *snapshot, err error) {
 }
 
 func put(w store.Writer, key string, value any) error {
-	encoded, err := cbor.Marshal(value)
+	encoded, err := codec.Marshal(value)
 	if err != nil {
 		return err
 	}

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -171,7 +171,7 @@ func (r *Replica) servePoll(ctx context.Context, from transport.Peer, poll wire.
 	if poll.Recall {
 		polled.Memory = new(r.stamps.recall())
 	}
-	encoded, err := cbor.Marshal(polled.Stretches)
+	encoded, err := codec.Marshal(&polled.Stretches)
 	if err != nil {
 		return polled, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -214,7 +215,7 @@ type savedStretch struct {
 func MarkFounded(w store.Writer) error { return putTable(w, savedTable{Founded: true}) }
 
 func putTable(w store.Writer, saved savedTable) error {
-	encoded, err := cbor.Marshal(saved)
+	encoded, err := codec.Marshal(saved)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/codec"
 )
 
 // A hello is a packet prefix and padding. A welcome is a prefix with the same call id, a
@@ -164,7 +166,7 @@ func (g *greeter) offer(p packet) bool {
 	}
 	signature, encoded := p.body[:ed25519.SignatureSize], p.body[ed25519.SignatureSize:]
 	var body welcomeBody
-	if decoding.Unmarshal(encoded, &body) != nil || !ed25519.Verify(body.ID[:], signedWelcome(p.header, encoded), signature) {
+	if codec.Unmarshal(encoded, &body) != nil || !ed25519.Verify(body.ID[:], signedWelcome(p.header, encoded), signature) {
 		return false
 	}
 	g.report(Welcome{Peer: Peer{ID: body.ID, Addr: addr}, Greeting: body.Greeting, Observed: unmap(body.Observed)}, nil)

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/fxamacker/cbor/v2"
+	"github.com/murmur-search/murmur/internal/codec"
 )
 
 var (
@@ -82,7 +82,7 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 		}
 		defer done()
 	}
-	request, err := encode(req)
+	request, err := encode(&req)
 	if err == nil && !m.Urgent && to.ID != e.ID() {
 		err = e.awaitBudget(ctx, m.Class, len(request))
 	}
@@ -98,7 +98,7 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 	if err != nil {
 		return none, err
 	}
-	if err := decoding.Unmarshal(reply, &rep); err != nil {
+	if err := codec.Unmarshal(reply, &rep); err != nil {
 		return none, fmt.Errorf("%w: %w", ErrBadReply, err)
 	}
 	return rep, nil
@@ -111,14 +111,16 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 func (m Method[Req, Rep]) Handle(e *Endpoint, f func(ctx context.Context, from Peer, req Req) (Rep, error)) {
 	serve := func(ctx context.Context, from Peer, request []byte) ([]byte, bool, error) {
 		var req Req
-		if err := decoding.Unmarshal(request, &req); err != nil {
+		if err := codec.Unmarshal(request, &req); err != nil {
 			e.drop(DropMalformed)
 			return nil, false, err
 		}
 		var rep any
 		var err error
 		if e.intercept == nil {
-			rep, err = f(ctx, from, req)
+			var typed Rep
+			typed, err = f(ctx, from, req)
+			rep = &typed
 		} else {
 			rep, err = e.intercept(ctx, m.Code, from, req, func() (any, error) { return f(ctx, from, req) })
 		}
@@ -175,18 +177,6 @@ func (e *Endpoint) callSelf(ctx context.Context, self Peer, code uint8, request 
 	}
 }
 
-var (
-	encoding = must(cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode())
-	decoding = must(cbor.DecOptions{
-		MaxNestedLevels:  16,
-		MaxArrayElements: 16384,
-		MaxMapPairs:      4096,
-		DupMapKey:        cbor.DupMapKeyEnforcedAPF,
-		IndefLength:      cbor.IndefLengthForbidden,
-		TagsMd:           cbor.TagsForbidden,
-	}.DecMode())
-)
-
 // must is for constructors whose arguments are constants.
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -196,7 +186,7 @@ func must[T any](v T, err error) T {
 }
 
 func encode(v any) ([]byte, error) {
-	b, err := encoding.Marshal(v)
+	b, err := codec.Marshal(v)
 	if err != nil {
 		return nil, fmt.Errorf("transport: encode %T: %w", v, err)
 	}

@@ -1,8 +1,7 @@
 package wire
 
 import (
-	"github.com/fxamacker/cbor/v2"
-
+	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -55,14 +54,14 @@ type Note interface{ Errand | Advice }
 
 // EncodeNote returns a note's bytes.
 func EncodeNote[T Note](note T) []byte {
-	encoded, _ := cbor.Marshal(note) // these types always encode
+	encoded, _ := codec.Marshal(&note) // these types always encode
 	return encoded
 }
 
 // DecodeNote reads a note. One that is absent or malformed says nothing.
 func DecodeNote[T Note](encoded []byte) T {
 	var note, empty T
-	if cbor.Unmarshal(encoded, &note) != nil {
+	if codec.Unmarshal(encoded, &note) != nil {
 		return empty
 	}
 	return note

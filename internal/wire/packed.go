@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/huff0"
 
+	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -53,13 +53,13 @@ func (r Records) MarshalCBOR() ([]byte, error) {
 	if coded, _, err := huff0.Compress1X(packed.Text, coder); err == nil {
 		packed.Text, packed.Coded = coded, true
 	}
-	return cbor.Marshal(packed)
+	return codec.Marshal(&packed)
 }
 
 // UnmarshalCBOR unpacks no more than a message may hold.
 func (r *Records) UnmarshalCBOR(encoded []byte) error {
 	var packed packedRecords
-	if err := cbor.Unmarshal(encoded, &packed); err != nil {
+	if err := codec.Unmarshal(encoded, &packed); err != nil {
 		return err
 	}
 	opaqueSize, textSize := 0, 0

@@ -3,8 +3,7 @@ package wire
 import (
 	"errors"
 
-	"github.com/fxamacker/cbor/v2"
-
+	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -49,7 +48,7 @@ type packedStretch struct {
 // MarshalCBOR encodes the report, and an empty one as null.
 func (r Report) MarshalCBOR() ([]byte, error) {
 	if len(r) == 0 {
-		return cbor.Marshal(nil)
+		return codec.Marshal(nil)
 	}
 	var packed packedReport
 	peers, sets := map[transport.Peer]uint16{}, map[[ring.Replicas]transport.Peer]uint16{}
@@ -79,13 +78,13 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 			BrokenUntil: h.BrokenUntil, SureAt: h.SureAt,
 		})
 	}
-	return cbor.Marshal(packed)
+	return codec.Marshal(&packed)
 }
 
 // UnmarshalCBOR decodes a report and checks its bounds.
 func (r *Report) UnmarshalCBOR(encoded []byte) error {
 	var packed packedReport
-	if err := cbor.Unmarshal(encoded, &packed); err != nil {
+	if err := codec.Unmarshal(encoded, &packed); err != nil {
 		return err
 	}
 	valid := len(packed.Stretches) <= MaxStretches

@@ -4,8 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
+	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -48,7 +47,7 @@ type packedRun struct {
 // MarshalCBOR encodes the entries, and none as null.
 func (s Stock) MarshalCBOR() ([]byte, error) {
 	if len(s) == 0 {
-		return cbor.Marshal(nil)
+		return codec.Marshal(nil)
 	}
 	var packed packedStock
 	var run *packedRun
@@ -61,13 +60,13 @@ func (s Stock) MarshalCBOR() ([]byte, error) {
 		}
 		run.Entries, packed.Records = run.Entries+1, append(packed.Records, record)
 	}
-	return cbor.Marshal(packed)
+	return codec.Marshal(&packed)
 }
 
 // UnmarshalCBOR decodes no more than a reply may hold.
 func (s *Stock) UnmarshalCBOR(encoded []byte) error {
 	var packed packedStock
-	if err := cbor.Unmarshal(encoded, &packed); err != nil {
+	if err := codec.Unmarshal(encoded, &packed); err != nil {
 		return err
 	}
 	*s = nil
