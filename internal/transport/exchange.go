@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"container/list"
 	"net/netip"
 	"time"
 )
@@ -69,7 +68,8 @@ type exchange struct {
 
 	answered []fingerprint // of the packets that drew pieces, so no more of them than sent
 
-	idle      *list.Element // nil while the handler runs
+	idle      link[exchange] // in no chain while the handler runs
+	listed    bool           // in byKey
 	idleSince time.Duration
 	idleBytes int
 }
@@ -78,21 +78,28 @@ type exchange struct {
 // twice. It expires them as requests arrive, without a timer.
 type exchangeTable struct {
 	byKey     map[exchangeKey]*exchange
-	idle      *list.List // of *exchange, oldest first
+	idle      chain[exchange] // oldest first
 	idleBytes int
 	handlers  int
 	bySender  map[ID]int // handlers running
 }
 
 func newExchangeTable() exchangeTable {
-	return exchangeTable{byKey: make(map[exchangeKey]*exchange), idle: list.New(), bySender: make(map[ID]int)}
+	return exchangeTable{byKey: make(map[exchangeKey]*exchange), bySender: make(map[ID]int)}
+}
+
+func (t *exchangeTable) list(x *exchange) {
+	if !x.listed {
+		t.byKey[x.key], x.listed = x, true
+	}
 }
 
 // park keeps x until it has been idle too long or its room is needed.
 func (t *exchangeTable) park(x *exchange, now time.Duration) {
 	t.unpark(x)
-	t.byKey[x.key] = x
-	x.idle, x.idleSince = t.idle.PushBack(x), now
+	t.list(x)
+	t.idle.pushBack(&x.idle, x)
+	x.idleSince = now
 	x.idleBytes = exchangeBytes + len(x.request.message) + len(x.reply)
 	t.idleBytes += x.idleBytes
 	if x.state == receiving {
@@ -102,11 +109,10 @@ func (t *exchangeTable) park(x *exchange, now time.Duration) {
 }
 
 func (t *exchangeTable) unpark(x *exchange) {
-	if x.idle == nil {
+	if x.idle.in == nil {
 		return
 	}
-	t.idle.Remove(x.idle)
-	x.idle = nil
+	x.idle.leave()
 	t.idleBytes -= x.idleBytes
 	if x.state == receiving {
 		x.peer.partialBytes -= x.idleBytes
@@ -114,13 +120,14 @@ func (t *exchangeTable) unpark(x *exchange) {
 }
 
 func (t *exchangeTable) expire(now time.Duration) {
-	for t.idle.Len() > 0 {
-		x, _ := t.idle.Front().Value.(*exchange)
+	for t.idle.length > 0 {
+		x := t.idle.first.item
 		if t.idleBytes <= maxIdleBytes && now-x.idleSince < exchangeLife {
 			return
 		}
 		t.unpark(x)
 		delete(t.byKey, x.key)
+		x.listed = false
 		x.peer.retire(x.key.call)
 	}
 }
@@ -137,7 +144,7 @@ func (t *exchangeTable) startHandler(x *exchange) bool {
 	if t.handlers >= overall || t.bySender[x.key.sender] >= perSender {
 		return false
 	}
-	t.byKey[x.key] = x
+	t.list(x)
 	t.handlers++
 	t.bySender[x.key.sender]++
 	return true

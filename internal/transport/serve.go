@@ -124,7 +124,7 @@ func (e *Endpoint) serveFrame(s *session, p packet, f *frame, from netip.AddrPor
 	}
 
 	asked := f.typ == framePull || f.has(flagAgain) && f.has(flagLast)
-	if asked && x.idle != nil {
+	if asked && x.idle.in != nil {
 		// Whether or not it is answered: a caller that we forgot would have the handler run again.
 		e.exchanges.park(x, now)
 	}

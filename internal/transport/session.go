@@ -1,10 +1,6 @@
 package transport
 
-import (
-	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-)
+import "time"
 
 const (
 	// Peers that have answered us are cached apart from the rest, so that no flood of new
@@ -22,6 +18,10 @@ const (
 type session struct {
 	id      ID
 	in, out direction
+
+	cached link[session]
+	// used spares it from the next eviction, and hinted says that its hint finds it.
+	used, hinted bool
 
 	// As its caller.
 	answeredAt time.Duration // zero if it has never answered
@@ -50,60 +50,74 @@ func (s *session) retire(call uint64) {
 	}
 }
 
-// sessionCache is a bounded set of sessions, found by ID or by hint.
+// sessionCache is a bounded set of sessions, found by ID or by hint. It evicts by second chance,
+// so that a use touches nothing but the session.
 type sessionCache struct {
-	known, strangers *simplelru.LRU[ID, *session]
+	known, strangers chain[session]
+	byID             map[ID]*session
 	byHint           map[hint]*session
 }
 
 func newSessionCache() *sessionCache {
-	c := &sessionCache{byHint: make(map[hint]*session)}
-	c.known = must(simplelru.NewLRU(maxKnownSessions, c.evicted))
-	c.strangers = must(simplelru.NewLRU(maxStrangerSessions, c.evicted))
-	return c
-}
-
-func (c *sessionCache) evicted(_ ID, s *session) {
-	if c.byHint[s.in.hint] == s {
-		delete(c.byHint, s.in.hint)
-	}
+	return &sessionCache{byID: make(map[ID]*session), byHint: make(map[hint]*session)}
 }
 
 // find returns nil if there is no session. It does not count as a use, because anyone can
 // name any ID.
-func (c *sessionCache) find(id ID) *session {
-	if s, ok := c.known.Peek(id); ok {
-		return s
-	}
-	s, _ := c.strangers.Peek(id)
-	return s
-}
+func (c *sessionCache) find(id ID) *session { return c.byID[id] }
 
 // use marks the peer's session as recently used and returns it, adding s if there is none.
 func (c *sessionCache) use(s *session) *session {
-	if cached, ok := c.known.Get(s.id); ok {
-		s = cached
-	} else if cached, ok := c.strangers.Get(s.id); ok {
-		s = cached
-	} else {
-		c.strangers.Add(s.id, s)
+	if s.cached.in == nil {
+		if other := c.byID[s.id]; other != nil {
+			s = other
+		} else {
+			c.byID[s.id] = s
+			c.join(&c.strangers, maxStrangerSessions, s)
+		}
 	}
-	c.byHint[s.in.hint] = s
+	if !s.hinted {
+		if rival := c.byHint[s.in.hint]; rival != nil {
+			rival.hinted = false
+		}
+		c.byHint[s.in.hint] = s
+	}
+	s.used, s.hinted = true, true
 	return s
+}
+
+func (c *sessionCache) join(kind *chain[session], limit int, s *session) {
+	for kind.length >= limit {
+		if oldest := kind.first.item; oldest.used {
+			oldest.used = false
+			oldest.cached.leave()
+			kind.pushBack(&oldest.cached, oldest)
+		} else {
+			c.forget(oldest.id)
+		}
+	}
+	kind.pushBack(&s.cached, s)
 }
 
 // answered records that the peer answered a call, and returns its session.
 func (c *sessionCache) answered(s *session, now time.Duration) *session {
 	s = c.use(s)
 	s.answeredAt = now
-	if c.strangers.Remove(s.id) {
-		c.known.Add(s.id, s)
-		c.byHint[s.in.hint] = s
+	if s.cached.in == &c.strangers {
+		s.cached.leave()
+		c.join(&c.known, maxKnownSessions, s)
 	}
 	return s
 }
 
 func (c *sessionCache) forget(id ID) {
-	c.known.Remove(id)
-	c.strangers.Remove(id)
+	s := c.byID[id]
+	if s == nil {
+		return
+	}
+	delete(c.byID, id)
+	if s.cached.leave(); s.hinted {
+		s.hinted = false
+		delete(c.byHint, s.in.hint)
+	}
 }
