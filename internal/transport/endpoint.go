@@ -116,14 +116,10 @@ func New(cfg Config) (*Endpoint, error) {
 	if len(cfg.Greeting) > MaxGreetingBytes {
 		return nil, fmt.Errorf("%w: greeting of %d bytes", ErrTooLarge, len(cfg.Greeting))
 	}
-	keys, err := newKeyring(cfg.Key, cfg.Network, cfg.Agree)
-	if err != nil {
-		return nil, err
-	}
 	e := &Endpoint{
 		conn:         cfg.Conn,
 		key:          cfg.Key,
-		keys:         keys,
+		keys:         newKeyring(cfg.Key, cfg.Network, cfg.Agree),
 		greeting:     bytes.Clone(cfg.Greeting),
 		intercept:    cfg.Intercept,
 		cold:         cfg.Cold,

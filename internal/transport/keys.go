@@ -3,13 +3,12 @@ package transport
 import (
 	"crypto/cipher"
 	"crypto/ed25519"
+	"crypto/sha512"
 	"errors"
 	"fmt"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
+	"filippo.io/edwards25519"
+	"github.com/cloudflare/circl/dh/x25519"
 	"golang.org/x/crypto/blake2b"
 	"golang.org/x/crypto/chacha20poly1305"
 )
@@ -30,7 +29,7 @@ type direction struct {
 // keyring derives pair keys from a peer's long-term key.
 type keyring struct {
 	self    ID
-	private *scalar.Scalar
+	private x25519.Key
 	network [16]byte
 	agree   Agreement
 }
@@ -38,15 +37,12 @@ type keyring struct {
 var errSmallOrder = errors.New("its order is small")
 
 // newKeyring converts the Ed25519 key to X25519 as libsodium and age do.
-func newKeyring(key ed25519.PrivateKey, network [16]byte, agree Agreement) (*keyring, error) {
-	private, err := scalar.NewFromBits(x25519.EdPrivateKeyToX25519(voi.PrivateKey(key)))
-	if err != nil {
-		return nil, fmt.Errorf("transport: convert key: %w", err)
-	}
+func newKeyring(key ed25519.PrivateKey, network [16]byte, agree Agreement) *keyring {
+	expanded := sha512.Sum512(key.Seed())
 	if agree == nil {
 		agree = func(_, _ ID, compute func() ([]byte, error)) ([]byte, error) { return compute() }
 	}
-	return &keyring{self: ID(key[ed25519.SeedSize:]), private: private, network: network, agree: agree}, nil
+	return &keyring{self: ID(key[ed25519.SeedSize:]), private: x25519.Key(expanded[:]), network: network, agree: agree}
 }
 
 // newSession agrees keys with peer. It fails for IDs that are off the curve or of small order.
@@ -58,16 +54,17 @@ func (k *keyring) newSession(peer ID) (*session, error) {
 	return &session{id: peer, out: k.derive(secret, k.self, peer), in: k.derive(secret, peer, k.self)}, nil
 }
 
-// sharedSecret is X25519. It multiplies before it converts the point, because the Edwards form has vector code.
+// sharedSecret is X25519. The standard library's takes half as long again.
 func (k *keyring) sharedSecret(peer ID) ([]byte, error) {
-	var point curve.EdwardsPoint
-	if _, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&peer)); err != nil {
+	point, err := new(edwards25519.Point).SetBytes(peer[:])
+	if err != nil {
 		return nil, err
 	}
-	if point.Mul(&point, k.private).IsIdentity() {
+	var secret x25519.Key
+	if public := x25519.Key(point.BytesMontgomery()); !x25519.Shared(&secret, &k.private, &public) {
 		return nil, errSmallOrder
 	}
-	return new(curve.MontgomeryPoint).SetEdwards(&point)[:], nil
+	return secret[:], nil
 }
 
 // derive hashes the secret with BLAKE2b-512, like libsodium's crypto_kx. It binds the key to both IDs, since

@@ -21,7 +21,7 @@ func TestTheSharedSecretIsX25519ForAnyID(t *testing.T) {
 			seed := sha512.Sum512(testKey(i).Seed())
 			want, _ = must(ecdh.X25519().NewPrivateKey(seed[:32])).ECDH(must(ecdh.X25519().NewPublicKey(point.BytesMontgomery())))
 		}
-		got, err := must(newKeyring(testKey(i), [16]byte{}, nil)).sharedSecret(id)
+		got, err := newKeyring(testKey(i), [16]byte{}, nil).sharedSecret(id)
 		if !bytes.Equal(got, want) || (err == nil) != (want != nil) {
 			t.Errorf("%v: got %x, %v; want %x", id, got, err, want)
 		}
@@ -29,7 +29,7 @@ func TestTheSharedSecretIsX25519ForAnyID(t *testing.T) {
 }
 
 func BenchmarkNewSession(b *testing.B) {
-	keys, peer := must(newKeyring(testKey(1), [16]byte{}, nil)), ID(testKey(2)[32:])
+	keys, peer := newKeyring(testKey(1), [16]byte{}, nil), ID(testKey(2)[32:])
 	b.ReportAllocs()
 	for b.Loop() {
 		must(keys.newSession(peer))

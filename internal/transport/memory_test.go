@@ -15,7 +15,7 @@ func BenchmarkFullSessionCache(b *testing.B) {
 		return float64(stats.HeapAlloc)
 	}
 	_, key, _ := ed25519.GenerateKey(nil)
-	keys, cache := must(newKeyring(key, [16]byte{}, nil)), newSessionCache()
+	keys, cache := newKeyring(key, [16]byte{}, nil), newSessionCache()
 	before := heap()
 	for i := 0; b.Loop(); i++ {
 		b.StopTimer()

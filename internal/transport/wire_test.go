@@ -108,7 +108,7 @@ func FuzzEndpoint(f *testing.F) {
 	for i, b := range frames {
 		f.Add(append(appendPrefix(nil, packetKind(i), 1), make([]byte, helloBytes)...), b, frames[(i+4)%len(frames)])
 	}
-	self, other := must(newKeyring(testKey(1), [16]byte{}, nil)), must(newKeyring(testKey(2), [16]byte{}, nil))
+	self, other := newKeyring(testKey(1), [16]byte{}, nil), newKeyring(testKey(2), [16]byte{}, nil)
 	theirs, from := must(other.newSession(self.self)), testAddr(2)
 	secret := must(other.sharedSecret(self.self))
 	seal := func(kind packetKind, call uint64, plain []byte) []byte {
