@@ -149,17 +149,27 @@ func (s *State) draw(c *Census, first []transport.Peer, limit int, rng *rand.Ran
 // Began returns when the census began.
 func (c *Census) Began() time.Duration { return c.began.Elapsed }
 
-// Next returns the voters to ask now, or none if asking more is no use. Each wave doubles the sample.
+// Next returns the voters to ask now, or none if asking more is no use.
 func (c *Census) Next() (wave []transport.Peer) {
 	from := c.asked
 	if from >= doubtLead && c.Answers() == 0 {
 		return nil
 	}
-	c.asked = min(max(c.lead, c.opening, 2*c.asked), len(c.voters))
+	c.asked = min(max(c.lead, c.opening, c.asked+c.wave()), len(c.voters))
 	for _, v := range c.voters[from:c.asked] {
 		wave = append(wave, v.Peer)
 	}
 	return wave
+}
+
+// wave is how many more to ask. It doubles the sample, unless the peer only renews a Whole level. That
+// takes just the votes that its lead still lacks, and the odds of a false lead do not depend on the steps.
+func (c *Census) wave() int {
+	if c.before != Whole || c.borrows {
+		return c.asked
+	}
+	lacking := c.lead + againstCost*(c.asked-c.Answers()) - c.Answers()
+	return min(max(lacking, c.asked/3+1), c.asked)
 }
 
 // Asked returns the voters that have been asked, parted by whether they have answered.
