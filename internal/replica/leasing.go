@@ -33,6 +33,7 @@ type leasing struct {
 	// steady says that the disk cannot be an old one, for stretches with no history.
 	steady  bool
 	renewer lease.Self
+	reports [2][]lease.Report
 	// sureAt is when the peer had last been Whole, as of the last step.
 	sureAt int64
 	// calling says that some roll call has peers to ask.
@@ -55,21 +56,42 @@ type leasing struct {
 func (l *leasing) run() {
 	l.sureAt = l.Overlay.Standing().WholeAt
 	due := time.After(0)
-	for {
-		select {
-		case <-l.ctx.Done():
-			return
-		case <-l.Overlay.Changed():
-		case <-l.wake:
-		case <-due:
+	for stepped := (time.Time{}); l.await(due); stepped = time.Now() {
+		// The replies to one beat come close together, and one step can take them all.
+		if pause := min(l.Endpoint.TypicalRTT()/4, maxStepPause) - time.Since(stepped); pause > 0 {
+			quorum.Sleep(l.ctx, pause)
 		}
 		pause := ageing
 		if self, ok := l.Overlay.Self(); ok {
 			pause = l.step(self)
 		}
 		due = time.After(pause)
-		// The replies to one beat come close together, and one step can take them all.
-		quorum.Sleep(l.ctx, min(l.Endpoint.TypicalRTT()/4, maxStepPause))
+	}
+}
+
+// await returns when a step is called for, and false once the replica is closed. While nothing is
+// in need, a report that repeats the last can wait for the others of its beat.
+func (l *leasing) await(due <-chan time.Time) bool {
+	var gathered <-chan time.Time
+	for repeated := l.repeated; ; repeated = nil {
+		select {
+		case <-l.ctx.Done():
+			return false
+		case <-l.Overlay.Changed():
+		case <-l.wake:
+		case <-due:
+		case <-gathered:
+		case <-repeated:
+			if l.needy == 0 && !l.calling {
+				gathered = time.After(min(l.Endpoint.LateRTT(), restFor))
+				continue
+			}
+		}
+		select {
+		case <-l.repeated:
+		default:
+		}
+		return true
 	}
 }
 

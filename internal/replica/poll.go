@@ -128,7 +128,11 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	if r.disagreesWith(p) {
 		r.Overlay.SyncWith(in.peer)
 	}
-	signal(r.wake)
+	if polled.Digest == request.Seen {
+		signal(r.repeated)
+	} else {
+		signal(r.wake)
+	}
 	return len(request.Confirm) > 0
 }
 

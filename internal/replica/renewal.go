@@ -149,7 +149,10 @@ type hearing struct {
 	dissenters []transport.ID
 }
 
+// reportsOn reuses the memory of its last result.
 func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
+	h.all, h.copied = l.reports[0][:0], l.reports[1][:0]
+	defer func() { l.reports = [...][]lease.Report{h.all, h.copied} }()
 	var liars []lease.Report
 	for id, p := range l.partners {
 		if now-p.asked >= lease.Term {

@@ -83,6 +83,8 @@ type Replica struct {
 	veteran atomic.Bool
 	// wake asks the leasing loop to look at new reports.
 	wake chan struct{}
+	// repeated tells it of one that says nothing new, and only renews.
+	repeated chan struct{}
 	// epoch aligns all heartbeats, so that an idle peer wakes once for them.
 	epoch time.Time
 
@@ -116,7 +118,7 @@ func Start(cfg Config) (*Replica, error) {
 	r := &Replica{
 		Config: cfg, self: cfg.Endpoint.ID(),
 		changes: changes, stamps: stamps,
-		wake:    make(chan struct{}, 1),
+		wake: make(chan struct{}, 1), repeated: make(chan struct{}, 1),
 		epoch:   time.Now().Add(-time.Duration(cfg.Rand.Int64N(int64(beat)))),
 		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(), admitted: newAdmitted(),
 		partners: map[transport.ID]*partner{}, offers: newOfferBook(),

@@ -134,6 +134,9 @@ func (s *stamps) keepOnly(listed func(transport.ID) bool) {
 // needsMemories reports whether a renewal may have to rest on restarted peers. It needs Replica.mu.
 func (r *Replica) needsMemories() bool {
 	t, now := r.table.Load(), r.Clock.Elapsed()
+	if !slices.ContainsFunc(t.stretches, func(s stretch) bool { return inNeed(&s, now) || s.Partial() }) {
+		return false
+	}
 	restarts := !t.proven()
 	for _, p := range r.partners {
 		restarts = restarts || slices.ContainsFunc(p.stretches, func(s wire.Stretch) bool { return !s.History.Proven })
