@@ -115,7 +115,8 @@ func (o *Overlay) authentic(f Fact) bool {
 
 func (o *Overlay) buried(r Record) bool {
 	gone := o.table.gone[r.Peer.ID]
-	return gone != nil && gone.Incarnation >= r.Incarnation
+	// A member does not hear of an eviction by hearsay, so it could never refute one.
+	return gone != nil && gone.Incarnation >= r.Incarnation && (!gone.hearsay || o.clock.Elapsed()-gone.since < spreadTime)
 }
 
 // held returns the newest entry of a peer that is live or waiting to be.
@@ -173,7 +174,7 @@ func (o *Overlay) admit(e *entry) {
 		o.dropOut()
 	}
 	o.table.put(e)
-	o.tableChanged()
+	o.tableChangedAt(e)
 	if o.footing.admitted++; 32*o.footing.admitted > len(o.table.live) {
 		o.wakeRounds.raise() // until they are in the baseline, all depend on those who were there before
 	}

@@ -31,7 +31,7 @@ func (rt *router) Among(arc ring.Arc, n int) []transport.Peer {
 	}
 	view, size := rt.near.currentView(), rt.near.size()
 	for _, m := range view.Members {
-		enter(m, 1)
+		enter(*m, 1)
 	}
 	for _, c := range rt.contacts.list {
 		if c.state == healthy && (len(view.Members) == 0 || !view.Arc.Contains(c.Pos)) {

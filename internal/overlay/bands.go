@@ -14,7 +14,7 @@ const (
 	// bandGrowth is how much farther each band reaches than the one before.
 	bandGrowth = 4
 	// partSize is the number of records that a part of a digest should hold.
-	partSize = 16
+	partSize = 8
 	// pullPages bounds a pull; what is left waits for the next round.
 	pullPages = 4
 	// widenPages is enough to fetch one side of the largest table.

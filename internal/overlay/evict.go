@@ -179,7 +179,7 @@ func (o *Overlay) mayVote(voter transport.ID, subject ring.Position) bool {
 
 func (o *Overlay) evict(e *entry) {
 	if o.table.find(e.Peer.ID, e.pos) != nil {
-		o.tableChanged()
+		o.tableChangedAt(e)
 		if o.isNear(e.pos) {
 			o.log.Debug("evicted a neighbour", "peer", e.Peer)
 			o.nearChanged(e.fact(true))

@@ -38,18 +38,18 @@ func (s Span) holds(pos ring.Position, wanted uint64) bool {
 }
 
 // sums adds up the hashes of the live records in each part of a span, and in all of it.
-func (t *table) sums(s Span) (parts []uint32, total uint32) {
-	parts = make([]uint32, s.Parts)
+func (t *table) sums(s Span) (parts []uint16, total uint32) {
+	parts = make([]uint16, s.Parts)
 	for e := range t.within(s.Arc) {
 		hash := uint32(e.hash(s.Salt))
-		parts[s.part(e.pos)] += hash
+		parts[s.part(e.pos)] += uint16(hash)
 		total += hash
 	}
 	return parts, total
 }
 
-// difference returns the facts that the sender of req lacks, and the tags that we do.
-func (t *table) difference(from transport.ID, req Exchange) (facts []Fact, unknown []uint32, more bool) {
+// difference fills in the facts that the sender of req lacks, and the tags that we do.
+func (t *table) difference(from transport.ID, req Exchange, rep *ExchangeReply) {
 	salt := req.Span.Salt
 	matched, keys := make(map[tag]bool, len(req.Have)), make(map[tag]bool, len(req.Have))
 	for _, have := range req.Have {
@@ -67,8 +67,13 @@ func (t *table) difference(from transport.ID, req Exchange) (facts []Fact, unkno
 		}
 	}
 	for id, e := range t.gone {
-		if id == from || req.Span.holds(e.pos, req.Wanted) && keys[e.tag(salt).key()] {
+		if id != from && !(req.Span.holds(e.pos, req.Wanted) && keys[e.tag(salt).key()]) {
+			continue
+		}
+		if !e.hearsay && (id == from || t.rank(req.Center, e.pos) < distantRanks) {
 			lacking = append(lacking, e)
+		} else if _, same := matched[e.tag(salt)]; same {
+			rep.Absent = append(rep.Absent, uint32(e.tag(salt)))
 		}
 	}
 	slices.SortFunc(lacking, func(a, b *entry) int {
@@ -76,18 +81,17 @@ func (t *table) difference(from transport.ID, req Exchange) (facts []Fact, unkno
 	})
 	room := min(int(req.Limit), maxFacts)
 	for _, e := range lacking {
-		if more = room <= 0; more {
+		if rep.More = room <= 0; rep.More {
 			break
 		}
-		facts = append(facts, e.fact(t.gone[e.Peer.ID] == e))
+		rep.Facts = append(rep.Facts, e.fact(t.gone[e.Peer.ID] == e))
 		room -= 1 + len(e.votes)/2
 	}
 	for _, have := range req.Have {
 		if !matched[tag(have)] {
-			unknown = append(unknown, have)
+			rep.Unknown = append(rep.Unknown, have)
 		}
 	}
-	return facts, unknown, more
 }
 
 func (o *Overlay) serveDigest(from transport.Peer, req Digest) (rep DigestReply, _ error) {
@@ -122,7 +126,7 @@ func (o *Overlay) serveExchange(from transport.Peer, req Exchange) (ExchangeRepl
 		req.Limit = min(req.Limit, 2)
 	}
 	if o.reach.verdict.stores() {
-		rep.Facts, rep.Unknown, rep.More = o.table.difference(from.ID, req)
+		o.table.difference(from.ID, req, &rep)
 	}
 	if req.Watch {
 		o.watch(from)
@@ -252,6 +256,9 @@ func (o *Overlay) compare(p transport.Peer, f fetch, req Exchange, rep ExchangeR
 	if f.near {
 		o.tell(p, lacking)
 	}
+	if absent := o.absentees(f.span, rep.Absent); len(absent) > 0 {
+		o.tasks.spawn(func() { o.checkAbsences(absent) })
+	}
 }
 
 // witness notes whether a partner holds an entry. One that two successive partners lack has an
@@ -272,6 +279,6 @@ func (o *Overlay) witness(e *entry, partner transport.Peer, holds bool) {
 		o.suspect(e)
 	default:
 		o.table.remove(e.Peer.ID, e.pos)
-		o.tableChanged()
+		o.tableChangedAt(e)
 	}
 }

@@ -113,7 +113,7 @@ func FuzzMessages(f *testing.F) {
 	for _, seed := range []any{
 		Greet{}, Lookup{Note: []byte{1}}, Vouch{Only: []Tag{1}}, Digest{Span: span}, Tell{Facts: []Fact{fact}},
 		Exchange{Span: span, Wanted: 7, Have: []uint32{1}, Limit: 9, Facts: []Fact{fact}}, Reach{}, Knock{},
-		Status{Member: true, Standing: 9}, DigestReply{Sums: []uint32{1}}, ExchangeReply{Facts: []Fact{fact}, More: true},
+		Status{Member: true, Standing: 9}, DigestReply{Sums: []uint16{1}}, ExchangeReply{Facts: []Fact{fact}, More: true},
 		LookupReply{Covers: true, Peers: []transport.Peer{fact.Record.Peer}}, ReachReply{FailedDisguised: true},
 	} {
 		data, err := cbor.Marshal(seed)
@@ -145,7 +145,7 @@ func FuzzMessages(f *testing.F) {
 			o.SyncWith(from)
 			o.routes(1, RouteOptions{Paths: 2})
 			time.Sleep(2 * roundTime)
-			if !slices.ContainsFunc(o.View().Members, func(m Member) bool { return m.Peer == w.peers[2].peer() }) {
+			if !slices.ContainsFunc(o.View().Members, func(m *Member) bool { return m.Peer == w.peers[2].peer() }) {
 				t.Error("an honest member was lost")
 			}
 		})

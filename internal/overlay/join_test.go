@@ -38,7 +38,7 @@ func TestLoneFounderIsWhole(t *testing.T) {
 		})
 		for _, paths := range []int{0, 3} {
 			routes := founder.routes(7, RouteOptions{Paths: paths})
-			if len(routes) != 1 || !routes[0].Local || !slices.Equal(routes[0].Peers, peersOf(founder.View().Members)) {
+			if len(routes) != 1 || !routes[0].Local || !slices.Equal(routes[0].Peers, peersOf(membersOf(founder.View()))) {
 				t.Errorf("routes with %d paths = %v", paths, routes)
 			}
 		}

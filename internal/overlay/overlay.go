@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/network"
@@ -175,7 +174,7 @@ func (o *Overlay) Self() (Member, bool) {
 	return o.self, o.storing()
 }
 
-// Changed receives after the view, the standing or this peer's membership has changed.
+// Changed receives after the nearer part of the view, the standing or this peer's membership has changed.
 func (o *Overlay) Changed() <-chan struct{} { return o.changed }
 
 // View returns the current neighbourhood.
@@ -207,7 +206,7 @@ func (o *Overlay) currentView() *View {
 		return &View{Gap: 1 / o.size(), Contacts: contactsOfAPlace(o.cfg.Rules, o.size())}
 	}
 	if o.view == nil {
-		members := slices.AppendSeq(make([]Member, 0, len(o.table.live)), o.table.members)
+		members := o.table.shownMembers()
 		o.view = &View{Members: members, Arc: o.table.arc(), Gap: 1 / o.table.size(), Contacts: contactsOfAPlace(o.cfg.Rules, o.table.size())}
 	}
 	return o.view
@@ -225,10 +224,11 @@ func (o *Overlay) size() float64 {
 }
 
 func (o *Overlay) tableChanged() {
-	o.view, o.footing.behind = nil, true
-	o.unsaved.tables = true
+	o.tableChangedQuietly()
 	o.changed.raise()
 }
+
+func (o *Overlay) tableChangedQuietly() { o.view, o.footing.behind, o.unsaved.tables = nil, true, true }
 
 func (o *Overlay) status() Status {
 	return Status{

@@ -53,7 +53,7 @@ func NewRoster(rules network.Rules, members []Enrolled) (*Roster, error) {
 	r.all.live = slices.CompactFunc(r.all.live, func(a, b *entry) bool { return a.pos == b.pos })
 	r.view = &View{Gap: 1 / float64(max(len(r.all.live), 1))}
 	for _, e := range r.all.live {
-		r.view.Members = append(r.view.Members, e.member())
+		r.view.Members = append(r.view.Members, new(e.member()))
 	}
 	return r, nil
 }

@@ -29,16 +29,16 @@ func TestViewAgreesWithTheWholeRing(t *testing.T) {
 	for range 3000 {
 		whole, part := &View{}, &View{Arc: ring.Arc{From: ring.Position(rng.Uint64()), To: ring.Position(rng.Uint64())}}
 		for _, e := range randomTable(rng, 1+rng.IntN(40)).live {
-			whole.Members = append(whole.Members, e.member())
+			whole.Members = append(whole.Members, new(e.member()))
 			if part.Arc.Contains(e.pos) {
-				part.Members = append(part.Members, e.member())
+				part.Members = append(part.Members, new(e.member()))
 			}
 		}
 		pos := ring.Position(rng.Uint64())
 		if rng.IntN(2) == 0 {
 			pos = whole.Members[0].Pos
 		}
-		onwards := slices.SortedFunc(slices.Values(whole.Members), func(a, b Member) int { return btoi(a.Pos-pos > b.Pos-pos)*2 - 1 })
+		onwards := slices.SortedFunc(slices.Values(membersOf(whole)), func(a, b Member) int { return btoi(a.Pos-pos > b.Pos-pos)*2 - 1 })
 		backwards := slices.DeleteFunc(slices.Clone(onwards), func(m Member) bool { return m.Pos == pos })
 		slices.Reverse(backwards)
 		if !slices.Equal(whole.Successors(pos, 99), onwards) || !slices.Equal(whole.Predecessors(pos, 99), backwards) {
@@ -82,7 +82,9 @@ func TestDigestsAndTagsFindEveryDifference(t *testing.T) {
 				req.Have = append(req.Have, uint32(e.tag(span.Salt)))
 			}
 		}
-		facts, unknown, more := theirs.difference(transport.ID{}, req)
+		var rep ExchangeReply
+		theirs.difference(transport.ID{}, req, &rep)
+		facts, unknown, more := rep.Facts, rep.Unknown, rep.More
 		stray := func(f Fact) bool { return !slices.Contains(want, f.Record) }
 		if len(facts) != len(want) || slices.ContainsFunc(facts, stray) || len(unknown) > 0 || more {
 			t.Fatalf("got %d facts and %d unknown tags, want %d and none", len(facts), len(unknown), len(want))

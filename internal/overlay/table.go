@@ -70,6 +70,8 @@ type entry struct {
 	lackedBy uint64        // the ID prefix of the last partner, if that one lacked it
 	disowned bool          // two successive partners lacked it
 	silent   bool          // it has failed our latest probe
+	hearsay  bool          // it was evicted without votes, on a hint and one missed ping
+	shown    *Member       // for views to share
 }
 
 func (e *entry) member() Member { return Member{Peer: e.Peer, Pos: e.pos} }
@@ -169,6 +171,20 @@ func (t *table) members(yield func(Member) bool) {
 			return
 		}
 	}
+}
+
+// shownMembers is members, for a view.
+func (t *table) shownMembers() []*Member {
+	arc, shown := t.arc(), make([]*Member, 0, len(t.live))
+	for _, e := range t.live {
+		if e.shown == nil {
+			e.shown = new(e.member())
+		}
+		if arc.Contains(e.pos) {
+			shown = append(shown, e.shown)
+		}
+	}
+	return shown
 }
 
 // from yields the live entries once round the ring, from pos outwards. One at pos is left out.

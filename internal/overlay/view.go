@@ -15,9 +15,10 @@ type Member = standing.Member
 
 // View is an immutable snapshot of a neighbourhood. A peer that stores nothing has an empty one.
 type View struct {
-	Members []Member // live, sorted by Pos; this peer is among them only while it is a member
-	Arc     ring.Arc // the part of the ring in which Members is complete
-	Gap     float64  // the mean share of the ring between two members
+	// Members are shared with other views, so that a change costs no copy of each.
+	Members []*Member // live, sorted by Pos; this peer is among them only while it is a member
+	Arc     ring.Arc  // the part of the ring in which Members is complete
+	Gap     float64   // the mean share of the ring between two members
 	// Contacts is the number of members among which the lookups of one position are divided.
 	Contacts float64
 }
@@ -48,7 +49,7 @@ func (v *View) run(pos ring.Position, n, offset, step int, beforeEdge func(Membe
 	count, first := len(v.Members), v.search(pos)+offset
 	run := make([]Member, 0, max(0, min(n, count)))
 	for i := range cap(run) {
-		m := v.Members[(first+i*step+count)%count]
+		m := *v.Members[(first+i*step+count)%count]
 		if !beforeEdge(m) && (!isWhole(v.Arc) || m.Pos == pos && step < 0) {
 			break
 		}

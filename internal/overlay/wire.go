@@ -112,16 +112,16 @@ type Digest struct {
 
 // Ballot asks for a vote in a census.
 type Ballot struct {
-	Motions []standing.Motion `cbor:"1,keyasint,omitzero"`
+	Motions Motions `cbor:"1,keyasint,omitzero"`
 	// Record is the sender's own, if voters may have evicted an earlier one.
 	Record *Record `cbor:"2,keyasint,omitzero"`
 }
 
 // DigestReply has the sum of each part, or nothing if the totals agree.
 type DigestReply struct {
-	Status Status        `cbor:"1,keyasint,omitzero"`
-	Sums   []uint32      `cbor:"2,keyasint,omitzero"`
-	Vote   standing.Vote `cbor:"3,keyasint,omitzero"`
+	Status Status         `cbor:"1,keyasint,omitzero"`
+	Sums   Hashes[uint16] `cbor:"2,keyasint,omitzero"`
+	Vote   standing.Vote  `cbor:"3,keyasint,omitzero"`
 	// Buried says that the ballot's record is evicted too.
 	Buried   bool           `cbor:"4,keyasint,omitzero"`
 	Observed netip.AddrPort `cbor:"5,keyasint,omitzero"`
@@ -129,12 +129,12 @@ type DigestReply struct {
 
 // Exchange asks for the facts that the sender lacks in some parts of a span.
 type Exchange struct {
-	Span   Span          `cbor:"1,keyasint,omitzero"`
-	Wanted uint64        `cbor:"2,keyasint,omitzero"` // a bit for each part
-	Have   []uint32      `cbor:"3,keyasint,omitzero"` // tags of the live records that the sender holds there
-	Center ring.Position `cbor:"4,keyasint,omitzero"`
-	Limit  uint8         `cbor:"5,keyasint,omitzero"` // of the facts, send this many, the nearest to Center
-	Facts  []Fact        `cbor:"6,keyasint,omitzero"` // the sender's own record, if it is introducing itself
+	Span   Span           `cbor:"1,keyasint,omitzero"`
+	Wanted uint64         `cbor:"2,keyasint,omitzero"` // a bit for each part
+	Have   Hashes[uint32] `cbor:"3,keyasint,omitzero"` // tags of the live records that the sender holds there
+	Center ring.Position  `cbor:"4,keyasint,omitzero"`
+	Limit  uint8          `cbor:"5,keyasint,omitzero"` // of the facts, send this many, the nearest to Center
+	Facts  []Fact         `cbor:"6,keyasint,omitzero"` // the sender's own record, if it is introducing itself
 	// Outward leaves out the far records that are nearer to Center than to the replying peer.
 	// Records then flow only away from where they are checked, so a false one dies out.
 	Outward bool `cbor:"7,keyasint,omitzero"`
@@ -147,8 +147,9 @@ type ExchangeReply struct {
 	Arc      ring.Arc       `cbor:"2,keyasint,omitzero"` // what the replying peer's table covers
 	Facts    []Fact         `cbor:"3,keyasint,omitzero"`
 	More     bool           `cbor:"4,keyasint,omitzero"` // Limit cut Facts short
-	Unknown  []uint32       `cbor:"5,keyasint,omitzero"` // those of Have that are not live here
+	Unknown  Hashes[uint32] `cbor:"5,keyasint,omitzero"` // those of Have that are not live here
 	Observed netip.AddrPort `cbor:"6,keyasint,omitzero"`
+	Absent   Hashes[uint32] `cbor:"7,keyasint,omitzero"` // those of Have that are evicted here, and have no fact in Facts
 }
 
 // Tell pushes facts.

@@ -298,10 +298,17 @@ func stand(peers []*peer, want standing.Level) error {
 func ringOf(peers []*peer) *View {
 	v := &View{}
 	for _, p := range peers {
-		v.Members = append(v.Members, Member{Peer: p.peer(), Pos: p.w.rules.Position(p.peer())})
+		v.Members = append(v.Members, &Member{Peer: p.peer(), Pos: p.w.rules.Position(p.peer())})
 	}
-	slices.SortFunc(v.Members, func(a, b Member) int { return btoi(a.Pos > b.Pos) - btoi(a.Pos < b.Pos) })
+	slices.SortFunc(v.Members, func(a, b *Member) int { return btoi(a.Pos > b.Pos) - btoi(a.Pos < b.Pos) })
 	return v
+}
+
+func membersOf(v *View) (members []Member) {
+	for _, m := range v.Members {
+		members = append(members, *m)
+	}
+	return members
 }
 
 // agreeNearby checks that the peers are members, and that each names its true neighbours.
@@ -328,8 +335,8 @@ func agreeFully(peers []*peer) error {
 	truth := ringOf(peers)
 	for _, p := range peers {
 		view := p.View()
-		want := slices.DeleteFunc(slices.Clone(truth.Members), func(m Member) bool { return !view.Arc.Contains(m.Pos) })
-		if !slices.Equal(view.Members, want) {
+		want := slices.DeleteFunc(membersOf(truth), func(m Member) bool { return !view.Arc.Contains(m.Pos) })
+		if !slices.Equal(membersOf(view), want) {
 			return fmt.Errorf("%v holds %d members, want %d others", p.peer(), len(view.Members), len(want))
 		}
 	}

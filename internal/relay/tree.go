@@ -71,7 +71,7 @@ func (r *Relay) placeAt(home ring.Position) place {
 	view := r.Overlay.View()
 	isSelf := func(m overlay.Member) bool { return m.ID == r.Endpoint.ID() }
 	var p place
-	if i := slices.IndexFunc(view.Members, isSelf); i >= 0 {
+	if i := slices.IndexFunc(view.Members, func(m *overlay.Member) bool { return isSelf(*m) }); i >= 0 {
 		if p.distance = (ring.Arc{From: view.Members[i].Pos, To: home}).Share(); p.distance > search.MaxReach {
 			p.distance = 1 - p.distance
 		}

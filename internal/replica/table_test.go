@@ -46,7 +46,11 @@ func TestRedrawnTableFollowsTheViewAndForgetsNoSet(t *testing.T) {
 		for step := range 10 {
 			// Peer 1 stays, so that there is a view even while we are no member.
 			members := slices.DeleteFunc(slices.Clone(everyone), func(m overlay.Member) bool { return m != everyone[1] && rng.IntN(6) == 0 })
-			next := old.redraw(&overlay.View{Members: walk(members, 0)}, self.Pos, time.Hour, false, blank)
+			view := &overlay.View{}
+			for _, m := range walk(members, 0) {
+				view.Members = append(view.Members, &m)
+			}
+			next := old.redraw(view, self.Pos, time.Hour, false, blank)
 			for i, s := range next.stretches {
 				if s.Lo > s.Hi || i > 0 && next.stretches[i-1].Hi >= s.Lo {
 					t.Fatalf("seed %d step %d: stretch %d is out of order", seed, step, i)

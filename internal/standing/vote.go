@@ -1,8 +1,10 @@
 package standing
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
@@ -168,7 +170,9 @@ func (s *State) proposals(level Level, rng *rand.Rand) []proposal {
 		}
 	}
 	rng.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return append(urgent, others...)[:min(len(urgent)+len(others), MaxMotions)]
+	drawn := append(urgent, others...)[:min(len(urgent)+len(others), MaxMotions)]
+	slices.SortFunc(drawn, func(a, b proposal) int { return cmp.Compare(a.Motion, b.Motion) }) // they then travel in fewer bytes
+	return drawn
 }
 
 // splitReach finds how far behind its place a Split peer may save writes. Where tables hold part of

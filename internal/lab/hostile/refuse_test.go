@@ -86,7 +86,7 @@ func (w *world) banned() (banned []*device) {
 	for _, d := range w.members {
 		banning := quorum.Count(honest, func(by *device) bool { return by.Client().Overlay.Banned(d.peer()) })
 		listing := quorum.Count(honest, func(by *device) bool {
-			return slices.ContainsFunc(by.Client().Overlay.View().Members, func(m overlay.Member) bool { return m.ID == d.peer().ID })
+			return slices.ContainsFunc(by.Client().Overlay.View().Members, func(m *overlay.Member) bool { return m.ID == d.peer().ID })
 		})
 		if banning == len(honest) && listing == 0 {
 			banned = append(banned, d)

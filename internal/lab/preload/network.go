@@ -38,7 +38,7 @@ type Network struct {
 	devices []Device
 	byID    map[transport.ID]int
 	roster  *overlay.Roster
-	members []overlay.Member // the storing devices, by position
+	members []*overlay.Member // the storing devices, by position
 	// depths says how many members' ranges each member holds: its own, and those before it.
 	depths  []int
 	deepest int
