@@ -111,11 +111,11 @@ func TestATreeTellsEveryMemberOnceInThreeHops(t *testing.T) {
 		view := &overlay.View{Arc: arc}
 		for n := 0; n < 1789; {
 			if pos := ring.Position(rng.Uint64()); arc.Contains(pos) {
-				view.Members = append(view.Members, overlay.Member{Peer: transport.Peer{ID: transport.ID{byte(n), byte(n >> 8)}}, Pos: pos})
+				view.Members = append(view.Members, &overlay.Member{Peer: transport.Peer{ID: transport.ID{byte(n), byte(n >> 8)}}, Pos: pos})
 				n++
 			}
 		}
-		slices.SortFunc(view.Members, func(a, b overlay.Member) int { return cmp.Compare(a.Pos, b.Pos) })
+		slices.SortFunc(view.Members, func(a, b *overlay.Member) int { return cmp.Compare(a.Pos, b.Pos) })
 		told, herald := map[transport.ID]bool{}, view.Members[100].Peer
 		var tell func(b branch, hops int)
 		tell = func(b branch, hops int) {

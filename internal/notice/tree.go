@@ -43,7 +43,12 @@ type branch struct {
 
 // branches returns whom a member tells, so that all others on an arc are told once.
 func branches(view *overlay.View, arc ring.Arc, self transport.ID, rng *rand.Rand) []branch {
-	members := slices.DeleteFunc(slices.Clone(view.Members), func(m overlay.Member) bool { return !arc.Contains(m.Pos) })
+	var members []overlay.Member
+	for _, m := range view.Members {
+		if arc.Contains(m.Pos) {
+			members = append(members, *m)
+		}
+	}
 	slices.SortFunc(members, func(a, b overlay.Member) int { return cmp.Compare(a.Pos-arc.From-1, b.Pos-arc.From-1) })
 	return divide(members, self, rng)
 }
