@@ -67,7 +67,7 @@ func (t *table) difference(from transport.ID, req Exchange, rep *ExchangeReply) 
 		}
 	}
 	for id, e := range t.gone {
-		if id != from && !(req.Span.holds(e.pos, req.Wanted) && keys[e.tag(salt).key()]) {
+		if asked := req.Span.holds(e.pos, req.Wanted) && keys[e.tag(salt).key()]; id != from && !asked {
 			continue
 		}
 		if !e.hearsay && (id == from || t.rank(req.Center, e.pos) < distantRanks) {
