@@ -56,10 +56,18 @@ func TestCommandsSignWithAKeyFile(t *testing.T) {
 	here, there := newUser(t, peers[1].Dir), newUser(t, peers[2].Dir)
 
 	post := runJSON[api.Receipt](here, "post", "--key", file, "Signed elsewhere")
-	here.run(0, "saved", "profile", "--key", file, "--username", "keyholder")
+	here.run(0, "saved", "profile", "--key", file, "--username", "keyholder", "--payload", "\x1b[2Jpicture")
 	there.run(0, "Signed elsewhere", "search", "from:"+key)
 	there.run(0, "@keyholder", "profile", "--key", file)
+	there.run(0, `payload "\x1b[2Jpicture"`, "people", "keyholder")
+	there.run(0, "Signed elsewhere", "search", "--key", file, "from:me")
 	there.run(0, "deleted", "delete", "--key", file, post.ID)
+	here.run(0, "saved", "post", "--key", file, "--payload", "parent", "A reply")
+	there.run(0, `payload "parent"`, "search", "from:"+key)
+	there.run(2, "add --yes", "leave", "--key", file)
+	there.run(0, "deleted 1 post and the profile", "leave", "--key", file, "--yes")
+	here.run(0, "Nothing matches", "search", "from:"+key)
+	here.run(0, "Nothing matches", "profile", key)
 	if listed := here.run(0, "", "identity"); strings.Contains(listed, key) {
 		t.Errorf("the peer holds the key: %s", listed)
 	}

@@ -12,12 +12,12 @@ import (
 )
 
 // follow prints a live search's posts, and remarks on its other events unless all are to be printed.
-func (s *session) follow(ctx context.Context, request api.Request, all bool, names *usernames) error {
+func (s *session) follow(ctx context.Context, me api.Peer, request api.Request, all bool, names *usernames) error {
 	if !s.json {
 		fmt.Fprintln(s.notes, "Following. Ctrl-C stops.")
 	}
 	faltering := false
-	for event, err := range s.peer.Watch(ctx, request) {
+	for event, err := range me.Watch(ctx, request) {
 		switch {
 		case errors.Is(err, api.ErrUnavailable) && !errors.Is(err, httpapi.ErrUnreachable):
 			fmt.Fprintln(s.notes, "Could not ask the network: "+text.Printable(err.Error()))

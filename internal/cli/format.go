@@ -59,13 +59,21 @@ func printIndented(out io.Writer, s string) {
 func printPost(out io.Writer, post api.Post, username string) {
 	fmt.Fprintf(out, "%s  %s  %s\n", byline(post.Author, username), post.Time.Local().Format("2006-01-02 15:04"), text.Printable(post.ID))
 	printIndented(out, post.Text)
+	printPayload(out, post.Payload)
 	fmt.Fprintln(out)
 }
 
 func printProfile(out io.Writer, profile api.Profile) {
 	fmt.Fprintln(out, strings.TrimSpace(byline(profile.Key, profile.Username)+"  "+text.Printable(profile.DisplayName)))
 	printIndented(out, profile.Bio)
+	printPayload(out, profile.Payload)
 	fmt.Fprintf(out, "  key %s\n\n", text.Printable(profile.Key))
+}
+
+func printPayload(out io.Writer, payload []byte) {
+	if len(payload) > 0 {
+		fmt.Fprintf(out, "  payload %q\n", payload)
+	}
 }
 
 func describeShards(shards []api.ShardAnswer) string {

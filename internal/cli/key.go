@@ -13,9 +13,9 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 )
 
-// withAuthor is withPeer for a command that writes. With --key, author signs in this process.
+// withAuthor is withPeer for a command that acts as somebody. With --key, author signs in this process.
 func withAuthor(cmd *cobra.Command, run func(ctx context.Context, s *session, author api.Peer, args []string) error) *cobra.Command {
-	path := cmd.Flags().String("key", "", "sign with the Ed25519 key in this PEM `file`, which the peer never sees")
+	path := cmd.Flags().String("key", "", "act as the Ed25519 key in this PEM `file`, which the peer never sees")
 	cmd.MarkFlagsMutuallyExclusive("key", "as")
 	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
 		if !cmd.Flags().Changed("key") {

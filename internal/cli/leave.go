@@ -104,18 +104,19 @@ func leaveCommand() *cobra.Command {
 		Use:   "leave",
 		Short: "Delete your posts, your profile and your identity",
 		Long: `Delete all of an identity's posts, remove its profile, and then take its secret off this peer.
-The secret stays until the rest is saved. If the command is stopped, run it again.`,
+The secret stays until the rest is saved. If the command is stopped, run it again.
+With --key there is no secret on the peer, and the file is left alone.`,
 		Args: cobra.NoArgs,
 	}
 	as, yes := asFlag(cmd), yesFlag(cmd)
-	return withPeer(cmd, func(ctx context.Context, s *session, _ []string) error {
+	return withAuthor(cmd, func(ctx context.Context, s *session, author api.Peer, _ []string) error {
+		if author != api.Peer(s.peer) {
+			return s.leaveWithKey(ctx, author, *yes)
+		}
 		if err := s.confirm(*yes, fmt.Sprintf("This deletes every post of the identity %q, its profile and its secret, for good.", *as)); err != nil {
 			return err
 		}
-		receipt, err := s.purge(ctx, s.peer, api.Purge{All: true, As: *as})
-		if err == nil {
-			err = s.persist(ctx, func() error { _, err := s.peer.RemoveProfile(ctx, *as); return err })
-		}
+		receipt, _, err := s.withdraw(ctx, author, *as)
 		if err == nil {
 			err = s.persist(ctx, func() error { return s.peer.RemoveIdentity(ctx, *as) })
 		}
@@ -126,6 +127,38 @@ The secret stays until the rest is saved. If the command is stopped, run it agai
 			fmt.Fprintf(s.out, "deleted %s, the profile and the identity %s\n", count(receipt.Deleted, "post"), text.Printable(*as))
 		})
 	})
+}
+
+func (s *session) leaveWithKey(ctx context.Context, author api.Peer, yes bool) error {
+	if err := s.confirm(yes, "This deletes every post of the key, and its profile, for good."); err != nil {
+		return err
+	}
+	receipt, removal, err := s.withdraw(ctx, author, api.DefaultIdentity)
+	if err != nil {
+		return err
+	}
+	receipt.State = removal
+	return s.show(receipt, func() {
+		if removal == api.Pending {
+			fmt.Fprintf(s.out, "deleted %s; the removal of the profile is pending\n", count(receipt.Deleted, "post"))
+			fmt.Fprintln(s.notes, keepsTrying)
+		} else {
+			fmt.Fprintf(s.out, "deleted %s and the profile\n", count(receipt.Deleted, "post"))
+		}
+	})
+}
+
+// withdraw deletes all of an author's posts, and then removes the profile.
+func (s *session) withdraw(ctx context.Context, author api.Peer, as string) (posts api.PurgeReceipt, removal api.State, err error) {
+	if posts, err = s.purge(ctx, author, api.Purge{All: true, As: as}); err != nil {
+		return posts, removal, err
+	}
+	err = s.persist(ctx, func() error {
+		receipt, err := author.RemoveProfile(ctx, as)
+		removal = receipt.State
+		return err
+	})
+	return posts, removal, err
 }
 
 // persist repeats a step for as long as it only has to wait: for the rate, or for a write that is pending.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"os"
 
@@ -45,13 +44,6 @@ func showCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showAnswer(s, answer, func(posts []api.Post) {
-			names.print(ctx, s, posts...)
-			for _, post := range posts {
-				if len(post.Payload) > 0 {
-					fmt.Fprintf(s.out, "payload %q\n", post.Payload)
-				}
-			}
-		})
+		return showAnswer(s, answer, func(posts []api.Post) { names.print(ctx, s, posts...) })
 	})
 }

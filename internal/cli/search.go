@@ -50,7 +50,7 @@ Quote the whole query to keep #, " and - from the shell and from the flags.`,
 		}
 		return err
 	})
-	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
+	return withAuthor(cmd, func(ctx context.Context, s *session, me api.Peer, args []string) error {
 		request, err := page(strings.Join(args, " "))
 		if err != nil {
 			return err
@@ -63,9 +63,9 @@ Quote the whole query to keep #, " and - from the shell and from the flags.`,
 			return api.Errorf(api.ErrInvalid, "--events goes with --follow and --json")
 		}
 		if request.As = *as; *follow {
-			return s.follow(ctx, request, *events, names)
+			return s.follow(ctx, me, request, *events, names)
 		}
-		answer, err := s.peer.Search(ctx, request)
+		answer, err := me.Search(ctx, request)
 		if err != nil {
 			return err
 		}
