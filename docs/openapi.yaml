@@ -414,6 +414,8 @@ components:
   responses:
     Error:
       description: A 4xx or 5xx
+      headers:
+        Retry-After: {description: "Seconds, with a 503 from a busy peer", schema: {type: integer, minimum: 1}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     RateLimited:
       description: Over the identity's rate. What was refused never appears.
@@ -441,7 +443,7 @@ components:
               enum: [invalid, unauthorized, forbidden, not_found, method_not_allowed, exists, conflict, too_large,
                 rate_limited, internal, unavailable, disk_full]
             message: {type: string}
-            retry_after: {type: integer, description: Seconds. Only with rate_limited.}
+            retry_after: {type: integer, description: "Seconds. With rate_limited, and with unavailable from a busy peer."}
 
     Identity:
       type: object

@@ -14,7 +14,7 @@ var (
 	ErrExists    = errors.New("already exists")
 	// ErrConflict means that it is too late to cancel a write, or that a request id has made another post.
 	ErrConflict = errors.New("conflict")
-	// ErrUnavailable means that the peer cannot do this now: it has not joined, is closing or has a full outbox.
+	// ErrUnavailable means that the peer cannot do this now: it has not joined, is closing, is busy or has a full outbox.
 	ErrUnavailable = errors.New("unavailable")
 	ErrDiskFull    = errors.New("disk full")
 )
@@ -35,3 +35,12 @@ type RateLimitError struct{ RetryAfter time.Duration }
 func (e *RateLimitError) Error() string {
 	return fmt.Sprintf("over this identity's rate; try again in %s", e.RetryAfter.Truncate(time.Second)+time.Second)
 }
+
+// BusyError refuses a read that the peer could not have answered in time. It is also an ErrUnavailable.
+type BusyError struct{ RetryAfter time.Duration }
+
+func (e *BusyError) Error() string {
+	return fmt.Sprintf("the peer has more searches than it can answer in time; try again in %s", e.RetryAfter)
+}
+
+func (e *BusyError) Unwrap() error { return ErrUnavailable }

@@ -38,6 +38,10 @@ func (p *scriptedPeer) Publish(_ context.Context, draft api.Draft) (api.Receipt,
 	return api.Receipt{ID: draft.Text, State: p.state}, p.err
 }
 
+func (p *scriptedPeer) Search(context.Context, api.Request) (api.Answer[api.Post], error) {
+	return api.Answer[api.Post]{}, p.err
+}
+
 func (p *scriptedPeer) Watch(ctx context.Context, _ api.Request) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
 		for more := p.err == nil || yield(api.Event{}, p.err); more; {
@@ -162,6 +166,19 @@ func TestErrorsKeepTheirKindAndMessage(t *testing.T) {
 		if !errors.Is(err, kind) || errors.Is(err, ErrUnreachable) || err.Error() != "100% the reason" {
 			t.Errorf("%v came back as %v", kind, err)
 		}
+	}
+}
+
+func TestABusyPeerSaysWhenToRetry(t *testing.T) {
+	c := listen(t, &scriptedPeer{err: &api.BusyError{RetryAfter: time.Second}}).Client()
+	got := request(t, c, "GET /v1/search?q=a", "", nil)
+	got.expect(t, "busy", 503)
+	if got.header.Get("Retry-After") != "1" || !strings.Contains(got.body, `"code":"unavailable"`) {
+		t.Errorf("Retry-After %q with %s", got.header.Get("Retry-After"), got.body)
+	}
+	_, err := c.Search(t.Context(), api.Request{Query: "a"})
+	if busy, ok := errors.AsType[*api.BusyError](err); !ok || busy.RetryAfter != time.Second || !errors.Is(err, api.ErrUnavailable) {
+		t.Errorf("the client gives %#v", err)
 	}
 }
 

@@ -27,7 +27,7 @@ var (
 	errInternal = errors.New("internal error")
 )
 
-const codeRateLimited = "rate_limited"
+const codeRateLimited, codeUnavailable = "rate_limited", "unavailable"
 
 // errorKinds maps errors to replies and back. The first match counts.
 var errorKinds = []struct {
@@ -44,9 +44,9 @@ var errorKinds = []struct {
 	{api.ErrExists, http.StatusConflict, "exists"},
 	{api.ErrConflict, http.StatusConflict, "conflict"},
 	{api.ErrDiskFull, http.StatusInsufficientStorage, "disk_full"},
-	{api.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},
-	{context.Canceled, http.StatusServiceUnavailable, "unavailable"},
-	{context.DeadlineExceeded, http.StatusServiceUnavailable, "unavailable"},
+	{api.ErrUnavailable, http.StatusServiceUnavailable, codeUnavailable},
+	{context.Canceled, http.StatusServiceUnavailable, codeUnavailable},
+	{context.DeadlineExceeded, http.StatusServiceUnavailable, codeUnavailable},
 }
 
 // ErrorBody is the JSON form of an error.
@@ -58,15 +58,17 @@ type ErrorBody struct {
 type ErrorDetail struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`
-	// RetryAfter is in seconds, and is only set for a refusal by the rate.
+	// RetryAfter is in seconds, and is only set for a refusal by the rate or by a busy peer.
 	RetryAfter int `json:"retry_after,omitempty"`
 }
 
 // EncodeError returns the HTTP status and the JSON form of err.
 func EncodeError(err error) (int, ErrorBody) {
 	if limited, ok := errors.AsType[*api.RateLimitError](err); ok {
-		seconds := max(1, int(math.Ceil(limited.RetryAfter.Seconds())))
-		return http.StatusTooManyRequests, ErrorBody{ErrorDetail{codeRateLimited, err.Error(), seconds}}
+		return http.StatusTooManyRequests, ErrorBody{ErrorDetail{codeRateLimited, err.Error(), wholeSeconds(limited.RetryAfter)}}
+	}
+	if busy, ok := errors.AsType[*api.BusyError](err); ok {
+		return http.StatusServiceUnavailable, ErrorBody{ErrorDetail{codeUnavailable, err.Error(), wholeSeconds(busy.RetryAfter)}}
 	}
 	for _, k := range errorKinds {
 		if errors.Is(err, k.kind) {
@@ -76,10 +78,15 @@ func EncodeError(err error) (int, ErrorBody) {
 	return http.StatusInternalServerError, ErrorBody{ErrorDetail{Code: "internal", Message: err.Error()}}
 }
 
+func wholeSeconds(d time.Duration) int { return max(1, int(math.Ceil(d.Seconds()))) }
+
 // decode reverses EncodeError.
 func (b ErrorBody) decode() error {
-	if b.Error.Code == codeRateLimited {
-		return &api.RateLimitError{RetryAfter: time.Duration(b.Error.RetryAfter) * time.Second}
+	switch wait := time.Duration(b.Error.RetryAfter) * time.Second; {
+	case b.Error.Code == codeRateLimited:
+		return &api.RateLimitError{RetryAfter: wait}
+	case b.Error.Code == codeUnavailable && wait > 0:
+		return &api.BusyError{RetryAfter: wait}
 	}
 	for _, k := range errorKinds {
 		if k.code == b.Error.Code {

@@ -62,6 +62,8 @@ type Node struct {
 	reindexing    sync.WaitGroup
 	endReindexing context.CancelFunc
 
+	entrance entrance
+
 	close func() error
 }
 

@@ -1,0 +1,72 @@
+// Package turnstile decides which of its own callers' searches a peer takes on. It does no I/O, and sees only
+// when searches begin and end, so it does not matter whether upload, replicas or the processor are short.
+//
+// It lets everything in until a crowd of searches has been slow. It then goes by the rate at which searches end
+// in time: it admits a little more than that rate, and only as many at once as that rate can finish in time.
+// Neither bound does without the other; see journal/shedding.md.
+package turnstile
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A search that takes longer than inTime has probably run out of time. aim is the mean wait that keeps most within it.
+	inTime = time.Second
+	aim    = 700 * time.Millisecond
+	// memory is how long the rate is averaged over, and how long the turnstile stays wary after the last sign of overload.
+	memory = 2 * time.Second
+	// So few searches, at once and in a second, are let in however they go: they are slow because of the network, and not of each other.
+	few = 16
+	// probing finds out whether more would end in time.
+	probing = 1.1
+	// most bounds the memory of searches, and is the burst that a peer takes without knowing that it can.
+	most = 256
+)
+
+// Turnstile is ready to use as it is. It is not safe for concurrent use, and its times must not go back.
+type Turnstile struct {
+	underWay int
+	// rate is the searches a second that end in time, and tickets are the admissions that it has earned, both as of now.
+	rate, tickets float64
+	now           time.Time
+	waryUntil     time.Time
+}
+
+// Enter reports whether a search may begin. One that does must Leave.
+func (t *Turnstile) Enter(now time.Time) bool {
+	t.advance(now)
+	if now.Before(t.waryUntil) {
+		if t.tickets < 1 || t.underWay >= t.room() {
+			t.waryUntil = now.Add(memory)
+			return false
+		}
+		t.tickets--
+	}
+	if t.underWay >= most {
+		return false
+	}
+	t.underWay++
+	return true
+}
+
+// Leave ends a search, whatever it found.
+func (t *Turnstile) Leave(began, now time.Time) {
+	t.advance(now)
+	if now.Sub(began) <= inTime {
+		t.rate += 1 / memory.Seconds()
+	} else if t.underWay > few {
+		t.waryUntil = now.Add(memory)
+	}
+	t.underWay--
+}
+
+func (t *Turnstile) advance(now time.Time) {
+	passed := now.Sub(t.now).Seconds()
+	t.now, t.rate = now, t.rate*math.Exp(-passed/memory.Seconds())
+	t.tickets = min(t.tickets+passed*(probing*t.rate+few), float64(t.room()))
+}
+
+// room is the number of searches under way that, by Little's law, wait for as long as is aimed at.
+func (t *Turnstile) room() int { return max(few, int(t.rate*aim.Seconds())) }

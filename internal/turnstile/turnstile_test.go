@@ -1,0 +1,128 @@
+package turnstile
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+var start = time.Unix(1e9, 0)
+
+func TestTranscripts(t *testing.T) {
+	// At a time in ms, some searches end that took so long, and then some ask to begin.
+	type step struct{ at, end, took, ask, admitted int }
+	for name, steps := range map[string][]step{
+		"an idle peer takes a burst, up to a bound": {{ask: 1000, admitted: most}, {at: 10, end: 6, took: 10, ask: 10, admitted: 6}},
+		"a few slow searches are no overload": {
+			{ask: few - 1, admitted: few - 1},
+			{at: 1500, end: few - 1, took: 1500, ask: 100, admitted: 100},
+		},
+		"a quick crowd is no overload": {{ask: 100, admitted: 100}, {at: 400, end: 100, took: 400, ask: 200, admitted: 200}},
+		"after a slow crowd only a few go at once": {
+			{ask: 100, admitted: 100},
+			{at: 1100, end: 40, took: 1100, ask: 10, admitted: 0},
+			{at: 1200, end: 54, took: 1200, ask: 100, admitted: few - 6},
+		},
+		"quick answers do not make room faster than their rate": {
+			{ask: 220, admitted: 220},
+			{at: 900, end: 200, took: 900},
+			{at: 1100, end: 20, took: 1100, ask: 100, admitted: 39},
+			{at: 1101, end: 39, took: 1, ask: 100, admitted: 0},
+			{at: 1200, ask: 100, admitted: 13},
+		},
+		"it is wary for as long as it refuses, and little longer": {
+			{ask: 100, admitted: 100},
+			{at: 1500, end: 100, took: 1500},
+			{at: 3400, ask: 100, admitted: few},
+			{at: 5300, end: few, took: 1900, ask: 100, admitted: few},
+			{at: 7300, end: few, took: 2000, ask: 100, admitted: 100},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var gate Turnstile
+			for _, s := range steps {
+				now, admitted := start.Add(time.Duration(s.at)*time.Millisecond), 0
+				for range s.end {
+					gate.Leave(now.Add(-time.Duration(s.took)*time.Millisecond), now)
+				}
+				for range s.ask {
+					if gate.Enter(now) {
+						admitted++
+					}
+				}
+				if admitted != s.admitted {
+					t.Fatalf("%+v: admitted %d", s, admitted)
+				}
+			}
+		})
+	}
+}
+
+// sharedPeer divides its capacity among the searches under way, so that too many all run out of time.
+type sharedPeer struct {
+	Turnstile
+	capacity float64
+	// alone is what a search takes on an idle peer.
+	alone    time.Duration
+	now      time.Time
+	searches []sharedSearch
+}
+
+type sharedSearch struct {
+	began time.Time
+	left  float64
+}
+
+func (p *sharedPeer) offer(rate float64, seconds int) (whole, refused int) {
+	const tick, deadline = time.Millisecond, 1250 * time.Millisecond
+	due := 0.0
+	for range seconds * int(time.Second/tick) {
+		p.now = p.now.Add(tick)
+		for i := range p.searches {
+			p.searches[i].left -= tick.Seconds() * min(p.capacity/float64(len(p.searches)), 1/p.alone.Seconds())
+		}
+		p.searches = slices.DeleteFunc(p.searches, func(s sharedSearch) bool {
+			if s.left <= 0 {
+				whole++
+			} else if p.now.Sub(s.began) < deadline {
+				return false
+			}
+			p.Leave(s.began, p.now)
+			return true
+		})
+		for due += rate * tick.Seconds(); due >= 1; due-- {
+			if p.Enter(p.now) {
+				p.searches = append(p.searches, sharedSearch{p.now, 1})
+			} else {
+				refused++
+			}
+		}
+	}
+	return whole, refused
+}
+
+func TestMoreLoadIsNeverMuchLessWorkAndPassesAtOnce(t *testing.T) {
+	const seconds = 30
+	for _, capacity := range []float64{15, 50, 200, 1000} {
+		for _, load := range []float64{1.2, 3, 20} {
+			p := &sharedPeer{capacity: capacity, alone: 150 * time.Millisecond, now: start}
+			if _, refused := p.offer(0.9*capacity, seconds); refused > 0 {
+				t.Errorf("capacity %v: %d refused below it", capacity, refused)
+			}
+			if whole, _ := p.offer(load*capacity, seconds); float64(whole) < 0.8*capacity*seconds {
+				t.Errorf("capacity %v, load %v: %d whole answers a second", capacity, load, whole/seconds)
+			}
+			p.offer(capacity/2, 1)
+			if _, refused := p.offer(capacity/2, seconds); refused > 0 {
+				t.Errorf("capacity %v, load %v: %d refused over a second after it", capacity, load, refused)
+			}
+		}
+	}
+}
+
+func TestASlowLinkIsNoOverload(t *testing.T) {
+	p := &sharedPeer{capacity: 1000, alone: 900 * time.Millisecond, now: start}
+	if _, refused := p.offer(100, 30); refused > 0 {
+		t.Errorf("%d refused", refused)
+	}
+}
