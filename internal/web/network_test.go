@@ -49,6 +49,16 @@ func publish(t *testing.T, peer *localnet.Peer, text string) (id string) {
 	return receipt.ID
 }
 
+// leaveBy takes one of the steps of leaving.
+func (p *tab) leaveBy(step string) {
+	p.t.Helper()
+	p.click("#open-profile")
+	p.sees("#profile-fields:enabled", "")
+	p.until(script(`[...document.querySelectorAll("#leaving-steps button")].find((b) => b.textContent.includes(%s))?.click() ?? document.querySelector("#confirm-dialog").open`, step))
+	p.click("#confirm")
+	p.sees("#activity li:first-child:has(.good)", step)
+}
+
 func TestOnRealPeers(t *testing.T) {
 	findBrowser(t)
 	network := startNetwork(t)
@@ -172,23 +182,20 @@ func TestOnRealPeers(t *testing.T) {
 		page.press(kb.Escape)
 		page.fill("#query", "from:me")
 		page.counts("#results .username", 2)
-		take := func(step string) {
-			page.click("#open-profile")
-			page.sees("#profile-fields:enabled", "")
-			page.until(script(`[...document.querySelectorAll("#leaving-steps button")].find((b) => b.textContent.includes(%s))?.click() ?? document.querySelector("#confirm-dialog").open`, step))
-			page.click("#confirm")
-			page.sees("#activity li:first-child:has(.good)", step)
-		}
-		take("old site")
+		page.leaveBy("old site")
 		page.counts("#results li", 1)
-		take("your profile")
+		page.leaveBy("your profile")
 		page.counts("#results .username", 0)
-		take("all your posts")
+		page.leaveBy("all your posts")
 		page.counts("#results li", 0)
-		take("the identity “visitor”")
+		page.leaveBy("the identity “visitor”")
 		if _, err := own.Secret(t.Context(), "visitor"); !errors.Is(err, api.ErrNotFound) {
 			t.Errorf("the secret is still there: %v", err)
 		}
+	})
+
+	step("an app's key and payloads", func(t *testing.T, page *tab) {
+		liveAsAnAppsKey(t, page, network.Peers[0].Client(), network.Peers[3].Client(), publish(t, network.Peers[2], "who sings in the hedge?"))
 	})
 
 	step("faults and an event", func(_ *testing.T, page *tab) {

@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -24,9 +25,11 @@ type streamed struct {
 type scriptedPeer struct {
 	api.Peer
 	answers map[string]api.Answer[api.Post] // by query
-	profile api.Profile
-	live    chan api.Post
-	events  chan streamed
+	// unanswered, if set, is the error for other queries.
+	unanswered error
+	profile    api.Profile
+	live       chan api.Post
+	events     chan streamed
 
 	identities []api.Identity
 	// writes gets each post and profile that is sent. If outcomes is set, it says how each ends.
@@ -117,7 +120,7 @@ func (s *scriptedPeer) Search(_ context.Context, request api.Request) (api.Answe
 	if answer, ok := s.answers[request.Query+request.Cursor]; ok {
 		return answer, nil
 	}
-	return api.Answer[api.Post]{}, api.Errorf(api.ErrUnavailable, "this peer has not joined yet")
+	return api.Answer[api.Post]{}, cmp.Or(s.unanswered, api.Errorf(api.ErrUnavailable, "this peer has not joined yet"))
 }
 
 func (s *scriptedPeer) Profile(context.Context, string) (api.Answer[api.Profile], error) {

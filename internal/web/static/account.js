@@ -28,6 +28,7 @@ export function clearAccount() {
 
 export function showFailure(error) {
   if (error.code === "invalid") say("warn", explain(error));
+  else if (error.retryAfter) say("warn", "Your peer is busy with other searches. Asking again shortly.");
   else say("bad", `Could not ask: ${error.message}.`);
   nameMuted([]);
 }

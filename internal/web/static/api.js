@@ -7,7 +7,7 @@ export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
 
 export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
 
-/** code is one of the API's, or "unreachable". retryAfter is in seconds. */
+/** code is one of the API's, or "unreachable". retryAfter is in seconds, and comes with a refusal by the rate or by a busy peer. */
 export class APIError extends Error {
   constructor({ code, message, retry_after }) {
     super(message);

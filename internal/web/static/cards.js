@@ -4,6 +4,7 @@ import { button, element } from "./dom.js";
 import { ownerOf } from "./identity.js";
 import { mutable, muteButton } from "./mute.js";
 import { avatar, nameLabel, remember } from "./names.js";
+import { payloadDetails } from "./payload.js";
 
 const clock = new Intl.DateTimeFormat(undefined, { timeStyle: "medium" });
 const calendar = new Intl.DateTimeFormat(undefined, { dateStyle: "medium" });
@@ -18,24 +19,25 @@ export function postCard(post) {
     element("time", { datetime: post.time }, (isToday ? clock : calendar).format(time)));
   const owner = ownerOf(post.author);
   const action = owner ? button("Delete", () => deletePost(post, owner), { class: "plain delete" }) : muteButton(post.author);
-  return card(post.author, [stamp, action], linkHashtags(post));
+  return card(post.author, [stamp, action], linkHashtags(post), { payload: post.payload });
 }
 
 export function profileCard(profile) {
   remember(profile.key, profile);
   const action = ownerOf(profile.key) ? element("span", { class: "badge" }, "you") : muteButton(profile.key);
-  return card(profile.key, [action], profile.bio ? [profile.bio] : [], { isKnown: true });
+  return card(profile.key, [action], profile.bio ? [profile.bio] : [], { isKnown: true, payload: profile.payload });
 }
 
 /** Stands for a person whom an answer leaves out because they are muted. */
 export const mutedCard = ({ key }) => card(key, [muteButton(key)], []);
 
-function card(key, corner, text, naming) {
+function card(key, corner, text, { isKnown, payload } = {}) {
   return mutable(key, element("li", { tabindex: -1 },
     avatar(key),
-    nameLabel(key, naming),
+    nameLabel(key, { isKnown }),
     element("span", { class: "corner" }, element("span", { class: "badge muted-badge" }, "muted"), ...corner),
-    text.length > 0 && element("p", { class: "text", dir: "auto" }, ...text)));
+    text.length > 0 && element("p", { class: "text", dir: "auto" }, ...text),
+    payloadDetails(payload)));
 }
 
 /** The peer says where the hashtags are, so that a link is always one that finds its post. */

@@ -5,12 +5,15 @@ import { confirmFirst } from "./confirm.js";
 import { button, byId, count, repeat, setText, showError } from "./dom.js";
 import { choose, drawChoice, loadIdentities } from "./identity.js";
 import { keep, kept } from "./kept.js";
+import { payloadFrom, payloadText } from "./payload.js";
 import { loadPending, pendingWrites } from "./pending.js";
 import { noteDeleted } from "./results.js";
+import { sendDelete, sendPost } from "./writes.js";
 
 const maxChars = 500;
 
 const draft = byId("draft");
+const appData = byId("draft-payload");
 const tracked = new Map(); // the lines of pending posts and deletes, by the post's id
 let sending = false;
 let retryAt = 0;
@@ -21,6 +24,8 @@ export function startCompose() {
   byId("post-as").addEventListener("change", ({ target }) => choose(target.value));
   draft.value = kept("draft") ?? "";
   draft.addEventListener("input", () => setDraft(draft.value));
+  appData.value = kept("draft-payload") ?? "";
+  appData.addEventListener("input", () => setAppData(appData.value));
   draft.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) byId("publish").click();
   });
@@ -33,18 +38,25 @@ function setDraft(text) {
   drawControls();
 }
 
+function setAppData(text) {
+  if (appData.value !== text) appData.value = text;
+  keep("draft-payload", text);
+}
+
 /** Keeps the words of a cancelled post within reach. */
-export function offerAsDraft({ text }) {
+export function offerAsDraft({ text, payload }) {
   const line = addActivity(text);
   line.show("cancelled", "It will not appear.", button("Edit again", () => {
     line.dismiss();
     setDraft([draft.value, text].filter(Boolean).join("\n"));
+    if (payload) setAppData(payloadText(payload));
     openCompose();
   }));
 }
 
 function openCompose() {
   drawChoice(byId("post-as"));
+  appData.closest("details").open = appData.value !== "";
   drawControls();
   byId("compose-dialog").showModal();
 }
@@ -56,16 +68,18 @@ function drawControls() {
   byId("draft-length").classList.toggle("bad", length > maxChars);
   setText(byId("retry-wait"), wait > 0 ? `Try again in ${duration(wait)}` : "");
   byId("publish").disabled = sending || length > maxChars || !draft.value.trim();
-  byId("post-as").disabled = draft.readOnly = sending;
+  byId("post-as").disabled = draft.readOnly = appData.readOnly = sending;
   return wait > 0;
 }
 
 const duration = (seconds) => (seconds < 120 ? `${seconds} s` : `${Math.ceil(seconds / 60)} min`);
 
 /** Until a post is answered, every try at it has one request id, so that the peer makes it once. */
-function requestFor(text, as) {
+function requestFor(text, payload, as) {
   const last = kept("request");
-  if (last?.text !== text || last.as !== as) keep("request", { text, as, request_id: crypto.getRandomValues(new Uint32Array(4)).join("-") });
+  if (last?.text !== text || last.payload !== payload || last.as !== as) {
+    keep("request", { text, payload, as, request_id: crypto.getRandomValues(new Uint32Array(4)).join("-") });
+  }
   return kept("request");
 }
 
@@ -78,8 +92,9 @@ async function publish(event) {
   draft.focus(); // the button is about to be disabled
   drawControls();
   try {
-    const receipt = await call("POST", "/v1/posts", { body: requestFor(text, byId("post-as").value) });
+    const receipt = await sendPost(requestFor(text, payloadFrom(appData.value) || undefined, byId("post-as").value));
     setDraft("");
+    setAppData("");
     keep("request", null);
     await Promise.allSettled([loadIdentities(), loadPending()]); // a first post has just made the key
     byId("compose-dialog").close();
@@ -132,7 +147,7 @@ export function deletePost(post, as) {
     };
     line.show("pending", "Deleting…");
     try {
-      const { state } = await call("DELETE", `/v1/posts/${post.id}`, { query: { as } });
+      const { state } = await sendDelete(as, post.id);
       noteDeleted(post.id);
       if (state === "pending") follow(post.id, line, check);
       else show("deleted");

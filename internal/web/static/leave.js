@@ -3,9 +3,12 @@ import { addActivity, pendingNote } from "./activity.js";
 import { call, explain } from "./api.js";
 import { confirmFirst } from "./confirm.js";
 import { button, byId, count, element } from "./dom.js";
-import { choose, keyOf, loadIdentities } from "./identity.js";
+import { choose, isOwnKey, keyOf, listOwnKey, loadIdentities } from "./identity.js";
+import { forgetKey } from "./ownkey.js";
 import { loadPending, pendingWrites } from "./pending.js";
 import { trackProfile } from "./profile.js";
+import { noteDeleted } from "./results.js";
+import { postsOfOwnKey, sendDelete, sendProfile } from "./writes.js";
 
 /** Lists the steps in the order in which to take them. */
 export async function drawLeaving(as) {
@@ -15,9 +18,14 @@ export async function drawLeaving(as) {
     ...imports.filter((one) => one.as === as).map(({ name, posts }) => ({
       label: `the import “${name}” (${count(posts, "post")})`, verb: "Delete", about: forGood, act: (line) => purge(line, { import: name, as }),
     })),
-    { label: "all your posts", verb: "Delete", about: forGood, act: (line) => purge(line, { all: true, as }) },
+    { label: "all your posts", verb: "Delete", about: forGood, act: (line) => (isOwnKey(as) ? deleteEach(line, as) : purge(line, { all: true, as })) },
     { label: "your profile", verb: "Remove", about: "Nobody will find you by name. Your posts stay.", act: (line) => removeProfile(line, as) },
-    {
+    isOwnKey(as) ? {
+      label: "the key from this tab",
+      verb: "Remove",
+      about: "Its file, posts and profile stay.",
+      act: (line) => removeOwnKey(line, as),
+    } : {
       label: `the identity “${as}” from this device`,
       verb: "Remove",
       about: "Its posts and profile stay. Unless you have its secret elsewhere, nobody can ever delete or change them.",
@@ -40,13 +48,15 @@ async function take({ label, verb, act }) {
   }
 }
 
+const goneNote = (deleted) => `${count(deleted, "post")}, gone from every search within 10 s.`;
+
 async function purge(line, body) {
   const { state, deleted } = await call("POST", "/v1/purges", { body });
   const end = (outcome, text) => {
     line.show(outcome, text);
     document.dispatchEvent(new Event("searchagain"));
   };
-  if (state === "saved") return end("deleted", `${count(deleted, "post")}, gone from every search within 10 s.`);
+  if (state === "saved") return end("deleted", goneNote(deleted));
   // Repeating the request would start it again after a cancel.
   await line.whilePending(async () => {
     await loadPending();
@@ -57,8 +67,27 @@ async function purge(line, body) {
   });
 }
 
+async function deleteEach(line, key) {
+  let [deleted, pending] = [0, 0];
+  for (const id of await postsOfOwnKey(key)) {
+    line.show("pending", `${deleted} deleted so far. Keep this tab open: only it can sign the deletes.`);
+    if ((await sendDelete(key, id)).state === "pending") pending++;
+    else deleted++;
+    noteDeleted(id);
+  }
+  if (pending > 0) line.show("ended", `${deleted} deleted, and ${pending} pending. ${pendingNote}`);
+  else line.show("deleted", goneNote(deleted));
+}
+
+function removeOwnKey(line, key) {
+  forgetKey(key);
+  listOwnKey(key, false);
+  choose("default");
+  line.show("deleted", "This tab can no longer sign with it.");
+}
+
 async function removeProfile(line, as) {
-  trackProfile(line, await call("DELETE", "/v1/profile", { query: { as } }), { isRemoval: true });
+  trackProfile(line, await sendProfile(as, { remove: true }), { isRemoval: true });
 }
 
 async function removeIdentity(line, as) {

@@ -2,14 +2,17 @@
 import { addActivity, pendingNote } from "./activity.js";
 import { call, explain } from "./api.js";
 import { byId, setText, showError } from "./dom.js";
-import { choose, chosenName, drawChoice, keyOf, loadIdentities } from "./identity.js";
+import { choose, chosenName, drawChoice, keyOf, listOwnKey, loadIdentities } from "./identity.js";
 import { keep, kept } from "./kept.js";
 import { drawLeaving } from "./leave.js";
 import { listMuted } from "./mute.js";
 import { fingerprint, remember } from "./names.js";
+import { openKeyFile } from "./ownkey.js";
+import { payloadFrom, payloadText } from "./payload.js";
 import { loadPending, pendingWrites } from "./pending.js";
+import { sendProfile } from "./writes.js";
 
-const fields = { username: byId("username"), display_name: byId("display-name"), bio: byId("bio") };
+const fields = { username: byId("username"), display_name: byId("display-name"), bio: byId("bio"), payload: byId("profile-payload") };
 let loading = new AbortController();
 let loaded; // the profile that the form began with
 
@@ -31,6 +34,22 @@ export function startProfile() {
     load();
   });
   byId("profile").addEventListener("submit", save);
+  byId("key-file").addEventListener("change", useKeyFile);
+}
+
+async function useKeyFile({ target }) {
+  const [file] = target.files;
+  target.value = ""; // or the same file could not be chosen again
+  if (!file) return;
+  try {
+    const key = await openKeyFile(file);
+    listOwnKey(key, true);
+    choose(key);
+    setText(byId("key-error"), "");
+    load();
+  } catch (error) {
+    showError(byId("key-error"), explain(error));
+  }
 }
 
 const editsOf = (identity) => `profile-${identity}`;
@@ -55,11 +74,12 @@ async function load() {
     answer.partial = true;
   }
   if (signal.aborted) return;
-  [loaded] = answer.results;
+  [loaded] = answer.results.map((profile) => ({ ...profile, payload: payloadText(profile.payload) }));
   drawIdentity();
   drawLeaving(chosenName());
   const edits = kept(editsOf(chosenName()));
   for (const [name, field] of Object.entries(fields)) field.value = edits?.[name] ?? loaded?.[name] ?? "";
+  fields.payload.closest("details").open = fields.payload.value !== "";
   byId("unsaved").hidden = !edits;
   setText(byId("profile-error"), answer.partial && !loaded ? warning : "");
   setBusy(false);
@@ -78,15 +98,17 @@ function drawIdentity() {
 
 async function save(event) {
   event.preventDefault();
-  const profile = Object.fromEntries(Object.entries(fields).map(([name, field]) => [name, field.value.trim()]));
+  const { payload, ...names } = fields;
+  const profile = Object.fromEntries(Object.entries(names).map(([name, field]) => [name, field.value.trim()]));
   profile.username = profile.username.replace(/^@/, "");
   // Sending only what changed keeps what another tab or device has changed meanwhile.
   const changes = Object.fromEntries(Object.entries(profile).filter(([name, value]) => !loaded || value !== (loaded[name] ?? "")));
+  if (payload.value !== (loaded?.payload ?? "")) changes.payload = payloadFrom(payload.value);
   const as = byId("identity").value;
   const sent = JSON.stringify(kept(editsOf(as)));
   byId("save-profile").disabled = true;
   try {
-    const receipt = await call("PATCH", "/v1/profile", { body: { ...changes, as } });
+    const receipt = await sendProfile(as, changes);
     if (JSON.stringify(kept(editsOf(as))) === sent) keep(editsOf(as), null);
     await Promise.allSettled([loadIdentities(), loadPending()]); // a first profile has just made the key
     byId("profile-dialog").close();

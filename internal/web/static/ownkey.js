@@ -1,0 +1,38 @@
+// Signs with an Ed25519 key from a file. The peer never sees the secret, and the page keeps it only in memory.
+import { APIError, call } from "./api.js";
+import { base64Of, bytesOf, hexOf } from "./payload.js";
+
+const maxFileBytes = 4096;
+const secrets = new Map(); // by public key
+
+const refusal = (message) => new APIError({ code: "invalid", message });
+
+/** Reads a PEM file, and returns its public key. */
+export async function openKeyFile(file) {
+  if (!crypto.subtle) throw refusal("the browser signs only on a page from localhost");
+  try {
+    const [, body] = (await file.slice(0, maxFileBytes).text()).match(/-----BEGIN PRIVATE KEY-----([^-]+)-----END/);
+    const read = (extractable) => crypto.subtle.importKey("pkcs8", bytesOf(body), "Ed25519", extractable, ["sign"]);
+    const { x } = await crypto.subtle.exportKey("jwk", await read(true));
+    const key = hexOf(bytesOf(x.replaceAll("-", "+").replaceAll("_", "/")));
+    secrets.set(key, await read(false));
+    return key;
+  } catch (error) {
+    throw refusal(error.name === "NotSupportedError" ? "this browser cannot sign with Ed25519" : "that file holds no unencrypted Ed25519 key in PKCS #8");
+  }
+}
+
+export const forgetKey = (key) => secrets.delete(key);
+
+/** write is one of {post}, {delete} and {profile}. */
+export async function writeWithKey(key, write) {
+  const secret = secrets.get(key);
+  if (!secret) throw refusal("this tab no longer has the key; open its file again under Profile");
+  const prepared = await call("POST", "/v1/writes/prepare", { body: { key, ...write } });
+  const signatures = await Promise.all(prepared.messages.map(async (message) => {
+    // The key may have other uses, which a peer must not be able to borrow.
+    if (!atob(message).startsWith("murmur")) throw refusal("the peer asked for a signature of something that is not Murmur’s");
+    return base64Of(await crypto.subtle.sign("Ed25519", secret, bytesOf(message)));
+  }));
+  return call("POST", "/v1/writes", { body: { ...prepared, signatures } });
+}
