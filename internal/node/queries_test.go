@@ -82,7 +82,8 @@ func TestOperatorsAndAuthors(t *testing.T) {
 			"flood" + from(3):         func(p said) bool { return has(p, "flood") && p.author < 3 },
 			"flood" + from(20):        func(p said) bool { return has(p, "flood") && p.author < 20 },
 			"drill OR calm" + from(9): func(p said) bool { return (has(p, "drill") || has(p, "calm")) && p.author >= 0 && p.author < 9 },
-			"-quake" + from(20):       func(p said) bool { return !has(p, "quake") && p.author >= 0 && p.author < 20 },
+			"until:" + all[50].Time.Format(time.RFC3339Nano) + from(20): func(p said) bool { return p.Time.Before(all[50].Time) && p.author < 20 },
+			"-quake" + from(20): func(p said) bool { return !has(p, "quake") && p.author >= 0 && p.author < 20 },
 		} {
 			w.expectAmong(all, query, matches)
 		}

@@ -4,14 +4,11 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/text"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -94,14 +91,15 @@ func (r *Reader) oneAuthor(query *text.Query) finder {
 	return func(ctx context.Context, q quest) finding {
 		matcher, home := shard.MatchQuery(query), shard.From(*query.From, shard.Posts)
 		f, covered := finding{floor: q.low, progressed: true, finished: true}, (*coverage)(nil)
-		if p := r.poolFor(matcher, query, q); p != nil && !r.Muted(*query.From) {
-			s := r.scanFor(home.Shard, p, q)
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			s.routes = r.Overlay.Route(ctx, home.Shard.Home, overlay.RouteOptions{Class: transport.Search, Sparing: true})
-			s.crowded, s.giveUp = true, r.stuckAt(time.Now())
-			covered = new(s.run(ctx))
-			f = findingOf(p, *covered, q)
+		if sent := byAnyone(query); r.poolFor(sent, query, q) != nil && !r.Muted(*query.From) {
+			another := func(author posting.Key) bool { return author != *query.From }
+			q.held = slices.DeleteFunc(slices.Clone(q.held), func(held *posting.Record) bool { return another(held.Author) })
+			p, c := r.scanAuthor(ctx, home.Shard.Home, func() *scan {
+				s := r.scanFor(home.Shard, r.poolFor(sent, query, q), q)
+				s.pool.hidden, s.crowded = another, true
+				return s
+			})
+			f, covered = findingOf(p, c, q), &c
 		}
 		for _, term := range matcher.Terms() {
 			if term == home && covered != nil {
@@ -113,4 +111,18 @@ func (r *Reader) oneAuthor(query *text.Query) finder {
 		f.shards = append(f.shards, unreadSpellings(query)...)
 		return f
 	}
+}
+
+// byAnyone leaves the author out of a query. Their own shard needs no telling, and the key would be a quarter of each request.
+func byAnyone(query *text.Query) *shard.Matcher {
+	switch {
+	case len(query.Terms())+len(query.Choices()) > 0:
+		anyones := *query
+		anyones.From = nil
+		return shard.MatchQuery(&anyones)
+	case query.Excludes():
+		return shard.MatchQuery(query) // exclusions alone are no query
+	}
+	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
+	return everything
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -39,8 +40,9 @@ type Reader struct {
 	// Sample estimates how common terms are.
 	Sample Sample
 
-	relayed recall
-	authors *lru.Cache[posting.AuthorTag, posting.Key]
+	relayed  recall
+	authors  *lru.Cache[posting.AuthorTag, posting.Key]
+	followed *lru.Cache[ring.Position, rememberedRoutes]
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -51,6 +53,7 @@ type Reader struct {
 func New(cfg Config) *Reader {
 	r := &Reader{Config: cfg}
 	r.authors, _ = lru.New[posting.AuthorTag, posting.Key](knownAuthors) // fails only for a size below 1
+	r.followed, _ = lru.New[ring.Position, rememberedRoutes](followedKept)
 	r.relayed.served, _ = lru.New[hotQuery, servedBy](maxRecalled)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r

@@ -123,6 +123,9 @@ func (q *Query) By(author [32]byte) *Query {
 	return &by
 }
 
+// Excludes reports whether the query leaves out posts for their words.
+func (q *Query) Excludes() bool { return len(q.excluded) > 0 }
+
 // String returns a canonical form of the search, to which cursors are tied.
 func (s Search) String() string {
 	alternatives := make([]string, len(s))

@@ -89,6 +89,42 @@ func TestAuthorsShardsFinishWhatACommonWordBegins(t *testing.T) {
 	})
 }
 
+func TestAFeedIsCheaperAgainAndStaysWholeWhenItsReplicasChange(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		w.rules.Far = true // or the reader might look nothing up
+		c := w.crowd(20)
+		saved := c.say(word, 0, 40)
+		c.settle()
+		read := func() (sent uint64) {
+			w.Helper()
+			before := must(w.reader.Status(w.ctx)).BytesSent.Search
+			if found, partial := w.search(w.reader, c.from(20)); partial || !slices.Equal(found, saved[:api.DefaultLimit]) {
+				w.Errorf("%d results, partial %t", len(found), partial)
+			}
+			return must(w.reader.Status(w.ctx)).BytesSent.Search - before
+		}
+		if first, again := read(), read(); again > first*8/10 {
+			w.Errorf("the reader sent %d bytes, and then %d", first, again)
+		}
+
+		// In three rounds, some sets lose three of the five that the reader remembers.
+		inOrder := w.from(0)
+		for round := range 3 {
+			for i := round; i < len(inOrder); i += 8 {
+				inOrder[i].host.Unplug()
+			}
+			time.Sleep(80 * time.Second)
+		}
+		for _, author := range c.followed {
+			receipt := must(must(api.WithSigner(w.writer, author.Secret)).Publish(w.ctx, api.Draft{Text: "moved"}))
+			saved = slices.Insert(saved, 0, receipt.ID)
+		}
+		time.Sleep(due)
+		read()
+		read()
+	})
+}
+
 // The followed write their share of each word, if they are 300 of two million members.
 func TestMeasureSearchesAmongAuthors(t *testing.T) {
 	if *measured == 0 {
@@ -116,20 +152,26 @@ func TestMeasureSearchesAmongAuthors(t *testing.T) {
 			words   string
 			authors int
 		}{{"rare", 0}, {"rare OR usual", 0}, {"usual -usual", 0}, {"rare", 300}, {"usual", 300}, {"common", 300}, {"", 300}, {"common", 30}, {"", 30}} {
-			const tries = 5
-			var waits []float64
-			all, own, partial, results := sent(w.all), sent([]*device{w.reader}), 0, 0
-			for range tries {
-				time.Sleep(2 * due)
-				answer := must(w.reader.Search(w.ctx, api.Request{Query: q.words + c.from(q.authors)}))
-				if waits, results = append(waits, answer.TookMS), len(answer.Results); answer.Partial {
-					partial++
+			measure := func(which string, tries uint64) {
+				var waits []float64
+				all, own, partial, results := sent(w.all), sent([]*device{w.reader}), 0, 0
+				for range tries {
+					time.Sleep(2 * due)
+					answer := must(w.reader.Search(w.ctx, api.Request{Query: q.words + c.from(q.authors)}))
+					if waits, results = append(waits, answer.TookMS), len(answer.Results); answer.Partial {
+						partial++
+					}
 				}
+				time.Sleep(due)
+				slices.Sort(waits)
+				w.Logf("%-14s %3d authors, %s: %2d results, median %4.0f ms, slowest %4.0f ms, %d of %d partial, reader sends %4d kB, all %4d kB",
+					q.words, q.authors, which, results, waits[tries/2], waits[tries-1], partial, tries, (sent([]*device{w.reader})-own)/tries/1000, (sent(w.all)-all)/tries/1000)
 			}
-			time.Sleep(due)
-			slices.Sort(waits)
-			w.Logf("%-14s %3d authors: %2d results, median %4.0f ms, slowest %4.0f ms, %d of %d partial, reader sends %4d kB, all %4d kB",
-				q.words, q.authors, results, waits[tries/2], waits[tries-1], partial, tries, (sent([]*device{w.reader})-own)/tries/1000, (sent(w.all)-all)/tries/1000)
+			if q.authors > 0 {
+				time.Sleep(5 * time.Minute) // the reader forgets the authors' replicas
+			}
+			measure("first", 1)
+			measure("again", 5)
 		}
 	})
 }

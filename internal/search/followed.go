@@ -1,0 +1,68 @@
+package search
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// A member searches among the same authors again and again, so the routes to their shards are remembered.
+// An old route is as safe as a contact's old table: a peer that is no longer a replica has no lease.
+
+const (
+	// followedKept is the authors of one search.
+	followedKept = 1000
+	// followedFor bounds how long contacts who lied, and were believed, go on being so.
+	followedFor = 5 * time.Minute
+)
+
+// rememberedRoutes led to a whole page of an author's shard.
+type rememberedRoutes struct {
+	routes []overlay.Route
+	at     time.Time
+}
+
+// scanAuthor runs a scan of an author's shard on the routes that served last time. If there are none, or not even
+// their standbys answer, it runs one on a new lookup.
+func (r *Reader) scanAuthor(ctx context.Context, home ring.Position, newScan func() *scan) (*pool, coverage) {
+	began := time.Now()
+	if last, ok := r.followed.Get(home); ok && began.Sub(last.at) < followedFor {
+		s, routes := newScan(), make(chan overlay.Route, len(last.routes))
+		for _, route := range last.routes {
+			routes <- route
+		}
+		close(routes)
+		s.routes, s.giveUp = routes, r.stuckAt(began)
+		s.giveUp.usual = earlier(s.giveUp.usual, began.Add(3*max(r.Endpoint.LateRTT(), minHedge)))
+		if covered := s.run(ctx); covered.responded && !covered.doubtful || ctx.Err() != nil {
+			return s.pool, covered
+		}
+		r.followed.Remove(home)
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	s, routes, fresh := newScan(), make(chan overlay.Route), rememberedRoutes{at: time.Now()}
+	var lookup sync.WaitGroup
+	lookup.Go(func() {
+		defer close(routes)
+		for route := range r.Overlay.Route(ctx, home, overlay.RouteOptions{Class: transport.Search, Sparing: true}) {
+			fresh.routes = append(fresh.routes, route)
+			select {
+			case routes <- route:
+			case <-ctx.Done():
+			}
+		}
+	})
+	s.routes, s.giveUp = routes, r.stuckAt(began)
+	covered := s.run(ctx)
+	cancel()
+	// A lone route is our own table's, which is at hand anyway.
+	if lookup.Wait(); covered.whole() && len(fresh.routes) > 1 {
+		r.followed.Add(home, fresh)
+	}
+	return s.pool, covered
+}
