@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/httpapi"
@@ -226,4 +228,22 @@ func TestTheEmbeddingExamplePostsAndSearches(t *testing.T) {
 	if err != nil || !strings.HasPrefix(string(out), "saved ") || !strings.Contains(string(out), `"Embedded at last"`) {
 		t.Errorf("%v: %s", err, out)
 	}
+}
+
+func TestABusyPeerIsCouldNotAsk(t *testing.T) {
+	dir := t.TempDir()
+	server, err := httpapi.Listen(dir, "127.0.0.1:0", httpapi.Config{Peer: busyPeer{}})
+	check(t, err)
+	defer server.Close()
+	u := newUser(t, dir)
+	u.run(3, "more searches than it can answer in time; try again in 1s", "search", "storm")
+	u.run(3, `"retry_after":1`, "search", "storm", "--json")
+}
+
+type busyPeer struct{ api.Peer }
+
+func (busyPeer) Status(context.Context) (api.Status, error) { return api.Status{Ready: true}, nil }
+
+func (busyPeer) Search(context.Context, api.Request) (api.Answer[api.Post], error) {
+	return api.Answer[api.Post]{}, &api.BusyError{RetryAfter: time.Second}
 }
