@@ -17,7 +17,10 @@ const (
 	aim    = 700 * time.Millisecond
 	// memory is how long the rate is averaged over, and how long the turnstile stays wary after the last sign of overload.
 	memory = 2 * time.Second
-	// So few searches, at once and in a second, are let in however they go: they are slow because of the network, and not of each other.
+	// In a cut every search is slow too, and is owed an answer that says what is missing. Only their number tells that
+	// from overload. A crowd is what three times a default upload's worth of searches leave under way.
+	crowd = 100
+	// A few searches, at once and in a second, are let in however they go, or no rate could be measured.
 	few = 16
 	// probing finds out whether more would end in time.
 	probing = 1.1
@@ -56,7 +59,7 @@ func (t *Turnstile) Leave(began, now time.Time) {
 	t.advance(now)
 	if now.Sub(began) <= inTime {
 		t.rate += 1 / memory.Seconds()
-	} else if t.underWay > few {
+	} else if t.underWay > crowd {
 		t.waryUntil = now.Add(memory)
 	}
 	t.underWay--

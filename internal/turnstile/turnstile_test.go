@@ -13,26 +13,26 @@ func TestTranscripts(t *testing.T) {
 	type step struct{ at, end, took, ask, admitted int }
 	for name, steps := range map[string][]step{
 		"an idle peer takes a burst, up to a bound": {{ask: 1000, admitted: most}, {at: 10, end: 6, took: 10, ask: 10, admitted: 6}},
-		"a few slow searches are no overload": {
-			{ask: few - 1, admitted: few - 1},
-			{at: 1500, end: few - 1, took: 1500, ask: 100, admitted: 100},
+		"slow searches short of a crowd are no overload": {
+			{ask: crowd, admitted: crowd},
+			{at: 1500, end: crowd, took: 1500, ask: 200, admitted: 200},
 		},
-		"a quick crowd is no overload": {{ask: 100, admitted: 100}, {at: 400, end: 100, took: 400, ask: 200, admitted: 200}},
+		"a quick crowd is no overload": {{ask: 200, admitted: 200}, {at: 400, end: 200, took: 400, ask: 200, admitted: 200}},
 		"after a slow crowd only a few go at once": {
-			{ask: 100, admitted: 100},
-			{at: 1100, end: 40, took: 1100, ask: 10, admitted: 0},
+			{ask: 200, admitted: 200},
+			{at: 1100, end: 140, took: 1100, ask: 10, admitted: 0},
 			{at: 1200, end: 54, took: 1200, ask: 100, admitted: few - 6},
 		},
 		"quick answers do not make room faster than their rate": {
-			{ask: 220, admitted: 220},
-			{at: 900, end: 200, took: 900},
-			{at: 1100, end: 20, took: 1100, ask: 100, admitted: 39},
-			{at: 1101, end: 39, took: 1, ask: 100, admitted: 0},
-			{at: 1200, ask: 100, admitted: 13},
+			{ask: 250, admitted: 250},
+			{at: 900, end: 140, took: 900},
+			{at: 1100, end: 110, took: 1100, ask: 100, admitted: 33},
+			{at: 1101, end: 33, took: 1, ask: 100, admitted: 0},
+			{at: 1200, ask: 100, admitted: 10},
 		},
 		"it is wary for as long as it refuses, and little longer": {
-			{ask: 100, admitted: 100},
-			{at: 1500, end: 100, took: 1500},
+			{ask: 200, admitted: 200},
+			{at: 1500, end: 200, took: 1500},
 			{at: 3400, ask: 100, admitted: few},
 			{at: 5300, end: few, took: 1900, ask: 100, admitted: few},
 			{at: 7300, end: few, took: 2000, ask: 100, admitted: 100},
@@ -103,8 +103,9 @@ func (p *sharedPeer) offer(rate float64, seconds int) (whole, refused int) {
 
 func TestMoreLoadIsNeverMuchLessWorkAndPassesAtOnce(t *testing.T) {
 	const seconds = 30
-	for _, capacity := range []float64{15, 50, 200, 1000} {
-		for _, load := range []float64{1.2, 3, 20} {
+	for _, capacity := range []float64{33, 80, 200, 1000} {
+		// A smaller overload of a slow peer makes no crowd.
+		for _, load := range []float64{max(1.2, crowd/capacity), 3, 20} {
 			p := &sharedPeer{capacity: capacity, alone: 150 * time.Millisecond, now: start}
 			if _, refused := p.offer(0.9*capacity, seconds); refused > 0 {
 				t.Errorf("capacity %v: %d refused below it", capacity, refused)
@@ -124,5 +125,12 @@ func TestASlowLinkIsNoOverload(t *testing.T) {
 	p := &sharedPeer{capacity: 1000, alone: 900 * time.Millisecond, now: start}
 	if _, refused := p.offer(100, 30); refused > 0 {
 		t.Errorf("%d refused", refused)
+	}
+}
+
+func TestACutIsNoOverload(t *testing.T) {
+	p := &sharedPeer{capacity: 0, alone: time.Millisecond, now: start}
+	if whole, refused := p.offer(75, 30); whole+refused > 0 {
+		t.Errorf("%d whole, %d refused", whole, refused)
 	}
 }
