@@ -90,6 +90,7 @@ const (
 
 	ForNetwork = api.ForNetwork
 	ForRate    = api.ForRate
+	ForPost    = api.ForPost
 )
 
 // The states of a shard in an Answer.

@@ -487,7 +487,7 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         as: {type: string, description: Empty if an app holds the key.}
         since: {type: string, format: date-time}
-        waiting: {type: string, enum: [network, rate]}
+        waiting: {type: string, enum: [network, rate, post]}
         cancellable: {type: boolean}
         text: {type: string, description: The post's. A delete has it if this peer knows it.}
         time: {type: string, format: date-time, description: The post's.}

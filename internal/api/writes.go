@@ -40,6 +40,7 @@ type Wait string
 const (
 	ForNetwork Wait = "network" // too few replicas have answered
 	ForRate    Wait = "rate"    // the identity's allowance is used up until the next period
+	ForPost    Wait = "post"    // a delete's post has yet to reach the network from another device
 )
 
 // PendingWrite is a write that this peer has accepted and not yet saved.

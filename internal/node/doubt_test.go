@@ -46,7 +46,7 @@ func TestDeletesGoOnWhileTheAuthorsRangeIsInDoubt(t *testing.T) {
 			}
 		}
 
-		// A post that they lack may be on the dead peers' disks, so its delete can be neither signed nor refused.
+		// A post that they lack may be on the dead peers' disks, so its delete can be neither saved nor refused.
 		id := must(base64.RawURLEncoding.DecodeString(post.ID))
 		id[len(id)-1]++
 		unknown := base64.RawURLEncoding.EncodeToString(id)
@@ -56,9 +56,12 @@ func TestDeletesGoOnWhileTheAuthorsRangeIsInDoubt(t *testing.T) {
 		for _, p := range dead {
 			w.start(p)
 		}
-		w.eventually("the delete has left the outbox", func() bool { return must(author.Status(w.ctx)).Outbox == 0 })
-		if state, err := author.Delete(w.ctx, unknown, ""); state != api.Saved {
+		w.eventually("the doubt is over", func() bool { return !must(author.Search(w.ctx, api.Request{Query: from})).Partial })
+		if state, err := author.Delete(w.ctx, unknown, ""); state != api.Pending || must(author.Pending(w.ctx))[0].Waiting != api.ForPost {
 			t.Errorf("once the doubt is over, the delete that was pending is %q: %v", state, err)
+		}
+		if state := must(author.Cancel(w.ctx, unknown)); state != api.Cancelled || must(author.Status(w.ctx)).Outbox != 0 {
+			t.Errorf("a delete whose post never comes is %s after a cancel", state)
 		}
 		id[len(id)-1]++
 		if _, err := author.Delete(w.ctx, base64.RawURLEncoding.EncodeToString(id), ""); !errors.Is(err, api.ErrNotFound) {

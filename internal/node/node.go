@@ -129,7 +129,7 @@ func (n *Node) start(ctx context.Context) error {
 	if !isNew {
 		n.checkSeeds(where.lookUpSeeds)
 	}
-	n.reader = search.New(search.Config{Client: &n.client, Store: cfg.Store, Verifier: verifier, Rand: shared, Muted: n.muted.has})
+	n.reader = search.New(search.Config{Client: &n.client, Store: cfg.Store, Verifier: verifier, Rand: shared, Muted: n.muted.has, Shown: n.noteShown})
 	n.crier = notice.New(notice.Config{Client: &n.client, Key: self.key, Network: n.rules.ID(), Now: n.clock.Now, Rand: shared})
 	n.relay = relay.New(relay.Config{Client: &n.client, Notices: n.crier, Reader: n.reader, Verifier: verifier, Rand: shared})
 	n.reader.MayMissCrowd = n.relay.MayMissCrowd

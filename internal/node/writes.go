@@ -66,6 +66,13 @@ func (n *Node) Delete(ctx context.Context, encodedID, as string) (api.State, err
 	return state, explained(err)
 }
 
+// noteShown lets members delete any post of theirs that they can find.
+func (n *Node) noteShown(post *posting.Record) {
+	if _, own := n.keyring.byKey(post.Author); own {
+		n.publisher.Found(post)
+	}
+}
+
 // Pending lists the writes that are not yet saved, oldest first.
 func (n *Node) Pending(context.Context) ([]api.PendingWrite, error) {
 	names := map[string]string{}

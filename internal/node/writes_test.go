@@ -170,7 +170,7 @@ func TestAPendingDeleteStopsAPostThatComesMuchLater(t *testing.T) {
 			t.Fatalf("the delete is %s", state)
 		}
 		offline(laptop, false)
-		w.drain(laptop)
+		w.eventually("the delete waits only for its post", func() bool { return must(laptop.Pending(w.ctx))[0].Waiting == api.ForPost })
 		w.kill(laptop)
 		time.Sleep(5 * time.Minute)
 
@@ -181,6 +181,8 @@ func TestAPendingDeleteStopsAPostThatComesMuchLater(t *testing.T) {
 			return must(phone.Receipt(w.ctx, post.ID)).State == api.Deleted
 		})
 		w.expect("regret")
+		w.start(laptop)
+		w.drain(laptop)
 	})
 }
 

@@ -30,7 +30,9 @@ var errBadRuling = errors.New("a replica's ruling lacks its proof")
 type ruled struct {
 	admission *wire.Admission
 	// former are the versions that the record replaces, as far as the replicas still had them.
-	former      []*posting.Record
+	former []*posting.Record
+	// recalled says that the author's shard has a tombstone among its recalls, and has not met its post.
+	recalled    bool
 	superseding *posting.Record
 	err         error
 	// taken goes with errAgain, and says to try another slot, from vacant on.
@@ -55,7 +57,7 @@ func (j *job) admit(record *posting.Record) (r ruled) {
 			if r = j.ask(record, period, nil); r.admission != nil && claim != nil {
 				j.giveBack(record)
 			}
-			if claim == nil || !errors.Is(r.err, errNoSuchPost) {
+			if claim == nil || !lacked(r.err) {
 				return r
 			}
 		}
@@ -100,12 +102,14 @@ func (j *job) giveBack(record *posting.Record) {
 
 // takesSlot reports whether the record is this peer's own, and cannot count on a free admission.
 func (j *job) takesSlot(record *posting.Record) bool {
-	// A record that we are only passing on is already on its author's shard.
-	if j.Pause > 0 || record.Kind != posting.Post && record.Sum != j.record.Sum {
+	switch {
+	case j.Pause > 0: // a duty's record is already on its author's shard
 		return false
+	case record.Kind == posting.Tombstone:
+		// A post may be pending for any time on another device, or in a backup. With a slot, its tombstone can get there first.
+		return j.postUnknown && !j.Admitted
 	}
-	// A post may be pending for any time on another device, or in a backup. With a slot, its tombstone can get there first.
-	return record.Kind != posting.Tombstone || j.postUnknown && !j.Admitted
+	return record.Kind == posting.Post || record.Sum == j.record.Sum
 }
 
 // claim returns the record's claim in a period, or nil if it makes none. last is the ruling on the claim before.
@@ -276,7 +280,7 @@ func says(verdicts ...wire.Verdict) func(ruling) bool {
 // admissionFor returns the empty admission whose message a verdict's signature covers, or nil.
 func admissionFor(verdict wire.Verdict, period uint64, claim *posting.Record) *wire.Admission {
 	switch {
-	case verdict == wire.SignedFree:
+	case verdict == wire.SignedFree || verdict == wire.Recalled:
 		return &wire.Admission{Slot: posting.Slot{Period: period, Number: wire.FreeSlot}, Checked: true}
 	case claim != nil && (verdict == wire.Signed || verdict == wire.SignedChecked):
 		return &wire.Admission{Slot: claim.ID.Slot(), Checked: verdict == wire.SignedChecked}
@@ -287,12 +291,13 @@ func admissionFor(verdict wire.Verdict, period uint64, claim *posting.Record) *w
 // proven checks the signature or record that a ruling rests on, so that no replica's bare word burns a slot.
 func (j *job) proven(r *wire.Ruling, from transport.ID, record *posting.Record, period uint64, claim *posting.Record) bool {
 	switch r.Verdict {
-	case wire.Signed, wire.SignedChecked, wire.SignedFree:
+	case wire.Signed, wire.SignedChecked, wire.SignedFree, wire.Recalled:
 		a := admissionFor(r.Verdict, period, claim)
 		if a == nil || !j.Verifier.Signature(from[:], a.Message(j.Verifier.Network, record), r.Signature) {
 			return false
 		}
-		if r.Verdict == wire.SignedFree && (claim != nil) != (record.Kind == posting.Post) {
+		if r.Verdict == wire.SignedFree && (claim != nil) != (record.Kind == posting.Post) ||
+			r.Verdict == wire.Recalled && (claim != nil || record.Kind != posting.Tombstone) {
 			return false // no replica would take it from there
 		}
 		if len(r.Other) == 0 {
@@ -327,22 +332,23 @@ func decide(answers []ruling, record *posting.Record, period uint64, claim *post
 			r.former = append(r.former, other)
 		}
 	}
-	for _, verdict := range []wire.Verdict{wire.SignedFree, wire.Signed, wire.SignedChecked} {
+	for _, verdict := range []wire.Verdict{wire.SignedFree, wire.Recalled, wire.Signed, wire.SignedChecked} {
 		admission, signers := admissionFor(verdict, period, claim), quorum.Agreeing(answers, says(verdict))
 		if admission != nil && len(signers) >= admission.Needs() {
 			for _, a := range signers[:admission.Needs()] {
 				admission.Signers, admission.Signatures = append(admission.Signers, a.From), append(admission.Signatures, a.Body.Signature)
 			}
-			r.admission = admission
+			r.admission, r.recalled = admission, verdict == wire.Recalled
 			return r, true
 		}
 	}
 	switch {
 	case len(r.former) > 0 && record.Kind == posting.Tombstone:
 		// One replica has shown the post, so the others will have it in a moment.
-	case quorum.Count(answers, says(wire.Full, wire.Wait, wire.Unknown)) >= ring.Quorum,
-		record.Kind != posting.Tombstone && claim == nil && quorum.Count(answers, says(wire.Unknown, wire.Doubtful)) >= ring.Quorum:
+	case quorum.Count(answers, says(wire.Full, wire.Wait, wire.Unknown)) >= ring.Quorum:
 		return ruled{err: errNoSuchPost}, true
+	case claim == nil && quorum.Count(answers, says(wire.Unknown, wire.Doubtful)) >= ring.Quorum:
+		return ruled{err: errInDoubt}, true
 	case quorum.Count(answers, says(wire.Taken, wire.Full, wire.Wait)) >= ring.Quorum:
 		return ruled{err: errAgain, taken: true, vacant: answers[slices.IndexFunc(answers, says(wire.Taken))].Body.Vacant}, true
 	}

@@ -52,23 +52,30 @@ func TestWhatRulingsComeTo(t *testing.T) {
 		answers       []ruling
 		want          string
 	}{
-		"four signatures":                {post, claim, rulingsOf(signed, wire.Taken, signed, signed, signed), "admitted"},
-		"three signatures":               {post, claim, rulingsOf(signed, signed, signed), "open"},
-		"three checked signatures":       {post, claim, rulingsOf(checked, checked, checked), "admitted"},
-		"signatures of two kinds":        {post, claim, rulingsOf(checked, checked, signed, signed), "open"},
-		"signers of two sets":            {post, claim, betweenSets, "open"},
-		"a slot that is taken":           {post, claim, rulingsOf(wire.Full, wire.Full, wire.Taken), "taken"},
-		"a full period":                  {post, claim, rulingsOf(wire.Full, wire.Full, wire.Full), "refused"},
-		"two replicas that refuse":       {post, claim, rulingsOf(wire.Full, wire.Unknown, signed), "open"},
-		"a delete of a post just shown":  {deletion, nil, shown, "open"},
-		"a delete on one replica's word": {deletion, nil, rulingsOf(free, wire.Unknown, wire.Unknown, wire.Unknown), "refused"},
-		"no slot left on this device":    {post, nil, rulingsOf(wire.Unknown, wire.Doubtful, wire.Doubtful), "refused"},
-		"a delete":                       {deletion, nil, rulingsOf(free, free, free), "admitted"},
-		"a delete of an invented post":   {deletion, nil, rulingsOf(wire.Unknown, wire.Unknown, wire.Unknown), "refused"},
-		"a delete, with replicas lost":   {deletion, nil, rulingsOf(wire.Unknown, wire.Doubtful, wire.Doubtful), "open"},
+		"four signatures":                     {post, claim, rulingsOf(signed, wire.Taken, signed, signed, signed), "admitted"},
+		"three signatures":                    {post, claim, rulingsOf(signed, signed, signed), "open"},
+		"three checked signatures":            {post, claim, rulingsOf(checked, checked, checked), "admitted"},
+		"signatures of two kinds":             {post, claim, rulingsOf(checked, checked, signed, signed), "open"},
+		"signers of two sets":                 {post, claim, betweenSets, "open"},
+		"a slot that is taken":                {post, claim, rulingsOf(wire.Full, wire.Full, wire.Taken), "taken"},
+		"a full period":                       {post, claim, rulingsOf(wire.Full, wire.Full, wire.Full), "refused"},
+		"two replicas that refuse":            {post, claim, rulingsOf(wire.Full, wire.Unknown, signed), "open"},
+		"a delete of a post just shown":       {deletion, nil, shown, "open"},
+		"a delete on one replica's word":      {deletion, nil, rulingsOf(free, wire.Unknown, wire.Unknown, wire.Unknown), "refused"},
+		"no slot left on this device":         {post, nil, rulingsOf(wire.Unknown, wire.Doubtful, wire.Doubtful), "in doubt"},
+		"a delete":                            {deletion, nil, rulingsOf(free, free, free), "admitted"},
+		"a delete of an invented post":        {deletion, nil, rulingsOf(wire.Unknown, wire.Unknown, wire.Unknown), "refused"},
+		"a delete, with replicas lost":        {deletion, nil, rulingsOf(wire.Unknown, wire.Doubtful, wire.Doubtful), "in doubt"},
+		"a recall":                            {deletion, nil, rulingsOf(wire.Recalled, free, wire.Recalled, wire.Recalled), "recalled"},
+		"one replica's word for a recall":     {deletion, nil, rulingsOf(wire.Recalled, free, free, free), "admitted"},
+		"one replica's word against a recall": {deletion, nil, rulingsOf(free, wire.Recalled, wire.Recalled), "open"},
 	} {
 		got := "open"
 		switch r, decided := decide(c.answers, c.record, slot.Period, c.claim); {
+		case decided && r.recalled:
+			got = "recalled"
+		case decided && errors.Is(r.err, errInDoubt):
+			got = "in doubt"
 		case decided && r.admission != nil && len(r.admission.Signatures) == r.admission.Needs():
 			got = "admitted"
 		case decided && r.taken:

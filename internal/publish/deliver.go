@@ -78,7 +78,7 @@ func (d *delivery) nextPause() time.Duration {
 	if !d.queued.IsZero() {
 		return 0
 	}
-	if !d.tried { // a round that was called off for want of an admission says nothing of the term
+	if !d.tried {
 		d.since = time.Now()
 		return 0
 	}
@@ -89,12 +89,12 @@ func (d *delivery) nextPause() time.Duration {
 }
 
 // deliverAll writes to the terms that lack the record, and keeps at each for as long as the admission lasts.
-func (j *job) deliverAll(ctx context.Context, deliveries []*delivery, record *posting.Record, t *ticket) error {
+func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *ticket) error {
 	var writes sync.WaitGroup
 	// Once the admission is of no use, the tries that are under way go on and the others stop waiting.
-	usable, void := context.WithCancel(ctx)
+	usable, void := context.WithCancel(j.ctx)
 	defer void()
-	thrifty := j.follows() || !j.pace.affords(len(deliveries)*writeCost(record, false))
+	thrifty := j.isThrifty(deliveries, record)
 	for _, d := range deliveries {
 		if d.saved {
 			continue
@@ -102,7 +102,7 @@ func (j *job) deliverAll(ctx context.Context, deliveries []*delivery, record *po
 		d.thrifty, d.handicap = thrifty, j.pace.timeFor(len(deliveries)*writeCost(record, true))
 		writes.Go(func() {
 			for !d.saved && quorum.Sleep(usable, d.nextPause()) {
-				if !j.deliverInTurn(ctx, usable, d, record, t) {
+				if !j.deliverInTurn(usable, d, record, t) {
 					void()
 				}
 			}
@@ -113,6 +113,11 @@ func (j *job) deliverAll(ctx context.Context, deliveries []*delivery, record *po
 		return errAgain
 	}
 	return nil
+}
+
+// isThrifty reports whether a record's first tries should spare bytes rather than time.
+func (j *job) isThrifty(deliveries []*delivery, record *posting.Record) bool {
+	return j.follows() || !j.pace.affords(len(deliveries)*writeCost(record, false))
 }
 
 // isNews reports whether this is the first try at a hashtag of a post that has just been written. That neither yields to
@@ -130,7 +135,7 @@ func writeCost(record *posting.Record, thrifty bool) int {
 }
 
 // deliverInTurn waits in line for as long as the admission is usable, and makes one try. It reports false if it is not.
-func (j *job) deliverInTurn(ctx, usable context.Context, d *delivery, record *posting.Record, t *ticket) bool {
+func (j *job) deliverInTurn(usable context.Context, d *delivery, record *posting.Record, t *ticket) bool {
 	if d.queued.IsZero() {
 		if d.queued = time.Now(); !d.tried {
 			d.queued = d.queued.Add(d.handicap)
@@ -153,15 +158,15 @@ func (j *job) deliverInTurn(ctx, usable context.Context, d *delivery, record *po
 		}
 		return j.pace.awaitTurn(ctx, queued, writeCost(record, d.thrifty))
 	}
-	if !pay(usable) || t.isGranted() && !j.current(&t.pass) {
+	if !pay(usable) || !j.current(&t.pass) {
 		return false
 	}
 	d.queued = time.Time{}
-	return j.deliver(ctx, d, record, t, func() bool { return pay(ctx) })
+	return j.deliver(d, record, t, func() bool { return pay(j.ctx) })
 }
 
 // deliver makes one try at a term, and reports false if its replicas will not take the admission. It must pay for each further round.
-func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, t *ticket, pay func() bool) (admitted bool) {
+func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func() bool) (admitted bool) {
 	admitted = true
 	rounds := 0
 	var follow func(to shard.Shard, hinted bool, depth int) bool
@@ -171,7 +176,7 @@ func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, 
 		}
 		w := &writing{job: j, delivery: d, ticket: t, subject: record, doubted: d.tried || j.follows(), write: wire.Write{Shard: to, Record: record.Raw, Hinted: hinted}}
 		w.write.Insists = d.dividedAt == to && d.divided >= insistAfter
-		h := w.run(ctx)
+		h := w.run()
 		if h.divided {
 			if d.dividedAt != to {
 				d.dividedAt, d.divided = to, 0
@@ -206,6 +211,6 @@ func (j *job) deliver(ctx context.Context, d *delivery, record *posting.Record, 
 		d.laneTries = 0
 		d.saved = follow(d.term.Shard, false, 0)
 	}
-	d.tried = d.tried || ctx.Err() == nil
+	d.tried = true
 	return admitted
 }

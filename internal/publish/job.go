@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -25,9 +26,14 @@ const (
 
 var (
 	errNoSuchPost = api.Errorf(api.ErrNotFound, "the author has no post with this id")
+	// errInDoubt is errNoSuchPost from replicas that may lack posts, which is no ground for a refusal.
+	errInDoubt = errors.New("the author's shard lacks the record, and may lack others")
 	// errAgain is any failure that a later attempt may get past.
 	errAgain = errors.New("not yet")
 )
+
+// lacked reports whether an error says that the author's shard has no version of a record.
+func lacked(err error) bool { return errors.Is(err, errNoSuchPost) || errors.Is(err, errInDoubt) }
 
 // job carries out one task. One goroutine runs it.
 type job struct {
@@ -61,6 +67,9 @@ type job struct {
 	lacksFourth bool
 	// postUnknown says that the author's replicas lack the post of a pending delete.
 	postUnknown bool
+	// awaitsPost says that a delete can do no more until its post comes, and repeated that its member has asked again.
+	awaitsPost atomic.Bool
+	repeated   chan struct{}
 	// spent is the last period that had no slot for the record.
 	spent atomic.Uint64
 	// counted is the last period in which a replica took one of the record's claims, and waitsOut one in
@@ -74,6 +83,10 @@ type job struct {
 func (j *job) await(ctx context.Context, patience time.Duration) (api.State, error) {
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
+	select {
+	case j.repeated <- struct{}{}:
+	default:
+	}
 	select {
 	case <-j.done:
 		if j.saved {
@@ -106,10 +119,13 @@ func (j *job) run() {
 		if unknown && unknownSince.IsZero() {
 			unknownSince = time.Now()
 		}
-		if _, limited := errors.AsType[*api.RateLimitError](err); limited || unknown {
+		if _, limited := errors.AsType[*api.RateLimitError](err); limited || unknown && len(j.Former) == 0 {
 			j.refuse(err)
 		}
-		j.postUnknown = j.postUnknown || unknown
+		j.postUnknown = j.postUnknown || lacked(err)
+		if j.awaitsPost.Store(errors.Is(err, errAwaitsPost)); j.awaitsPost.Load() {
+			j.awaitPost()
+		}
 		if lapsed := unknown && j.Pause > 0 && time.Since(unknownSince) >= dutyLasts; err != nil && !lapsed {
 			continue
 		}
@@ -136,93 +152,76 @@ func (j *job) attempt() error {
 	if j.relieved(record) {
 		return nil
 	}
+	ctx, cancel := context.WithCancel(j.ctx)
+	defer cancel()
+	t := &ticket{}
 	if record.Kind == posting.Post && !j.retrying && !j.inOutbox.Load() && j.Slot.Number != noSlot {
-		return j.attemptAtOnce(record)
+		j.lookAhead(ctx, record, t)
 	}
-	admission, err := j.admitInTurn(record)
-	if admission == nil {
-		return err
+	ruled := j.admitInTurn(record)
+	if ruled.admission == nil {
+		return ruled.err
 	}
-	if record.Kind == posting.Profile && j.Pause == 0 {
+	t.pass = ruled.admission.Pass(j.Verifier.Network, record)
+	switch {
+	case j.Pause > 0:
+		return j.deliverAll(j.plan(record), record, t)
+	case record.Kind == posting.Post:
+		return j.deliverPost(record, t)
+	case ruled.lacksPost(record):
+		return j.deliverAheadOfPost(record, t, ruled.recalled)
+	}
+	return j.displace(record, t)
+}
+
+// deliverPost writes to all of a post's shards at once. No delete is saved on the strength of its author's shard lacking it.
+func (j *job) deliverPost(post *posting.Record, t *ticket) error {
+	deliveries := j.plan(post)
+	err := j.deliverAll(deliveries, post, t)
+	return cmp.Or(j.meet(deliveries[0].met, post), err)
+}
+
+// displace writes a profile or a tombstone. The author's replicas come first: they name the versions
+// whose shards it must reach, and see it through if this device does not.
+func (j *job) displace(record *posting.Record, t *ticket) error {
+	if record.Kind == posting.Profile {
 		if _, err := j.See([]*posting.Record{record}); err != nil {
 			return err
 		}
 	}
-	t := newTicket().grant(admission.Pass(j.Verifier.Network, record))
-	// The author's replicas come first: they see a delete through if this device does not, and they
-	// are where two devices' updates of a profile meet, and a pending post and its delete.
-	if deliveries := j.plan(record); j.Pause == 0 {
-		if err := j.deliverAll(j.ctx, deliveries[:1], record, t); err != nil {
-			return err
-		}
-		if err := j.meet(deliveries[0].met, record); err != nil {
-			return err
-		}
-	}
-	deliveries := j.plan(record)
-	if err := j.deliverAll(j.ctx, deliveries, record, t); err != nil {
+	atAuthor := j.plan(record)[0]
+	if err := j.deliverAll([]*delivery{atAuthor}, record, t); err != nil {
 		return err
 	}
-	// A version from beyond a cut would still show under its name. So a profile can be found by now, but is not saved.
-	if record.Kind == posting.Profile && j.Pause == 0 && !deliveries[0].metAll {
-		deliveries[0].saved = false
+	if err := j.meet(atAuthor.met, record); err != nil {
+		return err
+	}
+	if err := j.deliverAll(j.plan(record), record, t); err != nil {
+		return err
+	}
+	// A version that is known only beyond a cut would still show under its terms. A post has just one.
+	if !atAuthor.metAll && (record.Kind == posting.Profile || len(j.Former) == 0) {
+		atAuthor.saved = false
 		return errAgain
 	}
 	return nil
 }
 
-// attemptAtOnce looks up a new post's shards while it waits for its admission. Its terms are written
-// only once its author's shard has it, since a delete from another device learns of them there.
-func (j *job) attemptAtOnce(post *posting.Record) error {
-	var writes sync.WaitGroup
-	defer writes.Wait()
-	ctx, cancel := context.WithCancel(j.ctx)
-	defer cancel()
-	deliveries, forAuthor, forTerms := j.plan(post), newTicket(), newTicket()
-	atAuthor, atTerms := make(chan struct{}), make(chan error, 1)
-	writes.Go(func() {
-		defer close(atAuthor)
-		// This takes no place in line, since the terms hold theirs while they wait for it.
-		pay := func() bool { return j.pace.await(ctx, writeCost(post, false)) }
-		if quorum.Sleep(ctx, giveWay) && pay() { // everything waits for the admission, so its lookup goes first
-			j.deliver(ctx, deliveries[0], post, forAuthor, pay)
-		}
-	})
-	writes.Go(func() {
-		quorum.Sleep(ctx, 2*giveWay)
-		atTerms <- j.deliverAll(ctx, deliveries[1:], post, forTerms)
-	})
-	admission, err := j.admitOrMoveOn(post)
-	if admission == nil {
-		return err
-	}
-	pass := admission.Pass(j.Verifier.Network, post)
-	forAuthor.grant(pass)
-	if <-atAuthor; !deliveries[0].saved {
-		return errAgain
-	}
-	if err := j.meet(deliveries[0].met, post); err != nil {
-		return err
-	}
-	forTerms.grant(pass)
-	return <-atTerms
-}
-
 // admitInTurn keeps a full outbox from flooding a network that is in trouble.
-func (j *job) admitInTurn(record *posting.Record) (*wire.Admission, error) {
+func (j *job) admitInTurn(record *posting.Record) ruled {
 	if j.retrying {
 		if !j.retries.enter(j.ctx, j.waitingSince()) {
-			return nil, j.ctx.Err()
+			return ruled{err: j.ctx.Err()}
 		}
 		defer j.retries.leave()
 	}
-	admission, err := j.admitOrMoveOn(record)
-	if admission == nil {
+	r := j.admitOrMoveOn(record)
+	if r.admission == nil {
 		for _, d := range j.progress {
 			d.queued = time.Time{} // or an author whose replicas are away would keep the head of the line
 		}
 	}
-	return admission, err
+	return r
 }
 
 // waitingSince is the place in line of the try that needs the next admission, or the end of the line.
@@ -304,40 +303,37 @@ func (j *job) plan(record *posting.Record) []*delivery {
 }
 
 // admitOrMoveOn returns an admission for the record. Without one, a nil error means that there is nothing to write.
-func (j *job) admitOrMoveOn(record *posting.Record) (*wire.Admission, error) {
-	ruled := j.admit(record)
+func (j *job) admitOrMoveOn(record *posting.Record) ruled {
+	r := j.admit(record)
 	switch {
-	case ruled.superseding != nil:
-		j.moveOn(ruled.superseding)
-		return nil, errAgain
-	case errors.Is(ruled.err, errNoSuchPost) && len(j.Former) > 0 && j.Pause == 0:
-		if j.Admitted {
-			return nil, j.restorePost()
-		}
-		if record.Sum != j.record.Sum {
-			return nil, nil // ours never left this device, and what superseded it is not ours to write
-		}
-		return nil, ruled.err
-	case ruled.err != nil:
-		return nil, ruled.err
+	case r.superseding != nil:
+		j.moveOn(r.superseding)
+		return ruled{err: errAgain}
+	case lacked(r.err) && len(j.Former) > 0 && j.Pause == 0 && j.Admitted:
+		return ruled{err: j.restorePost()}
+	case lacked(r.err) && j.Pause == 0 && record.Kind == posting.Profile && record.Sum != j.record.Sum:
+		return ruled{} // ours never left this device, and what superseded it is not ours to write
+	case r.err != nil:
+		return r
 	}
 	known := len(j.Former)
-	for _, former := range ruled.former {
+	for _, former := range r.former {
 		j.addFormer(former)
 	}
-	if record.Kind == posting.Post && len(ruled.admission.Signers) > 0 {
-		j.Admission = ruled.admission
+	if record.Kind == posting.Post && len(r.admission.Signers) > 0 {
+		j.Admission = r.admission
 	}
-	if len(j.Former) == known && (j.Sent || j.Pause > 0) {
-		return ruled.admission, nil
+	// A delete whose post never comes must be possible to cancel, so a recall does not count as sent.
+	if len(j.Former) == known && (j.Sent || j.Pause > 0) || len(j.Former) == 0 && r.lacksPost(record) {
+		return r
 	}
 	admitted, sent := j.Admitted, j.Sent
 	j.Admitted, j.Sent = admitted || record.Kind != posting.Tombstone, true
 	if err := j.save(); err != nil {
 		j.Admitted, j.Sent = admitted, sent
-		return nil, err
+		return ruled{err: err}
 	}
-	return ruled.admission, nil
+	return r
 }
 
 // restorePost puts a half-published post on its author's shard, where it earns its tombstone.
@@ -347,7 +343,7 @@ func (j *job) restorePost() error {
 		return err
 	}
 	if ruled := j.admit(post); ruled.admission != nil {
-		j.deliverInTurn(j.ctx, j.ctx, &delivery{term: shard.From(post.Author, shard.Posts)}, post, newTicket().grant(ruled.admission.Pass(j.Verifier.Network, post)))
+		j.deliverInTurn(j.ctx, &delivery{term: shard.From(post.Author, shard.Posts)}, post, &ticket{pass: ruled.admission.Pass(j.Verifier.Network, post)})
 	}
 	return errAgain
 }

@@ -34,18 +34,20 @@ func (p *Publisher) ownTasks(id *posting.ID, f func(key []byte, t task, r *posti
 
 // Pending lists this peer's own writes in the outbox, oldest first, without the identities' names.
 func (p *Publisher) Pending() ([]api.PendingWrite, error) {
-	period, heldByRate := wire.PeriodAt(p.Verifier.Now(), p.Rules.Period), map[string]bool{}
+	period, waits := wire.PeriodAt(p.Verifier.Now(), p.Rules.Period), map[string]api.Wait{}
 	p.mu.Lock()
 	for key, j := range p.jobs {
-		heldByRate[key] = j.spent.Load() == period
+		if j.spent.Load() == period {
+			waits[key] = api.ForRate
+		} else if j.awaitsPost.Load() {
+			waits[key] = api.ForPost
+		}
 	}
 	p.mu.Unlock()
 	writes := []api.PendingWrite{}
 	err := p.ownTasks(nil, func(key []byte, t task, record *posting.Record) bool {
 		write := describe(t, record)
-		if write.ID = pendingID(key, record); heldByRate[string(key)] {
-			write.Waiting = api.ForRate
-		}
+		write.ID, write.Waiting = pendingID(key, record), cmp.Or(waits[string(key)], write.Waiting)
 		writes = append(writes, write)
 		return true
 	})

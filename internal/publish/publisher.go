@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -55,6 +57,8 @@ type Publisher struct {
 	pace                  *pacer
 	// turns maps the names that are held to channels that close when they are let go.
 	turns sync.Map
+	// found are the members' own posts that their searches have shown lately.
+	found *lru.Cache[posting.ID, []byte]
 
 	// mu guards what follows.
 	mu     sync.Mutex
@@ -72,6 +76,7 @@ func Start(cfg Config) *Publisher {
 	p.retries, p.news = newLine(maxRetries), newLine(maxNews)
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
 	p.pace = newPacer(cfg.Endpoint)
+	p.found, _ = lru.New[posting.ID, []byte](foundKept) // fails only for a size below 1
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.Wake()
 	return p
@@ -178,6 +183,8 @@ func (p *Publisher) Delete(ctx context.Context, tombstone *posting.Record) (api.
 		replacePost = func(w store.Writer) error { return w.Delete(store.Outbox, taskKey(id, posting.SumOf(post.Record))) }
 	} else if kept, _ = p.kept(id); kept.State == api.Saved {
 		t.Former, t.Admitted = [][]byte{kept.Record}, true
+	} else if post, ok := p.found.Peek(id); ok {
+		t.Former = [][]byte{post}
 	}
 	j, err := p.submit(t, tombstone, Origin{}, replacePost)
 	if err == nil && t.Unfinished {

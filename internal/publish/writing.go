@@ -68,30 +68,22 @@ func await(ctx context.Context, closed <-chan struct{}) bool {
 	}
 }
 
-// run ends early with ctx. Once the record is saved, the other replicas get it all the same.
-func (w *writing) run(ctx context.Context) hop {
-	lasting, cancel := context.WithCancel(w.ctx)
-	detach := context.AfterFunc(ctx, cancel)
+// run returns once the record is saved. The other replicas get it all the same.
+func (w *writing) run() hop {
 	w.stumbled, w.finished = make(chan struct{}), make(chan struct{})
 	w.stumble = sync.OnceFunc(func() { close(w.stumbled) })
 	hints := w.write.Shard.IsHome() && w.delivery.refuted < maxRefuted && w.subject.Kind == posting.Post
-	how := overlay.RouteOptions{Class: transport.Publish, Sparing: true}
-	if hints {
-		how.Note = wire.EncodeNote(wire.Errand{Write: w.subject.ID.Order()})
-	}
-	routes := w.Overlay.Route(lasting, w.write.Shard.Position(), how)
-	await(lasting, w.ticket.granted)
-	limited, stop := context.WithTimeout(lasting, quorum.RoundTime)
+	limited, stop := context.WithTimeout(w.ctx, quorum.RoundTime)
+	routes := w.routes(limited, hints)
 	round := quorum.Start(limited, w.Client, routes, w.ask)
 	h := w.follow(round, routes, hints)
-	w.delivery.swamped = round.Swamped() && w.ticket.isGranted() // a round without an admission has asked nothing of them
+	w.delivery.swamped = round.Swamped()
 	end := func() {
 		round.Close()
 		stop()
-		cancel()
 	}
 	w.redirected.Store(!h.saved && !h.hinted && len(h.onward) > 0)
-	if detach(); !h.saved && !w.redirected.Load() {
+	if !h.saved && !w.redirected.Load() {
 		end()
 		return h
 	}

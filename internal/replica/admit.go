@@ -59,7 +59,15 @@ func (r *Replica) ruleOnVersions(ctx context.Context, record *posting.Record, ad
 			return wire.Ruling{}, err
 		}
 	}
-	held, sure := r.authorsVersion(ctx, record)
+	content := shard.Posts
+	if record.Kind == posting.Profile {
+		content = shard.People
+	}
+	held, sure := r.authorsVersion(ctx, record, content)
+	var recall *posting.Record
+	if content == shard.Posts {
+		recall, _ = r.authorsVersion(ctx, record, shard.Recalls) // the delete stays pending if its post gets past
+	}
 	same := held != nil && held.Sum == record.Sum
 	free := freeIn(admit.Period)
 	switch {
@@ -70,6 +78,10 @@ func (r *Replica) ruleOnVersions(ctx context.Context, record *posting.Record, ad
 			post = r.Courier.Undelivered(record.ID)
 		}
 		return wire.Ruling{Verdict: wire.SignedFree, Signature: r.sign(free, record), Other: post}, nil
+	case recall != nil && record.Kind == posting.Tombstone:
+		return wire.Ruling{Verdict: wire.Recalled, Signature: r.sign(free, record)}, nil
+	case recall != nil:
+		return wire.Ruling{Verdict: wire.Superseded, Other: recall.Raw}, nil
 	case same && record.Kind == posting.Profile:
 		return wire.Ruling{Verdict: wire.SignedFree, Signature: r.sign(free, record)}, nil
 	case same && !admit.Anew:
@@ -101,12 +113,9 @@ func (r *Replica) sign(a wire.Admission, record *posting.Record) []byte {
 	return ed25519.Sign(r.Key, a.Message(r.Verifier.Network, record))
 }
 
-// authorsVersion returns what the author's own shard holds under a record's ID, following hand-overs.
-func (r *Replica) authorsVersion(ctx context.Context, record *posting.Record) (held *posting.Record, sure bool) {
-	home := shard.Author(record.Author, shard.Posts)
-	if record.Kind == posting.Profile {
-		home = shard.Author(record.Author, shard.People)
-	}
+// authorsVersion returns what one of the author's own shards holds under a record's ID, following hand-overs.
+func (r *Replica) authorsVersion(ctx context.Context, record *posting.Record, content shard.Content) (held *posting.Record, sure bool) {
+	home := shard.Author(record.Author, content)
 	value, err := r.stored(shard.KeyAt(home.Home, record.ID))
 	if value != nil {
 		held, err = posting.Parse(value.Record())

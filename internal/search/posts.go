@@ -152,6 +152,9 @@ func boundsOf(query *text.Query, high posting.ID) (_, _ posting.ID, possible boo
 }
 
 func (r *Reader) postOf(record *posting.Record) api.Post {
+	if r.Shown != nil {
+		r.Shown(record)
+	}
 	return api.Post{
 		ID: record.ID.String(), Author: record.Author.String(), Time: record.ID.Time(), Text: record.Text, Hashtags: api.HashtagsIn(record.Text),
 		Payload: record.Payload, Signed: record.Signed(r.Verifier.Network), Signature: record.Signature(),

@@ -30,6 +30,8 @@ type Config struct {
 	// Rand must be safe for concurrent use.
 	Rand  *rand.Rand
 	Muted func(posting.Key) bool
+	// Shown, if set, is told of each post that goes into an answer.
+	Shown func(*posting.Record)
 	// MayMissCrowd reports whether this peer would route by its own table to a term whose crowd it may not see.
 	MayMissCrowd func(term shard.Term, seemedHot bool) bool
 }

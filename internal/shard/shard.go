@@ -21,6 +21,8 @@ const (
 	Posts Content = iota
 	People
 	Claims
+	// Recalls are the tombstones that came before their posts. Apart from the posts, they do not pass for finished deletes.
+	Recalls
 )
 
 // Shard is a term's home, or a part of it that was handed over.
@@ -48,7 +50,7 @@ func home(content Content, purpose string, name []byte) Shard {
 // Word returns the home of a word or hashtag.
 func Word(term string) Term { return Term{term, home(Posts, "word", []byte(term))} }
 
-// Author returns the home of an author's posts, profile or claims.
+// Author returns the home of an author's posts, profile, claims or recalls.
 func Author(key posting.Key, content Content) Shard {
 	s := home(content, "author", key[:])
 	if content == Claims {
@@ -94,7 +96,7 @@ func (s Shard) IsHome() bool { return s == Shard{Home: s.Home} }
 
 // Valid reports whether some chain of hand-overs could lead to s.
 func (s Shard) Valid() bool {
-	return s.Content() <= Claims && s.Range.valid() && s.LaneBits <= MaxLaneBits && int(s.Lane) < 1<<s.LaneBits &&
+	return s.Range.valid() && s.LaneBits <= MaxLaneBits && int(s.Lane) < 1<<s.LaneBits &&
 		(s.LaneBits == 0 || s.times().Depth >= LaneDepth) && s.Tie.valid() && (s.Tie.Words == 0 || s.Range.Depth > 0)
 }
 

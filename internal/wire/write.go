@@ -83,6 +83,8 @@ const (
 	Wait
 	// Rationed: another side of a cut may be granting slots too, so only the first Vacant are granted here.
 	Rationed
+	// Recalled: like SignedFree, for a tombstone that the author's shard holds only among its recalls.
+	Recalled
 )
 
 // Ruling is a replica's answer to an Admit.
@@ -97,7 +99,7 @@ type Ruling struct {
 type Admission struct {
 	_    struct{} `cbor:",toarray"`
 	Slot posting.Slot
-	// Checked is set for SignedChecked and SignedFree.
+	// Checked is set for SignedChecked, SignedFree and Recalled.
 	Checked    bool
 	Signers    []transport.ID
 	Signatures [][]byte
@@ -194,7 +196,7 @@ type Written struct {
 	// Others are versions of the record, from the author's shard: the one that it held before, earlier or
 	// later, and those whose terms may not have been cleared yet.
 	Others [][]byte `cbor:"3,keyasint,omitzero"`
-	// Partial says, for a profile, that the author's shard may lack versions that were saved beyond a cut.
+	// Partial says, for a profile or tombstone, that the author's shard may lack versions that were saved beyond a cut.
 	Partial bool `cbor:"4,keyasint,omitzero"`
 }
 

@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"bytes"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -70,13 +71,11 @@ func TestAPostThatWasPendingWhenItsPeerStoppedIsNeverRefused(t *testing.T) {
 	})
 }
 
-// Otherwise no other device could delete it, should this one go away.
-func TestAPostShowsOnlyOnceItsAuthorsShardHasIt(t *testing.T) {
+func TestAPostThatItsAuthorsShardNeverGotCanBeDeletedWhereItIsFound(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		home := shard.Author(w.writer.author(), shard.Posts)
-		var takes atomic.Bool
 		w.corrupt(w.replicas(home), makeExcuses(), []trick{on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
-			if c.request.Body.Shard == home && !takes.Load() {
+			if c.request.Body.Shard == home && posting.KindOf(c.request.Body.Record) == posting.Post {
 				return wire.Reply[wire.Written]{}, transport.ErrSilent
 			}
 			return c.honest()
@@ -84,10 +83,17 @@ func TestAPostShowsOnlyOnceItsAuthorsShardHasIt(t *testing.T) {
 		w.start()
 		post, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
 		w.check(err)
+		w.check(w.writer.Close())
+		_, err = w.reader.CreateIdentity(w.ctx, "shared", node.SecretOf(w.writer.Key))
+		w.check(err)
+		if state, err := w.reader.Delete(w.ctx, post.ID, "shared"); !errors.Is(err, api.ErrNotFound) {
+			w.Fatalf("a delete that cannot know the post's words is %q: %v", state, err)
+		}
+		w.expect([]string{post.ID})
+		if state, err := w.reader.Delete(w.ctx, post.ID, "shared"); state != api.Saved {
+			w.Fatalf("the delete of a post that was found is %q: %v", state, err)
+		}
 		time.Sleep(due)
 		w.expect(nil)
-		takes.Store(true)
-		time.Sleep(3 * due)
-		w.expect([]string{post.ID})
 	})
 }

@@ -1,0 +1,58 @@
+package publish
+
+import (
+	"errors"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// A delete is saved only once it has reached its post's terms, since those alone decide what their readers see. Any device
+// takes a tombstone among the author's posts to mean that this is done, or is some replica's duty. So one whose post
+// that shard lacks goes there last, and until the post is known it is only a recall, which stops the post when that comes.
+
+const (
+	// A delete looks for its post again after this part of its wait so far, and at least every longestWatch.
+	watchShare, longestWatch = 8, 10 * time.Minute
+	// foundKept is the number of a member's own posts that are remembered from their searches.
+	foundKept = 256
+)
+
+var errAwaitsPost = errors.New("the post has yet to reach its author's shard")
+
+// lacksPost reports whether the admitted record is a tombstone that its author's shard has no version of.
+func (r ruled) lacksPost(record *posting.Record) bool {
+	return record.Kind == posting.Tombstone && (r.recalled || r.admission.Slot.Number != wire.FreeSlot)
+}
+
+// deliverAheadOfPost writes a tombstone whose post its author's shard lacks. recalled says that the recall is there already.
+func (j *job) deliverAheadOfPost(tombstone *posting.Record, t *ticket, recalled bool) error {
+	if len(j.Former) > 0 {
+		if err := j.deliverAll(j.plan(tombstone)[1:], tombstone, t); err != nil {
+			return err
+		}
+		return j.displace(tombstone, t)
+	}
+	if !recalled {
+		if err := j.deliverAll([]*delivery{{term: shard.From(tombstone.Author, shard.Recalls)}}, tombstone, t); err != nil {
+			return err
+		}
+	}
+	j.postUnknown = false // the recall earns the next admission
+	return errAwaitsPost
+}
+
+// awaitPost rests between two looks for a post, which may stay on another device for ever.
+func (j *job) awaitPost() {
+	select {
+	case <-time.After(min(j.Verifier.Now().Sub(time.UnixMicro(j.Accepted))/watchShare, longestWatch)):
+	case <-j.repeated:
+	case <-j.ctx.Done():
+	}
+}
+
+// Found is told of a member's own post that a search has shown. If its device was lost before it reached
+// its author's shard, nothing else can tell a delete its terms.
+func (p *Publisher) Found(post *posting.Record) { p.found.Add(post.ID, post.Raw) }
