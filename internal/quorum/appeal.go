@@ -61,12 +61,12 @@ func (g *grievances) ripe(replica transport.ID) bool {
 
 // noteGrievances follows a round. If it was a writer's and has run out of time, those who never answered have held it up.
 func (r *Round[T]) noteGrievances() {
-	if r.Standbys || r.final.Load() || !errors.Is(r.ctx.Err(), context.DeadlineExceeded) {
+	if r.final || !errors.Is(r.driver.ctx.Err(), context.DeadlineExceeded) {
 		return
 	}
 	for _, p := range r.asked {
-		if (p.waiting || p.answer == nil) && !p.declined {
-			r.client.grievances.note(p.target.ID)
+		if (p.Waiting || p.Answer == nil) && !p.declined {
+			r.driver.client.grievances.note(p.ID)
 		}
 	}
 }

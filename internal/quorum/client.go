@@ -23,6 +23,12 @@ type Client struct {
 	grievances grievances
 }
 
+// Link returns what a canvass may know of the network. It is the only place where a read learns of strain.
+func (c *Client) Link() Link {
+	e := c.Endpoint
+	return Link{Self: e.ID(), Typical: e.TypicalRTT(), Late: e.LateRTT(), Strained: e.Strained(), Distrusted: c.Overlay.Distrusted}
+}
+
 // Call returns the Ask that sends the same body to every replica.
 func Call[Req, Rep any](c *Client, method transport.Method[wire.Request[Req], wire.Reply[Rep]], body Req) Ask[Rep] {
 	return func(ctx context.Context, to Target) (wire.Reply[Rep], error) {
@@ -38,7 +44,7 @@ func Call[Req, Rep any](c *Client, method transport.Method[wire.Request[Req], wi
 func Begin[T any](ctx context.Context, c *Client, at ring.Position, how overlay.RouteOptions, ask Ask[T]) *Round[T] {
 	ctx, stop := context.WithTimeout(ctx, RoundTime)
 	r := Start(ctx, c, c.Overlay.Route(ctx, at, how), ask)
-	r.cancel = stop
+	r.stop = stop
 	return r
 }
 

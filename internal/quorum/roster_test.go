@@ -1,15 +1,14 @@
 package quorum
 
 import (
-	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 func idOf(n int) transport.ID { return transport.ID{byte(n)} }
@@ -113,8 +112,7 @@ func TestAgreeingAnswersNameOneSetAndAreInIt(t *testing.T) {
 }
 
 func TestRelaysCountOnlyIfTwoAreLeftWithoutAnyOneSponsor(t *testing.T) {
-	client := &Client{Endpoint: testEndpoint(t)}
-	ann, ben, cat, self := idOf(20), idOf(21), idOf(22), client.Endpoint.ID()
+	ann, ben, cat, self := idOf(20), idOf(21), idOf(22), idOf(23)
 	for name, c := range map[string]struct {
 		relays   []int
 		sponsors []transport.ID
@@ -128,9 +126,9 @@ func TestRelaysCountOnlyIfTwoAreLeftWithoutAnyOneSponsor(t *testing.T) {
 		"a sponsor that relays too":  {[]int{20, 2, 3}, []transport.ID{self, ann, ben}, false},
 		"a relay heard twice":        {[]int{1, 2, 2}, []transport.ID{ann, ben, cat}, false},
 	} {
-		r := Round[int]{client: client}
+		r := Tally[int]{Link: Link{Self: self}}
 		for i, relay := range setOf(c.relays...) {
-			r.asked = append(r.asked, &respondent[int]{target: Target{Peer: relay}, sponsor: &c.sponsors[i], answer: &Answer[int]{From: relay.ID, Relay: true}})
+			r.asked = append(r.asked, &Respondent[int]{Target: Target{Peer: relay, Role: wire.AsRelay}, Answer: &Answer[int]{From: relay.ID, Relay: true, sponsor: c.sponsors[i]}})
 		}
 		if relayed := r.Relayed(); r.Convincing(relayed, len(relayed)) != c.want || len(r.Answers()) > 0 {
 			t.Errorf("%s: want %v", name, c.want)
@@ -138,21 +136,8 @@ func TestRelaysCountOnlyIfTwoAreLeftWithoutAnyOneSponsor(t *testing.T) {
 	}
 }
 
-func testEndpoint(t *testing.T) *transport.Endpoint {
-	host, err := simnet.New(1).Add(simnet.Link{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	e, err := transport.New(transport.Config{Conn: host.Listen(), Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { e.Close() })
-	return e
-}
-
 func TestAStandbyMakesABareQuorumOnlyIfNoAnswerIsLeftOut(t *testing.T) {
-	var r Round[int]
+	var r Tally[int]
 	replica, standby := Answer[int]{}, Answer[int]{standby: true}
 	for name, c := range map[string]struct {
 		group []Answer[int]

@@ -137,13 +137,17 @@ func (r *Relay) fetchOutline(key outlineKey) (o search.Outline, ok bool) {
 	} else {
 		routes = r.Overlay.Route(ctx, key.home, overlay.RouteOptions{Class: transport.Search})
 	}
-	round := quorum.Start(ctx, r.Client, routes, quorum.Call(r.Client, wire.ReadMethod, read))
+	method := wire.ReadMethod
+	if routes == nil {
+		method = wire.RelayMethod
+	}
+	round := quorum.Start(ctx, r.Client, routes, quorum.Call(r.Client, method, read))
 	defer round.Close()
 	var hedgeAt, settleAt time.Time
 	for more := keepersAsked; ; {
 		if !time.Now().Before(hedgeAt) || !round.Waiting() {
 			for ; more > 0 && len(spare) > 0; more, spare = more-1, spare[1:] {
-				round.AskRelay(spare[0], r.Endpoint.ID(), quorum.Call(r.Client, wire.RelayMethod, read))
+				round.AskRelay(quorum.Target{Peer: spare[0], Role: wire.AsRelay}, r.Endpoint.ID())
 			}
 			more, hedgeAt = 2, time.Now().Add(2*stragglerTime)
 			round.WakeAt(hedgeAt)

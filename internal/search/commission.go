@@ -61,7 +61,7 @@ func (r *Reader) Commissioned(ctx context.Context, order Commission) Report {
 	defer cancel()
 	s := &scan{
 		Reader: r, home: order.Home, pool: r.newPool(matcher, order.Low, order.High), want: order.Want, slack: order.Slack, ration: order.Ration,
-		relaying: true, forwarding: order.ForOne, given: recommended(r.Endpoint.ID(), order.Parents), lone: order.Lone, lanes: order.Lanes, lively: order.Lively,
+		relaying: true, forwarding: order.ForOne, given: recommended(r.Endpoint.ID(), wire.AsRelay, order.Parents), lone: order.Lone, lanes: order.Lanes, lively: order.Lively,
 	}
 	if order.Advised {
 		s.relays, s.routes = true, r.routeFor(ctx, order.Home, order.Filter)

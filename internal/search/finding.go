@@ -156,5 +156,11 @@ func onePerTerm(accounts []api.ShardAnswer) (kept []api.ShardAnswer) {
 			kept[i] = a
 		}
 	}
+	// The shard that covered for another in one part may have been missing in the next.
+	if !slices.ContainsFunc(kept, func(a api.ShardAnswer) bool { return a.State == api.Responded }) {
+		for i := range kept {
+			kept[i].Covered = false
+		}
+	}
 	return kept
 }

@@ -17,22 +17,34 @@ import (
 // maxLoneHandovers is the most shards that are read on the word of less than a quorum.
 const maxLoneHandovers = 4
 
+// flaw is the worst that is wrong with a page, the mildest first.
+type flaw int
+
+const (
+	flawless flaw = iota
+	// bare: only three replicas have answered, and they may agree to hide a post.
+	bare
+	// contested: one page alone marks some result as superseded.
+	contested
+	// surprising: no page agrees with the contacts about the replicas.
+	surprising
+	// lapsed: it is full, but a quorum say that they may lack posts.
+	lapsed
+	// short: it lacks a record that some page refers to, or a word on a hand-over.
+	short
+	// doubted: no quorum is sure, though those in doubt are so few that they may be lying.
+	doubted
+	// stuck: a quorum has answered, but its page gets nowhere.
+	stuck
+	noQuorum
+)
+
 // gathered is the merged page of a quorum. Its records are in the pool.
 type gathered struct {
-	// ok says that a quorum answered, usable that its page gets somewhere, full that it lacks no
-	// record and no word on a hand-over, and good that waiting for more would gain nothing.
-	ok, usable, full, good bool
-	// doubtful says that no quorum is sure of its pages, and doubters how many are not.
+	flaw flaw
+	// doubtful says that it cannot be vouched for, and doubters how many pages say so.
 	doubtful bool
 	doubters int
-	// dissent says that a page refers to a due result that nobody has sent.
-	dissent bool
-	// contested says that one page alone marks some result as superseded.
-	contested bool
-	// surprising says that no page agrees with the contacts about the replicas, so that another is worth a wait.
-	surprising bool
-	// bare says that only three replicas have answered. They may agree to hide a post, so a fourth is worth a wait.
-	bare bool
 	// relayed says that the page is from relays, and so stands for all of the term's shards.
 	relayed    bool
 	floor      posting.ID
@@ -50,7 +62,7 @@ type rankedPage struct {
 }
 
 // ranked returns pages, those that reach furthest first.
-func (g *gather) ranked(answers []quorum.Answer[wire.Page]) []rankedPage {
+func (g *gather) ranked(answers []pageAnswer) []rankedPage {
 	pages, due := make([]rankedPage, len(answers)), g.dueUpTo()
 	for i, a := range answers {
 		pages[i] = rankedPage{a, g.pool.reachOf(&a.Body, due)}
@@ -61,27 +73,48 @@ func (g *gather) ranked(answers []quorum.Answer[wire.Page]) []rankedPage {
 	return pages
 }
 
+func (got gathered) usable() bool { return got.flaw < stuck }
+
 // merge returns the better of what the replicas and the relays have sent so far.
 func (g *gather) merge() gathered {
-	replicas := g.mergeAnswers(g.round.Answers())
-	if replicas.good {
+	if got, ok := g.beyondDoubt(); ok {
+		return got
+	}
+	replicas := g.mergeAnswers(g.Answers())
+	if replicas.flaw == flawless {
 		return replicas
 	}
-	relays := g.mergeAnswers(g.credibleRelays())
-	if slices.CompareFunc(relays.merits(), replicas.merits(), prefer) < 0 {
-		return relays
+	return slices.MinFunc([]gathered{replicas, g.mergeAnswers(g.credibleRelays())}, func(a, b gathered) int {
+		return cmp.Or(prefer(a.usable() && !a.doubtful, b.usable() && !b.doubtful), cmp.Compare(a.flaw, b.flaw))
+	})
+}
+
+// beyondDoubt accepts a relay's page that is filled by posts too new for anything among them to be
+// due. It proves itself, so the hottest searches wait for the fastest relay and not for a quorum.
+func (g *gather) beyondDoubt() (got gathered, ok bool) {
+	for _, p := range g.Respondents() {
+		if p.Answer == nil || !p.Answer.Relay || len(p.Answer.Body.Records) == 0 {
+			continue
+		}
+		// The answer must name a quorum of the shard, and has only this relay's word for it.
+		responders, newest := respondersOf([]pageAnswer{*p.Answer}), g.pool.results(posting.FirstAt(g.dueUpTo()+1))
+		if len(responders) >= g.Needs() && len(newest) >= g.wanted {
+			floor := newest[min(len(newest), int(g.read.Limit))-1].ID
+			return gathered{relayed: true, floor: floor, responders: responders, asOf: BeforeAnyFrom(floor, g.Now, g.networkNow())}, true
+		}
 	}
-	return replicas
+	return got, false
 }
 
-func (got gathered) merits() []bool {
-	return []bool{got.good, got.usable, got.ok, !got.doubtful, got.full}
+// BeforeAnyFrom returns a time at which no post with an ID of at least floor can have been saved. The network's clock shows networkNow at now.
+func BeforeAnyFrom(floor posting.ID, now, networkNow time.Time) time.Time {
+	return now.Add(floor.Time().Sub(networkNow) - posting.ClockSlack - time.Second)
 }
 
-func (g *gather) mergeAnswers(answers []quorum.Answer[wire.Page]) gathered {
+func (g *gather) mergeAnswers(answers []pageAnswer) gathered {
 	// The answer must name a quorum of the shard, which relays may fail to.
-	if !g.round.Convincing(answers, len(answers)) || answers[0].Relay && len(respondersOf(answers)) < g.round.Needs() {
-		return gathered{}
+	if !g.convince(answers) || answers[0].Relay && len(respondersOf(answers)) < g.Needs() {
+		return gathered{flaw: noQuorum}
 	}
 	heard := g.ranked(answers)
 	pages, sure := heard, without(heard, func(p rankedPage) bool { return p.Body.Partial })
@@ -90,24 +123,29 @@ func (g *gather) mergeAnswers(answers []quorum.Answer[wire.Page]) gathered {
 		pages = sure
 	}
 	got := g.mergePages(pages, pages)
+	has := func(f flaw, found bool) {
+		if found {
+			got.flaw = max(got.flaw, f)
+		}
+	}
 	// A quorum that marks no result shows that nothing due supersedes one, whatever the others say.
 	if marking := g.marksResult(got.marks); marking != nil {
 		unmarked := without(pages, marking)
-		if rest := g.mergePages(unmarked, pages); rest.full {
+		if rest := g.mergePages(unmarked, pages); rest.flaw == flawless {
 			got = rest
 		} else {
-			got.contested = len(pages)-len(unmarked) == 1
+			has(contested, len(pages)-len(unmarked) == 1 && !off["contested"])
 		}
 	}
-	got.dissent = slices.ContainsFunc(heard, g.dissents)
-	got.full = got.full && !got.dissent
-	if got.doubtful = doubtful; doubtful {
-		got.doubters = len(answers) - len(sure)
-	}
-	got.relayed = answers[0].Relay
-	got.surprising = g.round.Surprising(answers)
-	got.bare = !got.relayed && g.round.Bare(answers)
-	got.good, got.responders = got.full && !doubtful && !got.contested && !got.surprising && !got.bare, respondersOf(answers)
+	dissent := slices.ContainsFunc(heard, g.dissents)
+	got.relayed, got.responders, got.doubters = answers[0].Relay, respondersOf(answers), len(answers)-len(sure)
+	// A peer that will not send what it refers to is a liar, unless many are too busy to.
+	got.doubtful = doubtful || dissent && g.Link.Strained
+	has(bare, g.isBare(got))
+	has(surprising, g.Surprising(answers) && !off["surprising"])
+	has(lapsed, doubtful)
+	has(short, dissent)
+	has(doubted, doubtful && got.doubters < ring.Quorum)
 	return got
 }
 
@@ -134,14 +172,14 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 		n++
 	}
 	if n > len(candidates) {
-		return got
+		return gathered{flaw: noQuorum}
 	}
-	got.ok, got.floor, got.asOf, got.scanned = true, candidates[n-1].floor, time.Now(), math.MaxInt32
+	got.floor, got.asOf, got.scanned = candidates[n-1].floor, g.Now, math.MaxInt32
 	for _, p := range candidates[:n] {
 		// A reply may have been long on its way, so its age counts from the request.
 		got.asOf = earlier(got.asOf, p.Asked.Add(-time.Duration(p.Body.AgeMS)*time.Millisecond))
 		if p.excused != 0 { // the post that is not yet due may be by the time that a relay serves this
-			got.asOf = earlier(got.asOf, time.Now().Add(posting.FirstAt(p.excused).Time().Sub(g.Verifier.Now())-posting.ClockSlack))
+			got.asOf = earlier(got.asOf, g.Now.Add(posting.FirstAt(p.excused).Time().Sub(g.networkNow())-posting.ClockSlack))
 		}
 		got.scanned = min(got.scanned, int(p.Body.Scanned))
 	}
@@ -154,13 +192,16 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 	// A page that is not full can afford to wait for even the newest post, which may be the reader's own.
 	exhausted := got.floor == g.read.Low || len(got.handovers) > int(g.read.Handovers)/2
 	complete := exhausted && !slices.ContainsFunc(candidates[:n], func(p rankedPage) bool {
-		return !p.resolved && (len(g.tried) == 0 || !p.Relay || g.lacksDue(p)) // a hot query's relays lag anyway
+		return !p.resolved && (g.asksContacts() || !p.Relay || g.lacksDue(p)) // a hot query's relays lag anyway
 	})
 	// References alone get nowhere: another read would only find the same peers as busy.
 	found := g.matchesAbove(got.floor)
 	progress := got.floor.Compare(g.read.High) <= 0 && (found > 0 || len(got.handovers) > 0 || !g.lacksDue(candidates[n-1]))
-	got.usable = progress && lone <= maxLoneHandovers
-	got.full = progress && lone == 0 && (complete || found >= g.wanted)
+	if !progress || lone > maxLoneHandovers {
+		got.flaw = stuck
+	} else if lone > 0 || !complete && found < g.wanted {
+		got.flaw = short
+	}
 	return got
 }
 
@@ -168,6 +209,10 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 // to be asked for it. Hearing it out costs a liar's round trip at most, and defeats even three withholders.
 func (g *gather) dissents(p rankedPage) bool {
 	return !p.Repeat && g.lacksDue(p) && g.matchesAbove(p.floor) < g.wanted
+}
+
+func (g *gather) isBare(got gathered) bool {
+	return !got.relayed && !got.doubtful && g.Bare(g.Answers()) && !off["bare"]
 }
 
 func (g *gather) lacksDue(p rankedPage) bool { return p.floor != higher(p.Body.Floor, g.read.Low) }
@@ -182,11 +227,11 @@ func (g *gather) matchesBetween(floor, high posting.ID) int {
 }
 
 func (g *gather) convincing(pages []rankedPage, outOf int) bool {
-	answers := make([]quorum.Answer[wire.Page], len(pages))
+	answers := make([]pageAnswer, len(pages))
 	for i, p := range pages {
 		answers[i] = p.Answer
 	}
-	return g.round.Convincing(answers, outOf)
+	return g.Convincing(answers, outOf)
 }
 
 func without[T any](items []T, which func(T) bool) []T {
@@ -213,7 +258,7 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID) (follow []sha
 		}
 		if n == len(pages) || !g.convincing(without(pages, mayHave), len(pages)) {
 			follow = append(follow, h)
-			if n < g.round.Needs() {
+			if n < g.Needs() {
 				lone += 1 << h.LaneBits
 			}
 		}
@@ -222,7 +267,7 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID) (follow []sha
 }
 
 // respondersOf lists the replicas behind some answers.
-func respondersOf(answers []quorum.Answer[wire.Page]) (ids []transport.ID) {
+func respondersOf(answers []pageAnswer) (ids []transport.ID) {
 	for _, a := range answers {
 		behind := []transport.ID{a.From}
 		if a.Relay {

@@ -35,10 +35,10 @@ func (s *scan) coverFrom(ctx context.Context, low, high posting.ID) coverage {
 		high:     high, done: make(chan reading, maxReads), allowance: readsPerScan, yields: map[shard.Range]yield{},
 	}
 	defer p.reads.Wait()
-	ctx, s.abandon = context.WithCancel(ctx)
-	defer s.abandon()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	if len(s.given) > 0 {
-		s.relays, s.routes, p.allowance = true, noLookup(), 1
+		s.routes, p.allowance = nil, 1
 	}
 	p.skipHome(ctx)
 	p.expect(s.lanes)
@@ -183,9 +183,10 @@ func (p *progress) startReads(ctx context.Context) bool {
 			break
 		}
 		src.reading, p.running, p.allowance, running = true, p.running+1, p.allowance-1, running+btoi(!src.first)
-		g := p.newGather(src, p.lowFor(src, results), len(results), width)
-		g.padded = g.padded && running <= 2*someLanes || last && width <= LastWaveReads
-		p.reads.Go(func() { p.done <- reading{src, g.run(ctx), g} })
+		few := width <= fewLanes || src.shard.LaneBits > 0 && width <= someLanes/2
+		padded := few && running <= 2*someLanes || last && width <= LastWaveReads
+		g := newGather(p.planRead(p.Link(), src, p.lowFor(src, results), len(results), padded), p.pool)
+		p.reads.Go(func() { p.done <- reading{src, p.drive(ctx, g, src.first), g} })
 	}
 	return p.running > 0
 }
@@ -195,12 +196,12 @@ func (p *progress) take(got reading) bool {
 	p.running--
 	if got.from.first {
 		p.asked, p.answered = got.by.answered()
-		p.coverage.lanes, p.metBusy = got.handovers, got.by.refusals.Load() > 0
+		p.coverage.lanes, p.metBusy = got.handovers, got.by.refusals() > 0
 	}
-	if !p.coverage.responded || got.from.first && got.ok {
+	if !p.coverage.responded || got.from.first && got.usable() {
 		p.responders = got.responders
 	}
-	if !got.ok {
+	if !got.usable() {
 		return false
 	}
 	if !p.coverage.responded && p.scan.responded != nil {

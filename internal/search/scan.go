@@ -50,12 +50,10 @@ type scan struct {
 	// hints, if set, is what contacts have said about the query's terms, and lanes are those that a relay found last time.
 	hints *hints
 	lanes []shard.Handover
-	// relays lets the first page come from relays. If some are given, only those are asked, and abandon ends that early.
-	relays  bool
-	given   []recommendation
-	abandon func()
-	// role, if set, is what those are asked as, and delegated says that contacts search too.
-	role      wire.Role
+	// relays lets the first page come from relays. If some are given, only those are asked.
+	relays bool
+	given  []recommendation
+	// delegated says that contacts search too.
 	delegated bool
 	// asked are the relays that were recommended, of which the first answered have.
 	asked    []recommendation
@@ -183,13 +181,13 @@ func (s *scan) cover(ctx context.Context) coverage {
 		await(ctx, first) // it may bring the outline
 	}
 	var c coverage
-	if s.delegated {
+	if s.delegated || s.relays && !s.relaying && s.forwards() && !s.Overlay.View().Covers(s.home.Home) && !off["forward"] {
 		c = s.coverWithContacts(ctx)
 	} else {
 		c = s.coverFrom(ctx, s.pool.low, s.pool.high)
 	}
 	if timedOut := errors.Is(context.Cause(ctx), context.DeadlineExceeded) && !c.responded; s.relays && !s.relaying && (len(s.asked) > 0 || s.metBusy || timedOut) {
-		s.relayed.noteServed(s.home, s.pool.matcher.Filter, s.asked[:min(len(s.asked), relaysAsked*min(s.answered, 1))])
+		s.relayed.noteServed(s.home, s.pool.matcher.Filter, s.asked[:min(len(s.asked), namedAtFirst*min(s.answered, 1))])
 	}
 	return c
 }
@@ -239,6 +237,13 @@ func (c coverage) undisputed(p *pool, floor posting.ID) []*posting.Record {
 
 func earlier(a, b time.Time) time.Time {
 	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
 		return a
 	}
 	return b

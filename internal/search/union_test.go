@@ -88,3 +88,15 @@ func TestAPartThatIsStuckHoldsUpNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestNoShardIsCoveredUnlessOneIsShownToHaveResponded(t *testing.T) {
+	spelling := finding{shards: []api.ShardAnswer{{Term: "word", State: api.Missing}, {Term: "fire", State: api.Missing}}}
+	alias := finding{progressed: true, shards: []api.ShardAnswer{{Term: "alias", State: api.Missing, Covered: true}, {Term: "fire", State: api.Responded}}}
+	covered := func(a api.ShardAnswer) bool { return a.Covered }
+	if got := unite([]finding{spelling, alias}, quest{}).shards; len(got) != 3 || slices.ContainsFunc(got, covered) {
+		t.Errorf("with every shard missing: %+v", got)
+	}
+	if got := unite([]finding{alias}, quest{}).shards; !slices.ContainsFunc(got, covered) {
+		t.Errorf("beside one that responded: %+v", got)
+	}
+}

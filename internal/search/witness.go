@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -27,33 +26,27 @@ func (t termHints) awaitsThird() bool {
 
 // credibleRelays returns the relays' answers that may be merged. A quorum that rests on disputed advice is left
 // out until two other pages bear it out, or those have had their time and none has more to say.
-func (g *gather) credibleRelays() []quorum.Answer[wire.Page] {
-	answers := g.round.Relayed()
-	if !g.round.Convincing(answers, len(answers)) {
+func (g *gather) credibleRelays() []pageAnswer {
+	answers := g.Relayed()
+	if !g.convince(answers) {
 		return answers
 	}
-	suspects := g.suspects()
-	unsuspected := func(answers []quorum.Answer[wire.Page]) []quorum.Answer[wire.Page] {
-		return without(answers, func(a quorum.Answer[wire.Page]) bool { return slices.Contains(suspects, a.From) })
-	}
-	others := unsuspected(answers)
-	if g.round.Convincing(others, len(others)) {
+	others := g.unsuspected(answers)
+	if g.convince(others) {
 		return others
 	}
-	if g.checkEnds.IsZero() {
-		g.checkEnds = time.Now().Add(max(g.Endpoint.LateRTT(), minHedge))
-		g.round.WakeAt(g.checkEnds)
-		g.spare = without(g.spare, func(r recommendation) bool { return slices.Contains(suspects, r.relay.ID) })
-		if len(g.spare)+len(others) < witnesses {
-			g.round.Undivert()
-		}
-		g.askRelays(ring.Quorum-len(others), 0)
-	}
-	checks := g.ranked(unsuspected(g.round.Heard()))
-	if slices.ContainsFunc(checks, g.hasMore) || len(checks) < witnesses && time.Now().Before(g.checkEnds) {
+	checks := g.ranked(g.unsuspected(g.Heard()))
+	if slices.ContainsFunc(checks, g.hasMore) || len(checks) < witnesses && (g.checkEnds.IsZero() || g.Now.Before(g.checkEnds)) {
 		return others
 	}
 	return answers
+}
+
+func (g *gather) convince(answers []pageAnswer) bool { return g.Convincing(answers, len(answers)) }
+
+func (g *gather) unsuspected(answers []pageAnswer) []pageAnswer {
+	suspects := g.suspects()
+	return without(answers, func(a pageAnswer) bool { return slices.Contains(suspects, a.From) })
 }
 
 // asOneVoice keeps two of the suspects among some relays, under one sponsor, so that they make no quorum for a later page either.
@@ -63,7 +56,7 @@ func asOneVoice(relays []recommendation, suspects []transport.ID) (kept []recomm
 		if !slices.Contains(suspects, r.relay.ID) {
 			kept = append(kept, r)
 		} else if n++; n < ring.Quorum {
-			kept = append(kept, recommendation{r.relay, suspects[0]})
+			kept = append(kept, recommendation{r.relay, r.role, suspects[0]})
 		}
 	}
 	return kept
@@ -80,7 +73,7 @@ func (g *gather) hasMore(p rankedPage) bool {
 func (g *gather) suspects() (ids []transport.ID) {
 	var advisers int
 	var undisputed lease.Set
-	for _, route := range g.round.Routes() {
+	for _, route := range g.Routes() {
 		advice := wire.DecodeNote[wire.Advice](route.Note)
 		if advice.Relayed() {
 			advisers, ids = advisers+1, append(ids, route.From.ID)

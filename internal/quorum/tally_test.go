@@ -17,10 +17,10 @@ func placed(members ...int) overlay.Route {
 	return route
 }
 
-func answeredBy(peers []int, routes ...overlay.Route) *Round[int] {
-	r := &Round[int]{routes: make(chan overlay.Route), roster: roster{routes: routes}}
+func answeredBy(peers []int, routes ...overlay.Route) *Tally[int] {
+	r := &Tally[int]{Now: time.Now(), roster: roster{routes: routes}}
 	for _, peer := range setOf(peers...) {
-		r.asked = append(r.asked, &respondent[int]{target: Target{Peer: peer}, answer: &Answer[int]{From: peer.ID}})
+		r.asked = append(r.asked, &Respondent[int]{Target: Target{Peer: peer}, Answer: &Answer[int]{From: peer.ID}})
 	}
 	return r
 }
@@ -41,9 +41,7 @@ func TestTwoContactsWordWaitsForAThird(t *testing.T) {
 		"our own table":          {[]overlay.Route{own, early}, false, 3},
 	} {
 		r := answeredBy([]int{1, 2, 3}, c.routes...)
-		if c.over {
-			r.routes = nil
-		}
+		r.lookupOver = c.over
 		if got := len(r.Answers()); got != c.want {
 			t.Errorf("%s: %d answers count, not %d", name, got, c.want)
 		}
@@ -70,9 +68,8 @@ func TestPeersBehindAQuorumThatServesNeverCount(t *testing.T) {
 func TestAStandbyCountsOnlyOnceTheReplicasAreLate(t *testing.T) {
 	route := placed(1, 2, 3, 4, 5, 6, 7)
 	r := answeredBy([]int{1, 2, 6}, route, route, route)
-	r.client = &Client{Endpoint: testEndpoint(t)}
 	early := len(r.Answers())
-	if r.late = true; early != 2 || len(r.Answers()) != 3 {
+	if r.lateAt = r.Now; early != 2 || len(r.Answers()) != 3 {
 		t.Errorf("%d answers count at first, and %d later", early, len(r.Answers()))
 	}
 }

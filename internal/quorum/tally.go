@@ -1,0 +1,232 @@
+package quorum
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// Link is what a peer knows of the network at one moment.
+type Link struct {
+	Self transport.ID
+	// Typical is the median round trip, and Late one that few peers exceed.
+	Typical, Late time.Duration
+	// Strained says that many peers are short of upload.
+	Strained   bool
+	Distrusted func(transport.ID) bool
+}
+
+// Answer is the latest reply of a peer that serves.
+type Answer[T any] struct {
+	From transport.ID
+	Set  lease.Set
+	// Asked is when the request left, and At when the reply came.
+	Asked, At time.Time
+	Body      T
+	// Relay is set if a relay answered, not a replica, and Repeat if this is not its first answer.
+	Relay, Repeat bool
+
+	// sponsor recommended the relay, and standby is set if the peer counts only as one.
+	sponsor transport.ID
+	standby bool
+}
+
+// Respondent is a peer that has been asked, with the latest request to it.
+type Respondent[T any] struct {
+	Target
+	// Sponsor is the contact that recommended a relay.
+	Sponsor transport.ID
+	// Waiting says that it may yet answer, and Refused that it has been too busy to send records.
+	Waiting, Refused bool
+	Answer           *Answer[T]
+
+	set lease.Set
+	// declined is set while its latest reply is that it does not serve.
+	declined bool
+	// againAt is when the request is to be repeated, after pause.
+	againAt time.Time
+	pause   time.Duration
+}
+
+// Tally says whose answers count, as of the latest event.
+type Tally[T any] struct {
+	Now  time.Time
+	Link Link
+
+	roster     roster
+	lookupOver bool
+	asked      []*Respondent[T]
+	// contestEnds is set once the routes disagree about who is nearest. By then the nearer peers should have answered.
+	contestEnds time.Time
+	// lateAt is when the standbys of a read begin to count. By then an honest replica that can answer has, and is merged with them.
+	lateAt time.Time
+	// busy is set once a peer has said that it is overloaded.
+	busy bool
+}
+
+// Respondents returns all who have been asked, in that order.
+func (t *Tally[T]) Respondents() []*Respondent[T] { return t.asked }
+
+// Asked is their number.
+func (t *Tally[T]) Asked() int { return len(t.asked) }
+
+// Waiting reports whether one of them may still answer.
+func (t *Tally[T]) Waiting() bool {
+	return slices.ContainsFunc(t.asked, func(p *Respondent[T]) bool { return p.Waiting })
+}
+
+// Late reports whether a read has waited as long for the replicas as nearly all peers take.
+func (t *Tally[T]) Late() bool { return !t.lateAt.IsZero() && !t.Now.Before(t.lateAt) }
+
+// Stale reports whether the routes may be out of date. Peers that answer or are busy show that they are not.
+func (t *Tally[T]) Stale() bool { return len(t.roster.words) <= 1 && !t.busy }
+
+// Heard returns every answer, even those that do not count. Only what proves itself may be taken from them.
+func (t *Tally[T]) Heard() []Answer[T] {
+	var answers []Answer[T]
+	for _, p := range t.asked {
+		if p.Answer != nil {
+			answers = append(answers, *p.Answer)
+		}
+	}
+	return answers
+}
+
+// Answers returns the replicas' answers that count towards a quorum, one for each peer. No single
+// contact can vouch for a replica.
+func (t *Tally[T]) Answers() (answers []Answer[T]) {
+	if t.premature() {
+		return nil
+	}
+	for _, p := range t.asked {
+		if p.Answer == nil || p.isRelay() || slices.ContainsFunc(answers, p.gave) || t.outranked(p.ID) {
+			continue
+		}
+		a := *p.Answer
+		if a.standby = !t.roster.vouchesFor(a.From); !a.standby || t.Late() && !t.Overloaded() && t.roster.routed(a.From, overlay.RoutePeers) >= enoughPoints {
+			answers = append(answers, a)
+		}
+	}
+	return answers
+}
+
+// premature reports whether a third contact has yet to have its time to answer. Two quick liars and
+// their accomplices could otherwise be done before any honest contact has been heard.
+func (t *Tally[T]) premature() bool {
+	return !t.lookupOver && t.Now.Before(t.roster.thirdDue())
+}
+
+// Routes returns those that have come so far.
+func (t *Tally[T]) Routes() []overlay.Route { return t.roster.routes }
+
+// outranked reports whether a peer's contacts have skipped nearer ones that have yet to have their time to answer, or a quorum that serves.
+func (t *Tally[T]) outranked(id transport.ID) bool {
+	if t.contestEnds.IsZero() {
+		return false
+	}
+	nearer := t.roster.skipped(id)
+	serving := Count(nearer, func(id transport.ID) bool {
+		return slices.ContainsFunc(t.asked, func(p *Respondent[T]) bool { return p.ID == id && !p.isRelay() && p.Answer != nil })
+	})
+	return len(nearer) > 0 && t.Now.Before(t.contestEnds) || len(nearer) >= ring.Quorum && serving >= ring.Quorum-1
+}
+
+// Overloaded reports whether late replicas may be busy and not gone. Liars are never busy, so with
+// the standbys they could then make a quorum that no honest replica is in.
+func (t *Tally[T]) Overloaded() bool { return t.busy || t.Link.Strained }
+
+// Relayed returns the relays' answers, one for each peer. They never add up with the replicas'.
+func (t *Tally[T]) Relayed() (answers []Answer[T]) {
+	if t.premature() {
+		return nil
+	}
+	for _, p := range t.asked {
+		if p.Answer != nil && p.isRelay() && !slices.ContainsFunc(answers, p.gave) {
+			answers = append(answers, *p.Answer)
+		}
+	}
+	return answers
+}
+
+func (p *Respondent[T]) gave(a Answer[T]) bool { return a.From == p.ID }
+
+// Surprising reports whether each answer names a fellow that two contacts do not know there, and no more than
+// a quorum are from peers that they do. The set has just changed, or these are bringing in accomplices.
+func (t *Tally[T]) Surprising(answers []Answer[T]) bool {
+	unknown := func(p transport.Peer) bool { return t.roster.routed(p.ID, overlay.RoutePeers) < enoughPoints }
+	known := 0
+	for _, a := range answers {
+		if a.Relay || !slices.ContainsFunc(a.Set, unknown) {
+			return false
+		}
+		if !unknown(transport.Peer{ID: a.From}) {
+			known++
+		}
+	}
+	return known <= ring.Quorum
+}
+
+// Bare reports whether no more than a quorum of answers are from the five that the contacts name, or once
+// a read is Late from those and their standbys. Three hostile replicas can bring in any number of others.
+func (t *Tally[T]) Bare(answers []Answer[T]) bool {
+	holders := ring.Replicas
+	if t.Late() {
+		holders = overlay.RoutePeers
+	}
+	return Count(answers, func(a Answer[T]) bool { return t.roster.routed(a.From, holders) >= enoughPoints }) <= ring.Quorum
+}
+
+// Unable counts the replicas that have said that they do not serve, or whose answers are useless.
+func (t *Tally[T]) Unable(useless func(T) bool) int {
+	return Count(t.asked, func(p *Respondent[T]) bool {
+		return !p.isRelay() && (p.declined || p.Answer != nil && useless(p.Answer.Body)) && t.roster.vouchesFor(p.ID)
+	})
+}
+
+// Convincing reports whether a reader may rely on a group, chosen out of so many answers from
+// Answers or from Relayed. Liars can make their answers the ones that are chosen, so the group must
+// be a quorum by itself. Two relays must be left without any one contact and its relays, and a standby
+// makes up a bare quorum only if no answer is left out for it.
+func (t *Tally[T]) Convincing(group []Answer[T], outOf int) bool {
+	if len(group) > 0 && group[0].Relay {
+		return len(group) >= ring.Quorum && !slices.ContainsFunc(group, func(a Answer[T]) bool {
+			independent := func(b Answer[T]) bool { return b.sponsor != a.sponsor && b.From != a.sponsor }
+			return a.sponsor != t.Link.Self && Count(group, independent) < ring.Quorum-1
+		})
+	}
+	needs := t.Needs()
+	return len(group) > needs || len(group) == needs && (outOf == needs || !slices.ContainsFunc(group, func(a Answer[T]) bool { return a.standby }))
+}
+
+// Needs is the number of answers that a read needs: a quorum, or a majority of a smaller network.
+func (t *Tally[T]) Needs() int { return t.roster.needs() }
+
+// Agreeing returns the largest group of selected answers whose peers name one set and are in it.
+func Agreeing[T any](answers []Answer[T], which func(Answer[T]) bool) (largest []Answer[T]) {
+	for _, first := range answers {
+		var group []Answer[T]
+		for _, a := range answers {
+			if which(a) && a.Set.Has(a.From) && a.Set.Same(first.Set) {
+				group = append(group, a)
+			}
+		}
+		if len(group) > len(largest) {
+			largest = group
+		}
+	}
+	return largest
+}
+
+// Count returns the number of items that which selects.
+func Count[T any](items []T, which func(T) bool) (n int) {
+	for _, item := range items {
+		if which(item) {
+			n++
+		}
+	}
+	return n
+}

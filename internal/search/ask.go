@@ -1,0 +1,97 @@
+package search
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	// RecordBytes is the size of a usual record.
+	RecordBytes = 235
+	// refBytes is that of a reference or a hand-over, and pageBytes the rest of a page.
+	refBytes, pageBytes = 14, 200
+	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words.
+	fewMatchesBytes = 2200
+)
+
+var errStale = errors.New("the page is too old")
+
+// replySizes returns the likely sizes of a page of records and of one of references.
+func replySizes(read wire.Read, terms int, first bool) (full, brief int) {
+	full, brief = pageBytes+int(read.Limit)*RecordBytes, pageBytes+int(read.Limit+read.Extra)*refBytes
+	if n := len(read.Doubted); n > 0 {
+		full = max(pageBytes+n*RecordBytes, fewMatchesBytes) // so few may all be long
+	}
+	if terms > 2 {
+		full = min(full, fewMatchesBytes)
+	}
+	if terms > 1 && first {
+		brief = max(brief, pageBytes+int(read.Handovers)*refBytes)
+	}
+	return full, brief
+}
+
+// drive runs a read of a source until it has a page or ctx ends.
+func (s *scan) drive(ctx context.Context, g *gather, first bool) gathered {
+	var routes <-chan overlay.Route
+	if first && s.routes != nil {
+		routes = s.routes
+	} else if len(g.given) == 0 {
+		routes = s.Overlay.Route(ctx, g.read.Shard.Position(), overlay.RouteOptions{Class: transport.Search})
+	}
+	driver, event := quorum.Drive(ctx, s.Client, routes, s.asker(&g.readPlan))
+	defer driver.Close()
+	for inTime := true; inTime; {
+		actions, got := g.step(event)
+		if got != nil {
+			return *got
+		}
+		if first && s.troubled != nil && !off["troubled"] && g.Unable(func(p wire.Page) bool { return p.Partial }) >= ring.Quorum {
+			s.troubled()
+		}
+		event, inTime = driver.Do(actions)
+	}
+	return *g.failure()
+}
+
+// asker returns the call that fetches a page and verifies it into the pool.
+func (s *scan) asker(plan *readPlan) quorum.Ask[wire.Page] {
+	return func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Page], error) {
+		method, read := wire.RelayMethod, plan.read
+		if to.Role == wire.AsReplica {
+			method = wire.ReadMethod
+			method.Spared = !to.Repeat && plan.spared
+		}
+		if read.Role, method.ReplyBytes = to.Role, plan.replyBytes; !to.Records {
+			read.Brief, read.Have, method.ReplyBytes = true, nil, plan.briefBytes
+		}
+		reply, err := method.Call(ctx, s.Endpoint, to.Peer, wire.Request[wire.Read]{Named: to.Named, Body: read})
+		// Checking the pages of dozens of shards after the deadline would make the answer late.
+		if err = cmp.Or(err, ctx.Err()); err != nil || !reply.Serving {
+			return reply, err
+		}
+		page := &reply.Body
+		if time.Duration(page.AgeMS)*time.Millisecond > MaxAge {
+			return wire.Reply[wire.Page]{}, errStale
+		}
+		if err := s.pool.take(page, read.Low, read.High, read.Doubted...); err != nil {
+			if !errors.Is(err, posting.ErrFuture) {
+				s.Overlay.Distrust(to.ID)
+			}
+			return wire.Reply[wire.Page]{}, err
+		}
+		page.Handovers = slices.DeleteFunc(page.Handovers, func(h shard.Handover) bool { return to.Role != wire.AsReplica || !read.Shard.Allows(h) })
+		return reply, nil
+	}
+}

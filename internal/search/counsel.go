@@ -1,0 +1,90 @@
+package search
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	// relaysAtFirst are asked of a reader's own choice. Of those that contacts name, it takes three from each of two.
+	relaysAtFirst, namedAtFirst = ring.Replicas, 2 * ring.Quorum
+	maxRelaysAsked              = 14
+)
+
+type recommendation struct {
+	relay   transport.Peer
+	role    wire.Role
+	sponsor transport.ID
+}
+
+func recommended(sponsor transport.ID, role wire.Role, relays []transport.Peer) (all []recommendation) {
+	for _, relay := range relays {
+		all = append(all, recommendation{relay, role, sponsor})
+	}
+	return all
+}
+
+// counsel is what the routes of one read have advised about relays.
+type counsel struct {
+	// spare are the relays that have not been asked, best first, and quota is how many to ask before any fails.
+	spare []recommendation
+	quota int
+	// live says that a page is expected to prove itself, and flare that the query has only just become hot.
+	live, flare bool
+	// drawn is set once relays have been drawn from our own tables.
+	drawn bool
+	// cold counts the routes that advise no relays, and shields those that leave the replicas out. first is when the first came.
+	cold, shields int
+	first         time.Time
+}
+
+func (c *counsel) note(route overlay.Route, now time.Time, self transport.ID, within func(reach float64) []transport.Peer) {
+	advice := wire.DecodeNote[wire.Advice](route.Note)
+	if c.first.IsZero() {
+		c.first = now
+	}
+	if advice.Relayed() {
+		c.live = c.live || c.quota == 0 && advice.Live
+		c.shields += btoi(len(route.Peers) == 0)
+		c.spare = append(recommended(route.From.ID, wire.AsRelay, advice.Relays[:min(len(advice.Relays), RelaysAdvised)]), c.spare...)
+		if len(advice.Relays) > 0 || advice.Flare && !c.drawn {
+			c.quota = max(c.quota, min(c.quota+ring.Quorum, namedAtFirst-btoi(advice.Flare)))
+		} else if !c.drawn {
+			c.quota = max(c.quota, relaysAtFirst)
+		}
+		if advice.Reach > 0 && !c.drawn {
+			own := append(within(min(float64(advice.Reach)/(1<<16), MaxReach)), route.From)
+			c.spare, c.drawn = append(c.spare, recommended(self, wire.AsRelay, own)...), true
+		}
+	} else {
+		c.cold++
+	}
+	// The tree is still cold, so the contacts make up the quorum, even one that has yet to see the crowd.
+	if c.flare = c.flare || advice.Flare && advice.Relayed(); c.flare && !off["flare"] && (advice.Flare || !route.Local && !off["flarecontact"]) {
+		contact := recommendation{route.From, wire.AsContact, self}
+		if advice.Flare {
+			contact.role = wire.AsRelay
+		}
+		c.spare, c.quota = slices.Insert(c.spare, 0, contact), c.quota+1
+	}
+}
+
+// answered returns the relays that were recommended, those that have answered first, and how many have.
+func (g *gather) answered() (relays []recommendation, n int) {
+	var answered []transport.ID
+	for _, p := range g.relaysAsked() {
+		if relays = append(relays, recommendation{p.Peer, p.Role, p.Sponsor}); hasAnswered(p) {
+			answered = append(answered, p.ID)
+		}
+	}
+	has := func(r recommendation) bool { return slices.Contains(answered, r.relay.ID) }
+	relays = asOneVoice(append(relays, g.counsel.spare...), g.suspects())
+	slices.SortStableFunc(relays, func(a, b recommendation) int { return prefer(has(a), has(b)) })
+	return relays, quorum.Count(relays, has)
+}

@@ -1,0 +1,202 @@
+package search
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+var update = flag.Bool("update", false, "rewrite the indented lines of the transcripts")
+
+// TestTranscripts plays the reads in testdata/reads. Peers are numbers, and times are in milliseconds.
+// Indented lines are what the reader does, and the others what happens to it:
+//
+//	read TYPICAL [strained] [hot] [parents=LIST]   begins a read, on a link with that round trip
+//	AT route CONTACT [LIST] [relays=LIST] [reach] [live] [flare]
+//	AT routes                                      three contacts name the peers 1 to 7
+//	AT page LIST [empty] [doubt] [new] [mark] [more] [set=LIST]
+//	AT busy LIST, AT declines LIST, AT wait
+//
+// A page has what was asked for. One with more refers to a post that no other has.
+func TestTranscripts(t *testing.T) {
+	for _, h := range hedges {
+		if _, err := os.Stat(filepath.Join("testdata", "reads", h.name+".txt")); err != nil {
+			t.Errorf("a hedge has no transcript: %v", err)
+		}
+	}
+	for _, path := range must(filepath.Glob("testdata/reads/*.txt")) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			want, p := string(must(os.ReadFile(path))), &player{T: t}
+			for line := range strings.Lines(want) {
+				if strings.HasPrefix(line, " ") {
+					continue
+				}
+				if words := strings.Fields(line); len(words) == 0 || words[0] == "#" {
+					p.out.WriteString(line)
+				} else {
+					p.play(line, words)
+				}
+			}
+			if got := p.out.String(); *update {
+				must(0, os.WriteFile(path, []byte(got), 0o644))
+			} else if got != want {
+				t.Errorf("got:\n%s", got)
+			}
+		})
+	}
+}
+
+type player struct {
+	*testing.T
+	out  strings.Builder
+	g    *gather
+	link quorum.Link
+	wake time.Time
+	done bool
+	// asked is the last request to each peer.
+	asked map[transport.ID]quorum.Target
+	words []string
+}
+
+var oldPosts, newPosts = postsBefore(noon.Add(-time.Hour)), postsBefore(noon)
+
+func postsBefore(at time.Time) (posts []*posting.Record) {
+	for i := range 2 * api.DefaultLimit {
+		posts = append(posts, must(alice.Post(at.Add(-time.Duration(i)*time.Millisecond), "storm")))
+	}
+	return posts
+}
+
+func peersIn(list string) (peers []transport.Peer) {
+	for number := range strings.SplitSeq(list, ",") {
+		n, err := strconv.Atoi(number)
+		if err != nil {
+			return nil
+		}
+		peers = append(peers, transport.Peer{ID: transport.ID{byte(n)}})
+	}
+	return peers
+}
+
+func (p *player) has(word string) bool { return slices.Contains(p.words, word) }
+
+func (p *player) list(name string) []transport.Peer {
+	for _, word := range p.words {
+		if list, ok := strings.CutPrefix(word, name+"="); ok {
+			return peersIn(list)
+		}
+	}
+	return nil
+}
+
+func (p *player) play(line string, words []string) {
+	if p.words = append(words, "", ""); words[0] == "read" {
+		p.out.WriteString(line)
+		p.begin(time.Duration(must(strconv.Atoi(words[1]))) * time.Millisecond)
+		return
+	}
+	at := noon.Add(time.Duration(must(strconv.Atoi(words[0]))) * time.Millisecond)
+	for !p.done && !p.wake.IsZero() && !p.wake.After(at) {
+		p.step(pageEvent{At: p.wake})
+	}
+	p.out.WriteString(line)
+	switch words[1] {
+	case "wait":
+	case "routes":
+		for _, contact := range peersIn("31,32,33") {
+			p.step(pageEvent{At: at, Route: &overlay.Route{From: contact, Peers: peersIn("1,2,3,4,5,6,7")}})
+		}
+	case "route":
+		advice := wire.Advice{Relays: p.list("relays"), Reach: uint16(btoi(p.has("reach"))), Live: p.has("live"), Flare: p.has("flare")}
+		p.step(pageEvent{At: at, Route: &overlay.Route{From: peersIn(words[2])[0], Peers: peersIn(p.words[3]), Note: wire.EncodeNote(advice)}})
+	default:
+		for _, peer := range peersIn(words[2]) {
+			p.step(pageEvent{At: at, Result: p.result(words[1], peer)})
+		}
+	}
+}
+
+func (p *player) begin(typical time.Duration) {
+	p.link = quorum.Link{Typical: typical, Late: typical + 30*time.Millisecond, Strained: p.has("strained"), Distrusted: func(transport.ID) bool { return false }}
+	pool := stormPool(shard.Top())
+	s := &scan{
+		Reader: New(Config{Verifier: pool.verifier, Rand: rand.New(rand.NewPCG(1, 1))}), home: shard.Word("storm").Shard, pool: pool,
+		want: api.DefaultLimit, slack: PageSlack, relays: true, given: recommended(p.link.Self, wire.AsRelay, p.list("parents")),
+	}
+	s.relaying = len(s.given) > 0
+	plan := s.planRead(p.link, &source{shard: s.home, high: shard.Top(), first: true}, posting.ID{}, 0, true)
+	plan.turn, plan.ahead, plan.seemedHot = 0, 0, p.has("hot")
+	plan.relaysWithin = func(float64) []transport.Peer { return peersIn("21,22,23,24,25,26,27,28") }
+	p.g, p.done, p.asked = newGather(plan, pool), false, map[transport.ID]quorum.Target{}
+	p.step(pageEvent{At: noon})
+}
+
+func (p *player) result(verb string, from transport.Peer) *quorum.Result[wire.Page] {
+	to, asked := p.asked[from.ID]
+	if delete(p.asked, from.ID); !asked {
+		p.Fatalf("peer %d answers unasked, after:\n%s", from.ID[0], &p.out)
+	}
+	result := &quorum.Result[wire.Page]{To: to, Reply: wire.Reply[wire.Page]{Serving: verb == "page", Set: p.list("set")}}
+	if verb == "busy" {
+		result.Err = transport.ErrBusy
+	}
+	if verb != "page" {
+		return result
+	}
+	page, posts := &result.Reply.Body, oldPosts[:p.g.read.Limit]
+	if p.has("new") {
+		posts = newPosts[:p.g.read.Limit]
+	} else if p.has("empty") {
+		posts = nil
+	}
+	page.Partial, page.Responders = p.has("doubt"), []transport.ID{{1}, {2}, {3}}
+	if p.has("more") {
+		page.Refs = append(page.Refs, refOf(must(alice.Post(noon.Add(-time.Minute), "storm"))))
+	}
+	if p.has("mark") {
+		page.Marks = append(page.Marks, wire.MarkOf(oldPosts[0].ID))
+	}
+	for _, post := range posts {
+		if page.Floor = post.ID; to.Records {
+			page.Records = append(page.Records, post.Raw)
+		} else {
+			page.Refs = append(page.Refs, refOf(post))
+		}
+	}
+	must(0, p.g.pool.take(page, posting.ID{}, shard.Top()))
+	return result
+}
+
+func (p *player) step(e pageEvent) {
+	if p.done {
+		p.Fatalf("the read has ended, after:\n%s", &p.out)
+	}
+	e.Link = p.link
+	actions, got := p.g.step(e)
+	var does []string
+	for _, to := range actions.Calls {
+		p.asked[to.ID] = to
+		does = append(does, []string{"", "relay ", "contact "}[to.Role]+fmt.Sprint(to.ID[0])+strings.Repeat(" for records", btoi(to.Records)))
+	}
+	if p.wake, p.done = actions.Wake, got != nil; p.done {
+		flaw := []string{"flawless", "bare", "contested", "surprising", "lapsed", "short", "doubted", "stuck", "no quorum"}[got.flaw]
+		fmt.Fprintf(&p.out, "    %d ends: %s, %d results%s\n", e.At.Sub(noon).Milliseconds(), flaw, p.g.matchesAbove(got.floor), strings.Repeat(", flagged", btoi(got.doubtful)))
+	} else if len(does) > 0 {
+		fmt.Fprintf(&p.out, "    %d asks %s\n", e.At.Sub(noon).Milliseconds(), strings.Join(does, ", "))
+	}
+}

@@ -1,0 +1,150 @@
+package search
+
+import (
+	"math"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	// MaxAge is the oldest that a page may be, so that it holds every post saved 10 s before.
+	MaxAge = 9500 * time.Millisecond
+	// NotYetDue is the span before now in which no post can have been saved, or deleted, 10 s ago:
+	// what is left of the 10 s after the slack that clocks are allowed.
+	NotYetDue = 5 * time.Second
+	// ExtraRefs is the most references that a page adds for posts that others may lack.
+	ExtraRefs = 10
+	// MaxLimit is the most results that one read asks for.
+	MaxLimit = 120
+
+	// A search is two round trips, so the slowest are those of readers on slow links. From a typical
+	// round trip of hurriedLink they have no time for a third, and spend bytes instead.
+	hurriedLink = 110 * time.Millisecond
+)
+
+// readPlan is what is decided before a read begins. It never changes.
+type readPlan struct {
+	read wire.Read
+	// wanted is the number of results that make the page a full one.
+	wanted int
+	// senders is the number of peers that are asked for records at first, and turn says which. The others
+	// send references, which show if those left any out.
+	senders, turn int
+	// hurried asks the standbys at once.
+	hurried bool
+	// spared says that a page goes without its parity piece.
+	spared bool
+	// replyBytes is the page that a request for records is padded to earn, and briefBytes that of any other.
+	replyBytes, briefBytes int
+
+	// advised lets contacts send the read to relays, and relaysWithin draws some from our own tables.
+	advised      bool
+	relaysWithin func(reach float64) []transport.Peer
+	// seemedHot says that the query has lately had relays.
+	seemedHot bool
+	// given, if set, are the only peers that are asked, and lone says that one's page will probably prove itself.
+	given []recommendation
+	lone  bool
+
+	// ahead is how far the network's clock is ahead of ours.
+	ahead time.Duration
+}
+
+// planRead plans the read of a source down to low when some results have been found.
+func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, found int, padded bool) readPlan {
+	p := readPlan{wanted: min(s.want, MaxLimit-s.slack), senders: 2, turn: s.Rand.IntN(ring.Replicas), ahead: time.Until(s.Verifier.Now())}
+	lanes := 1 << src.shard.LaneBits
+	if lanes > 1 && lanes <= someLanes && found == 0 {
+		p.wanted = (p.wanted + 1) / 2 // the few lanes share the page between them
+	}
+	if lanes > 1 && !src.again && !s.relaying {
+		p.wanted = min(p.wanted, laneShare(s.want, src.shard.LaneBits))
+	}
+	have := without(s.have, func(r wire.Ref) bool { return r.Order() > src.high.Order() || !src.shard.Spans(r.Order()) })
+	p.read = wire.Read{
+		Shard: src.shard, Filter: s.pool.matcher.Filter, Low: low, High: src.high, Limit: uint8(p.wanted + s.slack), Handovers: math.MaxUint8,
+		Proofs: s.proofs, Doubted: src.mayHold(s.doubted), Relaying: s.relaying && !s.forwarding, Have: have[:min(len(have), 2*p.wanted)],
+	}
+	if src.first {
+		// A long list's home first names only one wave of shards, so that even a page of references fits a packet.
+		p.read.Handovers, p.given, p.lone = maxReads, s.given, s.lone
+		if (s.relays || len(s.given) > 0) && !s.relaying {
+			p.read.Extra = ExtraRefs
+		}
+		if p.advised = s.relays && len(s.given) == 0; p.advised {
+			p.seemedHot = s.relayed.seemedHot(s.home, p.read.Filter)
+			p.relaysWithin = func(reach float64) []transport.Peer {
+				return s.Overlay.Among(ReadersArc(s.home.Home, reach), maxRelaysAsked)
+			}
+		}
+	}
+
+	switch crowded := s.crowded || lanes > 1 || link.Strained; {
+	case len(p.given) > 0 && !s.relaying:
+	case crowded || s.relaying:
+		p.senders = 1
+	case src.first && link.Typical >= hurriedLink:
+		p.senders, p.hurried = 3-btoi(off["third"]), !off["hurried"]
+	case off["second"] && src.first && link.Typical < 90*time.Millisecond:
+		p.senders, p.spared = 1, true
+	case !padded && !off["wide"]: // of many shards read at once, one would be sure to need a second request
+		p.senders = 3
+	}
+	p.spared = p.spared || p.senders > 1
+	p.replyBytes, p.briefBytes = replySizes(p.read, len(s.pool.matcher.Terms()), src.first)
+	if !padded {
+		p.replyBytes = 0
+	}
+	return p
+}
+
+// sendsRecords reports whether a replica is among the senders. Replicas are always asked in one order, so they take turns.
+func (p *readPlan) sendsRecords(to quorum.Target) bool {
+	switch {
+	case to.Standby:
+		return false
+	case to.Nth >= ring.Replicas: // the first route was stale or false
+		return (to.Nth == ring.Replicas || to.Nth == ring.Replicas+ring.Quorum) && p.senders > 1 && !off["stalesender"]
+	}
+	return (to.Nth+p.turn)%ring.Replicas < p.senders
+}
+
+// asksContacts reports whether the read is of contacts that search for us.
+func (p *readPlan) asksContacts() bool { return len(p.given) > 0 && p.given[0].role == wire.AsContact }
+
+// patience is how long after a quorum the others are given to mend a flaw in its page.
+func (g *gather) patience(got gathered) time.Duration {
+	switch typical := g.Link.Typical; {
+	case got.flaw == bare, got.flaw == lapsed && got.doubters >= ring.Replicas && !off["hopeless"]:
+		return 0 // settlesAt has the wait for a fourth, and after five doubters no quorum can be sure
+	case got.flaw == contested:
+		return typical / 2 // the proofs take two round trips, and one more page may spare them
+	case got.flaw == lapsed:
+		return g.Link.Late
+	case got.flaw == surprising:
+		return slow(g.Link)
+	case got.flaw == doubted && got.relayed:
+		return max(Tick/2, typical*5/2) // the relays that are sure may have to fetch their pages first
+	default:
+		return typical * 5 / 2
+	}
+}
+
+// slow is a round trip that is late even on the quickest network.
+func slow(link quorum.Link) time.Duration { return max(link.Late, minHedge) }
+
+func (g *gather) networkNow() time.Time { return g.Now.Add(g.ahead) }
+
+// dueUpTo returns the greatest order that a due post or tombstone can have.
+func (g *gather) dueUpTo() uint64 {
+	if g.read.Shard.Content() != shard.Posts {
+		return math.MaxUint64 - 1
+	}
+	return posting.OrderAt(g.networkNow().Add(-NotYetDue))
+}
