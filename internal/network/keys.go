@@ -74,3 +74,16 @@ func Verify(pub, msg, sig []byte) bool {
 	rule := voi.VerifyOptions{AllowSmallOrderR: true, CofactorlessVerify: true}
 	return len(pub) == ed25519.PublicKeySize && voi.VerifyWithOptions(pub, msg, sig, &voi.Options{Verify: &rule})
 }
+
+// VerifyEach reports whether signatures holds each key's signature of a message, one after another. verify is Verify, or a stand-in.
+func VerifyEach[Key ~[32]byte](verify func(key, message, signature []byte) bool, keys []Key, message, signatures []byte) bool {
+	if len(keys) == 0 || len(signatures) != len(keys)*ed25519.SignatureSize {
+		return false
+	}
+	for i, key := range keys {
+		if !verify(key[:], message, signatures[i*ed25519.SignatureSize:][:ed25519.SignatureSize]) {
+			return false
+		}
+	}
+	return true
+}

@@ -137,22 +137,19 @@ func (c *Crier) serveAttest(_ context.Context, from transport.Peer, a wire.Attes
 	gathered, _ := c.gathering.Get(a.Heat)
 	signed := map[transport.ID][]byte{from.ID: a.Signature}
 	n := wire.Notice{Heat: a.Heat}
-	var signers []transport.ID
-	var signatures [][]byte
 	for _, id := range replicas {
 		if id != from.ID {
 			signed[id] = gathered[id]
 		}
-		if signed[id] != nil && len(signers) < ring.Quorum {
-			signers, signatures, n.Signers = append(signers, id), append(signatures, signed[id]), append(n.Signers, overlay.TagOf(id))
+		if signed[id] != nil && len(n.Signers) < ring.Quorum {
+			n.Signatures, n.Signers = append(n.Signatures, signed[id]...), append(n.Signers, overlay.TagOf(id))
 		}
 	}
 	c.gathering.Add(a.Heat, signed)
-	if len(signers) < ring.Quorum {
+	if len(n.Signers) < ring.Quorum {
 		return struct{}{}, nil
 	}
 	if p := c.admit(n.Heat, now); p != nil && p.mayHerald(now) {
-		n.Joint = network.Join(signers, message, signatures)
 		c.pass(n, view, view.Arc)
 	}
 	return struct{}{}, nil
@@ -170,7 +167,7 @@ func (c *Crier) serveNotice(_ context.Context, _ transport.Peer, n wire.Notice) 
 	if known && n.Arc == nil {
 		return struct{}{}, nil
 	}
-	if !network.VerifyJoint(signers, n.Heat.Message(c.Network), n.Joint) {
+	if !network.VerifyEach(network.Verify, signers, n.Heat.Message(c.Network), n.Signatures) {
 		return struct{}{}, errUnproven
 	}
 	c.mu.Lock()

@@ -162,7 +162,7 @@ func (j *job) attempt() error {
 	if ruled.admission == nil {
 		return ruled.err
 	}
-	t.pass = ruled.admission.Pass(j.Verifier.Network, record)
+	t.pass = ruled.admission.Pass()
 	switch {
 	case j.Pause > 0:
 		return j.deliverAll(j.plan(record), record, t)
@@ -343,7 +343,7 @@ func (j *job) restorePost() error {
 		return err
 	}
 	if ruled := j.admit(post); ruled.admission != nil {
-		j.deliverInTurn(j.ctx, &delivery{term: shard.From(post.Author, shard.Posts)}, post, &ticket{pass: ruled.admission.Pass(j.Verifier.Network, post)})
+		j.deliverInTurn(j.ctx, &delivery{term: shard.From(post.Author, shard.Posts)}, post, &ticket{pass: ruled.admission.Pass()})
 	}
 	return errAgain
 }

@@ -8,8 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/murmur-search/murmur/internal/network"
-	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -101,12 +99,11 @@ func freeIn(period uint64) wire.Admission {
 // admittedBefore checks a post's former admission. That the author's shard holds it proves nothing,
 // since one hostile replica can give its fellows any number by repair.
 func (r *Replica) admittedBefore(post *posting.Record, former *wire.Admission) bool {
-	if post.Kind != posting.Post || former == nil || len(former.Signers) != former.Needs() {
+	if post.Kind != posting.Post || former == nil {
 		return false
 	}
-	pass := former.Pass(r.Verifier.Network, post)
-	return overlay.Resolve(pass.Signers, former.Signers) != nil && r.Overlay.Remembers(pass.SignedAt(post), former.Signers) &&
-		network.VerifyJoint(former.Signers, former.Message(r.Verifier.Network, post), pass.Joint)
+	pass := former.Pass()
+	return pass.Complete() && r.Overlay.Remembers(pass.SignedAt(post), former.Signers) && pass.Admits(post, former.Signers, r.Verifier)
 }
 
 func (r *Replica) sign(a wire.Admission, record *posting.Record) []byte {

@@ -9,7 +9,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -198,8 +197,7 @@ func (r *Replica) checkAdmission(ctx context.Context, e shard.Entry, pass *wire.
 	if record.Kind == posting.Card || record.Kind == posting.Tombstone && r.holds(e.Key()) {
 		return r.Verifier.Verify(record)
 	}
-	admission := wire.Admission{Slot: pass.Slot, Checked: pass.Checked}
-	if !r.inForce(pass.Slot.Period) || len(pass.Signers) != admission.Needs() {
+	if !r.inForce(pass.Slot.Period) || !pass.Complete() {
 		return errNoAdmission
 	}
 	if err := r.Verifier.Verify(record); err != nil {
@@ -209,7 +207,7 @@ func (r *Replica) checkAdmission(ctx context.Context, e shard.Entry, pass *wire.
 	if err != nil {
 		return err
 	}
-	if !network.VerifyJoint(signers, admission.Message(r.Verifier.Network, record), pass.Joint) {
+	if !pass.Admits(record, signers, r.Verifier) {
 		return errNoAdmission
 	}
 	if record.Kind == posting.Post {

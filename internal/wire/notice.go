@@ -45,9 +45,9 @@ type Attestation struct {
 type Notice struct {
 	Heat    Heat          `cbor:"1,keyasint,omitzero"`
 	Signers []overlay.Tag `cbor:"2,keyasint,omitzero"`
-	// Joint is made by network.Join.
-	Joint []byte    `cbor:"3,keyasint,omitzero"`
-	Arc   *ring.Arc `cbor:"4,keyasint,omitzero"`
+	// Signatures are the signers', one after another.
+	Signatures []byte    `cbor:"3,keyasint,omitzero"`
+	Arc        *ring.Arc `cbor:"4,keyasint,omitzero"`
 }
 
 // QueryOf names a first page's request. It is odd.

@@ -120,7 +120,7 @@ func exchanges() []exchange {
 			wire.Admit{Record: post.Unsigned(), Period: slot.Period, Claim: must(author.Claim(slot, post.Sum)).Raw, Check: true, Former: &admission},
 			wire.Ruling{Verdict: wire.SignedChecked, Signature: admission.Signatures[0], Other: post.Raw, Vacant: 4}),
 		replicated("write", wire.WriteMethod,
-			wire.Write{Shard: home, Record: post.Raw, Pass: admission.Pass(rules.ID(), post)},
+			wire.Write{Shard: home, Record: post.Raw, Pass: admission.Pass()},
 			wire.Written{Outcome: wire.Redirected, Handovers: []shard.Handover{lanes}}),
 		replicated("offer", wire.OfferMethod,
 			wire.Offer{Shard: home, Record: ref, Hinted: true},
@@ -212,5 +212,34 @@ func FuzzNotes(f *testing.F) {
 func survivesEncoding[T wire.Note](t *testing.T, note T) {
 	if encoded := wire.EncodeNote(note); !bytes.Equal(wire.EncodeNote(wire.DecodeNote[T](encoded)), encoded) {
 		t.Errorf("%+v changes on its way", note)
+	}
+}
+
+func TestAPassNeedsEachOfItsSignatures(t *testing.T) {
+	post, slot := must(author.Post(epoch, "storm")), posting.Slot{Period: 1, Number: 2}
+	admission, verifier := admissionOf(post, slot), &posting.Verifier{Network: rules.ID(), Signature: network.Verify}
+	admits := func(spoil func(*wire.Pass)) bool {
+		pass := admission.Pass()
+		spoil(&pass)
+		return pass.Admits(post, admission.Signers, verifier)
+	}
+	if !admits(func(*wire.Pass) {}) {
+		t.Fatal("a good pass is turned down")
+	}
+	for name, spoil := range map[string]func(*wire.Pass){
+		"another slot":     func(p *wire.Pass) { p.Slot.Number++ },
+		"another kind":     func(p *wire.Pass) { p.Checked = false },
+		"a stranger":       func(p *wire.Pass) { p.Signers[1]++ },
+		"a signer too few": func(p *wire.Pass) { p.Signers, p.Signatures = p.Signers[1:], p.Signatures[ed25519.SignatureSize:] },
+		"a short one":      func(p *wire.Pass) { p.Signatures = p.Signatures[:len(p.Signatures)-1] },
+		"a bad last one":   func(p *wire.Pass) { p.Signatures[2*ed25519.SignatureSize]++ },
+		"one signer twice": func(p *wire.Pass) {
+			p.Signers[0] = p.Signers[1]
+			copy(p.Signatures, admission.Signatures[1])
+		},
+	} {
+		if admits(spoil) {
+			t.Errorf("a pass with %s is taken", name)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/network"
@@ -124,23 +125,32 @@ func (a *Admission) Message(network [16]byte, r *posting.Record) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(message, a.Slot.Period), a.Slot.Number)
 }
 
-// Pass is an Admission in under half the bytes, for a replica that knows who may sign.
+// Pass is an Admission without its signers' keys, for a replica that knows who may sign.
 type Pass struct {
 	_       struct{} `cbor:",toarray"`
 	Slot    posting.Slot
 	Checked bool
 	Signers []overlay.Tag
-	// Joint is made by network.Join.
-	Joint []byte
+	// Signatures are the signers', one after another.
+	Signatures []byte
 }
 
 // Pass returns the form in which the admission goes with each write.
-func (a *Admission) Pass(id [16]byte, r *posting.Record) Pass {
-	pass := Pass{Slot: a.Slot, Checked: a.Checked, Joint: network.Join(a.Signers, a.Message(id, r), a.Signatures)}
+func (a *Admission) Pass() Pass {
+	pass := Pass{Slot: a.Slot, Checked: a.Checked, Signatures: slices.Concat(a.Signatures...)}
 	for _, signer := range a.Signers {
 		pass.Signers = append(pass.Signers, overlay.TagOf(signer))
 	}
 	return pass
+}
+
+// Complete reports whether the pass names as many signers as its kind needs.
+func (p *Pass) Complete() bool { return len(p.Signers) == (&Admission{Checked: p.Checked}).Needs() }
+
+// Admits reports whether the pass is complete, and different ones of the members have signed it for the record.
+func (p *Pass) Admits(r *posting.Record, members []transport.ID, v *posting.Verifier) bool {
+	message := (&Admission{Slot: p.Slot, Checked: p.Checked}).Message(v.Network, r)
+	return p.Complete() && network.VerifyEach(v.Signature, overlay.Resolve(p.Signers, members), message, p.Signatures)
 }
 
 // SignedAt returns the position whose members must have signed the pass of a record. Only a gate lets a post in.

@@ -163,7 +163,7 @@ func (a *agent) renew(ctx context.Context, post *posting.Record, former *wire.Ad
 }
 
 func (a *agent) writeOf(to shard.Shard, record *posting.Record, admission wire.Admission) wire.Request[wire.Write] {
-	return wire.Request[wire.Write]{Body: wire.Write{Shard: to, Record: record.Raw, Pass: admission.Pass(a.captive.Rules.ID(), record)}}
+	return wire.Request[wire.Write]{Body: wire.Write{Shard: to, Record: record.Raw, Pass: admission.Pass()}}
 }
 
 // write offers a record to the honest replicas of a shard, and reports whether any took it. One is

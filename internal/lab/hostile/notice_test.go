@@ -8,13 +8,11 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -102,14 +100,11 @@ func TestOnlyAQuorumOfTheHomeCanPutLanesOnTheBoards(t *testing.T) {
 		other := wire.Heat{Home: heat.Home, Lanes: shard.Handover{Range: heat.Lanes.Range, LaneBits: heat.Lanes.LaneBits + 1}}
 		signedBy := func(signed wire.Heat, ranks ...int) wire.Notice {
 			n, message := wire.Notice{Heat: heat, Arc: &ring.Arc{}}, signed.Message(w.rules.ID())
-			var ids []transport.ID
-			var signatures [][]byte
 			for _, rank := range ranks {
 				d := members[rank]
-				ids, signatures = append(ids, d.peer().ID), append(signatures, ed25519.Sign(d.Key, message))
+				n.Signatures = append(n.Signatures, ed25519.Sign(d.Key, message)...)
 				n.Signers = append(n.Signers, overlay.TagOf(d.peer().ID))
 			}
-			n.Joint = network.Join(ids, message, signatures)
 			return n
 		}
 		herald := members[len(members)-1].peer()

@@ -115,7 +115,7 @@ func (w *world) offer(raw []byte) (stored bool) {
 	for _, d := range w.replicas(shard.Author(record.Author, shard.Claims)) {
 		d.agent.countersign(&admission, record)
 	}
-	write := wire.Request[wire.Write]{Body: wire.Write{Shard: wordShard(), Record: raw, Pass: admission.Pass(w.rules.ID(), record)}}
+	write := wire.Request[wire.Write]{Body: wire.Write{Shard: wordShard(), Record: raw, Pass: admission.Pass()}}
 	reply, err := ask(w.ctx, from, wire.WriteMethod, w.replicas(wordShard())[0].peer(), write)
 	return err == nil && reply.Body.Outcome == wire.Stored
 }
