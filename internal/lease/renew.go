@@ -21,8 +21,6 @@ const (
 	Suspicion = Patience + 2*Term
 	// DoubtLasts is how long answers stay partial when lost replicas never return.
 	DoubtLasts = 24 * time.Hour
-	// MaxSets bounds the sets that a history lists.
-	MaxSets = 32
 )
 
 // History is what a peer knows of the past of one stretch, apart from the set it names now.
@@ -106,11 +104,14 @@ func (s State) Rename(named Set, now time.Duration) State {
 	return s
 }
 
-// bound cuts a history that has grown too long. What remains proves nothing about the past.
+// bound pools the lists that have grown too long. A history that has lost a member proves nothing about the past.
 func (h *History) bound() {
-	if len(h.Open) > MaxSets || len(h.Owed) > MaxSets {
-		h.Open, h.Owed = h.Open[max(len(h.Open)-MaxSets, 0):], h.Owed[max(len(h.Owed)-MaxSets, 0):]
-		h.Rooted = false
+	for _, list := range [...]*[]Set{&h.Open, &h.Owed} {
+		if Bounded(*list) {
+			continue
+		}
+		pool := poolOf(*list)
+		*list, h.Rooted = []Set{pool[max(len(pool)-MaxPool, 0):]}, h.Rooted && len(pool) <= MaxPool
 	}
 }
 
@@ -214,7 +215,7 @@ func seconded(named Set, reports []Report, stuck time.Duration) []Report {
 	for _, r := range reports[1:] {
 		alone := func(s Set) bool {
 			return !s.Same(named) && !slices.ContainsFunc(reports, func(other Report) bool {
-				return other.From != r.From && (holds(other.Open, s) || holds(other.Owed, s))
+				return other.From != r.From && (covers(other.Open, s) || covers(other.Owed, s))
 			})
 		}
 		if !slices.ContainsFunc(r.Owed, alone) && !slices.ContainsFunc(r.Open, alone) {
@@ -289,8 +290,11 @@ func (h *History) anchors(in scope) bool {
 
 // witnessed reports whether the group holds a steady majority of a set, or else all of it but one, which
 // is two of any three that saved a write. A member
-// that has forgotten the set cannot say what followed it, and is no witness.
+// that has forgotten the set cannot say what followed it, and is no witness. So a pool has none.
 func witnessed(s, named Set, group []Report, in scope) bool {
+	if s.IsPool() {
+		return false
+	}
 	present, steady, liars := 0, 0, 0
 	for i := range group {
 		r := &group[i]

@@ -202,9 +202,9 @@ func TestASetThatOnePeerListsIsOwedOnlyIfNothingElseWillDo(t *testing.T) {
 
 func TestAHistoryThatIsCutShortLosesItsRoot(t *testing.T) {
 	s := Founded(oldSet)
-	for i := 1; i <= 2*MaxSets; i++ {
+	for i := 1; i <= MaxPool+10; i++ {
 		s = s.Rename(setOf(0, 1, 2, 3, 4+i), now)
-		if len(s.Open) != min(i, MaxSets) || s.Rooted != (i <= MaxSets) || s.Settled() {
+		if !Bounded(s.Open) || s.Rooted != (4+i <= MaxPool) || s.Rooted && !covers(s.Open, oldSet) || s.Settled() {
 			t.Fatalf("after %d changes: %+v", i, s)
 		}
 	}

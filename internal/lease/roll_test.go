@@ -206,3 +206,33 @@ func TestAGuideIsAskedAgainAboutThoseWhomItPassedOver(t *testing.T) {
 		t.Fatalf("once it lists them: partial %t, %+v", state.Partial(), progress)
 	}
 }
+
+// Three survivors evicted the same nine peers in different orders, so they owe more sets than a list holds.
+func TestARollCallEndsADoubtHoweverManySetsAreOwed(t *testing.T) {
+	named, lost := setOf(0, 1, 2, 12, 13), span(3, 12)
+	passingThrough := func(first ...int) State {
+		s := Founded(oldSet)
+		for _, a := range first {
+			for _, b := range lost[slices.Index(lost, a)+1:] {
+				s = s.Rename(setOf(0, 1, 2, a, b), 0).Rename(setOf(0, 1, a, b, 12), 0)
+			}
+		}
+		return s.Rename(named, 0)
+	}
+	self, fellows := Self{ID: idOf(0)}, slices.Concat(reports(passingThrough(4).History, 1), reports(passingThrough(5).History, 2))
+	s, ok := passingThrough(3).Reform(self, fellows, noon, Suspicion)
+	if !ok || !s.Rooted || !Bounded(s.Owed) || !s.Owed[0].IsPool() {
+		t.Fatalf("re-formed %v, to %v", ok, &s.History)
+	}
+
+	everyone := slices.Concat(reports(s.History, 1, 2), reports(History{Proven: true}, span(3, 14)...))
+	if s, ok = s.Renew(self, everyone, now, 0); !ok || !s.Partial() {
+		t.Fatalf("with members that remember none of those sets: renewed %v, to %v", ok, &s.History)
+	}
+	if got, _ := s.Call(rollOf(100).without([]int{3, 7, 11}, cutAt-1, 0), noon); !got.Partial() {
+		t.Error("the doubt ends with three members of the pool unheard")
+	}
+	if got, progress := s.Call(rollOf(100).without([]int{3, 7}, cutAt-1, 0), noon); !got.Equal(&caughtUp) {
+		t.Errorf("with two unheard: %+v leaves %v", progress, &got.History)
+	}
+}

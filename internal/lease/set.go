@@ -13,11 +13,40 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// Set is the replicas of a position, in ring order.
+// A list has at most MaxSets sets, or else one pool of at most MaxPool members.
+const (
+	MaxSets = 32
+	MaxPool = MaxSets * ring.Replicas
+)
+
+// Set is the replicas of a position, in ring order, or a pool.
 type Set []transport.Peer
+
+// IsPool reports whether it stands for any sets of its members, which are in no order. Views that lose
+// the same few peers in different orders pass through many sets, and a roll call needs only their members.
+func (s Set) IsPool() bool { return len(s) > ring.Replicas }
+
+// Bounded reports whether a history may have such a list.
+func Bounded(list []Set) bool {
+	if slices.ContainsFunc(list, Set.IsPool) {
+		return len(list) == 1 && len(list[0]) <= MaxPool
+	}
+	return len(list) <= MaxSets
+}
+
+// poolOf returns the members of a list that is not Bounded. There are over five, which make only 31 sets.
+func poolOf(list []Set) (pool Set) {
+	for _, p := range slices.Concat(list...) {
+		if !pool.Has(p.ID) {
+			pool = append(pool, p)
+		}
+	}
+	return pool
+}
 
 // Name is a short hash of a set's members, whatever their order and addresses.
 type Name uint64
@@ -54,6 +83,14 @@ func (s Set) within(other Set) bool {
 }
 
 func holds(sets []Set, s Set) bool { return slices.ContainsFunc(sets, s.Same) }
+
+// covers reports whether a list has a set, or all of its members where either has been pooled.
+func covers(sets []Set, s Set) bool {
+	if s.IsPool() || slices.ContainsFunc(sets, Set.IsPool) {
+		return s.within(slices.Concat(sets...))
+	}
+	return holds(sets, s)
+}
 
 // union never writes to its arguments' arrays, which older tables still use.
 func union(sets []Set, more ...Set) []Set {

@@ -39,7 +39,7 @@ func (r *Replica) checkSets(reported []wire.Stretch) error {
 }
 
 func (r *Replica) outOfOrder(set lease.Set) bool {
-	if len(set) == 0 {
+	if len(set) == 0 || set.IsPool() {
 		return false
 	}
 	first := r.Rules.Position(set[0])

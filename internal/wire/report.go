@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/lease"
@@ -51,12 +52,13 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		return codec.Marshal(nil)
 	}
 	var packed packedReport
+	var listed []lease.Set
 	peers, sets := map[transport.Peer]uint16{}, map[[ring.Replicas]transport.Peer]uint16{}
 	pack := func(list []lease.Set) (indexes []uint16) {
 		for _, set := range list {
 			var key [ring.Replicas]transport.Peer
 			copy(key[:], set)
-			if _, known := sets[key]; !known {
+			if at, known := sets[key]; !known || !slices.Equal(listed[at], set) { // a pool is longer than its key
 				var members []uint16
 				for _, peer := range set {
 					if _, known := peers[peer]; !known {
@@ -65,6 +67,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 					members = append(members, peers[peer])
 				}
 				sets[key], packed.Sets = uint16(len(packed.Sets)), append(packed.Sets, members)
+				listed = append(listed, set)
 			}
 			indexes = append(indexes, sets[key])
 		}
@@ -90,7 +93,7 @@ func (r *Report) UnmarshalCBOR(encoded []byte) error {
 	valid := len(packed.Stretches) <= MaxStretches
 	var sets []lease.Set
 	for _, members := range packed.Sets {
-		sets = append(sets, pick(packed.Peers, members, ring.Replicas, &valid))
+		sets = append(sets, pick(packed.Peers, members, lease.MaxPool, &valid))
 	}
 	*r = nil
 	for _, s := range packed.Stretches {
@@ -100,7 +103,7 @@ func (r *Report) UnmarshalCBOR(encoded []byte) error {
 			BrokenUntil: s.BrokenUntil, SureAt: s.SureAt,
 		}})
 	}
-	if !valid {
+	if !valid || slices.ContainsFunc(*r, func(s Stretch) bool { return !lease.Bounded(s.History.Open) || !lease.Bounded(s.History.Owed) }) {
 		return errBadReport
 	}
 	return nil

@@ -20,6 +20,9 @@ func randomReport(rng *rand.Rand, stretches int) (report wire.Report) {
 		neighbours = append(neighbours, peerOf(n))
 	}
 	sets := func() (list []lease.Set) {
+		if rng.IntN(4) == 0 {
+			return []lease.Set{neighbours[:ring.Replicas+1+rng.IntN(3)]}
+		}
 		for range rng.IntN(1+lease.MaxSets) >> rng.IntN(6) {
 			list = append(list, neighbours[rng.IntN(len(neighbours)-ring.Replicas):][:1+rng.IntN(ring.Replicas)])
 		}
@@ -45,9 +48,10 @@ func TestAReportArrivesWholeUnlessItIsOutOfBounds(t *testing.T) {
 	}
 	one := lease.Set{peerOf(0)}
 	for name, sent := range map[string]wire.Report{
-		"stretches": randomReport(rng, wire.MaxStretches+1),
-		"sets":      {{History: lease.History{Owed: slices.Repeat([]lease.Set{one}, lease.MaxSets+1)}}},
-		"members":   {{History: lease.History{Open: []lease.Set{slices.Repeat(one, ring.Replicas+1)}}}},
+		"stretches":          randomReport(rng, wire.MaxStretches+1),
+		"sets":               {{History: lease.History{Owed: slices.Repeat([]lease.Set{one}, lease.MaxSets+1)}}},
+		"members":            {{History: lease.History{Open: []lease.Set{slices.Repeat(one, lease.MaxPool+1)}}}},
+		"sets beside a pool": {{History: lease.History{Open: []lease.Set{one, slices.Repeat(one, ring.Replicas+1)}}}},
 	} {
 		if cbor.Unmarshal(must(cbor.Marshal(sent)), new(wire.Report)) == nil {
 			t.Errorf("took a report with too many %s", name)
@@ -65,7 +69,7 @@ func FuzzReport(f *testing.F) {
 		for _, s := range report {
 			h := s.History
 			if len(report) > wire.MaxStretches || max(len(h.Open), len(h.Owed)) > lease.MaxSets ||
-				slices.ContainsFunc(slices.Concat(h.Open, h.Owed), func(set lease.Set) bool { return len(set) > ring.Replicas }) {
+				max(len(slices.Concat(h.Open...)), len(slices.Concat(h.Owed...))) > lease.MaxPool {
 				t.Fatalf("took %+v", report)
 			}
 		}
