@@ -2,7 +2,7 @@
  * Standing by dynamic voting, through a sequence of cuts. docs/model.md explains the
  * rules and the bounds.
  *
- * The network is four blocs of peers. A bloc's peers share their fate and act as one,
+ * The network is four or five blocs of peers. A bloc's peers share their fate and act as one,
  * and its weight is their number, so the shares are the product's own.
  *
  * Properties: no bloc is Whole while one on another side of a cut has a level; and
@@ -27,6 +27,11 @@
 #define VOTES_EXPIRE    13
 #define FRESH_VOTERS    14
 #define FRESH_ASKERS    15
+#define WORST_WHOLE     16
+#define WORST_SPLIT     17
+#define STRUCK_UNSURE   18
+#define SHORT_VOTERS    19
+#define FEW_STRUCK      20
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -49,22 +54,31 @@
 #define RESTARTS 0  /* 1 lets strikes wait for the disk, and restarts undo them */
 #endif
 
-#define BLOCS        4
-#define ALL          15
+#ifndef FIFTH
+#define FIFTH 0     /* the weight of a fifth bloc */
+#endif
+/* SIDES, if defined, fixes the side that each cut names: two digits a cut, from the right. */
+
+#if FIFTH > 0
+#define BLOCS 5
+#else
+#define BLOCS 4
+#endif
+#define ALL          ((1 << BLOCS) - 1)
 #define one(i)       (1 << (i))
 #define has(mask, i) (((mask) >> (i)) & 1)
 #define weigh(m)     (has(m, 0) * (WEIGHTS / 1000000) + has(m, 1) * (WEIGHTS / 10000 % 100) + \
-	has(m, 2) * (WEIGHTS / 100 % 100) + has(m, 3) * (WEIGHTS % 100))
+	has(m, 2) * (WEIGHTS / 100 % 100) + has(m, 3) * (WEIGHTS % 100) + has(m, 4) * FIFTH)
 #define WHOLE_SHARE  (rule(SHARES_EXCLUDE) -> 72 : 60)
 
 typedef Bloc {
-	unsigned reach : 4;
-	unsigned live : 4;   /* its table */
-	unsigned listed : 4;
-	unsigned counts : 4;
-	unsigned struck : 4;
-	unsigned fresh : 4;  /* seated since the earlier census, and so within a Term */
-	unsigned unsaved : 4 /* strikes that a restart would undo */
+	unsigned reach : 5;
+	unsigned live : 5;   /* its table */
+	unsigned listed : 5;
+	unsigned counts : 5;
+	unsigned struck : 5;
+	unsigned fresh : 5;  /* seated since the earlier census, and so within a Term */
+	unsigned unsaved : 5 /* strikes that a restart would undo */
 }
 
 Bloc bloc[BLOCS];
@@ -75,17 +89,26 @@ byte earlier, backers; /* a bloc that is still Whole by an earlier census, and i
 /* What a census would find now. */
 byte whole, split;
 
-hidden byte weight[ALL + 1];
-hidden byte p, q, u, answer, seats, sides[BLOCS], keeps, backed, longest, longer, agree, carried, entered, dropped, stricken;
+hidden byte weight[32];
+hidden byte p, q, u, answer, seats, sides[BLOCS], keeps, backed, shorts, worst, latest, longest, longer, agree, carried, entered, dropped, stricken;
 
 #define share(votes, total) (100 * weight[votes] >= WHOLE_SHARE * (total))
 #define me bloc[p]
 
-/* Sets longest to the weight that p lists, or that over 28% of its voters list, if that is more. */
+#define firm    (me.counts & ~(rule(STRUCK_UNSURE) -> me.struck : 0))
+#define unknown (longest - weight[me.listed])
+
+/*
+ * Sets longest to the weight that p lists, or that over 28% of its voters list, if that is more.
+ * Sets worst to the least favourable baseline that another side may have, which has no entering
+ * member if p's own is known to be the latest.
+ */
 inline widen() {
 	answer = me.reach & me.listed;
 	longest = weight[me.listed];
+	latest = (me.counts & ~answer) == 0;
 	for (q : 0 .. BLOCS - 1) {
+		latest = latest && !(has(me.counts & ~NEWCOMERS, q) && weight[bloc[q].counts] > weight[me.counts]);
 		longer = 0;
 		for (u : 0 .. BLOCS - 1) {
 			longer = longer | (has(answer & ~NEWCOMERS, u) && weight[bloc[u].listed] >= weight[bloc[q].listed]) << u
@@ -93,14 +116,18 @@ inline widen() {
 		longest = (rule(LONGER_LISTS) && 100 * weight[longer] > 28 * weight[answer] && weight[bloc[q].listed] > longest ->
 			weight[bloc[q].listed] : longest)
 	}
+	worst = firm | me.listed & ~answer & (latest -> me.counts : ALL)
 }
 
 #define carries(votes) (share((votes) & me.counts, weight[me.counts]) && \
-	(rule(LISTED_SHARE) -> share(votes, longest) : share(votes, longest - weight[me.listed & ~me.counts])))
+	(rule(LISTED_SHARE) -> share(votes, longest) : share(votes, longest - weight[me.listed & ~me.counts])) && \
+	(share((votes) & worst, weight[worst] + (latest -> 0 : unknown)) || !rule(WORST_WHOLE)))
+#define judges    (answer & me.counts & ~NEWCOMERS)
+#define overruled (2 * weight[judges & shorts] > weight[judges] && rule(SHORT_VOTERS))
 
 /* The voters of p that have a bloc in one of their masks. */
 #define having(mask, b) (me.reach & me.listed & (has(bloc[0].mask, b) | has(bloc[1].mask, b) << 1 | \
-	has(bloc[2].mask, b) << 2 | has(bloc[3].mask, b) << 3))
+	has(bloc[2].mask, b) << 2 | has(bloc[3].mask, b) << 3 | has(bloc[BLOCS - 1].mask, b) << (BLOCS - 1)))
 #define unstruck   (having(counts, p) & ~having(struck, p) & ~me.struck)
 #define seatingMe  (rule(SEATED_VOTES) -> unstruck & having(live, p) : me.reach & me.listed)
 #define promised(b) (has(earlier, b) && rule(VOTES_EXPIRE) -> backers : 0)
@@ -109,20 +136,24 @@ inline widen() {
 
 /* Finds every bloc's level, and checks the properties. */
 inline survey() {
-	whole = 0; split = 0; backed = 0;
+	whole = 0; split = 0; backed = 0; shorts = 0;
+	for (p : 0 .. BLOCS - 1) {
+		shorts = shorts | (!share(firm & me.reach, weight[firm])) << p
+	}
 	for (p : 0 .. BLOCS - 1) {
 		widen();
 		seats = seatingMe;
 		keeps = having(counts, p);
 		sides[p] = (rule(UNSTRUCK_SIDES) -> unstruck : answer);
-		whole = whole | carries(seats) << p;
+		whole = whole | (carries(seats) && !overruled) << p;
 		split = split | carries(keeps) << p;
-		backed = backed | (3 * weight[sides[p] & me.counts] >= weight[me.counts] || has(whole, p) || !rule(BACKED_SIDES)) << p
+		backed = backed | (3 * weight[sides[p] & me.counts] >= weight[me.counts & ~me.struck] || has(whole, p) || !rule(BACKED_SIDES)) << p
 	}
 	for (p : 0 .. BLOCS - 1) {
 		widen();
-		split = split | (100 * weight[sides[p] & backed & me.counts] >= 40 * weight[me.counts] &&
-			(100 * weight[answer] >= 40 * longest || !rule(SPLIT_OF_LISTED))) << p
+		worst = ~me.struck & (me.counts | me.listed & (rule(WORST_SPLIT) -> ~answer : ALL));
+		split = split | (100 * weight[sides[p] & backed & me.counts] >= 40 * weight[me.counts & ~me.struck] &&
+			(100 * weight[answer & worst] >= 40 * (weight[worst] + unknown) || !rule(SPLIT_OF_LISTED))) << p
 	}
 	whole = whole & ~NEWCOMERS; split = split & ~NEWCOMERS;
 
@@ -160,7 +191,7 @@ inline amend() {
 	me.listed = me.listed & ~dropped;
 	me.counts = (me.counts | entered) & ~dropped;
 	me.struck = me.struck & ~entered & ~dropped;
-	stricken = (has(whole, p) && share(me.counts & me.live, weight[me.counts]) ->
+	stricken = (has(whole, p) && share(me.counts & me.live & ~(rule(FEW_STRUCK) -> me.struck : 0), weight[me.counts]) ->
 		me.listed & ~me.live & ~me.struck : 0);
 	me.struck = me.struck | stricken;
 	me.unsaved = (me.unsaved | RESTARTS * stricken) & me.struck;
@@ -189,7 +220,11 @@ end:	do
 	od
 }
 
+#ifdef SIDES
+int sidesLeft = SIDES;
+#else
 byte side;
+#endif
 
 active proctype network() {
 	d_step {
@@ -200,10 +235,14 @@ active proctype network() {
 		survey(); skip
 	}
 end:	do
+#ifdef SIDES
+	:: d_step { sidesLeft != 0 -> cut(sidesLeft % 100, 0); sidesLeft = sidesLeft / 100; survey(); skip }
+#else
 	:: atomic {
 		cuts < CUTS -> select (side : 0 .. 7);
 		d_step { side = 2 * side; cut(side, 0); side = 0; survey(); skip }
 	}
+#endif
 #if BRIDGES > 0
 	:: d_step { cuts < CUTS -> cut(12, 1); survey(); skip }
 	:: d_step { earlier == 0 && has(whole, 3) -> p = 3; earlier = one(p); backers = seatingMe; printf("bloc 3 takes a census\n") }

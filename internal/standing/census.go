@@ -54,9 +54,17 @@ type Census struct {
 type voter struct {
 	Member
 	counts, struck bool
-	fresh, heard   bool
+	// beyond says that the table has only moved over it since the peer was last Whole.
+	beyond       bool
+	fresh, heard bool
 	Vote
 }
+
+// firm reports whether every baseline that is within a change of ours has it.
+func (v *voter) firm() bool { return v.counts && !v.struck }
+
+// atWorst reports whether it is in the least favourable of those baselines, which has the others only if they are silent.
+func (v *voter) atWorst() bool { return v.firm() || !v.heard && !v.beyond }
 
 // seats reports whether the two count each other in full, which it takes to be Whole.
 func (v *voter) seats() bool { return !v.struck && v.Seat == Seated }
@@ -75,9 +83,10 @@ func (v *voter) enrolled() bool { return v.heard && !v.Borrowed }
 // requests which go to them anyway serve for both. suspects is the number of neighbours that are silent.
 func (s *State) Begin(first []transport.Peer, suspects int, now Time, rng *rand.Rand) *Census {
 	before, _ := s.At(now.Elapsed)
+	s.firstAt = cmp.Or(s.firstAt, now.Unix)
 	c := &Census{
 		began: now, before: before, lead: doubtLead, borrows: s.Borrows(),
-		sparse: s.arc.From != s.arc.To, overdue: now.Elapsed-s.wholeAt.Elapsed > LostAfter,
+		sparse: s.arc.From != s.arc.To, overdue: s.overdue(now),
 	}
 	if c.borrows {
 		for i := range s.seats {
@@ -123,10 +132,19 @@ func (s *State) Begin(first []transport.Peer, suspects int, now Time, rng *rand.
 	return c
 }
 
+// overdue reports whether the peer has not been Whole for LostAfter. It takes both clocks: the first also counts
+// the jumps of a wrong wall clock, and the second the time for which the peer was stopped.
+func (s *State) overdue(now Time) bool {
+	return now.Elapsed-s.wholeAt.Elapsed > LostAfter && now.Unix-cmp.Or(s.wholeAt.Unix, s.firstAt) > int64(LostAfter/time.Second)
+}
+
 // draw fills a census with a random sample of the listed members.
 func (s *State) draw(c *Census, first []transport.Peer, limit int, rng *rand.Rand) {
 	add := func(st *seat) {
-		c.voters = append(c.voters, voter{Member: st.Member, counts: st.counts, struck: st.struck, fresh: st.fresh(c.began.Elapsed)})
+		c.voters = append(c.voters, voter{
+			Member: st.Member, counts: st.counts, struck: st.struck,
+			beyond: !st.counts && !s.wholeArc.Contains(st.Pos), fresh: st.fresh(c.began.Elapsed),
+		})
 	}
 	var rest []*seat
 	for i := range s.seats {
@@ -236,7 +254,7 @@ func (c *Census) agreesTo(motion int) func(*voter) bool {
 // Decided reports whether more votes could not give a better level.
 func (c *Census) Decided() bool {
 	answers := c.Answers()
-	if answers == len(c.voters) || !c.borrows && c.carries((*voter).seats) {
+	if answers == len(c.voters) || !c.borrows && c.carries((*voter).seats) && !c.overruled() {
 		return true
 	}
 	level, left := c.lent()
@@ -265,31 +283,64 @@ func (c *Census) count(which func(*voter) bool) int {
 	return c.others(which) + btoi(c.own.heard && which(&c.own))
 }
 
-// total is the number of votes in the sample, asked for or not.
-func (c *Census) total() (n int) {
+// among is the number of the sample's members of some kind, asked or not, and this peer if it is one.
+func (c *Census) among(which func(*voter) bool) (n int) {
 	for i := range c.voters {
-		n += btoi(c.voters[i].counts)
+		n += btoi(which(&c.voters[i]))
 	}
-	return n + btoi(c.own.counts)
+	return n + btoi(c.own.heard && which(&c.own))
 }
+
+// total is the number of votes in the sample.
+func (c *Census) total() int { return c.among(func(v *voter) bool { return v.counts }) }
 
 // unstruck is the number of the sample's listed members that are not struck, or of those that count.
-func (c *Census) unstruck(counting bool) (n int) {
-	for i := range c.voters {
-		n += btoi(!c.voters[i].struck && (c.voters[i].counts || !counting))
-	}
-	return n + btoi(c.own.heard && (c.own.counts || !counting))
+func (c *Census) unstruck(counting bool) int {
+	return c.among(func(v *voter) bool { return !v.struck && (v.counts || !counting) })
 }
 
-// carries reports whether a Whole share is for something, if all who are silent stay so: both of those
-// who count, and of all who are listed here or by many voters.
+// carries reports whether a Whole share is for something, if all who are silent stay so: of those who count,
+// of all who are listed here or by many voters, and of the worst baseline that another side may have.
 func (c *Census) carries(isFor func(*voter) bool) bool {
-	shown := func(votes, asked int) bool { return votes >= c.lead+againstCost*(asked-votes) }
-	counting := func(v *voter) bool { return v.counts && isFor(v) }
-	if !shown(c.others(counting), c.others(func(v *voter) bool { return v.counts })) && !c.isWhole(counting, c.total()) {
+	if !c.hasShare(isFor, func(v *voter) bool { return v.counts }, false) || !c.hasShare(isFor, func(*voter) bool { return true }, true) {
 		return false
 	}
-	return shown(c.others(isFor), c.widened(c.asked)) || c.isWhole(isFor, c.widened(len(c.voters)+btoi(c.own.heard)))
+	if c.isLatest() {
+		return c.hasShare(isFor, func(v *voter) bool { return v.atWorst() && v.counts }, false)
+	}
+	return c.hasShare(isFor, (*voter).atWorst, true)
+}
+
+// isLatest reports whether every member of the baseline has answered, and none has a larger one. Nobody
+// has then seated those who are entering, so a few members can seat a crowd of which some are lost.
+func (c *Census) isLatest() bool {
+	return !c.sparse && len(c.voters)+1 >= c.listed &&
+		c.among(func(v *voter) bool { return v.counts && (!v.heard || int(v.Counted) > c.counted) }) == 0
+}
+
+// hasShare reports whether a Whole share of an electorate is for something. The members that we do not know of may be added to it.
+func (c *Census) hasShare(isFor, elects func(*voter) bool, withUnknown bool) bool {
+	both := func(v *voter) bool { return elects(v) && isFor(v) }
+	votes, asked, total := c.others(both), c.others(elects), c.among(elects)
+	if withUnknown {
+		asked, total = asked+c.unknown(c.asked), total+c.unknown(len(c.voters)+btoi(c.own.heard))
+	}
+	return c.shows(votes, asked) || c.isWhole(both, total)
+}
+
+// shows reports whether a sample has enough of a lead to stand for all.
+func (c *Census) shows(votes, asked int) bool { return votes >= c.lead+againstCost*(asked-votes) }
+
+// short reports whether less than a Whole share of the firm members has answered.
+func (c *Census) short() bool {
+	answers := func(v *voter) bool { return v.firm() && v.heard }
+	return !c.shows(c.others(answers), c.others((*voter).firm)) && judge(c.count(answers), c.among((*voter).firm)) != Whole
+}
+
+// overruled reports whether most voters are short. If the peer has missed a change, most of any Whole share has seen it.
+func (c *Census) overruled() bool {
+	judges := func(v *voter) bool { return v.counts && v.enrolled() }
+	return 2*c.others(func(v *voter) bool { return judges(v) && v.Short }) > c.others(judges)+1
 }
 
 // isWhole reports whether those who are for something are a Whole share of total.
@@ -302,9 +353,9 @@ func (c *Census) isWhole(isFor func(*voter) bool, total int) bool {
 	return judge(votes, total) == Whole && (100*votes >= 72*total || c.others(differs) == 0)
 }
 
-// widened adds to a number of voters their share of the members that we do not know of.
-func (c *Census) widened(n int) int {
-	return (n*max(c.listed, c.listedByMany()) + c.listed/2) / max(c.listed, 1)
+// unknown returns a number of voters' share of the members that we do not know of.
+func (c *Census) unknown(n int) int {
+	return (n*max(c.listedByMany()-c.listed, 0) + c.listed/2) / max(c.listed, 1)
 }
 
 // listedByMany returns the number of members that over 28% of those who answered list at least.
@@ -326,29 +377,30 @@ func (c *Census) listedByMany() int {
 func (c *Census) prevails(isFor func(*voter) bool) bool {
 	answering := func(v *voter) bool { return v.heard && v.counts }
 	both := func(v *voter) bool { return answering(v) && isFor(v) }
-	votes := c.others(both)
-	return votes >= c.lead+againstCost*(c.others(answering)-votes) ||
+	return c.shows(c.others(both), c.others(answering)) ||
 		judge(c.count(both), c.total()) == Whole || c.asked == len(c.voters) && 100*c.count(both) >= 72*c.count(answering)
 }
 
 // finding is the level that the peer's own baseline gives.
 func (c *Census) finding() Level {
 	switch {
-	case c.carries((*voter).seats):
+	case c.carries((*voter).seats) && !c.overruled():
 		return Whole
 	case c.carries((*voter).keeps):
 		return Split
 	default:
 		// The struck can be left out: 40% of the rest is over 28% of all.
 		side := judge(c.count(func(v *voter) bool { return v.sides() && !v.Unbacked }), c.unstruck(true))
-		answering := judge(c.count(func(v *voter) bool { return v.heard && !v.struck }), c.widened(c.unstruck(false)))
+		// A side that has seated those who are entering has the silent of them, and none of ours.
+		worst := func(v *voter) bool { return !v.struck && (v.counts || v.atWorst()) }
+		answering := judge(c.count(func(v *voter) bool { return v.heard && worst(v) }), c.among(worst)+c.unknown(c.unstruck(false)))
 		return min(side, answering, Split)
 	}
 }
 
 // rival returns the largest side that the silent could make. Only a count of everyone shows that it is smaller.
 func (c *Census) rival() Rival {
-	votes, total := c.count((*voter).sides), c.widened(c.unstruck(false))
+	votes, total := c.count((*voter).sides), c.unstruck(false)+c.unknown(c.unstruck(false))
 	switch {
 	case c.carries((*voter).keeps):
 		return NoRival

@@ -34,6 +34,10 @@ func (s *State) Conclude(c *Census, now Time) (out Outcome) {
 			st.heardAt = c.began.Elapsed
 		}
 	}
+	if short := c.short(); short != s.short {
+		s.short = short
+		s.saveSoon()
+	}
 	found, last := c.finding(), s.found
 	lent, left := c.lent()
 	if c.borrows {
@@ -65,6 +69,8 @@ func (s *State) Conclude(c *Census, now Time) (out Outcome) {
 	case found == CutOff:
 		s.Lapse()
 		return out
+	case before == CutOff && !s.short && c.overruled():
+		return Outcome{Unsettled: true} // the voters may have yet to notice a heal, and a Split level would be a break
 	case found == Split && before == CutOff && last != Split && !c.carries((*voter).keeps):
 		return Outcome{Unsettled: true} // a census during which a cut heals finds part of the network, so it takes two
 	default:
@@ -152,10 +158,14 @@ func (s *State) amend(c *Census, now Time) {
 	}
 	// The shares overlap only if a baseline loses at most 28% at a time, however few those are. Nor may two
 	// sides that had evicted each other both strike the other when they meet.
-	total, live := s.size()
+	total, kept := 0, 0
 	for i := range s.seats {
 		st := &s.seats[i]
-		if st.listed && !st.live && (s.Borrows() || !st.counts || 100*live >= 72*total || now.Unix-st.leftAt > int64(LostAfter/time.Second)) {
+		total, kept = total+btoi(st.counts), kept+btoi(st.counts && st.live && !st.struck)
+	}
+	for i := range s.seats {
+		st := &s.seats[i]
+		if st.listed && !st.live && (s.Borrows() || !st.counts || 100*kept >= 72*total || now.Unix-st.leftAt > int64(LostAfter/time.Second)) {
 			s.strike(st)
 		}
 	}
@@ -193,6 +203,7 @@ func (s *State) startOver(now Time) Outcome {
 		s.drop(st, 0)
 	}
 	if s.Borrows() {
+		s.Lapse() // the level is not its own to lend
 		s.enrol(now.Unix)
 	}
 	s.saveSoon()

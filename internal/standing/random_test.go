@@ -1,76 +1,145 @@
 package standing
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 )
 
+var (
+	firstSeed = flag.Uint64("first", 0, "the first seed of the random stories")
+	moreSeeds = flag.Uint64("times", 1, "multiplies the number of their seeds")
+)
+
+// A family is a kind of random story.
+type family struct {
+	name   string
+	seeds  uint64
+	failed []uint64 // each once did
+	// A network has at least size peers and fewer than size+spread.
+	size, spread, sparseFrom int
+	// faults are drawn evenly. They strike up to one in share of the peers.
+	faults []fault
+	share  int
+}
+
+type fault uint8
+
+const (
+	grow fault = iota
+	shrink
+	shift
+	thirdSide
+	sleep
+	wake
+	reboot
+	arrive
+	lag
+	jump
+	arcCut
+)
+
+var (
+	plainFaults = []fault{grow, grow, grow, shrink, shift, thirdSide, sleep, wake, reboot, arrive}
+	families    = []family{
+		{name: "plain", seeds: 200, size: 5, spread: 26, faults: plainFaults, share: 3,
+			failed: []uint64{24311, 50128, 78991, 80003, 122487, 133641, 149191, 156861, 191178, 206702, 213929}},
+		{name: "crowds", seeds: 60, size: 5, spread: 10, faults: []fault{grow, shrink, shift, shift, wake, sleep, arrive, arrive, lag}, share: 2},
+		{name: "turnover", seeds: 60, size: 8, spread: 20, faults: []fault{grow, grow, grow, shrink, shift, wake, sleep, sleep, lag, lag}, share: 3},
+		{name: "clocks", seeds: 60, size: 5, spread: 16, faults: append([]fault{jump, jump, jump, jump}, plainFaults...), share: 3},
+	}
+)
+
 // TestAnySequenceOfCutsLeavesOneWholeSideAndHeals draws faults that follow each other at any distance.
 func TestAnySequenceOfCutsLeavesOneWholeSideAndHeals(t *testing.T) {
-	seeds := []uint64{24311, 50128, 78991, 80003, 122487, 133641, 149191, 191178, 206702, 213929} // each once failed
-	for seed := range uint64(200) {
-		seeds = append(seeds, seed)
-	}
-	for _, seed := range seeds {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(t, 5+int(seed%26), seed)
-			var island []*peer
-			for range 12 {
-				island = w.disturb(island)
-				w.run(time.Duration(1+w.rng.IntN([]int{6, 25, 60}[w.rng.IntN(3)])) * time.Second)
-			}
-
-			w.heal()
-			nap(w.peers, false)
-			w.run(time.Minute)
-			w.expectOneNetwork()
-		})
+	for _, f := range families {
+		seeds := slices.Clone(f.failed)
+		for seed := range f.seeds * *moreSeeds {
+			seeds = append(seeds, *firstSeed+seed)
+		}
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(f.name, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				f.play(t, seed)
+			})
+		}
 	}
 }
 
+func (f family) play(t *testing.T, seed uint64) {
+	w := newWorld(t, f.size+int(seed%uint64(f.spread)), seed)
+	if w.sparseFrom = f.sparseFrom; f.sparseFrom != 0 {
+		w.run(30 * time.Second)
+	}
+	var island []*peer
+	for range 12 {
+		island = w.disturb(f, island)
+		w.run(time.Duration(1+w.rng.IntN([]int{6, 25, 60}[w.rng.IntN(3)])) * time.Second)
+	}
+
+	w.heal()
+	nap(w.peers, false)
+	w.run(time.Minute)
+	w.expectOneNetwork()
+}
+
 // disturb applies one random fault, and returns the island that is then cut off.
-func (w *world) disturb(island []*peer) []*peer {
-	some := make([]*peer, 1+w.rng.IntN(len(w.peers)/3))
+func (w *world) disturb(f family, island []*peer) []*peer {
+	some := make([]*peer, 1+w.rng.IntN(len(w.peers)/f.share))
 	for i, n := range w.rng.Perm(len(w.peers))[:len(some)] {
 		some[i] = w.peers[n]
 	}
 	others := slices.DeleteFunc(slices.Clone(island), func(p *peer) bool { return slices.Contains(some, p) })
 	var story string
-	switch w.rng.IntN(10) {
-	case 0, 1, 2:
+	switch f.faults[w.rng.IntN(len(f.faults))] {
+	case grow:
 		story, island = "the island grows by", slices.Concat(others, some)
 		w.cut(island)
-	case 3:
+	case shrink:
 		story, island = "the cut heals for", others
 		w.cut(island)
-	case 4:
+	case shift:
 		story, island = "the cut moves to", some
 		w.cut(island)
-	case 5:
+	case arcCut:
+		story, some = "the cut moves to the arc of", slices.Concat(w.ring, w.ring)[w.rng.IntN(len(w.ring)):][:2*len(some)]
+		island = some
+		w.cut(island)
+	case thirdSide:
 		story = "a third side forms of"
 		w.cut(others, some)
-	case 6:
+	case sleep:
 		story = "a nap begins for"
 		nap(some, true)
-	case 7:
+	case wake:
 		story, some = "all wake", nil
 		nap(w.peers, false)
-	case 8:
+	case reboot:
 		story = "restarts of"
 		for _, p := range some {
 			if len(p.disk.Seats) > 0 {
 				w.restart(p)
 			}
 		}
-	default:
+	case arrive:
 		through := some[0]
 		if story, some = "joins of", w.join(through, len(some)); slices.Contains(island, through) {
 			island = slices.Concat(island, some)
 		}
 		w.cut(island)
+	case lag:
+		story = "votes go on, but the next census is late for"
+		for _, p := range some {
+			p.taking, p.due = nil, w.now.Elapsed+time.Duration(w.rng.Int64N(int64(2*Term)))
+		}
+	case jump:
+		by := []time.Duration{3 * time.Second, 40 * time.Second, time.Hour, 400 * LostAfter}[w.rng.IntN(4)]
+		story = fmt.Sprint("the clock jumps by ", by, " for")
+		for _, p := range some {
+			p.jumped, p.due = p.jumped+by, 0
+		}
 	}
 	var numbers []int
 	for _, p := range some {

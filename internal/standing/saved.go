@@ -19,6 +19,7 @@ type Saved struct {
 	Newcomer  bool          `cbor:"7,keyasint,omitzero"`
 	Returning bool          `cbor:"8,keyasint,omitzero"`
 	Elders    int           `cbor:"9,keyasint,omitzero"`
+	Short     bool          `cbor:"10,keyasint,omitzero"`
 }
 
 // SavedSeat is one member of a saved baseline, or one that has lately left it.
@@ -41,7 +42,10 @@ func (s *State) saveSoon() { s.changes += len(s.seats) }
 
 // Save returns what to write, and a function to call once that is synced.
 func (s *State) Save(now time.Duration) (saved Saved, synced func()) {
-	saved = Saved{WholeArc: s.wholeArc, WholeAt: s.wholeAt.Unix, WholeAgo: now - s.wholeAt.Elapsed, Enrolled: s.enrolled, Split: s.split, Newcomer: s.newcomer, Returning: s.returning, Elders: s.elders}
+	saved = Saved{
+		WholeArc: s.wholeArc, WholeAt: s.wholeAt.Unix, WholeAgo: now - s.wholeAt.Elapsed, Enrolled: s.enrolled,
+		Split: s.split, Short: s.short, Newcomer: s.newcomer, Returning: s.returning, Elders: s.elders,
+	}
 	saved.Seats = slices.Grow(saved.Seats, len(s.seats))
 	for _, st := range s.seats {
 		seat := SavedSeat{Peer: st.Peer, Uncounted: !st.counts, Dropped: !st.listed, Struck: st.struck, Silent: uint32((now - st.heardAt) / time.Minute)}
@@ -58,7 +62,7 @@ func (s *State) Save(now time.Duration) (saved Saved, synced func()) {
 func Restore(self Member, saved Saved, place func(transport.Peer) ring.Position, now Time) *State {
 	s := &State{self: self, startedAt: now.Elapsed, wholeAt: Time{Elapsed: now.Elapsed - saved.WholeAgo, Unix: saved.WholeAt}}
 	s.wholeArc, s.enrolled, s.split, s.newcomer = saved.WholeArc, saved.Enrolled, saved.Split, saved.Newcomer
-	s.returning, s.elders = saved.Returning, saved.Elders
+	s.returning, s.elders, s.short = saved.Returning, saved.Elders, saved.Short
 	if s.split {
 		s.breaks, s.rivalAt[EqualRival] = 1, now.Unix
 	}

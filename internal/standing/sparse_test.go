@@ -11,11 +11,15 @@ import (
 
 // cover makes every table hold a share of the ring, around its peer.
 func (w *world) cover(share float64) {
-	radius := ring.Position(math.Ldexp(share, 63))
 	for _, p := range w.peers {
-		p.arc = ring.Arc{From: p.self.Pos - radius, To: p.self.Pos + radius}
+		p.cover(share)
 		w.follow(p)
 	}
+}
+
+func (p *peer) cover(share float64) {
+	radius := ring.Position(math.Ldexp(share, 63))
+	p.arc = ring.Arc{From: p.self.Pos - radius, To: p.self.Pos + radius}
 }
 
 // Each side takes the network for half its size, and so widens its tables.

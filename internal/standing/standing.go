@@ -96,6 +96,8 @@ type State struct {
 	checkedAt time.Duration
 	wholeAt   Time
 	startedAt time.Duration
+	// firstAt is the Unix time of the first census since then.
+	firstAt int64
 	// found is what the last census found, whether or not that became the level.
 	found Level
 	// unsure says that it was a quick one, and too near a bound to go by.
@@ -106,6 +108,8 @@ type State struct {
 	few bool
 	// relieved says that a quorum of those who answered it, or all, had baselines of their own.
 	relieved bool
+	// short says that it found less than a Whole share of the firm members there.
+	short bool
 	// contested are the places of the evicted neighbours that voters still hear from.
 	contested []ring.Position
 	// horizons say where a Split peer may save writes for a re-formed set: its own, or else its lenders'.

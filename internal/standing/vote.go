@@ -69,6 +69,8 @@ type Vote struct {
 	Unbacked bool `cbor:"9,keyasint,omitzero"`
 	// Few says that it found fewer than a quorum there.
 	Few bool `cbor:"13,keyasint,omitzero"`
+	// Short says that it found less than a Whole share there.
+	Short bool `cbor:"15,keyasint,omitzero"`
 
 	// The rest is the voter's own standing, for an asker that must borrow.
 	Level    Level  `cbor:"3,keyasint,omitzero"`
@@ -81,7 +83,10 @@ type Vote struct {
 // Vote answers another peer's census.
 func (s *State) Vote(asker Member, motions []Motion, now time.Duration) Vote {
 	level, left := s.At(now)
-	v := Vote{Seat: s.seatOf(asker), Level: level, Seconds: uint8(left / time.Second), Borrowed: s.Borrows(), Returning: s.returning, Unbacked: !s.backed, Few: s.few}
+	v := Vote{
+		Seat: s.seatOf(asker), Level: level, Seconds: uint8(left / time.Second),
+		Borrowed: s.Borrows(), Returning: s.returning, Unbacked: !s.backed, Few: s.few, Short: s.short,
+	}
 	fresh := false
 	if st := s.find(asker); st != nil {
 		fresh = st.fresh(now)

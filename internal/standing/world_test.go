@@ -3,6 +3,7 @@ package standing
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -32,6 +33,8 @@ type world struct {
 	// apart says which peers cannot reach each other.
 	apart func(a, b *peer) bool
 	cutAt time.Duration
+	// sparseFrom is the size of network from which tables hold only part of the ring, or 0 if they never do.
+	sparseFrom int
 }
 
 type peer struct {
@@ -45,13 +48,18 @@ type peer struct {
 	lost map[*peer]time.Duration
 	// mended is its count of breaks when it was last Whole and a roll call would have left fewer than a quorum unheard.
 	mended int
+	sureAt int64
 	// evicted says that some table has lost it, which it learns before it is taken back.
 	evicted bool
 	disk    Saved
 	// taking is its census under way. That ends at due, or else the next one begins then.
 	taking *Census
 	due    time.Duration
+	// jumped is how far its wall clock has been set forward, which its lease clock takes for a suspend.
+	jumped time.Duration
 }
+
+func (w *world) clock(p *peer) Time { return Time{Elapsed: w.now.Elapsed + p.jumped, Unix: w.now.Unix} }
 
 func (p *peer) String() string { return fmt.Sprintf("peer %d (baseline %v)", p.n, p.State) }
 
@@ -90,7 +98,7 @@ func (w *world) join(through *peer, n int) (joined []*peer) {
 		for q, live := range through.table {
 			p.table[q] = live
 		}
-		w.follow(p)
+		w.fit(p)
 		joined = append(joined, p)
 	}
 	return joined
@@ -122,11 +130,19 @@ func (w *world) heal() { w.cut() }
 
 func (w *world) reaches(a, b *peer) bool { return !a.asleep && !b.asleep && !w.apart(a, b) }
 
-func (w *world) unreached(p *peer) (n int) {
-	for _, q := range w.peers {
-		n += btoi(!w.reaches(p, q))
+// unheard counts those who would not answer a roll call. With a sparse table that is only those ahead whom the caller knows of.
+func (w *world) unheard(p *peer) (n int) {
+	if w.sparseFrom == 0 {
+		for _, q := range w.peers {
+			n += btoi(!w.reaches(p, q))
+		}
+		return n
 	}
-	return n
+	roll := p.Roll(ring.Arc{From: p.self.Pos, To: p.self.Pos + 1<<63}, p.sureAt, w.clock(p))
+	for _, m := range roll.Members {
+		n += btoi(!w.reaches(p, w.byID[m.ID]))
+	}
+	return n + len(roll.Absent)
 }
 
 func nap(peers []*peer, asleep bool) {
@@ -138,14 +154,14 @@ func nap(peers []*peer, asleep bool) {
 // restart replaces a peer's state with what it last had to save.
 func (w *world) restart(p *peer) {
 	breaks := p.breaks // the replicas' table keeps them
-	p.State = Restore(p.self, p.disk, func(of transport.Peer) ring.Position { return w.byID[of.ID].self.Pos }, w.now)
+	p.State = Restore(p.self, p.disk, func(of transport.Peer) ring.Position { return w.byID[of.ID].self.Pos }, w.clock(p))
 	p.breaks, p.taking, p.due = p.breaks+breaks, nil, 0
 	clear(p.lost)
 	w.follow(p)
 }
 
 func (w *world) level(p *peer) Level {
-	level, _ := p.At(w.now.Elapsed)
+	level, _ := p.At(w.clock(p).Elapsed)
 	return level
 }
 
@@ -156,7 +172,24 @@ func (w *world) follow(p *peer) {
 				return
 			}
 		}
-	}, w.now)
+	}, w.clock(p))
+}
+
+// fit sizes a table as the overlay does, by the root of the network's size. So it widens as members are lost.
+func (w *world) fit(p *peer) {
+	if w.sparseFrom != 0 {
+		live, share := 0, p.arc.Share()
+		for q, in := range p.table {
+			live += btoi(in && p.arc.Contains(q.self.Pos))
+		}
+		size := float64(live) / share
+		if want := 4 / math.Sqrt(size); size <= float64(w.sparseFrom) && (share == 1 || size <= 0.85*float64(w.sparseFrom)) {
+			p.arc = ring.Arc{}
+		} else if share < want*7/8 || share > want*5/4 {
+			p.cover(want)
+		}
+	}
+	w.follow(p)
 }
 
 func (w *world) admit(p *peer, members ...*peer) {
@@ -178,11 +211,11 @@ func (w *world) evict(p *peer, members ...*peer) {
 
 // ask begins a census and gathers its votes.
 func (w *world) ask(p *peer) *Census {
-	c := p.Begin(nil, 0, w.now, w.rng)
+	c := p.Begin(nil, 0, w.clock(p), w.rng)
 	for wave := c.Next(); len(wave) > 0; wave = c.Next() {
 		for _, to := range wave {
 			if q := w.byID[to.ID]; w.reaches(p, q) {
-				c.Hear(to, q.Vote(p.self, c.Motions, w.now.Elapsed))
+				c.Hear(to, q.Vote(p.self, c.Motions, w.clock(q).Elapsed))
 			}
 		}
 		if c.Decided() {
@@ -193,13 +226,13 @@ func (w *world) ask(p *peer) *Census {
 }
 
 func (w *world) conclude(p *peer, c *Census) Outcome {
-	out := p.Conclude(c, w.now)
+	out := p.Conclude(c, w.clock(p))
 	for _, m := range out.Lost {
 		w.evict(p, w.byID[m.ID])
 	}
 	if p.Unsaved() {
 		var synced func()
-		p.disk, synced = p.Save(w.now.Elapsed)
+		p.disk, synced = p.Save(w.clock(p).Elapsed)
 		synced()
 	}
 	return out
@@ -229,8 +262,8 @@ func (w *world) run(d time.Duration) {
 			}
 			if p.asleep || w.level(p) == CutOff {
 				clear(p.lost)
-			} else if w.level(p) == Whole && w.unreached(p) < ring.Quorum {
-				p.mended = p.breaks
+			} else if w.level(p) == Whole && (p.mended == p.breaks || w.unheard(p) < ring.Quorum) {
+				p.mended, p.sureAt = p.breaks, w.now.Unix
 			}
 		}
 		w.checkSides()
@@ -254,7 +287,7 @@ func (w *world) keepTable(p *peer) {
 			gone = append(gone, q)
 		case !lost:
 			p.lost[q] = w.now.Elapsed
-		case p.table[q] && w.now.Elapsed-since >= silence && p.ConnectedSince(since) && w.rng.IntN(2) == 0:
+		case p.table[q] && w.now.Elapsed-since >= silence && p.ConnectedSince(since+p.jumped) && w.rng.IntN(2) == 0:
 			gone = append(gone, q)
 		}
 	}
@@ -274,12 +307,15 @@ func (w *world) keepStanding(p *peer) {
 			return
 		}
 	}
-	p.due = p.taking.Began() + round
+	p.due = p.taking.Began() - p.jumped + round
 	if out := w.conclude(p, p.taking); out.Unsettled || w.level(p) == CutOff {
 		p.due = w.now.Elapsed + briskRound
 	}
-	_, left := p.At(w.now.Elapsed)
+	_, left := p.At(w.clock(p).Elapsed)
 	if p.taking = nil; left > 0 {
+		if w.sparseFrom != 0 {
+			w.fit(p)
+		}
 		p.due = min(p.due, w.now.Elapsed+left/2)
 	}
 }
@@ -287,15 +323,27 @@ func (w *world) keepStanding(p *peer) {
 // savesWithout reports whether p may save writes for a set that it has re-formed without q.
 func (w *world) savesWithout(p, q *peer) bool {
 	since, lost := p.lost[q]
-	return lost && w.now.Elapsed-since >= patience && !p.table[q] && p.Confirms(q.self.Pos, q.self.Pos, w.now.Elapsed)
+	if !lost || w.now.Elapsed-since < patience || p.table[q] {
+		return false
+	}
+	if w.sparseFrom == 0 {
+		return p.Confirms(q.self.Pos, q.self.Pos, w.clock(p).Elapsed)
+	}
+	// Far from a cut along a sparse ring both sides are rightly Whole, so only the replicas at q's place matter.
+	passed, ahead := ring.Arc{From: q.self.Pos - 1, To: p.self.Pos}, 0
+	for member, in := range p.table {
+		ahead += btoi(in && passed.Contains(member.self.Pos))
+	}
+	return ahead <= ring.Replicas && p.arc.Contains(q.self.Pos) && p.Confirms(q.self.Pos, p.self.Pos, w.clock(p).Elapsed)
 }
 
 // checkSides fails if a peer is Whole while a quorum that it cannot reach goes on without it. When a cut moves, a peer
 // may meet voters whose own levels are about to end. It may be Whole for that long, but only while a break marks its answers.
+// Sparse tables differ, so there it may be Whole for as long as its roll call keeps that mark.
 func (w *world) checkSides() {
 	w.t.Helper()
 	for _, q := range w.peers {
-		if q.asleep || w.level(q) != Whole || w.now.Elapsed-w.cutAt < patience && q.breaks != q.mended {
+		if q.asleep || w.level(q) != Whole || (w.now.Elapsed-w.cutAt < patience || w.sparseFrom != 0) && q.breaks != q.mended {
 			continue
 		}
 		var rivals []*peer
@@ -334,7 +382,13 @@ func (w *world) expectBaseline(want int, peers ...*peer) {
 func (w *world) expectOneNetwork() {
 	w.t.Helper()
 	w.expect(Whole, w.peers...)
-	w.expectBaseline(len(w.peers), w.peers...)
+	for _, p := range w.peers {
+		covered := 0
+		for _, q := range w.peers {
+			covered += btoi(p.arc.Contains(q.self.Pos))
+		}
+		w.expectBaseline(covered, p)
+	}
 }
 
 // watchBreaks returns a check that the given peers, and no others, have had a break since now.

@@ -1,0 +1,145 @@
+package standing
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// In these stories a cut falls while the sides' baselines differ by one change, and one side then
+// gains voters whom the other side's baseline lacks. The check is the one that run makes every second.
+
+// seatOnOneSide has n newcomers enter every table, and be seated only by themselves and the quick.
+func (w *world) seatOnOneSide(n int, quick []*peer) (joined []*peer) {
+	joined = w.join(w.peers[0], n)
+	w.census(joined...)
+	for _, p := range w.peers {
+		w.admit(p, joined...)
+	}
+	w.census(slices.Concat(quick, joined)...)
+	return joined
+}
+
+// joinBehindTheCut adds n newcomers to one side, and to its tables.
+func (w *world) joinBehindTheCut(n int, side []*peer) {
+	joined := w.join(side[0], n)
+	side = slices.Concat(side, joined)
+	w.cut(side)
+	for _, p := range side {
+		w.admit(p, joined...)
+	}
+}
+
+func TestNewcomersDoNotOutweighThoseWhomTheOtherSideHasSeated(t *testing.T) {
+	w := newWorld(t, 25, 1)
+	quick, slow := slices.Clone(w.peers[:7]), slices.Clone(w.peers[7:])
+	w.seatOnOneSide(6, quick)
+	w.joinBehindTheCut(20, slow)
+	w.run(2 * time.Minute)
+	w.expect(Split, w.peers...)
+
+	w.heal()
+	w.run(time.Minute)
+	w.expectOneNetwork()
+}
+
+func TestNewcomersDoNotMakeASideOfThoseWhoMissedASeating(t *testing.T) {
+	w := newWorld(t, 10, 1)
+	quick, slow := slices.Clone(w.peers[:6]), slices.Clone(w.peers[6:])
+	crowd := w.seatOnOneSide(6, quick)
+	w.joinBehindTheCut(6, slow)
+	w.run(2 * time.Minute)
+	w.expect(Whole, slices.Concat(quick, crowd)...)
+	w.expect(CutOff, slow...)
+}
+
+func TestAFounderSeatsACrowdThoughSomeOfItIsSilent(t *testing.T) {
+	w := foundWorld(t, 20, 1)
+	w.census(w.peers[1:]...)
+	w.admit(w.peers[0], w.peers...)
+	nap(w.peers[16:], true)
+	w.run(time.Minute)
+	w.expect(Whole, w.peers[:16]...)
+}
+
+// dropOnOneSide has the quick drop ten of forty and strike eight more, whom a cut then parts from them. So nine
+// are a side there. The slow have only struck the ten, and the idle not even that. The ten then return to those.
+func dropOnOneSide(t *testing.T, idlers int) (w *world, idle []*peer) {
+	w = newWorld(t, 40, 1)
+	quick, gone, rest := w.peers[:9], w.peers[9:19], w.peers[19:]
+	idle, slow := rest[:idlers], rest[idlers:]
+	w.cut(gone)
+	for _, p := range slices.Concat(quick, rest) {
+		w.evict(p, gone...)
+	}
+	w.skip(Term)
+	w.census(slices.Concat(quick, slow)...)
+	for range 20 {
+		w.census(quick...) // one that stops before it has every vote drops nobody
+	}
+	w.expectBaseline(30, quick...)
+
+	for _, p := range quick {
+		w.evict(p, slow[:8]...)
+	}
+	w.census(quick...)
+	w.cut(quick)
+	for _, p := range rest {
+		w.admit(p, gone...)
+	}
+	return w, idle
+}
+
+func TestThoseWhomTheOtherSideHasDroppedMakeNobodyWhole(t *testing.T) {
+	w, _ := dropOnOneSide(t, 0)
+	w.run(2 * time.Minute)
+	w.expect(Split, w.peers[:9]...)
+
+	w.heal()
+	w.run(time.Minute)
+	w.expectOneNetwork()
+}
+
+func TestAPeerThatMissedAStrikeGoesByItsVoters(t *testing.T) {
+	w, idle := dropOnOneSide(t, 1)
+	w.run(time.Minute)
+	for _, p := range w.peers[20:] {
+		w.restart(p)
+	}
+	w.run(time.Minute)
+	w.expect(Split, slices.Concat(idle, w.peers[:9])...)
+}
+
+func TestTheStruckWhoAreBackLeaveNoRoomForMoreStrikes(t *testing.T) {
+	w := newWorld(t, 40, 1)
+	few, first, second := w.peers[:9], w.peers[9:19], w.peers[19:27]
+	for _, p := range few {
+		w.evict(p, first...)
+	}
+	w.census(few...)
+	for _, p := range few {
+		c := w.ask(p) // the first come back too late for its motions
+		w.admit(p, first...)
+		w.evict(p, second...)
+		w.conclude(p, c)
+	}
+
+	w.cut(few)
+	w.run(2 * time.Minute)
+	w.expect(CutOff, few...)
+}
+
+func TestAClockThatJumpsDoesNotEndTheDay(t *testing.T) {
+	w := newWorld(t, 10, 1)
+	island := slices.Clone(w.peers[:2])
+	w.cut(island)
+	w.run(time.Minute)
+	w.joinBehindTheCut(2, island)
+	w.run(10 * time.Second)
+	island = append(island, w.peers[10:]...)
+	for _, p := range island {
+		p.jumped = 400 * LostAfter
+	}
+	w.run(time.Minute)
+	w.expect(CutOff, island...)
+}
