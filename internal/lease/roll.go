@@ -132,6 +132,13 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 	}
 	if progress.Unheard = len(unheard) + distrusted(roll.Present); done && progress.Unheard < ring.Quorum {
 		s.History, s.called = Founded(nil).History, wall.Add(DoubtLasts).Unix()
+	} else if done && len(unheard) < ring.Quorum {
+		// Only restarts are in the way, and those peers may have caught up since they answered.
+		for _, m := range roll.Members {
+			if p := present[Tag(m.ID)]; p != nil && p.Restarted && p != &roll.Present[0] && !slices.Contains(progress.Ask, m) {
+				progress.Ask = append(progress.Ask, m)
+			}
+		}
 	}
 	return s, progress
 }

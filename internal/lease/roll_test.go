@@ -117,6 +117,16 @@ func TestARollCallAsksInWavesUntilItHasPassedEnoughConstantMembers(t *testing.T)
 	}
 }
 
+func TestARestartedPeerIsAskedAgainIfNothingElseIsInTheWay(t *testing.T) {
+	restarted := func(p *Present) { p.Restarted = true }
+	for _, c := range []struct{ lost, ask []int }{{[]int{20, 21}, []int{3}}, {[]int{20, 21, 22}, nil}} {
+		s, progress := broken.Call(rollOf(100).without(c.lost, noon.Unix(), 0).with([]int{0, 3}, restarted), noon)
+		if !s.Partial() || !slices.EqualFunc(progress.Ask, c.ask, func(m standing.Member, n int) bool { return m.ID == idOf(n) }) {
+			t.Errorf("with %v lost: partial %t, %+v", c.lost, s.Partial(), progress)
+		}
+	}
+}
+
 func TestARollCallGoesOnPastTheEdgeOfTheTable(t *testing.T) {
 	edged := func(silent ...int) Roll {
 		roll := rollOf(100, silent...).with(span(0, 56), func(p *Present) { p.Enrolled = cutAt + 1 })

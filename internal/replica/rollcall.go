@@ -90,12 +90,6 @@ func (l *leasing) takeAttendance(s *stretch) {
 			len(spans{s.span}.minus(p.covered...)) > 0 || p.lacking.overlaps(s.span) || p.comparing.overlaps(s.span) || l.offeredBy(m.ID, s.span) {
 			continue
 		}
-		if i := slices.IndexFunc(s.roll.present, func(known lease.Present) bool { return known.From == m.ID }); i >= 0 {
-			// Those whom it named before may be back in its table, but have not been heard for that.
-			s.roll.present = slices.Clone(s.roll.present)
-			s.roll.present[i].Next = p.attendance.Next
-			continue
-		}
 		present, rival := lease.Present{Report: lease.Report{From: m.ID}, Attendance: *p.attendance}, false
 		for _, reported := range p.stretches {
 			if _, hit := overlap(reported.Span, s.span); hit {
@@ -107,7 +101,12 @@ func (l *leasing) takeAttendance(s *stretch) {
 		if p.memory != nil {
 			present.Memory = *p.memory
 		}
-		if !rival && (p.memory != nil || !present.Restarted) {
+		if i := slices.IndexFunc(s.roll.present, func(known lease.Present) bool { return known.From == m.ID }); i >= 0 {
+			// Those whom it named before may be back in its table, but have not been heard for that.
+			s.roll.present = slices.Clone(s.roll.present)
+			known := &s.roll.present[i]
+			known.Next, known.Restarted = present.Next, known.Restarted && (present.Restarted || rival)
+		} else if !rival && (p.memory != nil || !present.Restarted) {
 			s.roll.present = append(slices.Clip(s.roll.present), present)
 		}
 	}
