@@ -28,6 +28,8 @@ var scenarios = []scenario{
 		[]string{"WORST_WHOLE"}},
 	{"a crowd seated by the many", "standing.pml", []string{"WEIGHTS=40605050", "NEWCOMERS=12"},
 		[]string{"WORST_SPLIT"}},
+	{"a crowd that comes and goes", "standing.pml", []string{"WEIGHTS=38194385", "NEWCOMERS=8", "CUTS=3"},
+		[]string{"STRUCK_ENTRANTS"}},
 	{"a drop on one side", "standing.pml", []string{"WEIGHTS=23252030", "FIFTH=2", "SIDES=10602"},
 		[]string{"STRUCK_UNSURE", "SHORT_VOTERS"}},
 	{"strikes in turn", "standing.pml", []string{"WEIGHTS=23252032", "SIDES=14020402"},

@@ -32,6 +32,7 @@
 #define STRUCK_UNSURE   18
 #define SHORT_VOTERS    19
 #define FEW_STRUCK      20
+#define STRUCK_ENTRANTS 21
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -151,7 +152,8 @@ inline survey() {
 	}
 	for (p : 0 .. BLOCS - 1) {
 		widen();
-		worst = ~me.struck & (me.counts | me.listed & (rule(WORST_SPLIT) -> ~answer : ALL));
+		worst = me.listed & ~me.counts & (rule(WORST_SPLIT) -> ~answer : ALL) & ~(rule(STRUCK_ENTRANTS) -> 0 : me.struck);
+		worst = worst | me.counts & ~me.struck;
 		split = split | (100 * weight[sides[p] & backed & me.counts] >= 40 * weight[me.counts & ~me.struck] &&
 			(100 * weight[answer & worst] >= 40 * (weight[worst] + unknown) || !rule(SPLIT_OF_LISTED))) << p
 	}

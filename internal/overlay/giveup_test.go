@@ -31,6 +31,18 @@ func skip(peers []*peer, d time.Duration) {
 	}
 }
 
+// restartAfter stops a peer for a time, once its disk has its standing.
+func (p *peer) restartAfter(d time.Duration) {
+	p.mu.Lock()
+	p.unsaved.arc = true
+	p.saveSoon()
+	p.mu.Unlock()
+	time.Sleep(5 * time.Second)
+	p.kill()
+	time.Sleep(d)
+	p.start()
+}
+
 func TestLostNewcomersCostNoSecondDay(t *testing.T) {
 	simulate(t, 21, func(w *world) {
 		old, newcomers := splitThenGrow(w)
@@ -59,13 +71,7 @@ func TestTheEndOfADayDoesNotFreeTheSmallSideOfANewCut(t *testing.T) {
 				time.Sleep(standing.Term)
 				if restart {
 					for _, p := range small {
-						p.mu.Lock()
-						p.unsaved.arc = true
-						p.saveSoon()
-						p.mu.Unlock()
-						time.Sleep(5 * time.Second)
-						p.kill()
-						p.start()
+						p.restartAfter(0)
 					}
 				}
 				w.hold("the small side stops", 5*time.Minute, func() error { return stand(small, standing.CutOff) })
@@ -86,10 +92,12 @@ func TestSurvivorsWhoseDaysEndApartAgree(t *testing.T) {
 					p.kill()
 				}
 				rest := w.peers[:left]
+				lost := time.Now()
 				time.Sleep(time.Minute)
-				for i := range rest {
-					skip(rest[i:i+1], standing.LostAfter-2*time.Minute-time.Duration(i)*30*time.Second)
+				for i, p := range rest[1:] {
+					p.restartAfter(time.Duration(i+1) * 30 * time.Second) // which does not count towards its day
 				}
+				skip(rest, standing.LostAfter-time.Minute-time.Since(lost))
 				w.await("a new start", 10*time.Minute, func() error { return errors.Join(stand(rest, standing.Whole), agreeFully(rest)) })
 			})
 		})

@@ -391,8 +391,8 @@ func (c *Census) finding() Level {
 	default:
 		// The struck can be left out: 40% of the rest is over 28% of all.
 		side := judge(c.count(func(v *voter) bool { return v.sides() && !v.Unbacked }), c.unstruck(true))
-		// A side that has seated those who are entering has the silent of them, and none of ours.
-		worst := func(v *voter) bool { return !v.struck && (v.counts || v.atWorst()) }
+		// A side that has seated those who are entering has the silent of them, struck or not, and none of ours.
+		worst := func(v *voter) bool { return v.firm() || !v.counts && v.atWorst() }
 		answering := judge(c.count(func(v *voter) bool { return v.heard && worst(v) }), c.among(worst)+c.unknown(c.unstruck(false)))
 		return min(side, answering, Split)
 	}

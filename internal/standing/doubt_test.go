@@ -53,6 +53,24 @@ func TestNewcomersDoNotMakeASideOfThoseWhoMissedASeating(t *testing.T) {
 	w.expect(CutOff, slow...)
 }
 
+func TestStrikingNewcomersDoesNotMakeASideOfThoseWhoMissedTheirSeating(t *testing.T) {
+	w := newWorld(t, 10, 1)
+	quick, slow := slices.Clone(w.peers[:6]), slices.Clone(w.peers[6:])
+	var taken []*Census
+	for _, p := range slow {
+		taken = append(taken, w.ask(p))
+	}
+	crowd := w.seatOnOneSide(6, quick)
+	for i, p := range slow {
+		w.evict(p, crowd...)
+		w.conclude(p, taken[i])
+	}
+
+	w.cut(slow)
+	w.run(2 * time.Minute)
+	w.expect(CutOff, slow...)
+}
+
 func TestAFounderSeatsACrowdThoughSomeOfItIsSilent(t *testing.T) {
 	w := foundWorld(t, 20, 1)
 	w.census(w.peers[1:]...)
