@@ -117,6 +117,16 @@ func TestARollCallAsksInWavesUntilItHasPassedEnoughConstantMembers(t *testing.T)
 	}
 }
 
+func TestARestartedPeerIsAskedAgainIfNothingElseIsInTheWay(t *testing.T) {
+	restarted := func(p *Present) { p.Restarted = true }
+	for _, c := range []struct{ lost, ask []int }{{[]int{20, 21}, []int{3}}, {[]int{20, 21, 22}, nil}} {
+		s, progress := broken.Call(rollOf(100).without(c.lost, noon.Unix(), 0).with([]int{0, 3}, restarted), noon)
+		if !s.Partial() || !slices.EqualFunc(progress.Ask, c.ask, func(m standing.Member, n int) bool { return m.ID == idOf(n) }) {
+			t.Errorf("with %v lost: partial %t, %+v", c.lost, s.Partial(), progress)
+		}
+	}
+}
+
 func TestARollCallGoesOnPastTheEdgeOfTheTable(t *testing.T) {
 	edged := func(silent ...int) Roll {
 		roll := rollOf(100, silent...).with(span(0, 56), func(p *Present) { p.Enrolled = cutAt + 1 })
@@ -204,5 +214,35 @@ func TestAGuideIsAskedAgainAboutThoseWhomItPassedOver(t *testing.T) {
 	state, progress = broken.Call(beyondTheTable(rollOf(40).without(away, cutAt+5, 15, 16), 12, 13, 14, 15), noon)
 	if !state.Partial() || len(progress.Ask) != len(away) || progress.Ask[0].ID != idOf(12) {
 		t.Fatalf("once it lists them: partial %t, %+v", state.Partial(), progress)
+	}
+}
+
+// Three survivors evicted the same nine peers in different orders, so they owe more sets than a list holds.
+func TestARollCallEndsADoubtHoweverManySetsAreOwed(t *testing.T) {
+	named, lost := setOf(0, 1, 2, 12, 13), span(3, 12)
+	passingThrough := func(first ...int) State {
+		s := Founded(oldSet)
+		for _, a := range first {
+			for _, b := range lost[slices.Index(lost, a)+1:] {
+				s = s.Rename(setOf(0, 1, 2, a, b), 0).Rename(setOf(0, 1, a, b, 12), 0)
+			}
+		}
+		return s.Rename(named, 0)
+	}
+	self, fellows := Self{ID: idOf(0)}, slices.Concat(reports(passingThrough(4).History, 1), reports(passingThrough(5).History, 2))
+	s, ok := passingThrough(3).Reform(self, fellows, noon, Suspicion)
+	if !ok || !s.Rooted || !Bounded(s.Owed) || !s.Owed[0].IsPool() {
+		t.Fatalf("re-formed %v, to %v", ok, &s.History)
+	}
+
+	everyone := slices.Concat(reports(s.History, 1, 2), reports(History{Proven: true}, span(3, 14)...))
+	if s, ok = s.Renew(self, everyone, now, 0); !ok || !s.Partial() {
+		t.Fatalf("with members that remember none of those sets: renewed %v, to %v", ok, &s.History)
+	}
+	if got, _ := s.Call(rollOf(100).without([]int{3, 7, 11}, cutAt-1, 0), noon); !got.Partial() {
+		t.Error("the doubt ends with three members of the pool unheard")
+	}
+	if got, progress := s.Call(rollOf(100).without([]int{3, 7}, cutAt-1, 0), noon); !got.Equal(&caughtUp) {
+		t.Errorf("with two unheard: %+v leaves %v", progress, &got.History)
 	}
 }

@@ -105,6 +105,7 @@ func (r *Replica) noteKept(e *shard.Entry, bulk bool) {
 	switch {
 	case e.Record == nil:
 		r.heldNow(e.Key())
+		r.attest(e.Shard, e.Handover)
 		r.tending.add(e.Shard, 0)
 	case e.Record.Sum[0]%sizeCheckOdds == 0 && e.Shard.Content() != shard.Claims:
 		r.tending.add(e.Shard, 0)
@@ -184,7 +185,7 @@ type storedSet struct{ store.Store }
 func (s storedSet) Ascend(from, to reconcile.Key, f func(reconcile.Item) bool) error {
 	return s.View(func(tx store.Reader) error {
 		tx.Ascend(store.Postings, from[:], to[:], func(k, v []byte) bool {
-			return f(reconcile.Item{Key: reconcile.Key(k), Sum: shard.Value(v).Sum()})
+			return f(reconcile.Item{Key: reconcile.Key(k), Sum: shard.Value(v).SumUnder(k)})
 		})
 		return nil
 	})

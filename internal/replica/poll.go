@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -128,7 +128,11 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	if r.disagreesWith(p) {
 		r.Overlay.SyncWith(in.peer)
 	}
-	signal(r.wake)
+	if polled.Digest == request.Seen && len(r.offers.open) == 0 {
+		signal(r.repeated)
+	} else {
+		signal(r.wake)
+	}
 	return len(request.Confirm) > 0
 }
 
@@ -171,7 +175,7 @@ func (r *Replica) servePoll(ctx context.Context, from transport.Peer, poll wire.
 	if poll.Recall {
 		polled.Memory = new(r.stamps.recall())
 	}
-	encoded, err := cbor.Marshal(polled.Stretches)
+	encoded, err := codec.Marshal(&polled.Stretches)
 	if err != nil {
 		return polled, err
 	}

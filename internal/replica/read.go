@@ -26,7 +26,7 @@ const lapsedAfter = lease.Term + 2*time.Second
 // settlesIn is the age from which every replica with a lease has a saved post.
 const settlesIn = 10 * time.Second
 
-func (r *Replica) serveRead(_ context.Context, _ transport.Peer, request wire.Request[wire.Read]) (wire.Reply[wire.Page], error) {
+func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire.Request[wire.Read]) (wire.Reply[wire.Page], error) {
 	read := &request.Body
 	role := r.RoleAt(read.Shard.Position())
 	// A page without a lease counts towards no quorum, but a flagged answer is the better for it.
@@ -39,6 +39,9 @@ func (r *Replica) serveRead(_ context.Context, _ transport.Peer, request wire.Re
 	matcher, err := read.Filter.Compile()
 	if err != nil {
 		return wire.Reply[wire.Page]{}, err
+	}
+	if role.Reads && read.IsFirstPage() && !read.Relaying {
+		r.Notices.NoteReader(read.Shard.Home, wire.QueryOf(read.Shard, read.Filter), from.ID)
 	}
 	var page wire.Page
 	err = r.Store.View(func(tx store.Reader) error {

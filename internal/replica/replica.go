@@ -16,6 +16,7 @@ import (
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/notice"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
@@ -42,6 +43,7 @@ type Config struct {
 	NewPeer bool
 
 	Courier Courier
+	Notices *notice.Crier
 	// Find reads the newest version of a record from the network. ok is false without a full answer.
 	Find func(ctx context.Context, home shard.Shard, id posting.ID) (r *posting.Record, ok bool)
 	// Sample is told the terms of posts that are stored, and the home of the shard that each is in.
@@ -81,6 +83,8 @@ type Replica struct {
 	veteran atomic.Bool
 	// wake asks the leasing loop to look at new reports.
 	wake chan struct{}
+	// repeated tells it of one that says nothing new, and only renews.
+	repeated chan struct{}
 	// epoch aligns all heartbeats, so that an idle peer wakes once for them.
 	epoch time.Time
 
@@ -112,7 +116,7 @@ func Start(cfg Config) (*Replica, error) {
 	r := &Replica{
 		Config: cfg, self: cfg.Endpoint.ID(),
 		changes: changes, stamps: stamps,
-		wake:    make(chan struct{}, 1),
+		wake: make(chan struct{}, 1), repeated: make(chan struct{}, 1),
 		epoch:   time.Now().Add(-time.Duration(cfg.Rand.Int64N(int64(beat)))),
 		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(), admitted: newAdmitted(),
 		partners: map[transport.ID]*partner{}, offers: newOfferBook(),

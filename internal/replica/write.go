@@ -9,7 +9,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -28,7 +27,7 @@ func (r *Replica) serveWrite(ctx context.Context, from transport.Peer, request w
 		return wire.Reply[wire.Written]{}, err
 	}
 	return r.acknowledge(ctx, request.Body.Shard, wire.RefOf(record.ID, record.Sum), request.Named, func(ctx context.Context) (wire.Written, error) {
-		partial := record.Kind == posting.Profile && r.RoleAt(request.Body.Shard.Position()).Partial
+		partial := record.Kind != posting.Post && r.RoleAt(request.Body.Shard.Position()).Partial
 		written, err := r.write(ctx, from.ID, &request.Body, record)
 		if errors.Is(err, errNoAdmission) {
 			return wire.Written{Outcome: wire.NotAdmitted}, nil
@@ -66,7 +65,8 @@ func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Re
 	if !summons.Summoned(ctx) && !r.Endpoint.StoresRank(rankOf(record, r.recent(posting.FirstAt(record.Order())), r.Clock.Now())) {
 		return wire.Reply[wire.Written]{}, transport.ErrSilent
 	}
-	if !before.Writes {
+	// A member without a lease keeps the record all the same. Its fellows may be denying it one, and dropping what they acknowledge.
+	if !before.Writes && !before.Set.Has(r.self) {
 		return reply(before, named, false, wire.Written{}), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
@@ -74,7 +74,7 @@ func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Re
 	written, err := run(ctx)
 	// The role is checked again after the sync: the set may have been retired meanwhile.
 	after := r.RoleAt(at)
-	return reply(after, named, after.Writes, written), err
+	return reply(after, named, before.Writes && after.Writes, written), err
 }
 
 // consider says what would become of a record of some order in the shard, short of its checks.
@@ -82,7 +82,7 @@ func (r *Replica) consider(ctx context.Context, s shard.Shard, order uint64, hin
 	if covering := r.handoversAt(s, order); len(covering) > 0 && !insists {
 		return wire.Written{Outcome: wire.Redirected, Handovers: covering}
 	}
-	if hinted && !r.confirm(ctx, shard.Shard{Home: s.Home}, s) {
+	if hinted && !r.confirm(ctx, shard.Shard{Home: s.Home}, s, true) {
 		return wire.Written{Outcome: wire.Unconfirmed}
 	}
 	outcome := wire.Wanted
@@ -195,8 +195,7 @@ func (r *Replica) checkAdmission(ctx context.Context, e shard.Entry, pass *wire.
 	if record.Kind == posting.Card || record.Kind == posting.Tombstone && r.holds(e.Key()) {
 		return r.Verifier.Verify(record)
 	}
-	admission := wire.Admission{Slot: pass.Slot, Checked: pass.Checked}
-	if !r.inForce(pass.Slot.Period) || len(pass.Signers) != admission.Needs() {
+	if !r.inForce(pass.Slot.Period) || !pass.Complete() {
 		return errNoAdmission
 	}
 	if err := r.Verifier.Verify(record); err != nil {
@@ -206,7 +205,7 @@ func (r *Replica) checkAdmission(ctx context.Context, e shard.Entry, pass *wire.
 	if err != nil {
 		return err
 	}
-	if !network.VerifyJoint(signers, admission.Message(r.Verifier.Network, record), pass.Joint) {
+	if !pass.Admits(record, signers, r.Verifier) {
 		return errNoAdmission
 	}
 	if record.Kind == posting.Post {

@@ -152,6 +152,9 @@ func boundsOf(query *text.Query, high posting.ID) (_, _ posting.ID, possible boo
 }
 
 func (r *Reader) postOf(record *posting.Record) api.Post {
+	if r.Shown != nil {
+		r.Shown(record)
+	}
 	return api.Post{
 		ID: record.ID.String(), Author: record.Author.String(), Time: record.ID.Time(), Text: record.Text, Hashtags: api.HashtagsIn(record.Text),
 		Payload: record.Payload, Signed: record.Signed(r.Verifier.Network), Signature: record.Signature(),
@@ -173,7 +176,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		if !firstPage {
 			return 0
 		}
-		return QueryOf(c.Shard, p.matcher.Filter)
+		return wire.QueryOf(c.Shard, p.matcher.Filter)
 	})
 
 	done, deep := make(chan *contender, len(contenders)), make(chan struct{}, 1)
@@ -212,7 +215,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 	for startNext(); running > 0 && winner == nil; {
 		select {
 		case <-hedge.C:
-			if !slices.ContainsFunc(contenders, func(c *contender) bool { return c.responded.Load() }) {
+			if !slices.ContainsFunc(contenders, func(c *contender) bool { return c.responded.Load() }) && !off["nextterm"] {
 				startNext()
 			}
 		case <-troubled:

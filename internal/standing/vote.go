@@ -1,8 +1,10 @@
 package standing
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
@@ -67,6 +69,8 @@ type Vote struct {
 	Unbacked bool `cbor:"9,keyasint,omitzero"`
 	// Few says that it found fewer than a quorum there.
 	Few bool `cbor:"13,keyasint,omitzero"`
+	// Short says that it found less than a Whole share there.
+	Short bool `cbor:"15,keyasint,omitzero"`
 
 	// The rest is the voter's own standing, for an asker that must borrow.
 	Level    Level  `cbor:"3,keyasint,omitzero"`
@@ -79,7 +83,10 @@ type Vote struct {
 // Vote answers another peer's census.
 func (s *State) Vote(asker Member, motions []Motion, now time.Duration) Vote {
 	level, left := s.At(now)
-	v := Vote{Seat: s.seatOf(asker), Level: level, Seconds: uint8(left / time.Second), Borrowed: s.Borrows(), Returning: s.returning, Unbacked: !s.backed, Few: s.few}
+	v := Vote{
+		Seat: s.seatOf(asker), Level: level, Seconds: uint8(left / time.Second),
+		Borrowed: s.Borrows(), Returning: s.returning, Unbacked: !s.backed, Few: s.few, Short: s.short,
+	}
 	fresh := false
 	if st := s.find(asker); st != nil {
 		fresh = st.fresh(now)
@@ -168,7 +175,9 @@ func (s *State) proposals(level Level, rng *rand.Rand) []proposal {
 		}
 	}
 	rng.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return append(urgent, others...)[:min(len(urgent)+len(others), MaxMotions)]
+	drawn := append(urgent, others...)[:min(len(urgent)+len(others), MaxMotions)]
+	slices.SortFunc(drawn, func(a, b proposal) int { return cmp.Compare(a.Motion, b.Motion) }) // they then travel in fewer bytes
+	return drawn
 }
 
 // splitReach finds how far behind its place a Split peer may save writes. Where tables hold part of

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/upload"
 )
 
@@ -166,7 +167,7 @@ func (g *greeter) offer(p packet) bool {
 	}
 	signature, encoded := p.body[:ed25519.SignatureSize], p.body[ed25519.SignatureSize:]
 	var body welcomeBody
-	if decoding.Unmarshal(encoded, &body) != nil || !ed25519.Verify(body.ID[:], signedWelcome(p.header, encoded), signature) {
+	if codec.Unmarshal(encoded, &body) != nil || !ed25519.Verify(body.ID[:], signedWelcome(p.header, encoded), signature) {
 		return false
 	}
 	g.report(Welcome{Peer: Peer{ID: body.ID, Addr: addr}, Greeting: body.Greeting, Observed: unmap(body.Observed)}, nil)

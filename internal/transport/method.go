@@ -5,8 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/fxamacker/cbor/v2"
-
+	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/upload"
 )
 
@@ -83,7 +82,7 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 		}
 		defer done()
 	}
-	request, err := encode(req)
+	request, err := encode(&req)
 	if err != nil {
 		return none, err
 	}
@@ -96,7 +95,7 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 	if err != nil {
 		return none, err
 	}
-	if err := decoding.Unmarshal(reply, &rep); err != nil {
+	if err := codec.Unmarshal(reply, &rep); err != nil {
 		return none, fmt.Errorf("%w: %w", ErrBadReply, err)
 	}
 	return rep, nil
@@ -109,7 +108,7 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 func (m Method[Req, Rep]) Handle(e *Endpoint, f func(ctx context.Context, from Peer, req Req) (Rep, error)) {
 	serve := func(ctx context.Context, x *exchange, from Peer, request []byte) ([]byte, error) {
 		var req Req
-		if err := decoding.Unmarshal(request, &req); err != nil {
+		if err := codec.Unmarshal(request, &req); err != nil {
 			e.drop(DropMalformed)
 			return nil, err
 		}
@@ -119,7 +118,9 @@ func (m Method[Req, Rep]) Handle(e *Endpoint, f func(ctx context.Context, from P
 		var rep any
 		var err error
 		if e.intercept == nil {
-			rep, err = f(ctx, from, req)
+			var typed Rep
+			typed, err = f(ctx, from, req)
+			rep = &typed
 		} else {
 			rep, err = e.intercept(ctx, m.Code, from, req, func() (any, error) { return f(ctx, from, req) })
 		}
@@ -175,18 +176,6 @@ func (e *Endpoint) callSelf(ctx context.Context, self Peer, code uint8, request 
 	}
 }
 
-var (
-	encoding = must(cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode())
-	decoding = must(cbor.DecOptions{
-		MaxNestedLevels:  16,
-		MaxArrayElements: 16384,
-		MaxMapPairs:      4096,
-		DupMapKey:        cbor.DupMapKeyEnforcedAPF,
-		IndefLength:      cbor.IndefLengthForbidden,
-		TagsMd:           cbor.TagsForbidden,
-	}.DecMode())
-)
-
 // must is for constructors whose arguments are constants.
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -196,7 +185,7 @@ func must[T any](v T, err error) T {
 }
 
 func encode(v any) ([]byte, error) {
-	b, err := encoding.Marshal(v)
+	b, err := codec.Marshal(v)
 	if err != nil {
 		return nil, fmt.Errorf("transport: encode %T: %w", v, err)
 	}

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/network"
@@ -83,6 +84,8 @@ const (
 	Wait
 	// Rationed: another side of a cut may be granting slots too, so only the first Vacant are granted here.
 	Rationed
+	// Recalled: like SignedFree, for a tombstone that the author's shard holds only among its recalls.
+	Recalled
 )
 
 // Ruling is a replica's answer to an Admit.
@@ -97,7 +100,7 @@ type Ruling struct {
 type Admission struct {
 	_    struct{} `cbor:",toarray"`
 	Slot posting.Slot
-	// Checked is set for SignedChecked and SignedFree.
+	// Checked is set for SignedChecked, SignedFree and Recalled.
 	Checked    bool
 	Signers    []transport.ID
 	Signatures [][]byte
@@ -122,23 +125,32 @@ func (a *Admission) Message(network [16]byte, r *posting.Record) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(message, a.Slot.Period), a.Slot.Number)
 }
 
-// Pass is an Admission in under half the bytes, for a replica that knows who may sign.
+// Pass is an Admission without its signers' keys, for a replica that knows who may sign.
 type Pass struct {
 	_       struct{} `cbor:",toarray"`
 	Slot    posting.Slot
 	Checked bool
 	Signers []overlay.Tag
-	// Joint is made by network.Join.
-	Joint []byte
+	// Signatures are the signers', one after another.
+	Signatures []byte
 }
 
 // Pass returns the form in which the admission goes with each write.
-func (a *Admission) Pass(id [16]byte, r *posting.Record) Pass {
-	pass := Pass{Slot: a.Slot, Checked: a.Checked, Joint: network.Join(a.Signers, a.Message(id, r), a.Signatures)}
+func (a *Admission) Pass() Pass {
+	pass := Pass{Slot: a.Slot, Checked: a.Checked, Signatures: slices.Concat(a.Signatures...)}
 	for _, signer := range a.Signers {
 		pass.Signers = append(pass.Signers, overlay.TagOf(signer))
 	}
 	return pass
+}
+
+// Complete reports whether the pass names as many signers as its kind needs.
+func (p *Pass) Complete() bool { return len(p.Signers) == (&Admission{Checked: p.Checked}).Needs() }
+
+// Admits reports whether the pass is complete, and different ones of the members have signed it for the record.
+func (p *Pass) Admits(r *posting.Record, members []transport.ID, v *posting.Verifier) bool {
+	message := (&Admission{Slot: p.Slot, Checked: p.Checked}).Message(v.Network, r)
+	return p.Complete() && network.VerifyEach(v.Signature, overlay.Resolve(p.Signers, members), message, p.Signatures)
 }
 
 // SignedAt returns the position whose members must have signed the pass of a record. Only a gate lets a post in.
@@ -194,7 +206,7 @@ type Written struct {
 	// Others are versions of the record, from the author's shard: the one that it held before, earlier or
 	// later, and those whose terms may not have been cleared yet.
 	Others [][]byte `cbor:"3,keyasint,omitzero"`
-	// Partial says, for a profile, that the author's shard may lack versions that were saved beyond a cut.
+	// Partial says, for a profile or tombstone, that the author's shard may lack versions that were saved beyond a cut.
 	Partial bool `cbor:"4,keyasint,omitzero"`
 }
 

@@ -83,6 +83,7 @@ type Settings struct {
 	Burst                bool
 
 	Surges                         []Surge
+	BareSurges                     bool
 	Comb                           int
 	Handovers                      []string
 	HostileReplicas, HostileRelays int
@@ -121,7 +122,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.StringVar(&s.Posts, "posts", s.Posts, "JSON lines with a text field, gzipped or not; empty makes up posts")
 
 	f.Var(choice{&s.Mode, []string{Virtual, Packed, Process}}, "mode", "how the peers run: virtual, packed or process")
-	f.Var(span{&s.Tick}, "tick", "in virtual time and from 200 peers on, packets are read at multiples of this, so that peers run in parallel; 0s is exact")
+	f.Var(span{&s.Tick}, "tick", "from 200 peers in one process on, packets are read at multiples of this, so that peers wake together; 0s is exact")
 	f.Var(choice{&s.Disks, []string{MemoryDisks, FileDisks}}, "disks", "the stores of packed peers: memory or files")
 	f.Var(choice{&s.Start, []string{PreparedStart, JoinStart}}, "start", "prepared tables and stores, or the real join protocol: prepared or join")
 	f.Var(toggle{&s.Cold}, "cold", "reuse sessions, address proofs and a peer's own table no more often than among 400,000 peers")
@@ -159,6 +160,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(share{&s.Alone, 1}, "authors-alone", "share of ordinary searches that are for the followed authors' posts, without a word")
 	f.Var(count{&s.Followed}, "followed", "authors in such a search")
 	f.Var(surges{&s.Surges}, "surges", "extra searches and short posts a second for words or hashtags, as TERM FROM TO SEARCHES POSTS, with commas; or none")
+	f.Var(toggle{&s.BareSurges}, "bare-surges", "their posts and searches have no other word, so that a small network can carry one term's full-size rate")
 	f.Var(count{&s.Comb}, "comb", "backdated posts, deletes and searches by date, a second, on the terms of long lists and surges")
 	f.Var(list{&s.Handovers}, "handovers", "the kinds of hand-over, of ranges and lanes, that those terms must make; faults then wait for one and strike its shards")
 	f.Var(count{&s.HostileReplicas}, "hostile-replicas", "hostile replicas in the home of one of those terms, and in every twelve members from there on")

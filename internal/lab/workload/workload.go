@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -47,6 +48,8 @@ type Config struct {
 	LongLists []LongList
 	Bursts    []Burst
 	Surges    []scenario.Surge
+	// BareSurges leaves the second word out of their posts and searches.
+	BareSurges bool
 	// Comb is backdated posts, deletes of past posts and searches by date, a second, on the busy terms.
 	Comb int
 	// ProfileRate is profile updates a second in the whole network. Zero means
@@ -111,7 +114,12 @@ func New(cfg Config) (*Workload, error) {
 }
 
 func (w *Workload) searchRate() float64 { return SearchesPerSecond * w.cfg.Load * float64(w.cfg.Peers) }
-func (w *Workload) postRate() float64   { return PostsPerSecond * w.cfg.Load * float64(w.cfg.Peers) }
+func (w *Workload) postRate() float64 {
+	if os.Getenv("MURMUR_FEW_POSTS") != "" { // journal/read-path.md
+		return PostsPerSecond * float64(w.cfg.Peers) / 2
+	}
+	return PostsPerSecond * w.cfg.Load * float64(w.cfg.Peers)
+}
 
 // purpose keeps the random streams of one seed apart.
 type purpose uint64
