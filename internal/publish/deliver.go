@@ -120,8 +120,8 @@ func (j *job) isThrifty(deliveries []*delivery, record *posting.Record) bool {
 	return j.follows() || j.Endpoint.Strain(transport.Publish) > transport.StrainedAbove || !j.Endpoint.AffordsPosting(len(deliveries)*writeCost(record, false))
 }
 
-// isNews reports whether this is the first try at a hashtag of a post that has just been written. That goes ahead
-// of a backlog, since a hot tag's page is cheap to serve only while new posts fill it.
+// isNews reports whether this is the first try at a hashtag of a post that has just been written. That neither yields to
+// strain nor queues behind rounds that do, since a hot tag's page is cheap to serve only while new posts fill it.
 func (d *delivery) isNews(record *posting.Record, now time.Time) bool {
 	return !d.tried && record.Kind == posting.Post && strings.HasPrefix(d.term.Name, "#") && now.Sub(record.ID.Time()) < newsFor
 }
@@ -152,10 +152,10 @@ func (j *job) deliverInTurn(usable context.Context, d *delivery, record *posting
 	}
 	defer places.leave()
 	queued := d.queued
-	if news {
-		queued = time.Time{}
-	}
 	pay := func(ctx context.Context) bool {
+		if news {
+			return j.Endpoint.AwaitPosting(ctx, writeCost(record, d.thrifty))
+		}
 		return j.awaitTurn(ctx, queued, writeCost(record, d.thrifty))
 	}
 	if !pay(usable) || !j.current(&t.pass) {

@@ -10,10 +10,8 @@ import (
 
 // line is a semaphore whose places go to those who have waited longest, by their own account.
 type line struct {
-	mu sync.Mutex
-	// places may change, but is never under one.
-	places  func() int
-	taken   int
+	mu      sync.Mutex
+	free    int
 	waiting []*waiter
 }
 
@@ -22,7 +20,7 @@ type waiter struct {
 	called chan struct{}
 }
 
-func newLine(places func() int) *line { return &line{places: places} }
+func newLine(places int) *line { return &line{free: places} }
 
 // enter takes a place, and reports false if ctx ended first.
 func (l *line) enter(ctx context.Context, since time.Time) bool {
@@ -40,7 +38,7 @@ func (l *line) enter(ctx context.Context, since time.Time) bool {
 	if i := slices.Index(l.waiting, w); i >= 0 {
 		l.waiting = slices.Delete(l.waiting, i, i+1)
 	} else {
-		l.taken--
+		l.free++
 		l.callNext()
 	}
 	return false
@@ -49,14 +47,14 @@ func (l *line) enter(ctx context.Context, since time.Time) bool {
 func (l *line) leave() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.taken--
+	l.free++
 	l.callNext()
 }
 
 // callNext needs l.mu.
 func (l *line) callNext() {
-	for len(l.waiting) > 0 && l.taken < l.places() {
+	if l.free > 0 && len(l.waiting) > 0 {
 		close(l.waiting[0].called)
-		l.taken, l.waiting = l.taken+1, l.waiting[1:]
+		l.free, l.waiting = l.free-1, l.waiting[1:]
 	}
 }

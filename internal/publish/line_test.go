@@ -10,7 +10,7 @@ import (
 
 func TestALineServesTheLongestWaitFirstAndLosesNoPlace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, now := newLine(func() int { return 1 }), time.Now()
+		l, now := newLine(1), time.Now()
 		l.enter(t.Context(), now)
 		quitter, quit := context.WithCancel(t.Context())
 		var served []int
@@ -40,8 +40,8 @@ func TestALineServesTheLongestWaitFirstAndLosesNoPlace(t *testing.T) {
 				l.leave()
 			}
 		}
-		if l.taken != 0 || len(l.waiting) > 0 {
-			t.Errorf("%d places are free and %d wait", 1-l.taken, len(l.waiting))
+		if l.free != 1 || len(l.waiting) > 0 {
+			t.Errorf("%d places are free and %d wait", l.free, len(l.waiting))
 		}
 	})
 }

@@ -5,29 +5,39 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// halvingStrain is the further strain that halves the rounds which a writer runs at once.
-const halvingStrain = 0.04
+// A write can wait and a search cannot. Once the network is strained, a peer's rounds a second halve with each further
+// halvingStrain, from yieldRounds down to leastRounds. The last is over a usual member's rate, and
+// usualRounds go at once, so peers that feign strain slow only heavy writers.
+const (
+	halvingStrain                         = 0.03
+	yieldRounds, leastRounds, usualRounds = 16, 0.3, 32
+)
 
-// roundsAt returns the rounds that may run at once. Replicas and contacts flag their answers before they must
-// turn writers away, so writers who slow down then waste nothing. One round always runs, and keeps the strain known.
-func roundsAt(strain float64) int {
-	return max(int(maxRounds*math.Exp2(-max(strain-transport.StrainedAbove, 0)/halvingStrain)), 1)
-}
-
-func (p *Publisher) yieldingLine(most int) *line {
-	return newLine(func() int { return min(most, roundsAt(p.Endpoint.Strain(transport.Publish))) })
+// roundsAt returns the rounds that may begin in a second.
+func roundsAt(strain float64) rate.Limit {
+	if strain <= transport.StrainedAbove {
+		return rate.Inf
+	}
+	return rate.Limit(max(yieldRounds*math.Exp2((transport.StrainedAbove-strain)/halvingStrain), leastRounds))
 }
 
 // awaitTurn returns when a round of some bytes may begin, after those that have waited longer. Only the first
-// in line asks for upload, so that none is promised to a round that gives up further back.
+// in line waits for upload, so that none is promised to a round that gives up further back.
 func (p *Publisher) awaitTurn(ctx context.Context, since time.Time, bytes int) bool {
 	if !p.paying.enter(ctx, since) {
 		return false
 	}
 	defer p.paying.leave()
+	if limit := roundsAt(max(p.Endpoint.Strain(transport.Search), p.Endpoint.Strain(transport.Publish))); limit != rate.Inf {
+		if p.yielding.SetLimit(limit); p.yielding.Wait(ctx) != nil {
+			return false
+		}
+	}
 	return p.Endpoint.AwaitPosting(ctx, bytes)
 }
 

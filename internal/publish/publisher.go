@@ -12,6 +12,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/network"
@@ -55,7 +56,8 @@ type Publisher struct {
 	rounds, retries, news *line
 	slots                 slots
 	// paying is the line for the upload budget.
-	paying *line
+	paying   *line
+	yielding *rate.Limiter
 	// turns maps the names that are held to channels that close when they are let go.
 	turns sync.Map
 	// found are the members' own posts that their searches have shown lately.
@@ -74,10 +76,9 @@ type Publisher struct {
 // Start resumes the writes that are in the outbox.
 func Start(cfg Config) *Publisher {
 	p := &Publisher{Config: cfg, jobs: map[string]*job{}, halted: map[posting.ID]int{}}
-	p.rounds, p.retries = p.yieldingLine(maxRounds), p.yieldingLine(maxRetries)
-	p.news = newLine(func() int { return maxNews })
+	p.rounds, p.retries, p.news = newLine(maxRounds), newLine(maxRetries), newLine(maxNews)
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
-	p.paying = newLine(func() int { return 1 })
+	p.paying, p.yielding = newLine(1), rate.NewLimiter(yieldRounds, usualRounds)
 	p.found, _ = lru.New[posting.ID, []byte](foundKept) // fails only for a size below 1
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.Wake()

@@ -232,7 +232,7 @@ func (e *Endpoint) learn(c *call, f *frame) {
 	e.versions.answeredAt = now
 	e.keepForwarding(c)
 	current := e.sessions.answered(c.peer, now)
-	if current.shortUntil = 0; f.has(flagStrained) {
+	if current.shortUntil = 0; f.has(flagStrained | flagNoSpare) {
 		current.shortUntil = now + shortFor
 	}
 	if f.has(flagTimely) && !c.measured {

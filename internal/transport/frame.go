@@ -56,7 +56,8 @@ const (
 
 	flagBits = iota
 
-	flagStrained = flagWantToken // to a caller: the server has spent most of its upload budget
+	flagStrained = flagWantToken // to a caller: the share of the server's upload that this came from is short
+	flagNoSpare  = flagAgain     // to a caller: the server's shares want all of its upload
 	flagNoParity = flagTimely    // request: a Search reply needs no parity piece
 )
 

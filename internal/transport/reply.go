@@ -147,6 +147,9 @@ func (e *Endpoint) stamp(x *exchange, f *frame) {
 	if e.outflow.Short(now, x.work.Share) {
 		f.flags |= flagStrained
 	}
+	if !e.outflow.HasSpare(now) {
+		f.flags |= flagNoSpare
+	}
 	if x.startedAt != 0 && now-x.startedAt <= timelyHandler {
 		f.flags |= flagTimely
 	}

@@ -11,7 +11,7 @@ const (
 )
 
 // credit is what each share may send, in bytes. The budget flows to the shares that are not full, by their
-// percentages, and then to the pool. So what one leaves goes to the others, and no backlog takes another's burst.
+// weights, and then to the pool. So what one leaves goes to the others, and no backlog takes another's burst.
 type credit struct {
 	bytesPerSecond float64
 	at             time.Duration
@@ -33,7 +33,7 @@ func (c *credit) advance(now time.Duration) {
 		hungry, first := 0.0, -1
 		for s, spent := range c.spent {
 			if spent > 0 {
-				if hungry += terms[s].percent; first < 0 || spent/terms[s].percent < c.spent[first]/terms[first].percent {
+				if hungry += terms[s].weight; first < 0 || spent/terms[s].weight < c.spent[first]/terms[first].weight {
 					first = s
 				}
 			}
@@ -42,10 +42,10 @@ func (c *credit) advance(now time.Duration) {
 			c.pool = min(c.pool+inflow, c.bytesPerSecond*pooled.Seconds())
 			return
 		}
-		toFill := c.spent[first] / terms[first].percent
+		toFill := c.spent[first] / terms[first].weight
 		step := min(toFill, inflow/hungry)
 		for s := range c.spent {
-			c.spent[s] = max(c.spent[s]-step*terms[s].percent, 0)
+			c.spent[s] = max(c.spent[s]-step*terms[s].weight, 0)
 		}
 		if step < toFill {
 			return
@@ -81,10 +81,10 @@ func (c *credit) rate(s Share) float64 {
 	hungry := 0.0
 	for other, spent := range c.spent {
 		if spent > 0 || Share(other) == s {
-			hungry += terms[other].percent
+			hungry += terms[other].weight
 		}
 	}
-	return c.bytesPerSecond * terms[s].percent / hungry
+	return c.bytesPerSecond * terms[s].weight / hungry
 }
 
 // timeUntil is how long a share takes to be out of debt after some more bytes.

@@ -176,6 +176,12 @@ func (s *Scheduler[T]) Short(now time.Duration, share Share) bool {
 	return !s.Affords(now, share, int(s.shortBelow(share))) || !s.unlimited && s.ceiling.wait(now, share) > 0
 }
 
+// HasSpare reports whether the shares leave any of the budget. If not, work that other peers can do should go to them.
+func (s *Scheduler[T]) HasSpare(now time.Duration) bool {
+	s.advance(now)
+	return s.unlimited || s.credit.pool > 0
+}
+
 func (s *Scheduler[T]) shortBelow(share Share) float64 { return s.credit.depth(share) / 2 }
 
 // Clears reports whether a datagram that has been paid for fits under the ceiling, and if so counts it as leaving.

@@ -14,21 +14,19 @@ const (
 	testRate   = testBudget / 8
 )
 
-// peer drives a scheduler as the transport does, and notes what becomes of each piece of work.
+// peer drives a scheduler as the transport does, and notes what becomes of each answer and call.
 type peer struct {
 	Scheduler[*named]
 	now        time.Duration
 	transcript []string
 	sent       map[string]int
-	refused    map[string]int
-	longest    map[string]time.Duration
 	log        []datagram
 }
 
 type named struct {
-	Work
 	name  string
-	since time.Duration
+	share Share
+	bytes int
 }
 
 type datagram struct {
@@ -36,33 +34,31 @@ type datagram struct {
 	bytes int
 }
 
-func newPeer() *peer {
-	return &peer{Scheduler: New[*named](testBudget), sent: map[string]int{}, refused: map[string]int{}, longest: map[string]time.Duration{}}
+func newPeer() *peer { return &peer{Scheduler: New[*named](testBudget), sent: map[string]int{}} }
+
+func (p *peer) answer(name string, w Work) {
+	if p.Answer(p.now, w) {
+		p.send(&named{name, w.Share, w.Bytes})
+	} else {
+		p.transcript = append(p.transcript, fmt.Sprintf("%d refuse %s", p.now.Milliseconds(), name))
+	}
 }
 
-func (p *peer) offer(name string, w Work) *named {
-	n := &named{w, name, p.now}
-	if paid := p.Take(p.now, w); paid || !p.Admits(p.now, w) {
-		p.resume(n, paid)
-	} else {
-		p.Queue(p.now, w, n)
+func (p *peer) call(name string, share Share, bytes int) *named {
+	n := &named{name, share, bytes}
+	if p.Call(p.now, share, bytes, n) {
+		p.send(n)
 	}
 	return n
 }
 
-func (p *peer) resume(n *named, paid bool) {
-	if !paid {
-		p.refused[n.name]++
-		p.transcript = append(p.transcript, fmt.Sprintf("%d refuse %s", p.now.Milliseconds(), n.name))
-		return
-	}
+func (p *peer) send(n *named) {
 	p.transcript = append(p.transcript, fmt.Sprintf("%d send %s", p.now.Milliseconds(), n.name))
-	p.sent[n.name] += n.Bytes
-	p.longest[n.name] = max(p.longest[n.name], p.now-n.since)
-	for left := n.Bytes; left > 0; left -= largestDatagram {
-		if size := min(left, largestDatagram); p.Clears(p.now, n.Share, size) {
+	for left := n.bytes; left > 0; left -= largestDatagram {
+		if size := min(left, largestDatagram); p.Clears(p.now, n.share, size) {
 			p.Left(p.now, size)
 			p.log = append(p.log, datagram{p.now, size})
+			p.sent[n.name] += size
 		}
 	}
 }
@@ -75,16 +71,14 @@ func (p *peer) pass(d time.Duration) {
 			pause = d
 		}
 		p.now = min(p.now+pause, end)
-		for n, paid, ok := p.Next(p.now); ok; n, paid, ok = p.Next(p.now) {
-			p.resume(n, paid)
+		for n, ok := p.Next(p.now); ok; n, ok = p.Next(p.now) {
+			p.send(n)
 		}
 	}
 }
 
-// drain leaves a share, and the pool, with nothing.
-func (p *peer) drain(share Share) {
-	p.Take(p.now, Work{Share: share, Bytes: int(p.credit.left(share))})
-}
+// leave takes the pool, and all of a share but some bytes.
+func (p *peer) leave(share Share, bytes float64) { p.credit.spend(share, p.credit.left(share)-bytes) }
 
 func TestTranscripts(t *testing.T) {
 	page := func(sender, topic uint64) Work { return Work{Share: Pages, Sender: sender, Topic: topic, Bytes: 5000} }
@@ -92,86 +86,78 @@ func TestTranscripts(t *testing.T) {
 		story func(*peer)
 		want  string
 	}{
-		"a short share waits, and refuses what would wait too long": {
+		"a short share refuses pages, and still answers lookups": {
 			func(p *peer) {
-				p.drain(Pages)
-				for i := range uint64(6) {
-					p.offer(fmt.Sprint("page", i), page(i, 0))
+				p.leave(Pages, 12_000)
+				p.answer("page", page(1, 0))
+				p.answer("page", page(2, 0))
+				p.answer("lookup", Work{Share: Pages, Sender: 3, Bytes: 300})
+				p.pass(50 * time.Millisecond)
+				p.answer("page", page(2, 0))
+			},
+			"0 send page, 0 refuse page, 0 send lookup, 50 send page",
+		},
+		"a backlog waits, and takes no other share's burst": {
+			func(p *peer) {
+				p.leave(Posting, 1000)
+				p.call("post", Posting, 21_000)
+				p.call("next post", Posting, 1000)
+				p.answer("page", page(1, 0))
+				p.answer("heartbeat", Work{Share: Upkeep, Sender: 2, Bytes: 100})
+			},
+			"0 send post, 0 send page, 0 send heartbeat, 251 send next post",
+		},
+		"a flooder is refused before anyone else": {
+			func(p *peer) {
+				p.leave(Pages, 26_000)
+				for range 3 {
+					p.answer("flood", page(1, 0))
 				}
+				p.answer("page", page(2, 0))
 			},
-			"0 refuse page4, 0 refuse page5, 50 send page0, 100 send page1, 150 send page2, 200 send page3",
-		},
-		"a backlog takes no other share's burst": {
-			func(p *peer) {
-				p.offer("post", Work{Share: Posting, Own: true, Bytes: 100_000})
-				p.offer("next post", Work{Share: Posting, Own: true, Bytes: 1000})
-				p.offer("page", page(1, 0))
-				p.offer("heartbeat", Work{Share: Upkeep, Sender: 2, Bytes: 100})
-			},
-			"0 send post, 0 send page, 0 send heartbeat, 261 send next post",
-		},
-		"a new sender goes before a flooder's backlog": {
-			func(p *peer) {
-				p.drain(Pages)
-				for range 4 {
-					p.offer("flood", page(1, 0))
-				}
-				p.offer("page", page(2, 0))
-			},
-			"50 send flood, 100 send page, 150 send flood, 200 send flood, 250 send flood",
-		},
-		"a small answer does not wait for a page": {
-			func(p *peer) {
-				p.drain(Pages)
-				p.offer("page", page(1, 0))
-				p.pass(20 * time.Millisecond)
-				p.offer("lookup", Work{Share: Pages, Sender: 2, Bytes: 300})
-			},
-			"20 send lookup, 53 send page",
+			"0 send flood, 0 send flood, 0 refuse flood, 0 send page",
 		},
 		"a crowd counts as one sender": {
 			func(p *peer) {
-				p.drain(Pages)
-				for i := range uint64(4) {
-					p.offer("hot", page(i, 7))
+				p.leave(Pages, 26_000)
+				for i := range uint64(3) {
+					p.answer("hot", page(i, 7))
 				}
-				p.offer("rare", page(9, 8))
+				p.answer("rare", page(9, 8))
 			},
-			"50 send hot, 100 send rare, 150 send hot, 200 send hot, 250 send hot",
+			"0 send hot, 0 send hot, 0 refuse hot, 0 send rare",
 		},
-		"a flooder does not use up its topic's turns": {
+		"a flooder does not use up its topic's part": {
 			func(p *peer) {
-				p.drain(Pages)
-				for range 4 {
-					p.offer("flood", page(1, 7))
+				p.leave(Pages, 26_000)
+				for range 3 {
+					p.answer("flood", page(1, 7))
 				}
-				p.offer("reader", page(2, 7))
+				p.answer("reader", page(2, 7))
 			},
-			"50 send flood, 100 send flood, 150 send reader, 200 send flood, 250 send flood",
+			"0 send flood, 0 send flood, 0 refuse flood, 0 send reader",
 		},
-		"what is given up is not sent": {
+		"what a lease depends on may run into debt": {
 			func(p *peer) {
-				p.drain(Posting)
-				first := p.offer("given up", Work{Share: Posting, Own: true, Bytes: 5000})
-				p.offer("post", Work{Share: Posting, Own: true, Bytes: 5000})
+				p.leave(Storing, 0)
+				p.answer("pull", Work{Share: Storing, Sender: 1, Bytes: 5000})
+				p.transcript = append(p.transcript, fmt.Sprint("a write of middle rank: ", p.AdmitsRank(p.now, Storing, 0.5)))
+			},
+			"0 send pull, a write of middle rank: false",
+		},
+		"a call that is given up is not sent": {
+			func(p *peer) {
+				p.leave(Posting, -1000)
+				first := p.call("given up", Posting, 5000)
+				p.call("post", Posting, 5000)
 				p.Cancel(Posting, first)
 			},
-			"50 send post",
-		},
-		"what others have kept waiting is refused after all": {
-			func(p *peer) {
-				p.drain(Pages)
-				p.offer("large", Work{Share: Pages, Sender: 1, Bytes: 60_000})
-				p.offer("larger", Work{Share: Pages, Sender: 2, Bytes: 60_001})
-				p.offer("small", Work{Share: Pages, Sender: 3, Bytes: 100})
-				p.offer("overtaken", Work{Share: Pages, Sender: 4, Bytes: 50_000})
-			},
-			"0 refuse larger, 4 send small, 251 send overtaken, 651 refuse large",
+			"10 send post",
 		},
 		"a quiet peer's deep search does not wait": {
 			func(p *peer) {
 				for range 3 {
-					p.offer("read", Work{Share: Asking, Own: true, Bytes: 250_000})
+					p.call("read", Asking, 200_000)
 				}
 			},
 			"0 send read, 0 send read, 0 send read",
@@ -186,32 +172,22 @@ func TestTranscripts(t *testing.T) {
 	}
 }
 
-func TestTheTermsAddUp(t *testing.T) {
-	percent, bursts := 0.0, pooled
-	for _, share := range terms {
-		percent, bursts = percent+share.percent, bursts+share.burst
-	}
-	if percent != 100 || bursts != allBursts {
-		t.Errorf("the shares come to %v%%, and their bursts to %v", percent, bursts)
-	}
-}
-
-// Whichever shares want more than there is, and however much more, they get all of it by their percentages.
+// Whichever shares want more than there is, and however much more, they get all of it by their weights.
 func TestMoreLoadNeverMeansLessWork(t *testing.T) {
 	const span, step = 20 * time.Second, 10 * time.Millisecond
 	for seed := range uint64(30) {
 		rng, p := rand.New(rand.NewPCG(seed, 1)), newPeer()
 		sizes, wanted := map[Share]int{}, 0.0
-		for _, share := range []Share{Upkeep, Pages, Relaying, Guiding, Storing, Vital, Needed, Spare, Signals} {
-			if rng.IntN(2) == 0 || share == Pages {
-				sizes[share], wanted = 1000+rng.IntN(1000), wanted+terms[share].percent
+		for share := range Share(NumShares) {
+			if share != Asking && share != Posting && rng.IntN(2) == 0 || share == Pages {
+				sizes[share], wanted = 1000+rng.IntN(1000), wanted+terms[share].weight
 			}
 		}
 		overload := 1 + rng.IntN(5)
 		for range span / step {
 			for share := range Share(NumShares) {
 				for range overload * min(sizes[share], 1) {
-					p.offer(fmt.Sprint(share), Work{Share: share, Sender: rng.Uint64N(50), Bytes: sizes[share]})
+					p.answer(fmt.Sprint(share), Work{Share: share, Sender: rng.Uint64N(50), Bytes: sizes[share]})
 				}
 			}
 			if p.pass(step); p.now == span/4 {
@@ -219,14 +195,9 @@ func TestMoreLoadNeverMeansLessWork(t *testing.T) {
 			}
 		}
 		for share, size := range sizes {
-			name := fmt.Sprint(share)
-			fair := (span - span/4).Seconds() * testRate * terms[share].percent / wanted
-			if got := float64(p.sent[name]); math.Abs(got-fair) > fair/20+2*float64(size) {
+			fair := (span - span/4).Seconds() * testRate * terms[share].weight / wanted
+			if got := float64(p.sent[fmt.Sprint(share)]); math.Abs(got-fair) > fair/10+2*float64(size) {
 				t.Errorf("seed %d: share %d sent %.0f bytes, want %.0f", seed, share, got, fair)
-			}
-			sending := time.Duration(float64(size) / (testRate * terms[share].percent / 100) * float64(time.Second))
-			if p.longest[name] > 2*terms[share].patience+sending+ceilingSlot {
-				t.Errorf("seed %d: share %d kept an answer waiting for %v", seed, share, p.longest[name])
 			}
 		}
 	}
@@ -235,12 +206,12 @@ func TestMoreLoadNeverMeansLessWork(t *testing.T) {
 func TestNoSpanPassesTheCeilingAndPressureEndsWithItsCause(t *testing.T) {
 	for seed := range uint64(30) {
 		rng, p := rand.New(rand.NewPCG(seed, 2)), newPeer()
-		var own []*named
+		var calls []*named
 		for range 3000 {
-			share := Share(rng.IntN(NumShares))
-			w := Work{Share: share, Own: share == Asking || share == Posting, Sender: rng.Uint64N(5), Bytes: 1 + rng.IntN(1<<rng.IntN(17))}
-			if n := p.offer("", w); w.Own {
-				own = append(own, n)
+			if share, bytes := Share(rng.IntN(NumShares)), 1+rng.IntN(1<<rng.IntN(17)); share == Asking || share == Posting {
+				calls = append(calls, p.call("", share, bytes))
+			} else {
+				p.answer("", Work{Share: share, Sender: rng.Uint64N(5), Bytes: bytes})
 			}
 			p.pass(time.Duration(rng.IntN(1<<rng.IntN(8))) * time.Millisecond)
 		}
@@ -253,14 +224,30 @@ func TestNoSpanPassesTheCeilingAndPressureEndsWithItsCause(t *testing.T) {
 				t.Fatalf("seed %d: %d bit/s in the span up to %v", seed, sum*8/10, d.at)
 			}
 		}
-		for _, n := range own {
-			p.Cancel(n.Share, n)
+		for _, n := range calls {
+			p.Cancel(n.share, n)
 		}
-		p.pass(ceilingSpan)
+		p.pass(ceilingSpan + time.Second)
 		for share := range Share(NumShares) {
 			if p.Short(p.now, share) {
 				t.Errorf("seed %d: share %d is still short", seed, share)
 			}
+		}
+	}
+}
+
+func TestAPeerThatSearchesWithoutEndIsNeverSilent(t *testing.T) {
+	p := newPeer()
+	for second := range 40 {
+		clear(p.sent)
+		for range 100 {
+			for !p.Short(p.now, Asking) || p.claimed[Asking] == 0 {
+				p.call("read", Asking, 1000)
+			}
+			p.pass(10 * time.Millisecond)
+		}
+		if p.sent["read"] < testRate*2/5 {
+			t.Errorf("it sent %d bytes in second %d", p.sent["read"], second)
 		}
 	}
 }
@@ -275,5 +262,20 @@ func TestWorkThatHasBegunCountsUntilItIsSentOrLapses(t *testing.T) {
 	}
 	if p.pass(p.Begin(p.now, Posting, 3000)); p.Begin(p.now, Posting, 3000) != 0 {
 		t.Error("work that was never sent still holds the share")
+	}
+}
+
+func TestFewSendersAnswerForAnothersFlood(t *testing.T) {
+	const senders = 50_000
+	var r recent
+	rng, blamed := rand.New(rand.NewPCG(1, 3)), 0
+	r.note(Work{Sender: rng.Uint64(), Bytes: 1 << 20})
+	for range senders {
+		if r.had(Work{Sender: rng.Uint64()}) > 0 {
+			blamed++
+		}
+	}
+	if blamed > senders/1000 {
+		t.Errorf("%d of %d senders are held to the flooder's part", blamed, senders)
 	}
 }

@@ -13,8 +13,8 @@ const (
 	Crowds                 // relayed pages for readers, which other relays can send too
 	Relaying               // answers to relays, for each of which a crowd waits
 	Posting                // this peer's own writes
-	Guiding                // lookups and admissions for writers
-	Storing                // acknowledgements, and passing on to fellows what was acknowledged
+	Guiding                // lookups for writers, which other contacts can answer too
+	Storing                // admissions, acknowledgements, and passing on to fellows what was acknowledged
 	Vital                  // repair that a lease or a quorum waits for
 	Needed                 // repair that brings a range back to five copies
 	Spare                  // copies that no set waits for
@@ -22,9 +22,9 @@ const (
 	NumShares = iota
 )
 
-// terms are what a share is promised. The percentages add up to 100.
+// terms are what a share is promised. Those that are short divide the budget by their weights.
 var terms = [NumShares]struct {
-	percent float64
+	weight float64
 	// burst is what it can send at once whatever the others have done, as time at the budget's rate.
 	burst time.Duration
 	// overdraft is how far its answers may run into debt, because a lease or work already done depends on them.
@@ -34,7 +34,7 @@ var terms = [NumShares]struct {
 	Asking:   {15, 200 * ms, 0},
 	Pages:    {20, 300 * ms, 0},
 	Crowds:   {7, 100 * ms, 0},
-	Relaying: {7, 120 * ms, 0},
+	Relaying: {7, 120 * ms, 300 * ms},
 	Posting:  {8, 100 * ms, 0},
 	Guiding:  {6, 70 * ms, 0},
 	Storing:  {10, 100 * ms, 300 * ms},

@@ -17,7 +17,7 @@ import (
 var (
 	ReadMethod    = transport.Method[Request[Read], Reply[Page]]{Code: 16, Class: transport.Search, Sort: sortReads(upload.Pages)}
 	RelayMethod   = transport.Method[Request[Read], Reply[Page]]{Code: 17, Class: transport.Search, Sort: sortReads(upload.Crowds)}
-	AdmitMethod   = transport.Method[Request[Admit], Reply[Ruling]]{Code: 18, Class: transport.Publish, Habitual: true}
+	AdmitMethod   = transport.Method[Request[Admit], Reply[Ruling]]{Code: 18, Class: transport.Publish, Stores: true, Habitual: true}
 	WriteMethod   = transport.Method[Request[Write], Reply[Written]]{Code: 19, Class: transport.Publish, Stores: true}
 	OfferMethod   = transport.Method[Request[Offer], Reply[Written]]{Code: 25, Class: transport.Publish, Stores: true}
 	OwesMethod    = transport.Method[Request[Owes], Reply[bool]]{Code: 30, Class: transport.Publish, Habitual: true}
@@ -57,8 +57,8 @@ func sortReads(records upload.Share) func(transport.Peer, *Request[Read]) upload
 		switch {
 		case read.Relaying:
 			return upload.Work{Share: upload.Relaying, Topic: topic}
-		case read.Brief: // references are small, and must not wait for the crowd's records
-			return upload.Work{Share: upload.Pages, Topic: topic + 1}
+		case read.Brief: // references cost little more than a refusal
+			return upload.Work{Share: upload.Pages}
 		}
 		return upload.Work{Share: records, Topic: topic}
 	}
