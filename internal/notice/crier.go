@@ -23,6 +23,8 @@ import (
 
 const (
 	maxGathering = 256
+	// A replica says the same again after attestAgain, since the heralds may have changed.
+	attestAgain = 3 * time.Second
 	// A member takes in so many new notices of each kind. The true rates bring its neighbourhood about one of each in half a minute.
 	newsRate, newsBurst = 1, 32
 )
@@ -50,6 +52,7 @@ type Crier struct {
 
 	mu        sync.Mutex
 	crowds    *simplelru.LRU[query, *crowd]
+	attested  *simplelru.LRU[wire.Heat, time.Time]
 	gathering *simplelru.LRU[wire.Heat, map[transport.ID][]byte]
 	board     board
 }
@@ -58,7 +61,8 @@ type Crier struct {
 func New(cfg Config) *Crier {
 	c := &Crier{
 		Config: cfg, newLanes: rate.NewLimiter(newsRate, newsBurst), newCrowds: rate.NewLimiter(newsRate, newsBurst),
-		crowds: newLRU[query, *crowd](maxQueries), gathering: newLRU[wire.Heat, map[transport.ID][]byte](maxGathering), board: newBoard(),
+		crowds: newLRU[query, *crowd](maxQueries), attested: newLRU[wire.Heat, time.Time](maxGathering),
+		gathering: newLRU[wire.Heat, map[transport.ID][]byte](maxGathering), board: newBoard(),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
@@ -109,13 +113,24 @@ func (c *Crier) NoteReader(home ring.Position, hash uint32, reader transport.ID)
 
 // Attest signs a fact about a home of which this peer is a replica, if it is news, and sends that to the heralds.
 func (c *Crier) Attest(h wire.Heat) {
-	if !IsNews(h, c.Now()) {
+	if !IsNews(h, c.Now()) || !c.isDue(h) {
 		return
 	}
 	attestation := wire.Attestation{Heat: h, Signature: ed25519.Sign(c.Key, h.Message(c.Network))}
 	for _, herald := range heraldsOf(c.Overlay.View(), h.Home) {
 		tell(c, wire.AttestMethod, herald.Peer, attestation)
 	}
+}
+
+// isDue reports whether a fact has not lately been attested, and if so notes that it now is.
+func (c *Crier) isDue(h wire.Heat) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last, _ := c.attested.Get(h); time.Since(last) < attestAgain {
+		return false
+	}
+	c.attested.Add(h, time.Now())
+	return true
 }
 
 func tell[T any](c *Crier, method transport.Method[T, struct{}], to transport.Peer, message T) {

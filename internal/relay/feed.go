@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -27,8 +26,6 @@ type feed struct {
 	turnsOver bool
 	// inDemand says that more than one request has come for the topic.
 	inDemand bool
-	// lanes are those that the home last showed.
-	lanes []shard.Handover
 
 	parents      []transport.Peer
 	parentsUntil time.Time
@@ -56,12 +53,8 @@ func (f *feed) refresh() *relayPage {
 	case f.role == wire.AsContact:
 		order.Want, order.Slack = int(f.depth)/2, search.ExtraRefs
 		order.ForOne, order.Advised, order.Ration = true, true, f.rationForAReader()
-	case f.root || !f.refreshed && f.inFlare():
-		if !f.root && f.depth == search.UsualDepth {
-			order.Want = api.DefaultLimit // many contacts do this at once
-		}
-		// Knowing the lanes, it can do without the home.
-		order.Lanes = slices.Concat(f.lanes, f.Notices.Lanes(f.home.Home))
+	case f.root:
+		order.Lanes = f.Notices.Lanes(f.home.Home)
 	default:
 		// It asks for the whole depth, and makes do with less rather than turn to the replicas.
 		if order.Want = depth - search.ExtraRefs; f.depth == search.UsualDepth {
@@ -76,9 +69,6 @@ func (f *feed) refresh() *relayPage {
 	f.reuseLast(&order)
 
 	report := f.Reader.Commissioned(f.ctx, order)
-	if len(report.Lanes) > 0 || len(shard.Covering(f.lanes, posting.OrderAt(f.Verifier.Now()))) == 0 {
-		f.lanes = slices.DeleteFunc(report.Lanes, func(h shard.Handover) bool { return h.LaneBits == 0 })
-	}
 	f.prefer(report.Answered)
 	page := &relayPage{report, time.Now()}
 	if !report.Progressed || f.last != nil && !page.answers() && f.last.answers() && time.Since(f.last.AsOf) < search.MaxAge {
@@ -97,12 +87,6 @@ func (f *feed) nextDepth() int {
 	return int(f.depth)
 }
 
-// inFlare reports whether this peer is a contact that has just stopped sending a query's readers to
-// the replicas. One read of its own is then less than it spares them, and is quicker than the tree.
-func (f *feed) inFlare() bool {
-	return f.heat.flaring(topic{f.home.Home, wire.QueryOf(f.home, f.filter)})
-}
-
 // reuseLast spares a scan the records of the last page, and judges by it whether the next will prove itself.
 func (f *feed) reuseLast(order *search.Commission) {
 	if f.last == nil {
@@ -117,8 +101,11 @@ func (f *feed) reuseLast(order *search.Commission) {
 }
 
 func (f *feed) currentParents() []transport.Peer {
+	if !f.refreshed {
+		return f.parentsAt(f.home.Home, f.distance*coldShortcut)
+	}
 	if time.Now().After(f.parentsUntil) {
-		f.parents, f.parentsUntil = f.parentsAt(f.home.Home, f.place), time.Now().Add(parentsFor)
+		f.parents, f.parentsUntil = f.parentsAt(f.home.Home, f.distance), time.Now().Add(parentsFor)
 	}
 	return f.parents
 }

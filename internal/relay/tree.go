@@ -18,7 +18,9 @@ const (
 	roots = 6
 	// A relay's parents lie between these parts of its own distance from the home.
 	nearestParent, furthestParent = 0.25, 0.6
-	parentsKept                   = 6
+	// A relay's first page comes as if it were this much nearer, since a reader waits for each cold relay on the way.
+	coldShortcut = 0.25
+	parentsKept  = 6
 	// relaysPerSearch is the members needed for each search a second. A search takes about 1.4 pages, so the
 	// outer ones then send about 120 kbit/s, which fits beside the rest of a busy peer's work.
 	relaysPerSearch = 0.65
@@ -85,9 +87,9 @@ func (r *Relay) placeAt(home ring.Position) place {
 	return p
 }
 
-// parentsAt draws the relays that one at this place may read from, the best placed first.
-func (r *Relay) parentsAt(home ring.Position, p place) []transport.Peer {
-	parents := r.Overlay.Among(search.Before(home, nearestParent*p.distance, furthestParent*p.distance), parentsKept)
+// parentsAt draws the relays that one at this distance may read from, the best placed first.
+func (r *Relay) parentsAt(home ring.Position, distance float64) []transport.Peer {
+	parents := r.Overlay.Among(search.Before(home, nearestParent*distance, furthestParent*distance), parentsKept)
 	add := func(more []transport.Peer) {
 		for _, peer := range more {
 			if len(parents) < parentsKept && !slices.Contains(parents, peer) {
@@ -95,7 +97,7 @@ func (r *Relay) parentsAt(home ring.Position, p place) []transport.Peer {
 			}
 		}
 	}
-	add(r.Overlay.Among(search.Before(home, 0, furthestParent*p.distance), 2*parentsKept))
+	add(r.Overlay.Among(search.Before(home, 0, furthestParent*distance), 2*parentsKept))
 	add(r.drawn(r.Overlay.View().Predecessors(home, roots), roots))
 	return parents
 }

@@ -27,7 +27,7 @@ type Commission struct {
 	// Parents, if set, are the only peers asked, and Lone says that one's page will probably prove itself.
 	Parents []transport.Peer
 	Lone    bool
-	// Lanes are those that were found last time, and Lively says that a few of them will fill the page.
+	// Lanes are read before the home, and Lively says that a few of them will fill the page.
 	Lanes  []shard.Handover
 	Lively bool
 	// Held need not be sent again.
@@ -47,8 +47,6 @@ type Report struct {
 	Marks   []wire.Mark
 	// Responders are the replicas behind it, and Answered the parents that answered.
 	Responders, Answered []transport.ID
-	// Lanes are those that the home showed.
-	Lanes []shard.Handover
 }
 
 // Commissioned makes a search for others. One with a malformed filter gets nowhere.
@@ -76,7 +74,7 @@ func (r *Reader) Commissioned(ctx context.Context, order Commission) Report {
 
 	report := Report{
 		Progressed: c.progressed, Finished: c.finished, Doubtful: c.doubtful, Floor: c.floor, AsOf: c.asOf,
-		Matches: c.undisputed(s.pool, c.floor), Responders: c.responders, Lanes: c.lanes,
+		Matches: c.undisputed(s.pool, c.floor), Responders: c.responders,
 	}
 	if len(report.Matches) > order.Depth {
 		report.Matches, report.Floor = report.Matches[:order.Depth], report.Matches[order.Depth-1].ID

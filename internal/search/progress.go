@@ -25,6 +25,8 @@ type progress struct {
 	reads                       sync.WaitGroup
 	done                        chan reading
 	running, scanned, allowance int
+	// beforeHome counts the expected lanes that are to be heard first. They mostly fill a page that proves itself, and then the home is spared.
+	beforeHome int
 }
 
 // coverFrom reads the sources with the highest unread IDs until enough results lie above them all.
@@ -41,7 +43,9 @@ func (s *scan) coverFrom(ctx context.Context, low, high posting.ID) coverage {
 		s.routes, p.allowance = nil, 1
 	}
 	p.skipHome(ctx)
-	p.expect(s.lanes)
+	if p.expect(s.lanes); len(s.lanes) > 0 {
+		p.beforeHome = min(len(p.sources)-1, fewLanes-1)
+	}
 	told := s.hints.get(s.home.Home).told
 	var patience <-chan time.Time
 	for !p.isFinished() && len(p.sources) <= maxSources && p.startReads(ctx) {
@@ -149,7 +153,7 @@ func (p *progress) startReads(ctx context.Context) bool {
 	if len(p.sources) == 0 {
 		return false
 	}
-	if _, proven := p.provenFloor(); proven && p.sources[0].shard.LaneBits > 0 {
+	if _, proven := p.provenFloor(); proven && (p.sources[0].shard.LaneBits > 0 || p.sources[0].first && !p.sources[0].reading) {
 		return p.running > 0 // another wave of lanes would not be waited for
 	}
 	results := p.pool.results(p.low)
@@ -176,7 +180,7 @@ func (p *progress) startReads(ctx context.Context) bool {
 		if p.running == maxReads || p.allowance == 0 || len(results) >= p.want && src.high.Compare(results[p.want-1].ID) < 0 && p.running > 0 {
 			break
 		}
-		if src.reading {
+		if src.reading || src.first && p.beforeHome > 0 {
 			continue
 		}
 		if running >= width && !p.joinsWave(src, results) || p.ration != nil && !p.ration() {
@@ -193,10 +197,10 @@ func (p *progress) startReads(ctx context.Context) bool {
 
 // take reports false if a shard could not be read.
 func (p *progress) take(got reading) bool {
-	p.running--
+	p.running, p.beforeHome = p.running-1, p.beforeHome-1
 	if got.from.first {
 		p.asked, p.answered = got.by.answered()
-		p.coverage.lanes, p.metBusy = got.handovers, got.by.refusals() > 0
+		p.metBusy = got.by.refusals() > 0
 	}
 	if !p.coverage.responded || got.from.first && got.usable() {
 		p.responders = got.responders

@@ -27,7 +27,7 @@ const (
 	// fewLanes are all read at once. Up to someLanes, a page is spread over half of them.
 	fewLanes, someLanes = 4, 16
 	// Of more, the first read are those whose turn was laneLag ago, because later posts are still on their way.
-	laneLag = 500 * time.Millisecond
+	laneLag = 350 * time.Millisecond
 )
 
 // scan reads one term, newest first, through its home and every shard that the home leads to.
@@ -47,7 +47,7 @@ type scan struct {
 	have []wire.Ref
 	// routes, if set, is a lookup of the home that is already under way.
 	routes <-chan overlay.Route
-	// hints, if set, is what contacts have said about the query's terms, and lanes are those that a relay found last time.
+	// hints, if set, is what contacts have said about the query's terms, and lanes are those that a relay has had notice of.
 	hints *hints
 	lanes []shard.Handover
 	// relays lets the first page come from relays. If some are given, only those are asked.
@@ -91,8 +91,6 @@ type coverage struct {
 	doubtful bool
 	// asOf is the time before which the posts that it vouches for were saved.
 	asOf time.Time
-	// lanes are those that the home showed.
-	lanes []shard.Handover
 	// relayed says that relays were asked.
 	relayed bool
 	marks   map[wire.Mark]bool
