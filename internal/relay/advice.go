@@ -24,6 +24,9 @@ const (
 	// liveAbove is the rate of posts that fills a page before any is due.
 	liveAbove = 14
 
+	// A contact that itself sees a query flareAbove times a second relays it for flareLasts, while the tree warms up.
+	flareAbove = 3
+	flareLasts = 1200 * time.Millisecond
 	// earlyCrowd is how many readers may go to a swamped home while its outline is being fetched.
 	earlyCrowd = 300
 
@@ -110,9 +113,10 @@ func (r *Relay) adviseReader(advice *wire.Advice, from transport.Peer, home ring
 	}
 	lanes := shard.Covering(r.Notices.Lanes(home), posting.OrderAt(r.Verifier.Now()))
 	if query != 0 {
-		r.heat.note(topic{home, query}, from.ID, relayedAbove/perSighting)
+		seen := r.heat.note(topic{home, query}, from.ID, relayedAbove/perSighting)
 		if searches := r.searchesFor(home, query); searches >= relayedAbove && r.adviseRelays(advice, home, reachFor(searches, view.Gap)) {
-			advice.Live = len(lanes) > 0 || r.heat.peek(topic{home: home})*contacts(view)/writePaths >= liveAbove
+			advice.Flare = seen.hotFor < flareLasts && seen.rate >= flareAbove && !r.placeAt(home).holder
+			advice.Live = !advice.Flare && (len(lanes) > 0 || r.heat.peek(topic{home: home})*contacts(view)/writePaths >= liveAbove)
 			if shielded = searches >= shieldedAbove; searches > crowd/3 {
 				return shielded // it is the query that the crowd has come for
 			}

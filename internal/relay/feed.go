@@ -53,7 +53,10 @@ func (f *feed) refresh() *relayPage {
 	case f.role == wire.AsContact:
 		order.Want, order.Slack = int(f.depth)/2, search.ExtraRefs
 		order.ForOne, order.Advised, order.Ration = true, true, f.rationForAReader()
-	case f.root:
+	case f.root || !f.refreshed && f.inFlare():
+		if !f.root && f.depth == search.UsualDepth {
+			order.Want = api.DefaultLimit // many contacts do this at once
+		}
 		order.Lanes = f.Notices.Lanes(f.home.Home)
 	default:
 		// It asks for the whole depth, and makes do with less rather than turn to the replicas.
@@ -85,6 +88,12 @@ func (f *feed) nextDepth() int {
 		return search.UsualPage
 	}
 	return int(f.depth)
+}
+
+// inFlare reports whether this peer is one of the nearest contacts, and has just stopped sending a query's readers
+// to the replicas. One read of its own is then less than it spares them, and is quicker than the tree.
+func (f *feed) inFlare() bool {
+	return f.distance <= flareRoots*f.Overlay.View().Gap && f.heat.flaring(topic{f.home.Home, wire.QueryOf(f.home, f.filter)})
 }
 
 // reuseLast spares a scan the records of the last page, and judges by it whether the next will prove itself.

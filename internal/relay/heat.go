@@ -97,3 +97,11 @@ func (s *sightings) rate(now time.Duration) float64 {
 	// The short estimate catches a flare, and is halved because it is noisy.
 	return max(rateOfLast(len(s.at)), rateOfLast(minSightings)/2)
 }
+
+// flaring reports whether a topic has only just become hot.
+func (h *heat) flaring(t topic) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s, ok := h.topics.Peek(t)
+	return ok && s.hotAt != 0 && time.Since(h.epoch)-s.hotSince < flareLasts
+}

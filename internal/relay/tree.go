@@ -16,6 +16,8 @@ import (
 // times nearer, so they form a tree that nobody builds, and that any peer can join by its place.
 const (
 	roots = 6
+	// In a flare, those within flareRoots members of the home read it once too. All its contacts would be more than it can answer.
+	flareRoots = 48
 	// A relay's parents lie between these parts of its own distance from the home.
 	nearestParent, furthestParent = 0.25, 0.6
 	// A relay's first page comes as if it were this much nearer, since a reader waits for each cold relay on the way.

@@ -35,8 +35,8 @@ type counsel struct {
 	// spare are the relays that have not been asked, best first, and quota is how many to ask before any fails.
 	spare []recommendation
 	quota int
-	// live says that a page is expected to prove itself.
-	live bool
+	// live says that a page is expected to prove itself, and flare that the query has only just become hot.
+	live, flare bool
 	// drawn is set once relays have been drawn from our own tables.
 	drawn bool
 	// cold counts the routes that advise no relays, and shields those that leave the replicas out. first is when the first came.
@@ -53,8 +53,8 @@ func (c *counsel) note(route overlay.Route, now time.Time, self transport.ID, wi
 		c.live = c.live || c.quota == 0 && advice.Live
 		c.shields += btoi(len(route.Peers) == 0)
 		c.spare = append(recommended(route.From.ID, wire.AsRelay, advice.Relays[:min(len(advice.Relays), RelaysAdvised)]), c.spare...)
-		if len(advice.Relays) > 0 {
-			c.quota = max(c.quota, min(c.quota+ring.Quorum, namedAtFirst))
+		if len(advice.Relays) > 0 || advice.Flare && !c.drawn {
+			c.quota = max(c.quota, min(c.quota+ring.Quorum, namedAtFirst-btoi(advice.Flare)))
 		} else if !c.drawn {
 			c.quota = max(c.quota, relaysAtFirst)
 		}
@@ -64,6 +64,14 @@ func (c *counsel) note(route overlay.Route, now time.Time, self transport.ID, wi
 		}
 	} else {
 		c.cold++
+	}
+	// The tree is still cold, so the contacts make up the quorum, even one that has yet to see the crowd.
+	if c.flare = c.flare || advice.Flare && advice.Relayed(); c.flare && !off["flare"] && (advice.Flare || !route.Local && !off["flarecontact"]) {
+		contact := recommendation{route.From, wire.AsContact, self}
+		if advice.Flare {
+			contact.role = wire.AsRelay
+		}
+		c.spare, c.quota = slices.Insert(c.spare, 0, contact), c.quota+1
 	}
 }
 

@@ -27,7 +27,7 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 // Indented lines are what the reader does, and the others what happens to it:
 //
 //	read TYPICAL [strained] [hot] [parents=LIST]   begins a read, on a link with that round trip
-//	AT route CONTACT [LIST] [relays=LIST] [reach] [live]
+//	AT route CONTACT [LIST] [relays=LIST] [reach] [live] [flare]
 //	AT routes                                      three contacts name the peers 1 to 7
 //	AT page LIST [empty] [doubt] [new] [mark] [more] [set=LIST]
 //	AT busy LIST, AT declines LIST, AT wait
@@ -122,7 +122,7 @@ func (p *player) play(line string, words []string) {
 			p.step(pageEvent{At: at, Route: &overlay.Route{From: contact, Peers: peersIn("1,2,3,4,5,6,7")}})
 		}
 	case "route":
-		advice := wire.Advice{Relays: p.list("relays"), Reach: uint16(btoi(p.has("reach"))), Live: p.has("live")}
+		advice := wire.Advice{Relays: p.list("relays"), Reach: uint16(btoi(p.has("reach"))), Live: p.has("live"), Flare: p.has("flare")}
 		p.step(pageEvent{At: at, Route: &overlay.Route{From: peersIn(words[2])[0], Peers: peersIn(p.words[3]), Note: wire.EncodeNote(advice)}})
 	default:
 		for _, peer := range peersIn(words[2]) {

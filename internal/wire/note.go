@@ -24,6 +24,8 @@ type Advice struct {
 	// of the ring. None is named when there are so many that every reader knows enough.
 	Relays []transport.Peer `cbor:"2,keyasint,omitzero"`
 	Reach  uint16           `cbor:"3,keyasint,omitzero"`
+	// Flare says that the query has only just become hot, so that the contact relays it too.
+	Flare bool `cbor:"4,keyasint,omitzero"`
 	// Live says that posts come so fast that any one relay's page will probably prove itself.
 	Live bool `cbor:"5,keyasint,omitzero"`
 	// Crowded says that the term's shard has more readers than it should, whatever they ask, and Crowd how many a second.

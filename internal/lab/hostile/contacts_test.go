@@ -40,9 +40,9 @@ func liesForTwo() []routeLie {
 			all := c.accomplices(c.request.Pos, 1)
 			reply.Peers, advice.Relays = nil, []transport.Peer{c.self, all[len(all)-1-slices.Index(all, c.self)%2]}
 		}},
-		{"one relay each", func(c lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
+		{"a flare", func(c lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
 			all := c.accomplices(c.request.Pos, 1)
-			reply.Peers, advice.Relays = nil, []transport.Peer{all[len(all)-1-slices.Index(all, c.self)%2]}
+			reply.Peers, advice.Flare, advice.Relays = nil, true, []transport.Peer{all[len(all)-1-slices.Index(all, c.self)%2]}
 		}},
 	}
 }

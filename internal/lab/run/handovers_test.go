@@ -103,3 +103,19 @@ func TestUntidyEventsKeepEveryPromise(t *testing.T) {
 		})
 	}
 }
+
+// Each contact sees nearly as few of these writers as at full size, so it could not learn of the lanes in time by itself.
+func TestAFlareIsSavedAsItComes(t *testing.T) {
+	t.Parallel()
+	s := small(t, "flare", "peers=250", "for=2s", "load=0.2", "surges=flare1 0s 2s 20 700", "audit-posts=10", "audit-searches=5")
+	record := mustPass(t, s)
+	late := 0
+	for _, p := range record.Publishes {
+		if p.Receipt.State != history.Saved || p.End-p.Due > time.Second {
+			late++
+		}
+	}
+	if len(record.Publishes) < 1300 || late*20 > len(record.Publishes) {
+		t.Errorf("%d of %d posts were not saved within a second", late, len(record.Publishes))
+	}
+}
