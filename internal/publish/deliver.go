@@ -117,7 +117,7 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *tick
 
 // isThrifty reports whether a record's first tries should spare bytes rather than time.
 func (j *job) isThrifty(deliveries []*delivery, record *posting.Record) bool {
-	return j.follows() || j.Endpoint.Strain(transport.Publish) > transport.StrainedAbove || !j.Endpoint.AffordsPosting(len(deliveries)*writeCost(record, false))
+	return j.follows() || j.Endpoint.Strained() || !j.Endpoint.AffordsPosting(len(deliveries)*writeCost(record, false))
 }
 
 // isNews reports whether this is the first try at a hashtag of a post that has just been written. That neither yields to

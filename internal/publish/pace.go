@@ -6,24 +6,22 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// A write can wait and a search cannot. Once the network is strained, a peer's rounds a second halve with each further
+// A write can wait and a search cannot. From a strain of yieldAbove, a peer's rounds a second halve with each further
 // halvingStrain, from yieldRounds down to leastRounds. The last is over a usual member's rate, and
 // usualRounds go at once, so peers that feign strain slow only heavy writers.
 const (
-	halvingStrain                         = 0.03
+	yieldAbove, halvingStrain             = 0.2, 0.03
 	yieldRounds, leastRounds, usualRounds = 16, 0.3, 32
 )
 
 // roundsAt returns the rounds that may begin in a second.
 func roundsAt(strain float64) rate.Limit {
-	if strain <= transport.StrainedAbove {
+	if strain <= yieldAbove {
 		return rate.Inf
 	}
-	return rate.Limit(max(yieldRounds*math.Exp2((transport.StrainedAbove-strain)/halvingStrain), leastRounds))
+	return rate.Limit(max(yieldRounds*math.Exp2((yieldAbove-strain)/halvingStrain), leastRounds))
 }
 
 // awaitTurn returns when a round of some bytes may begin, after those that have waited longer. Only the first
@@ -33,7 +31,7 @@ func (p *Publisher) awaitTurn(ctx context.Context, since time.Time, bytes int) b
 		return false
 	}
 	defer p.paying.leave()
-	if limit := roundsAt(max(p.Endpoint.Strain(transport.Search), p.Endpoint.Strain(transport.Publish))); limit != rate.Inf {
+	if limit := roundsAt(p.Endpoint.Strain()); limit != rate.Inf {
 		if p.yielding.SetLimit(limit); p.yielding.Wait(ctx) != nil {
 			return false
 		}

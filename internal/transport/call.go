@@ -225,14 +225,15 @@ func (e *Endpoint) receiveAnswer(p packet) {
 // learn takes from an answer what later calls can use.
 func (e *Endpoint) learn(c *call, f *frame) {
 	now := e.now()
-	if !c.weighed && !c.habitual {
+	// Upkeep and repair go to neighbours, who are no sample of the network.
+	if !c.weighed && !c.habitual && (c.class == Search || c.class == Publish) {
 		c.weighed = true
-		e.strain[c.class].note(now, f.has(flagStrained))
+		e.strain.note(now, f.has(flagStrained))
 	}
 	e.versions.answeredAt = now
 	e.keepForwarding(c)
 	current := e.sessions.answered(c.peer, now)
-	if current.shortUntil = 0; f.has(flagStrained | flagNoSpare) {
+	if current.shortUntil = 0; f.has(flagStrained) {
 		current.shortUntil = now + shortFor
 	}
 	if f.has(flagTimely) && !c.measured {

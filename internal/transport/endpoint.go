@@ -99,7 +99,7 @@ type Endpoint struct {
 	exchanges    exchangeTable
 	tokens       tokenMint
 	outflow      outflow
-	strain       [NumClasses]strain
+	strain       strain
 	work         workLimiter
 	destinations destinations
 	strangerAt   time.Duration // when a request last came from an address that we had not sent to

@@ -56,8 +56,7 @@ const (
 
 	flagBits = iota
 
-	flagStrained = flagWantToken // to a caller: the share of the server's upload that this came from is short
-	flagNoSpare  = flagAgain     // to a caller: the server's shares want all of its upload
+	flagStrained = flagWantToken // to a caller: the server is short of upload
 	flagNoParity = flagTimely    // request: a Search reply needs no parity piece
 )
 

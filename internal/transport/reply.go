@@ -144,11 +144,8 @@ func (e *Endpoint) stamp(x *exchange, f *frame) {
 	if f.has(flagToken) {
 		f.setToken(e.tokens.issue(Peer{ID: x.key.sender, Addr: x.addr}, now))
 	}
-	if e.outflow.Short(now, x.work.Share) {
+	if e.outflow.Strained(now) {
 		f.flags |= flagStrained
-	}
-	if !e.outflow.HasSpare(now) {
-		f.flags |= flagNoSpare
 	}
 	if x.startedAt != 0 && now-x.startedAt <= timelyHandler {
 		f.flags |= flagTimely

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// StrainedAbove is more strain than hostile peers can feign.
-	StrainedAbove = 0.12
+	// strainedAbove is more strain than hostile peers can feign.
+	strainedAbove = 0.12
 	// strainMemory is about how many answers are remembered.
 	strainMemory = 128
 	// While no answers come, what the last ones showed fades.
@@ -41,13 +41,13 @@ func (e *Endpoint) Short(id ID) bool {
 	return s != nil && e.now() < s.shortUntil
 }
 
-// Strain returns the share of recent answers to a class of calls that came from peers short of upload for them.
-func (e *Endpoint) Strain(class Class) float64 {
+// Strain returns the share of recent answers that came from peers short of upload.
+func (e *Endpoint) Strain() float64 {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.strain[class].at(e.now())
+	return e.strain.at(e.now())
 }
 
-// Strained reports whether many peers are short of upload for searches, so that those should spend time to save bytes.
+// Strained reports whether many peers are short of upload, so that requests should spend time to save bytes.
 // It warns before they have to turn requests away, which costs bytes too.
-func (e *Endpoint) Strained() bool { return e.Strain(Search) > StrainedAbove }
+func (e *Endpoint) Strained() bool { return e.Strain() > strainedAbove }

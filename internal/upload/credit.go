@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// pooled is a further burst for whichever share comes first.
-	pooled = 550 * ms
+	pooled = 350 * ms
 	// mostBorrowed is how far a peer's own searches may run ahead of the budget. Half of the budget goes to repay
 	// that, so that the rest is never held up by the ceiling.
 	mostBorrowed = 5 * time.Second
@@ -17,7 +17,7 @@ type credit struct {
 	at             time.Duration
 	pool, borrowed float64
 	// spent is how far each share is from full. A message is paid for whole, so it can be more than the share holds.
-	spent [NumShares]float64
+	spent [len(terms)]float64
 }
 
 func newCredit(bytesPerSecond float64) credit {
@@ -59,12 +59,21 @@ func (c *credit) depth(s Share) float64 {
 }
 
 // left is negative while a share is in debt.
-func (c *credit) left(s Share) float64 { return c.pool + c.depth(s) - c.spent[s] }
+func (c *credit) left(s Share) float64 { return c.pool + c.reserveFor(s) + c.depth(s) - c.spent[s] }
+
+func (c *credit) reserveFor(s Share) float64 {
+	if terms[s].canWait {
+		return 0
+	}
+	return c.depth(reserve) - c.spent[reserve]
+}
 
 func (c *credit) spend(s Share, bytes float64) {
 	fromPool := min(bytes, c.pool)
+	fromReserve := min(bytes-fromPool, c.reserveFor(s))
 	c.pool -= fromPool
-	c.spent[s] += bytes - fromPool
+	c.spent[reserve] += fromReserve
+	c.spent[s] += bytes - fromPool - fromReserve
 }
 
 // borrow reports whether bytes can be had ahead of the budget, and takes them.

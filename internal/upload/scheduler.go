@@ -176,10 +176,11 @@ func (s *Scheduler[T]) Short(now time.Duration, share Share) bool {
 	return !s.Affords(now, share, int(s.shortBelow(share))) || !s.unlimited && s.ceiling.wait(now, share) > 0
 }
 
-// HasSpare reports whether the shares leave any of the budget. If not, work that other peers can do should go to them.
-func (s *Scheduler[T]) HasSpare(now time.Duration) bool {
+// Strained reports whether answering takes most of the budget. That is before any answer is turned away, so callers
+// who then spare bytes, or go elsewhere, waste none. No backlog of work that can wait brings it about.
+func (s *Scheduler[T]) Strained(now time.Duration) bool {
 	s.advance(now)
-	return s.unlimited || s.credit.pool > 0
+	return !s.unlimited && (s.credit.spent[reserve] > s.credit.depth(reserve)/2 || s.ceiling.wait(now, Pages) > 0)
 }
 
 func (s *Scheduler[T]) shortBelow(share Share) float64 { return s.credit.depth(share) / 2 }

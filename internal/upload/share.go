@@ -20,28 +20,33 @@ const (
 	Spare                  // copies that no set waits for
 	Signals                // refusals, word of progress, and answers to strangers
 	NumShares = iota
+
+	// reserve is filled like a share, and spent by all those that cannot wait.
+	reserve = Share(NumShares)
 )
 
 // terms are what a share is promised. Those that are short divide the budget by their weights.
-var terms = [NumShares]struct {
+var terms = [NumShares + 1]struct {
 	weight float64
 	// burst is what it can send at once whatever the others have done, as time at the budget's rate.
 	burst time.Duration
-	// overdraft is how far its answers may run into debt, because a lease or work already done depends on them.
+	// overdraft is how far it may run into debt, because a lease, a crowd or work already done depends on it.
 	overdraft time.Duration
+	canWait   bool
 }{
-	Upkeep:   {15, 100 * ms, 200 * ms},
-	Asking:   {15, 200 * ms, 0},
-	Pages:    {20, 300 * ms, 0},
-	Crowds:   {7, 100 * ms, 0},
-	Relaying: {7, 120 * ms, 300 * ms},
-	Posting:  {8, 100 * ms, 0},
-	Guiding:  {6, 70 * ms, 0},
-	Storing:  {10, 100 * ms, 300 * ms},
-	Vital:    {4, 20 * ms, 0},
-	Needed:   {2, 10 * ms, 0},
-	Spare:    {1, 10 * ms, 0},
-	Signals:  {5, 20 * ms, 0},
+	Upkeep:   {weight: 20, burst: 100 * ms, overdraft: 200 * ms},
+	Asking:   {weight: 15, burst: 150 * ms},
+	Pages:    {weight: 24, burst: 250 * ms},
+	Crowds:   {weight: 12, burst: 100 * ms},
+	Relaying: {weight: 8, burst: 50 * ms, overdraft: 300 * ms},
+	Posting:  {weight: 12, burst: 350 * ms, canWait: true},
+	Guiding:  {weight: 5, burst: 50 * ms},
+	Storing:  {weight: 14, burst: 100 * ms, overdraft: 300 * ms},
+	Vital:    {weight: 4, burst: 20 * ms},
+	Needed:   {weight: 2, burst: 10 * ms, canWait: true},
+	Spare:    {weight: 1, burst: 10 * ms, canWait: true},
+	Signals:  {weight: 5, burst: 30 * ms},
+	reserve:  {weight: 15, burst: 400 * ms},
 }
 
 const ms = time.Millisecond
