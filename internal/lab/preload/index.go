@@ -82,10 +82,12 @@ func (x *Index) Sign(step func() error) error {
 	}
 	return Parallel(len(x.parts), func(i int) error {
 		p := &x.parts[i]
-		x.yieldPart(p, func(key, value []byte) bool {
-			p.bytes += len(key) + len(value)
-			return true
-		})
+		_, p.naming = (&shard.Entry{Shard: p.shard}).Encode()
+		p.naming = slices.Clone(p.naming)
+		p.bytes = (len(p.records) + len(p.handovers)) * (len(shard.Key{}) + len(p.naming))
+		for _, i := range p.records {
+			p.bytes += len(x.records[i].atHome) - 1
+		}
 		return nil
 	})
 }
@@ -107,27 +109,30 @@ func (x *Index) partsOn(arc ring.Arc) iter.Seq[*part] {
 // Entries yields the keys and values on an arc, in rising order of key. It reuses their memory.
 func (x *Index) Entries(arc ring.Arc) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
+		var room []byte
 		for p := range x.partsOn(arc) {
-			if !x.yieldPart(p, yield) {
+			if !x.yieldPart(p, &room, yield) {
 				return
 			}
 		}
 	}
 }
 
-func (x *Index) yieldPart(p *part, yield func(key, value []byte) bool) bool {
-	// Away from home, a value starts by naming its shard. Putting that in front spares splitting the post into terms again.
-	key, naming := (&shard.Entry{Shard: p.shard}).Encode()
-	var value []byte
+// yieldPart builds each entry in room.
+func (x *Index) yieldPart(p *part, room *[]byte, yield func(key, value []byte) bool) bool {
+	entry := func(id posting.ID, atHome shard.Value) bool {
+		key := shard.KeyAt(p.position, id)
+		*room = append(append(append((*room)[:0], key[:]...), p.naming...), atHome[1:]...)
+		(*room)[len(key)] |= atHome[0]
+		return yield((*room)[:len(key)], (*room)[len(key):])
+	}
 	for _, i := range p.records {
-		r := &x.records[i]
-		key, value = shard.KeyAt(p.position, r.id), append(append(value[:0], naming...), r.atHome[1:]...)
-		if value[0] |= r.atHome[0]; !yield(key[:], value) {
+		if r := &x.records[i]; !entry(r.id, r.atHome) {
 			return false
 		}
 	}
 	for _, h := range p.handovers {
-		if key, value = (&shard.Entry{Shard: p.shard, Handover: h}).Encode(); !yield(key[:], value) {
+		if !entry(shard.HandoverID(h), shard.Value{0}) {
 			return false
 		}
 	}

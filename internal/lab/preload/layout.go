@@ -19,7 +19,9 @@ type part struct {
 	shard     shard.Shard
 	records   []int32 // in the order of their IDs
 	handovers []shard.Handover
-	bytes     int // of its keys and values, once the records are signed
+	// Away from home, a value starts by naming its shard. Putting that in front spares splitting the post into terms again.
+	naming shard.Value
+	bytes  int // of its keys and values. Sign sets both.
 }
 
 // layout finds the shards at the wanted positions. It must visit every term, since a range that a long

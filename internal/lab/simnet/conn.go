@@ -24,7 +24,7 @@ const (
 type Conn struct {
 	host   *Host
 	timer  *time.Timer
-	ticked chan struct{} // takes the timer's place for packets, if the network ticks
+	ticked chan struct{} // if the network ticks, the reader waits on this alone, and the timer feeds it
 
 	// Guarded by host.mu.
 	inbox    inbox
@@ -49,7 +49,12 @@ type packet struct {
 }
 
 func newConn(h *Host) *Conn {
-	c := &Conn{host: h, timer: time.NewTimer(time.Hour), ticked: make(chan struct{}, 1), wakeAt: never, deadline: never}
+	c := &Conn{host: h, ticked: make(chan struct{}, 1), wakeAt: never, deadline: never}
+	if h.net.ticks == nil {
+		c.timer = time.NewTimer(time.Hour)
+	} else {
+		c.timer = time.AfterFunc(time.Hour, c.tick)
+	}
 	c.timer.Stop()
 	return c
 }
@@ -115,12 +120,13 @@ func (c *Conn) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error) {
 		}
 		c.wakeBy(c.deadline, now)
 		h.mu.Unlock()
-		select {
-		case <-c.timer.C:
-			h.mu.Lock()
+		if h.net.ticks == nil {
+			<-c.timer.C
+		} else {
+			<-c.ticked
+		}
+		if h.mu.Lock(); c.wakeAt != never && c.wakeAt <= h.net.now() {
 			c.wakeAt = never
-		case <-c.ticked:
-			h.mu.Lock()
 		}
 	}
 }
