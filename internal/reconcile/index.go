@@ -120,6 +120,8 @@ func prune(n *node, grain uint64) int {
 	return 1 + prune(n.halves[0], grain) + prune(n.halves[1], grain)
 }
 
+var builders = sync.Pool{New: func() any { return new(builder) }}
+
 // read brings the cache up to date with every Touch so far, and runs f on it.
 func (x *Index) read(f func(*reading)) error {
 	x.mu.Lock()
@@ -134,7 +136,9 @@ func (x *Index) read(f func(*reading)) error {
 	for i := range touches {
 		x.invalidate(&touches[i])
 	}
-	r := &reading{Index: x}
+	b, _ := builders.Get().(*builder)
+	defer builders.Put(b)
+	r := &reading{Index: x, builder: b}
 	root := r.refresh(x.root, prefix{})
 	if r.err != nil {
 		return r.err

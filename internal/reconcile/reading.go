@@ -13,7 +13,7 @@ type reading struct {
 	*Index
 	scanned int // Items read from the set.
 	err     error
-	builder builder // Kept for its buffers.
+	builder *builder // Kept for its buffers.
 }
 
 func (r *reading) scan(s span, f func(*Item) bool) {
@@ -42,7 +42,7 @@ func (r *reading) items(s span, limit int) (items []Item) {
 func (r *reading) build(s span) *node { return r.feed(s).finish() }
 
 func (r *reading) feed(s span) *builder {
-	b := &r.builder
+	b := r.builder
 	*b = builder{stack: b.stack[:0], loose: b.loose[:0]}
 	r.scan(s, func(it *Item) bool {
 		r.err = b.add(it)
