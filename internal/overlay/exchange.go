@@ -264,6 +264,9 @@ func (o *Overlay) compare(p transport.Peer, f fetch, req Exchange, rep ExchangeR
 // witness notes whether a partner holds an entry. One that two successive partners lack has an
 // eviction that we missed, or was never real. A near one must fail our own probes too.
 func (o *Overlay) witness(e *entry, partner transport.Peer, holds bool) {
+	if holds && e.lackedBy == 0 {
+		return
+	}
 	if !o.isNear(e.pos) && distance(o.cfg.Rules.Position(partner), e.pos) > distance(o.self.Pos, e.pos) {
 		return // it knows no better than we do
 	}

@@ -62,8 +62,8 @@ func (d direction) to(pos, other ring.Position) uint64 {
 
 // entry is a record in a table.
 type entry struct {
+	pos ring.Position
 	Record
-	pos      ring.Position
 	votes    []Vote
 	since    time.Duration // when it was admitted or, if gone, evicted; 0 if it came with the table
 	greeted  uint64        // the incarnation of ours that we last introduced to it
