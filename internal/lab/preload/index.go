@@ -126,9 +126,12 @@ func (x *Index) yieldPart(p *part, room *[]byte, yield func(key, value []byte) b
 		(*room)[len(key)] |= atHome[0]
 		return yield((*room)[:len(key)], (*room)[len(key):])
 	}
-	for _, i := range p.records {
-		if r := &x.records[i]; !entry(r.id, r.atHome) {
-			return false
+	for batch := range slices.Chunk(p.records, 32) {
+		x.prefetch(batch)
+		for _, i := range batch {
+			if r := &x.records[i]; !entry(r.id, r.atHome) {
+				return false
+			}
 		}
 	}
 	for _, h := range p.handovers {
@@ -137,6 +140,18 @@ func (x *Index) yieldPart(p *part, room *[]byte, yield func(key, value []byte) b
 		}
 	}
 	return true
+}
+
+// prefetch reads records that lie all over memory, in a loop short enough for the misses to overlap.
+func (x *Index) prefetch(records []int32) {
+	const cacheLine = 64
+	var sum byte
+	for _, i := range records {
+		for at, value := 0, x.records[i].atHome; at < len(value); at += cacheLine {
+			sum += value[at]
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // stretch is the positions from one to another, both included.
