@@ -63,7 +63,7 @@ func New(config Config) (*Fleet, error) {
 		f.Net, f.shared = simnet.NewTicking(s.Seed, s.PacketTick()), &sharedCrypto{}
 	case scenario.Packed:
 		var err error
-		f.Net, err = simnet.NewSockets(s.Seed, simnet.Layout{Hosts: len(config.Plan.Peers), Machines: config.Hosts, Machine: config.Machine}, s.PacketTick())
+		f.Net, err = simnet.NewSockets(s.Seed, simnet.Layout{Hosts: len(config.Plan.Peers), Machines: config.Hosts, Machine: config.Machine})
 		if err != nil {
 			return nil, err
 		}

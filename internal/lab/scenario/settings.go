@@ -122,7 +122,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.StringVar(&s.Posts, "posts", s.Posts, "JSON lines with a text field, gzipped or not; empty makes up posts")
 
 	f.Var(choice{&s.Mode, []string{Virtual, Packed, Process}}, "mode", "how the peers run: virtual, packed or process")
-	f.Var(span{&s.Tick}, "tick", "from 200 peers in one process on, packets are read at multiples of this, so that peers wake together; 0s is exact")
+	f.Var(span{&s.Tick}, "tick", "in virtual time and from 200 peers on, packets are read at multiples of this, so that peers run in parallel; 0s is exact")
 	f.Var(choice{&s.Disks, []string{MemoryDisks, FileDisks}}, "disks", "the stores of packed peers: memory or files")
 	f.Var(choice{&s.Start, []string{PreparedStart, JoinStart}}, "start", "prepared tables and stores, or the real join protocol: prepared or join")
 	f.Var(toggle{&s.Cold}, "cold", "reuse sessions, address proofs and a peer's own table no more often than among 400,000 peers")

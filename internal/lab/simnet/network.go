@@ -35,8 +35,8 @@ func New(seed uint64) *Network {
 	return &Network{seed: seed, start: time.Now(), hosts: map[netip.AddrPort]*Host{}}
 }
 
-// NewTicking is New for a large network: a reader wakes for a packet at the next multiple of tick. Links keep exact time.
-// In virtual time only what happens at the same instant runs in parallel, and in real time it shares a wake-up.
+// NewTicking is New for a large network in virtual time, where only what happens at the same instant
+// runs in parallel: a reader wakes for a packet at the next multiple of tick. Links keep exact time.
 func NewTicking(seed uint64, tick time.Duration) *Network {
 	n := New(seed)
 	if tick > 0 {
@@ -46,8 +46,8 @@ func NewTicking(seed uint64, tick time.Duration) *Network {
 }
 
 // NewSockets returns one machine's part of a network that carries packets over UDP sockets.
-func NewSockets(seed uint64, layout Layout, tick time.Duration) (n *Network, err error) {
-	n = NewTicking(seed, tick)
+func NewSockets(seed uint64, layout Layout) (n *Network, err error) {
+	n = New(seed)
 	n.trunks, err = openTrunks(n, layout)
 	return n, err
 }

@@ -185,7 +185,7 @@ func TestSocketsJoinSeparateNetworks(t *testing.T) {
 	}
 	var conns [2]*Conn
 	for layout.Machine = range conns {
-		n, err := NewSockets(1, layout, 0)
+		n, err := NewSockets(1, layout)
 		if err != nil {
 			t.Fatal(err)
 		}
