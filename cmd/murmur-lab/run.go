@@ -216,6 +216,9 @@ func (o *runOptions) makeFolders(config *run.Config) (err error) {
 	return os.MkdirAll(config.Dir, 0o700)
 }
 
+// heapAPeer is enough for a packed peer with a full store, and its garbage.
+const heapAPeer = 48 << 20
+
 // perform does the run, and returns the path of its history.
 func (o *runOptions) perform(ctx context.Context, config run.Config, progress io.Writer) (path string, err error) {
 	history, err := o.createHistory(o.out, &config)
@@ -248,6 +251,9 @@ func (o *runOptions) perform(ctx context.Context, config run.Config, progress io
 		}
 		defer heap.Close()
 		config.HeapProfile = heap
+	}
+	if config.Settings.Mode == scenario.Packed {
+		useHugePages(int64(config.Settings.Peers/max(1, len(config.Hosts))) * heapAPeer)
 	}
 	isVirtual := config.Settings.Mode == scenario.Virtual
 	defer showProgress(progress, config.Progress, isVirtual)()

@@ -42,7 +42,7 @@ func NewRun(entries iter.Seq2[[]byte, []byte]) (*Run, error) {
 // NewSizedRun is NewRun for so many entries, with so many bytes in their keys and values. It keeps every
 // value, and is many times quicker.
 func NewSizedRun(entries iter.Seq2[[]byte, []byte], count, size int) (*Run, error) {
-	r := &Run{data: inHugePages[byte](size), slots: inHugePages[slot](count)}
+	r := &Run{data: make([]byte, 0, size), slots: make([]slot, 0, count)}
 	return r, r.fill(entries, r.add)
 }
 
