@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,7 +42,6 @@ func (p *tab) openKeyFile(content []byte) {
 func liveAsAnAppsKey(t *testing.T, page *tab, own, other api.Peer, parent string) {
 	public, secret, _ := ed25519.GenerateKey(nil) // it never fails
 	key, file := hex.EncodeToString(public), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(secret))})
-	identities := len(must(own.Identities(t.Context())))
 
 	page.click("#open-profile")
 	page.openKeyFile([]byte("not a key"))
@@ -92,6 +92,10 @@ func liveAsAnAppsKey(t *testing.T, page *tab, own, other api.Peer, parent string
 	page.click("#confirm")
 	page.counts("#results li", 1)
 
+	if slices.ContainsFunc(must(own.Identities(t.Context())), func(held api.Identity) bool { return held.Key == key }) {
+		t.Error("the peer holds the key")
+	}
+
 	page.leaveBy("all your posts")
 	page.leaveBy("your profile")
 	page.leaveBy("the key from this tab")
@@ -100,9 +104,6 @@ func liveAsAnAppsKey(t *testing.T, page *tab, own, other api.Peer, parent string
 	}
 	if left := must(other.Profile(t.Context(), key)).Results; len(left) > 0 {
 		t.Errorf("the profile is left: %+v", left)
-	}
-	if now := must(own.Identities(t.Context())); len(now) != identities {
-		t.Errorf("the peer has gained an identity: %+v", now)
 	}
 }
 

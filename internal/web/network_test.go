@@ -160,6 +160,15 @@ func TestOnRealPeers(t *testing.T) {
 		page.sees("#summary.warn", "lang:")
 	})
 
+	step("among authors", func(_ *testing.T, page *tab) {
+		page.fill("#query", "ferries from:@harbourwatch NOT cancelled")
+		page.sees("#results .text", "Ferries run again")
+		page.until(`!document.querySelector("#results").textContent.includes("cancelled")`)
+		page.holds(`location.hash = new URLSearchParams({posts: Array.from({length: 300}, (_, i) => "from:" + String(i).padStart(64, "a")).join(" ") + " from:@harbourwatch"})`)
+		page.sees("#shards", "and 297 more")
+		page.sees("#results .text", "Flat calm this morning")
+	})
+
 	step("leave", func(t *testing.T, page *tab) {
 		own := network.Peers[0].Client()
 		_, err := own.CreateIdentity(t.Context(), "visitor", "")
