@@ -38,8 +38,37 @@ The reader's uplink is the limit. More at once only queues there, which makes re
 Each author is first asked for one post, and only those above the twentieth are asked again. At first that waited for all 300. In the storm
 one is often missing, and 15 of 46 answers lacked a due post. Going on without the slowest tenth made that 9.
 
-## What is not solved
+## The floor
 
-With no word, or a very common one, the search costs 2 kB of upload an author. Asking only the peers that hold several authors once would
-make it cheap in a small network and change nothing in a large one, so it was not built. A cache cannot help while every answer must hold
-all posts of 10 s ago. It would take followers' inboxes, written to at every post.
+Among 400,000 peers, 300 authors have 300 different sets of replicas. An answer that is not partial needs three of each: 900 requests, and 600 lookups
+for a reader who knows none of them. At an estimated 110 bytes a sealed request, that is 165 kB of upload, or 100 kB without lookups. At 5 Mbit/s and with
+the round trips, that is about 430 or 250 ms, and twenty to thirty times the upload of a search for a word. No way of reading authors' shards meets "about a search's cost".
+
+| Another index | Why not |
+|---|---|
+| A shard for each group of authors | 300 authors touch nearly every group, unless there are hundreds. Four groups would each take 1,250 posts a second. |
+| An inbox for each follower | A post with 300 followers would go to 315 shards, not 15, and everybody's follows would be public. |
+| A cache | Every answer must hold all posts of 10 s ago. |
+| One request to each peer that holds several authors | It is cheap in a small network, and changes nothing in a large one. |
+
+None of those was built.
+
+## The second design: remember, and say less
+
+The first design treats each search as the first. But a member's follows hardly change, so the reader now keeps the routes that led to a whole page,
+and no longer tells an author's own shard who the author is. For 300 authors alone, with five searches in a row:
+
+| Each change by itself | Median wait | The reader sends | All send |
+|---|--:|--:|--:|
+| The first design | 1,294 ms | 600 kB | 1,204 kB |
+| No key in the filter | 1,075 ms | 431 kB | 1,018 kB |
+| Remembered routes | 863 ms | 471 kB | 770 kB |
+| Later authors asked only for what could still get on the page | 1,158 ms | 611 kB | 1,148 kB |
+
+The first two are kept (7003310). A first search then takes 987 ms and 426 kB of upload, and the next ones 728 ms and 337 kB. On top of them the third gained 5% of the
+wait and cost 5% more upload, which is what is short, so it was dropped without being committed. In the storm, on one seed, the median went from 1,445 to 1,081 ms.
+
+At first a late remembered set was joined by a fresh lookup in the same round. A contact must not count twice, so its new word was thrown away, and in a
+network that had grown fivefold one run in eight was partial. Now the reader starts the author afresh.
+
+Both designs miss the target. What is left above the floor is five requests an author where three would do, at about 220 bytes each.

@@ -24,6 +24,9 @@ const (
 	few = 16
 	// probing finds out whether more would end in time.
 	probing = 1.1
+	// After a stall the rate is nothing, and probing would take long to regain it. So the best rate within about
+	// longMemory is always on offer. The bound on those under way holds it back for as long as the stall lasts.
+	longMemory = 30 * time.Second
 	// most bounds the memory of searches, and is the burst that a peer takes without knowing that it can.
 	most = 256
 )
@@ -31,10 +34,10 @@ const (
 // Turnstile is ready to use as it is. It is not safe for concurrent use, and its times must not go back.
 type Turnstile struct {
 	underWay int
-	// rate is the searches a second that end in time, and tickets are the admissions that it has earned, both as of now.
-	rate, tickets float64
-	now           time.Time
-	waryUntil     time.Time
+	// rate is the searches a second that end in time, best its fading peak, and tickets the admissions that they have earned, all as of now.
+	rate, best, tickets float64
+	now                 time.Time
+	waryUntil           time.Time
 }
 
 // Enter reports whether a search may begin. One that does must Leave.
@@ -68,7 +71,8 @@ func (t *Turnstile) Leave(began, now time.Time) {
 func (t *Turnstile) advance(now time.Time) {
 	passed := now.Sub(t.now).Seconds()
 	t.now, t.rate = now, t.rate*math.Exp(-passed/memory.Seconds())
-	t.tickets = min(t.tickets+passed*(probing*t.rate+few), float64(t.room()))
+	t.best = max(t.rate, t.best*math.Exp(-passed/longMemory.Seconds()))
+	t.tickets = min(t.tickets+passed*max(probing*t.rate+few, t.best), float64(t.room()))
 }
 
 // room is the number of searches under way that, by Little's law, wait for as long as is aimed at.

@@ -128,6 +128,17 @@ func TestASlowLinkIsNoOverload(t *testing.T) {
 	}
 }
 
+func TestTheRateIsBackSoonAfterAStall(t *testing.T) {
+	p := &sharedPeer{capacity: 200, alone: 10 * time.Millisecond, now: start}
+	p.offer(600, 20)
+	p.capacity = 0
+	p.offer(600, 6)
+	p.capacity = 200
+	if whole, _ := p.offer(600, 3); whole < 3*200*7/10 {
+		t.Errorf("%d whole answers in 3 s", whole)
+	}
+}
+
 func TestACutIsNoOverload(t *testing.T) {
 	p := &sharedPeer{capacity: 0, alone: time.Millisecond, now: start}
 	if whole, refused := p.offer(75, 30); whole+refused > 0 {
