@@ -32,6 +32,8 @@
 #define PROPOSAL_UNHEARD 19
 #define CONFIRM_OPENS    20
 #define POLLS_SINCE_PROPOSAL 21
+#define PRECEDENT_LEASED 22
+#define LEASES_RIPEN     23
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -61,6 +63,9 @@
 #endif
 #ifndef PROPOSALS
 #define PROPOSALS 0 /* 0, or 1 to let a change of view be a proposal */
+#endif
+#ifndef COMPELS
+#define COMPELS 0   /* a mask of the peers of which a precedent may compel one */
 #endif
 #ifndef CUTS
 #define CUTS 0      /* 0 or 1 */
@@ -92,6 +97,7 @@ typedef Polls {
 	Peer report[PEERS];
 	byte owner; /* a mask of one peer, or 0 when unused */
 	byte heard;
+	bit ripe;   /* the keeper was ripe before the oldest poll began */
 	bit due     /* the post was saved before the oldest poll began */
 }
 
@@ -105,6 +111,9 @@ byte changes, restarts, drops;
 byte cutOff;  /* peers on the small side that have not rejoined */
 byte lapsed;  /* those of them whose wide-network lease has run out */
 byte evicted; /* those of them that a forced set has left out */
+byte keeper;  /* a mask of the peer that has kept the post without acknowledging it */
+bit ripe;     /* its reports without the post have expired */
+byte leasedSinceRipe;
 bit wasCut;
 bit founded;
 
@@ -125,7 +134,7 @@ inline erase(slot) {
 
 inline forgetPolls(box) {
 	for (i : 0 .. PEERS - 1) { erase(polls[box].report[i]) }
-	polls[box].owner = 0; polls[box].heard = 0; polls[box].due = 0
+	polls[box].owner = 0; polls[box].heard = 0; polls[box].due = 0; polls[box].ripe = 0
 }
 
 inline forgetMyPolls() {
@@ -139,7 +148,7 @@ inline forgetMyPolls() {
 
 inline poll(box, q) {
 	if
-	:: polls[box].heard == 0 -> polls[box].owner = one(_pid); polls[box].due = saved
+	:: polls[box].heard == 0 -> polls[box].owner = one(_pid); polls[box].due = saved; polls[box].ripe = ripe
 	:: else
 	fi;
 	polls[box].heard = polls[box].heard | one(q);
@@ -243,6 +252,7 @@ inline renew(box) {
 		me.rooted = anyRooted || !rule(ROOTED_MEMBER);
 		me.steady = 1;
 		me.leased = 1;
+		leasedSinceRipe = (polls[box].ripe && ripe -> leasedSinceRipe | one(_pid) : leasedSinceRipe);
 		me.holds = me.holds | anyHolds;
 		printf("peer %d renews set %d from group %d, owing %d\n", _pid, me.named, polls[box].heard, me.owed);
 		assert(!answersUnflagged || me.holds || !(rule(OLDEST_POLL) -> polls[box].due : saved))
@@ -251,11 +261,11 @@ inline renew(box) {
 	forgetPolls(box)
 }
 
-inline acknowledge() {
+inline acknowledge(set) {
 	me.holds = 1;
 	acks = acks | one(_pid);
-	ackSet = me.named;
-	printf("peer %d acknowledges in set %d\n", _pid, me.named);
+	ackSet = set;
+	printf("peer %d acknowledges in set %d\n", _pid, ackSet);
 	if
 	:: acks != one(_pid) -> saved = 1; acks = 0; ackSet = 0
 	:: else
@@ -322,6 +332,16 @@ inline restart() {
 	POLL_SLOWLY(box, 0) POLL_SLOWLY(box, 1) POLL_SLOWLY(box, 2) POLL_SLOWLY(box, 3) POLL_SLOWLY(box, 4) \
 	:: d_step { box < SLOW && polls[box].owner == one(_pid) && !me.proposing -> renew(box) }
 
+#define staleReportLingers (SLOW && has(polls[0].heard, _pid) && !polls[0].report[_pid].holds)
+
+/* The keeper acknowledges under the set of a fellow that serves, whatever it names itself. */
+#define OBEY(q) \
+	:: d_step { q < PEERS && q != _pid && !saved && keeper == one(_pid) && ripe && !has(acks, _pid) && \
+		has(members(peer[q].named), _pid) && has(members(peer[q].named), q) && (acks == 0 || ackSet == peer[q].named) && \
+		(peer[q].open == one(peer[q].named) && peer[q].leased && !has(lapsed, q) || !rule(PRECEDENT_LEASED)) && \
+		(has(leasedSinceRipe, q) || !rule(LEASES_RIPEN)) -> \
+		acknowledge(peer[q].named) }
+
 active [PEERS] proctype replica() {
 	founded;
 end:	do
@@ -345,8 +365,14 @@ end:	do
 		(acks == 0 || ackSet == me.named || !rule(SAME_SET_ACKS)) &&
 		(me.open == one(me.named) || !rule(ACK_WHEN_SETTLED)) &&
 		((me.leased && !has(lapsed, _pid)) || !rule(ACK_UNDER_LEASE)) ->
-		acknowledge()
+		acknowledge(me.named)
 	}
+
+#if COMPELS > 0
+	:: d_step { !saved && keeper == 0 && has(COMPELS, _pid) -> keeper = one(_pid); me.holds = 1; printf("peer %d keeps the post\n", _pid) }
+	:: d_step { keeper == one(_pid) && !ripe && !staleReportLingers -> ripe = 1 }
+	OBEY(0) OBEY(1) OBEY(2) OBEY(3) OBEY(4)
+#endif
 
 #if RESTARTS > 0
 	:: d_step { restarts == 0 && backupOf == 0 && !me.proposing -> backupOf = one(_pid); copy(backup, me) }

@@ -11,10 +11,11 @@ import (
 // A transcript has a letter for each hearing.
 var hearings = map[rune]Hearing{
 	'a': {Answered: true, Present: true, Took: HearingTime},
-	'l': {Answered: true, Took: HearingTime},    // it answered, and a ping was lost
-	'i': {Present: true, Took: HearingTime},     // it ignored the summons
-	'-': {Took: HearingTime},                    // it was away
-	'z': {Present: true, Took: 3 * HearingTime}, // the juror was paused
+	'l': {Answered: true, Took: HearingTime},                              // it answered, and a ping was lost
+	'i': {Present: true, Took: HearingTime},                               // it ignored the summons
+	'-': {Took: HearingTime},                                              // it was away
+	'e': {Answered: true, Evaded: true, Present: true, Took: HearingTime}, // it made an excuse in spite of a precedent
+	'z': {Present: true, Took: 3 * HearingTime},                           // the juror was paused
 }
 
 func TestTrials(t *testing.T) {
@@ -23,6 +24,7 @@ func TestTrials(t *testing.T) {
 		"iii": Guilty, "aiii": Guilty, "iiai": Guilty, "iiiaa": Guilty,
 		"aa": Acquitted, "ll": Acquitted, "iiaa": Acquitted, "aaiii": Acquitted,
 		"-": Acquitted, "ii-": Acquitted, "-iii": Acquitted, "iiz": Acquitted,
+		"eeeeeeee": Open, "eeeeeeeee": Guilty, "eeeeeeeeaa": Acquitted, "eeeeeeiie": Guilty, "iieeeeee": Open, "eeeeeeeaee": Guilty, "eeeeeeee-": Acquitted,
 	} {
 		var trial Trial
 		for _, letter := range transcript {

@@ -1,6 +1,10 @@
 package jury
 
-import "time"
+import (
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+)
 
 const (
 	// AnswerTime is how long a summoned replica may work on a request. It must then say that it cannot serve.
@@ -10,8 +14,14 @@ const (
 	// A replica earns a vote by ignoring three hearings before it has answered two. One answer does not
 	// acquit, or four accomplices could take turns at being the only one that serves.
 	toConvict, toAcquit = 3, 2
+	// Ripening is how long a replica without a lease keeps a record before a precedent lets it acknowledge. Its
+	// reports without the record expire in one term, and in the next so does every lease from before that. The
+	// precedent may be as old as a writer's round, which is shorter than a hearing.
+	Ripening = 2*lease.Term + HearingTime
+	// An honest replica makes excuses meanwhile. With these allowed, it has two more hearings for its sync.
+	excusesAllowed = int(Ripening / HearingTime)
 	// TrialTime is the longest that a trial takes, with a hearing to spare for pings and messages.
-	TrialTime = (toConvict + toAcquit) * HearingTime
+	TrialTime = time.Duration(excusesAllowed+toConvict+toAcquit) * HearingTime
 )
 
 // Hearing is what came of one summons.
@@ -19,7 +29,9 @@ type Hearing struct {
 	// Answered says that the replica signed an answer, whatever that says. An honest one can be
 	// made to lose its lease, or to doubt an admission, but not to keep silent.
 	Answered bool
-	// Present says that it answered pings as a member, both when it was summoned and when its time was up.
+	// Evaded says that the answer was an excuse, though a precedent compels the replica.
+	Evaded bool
+	// Present says that it answered, or else answered pings as a member, both when it was summoned and when its time was up.
 	Present bool
 	// Took is the hearing's length by the juror's clock.
 	Took time.Duration
@@ -37,15 +49,17 @@ const (
 
 // Trial is one juror's own attempt to get one request answered. It takes nobody's word.
 type Trial struct {
-	Verdict           Verdict
-	ignored, answered int
+	Verdict                   Verdict
+	ignored, answered, evaded int
 }
 
 // Hear takes in the next hearing.
 func (t *Trial) Hear(h Hearing) {
 	switch {
 	case t.Verdict != Open:
-	case h.Answered:
+	case h.Evaded && t.evaded < excusesAllowed:
+		t.evaded++
+	case h.Answered && !h.Evaded:
 		if t.answered++; t.answered == toAcquit {
 			t.Verdict = Acquitted
 		}

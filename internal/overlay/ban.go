@@ -51,6 +51,26 @@ func (o *Overlay) banned(place ring.Position) bool {
 	return b != nil && b.Holds(o.clock.Now())
 }
 
+// bannedQuorum returns the banned places on an arc, if they are enough to have been a set's quorum.
+func (o *Overlay) bannedQuorum(arc ring.Arc) (places []ring.Position) {
+	for place := range o.bans.places {
+		if arc.Contains(place) && o.banned(place) {
+			places = append(places, place)
+		}
+	}
+	if len(places) < ring.Quorum {
+		return nil
+	}
+	return places
+}
+
+// BannedQuorum reports whether an arc has that many.
+func (o *Overlay) BannedQuorum(arc ring.Arc) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.bannedQuorum(arc) != nil
+}
+
 // Place returns a peer's place on the ring.
 func (o *Overlay) Place(p transport.Peer) ring.Position { return o.cfg.Rules.Position(p) }
 

@@ -38,7 +38,7 @@ func (o *Overlay) Standing() standing.Report {
 func (o *Overlay) Confirms(pos, last ring.Position) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.baseline().Confirms(pos, last, o.clock.Elapsed())
+	return o.baseline().Confirms(pos, last, o.clock.Elapsed(), o.bannedQuorum(ring.Arc{From: pos - 1, To: last})...)
 }
 
 // Roll returns who is on an arc, and who has left it and may have stored for some side since a Unix time.

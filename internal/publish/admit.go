@@ -168,7 +168,7 @@ func (j *job) ask(record *posting.Record, period uint64, claim *posting.Record) 
 	method.ReplyBytes = 600
 	call := func(ctx context.Context, to quorum.Target, request wire.Admit) (wire.Reply[wire.Ruling], error) {
 		reply, err := quorum.Call(j.Client, method, request)(ctx, to)
-		if err == nil && reply.Serving && !j.proven(&reply.Body, to.ID, record, period, claim) {
+		if err == nil && reply.Serving && !reply.Body.Proven(j.Verifier, to.ID, &request, record, claim) {
 			j.Overlay.Distrust(to.ID)
 			return wire.Reply[wire.Ruling]{}, errBadRuling
 		}
@@ -277,46 +277,6 @@ func says(verdicts ...wire.Verdict) func(ruling) bool {
 	return func(a ruling) bool { return slices.Contains(verdicts, a.Body.Verdict) }
 }
 
-// admissionFor returns the empty admission whose message a verdict's signature covers, or nil.
-func admissionFor(verdict wire.Verdict, period uint64, claim *posting.Record) *wire.Admission {
-	switch {
-	case verdict == wire.SignedFree || verdict == wire.Recalled:
-		return &wire.Admission{Slot: posting.Slot{Period: period, Number: wire.FreeSlot}, Checked: true}
-	case claim != nil && (verdict == wire.Signed || verdict == wire.SignedChecked):
-		return &wire.Admission{Slot: claim.ID.Slot(), Checked: verdict == wire.SignedChecked}
-	}
-	return nil
-}
-
-// proven checks the signature or record that a ruling rests on, so that no replica's bare word burns a slot.
-func (j *job) proven(r *wire.Ruling, from transport.ID, record *posting.Record, period uint64, claim *posting.Record) bool {
-	switch r.Verdict {
-	case wire.Signed, wire.SignedChecked, wire.SignedFree, wire.Recalled:
-		a := admissionFor(r.Verdict, period, claim)
-		if a == nil || !j.Verifier.Signature(from[:], a.Message(j.Verifier.Network, record), r.Signature) {
-			return false
-		}
-		if r.Verdict == wire.SignedFree && (claim != nil) != (record.Kind == posting.Post) ||
-			r.Verdict == wire.Recalled && (claim != nil || record.Kind != posting.Tombstone) {
-			return false // no replica would take it from there
-		}
-		if len(r.Other) == 0 {
-			return true
-		}
-		former, err := j.Verifier.Open(r.Other)
-		return err == nil && former.ID == record.ID && former.Author == record.Author && record.Supersedes(former)
-	case wire.Taken, wire.Full, wire.Wait:
-		return claim != nil && j.Verifier.Rivals(claim, r.Other)
-	case wire.Held:
-		held, err := j.Verifier.Open(r.Other)
-		return err == nil && held.Sum == record.Sum && record.Kind == posting.Post && !j.Admitted // which asks anew
-	case wire.Superseded:
-		later, err := j.Verifier.Open(r.Other)
-		return err == nil && later.ID == record.ID && later.Author == record.Author && later.Kind != posting.Claim && later.Supersedes(record)
-	}
-	return true
-}
-
 // decide returns the outcome of proven rulings, if they make one.
 func decide(answers []ruling, record *posting.Record, period uint64, claim *posting.Record) (r ruled, decided bool) {
 	for _, a := range answers {
@@ -333,7 +293,7 @@ func decide(answers []ruling, record *posting.Record, period uint64, claim *post
 		}
 	}
 	for _, verdict := range []wire.Verdict{wire.SignedFree, wire.Recalled, wire.Signed, wire.SignedChecked} {
-		admission, signers := admissionFor(verdict, period, claim), quorum.Agreeing(answers, says(verdict))
+		admission, signers := wire.AdmissionFor(verdict, period, claim), quorum.Agreeing(answers, says(verdict))
 		if admission != nil && len(signers) >= admission.Needs() {
 			for _, a := range signers[:admission.Needs()] {
 				admission.Signers, admission.Signatures = append(admission.Signers, a.From), append(admission.Signatures, a.Body.Signature)

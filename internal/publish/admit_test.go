@@ -96,7 +96,7 @@ func provenRulings() []wire.Ruling {
 	rival := must(alice.Claim(slot, posting.Sum{1})).Raw
 	rulings := []wire.Ruling{{Verdict: wire.Taken, Other: rival}, {Verdict: wire.Full, Other: rival}, {Verdict: wire.Superseded, Other: deletion.Raw}}
 	for _, verdict := range []wire.Verdict{wire.Signed, wire.SignedChecked, wire.SignedFree} {
-		message := admissionFor(verdict, slot.Period, claim).Message(alice.Network, post)
+		message := wire.AdmissionFor(verdict, slot.Period, claim).Message(alice.Network, post)
 		rulings = append(rulings, wire.Ruling{Verdict: verdict, Signature: ed25519.Sign(alice.Secret, message)})
 	}
 	return rulings
@@ -104,8 +104,7 @@ func provenRulings() []wire.Ruling {
 
 func believed(r wire.Ruling) bool {
 	verifier := &posting.Verifier{Now: func() time.Time { return noon }, Signature: network.Verify}
-	j := &job{Publisher: &Publisher{Config: Config{Verifier: verifier}}}
-	return j.proven(&r, transport.ID(alice.Key()), post, slot.Period, claim)
+	return r.Proven(verifier, transport.ID(alice.Key()), &wire.Admit{Period: slot.Period}, post, claim)
 }
 
 func TestARulingNeedsItsOwnProof(t *testing.T) {

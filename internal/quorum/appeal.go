@@ -15,6 +15,7 @@ import (
 	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -60,21 +61,27 @@ func (g *grievances) ripe(replica transport.ID) bool {
 }
 
 // noteGrievances follows a round. If it was a writer's and has run out of time, those who never answered have held it up.
+// So may any of the five, if enough have served to make a precedent against their excuses.
 func (r *Round[T]) noteGrievances() {
 	if r.final || !errors.Is(r.driver.ctx.Err(), context.DeadlineExceeded) {
 		return
 	}
+	precedent := len(r.Heard()) >= ring.Quorum-1
 	for _, p := range r.asked {
-		if (p.Waiting || p.Answer == nil) && !p.declined {
+		if (p.Waiting || p.Answer == nil) && !p.declined || precedent && r.roster.vouchesFor(p.ID) {
 			r.driver.client.grievances.note(p.ID)
 		}
 	}
 }
 
-// insist sends a writer's request to a replica. If that has been ignoring us, its neighbours deliver the request too.
+// insist sends a writer's request to a replica. If that has been holding us up, and still does, its neighbours deliver the request too.
 func insist[Req, Rep any](ctx context.Context, c *Client, method transport.Method[Req, wire.Reply[Rep]], to transport.Peer, request Req) (wire.Reply[Rep], error) {
 	if !c.grievances.ripe(to.ID) || c.Endpoint.Headroom() < appealHeadroom {
-		return method.Call(ctx, c.Endpoint, to, request)
+		reply, err := method.Call(ctx, c.Endpoint, to, request)
+		if reply.Serving && putsOff(reply.Body) {
+			c.grievances.note(to.ID) // three of these end a round before its time
+		}
+		return reply, err
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -92,12 +99,17 @@ func insist[Req, Rep any](ctx context.Context, c *Client, method transport.Metho
 		}
 	})
 	reply, err := method.Call(ctx, c.Endpoint, to, request)
-	if err != nil {
+	if err != nil || !reply.Serving || len(reply.Set) > 0 || putsOff(reply.Body) || c.Overlay.Distrusted(to.ID) {
 		if delivered, ok := <-served; ok {
 			return delivered, nil
 		}
 	}
 	return reply, err
+}
+
+func putsOff(body any) bool {
+	answer, ok := body.(interface{ PutsOff() bool })
+	return ok && answer.PutsOff()
 }
 
 // appeal has a replica's neighbours summon it, one after another, and returns the first reply that it has signed.

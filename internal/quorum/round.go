@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/ring"
 )
 
 // Round drives a canvass that follows every route. One goroutine calls its methods, and Close at the end.
@@ -56,9 +57,11 @@ func (r *Round[T]) Close() {
 	r.driver.Close()
 }
 
-// Swamped reports whether some peer that was asked is short of upload, or none has answered.
+// Swamped reports whether some peer that was asked is short of upload, or none has answered. A quorum
+// without leases is reason enough for a failure, or peers that were banned could still make writers wait by pleading.
 func (r *Round[T]) Swamped() bool {
 	short := func(p *Respondent[T]) bool { return r.driver.client.Endpoint.Short(p.ID) }
 	heard := func(p *Respondent[T]) bool { return p.Answer != nil || p.declined }
-	return r.Overloaded() || Count(r.asked, short) > 0 || Count(r.asked, heard) == 0
+	declined := func(p *Respondent[T]) bool { return p.declined && r.roster.vouchesFor(p.ID) }
+	return (r.Overloaded() || Count(r.asked, short) > 0 || Count(r.asked, heard) == 0) && Count(r.asked, declined) < ring.Quorum
 }

@@ -8,8 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -25,29 +27,45 @@ var (
 )
 
 func (r *Replica) serveAdmit(ctx context.Context, _ transport.Peer, request wire.Request[wire.Admit]) (wire.Reply[wire.Ruling], error) {
-	record, err := posting.Parse(request.Body.Record)
-	if err != nil || record.Kind == posting.Claim || record.Kind == posting.Card {
-		return wire.Reply[wire.Ruling]{}, posting.ErrMalformed
+	record, at, err := parseAdmit(&request.Body)
+	if err != nil {
+		return wire.Reply[wire.Ruling]{}, err
 	}
-	at, rule := shard.Author(record.Author, shard.Posts).Home, r.ruleOnVersions
+	rule, role, patience := r.ruleOnVersions, r.roleFor(ctx, at), quorum.RoundTime
 	if request.Body.Claim != nil {
-		at, rule = shard.Author(record.Author, shard.Claims).Home, r.ruleOnClaim
+		rule = r.ruleOnClaim
 	}
-	role := r.RoleAt(at)
 	if !role.Writes {
 		return reply(role, request.Named, false, wire.Ruling{}), nil
 	}
-	if request.Body.Period != wire.PeriodAt(r.Clock.Now(), r.Rules.Period) {
+	timely := request.Body.Period == wire.PeriodAt(r.Clock.Now(), r.Rules.Period)
+	if role.compelled {
+		// A trial may outlast the period, and those whom the ruling waits for may be silent on purpose.
+		timely, patience = r.inForce(request.Body.Period), jury.AnswerTime/2
+	}
+	if !timely {
 		return reply(role, request.Named, true, wire.Ruling{Verdict: wire.WrongPeriod}), nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	ruling, err := rule(ctx, record, &request.Body, role)
-	role = r.RoleAt(at)
+	role = r.roleFor(ctx, at)
 	if !role.Writes {
 		ruling.Signature = nil
 	}
 	return reply(role, request.Named, role.Writes, ruling), err
+}
+
+// parseAdmit returns a request's record, and the position at which it is ruled on.
+func parseAdmit(admit *wire.Admit) (*posting.Record, ring.Position, error) {
+	record, err := posting.Parse(admit.Record)
+	if err != nil || record.Kind == posting.Claim || record.Kind == posting.Card {
+		return nil, 0, posting.ErrMalformed
+	}
+	if admit.Claim != nil {
+		return record, shard.Author(record.Author, shard.Claims).Home, nil
+	}
+	return record, shard.Author(record.Author, shard.Posts).Home, nil
 }
 
 // ruleOnVersions answers at the author's shard, which knows whether a record needs a slot.
@@ -124,21 +142,30 @@ func (r *Replica) authorsVersion(ctx context.Context, record *posting.Record, co
 	return held, err == nil
 }
 
-// ruleOnClaim answers at the author's gate.
-func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit *wire.Admit, role Role) (wire.Ruling, error) {
+func (r *Replica) openClaim(record *posting.Record, admit *wire.Admit) (*posting.Record, error) {
 	claim, err := r.Verifier.Open(admit.Claim)
 	if err != nil {
-		return wire.Ruling{}, err
+		return nil, err
 	}
 	slot, sum := claim.Claimed()
 	if claim.Kind != posting.Claim || claim.Author != record.Author || sum != record.Sum ||
 		slot.Period != admit.Period || int64(slot.Number) >= int64(r.Rules.Rate) {
-		return wire.Ruling{}, errBadClaim
+		return nil, errBadClaim
 	}
+	return claim, nil
+}
+
+// ruleOnClaim answers at the author's gate.
+func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit *wire.Admit, role Role) (wire.Ruling, error) {
+	claim, err := r.openClaim(record, admit)
+	if err != nil {
+		return wire.Ruling{}, err
+	}
+	slot, _ := claim.Claimed()
 	if r.admittedBefore(record, admit.Former) {
 		return wire.Ruling{Verdict: wire.SignedFree, Signature: r.sign(freeIn(admit.Period), record)}, nil
 	}
-	if ration := r.ration(claim.Author, slot.Period, role); slot.Number >= ration {
+	if ration := r.ration(claim.Author, slot.Period, role); slot.Number >= ration && !role.compelled {
 		return wire.Ruling{Verdict: wire.Rationed, Vacant: ration}, nil
 	}
 	if !r.claimants.alone(claim) && admit.IfAlone {
@@ -166,11 +193,15 @@ func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit
 		return wire.Ruling{}, err
 	case admit.Peek:
 		return wire.Ruling{Verdict: wire.Vacant}, nil
-	case !admit.Check:
-		return wire.Ruling{Verdict: wire.Signed, Signature: r.sign(wire.Admission{Slot: slot}, record)}, nil
 	}
-	if refusal, found := r.showFellows(ctx, *admit, claim, role); found {
-		return refusal, nil
+	// One that is compelled may lack claims, and may have been shown a set of accomplices.
+	if admit.Check || role.compelled {
+		if refusal, found := r.showFellows(ctx, *admit, claim, r.RoleAt(entry.Shard.Position())); found {
+			return refusal, nil
+		}
+	}
+	if !admit.Check {
+		return wire.Ruling{Verdict: wire.Signed, Signature: r.sign(wire.Admission{Slot: slot}, record)}, nil
 	}
 	return wire.Ruling{Verdict: wire.SignedChecked, Signature: r.sign(wire.Admission{Slot: slot, Checked: true}, record)}, nil
 }

@@ -80,6 +80,9 @@ func (l *leasing) cutToReports(s stretch) []stretch {
 func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (adopt []*offer) {
 	heard := l.reportsOn(s, now)
 	stuck := min(s.stuckFor(), s.dissent.quietFor())
+	if stuck >= lease.Term && l.passesBannedQuorum(s) {
+		stuck = max(stuck, lease.Patience) // the banned were within their juries' reach, so this is no cut to wait out
+	}
 	desperate := stuck >= lease.Patience
 	if l.weighProposals(s, heard, now, wall, stuck); s.confirmed != nil {
 		s.noteStuck(heard)
@@ -187,8 +190,8 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 			}
 		}
 	}
-	if len(h.dissenters) > 0 && l.anyBanned(s.Open, 1) {
-		h.dissenters = nil // every table obeys a ban within seconds, so these are accomplices
+	if (len(h.dissenters) > 0 || len(s.dissent.heeded) > 0) && l.anyBanned(s.Open, 1) {
+		h.dissenters, s.dissent = nil, dissent{} // every table obeys a ban within seconds, so these are accomplices
 	}
 	if !h.copying && s.hasWaitedForTheHonest(now) {
 		h.all, h.copied = append(h.all, liars...), append(h.copied, liars...)

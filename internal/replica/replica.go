@@ -172,6 +172,8 @@ type Role struct {
 	lately bool
 	// Partial says that writes may be lacking all the same, because replicas were lost or are cut off.
 	Partial bool
+	// compelled says that it serves one request on its fellows' precedent.
+	compelled bool
 }
 
 // RoleAt returns the peer's role at a position.

@@ -27,7 +27,7 @@ func (r *Replica) serveWrite(ctx context.Context, from transport.Peer, request w
 		return wire.Reply[wire.Written]{}, err
 	}
 	return r.acknowledge(ctx, request.Body.Shard, wire.RefOf(record.ID, record.Sum), request.Named, func(ctx context.Context) (wire.Written, error) {
-		partial := record.Kind != posting.Post && r.RoleAt(request.Body.Shard.Position()).Partial
+		partial := record.Kind != posting.Post && r.roleFor(ctx, request.Body.Shard.Position()).Partial
 		written, err := r.write(ctx, from.ID, &request.Body, record)
 		if errors.Is(err, errNoAdmission) {
 			return wire.Written{Outcome: wire.NotAdmitted}, nil
@@ -39,11 +39,11 @@ func (r *Replica) serveWrite(ctx context.Context, from transport.Peer, request w
 
 func (r *Replica) serveOffer(ctx context.Context, from transport.Peer, request wire.Request[wire.Offer]) (wire.Reply[wire.Written], error) {
 	offer := &request.Body
-	if !offer.Shard.Valid() || !offer.Shard.Spans(offer.Record.Order()) {
-		return wire.Reply[wire.Written]{}, shard.ErrMisplaced
+	if err := checkOffer(offer); err != nil {
+		return wire.Reply[wire.Written]{}, err
 	}
 	return r.acknowledge(ctx, offer.Shard, offer.Record, request.Named, func(ctx context.Context) (wire.Written, error) {
-		if post, ok := r.admitted.Get(offer.Record); ok && r.inForce(post.period) {
+		if post, ok := r.admitted.Get(offer.Record); ok && r.inForce(post.period) && summons.Compelled(ctx) == nil {
 			return r.write(ctx, from.ID, &wire.Write{Shard: offer.Shard, Hinted: offer.Hinted, Insists: offer.Insists}, post.Record)
 		}
 		// A reference does not say where among its ties a record lies.
@@ -57,10 +57,24 @@ func (r *Replica) serveOffer(ctx context.Context, from transport.Peer, request w
 	})
 }
 
+func checkOffer(offer *wire.Offer) error {
+	if !offer.Shard.Valid() || !offer.Shard.Spans(offer.Record.Order()) {
+		return shard.ErrMisplaced
+	}
+	return nil
+}
+
+func checkPlacement(e shard.Entry) error {
+	if e.Check() != nil || e.Record.Kind == posting.Claim {
+		return shard.ErrMisplaced
+	}
+	return nil
+}
+
 // acknowledge runs a request that may end in an acknowledgement, which counts only under a lease.
 func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Ref, named lease.Name, run func(context.Context) (wire.Written, error)) (wire.Reply[wire.Written], error) {
 	at, bytes := s.Position(), answerBytes
-	before := r.RoleAt(at)
+	before := r.roleFor(ctx, at)
 	if named != before.name {
 		bytes += setBytes
 	}
@@ -75,12 +89,15 @@ func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Re
 	defer cancel()
 	written, err := run(ctx)
 	// The role is checked again after the sync: the set may have been retired meanwhile.
-	after := r.RoleAt(at)
+	after := r.roleFor(ctx, at)
 	return reply(after, named, before.Writes && after.Writes, written), err
 }
 
 // consider says what would become of a record of some order in the shard, short of its checks.
 func (r *Replica) consider(ctx context.Context, s shard.Shard, order uint64, hinted, insists bool, held func(store.Reader) bool) wire.Written {
+	if summons.Compelled(ctx) != nil {
+		hinted, insists = false, true // two fellows have taken it here
+	}
 	if covering := r.handoversAt(s, order); len(covering) > 0 && !insists {
 		return wire.Written{Outcome: wire.Redirected, Handovers: covering}
 	}
@@ -121,8 +138,8 @@ func lacking(tx store.Reader, at ring.Position, refs []wire.Ref) (lacks []uint16
 
 func (r *Replica) write(ctx context.Context, from transport.ID, w *wire.Write, record *posting.Record) (wire.Written, error) {
 	entry := shard.Entry{Shard: w.Shard, Record: record}
-	if err := entry.Check(); err != nil || record.Kind == posting.Claim {
-		return wire.Written{}, shard.ErrMisplaced
+	if err := checkPlacement(entry); err != nil {
+		return wire.Written{}, err
 	}
 	held := func(tx store.Reader) bool {
 		key := entry.Key()
@@ -193,8 +210,8 @@ func (r *Replica) checkAdmission(ctx context.Context, e shard.Entry, pass *wire.
 	if known, ok := r.admitted.Get(ref); ok && bytes.Equal(known.Raw, record.Raw) && r.inForce(known.period) {
 		return nil
 	}
-	// Each key has only one card, and each post one tombstone, which takes no more room.
-	if record.Kind == posting.Card || record.Kind == posting.Tombstone && r.holds(e.Key()) {
+	// Each key has only one card, and each post one tombstone, which takes no more room. Fellows could bring any record by repair.
+	if record.Kind == posting.Card || record.Kind == posting.Tombstone && r.holds(e.Key()) || summons.Compelled(ctx) != nil {
 		return r.Verifier.Verify(record)
 	}
 	if !r.inForce(pass.Slot.Period) || !pass.Complete() {

@@ -8,6 +8,7 @@
 package standing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
@@ -213,13 +214,14 @@ func (s *State) Lapse() { s.level, s.until = CutOff, 0 }
 // Confirms reports whether the peer may save writes at pos for a re-formed set that ends at last.
 // The members that the set passes over must be evicted by most voters, or they could still be
 // Whole. A Split peer must also be near, so that they can find it when the split has healed.
-func (s *State) Confirms(pos, last ring.Position, now time.Duration) bool {
+// It does not wait for those at the convicted places, who would keep no rule anyway.
+func (s *State) Confirms(pos, last ring.Position, now time.Duration, convicted ...ring.Position) bool {
 	level, _ := s.At(now)
 	if level == CutOff || level == Split && !s.reaches(pos) {
 		return false
 	}
 	for st := range s.within(ring.Arc{From: pos - 1, To: last}) {
-		if st.listed && !st.live && !st.ousted {
+		if st.listed && !st.live && !st.ousted && !slices.Contains(convicted, st.Pos) {
 			return false
 		}
 	}

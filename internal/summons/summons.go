@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
@@ -20,11 +21,17 @@ import (
 )
 
 const (
-	// A peer delivers deliveryRate requests a second to one neighbour, and does the work of twice as many for one.
-	deliveryRate, deliveryBurst = 2, 8
+	// A peer delivers deliveryRate requests a second to one neighbour, and as many in trials. It does the work of
+	// twice the sum for one, so that nobody can make it fail an honest juror by keeping that juror busy.
+	deliveryRate, deliveryBurst = 4, 16
+	// maxKept is more records than a jury's worth of neighbours can bring under precedents while one ripens.
+	maxKept = 1 << 13
 )
 
-var errNoCase = errors.New("the summons is not a writer's request to a neighbour")
+var (
+	errNoCase  = errors.New("the summons is not a writer's request to a neighbour")
+	errIgnored = errors.New("the replica has signed no answer")
+)
 
 // Config is what a Court is made of.
 type Config struct {
@@ -32,6 +39,8 @@ type Config struct {
 	Overlay  *overlay.Overlay
 	Key      ed25519.PrivateKey
 	Verify   func(key, message, signature []byte) bool
+	// Examine returns the matter of a request, if it is one that can compel.
+	Examine func(code uint8, request []byte) (Matter, bool)
 }
 
 // Court serves appeals, summonses and trials.
@@ -41,16 +50,19 @@ type Court struct {
 	cancel context.CancelFunc
 	work   sync.WaitGroup
 
-	delivered, answered, opened, joined *allowances
+	delivered, heard, answered, opened, joined *allowances
+	keptSince                                  *lru.Cache[kept, time.Time]
 }
 
 // Open serves on the endpoint until Close, which must follow the endpoint's.
 func Open(cfg Config) *Court {
 	c := &Court{
 		Config:    cfg,
-		delivered: newAllowances(deliveryRate, deliveryBurst), answered: newAllowances(2*deliveryRate, 2*deliveryBurst),
-		opened: newAllowances(rate.Every(jury.TrialTime), 1), joined: newAllowances(rate.Every(jury.TrialTime), 2),
+		delivered: newAllowances(deliveryRate, deliveryBurst), heard: newAllowances(deliveryRate, deliveryBurst),
+		answered: newAllowances(4*deliveryRate, 4*deliveryBurst),
+		opened:   newAllowances(rate.Every(jury.TrialTime), 1), joined: newAllowances(rate.Every(jury.TrialTime), 2),
 	}
+	c.keptSince, _ = lru.New[kept, time.Time](maxKept) // fails only for a size below 1
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	wire.AppealMethod.Handle(cfg.Endpoint, c.serveAppeal)
 	wire.SummonMethod.Handle(cfg.Endpoint, c.serveSummons)
@@ -69,26 +81,28 @@ type summonedKey struct{}
 // Summoned reports whether a handler runs for a summons, which has been rationed already.
 func Summoned(ctx context.Context) bool { return ctx.Value(summonedKey{}) != nil }
 
-// serveSummons always signs an answer in time, which is all that it takes never to be found guilty.
+// serveSummons always signs an answer in time, and serves under a precedent. That is all that it takes never to be found guilty.
 func (c *Court) serveSummons(ctx context.Context, from transport.Peer, s wire.Summons) (wire.Return, error) {
 	if !s.Valid() {
 		return wire.Return{}, errNoCase
 	}
 	var reply []byte
 	if c.Overlay.Neighbours(from) && c.answered.allow(parties{by: from.ID}) {
-		reply = c.attempt(ctx, &s)
+		reply = c.answer(ctx, &s)
 	}
 	return wire.Return{Reply: reply, Signature: ed25519.Sign(c.Key, s.Message(reply))}, nil
 }
 
-// attempt returns this peer's reply to a request, or nil if it has none in time. A sync cannot be cut short, so that runs on.
-func (c *Court) attempt(ctx context.Context, s *wire.Summons) []byte {
+// answer returns this peer's reply to a request, or nil if it has none in time. A sync cannot be cut short, so that runs on.
+func (c *Court) answer(ctx context.Context, s *wire.Summons) []byte {
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, summonedKey{}, true), jury.AnswerTime)
 	defer cancel()
 	replies := make(chan []byte, 1)
 	c.work.Go(func() {
-		method := transport.Method[cbor.RawMessage, cbor.RawMessage]{Code: s.Code, Class: transport.Publish}
-		reply, _ := method.Call(ctx, c.Endpoint, transport.Peer{ID: c.Endpoint.ID()}, s.Request) // a failure leaves it nil
+		reply := c.obey(ctx, s)
+		if reply == nil {
+			reply = c.attempt(ctx, s)
+		}
 		replies <- reply
 	})
 	select {
@@ -99,17 +113,48 @@ func (c *Court) attempt(ctx context.Context, s *wire.Summons) []byte {
 	}
 }
 
-// serveAppeal delivers a writer's request, and opens a trial if the replica ignores it.
+// attempt runs this peer's own handler for a request.
+func (c *Court) attempt(ctx context.Context, s *wire.Summons) []byte {
+	method := transport.Method[cbor.RawMessage, cbor.RawMessage]{Code: s.Code, Class: transport.Publish}
+	reply, _ := method.Call(ctx, c.Endpoint, transport.Peer{ID: c.Endpoint.ID()}, s.Request) // a failure leaves it nil
+	return reply
+}
+
+// serveAppeal delivers a writer's request. It opens a trial if the replica ignores that, or makes an excuse in spite of a precedent.
 func (c *Court) serveAppeal(ctx context.Context, _ transport.Peer, s wire.Summons) (wire.Return, error) {
-	if !c.hasCase(&s) {
+	if s.Precedent = nil; !c.hasCase(&s) {
 		return wire.Return{}, errNoCase
 	}
+	answer, err := c.deliver(ctx, &s)
+	if err == nil {
+		m, compellable := c.Examine(s.Code, s.Request)
+		if !compellable || m.Weigh(answer.Reply, s.Replica.ID) != Excuse {
+			return answer, nil
+		}
+		if s.Precedent = c.findPrecedent(ctx, s, m); s.Precedent == nil {
+			return answer, nil
+		}
+		if answer, err = c.deliver(ctx, &s); err == nil && m.Weigh(answer.Reply, s.Replica.ID) != Excuse {
+			return answer, nil
+		}
+	}
+	if errors.Is(err, transport.ErrBusy) {
+		return answer, err
+	}
+	if c.opened.allow(parties{against: s.Replica.ID}) {
+		c.work.Go(func() { c.prosecute(s) })
+	}
+	return answer, nil
+}
+
+// deliver summons a replica for a writer. ErrBusy says that this peer has troubled it enough for now.
+func (c *Court) deliver(ctx context.Context, s *wire.Summons) (wire.Return, error) {
 	if !c.delivered.allow(parties{against: s.Replica.ID}) {
 		return wire.Return{}, transport.ErrBusy
 	}
-	answer, answered := c.summon(ctx, &s)
-	if !answered && c.opened.allow(parties{against: s.Replica.ID}) {
-		c.work.Go(func() { c.prosecute(s) })
+	answer, answered := c.summon(ctx, s)
+	if !answered {
+		return answer, errIgnored
 	}
 	return answer, nil
 }

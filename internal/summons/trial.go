@@ -51,7 +51,12 @@ func (c *Court) serveTrial(ctx context.Context, from transport.Peer, s wire.Summ
 		return wire.Finding{}, transport.ErrBusy
 	}
 	var trial jury.Trial
-	for trial.Verdict == jury.Open {
+	// Hearings keep their distance whatever the replica does, so that a trial outlasts a brief trouble or a brief good turn.
+	for next := time.Now(); trial.Verdict == jury.Open && quorum.Sleep(ctx, time.Until(next)); {
+		if !c.heard.allow(parties{against: s.Replica.ID}) {
+			return wire.Finding{}, transport.ErrBusy
+		}
+		next = time.Now().Add(jury.HearingTime)
 		trial.Hear(c.hear(ctx, &s))
 	}
 	if trial.Verdict == jury.Guilty {
@@ -62,13 +67,24 @@ func (c *Court) serveTrial(ctx context.Context, from transport.Peer, s wire.Summ
 	return wire.Finding{}, nil
 }
 
-// hear takes its full time whatever the replica does, so that a trial outlasts a brief trouble or a brief good turn.
+// hear summons a replica once. One that does not answer gets its full time, and is pinged before and after.
 func (c *Court) hear(ctx context.Context, s *wire.Summons) (h jury.Hearing) {
 	began := time.Now()
 	present := make(chan bool, 1)
 	c.work.Go(func() { present <- c.Overlay.Present(ctx, s.Replica) })
-	_, h.Answered = c.summon(ctx, s)
-	h.Present = <-present && quorum.Sleep(ctx, jury.HearingTime-time.Since(began)) && (h.Answered || c.Overlay.Present(ctx, s.Replica))
+	answer, answered := c.summon(ctx, s)
+	h.Answered, h.Evaded = answered, answered && c.evades(s, answer.Reply)
+	h.Present = answered || <-present && quorum.Sleep(ctx, jury.HearingTime-time.Since(began)) && c.Overlay.Present(ctx, s.Replica)
 	h.Took = time.Since(began)
 	return h
+}
+
+// evades reports whether a reply is an excuse, in spite of a precedent that still holds and is from the set in this peer's view.
+func (c *Court) evades(s *wire.Summons, reply []byte) bool {
+	m, compelled := c.matterBefore(s)
+	if !compelled {
+		return false
+	}
+	_, named := c.replicasOf(m)
+	return named && m.Weigh(reply, s.Replica.ID) == Excuse
 }

@@ -1,12 +1,15 @@
 package wire
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/jury"
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -30,10 +33,29 @@ type Summons struct {
 	Request cbor.RawMessage `cbor:"3,keyasint,omitzero"`
 	// Nonce shows the writer that the answer is new.
 	Nonce uint64 `cbor:"4,keyasint,omitzero"`
+	// Precedent, if set, leaves the replica no excuse.
+	Precedent *Precedent `cbor:"5,keyasint,omitzero"`
+}
+
+// Precedent shows that two of a set have served the request of a Summons, under its nonce.
+type Precedent struct {
+	Set     lease.Set    `cbor:"1,keyasint,omitzero"`
+	Fellows [2]Testimony `cbor:"2,keyasint,omitzero"`
+}
+
+// Testimony is one replica's Return.
+type Testimony struct {
+	From      transport.ID `cbor:"1,keyasint,omitzero"`
+	Reply     []byte       `cbor:"2,keyasint,omitzero"`
+	Signature []byte       `cbor:"3,keyasint,omitzero"`
 }
 
 // Valid reports whether the request is one that a replica can be summoned with.
 func (s *Summons) Valid() bool {
+	if p := s.Precedent; p != nil && (len(p.Set) > ring.Replicas || len(p.Fellows[0].Reply)+len(p.Fellows[1].Reply) > 2*maxSummoned ||
+		len(p.Fellows[0].Signature)+len(p.Fellows[1].Signature) > 2*ed25519.SignatureSize) {
+		return false
+	}
 	return Summonable(s.Code) && len(s.Request) > 0 && len(s.Request) <= maxSummoned
 }
 

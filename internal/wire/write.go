@@ -86,6 +86,7 @@ const (
 	Rationed
 	// Recalled: like SignedFree, for a tombstone that the author's shard holds only among its recalls.
 	Recalled
+	verdicts
 )
 
 // Ruling is a replica's answer to an Admit.
@@ -209,6 +210,9 @@ type Written struct {
 	// Partial says, for a profile or tombstone, that the author's shard may lack versions that were saved beyond a cut.
 	Partial bool `cbor:"4,keyasint,omitzero"`
 }
+
+// PutsOff reports whether the answer sends a writer away with no proof and nowhere else to go.
+func (w Written) PutsOff() bool { return w.Outcome == NotAdmitted || w.Outcome == Unconfirmed }
 
 // Owes asks the replicas of an author's shard whether they have met a displaced version, and will clear its shards.
 type Owes struct {

@@ -9,6 +9,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/jury"
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -31,6 +32,11 @@ func refusals() []behaviour {
 		{"ambush", refuse(transport.ErrSilent, haveThree)},
 		{"starve fellows", slices.Concat(refuse(transport.ErrSilent, always), keepSilent(), shun(transport.ErrSilent, fromHonest, wire.PollMethod.Code))},
 		{"excuses", slices.Concat(makeExcuses(), refuse(transport.ErrBusy, always))},
+		{"no lease", plead(func(anyCall) wire.Reply[any] { return wire.Reply[any]{} })},
+		{"another set", plead(func(c anyCall) wire.Reply[any] { return wire.Reply[any]{Set: lease.Set{c.self}} })},
+		{"no admission", plead(func(anyCall) wire.Reply[any] { return wire.Reply[any]{Serving: true} })},
+		{"serve at the last moment", slices.Concat(serveWhenCompelled(), shun(transport.ErrBusy, always, wire.AdmitMethod.Code, wire.WriteMethod.Code, wire.OfferMethod.Code))},
+		{"starve and plead", slices.Concat(makeExcuses(), refuse(transport.ErrBusy, always), keepSilent(), shun(transport.ErrSilent, fromHonest, wire.PollMethod.Code))},
 	}
 	for i := range all {
 		all[i].tricks = slices.Concat(all[i].tricks, obstruct(), frame())
@@ -81,7 +87,50 @@ func haveThree(c anyCall) bool {
 // makeExcuses answers every summons as an honest replica does that cannot serve just now.
 func makeExcuses() []trick {
 	return []trick{on(wire.SummonMethod, func(c summonsCall) (wire.Return, error) {
-		return wire.Return{Signature: ed25519.Sign(c.signer.Secret, c.request.Message(nil))}, nil
+		return c.signed(&c.request, nil), nil
+	})}
+}
+
+func (a *agent) signed(s *wire.Summons, reply []byte) wire.Return {
+	return wire.Return{Reply: reply, Signature: ed25519.Sign(a.signer.Secret, s.Message(reply))}
+}
+
+// plead gives writers and summonses an excuse in a well-formed reply. Where it claims to serve, it finds no admission, or a ration of none.
+func plead(excuse func(anyCall) wire.Reply[any]) []trick {
+	reply := func(c anyCall, code uint8) wire.Reply[any] {
+		r := excuse(c)
+		if r.Body = (wire.Written{Outcome: wire.NotAdmitted}); code == wire.AdmitMethod.Code {
+			r.Body = wire.Ruling{Verdict: wire.Rationed}
+		}
+		return r
+	}
+	return []trick{
+		pleadTo(wire.WriteMethod, reply), pleadTo(wire.OfferMethod, reply), pleadTo(wire.AdmitMethod, reply),
+		on(wire.SummonMethod, func(c summonsCall) (wire.Return, error) {
+			encoded, err := cbor.Marshal(reply(anyCall{agent: c.agent}, c.request.Code))
+			return c.signed(&c.request, encoded), err
+		}),
+	}
+}
+
+func pleadTo[Req, Rep any](method transport.Method[Req, wire.Reply[Rep]], reply func(anyCall, uint8) wire.Reply[any]) trick {
+	return on(method, func(c call[Req, wire.Reply[Rep]]) (wire.Reply[Rep], error) {
+		r := reply(anyCall{agent: c.agent}, method.Code)
+		return wire.Reply[Rep]{Serving: r.Serving, Set: r.Set, Body: r.Body.(Rep)}, nil
+	})
+}
+
+// serveWhenCompelled keeps its place, by serving a record just before its excuses would convict it.
+func serveWhenCompelled() []trick {
+	first := newTable[*agent, time.Time]()
+	return []trick{on(wire.SummonMethod, func(c summonsCall) (wire.Return, error) {
+		if c.request.Precedent != nil {
+			first.ContainsOrAdd(c.agent, time.Now())
+		}
+		if since, ok := first.Get(c.agent); !ok || time.Since(since) < jury.Ripening {
+			return c.signed(&c.request, nil), nil
+		}
+		return c.honest()
 	})}
 }
 

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,9 +13,11 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -25,6 +28,8 @@ var everyRefusal = flag.Bool("refusals", false, "measure every refusal, by three
 // holdUp is how long a set may keep a write pending.
 const holdUp = time.Minute
 
+var pleas = []string{"excuses", "no lease", "another set", "no admission", "serve at the last moment"}
+
 // siege is a shard that a post needs, and the text of such a post.
 type siege struct {
 	name, text string
@@ -34,7 +39,8 @@ type siege struct {
 func sieges() []siege {
 	return []siege{
 		{"word", word, func(*world) shard.Shard { return wordShard() }},
-		{"author", word, func(w *world) shard.Shard { return shard.Author(w.writer.author(), shard.Claims) }},
+		{"own shard", word, func(w *world) shard.Shard { return shard.Author(w.writer.author(), shard.Posts) }},
+		{"gate", word, func(w *world) shard.Shard { return shard.Author(w.writer.author(), shard.Claims) }},
 		{"tag", word + " #" + word, func(*world) shard.Shard { return shard.Word("#" + word).Shard }},
 		{"lane", word, func(w *world) shard.Shard {
 			h, home := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(due)), shard.LaneDepth), LaneBits: 3}, w.replicas(wordShard())
@@ -113,14 +119,16 @@ func (w *world) expectSiegeLifted(s siege, hostile int, b behaviour) {
 		}
 	}
 	w.Logf("saved after %.1f s, %d banned; of %d searches %d find all, and %d lack some and say so", took.Seconds(), len(banned), searches, whole, flagged)
-	// An excuse is a known limit: it is what an honest replica says when three fellows keep it from its lease.
-	if len(honestOf(banned)) > 0 || b.name != "excuses" && (took > holdUp || whole == 0 || whole+flagged < searches) {
+	// An excuse must acquit unless two honest replicas have leases, and so can make a precedent.
+	excused := b.name == "starve and plead" || hostile > ring.Quorum && slices.Contains(pleas, b.name)
+	if len(honestOf(banned)) > 0 || !excused && (took > holdUp || whole == 0 || whole+flagged < searches) {
 		w.Fail()
 	}
 }
 
 func TestReplicasThatRefuseCannotHoldUpAPost(t *testing.T) {
-	members, inCI := 15, []string{"stonewall/3/lane", "busy/3/author", "neighbours only/4/author", "take turns/4/word"}
+	members, inCI := 15, []string{"stonewall/3/lane", "busy/3/gate", "neighbours only/4/gate", "take turns/4/word",
+		"excuses/3/word", "no admission/3/gate", "another set/3/tag", "serve at the last moment/3/gate", "starve and plead/3/word"}
 	if *everyRefusal {
 		members = 40
 	}
@@ -178,5 +186,40 @@ func TestNoHonestPeerIsBannedForBeingSlowOrStarvedOrFramed(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// Two fellows sign that they have served whatever they put an honest replica on trial for, and a third leaves it without a lease.
+func TestAFalsePrecedentConvictsNoHonestReplica(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		replicas := w.replicas(wordShard())
+		w.corrupt(replicas[:3], shun(transport.ErrSilent, fromHonest, wire.PollMethod.Code), obstruct())
+		w.start()
+		time.Sleep(due)
+		var set lease.Set
+		for _, d := range replicas {
+			set = append(set, d.peer())
+		}
+		post := must(replicas[0].agent.signer.Post(time.Now(), word))
+		forged := slices.Concat(make([]byte, 8), post.Raw[8:])
+		stored := must(cbor.Marshal(wire.Reply[wire.Written]{Serving: true, Body: wire.Written{Outcome: wire.Stored}}))
+		var trials sync.WaitGroup
+		for i, record := range [][]byte{post.Raw, forged} {
+			request := wire.Request[wire.Write]{Named: set.Name(), Body: wire.Write{Shard: wordShard(), Record: record, Hinted: true}}
+			s := wire.Summons{Replica: set[4], Code: wire.WriteMethod.Code, Request: must(cbor.Marshal(request)), Precedent: &wire.Precedent{Set: set}}
+			for n := range s.Precedent.Fellows {
+				s.Precedent.Fellows[n] = wire.Testimony{From: set[n].ID, Reply: stored, Signature: replicas[n].agent.signed(&s, stored).Signature}
+			}
+			for _, juror := range honestOf(w.from(wordShard().Position())[5:]) {
+				trials.Go(func() {
+					began := time.Now()
+					finding, err := wire.TryMethod.Call(w.ctx, replicas[0].Client().Endpoint, juror.peer(), s)
+					if err != nil || finding.Vote != nil || i == 0 && time.Since(began) < jury.Ripening {
+						w.Errorf("trial %d ended after %v with the vote %v: %v", i, time.Since(began), finding.Vote, err)
+					}
+				})
+			}
+		}
+		trials.Wait()
 	})
 }

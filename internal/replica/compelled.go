@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/summons"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// roleFor is RoleAt for a writer's request. A precedent stands in for the lease, and the summons holds
+// the reply back until that is safe. It does not stand in for the data, so the role is partial.
+func (r *Replica) roleFor(ctx context.Context, at ring.Position) Role {
+	if set := summons.Compelled(ctx); set != nil {
+		return Role{Set: set, name: set.Name(), Writes: true, Partial: true, compelled: true}
+	}
+	return r.RoleAt(at)
+}
+
+// Examine returns what a summons is about, if no honest replica could fail at it under a precedent. Whatever
+// a compelled handler rejects must be rejected here, or a jury would blame an honest peer for it.
+func (r *Replica) Examine(code uint8, request []byte) (summons.Matter, bool) {
+	switch code {
+	case wire.WriteMethod.Code:
+		return examine(request, r.writeMatter)
+	case wire.OfferMethod.Code:
+		return examine(request, offerMatter)
+	case wire.AdmitMethod.Code:
+		return examine(request, r.admitMatter)
+	}
+	return summons.Matter{}, false
+}
+
+// matter is a summons.Matter whose replies have been decoded.
+type matter[Rep any] struct {
+	summons.Matter
+	weigh func(reply *Rep, from transport.ID) summons.Service
+}
+
+func examine[Req, Rep any](encoded []byte, of func(*Req) (matter[Rep], bool)) (summons.Matter, bool) {
+	var request wire.Request[Req]
+	if transport.Decode(encoded, &request) != nil {
+		return summons.Matter{}, false
+	}
+	m, ok := of(&request.Body)
+	m.Named, m.Weigh = request.Named, func(encoded []byte, from transport.ID) summons.Service {
+		var reply wire.Reply[Rep]
+		if transport.Decode(encoded, &reply) != nil || !reply.Serving || namesAnother(reply.Set, request.Named) {
+			return summons.Excuse
+		}
+		return m.weigh(&reply.Body, from)
+	}
+	return m.Matter, ok
+}
+
+func namesAnother(set lease.Set, named lease.Name) bool { return len(set) > 0 && set.Name() != named }
+
+func (r *Replica) writeMatter(w *wire.Write) (m matter[wire.Written], ok bool) {
+	record, err := r.Verifier.Open(w.Record)
+	if err != nil || checkPlacement(shard.Entry{Shard: w.Shard, Record: record}) != nil {
+		return m, false
+	}
+	m.Matter = summons.Matter{At: w.Shard.Position(), Record: wire.RefOf(record.ID, record.Sum), Compelling: summons.Grant}
+	m.weigh = func(written *wire.Written, _ transport.ID) summons.Service {
+		if written.Outcome == wire.Stored {
+			return summons.Grant
+		}
+		return summons.Excuse
+	}
+	return m, true
+}
+
+func offerMatter(offer *wire.Offer) (m matter[wire.Written], ok bool) {
+	if checkOffer(offer) != nil {
+		return m, false
+	}
+	m.Matter = summons.Matter{At: offer.Shard.Position(), Record: offer.Record, Compelling: summons.Progress}
+	m.weigh = func(written *wire.Written, _ transport.ID) summons.Service {
+		return map[wire.Outcome]summons.Service{wire.Stored: summons.Grant, wire.Wanted: summons.Progress}[written.Outcome]
+	}
+	return m, true
+}
+
+func (r *Replica) admitMatter(admit *wire.Admit) (m matter[wire.Ruling], ok bool) {
+	record, at, err := parseAdmit(admit)
+	if err != nil || !r.inForce(admit.Period) || record.Kind == posting.Tombstone && r.Verifier.Verify(record) != nil {
+		return m, false
+	}
+	m.Matter = summons.Matter{At: at, Record: wire.RefOf(record.ID, record.Sum), Compelling: summons.Progress}
+	var claim *posting.Record
+	if admit.Claim != nil {
+		if claim, err = r.openClaim(record, admit); err != nil {
+			return m, false
+		}
+		if m.Record = wire.RefOf(claim.ID, claim.Sum); !admit.Peek {
+			m.Compelling = summons.Grant
+		}
+	}
+	m.weigh = func(ruling *wire.Ruling, from transport.ID) summons.Service {
+		if !ruling.Proven(r.Verifier, from, admit, record, claim) {
+			return summons.Excuse
+		}
+		return serviceOf(ruling.Verdict, admit)
+	}
+	return m, true
+}
+
+// serviceOf weighs a verdict that has its proof.
+func serviceOf(verdict wire.Verdict, admit *wire.Admit) summons.Service {
+	asked, service := true, summons.Progress
+	switch verdict {
+	case wire.WrongPeriod, wire.Rationed:
+		asked = false
+	case wire.Taken, wire.Full, wire.Wait:
+	case wire.Vacant:
+		asked = admit.Peek
+	case wire.NotAlone:
+		asked = admit.IfAlone
+	case wire.Signed:
+		asked, service = !admit.Check, summons.Grant
+	case wire.SignedChecked:
+		service = summons.Grant
+	case wire.SignedFree:
+		if admit.Claim != nil {
+			asked, service = admit.Former != nil, summons.Grant
+		}
+	default:
+		asked = admit.Claim == nil
+	}
+	if !asked {
+		return summons.Excuse
+	}
+	return service
+}
