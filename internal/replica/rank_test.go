@@ -37,11 +37,9 @@ func TestSwampedReplicasTakeTheSameRecords(t *testing.T) {
 				for i := range set {
 					// Losses and clocks keep the replicas from being copies of each other.
 					if now := time.Now().Add(time.Duration(rng.IntN(100)) * time.Millisecond); rng.IntN(20) > 0 && set[i].AdmitsRank(time.Since(start), upload.Storing, rankOf(record, false, now)) {
-						set[i].Queue(time.Since(start), upload.Work{Share: upload.Storing, Bytes: cost}, 0)
-						takers++
-					}
-					for sent := true; sent; {
-						_, _, sent = set[i].Next(time.Since(start))
+						if set[i].Answer(time.Since(start), upload.Work{Share: upload.Storing, Sender: rng.Uint64(), Bytes: cost}) {
+							takers++
+						}
 					}
 				}
 				if takers >= ring.Quorum {

@@ -60,7 +60,7 @@ func TestOwnSearchesKeepUnderTheCeilingAndStarveNoHeartbeat(t *testing.T) {
 		beats.offer(&wg, neighbour, b, ping, 30, 200*time.Millisecond, span)
 		beats.offer(&wg, b, neighbour, ping, 30, 200*time.Millisecond, span)
 		wg.Wait()
-		if peak := socket.peak(); peak > 1_000_000 || peak < 900_000 {
+		if peak := socket.peak(); peak > 1_000_000 || peak < DefaultUploadBitsPerSecond {
 			t.Errorf("peak upload %d bit/s", peak)
 		}
 		if beats.served.Load() != 250 || searches.served.Load() < 500 {

@@ -202,7 +202,7 @@ var (
 	ping  = Method[order, []byte]{Code: 1, Class: Membership}
 	page  = Method[order, []byte]{Code: 2, Class: Search, ReplyBytes: pageBytes}
 	bulk  = Method[order, []byte]{Code: 3, Class: Repair}
-	write = Method[order, []byte]{Code: 4, Class: Publish}
+	write = Method[order, []byte]{Code: 4, Class: Publish, Stores: true}
 	quick = Method[order, []byte]{Code: 50, Class: Search, Quick: true}
 )
 

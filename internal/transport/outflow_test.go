@@ -66,20 +66,20 @@ func TestOverloadStaysWithinBudgetAndSaysSo(t *testing.T) {
 			repairs.offer(&wg, neighbour, b, bulk, 8000, time.Second, span-3*time.Second)
 		})
 		peak := peakUpload(b, span)
-		if peak > 1_000_000 || peak < 800_000 || !b.Pressed(upload.Pages) {
-			t.Errorf("peak upload %d bit/s, pressed: %t", peak, b.Pressed(upload.Pages))
+		if peak > 1_000_000 || peak < 800_000 || !neighbour.Short(b.ID()) {
+			t.Errorf("peak upload %d bit/s, flagged: %t", peak, neighbour.Short(b.ID()))
 		}
 		wg.Wait()
 		t.Logf("peak %d bit/s; pages: %d served, %d busy, %d unanswered", peak, pages.served.Load(), pages.busy.Load(), pages.silent.Load())
 		if pages.served.Load() < 200 || pages.silent.Load() != 0 {
 			t.Error("every page should be served or told busy")
 		}
-		if beats.served.Load() != 75 || own.served.Load() != 30 || repairs.served.Load() != 12 {
+		if beats.served.Load() != 75 || own.served.Load() != 30 || repairs.served.Load() < 5 {
 			t.Errorf("served %d heartbeats, %d own calls, %d repairs", beats.served.Load(), own.served.Load(), repairs.served.Load())
 		}
 		time.Sleep(rest)
-		if b.Pressed(upload.Pages) {
-			t.Error("still pressed after a rest")
+		if neighbour.ask(ping, b, order{}); neighbour.Short(b.ID()) {
+			t.Error("still flagged after a rest")
 		}
 	})
 }

@@ -166,6 +166,9 @@ func (e *Endpoint) admit(x *exchange, f *frame, now time.Duration) (refusal burs
 	switch {
 	case !e.outflow.Admits(now, x.work):
 		e.stats.Drops[DropOverShare]++
+		if x.handler.stores {
+			return burst{}, false // a refusal would cost as much as an acknowledgement
+		}
 		return e.signal(x, frame{typ: frameBusy}), false
 	case f.typ == framePull || x.peer.isRetired(x.key.call):
 		e.stats.Drops[DropReplay]++

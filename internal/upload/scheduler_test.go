@@ -172,7 +172,7 @@ func TestTranscripts(t *testing.T) {
 	}
 }
 
-// Whichever shares want more than there is, and however much more, they get all of it by their weights.
+// Whichever shares want more than there is, and however much more, they get all of it, and each its part.
 func TestMoreLoadNeverMeansLessWork(t *testing.T) {
 	const span, step = 20 * time.Second, 10 * time.Millisecond
 	for seed := range uint64(30) {
@@ -194,11 +194,15 @@ func TestMoreLoadNeverMeansLessWork(t *testing.T) {
 				clear(p.sent)
 			}
 		}
+		budget, total := (span-span/4).Seconds()*testRate, 0.0
 		for share, size := range sizes {
-			fair := (span - span/4).Seconds() * testRate * terms[share].weight / wanted
-			if got := float64(p.sent[fmt.Sprint(share)]); math.Abs(got-fair) > fair/10+2*float64(size) {
-				t.Errorf("seed %d: share %d sent %.0f bytes, want %.0f", seed, share, got, fair)
+			got, part := float64(p.sent[fmt.Sprint(share)]), budget*terms[share].weight/(wanted+terms[reserve].weight)
+			if total += got; got < part*0.9-2*float64(size) {
+				t.Errorf("seed %d: share %d sent %.0f bytes, want %.0f", seed, share, got, part)
 			}
+		}
+		if math.Abs(total-budget) > budget/20 {
+			t.Errorf("seed %d: %.0f bytes were sent, of a budget of %.0f", seed, total, budget)
 		}
 	}
 }
@@ -232,6 +236,24 @@ func TestNoSpanPassesTheCeilingAndPressureEndsWithItsCause(t *testing.T) {
 			if p.Short(p.now, share) {
 				t.Errorf("seed %d: share %d is still short", seed, share)
 			}
+		}
+	}
+}
+
+func TestOnlyWorkThatCannotWaitStrainsAPeer(t *testing.T) {
+	for _, c := range []struct {
+		pageBytes int // in each hundredth of a second
+		strained  bool
+	}{{0, false}, {400, false}, {700, true}} {
+		p := newPeer()
+		for i := range uint64(1000) {
+			p.call("post", Posting, 2000)
+			p.answer("copy", Work{Share: Spare, Bytes: 2000})
+			p.answer("page", Work{Share: Pages, Sender: i, Bytes: c.pageBytes})
+			p.pass(10 * time.Millisecond)
+		}
+		if p.Strained(p.now) != c.strained || p.sent["page"] != 1000*c.pageBytes {
+			t.Errorf("with pages of %d bytes beside a backlog, strained is %t and %d bytes of them went", c.pageBytes, !c.strained, p.sent["page"])
 		}
 	}
 }
