@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
@@ -102,11 +103,21 @@ func (rt *router) lookUp(ctx context.Context, pos ring.Position) (peers []transp
 func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route), paths int) *walk[Route] {
 	method := LookupMethod
 	method.Class, method.ReplyBytes = opts.Class, lookupReplyBytes+opts.NoteBytes
+	var requests atomic.Int32
+	named := newFirstNamed()
 	w := &walk[Route]{
 		rt: rt, pos: pos, want: paths, hurried: rt.hurries(opts.Class), needed: opts.Needed,
 		tolerated: btoi(opts.Class == transport.Search),
 		ask: func(ctx context.Context, p transport.Peer) step[Route] {
-			rep, err := ask(ctx, rt, method, p, Lookup{Pos: pos, Note: opts.Note}, hopTime)
+			req := Lookup{Pos: pos, Note: opts.Note, Brief: opts.Sparing && opts.Class == transport.Publish && requests.Add(1) == agreeingPaths}
+			rep, err := ask(ctx, rt, method, p, req, hopTime)
+			if err == nil && req.Brief && rep.Gist != (Gist{}) && len(rep.Peers) == 0 {
+				if peers := named.expand(ctx, rep.Gist, rt.ep.TypicalRTT()); peers != nil {
+					return step[Route]{value: Route{From: p, Peers: peers, Behind: rt.behind(pos, peers), Note: rep.Note}, final: true}
+				}
+				req.Brief = false
+				rep, err = ask(ctx, rt, method, p, req, hopTime)
+			}
 			if errors.Is(err, transport.ErrBusy) {
 				rt.spare(p)
 				return step[Route]{busy: true}
@@ -118,13 +129,11 @@ func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 			if !rep.Covers {
 				return step[Route]{peers: peers}
 			}
-			behind := make([]ring.Position, len(peers))
-			for i, peer := range peers {
-				behind[i] = rt.cfg.Rules.Position(peer) - pos
-			}
+			behind := rt.behind(pos, peers)
 			if noteOnly := len(rep.Peers) == 0 && len(rep.Note) > 0; !noteOnly && !rt.plausible(behind) {
 				return step[Route]{}
 			}
+			named.hear(peers)
 			return step[Route]{value: Route{From: p, Peers: peers, Behind: behind, Note: rep.Note}, final: true, peers: slices.Clone(peers)}
 		},
 	}
@@ -152,6 +161,15 @@ func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 		return want
 	}
 	return w
+}
+
+// behind returns how far each peer lies behind a position.
+func (rt *router) behind(pos ring.Position, peers []transport.Peer) []ring.Position {
+	behind := make([]ring.Position, len(peers))
+	for i, peer := range peers {
+		behind[i] = rt.cfg.Rules.Position(peer) - pos
+	}
+	return behind
 }
 
 // farFetched reports whether a route's replicas lie unusually far behind its position.
@@ -234,6 +252,9 @@ func (rt *router) serveLookup(from transport.Peer, req Lookup) (rep LookupReply,
 	if rep.Covers {
 		if rep.Note, rep.Peers = rt.annotate(from, req.Pos, req.Note, rep.Peers); len(rep.Note)+len(rep.Peers) == 0 {
 			return rep, transport.ErrSilent
+		}
+		if req.Brief && len(rep.Peers) > 0 {
+			rep.Gist, rep.Peers = gistOf(rep.Peers), nil
 		}
 		rep.Status.Wall = rt.clock.Wall().UnixMilli() // OnRoute may have taken a while
 	}

@@ -70,6 +70,8 @@ type TurnReply struct {
 type Lookup struct {
 	Pos  ring.Position `cbor:"1,keyasint,omitzero"`
 	Note []byte        `cbor:"2,keyasint,omitzero"`
+	// Brief asks for a Gist in place of the members, which another contact is naming.
+	Brief bool `cbor:"3,keyasint,omitzero"`
 }
 
 // LookupReply names the first members at or after the position if Covers is set, and otherwise
@@ -79,6 +81,7 @@ type LookupReply struct {
 	Covers bool             `cbor:"2,keyasint,omitzero"`
 	Peers  []transport.Peer `cbor:"3,keyasint,omitzero"`
 	Note   []byte           `cbor:"4,keyasint,omitzero"`
+	Gist   Gist             `cbor:"5,keyasint,omitzero"`
 }
 
 // Vouch asks who may sign for a position.
