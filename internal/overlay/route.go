@@ -15,6 +15,8 @@ import (
 const (
 	// It takes agreeingPaths answers to name a replica. One contact in five is asleep or frozen.
 	agreeingPaths, defaultPaths, searchPaths = 2, 3, 4
+	// MaxUsualRoutes bounds the routes of a lookup that does not set Paths.
+	MaxUsualRoutes = searchPaths + 1
 	// maxSpan is the most, in mean gaps, over which a route's seven members may be spread. An
 	// honest route is wider once in a billion times, or once in 700 if we think the network
 	// twice its size. A liar who names only accomplices needs a fifth of all members.
@@ -48,6 +50,8 @@ type RouteOptions struct {
 	Paths int
 	// Sparing makes that default two, for a lookup that can wait for a hedge when one is silent.
 	Sparing bool
+	// Hurried makes a writer's lookup as quick as a search's, because all of its other work waits for this one.
+	Hurried bool
 	// Needed, once it is closed, ends the sparing.
 	Needed <-chan struct{}
 	// Weighty, if set, selects the notes that a sparing lookup must check with a third contact.
@@ -60,11 +64,11 @@ func (rt *router) Route(ctx context.Context, pos ring.Position, opts RouteOption
 	usual := defaultPaths
 	if opts.Sparing {
 		usual = agreeingPaths
-	} else if rt.hurries(opts.Class) {
+	} else if rt.hurries(opts) {
 		usual = searchPaths
 	}
 	paths := min(cmp.Or(max(opts.Paths, 0), usual), maxHops)
-	routes := make(chan Route, max(paths, searchPaths)+1)
+	routes := make(chan Route, max(paths+1, MaxUsualRoutes))
 	rt.mu.Lock()
 	self, _ := rt.near.whoAmI()
 	peers, local := rt.ownHolders(pos)
@@ -89,9 +93,9 @@ func (rt *router) Route(ctx context.Context, pos ring.Position, opts RouteOption
 	return routes
 }
 
-// hurries reports whether lookups of a class spend bytes, and the quickest peers' upload, to save time.
-func (rt *router) hurries(class transport.Class) bool {
-	return class == transport.Search && !rt.ep.Strained()
+// hurries reports whether a lookup spends bytes, and the quickest peers' upload, to save time.
+func (rt *router) hurries(opts RouteOptions) bool {
+	return (opts.Hurried || opts.Class == transport.Search) && !rt.ep.Strained()
 }
 
 // lookUp returns the members at pos on one other peer's word, or nothing if ctx ends first.
@@ -106,7 +110,7 @@ func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 	var requests atomic.Int32
 	named := newFirstNamed()
 	w := &walk[Route]{
-		rt: rt, pos: pos, want: paths, hurried: rt.hurries(opts.Class), needed: opts.Needed,
+		rt: rt, pos: pos, want: paths, hurried: rt.hurries(opts), needed: opts.Needed,
 		tolerated: btoi(opts.Class == transport.Search),
 		ask: func(ctx context.Context, p transport.Peer) step[Route] {
 			req := Lookup{Pos: pos, Note: opts.Note, Brief: opts.Sparing && opts.Class == transport.Publish && requests.Add(1) == agreeingPaths}

@@ -174,7 +174,7 @@ func (j *job) ask(record *posting.Record, period uint64, claim *posting.Record) 
 		}
 		return reply, err
 	}
-	round := quorum.Begin(j.ctx, j.Client, home, overlay.RouteOptions{Class: transport.Publish},
+	round := quorum.Begin(j.ctx, j.Client, home, overlay.RouteOptions{Class: transport.Publish, Hurried: !j.retrying && j.Pause == 0},
 		func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Ruling], error) {
 			request := request
 			request.Check = check.Load()

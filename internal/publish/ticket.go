@@ -3,10 +3,10 @@ package publish
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -17,34 +17,50 @@ type ticket struct {
 	pass wire.Pass
 	// holders are the IDs of the peers that have been sent the record with this pass, and have stored it.
 	holders sync.Map
-	// ahead maps the homes that were looked up beside the admission to their lookups, until a round takes them.
+	// ahead maps the shards that were looked up beside the admission to their lookups, until a round takes them.
 	ahead sync.Map
 }
 
 type lookup struct {
-	routes func() <-chan overlay.Route
+	routes <-chan overlay.Route
 	cancel context.CancelFunc
 }
 
 // lookAhead finds a new post's replicas while it waits for its admission, unless it will have to wait for its turn too.
 func (j *job) lookAhead(ctx context.Context, post *posting.Record, t *ticket) {
-	deliveries := j.plan(post)
-	if j.isThrifty(deliveries, post) {
-		return
+	if deliveries := j.plan(post); !j.isThrifty(deliveries, post) {
+		for _, d := range deliveries {
+			j.lookAheadAt(ctx, d.term.Shard, post, t)
+		}
 	}
-	for _, d := range deliveries {
-		ctx, cancel := context.WithCancel(ctx)
-		l := lookup{sync.OnceValue(func() <-chan overlay.Route { return j.route(ctx, d.term.Shard, post, true) }), cancel}
-		t.ahead.Store(d.term.Shard, l)
-		time.AfterFunc(giveWay, func() { l.routes() }) // everything waits for the admission, so its lookup goes first
-	}
+}
+
+// lookAheadAt looks a shard up, and then the first lane that a contact advises.
+func (j *job) lookAheadAt(attempt context.Context, to shard.Shard, post *posting.Record, t *ticket) {
+	ctx, cancel := context.WithCancel(attempt)
+	routes := make(chan overlay.Route, overlay.MaxUsualRoutes)
+	t.ahead.Store(to, lookup{routes, cancel})
+	j.lingering.Go(func() {
+		defer close(routes)
+		hints := to.IsHome()
+		if hints && !quorum.Sleep(ctx, giveWay) { // everything waits for the admission, so its lookup goes first
+			return
+		}
+		for route := range j.route(ctx, to, post, hints) {
+			if lanes := advisedLanes(route, to, post); hints && len(lanes) > 0 {
+				hints = false
+				j.lookAheadAt(attempt, to.Child(lanes[0], post.ID.Order()), post, t)
+			}
+			routes <- route
+		}
+	})
 }
 
 // routes returns the routes to the shard of a round, until ctx ends.
 func (w *writing) routes(ctx context.Context, hints bool) <-chan overlay.Route {
 	if ahead, ok := w.ticket.ahead.LoadAndDelete(w.write.Shard); ok {
 		context.AfterFunc(ctx, ahead.(lookup).cancel)
-		return ahead.(lookup).routes()
+		return ahead.(lookup).routes
 	}
 	return w.route(ctx, w.write.Shard, w.subject, hints)
 }

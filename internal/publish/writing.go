@@ -119,18 +119,23 @@ func leaveWithDissenters(round *quorum.Round[wire.Written], followed shard.Hando
 	}
 }
 
+// usable returns the hand-overs that could lead a record on from a shard, the one that takes new records first.
+func usable(offered []shard.Handover, from shard.Shard, record *posting.Record) []shard.Handover {
+	return slices.DeleteFunc(shard.Covering(offered, from.OrderOf(record.ID)), func(h shard.Handover) bool { return !from.Allows(h) })
+}
+
+// advisedLanes returns those that a contact names. A liar could choose, among ranges of any depth, one whose replicas are hostile.
+func advisedLanes(route overlay.Route, home shard.Shard, post *posting.Record) []shard.Handover {
+	advice := wire.DecodeNote[wire.Advice](route.Note)
+	return usable(slices.DeleteFunc(advice.Lanes, func(h shard.Handover) bool { return h.LaneBits == 0 }), home, post)
+}
+
 // follow takes a round's answers until they come to something.
 func (w *writing) follow(round *quorum.Round[wire.Written], routes <-chan overlay.Route, hints bool) (h hop) {
-	usable := func(offered []shard.Handover) []shard.Handover {
-		return slices.DeleteFunc(shard.Covering(offered, w.write.Shard.OrderOf(w.subject.ID)), func(h shard.Handover) bool { return !w.write.Shard.Allows(h) })
-	}
 	if hints {
 		round.Divert = func(route overlay.Route) bool {
 			if round.Asked() == 0 || len(route.Peers) == 0 {
-				advice := wire.DecodeNote[wire.Advice](route.Note)
-				// A liar could choose, among ranges of any depth, one whose replicas are hostile.
-				lanes := slices.DeleteFunc(advice.Lanes, func(h shard.Handover) bool { return h.LaneBits == 0 })
-				h.onward = usable(lanes)
+				h.onward = advisedLanes(route, w.write.Shard, w.subject)
 				h.hinted = len(h.onward) > 0
 			}
 			// A contact that has missed the notice sends nobody to the home, if another's answer is here.
@@ -143,7 +148,7 @@ func (w *writing) follow(round *quorum.Round[wire.Written], routes <-chan overla
 		stored := quorum.Agreeing(answers, comesTo(wire.Stored))
 		w.noteAcks(w.delivery, stored)
 		h.saved = len(stored) >= ring.Quorum
-		h.onward = usable(redirects(answers))
+		h.onward = usable(redirects(answers), w.write.Shard, w.subject)
 		h.notAdmitted = quorum.Count(answers, comesTo(wire.NotAdmitted)) >= ring.Quorum
 		h.unconfirmed = quorum.Count(answers, comesTo(wire.Unconfirmed)) >= ring.Quorum
 		if h.saved || len(h.onward) > 0 || h.notAdmitted || h.unconfirmed {
