@@ -4,7 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
@@ -28,28 +28,36 @@ func gistOf(peers []transport.Peer) Gist {
 	return Gist(hash.Sum(nil))
 }
 
-// firstNamed holds the members that a lookup's first full answer has named.
-type firstNamed struct {
-	once  sync.Once
+// confirmer decides which requests of a lookup ask only for a gist, and makes routes of those.
+type confirmer struct {
+	wanted            bool
+	requests, answers atomic.Int32
+	// promised counts the gists that have come and are not routes yet.
+	promised atomic.Int32
+	// heard is closed once first holds the members that the first answer has named.
 	heard chan struct{}
-	peers []transport.Peer
+	first []transport.Peer
 }
 
-func newFirstNamed() *firstNamed { return &firstNamed{heard: make(chan struct{})} }
+// isBrief counts a request. One for a third answer is never brief, since it is to contradict the others in time.
+func (c *confirmer) isBrief() bool {
+	requests, answers := c.requests.Add(1), c.answers.Load()
+	return c.wanted && (answers == 0 && requests == agreeingPaths || answers == 1)
+}
 
-func (f *firstNamed) hear(peers []transport.Peer) {
-	f.once.Do(func() {
-		f.peers = peers
-		close(f.heard)
-	})
+func (c *confirmer) hear(peers []transport.Peer) {
+	if c.answers.Add(1) == 1 {
+		c.first = slices.Clone(peers)
+		close(c.heard)
+	}
 }
 
 // expand returns the replicas behind a gist, or nil if they are not the first answer's, or that takes too long.
-func (f *firstNamed) expand(ctx context.Context, gist Gist, patience time.Duration) []transport.Peer {
+func (c *confirmer) expand(ctx context.Context, gist Gist, patience time.Duration) []transport.Peer {
 	select {
-	case <-f.heard:
-		if len(f.peers) > 0 && gistOf(f.peers) == gist {
-			return slices.Clone(replicasIn(f.peers))
+	case <-c.heard:
+		if len(c.first) > 0 && gistOf(c.first) == gist {
+			return slices.Clone(replicasIn(c.first))
 		}
 	case <-time.After(patience):
 	case <-ctx.Done():

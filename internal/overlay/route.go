@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
@@ -107,16 +106,17 @@ func (rt *router) lookUp(ctx context.Context, pos ring.Position) (peers []transp
 func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route), paths int) *walk[Route] {
 	method := LookupMethod
 	method.Class, method.ReplyBytes = opts.Class, lookupReplyBytes+opts.NoteBytes
-	var requests atomic.Int32
-	named := newFirstNamed()
+	confirming := &confirmer{wanted: opts.Sparing && opts.Class == transport.Publish, heard: make(chan struct{})}
 	w := &walk[Route]{
 		rt: rt, pos: pos, want: paths, hurried: rt.hurries(opts), needed: opts.Needed,
-		tolerated: btoi(opts.Class == transport.Search),
+		tolerated: btoi(opts.Class == transport.Search), promised: &confirming.promised,
 		ask: func(ctx context.Context, p transport.Peer) step[Route] {
-			req := Lookup{Pos: pos, Note: opts.Note, Brief: opts.Sparing && opts.Class == transport.Publish && requests.Add(1) == agreeingPaths}
+			req := Lookup{Pos: pos, Note: opts.Note, Brief: confirming.isBrief()}
 			rep, err := ask(ctx, rt, method, p, req, hopTime)
 			if err == nil && req.Brief && rep.Gist != (Gist{}) && len(rep.Peers) == 0 {
-				if peers := named.expand(ctx, rep.Gist, rt.ep.TypicalRTT()); peers != nil {
+				confirming.promised.Add(1)
+				defer confirming.promised.Add(-1)
+				if peers := confirming.expand(ctx, rep.Gist, max(quickHedges*rt.ep.TypicalRTT(), minAnswerTime)); peers != nil {
 					return step[Route]{value: Route{From: p, Peers: peers, Behind: rt.behind(pos, peers), Note: rep.Note}, final: true}
 				}
 				req.Brief = false
@@ -137,13 +137,13 @@ func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 			if noteOnly := len(rep.Peers) == 0 && len(rep.Note) > 0; !noteOnly && !rt.plausible(behind) {
 				return step[Route]{}
 			}
-			named.hear(peers)
 			return step[Route]{value: Route{From: p, Peers: peers, Behind: behind, Note: rep.Note}, final: true, peers: slices.Clone(peers)}
 		},
 	}
 	var first *Route
 	asked := time.Now()
 	w.take = func(r Route) int {
+		confirming.hear(r.Peers)
 		want := w.want
 		if first == nil {
 			first = &r

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ring"
@@ -59,6 +60,8 @@ type walk[T any] struct {
 	disputed bool
 	// refusals counts the peers that were busy. Beyond tolerated, each further one waits for a longer pause.
 	refusals, tolerated int
+	// promised, if set, counts the answers that have come in part, and need no hedge.
+	promised *atomic.Int32
 	// from, if set, are the peers at which paths begin, instead of our contacts.
 	from []transport.Peer
 
@@ -137,7 +140,13 @@ func (w *walk[T]) attempt(ctx context.Context) {
 }
 
 // urgent is the number of answers that are lacking of those that must agree. The rest can wait.
-func (w *walk[T]) urgent() int { return min(agreeingPaths+btoi(w.disputed), w.want) - w.answers }
+func (w *walk[T]) urgent() int {
+	lacking := min(agreeingPaths+btoi(w.disputed), w.want) - w.answers
+	if w.promised != nil {
+		lacking -= int(w.promised.Load())
+	}
+	return lacking
+}
 
 // deterred reports whether the position's contacts seem overloaded, so that asking one after
 // another would keep them so.
