@@ -24,7 +24,7 @@ const (
 	maxNews, newsFor = 32, 5 * time.Second
 	// writeOverhead is what a write to one replica takes besides the record, and offerBytes what an offer takes.
 	// Each includes a part of the lookup.
-	writeOverhead, offerBytes = 440, 210
+	writeOverhead, offerBytes = 520, 210
 	// maxRedirects bounds a chain of hand-overs, and maxRivals those that a tombstone follows side by side.
 	maxRedirects = 16
 	maxRivals    = 4
@@ -52,6 +52,8 @@ type delivery struct {
 	dividedAt shard.Shard
 	// thrifty is set if the record is to go to three replicas at first. The others can copy it from those.
 	thrifty bool
+	// seeds is set if it is to go to only one of those, since the post would otherwise outlast its caller's patience.
+	seeds bool
 	// since is when the first try began, and pause the last wait between two.
 	since time.Time
 	pause time.Duration
@@ -100,6 +102,7 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *tick
 			continue
 		}
 		d.thrifty, d.handicap = thrifty, j.pace.timeFor(len(deliveries)*writeCost(record, true))
+		d.seeds = thrifty && record.Kind == posting.Post && d.handicap > patience
 		writes.Go(func() {
 			for !d.saved && quorum.Sleep(usable, d.nextPause()) {
 				if !j.deliverInTurn(usable, d, record, t) {
@@ -134,6 +137,14 @@ func writeCost(record *posting.Record, thrifty bool) int {
 	return ring.Replicas * (len(record.Raw) + writeOverhead)
 }
 
+// cost is the bytes that the next round takes of this peer's upload.
+func (d *delivery) cost(record *posting.Record) int {
+	if d.seeds && !d.tried {
+		return len(record.Raw) + writeOverhead + (ring.Quorum-1)*offerBytes
+	}
+	return writeCost(record, d.thrifty)
+}
+
 // deliverInTurn waits in line for as long as the admission is usable, and makes one try. It reports false if it is not.
 func (j *job) deliverInTurn(usable context.Context, d *delivery, record *posting.Record, t *ticket) bool {
 	if d.queued.IsZero() {
@@ -154,9 +165,9 @@ func (j *job) deliverInTurn(usable context.Context, d *delivery, record *posting
 	queued := d.queued
 	pay := func(ctx context.Context) bool {
 		if news {
-			return j.pace.await(ctx, writeCost(record, d.thrifty))
+			return j.pace.await(ctx, d.cost(record))
 		}
-		return j.pace.awaitTurn(ctx, queued, writeCost(record, d.thrifty))
+		return j.pace.awaitTurn(ctx, queued, d.cost(record))
 	}
 	if !pay(usable) || !j.current(&t.pass) {
 		return false

@@ -56,6 +56,8 @@ type writing struct {
 	redirected atomic.Bool
 	// asked holds the IDs of the replicas that have been asked.
 	asked sync.Map
+	// seeding is nil unless the replicas are to copy the record from each other.
+	seeding *seeding
 }
 
 // await reports false if ctx ends before a channel is closed.
@@ -72,6 +74,9 @@ func await(ctx context.Context, closed <-chan struct{}) bool {
 func (w *writing) run() hop {
 	w.stumbled, w.finished = make(chan struct{}), make(chan struct{})
 	w.stumble = sync.OnceFunc(func() { close(w.stumbled) })
+	if w.delivery.seeds && !w.doubted {
+		w.seeding = &seeding{answered: make(chan struct{})}
+	}
 	hints := w.write.Shard.IsHome() && w.delivery.refuted < maxRefuted && w.subject.Kind == posting.Post
 	limited, stop := context.WithTimeout(w.ctx, quorum.RoundTime)
 	routes := w.routes(limited, hints)
@@ -177,11 +182,15 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 		if err != nil || !reply.Serving || len(reply.Set) > 0 {
 			w.stumble()
 		}
+		if w.seeding != nil && reply.Serving {
+			w.seeding.hear(overlay.TagOf(to.ID), reply.Body.Outcome)
+		}
 	}()
 	_, again := w.asked.LoadOrStore(to.ID, nil)
 	dissents := to.Repeat && w.redirected.Load()
 	// Replicas are always asked in one order, so records take turns at which are spare.
 	turn := (to.Nth + int(w.subject.Sum[1])) % ring.Replicas
+	seeded := w.seeding != nil && !again && w.awaitSeed(ctx, turn)
 	if !again && !w.delivery.tried && !w.awaitNeed(ctx, turn) {
 		if w.redirected.Load() {
 			return w.offer(ctx, to)
@@ -191,9 +200,9 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	// Only a write shows the earlier versions that the author's shard knows of.
 	meets := w.isAtAuthor() && (w.subject.Kind == posting.Profile || w.subject.Kind == posting.Tombstone && w.Pause == 0)
 	_, holder := w.ticket.holders.Load(to.ID)
-	if !meets && !dissents && (again || w.doubted || holder) {
+	if !meets && !dissents && (again || w.doubted || holder || seeded) {
 		if reply, err = w.offer(ctx, to); err != nil || !reply.Serving || reply.Body.Outcome != wire.Wanted {
-			if holder && !again && turn < ring.Quorum {
+			if holder && !again && turn < ring.Quorum && (w.seeding == nil || turn == 0) {
 				w.pace.refund(len(w.subject.Raw) + writeOverhead - offerBytes)
 			}
 			return reply, err
@@ -215,6 +224,9 @@ func (w *writing) isAtAuthor() bool {
 
 func (w *writing) offer(ctx context.Context, to quorum.Target) (wire.Reply[wire.Written], error) {
 	offer := wire.Offer{Shard: w.write.Shard, Record: wire.RefOf(w.subject.ID, w.subject.Sum), Hinted: w.write.Hinted, Insists: w.write.Insists}
+	if w.seeding != nil {
+		w.nameSeed(&offer)
+	}
 	method := wire.OfferMethod
 	method.Queued = true
 	return quorum.Call(w.Client, method, offer)(ctx, to)

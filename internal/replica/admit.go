@@ -18,8 +18,10 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// checkPatience is the least time that a replica waits for its fellows to show a rival claim.
-const checkPatience = 400 * time.Millisecond
+// fellowPatience is how long a replica that is serving a writer waits for its fellows.
+func (r *Replica) fellowPatience() time.Duration {
+	return max(400*time.Millisecond, 4*r.Endpoint.TypicalRTT())
+}
 
 var (
 	errBadClaim = errors.New("the claim is not the author's for this record, period and rate")
@@ -256,7 +258,7 @@ func (r *Replica) mayWait(tx store.Reader, claim *posting.Record) bool {
 // showFellows gives a claim to the other replicas, and returns the refusal of one that has a rival.
 // We stored the claim first, so of two rivals that are checked at once, at least one meets the other.
 func (r *Replica) showFellows(ctx context.Context, admit wire.Admit, claim *posting.Record, role Role) (wire.Ruling, bool) {
-	ctx, cancel := context.WithTimeout(ctx, max(checkPatience, 4*r.Endpoint.TypicalRTT()))
+	ctx, cancel := context.WithTimeout(ctx, r.fellowPatience())
 	defer cancel()
 	admit.Check, admit.IfAlone, admit.Former = false, false, nil
 	refusals := make(chan wire.Ruling, len(role.Set))

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -46,6 +48,9 @@ func (r *Replica) serveOffer(ctx context.Context, from transport.Peer, request w
 		if post, ok := r.admitted.Get(offer.Record); ok && r.inForce(post.period) && summons.Compelled(ctx) == nil {
 			return r.write(ctx, from.ID, &wire.Write{Shard: offer.Shard, Hinted: offer.Hinted, Insists: offer.Insists}, post.Record)
 		}
+		if offer.Entry != 0 {
+			r.pullFromSeed(ctx, offer)
+		}
 		// A reference does not say where among its ties a record lies.
 		written := wire.Written{Outcome: wire.Wanted}
 		if !offer.Shard.IsTied() {
@@ -69,6 +74,16 @@ func checkPlacement(e shard.Entry) error {
 		return shard.ErrMisplaced
 	}
 	return nil
+}
+
+// pullFromSeed copies an offered entry from a fellow, as the next poll would have.
+func (r *Replica) pullFromSeed(ctx context.Context, offer *wire.Offer) {
+	ctx, cancel := context.WithTimeout(ctx, r.fellowPatience())
+	defer cancel()
+	set := r.RoleAt(offer.Shard.Position()).Set
+	if i := slices.IndexFunc(set, func(p transport.Peer) bool { return overlay.TagOf(p.ID) == offer.Seed }); i >= 0 {
+		_, _ = r.pull(ctx, set[i], &arrears{tags: []uint64{offer.Entry}}) // or else the writer is asked for it
+	}
 }
 
 // acknowledge runs a request that may end in an acknowledgement, which counts only under a lease.

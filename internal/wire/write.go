@@ -180,6 +180,9 @@ type Offer struct {
 	Record  Ref         `cbor:"2,keyasint,omitzero"`
 	Hinted  bool        `cbor:"3,keyasint,omitzero"`
 	Insists bool        `cbor:"4,keyasint,omitzero"`
+	// Seed, if set, is a fellow replica that has just stored the entry with the tag Entry, and can supply it.
+	Seed  overlay.Tag `cbor:"5,keyasint,omitzero"`
+	Entry uint64      `cbor:"6,keyasint,omitzero"`
 }
 
 // Outcome is the kind of a Written.
