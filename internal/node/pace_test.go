@@ -19,7 +19,7 @@ func TestAShortPostDoesNotWaitForALongOne(t *testing.T) {
 		w.save(writer, api.Draft{Text: "hello"})
 		time.Sleep(10 * time.Second)
 		var text []rune
-		for i := range rune(120) {
+		for i := range rune(200) {
 			text = append(text, '一'+i) // each is a word
 		}
 		start := time.Now()

@@ -42,7 +42,7 @@ type confirmer struct {
 // isBrief counts a request. One for a third answer is never brief, since it is to contradict the others in time.
 func (c *confirmer) isBrief() bool {
 	requests, answers := c.requests.Add(1), c.answers.Load()
-	return c.wanted && (answers == 0 && requests == agreeingPaths || answers == 1)
+	return c.wanted && (answers == 0 && (requests == agreeingPaths || c.promised.Load() > 0) || answers == 1)
 }
 
 func (c *confirmer) hear(peers []transport.Peer) {
@@ -52,15 +52,19 @@ func (c *confirmer) hear(peers []transport.Peer) {
 	}
 }
 
-// expand returns the replicas behind a gist, or nil if they are not the first answer's, or that takes too long.
-func (c *confirmer) expand(ctx context.Context, gist Gist, patience time.Duration) []transport.Peer {
+// expand returns the replicas behind a gist, or nil if they are not the first answer's, or that is late.
+func (c *confirmer) expand(ctx context.Context, gist Gist, late time.Time) []transport.Peer {
+	select {
+	case <-c.heard:
+	case <-time.After(time.Until(late)):
+	case <-ctx.Done():
+	}
 	select {
 	case <-c.heard:
 		if len(c.first) > 0 && gistOf(c.first) == gist {
 			return slices.Clone(replicasIn(c.first))
 		}
-	case <-time.After(patience):
-	case <-ctx.Done():
+	default:
 	}
 	return nil
 }

@@ -112,14 +112,15 @@ func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 		tolerated: btoi(opts.Class == transport.Search), promised: &confirming.promised,
 		ask: func(ctx context.Context, p transport.Peer) step[Route] {
 			req := Lookup{Pos: pos, Note: opts.Note, Brief: confirming.isBrief()}
+			late := time.Now().Add(rt.hedgePace(false))
 			rep, err := ask(ctx, rt, method, p, req, hopTime)
 			if err == nil && req.Brief && rep.Gist != (Gist{}) && len(rep.Peers) == 0 {
 				confirming.promised.Add(1)
 				defer confirming.promised.Add(-1)
-				if peers := confirming.expand(ctx, rep.Gist, max(quickHedges*rt.ep.TypicalRTT(), minAnswerTime)); peers != nil {
+				if peers := confirming.expand(ctx, rep.Gist, late); peers != nil {
 					return step[Route]{value: Route{From: p, Peers: peers, Behind: rt.behind(pos, peers), Note: rep.Note}, final: true}
 				}
-				req.Brief = false
+				req.Brief = false // this contact is awake, which makes it the best hedge for a silent one
 				rep, err = ask(ctx, rt, method, p, req, hopTime)
 			}
 			if errors.Is(err, transport.ErrBusy) {

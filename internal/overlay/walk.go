@@ -99,12 +99,17 @@ func (w *walk[T]) run(ctx context.Context) {
 	}
 }
 
-func (w *walk[T]) attempt(ctx context.Context) {
-	pace := w.rt.ep.TypicalRTT() * 3 / 2
-	if w.hurried {
-		pace = min(pace, w.rt.ep.LateRTT())
+// hedgePace is how long a lookup's request has before another is sent.
+func (rt *router) hedgePace(hurried bool) time.Duration {
+	pace := rt.ep.TypicalRTT() * 3 / 2
+	if hurried {
+		pace = min(pace, rt.ep.LateRTT())
 	}
-	pace = min(max(pace, minHedge), maxHedge)
+	return min(max(pace, minHedge), maxHedge)
+}
+
+func (w *walk[T]) attempt(ctx context.Context) {
+	pace := w.rt.hedgePace(w.hurried)
 	timer := time.NewTimer(pace)
 	defer timer.Stop()
 	for ticks := 0; w.answers < w.want; {

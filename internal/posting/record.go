@@ -231,11 +231,6 @@ func signedBytes(network [16]byte, raw []byte) []byte {
 	return append(append(append(signed, signedPrefix...), network[:]...), raw[signatureSize:]...)
 }
 
-// Claimed returns the slot that a claim takes, and the sum of the record that it takes it for.
-func (r *Record) Claimed() (Slot, Sum) {
-	return r.ID.Slot(), Sum(r.ID[12:28])
-}
-
 // Supersedes reports whether r wins over another version with the same ID. It is a strict total
 // order, so merging by it gives one result in any order of arrival.
 func (r *Record) Supersedes(other *Record) bool {

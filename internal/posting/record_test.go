@@ -191,7 +191,7 @@ func TestIDsStepAcrossOrders(t *testing.T) {
 func TestClaimsOnOneSlotLieTogether(t *testing.T) {
 	slot, sum := Slot{Period: 9, Number: 255}, Sum(bytes.Repeat([]byte{0xff}, len(Sum{})))
 	claim := must(alice.Claim(slot, sum))
-	if gotSlot, gotSum := claim.Claimed(); gotSlot != slot || gotSum != sum {
+	if gotSlot, gotSum := claim.ID.Slot(), claim.ID.Claimant(); gotSlot != slot || gotSum != sum {
 		t.Errorf("the claim reads as %v, %x", gotSlot, gotSum)
 	}
 	if claim.ID.Compare(SlotID(Slot{Period: 9, Number: 256}, Sum{})) >= 0 {

@@ -154,7 +154,7 @@ func (j *job) ask(record *posting.Record, period uint64, claim *posting.Record) 
 		request.Record = record.Raw
 	}
 	if claim != nil {
-		request.Claim, home = claim.Raw, shard.Author(record.Author, shard.Claims).Home
+		request.Record, request.Claim, home = nil, claim.Raw, shard.Author(record.Author, shard.Claims).Home
 	}
 	if claim != nil && record.Kind == posting.Post {
 		request.Former = j.Admission

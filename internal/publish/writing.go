@@ -240,9 +240,13 @@ func (w *writing) awaitNeed(ctx context.Context, turn int) bool {
 	case !w.delivery.thrifty:
 		return quorum.Sleep(ctx, giveWay)
 	}
+	patience := max(2*w.Endpoint.TypicalRTT(), minPatience)
+	if w.seeding != nil {
+		patience *= 2 // the others must first ask the seed
+	}
 	select {
 	case <-w.stumbled:
-	case <-time.After(max(2*w.Endpoint.TypicalRTT(), minPatience)):
+	case <-time.After(patience):
 	case <-w.finished:
 		return false
 	case <-ctx.Done():

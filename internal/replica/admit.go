@@ -24,7 +24,7 @@ func (r *Replica) fellowPatience() time.Duration {
 }
 
 var (
-	errBadClaim = errors.New("the claim is not the author's for this record, period and rate")
+	errBadClaim = errors.New("the claim is not for this period and rate")
 	errRival    = errors.New("another record has claimed the slot")
 )
 
@@ -58,11 +58,11 @@ func (r *Replica) serveAdmit(ctx context.Context, _ transport.Peer, request wire
 	return reply(role, request.Named, role.Writes, ruling), err
 }
 
-// parseAdmit returns a request's record, and the position at which it is ruled on.
+// parseAdmit returns a request's claim or record, and the position at which it is ruled on.
 func parseAdmit(admit *wire.Admit) (*posting.Record, ring.Position, error) {
-	record, err := posting.Parse(admit.Record)
-	if err != nil || record.Kind == posting.Claim || record.Kind == posting.Card {
-		return nil, 0, posting.ErrMalformed
+	record, err := admit.Subject()
+	if err != nil {
+		return nil, 0, err
 	}
 	if admit.Claim != nil {
 		return record, shard.Author(record.Author, shard.Claims).Home, nil
@@ -116,14 +116,14 @@ func freeIn(period uint64) wire.Admission {
 	return wire.Admission{Slot: posting.Slot{Period: period, Number: wire.FreeSlot}, Checked: true}
 }
 
-// admittedBefore checks a post's former admission. That the author's shard holds it proves nothing,
+// admittedBefore checks the former admission of a claim's post. That the author's shard holds it proves nothing,
 // since one hostile replica can give its fellows any number by repair.
-func (r *Replica) admittedBefore(post *posting.Record, former *wire.Admission) bool {
-	if post.Kind != posting.Post || former == nil {
+func (r *Replica) admittedBefore(claim *posting.Record, former *wire.Admission) bool {
+	if former == nil {
 		return false
 	}
 	pass := former.Pass()
-	return pass.Complete() && r.Overlay.Remembers(pass.SignedAt(post), former.Signers) && pass.Admits(post, former.Signers, r.Verifier)
+	return pass.Complete() && r.Overlay.Remembers(shard.GateOf(shard.Author(claim.Author, shard.Posts)), former.Signers) && pass.Admits(claim, former.Signers, r.Verifier)
 }
 
 func (r *Replica) sign(a wire.Admission, record *posting.Record) []byte {
@@ -144,28 +144,22 @@ func (r *Replica) authorsVersion(ctx context.Context, record *posting.Record, co
 	return held, err == nil
 }
 
-func (r *Replica) openClaim(record *posting.Record, admit *wire.Admit) (*posting.Record, error) {
-	claim, err := r.Verifier.Open(admit.Claim)
-	if err != nil {
-		return nil, err
+func (r *Replica) checkClaim(claim *posting.Record, period uint64) error {
+	if slot := claim.ID.Slot(); slot.Period != period || int64(slot.Number) >= int64(r.Rules.Rate) {
+		return errBadClaim
 	}
-	slot, sum := claim.Claimed()
-	if claim.Kind != posting.Claim || claim.Author != record.Author || sum != record.Sum ||
-		slot.Period != admit.Period || int64(slot.Number) >= int64(r.Rules.Rate) {
-		return nil, errBadClaim
-	}
-	return claim, nil
+	return r.Verifier.Verify(claim)
 }
 
 // ruleOnClaim answers at the author's gate.
-func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit *wire.Admit, role Role) (wire.Ruling, error) {
-	claim, err := r.openClaim(record, admit)
+func (r *Replica) ruleOnClaim(ctx context.Context, claim *posting.Record, admit *wire.Admit, role Role) (wire.Ruling, error) {
+	err := r.checkClaim(claim, admit.Period)
 	if err != nil {
 		return wire.Ruling{}, err
 	}
-	slot, _ := claim.Claimed()
-	if r.admittedBefore(record, admit.Former) {
-		return wire.Ruling{Verdict: wire.SignedFree, Signature: r.sign(freeIn(admit.Period), record)}, nil
+	slot := claim.ID.Slot()
+	if r.admittedBefore(claim, admit.Former) {
+		return wire.Ruling{Verdict: wire.SignedFree, Signature: r.sign(freeIn(admit.Period), claim)}, nil
 	}
 	if ration := r.ration(claim.Author, slot.Period, role); slot.Number >= ration && !role.compelled {
 		return wire.Ruling{Verdict: wire.Rationed, Vacant: ration}, nil
@@ -203,15 +197,15 @@ func (r *Replica) ruleOnClaim(ctx context.Context, record *posting.Record, admit
 		}
 	}
 	if !admit.Check {
-		return wire.Ruling{Verdict: wire.Signed, Signature: r.sign(wire.Admission{Slot: slot}, record)}, nil
+		return wire.Ruling{Verdict: wire.Signed, Signature: r.sign(wire.Admission{Slot: slot}, claim)}, nil
 	}
-	return wire.Ruling{Verdict: wire.SignedChecked, Signature: r.sign(wire.Admission{Slot: slot, Checked: true}, record)}, nil
+	return wire.Ruling{Verdict: wire.SignedChecked, Signature: r.sign(wire.Admission{Slot: slot, Checked: true}, claim)}, nil
 }
 
 // rivalOf returns the refusal that a claim meets, with Other nil if its slot has no other claim.
 func (r *Replica) rivalOf(tx store.Reader, claim *posting.Record) (refusal wire.Ruling) {
 	at := shard.Author(claim.Author, shard.Claims).Home
-	slot, _ := claim.Claimed()
+	slot := claim.ID.Slot()
 	next := posting.Slot{Period: slot.Period, Number: slot.Number + 1}
 	ascend(tx, at, posting.SlotID(slot, posting.Sum{}), posting.SlotID(next, posting.Sum{}), func(id posting.ID, v shard.Value) bool {
 		if id != claim.ID && id.Slot() == slot {

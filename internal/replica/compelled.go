@@ -93,7 +93,7 @@ func (r *Replica) admitMatter(admit *wire.Admit) (m matter[wire.Ruling], ok bool
 	m.Matter = summons.Matter{At: at, Record: wire.RefOf(record.ID, record.Sum), Compelling: summons.Progress}
 	var claim *posting.Record
 	if admit.Claim != nil {
-		if claim, err = r.openClaim(record, admit); err != nil {
+		if claim, err = record, r.checkClaim(record, admit.Period); err != nil {
 			return m, false
 		}
 		if m.Record = wire.RefOf(claim.ID, claim.Sum); !admit.Peek {

@@ -24,7 +24,7 @@ func (r *Ruling) Proven(v *posting.Verifier, from transport.ID, asked *Admit, re
 		if a == nil || !v.Signature(from[:], a.Message(v.Network, record), r.Signature) {
 			return false
 		}
-		if r.Verdict == SignedFree && (claim != nil) != (record.Kind == posting.Post) ||
+		if r.Verdict == SignedFree && (claim != nil) != (record.Kind == posting.Post || record.Kind == posting.Claim) ||
 			r.Verdict == Recalled && (claim != nil || record.Kind != posting.Tombstone) {
 			return false // no replica would take it from there
 		}

@@ -31,7 +31,7 @@ func PeriodEnd(number uint64, period time.Duration) time.Time {
 	return time.Unix(0, int64(number+1)*int64(period))
 }
 
-// Admit asks for a record to be let into the term shards: with a claim at its author's gate, and without at its author's shard.
+// Admit asks for a record to be let into the term shards: by a Claim at its author's gate, or by the Record at its author's shard.
 type Admit struct {
 	// Record has its signature blanked, unless it is a tombstone, so that nobody can show a refused post.
 	Record []byte `cbor:"1,keyasint,omitzero"`
@@ -48,6 +48,19 @@ type Admit struct {
 	// Anew says that it is no news that the author's shard holds the post.
 	Former *Admission `cbor:"7,keyasint,omitzero"`
 	Anew   bool       `cbor:"8,keyasint,omitzero"`
+}
+
+// Subject parses the claim, or the record if there is none.
+func (a *Admit) Subject() (*posting.Record, error) {
+	raw := a.Record
+	if a.Claim != nil {
+		raw = a.Claim
+	}
+	subject, err := posting.Parse(raw)
+	if err != nil || subject.Kind == posting.Card || (subject.Kind == posting.Claim) != (a.Claim != nil) {
+		return nil, posting.ErrMalformed
+	}
+	return subject, nil
 }
 
 // Verdict is the kind of a Ruling.
@@ -116,13 +129,17 @@ func (a *Admission) Needs() int {
 	return ring.Quorum + 1
 }
 
-// Message returns the bytes that replicas sign to admit a record.
+// Message returns the bytes that replicas sign to admit a record, given that or a claim for it.
 func (a *Admission) Message(network [16]byte, r *posting.Record) []byte {
 	prefix := "admit unchecked "
 	if a.Checked {
 		prefix = "admit checked "
 	}
-	message := append(append(append([]byte(prefix), network[:]...), r.Author[:]...), r.Sum[:]...)
+	sum := r.Sum
+	if r.Kind == posting.Claim {
+		sum = r.ID.Claimant()
+	}
+	message := append(append(append([]byte(prefix), network[:]...), r.Author[:]...), sum[:]...)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(message, a.Slot.Period), a.Slot.Number)
 }
 

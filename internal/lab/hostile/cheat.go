@@ -135,7 +135,7 @@ func (a *agent) claim(ctx context.Context, post *posting.Record, admission wire.
 		}
 	}
 	claim := must(a.signer.Claim(admission.Slot, post.Sum))
-	request := wire.Request[wire.Admit]{Body: wire.Admit{Record: post.Unsigned(), Period: admission.Slot.Period, Claim: claim.Raw, Check: admission.Checked}}
+	request := wire.Request[wire.Admit]{Body: wire.Admit{Period: admission.Slot.Period, Claim: claim.Raw, Check: admission.Checked}}
 	for _, replica := range asked {
 		if len(admission.Signers) == admission.Needs() {
 			break
@@ -151,7 +151,7 @@ func (a *agent) claim(ctx context.Context, post *posting.Record, admission wire.
 func (a *agent) renew(ctx context.Context, post *posting.Record, former *wire.Admission) wire.Admission {
 	free := wire.Admission{Slot: posting.Slot{Period: a.period(), Number: wire.FreeSlot}, Checked: true}
 	claim := must(a.signer.Claim(posting.Slot{Period: free.Slot.Period}, post.Sum))
-	request := wire.Request[wire.Admit]{Body: wire.Admit{Record: post.Unsigned(), Period: free.Slot.Period, Claim: claim.Raw, Former: former}}
+	request := wire.Request[wire.Admit]{Body: wire.Admit{Period: free.Slot.Period, Claim: claim.Raw, Former: former}}
 	for _, replica := range a.gateReplicas(ctx) {
 		if accomplice := a.member(replica.ID); accomplice != nil {
 			accomplice.countersign(&free, post)

@@ -146,7 +146,7 @@ func forgeRulings(verdicts ...wire.Verdict) []trick {
 	}
 	return []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
 		admit := &c.request.Body
-		record, err := posting.Parse(admit.Record)
+		record, err := admit.Subject()
 		if err != nil {
 			return c.honest()
 		}

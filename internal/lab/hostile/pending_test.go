@@ -1,7 +1,6 @@
 package hostile
 
 import (
-	"bytes"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -19,7 +18,7 @@ func TestAPendingDeleteWaitsForAPostThatIsPendingOnAnotherDevice(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		var takesDeletes, takesPosts atomic.Bool
 		w.corrupt(w.replicas(shard.Author(w.writer.author(), shard.Claims)), makeExcuses(), []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
-			if takesPosts.Load() || takesDeletes.Load() && posting.KindOf(c.request.Body.Record) == posting.Tombstone {
+			if takesPosts.Load() || takesDeletes.Load() && c.from.ID == w.reader.peer().ID {
 				return c.honest()
 			}
 			return wire.Reply[wire.Ruling]{}, transport.ErrSilent
@@ -46,7 +45,7 @@ func TestAPostThatWasPendingWhenItsPeerStoppedIsNeverRefused(t *testing.T) {
 		w.rules.Rate, w.rules.Period = 1, 2*time.Minute
 		var stalling atomic.Bool
 		w.corrupt(w.replicas(shard.Author(w.writer.author(), shard.Claims)), makeExcuses(), []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
-			if stalling.Load() && bytes.HasSuffix(c.request.Body.Record, []byte("later")) {
+			if stalling.Load() && c.from.ID == w.writer.peer().ID {
 				return wire.Reply[wire.Ruling]{}, transport.ErrSilent
 			}
 			return c.honest()
