@@ -62,11 +62,11 @@ func (b board) pin(h wire.Heat, now time.Time) *pinned {
 	return p
 }
 
-// lanes returns those of a home that are still news, the latest first.
-func (b board) lanes(home ring.Position, now time.Time) (lanes []shard.Handover) {
+// lanes returns those of a home that are still news and have been known for some time, the latest first.
+func (b board) lanes(home ring.Position, knownFor time.Duration, now time.Time) (lanes []shard.Handover) {
 	all, _ := b.homes.Get(home)
 	for _, p := range all {
-		if p.Heat.Query == 0 && IsNews(p.Heat, now) {
+		if p.Heat.Query == 0 && IsNews(p.Heat, now) && now.Sub(p.at).Abs() >= knownFor {
 			lanes = append(lanes, p.Heat.Lanes)
 		}
 	}

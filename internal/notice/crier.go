@@ -23,6 +23,8 @@ import (
 
 const (
 	maxGathering = 256
+	// postsFollowIn is how long after a notice its lanes hold a page: a writer looks, and is admitted, before it writes.
+	postsFollowIn = 700 * time.Millisecond
 	// A replica says the same again after attestAgain, since the heralds may have changed.
 	attestAgain = 3 * time.Second
 	// A member takes in so many new notices of each kind. The true rates bring its neighbourhood about one of each in half a minute.
@@ -84,7 +86,14 @@ func (c *Crier) Close() {
 func (c *Crier) Lanes(home ring.Position) []shard.Handover {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.board.lanes(home, c.Now())
+	return c.board.lanes(home, 0, c.Now())
+}
+
+// LanesInUse leaves out those that are so new that the latest posts are still in others, or at the home.
+func (c *Crier) LanesInUse(home ring.Position) []shard.Handover {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.board.lanes(home, postsFollowIn, c.Now())
 }
 
 // Crowd returns the searches a second that a home's replicas have counted for a query, or 0.

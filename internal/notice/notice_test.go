@@ -82,11 +82,20 @@ func TestCrowdsPushNoLanesOffTheBoard(t *testing.T) {
 	for n := range uint32(3 * maxPerHome) {
 		b.pin(wire.Heat{Home: home, Query: 1 + n}, epoch)
 	}
-	if all, _ := b.homes.Peek(home); len(all) != 2+maxPerHome || !slices.Equal(b.lanes(home, epoch), []shard.Handover{many.Lanes, few.Lanes}) {
-		t.Errorf("%d facts, with the lanes %v", len(all), b.lanes(home, epoch))
+	if all, _ := b.homes.Peek(home); len(all) != 2+maxPerHome || !slices.Equal(b.lanes(home, 0, epoch), []shard.Handover{many.Lanes, few.Lanes}) {
+		t.Errorf("%d facts, with the lanes %v", len(all), b.lanes(home, 0, epoch))
 	}
-	if lanes := b.lanes(home, epoch.Add(3*time.Minute)); lanes != nil {
+	if lanes := b.lanes(home, 0, epoch.Add(3*time.Minute)); lanes != nil {
 		t.Errorf("minutes later it still gives %v", lanes)
+	}
+}
+
+func TestLanesThatHaveJustComeCanBeLeftOut(t *testing.T) {
+	b, few, later := newBoard(), lanesAt(epoch, 2), epoch.Add(time.Second)
+	b.pin(few, epoch)
+	b.pin(lanesAt(epoch, 6), later)
+	if lanes := b.lanes(home, postsFollowIn, later); !slices.Equal(lanes, []shard.Handover{few.Lanes}) {
+		t.Errorf("in use are %v", lanes)
 	}
 }
 

@@ -57,7 +57,7 @@ func (f *feed) refresh() *relayPage {
 		if !f.root && f.depth == search.UsualDepth {
 			order.Want = api.DefaultLimit // many contacts do this at once
 		}
-		order.Lanes = f.Notices.Lanes(f.home.Home)
+		order.Lanes = f.Notices.LanesInUse(f.home.Home)
 	default:
 		// It asks for the whole depth, and makes do with less rather than turn to the replicas.
 		if order.Want = depth - search.ExtraRefs; f.depth == search.UsualDepth {
