@@ -116,7 +116,9 @@ func (r *Relay) adviseReader(advice *wire.Advice, from transport.Peer, home ring
 		seen := r.heat.note(topic{home, query}, from.ID, relayedAbove/perSighting)
 		if searches := r.searchesFor(home, query); searches >= relayedAbove && r.adviseRelays(advice, home, reachFor(searches, view.Gap)) {
 			advice.Flare = seen.hotFor < flareLasts && seen.rate >= flareAbove && !r.placeAt(home).holder
-			advice.Live = !advice.Flare && (len(lanes) > 0 || r.heat.peek(topic{home: home})*contacts(view)/writePaths >= liveAbove)
+			// Lanes outlast a term's heat, so they count only where too few writers have come to tell.
+			posts := r.heat.peek(topic{home: home}) * contacts(view) / writePaths
+			advice.Live = !advice.Flare && (posts >= liveAbove || posts == 0 && len(lanes) > 0)
 			if shielded = searches >= shieldedAbove; searches > crowd/3 {
 				return shielded // it is the query that the crowd has come for
 			}
