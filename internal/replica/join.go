@@ -42,3 +42,9 @@ func (l *leasing) resignIfBehind(t *table, now time.Duration) {
 func (t *table) behind(now time.Duration) bool {
 	return slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.rank < ring.Replicas && !s.Fresh(now) })
 }
+
+// unneeded reports whether the peer is a newcomer that no set waits for. A crowd of those
+// would take the upload that keeps the replicas in step, and so get only what is spare.
+func (r *Replica) unneeded() bool {
+	return !r.veteran.Load() && len(r.Overlay.View().Members) >= ring.Replicas
+}

@@ -14,19 +14,22 @@ const lieLasts = time.Minute
 
 var errFalseSet = errors.New("a neighbour lists a set that no view gives")
 
-// noteIfLie marks a partner whose reply no honest peer gives, however slow or busy. It needs Replica.mu.
-func (r *Replica) noteIfLie(p *partner, err error) bool {
+// noteIfLie marks a partner whose reply no honest peer gives, however slow or busy.
+func (p *source) noteIfLie(err error) bool {
 	if !errors.Is(err, errNoProgress) && !errors.Is(err, errFalseEntry) && !errors.Is(err, errFalseSet) {
 		return false
 	}
 	if !p.lying() {
-		r.Log.Debug("caught a neighbour lying", "peer", p.peer, "error", err)
+		p.log.Debug("caught a neighbour lying", "error", err)
 	}
-	p.lied = time.Now()
+	p.lied.Store(new(time.Now()))
 	return true
 }
 
-func (p *partner) lying() bool { return !p.lied.IsZero() && time.Since(p.lied) < lieLasts }
+func (p *source) lying() bool {
+	lied := p.lied.Load()
+	return lied != nil && time.Since(*lied) < lieLasts
+}
 
 // checkSets requires the members of every listed set to be in ring order, as every view gives them.
 func (r *Replica) checkSets(reported []wire.Stretch) error {

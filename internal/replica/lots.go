@@ -26,18 +26,18 @@ const (
 // several full shards, so partners that have no piece left take over lots. Nothing is left once from is nil.
 type lot struct{ from, to []byte }
 
-// lots is the first copy that a piece is making. Replica.mu guards it.
+// lots is the first copy that a piece is making. repairer.mu guards it.
 type lots struct {
 	waiting []lot
 	// out counts the lots that other partners are sending, and helped says that any has.
 	out    int
 	helped bool
 	// useless are the partners that have failed to send one.
-	useless []*partner
+	useless []*source
 }
 
 // copyAll fetches a gap. One page may be all that a lease is waiting for. A gap that goes on is a first copy.
-func (r *Replica) copyAll(ctx context.Context, c *piece, gap reconcile.Gap) error {
+func (r *repairer) copyAll(ctx context.Context, c *piece, gap reconcile.Gap) error {
 	rest, err := r.copyPage(ctx, c, lot{gap.From[:], gap.To[:]}, false)
 	if err != nil || rest.from == nil {
 		return err
@@ -79,7 +79,7 @@ func (l lot) cut(cuts []reconcile.Key) (all []lot) {
 func keyAfter(key shard.Key) []byte { return append(key[:], 0) }
 
 // copyPage fetches the first entries of a lot, and returns what is left of it.
-func (r *Replica) copyPage(ctx context.Context, c *piece, l lot, firstCopy bool) (rest lot, err error) {
+func (r *repairer) copyPage(ctx context.Context, c *piece, l lot, firstCopy bool) (rest lot, err error) {
 	reached, more, err := r.fetch(ctx, c, wire.Fetch{From: l.from, To: l.to}, firstCopy)
 	switch {
 	case err != nil:
@@ -93,7 +93,7 @@ func (r *Replica) copyPage(ctx context.Context, c *piece, l lot, firstCopy bool)
 }
 
 // nextLot takes a lot for the piece's own partner. It waits a little for those that are out, or they would be sent twice.
-func (r *Replica) nextLot(ctx context.Context, c *piece) (next lot) {
+func (r *repairer) nextLot(ctx context.Context, c *piece) (next lot) {
 	for start := time.Now(); ; {
 		r.mu.Lock()
 		if len(c.waiting) > 0 {
@@ -109,17 +109,18 @@ func (r *Replica) nextLot(ctx context.Context, c *piece) (next lot) {
 
 // help fetches a lot of another partner's piece from p, and reports whether there was one. That proves
 // nothing about what either partner holds, so both are still to be compared there.
-func (r *Replica) help(ctx context.Context, p *partner) bool {
+func (r *repairer) help(ctx context.Context, p *source) bool {
+	peer := p.peer()
 	r.mu.Lock()
-	i := slices.IndexFunc(r.repairs.pieces, func(c *piece) bool {
+	i := slices.IndexFunc(r.pieces, func(c *piece) bool {
 		return len(c.waiting) > 1 && p.failures == 0 && !p.lying() && p.lacking.overlaps(c.span) && !slices.Contains(c.useless, p)
 	})
 	if i < 0 {
 		r.mu.Unlock()
 		return false
 	}
-	c := r.repairs.pieces[i]
-	l, own := c.waiting[len(c.waiting)-1], &piece{span: c.span, partner: p, from: p.peer}
+	c := r.pieces[i]
+	l, own := c.waiting[len(c.waiting)-1], &piece{span: c.span, partner: p, from: peer}
 	c.waiting, c.out, c.helped = c.waiting[:len(c.waiting)-1], c.out+1, true
 	r.mu.Unlock()
 
@@ -137,7 +138,7 @@ func (r *Replica) help(ctx context.Context, p *partner) bool {
 	defer r.mu.Unlock()
 	if c.out--; err != nil {
 		c.waiting, c.useless = append(c.waiting, rest), append(c.useless, p)
-		r.noteIfLie(p, err)
+		p.noteIfLie(err)
 	}
 	return true
 }

@@ -19,23 +19,16 @@ import (
 // maxHearsay bounds the partners that are polled only because another's history lists them.
 const maxHearsay = 16
 
-// partner is a peer that we poll and copy from. Replica.mu guards its fields, apart from the channels.
+// partner is a peer that we poll and copy from. Replica.mu guards its fields, apart from nudge and source.
 type partner struct {
-	stop  context.CancelFunc
-	nudge chan struct{}
-	// work tells the copier that lacking has grown.
-	work chan struct{}
+	stop   context.CancelFunc
+	nudge  chan struct{}
+	source *source
 
 	interest
 	// covered is what the cursor has been following.
 	covered spans
 	cursor  wire.Cursor
-	// lacking is where the partner may hold entries that its log will not tell us of, and
-	// comparing is the part of that which is being copied now.
-	lacking, comparing spans
-	failures           int
-	// lied is when it was last caught lying.
-	lied time.Time
 	// offered counts its entries in Replica.offers, and credit limits those that are taken on its word.
 	offered int
 	credit  *rate.Limiter
@@ -62,15 +55,6 @@ type interest struct {
 	member bool
 	// rollSince is the earliest time that a roll call which waits for it must account for, or 0.
 	rollSince int64
-}
-
-// beginComparing takes some spans off what is lacking, so that changes from now on add them again.
-func (p *partner) beginComparing(taken ...span) {
-	p.comparing, p.lacking = taken, p.lacking.minus(taken...)
-}
-
-func (p *partner) endComparing(unfinished ...span) {
-	p.comparing, p.lacking = nil, p.lacking.plus(unfinished...)
 }
 
 // reportOn returns the partner's report on a span, if one covers all of it.
@@ -179,16 +163,23 @@ func (l *leasing) engage(in interest) {
 	p := l.partners[in.peer.ID]
 	if p == nil {
 		ctx, stop := context.WithCancel(l.ctx)
-		p = &partner{stop: stop, nudge: make(chan struct{}, 1), work: make(chan struct{}, 1), interest: in}
+		p = &partner{stop: stop, nudge: make(chan struct{}, 1), interest: in}
+		p.source = &source{peer: func() transport.Peer { return l.addressOf(p) }, log: l.Log.With("peer", in.peer), work: make(chan struct{}, 1)}
 		l.partners[in.peer.ID] = p
 		l.workers.Go(func() { l.pollRegularly(ctx, p) })
-		l.workers.Go(func() { l.copyAsNeeded(ctx, p) })
+		l.workers.Go(func() { l.repair.copyAsNeeded(ctx, p.source) })
 		return
 	}
 	if in.arc != p.arc && len(spansOf(in.arc).minus(p.covered...)) > 0 || in.member && !p.member || in.rollSince != 0 && p.rollSince == 0 {
 		signal(p.nudge)
 	}
 	p.interest = in
+}
+
+func (r *Replica) addressOf(p *partner) transport.Peer {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return p.peer
 }
 
 // pollNow polls the partners that matter to some spans, except the silent unless all is set.

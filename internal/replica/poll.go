@@ -26,8 +26,6 @@ const (
 	pollBurst = 16
 	// backlogAfter is the time since a partner's last answer after which its changes count as repair.
 	backlogAfter = 15 * time.Second
-	// maxLackingSpans bounds what a partner can make us remember. Beyond it, all is compared.
-	maxLackingSpans = 64
 )
 
 func (r *Replica) pollRegularly(ctx context.Context, p *partner) {
@@ -92,12 +90,12 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	}
 	backlog := asked-last > backlogAfter
 	behind.add(r.changes.unknown(polled.Changes), backlog)
-	forgotten, err := r.pull(ctx, in.peer, behind)
+	forgotten, err := r.repair.pull(ctx, in.peer, behind)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p.silent = 0
-	if r.noteIfLie(p, err) || len(behind.tags) > maxArrears {
+	if p.source.noteIfLie(err) || len(behind.tags) > maxArrears {
 		forgotten, err, *behind = true, nil, arrears{} // its log is no guide to what it holds
 	}
 	unseen := covered.minus(p.covered...)
@@ -105,13 +103,10 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	if polled.More || len(unseen) > 0 {
 		p.asked = 0
 	}
-	p.lacking = p.lacking.plus(polled.Changed...).plus(unseen...).within(covered)
-	if forgotten || len(p.lacking) > maxLackingSpans {
-		p.lacking = covered
+	if forgotten {
+		unseen = covered
 	}
-	if len(p.lacking) > 0 {
-		signal(p.work)
-	}
+	r.repair.compareAgain(p.source, unseen.plus(polled.Changed...), covered)
 	if p.covered, p.cursor = covered, polled.Cursor; !polled.More {
 		p.heard = asked
 	}
@@ -121,7 +116,7 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	p.attendance, p.attendedSince = polled.Attendance, request.RollSince
 	if p.asked, p.memory = asked, polled.Memory; polled.Digest != request.Seen {
 		p.stretches, p.digest = polled.Stretches, polled.Digest
-		if r.noteIfLie(p, r.checkSets(p.stretches)) {
+		if p.source.noteIfLie(r.checkSets(p.stretches)) {
 			p.stretches, p.digest = nil, 0
 		}
 	}

@@ -93,8 +93,8 @@ func (t *table) toConfirm(p *partner) (names []lease.Name) {
 // noteRequests passes a partner's requests on to the leasing loop. It needs Replica.mu.
 func (r *Replica) noteRequests(t *table, names []lease.Name) {
 	for i := range t.stretches {
-		if s := &t.stretches[i]; s.confirmed != nil && slices.Contains(names, s.name) && !slices.Contains(r.repairs.requested, s.name) {
-			r.repairs.requested = append(r.repairs.requested[:min(len(r.repairs.requested), wire.MaxStretches)], s.name)
+		if s := &t.stretches[i]; s.confirmed != nil && slices.Contains(names, s.name) && !slices.Contains(r.requested, s.name) {
+			r.requested = append(r.requested[:min(len(r.requested), wire.MaxStretches)], s.name)
 			signal(r.wake)
 		}
 	}

@@ -31,7 +31,7 @@ func (a *arrears) add(tags []uint64, backlog bool) {
 }
 
 // pull fetches arrears. All partners list much the same entries, and each is asked for those that no other is sending.
-func (r *Replica) pull(ctx context.Context, from transport.Peer, a *arrears) (forgotten bool, err error) {
+func (r *repairer) pull(ctx context.Context, from transport.Peer, a *arrears) (forgotten bool, err error) {
 	// This is how a write reaches the replicas that its author missed, so it does not wait behind repair.
 	method, urgency, patience := wire.PullMethod, wire.Vital, pullPatience
 	method.Class = transport.Publish
@@ -72,17 +72,14 @@ func (r *Replica) pull(ctx context.Context, from transport.Peer, a *arrears) (fo
 	return forgotten, nil
 }
 
-func (r *Replica) claimTags(tags []uint64, patience time.Duration) (batch []uint64) {
+func (r *repairer) claimTags(tags []uint64, patience time.Duration) (batch []uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.repairs.pulling == nil {
-		r.repairs.pulling = map[uint64]time.Time{}
-	}
 	now := time.Now()
 	for _, tag := range tags {
-		since, claimed := r.repairs.pulling[tag]
+		since, claimed := r.pulling[tag]
 		if !claimed {
-			r.repairs.pulling[tag] = now
+			r.pulling[tag] = now
 		}
 		// A late claim is not renewed, or partners that dawdle could take turns at holding it.
 		if !claimed || !since.IsZero() && now.Sub(since) >= patience {
@@ -96,18 +93,18 @@ func (r *Replica) claimTags(tags []uint64, patience time.Duration) (batch []uint
 
 // holdTags keeps claims from running out once their entries have come. What is left is our own sync,
 // and a second fetch would only wait for the one after it.
-func (r *Replica) holdTags(batch []uint64) {
+func (r *repairer) holdTags(batch []uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, tag := range batch {
-		r.repairs.pulling[tag] = time.Time{}
+		r.pulling[tag] = time.Time{}
 	}
 }
 
-func (r *Replica) releaseTags(batch []uint64) {
+func (r *repairer) releaseTags(batch []uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, tag := range batch {
-		delete(r.repairs.pulling, tag)
+		delete(r.pulling, tag)
 	}
 }

@@ -19,7 +19,7 @@ func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next
 	l.renewer = lease.Self{ID: l.self, Memory: l.stamps.recall()}
 	next = &table{stretches: make([]stretch, 0, len(t.stretches))}
 	for _, s := range t.stretches {
-		if slices.Contains(l.repairs.requested, s.name) {
+		if slices.Contains(l.requested, s.name) {
 			s.confirmed = nil
 		}
 		if !s.held() || s.resting(now) {
@@ -34,7 +34,7 @@ func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next
 			next.stretches = append(next.stretches, s)
 		}
 	}
-	l.repairs.requested = nil
+	l.requested = nil
 	next.coalesce()
 	return next, adopt
 }
@@ -163,7 +163,7 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 		}
 		history, named, ok := p.reportOn(s.span)
 		switch {
-		case p.lying():
+		case p.source.lying():
 			liars = append(liars, lease.Report{From: id, Asked: p.asked, Liar: true})
 		case !ok:
 		case named != s.name:
@@ -175,8 +175,8 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 			if p.memory != nil {
 				report.Memory = *p.memory
 			}
-			uncopied := p.lacking.overlaps(s.span) || p.comparing.overlaps(s.span)
-			if uncopied && p.failures >= maxCopyFailures {
+			uncopied, withheld := l.repair.uncopied(p.source, s.span)
+			if withheld {
 				continue // one that keeps its data from us is as good as silent
 			}
 			if p.proposes(s.span) {

@@ -36,7 +36,7 @@ var (
 
 // copyAsNeeded compares and copies whatever a partner's log does not account for. Each piece is
 // copied from one partner at a time, so that the others then find nothing left to send.
-func (r *Replica) copyAsNeeded(ctx context.Context, p *partner) {
+func (r *repairer) copyAsNeeded(ctx context.Context, p *source) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -63,7 +63,7 @@ func (r *Replica) copyAsNeeded(ctx context.Context, p *partner) {
 			}
 			err := r.copyPiece(ctx, c)
 			if failed := r.returnPiece(c, err); failed {
-				r.Log.Debug("copying from a neighbour failed", "peer", c.from, "error", err)
+				r.log.Debug("copying from a neighbour failed", "peer", c.from, "error", err)
 				break // its next report starts us again
 			}
 			blocked, pieces = time.Now(), pieces+1
@@ -73,10 +73,10 @@ func (r *Replica) copyAsNeeded(ctx context.Context, p *partner) {
 
 // strikeOffEqual asks one question about each wide span that is to be copied from p, and leaves
 // those in which it has nothing for us. It reserves nothing, so all partners can be asked at once.
-func (r *Replica) strikeOffEqual(ctx context.Context, p *partner) {
-	width := r.pieceWidth()
+func (r *repairer) strikeOffEqual(ctx context.Context, p *source) {
+	width, peer := r.pieceWidth(), p.peer()
 	r.mu.Lock()
-	peer, wide := p.peer, slices.DeleteFunc(slices.Clone(p.lacking), func(s span) bool { return onePiece(s, width) })
+	wide := slices.DeleteFunc(slices.Clone(p.lacking), func(s span) bool { return onePiece(s, width) })
 	p.beginComparing(wide...)
 	r.mu.Unlock()
 
@@ -87,12 +87,12 @@ func (r *Replica) strikeOffEqual(ctx context.Context, p *partner) {
 	p.endComparing(differing...)
 	if len(differing) < len(wide) {
 		p.failures = 0
-		signal(r.wake)
+		r.progressed()
 	}
 }
 
 // equalTo reports whether one reply shows that a peer has nothing in a span that we lack.
-func (r *Replica) equalTo(ctx context.Context, peer transport.Peer, s span) bool {
+func (r *repairer) equalTo(ctx context.Context, peer transport.Peer, s span) bool {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	once := func(ctx context.Context, request reconcile.Request) (reconcile.Reply, error) {
@@ -104,7 +104,7 @@ func (r *Replica) equalTo(ctx context.Context, peer transport.Peer, s span) bool
 	return r.index.Missing(ctx, shard.KeyAt(s.Lo, posting.ID{}), lastKeyAt(s.Hi), once, differs) == nil
 }
 
-func (r *Replica) copyPiece(ctx context.Context, c *piece) error {
+func (r *repairer) copyPiece(ctx context.Context, c *piece) error {
 	ctx, cancel := context.WithTimeout(ctx, pieceTimeout)
 	defer cancel()
 	var keys []shard.Key
@@ -139,7 +139,7 @@ func (r *Replica) copyPiece(ctx context.Context, c *piece) error {
 }
 
 // comparer asks a piece's partner about its summaries.
-func (r *Replica) comparer(c *piece, firstCopy bool) func(context.Context, reconcile.Request) (reconcile.Reply, error) {
+func (r *repairer) comparer(c *piece, firstCopy bool) func(context.Context, reconcile.Request) (reconcile.Reply, error) {
 	return func(ctx context.Context, request reconcile.Request) (reply reconcile.Reply, err error) {
 		err = r.askPatiently(ctx, c, firstCopy, func(urgency wire.Urgency) (err error) {
 			request.Urgency = urgency
@@ -151,7 +151,7 @@ func (r *Replica) comparer(c *piece, firstCopy bool) func(context.Context, recon
 }
 
 // fetch asks for entries of a piece and keeps them. It returns the last one's key, and the reply's Rest.
-func (r *Replica) fetch(ctx context.Context, c *piece, request wire.Fetch, firstCopy bool) (reached shard.Key, rest int, err error) {
+func (r *repairer) fetch(ctx context.Context, c *piece, request wire.Fetch, firstCopy bool) (reached shard.Key, rest int, err error) {
 	var fetched wire.Fetched
 	err = r.askPatiently(ctx, c, firstCopy, func(urgency wire.Urgency) (err error) {
 		request.Urgency = urgency
@@ -173,28 +173,28 @@ func (r *Replica) fetch(ctx context.Context, c *piece, request wire.Fetch, first
 	return reached, int(fetched.Rest), err
 }
 
-func (r *Replica) noteStored(took time.Duration) {
+func (r *repairer) noteStored(took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if until := time.Now().Add(min(restFactor*(took-slowPage), maxRest)); until.After(r.repairs.restUntil) {
-		r.repairs.restUntil = until
+	if until := time.Now().Add(min(restFactor*(took-slowPage), maxRest)); until.After(r.restUntil) {
+		r.restUntil = until
 	}
 }
 
-func (r *Replica) resting() bool {
+func (r *repairer) resting() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return time.Now().Before(r.repairs.restUntil)
+	return time.Now().Before(r.restUntil)
 }
 
 // askPatiently repeats a call for as long as the partner puts other things first, and we do not.
-func (r *Replica) askPatiently(ctx context.Context, c *piece, firstCopy bool, call func(wire.Urgency) error) error {
+func (r *repairer) askPatiently(ctx context.Context, c *piece, firstCopy bool, call func(wire.Urgency) error) error {
 	for start, pause := time.Now(), 100*time.Millisecond; ; pause = min(2*pause, time.Second) {
 		if r.outranked(c) {
 			return errYield
 		}
-		urgency, err := r.urgency(r.table.Load().at(c.Hi), firstCopy), transport.ErrBusy
-		if s := r.table.Load().at(c.Hi); s != nil && s.rank < ring.Replicas && time.Since(start) > busyPatience/2 {
+		urgency, err := r.urgency(r.table().at(c.Hi), firstCopy), transport.ErrBusy
+		if s := r.table().at(c.Hi); s != nil && s.rank < ring.Replicas && time.Since(start) > busyPatience/2 {
 			urgency = max(urgency, wire.Needed) // a joiner that never gets its turn can never take any load
 		}
 		if (urgency > wire.Spare || r.Endpoint.Headroom() >= repairHeadroom) && (urgency == wire.Vital || !firstCopy || !r.resting()) {

@@ -78,6 +78,7 @@ type Replica struct {
 	changes  *changelog
 	stamps   *stamps
 	index    *reconcile.Index
+	repair   *repairer
 	diskFull atomic.Bool
 	// veteran says that the peer has been in a replica set, as far as its table shows.
 	veteran atomic.Bool
@@ -100,8 +101,11 @@ type Replica struct {
 	// mu guards what follows, and the partners' fields.
 	mu       sync.Mutex
 	partners map[transport.ID]*partner
-	repairs  repairs
-	offers   offerBook
+	// served is when a neighbour last asked us for something, by urgency.
+	served [wire.Vital + 1]time.Time
+	// requested are the proposed sets that partners have asked us to confirm.
+	requested []lease.Name
+	offers    offerBook
 }
 
 // Start loads a replica's state, and serves on the endpoint until Close.
@@ -125,6 +129,7 @@ func Start(cfg Config) (*Replica, error) {
 	}
 	r.index = reconcile.NewIndex(summarised{storedSet{cfg.Store}, &r.moved})
 	r.intake = newIntake(cfg.Endpoint.Budget(), cfg.Endpoint.Headroom)
+	r.repair = newRepairer(r)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.table.Store(t)
 	r.veteran.Store(t.lists(r.self))

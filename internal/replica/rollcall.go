@@ -86,8 +86,11 @@ func (l *leasing) takeAttendance(s *stretch) {
 	defer l.mu.Unlock()
 	for _, m := range s.roll.ask {
 		p := l.partners[m.ID]
-		if p == nil || p.attendance == nil || p.asked < s.roll.began || p.attendedSince > s.RollSince() || p.lying() ||
-			len(spans{s.span}.minus(p.covered...)) > 0 || p.lacking.overlaps(s.span) || p.comparing.overlaps(s.span) || l.offeredBy(m.ID, s.span) {
+		if p == nil || p.attendance == nil || p.asked < s.roll.began || p.attendedSince > s.RollSince() || p.source.lying() ||
+			len(spans{s.span}.minus(p.covered...)) > 0 || l.offeredBy(m.ID, s.span) {
+			continue
+		}
+		if uncopied, _ := l.repair.uncopied(p.source, s.span); uncopied {
 			continue
 		}
 		present, rival := lease.Present{Report: lease.Report{From: m.ID}, Attendance: *p.attendance}, false

@@ -32,8 +32,8 @@ func (r *Replica) awaitTurn(ctx context.Context, from transport.Peer, urgency wi
 	}
 	for start := time.Now(); ; {
 		r.mu.Lock()
-		r.repairs.served[urgency] = time.Now()
-		outranked := slices.ContainsFunc(r.repairs.served[urgency+1:], func(at time.Time) bool { return time.Since(at) < precedence })
+		r.served[urgency] = time.Now()
+		outranked := slices.ContainsFunc(r.served[urgency+1:], func(at time.Time) bool { return time.Since(at) < precedence })
 		r.mu.Unlock()
 		scarce, overdue := urgency == wire.Spare && r.Endpoint.Headroom() < spareHeadroom, time.Since(start) >= maxYield
 		if !scarce && (!outranked || overdue) {

@@ -82,7 +82,7 @@ func (r *Replica) pullFromSeed(ctx context.Context, offer *wire.Offer) {
 	defer cancel()
 	set := r.RoleAt(offer.Shard.Position()).Set
 	if i := slices.IndexFunc(set, func(p transport.Peer) bool { return overlay.TagOf(p.ID) == offer.Seed }); i >= 0 {
-		_, _ = r.pull(ctx, set[i], &arrears{tags: []uint64{offer.Entry}}) // or else the writer is asked for it
+		_, _ = r.repair.pull(ctx, set[i], &arrears{tags: []uint64{offer.Entry}}) // or else the writer is asked for it
 	}
 }
 
