@@ -14,6 +14,8 @@ import (
 const (
 	// It takes agreeingPaths answers to name a replica. One contact in five is asleep or frozen.
 	agreeingPaths, defaultPaths, searchPaths = 2, 3, 4
+	// MaxUsualRoutes bounds the routes of a lookup that does not set Paths.
+	MaxUsualRoutes = searchPaths + 1
 	// maxSpan is the most, in mean gaps, over which a route's seven members may be spread. An
 	// honest route is wider once in a billion times, or once in 700 if we think the network
 	// twice its size. A liar who names only accomplices needs a fifth of all members.
@@ -47,6 +49,8 @@ type RouteOptions struct {
 	Paths int
 	// Sparing makes that default two, for a lookup that can wait for a hedge when one is silent.
 	Sparing bool
+	// Hurried makes a writer's lookup as quick as a search's, because all of its other work waits for this one.
+	Hurried bool
 	// Needed, once it is closed, ends the sparing.
 	Needed <-chan struct{}
 	// Weighty, if set, selects the notes that a sparing lookup must check with a third contact.
@@ -59,11 +63,11 @@ func (rt *router) Route(ctx context.Context, pos ring.Position, opts RouteOption
 	usual := defaultPaths
 	if opts.Sparing {
 		usual = agreeingPaths
-	} else if rt.hurries(opts.Class) {
+	} else if rt.hurries(opts) {
 		usual = searchPaths
 	}
 	paths := min(cmp.Or(max(opts.Paths, 0), usual), maxHops)
-	routes := make(chan Route, max(paths, searchPaths)+1)
+	routes := make(chan Route, max(paths+1, MaxUsualRoutes))
 	rt.mu.Lock()
 	self, _ := rt.near.whoAmI()
 	peers, local := rt.ownHolders(pos)
@@ -88,9 +92,9 @@ func (rt *router) Route(ctx context.Context, pos ring.Position, opts RouteOption
 	return routes
 }
 
-// hurries reports whether lookups of a class spend bytes, and the quickest peers' upload, to save time.
-func (rt *router) hurries(class transport.Class) bool {
-	return class == transport.Search && !rt.ep.Strained()
+// hurries reports whether a lookup spends bytes, and the quickest peers' upload, to save time.
+func (rt *router) hurries(opts RouteOptions) bool {
+	return (opts.Hurried || opts.Class == transport.Search) && !rt.ep.Strained()
 }
 
 // lookUp returns the members at pos on one other peer's word, or nothing if ctx ends first.
@@ -102,11 +106,23 @@ func (rt *router) lookUp(ctx context.Context, pos ring.Position) (peers []transp
 func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route), paths int) *walk[Route] {
 	method := LookupMethod
 	method.Class, method.ReplyBytes = opts.Class, lookupReplyBytes+opts.NoteBytes
+	confirming := &confirmer{wanted: opts.Sparing && opts.Class == transport.Publish, heard: make(chan struct{})}
 	w := &walk[Route]{
-		rt: rt, pos: pos, class: opts.Class, want: paths, hurried: rt.hurries(opts.Class), needed: opts.Needed,
-		tolerated: btoi(opts.Class == transport.Search),
+		rt: rt, pos: pos, class: opts.Class, want: paths, hurried: rt.hurries(opts), needed: opts.Needed,
+		tolerated: btoi(opts.Class == transport.Search), promised: &confirming.promised,
 		ask: func(ctx context.Context, p transport.Peer) step[Route] {
-			rep, err := ask(ctx, rt, method, p, Lookup{Pos: pos, Note: opts.Note}, hopTime)
+			req := Lookup{Pos: pos, Note: opts.Note, Brief: confirming.isBrief()}
+			late := time.Now().Add(rt.hedgePace(false))
+			rep, err := ask(ctx, rt, method, p, req, hopTime)
+			if err == nil && req.Brief && rep.Gist != (Gist{}) && len(rep.Peers) == 0 {
+				confirming.promised.Add(1)
+				defer confirming.promised.Add(-1)
+				if peers := confirming.expand(ctx, rep.Gist, late); peers != nil {
+					return step[Route]{value: Route{From: p, Peers: peers, Behind: rt.behind(pos, peers), Note: rep.Note}, final: true}
+				}
+				req.Brief = false // this contact is awake, which makes it the best hedge for a silent one
+				rep, err = ask(ctx, rt, method, p, req, hopTime)
+			}
 			if errors.Is(err, transport.ErrBusy) {
 				rt.spare(p)
 				return step[Route]{busy: true}
@@ -118,10 +134,7 @@ func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 			if !rep.Covers {
 				return step[Route]{peers: peers}
 			}
-			behind := make([]ring.Position, len(peers))
-			for i, peer := range peers {
-				behind[i] = rt.cfg.Rules.Position(peer) - pos
-			}
+			behind := rt.behind(pos, peers)
 			if noteOnly := len(rep.Peers) == 0 && len(rep.Note) > 0; !noteOnly && !rt.plausible(behind) {
 				return step[Route]{}
 			}
@@ -131,6 +144,7 @@ func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 	var first *Route
 	asked := time.Now()
 	w.take = func(r Route) int {
+		confirming.hear(r.Peers)
 		want := w.want
 		if first == nil {
 			first = &r
@@ -152,6 +166,15 @@ func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 		return want
 	}
 	return w
+}
+
+// behind returns how far each peer lies behind a position.
+func (rt *router) behind(pos ring.Position, peers []transport.Peer) []ring.Position {
+	behind := make([]ring.Position, len(peers))
+	for i, peer := range peers {
+		behind[i] = rt.cfg.Rules.Position(peer) - pos
+	}
+	return behind
 }
 
 // farFetched reports whether a route's replicas lie unusually far behind its position.
@@ -234,6 +257,9 @@ func (rt *router) serveLookup(from transport.Peer, req Lookup) (rep LookupReply,
 	if rep.Covers {
 		if rep.Note, rep.Peers = rt.annotate(from, req.Pos, req.Note, rep.Peers); len(rep.Note)+len(rep.Peers) == 0 {
 			return rep, transport.ErrSilent
+		}
+		if req.Brief && len(rep.Peers) > 0 {
+			rep.Gist, rep.Peers = gistOf(rep.Peers), nil
 		}
 		rep.Status.Wall = rt.clock.Wall().UnixMilli() // OnRoute may have taken a while
 	}

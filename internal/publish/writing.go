@@ -56,6 +56,8 @@ type writing struct {
 	redirected atomic.Bool
 	// asked holds the IDs of the replicas that have been asked.
 	asked sync.Map
+	// seeding is nil unless the replicas are to copy the record from each other.
+	seeding *seeding
 }
 
 // await reports false if ctx ends before a channel is closed.
@@ -72,6 +74,9 @@ func await(ctx context.Context, closed <-chan struct{}) bool {
 func (w *writing) run() hop {
 	w.stumbled, w.finished = make(chan struct{}), make(chan struct{})
 	w.stumble = sync.OnceFunc(func() { close(w.stumbled) })
+	if w.delivery.seeds && !w.doubted {
+		w.seeding = &seeding{answered: make(chan struct{})}
+	}
 	hints := w.write.Shard.IsHome() && w.delivery.refuted < maxRefuted && w.subject.Kind == posting.Post
 	limited, stop := context.WithTimeout(w.ctx, quorum.RoundTime)
 	routes := w.routes(limited, hints)
@@ -119,18 +124,23 @@ func leaveWithDissenters(round *quorum.Round[wire.Written], followed shard.Hando
 	}
 }
 
+// usable returns the hand-overs that could lead a record on from a shard, the one that takes new records first.
+func usable(offered []shard.Handover, from shard.Shard, record *posting.Record) []shard.Handover {
+	return slices.DeleteFunc(shard.Covering(offered, from.OrderOf(record.ID)), func(h shard.Handover) bool { return !from.Allows(h) })
+}
+
+// advisedLanes returns those that a contact names. A liar could choose, among ranges of any depth, one whose replicas are hostile.
+func advisedLanes(route overlay.Route, home shard.Shard, post *posting.Record) []shard.Handover {
+	advice := wire.DecodeNote[wire.Advice](route.Note)
+	return usable(slices.DeleteFunc(advice.Lanes, func(h shard.Handover) bool { return h.LaneBits == 0 }), home, post)
+}
+
 // follow takes a round's answers until they come to something.
 func (w *writing) follow(round *quorum.Round[wire.Written], routes <-chan overlay.Route, hints bool) (h hop) {
-	usable := func(offered []shard.Handover) []shard.Handover {
-		return slices.DeleteFunc(shard.Covering(offered, w.write.Shard.OrderOf(w.subject.ID)), func(h shard.Handover) bool { return !w.write.Shard.Allows(h) })
-	}
 	if hints {
 		round.Divert = func(route overlay.Route) bool {
 			if round.Asked() == 0 || len(route.Peers) == 0 {
-				advice := wire.DecodeNote[wire.Advice](route.Note)
-				// A liar could choose, among ranges of any depth, one whose replicas are hostile.
-				lanes := slices.DeleteFunc(advice.Lanes, func(h shard.Handover) bool { return h.LaneBits == 0 })
-				h.onward = usable(lanes)
+				h.onward = advisedLanes(route, w.write.Shard, w.subject)
 				h.hinted = len(h.onward) > 0
 			}
 			// A contact that has missed the notice sends nobody to the home, if another's answer is here.
@@ -143,7 +153,7 @@ func (w *writing) follow(round *quorum.Round[wire.Written], routes <-chan overla
 		stored := quorum.Agreeing(answers, comesTo(wire.Stored))
 		w.noteAcks(w.delivery, stored)
 		h.saved = len(stored) >= ring.Quorum
-		h.onward = usable(redirects(answers))
+		h.onward = usable(redirects(answers), w.write.Shard, w.subject)
 		h.notAdmitted = quorum.Count(answers, comesTo(wire.NotAdmitted)) >= ring.Quorum
 		h.unconfirmed = quorum.Count(answers, comesTo(wire.Unconfirmed)) >= ring.Quorum
 		if h.saved || len(h.onward) > 0 || h.notAdmitted || h.unconfirmed {
@@ -172,11 +182,15 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 		if err != nil || !reply.Serving || len(reply.Set) > 0 {
 			w.stumble()
 		}
+		if w.seeding != nil && reply.Serving {
+			w.seeding.hear(overlay.TagOf(to.ID), reply.Body.Outcome)
+		}
 	}()
 	_, again := w.asked.LoadOrStore(to.ID, nil)
 	dissents := to.Repeat && w.redirected.Load()
 	// Replicas are always asked in one order, so records take turns at which are spare.
 	turn := (to.Nth + int(w.subject.Sum[1])) % ring.Replicas
+	seeded := w.seeding != nil && !again && w.awaitSeed(ctx, turn)
 	if !again && !w.delivery.tried && !w.awaitNeed(ctx, turn) {
 		if w.redirected.Load() {
 			return w.offer(ctx, to)
@@ -186,7 +200,7 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	// Only a write shows the earlier versions that the author's shard knows of.
 	meets := w.isAtAuthor() && (w.subject.Kind == posting.Profile || w.subject.Kind == posting.Tombstone && w.Pause == 0)
 	_, holder := w.ticket.holders.Load(to.ID)
-	if !meets && !dissents && (again || w.doubted || holder) {
+	if !meets && !dissents && (again || w.doubted || holder || seeded) {
 		if reply, err = w.offer(ctx, to); err != nil || !reply.Serving || reply.Body.Outcome != wire.Wanted {
 			return reply, err
 		}
@@ -207,6 +221,9 @@ func (w *writing) isAtAuthor() bool {
 
 func (w *writing) offer(ctx context.Context, to quorum.Target) (wire.Reply[wire.Written], error) {
 	offer := wire.Offer{Shard: w.write.Shard, Record: wire.RefOf(w.subject.ID, w.subject.Sum), Hinted: w.write.Hinted, Insists: w.write.Insists}
+	if w.seeding != nil {
+		w.nameSeed(&offer)
+	}
 	method := wire.OfferMethod
 	method.Queued = true
 	return quorum.Call(w.Client, method, offer)(ctx, to)
@@ -220,9 +237,13 @@ func (w *writing) awaitNeed(ctx context.Context, turn int) bool {
 	case !w.delivery.thrifty:
 		return quorum.Sleep(ctx, giveWay)
 	}
+	patience := max(2*w.Endpoint.TypicalRTT(), minPatience)
+	if w.seeding != nil {
+		patience *= 2 // the others must first ask the seed
+	}
 	select {
 	case <-w.stumbled:
-	case <-time.After(max(2*w.Endpoint.TypicalRTT(), minPatience)):
+	case <-time.After(patience):
 	case <-w.finished:
 		return false
 	case <-ctx.Done():

@@ -78,6 +78,7 @@ type Replica struct {
 	changes  *changelog
 	stamps   *stamps
 	index    *reconcile.Index
+	repair   *repairer
 	diskFull atomic.Bool
 	// veteran says that the peer has been in a replica set, as far as its table shows.
 	veteran atomic.Bool
@@ -98,8 +99,9 @@ type Replica struct {
 	// mu guards what follows, and the partners' fields.
 	mu       sync.Mutex
 	partners map[transport.ID]*partner
-	repairs  repairs
-	offers   offerBook
+	// requested are the proposed sets that partners have asked us to confirm.
+	requested []lease.Name
+	offers    offerBook
 }
 
 // Start loads a replica's state, and serves on the endpoint until Close.
@@ -122,6 +124,7 @@ func Start(cfg Config) (*Replica, error) {
 		partners: map[transport.ID]*partner{}, offers: newOfferBook(),
 	}
 	r.index = reconcile.NewIndex(summarised{storedSet{cfg.Store}, &r.moved})
+	r.repair = newRepairer(r)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.table.Store(t)
 	r.veteran.Store(t.lists(r.self))

@@ -45,7 +45,7 @@ type Method[Req, Rep any] struct {
 	Quick bool
 	// Stores says that answers come out of the share for storing, and Urgent that calls do, since they serve another's write.
 	Stores, Urgent bool
-	// Sort, if set where the method is handled, gives each request's share, topic and expected bytes.
+	// Sort, if set where the method is handled, gives each request's share and topic.
 	Sort func(from Peer, req *Req) upload.Work
 	// Queued makes a call wait here while so many others to the same peer are running that it would get ErrBusy.
 	Queued bool

@@ -15,6 +15,9 @@ const DefaultUploadBitsPerSecond = 800_000
 // strangers is the topic of all upkeep for peers that have never answered us, so that no number of them crowds out a neighbour.
 const strangers = 1
 
+// expectedBytes is more than most answers take, so that little work is done whose answer is then refused.
+const expectedBytes = 400
+
 // outflow drives the scheduler. Endpoint.mu guards it.
 type outflow struct {
 	upload.Scheduler[*call]
@@ -52,7 +55,7 @@ var answerShares = [NumClasses]upload.Share{Search: upload.Pages, Publish: uploa
 
 // workFor says what is known of an answer before its request has been read.
 func (e *Endpoint) workFor(x *exchange) upload.Work {
-	w := upload.Work{Share: answerShares[x.priority]}
+	w := upload.Work{Share: answerShares[x.priority], Bytes: expectedBytes}
 	if x.handler.stores {
 		w.Share = upload.Storing
 	}
@@ -75,7 +78,7 @@ func (e *Endpoint) workFor(x *exchange) upload.Work {
 func (e *Endpoint) admitsAs(x *exchange, w upload.Work) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	x.work.Share, x.work.Topic, x.work.Bytes = w.Share, w.Topic, w.Bytes
+	x.work.Share, x.work.Topic = w.Share, w.Topic
 	admitted := e.outflow.Admits(e.now(), x.work)
 	if !admitted {
 		e.stats.Drops[DropOverShare]++

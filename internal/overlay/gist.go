@@ -1,0 +1,70 @@
+package overlay
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// Gist is a hash of a route's replicas. A writer's second contact only has to confirm the first one's, and
+// a writer has time to ask again if it does not. It is too long for a liar to find other peers that fit.
+type Gist [12]byte
+
+func replicasIn(peers []transport.Peer) []transport.Peer {
+	return peers[:min(len(peers), ring.Replicas)]
+}
+
+func gistOf(peers []transport.Peer) Gist {
+	hash := sha256.New()
+	for _, peer := range replicasIn(peers) {
+		encoded, _ := peer.MarshalBinary() // never fails
+		hash.Write(append(encoded, byte(len(encoded))))
+	}
+	return Gist(hash.Sum(nil))
+}
+
+// confirmer decides which requests of a lookup ask only for a gist, and makes routes of those.
+type confirmer struct {
+	wanted            bool
+	requests, answers atomic.Int32
+	// promised counts the gists that have come and are not routes yet.
+	promised atomic.Int32
+	// heard is closed once first holds the members that the first answer has named.
+	heard chan struct{}
+	first []transport.Peer
+}
+
+// isBrief counts a request. One for a third answer is never brief, since it is to contradict the others in time.
+func (c *confirmer) isBrief() bool {
+	requests, answers := c.requests.Add(1), c.answers.Load()
+	return c.wanted && (answers == 0 && (requests == agreeingPaths || c.promised.Load() > 0) || answers == 1)
+}
+
+func (c *confirmer) hear(peers []transport.Peer) {
+	if c.answers.Add(1) == 1 {
+		c.first = slices.Clone(peers)
+		close(c.heard)
+	}
+}
+
+// expand returns the replicas behind a gist, or nil if they are not the first answer's, or that is late.
+func (c *confirmer) expand(ctx context.Context, gist Gist, late time.Time) []transport.Peer {
+	select {
+	case <-c.heard:
+	case <-time.After(time.Until(late)):
+	case <-ctx.Done():
+	}
+	select {
+	case <-c.heard:
+		if len(c.first) > 0 && gistOf(c.first) == gist {
+			return slices.Clone(replicasIn(c.first))
+		}
+	default:
+	}
+	return nil
+}
