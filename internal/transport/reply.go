@@ -67,7 +67,7 @@ func (x *exchange) withToken(f frame) frame {
 }
 
 // continueReply acts on a frame that arrives once the reply exists.
-func (e *Endpoint) continueReply(x *exchange, f *frame, asked bool, now time.Duration) burst {
+func (e *Endpoint) continueReply(x *exchange, f *frame, asked bool) burst {
 	all := allPieces(len(x.reply))
 	switch {
 	case asked && x.sent >= resendFactor*all.count()+resendAllowance:

@@ -131,7 +131,7 @@ func (e *Endpoint) serveFrame(s *session, p packet, f *frame, from netip.AddrPor
 		return e.receiveRequestPiece(x, f, now)
 	case x.state == replied:
 		sent := x.sent
-		answer := e.continueReply(x, f, asked, now)
+		answer := e.continueReply(x, f, asked)
 		if x.sent > sent {
 			x.answered = append(x.answered, p.fingerprint())
 		}
