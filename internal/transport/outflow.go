@@ -41,10 +41,10 @@ func (o *outflow) stop() {
 
 func callShare(class Class, urgent bool) upload.Share {
 	switch {
-	case class == Search:
+	case class == Search || class == Repair: // a request for repair is small, and must not wait for the debts of our answers
 		return upload.Asking
-	case class != Publish:
-		return upload.Upkeep // a request for repair is small, and must not wait for the debts of our answers
+	case class == Membership:
+		return upload.Upkeep
 	case urgent:
 		return upload.Storing
 	}

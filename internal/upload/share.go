@@ -8,7 +8,7 @@ type Share uint8
 // The shares.
 const (
 	Upkeep    Share = iota // membership and leases, both ways
-	Asking                 // this peer's own searches
+	Asking                 // this peer's own searches, and its requests for repair
 	Pages                  // answers to readers
 	Crowds                 // relayed pages for readers, which other relays can send too
 	Relaying               // answers to relays, for each of which a crowd waits
