@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -156,6 +158,8 @@ func TestEveryReplicaSendsPartOfALargeShard(t *testing.T) {
 			w.save(w.peers[0], api.Draft{Text: "all"})
 			time.Sleep(300 * time.Millisecond) // too slow for lanes
 		}
+		// Without a budget the copy is over before every replica has had a turn.
+		w.restartAll(func(cfg *node.Config) { cfg.UploadBitsPerSecond = transport.DefaultUploadBitsPerSecond })
 		time.Sleep(2 * time.Minute)
 		var sent []int64
 		for _, p := range w.peers {
