@@ -139,6 +139,24 @@ func (b *baseline) size() (total, live int) {
 	return total, live
 }
 
+// lopsided reports whether a sparse table has lost most of the baseline to one side of a place. The two
+// sides may differ much in number, so a peer right at a cut along the ring could otherwise be Whole.
+func (b *baseline) lopsided(at ring.Position) bool {
+	if b.wholeArc.From == b.wholeArc.To {
+		return false
+	}
+	for _, half := range [...]ring.Arc{{From: b.wholeArc.From, To: at}, {From: at, To: b.wholeArc.To}} {
+		lead := 0
+		for st := range b.within(half) {
+			lead += btoi(st.counts && st.live) - btoi(st.counts && !st.live)
+		}
+		if lead < 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // sketch has a bit for the place of each member of a small baseline. Two differ in no more bits than members.
 func (b *baseline) sketch() (places uint64) {
 	total := 0

@@ -42,6 +42,8 @@ type Census struct {
 	pressed bool
 	// sparse says that the table holds only part of the ring.
 	sparse bool
+	// lopsided says that it has lost most of one half.
+	lopsided bool
 	// lately is the best level that the peer may have had within two Terms.
 	lately Level
 	// over says that no more votes will come.
@@ -55,7 +57,9 @@ type voter struct {
 	Member
 	counts, struck bool
 	// beyond says that the table has only moved over it since the peer was last Whole.
-	beyond       bool
+	beyond bool
+	// outside says that the table has moved off it, so that no strike of it can be taken back.
+	outside      bool
 	fresh, heard bool
 	Vote
 }
@@ -67,7 +71,7 @@ func (v *voter) firm() bool { return v.counts && !v.struck }
 func (v *voter) atWorst() bool { return v.firm() || !v.heard && !v.beyond }
 
 // seats reports whether the two count each other in full, which it takes to be Whole.
-func (v *voter) seats() bool { return !v.struck && v.Seat == Seated }
+func (v *voter) seats() bool { return (!v.struck || v.outside) && v.Seat == Seated }
 
 // sides reports whether neither has struck the other, which it takes to be one side of a split.
 func (v *voter) sides() bool { return v.counts && !v.struck && v.Seat >= Missing && !v.Returning }
@@ -76,8 +80,8 @@ func (v *voter) sides() bool { return v.counts && !v.struck && v.Seat >= Missing
 // is left, whatever was struck.
 func (v *voter) keeps() bool { return v.Seat >= Struck }
 
-// enrolled reports whether it has answered from a baseline of its own.
-func (v *voter) enrolled() bool { return v.heard && !v.Borrowed }
+// enrolled reports whether it has answered from a baseline of its own, that is near the asker.
+func (v *voter) enrolled() bool { return v.heard && !v.Borrowed && !v.Far }
 
 // Begin starts a census. The sample opens with those of first that are fit to be in it, so that
 // requests which go to them anyway serve for both. suspects is the number of neighbours that are silent.
@@ -86,7 +90,7 @@ func (s *State) Begin(first []transport.Peer, suspects int, now Time, rng *rand.
 	s.firstAt = cmp.Or(s.firstAt, now.Unix)
 	c := &Census{
 		began: now, before: before, lead: doubtLead, borrows: s.Borrows(),
-		sparse: s.arc.From != s.arc.To, overdue: s.overdue(now),
+		sparse: s.arc.From != s.arc.To, lopsided: s.lopsided(s.self.Pos), overdue: s.overdue(now),
 	}
 	if c.borrows {
 		for i := range s.seats {
@@ -143,7 +147,7 @@ func (s *State) draw(c *Census, first []transport.Peer, limit int, rng *rand.Ran
 	add := func(st *seat) {
 		c.voters = append(c.voters, voter{
 			Member: st.Member, counts: st.counts, struck: st.struck,
-			beyond: !st.counts && !s.wholeArc.Contains(st.Pos), fresh: st.fresh(c.began.Elapsed),
+			beyond: !st.counts && !s.wholeArc.Contains(st.Pos), outside: !s.arc.Contains(st.Pos), fresh: st.fresh(c.began.Elapsed),
 		})
 	}
 	var rest []*seat
@@ -254,13 +258,13 @@ func (c *Census) agreesTo(motion int) func(*voter) bool {
 // Decided reports whether more votes could not give a better level.
 func (c *Census) Decided() bool {
 	answers := c.Answers()
-	if answers == len(c.voters) || !c.borrows && c.carries((*voter).seats) && !c.overruled() {
+	if answers == len(c.voters) || !c.borrows && c.findsWhole() {
 		return true
 	}
 	level, left := c.lent()
 	// A borrower that has a level can afford to wait for as many votes as it needs to enrol.
 	enough := answers >= c.lead || c.before == CutOff && 2*answers > len(c.voters) || judge(answers+1, len(c.voters)+1) == Whole
-	if c.mayBorrow() && level == Whole && left > Term/3 && enough && 2*c.lenders(Whole) > c.asked {
+	if c.mayBorrow() && level == Whole && left > Term/3 && enough && 2*c.lenders(Whole) > c.asked-c.far() {
 		return true
 	}
 	return !c.borrows && c.asked == len(c.voters) && c.hopeless() && c.carries((*voter).keeps)
@@ -381,10 +385,12 @@ func (c *Census) prevails(isFor func(*voter) bool) bool {
 		judge(c.count(both), c.total()) == Whole || c.asked == len(c.voters) && 100*c.count(both) >= 72*c.count(answering)
 }
 
+func (c *Census) findsWhole() bool { return !c.lopsided && c.carries((*voter).seats) && !c.overruled() }
+
 // finding is the level that the peer's own baseline gives.
 func (c *Census) finding() Level {
 	switch {
-	case c.carries((*voter).seats) && !c.overruled():
+	case c.findsWhole():
 		return Whole
 	case c.carries((*voter).keeps):
 		return Split
@@ -463,6 +469,8 @@ func (c *Census) elders() (n int) {
 	return n
 }
 
+func (c *Census) far() int { return c.others(func(v *voter) bool { return v.Far }) }
+
 func (c *Census) lenders(level Level) int {
 	return c.others(func(v *voter) bool { return v.Level == level })
 }
@@ -470,11 +478,16 @@ func (c *Census) lenders(level Level) int {
 // lent returns the level that the voters have themselves, and for how long. Lending never extends
 // a level, and a few liars cannot either.
 func (c *Census) lent() (level Level, left time.Duration) {
-	whole := c.lenders(Whole)
+	// Where tables hold part of the ring, a borrower's level may come from a part that does not hold us.
+	sparse := c.sparse || c.far() > 0
+	lends := func(level Level) int {
+		return c.others(func(v *voter) bool { return v.Level == level && (!sparse || v.enrolled()) })
+	}
+	whole := lends(Whole)
 	// Borrowers must not keep each other Split once those whose own baselines showed it are Whole.
 	split := c.others(func(v *voter) bool { return v.Level == Split && !v.Borrowed })
-	switch standing := whole + c.lenders(Split); {
-	case standing == 0 || 3*standing < c.others(func(v *voter) bool { return v.enrolled() || v.Level != CutOff }):
+	switch standing := whole + lends(Split); {
+	case standing == 0 || 2*standing < c.others(func(v *voter) bool { return v.enrolled() && v.Level == CutOff }):
 		return CutOff, 0
 	case whole > 0 && 100*whole >= 72*(whole+split):
 		level = Whole

@@ -71,6 +71,8 @@ type Vote struct {
 	Few bool `cbor:"13,keyasint,omitzero"`
 	// Short says that it found less than a Whole share there.
 	Short bool `cbor:"15,keyasint,omitzero"`
+	// Far says that the asker is outside the inner half of its baseline's arc, and so perhaps beyond a cut along the ring. It has no level to lend there.
+	Far bool `cbor:"16,keyasint,omitzero"`
 
 	// The rest is the voter's own standing, for an asker that must borrow.
 	Level    Level  `cbor:"3,keyasint,omitzero"`
@@ -102,12 +104,25 @@ func (s *State) Vote(asker Member, motions []Motion, now time.Duration) Vote {
 	if level == Split && !s.Borrows() {
 		v.Reach, v.Rival = s.horizons[0].reach, s.rival
 	}
+	if !s.isNear(asker.Pos) {
+		v.Far, v.Level, v.Seconds = true, CutOff, 0
+	}
 	for i, m := range motions[:min(len(motions), MaxMotions)] {
 		agrees, alive := s.weigh(m, now)
 		agrees = agrees && (m.kind() != oust || !fresh)
 		v.Dissent, v.Alive = v.Dissent|uint64(btoi(!agrees))<<i, v.Alive|uint64(btoi(alive))<<i
 	}
 	return v
+}
+
+// isNear reports whether a place is in the inner half of the table, as it is and as it was when last Whole.
+// A table around that place then has most of the same members.
+func (s *State) isNear(pos ring.Position) bool {
+	inner := func(arc ring.Arc) bool {
+		self := s.self.Pos
+		return arc.From == arc.To || ring.Arc{From: self - (self-arc.From)/2, To: self + (arc.To-self)/2}.Contains(pos)
+	}
+	return inner(s.arc) && inner(s.wholeArc)
 }
 
 func (s *State) seatOf(m Member) Seat {
@@ -182,6 +197,8 @@ func (s *State) proposals(level Level, rng *rand.Rand) []proposal {
 
 // splitReach finds how far behind its place a Split peer may save writes. Where tables hold part of
 // the ring, its voters must also be a third of the table of whoever else holds the range, who then cannot be Whole.
+// If few of them are behind the range, the cut runs along the ring and that table may hold many that ours does not. They
+// must then be two thirds of its half ahead, which leaves it lopsided even if it is narrower than ours.
 func (s *State) splitReach(c *Census) uint64 {
 	if c.count(func(v *voter) bool { return v.sides() && !v.Few }) < ring.Quorum {
 		return 0 // the rest may be Whole with two silent, so two must not save writes with borrowers' help
@@ -196,8 +213,14 @@ func (s *State) splitReach(c *Census) uint64 {
 	radius := uint64(s.wholeArc.To-s.wholeArc.From) / 2
 	for shift := uint64(0); shift <= min(reach, radius); shift += radius / 32 {
 		centre := s.self.Pos - ring.Position(shift)
-		theirs := ring.Arc{From: centre - ring.Position(radius), To: centre + ring.Position(radius)}
-		if votes := c.count(func(v *voter) bool { return v.sides() && theirs.Contains(v.Pos) }); 3*votes < c.total() {
+		behind, ahead := ring.Arc{From: centre - ring.Position(radius), To: centre}, ring.Arc{From: centre, To: centre + ring.Position(radius)}
+		votes := func(half ring.Arc) int {
+			return c.count(func(v *voter) bool { return v.sides() && half.Contains(v.Pos) })
+		}
+		members := func(half ring.Arc) int {
+			return c.among(func(v *voter) bool { return v.counts && half.Contains(v.Pos) })
+		}
+		if 3*(votes(behind)+votes(ahead)) < c.total() || 5*votes(behind) <= members(behind) && 3*votes(ahead) < 2*members(ahead) {
 			return shift - min(shift, radius/32)
 		}
 	}

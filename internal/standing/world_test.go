@@ -130,7 +130,7 @@ func (w *world) heal() { w.cut() }
 
 func (w *world) reaches(a, b *peer) bool { return !a.asleep && !b.asleep && !w.apart(a, b) }
 
-// unheard counts those who would not answer a roll call. With a sparse table that is only those ahead whom the caller knows of.
+// unheard counts those who would not answer a roll call. With a sparse table that is only those ahead whom the caller or two others know of.
 func (w *world) unheard(p *peer) (n int) {
 	if w.sparseFrom == 0 {
 		for _, q := range w.peers {
@@ -139,10 +139,24 @@ func (w *world) unheard(p *peer) (n int) {
 		return n
 	}
 	roll := p.Roll(ring.Arc{From: p.self.Pos, To: p.self.Pos + 1<<63}, p.sureAt, w.clock(p))
+	named := map[transport.ID]int{}
 	for _, m := range roll.Members {
-		n += btoi(!w.reaches(p, w.byID[m.ID]))
+		q := w.byID[m.ID]
+		if !w.reaches(p, q) || w.level(q) != Whole {
+			n++
+			continue
+		}
+		for _, a := range q.Roll(ring.Arc{From: p.self.Pos, To: m.Pos}, p.sureAt, w.clock(q)).Absent {
+			named[a.ID]++
+		}
 	}
-	return n + len(roll.Absent)
+	for _, a := range roll.Absent {
+		named[a.ID] = 2
+	}
+	for id, times := range named {
+		n += btoi(times >= 2 && !p.table[w.byID[id]])
+	}
+	return n
 }
 
 func nap(peers []*peer, asleep bool) {
@@ -337,6 +351,15 @@ func (w *world) savesWithout(p, q *peer) bool {
 	return ahead <= ring.Replicas && p.arc.Contains(q.self.Pos) && p.Confirms(q.self.Pos, p.self.Pos, w.clock(p).Elapsed)
 }
 
+// hasQuorum reports whether a peer reaches most of the set at its place, without which it has no lease there.
+func (w *world) hasQuorum(p *peer) bool {
+	first, reached := slices.Index(w.ring, p), 0
+	for i := range ring.Replicas {
+		reached += btoi(w.reaches(p, w.ring[(first+i)%len(w.ring)]))
+	}
+	return reached >= ring.Quorum
+}
+
 // checkSides fails if a peer is Whole while a quorum that it cannot reach goes on without it. When a cut moves, a peer
 // may meet voters whose own levels are about to end. It may be Whole for that long, but only while a break marks its answers.
 // Sparse tables differ, so there it may be Whole for as long as its roll call keeps that mark.
@@ -344,6 +367,9 @@ func (w *world) checkSides() {
 	w.t.Helper()
 	for _, q := range w.peers {
 		if q.asleep || w.level(q) != Whole || (w.now.Elapsed-w.cutAt < patience || w.sparseFrom != 0) && q.breaks != q.mended {
+			continue
+		}
+		if w.sparseFrom != 0 && !w.hasQuorum(q) {
 			continue
 		}
 		var rivals []*peer
