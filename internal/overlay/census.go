@@ -96,12 +96,12 @@ func (o *Overlay) take(ctx context.Context, c *census) (void bool) {
 	// The second pass asks the silent again. Some that have answered are asked too: if they are
 	// silent now, the fault is ours.
 	began := o.clock.Elapsed()
-	heard, silent := c.Asked()
-	for _, p := range append(silent, heard[:min(len(heard), canaries)]...) {
+	heard := c.Heard()
+	for _, p := range append(c.Silent(), heard[:min(len(heard), canaries)]...) {
 		poll(p)
 	}
 	replies := c.collect(ctx, c.pass, c.Decided)
-	paused, unfinished := o.clock.Elapsed()-began > c.pass+lateBy, len(heard)+len(silent) < c.Size()
+	paused, unfinished := o.clock.Elapsed()-began > c.pass+lateBy, !c.Exhausted()
 	return replies >= 0 && (paused || replies == 0 && c.Size() > 1 || unfinished && replies > 0 || ctx.Err() != nil)
 }
 

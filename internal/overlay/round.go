@@ -157,8 +157,7 @@ func (r *rounds) check(ctx context.Context, merged bool) (unsettled bool) {
 	r.mu.Unlock()
 
 	void := r.take(ctx, c)
-	heard, _ := c.Asked()
-	r.offline = len(heard) == 0 && c.Size() > 0
+	r.offline = c.Answers() == 0 && c.Size() > 0
 	if lenders := c.Lenders(); !merged && !void && len(lenders) > 0 {
 		merged = r.merge(ctx, lenders[:min(len(lenders), mergeRanks)]...).vouched()
 	}

@@ -47,6 +47,9 @@ type seat struct {
 // so it has no part in ousting anyone, as a voter or as an asker.
 func (st *seat) fresh(now time.Duration) bool { return st.seatedAt != 0 && now-st.seatedAt < Term }
 
+// spoke reports whether it has spoken to this peer lately.
+func (st *seat) spoke(now time.Duration) bool { return st.seenAt != 0 && now-st.seenAt < lately }
+
 // baseline is the members whose votes count, among those that have lately been in the table.
 type baseline struct {
 	seats []seat // in ring order

@@ -16,6 +16,8 @@ const (
 	// is silent or against. The lead is larger when there is reason for doubt.
 	usualLead, doubtLead = 6, 18
 	againstCost          = 3
+	// scouts is how many of its evicted members a peer that is not Whole asks, to learn whether the cut has healed.
+	scouts = 6
 )
 
 // Census is one check of standing. It asks a growing random sample of the baseline, and is
@@ -59,7 +61,9 @@ type voter struct {
 	// beyond says that the table has only moved over it since the peer was last Whole.
 	beyond bool
 	// outside says that the table has moved off it, so that no strike of it can be taken back.
-	outside      bool
+	outside bool
+	// gone says that it is evicted and has not spoken lately, and spared that it is taken for silent on the scouts' word.
+	gone, spared bool
 	fresh, heard bool
 	Vote
 }
@@ -144,9 +148,12 @@ func (s *State) overdue(now Time) bool {
 
 // draw fills a census with a random sample of the listed members.
 func (s *State) draw(c *Census, first []transport.Peer, limit int, rng *rand.Rand) {
+	evicted := 0
 	add := func(st *seat) {
+		gone := !st.live && !st.spoke(c.began.Elapsed)
+		evicted += btoi(gone)
 		c.voters = append(c.voters, voter{
-			Member: st.Member, counts: st.counts, struck: st.struck,
+			Member: st.Member, counts: st.counts, struck: st.struck, gone: gone, spared: gone && c.before != Whole && evicted > scouts,
 			beyond: !st.counts && !s.wholeArc.Contains(st.Pos), outside: !s.arc.Contains(st.Pos), fresh: st.fresh(c.began.Elapsed),
 		})
 	}
@@ -173,16 +180,31 @@ func (c *Census) Began() time.Duration { return c.began.Elapsed }
 
 // Next returns the voters to ask now, or none if asking more is no use.
 func (c *Census) Next() (wave []transport.Peer) {
-	from := c.asked
-	if from >= doubtLead && c.Answers() == 0 {
-		return nil
-	}
-	c.asked = min(max(c.lead, c.opening, c.asked+c.wave()), len(c.voters))
-	for _, v := range c.voters[from:c.asked] {
-		wave = append(wave, v.Peer)
+	for len(wave) == 0 && c.asked < len(c.voters) && (c.asked < doubtLead || c.Answers() > 0) {
+		from := c.asked
+		c.asked = min(max(c.lead, c.opening, c.asked+c.wave()), len(c.voters))
+		for _, v := range c.voters[from:c.asked] {
+			if !v.spared {
+				wave = append(wave, v.Peer)
+			}
+		}
 	}
 	return wave
 }
+
+// Silent returns the voters to ask in a second pass. Those who were spared are among them once a scout has answered.
+func (c *Census) Silent() (silent []transport.Peer) {
+	healed := c.others(func(v *voter) bool { return v.gone && v.heard }) > 0
+	for _, v := range c.voters[:c.asked] {
+		if !v.heard && (!v.spared || healed) {
+			silent = append(silent, v.Peer)
+		}
+	}
+	return silent
+}
+
+// Exhausted reports whether the waves have reached the end of the sample.
+func (c *Census) Exhausted() bool { return c.asked == len(c.voters) }
 
 // wave is how many more to ask. It doubles the sample, unless the peer only renews a Whole level. That
 // takes just the votes that its lead still lacks, and the odds of a false lead do not depend on the steps.
@@ -194,16 +216,14 @@ func (c *Census) wave() int {
 	return min(max(lacking, c.asked/3+1), c.asked)
 }
 
-// Asked returns the voters that have been asked, parted by whether they have answered.
-func (c *Census) Asked() (heard, silent []transport.Peer) {
+// Heard returns the voters that have answered.
+func (c *Census) Heard() (heard []transport.Peer) {
 	for _, v := range c.voters[:c.asked] {
 		if v.heard {
 			heard = append(heard, v.Peer)
-		} else {
-			silent = append(silent, v.Peer)
 		}
 	}
-	return heard, silent
+	return heard
 }
 
 // Lenders returns the voters that have a level themselves.

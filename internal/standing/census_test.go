@@ -67,3 +67,18 @@ func TestAQuickCensusDoesNotFindASideOfASplitWhole(t *testing.T) {
 		w.expect(Split, larger...)
 	}
 }
+
+func TestASplitPeerAsksOnlyScoutsAmongTheEvictedUntilOneAnswers(t *testing.T) {
+	w := newWorld(t, 60, 1)
+	p := w.peers[0]
+	w.cut(w.peers[:30])
+	w.run(time.Minute)
+	if c := w.ask(p); c.Answers() != 29 || len(c.Silent()) != scouts {
+		t.Fatalf("%d answer, and %d are asked in vain", c.Answers(), len(c.Silent()))
+	}
+
+	w.heal()
+	if c := w.ask(p); c.Answers() != 59 {
+		t.Fatalf("%d answer after the heal", c.Answers())
+	}
+}

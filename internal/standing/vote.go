@@ -152,7 +152,7 @@ func (s *State) weigh(m Motion, now time.Duration) (agrees, alive bool) {
 	for st := range s.within(m.places()) {
 		// A restart must not take a strike back.
 		live, unstruck = live || st.live, unstruck || st.listed && !st.struck || st.struckIn > s.saved && s.Unsaved()
-		alive = alive || st.seenAt != 0 && now-st.seenAt < lately
+		alive = alive || st.spoke(now)
 		standing = standing || st.votedAt != 0 && now-st.votedAt < Term // it may still be Whole on our vote
 	}
 	switch m.kind() {

@@ -226,16 +226,19 @@ func (w *world) evict(p *peer, members ...*peer) {
 // ask begins a census and gathers its votes.
 func (w *world) ask(p *peer) *Census {
 	c := p.Begin(nil, 0, w.clock(p), w.rng)
-	for wave := c.Next(); len(wave) > 0; wave = c.Next() {
+	poll := func(wave []transport.Peer) {
 		for _, to := range wave {
 			if q := w.byID[to.ID]; w.reaches(p, q) {
 				c.Hear(to, q.Vote(p.self, c.Motions, w.clock(q).Elapsed))
 			}
 		}
-		if c.Decided() {
-			break
+	}
+	for wave := c.Next(); len(wave) > 0; wave = c.Next() {
+		if poll(wave); c.Decided() {
+			return c
 		}
 	}
+	poll(c.Silent())
 	return c
 }
 
