@@ -151,7 +151,9 @@ func (b *baseline) lopsided(at ring.Position) bool {
 	for _, half := range [...]ring.Arc{{From: b.wholeArc.From, To: at}, {From: at, To: b.wholeArc.To}} {
 		lead := 0
 		for st := range b.within(half) {
-			lead += btoi(st.counts && st.live) - btoi(st.counts && !st.live)
+			if st.counts && b.arc.Contains(st.Pos) {
+				lead += btoi(st.live) - btoi(!st.live)
+			}
 		}
 		if lead < 0 {
 			return true

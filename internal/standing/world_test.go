@@ -138,23 +138,32 @@ func (w *world) unheard(p *peer) (n int) {
 		}
 		return n
 	}
-	roll := p.Roll(ring.Arc{From: p.self.Pos, To: p.self.Pos + 1<<63}, p.sureAt, w.clock(p))
-	named := map[transport.ID]int{}
-	for _, m := range roll.Members {
-		q := w.byID[m.ID]
+	at := slices.Index(w.ring, p)
+	ahead := slices.Concat(w.ring[at:], w.ring[:at])
+	since := p.sureAt
+	for _, fellow := range ahead {
+		if since == 0 && w.reaches(p, fellow) {
+			since = fellow.sureAt // a newcomer takes on a fellow's past
+		}
+	}
+	named, constant := map[*peer]int{}, 0
+	for _, q := range ahead {
+		inTable := p.arc.Contains(q.self.Pos) && q.self.Pos-p.self.Pos <= p.arc.To-p.self.Pos-1
+		if !inTable && constant >= ring.Replicas {
+			break
+		}
 		if !w.reaches(p, q) || w.level(q) != Whole {
-			n++
+			n += btoi(p.table[q] && inTable || w.reaches(p, q))
 			continue
 		}
-		for _, a := range q.Roll(ring.Arc{From: p.self.Pos, To: m.Pos}, p.sureAt, w.clock(q)).Absent {
-			named[a.ID]++
+		constant += btoi(!q.Borrows() && q.enrolled <= since)
+		upTo := q.self.Pos - ring.Position(btoi(q == p))<<63
+		for _, a := range q.Roll(ring.Arc{From: p.self.Pos, To: upTo}, since, w.clock(q)).Absent {
+			named[w.byID[a.ID]] += 1 + btoi(q == p)
 		}
 	}
-	for _, a := range roll.Absent {
-		named[a.ID] = 2
-	}
-	for id, times := range named {
-		n += btoi(times >= 2 && !p.table[w.byID[id]])
+	for q, times := range named {
+		n += btoi(times >= 2 && !w.reaches(p, q) && !p.table[q])
 	}
 	return n
 }
