@@ -115,12 +115,13 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 	for _, m := range progress.Ask {
 		unheard[Tag(m.ID)] = true
 	}
-	for _, p := range slices.Concat(s.Owed...) {
+	walked := ring.Arc{From: roll.From - 1, To: end}
+	for _, p := range append(slices.Concat(s.Owed...), roll.strangers(present, walked)...) {
 		if tag := Tag(p.ID); present[tag] == nil && !unheard[tag] {
 			progress.Ask, unheard[tag] = append(progress.Ask, standing.Member{Peer: p, Pos: roll.Place(p)}), true
 		}
 	}
-	for _, a := range s.absentees(roll, ring.Arc{From: roll.From - 1, To: end}) {
+	for _, a := range s.absentees(roll, walked) {
 		if present[a.Peer] != nil || unheard[a.Peer] {
 			continue
 		}
@@ -186,6 +187,25 @@ func (roll *Roll) walk(present map[uint32]*Present, since int64) (progress Progr
 		}
 	}
 	return progress, guides, end, true
+}
+
+// strangers returns those on an arc who have not answered, and whom two members have among their next ones. The
+// caller may have yet to hear of them, if they joined the other side or it joined this one.
+func (roll *Roll) strangers(present map[uint32]*Present, arc ring.Arc) (found []transport.Peer) {
+	namedBy := map[transport.Peer]transport.ID{}
+	for _, p := range roll.Present {
+		for _, next := range p.Next {
+			if present[Tag(next.ID)] != nil {
+				continue
+			}
+			if other, named := namedBy[next]; !named {
+				namedBy[next] = p.From
+			} else if other != p.From && !slices.Contains(found, next) && arc.Contains(roll.Place(next)) {
+				found = append(found, next)
+			}
+		}
+	}
+	return found
 }
 
 // absentees returns those on an arc whom the caller or two others have lately lost.

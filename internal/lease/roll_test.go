@@ -43,6 +43,9 @@ func (roll *Roll) of(n int) *Present {
 
 // without returns a roll in which some peers have left the table, and the namers remember that they stored until a time.
 func (roll Roll) without(gone []int, until int64, namers ...int) Roll {
+	for i := range roll.Present {
+		roll.Present[i].Next = slices.DeleteFunc(roll.Present[i].Next, func(p transport.Peer) bool { return setOf(gone...).Has(p.ID) })
+	}
 	roll.Members = slices.DeleteFunc(slices.Clone(roll.Members), func(m standing.Member) bool { return setOf(gone...).Has(m.ID) })
 	roll.Present = slices.DeleteFunc(slices.Clone(roll.Present), func(p Present) bool { return setOf(gone...).Has(p.From) })
 	for _, n := range namers {
@@ -114,6 +117,16 @@ func TestARollCallAsksInWavesUntilItHasPassedEnoughConstantMembers(t *testing.T)
 	}
 	if asked := len(roll.Present); asked < 56+RollLength || asked > 56+RollLength+ring.Quorum {
 		t.Errorf("it asked %d peers", asked)
+	}
+}
+
+func TestARollCallAsksThoseWhomOnlyOtherTablesHave(t *testing.T) {
+	unknown := []int{10, 11, 12}
+	for _, namers := range [][]int{{9}, {8, 9}} {
+		roll := rollOf(100).without(unknown, 0).with(namers, func(p *Present) { p.Next = setOf(10, 11, 12, 12, 13) })
+		if s, progress := broken.Call(roll, noon); s.Partial() != (len(namers) > 1) || len(progress.Ask) != len(unknown)*(len(namers)-1) {
+			t.Errorf("named by %v: partial %t, %+v", namers, s.Partial(), progress)
+		}
 	}
 }
 

@@ -13,12 +13,13 @@ import (
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// The times of the overlay and of the lease, neither of which this package can import.
+// The constants of the overlay and of the lease, neither of which this package can import.
 const (
 	round      = 6 * time.Second
 	briskRound = 2 * time.Second
 	silence    = 9 * time.Second
 	patience   = 25 * time.Second
+	maxNext    = 8
 )
 
 // world plays the overlay for many states: it keeps their tables, and carries their censuses.
@@ -160,6 +161,10 @@ func (w *world) unheard(p *peer) (n int) {
 		upTo := q.self.Pos - ring.Position(btoi(q == p))<<63
 		for _, a := range q.Roll(ring.Arc{From: p.self.Pos, To: upTo}, since, w.clock(q)).Absent {
 			named[w.byID[a.ID]] += 1 + btoi(q == p)
+		}
+		next := q.Roll(ring.Arc{From: q.self.Pos, To: q.self.Pos + 1<<63}, since, w.clock(q)).Members
+		for _, m := range next[:min(len(next), maxNext)] {
+			named[w.byID[m.ID]] += btoi(p.arc.Contains(m.Pos))
 		}
 	}
 	for q, times := range named {
