@@ -134,10 +134,10 @@ func FuzzMessages(f *testing.F) {
 			decodeInto(data, from, o.serveDigest)
 			decodeInto(data, from, o.serveExchange)
 			decodeInto(data, from, o.serveTell)
-			decodeInto(data, from, o.serveReach)
-			decodeInto(data, from, o.serveDialBack)
+			decodeInto(data, from, o.knocker.serveReach)
+			decodeInto(data, from, o.knocker.serveDialBack)
 			decodeInto(data, from, o.serveKnock)
-			decodeInto(data, from, o.serveTurn)
+			decodeInto(data, from, o.turns.serve)
 			for code := PingMethod.Code; code <= TurnMethod.Code; code++ {
 				transport.Method[cbor.RawMessage, cbor.RawMessage]{Code: code}.Handle(liar.endpoint,
 					func(context.Context, transport.Peer, cbor.RawMessage) (cbor.RawMessage, error) { return data, nil })

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -17,45 +18,52 @@ const (
 	maxDisguises  = 4
 )
 
+// knocker tests other peers' reachability for them.
+type knocker struct {
+	*router
+	knocks, disguises, tests int // running; host.mu guards them
+}
+
 // serveReach has others knock at the asker's address. Peers that have just joined through us
 // serve too: while a network is forming, they are the only strangers there are.
-func (o *Overlay) serveReach(from transport.Peer, req Reach) (ReachReply, error) {
+func (k *knocker) serveReach(from transport.Peer, req Reach) (ReachReply, error) {
 	target := from
 	if req.Addr.IsValid() {
 		target.Addr = req.Addr
 	}
-	o.mu.Lock()
-	rep := ReachReply{Status: o.status(), Observed: from.Addr}
-	busy, realm := o.reach.tests >= maxReachTests, o.realm()
-	helpers := o.helpers(from)
-	o.mu.Unlock()
+	k.mu.Lock()
+	rep := ReachReply{Status: k.near.status(), Observed: from.Addr}
+	busy, realm := k.tests >= maxReachTests, k.near.realm()
+	self, _ := k.near.whoAmI()
+	helpers := k.helpers(from, self.Pos)
+	k.mu.Unlock()
 	if busy {
 		return rep, transport.ErrBusy
 	}
 	rep.Misdirected = network.RealmOf(from.Addr) != realm
-	if !o.dialable(target.Addr) || network.RealmOf(target.Addr) != realm {
+	if !k.dialable(target.Addr) || network.RealmOf(target.Addr) != realm {
 		return rep, nil
 	}
-	defer o.count(&o.reach.tests)()
+	defer k.count(&k.tests)()
 
 	knock := DialBack{Target: target, Nonce: req.Nonce, Disguise: req.Disguise}
-	if target != from && o.knock(o.ep, DialBack{Target: target, Nonce: req.Nonce}) == KnockUnanswered {
+	if target != from && k.knock(k.ep, DialBack{Target: target, Nonce: req.Nonce}) == KnockUnanswered {
 		return rep, nil // it may be somebody else's address
 	}
 	if rep.Helpers = uint8(len(helpers)); len(helpers) == 0 && req.Disguise {
-		helpers = []transport.Peer{o.self.Peer}
+		helpers = []transport.Peer{self.Peer}
 	}
-	if !o.haveKnock(helpers, knock, &rep) {
+	if !k.haveKnock(helpers, knock, &rep) {
 		// The asker has just sent to us. If we get through after the others have failed, it was not merely stalled.
-		o.knock(o.ep, knock)
+		k.knock(k.ep, knock)
 	}
-	rep.Status.Wall = o.clock.Wall().UnixMilli()
+	rep.Status.Wall = k.clock.Wall().UnixMilli()
 	return rep, nil
 }
 
 // haveKnock notes in rep the helpers that knock in vain, and reports whether any got through.
-func (o *Overlay) haveKnock(helpers []transport.Peer, req DialBack, rep *ReachReply) (through bool) {
-	ctx, cancel := context.WithTimeout(o.ctx, 2*o.patience())
+func (k *knocker) haveKnock(helpers []transport.Peer, req DialBack, rep *ReachReply) (through bool) {
+	ctx, cancel := context.WithTimeout(k.ctx, 2*k.patience())
 	defer cancel()
 	type outcome struct {
 		helper transport.Peer
@@ -64,50 +72,50 @@ func (o *Overlay) haveKnock(helpers []transport.Peer, req DialBack, rep *ReachRe
 	}
 	outcomes, running := make(chan outcome, len(helpers)), 0
 	for _, p := range helpers {
-		running += btoi(o.tasks.spawn(func() {
-			result, err := DialBackMethod.Call(ctx, o.ep, p, req)
+		running += btoi(k.tasks.spawn(func() {
+			result, err := DialBackMethod.Call(ctx, k.ep, p, req)
 			outcomes <- outcome{p, result, err}
 		}))
 	}
 	for range running {
-		switch k := <-outcomes; {
-		case k.err != nil:
-		case k.result == KnockProved:
+		switch got := <-outcomes; {
+		case got.err != nil:
+		case got.result == KnockProved:
 			return true
-		case k.result == KnockFamiliar:
+		case got.result == KnockFamiliar:
 			through = true
 		default:
-			if k.helper.ID != o.id {
-				rep.Failed = append(rep.Failed, k.helper.Addr)
+			if got.helper.ID != k.id {
+				rep.Failed = append(rep.Failed, got.helper.Addr)
 			}
-			rep.FailedDisguised = rep.FailedDisguised || k.result == KnockUnansweredDisguised
+			rep.FailedDisguised = rep.FailedDisguised || got.result == KnockUnansweredDisguised
 		}
 	}
 	return through
 }
 
 // helpers chooses peers to knock for an asker.
-func (o *Overlay) helpers(asker transport.Peer) []transport.Peer {
+func (k *knocker) helpers(asker transport.Peer, self ring.Position) []transport.Peer {
 	var visitors []transport.Peer
 	preferred := 1
-	if o.others.visitedLately(o.clock.Elapsed()) {
+	if k.others.visitedLately(k.clock.Elapsed()) {
 		// Two that knock for each other make holes for each other. So a newcomer gets those that
 		// came before it, and a member, which has had its turn at knocking, the latest.
-		visitors = o.others.visitors
-		if o.table.find(asker.ID, o.cfg.Rules.Position(asker)) != nil {
+		visitors = k.others.visitors
+		if k.near.lists(asker) {
 			visitors, preferred = visitors[max(0, len(visitors)-knockers):], knockers
 		} else if i := slices.Index(visitors, asker); i >= 0 {
 			visitors = visitors[:i]
 		}
 	}
-	members := o.contacts.sample(o.rng, knockers+1)
-	for _, e := range pick(o.rng, o.table.around(o.self.Pos, nearRanks), knockers+1) {
-		members = append(members, e.Peer)
+	members := k.contacts.sample(k.rng, knockers+1)
+	for _, m := range pick(k.rng, k.near.around(self, nearRanks), knockers+1) {
+		members = append(members, m.Peer)
 	}
 	var helpers []transport.Peer
 	add := func(from []transport.Peer, limit int) {
-		for _, p := range pick(o.rng, slices.Clone(from), len(from)) {
-			if len(helpers) < limit && p.ID != asker.ID && p.ID != o.id && !slices.Contains(helpers, p) {
+		for _, p := range pick(k.rng, slices.Clone(from), len(from)) {
+			if len(helpers) < limit && p.ID != asker.ID && p.ID != k.id && !slices.Contains(helpers, p) {
 				helpers = append(helpers, p)
 			}
 		}
@@ -118,40 +126,40 @@ func (o *Overlay) helpers(asker transport.Peer) []transport.Peer {
 	return helpers
 }
 
-func (o *Overlay) serveDialBack(_ transport.Peer, req DialBack) (KnockResult, error) {
-	disguise := req.Disguise && o.cfg.SpareSocket != nil
-	o.mu.Lock()
-	busy := o.reach.knocks >= maxKnocks || disguise && o.reach.disguises >= maxDisguises
-	o.mu.Unlock()
-	if busy || !o.admissible(req.Target) {
+func (k *knocker) serveDialBack(_ transport.Peer, req DialBack) (KnockResult, error) {
+	disguise := req.Disguise && k.cfg.SpareSocket != nil
+	k.mu.Lock()
+	busy := k.knocks >= maxKnocks || disguise && k.disguises >= maxDisguises
+	k.mu.Unlock()
+	if busy || !k.admissible(req.Target) {
 		return 0, transport.ErrBusy
 	}
-	defer o.count(&o.reach.knocks)()
+	defer k.count(&k.knocks)()
 	if !disguise {
-		return o.knock(o.ep, req), o.ctx.Err()
+		return k.knock(k.ep, req), k.ctx.Err()
 	}
 
-	defer o.count(&o.reach.disguises)()
-	conn, err := o.cfg.SpareSocket()
+	defer k.count(&k.disguises)()
+	conn, err := k.cfg.SpareSocket()
 	if err != nil {
 		return 0, err
 	}
 	defer conn.Close()
-	spare, err := transport.New(transport.Config{Conn: conn, Key: o.cfg.Key, Network: o.network})
+	spare, err := transport.New(transport.Config{Conn: conn, Key: k.cfg.Key, Network: k.network})
 	if err != nil {
 		return 0, err
 	}
 	defer spare.Close()
-	if result := o.knock(spare, req); result != KnockUnanswered {
+	if result := k.knock(spare, req); result != KnockUnanswered {
 		return result, nil
 	}
-	return KnockUnansweredDisguised, o.ctx.Err()
+	return KnockUnansweredDisguised, k.ctx.Err()
 }
 
-func (o *Overlay) knock(from *transport.Endpoint, req DialBack) KnockResult {
-	ctx, cancel := context.WithTimeout(o.ctx, o.patience())
+func (k *knocker) knock(from *transport.Endpoint, req DialBack) KnockResult {
+	ctx, cancel := context.WithTimeout(k.ctx, k.patience())
 	defer cancel()
-	result, err := KnockMethod.Call(ctx, from, req.Target, Knock{Addr: req.Target.Addr, Nonce: req.Nonce, Disguised: from != o.ep})
+	result, err := KnockMethod.Call(ctx, from, req.Target, Knock{Addr: req.Target.Addr, Nonce: req.Nonce, Disguised: from != k.ep})
 	switch {
 	case !answered(err):
 		return KnockUnanswered
@@ -163,10 +171,10 @@ func (o *Overlay) knock(from *transport.Endpoint, req DialBack) KnockResult {
 }
 
 // count adds one to a guarded counter until the returned function is called.
-func (o *Overlay) count(n *int) (undo func()) {
+func (k *knocker) count(n *int) (undo func()) {
 	add := func(delta int) {
-		o.mu.Lock()
-		defer o.mu.Unlock()
+		k.mu.Lock()
+		defer k.mu.Unlock()
 		*n += delta
 	}
 	add(1)

@@ -81,7 +81,7 @@ func (o *Overlay) incarnate() {
 	o.table.put(&entry{Record: o.own.record, pos: o.self.Pos})
 	o.tableChanged()
 	o.nearChanged(Fact{Record: o.own.record})
-	o.endTurn()
+	o.turns.end()
 	o.settle()
 }
 

@@ -13,6 +13,8 @@ import (
 
 func (o *Overlay) whoAmI() (Member, bool) { return o.self, o.own.member }
 
+func (o *Overlay) lists(p transport.Peer) bool { return o.table.find(p.ID, o.Place(p)) != nil }
+
 func (o *Overlay) covers(pos ring.Position) bool {
 	return o.storing() && o.table.arc().Contains(pos) && o.level() != standing.CutOff && o.currentView().Covers(pos)
 }

@@ -53,6 +53,8 @@ type Config struct {
 // finds the rest. It is safe for concurrent use.
 type Overlay struct {
 	*router
+	turns   *turns
+	knocker *knocker
 
 	changed    signal // to the overlay's user
 	wakeRounds signal
@@ -72,7 +74,6 @@ type Overlay struct {
 	bans     bans
 	pending  map[transport.ID]*candidate
 	suspects map[transport.ID]struct{}
-	turns    turns
 	moves    moves
 	unsaved  unsaved
 }
@@ -101,6 +102,7 @@ func New(cfg Config) (*Overlay, error) {
 		suspects: map[transport.ID]struct{}{},
 	}
 	o.router = newRouter(newHost(cfg), o)
+	o.turns, o.knocker = newTurns(o.router), &knocker{router: o.router}
 	if err := o.start(); err != nil {
 		o.cancel()
 		return nil, err

@@ -26,8 +26,6 @@ type reachability struct {
 	rounds     int
 	// outside is where members are said to be, if none has answered as a member since.
 	outside *network.Realm
-
-	knocks, disguises, tests int // running for others
 }
 
 // reachTest collects the knocks at one address.

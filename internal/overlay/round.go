@@ -38,8 +38,8 @@ func (o *Overlay) keepStanding() {
 		o.mu.Unlock()
 		pause := time.Hour
 		if stores {
-			if r.count+r.failures == 0 {
-				o.awaitTurn(o.ctx)
+			if r.count+r.failures == 0 && !o.loaded() {
+				o.turns.await(o.ctx)
 			}
 			pause = r.run(o.ctx)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -19,12 +20,15 @@ type router struct {
 	others   strangers
 }
 
-// neighbourhood is all that routing knows of membership. Its methods need host.mu.
+// neighbourhood is all that routing and the services for joiners know of membership. Its methods need host.mu.
 type neighbourhood interface {
 	// whoAmI returns this peer's place, and whether it is a member.
 	whoAmI() (Member, bool)
 	status() Status
 	size() float64
+	realm() network.Realm
+	// lists reports whether a peer is in the table.
+	lists(transport.Peer) bool
 	currentView() *View
 	// covers reports whether this peer can answer for a position from its own table.
 	covers(ring.Position) bool

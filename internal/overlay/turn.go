@@ -25,27 +25,29 @@ const (
 	maxQueue    = 4096
 )
 
-// turns holds, by joiner, when its turn or its place in the queue ends.
+// turns grants others their turns, and waits for this peer's. host.mu guards it.
 type turns struct {
+	*router
+	// running and waiting hold, by joiner, when its turn or its place in the queue ends.
 	running, waiting map[transport.ID]time.Duration
 	grantedBy        transport.Peer // the seed that our own turn is with, if any
 }
 
-func (o *Overlay) serveTurn(from transport.Peer, req Turn) (TurnReply, error) {
-	now := o.clock.Elapsed()
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	t := &o.turns
-	if t.running == nil {
-		t.running, t.waiting = map[transport.ID]time.Duration{}, map[transport.ID]time.Duration{}
-	}
+func newTurns(rt *router) *turns {
+	return &turns{router: rt, running: map[transport.ID]time.Duration{}, waiting: map[transport.ID]time.Duration{}}
+}
+
+func (t *turns) serve(from transport.Peer, req Turn) (TurnReply, error) {
+	now := t.clock.Elapsed()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	over := func(id transport.ID, until time.Duration) bool { return id == from.ID || now > until }
 	maps.DeleteFunc(t.running, over)
 	maps.DeleteFunc(t.waiting, over)
 	if req.Done {
 		return TurnReply{}, nil
 	}
-	if len(t.running) < min(minTurns+int(o.size())/turnShare, maxQueue) {
+	if len(t.running) < min(minTurns+int(t.near.size())/turnShare, maxQueue) {
 		t.running[from.ID] = now + turnTime
 		return TurnReply{}, nil
 	}
@@ -56,45 +58,45 @@ func (o *Overlay) serveTurn(from transport.Peer, req Turn) (TurnReply, error) {
 	return TurnReply{WaitMillis: uint16(wait.Milliseconds())}, nil
 }
 
-// awaitTurn returns when a newcomer may start to enter the ring.
-func (o *Overlay) awaitTurn(ctx context.Context) {
-	o.mu.Lock()
-	seeds := o.others.seeds
-	if len(seeds) == 0 || o.table.loaded {
-		o.mu.Unlock()
+// await returns when a newcomer may start to enter the ring.
+func (t *turns) await(ctx context.Context) {
+	t.mu.Lock()
+	seeds := t.others.seeds
+	if len(seeds) == 0 {
+		t.mu.Unlock()
 		return
 	}
 	seed := seeds[0]
-	o.mu.Unlock()
+	t.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(ctx, maxQueueing)
 	defer cancel()
 	for {
-		rep, err := o.callTurn(ctx, seed, Turn{})
+		rep, err := t.call(ctx, seed, Turn{})
 		if err != nil {
 			return
 		}
-		o.mu.Lock()
-		o.turns.grantedBy = seed
+		t.mu.Lock()
+		t.grantedBy = seed
 		wait := min(time.Duration(rep.WaitMillis)*time.Millisecond, maxTurnWait)
-		wait = wait/2 + time.Duration(o.rng.Int64N(int64(wait)+1))
-		o.mu.Unlock()
+		wait = wait/2 + time.Duration(t.rng.Int64N(int64(wait)+1))
+		t.mu.Unlock()
 		if wait == 0 || !sleep(ctx, wait) {
 			return
 		}
 	}
 }
 
-// endTurn tells the seed that we have entered the ring.
-func (o *Overlay) endTurn() {
-	if seed := o.turns.grantedBy; seed.Addr.IsValid() {
-		o.turns.grantedBy = transport.Peer{}
-		o.tasks.spawn(func() { _, _ = o.callTurn(o.ctx, seed, Turn{Done: true}) }) // or it times out
+// end tells the seed that we have entered the ring.
+func (t *turns) end() {
+	if seed := t.grantedBy; seed.Addr.IsValid() {
+		t.grantedBy = transport.Peer{}
+		t.tasks.spawn(func() { _, _ = t.call(t.ctx, seed, Turn{Done: true}) }) // or it times out
 	}
 }
 
-func (o *Overlay) callTurn(ctx context.Context, seed transport.Peer, req Turn) (TurnReply, error) {
+func (t *turns) call(ctx context.Context, seed transport.Peer, req Turn) (TurnReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*turnTime)
 	defer cancel()
-	return TurnMethod.Call(ctx, o.ep, seed, req)
+	return TurnMethod.Call(ctx, t.ep, seed, req)
 }

@@ -263,9 +263,9 @@ func (o *Overlay) serveAll() {
 	serve(o, ExchangeMethod, o.serveExchange)
 	serve(o, TellMethod, o.serveTell)
 	serve(o, BanMethod, o.serveBan)
-	serve(o, ReachMethod, o.serveReach)
-	serve(o, DialBackMethod, o.serveDialBack)
+	serve(o, ReachMethod, o.knocker.serveReach)
+	serve(o, DialBackMethod, o.knocker.serveDialBack)
 	serve(o, KnockMethod, o.serveKnock)
-	serve(o, TurnMethod, o.serveTurn)
+	serve(o, TurnMethod, o.turns.serve)
 	serve(o, WhereMethod, o.serveWhere)
 }
