@@ -72,7 +72,7 @@ A second reader, with Spin and a random driver of the Go rules, found eleven mor
 
 "At most two silent" was the worst of it. It keeps three of five whole, and has none of the slack that 72% leaves. It let a baseline shrink from five to three to two,
 faster than the shares overlap. Four of 4,000 random stories on five to eight peers were unsafe, and each rule that followed removed a kind.
-[The model's page](../docs/model.md#known-counterexamples) says what is left.
+[Two were left](worst-baseline.md), and had another cause.
 
 ## The rate
 
@@ -89,9 +89,9 @@ The first hundred had passed. The next two hundred, and reruns after later chang
 | 217 | **A wrong answer, from a cure for something else.** A peer whose voters had long been whole was allowed to borrow from them. At the edge of a cut along a large ring they are rightly whole, for their own arcs. | It does so only where tables hold the whole ring. |
 | 13, 163, 213, 214, 264 | The sides widened their tables during the split, and far members were "entering" for each other ever after. Nobody was whole again. | 6043beb |
 | 13, 202 | **A wrong answer.** A rename was saved on one side, and the other side's version showed under its name until the author's shard had merged. | A profile stays pending while that shard is partial. Checking each result there would add two round trips to every search for people. |
-| 130 | A range owed more than 32 sets, so its history was cut, and no roll call can end its mark. | None yet. Owing members in place of sets would bound the list. |
+| 130 | A range owed more than 32 sets, so its history was cut, and no roll call can end its mark. | [A pool of their members](worst-baseline.md#owed-sets-that-do-not-fit). |
 
-The random driver has tables that hold the whole ring, which is why it missed the second and third. It should get sparse ones before any more rules are added.
+The random driver had only tables that hold the whole ring, which is why it missed the second and third.
 
 ## The run under load
 
