@@ -47,6 +47,9 @@ type seat struct {
 // so it has no part in ousting anyone, as a voter or as an asker.
 func (st *seat) fresh(now time.Duration) bool { return st.seatedAt != 0 && now-st.seatedAt < Term }
 
+// spoke reports whether it has spoken to this peer lately.
+func (st *seat) spoke(now time.Duration) bool { return st.seenAt != 0 && now-st.seenAt < lately }
+
 // baseline is the members whose votes count, among those that have lately been in the table.
 type baseline struct {
 	seats []seat // in ring order
@@ -137,6 +140,26 @@ func (b *baseline) size() (total, live int) {
 		total, live = total+btoi(b.seats[i].counts), live+btoi(b.seats[i].counts && b.seats[i].live)
 	}
 	return total, live
+}
+
+// lopsided reports whether a sparse table has lost most of the baseline to one side of a place. The two
+// sides may differ much in number, so a peer right at a cut along the ring could otherwise be Whole.
+func (b *baseline) lopsided(at ring.Position) bool {
+	if b.wholeArc.From == b.wholeArc.To {
+		return false
+	}
+	for _, half := range [...]ring.Arc{{From: b.wholeArc.From, To: at}, {From: at, To: b.wholeArc.To}} {
+		lead := 0
+		for st := range b.within(half) {
+			if st.counts && b.arc.Contains(st.Pos) {
+				lead += btoi(st.live) - btoi(!st.live)
+			}
+		}
+		if lead < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // sketch has a bit for the place of each member of a small baseline. Two differ in no more bits than members.

@@ -16,6 +16,8 @@ const (
 	// is silent or against. The lead is larger when there is reason for doubt.
 	usualLead, doubtLead = 6, 18
 	againstCost          = 3
+	// scouts is how many of its evicted members a peer that is not Whole asks, to learn whether the cut has healed.
+	scouts = 6
 )
 
 // Census is one check of standing. It asks a growing random sample of the baseline, and is
@@ -42,6 +44,8 @@ type Census struct {
 	pressed bool
 	// sparse says that the table holds only part of the ring.
 	sparse bool
+	// lopsided says that it has lost most of one half.
+	lopsided bool
 	// lately is the best level that the peer may have had within two Terms.
 	lately Level
 	// over says that no more votes will come.
@@ -55,7 +59,11 @@ type voter struct {
 	Member
 	counts, struck bool
 	// beyond says that the table has only moved over it since the peer was last Whole.
-	beyond       bool
+	beyond bool
+	// outside says that the table has moved off it, so that no strike of it can be taken back.
+	outside bool
+	// gone says that it is evicted and has not spoken lately, and spared that it is taken for silent on the scouts' word.
+	gone, spared bool
 	fresh, heard bool
 	Vote
 }
@@ -67,7 +75,7 @@ func (v *voter) firm() bool { return v.counts && !v.struck }
 func (v *voter) atWorst() bool { return v.firm() || !v.heard && !v.beyond }
 
 // seats reports whether the two count each other in full, which it takes to be Whole.
-func (v *voter) seats() bool { return !v.struck && v.Seat == Seated }
+func (v *voter) seats() bool { return (!v.struck || v.outside) && v.Seat == Seated }
 
 // sides reports whether neither has struck the other, which it takes to be one side of a split.
 func (v *voter) sides() bool { return v.counts && !v.struck && v.Seat >= Missing && !v.Returning }
@@ -76,8 +84,8 @@ func (v *voter) sides() bool { return v.counts && !v.struck && v.Seat >= Missing
 // is left, whatever was struck.
 func (v *voter) keeps() bool { return v.Seat >= Struck }
 
-// enrolled reports whether it has answered from a baseline of its own.
-func (v *voter) enrolled() bool { return v.heard && !v.Borrowed }
+// enrolled reports whether it has answered from a baseline of its own, that is near the asker.
+func (v *voter) enrolled() bool { return v.heard && !v.Borrowed && !v.Far }
 
 // Begin starts a census. The sample opens with those of first that are fit to be in it, so that
 // requests which go to them anyway serve for both. suspects is the number of neighbours that are silent.
@@ -86,7 +94,7 @@ func (s *State) Begin(first []transport.Peer, suspects int, now Time, rng *rand.
 	s.firstAt = cmp.Or(s.firstAt, now.Unix)
 	c := &Census{
 		began: now, before: before, lead: doubtLead, borrows: s.Borrows(),
-		sparse: s.arc.From != s.arc.To, overdue: s.overdue(now),
+		sparse: s.arc.From != s.arc.To, lopsided: s.lopsided(s.self.Pos), overdue: s.overdue(now),
 	}
 	if c.borrows {
 		for i := range s.seats {
@@ -140,10 +148,13 @@ func (s *State) overdue(now Time) bool {
 
 // draw fills a census with a random sample of the listed members.
 func (s *State) draw(c *Census, first []transport.Peer, limit int, rng *rand.Rand) {
+	evicted := 0
 	add := func(st *seat) {
+		gone := !st.live && !st.spoke(c.began.Elapsed)
+		evicted += btoi(gone)
 		c.voters = append(c.voters, voter{
-			Member: st.Member, counts: st.counts, struck: st.struck,
-			beyond: !st.counts && !s.wholeArc.Contains(st.Pos), fresh: st.fresh(c.began.Elapsed),
+			Member: st.Member, counts: st.counts, struck: st.struck, gone: gone, spared: gone && c.before != Whole && evicted > scouts,
+			beyond: !st.counts && !s.wholeArc.Contains(st.Pos), outside: !s.arc.Contains(st.Pos), fresh: st.fresh(c.began.Elapsed),
 		})
 	}
 	var rest []*seat
@@ -169,16 +180,31 @@ func (c *Census) Began() time.Duration { return c.began.Elapsed }
 
 // Next returns the voters to ask now, or none if asking more is no use.
 func (c *Census) Next() (wave []transport.Peer) {
-	from := c.asked
-	if from >= doubtLead && c.Answers() == 0 {
-		return nil
-	}
-	c.asked = min(max(c.lead, c.opening, c.asked+c.wave()), len(c.voters))
-	for _, v := range c.voters[from:c.asked] {
-		wave = append(wave, v.Peer)
+	for len(wave) == 0 && c.asked < len(c.voters) && (c.asked < doubtLead || c.Answers() > 0) {
+		from := c.asked
+		c.asked = min(max(c.lead, c.opening, c.asked+c.wave()), len(c.voters))
+		for _, v := range c.voters[from:c.asked] {
+			if !v.spared {
+				wave = append(wave, v.Peer)
+			}
+		}
 	}
 	return wave
 }
+
+// Silent returns the voters to ask in a second pass. Those who were spared are among them once a scout has answered.
+func (c *Census) Silent() (silent []transport.Peer) {
+	healed := c.others(func(v *voter) bool { return v.gone && v.heard }) > 0
+	for _, v := range c.voters[:c.asked] {
+		if !v.heard && (!v.spared || healed) {
+			silent = append(silent, v.Peer)
+		}
+	}
+	return silent
+}
+
+// Exhausted reports whether the waves have reached the end of the sample.
+func (c *Census) Exhausted() bool { return c.asked == len(c.voters) }
 
 // wave is how many more to ask. It doubles the sample, unless the peer only renews a Whole level. That
 // takes just the votes that its lead still lacks, and the odds of a false lead do not depend on the steps.
@@ -190,16 +216,14 @@ func (c *Census) wave() int {
 	return min(max(lacking, c.asked/3+1), c.asked)
 }
 
-// Asked returns the voters that have been asked, parted by whether they have answered.
-func (c *Census) Asked() (heard, silent []transport.Peer) {
+// Heard returns the voters that have answered.
+func (c *Census) Heard() (heard []transport.Peer) {
 	for _, v := range c.voters[:c.asked] {
 		if v.heard {
 			heard = append(heard, v.Peer)
-		} else {
-			silent = append(silent, v.Peer)
 		}
 	}
-	return heard, silent
+	return heard
 }
 
 // Lenders returns the voters that have a level themselves.
@@ -254,13 +278,13 @@ func (c *Census) agreesTo(motion int) func(*voter) bool {
 // Decided reports whether more votes could not give a better level.
 func (c *Census) Decided() bool {
 	answers := c.Answers()
-	if answers == len(c.voters) || !c.borrows && c.carries((*voter).seats) && !c.overruled() {
+	if answers == len(c.voters) || !c.borrows && c.findsWhole() {
 		return true
 	}
 	level, left := c.lent()
 	// A borrower that has a level can afford to wait for as many votes as it needs to enrol.
 	enough := answers >= c.lead || c.before == CutOff && 2*answers > len(c.voters) || judge(answers+1, len(c.voters)+1) == Whole
-	if c.mayBorrow() && level == Whole && left > Term/3 && enough && 2*c.lenders(Whole) > c.asked {
+	if c.mayBorrow() && level == Whole && left > Term/3 && enough && 2*c.lenders(Whole) > c.asked-c.far() {
 		return true
 	}
 	return !c.borrows && c.asked == len(c.voters) && c.hopeless() && c.carries((*voter).keeps)
@@ -381,10 +405,12 @@ func (c *Census) prevails(isFor func(*voter) bool) bool {
 		judge(c.count(both), c.total()) == Whole || c.asked == len(c.voters) && 100*c.count(both) >= 72*c.count(answering)
 }
 
+func (c *Census) findsWhole() bool { return !c.lopsided && c.carries((*voter).seats) && !c.overruled() }
+
 // finding is the level that the peer's own baseline gives.
 func (c *Census) finding() Level {
 	switch {
-	case c.carries((*voter).seats) && !c.overruled():
+	case c.findsWhole():
 		return Whole
 	case c.carries((*voter).keeps):
 		return Split
@@ -463,6 +489,8 @@ func (c *Census) elders() (n int) {
 	return n
 }
 
+func (c *Census) far() int { return c.others(func(v *voter) bool { return v.Far }) }
+
 func (c *Census) lenders(level Level) int {
 	return c.others(func(v *voter) bool { return v.Level == level })
 }
@@ -470,11 +498,16 @@ func (c *Census) lenders(level Level) int {
 // lent returns the level that the voters have themselves, and for how long. Lending never extends
 // a level, and a few liars cannot either.
 func (c *Census) lent() (level Level, left time.Duration) {
-	whole := c.lenders(Whole)
+	// Where tables hold part of the ring, a borrower's level may come from a part that does not hold us.
+	sparse := c.sparse || c.far() > 0
+	lends := func(level Level) int {
+		return c.others(func(v *voter) bool { return v.Level == level && (!sparse || v.enrolled()) })
+	}
+	whole := lends(Whole)
 	// Borrowers must not keep each other Split once those whose own baselines showed it are Whole.
 	split := c.others(func(v *voter) bool { return v.Level == Split && !v.Borrowed })
-	switch standing := whole + c.lenders(Split); {
-	case standing == 0 || 3*standing < c.others(func(v *voter) bool { return v.enrolled() || v.Level != CutOff }):
+	switch standing := whole + lends(Split); {
+	case standing == 0 || 2*standing < c.others(func(v *voter) bool { return v.enrolled() && v.Level == CutOff }):
 		return CutOff, 0
 	case whole > 0 && 100*whole >= 72*(whole+split):
 		level = Whole

@@ -13,12 +13,13 @@ import (
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// The times of the overlay and of the lease, neither of which this package can import.
+// The constants of the overlay and of the lease, neither of which this package can import.
 const (
 	round      = 6 * time.Second
 	briskRound = 2 * time.Second
 	silence    = 9 * time.Second
 	patience   = 25 * time.Second
+	maxNext    = 8
 )
 
 // world plays the overlay for many states: it keeps their tables, and carries their censuses.
@@ -130,7 +131,7 @@ func (w *world) heal() { w.cut() }
 
 func (w *world) reaches(a, b *peer) bool { return !a.asleep && !b.asleep && !w.apart(a, b) }
 
-// unheard counts those who would not answer a roll call. With a sparse table that is only those ahead whom the caller knows of.
+// unheard counts those who would not answer a roll call. With a sparse table that is only those ahead whom the caller or two others know of.
 func (w *world) unheard(p *peer) (n int) {
 	if w.sparseFrom == 0 {
 		for _, q := range w.peers {
@@ -138,11 +139,38 @@ func (w *world) unheard(p *peer) (n int) {
 		}
 		return n
 	}
-	roll := p.Roll(ring.Arc{From: p.self.Pos, To: p.self.Pos + 1<<63}, p.sureAt, w.clock(p))
-	for _, m := range roll.Members {
-		n += btoi(!w.reaches(p, w.byID[m.ID]))
+	at := slices.Index(w.ring, p)
+	ahead := slices.Concat(w.ring[at:], w.ring[:at])
+	since := p.sureAt
+	for _, fellow := range ahead {
+		if since == 0 && w.reaches(p, fellow) {
+			since = fellow.sureAt // a newcomer takes on a fellow's past
+		}
 	}
-	return n + len(roll.Absent)
+	named, constant := map[*peer]int{}, 0
+	for _, q := range ahead {
+		inTable := p.arc.Contains(q.self.Pos) && q.self.Pos-p.self.Pos <= p.arc.To-p.self.Pos-1
+		if !inTable && constant >= ring.Replicas {
+			break
+		}
+		if !w.reaches(p, q) || w.level(q) != Whole {
+			n += btoi(p.table[q] && inTable || w.reaches(p, q))
+			continue
+		}
+		constant += btoi(!q.Borrows() && q.enrolled <= since)
+		upTo := q.self.Pos - ring.Position(btoi(q == p))<<63
+		for _, a := range q.Roll(ring.Arc{From: p.self.Pos, To: upTo}, since, w.clock(q)).Absent {
+			named[w.byID[a.ID]] += 1 + btoi(q == p)
+		}
+		next := q.Roll(ring.Arc{From: q.self.Pos, To: q.self.Pos + 1<<63}, since, w.clock(q)).Members
+		for _, m := range next[:min(len(next), maxNext)] {
+			named[w.byID[m.ID]] += btoi(p.arc.Contains(m.Pos))
+		}
+	}
+	for q, times := range named {
+		n += btoi(times >= 2 && !w.reaches(p, q) && !p.table[q])
+	}
+	return n
 }
 
 func nap(peers []*peer, asleep bool) {
@@ -212,16 +240,19 @@ func (w *world) evict(p *peer, members ...*peer) {
 // ask begins a census and gathers its votes.
 func (w *world) ask(p *peer) *Census {
 	c := p.Begin(nil, 0, w.clock(p), w.rng)
-	for wave := c.Next(); len(wave) > 0; wave = c.Next() {
+	poll := func(wave []transport.Peer) {
 		for _, to := range wave {
 			if q := w.byID[to.ID]; w.reaches(p, q) {
 				c.Hear(to, q.Vote(p.self, c.Motions, w.clock(q).Elapsed))
 			}
 		}
-		if c.Decided() {
-			break
+	}
+	for wave := c.Next(); len(wave) > 0; wave = c.Next() {
+		if poll(wave); c.Decided() {
+			return c
 		}
 	}
+	poll(c.Silent())
 	return c
 }
 
@@ -337,6 +368,15 @@ func (w *world) savesWithout(p, q *peer) bool {
 	return ahead <= ring.Replicas && p.arc.Contains(q.self.Pos) && p.Confirms(q.self.Pos, p.self.Pos, w.clock(p).Elapsed)
 }
 
+// hasQuorum reports whether a peer reaches most of the set at its place, without which it has no lease there.
+func (w *world) hasQuorum(p *peer) bool {
+	first, reached := slices.Index(w.ring, p), 0
+	for i := range ring.Replicas {
+		reached += btoi(w.reaches(p, w.ring[(first+i)%len(w.ring)]))
+	}
+	return reached >= ring.Quorum
+}
+
 // checkSides fails if a peer is Whole while a quorum that it cannot reach goes on without it. When a cut moves, a peer
 // may meet voters whose own levels are about to end. It may be Whole for that long, but only while a break marks its answers.
 // Sparse tables differ, so there it may be Whole for as long as its roll call keeps that mark.
@@ -344,6 +384,9 @@ func (w *world) checkSides() {
 	w.t.Helper()
 	for _, q := range w.peers {
 		if q.asleep || w.level(q) != Whole || (w.now.Elapsed-w.cutAt < patience || w.sparseFrom != 0) && q.breaks != q.mended {
+			continue
+		}
+		if w.sparseFrom != 0 && !w.hasQuorum(q) {
 			continue
 		}
 		var rivals []*peer
