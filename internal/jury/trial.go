@@ -29,7 +29,8 @@ type Hearing struct {
 	// Answered says that the replica signed an answer, whatever that says. An honest one can be
 	// made to lose its lease, or to doubt an admission, but not to keep silent.
 	Answered bool
-	// Evaded says that the answer was an excuse, though a precedent compels the replica.
+	// Evaded says that the answer was an excuse, though a precedent compels the replica, or that
+	// the replica then hid the post from a reader.
 	Evaded bool
 	// Present says that it answered, or else answered pings as a member, both when it was summoned and when its time was up.
 	Present bool

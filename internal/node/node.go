@@ -163,7 +163,7 @@ func (n *Node) start(ctx context.Context) error {
 		Log: cfg.Log, Rand: shared, NewPeer: isNew, Courier: n.publisher, Notices: n.crier, Find: n.reader.Find, Sample: n.reader.Sample.Add,
 	})
 	if err == nil {
-		n.court = summons.Open(summons.Config{Endpoint: n.client.Endpoint, Overlay: n.client.Overlay, Key: self.key, Verify: cfg.Verify, Examine: n.replica.Examine})
+		n.court = summons.Open(summons.Config{Endpoint: n.client.Endpoint, Overlay: n.client.Overlay, Key: self.key, Verify: cfg.Verify, Examine: n.replica.Examine, LastWrite: n.replica.LastWrite})
 	}
 	return err
 }

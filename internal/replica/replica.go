@@ -74,12 +74,13 @@ type Replica struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
-	table    atomic.Pointer[table]
-	changes  *changelog
-	stamps   *stamps
-	index    *reconcile.Index
-	repair   *repairer
-	diskFull atomic.Bool
+	table     atomic.Pointer[table]
+	changes   *changelog
+	stamps    *stamps
+	index     *reconcile.Index
+	repair    *repairer
+	diskFull  atomic.Bool
+	lastWrite atomic.Pointer[wire.Write]
 	// veteran says that the peer has been in a replica set, as far as its table shows.
 	veteran atomic.Bool
 	// wake asks the leasing loop to look at new reports.

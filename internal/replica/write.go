@@ -48,7 +48,7 @@ func (r *Replica) serveOffer(ctx context.Context, from transport.Peer, request w
 		if post, ok := r.admitted.Get(offer.Record); ok && r.inForce(post.period) && summons.Compelled(ctx) == nil {
 			return r.write(ctx, from.ID, &wire.Write{Shard: offer.Shard, Hinted: offer.Hinted, Insists: offer.Insists}, post.Record)
 		}
-		if offer.Entry != 0 {
+		if offer.Entry != 0 && summons.Compelled(ctx) == nil {
 			r.pullFromSeed(ctx, offer)
 		}
 		// A reference does not say where among its ties a record lies.
@@ -171,6 +171,9 @@ func (r *Replica) write(ctx context.Context, from transport.ID, w *wire.Write, r
 		return wire.Written{}, err
 	}
 	r.noteWriter(from, entry)
+	if record.Kind == posting.Post {
+		r.lastWrite.Store(&wire.Write{Shard: w.Shard, Record: record.Raw})
+	}
 	if entry.IsAtAuthor() {
 		written, err := r.swap(entry)
 		return r.withUncleared(written, entry), err

@@ -7,7 +7,9 @@ import (
 
 	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -37,6 +39,10 @@ type Matter struct {
 	// Compelling is the least Service that makes a precedent.
 	Compelling Service
 	Weigh      func(reply []byte, from transport.ID) Service
+	// Hides is set for the write of a post, and reports whether a page that was read for just that post does not account for it.
+	Hides func(*wire.Page) bool
+	Shard shard.Shard
+	Post  posting.ID
 }
 
 type compelledKey struct{}
@@ -62,11 +68,8 @@ func (c *Court) matterBefore(s *wire.Summons) (Matter, bool) {
 
 // replicasOf returns the set that a request names, if that is the one in this peer's view.
 func (c *Court) replicasOf(m Matter) (set lease.Set, ok bool) {
-	view := c.Overlay.View()
-	for _, member := range view.Successors(m.At, ring.Replicas) {
-		set = append(set, member.Peer)
-	}
-	return set, view.Covers(m.At) && len(set) == ring.Replicas && set.Name() == m.Named
+	set, ok = c.setAt(m.At)
+	return set, ok && set.Name() == m.Named
 }
 
 // findPrecedent delivers a request to the fellows of a replica that has made an excuse, until two have served it.

@@ -73,18 +73,19 @@ func (c *Court) hear(ctx context.Context, s *wire.Summons) (h jury.Hearing) {
 	present := make(chan bool, 1)
 	c.work.Go(func() { present <- c.Overlay.Present(ctx, s.Replica) })
 	answer, answered := c.summon(ctx, s)
-	h.Answered, h.Evaded = answered, answered && c.evades(s, answer.Reply)
+	h.Answered, h.Evaded = answered, answered && c.evades(ctx, s, answer.Reply)
 	h.Present = answered || <-present && quorum.Sleep(ctx, jury.HearingTime-time.Since(began)) && c.Overlay.Present(ctx, s.Replica)
 	h.Took = time.Since(began)
 	return h
 }
 
-// evades reports whether a reply is an excuse, in spite of a precedent that still holds and is from the set in this peer's view.
-func (c *Court) evades(s *wire.Summons, reply []byte) bool {
+// evades reports whether a reply is an excuse, or acknowledges a post that readers are not shown. It takes a precedent
+// that still holds, and is from the set in this peer's view.
+func (c *Court) evades(ctx context.Context, s *wire.Summons, reply []byte) bool {
 	m, compelled := c.matterBefore(s)
 	if !compelled {
 		return false
 	}
 	_, named := c.replicasOf(m)
-	return named && m.Weigh(reply, s.Replica.ID) == Excuse
+	return named && (m.Weigh(reply, s.Replica.ID) == Excuse || c.hides(ctx, s.Replica, m))
 }

@@ -9,7 +9,9 @@ import (
 
 	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -21,6 +23,8 @@ var (
 	SummonMethod = transport.Method[Summons, Return]{Code: 33, Class: transport.Membership, Habitual: true, ReplyBytes: 600}
 	// TryMethod asks a juror to summon the replica itself. The reply is its vote, if it has one.
 	TryMethod = transport.Method[Summons, Finding]{Code: 34, Class: transport.Membership, Habitual: true}
+	// ReadBackMethod has a third peer read a post from a replica, which cannot tell for whom.
+	ReadBackMethod = transport.Method[ReadBack, Reply[Page]]{Code: 35, Class: transport.Publish, Habitual: true}
 )
 
 // maxSummoned bounds a summoned request, so that a whole jury's are no burden on a slow link.
@@ -82,4 +86,12 @@ type Return struct {
 type Finding struct {
 	// Vote is nil unless the replica is guilty.
 	Vote *jury.Vote `cbor:"1,keyasint,omitzero"`
+}
+
+// ReadBack asks for what a replica shows under one post's ID.
+type ReadBack struct {
+	Replica transport.Peer `cbor:"1,keyasint,omitzero"`
+	Named   lease.Name     `cbor:"2,keyasint,omitzero"`
+	Shard   shard.Shard    `cbor:"3,keyasint,omitzero"`
+	Post    posting.ID     `cbor:"4,keyasint,omitzero"`
 }

@@ -1,0 +1,113 @@
+package summons
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/codec"
+	"github.com/murmur-search/murmur/internal/jury"
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	// checkEvery is the time between a replica's checks of one fellow for one post. The post is then due.
+	checkEvery = 15 * time.Second
+	// Readers are drawn from the readerRanks members after a position, if possible without the neighbourRanks at either end.
+	neighbourRanks, readerRanks = 2 * jury.Ranks, 96
+)
+
+// checkFellows reads posts back from this peer's fellows, and puts those on trial that hide one.
+func (c *Court) checkFellows() {
+	for write := (*wire.Write)(nil); quorum.Sleep(c.ctx, checkEvery); write = c.LastWrite() {
+		if write != nil {
+			c.check(write)
+		}
+	}
+}
+
+func (c *Court) check(write *wire.Write) {
+	set, ok := c.setAt(write.Shard.Position())
+	request, err := codec.Marshal(&wire.Request[wire.Write]{Named: set.Name(), Body: *write})
+	s := wire.Summons{Code: wire.WriteMethod.Code, Request: request, Nonce: rand.Uint64()}
+	if !ok || err != nil || !s.Valid() {
+		return
+	}
+	m, ok := c.Examine(s.Code, s.Request)
+	fellows := slices.DeleteFunc(slices.Clone(set), func(p transport.Peer) bool { return p.ID == c.Endpoint.ID() })
+	rand.Shuffle(len(fellows), func(i, j int) { fellows[i], fellows[j] = fellows[j], fellows[i] })
+	if !ok || !c.hides(c.ctx, fellows[0], m) {
+		return
+	}
+	// One that hides a post gains nothing without accomplices.
+	for _, s.Replica = range fellows {
+		if (s.Replica == fellows[0] || c.hides(c.ctx, s.Replica, m)) && c.opened.allow(parties{against: s.Replica.ID}) {
+			accusation := s
+			if accusation.Precedent = c.findPrecedent(c.ctx, s, m); accusation.Precedent != nil {
+				c.work.Go(func() { c.prosecute(accusation) })
+			}
+		}
+	}
+}
+
+// hides reports whether a replica has given a third peer a page that it was sure of, and that lacks a matter's post.
+func (c *Court) hides(ctx context.Context, replica transport.Peer, m Matter) bool {
+	readers := c.readersOf(m.At)
+	if m.Hides == nil || len(readers) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, jury.AnswerTime)
+	defer cancel()
+	ask := wire.ReadBack{Replica: replica, Named: m.Named, Shard: m.Shard, Post: m.Post}
+	reply, err := wire.ReadBackMethod.Call(ctx, c.Endpoint, readers[rand.N(len(readers))].Peer, ask)
+	return err == nil && reply.Serving && !reply.Body.Partial && m.Hides(&reply.Body)
+}
+
+func (c *Court) readersOf(at ring.Position) []overlay.Member {
+	members := c.Overlay.View().Successors(at, readerRanks)
+	if members = members[min(len(members), ring.Replicas):]; len(members) >= 2*neighbourRanks+jury.Size/2 {
+		return members[neighbourRanks : len(members)-neighbourRanks]
+	}
+	return members
+}
+
+// serveReadBack reads one post from a member, for another.
+func (c *Court) serveReadBack(ctx context.Context, from transport.Peer, ask wire.ReadBack) (wire.Reply[wire.Page], error) {
+	if !c.isMember(from) || !c.isMember(ask.Replica) {
+		return wire.Reply[wire.Page]{}, errNoCase
+	}
+	if !c.readFor.allow(parties{by: from.ID}) {
+		return wire.Reply[wire.Page]{}, transport.ErrBusy
+	}
+	ctx, cancel := context.WithTimeout(ctx, jury.AnswerTime)
+	defer cancel()
+	read := wire.Read{Shard: ask.Shard, Low: ask.Post, High: ask.Post, Limit: 1, Handovers: 1}
+	reply, err := wire.ReadMethod.Call(ctx, c.Endpoint, ask.Replica, wire.Request[wire.Read]{Named: ask.Named, Body: read})
+	page := &reply.Body
+	// No more than this is passed on, whatever the replica has sent.
+	return wire.Reply[wire.Page]{Serving: reply.Serving, Body: wire.Page{
+		Records: first(page.Records), Handovers: first(page.Handovers), Partial: page.Partial,
+	}}, err
+}
+
+func first[S ~[]E, E any](s S) S { return s[:min(len(s), 1)] }
+
+func (c *Court) isMember(p transport.Peer) bool {
+	next := c.Overlay.View().Successors(c.Overlay.Place(p), 1)
+	return len(next) == 1 && next[0].Peer == p
+}
+
+// setAt returns the five replicas of a position in this peer's view.
+func (c *Court) setAt(at ring.Position) (set lease.Set, ok bool) {
+	view := c.Overlay.View()
+	for _, member := range view.Successors(at, ring.Replicas) {
+		set = append(set, member.Peer)
+	}
+	return set, view.Covers(at) && len(set) == ring.Replicas
+}
