@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -62,11 +63,11 @@ func (b board) pin(h wire.Heat, now time.Time) *pinned {
 	return p
 }
 
-// lanes returns those of a home that are still news and have been known for some time, the latest first.
+// lanes returns those of a home that have been known for some time and are still kept, the latest first.
 func (b board) lanes(home ring.Position, knownFor time.Duration, now time.Time) (lanes []shard.Handover) {
 	all, _ := b.homes.Get(home)
 	for _, p := range all {
-		if p.Heat.Query == 0 && IsNews(p.Heat, now) && now.Sub(p.at).Abs() >= knownFor {
+		if p.Heat.Query == 0 && p.Heat.Lanes.Range.Last() > posting.OrderAt(now.Add(-lanesKept)) && now.Sub(p.at).Abs() >= knownFor {
 			lanes = append(lanes, p.Heat.Lanes)
 		}
 	}

@@ -18,8 +18,9 @@ const (
 	// crowdPeriod is the grain of time in which replicas attest a crowd, so that they sign the same bytes.
 	crowdPeriod = 8 * time.Second
 
-	// Lanes are news from lanesAhead before their range begins until lanesBehind after it ends, so that posts which were held up find theirs.
-	lanesAhead, lanesBehind = time.Minute, 90 * time.Second
+	// Lanes are news from lanesAhead before their range begins until lanesBehind after it ends. Members who have
+	// heard of them keep them for lanesKept, so that deletes, and posts that were held up, find theirs.
+	lanesAhead, lanesBehind, lanesKept = time.Minute, 90 * time.Second, 10 * time.Minute
 )
 
 // IsNews reports whether a fact is well formed and about the present.

@@ -85,7 +85,7 @@ func TestCrowdsPushNoLanesOffTheBoard(t *testing.T) {
 	if all, _ := b.homes.Peek(home); len(all) != 2+maxPerHome || !slices.Equal(b.lanes(home, 0, epoch), []shard.Handover{many.Lanes, few.Lanes}) {
 		t.Errorf("%d facts, with the lanes %v", len(all), b.lanes(home, 0, epoch))
 	}
-	if lanes := b.lanes(home, 0, epoch.Add(3*time.Minute)); lanes != nil {
+	if lanes := b.lanes(home, 0, epoch.Add(lanesKept+2*time.Minute)); lanes != nil {
 		t.Errorf("minutes later it still gives %v", lanes)
 	}
 }

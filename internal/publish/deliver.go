@@ -179,7 +179,7 @@ func (j *job) deliverInTurn(usable context.Context, d *delivery, record *posting
 // deliver makes one try at a term, and reports false if its replicas will not take the admission. It must pay for each further round.
 func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func() bool) (admitted bool) {
 	admitted = true
-	rounds := 0
+	rounds, replaced := 0, false
 	var follow func(to shard.Shard, hinted bool, depth int) bool
 	follow = func(to shard.Shard, hinted bool, depth int) (saved bool) {
 		if rounds++; depth > maxRedirects || rounds > 1 && !pay() {
@@ -199,7 +199,7 @@ func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func()
 		} else if !h.hinted {
 			d.refuted = 0
 		}
-		admitted = admitted && !h.notAdmitted
+		admitted, replaced = admitted && !h.notAdmitted, replaced || h.replaced
 		if depth == 1 && record.Kind == posting.Post && to.LaneBits > 0 && !h.unconfirmed {
 			d.lane, d.laneHinted = to, hinted
 		}
@@ -211,6 +211,10 @@ func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func()
 			if h.saved = follow(to.Child(handover, record.ID.Order()), h.hinted, depth+1); !h.saved {
 				break
 			}
+		}
+		if h.saved && h.hinted && record.Kind == posting.Tombstone && !replaced {
+			d.refuted = maxRefuted // the post is somewhere that the contact did not name
+			return follow(to, false, depth)
 		}
 		return h.saved
 	}

@@ -65,7 +65,7 @@ func (w *writing) routes(ctx context.Context, hints bool) <-chan overlay.Route {
 	return w.route(ctx, w.write.Shard, w.subject, hints)
 }
 
-// route looks a shard up. With hints, its contacts may send a new post on to a lane.
+// route looks a shard up. With hints, its contacts may send a post or its tombstone on to a lane.
 func (j *job) route(ctx context.Context, to shard.Shard, record *posting.Record, hints bool) <-chan overlay.Route {
 	how := overlay.RouteOptions{Class: transport.Publish, Sparing: true}
 	if hints {

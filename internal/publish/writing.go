@@ -32,6 +32,8 @@ type written = quorum.Answer[wire.Written]
 // hop is what came of writing to one shard.
 type hop struct {
 	saved, notAdmitted, unconfirmed bool
+	// replaced says that a quorum held the post of a tombstone.
+	replaced bool
 	// divided says that some replicas have stored the record and others redirect it, and neither are a quorum.
 	divided bool
 	// onward are the hand-overs to follow. hinted says that they are only a contact's word.
@@ -77,7 +79,7 @@ func (w *writing) run() hop {
 	if w.delivery.seeds && !w.doubted {
 		w.seeding = &seeding{answered: make(chan struct{})}
 	}
-	hints := w.write.Shard.IsHome() && w.delivery.refuted < maxRefuted && w.subject.Kind == posting.Post
+	hints := w.write.Shard.IsHome() && w.delivery.refuted < maxRefuted && (w.subject.Kind == posting.Post || w.subject.Kind == posting.Tombstone)
 	limited, stop := context.WithTimeout(w.ctx, quorum.RoundTime)
 	routes := w.routes(limited, hints)
 	round := quorum.Start(limited, w.Client, routes, w.ask)
@@ -106,7 +108,7 @@ func (w *writing) run() hop {
 		}
 		w.spread(round, thrifty)
 	})
-	return hop{saved: h.saved, onward: h.onward}
+	return hop{saved: h.saved, replaced: h.replaced, onward: h.onward}
 }
 
 // leaveWithDissenters has the replicas that lack a hand-over store the record that follows it. Two of the quorum
@@ -153,6 +155,7 @@ func (w *writing) follow(round *quorum.Round[wire.Written], routes <-chan overla
 		stored := quorum.Agreeing(answers, comesTo(wire.Stored))
 		w.noteAcks(w.delivery, stored)
 		h.saved = len(stored) >= ring.Quorum
+		h.replaced = quorum.Count(stored, func(a written) bool { return a.Body.Replaced }) >= ring.Quorum
 		h.onward = usable(redirects(answers), w.write.Shard, w.subject)
 		h.notAdmitted = quorum.Count(answers, comesTo(wire.NotAdmitted)) >= ring.Quorum
 		h.unconfirmed = quorum.Count(answers, comesTo(wire.Unconfirmed)) >= ring.Quorum

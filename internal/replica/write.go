@@ -176,10 +176,11 @@ func (r *Replica) write(ctx context.Context, from transport.ID, w *wire.Write, r
 		written, err := r.swap(entry)
 		return r.withUncleared(written, entry), err
 	}
+	replaces := record.Kind == posting.Tombstone && r.holds(entry.Key())
 	if err := r.keep([]shard.Entry{entry}, false); err != nil {
 		return wire.Written{}, err
 	}
-	return wire.Written{Outcome: wire.Stored}, nil
+	return wire.Written{Outcome: wire.Stored, Replaced: replaces}, nil
 }
 
 // withUncleared adds the earlier versions that a rename or delete has yet to displace under their terms. Any

@@ -12,7 +12,7 @@ type Errand struct {
 	Query uint32 `cbor:"1,keyasint,omitzero"`
 	// Terms are those whose frequencies the reader wants, as the high bits of their homes.
 	Terms []uint32 `cbor:"2,keyasint,omitzero"`
-	// Write is the order of the new post that the lookup is for; else 0.
+	// Write is the order of the post or tombstone that the lookup is for; else 0.
 	Write uint64 `cbor:"3,keyasint,omitzero"`
 }
 

@@ -229,6 +229,8 @@ type Written struct {
 	Others [][]byte `cbor:"3,keyasint,omitzero"`
 	// Partial says, for a profile or tombstone, that the author's shard may lack versions that were saved beyond a cut.
 	Partial bool `cbor:"4,keyasint,omitzero"`
+	// Replaced says that a tombstone has taken the place of its post in a term's shard.
+	Replaced bool `cbor:"5,keyasint,omitzero"`
 }
 
 // PutsOff reports whether the answer sends a writer away with no proof and nowhere else to go.

@@ -56,12 +56,52 @@ func TestOnceATermHasLanesNeitherWritersNorLanesNeedItsHome(t *testing.T) {
 		flare.Wait()
 		time.Sleep(quorum.RoundTime)
 		asked.Store(0)
-		saved := w.publish(api.DefaultLimit)
+		saved := w.publish(api.DefaultLimit + 3)
+		for _, id := range saved[len(saved)-3:] {
+			w.delete(id)
+		}
 		if asked.Load() != 0 {
 			w.Errorf("the home was asked %d times", asked.Load())
 		}
 		time.Sleep(due)
-		w.expect(saved)
+		w.expect(saved[:api.DefaultLimit])
+	})
+}
+
+func (w *world) delete(id string) {
+	w.Helper()
+	if state, err := w.writer.Delete(w.ctx, id, ""); state != api.Saved {
+		w.Fatalf("a delete is %q: %v", state, err)
+	}
+}
+
+// The contacts name only one of two rival hand-overs, as if they had slept through the other's notice.
+func TestADeleteReachesLanesThatNoContactNames(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		var named atomic.Pointer[shard.Handover]
+		w.corrupt(w.members, []trick{on(overlay.LookupMethod, func(c lookupCall) (overlay.LookupReply, error) {
+			reply, err := c.honest()
+			if h := named.Load(); h != nil && c.request.Pos == wordShard().Home && wire.DecodeNote[wire.Errand](c.request.Note).Write != 0 {
+				reply.Peers, reply.Note = nil, wire.EncodeNote(wire.Advice{Lanes: []shard.Handover{*h}})
+			}
+			return reply, err
+		})})
+		few := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(due)), shard.LaneDepth), LaneBits: 2}
+		many := shard.Handover{Range: few.Range, LaneBits: 4}
+		w.plant(w.replicas(wordShard()), shard.Entry{Shard: wordShard(), Handover: few}, shard.Entry{Shard: wordShard(), Handover: many})
+		w.start()
+		named.Store(&few)
+		id := must(posting.ParseID(w.publish(1)[0]))
+		named.Store(&many)
+		time.Sleep(due)
+		w.delete(id.String())
+		time.Sleep(due)
+		lane := wordShard().Child(few, id.Order())
+		for _, d := range w.replicas(lane) {
+			if held := w.entries(d, lane); len(held) != 1 || held[0].Record.Kind != posting.Tombstone {
+				w.Fatalf("the post's lane holds %d records, and not just its tombstone", len(held))
+			}
+		}
 	})
 }
 
