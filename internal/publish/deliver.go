@@ -187,9 +187,6 @@ func (j *job) deliver(d *delivery, record *posting.Record, t *ticket, pay func()
 		}
 		w := &writing{job: j, delivery: d, ticket: t, subject: record, doubted: d.tried || j.follows(), write: wire.Write{Shard: to, Record: record.Raw, Hinted: hinted}}
 		w.write.Insists = d.dividedAt == to && d.divided >= insistAfter
-		if shard.SecondHomes && depth == 0 && d.tried && time.Since(d.since) > 5*time.Second {
-			w.write.Rehome, w.doubted = true, false
-		}
 		h := w.run()
 		if h.divided {
 			if d.dividedAt != to {

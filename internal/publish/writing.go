@@ -157,9 +157,6 @@ func (w *writing) follow(round *quorum.Round[wire.Written], routes <-chan overla
 		h.saved = len(stored) >= ring.Quorum
 		h.replaced = quorum.Count(stored, func(a written) bool { return a.Body.Replaced }) >= ring.Quorum
 		h.onward = usable(redirects(answers), w.write.Shard, w.subject)
-		if second := shard.SecondHome(w.subject.ID.Order()); w.write.Rehome && slices.ContainsFunc(answers, func(a written) bool { return slices.Contains(a.Body.Handovers, second) }) {
-			h.onward = []shard.Handover{second}
-		}
 		h.notAdmitted = quorum.Count(answers, comesTo(wire.NotAdmitted)) >= ring.Quorum
 		h.unconfirmed = quorum.Count(answers, comesTo(wire.Unconfirmed)) >= ring.Quorum
 		if h.saved || len(h.onward) > 0 || h.notAdmitted || h.unconfirmed {
@@ -206,7 +203,7 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	// Only a write shows the earlier versions that the author's shard knows of.
 	meets := w.isAtAuthor() && (w.subject.Kind == posting.Profile || w.subject.Kind == posting.Tombstone && w.Pause == 0)
 	_, holder := w.ticket.holders.Load(to.ID)
-	if !meets && !w.write.Rehome && !dissents && (again || w.doubted || holder || seeded) {
+	if !meets && !dissents && (again || w.doubted || holder || seeded) {
 		if reply, err = w.offer(ctx, to); err != nil || !reply.Serving || reply.Body.Outcome != wire.Wanted {
 			return reply, err
 		}

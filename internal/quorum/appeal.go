@@ -16,7 +16,6 @@ import (
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/upload"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -77,7 +76,7 @@ func (r *Round[T]) noteGrievances() {
 // insist sends a writer's request to a replica. If that has been holding us up, and still does, its neighbours deliver the request too.
 func insist[Req, Rep any](ctx context.Context, c *Client, method transport.Method[Req, wire.Reply[Rep]], to transport.Peer, request Req) (wire.Reply[Rep], error) {
 	// A writer that is short of upload may be failing for that reason.
-	if shard.SecondHomes || !c.grievances.ripe(to.ID) || c.Endpoint.Pressed(upload.Posting) {
+	if !c.grievances.ripe(to.ID) || c.Endpoint.Pressed(upload.Posting) {
 		reply, err := method.Call(ctx, c.Endpoint, to, request)
 		if reply.Serving && putsOff(reply.Body) {
 			c.grievances.note(to.ID) // three of these end a round before its time

@@ -154,10 +154,6 @@ func (r *Replica) write(ctx context.Context, from transport.ID, w *wire.Write, r
 	if err := checkPlacement(entry); err != nil {
 		return wire.Written{}, err
 	}
-	if second := shard.SecondHome(record.ID.Order()); shard.SecondHomes && w.Rehome && w.Shard.Allows(second) {
-		err := r.keep([]shard.Entry{{Shard: w.Shard, Handover: second}}, false)
-		return wire.Written{Outcome: wire.Redirected, Handovers: []shard.Handover{second}}, err
-	}
 	held := func(tx store.Reader) bool {
 		key := entry.Key()
 		value := shard.Value(tx.Get(store.Postings, key[:]))

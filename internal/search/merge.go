@@ -256,7 +256,7 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID) (follow []sha
 		mayHave := func(p rankedPage) bool {
 			return p.Relay || orderOf(p.Body.Floor) > h.Range.Last() || slices.Contains(p.Body.Handovers, h)
 		}
-		if shard.SecondHomes || n == len(pages) || !g.convincing(without(pages, mayHave), len(pages)) {
+		if n == len(pages) || !g.convincing(without(pages, mayHave), len(pages)) {
 			follow = append(follow, h)
 			if n < g.Needs() {
 				lone += 1 << h.LaneBits

@@ -189,8 +189,6 @@ type Write struct {
 	Hinted bool `cbor:"4,keyasint,omitzero"`
 	// Insists asks for the record to be stored in spite of a hand-over, because too few replicas have that to follow it.
 	Insists bool `cbor:"5,keyasint,omitzero"`
-	// Rehome asks the replica to hand the record's range over to its second home.
-	Rehome bool `cbor:"15,keyasint,omitzero"`
 }
 
 // Offer stands in for a Write where the replica may have the record already, in that shard or in another.
