@@ -81,3 +81,15 @@ that the last run had used its budget evenly bounds nothing, since it may have e
   budget.
 - A burst of 90 posts in `calm` put the publish p95 at 5.3 s, which measured the rate limit and not publishing.
   Only the fault runs keep it.
+
+## The lab's share of a packed run
+
+In a storm of 300 peers with full stores, on four cores, 85 of 197 s of CPU went to loading, to the lab's sockets and to the scheduler. The machine was busy, so each gain is from the
+profile's own rows, or from two runs side by side.
+
+| Change | Gain | Price |
+|---|---|---|
+| A store is loaded into memory of the right size, with no search for equal values, and its records are fetched ahead | Loading, 47 s to about 25. Most of the rest is the system's clearing of pages. | 22 MB a peer for 16, at this size |
+| Packets within a machine are bundled too | Sockets and scheduler, 38 s to 16, measured with the tick below | The figure for a packed peer no longer holds a system call for each packet. |
+| The heap is in huge pages | 9% of the CPU during the traffic, side by side | It relies on Go reusing freed addresses. |
+| Readers on sockets wake on a tick of 1 ms (15c363e, removed in 09de7a9) | None: 2.50 ms/s with and without, side by side | 5 ms on the median search |

@@ -66,3 +66,36 @@ The figures for 1,200 and 2,000 peers above are from before turns.
 Fuzzing found that a partner who replied with an empty message made a member resign: the empty observed address
 matched the empty "last seen at", and the same liar then failed the test of reachability. Now two partners must
 observe the same new address, and the test's own reply must confirm it.
+
+## Naps in full tables
+
+**Problem.** At 400,000 peers upkeep was 47 kbit/s. A table of 1,789 sees 1.7 naps begin each second. Each came as a record and three votes,
+which were verified, and then the sleeper was probed for 1.5 s. Each change also copied the whole view, which was a sixth of all CPU apart from the collector's.
+
+    murmur-lab run storm --mode virtual --peers 1800 --seed 7 --for 40s --load 0.1 --posts posts.jsonl.gz --set full-tables=on \
+        --set nat=0% --set hostile=0% --set event=none --set data=1 --set warmup=100s
+
+One run each, stopped when the traffic ended. Searches took 163 / 340 ms before and 162 / 337 ms after, with two partial answers in each.
+
+| Sent by a storing peer, kbit/s | bd3a942 | 2edb43e | What changed |
+|---|--:|--:|---|
+| Exchanges | 16.6 | 5.7 | Distant evictions come as tags. Tags are packed, and parts are half as large, with sums of two bytes. |
+| Digests and censuses | 17.9 | 12.8 | A quarter fewer calls: distant suspects no longer raise the lead, and waves are [sized to it](cheaper-calls.md#the-second-pass). Motions travel as differences. |
+| Pings | 9.0 | 6.4 | A distant sleeper gets two packets, and not five. |
+| Polls | 7.2 | 7.3 | |
+| **All** | **52.6** | **33.1** | |
+
+Views now share their members, and distant changes do not wake the replica. Leasing fell from 263 to 20 s of CPU in that run, though the first was short of memory and pays for some of the collector's work.
+
+These were set aside by reasoning:
+
+| Option | Why not |
+|---|---|
+| Far tables ignore naps | Contacts answer from them, so a route would name 1.4 sleepers in seven. A census would meet 20% of silence where its bound is 28%, and need about three times the votes. |
+| Believe a tag without a ping | One lying partner could empty a band of 600, and the peer would pass that on. |
+| Ask a second partner, and not the sleeper | About as many packets, and two liars would be believed. |
+| Tags from rank 16 on | It saves at most a further 5% of the evictions, in the ranks where votes and roll calls are. |
+
+**The price.** A liar can take a stalled distant member out of one table for 45 s. That used to need three votes from its neighbours.
+
+**What is left** is the census, whose motions are about two fifths of its bytes, and the polls. The target of 45 kbit/s for everything is missed, since searches and posts alone take more.
