@@ -87,6 +87,7 @@ var malformed = map[string]string{
 	"bytes after the end":   "a000",
 	"a field twice":         "a201f501f5",
 	"a key that is no int":  "a16161f5",
+	"a huge key":            "a11b800000000000000000",
 	"the wrong type":        "a10101",
 	"an overflow":           "a1181e1b0000000100000000",
 	"a negative count":      "a1181e20",

@@ -183,6 +183,8 @@ func (r *reader) numbered(fields []field, v reflect.Value, depth int) {
 	for n := r.bounded(r.expect(majorMap), maxPairs, depth); n > 0 && r.err == nil; n-- {
 		number := r.expect(majorUint)
 		switch i := slices.IndexFunc(fields, func(f field) bool { return f.number == number }); {
+		case number > math.MaxInt64:
+			r.fail("a field's number that is too large")
 		case i < 0:
 			r.skip(depth + 1)
 		case seen>>i&1 == 1:
