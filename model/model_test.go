@@ -23,7 +23,7 @@ var scenarios = []scenario{
 	{"three cuts", "standing.pml", []string{"CUTS=3"},
 		[]string{"SHARES_EXCLUDE", "UNSTRUCK_SIDES", "BACKED_SIDES", "DROP_BY_VOTE", "RESEAT_BY_VOTE"}},
 	{"cuts and joins", "standing.pml", []string{"WEIGHTS=25472899", "NEWCOMERS=8"},
-		[]string{"ENTER_BY_VOTE", "LISTED_SHARE", "LONGER_LISTS", "SPLIT_OF_LISTED"}},
+		[]string{"ENTER_BY_VOTE", "LONGER_LISTS", "SPLIT_OF_LISTED"}},
 	{"a crowd seated by the few", "standing.pml", []string{"WEIGHTS=72282599", "NEWCOMERS=12"},
 		[]string{"WORST_WHOLE"}},
 	{"a crowd seated by the many", "standing.pml", []string{"WEIGHTS=40605050", "NEWCOMERS=12"},

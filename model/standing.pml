@@ -20,19 +20,18 @@
 #define DURABLE_STRIKES  6
 #define ENTER_BY_VOTE    7
 #define RESEAT_BY_VOTE   8
-#define LISTED_SHARE     9
-#define LONGER_LISTS    10
-#define SPLIT_OF_LISTED 11
-#define OUST_BY_VOTE    12
-#define VOTES_EXPIRE    13
-#define FRESH_VOTERS    14
-#define FRESH_ASKERS    15
-#define WORST_WHOLE     16
-#define WORST_SPLIT     17
-#define STRUCK_UNSURE   18
-#define SHORT_VOTERS    19
-#define FEW_STRUCK      20
-#define STRUCK_ENTRANTS 21
+#define LONGER_LISTS     9
+#define SPLIT_OF_LISTED 10
+#define OUST_BY_VOTE    11
+#define VOTES_EXPIRE    12
+#define FRESH_VOTERS    13
+#define FRESH_ASKERS    14
+#define WORST_WHOLE     15
+#define WORST_SPLIT     16
+#define STRUCK_UNSURE   17
+#define SHORT_VOTERS    18
+#define FEW_STRUCK      19
+#define STRUCK_ENTRANTS 20
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -120,8 +119,7 @@ inline widen() {
 	worst = firm | me.listed & ~answer & (latest -> me.counts : ALL)
 }
 
-#define carries(votes) (share((votes) & me.counts, weight[me.counts]) && \
-	(rule(LISTED_SHARE) -> share(votes, longest) : share(votes, longest - weight[me.listed & ~me.counts])) && \
+#define carries(votes) (share((votes) & me.counts, weight[me.counts]) && share(votes, longest) && \
 	(share((votes) & worst, weight[worst] + (latest -> 0 : unknown)) || !rule(WORST_WHOLE)))
 #define judges    (answer & me.counts & ~NEWCOMERS)
 #define overruled (2 * weight[judges & shorts] > weight[judges] && rule(SHORT_VOTERS))

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -109,5 +110,28 @@ func BenchmarkPrepare(b *testing.B) {
 		if err := st.Update(func(w store.Writer) error { return Prepare(w, roster, self, rng, nil) }); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+// A table whose own part of the ring is thin sets out to hold all of it, and finds the network too large.
+func TestATableThatTurnsBackFromTheWholeRingDoesNotSetOutAgain(t *testing.T) {
+	rules, table := network.Rules{Sparse: true}, newTable(0)
+	fill := func(reach uint64) {
+		table.reach = [2]uint64{reach, reach}
+		for i := range uint64(200) {
+			if pos := ring.Position(i * (math.MaxUint64 / 200)); distance(0, pos) <= reach && (i%2 == 0 || distance(0, pos) > radius(rules, 150)) {
+				table.put(&entry{Record: Record{Peer: transport.Peer{ID: transport.ID{byte(i)}}}, pos: pos})
+			}
+		}
+	}
+	if fill(radius(rules, 150)); table.fit(rules) != halfRing {
+		t.Fatal("it does not set out")
+	}
+	fill(halfRing / 8 * 7)
+	for range 3 {
+		if table.fit(rules) == halfRing {
+			t.Fatal("it sets out again")
+		}
+		table.tidy(0)
 	}
 }

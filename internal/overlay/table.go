@@ -90,6 +90,8 @@ type table struct {
 	// outgrown is the size that the table estimated right after it stopped holding the whole
 	// ring. It keeps a low estimate from widening it again and again.
 	outgrown float64
+	// widening says that it was last meant to hold the whole ring. It may learn that the network is too large for that on the way.
+	widening bool
 }
 
 func newTable(center ring.Position) *table {
@@ -295,7 +297,8 @@ func (t *table) fit(rules network.Rules) uint64 {
 	if !isWhole(t.arc()) && size > 0.85*t.outgrown {
 		size = max(size, wholeUpTo(rules)+1)
 	}
-	want, wasWhole := radius(rules, size), isWhole(t.arc())
+	want, wasWhole := radius(rules, size), isWhole(t.arc()) || t.widening
+	t.widening = want == halfRing
 	for d, reach := range t.reach {
 		if reach > want+want/4 {
 			t.reach[d] = want

@@ -377,8 +377,11 @@ func (c *Census) isWhole(isFor func(*voter) bool, total int) bool {
 	return judge(votes, total) == Whole && (100*votes >= 72*total || c.others(differs) == 0)
 }
 
-// unknown returns a number of voters' share of the members that we do not know of.
+// unknown returns a number of voters' share of the members that we do not know of. A sparse table's list is not meant to be as long as others'.
 func (c *Census) unknown(n int) int {
+	if c.sparse {
+		return 0
+	}
 	return (n*max(c.listedByMany()-c.listed, 0) + c.listed/2) / max(c.listed, 1)
 }
 

@@ -74,8 +74,12 @@ func TestStrikingNewcomersDoesNotMakeASideOfThoseWhoMissedTheirSeating(t *testin
 func TestAFounderSeatsACrowdThoughSomeOfItIsSilent(t *testing.T) {
 	w := foundWorld(t, 20, 1)
 	w.census(w.peers[1:]...)
-	w.admit(w.peers[0], w.peers...)
+	for _, p := range w.peers {
+		w.admit(p, w.peers...)
+	}
 	nap(w.peers[16:], true)
+	w.census(w.peers[0])
+	w.expectBaseline(20, w.peers[0])
 	w.run(time.Minute)
 	w.expect(Whole, w.peers[:16]...)
 }

@@ -3,6 +3,7 @@ package standing
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,4 +49,89 @@ func TestASplitHealsThoughItsTablesHaveWidened(t *testing.T) {
 			w.expect(Whole, w.peers...)
 		})
 	}
+}
+
+// coverRanks makes a table hold the given ranks.
+func (w *world) coverRanks(p *peer, first, last int) {
+	p.arc = ring.Arc{From: w.ring[first].self.Pos - 1, To: w.ring[last].self.Pos}
+	w.follow(p)
+	w.census(p)
+}
+
+func TestAPeerAtTheEdgeOfACutIsNotWholeOnThoseBehindIt(t *testing.T) {
+	w := newWorld(t, 60, 1)
+	edge := w.ring[29]
+	w.coverRanks(edge, 0, 39)
+	w.cut(w.ring[:30])
+	w.evict(edge, w.ring[30:]...)
+	w.skip(2 * round)
+	w.census(edge)
+	w.expect(Split, edge)
+}
+
+// Tables stop holding the whole ring at different sizes, so both kinds meet.
+func TestASparseTableIsWholeAmongThoseThatHoldTheRing(t *testing.T) {
+	w := newWorld(t, 60, 1)
+	w.coverRanks(w.ring[30], 20, 40)
+	w.run(time.Minute)
+	w.expect(Whole, w.peers...)
+}
+
+func TestASplitPeerSavesAlongTheRingOnlyWhereItsSideIsMostOfTheHalfAhead(t *testing.T) {
+	w := newWorld(t, 100, 1)
+	saver := w.ring[50]
+	w.coverRanks(saver, 30, 70)
+	w.cut(w.ring[50:])
+	w.run(time.Minute)
+	w.expect(Split, saver)
+	for rank := 49; rank > 30; rank-- {
+		pos := w.ring[rank].self.Pos
+		ahead, ours, all := ring.Arc{From: pos, To: pos + (saver.arc.To-saver.arc.From)/2}, 0, 0
+		for i, p := range w.ring[30:71] {
+			all, ours = all+btoi(ahead.Contains(p.self.Pos)), ours+btoi(ahead.Contains(p.self.Pos) && i >= 20)
+		}
+		if saves := w.savesWithout(saver, w.ring[rank]); saves && 3*ours < 2*all || !saves && rank == 49 {
+			t.Errorf("it saves %d ranks behind: %t, with %d of %d", 50-rank, saves, ours, all)
+		}
+	}
+}
+
+func TestANewcomerBeyondACutAlongTheRingBorrowsFromNobody(t *testing.T) {
+	w := newWorld(t, 120, 1)
+	w.cover(0.25)
+	w.run(time.Minute)
+	side, gap := slices.Clone(w.ring[:60]), ring.Arc{From: w.ring[75].self.Pos, To: w.ring[105].self.Pos}
+	lost := slices.Clone(w.ring[60:])
+	w.cut(lost)
+	w.skip(2 * round)
+	for _, p := range side {
+		w.evict(p, lost...)
+	}
+	w.census(side...)
+
+	joined := w.join(side[30], 12)
+	for range 5 {
+		for _, p := range joined {
+			w.admit(p, joined...)
+		}
+		w.census(joined...)
+	}
+	far := slices.DeleteFunc(slices.Clone(joined), func(p *peer) bool { return !gap.Contains(p.self.Pos) })
+	if w.expect(CutOff, far...); len(far) == 0 || !slices.ContainsFunc(joined, func(p *peer) bool { return w.level(p) == Whole }) {
+		t.Fatalf("%d newcomers are far, or none is whole", len(far))
+	}
+}
+
+func TestTheStruckWhomATableNoLongerCoversStillVote(t *testing.T) {
+	w := newWorld(t, 40, 1)
+	p, struck := w.ring[20], w.ring[:10]
+	w.evict(p, struck...)
+	w.census(p)
+	p.arc = ring.Arc{From: struck[9].self.Pos, To: w.ring[39].self.Pos}
+	w.follow(p)
+
+	nap(w.ring[35:], true)
+	w.skip(Term)
+	w.census(p)
+	w.expect(Whole, p)
 }
