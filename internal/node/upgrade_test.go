@@ -46,6 +46,17 @@ func printed[T any](dir, name string) (values []T) {
 	return values
 }
 
+func outboxKeys(st store.Store) (keys []string) {
+	must(0, st.View(func(tx store.Reader) error {
+		tx.Ascend(store.Outbox, nil, nil, func(key, _ []byte) bool {
+			keys = append(keys, string(key))
+			return true
+		})
+		return nil
+	}))
+	return keys
+}
+
 // testdata/make-first-release tells the story of these folders.
 func TestTheFirstReleasesFoldersOpenWholeAndTheirOutboxIsSaved(t *testing.T) {
 	t.Parallel()
@@ -58,22 +69,30 @@ func TestTheFirstReleasesFoldersOpenWholeAndTheirOutboxIsSaved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 0, 0)
 		ahead := time.Until(withdrawn.Time.Add(time.Hour))
-		reopen := func(i int) *peer {
+		open := func(i int) store.Store {
+			return must(store.Open(filepath.Join(dir, fmt.Sprint(i), "store.db"), store.Options{}))
+		}
+		reopen := func(i int, st store.Store) *peer {
 			addr := netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:1710", i))
 			p := &peer{host: must(w.net.AddAt(addr, simnet.Link{Delay: 5 * time.Millisecond})), disk: simdisk.NewDisk(), up: true}
 			p.Node = must(node.Start(w.ctx, node.Config{
-				Store: must(store.Open(filepath.Join(dir, fmt.Sprint(i), "store.db"), store.Options{})),
-				Conn:  p.host.Listen(), Wall: func() time.Time { return time.Now().Add(ahead) },
+				Store: st, Conn: p.host.Listen(), Wall: func() time.Time { return time.Now().Add(ahead) },
 			}))
 			w.peers = append(w.peers, p)
 			return p
 		}
-		author := reopen(0)
+		// Once it runs, the peer adds duties of its own to the outbox: the cards that the first release did not publish.
+		folder := open(0)
+		left := outboxKeys(folder)
+		author := reopen(0, folder)
+		synctest.Wait()
 		before, now := printed[api.Status](dir, "status.json")[0], must(author.Status(w.ctx))
 		identities := printed[struct{ Identities []api.Identity }](dir, "identities.json")[0].Identities
 		switch {
-		case now.Peer != before.Peer || now.Network != before.Network || now.Postings != before.Postings || now.Outbox != before.Outbox:
+		case now.Peer != before.Peer || now.Network != before.Network || now.Postings != before.Postings:
 			t.Fatalf("the status is %+v, and was %+v", now, before)
+		case len(left) != before.Outbox || slices.ContainsFunc(left, func(key string) bool { return !slices.Contains(outboxKeys(folder), key) }):
+			t.Fatalf("the outbox had %d tasks, was opened with %x, and now has %x", before.Outbox, left, outboxKeys(folder))
 		case !slices.Equal(must(author.Identities(w.ctx)), identities), len(must(author.Muted(w.ctx))) != 1,
 			must(author.Secret(w.ctx, "ann")) != printed[struct{ Secret string }](dir, "secret.json")[0].Secret:
 			t.Fatal("an identity, a secret or the muted key has changed")
@@ -87,7 +106,7 @@ func TestTheFirstReleasesFoldersOpenWholeAndTheirOutboxIsSaved(t *testing.T) {
 		}
 
 		for i := 1; i < 7; i++ {
-			reopen(i)
+			reopen(i, open(i))
 		}
 		w.settle()
 		w.drain(author)
