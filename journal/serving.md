@@ -5,13 +5,19 @@ left writes [unsaved](lying-contacts.md#three-replicas). [Serve or be replaced](
 
 ## Options
 
-| Design | Beats | Does not beat | State |
-|---|---|---|---|
-| **Summons and jury,** after PeerReview's challenge | silence, "busy", serving only neighbours, taking turns | signed excuses, pages that hide posts | built |
-| A second home for a failing shard | all refusals, since it blames nobody | three liars who keep readers from learning of it | not built or measured |
+Both were run against the same refusals on 40 members, in virtual time. The second is commit 1d3d856, and covers posts' terms only.
 
-A second home needs readers to follow one honest holder's word against three, which they are now built not to do. At a gate it would also grant the rate twice.
-It is still the likeliest answer to excuses.
+| Three of five | **Summons and jury,** after PeerReview's challenge | A second home for a failing shard |
+|---|--:|--:|
+| stay silent under a word | 33 s, and are gone | 6 s for every post, and stay |
+| sign excuses under a word | 45 s, and are gone | 8 s, and so with four |
+| either, at a gate | 33 s and 45 s | not saved |
+| sign excuses and deny polls | not saved | not saved |
+| One replica invents hand-overs | no effect | searches are `partial`, or take 20 requests |
+
+A second home blames nobody, and is far quicker. But its pointer is on two honest replicas at most, so readers must follow one replica's word against three. That hands every
+single hostile replica a way to flag its shards' searches, to mend one set in 860. It has no counterpart at a gate, where it would grant the rate twice. And a set that
+was merely overloaded could later answer with three honest pages that lack the pointer.
 
 ## What was tried
 
@@ -19,7 +25,7 @@ It is still the likeliest answer to excuses.
 had to prove itself. Then three votes would let three colluders ban anyone. Hence nine of sixteen.
 
 **Convicting one that does not store while its fellows can.** Three colluders can deny the two honest replicas their polls. Then two of the three say that they serve,
-and the honest two have no lease. A juror sees just what it would see if the honest two served and the three pleaded. So any signed answer acquits, and that is the design's hole.
+and the honest two have no lease. A juror sees just what it would see if the honest two served and the three pleaded. So a bare excuse acquits.
 
 **Appealing against any replica that had lately been silent or busy.** That would remove bad replicas one by one, before three meet. It also fed overloads, in which
 honest replicas ignore writers on purpose. Only rounds that run out of time count now. These are single runs in virtual time:
@@ -37,9 +43,59 @@ Two later builds of the last row had 71 and 52 `partial` on seed 1, so a small c
 
 **Acquitting at the first answer.** Four replicas that took turns of 3 s were not convicted, and held a post for 74 s.
 
-**Always waiting for a fourth page,** against three that acknowledge and drop. It finds the posts that three agree to hide, which a reader now does only if their pages
-are empty or differ. It does nothing against four. In a storm on 300 peers at load 2, the median search for one word went from 178 to 203 ms, over its target,
-and `partial` answers from 10% to 19%. It was left out.
+## Excuses
+
+Any signed answer used to acquit, so three that signed "I cannot serve" stalled a word for good. Every rule that judged the excuse could be turned on an honest peer.
+
+| Option | Verdict |
+|---|---|
+| Convict those that plead while two fellows serve | Two liars serve, a third pleads, and all deny the honest two their polls. |
+| Convict all who plead, if three do | The liars take turns before different jurors, and only the honest get nine votes. |
+| Deliver polls by summons | A liar then signs reports that are of no use, or supplies its data for ever. Not built. |
+| Acknowledge without a lease if all five do | Three honest peers that go to a far set and come back look just like three liars. Not safe, so not built. |
+| Let a replica acknowledge once it has been stuck for 25 s | It would end the last stall by three. But it rests on a timer, where a wrong guess loses a post. Not built. |
+| **Two fellows' replies compel the rest** | Built. It leaves an honest peer no excuse to make. |
+
+The first form let a compelled peer acknowledge once it had named the set for a term. That left "I name another set" as an excuse, and was unsafe besides, since a
+fellow's lease can outlive the retirement of its set by a term. Keeping the record for two terms covers both.
+
+Each change by itself, for three that sign excuses, over a word, a tag, a lane and a gate:
+
+| Change | Saved after |
+|---|--:|
+| Precedents | 62 to 70 s |
+| Re-form after 7.5 s where three are banned, not 25 | 51 to 63 s |
+| Forget their dissent, end a trial at its last answer, and ripen for 18 s, not 15 | 53 to 65 s |
+| A writer takes no set for swamped in which three have no lease | 53 to 56 s, but up to 65 s on 15 members |
+| Do not wait for the banned to be ousted, which took 17 s | 44 to 50 s; with another excuse, 64 s in one run of ten |
+| Count the banned by their places, since a peer that is new to the range has no set that lists all three | 44 to 50 s |
+
+The same changes took three silent replicas from 51 s to 33.
+
+## Three that acknowledge and drop
+
+One storm on 2,000 peers had three silent gaps, and the one that was examined lacked a post that only three hostile replicas had acknowledged. Nothing took a saved post
+to a replica that had missed its round, a replica without a lease stored nothing, and a reader took three pages that agreed. Each of the three fixes has a test that fails without it.
+
+    murmur-lab run storm --mode virtual --peers 200 --load 4 --for 80s --seed 3 --posts FILE --set data=30 --set event=none --set warmup=30s
+
+| A reader with three pages waits for a fourth | Search p50 / p99, ms | Bytes a search | Three quick droppers |
+|---|--:|--:|---|
+| only if they are empty or differ | 163 / 352 | 17.4 kB | hide the post |
+| until the read is late | 170 / 356 | 17.2 kB | sometimes do, since their speed makes the honest late |
+| **until the standbys are late too** | 175 / 362 | 17.7 kB | do not |
+
+An earlier trial of the second row, on 300 peers at load 2 with the event, cost 25 ms at the median and took `partial` answers from 10% to 19%. It was left out then. A wrong answer comes first.
+
+| The writer | Bytes a post | |
+|---|--:|---|
+| stops with its round | 118 kB | |
+| writes thriftily to four, and repeats whole rounds | 128 kB | A post of 140 words was no longer saved at once. |
+| repeats whole rounds | 128 kB | A round asks the standbys too, again and again. |
+| **offers it to one missing replica after another** | 122 kB | |
+
+Reading back convicts only those that go on hiding the post on trial. A dropper can always store what a summons brings, and a juror that brought nothing could not know that an honest replica had the post.
+Signing every acknowledgement would close that, for about 5 kB and 75 signatures a post (computed). It was not built.
 
 ## Wrong guesses
 
