@@ -162,7 +162,7 @@ The third and fourth rows, and the next table, have `data=5`, in which many post
 
 | Change | Gain | Price |
 |---|---|---|
-| Signers by four bytes, and half-aggregated signatures | 411 bytes of each write become 193 | Published, but not a standard. Verifying takes as long as for four: 121 µs against 130 |
+| Signers by four bytes, and half-aggregated signatures | 411 bytes of each write become 193 | Published, but not a standard. Verifying takes as long as for four: 121 µs against 130. [Since removed](post-cost.md#plain-signatures) |
 | Two contacts for a term, not three | About 9 kB (computed) | Two liars need not wait for a third, as with deletes before |
 | A device tells its author's replicas that its delete is done, so that three need not repeat it | About 7 kB and 40 packets a write | Five small calls a delete |
 | A write's resend timer allows for those queued before it | 4 kB and 14 packets | It assumes a link of 5 Mbit/s, so on a faster one a loss can wait 0.2 s longer |
@@ -176,8 +176,7 @@ Writing to fewer replicas at first lost. The others then copy the post, which ta
 | 4 | 97 | 353 | 373 | 449 |
 | 3 | 91 | 335 | 436 | |
 
-**The aim is missed,** by 18 kB and 29 packets. What is left grows with a post's terms: each takes five writes of 640 bytes with their answers, two lookups of 515 and two copies. Fewer terms would do it, by one stream for the commonest
-words. A long post in a large network is bound by its author's upload, and would need replicas to pass it on.
+The aim was missed by 18 kB and 29 packets. [The story goes on](post-cost.md).
 
 Searches sent 7% more bytes in the same run, with the same waits. Our guess is that writes no longer inflate the round trips by which they time their hedges.
 
@@ -187,12 +186,30 @@ Gates broke something that nobody had written down. While admission was at the a
 then showed deleted posts in unflagged answers, 11 to 18 s after the delete was saved. The post was pending on one device and the delete on another. The tombstone found no post, and so
 was saved on the author's shard alone, while the post went to its terms. If its device then went away, it stayed. None of the lab's schedules deletes a pending post from a second device.
 
-Renames already had the cure: the author's replicas name the version that a write met, and two quorums share a replica. The question was which posts must go there first.
+The first remedy was that of renames: every post went to its author's shard before its terms, and two quorums share a replica. That took the median from 365 to 458 ms, and it held only while
+that shard kept its memory. Real processes then showed the same fault under a growing cut. `TestADeleteIsNotSavedWhileItsPostCanStillShow` makes it at will: the delete is saved, the seven holders
+of the author's shard are cut off, and the post comes to the set that re-forms. Its word's answers have no flag, since nothing is wrong with that shard.
 
-| | Saved, p50 / p95 | What can still go wrong |
-|---|--:|---|
-| Only those that have been pending | 365 / 599 ms | A device that is lost during its first try leaves a post on a term that no other device can delete. |
-| **All** | 458 / 713 ms | |
+The mistake was to let one shard's word stand for others. A tombstone that lies only on the author's shard can be lost to a post, so either the post or the delete has to wait.
 
-That is `calm --mode virtual --peers 200 --load 5 --for 30s --set cold=on --set data=5`, and the bytes are the same. The first meets the target of 400 ms and the second misses it, but the first
-is a wrong answer. Not tried: letting the author's shard hold the post, unserved, while the gate rules, which would win the round trip back.
+| Option | Verdict |
+|---|---|
+| Keep the delete pending while the author's shard is `partial` | It was already so. It does nothing for a delete that came first. |
+| Hold back a post whose id is known while that shard is `partial` | The posts that are pending are just those whose shard was lost. They would wait for up to a day, and writes must resume. Not built. |
+| Have the term's replicas flag or check such a post | A mark that repair must carry, or a lookup for each result. Not built. |
+| The delete writes nothing, and asks until the post is there | Right and short, but the post shows for as long as the deleting device is off. Not built. |
+| **The tombstone waits among the author's recalls, and the delete stays pending** | Kept (27cb00b). |
+
+`saved` now means for a delete what it means for a post: every term has it. The recall still stops the post in all but such a cut, and then the delete finds the post and removes it.
+Recalls have a shard of their own, since other devices take a tombstone among the author's posts for a finished delete. For the same reason a tombstone whose post that shard lacks goes there last.
+
+With no promise resting on it, the post's extra round trip went. The median fell from 441 to 350 ms in the calm network of [the ledger](../docs/performance.md#what-a-post-costs), and in a storm of 600
+peers from 521 to 424 ms. New posts and retries also became one path, since all that the new ones do early is to look up.
+
+The prices:
+
+- A delete whose post never comes is pending until it is cancelled. It asks less and less often, down to once in ten minutes.
+- A device that is lost for good during its first try can leave a post on terms and not on its author's shard. A delete of that is refused as not found, unless its peer has shown the post in a search, as it usually has if the member knows of it.
+
+One case still rests on the author's shard. A delete that is repeated on another device finds only the tombstone, and asks the replicas whether they still owe it to some term. It does not trust a `partial` set for that. But it would
+be told `saved` too early if all three that owe it had been replaced, one by one, while the first device was away and a term could not be written. We have not seen that happen.

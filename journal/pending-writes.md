@@ -35,7 +35,7 @@ The price is that a full disk is found out after the admission, and has then cos
 | Ask for a minute | The fault. |
 | Ask for ever | The post shows until the next try, and for good if the deleting device stays off. A client pays for the asking. Not built. |
 | Sign any tombstone for free | An author could fill shards. |
-| **The tombstone takes a slot** | Kept. It costs what the post would have, and the post then meets it at its admission. |
+| **The tombstone takes a slot** | Kept. It costs what the post would have, and the post then meets it at its admission. It was at first [called saved too early](admission.md#a-post-and-its-delete). |
 
 We first used the slot only for another device's post. But a post that is deleted before it has left its device may be in a backup too, so that delete takes one as well.
 A cancel does not: it is for when there is no network.
