@@ -18,5 +18,5 @@ func (p *Publisher) OweCard(w store.Writer, card *posting.Record, rank int) erro
 // deliverCard asks for no admission, since each key has only one card.
 func (j *job) deliverCard(card *posting.Record) error {
 	none := wire.Pass{Slot: posting.Slot{Period: wire.PeriodAt(j.Verifier.Now(), j.Rules.Period), Number: wire.FreeSlot}}
-	return j.deliverAll([]*delivery{{term: shard.CardOf(card.ID.Author())}}, card, &ticket{pass: none})
+	return j.deliverAll([]*delivery{{term: shard.CardOf(card.ID.Author())}}, card, newTicket(none))
 }

@@ -97,13 +97,16 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *tick
 	usable, void := context.WithCancel(j.ctx)
 	defer void()
 	thrifty := j.isThrifty(deliveries, record)
-	for _, d := range deliveries {
+	for i, d := range deliveries {
 		if d.saved {
 			continue
 		}
 		d.thrifty, d.handicap = thrifty, j.timeFor(len(deliveries)*writeCost(record, true))
 		d.seeds = thrifty && record.Kind == posting.Post && d.handicap > patience
 		writes.Go(func() {
+			if record.Kind == posting.Post && i > 0 && !await(usable, t.anchor.dropped) {
+				return
+			}
 			for !d.saved && quorum.Sleep(usable, d.nextPause()) {
 				if !j.deliverInTurn(usable, d, record, t) {
 					void()

@@ -154,7 +154,7 @@ func (j *job) attempt() error {
 	}
 	ctx, cancel := context.WithCancel(j.ctx)
 	defer cancel()
-	t := &ticket{}
+	t := newTicket(wire.Pass{})
 	if record.Kind == posting.Post && !j.retrying && !j.inOutbox.Load() && j.Slot.Number != noSlot {
 		j.lookAhead(ctx, record, t)
 	}
@@ -174,9 +174,12 @@ func (j *job) attempt() error {
 	return j.displace(record, t)
 }
 
-// deliverPost writes to all of a post's shards at once. No delete is saved on the strength of its author's shard lacking it.
+// deliverPost writes to all of a post's shards, as fast as its anchor allows.
 func (j *job) deliverPost(post *posting.Record, t *ticket) error {
 	deliveries := j.plan(post)
+	if deliveries[0].saved {
+		t.anchor.drop()
+	}
 	err := j.deliverAll(deliveries, post, t)
 	return cmp.Or(j.meet(deliveries[0].met, post), err)
 }
@@ -343,7 +346,7 @@ func (j *job) restorePost() error {
 		return err
 	}
 	if ruled := j.admit(post); ruled.admission != nil {
-		j.deliverInTurn(j.ctx, &delivery{term: shard.From(post.Author, shard.Posts)}, post, &ticket{pass: ruled.admission.Pass()})
+		j.deliverInTurn(j.ctx, &delivery{term: shard.From(post.Author, shard.Posts)}, post, newTicket(ruled.admission.Pass()))
 	}
 	return errAgain
 }

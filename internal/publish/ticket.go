@@ -18,25 +18,31 @@ type ticket struct {
 	// holders are the IDs of the peers that have been sent the record with this pass, and have stored it.
 	holders sync.Map
 	// ahead maps the shards that were looked up beside the admission to their lookups, until a round takes them.
-	ahead sync.Map
+	ahead  sync.Map
+	anchor anchor
 }
+
+func newTicket(pass wire.Pass) *ticket { return &ticket{pass: pass, anchor: newAnchor()} }
 
 type lookup struct {
 	routes <-chan overlay.Route
 	cancel context.CancelFunc
 }
 
-// lookAhead finds a new post's replicas while it waits for its admission, unless it will have to wait for its turn too.
+// lookAhead finds a new post's replicas while it waits for its admission. If it will have to wait for its turn too, it finds only its author's.
 func (j *job) lookAhead(ctx context.Context, post *posting.Record, t *ticket) {
-	if deliveries := j.plan(post); !j.isThrifty(deliveries, post) {
-		for _, d := range deliveries {
-			j.lookAheadAt(ctx, d.term.Shard, post, t)
-		}
+	deliveries := j.plan(post)
+	thrifty := j.isThrifty(deliveries, post)
+	if j.lookAheadAt(ctx, deliveries[0].term.Shard, post, t, !thrifty); thrifty {
+		return
+	}
+	for _, d := range deliveries[1:] {
+		j.lookAheadAt(ctx, d.term.Shard, post, t, false)
 	}
 }
 
 // lookAheadAt looks a shard up, and then the first lane that a contact advises.
-func (j *job) lookAheadAt(attempt context.Context, to shard.Shard, post *posting.Record, t *ticket) {
+func (j *job) lookAheadAt(attempt context.Context, to shard.Shard, post *posting.Record, t *ticket, probes bool) {
 	ctx, cancel := context.WithCancel(attempt)
 	routes := make(chan overlay.Route, overlay.MaxUsualRoutes)
 	t.ahead.Store(to, lookup{routes, cancel})
@@ -49,7 +55,11 @@ func (j *job) lookAheadAt(attempt context.Context, to shard.Shard, post *posting
 		for route := range j.route(ctx, to, post, hints) {
 			if lanes := advisedLanes(route, to, post); hints && len(lanes) > 0 {
 				hints = false
-				j.lookAheadAt(attempt, to.Child(lanes[0], post.ID.Order()), post, t)
+				j.lookAheadAt(attempt, to.Child(lanes[0], post.ID.Order()), post, t, false)
+			}
+			if probes && len(route.Peers) > 0 {
+				probes = false
+				j.probe(attempt, route, post, t.anchor)
 			}
 			routes <- route
 		}
@@ -66,8 +76,9 @@ func (w *writing) routes(ctx context.Context, hints bool) <-chan overlay.Route {
 }
 
 // route looks a shard up. With hints, its contacts may send a post or its tombstone on to a lane.
+// A post's terms wait for its author's shard, so that lookup is not sparing.
 func (j *job) route(ctx context.Context, to shard.Shard, record *posting.Record, hints bool) <-chan overlay.Route {
-	how := overlay.RouteOptions{Class: transport.Publish, Sparing: true}
+	how := overlay.RouteOptions{Class: transport.Publish, Sparing: record.Kind != posting.Post || to != shard.Author(record.Author, shard.Posts)}
 	if hints {
 		how.Note = wire.EncodeNote(wire.Errand{Write: record.ID.Order()})
 	}

@@ -70,6 +70,34 @@ func TestAPostThatWasPendingWhenItsPeerStoppedIsNeverRefused(t *testing.T) {
 	})
 }
 
+// Otherwise no other device could delete it, should this one go away.
+func TestAPostShowsOnlyOnceItsAuthorsShardHasIt(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		home := shard.Author(w.writer.author(), shard.Posts)
+		var takes atomic.Bool
+		w.corrupt(w.replicas(home), makeExcuses(), []trick{on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
+			if c.request.Body.Shard == home && !takes.Load() {
+				return wire.Reply[wire.Written]{}, transport.ErrSilent
+			}
+			return c.honest()
+		}), on(wire.OfferMethod, func(c call[wire.Request[wire.Offer], wire.Reply[wire.Written]]) (wire.Reply[wire.Written], error) {
+			if c.request.Body.Shard == home && !takes.Load() {
+				return wire.Reply[wire.Written]{}, transport.ErrSilent
+			}
+			return c.honest()
+		})})
+		w.start()
+		post, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
+		w.check(err)
+		time.Sleep(due)
+		w.expect(nil)
+		takes.Store(true)
+		time.Sleep(3 * due)
+		w.expect([]string{post.ID})
+	})
+}
+
+// All five answer the probe, and then none takes the post.
 func TestAPostThatItsAuthorsShardNeverGotCanBeDeletedWhereItIsFound(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		home := shard.Author(w.writer.author(), shard.Posts)
