@@ -206,10 +206,11 @@ Recalls have a shard of their own, since other devices take a tombstone among th
 With no promise resting on it, the post's extra round trip went. The median fell from 441 to 350 ms in the calm network of [the ledger](../docs/performance.md#what-a-post-costs), and in a storm of 600
 peers from 521 to 424 ms. New posts and retries also became one path, since all that the new ones do early is to look up.
 
-The prices:
+That first version wrote to all shards at once. A device that was lost while its author's shard was out of reach then left a post that no other device could delete. So the terms still wait, but for less: for one
+replica there to have the post, or for the write to have left for one that answered an offer during the admission. That costs 0.8 kB and 2 ms. Only five replicas that fail in between can still leave such a post.
+Its delete is then refused as not found, unless the peer has shown the post in a search, which gives it the terms.
 
-- A delete whose post never comes is pending until it is cancelled. It asks less and less often, down to once in ten minutes.
-- A device that is lost for good during its first try can leave a post on terms and not on its author's shard. A delete of that is refused as not found, unless its peer has shown the post in a search, as it usually has if the member knows of it.
+The price of the recall is that a delete whose post never comes is pending until it is cancelled. It asks less and less often, down to once in ten minutes.
 
 One case still rests on the author's shard. A delete that is repeated on another device finds only the tombstone, and asks the replicas whether they still owe it to some term. It does not trust a `partial` set for that. But it would
 be told `saved` too early if all three that owe it had been replaced, one by one, while the first device was away and a term could not be written. We have not seen that happen.
