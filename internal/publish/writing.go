@@ -213,7 +213,7 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	}
 	write, method := w.write, wire.WriteMethod
 	write.Insists, write.Pass = write.Insists || dissents, w.ticket.pass
-	method.Queued = true // in a small network, a long post has hundreds of shards on each peer
+	method.Queued = true     // in a small network, a long post has hundreds of shards on each peer
 	if !w.delivery.thrifty { // or it may not go to those that were probed
 		w.ticket.anchor.leave()
 	}
