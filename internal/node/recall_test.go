@@ -108,3 +108,18 @@ func TestADeleteBeyondACutWaitsForItsPost(t *testing.T) {
 		w.expect(word)
 	})
 }
+
+func TestADeleteDoesNotWaitForAPostThatItsPeerHasCancelled(t *testing.T) {
+	inWorld(t, 6, 10, func(t *testing.T, w *world) {
+		phone := w.phone()
+		offline(phone, true)
+		post := w.pend(phone, api.Draft{Text: "regret"})
+		must(phone.Cancel(w.ctx, post.ID))
+		must(phone.Delete(w.ctx, post.ID, ""))
+		offline(phone, false)
+		w.drain(phone)
+		if state, err := phone.Delete(w.ctx, post.ID, ""); state != api.Saved {
+			t.Fatalf("the delete is %q: %v", state, err)
+		}
+	})
+}

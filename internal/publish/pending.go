@@ -126,6 +126,9 @@ func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
 		return nil
 	})
 	if err == nil {
+		if j.record.Kind == posting.Post {
+			p.Found(j.record) // a delete may follow, to bar it from backups, and must not wait for it
+		}
 		<-j.done
 		return api.Cancelled, nil
 	}

@@ -60,7 +60,7 @@ type Publisher struct {
 	yielding *rate.Limiter
 	// turns maps the names that are held to channels that close when they are let go.
 	turns sync.Map
-	// found are the members' own posts that their searches have shown lately.
+	// found are the members' own posts that have lately been shown or cancelled.
 	found *lru.Cache[posting.ID, []byte]
 
 	// mu guards what follows.

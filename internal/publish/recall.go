@@ -16,7 +16,7 @@ import (
 const (
 	// A delete looks for its post again after this part of its wait so far, and at least every longestWatch.
 	watchShare, longestWatch = 8, 10 * time.Minute
-	// foundKept is the number of a member's own posts that are remembered from their searches.
+	// foundKept is the number of a member's own posts that Found remembers.
 	foundKept = 256
 )
 
@@ -53,6 +53,6 @@ func (j *job) awaitPost() {
 	}
 }
 
-// Found is told of a member's own post that a search has shown. If its device was lost before it reached
-// its author's shard, nothing else can tell a delete its terms.
+// Found is told of a member's own post that this peer has seen and does not keep. If its author's shard
+// lacks it, nothing else can tell a delete its terms.
 func (p *Publisher) Found(post *posting.Record) { p.found.Add(post.ID, post.Raw) }
