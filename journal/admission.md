@@ -212,5 +212,6 @@ Its delete is then refused as not found, unless the peer has shown the post in a
 
 The price of the recall is that a delete whose post never comes is pending until it is cancelled. It asks less and less often, down to once in ten minutes.
 
-One case still rests on the author's shard. A delete that is repeated on another device finds only the tombstone, and asks the replicas whether they still owe it to some term. It does not trust a `partial` set for that. But it would
-be told `saved` too early if all three that owe it had been replaced, one by one, while the first device was away and a term could not be written. We have not seen that happen.
+One case still rests on the author's shard. A delete that is repeated on another device finds only the tombstone, and asks the replicas whether they still owe it to some term. We first had it distrust a `partial` set,
+but that kept the repeat of a finished delete pending for a day (schedule 119). The trouble was that four of the seven holders dropped the duty once the first three had taken it on. They now keep it until those have done it.
+The repeat is then told `saved` too early only if a term has been unwritable, and the first device away, for so long that a whole quorum has come since the delete began. We have not seen that happen.

@@ -54,7 +54,8 @@ func (j *job) excuseReplicas() {
 	}
 }
 
-// relieved reports whether this is a duty that is excused, or that the author's first three replicas have too. Three, so that two may fail.
+// relieved reports whether this is a duty that is excused, or that the author's first three replicas have done. Three, so that two may lie.
+// Until then every holder keeps it, so that whichever of them are left can tell a repeated delete that it is not saved.
 func (j *job) relieved(winner *posting.Record) bool {
 	if j.excused.Load() && len(j.Former) == 1 {
 		return true
@@ -66,7 +67,7 @@ func (j *job) relieved(winner *posting.Record) bool {
 	if winner.Kind == posting.Profile {
 		content = shard.People
 	}
-	owes := wire.Owes{At: shard.Author(winner.Author, content).Home, Loser: posting.SumOf(j.Former[0])}
+	owes := wire.Owes{At: shard.Author(winner.Author, content).Home, Loser: posting.SumOf(j.Former[0]), ID: winner.ID}
 	round := quorum.Begin(j.ctx, j.Client, owes.At, overlay.RouteOptions{Class: transport.Publish, Sparing: true}, quorum.Call(j.Client, wire.OwesMethod, owes))
 	defer round.Close()
 	for round.Next() {

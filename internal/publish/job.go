@@ -202,8 +202,8 @@ func (j *job) displace(record *posting.Record, t *ticket) error {
 	if err := j.deliverAll(j.plan(record), record, t); err != nil {
 		return err
 	}
-	// A version that is known only beyond a cut would still show under its terms. A post has just one.
-	if !atAuthor.metAll && (record.Kind == posting.Profile || len(j.Former) == 0) {
+	// A version from beyond a cut would still show under its name. So a profile can be found by now, but is not saved.
+	if record.Kind == posting.Profile && !atAuthor.metAll {
 		atAuthor.saved = false
 		return errAgain
 	}

@@ -29,7 +29,7 @@ func (r *Replica) serveWrite(ctx context.Context, from transport.Peer, request w
 		return wire.Reply[wire.Written]{}, err
 	}
 	return r.acknowledge(ctx, request.Body.Shard, wire.RefOf(record.ID, record.Sum), request.Named, func(ctx context.Context) (wire.Written, error) {
-		partial := record.Kind != posting.Post && r.roleFor(ctx, request.Body.Shard.Position()).Partial
+		partial := record.Kind == posting.Profile && r.roleFor(ctx, request.Body.Shard.Position()).Partial
 		written, err := r.write(ctx, from.ID, &request.Body, record)
 		if errors.Is(err, errNoAdmission) {
 			return wire.Written{Outcome: wire.NotAdmitted}, nil

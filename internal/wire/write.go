@@ -227,7 +227,7 @@ type Written struct {
 	// Others are versions of the record, from the author's shard: the one that it held before, earlier or
 	// later, and those whose terms may not have been cleared yet.
 	Others [][]byte `cbor:"3,keyasint,omitzero"`
-	// Partial says, for a profile or tombstone, that the author's shard may lack versions that were saved beyond a cut.
+	// Partial says, for a profile, that the author's shard may lack versions that were saved beyond a cut.
 	Partial bool `cbor:"4,keyasint,omitzero"`
 	// Replaced says that a tombstone has taken the place of its post in a term's shard.
 	Replaced bool `cbor:"5,keyasint,omitzero"`
@@ -236,10 +236,11 @@ type Written struct {
 // PutsOff reports whether the answer sends a writer away with no proof and nowhere else to go.
 func (w Written) PutsOff() bool { return w.Outcome == NotAdmitted || w.Outcome == Unconfirmed }
 
-// Owes asks the replicas of an author's shard whether they have met a displaced version, and will clear its shards.
+// Owes asks the replicas of an author's shard whether they have met a displaced version, and have cleared its shards.
 type Owes struct {
 	At    ring.Position `cbor:"1,keyasint,omitzero"`
 	Loser posting.Sum   `cbor:"2,keyasint,omitzero"`
+	ID    posting.ID    `cbor:"3,keyasint,omitzero"`
 }
 
 // Cleared tells the replicas of an author's shard that the peer that wrote Winner there has

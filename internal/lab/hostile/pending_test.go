@@ -2,13 +2,16 @@ package hostile
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -122,5 +125,46 @@ func TestAPostThatItsAuthorsShardNeverGotCanBeDeletedWhereItIsFound(t *testing.T
 		}
 		time.Sleep(due)
 		w.expect(nil)
+	})
+}
+
+// The author's first three replicas leave while the word takes no tombstone, and so does the device that began the delete.
+func TestARepeatedDeleteIsNotSavedWhileATermStillLacksIt(t *testing.T) {
+	simulate(t, 24, func(w *world) {
+		holders := w.from(shard.Author(w.writer.author(), shard.Posts).Home)[:overlay.RoutePeers]
+		text := word
+		for slices.ContainsFunc(w.replicas(shard.Word(text).Shard), func(d *device) bool { return slices.Contains(holders, d) }) {
+			text += "s"
+		}
+		var takes atomic.Bool
+		w.corrupt(w.replicas(shard.Word(text).Shard), makeExcuses(), []trick{on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
+			if posting.KindOf(c.request.Body.Record) == posting.Tombstone && !takes.Load() {
+				return wire.Reply[wire.Written]{}, nil
+			}
+			return c.honest()
+		})})
+		w.start()
+		post, err := w.writer.Publish(w.ctx, api.Draft{Text: text})
+		w.check(err)
+		time.Sleep(due)
+		if state, err := w.writer.Delete(w.ctx, post.ID, ""); state != api.Pending {
+			w.Fatalf("the delete is %q: %v", state, err)
+		}
+		w.check(w.writer.Close())
+		for _, d := range holders[:ring.Quorum] {
+			time.Sleep(3 * due)
+			w.check(d.Close())
+		}
+		time.Sleep(3 * due)
+		_, err = w.reader.CreateIdentity(w.ctx, "shared", node.SecretOf(w.writer.Key))
+		w.check(err)
+		if state, err := w.reader.Delete(w.ctx, post.ID, "shared"); state != api.Pending {
+			w.Fatalf("the repeated delete is %q: %v", state, err)
+		}
+		takes.Store(true)
+		time.Sleep(3 * due)
+		if state, err := w.reader.Delete(w.ctx, post.ID, "shared"); state != api.Saved {
+			w.Fatalf("once the word takes it, the delete is %q: %v", state, err)
+		}
 	})
 }
