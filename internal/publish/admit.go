@@ -210,7 +210,13 @@ func (j *job) ask(record *posting.Record, period uint64, claim *posting.Record) 
 			continue // the rest may show that, or that they count it
 		}
 		if exhausted && quorum.Count(answers, says(wire.Vacant, wire.Taken, wire.Full, wire.Wait)) >= ring.Quorum {
-			return ruled{err: errNoSuchPost} // this device's own posts are about to take what is left
+			if j.overCount || quorum.Count(answers, says(wire.Full, wire.Wait)) >= ring.Quorum {
+				return ruled{err: errNoSuchPost}
+			}
+			if !patient {
+				return ruled{err: errAgain} // this device has tried every slot, but a few records can do that
+			}
+			continue
 		}
 		if r, decided := decide(answers, record, period, claim); decided {
 			j.lacksFourth = j.lacksFourth && claim == nil

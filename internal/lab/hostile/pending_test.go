@@ -168,3 +168,32 @@ func TestARepeatedDeleteIsNotSavedWhileATermStillLacksIt(t *testing.T) {
 		}
 	})
 }
+
+// A pending post tries every slot at a gate that cannot grant one. That must not count as the rate's worth of posts.
+func TestSlotsThatWereOnlyTriedRefuseNoPost(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.rules.Rate, w.rules.Period = 4, 2*time.Minute
+		var grants atomic.Bool
+		for i, d := range w.replicas(shard.Author(w.writer.author(), shard.Claims)) {
+			w.corrupt([]*device{d}, makeExcuses(), []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
+				claim, err := posting.Parse(c.request.Body.Claim)
+				if err != nil || grants.Load() {
+					return c.honest()
+				}
+				ruling := wire.Ruling{Verdict: wire.Rationed, Vacant: uint32(w.rules.Rate)}
+				if i == 0 {
+					ruling = wire.Ruling{Verdict: wire.Signed, Signature: c.signAdmission(wire.Admission{Slot: claim.ID.Slot()}, claim)}
+				}
+				return wire.Reply[wire.Ruling]{Serving: true, Body: ruling}, nil
+			})})
+		}
+		w.start()
+		first, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
+		w.check(err)
+		grants.Store(true)
+		second, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
+		w.check(err)
+		time.Sleep(w.rules.Period + due)
+		w.expect([]string{second.ID, first.ID})
+	})
+}
