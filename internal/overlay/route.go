@@ -229,6 +229,13 @@ func (rt *router) ownHolders(pos ring.Position) ([]transport.Peer, bool) {
 	return rt.holders(pos)
 }
 
+// RoutesLocally reports whether a lookup of pos is answered from this peer's own table.
+func (rt *router) RoutesLocally(pos ring.Position) bool {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	return !rt.tooFar(pos) && rt.near.covers(pos)
+}
+
 // tooFar reports whether the rules keep this peer from using its table for pos.
 func (rt *router) tooFar(pos ring.Position) bool {
 	self, _ := rt.near.whoAmI()

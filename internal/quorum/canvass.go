@@ -90,7 +90,7 @@ func (c *Canvass[T]) Step(e Event[T]) {
 	switch {
 	case e.Route != nil:
 		if c.roster.addRoute(*e.Route); c.contestEnds.IsZero() && c.roster.contested() {
-			c.contestEnds = c.Now.Add(c.timeToAnswer())
+			c.contestEnds = c.Now.Add(c.TimeToAnswer())
 			c.WakeAt(c.contestEnds)
 		}
 	case e.LookupOver:
@@ -131,8 +131,8 @@ func (c *Canvass[T]) Due(t time.Time) bool {
 	return true
 }
 
-// timeToAnswer is how long nearly all replicas take. Reads are quick, and other requests may need lookups and a sync.
-func (c *Canvass[T]) timeToAnswer() time.Duration {
+// TimeToAnswer is how long nearly all replicas take. Reads are quick, and other requests may need lookups and a sync.
+func (c *Canvass[T]) TimeToAnswer() time.Duration {
 	const minRead, minWrite = 100 * time.Millisecond, 400 * time.Millisecond
 	if c.Records != nil {
 		return max(c.Link.Late, minRead)
@@ -140,16 +140,13 @@ func (c *Canvass[T]) timeToAnswer() time.Duration {
 	return max(minWrite, 4*c.Link.Typical)
 }
 
-// StandbysDue is when the standbys that a read asks once it is Late are late in turn.
-func (c *Canvass[T]) StandbysDue() time.Time { return c.lateAt.Add(c.timeToAnswer()) }
-
 // Follow asks the replicas that a route names.
 func (c *Canvass[T]) Follow(route overlay.Route) {
 	if len(route.Peers) == 0 {
 		return
 	}
 	if c.Records != nil && c.lateAt.IsZero() {
-		c.lateAt = c.Now.Add(c.timeToAnswer())
+		c.lateAt = c.Now.Add(c.TimeToAnswer())
 		c.WakeAt(c.lateAt)
 	}
 	c.followed = append(c.followed, route)
@@ -267,7 +264,7 @@ func (to Target) isRelay() bool { return to.Role != wire.AsReplica }
 
 func (c *Canvass[T]) add(p *Respondent[T]) {
 	if len(c.asked) < maxAsked && !c.final {
-		c.asked = append(c.asked, p)
+		c.asked, p.Since = append(c.asked, p), c.Now
 		c.call(p)
 	}
 }

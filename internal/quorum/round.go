@@ -25,7 +25,7 @@ func Start[T any](ctx context.Context, c *Client, routes <-chan overlay.Route, a
 	driver, first := Drive(ctx, c, routes, ask)
 	r := &Round[T]{driver: driver, stop: func() {}}
 	r.Step(first)
-	r.staleAt = r.Now.Add(r.timeToAnswer())
+	r.staleAt = r.Now.Add(r.TimeToAnswer())
 	r.WakeAt(r.staleAt)
 	return r
 }

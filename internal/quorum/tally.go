@@ -40,6 +40,8 @@ type Respondent[T any] struct {
 	Target
 	// Sponsor is the contact that recommended a relay.
 	Sponsor transport.ID
+	// Since is when it was first asked.
+	Since time.Time
 	// Waiting says that it may yet answer, and Refused that it has been too busy to send records.
 	Waiting, Refused bool
 	Answer           *Answer[T]
@@ -153,22 +155,6 @@ func (t *Tally[T]) Relayed() (answers []Answer[T]) {
 }
 
 func (p *Respondent[T]) gave(a Answer[T]) bool { return a.From == p.ID }
-
-// Surprising reports whether each answer names a fellow that two contacts do not know there, and no more than
-// a quorum are from peers that they do. The set has just changed, or these are bringing in accomplices.
-func (t *Tally[T]) Surprising(answers []Answer[T]) bool {
-	unknown := func(p transport.Peer) bool { return t.roster.routed(p.ID, overlay.RoutePeers) < enoughPoints }
-	known := 0
-	for _, a := range answers {
-		if a.Relay || !slices.ContainsFunc(a.Set, unknown) {
-			return false
-		}
-		if !unknown(transport.Peer{ID: a.From}) {
-			known++
-		}
-	}
-	return known <= ring.Quorum
-}
 
 // Bare reports whether no more than a quorum of answers are from the five that the contacts name, or once
 // a read is Late from those and their standbys. Three hostile replicas can bring in any number of others.

@@ -51,7 +51,7 @@ func (f *feed) refresh() *relayPage {
 	}
 	switch {
 	case f.role == wire.AsContact:
-		order.Want, order.Slack = int(f.depth)/2, search.ExtraRefs
+		order.Want = int(f.depth)/2 - search.PageSlack // one page
 		order.ForOne, order.Advised, order.Ration = true, true, f.rationForAReader()
 	case f.root || !f.refreshed && f.inFlare():
 		if !f.root && f.depth == search.UsualDepth {

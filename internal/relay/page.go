@@ -69,13 +69,13 @@ func (p *relayPage) answer(read *wire.Read) wire.Page {
 			break
 		}
 	}
-	for _, record := range p.Shadows {
-		switch {
-		case record.ID.Compare(page.Floor) < 0 || record.ID.Compare(read.High) > 0:
-		case read.Brief || len(p.Shadows) > wire.FewShadows:
-			page.Marks = append(page.Marks, wire.MarkOf(record.ID))
-		default:
+	// Even a brief page has its few shadows in full. Another relay's may be a tick older, and a mark would send the reader to the replicas for the proof.
+	shadows := slices.DeleteFunc(slices.Clone(p.Shadows), func(r *posting.Record) bool { return r.ID.Compare(page.Floor) < 0 || r.ID.Compare(read.High) > 0 })
+	for i, record := range shadows {
+		if i < wire.FewShadows {
 			page.Records = append(page.Records, record.Raw)
+		} else {
+			page.Marks = append(page.Marks, wire.MarkOf(record.ID))
 		}
 	}
 	page.Marks = append(page.Marks, p.Marks...)

@@ -20,9 +20,13 @@ const (
 	// RecordBytes is the size of a usual record.
 	RecordBytes = 235
 	// refBytes is that of a reference or a hand-over, and pageBytes the rest of a page.
-	refBytes, pageBytes = 14, 200
-	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words.
+	refBytes, pageBytes = 14, 120
+	// relayedBytes is what a relay adds: the replicas behind its page, and a few tombstones.
+	relayedBytes = 33*ring.Replicas + 130*wire.FewShadows
+	// fewMatchesBytes is what one datagram earns, and enough for most queries of three words or of one whole name.
 	fewMatchesBytes = 2200
+	// longPageBytes is what two earn. Posts in some languages fill it.
+	longPageBytes = 6800
 )
 
 var errStale = errors.New("the page is too old")
@@ -33,7 +37,7 @@ func replySizes(read wire.Read, terms int, first bool) (full, brief int) {
 	if n := len(read.Doubted); n > 0 {
 		full = max(pageBytes+n*RecordBytes, fewMatchesBytes) // so few may all be long
 	}
-	if terms > 2 {
+	if terms > 2 || read.Filter.Mode == shard.Named || read.Filter.Mode == shard.Scattered {
 		full = min(full, fewMatchesBytes)
 	}
 	if terms > 1 && first {
@@ -69,12 +73,15 @@ func (s *scan) drive(ctx context.Context, g *gather, first bool) gathered {
 func (s *scan) asker(plan *readPlan) quorum.Ask[wire.Page] {
 	return func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Page], error) {
 		method, read := wire.RelayMethod, plan.read
-		if to.Role == wire.AsReplica {
+		if method.ReplyBytes = relayedBytes; to.Role == wire.AsReplica {
 			method = wire.ReadMethod
 			method.Spared = !to.Repeat && plan.spared
 		}
-		if read.Role, method.ReplyBytes = to.Role, plan.replyBytes; !to.Records {
-			read.Brief, read.Have, method.ReplyBytes = true, nil, plan.briefBytes
+		if read.Role = to.Role; to.Records {
+			method.ReplyBytes += plan.replyBytes
+		} else {
+			read.Brief, read.Have = true, nil
+			method.ReplyBytes += plan.briefBytes
 		}
 		reply, err := method.Call(ctx, s.Endpoint, to.Peer, wire.Request[wire.Read]{Named: to.Named, Body: read})
 		// Checking the pages of dozens of shards after the deadline would make the answer late.

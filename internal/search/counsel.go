@@ -35,7 +35,7 @@ type counsel struct {
 	// spare are the relays that have not been asked, best first, and quota is how many to ask before any fails.
 	spare []recommendation
 	quota int
-	// live says that a page is expected to prove itself, and flare that the query has only just become hot.
+	// live says that every adviser expects a page to prove itself, and flare that the query has only just become hot.
 	live, flare bool
 	// drawn is set once relays have been drawn from our own tables.
 	drawn bool
@@ -50,7 +50,11 @@ func (c *counsel) note(route overlay.Route, now time.Time, self transport.ID, wi
 		c.first = now
 	}
 	if advice.Relayed() {
-		c.live = c.live || c.quota == 0 && advice.Live
+		if off["alllive"] {
+			c.live = c.live || c.quota == 0 && advice.Live
+		} else {
+			c.live = advice.Live && (c.live || c.quota == 0)
+		}
 		c.shields += btoi(len(route.Peers) == 0)
 		c.spare = append(recommended(route.From.ID, wire.AsRelay, advice.Relays[:min(len(advice.Relays), RelaysAdvised)]), c.spare...)
 		if len(advice.Relays) > 0 || advice.Flare && !c.drawn {
@@ -59,8 +63,8 @@ func (c *counsel) note(route overlay.Route, now time.Time, self transport.ID, wi
 			c.quota = max(c.quota, relaysAtFirst)
 		}
 		if advice.Reach > 0 && !c.drawn {
-			own := append(within(min(float64(advice.Reach)/(1<<16), MaxReach)), route.From)
-			c.spare, c.drawn = append(c.spare, recommended(self, wire.AsRelay, own)...), true
+			own := recommended(self, wire.AsRelay, within(min(float64(advice.Reach)/(1<<16), MaxReach)))
+			c.spare, c.drawn = slices.Concat(c.spare, own, []recommendation{{route.From, wire.AsRelay, route.From.ID}}), true
 		}
 	} else {
 		c.cold++
@@ -73,6 +77,17 @@ func (c *counsel) note(route overlay.Route, now time.Time, self transport.ID, wi
 		}
 		c.spare, c.quota = slices.Insert(c.spare, 0, contact), c.quota+1
 	}
+}
+
+// next takes the best spare relay. A third of one contact's adds nothing to a quorum while another's has fewer than two.
+func (c *counsel) next(hopeful []*pagePeer, self transport.ID) recommendation {
+	share := func(r recommendation) int {
+		return quorum.Count(hopeful, func(p *pagePeer) bool { return (p.Sponsor == r.sponsor || p.ID == r.sponsor) && r.sponsor != self })
+	}
+	i := max(slices.IndexFunc(c.spare, func(r recommendation) bool { return share(r) < ring.Quorum-1 || off["diverse"] }), 0)
+	next := c.spare[i]
+	c.spare = slices.Delete(c.spare, i, i+1)
+	return next
 }
 
 // answered returns the relays that were recommended, those that have answered first, and how many have.

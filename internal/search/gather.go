@@ -78,9 +78,19 @@ func (g *gather) settlesAt(got gathered) time.Time {
 		at = later(at, g.askedForRecords.Add(slow(g.Link)))
 	}
 	if g.isBare(got) { // or a liar could cut the wait short with a milder flaw
-		at = later(at, g.StandbysDue())
+		at = later(at, g.fourthDue(got))
 	}
 	return at
+}
+
+// fourthDue is when a fourth page is given up. Standbys that are asked late, and contacts that search, take a second round trip.
+func (g *gather) fourthDue(got gathered) time.Time {
+	wait := g.TimeToAnswer()
+	if g.asksContacts() || !got.relayed && !g.hurried {
+		wait *= 2
+	}
+	first := slices.IndexFunc(g.Respondents(), func(p *pagePeer) bool { return (p.Role != wire.AsReplica) == got.relayed })
+	return g.Respondents()[first].Since.Add(wait)
 }
 
 // failure is the outcome of a read that has no page.

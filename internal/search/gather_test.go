@@ -26,13 +26,13 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 // TestTranscripts plays the reads in testdata/reads. Peers are numbers, and times are in milliseconds.
 // Indented lines are what the reader does, and the others what happens to it:
 //
-//	read TYPICAL [strained] [hot] [parents=LIST]   begins a read, on a link with that round trip
+//	read TYPICAL [strained] [hot] [parents=LIST] [contacts=LIST]   begins a read, on a link with that round trip
 //	AT route CONTACT [LIST] [relays=LIST] [reach] [live] [flare]
 //	AT routes                                      three contacts name the peers 1 to 7
-//	AT page LIST [empty] [doubt] [new] [mark] [more] [set=LIST]
+//	AT page LIST [empty] [doubt] [new] [mark] [more] [cut]
 //	AT busy LIST, AT declines LIST, AT wait
 //
-// A page has what was asked for. One with more refers to a post that no other has.
+// A page has what was asked for. One with more refers to a post that no other has, and one that is cut ends where it begins.
 func TestTranscripts(t *testing.T) {
 	for _, h := range hedges {
 		if _, err := os.Stat(filepath.Join("testdata", "reads", h.name+".txt")); err != nil {
@@ -138,7 +138,9 @@ func (p *player) begin(typical time.Duration) {
 		Reader: New(Config{Verifier: pool.verifier, Rand: rand.New(rand.NewPCG(1, 1))}), home: shard.Word("storm").Shard, pool: pool,
 		want: api.DefaultLimit, slack: PageSlack, relays: true, given: recommended(p.link.Self, wire.AsRelay, p.list("parents")),
 	}
-	s.relaying = len(s.given) > 0
+	if s.relaying = len(s.given) > 0; !s.relaying {
+		s.given = recommended(p.link.Self, wire.AsContact, p.list("contacts"))
+	}
 	plan := s.planRead(p.link, &source{shard: s.home, high: shard.Top(), first: true}, posting.ID{}, 0, true)
 	plan.turn, plan.ahead, plan.seemedHot = 0, 0, p.has("hot")
 	plan.relaysWithin = func(float64) []transport.Peer { return peersIn("21,22,23,24,25,26,27,28") }
@@ -151,7 +153,7 @@ func (p *player) result(verb string, from transport.Peer) *quorum.Result[wire.Pa
 	if delete(p.asked, from.ID); !asked {
 		p.Fatalf("peer %d answers unasked, after:\n%s", from.ID[0], &p.out)
 	}
-	result := &quorum.Result[wire.Page]{To: to, Reply: wire.Reply[wire.Page]{Serving: verb == "page", Set: p.list("set")}}
+	result := &quorum.Result[wire.Page]{To: to, Reply: wire.Reply[wire.Page]{Serving: verb == "page"}}
 	if verb == "busy" {
 		result.Err = transport.ErrBusy
 	}
@@ -163,6 +165,9 @@ func (p *player) result(verb string, from transport.Peer) *quorum.Result[wire.Pa
 		posts = newPosts[:p.g.read.Limit]
 	} else if p.has("empty") {
 		posts = nil
+	}
+	if p.has("cut") {
+		posts, page.Floor = nil, p.g.read.High
 	}
 	page.Partial, page.Responders = p.has("doubt"), []transport.ID{{1}, {2}, {3}}
 	if p.has("more") {
@@ -194,7 +199,7 @@ func (p *player) step(e pageEvent) {
 		does = append(does, []string{"", "relay ", "contact "}[to.Role]+fmt.Sprint(to.ID[0])+strings.Repeat(" for records", btoi(to.Records)))
 	}
 	if p.wake, p.done = actions.Wake, got != nil; p.done {
-		flaw := []string{"flawless", "bare", "contested", "surprising", "lapsed", "short", "doubted", "stuck", "no quorum"}[got.flaw]
+		flaw := []string{"flawless", "bare", "contested", "lapsed", "short", "doubted", "stuck", "no quorum"}[got.flaw]
 		fmt.Fprintf(&p.out, "    %d ends: %s, %d results%s\n", e.At.Sub(noon).Milliseconds(), flaw, p.g.matchesAbove(got.floor), strings.Repeat(", flagged", btoi(got.doubtful)))
 	} else if len(does) > 0 {
 		fmt.Fprintf(&p.out, "    %d asks %s\n", e.At.Sub(noon).Milliseconds(), strings.Join(does, ", "))

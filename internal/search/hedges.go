@@ -59,10 +59,10 @@ func (g *gather) askRelays(got gathered) {
 	} else if got.flaw >= doubted && !slices.ContainsFunc(hopeful, isWaiting) {
 		more = max(more, 2)
 	}
-	for ; more > 0 && len(g.counsel.spare) > 0 && len(g.relaysAsked()) < maxRelaysAsked; g.counsel.spare = g.counsel.spare[1:] {
-		next, before := g.counsel.spare[0], g.Asked()
+	for more > 0 && len(g.counsel.spare) > 0 && len(g.relaysAsked()) < maxRelaysAsked {
+		next, before := g.counsel.next(hopeful, g.Link.Self), g.Asked()
 		if g.AskRelay(quorum.Target{Peer: next.relay, Role: next.role, Records: senders < wanted}, next.sponsor); g.Asked() > before {
-			more, senders = more-1, senders+1
+			more, senders, hopeful = more-1, senders+1, append(hopeful, g.Respondents()[before])
 			g.WakeAt(g.Now.Add(g.relayPatience()))
 		}
 	}
@@ -90,8 +90,13 @@ func (g *gather) hopefulRelays() []*pagePeer {
 	asked, doubts := g.relaysAsked(), func(p *pagePeer) bool { return p.Answer != nil && p.Answer.Body.Partial }
 	believed := quorum.Count(asked, doubts) >= ring.Quorum
 	return without(asked, func(p *pagePeer) bool {
-		failed := p.Answer == nil && (!p.Waiting || g.Due(p.Sent.Add(g.relayPatience())))
-		return failed || doubts(p) && !believed || slices.Contains(suspects, p.ID)
+		if slices.Contains(suspects, p.ID) {
+			return true
+		} else if p.Answer == nil {
+			return !p.Waiting || g.Due(p.Sent.Add(g.relayPatience()))
+		}
+		cutShort := g.matchesAbove(p.Answer.Body.Floor) < min(g.wanted, g.matchesAbove(g.read.Low))
+		return cutShort && len(g.given) == 0 || doubts(p) && !believed
 	})
 }
 
@@ -119,7 +124,9 @@ func (g *gather) replicasDue(got gathered) bool {
 		// The contacts that have seen the crowd are the first to run short of upload, and so are asked last.
 		return c.cold > 0 && (!g.seemedHot || off["seemedhot"] || g.Routes()[0].Local || g.Due(c.first.Add(g.Link.Typical/2)))
 	}
-	return got.flaw >= doubted && !slices.ContainsFunc(g.hopefulRelays(), isWaiting)
+	// Replicas that no contact shields can bear the few readers whose first relays are slow.
+	lukewarm := c.shields == 0 && !off["lukewarm"] && g.Due(c.first.Add(g.relayPatience()))
+	return got.flaw >= doubted && (lukewarm || !slices.ContainsFunc(g.hopefulRelays(), isWaiting))
 }
 
 func (g *gather) askReplicas(gathered) {
@@ -130,10 +137,10 @@ func (g *gather) askReplicas(gathered) {
 
 // standbysDue: the reader has no time to wait, the replicas are late and not just busy, or most of them doubt.
 func (g *gather) standbysDue(got gathered) bool {
-	return g.hurried || g.Late() && (!g.Overloaded() || g.Stale()) || got.flaw == lapsed && !off["lapsed"]
+	return g.hurried || g.Late() && (!g.Overloaded() || g.Stale()) || got.flaw == lapsed
 }
 
-// recordsDue: pages refer to results that nobody has sent, and the senders have had their time or have refused.
+// recordsDue: pages refer to results that nobody has sent, and the senders have had their time, refused, or sent a page without them.
 func (g *gather) recordsDue(got gathered) bool {
 	switch {
 	case got.flaw < short:
@@ -143,7 +150,8 @@ func (g *gather) recordsDue(got gathered) bool {
 	case !g.askedForRecords.IsZero():
 		return g.Due(g.askedForRecords.Add(g.Link.Typical))
 	}
-	return g.Late() || got.flaw < noQuorum && (g.refusals() >= g.senders || g.Due(g.quorate.Add(g.Link.Typical/2)))
+	delivered := slices.ContainsFunc(g.Respondents(), func(p *pagePeer) bool { return p.Records && hasAnswered(p) }) && !off["earlyrecords"]
+	return g.Late() || got.flaw < noQuorum && (delivered || g.refusals() >= g.senders || g.Due(g.quorate.Add(g.Link.Typical/2)))
 }
 
 // askForRecords asks the likeliest of the peers whose references are unresolved for their pages in full.

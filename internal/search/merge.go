@@ -22,12 +22,10 @@ type flaw int
 
 const (
 	flawless flaw = iota
-	// bare: only three replicas have answered, and they may agree to hide a post.
+	// bare: only three peers have answered, and they may agree to hide a post.
 	bare
 	// contested: one page alone marks some result as superseded.
 	contested
-	// surprising: no page agrees with the contacts about the replicas.
-	surprising
 	// lapsed: it is full, but a quorum say that they may lack posts.
 	lapsed
 	// short: it lacks a record that some page refers to, or a word on a hand-over.
@@ -142,7 +140,6 @@ func (g *gather) mergeAnswers(answers []pageAnswer) gathered {
 	// A peer that will not send what it refers to is a liar, unless many are too busy to.
 	got.doubtful = doubtful || dissent && g.Link.Strained
 	has(bare, g.isBare(got))
-	has(surprising, g.Surprising(answers) && !off["surprising"])
 	has(lapsed, doubtful)
 	has(short, dissent)
 	has(doubted, doubtful && got.doubters < ring.Quorum)
@@ -211,8 +208,12 @@ func (g *gather) dissents(p rankedPage) bool {
 	return !p.Repeat && g.lacksDue(p) && g.matchesAbove(p.floor) < g.wanted
 }
 
+// isBare holds for relays too, of which the hostile ones answer first, since they need fetch nothing.
 func (g *gather) isBare(got gathered) bool {
-	return !got.relayed && !got.doubtful && g.Bare(g.Answers()) && !off["bare"]
+	if got.relayed {
+		return len(g.Relayed()) <= ring.Quorum && !off["barerelays"]
+	}
+	return !got.doubtful && g.Bare(g.Answers()) && !off["bare"]
 }
 
 func (g *gather) lacksDue(p rankedPage) bool { return p.floor != higher(p.Body.Floor, g.read.Low) }

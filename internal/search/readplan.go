@@ -100,19 +100,15 @@ func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, found int
 	p.replyBytes, p.briefBytes = replySizes(p.read, len(s.pool.matcher.Terms()), src.first)
 	if !padded {
 		p.replyBytes = 0
+	} else if p.hurried && p.replyBytes > fewMatchesBytes && !off["maxpad"] {
+		p.replyBytes = max(p.replyBytes, longPageBytes)
 	}
 	return p
 }
 
 // sendsRecords reports whether a replica is among the senders. Replicas are always asked in one order, so they take turns.
 func (p *readPlan) sendsRecords(to quorum.Target) bool {
-	switch {
-	case to.Standby:
-		return false
-	case to.Nth >= ring.Replicas: // the first route was stale or false
-		return (to.Nth == ring.Replicas || to.Nth == ring.Replicas+ring.Quorum) && p.senders > 1 && !off["stalesender"]
-	}
-	return (to.Nth+p.turn)%ring.Replicas < p.senders
+	return !to.Standby && to.Nth < ring.Replicas && (to.Nth+p.turn)%ring.Replicas < p.senders
 }
 
 // asksContacts reports whether the read is of contacts that search for us.
@@ -120,20 +116,19 @@ func (p *readPlan) asksContacts() bool { return len(p.given) > 0 && p.given[0].r
 
 // patience is how long after a quorum the others are given to mend a flaw in its page.
 func (g *gather) patience(got gathered) time.Duration {
-	switch typical := g.Link.Typical; {
-	case got.flaw == bare, got.flaw == lapsed && got.doubters >= ring.Replicas && !off["hopeless"]:
-		return 0 // settlesAt has the wait for a fourth, and after five doubters no quorum can be sure
-	case got.flaw == contested:
-		return typical / 2 // the proofs take two round trips, and one more page may spare them
-	case got.flaw == lapsed:
-		return g.Link.Late
-	case got.flaw == surprising:
-		return slow(g.Link)
-	case got.flaw == doubted && got.relayed:
+	typical := g.Link.Typical
+	if got.flaw == doubted && got.relayed {
 		return max(Tick/2, typical*5/2) // the relays that are sure may have to fetch their pages first
-	default:
-		return typical * 5 / 2
 	}
+	if got.flaw == lapsed && got.doubters >= ring.Replicas && !off["hopeless"] {
+		return 0 // too few are left to make a quorum that is sure
+	}
+	return [...]time.Duration{
+		contested: typical / 2, // the proofs take two round trips, and one more page may spare them
+		lapsed:    g.Link.Late,
+		short:     typical * 5 / 2,
+		doubted:   typical * 5 / 2,
+	}[got.flaw]
 }
 
 // slow is a round trip that is late even on the quickest network.
