@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// RecordBytes is the size of a usual record.
-	RecordBytes = 235
+	// recordBytes is the size of a usual record.
+	recordBytes = 235
 	// refBytes is that of a reference or a hand-over, and pageBytes the rest of a page.
 	refBytes, pageBytes = 14, 120
 	// relayedBytes is what a relay adds: the replicas behind its page, and a few tombstones.
@@ -33,9 +33,9 @@ var errStale = errors.New("the page is too old")
 
 // replySizes returns the likely sizes of a page of records and of one of references.
 func replySizes(read wire.Read, terms int, first bool) (full, brief int) {
-	full, brief = pageBytes+int(read.Limit)*RecordBytes, pageBytes+int(read.Limit+read.Extra)*refBytes
+	full, brief = pageBytes+int(read.Limit)*recordBytes, pageBytes+int(read.Limit+read.Extra)*refBytes
 	if n := len(read.Doubted); n > 0 {
-		full = max(pageBytes+n*RecordBytes, fewMatchesBytes) // so few may all be long
+		full = max(pageBytes+n*recordBytes, fewMatchesBytes) // so few may all be long
 	}
 	if terms > 2 || read.Filter.Mode == shard.Named || read.Filter.Mode == shard.Scattered {
 		full = min(full, fewMatchesBytes)
@@ -61,7 +61,7 @@ func (s *scan) drive(ctx context.Context, g *gather, first bool) gathered {
 		if got != nil {
 			return *got
 		}
-		if first && s.troubled != nil && !off["troubled"] && g.Unable(func(p wire.Page) bool { return p.Partial }) >= ring.Quorum {
+		if first && s.troubled != nil && g.Unable(func(p wire.Page) bool { return p.Partial }) >= ring.Quorum {
 			s.troubled()
 		}
 		event, inTime = driver.Do(actions)
@@ -75,7 +75,7 @@ func (s *scan) asker(plan *readPlan) quorum.Ask[wire.Page] {
 		method, read := wire.RelayMethod, plan.read
 		if method.ReplyBytes = relayedBytes; to.Role == wire.AsReplica {
 			method = wire.ReadMethod
-			method.Spared = !to.Repeat && plan.spared
+			method.Spared = !to.Repeat && plan.senders > 1
 		}
 		if read.Role = to.Role; to.Records {
 			method.ReplyBytes += plan.replyBytes

@@ -35,8 +35,8 @@ type counsel struct {
 	// spare are the relays that have not been asked, best first, and quota is how many to ask before any fails.
 	spare []recommendation
 	quota int
-	// live says that every adviser expects a page to prove itself, and flare that the query has only just become hot.
-	live, flare bool
+	// live says that every adviser expects a page to prove itself.
+	live bool
 	// drawn is set once relays have been drawn from our own tables.
 	drawn bool
 	// cold counts the routes that advise no relays, and shields those that leave the replicas out. first is when the first came.
@@ -50,11 +50,7 @@ func (c *counsel) note(route overlay.Route, now time.Time, self transport.ID, wi
 		c.first = now
 	}
 	if advice.Relayed() {
-		if off["alllive"] {
-			c.live = c.live || c.quota == 0 && advice.Live
-		} else {
-			c.live = advice.Live && (c.live || c.quota == 0)
-		}
+		c.live = advice.Live && (c.live || c.quota == 0)
 		c.shields += btoi(len(route.Peers) == 0)
 		c.spare = append(recommended(route.From.ID, wire.AsRelay, advice.Relays[:min(len(advice.Relays), RelaysAdvised)]), c.spare...)
 		if len(advice.Relays) > 0 || advice.Flare && !c.drawn {
@@ -66,16 +62,11 @@ func (c *counsel) note(route overlay.Route, now time.Time, self transport.ID, wi
 			own := recommended(self, wire.AsRelay, within(min(float64(advice.Reach)/(1<<16), MaxReach)))
 			c.spare, c.drawn = slices.Concat(c.spare, own, []recommendation{{route.From, wire.AsRelay, route.From.ID}}), true
 		}
+		if advice.Flare { // the tree is still cold, so the contacts make up the quorum
+			c.spare, c.quota = slices.Insert(c.spare, 0, recommendation{route.From, wire.AsRelay, self}), c.quota+1
+		}
 	} else {
 		c.cold++
-	}
-	// The tree is still cold, so the contacts make up the quorum, even one that has yet to see the crowd.
-	if c.flare = c.flare || advice.Flare && advice.Relayed(); c.flare && !off["flare"] && (advice.Flare || !route.Local && !off["flarecontact"]) {
-		contact := recommendation{route.From, wire.AsContact, self}
-		if advice.Flare {
-			contact.role = wire.AsRelay
-		}
-		c.spare, c.quota = slices.Insert(c.spare, 0, contact), c.quota+1
 	}
 }
 
@@ -84,7 +75,7 @@ func (c *counsel) next(hopeful []*pagePeer, self transport.ID) recommendation {
 	share := func(r recommendation) int {
 		return quorum.Count(hopeful, func(p *pagePeer) bool { return (p.Sponsor == r.sponsor || p.ID == r.sponsor) && r.sponsor != self })
 	}
-	i := max(slices.IndexFunc(c.spare, func(r recommendation) bool { return share(r) < ring.Quorum-1 || off["diverse"] }), 0)
+	i := max(slices.IndexFunc(c.spare, func(r recommendation) bool { return share(r) < ring.Quorum-1 }), 0)
 	next := c.spare[i]
 	c.spare = slices.Delete(c.spare, i, i+1)
 	return next

@@ -20,7 +20,7 @@ const (
 // forwards reports whether the reader's link is so slow that contacts fetch its first pages.
 func (r *Reader) forwards() bool {
 	link := r.Link()
-	return link.Typical >= forwardedLink-30*time.Millisecond*time.Duration(btoi(off["lateforward"])) && !link.Strained && link.Typical >= ownLinkRatio*(link.Late-link.Typical)
+	return link.Typical >= forwardedLink && !link.Strained && link.Typical >= ownLinkRatio*(link.Late-link.Typical)
 }
 
 // delegates reports whether they also do a search that may have to read past a home, for which there is no time.

@@ -58,7 +58,7 @@ func (g *gather) step(e pageEvent) (quorum.Actions, *gathered) {
 		g.quorate = g.Now
 	}
 	for _, h := range hedges {
-		if !off[h.name] && h.due(g, got) {
+		if h.due(g, got) {
 			h.fire(g, got)
 		}
 	}

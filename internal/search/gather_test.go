@@ -26,7 +26,7 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 // TestTranscripts plays the reads in testdata/reads. Peers are numbers, and times are in milliseconds.
 // Indented lines are what the reader does, and the others what happens to it:
 //
-//	read TYPICAL [strained] [hot] [parents=LIST] [contacts=LIST]   begins a read, on a link with that round trip
+//	read TYPICAL [strained] [parents=LIST] [contacts=LIST]   begins a read, on a link with that round trip
 //	AT route CONTACT [LIST] [relays=LIST] [reach] [live] [flare]
 //	AT routes                                      three contacts name the peers 1 to 7
 //	AT page LIST [empty] [doubt] [new] [mark] [more] [cut]
@@ -142,7 +142,7 @@ func (p *player) begin(typical time.Duration) {
 		s.given = recommended(p.link.Self, wire.AsContact, p.list("contacts"))
 	}
 	plan := s.planRead(p.link, &source{shard: s.home, high: shard.Top(), first: true}, posting.ID{}, 0, true)
-	plan.turn, plan.ahead, plan.seemedHot = 0, 0, p.has("hot")
+	plan.turn, plan.ahead = 0, 0
 	plan.relaysWithin = func(float64) []transport.Peer { return peersIn("21,22,23,24,25,26,27,28") }
 	p.g, p.done, p.asked = newGather(plan, pool), false, map[transport.ID]quorum.Target{}
 	p.step(pageEvent{At: noon})

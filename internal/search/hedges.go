@@ -121,11 +121,10 @@ func (g *gather) replicasDue(got gathered) bool {
 	case c.cold >= witnesses:
 		return true
 	case c.quota == 0:
-		// The contacts that have seen the crowd are the first to run short of upload, and so are asked last.
-		return c.cold > 0 && (!g.seemedHot || off["seemedhot"] || g.Routes()[0].Local || g.Due(c.first.Add(g.Link.Typical/2)))
+		return c.cold > 0
 	}
 	// Replicas that no contact shields can bear the few readers whose first relays are slow.
-	lukewarm := c.shields == 0 && !off["lukewarm"] && g.Due(c.first.Add(g.relayPatience()))
+	lukewarm := c.shields == 0 && g.Due(c.first.Add(g.relayPatience()))
 	return got.flaw >= doubted && (lukewarm || !slices.ContainsFunc(g.hopefulRelays(), isWaiting))
 }
 
@@ -150,7 +149,7 @@ func (g *gather) recordsDue(got gathered) bool {
 	case !g.askedForRecords.IsZero():
 		return g.Due(g.askedForRecords.Add(g.Link.Typical))
 	}
-	delivered := slices.ContainsFunc(g.Respondents(), func(p *pagePeer) bool { return p.Records && hasAnswered(p) }) && !off["earlyrecords"]
+	delivered := slices.ContainsFunc(g.Respondents(), func(p *pagePeer) bool { return p.Records && hasAnswered(p) })
 	return g.Late() || got.flaw < noQuorum && (delivered || g.refusals() >= g.senders || g.Due(g.quorate.Add(g.Link.Typical/2)))
 }
 

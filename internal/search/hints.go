@@ -110,7 +110,7 @@ func (t termHints) disputed() bool {
 // page of what relays have just served needs no lookup.
 func (r *Reader) lookUp(ctx context.Context, work *sync.WaitGroup, h *hints, term shard.Term, p *pool, how overlay.RouteOptions) <-chan overlay.Route {
 	home := term.Shard.Home
-	if relays := r.relayed.lastServed(term.Shard, p); len(relays) > 0 && !off["recall"] && h.recall(home, relays) {
+	if relays := r.relayed.lastServed(term.Shard, p); len(relays) > 0 && h.recall(home, relays) {
 		return noLookup()
 	}
 	asksAround := !how.Sparing && r.MayMissCrowd(term, r.relayed.seemedHot(term.Shard, p.matcher.Filter))

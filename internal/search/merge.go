@@ -132,7 +132,7 @@ func (g *gather) mergeAnswers(answers []pageAnswer) gathered {
 		if rest := g.mergePages(unmarked, pages); rest.flaw == flawless {
 			got = rest
 		} else {
-			has(contested, len(pages)-len(unmarked) == 1 && !off["contested"])
+			has(contested, len(pages)-len(unmarked) == 1)
 		}
 	}
 	dissent := slices.ContainsFunc(heard, g.dissents)
@@ -211,9 +211,9 @@ func (g *gather) dissents(p rankedPage) bool {
 // isBare holds for relays too, of which the hostile ones answer first, since they need fetch nothing.
 func (g *gather) isBare(got gathered) bool {
 	if got.relayed {
-		return len(g.Relayed()) <= ring.Quorum && !off["barerelays"]
+		return len(g.Relayed()) <= ring.Quorum
 	}
-	return !got.doubtful && g.Bare(g.Answers()) && !off["bare"]
+	return !got.doubtful && g.Bare(g.Answers())
 }
 
 func (g *gather) lacksDue(p rankedPage) bool { return p.floor != higher(p.Body.Floor, g.read.Low) }

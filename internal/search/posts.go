@@ -215,7 +215,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 	for startNext(); running > 0 && winner == nil; {
 		select {
 		case <-hedge.C:
-			if !slices.ContainsFunc(contenders, func(c *contender) bool { return c.responded.Load() }) && !off["nextterm"] {
+			if !slices.ContainsFunc(contenders, func(c *contender) bool { return c.responded.Load() }) {
 				startNext()
 			}
 		case <-troubled:

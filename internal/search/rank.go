@@ -23,7 +23,7 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, told *hints, co
 	contenders = contenders[:min(len(contenders), MaxContenders)]
 
 	// A forwarded or delegated search would gain nothing if it waited for advice. Only first pages are forwarded.
-	guessing := (delegated || r.forwards() && query(contenders[0]) != 0) && !off["guess"] && putSafeGuessFirst(contenders)
+	guessing := (delegated || r.forwards() && query(contenders[0]) != 0) && putSafeGuessFirst(contenders)
 	informed := len(contenders) == 1 || guessing || r.Sample.Large()
 
 	var terms []uint32
@@ -34,7 +34,7 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, told *hints, co
 	}
 	counts := make(chan []uint16, len(contenders))
 	for i, c := range contenders {
-		if informed && (i > 1 || i > 0 && off["secondlookup"]) {
+		if informed && i > 1 {
 			break
 		}
 		errand := wire.EncodeNote(wire.Errand{Query: query(c), Terms: terms})
@@ -66,7 +66,7 @@ func (r *Reader) rank(ctx context.Context, work *sync.WaitGroup, told *hints, co
 	if first := contenders[0]; first.advice != nil {
 		first.needed()
 		advice := await(ctx, first.advice)
-		if first.crowded = advice.Crowded; advice.Crowded && len(contenders) > 1 && contenders[1].advice != nil {
+		if first.crowded = advice.Crowded; advice.Crowded && len(contenders) > 1 {
 			// Common words are crowded too, so the other must be far less so.
 			other := await(ctx, contenders[1].advice)
 			if contenders[1].crowded = other.Crowded; advice.Crowd/2 > other.Crowd {

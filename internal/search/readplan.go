@@ -36,18 +36,14 @@ type readPlan struct {
 	// senders is the number of peers that are asked for records at first, and turn says which. The others
 	// send references, which show if those left any out.
 	senders, turn int
-	// hurried asks the standbys at once.
+	// hurried asks the standbys at once, and pads for the longest pages.
 	hurried bool
-	// spared says that a page goes without its parity piece.
-	spared bool
 	// replyBytes is the page that a request for records is padded to earn, and briefBytes that of any other.
 	replyBytes, briefBytes int
 
 	// advised lets contacts send the read to relays, and relaysWithin draws some from our own tables.
 	advised      bool
 	relaysWithin func(reach float64) []transport.Peer
-	// seemedHot says that the query has lately had relays.
-	seemedHot bool
 	// given, if set, are the only peers that are asked, and lone says that one's page will probably prove itself.
 	given []recommendation
 	lone  bool
@@ -78,7 +74,6 @@ func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, found int
 			p.read.Extra = ExtraRefs
 		}
 		if p.advised = s.relays && len(s.given) == 0; p.advised {
-			p.seemedHot = s.relayed.seemedHot(s.home, p.read.Filter)
 			p.relaysWithin = func(reach float64) []transport.Peer {
 				return s.Overlay.Among(ReadersArc(s.home.Home, reach), maxRelaysAsked)
 			}
@@ -90,17 +85,14 @@ func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, found int
 	case crowded || s.relaying:
 		p.senders = 1
 	case src.first && link.Typical >= hurriedLink:
-		p.senders, p.hurried = 3-btoi(off["third"]), !off["hurried"]
-	case off["second"] && src.first && link.Typical < 90*time.Millisecond:
-		p.senders, p.spared = 1, true
-	case !padded && !off["wide"]: // of many shards read at once, one would be sure to need a second request
+		p.senders, p.hurried = 3, true
+	case !padded: // of many shards read at once, one would be sure to need a second request
 		p.senders = 3
 	}
-	p.spared = p.spared || p.senders > 1
 	p.replyBytes, p.briefBytes = replySizes(p.read, len(s.pool.matcher.Terms()), src.first)
 	if !padded {
 		p.replyBytes = 0
-	} else if p.hurried && p.replyBytes > fewMatchesBytes && !off["maxpad"] {
+	} else if p.hurried && p.replyBytes > fewMatchesBytes {
 		p.replyBytes = max(p.replyBytes, longPageBytes)
 	}
 	return p
@@ -120,7 +112,7 @@ func (g *gather) patience(got gathered) time.Duration {
 	if got.flaw == doubted && got.relayed {
 		return max(Tick/2, typical*5/2) // the relays that are sure may have to fetch their pages first
 	}
-	if got.flaw == lapsed && got.doubters >= ring.Replicas && !off["hopeless"] {
+	if got.flaw == lapsed && got.doubters >= ring.Replicas {
 		return 0 // too few are left to make a quorum that is sure
 	}
 	return [...]time.Duration{

@@ -179,7 +179,7 @@ func (s *scan) cover(ctx context.Context) coverage {
 		await(ctx, first) // it may bring the outline
 	}
 	var c coverage
-	if s.delegated || s.relays && !s.relaying && s.forwards() && !s.Overlay.RoutesLocally(s.home.Home) && !off["forward"] {
+	if s.delegated || s.relays && !s.relaying && s.forwards() && !s.Overlay.RoutesLocally(s.home.Home) {
 		c = s.coverWithContacts(ctx)
 	} else {
 		c = s.coverFrom(ctx, s.pool.low, s.pool.high)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
@@ -114,12 +113,7 @@ func New(cfg Config) (*Workload, error) {
 }
 
 func (w *Workload) searchRate() float64 { return SearchesPerSecond * w.cfg.Load * float64(w.cfg.Peers) }
-func (w *Workload) postRate() float64 {
-	if os.Getenv("MURMUR_FEW_POSTS") != "" { // journal/read-path.md
-		return PostsPerSecond * float64(w.cfg.Peers) / 2
-	}
-	return PostsPerSecond * w.cfg.Load * float64(w.cfg.Peers)
-}
+func (w *Workload) postRate() float64   { return PostsPerSecond * w.cfg.Load * float64(w.cfg.Peers) }
 
 // purpose keeps the random streams of one seed apart.
 type purpose uint64
