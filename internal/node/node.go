@@ -160,7 +160,7 @@ func (n *Node) start(ctx context.Context) error {
 	n.crier.Serve()
 	n.replica, err = replica.Start(replica.Config{
 		Client: &n.client, Key: self.key, Rules: n.rules, Store: cfg.Store, Clock: n.clock, Verifier: verifier,
-		Log: cfg.Log, Rand: shared, NewPeer: isNew, Courier: n.publisher, Notices: n.crier, Find: n.reader.Find, Sample: n.reader.Sample.Add,
+		Log: cfg.Log, Rand: shared, NewPeer: isNew, Courier: n.publisher, Notices: n.crier, WakeRelays: n.relay.WakeRoots, Find: n.reader.Find, Sample: n.reader.Sample.Add,
 	})
 	if err == nil {
 		n.court = summons.Open(summons.Config{Endpoint: n.client.Endpoint, Overlay: n.client.Overlay, Key: self.key, Verify: cfg.Verify, Examine: n.replica.Examine, LastWrite: n.replica.LastWrite})

@@ -104,8 +104,8 @@ func (c *Crier) Crowd(home ring.Position, hash uint32, searches float64) float64
 	return c.board.crowd(query{home, hash}, searches, c.Now())
 }
 
-// NoteReader counts a first page that this peer is asked for as a replica.
-func (c *Crier) NoteReader(home ring.Position, hash uint32, reader transport.ID) {
+// NoteReader counts a first page that this peer is asked for as a replica, and reports whether that makes a crowd.
+func (c *Crier) NoteReader(home ring.Position, hash uint32, reader transport.ID) (begun bool) {
 	q := query{home, hash}
 	c.mu.Lock()
 	counted, ok := c.crowds.Get(q)
@@ -118,6 +118,7 @@ func (c *Crier) NoteReader(home ring.Position, hash uint32, reader transport.ID)
 	for _, h := range facts {
 		c.Attest(h)
 	}
+	return len(facts) > 0 && facts[0].Level == 0
 }
 
 // Attest signs a fact about a home of which this peer is a replica, if it is news, and sends that to the heralds.

@@ -40,8 +40,8 @@ func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire
 	if err != nil {
 		return wire.Reply[wire.Page]{}, err
 	}
-	if role.Reads && read.IsFirstPage() && !read.Relaying {
-		r.Notices.NoteReader(read.Shard.Home, wire.QueryOf(read.Shard, read.Filter), from.ID)
+	if role.Reads && read.IsFirstPage() && !read.Relaying && r.Notices.NoteReader(read.Shard.Home, wire.QueryOf(read.Shard, read.Filter), from.ID) {
+		r.WakeRelays(read.Shard, read.Filter)
 	}
 	var page wire.Page
 	err = r.Store.View(func(tx store.Reader) error {

@@ -44,6 +44,8 @@ type Config struct {
 
 	Courier Courier
 	Notices *notice.Crier
+	// WakeRelays is told of a query that has just drawn a crowd. It must not wait.
+	WakeRelays func(shard.Shard, shard.Filter)
 	// Find reads the newest version of a record from the network. ok is false without a full answer.
 	Find func(ctx context.Context, home shard.Shard, id posting.ID) (r *posting.Record, ok bool)
 	// Sample is told the terms of posts that are stored, and the home of the shard that each is in.

@@ -107,11 +107,18 @@ func TestADeleteReachesLanesThatNoContactNames(t *testing.T) {
 
 func TestReplicasStartTheRelaysOfACrowdThatNoContactHasSeen(t *testing.T) {
 	simulate(t, 40, func(w *world) {
+		var fetched atomic.Int32
+		w.corrupt(w.replicas(wordShard())[:1], []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			if c.request.Body.Relaying {
+				fetched.Add(1)
+			}
+			return c.honest()
+		})})
 		w.start()
 		read := wire.Read{Shard: wordShard(), Filter: shard.Filter{Mode: shard.Query, Text: word}, High: shard.Top(), Limit: api.DefaultLimit}
 		errand := wire.Errand{Query: wire.QueryOf(read.Shard, read.Filter)}
 		relaying := func() int { return w.advising(errand, func(a wire.Advice) bool { return len(a.Relays) > 0 }) }
-		for _, c := range []struct{ perSecond, want int }{{8, 0}, {16, len(w.members)}} {
+		for _, c := range []struct{ perSecond, want int }{{8, 0}, {16, len(honestOf(w.members))}} {
 			var calls sync.WaitGroup
 			for _, reader := range w.members {
 				for _, replica := range w.replicas(wordShard()) {
@@ -122,8 +129,8 @@ func TestReplicasStartTheRelaysOfACrowdThatNoContactHasSeen(t *testing.T) {
 				time.Sleep(time.Second / time.Duration(c.perSecond))
 			}
 			calls.Wait()
-			if n := relaying(); n != c.want {
-				w.Errorf("at %d searches a second, %d members name relays", c.perSecond, n)
+			if n := relaying(); n != c.want || (fetched.Load() > 0) != (n > 0) {
+				w.Errorf("at %d searches a second, %d members name relays and roots have read %d times", c.perSecond, n, fetched.Load())
 			}
 		}
 		if time.Sleep(time.Minute); relaying() != 0 {
