@@ -25,6 +25,9 @@ With the model made to match the code, a search over weights and a fourth cut fo
 further strikes, and struck newcomers left the count although the other side had seated them. Each rule has a mutant and a story. **The lesson is that the
 model's weights had been chosen to fail the mutants, and never to attack the rules.** A dozen further sets of weights hold, with three or four cuts.
 
+Fault schedule 118 then left seven of sixteen, two of whom had been struck in a nap. Five of fourteen are no side, so nothing was saved for a day. Those who are back now
+make up the 40%. The first guess was that a third of the rest would do beside them, and the model agreed. But it has no borrowers, who forget their strikes, so the rest must also be over 28% of all.
+
 ## Clocks that jump
 
 The lease clock adds forward jumps of the wall clock, to survive a suspend. So a clock that was set forward by a day ended the day of a cut, and an island of two

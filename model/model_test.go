@@ -21,7 +21,7 @@ type scenario struct {
 
 var scenarios = []scenario{
 	{"three cuts", "standing.pml", []string{"CUTS=3"},
-		[]string{"SHARES_EXCLUDE", "UNSTRUCK_SIDES", "BACKED_SIDES", "DROP_BY_VOTE", "RESEAT_BY_VOTE"}},
+		[]string{"SHARES_EXCLUDE", "UNSTRUCK_SIDES", "BACKED_SIDES", "DROP_BY_VOTE", "RESEAT_BY_VOTE", "FIRM_CORE"}},
 	{"cuts and joins", "standing.pml", []string{"WEIGHTS=25472899", "NEWCOMERS=8"},
 		[]string{"ENTER_BY_VOTE", "LONGER_LISTS", "SPLIT_OF_LISTED"}},
 	{"a crowd seated by the few", "standing.pml", []string{"WEIGHTS=72282599", "NEWCOMERS=12"},

@@ -32,6 +32,7 @@
 #define SHORT_VOTERS    18
 #define FEW_STRUCK      19
 #define STRUCK_ENTRANTS 20
+#define FIRM_CORE       21
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -133,6 +134,12 @@ inline widen() {
 #define freshVoters (rule(FRESH_VOTERS) -> me.fresh : 0)
 #define freshAskers (rule(FRESH_ASKERS) -> having(fresh, p) : 0) /* those to whom p is fresh */
 
+/* A side has its 40% with the struck who have come back to it, and the others alone leave no Whole share. */
+#define back     (me.counts & me.struck & having(counts, p) & ~having(struck, p))
+#define everyone (weight[me.counts | me.listed & ~answer] + unknown)
+#define rejoined(votes) (100 * weight[votes | back] >= 40 * everyone && \
+	(100 * weight[votes] > 28 * everyone || !rule(FIRM_CORE)))
+
 /* Finds every bloc's level, and checks the properties. */
 inline survey() {
 	whole = 0; split = 0; backed = 0; shorts = 0;
@@ -146,10 +153,12 @@ inline survey() {
 		sides[p] = (rule(UNSTRUCK_SIDES) -> unstruck : answer);
 		whole = whole | (carries(seats) && !overruled) << p;
 		split = split | carries(keeps) << p;
-		backed = backed | (3 * weight[sides[p] & me.counts] >= weight[me.counts & ~me.struck] || has(whole, p) || !rule(BACKED_SIDES)) << p
+		backed = backed | (3 * weight[sides[p] & me.counts] >= weight[me.counts & ~me.struck] || has(whole, p) ||
+			rejoined(sides[p] & me.counts) || !rule(BACKED_SIDES)) << p
 	}
 	for (p : 0 .. BLOCS - 1) {
 		widen();
+		split = split | rejoined(sides[p] & backed & me.counts) << p;
 		worst = me.listed & ~me.counts & (rule(WORST_SPLIT) -> ~answer : ALL) & ~(rule(STRUCK_ENTRANTS) -> 0 : me.struck);
 		worst = worst | me.counts & ~me.struck;
 		split = split | (100 * weight[sides[p] & backed & me.counts] >= 40 * weight[me.counts & ~me.struck] &&

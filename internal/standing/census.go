@@ -415,7 +415,7 @@ func (c *Census) finding() Level {
 	switch {
 	case c.findsWhole():
 		return Whole
-	case c.carries((*voter).keeps):
+	case c.carries((*voter).keeps), c.rejoined(func(v *voter) bool { return v.sides() && !v.Unbacked }):
 		return Split
 	default:
 		// The struck can be left out: 40% of the rest is over 28% of all.
@@ -425,6 +425,15 @@ func (c *Census) finding() Level {
 		answering := judge(c.count(func(v *voter) bool { return v.heard && worst(v) }), c.among(worst)+c.unknown(c.unstruck(false)))
 		return min(side, answering, Split)
 	}
+}
+
+// rejoined reports whether a side has its 40% with those who have come back to it. They may have been dropped elsewhere,
+// or have forgotten that we were. So the others alone must be too many to drop, and a third of what would be left, for a sample's sake.
+func (c *Census) rejoined(sides func(*voter) bool) bool {
+	back := func(v *voter) bool { return v.counts && v.Seat >= Missing && (v.struck || v.Returning) }
+	votes, returned := c.count(sides), c.count(back)
+	total := c.among(func(v *voter) bool { return v.counts || v.atWorst() }) + c.unknown(c.unstruck(false))
+	return judge(votes+returned, total) != CutOff && judge(total-votes, total) != Whole && 3*votes > total-returned
 }
 
 // rival returns the largest side that the silent could make. Only a count of everyone shows that it is smaller.

@@ -25,7 +25,7 @@ func (s *State) Conclude(c *Census, now Time) (out Outcome) {
 	c.over = true
 	s.few = c.count((*voter).sides) < ring.Quorum
 	s.relieved = c.others((*voter).enrolled) >= min(ring.Quorum, c.Answers())
-	s.backed = 3*c.count((*voter).sides) >= c.unstruck(true) || c.finding() == Whole
+	s.backed = 3*c.count((*voter).sides) >= c.unstruck(true) || c.finding() == Whole || c.rejoined((*voter).sides)
 	if s.unsure = c.inconclusive(); s.unsure {
 		return Outcome{Unsettled: true}
 	}

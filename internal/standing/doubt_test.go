@@ -151,6 +151,43 @@ func TestTheStruckWhoAreBackLeaveNoRoomForMoreStrikes(t *testing.T) {
 	w.expect(CutOff, few...)
 }
 
+// Five of the fourteen others are too few, but the rest cannot be Whole even if they have dropped the sleepers.
+func TestStruckSleepersThatWakeMakeUpASide(t *testing.T) {
+	w := newWorld(t, 16, 1)
+	sleepers, awake, lost := w.peers[:2], w.peers[2:7], w.peers[7:]
+	nap(sleepers, true)
+	for _, p := range slices.Concat(awake[1:], lost) {
+		w.evict(p, sleepers...)
+		w.census(p)
+	}
+	nap(lost, true)
+	w.run(time.Minute)
+	w.expect(CutOff, awake...)
+
+	nap(sleepers, false)
+	w.run(2 * time.Minute)
+	w.expect(Split, w.peers[:7]...)
+}
+
+// Those who were cut off later have borrowed a level that was about to end, and so no longer know whom they struck.
+func TestReturningPeersDoNotMakeASideOfTheDropped(t *testing.T) {
+	w := newWorld(t, 25, 1)
+	first, later := w.peers[:7], w.peers[7:12]
+	w.cut(first)
+	w.run(time.Minute)
+	nap(later, true)
+	w.run(time.Minute)
+
+	makeReturning(later)
+	nap(later, false)
+	w.cut(w.peers[:12])
+	for _, p := range later {
+		w.admit(p, first...)
+	}
+	w.run(2 * time.Minute)
+	w.expect(CutOff, first...)
+}
+
 func TestAClockThatJumpsDoesNotEndTheDay(t *testing.T) {
 	w := newWorld(t, 10, 1)
 	island := slices.Clone(w.peers[:2])
