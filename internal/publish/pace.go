@@ -16,12 +16,14 @@ const (
 	yieldRounds, leastRounds, usualRounds = 16, 0.3, 32
 )
 
-// roundsAt returns the rounds that may begin in a second.
-func roundsAt(strain float64) rate.Limit {
-	if strain <= yieldAbove {
-		return rate.Inf
+// yield holds a round back while the network is short of upload, and reports false if ctx ends first.
+func yield(ctx context.Context, rounds *rate.Limiter, strain func() float64) bool {
+	excess := (strain() - yieldAbove) / halvingStrain
+	if excess <= 0 {
+		return true
 	}
-	return rate.Limit(max(yieldRounds*math.Exp2((yieldAbove-strain)/halvingStrain), leastRounds))
+	rounds.SetLimit(rate.Limit(max(yieldRounds*math.Exp2(-excess), leastRounds)))
+	return rounds.Wait(ctx) == nil
 }
 
 // awaitTurn returns when a round of some bytes may begin, after those that have waited longer. Only the first
@@ -31,12 +33,7 @@ func (p *Publisher) awaitTurn(ctx context.Context, since time.Time, bytes int) b
 		return false
 	}
 	defer p.paying.leave()
-	if limit := roundsAt(p.Endpoint.Strain()); limit != rate.Inf {
-		if p.yielding.SetLimit(limit); p.yielding.Wait(ctx) != nil {
-			return false
-		}
-	}
-	return p.Endpoint.AwaitPosting(ctx, bytes)
+	return yield(ctx, p.yielding, p.Endpoint.Strain) && p.Endpoint.AwaitPosting(ctx, bytes)
 }
 
 // timeFor is how long bytes take at the whole budget.
