@@ -16,7 +16,9 @@ type Relay struct {
 
 	mu      sync.RWMutex
 	fronts  map[netip.AddrPort]*socket // by Host.Addr
-	senders map[netip.AddrPort]*Host   // by the address that the process listens on
+	senders map[netip.AddrPort]*Host   // by the address that the process listens on; nil once it is unplugged
+
+	guests sync.Mutex // held while one is added, and from Close on
 }
 
 // NewRelay returns a relay that shapes with n, a network in memory, and owns it.
@@ -36,13 +38,31 @@ func (r *Relay) Add(link Link) (*Host, error) {
 	r.mu.Unlock()
 	front.read(func(payload []byte, from netip.AddrPort) {
 		r.mu.RLock()
-		sender := r.senders[from]
+		sender, known := r.senders[from]
 		r.mu.RUnlock()
+		if !known {
+			sender = r.addGuest(from)
+		}
 		if sender != nil {
 			sender.send(payload, addr)
 		}
 	})
 	return r.net.AddAt(addr, link)
+}
+
+// addGuest gives a host of its own to a further port that a process has opened. Peers knock from those
+// to test each other, and would find each other unreachable if the knocks were lost.
+func (r *Relay) addGuest(private netip.AddrPort) *Host {
+	if !r.guests.TryLock() {
+		return nil // a lost packet, which will be sent again
+	}
+	defer r.guests.Unlock()
+	h, err := r.Add(Link{})
+	if err != nil {
+		return nil
+	}
+	r.Attach(h, private)
+	return h
 }
 
 // Attach connects the process that listens on private to h, until h is unplugged.
@@ -56,7 +76,7 @@ func (r *Relay) Attach(h *Host, private netip.AddrPort) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if r.senders[private] == h {
-			delete(r.senders, private)
+			r.senders[private] = nil
 		}
 	})
 }
@@ -77,6 +97,7 @@ func (r *Relay) pump(conn *Conn, private netip.AddrPort) {
 
 // Close closes the network and the relay's sockets.
 func (r *Relay) Close() error {
+	r.guests.Lock()
 	errs := []error{r.net.Close()}
 	r.pumps.Wait()
 	for _, front := range r.fronts {

@@ -230,6 +230,21 @@ func TestRelayShowsProcessesTheirPublicAddresses(t *testing.T) {
 	if err != nil || n != 5 || from != hosts[0].Addr() || hosts[0].Sent() != 5+HeaderBytes {
 		t.Errorf("read %d bytes from %v: %v", n, from, err)
 	}
+
+	spare, err := bind(netip.AddrPort{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer spare.close()
+	_, _ = spare.udp.WriteToUDPAddrPort([]byte("knock"), hosts[1].Addr())
+	if _, from, err = processes[1].ReadFromUDPAddrPort(make([]byte, MTU)); err != nil || from == hosts[0].Addr() || from == spare.addr {
+		t.Fatalf("a further port's packet came from %v: %v", from, err)
+	}
+	_, _ = processes[1].WriteToUDPAddrPort([]byte("in"), from)
+	_ = spare.udp.SetReadDeadline(time.Now().Add(time.Minute))
+	if n, from, err = spare.udp.ReadFromUDPAddrPort(make([]byte, MTU)); err != nil || n != 2 || from != hosts[1].Addr() {
+		t.Errorf("the further port read %d bytes from %v: %v", n, from, err)
+	}
 }
 
 // BenchmarkSend is the cost of sending and reading a packet among 20,000 hosts.
