@@ -10,7 +10,7 @@ No class of search was to get slower.
 | Before (8be5621) | 3.6 | 6.7 | 10.0 | 0.4 | 20.7 | 37.4 |
 | After (6453d6c) | 3.6 | 5.3 | 7.1 | 0.3 | 16.4 | 34.6 |
 
-**The target is missed,** and by more among 600 peers, whose pages are fuller ([19.7 kB](../docs/performance.md#the-cost-of-a-search-and-of-the-storm)). What is left is mostly hedges: a second sender of records, four contacts, and about 3.5 kB of padding.
+**The target is missed,** and by more among 600 peers, whose pages are fuller (19.7 kB then, and [less now](#the-floor-and-what-lies-above-it)). What is left is mostly hedges: a second sender of records, four contacts, and about 3.5 kB of padding.
 
 ## What was kept
 
@@ -51,3 +51,34 @@ Only the first was measured. The rest were worked out from a trace of every read
 | The same with one block a page, under a cut 5 s back | 3 kB in the lab | At full size most searched words have several posts above any cut. It would have helped only small runs. |
 | Twenty records and not 22 | 0.7 kB | One muted post on a page would cost two round trips. |
 | One sender for readers on quick links | 0.8 kB | The tail would not notice, but one such search in eight would take a third round trip. |
+
+## The floor, and what lies above it
+
+Every read of a calm run on 600 peers was logged. Twenty posts pack into 3.6 kB, of which 2.3 are keys, signatures and times that do not compress.
+
+| A full page from strangers | kB, estimated from those sizes |
+|---|--:|
+| Twenty records from one sender, with headers | 3.9 |
+| The padding that earns them | 1.3 |
+| Three more pages of references | 2.0 |
+| Two lookups | 1.2 |
+| **With nothing to spare** | **8.4** |
+| Two more contacts | 1.2 |
+| The fifth replica as a second sender, and two spare records from each | 6.2 |
+| **A usual search of one word** | **15.8** |
+
+Shorter pages take from that. Second terms, the several lists of a search for people, standbys and forwarding add to it.
+Waiting for a fourth page had brought the mean to 20.3 kB. It is now **18.3**, mostly because [fewer readers forward](read-path.md#forwarding); less padding for whole names and for references gave an estimated 0.4.
+
+The rest of the way is [hedges that buy time](read-path.md#each-hedge-by-itself), and no class was to get slower. Their switches are in 2fac99d.
+
+| Give up | kB saved | Price in the storm |
+|---|--:|---|
+| The second sender, for round trips under 90 ms (`second`) | 1.0 to 1.9 | 4 ms at the median, and nothing clear at p99 |
+| The third sender on slow links (`third`) | up to 0.9 | 10 ms at p99 |
+| Forwarding (`forward`) | 2.1 | 5 to 22 ms at p99 |
+
+Without the first two, a calm search took 15.5 kB. Without all three it would be about 14, an estimate.
+
+Two more designs were worked out and not built. Four stripes and their XOR would suit a read that waits for four of five, but uneven stripes and their padding leave a gain of only 1 kB.
+Choosing one sender by its link would cost no time, but a reader knows nothing of a stranger's link, so members' records would have to carry it.

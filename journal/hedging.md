@@ -85,4 +85,4 @@ The estimate lags by under ten seconds. What lasts is the strain itself, here fo
 A lookup asks four contacts, not three. It needs two answers, one contact in five is asleep or frozen, and with three
 that fails an estimated 12% of the time, against 3.5% with four.
 
-Sealed datagrams against QUIC, and the resend timer, are in [transport.md](transport.md).
+What each hedge gains today is in [read-path.md](read-path.md). Sealed datagrams against QUIC, and the resend timer, are in [transport.md](transport.md).
