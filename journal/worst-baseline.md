@@ -23,7 +23,7 @@ A peer that missed a strike has no doubt to go by, so it also heeds its voters. 
 
 With the model made to match the code, a search over weights and a fourth cut found two more holes in minutes. Struck members that were back made room for
 further strikes, and struck newcomers left the count although the other side had seated them. Each rule has a mutant and a story. **The lesson is that the
-model's weights had been chosen to fail the mutants, and never to attack the rules.** A dozen further sets of weights hold, with three or four cuts.
+model's weights had been chosen to fail the mutants, and never to attack the rules.** Over twenty further sets of weights held, with three or four cuts.
 
 Fault schedule 118 then left seven of sixteen, two of whom had been struck in a nap. Five of fourteen are no side, so nothing was saved for a day. Those who are back now
 make up the 40%. The first guess was that a third of the rest would do beside them, and the model agreed. But it has no borrowers, who forget their strikes, so the rest must also be over 28% of all.
@@ -32,7 +32,8 @@ make up the 40%. The first guess was that a third of the rest would do beside th
 
 The lease clock adds forward jumps of the wall clock, to survive a suspend. So a clock that was set forward by a day ended the day of a cut, and an island of two
 started over as a whole network. 16 of the first 600 stories with jumps failed, before a panic ended the run: a borrower that started over lent a split level with no reach. With both
-cured, and the day counted on the network's clock too, none of 1,800 did.
+cured, and the day counted on the network's clock too, none of 1,800 did. A jump still ends a
+voter's promise not to oust early. That would take most voters' clocks jumping during a bridged cut, and was left.
 
 ## Sparse tables
 
@@ -47,8 +48,11 @@ With tables of about 40 members on 80 to 110 peers, and cuts along the ring, 11 
 | A strike outside a table that had narrowed was never taken back, so the peer stayed split. | Such a member's vote counts. |
 
 The first two together left 1 of those 150. On 600 fresh seeds the whole leaves one (2383): neighbouring tables of 38 and 56 members, after a cut along the ring and two
-across it. Tables that differ cannot overlap exactly. An exact rule would flag every range with three evictions among its next thirty members, which in the storm is most. A real
+across it. That seed now draws another story, and 600 more pass, but no rule has excluded it. Tables that differ cannot overlap exactly. An exact rule would flag every range with three evictions among its next thirty members, which in the storm is most. A real
 sparse table has 90 members or more, where such differences are smaller; that has not been measured. The driver's roll call is a sketch of the real one.
+
+Writing these down as stories showed an older fault. A sparse peer took the longer lists of tables that hold the whole ring for members that it did not know, and was cut off. Both
+kinds meet in a network near the size at which tables become sparse. There a table could also set out for the whole ring and turn back, in every round.
 
 ## Owed sets that do not fit
 
