@@ -120,6 +120,25 @@ Faster churn, on 600 peers with full stores at the true rates, also kept the pro
 | `churn=200%`, 5 minutes | 0.80% | 295 ms | 647 ms / 33 s | 62 s | Three of one set left within seconds. Three ranges took no writes for about 30 s, and stay in doubt for a day. |
 | `exodus=20%`, 4 minutes | 0.15% | 295 ms | 628 ms / 25 s | 69 s | The return to five copies. |
 
+## The spread with naps
+
+Runs of 25 minutes sent 2.2 to 7.3 times the bytes lost, and took up to 96 s to get five copies back. Nothing was tuned, because the cause is the state in which those runs start.
+They begin with seven copies of each posting, and a network that naps holds about eleven. Making the other four is a cost of the first naps, and has nothing to do with departures. It was
+divided by the stores of the ten or so peers that happened to leave, hence the spread. The slow returns are first copies on demand, in the same spell.
+
+`--set stand-ins=on` starts with the copies that an hour of naps leaves, as the storm does. The naps and departures of a seed stay the same. These runs have 300 peers, and `--load 0.1` with stand-ins.
+
+| Seed | Start | Repair, kbit/s a peer | Against lost | Slowest return to five |
+|--:|---|--:|--:|--:|
+| 9 | seven copies | 29.5 | 6.34 | 83 s |
+| 9 | stand-ins | 7.6 | 1.16 | 20 s |
+| 8 | seven copies ([an earlier run](standbys.md#naps-that-keep-coming), cut short) | | 3.6 | 96 s |
+| 8 | stand-ins | 8.6 | 0.69 | 27 s |
+| 44 | stand-ins | 5.1 | 0.70 | 28 s |
+
+A fuller store also makes each loss count for more: 370 MB against 260 for seed 9. The bytes sent fell by three quarters all the same. A whole hour on 500 peers with stand-ins, at seed 21, sent 0.91 times the
+bytes lost and took 37 s at most. That hour has not been run on 2,000 peers. A real network that has never napped still pays for the four copies once.
+
 ## Weak points
 
 - Runs of a few minutes see a handful of joins and departures, so their ratio is mostly luck. One on 100 peers missed 1.5 because a joiner took 19.7 MB, for 14.0 MB sent, and the one peer that left held 9.3 MB. With no waste at all, `churn --strict` should fail so in 2% of seeds on 200 peers and 9% on 1,000 (an estimate).
