@@ -81,7 +81,7 @@ func (c *counsel) next(hopeful []*pagePeer, self transport.ID) recommendation {
 	return next
 }
 
-// answered returns the relays that were recommended, those that have answered first, and how many have.
+// answered returns the relays that were recommended, once each, those that have answered first, and how many have.
 func (g *gather) answered() (relays []recommendation, n int) {
 	var answered []transport.ID
 	for _, p := range g.relaysAsked() {
@@ -90,7 +90,13 @@ func (g *gather) answered() (relays []recommendation, n int) {
 		}
 	}
 	has := func(r recommendation) bool { return slices.Contains(answered, r.relay.ID) }
-	relays = asOneVoice(append(relays, g.counsel.spare...), g.suspects())
+	for _, spare := range g.counsel.spare {
+		// Several contacts may have named the same one.
+		if !slices.ContainsFunc(relays, func(r recommendation) bool { return r.relay.ID == spare.relay.ID }) {
+			relays = append(relays, spare)
+		}
+	}
+	relays = asOneVoice(relays, g.suspects())
 	slices.SortStableFunc(relays, func(a, b recommendation) int { return prefer(has(a), has(b)) })
 	return relays, quorum.Count(relays, has)
 }
