@@ -25,6 +25,8 @@ const (
 	// writeOverhead is what a write to one replica takes besides the record, and offerBytes what an offer takes.
 	// Each includes a part of the lookup.
 	writeOverhead, offerBytes = 520, 210
+	// lookupBytes is what a shard's whole lookup takes.
+	lookupBytes = 270
 	// maxRedirects bounds a chain of hand-overs, and maxRivals those that a tombstone follows side by side.
 	maxRedirects = 16
 	maxRivals    = 4
@@ -102,7 +104,10 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *tick
 			continue
 		}
 		d.thrifty, d.handicap = thrifty, j.timeFor(len(deliveries)*writeCost(record, true))
-		d.seeds = thrifty && record.Kind == posting.Post && d.handicap > patience
+		if record.Kind == posting.Post && i == 0 { // the others wait for this one
+			d.thrifty = j.isThrifty(deliveries[:1], record)
+		}
+		d.seeds = d.thrifty && record.Kind == posting.Post && d.handicap > patience
 		writes.Go(func() {
 			if record.Kind == posting.Post && i > 0 && !await(usable, t.anchor.dropped) {
 				return
@@ -123,7 +128,12 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *tick
 
 // isThrifty reports whether a record's first tries should spare bytes rather than time.
 func (j *job) isThrifty(deliveries []*delivery, record *posting.Record) bool {
-	return j.follows() || j.Endpoint.Strained() || !j.Endpoint.AffordsPosting(len(deliveries)*writeCost(record, false))
+	return j.follows() || j.mustSpare(len(deliveries)*writeCost(record, false))
+}
+
+// mustSpare reports whether some bytes cannot go at once, or would go into a network that is short of upload.
+func (j *job) mustSpare(bytes int) bool {
+	return j.Endpoint.Strained() || !j.Endpoint.AffordsPosting(bytes)
 }
 
 // isNews reports whether this is the first try at a hashtag of a post that has just been written. That neither yields to

@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -24,38 +25,42 @@ type ticket struct {
 
 func newTicket(pass wire.Pass) *ticket { return &ticket{pass: pass, anchor: newAnchor()} }
 
+// lookupTime is how long a lookup holds a link of 5 Mbit/s. One that began sooner would be hedged before it had left.
+const lookupTime = lookupBytes * 8 * time.Second / 5e6
+
 type lookup struct {
 	routes <-chan overlay.Route
 	cancel context.CancelFunc
 }
 
-// lookAhead finds a new post's replicas while it waits for its admission. If it will have to wait for its turn too, it finds only its author's.
+// lookAhead finds a new post's replicas while it waits for its admission. If it will have to wait behind others too, it finds only its author's.
 func (j *job) lookAhead(ctx context.Context, post *posting.Record, t *ticket) {
 	deliveries := j.plan(post)
-	thrifty := j.isThrifty(deliveries, post)
-	if j.lookAheadAt(ctx, deliveries[0].term.Shard, post, t, !thrifty); thrifty {
+	// Everything waits for the admission, so its lookup goes first.
+	j.lookAheadAt(ctx, deliveries[0].term.Shard, post, t, giveWay, !j.isThrifty(deliveries[:1], post))
+	if j.mustSpare(len(deliveries) * lookupBytes) {
 		return
 	}
-	for _, d := range deliveries[1:] {
-		j.lookAheadAt(ctx, d.term.Shard, post, t, false)
+	for i, d := range deliveries[1:] {
+		j.lookAheadAt(ctx, d.term.Shard, post, t, giveWay+time.Duration(i)*lookupTime, false)
 	}
 }
 
 // lookAheadAt looks a shard up, and then the first lane that a contact advises.
-func (j *job) lookAheadAt(attempt context.Context, to shard.Shard, post *posting.Record, t *ticket, probes bool) {
+func (j *job) lookAheadAt(attempt context.Context, to shard.Shard, post *posting.Record, t *ticket, after time.Duration, probes bool) {
 	ctx, cancel := context.WithCancel(attempt)
 	routes := make(chan overlay.Route, overlay.MaxUsualRoutes)
 	t.ahead.Store(to, lookup{routes, cancel})
 	j.lingering.Go(func() {
 		defer close(routes)
 		hints := to.IsHome()
-		if hints && !quorum.Sleep(ctx, giveWay) { // everything waits for the admission, so its lookup goes first
+		if !quorum.Sleep(ctx, after) {
 			return
 		}
 		for route := range j.route(ctx, to, post, hints) {
 			if lanes := advisedLanes(route, to, post); hints && len(lanes) > 0 {
 				hints = false
-				j.lookAheadAt(attempt, to.Child(lanes[0], post.ID.Order()), post, t, false)
+				j.lookAheadAt(attempt, to.Child(lanes[0], post.ID.Order()), post, t, 0, false)
 			}
 			if probes && len(route.Peers) > 0 {
 				probes = false
