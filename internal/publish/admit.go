@@ -69,8 +69,8 @@ func (j *job) admit(record *posting.Record) (r ruled) {
 			r.rationed, r.ration = true, last.ration
 		}
 		switch full := errors.Is(r.err, errNoSuchPost); {
-		case full && (j.counted == period || j.inOutbox.Load() && !j.Admitted):
-			// If replicas count this record when they refuse others, it cannot be refused itself.
+		case full && (j.counted == period || j.inOutbox.Load() && !j.Admitted || record.Kind == posting.Tombstone):
+			// If replicas count this record when they refuse others, it cannot be refused itself. Nor can any delete.
 			j.waitsOut = period
 			j.spent.Store(period)
 			return ruled{err: errAgain}

@@ -151,7 +151,10 @@ func writeCost(record *posting.Record, thrifty bool) int {
 }
 
 // cost is the bytes that the next round takes of this peer's upload.
-func (d *delivery) cost(record *posting.Record) int {
+func (d *delivery) cost(record *posting.Record, t *ticket) int {
+	if t.referred.Load() {
+		return ring.Replicas * offerBytes
+	}
 	if d.seeds && !d.tried {
 		return len(record.Raw) + writeOverhead + (ring.Quorum-1)*offerBytes
 	}
@@ -178,9 +181,9 @@ func (j *job) deliverInTurn(usable context.Context, d *delivery, record *posting
 	queued := d.queued
 	pay := func(ctx context.Context) bool {
 		if news {
-			return j.Endpoint.AwaitPosting(ctx, d.cost(record))
+			return j.Endpoint.AwaitPosting(ctx, d.cost(record, t))
 		}
-		return j.awaitTurn(ctx, queued, d.cost(record))
+		return j.awaitTurn(ctx, queued, d.cost(record, t))
 	}
 	if !pay(usable) || !j.current(&t.pass) {
 		return false

@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
@@ -18,6 +19,8 @@ type ticket struct {
 	pass wire.Pass
 	// holders are the IDs of the peers that have been sent the record with this pass, and have stored it.
 	holders sync.Map
+	// referred says that the latest replica to be asked was one of those, as the next then probably is.
+	referred atomic.Bool
 	// ahead maps the shards that were looked up beside the admission to their lookups, until a round takes them.
 	ahead  sync.Map
 	anchor anchor

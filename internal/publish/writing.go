@@ -206,6 +206,7 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	// Only a write shows the earlier versions that the author's shard knows of.
 	meets := w.isAtAuthor() && (w.subject.Kind == posting.Profile || w.subject.Kind == posting.Tombstone && w.Pause == 0)
 	_, holder := w.ticket.holders.Load(to.ID)
+	w.ticket.referred.Store(holder)
 	if !meets && !dissents && (again || w.doubted || holder || seeded) {
 		if reply, err = w.offer(ctx, to); err != nil || !reply.Serving || reply.Body.Outcome != wire.Wanted {
 			return reply, err

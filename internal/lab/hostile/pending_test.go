@@ -197,3 +197,27 @@ func TestSlotsThatWereOnlyTriedRefuseNoPost(t *testing.T) {
 		w.expect([]string{second.ID, first.ID})
 	})
 }
+
+func TestADeleteThatNeedsASlotWaitsForItAndIsNotRefused(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.rules.Rate, w.rules.Period = 1, 2*time.Minute
+		var doubts atomic.Bool
+		w.corrupt(w.members, []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
+			if c.request.Body.Claim == nil && doubts.Load() {
+				return wire.Reply[wire.Ruling]{Serving: true, Body: wire.Ruling{Verdict: wire.Doubtful}}, nil
+			}
+			return c.honest()
+		})})
+		w.start()
+		post := w.publish(1)[0]
+		_, err := w.reader.CreateIdentity(w.ctx, "shared", node.SecretOf(w.writer.Key))
+		w.check(err)
+		doubts.Store(true)
+		if state, err := w.reader.Delete(w.ctx, post, "shared"); state != api.Pending {
+			w.Fatalf("the delete is %q: %v", state, err)
+		}
+		doubts.Store(false)
+		time.Sleep(2 * due)
+		w.expect(nil)
+	})
+}
