@@ -28,6 +28,11 @@ type ticket struct {
 
 func newTicket(pass wire.Pass) *ticket { return &ticket{pass: pass, anchor: newAnchor()} }
 
+func (t *ticket) holds(peer transport.ID) bool {
+	_, ok := t.holders.Load(peer)
+	return ok
+}
+
 // lookupTime is how long a lookup holds a link of 5 Mbit/s. One that began sooner would be hedged before it had left.
 const lookupTime = lookupBytes * 8 * time.Second / 5e6
 

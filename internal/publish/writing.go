@@ -196,8 +196,10 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	dissents := to.Repeat && w.redirected.Load()
 	// Replicas are always asked in one order, so records take turns at which are spare.
 	turn := (to.Nth + int(w.subject.Sum[1])) % ring.Replicas
-	seeded := w.seeding != nil && !again && w.awaitSeed(ctx, turn)
-	if !again && !w.delivery.tried && !w.awaitNeed(ctx, turn) {
+	// One that has the post from another term is never spared, since an offer is far less than the copy that it would make.
+	mayWait := !again && !w.ticket.holds(to.ID)
+	seeded := mayWait && w.seeding != nil && w.awaitSeed(ctx, turn)
+	if mayWait && !w.delivery.tried && !w.awaitNeed(ctx, turn) {
 		if w.redirected.Load() {
 			return w.offer(ctx, to)
 		}
@@ -205,7 +207,7 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	}
 	// Only a write shows the earlier versions that the author's shard knows of.
 	meets := w.isAtAuthor() && (w.subject.Kind == posting.Profile || w.subject.Kind == posting.Tombstone && w.Pause == 0)
-	_, holder := w.ticket.holders.Load(to.ID)
+	holder := w.ticket.holds(to.ID)
 	w.ticket.referred.Store(holder)
 	if !meets && !dissents && (again || w.doubted || holder || seeded) {
 		if reply, err = w.offer(ctx, to); err != nil || !reply.Serving || reply.Body.Outcome != wire.Wanted {
