@@ -3,6 +3,8 @@
 **Problem.** In an event one hashtag takes 12,000 searches and 1,500 posts a second: 420 Mbit/s of pages from five
 peers with 1 Mbit/s each. Figures are single runs in virtual time with real posts, unless stated.
 
+The way in which contacts learn of heat has since been [replaced](notices.md).
+
 ## Before and after
 
     murmur-lab run hot --mode virtual --peers 1000 --load 10 --for 45s --set data=20 --posts posts.jsonl.gz
