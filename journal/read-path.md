@@ -56,7 +56,7 @@ Relays were measured with the event on, by the mean of the hot tag's slowest 5%.
 | taking relays from several contacts (new) | 391, 408 | 456, 484 | Kept. It also takes 15 to 23 ms off the median. |
 | the last relays for a later page | 408 | 432 | Kept |
 | asking for records as soon as a sender's page lacks them (new) | 391, 381 | 399, 410 | Kept |
-| the replicas when unshielded relays are overdue (new) | 391, 381 | 396, 405 | Kept |
+| the replicas when unshielded relays are overdue (new) | 391, 381 | 396, 405 | **Deleted** after the last runs below. It sent more of a crowd to the replicas, for no sure gain. |
 | contacts as relays in a flare | 391 | 409 | Kept |
 | a quorum at once unless every contact expects a live page (new) | 408 | 409 | Kept, as it is no longer than believing the first. |
 | a cold contact searching in a flare | 391 | 400 | **Deleted.** Replicas now tell all contacts of a crowd. |

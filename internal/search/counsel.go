@@ -2,7 +2,6 @@ package search
 
 import (
 	"slices"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -39,16 +38,12 @@ type counsel struct {
 	live bool
 	// drawn is set once relays have been drawn from our own tables.
 	drawn bool
-	// cold counts the routes that advise no relays, and shields those that leave the replicas out. first is when the first came.
+	// cold counts the routes that advise no relays, and shields those that leave the replicas out.
 	cold, shields int
-	first         time.Time
 }
 
-func (c *counsel) note(route overlay.Route, now time.Time, self transport.ID, within func(reach float64) []transport.Peer) {
+func (c *counsel) note(route overlay.Route, self transport.ID, within func(reach float64) []transport.Peer) {
 	advice := wire.DecodeNote[wire.Advice](route.Note)
-	if c.first.IsZero() {
-		c.first = now
-	}
 	if advice.Relayed() {
 		c.live = advice.Live && (c.live || c.quota == 0)
 		c.shields += btoi(len(route.Peers) == 0)

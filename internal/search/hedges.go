@@ -123,9 +123,7 @@ func (g *gather) replicasDue(got gathered) bool {
 	case c.quota == 0:
 		return c.cold > 0
 	}
-	// Replicas that no contact shields can bear the few readers whose first relays are slow.
-	lukewarm := c.shields == 0 && g.Due(c.first.Add(g.relayPatience()))
-	return got.flaw >= doubted && (lukewarm || !slices.ContainsFunc(g.hopefulRelays(), isWaiting))
+	return got.flaw >= doubted && !slices.ContainsFunc(g.hopefulRelays(), isWaiting)
 }
 
 func (g *gather) askReplicas(gathered) {
