@@ -99,6 +99,10 @@ At ten times the true rates the mean storing peer spends about 60% of its budget
 | Begin at 12, and a refused reader wakes no relays by itself | 74 | 692 ms |
 | Also ration only readers, and serve older pages when the tree falters (db6c689) | 76 | 499 ms |
 
+A relay that began with one page could keep to it for seconds after its parents had two. It held the 20 records that end its read, so the parents' references
+ended it before any records came. In `TestACrowdReadsTwoPagesWithoutTheReplicas` a replica was then asked for over 10 of 208 pages in 21 runs of 100, and for up to 22.
+Having readers recall 14 relays and not 6 gave 3 to 9, and was dropped. A relay with a shallow page now does not reuse it, which by itself gives 2 to 4.
+
 ## Wrong guesses
 
 - **That relaying sooner would spare a strained replica.** Six roots that each want 44 records cost it more than a few searches do. Noise in

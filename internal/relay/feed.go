@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -105,6 +106,10 @@ func (f *feed) reuseLast(order *search.Commission) {
 	order.Lone = len(order.Parents) > 0 && len(matches) >= order.Want && f.last.fetched.Sub(matches[order.Want-1].ID.Time()) < search.NotYetDue-time.Second
 	if len(matches) >= order.Want && matches[0].ID.Time().Sub(matches[order.Want-1].ID.Time()) < search.Tick/2 {
 		return // none of them will still be on it
+	}
+	shallow := len(matches) < order.Want+order.Slack-search.PageSlack && f.last.Floor != posting.ID{}
+	if len(order.Parents) > 0 && len(matches) >= order.Want && shallow {
+		return // with those in hand the read would end before any parent had sent the rest
 	}
 	order.Held = matches
 }
