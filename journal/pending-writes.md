@@ -18,6 +18,9 @@ A post that names its time may be one that the network already has, from an impo
 offered, and is refused only if it is not admitted within the 2 s. The count of saved posts is not stored. After a restart an offline device may thus accept one more
 period's worth, which waits its turn.
 
+The device also refused once it had tried every slot and the replicas showed room, since its own posts were about to fill that. But at a rationed gate a few pending posts try every slot, and real processes in a split
+then refused a member's fourth post at a rate of ten. Now only its count or the replicas' word refuses (1463afd), and never a delete.
+
 ## Where a refusable write lives
 
 | Option | Verdict |
