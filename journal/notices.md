@@ -64,7 +64,7 @@ Other work landed between these runs, so compare only within a row.
 | Only the nearest contacts read a flaring home, and first pages skip part of the tree (956991c) | See below | | |
 | Roots keep to old lanes for 0.7 s (b2f7b8f) | Seen once as a page of 4 s at a change of lanes | | Not measured alone |
 | Deletes follow hints (80ee168) | Up to 330 kbit/s of a home's upload went to offers as deletes came in | | Not measured alone |
-| Replicas wake the roots, whose first page was then half as deep (dfaea4c; it is whole again, since second pages went to the replicas for three ticks, and this was not measured again) | 2,400 searches in a flare's first second, with a full page: partial, on two seeds | 1,818; 1,822 | 120; 159 |
+| Replicas wake the roots, whose first page is half as deep (dfaea4c) | 2,400 searches in a flare's first second, with a full page: partial, on two seeds | 1,818; 1,822 | 120; 159 |
 
 The half page alone gave 503 and 203. Two further seeds with both gave 208 and 231.
 

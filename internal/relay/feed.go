@@ -55,8 +55,8 @@ func (f *feed) refresh() *relayPage {
 		order.Want = int(f.depth)/2 - search.PageSlack // one page
 		order.ForOne, order.Advised, order.Ration = true, true, f.rationForAReader()
 	case f.root || !f.refreshed && f.inFlare():
-		if !f.root && f.depth == search.UsualDepth {
-			order.Want = api.DefaultLimit // many contacts do this at once
+		if !f.refreshed && f.depth == search.UsualDepth {
+			order.Want = api.DefaultLimit // many do this at once, and a crowd waits
 		}
 		order.Lanes = f.Notices.LanesInUse(f.home.Home)
 	default:
