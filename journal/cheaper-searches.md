@@ -68,7 +68,7 @@ Every read of a calm run on 600 peers was logged. Twenty posts pack into 3.6 kB,
 | **A usual search of one word** | **15.8** |
 
 Shorter pages take from that. Second terms, the several lists of a search for people, standbys and forwarding add to it.
-Waiting for a fourth page had brought the mean to 20.3 kB. It is now **18.3**, mostly because [fewer readers forward](read-path.md#forwarding); less padding for whole names and for references gave an estimated 0.4.
+Waiting for a fourth page had brought the mean to 20.3 kB. It is now **18.1**, mostly because [fewer readers forward](read-path.md#forwarding); less padding for whole names and for references gave an estimated 0.4.
 
 The rest of the way is [hedges that buy time](read-path.md#each-hedge-by-itself), and no class was to get slower. Their switches are in 2fac99d.
 

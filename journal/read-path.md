@@ -106,3 +106,6 @@ These seeds were not tuned on. Before is 1463afd, which has the rewrite and the 
 With every delay doubled (400 peers, seed 21) the p99 went from 822 to 741 ms, and a search from 43 to 47 kB.
 A class's p99 rests on 3 to 16 searches. One word is worse on seed 22, and the hot tag and people still miss 400 ms on two seeds of three.
 The slowest searches for people are mostly in ranges where five of seven holders are silent or in doubt, which no reader can mend.
+
+At cb574db, seeds 21 and 23 gave p99s of 390 and 372 ms, with 411 and 375 for the hot tag and 445 and 340 for people.
+So short a `settle` left posts pending at the audit on seeds 22 and 23. With the usual one both kept every promise.
