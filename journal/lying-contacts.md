@@ -27,6 +27,9 @@ The waits are nearly free, because a read takes a second round trip in which the
 A test of every pair of behaviours then found a slow path. After a false hint, a lane waited for all five of the home's pages, so one silent
 replica held the write for 2.5 s. Three pages without the lanes now end it.
 
+One contact that invented lanes for an author's own shard could cost a post two wasted rounds, which left it `pending` in 6 of 430 runs with such a liar and a hostile replica.
+That shard is written no faster than the rate, so writers now take no hints for it: 0 of 384. A term's shard still takes them, and can still lose those rounds.
+
 ## Three replicas
 
 **Problem.** Among 1,000 storing peers of which 5% are hostile, about one set has three. Its pages were a quorum whenever they came first.

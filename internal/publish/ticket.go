@@ -61,7 +61,7 @@ func (j *job) lookAheadAt(attempt context.Context, to shard.Shard, post *posting
 	t.ahead.Store(to, lookup{routes, cancel})
 	j.lingering.Go(func() {
 		defer close(routes)
-		hints := to.IsHome()
+		hints := takesHints(to, post)
 		if !quorum.Sleep(ctx, after) {
 			return
 		}

@@ -79,7 +79,7 @@ func (w *writing) run() hop {
 	if w.delivery.seeds && !w.doubted {
 		w.seeding = &seeding{answered: make(chan struct{})}
 	}
-	hints := w.write.Shard.IsHome() && w.delivery.refuted < maxRefuted && (w.subject.Kind == posting.Post || w.subject.Kind == posting.Tombstone)
+	hints := takesHints(w.write.Shard, w.subject) && w.delivery.refuted < maxRefuted
 	limited, stop := context.WithTimeout(w.ctx, quorum.RoundTime)
 	routes := w.routes(limited, hints)
 	round := quorum.Start(limited, w.Client, routes, w.ask)
@@ -129,6 +129,12 @@ func leaveWithDissenters(round *quorum.Round[wire.Written], followed shard.Hando
 // usable returns the hand-overs that could lead a record on from a shard, the one that takes new records first.
 func usable(offered []shard.Handover, from shard.Shard, record *posting.Record) []shard.Handover {
 	return slices.DeleteFunc(shard.Covering(offered, from.OrderOf(record.ID)), func(h shard.Handover) bool { return !from.Allows(h) })
+}
+
+// takesHints reports whether a contact may send a record past a shard to its lanes. An author's own shard is written
+// no faster than the rate, so it needs no sparing, and one contact's false hint would hold up every term of the post.
+func takesHints(to shard.Shard, record *posting.Record) bool {
+	return to.IsHome() && to != shard.Author(record.Author, shard.Posts) && (record.Kind == posting.Post || record.Kind == posting.Tombstone)
 }
 
 // advisedLanes returns those that a contact names. A liar could choose, among ranges of any depth, one whose replicas are hostile.
