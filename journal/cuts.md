@@ -98,12 +98,15 @@ The random driver had only tables that hold the whole ring, which is why it miss
 `run faults --peers 200 --load 20 --for 10m` was first run on these rules at 177dbce, which was too late, and it fails. No answer was silently wrong. But from the second minute on, after a loss of all power and
 of half of the peers, nearly every answer was flagged. Seven posts in ten were never saved, and 162 of 400 peers were still catching up at the end. The 400 processes shared one disk, the CPUs were 71% used, and the lab calls the run starved.
 
-Nothing has been bisected. The suspects, in the order in which we would try them:
+We listed four suspects: dead peers that every roll call misses, a post's wait for its author's shard, the roll calls' own copying, and syncs of the baseline. None was the cause.
+In virtual time the same faults kept the promises, so we blamed the processor, which was wrong too. The run then failed in the same way with 50 processes on a machine that had a quarter of its CPU to spare,
+and there we at last asked the peers for their status. A third of them had become clients.
 
-1. Peers that die for good during a split are unheard in every roll call, so three of them flag a range for a day. The run has several such kills.
-2. A post now waits for its author's shard, and after one failed try it needs one of a peer's four places for retries, twice.
-3. Roll calls copy from 35 members or more, with upload that the backlog needs.
-4. A changed baseline is synced at once, on a disk that is already the bottleneck.
+A peer that has restarted asks for *disguised* knocks, which leave from a further port of the helper's. The lab's relay knew a process by its one port, and dropped everything else. So each
+peer that tested itself within two minutes of a start concluded that it was behind NAT, and left the ring. The network lost a third of its members for good, on top of the faults, and rightly flagged the rest.
+Peers in one process have no further port and never disguise a knock, so no schedule could show it. The relay now carries those packets, and flags in that run of 50 fell from 95% of the answers to 42% over the same six minutes.
+
+The lesson is to look at a failing peer before theorising about it. The status page had named the problem all along.
 
 Records of real processes also showed a pending post saved on one side of a growing cut and its delete on the other. Keeping such a delete pending while its author's shard is partial would cure
 the case in which the delete comes second. Where it comes first, only holding the post back would.
