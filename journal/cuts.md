@@ -108,5 +108,4 @@ Peers in one process have no further port and never disguise a knock, so no sche
 
 The lesson is to look at a failing peer before theorising about it. The status page had named the problem all along.
 
-Records of real processes also showed a pending post saved on one side of a growing cut and its delete on the other. [Recalls](admission.md) cured that. Keeping such a delete pending while its author's shard is partial would cure
-the case in which the delete comes second. Where it comes first, only holding the post back would.
+Records of real processes also showed a pending post saved on one side of a growing cut and its delete on the other. [Recalls](admission.md) cured that.
