@@ -289,3 +289,20 @@ func TestACallThatIsGivenUpLeavesTheQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestANewKeyDoesNotEscapeItsSocketsFlood(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		b := n.start(0, Config{})
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		stranger := func(key byte, host int) upload.Work {
+			return b.workFor(&exchange{key: exchangeKey{sender: ID{key}}, peer: &session{}, addr: testAddr(host)})
+		}
+		for flooding := true; flooding; {
+			flooding = b.outflow.Answer(b.now(), stranger(1, 1))
+		}
+		if b.outflow.Admits(b.now(), stranger(2, 1)) || !b.outflow.Admits(b.now(), stranger(3, 2)) {
+			t.Error("the flooder's socket should be refused under any key, and no other socket")
+		}
+	})
+}
