@@ -98,7 +98,7 @@ The random driver had only tables that hold the whole ring, which is why it miss
 `run faults --peers 200 --load 20 --for 10m` was first run on these rules at 177dbce, which was too late, and it fails. No answer was silently wrong. But from the second minute on, after a loss of all power and
 of half of the peers, nearly every answer was flagged. Seven posts in ten were never saved, and 162 of 400 peers were still catching up at the end. The 400 processes shared one disk, the CPUs were 71% used, and the lab calls the run starved.
 
-We listed four suspects: dead peers that every roll call misses, a post's wait for its author's shard, the roll calls' own copying, and syncs of the baseline. None was the cause.
+We listed four suspects: dead peers that every roll call misses, a post's wait for its author's shard, the roll calls' own copying, and syncs of the baseline. None was the main cause.
 In virtual time the same faults kept the promises, so we blamed the processor, which was wrong too. The run then failed in the same way with 50 processes on a machine that had a quarter of its CPU to spare,
 and there we at last asked the peers for their status. A third of them had become clients.
 
