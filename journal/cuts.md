@@ -108,4 +108,10 @@ Peers in one process have no further port and never disguise a knock, so no sche
 
 The lesson is to look at a failing peer before theorising about it. The status page had named the problem all along.
 
+That was not all. With 200 processes the run still fails at c1c4ccd, with 8,082 posts pending, though no peer becomes a client and no answer is late. The backlog begins near 290 s, while the network
+doubles under a spell of bad packets, and never drains. A packed run with the same faults does the same. Its median strain stays at 0.3, so writers yield to a little under the rate at which they post,
+while appeals and offers take 90 kbit/s of the mean peer and few peers are short. In virtual time at bd3a942 the strain at that point was 0.05, so this is probably new with the scheduler, the wider appeals or the fourth replica. It has not been bisected.
+
+Tried, and not committed: no appeals while strained, together with leaving offers out of the strain. The backlog grew as before, and the run was stopped after nine minutes.
+
 Records of real processes also showed a pending post saved on one side of a growing cut and its delete on the other. [Recalls](admission.md) cured that.
