@@ -62,7 +62,7 @@ func (e *Endpoint) workFor(x *exchange) upload.Work {
 	if x.peer.known() {
 		w.Sender = maphash.Comparable(e.outflow.seed, x.key.sender)
 	} else {
-		// Keys are free, so a stranger is its socket. A false source must not use up the turns of the socket's owner.
+		// Keys are free, so a stranger is its socket. A false source must not count against the socket's owner.
 		type socket struct {
 			addr   netip.AddrPort
 			proven bool

@@ -58,6 +58,10 @@ func (c *credit) depth(s Share) float64 {
 	return c.bytesPerSecond * terms[s].burst.Seconds()
 }
 
+func (c *credit) overdraft(s Share) float64 {
+	return c.bytesPerSecond * terms[s].overdraft.Seconds()
+}
+
 // left is negative while a share is in debt.
 func (c *credit) left(s Share) float64 { return c.pool + c.reserveFor(s) + c.depth(s) - c.spent[s] }
 

@@ -58,7 +58,7 @@ func (s *Scheduler[T]) Admits(now time.Duration, w Work) bool {
 		return true
 	}
 	s.advance(now)
-	overdraft := s.credit.bytesPerSecond * terms[w.Share].overdraft.Seconds()
+	overdraft := s.credit.overdraft(w.Share)
 	price := min(float64(2*w.Bytes+s.recent.had(w)), s.credit.depth(w.Share)+overdraft)
 	return s.credit.left(w.Share)+overdraft >= price && s.ceiling.wait(now, w.Share) == 0
 }
@@ -109,7 +109,7 @@ func (s *Scheduler[T]) pay(now time.Duration, share Share, size int) bool {
 }
 
 func (s *Scheduler[T]) timeUntilCall(share Share) time.Duration {
-	return s.credit.timeUntil(share, -s.credit.bytesPerSecond*terms[share].overdraft.Seconds())
+	return s.credit.timeUntil(share, -s.credit.overdraft(share))
 }
 
 // Cancel takes back a call that has been given up.

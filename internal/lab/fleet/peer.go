@@ -16,6 +16,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -172,7 +173,7 @@ func (p *Peer) start(ctx context.Context) {
 		if ctx.Err() == nil {
 			p.note(err)
 		}
-		Sleep(ctx, time.Second)
+		quorum.Sleep(ctx, time.Second)
 	}
 }
 
@@ -184,7 +185,7 @@ func (p *Peer) awaitReady(ctx context.Context, client Client) {
 			p.setSession(client)
 			return
 		}
-		Sleep(ctx, wait)
+		quorum.Sleep(ctx, wait)
 	}
 }
 
@@ -314,17 +315,4 @@ func (p *Peer) note(problem error) {
 	if problem != nil {
 		p.problem = fmt.Errorf("peer %d: %w", p.Index, problem)
 	}
-}
-
-// Sleep waits for d, and reports false if ctx ends first.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		timer := time.NewTimer(d)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/slowclock"
 	"github.com/murmur-search/murmur/internal/lab/workload"
+	"github.com/murmur-search/murmur/internal/quorum"
 )
 
 const (
@@ -74,7 +74,7 @@ func (r *runner) hurry() (stop func()) {
 	pacing.Go(func() {
 		defer slowclock.Set(r.Slow)
 		factor, at, used, late := r.Slow, slowclock.Real(), processCPU(os.Getpid()), r.fleet.Net.Lateness()
-		for slowclock.Set(factor); fleet.Sleep(ctx, time.Duration(float64(time.Second)/factor)); slowclock.Set(factor) {
+		for slowclock.Set(factor); quorum.Sleep(ctx, time.Duration(float64(time.Second)/factor)); slowclock.Set(factor) {
 			wasAt, wasUsed, wasLate := at, used, late
 			at, used, late = slowclock.Real(), processCPU(os.Getpid()), r.fleet.Net.Lateness()
 			busy := float64(used-wasUsed) / float64(at.Sub(wasAt)) / float64(runtime.GOMAXPROCS(0))

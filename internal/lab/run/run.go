@@ -20,6 +20,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/workload"
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/quorum"
 )
 
 // Config describes one machine's part in a run. In the virtual mode, Run must be
@@ -135,7 +136,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (r *runner) watchOutside() {
-	for fleet.Sleep(r.ctx, 200*time.Millisecond) {
+	for quorum.Sleep(r.ctx, 200*time.Millisecond) {
 		r.Progress.beat()
 		if r.outside.Err() != nil {
 			r.cancel(ErrInterrupted)
@@ -249,9 +250,9 @@ func (r *runner) recordPhases() {
 func (r *runner) now() time.Duration { return time.Since(r.Epoch) }
 
 // until waits for a time on the run's clock, and reports false if the run ends first.
-func (r *runner) until(at time.Duration) bool { return fleet.Sleep(r.ctx, at-r.now()) }
+func (r *runner) until(at time.Duration) bool { return quorum.Sleep(r.ctx, at-r.now()) }
 
-func (r *runner) sleep(d time.Duration) bool { return fleet.Sleep(r.ctx, d) }
+func (r *runner) sleep(d time.Duration) bool { return quorum.Sleep(r.ctx, d) }
 
 // wait is until, shown as a stage of the run.
 func (r *runner) wait(stage string, at time.Duration) {

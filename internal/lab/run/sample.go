@@ -12,6 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -56,7 +57,7 @@ func (r *runner) startSampling() (stop func()) {
 			if at <= r.now() {
 				at += time.Second
 			}
-			if !fleet.Sleep(ctx, at-r.now()) {
+			if !quorum.Sleep(ctx, at-r.now()) {
 				return
 			}
 			s.sample(at)
