@@ -39,17 +39,37 @@ type candidate struct {
 	*entry
 	asked chan struct{} // nil before it is asked; closed once it has answered or is slow
 	slow  bool
+	// within is set if it was pushed. Anyone may have done that, so it is never admitted without an answer.
+	within *transport.Allowance
 }
 
-// absorb merges facts that a peer sent. It takes those on the table's arc and those on also.
-func (o *Overlay) absorb(from transport.Peer, facts []Fact, also *ring.Arc) {
+// delivery is how facts came.
+type delivery struct {
+	earn func() *transport.Allowance // for one proof, if we did not ask for them
+	also *ring.Arc                   // they are wanted here as well as on the table's arc
+}
+
+// allowance returns what one proof may send, or nil if there is no limit.
+func (d delivery) allowance() *transport.Allowance {
+	if d.earn == nil {
+		return nil
+	}
+	return d.earn()
+}
+
+func pushedBy(request context.Context) delivery {
+	return delivery{earn: func() *transport.Allowance { return transport.Earn(request, pingBytes) }}
+}
+
+// absorb merges facts that a peer sent.
+func (o *Overlay) absorb(from transport.Peer, facts []Fact, how delivery) {
 	if len(facts) == 0 {
 		return
 	}
 	var news []Fact
 	o.mu.Lock()
 	for _, f := range facts[:min(len(facts), maxFacts)] {
-		if !o.barred(from, f) && o.isNews(f, also) {
+		if !o.barred(from, f) && o.isNews(f, how.also) {
 			news = append(news, f)
 		}
 	}
@@ -68,7 +88,7 @@ func (o *Overlay) absorb(from transport.Peer, facts []Fact, also *ring.Arc) {
 	// Records go first, because they may be those of the voters.
 	for _, f := range news {
 		if !f.Evicted && f.Record.Peer.ID != o.id {
-			o.takeRecord(f.Record)
+			o.takeRecord(f.Record, how)
 		}
 	}
 	for _, f := range news {
@@ -127,7 +147,7 @@ func (o *Overlay) held(id transport.ID, pos ring.Position) *entry {
 	return o.table.find(id, pos)
 }
 
-func (o *Overlay) takeRecord(r Record) {
+func (o *Overlay) takeRecord(r Record, how delivery) {
 	e := &entry{Record: r, pos: o.cfg.Rules.Position(r.Peer)}
 	if held := o.held(r.Peer.ID, e.pos); o.buried(r) || held != nil && held.Incarnation >= r.Incarnation || o.outranked(e) {
 		return
@@ -136,7 +156,7 @@ func (o *Overlay) takeRecord(r Record) {
 	if !o.needsProof(e) {
 		o.admit(e)
 	} else if len(o.pending) < maxPending {
-		o.pending[r.Peer.ID] = &candidate{entry: e}
+		o.pending[r.Peer.ID] = &candidate{entry: e, within: how.allowance()}
 	}
 }
 
@@ -203,8 +223,8 @@ func (o *Overlay) settle() {
 	o.forwardNews()
 }
 
-// askCandidates asks the nearest candidates for proof, and admits those that have ceased to be
-// near in the meantime.
+// askCandidates asks the nearest candidates for proof. Those that have ceased to be near in the
+// meantime are admitted if a partner named them, and otherwise left for a pull to bring.
 func (o *Overlay) askCandidates() {
 	nearestFirst := slices.SortedFunc(maps.Values(o.pending), func(a, b *candidate) int {
 		return cmp.Compare(distance(o.self.Pos, a.pos), distance(o.self.Pos, b.pos))
@@ -218,8 +238,9 @@ func (o *Overlay) askCandidates() {
 		switch {
 		case c.asked != nil:
 		case !o.needsProof(c.entry):
-			delete(o.pending, c.Peer.ID)
-			o.admit(c.entry)
+			if delete(o.pending, c.Peer.ID); c.within == nil {
+				o.admit(c.entry)
+			}
 		case o.gossip.proofs < maxProofs && hopeful[d] < nearRanks+nearRanks/4:
 			o.gossip.proofs++
 			c.asked = make(chan struct{})
@@ -233,15 +254,20 @@ func (o *Overlay) askCandidates() {
 
 // prove admits a candidate if it answers that it is a member.
 func (o *Overlay) prove(c *candidate) {
-	status, err := o.ping(o.ctx, c.Peer, o.patience())
-	if err != nil {
+	impatient := time.AfterFunc(o.patience(), func() {
 		o.mu.Lock()
+		defer o.mu.Unlock()
 		c.slow = true
 		close(c.asked)
 		o.settle()
-		o.mu.Unlock()
+	})
+	ping := PingMethod
+	ping.Within = c.within
+	status, err := ask(o.ctx, o.router, ping, c.Peer, Empty{}, o.patience()+proofTime)
+	if err != nil && answered(err) {
 		status, err = o.ping(o.ctx, c.Peer, proofTime)
 	}
+	quick := impatient.Stop()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.gossip.proofs--
@@ -252,7 +278,7 @@ func (o *Overlay) prove(c *candidate) {
 		}
 	}
 	o.settle()
-	if !c.slow {
+	if quick {
 		close(c.asked)
 	}
 }

@@ -159,8 +159,8 @@ func (o *Overlay) weighBan(b jury.Ban) (jury.Sentence, bool) {
 	}
 	near := o.table.around(b.Place, jury.Ranks)
 	eligible := func(juror transport.ID) bool {
-		if gone := o.table.gone[juror]; gone != nil {
-			return !o.banned(gone.pos) && o.table.rank(gone.pos, b.Place) < jury.Ranks
+		if left := o.table.departed(juror); left != nil {
+			return o.clock.Elapsed()-left.at < forgetAfter && !o.banned(left.pos) && o.table.rank(left.pos, b.Place) < jury.Ranks
 		}
 		return slices.ContainsFunc(near, func(e *entry) bool { return e.Peer.ID == juror })
 	}

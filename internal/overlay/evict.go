@@ -169,10 +169,9 @@ func (o *Overlay) enoughVotes(votes []Vote, subject ring.Position) bool {
 }
 
 func (o *Overlay) mayVote(voter transport.ID, subject ring.Position) bool {
-	if gone := o.table.gone[voter]; gone != nil {
+	if left := o.table.departed(voter); left != nil {
 		// After a split, the members that we evicted bring votes against our whole side.
-		return !o.wasSplit() && o.clock.Elapsed()-gone.since < voterMemory &&
-			o.table.rank(gone.pos, subject) < voterRanks
+		return !o.wasSplit() && o.clock.Elapsed()-left.at < voterMemory && o.table.rank(left.pos, subject) < voterRanks
 	}
 	return slices.ContainsFunc(o.table.around(subject, voterRanks), func(e *entry) bool { return e.Peer.ID == voter })
 }

@@ -95,13 +95,13 @@ func (t *table) difference(from transport.ID, req Exchange, rep *ExchangeReply) 
 	}
 }
 
-func (o *Overlay) serveDigest(from transport.Peer, req Digest) (rep DigestReply, _ error) {
+func (o *Overlay) serveDigest(ctx context.Context, from transport.Peer, req Digest) (rep DigestReply, _ error) {
 	compares := req.Span != Span{} || req.Ballot == nil
 	if compares && !req.Span.valid() {
 		return rep, errBadRequest
 	}
 	if req.Ballot != nil {
-		o.vote(from, req.Ballot, &rep)
+		o.vote(ctx, from, req.Ballot, &rep)
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -114,11 +114,11 @@ func (o *Overlay) serveDigest(from transport.Peer, req Digest) (rep DigestReply,
 	return rep, nil
 }
 
-func (o *Overlay) serveExchange(from transport.Peer, req Exchange) (ExchangeReply, error) {
+func (o *Overlay) serveExchange(ctx context.Context, from transport.Peer, req Exchange) (ExchangeReply, error) {
 	if !req.Span.valid() || len(req.Have) > maxLive {
 		return ExchangeReply{}, errBadRequest
 	}
-	o.absorbPushed(from, req.Facts)
+	o.absorbPushed(ctx, from, req.Facts)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	rep := ExchangeReply{Status: o.status(), Arc: o.table.arc(), Observed: from.Addr}
@@ -130,7 +130,7 @@ func (o *Overlay) serveExchange(from transport.Peer, req Exchange) (ExchangeRepl
 		o.table.difference(from.ID, req, &rep)
 	}
 	if req.Watch {
-		o.watch(from)
+		o.watch(ctx, from)
 	}
 	return rep, nil
 }
@@ -172,7 +172,7 @@ func (o *Overlay) exchange(ctx context.Context, p transport.Peer, f fetch) (out 
 			return out, err
 		}
 		rep.Facts = rep.Facts[:min(len(rep.Facts), maxFacts)]
-		o.absorb(p, rep.Facts, also)
+		o.absorb(p, rep.Facts, delivery{also: also})
 		out = outcome{status: rep.Status, arc: rep.Arc, complete: !rep.More}
 		o.compare(p, f, req, rep, &out)
 		if out.complete {

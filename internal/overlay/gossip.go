@@ -87,11 +87,19 @@ func (o *Overlay) nearChanged(f Fact) {
 	}
 }
 
-func (o *Overlay) watch(p transport.Peer) {
-	_, known := o.gossip.watchers[p]
-	if (known || len(o.gossip.watchers) < maxWatchers) && o.own.member &&
-		o.table.rank(o.self.Pos, o.cfg.Rules.Position(p)) < watchRanks {
-		o.gossip.watchers[p] = o.clock.Elapsed() + watchTime
+func (o *Overlay) watch(request context.Context, p transport.Peer) {
+	if !o.own.member || o.table.rank(o.self.Pos, o.cfg.Rules.Position(p)) >= watchRanks {
+		return
+	}
+	enlist := func() { o.gossip.watchers[p] = o.clock.Elapsed() + watchTime }
+	if _, known := o.gossip.watchers[p]; known {
+		enlist()
+	} else if len(o.gossip.watchers) < maxWatchers {
+		o.ifReceives(request, p, func() {
+			if len(o.gossip.watchers) < maxWatchers {
+				enlist()
+			}
+		})
 	}
 }
 
@@ -125,14 +133,14 @@ func (o *Overlay) tell(p transport.Peer, facts []Fact) {
 	})
 }
 
-func (o *Overlay) serveTell(from transport.Peer, req Tell) (Empty, error) {
-	o.absorbPushed(from, req.Facts)
+func (o *Overlay) serveTell(ctx context.Context, from transport.Peer, req Tell) (Empty, error) {
+	o.absorbPushed(ctx, from, req.Facts)
 	return Empty{}, nil
 }
 
 // absorbPushed takes the near ones of the facts that we did not ask for. Far records enter
 // unchecked, so they are taken only from partners of our own choosing.
-func (o *Overlay) absorbPushed(from transport.Peer, facts []Fact) {
+func (o *Overlay) absorbPushed(request context.Context, from transport.Peer, facts []Fact) {
 	if len(facts) == 0 || o.Distrusted(from.ID) {
 		return
 	}
@@ -148,5 +156,5 @@ func (o *Overlay) absorbPushed(from transport.Peer, facts []Fact) {
 		}
 	}
 	o.mu.Unlock()
-	o.absorb(from, near, nil)
+	o.absorb(from, near, pushedBy(request))
 }

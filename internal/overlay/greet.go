@@ -72,7 +72,7 @@ func (o *Overlay) greet(ctx context.Context, seed transport.Peer) (instead trans
 	return transport.Peer{}, true
 }
 
-func (o *Overlay) serveGreet(from transport.Peer, req Greet) (Greeted, error) {
+func (o *Overlay) serveGreet(ctx context.Context, from transport.Peer, req Greet) (Greeted, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	dialed := netip.AddrPortFrom(req.Dialed.Addr().Unmap(), req.Dialed.Port())
@@ -83,7 +83,9 @@ func (o *Overlay) serveGreet(from transport.Peer, req Greet) (Greeted, error) {
 	if member := o.memberIn(o.realm()); member.Addr.IsValid() && network.RealmOf(member.Addr) != network.RealmOf(dialed) {
 		return Greeted{Instead: member}, nil
 	}
-	o.others.visitors = appendLast(o.others.visitors, from, maxVisitors)
+	if !slices.Contains(o.others.visitors, from) {
+		o.ifReceives(ctx, from, func() { o.others.visitors = appendLast(o.others.visitors, from, maxVisitors) })
+	}
 	o.others.visitedAt = o.clock.Elapsed()
 	return Greeted{Status: o.status(), Observed: from.Addr}, nil
 }

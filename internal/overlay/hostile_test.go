@@ -106,6 +106,10 @@ func decodeInto[Req, Rep any](data []byte, from transport.Peer, serve func(trans
 	}
 }
 
+func decodeIntoPrompting[Req, Rep any](data []byte, from transport.Peer, serve func(context.Context, transport.Peer, Req) (Rep, error)) {
+	decodeInto(data, from, func(from transport.Peer, req Req) (Rep, error) { return serve(context.Background(), from, req) })
+}
+
 // FuzzMessages feeds one member arbitrary requests, and arbitrary replies to its own.
 func FuzzMessages(f *testing.F) {
 	span := Span{Parts: 3, Salt: 1}
@@ -128,14 +132,14 @@ func FuzzMessages(f *testing.F) {
 			w.prepared(3, 0)
 			o, liar := w.peers[0], w.peers[1]
 			from := liar.peer()
-			decodeInto(data, from, o.serveGreet)
+			decodeIntoPrompting(data, from, o.serveGreet)
 			decodeInto(data, from, o.serveLookup)
 			decodeInto(data, from, o.serveVouch)
-			decodeInto(data, from, o.serveDigest)
-			decodeInto(data, from, o.serveExchange)
-			decodeInto(data, from, o.serveTell)
-			decodeInto(data, from, o.knocker.serveReach)
-			decodeInto(data, from, o.knocker.serveDialBack)
+			decodeIntoPrompting(data, from, o.serveDigest)
+			decodeIntoPrompting(data, from, o.serveExchange)
+			decodeIntoPrompting(data, from, o.serveTell)
+			decodeIntoPrompting(data, from, o.knocker.serveReach)
+			decodeIntoPrompting(data, from, o.knocker.serveDialBack)
 			decodeInto(data, from, o.serveKnock)
 			decodeInto(data, from, o.turns.serve)
 			for code := PingMethod.Code; code <= TurnMethod.Code; code++ {

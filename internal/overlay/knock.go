@@ -26,7 +26,7 @@ type knocker struct {
 
 // serveReach has others knock at the asker's address. Peers that have just joined through us
 // serve too: while a network is forming, they are the only strangers there are.
-func (k *knocker) serveReach(from transport.Peer, req Reach) (ReachReply, error) {
+func (k *knocker) serveReach(ctx context.Context, from transport.Peer, req Reach) (ReachReply, error) {
 	target := from
 	if req.Addr.IsValid() {
 		target.Addr = req.Addr
@@ -34,8 +34,7 @@ func (k *knocker) serveReach(from transport.Peer, req Reach) (ReachReply, error)
 	k.mu.Lock()
 	rep := ReachReply{Status: k.near.status(), Observed: from.Addr}
 	busy, realm := k.tests >= maxReachTests, k.near.realm()
-	self, _ := k.near.whoAmI()
-	helpers := k.helpers(from, self.Pos)
+	visitor := slices.Contains(k.others.visitors, from)
 	k.mu.Unlock()
 	if busy {
 		return rep, transport.ErrBusy
@@ -46,16 +45,25 @@ func (k *knocker) serveReach(from transport.Peer, req Reach) (ReachReply, error)
 	}
 	defer k.count(&k.tests)()
 
-	knock := DialBack{Target: target, Nonce: req.Nonce, Disguise: req.Disguise}
-	if target != from && k.knock(k.ep, DialBack{Target: target, Nonce: req.Nonce}) == KnockUnanswered {
-		return rep, nil // it may be somebody else's address
+	// Either address may be somebody else's.
+	if target != from && k.knock(k.ep, DialBack{Target: target, Nonce: req.Nonce}, transport.Earn(ctx, knockBytes)) == KnockUnanswered {
+		return rep, nil
 	}
+	if target == from && !visitor && !k.receives(from, transport.Earn(ctx, knockBytes)) {
+		return rep, transport.ErrBusy
+	}
+
+	k.mu.Lock()
+	self, _ := k.near.whoAmI()
+	helpers := k.helpers(from, self.Pos)
+	k.mu.Unlock()
+	knock := DialBack{Target: target, Nonce: req.Nonce, Disguise: req.Disguise}
 	if rep.Helpers = uint8(len(helpers)); len(helpers) == 0 && req.Disguise {
 		helpers = []transport.Peer{self.Peer}
 	}
 	if !k.haveKnock(helpers, knock, &rep) {
 		// The asker has just sent to us. If we get through after the others have failed, it was not merely stalled.
-		k.knock(k.ep, knock)
+		k.knock(k.ep, knock, nil)
 	}
 	rep.Status.Wall = k.clock.Wall().UnixMilli()
 	return rep, nil
@@ -126,7 +134,7 @@ func (k *knocker) helpers(asker transport.Peer, self ring.Position) []transport.
 	return helpers
 }
 
-func (k *knocker) serveDialBack(_ transport.Peer, req DialBack) (KnockResult, error) {
+func (k *knocker) serveDialBack(ctx context.Context, _ transport.Peer, req DialBack) (KnockResult, error) {
 	disguise := req.Disguise && k.cfg.SpareSocket != nil
 	k.mu.Lock()
 	busy := k.knocks >= maxKnocks || disguise && k.disguises >= maxDisguises
@@ -135,8 +143,9 @@ func (k *knocker) serveDialBack(_ transport.Peer, req DialBack) (KnockResult, er
 		return 0, transport.ErrBusy
 	}
 	defer k.count(&k.knocks)()
+	within := transport.Earn(ctx, knockBytes)
 	if !disguise {
-		return k.knock(k.ep, req), k.ctx.Err()
+		return k.knock(k.ep, req, within), k.ctx.Err()
 	}
 
 	defer k.count(&k.disguises)()
@@ -150,16 +159,18 @@ func (k *knocker) serveDialBack(_ transport.Peer, req DialBack) (KnockResult, er
 		return 0, err
 	}
 	defer spare.Close()
-	if result := k.knock(spare, req); result != KnockUnanswered {
+	if result := k.knock(spare, req, within); result != KnockUnanswered {
 		return result, nil
 	}
 	return KnockUnansweredDisguised, k.ctx.Err()
 }
 
-func (k *knocker) knock(from *transport.Endpoint, req DialBack) KnockResult {
+func (k *knocker) knock(from *transport.Endpoint, req DialBack, within *transport.Allowance) KnockResult {
 	ctx, cancel := context.WithTimeout(k.ctx, k.patience())
 	defer cancel()
-	result, err := KnockMethod.Call(ctx, from, req.Target, Knock{Addr: req.Target.Addr, Nonce: req.Nonce, Disguised: from != k.ep})
+	method := KnockMethod
+	method.Within = within
+	result, err := method.Call(ctx, from, req.Target, Knock{Addr: req.Target.Addr, Nonce: req.Nonce, Disguised: from != k.ep})
 	switch {
 	case !answered(err):
 		return KnockUnanswered

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"context"
 	"net/netip"
 	"slices"
 	"sync"
@@ -67,16 +68,16 @@ func (o *Overlay) askWhere(p transport.Peer) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.observe(p, rep.Observed)
-	o.follow(p)
+	o.follow(p, delivery{})
 	for _, mover := range rep.Movers[:min(len(rep.Movers), maxMovers)] {
-		o.follow(mover)
+		o.follow(mover, delivery{})
 	}
 }
 
-func (o *Overlay) serveWhere(from transport.Peer, _ Empty) (WhereReply, error) {
+func (o *Overlay) serveWhere(ctx context.Context, from transport.Peer, _ Empty) (WhereReply, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.follow(from)
+	o.follow(from, pushedBy(ctx))
 	rep := WhereReply{Status: o.status(), Observed: from.Addr}
 	for _, f := range pick(o.rng, o.ep.Forwardings(), maxMovers) {
 		rep.Movers = append(rep.Movers, f.New())
@@ -85,7 +86,7 @@ func (o *Overlay) serveWhere(from transport.Peer, _ Empty) (WhereReply, error) {
 }
 
 // follow forwards to where a member is said to be, if it answers there and not where it is listed.
-func (o *Overlay) follow(p transport.Peer) {
+func (o *Overlay) follow(p transport.Peer, how delivery) {
 	listed, m := o.listed(p), &o.moves
 	if p.ID == o.id || listed.Peer == p || len(m.checking) >= maxMovers || slices.Contains(m.checking, p.ID) ||
 		!o.dialable(p.Addr) || network.RealmOf(p.Addr) != network.RealmOf(listed.Addr) ||
@@ -93,8 +94,9 @@ func (o *Overlay) follow(p transport.Peer) {
 		return
 	}
 	m.checking = append(m.checking, p.ID)
+	within := how.allowance()
 	o.tasks.spawn(func() {
-		if !o.anyAnswers(o.ctx, []transport.Peer{listed.Peer}) && o.anyAnswers(o.ctx, []transport.Peer{p}) {
+		if !o.anyAnswers(o.ctx, []transport.Peer{listed.Peer}) && o.receives(p, within) {
 			o.log.Info("a member answers at a new address", "peer", listed.Peer, "address", p.Addr)
 			o.ep.Forward(listed.Peer, p.Addr)
 			o.wakeRounds.raise()

@@ -135,6 +135,7 @@ func (o *Overlay) start() error {
 		o.found()
 	} else if saved != nil {
 		o.restore(saved)
+		o.restoreDepartures()
 	}
 	o.advertise(nil)
 	if o.own.founder {

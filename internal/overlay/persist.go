@@ -249,7 +249,7 @@ func (o *Overlay) ownToSave() savedOwn {
 		s.Near = append(s.Near, Fact{Record: e.Record})
 	}
 	for _, e := range o.table.gone {
-		if s.NearArc.Contains(e.pos) && len(s.Near) < maxFacts {
+		if e.left != nil && s.NearArc.Contains(e.pos) && len(s.Near) < maxFacts {
 			s.Near = append(s.Near, e.fact(true))
 		}
 	}

@@ -48,3 +48,25 @@ func newRouter(h *host, near neighbourhood) *router {
 func (rt *router) ping(ctx context.Context, p transport.Peer, limit time.Duration) (Status, error) {
 	return ask(ctx, rt, PingMethod, p, Empty{}, limit)
 }
+
+// receives reports whether a peer answers at an address for which there is only a stranger's word.
+func (rt *router) receives(p transport.Peer, within *transport.Allowance) bool {
+	ctx, cancel := context.WithTimeout(rt.ctx, rt.patience())
+	defer cancel()
+	ping := PingMethod
+	ping.Within, ping.Exact = within, true
+	_, err := ping.Call(ctx, rt.ep, p, Empty{})
+	return answered(err)
+}
+
+// ifReceives does something, under the lock, once the sender of a request has shown that it receives at its address.
+func (rt *router) ifReceives(request context.Context, from transport.Peer, do func()) {
+	within := transport.Earn(request, pingBytes)
+	rt.tasks.spawn(func() {
+		if rt.receives(from, within) {
+			rt.mu.Lock()
+			defer rt.mu.Unlock()
+			do()
+		}
+	})
+}

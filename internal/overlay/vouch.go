@@ -135,7 +135,7 @@ func (rt *router) serveVouch(from transport.Peer, req Vouch) (VouchReply, error)
 }
 
 // signers returns whom it meets on a walk past vouchRanks members that have been there for a while. Newer ones
-// may have pushed a signer out, so they do not count, and those evicted within goneFor may have signed.
+// may have pushed a signer out, so they do not count, and those that left the table within goneFor may have signed.
 func (t *table) signers(pos ring.Position, now, goneFor time.Duration) (met []transport.ID) {
 	passed, settled := ring.Arc{From: pos - 1, To: pos - 1}, 0
 	for i, e := range t.side(pos-1, ahead, 3*vouchRanks) {
@@ -146,7 +146,7 @@ func (t *table) signers(pos ring.Position, now, goneFor time.Duration) (met []tr
 		}
 	}
 	for _, e := range t.gone {
-		if now-e.since < goneFor && passed.Contains(e.pos) {
+		if e.left != nil && now-e.left.at < goneFor && passed.Contains(e.left.pos) {
 			met = append(met, e.Peer.ID)
 		}
 	}

@@ -15,21 +15,27 @@ import (
 // The overlay's methods.
 var (
 	PingMethod     = transport.Method[Empty, Status]{Code: 1, Class: transport.Membership, Quick: true}
-	GreetMethod    = transport.Method[Greet, Greeted]{Code: 2, Class: transport.Membership}
+	GreetMethod    = transport.Method[Greet, Greeted]{Code: 2, Class: transport.Membership, Prompts: true}
 	LookupMethod   = transport.Method[Lookup, LookupReply]{Code: 3, Class: transport.Search, ReplyBytes: lookupReplyBytes, Quick: true}
 	VouchMethod    = transport.Method[Vouch, VouchReply]{Code: 4, Class: transport.Publish, Urgent: true}
-	DigestMethod   = transport.Method[Digest, DigestReply]{Code: 5, Class: transport.Membership, Quick: true}
-	ExchangeMethod = transport.Method[Exchange, ExchangeReply]{Code: 6, Class: transport.Membership}
-	TellMethod     = transport.Method[Tell, Empty]{Code: 7, Class: transport.Membership}
-	ReachMethod    = transport.Method[Reach, ReachReply]{Code: 8, Class: transport.Membership}
-	DialBackMethod = transport.Method[DialBack, KnockResult]{Code: 9, Class: transport.Membership}
+	DigestMethod   = transport.Method[Digest, DigestReply]{Code: 5, Class: transport.Membership, Quick: true, Prompts: true}
+	ExchangeMethod = transport.Method[Exchange, ExchangeReply]{Code: 6, Class: transport.Membership, Prompts: true}
+	TellMethod     = transport.Method[Tell, Empty]{Code: 7, Class: transport.Membership, Prompts: true}
+	ReachMethod    = transport.Method[Reach, ReachReply]{Code: 8, Class: transport.Membership, Prompts: true, Stake: knockStake}
+	DialBackMethod = transport.Method[DialBack, KnockResult]{Code: 9, Class: transport.Membership, Prompts: true, Stake: knockStake}
 	KnockMethod    = transport.Method[Knock, KnockResult]{Code: 10, Class: transport.Membership, Exact: true}
 	TurnMethod     = transport.Method[Turn, TurnReply]{Code: 11, Class: transport.Membership}
-	WhereMethod    = transport.Method[Empty, WhereReply]{Code: 12, Class: transport.Membership}
+	WhereMethod    = transport.Method[Empty, WhereReply]{Code: 12, Class: transport.Membership, Prompts: true}
 )
 
-// lookupReplyBytes holds a status and seven IPv4 peers.
-const lookupReplyBytes = 314
+const (
+	// lookupReplyBytes holds a status and seven IPv4 peers.
+	lookupReplyBytes = 314
+	// A request of knockStake bytes earns its reply and knockBytes, which are four or five knocks.
+	knockStake, knockBytes = 256, 640
+	// pingBytes are three pings over IPv4, and what one record earns.
+	pingBytes = 330
+)
 
 // Empty is a message that says nothing.
 type Empty struct{}
@@ -245,27 +251,32 @@ func answered(err error) bool {
 
 // serve registers a handler that falls silent once the overlay is closed.
 func serve[Req, Rep any](o *Overlay, m transport.Method[Req, Rep], f func(transport.Peer, Req) (Rep, error)) {
-	m.Handle(o.ep, func(_ context.Context, from transport.Peer, req Req) (none Rep, _ error) {
+	servePrompting(o, m, func(_ context.Context, from transport.Peer, req Req) (Rep, error) { return f(from, req) })
+}
+
+// servePrompting is serve for a handler that must earn the calls that it makes.
+func servePrompting[Req, Rep any](o *Overlay, m transport.Method[Req, Rep], f func(context.Context, transport.Peer, Req) (Rep, error)) {
+	m.Handle(o.ep, func(ctx context.Context, from transport.Peer, req Req) (none Rep, _ error) {
 		if !o.tasks.enter() {
 			return none, transport.ErrSilent
 		}
 		defer o.tasks.leave()
-		return f(from, req)
+		return f(ctx, from, req)
 	})
 }
 
 func (o *Overlay) serveAll() {
 	serve(o, PingMethod, o.servePing)
-	serve(o, GreetMethod, o.serveGreet)
+	servePrompting(o, GreetMethod, o.serveGreet)
 	serve(o, LookupMethod, o.serveLookup)
 	serve(o, VouchMethod, o.serveVouch)
-	serve(o, DigestMethod, o.serveDigest)
-	serve(o, ExchangeMethod, o.serveExchange)
-	serve(o, TellMethod, o.serveTell)
+	servePrompting(o, DigestMethod, o.serveDigest)
+	servePrompting(o, ExchangeMethod, o.serveExchange)
+	servePrompting(o, TellMethod, o.serveTell)
 	serve(o, BanMethod, o.serveBan)
-	serve(o, ReachMethod, o.knocker.serveReach)
-	serve(o, DialBackMethod, o.knocker.serveDialBack)
+	servePrompting(o, ReachMethod, o.knocker.serveReach)
+	servePrompting(o, DialBackMethod, o.knocker.serveDialBack)
 	serve(o, KnockMethod, o.serveKnock)
 	serve(o, TurnMethod, o.turns.serve)
-	serve(o, WhereMethod, o.serveWhere)
+	servePrompting(o, WhereMethod, o.serveWhere)
 }

@@ -27,6 +27,8 @@ type outgoing struct {
 	class      Class
 	share      upload.Share
 	replyBytes int
+	stake      int
+	within     *Allowance // nil once the peer has answered
 	habitual   bool
 	exact      bool
 	parity     bool
@@ -145,7 +147,9 @@ func (e *Endpoint) begin(c *call) (burst, error) {
 		return burst{}, ErrBusy
 	}
 	e.lastCall++
-	c.id = e.lastCall
+	if c.id = e.lastCall; c.within != nil {
+		c.id = randomCallID()
+	}
 	c.peer = e.sessions.use(c.peer)
 	e.forward(c)
 	c.startedAt = e.now()
@@ -230,7 +234,7 @@ func (e *Endpoint) learn(c *call, f *frame) {
 		c.weighed = true
 		e.strain.note(now, f.has(flagStrained))
 	}
-	e.versions.answeredAt = now
+	e.versions.answeredAt, c.within = now, nil
 	e.keepForwarding(c)
 	current := e.sessions.answered(c.peer, now)
 	if current.shortUntil = 0; f.has(flagStrained) {

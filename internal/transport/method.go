@@ -53,6 +53,11 @@ type Method[Req, Rep any] struct {
 	Habitual bool
 	// Exact makes calls go to the address given, whatever Forward was told.
 	Exact bool
+	// Prompts says that the handler makes calls on the request's word, for which it must Earn. Requests are padded to Stake bytes for that.
+	Prompts bool
+	Stake   int
+	// Within, if set, limits what a call sends before it is answered.
+	Within *Allowance
 }
 
 // handler is a Method's server side, without its types.
@@ -90,7 +95,10 @@ func (m Method[Req, Rep]) Call(ctx context.Context, e *Endpoint, to Peer, req Re
 	if to.ID == e.ID() {
 		reply, err = e.callSelf(ctx, to, m.Code, request)
 	} else {
-		reply, err = e.call(ctx, to, outgoing{code: m.Code, class: m.Class, share: callShare(m.Class, m.Urgent), replyBytes: m.ReplyBytes, habitual: m.Habitual, exact: m.Exact, parity: m.Class == Search && !m.Spared, request: request})
+		reply, err = e.call(ctx, to, outgoing{
+			code: m.Code, class: m.Class, share: callShare(m.Class, m.Urgent), replyBytes: m.ReplyBytes, stake: m.Stake, within: m.Within,
+			habitual: m.Habitual, exact: m.Exact, parity: m.Class == Search && !m.Spared, request: request,
+		})
 	}
 	if err != nil {
 		return none, err
@@ -114,6 +122,9 @@ func (m Method[Req, Rep]) Handle(e *Endpoint, f func(ctx context.Context, from P
 		}
 		if m.Sort != nil && x != nil && !e.admitsAs(x, m.Sort(from, &req)) {
 			return nil, ErrBusy
+		}
+		if m.Prompts && x != nil {
+			ctx = context.WithValue(ctx, promptingKey{}, prompting{e, x})
 		}
 		var rep any
 		var err error

@@ -76,6 +76,10 @@ func (e *Endpoint) nextBurst(c *call) burst {
 		c.addRequest(&b, now, silence)
 	}
 	c.planned, c.progress = b, false
+	if !c.within.spend(b.bytes()) {
+		c.timer.set(c.delay) // an answer may yet lift the limit
+		return burst{}
+	}
 	if e.outflow.Call(now, c.share, b.bytes(), c) {
 		return e.launch(c)
 	}
@@ -197,7 +201,9 @@ func (c *call) addRequest(b *burst, now time.Duration, silence bool) {
 	// Credit outlasts a lost reply, so a resend is padded only if the request itself may well
 	// be lost: once, and not if it went twice.
 	if shortfall > 0 && (!silence || c.rounds == 1 && c.creditWanted() <= maxDatagram) {
-		b.pad(c.creditWanted())
+		b.pad(max(c.creditWanted(), c.stake))
+	} else if c.stake > 0 {
+		b.pad(c.stake)
 	}
 	b.frames[len(b.frames)-1].flags |= flagLast
 }

@@ -84,7 +84,7 @@ func (e *Endpoint) receiveOtherVersion(p packet, from netip.AddrPort, size int) 
 // probeIfDeaf follows up an unanswered call when nobody else answers either. Peers ignore calls of another version.
 func (e *Endpoint) probeIfDeaf(c *call) {
 	e.mu.Lock()
-	deaf := c.rounds > 1 && e.now()-e.versions.answeredAt > probeEvery
+	deaf := c.rounds > 1 && c.within == nil && e.now()-e.versions.answeredAt > probeEvery
 	e.mu.Unlock()
 	if deaf {
 		e.probeVersion(c.to)

@@ -1,12 +1,17 @@
 package hostile
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -98,7 +103,47 @@ func ploys() []ploy {
 		inTurn("signers that are not its replicas", func(_ context.Context, a *agent, _ int, post *posting.Record) wire.Admission {
 			return a.forgeAdmission(post, wire.Admission{Slot: posting.Slot{Period: a.period()}, Checked: true})
 		}),
+		{"signers that resigned without having joined", func(ctx context.Context, a *agent, posts []*posting.Record) []wire.Admission {
+			keys, admissions := a.resignStrangers(ctx, shard.TermsOf(posts[0])[1].Shard), make([]wire.Admission, len(posts))
+			for i, post := range posts {
+				admission := &admissions[i]
+				admission.Slot, admission.Checked = posting.Slot{Period: a.period()}, true
+				for _, key := range keys {
+					admission.Signers = append(admission.Signers, transport.ID(key[ed25519.SeedSize:]))
+					admission.Signatures = append(admission.Signatures, ed25519.Sign(key, admission.Message(a.signer.Network, post)))
+				}
+			}
+			return admissions
+		}},
 	}
+}
+
+// resignStrangers makes a quorum of keys, at the gate if a few draws do it, and tells the replicas there and at a shard that they have resigned.
+func (a *agent) resignStrangers(ctx context.Context, at shard.Shard) (keys []ed25519.PrivateKey) {
+	const draws = 16
+	rules, gate := a.captive.Rules, a.gatePosition()
+	owner := func(key ed25519.PrivateKey) transport.Peer {
+		return transport.Peer{ID: transport.ID(key[ed25519.SeedSize:]), Addr: a.self.Addr}
+	}
+	for range draws {
+		key, err := network.NewKey(ctx, rand.NewChaCha8([32]byte(a.noise(32))), rules.Work)
+		if err != nil {
+			return nil
+		}
+		keys = append(keys, key)
+	}
+	slices.SortFunc(keys, func(x, y ed25519.PrivateKey) int {
+		return cmp.Compare(rules.Position(owner(x))-gate, rules.Position(owner(y))-gate)
+	})
+	var tell overlay.Tell
+	for _, key := range keys[:ring.Quorum] {
+		record := overlay.SignRecord(rules.ID(), key, owner(key), 1)
+		tell.Facts = append(tell.Facts, overlay.Fact{Record: record, Votes: []overlay.Vote{overlay.SignVote(rules.ID(), key, record)}, Evicted: true})
+	}
+	for _, replica := range slices.Concat(a.gateReplicas(ctx), a.replicasOf(ctx, at.Position())) {
+		_, _ = ask(ctx, a, overlay.TellMethod, replica, tell) // one that believes it is enough
+	}
+	return keys[:ring.Quorum]
 }
 
 func (a *agent) period() uint64 { return wire.PeriodAt(time.Now(), a.captive.Rules.Period) }
