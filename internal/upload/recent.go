@@ -7,8 +7,9 @@ const halfLife = 350 * ms
 
 // recent is the bytes that each sender and topic has lately had, in bounded room. Each is
 // counted in two rows and judged by the lesser, so that few answer for another's flood.
+// Every share has its own rows: one page of a stranger's would outweigh all of a sender's refusals.
 type recent struct {
-	rows   [2][256]uint32
+	rows   [2 * NumShares][256]uint32
 	halved time.Duration // in half lives
 }
 
@@ -27,8 +28,8 @@ func (r *recent) advance(now time.Duration) {
 
 func (r *recent) cells(share Share, key uint64) (a, b *uint32) {
 	const golden = 0x9e3779b97f4a7c15
-	hash := (key*NumShares + uint64(share)) * golden
-	return &r.rows[0][uint8(hash>>56)], &r.rows[1][uint8(hash>>48)]
+	hash := key * golden
+	return &r.rows[2*share][uint8(hash>>56)], &r.rows[2*share+1][uint8(hash>>48)]
 }
 
 func (r *recent) of(share Share, key uint64) int {
