@@ -18,6 +18,10 @@ const (
 	maxDepth    = 16
 	maxElements = 16384
 	maxPairs    = 4096
+	// One byte can stand for a large empty value. So lists and pointers may take only so much
+	// memory for each byte of a message, and so much more in all.
+	memoryPerByte = 32
+	spareMemory   = 16 << 10
 )
 
 // The major types of CBOR, as they stand in an item's first byte, and the simple values in use.
@@ -56,7 +60,7 @@ func Unmarshal(encoded []byte, into any) error {
 	if v.Kind() != reflect.Pointer || v.IsNil() {
 		return fmt.Errorf("codec: cannot decode into %T", into)
 	}
-	r := reader{in: encoded}
+	r := reader{in: encoded, memory: spareMemory + memoryPerByte*len(encoded)}
 	if r.value(planOf(v.Type().Elem()), v.Elem(), 0); len(r.in) > 0 {
 		r.fail("bytes after its end")
 	}

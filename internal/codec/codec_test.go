@@ -156,3 +156,20 @@ func BenchmarkRoundTrip(b *testing.B) {
 		}
 	})
 }
+
+func TestAMessageTakesMemoryInProportionToItsSize(t *testing.T) {
+	type large struct {
+		Bytes [700]byte `cbor:"1,keyasint,omitzero"`
+	}
+	for _, oneByte := range []string{"f6", "a0"} { // null, and a struct with no field set
+		list := must(hex.DecodeString("994000" + strings.Repeat(oneByte, maxElements)))
+		var values []large
+		if err := Unmarshal(list, &values); err == nil || len(values) > 0 {
+			t.Errorf("%d bytes of %s make %d large values: %v", len(list), oneByte, len(values), err)
+		}
+	}
+	var pointers []*large
+	if err := Unmarshal(must(hex.DecodeString("994000"+strings.Repeat("a0", maxElements))), &pointers); err == nil {
+		t.Error("a list of pointers to large values is accepted")
+	}
+}

@@ -16,6 +16,8 @@ import (
 type reader struct {
 	in  []byte
 	err error
+	// memory is the bytes that lists and pointers may still take.
+	memory int
 }
 
 func (r *reader) check(err error) {
@@ -77,6 +79,14 @@ func (r *reader) bounded(n uint64, most, depth int) int {
 	return int(n)
 }
 
+// affords pays for n values of the type that v holds or points to, before they are allocated.
+func (r *reader) affords(n int, v reflect.Value) bool {
+	if r.memory -= n * int(v.Type().Elem().Size()); r.memory < 0 {
+		r.fail("too much memory for its size")
+	}
+	return r.err == nil
+}
+
 // skip passes over one item, and returns it.
 func (r *reader) skip(depth int) []byte {
 	item, items := r.in, 0
@@ -132,8 +142,10 @@ func (r *reader) value(p *plan, v reflect.Value, depth int) {
 	case slice, array, tuple:
 		r.list(p, v, depth)
 	case pointer:
-		v.Set(reflect.New(v.Type().Elem()))
-		r.value(p.elem, v.Elem(), depth)
+		if r.affords(1, v) {
+			v.Set(reflect.New(v.Type().Elem()))
+			r.value(p.elem, v.Elem(), depth)
+		}
 	case numbered:
 		r.numbered(p.fields, v, depth)
 	case selfCBOR:
@@ -163,7 +175,7 @@ func (r *reader) integer(v reflect.Value) {
 func (r *reader) list(p *plan, v reflect.Value, depth int) {
 	n := r.bounded(r.expect(majorArray), maxElements, depth)
 	switch {
-	case p.shape == slice:
+	case p.shape == slice && r.affords(n, v):
 		v.Set(reflect.MakeSlice(v.Type(), n, n))
 	case p.shape == tuple && n != len(p.fields) || p.shape == array && n != v.Len():
 		r.fail("a list of the wrong length")
