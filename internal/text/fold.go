@@ -40,24 +40,42 @@ var foldedASCII = func() (folded [utf8.RuneSelf]byte) {
 func foldUnicode(s string) []byte {
 	f := folder{out: make([]byte, 0, len(s)), baseClass: space}
 	for i, r := range s {
-		if r < utf8.RuneSelf {
-			f.writeBase(rune(foldedASCII[r]), asciiClasses[r])
-			continue
-		}
-		switch c, known := lookUp(r); {
-		case !known:
-			// Newer tables may have rules for it, so the normaliser must not see it.
-			f.compose()
-			f.writeBase(r, c)
-			f.composed = len(f.out)
-		case c == invisible || isCommonHan(r) || keepsItsForm(r):
-			f.add(r, c)
-		default:
-			f.addDecomposed(r, c, norm.NFKD.PropertiesString(s[i:]).Decomposition())
-		}
+		f.next(r, s[i:])
 	}
 	f.compose()
 	return f.out
+}
+
+// foldedLengths returns, for each code point of s, how long the text up to and with it is once folded.
+func foldedLengths(s string) (lengths []int) {
+	f := folder{out: make([]byte, 0, len(s)), baseClass: space}
+	for i, r := range s {
+		f.next(r, s[i:])
+		f.compose()
+		// Nothing that follows can change what stands before a boundary.
+		f.composed += max(0, norm.NFC.LastBoundary(f.out[f.composed:]))
+		lengths = append(lengths, len(f.out))
+	}
+	return lengths
+}
+
+// next folds r, with which rest starts.
+func (f *folder) next(r rune, rest string) {
+	if r < utf8.RuneSelf {
+		f.writeBase(rune(foldedASCII[r]), asciiClasses[r])
+		return
+	}
+	switch c, known := lookUp(r); {
+	case !known:
+		// Newer tables may have rules for it, so the normaliser must not see it.
+		f.compose()
+		f.writeBase(r, c)
+		f.composed = len(f.out)
+	case c == invisible || isCommonHan(r) || keepsItsForm(r):
+		f.add(r, c)
+	default:
+		f.addDecomposed(r, c, norm.NFKD.PropertiesString(rest).Decomposition())
+	}
 }
 
 // keepsItsForm lists the characters that compatibility decomposition would harm:

@@ -12,11 +12,9 @@ func Hashtags(s string) iter.Seq2[int, int] {
 		if !strings.ContainsAny(s, "#＃﹟") {
 			return
 		}
-		folded, written := fold(nil, s), []rune(s)
+		folded, lengths := fold(nil, s), foldedLengths(s)
 		// place undoes folding for an offset. What folds to nothing, as an accent does, stays with the text before it.
-		place := func(offset int) int {
-			return sort.Search(len(written), func(i int) bool { return len(fold(nil, string(written[:i+1]))) > offset })
-		}
+		place := func(offset int) int { return sort.SearchInts(lengths, offset+1) }
 		for _, t := range scan(nil, folded) {
 			if t.isHashtag(folded) && !yield(place(t.tagStart), place(t.tagEnd)) {
 				return

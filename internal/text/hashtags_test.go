@@ -34,3 +34,32 @@ func TestHashtagsAreFoundAsTheyWereWritten(t *testing.T) {
 		}
 	}
 }
+
+// Each fold of the post allocates, so allocations count how often it is read.
+func TestAPostIsFoldedNoMoreOftenForMoreHashtags(t *testing.T) {
+	post := strings.Repeat("\ufdfa", 240) + strings.Repeat(" #a", 80)
+	found := 0
+	allocations := testing.AllocsPerRun(1, func() {
+		for range Hashtags(post) {
+			found++
+		}
+	})
+	oneFold := testing.AllocsPerRun(1, func() { fold(nil, post) })
+	if found == 0 || allocations > 4*oneFold {
+		t.Errorf("%d hashtags took %v allocations, and one fold %v", found, allocations, oneFold)
+	}
+}
+
+func FuzzFoldedLengths(f *testing.F) {
+	for _, seed := range []string{"Cafe\u0301 и\u0306 \u1112\u1161\u11ab\u11ab", "a\u200bb\ufdfa👩\u200d🚒", "कि\u093c\u094d か\u3099\U00011f00\u0301"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, s string) {
+		written := []rune(s)
+		for i, length := range foldedLengths(string(written)) {
+			if want := len(fold(nil, string(written[:i+1]))); length != want {
+				t.Fatalf("%q folds to %d bytes, not %d", string(written[:i+1]), want, length)
+			}
+		}
+	})
+}
