@@ -120,11 +120,11 @@ func feed(ctx context.Context, me murmur.Methods, follows, query string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	query += " from:me"
+	authors := "from:me"
 	for _, file := range followed {
-		query += " from:" + file.Name()
+		authors += " from:" + file.Name()
 	}
-	answer, err := me.Search(ctx, murmur.Request{Query: query})
+	answer, err := me.Search(ctx, murmur.Request{Query: "(" + authors + ") " + query})
 	if err != nil {
 		return err
 	}

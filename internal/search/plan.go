@@ -39,39 +39,26 @@ func (r *Reader) plan(ctx context.Context, search text.Search, me Me) (plan, err
 	}
 	var parts []finder
 	for _, a := range search {
-		var authors []posting.Key
-		for _, key := range a.Keys {
-			authors = append(authors, key)
-		}
-		r.acquaint(chosen, authors...)
-		for _, name := range a.Names {
-			authors = append(authors, bearers[name]...)
-		}
-		if a.Me {
-			key, err := me()
-			if err != nil {
-				return p, err
-			}
-			authors = append(authors, key)
-		}
-		slices.SortFunc(authors, func(a, b posting.Key) int { return posting.ID(a).Compare(posting.ID(b)) })
-		switch authors = slices.Compact(authors); {
+		authors, err := r.authorsOf(a, bearers, me)
+		switch {
+		case err != nil:
+			return p, err
 		case !a.HasAuthors():
 			parts = append(parts, r.oneQuery(shard.MatchQuery(a.Query), a.Query, r.Muted))
 		case len(authors) > 0:
 			parts = append(parts, r.among(a.Query, authors))
 		default:
-			parts = append(parts, unasked(a.Query))
+			parts = append(parts, unasked(a.Query, p.sure))
 		}
 	}
 	p.find = union(parts, whole)
 	return p, nil
 }
 
-// unasked stands for a query whose authors could not be found out.
-func unasked(query *text.Query) finder {
+// unasked stands for a query with no author to ask about: surely none fits it, or none could be found out.
+func unasked(query *text.Query, sure bool) finder {
 	return func(_ context.Context, q quest) finding {
-		f := finding{floor: q.low, shards: unreadSpellings(query)}
+		f := finding{floor: q.low, progressed: sure, finished: sure, shards: unreadSpellings(query)}
 		for _, term := range shard.MatchQuery(query).Terms() {
 			f.shards = append(f.shards, skipped(term))
 		}
@@ -90,7 +77,9 @@ func (p plan) run(ctx context.Context, q quest) finding {
 func (r *Reader) bearersOf(ctx context.Context, search text.Search, p *plan) (map[string][]posting.Key, error) {
 	var names []string
 	for _, a := range search {
-		names = append(names, a.Names...)
+		for _, authors := range a.Authors {
+			names = append(names, authors.Names...)
+		}
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)

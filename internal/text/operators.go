@@ -2,6 +2,7 @@ package text
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -17,6 +18,11 @@ type piece struct {
 func (p piece) is(operator string) bool { return !p.minus && !p.bracket && p.typed == operator }
 func (p piece) closes() bool            { return p.bracket && p.typed == ")" }
 
+func (p piece) namesAuthor() bool {
+	name, _ := p.filter()
+	return name == "from"
+}
+
 // filter returns the name and the value of a piece such as since:2025-03-14, folded.
 func (p piece) filter() (name, value string) {
 	if name, value, found := strings.Cut(string(fold(nil, p.typed)), ":"); found {
@@ -29,9 +35,15 @@ func (p piece) filter() (name, value string) {
 var lackedOperators = strings.Fields(`author conversation_id domain during filter geocode has hashtag in include is lang language list
 	max_id mentions min_faves min_likes min_replies min_retweets near order since_id site sort source tag to type url user within`)
 
+// wildcard is a word that ends in a star, unlike an emphasised *word*.
+var wildcard = regexp.MustCompile(`^[^"*]*[\pL\pM\pN]\*$`)
+
 func (p piece) check() error {
 	if name, value := p.filter(); value != "" && slices.Contains(lackedOperators, name) {
 		return fmt.Errorf("there is no %s: operator. There are from:, since:, until:, after: and before:, and quotes search for the text itself", name)
+	}
+	if wildcard.Match(fold(nil, p.typed)) {
+		return fmt.Errorf("there is no wildcard, as in %.80q. Join whole words with OR, or use quotes to search for the text itself", p.typed)
 	}
 	return nil
 }
@@ -42,20 +54,16 @@ func firstSign(s string) (sign string, size int) {
 	return string(fold(nil, s[:size])), size
 }
 
-// cutPieces splits a search. Parentheses group only in one that has an operator: elsewhere they are mere punctuation.
-func cutPieces(s string) []piece {
-	pieces := (&cutter{rest: s, groups: true}).all()
-	if slices.ContainsFunc(pieces, func(p piece) bool { return p.is("OR") || p.is("AND") || p.is("NOT") || p.bracket && p.minus }) {
-		return pieces
-	}
-	return (&cutter{rest: s}).all()
-}
+// cutPieces splits a search.
+func cutPieces(s string) []piece { return (&cutter{rest: s}).all() }
 
 type cutter struct {
-	rest   string
-	groups bool
-	depth  int
+	rest  string
+	depth int
 }
+
+// bracketedWord is the start of a word such as (s)he, whose parentheses are its own.
+var bracketedWord = regexp.MustCompile(`^\([\pL\pN]+\)[\pL\pN]`)
 
 func (c *cutter) all() (pieces []piece) {
 	for c.rest != "" {
@@ -63,7 +71,7 @@ func (c *cutter) all() (pieces []piece) {
 			continue
 		}
 		switch minus := c.take("-"); {
-		case c.groups && c.take("("):
+		case !bracketedWord.MatchString(c.rest) && c.take("("):
 			c.depth++
 			pieces = append(pieces, piece{typed: "(", minus: minus, bracket: true})
 		case c.depth > 0 && c.take(")"):
@@ -107,7 +115,7 @@ func (c *cutter) word() string {
 	own := 0
 	return c.until(func(before, sign string) bool {
 		switch {
-		case sign == "(" && c.groups && (before == "OR" || before == "AND" || before == "NOT"):
+		case sign == "(" && (before == "OR" || before == "AND" || before == "NOT"):
 			return true
 		case sign == "(":
 			own++
@@ -118,108 +126,4 @@ func (c *cutter) word() string {
 		}
 		return sign == " "
 	})
-}
-
-// A conjunction is pieces that must all hold, except that any one of the authors will do.
-type conjunction struct{ clauses, authors []string }
-
-// choice is conjunctions, of which one must hold.
-type choice []conjunction
-
-func (a choice) and(b choice) (both choice) {
-	for _, x := range a {
-		for _, y := range b {
-			both = both.or(choice{{slices.Concat(x.clauses, y.clauses), slices.Concat(x.authors, y.authors)}})
-		}
-	}
-	return both
-}
-
-// or keeps one more than MaxAlternatives, which shows that there are too many.
-func (a choice) or(b choice) choice {
-	for _, y := range b {
-		i := slices.IndexFunc(a, func(x conjunction) bool {
-			return slices.Equal(x.clauses, y.clauses) && (len(x.authors) == 0) == (len(y.authors) == 0)
-		})
-		if i >= 0 {
-			a[i].authors = slices.Concat(a[i].authors, y.authors)
-		} else if len(a) <= MaxAlternatives {
-			a = append(a, y)
-		}
-	}
-	return a
-}
-
-// A grouper reads this grammar. An operator that has nothing to join, as in "portland OR", is a word.
-//
-//	all = any { [AND] any }
-//	any = one { OR one }
-//	one = NOT one | ( all ) | piece
-//
-// Under an odd number of negations, each of AND and OR stands for the other.
-type grouper struct {
-	pieces []piece
-	// tooMany says that some part had more than MaxAlternatives, and so has lost some.
-	tooMany bool
-}
-
-func (g *grouper) more() bool { return len(g.pieces) > 0 && !g.pieces[0].closes() }
-
-func (g *grouper) operator(name string) bool {
-	joins := len(g.pieces) > 1 && g.pieces[0].is(name) && !g.pieces[1].closes()
-	if joins {
-		g.pieces = g.pieces[1:]
-	}
-	return joins
-}
-
-func (g *grouper) join(a, b choice, either bool) (joined choice) {
-	if either {
-		joined = a.or(b)
-	} else {
-		joined = a.and(b)
-	}
-	if len(joined) > MaxAlternatives {
-		g.tooMany, joined = true, joined[:1]
-	}
-	return joined
-}
-
-func (g *grouper) all(negated bool) choice {
-	if !g.more() {
-		return choice{{}}
-	}
-	c := g.any(negated)
-	for g.more() {
-		g.operator("AND")
-		c = g.join(c, g.any(negated), negated)
-	}
-	return c
-}
-
-func (g *grouper) any(negated bool) choice {
-	c := g.one(negated)
-	for g.operator("OR") {
-		c = g.join(c, g.one(negated), !negated)
-	}
-	return c
-}
-
-func (g *grouper) one(negated bool) choice {
-	if g.operator("NOT") {
-		return g.one(!negated)
-	}
-	p := g.pieces[0]
-	g.pieces, negated = g.pieces[1:], negated != p.minus
-	switch name, author := p.filter(); {
-	case p.bracket:
-		c := g.all(negated)
-		g.pieces = g.pieces[min(len(g.pieces), 1):] // a group that is not closed runs to the end
-		return c
-	case negated:
-		return choice{{clauses: []string{"-" + p.typed}}}
-	case name == "from":
-		return choice{{authors: []string{author}}}
-	}
-	return choice{{clauses: []string{p.typed}}}
 }

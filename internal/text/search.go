@@ -1,8 +1,6 @@
 package text
 
 import (
-	"bytes"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,15 +23,11 @@ const authorBytes = len(" from:") + 64
 // those is a Query, which is all that replicas and relays ever see.
 type Search []Alternative
 
-// An Alternative finds the posts that match its Query and, if it names any authors, are by one of them.
+// An Alternative finds the posts that match its Query and whose author is in each of its lists, if it has any.
 type Alternative struct {
 	// Query has no From. It has terms unless there are authors.
 	*Query
-	Keys [][32]byte
-	// Names are folded usernames.
-	Names []string
-	// Me stands for the identity that searches.
-	Me bool
+	Authors []Authors
 }
 
 // ParseSearch parses queries joined by OR, AND, NOT and parentheses, with any number of from:KEY,
@@ -45,17 +39,9 @@ func ParseSearch(s string) (Search, error) {
 	if !utf8.ValidString(s) {
 		return nil, errNotUTF8
 	}
-	pieces, size := cutPieces(s), len(s)
-	for _, p := range pieces {
-		if err := p.check(); err != nil {
-			return nil, err
-		}
-		if name, _ := p.filter(); name == "from" {
-			size -= len(p.typed) + len(" OR ")
-		}
-	}
-	if size > MaxQueryBytes {
-		return nil, tooLong(size)
+	pieces := cutPieces(s)
+	if err := checkPieces(pieces, len(s)); err != nil {
+		return nil, err
 	}
 	g := &grouper{pieces: pieces}
 	choices := g.all(false)
@@ -63,6 +49,7 @@ func ParseSearch(s string) (Search, error) {
 		return nil, fmt.Errorf("the query has too many ways to match: its ORs may come to at most %d", MaxAlternatives)
 	}
 	var search Search
+	var forms []string
 	keys, names := 0, 0
 	for _, c := range choices {
 		a, err := c.alternative()
@@ -71,50 +58,75 @@ func ParseSearch(s string) (Search, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		search, keys, names = append(search, a), keys+len(a.Keys), names+len(a.Names)
+		form := a.canonical()
+		if slices.Contains(forms, form) {
+			continue
+		}
+		search, forms = append(search, a), append(forms, form)
+		for _, authors := range a.Authors {
+			keys, names = keys+len(authors.Keys), names+len(authors.Names)
+		}
 	}
 	if keys > MaxAuthors || names > MaxAuthorNames {
-		return nil, fmt.Errorf("the query has too many authors: from: takes at most %d keys and %d usernames, counted in each alternative", MaxAuthors, MaxAuthorNames)
+		return nil, errTooManyAuthors
 	}
 	return search, nil
 }
 
-func (c conjunction) alternative() (a Alternative, err error) {
-	for _, author := range c.authors {
-		if err := a.addAuthor(author); err != nil {
-			return a, err
+// checkPieces bounds the work of grouping. Authors, and the ORs between them, do not count towards the size.
+func checkPieces(pieces []piece, size int) error {
+	authors := 0
+	for i, p := range pieces {
+		if err := p.check(); err != nil {
+			return err
+		}
+		if !p.namesAuthor() {
+			continue
+		}
+		authors++
+		size -= len(p.typed)
+		if i > 0 && !pieces[i-1].bracket {
+			size -= len(" ")
+		}
+		if i > 1 && pieces[i-1].is("OR") && pieces[i-2].namesAuthor() {
+			size -= len(" OR")
 		}
 	}
-	slices.SortFunc(a.Keys, func(x, y [32]byte) int { return bytes.Compare(x[:], y[:]) })
-	slices.Sort(a.Names)
-	a.Keys, a.Names = slices.Compact(a.Keys), slices.Compact(a.Names)
+	switch {
+	case authors > MaxAuthors+MaxAuthorNames+1: // and from:me
+		return errTooManyAuthors
+	case size > MaxQueryBytes:
+		return tooLong(size)
+	}
+	return nil
+}
 
+func (c conjunction) alternative() (a Alternative, err error) {
+	if a.Authors, err = parseAuthorLists(c.authors); err != nil {
+		return a, err
+	}
 	// The query is checked as it will be sent, which is with one author at a time.
 	var anyone *[32]byte
 	if a.HasAuthors() {
 		anyone = new([32]byte)
 	}
-	if a.Query, err = parseQuery(strings.Join(c.clauses, " "), anyone); err == nil {
-		a.From = nil
+	if a.Query, err = parseQuery(strings.Join(c.clauses, " "), anyone); err != nil {
+		return a, err
 	}
-	return a, err
-}
-
-func (a *Alternative) addAuthor(author string) error {
-	if key, err := hex.DecodeString(author); err == nil && len(key) == len([32]byte{}) {
-		a.Keys = append(a.Keys, [32]byte(key))
-	} else if author == "me" {
-		a.Me = true
-	} else if name, err := FoldUsername(author); err == nil {
-		a.Names = append(a.Names, name)
-	} else {
-		return fmt.Errorf("from: needs me, a @username or a key of 64 hex digits, not %.80q", author)
+	// Invisible characters can hide syntax, which replicas would then read otherwise than this peer.
+	sent, err := ParseQuery(a.String())
+	if err != nil {
+		return a, err
 	}
-	return nil
+	if sent.String() != a.String() || a.From != anyone {
+		return a, errors.New("the query cannot be read in one way only: take out any invisible or joining characters")
+	}
+	a.From = nil
+	return a, nil
 }
 
 // HasAuthors reports whether only some people's posts match.
-func (a Alternative) HasAuthors() bool { return a.Me || len(a.Keys)+len(a.Names) > 0 }
+func (a Alternative) HasAuthors() bool { return len(a.Authors) > 0 }
 
 // By returns the query for one author's posts.
 func (q *Query) By(author [32]byte) *Query {
@@ -130,21 +142,7 @@ func (q *Query) Excludes() bool { return len(q.excluded) > 0 }
 func (s Search) String() string {
 	alternatives := make([]string, len(s))
 	for i, a := range s {
-		query, keys := a.Query, a.Keys
-		if len(keys) > 0 {
-			query, keys = query.By(keys[0]), keys[1:]
-		}
-		parts := []string{query.String()}
-		for _, key := range keys {
-			parts = append(parts, "from:"+hex.EncodeToString(key[:]))
-		}
-		for _, name := range a.Names {
-			parts = append(parts, "from:@"+name)
-		}
-		if a.Me {
-			parts = append(parts, "from:me")
-		}
-		alternatives[i] = strings.TrimSpace(strings.Join(parts, " "))
+		alternatives[i] = a.canonical()
 	}
 	if len(s) == 1 {
 		return alternatives[0]
@@ -152,4 +150,18 @@ func (s Search) String() string {
 	return "(" + strings.Join(alternatives, ") OR (") + ")"
 }
 
-var errNotUTF8 = errors.New("the query is not valid UTF-8")
+func (a Alternative) canonical() string {
+	query, lists := a.Query, make([]string, len(a.Authors))
+	for i, authors := range a.Authors {
+		if len(a.Authors) == 1 && len(authors.Keys) > 0 {
+			query, authors.Keys = query.By(authors.Keys[0]), authors.Keys[1:]
+		}
+		lists[i] = authors.String()
+	}
+	return strings.TrimSpace(query.String() + " " + strings.Join(lists, " AND "))
+}
+
+var (
+	errNotUTF8        = errors.New("the query is not valid UTF-8")
+	errTooManyAuthors = fmt.Errorf("the query has too many authors: from: takes at most %d keys and %d usernames, counted in each alternative", MaxAuthors, MaxAuthorNames)
+)
