@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -38,8 +39,8 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	root.SetErr(stderr)
 	// Whatever fails before a command's own code has begun is a mistake in the command line.
 	began := false
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := cmd.ValidateFlagGroups()
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+		err := errors.Join(cmd.ValidateFlagGroups(), checkNames(cmd, args))
 		began = err == nil
 		return err
 	}
@@ -56,6 +57,20 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	}
 	report(cmd, err)
 	return exitCode(err)
+}
+
+// checkNames refuses an empty name, as from a variable that was never set. It would stand for
+// the default, and so act as another identity or on another network.
+func checkNames(cmd *cobra.Command, args []string) error {
+	for _, name := range []string{"as", "import", "dir", "api"} {
+		if flag := cmd.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+			return fmt.Errorf("--%s is empty", name)
+		}
+	}
+	if cmd.HasParent() && cmd.Parent().Name() == "identity" && slices.Contains(args, "") {
+		return errors.New("the identity's name is empty")
+	}
+	return nil
 }
 
 func rootCommand() *cobra.Command {

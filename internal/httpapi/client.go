@@ -29,20 +29,24 @@ const (
 // Client talks to a running peer. It is safe for concurrent use.
 type Client struct {
 	address, token string
+	transport      *http.Transport
 	http           *http.Client
+	// impostor is the error for an address at which something answers that cannot prove the token.
+	impostor error
 }
 
 var _ api.Peer = (*Client)(nil)
 
 // NewClient returns a client for the API at address, which is HOST:PORT. It makes no request.
 func NewClient(address, token string) *Client {
-	return &Client{address, token, &http.Client{
-		// No proxy and no redirects: the token goes to this address alone.
-		Transport: &http.Transport{
-			MaxIdleConnsPerHost:   idleConnections,
-			IdleConnTimeout:       idleTimeout / 2,
-			ResponseHeaderTimeout: replyTimeout,
-		},
+	// No proxy and no redirects: the token goes to this address alone.
+	transport := &http.Transport{
+		MaxIdleConnsPerHost:   idleConnections,
+		IdleConnTimeout:       idleTimeout / 2,
+		ResponseHeaderTimeout: replyTimeout,
+	}
+	return &Client{address: address, token: token, transport: transport, http: &http.Client{
+		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 }
@@ -102,7 +106,7 @@ func (c *Client) Receipt(ctx context.Context, id string) (api.Receipt, error) {
 
 // Delete implements api.Peer.
 func (c *Client) Delete(ctx context.Context, id, as string) (api.State, error) {
-	path := "/v1/posts/" + url.PathEscape(id) + "?as=" + url.QueryEscape(as)
+	path := "/v1/posts/" + url.PathEscape(id) + asQuery(as)
 	reply, err := Call[stateReply](ctx, c, http.MethodDelete, path, nil)
 	return reply.State, err
 }
@@ -122,6 +126,7 @@ func (c *Client) Search(ctx context.Context, request api.Request) (api.Answer[ap
 
 // People implements api.Peer.
 func (c *Client) People(ctx context.Context, request api.Request) (api.Answer[api.Profile], error) {
+	request.As = "" // it means nothing here, and the route refuses it
 	return Call[api.Answer[api.Profile]](ctx, c, http.MethodGet, "/v1/people?"+pageQuery(request), nil)
 }
 
@@ -200,6 +205,9 @@ func (c *Client) open(ctx context.Context, method, path string, body any) (io.Re
 func (c *Client) unreachable(ctx context.Context, cause error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
+	}
+	if errors.Is(cause, errNoProof) {
+		return c.impostor
 	}
 	// The cause can be tested for, but is left out of the message, which members read.
 	return api.Errorf(errors.Join(ErrUnreachable, cause), "%v at %s", ErrUnreachable, c.address)

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/murmur-search/murmur/internal/api"
 )
 
 // The one-line files in a peer's folder through which other programs find it.
@@ -20,11 +23,11 @@ const (
 	PeerAddressFile = "peer-address"
 )
 
-// Dial returns a client for the peer that runs on dir. It makes no request.
+// Dial returns a client for the peer that runs on dir, which talks to nothing else. It makes no request.
 func Dial(dir string) (*Client, error) {
 	address, err := ReadLine(dir, AddressFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: none is running on %s", ErrUnreachable, dir)
+		return nil, api.Errorf(errors.Join(ErrUnreachable, errNoAddress), "%v: none is running on %s", ErrUnreachable, dir)
 	}
 	if err != nil {
 		return nil, err
@@ -33,7 +36,28 @@ func Dial(dir string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewClient(address, token), nil
+	client := NewClient(address, token).demandProof(false)
+	client.impostor = fmt.Errorf("%w: what listens at %s is not the peer of %s, or is an older version that needs a restart", ErrUnreachable, address, dir)
+	return client, nil
+}
+
+// DialAt is Dial for a peer that is reached at another address than its own, as through a tunnel.
+func DialAt(dir, address string) (*Client, error) {
+	token, err := ReadLine(dir, TokenFile)
+	if err != nil {
+		return nil, err
+	}
+	client := NewClient(address, token).demandProof(true)
+	client.impostor = api.Errorf(ErrUnauthorized, "what listens at %s does not know the token in %s, or is an older version that needs a restart", address, dir)
+	return client, nil
+}
+
+var errNoAddress = errors.New("no address")
+
+// IsStopped tells whether err, from Dial or its client, shows that no peer runs. One that is only silent may be stalled.
+func IsStopped(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return errors.Is(err, errNoAddress) || ok && failure.Op == "dial" && !failure.Timeout()
 }
 
 // LoadToken returns the token in dir, and makes one if there is none.

@@ -62,10 +62,10 @@ func newHandler(config Config) *handler {
 	}
 	for _, routes := range []map[string]Route{h.peerRoutes(), config.Routes} {
 		for pattern, route := range routes {
-			h.mux.HandleFunc(pattern, h.asJSON(route))
+			h.mux.HandleFunc(pattern, h.asJSON(checked(route)))
 		}
 	}
-	h.mux.HandleFunc("GET /v1/search/live", h.follow)
+	h.mux.HandleFunc(liveRoute, h.follow)
 	h.mux.HandleFunc("GET /metrics", h.serveMetrics)
 	return h
 }
@@ -154,10 +154,11 @@ func (h *handler) asJSON(route Route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
 		status, body, err := route(r)
+		if err == nil {
+			err = writeJSON(w, status, body)
+		}
 		if err != nil {
 			status = h.fail(w, r, err)
-		} else {
-			writeJSON(w, status, body)
 		}
 		h.metrics.observe(r.Pattern, status, time.Since(began))
 	}
@@ -172,14 +173,20 @@ func (h *handler) fail(w http.ResponseWriter, r *http.Request, err error) int {
 	if body.Error.RetryAfter > 0 {
 		w.Header().Set("Retry-After", strconv.Itoa(body.Error.RetryAfter))
 	}
-	writeJSON(w, status, body)
+	_ = writeJSON(w, status, body) // strings and a number can always be encoded
 	return status
 }
 
-func writeJSON(w http.ResponseWriter, status int, body any) {
+// writeJSON sends nothing if body cannot be encoded.
+func writeJSON(w http.ResponseWriter, status int, body any) error {
+	data, err := json.Marshal(body)
+	if err != nil {
+		return err
+	}
 	w.Header().Set("Content-Type", "application/json")
 	// Either step fails only when the client has gone, and then there is no one to tell.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(body)
+	_, _ = w.Write(append(data, '\n'))
+	return nil
 }

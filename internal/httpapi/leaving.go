@@ -52,7 +52,7 @@ func (h *handler) removeProfile(r *http.Request) (int, any, error) {
 
 // RemoveProfile implements api.Peer.
 func (c *Client) RemoveProfile(ctx context.Context, as string) (api.ProfileReceipt, error) {
-	return Call[api.ProfileReceipt](ctx, c, http.MethodDelete, "/v1/profile?as="+url.QueryEscape(as), nil)
+	return Call[api.ProfileReceipt](ctx, c, http.MethodDelete, "/v1/profile"+asQuery(as), nil)
 }
 
 func (h *handler) removeIdentity(r *http.Request) (int, any, error) {

@@ -25,7 +25,7 @@ const eventError = "error"
 
 func (h *handler) follow(w http.ResponseWriter, r *http.Request) {
 	request, err := readPageRequest(r)
-	if err != nil {
+	if err = cmp.Or(err, checkInputs(r)); err != nil {
 		h.fail(w, r, err)
 		return
 	}
@@ -81,7 +81,8 @@ func (c *Client) Follow(ctx context.Context, query string) iter.Seq2[api.Post, e
 // Watch implements api.Peer. If the peer goes away, the last thing yielded is an ErrUnreachable.
 func (c *Client) Watch(ctx context.Context, request api.Request) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
-		stream, err := c.open(ctx, http.MethodGet, "/v1/search/live?"+pageQuery(request), nil)
+		query := pageQuery(api.Request{Query: request.Query, As: request.As})
+		stream, err := c.open(ctx, http.MethodGet, "/v1/search/live?"+query, nil)
 		if err == nil {
 			defer stream.Close()
 			goesOn := func(event api.Event, err error) bool {

@@ -24,12 +24,12 @@ var errNotUTF8 = api.Errorf(api.ErrInvalid, "the text is not valid UTF-8")
 // cannot publish under the wrong identity.
 func ReadBody[Body any](r *http.Request) (Body, error) {
 	var body Body
-	data, err := io.ReadAll(io.LimitReader(r.Body, maxBodyBytes+1))
+	data, err := readBytes(r)
 	switch {
 	case err != nil:
-		return body, api.Errorf(api.ErrInvalid, "cannot read the body: %w", err)
-	case len(data) > maxBodyBytes:
-		return body, api.Errorf(errTooLarge, "the body is larger than %d bytes", maxBodyBytes)
+		return body, err
+	case hasEmptyName(data):
+		return body, errEmptyName
 	case !utf8.Valid(data) || hasLoneSurrogate(data):
 		// encoding/json would put U+FFFD there, and the author would sign what they never wrote.
 		return body, errNotUTF8
@@ -43,6 +43,17 @@ func ReadBody[Body any](r *http.Request) (Body, error) {
 		return body, api.Errorf(api.ErrInvalid, "the body goes on after its JSON object")
 	}
 	return body, nil
+}
+
+func readBytes(r *http.Request) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(r.Body, maxBodyBytes+1))
+	switch {
+	case err != nil:
+		return nil, api.Errorf(api.ErrInvalid, "cannot read the body: %w", err)
+	case len(data) > maxBodyBytes:
+		return nil, api.Errorf(errTooLarge, "the body is larger than %d bytes", maxBodyBytes)
+	}
+	return data, nil
 }
 
 func explainJSON(err error) error {

@@ -57,7 +57,7 @@ func Listen(dir, address string, config Config) (*Server, error) {
 	h.streams, s.stopStreams = context.WithCancel(context.Background())
 	s.handler.Store(h)
 	s.http = &http.Server{
-		Handler:     http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.handler.Load().ServeHTTP(w, r) }),
+		Handler:     http.HandlerFunc(s.serve),
 		ReadTimeout: readTimeout,
 		IdleTimeout: idleTimeout,
 		ErrorLog:    slog.NewLogLogger(h.Log.Handler(), slog.LevelWarn),
@@ -69,6 +69,11 @@ func Listen(dir, address string, config Config) (*Server, error) {
 		s.err = s.http.Serve(quietio.Listener(listener))
 	}()
 	return s, nil
+}
+
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
+	s.answerChallenge(w, r)
+	s.handler.Load().ServeHTTP(w, r)
 }
 
 // SetPeer serves the API of a peer that has joined since the server started without one.

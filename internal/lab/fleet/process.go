@@ -54,7 +54,10 @@ func (d *process) start(ctx context.Context, join []netip.AddrPort) (Client, err
 			return nil, fmt.Errorf("it did not start; see %s", d.logPath())
 		default:
 		}
-		if d.client, err = httpapi.Dial(d.dir); err == nil {
+		// Not httpapi.Dial, whose proof an earlier release cannot give: the lab also measures those.
+		address, _ := httpapi.ReadLine(d.dir, httpapi.AddressFile)
+		if token, _ := httpapi.ReadLine(d.dir, httpapi.TokenFile); address != "" && token != "" {
+			d.client = httpapi.NewClient(address, token)
 			return d.client, nil
 		}
 	}

@@ -1,0 +1,115 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+const liveRoute = "GET /v1/search/live"
+
+// inputs is what a route takes besides its path.
+type inputs struct {
+	parameters []string
+	body       bool
+}
+
+// routeInputs leaves out the routes that take nothing.
+var routeInputs = map[string]inputs{
+	"GET /v1/search":          {parameters: []string{"q", "limit", "cursor", "as"}},
+	liveRoute:                 {parameters: []string{"q", "as"}},
+	"GET /v1/people":          {parameters: []string{"q", "limit", "cursor"}},
+	"DELETE /v1/posts/{id}":   {parameters: []string{"as"}},
+	"DELETE /v1/profile":      {parameters: []string{"as"}},
+	"POST /v1/identities":     {body: true},
+	"POST /v1/posts":          {body: true},
+	"PUT /v1/profile":         {body: true},
+	"PATCH /v1/profile":       {body: true},
+	"POST /v1/purges":         {body: true},
+	"POST /v1/writes/prepare": {body: true},
+	"POST /v1/writes":         {body: true},
+}
+
+// An empty name mostly comes from a variable that was never set, and must not stand for the default identity.
+var errEmptyName = api.Errorf(api.ErrInvalid, "as is empty: name an identity, or leave it out for %q", api.DefaultIdentity)
+
+func checked(route Route) Route {
+	return func(r *http.Request) (int, any, error) {
+		if err := checkInputs(r); err != nil {
+			return 0, nil, err
+		}
+		return route(r)
+	}
+}
+
+// checkInputs refuses what the route would ignore, so that a misplaced "as" cannot write as the default identity.
+func checkInputs(r *http.Request) error {
+	takes := routeInputs[r.Pattern]
+	values, err := readQuery(r)
+	if err != nil {
+		return err
+	}
+	if err := takes.checkParameters(values); err != nil {
+		return err
+	}
+	if r.Method == http.MethodDelete && values.Has("as") && values.Get("as") == "" {
+		return errEmptyName
+	}
+	if takes.body {
+		return nil
+	}
+	return checkNoBody(r)
+}
+
+func (in inputs) checkParameters(values url.Values) error {
+	for name, given := range values {
+		switch {
+		case !slices.Contains(in.parameters, name):
+			return api.Errorf(api.ErrInvalid, "this route takes no parameter %.40q; it takes %s", name, in)
+		case len(given) > 1:
+			return api.Errorf(api.ErrInvalid, "the parameter %s is given more than once", name)
+		}
+	}
+	return nil
+}
+
+func (in inputs) String() string {
+	switch {
+	case in.body:
+		return "its fields in a JSON body"
+	case in.parameters == nil:
+		return "only its path"
+	}
+	return strings.Join(in.parameters, ", ") + " in the query string"
+}
+
+// checkNoBody lets an empty object pass, which some clients send with every request.
+func checkNoBody(r *http.Request) error {
+	data, err := readBytes(r)
+	if err != nil {
+		return err
+	}
+	var fields map[string]any
+	if len(data) > 0 && (json.Unmarshal(data, &fields) != nil || len(fields) > 0) {
+		return api.Errorf(api.ErrInvalid, "this route takes no body; it takes %s", routeInputs[r.Pattern])
+	}
+	return nil
+}
+
+// hasEmptyName tells `"as": ""` from no "as" at all, which a body's own type cannot.
+func hasEmptyName(body []byte) bool {
+	var named struct{ As *string }
+	return json.Unmarshal(body, &named) == nil && named.As != nil && *named.As == ""
+}
+
+// asQuery is the query string that names an identity, or none for the default one.
+func asQuery(as string) string {
+	if as == "" {
+		return ""
+	}
+	return "?as=" + url.QueryEscape(as)
+}

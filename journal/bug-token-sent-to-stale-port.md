@@ -1,0 +1,22 @@
+# After a crash, commands gave the token to whatever had the old port
+
+Found by an independent, model-run test of earlier tests' leads.
+
+**How it showed.** A peer was killed, and another program took its port. The next command sent it the token, and `identity import` a secret key.
+
+**Cause.** A command found out whether the peer ran by sending the token to the address in the folder.
+
+**Fix.** On each new connection the client sends a random challenge, and goes on only if the reply has its HMAC under the token. The HMAC covers the peer's own
+address, or the other program could fetch the proof from the true peer once that is back on another port.
+
+| Rejected | Why |
+|---|---|
+| A lock that the peer holds while its address is true | It is checked at one moment, and an import or a live search reconnects for hours. Several local networks share one folder, so it would also take a lock for each port. |
+| A new token at each start | It does not stop the secret from being sent, and it breaks every copy of the token, such as the one for Prometheus. |
+
+**Cost.** One more round trip on loopback for each connection. The commands cannot use a peer of an earlier release until it is restarted.
+
+**Left.** `curl`, an open page, and `--api` with `$MURMUR_TOKEN` send the token as they are told. A program that has the page's port can also serve a page of its own,
+which reads the tab's storage at the next reload, so no proof would protect a tab. A token that has already leaked has to be changed by hand.
+
+**Test.** `TestTheTokenGoesOnlyToThePeerThatWroteIt`.
