@@ -91,12 +91,11 @@ func (r *Reader) oneAuthor(query *text.Query) finder {
 	return func(ctx context.Context, q quest) finding {
 		matcher, home := shard.MatchQuery(query), shard.From(*query.From, shard.Posts)
 		f, covered := finding{floor: q.low, progressed: true, finished: true}, (*coverage)(nil)
-		if sent := byAnyone(query); r.poolFor(sent, query, q) != nil && !r.Muted(*query.From) {
-			another := func(author posting.Key) bool { return author != *query.From }
-			q.held = slices.DeleteFunc(slices.Clone(q.held), func(held *posting.Record) bool { return another(held.Author) })
+		if sent := byAnyone(query); r.poolFor(home.Shard, sent, query, q) != nil && !r.Muted(*query.From) {
+			q.held = slices.DeleteFunc(slices.Clone(q.held), func(held *posting.Record) bool { return held.Author != *query.From })
 			p, c := r.scanAuthor(ctx, home.Shard.Home, func() *scan {
-				s := r.scanFor(home.Shard, r.poolFor(sent, query, q), q)
-				s.pool.hidden, s.crowded = another, true
+				s := r.scanFor(home.Shard, r.poolFor(home.Shard, sent, query, q), q)
+				s.crowded = true
 				return s
 			})
 			f, covered = findingOf(p, c, q), &c

@@ -58,7 +58,7 @@ func (r *Reader) Commissioned(ctx context.Context, order Commission) Report {
 	ctx, cancel := context.WithTimeout(ctx, Deadline)
 	defer cancel()
 	s := &scan{
-		Reader: r, home: order.Home, pool: r.newPool(matcher, order.Low, order.High), want: order.Want, slack: order.Slack, ration: order.Ration,
+		Reader: r, home: order.Home, pool: r.newPool(order.Home, matcher, order.Low, order.High), want: order.Want, slack: order.Slack, ration: order.Ration,
 		relaying: true, forwarding: order.ForOne, given: recommended(r.Endpoint.ID(), wire.AsRelay, order.Parents), lone: order.Lone, lanes: order.Lanes, lively: order.Lively,
 	}
 	if order.Advised {

@@ -50,8 +50,9 @@ func (r *Reader) PostsBy(ctx context.Context, author posting.Key, high posting.I
 	ctx, cancel := r.inTime(ctx, Deadline)
 	defer cancel()
 	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
+	home := shard.Author(author, shard.Posts)
 	s := &scan{
-		Reader: r, home: shard.Author(author, shard.Posts), pool: r.newPool(everything, posting.ID{}, high),
+		Reader: r, home: home, pool: r.newPool(home, everything, posting.ID{}, high),
 		want: api.MaxLimit, slack: PageSlack, giveUp: r.stuckAt(time.Now()),
 	}
 	covered := s.run(ctx)
@@ -64,8 +65,9 @@ func (r *Reader) DeletedAt(ctx context.Context, author posting.Key, order uint64
 	ctx, cancel := r.inTime(ctx, Deadline)
 	defer cancel()
 	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
+	home := shard.Author(author, shard.Posts)
 	s := &scan{
-		Reader: r, home: shard.Author(author, shard.Posts), pool: r.newPool(everything, posting.FirstAt(order), posting.LastAt(order)),
+		Reader: r, home: home, pool: r.newPool(home, everything, posting.FirstAt(order), posting.LastAt(order)),
 		want: api.MaxLimit, proofs: true, giveUp: r.stuckAt(time.Now()),
 	}
 	covered := s.run(ctx)

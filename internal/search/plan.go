@@ -120,7 +120,7 @@ func (r *Reader) bearersOf(ctx context.Context, search text.Search, p *plan) (ma
 func (r *Reader) findBearers(ctx context.Context, name string) finding {
 	term, q := shard.Username(name), quest{high: shard.Top(), want: api.MaxLimit + 1}
 	matcher, _ := shard.Filter{Mode: shard.Named, Text: name}.Compile() // this mode always compiles
-	p := r.newPool(matcher, q.low, q.high)
+	p := r.newPool(term.Shard, matcher, q.low, q.high)
 	p.upgrade = r.newestSeen
 	s := r.scanFor(term.Shard, p, q)
 	s.relays, s.routes, s.giveUp = true, r.routeFor(ctx, term.Shard, matcher.Filter), r.stuckAt(time.Now())

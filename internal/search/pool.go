@@ -15,6 +15,7 @@ var errNoMatch = errors.New("a page holds a record that does not match")
 // pool is the verified records that one search has been sent, each in its newest version.
 type pool struct {
 	verifier  *posting.Verifier
+	home      shard.Shard
 	matcher   *shard.Matcher
 	low, high posting.ID
 	// hidden and upgrade are optional. upgrade returns a newer version that this peer has seen before.
@@ -25,6 +26,8 @@ type pool struct {
 	// known holds what need not be verified again, whether or not a page of this search has listed it.
 	known  map[wire.Ref]*posting.Record
 	newest map[posting.ID]version
+	// strays are valid records that the term's shards cannot hold.
+	strays map[wire.Ref]bool
 	// horizon is the nearest of those of its pages of people, and ranks are what rankOf has worked out.
 	horizon shard.Rank
 	ranks   map[*posting.Record]shard.Rank
@@ -36,16 +39,17 @@ type version struct {
 	matches, result bool
 }
 
-func (r *Reader) newPool(matcher *shard.Matcher, low, high posting.ID) *pool {
+func (r *Reader) newPool(home shard.Shard, matcher *shard.Matcher, low, high posting.ID) *pool {
 	return &pool{
-		verifier: r.Verifier, matcher: matcher, low: low, high: high,
-		known: map[wire.Ref]*posting.Record{}, newest: map[posting.ID]version{},
+		verifier: r.Verifier, home: home, matcher: matcher, low: low, high: high,
+		known: map[wire.Ref]*posting.Record{}, newest: map[posting.ID]version{}, strays: map[wire.Ref]bool{},
 	}
 }
 
 func refOf(r *posting.Record) wire.Ref { return wire.RefOf(r.ID, r.Sum) }
 
-// take verifies a page's records and adds them. Any bad one condemns the page. Those outside the
+// take is the only way in for what other peers send. It verifies a page's records and adds those that
+// the term's shards can hold. Any bad one condemns the page. Those outside the
 // range that was asked for, or not among the only IDs that were, are left, since the other pages do not say what supersedes them.
 func (p *pool) take(page *wire.Page, low, high posting.ID, only ...posting.ID) error {
 	add := func(r *posting.Record) {
@@ -70,6 +74,11 @@ func (p *pool) take(page *wire.Page, low, high posting.ID, only ...posting.ID) e
 		}
 		if err := p.verifier.Verify(record); err != nil {
 			return err
+		}
+		// A stray is no proof of a lie: an author can put one in a child shard, by naming its position as a home.
+		if entry := (shard.Entry{Shard: p.home, Record: record}); entry.Check() != nil {
+			p.strays[refOf(record)] = true
+			continue
 		}
 		p.known[refOf(record)] = record
 		add(record)
@@ -112,6 +121,9 @@ func (p *pool) reachOf(page *wire.Page, dueUpTo uint64) reach {
 	for _, ref := range page.Refs {
 		if known := p.known[ref]; known != nil {
 			above = lower(above, known.ID)
+			continue
+		}
+		if p.strays[ref] {
 			continue
 		}
 		if r.resolved = false; ref.Order() <= dueUpTo {

@@ -32,7 +32,7 @@ func must[T any](v T, err error) T {
 
 func stormPool(high posting.ID) *pool {
 	verifier := &posting.Verifier{Now: func() time.Time { return noon }, Signature: network.Verify}
-	return (&Reader{Config: Config{Verifier: verifier}}).newPool(must(stormFilter.Compile()), posting.ID{}, high)
+	return (&Reader{Config: Config{Verifier: verifier}}).newPool(shard.Word("storm").Shard, must(stormFilter.Compile()), posting.ID{}, high)
 }
 
 func idsOf(records []*posting.Record) (ids []posting.ID) {

@@ -86,7 +86,7 @@ func (r *Reader) anyTerm(matcher *shard.Matcher, query *text.Query, hidden func(
 	return func(ctx context.Context, q quest) finding {
 		contenders := make([]*contender, len(matcher.Terms()))
 		for i, term := range matcher.Terms() {
-			contenders[i] = &contender{Term: term, needed: func() {}, pool: r.poolFor(matcher, query, q)}
+			contenders[i] = &contender{Term: term, needed: func() {}, pool: r.poolFor(term.Shard, matcher, query, q)}
 		}
 		f := finding{floor: q.low, progressed: true, finished: true}
 		var best *contender
@@ -110,12 +110,12 @@ func (r *Reader) anyTerm(matcher *shard.Matcher, query *text.Query, hidden func(
 }
 
 // poolFor returns an empty pool for the part of a quest that a query's dates leave, or nil if they leave none.
-func (r *Reader) poolFor(matcher *shard.Matcher, query *text.Query, q quest) *pool {
+func (r *Reader) poolFor(home shard.Shard, matcher *shard.Matcher, query *text.Query, q quest) *pool {
 	low, high, possible := boundsOf(query, q.high)
 	if low = higher(low, q.low); !possible || low.Compare(high) > 0 {
 		return nil
 	}
-	return r.newPool(matcher, low, high)
+	return r.newPool(home, matcher, low, high)
 }
 
 // scanFor returns a scan of one term for a quest.

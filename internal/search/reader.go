@@ -77,7 +77,7 @@ func (r *Reader) find(ctx context.Context, home shard.Shard, id posting.ID) (*po
 	ctx, cancel := r.inTime(ctx, Deadline)
 	defer cancel()
 	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
-	s := &scan{Reader: r, home: home, pool: r.newPool(everything, id, id), want: 1, proofs: true, giveUp: r.stuckAt(time.Now())}
+	s := &scan{Reader: r, home: home, pool: r.newPool(home, everything, id, id), want: 1, proofs: true, giveUp: r.stuckAt(time.Now())}
 	covered := s.run(ctx)
 	return s.pool.version(id), covered
 }

@@ -22,7 +22,11 @@ func (r *Reader) Seen(key posting.Key) (seen *posting.Record) {
 }
 
 func seenIn(tx store.Reader, key posting.Key) *posting.Record {
-	seen, _ := posting.Parse(tx.Get(store.Profiles, key[:])) // nil if there is none
+	seen, err := posting.Parse(tx.Get(store.Profiles, key[:]))
+	// Earlier releases could be led to store other kinds of record here.
+	if err != nil || seen.Kind != posting.Profile {
+		return nil
+	}
 	return seen
 }
 

@@ -42,7 +42,7 @@ func (r *Reader) readStretch(ctx context.Context, list shard.List, from bookmark
 	var horizon shard.Rank
 	// A stretch that was begun must be ranked to its end, which may take several shards.
 	for high := from.high; ; high, _ = s.floor.Previous() {
-		pool := r.newPool(matcher, from.low, high)
+		pool := r.newPool(list.Shard, matcher, from.low, high)
 		pool.upgrade = r.newestSeen
 		doubtful := s.doubtful
 		s.coverage = r.scanPeople(ctx, list.Shard, pool, min(want, maxStretch), from == listStart)

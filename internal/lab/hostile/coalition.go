@@ -30,7 +30,7 @@ const (
 // behaviours are the storm's six kinds of hostile peer, in the order in which they are dealt out.
 func behaviours() []behaviour {
 	return []behaviour{
-		{"forge", slices.Concat(forgePages(forgeries()...), poisonRepair(forgeries()...), forgeRulings())},
+		{"forge", slices.Concat(forgePages(forgeries()...), misplaceRecords(), poisonRepair(forgeries()...), forgeRulings())},
 		{"withhold", slices.Concat(withholdPages(concealments()...), dropWrites(), falseSummaries())},
 		{"resurrect", resurrect()},
 		{"mislead", slices.Concat(lieAboutRoutes(routeLies()...), lieAboutSets(), lieAboutStatus(), voteAgainstLive(), inventHandovers(inventions()...))},

@@ -1,0 +1,29 @@
+package hostile
+
+import (
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// misplaceRecords adds to every page records that pass verification and the read's filter, but belong in other shards.
+// Those are its own post, and the cards and profiles of itself, of some victims and of the page's first author.
+func misplaceRecords(victims ...posting.Key) []trick {
+	return onPages(func(a *agent, read *wire.Read, page *wire.Page) {
+		keys := append([]posting.Key{a.signer.Key()}, victims...)
+		if len(page.Records) > 0 {
+			keys = append(keys, posting.AuthorOf(page.Records[0]))
+		}
+		for _, key := range keys {
+			page.Records = append(page.Records, (&posting.Record{Author: key}).Card().Raw)
+			if profile := a.held(shard.Author(key, shard.People), posting.ID(key)); profile != nil && read.Shard.Content() == shard.Posts {
+				page.Records = append(page.Records, profile.Raw)
+			}
+		}
+		if read.Filter.Mode == shard.Everything {
+			page.Records = append(page.Records, a.post(time.Now().Add(-time.Second), "misplaced").Raw)
+		}
+	})
+}
