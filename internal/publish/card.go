@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
@@ -19,4 +20,25 @@ func (p *Publisher) OweCard(w store.Writer, card *posting.Record, rank int) erro
 func (j *job) deliverCard(card *posting.Record) error {
 	none := wire.Pass{Slot: posting.Slot{Period: wire.PeriodAt(j.Verifier.Now(), j.Rules.Period), Number: wire.FreeSlot}}
 	return j.deliverAll([]*delivery{{term: shard.CardOf(card.ID.Author())}}, card, newTicket(none))
+}
+
+// cardsKept is the number of authors whose cards a publisher remembers having saved.
+const cardsKept = 4096
+
+// withCard delivers a post, and beside it its author's card unless that is known to be saved. A reader who finds
+// no card says that the post does not exist, so the post is not saved until the card is.
+func (j *job) withCard(post *posting.Record, deliver func() error) error {
+	if _, saved := j.carded.Get(post.Author); saved {
+		return deliver()
+	}
+	outcome := make(chan error, 1)
+	go func() {
+		err := j.deliverCard(post.Card())
+		if err == nil {
+			j.carded.Add(post.Author, struct{}{})
+		}
+		outcome <- err
+	}()
+	err := deliver()
+	return cmp.Or(err, <-outcome)
 }

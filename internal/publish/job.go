@@ -167,7 +167,7 @@ func (j *job) attempt() error {
 	case j.Pause > 0:
 		return j.deliverAll(j.plan(record), record, t)
 	case record.Kind == posting.Post:
-		return j.deliverPost(record, t)
+		return j.withCard(record, func() error { return j.deliverPost(record, t) })
 	case ruled.lacksPost(record):
 		return j.deliverAheadOfPost(record, t, ruled.recalled)
 	}

@@ -58,6 +58,8 @@ type Publisher struct {
 	// paying is the line for the upload budget.
 	paying   *line
 	yielding *rate.Limiter
+	// carded are the authors whose cards this peer has saved.
+	carded *lru.Cache[posting.Key, struct{}]
 	// turns maps the names that are held to channels that close when they are let go.
 	turns sync.Map
 	// found are the members' own posts that have lately been shown or cancelled.
@@ -78,6 +80,7 @@ func Start(cfg Config) *Publisher {
 	p := &Publisher{Config: cfg, jobs: map[string]*job{}, halted: map[posting.ID]int{}}
 	p.rounds, p.retries, p.news = newLine(maxRounds), newLine(maxRetries), newLine(maxNews)
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
+	p.carded, _ = lru.New[posting.Key, struct{}](cardsKept) // fails only for a size below 1
 	p.paying, p.yielding = newLine(1), rate.NewLimiter(yieldRounds, usualRounds)
 	p.found, _ = lru.New[posting.ID, []byte](foundKept) // fails only for a size below 1
 	p.ctx, p.cancel = context.WithCancel(context.Background())
