@@ -93,3 +93,17 @@ func TestTheTimeIsRightAtOnceAfterASuspend(t *testing.T) {
 		})
 	}
 }
+
+func TestRunningLeavesOutSuspendsAndStops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDevice(0)
+		start := d.Running()
+		time.Sleep(10 * time.Second)
+		if d.off = 40 * time.Hour; d.Running()-start != 10*time.Second || d.Jumped() != d.off {
+			t.Errorf("after 10 s and a suspend, it has run for %v and jumped by %v", d.Running()-start, d.Jumped())
+		}
+		if time.Sleep(40 * time.Hour); d.Running()-start > 2*time.Minute {
+			t.Errorf("a process that was stopped has run for %v", d.Running()-start)
+		}
+	})
+}

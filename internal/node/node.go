@@ -223,6 +223,10 @@ func (n *Node) Rules() network.Rules { return n.rules }
 // Client gives the peer's endpoint and overlay, for tools that measure it or act in its name.
 func (n *Node) Client() *quorum.Client { return &n.client }
 
+// Skip makes the peer take d as time for which it has run, so that a test need not sit through a day.
+// The test moves Config.Wall on by as much.
+func (n *Node) Skip(d time.Duration) { n.clock.Skip(d) }
+
 // Stats returns the transport's counters.
 func (n *Node) Stats() transport.Stats { return n.client.Endpoint.Stats() }
 

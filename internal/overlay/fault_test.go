@@ -221,10 +221,7 @@ func TestSurvivorsStartOverAfterADay(t *testing.T) {
 		}
 		rest := w.peers[:2]
 		time.Sleep(time.Minute)
-		for _, p := range rest {
-			p.clock.Elapsed()
-			p.skew.Store(int64(standing.LostAfter - 2*time.Minute)) // as after a suspend
-		}
+		skip(rest, standing.LostAfter-2*time.Minute)
 		w.hold("they wait out the day", time.Minute, func() error { return stand(rest, standing.CutOff) })
 		w.await("a new start", 3*time.Minute, func() error { return errors.Join(stand(rest, standing.Whole), agreeFully(rest)) })
 	})

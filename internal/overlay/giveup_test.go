@@ -23,11 +23,12 @@ func splitThenGrow(w *world) (old, newcomers []*peer) {
 	return old, newcomers
 }
 
-// skip moves the peers' wall clocks on, as a suspend does.
+// skip passes time for which the peers are running.
 func skip(peers []*peer, d time.Duration) {
 	for _, p := range peers {
 		p.clock.Elapsed()
 		p.skew.Add(int64(d))
+		p.clock.Skip(d)
 	}
 }
 

@@ -31,9 +31,8 @@ func (r *runner) anyReports(code string) bool {
 	})
 }
 
-// skipDay suspends every peer for a day, as a device sees it: the wall clock moves
-// on and the timers do not. On the run's clock it takes one period of the rate,
-// which accounts for the allowance that authors wake up to.
+// skipDay has every peer run for a day in which no packet arrives and no timer fires. On the
+// run's clock it takes one period of the rate, which accounts for the allowance that authors then have.
 func (r *runner) skipDay() {
 	r.Progress.enter("skipping a day", 0)
 	survivors := r.fleet.Select(func(p *fleet.Peer) bool { return !p.Gone() })
@@ -44,6 +43,6 @@ func (r *runner) skipDay() {
 	r.recordFault("a day passes", r.now(), end, "most peers are lost for good", survivors...)
 	r.until(end)
 	for _, p := range survivors {
-		p.ShiftClock(dayAndABit)
+		p.Skip(dayAndABit)
 	}
 }
