@@ -44,6 +44,8 @@ type History struct {
 	BrokenUntil int64 `cbor:"-"`
 	// SureAt is, in doubt or after a break, the Unix time at which no set was unknown yet.
 	SureAt int64 `cbor:"-"`
+	// Waited holds each mark beyond its date, until replicas have been running for a day of it.
+	Waited Waits `cbor:"-"`
 }
 
 // Partial reports whether saved writes may be lacking in spite of a lease.
@@ -122,6 +124,14 @@ func (s State) Restarted(since time.Duration) State {
 	return s
 }
 
+// Jumped keeps the waits that were running at a time from ending sooner because the lease clock has since jumped.
+func (s State) Jumped(after, by time.Duration) State {
+	if after < s.Since+Term {
+		s.Since += by
+	}
+	return s
+}
+
 // Renew advances the state as far as the reports allow, and says whether they sufficed. stuck is how
 // long they have not. A peer with a whole history joins others' doubt only when out of Patience.
 func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (State, bool) {
@@ -142,6 +152,7 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 			if in == whole {
 				s.Rooted = false
 				s.inherit(group)
+				s.countWaits(usable)
 			}
 			s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
 			return s, true
@@ -161,6 +172,7 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 		s.Owed, s.DoubtUntil = union(s.Owed, r.Owed...), max(s.DoubtUntil, r.DoubtUntil)
 	}
 	s.inherit(group)
+	s.countWaits(usable)
 	s.Open, s.Active, s.AsOf = nil, true, max(s.AsOf, group[len(group)-1].Asked)
 	s.bound()
 	return s, true
@@ -201,6 +213,7 @@ func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Du
 	s.Open, s.Owed, s.Active = nil, owed, true
 	s.SureAt = earlier(s.RollSince(), wall.Add(-stuck-Term).Unix())
 	s.DoubtUntil = wall.Add(DoubtLasts).Unix()
+	s.countWaits(group)
 	s.bound()
 	return s, true
 }
@@ -226,20 +239,6 @@ func seconded(named Set, reports []Report, stuck time.Duration) []Report {
 		return reports // too many to be liars
 	}
 	return kept
-}
-
-// Age ends a doubt or a break whose day is over: the lost replicas then count as crashed.
-func (s State) Age(wall time.Time) State {
-	if s.DoubtUntil != 0 && wall.Unix() >= s.DoubtUntil {
-		s.Owed, s.DoubtUntil, s.Rooted, s.Proven = nil, 0, true, s.Active
-	}
-	if wall.Unix() >= s.BrokenUntil {
-		s.BrokenUntil = 0
-	}
-	if !s.Partial() {
-		s.SureAt = 0
-	}
-	return s
 }
 
 // scope is the part of the past that a quorum accounts for.
@@ -319,7 +318,7 @@ func witnessed(s, named Set, group []Report, in scope) bool {
 	return in == sinceReforming || len(s)-liars-steady < s.Majority() || onlyRestarted(s, group)
 }
 
-// Equal reports whether two histories say the same.
+// Equal reports whether two histories say the same. Either's Waited then holds for both.
 func (h *History) Equal(other *History) bool {
 	return h.Rooted == other.Rooted && h.DoubtUntil == other.DoubtUntil && h.Proven == other.Proven && h.Active == other.Active &&
 		h.ProvenIn == other.ProvenIn && h.BrokenUntil == other.BrokenUntil && h.SureAt == other.SureAt &&

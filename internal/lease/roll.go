@@ -64,7 +64,7 @@ type Roll struct {
 func (s State) Break(sureAt int64, wall time.Time) State {
 	if s.Rooted {
 		s.SureAt = earlier(s.RollSince(), max(sureAt, 1))
-		s.BrokenUntil, s.called = wall.Add(DoubtLasts).Unix(), 0
+		s.BrokenUntil, s.Waited.Broken, s.called = wall.Add(DoubtLasts).Unix(), 0, 0
 	}
 	return s
 }

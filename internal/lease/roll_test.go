@@ -199,7 +199,7 @@ func TestANewcomerInheritsItsFellowsBreak(t *testing.T) {
 
 func TestASecondBreakKeepsTheFirstsStartAndEndsAfterADay(t *testing.T) {
 	later := noon.Add(time.Hour)
-	s := broken.Break(later.Unix(), later)
+	s := broken.Break(later.Unix(), later).Wait(DoubtLasts)
 	if s.RollSince() != cutAt {
 		t.Errorf("a roll call would overlook the first %d s", s.RollSince()-cutAt)
 	}

@@ -215,7 +215,7 @@ func (o *Overlay) save(all bool) error {
 	var baseline standing.Saved
 	synced := func() {}
 	if withBaseline {
-		baseline, synced = state.Save(o.clock.Elapsed())
+		baseline, synced = state.Save(o.now())
 	}
 	o.unsaved = unsaved{tables: was.tables && !withTables}
 	o.mu.Unlock()

@@ -36,6 +36,8 @@ type leasing struct {
 	reports [2][]lease.Report
 	// sureAt is when the peer had last been Whole, as of the last step.
 	sureAt int64
+	// passed is how far the stretches' waits have been brought.
+	passed passage
 	// calling says that some roll call has peers to ask.
 	calling bool
 
@@ -54,7 +56,7 @@ type leasing struct {
 }
 
 func (l *leasing) run() {
-	l.sureAt = l.Overlay.Standing().WholeAt
+	l.sureAt, l.passed = l.Overlay.Standing().WholeAt, l.passage(standing.CutOff, l.Clock.Elapsed())
 	due := time.After(0)
 	for stepped := (time.Time{}); l.await(due); stepped = time.Now() {
 		// The replies to one beat come close together, and one step can take them all.
@@ -100,8 +102,9 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	old, now := l.table.Load(), l.Clock.Elapsed()
 	stands := l.Overlay.Standing()
 	level := stands.Level
-	next, renamed := l.follow(old, self.Pos, level, now)
-	if stands.Breaks != old.breaks {
+	passed := l.passage(level, now)
+	next, renamed := l.follow(old.waited(l.passed, passed), self.Pos, level, now)
+	if stands.Breaks != old.breaks || l.splitHealed(stands) {
 		next.noteBreak(func(*stretch) bool { return true }, l.sureAt, l.Clock.Now())
 	}
 	if level == standing.CutOff || now-l.lastStep > 2*ageing {
@@ -131,7 +134,7 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 		}
 		l.founded = false
 	}
-	next.breaks, l.sureAt = stands.Breaks, stands.WholeAt
+	next.breaks, l.sureAt, l.passed = stands.Breaks, stands.WholeAt, passed
 	l.table.Store(next)
 	l.adopt(adopt)
 
@@ -147,13 +150,13 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	return l.hasten(next, renamed, now)
 }
 
-// follow returns a copy of the table that fits the view, and whether the view's near part is new.
+// follow returns the table as it fits the view, and whether the view's near part is new.
 func (l *leasing) follow(t *table, self ring.Position, level standing.Level, now time.Duration) (*table, bool) {
 	view, changed := l.Overlay.View(), false
 	if level == standing.CutOff && len(t.stretches) > 0 {
 		// The view may be older than the table, or half merged. Its sets would stay open with nobody to witness them.
 		l.view, l.near = view, nil
-		return &table{stretches: slices.Clone(t.stretches)}, false
+		return t, false
 	}
 	if view != l.view || l.near == nil {
 		near := append(slices.Clone(view.Predecessors(self, witnessRanks)), view.Successors(self, ring.Replicas)...)
@@ -163,7 +166,7 @@ func (l *leasing) follow(t *table, self ring.Position, level standing.Level, now
 	expired := slices.ContainsFunc(t.stretches, func(s stretch) bool { return !s.held() && time.Since(s.left) > witnessFor })
 	review := len(l.vacant.open) > 0 && now-l.drawn >= beat
 	if len(view.Members) == 0 || !changed && !expired && !review {
-		return &table{stretches: slices.Clone(t.stretches)}, false
+		return t, false
 	}
 	var vacant spans
 	next := t.redraw(view, self, now, level == standing.Split, func(s stretch) (lease.State, bool) {

@@ -32,6 +32,8 @@ const (
 	provenKey = "replica/proven"
 	// brokenKey has each one's BrokenUntil and SureAt, in eight bytes each.
 	brokenKey = "replica/broken"
+	// waitedKey has each one's two Waits, likewise.
+	waitedKey = "replica/waited"
 )
 
 // stretch is a span of the ring with one replica set and one history.
@@ -225,7 +227,7 @@ func putTable(w store.Writer, saved savedTable) error {
 // save writes the table in the given run of the peer.
 func (t *table) save(st store.Store, run uint32) error {
 	var saved savedTable
-	proven, broken := []byte{}, []byte{}
+	proven, broken, waited := []byte{}, []byte{}, []byte{}
 	for _, s := range t.stretches {
 		history := s.firm().History
 		if history.Proven {
@@ -233,17 +235,20 @@ func (t *table) save(st store.Store, run uint32) error {
 		}
 		proven = binary.BigEndian.AppendUint32(proven, history.ProvenIn)
 		broken = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(broken, uint64(history.BrokenUntil)), uint64(history.SureAt))
+		waited = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(waited, uint64(history.Waited.Doubt)), uint64(history.Waited.Broken))
 		saved.Stretches = append(saved.Stretches, savedStretch{Span: s.span, Named: s.firm().Named, History: history})
 	}
 	return st.Update(func(w store.Writer) error {
-		return errors.Join(putTable(w, saved), w.Put(store.Meta, []byte(provenKey), proven), w.Put(store.Meta, []byte(brokenKey), broken))
+		return errors.Join(putTable(w, saved), w.Put(store.Meta, []byte(provenKey), proven),
+			w.Put(store.Meta, []byte(brokenKey), broken), w.Put(store.Meta, []byte(waitedKey), waited))
 	})
 }
 
 // sameOnDisk reports whether saving either table would restore the same.
 func (t *table) sameOnDisk(other *table) bool {
 	return slices.EqualFunc(t.stretches, other.stretches, func(a, b stretch) bool {
-		return a.span == b.span && a.firm().Named.Same(b.firm().Named) && a.firm().Equal(&b.firm().History)
+		return a.span == b.span && a.firm().Named.Same(b.firm().Named) && a.firm().Equal(&b.firm().History) &&
+			a.firm().Waited.Coarse() == b.firm().Waited.Coarse()
 	})
 }
 
@@ -261,6 +266,11 @@ func loadTable(st store.Store, now time.Duration) (t *table, founded bool, err e
 		for i := range min(len(saved.Stretches), len(broken)/16) {
 			h := &saved.Stretches[i].History
 			h.BrokenUntil, h.SureAt = int64(binary.BigEndian.Uint64(broken[16*i:])), int64(binary.BigEndian.Uint64(broken[16*i+8:]))
+		}
+		waited := tx.Get(store.Meta, []byte(waitedKey))
+		for i := range min(len(saved.Stretches), len(waited)/16) {
+			w := &saved.Stretches[i].History.Waited
+			w.Doubt, w.Broken = time.Duration(binary.BigEndian.Uint64(waited[16*i:])), time.Duration(binary.BigEndian.Uint64(waited[16*i+8:]))
 		}
 		return nil
 	})

@@ -202,3 +202,19 @@ func TestAClockThatJumpsDoesNotEndTheDay(t *testing.T) {
 	w.run(time.Minute)
 	w.expect(CutOff, island...)
 }
+
+func TestADayAsleepIsNoDay(t *testing.T) {
+	w := newWorld(t, 12, 1)
+	early := w.peers[:3]
+	nap(w.peers[3:], true)
+	w.now.Elapsed += 2 * LostAfter
+	w.now.Unix += int64(2 * LostAfter / time.Second)
+	w.run(time.Minute)
+	w.restart(early[0])
+	w.run(time.Minute)
+	w.expect(CutOff, early...)
+
+	w.skip(LostAfter)
+	w.run(time.Minute)
+	w.expect(Whole, early...)
+}

@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/lease"
@@ -44,6 +45,9 @@ type packedStretch struct {
 	Proposed    bool       `cbor:"10,keyasint,omitzero"`
 	BrokenUntil int64      `cbor:"11,keyasint,omitzero"`
 	SureAt      int64      `cbor:"12,keyasint,omitzero"`
+	// The waits are in minutes.
+	DoubtWaited  uint16 `cbor:"13,keyasint,omitzero"`
+	BrokenWaited uint16 `cbor:"14,keyasint,omitzero"`
 }
 
 // MarshalCBOR encodes the report, and an empty one as null.
@@ -74,11 +78,12 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		return indexes
 	}
 	for _, s := range r {
-		h := s.History
+		h, waited := s.History, s.History.Waited.Coarse()
 		packed.Stretches = append(packed.Stretches, packedStretch{
 			Span: s.Span, Named: s.Named, Open: pack(h.Open), Owed: pack(h.Owed),
 			DoubtUntil: h.DoubtUntil, Rooted: h.Rooted, Proven: h.Proven, Active: h.Active, ProvenIn: h.ProvenIn, Proposed: s.Proposed,
 			BrokenUntil: h.BrokenUntil, SureAt: h.SureAt,
+			DoubtWaited: uint16(waited.Doubt / time.Minute), BrokenWaited: uint16(waited.Broken / time.Minute),
 		})
 	}
 	return codec.Marshal(&packed)
@@ -101,6 +106,7 @@ func (r *Report) UnmarshalCBOR(encoded []byte) error {
 			Open: pick(sets, s.Open, lease.MaxSets, &valid), Owed: pick(sets, s.Owed, lease.MaxSets, &valid),
 			DoubtUntil: s.DoubtUntil, Rooted: s.Rooted, Proven: s.Proven, Active: s.Active, ProvenIn: s.ProvenIn,
 			BrokenUntil: s.BrokenUntil, SureAt: s.SureAt,
+			Waited: lease.Waits{Doubt: time.Duration(s.DoubtWaited) * time.Minute, Broken: time.Duration(s.BrokenWaited) * time.Minute},
 		}})
 	}
 	if !valid || slices.ContainsFunc(*r, func(s Stretch) bool { return !lease.Bounded(s.History.Open) || !lease.Bounded(s.History.Owed) }) {

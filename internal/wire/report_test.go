@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -32,6 +33,7 @@ func randomReport(rng *rand.Rand, stretches int) (report wire.Report) {
 		flags := rng.IntN(16)
 		report = append(report, wire.Stretch{Span: wire.Span{Lo: 10 * i, Hi: 10*i + 9}, Named: lease.Name(rng.Uint64()), Proposed: flags&8 > 0, History: lease.History{
 			Open: sets(), Owed: sets(), DoubtUntil: rng.Int64N(3), Rooted: flags&1 > 0, Proven: flags&2 > 0, Active: flags&4 > 0,
+			Waited: lease.Waits{Doubt: time.Duration(i) * 10 * time.Minute, Broken: time.Duration(flags) * time.Hour},
 		}})
 	}
 	return report
