@@ -58,21 +58,17 @@ func (s *searchChecker) scopeOf(i int, q *query, limit int) scope {
 }
 
 // ceilingOf finds where a later page takes over. Cursors are opaque, so that is
-// after the last result of the pages before it. But one that lacked a shard and
-// was not full may have skipped posts below that, under its own flag.
+// after the last result of the last whole page before it. What a flagged page
+// lacks is owed by the pages that follow.
 func (s *searchChecker) ceilingOf(i int, high int32) (ceiling int32, start time.Duration) {
 	search := &s.Searches[i]
 	start = search.Start
 	for at := s.previous[i]; at >= 0; at = s.previous[at] {
 		before := &s.Searches[at]
 		results := before.Answer.Results
-		if len(results) < cmp.Or(before.Limit, defaultLimit) {
-			if hasState(before.Answer.Shards, history.Missing) {
-				break
-			}
+		if !isWhole(before) {
 			start = before.Start
-		}
-		if len(results) > 0 {
+		} else if len(results) > 0 {
 			return s.posts.upTo(results[len(results)-1].Time), start
 		}
 		if before.Cursor == "" {
@@ -99,6 +95,7 @@ func (s *searchChecker) firstLacking(i int, q *query, limit int, sc scope) *post
 		floor = s.posts.upTo(answer.Results[n-1].Time)
 	}
 	last, _ := s.lastBefore(i)
+	ahead := s.aheadOf(i)
 
 	for read, place := range sc.newestFirst() {
 		// A short page is judged on what a full one would have held, but a deep
@@ -108,6 +105,9 @@ func (s *searchChecker) firstLacking(i int, q *query, limit int, sc scope) *post
 		}
 		p := s.posts.at(place)
 		if slices.Contains(held, place) || !p.dueIn(sc.start, search.End) {
+			continue
+		}
+		if len(ahead) > 0 && holdsID(ahead, s.posts.identified(p).id) {
 			continue
 		}
 		if last != nil && p.time.Equal(last.Time) {
@@ -122,10 +122,24 @@ func (s *searchChecker) firstLacking(i int, q *query, limit int, sc scope) *post
 	return nil
 }
 
-// lastBefore gives the last result of the pages before page i, and its page.
+func isWhole(search *history.Search) bool {
+	return claimsWhole(search.Answer, cmp.Or(search.Limit, defaultLimit))
+}
+
+// aheadOf gives the results of the pages before page i that were not whole. Later pages may hold newer posts than those.
+func (s *searchChecker) aheadOf(i int) (ahead []*history.Post) {
+	for at := s.previous[i]; at >= 0; at = s.previous[at] {
+		if before := &s.Searches[at]; !isWhole(before) {
+			ahead = append(ahead, before.Answer.Results...)
+		}
+	}
+	return ahead
+}
+
+// lastBefore gives the last result of the whole pages before page i, and its page.
 func (s *searchChecker) lastBefore(i int) (*history.Post, int) {
 	for at := s.previous[i]; at >= 0; at = s.previous[at] {
-		if results := s.Searches[at].Answer.Results; len(results) > 0 {
+		if results := s.Searches[at].Answer.Results; len(results) > 0 && isWhole(&s.Searches[at]) {
 			return results[len(results)-1], at
 		}
 	}

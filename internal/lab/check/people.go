@@ -90,16 +90,16 @@ func (l *lookupChecker) check(i int) Outcome {
 // due profile that they lack. Only exact matches have a promised place, so the
 // others can be missed only once the last page is reached.
 func (l *lookupChecker) checkPages(r request, i int, exact string) (lacking string) {
-	first, paged, flagged := &l.Lookups[i], false, false
+	inexact := func(p *history.Profile) bool { return match.Username(p.Username) != exact }
+	first, paged, pastExact := &l.Lookups[i], false, false
 	var shown []*history.Profile
 	for at := l.previous[i]; at >= 0; at = l.previous[at] {
 		first, paged = &l.Lookups[at], true
-		flagged = flagged || first.Answer.Partial
+		// What a flagged page lacks comes on later ones.
+		pastExact = pastExact || !first.Answer.Partial && slices.ContainsFunc(first.Answer.Results, inexact)
 		shown = append(shown, first.Answer.Results...)
 	}
 	earlier := len(shown)
-	inexact := func(p *history.Profile) bool { return match.Username(p.Username) != exact }
-	pastExact := slices.ContainsFunc(shown, inexact)
 	answer := l.Lookups[i].Answer
 	for _, result := range answer.Results {
 		// A rename between pages may move a key to a later one.
@@ -114,7 +114,7 @@ func (l *lookupChecker) checkPages(r request, i int, exact string) (lacking stri
 		pastExact = pastExact || inexact(result)
 		shown = append(shown, result)
 	}
-	if flagged || first.Cursor != "" {
+	if first.Cursor != "" {
 		return ""
 	}
 	// Whatever a query finds has a word that starts with its first, and an exact match has the whole of it.

@@ -127,7 +127,12 @@ func (s *searchChecker) checkResult(r request, q *query, result *history.Post, w
 func (s *searchChecker) checkOrder(r request, i int) {
 	results := s.Searches[i].Answer.Results
 	last, _ := s.lastBefore(i)
+	ahead := s.aheadOf(i)
 	for n, result := range results {
+		if holdsID(ahead, result.ID) {
+			s.blame(r, BadPage, "post %q came twice", result.ID)
+			return
+		}
 		if last != nil && result.Time.After(last.Time) {
 			s.blame(r, BadPage, "post %q is newer than %q, which came before it", result.ID, last.ID)
 			return
