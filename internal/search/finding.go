@@ -103,14 +103,17 @@ func (f finding) followedBy(rest finding) finding {
 	return f
 }
 
-// unite merges the findings of several parts of a quest. It reaches only as far as the shortest of those that got
-// anywhere, so that the next page misses nothing of that one. One that got nowhere does not hold back the others.
+// unite merges the findings of several parts of a quest. It reaches only as far as the shortest, so that the next
+// page misses nothing of that one. If one got nowhere it vouches for nothing, and has whatever arrived.
 func unite(parts []finding, q quest) finding {
 	all, stalled := finding{floor: q.low}, false
 	for _, f := range parts {
 		all.floor, all.progressed, stalled = higher(all.floor, f.floor), all.progressed || f.progressed, stalled || !f.progressed
 		all.doubtful, all.relayed = all.doubtful || f.doubtful, all.relayed || f.relayed
 		all.deleted, all.shards = append(all.deleted, f.deleted...), append(all.shards, f.shards...)
+	}
+	if stalled {
+		all.floor = q.low
 	}
 	all.results, all.shards = from(resultsOf(parts), all.floor), onePerTerm(all.shards)
 	all.doubtful = all.doubtful || stalled

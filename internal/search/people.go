@@ -30,6 +30,7 @@ func (r *Reader) People(ctx context.Context, request api.Request) (answer api.An
 		return answer, err
 	}
 	within, cancel := r.inTime(ctx, shallowDeadline)
+	began := s.at
 	s.begin(within)
 	more := s.fill(within)
 	cancel()
@@ -38,7 +39,13 @@ func (r *Reader) People(ctx context.Context, request api.Request) (answer api.An
 	shown, all := r.show(start, s.page)
 	// A rename may have been seen since a pool took the old name.
 	shown = slices.DeleteFunc(shown, func(p *posting.Record) bool { _, ok := rankIn(s.lists, p); return !ok })
-	answer.Results, answer.Muted, answer.Shards = r.profilesOf(shown), s.muted, s.accounts
+	if s.unsure || !all {
+		shown, more = s.stayAt(began, shown), true
+	}
+	answer.Results, answer.Shards = r.profilesOf(shown), s.accounts
+	for _, p := range s.muted {
+		answer.Muted = append(answer.Muted, p.Author.String())
+	}
 	if answer.Partial = s.partial || !all || len(shown) < len(s.page); more {
 		answer.Next = s.at.encode(s.lists)
 	}
@@ -65,14 +72,31 @@ type peopleSearch struct {
 	// current gives what confirm has found, or nil if it is not sure.
 	current map[posting.ID]chan *posting.Record
 
-	page     []*posting.Record
-	muted    []string
-	accounts []api.ShardAnswer
-	partial  bool
+	page, muted []*posting.Record
+	accounts    []api.ShardAnswer
+	// unsure says that the cursor has passed a stretch that may lack people.
+	partial, unsure bool
+}
+
+// stayAt takes the cursor back to where the page began, and has it name those who were shown, so that the next page
+// can give the rest. It returns as many of them as it has room for.
+func (s *peopleSearch) stayAt(began peopleCursor, shown []*posting.Record) []*posting.Record {
+	s.at = began
+	name := func(people []*posting.Record) []*posting.Record {
+		people = people[:min(len(people), maxAhead-len(s.at.promoted))]
+		for _, p := range people {
+			s.at.promoted = append(s.at.promoted, p.ID.Order())
+		}
+		return people
+	}
+	shown = name(shown)
+	s.muted = name(s.muted)
+	return shown
 }
 
 func (s *peopleSearch) begin(ctx context.Context) {
 	s.first = make([]func() *stretch, len(s.lists))
+	want := s.want()
 	for i, list := range s.lists {
 		if s.accounts = append(s.accounts, skipped(list.Term)); i < s.at.list {
 			continue
@@ -81,7 +105,7 @@ func (s *peopleSearch) begin(ctx context.Context) {
 		if i == s.at.list {
 			from = s.at.bookmark
 		}
-		s.reads.Go(func() { read <- s.readStretch(ctx, list, from, s.limit) })
+		s.reads.Go(func() { read <- s.readStretch(ctx, list, from, want) })
 		s.first[i] = sync.OnceValue(func() *stretch { return s.account(i, <-read) })
 	}
 	s.familiar, s.remembered = s.acquaintances(func(p *posting.Record) bool { _, ok := rankIn(s.lists, p); return ok })
@@ -90,6 +114,9 @@ func (s *peopleSearch) begin(ctx context.Context) {
 		s.confirm(ctx, s.familiarIn(s.lists[s.at.list:], nil))
 	}
 }
+
+// want is how many people a stretch should have, since some will have been shown already.
+func (s *peopleSearch) want() int { return s.limit + len(s.at.promoted) }
 
 // promotesAt reports whether familiar keys come before a list: the exact usernames, or the first of the others.
 func (s *peopleSearch) promotesAt(list int) bool { return list == 0 || !s.lists[list-1].Ranks() }
@@ -110,7 +137,8 @@ func (s *peopleSearch) fill(ctx context.Context) (more bool) {
 			return true
 		}
 		list := s.lists[s.at.list]
-		for got := s.first[s.at.list](); ; got = s.account(s.at.list, s.readStretch(ctx, list, s.at.bookmark, s.limit)) {
+		for got := s.first[s.at.list](); ; got = s.account(s.at.list, s.readStretch(ctx, list, s.at.bookmark, s.want())) {
+			s.unsure = s.unsure || !got.progressed || got.doubtful
 			for i, p := range got.people {
 				if !slices.Contains(s.at.promoted, p.ID.Order()) && !s.add(p.Record) {
 					s.at.bookmark = got.before(i, list)
@@ -120,7 +148,7 @@ func (s *peopleSearch) fill(ctx context.Context) (more bool) {
 			if got.next == nil {
 				break
 			}
-			if s.at.bookmark = *got.next; !got.whole() || len(s.page) == s.limit {
+			if s.at.bookmark = *got.next; !got.finished || len(s.page) == s.limit {
 				return true
 			}
 		}
@@ -135,7 +163,7 @@ func (s *peopleSearch) add(p *posting.Record) bool {
 	case len(s.page) == s.limit:
 		return false
 	case s.Muted(p.Author):
-		s.muted = append(s.muted, p.Author.String())
+		s.muted = append(s.muted, p)
 	default:
 		s.page = append(s.page, p)
 	}
@@ -206,7 +234,7 @@ func (s *peopleSearch) familiarIn(group []shard.List, listed map[posting.ID]*pos
 		a, b := s.familiar[p.Author], s.familiar[q.Author]
 		return cmp.Or(cmp.Compare(b.level, a.level), cmp.Compare(p.rank.Distance, q.rank.Distance), cmp.Compare(a.since, b.since), p.rank.Compare(q.rank))
 	})
-	for _, p := range people[:min(len(people), maxPromoted-len(s.at.promoted))] {
+	for _, p := range people[:min(len(people), max(maxPromoted-len(s.at.promoted), 0))] {
 		familiar = append(familiar, p.Record)
 	}
 	return familiar

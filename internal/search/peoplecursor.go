@@ -16,7 +16,7 @@ import (
 type peopleCursor struct {
 	list int
 	bookmark
-	// promoted are the orders of the keys that were shown ahead of their lists.
+	// promoted are the orders of the keys that were shown ahead of their lists: familiar ones, and those on a page that may lack others.
 	promoted []uint64
 }
 
@@ -36,14 +36,14 @@ func (c peopleCursor) encode(lists []shard.List) *string {
 }
 
 func parsePeopleCursor(encoded string, lists []shard.List) (peopleCursor, error) {
-	plain := min(len(encoded), len(*cursor{}.encode(shard.Filter{})))
-	head, err := parseCursor(encoded[:plain], tieOf(lists, encoded[plain:]))
+	plain, rest := splitCursor(encoded)
+	head, err := parseCursor(plain, tieOf(lists, rest))
 	c := peopleCursor{list: int(head.list), bookmark: bookmark{high: head.high}}
-	raw, _ := base64.RawURLEncoding.DecodeString(encoded[plain:]) // the checksum has vouched for it
+	raw, _ := base64.RawURLEncoding.DecodeString(rest) // the checksum has vouched for it
 	if len(raw) >= 2+2*idSize {
 		c.list, c.low = int(raw[0]), posting.ID(raw[1:])
 		c.past = shard.Rank{Distance: raw[1+idSize], ID: posting.ID(raw[2+idSize:])}
-		for raw = raw[2+2*idSize:]; len(raw) >= 8 && len(c.promoted) < maxPromoted; raw = raw[8:] {
+		for raw = raw[2+2*idSize:]; len(raw) >= 8 && len(c.promoted) < maxAhead; raw = raw[8:] {
 			c.promoted = append(c.promoted, binary.BigEndian.Uint64(raw))
 		}
 	}

@@ -83,6 +83,10 @@ func unasked(query *text.Query) finder {
 func (p plan) run(ctx context.Context, q quest) finding {
 	f := p.find(ctx, q)
 	f.shards, f.doubtful = slices.Concat(f.shards, p.names), f.doubtful || !p.sure
+	for i := range f.shards {
+		// A shard that was covered in one part does not make up for what another lacks.
+		f.shards[i].Covered = f.shards[i].Covered && f.sure()
+	}
 	return f
 }
 

@@ -55,8 +55,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	if err != nil {
 		return answer, err
 	}
-	tie := shard.Filter{Text: search.String()}
-	at, err := parseCursor(request.Cursor, tie)
+	at, err := parseWalk(request.Cursor, search.String())
 	if err != nil {
 		return answer, err
 	}
@@ -67,15 +66,15 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 		return answer, err
 	}
 
-	q := quest{high: at.high, want: limit}
-	found := p.run(within, q)
-	results, next := found.page(q)
+	dueUpTo := posting.LastAt(posting.OrderAt(r.Verifier.Now().Add(-NotYetDue)))
+	found := p.run(within, at.quest(limit))
+	results, next := at.page(found, limit, dueUpTo)
 	answer.Results = make([]api.Post, len(results))
 	for i, record := range results {
 		answer.Results[i] = r.postOf(record)
 	}
 	if next != nil {
-		answer.Next = cursor{high: *next}.encode(tie)
+		answer.Next = next.encode(search.String())
 	}
 	answer.Partial, answer.Shards, answer.TookMS = found.partial(), found.shards, millisecondsSince(start)
 	return answer, ctx.Err()

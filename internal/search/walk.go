@@ -1,0 +1,115 @@
+package search
+
+import (
+	"encoding/base64"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+// A cursor never passes a range that no page has vouched for. A page that may lack posts gives what it has all the
+// same, so its cursor names those. The next page reads the range again, and leaves them out.
+
+// maxAhead bounds the results that a cursor names. Beyond it, a page that may lack some gives none.
+const maxAhead = 400
+
+// fingerprint is the end of a post's ID, which is a hash of all of it.
+type fingerprint [9]byte
+
+func fingerprintOf(id posting.ID) fingerprint { return fingerprint(id[idSize-len(fingerprint{}):]) }
+
+// walk is where a search for posts goes on.
+type walk struct {
+	// Every due post above high has been given.
+	high posting.ID
+	// ahead are the others that have been given, all of which lie above untouched.
+	ahead     []fingerprint
+	untouched posting.ID
+}
+
+func (w walk) quest(limit int) quest { return quest{high: w.high, want: limit + len(w.ahead)} }
+
+// page cuts the finding of the walk's quest to a limit, and says where the walk goes on, if it does.
+// No post above dueUpTo is due.
+func (w walk) page(f finding, limit int, dueUpTo posting.ID) (results []*posting.Record, next *walk) {
+	found := f.results
+	f.results = without(found, func(r *posting.Record) bool { return slices.Contains(w.ahead, fingerprintOf(r.ID)) })
+	if !f.sure() {
+		results = f.results[:min(len(f.results), limit, maxAhead-len(w.ahead))]
+		return results, new(w.giving(results, dueUpTo))
+	}
+	results, high := f.page(quest{high: w.high, want: limit})
+	if high == nil {
+		return results, nil
+	}
+	next = &walk{high: *high}
+	if len(w.ahead) > 0 && high.Compare(w.untouched) > 0 {
+		passed := from(found, high.Next())
+		next.untouched, next.ahead = w.untouched, without(w.ahead, func(given fingerprint) bool {
+			return slices.ContainsFunc(passed, func(r *posting.Record) bool { return fingerprintOf(r.ID) == given })
+		})
+	}
+	return results, next
+}
+
+// giving returns the walk after a page that vouches for nothing.
+func (w walk) giving(results []*posting.Record, dueUpTo posting.ID) walk {
+	if w.high == shard.Top() { // what is posted from now on belongs to no later page
+		if w.high = dueUpTo; len(results) > 0 {
+			w.high = higher(dueUpTo, results[0].ID)
+		}
+	}
+	if len(w.ahead) == 0 {
+		w.untouched = w.high
+	}
+	w.ahead = slices.Clone(w.ahead)
+	for _, r := range results {
+		below, _ := r.ID.Previous()
+		w.ahead, w.untouched = append(w.ahead, fingerprintOf(r.ID)), lower(w.untouched, below)
+	}
+	return w
+}
+
+const walkVersion = 1
+
+// encode returns a plain cursor if nothing is ahead. Otherwise that holds untouched, and its checksum also covers what follows it:
+//
+//	version (1) | high (32) | the fingerprints (9 each)
+func (w walk) encode(query string) *string {
+	if len(w.ahead) == 0 {
+		return cursor{high: w.high}.encode(shard.Filter{Text: query})
+	}
+	raw := append([]byte{walkVersion}, w.high[:]...)
+	for _, given := range w.ahead {
+		raw = append(raw, given[:]...)
+	}
+	rest := base64.RawURLEncoding.EncodeToString(raw)
+	return new(*cursor{high: w.untouched}.encode(shard.Filter{Text: query + rest}) + rest)
+}
+
+func parseWalk(encoded, query string) (walk, error) {
+	plain, rest := splitCursor(encoded)
+	head, err := parseCursor(plain, shard.Filter{Text: query + rest})
+	if err != nil || rest == "" {
+		return walk{high: head.high}, err
+	}
+	raw, err := base64.RawURLEncoding.DecodeString(rest)
+	size := len(raw) - 1 - idSize
+	if err != nil || size <= 0 || size%len(fingerprint{}) != 0 || size > maxAhead*len(fingerprint{}) ||
+		raw[0] != walkVersion || posting.ID(raw[1:]).Compare(shard.Top()) > 0 {
+		return walk{}, api.Errorf(api.ErrInvalid, "the cursor is damaged")
+	}
+	w := walk{high: posting.ID(raw[1:]), untouched: head.high}
+	for given := range slices.Chunk(raw[1+idSize:], len(fingerprint{})) {
+		w.ahead = append(w.ahead, fingerprint(given))
+	}
+	return w, nil
+}
+
+// splitCursor returns the plain cursor with which any other begins, and what follows that.
+func splitCursor(encoded string) (plain, rest string) {
+	n := min(len(encoded), len(*cursor{}.encode(shard.Filter{})))
+	return encoded[:n], encoded[n:]
+}

@@ -1,0 +1,97 @@
+package search
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+func signedPosts(n int) (posts []*posting.Record) {
+	for i := range n {
+		posts = append(posts, must(alice.Post(noon.Add(-time.Duration(i/3)*time.Second), fmt.Sprint("storm ", i))))
+	}
+	slices.SortFunc(posts, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) })
+	return posts
+}
+
+// unreliable now and then gets nowhere, or is in doubt, and has then lost some of its posts.
+func unreliable(posts []*posting.Record, seed uint64, oneIn int) finder {
+	rng := rand.New(rand.NewPCG(seed, 1))
+	return func(ctx context.Context, q quest) finding {
+		if rng.IntN(oneIn) > 0 {
+			return listed(posts, 0, 1+rng.IntN(200))(ctx, q)
+		}
+		f := listed(without(posts, func(*posting.Record) bool { return rng.IntN(2) == 0 }), 0, len(posts))(ctx, q)
+		if f.doubtful = true; rng.IntN(2) == 0 {
+			return finding{floor: q.low, results: f.results}
+		}
+		return f
+	}
+}
+
+func TestFollowingCursorsGivesEachPostOnceWhicheverPagesAreFlagged(t *testing.T) {
+	posts := signedPosts(120)
+	for seed := range uint64(200) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		lists := make([][]*posting.Record, 1+rng.IntN(4))
+		for _, post := range posts {
+			i := rng.IntN(len(lists))
+			lists[i] = append(lists[i], post)
+		}
+		var parts []finder
+		for i, list := range lists {
+			parts = append(parts, unreliable(list, seed<<8+uint64(i), 2*len(lists)))
+		}
+		find := union(parts, whole)
+		var shown []*posting.Record
+		for encoded := new(""); encoded != nil; {
+			at, limit := must(parseWalk(*encoded, "storm")), 1+rng.IntN(30)
+			f := find(t.Context(), at.quest(limit))
+			results, next := at.page(f, limit, posts[0].ID)
+			if len(results) > limit || !f.partial() && next != nil && len(results) < limit {
+				t.Fatalf("seed %d: %d results for a limit of %d", seed, len(results), limit)
+			}
+			if shown, encoded = append(shown, results...), nil; next != nil {
+				encoded = next.encode("storm")
+			}
+		}
+		if slices.SortFunc(shown, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) }); !slices.Equal(shown, posts) {
+			t.Fatalf("seed %d: the pages held %d posts, not each of %d once", seed, len(shown), len(posts))
+		}
+	}
+}
+
+func TestAWalkInDoubtGoesOnAsFarAsItsCursorHasRoom(t *testing.T) {
+	posts, at := signedPosts(maxAhead+50), walk{high: shard.Top()}
+	var shown []*posting.Record
+	read := func(doubtful bool) (next *walk) {
+		f := listed(posts, 0, len(posts)+1)(t.Context(), at.quest(api.MaxLimit))
+		f.doubtful = doubtful
+		results, next := at.page(f, api.MaxLimit, posts[0].ID)
+		shown = append(shown, results...)
+		return next
+	}
+	for range 6 {
+		at = must(parseWalk(*read(true).encode("storm"), "storm"))
+	}
+	if !slices.Equal(shown, posts[:maxAhead]) {
+		t.Errorf("in doubt it gave %d posts", len(shown))
+	}
+	encoded := *at.encode("storm")
+	for _, damaged := range []string{encoded[:len(encoded)-12], encoded + "AAAAAAAAAAAA", encoded[:51]} {
+		if _, err := parseWalk(damaged, "storm"); !errors.Is(err, api.ErrInvalid) {
+			t.Errorf("a damaged cursor: %v", err)
+		}
+	}
+	if next := read(false); next != nil || !slices.Equal(shown, posts) {
+		t.Errorf("after the doubt it had given %d posts", len(shown))
+	}
+}
