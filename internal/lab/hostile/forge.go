@@ -109,7 +109,7 @@ func forgePages(kinds ...forgery) []trick {
 	return onPages(func(a *agent, read *wire.Read, page *wire.Page) {
 		var genuine *posting.Record
 		for _, raw := range slices.Backward(page.Records) {
-			if record, err := posting.Parse(raw); err == nil && record.Kind != posting.Tombstone {
+			if record, err := posting.Parse(raw); err == nil && (record.Kind == posting.Post || record.Kind == posting.Profile) {
 				genuine = record
 			}
 		}
