@@ -88,9 +88,11 @@ const (
 	ProfileWrite = api.ProfileWrite
 	PurgeWrite   = api.PurgeWrite
 
-	ForNetwork = api.ForNetwork
-	ForRate    = api.ForRate
-	ForPost    = api.ForPost
+	ForNetwork      = api.ForNetwork
+	ForRate         = api.ForRate
+	ForPost         = api.ForPost
+	ForConfirmation = api.ForConfirmation
+	ForLeaving      = api.ForLeaving
 )
 
 // The states of a shard in an Answer.

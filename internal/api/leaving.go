@@ -2,12 +2,27 @@ package api
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 )
 
 // MaxImportName bounds the bytes of Draft.Import.
 const MaxImportName = 128
+
+// PurgeSettles is how long a purge of a key that other devices may hold waits for their latest posts to show.
+const PurgeSettles = 10 * time.Second
+
+// CheckImportName says why a name cannot be an import's, or returns nil.
+func CheckImportName(name string) error {
+	if len(name) > MaxImportName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return Errorf(ErrInvalid, "an import's name is one line of at most %d bytes", MaxImportName)
+	}
+	return nil
+}
 
 // Import is the posts that were published on this peer under one name.
 type Import struct {
@@ -24,6 +39,8 @@ type Purge struct {
 	// Until, if set, spares the posts dated then or later. Otherwise it is now.
 	Until time.Time `json:"until,omitzero"`
 	As    string    `json:"as,omitempty"`
+	// Leave, with All, spares no post, and refuses the identity's new ones until that is removed or the purge is cancelled.
+	Leave bool `json:"leave,omitempty"`
 }
 
 // PurgeReceipt says how far a Purge has got.
@@ -41,7 +58,10 @@ func (p Purge) Check() error {
 	if p.All == (p.Import != "") {
 		return Errorf(ErrInvalid, "say which posts to delete: all, or those of one import")
 	}
-	return nil
+	if p.Leave && !p.All {
+		return Errorf(ErrInvalid, "an identity that leaves deletes all of its posts")
+	}
+	return CheckImportName(p.Import)
 }
 
 func (s *signing) RemoveIdentity(context.Context, string) error { return errOwnKey }
@@ -53,42 +73,68 @@ func (s *signing) RemoveProfile(ctx context.Context, as string) (ProfileReceipt,
 // DeletePosts cannot leave the work to the peer, since each delete needs a signature. It returns
 // once the last is signed.
 func (s *signing) DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, error) {
-	if !purge.All || purge.Import != "" {
-		return PurgeReceipt{}, Errorf(ErrInvalid, "with a key of your own, only all of its posts can be deleted at once")
+	muted, err := s.Muted(ctx)
+	if err != nil {
+		return PurgeReceipt{}, err
 	}
-	receipt := PurgeReceipt{State: Saved, Until: purge.Until}
-	if receipt.Until.IsZero() {
-		receipt.Until = time.Now().UTC()
+	if slices.Contains(muted, s.key) {
+		return PurgeReceipt{}, Errorf(ErrConflict, "this peer cannot list the posts of a key that it has muted")
 	}
-	ids, err := s.postsUntil(ctx, receipt.Until)
-	for i := 0; i < len(ids) && err == nil; i++ {
-		var state State
-		if state, err = s.Delete(ctx, ids[i], purge.As); state == Pending {
-			receipt.State = Pending
-		} else if err == nil {
+	begun, err := s.write(ctx, Write{Purge: &purge})
+	if err != nil {
+		return PurgeReceipt{}, err
+	}
+	settled, states := time.After(PurgeSettles), map[string]State{}
+	if err = s.deleteListed(ctx, begun.Until, states); err == nil {
+		select {
+		case <-settled:
+			err = s.deleteListed(ctx, begun.Until, states)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	receipt := PurgeReceipt{State: Saved, Until: begun.Until}
+	for _, state := range states {
+		if state == Saved {
 			receipt.Deleted++
 		}
+	}
+	if err != nil || receipt.Deleted < len(states) {
+		receipt.State = Pending
 	}
 	return receipt, err
 }
 
-// postsUntil lists the key's posts, and the deletes of them that are still pending.
-func (s *signing) postsUntil(ctx context.Context, until time.Time) (ids []string, err error) {
-	muted, err := s.Muted(ctx)
+// deleteListed deletes the key's posts, and notes the state of each delete.
+func (s *signing) deleteListed(ctx context.Context, until time.Time, states map[string]State) error {
+	ids, err := s.postsUntil(ctx, until)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if slices.Contains(muted, s.key) {
-		return nil, Errorf(ErrConflict, "this peer cannot list the posts of a key that it has muted")
-	}
-	pending, err := s.Pending(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, write := range pending {
-		if write.Key == s.key && (write.Kind == PostWrite || write.Kind == DeleteWrite) && write.Time.Before(until) {
-			ids = append(ids, write.ID)
+	for id, state := range states {
+		if state == Pending && !slices.Contains(ids, id) {
+			states[id] = Saved // it has left the outbox
 		}
+	}
+	for _, id := range ids {
+		if states[id] == Saved {
+			continue
+		}
+		state, err := s.Delete(ctx, id, "")
+		if err == nil {
+			states[id] = state
+		} else if !errors.Is(err, ErrNotFound) { // or the cutoff has stopped it meanwhile
+			return err
+		}
+	}
+	return nil
+}
+
+// postsUntil lists the key's posts, and then those that are pending or whose deletes are.
+func (s *signing) postsUntil(ctx context.Context, until time.Time) (ids []string, err error) {
+	pending, err := s.Pending(ctx) // first, since a post leaves the outbox for the network
+	if err != nil {
+		return nil, err
 	}
 	for request := (Request{Query: "from:" + s.key + " until:" + until.Format(time.RFC3339Nano), Limit: MaxLimit}); ; {
 		page, err := s.Search(ctx, request)
@@ -102,9 +148,15 @@ func (s *signing) postsUntil(ctx context.Context, until time.Time) (ids []string
 			ids = append(ids, post.ID)
 		}
 		if page.Next == nil {
-			slices.Sort(ids)
-			return slices.Compact(ids), nil
+			break
 		}
 		request.Cursor = *page.Next
 	}
+	for _, write := range pending {
+		// A delete that has not met its post is not waited for: the cutoff stops that.
+		if write.Key == s.key && write.Time.Before(until) && (write.Kind == PostWrite || write.Kind == DeleteWrite && write.Text != "") {
+			ids = append(ids, write.ID)
+		}
+	}
+	return ids, nil
 }

@@ -9,15 +9,18 @@ import (
 	"encoding/hex"
 	"fmt"
 	"iter"
+	"time"
 )
 
-// Write is one write by a key whose secret the peer lacks. Exactly one of Post, Delete and Profile is set.
+// Write is one write by a key whose secret the peer lacks. Exactly one of Post, Delete, Profile and Purge is set.
 type Write struct {
 	Key  string `json:"key"`
 	Post *Draft `json:"post,omitempty"`
 	// Delete is a post's id.
 	Delete  string         `json:"delete,omitempty"`
 	Profile *ProfileChange `json:"profile,omitempty"`
+	// Purge only stops the posts that are pending, on any device. The app deletes those that show PurgeSettles later.
+	Purge *Purge `json:"purge,omitempty"`
 }
 
 // Prepared is a Write as bytes to sign. The app adds a plain Ed25519 signature of each message, in order, and submits it.
@@ -33,6 +36,8 @@ type Outcome struct {
 	State   State           `json:"state"`
 	Post    *Receipt        `json:"post,omitempty"`
 	Profile *ProfileReceipt `json:"profile,omitempty"`
+	// Until is that of a purge.
+	Until time.Time `json:"until,omitzero"`
 }
 
 // WithSigner returns a view of a peer in which the default identity, and the only one, is an Ed25519 key that the

@@ -41,6 +41,10 @@ const (
 	ForNetwork Wait = "network" // too few replicas have answered
 	ForRate    Wait = "rate"    // the identity's allowance is used up until the next period
 	ForPost    Wait = "post"    // a delete's post has yet to reach the network from another device
+	// ForConfirmation is a purge from an earlier release, which may have ended. A repeat of its request makes it run.
+	ForConfirmation Wait = "confirmation"
+	// ForLeaving is a purge that has ended, and keeps its identity from writing until that is removed.
+	ForLeaving Wait = "leaving"
 )
 
 // PendingWrite is a write that this peer has accepted and not yet saved.
@@ -62,7 +66,7 @@ type PendingWrite struct {
 	Time    time.Time     `json:"time,omitzero"`
 	Payload []byte        `json:"payload,omitempty"`
 	Profile *ProfileDraft `json:"profile,omitempty"`
-	// Import and Deleted are those of a purge.
+	// Import and Deleted are those of a purge, and Time is its until.
 	Import  string `json:"import,omitempty"`
 	Deleted int    `json:"deleted,omitempty"`
 }

@@ -54,7 +54,11 @@ func (s *session) importPosts(ctx context.Context, found *survey, as, name strin
 	if err != nil {
 		return err
 	}
-	im := &importer{peer: s.peer, as: as, name: name, key: key, state: importState{settled: earlier}}
+	pinned, err := s.pin(ctx, as)
+	if err != nil {
+		return err
+	}
+	im := &importer{peer: s.peer, as: pinned, name: name, key: key, state: importState{settled: earlier}}
 	finished := make(chan error, 1)
 	go func() { finished <- im.run(ctx, found) }()
 	err = watchImport(s.notes, finished, func() string {

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -85,4 +87,20 @@ func (s *session) keyOf(ctx context.Context, name string) (string, error) {
 		return identities[i].Key, nil
 	}
 	return "", err
+}
+
+// pin returns the key of an identity, for a long job to act as. Its name may come to stand for another meanwhile.
+func (s *session) pin(ctx context.Context, name string) (string, error) {
+	key, err := s.keyOf(ctx, name)
+	if err != nil || key != "" {
+		return key, err
+	}
+	if cmp.Or(name, api.DefaultIdentity) != api.DefaultIdentity {
+		return "", api.Errorf(api.ErrNotFound, "this peer has no identity named %q", name)
+	}
+	made, err := s.peer.CreateIdentity(ctx, api.DefaultIdentity, "")
+	if errors.Is(err, api.ErrExists) {
+		return s.keyOf(ctx, name)
+	}
+	return made.Key, err
 }

@@ -41,12 +41,12 @@ func (s *session) purge(ctx context.Context, author api.Peer, request api.Purge)
 	for receipt.State != api.Saved {
 		deleted := receipt.Deleted
 		if receipt, err = author.DeletePosts(ctx, request); err != nil {
-			if !request.Until.IsZero() && author == api.Peer(s.peer) {
+			if !request.Until.IsZero() && author == api.Peer(s.peer) && !errors.Is(err, api.ErrConflict) {
 				err = fmt.Errorf("%w\n%s See 'murmur pending'", err, keepsTrying)
 			}
 			return receipt, err
 		}
-		// If it ended between two requests, the second found nothing left to count.
+		// A restart of the peer begins the count anew.
 		if request.Until, receipt.Deleted = receipt.Until, max(receipt.Deleted, deleted); receipt.State == api.Pending {
 			fmt.Fprintf(s.notes, "Deleted %s so far.\n", count(receipt.Deleted, "post"))
 		}
@@ -104,7 +104,8 @@ func leaveCommand() *cobra.Command {
 		Use:   "leave",
 		Short: "Delete your posts, your profile and your identity",
 		Long: `Delete all of an identity's posts, remove its profile, and then take its secret off this peer.
-The secret stays until the rest is saved. If the command is stopped, run it again.
+The secret stays until the rest is saved, and the identity can post nothing meanwhile. If the
+command is stopped, run it again, or cancel its purge in 'murmur pending' to stay.
 With --key there is no secret on the peer, and the file is left alone.`,
 		Args: cobra.NoArgs,
 	}
@@ -116,10 +117,7 @@ With --key there is no secret on the peer, and the file is left alone.`,
 		if err := s.confirm(*yes, fmt.Sprintf("This deletes every post of the identity %q, its profile and its secret, for good.", *as)); err != nil {
 			return err
 		}
-		receipt, _, err := s.withdraw(ctx, author, *as)
-		if err == nil {
-			err = s.persist(ctx, func() error { return s.peer.RemoveIdentity(ctx, *as) })
-		}
+		receipt, err := s.leave(ctx, *as)
 		if err != nil {
 			return err
 		}
@@ -129,11 +127,27 @@ With --key there is no secret on the peer, and the file is left alone.`,
 	})
 }
 
+// leave erases an identity's secret once nothing is left that would need it.
+func (s *session) leave(ctx context.Context, as string) (api.PurgeReceipt, error) {
+	request := api.Purge{All: true, Leave: true, As: as}
+	receipt, _, err := s.withdraw(ctx, s.peer, request)
+	if err != nil {
+		return receipt, err
+	}
+	request.Until = receipt.Until
+	return receipt, s.persist(ctx, func() error {
+		if _, err := s.peer.DeletePosts(ctx, request); err != nil { // after a cancel there may be new posts
+			return fmt.Errorf("the identity stays: %s", err) //nolint:errorlint // this conflict is none to wait out
+		}
+		return s.peer.RemoveIdentity(ctx, as)
+	})
+}
+
 func (s *session) leaveWithKey(ctx context.Context, author api.Peer, yes bool) error {
 	if err := s.confirm(yes, "This deletes every post of the key, and its profile, for good."); err != nil {
 		return err
 	}
-	receipt, removal, err := s.withdraw(ctx, author, api.DefaultIdentity)
+	receipt, removal, err := s.withdraw(ctx, author, api.Purge{All: true})
 	if err != nil {
 		return err
 	}
@@ -149,12 +163,12 @@ func (s *session) leaveWithKey(ctx context.Context, author api.Peer, yes bool) e
 }
 
 // withdraw deletes all of an author's posts, and then removes the profile.
-func (s *session) withdraw(ctx context.Context, author api.Peer, as string) (posts api.PurgeReceipt, removal api.State, err error) {
-	if posts, err = s.purge(ctx, author, api.Purge{All: true, As: as}); err != nil {
+func (s *session) withdraw(ctx context.Context, author api.Peer, request api.Purge) (posts api.PurgeReceipt, removal api.State, err error) {
+	if posts, err = s.purge(ctx, author, request); err != nil {
 		return posts, removal, err
 	}
 	err = s.persist(ctx, func() error {
-		receipt, err := author.RemoveProfile(ctx, as)
+		receipt, err := author.RemoveProfile(ctx, request.As)
 		removal = receipt.State
 		return err
 	})

@@ -44,6 +44,9 @@ func (s *session) printPending(write api.PendingWrite) {
 	switch p := write.Profile; {
 	case write.Kind == api.PurgeWrite:
 		body = fmt.Sprintf("%s: %s deleted so far", cmp.Or(write.Import, "All posts"), count(write.Deleted, "post"))
+		if write.Waiting == api.ForConfirmation {
+			body += "\nThis is from before an upgrade, and may have ended. Delete the posts again if you still mean to, and cancel it."
+		}
 	case p != nil && p.Username == "":
 		body = "Remove the profile"
 	case p != nil:

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/hmac"
@@ -88,6 +89,16 @@ func (n *Node) Prepare(ctx context.Context, write api.Write) (prepared api.Prepa
 func (n *Node) compose(ctx context.Context, author posting.Signer, write api.Write) (*posting.Record, error) {
 	unnamed := func(as string) bool { return as == "" || as == api.DefaultIdentity }
 	switch post, remove, profile := write.Post != nil, write.Delete != "", write.Profile != nil; {
+	case write.Purge != nil && (post || remove || profile):
+	case write.Purge != nil && (write.Purge.Import != "" || !write.Purge.All || write.Purge.Leave || !unnamed(write.Purge.As)):
+		return nil, api.Errorf(api.ErrInvalid, "with a key of your own, only all of its posts can be deleted at once")
+	case write.Purge != nil:
+		now := n.publisher.Stamp()
+		until := write.Purge.Until
+		if until.IsZero() {
+			until = now
+		}
+		return author.Tombstone(posting.CutoffID(author.Key(), min(posting.OrderAt(until), posting.OrderAt(now)), now.UnixMicro()))
 	case post && (write.Post.Import != "" || write.Post.UnlessDeleted):
 		return nil, api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
 	case post && !remove && !profile && unnamed(write.Post.As):
@@ -102,7 +113,7 @@ func (n *Node) compose(ctx context.Context, author posting.Signer, write api.Wri
 		record, _, err := n.composeProfile(ctx, author, *write.Profile, time.Now())
 		return record, err
 	}
-	return nil, api.Errorf(api.ErrInvalid, "a write with a key of its own is one post, delete or profile, and names no local identity")
+	return nil, api.Errorf(api.ErrInvalid, "a write with a key of its own is one post, delete, purge or profile, and names no local identity")
 }
 
 // Submit makes a write that Prepare gave and the app has signed. It is safe to repeat.
@@ -113,12 +124,14 @@ func (n *Node) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, er
 		return api.Outcome{}, explained(err)
 	}
 	var outcome api.Outcome
-	switch record.Kind {
-	case posting.Post:
+	switch {
+	case record.Kind == posting.Post:
 		var receipt api.Receipt
 		receipt, err = n.publisher.Post(ctx, record, publish.Origin{RequestID: signed.RequestID})
 		outcome = api.Outcome{State: receipt.State, Post: &receipt}
-	case posting.Tombstone:
+	case record.Kind == posting.Tombstone && record.ID.IsCutoff():
+		outcome, err = n.submitCutoff(ctx, record)
+	case record.Kind == posting.Tombstone:
 		outcome.State, err = n.publisher.Delete(ctx, record)
 	default:
 		var receipt api.ProfileReceipt
@@ -130,6 +143,16 @@ func (n *Node) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, er
 		return api.Outcome{}, explained(err)
 	}
 	return outcome, nil
+}
+
+// submitCutoff begins an app's purge. The rest needs the app, so there is no use in keeping it pending.
+func (n *Node) submitCutoff(ctx context.Context, cutoff *posting.Record) (api.Outcome, error) {
+	within, cancel := context.WithTimeout(ctx, purgePatience)
+	defer cancel()
+	if n.publisher.SaveCutoff(within, cutoff) != nil {
+		return api.Outcome{}, cmp.Or(ctx.Err(), api.Errorf(api.ErrUnavailable, "too few replicas answer to begin deleting the key's posts; try again"))
+	}
+	return api.Outcome{State: api.Saved, Until: cutoff.ID.Time()}, nil
 }
 
 // open verifies a signed write, and keeps the permit that comes with a key's first.

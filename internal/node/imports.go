@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -38,24 +35,44 @@ func keysUnder(tx store.Reader, table store.Table, prefix []byte) (keys [][]byte
 
 // noteImport comes before the post is published, so that a crash cannot leave it out of its import.
 func (n *Node) noteImport(name string, post *posting.Record) error {
-	switch {
-	case name == "":
-		return nil
-	case len(name) > api.MaxImportName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
-		return api.Errorf(api.ErrInvalid, "an import's name is one line of at most %d bytes", api.MaxImportName)
+	if err := api.CheckImportName(name); err != nil || name == "" {
+		return err
 	}
-	return n.cfg.Store.Update(func(w store.Writer) error {
+	err := n.cfg.Store.Update(func(w store.Writer) error {
 		return w.Put(store.Meta, append(importPrefix(post.Author, name), post.ID[:]...), []byte{})
 	})
+	if err != nil {
+		return err
+	}
+	// A purge that is ordered after this look has the post among its members.
+	defer n.purges.takeTurn()()
+	if n.purges.any(post.Author, func(p *purge) bool { return p.Import == name && p.bars(post.ID, n.clock.Now().UnixMicro()) }) {
+		return errBeingPurged
+	}
+	return nil
+}
+
+// notedIn returns every post that was offered as part of an import.
+func notedIn(tx store.Reader, author posting.Key, name string) (ids []posting.ID) {
+	prefix := importPrefix(author, name)
+	for _, key := range keysUnder(tx, store.Meta, prefix) {
+		ids = append(ids, posting.ID(key[len(prefix):]))
+	}
+	return ids
+}
+
+func (n *Node) hasImport(author posting.Key, name string) (has bool, err error) {
+	err = n.cfg.Store.View(func(tx store.Reader) error {
+		has = len(notedIn(tx, author, name)) > 0
+		return nil
+	})
+	return has, err
 }
 
 // imported returns the posts of an import. Those that were refused or have been deleted are not among them.
 func (n *Node) imported(author posting.Key, name string) (ids []posting.ID, err error) {
-	prefix := importPrefix(author, name)
 	err = n.cfg.Store.View(func(tx store.Reader) error {
-		for _, key := range keysUnder(tx, store.Meta, prefix) {
-			ids = append(ids, posting.ID(key[len(prefix):]))
-		}
+		ids = notedIn(tx, author, name)
 		return nil
 	})
 	return slices.DeleteFunc(ids, func(id posting.ID) bool {

@@ -2,11 +2,9 @@ package node
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -60,12 +58,16 @@ type keyring struct {
 	signer map[posting.Key]posting.Signer
 	// shared are the keys whose secrets were imported or shown.
 	shared map[posting.Key]bool
+	// held counts the requests that are using each key, and removing has those that are closed once a removal is decided.
+	held     map[posting.Key]int
+	removing map[posting.Key]chan struct{}
 }
 
 func loadKeyring(st store.Store, rules network.Rules, rand io.Reader) (*keyring, error) {
 	k := &keyring{
 		store: st, rules: rules, rand: rand,
 		names: map[string]posting.Key{}, signer: map[posting.Key]posting.Signer{}, shared: map[posting.Key]bool{},
+		held: map[posting.Key]int{}, removing: map[posting.Key]chan struct{}{},
 	}
 	return k, st.View(func(tx store.Reader) (err error) {
 		tx.Ascend(store.Identities, nil, nil, func(name, value []byte) bool {
@@ -89,6 +91,19 @@ func (k *keyring) remember(name string, secret ed25519.PrivateKey, shared bool) 
 	return signer
 }
 
+// share notes that a secret may be on other devices from now on.
+func (k *keyring) share(signer posting.Signer) {
+	for _, identity := range k.list() {
+		if identity.Key != signer.Key().String() {
+			continue
+		}
+		if _, err := k.put(identity.Name, signer.Secret, true); err != nil {
+			// A member must be able to rescue an identity from a full disk.
+			k.remember(identity.Name, signer.Secret, true)
+		}
+	}
+}
+
 func (k *keyring) isShared(key posting.Key) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -100,19 +115,6 @@ func (k *keyring) byKey(key posting.Key) (posting.Signer, bool) {
 	defer k.mu.Unlock()
 	signer, ok := k.signer[key]
 	return signer, ok
-}
-
-// named returns an identity. The default one is made on first use.
-func (k *keyring) named(ctx context.Context, name string) (posting.Signer, error) {
-	signer, err := k.existing(name)
-	if err == nil || cmp.Or(name, api.DefaultIdentity) != api.DefaultIdentity {
-		return signer, err
-	}
-	signer, err = k.create(ctx, api.DefaultIdentity, "")
-	if errors.Is(err, api.ErrExists) {
-		return signer, nil // another request made it meanwhile
-	}
-	return signer, err
 }
 
 // create adds an identity. With ErrExists it returns the one that has the name.

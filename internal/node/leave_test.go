@@ -155,7 +155,7 @@ func TestDeletingAllPostsOutlastsARestart(t *testing.T) {
 		if receipt := must(phone.DeletePosts(w.ctx, api.Purge{All: true})); receipt.State != api.Pending {
 			t.Fatalf("%+v", receipt)
 		}
-		if err := phone.RemoveIdentity(w.ctx, ""); !errors.Is(err, api.ErrConflict) {
+		if err := phone.RemoveIdentity(w.ctx, api.DefaultIdentity); !errors.Is(err, api.ErrConflict) {
 			t.Fatalf("removing the identity meanwhile: %v", err)
 		}
 		later := w.save(w.peers[1], api.Draft{Text: "tide, later"})
@@ -212,7 +212,7 @@ func TestARemovedIdentityLeavesNothingOnItsDevice(t *testing.T) {
 		w.kill(phone)
 		w.start(phone)
 		_, noReceipt := phone.Receipt(w.ctx, post.ID)
-		for _, err := range []error{noReceipt, phone.RemoveIdentity(w.ctx, "")} {
+		for _, err := range []error{noReceipt, phone.RemoveIdentity(w.ctx, api.DefaultIdentity)} {
 			if !errors.Is(err, api.ErrNotFound) {
 				t.Fatal(err)
 			}

@@ -3,262 +3,331 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/base64"
-	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
 const (
 	purgePrefix = "purge/"
-	// purgeWidth deletes are under way at a time, which leaves the outbox and the upload to new posts.
-	purgeWidth = 8
 	// purgePatience is how long a caller waits, as for any write, and purgePause the wait after a failure.
 	purgePatience, purgePause = 2 * time.Second, 2 * time.Second
+	// maxPurges bounds those that are pending.
+	maxPurges = 1024
 )
 
-// purgeOrder is what the store holds of a purge until it is done. Its progress needs no record: a deleted post is not listed again.
-type purgeOrder struct {
-	Author posting.Key `cbor:"1,keyasint"`
-	Import string      `cbor:"2,keyasint,omitzero"`
-	// Until and Accepted are in microseconds since 1970.
-	Until    uint64 `cbor:"3,keyasint"`
-	Accepted int64  `cbor:"4,keyasint"`
-}
+var (
+	errBeingPurged = api.Errorf(api.ErrUnavailable, "the identity's posts of that date are being deleted; wait for that, or cancel it")
+	errLeaving     = api.Errorf(api.ErrConflict, "the identity is leaving; to write again, cancel its pending purge")
+)
 
-func (o purgeOrder) id() string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s %d %s", o.Author, o.Until, o.Import))
-	return "d" + base64.RawURLEncoding.EncodeToString(sum[:15])
-}
-
-// A purge deletes many posts of one identity, across restarts.
+// A purge is a pending order. It does not change: the next stage is another purge.
 type purge struct {
 	purgeOrder
-	deleted atomic.Int64
-	stop    context.CancelFunc
-	// done is closed when it has ended, and finished says that it was not just stopped.
-	done     chan struct{}
-	finished bool
+	// members are the posts of its import, or nil for all.
+	members map[posting.ID]bool
+	deleted *atomic.Int64
+	// replaced ends once the order has left this stage, or the peer stops.
+	replaced context.Context
+	replace  context.CancelFunc
 }
 
-// purges are those under way.
+func (p *purge) covers(id posting.ID) bool {
+	return id.Order() < p.Until && (p.Import == "" || p.members[id])
+}
+
+// purges owns the orders. Whoever changes one holds the turn from its look at the order until the disk and the map agree again.
 type purges struct {
+	// turn is not a mutex, as its holder waits for the disk.
+	turn    chan struct{}
+	ctx     context.Context
+	stop    context.CancelFunc
+	runners sync.WaitGroup
+
 	mu      sync.Mutex
-	running map[string]*purge
-	closed  bool
+	pending map[string]*purge
 }
 
-func (p *purges) list() (all []*purge) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, one := range p.running {
-		all = append(all, one)
-	}
-	return all
+func (ps *purges) takeTurn() (done func()) {
+	ps.turn <- struct{}{}
+	return func() { <-ps.turn }
 }
 
-func (p *purges) close() {
-	p.mu.Lock()
-	p.closed = true
-	p.mu.Unlock()
-	for _, one := range p.list() {
-		one.stop()
-		<-one.done
+func (ps *purges) list() []*purge {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return slices.Collect(maps.Values(ps.pending))
+}
+
+func (ps *purges) get(id string) *purge {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ps.pending[id]
+}
+
+// set puts an order's next stage, or nil, in the place of the last.
+func (ps *purges) set(id string, next *purge) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if last := ps.pending[id]; last != nil {
+		last.replace()
 	}
+	if delete(ps.pending, id); next != nil {
+		ps.pending[id] = next
+	}
+}
+
+func (ps *purges) any(author posting.Key, which func(*purge) bool) bool {
+	return slices.ContainsFunc(ps.list(), func(p *purge) bool { return p.Author == author && which(p) })
+}
+
+func (ps *purges) isLeaving(author posting.Key) bool {
+	return ps.any(author, func(p *purge) bool { return p.Leaving })
+}
+
+// barred says why a post, which the peer accepted at some time, may not go out.
+func (ps *purges) barred(post *posting.Record, accepted int64) error {
+	switch {
+	case ps.isLeaving(post.Author):
+		return errLeaving
+	case ps.any(post.Author, func(p *purge) bool { return p.covers(post.ID) && p.bars(post.ID, accepted) }):
+		return errBeingPurged
+	}
+	return nil
+}
+
+func (ps *purges) close() {
+	if ps.stop == nil {
+		return
+	}
+	done := ps.takeTurn()
+	ps.stop()
+	done()
+	ps.runners.Wait()
+}
+
+func ordersIn(tx store.Reader) (orders []purgeOrder, err error) {
+	for _, key := range keysUnder(tx, store.Meta, []byte(purgePrefix)) {
+		var order purgeOrder
+		if err := cbor.Unmarshal(tx.Get(store.Meta, key), &order); err != nil {
+			return nil, fmt.Errorf("%w: a pending delete of many posts: %w", store.ErrDamaged, err)
+		}
+		orders = append(orders, order)
+	}
+	return orders, nil
+}
+
+// loadPurges comes before the outbox is opened, so that no post which is to be deleted goes out.
+func (n *Node) loadPurges() error {
+	n.purges.turn, n.purges.pending = make(chan struct{}, 1), map[string]*purge{}
+	n.purges.ctx, n.purges.stop = context.WithCancel(context.Background())
+	return n.cfg.Store.View(func(tx store.Reader) error {
+		orders, err := ordersIn(tx)
+		for _, order := range orders {
+			// An earlier release kept orders with names that no import can have, and with no signer.
+			if _, signs := n.keyring.byKey(order.Author); signs && order.isPending() && api.CheckImportName(order.Import) == nil {
+				n.purges.set(order.id(), n.newPurge(tx, order.upgraded()))
+			}
+		}
+		return err
+	})
+}
+
+func (n *Node) resumePurges() {
+	for _, p := range n.purges.list() {
+		n.startPurge(p)
+	}
+}
+
+func (n *Node) newPurge(tx store.Reader, order purgeOrder) *purge {
+	p := &purge{purgeOrder: order, deleted: &atomic.Int64{}}
+	p.deleted.Store(int64(order.Deleted))
+	p.replaced, p.replace = context.WithCancel(n.purges.ctx)
+	if order.Import != "" {
+		p.members = map[posting.ID]bool{}
+		for _, id := range notedIn(tx, order.Author, order.Import) {
+			p.members[id] = true
+		}
+	}
+	return p
+}
+
+// movePurge takes an order to its next stage. It needs the turn.
+func (n *Node) movePurge(order purgeOrder) error {
+	encoded, err := cbor.Marshal(order)
+	if err != nil {
+		return err
+	}
+	var next *purge
+	err = publish.UpdateFromReserve(n.cfg.Store, func(w store.Writer) error {
+		if order.isPending() {
+			next = n.newPurge(w, order)
+		}
+		return w.Put(store.Meta, []byte(purgePrefix+order.id()), encoded)
+	})
+	if err != nil {
+		return err
+	}
+	if n.purges.set(order.id(), next); next != nil {
+		n.startPurge(next)
+	}
+	return nil
+}
+
+func (n *Node) startPurge(p *purge) {
+	if p.Stage != running || p.replaced.Err() != nil {
+		return
+	}
+	n.publisher.Interrupt(p.Author)
+	run := newPurgeRun(n, p)
+	n.purges.runners.Go(func() {
+		for pause := time.Duration(0); quorum.Sleep(p.replaced, pause); pause = purgePause {
+			if run.attempt(p.replaced) == nil {
+				_ = n.endPurge(p, ended) // or it is tried again
+			}
+		}
+	})
+}
+
+// endPurge ends or cancels a purge, unless something else has happened to it.
+func (n *Node) endPurge(p *purge, stage purgeStage) error {
+	defer n.purges.takeTurn()()
+	if n.purges.get(p.id()) != p {
+		return publish.ErrNotPending
+	}
+	order := p.purgeOrder
+	order.Stage, order.Deleted = stage, int(p.deleted.Load())
+	return n.movePurge(order)
+}
+
+// purgeNow returns an order as it stands. It needs the turn.
+func (n *Node) purgeNow(id string) (order purgeOrder, found bool, err error) {
+	if p := n.purges.get(id); p != nil {
+		order = p.purgeOrder
+		order.Deleted = int(p.deleted.Load())
+		return order, true, nil
+	}
+	err = n.cfg.Store.View(func(tx store.Reader) error {
+		if encoded := tx.Get(store.Meta, []byte(purgePrefix+id)); encoded != nil {
+			found = true
+			return cbor.Unmarshal(encoded, &order)
+		}
+		return nil
+	})
+	return order, found, err
 }
 
 // DeletePosts deletes all of an identity's posts, or those of one import. It returns once that is done, or after 2 s.
 func (n *Node) DeletePosts(ctx context.Context, request api.Purge) (api.PurgeReceipt, error) {
-	patience := time.NewTimer(purgePatience)
-	defer patience.Stop()
-	order, err := n.orderPurge(request)
+	patience, cancel := context.WithTimeout(ctx, purgePatience)
+	defer cancel()
+	id, err := n.orderPurge(ctx, request)
 	if err != nil {
 		return api.PurgeReceipt{}, explained(err)
 	}
-	p, receipt := n.startPurge(order), api.PurgeReceipt{State: api.Pending, Until: posting.FirstAt(order.Until).Time()}
-	select {
-	case <-p.done:
-		if !p.finished {
-			return api.PurgeReceipt{}, api.Errorf(api.ErrUnavailable, "the deleting was cancelled, or the peer is stopping")
-		}
+	order, found, err := n.awaitPurge(patience, id)
+	receipt := api.PurgeReceipt{State: api.Pending, Deleted: order.Deleted, Until: posting.FirstAt(order.Until).Time()}
+	switch {
+	case err != nil:
+		return api.PurgeReceipt{}, explained(err)
+	case !found:
+		return api.PurgeReceipt{}, api.Errorf(api.ErrNotFound, "the identity has been removed")
+	case order.Stage == cancelled:
+		return api.PurgeReceipt{}, errPurgeCancelled
+	case order.Stage == ended:
 		receipt.State = api.Saved
-	case <-patience.C:
-	case <-ctx.Done():
+	case n.purges.ctx.Err() != nil:
+		return api.PurgeReceipt{}, explained(store.ErrClosed)
 	}
-	receipt.Deleted = int(p.deleted.Load())
 	return receipt, ctx.Err()
 }
 
-// orderPurge checks a request and puts it on disk.
-func (n *Node) orderPurge(request api.Purge) (order purgeOrder, err error) {
+// awaitPurge returns an order once it no longer runs, or as it stands when ctx ends.
+func (n *Node) awaitPurge(ctx context.Context, id string) (order purgeOrder, found bool, err error) {
+	for {
+		done := n.purges.takeTurn()
+		p := n.purges.get(id)
+		order, found, err = n.purgeNow(id)
+		done()
+		if p == nil || p.Stage != running || ctx.Err() != nil || n.purges.ctx.Err() != nil {
+			return order, found, err
+		}
+		select {
+		case <-p.replaced.Done():
+		case <-ctx.Done():
+		}
+	}
+}
+
+// orderPurge checks a request, and returns the id of the order that stands for it.
+func (n *Node) orderPurge(ctx context.Context, request api.Purge) (id string, err error) {
 	if err := request.Check(); err != nil {
-		return order, err
+		return "", err
 	}
-	author, err := n.keyring.existing(request.As)
+	author, release, err := n.keyring.hold(ctx, request.As)
 	if err != nil {
-		return order, err
+		return "", err
 	}
-	until := n.publisher.Stamp()
-	if !request.Until.IsZero() && request.Until.Before(until) {
-		until = request.Until
-	}
-	order = purgeOrder{Author: author.Key(), Import: request.Import, Until: posting.OrderAt(until), Accepted: n.clock.Now().UnixMicro()}
-	encoded, err := cbor.Marshal(order)
+	defer release()
+	defer n.purges.takeTurn()()
+	order := purgeOrder{Author: author.Key(), Import: request.Import, Until: posting.OrderAt(request.Until), Stage: running, Leaving: request.Leave}
+	before, found, err := n.purgeNow(order.id())
 	if err != nil {
-		return order, err
+		return "", err
 	}
-	return order, n.cfg.Store.Update(func(w store.Writer) error {
-		if order.Import != "" && len(keysUnder(w, store.Meta, importPrefix(order.Author, order.Import))) == 0 {
-			return api.Errorf(api.ErrNotFound, "the identity %q has made no import named %q on this peer", cmp.Or(request.As, api.DefaultIdentity), order.Import)
+	now := n.publisher.Stamp()
+	switch order.Accepted = now.UnixMicro(); {
+	case found && !request.Until.IsZero():
+		if order = before.repeated(order); order == before {
+			return order.id(), nil
 		}
-		w.UseReserve()
-		return w.Put(store.Meta, []byte(purgePrefix+order.id()), encoded)
-	})
+	case request.Leave && !request.Until.IsZero():
+		return "", api.Errorf(api.ErrInvalid, "an identity that leaves spares no posts, so give no until but that of an earlier reply")
+	case request.Leave:
+		order.Until, order.Stamped = posting.OrderAt(now.Add(publish.FutureSlack))+1, true
+	case request.Until.IsZero() || request.Until.After(now):
+		order.Until, order.Stamped = posting.OrderAt(now), true
+	}
+	if len(n.purges.list()) >= maxPurges {
+		return "", api.Errorf(api.ErrUnavailable, "%d purges are pending; try again later, or cancel some", maxPurges)
+	}
+	if known, err := n.hasImport(order.Author, order.Import); err != nil || !known && order.Import != "" {
+		return "", cmp.Or(err, api.Errorf(api.ErrNotFound, "the identity %q has made no import named %q on this peer", cmp.Or(request.As, api.DefaultIdentity), order.Import))
+	}
+	return order.id(), n.movePurge(order)
 }
 
-func (n *Node) resumePurges() error {
-	var orders []purgeOrder
-	err := n.cfg.Store.View(func(tx store.Reader) error {
-		for _, key := range keysUnder(tx, store.Meta, []byte(purgePrefix)) {
-			var order purgeOrder
-			if err := cbor.Unmarshal(tx.Get(store.Meta, key), &order); err != nil {
-				return fmt.Errorf("%w: a pending delete of many posts: %w", store.ErrDamaged, err)
-			}
-			orders = append(orders, order)
-		}
-		return nil
-	})
-	for _, order := range orders {
-		n.startPurge(order)
-	}
-	return err
-}
-
-// startPurge returns the purge that carries out an order.
-func (n *Node) startPurge(order purgeOrder) *purge {
-	n.purges.mu.Lock()
-	defer n.purges.mu.Unlock()
-	if p := n.purges.running[order.id()]; p != nil {
-		return p
-	}
-	ctx, stop := context.WithCancel(context.Background())
-	p := &purge{purgeOrder: order, stop: stop, done: make(chan struct{})}
-	if n.purges.closed {
-		stop()
-		close(p.done)
-		return p
-	}
-	n.purges.running[order.id()] = p
-	go func() {
-		defer stop()
-		for pause := time.Duration(0); !p.finished && quorum.Sleep(ctx, pause); pause = purgePause {
-			p.finished = n.runPurge(ctx, p) == nil && n.forgetPurge(p) == nil
-		}
-		n.purges.mu.Lock()
-		defer n.purges.mu.Unlock()
-		delete(n.purges.running, order.id())
-		close(p.done)
-	}()
-	return p
-}
-
-func (n *Node) forgetPurge(p *purge) error {
-	return n.cfg.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(purgePrefix+p.id())) })
-}
-
-var errUnlisted = errors.New("too few replicas answer to list the author's posts")
-
-// runPurge goes once through the posts that are left. One that is stuck holds up only its own worker.
-func (n *Node) runPurge(ctx context.Context, p *purge) error {
-	author, ok := n.keyring.byKey(p.Author)
-	if !ok {
-		return api.ErrNotFound
-	}
-	var workers errgroup.Group
-	workers.SetLimit(purgeWidth)
-	begun := map[posting.ID]bool{}
-	err := n.eachToPurge(ctx, p.purgeOrder, func(id posting.ID) {
-		if id.Order() >= p.Until || begun[id] || ctx.Err() != nil {
-			return
-		}
-		begun[id] = true
-		workers.Go(func() error {
-			tombstone, err := n.publisher.Tombstone(author, id)
-			for state := api.Pending; err == nil && state == api.Pending; {
-				state, err = n.publisher.Delete(ctx, tombstone)
-			}
-			if err == nil {
-				p.deleted.Add(1)
-			} else if errors.Is(err, api.ErrNotFound) {
-				return nil // it never reached the network
-			}
-			return err
-		})
-	})
-	return cmp.Or(workers.Wait(), err, ctx.Err())
-}
-
-func (n *Node) eachToPurge(ctx context.Context, order purgeOrder, each func(posting.ID)) error {
-	if order.Import != "" {
-		ids, err := n.imported(order.Author, order.Import)
-		for _, id := range ids {
-			each(id)
-		}
-		return err
-	}
-	// The outbox comes first, since a post leaves it for the network. A delete that is in it is not yet done.
-	pending, err := n.publisher.Pending()
-	for _, write := range pending {
-		if id, err := posting.ParseID(write.ID); err == nil && write.Kind != api.ProfileWrite && id.By(order.Author) {
-			each(id)
-		}
-	}
-	for high := new(posting.LastAt(order.Until)); high != nil && err == nil; {
-		posts, next, whole := n.reader.PostsBy(ctx, order.Author, *high)
-		for _, post := range posts {
-			each(post.ID)
-		}
-		if high = next; !whole {
-			err = errUnlisted
-		}
-	}
-	return err
-}
-
-// withPurges adds the purges under way to a list of pending writes.
+// withPurges adds the pending purges to a list of pending writes.
 func (n *Node) withPurges(writes []api.PendingWrite) []api.PendingWrite {
+	waits := map[purgeStage]api.Wait{unconfirmed: api.ForConfirmation, running: api.ForNetwork, ended: api.ForLeaving}
 	for _, p := range n.purges.list() {
 		writes = append(writes, api.PendingWrite{
-			ID: p.id(), Kind: api.PurgeWrite, Key: p.Author.String(), Since: time.UnixMicro(p.Accepted).UTC(),
-			Waiting: api.ForNetwork, Cancellable: true, Import: p.Import, Deleted: int(p.deleted.Load()),
+			ID: p.id(), Kind: api.PurgeWrite, Key: p.Author.String(), Since: time.UnixMicro(p.Accepted).UTC(), Time: posting.FirstAt(p.Until).Time(),
+			Waiting: waits[p.Stage], Cancellable: true, Import: p.Import, Deleted: int(p.deleted.Load()),
 		})
 	}
 	slices.SortStableFunc(writes, func(a, b api.PendingWrite) int { return a.Since.Compare(b.Since) })
 	return writes
 }
 
-// cancelPurge stops the purge with this id, if there is one. The deletes that it has begun go on.
-func (n *Node) cancelPurge(id string) (found bool, err error) {
-	for _, p := range n.purges.list() {
-		if p.id() == id {
-			if err = n.forgetPurge(p); err == nil {
-				p.stop()
-				<-p.done
-			}
-			return true, err
+// forgetPurgesOf erases an author's orders as part of an update.
+func forgetPurgesOf(w store.Writer, author posting.Key) error {
+	orders, err := ordersIn(w)
+	for _, order := range orders {
+		if err == nil && order.Author == author {
+			err = w.Delete(store.Meta, []byte(purgePrefix+order.id()))
 		}
 	}
-	return false, nil
+	return err
 }

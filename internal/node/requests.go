@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -52,14 +51,12 @@ func (n *Node) Identities(context.Context) ([]api.Identity, error) { return n.ke
 
 // Secret returns what another device needs to act as an identity.
 func (n *Node) Secret(ctx context.Context, name string) (string, error) {
-	signer, err := n.keyring.named(ctx, name)
+	signer, release, err := n.keyring.holdOrMake(ctx, name)
 	if err != nil {
 		return "", explained(err)
 	}
-	if _, err := n.keyring.put(cmp.Or(name, api.DefaultIdentity), signer.Secret, true); err != nil {
-		// A member must be able to rescue an identity from a full disk.
-		n.keyring.remember(cmp.Or(name, api.DefaultIdentity), signer.Secret, true)
-	}
+	defer release()
+	n.keyring.share(signer)
 	return SecretOf(signer.Secret), nil
 }
 

@@ -17,10 +17,11 @@ const profileReadTime = time.Second
 
 // Publish returns once the post is saved, or after 2 s with a pending receipt.
 func (n *Node) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
-	author, err := n.keyring.named(ctx, draft.As)
+	author, release, err := n.keyring.holdOrMake(ctx, draft.As)
 	if err != nil {
 		return api.Receipt{}, explained(err)
 	}
+	defer release()
 	post, err := n.publisher.Compose(author, draft)
 	if err == nil && draft.UnlessDeleted {
 		var deleted bool
@@ -54,10 +55,11 @@ func (n *Node) Delete(ctx context.Context, encodedID, as string) (api.State, err
 	if err != nil {
 		return "", err
 	}
-	author, err := n.keyring.named(ctx, as)
+	author, release, err := n.keyring.holdOrMake(ctx, as)
 	if err != nil {
 		return "", explained(err)
 	}
+	defer release()
 	tombstone, err := n.publisher.Tombstone(author, id)
 	if err != nil {
 		return "", err
@@ -89,8 +91,11 @@ func (n *Node) Pending(context.Context) ([]api.PendingWrite, error) {
 
 // Cancel gives up a pending write.
 func (n *Node) Cancel(ctx context.Context, id string) (api.State, error) {
-	if found, err := n.cancelPurge(id); found {
-		return api.Cancelled, explained(err)
+	if p := n.purges.get(id); p != nil {
+		if err := n.endPurge(p, cancelled); err != nil {
+			return "", explained(err)
+		}
+		return api.Cancelled, nil
 	}
 	state, err := n.publisher.Cancel(ctx, id)
 	return state, explained(err)
@@ -104,16 +109,20 @@ func (n *Node) SetProfile(ctx context.Context, draft api.ProfileDraft) (api.Prof
 // ChangeProfile sets some fields of an identity's profile.
 func (n *Node) ChangeProfile(ctx context.Context, change api.ProfileChange) (api.ProfileReceipt, error) {
 	started := time.Now()
-	author, err := n.keyring.named(ctx, change.As)
+	author, release, err := n.keyring.holdOrMake(ctx, change.As)
 	if err != nil {
 		return api.ProfileReceipt{}, explained(err)
 	}
+	defer release()
 	// Each change builds on the one before, so that must be kept or refused first.
 	done, err := n.publisher.TakeTurn(ctx, author.Key().String())
 	if err != nil {
 		return api.ProfileReceipt{}, err
 	}
 	defer done()
+	if !change.Remove && n.purges.isLeaving(author.Key()) {
+		return api.ProfileReceipt{}, errLeaving
+	}
 	profile, former, err := n.composeProfile(ctx, author, change, started)
 	if err != nil {
 		return api.ProfileReceipt{}, explained(err)

@@ -153,6 +153,9 @@ func (j *job) ask(record *posting.Record, period uint64, claim *posting.Record) 
 	if record.Kind == posting.Tombstone {
 		request.Record = record.Raw
 	}
+	if claim == nil {
+		request.Accepted = j.acceptedFor(record)
+	}
 	if claim != nil {
 		request.Record, request.Claim, home = nil, claim.Raw, shard.Author(record.Author, shard.Claims).Home
 	}

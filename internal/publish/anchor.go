@@ -16,6 +16,8 @@ import (
 // anchor holds a post back from its terms until its author's shard has it, where other devices can learn what to delete.
 // One replica is enough, since its fellows copy it. To spare a round trip, so is a write that has left for one that has just answered.
 type anchor struct {
+	// firm says that only a quorum will do, since a purge on another device must find the post even if this one is then lost.
+	firm          bool
 	left, dropped chan struct{}
 	leave, drop   func()
 }

@@ -117,6 +117,9 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *tick
 					void()
 				}
 			}
+			if d.saved {
+				t.anchor.drop()
+			}
 		})
 	}
 	writes.Wait()
@@ -185,7 +188,7 @@ func (j *job) deliverInTurn(usable context.Context, d *delivery, record *posting
 		}
 		return j.awaitTurn(ctx, queued, d.cost(record, t))
 	}
-	if !pay(usable) || !j.current(&t.pass) {
+	if !pay(usable) || !j.current(&t.pass) || j.mayMissCutoff(d, record, t) {
 		return false
 	}
 	d.queued = time.Time{}

@@ -81,7 +81,7 @@ func (j *job) withdraw(leave func(store.Writer, task) error) error {
 		}
 		err := j.Store.Update(func(w store.Writer) error {
 			if w.Get(store.Outbox, j.key) == nil {
-				return errNotPending
+				return ErrNotPending
 			}
 			if err := w.Delete(store.Outbox, j.key); err != nil {
 				return err
@@ -125,13 +125,18 @@ func (j *job) update(f func(store.Writer) error) error {
 	if j.record.Kind != posting.Tombstone || j.latest.Pause > 0 {
 		return j.Store.Update(f)
 	}
+	return UpdateFromReserve(j.Store, f)
+}
+
+// UpdateFromReserve makes an update that a full disk must not stop.
+func UpdateFromReserve(st store.Store, f func(store.Writer) error) error {
 	fromReserve := func(w store.Writer) error {
 		w.UseReserve()
 		return f(w)
 	}
-	err := j.Store.Update(fromReserve)
+	err := st.Update(fromReserve)
 	if errors.Is(err, store.ErrFull) {
-		err = j.Store.Update(fromReserve) // the commit that first meets a full disk fails, and frees the reserve
+		err = st.Update(fromReserve) // the commit that first meets a full disk fails, and frees the reserve
 	}
 	return err
 }

@@ -58,6 +58,10 @@ type job struct {
 
 	// unheardOf says that the record is a post that has just been made, so that its author's shard has nothing to say of it.
 	unheardOf bool
+	// interrupted says that the job was stopped for a delete, which must find its task.
+	interrupted atomic.Bool
+	// cutOff says that a purge has stopped the post.
+	cutOff bool
 	// excused says that the author's device has done this duty.
 	excused atomic.Bool
 	// retrying says that an attempt has failed, so that nothing is begun ahead of an admission.
@@ -152,9 +156,13 @@ func (j *job) attempt() error {
 	if j.relieved(record) {
 		return nil
 	}
+	if record.Kind == posting.Post && j.Barred(record, j.Accepted) != nil {
+		return errAgain
+	}
 	ctx, cancel := context.WithCancel(j.ctx)
 	defer cancel()
 	t := newTicket(wire.Pass{})
+	t.anchor.firm = record.Kind == posting.Post && j.Shared(record.Author)
 	if record.Kind == posting.Post && !j.retrying && !j.inOutbox.Load() && j.Slot.Number != noSlot {
 		j.lookAhead(ctx, record, t)
 	}
@@ -162,7 +170,7 @@ func (j *job) attempt() error {
 	if ruled.admission == nil {
 		return ruled.err
 	}
-	t.pass = ruled.admission.Pass()
+	t.pass, t.admitted = ruled.admission.Pass(), j.Verifier.Now()
 	switch {
 	case j.Pause > 0:
 		return j.deliverAll(j.plan(record), record, t)
@@ -309,6 +317,8 @@ func (j *job) plan(record *posting.Record) []*delivery {
 func (j *job) admitOrMoveOn(record *posting.Record) ruled {
 	r := j.admit(record)
 	switch {
+	case r.superseding != nil && r.superseding.ID != record.ID:
+		return j.obeyCutoff(record)
 	case r.superseding != nil:
 		j.moveOn(r.superseding)
 		return ruled{err: errAgain}
@@ -367,6 +377,8 @@ func (j *job) finish() error {
 			return nil
 		case posting.KindOf(j.Record) == posting.Tombstone:
 			receipt = kept{State: api.Deleted}
+		case j.cutOff:
+			receipt = kept{State: api.Cancelled}
 		}
 		return receipt.put(w, id)
 	})

@@ -23,12 +23,17 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 	if j := p.jobAt(key); j != nil {
 		return j, nil
 	}
+	if record.Kind == posting.Post {
+		if err := p.Barred(record, now.UnixMicro()); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case record.Kind == posting.Post && p.halted[record.ID] > 0:
 		return nil, api.Errorf(api.ErrUnavailable, "the post is being deleted")
 	case p.closed:
 		return nil, errClosed
-	case len(p.jobs) >= maxJobs:
+	case len(p.jobs) >= maxJobs && !origin.unbounded:
 		return nil, api.Errorf(api.ErrUnavailable, "%d writes are waiting for the network; try again later, or cancel some", len(p.jobs))
 	}
 	period, overCount := wire.PeriodAt(now, p.Rules.Period), false
@@ -62,7 +67,9 @@ func (p *Publisher) newJob(key []byte, t task, record *posting.Record) *job {
 func (p *Publisher) start(j *job) {
 	p.jobs[string(j.key)] = j
 	p.workers.Go(func() {
-		j.run()
+		if j.run(); !j.saved && j.interrupted.Load() {
+			_ = j.keep() // or it is dropped, and there is nothing to delete
+		}
 		p.mu.Lock()
 		delete(p.jobs, string(j.key))
 		backlog := p.hasBacklog()
@@ -144,11 +151,7 @@ func (p *Publisher) halt(id posting.ID) (halted task, ok bool) {
 		}
 	}
 	p.mu.Unlock()
-	for _, j := range stopping {
-		_ = j.keep() // or it is dropped, and there is nothing to delete
-		j.stop()
-		<-j.done
-	}
+	stopAll(stopping)
 	_ = p.Store.View(func(tx store.Reader) error { // a failed store also fails the tombstone
 		tasksOf(tx, &id, func(_ []byte, t task, record *posting.Record) bool {
 			halted, ok = t, record.Kind == posting.Post
@@ -157,6 +160,17 @@ func (p *Publisher) halt(id posting.ID) (halted task, ok bool) {
 		return nil
 	})
 	return halted, ok
+}
+
+// stopAll ends jobs, and leaves their tasks in the outbox.
+func stopAll(jobs []*job) {
+	for _, j := range jobs {
+		j.interrupted.Store(true)
+		j.stop()
+	}
+	for _, j := range jobs {
+		<-j.done
+	}
 }
 
 // resume undoes halt. The post goes on if no tombstone has taken its place.

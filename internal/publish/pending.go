@@ -11,10 +11,10 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/wire"
 )
 
-var errNotPending = api.Errorf(api.ErrNotFound, "no write with this id is pending; it may have been saved")
+// ErrNotPending answers a cancel that finds nothing.
+var ErrNotPending = api.Errorf(api.ErrNotFound, "no write with this id is pending; it may have been saved")
 
 // pendingID names a write in the outbox. A profile has its key's name, since several versions may be pending.
 func pendingID(key []byte, record *posting.Record) string {
@@ -34,14 +34,10 @@ func (p *Publisher) ownTasks(id *posting.ID, f func(key []byte, t task, r *posti
 
 // Pending lists this peer's own writes in the outbox, oldest first, without the identities' names.
 func (p *Publisher) Pending() ([]api.PendingWrite, error) {
-	period, waits := wire.PeriodAt(p.Verifier.Now(), p.Rules.Period), map[string]api.Wait{}
+	waits := map[string]api.Wait{}
 	p.mu.Lock()
 	for key, j := range p.jobs {
-		if j.spent.Load() == period {
-			waits[key] = api.ForRate
-		} else if j.awaitsPost.Load() {
-			waits[key] = api.ForPost
-		}
+		waits[key] = j.waitsFor()
 	}
 	p.mu.Unlock()
 	writes := []api.PendingWrite{}
@@ -113,7 +109,7 @@ func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
 	j := p.jobAt(key)
 	p.mu.Unlock()
 	if j == nil {
-		return "", errNotPending
+		return "", ErrNotPending
 	}
 	err = j.withdraw(func(w store.Writer, t task) error {
 		switch {

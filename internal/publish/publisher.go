@@ -25,8 +25,8 @@ import (
 const (
 	// patience is how long a caller waits for a write before it is told that it is pending.
 	patience = 2 * time.Second
-	// futureSlack forgives a caller whose clock is a little ahead, within what replicas accept.
-	futureSlack = posting.ClockSlack / 2
+	// FutureSlack forgives a caller whose clock is a little ahead, within what replicas accept.
+	FutureSlack = posting.ClockSlack / 2
 )
 
 // Config is what a publisher is made of.
@@ -42,6 +42,8 @@ type Config struct {
 	Signer func(posting.Key) (posting.Signer, bool)
 	// Shared reports whether an identity's secret is on other devices too.
 	Shared func(posting.Key) bool
+	// Barred says why a post that was accepted at some time, in microseconds, may not go out. It must not call the publisher.
+	Barred func(post *posting.Record, accepted int64) error
 	// See is told of this peer's own profiles once they are admitted: what it saved counts as seen.
 	See func([]*posting.Record) ([]*posting.Record, error)
 }
@@ -100,6 +102,8 @@ type Origin struct {
 	New bool
 	// RequestID, if set, makes a repeat of the request give the same post.
 	RequestID string
+	// unbounded lets the write into a full outbox.
+	unbounded bool
 }
 
 // Compose makes the record of a draft, dated now unless that names a time.
@@ -110,7 +114,7 @@ func (p *Publisher) Compose(author posting.Signer, draft api.Draft) (*posting.Re
 	switch now := p.Verifier.Now(); {
 	case draft.Time.IsZero():
 		draft.Time = p.stamp(now)
-	case draft.Time.After(now.Add(futureSlack)):
+	case draft.Time.After(now.Add(FutureSlack)):
 		return nil, api.Errorf(api.ErrInvalid, "the post is dated in the future; the network's time is %s", now.UTC().Format(time.RFC3339))
 	case draft.Time.Unix() < 0:
 		return nil, api.Errorf(api.ErrInvalid, "the post is dated before 1970")
@@ -151,7 +155,7 @@ func (p *Publisher) stamp(now time.Time) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now = now.Round(0).Truncate(time.Microsecond)
-	if behind := p.lastStamp.Sub(now); behind >= 0 && behind < futureSlack {
+	if behind := p.lastStamp.Sub(now); behind >= 0 && behind < FutureSlack {
 		now = p.lastStamp.Add(time.Microsecond)
 	}
 	p.lastStamp = now
@@ -164,7 +168,7 @@ func (p *Publisher) Tombstone(author posting.Signer, id posting.ID) (*posting.Re
 		return nil, api.Errorf(api.ErrForbidden, "the post is another identity's")
 	}
 	tombstone, err := author.Tombstone(id)
-	if err != nil || errors.Is(p.Verifier.Verify(tombstone), posting.ErrFuture) {
+	if err != nil || id.IsCutoff() || errors.Is(p.Verifier.Verify(tombstone), posting.ErrFuture) {
 		return nil, errNoSuchPost
 	}
 	return tombstone, nil
@@ -172,10 +176,22 @@ func (p *Publisher) Tombstone(author posting.Signer, id posting.ID) (*posting.Re
 
 // Delete publishes a signed tombstone, wherever its post was made.
 func (p *Publisher) Delete(ctx context.Context, tombstone *posting.Record) (api.State, error) {
+	j, err := p.startDelete(tombstone, Origin{})
+	switch {
+	case err != nil:
+		return "", err
+	case j == nil:
+		return api.Saved, nil
+	}
+	return j.await(ctx, patience)
+}
+
+// startDelete returns the job of a tombstone, or nil if that is saved already.
+func (p *Publisher) startDelete(tombstone *posting.Record, origin Origin) (*job, error) {
 	id := tombstone.ID
 	kept, _ := p.kept(id)
 	if kept.State == api.Deleted {
-		return api.Saved, nil
+		return nil, nil
 	}
 	t := task{Record: tombstone.Raw}
 	var replacePost func(store.Writer) error
@@ -189,15 +205,12 @@ func (p *Publisher) Delete(ctx context.Context, tombstone *posting.Record) (api.
 	} else if post, ok := p.found.Peek(id); ok {
 		t.Former = [][]byte{post}
 	}
-	j, err := p.submit(t, tombstone, Origin{}, replacePost)
+	j, err := p.submit(t, tombstone, origin, replacePost)
 	if err == nil && t.Unfinished {
 		err = j.keep()
 	}
 	p.resume(id)
-	if err != nil {
-		return "", err
-	}
-	return j.await(ctx, patience)
+	return j, err
 }
 
 // Profile publishes a signed profile, also to the shards of the former ones' names. The caller's wait counts from started.

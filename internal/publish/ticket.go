@@ -17,6 +17,8 @@ import (
 // ticket is what the deliveries of one attempt share.
 type ticket struct {
 	pass wire.Pass
+	// admitted is when the pass came.
+	admitted time.Time
 	// holders are the IDs of the peers that have been sent the record with this pass, and have stored it.
 	holders sync.Map
 	// referred says that the latest replica to be asked was one of those, as the next then probably is.
@@ -45,7 +47,7 @@ type lookup struct {
 func (j *job) lookAhead(ctx context.Context, post *posting.Record, t *ticket) {
 	deliveries := j.plan(post)
 	// Everything waits for the admission, so its lookup goes first.
-	j.lookAheadAt(ctx, deliveries[0].term.Shard, post, t, giveWay, !j.isThrifty(deliveries[:1], post))
+	j.lookAheadAt(ctx, deliveries[0].term.Shard, post, t, giveWay, !t.anchor.firm && !j.isThrifty(deliveries[:1], post))
 	if j.mustSpare(len(deliveries) * lookupBytes) {
 		return
 	}

@@ -191,7 +191,7 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 		if err != nil || !reply.Serving || len(reply.Set) > 0 {
 			w.stumble()
 		}
-		if reply.Body.Outcome == wire.Stored {
+		if reply.Body.Outcome == wire.Stored && !w.ticket.anchor.firm {
 			w.ticket.anchor.drop()
 		}
 		if w.seeding != nil && reply.Serving {

@@ -76,6 +76,9 @@ func (r *Replica) ruleOnVersions(ctx context.Context, record *posting.Record, ad
 		if err := r.Verifier.Verify(record); err != nil {
 			return wire.Ruling{}, err
 		}
+		if record.ID.IsCutoff() { // which fits no other shard
+			return wire.Ruling{Verdict: wire.Recalled, Signature: r.sign(freeIn(admit.Period), record)}, nil
+		}
 	}
 	content := shard.Posts
 	if record.Kind == posting.Profile {
@@ -106,6 +109,10 @@ func (r *Replica) ruleOnVersions(ctx context.Context, record *posting.Record, ad
 		return wire.Ruling{Verdict: wire.Held, Other: held.Raw}, nil
 	case held != nil && held.Supersedes(record):
 		return wire.Ruling{Verdict: wire.Superseded, Other: held.Raw}, nil
+	}
+	switch cutoff := r.cutoffFor(record, admit.Accepted); {
+	case cutoff != nil:
+		return wire.Ruling{Verdict: wire.Superseded, Other: cutoff}, nil
 	case role.Partial || !sure:
 		return wire.Ruling{Verdict: wire.Doubtful}, nil
 	}

@@ -87,7 +87,7 @@ func (e *Entry) Check() error {
 	case r.Kind == posting.Post:
 		fits = slices.ContainsFunc(e.PostTerms(), func(t Term) bool { return t.Shard.Home == s.Home })
 	case r.Kind == posting.Tombstone:
-		fits = s.Content() == Posts || s.Home == Author(r.Author, Recalls).Home
+		fits = s.Content() == Posts && !r.ID.IsCutoff() || s.Home == Author(r.Author, Recalls).Home
 	case r.Kind == posting.Profile:
 		fits = s.Content() == People
 	case r.Kind == posting.Card:

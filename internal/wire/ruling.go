@@ -40,7 +40,13 @@ func (r *Ruling) Proven(v *posting.Verifier, from transport.ID, asked *Admit, re
 		return err == nil && held.Sum == record.Sum && record.Kind == posting.Post && !asked.Anew
 	case Superseded:
 		later, err := v.Open(r.Other)
-		return err == nil && later.ID == record.ID && later.Author == record.Author && later.Kind != posting.Claim && later.Supersedes(record)
+		if err != nil || later.Author != record.Author {
+			return false
+		}
+		if later.Kind == posting.Tombstone && record.Kind == posting.Post && later.ID.CutsOff(record.ID, asked.Accepted) {
+			return true
+		}
+		return later.ID == record.ID && later.Kind != posting.Claim && later.Supersedes(record)
 	}
 	return r.Verdict < verdicts
 }

@@ -48,6 +48,8 @@ type Admit struct {
 	// Anew says that it is no news that the author's shard holds the post.
 	Former *Admission `cbor:"7,keyasint,omitzero"`
 	Anew   bool       `cbor:"8,keyasint,omitzero"`
+	// Accepted is when the device took a post on, in microseconds since 1970. It asks for a cutoff that stops the post.
+	Accepted int64 `cbor:"9,keyasint,omitzero"`
 }
 
 // Subject parses the claim, or the record if there is none.
@@ -80,7 +82,7 @@ const (
 	Taken
 	// Full: like Taken, with no slot left in the period.
 	Full
-	// Superseded: Other is a later version of the record.
+	// Superseded: Other is a later version of the record, or a cutoff that stops it.
 	Superseded
 	// WrongPeriod: the replica's clock is in another period.
 	WrongPeriod
@@ -97,7 +99,7 @@ const (
 	Wait
 	// Rationed: another side of a cut may be granting slots too, so only the first Vacant are granted here.
 	Rationed
-	// Recalled: like SignedFree, for a tombstone that the author's shard holds only among its recalls.
+	// Recalled: like SignedFree, for a cutoff, or a tombstone that the author's shard holds only among its recalls.
 	Recalled
 	verdicts
 )

@@ -4,7 +4,7 @@ import { call, explain } from "./api.js";
 import { confirmFirst } from "./confirm.js";
 import { button, byId, count, element } from "./dom.js";
 import { choose, isOwnKey, keyOf, listOwnKey, loadIdentities } from "./identity.js";
-import { forgetKey } from "./ownkey.js";
+import { forgetKey, writeWithKey } from "./ownkey.js";
 import { loadPending, pendingWrites } from "./pending.js";
 import { trackProfile } from "./profile.js";
 import { noteDeleted } from "./results.js";
@@ -67,14 +67,26 @@ async function purge(line, body) {
   });
 }
 
+// How long the latest posts of other devices take to show, after the purge that stops their pending ones.
+const purgeSettles = 10_000;
+
 async function deleteEach(line, key) {
-  let [deleted, pending] = [0, 0];
-  for (const id of await postsOfOwnKey(key)) {
-    line.show("pending", `${deleted} deleted so far. Keep this tab open: only it can sign the deletes.`);
-    if ((await sendDelete(key, id)).state === "pending") pending++;
-    else deleted++;
-    noteDeleted(id);
+  const states = new Map();
+  const counted = (state) => [...states.values()].filter((one) => one === state).length;
+  const showProgress = () => line.show("pending", `${counted("saved")} deleted so far. Keep this tab open: only it can sign the deletes.`);
+  async function deleteListed() {
+    for (const id of await postsOfOwnKey(key)) {
+      if (states.get(id) === "saved") continue;
+      showProgress();
+      states.set(id, (await sendDelete(key, id)).state);
+      noteDeleted(id);
+    }
+    showProgress();
   }
+  await writeWithKey(key, { purge: { all: true } });
+  await Promise.all([deleteListed(), new Promise((resolve) => setTimeout(resolve, purgeSettles))]);
+  await deleteListed();
+  const [deleted, pending] = [counted("saved"), counted("pending")];
   if (pending > 0) line.show("ended", `${deleted} deleted, and ${pending} pending. ${pendingNote}`);
   else line.show("deleted", goneNote(deleted));
 }

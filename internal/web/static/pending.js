@@ -5,7 +5,13 @@ import { arrange, button, byId, element, setText, showError } from "./dom.js";
 import { fingerprint } from "./names.js";
 
 const kinds = { post: "Post", delete: "Delete", profile: "Profile", purge: "Deletes" };
-const waits = { network: "waits for the network", rate: "waits for its turn under the posting rate", post: "waits for the post to arrive from another device" };
+const waits = {
+  network: "waits for the network",
+  rate: "waits for its turn under the posting rate",
+  post: "waits for the post to arrive from another device",
+  confirmation: "is from before an upgrade and may have ended, so it deletes nothing until you ask again",
+  leaving: "is done, and keeps the identity from writing until that is removed",
+};
 const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
 let writes = [];

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+)
+
+// purgeStage is where a purge stands. Only a running one deletes, and only a request makes one run.
+//
+//	request ──▶ running ──▶ ended
+//	               ▲  └──▶ cancelled
+//	      request  │          ▲
+//	          unconfirmed ────┘
+type purgeStage uint8
+
+const (
+	// unconfirmed is an order from the release that noted no stage, and could leave one behind that had ended.
+	unconfirmed purgeStage = iota
+	running
+	ended
+	cancelled
+)
+
+// purgeOrder is what the store holds of a purge. Its progress needs no record: a deleted post is not listed again.
+type purgeOrder struct {
+	Author posting.Key `cbor:"1,keyasint"`
+	Import string      `cbor:"2,keyasint,omitzero"`
+	// Until and Accepted are in microseconds since 1970.
+	Until    uint64     `cbor:"3,keyasint"`
+	Accepted int64      `cbor:"4,keyasint"`
+	Stage    purgeStage `cbor:"5,keyasint,omitzero"`
+	// Stamped says that the peer chose Until, so that a request which names it can only be a repeat.
+	Stamped bool `cbor:"6,keyasint,omitzero"`
+	// Settled says that an order for the same posts has ended before, so that none of them is still on its way.
+	Settled bool `cbor:"7,keyasint,omitzero"`
+	// Leaving keeps the identity from writing, until that is removed or the order is cancelled.
+	Leaving bool `cbor:"8,keyasint,omitzero"`
+	// Deleted is set at the end.
+	Deleted int `cbor:"9,keyasint,omitzero"`
+}
+
+var errPurgeCancelled = api.Errorf(api.ErrConflict, "the deleting was cancelled")
+
+func (o purgeOrder) id() string {
+	name := fmt.Appendf(nil, "%s %d %s", o.Author, o.Until, o.Import)
+	if o.Leaving {
+		name = append(name, 0)
+	}
+	sum := sha256.Sum256(name)
+	return "d" + base64.RawURLEncoding.EncodeToString(sum[:15])
+}
+
+// isPending reports whether the order is listed, and can be cancelled.
+func (o purgeOrder) isPending() bool {
+	return o.Stage == unconfirmed || o.Stage == running || o.Stage == ended && o.Leaving
+}
+
+// repeated returns what stands when a request comes for the same posts as this order.
+func (o purgeOrder) repeated(request purgeOrder) purgeOrder {
+	if o.Stage == running || o.Stamped {
+		return o
+	}
+	// The member may mean posts that were published since, or may only be asking whether it has ended.
+	request.Settled = o.Stage == ended
+	return request
+}
+
+// stampLag bounds the microseconds between a peer's choice of Until and its noting of Accepted. No repeat can come so soon.
+const stampLag = 250
+
+// upgraded lets an unconfirmed order run if it was never repeated, since only a repeat could leave a finished one behind.
+func (o purgeOrder) upgraded() purgeOrder {
+	if o.Stage == unconfirmed && o.Accepted-int64(o.Until) < stampLag {
+		o.Stage, o.Stamped = running, true
+	}
+	return o
+}
+
+// bars reports whether the order holds back a post in its scope, which the peer accepted at some time.
+func (o purgeOrder) bars(id posting.ID, accepted int64) bool {
+	return id.Order() < o.Until && (o.Stage == running || o.Stage == unconfirmed && accepted <= o.Accepted)
+}

@@ -1,0 +1,167 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+)
+
+// purgeWidth deletes are under way at a time, which leaves the outbox and the upload to new posts.
+const purgeWidth = 8
+
+var errUnlisted = errors.New("too few replicas answer to list the author's posts")
+
+// purgeRun is the work of a running purge since the peer started.
+type purgeRun struct {
+	*purge
+	node   *Node
+	signer posting.Signer
+	// settles is when the posts that the cutoff did not stop are sure to be listed. It is zero until that is saved.
+	settles time.Time
+
+	mu sync.Mutex
+	// states are those of the deletes that it has made. The pending ones wait for the rate, or for their posts.
+	states map[posting.ID]api.State
+}
+
+func newPurgeRun(n *Node, p *purge) *purgeRun {
+	signer, _ := n.keyring.byKey(p.Author) // an identity stays while its purge runs
+	return &purgeRun{purge: p, node: n, signer: signer, states: map[posting.ID]api.State{}}
+}
+
+// attempt returns nil once every post is deleted. Those that show go first: the ones in the outbox are barred meanwhile.
+func (r *purgeRun) attempt(ctx context.Context) error {
+	var err error
+	if r.Import == "" {
+		err = r.deleteListed(ctx)
+	} else {
+		var saved []posting.ID
+		if saved, err = r.node.publisher.SavedPosts(r.Author); err == nil {
+			err = r.deleteEach(ctx, saved)
+		}
+	}
+	if err == nil {
+		err = r.deleteOwn(ctx)
+	}
+	for err == nil && len(r.waiting()) > 0 && quorum.Sleep(ctx, purgePause) {
+		err = r.deleteEach(ctx, r.waiting())
+	}
+	if err == nil && r.Leaving {
+		err = r.node.publisher.GiveUpRecalls(r.Author)
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// deleteListed deletes what the network has. This peer knows its own latest posts, but must wait for those of other devices.
+func (r *purgeRun) deleteListed(ctx context.Context) error {
+	if !r.node.mayBeElsewhere(r.Author) {
+		return r.sweep(ctx)
+	}
+	if r.settles.IsZero() || time.Now().Before(r.settles) {
+		// What shows goes at once, however long the cutoff takes.
+		var first errgroup.Group
+		first.Go(func() error { return r.saveCutoff(ctx) })
+		first.Go(func() error { return r.sweep(ctx) })
+		if err := first.Wait(); err != nil {
+			return err
+		}
+		quorum.Sleep(ctx, time.Until(r.settles))
+	}
+	return r.sweep(ctx)
+}
+
+func (r *purgeRun) saveCutoff(ctx context.Context) error {
+	if !r.settles.IsZero() {
+		return nil
+	}
+	cutoff, err := r.signer.Tombstone(posting.CutoffID(r.Author, r.Until, r.Accepted))
+	if err == nil {
+		err = r.node.publisher.SaveCutoff(ctx, cutoff)
+	}
+	if err != nil {
+		return err
+	}
+	if r.settles = time.Now(); !r.Settled {
+		r.settles = r.settles.Add(api.PurgeSettles)
+	}
+	return nil
+}
+
+// sweep goes once through the author's shard.
+func (r *purgeRun) sweep(ctx context.Context) error {
+	for high := new(posting.LastAt(r.Until)); high != nil; {
+		posts, next, whole := r.node.reader.PostsBy(ctx, r.Author, *high)
+		var ids []posting.ID
+		for _, post := range posts {
+			r.node.publisher.Found(post) // only one replica may have it
+			ids = append(ids, post.ID)
+		}
+		if err := r.deleteEach(ctx, ids); err != nil || !whole {
+			return cmp.Or(err, errUnlisted)
+		}
+		high = next
+	}
+	return nil
+}
+
+// deleteOwn deletes the posts that this peer knows of. It looks at the outbox first, since a post leaves that for a receipt.
+func (r *purgeRun) deleteOwn(ctx context.Context) error {
+	unsettled, err := r.node.publisher.UnsettledPosts(r.Author)
+	if err != nil {
+		return err
+	}
+	saved, err := r.node.publisher.SavedPosts(r.Author)
+	if err != nil {
+		return err
+	}
+	return r.deleteEach(ctx, append(saved, unsettled...))
+}
+
+// deleteEach returns once the delete of each post that the purge covers is saved, or has to wait.
+func (r *purgeRun) deleteEach(ctx context.Context, ids []posting.ID) error {
+	var workers errgroup.Group
+	workers.SetLimit(purgeWidth)
+	for _, id := range ids {
+		if !r.covers(id) {
+			continue
+		}
+		workers.Go(func() error {
+			tombstone, err := r.signer.Tombstone(id)
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+			state, err := r.node.publisher.DeleteInBulk(ctx, tombstone)
+			if err != nil && !errors.Is(err, api.ErrNotFound) { // which is a post that was stopped before it left
+				return err
+			}
+			r.note(id, state)
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
+func (r *purgeRun) note(id posting.ID, state api.State) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if state == api.Saved && r.states[id] != api.Saved {
+		r.deleted.Add(1)
+	}
+	r.states[id] = state
+}
+
+func (r *purgeRun) waiting() []posting.ID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(r.states)), func(id posting.ID) bool { return r.states[id] != api.Pending })
+}

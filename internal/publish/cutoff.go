@@ -1,0 +1,65 @@
+package publish
+
+import (
+	"context"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+// A purge cannot list the posts that are pending on other devices, so it leaves a cutoff among the author's recalls,
+// and lists the author's shard once more when the cutoff has settled. A post of a shared identity goes to that shard only
+// just after it has heard of no cutoff there, and to its terms only once it is saved there. So it is stopped, or it is listed.
+
+// rulingLasts is how long after its admission such a post may still leave for its author's shard.
+// With a round's time, it is well within api.PurgeSettles.
+const rulingLasts = 5 * time.Second
+
+// SaveCutoff returns once a cutoff is saved, or ctx ends. It keeps nothing in the outbox.
+func (p *Publisher) SaveCutoff(ctx context.Context, cutoff *posting.Record) error {
+	j := p.newJob(nil, task{Record: cutoff.Raw}, cutoff)
+	defer j.lingering.Wait()
+	defer j.stop()
+	defer context.AfterFunc(ctx, j.stop)()
+	recalls := []*delivery{{term: shard.From(cutoff.Author, shard.Recalls)}}
+	for pause := time.Duration(0); quorum.Sleep(j.ctx, pause); pause = longer(pause) {
+		r := j.admit(cutoff)
+		if r.admission != nil && j.deliverAll(recalls, cutoff, newTicket(r.admission.Pass())) == nil {
+			return nil
+		}
+		j.retrying, j.postUnknown = true, j.postUnknown || lacked(r.err) // replicas that know no cutoffs ask for a slot
+	}
+	return j.ctx.Err()
+}
+
+// acceptedFor returns what lets the author's replicas hold the job's own post against their cutoffs, or 0.
+func (j *job) acceptedFor(record *posting.Record) int64 {
+	if record.Kind != posting.Post || posting.KindOf(j.Record) != posting.Post {
+		return 0
+	}
+	return max(j.Accepted, 1) // the first release did not note it
+}
+
+// obeyCutoff ends the job of a post. What may have gone out is deleted, here or else by the purge.
+func (j *job) obeyCutoff(post *posting.Record) ruled {
+	signer, ok := j.secretOf(post.Author)
+	if !j.Sent || !ok {
+		j.cutOff = true
+		j.slots.uncount(post)
+		return ruled{}
+	}
+	tombstone, err := signer.Tombstone(post.ID)
+	if err != nil {
+		return ruled{err: err}
+	}
+	j.moveOn(tombstone)
+	j.Admitted = false // or the post would be put on its author's shard, to earn the tombstone a free admission
+	return ruled{err: errAgain}
+}
+
+// mayMissCutoff reports whether a post must ask its author's shard again before a delivery.
+func (j *job) mayMissCutoff(d *delivery, post *posting.Record, t *ticket) bool {
+	return t.anchor.firm && d.term.Shard == shard.Author(post.Author, shard.Posts) && j.Verifier.Now().Round(0).Sub(t.admitted) > rulingLasts
+}
