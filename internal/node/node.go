@@ -148,13 +148,15 @@ func (n *Node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := n.loadPurges(); err != nil {
+		return err
+	}
 	n.publisher = publish.Start(publish.Config{
 		Client: &n.client, Rules: n.rules, Store: cfg.Store, Verifier: verifier, Log: cfg.Log, Rand: shared,
-		Signer: n.claimant, Shared: n.mayBeElsewhere, See: n.reader.See,
+		Signer: n.claimant, Shared: n.mayBeElsewhere, Barred: n.purges.barred, See: n.reader.See,
 	})
-	n.purges.running = map[string]*purge{}
-	if err := n.resumePurges(); err != nil || cfg.ClientOnly {
-		return err
+	if n.resumePurges(); cfg.ClientOnly {
+		return nil
 	}
 	n.relay.Serve()
 	n.crier.Serve()
