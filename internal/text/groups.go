@@ -8,7 +8,7 @@ type conjunction struct {
 	authors [][]string
 }
 
-// choice is conjunctions, of which one must hold.
+// choice is conjunctions, of which one must hold. It is nil for a part that says nothing.
 type choice []conjunction
 
 func (a choice) and(b choice) (both choice) {
@@ -49,6 +49,8 @@ type grouper struct {
 	pieces []piece
 	// tooMany says that some part had more than MaxAlternatives, and so has lost some.
 	tooMany bool
+	// blankSide says that an OR has a side that says nothing.
+	blankSide bool
 }
 
 func (g *grouper) more() bool { return len(g.pieces) > 0 && !g.pieces[0].closes() }
@@ -66,9 +68,12 @@ func (g *grouper) operator(name string) bool {
 }
 
 func (g *grouper) join(a, b choice, either bool) (joined choice) {
-	if either {
+	switch {
+	case a == nil || b == nil:
+		joined = append(a, b...)
+	case either:
 		joined = a.or(b)
-	} else {
+	default:
 		joined = a.and(b)
 	}
 	if len(joined) > MaxAlternatives {
@@ -79,7 +84,7 @@ func (g *grouper) join(a, b choice, either bool) (joined choice) {
 
 func (g *grouper) all(negated bool) choice {
 	if !g.more() {
-		return choice{{}}
+		return nil
 	}
 	c := g.run(negated)
 	for g.operator("AND") {
@@ -123,7 +128,9 @@ func onlyAuthors(pieces []piece) bool {
 func (g *grouper) any(negated bool) choice {
 	c := g.one(negated)
 	for g.operator("OR") {
-		c = g.join(c, g.one(negated), !negated)
+		other := g.one(negated)
+		g.blankSide = g.blankSide || c == nil || other == nil
+		c = g.join(c, other, !negated)
 	}
 	return c
 }
@@ -139,6 +146,8 @@ func (g *grouper) one(negated bool) choice {
 		c := g.all(negated)
 		g.pieces = g.pieces[min(len(g.pieces), 1):] // a group that is not closed runs to the end
 		return c
+	case p.isBlank():
+		return nil
 	case negated:
 		return choice{{clauses: []string{"-" + p.typed}}}
 	case name == "from":

@@ -110,6 +110,12 @@ func TestGroups(t *testing.T) {
 		"storm (from:@ana)":                        "storm from:@ana",
 		`("power cut") from:me`:                    `"power cut" from:me`,
 		"(since:2020-01-01 storm)":                 "storm since:2020-01-01T00:00:00Z",
+		`+"power cut" +from:me`:                    `"power cut" from:me`,
+		`the,"power cut",-drill,-test,from:me`:     `the "power cut" -drill -test from:me`,
+		`"storm real"OR"storm test" NOT"drill"`:    `("storm real" -"drill") OR ("storm test" -"drill")`,
+		"1,200 example.org/@1,-a":                  "1,200 example.org/@1,-a",
+		"music NOT (rock & roll)":                  "(music -rock) OR (music -roll)",
+		"storm -(&) () AND !":                      "storm",
 		"(.NET)":                                   ".net",
 		"(s)he OR (re)start":                       "((s)he) OR ((re)start)",
 		"sad :( storm :)":                          "sad storm",
@@ -131,6 +137,8 @@ func TestGroups(t *testing.T) {
 func TestWhatCannotBeSearchedIsRefused(t *testing.T) {
 	for typed, want := range map[string]string{
 		"storm (lang:en)":            "no lang: operator",
+		"price £ OR dollars":         "on one side of an OR",
+		"storm (drill OR ())":        "on one side of an OR",
 		"flo*":                       "no wildcard",
 		"storm -dri*":                "no wildcard",
 		"storm -⁀from:me":            "from: cannot be excluded",

@@ -23,6 +23,9 @@ func (p piece) namesAuthor() bool {
 	return name == "from"
 }
 
+// isBlank reports whether the piece is a sign, such as & or £, that no post is found by.
+func (p piece) isBlank() bool { return len(scan(nil, fold(nil, p.typed))) == 0 }
+
 // filter returns the name and the value of a piece such as since:2025-03-14, folded.
 func (p piece) filter() (name, value string) {
 	if name, value, found := strings.Cut(string(fold(nil, p.typed)), ":"); found {
@@ -67,7 +70,7 @@ var bracketedWord = regexp.MustCompile(`^\([\pL\pN]+\)[\pL\pN]`)
 
 func (c *cutter) all() (pieces []piece) {
 	for c.rest != "" {
-		if c.take(" ") || c.take("") {
+		if c.take(" ") || c.take("") || c.take(",") || c.take("+") {
 			continue
 		}
 		switch minus := c.take("-"); {
@@ -110,12 +113,17 @@ func (c *cutter) until(ends func(before, sign string) bool) string {
 	return before
 }
 
+// syntaxAfterComma ends a word, outside a link, though no space was typed.
+var syntaxAfterComma = regexp.MustCompile(`^,\+?(-?["“”„«(]|-[\pL#@]|-?(?i:from|since|until|after|before):)`)
+
 // word keeps the parentheses that are its own, as in f(x).
 func (c *cutter) word() string {
 	own := 0
 	return c.until(func(before, sign string) bool {
 		switch {
-		case sign == "(" && (before == "OR" || before == "AND" || before == "NOT"):
+		case sign == "," && !strings.Contains(before, "/") && syntaxAfterComma.MatchString(c.rest[len(before):]):
+			return true
+		case (sign == "(" || sign == `"`) && (before == "OR" || before == "AND" || before == "NOT"):
 			return true
 		case sign == "(":
 			own++

@@ -63,7 +63,7 @@ func parseQuery(s string, from *[32]byte) (*Query, error) {
 	case len(q.excluded) > 0:
 		return nil, errors.New("the query only excludes words: add a word to search for")
 	}
-	return nil, errors.New("the query has nothing to search for: give a word, a #hashtag or from:KEY")
+	return nil, errNothing
 }
 
 // hyphenateLigatures spells out the two characters that fold to several words. Spaces would make

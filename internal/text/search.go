@@ -45,8 +45,13 @@ func ParseSearch(s string) (Search, error) {
 	}
 	g := &grouper{pieces: pieces}
 	choices := g.all(false)
-	if g.tooMany {
+	switch {
+	case g.tooMany:
 		return nil, fmt.Errorf("the query has too many ways to match: its ORs may come to at most %d", MaxAlternatives)
+	case g.blankSide:
+		return nil, fmt.Errorf("on one side of an OR, %w", errNothing)
+	case choices == nil:
+		return nil, errNothing
 	}
 	var search Search
 	var forms []string
@@ -162,6 +167,7 @@ func (a Alternative) canonical() string {
 }
 
 var (
+	errNothing        = errors.New("the query has nothing to search for: give a word, a #hashtag or from:KEY")
 	errNotUTF8        = errors.New("the query is not valid UTF-8")
 	errTooManyAuthors = fmt.Errorf("the query has too many authors: from: takes at most %d keys and %d usernames, counted in each alternative", MaxAuthors, MaxAuthorNames)
 )

@@ -69,7 +69,7 @@ func TestSearchErrors(t *testing.T) {
 	}
 }
 
-// A query without operators or parentheses means what it did, and every alternative is a query that replicas read alike.
+// A query without operators, parentheses or joining signs means what it did, and every alternative is a query that replicas read alike.
 func FuzzSearch(f *testing.F) {
 	for _, seed := range []string{`a -"b c" since:2024-01-01 from:` + someKey, "(a OR -(b c)) d from:me", "--a (b) -", "ﷺ ¨x \u200e-a"} {
 		f.Add(seed)
@@ -88,7 +88,7 @@ func FuzzSearch(f *testing.F) {
 				t.Fatalf("%q has the alternative %q, which replicas read as %v, %v", typed, query, again, err)
 			}
 		}
-		grouped := strings.Contains(typed, "OR") || strings.Contains(typed, "AND") || strings.Contains(typed, "NOT") || strings.Contains(string(fold(nil, typed)), "(")
+		grouped := strings.Contains(typed, "OR") || strings.Contains(typed, "AND") || strings.Contains(typed, "NOT") || strings.ContainsAny(string(fold(nil, typed)), "(+,")
 		if query, err := ParseQuery(typed); err == nil && !grouped && query.String() != search.String() {
 			t.Fatalf("%q was %q, and is %q", typed, query, search)
 		}
