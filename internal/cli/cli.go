@@ -35,7 +35,8 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	root := rootCommand()
 	root.SetArgs(args)
 	root.SetIn(stdin)
-	root.SetOut(stdout)
+	out := &checkedWriter{Writer: stdout}
+	root.SetOut(out)
 	root.SetErr(stderr)
 	// Whatever fails before a command's own code has begun is a mistake in the command line.
 	began := false
@@ -45,6 +46,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		return err
 	}
 	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil && out.err != nil {
+		began, err = true, fmt.Errorf("cannot write the output: %w", out.err)
+	}
 	if err == nil {
 		return exitOK
 	}
@@ -57,6 +61,19 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	}
 	report(cmd, err)
 	return exitCode(err)
+}
+
+// checkedWriter keeps its first error, so that output which was lost, such as a secret, fails the command.
+type checkedWriter struct {
+	io.Writer
+	err error
+}
+
+func (w *checkedWriter) Write(data []byte) (n int, err error) {
+	if w.err == nil {
+		n, w.err = w.Writer.Write(data)
+	}
+	return n, w.err
 }
 
 // checkNames refuses an empty name, as from a variable that was never set. It would stand for

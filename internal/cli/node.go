@@ -155,6 +155,9 @@ func newLogger(out io.Writer, format, levelName string) (*slog.Logger, error) {
 }
 
 func isTerminal(out io.Writer) bool {
+	if checked, ok := out.(*checkedWriter); ok {
+		out = checked.Writer
+	}
 	file, ok := out.(*os.File)
 	if !ok {
 		return false

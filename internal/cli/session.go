@@ -42,5 +42,6 @@ func (s *session) show(value any, forPeople func()) error {
 		return printJSON(s.out, value)
 	}
 	forPeople()
-	return nil
+	_, err := s.out.Write(nil) // a checkedWriter repeats its first error
+	return err
 }

@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+type fullDisk struct{}
+
+func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+func TestOutputThatCannotBeWrittenFailsTheCommand(t *testing.T) {
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte(`{"secret":"s"}`)) }))
+	defer peer.Close()
+	t.Setenv(tokenVariable, "token")
+	var stderr strings.Builder
+	code := Run(t.Context(), []string{"identity", "export", "--api", peer.Listener.Addr().String()}, nil, fullDisk{}, &stderr)
+	if code != exitFailed || !strings.Contains(stderr.String(), syscall.ENOSPC.Error()) {
+		t.Errorf("exit %d: %s", code, &stderr)
+	}
+}
