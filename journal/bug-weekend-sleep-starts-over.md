@@ -18,10 +18,13 @@ also runs while a process is stopped. These waits now go by it:
 
 The lease's day had [the same fault](bug-doubt-ends-while-switched-off.md).
 
-**Cost.** After a true loss, survivors that run for eight hours a day wait three days. A store of an earlier version has no running time for departed members, so their day begins again.
+Three that *run* for a day while the nine sleep still start over, and the nine would wake whole. So a peer that has been away for a day takes that for a break, whether or not it was evicted.
+It calls the roll unless a fellow was there throughout. The date at which it was last whole is now saved hourly, so that a plain restart does not look like that.
 
-**Tests.** `TestThreeLaptopsWakeBeforeTheRest`, `TestADayAsleepIsNoDay`, `TestRunningLeavesOutSuspendsAndStops`.
+**Cost.** When a whole network has been away for a day, its answers are flagged until fewer than three members near each range are missing. After a true loss, survivors that run for eight hours a day wait three days. A store of an earlier version has no running time for departed members, so their day begins again.
+
+**Tests.** `TestThreeLaptopsWakeBeforeTheRest`, `TestSleepersAllowForThoseWhoRanOnForADay`, `TestADayAsleepIsNoDay`, `TestRunningLeavesOutSuspendsAndStops`.
 The lab and four tests of the overlay passed their day by just such a suspend. They now move the running time on as well, and assert what they did before.
 
-**Left.** Three peers that *run* for a day without the rest do start over. To them a cut, or nine closed laptops, is the same as nine that are gone, bit for bit.
+**Left.** If both sides of a cut run for a day, both are whole. To each, a cut is the same as a loss, bit for bit.
 Waiting for ever would end that, but then no network could recover from a loss. What they save [is brought to the others](bug-long-cut-loses-writes.md) when they meet.

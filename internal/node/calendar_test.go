@@ -11,10 +11,8 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/store"
 )
 
 // calendar is a world in which hours can pass at once.
@@ -78,17 +76,4 @@ func (c *calendar) wrongAnswers(reader *peer, words []string, want int) (wrong i
 		}
 	}
 	return wrong
-}
-
-// diskHolds reports whether a peer's disk has an entry for a word.
-func (p *peer) diskHolds(word string) (held bool) {
-	home := shard.Word(word).Shard.Position()
-	from, to := shard.KeyAt(home, posting.ID{}), shard.KeyAt(home+1, posting.ID{})
-	st := p.disk.Snapshot().Open()
-	defer st.Close()
-	_ = st.View(func(tx store.Reader) error { // a snapshot cannot fail
-		tx.Ascend(store.Postings, from[:], to[:], func(_, _ []byte) bool { held = true; return false })
-		return nil
-	})
-	return held
 }

@@ -97,6 +97,38 @@ func (c *calendar) wakeThreeEarly(how absence) {
 	c.expectNoWrongAnswer("with all twelve open", reader, sundays, fridays)
 }
 
+// Three run on while nine sleep through the weekend, so they start over. The nine cannot know whether they have.
+func TestSleepersAllowForThoseWhoRanOnForADay(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			overDays(t, 12, seed, func(_ *testing.T, c *calendar) {
+				three, nine, asleep := c.peers[9:], c.peers[:9], absence{together: true}
+				c.closeAll(nine, asleep)
+				c.suspendFor(40 * time.Hour)
+				for _, p := range three {
+					p.Skip(40 * time.Hour)
+				}
+				words := numbered("sunday", 20)
+				for _, word := range words {
+					c.save(three[0], api.Draft{Text: word})
+				}
+				c.closeAll(three, asleep)
+				c.openAll(nine, asleep)
+				time.Sleep(2 * time.Minute)
+				c.expectNoWrongAnswer("with the nine open", nine[1], words, nil)
+
+				c.openAll(three, asleep)
+				time.Sleep(2 * time.Minute)
+				for _, word := range words {
+					if len(c.findAll(nine[1], word, 10)) != 1 {
+						c.t.Errorf("%q is not found", word)
+					}
+				}
+			})
+		})
+	}
+}
+
 func numbered(prefix string, n int) (words []string) {
 	for i := range n {
 		words = append(words, fmt.Sprint(prefix, i))
@@ -176,7 +208,7 @@ func TestRestartsAndSleepersDoNotLengthenADoubt(t *testing.T) {
 			time.Sleep(2 * time.Minute)
 		}
 		c.closeAll(others, off)
-		c.suspendFor(60 * time.Hour)
+		c.suspendFor(14 * time.Hour)
 		c.openAll(others, off)
 		time.Sleep(2 * time.Minute)
 		if !c.inDoubt(others[0]) {

@@ -1,0 +1,74 @@
+package standing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+const (
+	// maxLost bounds the members that are remembered after their day. The earliest are forgotten first.
+	maxLost = 2 * memoryRanks
+	// heldRanks is how many members before it a member may hold the ranges of, as a replica or a standby.
+	heldRanks = ring.Replicas + 2
+)
+
+// Lost is a member that has been away for over a day. No roll call waits for it, but it may return with the only copy of a saved write.
+type Lost struct {
+	ID transport.ID `cbor:"1,keyasint,omitzero"`
+	// Held is where it was a replica or a standby when it left.
+	Held ring.Arc `cbor:"2,keyasint,omitzero"`
+}
+
+// Lost reports whether a member is away for over a day, or is less than a day back from that.
+func (s *State) Lost(id transport.ID) (Lost, bool) {
+	i := slices.IndexFunc(s.lost, func(l Lost) bool { return l.ID == id })
+	if i < 0 {
+		return Lost{}, false
+	}
+	return s.lost[i], true
+}
+
+// noteHoldings keeps the ranges of members that have just left the table.
+func (b *baseline) noteHoldings(left []Member) {
+	total, _ := b.size()
+	for _, m := range left {
+		st := b.find(m)
+		if st.heldFrom = m.Pos; total > heldRanks {
+			st.heldFrom = b.nth(m.Pos, -1, heldRanks)
+		}
+	}
+}
+
+// noteLost follows the return, the drop or the forgetting of a member that has left the table. The others' day may have
+// ended before ours, so this goes by the date.
+func (s *State) noteLost(st *seat, now Time) {
+	if now.Unix-st.left.Unix < int64(LongAway/time.Second) {
+		return
+	}
+	s.lost = slices.DeleteFunc(slices.Clone(s.lost), func(l Lost) bool { return l.ID == st.ID })
+	s.lost = append(s.lost[max(len(s.lost)+1-maxLost, 0):], Lost{ID: st.ID, Held: ring.Arc{From: st.heldFrom, To: st.Pos}})
+	s.changes++
+}
+
+// noteAbsence precedes a Whole level. While this peer was stopped or asleep, a few others may have run for their day and
+// started over. They have no votes to evict it with, so it must take that for a break by itself.
+func (s *State) noteAbsence(now Time) {
+	dated := s.wholeAt.Unix > 1 // a founder's first level, or a store without a baseline, has no date
+	if dated && now.Unix-s.wholeAt.Unix >= int64(LongAway/time.Second) && !s.overdue(now) {
+		s.breaks++
+	}
+	if hour := int64(time.Hour / time.Second); now.Unix/hour != s.wholeAt.Unix/hour {
+		s.saveSoon() // or any restart of a calm network would look like a long absence
+	}
+}
+
+// forgetReturned ends the memory of those who have been back for a day.
+func (s *State) forgetReturned(now Time) {
+	s.lost = slices.DeleteFunc(slices.Clone(s.lost), func(l Lost) bool {
+		st := s.find(Member{Peer: transport.Peer{ID: l.ID}, Pos: l.Held.To})
+		return st != nil && st.live && st.counts && now.Running-st.seatedAt > LostAfter && now.Running-s.startedAt.Running > LostAfter
+	})
+}

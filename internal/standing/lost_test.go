@@ -1,0 +1,39 @@
+package standing
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestAMemberThatWasAwayForADayIsRememberedUntilItHasBeenBackForOne(t *testing.T) {
+	w := newWorld(t, 20, 1)
+	voter, gone, napper := w.ring[0], w.ring[10], w.ring[15]
+	remembers := func(p *peer) bool {
+		_, ok := voter.Lost(p.self.ID)
+		return ok
+	}
+	away := func(p *peer, d time.Duration) {
+		nap([]*peer{p}, true)
+		w.run(2 * time.Minute)
+		w.skip(d)
+		w.run(time.Minute)
+		nap([]*peer{p}, false)
+		w.run(2 * time.Minute)
+	}
+	if away(napper, LongAway-time.Hour); remembers(napper) {
+		t.Error("22 hours count as a day")
+	}
+	away(gone, 30*LostAfter)
+	w.restart(voter)
+	lost, _ := voter.Lost(gone.self.ID)
+	held := slices.DeleteFunc(slices.Clone(w.ring), func(p *peer) bool { return !lost.Held.Contains(p.self.Pos) })
+	if !slices.Equal(held, w.ring[11-heldRanks:11]) {
+		t.Errorf("it is remembered as a holder at %d members' places", len(held))
+	}
+
+	w.skip(LostAfter)
+	if w.run(time.Minute); remembers(gone) {
+		t.Error("it is still remembered a day after its return")
+	}
+}
