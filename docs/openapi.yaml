@@ -542,6 +542,7 @@ components:
       properties:
         state: {type: string, enum: [saved, pending]}
         deleted: {$ref: "#/components/schemas/Count"}
+        spared: {type: integer, minimum: 1, description: "Posts of the import that stay, because another import has them too."}
         until: {type: string, format: date-time}
 
     ProfileReceipt:

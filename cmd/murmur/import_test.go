@@ -50,7 +50,7 @@ func TestANewerArchiveReplacesAnEditedPost(t *testing.T) {
 	newer := outboxOf(t, `"id":"1","content":"Typo","updated":"2024-04-01T00:00:00Z"`, other)
 	member.run(0, "Replaced: 1 older version", "import", "--as", "editor", newer)
 	reader.awaitPosts(key, "Same second", "Typo")
-	member.run(0, "Not brought back: 1 post", "import", "--as", "editor", older)
+	member.run(0, "1 already there in another version", "import", "--as", "editor", older)
 	reader.awaitPosts(key, "Same second", "Typo")
 
 	// A later edit does not undo a delete, even one from another device.
@@ -59,4 +59,57 @@ func TestANewerArchiveReplacesAnEditedPost(t *testing.T) {
 	newest := outboxOf(t, `"id":"1","content":"Type","updated":"2024-05-01T00:00:00Z"`, other)
 	member.run(0, "Not brought back: 1 post", "import", "--as", "editor", newest)
 	reader.awaitPosts(key, "Same second")
+}
+
+func TestAnOlderArchiveDeletesNothing(t *testing.T) {
+	t.Parallel()
+	peers := sharedPeers(t)
+	laptop, desktop := newUser(t, peers[1].Dir), newUser(t, peers[2].Dir)
+	key := runJSON[api.Identity](laptop, "identity", "create", "timetable").Key
+	desktop.typing(laptop.run(0, "", "identity", "export", "timetable")).run(0, key, "identity", "import", "timetable")
+	spring := outboxOf(t, `"id":"1","content":"At seven","updated":"2024-04-01T00:00:00Z"`)
+	summer := outboxOf(t, `"id":"1","content":"At eight","updated":"2024-07-01T00:00:00Z"`)
+	autumn := outboxOf(t, `"id":"1","content":"At seven","updated":"2024-10-01T00:00:00Z"`)
+
+	laptop.run(0, "imported 1 post", "import", "--as", "timetable", spring)
+	desktop.run(0, "Replaced", "import", "--as", "timetable", summer)
+	laptop.awaitPosts(key, "At eight")
+	laptop.run(0, "imported 0 posts", "import", "--as", "timetable", spring)
+	laptop.awaitPosts(key, "At eight")
+	laptop.run(0, "Replaced", "import", "--as", "timetable", autumn)
+	desktop.awaitPosts(key, "At seven")
+}
+
+func TestAnotherExportOfAPostIsThatPost(t *testing.T) {
+	t.Parallel()
+	member := newUser(t, sharedPeers(t)[3].Dir)
+	key := runJSON[api.Identity](member, "identity", "create", "exporter").Key
+	export := func(fraction, rendering string) string {
+		path := filepath.Join(t.TempDir(), "posts.csv")
+		rows := fmt.Sprintf("id,time,text\n1,2024-03-01T10:11:12%[1]sZ,Keep %[2]s\n2,2024-03-02T10:11:12%[1]sZ,Regret %[2]s\n", fraction, rendering)
+		check(t, os.WriteFile(path, []byte(rows), 0o600))
+		return path
+	}
+	member.run(0, "imported 2 posts", "import", "--as", "exporter", export(".481", "@bo@a.example"))
+	member.awaitPosts(key, "Keep @bo@a.example", "Regret @bo@a.example")
+	member.run(0, "deleted", "delete", "--as", "exporter", runJSON[api.Answer[api.Post]](member, "search", "from:"+key).Results[0].ID)
+
+	member.run(0, "imported 0 posts", "import", "--as", "exporter", export("", "@bo"))
+	member.awaitPosts(key, "Keep @bo@a.example")
+}
+
+func TestAPostGoesWithTheLastImportThatHasIt(t *testing.T) {
+	t.Parallel()
+	member := newUser(t, sharedPeers(t)[4].Dir)
+	key := runJSON[api.Identity](member, "identity", "create", "yearly").Key
+	const kept = `"id":"1","content":"Kept"`
+	first := outboxOf(t, kept, `"id":"2","content":"Tpyo"`)
+	second := outboxOf(t, kept, `"id":"2","content":"Typo","updated":"2024-04-01T00:00:00Z"`, `"id":"3","content":"Mistake"`)
+	member.run(0, "imported 2 posts", "import", "--as", "yearly", "--name", "first", first)
+	member.run(0, "imported 3 posts", "import", "--as", "yearly", "--name", "second", second)
+
+	member.run(0, "Still public: 2 posts", "delete", "--as", "yearly", "--import", "second", "--yes")
+	member.awaitPosts(key, "Kept", "Typo")
+	member.run(0, "deleted 2 posts", "delete", "--as", "yearly", "--import", "first", "--yes")
+	member.awaitPosts(key)
 }

@@ -84,13 +84,19 @@ type Draft struct {
 	Time time.Time `json:"time,omitzero"`
 	// Import, if set, names a batch that DeletePosts can take back. Only this peer knows it.
 	Import string `json:"import,omitempty"`
-	// UnlessDeleted publishes nothing, and gives a Deleted receipt, if the author has deleted a post of this very Time.
+	// UnlessDeleted publishes nothing, and gives a Deleted receipt, if the author has deleted a post of the SameMoment as Time.
 	// It keeps an import from bringing back a post whose text has changed.
 	UnlessDeleted bool `json:"unless_deleted,omitempty"`
 	// Payload is up to 512 bytes of the app's own, which are signed with the post and not searched.
 	Payload []byte `json:"payload,omitempty"`
 	// RequestID makes a retry safe: on this peer, drafts with the same one and the same identity make one post.
 	RequestID string `json:"request_id,omitempty"`
+}
+
+// SameMoment reports whether two times of posts are equal, or one is the other without its fraction of a second.
+func SameMoment(a, b time.Time) bool {
+	a, b = a.Truncate(time.Microsecond), b.Truncate(time.Microsecond)
+	return a.Equal(b) || a.Truncate(time.Second).Equal(b) || b.Truncate(time.Second).Equal(a)
 }
 
 // ProfileDraft replaces an identity's profile.

@@ -49,6 +49,8 @@ type PurgeReceipt struct {
 	State State `json:"state"`
 	// Deleted counts the posts since the purge began, or since the peer last started.
 	Deleted int `json:"deleted"`
+	// Spared counts the posts of an import that stay, because another import on this peer has them too.
+	Spared int `json:"spared,omitempty"`
 	// Until makes a repeat of the request spare the posts that were made since.
 	Until time.Time `json:"until"`
 }

@@ -6,6 +6,7 @@
 package archive
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -59,8 +60,8 @@ type Record struct {
 
 	Text string
 	Time time.Time
-	// Origin is the post's id where it was first published, if the file gives one.
-	Origin string
+	// SourceID is the post's id where it was first published, if the file gives one. Origin sets it apart within the file.
+	SourceID, Origin string
 	// Edited is when the text was last changed there, and zero if it never was.
 	Edited time.Time
 	// Former is the text that the first release of the importer made of this record, if it differs.
@@ -110,7 +111,7 @@ type reader struct {
 type draft struct {
 	text, former, caution string
 	time, edited          string
-	origin                string
+	origin, sourceID      string
 	withdraws             []string
 	maybeProtected        bool
 	leftOut               Reason
@@ -134,6 +135,7 @@ func (r *reader) emit(file string, line int, d draft) error {
 		record = r.check(d)
 	}
 	record.File, record.Line, record.Origin, record.Withdraws = file, line, d.origin, d.withdraws
+	record.SourceID = cmp.Or(d.sourceID, d.origin)
 	if d.edited != "" {
 		var err error
 		if record.Edited, err = parseTime(d.edited, r.Zone, r.Order); err != nil && record.LeftOut == "" {

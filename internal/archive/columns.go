@@ -75,7 +75,7 @@ func (r *reader) fromCells(c columns, row []cell) draft {
 		d.time = get(dateField) + " " + d.time
 	}
 	if id := get(originField); id != "" {
-		d.origin = id + " " + d.time // files that were joined may each count from 1
+		d.sourceID, d.origin = id, id+" "+d.time // files that were joined may each count from 1
 	}
 	if isStatus(row[c[textField]], row) {
 		d.text = plainText(d.text, statusMentions(row))

@@ -9,6 +9,7 @@ import (
 	"unicode/utf16"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/source"
 	"github.com/murmur-search/murmur/internal/text"
 )
 
@@ -71,7 +72,7 @@ func printProfile(out io.Writer, profile api.Profile) {
 }
 
 func printPayload(out io.Writer, payload []byte) {
-	if len(payload) > 0 {
+	if _, imported := source.Parse(payload); len(payload) > 0 && !imported {
 		fmt.Fprintf(out, "  payload %q\n", payload)
 	}
 }

@@ -20,7 +20,7 @@ type importFlags struct {
 	dayFirst, monthFirst  bool
 	circle, skipBad       bool
 	noCircle, noLocalOnly bool
-	wasPublic             bool
+	wasPublic, newest     bool
 	ignore                []string
 }
 
@@ -51,6 +51,7 @@ same command again goes on from there, and never makes a post twice.`,
 	flags.BoolVar(&f.circle, "circle", false, "you used Twitter Circle: leave out all tweets from May 2022 to November 2023")
 	flags.BoolVar(&f.noCircle, "no-circle", false, "you never used Twitter Circle: tweets from its time were public")
 	flags.BoolVar(&f.noLocalOnly, "no-local-only", false, "you made no local-only posts on your glitch-soc server")
+	flags.BoolVar(&f.newest, "newest", false, "no earlier import had a later edit: an edited post replaces the one other post of its time, though that names no source")
 	flags.StringArrayVar(&f.ignore, "ignore-field", nil, "this `field` says nothing about who could read a post; may be repeated")
 	cmd.MarkFlagsMutuallyExclusive("circle", "no-circle")
 	cmd.MarkFlagsMutuallyExclusive("day-first", "month-first")
@@ -110,12 +111,20 @@ func (f importFlags) options() (options archive.Options, err error) {
 	return options, nil
 }
 
+// previewLine keeps what a later import needs to know the post again.
+type previewLine struct {
+	Text   string    `json:"text"`
+	Time   time.Time `json:"time"`
+	ID     string    `json:"id,omitempty"`
+	Edited time.Time `json:"edited_at,omitzero"`
+}
+
 // previewImport prints the posts. Their JSON form is a file that can be edited and imported.
 func previewImport(ctx context.Context, found *survey, stdout io.Writer, asJSON bool) error {
 	out := bufio.NewWriter(stdout)
 	err := found.eachPost(ctx, func(post archive.Record) error {
 		if asJSON {
-			return printJSON(out, api.Draft{Text: post.Text, Time: post.Time})
+			return printJSON(out, previewLine{post.Text, post.Time, post.SourceID, post.Edited})
 		}
 		_, err := fmt.Fprintln(out, post.Time.Format(time.RFC3339))
 		printIndented(out, post.Text)

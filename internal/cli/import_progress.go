@@ -1,16 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
-	"strconv"
+	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/archive"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/text"
@@ -40,57 +39,62 @@ func (s *session) importPosts(ctx context.Context, found *survey, as, name strin
 	if err != nil {
 		return err
 	}
-	mark := bookmarkFor(status.Peer, status.Network, as, name, found.digest)
-	earlier := mark.load(found.posts)
-	if earlier > 0 {
-		fmt.Fprintf(s.notes, "Going on after the first %s, which an earlier run saved.\n", count(earlier, "post"))
+	if rate, period, err := network.ParseRate(status.Rate); err == nil && found.posts > rate {
+		fmt.Fprintf(s.notes, "At this network's rate of %s, new posts take up to %v.\n", status.Rate, time.Duration((found.posts-1)/rate)*period)
 	}
-	if rate, period, err := network.ParseRate(status.Rate); err == nil && found.posts-earlier > rate {
-		fmt.Fprintf(s.notes, "At this network's rate of %s, new posts take up to %v.\n",
-			status.Rate, time.Duration((found.posts-earlier-1)/rate)*period)
-	}
-
-	key, err := s.keyOf(ctx, as)
+	key, err := s.pin(ctx, as)
 	if err != nil {
 		return err
 	}
-	pinned, err := s.pin(ctx, as)
-	if err != nil {
-		return err
+	if muted, err := s.peer.Muted(ctx); err != nil || slices.Contains(muted, key) {
+		return cmp.Or(err, api.Errorf(api.ErrConflict, "this peer has muted the identity's own key, so it cannot see what an earlier import has published"))
 	}
-	im := &importer{peer: s.peer, as: pinned, name: name, key: key, state: importState{settled: earlier}}
+	im := newImporter(s.peer, key, name)
 	finished := make(chan error, 1)
 	go func() { finished <- im.run(ctx, found) }()
-	err = watchImport(s.notes, finished, func() string {
-		state := im.snapshot()
-		mark.save(state.settled)
-		return state.describe(earlier, found.posts)
-	})
+	err = watchImport(s.notes, finished, func() string { return im.snapshot().describe(found.posts) })
 
 	state := im.snapshot()
-	result := importResult{found.posts, earlier + state.saved, state.deleted, state.replaced, found.leftOut, name}
 	if err != nil {
-		mark.save(state.settled)
 		if ctx.Err() != nil {
 			err = errors.New("interrupted")
 		}
-		return fmt.Errorf("%w\n%d of %s are saved. Run the same command again to go on.", err, result.Saved, count(found.posts, "post")) //nolint:revive,staticcheck // ends in a sentence for the user
+		return fmt.Errorf("%w\n%d of %s are saved. Run the same command again to go on.", err, state.saved, count(found.posts, "post")) //nolint:revive,staticcheck // ends in a sentence for the user
 	}
-	mark.remove()
-	return s.show(result, func() {
-		fmt.Fprintf(s.out, "imported %s\n", count(result.Saved, "post"))
+	for _, post := range state.leftOut {
+		found.leftOut[post.reason]++
+	}
+	return s.show(importResult{found.posts, state.saved, state.deleted, state.replaced, found.leftOut, name}, func() {
+		fmt.Fprintf(s.out, "imported %s\n", count(state.saved, "post"))
 		fmt.Fprintln(s.notes, text.Printable(fmt.Sprintf("To take it back: murmur delete --as %s --import %q", as, name)))
-		if result.Replaced > 0 {
-			fmt.Fprintf(s.notes, "Replaced: %s from an earlier import.\n", count(result.Replaced, "older version"))
-		}
-		if result.Deleted > 0 {
-			fmt.Fprintf(s.notes, "Not brought back: %s that you deleted after an earlier import.\n", count(result.Deleted, "post"))
-		}
+		state.remark(s.notes)
 	})
 }
 
-func (s importState) describe(earlier, total int) string {
-	done := earlier + s.saved + s.deleted
+func (s importState) remark(notes io.Writer) {
+	if s.replaced > 0 {
+		fmt.Fprintf(notes, "Replaced: %s from an earlier import.\n", count(s.replaced, "older version"))
+	}
+	if s.deleted > 0 {
+		fmt.Fprintf(notes, "Not brought back: %s with the time of one that you deleted.\n", count(s.deleted, "post"))
+	}
+	s.listLeftOut(notes, otherVersion, "The network has a later edit, or the same one as another export gave it.")
+	s.listLeftOut(notes, maybeThere, "You have another post of that second, which names no source. If this file has the newest edits, add --newest to replace those.")
+}
+
+func (s importState) listLeftOut(notes io.Writer, reason archive.Reason, why string) {
+	posts := slices.DeleteFunc(slices.Clone(s.leftOut), func(p leftOutPost) bool { return p.reason != reason })
+	if len(posts) == 0 {
+		return
+	}
+	fmt.Fprintf(notes, "Left out: %d %s. %s\n", len(posts), reason, why)
+	for _, post := range posts[:min(len(posts), maxListedProblems)] {
+		fmt.Fprintln(notes, text.Printable(fmt.Sprintf("  %s: see 'murmur show %s'", post.place, post.rival)))
+	}
+}
+
+func (s importState) describe(total int) string {
+	done := s.saved + s.deleted + len(s.leftOut)
 	line := fmt.Sprintf("%d of %d (%d%%)", done, total, 100*done/max(total, 1))
 	switch left := time.Until(s.waitingUntil); {
 	case left > importRetry:
@@ -123,35 +127,3 @@ func watchImport(notes io.Writer, finished <-chan error, tick func() string) err
 		}
 	}
 }
-
-// A bookmark is the path of a file that holds how many posts of an import are settled.
-// It only saves time, so failing to read or write it is no error: without it the posts
-// are offered again, and come out as the same posts.
-type bookmark string
-
-func bookmarkFor(peer, networkID, identity, importName string, posts []byte) bookmark {
-	dir, err := under(os.UserCacheDir, "murmur-import")
-	if err != nil {
-		return ""
-	}
-	name := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %x", peer, networkID, identity, importName, posts))
-	return bookmark(filepath.Join(dir, fmt.Sprintf("%x", name[:16])))
-}
-
-func (b bookmark) load(total int) int {
-	content, _ := os.ReadFile(string(b))
-	settled, err := strconv.Atoi(string(content))
-	if err != nil || settled < 0 || settled > total {
-		return 0
-	}
-	return settled
-}
-
-// save needs no atomic write: a number that is cut short is a smaller one.
-func (b bookmark) save(settled int) {
-	if b != "" && os.MkdirAll(filepath.Dir(string(b)), 0o700) == nil {
-		_ = os.WriteFile(string(b), strconv.AppendInt(nil, int64(settled), 10), 0o600)
-	}
-}
-
-func (b bookmark) remove() { _ = os.Remove(string(b)) }

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -16,8 +18,6 @@ import (
 const (
 	// importWorkers posts are under way at most, since each waits a few round trips.
 	importWorkers = 32
-	// importWindow is how far the import may run ahead of a post that is slow to be saved.
-	importWindow = 4096
 	// importRetry is the pause before a post that is not yet saved is offered again.
 	importRetry = time.Second
 	// importPatience is how long the peer may be unavailable, which covers a restart.
@@ -33,32 +33,43 @@ type publisher interface {
 type importTarget interface {
 	publisher
 	Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error)
+	Post(ctx context.Context, id string) (api.Answer[api.Post], error)
 	Delete(ctx context.Context, id, as string) (api.State, error)
 }
 
 // An importer publishes posts until each is saved. It may offer one any number of times,
-// because the same text, time and identity always make the same post.
+// because the same draft always makes the same post.
 type importer struct {
-	peer     importTarget
-	as, name string
-	key      string // empty if the identity is new, and so has no earlier posts
+	peer      importTarget
+	key, name string
+	listings  *lru.Cache[int64, func() ([]api.Post, error)]
 
 	mu    sync.Mutex
 	state importState
 }
 
+func newImporter(peer importTarget, key, name string) *importer {
+	im := &importer{peer: peer, key: key, name: name}
+	im.listings, _ = lru.New[int64, func() ([]api.Post, error)](importWorkers) // fails only for a size below 1
+	return im
+}
+
 // importState is how far an import has got.
 type importState struct {
-	// settled counts the posts from the start of the file that need no more work. A
-	// later run can skip that many.
-	settled int
-	// saved and deleted count this run's posts, in whatever order they finished.
+	// saved and deleted count posts, in whatever order they finished.
 	saved, deleted int
+	// leftOut are those of which the network has, or may have, another version.
+	leftOut []leftOutPost
 	// replaced counts the earlier versions that were deleted.
 	replaced int
 	// waiting says why a post was last held back, and until when.
 	waiting      string
 	waitingUntil time.Time
+}
+
+type leftOutPost struct {
+	reason       archive.Reason
+	place, rival string
 }
 
 func (im *importer) snapshot() importState {
@@ -73,52 +84,35 @@ func (im *importer) update(change func(*importState)) {
 	change(&im.state)
 }
 
-// run publishes the posts that are not yet settled.
+// run offers every post of the file. Those that an earlier run saved cost only a look.
 func (im *importer) run(ctx context.Context, found *survey) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(importWorkers)
-	inOrder := make(chan chan bool, importWindow) // each post's outcome, in the order of the file
 	turns := newTurns()
-	var counter sync.WaitGroup
-	counter.Go(func() { im.countSettled(inOrder) })
-
-	skip := im.snapshot().settled
 	err := found.eachPost(ctx, func(post archive.Record) error {
-		if skip--; skip >= 0 {
-			return nil
-		}
-		succeeded := make(chan bool, 1)
-		inOrder <- succeeded
-		workers.Go(func() error {
-			err := im.publish(ctx, turns, found, post)
-			succeeded <- err == nil
-			return err
-		})
+		workers.Go(func() error { return im.publish(ctx, turns, found, post) })
 		return nil
 	})
-	close(inOrder)
-	if failure := workers.Wait(); failure != nil {
-		err = failure // the reading only saw the cancellation that this caused
-	}
-	counter.Wait()
-	return err
-}
-
-func (im *importer) countSettled(inOrder <-chan chan bool) {
-	unbroken := true
-	for succeeded := range inOrder {
-		if unbroken = <-succeeded && unbroken; unbroken {
-			im.update(func(s *importState) { s.settled++ })
-		}
-	}
+	return cmp.Or(workers.Wait(), err) // the reading only sees the cancellation that a failure causes
 }
 
 // publish returns once the post is saved. If pending were enough, an import would fill the outbox.
 func (im *importer) publish(ctx context.Context, turns *turns, found *survey, post archive.Record) (err error) {
 	answered := time.Now()
 	var receipt api.Receipt
-	for {
-		receipt, err = im.offer(ctx, turns, found, post, receipt.State == api.Pending)
+	var p plan
+	for planned := false; ; {
+		if !planned {
+			p, err = im.planFor(ctx, found, post)
+			planned = err == nil
+		}
+		if planned && p.leftOut != "" {
+			im.update(func(s *importState) { s.leftOut = append(s.leftOut, leftOutPost{p.leftOut, post.Place(), p.rival}) })
+			return nil
+		}
+		if planned {
+			receipt, err = im.offer(ctx, turns, p, receipt.State == api.Pending)
+		}
 		pause, reason := importRetry, "waiting for replicas"
 		switch limited, _ := errors.AsType[*api.RateLimitError](err); {
 		case limited != nil:

@@ -6,75 +6,78 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/archive"
 )
 
-// versions is what the network has of a post whose text may have changed since an earlier import:
-// by an edit, or because the first release read it differently. Every version has the post's time.
-type versions struct {
-	// earlier are the ids of those to delete once the post is saved.
-	earlier []string
-	// mayBeDeleted says that none is there, which may be the member's doing.
-	mayBeDeleted bool
+var errCannotTell = api.Errorf(api.ErrUnavailable, "cannot tell what an earlier import has published: too few replicas answer")
+
+// planFor looks at what the network has of a post.
+func (im *importer) planFor(ctx context.Context, found *survey, post archive.Record) (p plan, err error) {
+	var there []api.Post
+	if found.isTimed(post) || post.Former != "" {
+		there, err = im.postsAt(ctx, post.Time.Truncate(time.Second))
+	}
+	p = found.plan(post, there)
+	p.draft.As, p.draft.Import = im.key, im.name
+	return p, err
 }
 
-func (im *importer) versionsOf(ctx context.Context, found *survey, post archive.Record) (v versions, err error) {
-	// A date without a time of day is shared by posts that have nothing to do with each other.
-	timed := post.Time.In(found.options.Zone).Format(time.TimeOnly) != "00:00:00"
-	edited := timed && !post.Edited.IsZero()
-	if im.key == "" || !edited && post.Former == "" {
-		return v, nil
+// postsAt lists the author's posts of one second. Records that share it share the listing, as they may be thousands.
+func (im *importer) postsAt(ctx context.Context, second time.Time) ([]api.Post, error) {
+	list := sync.OnceValues(func() ([]api.Post, error) { return im.list(ctx, second) })
+	if begun, ok, _ := im.listings.PeekOrAdd(second.Unix(), list); ok {
+		list = begun
 	}
-	at := post.Time.Truncate(time.Microsecond)
-	query := fmt.Sprintf("from:%s since:%s until:%s", im.key, at.Format(time.RFC3339Nano), at.Add(time.Microsecond).Format(time.RFC3339Nano))
-	answer, err := im.peer.Search(ctx, api.Request{Query: query, Limit: api.MaxLimit})
+	posts, err := list()
 	if err != nil {
-		return v, err
+		im.listings.Remove(second.Unix())
 	}
-	if answer.Partial {
-		return v, api.Errorf(api.ErrUnavailable, "cannot tell whether an earlier version was imported: too few replicas answer")
-	}
-	present := slices.ContainsFunc(answer.Results, func(p api.Post) bool { return p.Text == post.Text })
-	earlier := slices.DeleteFunc(answer.Results, func(p api.Post) bool { return found.holds(p.Text, p.Time) })
-	if !edited || len(earlier) > 1 {
-		earlier = slices.DeleteFunc(earlier, func(p api.Post) bool { return p.Text != post.Former })
-	}
-	for _, version := range earlier {
-		v.earlier = append(v.earlier, version.ID)
-	}
-	v.mayBeDeleted = timed && !present && len(earlier) == 0
-	return v, nil
+	return posts, err
 }
 
-// offer publishes a post, and once that is saved deletes its earlier versions.
-func (im *importer) offer(ctx context.Context, turns *turns, found *survey, post archive.Record, pending bool) (receipt api.Receipt, err error) {
-	v, err := im.versionsOf(ctx, found, post)
-	if err != nil {
-		return receipt, err
-	}
-	draft := api.Draft{Text: post.Text, Time: post.Time, As: im.as, Import: im.name, UnlessDeleted: v.mayBeDeleted && !pending}
-	if pending {
-		receipt, err = im.peer.Publish(ctx, draft) // this adds no work, and a stuck post must not hold a turn
-	} else {
-		receipt, err = turns.offer(ctx, im.peer, draft)
-	}
-	if err != nil || receipt.State != api.Saved {
-		return receipt, err
-	}
-	return receipt, im.replace(ctx, v.earlier)
-}
-
-func (im *importer) replace(ctx context.Context, ids []string) error {
-	for _, id := range ids {
-		if _, err := im.peer.Delete(ctx, id, im.as); err != nil {
-			return err
+func (im *importer) list(ctx context.Context, second time.Time) (posts []api.Post, err error) {
+	query := fmt.Sprintf("from:%s since:%s until:%s", im.key, second.Format(time.RFC3339), second.Add(time.Second).Format(time.RFC3339))
+	for request := (api.Request{Query: query, Limit: api.MaxLimit}); ; {
+		page, err := im.peer.Search(ctx, request)
+		if err != nil || page.Partial {
+			return nil, cmp.Or(err, errCannotTell)
 		}
-		im.update(func(s *importState) { s.replaced++ })
+		if posts = append(posts, page.Results...); page.Next == nil {
+			return posts, nil
+		}
+		request.Cursor = *page.Next
 	}
-	return nil
+}
+
+// offer publishes a post, and once that is saved deletes its older versions.
+func (im *importer) offer(ctx context.Context, turns *turns, p plan, pending bool) (receipt api.Receipt, err error) {
+	if pending {
+		p.draft.UnlessDeleted = false
+		receipt, err = im.peer.Publish(ctx, p.draft) // this adds no work, and a stuck post must not hold a turn
+	} else {
+		receipt, err = turns.offer(ctx, im.peer, p.draft)
+	}
+	if err != nil || receipt.State != api.Saved || len(p.older) == 0 {
+		return receipt, err
+	}
+	// A receipt is this peer's memory. Only the network can say that the author is left with a version.
+	switch shown, err := im.peer.Post(ctx, receipt.ID); {
+	case err != nil || shown.Partial:
+		return receipt, cmp.Or(err, errCannotTell)
+	case len(shown.Results) == 0:
+		return api.Receipt{State: api.Deleted}, nil
+	}
+	for _, id := range p.older {
+		if _, err := im.peer.Delete(ctx, id, im.key); err != nil {
+			return receipt, err
+		}
+	}
+	im.update(func(s *importState) { s.replaced += len(p.older) })
+	return receipt, nil
 }
 
 // keyOf returns the key of a local identity, or "" if it has not been made yet.

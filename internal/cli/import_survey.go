@@ -38,6 +38,9 @@ type survey struct {
 	cautions []string
 	digest   []byte // of the records, in order
 
+	// hasSeconds says that the file's times are finer than minutes, and isNewest is the member's word that no import had a later edit.
+	hasSeconds, isNewest bool
+
 	maybeProtected bool // there are tweets of an account that is not known to have been public
 }
 
@@ -47,7 +50,7 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 	if err != nil {
 		return nil, err
 	}
-	s := &survey{path: path, options: options, leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{}}
+	s := &survey{path: path, options: options, isNewest: f.newest, leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{}}
 	digest := sha256.New()
 	var selection archive.Selection
 	err = archive.Read(path, options, func(record archive.Record) error {
@@ -93,6 +96,7 @@ func (s *survey) add(record archive.Record, digest io.Writer) {
 		s.cautions = append(s.cautions, record.Caution)
 	}
 	s.maybeProtected = s.maybeProtected || record.MaybeProtected
+	s.hasSeconds = s.hasSeconds || !record.Time.Equal(record.Time.Truncate(time.Minute))
 	fmt.Fprintln(digest, record.Time.UnixMicro(), len(record.Text), record.Text)
 }
 

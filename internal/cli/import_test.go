@@ -23,7 +23,7 @@ import (
 
 // scriptedPublisher answers the nth offer of a text as its script says.
 type scriptedPublisher struct {
-	importTarget // only Publish is called
+	importTarget // only Publish and Search are called
 	script       func(text string, offer int) (api.State, error)
 
 	mu     sync.Mutex
@@ -42,9 +42,15 @@ func (p *scriptedPublisher) Publish(_ context.Context, draft api.Draft) (api.Rec
 	return api.Receipt{State: state}, err
 }
 
+func (p *scriptedPublisher) Search(context.Context, api.Request) (api.Answer[api.Post], error) {
+	return api.Answer[api.Post]{}, nil
+}
+
 func (p *scriptedPublisher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var reply any = api.Status{Peer: "peer", Rate: "30/1m"}
-	if r.Method == http.MethodPost {
+	if r.URL.Path == "/v1/identities" {
+		reply = api.Identity{Key: "key"}
+	} else if r.Method == http.MethodPost {
 		var draft api.Draft
 		err := json.NewDecoder(r.Body).Decode(&draft)
 		if err == nil {
@@ -80,7 +86,7 @@ func importNumberedPosts(t *testing.T, posts int, peer importTarget) (importStat
 	if err != nil {
 		t.Fatal(err)
 	}
-	im := &importer{peer: peer}
+	im := newImporter(peer, "key", "")
 	err = im.run(t.Context(), found)
 	return im.snapshot(), err
 }
@@ -97,7 +103,7 @@ func TestImportWaitsOutTheRate(t *testing.T) {
 			}
 			return api.Saved, nil
 		}))
-		if err != nil || state.saved != posts || state.settled != posts {
+		if err != nil || state.saved != posts {
 			t.Errorf("%+v, %v", state, err)
 		}
 		if len(used) != posts/rate || refusals > importWorkers*len(used) {
@@ -126,7 +132,7 @@ func TestImportOffersAPostUntilItIsSaved(t *testing.T) {
 	})
 }
 
-func TestImportNeverSettlesPastAPostThatFailed(t *testing.T) {
+func TestImportNamesThePostThatFailed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		state, err := importNumberedPosts(t, 100, newScriptedPublisher(func(text string, _ int) (api.State, error) {
 			if text == "p40" {
@@ -134,7 +140,7 @@ func TestImportNeverSettlesPastAPostThatFailed(t *testing.T) {
 			}
 			return api.Saved, nil
 		}))
-		if !errors.Is(err, api.ErrUnavailable) || !strings.Contains(err.Error(), "line 42") || state.settled != 40 || state.saved != 99 {
+		if !errors.Is(err, api.ErrUnavailable) || !strings.Contains(err.Error(), "line 42") || state.saved != 99 {
 			t.Errorf("%+v, %v", state, err)
 		}
 	})
@@ -144,9 +150,6 @@ func TestImportNeverSettlesPastAPostThatFailed(t *testing.T) {
 func importThrough(t *testing.T, peer http.Handler) func(args ...string) (code int, stdout, stderr string) {
 	server := httptest.NewServer(peer)
 	t.Cleanup(server.Close)
-	for _, cache := range []string{"XDG_CACHE_HOME", "HOME", "LocalAppData"} {
-		t.Setenv(cache, t.TempDir())
-	}
 	t.Setenv(tokenVariable, "token")
 	return func(args ...string) (int, string, string) {
 		var stdout, stderr strings.Builder
@@ -169,25 +172,14 @@ func TestImportResumes(t *testing.T) {
 		t.Fatalf("exit %d: %s", code, stderr)
 	}
 
-	// Which of the posts under way were answered is a matter of timing, so move the bookmark.
-	marks, err := under(os.UserCacheDir, filepath.Join("murmur-import", "*"))
-	files, _ := filepath.Glob(marks)
-	if err != nil || len(files) != 1 {
-		t.Fatalf("bookmarks: %v, %v", files, err)
-	}
-	bookmark(files[0]).save(60)
-
 	code, stdout, stderr := run("--json", path)
 	if want := `{"posts":100,"saved":100,"deleted":0,"left_out":{"not public":1},"name":"posts.csv-`; code != exitOK || !strings.HasPrefix(stdout, want) {
 		t.Errorf("exit %d: %s%s", code, stdout, stderr)
 	}
 	peer.mu.Lock()
 	defer peer.mu.Unlock()
-	if peer.offers["p0"] != 1 || peer.offers["p60"] == 0 || peer.offers["p99"] == 0 || peer.offers["secret"] != 0 {
+	if peer.offers["p0"] != 2 || peer.offers["p99"] == 0 || peer.offers["secret"] != 0 {
 		t.Errorf("offers: %v", peer.offers)
-	}
-	if _, err := os.Stat(files[0]); err == nil {
-		t.Error("a finished import left its bookmark")
 	}
 }
 

@@ -66,7 +66,12 @@ func (s *session) deleteMany(ctx context.Context, author api.Peer, request api.P
 	if err != nil {
 		return err
 	}
-	return s.show(receipt, func() { fmt.Fprintln(s.out, "deleted", count(receipt.Deleted, "post")) })
+	return s.show(receipt, func() {
+		fmt.Fprintln(s.out, "deleted", count(receipt.Deleted, "post"))
+		if receipt.Spared > 0 {
+			fmt.Fprintf(s.notes, "Still public: %s that another import has too. See 'murmur imports'.\n", count(receipt.Spared, "post"))
+		}
+	})
 }
 
 func (s *session) removeProfile(ctx context.Context, author api.Peer, as string) error {

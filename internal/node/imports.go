@@ -3,10 +3,14 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/publish"
+	"github.com/murmur-search/murmur/internal/source"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -14,11 +18,94 @@ import (
 // of the posts, which stay the same whatever import or device they come through. A note is the key
 //
 //	"import/" | author (32) | name | 0 | the post's ID (32)
+//
+// whose value is the post's source.Mark, if it has one.
+
+// takenBack replaces the value of a note once the post is no longer that import's.
+var takenBack = []byte("taken back")
+
+func stands(note []byte) bool { return note != nil && !bytes.Equal(note, takenBack) }
 
 func importsPrefix(author posting.Key) []byte { return append([]byte("import/"), author[:]...) }
 
 func importPrefix(author posting.Key, name string) []byte {
 	return append(append(importsPrefix(author), name...), 0)
+}
+
+func noteKey(author posting.Key, name string, id posting.ID) []byte {
+	return append(importPrefix(author, name), id[:]...)
+}
+
+// importsOf returns the names under which an author has notes.
+func importsOf(tx store.Reader, author posting.Key) (names []string) {
+	prefix := importsPrefix(author)
+	for from := prefix; from != nil; {
+		start := from
+		from = nil
+		tx.Ascend(store.Meta, start, nil, func(key, _ []byte) bool {
+			if bytes.HasPrefix(key, prefix) {
+				name := string(key[len(prefix) : len(key)-len(posting.ID{})-1])
+				names, from = append(names, name), slices.Concat(prefix, []byte(name), []byte{1})
+			}
+			return false
+		})
+	}
+	return names
+}
+
+// hasVersion reports whether an import has a post of the same source and second.
+func hasVersion(tx store.Reader, name string, post *posting.Record, mark source.Mark) (has bool) {
+	second := post.ID.Time().Truncate(time.Second)
+	from := noteKey(post.Author, name, posting.FirstAt(posting.OrderAt(second)))
+	to := noteKey(post.Author, name, posting.FirstAt(posting.OrderAt(second.Add(time.Second))))
+	tx.Ascend(store.Meta, from, to, func(_, note []byte) bool {
+		its, marked := source.Parse(note)
+		has = marked && its.ID == mark.ID
+		return !has
+	})
+	return has
+}
+
+// sharedBy returns the posts of an import that another import has too.
+func sharedBy(tx store.Reader, author posting.Key, name string) []posting.ID {
+	names := importsOf(tx, author)
+	return slices.DeleteFunc(notedIn(tx, author, name), func(id posting.ID) bool {
+		return !slices.ContainsFunc(names, func(other string) bool {
+			return other != name && stands(tx.Get(store.Meta, noteKey(author, other, id)))
+		})
+	})
+}
+
+// settleNotes keeps an import's notes in step with its purge. A post goes only with the last import that has it.
+func settleNotes(w store.Writer, order *purgeOrder) (err error) {
+	var ids []posting.ID
+	switch {
+	case order.Import == "":
+	case order.Stage == running:
+		ids = sharedBy(w, order.Author, order.Import)
+	case order.Stage == ended:
+		ids = notedIn(w, order.Author, order.Import)
+	}
+	ids = slices.DeleteFunc(ids, func(id posting.ID) bool { return id.Order() >= order.Until })
+	for _, id := range ids {
+		if order.Stage == running && !publish.IsDeleted(w, id) {
+			order.Spared++
+		}
+		err = errors.Join(err, w.Put(store.Meta, noteKey(order.Author, order.Import, id), takenBack))
+	}
+	return err
+}
+
+// deletedAt reports whether the author has deleted a post of the same moment, or has such a delete pending here.
+func (n *Node) deletedAt(ctx context.Context, post *posting.Record) (bool, error) {
+	pending, err := n.publisher.Pending()
+	isItsDelete := func(w api.PendingWrite) bool {
+		return w.Kind == api.DeleteWrite && w.Key == post.Author.String() && api.SameMoment(w.Time, post.ID.Time())
+	}
+	if err != nil || slices.ContainsFunc(pending, isItsDelete) {
+		return err == nil, err
+	}
+	return n.reader.DeletedAt(ctx, post.Author, post.ID.Time())
 }
 
 // keysUnder returns the keys of a table that start with prefix.
@@ -38,8 +125,19 @@ func (n *Node) noteImport(name string, post *posting.Record) error {
 	if err := api.CheckImportName(name); err != nil || name == "" {
 		return err
 	}
-	err := n.cfg.Store.Update(func(w store.Writer) error {
-		return w.Put(store.Meta, append(importPrefix(post.Author, name), post.ID[:]...), []byte{})
+	err := n.cfg.Store.Update(func(w store.Writer) (err error) {
+		mark, marked := source.Parse(post.Payload)
+		for _, other := range importsOf(w, post.Author) {
+			// A new version takes the old one's place in every import.
+			if marked && hasVersion(w, other, post, mark) {
+				err = errors.Join(err, w.Put(store.Meta, noteKey(post.Author, other, post.ID), mark.Payload()))
+			}
+		}
+		note := []byte{}
+		if marked {
+			note = mark.Payload()
+		}
+		return errors.Join(err, w.Put(store.Meta, noteKey(post.Author, name, post.ID), note))
 	})
 	if err != nil {
 		return err
@@ -56,14 +154,16 @@ func (n *Node) noteImport(name string, post *posting.Record) error {
 func notedIn(tx store.Reader, author posting.Key, name string) (ids []posting.ID) {
 	prefix := importPrefix(author, name)
 	for _, key := range keysUnder(tx, store.Meta, prefix) {
-		ids = append(ids, posting.ID(key[len(prefix):]))
+		if stands(tx.Get(store.Meta, key)) {
+			ids = append(ids, posting.ID(key[len(prefix):]))
+		}
 	}
 	return ids
 }
 
 func (n *Node) hasImport(author posting.Key, name string) (has bool, err error) {
 	err = n.cfg.Store.View(func(tx store.Reader) error {
-		has = len(notedIn(tx, author, name)) > 0
+		has = slices.Contains(importsOf(tx, author), name)
 		return nil
 	})
 	return has, err
@@ -88,12 +188,10 @@ func (n *Node) Imports(context.Context) ([]api.Import, error) {
 		author, _ := posting.ParseKey(identity.Key) // list wrote it
 		var names []string
 		err := n.cfg.Store.View(func(tx store.Reader) error {
-			for _, key := range keysUnder(tx, store.Meta, importsPrefix(author)) {
-				names = append(names, string(key[len(importsPrefix(author)):len(key)-len(posting.ID{})-1]))
-			}
+			names = importsOf(tx, author)
 			return nil
 		})
-		for _, name := range slices.Compact(names) {
+		for _, name := range names {
 			var ids []posting.ID
 			if ids, err = n.imported(author, name); len(ids) > 0 {
 				imports = append(imports, api.Import{Name: name, As: identity.Name, Key: identity.Key, Posts: len(ids)})

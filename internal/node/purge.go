@@ -165,12 +165,16 @@ func (n *Node) newPurge(tx store.Reader, order purgeOrder) *purge {
 
 // movePurge takes an order to its next stage. It needs the turn.
 func (n *Node) movePurge(order purgeOrder) error {
-	encoded, err := cbor.Marshal(order)
-	if err != nil {
-		return err
-	}
 	var next *purge
-	err = publish.UpdateFromReserve(n.cfg.Store, func(w store.Writer) error {
+	err := publish.UpdateFromReserve(n.cfg.Store, func(w store.Writer) error {
+		order := order // the update may be made twice
+		if err := settleNotes(w, &order); err != nil {
+			return err
+		}
+		encoded, err := cbor.Marshal(order)
+		if err != nil {
+			return err
+		}
 		if order.isPending() {
 			next = n.newPurge(w, order)
 		}
@@ -237,7 +241,7 @@ func (n *Node) DeletePosts(ctx context.Context, request api.Purge) (api.PurgeRec
 		return api.PurgeReceipt{}, explained(err)
 	}
 	order, found, err := n.awaitPurge(patience, id)
-	receipt := api.PurgeReceipt{State: api.Pending, Deleted: order.Deleted, Until: posting.FirstAt(order.Until).Time()}
+	receipt := api.PurgeReceipt{State: api.Pending, Deleted: order.Deleted, Spared: order.Spared, Until: posting.FirstAt(order.Until).Time()}
 	switch {
 	case err != nil:
 		return api.PurgeReceipt{}, explained(err)

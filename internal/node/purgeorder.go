@@ -41,6 +41,8 @@ type purgeOrder struct {
 	Leaving bool `cbor:"8,keyasint,omitzero"`
 	// Deleted is set at the end.
 	Deleted int `cbor:"9,keyasint,omitzero"`
+	// Spared counts the posts that are left to other imports.
+	Spared int `cbor:"10,keyasint,omitzero"`
 }
 
 var errPurgeCancelled = api.Errorf(api.ErrConflict, "the deleting was cancelled")

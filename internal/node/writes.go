@@ -25,7 +25,7 @@ func (n *Node) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error
 	post, err := n.publisher.Compose(author, draft)
 	if err == nil && draft.UnlessDeleted {
 		var deleted bool
-		if deleted, err = n.reader.DeletedAt(ctx, post.Author, post.ID.Order()); deleted {
+		if deleted, err = n.deletedAt(ctx, post); deleted {
 			return api.Receipt{ID: post.ID.String(), Time: post.ID.Time(), State: api.Deleted, Shards: []api.ShardReceipt{}}, nil
 		}
 	}

@@ -51,6 +51,12 @@ func keptIn(tx store.Reader, id posting.ID) (k kept, ok bool) {
 	return k, encoded != nil && cbor.Unmarshal(encoded, &k) == nil
 }
 
+// IsDeleted reports whether this peer knows that a post of its own is deleted, or was cancelled.
+func IsDeleted(tx store.Reader, id posting.ID) bool {
+	k, _ := keptIn(tx, id)
+	return k.State == api.Deleted || k.State == api.Cancelled
+}
+
 func (p *Publisher) kept(id posting.ID) (k kept, ok bool) {
 	_ = p.Store.View(func(tx store.Reader) error { // a failed store also fails the write that follows
 		k, ok = keptIn(tx, id)

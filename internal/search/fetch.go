@@ -59,21 +59,3 @@ func (r *Reader) PostsBy(ctx context.Context, author posting.Key, high posting.I
 	posts, next = s.pool.page(covered, api.MaxLimit)
 	return posts, next, covered.whole() || covered.progressed && !covered.doubtful && next != nil
 }
-
-// DeletedAt reports whether an author has deleted a post with this order.
-func (r *Reader) DeletedAt(ctx context.Context, author posting.Key, order uint64) (bool, error) {
-	ctx, cancel := r.inTime(ctx, Deadline)
-	defer cancel()
-	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
-	home := shard.Author(author, shard.Posts)
-	s := &scan{
-		Reader: r, home: home, pool: r.newPool(home, everything, posting.FirstAt(order), posting.LastAt(order)),
-		want: api.MaxLimit, proofs: true, giveUp: r.stuckAt(time.Now()),
-	}
-	covered := s.run(ctx)
-	tombstones := s.pool.versions(s.pool.low, func(v version) bool { return v.Kind == posting.Tombstone && v.Author == author })
-	if len(tombstones) == 0 && !covered.whole() {
-		return false, api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whether the post was deleted")
-	}
-	return len(tombstones) > 0, nil
-}

@@ -51,9 +51,10 @@ async function take({ label, verb, act }) {
 const goneNote = (deleted) => `${count(deleted, "post")}, gone from every search within 10 s.`;
 
 async function purge(line, body) {
-  const { state, deleted } = await call("POST", "/v1/purges", { body });
+  const { state, deleted, spared } = await call("POST", "/v1/purges", { body });
+  const sparedNote = spared ? ` Still public: ${count(spared, "post")} that another import has too.` : "";
   const end = (outcome, text) => {
-    line.show(outcome, text);
+    line.show(outcome, text + sparedNote);
     document.dispatchEvent(new Event("searchagain"));
   };
   if (state === "saved") return end("deleted", goneNote(deleted));

@@ -3,6 +3,7 @@ import { count, element } from "./dom.js";
 
 const inHex = /^0x(?:[0-9a-f]{2})+$/i;
 const postID = /((?<![\w-])A[\w-]{42}(?![\w-]))/; // an id starts with its time
+const importMark = /^import:[0-9a-f]{16}:\d+$/; // only a later import has a use for it
 
 export const bytesOf = (base64) => Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
 
@@ -23,7 +24,7 @@ export function payloadFrom(text) {
 
 /** Every app has its own format, so the page only links what looks like a post's id, such as a reply's parent. */
 export function payloadDetails(base64) {
-  if (!base64) return null;
+  if (!base64 || importMark.test(atob(base64))) return null;
   const parts = payloadText(base64).split(postID).map((part, i) =>
     (i % 2 ? element("a", { href: `#${new URLSearchParams({ posts: `post:${part}` })}` }, part) : part));
   return element("details", { class: "payload" },

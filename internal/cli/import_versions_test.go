@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/archive"
+	"github.com/murmur-search/murmur/internal/source"
+)
+
+func TestWhatAnImportDoesWithAPost(t *testing.T) {
+	at := time.Date(2024, 3, 1, 9, 0, 0, 0, time.UTC)
+	spring, summer := at.AddDate(0, 1, 0), at.AddDate(0, 4, 0)
+	unmarked := api.Post{ID: "there", Text: "at seven", Time: at}
+	marked := func(id string, edited time.Time) api.Post {
+		post := unmarked
+		post.Payload = source.MarkOf(id, edited).Payload()
+		return post
+	}
+	edit := archive.Record{Text: "at eight", Time: at, SourceID: "1", Edited: spring}
+	for name, c := range map[string]struct {
+		record            archive.Record
+		there             api.Post
+		inMinutes, newest bool
+
+		leftOut  archive.Reason
+		offers   string
+		replaces bool
+	}{
+		"the first version":         {record: edit, there: marked("1", time.Time{}), offers: "at eight", replaces: true},
+		"a later edit":              {record: edit, there: marked("1", summer), leftOut: otherVersion},
+		"another rendering":         {record: edit, there: marked("1", spring), leftOut: otherVersion},
+		"a cross-post":              {record: edit, there: marked("2", time.Time{}), offers: "at eight"},
+		"an earlier release's":      {record: edit, there: unmarked, leftOut: maybeThere},
+		"the member's word":         {record: edit, there: unmarked, newest: true, offers: "at eight", replaces: true},
+		"another of that minute":    {record: edit, there: unmarked, inMinutes: true, offers: "at eight"},
+		"a file with no ids":        {record: archive.Record{Text: "at eight", Time: at}, there: unmarked, offers: "at eight"},
+		"the same text, unmarked":   {record: archive.Record{Text: "at seven", Time: at.Add(time.Millisecond), SourceID: "1"}, there: unmarked, offers: "at seven"},
+		"an earlier release's text": {record: archive.Record{Text: "CW: at seven", Former: "at seven", Time: at}, there: unmarked, offers: "at seven"},
+	} {
+		found := &survey{options: archive.Options{Zone: time.UTC}, hasSeconds: !c.inMinutes, isNewest: c.newest}
+		p := found.plan(c.record, []api.Post{c.there})
+		if p.leftOut != c.leftOut || p.draft.Text != c.offers || slices.Contains(p.older, "there") != c.replaces {
+			t.Errorf("%s: %+v", name, p)
+		}
+		if c.offers == c.there.Text && (!p.draft.Time.Equal(c.there.Time) || len(p.draft.Payload) > 0) {
+			t.Errorf("%s: %+v makes a second post", name, p.draft)
+		}
+	}
+}

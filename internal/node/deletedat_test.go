@@ -1,0 +1,28 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+func TestADeleteIsSeenAmongManyPostsOfOneTime(t *testing.T) {
+	inWorld(t, 6, 1000, func(t *testing.T, w *world) {
+		author, day := w.peers[1], time.Date(1999, 1, 2, 0, 0, 0, 0, time.UTC)
+		for i := range 150 {
+			w.save(author, api.Draft{Text: fmt.Sprint("note", i), Time: day})
+		}
+		time.Sleep(due)
+		ids := w.findAll(author, "from:me", 100)
+		must(author.Delete(w.ctx, ids[len(ids)-1], ""))
+		time.Sleep(due)
+
+		for at, want := range map[time.Time]api.State{day: api.Deleted, day.Add(time.Millisecond): api.Deleted, day.Add(time.Second): api.Saved} {
+			if got := must(author.Publish(w.ctx, api.Draft{Text: "again", Time: at, UnlessDeleted: true})).State; got != want {
+				t.Errorf("at %v the post is %s", at, got)
+			}
+		}
+	})
+}
