@@ -138,6 +138,7 @@ paths:
                 all: {type: boolean}
                 import: {type: string}
                 until: {type: string, format: date-time, description: Spares the posts dated then or later. The default is now.}
+                leave: {type: boolean, description: "With all. Refuses the identity's new writes until that is removed, or the purge is cancelled."}
                 as: {type: string, default: default}
       responses:
         "200": {description: All are deleted, content: {application/json: {schema: {$ref: "#/components/schemas/PurgeReceipt"}}}}
@@ -281,7 +282,7 @@ paths:
           application/json:
             schema:
               type: object
-              description: Has exactly one of post, delete and profile.
+              description: Has exactly one of post, delete, profile and purge.
               required: [key]
               additionalProperties: false
               properties:
@@ -289,6 +290,13 @@ paths:
                 post: {$ref: "#/components/schemas/Draft"}
                 delete: {$ref: "#/components/schemas/PostID"}
                 profile: {$ref: "#/components/schemas/ProfileChange"}
+                purge:
+                  type: object
+                  description: Stops the key's posts that are pending on any device. The caller deletes the others.
+                  required: [all]
+                  properties:
+                    all: {type: boolean}
+                    until: {type: string, format: date-time}
       responses:
         "200": {description: What to sign, content: {application/json: {schema: {$ref: "#/components/schemas/Prepared"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -487,10 +495,10 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         as: {type: string, description: Empty if an app holds the key.}
         since: {type: string, format: date-time}
-        waiting: {type: string, enum: [network, rate, post]}
+        waiting: {type: string, enum: [network, rate, post, confirmation, leaving]}
         cancellable: {type: boolean}
         text: {type: string, description: The post's. A delete has it if this peer knows it.}
-        time: {type: string, format: date-time, description: The post's.}
+        time: {type: string, format: date-time, description: "The post's, or a purge's until."}
         payload: {$ref: "#/components/schemas/Payload"}
         profile: {$ref: "#/components/schemas/ProfileChange"}
         import: {type: string}
@@ -512,6 +520,7 @@ components:
         state: {type: string, enum: [pending, saved, deleted]}
         post: {$ref: "#/components/schemas/Receipt"}
         profile: {$ref: "#/components/schemas/ProfileReceipt"}
+        until: {type: string, format: date-time, description: A purge's.}
 
     Receipt:
       type: object

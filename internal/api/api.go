@@ -24,7 +24,7 @@ type Peer interface {
 	CreateIdentity(ctx context.Context, name, secret string) (Identity, error)
 	Identities(ctx context.Context) ([]Identity, error)
 	Secret(ctx context.Context, name string) (string, error)
-	// RemoveIdentity takes a secret off this peer. It fails with ErrConflict while the identity has pending writes.
+	// RemoveIdentity takes a secret off this peer. The name must not be empty. It fails with ErrConflict while the identity has pending writes.
 	RemoveIdentity(ctx context.Context, name string) error
 
 	// Publish returns once the post is saved, or after 2 s with a pending receipt.

@@ -54,10 +54,13 @@ func (s *session) importPosts(ctx context.Context, found *survey, as, name strin
 	if err != nil {
 		return err
 	}
-	pinned, err := s.pin(ctx, as)
-	if err != nil {
-		return err
+	pinned := key
+	if key == "" && found.posts > 0 {
+		if pinned, err = s.firstUse(ctx, as); err != nil {
+			return err
+		}
 	}
+	// It acts as the key, since the name may come to stand for another while it runs.
 	im := &importer{peer: s.peer, as: pinned, name: name, key: key, state: importState{settled: earlier}}
 	finished := make(chan error, 1)
 	go func() { finished <- im.run(ctx, found) }()

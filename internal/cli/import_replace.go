@@ -89,12 +89,8 @@ func (s *session) keyOf(ctx context.Context, name string) (string, error) {
 	return "", err
 }
 
-// pin returns the key of an identity, for a long job to act as. Its name may come to stand for another meanwhile.
-func (s *session) pin(ctx context.Context, name string) (string, error) {
-	key, err := s.keyOf(ctx, name)
-	if err != nil || key != "" {
-		return key, err
-	}
+// firstUse makes the default identity, as a post would, and returns its key.
+func (s *session) firstUse(ctx context.Context, name string) (string, error) {
 	if cmp.Or(name, api.DefaultIdentity) != api.DefaultIdentity {
 		return "", api.Errorf(api.ErrNotFound, "this peer has no identity named %q", name)
 	}

@@ -29,6 +29,15 @@ func (w *world) purge(author api.Peer, request api.Purge) (receipt api.PurgeRece
 	return receipt
 }
 
+// expectShown checks that a storing peer finds these posts and no others. The devices may be offline.
+func (w *world) expectShown(query string, posts ...api.Receipt) {
+	w.t.Helper()
+	found := w.findAll(w.peers[0], query, 50)
+	if len(found) != len(posts) || slices.ContainsFunc(posts, func(p api.Receipt) bool { return !slices.Contains(found, p.ID) }) {
+		w.t.Fatalf("%q finds %d posts, which are not the %d that it should", query, len(found), len(posts))
+	}
+}
+
 // leaveOrder restarts a peer with an order on its disk, as the release before this one wrote them.
 func (w *world) leaveOrder(p *peer, name string, until, accepted time.Time) {
 	key := must(posting.ParseKey(must(p.Identities(w.ctx))[0].Key))
@@ -51,19 +60,19 @@ func TestAnOrderFromBeforeAnUpgradeRunsOnlyIfItCannotHaveEnded(t *testing.T) {
 		since := w.save(phone, api.Draft{Text: "tide", Time: time.Unix(1000, 0)})
 		w.leaveOrder(phone, "", until, until.Add(2*time.Second))
 		time.Sleep(time.Minute)
-		w.expect("tide", since)
+		w.expectShown("tide", since)
 		held := must(phone.Pending(w.ctx))
 		if len(held) != 1 || held[0].Waiting != api.ForConfirmation {
 			t.Fatalf("pending: %+v", held)
 		}
 		w.purge(phone, api.Purge{All: true, Until: held[0].Time})
 		w.expectListed(phone)
-		w.expect("tide")
+		w.expectShown("tide")
 
 		w.save(phone, api.Draft{Text: "tide"})
 		w.leaveOrder(phone, "", time.Now(), time.Now())
 		w.drain(phone)
-		w.expect("tide")
+		w.expectShown("tide")
 	})
 }
 
@@ -77,7 +86,7 @@ func TestANameThatNoImportCanHaveStopsNoPeer(t *testing.T) {
 		w.leaveOrder(phone, "old\x00", time.Now(), time.Now())
 		time.Sleep(due)
 		w.expectListed(phone)
-		w.expect("tide", post)
+		w.expectShown("tide", post)
 	})
 }
 
@@ -92,13 +101,13 @@ func TestAPurgeThatHasEndedNeverRunsAgain(t *testing.T) {
 			t.Fatalf("a late repeat gave %+v after %+v", late, first)
 		}
 		time.Sleep(due)
-		w.expect("tide", since)
+		w.expectShown("tide", since)
 
 		// A date of the member's own choice is a new order each time.
 		for i := range int64(2) {
 			w.save(phone, api.Draft{Text: "tide", Time: time.Unix(1001+i, 0)})
 			w.purge(phone, api.Purge{All: true, Until: time.Unix(2000, 0)})
-			w.expect("tide")
+			w.expectShown("tide")
 		}
 	})
 }
@@ -120,7 +129,7 @@ func TestAPurgeCoversABurstThatIsNotYetDue(t *testing.T) {
 			burst(poster)
 			w.purge(purger, api.Purge{All: true})
 			time.Sleep(due)
-			w.expect("tide")
+			w.expectShown("tide")
 		}
 		check(phone, phone)
 		check(phone, w.laptopOf(phone))
@@ -129,7 +138,7 @@ func TestAPurgeCoversABurstThatIsNotYetDue(t *testing.T) {
 }
 
 func TestAPurgeStopsAPostThatIsStillBeingAdmitted(t *testing.T) {
-	inWorld(t, 6, 10, func(t *testing.T, w *world) {
+	inWorld(t, 6, 10, func(_ *testing.T, w *world) {
 		phone := w.phone()
 		w.save(phone, api.Draft{Text: "calm", Import: "old"})
 		for _, request := range []api.Purge{{All: true}, {Import: "old"}} {
@@ -142,7 +151,7 @@ func TestAPurgeStopsAPostThatIsStillBeingAdmitted(t *testing.T) {
 			post.Wait()
 			w.drain(phone)
 			time.Sleep(due)
-			w.expect("tide")
+			w.expectShown("tide")
 		}
 	})
 }
@@ -166,8 +175,8 @@ func TestAPurgePublishesNothingAndDeletesWhatShowsFirst(t *testing.T) {
 		offline(phone, false)
 		back := time.Now()
 		w.eventually("the purge has ended", func() bool {
-			if w.expect("unsent"); time.Since(back) > due {
-				w.expect("saved")
+			if w.expectShown("unsent"); time.Since(back) > due {
+				w.expectShown("saved")
 			}
 			return len(w.listed(phone)) == 0
 		})
@@ -185,7 +194,7 @@ func TestAPostThatWasPendingElsewhereNeverAppearsAfterAPurge(t *testing.T) {
 			w.purge(devices[1], api.Purge{All: true})
 			offline(phone, false)
 			w.eventually("the phone gives it up", func() bool {
-				w.expect("regret")
+				w.expectShown("regret")
 				return must(phone.Receipt(w.ctx, post.ID)).State == api.Deleted
 			})
 			if since := must(devices[0].Publish(w.ctx, api.Draft{Text: "archive", Time: time.Unix(1000, 0)})); since.State != api.Saved {
@@ -205,10 +214,10 @@ func TestAPostThatWasOnItsWayElsewhereDoesNotOutliveAPurge(t *testing.T) {
 			must(phone.Publish(w.ctx, api.Draft{Text: "regret"}))
 			time.Sleep(time.Second)
 			w.purge(laptop, api.Purge{All: true})
-			w.expect("regret")
+			w.expectShown("regret")
 			offline(phone, false)
 			w.eventually("nothing is pending", func() bool {
-				w.expect("regret")
+				w.expectShown("regret")
 				return len(w.listed(phone)) == 0
 			})
 		}
@@ -240,7 +249,7 @@ func TestAnIdentityThatIsLeavingCanWriteNothing(t *testing.T) {
 		if !errors.Is(post, api.ErrConflict) || !errors.Is(profile, api.ErrConflict) {
 			t.Fatalf("a post: %v; a profile: %v", post, profile)
 		}
-		w.expect("tide")
+		w.expectShown("tide")
 
 		must(phone.Cancel(w.ctx, must(phone.Pending(w.ctx))[0].ID))
 		w.save(phone, api.Draft{Text: "tide"})
@@ -261,7 +270,7 @@ func TestAnIdentityThatIsLeavingCanWriteNothing(t *testing.T) {
 			t.Fatalf("a job that goes on as the key: %v", err)
 		}
 		w.expectListed(phone)
-		w.expect("tide")
+		w.expectShown("tide")
 	})
 }
 
