@@ -42,7 +42,11 @@ func (s *session) importPosts(ctx context.Context, found *survey, as, name strin
 	if rate, period, err := network.ParseRate(status.Rate); err == nil && found.posts > rate {
 		fmt.Fprintf(s.notes, "At this network's rate of %s, new posts take up to %v.\n", status.Rate, time.Duration((found.posts-1)/rate)*period)
 	}
-	key, err := s.pin(ctx, as)
+	// It acts as the key, since the name may come to stand for another while it runs.
+	key, err := s.keyOf(ctx, as)
+	if err == nil && key == "" && found.posts > 0 {
+		key, err = s.firstUse(ctx, as)
+	}
 	if err != nil {
 		return err
 	}
