@@ -10,7 +10,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -47,17 +46,33 @@ type offer struct {
 	open bool
 	// overdue says that the stretch has long had no lease without those partners.
 	overdue bool
+	// doubt says that the shard's pages are partial because of it.
+	doubt bool
+	inquiry
 }
 
 // offerBook holds the offers. A hostile partner can leave thousands there, so a renewal looks only at the open ones.
 type offerBook struct {
-	all, open map[shard.Key]*offer
+	all, open, asking map[shard.Key]*offer
+	// doubts counts, for each shard, the offers that leave it in doubt.
+	doubts map[ring.Position]int
 	// tidied is when the others were last looked at.
 	tidied time.Duration
 }
 
 func newOfferBook() offerBook {
-	return offerBook{all: map[shard.Key]*offer{}, open: map[shard.Key]*offer{}}
+	return offerBook{all: map[shard.Key]*offer{}, open: map[shard.Key]*offer{}, asking: map[shard.Key]*offer{}, doubts: map[ring.Position]int{}}
+}
+
+func (b *offerBook) setDoubt(o *offer, doubt bool) {
+	if doubt && !o.doubt {
+		b.doubts[o.at]++
+	} else if !doubt && o.doubt {
+		if b.doubts[o.at]--; b.doubts[o.at] == 0 {
+			delete(b.doubts, o.at)
+		}
+	}
+	o.doubt = doubt
 }
 
 // seconded notes that a partner has a hand-over, and reports whether it is now to be copied.
@@ -84,6 +99,8 @@ func (r *Replica) seconded(e shard.Entry, from transport.ID, in *stretch) (bool,
 	r.offers.open[key] = o
 	o.from, o.since, o.open = append(o.from, from), r.Clock.Elapsed(), true
 	o.witnessed = in.Fresh(o.since) && in.DoubtUntil == 0
+	// The fellows that are about to give us a lease without it may be in doubt themselves.
+	r.offers.setDoubt(o, o.doubt || !o.witnessed)
 	if has := func(set lease.Set) bool { return set.Has(from) }; has(in.Named) || slices.ContainsFunc(in.Open, has) {
 		o.seconds++
 	}
@@ -100,8 +117,22 @@ func (r *Replica) forgetOffer(key shard.Key) {
 			p.offered = max(p.offered-1, 0)
 		}
 	}
+	r.offers.setDoubt(r.offers.all[key], false)
 	delete(r.offers.all, key)
 	delete(r.offers.open, key)
+	delete(r.offers.asking, key)
+}
+
+// spent reports whether nothing more can come of an offer. One that leaves a doubt outlasts its partners.
+func (r *Replica) spent(key shard.Key, o *offer, now time.Duration) bool {
+	unanswered := r.offers.asking[key] != nil && !o.counted
+	switch {
+	case r.table.Load().at(o.at) == nil:
+		return true
+	case o.doubt, unanswered && o.needed:
+		return false
+	}
+	return !slices.ContainsFunc(o.from, r.isPartner) || now-o.since > offersKept && !o.open && !unanswered
 }
 
 func (r *Replica) offeredBy(id transport.ID, within span) bool {
@@ -122,7 +153,7 @@ func (r *Replica) settleOffers(s *stretch) (settled []*offer) {
 		if o.open && contains(s.span, o.at) && s.AsOf > o.since {
 			o.open, o.overdue, settled = false, false, append(settled, o)
 		}
-		if !slices.ContainsFunc(o.from, r.isPartner) {
+		if r.spent(key, o, s.AsOf) {
 			r.forgetOffer(key)
 		} else if !o.open {
 			delete(r.offers.open, key)
@@ -131,7 +162,7 @@ func (r *Replica) settleOffers(s *stretch) (settled []*offer) {
 	if s.AsOf-r.offers.tidied > tidyEvery {
 		r.offers.tidied = s.AsOf
 		for key, o := range r.offers.all {
-			if s.AsOf-o.since > offersKept && !o.open || !slices.ContainsFunc(o.from, r.isPartner) {
+			if r.spent(key, o, s.AsOf) {
 				r.forgetOffer(key)
 			}
 		}
@@ -156,10 +187,10 @@ func (r *Replica) overdueOffers(within span) (open []*offer) {
 }
 
 // adopt stores the offered hand-overs that are credible, and those that are overdue, have two
-// partners' word and could be true. It passes over the rest, and takes Replica.mu itself.
+// partners' word and could be true. It leaves the rest to inquiries, and takes Replica.mu itself.
 func (r *Replica) adopt(offers []*offer) {
 	var entries []shard.Entry
-	looked, latest := map[shard.Shard]contents{}, posting.OrderAt(r.Clock.Now().Add(2*renewBefore))
+	looked, latest := map[shard.Shard]contents{}, r.latestLanes()
 	slices.SortFunc(offers, func(a, b *offer) int { return groundsFirst(a.entry.Handover, b.entry.Handover) })
 	for _, o := range offers {
 		s, h := o.entry.Shard, o.entry.Handover
@@ -186,7 +217,11 @@ func (r *Replica) adopt(offers []*offer) {
 	if len(offers) > 0 && r.keep(entries, false) == nil {
 		signal(r.wake)
 	}
+	r.beginInquiries(offers)
 }
+
+// latestLanes is the last order at which lanes that exist now can begin.
+func (r *Replica) latestLanes() uint64 { return posting.OrderAt(r.Clock.Now().Add(2 * renewBefore)) }
 
 // groundsFirst puts hand-overs before those that they can account for: lanes as they grew, and then ranges.
 func groundsFirst(a, b shard.Handover) int {
@@ -202,63 +237,6 @@ func (r *Replica) spendCredit(partners []transport.ID) bool {
 		}
 		return p != nil && p.credit.Allow()
 	})
-}
-
-// bearOut reports whether an honest replica with about these contents could have made a hand-over,
-// and it would cost readers little if none did. Lanes begin no later than the given order.
-func (c contents) bearOut(h shard.Handover, latest uint64) bool {
-	if h.LaneBits == 0 {
-		split := slices.ContainsFunc(c.handovers, func(held shard.Handover) bool { return held.LaneBits == 0 })
-		return quorum.Count(c.own, grounds(h)) >= shard.Capacity/3 && (split || len(c.own) > shard.Capacity*3/4)
-	}
-	beside := c.lanesBeside(h.Range)
-	return h.Range.Start <= latest && h.LaneBits <= max(beside, firstLaneBits) && (beside > 0 || c.flareIn(h.Range, coolRate/2))
-}
-
-// allow reports whether these contents leave it possible that an honest replica made a hand-over. Two liars cannot be told from the
-// survivors of a true quorum, so only what cannot be true may be refused. Unless the hand-over was witnessed, lanes may have taken its grounds away.
-func (c contents) allow(h shard.Handover, latest uint64, witnessed bool) bool {
-	if h.LaneBits > 0 {
-		first := h.LaneBits <= firstLaneBits && (!witnessed || c.flareIn(h.Range, coolRate/5))
-		return h.Range.Start <= latest && (first || c.lanesBeside(h.Range) > 0)
-	}
-	// Only lanes take away the newer half that a shard keeps when it splits.
-	later := grounds(h)
-	kept := quorum.Count(c.own, later) + quorum.Count(c.handed, func(id posting.ID) bool { return later(c.shard.OrderOf(id)) })
-	return kept >= shard.Capacity/3 ||
-		!witnessed && slices.ContainsFunc(c.handovers, func(held shard.Handover) bool { return held.LaneBits > 0 && later(held.Range.Start) })
-}
-
-// grounds returns a test for the orders of the records that call for a split. A shard that splits keeps its newer half, so
-// nobody can send its coming posts away like this. Only a single order may take more than half along, and nothing else.
-func grounds(h shard.Handover) func(order uint64) bool {
-	return func(order uint64) bool { return order > h.Range.Last() || h.Range == shard.RangeAt(order, 64) }
-}
-
-// lanesBeside returns the most lane bits that a range, or the one before it, has been given.
-func (c contents) lanesBeside(r shard.Range) (bits uint8) {
-	for _, held := range c.handovers {
-		if held.Range == r || held.Range.Last()+1 == r.Start {
-			bits = max(bits, held.LaneBits)
-		}
-	}
-	return bits
-}
-
-// flareIn reports whether posts came at some rate a second for as long as a surge takes at the cool rate, in a range or just before it.
-func (c contents) flareIn(r shard.Range, rate int) bool {
-	const within = uint64(surge * time.Second / coolRate / time.Microsecond)
-	for i, posts := 0, rate*surge/coolRate; i+posts < len(c.own); i++ {
-		if first, last := c.own[i], c.own[i+posts]; last-first <= within && r.Overlaps(first, last+uint64(remembered.Microseconds())) {
-			return true
-		}
-	}
-	return false
-}
-
-// fill reports whether there are enough records in the range of some lanes to call for that many.
-func (c contents) fill(h shard.Handover) bool {
-	return h.LaneBits > 0 && quorum.Count(c.own, h.Range.Contains) >= shard.LaneRate<<h.LaneBits/8
 }
 
 // heldNow forgets the offer of a hand-over that has been stored. It takes Replica.mu itself.

@@ -30,8 +30,9 @@ type partner struct {
 	covered spans
 	cursor  wire.Cursor
 	// offered counts its entries in Replica.offers, and credit limits those that are taken on its word.
-	offered int
-	credit  *rate.Limiter
+	// vain limits the children that are asked about them for nothing.
+	offered      int
+	credit, vain *rate.Limiter
 
 	// asked is when the last poll began whose changes are all here, and stretches is its report.
 	// heard is when the last poll began that reached the end of its log.

@@ -43,12 +43,14 @@ func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire
 	if role.Reads && read.IsFirstPage() && !read.Relaying && r.Notices.NoteReader(read.Shard.Home, wire.QueryOf(read.Shard, read.Filter), from.ID) {
 		r.WakeRelays(read.Shard, read.Filter)
 	}
+	// This comes before the scan, since the doubt ends once the hand-over is stored.
+	partial := role.Partial || r.mayLackHandover(read.Shard.Position())
 	var page wire.Page
 	err = r.Store.View(func(tx store.Reader) error {
 		page = readPage(tx, read, matcher, r.Clock.Now())
 		return nil
 	})
-	page.AgeMS, page.Partial = uint32(role.Age.Milliseconds()), role.Partial
+	page.AgeMS, page.Partial = uint32(role.Age.Milliseconds()), partial
 	if !role.Current {
 		page.AgeMS, page.Partial = 0, true
 	}

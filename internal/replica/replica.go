@@ -89,6 +89,8 @@ type Replica struct {
 	wake chan struct{}
 	// repeated tells it of one that says nothing new, and only renews.
 	repeated chan struct{}
+	// inquiring says that an offer's children are to be asked.
+	inquiring chan struct{}
 	// epoch aligns all heartbeats, so that an idle peer wakes once for them.
 	epoch time.Time
 
@@ -121,7 +123,7 @@ func Start(cfg Config) (*Replica, error) {
 	r := &Replica{
 		Config: cfg, self: cfg.Endpoint.ID(),
 		changes: changes, stamps: stamps,
-		wake: make(chan struct{}, 1), repeated: make(chan struct{}, 1),
+		wake: make(chan struct{}, 1), repeated: make(chan struct{}, 1), inquiring: make(chan struct{}, 1),
 		epoch:   time.Now().Add(-time.Duration(cfg.Rand.Int64N(int64(beat)))),
 		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(), admitted: newAdmitted(),
 		partners: map[transport.ID]*partner{}, offers: newOfferBook(),
@@ -145,6 +147,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.workers.Go((&leasing{Replica: r, founded: founded, steady: cfg.NewPeer}).run)
 	r.workers.Go(func() { r.tending.run(r.ctx, r.tend) })
 	r.workers.Go(func() { r.draining.run(r.ctx, r.drain) })
+	r.workers.Go(r.inquireAsNeeded)
 	r.workers.Go(r.sweepRegularly)
 	r.workers.Go(r.expireClaims)
 	r.workers.Go(r.oweOldCards)

@@ -9,6 +9,8 @@ import (
 const (
 	// Capacity is the number of records above which a shard hands its oldest range over.
 	Capacity = 4096
+	// LeastTies is the fewest records that ties take along when a shard keeps less than its newer half.
+	LeastTies = Capacity / 8
 	// LaneDepth makes the ranges that a hot term spreads over lanes 67 s long.
 	LaneDepth = 64 - 26
 	// MaxLaneBits allows 256 lanes.
@@ -67,6 +69,9 @@ type Handover struct {
 	LaneBits uint8
 }
 
+// IsTie reports whether the hand-over is of a single order.
+func (h Handover) IsTie() bool { return h.Range.Depth == 64 }
+
 // Allows reports whether s could make this hand-over. Each goes deeper, so chains of them end.
 func (s Shard) Allows(h Handover) bool {
 	if h.LaneBits > 0 && (!s.IsHome() || s.Content() != Posts || h.Range.Depth != LaneDepth || h.LaneBits > MaxLaneBits) {
@@ -123,7 +128,7 @@ func (s Shard) NextHandover(orders []uint64, earlier []Handover) (Handover, bool
 	}
 	leaving := Capacity / 2
 	if s.IsTied() {
-		leaving = Capacity / 8 // ties come in any order and fill every child, so halves would make a deep tree
+		leaving = LeastTies // ties come in any order and fill every child, so halves would make a deep tree
 	}
 	return s.oldestRange(orders[0], orders[leaving], earlier)
 }
