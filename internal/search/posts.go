@@ -55,8 +55,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	if err != nil {
 		return answer, err
 	}
-	tie := shard.Filter{Text: search.String()}
-	at, err := parseCursor(request.Cursor, tie)
+	at, err := parseWalk(request.Cursor, search.String())
 	if err != nil {
 		return answer, err
 	}
@@ -67,15 +66,15 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 		return answer, err
 	}
 
-	q := quest{high: at.high, want: limit}
-	found := p.run(within, q)
-	results, next := found.page(q)
+	dueUpTo := posting.LastAt(posting.OrderAt(r.Verifier.Now().Add(-NotYetDue)))
+	found := p.run(within, at.quest(limit))
+	results, next := at.page(found, limit, dueUpTo)
 	answer.Results = make([]api.Post, len(results))
 	for i, record := range results {
 		answer.Results[i] = r.postOf(record)
 	}
 	if next != nil {
-		answer.Next = cursor{high: *next}.encode(tie)
+		answer.Next = next.encode(search.String())
 	}
 	answer.Partial, answer.Shards, answer.TookMS = found.partial(), found.shards, millisecondsSince(start)
 	return answer, ctx.Err()
@@ -86,7 +85,7 @@ func (r *Reader) anyTerm(matcher *shard.Matcher, query *text.Query, hidden func(
 	return func(ctx context.Context, q quest) finding {
 		contenders := make([]*contender, len(matcher.Terms()))
 		for i, term := range matcher.Terms() {
-			contenders[i] = &contender{Term: term, needed: func() {}, pool: r.poolFor(matcher, query, q)}
+			contenders[i] = &contender{Term: term, needed: func() {}, pool: r.poolFor(term.Shard, matcher, query, q)}
 		}
 		f := finding{floor: q.low, progressed: true, finished: true}
 		var best *contender
@@ -110,12 +109,12 @@ func (r *Reader) anyTerm(matcher *shard.Matcher, query *text.Query, hidden func(
 }
 
 // poolFor returns an empty pool for the part of a quest that a query's dates leave, or nil if they leave none.
-func (r *Reader) poolFor(matcher *shard.Matcher, query *text.Query, q quest) *pool {
+func (r *Reader) poolFor(home shard.Shard, matcher *shard.Matcher, query *text.Query, q quest) *pool {
 	low, high, possible := boundsOf(query, q.high)
 	if low = higher(low, q.low); !possible || low.Compare(high) > 0 {
 		return nil
 	}
-	return r.newPool(matcher, low, high)
+	return r.newPool(home, matcher, low, high)
 }
 
 // scanFor returns a scan of one term for a quest.
