@@ -26,7 +26,7 @@ func TestAPageOfProofsAddsOnlyWhatWasDoubted(t *testing.T) {
 	}
 }
 
-func TestTwoOutlinesEndASearchOnlyIfNoThirdDisagrees(t *testing.T) {
+func TestOnlyThreeOutlinesThatAgreeEndASearch(t *testing.T) {
 	term := shard.Word("storm")
 	for name, c := range map[string]struct {
 		sinces    []uint64
@@ -34,7 +34,7 @@ func TestTwoOutlinesEndASearchOnlyIfNoThirdDisagrees(t *testing.T) {
 		want      uint64
 	}{
 		"a third may yet answer": {[]uint64{9, 9}, time.Hour, 0},
-		"it is overdue":          {[]uint64{9, 9}, -time.Second, 9},
+		"it is overdue":          {[]uint64{9, 9}, -time.Second, 0},
 		"it knows an older post": {[]uint64{9, 9, 5}, time.Hour, 5},
 		"one of four is lying":   {[]uint64{9, 9, 0, 9}, time.Hour, 9},
 	} {
