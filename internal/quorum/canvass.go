@@ -85,7 +85,7 @@ type Canvass[T any] struct {
 
 // Step takes in an event. Its route is weighed, and left to the caller to follow.
 func (c *Canvass[T]) Step(e Event[T]) {
-	c.Now, c.Link = e.At, e.Link
+	c.Now, c.Link, c.roster.members = e.At, e.Link, e.Link.Members
 	c.alarms = slices.DeleteFunc(c.alarms, func(t time.Time) bool { return !t.After(c.Now) })
 	switch {
 	case e.Route != nil:

@@ -26,7 +26,10 @@ type Client struct {
 // Link returns what a canvass may know of the network. It is the only place where a read learns of strain.
 func (c *Client) Link() Link {
 	e := c.Endpoint
-	return Link{Self: e.ID(), Typical: e.TypicalRTT(), Late: e.LateRTT(), Strained: e.Strained(), Distrusted: c.Overlay.Distrusted}
+	return Link{
+		Self: e.ID(), Typical: e.TypicalRTT(), Late: e.LateRTT(), Strained: e.Strained(),
+		Members: c.Overlay.Sizes().Network, Distrusted: c.Overlay.Distrusted,
+	}
 }
 
 // Call returns the Ask that sends the same body to every replica.

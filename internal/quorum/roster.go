@@ -24,6 +24,8 @@ type roster struct {
 	words  map[transport.ID]lease.Set
 	// alone says that the lookup is over with one route, because the network has no second contact.
 	alone bool
+	// members is Link.Members. A route that names fewer is old or a lie, and makes a quorum no smaller.
+	members int
 }
 
 func fiveOf(route overlay.Route) lease.Set {
@@ -32,7 +34,9 @@ func fiveOf(route overlay.Route) lease.Set {
 
 func (r *roster) addRoute(route overlay.Route) { r.routes = append(r.routes, route) }
 
-func (r *roster) close() { r.alone = len(r.routes) == 1 && len(r.routes[0].Peers) < ring.Replicas }
+func (r *roster) close() {
+	r.alone = len(r.routes) == 1 && max(len(r.routes[0].Peers), r.members) < ring.Replicas
+}
 
 // thirdDue returns when a third route should have come, or the zero time if none is wanted.
 func (r *roster) thirdDue() (due time.Time) {
@@ -124,5 +128,5 @@ func (r *roster) needs() int {
 	if largest == 0 || len(r.routes) == 1 && !r.routes[0].Local && !r.alone {
 		return ring.Quorum
 	}
-	return largest/2 + 1
+	return max(largest, min(r.members, ring.Replicas))/2 + 1
 }

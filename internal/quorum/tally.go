@@ -16,7 +16,9 @@ type Link struct {
 	// Typical is the median round trip, and Late one that few peers exceed.
 	Typical, Late time.Duration
 	// Strained says that many peers are short of upload.
-	Strained   bool
+	Strained bool
+	// Members is the peer's own estimate of the number that store.
+	Members    int
 	Distrusted func(transport.ID) bool
 }
 

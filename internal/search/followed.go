@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -60,8 +61,9 @@ func (r *Reader) scanAuthor(ctx context.Context, home ring.Position, newScan fun
 	s.routes, s.giveUp = routes, r.stuckAt(began)
 	covered := s.run(ctx)
 	cancel()
-	// A lone route is our own table's, which is at hand anyway.
-	if lookup.Wait(); covered.whole() && len(fresh.routes) > 1 {
+	// A lone route is our own table's, which is at hand anyway. A short one would keep a quorum small after the network has grown.
+	isShort := func(route overlay.Route) bool { return len(route.Peers) < ring.Replicas }
+	if lookup.Wait(); covered.whole() && len(fresh.routes) > 1 && !slices.ContainsFunc(fresh.routes, isShort) {
 		r.followed.Add(home, fresh)
 	}
 	return s.pool, covered

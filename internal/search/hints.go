@@ -14,7 +14,7 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// witnesses is the number of contacts whose outlines a reader relies on, as it does on their routes.
+// witnesses is the number of contacts whose routes a reader relies on.
 const witnesses = 2
 
 // hints is what contacts have told one search about its terms. The zero value is ready.
@@ -34,10 +34,6 @@ type termHints struct {
 	outlines  []Outline
 	witnessed chan struct{}
 	local     bool
-	// dissenters counts the contacts that see no crowd, and so no call for an outline.
-	dissenters int
-	// othersDue is when the contacts that have not answered should have.
-	othersDue time.Time
 	// swamped says that a contact has counted more readers than the home can bear.
 	swamped bool
 	// relayed says that the query has relays, and relays are those that served the page before this one.
@@ -62,11 +58,8 @@ func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	t := h.of(home)
-	t.othersDue, t.relayed = route.OthersDue, t.relayed || advice.Relayed()
+	t.relayed = t.relayed || advice.Relayed()
 	if len(advice.Lanes) == 0 && advice.Outline == nil {
-		if !route.Local && !advice.Crowded && !advice.Relayed() {
-			t.dissenters++
-		}
 		return
 	}
 	t.swamped = t.swamped || advice.Outline != nil && advice.Crowd >= SwampedAbove
@@ -76,7 +69,7 @@ func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
 	}
 	if advice.Outline != nil && !t.local && len(t.outlines) < Paths {
 		t.outlines, t.local = append(t.outlines, OutlineOf(*advice.Outline, advice.Lanes, asked)), route.Local && len(t.outlines) == 0
-		if t.local || len(t.outlines) == witnesses {
+		if t.local || len(t.outlines) == ring.Quorum {
 			close(t.witnessed)
 		}
 	}
@@ -94,16 +87,8 @@ func (t termHints) outline(home shard.Shard) (Outline, bool) {
 	if t.local {
 		return Agreed(home, t.outlines, 1)
 	}
-	if t.disputed() {
-		return Outline{}, false
-	}
-	// Two may be liars, so a third that has come must agree too.
-	return Agreed(home, t.outlines, min(max(len(t.outlines), witnesses), witnesses+1))
-}
-
-// disputed reports whether a contact's silence on the crowd stands against just two outlines, which two liars could have made up.
-func (t termHints) disputed() bool {
-	return !t.local && t.dissenters > 0 && len(t.outlines) <= witnesses
+	// It stands in for the replicas' pages, so like those it takes more than two peers, who may be liars.
+	return Agreed(home, t.outlines, ring.Quorum)
 }
 
 // lookUp looks up a term's home for a search, and shows each route to the search's hints. A later
@@ -117,7 +102,7 @@ func (r *Reader) lookUp(ctx context.Context, work *sync.WaitGroup, h *hints, ter
 	if asksAround {
 		how.Paths = Paths
 	} else if how.Sparing && strings.HasPrefix(term.Name, "#") {
-		how.Paths = witnesses + 1 // its outline may be needed though its shard is not
+		how.Paths = ring.Quorum // its outline may be needed though its shard is not
 	}
 	how.Weighty = divertsReader
 	asked, found := time.Now(), r.Overlay.Route(ctx, home, how)
@@ -165,7 +150,7 @@ func (h *hints) recall(home ring.Position, relays []recommendation) bool {
 func (h *hints) oldestMatch(terms []shard.Term) (low posting.ID, asOf time.Time) {
 	for _, term := range terms {
 		t := h.get(term.Shard.Home)
-		if o, ok := t.outline(term.Shard); ok && o.Since > low.Order() && !t.awaitsThird() {
+		if o, ok := t.outline(term.Shard); ok && o.Since > low.Order() {
 			low, asOf = posting.FirstAt(o.Since), o.AsOf
 		}
 	}

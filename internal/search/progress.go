@@ -17,10 +17,8 @@ type progress struct {
 	*scan
 	coverage
 	frontier
-	high posting.ID
-	// outlined says that an outline was taken in place of the home.
-	outlined bool
-	yields   map[shard.Range]yield
+	high   posting.ID
+	yields map[shard.Range]yield
 
 	reads                       sync.WaitGroup
 	done                        chan reading
@@ -90,7 +88,7 @@ func (p *progress) skipHome(ctx context.Context) {
 	ahead := frontier{low: p.low, sources: slices.Clone(p.sources), seen: map[shard.Shard]bool{}}
 	lagged := ahead.advance(reading{from: p.sources[0], gathered: gathered{floor: posting.FirstAt(o.Vacant), handovers: o.Lanes}}, p.Verifier.Now())
 	if len(ahead.sources) > 0 {
-		p.frontier, p.outlined = ahead, true
+		p.frontier = ahead
 		p.noteAge(o.AsOf, lagged)
 	}
 }
@@ -140,8 +138,6 @@ func (p *progress) provenFloor() (floor posting.ID, ok bool) {
 
 // settle makes do with such a page, so that one slow lane, or the home, holds up nobody.
 func (p *progress) settle() {
-	// The honest contacts may have been slower than the liars.
-	p.doubtful = p.doubtful || p.outlined && p.hints.get(p.home.Home).disputed()
 	if floor, ok := p.provenFloor(); ok && !p.whole() {
 		p.coverage.floor, p.asOf = floor, BeforeAnyFrom(floor, time.Now(), p.Verifier.Now())
 		p.progressed, p.finished, p.doubtful = true, true, false

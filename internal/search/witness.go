@@ -2,7 +2,6 @@ package search
 
 import (
 	"slices"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -17,11 +16,6 @@ import (
 func divertsReader(note []byte) bool {
 	advice := wire.DecodeNote[wire.Advice](note)
 	return advice.Relayed() || advice.Outline != nil
-}
-
-// awaitsThird reports whether two outlines stand alone, and another contact may yet contradict them in time.
-func (t termHints) awaitsThird() bool {
-	return !t.local && len(t.outlines) <= witnesses && time.Now().Before(t.othersDue)
 }
 
 // credibleRelays returns the relays' answers that may be merged. A quorum that rests on disputed advice is left
@@ -50,10 +44,14 @@ func (g *gather) unsuspected(answers []pageAnswer) []pageAnswer {
 }
 
 // asOneVoice keeps two of the suspects among some relays, under one sponsor, so that they make no quorum for a later page either.
+// The other relays of their sponsors count among them, or one contact would have two voices.
 func asOneVoice(relays []recommendation, suspects []transport.ID) (kept []recommendation) {
 	n := 0
 	for _, r := range relays {
-		if !slices.Contains(suspects, r.relay.ID) {
+		isSuspectBeside := func(other recommendation) bool {
+			return other.sponsor == r.sponsor && slices.Contains(suspects, other.relay.ID)
+		}
+		if !slices.ContainsFunc(relays, isSuspectBeside) {
 			kept = append(kept, r)
 		} else if n++; n < ring.Quorum {
 			kept = append(kept, recommendation{r.relay, r.role, suspects[0]})
