@@ -75,7 +75,7 @@ func (f *feed) refresh() *relayPage {
 	report := f.Reader.Commissioned(f.ctx, order)
 	f.prefer(report.Answered)
 	page := &relayPage{report, time.Now()}
-	if !report.Progressed || f.last != nil && !page.answers() && f.last.answers() && time.Since(f.last.AsOf) < search.MaxAge {
+	if !report.Progressed || f.last != nil && !page.answers() && f.last.answers() && search.Age(f.last.AsOf) < search.MaxAge {
 		return nil
 	}
 	f.turnsOver, f.last = page.replaces(f.last), page

@@ -55,7 +55,7 @@ func (p *relayPage) upTo(high posting.ID) []*posting.Record {
 
 func (p *relayPage) answer(read *wire.Read) wire.Page {
 	page := wire.Page{
-		Floor: p.Floor, AgeMS: uint32(time.Since(p.AsOf).Milliseconds()), Partial: p.Doubtful, Responders: p.Responders,
+		Floor: p.Floor, AgeMS: uint32(search.Age(p.AsOf).Milliseconds()), Partial: p.Doubtful, Responders: p.Responders,
 	}
 	size, matches := 0, p.nearest(p.upTo(read.High), int(read.Limit))
 	for i, record := range matches {

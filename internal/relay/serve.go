@@ -147,7 +147,7 @@ func (r *Relay) pageFor(key relayKey, read *wire.Read) *relayPage {
 	}
 	serves := func(page *relayPage) bool {
 		reaches := read.High == shard.Top() || page.Floor == posting.ID{} || len(page.upTo(read.High)) >= int(read.Limit)-search.PageSlack
-		return reaches && time.Since(page.AsOf) < search.MaxAge
+		return reaches && search.Age(page.AsOf) < search.MaxAge
 	}
 	if i := slices.IndexFunc(topic.pages, serves); i >= 0 {
 		return topic.pages[i]

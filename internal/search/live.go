@@ -3,9 +3,13 @@ package search
 import (
 	"context"
 	"iter"
+	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/text"
 )
 
 var errFaltering = api.Errorf(api.ErrUnavailable, "too few replicas answer; the live search goes on, and will catch up")
@@ -19,24 +23,36 @@ func (r *Reader) Watch(ctx context.Context, query string, me Me) iter.Seq2[api.E
 	}
 }
 
+// planFor looks a stream's names up anew. Once it has opened, a name may be nobody's for a while, and it still owes the deletes of what former bearers posted.
+func (r *Reader) planFor(ctx context.Context, w *watch, search text.Search, me Me, last plan) (plan, error) {
+	ctx, cancel := r.inTime(ctx, Deadline)
+	defer cancel()
+	if !w.opened {
+		return r.plan(ctx, search, me)
+	}
+	return r.replan(ctx, search, me, without(last.named, func(key posting.Key) bool { return !w.shows(key) }))
+}
+
 func (r *Reader) watch(ctx context.Context, query string, me Me, yield func(api.Event, error) bool) error {
 	search, err := parseSearch(query)
 	if err != nil {
 		return err
 	}
 	var p plan
-	w := newWatch(r.Verifier.Now(), r.postOf, func(q quest) finding {
+	var plannedAt time.Time
+	w := newWatch(r.Verifier.Now, r.postOf, func(q quest) finding {
 		within, cancel := r.inTime(ctx, Deadline)
 		defer cancel()
 		return p.run(within, q)
 	})
 	for r.ctx.Err() == nil {
-		if !p.sure {
-			if p, err = r.plan(ctx, search, me); err != nil {
+		if now := r.Verifier.Now(); !p.sure || slices.ContainsFunc(search, hasNames) && now.Sub(plannedAt).Abs() >= lookBackEvery {
+			if p, err = r.planFor(ctx, w, search, me, p); err != nil {
 				return err
 			}
+			plannedAt = now
 		}
-		turn := w.turn(r.Verifier.Now())
+		turn := w.turn()
 		for _, event := range turn.events {
 			if ctx.Err() != nil || !yield(event, nil) {
 				return nil

@@ -27,7 +27,7 @@ func OutlineOf(o wire.Outline, lanes []shard.Handover, sent time.Time) Outline {
 
 // Encode returns nil once the outline is too old for a reader to rely on.
 func (o Outline) Encode() *wire.Outline {
-	if age := time.Since(o.AsOf); age < MaxAge {
+	if age := Age(o.AsOf); age < MaxAge {
 		return &wire.Outline{Since: o.Since, Vacant: o.Vacant, AgeMS: uint32(age.Milliseconds())}
 	}
 	return nil
@@ -36,7 +36,7 @@ func (o Outline) Encode() *wire.Outline {
 // Agreed returns the most that some group of the given size supports, in each respect. It reports
 // false if there is no such group. A hand-over that is neither held nor lacked by one is not ruled out.
 func Agreed(home shard.Shard, all []Outline, needs int) (o Outline, ok bool) {
-	all = slices.DeleteFunc(slices.Clone(all), func(o Outline) bool { return time.Since(o.AsOf) >= MaxAge })
+	all = slices.DeleteFunc(slices.Clone(all), func(o Outline) bool { return Age(o.AsOf) >= MaxAge })
 	if len(all) < needs {
 		return o, false
 	}

@@ -21,6 +21,9 @@ type plan struct {
 	// names are the accounts of the usernames' shards. If any is missing, so may be an author.
 	names []api.ShardAnswer
 	sure  bool
+	// named are the keys that usernames and from:me stand for, and unborne the usernames that nobody has.
+	named   []posting.Key
+	unborne []string
 }
 
 func parseSearch(query string) (text.Search, error) {
@@ -31,8 +34,18 @@ func parseSearch(query string) (text.Search, error) {
 	return search, nil
 }
 
+// plan refuses a search for a name that nobody has.
 func (r *Reader) plan(ctx context.Context, search text.Search, me Me) (plan, error) {
-	p := plan{sure: true}
+	p, err := r.replan(ctx, search, me, nil)
+	if err == nil && len(p.unborne) > 0 {
+		err = api.Errorf(api.ErrInvalid, "nobody is called @%s", p.unborne[0])
+	}
+	return p, err
+}
+
+// replan does not. It also finds the deletes of some keys that were named before.
+func (r *Reader) replan(ctx context.Context, search text.Search, me Me, former []posting.Key) (plan, error) {
+	p := plan{sure: true, named: slices.Clone(former)}
 	bearers, err := r.bearersOf(ctx, search, &p)
 	if err != nil {
 		return p, err
@@ -50,9 +63,28 @@ func (r *Reader) plan(ctx context.Context, search text.Search, me Me) (plan, err
 		default:
 			parts = append(parts, unasked(a.Query, p.sure))
 		}
+		if hasNames(a) {
+			p.named = append(p.named, without(authors, func(key posting.Key) bool { return slices.Contains(p.named, key) })...)
+			if gone := without(former, func(key posting.Key) bool { return slices.Contains(authors, key) }); len(gone) > 0 {
+				parts = append(parts, onlyDeletes(r.among(a.Query, gone)))
+			}
+		}
 	}
 	p.find = union(parts, whole)
 	return p, nil
+}
+
+// hasNames reports whether an alternative's authors can change.
+func hasNames(a text.Alternative) bool {
+	return slices.ContainsFunc(a.Authors, func(list text.Authors) bool { return list.Me || len(list.Names) > 0 })
+}
+
+func onlyDeletes(find finder) finder {
+	return func(ctx context.Context, q quest) finding {
+		f := find(ctx, q)
+		f.results = nil
+		return f
+	}
 }
 
 // unasked stands for a query with no author to ask about: surely none fits it, or none could be found out.
@@ -100,7 +132,7 @@ func (r *Reader) bearersOf(ctx context.Context, search text.Search, p *plan) (ma
 		case len(f.results) > api.MaxLimit:
 			return nil, api.Errorf(api.ErrInvalid, "more than %d people are called @%s: find the right one among people, and use from:KEY", api.MaxLimit, names[i])
 		case len(f.results) == 0 && f.whole():
-			return nil, api.Errorf(api.ErrInvalid, "nobody is called @%s", names[i])
+			p.unborne = append(p.unborne, names[i])
 		}
 		for _, profile := range f.results {
 			bearers[names[i]] = append(bearers[names[i]], profile.Author)

@@ -33,8 +33,9 @@ const (
 	faltersAfter = 2
 )
 
-// watch decides what a live search reads and says. It has no clock, and reaches the network only through find.
+// watch decides what a live search reads and says. It reads the time only through now, and reaches the network only through find.
 type watch struct {
+	now    func() time.Time
 	find   func(quest) finding
 	postOf func(*posting.Record) api.Post
 
@@ -50,6 +51,8 @@ type watch struct {
 	// sampling says that a catch-up fell short, and that the head has been all new ever since.
 	sampling bool
 
+	// wholeAt is when the last turn began that read all that the stream looks after.
+	wholeAt time.Time
 	// sweepAt is where the sweep goes on.
 	sweepAt                     posting.ID
 	nextCatchUp, nextSweep      time.Time
@@ -71,11 +74,14 @@ type turn struct {
 	pause   time.Duration
 }
 
-func newWatch(now time.Time, postOf func(*posting.Record) api.Post, find func(quest) finding) *watch {
-	return &watch{find: find, postOf: postOf, given: map[posting.ID]*posting.Record{}, began: posting.FirstAt(posting.OrderAt(now)), sweepAt: shard.Top()}
+func newWatch(now func() time.Time, postOf func(*posting.Record) api.Post, find func(quest) finding) *watch {
+	return &watch{
+		now: now, find: find, postOf: postOf, given: map[posting.ID]*posting.Record{}, began: posting.FirstAt(posting.OrderAt(now())), sweepAt: shard.Top(),
+	}
 }
 
-func (w *watch) turn(now time.Time) (t turn) {
+func (w *watch) turn() (t turn) {
+	now := w.now()
 	w.news, w.events = nil, nil
 	reached, ok := w.readHead(now)
 	t.pause = max(turnEvery, time.Duration(w.reads.Swap(0))*turnPerRead)
@@ -167,7 +173,7 @@ func (w *watch) readDown(reached, low posting.ID) (_ posting.ID, ok bool) {
 // sweep reads the next page of the posts below those that this turn has reached.
 func (w *watch) sweep(now time.Time, reached posting.ID) {
 	if reached.Compare(w.horizon) <= 0 {
-		w.sweepFailures = 0
+		w.sweepFailures, w.wholeAt = 0, now
 		return
 	}
 	if w.sweepAt.Compare(w.horizon) < 0 {
@@ -188,9 +194,13 @@ func (w *watch) sweep(now time.Time, reached posting.ID) {
 	case f.floor.Compare(w.horizon) <= 0:
 		w.sweepAt = shard.Top()
 	case w.crowded:
-		w.letGo(f.floor, !backlog)
+		// Relays hold nothing older, so the last look at what is let go must have been the sweep before this one.
+		w.letGo(f.floor, !backlog && w.now().Sub(w.wholeAt) <= 2*lookBackEvery)
 	default:
 		w.sweepAt, _ = f.floor.Previous()
+	}
+	if f.sure() && f.floor.Compare(w.horizon) <= 0 && q.high.Compare(below) >= 0 {
+		w.wholeAt = now
 	}
 }
 
@@ -201,8 +211,25 @@ func (w *watch) read(q quest) finding {
 		}
 	}
 	slices.SortFunc(q.held, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) })
-	q.held, q.reading = q.held[:min(len(q.held), q.want+PageSlack)], func() { w.reads.Add(1) }
-	return w.find(q)
+	checked := q.low
+	if most := q.want + PageSlack; len(q.held) > most {
+		q.held, checked = q.held[:most], q.held[most].ID.Next()
+	}
+	q.reading = func() { w.reads.Add(1) }
+	f := w.find(q)
+	// A union reaches further down than a page. Deletes are looked for only among the posts that are held.
+	f.floor = higher(f.floor, checked)
+	return f
+}
+
+// shows reports whether a post by an author has been given and not taken back.
+func (w *watch) shows(author posting.Key) bool {
+	for _, record := range w.given {
+		if record != nil && record.Author == author {
+			return true
+		}
+	}
+	return false
 }
 
 // take notes a finding's posts and deletes.

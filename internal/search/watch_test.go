@@ -27,7 +27,7 @@ type stage struct {
 
 func newStage(t *testing.T) *stage {
 	s := &stage{T: t, now: noon}
-	s.watch = newWatch(noon, func(r *posting.Record) api.Post { return api.Post{ID: r.ID.String(), Text: r.Text, Time: r.ID.Time()} }, s.answer)
+	s.watch = newWatch(func() time.Time { return s.now }, func(r *posting.Record) api.Post { return api.Post{ID: r.ID.String(), Text: r.Text, Time: r.ID.Time()} }, s.answer)
 	return s
 }
 
@@ -68,7 +68,7 @@ func (s *stage) numbered(n int) posting.ID {
 }
 
 func (s *stage) step() turn {
-	t := s.turn(s.now)
+	t := s.turn()
 	s.now = s.now.Add(t.pause)
 	return t
 }
@@ -203,4 +203,15 @@ func TestEveryMatchIsGivenOnceOrOwnedUpTo(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAStreamThatSleptOwnsUpToWhatRelaysNoLongerHold(t *testing.T) {
+	s := newStage(t)
+	s.expect(1000, "current since ever")
+	s.post(140, 0, time.Second)
+	s.expect(20, "21-140, 1-20")
+	s.now = s.now.Add(30 * time.Second)
+	s.post(1, 180*time.Second, 0)
+	s.relayed = true
+	s.expect(20, "skipped from ever to 901, current since 901")
 }
