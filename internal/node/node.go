@@ -148,13 +148,15 @@ func (n *Node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := n.loadPurges(); err != nil {
+		return err
+	}
 	n.publisher = publish.Start(publish.Config{
 		Client: &n.client, Rules: n.rules, Store: cfg.Store, Verifier: verifier, Log: cfg.Log, Rand: shared,
-		Signer: n.claimant, Shared: n.mayBeElsewhere, See: n.reader.See,
+		Signer: n.claimant, Shared: n.mayBeElsewhere, Barred: n.purges.barred, See: n.reader.See,
 	})
-	n.purges.running = map[string]*purge{}
-	if err := n.resumePurges(); err != nil || cfg.ClientOnly {
-		return err
+	if n.resumePurges(); cfg.ClientOnly {
+		return nil
 	}
 	n.relay.Serve()
 	n.crier.Serve()
@@ -222,6 +224,10 @@ func (n *Node) Rules() network.Rules { return n.rules }
 
 // Client gives the peer's endpoint and overlay, for tools that measure it or act in its name.
 func (n *Node) Client() *quorum.Client { return &n.client }
+
+// Skip makes the peer take d as time for which it has run, so that a test need not sit through a day.
+// The test moves Config.Wall on by as much.
+func (n *Node) Skip(d time.Duration) { n.clock.Skip(d) }
 
 // Stats returns the transport's counters.
 func (n *Node) Stats() transport.Stats { return n.client.Endpoint.Stats() }
