@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -55,7 +56,7 @@ func (r *Replica) serveAdmit(ctx context.Context, _ transport.Peer, request wire
 	if !role.Writes {
 		ruling.Signature = nil
 	}
-	return reply(role, request.Named, role.Writes, ruling), err
+	return reply(role, request.Named, role.Writes, ruling), cmp.Or(err, r.checkStore())
 }
 
 // parseAdmit returns a request's claim or record, and the position at which it is ruled on.

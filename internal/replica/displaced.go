@@ -42,7 +42,8 @@ func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.R
 func (r *Replica) serveOwes(_ context.Context, _ transport.Peer, request wire.Request[wire.Owes]) (wire.Reply[bool], error) {
 	role := r.RoleAt(request.Body.At)
 	foremost, _ := r.confirmed.owed.Peek(request.Body.Loser)
-	return reply(role, request.Named, role.Writes, foremost && len(r.Courier.Uncleared(request.Body.ID)) == 0), nil
+	cleared := foremost && len(r.Courier.Uncleared(request.Body.ID)) == 0
+	return reply(role, request.Named, role.Writes, cleared), r.checkStore()
 }
 
 // writer is the peer that brought a record to its author's shard, and so is on its way to the others.

@@ -226,7 +226,7 @@ func (r *Replica) serveMove(ctx context.Context, from transport.Peer, request wi
 		err = r.takeMoved(ctx, from.ID, move)
 	}
 	role := r.RoleAt(at)
-	return reply(role, request.Named, role.Writes, moved), err
+	return reply(role, request.Named, role.Writes, moved), cmp.Or(err, r.checkStore())
 }
 
 // takeMoved keeps records without admissions, which only a holder of the parent may send.

@@ -12,6 +12,9 @@ import (
 // replicas are in trouble and it can help: they are fewer than five, or it brings their data back.
 // They would otherwise copy, and it would wait for, what its own return makes needless.
 func (l *leasing) join(t *table, level standing.Level, now time.Duration) {
+	if l.resignIfUnfit() {
+		return
+	}
 	own := slices.IndexFunc(t.stretches, func(s stretch) bool { return s.rank == 0 })
 	if l.Overlay.IsMember() {
 		l.veteran.Store(true)
@@ -32,7 +35,7 @@ func (l *leasing) join(t *table, level standing.Level, now time.Duration) {
 // resignIfBehind gives up the place of a peer whose disk keeps it from serving, if another can take
 // it. The peer goes on trying to copy its window, and joins again once that works.
 func (l *leasing) resignIfBehind(t *table, now time.Duration) {
-	if t.behind(now) && len(l.view.Members) > ring.Replicas && l.Overlay.IsMember() {
+	if !l.resignIfUnfit() && t.behind(now) && len(l.view.Members) > ring.Replicas && l.Overlay.IsMember() {
 		l.Log.Warn("the disk takes no more writes, so this peer stops storing until it does")
 		l.Overlay.Resign()
 	}

@@ -101,6 +101,9 @@ func (r *Replica) acknowledge(ctx context.Context, s shard.Shard, record wire.Re
 	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
 	defer cancel()
 	written, err := run(ctx)
+	if err == nil {
+		err = r.checkStore()
+	}
 	// The role is checked again after the sync: the set may have been retired meanwhile.
 	after := r.roleFor(ctx, at)
 	return reply(after, named, before.Writes && after.Writes, written), err

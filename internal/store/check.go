@@ -1,8 +1,15 @@
 package store
 
-import "os"
+import (
+	"errors"
+	"io/fs"
+	"os"
+)
 
-// Check also looks at the file itself, since an idle peer might not touch the part that has gone for days.
+// errLogGone says that some synced edits are in a log that a restart would not find. Any commit puts that right.
+var errLogGone = damaged("its log has been moved, removed or replaced")
+
+// Check also looks at the files themselves, since an idle peer might not touch the part that has gone for days.
 func (f *file) Check() error {
 	f.readers.RLock()
 	defer f.readers.RUnlock()
@@ -19,10 +26,38 @@ func (f *file) Check() error {
 		if open.Size() < tx.Size() {
 			return f.fail(damaged("it has been cut from %d bytes to %d", tx.Size(), open.Size()))
 		}
-		// The store still works, and the file may yet be put back.
-		if named, err := os.Stat(f.db.Path()); err != nil || !os.SameFile(open, named) {
-			return damaged("it has been moved, removed or replaced")
+		if err := f.checkPlace(); err != nil || !f.log.gone() {
+			return err
 		}
-		return nil
+		return errLogGone
+	})
+}
+
+// checkPlace does not fail the store for good: its keys can still be read out, and the file may yet be put back.
+func (f *file) checkPlace() error {
+	if !isAt(f.path, f.opened) {
+		return damaged("it has been moved, removed or replaced")
+	}
+	return nil
+}
+
+func isAt(path string, opened fs.FileInfo) bool {
+	named, err := os.Stat(path)
+	return err == nil && os.SameFile(opened, named)
+}
+
+func (c *committer) Check() error {
+	if err := c.Medium.Check(); !errors.Is(err, errLogGone) {
+		return err
+	}
+	return c.alone(func() error {
+		if c.closed {
+			return ErrClosed
+		}
+		tx, err := c.Begin()
+		if err != nil {
+			return err
+		}
+		return tx.Commit(c.Synced())
 	})
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,8 @@ import (
 
 // file is the medium of a store in a bbolt file and its log.
 type file struct {
+	path      string
+	opened    fs.FileInfo // The file that was at path.
 	lock      *flock.Flock
 	db        *bolt.DB
 	raw       *os.File // Owned by db.
@@ -141,7 +144,7 @@ func (f *file) settle() error {
 	}
 	switch {
 	case err == nil:
-		return errors.Join(f.scrub(), f.log.Close(), os.Remove(f.log.path))
+		return errors.Join(f.scrub(), f.log.Close(), removeAny(f.log.path))
 	case f.failed() == nil:
 		return f.scrub() // The disk is full, and the log stays for the next run.
 	default:

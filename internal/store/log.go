@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 )
 
 // The log holds the small commits since bbolt's last. It has a fixed size, so that a sync changes no
@@ -34,9 +35,11 @@ const (
 type commitLog struct {
 	path string
 	file *os.File
-	base int // The transaction that the header names.
-	salt uint32
-	end  int // Where the next record goes.
+	// opened is the file that was at path, or nil while none is open. Unlike the other fields, any goroutine may read it.
+	opened atomic.Pointer[fs.FileInfo]
+	base   int // The transaction that the header names.
+	salt   uint32
+	end    int // Where the next record goes.
 }
 
 func appendEdit(record []byte, t Table, k, v []byte) []byte {
@@ -114,7 +117,18 @@ func (l *commitLog) resume() (err error) {
 	if l.file, err = os.OpenFile(l.path, os.O_RDWR, fileMode); err != nil {
 		return err
 	}
+	opened, err := l.file.Stat()
+	if err != nil {
+		return errors.Join(err, l.Close())
+	}
+	l.opened.Store(&opened)
 	return syncData(l.file) // A killed process may have left its last record written but not synced.
+}
+
+// gone reports whether the log is open, and a restart would not find it.
+func (l *commitLog) gone() bool {
+	opened := l.opened.Load()
+	return opened != nil && !isAt(l.path, *opened)
 }
 
 // create builds the log beside its path, so that a crash leaves no half-made one.
@@ -176,6 +190,7 @@ func (l *commitLog) wipe() error {
 
 func (l *commitLog) Close() error {
 	file := l.file
+	l.opened.Store(nil)
 	if l.file = nil; file == nil {
 		return nil
 	}

@@ -49,7 +49,12 @@ type Options struct {
 // Open opens the store at path, or creates it. It reads the whole file, and writes nothing to one
 // that fails with ErrLocked, ErrDamaged or ErrVersion.
 func Open(path string, options Options) (Store, error) {
+	path, err := filepath.Abs(path) // The files are looked for again, and the program may change its directory.
+	if err != nil {
+		return nil, err
+	}
 	f := &file{
+		path:     path,
 		lock:     flock.New(path+".lock", flock.SetPermissions(fileMode)),
 		maxBytes: options.MaxBytes,
 		reserve:  reserve{path: path + ".reserve"},
@@ -77,8 +82,10 @@ func (f *file) open(path string) error {
 	if err := f.attach(path, false); err != nil {
 		return err
 	}
+	opened, err := f.raw.Stat()
+	f.opened = opened
 	// A killed process may have left its last commit written but not synced.
-	if err := errors.Join(f.db.Sync(), f.log.resume()); err != nil {
+	if err := errors.Join(err, f.db.Sync(), f.log.resume()); err != nil {
 		return errors.Join(err, f.log.Close(), f.db.Close())
 	}
 	f.db.AllocSize = growthBytes
@@ -107,10 +114,8 @@ func (f *file) attach(path string, readOnly bool) (err error) {
 // store, and an empty file at path is always a truncated one.
 func create(path, logPath string) error {
 	temp := path + ".new"
-	for _, leftover := range []string{temp, logPath} {
-		if err := os.Remove(leftover); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	if err := errors.Join(removeAny(temp), removeAny(logPath)); err != nil {
+		return err
 	}
 	db, err := bolt.Open(temp, fileMode, nil)
 	if err != nil {
@@ -123,6 +128,13 @@ func create(path, logPath string) error {
 		return err
 	}
 	return syncDir(filepath.Dir(path))
+}
+
+func removeAny(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func syncDir(path string) error {

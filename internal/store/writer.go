@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -38,6 +39,9 @@ func (f *file) Begin() (Transaction, error) {
 	w := &fileWriter{file: f, next: &next, record: make([]byte, recordHeaderBytes, 512)}
 	w.edits = &next.pending
 	return w, f.Guard(func() (err error) {
+		if err := cmp.Or(f.failed(), f.checkPlace()); err != nil {
+			return err
+		}
 		w.base.tx, err = f.beginTx(false)
 		return err
 	})
@@ -75,7 +79,7 @@ func (w *fileWriter) Commit(sums Totals) error {
 	f := w.file
 	w.next.totals = sums
 	w.next.commits++
-	small := w.record != nil && !f.outdated && !f.scrubber.wanted() && w.claimRoom()
+	small := len(w.record) > recordHeaderBytes && !f.outdated && !f.scrubber.wanted() && !f.log.gone() && w.claimRoom()
 	w.Abort()
 	if err := f.failed(); err != nil {
 		return err
@@ -124,7 +128,9 @@ func (f *file) checkpoint(next *syncedState) error {
 	switch {
 	case err == nil:
 		f.state.Store(&syncedState{txID: id, commits: next.commits, totals: next.totals})
-		f.outdated = false
+		if f.outdated = false; f.log.gone() {
+			_ = f.log.Close() // bbolt has all that it held, and the next record makes another.
+		}
 		_ = f.log.follow(id) // The next record tries again.
 	case errors.Is(err, ErrFull) && f.unchanged():
 		f.reserve.release()
