@@ -34,6 +34,7 @@ type importTarget interface {
 	publisher
 	Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error)
 	Post(ctx context.Context, id string) (api.Answer[api.Post], error)
+	Pending(ctx context.Context) ([]api.PendingWrite, error)
 	Delete(ctx context.Context, id, as string) (api.State, error)
 }
 

@@ -58,6 +58,8 @@ func (im *importer) offer(ctx context.Context, turns *turns, p plan, pending boo
 	if pending {
 		p.draft.UnlessDeleted = false
 		receipt, err = im.peer.Publish(ctx, p.draft) // this adds no work, and a stuck post must not hold a turn
+	} else if gone, failure := im.isDeletedSince(ctx, p); gone || failure != nil {
+		return api.Receipt{State: api.Deleted}, failure
 	} else {
 		receipt, err = turns.offer(ctx, im.peer, p.draft)
 	}
@@ -65,11 +67,8 @@ func (im *importer) offer(ctx context.Context, turns *turns, p plan, pending boo
 		return receipt, err
 	}
 	// A receipt is this peer's memory. Only the network can say that the author is left with a version.
-	switch shown, err := im.peer.Post(ctx, receipt.ID); {
-	case err != nil || shown.Partial:
-		return receipt, cmp.Or(err, errCannotTell)
-	case len(shown.Results) == 0:
-		return api.Receipt{State: api.Deleted}, nil
+	if shows, err := im.shows(ctx, receipt.ID); !shows {
+		return api.Receipt{State: api.Deleted}, err
 	}
 	for _, id := range p.older {
 		if _, err := im.peer.Delete(ctx, id, im.key); err != nil {
@@ -78,6 +77,34 @@ func (im *importer) offer(ctx context.Context, turns *turns, p plan, pending boo
 	}
 	im.update(func(s *importState) { s.replaced += len(p.older) })
 	return receipt, nil
+}
+
+// isDeletedSince reports whether the member has deleted, or begun to delete, every version that a draft is to replace.
+func (im *importer) isDeletedSince(ctx context.Context, p plan) (bool, error) {
+	if !p.replaces {
+		return false, nil
+	}
+	pending, err := im.peer.Pending(ctx) // first, since a delete leaves the outbox for the network
+	if err != nil {
+		return false, err
+	}
+	for _, id := range p.older {
+		if slices.ContainsFunc(pending, func(w api.PendingWrite) bool { return w.Kind == api.DeleteWrite && w.ID == id }) {
+			continue
+		}
+		if shows, err := im.shows(ctx, id); shows || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (im *importer) shows(ctx context.Context, id string) (bool, error) {
+	answer, err := im.peer.Post(ctx, id)
+	if err != nil || answer.Partial {
+		return false, cmp.Or(err, errCannotTell)
+	}
+	return len(answer.Results) > 0, nil
 }
 
 // keyOf returns the key of a local identity, or "" if it has not been made yet.

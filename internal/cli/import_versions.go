@@ -26,6 +26,8 @@ type plan struct {
 	rival   string
 	// older are the posts to delete once the draft is found on the network.
 	older []string
+	// replaces says that only those stand for the post so far. If the member deletes them, the draft must not go out.
+	replaces bool
 }
 
 // isTimed reports whether a post's time sets it apart. A date alone is shared by posts that have nothing to do with each other.
@@ -72,8 +74,9 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 		return plan{leftOut: maybeThere, rival: unknown[0].ID}
 	default:
 		// Another version, or the same with another mark, may have been imported and deleted.
-		p.draft.UnlessDeleted = s.hasSeconds || marked || edited || post.Former != "" && s.isTimed(post)
+		p.draft.UnlessDeleted = s.hasSeconds || marked || edited || post.Former != ""
 	}
+	p.replaces = len(same) == 0 && len(older) > 0
 	for _, version := range older {
 		p.older = append(p.older, version.ID)
 	}

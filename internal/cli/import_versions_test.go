@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -48,5 +49,32 @@ func TestWhatAnImportDoesWithAPost(t *testing.T) {
 		if c.offers == c.there.Text && (!p.draft.Time.Equal(c.there.Time) || len(p.draft.Payload) > 0) {
 			t.Errorf("%s: %+v makes a second post", name, p.draft)
 		}
+	}
+}
+
+// deletingPeer still shows a post whose delete it has pending.
+type deletingPeer struct {
+	*scriptedPublisher
+	post api.Post
+}
+
+func (p deletingPeer) Search(context.Context, api.Request) (api.Answer[api.Post], error) {
+	return api.Answer[api.Post]{Results: []api.Post{p.post}}, nil
+}
+
+func (p deletingPeer) Pending(context.Context) ([]api.PendingWrite, error) {
+	return []api.PendingWrite{{ID: p.post.ID, Kind: api.DeleteWrite}}, nil
+}
+
+func TestAnEditDoesNotOvertakeAPendingDelete(t *testing.T) {
+	at := time.Date(2024, 3, 1, 9, 0, 7, 0, time.UTC)
+	peer := deletingPeer{
+		newScriptedPublisher(func(string, int) (api.State, error) { return api.Deleted, nil }),
+		api.Post{ID: "old", Text: "regret", Time: at, Payload: source.MarkOf("1", time.Time{}).Payload()},
+	}
+	im, found := newImporter(peer, "key", ""), &survey{options: archive.Options{Zone: time.UTC}, hasSeconds: true}
+	err := im.publish(t.Context(), newTurns(), found, archive.Record{Text: "edited regret", Time: at, SourceID: "1", Edited: at.Add(time.Hour)})
+	if err != nil || len(peer.offers) > 0 || im.snapshot().deleted != 1 {
+		t.Errorf("offered %v: %v", peer.offers, err)
 	}
 }
