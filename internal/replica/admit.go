@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -55,7 +56,7 @@ func (r *Replica) serveAdmit(ctx context.Context, _ transport.Peer, request wire
 	if !role.Writes {
 		ruling.Signature = nil
 	}
-	return reply(role, request.Named, role.Writes, ruling), err
+	return reply(role, request.Named, role.Writes, ruling), cmp.Or(err, r.checkStore())
 }
 
 // parseAdmit returns a request's claim or record, and the position at which it is ruled on.
@@ -75,6 +76,9 @@ func (r *Replica) ruleOnVersions(ctx context.Context, record *posting.Record, ad
 	if record.Kind == posting.Tombstone {
 		if err := r.Verifier.Verify(record); err != nil {
 			return wire.Ruling{}, err
+		}
+		if record.ID.IsCutoff() { // which fits no other shard
+			return wire.Ruling{Verdict: wire.Recalled, Signature: r.sign(freeIn(admit.Period), record)}, nil
 		}
 	}
 	content := shard.Posts
@@ -106,6 +110,10 @@ func (r *Replica) ruleOnVersions(ctx context.Context, record *posting.Record, ad
 		return wire.Ruling{Verdict: wire.Held, Other: held.Raw}, nil
 	case held != nil && held.Supersedes(record):
 		return wire.Ruling{Verdict: wire.Superseded, Other: held.Raw}, nil
+	}
+	switch cutoff := r.cutoffFor(record, admit.Accepted); {
+	case cutoff != nil:
+		return wire.Ruling{Verdict: wire.Superseded, Other: cutoff}, nil
 	case role.Partial || !sure:
 		return wire.Ruling{Verdict: wire.Doubtful}, nil
 	}
