@@ -108,7 +108,7 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		"Wait. It can already search and publish.")
 	report(health.Doubtful, "replicas_lost", "Too many peers were lost at once, so this peer's answers are marked partial.",
 		"Bring the lost peers back. Otherwise the mark lapses after a day.")
-	report(role == api.Storing && o.Sizes().Members < 3, "too_few_peers", "The network has fewer than three storing peers, so posts stay pending.",
+	report(role == api.Storing && o.Sizes().Members < 3, "too_few_peers", "The network has fewer than three storing peers, so posts stay pending, and after a restart answers are marked partial.",
 		"Start more peers with --join.")
 	report(health.DiskFull, "disk_full", "The disk is full, so the peer takes no new postings.", "Free some space, or raise --max-disk.")
 	report(skew.Abs() > noticeableSkew, "clock_wrong", fmt.Sprintf("This device's clock is %s off the network's, which the peer uses instead.", skew.Abs().Round(time.Second)),

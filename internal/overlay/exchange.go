@@ -222,6 +222,9 @@ func (o *Overlay) compare(p transport.Peer, f fetch, req Exchange, rep ExchangeR
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.observe(p, rep.Observed)
+	if f.near && rep.Status.Member {
+		o.noteMerge(p.ID)
+	}
 
 	var lacking []Fact
 	for _, fact := range rep.Facts {

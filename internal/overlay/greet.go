@@ -9,15 +9,19 @@ import (
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// greetSeeds returns as soon as one seed of our network has answered.
-func (o *Overlay) greetSeeds(ctx context.Context) bool {
+func (o *Overlay) seedAddresses(ctx context.Context) []netip.AddrPort {
 	seeds := slices.Clone(o.cfg.Seeds)
 	if o.cfg.LookUpSeeds != nil {
 		seeds = append(seeds, o.cfg.LookUpSeeds(ctx)...)
 	}
 	o.mu.Lock()
-	seeds = pick(o.rng, seeds, maxSeeds)
-	o.mu.Unlock()
+	defer o.mu.Unlock()
+	return pick(o.rng, seeds, maxSeeds)
+}
+
+// greetSeeds returns as soon as one seed of our network has answered.
+func (o *Overlay) greetSeeds(ctx context.Context) bool {
+	seeds := o.seedAddresses(ctx)
 	greeted := make(chan bool, len(seeds))
 	for _, addr := range seeds {
 		if !o.tasks.spawn(func() { greeted <- o.greetSeed(ctx, addr) }) {

@@ -29,17 +29,19 @@ func (o *Overlay) join(ctx context.Context) bool {
 	if joined {
 		return true
 	}
-	if !o.anyAnswers(ctx, remembered) || !o.hasTime() {
-		if !o.greetSeeds(ctx) && !o.hasStanding() {
+	if known := o.anyAnswers(ctx, remembered); !known || !o.hasTime() {
+		if !o.greetSeeds(ctx) && !o.hasStanding() && !known {
 			return false
 		}
 	}
 
-	// The test of reachability goes first, while most peers are still strangers.
+	// The test of reachability goes first, while most peers are still strangers. If no member
+	// is left to give the time, there will be none until former members have passed it again.
 	o.mu.Lock()
-	untested := !o.cfg.ClientOnly && o.reach.Verdict() == reach.Untested
+	retest := !o.others.timed && o.wasMember() && o.reach.Verdict() == reach.Unreachable
+	due := !o.cfg.ClientOnly && (o.reach.Verdict() == reach.Untested || retest)
 	o.mu.Unlock()
-	if untested {
+	if due {
 		o.testReach(ctx)
 	}
 	if !o.hasTime() && !o.hasStanding() { // the seed is no member, but it may know some

@@ -76,6 +76,9 @@ type Overlay struct {
 	suspects map[transport.ID]struct{}
 	moves    moves
 	unsaved  unsaved
+	shelf    *snapshot // nil unless a former member stores nothing
+	restart  restart
+	revival  revival
 }
 
 // New restores the overlay from its store and starts joining, without waiting for the network.
@@ -114,6 +117,9 @@ func New(cfg Config) (*Overlay, error) {
 		o.tasks.spawn(o.keepStanding)
 		o.tasks.spawn(o.keepReachable)
 	}
+	if o.Unconfirmed() && !o.restart.seedsMet {
+		o.tasks.spawn(o.meetSeeds)
+	}
 	return o, nil
 }
 
@@ -125,7 +131,8 @@ func (o *Overlay) start() error {
 	}
 	o.mu.Lock()
 	o.self = o.place(transport.Peer{ID: o.id, Addr: o.cfg.Advertise})
-	o.table = newTable(o.self.Pos)
+	o.table, o.revival.levelAt = newTable(o.self.Pos), o.clock.Running()
+	o.restart.seedsMet = len(o.cfg.Seeds) == 0 && o.cfg.LookUpSeeds == nil
 	o.startStanding(standing.New(o.self, o.now()))
 	if o.cfg.Advertise.IsValid() {
 		o.reach.advertised = []netip.AddrPort{o.cfg.Advertise}
@@ -135,7 +142,7 @@ func (o *Overlay) start() error {
 		o.found()
 	} else if saved != nil {
 		o.restore(saved)
-		o.restoreDepartures()
+		o.restart.unconfirmed.Store(!o.cfg.ClientOnly && o.wasMember())
 	}
 	o.advertise(nil)
 	if o.own.founder {

@@ -115,22 +115,29 @@ func (o *Overlay) restore(s *snapshot) {
 	for _, c := range s.tables.Contacts[:min(len(s.tables.Contacts), maxContacts)] {
 		o.contacts.list = append(o.contacts.list, &contact{Member: o.place(c.Peer), rtt: c.RTT, amongst: c.Amongst})
 	}
-	if o.cfg.ClientOnly || s.own.Self.ID != o.id {
+	if s.own.Self.ID != o.id {
 		return
 	}
-	o.setJudge(reach.Resume(s.own.Verdict, s.own.Self.Addr, int(s.own.Size), now, o.rng.Float64()))
-	if !s.own.Verdict.Stores() {
-		return
+	if !o.cfg.ClientOnly {
+		o.setJudge(reach.Resume(s.own.Verdict, s.own.Self.Addr, int(s.own.Size), now, o.rng.Float64()))
 	}
+	switch {
+	case o.reach.verdict.stores():
+		o.restoreMembership(s)
+		if o.alone() && len(o.contacts.list) == 0 {
+			o.standAlone(o.guessAddress())
+		}
+	case s.own.Verdict.Stores() || s.hasBaseline():
+		o.shelf = s
+	}
+}
 
+func (o *Overlay) restoreMembership(s *snapshot) {
 	o.self = o.place(s.own.Self)
 	o.own.member, o.own.stale = s.own.Member, s.own.Record.Peer != s.own.Self
-	o.restoreTable(s, now)
+	o.restoreTable(s, o.clock.Elapsed())
 	o.startStanding(standing.Restore(o.self, o.savedBaseline(s), o.cfg.Rules.Position, o.now()))
-
-	if o.alone() && len(o.contacts.list) == 0 {
-		o.standAlone(o.guessAddress())
-	}
+	o.restoreDepartures()
 }
 
 // savedBaseline returns the baseline, which in a store that has none is the table or the peers that were frozen.
@@ -208,26 +215,30 @@ func (o *Overlay) save(all bool) error {
 		o.mu.Unlock()
 		return nil
 	}
-	own, tables := o.ownToSave(), savedTables[Record]{}
-	if withTables {
-		tables = o.tablesToSave()
-	}
-	var baseline standing.Saved
+	var s snapshot
 	synced := func() {}
-	if withBaseline {
-		baseline, synced = state.Save(o.now())
+	if o.shelf != nil {
+		s = o.shelfToSave()
+	} else {
+		if s.own = o.ownToSave(); withTables {
+			s.tables = o.tablesToSave()
+		}
+		if withBaseline {
+			s.baseline = new(standing.Saved)
+			*s.baseline, synced = state.Save(o.now())
+		}
 	}
 	o.unsaved = unsaved{tables: was.tables && !withTables}
 	o.mu.Unlock()
 
 	err := o.cfg.Store.Update(func(w store.Writer) error {
-		if err := put(w, ownKey, own); err != nil || !withBaseline {
+		if err := put(w, ownKey, s.own); err != nil || !withBaseline {
 			return err
 		}
-		if err := put(w, baselineKey, baseline); err != nil || !withTables {
+		if err := put(w, baselineKey, s.baseline); err != nil || !withTables {
 			return err
 		}
-		return put(w, tablesKey, tables)
+		return put(w, tablesKey, s.tables)
 	})
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -257,13 +268,17 @@ func (o *Overlay) ownToSave() savedOwn {
 }
 
 func (o *Overlay) tablesToSave() savedTables[Record] {
-	s := savedTables[Record]{Center: o.table.center, Reach: o.table.reach}
+	s := savedTables[Record]{Center: o.table.center, Reach: o.table.reach, Contacts: o.contactsToSave()}
 	s.Records = slices.Grow(s.Records, len(o.table.live))
 	for _, e := range o.table.live {
 		s.Records = append(s.Records, e.Record)
 	}
-	for _, c := range o.contacts.list {
-		s.Contacts = append(s.Contacts, savedContact{Peer: c.Peer, RTT: c.rtt, Amongst: c.amongst})
-	}
 	return s
+}
+
+func (o *Overlay) contactsToSave() (saved []savedContact) {
+	for _, c := range o.contacts.list {
+		saved = append(saved, savedContact{Peer: c.Peer, RTT: c.rtt, Amongst: c.amongst})
+	}
+	return saved
 }

@@ -83,6 +83,9 @@ func (o *Overlay) realm() network.Realm {
 	if n := len(o.others.seeds); most == 0 && n > 0 {
 		return network.RealmOf(o.others.seeds[n-1].Addr)
 	}
+	if most == 0 && len(o.contacts.list) > 0 {
+		return network.RealmOf(o.contacts.list[0].Addr) // they may all have stopped storing
+	}
 	return network.Realm(slices.Index(count[:], most))
 }
 
@@ -230,6 +233,9 @@ func (o *Overlay) followVerdict() bool {
 	if v == was && (!v.Stores() || r.Addr() == o.self.Addr) {
 		return true
 	}
+	if v.Stores() {
+		o.unshelve()
+	}
 	if v.Stores() && !o.mayMove(r.Addr()) {
 		return false
 	}
@@ -241,6 +247,9 @@ func (o *Overlay) followVerdict() bool {
 		o.resign()
 		o.footing.state.Lapse()
 		o.standingChanged()
+		if was.Stores() {
+			o.shelve()
+		}
 	}
 	if v.Stores() != was.Stores() || !o.table.loaded {
 		o.wakeRounds.raise()

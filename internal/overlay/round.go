@@ -16,6 +16,8 @@ const (
 	// A peer that is cut off tries again after firstRetry, and then ever less often.
 	firstRetry = 250 * time.Millisecond
 	lastRetry  = 6 * time.Second
+	// searchAfter is how many such tries come before it asks whether any member is left.
+	searchAfter = 3
 	// revisitEvery is the number of rounds between lookups of our own position.
 	revisitEvery = 20
 )
@@ -81,9 +83,12 @@ func (r *rounds) run(ctx context.Context) time.Duration {
 		if r.failures++; unsettled {
 			r.failures = 1
 		}
+		if r.failures > searchAfter {
+			r.revive(ctx)
+		}
 		return backoff(firstRetry, lastRetry, r.failures-1) / time.Duration(1+2*btoi(r.offline))
 	}
-	r.failures = 0
+	r.failures, r.revival.adopted, r.revival.levelAt = 0, false, r.clock.Running()
 	r.count++
 	members := len(r.table.live)
 	if members > r.members+r.members/4+1 || unsettled {
@@ -147,6 +152,7 @@ func (o *Overlay) loaded() bool {
 // check takes a census, pulling the bands as it does, and sets the standing by it. It reports
 // whether the next one should follow soon.
 func (r *rounds) check(ctx context.Context, merged bool) (unsettled bool) {
+	confirms := r.mayConfirm(ctx)
 	r.mu.Lock()
 	state, before := r.footing.state, r.level()
 	var bands []band
@@ -172,7 +178,11 @@ func (r *rounds) check(ctx context.Context, merged bool) (unsettled bool) {
 	if void && !online || state != r.baseline() || !r.storing() {
 		return false
 	}
-	return r.act(state.Conclude(c.Census, r.now()), c.buried, merged)
+	unsettled = r.act(state.Conclude(c.Census, r.now()), c.buried, merged)
+	if confirms {
+		r.confirm(c.Census)
+	}
+	return unsettled
 }
 
 // act follows up a census.

@@ -26,6 +26,7 @@ var (
 	KnockMethod    = transport.Method[Knock, KnockResult]{Code: 10, Class: transport.Membership, Exact: true}
 	TurnMethod     = transport.Method[Turn, TurnReply]{Code: 11, Class: transport.Membership}
 	WhereMethod    = transport.Method[Empty, WhereReply]{Code: 12, Class: transport.Membership, Prompts: true}
+	PastMethod     = transport.Method[Empty, Past]{Code: 14, Class: transport.Membership}
 )
 
 const (
@@ -173,6 +174,16 @@ type WhereReply struct {
 	Movers   []transport.Peer `cbor:"3,keyasint,omitzero"`
 }
 
+// Past is what a former member knows of the others.
+type Past struct {
+	Status Status `cbor:"1,keyasint,omitzero"`
+	// Stuck says that it has no level, and no baseline on the shelf. Otherwise the rest is unset.
+	Stuck bool `cbor:"2,keyasint,omitzero"`
+	// Blank says that it has no baseline either, but for one that a search has just given it.
+	Blank bool             `cbor:"3,keyasint,omitzero"`
+	Known []transport.Peer `cbor:"4,keyasint,omitzero"`
+}
+
 // Reach asks a peer to have others knock at the sender's address.
 type Reach struct {
 	Addr  netip.AddrPort `cbor:"1,keyasint,omitzero"` // unset: the address from which the request came
@@ -226,6 +237,7 @@ func (r LookupReply) status() Status   { return r.Status }
 func (r VouchReply) status() Status    { return r.Status }
 func (r DigestReply) status() Status   { return r.Status }
 func (r ExchangeReply) status() Status { return r.Status }
+func (r Past) status() Status          { return r.Status }
 func (r WhereReply) status() Status    { return r.Status }
 func (r ReachReply) status() Status    { return r.Status }
 
@@ -277,6 +289,7 @@ func (o *Overlay) serveAll() {
 	servePrompting(o, ReachMethod, o.knocker.serveReach)
 	servePrompting(o, DialBackMethod, o.knocker.serveDialBack)
 	serve(o, KnockMethod, o.serveKnock)
+	serve(o, PastMethod, o.servePast)
 	serve(o, TurnMethod, o.turns.serve)
 	servePrompting(o, WhereMethod, o.serveWhere)
 }

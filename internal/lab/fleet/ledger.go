@@ -22,7 +22,7 @@ var methodNames = map[uint8]string{
 	0: "unknown", overlay.PingMethod.Code: "ping", overlay.GreetMethod.Code: "greet", overlay.LookupMethod.Code: "lookup",
 	overlay.VouchMethod.Code: "vouch", overlay.DigestMethod.Code: "digest", overlay.ExchangeMethod.Code: "exchange",
 	overlay.TellMethod.Code: "tell", overlay.ReachMethod.Code: "reach", overlay.DialBackMethod.Code: "dial back",
-	overlay.KnockMethod.Code: "knock", overlay.TurnMethod.Code: "turn", overlay.WhereMethod.Code: "where",
+	overlay.KnockMethod.Code: "knock", overlay.TurnMethod.Code: "turn", overlay.WhereMethod.Code: "where", overlay.PastMethod.Code: "past",
 	wire.ReadMethod.Code: "read", wire.RelayMethod.Code: "relay", wire.AdmitMethod.Code: "admit", wire.WriteMethod.Code: "write",
 	wire.OfferMethod.Code: "offer", wire.MoveMethod.Code: "move", wire.PollMethod.Code: "poll", wire.PullMethod.Code: "pull",
 	wire.CompareMethod.Code: "compare", wire.FetchMethod.Code: "fetch", wire.OwesMethod.Code: "owes",
