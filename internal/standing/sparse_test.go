@@ -77,7 +77,7 @@ func TestASparseTableIsWholeAmongThoseThatHoldTheRing(t *testing.T) {
 	w.expect(Whole, w.peers...)
 }
 
-func TestASplitPeerSavesAlongTheRingOnlyWhereItsSideIsMostOfTheHalfAhead(t *testing.T) {
+func TestASplitPeerWithASparseTableSavesForNoReformedSet(t *testing.T) {
 	w := newWorld(t, 100, 1)
 	saver := w.ring[50]
 	w.coverRanks(saver, 30, 70)
@@ -85,13 +85,8 @@ func TestASplitPeerSavesAlongTheRingOnlyWhereItsSideIsMostOfTheHalfAhead(t *test
 	w.run(time.Minute)
 	w.expect(Split, saver)
 	for rank := 49; rank > 30; rank-- {
-		pos := w.ring[rank].self.Pos
-		ahead, ours, all := ring.Arc{From: pos, To: pos + (saver.arc.To-saver.arc.From)/2}, 0, 0
-		for i, p := range w.ring[30:71] {
-			all, ours = all+btoi(ahead.Contains(p.self.Pos)), ours+btoi(ahead.Contains(p.self.Pos) && i >= 20)
-		}
-		if saves := w.savesWithout(saver, w.ring[rank]); saves && 3*ours < 2*all || !saves && rank == 49 {
-			t.Errorf("it saves %d ranks behind: %t, with %d of %d", 50-rank, saves, ours, all)
+		if w.savesWithout(saver, w.ring[rank]) {
+			t.Errorf("it saves %d ranks behind", 50-rank)
 		}
 	}
 }
