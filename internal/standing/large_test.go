@@ -1,0 +1,55 @@
+package standing
+
+import (
+	"testing"
+	"time"
+)
+
+// A peer that holds the whole ring cannot tell by itself that others do not.
+func TestSparseTablesAreAllowedForUntilADayAfterTheLast(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		after time.Duration
+		saves bool
+	}{{"at once", 0, false}, {"within the day", LostAfter - time.Hour, false}, {"later", LostAfter + 5*time.Hour, true}} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t, 40, 1)
+			saver, sparse := w.ring[20], w.ring[:16]
+			for _, p := range sparse {
+				p.cover(0.9)
+				w.follow(p)
+			}
+			w.run(3 * time.Minute)
+			for _, p := range sparse {
+				p.arc = saver.arc
+				w.follow(p)
+			}
+			for range c.after / time.Hour {
+				w.skip(time.Hour)
+				w.run(Term)
+			}
+			w.run(time.Minute)
+			w.restart(saver)
+			w.run(time.Minute)
+
+			w.cut(w.ring[20:])
+			w.run(time.Minute)
+			w.expect(Split, saver)
+			if saves := w.savesWithout(saver, w.ring[19]); saves != c.saves {
+				t.Errorf("it saves for a re-formed set: %t", saves)
+			}
+		})
+	}
+}
+
+func TestAWholePeerInALargeNetworkSavesOnlyNearItsPlace(t *testing.T) {
+	w := newWorld(t, 200, 1)
+	saver := w.ring[100]
+	w.coverRanks(saver, 1, 198)
+	w.cut(w.ring[60:100])
+	w.run(time.Minute)
+	w.expect(Whole, saver)
+	if !w.savesWithout(saver, w.ring[98]) || w.savesWithout(saver, w.ring[60]) {
+		t.Error("it should save two ranks behind, and not forty")
+	}
+}
