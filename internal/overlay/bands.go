@@ -30,6 +30,7 @@ type band struct {
 	partner transport.Peer
 	spares  []transport.Peer
 	near    bool
+	side    direction
 }
 
 // bands cuts each side of the table at ranks 16, 64, 256 and so on. A partner inside a band is
@@ -66,7 +67,7 @@ func (o *Overlay) bands() []band {
 					partners = partners[:min(len(partners), first*3/4)]
 				}
 				partner := partners[o.rng.IntN(len(partners))].Peer
-				bands = append(bands, band{span, partner, o.spares(partners, partner), first == 0})
+				bands = append(bands, band{span, partner, o.spares(partners, partner), first == 0, d})
 			}
 			inner = outer
 		}
@@ -92,7 +93,7 @@ func (o *Overlay) digest(b band, ballot *Ballot) (DigestReply, error) {
 	o.mu.Unlock()
 	rep, err := ask(o.ctx, o.router, DigestMethod, b.partner, Digest{Span: b.span, Sum: total, Ballot: ballot}, 2*o.patience())
 	if !answered(err) && len(b.spares) > 0 {
-		next := band{b.span, b.spares[0], b.spares[1:], b.near}
+		next := band{b.span, b.spares[0], b.spares[1:], b.near, b.side}
 		o.tasks.spawn(func() { _, _ = o.digest(next, nil) })
 	}
 	if err != nil || len(rep.Sums) != len(ours) || rep.Status.Standing == standing.CutOff || o.Distrusted(b.partner.ID) {
@@ -113,9 +114,33 @@ func (o *Overlay) digest(b band, ballot *Ballot) (DigestReply, error) {
 			}
 		}
 		o.mu.Unlock()
-		_, _ = o.exchange(o.ctx, b.partner, f) // the next round makes up for a failure
+		if out, err := o.exchange(o.ctx, b.partner, f); err == nil { // or the next round makes up for it
+			o.pullBeyond(b, out.arc)
+		}
 	})
 	return rep, nil
+}
+
+// pullBeyond goes on with the part of a band that lies beyond its partner's table. A table
+// that is much wider than its members' would otherwise learn of its far end only by chance.
+func (o *Overlay) pullBeyond(b band, covered ring.Arc) {
+	rest := ring.Arc{From: covered.To, To: b.span.Arc.To}
+	if b.side == behind {
+		rest = ring.Arc{From: b.span.Arc.From, To: covered.From}
+	}
+	if isWhole(covered) || isWhole(rest) || rest.To-rest.From >= b.span.Arc.To-b.span.Arc.From {
+		return
+	}
+	o.mu.Lock()
+	members := slices.DeleteFunc(slices.Collect(o.table.within(rest)), func(e *entry) bool { return e.Peer.ID == o.id })
+	if len(members) == 0 {
+		o.mu.Unlock()
+		return
+	}
+	partner := members[o.rng.IntN(len(members))].Peer
+	b = band{Span{Arc: rest, Parts: b.span.Parts, Salt: o.rng.Uint32()}, partner, o.spares(members, partner), false, b.side}
+	o.mu.Unlock()
+	_, _ = o.digest(b, nil) // the next round makes up for a failure
 }
 
 // resize brings the table to the width that the network's size calls for. The first time, that

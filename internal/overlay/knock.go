@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// knockers is how many peers are asked to knock in one test.
-	knockers = 2
+	// knockers is how many peers knock at a time in one test. One that is no stranger proves nothing,
+	// so another takes its place, up to maxKnockers in all.
+	knockers, maxKnockers = 2, 8
 	// These bound what we do for others at once.
 	maxReachTests = 512
 	maxKnocks     = 32
@@ -79,19 +80,29 @@ func (k *knocker) haveKnock(helpers []transport.Peer, req DialBack, rep *ReachRe
 		err    error
 	}
 	outcomes, running := make(chan outcome, len(helpers)), 0
-	for _, p := range helpers {
+	askNext := func() {
+		if len(helpers) == 0 || ctx.Err() != nil {
+			return
+		}
+		p := helpers[0]
+		helpers = helpers[1:]
 		running += btoi(k.tasks.spawn(func() {
 			result, err := DialBackMethod.Call(ctx, k.ep, p, req)
 			outcomes <- outcome{p, result, err}
 		}))
 	}
-	for range running {
+	for range knockers {
+		askNext()
+	}
+	for ; running > 0; running-- {
 		switch got := <-outcomes; {
 		case got.err != nil:
+			askNext()
 		case got.result == KnockProved:
 			return true
 		case got.result == KnockFamiliar:
 			through = true
+			askNext()
 		default:
 			if got.helper.ID != k.id {
 				rep.Failed = append(rep.Failed, got.helper.Addr)
@@ -116,8 +127,8 @@ func (k *knocker) helpers(asker transport.Peer, self ring.Position) []transport.
 			visitors = visitors[:i]
 		}
 	}
-	members := k.contacts.sample(k.rng, knockers+1)
-	for _, m := range pick(k.rng, k.near.around(self, nearRanks), knockers+1) {
+	members := k.contacts.sample(k.rng, maxKnockers/2)
+	for _, m := range pick(k.rng, k.near.around(self, nearRanks), maxKnockers) {
 		members = append(members, m.Peer)
 	}
 	var helpers []transport.Peer
@@ -131,6 +142,7 @@ func (k *knocker) helpers(asker transport.Peer, self ring.Position) []transport.
 	add(visitors, preferred)
 	add(members, knockers)
 	add(visitors, knockers)
+	add(members, maxKnockers)
 	return helpers
 }
 
