@@ -38,6 +38,8 @@ type leasing struct {
 	sureAt int64
 	// passed is how far the stretches' waits have been brought.
 	passed passage
+	// met is how many of the near members it has once given up on.
+	met int
 	// calling says that some roll call has peers to ask.
 	calling bool
 
@@ -134,6 +136,7 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 		}
 		l.founded = false
 	}
+	l.noteReturn(stands, stands.Breaks != old.breaks, renamed)
 	next.breaks, l.sureAt, l.passed = stands.Breaks, stands.WholeAt, passed
 	l.table.Store(next)
 	l.adopt(adopt)

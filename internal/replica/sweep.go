@@ -10,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -141,55 +140,10 @@ func (s *sweeper) sweep() error {
 			return err
 		}
 	}
-	return s.dropSpare(spare)
-}
-
-// dropSpare drops the shards whose present replicas vouch that they lack nothing.
-func (s *sweeper) dropSpare(shards []shard.Shard) error {
-	whole := func(pages []wire.Page) bool {
-		return quorum.Count(pages, func(p wire.Page) bool { return !p.Partial }) >= ring.Quorum
-	}
-	view := s.Overlay.View()
-	for len(shards) > 0 {
-		// Shards up to the next member have the same replicas, so one answer serves for all.
-		first, n := shards[0].Position(), 1
-		if next := view.Successors(first, 1); len(next) == 1 && view.Covers(first) {
-			for n < len(shards) && shards[n].Position()-first <= next[0].Pos-first {
-				n++
-			}
-		}
-		if s.Survey(s.ctx, shards[0], 0, 0, transport.Repair, whole) != nil {
-			if err := s.dropSpan(span{Lo: first, Hi: shards[n-1].Position()}); err != nil {
-				return err
-			}
-		}
-		shards = shards[n:]
-	}
-	return nil
-}
-
-func (s *sweeper) dropSpan(gone span) error {
-	for s.ctx.Err() == nil {
-		if slices.ContainsFunc(s.table.Load().stretches, func(st stretch) bool { return spans{gone}.overlaps(st.span) }) {
-			return nil
-		}
-		var batch []reconcile.Item
-		err := storedSet{s.Store}.Ascend(shard.KeyAt(gone.Lo, posting.ID{}), lastKeyAt(gone.Hi), func(item reconcile.Item) bool {
-			batch = append(batch, item)
-			return len(batch) < dropBatch
-		})
-		if err != nil || len(batch) == 0 {
+	for _, unused := range spansOf(ring.Arc{}).minus(kept...) {
+		if err := s.dropSpare(unused, spare); err != nil {
 			return err
 		}
-		if err := s.drop(batch); err != nil {
-			return err
-		}
-		// If the window has come back meanwhile, what was compared there must be compared again.
-		s.mu.Lock()
-		for _, p := range s.partners {
-			p.covered = p.covered.minus(gone)
-		}
-		s.mu.Unlock()
 	}
 	return nil
 }

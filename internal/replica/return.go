@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// After a day nobody waits for a peer, so nobody would copy from it unless it is a replica again. A peer
+// that is back from that long, or whose side has gone on alone, therefore brings its copies to their replicas.
+
+const (
+	// mergeTime is how long two sides' tables may take to merge. Until then a set that has all may be only our side's.
+	mergeTime = 2 * time.Minute
+	// firstPause is the least time between two passes of a tour.
+	firstPause = time.Second
+	// returnedKey is set until a return has been seen to, so that a restart does not end that.
+	returnedKey = "replica/returned"
+)
+
+// noteReturn looks for signs that this peer meets others who stopped waiting for it.
+func (l *leasing) noteReturn(stands standing.Report, broken, renamed bool) {
+	returned := l.sureAt > 1 && stands.WholeAt-l.sureAt >= int64(standing.LongAway/time.Second)
+	if stands.StartedOver != 0 && renamed {
+		met := quorum.Count(l.near, func(m overlay.Member) bool {
+			_, lost := l.Overlay.Lost(m.ID)
+			return lost
+		})
+		returned, l.met = returned || met > l.met, met
+	}
+	if returned || stands.StartedOver != 0 && broken {
+		signal(l.visits.returned)
+	}
+}
+
+func (r *Replica) bringAfterReturns() {
+	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed has nothing to bring
+		if tx.Get(store.Meta, []byte(returnedKey)) != nil {
+			signal(r.visits.returned)
+		}
+		return nil
+	})
+	for {
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-r.visits.returned:
+		}
+		// If either update fails, the sweep still brings whatever it would drop.
+		_ = r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, []byte(returnedKey), []byte{1}) })
+		if r.bringAll() {
+			_ = r.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(returnedKey)) })
+		}
+	}
+}
+
+// bringAll goes on until quorums hold all that this peer does, or they would no longer take it. It
+// reports false if it is cut short by the replica's end or by another return.
+func (r *Replica) bringAll() bool {
+	began, t, todo := r.Clock.Running(), r.newTour(), spansOf(ring.Arc{})
+	for len(r.visits.returned) == 0 {
+		since, shown := r.Clock.Running()-began, t.pass(todo)
+		if since > mergeTime {
+			if todo = todo.minus(shown.held...); len(todo) == 0 || since > standing.LostAfter {
+				return true
+			}
+			if len(shown.pending) == 0 {
+				t = r.newTour() // others may yet bear out what was refused
+			}
+		}
+		select {
+		case <-r.ctx.Done():
+			return false
+		case <-r.visits.returned:
+			signal(r.visits.returned)
+		case <-time.After(min(max(since/16, firstPause), sweepEvery)):
+		}
+	}
+	return false
+}

@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/reconcile"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// sparePasses is how often one sweep asks for the result of a comparison. The next sweep starts afresh.
+const sparePasses = 6
+
+// dropSpare drops as much of a copy outside the window as comparisons show that its replicas hold. shards are those in it.
+func (s *sweeper) dropSpare(unused span, shards []shard.Shard) error {
+	first, last := shard.KeyAt(unused.Lo, posting.ID{}), lastKeyAt(unused.Hi)
+	before, err := s.index.Summary(first, last)
+	if err != nil || before.Count == 0 {
+		return err
+	}
+	t := s.newTour()
+	shown := t.pass(spans{unused})
+	for n := 1; n < sparePasses && len(shown.pending) > 0 && quorum.Sleep(s.ctx, time.Duration(n)*beat); n++ {
+		shown = t.pass(spans{unused})
+	}
+	if after, err := s.index.Summary(first, last); err != nil || after != before {
+		return err // the window has been back, so they may not have seen it all
+	}
+	for _, gone := range shown.spare {
+		if err := s.dropSpan(gone); err != nil {
+			return err
+		}
+	}
+	lacking := spans{unused}.minus(shown.held...).minus(shown.pending...)
+	for _, in := range shards {
+		if at := in.Position(); lacking.overlaps(span{Lo: at, Hi: at}) {
+			if err := s.dropHandedOver(in); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// dropHandedOver drops the records that a shard's replicas lack because they have since moved them, once a quorum of the child has them.
+func (s *sweeper) dropHandedOver(parent shard.Shard) error {
+	pages := s.Survey(s.ctx, parent, 0, math.MaxUint64, transport.Repair, nil)
+	var agreed []shard.Handover
+	for _, page := range pages {
+		for _, h := range page.Handovers {
+			shows := func(p wire.Page) bool { return slices.Contains(p.Handovers, h) }
+			if !slices.Contains(agreed, h) && quorum.Count(pages, shows) >= ring.Quorum {
+				agreed = append(agreed, h)
+			}
+		}
+	}
+	loads, err := s.loadsOf(parent, agreed)
+	if err != nil {
+		return err
+	}
+	var moved []reconcile.Item
+	left := map[*posting.Record]bool{}
+	for child, records := range loads {
+		for _, record := range s.move(parent, child, records) {
+			left[record] = true
+		}
+	}
+	for _, record := range slices.Concat(slices.Collect(maps.Values(loads))...) {
+		if !left[record] {
+			moved = append(moved, reconcile.Item{Key: shard.KeyAt(parent.Position(), record.ID), Sum: record.Sum})
+		}
+	}
+	if len(moved) == 0 || s.table.Load().at(parent.Position()) != nil {
+		return nil
+	}
+	return s.drop(moved)
+}
+
+// loadsOf sorts a shard's stored records by the child that some hand-overs give them to.
+func (r *Replica) loadsOf(parent shard.Shard, handovers []shard.Handover) (loads map[shard.Shard][]*posting.Record, err error) {
+	loads = map[shard.Shard][]*posting.Record{}
+	err = r.Store.View(func(tx store.Reader) error {
+		ascend(tx, parent.Position(), posting.ID{}, shard.Top(), func(id posting.ID, v shard.Value) bool {
+			record, err := posting.Parse(bytes.Clone(v.Record()))
+			if err != nil {
+				return true // it stays
+			}
+			for i, h := range shard.Covering(handovers, parent.OrderOf(id)) {
+				if child := parent.Child(h, id.Order()); i == 0 || record.Kind != posting.Post {
+					loads[child] = append(loads[child], record)
+				}
+			}
+			return true
+		})
+		return nil
+	})
+	return loads, err
+}
+
+func (s *sweeper) dropSpan(gone span) error {
+	for s.ctx.Err() == nil {
+		if slices.ContainsFunc(s.table.Load().stretches, func(st stretch) bool { return spans{gone}.overlaps(st.span) }) {
+			return nil
+		}
+		var batch []reconcile.Item
+		err := storedSet{s.Store}.Ascend(shard.KeyAt(gone.Lo, posting.ID{}), lastKeyAt(gone.Hi), func(item reconcile.Item) bool {
+			batch = append(batch, item)
+			return len(batch) < dropBatch
+		})
+		if err != nil || len(batch) == 0 {
+			return err
+		}
+		if err := s.drop(batch); err != nil {
+			return err
+		}
+		// If the window has come back meanwhile, what was compared there must be compared again.
+		s.mu.Lock()
+		for _, p := range s.partners {
+			p.covered = p.covered.minus(gone)
+		}
+		s.mu.Unlock()
+	}
+	return nil
+}

@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// A peer that holds a copy visits the range's replicas before it drops it, and after a long absence.
+// Each replica compares the copy with its own. See visitor for what it takes.
+
+const (
+	// answerWithin is how long a request waits for its comparison. Most are done by then.
+	answerWithin = 500 * time.Millisecond
+	// resultKept is how long a visitor has to ask for its result. gapsKept outlasts the pause between its visits.
+	resultKept, gapsKept = time.Minute, 3 * sweepEvery
+	// maxVisits bounds those that are kept, except of members that this peer has lost. A visitor needs one for each set that we are in.
+	maxVisits, maxVisitsPerPeer = 256, 4 * ring.Replicas
+)
+
+// visitKey names the visits of one peer to one set.
+type visitKey struct {
+	from transport.ID
+	span span
+}
+
+// visit is one comparison. Its lacking and failed may be read once over is closed.
+type visit struct {
+	number  uint32
+	over    chan struct{}
+	lacking spans
+	failed  bool
+	// expires is zero until it is over.
+	expires time.Time
+	// gaps is where the visitor, a lost member, has shown entries that we lacked, in this visit or those before.
+	gaps spans
+}
+
+// visits is safe for concurrent use.
+type visits struct {
+	// begun takes comparisons from their requests, which they outlast.
+	begun chan func()
+	// returned says that this peer has visits of its own to make.
+	returned chan struct{}
+
+	mu  sync.Mutex
+	all map[visitKey]*visit
+	// copying are the spans that visitors' entries are being copied to, and arriving is their union.
+	copying  []span
+	arriving atomic.Pointer[spans]
+}
+
+func (r *Replica) startVisits() {
+	r.visits.begun, r.visits.returned, r.visits.all = make(chan func()), make(chan struct{}, 1), map[visitKey]*visit{}
+	wire.BringMethod.Handle(r.Endpoint, r.serveBring)
+	wire.LostMethod.Handle(r.Endpoint, r.serveLost)
+	r.workers.Go(r.bringAfterReturns)
+	r.workers.Go(func() {
+		for {
+			select {
+			case <-r.ctx.Done():
+				return
+			case comparison := <-r.visits.begun:
+				r.workers.Go(comparison)
+			}
+		}
+	})
+}
+
+// open returns the visit with a number, and whether it is new. It returns nil if the visitor must wait.
+func (vs *visits) open(key visitKey, number uint32, lost bool) (v *visit, isNew bool) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	maps.DeleteFunc(vs.all, func(_ visitKey, v *visit) bool { return !v.expires.IsZero() && time.Now().After(v.expires) })
+	v = &visit{number: number, over: make(chan struct{})}
+	own := quorum.Count(slices.Collect(maps.Keys(vs.all)), func(k visitKey) bool { return k.from == key.from })
+	switch last := vs.all[key]; {
+	case last == nil && (own >= maxVisitsPerPeer || len(vs.all) >= maxVisits && !lost):
+		return nil, false
+	case last == nil:
+	case last.number == number && !last.failed:
+		return last, false
+	case last.expires.IsZero():
+		return nil, false
+	default:
+		v.gaps = last.gaps
+	}
+	vs.all[key] = v
+	return v, true
+}
+
+func (vs *visits) close(v *visit, lacking spans, err error) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	v.lacking, v.failed, v.expires = lacking, err != nil, time.Now().Add(resultKept)
+	if len(v.gaps) > 0 {
+		v.expires = time.Now().Add(gapsKept)
+	}
+	close(v.over)
+}
+
+// noteGap records that a lost member has shown something in a span that we lack.
+func (vs *visits) noteGap(key visitKey, gap span) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	v := vs.all[key]
+	if v.gaps = v.gaps.plus(gap); len(v.gaps) > wire.MaxLacking {
+		v.gaps = spans{key.span}
+	}
+}
+
+// corroborated reports whether as many lost members as save a write have shown a gap in a span.
+func (vs *visits) corroborated(s span) bool {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	showing := map[transport.ID]bool{}
+	for key, v := range vs.all {
+		if v.gaps.overlaps(s) {
+			showing[key.from] = true
+		}
+	}
+	return len(showing) >= ring.Quorum
+}
+
+// flag makes a span's answers partial until unflag is called.
+func (vs *visits) flag(s span) (unflag func()) {
+	change := func(to func() []span) {
+		vs.mu.Lock()
+		defer vs.mu.Unlock()
+		vs.copying = to()
+		vs.arriving.Store(new(spans{}.plus(vs.copying...)))
+	}
+	change(func() []span { return append(vs.copying, s) })
+	return func() {
+		change(func() []span {
+			i := slices.Index(vs.copying, s)
+			return slices.Delete(vs.copying, i, i+1)
+		})
+	}
+}
+
+func (vs *visits) flagged(p ring.Position) bool {
+	arriving := vs.arriving.Load()
+	return arriving != nil && arriving.overlaps(span{Lo: p, Hi: p})
+}
+
+// upToMember cuts a span off at the first member of its set.
+func (r *Replica) upToMember(s span, set lease.Set) span {
+	if end := r.Rules.Position(set[0]); end >= s.Lo {
+		s.Hi = min(s.Hi, end)
+	}
+	return s
+}
+
+func (r *Replica) serveBring(ctx context.Context, from transport.Peer, request wire.Request[wire.Bring]) (wire.Reply[wire.Brought], error) {
+	asked := request.Body.Span
+	role := r.RoleAt(asked.Lo)
+	if !role.Reads || asked.Lo > asked.Hi {
+		return reply(role, request.Named, false, wire.Brought{}), nil
+	}
+	key := visitKey{from.ID, r.upToMember(asked, role.Set)}
+	brought := wire.Brought{Done: from.ID == r.self}
+	if !brought.Done && r.Overlay.Admissible(from) {
+		brought = r.receive(ctx, from, key, request.Body.Visit)
+	}
+	// The comparison passes over whatever has left the table.
+	t := r.table.Load()
+	brought.Done = brought.Done && len(spans{key.span}.minus(t.spans()...)) == 0
+	brought.Partial = slices.ContainsFunc(t.stretches, func(s stretch) bool {
+		_, hit := overlap(s.span, key.span)
+		return hit && r.RoleAt(s.Hi).Partial
+	})
+	return reply(role, request.Named, true, brought), nil
+}
+
+// receive starts a visit's comparison if need be, and waits a moment for its result.
+func (r *Replica) receive(ctx context.Context, from transport.Peer, key visitKey, number uint32) wire.Brought {
+	_, lost := r.Overlay.Lost(from.ID)
+	v, isNew := r.visits.open(key, number, lost)
+	if v == nil {
+		return wire.Brought{}
+	}
+	if isNew {
+		select {
+		case r.visits.begun <- func() { (&visitor{Replica: r, peer: from, visitKey: key}).run(v) }:
+		case <-r.ctx.Done():
+		}
+	}
+	select {
+	case <-v.over:
+		return wire.Brought{Done: !v.failed, Lacking: v.lacking}
+	case <-time.After(answerWithin):
+	case <-ctx.Done():
+	}
+	return wire.Brought{}
+}

@@ -1,0 +1,33 @@
+package wire
+
+import (
+	"github.com/murmur-search/murmur/internal/standing"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// MaxLacking bounds Brought.Lacking.
+const MaxLacking = 64
+
+// The methods by which a copy outside a set reaches its replicas.
+var (
+	// BringMethod asks a replica to compare a span with the caller's copy, and to take what it may of the difference.
+	BringMethod = transport.Method[Request[Bring], Reply[Brought]]{Code: 38, Class: transport.Repair, Habitual: true}
+	// LostMethod asks whether a member has been away for over a day. The reply is nil if it is not remembered so.
+	LostMethod = transport.Method[transport.ID, *standing.Lost]{Code: 39, Class: transport.Repair, Habitual: true}
+)
+
+// Bring begins a comparison, or asks how it has ended. It stops where the replica's set does.
+type Bring struct {
+	Span Span `cbor:"1,keyasint,omitzero"`
+	// Visit is a random number. Another calls for a new comparison.
+	Visit uint32 `cbor:"2,keyasint,omitzero"`
+}
+
+// Brought is a replica's answer to a Bring.
+type Brought struct {
+	// Done says that it now holds all of the caller's entries, or later versions, except in Lacking.
+	Done    bool   `cbor:"1,keyasint,omitzero"`
+	Lacking []Span `cbor:"2,keyasint,omitzero"`
+	// Partial says that its answers are.
+	Partial bool `cbor:"3,keyasint,omitzero"`
+}

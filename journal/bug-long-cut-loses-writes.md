@@ -1,0 +1,41 @@
+# What the small side of a long cut had saved was erased after the heal
+
+**Found by** an independent, model-run test of faults that last days, in virtual time.
+
+**How it showed.** Three of fourteen peers were cut off for 25 hours. They started over and saved 30 posts and 30 deletes. After the heal, whole answers lacked up to 13
+of the posts and showed deleted ones. Ninety minutes later the missing entries were on no disk.
+
+**Cause.** Repair only pulls, from members of a set's history or of a roll call. The eleven had neither for the three, so where none of those was a replica, nobody copied from them.
+The sweep then took three answers without `partial` as proof that the replicas lacked nothing. That is their word about what they know of, and compares nothing.
+
+**Fix.** A holder now *visits* the replicas, and each compares the holder's copy with its own.
+
+- A spare copy is dropped only where three replicas have shown that they hold every entry or a later version. Records that they have moved go once three of the child have them.
+  The other places that drop were right already: a drain goes by a quorum's references, and claims lapse.
+- A peer visits every set that it has entries for when it is back from a day away, or meets those whom it gave up on. A note in its store carries that over a restart.
+- A replica marks the range `partial` from the first entry that it takes until a lease's time after the last.
+
+**Whom to believe.** A stored entry shows its author's signature but not its admission, and a small side's admissions are signed by that side alone. So whoever is copied from can bring posts
+beyond the rate. The options were:
+
+| Take entries from | Why, or why not |
+|---|---|
+| any visitor | Any peer could lift the rate for any term. |
+| three visitors within a roll call's reach | Three hostile members could do so at will. And it loses a side's posts for most terms in a network of over 32. |
+| nobody, but admit each record anew | A claim needs the author's key, and the author's device may be gone. |
+| members that were seen to be away for a day | Chosen. One is enough where it was a replica or standby. Elsewhere three must show a gap in the same shard. |
+
+Three hostile members that stay away for a day are the same, to everyone else, as three that were cut off. Any fix must believe both or neither, and a saved post comes before the rate.
+Their say ends a day after their return. A replica that joined since takes the word of four of its sixteen neighbours for the absence.
+
+**Cost.** Two new methods. Peers of earlier versions do not answer them, so spare copies stay until three of a set are upgraded. A return costs a comparison with each replica of each range held.
+An entry that nobody may take stays on its holder's disk, with the rest of its shard.
+
+**Tests.** Those in `internal/node/return_test.go`. The first, `TestWritesFromTheSmallSideOfALongCutAreKept`, is the case that showed it.
+
+**What cannot be fixed.** While the cut lasts, each side answers without the other's posts and without a flag. Every message that a side sees is the same as if the other were gone for good.
+So either flags never end after a true loss, or they end here too. The same holds for the seconds between the heal and the first visit.
+`TestKnownBugACutOfOverADayHidesPostsUntilItHeals` shows it.
+
+**Not delivered, but no longer erased.** A range's neighbours remember the last 256 members that they lost within 128 places. So a side's posts stay on its own disks, and are not found, for ranges further off than that,
+where fewer than three of its first members return, or if the sides merged under an earlier version. Believing holders that nobody remembers is the first row of the table.
