@@ -36,6 +36,7 @@ func TestNowFollowsTheMedian(t *testing.T) {
 		{"wrong", hour, 0, []time.Duration{-ms, 0, ms}},
 		{"a minority lies", 0, 0, []time.Duration{hour, hour, 0, 0, 0}},
 		{"a tie", 0, 0, []time.Duration{hour, 0}},
+		{"a tie with the own clock counted", 0, 0, []time.Duration{hour, hour, 0}},
 		{"an absurd sample", 0, 0, []time.Duration{250 * 365 * 24 * hour}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -106,4 +107,50 @@ func TestRunningLeavesOutSuspendsAndStops(t *testing.T) {
 			t.Errorf("a process that was stopped has run for %v", d.Running()-start)
 		}
 	})
+}
+
+func TestPeersThatHaveLeftLoseTheirSay(t *testing.T) {
+	for _, wrongBy := range []time.Duration{0, time.Hour} {
+		for fellows := 2; fellows <= 8; fellows++ {
+			synctest.Test(t, func(t *testing.T) {
+				d := newDevice(wrongBy)
+				for visitor := range 20 {
+					for round := range 5 {
+						if d.hear(make([]time.Duration, fellows)...); round == 0 {
+							d.Observe([32]byte{1: byte(1 + visitor)}, time.Now().Add(-time.Duration(1+visitor)*10*time.Minute), 0)
+						}
+						if off := time.Until(d.Now()); off != 0 {
+							t.Fatalf("with %d right fellows, visitor %d puts a clock that is wrong by %v off by %v", fellows, visitor, wrongBy, off)
+						}
+						time.Sleep(6 * time.Second)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAnIdlePeerKeepsItsSamples(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDevice(time.Hour)
+		d.hear(make([]time.Duration, 9)...)
+		time.Sleep(time.Hour)
+		if d.hear(-time.Hour, -time.Hour, -time.Hour); time.Until(d.Now()) != 0 {
+			t.Error("three of nine set the time")
+		}
+	})
+}
+
+func TestOneClockAloneConfirmsNothing(t *testing.T) {
+	for _, c := range []struct {
+		peers []time.Duration
+		want  bool
+	}{{nil, false}, {[]time.Duration{time.Hour}, false}, {[]time.Duration{0}, true}, {[]time.Duration{time.Hour, time.Hour}, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDevice(0)
+			if d.hear(c.peers...); d.Confirmed() != c.want {
+				t.Errorf("with %v, confirmed is %v", c.peers, !c.want)
+			}
+		})
+	}
 }
