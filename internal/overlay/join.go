@@ -51,6 +51,7 @@ func (o *Overlay) join(ctx context.Context) bool {
 	if !o.hasTime() && !o.hasStanding() {
 		return false
 	}
+	o.confirmTime(ctx)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.joined = true

@@ -100,6 +100,7 @@ type Replica struct {
 	admitted          *lru.Cache[wire.Ref, admittedPost]
 	confirmed         confirmations
 	moved             movedRecords
+	visits            visits
 
 	// mu guards what follows, and the partners' fields.
 	mu       sync.Mutex
@@ -143,6 +144,7 @@ func Start(cfg Config) (*Replica, error) {
 	wire.MoveMethod.Handle(cfg.Endpoint, r.serveMove)
 	wire.PollMethod.Handle(cfg.Endpoint, r.servePoll)
 	r.serveRepair()
+	r.startVisits()
 
 	r.workers.Go((&leasing{Replica: r, founded: founded, steady: cfg.NewPeer}).run)
 	r.workers.Go(func() { r.tending.run(r.ctx, r.tend) })
@@ -196,7 +198,7 @@ func (r *Replica) RoleAt(p ring.Position) Role {
 	}
 	now := r.Clock.Elapsed()
 	role := Role{Set: s.Named, name: s.name, Age: now - s.AsOf, lately: s.lately(now)}
-	role.Partial = s.Partial() || level == standing.Split || stands.Breaks != t.breaks
+	role.Partial = s.Partial() || level == standing.Split || stands.Breaks != t.breaks || r.visits.flagged(p)
 	role.Current = s.Fresh(now) && s.held()
 	role.Reads = role.Current && s.Named.Has(r.self)
 	role.Writes = role.Reads && s.Settled() && (s.DoubtUntil == 0 || r.Overlay.Confirms(p, r.Rules.Position(s.Named[len(s.Named)-1])))
