@@ -43,6 +43,8 @@ var scenarios = []scenario{
 		"NEAR_THE_RANGE", "SPONSORS", "ROLL_LENGTH", "ONLY_CONSTANTS", "OWN_ABSENTEES", "OTHERS_ABSENTEES",
 		"OWED_MEMBERS", "UNDER_A_QUORUM", "DISTRUST_RESTART", "NO_RIVAL_SET", "KEEP_UNTIL_WHOLE",
 	}},
+	{"no baseline left", "revive.pml", nil,
+		[]string{"ALL_ANSWER", "FOLLOW_NAMES", "ALL_BLANK", "KNOWN_BY_ALL", "ASK_TWICE"}},
 	{"five restarts", "restart.pml", nil,
 		[]string{"FOUR_OF_FIVE"}},
 	{"cut", "lease.pml", []string{"PEERS=5", "CUTS=1", "CHANGES=2"},

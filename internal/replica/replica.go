@@ -134,6 +134,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.table.Store(t)
 	r.veteran.Store(t.lists(r.self))
+	r.Overlay.Acquaint(t.fellows())
 
 	wire.ReadMethod.Handle(cfg.Endpoint, r.serveRead)
 	wire.AdmitMethod.Handle(cfg.Endpoint, r.serveAdmit)
@@ -198,7 +199,7 @@ func (r *Replica) RoleAt(p ring.Position) Role {
 	}
 	now := r.Clock.Elapsed()
 	role := Role{Set: s.Named, name: s.name, Age: now - s.AsOf, lately: s.lately(now)}
-	role.Partial = s.Partial() || level == standing.Split || stands.Breaks != t.breaks || r.visits.flagged(p)
+	role.Partial = s.Partial() || level == standing.Split || stands.Breaks != t.breaks || r.visits.flagged(p) || r.Overlay.Unconfirmed()
 	role.Current = s.Fresh(now) && s.held()
 	role.Reads = role.Current && s.Named.Has(r.self)
 	role.Writes = role.Reads && s.Settled() && (s.DoubtUntil == 0 || r.Overlay.Confirms(p, r.Rules.Position(s.Named[len(s.Named)-1])))
@@ -229,7 +230,7 @@ func (r *Replica) Health() Health {
 	for _, s := range t.stretches {
 		if s.rank < ring.Replicas {
 			role := r.RoleAt(s.Hi)
-			h.Serving, h.Doubtful = h.Serving && role.Writes, h.Doubtful || s.DoubtUntil != 0 || role.Current && role.Partial
+			h.Serving, h.Doubtful = h.Serving && role.Writes, h.Doubtful || s.DoubtUntil != 0 || role.Current && role.Partial && !r.Overlay.Unconfirmed()
 		}
 	}
 	return h
