@@ -115,8 +115,8 @@ func (s *peopleSearch) begin(ctx context.Context) {
 	}
 }
 
-// want is how many people a stretch should have, since some will have been shown already.
-func (s *peopleSearch) want() int { return s.limit + len(s.at.promoted) }
+// want is how many people a stretch should have, since some will have been shown already, or be muted.
+func (s *peopleSearch) want() int { return s.limit + len(s.at.promoted) + len(s.muted) }
 
 // promotesAt reports whether familiar keys come before a list: the exact usernames, or the first of the others.
 func (s *peopleSearch) promotesAt(list int) bool { return list == 0 || !s.lists[list-1].Ranks() }

@@ -112,6 +112,7 @@ func (w *watch) readHead(now time.Time) (reached posting.ID, ok bool) {
 	q := w.firstPage(api.DefaultLimit)
 	head := w.read(q)
 	if !w.opened {
+		head = w.fill(head, q)
 		opening, next := head.page(q)
 		if w.opened = head.sure(); !w.opened {
 			head.results = opening
@@ -141,6 +142,16 @@ func (w *watch) readHead(now time.Time) (reached posting.ID, ok bool) {
 		w.settled = higher(w.settled, posting.FirstAt(posting.OrderAt(now.Add(-settledAfter))))
 	}
 	return reached, true
+}
+
+// fill reads on below a page for which the time ran out.
+func (w *watch) fill(f finding, q quest) finding {
+	for page := 0; page < catchUpPages && f.sure() && !f.finished; page++ {
+		rest := quest{want: max(q.want-len(f.results), 1)}
+		rest.high, _ = f.floor.Previous()
+		f = f.followedBy(w.read(rest))
+	}
+	return f
 }
 
 func (w *watch) firstPage(size int) quest {
