@@ -15,6 +15,8 @@ const (
 	// A search that takes longer than inTime has probably run out of time. aim is the mean wait that keeps most within it.
 	inTime = time.Second
 	aim    = 700 * time.Millisecond
+	// A search that ends within brisk has not queued for long.
+	brisk = aim / 2
 	// memory is how long the rate is averaged over, and how long the turnstile stays wary after the last sign of overload.
 	memory = 2 * time.Second
 	// In a cut every search is slow too, and is owed an answer that says what is missing. Only their number tells that
@@ -35,9 +37,11 @@ const (
 type Turnstile struct {
 	underWay int
 	// rate is the searches a second that end in time, best its fading peak, and tickets the admissions that they have earned, all as of now.
-	rate, best, tickets float64
-	now                 time.Time
-	waryUntil           time.Time
+	rate, best, tickets  float64
+	now                  time.Time
+	waryUntil, refusedAt time.Time
+	// refusals is the searches a second that are refused.
+	refusals float64
 }
 
 // Enter reports whether a search may begin. One that does must Leave.
@@ -45,7 +49,7 @@ func (t *Turnstile) Enter(now time.Time) bool {
 	t.advance(now)
 	if now.Before(t.waryUntil) {
 		if t.tickets < 1 || t.underWay >= t.room() {
-			t.waryUntil = now.Add(memory)
+			t.refusedAt, t.refusals = now, t.refusals+1/memory.Seconds()
 			return false
 		}
 		t.tickets--
@@ -60,9 +64,14 @@ func (t *Turnstile) Enter(now time.Time) bool {
 // Leave ends a search, whatever it found.
 func (t *Turnstile) Leave(began, now time.Time) {
 	t.advance(now)
-	if now.Sub(began) <= inTime {
+	took := now.Sub(began)
+	if took <= inTime {
 		t.rate += 1 / memory.Seconds()
-	} else if t.underWay > crowd {
+	}
+	// Refusals alone are no sign of overload, or they would go on for as long as callers come in bursts. They are
+	// one if the admitted still queue, or if the refused would be a crowd even at this pace.
+	stillNeeded := took > brisk && now.Sub(t.refusedAt) < memory || t.refusals*took.Seconds() > crowd
+	if took > inTime && t.underWay > crowd || stillNeeded {
 		t.waryUntil = now.Add(memory)
 	}
 	t.underWay--
@@ -70,7 +79,8 @@ func (t *Turnstile) Leave(began, now time.Time) {
 
 func (t *Turnstile) advance(now time.Time) {
 	passed := now.Sub(t.now).Seconds()
-	t.now, t.rate = now, t.rate*math.Exp(-passed/memory.Seconds())
+	fading := math.Exp(-passed / memory.Seconds())
+	t.now, t.rate, t.refusals = now, t.rate*fading, t.refusals*fading
 	t.best = max(t.rate, t.best*math.Exp(-passed/longMemory.Seconds()))
 	t.tickets = min(t.tickets+passed*max(probing*t.rate+few, t.best), float64(t.room()))
 }

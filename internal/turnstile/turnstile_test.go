@@ -145,3 +145,34 @@ func TestACutIsNoOverload(t *testing.T) {
 		t.Errorf("%d whole, %d refused", whole, refused)
 	}
 }
+
+func TestQuickBurstsDoNotKeepAPeerWary(t *testing.T) {
+	for _, c := range []struct{ burst, atOnce int }{{30, 1}, {500, 1}, {40, 20}, {150, 150}} {
+		var gate Turnstile
+		stallEnds := start.Add(1500 * time.Millisecond)
+		for range 2 * crowd {
+			gate.Enter(start)
+		}
+		for range 2 * crowd {
+			gate.Leave(start, stallEnds)
+		}
+		for second := range 10 {
+			now, refused := stallEnds.Add(time.Duration(second)*time.Second), 0
+			for range c.burst / c.atOnce {
+				admitted := 0
+				for range c.atOnce {
+					if gate.Enter(now) {
+						admitted++
+					}
+				}
+				for range admitted {
+					gate.Leave(now, now.Add(time.Millisecond))
+				}
+				now, refused = now.Add(time.Millisecond), refused+c.atOnce-admitted
+			}
+			if refused > 0 && second > 3 {
+				t.Fatalf("%+v: %d refused %d s after the overload", c, refused, second)
+			}
+		}
+	}
+}
