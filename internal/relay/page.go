@@ -79,9 +79,9 @@ func (p *relayPage) answer(read *wire.Read) wire.Page {
 		}
 	}
 	page.Marks = append(page.Marks, p.Marks...)
-	// Without all its marks a page could not stop another from bringing a deleted post back.
-	if len(page.Marks) > wire.MaxPageMarks {
-		page.Marks, page.Partial = nil, true
+	// Without all its marks a page must say so, or it could not stop another from bringing a deleted post back.
+	if len(page.Marks) > wire.MaxPageMarks || p.Unmarked {
+		page.Marks, page.Partial, page.Unmarked = nil, true, !p.Doubtful
 	}
 	return page
 }

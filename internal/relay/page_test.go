@@ -48,3 +48,14 @@ func TestOnlyAWholePageOfNewPostsReplacesTheLast(t *testing.T) {
 		t.Error("a page with an old post among its first twenty, or with fewer, counts as new; or a new one does not")
 	}
 }
+
+func TestTooManyMarksLeaveAPageSureOfWhatItLists(t *testing.T) {
+	for _, doubtful := range []bool{false, true} {
+		p := pageOf(0, 20)
+		p.Marks, p.Doubtful = make([]wire.Mark, wire.MaxPageMarks+1), doubtful
+		page := p.answer(&wire.Read{High: shard.Top(), Limit: search.UsualPage})
+		if !page.Partial || page.Unmarked == doubtful || len(page.Marks) > 0 {
+			t.Errorf("in doubt: %t, partial: %t, unmarked: %t", doubtful, page.Partial, page.Unmarked)
+		}
+	}
+}

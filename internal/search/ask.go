@@ -92,6 +92,7 @@ func (s *scan) asker(plan *readPlan) quorum.Ask[wire.Page] {
 		if time.Duration(page.AgeMS)*time.Millisecond > MaxAge {
 			return wire.Reply[wire.Page]{}, errStale
 		}
+		page.Partial = page.Partial && !page.Unmarked
 		if err := s.pool.take(page, read.Low, read.High, read.Doubted...); err != nil {
 			if !errors.Is(err, posting.ErrFuture) {
 				s.Overlay.Distrust(to.ID)

@@ -45,6 +45,8 @@ type Report struct {
 	// Shadows may supersede what another page shows, and Marks stand for those that nobody sent.
 	Shadows []*posting.Record
 	Marks   []wire.Mark
+	// Unmarked says that a parent has left out its marks, so these are not all.
+	Unmarked bool
 	// Responders are the replicas behind it, and Answered the parents that answered.
 	Responders, Answered []transport.ID
 }
@@ -74,7 +76,7 @@ func (r *Reader) Commissioned(ctx context.Context, order Commission) Report {
 
 	report := Report{
 		Progressed: c.progressed, Finished: c.finished, Doubtful: c.doubtful, Floor: c.floor, AsOf: c.asOf,
-		Matches: c.undisputed(s.pool, c.floor), Responders: c.responders,
+		Matches: c.undisputed(s.pool, c.floor), Responders: c.responders, Unmarked: len(c.unmarked) > 0,
 	}
 	if len(report.Matches) > order.Depth {
 		report.Matches, report.Floor = report.Matches[:order.Depth], report.Matches[order.Depth-1].ID

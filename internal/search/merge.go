@@ -48,6 +48,7 @@ type gathered struct {
 	floor      posting.ID
 	handovers  []shard.Handover
 	marks      []wire.Mark
+	unmarked   []unmarkedPage
 	responders []transport.ID
 	scanned    int
 	asOf       time.Time
@@ -66,6 +67,9 @@ func (g *gather) ranked(answers []pageAnswer) []rankedPage {
 		pages[i] = rankedPage{a, g.pool.reachOf(&a.Body, due)}
 		pages[i].floor = higher(pages[i].floor, g.read.Low)
 		pages[i].Body.Marks = g.marksOf(&a.Body, a.Relay)
+		if a.Body.Unmarked {
+			pages[i].Body.Marks = slices.Concat(pages[i].Body.Marks, g.unmarked(&a.Body).marks(g.pool))
+		}
 	}
 	slices.SortStableFunc(pages, func(a, b rankedPage) int { return cmp.Or(a.floor.Compare(b.floor), prefer(a.resolved, b.resolved)) })
 	return pages
@@ -181,7 +185,9 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 		got.scanned = min(got.scanned, int(p.Body.Scanned))
 	}
 	for _, p := range candidates {
-		got.marks = append(got.marks, p.Body.Marks...)
+		if got.marks = append(got.marks, p.Body.Marks...); p.Body.Unmarked {
+			got.unmarked = append(got.unmarked, g.unmarked(&p.Body))
+		}
 	}
 	var lone int
 	got.handovers, lone = g.handoversOf(all, got.floor)

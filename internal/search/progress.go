@@ -214,6 +214,7 @@ func (p *progress) take(got reading) bool {
 	for _, mark := range got.marks {
 		p.marks[mark] = true
 	}
+	p.unmarked = append(p.unmarked, got.unmarked...)
 	p.noteYield(got)
 	p.noteAge(got.asOf, p.advance(got, p.Verifier.Now()))
 	return true

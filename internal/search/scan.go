@@ -94,6 +94,8 @@ type coverage struct {
 	// relayed says that relays were asked.
 	relayed bool
 	marks   map[wire.Mark]bool
+	// unmarked are the pages whose marks are implied.
+	unmarked []unmarkedPage
 	// disputed are results that a mark bears on, whose proof did not come in time.
 	disputed []*posting.Record
 }
@@ -129,6 +131,11 @@ func (s *scan) run(ctx context.Context) coverage {
 	c := s.cover(ctx)
 	s.hints.resign(s.home.Home)
 	c.relayed = len(s.asked)+len(s.hints.get(s.home.Home).relays) > 0
+	for _, page := range c.unmarked { // other reads may have added to the pool since
+		for _, mark := range page.marks(s.pool) {
+			c.marks[mark] = true
+		}
+	}
 	if !s.proofs {
 		c.disputed = s.settleDisputes(ctx, c)
 		c.doubtful = c.doubtful || len(c.disputed) > 0

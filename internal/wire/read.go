@@ -86,6 +86,9 @@ type Page struct {
 	// Since and Vacant are those of the shard's Outline, in the answer to a Limit of 0.
 	Since  uint64 `cbor:"10,keyasint,omitzero"`
 	Vacant uint64 `cbor:"11,keyasint,omitzero"`
+	// Unmarked says that a relay's page is Partial only because it could not carry its marks. A reader who takes
+	// all that the page does not list as marked may rely on it.
+	Unmarked bool `cbor:"12,keyasint,omitzero"`
 }
 
 // Ref names one version of a record: its order, then half of its sum.
