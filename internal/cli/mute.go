@@ -15,8 +15,7 @@ func muteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "mute [KEY]",
 		Short: "Hide a key's posts and profile on this peer, or list the muted keys",
-		Long: `Hide a key's posts and profile in this peer's searches. That is not published,
-but a search that meets 20 of its posts asks the word's replicas to leave out the rest.
+		Long: `Hide a key's posts and profile in this peer's searches. Nobody else learns of it.
 Without KEY, list the muted keys. 'murmur people' and 'murmur search --json' show whole keys.`,
 		Args: cobra.MaximumNArgs(1),
 	}

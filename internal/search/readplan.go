@@ -62,17 +62,15 @@ func (s *scan) planRead(link quorum.Link, src *source, low posting.ID, found int
 	if lanes > 1 && !src.again && !s.relaying {
 		p.wanted = min(p.wanted, laneShare(s.want, src.shard.LaneBits))
 	}
-	var except []posting.AuthorTag
-	if !src.first && !s.proofs {
+	if !src.first && s.pool.hidden != nil {
 		// As many again may be hidden, so the reads double until they get past those.
-		var hidden int
-		hidden, except = s.pool.hiddenSoFar()
-		p.wanted = min(p.wanted+hidden, MaxLimit-s.slack)
+		hidden := s.pool.versions(s.pool.low, func(v version) bool { return v.matches && !v.result })
+		p.wanted = min(p.wanted+len(hidden), MaxLimit-s.slack)
 	}
 	have := without(s.have, func(r wire.Ref) bool { return r.Order() > src.high.Order() || !src.shard.Spans(r.Order()) })
 	p.read = wire.Read{
 		Shard: src.shard, Filter: s.pool.matcher.Filter, Low: low, High: src.high, Limit: uint8(p.wanted + s.slack), Handovers: math.MaxUint8,
-		Proofs: s.proofs, Doubted: src.mayHold(s.doubted), Relaying: s.relaying && !s.forwarding, Have: have[:min(len(have), 2*p.wanted)], Except: except,
+		Proofs: s.proofs, Doubted: src.mayHold(s.doubted), Relaying: s.relaying && !s.forwarding, Have: have[:min(len(have), 2*p.wanted)],
 	}
 	if src.first {
 		// A long list's home first names only one wave of shards, so that even a page of references fits a packet.

@@ -15,8 +15,6 @@ const (
 	MaxPageHandovers = 512
 	// MaxDoubted bounds Read.Doubted.
 	MaxDoubted = 128
-	// MaxExcept bounds Read.Except.
-	MaxExcept = 32
 	// FewShadows is the number of shadows that a page gives in full without being asked.
 	FewShadows = 3
 )
@@ -44,8 +42,6 @@ type Read struct {
 	Handovers uint8 `cbor:"12,keyasint,omitzero"`
 	// Doubted, if set, are the only IDs that matter. Anyone can fill the range between them with tombstones.
 	Doubted []posting.ID `cbor:"13,keyasint,omitzero"`
-	// Except are authors whose posts may be left out, since the reader would hide them.
-	Except []posting.AuthorTag `cbor:"14,keyasint,omitzero"`
 }
 
 // IsFirstPage reports whether a relay could serve the read.
