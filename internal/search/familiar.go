@@ -21,8 +21,12 @@ const (
 	chosen
 )
 
-// maxMet bounds the keys that each search for people looks through. Past it, the older half are forgotten.
-const maxMet = 8192
+const (
+	// maxMet bounds the keys of each familiarity. Past it, the older half are forgotten.
+	maxMet = 8192
+	// mostWalked bounds those that a search for people looks through, while too many are still to be forgotten.
+	mostWalked = 3 * maxMet
+)
 
 // An acquaintance is kept in store.Meta under its key: familiarity (1) | when it was first met (8).
 type acquaintance struct {
@@ -67,39 +71,76 @@ func (r *Reader) acquaint(level familiarity, keys ...posting.Key) <-chan struct{
 			}
 			return err
 		})
+		if r.newlyMet.Add(int64(len(raised))) > maxMet/2 {
+			r.newlyMet.Store(0)
+			r.forgetOldest()
+		}
 	})
 	return done
+}
+
+// eachAcquaintance stops when visit returns false.
+func eachAcquaintance(tx store.Reader, visit func(acquaintance) bool) {
+	last := posting.Key(bytes.Repeat([]byte{0xff}, len(posting.Key{})))
+	tx.Ascend(store.Meta, familiarKey(posting.Key{}), familiarKey(last), func(k, v []byte) bool {
+		return visit(acquaintanceOf(posting.Key(k[len(k)-len(last):]), v))
+	})
 }
 
 // acquaintances returns the familiar keys, and of their last seen profiles those that match.
 func (r *Reader) acquaintances(match func(*posting.Record) bool) (all map[posting.Key]acquaintance, matching []*posting.Record) {
 	all = map[posting.Key]acquaintance{}
-	var merelyMet []acquaintance
+	counts := map[familiarity]int{}
 	_ = r.Store.View(func(tx store.Reader) error { // See reports a store that has failed
-		last := posting.Key(bytes.Repeat([]byte{0xff}, len(posting.Key{})))
-		tx.Ascend(store.Meta, familiarKey(posting.Key{}), familiarKey(last), func(k, v []byte) bool {
-			a := acquaintanceOf(posting.Key(k[len(k)-len(last):]), v)
-			if all[a.key] = a; a.level == met {
-				merelyMet = append(merelyMet, a)
-			}
+		eachAcquaintance(tx, func(a acquaintance) bool {
+			all[a.key] = a
+			counts[a.level]++
 			if seen := seenIn(tx, a.key); seen != nil && match(seen) {
 				matching = append(matching, seen)
 			}
-			return true
+			return len(all) < mostWalked
 		})
 		return nil
 	})
-	if len(merelyMet) > maxMet && r.ctx.Err() == nil {
-		slices.SortFunc(merelyMet, func(a, b acquaintance) int { return cmp.Compare(a.since, b.since) })
-		r.workers.Go(func() { r.forget(merelyMet[:len(merelyMet)-maxMet/2]) })
+	if max(counts[met], counts[chosen]) > maxMet {
+		r.forgetOldest()
 	}
 	return all, matching
+}
+
+// forgetOldest keeps half of maxMet of each familiarity that has more than that. It works in the background, one run at a time.
+func (r *Reader) forgetOldest() {
+	if r.ctx.Err() != nil || r.forgetting.Swap(true) {
+		return
+	}
+	r.workers.Go(func() {
+		defer r.forgetting.Store(false)
+		levels := map[familiarity][]acquaintance{}
+		_ = r.Store.View(func(tx store.Reader) error { // the next search tries again
+			eachAcquaintance(tx, func(a acquaintance) bool {
+				levels[a.level] = append(levels[a.level], a)
+				return true
+			})
+			return nil
+		})
+		for _, all := range levels {
+			if len(all) <= maxMet {
+				continue
+			}
+			slices.SortFunc(all, func(a, b acquaintance) int { return cmp.Compare(a.since, b.since) })
+			for old := range slices.Chunk(all[:len(all)-maxMet/2], maxMet) {
+				if r.ctx.Err() == nil {
+					r.forget(old)
+				}
+			}
+		}
+	})
 }
 
 func (r *Reader) forget(old []acquaintance) {
 	_ = r.Store.Update(func(w store.Writer) (err error) { // the next search tries again
 		for _, a := range old {
-			if acquaintanceOf(a.key, w.Get(store.Meta, familiarKey(a.key))).level == met {
+			if acquaintanceOf(a.key, w.Get(store.Meta, familiarKey(a.key))) == a {
 				err = cmp.Or(err, w.Delete(store.Meta, familiarKey(a.key)))
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
 )
 
 func readerOnDisk(t testing.TB, now func() time.Time) *Reader {
@@ -52,5 +53,46 @@ func BenchmarkAcquaintances(b *testing.B) {
 				r.acquaintances(func(p *posting.Record) bool { _, ok := rankIn(lists, p); return ok })
 			}
 		})
+	}
+}
+
+func TestChosenKeysAreBoundedToo(t *testing.T) {
+	now := noon
+	r := readerOnDisk(t, func() time.Time { return now })
+	keysOf := func(search int) (keys []posting.Key) {
+		for i := range followedKept {
+			keys = append(keys, sha256.Sum256(fmt.Append(nil, search, "/", i)))
+		}
+		return keys
+	}
+	const searches = 40
+	for search := range searches {
+		now = now.Add(time.Second)
+		<-r.acquaint(chosen, keysOf(search)...)
+		r.workers.Wait()
+	}
+	stored := 0
+	must(0, r.Store.View(func(tx store.Reader) error {
+		tx.Ascend(store.Meta, nil, nil, func(_, _ []byte) bool { stored++; return true })
+		return nil
+	}))
+	if all, _ := r.acquaintances(nil); stored > 2*maxMet || all[keysOf(searches - 1)[0]].level != chosen {
+		t.Errorf("%d keys are kept, or not the latest", stored)
+	}
+}
+
+// Earlier releases kept every chosen key.
+func TestASearchWalksOnlySomeOfTooManyKeysAndThenForgetsThem(t *testing.T) {
+	r := readerOnDisk(t, time.Now)
+	must(0, r.Store.Update(func(w store.Writer) error {
+		for i := range 5 * maxMet {
+			must(0, w.Put(store.Meta, familiarKey(sha256.Sum256(fmt.Append(nil, i))), []byte{byte(chosen), 8: 1}))
+		}
+		return nil
+	}))
+	walked, _ := r.acquaintances(nil)
+	r.workers.Wait()
+	if left, _ := r.acquaintances(nil); len(walked) > 3*maxMet || len(left) > maxMet {
+		t.Errorf("it walked %d keys, and then %d", len(walked), len(left))
 	}
 }

@@ -19,6 +19,8 @@ const (
 	followedKept = 1000
 	// followedFor bounds how long contacts who lied, and were believed, go on being so.
 	followedFor = 5 * time.Minute
+	// authorsAtOnce bounds the memory of all such searches together, live ones too.
+	authorsAtOnce = 16 * partsAtOnce
 )
 
 // rememberedRoutes led to a whole page of an author's shard.
@@ -30,6 +32,14 @@ type rememberedRoutes struct {
 // scanAuthor runs a scan of an author's shard on the routes that served last time. If there are none, or not even
 // their standbys answer, it runs one on a new lookup.
 func (r *Reader) scanAuthor(ctx context.Context, home ring.Position, newScan func() *scan) (*pool, coverage) {
+	select {
+	case r.authorReads <- struct{}{}:
+		defer func() { <-r.authorReads }()
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return newScan().pool, coverage{}
+	}
 	began := time.Now()
 	if last, ok := r.followed.Get(home); ok && began.Sub(last.at) < followedFor {
 		s, routes := newScan(), make(chan overlay.Route, len(last.routes))

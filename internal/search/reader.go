@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -45,6 +46,11 @@ type Reader struct {
 	relayed  recall
 	authors  *lru.Cache[posting.AuthorTag, posting.Key]
 	followed *lru.Cache[ring.Position, rememberedRoutes]
+	// authorReads has a place for each author's shard that is being read as one of many.
+	authorReads chan struct{}
+	// newlyMet counts the keys that have become familiar since the oldest were last looked for.
+	newlyMet   atomic.Int64
+	forgetting atomic.Bool
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -53,7 +59,7 @@ type Reader struct {
 
 // New returns a reader.
 func New(cfg Config) *Reader {
-	r := &Reader{Config: cfg}
+	r := &Reader{Config: cfg, authorReads: make(chan struct{}, authorsAtOnce)}
 	r.authors, _ = lru.New[posting.AuthorTag, posting.Key](knownAuthors) // fails only for a size below 1
 	r.followed, _ = lru.New[ring.Position, rememberedRoutes](followedKept)
 	r.relayed.served, _ = lru.New[hotQuery, servedBy](maxRecalled)

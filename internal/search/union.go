@@ -28,14 +28,24 @@ func union(parts []finder, share func(want int) int) finder {
 		u := &uniting{quest: q, parts: parts, found: make([]finding, len(parts)), mostHeard: make(chan struct{}), places: make(chan struct{}, partsAtOnce)}
 		first := q
 		first.want, first.enough = share(q.want), u.bar
-		u.each(func(i int) {
-			u.hear(i, u.ask(ctx, i, first))
-			<-u.mostHeard
-			u.readOn(ctx, i)
-		})
+		heard := make(chan int, len(parts))
+		for i := range parts {
+			u.start(func() {
+				u.hear(i, parts[i](ctx, first))
+				heard <- i
+			})
+		}
+		<-u.mostHeard
+		for range parts {
+			u.readOn(ctx, <-heard)
+		}
+		u.work.Wait()
 		// A straggler's tombstones may have taken results away.
 		for ctx.Err() == nil && slices.ContainsFunc(u.found, func(f finding) bool { return f.mayHaveMore(u.bar()) }) {
-			u.each(func(i int) { u.readOn(ctx, i) })
+			for i := range parts {
+				u.readOn(ctx, i)
+			}
+			u.work.Wait()
 		}
 		return unite(u.found, q)
 	}
@@ -47,6 +57,7 @@ type uniting struct {
 	quest
 	parts             []finder
 	places, mostHeard chan struct{}
+	work              sync.WaitGroup
 
 	// mu guards what follows. Only a part's own goroutine sets its finding.
 	mu    sync.Mutex
@@ -57,18 +68,13 @@ type uniting struct {
 	stale bool
 }
 
-func (u *uniting) each(do func(part int)) {
-	var work sync.WaitGroup
-	for i := range u.parts {
-		work.Go(func() { do(i) })
-	}
-	work.Wait()
-}
-
-func (u *uniting) ask(ctx context.Context, part int, q quest) finding {
+// start waits for a place first, so that the parts that wait take no memory.
+func (u *uniting) start(ask func()) {
 	u.places <- struct{}{}
-	defer func() { <-u.places }()
-	return u.parts[part](ctx, q)
+	u.work.Go(func() {
+		defer func() { <-u.places }()
+		ask()
+	})
 }
 
 func (u *uniting) hear(part int, f finding) {
@@ -80,13 +86,13 @@ func (u *uniting) hear(part int, f finding) {
 	}
 }
 
-// readOn asks a part for the rest of what it may have for the page.
+// readOn starts to ask a part for the rest of what it may have for the page.
 func (u *uniting) readOn(ctx context.Context, part int) {
 	f, rest := u.found[part], u.quest
 	if rest.low = u.bar(); ctx.Err() == nil && f.mayHaveMore(rest.low) {
 		rest.high, _ = f.floor.Previous()
 		rest.want, rest.enough = max(u.want-len(f.results), 1), u.bar
-		u.hear(part, f.followedBy(u.ask(ctx, part, rest)))
+		u.start(func() { u.hear(part, f.followedBy(u.parts[part](ctx, rest))) })
 	}
 }
 

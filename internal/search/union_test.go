@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -99,4 +100,17 @@ func TestNoShardIsCoveredUnlessOneIsShownToHaveResponded(t *testing.T) {
 	if got := unite([]finding{alias}, quest{}).shards; !slices.ContainsFunc(got, covered) {
 		t.Errorf("beside one that responded: %+v", got)
 	}
+}
+
+func TestAUnionsWaitingPartsTakeNoGoroutines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		parts := slices.Repeat([]finder{listed(nil, time.Second, 1)}, 5000)
+		before := runtime.NumGoroutine()
+		go union(parts, whole)(t.Context(), quest{high: shard.Top(), want: api.DefaultLimit})
+		time.Sleep(30 * time.Second)
+		if n := runtime.NumGoroutine() - before; n > len(parts)/10 {
+			t.Errorf("%d parts have %d goroutines", len(parts), n)
+		}
+		time.Sleep(time.Hour)
+	})
 }
