@@ -1,0 +1,14 @@
+# A chosen key does not go ahead of its namesakes unless its present name has been seen
+
+Found by an independent, model-run test of the clients. Still open.
+
+**How it shows.** Sixty people are called `ana`. A key whose posts were searched, and whose profile this peer has not seen under that name, is not on the first page.
+
+**Cause.** A familiar key is a candidate only if its last seen profile matches, or if it is in the first stretch of the list.
+
+**Built and removed.** When the list of exact usernames was longer than a page, a second read asked for those among the 1,000 best known keys, at two bytes each. That put the key first.
+But any replica of a common name could then test whose posts and profiles a member has looked at, which nothing tells it today.
+
+**Not built.** Fetching every chosen key's profile again and again would not fit a phone's idle upload, and would lag behind a rename.
+
+**Test.** `TestAChosenKeyGoesAheadOfNamesakesThoughItsNameWasNeverSeen`, which is expected to fail.
