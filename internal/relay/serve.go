@@ -83,7 +83,13 @@ func (r *Relay) mayRead(inDemand bool) bool {
 }
 
 func (r *Relay) serveRelay(ctx context.Context, _ transport.Peer, request wire.Request[wire.Read]) (reply wire.Reply[wire.Page], err error) {
-	read := &request.Body
+	read, arrived := &request.Body, r.Verifier.Now()
+	reply, err = r.serveRead(ctx, read)
+	read.CheckTime(&reply.Body, arrived)
+	return reply, err
+}
+
+func (r *Relay) serveRead(ctx context.Context, read *wire.Read) (reply wire.Reply[wire.Page], err error) {
 	switch {
 	case !read.Shard.IsHome():
 		return reply, errNotRelayed

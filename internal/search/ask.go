@@ -83,6 +83,7 @@ func (s *scan) asker(plan *readPlan) quorum.Ask[wire.Page] {
 			read.Brief, read.Have = true, nil
 			method.ReplyBytes += plan.briefBytes
 		}
+		read.TimeMS = s.Verifier.Now().UnixMilli()
 		reply, err := method.Call(ctx, s.Endpoint, to.Peer, wire.Request[wire.Read]{Named: to.Named, Body: read})
 		// Checking the pages of dozens of shards after the deadline would make the answer late.
 		if err = cmp.Or(err, ctx.Err()); err != nil || !reply.Serving {

@@ -43,6 +43,8 @@ type gathered struct {
 	// doubtful says that it cannot be vouched for, and doubters how many pages say so.
 	doubtful bool
 	doubters int
+	// lagging says that the doubt is about our own time, so that no page proves itself.
+	lagging bool
 	// relayed says that the page is from relays, and so stands for all of the term's shards.
 	relayed    bool
 	floor      posting.ID
@@ -95,7 +97,7 @@ func (g *gather) merge() gathered {
 // due. It proves itself, so the hottest searches wait for the fastest relay and not for a quorum.
 func (g *gather) beyondDoubt() (got gathered, ok bool) {
 	for _, p := range g.Respondents() {
-		if p.Answer == nil || !p.Answer.Relay || len(p.Answer.Body.Records) == 0 {
+		if p.Answer == nil || !p.Answer.Relay || len(p.Answer.Body.Records) == 0 || p.Answer.Body.ReaderLags {
 			continue
 		}
 		// The answer must name a quorum of the shard, and has only this relay's word for it.
@@ -143,6 +145,7 @@ func (g *gather) mergeAnswers(answers []pageAnswer) gathered {
 	got.relayed, got.responders, got.doubters = answers[0].Relay, respondersOf(answers), len(answers)-len(sure)
 	// A peer that will not send what it refers to is a liar, unless many are too busy to.
 	got.doubtful = doubtful || dissent && g.Link.Strained
+	got.lagging = doubtful && slices.ContainsFunc(heard, func(p rankedPage) bool { return p.Body.ReaderLags })
 	has(bare, g.isBare(got))
 	has(lapsed, doubtful)
 	has(short, dissent)

@@ -113,11 +113,12 @@ type reach struct {
 }
 
 // reachOf holds a page against the pool, and excuses references to orders above dueUpTo.
+// One from the future is not excused: either it is a lie, or our time is behind and it may well be due.
 func (p *pool) reachOf(page *wire.Page, dueUpTo uint64) reach {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r := reach{floor: page.Floor, resolved: true}
-	above := shard.Top()
+	above, latest := shard.Top(), posting.OrderAt(p.verifier.Now().Add(posting.ClockSlack))
 	for _, ref := range page.Refs {
 		if known := p.known[ref]; known != nil {
 			above = lower(above, known.ID)
@@ -126,7 +127,7 @@ func (p *pool) reachOf(page *wire.Page, dueUpTo uint64) reach {
 		if p.strays[ref] {
 			continue
 		}
-		if r.resolved = false; ref.Order() <= dueUpTo {
+		if r.resolved = false; ref.Order() <= dueUpTo || ref.Order() > latest {
 			// A reference gives only a time. Among its ties, it lies below all that the page has listed before it.
 			r.floor = higher(r.floor, lower(posting.FirstAt(ref.Order()+1), lower(above, lastPostOf(page))))
 			break

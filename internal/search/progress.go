@@ -17,8 +17,10 @@ type progress struct {
 	*scan
 	coverage
 	frontier
-	high   posting.ID
-	yields map[shard.Range]yield
+	high posting.ID
+	// lagging says that our time is behind the network's, so that due posts look too new to be.
+	lagging bool
+	yields  map[shard.Range]yield
 
 	reads                       sync.WaitGroup
 	done                        chan reading
@@ -126,7 +128,7 @@ func (p *progress) isFinished() bool {
 
 // provenFloor returns the end of a page that is filled by posts too new for any among them to be due.
 func (p *progress) provenFloor() (floor posting.ID, ok bool) {
-	if p.proofs || p.home.Content() != shard.Posts || !p.coverage.responded {
+	if p.proofs || p.lagging || p.home.Content() != shard.Posts || !p.coverage.responded {
 		return floor, false
 	}
 	newest := p.pool.results(posting.FirstAt(posting.OrderAt(p.Verifier.Now().Add(-NotYetDue)) + 1))
@@ -215,6 +217,7 @@ func (p *progress) take(got reading) bool {
 		p.marks[mark] = true
 	}
 	p.unmarked = append(p.unmarked, got.unmarked...)
+	p.lagging = p.lagging || got.lagging
 	p.noteYield(got)
 	p.noteAge(got.asOf, p.advance(got, p.Verifier.Now()))
 	return true

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -42,6 +43,18 @@ type Read struct {
 	Handovers uint8 `cbor:"12,keyasint,omitzero"`
 	// Doubted, if set, are the only IDs that matter. Anyone can fill the range between them with tombstones.
 	Doubted []posting.ID `cbor:"13,keyasint,omitzero"`
+	// TimeMS is the reader's network time, in Unix milliseconds. Earlier releases leave it out.
+	TimeMS int64 `cbor:"14,keyasint,omitzero"`
+}
+
+// maxLag is how far a reader's time may be behind, for it to judge rightly which posts are not yet due.
+const maxLag = 3 * time.Second
+
+// CheckTime flags a page if its reader's time is too far behind the network's, which is now.
+func (r *Read) CheckTime(page *Page, now time.Time) {
+	if r.TimeMS != 0 && r.TimeMS < now.Add(-maxLag).UnixMilli() {
+		page.ReaderLags, page.Partial, page.Unmarked = true, true, false
+	}
 }
 
 // IsFirstPage reports whether a relay could serve the read.
@@ -85,6 +98,8 @@ type Page struct {
 	// Unmarked says that a relay's page is Partial only because it could not carry its marks. A reader who takes
 	// all that the page does not list as marked may rely on it.
 	Unmarked bool `cbor:"12,keyasint,omitzero"`
+	// ReaderLags says that the page is Partial because the reader's time is behind.
+	ReaderLags bool `cbor:"13,keyasint,omitzero"`
 }
 
 // Ref names one version of a record: its order, then half of its sum.
