@@ -9,15 +9,19 @@ import (
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// greetSeeds returns as soon as one seed of our network has answered.
-func (o *Overlay) greetSeeds(ctx context.Context) bool {
+func (o *Overlay) seedAddresses(ctx context.Context) []netip.AddrPort {
 	seeds := slices.Clone(o.cfg.Seeds)
 	if o.cfg.LookUpSeeds != nil {
 		seeds = append(seeds, o.cfg.LookUpSeeds(ctx)...)
 	}
 	o.mu.Lock()
-	seeds = pick(o.rng, seeds, maxSeeds)
-	o.mu.Unlock()
+	defer o.mu.Unlock()
+	return pick(o.rng, seeds, maxSeeds)
+}
+
+// greetSeeds returns as soon as one seed of our network has answered.
+func (o *Overlay) greetSeeds(ctx context.Context) bool {
+	seeds := o.seedAddresses(ctx)
 	greeted := make(chan bool, len(seeds))
 	for _, addr := range seeds {
 		if !o.tasks.spawn(func() { greeted <- o.greetSeed(ctx, addr) }) {
@@ -72,7 +76,7 @@ func (o *Overlay) greet(ctx context.Context, seed transport.Peer) (instead trans
 	return transport.Peer{}, true
 }
 
-func (o *Overlay) serveGreet(from transport.Peer, req Greet) (Greeted, error) {
+func (o *Overlay) serveGreet(ctx context.Context, from transport.Peer, req Greet) (Greeted, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	dialed := netip.AddrPortFrom(req.Dialed.Addr().Unmap(), req.Dialed.Port())
@@ -83,7 +87,9 @@ func (o *Overlay) serveGreet(from transport.Peer, req Greet) (Greeted, error) {
 	if member := o.memberIn(o.realm()); member.Addr.IsValid() && network.RealmOf(member.Addr) != network.RealmOf(dialed) {
 		return Greeted{Instead: member}, nil
 	}
-	o.others.visitors = appendLast(o.others.visitors, from, maxVisitors)
+	if !slices.Contains(o.others.visitors, from) {
+		o.ifReceives(ctx, from, func() { o.others.visitors = appendLast(o.others.visitors, from, maxVisitors) })
+	}
 	o.others.visitedAt = o.clock.Elapsed()
 	return Greeted{Status: o.status(), Observed: from.Addr}, nil
 }

@@ -15,21 +15,28 @@ import (
 // The overlay's methods.
 var (
 	PingMethod     = transport.Method[Empty, Status]{Code: 1, Class: transport.Membership, Quick: true}
-	GreetMethod    = transport.Method[Greet, Greeted]{Code: 2, Class: transport.Membership}
+	GreetMethod    = transport.Method[Greet, Greeted]{Code: 2, Class: transport.Membership, Prompts: true}
 	LookupMethod   = transport.Method[Lookup, LookupReply]{Code: 3, Class: transport.Search, ReplyBytes: lookupReplyBytes, Quick: true}
 	VouchMethod    = transport.Method[Vouch, VouchReply]{Code: 4, Class: transport.Publish, Urgent: true}
-	DigestMethod   = transport.Method[Digest, DigestReply]{Code: 5, Class: transport.Membership, Quick: true}
-	ExchangeMethod = transport.Method[Exchange, ExchangeReply]{Code: 6, Class: transport.Membership}
-	TellMethod     = transport.Method[Tell, Empty]{Code: 7, Class: transport.Membership}
-	ReachMethod    = transport.Method[Reach, ReachReply]{Code: 8, Class: transport.Membership}
-	DialBackMethod = transport.Method[DialBack, KnockResult]{Code: 9, Class: transport.Membership}
+	DigestMethod   = transport.Method[Digest, DigestReply]{Code: 5, Class: transport.Membership, Quick: true, Prompts: true}
+	ExchangeMethod = transport.Method[Exchange, ExchangeReply]{Code: 6, Class: transport.Membership, Prompts: true}
+	TellMethod     = transport.Method[Tell, Empty]{Code: 7, Class: transport.Membership, Prompts: true}
+	ReachMethod    = transport.Method[Reach, ReachReply]{Code: 8, Class: transport.Membership, Prompts: true, Stake: knockStake}
+	DialBackMethod = transport.Method[DialBack, KnockResult]{Code: 9, Class: transport.Membership, Prompts: true, Stake: knockStake}
 	KnockMethod    = transport.Method[Knock, KnockResult]{Code: 10, Class: transport.Membership, Exact: true}
 	TurnMethod     = transport.Method[Turn, TurnReply]{Code: 11, Class: transport.Membership}
-	WhereMethod    = transport.Method[Empty, WhereReply]{Code: 12, Class: transport.Membership}
+	WhereMethod    = transport.Method[Empty, WhereReply]{Code: 12, Class: transport.Membership, Prompts: true}
+	PastMethod     = transport.Method[Empty, Past]{Code: 14, Class: transport.Membership}
 )
 
-// lookupReplyBytes holds a status and seven IPv4 peers.
-const lookupReplyBytes = 314
+const (
+	// lookupReplyBytes holds a status and seven IPv4 peers.
+	lookupReplyBytes = 314
+	// A request of knockStake bytes earns its reply and knockBytes, which are four or five knocks.
+	knockStake, knockBytes = 256, 640
+	// pingBytes are three pings over IPv4, and what one record earns.
+	pingBytes = 330
+)
 
 // Empty is a message that says nothing.
 type Empty struct{}
@@ -167,6 +174,16 @@ type WhereReply struct {
 	Movers   []transport.Peer `cbor:"3,keyasint,omitzero"`
 }
 
+// Past is what a former member knows of the others.
+type Past struct {
+	Status Status `cbor:"1,keyasint,omitzero"`
+	// Stuck says that it has no level, and no baseline on the shelf. Otherwise the rest is unset.
+	Stuck bool `cbor:"2,keyasint,omitzero"`
+	// Blank says that it has no baseline either, but for one that a search has just given it.
+	Blank bool             `cbor:"3,keyasint,omitzero"`
+	Known []transport.Peer `cbor:"4,keyasint,omitzero"`
+}
+
 // Reach asks a peer to have others knock at the sender's address.
 type Reach struct {
 	Addr  netip.AddrPort `cbor:"1,keyasint,omitzero"` // unset: the address from which the request came
@@ -220,6 +237,7 @@ func (r LookupReply) status() Status   { return r.Status }
 func (r VouchReply) status() Status    { return r.Status }
 func (r DigestReply) status() Status   { return r.Status }
 func (r ExchangeReply) status() Status { return r.Status }
+func (r Past) status() Status          { return r.Status }
 func (r WhereReply) status() Status    { return r.Status }
 func (r ReachReply) status() Status    { return r.Status }
 
@@ -245,27 +263,33 @@ func answered(err error) bool {
 
 // serve registers a handler that falls silent once the overlay is closed.
 func serve[Req, Rep any](o *Overlay, m transport.Method[Req, Rep], f func(transport.Peer, Req) (Rep, error)) {
-	m.Handle(o.ep, func(_ context.Context, from transport.Peer, req Req) (none Rep, _ error) {
+	servePrompting(o, m, func(_ context.Context, from transport.Peer, req Req) (Rep, error) { return f(from, req) })
+}
+
+// servePrompting is serve for a handler that must earn the calls that it makes.
+func servePrompting[Req, Rep any](o *Overlay, m transport.Method[Req, Rep], f func(context.Context, transport.Peer, Req) (Rep, error)) {
+	m.Handle(o.ep, func(ctx context.Context, from transport.Peer, req Req) (none Rep, _ error) {
 		if !o.tasks.enter() {
 			return none, transport.ErrSilent
 		}
 		defer o.tasks.leave()
-		return f(from, req)
+		return f(ctx, from, req)
 	})
 }
 
 func (o *Overlay) serveAll() {
 	serve(o, PingMethod, o.servePing)
-	serve(o, GreetMethod, o.serveGreet)
+	servePrompting(o, GreetMethod, o.serveGreet)
 	serve(o, LookupMethod, o.serveLookup)
 	serve(o, VouchMethod, o.serveVouch)
-	serve(o, DigestMethod, o.serveDigest)
-	serve(o, ExchangeMethod, o.serveExchange)
-	serve(o, TellMethod, o.serveTell)
+	servePrompting(o, DigestMethod, o.serveDigest)
+	servePrompting(o, ExchangeMethod, o.serveExchange)
+	servePrompting(o, TellMethod, o.serveTell)
 	serve(o, BanMethod, o.serveBan)
-	serve(o, ReachMethod, o.knocker.serveReach)
-	serve(o, DialBackMethod, o.knocker.serveDialBack)
+	servePrompting(o, ReachMethod, o.knocker.serveReach)
+	servePrompting(o, DialBackMethod, o.knocker.serveDialBack)
 	serve(o, KnockMethod, o.serveKnock)
+	serve(o, PastMethod, o.servePast)
 	serve(o, TurnMethod, o.turns.serve)
-	serve(o, WhereMethod, o.serveWhere)
+	servePrompting(o, WhereMethod, o.serveWhere)
 }
