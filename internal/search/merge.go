@@ -43,11 +43,14 @@ type gathered struct {
 	// doubtful says that it cannot be vouched for, and doubters how many pages say so.
 	doubtful bool
 	doubters int
+	// lagging says that the doubt is about our own time, so that no page proves itself.
+	lagging bool
 	// relayed says that the page is from relays, and so stands for all of the term's shards.
 	relayed    bool
 	floor      posting.ID
 	handovers  []shard.Handover
 	marks      []wire.Mark
+	unmarked   []unmarkedPage
 	responders []transport.ID
 	scanned    int
 	asOf       time.Time
@@ -66,6 +69,9 @@ func (g *gather) ranked(answers []pageAnswer) []rankedPage {
 		pages[i] = rankedPage{a, g.pool.reachOf(&a.Body, due)}
 		pages[i].floor = higher(pages[i].floor, g.read.Low)
 		pages[i].Body.Marks = g.marksOf(&a.Body, a.Relay)
+		if a.Body.Unmarked {
+			pages[i].Body.Marks = slices.Concat(pages[i].Body.Marks, g.unmarked(&a.Body).marks(g.pool))
+		}
 	}
 	slices.SortStableFunc(pages, func(a, b rankedPage) int { return cmp.Or(a.floor.Compare(b.floor), prefer(a.resolved, b.resolved)) })
 	return pages
@@ -91,7 +97,7 @@ func (g *gather) merge() gathered {
 // due. It proves itself, so the hottest searches wait for the fastest relay and not for a quorum.
 func (g *gather) beyondDoubt() (got gathered, ok bool) {
 	for _, p := range g.Respondents() {
-		if p.Answer == nil || !p.Answer.Relay || len(p.Answer.Body.Records) == 0 {
+		if p.Answer == nil || !p.Answer.Relay || len(p.Answer.Body.Records) == 0 || p.Answer.Body.ReaderLags {
 			continue
 		}
 		// The answer must name a quorum of the shard, and has only this relay's word for it.
@@ -139,6 +145,7 @@ func (g *gather) mergeAnswers(answers []pageAnswer) gathered {
 	got.relayed, got.responders, got.doubters = answers[0].Relay, respondersOf(answers), len(answers)-len(sure)
 	// A peer that will not send what it refers to is a liar, unless many are too busy to.
 	got.doubtful = doubtful || dissent && g.Link.Strained
+	got.lagging = doubtful && slices.ContainsFunc(heard, func(p rankedPage) bool { return p.Body.ReaderLags })
 	has(bare, g.isBare(got))
 	has(lapsed, doubtful)
 	has(short, dissent)
@@ -181,7 +188,9 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 		got.scanned = min(got.scanned, int(p.Body.Scanned))
 	}
 	for _, p := range candidates {
-		got.marks = append(got.marks, p.Body.Marks...)
+		if got.marks = append(got.marks, p.Body.Marks...); p.Body.Unmarked {
+			got.unmarked = append(got.unmarked, g.unmarked(&p.Body))
+		}
 	}
 	var lone int
 	got.handovers, lone = g.handoversOf(all, got.floor)
