@@ -50,6 +50,8 @@ type writing struct {
 	write    wire.Write
 	// doubted says that an earlier round or another writer may have done the work, so that an offer comes first.
 	doubted bool
+	// retried and thrifty are the delivery's as the round began. The round may linger into the next try.
+	retried, thrifty bool
 
 	// stumbled is closed when a replica fails to store the record, and finished once it is saved.
 	stumbled, finished chan struct{}
@@ -75,6 +77,7 @@ func await(ctx context.Context, closed <-chan struct{}) bool {
 // run returns once the record is saved. The other replicas get it all the same.
 func (w *writing) run() hop {
 	w.stumbled, w.finished = make(chan struct{}), make(chan struct{})
+	w.retried, w.thrifty = w.delivery.tried, w.delivery.thrifty
 	w.stumble = sync.OnceFunc(func() { close(w.stumbled) })
 	if w.delivery.seeds && !w.doubted {
 		w.seeding = &seeding{answered: make(chan struct{})}
@@ -96,7 +99,6 @@ func (w *writing) run() hop {
 	}
 	close(w.finished)
 	round.Linger()
-	thrifty := w.delivery.thrifty
 	w.lingering.Go(func() {
 		defer end()
 		if !h.saved {
@@ -106,7 +108,7 @@ func (w *writing) run() hop {
 		for more := true; more; more = round.Waiting() && round.Next() {
 			w.noteAcks(w.delivery, quorum.Agreeing(round.Answers(), comesTo(wire.Stored)))
 		}
-		w.spread(round, thrifty)
+		w.spread(round, w.thrifty)
 	})
 	return hop{saved: h.saved, replaced: h.replaced, onward: h.onward}
 }
@@ -205,7 +207,7 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	// One that has the post from another term is never spared, since an offer is far less than the copy that it would make.
 	mayWait := !again && !w.ticket.holds(to.ID)
 	seeded := mayWait && w.seeding != nil && w.awaitSeed(ctx, turn)
-	if mayWait && !w.delivery.tried && !w.awaitNeed(ctx, turn) {
+	if mayWait && !w.retried && !w.awaitNeed(ctx, turn) {
 		if w.redirected.Load() {
 			return w.offer(ctx, to)
 		}
@@ -222,8 +224,8 @@ func (w *writing) ask(ctx context.Context, to quorum.Target) (reply wire.Reply[w
 	}
 	write, method := w.write, wire.WriteMethod
 	write.Insists, write.Pass = write.Insists || dissents, w.ticket.pass
-	method.Queued = true     // in a small network, a long post has hundreds of shards on each peer
-	if !w.delivery.thrifty { // or it may not go to those that were probed
+	method.Queued = true // in a small network, a long post has hundreds of shards on each peer
+	if !w.thrifty {      // or it may not go to those that were probed
 		w.ticket.anchor.leave()
 	}
 	reply, err = quorum.Call(w.Client, method, write)(ctx, to)
@@ -252,7 +254,7 @@ func (w *writing) awaitNeed(ctx context.Context, turn int) bool {
 	switch {
 	case turn < ring.Quorum:
 		return true
-	case !w.delivery.thrifty:
+	case !w.thrifty:
 		return quorum.Sleep(ctx, giveWay)
 	}
 	patience := max(2*w.Endpoint.TypicalRTT(), minPatience)
