@@ -490,7 +490,7 @@ components:
       type: object
       required: [id, kind, key, as, since, waiting, cancellable]
       properties:
-        id: {type: string, description: "What cancels it. For a post or a delete, the post's id."}
+        id: {type: string, description: "What cancels it. For a post or a delete, the post's id, with .again for a post whose delete was cancelled."}
         kind: {type: string, enum: [post, delete, profile, purge]}
         key: {$ref: "#/components/schemas/Key"}
         as: {type: string, description: Empty if an app holds the key.}
@@ -512,6 +512,7 @@ components:
         messages: {type: array, items: {type: string, format: byte}}
         signatures: {type: array, items: {type: string, format: byte}, description: "The caller adds an Ed25519 signature of each message, in order."}
         request_id: {type: string}
+        base: {type: integer, minimum: 0, description: The version whose other fields a profile keeps. The write gets a 409 if that is no longer the newest.}
 
     Outcome:
       type: object

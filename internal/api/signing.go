@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -29,6 +30,8 @@ type Prepared struct {
 	Messages   [][]byte `json:"messages"`
 	Signatures [][]byte `json:"signatures,omitempty"`
 	RequestID  string   `json:"request_id,omitempty"`
+	// Base is the version whose other fields a profile keeps. Submit fails with ErrConflict if that is no longer the newest.
+	Base *uint64 `json:"base,omitempty"`
 }
 
 // Outcome is what came of a submitted write. Post and Profile are set for a write of their kind.
@@ -108,10 +111,21 @@ func (s *signing) ChangeProfile(ctx context.Context, change ProfileChange) (Prof
 
 func (s *signing) write(ctx context.Context, write Write) (Outcome, error) {
 	write.Key = s.key
-	prepared, err := s.Prepare(ctx, write)
-	if err != nil {
-		return Outcome{}, err
+	for overtaken := (*uint64)(nil); ; {
+		prepared, err := s.Prepare(ctx, write)
+		if err != nil {
+			return Outcome{}, err
+		}
+		outcome, err := s.signAndSubmit(ctx, prepared)
+		// An edit that another has overtaken is made again on top of that.
+		if !errors.Is(err, ErrConflict) || prepared.Base == nil || overtaken != nil && *overtaken == *prepared.Base {
+			return outcome, err
+		}
+		overtaken = prepared.Base
 	}
+}
+
+func (s *signing) signAndSubmit(ctx context.Context, prepared Prepared) (Outcome, error) {
 	for _, message := range prepared.Messages {
 		// The key may have other uses, which a peer must not be able to borrow.
 		if !bytes.HasPrefix(message, []byte("murmur")) {

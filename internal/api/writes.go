@@ -47,9 +47,12 @@ const (
 	ForLeaving Wait = "leaving"
 )
 
+// RestoredSuffix ends the pending id of a post whose delete was cancelled.
+const RestoredSuffix = ".again"
+
 // PendingWrite is a write that this peer has accepted and not yet saved.
 type PendingWrite struct {
-	// ID is what Cancel takes. For a post or a delete it is the post's.
+	// ID is what Cancel takes. For a post or a delete it is the post's, perhaps with RestoredSuffix.
 	ID   string    `json:"id"`
 	Kind WriteKind `json:"kind"`
 	Key  string    `json:"key"`

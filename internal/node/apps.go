@@ -73,7 +73,16 @@ func (n *Node) Prepare(ctx context.Context, write api.Write) (prepared api.Prepa
 			return prepared, err
 		}
 	}
-	record, err := n.compose(ctx, delegate, write)
+	var known versions
+	if write.Profile != nil {
+		if known, err = n.knownProfiles(ctx, key, time.Now()); err != nil {
+			return prepared, explained(err)
+		}
+		if publish.KeptBy(*write.Profile) != 0 {
+			prepared.Base = new(known.newest().Version)
+		}
+	}
+	record, err := n.compose(delegate, write, known)
 	if err != nil {
 		return prepared, explained(err)
 	}
@@ -86,7 +95,7 @@ func (n *Node) Prepare(ctx context.Context, write api.Write) (prepared api.Prepa
 	return prepared, nil
 }
 
-func (n *Node) compose(ctx context.Context, author posting.Signer, write api.Write) (*posting.Record, error) {
+func (n *Node) compose(author posting.Signer, write api.Write, known versions) (*posting.Record, error) {
 	unnamed := func(as string) bool { return as == "" || as == api.DefaultIdentity }
 	switch post, remove, profile := write.Post != nil, write.Delete != "", write.Profile != nil; {
 	case write.Purge != nil && (post || remove || profile):
@@ -110,8 +119,7 @@ func (n *Node) compose(ctx context.Context, author posting.Signer, write api.Wri
 		}
 		return n.publisher.Tombstone(author, id)
 	case profile && !post && !remove && unnamed(write.Profile.As):
-		record, _, err := n.composeProfile(ctx, author, *write.Profile, time.Now())
-		return record, err
+		return n.composeProfile(author, *write.Profile, known)
 	}
 	return nil, api.Errorf(api.ErrInvalid, "a write with a key of its own is one post, delete, purge or profile, and names no local identity")
 }
@@ -127,7 +135,7 @@ func (n *Node) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, er
 	switch {
 	case record.Kind == posting.Post:
 		var receipt api.Receipt
-		receipt, err = n.publisher.Post(ctx, record, publish.Origin{RequestID: signed.RequestID})
+		receipt, err = n.post(ctx, record, publish.Origin{RequestID: signed.RequestID})
 		outcome = api.Outcome{State: receipt.State, Post: &receipt}
 	case record.Kind == posting.Tombstone && record.ID.IsCutoff():
 		outcome, err = n.submitCutoff(ctx, record)
@@ -135,8 +143,7 @@ func (n *Node) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, er
 		outcome.State, err = n.publisher.Delete(ctx, record)
 	default:
 		var receipt api.ProfileReceipt
-		former, _, _ := n.knownProfiles(ctx, record.Author, started) // a failed store also fails the write
-		receipt, err = n.publisher.Profile(ctx, record, former, publish.Origin{}, started)
+		receipt, err = n.submitProfile(ctx, record, signed.Base, started)
 		outcome = api.Outcome{State: receipt.State, Profile: &receipt}
 	}
 	if err != nil {

@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/quorum"
 )
 
@@ -18,8 +20,8 @@ func (n *Node) reindexProfiles() {
 	left := slices.DeleteFunc(n.keyring.list(), func(identity api.Identity) bool {
 		key, _ := posting.ParseKey(identity.Key) // the keyring wrote it
 		seen := n.reader.Seen(key)
-		pending, _ := n.publisher.PendingProfiles(key) // a store that has failed can save nothing
-		return !slices.ContainsFunc(append(pending, seen), func(p *posting.Record) bool { return p != nil && p.UsernameOnly })
+		sent, unsent, _ := n.publisher.PendingProfiles(key) // a store that has failed can save nothing
+		return !slices.ContainsFunc(append(slices.Concat(sent, unsent), seen), func(p *posting.Record) bool { return p != nil && p.UsernameOnly })
 	})
 	var ctx context.Context
 	ctx, n.endReindexing = context.WithCancel(context.Background())
@@ -30,23 +32,26 @@ func (n *Node) reindexProfiles() {
 	})
 }
 
-// reindex waits for the network's word on the current version, or it might undo another device's change.
+var errNotYet, errIndexed = errors.New("the profile may yet change"), errors.New("the profile is found by all its names")
+
+// reindex waits for the network's word on the current version. It gives the copy the very next one,
+// so that any change by the member wins over it, also one that is pending on another device.
 func (n *Node) reindex(ctx context.Context, identity api.Identity) (done bool) {
-	key, _ := posting.ParseKey(identity.Key) // the keyring wrote it
-	known, sure, err := n.knownProfiles(ctx, key, time.Now())
-	if err != nil || !sure {
-		return false
+	author, release, err := n.keyring.hold(ctx, identity.Key)
+	if err != nil {
+		return true
 	}
-	newest := &posting.Record{}
-	for _, version := range known {
-		if version.Supersedes(newest) {
-			newest = version
+	defer release()
+	_, err = n.updateProfile(ctx, author.Key(), publish.Origin{New: true}, time.Now(), func(known versions) (update publish.Update, err error) {
+		old := known.newest()
+		switch {
+		case !known.sure || len(known.unsent) > 0:
+			return update, errNotYet
+		case !old.UsernameOnly:
+			return update, errIndexed
 		}
-	}
-	if newest.UsernameOnly {
-		if _, err = n.reader.See([]*posting.Record{newest}); err == nil {
-			_, err = n.ChangeProfile(ctx, api.ProfileChange{As: identity.Name})
-		}
-	}
-	return err == nil || !slices.Contains(n.keyring.list(), identity)
+		update.Profile, err = author.Profile(old.Version+1, old.Username, old.DisplayName, old.Text)
+		return update, err
+	})
+	return err == nil || errors.Is(err, errIndexed)
 }

@@ -100,7 +100,7 @@ func (j *job) giveBack(record *posting.Record) {
 	}
 }
 
-// takesSlot reports whether the record is this peer's own, and cannot count on a free admission.
+// takesSlot reports whether the record is this peer's to save, and cannot count on a free admission.
 func (j *job) takesSlot(record *posting.Record) bool {
 	switch {
 	case j.Pause > 0: // a duty's record is already on its author's shard
@@ -109,7 +109,8 @@ func (j *job) takesSlot(record *posting.Record) bool {
 		// A post may be pending for any time on another device, or in a backup. With a slot, its tombstone can get there first.
 		return j.postUnknown && !j.Admitted
 	}
-	return record.Kind == posting.Post || record.Sum == j.record.Sum
+	// So does a later profile that has taken the place of ours. One replica may be all that has it, and ours is saved only once it is.
+	return true
 }
 
 // claim returns the record's claim in a period, or nil if it makes none. last is the ruling on the claim before.

@@ -107,10 +107,7 @@ func (p *Publisher) GiveUpRecalls(author posting.Key) error {
 		if j.record.Kind != posting.Tombstone || p.Undelivered(j.record.ID) != nil {
 			continue
 		}
-		switch err := j.withdraw(func(store.Writer, task) error { return nil }); {
-		case err == nil:
-			<-j.done
-		case !errors.Is(err, api.ErrConflict) && !errors.Is(err, api.ErrNotFound):
+		if err := j.leaveOutbox(leaveNothing); err != nil && !errors.Is(err, api.ErrConflict) && !errors.Is(err, api.ErrNotFound) {
 			return err
 		}
 	}

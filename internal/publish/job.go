@@ -58,9 +58,13 @@ type job struct {
 
 	// unheardOf says that the record is a post that has just been made, so that its author's shard has nothing to say of it.
 	unheardOf bool
+	// justRead is the network's version of a profile, for an edit's first attempt.
+	justRead *posting.Record
+	// takenIn are the unsent versions whose changes an edit has, until it is sent.
+	takenIn []uint64
 	// interrupted says that the job was stopped for a delete, which must find its task.
 	interrupted atomic.Bool
-	// cutOff says that a purge has stopped the post.
+	// cutOff says that the job ends with nothing written: a purge has stopped its post, or a removal its edit.
 	cutOff bool
 	// excused says that the author's device has done this duty.
 	excused atomic.Bool
@@ -158,6 +162,11 @@ func (j *job) attempt() error {
 	}
 	if record.Kind == posting.Post && j.Barred(record, j.Accepted) != nil {
 		return errAgain
+	}
+	if record.Kind == posting.Profile && j.Pause == 0 && !j.Sent {
+		if record, err = j.readyProfile(record); record == nil || err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithCancel(j.ctx)
 	defer cancel()
@@ -273,7 +282,10 @@ func rivals(a, b *posting.Record) bool {
 
 // moveOn carries on with a later version, since what may have been written of ours must be displaced too.
 func (j *job) moveOn(later *posting.Record) {
-	j.Record, j.Former = later.Raw, append(j.Former, j.Record)
+	if j.Sent || j.Pause > 0 || later.Kind != posting.Profile {
+		j.Former = append(j.Former, j.Record)
+	}
+	j.Record, j.Keeps, j.takenIn = later.Raw, 0, nil
 	j.Unfinished = j.Unfinished || j.record.Kind == posting.Post
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -322,10 +334,8 @@ func (j *job) admitOrMoveOn(record *posting.Record) ruled {
 	case r.superseding != nil:
 		j.moveOn(r.superseding)
 		return ruled{err: errAgain}
-	case lacked(r.err) && len(j.Former) > 0 && j.Pause == 0 && j.Admitted:
+	case lacked(r.err) && len(j.Former) > 0 && j.Pause == 0 && j.Admitted && record.Kind == posting.Tombstone:
 		return ruled{err: j.restorePost()}
-	case lacked(r.err) && j.Pause == 0 && record.Kind == posting.Profile && record.Sum != j.record.Sum:
-		return ruled{} // ours never left this device, and what superseded it is not ours to write
 	case r.err != nil:
 		return r
 	}
@@ -342,7 +352,7 @@ func (j *job) admitOrMoveOn(record *posting.Record) ruled {
 	}
 	admitted, sent := j.Admitted, j.Sent
 	j.Admitted, j.Sent = admitted || record.Kind != posting.Tombstone, true
-	if err := j.save(); err != nil {
+	if err := j.saveSent(); err != nil {
 		j.Admitted, j.Sent = admitted, sent
 		return ruled{err: err}
 	}

@@ -2,9 +2,7 @@ package publish
 
 import (
 	"cmp"
-	"context"
 	"encoding/base64"
-	"errors"
 	"slices"
 	"time"
 
@@ -17,9 +15,13 @@ import (
 var ErrNotPending = api.Errorf(api.ErrNotFound, "no write with this id is pending; it may have been saved")
 
 // pendingID names a write in the outbox. A profile has its key's name, since several versions may be pending.
-func pendingID(key []byte, record *posting.Record) string {
-	if record.Kind == posting.Profile {
+// A post that a cancel has restored is named apart from its delete, or a repeat of that cancel would take it too.
+func pendingID(key []byte, t task, record *posting.Record) string {
+	switch {
+	case record.Kind == posting.Profile:
 		return "p" + base64.RawURLEncoding.EncodeToString(key[len(record.ID):])
+	case record.Kind == posting.Post && t.Restored:
+		return record.ID.String() + api.RestoredSuffix
 	}
 	return record.ID.String()
 }
@@ -41,16 +43,19 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 	}
 	p.mu.Unlock()
 	writes := []api.PendingWrite{}
+	var records []*posting.Record
 	err := p.ownTasks(nil, func(key []byte, t task, record *posting.Record) bool {
 		write := describe(t, record)
-		write.ID, write.Waiting = pendingID(key, record), cmp.Or(waits[string(key)], write.Waiting)
-		writes = append(writes, write)
+		write.ID, write.Waiting = pendingID(key, t, record), cmp.Or(waits[string(key)], write.Waiting)
+		writes, records = append(writes, write), append(records, record)
 		return true
 	})
-	for i, write := range writes {
-		if !write.Cancellable && write.Kind == api.PostWrite {
-			author, _ := posting.ParseKey(write.Key) // describe wrote it
-			_, writes[i].Cancellable = p.secretOf(author)
+	for i, record := range records {
+		switch {
+		case record.Kind == posting.Post && !writes[i].Cancellable:
+			_, writes[i].Cancellable = p.secretOf(record.Author)
+		case record.Kind == posting.Profile:
+			writes[i].Cancellable = writes[i].Cancellable && !p.isBuiltOn(record)
 		}
 	}
 	slices.SortStableFunc(writes, func(a, b api.PendingWrite) int { return a.Since.Compare(b.Since) })
@@ -58,7 +63,7 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 }
 
 func describe(t task, record *posting.Record) api.PendingWrite {
-	write := api.PendingWrite{Key: record.Author.String(), Waiting: api.ForNetwork, Cancellable: !t.Sent}
+	write := api.PendingWrite{Key: record.Author.String(), Waiting: api.ForNetwork, Cancellable: !t.Sent && !t.ByCancel}
 	dated := int64(record.ID.Order()) // the first release did not note when it accepted a write
 	switch record.Kind {
 	case posting.Post:
@@ -82,63 +87,4 @@ func describe(t task, record *posting.Record) api.PendingWrite {
 func (p *Publisher) secretOf(author posting.Key) (posting.Signer, bool) {
 	signer, ok := p.Signer(author)
 	return signer, ok && signer.For == nil
-}
-
-// PendingProfiles returns the versions of an author's profile that are in the outbox.
-func (p *Publisher) PendingProfiles(author posting.Key) (profiles []*posting.Record, err error) {
-	err = p.ownTasks((*posting.ID)(&author), func(_ []byte, _ task, record *posting.Record) bool {
-		profiles = append(profiles, record)
-		return true
-	})
-	return profiles, err
-}
-
-// Cancel takes a write out of the outbox. A post that may have been sent is deleted instead, which may stay pending.
-func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
-	var key []byte
-	err := p.ownTasks(nil, func(k []byte, _ task, record *posting.Record) bool {
-		if pendingID(k, record) == id {
-			key = k
-		}
-		return key == nil
-	})
-	if err != nil {
-		return "", err
-	}
-	p.mu.Lock()
-	j := p.jobAt(key)
-	p.mu.Unlock()
-	if j == nil {
-		return "", ErrNotPending
-	}
-	err = j.withdraw(func(w store.Writer, t task) error {
-		switch {
-		case j.record.Kind == posting.Post:
-			return kept{State: api.Cancelled}.put(w, j.record.ID)
-		case t.Unfinished:
-			post := task{Record: t.Former[0], Slot: t.Slot, Admitted: t.Admitted, Sent: t.Admitted, Admission: t.Admission, Accepted: t.Accepted}
-			return post.put(w, taskKey(j.record.ID, posting.SumOf(post.Record)))
-		}
-		return nil
-	})
-	if err == nil {
-		if j.record.Kind == posting.Post {
-			p.Found(j.record) // a delete may follow, to bar it from backups, and must not wait for it
-		}
-		<-j.done
-		return api.Cancelled, nil
-	}
-	signer, ok := p.secretOf(j.record.Author)
-	if !errors.Is(err, errSent) || j.record.Kind != posting.Post || !ok {
-		return "", err
-	}
-	tombstone, err := signer.Tombstone(j.record.ID)
-	if err != nil {
-		return "", err
-	}
-	state, err := p.Delete(ctx, tombstone)
-	if state == api.Saved {
-		state = api.Cancelled
-	}
-	return state, err
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +45,9 @@ type Config struct {
 	Barred func(post *posting.Record, accepted int64) error
 	// See is told of this peer's own profiles once they are admitted: what it saved counts as seen.
 	See func([]*posting.Record) ([]*posting.Record, error)
+	// Seen returns the newest profile that this peer has seen, and FindProfile the network's.
+	Seen        func(posting.Key) *posting.Record
+	FindProfile func(context.Context, posting.Key) (current *posting.Record, sure bool)
 }
 
 // Publisher is safe for concurrent use.
@@ -107,6 +109,10 @@ type Origin struct {
 	RequestID string
 	// unbounded lets the write into a full outbox.
 	unbounded bool
+	// byCancel says that a delete was not asked for, but is how its post is cancelled.
+	byCancel bool
+	// current is the network's version of a profile, if that has just been read.
+	current *posting.Record
 }
 
 // Compose makes the record of a draft, dated now unless that names a time.
@@ -179,7 +185,11 @@ func (p *Publisher) Tombstone(author posting.Signer, id posting.ID) (*posting.Re
 
 // Delete publishes a signed tombstone, wherever its post was made.
 func (p *Publisher) Delete(ctx context.Context, tombstone *posting.Record) (api.State, error) {
-	j, err := p.startDelete(tombstone, Origin{})
+	return p.delete(ctx, tombstone, Origin{})
+}
+
+func (p *Publisher) delete(ctx context.Context, tombstone *posting.Record, origin Origin) (api.State, error) {
+	j, err := p.startDelete(tombstone, origin)
 	switch {
 	case err != nil:
 		return "", err
@@ -196,7 +206,7 @@ func (p *Publisher) startDelete(tombstone *posting.Record, origin Origin) (*job,
 	if kept.State == api.Deleted {
 		return nil, nil
 	}
-	t := task{Record: tombstone.Raw}
+	t := task{Record: tombstone.Raw, ByCancel: origin.byCancel}
 	var replacePost func(store.Writer) error
 	if post, ok := p.halt(id); ok {
 		t.Former, t.Slot, t.Unfinished = [][]byte{post.Record}, post.Slot, true
@@ -214,23 +224,4 @@ func (p *Publisher) startDelete(tombstone *posting.Record, origin Origin) (*job,
 	}
 	p.resume(id)
 	return j, err
-}
-
-// Profile publishes a signed profile, also to the shards of the former ones' names. The caller's wait counts from started.
-func (p *Publisher) Profile(ctx context.Context, profile *posting.Record, former []*posting.Record, origin Origin, started time.Time) (api.ProfileReceipt, error) {
-	t := task{Record: profile.Raw}
-	for i, old := range former {
-		if !old.SameNames(profile) && !slices.ContainsFunc(former[:i], old.SameNames) {
-			t.Former = append(t.Former, old.Raw)
-		}
-	}
-	j, err := p.submit(t, profile, origin, nil)
-	if err != nil {
-		return api.ProfileReceipt{}, err
-	}
-	state, err := j.await(ctx, patience-time.Since(started))
-	if err != nil {
-		return api.ProfileReceipt{}, err
-	}
-	return api.ProfileReceipt{Key: profile.Author.String(), Version: profile.Version, State: state}, nil
 }

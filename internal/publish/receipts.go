@@ -10,7 +10,7 @@ import (
 )
 
 // kept is a receipt on disk. That of a deleted or cancelled post has neither its text nor its terms.
-// A cancelled one shows as deleted, but has no tombstone, which matters if another device made the same post.
+// A cancelled one shows as deleted, but this peer has saved no tombstone for it, so a delete of it has work to do.
 type kept struct {
 	_      struct{} `cbor:",toarray"`
 	State  api.State
@@ -57,6 +57,27 @@ func (p *Publisher) kept(id posting.ID) (k kept, ok bool) {
 		return nil
 	})
 	return k, ok
+}
+
+// SavedPost returns the post of a receipt that says that it is saved, or nil.
+func (p *Publisher) SavedPost(id posting.ID) *posting.Record {
+	k, _ := p.kept(id)
+	post, err := posting.Parse(k.Record)
+	if err != nil || k.State != api.Saved {
+		return nil
+	}
+	return post
+}
+
+// NoteDeleted takes the text out of the receipt of a post that another device has deleted.
+func (p *Publisher) NoteDeleted(post *posting.Record) error {
+	p.Found(post)
+	return p.Store.Update(func(w store.Writer) error {
+		if k, _ := keptIn(w, post.ID); k.State != api.Saved {
+			return nil
+		}
+		return kept{State: api.Cancelled}.put(w, post.ID)
+	})
 }
 
 // Receipt returns the current receipt of a post made on this peer.

@@ -29,6 +29,24 @@ func requestOf(id string, post *posting.Record) request {
 	return request{key: append([]byte("request/"), hash(post.Author[:])...), content: hash(append(content, post.Text...))}
 }
 
+func (p *Publisher) madeBy(r request) (made []byte, err error) {
+	err = p.Store.View(func(tx store.Reader) error {
+		made = bytes.Clone(tx.Get(store.Meta, r.key))
+		return nil
+	})
+	return made, err
+}
+
+// Requested returns the ID of the post that a request will be answered with, and whether its id was used before.
+func (p *Publisher) Requested(post *posting.Record, requestID string) (id posting.ID, repeats bool) {
+	if requestID != "" {
+		if made, _ := p.madeBy(requestOf(requestID, post)); len(made) >= len(id) { // a failed store also fails the write
+			return posting.ID(made), true
+		}
+	}
+	return post.ID, false
+}
+
 // postOnce publishes a post unless the request has made one before, whose receipt it then returns.
 func (p *Publisher) postOnce(ctx context.Context, post *posting.Record, origin Origin) (api.Receipt, error) {
 	r := requestOf(origin.RequestID, post)
@@ -37,11 +55,8 @@ func (p *Publisher) postOnce(ctx context.Context, post *posting.Record, origin O
 		return api.Receipt{}, err
 	}
 	defer done()
-	var made []byte
-	if err := p.Store.View(func(tx store.Reader) error {
-		made = bytes.Clone(tx.Get(store.Meta, r.key))
-		return nil
-	}); err != nil {
+	made, err := p.madeBy(r)
+	if err != nil {
 		return api.Receipt{}, err
 	}
 	switch id, same := bytes.CutSuffix(made, r.content); {

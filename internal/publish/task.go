@@ -31,6 +31,12 @@ type task struct {
 	Sent bool `cbor:"8,keyasint,omitzero"`
 	// Accepted is when the member asked for the write, in microseconds since 1970.
 	Accepted int64 `cbor:"9,keyasint,omitzero"`
+	// ByCancel says that a tombstone is how its post was cancelled, and Restored that a post's delete was.
+	ByCancel bool `cbor:"10,keyasint,omitzero"`
+	Restored bool `cbor:"11,keyasint,omitzero"`
+	// Keeps and Builds are those of a profile's Update.
+	Keeps  Fields `cbor:"12,keyasint,omitzero"`
+	Builds bool   `cbor:"13,keyasint,omitzero"`
 }
 
 // firstTask is a task as the first release stored it. Its admission is left behind, which may cost a post a second slot.

@@ -22,7 +22,7 @@ export async function sendProfile(as, profile) {
 export async function postsOfOwnKey(key) {
   if (isMuted(key)) throw new APIError({ code: "conflict", message: "this peer cannot list the posts of a key that it has muted" });
   await loadPending();
-  const ids = new Set(pendingWrites("post").filter((write) => write.key === key).map(({ id }) => id));
+  const ids = new Set(pendingWrites("post").filter((write) => write.key === key).map(({ id }) => id.replace(/\.again$/, "")));
   for (let cursor = ""; cursor !== null; ) {
     const { results, partial, next } = await call("GET", "/v1/search", { query: { q: `from:${key}`, limit: 100, ...(cursor && { cursor }) } });
     if (partial) throw new APIError({ code: "unavailable", message: "could not list all of your posts; try again" });

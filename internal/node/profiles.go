@@ -1,0 +1,153 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/publish"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// profileReadTime bounds the read of the current profile that precedes an update.
+const profileReadTime = time.Second
+
+// SetProfile replaces an identity's profile.
+func (n *Node) SetProfile(ctx context.Context, draft api.ProfileDraft) (api.ProfileReceipt, error) {
+	return n.ChangeProfile(ctx, draft.Change())
+}
+
+// ChangeProfile sets some fields of an identity's profile.
+func (n *Node) ChangeProfile(ctx context.Context, change api.ProfileChange) (api.ProfileReceipt, error) {
+	started := time.Now()
+	author, release, err := n.keyring.holdOrMake(ctx, change.As)
+	if err != nil {
+		return api.ProfileReceipt{}, explained(err)
+	}
+	defer release()
+	return n.updateProfile(ctx, author.Key(), publish.Origin{New: true}, started, func(known versions) (publish.Update, error) {
+		if !change.Remove && n.purges.isLeaving(author.Key()) {
+			return publish.Update{}, errLeaving
+		}
+		profile, err := n.composeProfile(author, change, known)
+		return publish.Update{Profile: profile, Keeps: publish.KeptBy(change)}, err
+	})
+}
+
+// updateProfile publishes what decide makes of the known versions. Each update builds on the one before, so that must be kept or refused first.
+func (n *Node) updateProfile(
+	ctx context.Context, author posting.Key, origin publish.Origin, started time.Time, decide func(versions) (publish.Update, error),
+) (api.ProfileReceipt, error) {
+	done, err := n.publisher.TakeTurn(ctx, author.String())
+	if err != nil {
+		return api.ProfileReceipt{}, err
+	}
+	defer done()
+	known, err := n.knownProfiles(ctx, author, started)
+	if err != nil {
+		return api.ProfileReceipt{}, explained(err)
+	}
+	update, err := decide(known)
+	if err != nil {
+		return api.ProfileReceipt{}, explained(err)
+	}
+	update.Former, update.Current, update.Sure = known.public, known.current, known.sure
+	receipt, err := n.publisher.Profile(ctx, update, origin, started)
+	return receipt, explained(err)
+}
+
+// versions are those of a profile on the network, on this peer's disk and in its outbox.
+type versions struct {
+	// current is the network's, and sure says that a quorum answered.
+	current *posting.Record
+	sure    bool
+	// public are all that may be on some shard.
+	public, unsent []*posting.Record
+}
+
+func (v versions) all() []*posting.Record { return slices.Concat(v.public, v.unsent) }
+
+func (v versions) newest() *posting.Record { return publish.Newest(v.all()...) }
+
+func (n *Node) findProfile(ctx context.Context, key posting.Key) (current *posting.Record, sure bool) {
+	return n.reader.Find(ctx, shard.Author(key, shard.People), posting.ID(key))
+}
+
+func (n *Node) knownProfiles(ctx context.Context, key posting.Key, started time.Time) (known versions, err error) {
+	reading, cancel := context.WithDeadline(ctx, started.Add(profileReadTime))
+	defer cancel()
+	known.current, known.sure = n.findProfile(reading, key)
+	// The outbox comes first, since a profile is seen before it leaves that.
+	known.public, known.unsent, err = n.publisher.PendingProfiles(key)
+	known.public = slices.DeleteFunc(append(known.public, known.current, n.reader.Seen(key)), func(r *posting.Record) bool { return r == nil })
+	return known, err
+}
+
+// composeProfile applies a change to the newest known version.
+func (n *Node) composeProfile(author posting.Signer, change api.ProfileChange, known versions) (*posting.Record, error) {
+	base := known.newest()
+	switch {
+	case change.Remove && change != (api.ProfileChange{Remove: true, As: change.As}):
+		return nil, api.Errorf(api.ErrInvalid, "a change that removes the profile sets no fields")
+	case change.Remove:
+		return author.Profile(n.nextVersion(base), "", "", "")
+	case !known.sure && author.For != nil && publish.KeptBy(change) != 0: // it could not be signed anew
+		return nil, api.Errorf(api.ErrUnavailable, "could not read the profile, to keep its other fields; try again, or give all four")
+	case base.Username == "" && change.Username == nil && !known.sure:
+		return nil, api.Errorf(api.ErrUnavailable, "could not read the profile, to keep its username; try again, or give that")
+	case base.Username == "" && change.Username == nil:
+		return nil, publish.ErrNoUsername
+	}
+	username := strings.TrimPrefix(strings.TrimSpace(changed(base.Username, change.Username)), "@")
+	displayName, bio := changed(base.DisplayName, change.DisplayName), changed(base.Text, change.Bio)
+	if _, err := posting.CheckProfile(username, displayName, bio); err != nil {
+		return nil, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	profile, err := author.WithPayload(changed(base.Payload, change.Payload)).Profile(n.nextVersion(base), username, displayName, bio)
+	if err != nil {
+		return nil, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	return profile, nil
+}
+
+func changed[T any](old T, to *T) T {
+	if to != nil {
+		return *to
+	}
+	return old
+}
+
+// nextVersion follows the clock, so that versions still grow when the current one cannot be read.
+func (n *Node) nextVersion(newest *posting.Record) uint64 {
+	last := n.lastVersion.Load()
+	version := max(uint64(max(n.clock.Now().UnixMilli(), 1)), last+1)
+	if !n.lastVersion.CompareAndSwap(last, version) {
+		return n.nextVersion(newest)
+	}
+	return max(version, newest.Version+1)
+}
+
+// submitProfile publishes an app's profile, unless it keeps fields of a version, base, that is no longer the newest.
+func (n *Node) submitProfile(ctx context.Context, profile *posting.Record, base *uint64, started time.Time) (api.ProfileReceipt, error) {
+	return n.updateProfile(ctx, profile.Author, publish.Origin{}, started, func(known versions) (publish.Update, error) {
+		update := publish.Update{Profile: profile, Builds: base != nil}
+		if base == nil {
+			return update, nil
+		}
+		// The note tells a repeat of an edit that has since been replaced from one that came too late.
+		note, noted := append([]byte("edit/"), profile.Sum[:]...), false
+		update.Alongside = func(w store.Writer) error { return w.Put(store.Meta, note, []byte{1}) }
+		err := n.cfg.Store.View(func(tx store.Reader) error {
+			noted = tx.Get(store.Meta, note) != nil
+			return nil
+		})
+		if newest := known.newest(); err == nil && newest.Version != *base && newest.Sum != profile.Sum && (!noted || !newest.Supersedes(profile)) {
+			err = api.Errorf(api.ErrConflict, "the profile has changed since this edit was prepared; prepare it again")
+		}
+		return update, err
+	})
+}

@@ -1,0 +1,120 @@
+package publish
+
+import (
+	"context"
+	"errors"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+var errBuiltOn = api.Errorf(api.ErrConflict, "too late to cancel: a later version of the profile may have this one's changes")
+
+// Cancel takes a write out of the outbox. A post that may have been sent is deleted instead, which may stay pending.
+func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
+	done, err := p.TakeTurn(ctx, "cancel "+id)
+	if err != nil {
+		return "", err
+	}
+	defer done()
+	j, err := p.pendingJob(id)
+	if err != nil {
+		return "", err
+	}
+	var state api.State
+	switch {
+	case j.ByCancel:
+		state, err = j.await(ctx, patience)
+	case j.record.Kind == posting.Post:
+		state, err = j.cancelPost(ctx)
+	case j.record.Kind == posting.Profile:
+		err = j.cancelProfile(ctx)
+	default:
+		err = j.cancelDelete()
+	}
+	if err == nil && state != api.Pending {
+		state = api.Cancelled
+	}
+	return state, err
+}
+
+// pendingJob returns the job that a pending id names. A post comes before a delete of the same id.
+func (p *Publisher) pendingJob(id string) (*job, error) {
+	var key []byte
+	missing := ErrNotPending
+	err := p.ownTasks(nil, func(k []byte, t task, record *posting.Record) bool {
+		switch pendingID(k, t, record) {
+		case id:
+			key = k
+			return record.Kind == posting.Tombstone
+		case id + api.RestoredSuffix:
+			missing = api.Errorf(api.ErrConflict, "its delete has been cancelled, and the post is pending again as %s", id+api.RestoredSuffix)
+		}
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if j := p.jobAt(key); j != nil {
+		return j, nil
+	}
+	return nil, missing
+}
+
+// leaveOutbox is withdraw, and waits for the job's end.
+func (j *job) leaveOutbox(leave func(store.Writer, task) error) error {
+	err := j.withdraw(leave)
+	if err == nil {
+		<-j.done
+	}
+	return err
+}
+
+func leaveNothing(store.Writer, task) error { return nil }
+
+func (j *job) cancelPost(ctx context.Context) (api.State, error) {
+	err := j.leaveOutbox(func(w store.Writer, _ task) error { return kept{State: api.Cancelled}.put(w, j.record.ID) })
+	if err == nil {
+		j.Found(j.record) // a delete may follow, to bar it from backups, and must not wait for it
+	}
+	signer, ok := j.secretOf(j.record.Author)
+	if !errors.Is(err, errSent) || !ok {
+		return "", err
+	}
+	tombstone, err := signer.Tombstone(j.record.ID)
+	if err != nil {
+		return "", err
+	}
+	return j.delete(ctx, tombstone, Origin{byCancel: true, unbounded: true})
+}
+
+func (j *job) cancelProfile(ctx context.Context) error {
+	done, err := j.TakeTurn(ctx, j.record.Author.String()) // as an update does
+	if err != nil {
+		return err
+	}
+	defer done()
+	sent, err := j.takeSendingTurn(ctx, j.record.Author)
+	if err != nil {
+		return err
+	}
+	defer sent()
+	if j.isBuiltOn(j.record) {
+		return errBuiltOn
+	}
+	return j.leaveOutbox(leaveNothing)
+}
+
+// cancelDelete puts the post back in the outbox, if the delete took its place there.
+func (j *job) cancelDelete() error {
+	return j.leaveOutbox(func(w store.Writer, t task) error {
+		if !t.Unfinished {
+			return nil
+		}
+		post := task{Record: t.Former[0], Slot: t.Slot, Admitted: t.Admitted, Sent: t.Admitted, Admission: t.Admission, Accepted: t.Accepted, Restored: true}
+		return post.put(w, taskKey(j.record.ID, posting.SumOf(post.Record)))
+	})
+}

@@ -1,0 +1,250 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// An edit is a profile that keeps some fields of the version before it. Until it is sent, that version may turn out to
+// be another: one that was saved elsewhere, or the one before an edit that is cancelled. So it is signed anew just before it goes.
+
+// Fields is a set of a profile's fields.
+type Fields uint8
+
+const (
+	username Fields = 1 << iota
+	displayName
+	bio
+	payload
+)
+
+// ErrNoUsername refuses an edit of a profile that does not exist.
+var ErrNoUsername = api.Errorf(api.ErrInvalid, "a new profile needs a username")
+
+// KeptBy returns the fields that a change leaves as they are.
+func KeptBy(change api.ProfileChange) (kept Fields) {
+	for field, unset := range map[Fields]bool{
+		username: change.Username == nil, displayName: change.DisplayName == nil, bio: change.Bio == nil, payload: change.Payload == nil,
+	} {
+		if unset && !change.Remove {
+			kept |= field
+		}
+	}
+	return kept
+}
+
+// Newest returns the version that supersedes the others, or an empty one if all are nil.
+func Newest(versions ...*posting.Record) *posting.Record {
+	newest := &posting.Record{}
+	for _, version := range versions {
+		if version != nil && version.Supersedes(newest) {
+			newest = version
+		}
+	}
+	return newest
+}
+
+// Update is a signed profile, and what its writer knows of it.
+type Update struct {
+	Profile *posting.Record
+	// Former are the versions that may be on some shard.
+	Former []*posting.Record
+	// Keeps makes it an edit. It needs the author's secret here.
+	Keeps Fields
+	// Builds says that it has fields of the version before, and cannot be signed anew.
+	Builds bool
+	// Current is the network's version, if Sure says that this has just been read.
+	Current *posting.Record
+	Sure    bool
+	// Alongside, if set, is written with it.
+	Alongside func(store.Writer) error
+}
+
+// Profile publishes a profile, also to the shards of the former ones' names. The caller's wait counts from started.
+func (p *Publisher) Profile(ctx context.Context, u Update, origin Origin, started time.Time) (api.ProfileReceipt, error) {
+	t := task{Record: u.Profile.Raw, Keeps: u.Keeps, Builds: u.Builds}
+	for i, old := range u.Former {
+		if !old.SameNames(u.Profile) && !slices.ContainsFunc(u.Former[:i], old.SameNames) {
+			t.Former = append(t.Former, old.Raw)
+		}
+	}
+	if u.Sure {
+		origin.current = Newest(u.Current)
+	}
+	j, err := p.submit(t, u.Profile, origin, u.Alongside)
+	if err != nil {
+		return api.ProfileReceipt{}, err
+	}
+	state, err := j.await(ctx, patience-time.Since(started))
+	if err != nil {
+		return api.ProfileReceipt{}, err
+	}
+	return api.ProfileReceipt{Key: u.Profile.Author.String(), Version: u.Profile.Version, State: state}, nil
+}
+
+// pendingProfile is a version in the outbox.
+type pendingProfile struct {
+	task
+	profile *posting.Record
+}
+
+// pendingProfiles returns an author's, oldest first.
+func (p *Publisher) pendingProfiles(author posting.Key) (pending []pendingProfile, err error) {
+	err = p.ownTasks((*posting.ID)(&author), func(_ []byte, t task, record *posting.Record) bool {
+		pending = append(pending, pendingProfile{t, record})
+		return true
+	})
+	slices.SortFunc(pending, func(a, b pendingProfile) int { return cmp.Compare(a.profile.Version, b.profile.Version) })
+	return pending, err
+}
+
+// PendingProfiles returns the versions of an author's profile that are in the outbox. The unsent ones may yet be cancelled.
+func (p *Publisher) PendingProfiles(author posting.Key) (sent, unsent []*posting.Record, err error) {
+	pending, err := p.pendingProfiles(author)
+	for _, one := range pending {
+		if one.Sent {
+			sent = append(sent, one.profile)
+		} else {
+			unsent = append(unsent, one.profile)
+		}
+	}
+	return sent, unsent, err
+}
+
+// isBuiltOn reports whether a version's fields may have gone into a later one for good.
+func (p *Publisher) isBuiltOn(profile *posting.Record) bool {
+	pending, err := p.pendingProfiles(profile.Author) // first, since a profile is seen before it leaves the outbox
+	builds := func(later pendingProfile) bool {
+		return later.profile.Version > profile.Version && (later.Builds || later.Sent && later.Keeps != 0)
+	}
+	return err != nil || slices.ContainsFunc(pending, builds) || Newest(p.Seen(profile.Author)).Version > profile.Version
+}
+
+// readyProfile returns the record to send for a profile that has not been sent, or nil if nothing is left to do.
+func (j *job) readyProfile(profile *posting.Record) (*posting.Record, error) {
+	current := j.justRead
+	j.justRead = nil
+	if later := j.laterJob(); later != nil {
+		// That one has all of this one's changes that still count, so only it goes out.
+		if await(j.ctx, later.done) && later.saved && !later.cutOff {
+			return nil, nil
+		}
+		return nil, errAgain
+	}
+	if j.Keeps == 0 {
+		return profile, nil
+	}
+	base, err := j.baseOf(profile, current)
+	if err != nil {
+		return nil, err
+	}
+	if base.Supersedes(profile) {
+		j.moveOn(base)
+		return base, nil
+	}
+	rebased, err := j.applied(profile, j.Keeps, base)
+	switch {
+	case err != nil:
+		return nil, err
+	case rebased == base: // the profile has been removed, and stays so
+		j.refuse(ErrNoUsername)
+		j.cutOff = true
+		return nil, nil
+	case rebased.Sum == profile.Sum:
+		return profile, nil
+	}
+	j.Record = rebased.Raw
+	return rebased, j.save()
+}
+
+// laterJob returns that of the author's latest profile, unless it is this one.
+func (j *job) laterJob() *job {
+	latest := j
+	for _, other := range j.jobsOf(j.record.Author) {
+		if other.record.Kind == posting.Profile && other.record.Version > latest.record.Version {
+			latest = other
+		}
+	}
+	if latest == j {
+		return nil
+	}
+	return latest
+}
+
+// baseOf returns the newest version that may show, with the unsent edits before this one applied. current is the network's, if known.
+func (j *job) baseOf(edit, current *posting.Record) (base *posting.Record, err error) {
+	if current == nil {
+		var sure bool
+		// Without a quorum, only a device that is its identity's only one knows that nothing newer was saved.
+		if current, sure = j.FindProfile(j.ctx, edit.Author); !sure && (current == nil || j.Shared(edit.Author)) {
+			return nil, errAgain
+		}
+	}
+	pending, err := j.pendingProfiles(edit.Author) // first, since a profile is seen before it leaves the outbox
+	base, j.takenIn = Newest(current, j.Seen(edit.Author)), nil
+	for _, one := range pending {
+		if one.Sent {
+			base = Newest(base, one.profile)
+		}
+	}
+	for _, one := range pending {
+		if version := one.profile.Version; err == nil && version > base.Version && version < edit.Version {
+			base, err = j.applied(one.profile, one.Keeps, base)
+			j.takenIn = append(j.takenIn, version)
+		}
+	}
+	return base, err
+}
+
+// applied signs an edit anew, with the fields that it keeps taken from base. It returns base if that would leave no username.
+func (j *job) applied(edit *posting.Record, keeps Fields, base *posting.Record) (*posting.Record, error) {
+	signer, ok := j.secretOf(edit.Author)
+	switch {
+	case keeps == 0:
+		return edit, nil
+	case keeps&username != 0 && base.Username == "":
+		return base, nil
+	case !ok:
+		return nil, errAgain
+	}
+	from := func(field Fields) *posting.Record {
+		if keeps&field != 0 {
+			return base
+		}
+		return edit
+	}
+	return signer.WithPayload(from(payload).Payload).Profile(edit.Version, from(username).Username, from(displayName).DisplayName, from(bio).Text)
+}
+
+// takeSendingTurn keeps the cancel of one version apart from the sending of an edit that has taken it in.
+func (p *Publisher) takeSendingTurn(ctx context.Context, author posting.Key) (done func(), err error) {
+	return p.TakeTurn(ctx, "sending "+author.String())
+}
+
+// saveSent is save for a record that is about to go out. It fails if an edit has taken in one that has been cancelled since.
+func (j *job) saveSent() error {
+	if len(j.takenIn) == 0 {
+		return j.save()
+	}
+	done, err := j.takeSendingTurn(j.ctx, j.record.Author)
+	if err != nil {
+		return err
+	}
+	defer done()
+	pending, err := j.pendingProfiles(j.record.Author)
+	for _, version := range j.takenIn {
+		if !slices.ContainsFunc(pending, func(one pendingProfile) bool { return one.profile.Version == version }) {
+			return cmp.Or(err, errAgain)
+		}
+	}
+	if err = j.save(); err == nil {
+		j.takenIn = nil
+	}
+	return err
+}
