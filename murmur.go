@@ -29,9 +29,11 @@ import (
 	"path/filepath"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/copymark"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/quietio"
+	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -95,6 +97,9 @@ func Start(ctx context.Context, cfg Config) (*Peer, error) {
 	}
 	if inner.Store, err = store.Open(filepath.Join(cfg.Dir, "store.db"), options); err != nil {
 		return nil, err
+	}
+	if err := copymark.Renew(cfg.Dir, inner.Store, replica.MarkCopied); err != nil && cfg.Log != nil {
+		cfg.Log.Warn("cannot mark the folder, so a restored copy of it may go unnoticed", "err", err) // a full disk must not stop the start
 	}
 	conn, err := net.ListenUDP("udp", listen)
 	if err != nil {

@@ -225,19 +225,19 @@ func (s *State) absentees(roll Roll, arc ring.Arc) (lost []Absentee) {
 	return lost
 }
 
-// distrusted counts the restarted peers that may have lost writes: one, or all if one is known to have.
+// distrusted counts the restarted peers that may have lost writes: one or all the copies, or all if one is known to have.
 func distrusted(present []Present) (restarted int) {
-	old := false
+	old, copies := false, 0
 	for i := range present {
 		if p := &present[i]; p.Restarted {
-			restarted++
+			restarted, copies = restarted+1, copies+btoi(p.copied())
 			old = old || slices.ContainsFunc(present, func(fellow Present) bool { return slices.ContainsFunc(fellow.Memory.Fellows, p.wentBack) })
 		}
 	}
 	if old {
 		return restarted
 	}
-	return min(restarted, 1)
+	return max(min(restarted, 1), copies)
 }
 
 // discount takes from a fellow's report a doubt that our own roll call has since ended.

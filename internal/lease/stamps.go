@@ -4,10 +4,15 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
+// MaxRuns bounds a Lineage.
+const MaxRuns = 9
+
 // Stamp is a point in the life of a peer's disk. A run lasts from a start of the peer to its stop, and has a random number.
+// The count goes on from one run to the next.
 type Stamp struct {
 	_          struct{} `cbor:",toarray"`
 	Run, Count uint32
@@ -19,7 +24,21 @@ type Lineage []Stamp
 // Holds reports whether the disk has kept a stamp. The present run cannot have lost any.
 func (l Lineage) Holds(stamp Stamp) bool {
 	i := l.place(stamp.Run)
-	return i == 0 || i > 0 && l[i].Count >= stamp.Count
+	return i == 0 || i > 0 && l[i].Count >= stamp.Count || i < 0 && l.outlived(stamp)
+}
+
+// outlived reports whether a stamp is from before the earliest run that a full lineage has room for. A lost
+// one would be later than the copy's last. That takes rising counts, and old stores have runs that each began at 1.
+func (l Lineage) outlived(stamp Stamp) bool {
+	if len(l) < MaxRuns {
+		return false
+	}
+	for i := 2; i < len(l); i++ {
+		if l[i].Count >= l[i-1].Count {
+			return false
+		}
+	}
+	return stamp.Count < l[len(l)-1].Count
 }
 
 func (l Lineage) place(run uint32) int {
@@ -43,6 +62,8 @@ func Tag(peer transport.ID) uint32 { return binary.BigEndian.Uint32(peer[:]) }
 type Memory struct {
 	Own     Lineage `cbor:"1,keyasint,omitzero"`
 	Fellows []Heard `cbor:"2,keyasint,omitzero"`
+	// CopiedIn is the run at whose start the peer found its own disk to be a copy, or 0.
+	CopiedIn uint32 `cbor:"3,keyasint,omitzero"`
 }
 
 // wentBack reports whether r's disk has lost something that h remembers, and r has not caught up since.
@@ -50,18 +71,36 @@ func (r *Report) wentBack(h Heard) bool {
 	if h.Peer != Tag(r.From) {
 		return false
 	}
-	proven, fell := r.Memory.Own.place(r.ProvenIn), r.Memory.Own.place(h.Fell)
-	return !r.Memory.Own.Holds(h.Last) || h.Fell != 0 && (proven < 0 || fell >= 0 && proven > fell)
+	return !r.Memory.Own.Holds(h.Last) || r.behindSince(h.Fell)
 }
 
-// onlyRestarted reports whether no member of a set knows of an old disk among those that have yet to catch up.
+// behindSince reports whether r has yet to catch up after the start of a run. 0 is none.
+func (r *Report) behindSince(run uint32) bool {
+	proven, since := r.Memory.Own.place(r.ProvenIn), r.Memory.Own.place(run)
+	return run != 0 && (proven < 0 || since >= 0 && proven > since)
+}
+
+// copied reports whether r's disk is a copy by its own word, which may or may not be an old one.
+func (r *Report) copied() bool { return !r.Proven && r.behindSince(r.Memory.CopiedIn) }
+
+// MayBeOld reports whether the peer or a fellow has reason to think that its disk went back, since it last caught up here.
+func (s *State) MayBeOld(self Self, reports []Report) bool {
+	own := Report{From: self.ID, History: s.History, Memory: self.Memory}
+	objects := func(fellow Report) bool { return slices.ContainsFunc(fellow.Memory.Fellows, own.wentBack) }
+	return own.copied() || !s.Proven && slices.ContainsFunc(reports, objects)
+}
+
+// onlyRestarted reports whether no member of a set knows of an old disk among those that have yet to catch up,
+// and too few are copies or silent to have saved a write by themselves.
 func onlyRestarted(s Set, group []Report) bool {
 	members := slices.DeleteFunc(slices.Clone(group), func(r Report) bool { return r.Liar || !s.Has(r.From) })
+	copies := 0
 	for _, r := range members {
+		copies += btoi(r.copied())
 		objects := func(fellow Report) bool { return slices.ContainsFunc(fellow.Memory.Fellows, r.wentBack) }
 		if r.NoMemory || !r.Proven && slices.ContainsFunc(members, objects) {
 			return false
 		}
 	}
-	return true
+	return copies == 0 || copies+len(s)-len(members) < ring.Quorum
 }

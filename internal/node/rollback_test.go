@@ -1,13 +1,19 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
+	"github.com/murmur-search/murmur/internal/replica"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 func TestThreeOldDisksAreFlaggedAndThreeRestartsAreNot(t *testing.T) {
@@ -92,5 +98,136 @@ func TestALaterCutOfPowerFlagsOnlyWhatThreeOldDisksLeftInDoubt(t *testing.T) {
 		if after := flaggedAfterStarting(w.peers); len(before) == 0 || !slices.Equal(before, after) {
 			t.Fatalf("flagged before the cut %v, and after it %v", before, after)
 		}
+	})
+}
+
+// The peer's old table lacks a range, so it has caught up elsewhere by the time that it draws that one. If it then
+// passed for steady, it would make a majority with two that never had what it and two lost replicas saved.
+func TestAnOldDiskIsNoSteadyWitnessInARangeThatItHasForgotten(t *testing.T) {
+	overDays(t, 24, 1, func(t *testing.T, c *calendar) {
+		ranked := c.rankedAt("beacon")
+		leaving, restored, asker := ranked[4:7], ranked[7], ranked[15]
+		time.Sleep(3 * time.Minute) // it forgets the ranges that it held while the network grew
+		backup := restored.disk.Snapshot()
+		for _, p := range leaving {
+			c.kill(p)
+			time.Sleep(20 * time.Second)
+		}
+		c.runFor(2 * time.Hour) // in which the evictions are forgotten
+		time.Sleep(3 * time.Minute)
+		for _, p := range []*peer{restored, ranked[0], ranked[1]} {
+			c.kill(p)
+		}
+		restored.disk = backup
+		c.start(restored)
+
+		self, _ := restored.Client().Overlay.Self()
+		home, drawn := shard.Word("beacon").Shard.Position(), false
+		for range 200 {
+			time.Sleep(100 * time.Millisecond)
+			polled := must(wire.PollMethod.Call(c.ctx, asker.Client().Endpoint, self.Peer, wire.Poll{Arc: ring.Arc{From: home - 1, To: home}}))
+			for _, s := range polled.Stretches {
+				if drawn = true; s.History.Proven && !s.History.Rooted {
+					t.Fatal("it counts as steady before it has caught up")
+				}
+			}
+		}
+		if !drawn {
+			t.Fatal("it never drew the range")
+		}
+	})
+}
+
+// No fellow has heard of anything later than these copies.
+func TestCopiesOfEveryDiskAreFlaggedAndTwoMovedFoldersAreNot(t *testing.T) {
+	for name, c := range map[string]struct{ copies, restarts int }{"two": {2, 1}, "all": {7, 1}, "all, and restarts": {7, 3}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 7, 1000, func(t *testing.T, w *world) {
+				first := w.save(w.peers[0], api.Draft{Text: "beacon first"})
+				time.Sleep(due)
+				var copies []*simdisk.Disk
+				for _, p := range w.peers[:c.copies] {
+					copies = append(copies, p.disk.Snapshot())
+				}
+				if c.copies == len(w.peers) {
+					w.save(w.peers[0], api.Draft{Text: "beacon second"})
+				}
+				for i, copied := range copies {
+					w.kill(w.peers[i])
+					w.peers[i].disk = copied
+					st := copied.Open()
+					must(0, errors.Join(st.Update(replica.MarkCopied), st.Close()))
+				}
+				for range c.restarts {
+					for _, p := range w.peers {
+						w.kill(p)
+					}
+					for _, p := range w.peers {
+						w.start(p)
+					}
+					for range 60 {
+						time.Sleep(time.Second)
+						if c.copies == len(w.peers) && !must(w.anyUp().Search(w.ctx, api.Request{Query: "beacon"})).Partial {
+							t.Fatal("a whole answer lacks the second post")
+						}
+					}
+				}
+				if c.copies < len(w.peers) {
+					w.expect("beacon", first)
+				}
+				w.save(w.anyUp(), api.Draft{Text: "beacon again"})
+			})
+		})
+	}
+}
+
+func TestManyShortRunsAreNotTakenForOldDisks(t *testing.T) {
+	for name, restarting := range map[string]int{"of one peer": 1, "of two": 2, "of all": 5} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 5, 1000, func(_ *testing.T, w *world) {
+				saved := w.save(w.peers[0], api.Draft{Text: "beacon"})
+				runFor := func(d time.Duration, peers []*peer) {
+					for _, p := range w.peers {
+						w.kill(p)
+					}
+					for _, p := range peers {
+						w.start(p)
+					}
+					time.Sleep(d)
+				}
+				time.Sleep(2 * time.Minute)
+				for range 20 {
+					runFor(8*time.Second, w.peers[:restarting])
+				}
+				runFor(time.Minute, w.peers)
+				w.expect("beacon", saved)
+			})
+		})
+	}
+}
+
+// A snapshot of a volume keeps the folder's mark, so nothing tells it from a restart.
+func TestKnownBugSnapshotsOfEveryDiskLosePostsUnflagged(t *testing.T) {
+	inWorld(t, 5, 1000, func(t *testing.T, w *world) {
+		time.Sleep(time.Minute)
+		var snapshots []*simdisk.Disk
+		for _, p := range w.peers {
+			snapshots = append(snapshots, p.disk.Snapshot())
+		}
+		w.save(w.peers[0], api.Draft{Text: "beacon"})
+		for i, p := range w.peers {
+			w.kill(p)
+			p.disk = snapshots[i]
+		}
+		for _, p := range w.peers {
+			w.start(p)
+		}
+		time.Sleep(time.Minute)
+		knownbug.Always(t, func() error {
+			if answer := must(w.peers[0].Search(w.ctx, api.Request{Query: "beacon"})); !answer.Partial && len(answer.Results) == 0 {
+				return errors.New("a whole answer lacks a saved post")
+			}
+			return nil
+		})
 	})
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -30,10 +31,10 @@ type leasing struct {
 	*Replica
 	// founded is set until the first window of a founded store is drawn.
 	founded bool
-	// steady says that the disk cannot be an old one, for stretches with no history.
-	steady  bool
-	renewer lease.Self
-	reports [2][]lease.Report
+	// steady says that the disk cannot be an old one, for stretches with no history. It is never set once suspect is.
+	steady, suspect bool
+	renewer         lease.Self
+	reports         [2][]lease.Report
 	// sureAt is when the peer had last been Whole, as of the last step.
 	sureAt int64
 	// passed is how far the stretches' waits have been brought.
@@ -128,7 +129,7 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	l.callRolls(next, stands, now)
 	changed := !next.sameOnDisk(old)
 	if changed {
-		if err := next.save(l.Store, l.changes.run); err != nil {
+		if err := errors.Join(l.stamps.begin(l.Store), next.save(l.Store, l.changes.run)); err != nil {
 			l.Log.Warn("cannot save the replica sets, so leases will lapse", "error", err)
 			l.near = nil
 			l.resignIfBehind(old, now)

@@ -79,6 +79,8 @@ func (l *leasing) cutToReports(s stretch) []stretch {
 
 func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (adopt []*offer) {
 	heard := l.reportsOn(s, now)
+	// An old disk can catch up where it has a history, and still lack what it saved in a range that it has forgotten.
+	l.suspect = l.suspect || !l.steady && s.MayBeOld(l.renewer, heard.all)
 	stuck := min(s.stuckFor(), s.dissent.quietFor())
 	if stuck >= lease.Term && l.passesBannedQuorum(s) {
 		stuck = max(stuck, lease.Patience) // the banned were within their juries' reach, so this is no cut to wait out
@@ -95,7 +97,7 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 		if !s.lately(now) {
 			s.resumed, s.roll = wall, roll{}
 		}
-		s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven
+		s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven && !l.suspect
 		return l.settleOffers(s)
 	}
 	// A restarted peer may need every fellow, and one of those can keep it copying for ever.

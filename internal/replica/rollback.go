@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,6 +26,8 @@ const (
 	stampGap, idleStampGap = time.Second, time.Minute
 
 	stampsKey = "replica/stamps"
+	// copiedKey is there from a start on a copied disk until the peer has caught up. It has that run's number, or 0 before its first stamp.
+	copiedKey = "replica/copied"
 )
 
 // stamps are those of the peer's own disk, and the last that it has heard from each fellow.
@@ -36,7 +40,17 @@ type stamps struct {
 	synced   lease.Stamp
 	issued   uint32
 	issuedAt time.Time
+	// firstAt is when this run's first stamp was synced.
+	firstAt  time.Time
+	copiedIn uint32
 	fellows  map[transport.ID]lease.Heard
+}
+
+// MarkCopied records that a store is a copy, and so may lack what its peer has acknowledged.
+func MarkCopied(w store.Writer) error { return putCopied(w, 0) }
+
+func putCopied(w store.Writer, run uint32) error {
+	return w.Put(store.Meta, []byte(copiedKey), binary.BigEndian.AppendUint32(nil, run))
 }
 
 type savedStamps struct {
@@ -47,13 +61,21 @@ type savedStamps struct {
 
 func loadStamps(st store.Store, run uint32) (*stamps, error) {
 	saved := savedStamps{Fellows: map[transport.ID]lease.Heard{}}
+	s := &stamps{synced: lease.Stamp{Run: run}}
 	err := st.View(func(tx store.Reader) error {
+		if copied := tx.Get(store.Meta, []byte(copiedKey)); len(copied) == 4 {
+			s.copiedIn = cmp.Or(binary.BigEndian.Uint32(copied), run)
+		}
 		if encoded := tx.Get(store.Meta, []byte(stampsKey)); encoded != nil && (cbor.Unmarshal(encoded, &saved) != nil || saved.Fellows == nil) {
 			return fmt.Errorf("%w: the stamps do not decode", store.ErrDamaged)
 		}
 		return nil
 	})
-	return &stamps{earlier: saved.Own[:min(len(saved.Own), wire.MaxRuns-1)], synced: lease.Stamp{Run: run}, fellows: saved.Fellows}, err
+	s.earlier, s.fellows = saved.Own[:min(len(saved.Own), wire.MaxRuns-1)], saved.Fellows
+	for _, stamp := range s.earlier {
+		s.issued = max(s.issued, stamp.Count)
+	}
+	return s, err
 }
 
 // add puts a new stamp into an update, unless the last is younger than gap. confirm must follow its sync.
@@ -66,7 +88,11 @@ func (s *stamps) add(w store.Writer, gap time.Duration) (count uint32, err error
 	s.issued, s.issuedAt = s.issued+1, time.Now()
 	stamp := lease.Stamp{Run: s.synced.Run, Count: s.issued}
 	encoded, err := cbor.Marshal(savedStamps{Own: append(lease.Lineage{stamp}, s.earlier...), Fellows: s.fellows})
+	copiedNow := s.copiedIn == stamp.Run
 	s.mu.Unlock()
+	if err == nil && copiedNow {
+		err = putCopied(w, stamp.Run)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -76,7 +102,30 @@ func (s *stamps) add(w store.Writer, gap time.Duration) (count uint32, err error
 func (s *stamps) confirm(count uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.synced.Count == 0 {
+		s.firstAt = time.Now()
+	}
 	s.synced.Count = max(s.synced.Count, count)
+}
+
+// begin gives the run its first stamp. One that changes nothing needs none, and would only push others out of the lineage.
+func (s *stamps) begin(st store.Store) error {
+	if s.own(false)[0].Count > 0 {
+		return nil
+	}
+	return s.stampAlone(st, 0)
+}
+
+// caughtUp forgets that the disk was a copy.
+func (s *stamps) caughtUp(st store.Store) error {
+	s.mu.Lock()
+	copied := s.copiedIn != 0
+	s.copiedIn = 0
+	s.mu.Unlock()
+	if !copied {
+		return nil
+	}
+	return st.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(copiedKey)) })
 }
 
 // stampAlone syncs a stamp in an update of its own, unless the last is younger than gap.
@@ -92,11 +141,11 @@ func (s *stamps) stampAlone(st store.Store, gap time.Duration) error {
 	return err
 }
 
-// own returns what a poll says of the disk. Only a peer that has yet to catch up needs its past believed.
+// own returns what a poll says of the disk. A peer needs its past believed until it has caught up, and its fellows have heard of this run.
 func (s *stamps) own(proven bool) lease.Lineage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if proven {
+	if proven && s.synced.Count > 0 && time.Since(s.firstAt) > idleStampGap {
 		return lease.Lineage{s.synced}
 	}
 	return append(lease.Lineage{s.synced}, s.earlier...)
@@ -122,7 +171,7 @@ func (s *stamps) recall() lease.Memory {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	fellows := slices.Collect(maps.Values(s.fellows))
-	return lease.Memory{Own: own, Fellows: fellows[:min(len(fellows), wire.MaxFellows)]}
+	return lease.Memory{Own: own, Fellows: fellows[:min(len(fellows), wire.MaxFellows)], CopiedIn: s.copiedIn}
 }
 
 func (s *stamps) keepOnly(listed func(transport.ID) bool) {
@@ -149,11 +198,12 @@ func (r *Replica) needsMemories() bool {
 
 // stampRegularly keeps an old copy from passing for the disk of a peer that has had nothing to store.
 func (r *Replica) stampRegularly() {
-	for {
+	for quorum.Sleep(r.ctx, idleStampGap) {
+		t := r.table.Load()
+		r.stamps.keepOnly(t.lists)
 		_ = r.stamps.stampAlone(r.Store, idleStampGap/2) // a disk that takes no stamp takes no writes either
-		if !quorum.Sleep(r.ctx, idleStampGap) {
-			return
+		if t.proven() {
+			_ = r.stamps.caughtUp(r.Store) // a mark that stays is older than every stretch's proof
 		}
-		r.stamps.keepOnly(r.table.Load().lists)
 	}
 }

@@ -10,7 +10,7 @@ import (
 const (
 	MaxChanges    = 1024
 	MaxStretches  = 96
-	MaxRuns       = 9
+	MaxRuns       = lease.MaxRuns
 	MaxFellows    = 256
 	MaxAbsentees  = 256
 	MaxFetchKeys  = 128
