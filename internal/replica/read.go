@@ -54,6 +54,7 @@ func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire
 	if !role.Current {
 		page.AgeMS, page.Partial = 0, true
 	}
+	read.CheckTime(&page, r.Clock.Now())
 	return reply(role, request.Named, true, page), err
 }
 
