@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -30,14 +31,16 @@ type leasing struct {
 	*Replica
 	// founded is set until the first window of a founded store is drawn.
 	founded bool
-	// steady says that the disk cannot be an old one, for stretches with no history.
-	steady  bool
-	renewer lease.Self
-	reports [2][]lease.Report
+	// steady says that the disk cannot be an old one, for stretches with no history. It is never set once suspect is.
+	steady, suspect bool
+	renewer         lease.Self
+	reports         [2][]lease.Report
 	// sureAt is when the peer had last been Whole, as of the last step.
 	sureAt int64
 	// passed is how far the stretches' waits have been brought.
 	passed passage
+	// met is how many of the near members it has once given up on.
+	met int
 	// calling says that some roll call has peers to ask.
 	calling bool
 
@@ -126,7 +129,7 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 	l.callRolls(next, stands, now)
 	changed := !next.sameOnDisk(old)
 	if changed {
-		if err := next.save(l.Store, l.changes.run); err != nil {
+		if err := errors.Join(l.stamps.begin(l.Store), next.save(l.Store, l.changes.run)); err != nil {
 			l.Log.Warn("cannot save the replica sets, so leases will lapse", "error", err)
 			l.near = nil
 			l.resignIfBehind(old, now)
@@ -134,6 +137,7 @@ func (l *leasing) step(self overlay.Member) time.Duration {
 		}
 		l.founded = false
 	}
+	l.noteReturn(stands, stands.Breaks != old.breaks, renamed)
 	next.breaks, l.sureAt, l.passed = stands.Breaks, stands.WholeAt, passed
 	l.table.Store(next)
 	l.adopt(adopt)
