@@ -14,14 +14,16 @@ import (
 )
 
 const (
-	// NATMemory outlasts the holes that an earlier process has left in a NAT.
-	NATMemory = 2 * time.Minute
+	// NATMemory outlasts the holes that an earlier process has left in a NAT, which RFC 4787 recommends be kept for five minutes.
+	NATMemory = 5 * time.Minute
 
 	// The pause between rounds doubles from firstPause, up to a limit that depends on how settled the verdict is.
 	firstPause = time.Second
 	openPause  = 16 * time.Second // often enough to catch any visitor of a seed
 	watchPause = time.Minute
 	restPause  = 10 * time.Minute
+	// resumePause is the most over which the first tests of unreachable peers are spread after a restart.
+	resumePause = 4 * time.Minute
 
 	// vagueRounds is how many rounds may prove nothing before the best is assumed.
 	vagueRounds = 3
@@ -119,7 +121,7 @@ func Resume(v Verdict, addr netip.AddrPort, members int, now time.Duration, luck
 	j := Judge{verdict: min(v, Reachable), addr: addr, blocked: v == Unreachable, holesUntil: now + NATMemory}
 	switch j.verdict {
 	case Unreachable:
-		j.pause = min(time.Duration(members)*firstPause, 2*NATMemory)
+		j.pause = min(time.Duration(members)*firstPause, resumePause)
 	case Assumed:
 		j.pause = firstPause
 	case Reachable:

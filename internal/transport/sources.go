@@ -53,8 +53,8 @@ func (l *workLimiter) allow(from netip.AddrPort, now time.Duration) bool {
 }
 
 const (
-	// destinationSpan is the two minutes for which RFC 4787 has a NAT keep a mapping.
-	destinationSpan = 2 * time.Minute
+	// destinationSpan is the five minutes for which RFC 4787 recommends that a NAT keep a mapping.
+	destinationSpan = 5 * time.Minute
 	maxDestinations = 16384 // in each generation
 )
 
@@ -96,7 +96,7 @@ func (d *destinations) mayContain(addr netip.AddrPort, now time.Duration) bool {
 	return current || previous || max(len(d.current), len(d.previous)) == maxDestinations
 }
 
-// SentTo reports whether we sent anything to addr in the last two to four minutes. When it
+// SentTo reports whether we sent anything to addr in the last five to ten minutes. When it
 // cannot tell it says true, so a request from an address for which it says false shows that
 // strangers can reach us. A handler may ask before it replies.
 func (e *Endpoint) SentTo(addr netip.AddrPort) bool {

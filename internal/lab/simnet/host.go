@@ -1,6 +1,7 @@
 package simnet
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"net/netip"
@@ -157,12 +158,14 @@ func (h *Host) depart(size int, to netip.AddrPort, open bool) (delays [2]time.Du
 
 func (h *Host) chance(p float64) bool { return p > 0 && h.rng.Float64() < p }
 
+func (h *Host) natMemory() time.Duration { return cmp.Or(h.link.NATMemory, NATMemory) }
+
 func (h *Host) openNAT(now time.Duration, to netip.AddrPort) {
 	if h.sentTo == nil {
 		h.sentTo = map[netip.AddrPort]time.Duration{}
 	}
 	if now >= h.pruneAt {
-		maps.DeleteFunc(h.sentTo, func(_ netip.AddrPort, at time.Duration) bool { return now-at > NATMemory })
+		maps.DeleteFunc(h.sentTo, func(_ netip.AddrPort, at time.Duration) bool { return now-at > h.natMemory() })
 		h.pruneAt = now + NATMemory
 	}
 	h.sentTo[to] = now
@@ -191,7 +194,7 @@ func (h *Host) receive(payload []byte, from netip.AddrPort, delay time.Duration)
 // returns when the reader may have it.
 func (h *Host) admit(p *packet) (time.Duration, bool) {
 	if h.link.NAT {
-		if at, ok := h.sentTo[p.from]; !ok || p.at-at > NATMemory {
+		if at, ok := h.sentTo[p.from]; !ok || p.at-at > h.natMemory() {
 			h.drops.NAT++
 			return 0, false
 		}

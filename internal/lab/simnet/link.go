@@ -34,6 +34,8 @@ type Link struct {
 	Queue time.Duration
 	// NAT lets in only packets from addresses sent to within NATMemory.
 	NAT bool
+	// NATMemory, if set, replaces the usual one.
+	NATMemory time.Duration
 }
 
 // LogNormalDelay draws an access delay with the given median.
