@@ -8,17 +8,19 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/reach"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
 	// A peer that has dropped out more than freeDrops times in dropMemory waits dropPenalty for
-	// each further time before it is a member again.
+	// each further time before it is a member again. Answers may be partial meanwhile, so the wait ends well
+	// within the minute that those may last.
 	freeDrops   = 2
 	dropMemory  = time.Hour
 	dropPenalty = 10 * time.Second
-	maxDrops    = 14
+	maxDrops    = 6
 	// troubleMemory is how long after a pause or lapse an eviction is taken to be deserved.
 	troubleMemory = 30 * time.Second
 	// refuteEvery keeps a hostile accuser from making us introduce ourselves without end.
@@ -59,9 +61,18 @@ func (o *Overlay) renewRecord() {
 		return
 	}
 	if o.own.member && o.own.stale && now-o.own.signedAt >= refuteEvery ||
-		o.own.wanted && now >= o.own.notBefore() && !o.outranked(&entry{Record: Record{Peer: o.self.Peer}, pos: o.self.Pos}) {
+		o.own.wanted && (now >= o.own.notBefore() || o.shortHanded()) && !o.outranked(&entry{Record: Record{Peer: o.self.Peer}, pos: o.self.Pos}) {
 		o.incarnate()
 	}
+}
+
+// shortHanded reports whether over a quarter of the baseline is out. Answers are then partial until they are back.
+func (o *Overlay) shortHanded() bool {
+	all, out := 1, 1
+	for m := range o.baseline().Voters() {
+		all, out = all+1, out+btoi(!o.lists(m.Peer))
+	}
+	return out >= ring.Quorum && 4*out > all
 }
 
 func (m *membership) notBefore() time.Duration {
