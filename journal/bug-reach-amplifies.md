@@ -23,7 +23,7 @@ Call ids count up, so whoever had seen one could have answered blind from anywhe
 Refusing third addresses altogether would end `--advertise`, which is one. So a stranger can still have a few datagrams sent to an address of its choice,
 but no more than by forging that address as its source.
 
-**Cost.** A seed pings each joiner once. A request for knocks is padded to 256 bytes. A pushed record gets three pings, where it had nine; a pull brings it again if all are lost.
-An older peer does not pad, so its request earns two knocks in place of up to six.
+**Cost.** A seed pings each joiner. A request for a test is padded to 256 bytes. A helper knocks two or three times, where it did up to six.
+A pushed record gets three pings, where it had nine; a pull brings it again if all are lost. Padding the helpers' requests too made a burst of 200 joiners take 9 s in place of 6, so that was taken out.
 
 **Test.** `TestABystanderGetsAtMostThreeTimesAStrangersBytes` in `internal/overlay`.

@@ -33,12 +33,13 @@ const (
 // contact is a member that has answered us, through which we reach its neighbourhood.
 type contact struct {
 	Member
-	rtt       time.Duration
-	checkedAt time.Duration
-	triedAt   time.Duration // when the gap after it last could not be filled
-	busyUntil time.Duration // it refused a lookup, and is asked last until then
-	amongst   float32       // the size of the network when it was chosen
-	state     health
+	rtt        time.Duration
+	checkedAt  time.Duration
+	triedAt    time.Duration // when the gap after it last could not be filled
+	triedWidth uint64        // of that gap
+	busyUntil  time.Duration // it refused a lookup, and is asked last until then
+	amongst    float32       // the size of the network when it was chosen
+	state      health
 }
 
 // counts reports whether the contact does its job in a network of the given size.
@@ -82,6 +83,13 @@ func (cs *contacts) find(m Member) *contact {
 		return cs.list[i]
 	}
 	return nil
+}
+
+func (cs *contacts) working() (n int) {
+	for _, c := range cs.list {
+		n += btoi(c.state != failed)
+	}
+	return n
 }
 
 // near returns up to n contacts on each side of pos.

@@ -91,15 +91,21 @@ func (o *Overlay) watch(request context.Context, p transport.Peer) {
 	if !o.own.member || o.table.rank(o.self.Pos, o.cfg.Rules.Position(p)) >= watchRanks {
 		return
 	}
-	enlist := func() { o.gossip.watchers[p] = o.clock.Elapsed() + watchTime }
 	if _, known := o.gossip.watchers[p]; known {
-		enlist()
+		o.gossip.watchers[p] = o.clock.Elapsed() + watchTime
 	} else if len(o.gossip.watchers) < maxWatchers {
-		o.ifReceives(request, p, func() {
-			if len(o.gossip.watchers) < maxWatchers {
-				enlist()
-			}
-		})
+		within := transport.Earn(request, pingBytes)
+		o.tasks.spawn(func() { o.enlist(p, within) })
+	}
+}
+
+// enlist makes a watcher of a peer that receives at its address.
+func (o *Overlay) enlist(p transport.Peer, within *transport.Allowance) {
+	receives := o.receives(p, within)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if receives && len(o.gossip.watchers) < maxWatchers {
+		o.gossip.watchers[p] = o.clock.Elapsed() + watchTime
 	}
 }
 

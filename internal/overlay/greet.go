@@ -7,6 +7,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 func (o *Overlay) seedAddresses(ctx context.Context) []netip.AddrPort {
@@ -72,7 +73,7 @@ func (o *Overlay) greet(ctx context.Context, seed transport.Peer) (instead trans
 	o.others.seeds = appendLast(o.others.seeds, seed, maxSeeds)
 	o.observe(seed, rep.Observed)
 	o.mu.Unlock()
-	o.heard(seed, rep.Status, o.clock.Elapsed()-began)
+	o.heardAs(seed, rep.Status, o.clock.Elapsed()-began, true)
 	return transport.Peer{}, true
 }
 
@@ -87,11 +88,31 @@ func (o *Overlay) serveGreet(ctx context.Context, from transport.Peer, req Greet
 	if member := o.memberIn(o.realm()); member.Addr.IsValid() && network.RealmOf(member.Addr) != network.RealmOf(dialed) {
 		return Greeted{Instead: member}, nil
 	}
-	if !slices.Contains(o.others.visitors, from) {
-		o.ifReceives(ctx, from, func() { o.others.visitors = appendLast(o.others.visitors, from, maxVisitors) })
-	}
+	o.expectVisitor(from, transport.Earn(ctx, pingBytes))
 	o.others.visitedAt = o.clock.Elapsed()
 	return Greeted{Status: o.status(), Observed: from.Addr}, nil
+}
+
+// expectVisitor makes a visitor of a peer that has greeted us, once it has shown that it receives at its address.
+// Most do so unasked, with their request for a test. The others are pinged, unless there is a burst.
+func (o *Overlay) expectVisitor(p transport.Peer, within *transport.Allowance) {
+	if o.others.greeters[p] || len(o.others.greeters) >= maxReachTests {
+		return
+	}
+	o.others.greeters[p] = true
+	o.tasks.spawn(func() {
+		sleep(o.ctx, o.patience())
+		o.mu.Lock()
+		unproven := o.others.greeters[p]
+		o.mu.Unlock()
+		receives := unproven && !o.ep.Pressed(upload.Upkeep) && o.receives(p, within)
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if receives {
+			o.others.noteVisitor(p)
+		}
+		delete(o.others.greeters, p)
+	})
 }
 
 // memberIn returns this peer or a contact, or nothing if none is a member in the realm.

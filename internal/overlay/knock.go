@@ -7,6 +7,7 @@ import (
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 const (
@@ -35,7 +36,6 @@ func (k *knocker) serveReach(ctx context.Context, from transport.Peer, req Reach
 	k.mu.Lock()
 	rep := ReachReply{Status: k.near.status(), Observed: from.Addr}
 	busy, realm := k.tests >= maxReachTests, k.near.realm()
-	visitor := slices.Contains(k.others.visitors, from)
 	k.mu.Unlock()
 	if busy {
 		return rep, transport.ErrBusy
@@ -50,11 +50,12 @@ func (k *knocker) serveReach(ctx context.Context, from transport.Peer, req Reach
 	if target != from && k.knock(k.ep, DialBack{Target: target, Nonce: req.Nonce}, transport.Earn(ctx, knockBytes)) == KnockUnanswered {
 		return rep, nil
 	}
-	if target == from && !visitor && !k.receives(from, transport.Earn(ctx, knockBytes)) {
+	if target == from && !transport.Proven(ctx) && !k.receives(from, transport.Earn(ctx, pingBytes)) {
 		return rep, transport.ErrBusy
 	}
 
 	k.mu.Lock()
+	k.others.noteVisitor(target)
 	self, _ := k.near.whoAmI()
 	helpers := k.helpers(from, self.Pos)
 	k.mu.Unlock()
@@ -142,7 +143,9 @@ func (k *knocker) helpers(asker transport.Peer, self ring.Position) []transport.
 	add(visitors, preferred)
 	add(members, knockers)
 	add(visitors, knockers)
-	add(members, maxKnockers)
+	if !k.ep.Pressed(upload.Upkeep) { // a seed in a burst leaves that to the asker's next test
+		add(members, maxKnockers)
+	}
 	return helpers
 }
 

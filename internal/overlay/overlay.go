@@ -105,6 +105,7 @@ func New(cfg Config) (*Overlay, error) {
 		suspects: map[transport.ID]struct{}{},
 	}
 	o.router = newRouter(newHost(cfg), o)
+	o.others.greeters = map[transport.Peer]bool{}
 	o.turns, o.knocker = newTurns(o.router), &knocker{router: o.router}
 	if err := o.start(); err != nil {
 		o.cancel()

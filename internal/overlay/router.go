@@ -58,15 +58,3 @@ func (rt *router) receives(p transport.Peer, within *transport.Allowance) bool {
 	_, err := ping.Call(ctx, rt.ep, p, Empty{})
 	return answered(err)
 }
-
-// ifReceives does something, under the lock, once the sender of a request has shown that it receives at its address.
-func (rt *router) ifReceives(request context.Context, from transport.Peer, do func()) {
-	within := transport.Earn(request, pingBytes)
-	rt.tasks.spawn(func() {
-		if rt.receives(from, within) {
-			rt.mu.Lock()
-			defer rt.mu.Unlock()
-			do()
-		}
-	})
-}

@@ -26,8 +26,9 @@ const (
 
 // strangers is what we know about peers apart from the table and the contacts.
 type strangers struct {
-	seeds      []transport.Peer // the seeds that have answered, members or not
-	visitors   []transport.Peer // the peers that lately joined through us
+	seeds      []transport.Peer        // the seeds that have answered, members or not
+	visitors   []transport.Peer        // the peers that lately joined through us
+	greeters   map[transport.Peer]bool // those that have yet to show that they receive at their addresses
 	visitedAt  time.Duration
 	heardAt    time.Duration // when anyone last answered us
 	unheardAt  time.Duration // when a check of the contacts last began that nobody answered
@@ -55,6 +56,14 @@ func (s *strangers) report(from transport.ID, size uint32, now time.Duration) {
 	}
 	slices.Sort(sizes)
 	s.median = float64(sizes[(len(sizes)-1)/2])
+}
+
+// noteVisitor follows a sign that a peer receives at its address.
+func (s *strangers) noteVisitor(p transport.Peer) {
+	if s.greeters[p] {
+		s.visitors = appendLast(s.visitors, p, maxVisitors)
+		delete(s.greeters, p)
+	}
 }
 
 func (s *strangers) visitedLately(now time.Duration) bool { return now-s.visitedAt < visitorTime }
@@ -96,6 +105,11 @@ func (rt *router) distrusted(id transport.ID) bool {
 
 // heard learns from a reply: the time, the network's size, and perhaps a contact.
 func (rt *router) heard(p transport.Peer, s Status, took time.Duration) {
+	rt.heardAs(p, s, took, false)
+}
+
+// heardAs makes a contact of a member that was greeted, even where there are enough. Seeds are greeted only when those do not answer.
+func (rt *router) heardAs(p transport.Peer, s Status, took time.Duration, greeted bool) {
 	if p.ID == rt.id {
 		return
 	}
@@ -121,7 +135,7 @@ func (rt *router) heard(p transport.Peer, s Status, took time.Duration) {
 	}
 	rt.others.report(p.ID, s.Size, now)
 
-	if size := rt.near.size(); c == nil && rt.contacts.wants(m.Pos, size) && rt.admissible(p) {
+	if size := rt.near.size(); c == nil && (greeted || rt.contacts.wants(m.Pos, size)) && rt.admissible(p) {
 		c = &contact{Member: m, amongst: float32(size)}
 		if slices.Contains(rt.others.seeds, p) {
 			c.amongst = 1 // everybody knows the seeds, so they are the first to be replaced

@@ -16,7 +16,7 @@ const (
 	upkeepTime = 8 * time.Second
 	// recheckAfter is the least time between two routine checks of one contact.
 	recheckAfter = time.Minute
-	// refillAfter is how long a gap in which no member was found is left alone.
+	// refillAfter is how long a gap in which no member was found is left alone, unless it widens.
 	refillAfter = 5 * time.Minute
 	// upkeepWidth is how many contacts are checked, or gaps filled, at once.
 	upkeepWidth = 4
@@ -92,7 +92,7 @@ func (rt *router) checkContacts(ctx context.Context, routine bool) (doubts, onli
 	online = !slices.Contains(silent, true) || rt.others.heardAt > began
 	var witnesses []transport.Peer
 	if !online {
-		witnesses = rt.contacts.sample(rt.rng, 2)
+		witnesses = append(rt.contacts.sample(rt.rng, 2), rt.others.seeds...) // every contact may be gone
 	}
 	rt.mu.Unlock()
 	online = online || rt.anyAnswers(ctx, witnesses)
@@ -135,13 +135,13 @@ func (rt *router) fillGaps(ctx context.Context, routine bool, filledFor *float64
 			c.triedAt = 0
 		}
 	}
-	gaps := slices.DeleteFunc(rt.contacts.gaps(size), func(g gap) bool { return now-g.after.triedAt < refillAfter })
+	gaps := slices.DeleteFunc(rt.contacts.gaps(size), func(g gap) bool { return g.width == g.after.triedWidth && now-g.after.triedAt < refillAfter })
 	gaps = pick(rt.rng, gaps, upkeepWidth)
 	var targets []ring.Position
 	for _, g := range gaps {
 		targets = append(targets, g.target(rt.rng))
 	}
-	if _, member := rt.near.whoAmI(); routine && len(gaps) == 0 && len(rt.contacts.list) < min(minContacts, int(size)-btoi(member)) {
+	if _, member := rt.near.whoAmI(); routine && len(gaps) == 0 && rt.contacts.working() < min(minContacts, int(size)-btoi(member)) {
 		targets = append(targets, ring.Position(rt.rng.Uint64()))
 	}
 	rt.mu.Unlock()
@@ -155,7 +155,7 @@ func (rt *router) fillGaps(ctx context.Context, routine bool, filledFor *float64
 			}
 			rt.mu.Lock()
 			defer rt.mu.Unlock()
-			gaps[i].after.triedAt = now
+			gaps[i].after.triedAt, gaps[i].after.triedWidth = now, gaps[i].width
 			if !looked || gaps[i].width > 3*spacing(size) {
 				gaps[i].after.triedAt -= refillAfter - upkeepTime // there must be members: try again soon
 			}

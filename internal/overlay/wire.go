@@ -15,14 +15,14 @@ import (
 // The overlay's methods.
 var (
 	PingMethod     = transport.Method[Empty, Status]{Code: 1, Class: transport.Membership, Quick: true}
-	GreetMethod    = transport.Method[Greet, Greeted]{Code: 2, Class: transport.Membership, Prompts: true}
+	GreetMethod    = transport.Method[Greet, Greeted]{Code: 2, Class: transport.Membership, Prompts: true, ReplyBytes: tokenReplyBytes}
 	LookupMethod   = transport.Method[Lookup, LookupReply]{Code: 3, Class: transport.Search, ReplyBytes: lookupReplyBytes, Quick: true}
 	VouchMethod    = transport.Method[Vouch, VouchReply]{Code: 4, Class: transport.Publish, Urgent: true}
 	DigestMethod   = transport.Method[Digest, DigestReply]{Code: 5, Class: transport.Membership, Quick: true, Prompts: true}
 	ExchangeMethod = transport.Method[Exchange, ExchangeReply]{Code: 6, Class: transport.Membership, Prompts: true}
 	TellMethod     = transport.Method[Tell, Empty]{Code: 7, Class: transport.Membership, Prompts: true}
-	ReachMethod    = transport.Method[Reach, ReachReply]{Code: 8, Class: transport.Membership, Prompts: true, Stake: knockStake}
-	DialBackMethod = transport.Method[DialBack, KnockResult]{Code: 9, Class: transport.Membership, Prompts: true, Stake: knockStake}
+	ReachMethod    = transport.Method[Reach, ReachReply]{Code: 8, Class: transport.Membership, Prompts: true, ReplyBytes: tokenReplyBytes, Stake: knockStake}
+	DialBackMethod = transport.Method[DialBack, KnockResult]{Code: 9, Class: transport.Membership, Prompts: true}
 	KnockMethod    = transport.Method[Knock, KnockResult]{Code: 10, Class: transport.Membership, Exact: true}
 	TurnMethod     = transport.Method[Turn, TurnReply]{Code: 11, Class: transport.Membership}
 	WhereMethod    = transport.Method[Empty, WhereReply]{Code: 12, Class: transport.Membership, Prompts: true}
@@ -32,7 +32,9 @@ var (
 const (
 	// lookupReplyBytes holds a status and seven IPv4 peers.
 	lookupReplyBytes = 314
-	// A request of knockStake bytes earns its reply and knockBytes, which are four or five knocks.
+	// tokenReplyBytes is more than a short request earns, so that it asks for a token and later ones show it.
+	tokenReplyBytes = 400
+	// A request of knockStake bytes earns its reply and knockBytes, which are four or five knocks. A DialBack earns two or three.
 	knockStake, knockBytes = 256, 640
 	// pingBytes are three pings over IPv4, and what one record earns.
 	pingBytes = 330

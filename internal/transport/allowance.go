@@ -40,3 +40,14 @@ func Earn(ctx context.Context, bytes int) *Allowance {
 	a.bytes.Store(int64(bytes))
 	return a
 }
+
+// Proven reports whether a request carried a token for its address. ctx is as for Earn.
+func Proven(ctx context.Context) bool {
+	p, ok := ctx.Value(promptingKey{}).(prompting)
+	if !ok {
+		return false
+	}
+	p.e.mu.Lock()
+	defer p.e.mu.Unlock()
+	return p.x.proven
+}
