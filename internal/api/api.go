@@ -225,7 +225,7 @@ type Status struct {
 	// Position is the peer's place on the ring, from 0 to 1.
 	Position   float64 `json:"position"`
 	Neighbours int     `json:"neighbours"`
-	// Outbox counts the writes that are not yet saved.
+	// Outbox counts the writes that are not yet saved, including those that a replica delivers for other authors.
 	Outbox     int   `json:"outbox"`
 	StoreBytes int64 `json:"store_bytes"`
 	// Dropped counts junk and other packets that were thrown away.

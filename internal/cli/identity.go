@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -59,7 +60,12 @@ func (s *session) addIdentity(ctx context.Context, name, secret string) error {
 }
 
 func exportIdentity(ctx context.Context, s *session, args []string) error {
-	secret, err := s.peer.Secret(ctx, strings.Join(args, ""))
+	// The peer would make a default identity, whose secret is no backup of anything.
+	name := cmp.Or(strings.Join(args, ""), api.DefaultIdentity)
+	if key, err := s.keyOf(ctx, name); err != nil || key == "" {
+		return cmp.Or(err, api.Errorf(api.ErrNotFound, "this peer has no identity named %q; see 'murmur identity'", name))
+	}
+	secret, err := s.peer.Secret(ctx, name)
 	if err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func printStatus(out io.Writer, status api.Status) {
 		if status.Role != api.Client {
 			row("Nearby", "%s", count(status.Neighbours, "storing peer"))
 		}
-		row("Store", "%s in %s, %s not yet saved", count(status.Postings, "posting"), formatBytes(status.StoreBytes), count(status.Outbox, "own write"))
+		row("Store", "%s in %s, %s not yet saved, its own or for others", count(status.Postings, "posting"), formatBytes(status.StoreBytes), count(status.Outbox, "write"))
 		row("Sent", "search %s, publish %s, repair %s, membership %s",
 			formatBytes(sent.Search), formatBytes(sent.Publish), formatBytes(sent.Repair), formatBytes(sent.Membership))
 		row("Dropped", "%s", count(int(status.Dropped), "packet"))

@@ -14,8 +14,10 @@ var notJoined = api.Problem{
 
 // serveJoining stands in for a new peer, which has neither key nor rules until a seed has answered.
 func (h *handler) serveJoining() {
+	status := api.Status{Role: api.Client, Problems: []api.Problem{notJoined}}
+	h.mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) { h.sendMetrics(w, status) })
 	h.mux.HandleFunc("GET /v1/status", h.asJSON(func(*http.Request) (int, any, error) {
-		return http.StatusOK, api.Status{Role: api.Client, Problems: []api.Problem{notJoined}}, nil
+		return http.StatusOK, status, nil
 	}))
 	h.mux.HandleFunc("/", h.asJSON(func(*http.Request) (int, any, error) {
 		return 0, nil, api.Errorf(api.ErrUnavailable, "the peer has not joined a network yet; see 'murmur status'")

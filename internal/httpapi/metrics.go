@@ -72,6 +72,10 @@ func (h *handler) serveMetrics(w http.ResponseWriter, r *http.Request) {
 		h.fail(w, r, err)
 		return
 	}
+	h.sendMetrics(w, status)
+}
+
+func (h *handler) sendMetrics(w http.ResponseWriter, status api.Status) {
 	var out bytes.Buffer
 	writeStatusMetrics(&out, status)
 	h.metrics.write(&out)
@@ -90,7 +94,7 @@ func writeStatusMetrics(out io.Writer, status api.Status) {
 	single("murmur_neighbours", "gauge", "Live storing peers in this peer's neighbourhood.", status.Neighbours)
 	single("murmur_postings", "gauge", "Postings held.", status.Postings)
 	single("murmur_store_bytes", "gauge", "Size of the store.", status.StoreBytes)
-	single("murmur_outbox_writes", "gauge", "Writes that are not yet saved.", status.Outbox)
+	single("murmur_outbox_writes", "gauge", "Writes that are not yet saved, its own and those that it delivers for others.", status.Outbox)
 	single("murmur_dropped_packets_total", "counter", "Junk and other packets thrown away.", status.Dropped)
 
 	describe(out, "murmur_sent_bytes_total", "counter", "Upload to other peers, with IP and UDP headers.")

@@ -79,6 +79,8 @@ func (f *file) open(path string) error {
 	if err := f.inspect(path); err != nil {
 		return err
 	}
+	// A restore may have widened the modes. Some file systems have none, and the log may not exist.
+	_, _ = os.Chmod(path, fileMode), os.Chmod(f.log.path, fileMode)
 	if err := f.attach(path, false); err != nil {
 		return err
 	}
