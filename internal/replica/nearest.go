@@ -12,7 +12,7 @@ import (
 // nearest turns a read of more people than a page holds into one of the nearest names. It returns the read
 // of the stretch that it has ranked, and the farther matches there, which the page passes over. Such a
 // page always lists exactly its limit, which is how a reader knows that there may be more.
-func nearest(tx store.Reader, read *wire.Read, matcher *shard.Matcher) (stretch *wire.Read, farther map[posting.ID]bool) {
+func nearest(tx store.Reader, read *wire.Read, matcher *shard.Matcher, e *effort) (stretch *wire.Read, farther map[posting.ID]bool) {
 	if !matcher.Ranks() || read.Limit == 0 || read.Proofs {
 		return read, nil
 	}
@@ -32,7 +32,7 @@ func nearest(tx store.Reader, read *wire.Read, matcher *shard.Matcher) (stretch 
 		} else {
 			shadows++
 		}
-		if shadows == wire.MaxPageMarks || len(matches)+shadows == shard.Capacity {
+		if !e.spend(matcher.RankWork(record)) || shadows == wire.MaxPageMarks || len(matches)+shadows == shard.Capacity {
 			ranked.Low = id
 		}
 		return ranked.Low == read.Low

@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/text"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -26,7 +27,7 @@ const lapsedAfter = lease.Term + 2*time.Second
 // settlesIn is the age from which every replica with a lease has a saved post.
 const settlesIn = 10 * time.Second
 
-func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire.Request[wire.Read]) (wire.Reply[wire.Page], error) {
+func (r *Replica) serveRead(ctx context.Context, from transport.Peer, request wire.Request[wire.Read]) (wire.Reply[wire.Page], error) {
 	read := &request.Body
 	role := r.RoleAt(read.Shard.Position())
 	// A page without a lease counts towards no quorum, but a flagged answer is the better for it.
@@ -45,11 +46,7 @@ func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire
 	}
 	// This comes before the scan, since the doubt ends once the hand-over is stored.
 	partial := role.Partial || r.mayLackHandover(read.Shard.Position())
-	var page wire.Page
-	err = r.Store.View(func(tx store.Reader) error {
-		page = readPage(tx, read, matcher, r.Clock.Now())
-		return nil
-	})
+	page, err := r.scanner.page(ctx, read, matcher, r.Clock.Now)
 	page.AgeMS, page.Partial = uint32(role.Age.Milliseconds()), partial
 	if !role.Current {
 		page.AgeMS, page.Partial = 0, true
@@ -57,21 +54,28 @@ func (r *Replica) serveRead(_ context.Context, from transport.Peer, request wire
 	return reply(role, request.Named, true, page), err
 }
 
-// readPage scans a shard, newest first, until the page is full.
-func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher, now time.Time) wire.Page {
+// readPage scans a shard, newest first, until the page is full or the effort is spent.
+func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher, now time.Time, e *effort) wire.Page {
 	at, high := read.Shard.Position(), read.High
 	if top := shard.Top(); high.Compare(top) > 0 {
 		high = top
 	}
-	read, farther := nearest(tx, read, matcher)
+	ranking := *e
+	defer func() { e.cut = e.cut || ranking.cut }()
+	read, farther := nearest(tx, read, matcher, &ranking)
 	page := wire.Page{Floor: read.Low}
 	var shadows [][]byte
 	matches, ahead, size, settled := 0, 0, 0, posting.OrderAt(now.Add(-settlesIn))
 	descend(tx, at, read.Low, high, func(id posting.ID, value shard.Value) bool {
 		page.Scanned++
-		switch record := value.Record(); {
-		case read.Limit == 0, farther[id], !matcher.Concerns(id), len(read.Doubted) > 0 && !slices.Contains(read.Doubted, id):
-		case posting.KindOf(record) != posting.Tombstone && matcher.MatchStored(value):
+		record, isMatch, work := value.Record(), false, text.Work(0)
+		passed := read.Limit == 0 || farther[id] || !matcher.Concerns(id) || len(read.Doubted) > 0 && !slices.Contains(read.Doubted, id)
+		if !passed && posting.KindOf(record) != posting.Tombstone {
+			isMatch, work = matcher.WeighStored(value)
+		}
+		switch {
+		case passed:
+		case isMatch:
 			if matches++; id.Order() > settled || read.Shard.Content() != shard.Posts {
 				ahead = min(ahead+1, int(read.Extra))
 			}
@@ -88,7 +92,9 @@ func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher, now time
 				shadows = append(shadows, record)
 			}
 		}
-		if read.Limit > 0 && matches == int(read.Limit)+ahead || size > wire.MaxPageBytes || len(page.Marks) == wire.MaxPageMarks || page.Scanned == maxScanned {
+		// A page that passes over farther names must be full, or it would hide them. Ranking has bounded its work.
+		spent := farther == nil && !e.spend(work)
+		if spent || read.Limit > 0 && matches == int(read.Limit)+ahead || size > wire.MaxPageBytes || len(page.Marks) == wire.MaxPageMarks || page.Scanned == maxScanned {
 			page.Floor = id
 			return false
 		}

@@ -52,10 +52,8 @@ func storeOf(t testing.TB, entries []shard.Entry) store.Store {
 func pageOf(t testing.TB, st store.Store, read wire.Read) wire.Page { return pageAt(t, st, read, noon) }
 
 func pageAt(t testing.TB, st store.Store, read wire.Read, now time.Time) (page wire.Page) {
-	if err := st.View(func(tx store.Reader) error {
-		page = readPage(tx, &read, must(read.Filter.Compile()), now)
-		return nil
-	}); err != nil {
+	page, err := newScanner(st).page(t.Context(), &read, must(read.Filter.Compile()), func() time.Time { return now })
+	if err != nil {
 		t.Fatal(err)
 	}
 	if size := len(must(cbor.Marshal(page))); size > transport.MaxMessageBytes-1024 {

@@ -81,6 +81,7 @@ type Replica struct {
 	stamps    *stamps
 	index     *reconcile.Index
 	repair    *repairer
+	scanner   scanner
 	diskFull  atomic.Bool
 	lastWrite atomic.Pointer[wire.Write]
 	// veteran says that the peer has been in a replica set, as far as its table shows.
@@ -122,7 +123,7 @@ func Start(cfg Config) (*Replica, error) {
 	}
 	r := &Replica{
 		Config: cfg, self: cfg.Endpoint.ID(),
-		changes: changes, stamps: stamps,
+		changes: changes, stamps: stamps, scanner: newScanner(cfg.Store),
 		wake: make(chan struct{}, 1), repeated: make(chan struct{}, 1), inquiring: make(chan struct{}, 1),
 		epoch:   time.Now().Add(-time.Duration(cfg.Rand.Int64N(int64(beat)))),
 		tending: newAgenda(), draining: newAgenda(), confirmed: newConfirmations(), admitted: newAdmitted(),

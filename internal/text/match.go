@@ -25,31 +25,44 @@ func newPattern(folded string) pattern {
 // Match reports whether a post's text satisfies the query's words, phrases and
 // exclusions. The caller checks From, Since and Until.
 func (q *Query) Match(text string) bool {
+	matches, _ := q.Weigh(text)
+	return matches
+}
+
+// Weigh is Match, and also returns the work that it took.
+func (q *Query) Weigh(text string) (matches bool, work Work) {
+	matches = q.match(text, &work)
+	return matches, work
+}
+
+func (q *Query) match(text string, work *Work) bool {
 	if len(q.required) == 0 && len(q.excluded) == 0 {
 		return true
 	}
 	folded := fold(make([]byte, 0, usualBytes), text)
+	*work += byteWork * Work(len(folded))
 	first := reading{folded, make([]token, 0, usualTokens)}
 	var second reading
 	for _, p := range q.required {
 		// Most posts of a long scan fail mayBeIn, and are never cut into tokens.
 		if p.mayBeIn(folded) {
-			if first = first.scanned(); p.isIn(first) {
+			if first = first.scanned(); p.isIn(first, work) {
 				continue
 			}
 		}
 		if second.folded == nil {
 			second.folded = reread(text, folded)
+			*work += byteWork * Work(len(folded))
 		}
 		if !p.mayBeIn(second.folded) || slices.ContainsFunc(p.tokens, func(t token) bool { return t.tagEnd > 0 }) {
 			return false
 		}
-		if second = second.scanned(); !p.isIn(second) {
+		if second = second.scanned(); !p.isIn(second, work) {
 			return false
 		}
 	}
 	for _, p := range q.excluded {
-		if first = first.scanned(); p.isIn(first) {
+		if first = first.scanned(); p.isIn(first, work) {
 			return false
 		}
 	}
@@ -85,9 +98,9 @@ func (p pattern) choiceAround(i int) respelling {
 	return respelling{from: i, to: i + 1}
 }
 
-func (p pattern) isIn(post reading) bool {
+func (p pattern) isIn(post reading, work *Work) bool {
 	for j := range post.tokens {
-		if p.goesOn(0, post, j) {
+		if p.goesOn(0, post, j, work) {
 			return true
 		}
 	}
@@ -95,18 +108,19 @@ func (p pattern) isIn(post reading) bool {
 }
 
 // goesOn reports whether the pattern from its token i on is in the post from its token j on.
-func (p pattern) goesOn(i int, post reading, j int) bool {
+func (p pattern) goesOn(i int, post reading, j int, work *Work) bool {
+	*work += tokenWork
 	switch {
 	case i == len(p.tokens):
 		return true
 	case j == len(post.tokens), i > 0 && !p.allowsGap(i, post.gap(j)):
 		return false
-	case p.isToken(p.tokens[i], post, j) && p.goesOn(i+1, post, j+1):
+	case p.isToken(p.tokens[i], post, j) && p.goesOn(i+1, post, j+1, work):
 		return true
 	}
 	c := p.choiceAround(i)
 	for _, other := range c.others {
-		if c.from == i && other.goesOn(0, post, j) && p.goesOn(c.to, post, j+len(other.tokens)) {
+		if c.from == i && other.goesOn(0, post, j, work) && p.goesOn(c.to, post, j+len(other.tokens), work) {
 			return true
 		}
 	}

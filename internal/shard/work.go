@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/text"
+)
+
+// parseWork is what it takes to read a stored record, in the units of text.Work.
+const parseWork = 100
+
+// Weigh reports whether a record is a result, and the work that it took to find out.
+func (m *Matcher) Weigh(r *posting.Record) (matches bool, work text.Work) {
+	switch m.Mode {
+	case Query:
+		if r.Kind != posting.Post || !m.Concerns(r.ID) || m.query.From != nil && *m.query.From != r.Author {
+			return false, 0
+		}
+		return m.query.Weigh(r.Text)
+	case Named, Extending, Resembling, Scattered:
+		_, ok := m.Rank(r)
+		return ok, m.RankWork(r)
+	default:
+		return r.Kind == posting.Post || r.Kind == posting.Profile, 0
+	}
+}
+
+// WeighStored is Weigh for a record in the store.
+func (m *Matcher) WeighStored(v Value) (matches bool, work text.Work) {
+	if v[0]&hasDigest != 0 && !v.mayHold(m.digest) {
+		return false, 0
+	}
+	r, err := posting.Parse(v.Record())
+	if err != nil {
+		return false, parseWork
+	}
+	matches, work = m.Weigh(r)
+	return matches, parseWork + work
+}
+
+// RankWork is the most work that Rank takes.
+func (m *Matcher) RankWork(r *posting.Record) text.Work {
+	return m.name.Work(r.Name) + m.name.Work(r.DisplayName)
+}
