@@ -32,6 +32,10 @@ An offer that the shard's records do not bear out now gets an inquiry (`replica/
 | Copy the children's records home | Keeps no pointer for later writes, and the holder would drain them again. Not built. |
 | Only flag | The flag is in memory, so the posts would vanish with the last holder. |
 
+**A first try that failed.** We asked about every passed-over offer at once, with an allowance of 512 empty children for each neighbour. The lab's inventors offer 256 hand-overs at a time to seven holders,
+and the surveys swamped networks that are overloaded already: in three of the first 35 hand-over schedules posts waited 30 to 40 s and no term got lanes. Offers that leave nothing in doubt now share one slow pace.
+An offer of 256 lanes also passed the check of its shape by counting as its own precedent.
+
 ## Cost
 
 - No change of format or wire. An offer that is passed over costs one lookup and five small reads for each child.

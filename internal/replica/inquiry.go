@@ -21,8 +21,10 @@ const (
 	// secondLookAfter outlasts a write that was on its way to a child at the first look.
 	secondLookAfter = 30 * time.Second
 	inquiriesAtOnce = 16
-	// A partner's offers may have us ask maxVainSurveys children in a row for nothing, and then one in vainSurveyEvery.
-	maxVainSurveys, vainSurveyEvery = 2 << shard.MaxLaneBits, 4 * time.Second
+	// A partner's offers may lead to empty children maxVainInquiries times in a row, and then once in vainInquiryEvery.
+	maxVainInquiries, vainInquiryEvery = 64, 15 * time.Second
+	// Offers that leave nothing in doubt are in no hurry, and liars have thousands. They get maxIdleSurveys children asked, and then one in idleSurveyEvery.
+	maxIdleSurveys, idleSurveyEvery = 32, 2 * time.Second
 )
 
 // inquiry is what is known about an offer's children.
@@ -95,11 +97,8 @@ func (r *Replica) inquire(s shard.Shard, offers []*offer) {
 	if err != nil {
 		return
 	}
-	hoped := c
-	for _, o := range offers {
-		hoped.handovers = append(hoped.handovers, o.entry.Handover)
-	}
-	c.handovers = slices.Clip(c.handovers)
+	slices.SortFunc(offers, func(a, b *offer) int { return groundsFirst(a.entry.Handover, b.entry.Handover) })
+	hoped := contents{handovers: slices.Clone(c.handovers)}
 	var asking errgroup.Group
 	asking.SetLimit(inquiriesAtOnce)
 	count := r.newChildCount()
@@ -108,10 +107,18 @@ func (r *Replica) inquire(s shard.Shard, offers []*offer) {
 			r.heldNow(o.entry.Key())
 			continue
 		}
-		asking.Go(func() error {
-			r.askChildren(o, hoped, count)
-			return nil
-		})
+		var children []shard.Shard
+		if h := o.entry.Handover; hoped.couldHave(h, r.latestLanes()) {
+			hoped.handovers, children = append(hoped.handovers, h), s.Children(h)
+		}
+		if r.takeTurn(o, len(children)) {
+			asking.Go(func() error {
+				moved, known := count.in(children)
+				r.Log.Debug("asked the children of a hand-over that few have", "shard", o.at, "children", len(children), "records", moved, "known", known)
+				r.noteCount(o, moved, known)
+				return nil
+			})
+		}
 	}
 	_ = asking.Wait() // none fails
 	if entries := r.judge(c, offers); len(entries) > 0 && r.keep(entries, false) == nil {
@@ -119,19 +126,8 @@ func (r *Replica) inquire(s shard.Shard, offers []*offer) {
 	}
 }
 
-// askChildren finds out what an offer's children hold, if that is due. hoped has all the hand-overs that could account for it.
-func (r *Replica) askChildren(o *offer, hoped contents, count childCount) {
-	r.mu.Lock()
-	skip := o.counted || r.notDue(o)
-	r.mu.Unlock()
-	if skip {
-		return
-	}
-	h, moved, known, asked := o.entry.Handover, 0, true, 0
-	if hoped.couldHave(h, r.latestLanes()) {
-		moved, known = count.in(o.entry.Shard.Children(h))
-		asked = 1 << h.LaneBits
-	}
+// noteCount follows the asking of an offer's children. If they are empty, nothing has been drained and nothing is hidden.
+func (r *Replica) noteCount(o *offer, moved int, known bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.offers.asking[o.entry.Key()] != o {
@@ -139,20 +135,30 @@ func (r *Replica) askChildren(o *offer, hoped contents, count childCount) {
 	}
 	now := r.Clock.Elapsed()
 	o.moved, o.counted, o.due = moved, known && moved > 0, now+min((now-o.since)/4, mostInquiryPause)
-	if !known {
+	if !known || moved > 0 {
 		return
 	}
 	if allowance := r.vouching(o); allowance != nil {
-		allowance.ReserveN(time.Now(), max(asked-moved, 0))
-	}
-	if moved > 0 {
-		return
+		allowance.Reserve()
 	}
 	if r.offers.setDoubt(o, false); o.needed && !o.lookedOnce {
 		o.lookedOnce, o.due = true, now+secondLookAfter
 	} else {
 		delete(r.offers.asking, o.entry.Key())
 	}
+}
+
+// takeTurn reports whether so many children of an offer are to be asked now.
+func (r *Replica) takeTurn(o *offer, children int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if o.counted || r.notDue(o) {
+		return false
+	}
+	for i := 0; i < children && !o.doubt; i++ {
+		r.offers.idle.Reserve()
+	}
+	return true
 }
 
 // judge returns the offers to copy now. One that must wait for its partner's credit leaves the shard in doubt.
@@ -190,7 +196,7 @@ func (r *Replica) notDue(o *offer) bool {
 		r.offers.setDoubt(o, false)
 		return true
 	}
-	return o.due > r.Clock.Elapsed()
+	return o.due > r.Clock.Elapsed() || !o.doubt && !o.counted && r.offers.idle.Tokens() < 1
 }
 
 // vouching returns the allowance of one of an offer's partners that has some left, or nil.
@@ -198,9 +204,9 @@ func (r *Replica) vouching(o *offer) *rate.Limiter {
 	for _, id := range o.from {
 		p := r.partners[id]
 		if p != nil && p.vain == nil {
-			p.vain = rate.NewLimiter(rate.Every(vainSurveyEvery), maxVainSurveys)
+			p.vain = rate.NewLimiter(rate.Every(vainInquiryEvery), maxVainInquiries)
 		}
-		if p != nil && p.vain.Tokens() > 0 {
+		if p != nil && p.vain.Tokens() >= 1 {
 			return p.vain
 		}
 	}

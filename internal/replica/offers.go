@@ -56,12 +56,17 @@ type offerBook struct {
 	all, open, asking map[shard.Key]*offer
 	// doubts counts, for each shard, the offers that leave it in doubt.
 	doubts map[ring.Position]int
+	// idle paces the inquiries into the other offers.
+	idle *rate.Limiter
 	// tidied is when the others were last looked at.
 	tidied time.Duration
 }
 
 func newOfferBook() offerBook {
-	return offerBook{all: map[shard.Key]*offer{}, open: map[shard.Key]*offer{}, asking: map[shard.Key]*offer{}, doubts: map[ring.Position]int{}}
+	return offerBook{
+		all: map[shard.Key]*offer{}, open: map[shard.Key]*offer{}, asking: map[shard.Key]*offer{},
+		doubts: map[ring.Position]int{}, idle: rate.NewLimiter(rate.Every(idleSurveyEvery), maxIdleSurveys),
+	}
 }
 
 func (b *offerBook) setDoubt(o *offer, doubt bool) {

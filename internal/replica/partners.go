@@ -30,7 +30,7 @@ type partner struct {
 	covered spans
 	cursor  wire.Cursor
 	// offered counts its entries in Replica.offers, and credit limits those that are taken on its word.
-	// vain limits the children that are asked about them for nothing.
+	// vain limits those whose children are asked in vain.
 	offered      int
 	credit, vain *rate.Limiter
 
