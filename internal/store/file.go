@@ -29,6 +29,7 @@ type file struct {
 	reserve  reserve
 	scrubber scrubber
 	log      commitLog
+	last     lastCommit
 	claimed  int64 // The disk has given the file room up to here.
 	outdated bool  // The header has an older version, so the next commit may not go to the log.
 
@@ -60,7 +61,11 @@ func (f *file) failed() error {
 	return nil
 }
 
+// fail ends the store. Its error is never ErrFull, which says that an update was undone and that room would help.
 func (f *file) fail(err error) error {
+	if errors.Is(err, ErrFull) {
+		err = errors.New("store: a sync has failed, so the last update may or may not be saved: " + err.Error())
+	}
 	if f.failure.CompareAndSwap(nil, &err) && f.onFailure != nil {
 		f.onFailure(err)
 	}
@@ -128,13 +133,13 @@ func (f *file) Close() error {
 	}
 	closed := ErrClosed
 	f.failure.Store(&closed)
-	return errors.Join(err, f.log.Close(), f.db.Close(), f.lock.Close())
+	return errors.Join(err, f.log.Close(), f.last.Close(), f.db.Close(), f.lock.Close())
 }
 
 // settle leaves everything in bbolt's file, and no deleted entry.
 func (f *file) settle() error {
-	if f.log.file == nil {
-		return f.scrub()
+	if f.log.file == nil && f.Commits() == 0 {
+		return errors.Join(f.scrub(), f.last.Close(), removeAny(f.last.path))
 	}
 	err := f.checkpoint(f.state.Load())
 	// bbolt takes a damaged meta page for a torn commit and goes back one, so that one must lack
@@ -144,7 +149,7 @@ func (f *file) settle() error {
 	}
 	switch {
 	case err == nil:
-		return errors.Join(f.scrub(), f.log.Close(), removeAny(f.log.path))
+		return errors.Join(f.scrub(), f.log.Close(), f.last.Close(), removeAny(f.last.path), removeAny(f.log.path))
 	case f.failed() == nil:
 		return f.scrub() // The disk is full, and the log stays for the next run.
 	default:

@@ -37,9 +37,11 @@ type commitLog struct {
 	file *os.File
 	// opened is the file that was at path, or nil while none is open. Unlike the other fields, any goroutine may read it.
 	opened atomic.Pointer[fs.FileInfo]
-	base   int // The transaction that the header names.
-	salt   uint32
-	end    int // Where the next record goes.
+	// sync is syncData, except in tests.
+	sync func(*os.File) error
+	base int // The transaction that the header names.
+	salt uint32
+	end  int // Where the next record goes.
 }
 
 func appendEdit(record []byte, t Table, k, v []byte) []byte {
@@ -107,6 +109,14 @@ func (l *commitLog) replay(txID int, apply func(t Table, k, v []byte)) error {
 		l.end += wholeBlocks(int(length))
 	}
 	return nil
+}
+
+// lengthAfter returns the bytes of the records that follow a transaction of bbolt's.
+func (l *commitLog) lengthAfter(txID int) int {
+	if l.end == 0 || l.base != txID {
+		return 0
+	}
+	return l.end - logBlockBytes
 }
 
 // resume opens the log that replay has found, if any.
@@ -177,6 +187,15 @@ func (l *commitLog) write(txID int, record []byte) bool {
 	}
 	l.end += wholeBlocks(len(record))
 	return true
+}
+
+// takeBack undoes the last write, whose sync has failed. The system may have dropped what it had yet to write, so that is written anew.
+func (l *commitLog) takeBack(record []byte) error {
+	end := l.end
+	if l.end -= wholeBlocks(len(record)); l.end == logBlockBytes {
+		l.base = 0 // The header may have been a part of it.
+	}
+	return errors.Join(writeZeros(l.file, int64(l.end), int64(end)), l.file.Sync())
 }
 
 // wipe zeroes the records, which bbolt must have.

@@ -58,7 +58,8 @@ func Open(path string, options Options) (Store, error) {
 		lock:     flock.New(path+".lock", flock.SetPermissions(fileMode)),
 		maxBytes: options.MaxBytes,
 		reserve:  reserve{path: path + ".reserve"},
-		log:      commitLog{path: path + ".log"},
+		log:      commitLog{path: path + ".log", sync: syncData},
+		last:     lastCommit{path: path + ".last"},
 	}
 	if err := f.open(path); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, classify(err)), f.lock.Close())
@@ -72,7 +73,7 @@ func (f *file) open(path string) error {
 		return cmp.Or(err, ErrLocked)
 	}
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		if err := create(path, f.log.path); err != nil {
+		if err := create(path, f.log.path, f.last.path); err != nil {
 			return err
 		}
 	}
@@ -92,6 +93,7 @@ func (f *file) open(path string) error {
 	f.pageSize = int64(f.db.Info().PageSize)
 	f.scrubber.due = true // The last run may have crashed before it could scrub.
 	f.reserve.restore()
+	f.noteCommit()
 	return nil
 }
 
@@ -112,9 +114,9 @@ func (f *file) attach(path string, readOnly bool) (err error) {
 
 // create builds an empty store beside path and then moves it there. So a crash leaves no half-made
 // store, and an empty file at path is always a truncated one.
-func create(path, logPath string) error {
+func create(path, logPath, lastPath string) error {
 	temp := path + ".new"
-	if err := errors.Join(removeAny(temp), removeAny(logPath)); err != nil {
+	if err := errors.Join(removeAny(temp), removeAny(logPath), removeAny(lastPath)); err != nil {
 		return err
 	}
 	db, err := bolt.Open(temp, fileMode, nil)
@@ -238,7 +240,10 @@ func (f *file) checkEntries(tx *bolt.Tx) error {
 	if got != want {
 		return damaged("it holds %v entries instead of %v", got.Entries, want.Entries)
 	}
-	return f.replayLog(tx, want)
+	if err := f.replayLog(tx, want); err != nil {
+		return err
+	}
+	return f.last.check(tx.ID(), f.log.lengthAfter(tx.ID()), hasTornMeta(f.raw, int64(f.db.Info().PageSize)))
 }
 
 // replayLog finds the synced state: bbolt's, and whatever the log adds to it.

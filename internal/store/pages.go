@@ -61,17 +61,27 @@ func uint64At(b []byte, at uint64) uint64 { return binary.NativeEndian.Uint64(b[
 // checkMetas makes sure that both meta pages exist and that one is valid. The other may be half written.
 func checkMetas(file *os.File, pageSize int64) error {
 	for _, offset := range [metaPages]int64{pageSize, 0} {
-		meta := make([]byte, metaChecksumAt+8)
-		if _, err := quietio.ReadCached(file, meta, offset); err != nil {
-			return damaged("meta page: %v", err)
-		}
-		sum := fnv.New64a()
-		sum.Write(meta[pageHeaderBytes:metaChecksumAt])
-		if sum.Sum64() == uint64At(meta, metaChecksumAt) {
-			return nil
+		if valid, err := validMeta(file, offset); valid || err != nil {
+			return err
 		}
 	}
 	return damaged("no valid meta page")
+}
+
+func hasTornMeta(file *os.File, pageSize int64) bool {
+	first, _ := validMeta(file, 0) // One that cannot be read is torn.
+	second, _ := validMeta(file, pageSize)
+	return !first || !second
+}
+
+func validMeta(file *os.File, offset int64) (bool, error) {
+	meta := make([]byte, metaChecksumAt+8)
+	if _, err := quietio.ReadCached(file, meta, offset); err != nil {
+		return false, damaged("meta page: %v", err)
+	}
+	sum := fnv.New64a()
+	sum.Write(meta[pageHeaderBytes:metaChecksumAt])
+	return sum.Sum64() == uint64At(meta, metaChecksumAt), nil
 }
 
 // check makes sure that the pages form one sorted tree, and that none is both in it and free.

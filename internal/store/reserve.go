@@ -11,6 +11,8 @@ import (
 const (
 	// reserveBytes lets a commit rewrite about a hundred pages.
 	reserveBytes = 512 << 10
+	// spareBytes must be left beside the reserve, for the few small files that a peer writes as it starts.
+	spareBytes = 32 << 10
 	// reserveRetry is how often a store on a full disk checks for room.
 	reserveRetry = time.Second
 )
@@ -33,7 +35,7 @@ func (r *reserve) restore() bool {
 	if r.held || time.Now().Before(r.retry) {
 		return r.held
 	}
-	if errors.Is(classify(r.write()), ErrFull) {
+	if errors.Is(classify(r.write()), ErrFull) || errors.Is(classify(r.probe()), ErrFull) {
 		r.release()
 		return false
 	}
@@ -46,10 +48,19 @@ func (r *reserve) write() error {
 	if info, err := os.Stat(r.path); err == nil && info.Size() == reserveBytes {
 		return nil
 	}
-	f, err := os.OpenFile(r.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
+	return writeRandom(r.path, reserveBytes)
+}
+
+func (r *reserve) probe() error {
+	defer os.Remove(r.path + ".new")
+	return writeRandom(r.path+".new", spareBytes)
+}
+
+func writeRandom(path string, size int64) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
 	if err != nil {
 		return err
 	}
-	_, err = io.CopyN(f, rand.Reader, reserveBytes) // Zeros would take no room on a disk that compresses.
+	_, err = io.CopyN(f, rand.Reader, size) // Zeros would take no room on a disk that compresses.
 	return errors.Join(err, f.Close())
 }

@@ -72,7 +72,11 @@ func (w *fileWriter) withinLimit(more int64, postings bool) bool {
 	if postings {
 		limit -= limit / ownShare
 	}
-	return limit <= 0 || w.base.tx.Size()-int64(w.file.db.Stats().FreeAlloc)+more <= limit
+	if limit <= 0 {
+		return true
+	}
+	stats := w.file.db.Stats() // Its FreeAlloc is zero until the first commit.
+	return w.base.tx.Size()-int64(stats.FreePageN+stats.PendingPageN)*w.file.pageSize+more <= limit
 }
 
 func (w *fileWriter) Commit(sums Totals) error {
@@ -85,11 +89,7 @@ func (w *fileWriter) Commit(sums Totals) error {
 		return err
 	}
 	if small && f.log.write(w.next.txID, w.record) {
-		if err := syncData(f.log.file); err != nil {
-			return f.fail(classify(err))
-		}
-		f.state.Store(w.next)
-		return nil
+		return f.syncLog(w.next, w.record)
 	}
 	if err := f.checkpoint(w.next); err != nil {
 		return err
@@ -100,6 +100,21 @@ func (w *fileWriter) Commit(sums Totals) error {
 		_ = f.scrub()
 	}
 	return nil
+}
+
+// syncLog finishes a small commit. Some file systems find out only now that they are full.
+func (f *file) syncLog(next *syncedState, record []byte) error {
+	err := classify(f.log.sync(f.log.file))
+	switch {
+	case err == nil:
+		f.state.Store(next)
+		f.noteCommit()
+	case errors.Is(err, ErrFull) && f.log.takeBack(record) == nil:
+		f.reserve.release()
+	default:
+		return f.fail(err)
+	}
+	return err
 }
 
 // claimRoom takes from the disk the pages that bbolt will need for the pending edits. Otherwise a
@@ -132,6 +147,7 @@ func (f *file) checkpoint(next *syncedState) error {
 			_ = f.log.Close() // bbolt has all that it held, and the next record makes another.
 		}
 		_ = f.log.follow(id) // The next record tries again.
+		f.noteCommit()
 	case errors.Is(err, ErrFull) && f.unchanged():
 		f.reserve.release()
 	default:
@@ -176,9 +192,11 @@ func (s *syncedState) applyTo(tx *bolt.Tx) {
 		}
 		for _, e := range s.pending[t] {
 			var err error
-			if e.deleted {
+			// bbolt merges a page that has shrunk only after a delete.
+			if e.deleted || len(r.bucket(t).Get(e.Key())) > len(e.Value())+checksumBytes {
 				err = r.bucket(t).Delete(e.Key())
-			} else {
+			}
+			if !e.deleted && err == nil {
 				err = r.bucket(t).Put(e.Key(), seal(t, e.Key(), e.Value()))
 			}
 			if err != nil {
