@@ -34,6 +34,7 @@ An offer that the shard's records do not bear out now gets an inquiry (`replica/
 
 **A first try that failed.** We asked about every passed-over offer at once, with an allowance of 512 empty children for each neighbour. The lab's inventors offer 256 hand-overs at a time to seven holders,
 and the surveys swamped networks that are overloaded already: in three of the first 35 hand-over schedules posts waited 30 to 40 s and no term got lanes. Offers that leave nothing in doubt now share one slow pace.
+Even a burst of 32 for each peer was too much, since it came with the flare's first seconds: seed 26 then saved its posts in 2.8 s at the median, against 1 s without inquiries.
 An offer of 256 lanes also passed the check of its shape by counting as its own precedent.
 
 ## Cost

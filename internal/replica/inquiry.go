@@ -23,8 +23,8 @@ const (
 	inquiriesAtOnce = 16
 	// A partner's offers may lead to empty children maxVainInquiries times in a row, and then once in vainInquiryEvery.
 	maxVainInquiries, vainInquiryEvery = 64, 15 * time.Second
-	// Offers that leave nothing in doubt are in no hurry, and liars have thousands. They get maxIdleSurveys children asked, and then one in idleSurveyEvery.
-	maxIdleSurveys, idleSurveyEvery = 32, 2 * time.Second
+	// Offers that leave nothing in doubt are in no hurry, and liars have thousands. One of their children is asked in idleSurveyEvery, on average.
+	idleSurveyEvery = 2 * time.Second
 )
 
 // inquiry is what is known about an offer's children.
@@ -196,7 +196,7 @@ func (r *Replica) notDue(o *offer) bool {
 		r.offers.setDoubt(o, false)
 		return true
 	}
-	return o.due > r.Clock.Elapsed() || !o.doubt && !o.counted && r.offers.idle.Tokens() < 1
+	return o.due > r.Clock.Elapsed() || !o.doubt && !o.counted && (r.offers.idle.Tokens() < 1 || r.Endpoint.Strained())
 }
 
 // vouching returns the allowance of one of an offer's partners that has some left, or nil.

@@ -65,7 +65,7 @@ type offerBook struct {
 func newOfferBook() offerBook {
 	return offerBook{
 		all: map[shard.Key]*offer{}, open: map[shard.Key]*offer{}, asking: map[shard.Key]*offer{},
-		doubts: map[ring.Position]int{}, idle: rate.NewLimiter(rate.Every(idleSurveyEvery), maxIdleSurveys),
+		doubts: map[ring.Position]int{}, idle: rate.NewLimiter(rate.Every(idleSurveyEvery), 1),
 	}
 }
 
