@@ -51,6 +51,7 @@ func (r *Replica) serveRead(ctx context.Context, from transport.Peer, request wi
 	if !role.Current {
 		page.AgeMS, page.Partial = 0, true
 	}
+	read.CheckTime(&page, r.Clock.Now())
 	return reply(role, request.Named, true, page), err
 }
 
