@@ -109,22 +109,12 @@ func (m *Matcher) Terms() []Term { return m.terms }
 
 // Match reports whether a record is a result.
 func (m *Matcher) Match(r *posting.Record) bool {
-	switch m.Mode {
-	case Query:
-		return r.Kind == posting.Post && m.Concerns(r.ID) && (m.query.From == nil || *m.query.From == r.Author) && m.query.Match(r.Text)
-	case Named, Extending, Resembling, Scattered:
-		_, ok := m.Rank(r)
-		return ok
-	default:
-		return r.Kind == posting.Post || r.Kind == posting.Profile
-	}
+	matches, _ := m.Weigh(r)
+	return matches
 }
 
 // MatchStored is Match for a record in the store.
 func (m *Matcher) MatchStored(v Value) bool {
-	if v[0]&hasDigest != 0 && !v.mayHold(m.digest) {
-		return false
-	}
-	r, err := posting.Parse(v.Record())
-	return err == nil && m.Match(r)
+	matches, _ := m.WeighStored(v)
+	return matches
 }
