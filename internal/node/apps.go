@@ -91,8 +91,9 @@ func (n *Node) Prepare(ctx context.Context, write api.Write) (prepared api.Prepa
 	}
 	if write.Post != nil {
 		prepared.RequestID = write.Post.RequestID
+		_, _, err = n.publisher.Requested(record, publish.Origin{RequestID: prepared.RequestID, Dated: !write.Post.Time.IsZero()})
 	}
-	return prepared, nil
+	return prepared, explained(err)
 }
 
 func (n *Node) compose(author posting.Signer, write api.Write, known versions) (*posting.Record, error) {
@@ -101,6 +102,8 @@ func (n *Node) compose(author posting.Signer, write api.Write, known versions) (
 	case write.Purge != nil && (post || remove || profile):
 	case write.Purge != nil && (write.Purge.Import != "" || !write.Purge.All || write.Purge.Leave || !unnamed(write.Purge.As)):
 		return nil, api.Errorf(api.ErrInvalid, "with a key of your own, only all of its posts can be deleted at once")
+	case write.Purge != nil && !n.clock.Confirmed():
+		return nil, api.Errorf(api.ErrUnavailable, "the peer has not heard the network's time yet; try again")
 	case write.Purge != nil:
 		now := n.publisher.Stamp()
 		until := write.Purge.Until
@@ -128,7 +131,7 @@ func (n *Node) compose(author posting.Signer, write api.Write, known versions) (
 func (n *Node) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
 	started := time.Now()
 	record, err := n.open(signed)
-	if err != nil {
+	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return api.Outcome{}, explained(err)
 	}
 	var outcome api.Outcome

@@ -17,7 +17,7 @@ func errNoIdentity(name string) error {
 
 // lockAt locks the keyring once no removal of an identity is under way, and returns its key. A key's hex stands for its name.
 func (k *keyring) lockAt(ctx context.Context, name string) (posting.Key, error) {
-	for {
+	for ctx.Err() == nil {
 		k.mu.Lock()
 		key, named := k.names[name]
 		if !named {
@@ -35,9 +35,9 @@ func (k *keyring) lockAt(ctx context.Context, name string) (posting.Key, error) 
 		select {
 		case <-decided:
 		case <-ctx.Done():
-			return key, ctx.Err()
 		}
 	}
+	return posting.Key{}, ctx.Err()
 }
 
 // hold returns an identity, which cannot be removed until release is called.
@@ -63,19 +63,29 @@ func (k *keyring) holdOrMake(ctx context.Context, name string) (signer posting.S
 	if !errors.Is(err, api.ErrNotFound) || cmp.Or(name, api.DefaultIdentity) != api.DefaultIdentity {
 		return signer, release, err
 	}
-	if _, err = k.create(ctx, api.DefaultIdentity, ""); err != nil && !errors.Is(err, api.ErrExists) { // another request may have made it
+	select { // one request does the work, and the others then find the name taken
+	case k.makingDefault <- struct{}{}:
+		defer func() { <-k.makingDefault }()
+	case <-ctx.Done():
+		return signer, nil, ctx.Err()
+	}
+	if _, err = k.create(ctx, api.DefaultIdentity, ""); err != nil && !errors.Is(err, api.ErrExists) {
 		return signer, nil, err
 	}
 	return k.hold(ctx, name)
 }
 
-// named is holdOrMake for a caller that writes nothing.
-func (k *keyring) named(ctx context.Context, name string) (posting.Signer, error) {
-	signer, release, err := k.holdOrMake(ctx, name)
-	if err == nil {
+// keyOf returns an identity's key. A default one that has not been made has the zero key, which has no posts either.
+func (k *keyring) keyOf(ctx context.Context, name string) (posting.Key, error) {
+	signer, release, err := k.hold(ctx, name)
+	switch {
+	case err == nil:
 		release()
+		return signer.Key(), nil
+	case errors.Is(err, api.ErrNotFound) && cmp.Or(name, api.DefaultIdentity) == api.DefaultIdentity:
+		return posting.Key{}, nil
 	}
-	return signer, err
+	return posting.Key{}, err
 }
 
 // remove takes a name out of use if erase succeeds. last says that its key has no other name. No request can use the key meanwhile.

@@ -53,6 +53,9 @@ type keyring struct {
 	rules network.Rules
 	rand  io.Reader
 
+	// makingDefault is a lock on the making of the default identity.
+	makingDefault chan struct{}
+
 	mu     sync.Mutex
 	names  map[string]posting.Key
 	signer map[posting.Key]posting.Signer
@@ -65,7 +68,7 @@ type keyring struct {
 
 func loadKeyring(st store.Store, rules network.Rules, rand io.Reader) (*keyring, error) {
 	k := &keyring{
-		store: st, rules: rules, rand: rand,
+		store: st, rules: rules, rand: rand, makingDefault: make(chan struct{}, 1),
 		names: map[string]posting.Key{}, signer: map[posting.Key]posting.Signer{}, shared: map[posting.Key]bool{},
 		held: map[posting.Key]int{}, removing: map[posting.Key]chan struct{}{},
 	}
@@ -117,13 +120,27 @@ func (k *keyring) byKey(key posting.Key) (posting.Signer, bool) {
 	return signer, ok
 }
 
-// create adds an identity. With ErrExists it returns the one that has the name.
+func (k *keyring) has(name string) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	_, named := k.names[name]
+	return named
+}
+
+func errNameTaken(name string) error {
+	return api.Errorf(api.ErrExists, "this peer already has an identity named %q", name)
+}
+
+// create adds an identity.
 func (k *keyring) create(ctx context.Context, name, secret string) (signer posting.Signer, err error) {
 	if !validName(name) {
 		return signer, api.Errorf(api.ErrInvalid, "an identity's name is 1 to 64 letters, digits, dots, hyphens or underscores")
 	}
 	var key ed25519.PrivateKey
 	if secret == "" {
+		if k.has(name) { // before the work
+			return signer, errNameTaken(name)
+		}
 		key, err = network.NewKey(ctx, k.rand, k.rules.Work)
 	} else if key, err = parseSecret(secret); err == nil && !network.HasWork(key[ed25519.SeedSize:], k.rules.Work) {
 		err = api.Errorf(api.ErrInvalid, "the identity lacks the %d bits of work that this network asks of a key", k.rules.Work)
@@ -140,7 +157,7 @@ func (k *keyring) put(name string, key ed25519.PrivateKey, shared bool) (posting
 	err := k.store.Update(func(w store.Writer) error {
 		if held := w.Get(store.Identities, []byte(name)); held != nil && !bytes.HasPrefix(held, key.Seed()) {
 			key, shared = ed25519.NewKeyFromSeed(held[:ed25519.SeedSize]), false
-			clash = api.Errorf(api.ErrExists, "this peer already has an identity named %q", name)
+			clash = errNameTaken(name)
 			return nil
 		}
 		value := append(key.Seed(), 0)

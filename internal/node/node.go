@@ -154,7 +154,7 @@ func (n *Node) start(ctx context.Context) error {
 	n.publisher = publish.Start(publish.Config{
 		Client: &n.client, Rules: n.rules, Store: cfg.Store, Verifier: verifier, Log: cfg.Log, Rand: shared,
 		Signer: n.claimant, Shared: n.mayBeElsewhere, Barred: n.purges.barred, See: n.reader.See,
-		Seen: n.reader.Seen, FindProfile: n.findProfile,
+		Seen: n.reader.Seen, FindProfile: n.findProfile, Clock: n.clock,
 	})
 	if n.resumePurges(); cfg.ClientOnly {
 		return nil

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -197,8 +198,11 @@ func (n *Node) startPurge(p *purge) {
 	run := newPurgeRun(n, p)
 	n.purges.runners.Go(func() {
 		for pause := time.Duration(0); quorum.Sleep(p.replaced, pause); pause = purgePause {
-			if run.attempt(p.replaced) == nil {
-				_ = n.endPurge(p, ended) // or it is tried again
+			// Whatever fails is tried again.
+			if p.Doubt != nil {
+				_ = n.datePurge(p)
+			} else if run.attempt(p.replaced) == nil {
+				_ = n.endPurge(p, ended)
 			}
 		}
 	})
@@ -206,13 +210,27 @@ func (n *Node) startPurge(p *purge) {
 
 // endPurge ends or cancels a purge, unless something else has happened to it.
 func (n *Node) endPurge(p *purge, stage purgeStage) error {
+	order := p.purgeOrder
+	order.Stage, order.Deleted = stage, int(p.deleted.Load())
+	return n.replacePurge(p, order)
+}
+
+func (n *Node) replacePurge(p *purge, next purgeOrder) error {
 	defer n.purges.takeTurn()()
 	if n.purges.get(p.id()) != p {
 		return publish.ErrNotPending
 	}
-	order := p.purgeOrder
-	order.Stage, order.Deleted = stage, int(p.deleted.Load())
-	return n.movePurge(order)
+	return n.movePurge(next)
+}
+
+// cancelPurge stops the purge with this id, if there is one. The deletes that it has begun go on.
+func (n *Node) cancelPurge(id string) (found bool, err error) {
+	for p := n.purges.get(id); p != nil; p = n.purges.get(id) {
+		if err = n.endPurge(p, cancelled); !errors.Is(err, publish.ErrNotPending) {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // purgeNow returns an order as it stands. It needs the turn.
@@ -241,7 +259,7 @@ func (n *Node) DeletePosts(ctx context.Context, request api.Purge) (api.PurgeRec
 		return api.PurgeReceipt{}, explained(err)
 	}
 	order, found, err := n.awaitPurge(patience, id)
-	receipt := api.PurgeReceipt{State: api.Pending, Deleted: order.Deleted, Spared: order.Spared, Until: posting.FirstAt(order.Until).Time()}
+	receipt := api.PurgeReceipt{State: api.Pending, Deleted: order.Deleted, Spared: order.Spared, Until: order.named()}
 	switch {
 	case err != nil:
 		return api.PurgeReceipt{}, explained(err)
@@ -303,6 +321,9 @@ func (n *Node) orderPurge(ctx context.Context, request api.Purge) (id string, er
 	case request.Until.IsZero() || request.Until.After(now):
 		order.Until, order.Stamped = posting.OrderAt(now), true
 	}
+	if moment := n.clock.Doubt(); moment != nil {
+		order = order.doubted(moment, request.Until)
+	}
 	if len(n.purges.list()) >= maxPurges {
 		return "", api.Errorf(api.ErrUnavailable, "%d purges are pending; try again later, or cancel some", maxPurges)
 	}
@@ -317,7 +338,7 @@ func (n *Node) withPurges(writes []api.PendingWrite) []api.PendingWrite {
 	waits := map[purgeStage]api.Wait{unconfirmed: api.ForConfirmation, running: api.ForNetwork, ended: api.ForLeaving}
 	for _, p := range n.purges.list() {
 		writes = append(writes, api.PendingWrite{
-			ID: p.id(), Kind: api.PurgeWrite, Key: p.Author.String(), Since: time.UnixMicro(p.Accepted).UTC(), Time: posting.FirstAt(p.Until).Time(),
+			ID: p.id(), Kind: api.PurgeWrite, Key: p.Author.String(), Since: time.UnixMicro(p.Accepted).UTC(), Time: p.named(),
 			Waiting: waits[p.Stage], Cancellable: true, Import: p.Import, Deleted: int(p.deleted.Load()),
 		})
 	}

@@ -1,11 +1,15 @@
 package node
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/posting"
 )
 
@@ -43,12 +47,18 @@ type purgeOrder struct {
 	Deleted int `cbor:"9,keyasint,omitzero"`
 	// Spared counts the posts that are left to other imports.
 	Spared int `cbor:"10,keyasint,omitzero"`
+	// Doubt is set until the clock that gave Accepted is confirmed. Until is only an upper bound so long, and nothing is deleted.
+	Doubt *clock.Moment `cbor:"11,keyasint,omitzero"`
+	// Named, if set, is the until by which callers know such an order.
+	Named uint64 `cbor:"12,keyasint,omitzero"`
 }
 
 var errPurgeCancelled = api.Errorf(api.ErrConflict, "the deleting was cancelled")
 
+func (o purgeOrder) named() time.Time { return posting.FirstAt(cmp.Or(o.Named, o.Until)).Time() }
+
 func (o purgeOrder) id() string {
-	name := fmt.Appendf(nil, "%s %d %s", o.Author, o.Until, o.Import)
+	name := fmt.Appendf(nil, "%s %d %s", o.Author, o.named().UnixMicro(), o.Import)
 	if o.Leaving {
 		name = append(name, 0)
 	}
@@ -69,6 +79,20 @@ func (o purgeOrder) repeated(request purgeOrder) purgeOrder {
 	// The member may mean posts that were published since, or may only be asking whether it has ended.
 	request.Settled = o.Stage == ended
 	return request
+}
+
+// doubted returns the order of a peer that does not know the time. until is that of the request.
+func (o purgeOrder) doubted(moment *clock.Moment, until time.Time) purgeOrder {
+	if o.Doubt, o.Named, o.Until = moment, max(o.Until, 1), math.MaxInt64; !until.IsZero() {
+		o.Named, o.Until, o.Stamped = posting.OrderAt(until), posting.OrderAt(until), false
+	}
+	return o
+}
+
+// dated returns a doubted order once it is known when it was accepted. It covers the posts below an order at least.
+func (o purgeOrder) dated(accepted time.Time, atLeast uint64) purgeOrder {
+	o.Doubt, o.Accepted, o.Until = nil, accepted.UnixMicro(), min(o.Until, max(posting.OrderAt(accepted), atLeast))
+	return o
 }
 
 // stampLag bounds the microseconds between a peer's choice of Until and its noting of Accepted. No repeat can come so soon.

@@ -39,6 +39,38 @@ func newPurgeRun(n *Node, p *purge) *purgeRun {
 	return &purgeRun{purge: p, node: n, signer: signer, states: map[posting.ID]api.State{}}
 }
 
+// datePurge settles what a doubted order covers, if the network's time is known by now. It has barred new posts
+// meanwhile, so all that this peer has were made before it, whatever their dates.
+func (n *Node) datePurge(p *purge) error {
+	accepted, known := n.clock.When(p.Doubt)
+	if !known {
+		return nil
+	}
+	now, atLeast := n.clock.Now(), uint64(0)
+	if p.Leaving {
+		accepted = now
+	}
+	unsettled, err := n.publisher.UnsettledPosts(p.Author)
+	if err != nil {
+		return err
+	}
+	saved, err := n.publisher.SavedPosts(p.Author)
+	for _, id := range append(saved, unsettled...) {
+		if err != nil || !p.covers(id) {
+			continue
+		}
+		if id.Time().Before(now.Add(posting.ClockSlack)) {
+			atLeast = max(atLeast, id.Order()+1)
+		} else {
+			err = n.publisher.CancelUnsent(id) // no replica would take its tombstone
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return n.replacePurge(p, p.dated(accepted, atLeast))
+}
+
 // attempt returns nil once every post is deleted. Those that show go first: the ones in the outbox are barred meanwhile.
 func (r *purgeRun) attempt(ctx context.Context) error {
 	var err error

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -24,11 +25,33 @@ func (n *Node) Receipt(ctx context.Context, encodedID string) (api.Receipt, erro
 
 // post publishes a signed post. One that was saved before is not called saved again on the word of its receipt alone.
 func (n *Node) post(ctx context.Context, post *posting.Record, origin publish.Origin) (api.Receipt, error) {
-	id, repeats := n.publisher.Requested(post, origin.RequestID)
+	id, repeats, err := n.publisher.Requested(post, origin)
+	if err != nil {
+		return api.Receipt{}, err
+	}
 	if saved := n.publisher.SavedPost(id); saved != nil && !n.lookForDelete(ctx, saved) && !repeats && n.mayBeElsewhere(post.Author) {
 		return api.Receipt{}, api.Errorf(api.ErrUnavailable, "the post was saved before, but too few replicas answer to tell whether it has been deleted since")
 	}
-	return n.publisher.Post(ctx, post, origin)
+	receipt, err := n.publisher.Post(ctx, post, origin)
+	if repeats && errors.Is(err, api.ErrNotFound) {
+		return n.recoverReceipt(ctx, post.Author, id)
+	}
+	return receipt, err
+}
+
+// recoverReceipt makes anew one that was erased with its identity, which has been imported again since.
+func (n *Node) recoverReceipt(ctx context.Context, author posting.Key, id posting.ID) (api.Receipt, error) {
+	switch found, sure := n.reader.Find(ctx, shard.Author(author, shard.Posts), id); {
+	case found != nil && found.Kind == posting.Post:
+		return n.publisher.Post(ctx, found, publish.Origin{})
+	case found == nil && !sure:
+		return api.Receipt{}, api.Errorf(api.ErrUnavailable, "this request has made a post before, but too few replicas answer to tell what became of it")
+	}
+	return deletedReceipt(id), nil
+}
+
+func deletedReceipt(id posting.ID) api.Receipt {
+	return api.Receipt{ID: id.String(), Time: id.Time(), State: api.Deleted, Shards: []api.ShardReceipt{}}
 }
 
 // lookForDelete brings a saved post's receipt up to date, and reports whether the network had a word on it.

@@ -16,7 +16,7 @@ func (n *Node) Search(ctx context.Context, request api.Request) (api.Answer[api.
 
 // Watch yields the newest matches, oldest first, and then what happens to those and to newer ones, until ctx ends.
 func (n *Node) Watch(ctx context.Context, request api.Request) iter.Seq2[api.Event, error] {
-	return n.reader.Watch(ctx, request.Query, n.me(ctx, request.As))
+	return n.reader.Watch(ctx, request.Query, n.meFromNowOn(ctx, request.As))
 }
 
 // Follow is Watch with only the posts.
@@ -29,10 +29,21 @@ func (n *Node) me(ctx context.Context, as string) search.Me {
 		if key, err := posting.ParseKey(as); err == nil {
 			return key, nil
 		}
-		signer, err := n.keyring.named(ctx, as)
+		return n.keyring.keyOf(ctx, as)
+	}
+}
+
+// meFromNowOn makes the default identity if need be, since a stream must know the key of posts that are yet to come.
+func (n *Node) meFromNowOn(ctx context.Context, as string) search.Me {
+	return func() (posting.Key, error) {
+		if key, err := n.me(ctx, as)(); err != nil || key != (posting.Key{}) {
+			return key, err
+		}
+		signer, release, err := n.keyring.holdOrMake(ctx, as)
 		if err != nil {
 			return posting.Key{}, explained(err)
 		}
+		release()
 		return signer.Key(), nil
 	}
 }

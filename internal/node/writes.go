@@ -20,7 +20,7 @@ func (n *Node) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error
 	if err == nil && draft.UnlessDeleted {
 		var deleted bool
 		if deleted, err = n.deletedAt(ctx, post); deleted {
-			return api.Receipt{ID: post.ID.String(), Time: post.ID.Time(), State: api.Deleted, Shards: []api.ShardReceipt{}}, nil
+			return deletedReceipt(post.ID), nil
 		}
 	}
 	if err == nil {
@@ -29,7 +29,7 @@ func (n *Node) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error
 	if err != nil {
 		return api.Receipt{}, explained(err)
 	}
-	receipt, err := n.post(ctx, post, publish.Origin{New: draft.Time.IsZero(), RequestID: draft.RequestID})
+	receipt, err := n.post(ctx, post, publish.Origin{New: draft.Time.IsZero(), Dated: !draft.Time.IsZero(), RequestID: draft.RequestID})
 	return receipt, explained(err)
 }
 
@@ -75,10 +75,9 @@ func (n *Node) Pending(context.Context) ([]api.PendingWrite, error) {
 
 // Cancel gives up a pending write.
 func (n *Node) Cancel(ctx context.Context, id string) (api.State, error) {
-	if p := n.purges.get(id); p != nil {
-		if err := n.endPurge(p, cancelled); err != nil {
-			return "", explained(err)
-		}
+	if found, err := n.cancelPurge(id); err != nil {
+		return "", explained(err)
+	} else if found {
 		return api.Cancelled, nil
 	}
 	state, err := n.publisher.Cancel(ctx, id)

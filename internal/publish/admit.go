@@ -100,6 +100,15 @@ func (j *job) giveBack(record *posting.Record) {
 	}
 }
 
+// freeSlot gives back that of a write which has ended unsent. Should a replica have its claim, the next write is told to take another.
+func (j *job) freeSlot() {
+	cancelled := errors.Is(j.unlessDropped(func() error { return nil }), errCancelled)
+	if (cancelled || j.saved) && !j.Sent && j.Pause == 0 {
+		j.slots.release(j.record.Author, j.Slot)
+		j.slots.uncount(j.record)
+	}
+}
+
 // takesSlot reports whether the record is this peer's to save, and cannot count on a free admission.
 func (j *job) takesSlot(record *posting.Record) bool {
 	switch {

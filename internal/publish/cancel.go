@@ -75,11 +75,28 @@ func (j *job) leaveOutbox(leave func(store.Writer, task) error) error {
 
 func leaveNothing(store.Writer, task) error { return nil }
 
-func (j *job) cancelPost(ctx context.Context) (api.State, error) {
+// CancelUnsent cancels a post if it is pending and has not been sent.
+func (p *Publisher) CancelUnsent(id posting.ID) error {
+	j, err := p.pendingJob(id.String())
+	if err == nil && j.record.Kind == posting.Post {
+		err = j.withdrawPost()
+	}
+	if errors.Is(err, api.ErrConflict) || errors.Is(err, api.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+func (j *job) withdrawPost() error {
 	err := j.leaveOutbox(func(w store.Writer, _ task) error { return kept{State: api.Cancelled}.put(w, j.record.ID) })
 	if err == nil {
 		j.Found(j.record) // a delete may follow, to bar it from backups, and must not wait for it
 	}
+	return err
+}
+
+func (j *job) cancelPost(ctx context.Context) (api.State, error) {
+	err := j.withdrawPost()
 	signer, ok := j.secretOf(j.record.Author)
 	if !errors.Is(err, errSent) || !ok {
 		return "", err
@@ -114,7 +131,7 @@ func (j *job) cancelDelete() error {
 		if !t.Unfinished {
 			return nil
 		}
-		post := task{Record: t.Former[0], Slot: t.Slot, Admitted: t.Admitted, Sent: t.Admitted, Admission: t.Admission, Accepted: t.Accepted, Restored: true}
+		post := task{Record: t.Former[0], Slot: t.Slot, Admitted: t.Admitted, Sent: t.Admitted, Admission: t.Admission, Accepted: t.Accepted, Doubt: t.Doubt, Restored: true}
 		return post.put(w, taskKey(j.record.ID, posting.SumOf(post.Record)))
 	})
 }

@@ -39,7 +39,7 @@ func (j *job) acceptedFor(record *posting.Record) int64 {
 	if record.Kind != posting.Post || posting.KindOf(j.Record) != posting.Post {
 		return 0
 	}
-	return max(j.Accepted, 1) // the first release did not note it
+	return max(j.acceptedAt(&j.task), 1) // the first release did not note it
 }
 
 // obeyCutoff ends the job of a post. What may have gone out is deleted, here or else by the purge.
@@ -47,7 +47,6 @@ func (j *job) obeyCutoff(post *posting.Record) ruled {
 	signer, ok := j.secretOf(post.Author)
 	if !j.Sent || !ok {
 		j.cutOff = true
-		j.slots.uncount(post)
 		return ruled{}
 	}
 	tombstone, err := signer.Tombstone(post.ID)

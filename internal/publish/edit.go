@@ -137,18 +137,21 @@ func (j *job) readyProfile(profile *posting.Record) (*posting.Record, error) {
 		}
 		return nil, errAgain
 	}
-	if j.Keeps == 0 {
-		return profile, nil
+	version, base := j.versionOf(&j.task, profile), &posting.Record{}
+	if j.Keeps != 0 {
+		newest, err := j.newestProfile(profile.Author, current)
+		if err != nil {
+			return nil, err
+		}
+		if newest.Version >= version && newest.Supersedes(profile) {
+			j.moveOn(newest)
+			return newest, nil
+		}
+		if base, err = j.withEarlierEdits(newest, profile); err != nil {
+			return nil, err
+		}
 	}
-	base, err := j.baseOf(profile, current)
-	if err != nil {
-		return nil, err
-	}
-	if base.Supersedes(profile) {
-		j.moveOn(base)
-		return base, nil
-	}
-	rebased, err := j.applied(profile, j.Keeps, base)
+	rebased, err := j.applied(profile, j.Keeps, base, version)
 	switch {
 	case err != nil:
 		return nil, err
@@ -161,6 +164,15 @@ func (j *job) readyProfile(profile *posting.Record) (*posting.Record, error) {
 	}
 	j.Record = rebased.Raw
 	return rebased, j.save()
+}
+
+// versionOf returns that of a pending profile, or a higher one if it was made by a clock that has turned out slow.
+func (p *Publisher) versionOf(t *task, profile *posting.Record) uint64 {
+	_, signs := p.secretOf(profile.Author)
+	if accepted := time.UnixMicro(p.acceptedAt(t)); signs && t.Doubt != nil && accepted.Sub(time.UnixMicro(t.Accepted)) > posting.ClockSlack {
+		return max(profile.Version, uint64(accepted.UnixMilli()))
+	}
+	return profile.Version
 }
 
 // laterJob returns that of the author's latest profile, unless it is this one.
@@ -177,36 +189,41 @@ func (j *job) laterJob() *job {
 	return latest
 }
 
-// baseOf returns the newest version that may show, with the unsent edits before this one applied. current is the network's, if known.
-func (j *job) baseOf(edit, current *posting.Record) (base *posting.Record, err error) {
+// newestProfile returns the newest version that may show. current is the network's, if known.
+func (j *job) newestProfile(author posting.Key, current *posting.Record) (*posting.Record, error) {
 	if current == nil {
 		var sure bool
 		// Without a quorum, only a device that is its identity's only one knows that nothing newer was saved.
-		if current, sure = j.FindProfile(j.ctx, edit.Author); !sure && (current == nil || j.Shared(edit.Author)) {
+		if current, sure = j.FindProfile(j.ctx, author); !sure && (current == nil || j.Shared(author)) {
 			return nil, errAgain
 		}
 	}
-	pending, err := j.pendingProfiles(edit.Author) // first, since a profile is seen before it leaves the outbox
-	base, j.takenIn = Newest(current, j.Seen(edit.Author)), nil
+	sent, _, err := j.PendingProfiles(author) // first, since a profile is seen before it leaves the outbox
+	return Newest(append(sent, current, j.Seen(author))...), err
+}
+
+// withEarlierEdits applies to the newest version those in the outbox that lie between it and an edit.
+func (j *job) withEarlierEdits(newest, edit *posting.Record) (*posting.Record, error) {
+	pending, err := j.pendingProfiles(edit.Author)
+	base := newest
+	j.takenIn = nil
 	for _, one := range pending {
-		if one.Sent {
-			base = Newest(base, one.profile)
-		}
-	}
-	for _, one := range pending {
-		if version := one.profile.Version; err == nil && version > base.Version && version < edit.Version {
-			base, err = j.applied(one.profile, one.Keeps, base)
+		if version := one.profile.Version; err == nil && version < edit.Version && j.versionOf(&one.task, one.profile) > newest.Version {
+			base, err = j.applied(one.profile, one.Keeps, base, version)
 			j.takenIn = append(j.takenIn, version)
 		}
+	}
+	if seen := Newest(j.Seen(edit.Author)); err == nil && seen.Supersedes(newest) {
+		return nil, errAgain // one of those has been saved meanwhile
 	}
 	return base, err
 }
 
 // applied signs an edit anew, with the fields that it keeps taken from base. It returns base if that would leave no username.
-func (j *job) applied(edit *posting.Record, keeps Fields, base *posting.Record) (*posting.Record, error) {
+func (j *job) applied(edit *posting.Record, keeps Fields, base *posting.Record, version uint64) (*posting.Record, error) {
 	signer, ok := j.secretOf(edit.Author)
 	switch {
-	case keeps == 0:
+	case keeps == 0 && version == edit.Version:
 		return edit, nil
 	case keeps&username != 0 && base.Username == "":
 		return base, nil
@@ -219,7 +236,7 @@ func (j *job) applied(edit *posting.Record, keeps Fields, base *posting.Record) 
 		}
 		return edit
 	}
-	return signer.WithPayload(from(payload).Payload).Profile(edit.Version, from(username).Username, from(displayName).DisplayName, from(bio).Text)
+	return signer.WithPayload(from(payload).Payload).Profile(version, from(username).Username, from(displayName).DisplayName, from(bio).Text)
 }
 
 // takeSendingTurn keeps the cancel of one version apart from the sending of an edit that has taken it in.

@@ -118,9 +118,19 @@ func (j *job) await(ctx context.Context, patience time.Duration) (api.State, err
 // longer returns the pause before the try after next.
 func longer(pause time.Duration) time.Duration { return min(max(2*pause, firstPause), maxPause) }
 
+// pauseAfter has a write that waits for the rate ask as the next period begins, or newer ones would always take its slots.
+func (j *job) pauseAfter(pause time.Duration) time.Duration {
+	if spent := j.spent.Load(); spent != 0 {
+		if left := wire.PeriodEnd(spent, j.Rules.Period).Sub(j.Verifier.Now()); left > 0 {
+			return min(longer(pause), left)
+		}
+	}
+	return longer(pause)
+}
+
 func (j *job) run() {
 	var unknownSince time.Time
-	for pause := j.Pause; quorum.Sleep(j.ctx, pause); pause = longer(pause) {
+	for pause := j.Pause; quorum.Sleep(j.ctx, pause); pause = j.pauseAfter(pause) {
 		err := j.attempt()
 		j.retrying = true
 		unknown := errors.Is(err, errNoSuchPost)
@@ -160,7 +170,7 @@ func (j *job) attempt() error {
 	if j.relieved(record) {
 		return nil
 	}
-	if record.Kind == posting.Post && j.Barred(record, j.Accepted) != nil {
+	if j.mustWait(record) {
 		return errAgain
 	}
 	if record.Kind == posting.Profile && j.Pause == 0 && !j.Sent {
@@ -189,6 +199,15 @@ func (j *job) attempt() error {
 		return j.deliverAheadOfPost(record, t, ruled.recalled)
 	}
 	return j.displace(record, t)
+}
+
+// mustWait reports whether a post or profile may not go yet, whatever the network says.
+func (j *job) mustWait(record *posting.Record) bool {
+	if record.Kind != posting.Tombstone && j.Doubt != nil && !j.Clock.Confirmed() {
+		return true
+	}
+	// No replica would take a post that is dated ahead, and once admitted it could not simply be cancelled.
+	return record.Kind == posting.Post && (j.Barred(record, j.Accepted) != nil || record.ID.Time().After(j.Verifier.Now().Add(posting.ClockSlack)))
 }
 
 // deliverPost writes to all of a post's shards, as fast as its anchor allows.
@@ -285,7 +304,9 @@ func (j *job) moveOn(later *posting.Record) {
 	if j.Sent || j.Pause > 0 || later.Kind != posting.Profile {
 		j.Former = append(j.Former, j.Record)
 	}
-	j.Record, j.Keeps, j.takenIn = later.Raw, 0, nil
+	if j.Record = later.Raw; later.Kind == posting.Profile {
+		j.Keeps, j.Doubt, j.takenIn = 0, nil, nil
+	}
 	j.Unfinished = j.Unfinished || j.record.Kind == posting.Post
 	j.mu.Lock()
 	defer j.mu.Unlock()

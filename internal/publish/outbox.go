@@ -37,7 +37,7 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 		return nil, api.Errorf(api.ErrUnavailable, "%d writes are waiting for the network; try again later, or cancel some", len(p.jobs))
 	}
 	period, overCount := wire.PeriodAt(now, p.Rules.Period), false
-	switch t.Accepted = now.UnixMicro(); {
+	switch t.Accepted, t.Doubt = now.UnixMicro(), p.Clock.Doubt(); {
 	case record.Kind == posting.Tombstone:
 	case p.slots.count(record, period):
 		t.Slot = p.slots.pick(record.Author, period)
@@ -71,6 +71,7 @@ func (p *Publisher) start(j *job) {
 		if j.run(); !j.saved && j.interrupted.Load() {
 			_ = j.keep() // or it is dropped, and there is nothing to delete
 		}
+		j.freeSlot()
 		p.mu.Lock()
 		delete(p.jobs, string(j.key))
 		backlog := p.hasBacklog()

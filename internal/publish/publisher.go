@@ -3,17 +3,20 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -34,6 +37,7 @@ type Config struct {
 	Rules    network.Rules
 	Store    store.Store
 	Verifier *posting.Verifier
+	Clock    *clock.Clock
 	Log      *slog.Logger
 	// Rand must be safe for concurrent use.
 	Rand *rand.Rand
@@ -107,6 +111,8 @@ type Origin struct {
 	New bool
 	// RequestID, if set, makes a repeat of the request give the same post.
 	RequestID string
+	// Dated says that the caller chose the post's time, which a repeat must then have too.
+	Dated bool
 	// unbounded lets the write into a full outbox.
 	unbounded bool
 	// byCancel says that a delete was not asked for, but is how its post is cancelled.
@@ -148,13 +154,28 @@ func (p *Publisher) Post(ctx context.Context, post *posting.Record, origin Origi
 
 func (p *Publisher) post(ctx context.Context, post *posting.Record, origin Origin, alongside func(store.Writer) error) (api.Receipt, error) {
 	if receipt, err := p.Receipt(post.ID); err == nil && (receipt.State == api.Saved || receipt.State == api.Deleted || p.Undelivered(post.ID) != nil) {
-		return receipt, nil
+		if alongside != nil {
+			err = p.Store.Update(alongside)
+		}
+		return receipt, err
 	}
-	j, err := p.submit(task{Record: post.Raw}, post, origin, alongside)
+	var noted atomic.Bool
+	var note func(store.Writer) error
+	if alongside != nil {
+		note = func(w store.Writer) error {
+			noted.Store(true)
+			return alongside(w)
+		}
+	}
+	j, err := p.submit(task{Record: post.Raw}, post, origin, note)
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	if _, err := j.await(ctx, patience); err != nil {
+	state, err := j.await(ctx, patience)
+	if state != "" && alongside != nil && !noted.Load() { // the job was another request's, or had nothing to keep
+		err = cmp.Or(p.Store.Update(alongside), err)
+	}
+	if err != nil {
 		return api.Receipt{}, err
 	}
 	return p.Receipt(post.ID)
@@ -177,7 +198,7 @@ func (p *Publisher) Tombstone(author posting.Signer, id posting.ID) (*posting.Re
 		return nil, api.Errorf(api.ErrForbidden, "the post is another identity's")
 	}
 	tombstone, err := author.Tombstone(id)
-	if err != nil || id.IsCutoff() || errors.Is(p.Verifier.Verify(tombstone), posting.ErrFuture) {
+	if err != nil || id.IsCutoff() || p.Clock.Confirmed() && errors.Is(p.Verifier.Verify(tombstone), posting.ErrFuture) {
 		return nil, errNoSuchPost
 	}
 	return tombstone, nil

@@ -15,7 +15,7 @@ import (
 
 const (
 	// A delete looks for its post again after this part of its wait so far, and at least every longestWatch.
-	watchShare, longestWatch = 8, 10 * time.Minute
+	watchShare, longestWatch = 8, 30 * time.Second
 	// foundKept is the number of a member's own posts that Found remembers.
 	foundKept = 256
 )

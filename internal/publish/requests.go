@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"strings"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -20,6 +21,9 @@ import (
 type request struct{ key, content []byte }
 
 func requestOf(id string, post *posting.Record) request {
+	if strings.HasSuffix(id, "\x00") {
+		id += "\xff" // HMAC pads its key with zeros
+	}
 	hash := func(data []byte) []byte {
 		mac := hmac.New(sha256.New, []byte(id))
 		mac.Write(data)
@@ -29,22 +33,24 @@ func requestOf(id string, post *posting.Record) request {
 	return request{key: append([]byte("request/"), hash(post.Author[:])...), content: hash(append(content, post.Text...))}
 }
 
-func (p *Publisher) madeBy(r request) (made []byte, err error) {
-	err = p.Store.View(func(tx store.Reader) error {
+// Requested returns the ID of the post that a request will be answered with, and whether its id was used before.
+func (p *Publisher) Requested(post *posting.Record, origin Origin) (id posting.ID, repeats bool, err error) {
+	if origin.RequestID == "" {
+		return post.ID, false, nil
+	}
+	r := requestOf(origin.RequestID, post)
+	var made []byte
+	if err := p.Store.View(func(tx store.Reader) error {
 		made = bytes.Clone(tx.Get(store.Meta, r.key))
 		return nil
-	})
-	return made, err
-}
-
-// Requested returns the ID of the post that a request will be answered with, and whether its id was used before.
-func (p *Publisher) Requested(post *posting.Record, requestID string) (id posting.ID, repeats bool) {
-	if requestID != "" {
-		if made, _ := p.madeBy(requestOf(requestID, post)); len(made) >= len(id) { // a failed store also fails the write
-			return posting.ID(made), true
-		}
+	}); err != nil || made == nil {
+		return post.ID, false, err
 	}
-	return post.ID, false
+	first, same := bytes.CutSuffix(made, r.content)
+	if !same || len(first) != len(id) || origin.Dated && posting.ID(first).Order() != post.ID.Order() {
+		return id, true, api.Errorf(api.ErrConflict, "this request id has already made a different post")
+	}
+	return posting.ID(first), true, nil
 }
 
 // postOnce publishes a post unless the request has made one before, whose receipt it then returns.
@@ -55,17 +61,13 @@ func (p *Publisher) postOnce(ctx context.Context, post *posting.Record, origin O
 		return api.Receipt{}, err
 	}
 	defer done()
-	made, err := p.madeBy(r)
-	if err != nil {
+	switch id, repeats, err := p.Requested(post, origin); {
+	case err != nil:
 		return api.Receipt{}, err
+	case repeats:
+		return p.Receipt(id)
 	}
-	switch id, same := bytes.CutSuffix(made, r.content); {
-	case made == nil:
-		return p.post(ctx, post, origin, func(w store.Writer) error { return w.Put(store.Meta, r.key, append(post.ID[:], r.content...)) })
-	case same && len(id) == len(post.ID):
-		return p.Receipt(posting.ID(id))
-	}
-	return api.Receipt{}, api.Errorf(api.ErrConflict, "this request id has already made a different post")
+	return p.post(ctx, post, origin, func(w store.Writer) error { return w.Put(store.Meta, r.key, append(post.ID[:], r.content...)) })
 }
 
 // TakeTurn waits until nobody else holds a name, and holds it until done is called.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -37,6 +38,8 @@ type task struct {
 	// Keeps and Builds are those of a profile's Update.
 	Keeps  Fields `cbor:"12,keyasint,omitzero"`
 	Builds bool   `cbor:"13,keyasint,omitzero"`
+	// Doubt is set if Accepted, and a profile's version, were taken from a clock that was not confirmed.
+	Doubt *clock.Moment `cbor:"14,keyasint,omitzero"`
 }
 
 // firstTask is a task as the first release stored it. Its admission is left behind, which may cost a post a second slot.
@@ -72,6 +75,16 @@ func (t *task) put(w store.Writer, key []byte) error {
 		return err
 	}
 	return w.Put(store.Outbox, key, encoded)
+}
+
+// acceptedAt returns a task's Accepted, as the network's clock had it if that is known by now.
+func (p *Publisher) acceptedAt(t *task) int64 {
+	if t.Doubt != nil {
+		if when, ok := p.Clock.When(t.Doubt); ok {
+			return when.UnixMicro()
+		}
+	}
+	return t.Accepted
 }
 
 func taskKey(id posting.ID, sum posting.Sum) []byte { return append(id[:], sum[:]...) }

@@ -1,0 +1,61 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/node"
+)
+
+// restartOffline starts a device anew with a wrong clock, and no peer to correct it.
+func (w *world) restartOffline(p *peer, ahead time.Duration) {
+	offline(p, true)
+	w.tune = func(cfg *node.Config) {
+		cfg.ClientOnly, cfg.Wall = true, func() time.Time { return time.Now().Add(ahead) }
+	}
+	w.restart(p)
+}
+
+func TestASlowClockSparesNothing(t *testing.T) {
+	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+		phone := w.phone()
+		laptop := w.laptopOf(phone)
+		key := must(laptop.SetProfile(w.ctx, api.ProfileDraft{Username: "heron"})).Key
+		one := w.save(phone, api.Draft{Text: "one"})
+		w.save(laptop, api.Draft{Text: "tide"})
+		must(app(phone).Publish(w.ctx, api.Draft{Text: "app"}))
+		time.Sleep(due)
+
+		w.restartOffline(phone, -time.Hour)
+		if state, err := phone.Delete(w.ctx, one.ID, ""); state != api.Pending {
+			t.Fatalf("a delete is %q: %v", state, err)
+		}
+		must(phone.SetProfile(w.ctx, api.ProfileDraft{Username: "egret"}))
+		must(phone.ChangeProfile(w.ctx, api.ProfileChange{Bio: new("wades")}))
+		begun := must(phone.DeletePosts(w.ctx, api.Purge{All: true}))
+		later := w.save(laptop, api.Draft{Text: "tide"})
+		w.restartOffline(phone, -time.Hour)
+		offline(phone, false)
+		w.purge(phone, api.Purge{All: true, Until: begun.Until})
+		w.purge(app(phone), api.Purge{All: true})
+		w.drain(phone)
+		w.expectProfile(key, "egret//wades/")
+		w.expectShown("tide OR one OR app", later)
+	})
+}
+
+func TestAFastClockTakesNoLaterPost(t *testing.T) {
+	inWorld(t, 6, 100, func(_ *testing.T, w *world) {
+		phone := w.phone()
+		laptop := w.laptopOf(phone)
+		w.save(laptop, api.Draft{Text: "tide"})
+		w.restartOffline(phone, time.Hour)
+		w.pend(phone, api.Draft{Text: "tide"})
+		must(phone.DeletePosts(w.ctx, api.Purge{All: true}))
+		later := w.save(laptop, api.Draft{Text: "tide"})
+		offline(phone, false)
+		w.drain(phone)
+		w.expectShown("tide", later)
+	})
+}
