@@ -83,6 +83,7 @@ func (s *scan) asker(plan *readPlan) quorum.Ask[wire.Page] {
 			read.Brief, read.Have = true, nil
 			method.ReplyBytes += plan.briefBytes
 		}
+		read.TimeMS = s.Verifier.Now().UnixMilli()
 		reply, err := method.Call(ctx, s.Endpoint, to.Peer, wire.Request[wire.Read]{Named: to.Named, Body: read})
 		// Checking the pages of dozens of shards after the deadline would make the answer late.
 		if err = cmp.Or(err, ctx.Err()); err != nil || !reply.Serving {
@@ -92,6 +93,7 @@ func (s *scan) asker(plan *readPlan) quorum.Ask[wire.Page] {
 		if time.Duration(page.AgeMS)*time.Millisecond > MaxAge {
 			return wire.Reply[wire.Page]{}, errStale
 		}
+		page.Partial = page.Partial && !page.Unmarked
 		if err := s.pool.take(page, read.Low, read.High, read.Doubted...); err != nil {
 			if !errors.Is(err, posting.ErrFuture) {
 				s.Overlay.Distrust(to.ID)
