@@ -117,7 +117,7 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 		pause, reason := importRetry, "waiting for replicas"
 		switch limited, _ := errors.AsType[*api.RateLimitError](err); {
 		case limited != nil:
-			pause, reason = max(pause, limited.RetryAfter), "waiting out the rate"
+			pause, reason = pause+limited.RetryAfter, "waiting out the rate" // writes that are pending go first
 		case errors.Is(err, api.ErrUnavailable) && time.Since(answered) < importPatience:
 			reason = "waiting for the peer"
 		case err != nil:
