@@ -48,13 +48,14 @@ func TestLongTweetsComeWhole(t *testing.T) {
 		return fmt.Sprintf(`{"noteTweet":{"noteTweetId":"9","createdAt":"2025-01-01T10:00:0%d.000Z","core":{"text":%q,
 			"urls":[{"shortUrl":"https://t.co/n","expandedUrl":"https://b.example/n"}]}}}`, second, body)
 	}
+	filler := strings.Repeat("and so on ", 24) // Twitter cuts a long tweet at about 280 characters
 	checkPacked(t, map[string]string{
 		"data/tweets.js": "window.YTD.tweets.part0 = [" + strings.Join([]string{
-			tweetJSON("1", "@li Salt &amp; https://t.co/x pep… https://t.co/self", 2025, ""),
-			tweetJSON("2", "Salt", 2025, ""), tweetJSON("3", "Well…", 2025, ""), tweetJSON("4", "On and…", 2025, ""),
+			tweetJSON("1", "@li Salt &amp; https://t.co/x "+filler+"pep… https://t.co/self", 2025, ""),
+			tweetJSON("2", "Salt", 2025, ""), tweetJSON("3", "Well…", 2025, ""), tweetJSON("4", "On and"+strings.Repeat(" on", 90)+"…", 2025, ""),
 		}, ",") + "]",
-		"data/note-tweet.js": "window.YTD.note_tweet.part0 = [" + note(0, "On and"+strings.Repeat(" on", 200)) + "," + note(1, "Salt & https://t.co/n pepper") + "]",
-	}, "", "2025-01-01T10:00:00Z @li Salt & https://b.example/n pepper", "2025-01-01T10:00:00Z Salt", "2025-01-01T10:00:00Z Well…",
+		"data/note-tweet.js": "window.YTD.note_tweet.part0 = [" + note(0, "On and"+strings.Repeat(" on", 200)) + "," + note(1, "Salt & https://t.co/n "+filler+"pepper") + "]",
+	}, "", "2025-01-01T10:00:00Z @li Salt & https://b.example/n "+filler+"pepper", "2025-01-01T10:00:00Z Salt", "2025-01-01T10:00:00Z Well…",
 		"too long: data/tweets.js, line 1: the post has 606 characters, and at most 500 are allowed")
 }
 
