@@ -1,5 +1,7 @@
 # Deciding what an import may publish
 
+The choice below has been replaced by [asking about every unknown field](bug-import-unknown-fields.md).
+
 ## The problem
 
 A published post cannot be called back from its readers. The first importer looked for one column of each of three known names and ignored the

@@ -113,3 +113,26 @@ func TestAPostGoesWithTheLastImportThatHasIt(t *testing.T) {
 	member.run(0, "deleted 2 posts", "delete", "--as", "yearly", "--import", "first", "--yes")
 	member.awaitPosts(key)
 }
+
+func TestATimeThatIsReadDifferentlyMakesNoOtherPost(t *testing.T) {
+	t.Parallel()
+	member := newUser(t, sharedPeers(t)[2].Dir)
+	key := runJSON[api.Identity](member, "identity", "create", "upgrader").Key
+	table := func(content string) string {
+		path := filepath.Join(t.TempDir(), "posts.csv")
+		check(t, os.WriteFile(path, []byte(content), 0o600))
+		return path
+	}
+	// This is what the first release made of the next file: it read no warnings, and took these times for milliseconds.
+	member.run(0, "imported 4 posts", "import", "--as", "upgrader", "--undated", "2024-02-01",
+		table("text,time\nUndated kept,\nUndated regret,\nCompact kept,1976-05-31T14:35:00.93Z\nCompact regret,1976-05-31T14:35:10.93Z\n"))
+	member.awaitPosts(key, "Compact kept", "Compact regret", "Undated kept", "Undated regret")
+	for _, post := range runJSON[api.Answer[api.Post]](member, "search", "from:"+key).Results {
+		if strings.HasSuffix(post.Text, "regret") {
+			member.run(0, "deleted", "delete", "--as", "upgrader", post.ID)
+		}
+	}
+	member.run(0, "Not brought back: 2 posts", "import", "--as", "upgrader", "--undated", "2024-02-01",
+		table("text,time,cw\nUndated kept,,food\nUndated regret,,health\nCompact kept,202401300930,\nCompact regret,202401310930,\nNew,202401310931,\n"))
+	member.awaitPosts(key, "Compact kept", "New", "Undated kept")
+}

@@ -87,6 +87,8 @@ type Draft struct {
 	// UnlessDeleted publishes nothing, and gives a Deleted receipt, if the author has deleted a post of the SameMoment as Time.
 	// It keeps an import from bringing back a post whose text has changed.
 	UnlessDeleted bool `json:"unless_deleted,omitempty"`
+	// UnlessDeletedAt does the same for other times, under which an import may have published the post before.
+	UnlessDeletedAt []time.Time `json:"unless_deleted_at,omitempty"`
 	// Payload is up to 512 bytes of the app's own, which are signed with the post and not searched.
 	Payload []byte `json:"payload,omitempty"`
 	// RequestID makes a retry safe: on this peer, drafts with the same one and the same identity make one post.

@@ -1,5 +1,5 @@
 // Package archive reads a member's old posts from JSON lines, CSV, and what Mastodon,
-// Twitter, Misskey and Nostr export. It streams: one record is in memory at a time.
+// Twitter, Misskey, Bluesky and Nostr export. It streams: one record is in memory at a time.
 //
 // Reading is repeatable. The same file and options always give the same texts and
 // times, which is what lets an import run twice without making duplicates.
@@ -35,6 +35,8 @@ type Options struct {
 	NoCircle, NoLocalOnly bool
 	// Ignore names fields that are not about who could read a post, however they look.
 	Ignore []string
+	// Authors, if any are given, are what the file calls the member. All other records are left out.
+	Authors []string
 }
 
 // A Reason says why a record is left out, in words that follow a count.
@@ -46,6 +48,7 @@ const (
 	Doubtful   Reason = "not known to be public"
 	Withdrawn  Reason = "deleted"
 	Repeated   Reason = "repeated"
+	NotYours   Reason = "by someone else"
 	Repost     Reason = "reposted"
 	Superseded Reason = "edited later"
 	NoText     Reason = "without text"
@@ -64,20 +67,29 @@ type Record struct {
 	SourceID, Origin string
 	// Edited is when the text was last changed there, and zero if it never was.
 	Edited time.Time
-	// Former is the text that the first release of the importer made of this record, if it differs.
-	Former string
-	// Withdraws lists the origins of posts that this record deletes.
+	// Former lists what earlier releases of the importer made of this record, where that differs.
+	Former []Version
+	// Author is what the file calls the record's author, if it names one.
+	Author string
+	// Withdraws lists the origins or source ids of posts that this record deletes.
 	Withdraws []string
+	// Vanished, if set, is the time up to which this record deletes all of its author's posts.
+	Vanished time.Time
 	// Caution is something that the member should know before the post is published.
 	Caution string
-	// MaybeProtected marks a tweet whose file does not show that its account was public.
-	MaybeProtected bool
+	// Unproven says why only the member can know that the post's account was public.
+	Unproven string
+	// Unknown lists the fields that are not understood, in a record of no known format. Any of them may mean that it is private.
+	Unknown []Field
 
 	// LeftOut is empty for a post that can be published.
 	LeftOut Reason
 	// Problem explains Doubtful, TooLong and Unreadable.
 	Problem error
 }
+
+// A Field is one named value of a record.
+type Field struct{ Name, Value string }
 
 // Place names the record's file and line.
 func (r Record) Place() string { return place(r.File, r.Line) }
@@ -105,17 +117,21 @@ type reader struct {
 	actor    *mastodonActor  // nil until the first activity
 	glitch   bool            // the outbox is from glitch-soc
 	meanings map[string]meaning
+	zones    map[string]*time.Location
 }
 
 // A draft is a record as its format gives it, before the checks that all formats share.
 type draft struct {
-	text, former, caution string
-	time, edited          string
-	origin, sourceID      string
-	withdraws             []string
-	maybeProtected        bool
-	leftOut               Reason
-	problem               error
+	text, caution, unproven string
+	time, zone, edited      string
+	origin, sourceID        string
+	author                  string
+	former                  reading
+	unknown                 []Field
+	withdraws               []string
+	vanishes                bool
+	leftOut                 Reason
+	problem                 error
 	// fatal ends the read.
 	fatal error
 }
@@ -127,6 +143,13 @@ func unreadable(format string, args ...any) draft {
 var errNotUTF8 = errors.New("the text is not UTF-8: save the file again with that encoding")
 
 func (r *reader) emit(file string, line int, d draft) error {
+	switch {
+	case r.IsChosen(d.author):
+	case d.author != "":
+		return r.yield(Record{File: file, Line: line, Author: d.author, LeftOut: NotYours})
+	case d.leftOut == "":
+		d.leftOut = NotYours
+	}
 	if d.fatal != nil {
 		return fmt.Errorf("%s: %w", place(file, line), d.fatal)
 	}
@@ -135,7 +158,13 @@ func (r *reader) emit(file string, line int, d draft) error {
 		record = r.check(d)
 	}
 	record.File, record.Line, record.Origin, record.Withdraws = file, line, d.origin, d.withdraws
-	record.SourceID = cmp.Or(d.sourceID, d.origin)
+	record.SourceID, record.Author = cmp.Or(d.sourceID, d.origin), d.author
+	if d.vanishes {
+		var err error
+		if record.Vanished, err = parseTime(d.time, r.Zone, r.Order); err != nil {
+			return fmt.Errorf("%s: cannot tell which notes the request to vanish covers: %w", record.Place(), err)
+		}
+	}
 	if d.edited != "" {
 		var err error
 		if record.Edited, err = parseTime(d.edited, r.Zone, r.Order); err != nil && record.LeftOut == "" {
@@ -159,20 +188,22 @@ func (r *reader) check(d draft) Record {
 		}
 		return Record{LeftOut: NoText}
 	}
-	at, err := r.timeOf(d.time, body)
+	zone, zoneErr := r.zoneNamed(d.zone)
+	at, err := r.timeOf(d.time, cmp.Or(zone, r.Zone), body)
+	if err == nil && zoneErr != nil && dependsOnZone(d.time, r.Order) {
+		err = zoneErr
+	}
 	if err != nil {
 		return Record{LeftOut: Unreadable, Problem: err}
 	}
-	record := Record{Text: body, Time: at.UTC(), Caution: d.caution, MaybeProtected: d.maybeProtected}
-	if d.former != d.text && tidy(d.former) != body {
-		record.Former = tidy(d.former)
-	}
+	record := Record{Text: body, Time: at.UTC(), Caution: d.caution, Unproven: d.unproven, Unknown: d.unknown}
+	record.Former = r.versionsOf(d, record)
 	return record
 }
 
-func (r *reader) timeOf(value, body string) (time.Time, error) {
+func (r *reader) timeOf(value string, zone *time.Location, body string) (time.Time, error) {
 	if value = strings.TrimSpace(value); value != "" {
-		return parseTime(value, r.Zone, r.Order)
+		return parseTime(value, zone, r.Order)
 	}
 	if r.Undated.IsZero() {
 		return time.Time{}, errors.New(`the post has no time: add a "time" field, or choose a day for such posts with --undated YYYY-MM-DD`)

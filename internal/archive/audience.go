@@ -10,13 +10,15 @@ import (
 
 // Publishing cannot be taken back, so every field of a record gets a say. One that is understood can
 // leave the record out, and one that may be about its audience and is not understood stops the import.
+// Those guesses only ever hold posts back. In a record of no known format, any other field needs the member's word.
 
 // A meaning is what a field's name says about its values.
 type meaning int
 
 const (
 	unknown     meaning = iota // only its values can give it away
-	harmless                   // about something else
+	harmless                   // seems to be about something else, which excuses a set flag and a name inside it
+	elsewhere                  // a part of a known format that holds prose, or describes another post
 	suspect                    // about the audience, in a way that we cannot read
 	namesLevel                 // public, unlisted, direct, ...
 	marksPublic                // yes is public, and a blank is not
@@ -32,7 +34,7 @@ var understoodNames = map[meaning]string{
 	marksPublic: `public`,
 	marksListed: `federated|listed|visible|published|searchable|indexable`,
 	marksHidden: `private|protected|unlisted|direct|dm|draft|deleted|hidden|secret|(local|followers?|friends|members)only`,
-	datesHiding: `(deleted|removed|hidden)(at|on|date|time)`,
+	datesHiding: `(deleted|removed|hidden)(at|on|date|time)|password`,
 	nostrKind:   `kind`,
 	account:     `account|user|author`,
 }
@@ -56,7 +58,13 @@ var (
 		`like|fav|pin|star|bookmark|mute|filter|sensitive|nsfw|truncated|edit|verified|lang|repl|quot|retweet|reblog|boost|` +
 		`media|image|photo|video|attach|file|card|poll|link|url|(hash)?tag|mention|emoji|entities|extended|reaction|interaction|` +
 		`application|pleroma|akkoma|title|name|user ?name|screen ?name|location|place|text|content|summary|source|platform|network|atom|conversation|@)`)
-	nameWord = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{Lu}+|[\pL@]+`)
+	// This matches a whole name, as plainName writes it.
+	elsewhereName = regexp.MustCompile(`^(quote|quotedstatus|quoteapproval|renote|reply|replies|inreplyto\w*|replysettings|interactionpolicy|` +
+		`card|embed|facets|poll|(extended)?entities|mentions|emojis|files|attachment|mediaattachments|application|filtered|reactions|` +
+		`location|place|text|content|contentmap|summary|spoilertext)$`)
+	// pythonValue starts a list or an object as Python prints it, which is not JSON.
+	pythonValue = regexp.MustCompile(`^[\[{]+'`)
+	nameWord    = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{Lu}+|[\pL@]+`)
 )
 
 var (
@@ -73,15 +81,27 @@ var (
 	tellingValue = regexp.MustCompile(`^(priv[aé].{0,3}|(not|non|un)publi.*|confidential|restricted|internal|pending|scheduled|archived|trash|self|x|on|ja|oui|s[ií]|sim|wahr|vrai|[✓✔☑✅🔒].?|非公開|私密)$`)
 )
 
-func meaningOf(name string) meaning {
+func isYes(value string) bool { return slices.Contains(yesWords, strings.ToLower(value)) }
+func isNo(value string) bool  { return slices.Contains(noWords, strings.ToLower(value)) }
+
+func understoodAs(name string) meaning {
 	plain := plainName(name)
 	for m, pattern := range understood {
 		if pattern.MatchString(plain) {
 			return m
 		}
 	}
+	return unknown
+}
+
+func meaningOf(name string) meaning {
+	if m := understoodAs(name); m != unknown {
+		return m
+	}
 	words := strings.ToLower(strings.Join(nameWord.FindAllString(name, -1), " "))
 	switch {
+	case elsewhereName.MatchString(plainName(name)):
+		return elsewhere
 	case quantityName.MatchString(words):
 		return harmless
 	case suspectName.MatchString(strings.Replace(words, "reply to", "reply", 1)):
@@ -107,6 +127,20 @@ func (r *reader) meaningOf(name string) meaning {
 	return m
 }
 
+// unknownAmong lists the fields that do not say in so many words who could read a post.
+func (r *reader) unknownAmong(others []cell) (fields []Field) {
+	for _, c := range others {
+		switch r.meaningOf(c.name) {
+		case namesLevel, marksPublic, marksListed, marksHidden, datesHiding:
+		default:
+			if !slices.Contains(r.Ignore, c.name) {
+				fields = append(fields, Field{c.name, c.value})
+			}
+		}
+	}
+	return fields
+}
+
 // A hearing collects what the fields of one record say about who could read it.
 type hearing struct {
 	*reader
@@ -120,7 +154,7 @@ type hearing struct {
 func (r *reader) screen(d draft, others []cell) draft {
 	h := hearing{reader: r}
 	for _, c := range others {
-		h.hear(c, "")
+		h.hear(c, "", false)
 	}
 	switch {
 	case h.private:
@@ -150,11 +184,18 @@ func doubtError(doubts []cell) error {
 		strings.Join(named, " or "), strings.Join(flags, " "))
 }
 
-func (h *hearing) hear(c cell, parent string) {
+// hear gives a field its say. Inside one that is excused, only a plain word counts.
+func (h *hearing) hear(c cell, parent string, excused bool) {
 	m := h.meaningOf(c.name)
-	c.name = parent + c.name
-	if m == harmless || slices.Contains(h.Ignore, c.name) {
+	if c.name = strings.TrimSuffix(parent+c.name, "."); m == elsewhere {
 		return
+	}
+	ignored := slices.Contains(h.Ignore, c.name)
+	if c = c.unpacked(); ignored && !c.nested {
+		return
+	}
+	if excused = excused || m == harmless; ignored || excused && m == suspect {
+		m, excused = harmless, true
 	}
 	value := plainName(c.value)
 	yes, no := slices.Contains(yesWords, value), slices.Contains(noWords, value)
@@ -173,16 +214,18 @@ func (h *hearing) hear(c cell, parent string) {
 		h.private = true
 	case m == nostrKind && strings.Trim(value, "0123456789") == "":
 		h.private = h.private || value != "1"
-	case m == account:
+	case m == account && c.nested:
 		h.hearAccount(c)
 	case m == suspect && isHeadcount(c):
-	case m == suspect:
+	case m == suspect, pythonValue.MatchString(c.value):
 		h.doubts = append(h.doubts, c)
 	case c.nested:
 		for _, inner := range c.members() {
-			h.hear(inner, strings.TrimSuffix(c.name, ".")+".")
+			h.hear(inner, c.name+".", excused)
 		}
-	case yes && value != "1", slices.Contains(publicWords, value), slices.Contains(privateWords, value), tellingValue.MatchString(value):
+	case slices.Contains(privateWords, value):
+		h.doubts = append(h.doubts, c)
+	case !excused && (yes && value != "1" || slices.Contains(publicWords, value) || tellingValue.MatchString(value)):
 		h.doubts = append(h.doubts, c)
 	}
 }
@@ -200,14 +243,23 @@ func (h *hearing) decide(c cell, public, private bool) {
 	}
 }
 
-// hearAccount reads the author's settings, as the APIs of Twitter and Mastodon give them.
+// hidingSettings are those with which Misskey hides an account's notes, whatever each says of itself.
+var hidingSettings = []string{"makeNotesHiddenBefore", "makeNotesFollowersOnlyBefore", "requireSigninToViewContents"}
+
+// hearAccount reads the author's settings. The rest of an account is a profile.
 func (h *hearing) hearAccount(author cell) {
 	for _, c := range author.members() {
-		h.private = h.private || h.meaningOf(c.name) == marksHidden && c.value == "true"
-		h.optedOut = h.optedOut || optsOut(c)
+		switch m := h.meaningOf(c.name); {
+		case c.name == "noindex", c.name == "indexable":
+			h.optedOut = h.optedOut || optsOut(c)
+		case m == namesLevel, m == marksPublic, m == marksListed, m == marksHidden, m == datesHiding:
+			h.hear(c, author.name+".", true)
+		case slices.Contains(hidingSettings, c.name) && !c.isBlank() && c.value != "false" && !slices.Contains(h.Ignore, author.name+"."+c.name):
+			h.doubts = append(h.doubts, cell{name: author.name + "." + c.name, value: c.value})
+		}
 	}
 }
 
 func optsOut(setting cell) bool {
-	return setting.name == "noindex" && setting.value == "true" || setting.name == "indexable" && setting.value == "false"
+	return setting.name == "noindex" && isYes(setting.value) || setting.name == "indexable" && isNo(setting.value)
 }

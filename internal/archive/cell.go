@@ -14,13 +14,42 @@ type cell struct {
 	nested bool
 }
 
-func (c cell) isBlank() bool { return strings.Trim(c.value, "[]{} \t\n") == "" }
+// nullWords are how databases write "no value" in a table.
+var nullWords = []string{"null", "NULL", `\N`, "NaN"}
+
+func (c cell) isBlank() bool {
+	return strings.Trim(c.value, "[]{} \t\n") == "" || slices.Contains(nullWords, strings.TrimSpace(c.value))
+}
 
 func (c cell) members() []cell {
 	if !c.nested {
 		return nil
 	}
 	return split(c.value)
+}
+
+// at follows a path of names into nested objects.
+func (c cell) at(path ...string) cell {
+	for _, name := range path {
+		c = cellNamed(c.members(), name)
+	}
+	return c
+}
+
+// values lists the elements of an array.
+func (c cell) values() (values []string) {
+	for _, element := range c.members() {
+		values = append(values, element.value)
+	}
+	return values
+}
+
+// unpacked makes a nested cell of one that has JSON as its text, as a table holds it.
+func (c cell) unpacked() cell {
+	if value := strings.TrimSpace(c.value); !c.nested && strings.IndexAny(value, "[{") == 0 && json.Valid([]byte(value)) {
+		return cell{c.name, value, true}
+	}
+	return c
 }
 
 // cellsOf lists the members of a valid JSON object or array. A name that is given twice is listed
@@ -82,7 +111,7 @@ func cellNamed(cells []cell, name string) cell {
 
 // without removes the cells that a format has read by itself.
 func without(cells []cell, names ...string) []cell {
-	return slices.DeleteFunc(cells, func(c cell) bool { return slices.Contains(names, c.name) })
+	return slices.DeleteFunc(slices.Clone(cells), func(c cell) bool { return slices.Contains(names, c.name) })
 }
 
 // plainName drops the case, spaces and punctuation in which spellings of one name differ.

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -14,7 +13,7 @@ type field int
 const (
 	textField field = iota
 	timeField
-	dateField // the day, where timeField holds only the time of day
+	zoneField
 	warningField
 	editedField
 	originField
@@ -24,81 +23,114 @@ const (
 
 // fieldNames lists the usual names of each field, the preferred first, as plainName writes them.
 var fieldNames = [fieldCount][]string{
-	textField:    {"fulltext", "text", "content", "body", "message", "post", "tweet", "tweettext"},
+	textField:    {"fulltext", "text", "tweettext", "content", "body", "message", "post", "tweet"},
 	timeField:    {"createdat", "time", "timestamp", "datetime", "published", "publishedat", "postedat", "created", "date"},
-	dateField:    {"date"},
+	zoneField:    {"timezone", "tz"},
 	warningField: {"spoilertext", "cw", "contentwarning"},
 	editedField:  {"editedat"},
 	originField:  {"uri", "id"},
 	repostField:  {"retweetedstatusid", "retweetedstatus", "reblog", "isretweet"},
 }
 
-// columns holds the position of each field in a row, or -1.
-type columns [fieldCount]int
+// columns holds the positions of each field in a row, the preferred first. A table that was merged
+// from two sources has several, and fills one or the other.
+type columns [fieldCount][]int
 
-func findColumns(names []string) (columns, error) {
+func findColumns(names []string) (found columns, err error) {
 	plain := make([]string, len(names))
 	for i, name := range names {
 		plain[i] = plainName(name)
 	}
-	var found columns
 	for f, usual := range fieldNames {
-		found[f] = -1
 		for _, name := range usual {
-			if found[f] = slices.Index(plain, name); found[f] < 0 {
+			at := slices.Index(plain, name)
+			if at < 0 {
 				continue
 			}
-			if slices.Contains(plain[found[f]+1:], name) {
-				return found, fmt.Errorf("two fields are named %q", names[found[f]])
+			if found[f] = append(found[f], at); err == nil && slices.Contains(plain[at+1:], name) {
+				err = fmt.Errorf("two fields are named %q", names[at])
 			}
-			break
 		}
 	}
-	if found[textField] < 0 {
-		return found, fmt.Errorf(`no field is named "text", only %.200q`, strings.Join(names, ", "))
-	}
-	return found, nil
+	return found, err
 }
 
-var timeOfDay = regexp.MustCompile(`^\d?\d:\d\d`)
+func isFieldName(name string) bool {
+	plain := plainName(name)
+	return slices.ContainsFunc(fieldNames[:], func(usual []string) bool { return slices.Contains(usual, plain) })
+}
 
-// fromCells reads a record whose fields are known only by their names.
-func (r *reader) fromCells(c columns, row []cell) draft {
-	get := func(f field) string {
-		if c[f] < 0 {
-			return ""
+// A row is a record whose fields are known by their names. What is not taken from it is left for screen.
+type row struct {
+	cells   []cell
+	columns columns
+	taken   []bool
+}
+
+func newRow(cells []cell) (*row, error) {
+	names := make([]string, len(cells))
+	for i, c := range cells {
+		names[i] = c.name
+	}
+	found, err := findColumns(names)
+	if err == nil && len(found[textField]) == 0 {
+		err = fmt.Errorf(`no field is named "text", only %.200q`, strings.Join(names, ", "))
+	}
+	return &row{cells: cells, columns: found, taken: make([]bool, len(cells))}, err
+}
+
+func (w *row) written(at int) string { return strings.TrimSpace(w.cells[at].value) }
+
+// value is blank for a null. A post's text may be any word.
+func (w *row) value(at int) string {
+	if w.cells[at].isBlank() && !slices.Contains(w.columns[textField], at) {
+		return ""
+	}
+	return w.written(at)
+}
+
+// take returns the first cell of a field that is not blank. It also takes those that add nothing to it.
+func (w *row) take(f field) (first cell) {
+	for _, at := range w.columns[f] {
+		value := w.value(at)
+		if first.value == "" && value != "" {
+			first = cell{w.cells[at].name, value, w.cells[at].nested}
 		}
-		return strings.TrimSpace(row[c[f]].value)
+		w.taken[at] = value == "" || !w.cells[at].nested && (value == first.value || f == originField)
 	}
-	d := draft{text: get(textField), former: get(textField), time: get(timeField), edited: get(editedField)}
-	if c[dateField] != c[timeField] && (d.time == "" || timeOfDay.MatchString(d.time)) {
-		d.time = get(dateField) + " " + d.time
+	return first
+}
+
+// takeRepost reports whether any field marks the record as a repost.
+func (w *row) takeRepost() (repost bool) {
+	for _, at := range w.columns[repostField] {
+		repost = repost || !w.cells[at].isBlank() && !isNo(w.value(at))
+		w.taken[at] = true
 	}
-	if id := get(originField); id != "" {
-		d.sourceID, d.origin = id, id+" "+d.time // files that were joined may each count from 1
-	}
-	if isStatus(row[c[textField]], row) {
-		d.text = plainText(d.text, statusMentions(row))
-		if cellNamed(row, "local_only").isBlank() && markedLocalOnly(d.text) {
-			d.leftOut = NotPublic
+	return repost
+}
+
+func (w *row) others() []cell {
+	others := make([]cell, 0, len(w.cells))
+	for at, c := range w.cells {
+		if !w.taken[at] {
+			others = append(others, c)
 		}
 	}
-	d.text = withWarning(get(warningField), d.text)
-	if repost := strings.ToLower(get(repostField)); repost != "" && !slices.Contains(noWords, repost) {
-		d.leftOut = Repost
+	return others
+}
+
+// warned puts a content warning before a text. Its reason may be blank.
+func warned(reason, body string) string {
+	if reason == "" {
+		return "CW\n\n" + body
 	}
-	others := make([]cell, 0, len(row))
-	for i, other := range row {
-		if !slices.Contains(c[:], i) {
-			others = append(others, other)
-		}
-	}
-	return r.screen(d, others)
+	return "CW: " + reason + "\n\n" + body
 }
 
 func withWarning(warning, body string) string {
 	if warning == "" {
 		return body
 	}
-	return "CW: " + warning + "\n\n" + body
+	return warned(warning, body)
 }

@@ -71,7 +71,7 @@ func (f *textFile) Read(p []byte) (int, error) {
 
 // failAt describes an error after which the file cannot be read on.
 func (f *textFile) failAt(line int, cause error) error {
-	if errors.Is(cause, io.ErrUnexpectedEOF) || errors.Is(cause, io.EOF) {
+	if isCutShort(cause) {
 		cause = errors.New("the file ends too early: it was not saved or downloaded in full")
 	}
 	return fmt.Errorf("%s: %w", place(f.name, line), cause)
@@ -94,8 +94,12 @@ func (r *reader) readFile(name string, content io.Reader) error {
 		return r.readTweets(f)
 	case extension == ".csv", extension == ".tsv":
 		return r.readTable(f)
-	case starts("{") && bytes.Contains(head, []byte(`"`+outboxKey+`"`)):
-		return r.readOutbox(f)
+	case starts("{") && layoutOf(head) == documents:
+		return r.readDocuments(f)
+	case starts("{") && layoutOf(head) == objectStream:
+		return r.readObjects(f)
+	case starts(`["` + relayEvent + `"`):
+		return r.readJSONLines(f)
 	case starts("["):
 		return r.readJSONArray(f)
 	case starts("{"), slices.Contains([]string{".json", ".jsonl", ".ndjson"}, extension):

@@ -27,7 +27,7 @@ func TestMentionsKeepTheirServer(t *testing.T) {
 			"account":{"locked":true},"mentions":[{"acct":"li@b.example","url":"https://social.b.example/@li"}]}`, mentionMarkup): mentionMarkup,
 	} {
 		got := records(t, writeFile(t, "a.json", "["+content+"]"))[0]
-		if got.Text != "CW: sums\n\n@li@b.example and @li@a.example: 1 < 2" || got.Former != former {
+		if got.Text != "CW: sums\n\n@li@b.example and @li@a.example: 1 < 2" || !slices.Contains(got.Former, Version{former, got.Time}) {
 			t.Errorf("got %+v", got)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"unicode/utf8"
 )
 
@@ -22,7 +21,7 @@ func (r *reader) readJSONLines(f *textFile) error {
 		if len(raw) == 0 {
 			continue
 		}
-		if err := r.emitJSON(f.name, line, raw, r.fromObject); err != nil {
+		if err := r.emitJSON(f.name, line, raw, r.fromFields); err != nil {
 			return err
 		}
 	}
@@ -34,65 +33,35 @@ func (r *reader) readJSONLines(f *textFile) error {
 
 func (r *reader) readJSONArray(f *textFile) error {
 	stream := newJSONStream(f)
-	err := stream.elements(func(line int, raw []byte) error { return r.emitJSON(f.name, line, raw, r.fromObject) })
+	err := stream.elements(func(line int, raw []byte) error { return r.emitJSON(f.name, line, raw, r.fromFields) })
 	if err != nil {
 		return err
 	}
 	return stream.end()
 }
 
-// emitJSON emits what convert makes of one JSON value. An error of convert ends the read.
-func (r *reader) emitJSON(file string, line int, raw []byte, convert func([]byte) (draft, error)) (err error) {
-	d := draft{leftOut: Unreadable, problem: errNotUTF8} // encoding/json would silently alter the text
-	if utf8.Valid(raw) {
-		if d, err = convert(raw); err != nil {
-			return err
+// emitJSON emits what convert makes of the members of one JSON object.
+func (r *reader) emitJSON(file string, line int, raw []byte, convert func([]cell) draft) error {
+	if !utf8.Valid(raw) { // encoding/json would silently alter the text
+		return r.emit(file, line, draft{leftOut: Unreadable, problem: errNotUTF8})
+	}
+	if raw[0] == '[' && json.Valid(raw) {
+		if message := cellsOf(raw); len(message) > 1 && message[0].value == relayEvent && message[len(message)-1].nested {
+			raw = []byte(message[len(message)-1].value)
 		}
 	}
-	return r.emit(file, line, d)
-}
-
-// fromObject reads an object with named fields, or an item copied out of an archive.
-func (r *reader) fromObject(raw []byte) (draft, error) {
 	if err := json.Unmarshal(raw, &struct{}{}); err != nil {
-		return badJSON(err), nil
+		return r.emit(file, line, badJSON(err))
 	}
-	cells := cellsOf(raw)
-	has := func(name string) bool { return cellNamed(cells, name).value != "" }
-	switch {
-	case cellNamed(cells, "tweet").nested, has("id_str") && has("full_text"):
-		return r.fromTweet(raw)
-	case has("type") && (has("object") || has("to")):
-		return r.fromActivity(raw)
-	case has("pubkey") && has("kind"):
-		return r.fromNostr(raw, cells), nil
-	}
-	if has("content") { // some servers put "text": null beside it
-		cells = slices.DeleteFunc(cells, func(c cell) bool { return c == cell{name: "text"} })
-	}
-	names := make([]string, len(cells))
-	for i, c := range cells {
-		names[i] = c.name
-	}
-	columns, err := findColumns(names)
-	if err != nil {
-		return draft{leftOut: Unreadable, problem: err}, nil
-	}
-	if body := cells[columns[textField]]; body.nested {
-		return unreadable("%q is not a string", body.name), nil
-	}
-	return r.fromCells(columns, cells), nil
+	return r.emit(file, line, convert(cellsOf(raw)))
 }
 
 func badJSON(err error) draft {
 	wrongType, ok := errors.AsType[*json.UnmarshalTypeError](err)
-	switch {
-	case !ok:
+	if !ok {
 		return unreadable("not valid JSON (each post is one object, on one line): %w", err)
-	case wrongType.Field == "":
-		return unreadable(`a post is an object such as {"text": ...}, and this is a JSON %s`, wrongType.Value)
 	}
-	return unreadable("%q cannot be a JSON %s", wrongType.Field, wrongType.Value)
+	return unreadable(`a post is an object such as {"text": ...}, and this is a JSON %s`, wrongType.Value)
 }
 
 // A jsonStream walks one large JSON document, and names the line in its errors.
@@ -156,6 +125,25 @@ func (s *jsonStream) elements(each func(line int, raw []byte) error) error {
 		}
 	}
 	return s.expect(']')
+}
+
+// skip passes over the next value. A list may be far larger than a record.
+func (s *jsonStream) skip() error {
+	for depth := 0; ; {
+		s.file.startRecord()
+		token, err := s.decoder.Token()
+		switch {
+		case err != nil:
+			return s.fail(err)
+		case token == json.Delim('['), token == json.Delim('{'):
+			depth++
+		case token == json.Delim(']'), token == json.Delim('}'):
+			depth--
+		}
+		if depth == 0 {
+			return nil
+		}
+	}
 }
 
 // end fails if more than a semicolon follows the document, as when two files were joined.

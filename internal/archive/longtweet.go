@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -13,6 +14,9 @@ import (
 
 // longTweetSlack is how many seconds the two times may differ.
 const longTweetSlack = 2
+
+// minCutBytes is the least that is left of a long tweet. Twitter cuts it at the last word that fits in 280 characters, each of a byte or more.
+const minCutBytes = 140
 
 var (
 	// A reply's start names whom it answers, which the whole text may not.
@@ -38,29 +42,48 @@ func (a *twitterAccount) noteLongTweet(raw []byte) error {
 	if note.Core.Text == "" || note.CreatedAt.IsZero() {
 		return errors.New(`expected a long tweet with "createdAt" and "core"`)
 	}
-	whole := tweet{Text: note.Core.Text}
+	whole := tweet{text: note.Core.Text}
 	for _, link := range note.Core.URLs {
-		whole.Entities.URLs = append(whole.Entities.URLs, shortLink{link.ShortURL, link.ExpandedURL})
+		whole.links = append(whole.links, shortLink{link.ShortURL, link.ExpandedURL})
 	}
 	a.longTweets[note.CreatedAt.Unix()] = append(a.longTweets[note.CreatedAt.Unix()], whole)
 	return nil
 }
 
-// wholeText returns the long tweet of which t is the start.
+// cutStart returns the words before the "…" of a tweet that was cut there, or "". A thread's short tweets have that sign too.
+func (t tweet) cutStart() string {
+	cut := strings.LastIndex(t.text, "…")
+	if cut < 0 || bareWords(t.text[cut:]) != "…" || len(addressees.ReplaceAllString(t.text[:cut], "")) < minCutBytes {
+		return ""
+	}
+	return bareWords(t.text[:cut])
+}
+
+// wholeText returns the long tweet of which t is the start, if that can only be one.
 func (a *twitterAccount) wholeText(t tweet, at time.Time) (text string, found bool) {
+	start := t.cutStart()
+	if start == "" {
+		return "", false
+	}
+	var matches []tweet
 	for second := at.Unix() - longTweetSlack; second <= at.Unix()+longTweetSlack; second++ {
 		for _, whole := range a.longTweets[second] {
-			// The tweets of a thread share their second, and a short one may start as a long one does.
-			if !strings.Contains(t.Text, "…") || !strings.HasPrefix(bareWords(whole.Text), bareWords(t.Text[:strings.LastIndex(t.Text, "…")])) {
-				continue
+			if strings.HasPrefix(bareWords(whole.text), start) {
+				matches = append(matches, whole)
 			}
-			if !strings.HasPrefix(whole.Text, "@") {
-				text = addressees.FindString(t.Text)
-			}
-			return text + whole.plainText(), true
 		}
 	}
-	return "", false
+	if len(matches) != 1 {
+		return "", false
+	}
+	whole, words := matches[0], bareWords(matches[0].text)
+	if slices.ContainsFunc(a.circleStarts, func(start string) bool { return strings.HasPrefix(words, start) }) {
+		return "", false
+	}
+	if !strings.HasPrefix(whole.text, "@") {
+		text = addressees.FindString(t.text)
+	}
+	return text + whole.plainText(), true
 }
 
 func bareWords(body string) string {

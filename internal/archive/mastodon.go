@@ -3,7 +3,6 @@ package archive
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,42 +11,18 @@ import (
 	"strings"
 )
 
-// outboxKey holds the activities in an ActivityPub outbox.
-const outboxKey = "orderedItems"
-
 // publicAudience lists the spellings that ActivityPub allows for "everyone".
 var publicAudience = []string{"https://www.w3.org/ns/activitystreams#Public", "as:Public", "Public"}
 
-func (r *reader) readOutbox(f *textFile) error {
-	stream := newJSONStream(f)
-	if err := stream.expect('{'); err != nil {
+func (r *reader) readContext(stream *jsonStream) error {
+	_, context, err := stream.value()
+	if err != nil || !isGlitchContext(context) {
 		return err
 	}
-	for stream.decoder.More() {
-		key, err := stream.decoder.Token()
-		switch {
-		case err != nil:
-			err = stream.fail(err)
-		case key == outboxKey:
-			err = stream.elements(func(line int, raw []byte) error { return r.emitJSON(f.name, line, raw, r.fromActivity) })
-		default:
-			var raw []byte
-			_, raw, err = stream.value()
-			if key == "@context" && isGlitchContext(raw) {
-				r.glitch = true
-				if r.actor != nil && !r.NoLocalOnly { // posts came before the context
-					err = f.failAt(stream.line(), errMaybeLocalOnly)
-				}
-			}
-		}
-		if err != nil {
-			return err
-		}
+	if r.glitch = true; r.actor != nil && !r.NoLocalOnly { // posts came before the context
+		return stream.file.failAt(stream.line(), errMaybeLocalOnly)
 	}
-	if err := stream.expect('}'); err != nil {
-		return err
-	}
-	return stream.end()
+	return nil
 }
 
 // mastodonActor is what an archive's actor.json says about the account.
@@ -78,42 +53,44 @@ func markedLocalOnly(body string) bool {
 	return strings.HasSuffix(strings.TrimRight(body, " \n\ufe0f\u200b"), "👁")
 }
 
-func (r *reader) fromActivity(raw []byte) (draft, error) {
+func (r *reader) fromActivity(activity []cell) (d draft) {
 	if r.actor == nil {
 		r.actor = new(mastodonActor)
 		if err := r.archive(actorFile, r.actor.read); err != nil {
-			return draft{}, err
+			return draft{fatal: err}
 		}
 	}
-	if err := json.Unmarshal(raw, &struct{}{}); err != nil {
-		return badJSON(err), nil
-	}
-	activity := cellsOf(raw)
 	object := cellNamed(activity, "object")
+	author := authorOf(activity)
 	switch kind := cellNamed(activity, "type").value; {
 	case kind == "Announce":
-		return draft{leftOut: Repost}, nil
+		d = draft{leftOut: Repost}
 	case kind == "Delete":
-		return draft{leftOut: Withdrawn, withdraws: []string{cmp.Or(cellNamed(object.members(), "id").value, object.value)}}, nil
+		d = draft{leftOut: Withdrawn, withdraws: []string{cmp.Or(object.at("id").value, object.value)}}
 	case kind != "Create" && kind != "Update":
-		return unreadable(`expected an activity of type "Create" or "Announce", found %.40q`, kind), nil
-	case !strings.HasPrefix(object.value, "{"):
-		return unreadable(`the activity's "object" is not a post`), nil
+		d = unreadable(`expected an activity of type "Create" or "Announce", found %.40q`, kind)
+	case !object.nested || !strings.HasPrefix(object.value, "{"):
+		d = unreadable(`the activity's "object" is not a post`)
+	default:
+		d = r.fromNote(object.members(), without(activity, "object"))
+		author = cmp.Or(authorOf(object.members()), author)
 	}
-	return r.fromNote(object.members(), without(activity, "object")), nil
+	d.author = author
+	return d
 }
 
 func (r *reader) fromNote(note, activity []cell) draft {
 	get := func(name string) string { return cellNamed(note, name).value }
-	content, warning := get("content"), get("summary")
+	content, warning, mentions := get("content"), get("summary"), mentionsIn(cellNamed(note, "tag"), "name", "href")
 	d := draft{
-		text:   withWarning(warning, plainText(content, mentionsIn(cellNamed(note, "tag"), "name", "href"))),
+		text:   withWarning(warning, plainText(content, mentions)),
 		time:   cmp.Or(get("published"), cellNamed(activity, "published").value),
 		edited: get("updated"), origin: get("id"),
 	}
-	if strings.Contains(d.text, "@") {
-		d.former = withWarning(warning, stripMarkup(content, func(_, _ string) string { return "" }))
-	}
+	d.former = reading{time: d.time, texts: []string{
+		withWarning(warning, formerPlainText(content, func(_, _ string) string { return "" })),
+		withWarning(warning, formerPlainText(content, func(shown, address string) string { return serverOf(shown, address, mentions) })),
+	}}
 	if r.actor.optedOut {
 		d.caution = optedOutOfSearch
 	}
@@ -124,7 +101,7 @@ func (r *reader) fromNote(note, activity []cell) draft {
 	case r.glitch && !r.NoLocalOnly && get("localOnly") == "" && (d.edited != "" || d.time >= glitchDropsEye):
 		d.leftOut, d.problem = Doubtful, errMaybeLocalOnly
 	}
-	return r.screen(d, without(both, "to", "cc", "attributedTo", "published", "oneOf", "anyOf", "signature", "proof"))
+	return r.screen(d, without(both, "to", "cc", "attributedTo", "published", "oneOf", "anyOf", "signature", "proof", "tag"))
 }
 
 // addressesEveryone reports whether there is a "to", and each one names everyone. An unlisted post has
@@ -147,6 +124,14 @@ func isStatus(body cell, row []cell) bool {
 	statusOnly := func(c cell) bool { return c.name == "spoiler_text" || c.name == "reblogs_count" }
 	paragraphs := strings.HasPrefix(body.value, "<p>") && strings.HasSuffix(body.value, "</p>")
 	return plainName(body.name) == "content" && (paragraphs || slices.ContainsFunc(row, statusOnly))
+}
+
+func asStatus(d draft, status []cell) draft {
+	d.text = plainText(d.text, statusMentions(status))
+	if cellNamed(status, "local_only").isBlank() && markedLocalOnly(d.text) {
+		d.leftOut = NotPublic
+	}
+	return d
 }
 
 func statusMentions(status []cell) []mention {

@@ -1,41 +1,60 @@
 package archive
 
 import (
-	"encoding/json"
+	"errors"
 	"slices"
+	"strings"
 )
 
 // Kinds of Nostr event. Only kind 1 is a public note, which screen sees to.
 const (
-	nostrDeletion = 5
-	nostrRepost   = 6
+	nostrDeletion = "5"
+	nostrRepost   = "6"
+	nostrVanish   = "62" // NIP-62
 )
 
 // nostrLimits are the tags of a note that was meant for one relay (NIP-70), one group (NIP-29) or a limited time (NIP-40).
 var nostrLimits = []string{"-", "h", "expiration"}
 
-func (r *reader) fromNostr(raw []byte, cells []cell) draft {
-	var event struct {
-		ID, Content string
-		Kind        int
-		Tags        [][]string
+// relayEvent starts the message in which a relay sends an event, as its last element.
+const relayEvent = "EVENT"
+
+var (
+	errNotText = errors.New(`"content" is not a string`)
+	errBadTags = errors.New(`cannot read the event's "tags", so nothing was published: write them as JSON, like [["e", "..."]]`)
+)
+
+func (r *reader) fromNostr(event []cell) draft {
+	get := func(name string) string { return strings.TrimSpace(cellNamed(event, name).value) }
+	content, kind, tags := cellNamed(event, "content").value, get("kind"), cellNamed(event, "tags")
+	own := func(id string) string { return get("pubkey") + " " + id } // only its author can delete a note
+	d := draft{text: content, time: get("created_at"), sourceID: get("id")}
+	if d.former = (reading{[]string{content}, d.time}); d.sourceID != "" {
+		d.origin = own(d.sourceID)
 	}
-	if err := json.Unmarshal(raw, &event); err != nil {
-		return badJSON(err)
+	switch {
+	case kind == nostrRepost:
+		return draft{leftOut: Repost}
+	case strings.Trim(kind, "0123456789") != "":
+		return unreadable(`the event's "kind" is %.40q, not a number`, kind)
+	case cellNamed(event, "content").nested:
+		d.leftOut, d.problem = Unreadable, errNotText
+	case !tags.isBlank() && (!tags.nested || slices.ContainsFunc(tags.members(), func(tag cell) bool { return !tag.nested })):
+		return draft{fatal: errBadTags} // it may limit this note, or delete another
 	}
-	d := draft{text: event.Content, former: event.Content, time: cellNamed(cells, "created_at").value, origin: event.ID}
-	for _, tag := range event.Tags {
-		switch {
-		case len(tag) > 0 && slices.Contains(nostrLimits, tag[0]):
+	for _, tag := range tags.members() {
+		parts := append(tag.members(), cell{}, cell{})
+		switch name, value := parts[0].value, parts[1].value; {
+		case slices.Contains(nostrLimits, name):
 			d.leftOut = NotPublic
-		case len(tag) > 1 && tag[0] == "content-warning":
-			d.text = withWarning(tag[1], event.Content)
-		case len(tag) > 1 && tag[0] == "e" && event.Kind == nostrDeletion:
-			d.withdraws = append(d.withdraws, tag[1])
+		case name == "content-warning" && strings.TrimSpace(content+value) != "":
+			d.text = warned(value, content)
+			d.former.texts = append(d.former.texts, withWarning(value, content))
+		case name == "e" && kind == nostrDeletion:
+			d.withdraws = append(d.withdraws, own(value))
+		case name == "relay" && value == "ALL_RELAYS" && kind == nostrVanish:
+			d.vanishes = true
 		}
 	}
-	if event.Kind == nostrRepost {
-		return draft{leftOut: Repost}
-	}
-	return r.screen(d, cells)
+	return r.screen(d, without(event, "tags", "pubkey"))
 }

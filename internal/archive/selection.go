@@ -21,25 +21,32 @@ func FingerprintOf(text string, at time.Time) Fingerprint {
 type Selection struct {
 	seed       maphash.Seed
 	candidates []candidate
-	lastEdit   map[uint64]int64 // by origin
-	gone       map[uint64]Reason
+	lastEdit   map[uint64]int64  // by origin
+	gone       map[uint64]Reason // by origin or source id
+	vanished   map[uint64]int64  // by author
 }
 
 type candidate struct {
-	post   Fingerprint
-	origin uint64
-	edited int64
+	post                   Fingerprint
+	origin, source, author uint64
+	time, edited           int64
 }
 
 // Add takes the next record of the file.
 func (s *Selection) Add(r Record) {
 	if s.gone == nil {
 		s.seed, s.lastEdit, s.gone = maphash.MakeSeed(), map[uint64]int64{}, map[uint64]Reason{}
+		s.vanished = map[uint64]int64{}
 	}
 	for _, origin := range r.Withdraws {
-		s.gone[maphash.String(s.seed, origin)] = Withdrawn
+		if origin != "" {
+			s.gone[maphash.String(s.seed, origin)] = Withdrawn
+		}
 	}
-	var c candidate
+	c := candidate{source: maphash.String(s.seed, r.SourceID), author: maphash.String(s.seed, r.Author), time: r.Time.UnixMicro()}
+	if !r.Vanished.IsZero() {
+		s.vanished[c.author] = max(s.vanished[c.author], r.Vanished.UnixMicro())
+	}
 	if r.Origin != "" {
 		c.origin = maphash.String(s.seed, r.Origin)
 		if !r.Edited.IsZero() {
@@ -64,6 +71,8 @@ func (s *Selection) Settle(leftOut map[Reason]int) map[Fingerprint]int {
 		switch _, repeated := chosen[c.post]; {
 		case s.gone[c.origin] != "":
 			leftOut[s.gone[c.origin]]++
+		case s.gone[c.source] != "", c.time <= s.vanished[c.author]:
+			leftOut[Withdrawn]++
 		case c.edited < s.lastEdit[c.origin]:
 			leftOut[Superseded]++
 		case repeated:

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // maxTitleLines is how far down the header may stand, below a title or notes.
@@ -44,10 +46,10 @@ func findHeader(f *textFile) (header, error) {
 			names, _ := newTableReader(strings.NewReader(line), separator).Read() // a bad line is no header
 			found, err := findColumns(names)
 			switch h := (header{i + 1, separator, names[:filledWidth(names)], found}); {
-			case found[textField] < 0:
+			case !namesText(names, found):
 			case err != nil:
 				return header{}, f.failAt(h.line, err)
-			case found[timeField] >= 0:
+			case len(found[timeField]) > 0:
 				return h, nil
 			case undated.line == 0:
 				undated = h
@@ -59,6 +61,13 @@ func findHeader(f *textFile) (header, error) {
 	}
 	return undated, nil
 }
+
+// namesText reports whether a header has a column for the text, or for the object that holds it.
+func namesText(names []string, found columns) bool {
+	return len(found[textField]) > 0 || slices.ContainsFunc(names, nestedText.MatchString)
+}
+
+var nestedText = regexp.MustCompile(`^(object[./]content|tweet[./]full_text|(value|record)[./]text)$`)
 
 // filledWidth is the length of row without the blank fields at its end.
 func filledWidth(row []string) int {
@@ -107,7 +116,7 @@ func (r *reader) readTable(f *textFile) error {
 				h.names, h.columns = slices.Clone(row[:filledWidth(row)]), again
 				continue
 			}
-			d = r.fromRow(h, row)
+			d = r.fromLine(h, row)
 		}
 		if err := r.emit(f.name, line, d); err != nil {
 			return err
@@ -117,21 +126,24 @@ func (r *reader) readTable(f *textFile) error {
 
 // repeatedIn returns the columns that row names, if it is a header. A post has a time in it, and a header has no digit.
 func (h header) repeatedIn(row []string) (columns, bool) {
-	if at := h.columns[timeField]; at >= 0 && at < len(row) && strings.ContainsAny(row[at], "0123456789") {
+	if slices.ContainsFunc(h.columns[timeField], func(at int) bool { return at < len(row) && strings.ContainsAny(row[at], "0123456789") }) {
 		return columns{}, false
 	}
 	found, err := findColumns(row)
-	return found, err == nil && found[timeField] >= 0
+	return found, err == nil && len(found[textField]) > 0 && len(found[timeField]) > 0
 }
 
-func (r *reader) fromRow(h header, row []string) draft {
+func (r *reader) fromLine(h header, row []string) draft {
 	if len(row) < len(h.names) || filledWidth(row) > len(h.names) {
 		return unreadable("the header names %d columns and this row has %d: a text with %q or a line break in it must be in quotes",
 			len(h.names), len(row), h.separator)
 	}
 	cells := make([]cell, len(h.names))
 	for i, name := range h.names {
-		if swallowsRow(row[i], string(h.separator)) {
+		if !utf8.ValidString(row[i]) && nestedText.MatchString(name) {
+			return draft{leftOut: Unreadable, problem: errNotUTF8} // quote would silently alter it
+		}
+		if swallowsRow(row[i], string(h.separator)) && !(cell{value: row[i]}).unpacked().nested {
 			return unreadable(`a quote seems to open here and close in a later row, which may not be public: ` +
 				`put the field in quotes, and write "" for a quote inside it`)
 		}
@@ -139,7 +151,7 @@ func (r *reader) fromRow(h header, row []string) draft {
 			cells[i].name = fmt.Sprint("column ", i+1)
 		}
 	}
-	return r.fromCells(h.columns, cells)
+	return r.fromFields(cells)
 }
 
 // swallowsRow reports whether a quoted field holds the end of one row and the start of another. Files

@@ -85,6 +85,28 @@ func checkTime(value string, t time.Time) (time.Time, error) {
 	return t, nil
 }
 
+// parseZone reads a zone's name or its offset. Abbreviations are ambiguous.
+func parseZone(name string) (*time.Location, error) {
+	offset := strings.TrimPrefix(strings.TrimPrefix(strings.ToUpper(name), "UTC"), "GMT")
+	for _, layout := range []string{"", "Z07:00", "Z0700", "Z07"} {
+		if t, err := time.Parse(layout, offset); err == nil {
+			_, seconds := t.Zone()
+			return time.FixedZone(name, seconds), nil
+		}
+	}
+	if zone, err := time.LoadLocation(name); err == nil && strings.Contains(name, "/") {
+		return zone, nil
+	}
+	return nil, fmt.Errorf("%.40q is not a zone: write it like Europe/Berlin or +01:00, or give --zone and name the field in --ignore-field", name)
+}
+
+// dependsOnZone reports whether value is a time that names no offset.
+func dependsOnZone(value string, order DateOrder) bool {
+	west, _ := parseTime(value, time.UTC, order) // what is no time depends on nothing
+	east, _ := parseTime(value, time.FixedZone("", 1), order)
+	return !west.Equal(east)
+}
+
 // isTime reports whether value is a time in either order of day and month.
 func isTime(value string) bool {
 	return strings.ContainsAny(value, "0123456789") && slices.ContainsFunc([]DateOrder{DayFirst, MonthFirst}, func(order DateOrder) bool {

@@ -9,7 +9,6 @@ import (
 	"io"
 	"path"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 )
@@ -55,97 +54,14 @@ func (r *reader) readTweets(f *textFile) error {
 		if kind != "tweets" && kind != "tweet" {
 			return fmt.Errorf("%s holds %q and not public tweets: import the whole archive, or its tweets.js", f.name, kind)
 		}
-		return r.emitJSON(f.name, line, raw, r.fromTweet)
+		return r.emitJSON(f.name, line, raw, r.fromArchivedTweet)
 	})
-}
-
-type tweet struct {
-	ID        string `json:"id_str"`
-	FullText  string `json:"full_text"`
-	Text      string
-	CreatedAt string `json:"created_at"`
-	Entities  struct{ URLs, Media []shortLink }
-	EditInfo  struct {
-		Initial editHistory
-		Edit    struct{ EditControlInitial editHistory }
-	} `json:"edit_info"`
-}
-
-type shortLink struct {
-	URL      string
-	Expanded string `json:"expanded_url"`
-}
-
-type editHistory struct{ EditTweetIDs []string }
-
-// decodeTweet reads {"tweet": {...}}, or the bare tweet of older archives.
-func decodeTweet(raw []byte) (tweet, error) {
-	var wrapped struct{ Tweet *tweet }
-	err := json.Unmarshal(raw, &wrapped)
-	if wrapped.Tweet != nil {
-		return *wrapped.Tweet, err
-	}
-	var bare tweet
-	err = json.Unmarshal(raw, &bare)
-	return bare, err
-}
-
-var errMaybeCircle = errors.New("the archive does not say which tweets from May 2022 to November 2023 went only to a Twitter Circle. " +
-	"If you never used Circle, add --no-circle")
-
-func (r *reader) fromTweet(raw []byte) (draft, error) {
-	if r.account == nil {
-		r.account = &twitterAccount{circleTweets: map[string]bool{}, longTweets: map[int64][]tweet{}}
-		if err := r.archive(accountFiles, r.account.read); err != nil {
-			return draft{}, err
-		}
-	}
-	t, err := decodeTweet(raw)
-	if err != nil {
-		return badJSON(err), nil
-	}
-	t.Text = cmp.Or(t.FullText, t.Text)
-	d := draft{text: t.plainText(), time: t.CreatedAt, origin: t.ID}
-	at, _ := parseTime(t.CreatedAt, r.Zone, r.Order) // check reports a bad one
-	if whole, found := r.account.wholeText(t, at); found {
-		d.text, d.former = whole, d.text
-	}
-	circleTime := at.After(circleOpened) && at.Before(circleClosed)
-	versions := slices.Concat(t.EditInfo.Initial.EditTweetIDs, t.EditInfo.Edit.EditControlInitial.EditTweetIDs)
-	switch {
-	case r.account.protected, r.account.circleTweets[t.ID], circleTime && r.Circle:
-		d.leftOut = NotPublic
-	case strings.HasPrefix(t.Text, "RT @"): // the "retweeted" field is false even for these
-		d.leftOut = Repost
-	case len(versions) > 1 && versions[len(versions)-1] != t.ID:
-		d.leftOut = Superseded
-	case circleTime && !r.NoCircle && !r.account.hadNoCircle && len(r.account.circleTweets) == 0:
-		d.leftOut, d.problem = Doubtful, errMaybeCircle
-	}
-	fields := cellsOf(raw)
-	fields = slices.Concat(cellNamed(fields, "tweet").members(), without(fields, "tweet"))
-	// An archive lists only recent changes of protection. A tweet from the API has the setting itself.
-	d.maybeProtected = r.account.changedAt == "" && cellNamed(cellNamed(fields, "user").members(), "protected").value != "false"
-	return r.screen(d, without(fields, "full_text", "display_text_range")), nil
-}
-
-// plainText puts real addresses in place of t.co links, and drops links to pictures.
-func (t tweet) plainText() string {
-	var replacements []string
-	for _, link := range t.Entities.URLs {
-		if link.URL != "" && link.Expanded != "" {
-			replacements = append(replacements, link.URL, link.Expanded)
-		}
-	}
-	for _, link := range t.Entities.Media {
-		replacements = append(replacements, link.URL, "")
-	}
-	return strings.NewReplacer(replacements...).Replace(unescapeTweet.Replace(t.Text))
 }
 
 // twitterAccount is what an archive's other files say about its tweets.
 type twitterAccount struct {
 	circleTweets map[string]bool
+	circleStarts []string // of the long ones among them
 	hadNoCircle  bool
 	longTweets   map[int64][]tweet // by their second
 	protected    bool              // as of the export, which hides earlier tweets too
@@ -178,12 +94,14 @@ func (a *twitterAccount) read(name string, content io.Reader) error {
 }
 
 func (a *twitterAccount) noteCircleTweet(raw []byte) error {
-	t, err := decodeTweet(raw)
-	if err == nil && t.ID == "" {
-		err = errors.New(`the tweet has no "id_str"`)
+	t := tweetOf(unwrapTweet(cellsOf(raw)))
+	if t.id == "" {
+		return errors.New(`the tweet has no "id_str"`)
 	}
-	a.circleTweets[t.ID] = true
-	return err
+	if a.circleTweets[t.id] = true; t.cutStart() != "" {
+		a.circleStarts = append(a.circleStarts, t.cutStart())
+	}
+	return nil
 }
 
 func (a *twitterAccount) noteProtection(raw []byte) error {

@@ -21,7 +21,7 @@ type importFlags struct {
 	circle, skipBad       bool
 	noCircle, noLocalOnly bool
 	wasPublic, newest     bool
-	ignore                []string
+	ignore, authors       []string
 }
 
 func importCommand() *cobra.Command {
@@ -29,7 +29,7 @@ func importCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Publish your old posts, with their dates",
 		Long: `Publish the public posts in a Mastodon or Twitter archive (zip, tar.gz or folder), in an
-export of Misskey or Nostr, or in a JSON lines or CSV file with the fields "text" and "time".
+export of Misskey, Bluesky or Nostr, or in a JSON lines or CSV file with the fields "text" and "time".
 
 The whole file is checked before anything is published. Stop at any time: running the
 same command again goes on from there, and never makes a post twice.`,
@@ -47,12 +47,13 @@ same command again goes on from there, and never makes a post twice.`,
 	flags.StringVar(&f.undated, "undated", "", "spread posts without a time over this past `day` (YYYY-MM-DD)")
 	flags.BoolVar(&f.dayFirst, "day-first", false, "read 01/02/2024 as 1 February")
 	flags.BoolVar(&f.monthFirst, "month-first", false, "read 01/02/2024 as January 2")
-	flags.BoolVar(&f.wasPublic, "was-public", false, "your Twitter account was not protected, which its archive may not show")
+	flags.BoolVar(&f.wasPublic, "was-public", false, "your Twitter or Misskey account did not hide its posts, which an export may not show")
 	flags.BoolVar(&f.circle, "circle", false, "you used Twitter Circle: leave out all tweets from May 2022 to November 2023")
 	flags.BoolVar(&f.noCircle, "no-circle", false, "you never used Twitter Circle: tweets from its time were public")
 	flags.BoolVar(&f.noLocalOnly, "no-local-only", false, "you made no local-only posts on your glitch-soc server")
 	flags.BoolVar(&f.newest, "newest", false, "no earlier import had a later edit: an edited post replaces the one other post of its time, though that names no source")
 	flags.StringArrayVar(&f.ignore, "ignore-field", nil, "this `field` says nothing about who could read a post; may be repeated")
+	flags.StringArrayVar(&f.authors, "author", nil, "import only the posts of this `name`, as the file writes it; may be repeated")
 	cmd.MarkFlagsMutuallyExclusive("circle", "no-circle")
 	cmd.MarkFlagsMutuallyExclusive("day-first", "month-first")
 
@@ -64,10 +65,10 @@ same command again goes on from there, and never makes a post twice.`,
 		// Nothing in the file can settle a warning, so a member who is there to read it gets the last word.
 		keyboard, ok := s.in.(io.Writer)
 		switch canAsk := ok && isTerminal(keyboard) && isTerminal(s.notes) && !*yes; {
-		case canAsk && len(found.cautions) > 0:
+		case canAsk && (len(found.cautions) > 0 || found.doubts.open()):
 			err = s.confirm(false, "These posts are about to become public.")
-		case found.maybeProtected:
-			err = errMaybeProtected
+		case found.doubts.open():
+			err = found.doubts.refusal()
 		}
 		if err != nil {
 			return err
@@ -82,9 +83,9 @@ same command again goes on from there, and never makes a post twice.`,
 		if err != nil {
 			return err
 		}
-		asJSON, _ := flags.GetBool("json")  // withPeer defines it
-		if asJSON && found.maybeProtected { // the lines could be imported, and would not carry the doubt
-			return errMaybeProtected
+		asJSON, _ := flags.GetBool("json") // withPeer defines it
+		if asJSON && found.doubts.open() { // the lines could be imported, and would not carry the doubt
+			return found.doubts.refusal()
 		}
 		return previewImport(cmd.Context(), found, cmd.OutOrStdout(), asJSON)
 	}
@@ -92,7 +93,7 @@ same command again goes on from there, and never makes a post twice.`,
 }
 
 func (f importFlags) options() (options archive.Options, err error) {
-	options = archive.Options{Circle: f.circle, NoCircle: f.noCircle, NoLocalOnly: f.noLocalOnly, Ignore: f.ignore}
+	options = archive.Options{Circle: f.circle, NoCircle: f.noCircle, NoLocalOnly: f.noLocalOnly, Ignore: f.ignore, Authors: f.authors}
 	if options.Zone, err = time.LoadLocation(f.zone); err != nil {
 		return options, api.Errorf(api.ErrInvalid, "--zone takes a name such as Europe/Berlin, or Local: %w", err)
 	}

@@ -16,14 +16,18 @@ import (
 var errCannotTell = api.Errorf(api.ErrUnavailable, "cannot tell what an earlier import has published: too few replicas answer")
 
 // planFor looks at what the network has of a post.
-func (im *importer) planFor(ctx context.Context, found *survey, post archive.Record) (p plan, err error) {
+func (im *importer) planFor(ctx context.Context, found *survey, post archive.Record) (plan, error) {
 	var there []api.Post
-	if found.isTimed(post) || post.Former != "" {
-		there, err = im.postsAt(ctx, post.Time.Truncate(time.Second))
+	for _, second := range found.secondsOf(post) {
+		posts, err := im.postsAt(ctx, second)
+		if err != nil {
+			return plan{}, err
+		}
+		there = append(there, posts...)
 	}
-	p = found.plan(post, there)
+	p := found.plan(post, there)
 	p.draft.As, p.draft.Import = im.key, im.name
-	return p, err
+	return p, nil
 }
 
 // postsAt lists the author's posts of one second. Records that share it share the listing, as they may be thousands.
@@ -56,7 +60,7 @@ func (im *importer) list(ctx context.Context, second time.Time) (posts []api.Pos
 // offer publishes a post, and once that is saved deletes its older versions.
 func (im *importer) offer(ctx context.Context, turns *turns, p plan, pending bool) (receipt api.Receipt, err error) {
 	if pending {
-		p.draft.UnlessDeleted = false
+		p.draft.UnlessDeleted, p.draft.UnlessDeletedAt = false, nil
 		receipt, err = im.peer.Publish(ctx, p.draft) // this adds no work, and a stuck post must not hold a turn
 	} else if gone, failure := im.isDeletedSince(ctx, p); gone || failure != nil {
 		return api.Receipt{State: api.Deleted}, failure

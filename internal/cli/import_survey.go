@@ -20,11 +20,6 @@ import (
 // maxListedProblems keeps a file that is wrong on every line from filling the screen.
 const maxListedProblems = 5
 
-const maybeProtectedWarning = "a Twitter archive looks public if the account was protected over six months before it was made. Go on only if yours was public."
-
-var errMaybeProtected = api.Errorf(api.ErrInvalid,
-	"the archive does not show whether the Twitter account was protected, so nothing was published. If it was public, add --was-public")
-
 // A survey is the first reading of a file to import. It finds mistakes while nothing
 // is published yet, and gives the total that progress is measured against.
 type survey struct {
@@ -41,7 +36,8 @@ type survey struct {
 	// hasSeconds says that the file's times are finer than minutes, and isNewest is the member's word that no import had a later edit.
 	hasSeconds, isNewest bool
 
-	maybeProtected bool // there are tweets of an account that is not known to have been public
+	doubts  doubts
+	authors authors
 }
 
 // survey reads the file once, and says on notes what it found.
@@ -55,6 +51,7 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 	var selection archive.Selection
 	err = archive.Read(path, options, func(record archive.Record) error {
 		s.add(record, digest)
+		s.authors.add(record)
 		selection.Add(record)
 		return ctx.Err()
 	})
@@ -67,14 +64,16 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 		return nil, fmt.Errorf("stopped before anything was published: %w", ctx.Err())
 	case err != nil:
 		return nil, api.Errorf(api.ErrInvalid, "%s", text.Printable(err.Error()))
+	case s.authors.needChoice(f.authors):
+		return nil, s.authors.refusal(f.authors)
 	case bad > 0 && !f.skipBad:
 		return nil, api.Errorf(api.ErrInvalid, "%s\n%s cannot be read, so nothing was published. To import the rest, add --skip-bad.",
 			strings.Join(s.problems[archive.Unreadable], "\n"), count(bad, "record"))
 	case s.posts == 0 && len(s.leftOut) == 0:
 		return nil, api.Errorf(api.ErrInvalid, "%s holds no posts", path)
 	}
-	if s.maybeProtected = s.maybeProtected && !f.wasPublic; s.maybeProtected {
-		s.cautions = append(s.cautions, maybeProtectedWarning)
+	if f.wasPublic {
+		s.doubts.accounts = nil
 	}
 	s.describe(notes)
 	return s, nil
@@ -95,7 +94,7 @@ func (s *survey) add(record archive.Record, digest io.Writer) {
 	if record.Caution != "" && !slices.Contains(s.cautions, record.Caution) {
 		s.cautions = append(s.cautions, record.Caution)
 	}
-	s.maybeProtected = s.maybeProtected || record.MaybeProtected
+	s.doubts.add(record)
 	s.hasSeconds = s.hasSeconds || !record.Time.Equal(record.Time.Truncate(time.Minute))
 	fmt.Fprintln(digest, record.Time.UnixMicro(), len(record.Text), record.Text)
 }
@@ -111,6 +110,7 @@ func (s *survey) describe(notes io.Writer) {
 	for _, caution := range s.cautions {
 		fmt.Fprintln(notes, "Warning: "+caution)
 	}
+	s.doubts.describe(notes)
 }
 
 // name tells an import from that of another file of the same name, and is the same for each run.

@@ -35,7 +35,20 @@ func (s *survey) isTimed(post archive.Record) bool {
 	return s.hasSeconds || post.Time.In(s.options.Zone).Format(time.TimeOnly) != "00:00:00"
 }
 
-// plan decides about a post, given those that the author has of the same second.
+// secondsOf lists the seconds in which the network may have a post already.
+func (s *survey) secondsOf(post archive.Record) (seconds []time.Time) {
+	if s.isTimed(post) || len(post.Former) > 0 {
+		seconds = append(seconds, post.Time.Truncate(time.Second))
+	}
+	for _, former := range post.Former {
+		if second := former.Time.Truncate(time.Second); !slices.ContainsFunc(seconds, second.Equal) {
+			seconds = append(seconds, second)
+		}
+	}
+	return seconds
+}
+
+// plan decides about a post, given those that the author has of its seconds.
 func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	p := plan{draft: api.Draft{Text: post.Text, Time: post.Time}}
 	mark, marked := source.MarkOf(post.SourceID, post.Edited), post.SourceID != "" && s.isTimed(post)
@@ -52,6 +65,8 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 			return plan{leftOut: otherVersion, rival: other.ID}
 		case isCopy(other, post):
 			same = append(same, other)
+		case other.Time.Unix() != post.Time.Unix():
+			// It only shares the time that an earlier release read.
 		case related && its.Edited == mark.Edited:
 			return plan{leftOut: otherVersion, rival: other.ID}
 		case s.holds(other.Text, other.Time):
@@ -74,7 +89,14 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 		return plan{leftOut: maybeThere, rival: unknown[0].ID}
 	default:
 		// Another version, or the same with another mark, may have been imported and deleted.
-		p.draft.UnlessDeleted = s.hasSeconds || marked || edited || post.Former != ""
+		p.draft.UnlessDeleted = s.hasSeconds || marked || edited
+		for _, former := range post.Former {
+			if former.Time.Equal(post.Time) {
+				p.draft.UnlessDeleted = true
+			} else if !slices.ContainsFunc(p.draft.UnlessDeletedAt, former.Time.Equal) {
+				p.draft.UnlessDeletedAt = append(p.draft.UnlessDeletedAt, former.Time)
+			}
+		}
 	}
 	p.replaces = len(same) == 0 && len(older) > 0
 	for _, version := range older {
@@ -83,7 +105,8 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	return p
 }
 
-// isCopy reports whether a post of the same second has a record's text, as this release or an earlier one reads it.
+// isCopy reports whether a post has a record's text and time, as this release or an earlier one reads them.
 func isCopy(other api.Post, post archive.Record) bool {
-	return slices.Contains([]string{post.Text, post.Former}, other.Text) && api.SameMoment(other.Time, post.Time)
+	is := func(v archive.Version) bool { return other.Text == v.Text && api.SameMoment(other.Time, v.Time) }
+	return is(archive.Version{Text: post.Text, Time: post.Time}) || slices.ContainsFunc(post.Former, is)
 }

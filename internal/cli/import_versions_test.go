@@ -39,7 +39,7 @@ func TestWhatAnImportDoesWithAPost(t *testing.T) {
 		"another of that minute":    {record: edit, there: unmarked, inMinutes: true, offers: "at eight"},
 		"a file with no ids":        {record: archive.Record{Text: "at eight", Time: at}, there: unmarked, offers: "at eight"},
 		"the same text, unmarked":   {record: archive.Record{Text: "at seven", Time: at.Add(time.Millisecond), SourceID: "1"}, there: unmarked, offers: "at seven"},
-		"an earlier release's text": {record: archive.Record{Text: "CW: at seven", Former: "at seven", Time: at}, there: unmarked, offers: "at seven"},
+		"an earlier release's text": {record: archive.Record{Text: "CW: at seven", Former: []archive.Version{{Text: "at seven", Time: at}}, Time: at}, there: unmarked, offers: "at seven"},
 	} {
 		found := &survey{options: archive.Options{Zone: time.UTC}, hasSeconds: !c.inMinutes, isNewest: c.newest}
 		p := found.plan(c.record, []api.Post{c.there})

@@ -1,0 +1,79 @@
+package archive
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	blueskyPost   = "app.bsky.feed.post"
+	blueskyRepost = "app.bsky.feed.repost"
+)
+
+func isBluesky(cells []cell) bool {
+	kind := cellNamed(cells, "$type").value
+	return kind == blueskyPost || kind == blueskyRepost
+}
+
+// unwrapBluesky lifts a record out of what the API puts around it, which has its address and author.
+func unwrapBluesky(cells []cell) []cell {
+	for _, name := range []string{"value", "record"} {
+		if record := cellNamed(cells, name).members(); isBluesky(record) {
+			return slices.Concat(record, without(cells, name, "$type"))
+		}
+	}
+	return cells
+}
+
+// blueskyAuthor returns the account in an address such as at://did:plc:x/app.bsky.feed.post/1.
+func blueskyAuthor(uri string) string {
+	rest, found := strings.CutPrefix(uri, "at://")
+	if !found {
+		return ""
+	}
+	account, _, _ := strings.Cut(rest, "/")
+	return account
+}
+
+// asBluesky gives links their addresses. The text shows only the start of one, or a label, and a card's is not in it at all.
+func asBluesky(d draft, record []cell) draft {
+	if cellNamed(record, "$type").value == blueskyRepost {
+		return draft{leftOut: Repost}
+	}
+	body, done := cellNamed(record, "text").value, 0 // the offsets count its spaces too
+	var out strings.Builder
+	for _, link := range blueskyLinks(record) {
+		if link.start < done || link.end <= link.start || link.end > len(body) {
+			continue
+		}
+		out.WriteString(body[done:link.start] + withAddress(body[link.start:link.end], link.address))
+		done = link.end
+	}
+	d.text = out.String() + body[done:]
+	embed := cellNamed(record, "embed")
+	if card := cmp.Or(embed.at("external", "uri").value, embed.at("media", "external", "uri").value); !strings.Contains(d.text, card) {
+		d.text += "\n" + card
+	}
+	return d
+}
+
+type blueskyLink struct {
+	start, end int // in bytes
+	address    string
+}
+
+func blueskyLinks(record []cell) (links []blueskyLink) {
+	for _, facet := range cellNamed(record, "facets").members() {
+		start, _ := strconv.Atoi(facet.at("index", "byteStart").value) // without them the link is empty
+		end, _ := strconv.Atoi(facet.at("index", "byteEnd").value)
+		for _, feature := range facet.at("features").members() {
+			if address := feature.at("uri").value; address != "" {
+				links = append(links, blueskyLink{start, end, address})
+			}
+		}
+	}
+	slices.SortStableFunc(links, func(a, b blueskyLink) int { return cmp.Compare(a.start, b.start) })
+	return links
+}

@@ -1,0 +1,12 @@
+# Columns of true and false were misread
+
+Found by an independent, model-run test of imports and the page.
+
+**How it showed.** Posts began with "CW: FALSE". A flag named `published` made every row unreadable. A `timezone` column was ignored, and a row with a blank `published_at` was published.
+
+**Cause.** A column got its role from its name alone.
+
+**Fix.** Each record's values decide: a flag is no time and no reason for a warning, and `NULL` is a blank. The zone is applied, and a blank `published_at` beside another time leaves the row out.
+In Mastodon's and Misskey's own records a warning is what its author typed, even "no".
+
+**Tests.** `TestColumnsOfTrueAndFalse`, `TestTimesInSeveralColumns`.
