@@ -36,13 +36,21 @@ func (s *session) confirm(yes bool, warning string) error {
 	return nil
 }
 
+const purgeGoesOn = "Your peer may go on deleting, also after a restart. See 'murmur pending', and stop it with 'murmur cancel ID'"
+
+// isOver reports whether an error says that a purge was refused or cancelled.
+func isOver(err error) bool {
+	return failedWrite(err) == "refused" || errors.Is(err, api.ErrConflict)
+}
+
 // purge follows a delete of many posts to its end.
 func (s *session) purge(ctx context.Context, author api.Peer, request api.Purge) (receipt api.PurgeReceipt, err error) {
 	for receipt.State != api.Saved {
 		deleted := receipt.Deleted
 		if receipt, err = author.DeletePosts(ctx, request); err != nil {
-			if !request.Until.IsZero() && author == api.Peer(s.peer) && !errors.Is(err, api.ErrConflict) {
-				err = fmt.Errorf("%w\n%s See 'murmur pending'", err, keepsTrying)
+			// The peer may have taken the order, though no reply says so.
+			if author == api.Peer(s.peer) && !isOver(err) {
+				err = fmt.Errorf("%w\n%s", err, purgeGoesOn)
 			}
 			return receipt, err
 		}

@@ -96,16 +96,36 @@ func settleNotes(w store.Writer, order *purgeOrder) (err error) {
 	return err
 }
 
+// maxFormerTimes bounds the searches that one draft can ask for.
+const maxFormerTimes = 8
+
+// wasDeleted reports whether a delete holds a draft back, at any of the times that it asks about.
+func (n *Node) wasDeleted(ctx context.Context, post *posting.Record, draft api.Draft) (bool, error) {
+	times := slices.Clone(draft.UnlessDeletedAt)
+	if len(times) > maxFormerTimes || slices.ContainsFunc(times, func(at time.Time) bool { return at.Unix() <= 0 }) {
+		return false, api.Errorf(api.ErrInvalid, "unless_deleted_at takes up to %d times from 1970 on", maxFormerTimes)
+	}
+	if draft.UnlessDeleted {
+		times = append(times, post.ID.Time())
+	}
+	for _, at := range times {
+		if deleted, err := n.deletedAt(ctx, post.Author, at); deleted || err != nil {
+			return deleted, err
+		}
+	}
+	return false, nil
+}
+
 // deletedAt reports whether the author has deleted a post of the same moment, or has such a delete pending here.
-func (n *Node) deletedAt(ctx context.Context, post *posting.Record) (bool, error) {
+func (n *Node) deletedAt(ctx context.Context, author posting.Key, at time.Time) (bool, error) {
 	pending, err := n.publisher.Pending()
 	isItsDelete := func(w api.PendingWrite) bool {
-		return w.Kind == api.DeleteWrite && w.Key == post.Author.String() && api.SameMoment(w.Time, post.ID.Time())
+		return w.Kind == api.DeleteWrite && w.Key == author.String() && api.SameMoment(w.Time, at)
 	}
 	if err != nil || slices.ContainsFunc(pending, isItsDelete) {
 		return err == nil, err
 	}
-	return n.reader.DeletedAt(ctx, post.Author, post.ID.Time())
+	return n.reader.DeletedAt(ctx, author, at)
 }
 
 // keysUnder returns the keys of a table that start with prefix.

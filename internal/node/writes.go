@@ -17,9 +17,9 @@ func (n *Node) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error
 	}
 	defer release()
 	post, err := n.publisher.Compose(author, draft)
-	if err == nil && draft.UnlessDeleted {
+	if err == nil {
 		var deleted bool
-		if deleted, err = n.deletedAt(ctx, post); deleted {
+		if deleted, err = n.wasDeleted(ctx, post, draft); deleted {
 			return deletedReceipt(post.ID), nil
 		}
 	}
