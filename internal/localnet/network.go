@@ -41,7 +41,23 @@ type Config struct {
 	// Rate and Work are the network's rules, as for `murmur node`.
 	Rate string
 	Work int
+	// AnyRate and AnyWork let a network that is already there keep its own.
+	AnyRate, AnyWork bool
 }
+
+// ruleFlags returns those with which the peers start.
+func (c Config) ruleFlags(founderDir string) (flags []string) {
+	_, err := os.Stat(filepath.Join(founderDir, "store.db"))
+	if err != nil || !c.AnyRate {
+		flags = append(flags, "--rate", c.Rate)
+	}
+	if err != nil || !c.AnyWork {
+		flags = append(flags, "--work", strconv.Itoa(c.Work))
+	}
+	return flags
+}
+
+func (c Config) peerDir(index int) string { return filepath.Join(c.Dir, "peer-"+strconv.Itoa(index)) }
 
 // Check reports a number of peers or a rule that is out of bounds.
 func (c Config) Check() error {
@@ -59,6 +75,7 @@ func (c Config) Check() error {
 type Network struct {
 	// Peers starts with the founder.
 	Peers []*Peer
+	dir   string
 
 	mu    sync.Mutex
 	event *event // the latest, or nil
@@ -70,13 +87,13 @@ func Start(ctx context.Context, config Config) (*Network, error) {
 	if err := config.Check(); err != nil {
 		return nil, err
 	}
-	n := &Network{}
+	n, rules := &Network{dir: config.Dir}, config.ruleFlags(config.peerDir(0))
 	for i := range config.Peers {
 		n.Peers = append(n.Peers, &Peer{
 			Index:  i,
-			Dir:    filepath.Join(config.Dir, "peer-"+strconv.Itoa(i)),
+			Dir:    config.peerDir(i),
 			binary: config.Binary,
-			rules:  []string{"--rate", config.Rate, "--work", strconv.Itoa(config.Work)},
+			rules:  rules,
 		})
 	}
 	if err := n.boot(ctx); err != nil {
@@ -138,7 +155,7 @@ func (p *Peer) waitReady(ctx context.Context) error {
 	return nil
 }
 
-// Close kills every peer and waits for it. A peer syncs what it acknowledges, so nothing is lost.
+// Close stops every peer and waits for it.
 func (n *Network) Close() {
 	n.stopEvent()
 	var stopping sync.WaitGroup

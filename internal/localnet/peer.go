@@ -3,11 +3,13 @@ package localnet
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/httpapi"
@@ -18,6 +20,9 @@ import (
 const LifelineFlag = "stop-with-stdin"
 
 const anyPort = "127.0.0.1:0"
+
+// stopPatience is how long a peer may take to stop before it is killed.
+const stopPatience = 10 * time.Second
 
 // State is what has become of a peer's process.
 type State string
@@ -43,13 +48,14 @@ type Peer struct {
 	lifecycle sync.Mutex
 	retired   bool
 
-	mu      sync.Mutex
-	process *os.Process
-	ended   chan struct{} // closed once process has been reaped
-	state   State
-	address string
-	client  *httpapi.Client
-	load    load
+	mu       sync.Mutex
+	process  *os.Process
+	lifeline io.Closer
+	ended    chan struct{} // closed once process has been reaped
+	state    State
+	address  string
+	client   *httpapi.Client
+	load     load
 }
 
 // Client talks to the peer. It stays valid across restarts.
@@ -111,11 +117,22 @@ func (p *Peer) start(ctx context.Context, flags ...string) error {
 	return p.launch(ctx, append(flags, "--listen", anyPort, "--api", anyPort)...)
 }
 
-// retire kills the peer for good.
+// retire stops the peer for good. It may first close its store, which erases the text that has been deleted.
 func (p *Peer) retire() {
 	p.lifecycle.Lock()
 	defer p.lifecycle.Unlock()
 	p.retired = true
+	p.mu.Lock()
+	process, ended, lifeline, paused := p.process, p.ended, p.lifeline, p.state == Paused
+	p.state = Killed
+	p.mu.Unlock()
+	if process != nil && (!paused || freeze(process, false) == nil) {
+		_ = lifeline.Close() // fails only if it has ended already
+		select {
+		case <-ended:
+		case <-time.After(stopPatience):
+		}
+	}
 	p.kill()
 }
 
@@ -193,7 +210,8 @@ func (p *Peer) spawn(flags []string) error {
 	cmd.Stdout, cmd.Stderr = log, log
 	detach(cmd)
 	// cmd keeps our end of the lifeline open until Wait returns.
-	if _, err := cmd.StdinPipe(); err != nil {
+	lifeline, err := cmd.StdinPipe()
+	if err != nil {
 		return err
 	}
 	if err := cmd.Start(); err != nil {
@@ -201,7 +219,7 @@ func (p *Peer) spawn(flags []string) error {
 	}
 	ended := make(chan struct{})
 	p.mu.Lock()
-	p.process, p.ended, p.state = cmd.Process, ended, Running
+	p.process, p.lifeline, p.ended, p.state = cmd.Process, lifeline, ended, Running
 	p.mu.Unlock()
 	go func() {
 		defer close(ended)

@@ -22,6 +22,8 @@ const (
 	maxRounds, maxRetries = 128, 4
 	// maxNews bounds the new posts' hashtags that it writes to besides, and newsFor is how long a post is new.
 	maxNews, newsFor = 32, 5 * time.Second
+	// A delivery takes memory while it waits. Beyond each record's first fewTerms, only maxCrowd are begun at a time.
+	fewTerms, maxCrowd = 32, 1024
 	// writeOverhead is what a write to one replica takes besides the record, and offerBytes what an offer takes.
 	// Each includes a part of the lookup.
 	writeOverhead, offerBytes = 520, 210
@@ -99,17 +101,26 @@ func (j *job) deliverAll(deliveries []*delivery, record *posting.Record, t *tick
 	usable, void := context.WithCancel(j.ctx)
 	defer void()
 	thrifty := j.isThrifty(deliveries, record)
+	begun, began, handicap := 0, time.Now(), j.timeFor(len(deliveries)*writeCost(record, true))
+	mayStart := func(i int) bool { return record.Kind != posting.Post || i == 0 || await(usable, t.anchor.dropped) }
 	for i, d := range deliveries {
 		if d.saved {
 			continue
 		}
-		d.thrifty, d.handicap = thrifty, j.timeFor(len(deliveries)*writeCost(record, true))
+		crowds := begun >= fewTerms
+		if begun++; crowds && (!mayStart(i) || !j.crowd.enter(usable, began.Add(handicap))) {
+			break
+		}
+		d.thrifty, d.handicap = thrifty, handicap
 		if record.Kind == posting.Post && i == 0 { // the others wait for this one
 			d.thrifty = j.isThrifty(deliveries[:1], record)
 		}
 		d.seeds = d.thrifty && record.Kind == posting.Post && d.handicap > patience
 		writes.Go(func() {
-			if record.Kind == posting.Post && i > 0 && !await(usable, t.anchor.dropped) {
+			if crowds {
+				defer j.crowd.leave()
+			}
+			if !mayStart(i) {
 				return
 			}
 			for !d.saved && quorum.Sleep(usable, d.nextPause()) {

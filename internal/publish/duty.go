@@ -27,10 +27,27 @@ func dutyKey(id posting.ID, loser posting.Sum) []byte { return append(taskKey(id
 
 // Excuse lets a duty go that the author's device has seen to.
 func (p *Publisher) Excuse(id posting.ID, winner, loser posting.Sum) {
+	key := dutyKey(id, loser)
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if j := p.jobs[string(dutyKey(id, loser))]; j != nil && j.record.Sum == winner {
-		j.excused.Store(true)
+	j := p.jobs[string(key)]
+	p.mu.Unlock()
+	if j != nil {
+		j.excused.CompareAndSwap(false, j.record.Sum == winner)
+		return
+	}
+	var queued bool
+	isQueued := func(tx store.Reader) error {
+		t, record, err := decodeTask(tx.Get(store.Outbox, key))
+		queued = err == nil && record.Sum == winner && len(t.Former) == 1
+		return nil
+	}
+	if p.Store.View(isQueued) == nil && queued {
+		_ = p.Store.Update(func(w store.Writer) error { // or else the duty is done
+			if err := isQueued(w); err != nil || !queued {
+				return err
+			}
+			return w.Delete(store.Outbox, key)
+		})
 	}
 }
 

@@ -78,7 +78,7 @@ func (p *Publisher) start(j *job) {
 		p.mu.Unlock()
 		close(j.done)
 		if backlog {
-			p.Wake()
+			p.wake(j.Pause == 0)
 		}
 		j.lingering.Wait()
 		j.stop()
@@ -124,19 +124,22 @@ func (p *Publisher) jobAt(key []byte) *job {
 	return p.jobs[string(key)]
 }
 
-// Wake starts the tasks on disk that are not running.
-func (p *Publisher) Wake() {
+// Wake starts the duties on disk that are not running, as far as there is room.
+func (p *Publisher) Wake() { p.wake(false) }
+
+// wake starts this peer's own tasks too, if own is set.
+func (p *Publisher) wake(own bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.closed {
+	hasRoom := func() bool { return len(p.jobs) < maxJobs/2 || own && len(p.jobs) < maxJobs }
+	if p.closed || !hasRoom() {
 		return
 	}
+	idle := func(key []byte) bool { return p.jobs[string(key)] == nil && (!isDuty(key) || len(p.jobs) < maxJobs/2) }
 	_ = p.Store.View(func(tx store.Reader) error { // with a failed store there is nothing to start
-		tasksOf(tx, nil, func(key []byte, t task, record *posting.Record) bool {
-			if p.jobs[string(key)] == nil && (t.Pause == 0 || len(p.jobs) < maxJobs/2) {
-				p.resumeTask(key, t, record)
-			}
-			return len(p.jobs) < maxJobs
+		someTasksOf(tx, nil, idle, func(key []byte, t task, record *posting.Record) bool {
+			p.resumeTask(key, t, record)
+			return hasRoom()
 		})
 		return nil
 	})
@@ -184,7 +187,7 @@ func (p *Publisher) resume(id posting.ID) {
 	backlog := p.hasBacklog()
 	p.mu.Unlock()
 	if backlog {
-		p.Wake()
+		p.wake(true)
 	}
 }
 

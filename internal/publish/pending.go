@@ -29,7 +29,7 @@ func pendingID(key []byte, t task, record *posting.Record) string {
 // ownTasks is tasksOf without the duties.
 func (p *Publisher) ownTasks(id *posting.ID, f func(key []byte, t task, r *posting.Record) bool) error {
 	return p.Store.View(func(tx store.Reader) error {
-		tasksOf(tx, id, func(key []byte, t task, record *posting.Record) bool { return t.Pause > 0 || f(key, t, record) })
+		someTasksOf(tx, id, func(key []byte) bool { return !isDuty(key) }, f)
 		return nil
 	})
 }

@@ -63,6 +63,9 @@ type Publisher struct {
 	// rounds and retries bound the first tries and the later ones that are under way, and news the first tries that go ahead.
 	rounds, retries, news *line
 	slots                 slots
+	// crowd bounds the deliveries of records with many terms, and lookingAhead counts the lookups that no round has asked for yet.
+	crowd        *line
+	lookingAhead atomic.Int64
 	// paying is the line for the upload budget.
 	paying   *line
 	yielding *rate.Limiter
@@ -89,10 +92,11 @@ func Start(cfg Config) *Publisher {
 	p.rounds, p.retries, p.news = newLine(maxRounds), newLine(maxRetries), newLine(maxNews)
 	p.slots = slots{rate: cfg.Rules.Rate, rand: cfg.Rand, authors: map[posting.Key]*allowance{}}
 	p.carded, _ = lru.New[posting.Key, struct{}](cardsKept) // fails only for a size below 1
+	p.crowd = newLine(maxCrowd)
 	p.paying, p.yielding = newLine(1), rate.NewLimiter(yieldRounds, usualRounds)
 	p.found, _ = lru.New[posting.ID, []byte](foundKept) // fails only for a size below 1
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	p.Wake()
+	p.wake(true)
 	return p
 }
 

@@ -89,13 +89,24 @@ func (p *Publisher) acceptedAt(t *task) int64 {
 
 func taskKey(id posting.ID, sum posting.Sum) []byte { return append(id[:], sum[:]...) }
 
+// isDuty tells a duty by its key.
+func isDuty(key []byte) bool { return len(key) > len(posting.ID{})+len(posting.Sum{}) }
+
 // tasksOf calls f for the tasks with a record ID, or for all if id is nil, until it returns false.
 func tasksOf(tx store.Reader, id *posting.ID, f func(key []byte, t task, r *posting.Record) bool) {
+	someTasksOf(tx, id, func([]byte) bool { return true }, f)
+}
+
+// someTasksOf is tasksOf, and reads only those whose keys are wanted. A replica may have thousands.
+func someTasksOf(tx store.Reader, id *posting.ID, wanted func(key []byte) bool, f func(key []byte, t task, r *posting.Record) bool) {
 	var from, to []byte
 	if id != nil {
 		from, to = id[:], append(id[:len(id):len(id)], bytes.Repeat([]byte{0xff}, len(posting.Sum{})+1)...)
 	}
 	tx.Ascend(store.Outbox, from, to, func(k, v []byte) bool {
+		if !wanted(k) {
+			return true
+		}
 		t, record, err := decodeTask(v)
 		return err != nil || f(bytes.Clone(k), t, record)
 	})

@@ -38,6 +38,9 @@ func (t *ticket) holds(peer transport.ID) bool {
 // lookupTime is how long a lookup holds a link of 5 Mbit/s. One that began sooner would be hedged before it had left.
 const lookupTime = lookupBytes * 8 * time.Second / 5e6
 
+// maxAhead bounds the lookups that a peer makes beside admissions. The other terms are looked up in their turn.
+const maxAhead = 4 * maxRounds
+
 type lookup struct {
 	routes <-chan overlay.Route
 	cancel context.CancelFunc
@@ -51,7 +54,7 @@ func (j *job) lookAhead(ctx context.Context, post *posting.Record, t *ticket) {
 	if j.mustSpare(len(deliveries) * lookupBytes) {
 		return
 	}
-	for i, d := range deliveries[1:] {
+	for i, d := range deliveries[1:min(len(deliveries), 1+max(maxAhead-int(j.lookingAhead.Load()), 0))] {
 		j.lookAheadAt(ctx, d.term.Shard, post, t, giveWay+time.Duration(i)*lookupTime, false)
 	}
 }
@@ -61,7 +64,9 @@ func (j *job) lookAheadAt(attempt context.Context, to shard.Shard, post *posting
 	ctx, cancel := context.WithCancel(attempt)
 	routes := make(chan overlay.Route, overlay.MaxUsualRoutes)
 	t.ahead.Store(to, lookup{routes, cancel})
+	j.lookingAhead.Add(1)
 	j.lingering.Go(func() {
+		defer j.lookingAhead.Add(-1)
 		defer close(routes)
 		hints := takesHints(to, post)
 		if !quorum.Sleep(ctx, after) {

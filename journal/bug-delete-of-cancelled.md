@@ -1,0 +1,16 @@
+# The delete of a post that another device cancelled stays pending
+
+Open, apart from `leave`.
+
+**Found by** the project's own documents and an earlier model-run check.
+
+**How it showed.** A post was pending on a phone, deleted on a laptop and cancelled on the phone. The delete waited for the post for good, and `leave` for the delete.
+
+**Cause.** A delete is saved only once it has reached its post's terms. The laptop cannot tell a post that will never come from one that is late.
+
+**What is fixed.** A purge does not wait for such a delete, since its cutoff does that work, and `leave` withdraws it.
+
+**What we considered, and did not build.** Calling the delete saved once its recall is: `TestADeleteIsNotSavedWhileItsPostCanStillShow` has a cut hide the recall from the post. Having the phone look for a recall when it is back:
+the delete may come later. Publishing a tombstone for every cancelled post: that takes the slot which the cancel gave back, and deletes the same post if another device has made it.
+
+**Test.** `TestADeleteEndsWhenAnotherDeviceHasCancelledItsPost` is expected to fail. `TestAnIdentityThatIsLeavingCanWriteNothing` covers `leave`.
