@@ -11,6 +11,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -19,6 +20,12 @@ import (
 
 // maxFollowers bounds the live searches of one peer, each of which goes on asking the network.
 const maxFollowers = 64
+
+// following is a comment, which a stream sends at first and after longestSilence. Clients and proxies drop one that is quiet for long.
+const (
+	following      = ": following\n\n"
+	longestSilence = 15 * time.Second
+)
 
 // eventError is the server-sent event of an error. The others are named by api.EventKind.
 const eventError = "error"
@@ -46,10 +53,31 @@ func (h *handler) follow(w http.ResponseWriter, r *http.Request) {
 	defer context.AfterFunc(h.streams, cancel)()
 
 	w.Header().Set("Content-Type", "text/event-stream")
-	if r.Method == http.MethodHead || send(w, ": following\n\n") != nil {
+	if r.Method == http.MethodHead || send(w, following) != nil {
 		return
 	}
-	for event, err := range h.Peer.Watch(ctx, request) {
+	events := make(chan string)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer cancel()
+	watching.Go(func() {
+		defer close(events)
+		h.encodeEvents(ctx, request, events)
+	})
+	for {
+		event, open := following, true
+		select {
+		case event, open = <-events:
+		case <-time.After(longestSilence):
+		}
+		if !open || send(w, event) != nil {
+			return
+		}
+	}
+}
+
+func (h *handler) encodeEvents(ctx context.Context, request api.Request, events chan<- string) {
+	for event, err := range resumed(ctx, h.Peer, request) {
 		name, body := event.Kind, any(event)
 		if err != nil {
 			name = eventError
@@ -58,7 +86,12 @@ func (h *handler) follow(w http.ResponseWriter, r *http.Request) {
 			body = event.Post
 		}
 		data, err := json.Marshal(body) // one line, since JSON escapes line breaks
-		if err != nil || ctx.Err() != nil || send(w, fmt.Sprintf("event: %s\ndata: %s\n\n", name, data)) != nil {
+		if err != nil || ctx.Err() != nil {
+			return
+		}
+		select {
+		case events <- fmt.Sprintf("event: %s\ndata: %s\n\n", name, data):
+		case <-ctx.Done():
 			return
 		}
 	}

@@ -1,0 +1,70 @@
+package httpapi
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+// restartingPeer gives one of its streams each time, and goes away at the end of all but the last.
+type restartingPeer struct {
+	api.Peer
+	streams [][]api.Event
+}
+
+func (p *restartingPeer) Watch(ctx context.Context, _ api.Request) iter.Seq2[api.Event, error] {
+	return func(yield func(api.Event, error) bool) {
+		for _, event := range p.streams[0] {
+			if !yield(event, nil) {
+				return
+			}
+		}
+		if p.streams = p.streams[1:]; len(p.streams) > 0 {
+			yield(api.Event{}, ErrUnreachable)
+		} else {
+			<-ctx.Done()
+		}
+	}
+}
+
+// followFor returns what a stream sends in some virtual time.
+func followFor(t *testing.T, peer api.Peer, lasts time.Duration) (sent string) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), lasts)
+		defer cancel()
+		h, w := &handler{streams: t.Context(), followers: make(chan struct{}, 1)}, httptest.NewRecorder()
+		h.Peer = peer
+		r := httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/search/live?q=storm", nil)
+		r.Pattern = liveRoute
+		h.follow(w, r)
+		sent = w.Body.String()
+	})
+	return sent
+}
+
+func TestAStreamGoesOnAfterThePeerBehindItRestarts(t *testing.T) {
+	post := func(id string) api.Event { return api.Event{Kind: api.EventPost, Post: api.Post{ID: id}} }
+	current := api.Event{Kind: api.EventCurrent}
+	peer := &restartingPeer{streams: [][]api.Event{{post("a"), current}, nil, nil, {post("a"), post("b"), current}}}
+	var kinds []string
+	for _, match := range regexp.MustCompile(`event: (\w+)`).FindAllStringSubmatch(followFor(t, peer, time.Minute), -1) {
+		kinds = append(kinds, match[1])
+	}
+	if got, want := strings.Join(kinds, " "), "post current error post skipped current"; got != want {
+		t.Errorf("it said %q, want %q", got, want)
+	}
+}
+
+func TestAQuietStreamShowsThatItIsAlive(t *testing.T) {
+	if sent := followFor(t, &restartingPeer{streams: [][]api.Event{nil}}, time.Minute); strings.Count(sent, ": following\n\n") < 3 {
+		t.Errorf("in a minute it sent %q", sent)
+	}
+}
