@@ -67,6 +67,11 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	}
 
 	dueUpTo := posting.LastAt(posting.OrderAt(r.Verifier.Now().Add(-NotYetDue)))
+	for _, a := range search { // or the next page would have no shard to ask
+		if low, _, possible := boundsOf(a.Query, shard.Top()); possible {
+			dueUpTo = higher(dueUpTo, low)
+		}
+	}
 	found := p.run(within, at.quest(limit))
 	results, next := at.page(found, limit, dueUpTo)
 	answer.Results = make([]api.Post, len(results))

@@ -77,3 +77,19 @@ func TestCursorsPassNobodyOnAStalledList(t *testing.T) {
 		expectWalks(w, stalled, w.reader.People, "ana", len(w.members))
 	})
 }
+
+func TestAFlaggedPagesCursorStaysWithinItsDates(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		stalled := w.stallable(wordShard())
+		w.start()
+		stalled.Store(true)
+		request := api.Request{Query: word + " since:" + time.Now().UTC().Format(time.RFC3339Nano)}
+		flagged, err := w.reader.Search(w.ctx, request)
+		w.check(err)
+		stalled.Store(false)
+		request.Cursor = *flagged.Next
+		if answer, err := w.reader.Search(w.ctx, request); err != nil || answer.Shards[0].State != api.Responded {
+			w.Errorf("the next page has the shards %+v: %v", answer.Shards, err)
+		}
+	})
+}
