@@ -9,6 +9,6 @@ refusals were also cells for others' pages, it seemed to have had a hundred time
 
 **Fix.** Each share has its own rows. The same load then left nothing unanswered in 1,800 runs, against 7 failures in 250.
 
-**Cost.** 24 kB of memory a peer, in place of 2.
+**Cost.** 2 kB of memory for each share that has answered, in place of 2 in all. Making all the rows at the start broke the bound on an idle endpoint.
 
 **Test.** `TestOthersPagesDoNotCountAgainstASendersRefusals`.

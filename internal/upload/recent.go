@@ -9,7 +9,7 @@ const halfLife = 350 * ms
 // counted in two rows and judged by the lesser, so that few answer for another's flood.
 // Every share has its own rows: one page of a stranger's would outweigh all of a sender's refusals.
 type recent struct {
-	rows   [2 * NumShares][256]uint32
+	rows   [NumShares]*[2][256]uint32 // nil until the share has answered
 	halved time.Duration // in half lives
 }
 
@@ -19,9 +19,13 @@ func (r *recent) advance(now time.Duration) {
 		return
 	}
 	r.halved += halvings
-	for row := range r.rows {
-		for i := range r.rows[row] {
-			r.rows[row][i] >>= halvings
+	for _, rows := range r.rows {
+		if rows == nil {
+			continue
+		}
+		for i := range rows[0] {
+			rows[0][i] >>= halvings
+			rows[1][i] >>= halvings
 		}
 	}
 }
@@ -29,15 +33,21 @@ func (r *recent) advance(now time.Duration) {
 func (r *recent) cells(share Share, key uint64) (a, b *uint32) {
 	const golden = 0x9e3779b97f4a7c15
 	hash := key * golden
-	return &r.rows[2*share][uint8(hash>>56)], &r.rows[2*share+1][uint8(hash>>48)]
+	return &r.rows[share][0][uint8(hash>>56)], &r.rows[share][1][uint8(hash>>48)]
 }
 
 func (r *recent) of(share Share, key uint64) int {
+	if r.rows[share] == nil {
+		return 0
+	}
 	a, b := r.cells(share, key)
 	return int(min(*a, *b))
 }
 
 func (r *recent) add(share Share, key uint64, bytes int) {
+	if r.rows[share] == nil {
+		r.rows[share] = new([2][256]uint32)
+	}
 	a, b := r.cells(share, key)
 	*a, *b = *a+uint32(bytes), *b+uint32(bytes)
 }
