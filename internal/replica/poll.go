@@ -75,7 +75,7 @@ func (r *Replica) poll(ctx context.Context, p *partner, behind *arrears) (more b
 	polled, err := wire.PollMethod.Call(call, r.Endpoint, in.peer, request)
 	cancel()
 	if len(polled.Changed) > wire.MaxStretches || len(polled.Changes) > wire.MaxChanges ||
-		polled.Attendance != nil && (len(polled.Attendance.Absent) > wire.MaxAbsentees || len(polled.Attendance.Next) > lease.MaxNext) ||
+		polled.Attendance != nil && (len(polled.Attendance.Absent) > wire.MaxAbsentees || max(len(polled.Attendance.Next), len(polled.Attendance.Before)) > lease.MaxNext) ||
 		polled.Memory != nil && (len(polled.Memory.Own) > wire.MaxRuns || len(polled.Memory.Fellows) > wire.MaxFellows) {
 		err = transport.ErrBadReply
 	}

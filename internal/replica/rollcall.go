@@ -121,9 +121,15 @@ func (r *Replica) attend(poll wire.Poll, stands standing.Report) *lease.Attendan
 		return nil
 	}
 	self, _ := r.Overlay.Self()
-	answer := attendance(r.Overlay.Roll(ring.Arc{From: poll.Arc.From, To: self.Pos}, poll.RollSince), stands)
-	for _, m := range r.Overlay.View().Successors(self.Pos+1, lease.MaxNext) {
+	view, passed := r.Overlay.View(), ring.Arc{From: poll.Arc.From, To: self.Pos}
+	answer := attendance(r.Overlay.Roll(passed, poll.RollSince), stands)
+	for _, m := range view.Successors(self.Pos+1, lease.MaxNext) {
 		answer.Next = append(answer.Next, m.Peer)
+	}
+	for _, m := range view.Predecessors(self.Pos, lease.MaxNext) {
+		if passed.Contains(m.Pos) {
+			answer.Before = append(answer.Before, m.Peer)
+		}
 	}
 	return &answer
 }
