@@ -10,15 +10,18 @@ A split peer could save, and a whole one at any distance from the range.
 **Fix.**
 
 1. Past 512 members a table keeps 512, until 4√N is more.
-2. From 435 members on, a re-formed set saves only through peers that are whole and within 24 mean gaps of the range. Voters pass that state on, it is kept on disk,
+2. From 435 members on, a re-formed set saves nothing, unless it passes over three banned peers. Voters pass that state on, it is kept on disk,
    and it ends after a day of running. It travels as hours left, rounded down, so that passing it on never prolongs it.
 
-The second rule only refuses. It replaces a finer one that weighed the halves of a split peer's table.
+The second rule only refuses, and is exact: no side saves without a majority of the old set. The first keeps a table from holding part of the ring in a network that others take for small.
 
-**This is a margin, not a proof.** Two shares of 72% around one place meet unless one table is 2.5 times the other, and sizing keeps them within about 1.5. Baselines also drift, and a census is a sample.
-The only small exact rule is that a large network never saves for a re-formed set. At full size three of some set are lost daily, and its writes would wait for a day.
+**The milder rule that was tried first** let a re-formed set save through peers that were whole and within 24 mean gaps of the range. Two shares of 72% around one place meet unless one table is 2.5 times
+the other, and sizing keeps them within about 1.5. That is a margin and not a proof, and it was to stay only if 5,000 new stories and a cut on 512 real processes gave no wrong answer.
+One of the first 1,800 stories gave one. Its cause lay [in the roll call](bug-roll-call-misses-next-members.md) and is fixed, so the margin itself has not been seen to fail. But the other
+stories and the run on real processes were not done. To go back to it, do those first.
 
-**Cost.** In a split of a large network, and where over 24 neighbours in a row are lost, posts that need a re-formed set stay pending. Tables grow between 512 and 16,384 members, at most from 90 to 512.
+**Cost.** In a large network, a post with a term in a range that has lost three replicas at once stays pending until enough return, or for a day. At full size that happens to some range daily.
+In a split, so does every post that needs a re-formed set. Tables grow between 512 and 16,384 members, at most from 90 to 512.
 
 **Tests.** `TestOneCutAmongTablesOfBothKindsLeavesNoRivalUnnoticed` in `internal/overlay`. In `internal/standing`, `TestASplitPeerWithASparseTableSavesForNoReformedSet`, which replaces a test
 that demanded the unsafe behaviour, and those in `large_test.go`.

@@ -42,14 +42,17 @@ func TestSparseTablesAreAllowedForUntilADayAfterTheLast(t *testing.T) {
 	}
 }
 
-func TestAWholePeerInALargeNetworkSavesOnlyNearItsPlace(t *testing.T) {
-	w := newWorld(t, 200, 1)
-	saver := w.ring[100]
-	w.coverRanks(saver, 1, 198)
-	w.cut(w.ring[60:100])
+func TestAWholePeerInALargeNetworkPassesOnlyOverTheConvicted(t *testing.T) {
+	w := newWorld(t, 60, 1)
+	saver, lost := w.ring[30], w.ring[27:30]
+	w.coverRanks(saver, 1, 58)
+	w.cut(lost)
 	w.run(time.Minute)
 	w.expect(Whole, saver)
-	if !w.savesWithout(saver, w.ring[98]) || w.savesWithout(saver, w.ring[60]) {
-		t.Error("it should save two ranks behind, and not forty")
+	if w.savesWithout(saver, lost[0]) {
+		t.Error("it saves without them")
+	}
+	if !saver.Confirms(lost[0].self.Pos, saver.self.Pos, w.now.Elapsed, lost[0].self.Pos, lost[1].self.Pos, lost[2].self.Pos) {
+		t.Error("it does not save though they are banned")
 	}
 }
