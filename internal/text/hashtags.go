@@ -1,12 +1,13 @@
 package text
 
 import (
+	"bytes"
 	"iter"
 	"sort"
 	"strings"
 )
 
-// Hashtags yields where each hashtag that s is indexed under starts and ends, in code points.
+// Hashtags yields where each hashtag of s starts and ends, in code points. As a query, each finds s.
 func Hashtags(s string) iter.Seq2[int, int] {
 	return func(yield func(start, end int) bool) {
 		if !strings.ContainsAny(s, "#＃﹟") {
@@ -16,9 +17,24 @@ func Hashtags(s string) iter.Seq2[int, int] {
 		// place undoes folding for an offset. What folds to nothing, as an accent does, stays with the text before it.
 		place := func(offset int) int { return sort.SearchInts(lengths, offset+1) }
 		for _, t := range scan(nil, folded) {
-			if t.isHashtag(folded) && !yield(place(t.tagStart), place(t.tagEnd)) {
+			if t.isHashtag(folded) && !yield(place(t.tagStart), place(writtenEnd(folded, t.tagEnd))) {
 				return
 			}
 		}
+	}
+}
+
+// writtenEnd goes on from the end of a hashtag's term over middle dots, which stand inside words in Catalan and names in Japanese.
+func writtenEnd(folded []byte, end int) int {
+	for {
+		r, _, next := at(folded, end)
+		if r != '·' && r != '・' {
+			return end
+		}
+		further := tagEnd(folded, next-1) // the dot's last byte stands in for the sign
+		if len(bytes.Trim(folded[next:further], "_")) == 0 {
+			return end
+		}
+		end = further
 	}
 }

@@ -35,6 +35,22 @@ func TestHashtagsAreFoundAsTheyWereWritten(t *testing.T) {
 	}
 }
 
+func TestAHashtagGoesOnOverAMiddleDot(t *testing.T) {
+	for post, want := range map[string]string{
+		"al #col·legi nou": "#col·legi", "#coŀlegi": "#coŀlegi", "#ジョン・レノン です": "#ジョン・レノン", "#a·b·c· d": "#a·b·c", "#a · b #c·#d": "#a #c #d",
+	} {
+		tags := writtenHashtags(post)
+		if got := strings.Join(tags, " "); got != want {
+			t.Errorf("%q has %q, want %q", post, got, want)
+		}
+		for _, tag := range tags {
+			if q, err := ParseQuery(tag); err != nil || !q.Match(post) || !reaches(q, Terms(post)) {
+				t.Errorf("%q does not find %q: %v", tag, post, err)
+			}
+		}
+	}
+}
+
 // Each fold of the post allocates, so allocations count how often it is read.
 func TestAPostIsFoldedNoMoreOftenForMoreHashtags(t *testing.T) {
 	post := strings.Repeat("\ufdfa", 240) + strings.Repeat(" #a", 80)
