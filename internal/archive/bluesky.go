@@ -43,18 +43,22 @@ func asBluesky(d draft, record []cell) draft {
 		return draft{leftOut: Repost}
 	}
 	body, done := cellNamed(record, "text").value, 0 // the offsets count its spaces too
+	embed := cellNamed(record, "embed")
+	addresses := []string{embed.at("external", "uri").value, embed.at("media", "external", "uri").value}
 	var out strings.Builder
 	for _, link := range blueskyLinks(record) {
 		if link.start < done || link.end <= link.start || link.end > len(body) {
+			addresses = append(addresses, link.address)
 			continue
 		}
 		out.WriteString(body[done:link.start] + withAddress(body[link.start:link.end], link.address))
 		done = link.end
 	}
 	d.text = out.String() + body[done:]
-	embed := cellNamed(record, "embed")
-	if card := cmp.Or(embed.at("external", "uri").value, embed.at("media", "external", "uri").value); !strings.Contains(d.text, card) {
-		d.text += "\n" + card
+	for _, address := range addresses {
+		if !strings.Contains(d.text, address) {
+			d.text += "\n" + address
+		}
 	}
 	return d
 }
@@ -66,11 +70,11 @@ type blueskyLink struct {
 
 func blueskyLinks(record []cell) (links []blueskyLink) {
 	for _, facet := range cellNamed(record, "facets").members() {
-		start, _ := strconv.Atoi(facet.at("index", "byteStart").value) // without them the link is empty
-		end, _ := strconv.Atoi(facet.at("index", "byteEnd").value)
+		start, _ := strconv.ParseFloat(facet.at("index", "byteStart").value, 64) // without them the link is empty
+		end, _ := strconv.ParseFloat(facet.at("index", "byteEnd").value, 64)
 		for _, feature := range facet.at("features").members() {
 			if address := feature.at("uri").value; address != "" {
-				links = append(links, blueskyLink{start, end, address})
+				links = append(links, blueskyLink{int(start), int(end), address})
 			}
 		}
 	}

@@ -120,9 +120,12 @@ func (w *row) others() []cell {
 	return others
 }
 
-// warned puts a content warning before a text. Its reason may be blank.
+// warned puts a content warning before a text. Its reason may be blank. By itself, as above a picture, it makes no post.
 func warned(reason, body string) string {
-	if reason == "" {
+	switch {
+	case strings.TrimSpace(body) == "":
+		return ""
+	case reason == "":
 		return "CW\n\n" + body
 	}
 	return "CW: " + reason + "\n\n" + body

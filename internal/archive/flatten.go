@@ -29,6 +29,9 @@ func unflatten(cells []cell) []cell {
 		if unpacked := c.unpacked(); unpacked.nested && !isProse(c.name) {
 			c = unpacked
 		}
+		if number, found := strings.CutSuffix(c.value, ".0"); found && isDigits(number) && !isProse(c.name) { // a column with gaps is saved as fractions
+			c.value = number
+		}
 		whole = append(whole, c)
 	}
 	whole = slices.DeleteFunc(whole, func(c cell) bool { return c.value == "" && children[c.name] != nil })
@@ -37,6 +40,8 @@ func unflatten(cells []cell) []cell {
 	}
 	return whole
 }
+
+func isDigits(s string) bool { return s != "" && strings.Trim(s, "0123456789") == "" }
 
 // isProse reports whether a field holds what the author typed, which may look like JSON.
 func isProse(name string) bool {

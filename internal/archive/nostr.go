@@ -35,7 +35,7 @@ func (r *reader) fromNostr(event []cell) draft {
 	switch {
 	case kind == nostrRepost:
 		return draft{leftOut: Repost}
-	case strings.Trim(kind, "0123456789") != "":
+	case !isDigits(kind):
 		return unreadable(`the event's "kind" is %.40q, not a number`, kind)
 	case cellNamed(event, "content").nested:
 		d.leftOut, d.problem = Unreadable, errNotText
@@ -47,7 +47,7 @@ func (r *reader) fromNostr(event []cell) draft {
 		switch name, value := parts[0].value, parts[1].value; {
 		case slices.Contains(nostrLimits, name):
 			d.leftOut = NotPublic
-		case name == "content-warning" && strings.TrimSpace(content+value) != "":
+		case name == "content-warning":
 			d.text = warned(value, content)
 			d.former.texts = append(d.former.texts, withWarning(value, content))
 		case name == "e" && kind == nostrDeletion:

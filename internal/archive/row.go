@@ -95,7 +95,7 @@ func (r *reader) fromRow(cells []cell, f format) draft {
 		others = without(others, "tags") // they repeat the text's hashtags
 	}
 	switch onlyFlag := f != statusFormat && f != misskeyFormat; { // those hold what the author typed
-	case onlyFlag && isNo(warning), isYes(warning) && d.text == "":
+	case onlyFlag && isNo(warning):
 	case onlyFlag && isYes(warning):
 		d.text = warned("", d.text)
 	default:

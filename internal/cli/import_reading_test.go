@@ -80,3 +80,14 @@ func TestJSONThatHoldsAListOfPosts(t *testing.T) {
 		fileCase{"a.json", "{\n\"messages\": [{\"text\":\"a\",\"time\":\"2020-01-02\"}]}", "", nil, `no field is named "text", only "messages"`},
 	)
 }
+
+func TestWholeNumbersSavedAsFractions(t *testing.T) {
+	checkSavedAnyway(t, `{"id":7.0,"text":"2.0","time":1706693400.0,"is_retweet":0.0,"private":0.0}`, "--dry-run --json", `{"text":"2.0","time":"2024-01-31T09:30:00Z","id":"7"}`)
+	checkSavedAnyway(t, `{"pubkey":"wren","kind":1.0,"created_at":1706693400.0,"content":"a"}`, "", "", "a")
+	checkSavedAnyway(t, `{"$type":"app.bsky.feed.post","text":"see b.exa...","createdAt":"2024-06-01",`+
+		`"facets":[{"index":{"byteStart":4.0,"byteEnd":12.0},"features":[{"uri":"https://b.example"}]}]}`, "", "", "see https://b.example")
+}
+
+func TestAWarningAloneIsNoPost(t *testing.T) {
+	checkSavedAnyway(t, `{"text":"","time":"2024-01-31","cw":"food"}`, "", "1 without text")
+}
