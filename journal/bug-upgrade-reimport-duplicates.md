@@ -11,4 +11,7 @@ Fetching the earlier post by its id would not do: the answer is the same for one
 
 **Cost.** Two more searches for each earlier time. A post keeps the time that it was given.
 
+**Left.** We compared both releases' output on 500 random records with the remembered readings. Three odd kinds are not remembered: a warning that was published without its text,
+a tweet in JSON with no `created_at` under `--undated`, and a Nostr note of HTML in a table.
+
 **Tests.** `TestATimeThatIsReadDifferentlyMakesNoOtherPost`, `TestEarlierReadingsAreRemembered`.

@@ -9,7 +9,7 @@ import (
 
 // A table has no nested values. It holds them as JSON in a cell, or in columns such as "user.protected" and "tags/0/1".
 
-var nestedName = regexp.MustCompile(`^([\w$]+)[./]([\w$][\w$./]*)$`)
+var nestedName = regexp.MustCompile(`^([\w$]+)[./]([\w$][\w$./]{0,200})$`)
 
 // unflatten gives a record the shape that it has in JSON.
 func unflatten(cells []cell) []cell {

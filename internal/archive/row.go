@@ -56,7 +56,7 @@ func formatOf(cells []cell) format {
 		return tweetTable
 	case hasAny("renoteid", "fileids", "visibleuserids", "reactionacceptance") && cellNamed(cells, "visibility").value != "":
 		return misskeyFormat
-	case hasAny("reblogscount", "account") && hasAny("spoilertext") && cellNamed(cells, "visibility").value != "":
+	case (hasAny("reblogscount") || cellNamed(cells, "account").nested) && hasAny("content") && hasAny("spoilertext") && cellNamed(cells, "visibility").value != "":
 		return statusFormat
 	}
 	return plainFormat
@@ -85,7 +85,7 @@ func (r *reader) fromRow(cells []cell, f format) draft {
 	case f == tweetFormat, f == tweetTable:
 		d, others = r.asTweet(d, cells), without(others, "display_text_range", "extended_tweet", "note_tweet")
 	case f == blueskyFormat:
-		d = asBluesky(d, cells)
+		d, others = asBluesky(d, cells), without(others, "tags")
 	case f == misskeyFormat:
 		d.unproven, others = maybeHiddenNotes, without(others, "tags")
 	case isStatus(body, cells):
@@ -118,15 +118,12 @@ var timeOfDay = regexp.MustCompile(`^\d?\d:\d\d`)
 
 // takeTime finds the time among columns that may each be blank, a flag, a day or a time of day.
 func (r *reader) takeTime(w *row, d *draft) {
-	var day, clock, unpublished string
+	var day, clock string
 	for _, at := range w.columns[timeField] {
-		switch name, value := w.cells[at].name, w.value(at); {
+		switch value := w.value(at); {
 		case isYes(value), isNo(value):
 			continue
 		case value == "":
-			if strings.HasPrefix(plainName(name), "published") && !slices.Contains(r.Ignore, name) {
-				unpublished = name
-			}
 		case timeOfDay.MatchString(value) && clock == "" && !isTime(value):
 			clock = value
 		case day == "":
@@ -139,13 +136,27 @@ func (r *reader) takeTime(w *row, d *draft) {
 	if d.time = strings.TrimSpace(day + " " + clock); day != "" && clock != "" && !isTime(d.time) && hasClock(day) {
 		d.time = day
 	}
-	if unpublished != "" && d.time != "" {
+	if unpublished := w.blankPublished(); unpublished != "" && !slices.Contains(r.Ignore, unpublished) && d.time != "" {
 		d.leftOut = Doubtful
 		d.problem = fmt.Errorf("%[1]q is blank, as in a draft. If such posts were published, add --ignore-field %[1]q", unpublished)
 	}
 	if zone := w.take(zoneField); zone.value != "" && !slices.Contains(r.Ignore, zone.name) {
 		d.zone = zone.value
 	}
+}
+
+// blankPublished names a column that would say that the post was published, if all such are blank.
+func (w *row) blankPublished() (name string) {
+	for _, at := range w.columns[timeField] {
+		if !strings.HasPrefix(plainName(w.cells[at].name), "published") {
+			continue
+		}
+		if w.value(at) != "" {
+			return ""
+		}
+		name = w.cells[at].name
+	}
+	return name
 }
 
 // hasClock reports whether a time is more than a day.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/maphash"
+	"strings"
 	"time"
 )
 
@@ -23,29 +24,36 @@ type Selection struct {
 	candidates []candidate
 	lastEdit   map[uint64]int64  // by origin
 	gone       map[uint64]Reason // by origin or source id
-	vanished   map[uint64]int64  // by author
+	byAuthor   map[string][]dated
+	vanished   map[string]int64
 }
 
 type candidate struct {
-	post                   Fingerprint
-	origin, source, author uint64
-	time, edited           int64
+	post           Fingerprint
+	origin, source uint64
+	edited         int64
+}
+
+// A dated is a candidate that names its author, who may ask to vanish.
+type dated struct {
+	rank int
+	time int64
 }
 
 // Add takes the next record of the file.
 func (s *Selection) Add(r Record) {
 	if s.gone == nil {
 		s.seed, s.lastEdit, s.gone = maphash.MakeSeed(), map[uint64]int64{}, map[uint64]Reason{}
-		s.vanished = map[uint64]int64{}
+		s.byAuthor, s.vanished = map[string][]dated{}, map[string]int64{}
 	}
 	for _, origin := range r.Withdraws {
 		if origin != "" {
 			s.gone[maphash.String(s.seed, origin)] = Withdrawn
 		}
 	}
-	c := candidate{source: maphash.String(s.seed, r.SourceID), author: maphash.String(s.seed, r.Author), time: r.Time.UnixMicro()}
+	c := candidate{source: maphash.String(s.seed, r.SourceID)}
 	if !r.Vanished.IsZero() {
-		s.vanished[c.author] = max(s.vanished[c.author], r.Vanished.UnixMicro())
+		s.vanished[r.Author] = max(s.vanished[r.Author], r.Vanished.UnixMicro())
 	}
 	if r.Origin != "" {
 		c.origin = maphash.String(s.seed, r.Origin)
@@ -59,6 +67,9 @@ func (s *Selection) Add(r Record) {
 	}
 	if r.LeftOut == "" {
 		c.post = FingerprintOf(r.Text, r.Time)
+		if r.Author != "" {
+			s.byAuthor[strings.Clone(r.Author)] = append(s.byAuthor[r.Author], dated{len(s.candidates), r.Time.UnixMicro()})
+		}
 		s.candidates = append(s.candidates, c)
 	}
 }
@@ -67,11 +78,17 @@ func (s *Selection) Add(r Record) {
 // It counts the others in leftOut.
 func (s *Selection) Settle(leftOut map[Reason]int) map[Fingerprint]int {
 	chosen := make(map[Fingerprint]int, len(s.candidates))
+	vanished := map[int]bool{}
+	for author, until := range s.vanished {
+		for _, post := range s.byAuthor[author] {
+			vanished[post.rank] = post.time <= until
+		}
+	}
 	for rank, c := range s.candidates {
 		switch _, repeated := chosen[c.post]; {
 		case s.gone[c.origin] != "":
 			leftOut[s.gone[c.origin]]++
-		case s.gone[c.source] != "", c.time <= s.vanished[c.author]:
+		case s.gone[c.source] != "", vanished[rank]:
 			leftOut[Withdrawn]++
 		case c.edited < s.lastEdit[c.origin]:
 			leftOut[Superseded]++

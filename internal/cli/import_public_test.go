@@ -96,6 +96,7 @@ func TestFieldsThatAreNotUnderstoodNeedTheMembersWord(t *testing.T) {
 		checkSavedAnyway(t, line, "--dry-run", "│ the spare key")
 		checkSavedAnyway(t, line, "--ignore-field "+name, "", "the spare key")
 	}
+	checkSavedAnyway(t, `{"text":"a","time":"2020-01-02","spoiler_text":"","visibility":"public","account":"wren","tier":2}`, "", "--ignore-field 'tier'")
 	checkSavedAnyway(t, `{"text":"a","time":"2020-01-02","post_password":"hunter2"}`, "", "1 not public")
 	checkFiles(t, fileCase{"a.csv", "text,time,it's $(x)\na,2020-01-02,2", "", nil, `--ignore-field 'it'\''s $(x)'`})
 }

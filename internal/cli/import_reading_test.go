@@ -27,6 +27,7 @@ func TestColumnsOfTrueAndFalse(t *testing.T) {
 	checkSavedAnyway(t, `{"text":"a","time":"2024-01-31","cw":true}`, "", "", "CW\n\na")
 	checkSavedAnyway(t, `{"text":"a","date":"2024-01-31","published":true}`+"\n"+`{"text":"b","date":"2024-01-30","published":false}`, "", "1 not public", "a")
 	checkSavedAnyway(t, `{"text":"a","published":true,"published_at":"2024-01-31T09:30:00Z"}`, "", "", "a")
+	checkSavedAnyway(t, `{"text":"a","date":"2024-01-31","published":true,"published_at":""}`, "", "", "a")
 	const draft = `{"text":"a","created_at":"2024-01-31","published_at":null}`
 	checkSavedAnyway(t, draft, "", "as in a draft")
 	checkSavedAnyway(t, draft, "--ignore-field published_at", "", "a")
