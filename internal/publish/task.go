@@ -6,6 +6,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -37,6 +38,8 @@ type task struct {
 	// Keeps and Builds are those of a profile's Update.
 	Keeps  Fields `cbor:"12,keyasint,omitzero"`
 	Builds bool   `cbor:"13,keyasint,omitzero"`
+	// Doubt is set if Accepted, and a profile's version, were taken from a clock that was not confirmed.
+	Doubt *clock.Moment `cbor:"14,keyasint,omitzero"`
 }
 
 // firstTask is a task as the first release stored it. Its admission is left behind, which may cost a post a second slot.
@@ -74,15 +77,36 @@ func (t *task) put(w store.Writer, key []byte) error {
 	return w.Put(store.Outbox, key, encoded)
 }
 
+// acceptedAt returns a task's Accepted, as the network's clock had it if that is known by now.
+func (p *Publisher) acceptedAt(t *task) int64 {
+	if t.Doubt != nil {
+		if when, ok := p.Clock.When(t.Doubt); ok {
+			return when.UnixMicro()
+		}
+	}
+	return t.Accepted
+}
+
 func taskKey(id posting.ID, sum posting.Sum) []byte { return append(id[:], sum[:]...) }
+
+// isDuty tells a duty by its key.
+func isDuty(key []byte) bool { return len(key) > len(posting.ID{})+len(posting.Sum{}) }
 
 // tasksOf calls f for the tasks with a record ID, or for all if id is nil, until it returns false.
 func tasksOf(tx store.Reader, id *posting.ID, f func(key []byte, t task, r *posting.Record) bool) {
+	someTasksOf(tx, id, func([]byte) bool { return true }, f)
+}
+
+// someTasksOf is tasksOf, and reads only those whose keys are wanted. A replica may have thousands.
+func someTasksOf(tx store.Reader, id *posting.ID, wanted func(key []byte) bool, f func(key []byte, t task, r *posting.Record) bool) {
 	var from, to []byte
 	if id != nil {
 		from, to = id[:], append(id[:len(id):len(id)], bytes.Repeat([]byte{0xff}, len(posting.Sum{})+1)...)
 	}
 	tx.Ascend(store.Outbox, from, to, func(k, v []byte) bool {
+		if !wanted(k) {
+			return true
+		}
 		t, record, err := decodeTask(v)
 		return err != nil || f(bytes.Clone(k), t, record)
 	})
