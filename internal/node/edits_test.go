@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -215,5 +216,32 @@ func TestAProfileIsNotSavedOnOneReplicasWordOfALaterOne(t *testing.T) {
 			w.drain(phone)
 		}
 		w.expectProfile(key.hex, "stork///")
+	})
+}
+
+func TestARemovalReachesTheShardsOfEarlierNames(t *testing.T) {
+	inWorld(t, 0, 100, func(t *testing.T, w *world) {
+		var stores []store.Store
+		w.tune = func(cfg *node.Config) { stores = append(stores, cfg.Store) }
+		w.grow(5)
+		phone := w.phone()
+		for _, name := range []string{"heron", "egret", "stork"} {
+			must(phone.SetProfile(w.ctx, api.ProfileDraft{Username: name, Bio: "lives at the lake"}))
+			time.Sleep(2 * due)
+		}
+		w.restart(phone)
+		must(phone.RemoveProfile(w.ctx, ""))
+		time.Sleep(2 * due)
+		for _, st := range stores {
+			must(0, st.View(func(tx store.Reader) error {
+				tx.Ascend(store.Postings, nil, nil, func(key, value []byte) bool {
+					if bytes.Contains(value, []byte("lives at the lake")) {
+						t.Errorf("a replica has the bio at %x", key[:8])
+					}
+					return !t.Failed()
+				})
+				return nil
+			}))
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -52,7 +53,7 @@ func errStillWriting(name string) error {
 
 func forgetPostsOf(w store.Writer, author posting.Key) error {
 	for table, keys := range map[store.Table][][]byte{
-		store.Meta:     keysUnder(w, store.Meta, importsPrefix(author)),
+		store.Meta:     append(keysUnder(w, store.Meta, importsPrefix(author)), keysUnder(w, store.Meta, publish.FormerNamesPrefix(author))...),
 		store.Receipts: slices.DeleteFunc(keysUnder(w, store.Receipts, nil), func(id []byte) bool { return !posting.ID(id).By(author) }),
 	} {
 		for _, key := range keys {

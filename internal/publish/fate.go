@@ -109,6 +109,9 @@ func (j *job) write() error {
 				return err
 			}
 		}
+		if err := noteFormerNames(w, &j.latest); err != nil {
+			return err
+		}
 		return j.latest.put(w, j.key)
 	})
 	if err == nil {

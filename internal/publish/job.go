@@ -331,6 +331,9 @@ func (j *job) plan(record *posting.Record) []*delivery {
 	} else if j.Pause == 0 {
 		terms = shard.TermsOf(record)
 	}
+	if record.IsRemoval() && j.Pause == 0 {
+		terms = append(terms, j.formerNames(record.Author)...)
+	}
 	for _, raw := range j.Former {
 		if former, err := posting.Parse(raw); err == nil {
 			terms = append(terms, shard.TermsOf(former)...)
@@ -399,6 +402,11 @@ func (j *job) finish() error {
 	receipt := kept{State: api.Saved, Record: j.Record, Shards: keptShards(j.progress)}
 	j.mu.Unlock()
 	return j.update(func(w store.Writer) error {
+		if saved, err := posting.Parse(j.Record); err == nil && saved.IsRemoval() && j.Pause == 0 {
+			if err := forgetFormerNames(w, saved.Author, j.progress); err != nil {
+				return err
+			}
+		}
 		if err := w.Delete(store.Outbox, j.key); err != nil || j.record.Kind == posting.Profile || j.record.Kind == posting.Card {
 			return err
 		}
