@@ -75,6 +75,21 @@ func TestOneSampleEndsASuspend(t *testing.T) {
 	})
 }
 
+func TestAPeerThatJumpedAlikeDoesNotPassForASuspend(t *testing.T) {
+	const far = 400 * 24 * time.Hour
+	for _, heard := range [][]time.Duration{{0, far}, {far, 0}, {far, 0, far}} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newDevice(0)
+			d.hear(make([]time.Duration, 9)...)
+			d.off = far
+			d.hear(heard...)
+			if off := time.Until(d.Now()); off != 0 {
+				t.Errorf("after hearing %v it is off by %v", heard, off)
+			}
+		})
+	}
+}
+
 func TestTheTimeIsRightAtOnceAfterASuspend(t *testing.T) {
 	for _, wrongBy := range []time.Duration{0, 10 * time.Minute, -10 * time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
