@@ -41,7 +41,13 @@ func TestOnceATermHasLanesNeitherWritersNorLanesNeedItsHome(t *testing.T) {
 		// One replica only counts, and another signs nothing.
 		w.corrupt(w.replicas(wordShard())[:1], []trick{
 			on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) { count(c.request.Body.Shard); return c.honest() }),
-			on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) { count(c.request.Body.Shard); return c.honest() }),
+			on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+				// The trial of the silent replica reads a post of the flare back, whenever it comes.
+				if read := c.request.Body; read.Low != read.High || read.Low.By(w.writer.author()) {
+					count(read.Shard)
+				}
+				return c.honest()
+			}),
 		})
 		w.corrupt(w.replicas(wordShard())[1:2], keepSilent())
 		w.start()

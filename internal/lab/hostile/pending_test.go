@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -101,16 +102,42 @@ func TestAPostShowsOnlyOnceItsAuthorsShardHasIt(t *testing.T) {
 }
 
 // All five answer the probe, and then none takes the post.
+// startWithoutAuthorsShard is start, with replicas that take no post for the writer's own shard.
+func (w *world) startWithoutAuthorsShard() {
+	home := shard.Author(w.writer.author(), shard.Posts)
+	w.corrupt(w.replicas(home), makeExcuses(), []trick{on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
+		if c.request.Body.Shard == home && posting.KindOf(c.request.Body.Record) == posting.Post {
+			return wire.Reply[wire.Written]{}, transport.ErrSilent
+		}
+		return c.honest()
+	})})
+	w.start()
+}
+
+// Another device could not find it there to delete it.
+func TestASharedIdentitysPostDoesNotShowBeforeItsAuthorsShardHasIt(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.startWithoutAuthorsShard()
+		_, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
+		w.check(err)
+		w.check(w.writer.Close()) // or it would go on to have the replicas tried
+		time.Sleep(due)
+		w.expect(nil)
+	})
+}
+
 func TestAPostThatItsAuthorsShardNeverGotCanBeDeletedWhereItIsFound(t *testing.T) {
 	simulate(t, 12, func(w *world) {
-		home := shard.Author(w.writer.author(), shard.Posts)
-		w.corrupt(w.replicas(home), makeExcuses(), []trick{on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
-			if c.request.Body.Shard == home && posting.KindOf(c.request.Body.Record) == posting.Post {
-				return wire.Reply[wire.Written]{}, transport.ErrSilent
-			}
-			return c.honest()
-		})})
-		w.start()
+		w.startWithoutAuthorsShard()
+		// The writer believes that it alone has the secret, which is then taken from a copy of its folder.
+		w.check(w.writer.store.Update(func(tx store.Writer) error {
+			return tx.Put(store.Identities, []byte(api.DefaultIdentity), append(w.writer.Key.Seed(), 0))
+		}))
+		w.check(w.writer.Close())
+		var err error
+		w.writer.Node, err = node.Start(w.ctx, node.Config{Store: w.writer.disk.Open(), Conn: w.writer.host.Listen(), ClientOnly: true, Rand: seeded(w.writer)})
+		w.check(err)
+		time.Sleep(due)
 		post, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
 		w.check(err)
 		w.check(w.writer.Close())

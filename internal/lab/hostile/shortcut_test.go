@@ -26,6 +26,11 @@ func TestOneReplicaCannotKeepAPostPendingBySayingThatItIsHeld(t *testing.T) {
 				return wire.Reply[wire.Written]{}, transport.ErrSilent
 			}
 			return c.honest()
+		}), on(wire.OfferMethod, func(c offerCall) (wire.Reply[wire.Written], error) {
+			if stalling.Load() && c.request.Body.Shard == wordShard() { // some have the post from its author's shard
+				return wire.Reply[wire.Written]{}, transport.ErrSilent
+			}
+			return c.honest()
 		})})
 		w.corrupt(w.replicas(shard.Author(w.writer.author(), shard.Posts))[:1], []trick{on(wire.AdmitMethod, func(c admitCall) (wire.Reply[wire.Ruling], error) {
 			if raw := post.Load(); raw != nil {
