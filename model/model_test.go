@@ -47,6 +47,8 @@ var scenarios = []scenario{
 		[]string{"ALL_ANSWER", "FOLLOW_NAMES", "ALL_BLANK", "KNOWN_BY_ALL", "ASK_TWICE"}},
 	{"five restarts", "restart.pml", nil,
 		[]string{"FOUR_OF_FIVE"}},
+	{"restored disks", "restore.pml", nil,
+		[]string{"COUNT_COPIES", "ONE_MORE", "SNAPSHOTS_COME_TOGETHER"}},
 	{"cut", "lease.pml", []string{"PEERS=5", "CUTS=1", "CHANGES=2"},
 		[]string{"FORCE_WAITS", "FORCE_ONLY_LOST", "FLAG_OWED", "INHERIT_OWED", "LEARN_EVICTION"}},
 	{"newcomers", "lease.pml", []string{"PEERS=5", "CHANGES=4"},

@@ -225,19 +225,23 @@ func (s *State) absentees(roll Roll, arc ring.Arc) (lost []Absentee) {
 	return lost
 }
 
-// distrusted counts the restarted peers that may have lost writes: one or all the copies, or all if one is known to have.
-func distrusted(present []Present) (restarted int) {
-	old, copies := false, 0
+// distrusted counts the restarted peers that may have lost writes: the copies, and one more. If a disk has gone
+// back and does not know it, as after a snapshot of its volume, so may all of theirs.
+func distrusted(present []Present) int {
+	restarted, copies, unaware := 0, 0, false
 	for i := range present {
-		if p := &present[i]; p.Restarted {
-			restarted, copies = restarted+1, copies+btoi(p.copied())
-			old = old || slices.ContainsFunc(present, func(fellow Present) bool { return slices.ContainsFunc(fellow.Memory.Fellows, p.wentBack) })
+		p := &present[i]
+		restarted += btoi(p.Restarted)
+		if p.Restarted && p.copied() {
+			copies++
+		} else if p.Restarted {
+			unaware = unaware || slices.ContainsFunc(present, func(fellow Present) bool { return slices.ContainsFunc(fellow.Memory.Fellows, p.wentBack) })
 		}
 	}
-	if old {
+	if unaware {
 		return restarted
 	}
-	return max(min(restarted, 1), copies)
+	return min(restarted, copies+1)
 }
 
 // discount takes from a fellow's report a doubt that our own roll call has since ended.

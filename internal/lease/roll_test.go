@@ -1,10 +1,12 @@
 package lease
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -69,6 +71,7 @@ func TestWhichRollCallsEndABreak(t *testing.T) {
 	joinedSince := func(p *Present) { p.Enrolled = cutAt + 1 }
 	borrowing := func(p *Present) { p.Enrolled = 0 }
 	restarted := func(p *Present) { p.Restarted, p.Memory.Own = true, Lineage{{Run: 2}, {Run: 1, Count: 5}} }
+	copied := func(p *Present) { p.Memory.CopiedIn = 2 }
 	sawAnOldDisk := func(p *Present) { p.Memory.Fellows = []Heard{{Peer: Tag(idOf(10)), Last: Stamp{Run: 1, Count: 6}}} }
 
 	for name, c := range map[string]struct {
@@ -95,6 +98,8 @@ func TestWhichRollCallsEndABreak(t *testing.T) {
 		"all have restarted and one is silent":    {rollOf(100, 20).with(span(0, 20), restarted), true},
 		"one has restarted and two are silent":    {rollOf(100, 20, 21).with(three[:1], restarted), false},
 		"three have restarted, one's disk is old": {rollOf(100).with(three, restarted).with([]int{5}, sawAnOldDisk), false},
+		"that old disk knows that it is a copy":   {rollOf(100).with(three, restarted).with([]int{5}, sawAnOldDisk).with(three[:1], copied), true},
+		"three have restarted, two from copies":   {rollOf(100).with(three, restarted).with(three[:2], copied), false},
 	} {
 		if got, progress := broken.Call(c.roll, noon); got.Equal(&caughtUp) != c.want || !c.want && !got.Equal(&broken.History) {
 			t.Errorf("%s: %+v leaves %v", name, progress, &got.History)
@@ -258,4 +263,14 @@ func TestARollCallEndsADoubtHoweverManySetsAreOwed(t *testing.T) {
 	if got, progress := s.Call(rollOf(100).without([]int{3, 7}, cutAt-1, 0), noon); !got.Equal(&caughtUp) {
 		t.Errorf("with two unheard: %+v leaves %v", progress, &got.History)
 	}
+}
+
+// The restarted one may be a snapshot that nobody can notice, and with the two it may have saved a write.
+func TestKnownBugTwoDeathsAndARestartFlagADay(t *testing.T) {
+	knownbug.Always(t, func() error {
+		if s, _ := broken.Call(rollOf(16, 10, 11).with([]int{5}, func(p *Present) { p.Restarted = true }), noon); s.Partial() {
+			return errors.New("the roll call does not end")
+		}
+		return nil
+	})
 }

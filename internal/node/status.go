@@ -100,7 +100,7 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		"Nothing, if it is meant as a spare. Otherwise move it to another /24 (IPv6: /48), or run it with --client-only.")
 	report(presence.Displaced, "advertise_unused", "The advertised address does not work for this network, so the peer stores at the one at which others see it.",
 		"Correct --advertise. If the address changes, give a name that follows it.")
-	report(role != api.Client && level == standing.CutOff, "cut_off", "Most of the network does not answer, so this peer serves nothing.",
+	report(role != api.Client && level == standing.CutOff, "cut_off", "Most of the network does not answer, so this peer saves nothing, and its answers are partial.",
 		"Check the connection. It resumes by itself.")
 	report(joined && role == api.Client && o.Offline(), "cut_off", "No other peer answers, so searches fail and posts stay pending.",
 		"Check the connection. It resumes by itself.")

@@ -19,6 +19,10 @@ func (o *Overlay) covers(pos ring.Position) bool {
 	return o.storing() && o.table.arc().Contains(pos) && o.level() != standing.CutOff && o.currentView().Covers(pos)
 }
 
+func (o *Overlay) routes(pos ring.Position) bool {
+	return o.covers(pos) || o.footing.stranded && o.storing() && o.currentView().Covers(pos)
+}
+
 func (o *Overlay) around(pos ring.Position, n int) (members []Member) {
 	if o.reach.verdict.stores() {
 		for _, e := range o.table.around(pos, n) {

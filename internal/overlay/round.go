@@ -78,6 +78,7 @@ func (r *rounds) run(ctx context.Context) time.Duration {
 	state := r.baseline()
 	r.log.Debug("ended a round", "standing", r.level(), "member", r.own.member, "members", len(r.table.live), "baseline", state)
 	r.seek()
+	r.footing.stranded = lapsed && r.level() == standing.CutOff && (r.footing.stranded || r.failures > 0)
 	if r.level() == standing.CutOff {
 		r.mu.Unlock()
 		if r.failures++; unsettled {

@@ -71,6 +71,7 @@ func (rt *router) Route(ctx context.Context, pos ring.Position, opts RouteOption
 	rt.mu.Lock()
 	self, _ := rt.near.whoAmI()
 	peers, local := rt.ownHolders(pos)
+	current := rt.near.covers(pos)
 	rt.mu.Unlock()
 
 	started := rt.tasks.spawn(func() {
@@ -78,7 +79,7 @@ func (rt *router) Route(ctx context.Context, pos ring.Position, opts RouteOption
 		if local {
 			note, peers := rt.annotate(self.Peer, pos, opts.Note, peers)
 			routes <- Route{From: self.Peer, Local: true, Peers: peers, Note: note}
-			if opts.Paths <= 0 {
+			if opts.Paths <= 0 && current {
 				return
 			}
 		}
@@ -210,7 +211,7 @@ func (rt *router) plausible(behind []ring.Position) bool {
 
 // holders returns the first members at pos, if the table covers it.
 func (rt *router) holders(pos ring.Position) ([]transport.Peer, bool) {
-	if !rt.near.covers(pos) {
+	if !rt.near.routes(pos) {
 		return nil, false
 	}
 	peers := make([]transport.Peer, 0, RoutePeers)

@@ -32,6 +32,8 @@ type neighbourhood interface {
 	currentView() *View
 	// covers reports whether this peer can answer for a position from its own table.
 	covers(ring.Position) bool
+	// routes is covers, or that it has long been cut off and has only its old table to go by.
+	routes(ring.Position) bool
 	// around returns up to n members of the table on each side of a position, even without standing.
 	around(pos ring.Position, n int) []Member
 	signers(pos ring.Position, goneFor time.Duration) []transport.ID

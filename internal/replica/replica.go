@@ -194,10 +194,10 @@ func (r *Replica) RoleAt(p ring.Position) Role {
 		}
 		return Role{}
 	}
-	if level == standing.CutOff {
-		return Role{}
-	}
 	now := r.Clock.Elapsed()
+	if level == standing.CutOff {
+		return Role{Age: now - s.AsOf} // once its lease is long over, it answers with what it has, flagged
+	}
 	role := Role{Set: s.Named, name: s.name, Age: now - s.AsOf, lately: s.lately(now)}
 	role.Partial = s.Partial() || level == standing.Split || stands.Breaks != t.breaks || r.visits.flagged(p) || r.Overlay.Unconfirmed()
 	role.Current = s.Fresh(now) && s.held()
