@@ -100,7 +100,7 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		"Nothing, if it is meant as a spare. Otherwise move it to another /24 (IPv6: /48), or run it with --client-only.")
 	report(presence.Displaced, "advertise_unused", "The advertised address does not work for this network, so the peer stores at the one at which others see it.",
 		"Correct --advertise. If the address changes, give a name that follows it.")
-	report(role != api.Client && level == standing.CutOff, "cut_off", "Most of the network does not answer, so this peer serves nothing.",
+	report(role != api.Client && level == standing.CutOff, "cut_off", "Most of the network does not answer, so this peer saves nothing, and its answers are partial.",
 		"Check the connection. It resumes by itself.")
 	report(joined && role == api.Client && o.Offline(), "cut_off", "No other peer answers, so searches fail and posts stay pending.",
 		"Check the connection. It resumes by itself.")
@@ -108,6 +108,8 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		"Wait. It can already search and publish.")
 	report(health.Doubtful, "replicas_lost", "Too many peers were lost at once, so this peer's answers are marked partial.",
 		"Bring the lost peers back. Otherwise the mark lapses after a day.")
+	report(role == api.Storing && o.Thin(), "settling", "Peers that have left still count, so answers would be marked partial if another stopped now.",
+		"Stop no other peer until this has passed. That takes under a minute if five or more are running.")
 	report(role == api.Storing && o.Sizes().Members < 3, "too_few_peers", "The network has fewer than three storing peers, so posts stay pending, and after a restart answers are marked partial.",
 		"Start more peers with --join.")
 	report(health.DiskFull, "disk_full", "The disk is full, so the peer takes no new postings.", "Free some space, or raise --max-disk.")
