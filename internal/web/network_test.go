@@ -49,13 +49,19 @@ func publish(t *testing.T, peer *localnet.Peer, text string) (id string) {
 	return receipt.ID
 }
 
-// leaveBy takes one of the steps of leaving.
-func (p *tab) leaveBy(step string) {
+// confirmStep starts one of the steps of leaving.
+func (p *tab) confirmStep(step string) {
 	p.t.Helper()
 	p.click("#open-profile")
 	p.sees("#profile-fields:enabled", "")
 	p.until(script(`[...document.querySelectorAll("#leaving-steps button")].find((b) => b.textContent.includes(%s))?.click() ?? document.querySelector("#confirm-dialog").open`, step))
 	p.click("#confirm")
+}
+
+// leaveBy takes such a step to its end.
+func (p *tab) leaveBy(step string) {
+	p.t.Helper()
+	p.confirmStep(step)
 	p.sees("#activity li:first-child:has(.good)", step)
 }
 

@@ -1,14 +1,19 @@
 // Says what an answer is worth: whether it is whole, and which shards gave it.
 import { explain } from "./api.js";
 import { byId, count, element, setText } from "./dom.js";
-import { isMuted, mutable, muteButton } from "./mute.js";
+import { isAnyoneMuted, isMuted, mutable, muteButton } from "./mute.js";
 import { nameLabel } from "./names.js";
 
 const maxChips = 5;
 const states = ["missing", "responded", "skipped"];
 
+let drawn = null;
+
 /** A missing shard that another one covers costs no result. */
 export const lacksShard = (answer) => answer.shards.some(({ state, covered }) => state === "missing" && !covered);
+
+/** Says that an answer may lack results. Later pages have those, though they may be newer. */
+export const mayLack = (answer) => lacksShard(answer) || (answer.partial && answer.shards.every(({ covered }) => !covered));
 
 const ranOutOfTime = (answer) => answer.partial && answer.next !== null && !answer.shards.some(({ state }) => state === "missing");
 
@@ -33,20 +38,23 @@ export function showFailure(error) {
   nameMuted([]);
 }
 
-/** shown counts the results of every page so far, and gaps says that some page lacked a shard. */
-export function summarize({ kind, query, shown, answer, gaps }) {
-  const mutedAuthors = [...query.toLowerCase().matchAll(/from:([0-9a-f]{64})/g)].map(([, key]) => key).filter(isMuted);
-  nameMuted(shown === 0 ? mutedAuthors : []);
+/** shown counts the results of every page so far, gaps says that some page lacked a shard, and isHolding that new posts are kept back. */
+export function summarize({ kind, query, shown, answer, gaps, isHolding }) {
+  const asked = [query.toLowerCase(), ...answer.shards.map(({ term }) => term)].join(" "); // the shards have the keys of usernames
+  const mutedAuthors = [...new Set([...asked.matchAll(/from:([0-9a-f]{64})/g)].map(([, key]) => key))].filter(isMuted);
+  const isAll = answer.next === null && !isHolding;
+  nameMuted(shown === 0 && kind === "posts" ? mutedAuthors : []);
   const results = kind === "people" ? count(shown, "person", "people") : count(shown, "post");
   const took = `${Math.max(1, Math.round(answer.took_ms))} ms`;
-  const unsure = gaps || (answer.partial && answer.shards.every(({ covered }) => !covered) && !ranOutOfTime(answer));
+  const unsure = gaps || (mayLack(answer) && !ranOutOfTime(answer));
   if (unsure && shown === 0) say("bad", "Could not ask: too few of the peers that hold this answered. There may be matches.");
   else if (unsure) say("warn", `Partial: ${results}, but too few peers answered, so some may be missing.`);
-  else if (ranOutOfTime(answer)) say("warn", `Partial: ${results} before time ran out. Older ones are not searched yet.`);
-  else if (shown === 0 && mutedAuthors.length > 0) say("", "Muted, so their posts are hidden:");
+  else if (ranOutOfTime(answer)) say("warn", `Partial: ${results} before time ran out. The rest are not searched yet.`);
   else if (shown === 0 && kind === "post") say("", "There is no such post. It may have been deleted.");
-  else if (shown === 0 && answer.next === null) say("", "Nothing matches.");
-  else say("", `${results}${answer.next === null ? "" : " so far"} · ${took}`);
+  else if (shown === 0 && mutedAuthors.length > 0) say("", "Muted, so their posts are hidden:");
+  else if (shown === 0 && isAll && kind === "posts" && isAnyoneMuted()) say("", "Nothing matches, unless it is by someone whom you have muted.");
+  else if (shown === 0 && isAll) say("", "Nothing matches.");
+  else say("", `${results}${isAll ? "" : " so far"} · ${took}`);
 }
 
 function nameMuted(keys) {
@@ -59,6 +67,8 @@ function nameMuted(keys) {
 
 /** A search can have a thousand shards. Those that matter most come first, and the rest are counted. */
 export function drawShards(all) {
+  if (all === drawn) return; // one of them may be open
+  drawn = all;
   const shards = all.map((shard) => ({ ...shard, term: shard.term.replace(/^((?:from|author):[0-9a-f]{8})[0-9a-f]+$/, "$1…") }));
   if (shards.length > maxChips) shards.sort((a, b) => states.indexOf(a.state) - states.indexOf(b.state));
   const rest = shards.length - maxChips;

@@ -1,9 +1,10 @@
 // The member's latest changes, each with how far it has got.
+import { isRefusal, whyFailed } from "./api.js";
 import { button, byId, element, repeat, setText } from "./dom.js";
 
 const goodNewsMs = 10_000;
 const pollMs = 1500;
-const tones = { saved: "good", deleted: "good", pending: "warn", failed: "bad" };
+const tones = { saved: "good", deleted: "good", pending: "warn", failed: "bad", unconfirmed: "bad" };
 
 export const pendingNote = "Your peer has it and keeps trying, even after a restart.";
 
@@ -33,8 +34,11 @@ export function addActivity(subject) {
       if (tones[state] === "good") fading = setTimeout(() => dismiss(line), goodNewsMs);
       setText(badge, state);
       setText(detail, text);
-      slot.replaceChildren(action ?? "");
+      if (slot.firstChild !== action) slot.replaceChildren(action ?? ""); // or it would lose the focus
       if (tones[state] === "bad") raise(line);
+    },
+    fail(error, ifRefused, action) {
+      this.show(isRefusal(error) ? "failed" : "unconfirmed", whyFailed(error, ifRefused), action);
     },
     /** Calls check until it says that the change is no longer pending, or the line is dismissed. */
     whilePending(check) {

@@ -68,3 +68,13 @@ export async function follow(query, signal, onEvent) {
 
 /** An error's message as a sentence. */
 export const explain = ({ message }) => `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
+
+const refusals = ["invalid", "unauthorized", "forbidden", "not_found", "conflict", "too_large", "rate_limited"];
+
+/** After any other error a write may have been made all the same. */
+export const isRefusal = ({ code }) => refusals.includes(code);
+
+export const notConfirmed = "Not confirmed: it may have gone through.";
+
+/** The words for a write that ended in an error. ifRefused, such as "Not saved.", is said only if that is certain. */
+export const whyFailed = (error, ifRefused) => `${isRefusal(error) ? ifRefused : notConfirmed} ${explain(error)}`;

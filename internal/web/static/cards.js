@@ -3,7 +3,7 @@ import { deletePost } from "./compose.js";
 import { button, element } from "./dom.js";
 import { ownerOf } from "./identity.js";
 import { mutable, muteButton } from "./mute.js";
-import { avatar, nameLabel, remember } from "./names.js";
+import { avatar, nameLabel } from "./names.js";
 import { payloadDetails } from "./payload.js";
 
 const clock = new Intl.DateTimeFormat(undefined, { timeStyle: "medium" });
@@ -23,7 +23,6 @@ export function postCard(post) {
 }
 
 export function profileCard(profile) {
-  remember(profile.key, profile);
   const action = ownerOf(profile.key) ? element("span", { class: "badge" }, "you") : muteButton(profile.key);
   return card(profile.key, [action], profile.bio ? [profile.bio] : [], { isKnown: true, payload: profile.payload });
 }

@@ -1,13 +1,13 @@
 // Writes and deletes posts.
 import { addActivity, pendingNote } from "./activity.js";
-import { call, explain } from "./api.js";
+import { call, explain, isRefusal, notConfirmed } from "./api.js";
 import { confirmFirst } from "./confirm.js";
+import { noteCancelledDelete, noteDeleted } from "./deleted.js";
 import { button, byId, count, repeat, setText, showError } from "./dom.js";
-import { choose, drawChoice, loadIdentities } from "./identity.js";
+import { choose, chosenName, drawChoice, loadIdentities, shownIn } from "./identity.js";
 import { keep, kept } from "./kept.js";
 import { payloadFrom, payloadText } from "./payload.js";
 import { loadPending, pendingWrites } from "./pending.js";
-import { noteDeleted } from "./results.js";
 import { sendDelete, sendPost } from "./writes.js";
 
 const maxChars = 500;
@@ -19,9 +19,12 @@ let sending = false;
 let retryAt = 0;
 
 export function startCompose() {
-  byId("open-compose").addEventListener("click", openCompose);
+  byId("open-compose").addEventListener("click", () => openCompose());
   byId("compose").addEventListener("submit", publish);
-  byId("post-as").addEventListener("change", ({ target }) => choose(target.value));
+  byId("post-as").addEventListener("change", ({ target }) => {
+    keep("draft-as", null);
+    choose(target.value);
+  });
   draft.value = kept("draft") ?? "";
   draft.addEventListener("input", () => setDraft(draft.value));
   appData.value = kept("draft-payload") ?? "";
@@ -35,6 +38,8 @@ export function startCompose() {
 function setDraft(text) {
   if (draft.value !== text) draft.value = text;
   keep("draft", text);
+  // Whatever is typed next is another post, even if its words are the same.
+  if (!text.trim()) for (const name of ["tries", "draft-as"]) keep(name, null);
   drawControls();
 }
 
@@ -43,19 +48,20 @@ function setAppData(text) {
   keep("draft-payload", text);
 }
 
-/** Keeps the words of a cancelled post within reach. */
-export function offerAsDraft({ text, payload }) {
-  const line = addActivity(text);
-  line.show("cancelled", "It will not appear.", button("Edit again", () => {
+/** Keeps the words of a post within reach, for the identity of that name. */
+export function draftButton(label, line, name, { text, payload }) {
+  return button(label, () => {
+    if (sending) return openCompose(); // its reply would empty the draft
     line.dismiss();
     setDraft([draft.value, text].filter(Boolean).join("\n"));
     if (payload) setAppData(payloadText(payload));
+    keep("draft-as", name);
     openCompose();
-  }));
+  });
 }
 
 function openCompose() {
-  drawChoice(byId("post-as"));
+  drawChoice(byId("post-as"), kept("draft-as") ?? chosenName());
   appData.closest("details").open = appData.value !== "";
   drawControls();
   byId("compose-dialog").showModal();
@@ -74,50 +80,72 @@ function drawControls() {
 
 const duration = (seconds) => (seconds < 120 ? `${seconds} s` : `${Math.ceil(seconds / 60)} min`);
 
-/** Until a post is answered, every try at it has one request id, so that the peer makes it once. */
-function requestFor(text, payload, as) {
-  const last = kept("request");
-  if (last?.text !== text || last.payload !== payload || last.as !== as) {
-    keep("request", { text, payload, as, request_id: crypto.getRandomValues(new Uint32Array(4)).join("-") });
-  }
-  return kept("request");
+/** Every try at a post has one request id, so that the peer makes it once. isInDoubt says that one may have gone through. */
+function tryAt(text, payload, name) {
+  const earlier = kept("tries")?.find((one) => one.name === name && one.post.text === text && one.post.payload === payload);
+  return earlier ?? { name, post: { text, payload, request_id: crypto.getRandomValues(new Uint32Array(4)).join("-") } };
+}
+
+function keepTry(attempt) {
+  const others = (kept("tries") ?? []).filter(({ post }) => post.request_id !== attempt.post.request_id);
+  keep("tries", attempt.isInDoubt ? [...others, attempt] : others);
 }
 
 async function publish(event) {
   event.preventDefault();
-  const text = draft.value;
+  const identity = shownIn(byId("post-as"));
+  const attempt = tryAt(draft.value, payloadFrom(appData.value) || undefined, identity.name);
   sending = true;
   retryAt = 0;
   setText(byId("compose-error"), "");
   draft.focus(); // the button is about to be disabled
   drawControls();
+  keep("draft-as", identity.name);
+  keepTry({ ...attempt, isInDoubt: true });
   try {
-    const receipt = await sendPost(requestFor(text, payloadFrom(appData.value) || undefined, byId("post-as").value));
-    setDraft("");
-    setAppData("");
-    keep("request", null);
-    await Promise.allSettled([loadIdentities(), loadPending()]); // a first post has just made the key
-    byId("compose-dialog").close();
-    track(text, receipt);
+    await conclude(attempt, await sendPost(identity, attempt.post));
   } catch (error) {
+    if (isRefusal(error)) keepTry(attempt);
     if (error.retryAfter) retryAt = performance.now() + error.retryAfter * 1000;
-    if (!byId("compose-dialog").open) openCompose();
-    showError(byId("compose-error"), whyNotPosted(error));
+    holdDraft(whyNotPosted(error, attempt));
   }
   sending = false;
   repeat(1000, drawControls);
 }
 
-function whyNotPosted(error) {
+async function conclude(attempt, receipt) {
+  if (receipt.state === "deleted") {
+    keepTry({ ...attempt, isInDoubt: false });
+    return holdDraft("This post was made, and has been deleted or cancelled since. Posting it again makes a new one.");
+  }
+  setDraft("");
+  setAppData("");
+  await Promise.allSettled([loadIdentities(), loadPending()]); // a first post has just made the key
+  byId("compose-dialog").close();
+  track(attempt, receipt);
+}
+
+function holdDraft(why) {
+  if (!byId("compose-dialog").open) openCompose();
+  showError(byId("compose-error"), why);
+}
+
+function whyNotPosted(error, { isInDoubt }) {
+  if (!isRefusal(error)) return `${notConfirmed} ${explain(error)} Try again: it will not be posted twice.`;
+  if (isInDoubt) return `This try was refused, but an earlier one may have gone through. ${explain(error)}`;
   if (error.code === "rate_limited") return "Refused: you are over this network’s posting rate. Nothing was posted.";
-  if (["unreachable", "unavailable"].includes(error.code)) return `${explain(error)} Try again: it will not be posted twice.`;
   return `Not posted. ${explain(error)}`;
 }
 
-function track(text, first) {
-  const line = addActivity(text);
+function track({ name, post, isInDoubt }, first) {
+  const line = addActivity(post.text);
+  // The receipt may be that of a try from long ago.
+  const once = isInDoubt ? ` Your tries made one post, dated ${new Date(first.time).toLocaleString()}.` : "";
+  const another = isInDoubt ? draftButton("Post another", line, name, post) : null;
   const show = ({ state, shards }) => {
-    line.show(state, { saved: `Stored on ${count(shards.length, "shard")}.`, pending: pendingNote }[state] ?? "");
+    const note = { saved: `Stored on ${count(shards?.length ?? 0, "shard")}.`, pending: pendingNote }[state];
+    if (note) line.show(state, note + once, another);
+    else line.show("cancelled", "It has been cancelled or deleted.", draftButton("Edit again", line, name, post));
     return state;
   };
   if (show(first) === "pending") follow(first.id, line, async () => show(await call("GET", `/v1/posts/${first.id}`)));
@@ -130,8 +158,8 @@ async function follow(id, line, check) {
 }
 
 /** Asks first. */
-export function deletePost(post, as) {
-  confirmFirst({ question: "Delete this post for everyone?", about: post.text, verb: "Delete" }, async () => {
+export function deletePost(post, identity) {
+  confirmFirst({ question: "Delete this post for everyone?", about: post.text, verb: "Delete", identity }, async () => {
     const line = addActivity(post.text);
     const show = (state) => {
       line.show(state, state === "pending" ? `The delete is not saved yet. ${pendingNote}` : "It is gone from every search within 10 s.");
@@ -143,16 +171,18 @@ export function deletePost(post, as) {
       // It may have left the outbox by a cancel from elsewhere.
       const { results, partial } = await call("GET", `/v1/posts/${post.id}/content`);
       if (partial) return "pending";
-      return results.length > 0 ? line.show("cancelled", "The post stays.") : show("deleted");
+      if (results.length === 0) return show("deleted");
+      line.show("cancelled", "The post stays.");
+      noteCancelledDelete(post.id);
     };
     line.show("pending", "Deleting…");
     try {
-      const { state } = await sendDelete(as, post.id);
-      noteDeleted(post.id);
+      const { state } = await sendDelete(identity, post.id);
+      noteDeleted(post.id, state);
       if (state === "pending") follow(post.id, line, check);
       else show("deleted");
     } catch (error) {
-      line.show("failed", `Could not delete. ${explain(error)}`);
+      line.fail(error, "Could not delete.");
     }
   });
 }

@@ -1,14 +1,16 @@
 // Asks before what cannot be undone.
-import { byId, setText } from "./dom.js";
+import { byId, setText, unlessDoubled } from "./dom.js";
+import { labelOf } from "./identity.js";
 
 /** Calls act if the member agrees. */
-export function confirmFirst({ question, about, verb }, act) {
+export function confirmFirst({ question, about, verb, identity }, act) {
   setText(byId("confirm-title"), question);
+  setText(byId("confirm-identity"), `As ${labelOf(identity)}`);
   setText(byId("confirm-text"), about);
   setText(byId("confirm"), verb);
-  byId("confirm").onclick = () => {
+  byId("confirm").onclick = unlessDoubled(() => {
     byId("confirm-dialog").close();
     act();
-  };
+  });
   byId("confirm-dialog").showModal();
 }

@@ -24,6 +24,9 @@ export function button(label, onclick, attributes = {}) {
   return element("button", { type: "button", onclick, ...attributes }, label);
 }
 
+/** The second click of a double click lands on whatever the first has put under the pointer. */
+export const unlessDoubled = (act) => (event) => event.detail > 1 || act(event);
+
 /** Leaves equal text alone, so that a screen reader does not announce it again. */
 export function setText(node, text) {
   if (node.textContent !== text) node.textContent = text;

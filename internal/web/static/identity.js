@@ -5,7 +5,7 @@ import { keep, kept } from "./kept.js";
 import { fingerprint } from "./names.js";
 
 const chosenKey = "murmur-identity";
-const defaultName = "default"; // the peer makes it on first use
+export const defaultName = "default"; // the peer makes it on first use
 
 let identities = [];
 
@@ -19,32 +19,39 @@ export async function loadIdentities() {
 // A key from a file is named by itself. It stays listed after a reload has lost its secret, so that nothing is sent as somebody else.
 const ownKeys = () => kept("own-keys") ?? [];
 
-export const isOwnKey = (name) => ownKeys().includes(name);
-
 export const listOwnKey = (key, listed) => keep("own-keys", [...ownKeys().filter((other) => other !== key), ...(listed ? [key] : [])]);
 
-const all = () => [...identities, ...ownKeys().map((key) => ({ name: key, key }))];
+const keyFile = (key) => ({ name: key, key, isOwn: true });
 
-const identityNames = () => [...new Set([defaultName, ...all().map(({ name }) => name)])];
+const all = () => [...identities, ...ownKeys().map(keyFile)];
 
-export function chosenName() {
-  const name = sessionStorage.getItem(chosenKey);
-  return identityNames().includes(name) ? name : defaultName;
-}
+/** Returns {name, key, isOwn}. One that is not listed is still itself, so that a write as it fails and goes out as nobody else. */
+export const identityNamed = (name) => all().find((identity) => identity.name === name) ?? (/^[0-9a-f]{64}$/.test(name) ? keyFile(name) : { name });
+
+export const ownerOf = (key) => all().find((identity) => identity.key === key);
+
+export const labelOf = ({ name, key, isOwn }) => (key ? `${isOwn ? "key file" : name} (${fingerprint(key)})` : name);
+
+export const chosenName = () => sessionStorage.getItem(chosenKey);
 
 export function choose(name) {
   for (const storage of [sessionStorage, localStorage]) storage.setItem(chosenKey, name);
   document.dispatchEvent(new Event("identity"));
 }
 
-/** Fills a labelled <select> with the identities. It is hidden while there has only been one to choose. */
-export function drawChoice(select) {
-  const label = (name) => (keyOf(name) ? `${isOwnKey(name) ? "key file" : name} (${fingerprint(keyOf(name))})` : name);
-  select.replaceChildren(...identityNames().map((name) => element("option", { value: name }, label(name))));
-  select.value = chosenName();
-  select.closest("label").hidden = select.length === 1 && sessionStorage.getItem(chosenKey) === defaultName;
+/** For an identity that the member has removed. */
+export function unchoose(name) {
+  if (chosenName() === name) choose(defaultName);
 }
 
-export const keyOf = (name) => all().find((identity) => identity.name === name)?.key;
+/** Fills a labelled <select> with the identities. It is hidden while there has only been one to choose. */
+export function drawChoice(select, chosen) {
+  const names = new Set([defaultName, ...all().map(({ name }) => name), chosen]);
+  select.replaceChildren(...[...names].map(identityNamed).map((identity) =>
+    Object.assign(element("option", { value: identity.name }, labelOf(identity)), { identity })));
+  select.value = chosen;
+  select.closest("label").hidden = names.size === 1 && localStorage.getItem(chosenKey) === null;
+}
 
-export const ownerOf = (key) => all().find((identity) => identity.key === key)?.name;
+/** The identity as the member sees it there, though its name may since have gone to another key. */
+export const shownIn = (select) => select.selectedOptions[0].identity;

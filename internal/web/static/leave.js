@@ -1,69 +1,85 @@
 // Takes back what an identity has published, and takes the identity off this peer.
 import { addActivity, pendingNote } from "./activity.js";
-import { call, explain } from "./api.js";
+import { call } from "./api.js";
 import { confirmFirst } from "./confirm.js";
-import { button, byId, count, element } from "./dom.js";
-import { choose, isOwnKey, keyOf, listOwnKey, loadIdentities } from "./identity.js";
+import { noteDeleted } from "./deleted.js";
+import { button, byId, count, element, sleep } from "./dom.js";
+import { identityNamed, labelOf, listOwnKey, loadIdentities, unchoose } from "./identity.js";
 import { forgetKey, writeWithKey } from "./ownkey.js";
 import { loadPending, pendingWrites } from "./pending.js";
 import { trackProfile } from "./profile.js";
-import { noteDeleted } from "./results.js";
 import { postsOfOwnKey, sendDelete, sendProfile } from "./writes.js";
 
-/** Lists the steps in the order in which to take them. */
-export async function drawLeaving(as) {
+export function hideLeaving() {
+  byId("leaving").hidden = true;
+  byId("leaving-steps").replaceChildren();
+}
+
+/** Lists the steps in the order in which to take them, unless signal says that another identity is shown by then. */
+export async function drawLeaving(identity, signal) {
+  const { name, key, isOwn } = identity;
   const { imports } = await call("GET", "/v1/imports").catch(() => ({ imports: [] })); // deleting all posts covers those too
+  if (signal.aborted || !key) return;
   const forGood = "They are deleted for everyone, and importing them again does not bring them back.";
   const steps = [
-    ...imports.filter((one) => one.as === as).map(({ name, posts }) => ({
-      label: `the import “${name}” (${count(posts, "post")})`, verb: "Delete", about: forGood, act: (line) => purge(line, { import: name, as }),
+    ...imports.filter((one) => !isOwn && one.key === key).map((one) => ({
+      label: `the import “${one.name}” (${count(one.posts, "post")})`, verb: "Delete", about: forGood, act: (line) => purge(line, { import: one.name, as: key }),
     })),
-    { label: "all your posts", verb: "Delete", about: forGood, act: (line) => (isOwnKey(as) ? deleteEach(line, as) : purge(line, { all: true, as })) },
-    { label: "your profile", verb: "Remove", about: "Nobody will find you by name. Your posts stay.", act: (line) => removeProfile(line, as) },
-    isOwnKey(as) ? {
+    { label: "all your posts", verb: "Delete", about: forGood, act: (line) => (isOwn ? deleteEach(line, identity) : purge(line, { all: true, as: key })) },
+    { label: "your profile", verb: "Remove", about: "Nobody will find you by name. Your posts stay.", act: (line) => removeProfile(line, identity) },
+    isOwn ? {
       label: "the key from this tab",
       verb: "Remove",
       about: "Its file, posts and profile stay.",
-      act: (line) => removeOwnKey(line, as),
+      act: (line) => removeOwnKey(line, key),
     } : {
-      label: `the identity “${as}” from this device`,
+      label: `the identity “${name}” from this device`,
       verb: "Remove",
       about: "Its posts and profile stay. Unless you have its secret elsewhere, nobody can ever delete or change them.",
-      act: (line) => removeIdentity(line, as),
+      act: (line) => removeIdentity(line, identity),
     },
   ];
-  byId("leaving").hidden = !keyOf(as);
-  byId("leaving-steps").replaceChildren(...steps.map((step) => element("li", {},
-    button(`${step.verb} ${step.label}`, () => confirmFirst({ ...step, question: `${step.verb} ${step.label}?` }, () => take(step))))));
+  byId("leaving").hidden = false;
+  byId("leaving-steps").replaceChildren(...steps.map((step) => element("li", {}, button(`${step.verb} ${step.label}`, () =>
+    confirmFirst({ ...step, identity, question: `${step.verb} ${step.label}?` }, () => take(step, identity))))));
 }
 
-async function take({ label, verb, act }) {
+async function take({ label, verb, act }, identity) {
   byId("profile-dialog").close();
-  const line = addActivity(`${verb} ${label}`);
+  const line = addActivity(`${verb} ${label}, as ${labelOf(identity)}`);
   line.show("pending", "");
   try {
     await act(line);
   } catch (error) {
-    line.show("failed", explain(error));
+    line.fail(error, "Not finished.");
   }
 }
 
-const goneNote = (deleted) => `${count(deleted, "post")}, gone from every search within 10 s.`;
+const goneNote = (deleted) => (deleted > 0 ? `${count(deleted, "post")}, gone from every search within 10 s.` : "No post was left to delete.");
 
 async function purge(line, body) {
-  const { state, deleted, spared } = await call("POST", "/v1/purges", { body });
-  const sparedNote = spared ? ` Still public: ${count(spared, "post")} that another import has too.` : "";
+  let receipt = await call("POST", "/v1/purges", { body });
+  let deleted = receipt.deleted; // the peer counts afresh after a restart
   const end = (outcome, text) => {
-    line.show(outcome, text + sparedNote);
+    line.show(outcome, text + (receipt.spared ? ` Still public: ${count(receipt.spared, "post")} that another import has too.` : ""));
     document.dispatchEvent(new Event("searchagain"));
   };
-  if (state === "saved") return end("deleted", goneNote(deleted));
-  // Repeating the request would start it again after a cancel.
   await line.whilePending(async () => {
-    await loadPending();
-    const going = pendingWrites("purge").find((write) => write.as === body.as && write.import === body.import);
-    if (!going) return end("ended", "Nothing of it is pending now.");
-    line.show("pending", `${going.deleted ?? 0} deleted so far. ${pendingNote}`);
+    if (receipt.state === "pending") {
+      await loadPending();
+      const going = pendingWrites("purge").find((write) => write.key === body.as && write.import === body.import && write.waiting !== "leaving");
+      try {
+        // With the peer's own until, a repeat only reports how it ended.
+        if (!going) receipt = await call("POST", "/v1/purges", { body: { ...body, until: receipt.until } });
+      } catch (error) {
+        if (error.code === "conflict") return end("cancelled", `It stopped before its end, with at least ${count(deleted, "post")} deleted.`);
+        if (error.code === "not_found") return end("ended", `The identity has been removed, with at least ${count(deleted, "post")} deleted.`);
+        throw error;
+      }
+      deleted = Math.max(deleted, (going ?? receipt).deleted ?? 0);
+    }
+    if (receipt.state === "saved") return end("deleted", goneNote(deleted));
+    line.show("pending", `${deleted} deleted so far. ${pendingNote}`);
     return "pending";
   });
 }
@@ -71,21 +87,27 @@ async function purge(line, body) {
 // How long the latest posts of other devices take to show, after the purge that stops their pending ones.
 const purgeSettles = 10_000;
 
-async function deleteEach(line, key) {
+async function deleteEach(line, identity) {
   const states = new Map();
   const counted = (state) => [...states.values()].filter((one) => one === state).length;
   const showProgress = () => line.show("pending", `${counted("saved")} deleted so far. Keep this tab open: only it can sign the deletes.`);
+  const { until } = await writeWithKey(identity.key, { purge: { all: true } });
   async function deleteListed() {
-    for (const id of await postsOfOwnKey(key)) {
+    const ids = await postsOfOwnKey(identity.key, until);
+    for (const id of states.keys()) if (!ids.has(id)) states.set(id, "saved"); // it has left the outbox and the network
+    for (const id of ids) {
       if (states.get(id) === "saved") continue;
       showProgress();
-      states.set(id, (await sendDelete(key, id)).state);
-      noteDeleted(id);
+      try {
+        states.set(id, (await sendDelete(identity, id)).state);
+        noteDeleted(id, states.get(id));
+      } catch (error) {
+        if (error.code !== "not_found") throw error; // or the purge has stopped it meanwhile
+      }
     }
     showProgress();
   }
-  await writeWithKey(key, { purge: { all: true } });
-  await Promise.all([deleteListed(), new Promise((resolve) => setTimeout(resolve, purgeSettles))]);
+  await Promise.all([deleteListed(), sleep(purgeSettles)]);
   await deleteListed();
   const [deleted, pending] = [counted("saved"), counted("pending")];
   if (pending > 0) line.show("ended", `${deleted} deleted, and ${pending} pending. ${pendingNote}`);
@@ -95,17 +117,21 @@ async function deleteEach(line, key) {
 function removeOwnKey(line, key) {
   forgetKey(key);
   listOwnKey(key, false);
-  choose("default");
+  unchoose(key);
   line.show("deleted", "This tab can no longer sign with it.");
 }
 
-async function removeProfile(line, as) {
-  trackProfile(line, await sendProfile(as, { remove: true }), { isRemoval: true });
+async function removeProfile(line, identity) {
+  const change = { remove: true };
+  trackProfile(line, identity.name, change, await sendProfile(identity, change));
 }
 
-async function removeIdentity(line, as) {
-  await call("DELETE", `/v1/identities/${encodeURIComponent(as)}`);
+async function removeIdentity(line, { name, key }) {
+  await loadIdentities();
+  // This route takes only a name.
+  if (identityNamed(name).key !== key) return line.show("failed", "That name no longer stands for this key, so nothing was removed.");
+  await call("DELETE", `/v1/identities/${encodeURIComponent(name)}`);
   line.show("deleted", "Its secret is erased from this peer.");
-  choose("default");
+  unchoose(name);
   await loadIdentities().catch(() => {}); // the next poll will do
 }

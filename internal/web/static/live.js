@@ -6,8 +6,11 @@ const reconnectMs = 2000;
 // A hot query skips posts every second. Fetching those would never end, so that waits for a lull.
 const lullMs = 3000;
 
-/** Runs until signal ends it. newest is the time of the latest post shown. onGap is called when a search would find what the stream left out. */
-export async function keepFollowing(query, newest, signal, { onPost, onDeleted, onGap }) {
+/**
+ * Runs until signal ends it. newest is the time of the latest post shown.
+ * onSkip is called when the stream leaves posts out, and onGap when a search would find those.
+ */
+export async function keepFollowing(query, newest, signal, { onPost, onDeleted, onSkip, onGap }) {
   const state = (text) => setText(byId("live-state"), text);
   let lull = 0;
   let isBehind = false;
@@ -17,6 +20,7 @@ export async function keepFollowing(query, newest, signal, { onPost, onDeleted, 
   };
   const skipped = () => {
     state("Posts are coming too fast to show them all.");
+    onSkip();
     clearTimeout(lull);
     lull = setTimeout(catchUp, lullMs);
   };

@@ -1,16 +1,30 @@
 // Mutes keys. The peer leaves them out of later answers, and what is on the screen folds up in place.
 import { addActivity } from "./activity.js";
-import { call, explain } from "./api.js";
+import { call } from "./api.js";
 import { button, byId, element, keepingPlace, setText } from "./dom.js";
 import { fingerprint, nameLabel } from "./names.js";
 
 let muted = new Set();
+let changes = 0; // counts those made here, which a list that was asked for earlier may lack
 
 export const isMuted = (key) => muted.has(key);
 
+export const isAnyoneMuted = () => muted.size > 0;
+
 export async function loadMuted() {
-  muted = new Set((await call("GET", "/v1/muted")).keys);
+  const asked = changes;
+  const { keys } = await call("GET", "/v1/muted");
+  if (asked === changes) setAll(new Set(keys));
+}
+
+/** Whichever program has unmuted a key, the list now lacks its posts. */
+function setAll(keys) {
+  const isAnyUnmuted = [...muted].some((key) => !keys.has(key));
+  const hasGrown = keys.size > muted.size;
+  muted = keys;
   drawAll();
+  if (isAnyUnmuted) document.dispatchEvent(new Event("searchagain"));
+  else if (hasGrown) document.dispatchEvent(new Event("redraw"));
 }
 
 export const muteButton = (key) => button(isMuted(key) ? "Unmute" : "Mute", () => setMuted(key, !isMuted(key)), { class: "plain mute" });
@@ -34,11 +48,10 @@ async function setMuted(key, mute) {
   try {
     await call(mute ? "PUT" : "DELETE", `/v1/muted/${key}`);
   } catch (error) {
-    return addActivity(fingerprint(key)).show("failed", `Could not ${mute ? "mute" : "unmute"}. ${explain(error)}`);
+    return addActivity(fingerprint(key)).fail(error, `Could not ${mute ? "mute" : "unmute"}.`);
   }
-  muted[mute ? "add" : "delete"](key);
-  drawAll();
-  if (!mute) document.dispatchEvent(new Event("searchagain"));
+  changes++;
+  setAll(new Set(mute ? [...muted, key] : [...muted].filter((other) => other !== key)));
 }
 
 export async function listMuted() {

@@ -7,7 +7,7 @@ const keepMs = 60_000;
 // A browser opens six connections to a host, and searches must not queue behind names.
 const maxLookups = 2;
 
-const known = new Map(); // key -> {profile, at}, oldest first
+const known = new Map(); // key -> {profile, version, at}, oldest first. version outlives a removed profile.
 const looking = new Set();
 const inView = new Set(); // labels on the screen that have not asked for their profile yet
 
@@ -19,9 +19,18 @@ export const postsBy = (key) => `#${new URLSearchParams({ posts: `from:${key}` }
 export function nameLabel(key, { isKnown = false } = {}) {
   const label = element("a", { class: "who", href: postsBy(key), "data-key": key, title: `Posts by ${key}` });
   draw(label);
+  label.toggleAttribute("data-known", isKnown);
   // The observer reports each label once straight away. Labels below the fold wait for a scroll.
   if (!isKnown) watcher.observe(label);
   return label;
+}
+
+/** Labels hear of no change while they are off the page. */
+export function renewLabels(list) {
+  for (const label of list.querySelectorAll(".who")) {
+    draw(label);
+    if (!label.hasAttribute("data-known")) watcher.observe(label);
+  }
 }
 
 export function avatar(key) {
@@ -31,13 +40,31 @@ export function avatar(key) {
   return node;
 }
 
-/** Notes a key's profile, or that it has none. An older version never replaces a newer one. */
-export function remember(key, profile) {
-  const before = known.get(key)?.profile;
+/** Notes a key's profile, or that it has none, from a request made at askedAt. Nothing older ever replaces something newer. */
+export function remember(key, profile, askedAt) {
+  const before = known.get(key);
+  const version = profile?.version ?? before?.version ?? -1;
+  // A removal has no version to go by, and answers can overtake each other.
+  if (before && (version < before.version || (version === before.version && askedAt < before.at))) return;
   known.delete(key);
-  known.set(key, { profile: before?.version > profile?.version ? before : profile, at: Date.now() });
+  known.set(key, { profile, version, at: performance.now() });
   if (known.size > maxKnown) known.delete(known.keys().next().value);
+  if (before && before.profile?.version === profile?.version) return;
   document.querySelectorAll(`.who[data-key="${CSS.escape(key)}"]`).forEach(draw);
+  if (before) document.dispatchEvent(new Event("redraw"));
+}
+
+export const isRemembered = (key) => known.has(key);
+
+/** The newest that the page has seen of a profile, or nothing if that has been removed. */
+export const newestOf = (profile) => (known.has(profile.key) ? known.get(profile.key).profile : profile);
+
+/** Returns the peer's answer, and notes what it shows. */
+export async function fetchProfile(key, signal) {
+  const askedAt = performance.now();
+  const answer = await call("GET", `/v1/profiles/${key}`, { signal });
+  if (answer.results.length > 0 || !answer.partial) remember(key, answer.results[0], askedAt);
+  return answer;
 }
 
 function draw(label) {
@@ -64,10 +91,9 @@ function lookUp() {
     if (looking.size >= maxLookups) return;
     inView.delete(label);
     const { key } = label.dataset;
-    if (!label.isConnected || looking.has(key) || Date.now() - known.get(key)?.at < keepMs) continue;
+    if (!label.isConnected || looking.has(key) || performance.now() - known.get(key)?.at < keepMs) continue;
     looking.add(key);
-    call("GET", `/v1/profiles/${key}`)
-      .then(({ results, partial }) => (results.length > 0 || !partial) && remember(key, results[0]))
+    fetchProfile(key)
       .catch(() => {}) // the fingerprint alone is still a true name
       .finally(() => {
         looking.delete(key);

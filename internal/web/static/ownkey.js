@@ -24,11 +24,23 @@ export async function openKeyFile(file) {
 
 export const forgetKey = (key) => secrets.delete(key);
 
-/** write is one of {post}, {delete} and {profile}. */
+/** write is one of {post}, {delete}, {purge} and {profile}. */
 export async function writeWithKey(key, write) {
   const secret = secrets.get(key);
   if (!secret) throw refusal("this tab no longer has the key; open its file again under Profile");
-  const prepared = await call("POST", "/v1/writes/prepare", { body: { key, ...write } });
+  for (let overtaken; ; ) {
+    const prepared = await call("POST", "/v1/writes/prepare", { body: { key, ...write } });
+    try {
+      return await signAndSubmit(secret, prepared);
+    } catch (error) {
+      // An edit that another has overtaken is made again on top of that.
+      if (error.code !== "conflict" || prepared.base === undefined || prepared.base === overtaken) throw error;
+      overtaken = prepared.base;
+    }
+  }
+}
+
+async function signAndSubmit(secret, prepared) {
   const signatures = await Promise.all(prepared.messages.map(async (message) => {
     // The key may have other uses, which a peer must not be able to borrow.
     if (!atob(message).startsWith("murmur")) throw refusal("the peer asked for a signature of something that is not Murmur’s");

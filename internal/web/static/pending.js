@@ -1,8 +1,11 @@
 // Lists the writes that the peer has taken on and not yet saved, whoever made them, and cancels them.
-import { call, explain } from "./api.js";
-import { offerAsDraft } from "./compose.js";
-import { arrange, button, byId, element, setText, showError } from "./dom.js";
+import { addActivity, pendingNote } from "./activity.js";
+import { call, explain, isRefusal, whyFailed } from "./api.js";
+import { draftButton } from "./compose.js";
+import { noteCancelledDelete, notePendingDeletes } from "./deleted.js";
+import { arrange, button, byId, element, setText, showError, unlessDoubled } from "./dom.js";
 import { fingerprint } from "./names.js";
+import { editButton } from "./profile.js";
 
 const kinds = { post: "Post", delete: "Delete", profile: "Profile", purge: "Deletes" };
 const waits = {
@@ -17,8 +20,12 @@ const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeSty
 let writes = [];
 let rows = new Map(); // by what they say
 let [asked, answered] = [0, 0];
+const cancelling = new Set(); // ids
 
 export const pendingWrites = (kind) => writes.filter((write) => write.kind === kind);
+
+/** The id of the post that a pending post or delete is about. */
+export const postOf = ({ id }) => id.replace(/\.again$/, "");
 
 export function startPending() {
   byId("open-pending").addEventListener("click", () => {
@@ -33,6 +40,7 @@ export async function loadPending() {
   const { pending } = await call("GET", "/v1/pending");
   if (turn < answered) return;
   [writes, answered] = [pending, turn];
+  notePendingDeletes(new Set(pendingWrites("delete").map(postOf)));
   draw();
 }
 
@@ -52,7 +60,7 @@ function row(write) {
     element("span", { class: "about" },
       element("span", { class: "text", dir: "auto" }, describe(write)),
       element("span", { class: "detail" }, `${kinds[kind]} by ${as || fingerprint(key)}, ${moment.format(new Date(since))}; ${waits[waiting]}`)),
-    write.cancellable ? button("Cancel", () => cancel(write)) : element("span", { class: "detail" }, "Already sent"));
+    write.cancellable ? button("Cancel", unlessDoubled(() => cancel(write))) : element("span", { class: "detail" }, "Already sent"));
 }
 
 function describe({ id, kind, text, profile, import: name }) {
@@ -62,13 +70,49 @@ function describe({ id, kind, text, profile, import: name }) {
 }
 
 async function cancel(write) {
+  if (cancelling.has(write.id)) return;
+  cancelling.add(write.id);
   setText(byId("pending-error"), "");
   try {
-    await call("DELETE", `/v1/pending/${write.id}`);
-    if (write.kind === "post") offerAsDraft(write);
+    const { state } = await call("DELETE", `/v1/pending/${write.id}`);
     document.dispatchEvent(new CustomEvent("cancelled", { detail: write }));
+    if (write.kind === "delete") noteCancelledDelete(write.id);
+    tellOfCancel(write, state);
   } catch (error) {
-    showError(byId("pending-error"), `Not cancelled. ${explain(error)}`);
+    // What is no longer pending may have been cancelled by an earlier try.
+    showError(byId("pending-error"), error.code === "not_found" ? explain(error) : whyFailed(error, "Not cancelled."));
+    if (!isRefusal(error)) lineFor(write).show("unconfirmed", "It may have been cancelled.");
   }
   await loadPending().catch(() => {}); // the next poll will do
+  cancelling.delete(write.id);
+}
+
+/** A line in the tray that keeps the write's words within reach. */
+function lineFor(write) {
+  const line = addActivity(describe(write));
+  const name = write.as || write.key;
+  let action = null;
+  if (write.kind === "post") action = draftButton("Edit again", line, name, write);
+  // An empty field may be one that the edit did not name, and must not wipe anything out.
+  const named = Object.entries(write.profile ?? {}).filter(([, value]) => value);
+  if (named.length > 0) action = editButton(line, name, Object.fromEntries(named));
+  return { ...line, show: (state, text) => line.show(state, text, action) };
+}
+
+const cancelNotes = {
+  post: "It is taken back. If it had partly gone out, it is gone from every search within 10 s.",
+  delete: "The post stays.",
+  profile: "This change will not be made.",
+  purge: "It has stopped. The posts that it had reached stay deleted.",
+};
+
+function tellOfCancel(write, state) {
+  const line = lineFor(write);
+  if (state !== "pending") return line.show("cancelled", cancelNotes[write.kind]);
+  line.show("pending", `It had partly gone out, so others may read it until its delete is saved. ${pendingNote}`);
+  line.whilePending(async () => {
+    await loadPending();
+    if (pendingWrites("delete").some(({ id }) => id === postOf(write))) return "pending";
+    line.show("cancelled", "It had partly gone out, and is gone from every search within 10 s.");
+  });
 }

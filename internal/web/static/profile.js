@@ -1,12 +1,12 @@
 // Edits the member's profile.
 import { addActivity, pendingNote } from "./activity.js";
-import { call, explain } from "./api.js";
-import { byId, setText, showError } from "./dom.js";
-import { choose, chosenName, drawChoice, keyOf, listOwnKey, loadIdentities } from "./identity.js";
+import { call, explain, isRefusal, whyFailed } from "./api.js";
+import { button, byId, setText, showError } from "./dom.js";
+import { choose, chosenName, defaultName, drawChoice, identityNamed, labelOf, listOwnKey, loadIdentities } from "./identity.js";
 import { keep, kept } from "./kept.js";
-import { drawLeaving } from "./leave.js";
+import { drawLeaving, hideLeaving } from "./leave.js";
 import { listMuted } from "./mute.js";
-import { fingerprint, remember } from "./names.js";
+import { fetchProfile, fingerprint } from "./names.js";
 import { openKeyFile } from "./ownkey.js";
 import { payloadFrom, payloadText } from "./payload.js";
 import { loadPending, pendingWrites } from "./pending.js";
@@ -14,14 +14,11 @@ import { sendProfile } from "./writes.js";
 
 const fields = { username: byId("username"), display_name: byId("display-name"), bio: byId("bio"), payload: byId("profile-payload") };
 let loading = new AbortController();
-let loaded; // the profile that the form began with
+// The form's identity, the profile that it began with, and the fields of saves that may have changed that. It is null while it loads.
+let form = null;
 
 export function startProfile() {
-  byId("open-profile").addEventListener("click", () => {
-    byId("profile-dialog").showModal();
-    load();
-    listMuted();
-  });
+  byId("open-profile").addEventListener("click", openProfile);
   for (const [name, field] of Object.entries(fields)) {
     field.addEventListener("input", () => keep(editsOf(chosenName()), { ...kept(editsOf(chosenName())), [name]: field.value }));
   }
@@ -35,6 +32,22 @@ export function startProfile() {
   });
   byId("profile").addEventListener("submit", save);
   byId("key-file").addEventListener("change", useKeyFile);
+}
+
+function openProfile() {
+  byId("profile-dialog").showModal();
+  load();
+  listMuted();
+}
+
+/** Keeps the words of an edit within reach, for the identity of that name. */
+export function editButton(line, name, change) {
+  return button("Edit again", () => {
+    line.dismiss();
+    keep(editsOf(name), { ...change, ...("payload" in change && { payload: payloadText(change.payload) }), ...kept(editsOf(name)) });
+    choose(name);
+    openProfile();
+  });
 }
 
 async function useKeyFile({ target }) {
@@ -63,20 +76,26 @@ async function load() {
   const { signal } = (loading = new AbortController());
   const warning = "Could not load your current profile. Saving replaces all of it.";
   let answer = { results: [], partial: false };
+  form = null;
   setBusy(true);
+  // Nothing of the identity that was shown before may stay within reach.
+  hideLeaving();
+  for (const field of Object.values(fields)) field.value = "";
+  let identity = drawIdentity();
   try {
     await Promise.all([loadIdentities(), loadPending()]);
-    const key = keyOf(chosenName());
-    const waiting = pendingProfiles(key).at(-1);
+    if (signal.aborted) return;
+    identity = drawIdentity();
+    const waiting = pendingProfiles(identity.key).at(-1);
     if (waiting) answer.results = [waiting.profile];
-    else if (key) answer = await call("GET", `/v1/profiles/${key}`, { signal });
+    else if (identity.key) answer = await fetchProfile(identity.key, signal);
   } catch {
     answer.partial = true;
   }
   if (signal.aborted) return;
-  [loaded] = answer.results.map((profile) => ({ ...profile, payload: payloadText(profile.payload) }));
-  drawIdentity();
-  drawLeaving(chosenName());
+  const [loaded] = answer.results.map((profile) => ({ ...profile, payload: payloadText(profile.payload) }));
+  form = { identity, loaded, inDoubt: {} };
+  drawLeaving(identity, signal);
   const edits = kept(editsOf(chosenName()));
   for (const [name, field] of Object.entries(fields)) field.value = edits?.[name] ?? loaded?.[name] ?? "";
   fields.payload.closest("details").open = fields.payload.value !== "";
@@ -89,47 +108,66 @@ async function load() {
 const pendingProfiles = (key) => pendingWrites("profile").filter((write) => write.key === key);
 
 function drawIdentity() {
-  const key = keyOf(chosenName());
-  drawChoice(byId("identity"));
-  setText(byId("own-key"), key
-    ? `Anyone can take any username, so people know you by your fingerprint: ${fingerprint(key)}`
-    : "Your key is made when you first post or save a profile.");
+  const identity = identityNamed(chosenName());
+  drawChoice(byId("identity"), identity.name);
+  setText(byId("own-key"), identity.key
+    ? `Anyone can take any username, so people know you by your fingerprint: ${fingerprint(identity.key)}`
+    : identity.name === defaultName ? "Your key is made when you first post or save a profile." : "Your peer has not listed this identity.");
+  return identity;
+}
+
+/** Sending only what changed keeps what another tab or device has changed meanwhile. */
+function changesIn({ loaded, inDoubt }) {
+  const { payload, ...names } = fields;
+  const profile = Object.fromEntries(Object.entries(names).map(([name, field]) => [name, field.value.trim()]));
+  profile.username = profile.username.replace(/^@/, "");
+  const differs = (name, value) => name in inDoubt || value !== (loaded?.[name] ?? "");
+  const changes = Object.fromEntries(Object.entries(profile).filter(([name, value]) => !loaded || differs(name, value)));
+  if (differs("payload", payload.value)) changes.payload = payloadFrom(payload.value);
+  return changes;
 }
 
 async function save(event) {
   event.preventDefault();
-  const { payload, ...names } = fields;
-  const profile = Object.fromEntries(Object.entries(names).map(([name, field]) => [name, field.value.trim()]));
-  profile.username = profile.username.replace(/^@/, "");
-  // Sending only what changed keeps what another tab or device has changed meanwhile.
-  const changes = Object.fromEntries(Object.entries(profile).filter(([name, value]) => !loaded || value !== (loaded[name] ?? "")));
-  if (payload.value !== (loaded?.payload ?? "")) changes.payload = payloadFrom(payload.value);
-  const as = byId("identity").value;
-  const sent = JSON.stringify(kept(editsOf(as)));
+  const saving = form;
+  const { identity } = saving;
+  const changes = changesIn(saving);
+  const subject = `@${changes.username ?? saving.loaded.username}`;
+  const sent = JSON.stringify(kept(editsOf(identity.name)));
   byId("save-profile").disabled = true;
   try {
-    const receipt = await sendProfile(as, changes);
-    if (JSON.stringify(kept(editsOf(as))) === sent) keep(editsOf(as), null);
+    const receipt = await sendProfile(identity, changes);
+    if (JSON.stringify(kept(editsOf(identity.name))) === sent) keep(editsOf(identity.name), null);
     await Promise.allSettled([loadIdentities(), loadPending()]); // a first profile has just made the key
-    byId("profile-dialog").close();
-    trackProfile(addActivity(`@${profile.username}`), receipt);
+    if (form === saving) byId("profile-dialog").close();
+    else if (chosenName() === identity.name && byId("profile-dialog").open) load(); // it was read before this change
+    trackProfile(addActivity(subject), identity.name, changes, receipt);
   } catch (error) {
+    const wasInDoubt = Object.keys(saving.inDoubt).length > 0;
+    const ifRefused = wasInDoubt ? "This try was refused, but an earlier one may have gone through." : "Not saved.";
+    if (!isRefusal(error)) Object.assign(saving.inDoubt, changes);
+    if (form !== saving) return addActivity(`${subject}, as ${labelOf(identity)}`).fail(error, ifRefused);
     if (!byId("profile-dialog").open) byId("profile-dialog").showModal();
-    showError(byId("profile-error"), `${error.code === "rate_limited" ? "Refused." : "Not saved."} ${explain(error)}`);
+    showError(byId("profile-error"), whyFailed(error, ifRefused));
   }
-  setBusy(false);
+  if (form === saving) setBusy(false);
 }
 
 /** A profile has no receipt to read again. It is saved if it has left the outbox and the peer shows its outcome. */
-export function trackProfile(line, { key, version, state }, { isRemoval = false } = {}) {
-  const savedNote = `Your profile is ${isRemoval ? "removed" : "updated"}.`;
+export function trackProfile(line, name, change, { key, version, state }) {
+  const savedNote = `Your profile is ${change.remove ? "removed" : "updated"}.`;
+  const isIn = (profile) => profile?.version === version || Object.entries(change).every(([field, value]) => profile && (profile[field] ?? "") === value);
   line.show(state, state === "pending" ? pendingNote : savedNote);
   line.whilePending(async () => {
     await loadPending();
     if (state === "pending" && pendingProfiles(key).length > 0) return "pending";
-    const [profile] = (await call("GET", `/v1/profiles/${key}`)).results;
-    remember(key, profile);
-    if (state === "saved" || (profile ? profile.version >= version : isRemoval)) line.show("saved", savedNote);
-    else line.show("cancelled", "Your profile stays as it was.");
+    const { results: [profile], partial } = await fetchProfile(key);
+    if (state === "saved") return;
+    if (partial) {
+      line.show("pending", "It has left the outbox. Too few peers answer to tell whether it was saved.");
+      return "pending";
+    }
+    if (change.remove ? !profile : isIn(profile)) line.show("saved", savedNote);
+    else line.show("ended", "Your profile does not have this change. It was cancelled, or a later one took its place.", change.remove ? null : editButton(line, name, change));
   });
 }

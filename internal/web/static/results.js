@@ -1,21 +1,19 @@
 // One query and its results: pages, live posts, and catching up after a gap.
-import { drawShards, lacksShard, showFailure, summarize } from "./account.js";
+import { clearAccount, drawShards, lacksShard, mayLack, showFailure, summarize } from "./account.js";
 import { call } from "./api.js";
 import { mutedCard, postCard, postIn, profileCard } from "./cards.js";
+import { dueMs, isDeleted, noteDeleted, noteFound } from "./deleted.js";
 import { arrange, byId, count, keepingPlace, setText } from "./dom.js";
 import { chosenName } from "./identity.js";
 import { keepFollowing } from "./live.js";
 import { drawMute, isMuted } from "./mute.js";
+import { isRemembered, newestOf, remember, renewLabels } from "./names.js";
 
 const [firstRetryMs, lastRetryMs] = [2000, 30_000];
-// An answer need not hold a post that was saved less than this long before.
-const dueMs = 10_000;
 // The list grows by itself to at most this many more than the member asked for, and then starts afresh.
 const maxUnasked = 200;
-const maxDeleted = 1000;
 
 const list = byId("results");
-const deleted = new Set(); // ids, which answers may hold for a few seconds more
 
 const idOf = (result) => result.id ?? result.key;
 const newestFirst = (post, other) => Date.parse(other.time) - Date.parse(post.time);
@@ -24,32 +22,25 @@ const isNewer = (post, other) => newestFirst(post, other) < 0;
 /** Moving the list would lose the member's place, or put another post under their finger. */
 const isBeingRead = () => list.getBoundingClientRect().top < 0 || list.contains(document.activeElement);
 
-export function noteDeleted(id) {
-  deleted.add(id);
-  if (deleted.size > maxDeleted) deleted.delete(deleted.values().next().value);
-  document.dispatchEvent(new Event("redraw"));
-}
-
-document.addEventListener("cancelled", ({ detail: { kind, id } }) => {
-  if (kind !== "delete") return;
-  deleted.delete(id);
-  document.dispatchEvent(new Event("searchagain"));
-});
-
 /** The last query's results stay on the screen until the first page of this one comes. */
 export class Results {
   #loading = null; // the controller of the pages on their way
   #live = null; // that of the stream
+  #isSkipping = false; // the stream leaves posts out, and says so
   #retry = { timer: 0, ms: firstRetryMs };
   #stale = false; // something has changed since the pages on their way were asked for
 
+  #as = chosenName();
   #results = []; // in the order shown
+  #oldest = null; // the post down to which the list goes, though it may have been deleted since
   #asked = 0; // how many of them came on pages that the member asked for
   #held = new Set(); // ids of new posts, kept back while the member reads
   #overgrown = false; // there are more new posts than the list takes
   #cards = new Map(); // by id
   #answer = null; // the latest page
   #gaps = false; // some page lacked a shard
+  #isUnsure = false; // it keeps a post that the last answer lacked, and need not have held yet
+  #isCutShort = false; // the page that the member last asked for ran out of time
   #failure = null;
   #place = null;
 
@@ -60,14 +51,16 @@ export class Results {
 
   /** Takes the screen, at the member's old place if these results have had it before. */
   show() {
+    this.#followIdentity();
     if (this.#answer) {
+      // Of the others the page may have shown a newer profile, and forgotten it.
+      if (this.kind === "people") this.#results = this.#results.filter((result) => result.isMuted || isRemembered(result.key));
       this.draw();
+      renewLabels(list);
       this.#place.focus?.focus({ preventScroll: true });
       scrollTo(0, this.#place.scroll);
     }
-    // A new search for people would move the one whom the member has just opened to the top.
-    if (this.#answer && this.kind === "people") this.#settle();
-    else this.refresh();
+    this.refresh();
   }
 
   leave() {
@@ -89,39 +82,85 @@ export class Results {
     this.#answer = pages.answer;
     this.#asked += pages.results.length;
     this.#gaps ||= pages.gaps;
+    this.#isCutShort = mayLack(pages.answer);
     this.#merge(pages.results);
+    this.#extendTo(pages.results);
     this.#settle();
     if (last?.isConnected) last.nextElementSibling?.focus();
   }
 
-  /** Asks again for all that is shown, and mends the list in place. */
-  async refresh() {
+  /** Asks again for all that is shown, and mends the list in place. isRoutine leaves an unchanged account alone. */
+  async refresh({ isRoutine = false } = {}) {
     this.#stale = Boolean(this.#loading);
     if (this.#stale) return;
-    const [began, shown, oldest] = [Date.now(), this.#results.length, this.#results.at(-1)];
-    const reach = (results) => !oldest || (this.kind === "posts" ? results.some((post) => !isNewer(post, oldest)) : results.length >= shown);
+    const began = Date.now();
     list.ariaBusy = !this.#answer;
-    const pages = await this.#load(null, (results) => reach(results) || this.#isTooMany(results));
+    const pages = await this.#load(null, (results) => this.#reaches(results) || this.#isTooMany(results));
     if (!pages) return;
-    const before = this.#results;
-    const fellShort = pages.answer.next !== null && !reach(pages.results);
+    const fellShort = pages.answer.next !== null && !this.#reaches(pages.results);
+    const account = this.#answer;
     this.#overgrown = fellShort && this.#isTooMany(pages.results);
-    if (!this.#overgrown) {
-      this.#answer = fellShort ? { ...pages.answer, next: this.#answer.next } : pages.answer;
-      this.#asked ||= pages.results.length;
-      this.#gaps = pages.gaps || fellShort;
-      // Only a whole answer shows that a result has gone, and it says nothing of muted authors.
-      this.#results = before.filter(({ arrived, author }) => this.#gaps || arrived > began - dueMs || isMuted(author));
-      this.#merge(pages.results);
-      this.#holdNewerThan(before);
-    }
+    if (!this.#overgrown) this.#mend(pages, began, fellShort);
+    if (isRoutine && !account.partial && !this.#answer.partial) this.#answer = { ...account, next: this.#answer.next };
     this.#settle();
+  }
+
+  /** Says whether pages from the top go as far as the list does. */
+  #reaches(results) {
+    if (this.kind === "people") return results.length >= this.#asked;
+    if (!this.#oldest) return true;
+    const hasMore = this.#answer.next !== null; // or whatever is below the oldest belongs in the list too
+    return results.some((post) => isNewer(this.#oldest, post) || (hasMore && post.id === this.#oldest.id));
+  }
+
+  #mend({ results, answer, gaps }, began, fellShort) {
+    const before = this.#results;
+    const isWhole = !gaps && !fellShort && !mayLack(answer);
+    // Pages end lower with each new post. The list keeps its end and its cursor, or it would grow at both ends.
+    const canKeepEnd = isWhole && !this.#gaps && this.#oldest && this.#answer.next && !mayLack(this.#answer);
+    const found = canKeepEnd ? results.filter((post) => !isNewer(this.#oldest, post)) : results;
+    // A new search for people would move the one whom the member has just opened to the top.
+    const inOrder = new Set(this.#gaps ? [] : found.map(idOf));
+    this.#answer = fellShort || found.length < results.length ? { ...answer, next: this.#answer.next } : answer;
+    this.#asked ||= found.length;
+    this.#gaps = gaps || fellShort;
+    this.#isCutShort = mayLack(answer) && before.length === 0;
+    // Only a whole answer shows that a result has gone, and a search says nothing of muted authors.
+    this.#results = before.filter((result) =>
+      !isWhole || inOrder.has(idOf(result)) || result.arrived > began - dueMs || (isMuted(result.author) && !postIn(this.query)));
+    this.#merge(found);
+    this.#extendTo(found);
+    this.#holdNewerThan(before);
+    this.#isUnsure = this.#results.some(({ arrived }) => arrived > began - dueMs);
+  }
+
+  #extendTo(results) {
+    if (this.kind !== "posts") return;
+    for (const post of results) if (!this.#oldest || !isNewer(post, this.#oldest)) this.#oldest = post;
+  }
+
+  /** What from:me has found for one identity is no part of another's list. */
+  #followIdentity() {
+    if (this.#as === chosenName()) return;
+    this.#as = chosenName();
+    if (this.kind !== "posts" || !/from:me\b/i.test(this.query)) return;
+    this.#startAfresh();
+    list.replaceChildren();
+    clearAccount();
+  }
+
+  #startAfresh() {
+    this.#loading?.abort();
+    this.#stopLive();
+    this.#held.clear();
+    [this.#results, this.#asked, this.#overgrown, this.#gaps] = [[], 0, false, false];
+    this.#loading = this.#answer = this.#oldest = this.#failure = null;
   }
 
   #request() {
     if (this.kind === "people") return { path: "/v1/people", query: { q: this.query } };
     if (postIn(this.query)) return { path: `/v1/posts/${postIn(this.query)}/content` };
-    return { path: "/v1/search", query: { q: this.query, as: chosenName() } };
+    return { path: "/v1/search", query: { q: this.query, as: this.#as } };
   }
 
   #isTooMany(results) {
@@ -136,13 +175,15 @@ export class Results {
     let failure = null;
     clearTimeout(this.#retry.timer);
     try {
-      do {
-        const { path, query } = this.#request();
-        pages.answer = await call("GET", path, { query: { ...query, ...(cursor && { cursor }) }, signal });
-        pages.results.push(...pages.answer.results, ...(pages.answer.muted ?? []).map((key) => ({ key, isMuted: true })));
-        pages.gaps ||= lacksShard(pages.answer);
-        cursor = pages.answer.next;
-      } while (cursor && pages.answer.results.length > 0 && !isEnough(pages.results));
+      for (let goesOn = true; goesOn; ) {
+        const answer = (pages.answer = await this.#page(cursor, signal));
+        pages.results.push(...answer.results, ...(answer.muted ?? []).map((key) => ({ key, isMuted: true })));
+        pages.gaps ||= lacksShard(answer);
+        // While a shard is missing, pages are empty and never end.
+        const hasMoved = answer.next !== cursor && (answer.results.length > 0 || !lacksShard(answer));
+        goesOn = answer.next && hasMoved && !isEnough(pages.results);
+        cursor = answer.next;
+      }
     } catch (error) {
       failure = error;
     }
@@ -151,6 +192,17 @@ export class Results {
     this.#failure = failure;
     list.ariaBusy = false;
     return failure ? this.#settle() : pages;
+  }
+
+  async #page(cursor, signal) {
+    const { path, query } = this.#request();
+    const [date, moment] = [Date.now(), performance.now()];
+    const answer = await call("GET", path, { query: { ...query, ...(cursor && { cursor }) }, signal });
+    for (const result of answer.results) {
+      if (this.kind === "people") remember(result.key, result, moment);
+      else noteFound(result.id, date);
+    }
+    return answer;
   }
 
   /** Draws the outcome of a load, and asks again if that may since have become better. */
@@ -163,7 +215,15 @@ export class Results {
     if (this.#overgrown && !isBeingRead()) this.showNewer();
     else if (this.#stale) this.refresh();
     else if (isLacking) this.#retry.timer = setTimeout(() => document.hidden || this.refresh(), this.#retry.ms);
+    // A stream looks after only the posts that it has given and newer ones, so the rest of the list is read again now and then.
+    else if (this.#isUnsure || this.#isLive()) this.#retry.timer = setTimeout(() => this.#goOver(), dueMs);
     this.#retry.ms = isLacking ? Math.min(2 * this.#retry.ms, lastRetryMs) : firstRetryMs;
+  }
+
+  #goOver() {
+    // Each of these ends with a refresh of its own, or says that the list is not whole.
+    if (document.hidden || this.#isSkipping || this.#overgrown || this.#isCutShort) return;
+    this.refresh({ isRoutine: true });
   }
 
   #merge(results) {
@@ -180,22 +240,24 @@ export class Results {
   showNewer() {
     this.#held.clear();
     if (!this.#overgrown) return this.draw();
-    this.#loading?.abort();
-    [this.#results, this.#asked, this.#loading] = [[], 0, null];
+    this.#startAfresh();
     this.refresh();
   }
 
   draw() {
     if (!this.#answer && !this.#failure) return;
-    this.#results = this.#results.filter((result) => !deleted.has(idOf(result)));
+    if (this.kind === "posts") this.#results = this.#results.filter(({ id }) => !isDeleted(id));
+    else this.#results = this.#results.map((result) => (result.isMuted ? result : newestOf(result))).filter(Boolean);
+    if (this.#results.every((result) => this.#held.has(idOf(result)))) this.#held.clear(); // there is no place left to keep
     const shown = this.#results.filter((result) => !this.#held.has(idOf(result)));
     const held = this.#results.length - shown.length;
     if (held === 0) this.#held.clear();
     this.#cards = new Map(shown.map((result) => [idOf(result), this.#cardOf(result)]));
+    const kind = postIn(this.query) ? "post" : this.kind;
     keepingPlace(list, () => {
       arrange(list, [...this.#cards.values()], byId("summary"));
       if (this.#failure) showFailure(this.#failure);
-      else summarize({ kind: postIn(this.query) ? "post" : this.kind, query: this.query, shown: shown.length, answer: this.#answer, gaps: this.#gaps });
+      else summarize({ kind, query: this.query, shown: shown.length, answer: this.#answer, gaps: this.#gaps, isHolding: held > 0 || this.#overgrown });
     });
     offer(byId("newer"), this.#overgrown ? "Show new posts" : held > 0 && `Show ${count(held, "new post")}`);
     if (this.#failure) offer(byId("more"), this.#failure.code !== "invalid" && "Try again");
@@ -214,6 +276,7 @@ export class Results {
 
   /** For when the tab is hidden or shown, or Live or the identity is switched. What came meanwhile is fetched. */
   restartLive() {
+    this.#followIdentity();
     this.#stopLive();
     if (!document.hidden) this.refresh();
   }
@@ -221,21 +284,33 @@ export class Results {
   #stopLive() {
     this.#live?.abort();
     this.#live = null;
+    this.#isSkipping = false;
+  }
+
+  #isLive() {
+    return this.kind === "posts" && byId("live").checked && !document.hidden;
   }
 
   #startLive() {
-    if (this.kind !== "posts" || postIn(this.query) || !byId("live").checked || document.hidden) return;
+    if (!this.#isLive() || postIn(this.query)) return;
     this.#live = new AbortController();
-    keepFollowing(this.#request().query, Date.parse(this.#results[0]?.time) || 0, this.#live.signal,
-      { onPost: (post) => this.#arrive(post), onDeleted: noteDeleted, onGap: () => this.refresh() });
+    keepFollowing(this.#request().query, Date.parse(this.#results[0]?.time) || 0, this.#live.signal, {
+      onPost: (post) => this.#arrive(post),
+      onDeleted: noteDeleted,
+      onSkip: () => (this.#isSkipping = true),
+      onGap: () => {
+        this.#isSkipping = false;
+        this.refresh();
+      },
+    });
   }
 
   #arrive(post) {
-    const last = this.#results.at(-1);
-    const isOfALaterPage = this.#answer.next && last && isNewer(last, post);
+    const isOfALaterPage = this.#answer.next && this.#oldest && isNewer(this.#oldest, post);
     if (this.#overgrown || isOfALaterPage || this.#results.some(({ id }) => id === post.id)) return;
     const before = this.#results;
     this.#merge([{ ...post, arrived: Date.now() }]);
+    this.#extendTo([post]);
     this.#holdNewerThan(before);
     this.#overgrown = this.#isTooMany(this.#results);
     if (this.#overgrown && !isBeingRead()) this.showNewer();

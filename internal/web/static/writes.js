@@ -1,30 +1,38 @@
 // Makes each kind of write as an identity, whether the peer holds its secret or the page does.
 import { APIError, call } from "./api.js";
-import { isOwnKey } from "./identity.js";
 import { isMuted } from "./mute.js";
 import { writeWithKey } from "./ownkey.js";
-import { loadPending, pendingWrites } from "./pending.js";
+import { loadPending, pendingWrites, postOf } from "./pending.js";
 
-export async function sendPost({ as, ...post }) {
-  return isOwnKey(as) ? (await writeWithKey(as, { post })).post : call("POST", "/v1/posts", { body: { ...post, as } });
+// Only an identity that is yet to be made, or to be listed, goes by its name.
+const asOf = ({ name, key }) => key ?? name;
+
+export async function sendPost(identity, post) {
+  if (identity.isOwn) return (await writeWithKey(identity.key, { post })).post;
+  return call("POST", "/v1/posts", { body: { ...post, as: asOf(identity) } });
 }
 
-export function sendDelete(as, id) {
-  return isOwnKey(as) ? writeWithKey(as, { delete: id }) : call("DELETE", `/v1/posts/${id}`, { query: { as } });
+export function sendDelete(identity, id) {
+  if (identity.isOwn) return writeWithKey(identity.key, { delete: id });
+  return call("DELETE", `/v1/posts/${id}`, { query: { as: asOf(identity) } });
 }
 
 /** profile holds the fields to change, or is {remove: true}. */
-export async function sendProfile(as, profile) {
-  return isOwnKey(as) ? (await writeWithKey(as, { profile })).profile : call("PATCH", "/v1/profile", { body: { ...profile, as } });
+export async function sendProfile(identity, profile) {
+  if (identity.isOwn) return (await writeWithKey(identity.key, { profile })).profile;
+  return call("PATCH", "/v1/profile", { body: { ...profile, as: asOf(identity) } });
 }
 
 /** Lists the posts of a key of one's own, pending ones too. The peer cannot purge them, since it cannot sign. */
-export async function postsOfOwnKey(key) {
+export async function postsOfOwnKey(key, until) {
   if (isMuted(key)) throw new APIError({ code: "conflict", message: "this peer cannot list the posts of a key that it has muted" });
   await loadPending();
-  const ids = new Set(pendingWrites("post").filter((write) => write.key === key).map(({ id }) => id.replace(/\.again$/, "")));
+  const isCovered = (write) => write.key === key && Date.parse(write.time) <= Date.parse(until);
+  // A delete without a text has not met its post, which the purge stops.
+  const unsaved = [...pendingWrites("post"), ...pendingWrites("delete").filter(({ text }) => text)];
+  const ids = new Set(unsaved.filter(isCovered).map(postOf));
   for (let cursor = ""; cursor !== null; ) {
-    const { results, partial, next } = await call("GET", "/v1/search", { query: { q: `from:${key}`, limit: 100, ...(cursor && { cursor }) } });
+    const { results, partial, next } = await call("GET", "/v1/search", { query: { q: `from:${key} until:${until}`, limit: 100, ...(cursor && { cursor }) } });
     if (partial) throw new APIError({ code: "unavailable", message: "could not list all of your posts; try again" });
     for (const { id } of results) ids.add(id);
     cursor = next;
