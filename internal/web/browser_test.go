@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	cdpbrowser "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
@@ -186,10 +187,21 @@ func (p *tab) hasValue(selector, value string) {
 	p.until(script(visible+`.some((node) => node.value === %s)`, selector+":enabled", value))
 }
 
-// setHidden does to the page what a switch of tabs does, which a headless browser cannot make.
+// setHidden minimizes the tab's window, or restores it.
 func (p *tab) setHidden(hidden bool) {
 	p.t.Helper()
-	p.holds(fmt.Sprintf(`Object.defineProperty(document, "hidden", {value: %t, configurable: true}).dispatchEvent(new Event("visibilitychange"))`, hidden))
+	bounds := &cdpbrowser.Bounds{WindowState: cdpbrowser.WindowStateNormal}
+	if hidden {
+		bounds.WindowState = cdpbrowser.WindowStateMinimized
+	}
+	window, err := chromedp.Call(p.ctx, cdpbrowser.GetWindowForTarget, cdpbrowser.GetWindowForTargetParams{})
+	if err == nil {
+		_, err = chromedp.Call(p.ctx, cdpbrowser.SetWindowBounds, cdpbrowser.SetWindowBoundsParams{WindowID: window.WindowID, Bounds: bounds})
+	}
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	p.until(fmt.Sprintf("document.hidden === %t", hidden))
 }
 
 func (p *tab) focusIsOn(selector string) {

@@ -47,6 +47,17 @@ func (s *scriptedPeer) setAnswer(query string, answer api.Answer[api.Post]) {
 	s.answers[query] = answer
 }
 
+// addToAnswer lets a search find what a stream gives, or the page would in time take it for deleted.
+func (s *scriptedPeer) addToAnswer(query string, post api.Post) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	answer := s.answers[query]
+	if !slices.ContainsFunc(answer.Results, func(other api.Post) bool { return other.ID == post.ID }) {
+		answer.Results = append([]api.Post{post}, answer.Results...)
+		s.answers[query] = answer
+	}
+}
+
 // setPages answers a query with these posts, a page at a time.
 func (s *scriptedPeer) setPages(query string, posts []api.Post) {
 	for cursor := ""; len(posts) > 0; {
@@ -127,13 +138,14 @@ func (s *scriptedPeer) Profile(context.Context, string) (api.Answer[api.Profile]
 	return api.Answer[api.Profile]{Results: []api.Profile{s.profile}}, nil
 }
 
-func (s *scriptedPeer) Watch(ctx context.Context, _ api.Request) iter.Seq2[api.Event, error] {
+func (s *scriptedPeer) Watch(ctx context.Context, request api.Request) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
 		for {
 			select {
 			case <-ctx.Done():
 				return
 			case post := <-s.live:
+				s.addToAnswer(request.Query, post)
 				if !yield(api.Event{Kind: api.EventPost, Post: post}, nil) {
 					return
 				}

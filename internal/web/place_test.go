@@ -104,7 +104,7 @@ func TestAFailureIsShownWhereTheMemberLooks(t *testing.T) {
 	peer.mu.Unlock()
 	peer.outcomes <- api.Errorf(api.ErrDiskFull, "the disk is full")
 	page.click("#results li:nth-child(30) .mute")
-	page.sees("#activity li", "Could not mute. The disk is full.")
+	page.sees("#activity li", "Not confirmed: it may have gone through. The disk is full.")
 	page.inView("#activity li")
 	page.click("#more")
 	page.sees("#summary-below", "Could not ask")

@@ -26,7 +26,7 @@ func TestANewTabPostsAsTheChosenIdentityAndSaysSo(t *testing.T) {
 	other.fill("#draft", "at my desk")
 	other.picture("compose")
 	other.click("#publish")
-	if as := (<-peer.writes).(api.Draft).As; as != "work" {
+	if as := (<-peer.writes).(api.Draft).As; as != peer.identities[1].Key {
 		t.Errorf("posted as %q", as)
 	}
 }
