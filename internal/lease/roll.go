@@ -17,7 +17,7 @@ import (
 // A Whole side's sets lie before the fifth of those, and a Split side's before the SplitRanks-th.
 const RollLength = standing.SplitRanks + ring.Replicas + ring.Quorum
 
-// MaxNext bounds Attendance.Next, and maxBeyond how far a call follows those. Past that it waits for the day.
+// MaxNext bounds Attendance.Next and Before, and maxBeyond how far a call follows those. Past that it waits for the day.
 const MaxNext, maxBeyond = 8, 512
 
 // Attendance is a peer's answer to a roll call.
@@ -28,6 +28,8 @@ type Attendance struct {
 	Absent []Absentee `cbor:"2,keyasint,omitzero"`
 	// Next are the members after it, by which a call goes on beyond the caller's table.
 	Next []transport.Peer `cbor:"3,keyasint,omitzero"`
+	// Before are the last members between the range and itself. Right after the range nobody has those among their Next.
+	Before []transport.Peer `cbor:"4,keyasint,omitzero"`
 }
 
 // Absentee is a peer that may have been storing until a Unix time.
@@ -189,12 +191,12 @@ func (roll *Roll) walk(present map[uint32]*Present, since int64) (progress Progr
 	return progress, guides, end, true
 }
 
-// strangers returns those on an arc who have not answered, and whom two members have among their next ones. The
+// strangers returns those on an arc who have not answered, and whom two members have among their neighbours. The
 // caller may have yet to hear of them, if they joined the other side or it joined this one.
 func (roll *Roll) strangers(present map[uint32]*Present, arc ring.Arc) (found []transport.Peer) {
 	namedBy := map[transport.Peer]transport.ID{}
 	for _, p := range roll.Present {
-		for _, next := range p.Next {
+		for _, next := range slices.Concat(p.Next, p.Before) {
 			if present[Tag(next.ID)] != nil {
 				continue
 			}
