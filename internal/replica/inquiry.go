@@ -165,16 +165,18 @@ func (r *Replica) takeTurn(o *offer, children int) bool {
 func (r *Replica) judge(c contents, offers []*offer) (taken []shard.Entry) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	offers = slices.DeleteFunc(offers, func(o *offer) bool { return o.moved == 0 || r.offers.asking[o.entry.Key()] != o })
+	offers = slices.DeleteFunc(offers, func(o *offer) bool { return r.offers.asking[o.entry.Key()] != o })
 	// Each may account for others.
 	for before := -1; before < len(taken); {
 		before = len(taken)
 		offers = slices.DeleteFunc(offers, func(o *offer) bool {
-			if !c.withChildrenBearOut(o.entry.Handover, o.moved, r.latestLanes(), o.needed) {
+			// The next lanes are still empty, and become credible once those before them are taken.
+			h := o.entry.Handover
+			if next := o.needed && h.LaneBits > 0 && r.takes(o, c, true); !next && !c.withChildrenBearOut(h, o.moved, r.latestLanes(), o.needed) {
 				return false
 			}
 			if r.offers.setDoubt(o, true); o.needed || r.spendCredit(o.from) {
-				taken, c.handovers = append(taken, o.entry), append(c.handovers, o.entry.Handover)
+				taken, c.handovers = append(taken, o.entry), append(c.handovers, h)
 			}
 			return true
 		})

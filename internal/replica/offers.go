@@ -191,11 +191,10 @@ func (r *Replica) overdueOffers(within span) (open []*offer) {
 	return open
 }
 
-// adopt stores the offered hand-overs that are credible, and those that are overdue, have two
-// partners' word and could be true. It leaves the rest to inquiries, and takes Replica.mu itself.
+// adopt stores the offered hand-overs that the shard's own records bear out. It leaves the rest to inquiries, and takes Replica.mu itself.
 func (r *Replica) adopt(offers []*offer) {
 	var entries []shard.Entry
-	looked, latest := map[shard.Shard]contents{}, r.latestLanes()
+	looked := map[shard.Shard]contents{}
 	slices.SortFunc(offers, func(a, b *offer) int { return groundsFirst(a.entry.Handover, b.entry.Handover) })
 	for _, o := range offers {
 		s, h := o.entry.Shard, o.entry.Handover
@@ -203,16 +202,9 @@ func (r *Replica) adopt(offers []*offer) {
 		if !ok {
 			c, _ = r.contentsOf(s) // an empty shard bears nothing out
 		}
-		taken := c.bearOut(h, latest)
 		r.mu.Lock()
-		switch {
-		case !o.overdue:
-			taken = taken && r.spendCredit(o.from)
-		case taken || c.fill(h) || len(o.from) > 1 && c.allow(h, latest, o.witnessed):
-			taken = true
-		default:
-			o.open = false
-		}
+		taken := r.takes(o, c, o.overdue)
+		o.open = o.open && (taken || !o.overdue)
 		r.mu.Unlock()
 		if taken {
 			entries, c.handovers = append(entries, o.entry), append(c.handovers, h)
@@ -223,6 +215,20 @@ func (r *Replica) adopt(offers []*offer) {
 		signal(r.wake)
 	}
 	r.beginInquiries(offers)
+}
+
+// takes judges an offer by the shard's own records. If it is needed, two partners' word will do for what could be true. It needs Replica.mu.
+func (r *Replica) takes(o *offer, c contents, needed bool) bool {
+	h, latest := o.entry.Handover, r.latestLanes()
+	if !needed {
+		return c.bearOut(h, latest) && r.spendCredit(o.from)
+	}
+	possible := c.bearOut(h, latest) || c.fill(h) || len(o.from) > 1 && c.allow(h, latest, o.witnessed)
+	if h.LaneBits > 0 {
+		return possible // writers may be on their way to lanes that are still empty
+	}
+	// A true range holds records. If none is here they have been drained, which an inquiry will show.
+	return possible && slices.ContainsFunc(c.own, h.Range.Contains) && r.spendCredit(o.from)
 }
 
 // latestLanes is the last order at which lanes that exist now can begin.
