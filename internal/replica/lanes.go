@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -28,6 +29,8 @@ const (
 	surge, remembered = 30, 5 * time.Second
 	// overrun is how far lanes may exceed their rate in one short look before more are added.
 	overrun = 1.25
+	// lanesToConfirm more are counted before that. A short look holds three whole seconds at most.
+	lanesToConfirm = 3
 
 	// New lanes are watched more often, since the first estimate of a flare is too low.
 	watchEvery, watchNewEvery, newFor = 4 * time.Second, time.Second, 8 * time.Second
@@ -218,17 +221,44 @@ func (r *Replica) watchLanes(home shard.Shard, all []shard.Handover) (again time
 	return again
 }
 
-// measure returns a term's rate over the latest span of orders, as one of its lanes has seen it.
+// measure returns a term's rate over the latest span of orders, as its lanes have seen it.
 func (r *Replica) measure(home shard.Shard, lanes shard.Handover, span uint64) (rate float64, ok bool) {
 	last := posting.OrderAt(r.Clock.Now().Add(-writeLag))
 	if last < lanes.Range.Start+span {
 		return 0, false
 	}
 	children := home.Children(lanes)
-	pages := r.Survey(r.ctx, children[r.Rand.IntN(len(children))], last-span+1, last, controlClass, nil)
-	if pages == nil {
-		return 0, false
+	return sampleRate(lanes.LaneBits, r.Rand, func(lane int) (float64, bool) {
+		pages := r.Survey(r.ctx, children[lane], last-span+1, last, controlClass, nil)
+		if pages == nil {
+			return 0, false
+		}
+		slices.SortFunc(pages, func(a, b wire.Page) int { return int(a.Scanned) - int(b.Scanned) })
+		return float64(pages[len(pages)/2].Scanned) / (float64(span) / 1e6), true
+	})
+}
+
+// sampleRate estimates a term's rate from that of one lane. If that calls for more lanes, others must be as busy:
+// posts that are dated in whole seconds crowd a few, and no number of lanes would part them.
+func sampleRate(bits uint8, rng *rand.Rand, rateIn func(lane int) (float64, bool)) (rate float64, ok bool) {
+	order := rng.Perm(1 << bits)
+	termRate := func(lane int) (float64, bool) {
+		rate, ok := rateIn(lane)
+		return rate * float64(len(order)), ok
 	}
-	slices.SortFunc(pages, func(a, b wire.Page) int { return int(a.Scanned) - int(b.Scanned) })
-	return float64(pages[len(pages)/2].Scanned) * float64(len(children)) / (float64(span) / 1e6), true
+	if rate, ok = termRate(order[0]); rate <= shard.LanesRate(bits) {
+		return rate, ok
+	}
+	others := make([]float64, min(lanesToConfirm, len(order)-1))
+	var asking sync.WaitGroup
+	for i := range others {
+		asking.Go(func() {
+			others[i] = rate // a lane that is too busy to answer is no argument against more
+			if other, ok := termRate(order[1+i]); ok {
+				others[i] = other
+			}
+		})
+	}
+	asking.Wait()
+	return max(min(rate, slices.Min(others)), shard.LanesRate(bits)), true
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +20,40 @@ func TestOnlyATermAboveItsRateIsSpread(t *testing.T) {
 		}
 		if hot != (within > 0) || hot && now.Sub(start) > within {
 			t.Errorf("at %v posts a second: spread %v after %v", rate, hot, now.Sub(start))
+		}
+	}
+}
+
+func TestPostsDatedInWholeSecondsDoNotCallForEverMoreLanes(t *testing.T) {
+	const perSecond = 170
+	rng, home := rand.New(rand.NewPCG(1, 2)), shard.Word("goal").Shard
+	for _, span := range []uint64{shortLook, longLook} {
+		for _, bits := range []uint8{4, 6} {
+			lanes := shard.Handover{Range: shard.RangeAt(0, shard.LaneDepth), LaneBits: bits}
+			for last := uint64(longLook); last < lanes.Range.Last(); last += 100_000 {
+				rate, _ := sampleRate(bits, rng, func(lane int) (rate float64, _ bool) {
+					for second := last / 1e6 * 1e6; second > last-span; second -= 1e6 {
+						if int(home.Child(lanes, second).Lane) == lane {
+							rate += perSecond / (float64(span) / 1e6)
+						}
+					}
+					return rate, true
+				})
+				if laneBitsFor(rate) > bits {
+					t.Fatalf("%d lanes take %d posts a second for %.0f", 1<<bits, perSecond, rate)
+				}
+			}
+		}
+	}
+}
+
+func TestLanesThatAreAllTooBusyCallForMore(t *testing.T) {
+	for bits := uint8(1); bits < shard.MaxLaneBits; bits++ {
+		var asked atomic.Int32
+		// Only the first two that are asked find the time to answer.
+		rate, ok := sampleRate(bits, rand.New(rand.NewPCG(1, 2)), func(int) (float64, bool) { return 100, asked.Add(1) <= 2 })
+		if !ok || rate != float64(int(100)<<bits) {
+			t.Errorf("%d lanes of 100 posts a second make %.0f", 1<<bits, rate)
 		}
 	}
 }
