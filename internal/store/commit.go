@@ -41,6 +41,7 @@ type committer struct {
 	Medium
 	turn    chan struct{} // A lock on the fields below. Not a mutex, as its holder may sleep.
 	waiting atomic.Int32  // Updates that are certain to take the turn.
+	refused atomic.Int64  // The growth of the last update that found no room, or 0.
 	open    *batch
 	closed  bool
 }
@@ -121,6 +122,7 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 	if err == nil && b.totals.Bytes > before.Bytes && !w.usesReserve {
 		postings := b.totals.Entries[Postings] > before.Entries[Postings]
 		if !b.tx.Fits(b.totals.Bytes-c.Synced().Bytes, postings) {
+			c.refused.Store(b.totals.Bytes - before.Bytes)
 			err = ErrFull
 		}
 	}
@@ -131,7 +133,9 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 func (c *committer) finish() {
 	b := c.open
 	if b.err == nil && b.changed {
-		b.err = b.tx.Commit(b.totals)
+		if b.err = b.tx.Commit(b.totals); errors.Is(b.err, ErrFull) {
+			c.refused.Store(1) // The reserve has been given up, and nothing fits until it is back.
+		}
 	} else {
 		b.tx.Abort()
 	}

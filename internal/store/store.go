@@ -77,6 +77,8 @@ type Store interface {
 	Commits() uint64
 	// Check returns the reason if the store has failed for good, or if what it takes now would not be there after a restart.
 	Check() error
+	// Full reports whether the last update that was refused for want of room would still find none.
+	Full() bool
 	// Close waits for the calls in progress. It may be called again.
 	Close() error
 }
