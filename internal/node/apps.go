@@ -41,10 +41,15 @@ func (d delegates) of(app posting.Key) (delegate posting.Signer, permitted bool)
 	return posting.Signer{Network: d.network, Secret: ed25519.NewKeyFromSeed(seed.Sum(nil)), For: principal}, principal.Permit != nil
 }
 
-func (d delegates) permit(app posting.Principal) error {
-	return d.store.Update(func(w store.Writer) error {
-		return w.Put(store.Meta, permitKey(app.Key), append(binary.BigEndian.AppendUint64(nil, app.Nonce), app.Permit...))
-	})
+// permit keeps the permit that came with a record. A full disk must not stop one that takes something back.
+func (d delegates) permit(record *posting.Record, permit []byte) error {
+	put := func(w store.Writer) error {
+		return w.Put(store.Meta, permitKey(record.Author), append(binary.BigEndian.AppendUint64(nil, record.Nonce), permit...))
+	}
+	if record.Kind == posting.Tombstone || record.IsRemoval() {
+		return store.UpdateFromReserve(d.store, put)
+	}
+	return d.store.Update(put)
 }
 
 // claimant returns what claims an author's slots here: the author's own secret, or a delegate.
@@ -188,5 +193,5 @@ func (n *Node) open(signed api.Prepared) (*posting.Record, error) {
 	if !network.Verify(record.Author[:], delegate.PermitBytes(), permit) {
 		return nil, api.Errorf(api.ErrInvalid, "the key's permit for this peer is missing or badly signed; prepare the write here, and sign every message")
 	}
-	return record, n.delegates.permit(posting.Principal{Key: record.Author, Nonce: record.Nonce, Permit: permit})
+	return record, n.delegates.permit(record, permit)
 }

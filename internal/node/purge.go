@@ -167,7 +167,7 @@ func (n *Node) newPurge(tx store.Reader, order purgeOrder) *purge {
 // movePurge takes an order to its next stage. It needs the turn.
 func (n *Node) movePurge(order purgeOrder) error {
 	var next *purge
-	err := publish.UpdateFromReserve(n.cfg.Store, func(w store.Writer) error {
+	err := store.UpdateFromReserve(n.cfg.Store, func(w store.Writer) error {
 		order := order // the update may be made twice
 		if err := settleNotes(w, &order); err != nil {
 			return err

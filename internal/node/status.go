@@ -112,7 +112,7 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		"Stop no other peer until this has passed. That takes under a minute if five or more are running.")
 	report(role == api.Storing && o.Sizes().Members < 3, "too_few_peers", "The network has fewer than three storing peers, so posts stay pending, and after a restart answers are marked partial.",
 		"Start more peers with --join.")
-	report(health.DiskFull, "disk_full", "The disk is full, so the peer takes no new postings.", "Free some space, or raise --max-disk.")
+	report(health.DiskFull || n.cfg.Store.Full(), "disk_full", "The disk is full, so the peer takes no new posts or postings, and shows no profile that it has not seen before.", "Free some space, or raise --max-disk.")
 	report(skew.Abs() > noticeableSkew, "clock_wrong", fmt.Sprintf("This device's clock is %s off the network's, which the peer uses instead.", skew.Abs().Round(time.Second)),
 		"Turn on automatic time.")
 	return problems

@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"errors"
 	"sync/atomic"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -123,23 +122,10 @@ func (j *job) write() error {
 	return err
 }
 
-// update lets a member's delete through on a full disk.
+// update lets a member's delete, or the removal of a profile, through on a full disk.
 func (j *job) update(f func(store.Writer) error) error {
-	if j.record.Kind != posting.Tombstone || j.latest.Pause > 0 {
+	if j.record.Kind != posting.Tombstone && !j.record.IsRemoval() || j.latest.Pause > 0 {
 		return j.Store.Update(f)
 	}
-	return UpdateFromReserve(j.Store, f)
-}
-
-// UpdateFromReserve makes an update that a full disk must not stop.
-func UpdateFromReserve(st store.Store, f func(store.Writer) error) error {
-	fromReserve := func(w store.Writer) error {
-		w.UseReserve()
-		return f(w)
-	}
-	err := st.Update(fromReserve)
-	if errors.Is(err, store.ErrFull) {
-		err = st.Update(fromReserve) // the commit that first meets a full disk fails, and frees the reserve
-	}
-	return err
+	return store.UpdateFromReserve(j.Store, f)
 }

@@ -56,6 +56,9 @@ func (r *Reader) See(profiles []*posting.Record) (newest []*posting.Record, err 
 		return newest, err
 	}
 	err = r.Store.Update(func(w store.Writer) error {
+		if len(profiles) == 1 && profiles[0].IsRemoval() {
+			w.UseReserve() // a member can leave on a full disk
+		}
 		err := compare(w)
 		for _, p := range unseen {
 			if err == nil {
