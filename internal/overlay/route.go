@@ -156,13 +156,17 @@ func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 			}
 		}
 		// A route that two liars could have agreed on takes a third.
-		if opts.Sparing && (w.disputed || rt.farFetched(r.Behind) || opts.Weighty != nil && opts.Weighty(r.Note)) {
+		farFetched := rt.farFetched(r.Behind)
+		if w.disputed = w.disputed || farFetched; opts.Sparing && (w.disputed || opts.Weighty != nil && opts.Weighty(r.Note)) {
 			want = max(want, defaultPaths)
 		}
 		if want > w.want {
 			asked = time.Now()
 		}
 		r.OthersDue = asked.Add(max(rt.ep.LateRTT(), minAnswerTime))
+		if farFetched { // liars are quick, so the third is waited for as long as it can answer
+			r.OthersDue = asked.Add(hopTime)
+		}
 		found(r)
 		return want
 	}
