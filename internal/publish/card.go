@@ -16,6 +16,16 @@ func (p *Publisher) OweCard(w store.Writer, card *posting.Record, rank int) erro
 	return t.put(w, append(taskKey(card.ID, card.Sum), 0))
 }
 
+// OwesCards reports whether any such duty is left. Cards have the lowest IDs.
+func (p *Publisher) OwesCards(tx store.Reader) (owes bool) {
+	above := posting.FirstAt(1)
+	tx.Ascend(store.Outbox, nil, above[:], func(key, _ []byte) bool {
+		owes = isDuty(key) && posting.ID(key) == posting.CardID(posting.ID(key).Author())
+		return !owes
+	})
+	return owes
+}
+
 // deliverCard asks for no admission, since each key has only one card.
 func (j *job) deliverCard(card *posting.Record) error {
 	none := wire.Pass{Slot: posting.Slot{Period: wire.PeriodAt(j.Verifier.Now(), j.Rules.Period), Number: wire.FreeSlot}}

@@ -3,17 +3,23 @@ package replica
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // An author's replicas publish the author's card when the first post arrives, so a post costs no more for it.
 
-// cardsKey marks a store that owes no cards for posts that the first release left in it.
-const cardsKey = "cards"
+const (
+	// cardsKey is about the cards for posts that the first release left in a store. It is cardsOwed while they are in the outbox, and then empty.
+	cardsKey, cardsOwed = "cards", "owed"
+	cardsCheckedEvery   = 5 * time.Second
+)
 
 // MarkCardsDone is part of the update that makes a new peer.
 func MarkCardsDone(w store.Writer) error { return w.Put(store.Meta, []byte(cardsKey), []byte{}) }
@@ -35,31 +41,65 @@ func (r *Replica) oweCard(w store.Writer, e *shard.Entry) (owed bool, err error)
 	return true, r.Courier.OweCard(w, e.Record.Card(), s.Named.Rank(r.self))
 }
 
+// mayAwaitCard reports whether a read is for a card that may yet be on its way. No peer knows who else owes cards,
+// but the first release's peers are upgraded together, so the others probably do for as long as this one does.
+func (r *Replica) mayAwaitCard(read *wire.Read) (may bool) {
+	if read.Shard != shard.CardOf(read.High.Author()).Shard {
+		return false
+	}
+	err := r.Store.View(func(tx store.Reader) error {
+		may = !areCardsDone(tx)
+		return nil
+	})
+	return may || err != nil
+}
+
+func areCardsDone(tx store.Reader) bool {
+	state := tx.Get(store.Meta, []byte(cardsKey))
+	return state != nil && len(state) == 0
+}
+
 // oweOldCards publishes, once, the cards of the authors whose shards the first release stored here.
 func (r *Replica) oweOldCards() {
+	for warned := false; ; {
+		done, err := r.advanceOldCards()
+		if err != nil && !warned {
+			warned = true
+			r.Log.Warn("older posts cannot be fetched by their ids until this peer has room on its disk", "error", err)
+		}
+		if done || !quorum.Sleep(r.ctx, cardsCheckedEvery) {
+			return
+		}
+	}
+}
+
+// advanceOldCards takes those duties on, or notes that they have been done.
+func (r *Replica) advanceOldCards() (done bool, err error) {
 	var cards []*posting.Record
-	done := false
-	err := r.Store.View(func(tx store.Reader) error {
-		if done = tx.Get(store.Meta, []byte(cardsKey)) != nil; !done {
+	var taken, owes bool
+	err = r.Store.View(func(tx store.Reader) error {
+		done, owes = areCardsDone(tx), r.Courier.OwesCards(tx)
+		if taken = tx.Get(store.Meta, []byte(cardsKey)) != nil; !taken {
 			cards = cardsOfAuthorsIn(tx)
 		}
 		return nil
 	})
-	if err != nil || done {
-		return
+	if err != nil || done || taken && owes {
+		return done, err
 	}
-	err = r.Store.Update(func(w store.Writer) error {
+	if len(cards) == 0 {
+		err = r.Store.Update(MarkCardsDone)
+		return err == nil, err
+	}
+	defer r.Courier.Wake()
+	return false, r.Store.Update(func(w store.Writer) error {
 		for _, card := range cards {
 			if err := r.Courier.OweCard(w, card, r.Rand.IntN(ring.Replicas)); err != nil {
 				return err
 			}
 		}
-		return MarkCardsDone(w)
+		return w.Put(store.Meta, []byte(cardsKey), []byte(cardsOwed))
 	})
-	if err != nil {
-		r.Log.Warn("older posts cannot be fetched by their ids until this peer starts with room on its disk", "error", err)
-	}
-	r.Courier.Wake()
 }
 
 // cardsOfAuthorsIn looks at the first entry of each shard.

@@ -48,6 +48,7 @@ func (r *Replica) serveRead(ctx context.Context, from transport.Peer, request wi
 	partial := role.Partial || r.mayLackHandover(read.Shard.Position())
 	page, err := r.scanner.page(ctx, read, matcher, r.Clock.Now)
 	page.AgeMS, page.Partial = uint32(role.Age.Milliseconds()), partial
+	page.Partial = page.Partial || len(page.Records)+len(page.Refs) == 0 && r.mayAwaitCard(read)
 	if !role.Current {
 		page.AgeMS, page.Partial = 0, true
 	}

@@ -60,6 +60,8 @@ type Courier interface {
 	Excuse(id posting.ID, winner, loser posting.Sum)
 	// OweCard records the duty to publish an author's card, likewise.
 	OweCard(w store.Writer, card *posting.Record, rank int) error
+	// OwesCards reports whether any of those is left.
+	OwesCards(tx store.Reader) bool
 	// Wake follows the update's sync.
 	Wake()
 	// Undelivered returns the post of a tombstone that is still on its way, or nil.
