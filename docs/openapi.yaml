@@ -474,11 +474,16 @@ components:
         request_id: {type: string, maxLength: 128, description: A repeat with the same one makes no second post.}
         import: {type: string, maxLength: 128, description: Names a batch that can be deleted as one. Only this peer knows it.}
         unless_deleted: {type: boolean, description: Publish nothing if the author has deleted a post of this very time.}
-        unless_deleted_at:
+        unless_deleted_as:
           type: array
           maxItems: 8
-          items: {type: string, format: date-time}
-          description: Publish nothing if the author has deleted a post of any of these times.
+          description: Publishes nothing if the author has deleted one of these posts, which have no payload.
+          items:
+            type: object
+            required: [text, time]
+            properties:
+              text: {type: string}
+              time: {type: string, format: date-time}
 
     ProfileChange:
       type: object

@@ -6,7 +6,7 @@ Found by an independent, model-run test of upgrades.
 
 **Cause.** A record remembered its earlier text but not its earlier time, and an undated post's time comes from its text.
 
-**Fix.** It lists each text and time that an earlier release made of it. The importer looks for those, and has the peer look for a delete at each time (`unless_deleted_at`).
+**Fix.** It lists each text and time that an earlier release made of it. The importer looks for those, and has the peer look for a delete of each (`unless_deleted_as`).
 Fetching the earlier post by its id would not do: the answer is the same for one that is deleted and one that was never made.
 
 **Cost.** Two more searches for each earlier time. A post keeps the time that it was given.

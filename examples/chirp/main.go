@@ -124,7 +124,10 @@ func feed(ctx context.Context, me murmur.Methods, follows, query string) error {
 	for _, file := range followed {
 		authors += " from:" + file.Name()
 	}
-	answer, err := me.Search(ctx, murmur.Request{Query: "(" + authors + ") " + query})
+	if strings.TrimSpace(query) != "" {
+		query = " AND " + query
+	}
+	answer, err := me.Search(ctx, murmur.Request{Query: "(" + authors + ")" + query})
 	if err != nil {
 		return err
 	}

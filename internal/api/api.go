@@ -87,12 +87,18 @@ type Draft struct {
 	// UnlessDeleted publishes nothing, and gives a Deleted receipt, if the author has deleted a post of the SameMoment as Time.
 	// It keeps an import from bringing back a post whose text has changed.
 	UnlessDeleted bool `json:"unless_deleted,omitempty"`
-	// UnlessDeletedAt does the same for other times, under which an import may have published the post before.
-	UnlessDeletedAt []time.Time `json:"unless_deleted_at,omitempty"`
+	// UnlessDeletedAs does the same if the author has deleted one of these very posts, as which an import may have published it before.
+	UnlessDeletedAs []Version `json:"unless_deleted_as,omitempty"`
 	// Payload is up to 512 bytes of the app's own, which are signed with the post and not searched.
 	Payload []byte `json:"payload,omitempty"`
 	// RequestID makes a retry safe: on this peer, drafts with the same one and the same identity make one post.
 	RequestID string `json:"request_id,omitempty"`
+}
+
+// Version is the text and time of a post that has no payload.
+type Version struct {
+	Text string    `json:"text"`
+	Time time.Time `json:"time"`
 }
 
 // SameMoment reports whether two times of posts are equal, or one is the other without its fraction of a second.

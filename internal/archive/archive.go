@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -142,6 +143,17 @@ func unreadable(format string, args ...any) draft {
 
 var errNotUTF8 = errors.New("the text is not UTF-8: save the file again with that encoding")
 
+// roundedID is what a spreadsheet makes of a long number. Many posts share it.
+var roundedID = regexp.MustCompile(`^\d[.,]\d+[eE]\+\d+$`)
+
+// originOf adds a post's second to its id, since files that were joined may each count from 1.
+func (r *reader) originOf(id, at string) string {
+	if parsed, err := parseTime(at, r.Zone, r.Order); err == nil {
+		return fmt.Sprint(id, " ", parsed.Unix())
+	}
+	return id + " " + at
+}
+
 func (r *reader) emit(file string, line int, d draft) error {
 	switch {
 	case r.IsChosen(d.author):
@@ -159,6 +171,9 @@ func (r *reader) emit(file string, line int, d draft) error {
 	}
 	record.File, record.Line, record.Origin, record.Withdraws = file, line, d.origin, d.withdraws
 	record.SourceID, record.Author = cmp.Or(d.sourceID, d.origin), d.author
+	if roundedID.MatchString(record.SourceID) {
+		record.SourceID = ""
+	}
 	if d.vanishes {
 		var err error
 		if record.Vanished, err = parseTime(d.time, r.Zone, r.Order); err != nil {

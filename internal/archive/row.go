@@ -70,7 +70,7 @@ func (r *reader) fromRow(cells []cell, f format) draft {
 	d := draft{text: body.value, edited: w.take(editedField).value, sourceID: w.take(originField).value, former: formerReading(w)}
 	r.takeTime(w, &d)
 	if d.sourceID != "" {
-		d.origin = d.sourceID + " " + d.time // files that were joined may each count from 1
+		d.origin = r.originOf(d.sourceID, d.time)
 	}
 	switch {
 	case err != nil:

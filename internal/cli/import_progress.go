@@ -54,6 +54,9 @@ func (s *session) importPosts(ctx context.Context, found *survey, as, name strin
 		return cmp.Or(err, api.Errorf(api.ErrConflict, "this peer has muted the identity's own key, so it cannot see what an earlier import has published"))
 	}
 	im := newImporter(s.peer, key, name)
+	if err := im.noteWaiting(ctx); err != nil {
+		return err
+	}
 	finished := make(chan error, 1)
 	go func() { finished <- im.run(ctx, found) }()
 	err = watchImport(s.notes, finished, func() string { return im.snapshot().describe(found.posts) })

@@ -44,6 +44,8 @@ type importer struct {
 	peer      importTarget
 	key, name string
 	listings  *lru.Cache[int64, func() ([]api.Post, error)]
+	// waiting are the author's posts that were pending at the start, by their second.
+	waiting map[int64][]api.Post
 
 	mu    sync.Mutex
 	state importState

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,11 +24,24 @@ func (im *importer) planFor(ctx context.Context, found *survey, post archive.Rec
 		if err != nil {
 			return plan{}, err
 		}
-		there = append(there, posts...)
+		there = slices.Concat(there, posts, im.waiting[second.Unix()])
 	}
 	p := found.plan(post, there)
 	p.draft.As, p.draft.Import = im.key, im.name
 	return p, nil
+}
+
+// noteWaiting finds the posts that an earlier run left in the outbox. No listing has them, and an earlier release gave them other ids.
+func (im *importer) noteWaiting(ctx context.Context) error {
+	pending, err := im.peer.Pending(ctx)
+	im.waiting = map[int64][]api.Post{}
+	for _, w := range pending {
+		if w.Kind == api.PostWrite && w.Key == im.key {
+			post := api.Post{ID: strings.TrimSuffix(w.ID, api.RestoredSuffix), Text: w.Text, Time: w.Time, Payload: w.Payload}
+			im.waiting[w.Time.Unix()] = append(im.waiting[w.Time.Unix()], post)
+		}
+	}
+	return err
 }
 
 // postsAt lists the author's posts of one second. Records that share it share the listing, as they may be thousands.
@@ -60,7 +74,7 @@ func (im *importer) list(ctx context.Context, second time.Time) (posts []api.Pos
 // offer publishes a post, and once that is saved deletes its older versions.
 func (im *importer) offer(ctx context.Context, turns *turns, p plan, pending bool) (receipt api.Receipt, err error) {
 	if pending {
-		p.draft.UnlessDeleted, p.draft.UnlessDeletedAt = false, nil
+		p.draft.UnlessDeleted, p.draft.UnlessDeletedAs = false, nil
 		receipt, err = im.peer.Publish(ctx, p.draft) // this adds no work, and a stuck post must not hold a turn
 	} else if gone, failure := im.isDeletedSince(ctx, p); gone || failure != nil {
 		return api.Receipt{State: api.Deleted}, failure

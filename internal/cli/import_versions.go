@@ -32,7 +32,7 @@ type plan struct {
 
 // isTimed reports whether a post's time sets it apart. A date alone is shared by posts that have nothing to do with each other.
 func (s *survey) isTimed(post archive.Record) bool {
-	return s.hasSeconds || post.Time.In(s.options.Zone).Format(time.TimeOnly) != "00:00:00"
+	return post.Time.In(s.options.Zone).Format(time.TimeOnly) != "00:00:00"
 }
 
 // secondsOf lists the seconds in which the network may have a post already.
@@ -50,6 +50,8 @@ func (s *survey) secondsOf(post archive.Record) (seconds []time.Time) {
 
 // plan decides about a post, given those that the author has of its seconds.
 func (s *survey) plan(post archive.Record, there []api.Post) plan {
+	// What an earlier release made of this record can be what another record of the file now is.
+	post.Former = slices.DeleteFunc(slices.Clone(post.Former), func(v archive.Version) bool { return s.holds(v.Text, v.Time) })
 	p := plan{draft: api.Draft{Text: post.Text, Time: post.Time}}
 	mark, marked := source.MarkOf(post.SourceID, post.Edited), post.SourceID != "" && s.isTimed(post)
 	if marked {
@@ -61,16 +63,14 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	for _, other := range there {
 		its, hasMark := source.Parse(other.Payload)
 		switch related := marked && hasMark && its.ID == mark.ID; {
-		case related && its.Edited > mark.Edited:
-			return plan{leftOut: otherVersion, rival: other.ID}
-		case isCopy(other, post):
+		case isCopy(other, post) && (!related || its.Edited >= mark.Edited):
 			same = append(same, other)
 		case other.Time.Unix() != post.Time.Unix():
 			// It only shares the time that an earlier release read.
-		case related && its.Edited == mark.Edited:
-			return plan{leftOut: otherVersion, rival: other.ID}
-		case s.holds(other.Text, other.Time):
+		case !isCopy(other, post) && s.holds(other.Text, other.Time):
 			// It is another post of this file.
+		case related && its.Edited >= mark.Edited:
+			return plan{leftOut: otherVersion, rival: other.ID}
 		case related:
 			older = append(older, other)
 		case len(other.Payload) == 0 || hasMark && !marked:
@@ -79,22 +79,23 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	}
 
 	switch {
+	case len(same) > 0 && !mayBeImported(same[0], post):
+		return plan{leftOut: otherVersion, rival: same[0].ID}
 	case len(same) > 0:
 		// Offering it again publishes nothing, and makes it a part of this import.
 		p.draft = api.Draft{Text: same[0].Text, Time: same[0].Time, Payload: same[0].Payload}
 	case len(older) > 0:
 	case edited && s.isNewest && len(unknown) == 1:
 		older = unknown
-	case len(unknown) > 0 && s.hasSeconds && (marked || edited):
+	case len(unknown) > 0 && (edited || marked && s.hasSeconds):
 		return plan{leftOut: maybeThere, rival: unknown[0].ID}
 	default:
-		// Another version, or the same with another mark, may have been imported and deleted.
-		p.draft.UnlessDeleted = s.hasSeconds || marked || edited
-		for _, former := range post.Former {
-			if former.Time.Equal(post.Time) {
-				p.draft.UnlessDeleted = true
-			} else if !slices.ContainsFunc(p.draft.UnlessDeletedAt, former.Time.Equal) {
-				p.draft.UnlessDeletedAt = append(p.draft.UnlessDeletedAt, former.Time)
+		// Any delete of a time that is one post's alone may be of another version. Otherwise only known versions count.
+		p.draft.UnlessDeleted = edited || s.hasSeconds && s.isTimed(post)
+		for _, v := range unmarkedVersions(post) {
+			isDraft := !marked && v.Text == post.Text && v.Time.Equal(post.Time)
+			if !isDraft && (!p.draft.UnlessDeleted || !v.Time.Equal(post.Time)) {
+				p.draft.UnlessDeletedAs = append(p.draft.UnlessDeletedAs, api.Version(v))
 			}
 		}
 	}
@@ -105,8 +106,18 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	return p
 }
 
-// isCopy reports whether a post has a record's text and time, as this release or an earlier one reads them.
+// unmarkedVersions are a record's text and time, as this release and earlier ones read them.
+func unmarkedVersions(post archive.Record) []archive.Version {
+	return append([]archive.Version{{Text: post.Text, Time: post.Time}}, post.Former...)
+}
+
 func isCopy(other api.Post, post archive.Record) bool {
-	is := func(v archive.Version) bool { return other.Text == v.Text && api.SameMoment(other.Time, v.Time) }
-	return is(archive.Version{Text: post.Text, Time: post.Time}) || slices.ContainsFunc(post.Former, is)
+	return slices.ContainsFunc(unmarkedVersions(post), func(v archive.Version) bool { return other.Text == v.Text && api.SameMoment(other.Time, v.Time) })
+}
+
+// mayBeImported tells a copy that an import made from one that the member posted here too, which no import may take back.
+func mayBeImported(same api.Post, post archive.Record) bool {
+	_, hasMark := source.Parse(same.Payload)
+	hasItsTime := func(v archive.Version) bool { return same.Time.Equal(v.Time.Truncate(time.Microsecond)) }
+	return hasMark || len(same.Payload) == 0 && slices.ContainsFunc(unmarkedVersions(post), hasItsTime)
 }

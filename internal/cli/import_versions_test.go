@@ -36,9 +36,12 @@ func TestWhatAnImportDoesWithAPost(t *testing.T) {
 		"a cross-post":              {record: edit, there: marked("2", time.Time{}), offers: "at eight"},
 		"an earlier release's":      {record: edit, there: unmarked, leftOut: maybeThere},
 		"the member's word":         {record: edit, there: unmarked, newest: true, offers: "at eight", replaces: true},
-		"another of that minute":    {record: edit, there: unmarked, inMinutes: true, offers: "at eight"},
+		"another of that minute":    {record: archive.Record{Text: "at eight", Time: at, SourceID: "1"}, there: unmarked, inMinutes: true, offers: "at eight"},
+		"an edit in that minute":    {record: edit, there: unmarked, inMinutes: true, leftOut: maybeThere},
+		"edited back":               {record: archive.Record{Text: "at seven", Time: at, SourceID: "1", Edited: summer}, there: marked("1", time.Time{}), offers: "at seven", replaces: true},
 		"a file with no ids":        {record: archive.Record{Text: "at eight", Time: at}, there: unmarked, offers: "at eight"},
-		"the same text, unmarked":   {record: archive.Record{Text: "at seven", Time: at.Add(time.Millisecond), SourceID: "1"}, there: unmarked, offers: "at seven"},
+		"the same text, unmarked":   {record: archive.Record{Text: "at seven", Time: at.Add(time.Millisecond), SourceID: "1"}, there: unmarked, leftOut: otherVersion},
+		"the same text and time":    {record: archive.Record{Text: "at seven", Time: at, SourceID: "1"}, there: unmarked, offers: "at seven"},
 		"an earlier release's text": {record: archive.Record{Text: "CW: at seven", Former: []archive.Version{{Text: "at seven", Time: at}}, Time: at}, there: unmarked, offers: "at seven"},
 	} {
 		found := &survey{options: archive.Options{Zone: time.UTC}, hasSeconds: !c.inMinutes, isNewest: c.newest}
@@ -46,7 +49,7 @@ func TestWhatAnImportDoesWithAPost(t *testing.T) {
 		if p.leftOut != c.leftOut || p.draft.Text != c.offers || slices.Contains(p.older, "there") != c.replaces {
 			t.Errorf("%s: %+v", name, p)
 		}
-		if c.offers == c.there.Text && (!p.draft.Time.Equal(c.there.Time) || len(p.draft.Payload) > 0) {
+		if c.offers == c.there.Text && !c.replaces && (!p.draft.Time.Equal(c.there.Time) || len(p.draft.Payload) > 0) {
 			t.Errorf("%s: %+v makes a second post", name, p.draft)
 		}
 	}
@@ -76,5 +79,52 @@ func TestAnEditDoesNotOvertakeAPendingDelete(t *testing.T) {
 	err := im.publish(t.Context(), newTurns(), found, archive.Record{Text: "edited regret", Time: at, SourceID: "1", Edited: at.Add(time.Hour)})
 	if err != nil || len(peer.offers) > 0 || im.snapshot().deleted != 1 {
 		t.Errorf("offered %v: %v", peer.offers, err)
+	}
+}
+
+func TestOnlyItsOwnDeleteHoldsBackAPostOfASharedTime(t *testing.T) {
+	day := time.Date(2024, 3, 1, 0, 0, 0, 0, time.UTC)
+	for name, c := range map[string]struct {
+		record     archive.Record
+		hasSeconds bool
+	}{
+		"a date":   {archive.Record{Text: "CW: storm", Time: day, Former: []archive.Version{{Text: "storm", Time: day}}}, true},
+		"a minute": {archive.Record{Text: "storm", Time: day.Add(time.Minute), SourceID: "1"}, false},
+	} {
+		found := &survey{options: archive.Options{Zone: time.UTC}, hasSeconds: c.hasSeconds}
+		draft := found.plan(c.record, nil).draft
+		if draft.UnlessDeleted || !slices.Equal(draft.UnlessDeletedAs, []api.Version{{Text: "storm", Time: c.record.Time}}) {
+			t.Errorf("%s: %+v", name, draft)
+		}
+	}
+}
+
+type waitingPeer struct {
+	*scriptedPublisher
+	write api.PendingWrite
+}
+
+func (p waitingPeer) Pending(context.Context) ([]api.PendingWrite, error) {
+	return []api.PendingWrite{p.write}, nil
+}
+
+func TestAPostThatAnEarlierReleaseLeftPendingIsNotMadeAgain(t *testing.T) {
+	record := archive.Record{Text: "storm", Time: time.Date(2024, 3, 1, 9, 0, 7, 0, time.UTC), SourceID: "1"}
+	im := newImporter(waitingPeer{write: api.PendingWrite{Kind: api.PostWrite, Key: "key", Text: record.Text, Time: record.Time}}, "key", "")
+	if err := im.noteWaiting(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	p, err := im.planFor(t.Context(), &survey{options: archive.Options{Zone: time.UTC}, hasSeconds: true}, record)
+	if err != nil || p.draft.Text != record.Text || len(p.draft.Payload) > 0 {
+		t.Errorf("%+v, %v", p, err)
+	}
+}
+
+func TestAFormerReadingThatIsAnotherPostOfTheFileIsNoCopy(t *testing.T) {
+	other := api.Post{Text: "tide report", Time: time.Date(2024, 3, 1, 9, 0, 0, 0, time.UTC)}
+	record := archive.Record{Text: other.Text, Time: other.Time.Add(-time.Hour), Former: []archive.Version{{Text: other.Text, Time: other.Time}}}
+	found := &survey{options: archive.Options{Zone: time.UTC}, chosen: map[archive.Fingerprint]int{archive.FingerprintOf(other.Text, other.Time): 1}}
+	if p := found.plan(record, []api.Post{other}); !p.draft.Time.Equal(record.Time) {
+		t.Errorf("%+v", p)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
+	"github.com/murmur-search/murmur/internal/search"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/source"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -96,36 +98,44 @@ func settleNotes(w store.Writer, order *purgeOrder) (err error) {
 	return err
 }
 
-// maxFormerTimes bounds the searches that one draft can ask for.
-const maxFormerTimes = 8
+// maxVersions bounds the searches that one draft can ask for.
+const maxVersions = 8
 
-// wasDeleted reports whether a delete holds a draft back, at any of the times that it asks about.
-func (n *Node) wasDeleted(ctx context.Context, post *posting.Record, draft api.Draft) (bool, error) {
-	times := slices.Clone(draft.UnlessDeletedAt)
-	if len(times) > maxFormerTimes || slices.ContainsFunc(times, func(at time.Time) bool { return at.Unix() <= 0 }) {
-		return false, api.Errorf(api.ErrInvalid, "unless_deleted_at takes up to %d times from 1970 on", maxFormerTimes)
+// wasDeleted reports whether a delete holds a draft back. One that is pending here counts.
+func (n *Node) wasDeleted(ctx context.Context, author posting.Signer, post *posting.Record, draft api.Draft) (bool, error) {
+	if len(draft.UnlessDeletedAs) > maxVersions {
+		return false, api.Errorf(api.ErrInvalid, "unless_deleted_as takes up to %d versions", maxVersions)
 	}
-	if draft.UnlessDeleted {
-		times = append(times, post.ID.Time())
+	if !draft.UnlessDeleted && len(draft.UnlessDeletedAs) == 0 {
+		return false, nil
 	}
-	for _, at := range times {
-		if deleted, err := n.deletedAt(ctx, post.Author, at); deleted || err != nil {
-			return deleted, err
+	var versions []posting.ID
+	for _, v := range draft.UnlessDeletedAs {
+		if version, err := author.Post(v.Time, v.Text); err == nil { // or no such post was ever made
+			versions = append(versions, version.ID)
 		}
 	}
-	return false, nil
-}
-
-// deletedAt reports whether the author has deleted a post of the same moment, or has such a delete pending here.
-func (n *Node) deletedAt(ctx context.Context, author posting.Key, at time.Time) (bool, error) {
 	pending, err := n.publisher.Pending()
-	isItsDelete := func(w api.PendingWrite) bool {
-		return w.Kind == api.DeleteWrite && w.Key == author.String() && api.SameMoment(w.Time, at)
+	holdsBack := func(w api.PendingWrite) bool {
+		id, _ := parseID(w.ID) // a delete has its post's
+		atItsTime := draft.UnlessDeleted && api.SameMoment(w.Time, post.ID.Time())
+		return w.Kind == api.DeleteWrite && w.Key == post.Author.String() && (atItsTime || slices.Contains(versions, id))
 	}
-	if err != nil || slices.ContainsFunc(pending, isItsDelete) {
+	if err != nil || slices.ContainsFunc(pending, holdsBack) {
 		return err == nil, err
 	}
-	return n.reader.DeletedAt(ctx, author, at)
+	for _, id := range versions {
+		switch found, sure := n.reader.Find(ctx, shard.Author(post.Author, shard.Posts), id); {
+		case found != nil && found.Kind == posting.Tombstone:
+			return true, nil
+		case !sure:
+			return false, search.ErrDeleteUnknown
+		}
+	}
+	if !draft.UnlessDeleted {
+		return false, nil
+	}
+	return n.reader.DeletedAt(ctx, post.Author, post.ID.Time())
 }
 
 // keysUnder returns the keys of a table that start with prefix.

@@ -19,7 +19,7 @@ func (n *Node) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error
 	post, err := n.publisher.Compose(author, draft)
 	if err == nil {
 		var deleted bool
-		if deleted, err = n.wasDeleted(ctx, post, draft); deleted {
+		if deleted, err = n.wasDeleted(ctx, author, post, draft); deleted {
 			return deletedReceipt(post.ID), nil
 		}
 	}

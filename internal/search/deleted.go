@@ -9,6 +9,9 @@ import (
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
+// ErrDeleteUnknown is the error of a look for a delete that no quorum answered.
+var ErrDeleteUnknown = api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whether the post was deleted")
+
 // DeletedAt reports whether an author has deleted a post of some moment.
 func (r *Reader) DeletedAt(ctx context.Context, author posting.Key, at time.Time) (bool, error) {
 	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
@@ -24,7 +27,7 @@ func (r *Reader) DeletedAt(ctx context.Context, author posting.Key, at time.Time
 		case len(s.pool.versions(low, func(v version) bool { return v.Author == author && isItsTombstone(v) })) > 0:
 			return true, nil
 		case !covered.whole():
-			return false, api.Errorf(api.ErrUnavailable, "too few replicas answer to tell whether the post was deleted")
+			return false, ErrDeleteUnknown
 		case covered.floor.Compare(low) <= 0:
 			return false, nil
 		}

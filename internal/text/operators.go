@@ -66,7 +66,11 @@ type cutter struct {
 }
 
 // bracketedWord is the start of a word such as (s)he, whose parentheses are its own.
-var bracketedWord = regexp.MustCompile(`^\([\pL\pN]+\)[\pL\pN]`)
+// A group that an operator follows is none.
+var (
+	bracketedWord  = regexp.MustCompile(`^\([\pL\pN]+\)[\pL\pN]`)
+	beforeOperator = regexp.MustCompile(`^\([\pL\pN]+\)(OR|AND|NOT)([^\pL\pN]|$)`)
+)
 
 func (c *cutter) all() (pieces []piece) {
 	for c.rest != "" {
@@ -74,7 +78,7 @@ func (c *cutter) all() (pieces []piece) {
 			continue
 		}
 		switch minus := c.take("-"); {
-		case !bracketedWord.MatchString(c.rest) && c.take("("):
+		case (!bracketedWord.MatchString(c.rest) || beforeOperator.MatchString(c.rest)) && c.take("("):
 			c.depth++
 			pieces = append(pieces, piece{typed: "(", minus: minus, bracket: true})
 		case c.depth > 0 && c.take(")"):

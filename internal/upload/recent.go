@@ -10,7 +10,7 @@ const halfLife = 350 * ms
 // Every share has its own rows: one page of a stranger's would outweigh all of a sender's refusals.
 type recent struct {
 	rows   [NumShares]*[2][256]uint32 // nil until the share has answered
-	halved time.Duration // in half lives
+	halved time.Duration              // in half lives
 }
 
 func (r *recent) advance(now time.Duration) {
