@@ -170,8 +170,9 @@ func (v *visitor) weigh(ctx context.Context, e *shard.Entry) (take bool, err err
 		v.memories, v.needed = v.recall(ctx)
 	}
 	lost := len(v.memories) >= v.needed
-	if lost {
-		v.visits.noteGap(v.visitKey, here)
+	if lost && v.visits.noteGap(v.visitKey, here) {
+		// Others are likely to bear it out, and may reach a fellow first. One that is alone gets no second flag.
+		time.AfterFunc(lease.Term, v.visits.flag(v.span))
 	}
 	// Nothing signs a hand-over, so one peer's word will not do for that.
 	if lost && v.visits.corroborated(here) || e.Record != nil && v.held(at) {

@@ -108,14 +108,19 @@ func (vs *visits) close(v *visit, lacking spans, err error) {
 	close(v.over)
 }
 
-// noteGap records that a lost member has shown something in a span that we lack.
-func (vs *visits) noteGap(key visitKey, gap span) {
+// noteGap records that a lost member has shown something in a span that we lack. It reports whether that is its first in the set.
+func (vs *visits) noteGap(key visitKey, gap span) (first bool) {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
+	first = true
+	for other, v := range vs.all {
+		first = first && (other.from != key.from || !v.gaps.overlaps(key.span))
+	}
 	v := vs.all[key]
 	if v.gaps = v.gaps.plus(gap); len(v.gaps) > wire.MaxLacking {
 		v.gaps = spans{key.span}
 	}
+	return first
 }
 
 // corroborated reports whether as many lost members as save a write have shown a gap in a span.
