@@ -41,6 +41,8 @@ type leasing struct {
 	passed passage
 	// met is how many of the near members it has once given up on.
 	met int
+	// startedOver is the standing's, as of the last step. A peer loses that when it joins the other side.
+	startedOver int64
 	// calling says that some roll call has peers to ask.
 	calling bool
 
@@ -60,6 +62,7 @@ type leasing struct {
 
 func (l *leasing) run() {
 	l.sureAt, l.passed = l.Overlay.Standing().WholeAt, l.passage(standing.CutOff, l.Clock.Elapsed())
+	l.startedOver = l.Overlay.Standing().StartedOver
 	due := time.After(0)
 	for stepped := (time.Time{}); l.await(due); stepped = time.Now() {
 		// The replies to one beat come close together, and one step can take them all.

@@ -32,9 +32,10 @@ func (l *leasing) noteReturn(stands standing.Report, broken, renamed bool) {
 		})
 		returned, l.met = returned || met > l.met, met
 	}
-	if returned || stands.StartedOver != 0 && broken {
+	if returned || l.startedOver != 0 && (broken || stands.StartedOver == 0) {
 		signal(l.visits.returned)
 	}
+	l.startedOver = stands.StartedOver
 }
 
 func (r *Replica) bringAfterReturns() {

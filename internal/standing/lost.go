@@ -65,6 +65,20 @@ func (s *State) noteAbsence(now Time) {
 	}
 }
 
+// joinSide makes a borrower one of a side that has started over, if most of its lenders are, and otherwise no longer.
+func (s *State) joinSide(c *Census) {
+	var dates []int64
+	for _, v := range c.voters[:c.asked] {
+		if v.enrolled() && v.Level != CutOff {
+			dates = append(dates, v.StartedOver)
+		}
+	}
+	if slices.Sort(dates); len(dates) > 0 && dates[len(dates)/2] != s.startedOver {
+		s.startedOver = dates[len(dates)/2]
+		s.saveSoon()
+	}
+}
+
 // forgetReturned ends the memory of those who have been back for a day.
 func (s *State) forgetReturned(now Time) {
 	s.lost = slices.DeleteFunc(slices.Clone(s.lost), func(l Lost) bool {

@@ -37,3 +37,19 @@ func TestAMemberThatWasAwayForADayIsRememberedUntilItHasBeenBackForOne(t *testin
 		t.Error("it is still remembered a day after its return")
 	}
 }
+
+func TestABorrowerBelongsToTheSideThatLendsToIt(t *testing.T) {
+	w := newWorld(t, 12, 1)
+	island := slices.Clone(w.peers[:3])
+	nap(w.peers[3:], true)
+	w.run(time.Minute)
+	w.skip(LostAfter)
+	w.run(time.Minute)
+	island = append(island, w.join(island[0], 1)...)
+	w.run(time.Minute)
+	for _, p := range island {
+		if p.Report(w.now.Elapsed).StartedOver == 0 {
+			t.Errorf("%v does not know that its side has started over", p)
+		}
+	}
+}
