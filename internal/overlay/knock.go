@@ -7,11 +7,13 @@ import (
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 const (
-	// knockers is how many peers are asked to knock in one test.
-	knockers = 2
+	// knockers is how many peers knock at a time in one test. One that is no stranger proves nothing,
+	// so another takes its place, up to maxKnockers in all.
+	knockers, maxKnockers = 2, 8
 	// These bound what we do for others at once.
 	maxReachTests = 512
 	maxKnocks     = 32
@@ -34,7 +36,6 @@ func (k *knocker) serveReach(ctx context.Context, from transport.Peer, req Reach
 	k.mu.Lock()
 	rep := ReachReply{Status: k.near.status(), Observed: from.Addr}
 	busy, realm := k.tests >= maxReachTests, k.near.realm()
-	visitor := slices.Contains(k.others.visitors, from)
 	k.mu.Unlock()
 	if busy {
 		return rep, transport.ErrBusy
@@ -49,11 +50,12 @@ func (k *knocker) serveReach(ctx context.Context, from transport.Peer, req Reach
 	if target != from && k.knock(k.ep, DialBack{Target: target, Nonce: req.Nonce}, transport.Earn(ctx, knockBytes)) == KnockUnanswered {
 		return rep, nil
 	}
-	if target == from && !visitor && !k.receives(from, transport.Earn(ctx, knockBytes)) {
+	if target == from && !transport.Proven(ctx) && !k.receives(from, transport.Earn(ctx, pingBytes)) {
 		return rep, transport.ErrBusy
 	}
 
 	k.mu.Lock()
+	k.others.noteVisitor(target)
 	self, _ := k.near.whoAmI()
 	helpers := k.helpers(from, self.Pos)
 	k.mu.Unlock()
@@ -79,19 +81,29 @@ func (k *knocker) haveKnock(helpers []transport.Peer, req DialBack, rep *ReachRe
 		err    error
 	}
 	outcomes, running := make(chan outcome, len(helpers)), 0
-	for _, p := range helpers {
+	askNext := func() {
+		if len(helpers) == 0 || ctx.Err() != nil {
+			return
+		}
+		p := helpers[0]
+		helpers = helpers[1:]
 		running += btoi(k.tasks.spawn(func() {
 			result, err := DialBackMethod.Call(ctx, k.ep, p, req)
 			outcomes <- outcome{p, result, err}
 		}))
 	}
-	for range running {
+	for range knockers {
+		askNext()
+	}
+	for ; running > 0; running-- {
 		switch got := <-outcomes; {
 		case got.err != nil:
+			askNext()
 		case got.result == KnockProved:
 			return true
 		case got.result == KnockFamiliar:
 			through = true
+			askNext()
 		default:
 			if got.helper.ID != k.id {
 				rep.Failed = append(rep.Failed, got.helper.Addr)
@@ -116,8 +128,8 @@ func (k *knocker) helpers(asker transport.Peer, self ring.Position) []transport.
 			visitors = visitors[:i]
 		}
 	}
-	members := k.contacts.sample(k.rng, knockers+1)
-	for _, m := range pick(k.rng, k.near.around(self, nearRanks), knockers+1) {
+	members := k.contacts.sample(k.rng, maxKnockers/2)
+	for _, m := range pick(k.rng, k.near.around(self, nearRanks), maxKnockers) {
 		members = append(members, m.Peer)
 	}
 	var helpers []transport.Peer
@@ -131,6 +143,9 @@ func (k *knocker) helpers(asker transport.Peer, self ring.Position) []transport.
 	add(visitors, preferred)
 	add(members, knockers)
 	add(visitors, knockers)
+	if !k.ep.Pressed(upload.Upkeep) { // a seed in a burst leaves that to the asker's next test
+		add(members, maxKnockers)
+	}
 	return helpers
 }
 
