@@ -71,6 +71,7 @@ func (rt *router) Route(ctx context.Context, pos ring.Position, opts RouteOption
 	rt.mu.Lock()
 	self, _ := rt.near.whoAmI()
 	peers, local := rt.ownHolders(pos)
+	current := rt.near.covers(pos)
 	rt.mu.Unlock()
 
 	started := rt.tasks.spawn(func() {
@@ -78,7 +79,7 @@ func (rt *router) Route(ctx context.Context, pos ring.Position, opts RouteOption
 		if local {
 			note, peers := rt.annotate(self.Peer, pos, opts.Note, peers)
 			routes <- Route{From: self.Peer, Local: true, Peers: peers, Note: note}
-			if opts.Paths <= 0 {
+			if opts.Paths <= 0 && current {
 				return
 			}
 		}
@@ -155,13 +156,17 @@ func (rt *router) lookup(pos ring.Position, opts RouteOptions, found func(Route)
 			}
 		}
 		// A route that two liars could have agreed on takes a third.
-		if opts.Sparing && (w.disputed || rt.farFetched(r.Behind) || opts.Weighty != nil && opts.Weighty(r.Note)) {
+		farFetched := rt.farFetched(r.Behind)
+		if w.disputed = w.disputed || farFetched; opts.Sparing && (w.disputed || opts.Weighty != nil && opts.Weighty(r.Note)) {
 			want = max(want, defaultPaths)
 		}
 		if want > w.want {
 			asked = time.Now()
 		}
 		r.OthersDue = asked.Add(max(rt.ep.LateRTT(), minAnswerTime))
+		if farFetched { // liars are quick, so the third is waited for as long as it can answer
+			r.OthersDue = asked.Add(hopTime)
+		}
 		found(r)
 		return want
 	}
@@ -210,7 +215,7 @@ func (rt *router) plausible(behind []ring.Position) bool {
 
 // holders returns the first members at pos, if the table covers it.
 func (rt *router) holders(pos ring.Position) ([]transport.Peer, bool) {
-	if !rt.near.covers(pos) {
+	if !rt.near.routes(pos) {
 		return nil, false
 	}
 	peers := make([]transport.Peer, 0, RoutePeers)

@@ -60,6 +60,8 @@ type Courier interface {
 	Excuse(id posting.ID, winner, loser posting.Sum)
 	// OweCard records the duty to publish an author's card, likewise.
 	OweCard(w store.Writer, card *posting.Record, rank int) error
+	// OwesCards reports whether any of those is left.
+	OwesCards(tx store.Reader) bool
 	// Wake follows the update's sync.
 	Wake()
 	// Undelivered returns the post of a tombstone that is still on its way, or nil.
@@ -195,10 +197,10 @@ func (r *Replica) RoleAt(p ring.Position) Role {
 		}
 		return Role{}
 	}
-	if level == standing.CutOff {
-		return Role{}
-	}
 	now := r.Clock.Elapsed()
+	if level == standing.CutOff {
+		return Role{Age: now - s.AsOf} // once its lease is long over, it answers with what it has, flagged
+	}
 	role := Role{Set: s.Named, name: s.name, Age: now - s.AsOf, lately: s.lately(now)}
 	role.Partial = s.Partial() || level == standing.Split || stands.Breaks != t.breaks || r.visits.flagged(p) || r.Overlay.Unconfirmed()
 	role.Current = s.Fresh(now) && s.held()
