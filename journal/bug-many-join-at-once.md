@@ -12,5 +12,6 @@ so the far end was pulled only when the partner happened to be there. A pull now
 **Cost.** Up to six more knocks in a test among familiar peers. One more pull a band and round for a table that is much wider than its members'.
 
 **Tests.** `TestATestOfReachabilityLooksForAStranger` and `TestAWideTableAmongNarrowOnesLearnsOfItsFarEndSoon`. Each failed in 4 of 4 runs before.
+With both fixes `TestManyJoinAtOnce` passed over 150 runs in a row, which at the old rate proves little by itself. In one the ring took 20 s of the 30 allowed, for a cause that was not found.
 
 `TestPeersReturnAtNewAddresses` had failed once too. It passed 152 of 152 runs before any of these changes, so no cause beyond those in [reachability](reachability.md#when-every-peer-moves) was found.

@@ -23,7 +23,7 @@ Call ids count up, so whoever had seen one could have answered blind from anywhe
 Refusing third addresses altogether would end `--advertise`, which is one. So a stranger can still have a few datagrams sent to an address of its choice,
 but no more than by forging that address as its source.
 
-**Cost.** A seed pings each joiner. A request for a test is padded to 256 bytes. A helper knocks two or three times, where it did up to six.
-A pushed record gets three pings, where it had nine; a pull brings it again if all are lost. Padding the helpers' requests too made a burst of 200 joiners take 9 s in place of 6, so that was taken out.
+**Cost.** A seed pings the joiners that ask for no test; the others show the token of their greeting. A request for a test is padded to 256 bytes. A helper knocks two or three times, where it did up to six.
+A pushed record gets three pings, where it had nine; a pull brings it again if all are lost. A first form pinged every joiner at once and padded the helpers' requests too. A burst of 200 joiners then took 9 s, where it had taken 5.7 and now takes 6.6.
 
 **Test.** `TestABystanderGetsAtMostThreeTimesAStrangersBytes` in `internal/overlay`.

@@ -17,7 +17,7 @@ The second rule only refuses, and is exact: no side saves without a majority of 
 
 **The milder rule that was tried first** let a re-formed set save through peers that were whole and within 24 mean gaps of the range. Two shares of 72% around one place meet unless one table is 2.5 times
 the other, and sizing keeps them within about 1.5. That is a margin and not a proof, and it was to stay only if 5,000 new stories and a cut on 512 real processes gave no wrong answer.
-One of the first 1,800 stories gave one. Its cause lay [in the roll call](bug-roll-call-misses-next-members.md) and is fixed, so the margin itself has not been seen to fail. But the other
+One of 1,800 stories, of which 1,200 were new, gave one. Its cause lay [in the roll call](bug-roll-call-misses-next-members.md) and is fixed, so the margin itself has not been seen to fail. But the other
 stories and the run on real processes were not done. To go back to it, do those first.
 
 **Cost.** In a large network, a post with a term in a range that has lost three replicas at once stays pending until enough return, or for a day. At full size that happens to some range daily.
