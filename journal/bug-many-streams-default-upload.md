@@ -13,4 +13,7 @@ In the same case no search was flagged and no outage was reported.
 
 **A failed attempt.** With half the budget, and a long page counted as five usual ones, the streams used 200 kbit/s and gave only 41% of the posts.
 
+Paying for a union's further reads only afterwards let many streams overshoot together, and a member's search was flagged in about one run in 35. A stream now pays beforehand for as many as it last made.
+The figures above are from before that change.
+
 **Tests.** `TestManyStreamsLeaveRoomForAMembersSearches`, and `TestManyBusyStreamsKeepUpAtTheDefaultUpload`, which is expected to fail.

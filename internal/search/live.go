@@ -40,7 +40,11 @@ func (r *Reader) watch(ctx context.Context, query string, me Me, yield func(api.
 	}
 	var p plan
 	var plannedAt time.Time
-	w := newWatch(r.Verifier.Now, r.postOf, func(q quest) finding { return r.inTurn(ctx, p, q) })
+	reads := len(search)
+	w := newWatch(r.Verifier.Now, r.postOf, func(q quest) (f finding) {
+		f, reads = r.inTurn(ctx, p, q, reads)
+		return f
+	})
 	for r.ctx.Err() == nil {
 		if now := r.Verifier.Now(); !p.sure || slices.ContainsFunc(search, hasNames) && now.Sub(plannedAt).Abs() >= lookBackEvery {
 			if p, err = r.planFor(ctx, w, search, me, p); err != nil {

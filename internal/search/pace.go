@@ -31,18 +31,24 @@ func costOf(want int) int {
 	return readBytes + readBytes*max(want-api.DefaultLimit, 0)/(api.MaxLimit-api.DefaultLimit)
 }
 
-// inTurn runs a live search's quest once their share of the upload allows. Its time begins only then.
-func (r *Reader) inTurn(ctx context.Context, p plan, q quest) finding {
+// inTurn runs a live search's quest once their share of the upload allows. Its time begins only then. It pays beforehand
+// for the reads that are expected, or many streams would overshoot together, and returns how many it made.
+func (r *Reader) inTurn(ctx context.Context, p plan, q quest, expected int) (finding, int) {
 	pace := r.streamPace()
-	quorum.Sleep(ctx, pace.ReserveN(time.Now(), costOf(q.want)).Delay())
-	var further atomic.Bool
+	turn := pace.ReserveN(time.Now(), costOf(q.want))
+	for range expected - 1 {
+		turn = pace.ReserveN(time.Now(), readBytes)
+	}
+	quorum.Sleep(ctx, turn.Delay())
+	var reads atomic.Int64
 	reading := q.reading
 	q.reading = func() {
-		if reading(); further.Swap(true) {
+		if reading(); int(reads.Add(1)) > max(expected, 1) {
 			pace.ReserveN(time.Now(), readBytes) // later turns pay for it
 		}
 	}
 	within, cancel := r.inTime(ctx, Deadline)
 	defer cancel()
-	return p.run(within, q)
+	f := p.run(within, q)
+	return f, int(reads.Load())
 }
