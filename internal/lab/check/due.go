@@ -81,6 +81,30 @@ func (s *searchChecker) ceilingOf(i int, high int32) (ceiling int32, start time.
 	return 0, search.Start
 }
 
+// unreadOf finds the places that no page before page i had reached, and when posts there must have been due.
+// A flag on those pages is no excuse for a post that fell due there afterwards.
+func (s *searchChecker) unreadOf(i int) (below int32, start time.Duration) {
+	search := &s.Searches[i]
+	start = search.Start
+	for at := s.previous[i]; at >= 0; at = s.previous[at] {
+		before := &s.Searches[at]
+		results := before.Answer.Results
+		if len(results) < cmp.Or(before.Limit, defaultLimit) {
+			if hasState(before.Answer.Shards, history.Missing) {
+				break
+			}
+			start = before.Start
+		}
+		if len(results) > 0 {
+			return s.posts.before(results[len(results)-1].Time), start
+		}
+	}
+	if results := search.Answer.Results; len(results) > 0 {
+		return s.posts.before(results[0].Time), search.Start
+	}
+	return 0, search.Start
+}
+
 // firstLacking finds the newest due post that a page should hold and does not.
 func (s *searchChecker) firstLacking(i int, q *query, limit int, sc scope) *post {
 	search := &s.Searches[i]
@@ -96,6 +120,7 @@ func (s *searchChecker) firstLacking(i int, q *query, limit int, sc scope) *post
 	}
 	last, _ := s.lastBefore(i)
 	ahead := s.aheadOf(i)
+	unread, unreadStart := s.unreadOf(i)
 
 	for read, place := range sc.newestFirst() {
 		// A short page is judged on what a full one would have held, but a deep
@@ -104,7 +129,8 @@ func (s *searchChecker) firstLacking(i int, q *query, limit int, sc scope) *post
 			break
 		}
 		p := s.posts.at(place)
-		if slices.Contains(held, place) || !p.dueIn(sc.start, search.End) {
+		due := p.dueIn(sc.start, search.End) || place < unread && p.dueIn(unreadStart, search.End)
+		if !due || slices.Contains(held, place) {
 			continue
 		}
 		if len(ahead) > 0 && holdsID(ahead, s.posts.identified(p).id) {

@@ -41,6 +41,14 @@ func (s *scene) searchWith(p *history.Post) {
 	s.search("rain", 20, "")
 }
 
+// pageWithoutNewest records a flagged page of rain that lacks the newest post, and gives its cursor.
+func (s *scene) pageWithoutNewest() string {
+	a := &s.search("rain", 3, "").Answer
+	a.Results = a.Results[1:]
+	flag(a)
+	return a.Next
+}
+
 var byAnnOrBob = "from:" + keyOf("ann") + " from:" + keyOf("bob")
 
 // searchAs records a query whose answer is the posts with any of some words.
@@ -152,6 +160,19 @@ var postPlants = []plant{
 		first.Results, first.Partial, first.Next = nil, true, cursorAt(s.rain[0])
 		s.search("rain", 20, first.Next)
 	}},
+	{"post that a flagged page lacked never given", SilentGap, func(s *scene) { s.search("rain", 20, s.pageWithoutNewest()) }},
+	{"post that a flagged page lacked given later", "", func(s *scene) {
+		a := &s.search("rain", 20, s.pageWithoutNewest()).Answer
+		a.Results = slices.Insert(a.Results, 0, s.rain[0])
+	}},
+	{"old post skipped that fell due after a flagged page", SilentGap, func(s *scene) {
+		first := &s.search("rain", 3, "").Answer
+		flag(first)
+		next := first.Next
+		s.hide(s.publishAt("bob", "rain", s.Run.Epoch.Add(-5*time.Hour)))
+		s.now += time.Minute
+		s.search("rain", 20, next)
+	}},
 	{"deleted post back", DeletedBack, func(s *scene) { s.show(s.deleted); s.search("hail", 20, "") }},
 	{"post shown just after its delete", "", func(s *scene) { s.delete(s.rain[0]); s.searchWith(s.rain[0]) }},
 
@@ -192,6 +213,10 @@ var answerPlants = []plant{
 	{"duplicate across pages", BadPage, func(s *scene) {
 		a := &s.search("rain", 20, s.search("rain", 2, "").Answer.Next).Answer
 		a.Results = slices.Insert(a.Results, 1, s.rain[1])
+	}},
+	{"duplicate after a flagged page", BadPage, func(s *scene) {
+		a := &s.search("rain", 20, s.pageWithoutNewest()).Answer
+		a.Results = slices.Insert(a.Results, 0, s.rain[0], s.rain[1])
 	}},
 	{"page over its limit", BadPage, func(s *scene) { s.search("rain", 20, "").Limit = 2 }},
 	{"short page with a next", BadPage, func(s *scene) { s.search("rain", 20, "").Answer.Next = "more" }},
@@ -291,6 +316,12 @@ var profilePlants = []plant{
 		next := s.people("rob", 1, "").Answer.Next
 		delete(s.profiles, keyOf("cat"))
 		s.people("rob", 2, next)
+	}},
+	{"person that a flagged page lacked never given", SilentGap, func(s *scene) {
+		delete(s.profiles, keyOf("cat"))
+		first := &s.people("rob", 1, "").Answer
+		flag(first)
+		s.people("rob", 2, first.Next)
 	}},
 	{"exact match last", BadPage, func(s *scene) { slices.Reverse(s.people("rob", 20, "").Answer.Results) }},
 	{"person on two pages", BadPage, func(s *scene) {
