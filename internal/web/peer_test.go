@@ -145,10 +145,10 @@ func (s *scriptedPeer) Watch(ctx context.Context, request api.Request) iter.Seq2
 			case <-ctx.Done():
 				return
 			case post := <-s.live:
-				s.addToAnswer(request.Query, post)
 				if !yield(api.Event{Kind: api.EventPost, Post: post}, nil) {
 					return
 				}
+				s.addToAnswer(request.Query, post)
 			case item := <-s.events:
 				if !yield(item.Event, item.err) {
 					return

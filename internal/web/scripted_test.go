@@ -106,7 +106,7 @@ func TestLivePostsWaitWhileTheMemberReads(t *testing.T) {
 	page.counts("#results li", 3)
 	peer.live <- postsOf("old 0")[0]
 	peer.live <- postsOf("fresh")[0]
-	page.sees("#results li:first-child", "fresh")
+	page.sees("#results li.arrived:first-child", "fresh") // by the stream, not by the next search
 	page.counts("#results li", 4)
 
 	page.press(kb.ArrowDown + kb.ArrowDown)
