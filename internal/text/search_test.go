@@ -2,6 +2,7 @@ package text
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -69,9 +70,12 @@ func TestSearchErrors(t *testing.T) {
 	}
 }
 
+// joiningSign finds a comma or plus that is not just a part of a word or its end.
+var joiningSign = regexp.MustCompile(`(^|[^\pL\pN])[+,]|,[^\pL\pN ]|,\pL+:`)
+
 // A query without operators, parentheses or joining signs means what it did, and every alternative is a query that replicas read alike.
 func FuzzSearch(f *testing.F) {
-	for _, seed := range []string{`a -"b c" since:2024-01-01 from:` + someKey, "(a OR -(b c)) d from:me", "--a (b) -", "ﷺ ¨x \u200e-a"} {
+	for _, seed := range []string{`a -"b c" since:2024-01-01 from:` + someKey, "(a OR -(b c)) d from:me", "--a (b) -", "salt, pepper,oil a+b", "ﷺ ¨x \u200e-a"} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, typed string) {
@@ -88,7 +92,9 @@ func FuzzSearch(f *testing.F) {
 				t.Fatalf("%q has the alternative %q, which replicas read as %v, %v", typed, query, again, err)
 			}
 		}
-		grouped := strings.Contains(typed, "OR") || strings.Contains(typed, "AND") || strings.Contains(typed, "NOT") || strings.ContainsAny(string(fold(nil, typed)), "(+,")
+		folded := string(fold(nil, typed))
+		grouped := strings.Contains(typed, "OR") || strings.Contains(typed, "AND") || strings.Contains(typed, "NOT") ||
+			strings.Contains(folded, "(") || joiningSign.MatchString(folded)
 		if query, err := ParseQuery(typed); err == nil && !grouped && query.String() != search.String() {
 			t.Fatalf("%q was %q, and is %q", typed, query, search)
 		}
