@@ -84,6 +84,7 @@ func TestAClientSaysWhenNobodyAnswers(t *testing.T) {
 	client.awaitOutput("No other peer answers", "status")
 
 	founder.startNode()
+	client.awaitOutput("Problems  none", "status")
 	for range 2 { // a restarted peer vouches for nothing until there are three
 		newUser(t, t.TempDir()).startNode("--join", readFile(t, founder.dir, httpapi.PeerAddressFile))
 	}
