@@ -43,22 +43,25 @@ func TestDearPostsShortenAPageAndHideNothing(t *testing.T) {
 		"that nearly hold the phrase": {"storm b " + strings.Repeat("a ", 240), longPhrase},
 	} {
 		t.Run(name, func(t *testing.T) {
-			st, match := postsOf(t, posts, c.post, "storm "+c.phrase)
-			var found []string
-			scanned := 0
-			for read, more := queryRead(`storm "`+c.phrase+`"`), true; more; {
-				page := pageOf(t, st, read)
-				if scanned += int(page.Scanned); page.Scanned > mostOnAPage {
-					t.Fatalf("one page has matched %d posts", page.Scanned)
+			// A scan gives up after readerPatience, which a slow machine must not use up.
+			synctest.Test(t, func(t *testing.T) {
+				st, match := postsOf(t, posts, c.post, "storm "+c.phrase)
+				var found []string
+				scanned := 0
+				for read, more := queryRead(`storm "`+c.phrase+`"`), true; more; {
+					page := pageOf(t, st, read)
+					if scanned += int(page.Scanned); page.Scanned > mostOnAPage {
+						t.Fatalf("one page has matched %d posts", page.Scanned)
+					}
+					for _, raw := range page.Records {
+						found = append(found, string(raw))
+					}
+					read.High, more = page.Floor.Previous()
 				}
-				for _, raw := range page.Records {
-					found = append(found, string(raw))
+				if scanned != posts+1 || !slices.Equal(found, []string{string(match.Raw)}) {
+					t.Errorf("the pages have passed %d posts and found %d", scanned, len(found))
 				}
-				read.High, more = page.Floor.Previous()
-			}
-			if scanned != posts+1 || !slices.Equal(found, []string{string(match.Raw)}) {
-				t.Errorf("the pages have passed %d posts and found %d", scanned, len(found))
-			}
+			})
 		})
 	}
 }
