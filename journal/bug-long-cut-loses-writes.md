@@ -14,6 +14,7 @@ The sweep then took three answers without `partial` as proof that the replicas l
   The other places that drop were right already: a drain goes by a quorum's references, and claims lapse.
 - A peer visits every set that it has entries for when it is back from a day away, or meets those whom it gave up on. A note in its store carries that over a restart.
   At first only a peer that had itself started over did so. In one run of twenty, the third of a side had borrowed from the other two instead, and their two visits were too few. Borrowers now take that date from their lenders.
+  Such a peer could still join the others with no break and no memory of them, so on a side that has started over a view that fills is reason enough.
 - A replica marks the range `partial` from the first entry that it takes until a lease's time after the last. That alone left a moment in which one replica copied, and its fellows
   served part of that unflagged. So the first gap that a long-lost member shows also flags the range, once.
 

@@ -39,7 +39,7 @@ type leasing struct {
 	sureAt int64
 	// passed is how far the stretches' waits have been brought.
 	passed passage
-	// met is how many of the near members it has once given up on.
+	// met counts the near members, and again those that it has once given up on.
 	met int
 	// startedOver is the standing's, as of the last step. A peer loses that when it joins the other side.
 	startedOver int64

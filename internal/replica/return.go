@@ -26,7 +26,8 @@ const (
 func (l *leasing) noteReturn(stands standing.Report, broken, renamed bool) {
 	returned := l.sureAt > 1 && stands.WholeAt-l.sureAt >= int64(standing.LongAway/time.Second)
 	if stands.StartedOver != 0 && renamed {
-		met := quorum.Count(l.near, func(m overlay.Member) bool {
+		// One that came to its side as a borrower remembers nobody as lost, but a small side sees the view fill.
+		met := len(l.near) + quorum.Count(l.near, func(m overlay.Member) bool {
 			_, lost := l.Overlay.Lost(m.ID)
 			return lost
 		})

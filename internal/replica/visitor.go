@@ -150,7 +150,7 @@ func (v *visitor) fetch(ctx context.Context, request wire.Fetch) (last shard.Key
 			taken = append(taken, e)
 		}
 	}
-	if len(taken) > 0 && v.unflag == nil {
+	if len(taken) > 0 && v.unflag == nil && v.lost() {
 		v.unflag = v.visits.flag(v.span)
 	}
 	return last, int(fetched.Rest), v.keep(taken, len(taken) > bulkAbove)
@@ -169,7 +169,7 @@ func (v *visitor) weigh(ctx context.Context, e *shard.Entry) (take bool, err err
 	if v.needed == 0 {
 		v.memories, v.needed = v.recall(ctx)
 	}
-	lost := len(v.memories) >= v.needed
+	lost := v.lost()
 	if lost && v.visits.noteGap(v.visitKey, here) {
 		// Others are likely to bear it out, and may reach a fellow first. One that is alone gets no second flag.
 		time.AfterFunc(lease.Term, v.visits.flag(v.span))
@@ -183,6 +183,9 @@ func (v *visitor) weigh(ctx context.Context, e *shard.Entry) (take bool, err err
 	}
 	return false, nil
 }
+
+// lost reports whether the visitor has been away for a day. What any other member of our sets brings, our lease accounts for.
+func (v *visitor) lost() bool { return len(v.memories) >= v.needed }
 
 // lacks verifies an entry, unless we hold it or a later version.
 func (v *visitor) lacks(e *shard.Entry) (bool, error) {
