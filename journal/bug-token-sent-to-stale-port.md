@@ -16,7 +16,10 @@ address, or the other program could fetch the proof from the true peer once that
 
 **Cost.** One more round trip on loopback for each connection. The commands cannot use a peer of an earlier release until it is restarted.
 
-**Left.** `curl`, an open page, and `--api` with `$MURMUR_TOKEN` send the token as they are told. A program that has the page's port can also serve a page of its own,
-which reads the tab's storage at the next reload, so no proof would protect a tab. A token that has already leaked has to be changed by hand.
+**The page.** It asks for the proof before every request, since a hidden tab does not notice an outage and a script cannot tell one connection from another. That is one more round trip each.
+It holds the peer to the address of its first proof, because a tunnel may hide the true one. `TestTheTokenGoesToNoOtherProgramOnThePeersPort` shows it.
+
+**Left.** `curl`, `--api` with `$MURMUR_TOKEN`, and a page that is not on loopback, where browsers offer no HMAC, send the token as they are told. A program that has the page's port can also serve a page of its own,
+which reads the tab's storage at the next reload. A token that has already leaked has to be changed by hand.
 
 **Test.** `TestTheTokenGoesOnlyToThePeerThatWroteIt`.

@@ -24,7 +24,11 @@ type link struct {
 
 func linkTo(t *testing.T, peer api.Peer) *link {
 	t.Helper()
-	client := serve(t, httpapi.Config{Peer: peer})
+	return linkVia(t, serve(t, httpapi.Config{Peer: peer}))
+}
+
+func linkVia(t *testing.T, client *httpapi.Client) *link {
+	t.Helper()
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: client.Address()})
 	proxy.ErrorHandler = func(w http.ResponseWriter, r *http.Request, _ error) { breakOff(w, r) }
 	l := &link{peer: proxy, faults: map[string]http.HandlerFunc{}}
