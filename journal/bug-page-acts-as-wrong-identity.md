@@ -13,3 +13,5 @@ Found by an earlier model-run check.
 **Left.** Removing an identity goes by name. The page checks the key one request earlier.
 
 **Tests.** Those of `identity_test.go`, and `TestFromMeShowsNothingOfThePreviousIdentity`.
+
+**A slip on the way.** With the identity shown before its profile had come, the form could be used sooner, and the reply then closed "App data" again. Three runs side by side on two cores showed it once. `TestWhatIsOpenedWhileAProfileLoadsStaysOpen` covers it.

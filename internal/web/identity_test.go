@@ -156,3 +156,14 @@ func (o *overtakenPeer) Submit(_ context.Context, signed api.Prepared) (api.Outc
 	}
 	return api.Outcome{State: api.Saved, Profile: &api.ProfileReceipt{Key: stranger, State: api.Saved}}, nil
 }
+
+func TestWhatIsOpenedWhileAProfileLoadsStaysOpen(t *testing.T) {
+	link := linkTo(t, withOutbox())
+	page := open(t, link.url)
+	arrived, release := link.hold("GET /v1/profiles")
+	page.click("#open-profile")
+	<-arrived
+	page.click("#profile-fields summary")
+	release()
+	page.sees("#profile-payload:enabled", "")
+}

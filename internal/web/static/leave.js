@@ -10,8 +10,8 @@ import { loadPending, pendingWrites } from "./pending.js";
 import { trackProfile } from "./profile.js";
 import { postsOfOwnKey, sendDelete, sendProfile } from "./writes.js";
 
-export function hideLeaving() {
-  byId("leaving").hidden = true;
+export function clearLeaving({ key }) {
+  byId("leaving").hidden = !key;
   byId("leaving-steps").replaceChildren();
 }
 
@@ -39,7 +39,6 @@ export async function drawLeaving(identity, signal) {
       act: (line) => removeIdentity(line, identity),
     },
   ];
-  byId("leaving").hidden = false;
   byId("leaving-steps").replaceChildren(...steps.map((step) => element("li", {}, button(`${step.verb} ${step.label}`, () =>
     confirmFirst({ ...step, identity, question: `${step.verb} ${step.label}?` }, () => take(step, identity))))));
 }

@@ -4,7 +4,7 @@ import { call, explain, isRefusal, whyFailed } from "./api.js";
 import { button, byId, setText, showError } from "./dom.js";
 import { choose, chosenName, defaultName, drawChoice, identityNamed, labelOf, listOwnKey, loadIdentities } from "./identity.js";
 import { keep, kept } from "./kept.js";
-import { drawLeaving, hideLeaving } from "./leave.js";
+import { clearLeaving, drawLeaving } from "./leave.js";
 import { listMuted } from "./mute.js";
 import { fetchProfile, fingerprint } from "./names.js";
 import { openKeyFile } from "./ownkey.js";
@@ -79,8 +79,8 @@ async function load() {
   form = null;
   setBusy(true);
   // Nothing of the identity that was shown before may stay within reach.
-  hideLeaving();
   for (const field of Object.values(fields)) field.value = "";
+  fields.payload.closest("details").open = false;
   let identity = drawIdentity();
   try {
     await Promise.all([loadIdentities(), loadPending()]);
@@ -98,7 +98,7 @@ async function load() {
   drawLeaving(identity, signal);
   const edits = kept(editsOf(chosenName()));
   for (const [name, field] of Object.entries(fields)) field.value = edits?.[name] ?? loaded?.[name] ?? "";
-  fields.payload.closest("details").open = fields.payload.value !== "";
+  fields.payload.closest("details").open ||= fields.payload.value !== ""; // the member may have opened it meanwhile
   byId("unsaved").hidden = !edits;
   setText(byId("profile-error"), answer.partial && !loaded ? warning : "");
   setBusy(false);
@@ -110,6 +110,7 @@ const pendingProfiles = (key) => pendingWrites("profile").filter((write) => writ
 function drawIdentity() {
   const identity = identityNamed(chosenName());
   drawChoice(byId("identity"), identity.name);
+  clearLeaving(identity);
   setText(byId("own-key"), identity.key
     ? `Anyone can take any username, so people know you by your fingerprint: ${fingerprint(identity.key)}`
     : identity.name === defaultName ? "Your key is made when you first post or save a profile." : "Your peer has not listed this identity.");
