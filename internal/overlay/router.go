@@ -32,6 +32,8 @@ type neighbourhood interface {
 	currentView() *View
 	// covers reports whether this peer can answer for a position from its own table.
 	covers(ring.Position) bool
+	// routes is covers, or that it has long been cut off and has only its old table to go by.
+	routes(ring.Position) bool
 	// around returns up to n members of the table on each side of a position, even without standing.
 	around(pos ring.Position, n int) []Member
 	signers(pos ring.Position, goneFor time.Duration) []transport.ID
@@ -57,16 +59,4 @@ func (rt *router) receives(p transport.Peer, within *transport.Allowance) bool {
 	ping.Within, ping.Exact = within, true
 	_, err := ping.Call(ctx, rt.ep, p, Empty{})
 	return answered(err)
-}
-
-// ifReceives does something, under the lock, once the sender of a request has shown that it receives at its address.
-func (rt *router) ifReceives(request context.Context, from transport.Peer, do func()) {
-	within := transport.Earn(request, pingBytes)
-	rt.tasks.spawn(func() {
-		if rt.receives(from, within) {
-			rt.mu.Lock()
-			defer rt.mu.Unlock()
-			do()
-		}
-	})
 }
