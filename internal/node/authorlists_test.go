@@ -8,7 +8,7 @@ import (
 )
 
 func TestAuthorsOfSeveralListsMustBeInEach(t *testing.T) {
-	inWorld(t, 6, 1000, func(t *testing.T, w *world) {
+	inWorld(t, 6, 1000, func(_ *testing.T, w *world) {
 		ana, bob := w.peers[1], w.peers[2]
 		anasKey := must(ana.SetProfile(w.ctx, api.ProfileDraft{Username: "ana"})).Key
 		must(bob.SetProfile(w.ctx, api.ProfileDraft{Username: "bob"}))

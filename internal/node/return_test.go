@@ -202,7 +202,9 @@ func TestARangeIsPartialWhileItsPostsAreBrought(t *testing.T) {
 		_, rest, heal := c.goOnAlone("beacon")
 		posts := c.publishAround(rest, 600, 100*time.Millisecond, func(i int) api.Draft { return api.Draft{Text: fmt.Sprint("beacon ", strings.Repeat(".", i%400))} })
 		heal()
-		newest := func() api.Answer[api.Post] { return must(rest[0].Search(c.ctx, api.Request{Query: "beacon", Limit: 1})) }
+		newest := func() api.Answer[api.Post] {
+			return must(rest[0].Search(c.ctx, api.Request{Query: "beacon", Limit: 1}))
+		}
 		// A search that begins before any visit cannot know of the posts.
 		c.eventually("the first post has arrived", func() bool { return len(newest().Results) > 0 })
 		c.eventually("the flag ends", func() bool {
