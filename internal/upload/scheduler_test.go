@@ -197,7 +197,7 @@ func TestMoreLoadNeverMeansLessWork(t *testing.T) {
 		budget, total := (span-span/4).Seconds()*testRate, 0.0
 		for share, size := range sizes {
 			got, part := float64(p.sent[fmt.Sprint(share)]), budget*terms[share].weight/(wanted+terms[reserve].weight)
-			if total += got; got < part*0.9-2*float64(size) {
+			if total += got; got < part*0.95-2*float64(size) {
 				t.Errorf("seed %d: share %d sent %.0f bytes, want %.0f", seed, share, got, part)
 			}
 		}
@@ -231,7 +231,7 @@ func TestNoSpanPassesTheCeilingAndPressureEndsWithItsCause(t *testing.T) {
 		for _, n := range calls {
 			p.Cancel(n.share, n)
 		}
-		p.pass(ceilingSpan + time.Second)
+		p.pass(ceilingSpan)
 		for share := range Share(NumShares) {
 			if p.Short(p.now, share) {
 				t.Errorf("seed %d: share %d is still short", seed, share)
