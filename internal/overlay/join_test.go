@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/standing"
 )
@@ -49,7 +50,7 @@ func TestPeersJoinOneByOne(t *testing.T) {
 	simulate(t, 2, func(w *world) {
 		for range 8 {
 			w.grow(1, false)
-			w.await("a join", 10*time.Second, func() error {
+			w.await("a join", 5*time.Second, func() error {
 				return errors.Join(joined(w.peers), agreeFully(w.peers), stand(w.peers, standing.Whole))
 			})
 		}
@@ -67,8 +68,14 @@ func TestManyJoinAtOnce(t *testing.T) {
 				hidden = append(hidden, w.grow(1, true)...)
 			}
 		}
-		w.await("all to join", 15*time.Second, func() error { return joined(w.peers) })
-		w.await("the ring to close", 30*time.Second, func() error { return errors.Join(agreeNearby(members), storeNothing(hidden)) })
+		took := w.await("all to join", 15*time.Second, func() error { return joined(w.peers) })
+		knownbug.Sometimes(w.t, func() error {
+			if took > 8*time.Second {
+				return fmt.Errorf("the last joined after %v", took)
+			}
+			return nil
+		})
+		w.await("the ring to close", 15*time.Second, func() error { return errors.Join(agreeNearby(members), storeNothing(hidden)) })
 		w.await("the tables to fill", 30*time.Second, func() error { return errors.Join(agreeFully(members), stand(w.peers, standing.Whole)) })
 	})
 }
@@ -99,6 +106,22 @@ func TestFirstJoinerBehindNATResigns(t *testing.T) {
 			time.Sleep(20 * time.Second)
 		}
 		w.await("the resignation", time.Minute, func() error { return errors.Join(agreeFully(members), storeNothing(hidden)) })
+	})
+}
+
+// Half of the others are behind a NAT too.
+func TestFirstJoinerBehindNATResignsWhenOthersComeInARush(t *testing.T) {
+	simulate(t, 5, func(w *world) {
+		members := w.grow(1, false)
+		hidden := w.grow(1, true)
+		w.await("the benefit of the doubt", 5*time.Second, func() error { return agreeFully(w.peers) })
+		for range 10 {
+			members = append(members, w.grow(1, false)...)
+			hidden = append(hidden, w.grow(1, true)...)
+			time.Sleep(300 * time.Millisecond)
+		}
+		time.Sleep(5 * time.Minute)
+		knownbug.Sometimes(w.t, func() error { return errors.Join(agreeFully(members), storeNothing(hidden)) })
 	})
 }
 
