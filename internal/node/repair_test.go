@@ -152,14 +152,22 @@ func TestNapsThatKeepComingFillTheStandbys(t *testing.T) {
 
 // Two shards hold everything, and no cut by position divides a shard.
 func TestEveryReplicaSendsPartOfALargeShard(t *testing.T) {
+	t.Run("with no budget", func(t *testing.T) { copyALargeShard(t, func(*world) {}) })
+	t.Run("under the default budget", func(t *testing.T) {
+		copyALargeShard(t, func(w *world) {
+			w.restartAll(func(cfg *node.Config) { cfg.UploadBitsPerSecond = transport.DefaultUploadBitsPerSecond })
+		})
+	})
+}
+
+func copyALargeShard(t *testing.T, beforeTheCopy func(*world)) {
 	inWorld(t, ring.Replicas-1, 10_000, func(t *testing.T, w *world) {
 		const posts = 2000
 		for range posts {
 			w.save(w.peers[0], api.Draft{Text: "all"})
 			time.Sleep(300 * time.Millisecond) // too slow for lanes
 		}
-		// Without a budget the copy is over before every replica has had a turn.
-		w.restartAll(func(cfg *node.Config) { cfg.UploadBitsPerSecond = transport.DefaultUploadBitsPerSecond })
+		beforeTheCopy(w)
 		time.Sleep(2 * time.Minute)
 		var sent []int64
 		for _, p := range w.peers {
