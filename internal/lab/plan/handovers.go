@@ -69,9 +69,3 @@ func HandoverSchedule(seed uint64) scenario.Settings {
 	s.FaultGap, s.LongestPause = 12*time.Second, logBetween(rng, time.Second, 40*time.Second)
 	return s
 }
-
-// forcesInventions reports whether a fault may leave two inventors as half of a set. The other two
-// must then take their word, and the shard may for good be too scattered to read in time.
-func (p *Plan) forcesInventions() bool {
-	return p.Settings.HostileReplicas >= 2 && p.Settings.ReplicaBehaviour == "invent" && len(p.Faults) > 0
-}

@@ -34,7 +34,7 @@ type Plan struct {
 	Faults []Fault
 	// Stages is the sequence of cuts, if the settings name a story. The first and the last are whole.
 	Stages []Stage
-	// Beyond is set if three or more replicas of a shard may be lost for good, or be faulty in a way that lasts.
+	// Beyond is set if three or more replicas of a shard may be lost for good.
 	Beyond bool
 }
 
@@ -57,7 +57,6 @@ func New(s scenario.Settings) (*Plan, error) {
 	if err := p.drawCuts(); err != nil {
 		return nil, err
 	}
-	p.Beyond = p.Beyond || p.forcesInventions()
 	p.drawJoins()
 	p.drawLinks()
 	p.drawDepartures()

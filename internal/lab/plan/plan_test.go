@@ -174,7 +174,7 @@ func TestHandoverSchedulesStayWithinThePromise(t *testing.T) {
 	seen := map[string]bool{}
 	for seed := range uint64(300) {
 		p := mustPlan(t, HandoverSchedule(seed))
-		if p.Beyond != p.forcesInventions() || p.Settings.HostileReplicas > 2 || p.Settings.HostileRelays > 2 {
+		if p.Beyond || p.Settings.HostileReplicas > 2 || p.Settings.HostileRelays > 2 {
 			t.Errorf("seed %d goes beyond the promise", seed)
 		}
 		for _, f := range p.Faults {
