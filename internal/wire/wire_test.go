@@ -215,6 +215,16 @@ func survivesEncoding[T wire.Note](t *testing.T, note T) {
 	}
 }
 
+func TestThatAPostIsHeldIsNoRulingWhenItIsAskedAnew(t *testing.T) {
+	post, verifier := must(author.Post(epoch, "storm")), &posting.Verifier{Network: rules.ID(), Signature: network.Verify, Now: time.Now}
+	for _, anew := range []bool{false, true} {
+		ruling := wire.Ruling{Verdict: wire.Held, Other: post.Raw}
+		if proven := ruling.Proven(verifier, transport.ID{}, &wire.Admit{Anew: anew}, post, nil); proven == anew {
+			t.Errorf("asked anew: %t, proven: %t", anew, proven)
+		}
+	}
+}
+
 func TestAPassNeedsEachOfItsSignatures(t *testing.T) {
 	post, slot := must(author.Post(epoch, "storm")), posting.Slot{Period: 1, Number: 2}
 	admission, verifier := admissionOf(post, slot), &posting.Verifier{Network: rules.ID(), Signature: network.Verify}
