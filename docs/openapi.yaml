@@ -471,8 +471,8 @@ components:
         as: {type: string, default: default}
         time: {type: string, format: date-time, description: May lie in the past. Now by default.}
         payload: {$ref: "#/components/schemas/Payload"}
-        request_id: {type: string, maxLength: 128, description: A repeat with the same one makes no second post.}
-        import: {type: string, maxLength: 128, description: Names a batch that can be deleted as one. Only this peer knows it.}
+        request_id: {type: string, maxLength: 128, description: At most 128 bytes of UTF-8. A repeat with the same one makes no second post.}
+        import: {type: string, maxLength: 128, description: At most 128 bytes of UTF-8. Names a batch that can be deleted as one. Only this peer knows it.}
         unless_deleted: {type: boolean, description: Publish nothing if the author has deleted a post of this very time.}
         unless_deleted_as:
           type: array

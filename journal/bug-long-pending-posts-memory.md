@@ -11,3 +11,5 @@
 **What is left.** The same run peaks at 208 MB, since each job still holds the state of all its terms. It has 79 posts left after a minute on four shared cores, and with no upload limit a short post waits behind them.
 
 **Test.** `TestLongPostsDoNotTakeAGoroutineForEveryTerm`.
+
+**Expected to fail,** for what is left: `TestKnownBugAShortPostWaitsBehindPostsWithManyTerms`.

@@ -20,3 +20,5 @@ A restored backup is older by whole transactions and has two sound meta pages, s
 **What is left.** After a power cut the note can lag by the system's write-back time, and damage to a commit of that time still passes for a torn write. So does removing the note together with the log.
 
 **Tests.** `TestAStoreThatHasLostItsLastCommitIsRefused` and `TestABackupOpensInTheFolderOfAStoreThatCrashed` in `internal/store`.
+
+**Expected to fail,** for what is left: `TestKnownBugDamageToACommitJustBeforeAPowerCutGoesUnnoticed`.

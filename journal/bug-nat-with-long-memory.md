@@ -11,3 +11,5 @@
 **Cost.** True strangers are scarcer, so more knocks come from a new port. A NAT that remembers for longer still fools a plain knock.
 
 **Test.** `TestPeersBehindANATWithALongMemoryNeverStore`.
+
+**Expected to fail,** for what is left: `TestKnownBugPeersBehindAPatientNATTakePlaces`.

@@ -15,3 +15,5 @@ Fixed for the renames that the removing device made.
 **What is left.** The copies from a rename on another device, or before this release.
 
 **Test.** `TestARemovalReachesTheShardsOfEarlierNames`.
+
+**Expected to fail,** for what is left: `TestKnownBugARemovedProfileStaysUnderANameFromAnotherDevice`.

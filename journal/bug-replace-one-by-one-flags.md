@@ -12,3 +12,5 @@
 A signed leave that gives up the seat at once would end that. It would make peers whole more easily, and has no model yet.
 
 **Test.** `TestMachinesAreReplacedOneByOneAsFastAsStatusAllows`.
+
+**Expected to fail,** for what is left: `TestKnownBugReplacingMachinesQuicklyFlagsEveryAnswer`.

@@ -12,3 +12,5 @@ A profile is signed anew with a higher version if the clock was slow. A delete i
 **What is left.** A post that is made then keeps the wrong date, since its id holds it. One that is dated ahead waits unsent until that time, and can be cancelled. A profile that an app has signed keeps its version.
 
 **Test.** `TestASlowClockSparesNothing` and `TestAFastClockTakesNoLaterPost`.
+
+**Expected to fail,** for what is left: `TestKnownBugAPostMadeOfflineKeepsAWrongClocksDate`.

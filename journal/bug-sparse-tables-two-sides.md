@@ -25,3 +25,5 @@ In a split, so does every post that needs a re-formed set. Tables grow between 5
 
 **Tests.** `TestOneCutAmongTablesOfBothKindsLeavesNoRivalUnnoticed` in `internal/overlay`. In `internal/standing`, `TestASplitPeerWithASparseTableSavesForNoReformedSet`, which replaces a test
 that demanded the unsafe behaviour, and those in `large_test.go`.
+
+**Expected to fail,** for what is left: `TestKnownBugThreeLostReplicasStopAWordsWritesInALargeNetwork`.

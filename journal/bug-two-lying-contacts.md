@@ -15,3 +15,5 @@ until that has come or nobody is left to ask.
 naming nearer peers that are away. Asking three contacts everywhere would add half to every writer's lookups, and only move the bound to three liars. It was not built.
 
 **Tests.** `TestTwoQuickContactsCannotHidePostsBehindDistantAccomplices`, and `TestTwoQuickContactsCannotHidePostsBehindNearAccomplices`, which is expected to fail.
+
+**Expected to fail,** for what is left: `TestKnownBugTwoContactsHidePostsWhileTheOthersAreLate` and `TestKnownBugTwoContactsHaveAPostSavedOnNoReplica`.

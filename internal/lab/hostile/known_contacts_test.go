@@ -1,0 +1,70 @@
+package hostile
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// lieToTheFirstTwo makes every contact behind the word's holders an accomplice. Once armed is set, the first two
+// that are asked name the nearest of them as the replicas, and the rest stay silent, as honest contacts that are late would.
+func (w *world) lieToTheFirstTwo(armed *atomic.Bool) {
+	members := w.from(wordShard().Position())
+	var liars sync.Map
+	var places atomic.Int32
+	falseRoute := lieWhen(armed.Load, routeLie{apply: func(_ lookupCall, reply *overlay.LookupReply, _ *wire.Advice) {
+		for i := range reply.Peers {
+			reply.Peers[i] = members[ring.Replicas+i].peer()
+		}
+	}})
+	late := on(overlay.LookupMethod, func(c lookupCall) (overlay.LookupReply, error) {
+		if c.request.Pos != wordShard().Position() || !armed.Load() {
+			return c.honest()
+		}
+		if _, lies := liars.Load(c.self.ID); !lies && places.Add(1) > 2 {
+			return overlay.LookupReply{}, transport.ErrSilent
+		}
+		liars.Store(c.self.ID, true)
+		return c.honest()
+	})
+	w.corrupt(members, []trick{late}, falseRoute)
+}
+
+func TestKnownBugTwoContactsHidePostsWhileTheOthersAreLate(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		var armed atomic.Bool
+		w.lieToTheFirstTwo(&armed)
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		armed.Store(true)
+		knownbug.Always(w.T, func() error { return w.silentlyWrong(saved) })
+	})
+}
+
+func TestKnownBugTwoContactsHaveAPostSavedOnNoReplica(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		var armed atomic.Bool
+		w.lieToTheFirstTwo(&armed)
+		w.start()
+		armed.Store(true)
+		receipt := must(w.writer.Publish(w.ctx, api.Draft{Text: word}))
+		knownbug.Always(w.T, func() error {
+			holds := func(d *device) bool { return len(w.entries(d, wordShard())) > 0 }
+			if receipt.State == api.Saved && !slices.ContainsFunc(w.members, holds) {
+				return errors.New("a saved post is in no member's shard of its word")
+			}
+			return nil
+		})
+	})
+}

@@ -1,0 +1,149 @@
+package hostile
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// silentlyWrong searches a few times, and describes the first answer that is whole and has other posts than these.
+func (w *world) silentlyWrong(want []string) error {
+	for range 5 {
+		if found, partial := w.search(w.reader, word); !partial && !slices.Equal(found, want) {
+			return fmt.Errorf("a whole answer has %d posts, and should have %d", len(found), len(want))
+		}
+	}
+	return nil
+}
+
+// cutReaderFromHonestHolders stands for replicas and standbys that are late.
+func (w *world) cutReaderFromHonestHolders() {
+	w.net.Cut(addresses(w.reader), addresses(honestOf(w.from(wordShard().Position())[:7])...))
+}
+
+func TestKnownBugThreeReplicasHidePosts(t *testing.T) {
+	withThreeDroppers(t, nil, func(w *world, earlier []string, _ []*device) {
+		saved := append(w.publish(3), earlier...)
+		time.Sleep(due)
+		w.expect(saved)
+		w.cutReaderFromHonestHolders()
+		knownbug.Always(w.T, func() error { return w.silentlyWrong(saved) })
+	})
+}
+
+func TestKnownBugThreeReplicasShowADeletedPost(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.corrupt(w.replicas(wordShard())[:ring.Quorum], resurrect())
+		w.start()
+		saved := w.publish(3)
+		w.delete(saved[0])
+		time.Sleep(due)
+		w.cutReaderFromHonestHolders()
+		knownbug.Always(w.T, func() error { return w.silentlyWrong(saved[1:]) })
+	})
+}
+
+func TestKnownBugReplicasThatSignExcusesKeepAWordPending(t *testing.T) {
+	for name, hostile := range map[string]int{"starve and plead": 3, "excuses": 4} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 12, func(w *world) {
+				refusal := refusals()[slices.IndexFunc(refusals(), func(b behaviour) bool { return b.name == name })]
+				underWord := siege{text: word, prepare: func(*world) shard.Shard { return wordShard() }}
+				ids, took := w.besiege(underWord, hostile, refusal.tricks)
+				knownbug.Always(w.T, func() error {
+					if must(w.writer.Receipt(w.ctx, ids[0])).State == api.Pending {
+						return fmt.Errorf("a post is pending after %v", took.Round(time.Second))
+					}
+					return nil
+				})
+			})
+		})
+	}
+}
+
+// The post is saved on one honest disk, whose peer crashes before its fellows have copied it.
+func TestKnownBugTwoReplicasAndACrashLoseASavedPost(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		holders := w.from(wordShard().Position())
+		w.corrupt(holders[:2], dropWrites(), falseSummaries())
+		w.start()
+		w.net.Cut(addresses(w.writer), addresses(holders[3:7]...))
+		heal := w.net.Cut(addresses(holders[2]), addresses(slices.Concat(holders[:2], holders[3:])...))
+		saved := w.publish(1)
+		holders[2].host.Unplug()
+		w.writer.host.Unplug()
+		heal()
+		time.Sleep(due)
+		knownbug.Always(w.T, func() error { return w.silentlyWrong(saved) })
+	})
+}
+
+func TestKnownBugTwoReplicasAndACrashKeepAWordFlagged(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		replicas := w.replicas(wordShard())
+		w.corrupt(replicas[3:], refuseCopies())
+		w.start()
+		w.publish(3)
+		time.Sleep(due)
+		replicas[0].host.Unplug()
+		time.Sleep(4 * time.Minute)
+		knownbug.Always(w.T, func() error {
+			if _, partial := w.search(w.reader, word); partial {
+				return errors.New("the word is flagged four minutes after the crash")
+			}
+			return nil
+		})
+	})
+}
+
+// refuseCopies always has something to compare, and then fails in a way that proves no lie.
+func refuseCopies() []trick {
+	return append(shun(transport.ErrTooLarge, always, wire.CompareMethod.Code), endlessSummaries()...)
+}
+
+// The two that are left cannot tell an invention from a hand-over whose third holder has crashed.
+func TestKnownBugTwoReplicasAndACrashScatterAWordForGood(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		var begun atomic.Bool
+		replicas := w.replicas(wordShard())
+		w.plantPast(3, func(int) string { return word })
+		w.corrupt(replicas[:2], offerOnceSet(&begun, invention{make: lanesOfTheLastHour}))
+		w.start()
+		saved, _ := w.search(w.reader, word)
+		begun.Store(true)
+		replicas[2].host.Unplug()
+		w.restart(replicas[3])
+		w.restart(replicas[4])
+		time.Sleep(2 * due)
+		w.restart(replicas[2])
+		begun.Store(false)
+		time.Sleep(3 * time.Minute)
+		knownbug.Always(w.T, func() error {
+			invented := quorum.Count(w.entries(replicas[3], wordShard()), func(e shard.Entry) bool { return e.Record == nil })
+			if found, partial := w.search(w.reader, word); invented > 0 && !slices.Equal(found, saved) {
+				return fmt.Errorf("an honest replica has %d invented hand-overs, and a search finds %d of %d posts (partial: %t)", invented, len(found), len(saved), partial)
+			}
+			return nil
+		})
+	})
+}
+
+func lanesOfTheLastHour() (lanes []shard.Handover) {
+	for i := range 50 {
+		start := posting.OrderAt(time.Now().Add(-time.Duration(i) * time.Minute))
+		lanes = append(lanes, shard.Handover{Range: shard.RangeAt(start, shard.LaneDepth), LaneBits: 4})
+	}
+	return lanes
+}

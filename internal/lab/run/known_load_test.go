@@ -1,0 +1,57 @@
+package run
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/check"
+	"github.com/murmur-search/murmur/internal/lab/report"
+)
+
+// judge does a short run with a small audit.
+func judge(t *testing.T, name string, assignments ...string) *report.Report {
+	t.Helper()
+	record, _, err := runVirtually(t, small(t, name, append(assignments, "audit-posts=1", "audit-searches=1")...), time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report.New(record)
+}
+
+// Less upload stands for a larger crowd. Without the stalls and naps, under 1% are flagged.
+func TestKnownBugAHotTagIsFlaggedAmongStallsAndNaps(t *testing.T) {
+	t.Parallel()
+	answers := judge(t, "flare", "seed=3", "peers=150", "upload=300", "for=14s", "load=0.05", "surges=#b01 1s 14s 150 10",
+		"stalls=5%", "sleepers=15%", "full-tables=off", "data=0", "warmup=10s", "settle=1s").Answers
+	knownbug.Sometimes(t, func() error { return overOnePercentFlagged(answers) })
+}
+
+// Less upload stands for more load. This passes without the faults, and with them at a sixth of the load.
+func TestKnownBugABacklogOutlastsItsFaultsUnderLoad(t *testing.T) {
+	t.Parallel()
+	broken := judge(t, "faults", "seed=1", "peers=30", "upload=200", "for=150s", "load=13",
+		"faults=bad-packets,kill-half,cut", "fault-gap=10s", "data=30", "burst=off", "settle=60s").Broken
+	knownbug.Sometimes(t, func() error {
+		if stuck := broken[check.StuckWrite]; stuck > 0 {
+			return fmt.Errorf("%d writes are pending over a minute after the last fault", stuck)
+		}
+		return nil
+	})
+}
+
+// Newcomers push the members of a range's open sets so far behind that they report no more, and the range is taken for lost.
+func TestKnownBugAFoundingFlagsAnswersThoughNobodyIsLost(t *testing.T) {
+	t.Parallel()
+	answers := judge(t, "storm", "seed=77113", "peers=150", "start=join", "for=6s", "load=3", "warmup=10s", "lead-in=0s", "settle=1s",
+		"data=0", "cold=off", "stand-ins=off", "hostile=0%", "stalls=0%", "sleepers=0%", "churn=0%", "event=none").Answers
+	knownbug.Sometimes(t, func() error { return overOnePercentFlagged(answers) })
+}
+
+func overOnePercentFlagged(answers report.Answers) error {
+	if answers.Partial > answers.Timed/100 {
+		return fmt.Errorf("%d of %d answers are flagged", answers.Partial, answers.Timed)
+	}
+	return nil
+}

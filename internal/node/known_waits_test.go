@@ -1,0 +1,90 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/ring"
+)
+
+func TestKnownBugACutOffPeerRefusesSearchesInPlaceOfFlaggingThem(t *testing.T) {
+	inWorld(t, 8, 1000, func(t *testing.T, w *world) {
+		const searches, gap = 1000, 5 * time.Millisecond
+		reader := w.phone()
+		time.Sleep(due)
+		offline(reader, true)
+		var refused atomic.Int32
+		var all sync.WaitGroup
+		for _, word := range numbered("word", searches) {
+			all.Go(func() {
+				if _, err := reader.Search(w.ctx, api.Request{Query: word}); errors.Is(err, api.ErrUnavailable) {
+					refused.Add(1)
+				}
+			})
+			time.Sleep(gap)
+		}
+		all.Wait()
+		knownbug.Always(t, func() error {
+			if refused.Load() > 0 {
+				return fmt.Errorf("%d of %d searches got no answer", refused.Load(), searches)
+			}
+			return nil
+		})
+	})
+}
+
+func TestKnownBugASlowDiskDelaysTheReplyToAPublish(t *testing.T) {
+	inWorld(t, 6, 1000, func(t *testing.T, w *world) {
+		writer := w.phone()
+		w.save(writer, api.Draft{Text: "storm"})
+		writer.disk.SetSyncDelay(time.Second)
+		offline(writer, true)
+		began := time.Now()
+		must(writer.Publish(w.ctx, api.Draft{Text: "storm again"}))
+		knownbug.Always(t, func() error {
+			if took := time.Since(began); took > 2500*time.Millisecond {
+				return fmt.Errorf("the reply took %v", took)
+			}
+			return nil
+		})
+	})
+}
+
+// A machine with no processor time left is slow at whatever it computes, as this one is at each signature.
+// Those are checked under a lock, so this runs in real time.
+func TestKnownBugAStarvedMachineAnswersAfterTwoSeconds(t *testing.T) {
+	t.Parallel()
+	var starved atomic.Bool
+	w := newWorld(t, ring.Quorum, 1000)
+	for _, other := range numbered("word", api.DefaultLimit) {
+		w.save(w.peers[0], api.Draft{Text: "storm " + other})
+	}
+	w.tune = func(cfg *node.Config) {
+		cfg.ClientOnly, cfg.Verify = true, func(key, message, signature []byte) bool {
+			if starved.Load() {
+				time.Sleep(300 * time.Millisecond)
+			}
+			return network.Verify(key, message, signature)
+		}
+	}
+	reader := w.add()
+	w.eventually("the reader is ready", func() bool { return must(reader.Status(w.ctx)).Ready })
+	starved.Store(true)
+	defer starved.Store(false)
+	knownbug.Sometimes(t, func() error {
+		began := time.Now()
+		must(reader.Search(w.ctx, api.Request{Query: "storm"}))
+		if took := time.Since(began); took > 2*time.Second {
+			return fmt.Errorf("the answer took %v", took)
+		}
+		return nil
+	})
+}
