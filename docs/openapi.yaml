@@ -136,7 +136,7 @@ paths:
               additionalProperties: false
               properties:
                 all: {type: boolean}
-                import: {type: string}
+                import: {type: string, description: At most 128 bytes of UTF-8.}
                 until: {type: string, format: date-time, description: Spares the posts dated then or later. The default is now.}
                 leave: {type: boolean, description: "With all. Refuses the identity's new writes until that is removed, or the purge is cancelled."}
                 as: {type: string, default: default}
@@ -471,8 +471,8 @@ components:
         as: {type: string, default: default}
         time: {type: string, format: date-time, description: May lie in the past. Now by default.}
         payload: {$ref: "#/components/schemas/Payload"}
-        request_id: {type: string, maxLength: 128, description: A repeat with the same one makes no second post.}
-        import: {type: string, maxLength: 128, description: Names a batch that can be deleted as one. Only this peer knows it.}
+        request_id: {type: string, maxLength: 128, description: At most 128 bytes of UTF-8. A repeat with the same one makes no second post.}
+        import: {type: string, maxLength: 128, description: At most 128 bytes of UTF-8. Names a batch that can be deleted as one. Only this peer knows it.}
         unless_deleted: {type: boolean, description: Publish nothing if the author has deleted a post of this very time.}
         unless_deleted_as:
           type: array
@@ -619,7 +619,7 @@ components:
       required: [partial, next, took_ms, shards]
       properties:
         partial: {type: boolean, description: "The page may lack a result: a shard is missing, or time ran out."}
-        next: {type: string, nullable: true, description: The cursor of the next page.}
+        next: {type: string, nullable: true, description: "The cursor of the next page. An empty partial page can have one: stop or wait there."}
         took_ms: {type: number}
         shards:
           type: array
