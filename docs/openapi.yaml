@@ -136,7 +136,7 @@ paths:
               additionalProperties: false
               properties:
                 all: {type: boolean}
-                import: {type: string}
+                import: {type: string, description: At most 128 bytes of UTF-8.}
                 until: {type: string, format: date-time, description: Spares the posts dated then or later. The default is now.}
                 leave: {type: boolean, description: "With all. Refuses the identity's new writes until that is removed, or the purge is cancelled."}
                 as: {type: string, default: default}
@@ -619,7 +619,7 @@ components:
       required: [partial, next, took_ms, shards]
       properties:
         partial: {type: boolean, description: "The page may lack a result: a shard is missing, or time ran out."}
-        next: {type: string, nullable: true, description: The cursor of the next page.}
+        next: {type: string, nullable: true, description: "The cursor of the next page. An empty partial page can have one: stop or wait there."}
         took_ms: {type: number}
         shards:
           type: array
