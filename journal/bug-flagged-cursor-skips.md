@@ -21,7 +21,8 @@ A union with a part that got nowhere now gives all that arrived, where it was cu
 | Results, and no cursor | Every post |
 | Results, and a cursor that names them (chosen) | Order across pages, and only for a post that a flagged page really lacked |
 
-**Cost.** Such a cursor grows by 12 characters a result, and the pages after it read that many more. It names at most 400; beyond that, flagged pages are empty until the fault ends.
+**Cost.** Such a cursor grows by 12 characters a result, and the pages after it read that many more. It names at most 400. At first flagged pages were empty beyond that, which the hand-over schedules 32 and 49
+showed as lost posts, since a doubt can last a day. A search for posts now goes on below them, and is flagged to its end.
 A flagged page now always has a `next` unless it is sure of the end, so a loop should pause when `next` is the cursor that it sent. Earlier releases refuse the longer cursors of posts.
 
 **Tests.** `TestFollowingCursorsGivesEachPostOnceWhicheverPagesAreFlagged`, `TestCursorsPassNoPostOfAStalledAlternative` and `TestCursorsPassNobodyOnAStalledList`.

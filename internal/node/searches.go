@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"iter"
+	"sync/atomic"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -34,9 +35,11 @@ func (n *Node) me(ctx context.Context, as string) search.Me {
 }
 
 // meFromNowOn makes the default identity if need be, since a stream must know the key of posts that are yet to come.
+// It does so only at first: one that goes later has been removed on purpose.
 func (n *Node) meFromNowOn(ctx context.Context, as string) search.Me {
+	var asked atomic.Bool
 	return func() (posting.Key, error) {
-		if key, err := n.me(ctx, as)(); err != nil || key != (posting.Key{}) {
+		if key, err := n.me(ctx, as)(); asked.Swap(true) || err != nil || key != (posting.Key{}) {
 			return key, err
 		}
 		signer, release, err := n.keyring.holdOrMake(ctx, as)

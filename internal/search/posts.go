@@ -66,14 +66,8 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 		return answer, err
 	}
 
-	dueUpTo := posting.LastAt(posting.OrderAt(r.Verifier.Now().Add(-NotYetDue)))
-	for _, a := range search { // or the next page would have no shard to ask
-		if low, _, possible := boundsOf(a.Query, shard.Top()); possible {
-			dueUpTo = higher(dueUpTo, low)
-		}
-	}
 	found := p.run(within, at.quest(limit))
-	results, next := at.page(found, limit, dueUpTo)
+	results, next := at.page(found, limit)
 	answer.Results = make([]api.Post, len(results))
 	for i, record := range results {
 		answer.Results[i] = r.postOf(record)
@@ -81,7 +75,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	if next != nil {
 		answer.Next = next.encode(search.String())
 	}
-	answer.Partial, answer.Shards, answer.TookMS = found.partial(), found.shards, millisecondsSince(start)
+	answer.Partial, answer.Shards, answer.TookMS = found.partial() || at.gapped, found.shards, millisecondsSince(start)
 	return answer, ctx.Err()
 }
 

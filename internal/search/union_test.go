@@ -84,7 +84,7 @@ func TestAPartThatIsStuckHoldsUpNoOther(t *testing.T) {
 		defer cancel()
 		q := quest{high: shard.Top(), want: api.DefaultLimit}
 		f := union(parts, func(int) int { return 1 })(ctx, q)
-		if results, next := (walk{high: q.high}).page(f, q.want, posts[0].ID); !f.partial() || !slices.Equal(results, posts[:q.want]) || next == nil {
+		if results, next := (walk{high: q.high}).page(f, q.want); !f.partial() || !slices.Equal(results, posts[:q.want]) || next == nil {
 			t.Errorf("%d results, partial %t", len(results), f.partial())
 		}
 	})

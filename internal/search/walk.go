@@ -12,7 +12,7 @@ import (
 // A cursor never passes a range that no page has vouched for. A page that may lack posts gives what it has all the
 // same, so its cursor names those. The next page reads the range again, and leaves them out.
 
-// maxAhead bounds the results that a cursor names. Beyond it, a page that may lack some gives none.
+// maxAhead bounds the results that a cursor names. Beyond it, a walk goes on below them, and is flagged to its end.
 const maxAhead = 400
 
 // fingerprint is the end of a post's ID, which is a hash of all of it.
@@ -27,24 +27,29 @@ type walk struct {
 	// ahead are the others that have been given, all of which lie above untouched.
 	ahead     []fingerprint
 	untouched posting.ID
+	// gapped says that it has passed a range unvouched after all, for want of room.
+	gapped bool
 }
 
 func (w walk) quest(limit int) quest { return quest{high: w.high, want: limit + len(w.ahead)} }
 
 // page cuts the finding of the walk's quest to a limit, and says where the walk goes on, if it does.
-// No post above dueUpTo is due.
-func (w walk) page(f finding, limit int, dueUpTo posting.ID) (results []*posting.Record, next *walk) {
+func (w walk) page(f finding, limit int) (results []*posting.Record, next *walk) {
 	found := f.results
 	f.results = without(found, func(r *posting.Record) bool { return slices.Contains(w.ahead, fingerprintOf(r.ID)) })
 	if !f.sure() {
+		isAbove := func(r *posting.Record) bool { return r.ID.Compare(w.untouched) > 0 }
+		if below := without(f.results, isAbove); len(w.ahead) == maxAhead && len(below) > 0 {
+			w, f.results = walk{high: w.untouched, gapped: true}, below
+		}
 		results = f.results[:min(len(f.results), limit, maxAhead-len(w.ahead))]
-		return results, new(w.giving(results, dueUpTo))
+		return results, new(w.giving(results))
 	}
 	results, high := f.page(quest{high: w.high, want: limit})
 	if high == nil {
 		return results, nil
 	}
-	next = &walk{high: *high}
+	next = &walk{high: *high, gapped: w.gapped}
 	if len(w.ahead) > 0 && high.Compare(w.untouched) > 0 {
 		passed := from(found, high.Next())
 		next.untouched, next.ahead = w.untouched, without(w.ahead, func(given fingerprint) bool {
@@ -54,13 +59,8 @@ func (w walk) page(f finding, limit int, dueUpTo posting.ID) (results []*posting
 	return results, next
 }
 
-// giving returns the walk after a page that vouches for nothing.
-func (w walk) giving(results []*posting.Record, dueUpTo posting.ID) walk {
-	if w.high == shard.Top() { // what is posted from now on belongs to no later page
-		if w.high = dueUpTo; len(results) > 0 {
-			w.high = higher(dueUpTo, results[0].ID)
-		}
-	}
+// giving returns the walk after a page that vouches for nothing. Not even our own time, which may lag, lowers its top.
+func (w walk) giving(results []*posting.Record) walk {
 	if len(w.ahead) == 0 {
 		w.untouched = w.high
 	}
@@ -72,16 +72,20 @@ func (w walk) giving(results []*posting.Record, dueUpTo posting.ID) walk {
 	return w
 }
 
-const walkVersion = 1
+// The first byte after a plain cursor.
+const wholeWalk, gappedWalk = 1, 2
 
-// encode returns a plain cursor if nothing is ahead. Otherwise that holds untouched, and its checksum also covers what follows it:
+// encode returns a plain cursor if nothing is ahead or passed. Otherwise that holds untouched, and its checksum also covers what follows it:
 //
-//	version (1) | high (32) | the fingerprints (9 each)
+//	whole or gapped (1) | high (32) | the fingerprints (9 each)
 func (w walk) encode(query string) *string {
-	if len(w.ahead) == 0 {
+	if len(w.ahead) == 0 && !w.gapped {
 		return cursor{high: w.high}.encode(shard.Filter{Text: query})
 	}
-	raw := append([]byte{walkVersion}, w.high[:]...)
+	raw := append([]byte{wholeWalk}, w.high[:]...)
+	if w.gapped {
+		raw[0] = gappedWalk
+	}
 	for _, given := range w.ahead {
 		raw = append(raw, given[:]...)
 	}
@@ -97,11 +101,11 @@ func parseWalk(encoded, query string) (walk, error) {
 	}
 	raw, err := base64.RawURLEncoding.DecodeString(rest)
 	size := len(raw) - 1 - idSize
-	if err != nil || size <= 0 || size%len(fingerprint{}) != 0 || size > maxAhead*len(fingerprint{}) ||
-		raw[0] != walkVersion || posting.ID(raw[1:]).Compare(shard.Top()) > 0 {
+	if err != nil || size < 0 || size%len(fingerprint{}) != 0 || size > maxAhead*len(fingerprint{}) ||
+		raw[0] != wholeWalk && raw[0] != gappedWalk || posting.ID(raw[1:]).Compare(shard.Top()) > 0 {
 		return walk{}, api.Errorf(api.ErrInvalid, "the cursor is damaged")
 	}
-	w := walk{high: posting.ID(raw[1:]), untouched: head.high}
+	w := walk{high: posting.ID(raw[1:]), untouched: head.high, gapped: raw[0] == gappedWalk}
 	for given := range slices.Chunk(raw[1+idSize:], len(fingerprint{})) {
 		w.ahead = append(w.ahead, fingerprint(given))
 	}

@@ -55,7 +55,7 @@ func TestFollowingCursorsGivesEachPostOnceWhicheverPagesAreFlagged(t *testing.T)
 		for encoded := new(""); encoded != nil; {
 			at, limit := must(parseWalk(*encoded, "storm")), 1+rng.IntN(30)
 			f := find(t.Context(), at.quest(limit))
-			results, next := at.page(f, limit, posts[0].ID)
+			results, next := at.page(f, limit)
 			if len(results) > limit || !f.partial() && next != nil && len(results) < limit {
 				t.Fatalf("seed %d: %d results for a limit of %d", seed, len(results), limit)
 			}
@@ -75,11 +75,11 @@ func TestAWalkInDoubtGoesOnAsFarAsItsCursorHasRoom(t *testing.T) {
 	read := func(doubtful bool) (next *walk) {
 		f := listed(posts, 0, len(posts)+1)(t.Context(), at.quest(api.MaxLimit))
 		f.doubtful = doubtful
-		results, next := at.page(f, api.MaxLimit, posts[0].ID)
+		results, next := at.page(f, api.MaxLimit)
 		shown = append(shown, results...)
 		return next
 	}
-	for range 6 {
+	for range maxAhead / api.MaxLimit {
 		at = must(parseWalk(*read(true).encode("storm"), "storm"))
 	}
 	if !slices.Equal(shown, posts[:maxAhead]) {
@@ -93,5 +93,19 @@ func TestAWalkInDoubtGoesOnAsFarAsItsCursorHasRoom(t *testing.T) {
 	}
 	if next := read(false); next != nil || !slices.Equal(shown, posts) {
 		t.Errorf("after the doubt it had given %d posts", len(shown))
+	}
+
+	shown = shown[:maxAhead]
+	if at = must(parseWalk(*read(true).encode("storm"), "storm")); !at.gapped || !slices.Equal(shown, posts) {
+		t.Errorf("in a longer doubt it had given %d posts, and is gapped: %t", len(shown), at.gapped)
+	}
+}
+
+func TestAFlaggedFirstPageLeavesTheTopToTheNext(t *testing.T) {
+	posts := signedPosts(3)
+	_, next := walk{high: shard.Top()}.page(finding{results: posts[2:]}, 20)
+	at := must(parseWalk(*next.encode("storm"), "storm"))
+	if results, _ := at.page(listed(posts, 0, 4)(t.Context(), at.quest(20)), 20); !slices.Equal(results, posts[:2]) {
+		t.Errorf("the next page has %d posts", len(results))
 	}
 }
