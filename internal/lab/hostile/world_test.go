@@ -139,6 +139,7 @@ func (w *world) start() {
 		}
 	}
 	time.Sleep(due)
+	synctest.Wait() // a sleep alone does not order the agents' start before the test's use of them
 }
 
 // restart stops an honest member and starts it again.
