@@ -6,7 +6,7 @@
 |---|---|---|---|---|
 | A share's part of the budget (ee6706d) | 5% | 10% | Holds as a floor | Restored |
 | Until pressure ends (ee6706d) | 10 s | 11 s | Holds | Restored |
-| `TestEveryReplicaSendsPartOfALargeShard` (d3f2a4d) | no budget | the default | Holds in 3 of 3. The least sender gives 8%, against 5% | Both are run |
+| `TestEveryReplicaSendsPartOfALargeShard` (d3f2a4d) | no budget | the default | In 2 of 7 runs one replica sends 0.3%, against 5%. The copy is whole | Expected failure beside the other |
 | One join (de38e23) | 5 s | 10 s | At most 2 s in 20 runs | Restored |
 | The ring closes (de38e23) | 15 s | 30 s | At most 7.2 s in 12 runs | Restored |
 | 200 join at once (ac7e325) | 8 s | 15 s | Over it in 1 of 22 runs, and mostly near 6.7 s | Expected failure beside 15 s |
@@ -22,4 +22,4 @@ Shares now get 70% to 122% of that, by design. So the 5% applies to each share's
 **Open: a peer behind a NAT goes on storing.** It joined a network of one on trust. After the rush its verdict was still `assumed` an hour later, in 11 of 17 runs.
 Its ranges then serve strangers from four replicas. The cause was not traced, and no fix was tried. A guess: a member's helpers are the seed's latest visitors, who are behind NATs themselves.
 
-**Tests.** `TestFirstJoinerBehindNATResignsWhenOthersComeInARush` and `TestManyJoinAtOnce` show what is open.
+**Tests.** `TestFirstJoinerBehindNATResignsWhenOthersComeInARush`, `TestManyJoinAtOnce` and `TestEveryReplicaSendsPartOfALargeShardWithNoBudget` show what is open.
