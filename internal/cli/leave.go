@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -152,8 +153,35 @@ func (s *session) leave(ctx context.Context, as string) (api.PurgeReceipt, error
 		if _, err := s.peer.DeletePosts(ctx, request); err != nil { // after a cancel there may be new posts
 			return fmt.Errorf("the identity stays: %s", err) //nolint:errorlint // this conflict is none to wait out
 		}
-		return s.peer.RemoveIdentity(ctx, as)
+		return s.removeEveryName(ctx, as)
 	})
+}
+
+// removeEveryName erases the secret of an identity that is given by a name or its key. as stays valid until the last step.
+func (s *session) removeEveryName(ctx context.Context, as string) error {
+	identities, err := s.peer.Identities(ctx)
+	if err != nil {
+		return err
+	}
+	key, last := as, []string{}
+	if i := slices.IndexFunc(identities, func(one api.Identity) bool { return one.Name == as }); i >= 0 {
+		key, last = identities[i].Key, []string{as}
+	}
+	var names []string
+	for _, one := range identities {
+		if strings.EqualFold(one.Key, key) && one.Name != as {
+			names = append(names, one.Name)
+		}
+	}
+	if names = append(names, last...); len(names) == 0 {
+		return api.Errorf(api.ErrNotFound, "this peer has no identity named %q", as)
+	}
+	for _, name := range names {
+		if err := s.peer.RemoveIdentity(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *session) leaveWithKey(ctx context.Context, author api.Peer, yes bool) error {

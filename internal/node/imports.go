@@ -26,7 +26,12 @@ import (
 // takenBack replaces the value of a note once the post is no longer that import's.
 var takenBack = []byte("taken back")
 
-func stands(note []byte) bool { return note != nil && !bytes.Equal(note, takenBack) }
+// setAside comes before the value while a purge that leaves the post to another import can still be cancelled.
+var setAside = []byte("set aside ")
+
+func stands(note []byte) bool {
+	return note != nil && !bytes.Equal(note, takenBack) && !bytes.HasPrefix(note, setAside)
+}
 
 func importsPrefix(author posting.Key) []byte { return append([]byte("import/"), author[:]...) }
 
@@ -80,20 +85,43 @@ func sharedBy(tx store.Reader, author posting.Key, name string) []posting.ID {
 
 // settleNotes keeps an import's notes in step with its purge. A post goes only with the last import that has it.
 func settleNotes(w store.Writer, order *purgeOrder) (err error) {
-	var ids []posting.ID
-	switch {
-	case order.Import == "":
-	case order.Stage == running:
-		ids = sharedBy(w, order.Author, order.Import)
-	case order.Stage == ended:
-		ids = notedIn(w, order.Author, order.Import)
+	if order.Import == "" {
+		return nil
 	}
-	ids = slices.DeleteFunc(ids, func(id posting.ID) bool { return id.Order() >= order.Until })
-	for _, id := range ids {
-		if order.Stage == running && !publish.IsDeleted(w, id) {
+	if order.Stage != running {
+		return closeNotes(w, order)
+	}
+	for _, id := range sharedBy(w, order.Author, order.Import) {
+		if id.Order() >= order.Until {
+			continue
+		}
+		if !publish.IsDeleted(w, id) {
 			order.Spared++
 		}
-		err = errors.Join(err, w.Put(store.Meta, noteKey(order.Author, order.Import, id), takenBack))
+		key := noteKey(order.Author, order.Import, id)
+		err = errors.Join(err, w.Put(store.Meta, key, slices.Concat(setAside, w.Get(store.Meta, key))))
+	}
+	return err
+}
+
+// closeNotes takes back the notes that an ended purge covers, and restores those that no running one does.
+func closeNotes(w store.Writer, order *purgeOrder) error {
+	orders, err := ordersIn(w)
+	stillUntil := uint64(0)
+	for _, other := range orders {
+		if other.Stage == running && other.Author == order.Author && other.Import == order.Import && other.id() != order.id() {
+			stillUntil = max(stillUntil, other.Until)
+		}
+	}
+	prefix := importPrefix(order.Author, order.Import)
+	for _, key := range keysUnder(w, store.Meta, prefix) {
+		before, aside := bytes.CutPrefix(w.Get(store.Meta, key), setAside)
+		switch at := posting.ID(key[len(prefix):]).Order(); {
+		case order.Stage == ended && at < order.Until:
+			err = errors.Join(err, w.Put(store.Meta, key, takenBack))
+		case aside && at >= stillUntil:
+			err = errors.Join(err, w.Put(store.Meta, key, bytes.Clone(before)))
+		}
 	}
 	return err
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/search"
+	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/summons"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -103,6 +104,9 @@ func (n *Node) start(ctx context.Context) error {
 		return err
 	}
 	n.delegates = delegates{store: cfg.Store, network: n.rules.ID(), seed: self.key.Seed()}
+	if err := publish.ResumeTime(cfg.Store, n.clock); err != nil {
+		return err
+	}
 	if err := n.muted.load(cfg.Store); err != nil {
 		return err
 	}
@@ -185,7 +189,10 @@ func (n *Node) stop() error {
 		n.endSeedChecks()
 	}
 	n.seedChecks.Wait()
-	n.purges.close()
+	if n.purges.close(); n.publisher != nil {
+		// Without it, the time of the last write stands.
+		_ = n.cfg.Store.Update(func(w store.Writer) error { return publish.NoteTime(w, n.clock) })
+	}
 	if n.endReindexing != nil {
 		n.endReindexing()
 	}

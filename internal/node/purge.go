@@ -169,7 +169,7 @@ func (n *Node) movePurge(order purgeOrder) error {
 	var next *purge
 	err := store.UpdateFromReserve(n.cfg.Store, func(w store.Writer) error {
 		order := order // the update may be made twice
-		if err := settleNotes(w, &order); err != nil {
+		if err := cmp.Or(settleNotes(w, &order), publish.NoteTime(w, n.clock)); err != nil {
 			return err
 		}
 		encoded, err := cbor.Marshal(order)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/quorum"
 )
 
@@ -42,7 +43,7 @@ func newPurgeRun(n *Node, p *purge) *purgeRun {
 // datePurge settles what a doubted order covers, if the network's time is known by now. It has barred new posts
 // meanwhile, so all that this peer has were made before it, whatever their dates.
 func (n *Node) datePurge(p *purge) error {
-	accepted, known := n.clock.When(p.Doubt)
+	accepted, _, known := n.clock.When(p.Doubt) // the earliest, since a delete is final
 	if !known {
 		return nil
 	}
@@ -50,30 +51,40 @@ func (n *Node) datePurge(p *purge) error {
 	if p.Leaving {
 		accepted = now
 	}
+	// To reach a post that is dated ahead, the order would have to take the later posts of other devices.
+	err := n.publisher.CancelUnsentOf(p.Author, func(id posting.ID, _ int64) bool { return p.covers(id) && id.Time().After(accepted) })
+	if err != nil {
+		return err
+	}
 	unsettled, err := n.publisher.UnsettledPosts(p.Author)
 	if err != nil {
 		return err
 	}
 	saved, err := n.publisher.SavedPosts(p.Author)
-	for _, id := range append(saved, unsettled...) {
-		if err != nil || !p.covers(id) {
-			continue
-		}
-		if id.Time().Before(now.Add(posting.ClockSlack)) {
-			atLeast = max(atLeast, id.Order()+1)
-		} else {
-			err = n.publisher.CancelUnsent(id) // no replica would take its tombstone
-		}
-	}
 	if err != nil {
 		return err
+	}
+	for _, id := range append(saved, unsettled...) {
+		if p.covers(id) && id.Time().Before(now.Add(posting.ClockSlack)) {
+			atLeast = max(atLeast, id.Order()+1)
+		}
 	}
 	return n.replacePurge(p, p.dated(accepted, atLeast))
 }
 
+// missesByDate reports whether a post was made before a purge of everything so far, and only a fast clock has dated it later.
+func (p *purge) missesByDate(id posting.ID, accepted int64) bool {
+	datedAhead := id.Time().After(time.UnixMicro(accepted).Add(publish.FutureSlack))
+	meant := p.Stamped && accepted <= p.Accepted && datedAhead && (p.Import == "" || p.members[id])
+	return id.Order() >= p.Until && (meant || p.Leaving)
+}
+
 // attempt returns nil once every post is deleted. Those that show go first: the ones in the outbox are barred meanwhile.
 func (r *purgeRun) attempt(ctx context.Context) error {
-	var err error
+	err := r.node.publisher.CancelUnsentOf(r.Author, r.missesByDate)
+	if err != nil {
+		return err
+	}
 	if r.Import == "" {
 		err = r.deleteListed(ctx)
 	} else {

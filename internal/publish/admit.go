@@ -250,6 +250,9 @@ func (j *job) ask(record *posting.Record, period uint64, claim *posting.Record) 
 			continue
 		}
 		// The rest are slow, so go on with those that have answered.
+		if claim == nil && record.ID.IsCutoff() && needsSlotAtSome(answers) {
+			return ruled{err: errInDoubt}
+		}
 		if ration, rationed := rationIn(answers); rationed && !signed && claim != nil {
 			if j.counted != period {
 				j.slots.release(record.Author, claim.ID.Slot())

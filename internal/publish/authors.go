@@ -75,6 +75,21 @@ func (p *Publisher) UnsettledPosts(author posting.Key) (ids []posting.ID, err er
 	return ids, err
 }
 
+// CancelUnsentOf cancels some of the author's unsent posts. which is given the latest time at which each can have been accepted.
+func (p *Publisher) CancelUnsentOf(author posting.Key, which func(id posting.ID, accepted int64) bool) error {
+	var ids []posting.ID
+	err := p.ownTasks(nil, func(_ []byte, t task, record *posting.Record) bool {
+		if _, latest := p.acceptedAt(&t); record.Author == author && record.Kind == posting.Post && which(record.ID, latest) {
+			ids = append(ids, record.ID)
+		}
+		return true
+	})
+	for _, id := range ids {
+		err = errors.Join(err, p.CancelUnsent(id))
+	}
+	return err
+}
+
 // DeleteInBulk is Delete for a caller that bounds its own writes. It returns Pending
 // only once the delete waits for the rate or for its post, which may take for ever.
 func (p *Publisher) DeleteInBulk(ctx context.Context, tombstone *posting.Record) (api.State, error) {

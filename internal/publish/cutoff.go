@@ -6,14 +6,16 @@ import (
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // A purge cannot list the posts that are pending on other devices, so it leaves a cutoff among the author's recalls,
 // and lists the author's shard once more when the cutoff has settled. A post of a shared identity goes to that shard only
 // just after it has heard of no cutoff there, and to its terms only once it is saved there. So it is stopped, or it is listed.
 
-// rulingLasts is how long after its admission such a post may still leave for its author's shard.
+// rulingLasts is how long after it began to ask such a post may still leave for its author's shard.
 // With a round's time, it is well within api.PurgeSettles.
 const rulingLasts = 5 * time.Second
 
@@ -34,12 +36,19 @@ func (p *Publisher) SaveCutoff(ctx context.Context, cutoff *posting.Record) erro
 	return j.ctx.Err()
 }
 
+// needsSlotAtSome reports whether a quorum has answered for a cutoff, but only with replicas that know none.
+func needsSlotAtSome(answers []ruling) bool {
+	unaware := quorum.Count(answers, says(wire.Unknown, wire.Doubtful))
+	return unaware > 0 && unaware+quorum.Count(answers, says(wire.Recalled)) >= ring.Quorum
+}
+
 // acceptedFor returns what lets the author's replicas hold the job's own post against their cutoffs, or 0.
 func (j *job) acceptedFor(record *posting.Record) int64 {
 	if record.Kind != posting.Post || posting.KindOf(j.Record) != posting.Post {
 		return 0
 	}
-	return max(j.acceptedAt(&j.task), 1) // the first release did not note it
+	_, latest := j.acceptedAt(&j.task) // a post that may be later than a purge is kept
+	return max(latest, 1)              // the first release did not note it
 }
 
 // obeyCutoff ends the job of a post. What may have gone out is deleted, here or else by the purge.
@@ -60,5 +69,17 @@ func (j *job) obeyCutoff(post *posting.Record) ruled {
 
 // mayMissCutoff reports whether a post must ask its author's shard again before a delivery.
 func (j *job) mayMissCutoff(d *delivery, post *posting.Record, t *ticket) bool {
-	return t.anchor.firm && d.term.Shard == shard.Author(post.Author, shard.Posts) && j.Verifier.Now().Round(0).Sub(t.admitted) > rulingLasts
+	return t.anchor.firm && d.term.Shard == shard.Author(post.Author, shard.Posts) && j.Clock.Elapsed()-t.asked > rulingLasts
+}
+
+// clearOfCutoffs asks again if need be. That takes no slot, and the delivery keeps the upload that it has waited for.
+func (j *job) clearOfCutoffs(d *delivery, post *posting.Record, t *ticket) bool {
+	if !j.mayMissCutoff(d, post, t) {
+		return true
+	}
+	asked := j.Clock.Elapsed()
+	if r := j.ask(post, wire.PeriodAt(j.Verifier.Now(), j.Rules.Period), nil); r.admission != nil || lacked(r.err) {
+		t.asked = asked
+	}
+	return !j.mayMissCutoff(d, post, t)
 }

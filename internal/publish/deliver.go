@@ -199,7 +199,7 @@ func (j *job) deliverInTurn(usable context.Context, d *delivery, record *posting
 		}
 		return j.awaitTurn(ctx, queued, d.cost(record, t))
 	}
-	if !pay(usable) || !j.current(&t.pass) || j.mayMissCutoff(d, record, t) {
+	if !pay(usable) || !j.current(&t.pass) || !j.clearOfCutoffs(d, record, t) {
 		return false
 	}
 	d.queued = time.Time{}

@@ -169,7 +169,8 @@ func (j *job) readyProfile(profile *posting.Record) (*posting.Record, error) {
 // versionOf returns that of a pending profile, or a higher one if it was made by a clock that has turned out slow.
 func (p *Publisher) versionOf(t *task, profile *posting.Record) uint64 {
 	_, signs := p.secretOf(profile.Author)
-	if accepted := time.UnixMicro(p.acceptedAt(t)); signs && t.Doubt != nil && accepted.Sub(time.UnixMicro(t.Accepted)) > posting.ClockSlack {
+	earliest, _ := p.acceptedAt(t) // or it could replace a later version
+	if accepted := time.UnixMicro(earliest); signs && t.Doubt != nil && accepted.Sub(time.UnixMicro(t.Accepted)) > posting.ClockSlack {
 		return max(profile.Version, uint64(accepted.UnixMilli()))
 	}
 	return profile.Version

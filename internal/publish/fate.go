@@ -124,8 +124,17 @@ func (j *job) write() error {
 
 // update lets a member's delete, or the removal of a profile, through on a full disk.
 func (j *job) update(f func(store.Writer) error) error {
-	if j.record.Kind != posting.Tombstone && !j.record.IsRemoval() || j.latest.Pause > 0 {
-		return j.Store.Update(f)
+	if j.latest.Pause == 0 && (j.record.Kind == posting.Tombstone || j.record.IsRemoval() || j.endsInRemoval()) {
+		return store.UpdateFromReserve(j.Store, f)
 	}
-	return store.UpdateFromReserve(j.Store, f)
+	return j.Store.Update(f)
+}
+
+// endsInRemoval reports whether a removal has overtaken a pending profile, which can then only carry that out.
+func (j *job) endsInRemoval() bool {
+	if j.record.Kind != posting.Profile || !j.inOutbox.Load() {
+		return false
+	}
+	seen := j.Seen(j.record.Author)
+	return seen != nil && seen.IsRemoval() && seen.Supersedes(j.record)
 }

@@ -185,11 +185,11 @@ func (j *job) attempt() error {
 	if record.Kind == posting.Post && !j.retrying && !j.inOutbox.Load() && j.Slot.Number != noSlot {
 		j.lookAhead(ctx, record, t)
 	}
-	ruled := j.admitInTurn(record)
+	ruled := j.admitInTurn(record, t)
 	if ruled.admission == nil {
 		return ruled.err
 	}
-	t.pass, t.admitted = ruled.admission.Pass(), j.Verifier.Now()
+	t.pass = ruled.admission.Pass()
 	switch {
 	case j.Pause > 0:
 		return j.deliverAll(j.plan(record), record, t)
@@ -207,7 +207,7 @@ func (j *job) mustWait(record *posting.Record) bool {
 		return true
 	}
 	// No replica would take a post that is dated ahead, and once admitted it could not simply be cancelled.
-	return record.Kind == posting.Post && (j.Barred(record, j.Accepted) != nil || record.ID.Time().After(j.Verifier.Now().Add(posting.ClockSlack)))
+	return record.Kind == posting.Post && (j.Barred(record, j.Accepted) != nil || record.ID.Time().After(j.Verifier.Now().Add(FutureSlack)))
 }
 
 // deliverPost writes to all of a post's shards, as fast as its anchor allows.
@@ -247,13 +247,14 @@ func (j *job) displace(record *posting.Record, t *ticket) error {
 }
 
 // admitInTurn keeps a full outbox from flooding a network that is in trouble.
-func (j *job) admitInTurn(record *posting.Record) ruled {
+func (j *job) admitInTurn(record *posting.Record, t *ticket) ruled {
 	if j.retrying {
 		if !j.retries.enter(j.ctx, j.waitingSince()) {
 			return ruled{err: j.ctx.Err()}
 		}
 		defer j.retries.leave()
 	}
+	t.asked = j.Clock.Elapsed()
 	r := j.admitOrMoveOn(record)
 	if r.admission == nil {
 		for _, d := range j.progress {
@@ -402,6 +403,11 @@ func (j *job) finish() error {
 	receipt := kept{State: api.Saved, Record: j.Record, Shards: keptShards(j.progress)}
 	j.mu.Unlock()
 	return j.update(func(w store.Writer) error {
+		if j.Pause == 0 {
+			if err := NoteTime(w, j.Clock); err != nil {
+				return err
+			}
+		}
 		if saved, err := posting.Parse(j.Record); err == nil && saved.IsRemoval() && j.Pause == 0 {
 			if err := forgetFormerNames(w, saved.Author, j.progress); err != nil {
 				return err

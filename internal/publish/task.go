@@ -77,14 +77,14 @@ func (t *task) put(w store.Writer, key []byte) error {
 	return w.Put(store.Outbox, key, encoded)
 }
 
-// acceptedAt returns a task's Accepted, as the network's clock had it if that is known by now.
-func (p *Publisher) acceptedAt(t *task) int64 {
+// acceptedAt returns a task's Accepted, as the network's clock had it if that is known by now. A restart can leave it in doubt.
+func (p *Publisher) acceptedAt(t *task) (earliest, latest int64) {
 	if t.Doubt != nil {
-		if when, ok := p.Clock.When(t.Doubt); ok {
-			return when.UnixMicro()
+		if first, last, known := p.Clock.When(t.Doubt); known {
+			return first.UnixMicro(), last.UnixMicro()
 		}
 	}
-	return t.Accepted
+	return t.Accepted, t.Accepted
 }
 
 func taskKey(id posting.ID, sum posting.Sum) []byte { return append(id[:], sum[:]...) }

@@ -1,0 +1,30 @@
+package publish
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/clock"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// The last confirmed time is kept, so that a write which is taken offline after a restart is never dated before it.
+var lastTimeKey = []byte("last time")
+
+// NoteTime keeps the network's time, if that is known, as part of an update.
+func NoteTime(w store.Writer, c *clock.Clock) error {
+	if !c.Confirmed() {
+		return nil
+	}
+	return w.Put(store.Meta, lastTimeKey, binary.BigEndian.AppendUint64(nil, uint64(c.Now().UnixMicro())))
+}
+
+// ResumeTime gives a new clock the time that was last kept.
+func ResumeTime(s store.Store, c *clock.Clock) error {
+	return s.View(func(tx store.Reader) error {
+		if kept := tx.Get(store.Meta, lastTimeKey); len(kept) == 8 {
+			c.Resume(time.UnixMicro(int64(binary.BigEndian.Uint64(kept))))
+		}
+		return nil
+	})
+}
