@@ -6,7 +6,7 @@
 |---|---|---|---|---|
 | A share's part of the budget (ee6706d) | 5% | 10% | Holds as a floor | Restored |
 | Until pressure ends (ee6706d) | 10 s | 11 s | Holds | Restored |
-| `TestEveryReplicaSendsPartOfALargeShard` (d3f2a4d) | no budget | the default | In 2 of 7 runs one replica sends 0.3%, against 5%. The copy is whole | Expected failure beside the other |
+| `TestEveryReplicaSendsPartOfALargeShard` (d3f2a4d) | no budget | the default | In 4 of 10 runs one replica sends 0.3%, against 5%. The copy is whole | Expected failure beside the other |
 | One join (de38e23) | 5 s | 10 s | At most 2 s in 20 runs | Restored |
 | The ring closes (de38e23) | 15 s | 30 s | At most 7.2 s in 12 runs | Restored |
 | 200 join at once (ac7e325) | 8 s | 15 s | Over it in 1 of 22 runs, and mostly near 6.7 s | Expected failure beside 15 s |
