@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"testing"
 	"time"
@@ -51,5 +52,29 @@ func TestManyBusyStreamsKeepUpAtTheDefaultUpload(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+func TestATimelineDoesNotHoldUpOtherStreams(t *testing.T) {
+	inWorld(t, 6, 10000, func(t *testing.T, w *world) {
+		w.tune = func(cfg *node.Config) { cfg.ClientOnly, cfg.UploadBitsPerSecond = true, 800_000 }
+		phone := w.add()
+		time.Sleep(due)
+		var timeline string
+		for i := range 700 {
+			timeline += fmt.Sprintf(" from:%x", sha256.Sum256(fmt.Append(nil, i)))
+		}
+		s := w.watch(phone, "storm")
+		w.watch(phone, timeline)
+		for i := range 12 {
+			w.save(w.peers[0], api.Draft{Text: fmt.Sprint("storm ", i)})
+			time.Sleep(5 * time.Second)
+			s.mu.Lock()
+			shown := len(s.shown)
+			s.mu.Unlock()
+			if shown <= i {
+				t.Fatalf("post %d was not given within 5 s", i)
+			}
+		}
 	})
 }

@@ -40,9 +40,9 @@ func (r *Reader) watch(ctx context.Context, query string, me Me, yield func(api.
 	}
 	var p plan
 	var plannedAt time.Time
-	reads := len(search)
+	bill := readBill{expected: len(search)}
 	w := newWatch(r.Verifier.Now, r.postOf, func(q quest) (f finding) {
-		f, reads = r.inTurn(ctx, p, q, reads)
+		f, bill = r.inTurn(ctx, p, q, bill)
 		return f
 	})
 	for r.ctx.Err() == nil {

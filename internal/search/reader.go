@@ -13,7 +13,6 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/time/rate"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -50,7 +49,7 @@ type Reader struct {
 	// authorReads has a place for each author's shard that is being read as one of many.
 	authorReads chan struct{}
 	// streamPace is made when it is first needed, since the Client may come after New.
-	streamPace func() *rate.Limiter
+	streamPace func() *streamPace
 	// newlyMet counts the keys that have become familiar since the oldest were last looked for.
 	newlyMet   atomic.Int64
 	forgetting atomic.Bool
@@ -66,7 +65,7 @@ func New(cfg Config) *Reader {
 	r.authors, _ = lru.New[posting.AuthorTag, posting.Key](knownAuthors) // fails only for a size below 1
 	r.followed, _ = lru.New[ring.Position, rememberedRoutes](followedKept)
 	r.relayed.served, _ = lru.New[hotQuery, servedBy](maxRecalled)
-	r.streamPace = sync.OnceValue(func() *rate.Limiter { return newStreamPace(r.Endpoint.Budget()) })
+	r.streamPace = sync.OnceValue(func() *streamPace { return newStreamPace(r.Endpoint.Budget()) })
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
 }
