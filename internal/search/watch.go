@@ -119,6 +119,9 @@ func (w *watch) readHead(now time.Time) (reached posting.ID, ok bool) {
 		} else if next != nil {
 			// What was posted while the stream could not open is news, however much it is.
 			w.horizon = higher(w.horizon, lower(next.Next(), w.began))
+			for id := range w.given { // what it gave before it was sure is looked after too
+				w.horizon = lower(w.horizon, id)
+			}
 			w.settled = w.horizon
 		}
 	}

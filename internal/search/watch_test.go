@@ -215,3 +215,17 @@ func TestAStreamThatSleptOwnsUpToWhatRelaysNoLongerHold(t *testing.T) {
 	s.relayed = true
 	s.expect(20, "skipped from ever to 901, current since 901")
 }
+
+func TestAStreamLooksAfterWhatAFlaggedOpeningGave(t *testing.T) {
+	s := newStage(t)
+	s.post(20, time.Hour, time.Second)
+	s.find = func(q quest) finding {
+		return finding{results: s.answer(q).results}
+	}
+	s.expect(3, "1-20, falters")
+	s.post(25, time.Minute, time.Second) // of the shard that did not answer
+	s.find = s.answer
+	s.expect(20, "21-45, current since -3619")
+	s.tombstones = append(s.tombstones, s.numbered(1))
+	s.expect(6, "deleted 1")
+}
