@@ -16,9 +16,10 @@ const reopenAfter = time.Second
 // resumed is a peer's Watch. If that peer is another process, which goes away, it waits for it and follows on, as an ErrUnavailable promises.
 func resumed(ctx context.Context, peer api.Peer, request api.Request) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
-		s := splice{given: map[string]time.Time{}}
+		s := splice{given: map[string]givenPost{}}
 		for away := true; away; {
 			away = false
+			s.stream++
 			for event, err := range peer.Watch(ctx, request) {
 				if away = errors.Is(err, ErrUnreachable); away && s.broken {
 					break
@@ -26,10 +27,23 @@ func resumed(ctx context.Context, peer api.Peer, request api.Request) iter.Seq2[
 				if s.broken = s.broken || away; err != nil && !yield(event, err) {
 					return
 				}
-				for _, event := range s.pass(event) {
-					if !yield(event, nil) {
-						return
+				events := []api.Event{event}
+				if event.Kind == api.EventCurrent && s.broken {
+					// It is not current until it knows what became of its posts, so it starts over if it cannot tell.
+					deletes, sure := deletesAmong(ctx, peer, s.missing(event.Since))
+					if events, away = deletes, !sure; sure {
+						events = append(events, event)
 					}
+				}
+				for _, event := range events {
+					for _, event := range s.pass(event) {
+						if !yield(event, nil) {
+							return
+						}
+					}
+				}
+				if away {
+					break
 				}
 			}
 			if away {
@@ -43,23 +57,66 @@ func resumed(ctx context.Context, peer api.Peer, request api.Request) iter.Seq2[
 	}
 }
 
+// deletesAmong fetches posts, since one that a search lacks may only be muted. sure says that it could tell for all.
+func deletesAmong(ctx context.Context, peer api.Peer, ids []string) (deletes []api.Event, sure bool) {
+	sure = true
+	for _, id := range ids {
+		switch answer, err := peer.Post(ctx, id); {
+		case len(answer.Results) > 0:
+		case err != nil || answer.Partial:
+			sure = false
+		default:
+			deletes = append(deletes, api.Event{Kind: api.EventDeleted, ID: id})
+		}
+	}
+	return deletes, sure
+}
+
+type givenPost struct {
+	at time.Time
+	// stream is the last that gave it.
+	stream  int
+	deleted bool
+}
+
 // splice makes one stream of several in a row.
 type splice struct {
-	// given are the dates of the posts that were given, of those after since.
-	given map[string]time.Time
+	// given are the posts that were given, of those after since.
+	given map[string]givenPost
 	since time.Time
+	// stream numbers the present one.
+	stream int
 	// opened says that a stream has been current, and broken that none has been since the last one ended.
 	opened, broken bool
+}
+
+// missing lists the posts from since on that an earlier stream gave, and the present one has not.
+func (s *splice) missing(since time.Time) (ids []string) {
+	for id, post := range s.given {
+		if post.stream != s.stream && !post.deleted && !post.at.Before(since) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // pass returns what to say for an event.
 func (s *splice) pass(event api.Event) (events []api.Event) {
 	switch event.Kind {
 	case api.EventPost:
-		if _, given := s.given[event.Post.ID]; given || event.Post.Time.Before(s.since) {
+		if event.Post.Time.Before(s.since) {
 			return nil
 		}
-		s.given[event.Post.ID] = event.Post.Time
+		post, given := s.given[event.Post.ID]
+		post.at, post.stream = event.Post.Time, s.stream
+		if s.given[event.Post.ID] = post; given {
+			return nil
+		}
+	case api.EventDeleted:
+		if post, given := s.given[event.ID]; given {
+			post.deleted = true
+			s.given[event.ID] = post
+		}
 	case api.EventCurrent:
 		// The new stream has only the newest matches, and knows nothing of what the last one gave.
 		if s.broken && s.opened {
@@ -69,7 +126,7 @@ func (s *splice) pass(event api.Event) (events []api.Event) {
 			event.Since = s.since
 		}
 		s.since, s.opened, s.broken = event.Since, true, false
-		maps.DeleteFunc(s.given, func(_ string, at time.Time) bool { return at.Before(s.since) })
+		maps.DeleteFunc(s.given, func(_ string, post givenPost) bool { return post.at.Before(s.since) })
 	case "":
 		return nil
 	}

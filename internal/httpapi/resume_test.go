@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"net/http"
 	"net/http/httptest"
@@ -12,12 +13,20 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 // restartingPeer gives one of its streams each time, and goes away at the end of all but the last.
 type restartingPeer struct {
 	api.Peer
 	streams [][]api.Event
+	// fetches are its answers to Post, in order.
+	fetches []api.Answer[api.Post]
+}
+
+func (p *restartingPeer) Post(context.Context, string) (answer api.Answer[api.Post], _ error) {
+	answer, p.fetches = p.fetches[0], p.fetches[1:]
+	return answer, nil
 }
 
 func (p *restartingPeer) Watch(ctx context.Context, _ api.Request) iter.Seq2[api.Event, error] {
@@ -67,4 +76,37 @@ func TestAQuietStreamShowsThatItIsAlive(t *testing.T) {
 	if sent := followFor(t, &restartingPeer{streams: [][]api.Event{nil}}, time.Minute); strings.Count(sent, ": following\n\n") < 3 {
 		t.Errorf("in a minute it sent %q", sent)
 	}
+}
+
+func TestAResumedStreamReportsTheDeletesThatItMissed(t *testing.T) {
+	post, current := api.Event{Kind: api.EventPost, Post: api.Post{ID: "a"}}, api.Event{Kind: api.EventCurrent}
+	gone, flagged, muted := api.Answer[api.Post]{}, api.Answer[api.Post]{Partial: true}, api.Answer[api.Post]{Results: []api.Post{post.Post}}
+	for name, c := range map[string]struct {
+		streams [][]api.Event
+		fetches []api.Answer[api.Post]
+		deletes int
+	}{
+		"deleted meanwhile":     {[][]api.Event{{post, current}, {current}, {current}}, []api.Answer[api.Post]{gone}, 1},
+		"deleted before":        {[][]api.Event{{post, current, {Kind: api.EventDeleted, ID: "a"}}, {current}}, nil, 1},
+		"only muted":            {[][]api.Event{{post, current}, {current}}, []api.Answer[api.Post]{muted}, 0},
+		"flagged, then deleted": {[][]api.Event{{post, current}, {current}}, []api.Answer[api.Post]{flagged, gone}, 1},
+		"flagged, then found":   {[][]api.Event{{post, current}, {current}}, []api.Answer[api.Post]{flagged, muted}, 0},
+	} {
+		sent := followFor(t, &restartingPeer{streams: c.streams, fetches: c.fetches}, time.Minute)
+		if strings.Count(sent, "event: deleted") != c.deletes || strings.Count(sent, "event: current") != len(c.streams) {
+			t.Errorf("%s: it sent %q", name, sent)
+		}
+	}
+}
+
+func TestAResumedStreamLooksAfterPostsBelowItsNewFirstPage(t *testing.T) {
+	post := api.Event{Kind: api.EventPost, Post: api.Post{ID: "a", Time: time.Unix(1, 0)}}
+	streams := [][]api.Event{{post, {Kind: api.EventCurrent}}, {{Kind: api.EventCurrent, Since: time.Unix(2, 0)}}}
+	sent := followFor(t, &restartingPeer{streams: streams, fetches: []api.Answer[api.Post]{{}}}, time.Minute)
+	knownbug.Always(t, func() error {
+		if !strings.Contains(sent, "event: deleted") {
+			return errors.New("the delete of a post that it gave is not reported")
+		}
+		return nil
+	})
 }
