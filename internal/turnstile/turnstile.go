@@ -15,6 +15,8 @@ const (
 	// A search that takes longer than inTime has probably run out of time. aim is the mean wait that keeps most within it.
 	inTime = time.Second
 	aim    = 700 * time.Millisecond
+	// longest is about how long a search stays under way if nothing answers.
+	longest = 1250 * time.Millisecond
 	// A search that ends within brisk has not queued for long.
 	brisk = aim / 2
 	// memory is how long the rate is averaged over, and how long the turnstile stays wary after the last sign of overload.
@@ -40,13 +42,14 @@ type Turnstile struct {
 	rate, best, tickets  float64
 	now                  time.Time
 	waryUntil, refusedAt time.Time
-	// refusals is the searches a second that are refused.
-	refusals float64
+	// asked is the searches a second that ask to begin, and refusals those that are refused.
+	asked, refusals float64
 }
 
 // Enter reports whether a search may begin. One that does must Leave.
 func (t *Turnstile) Enter(now time.Time) bool {
 	t.advance(now)
+	t.asked += 1 / memory.Seconds()
 	if now.Before(t.waryUntil) {
 		if t.tickets < 1 || t.underWay >= t.room() {
 			t.refusedAt, t.refusals = now, t.refusals+1/memory.Seconds()
@@ -70,7 +73,9 @@ func (t *Turnstile) Leave(began, now time.Time) {
 	}
 	// Refusals alone are no sign of overload, or they would go on for as long as callers come in bursts. They are
 	// one if the admitted still queue, or if the refused would be a crowd even at this pace.
-	stillNeeded := took > brisk && now.Sub(t.refusedAt) < memory || t.refusals*took.Seconds() > crowd
+	// A slow link looks like a queue, so searches that end in time count only if enough are asked for to make a crowd.
+	queued := took > inTime || took > brisk && t.asked*longest.Seconds() > crowd
+	stillNeeded := queued && now.Sub(t.refusedAt) < memory || t.refusals*took.Seconds() > crowd
 	if took > inTime && t.underWay > crowd || stillNeeded {
 		t.waryUntil = now.Add(memory)
 	}
@@ -80,7 +85,7 @@ func (t *Turnstile) Leave(began, now time.Time) {
 func (t *Turnstile) advance(now time.Time) {
 	passed := now.Sub(t.now).Seconds()
 	fading := math.Exp(-passed / memory.Seconds())
-	t.now, t.rate, t.refusals = now, t.rate*fading, t.refusals*fading
+	t.now, t.rate, t.asked, t.refusals = now, t.rate*fading, t.asked*fading, t.refusals*fading
 	t.best = max(t.rate, t.best*math.Exp(-passed/longMemory.Seconds()))
 	t.tickets = min(t.tickets+passed*max(probing*t.rate+few, t.best), float64(t.room()))
 }

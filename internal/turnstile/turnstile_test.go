@@ -176,3 +176,32 @@ func TestQuickBurstsDoNotKeepAPeerWary(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstsOnASlowLinkDoNotKeepAPeerWary(t *testing.T) {
+	for _, burst := range []int{30, 60, 90} {
+		for _, took := range []time.Duration{400 * time.Millisecond, 900 * time.Millisecond} {
+			const every = 1500 * time.Millisecond
+			var gate Turnstile
+			for range 2 * crowd {
+				gate.Enter(start)
+			}
+			for range 2 * crowd {
+				gate.Leave(start, start.Add(every))
+			}
+			for screen := 1; screen < 20; screen++ {
+				now, admitted := start.Add(time.Duration(screen)*every), 0
+				for range burst {
+					if gate.Enter(now) {
+						admitted++
+					}
+				}
+				for range admitted {
+					gate.Leave(now, now.Add(took))
+				}
+				if admitted < burst && screen > 5 {
+					t.Fatalf("%d of %d reads of %v are admitted, %v after the stall", admitted, burst, took, now.Sub(start))
+				}
+			}
+		}
+	}
+}
