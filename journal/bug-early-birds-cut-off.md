@@ -7,10 +7,10 @@
 **Cause.** The baseline had shrunk to the last three that were awake. And a peer without standing neither routed nor answered.
 
 **Fix.** After two rounds without standing a peer routes by its old table, and answers with what it has, flagged. A route is only a hint, and a page without a lease is never sure.
-A baseline no longer shrinks below five by vote.
+A floor of five on the baseline went with that, and was [undone](bug-small-network-keeps-dead-seats.md).
 
-**Left.** Writes resumed in 6 of 10 networks in virtual time, and in none without the floor of five. In the others, two of the last five learnt of their eviction and became borrowers before
+**Left.** Writes resumed in none of 10 networks in virtual time, and in 6 with the floor. In the other four, two of the last five learnt of their eviction and became borrowers before
 they were seated again. Their votes then count as those of returners, who may have been dropped elsewhere, and the two sleepers may be going on behind a cut.
 Counting them in full would make a peer whole more easily, and the model has no borrowers to check that with. The posts stay pending until a sleeper returns.
 
-**Tests.** `TestPeersWithoutStandingAnswerWithWhatTheyHave`, `TestTheLastFewToSleepAreNotTheWholeBaseline`. `TestEarlyBirdsFindPostsWithoutTheLastTwoToSleep` expects the writes to fail.
+**Tests.** `TestPeersWithoutStandingAnswerWithWhatTheyHave`. `TestEarlyBirdsFindPostsWithoutTheLastTwoToSleep` expects the writes to fail.

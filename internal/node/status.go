@@ -109,7 +109,7 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 	report(health.Doubtful, "replicas_lost", "Too many peers were lost at once, so this peer's answers are marked partial.",
 		"Bring the lost peers back. Otherwise the mark lapses after a day.")
 	report(role == api.Storing && o.Thin(), "settling", "Peers that have left still count, so answers would be marked partial if another stopped now.",
-		"Stop no other peer until this has passed. That takes under a minute if five or more are running.")
+		"Stop no other peer until this has passed. That takes under a minute, unless over a quarter have left: then start more peers.")
 	report(role == api.Storing && o.Sizes().Members < 3, "too_few_peers", "The network has fewer than three storing peers, so posts stay pending, and after a restart answers are marked partial.",
 		"Start more peers with --join.")
 	report(health.DiskFull || n.cfg.Store.Full(), "disk_full", "The disk is full, so the peer takes no new posts or postings, and shows no profile that it has not seen before.", "Free some space, or raise --max-disk.")

@@ -33,13 +33,3 @@ func TestHalfThatRestartGoOnOnceNoMoreCome(t *testing.T) {
 	w.run(riseQuiet + 15*time.Second)
 	w.expect(Split, w.peers[:5]...)
 }
-
-func TestTheLastFewToSleepAreNotTheWholeBaseline(t *testing.T) {
-	w := newWorld(t, 10, 1)
-	for i := range 7 {
-		nap(w.peers[i:i+1], true)
-		w.run(time.Minute)
-	}
-	w.expect(Whole, w.peers[7:]...)
-	w.expectBaseline(5, w.peers[7:]...)
-}
