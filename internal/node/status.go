@@ -106,7 +106,8 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		"Check the connection. It resumes by itself.")
 	report(role == api.CatchingUp && level != standing.CutOff && !health.DiskFull && version == nil, "catching_up", "The peer is copying its shards from its neighbours.",
 		"Wait. It can already search and publish.")
-	report(health.Doubtful, "replicas_lost", "Too many peers were lost at once, so this peer's answers are marked partial.",
+	report(health.Doubtful, "replicas_lost",
+		"Too many peers were lost at once, or three are missing after the whole network was off for a day, so this peer's answers are marked partial.",
 		"Bring the lost peers back. Otherwise the mark lapses after a day.")
 	report(role == api.Storing && o.Thin(), "settling", "Peers that have left still count, so answers would be marked partial if another stopped now.",
 		"Stop no other peer until this has passed. That takes under a minute, unless over a quarter have left: then start more peers.")
