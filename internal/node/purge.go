@@ -166,28 +166,55 @@ func (n *Node) newPurge(tx store.Reader, order purgeOrder) *purge {
 
 // movePurge takes an order to its next stage. It needs the turn.
 func (n *Node) movePurge(order purgeOrder) error {
-	var next *purge
-	err := store.UpdateFromReserve(n.cfg.Store, func(w store.Writer) error {
-		order := order // the update may be made twice
-		if err := cmp.Or(settleNotes(w, &order), publish.NoteTime(w, n.clock)); err != nil {
-			return err
+	orders := append([]purgeOrder{order}, n.purges.narrowedBy(order)...)
+	next := make([]*purge, len(orders))
+	err := store.UpdateFromReserve(n.cfg.Store, func(w store.Writer) (err error) {
+		for i, order := range orders {
+			if next[i], err = n.putPurge(w, order); err != nil {
+				return err
+			}
 		}
-		encoded, err := cbor.Marshal(order)
-		if err != nil {
-			return err
-		}
-		if order.isPending() {
-			next = n.newPurge(w, order)
-		}
-		return w.Put(store.Meta, []byte(purgePrefix+order.id()), encoded)
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	if n.purges.set(order.id(), next); next != nil {
-		n.startPurge(next)
+	for i, p := range next {
+		if n.purges.set(orders[i].id(), p); p != nil {
+			n.startPurge(p)
+		}
 	}
 	return nil
+}
+
+// narrowedBy returns the running take-backs that must now spare the posts which a cancelled one gives back to its import.
+func (ps *purges) narrowedBy(order purgeOrder) (others []purgeOrder) {
+	if order.Stage != cancelled || order.Import == "" {
+		return nil
+	}
+	for _, p := range ps.list() {
+		if p.Stage == running && p.Author == order.Author && p.Import != "" && p.Import != order.Import {
+			other := p.purgeOrder
+			other.Deleted = int(p.deleted.Load())
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+// putPurge stores an order with its import's notes, and returns its purge if it is pending.
+func (n *Node) putPurge(w store.Writer, order purgeOrder) (next *purge, err error) {
+	if err := cmp.Or(settleNotes(w, &order), publish.NoteTime(w, n.clock)); err != nil {
+		return nil, err
+	}
+	encoded, err := cbor.Marshal(order)
+	if err != nil {
+		return nil, err
+	}
+	if order.isPending() {
+		next = n.newPurge(w, order)
+	}
+	return next, w.Put(store.Meta, []byte(purgePrefix+order.id()), encoded)
 }
 
 func (n *Node) startPurge(p *purge) {

@@ -1,0 +1,41 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+func TestCancellingTheFirstOfTwoTakeBacksKeepsWhatTheyShare(t *testing.T) {
+	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+		const shared, begun = 20, 8 // the deletes that a purge has begun go on
+		phone := w.phone()
+		for _, name := range []string{"first", "second"} {
+			for i := range shared {
+				w.save(phone, api.Draft{Text: fmt.Sprint("tide ", i), Time: time.Unix(int64(1000+i), 0), Import: name})
+			}
+		}
+		w.save(phone, api.Draft{Text: "ebb", Time: time.Unix(2000, 0), Import: "second"})
+		w.save(phone, api.Draft{Text: "flow", Time: time.Unix(2000, 0), Import: "first"})
+		offline(phone, true)
+		must(phone.DeletePosts(w.ctx, api.Purge{Import: "first"}))
+		must(phone.DeletePosts(w.ctx, api.Purge{Import: "second"}))
+		for _, write := range must(phone.Pending(w.ctx)) {
+			if write.Kind == api.PurgeWrite && write.Import == "first" {
+				must(phone.Cancel(w.ctx, write.ID))
+			}
+		}
+		offline(phone, false)
+		w.drain(phone)
+		time.Sleep(due)
+		if left := len(must(phone.Search(w.ctx, api.Request{Query: "tide"})).Results); left < shared-begun {
+			t.Errorf("%d of %d shared posts are left", left, shared)
+		}
+		w.expectShown("ebb")
+		w.purge(phone, api.Purge{Import: "first"})
+		time.Sleep(due)
+		w.expectShown("tide")
+	})
+}
