@@ -19,6 +19,15 @@ const idOf = (result) => result.id ?? result.key;
 const newestFirst = (post, other) => Date.parse(other.time) - Date.parse(post.time);
 const isNewer = (post, other) => newestFirst(post, other) < 0;
 
+const base64url = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+
+/** The peer orders the posts of one date by the bytes of their ids, greatest first. */
+function isAtOrBelow(post, other) {
+  if (isNewer(post, other)) return false;
+  const at = [...post.id].findIndex((digit, i) => digit !== other.id[i]);
+  return at < 0 || base64url.indexOf(post.id[at]) < base64url.indexOf(other.id[at]);
+}
+
 /** Moving the list would lose the member's place, or put another post under their finger. */
 const isBeingRead = () => list.getBoundingClientRect().top < 0 || list.contains(document.activeElement);
 
@@ -110,7 +119,7 @@ export class Results {
     if (this.kind === "people") return results.length >= this.#asked;
     if (!this.#oldest) return true;
     const hasMore = this.#answer.next !== null; // or whatever is below the oldest belongs in the list too
-    return results.some((post) => isNewer(this.#oldest, post) || (hasMore && post.id === this.#oldest.id));
+    return results.some((post) => isNewer(this.#oldest, post) || (hasMore && isAtOrBelow(post, this.#oldest)));
   }
 
   #mend({ results, answer, gaps }, began, fellShort) {
