@@ -2,10 +2,12 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 func TestAnOpenStreamDoesNotRemakeARemovedIdentity(t *testing.T) {
@@ -22,5 +24,30 @@ func TestAnOpenStreamDoesNotRemakeARemovedIdentity(t *testing.T) {
 		if time.Sleep(time.Second); !removed || len(must(member.Identities(w.ctx))) > 0 {
 			t.Errorf("removed: %t, left: %v", removed, must(member.Identities(w.ctx)))
 		}
+	})
+}
+
+// The page opens a new stream whenever its identity changes, and so just after a removal.
+func TestKnownBugANewStreamRemakesARemovedIdentity(t *testing.T) {
+	inWorld(t, 5, 1000, func(t *testing.T, w *world) {
+		member := w.peers[1]
+		must(member.SetProfile(w.ctx, api.ProfileDraft{Username: "heron"}))
+		w.drain(member)
+		if err := member.RemoveIdentity(w.ctx, api.DefaultIdentity); err != nil {
+			t.Fatal(err)
+		}
+		ctx, stop := context.WithTimeout(w.ctx, due)
+		defer stop()
+		for _, err := range member.Watch(ctx, api.Request{Query: "from:me"}) {
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		knownbug.Always(t, func() error {
+			if left := must(member.Identities(w.ctx)); len(left) > 0 {
+				return fmt.Errorf("the peer has an identity again: %v", left)
+			}
+			return nil
+		})
 	})
 }
