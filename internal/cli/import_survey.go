@@ -35,6 +35,8 @@ type survey struct {
 
 	// hasSeconds says that the file's times are finer than minutes, and isNewest is the member's word that no import had a later edit.
 	hasSeconds, isNewest bool
+	// inMinute counts the posts of each time that is a whole minute.
+	inMinute map[int64]int
 
 	doubts  doubts
 	authors authors
@@ -46,7 +48,7 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 	if err != nil {
 		return nil, err
 	}
-	s := &survey{path: path, options: options, isNewest: f.newest, leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{}}
+	s := &survey{path: path, options: options, isNewest: f.newest, inMinute: map[int64]int{}, leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{}}
 	digest := sha256.New()
 	var selection archive.Selection
 	err = archive.Read(path, options, func(record archive.Record) error {
@@ -95,7 +97,11 @@ func (s *survey) add(record archive.Record, digest io.Writer) {
 		s.cautions = append(s.cautions, record.Caution)
 	}
 	s.doubts.add(record)
-	s.hasSeconds = s.hasSeconds || !record.Time.Equal(record.Time.Truncate(time.Minute))
+	if record.Time.Equal(record.Time.Truncate(time.Minute)) {
+		s.inMinute[record.Time.Unix()]++
+	} else {
+		s.hasSeconds = true
+	}
 	fmt.Fprintln(digest, record.Time.UnixMicro(), len(record.Text), record.Text)
 }
 

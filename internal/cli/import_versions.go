@@ -91,7 +91,7 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 		return plan{leftOut: maybeThere, rival: unknown[0].ID}
 	default:
 		// Any delete of a time that is one post's alone may be of another version. Otherwise only known versions count.
-		p.draft.UnlessDeleted = edited || s.hasSeconds && s.isTimed(post)
+		p.draft.UnlessDeleted = edited || s.isTimed(post) && (s.hasSeconds || s.inMinute[post.Time.Unix()] == 1)
 		for _, v := range unmarkedVersions(post) {
 			isDraft := !marked && v.Text == post.Text && v.Time.Equal(post.Time)
 			if !isDraft && (!p.draft.UnlessDeleted || !v.Time.Equal(post.Time)) {

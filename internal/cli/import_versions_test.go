@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -126,5 +127,20 @@ func TestAFormerReadingThatIsAnotherPostOfTheFileIsNoCopy(t *testing.T) {
 	found := &survey{options: archive.Options{Zone: time.UTC}, chosen: map[archive.Fingerprint]int{archive.FingerprintOf(other.Text, other.Time): 1}}
 	if p := found.plan(record, []api.Post{other}); !p.draft.Time.Equal(record.Time) {
 		t.Errorf("%+v", p)
+	}
+}
+
+func TestAnyDeleteHoldsBackTheOnlyPostOfItsMinute(t *testing.T) {
+	found, err := importFlags{}.survey(t.Context(), numberedPostsFile(t, 0, "alone,1999-01-02 09:30,public\none,1999-01-02 09:31,public\ntwo,1999-01-02 09:31,public\n"), io.Discard)
+	if err == nil {
+		err = found.eachPost(t.Context(), func(post archive.Record) error {
+			if draft := found.plan(post, nil).draft; draft.UnlessDeleted != (post.Text == "alone") {
+				t.Errorf("%+v", draft)
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -38,10 +38,6 @@ func (w walk) page(f finding, limit int) (results []*posting.Record, next *walk)
 	found := f.results
 	f.results = without(found, func(r *posting.Record) bool { return slices.Contains(w.ahead, fingerprintOf(r.ID)) })
 	if !f.sure() {
-		isAbove := func(r *posting.Record) bool { return r.ID.Compare(w.untouched) > 0 }
-		if below := without(f.results, isAbove); len(w.ahead) == maxAhead && len(below) > 0 {
-			w, f.results = walk{high: w.untouched, gapped: true}, below
-		}
 		results = f.results[:min(len(f.results), limit, maxAhead-len(w.ahead))]
 		return results, new(w.giving(results))
 	}
@@ -68,6 +64,9 @@ func (w walk) giving(results []*posting.Record) walk {
 	for _, r := range results {
 		below, _ := r.ID.Previous()
 		w.ahead, w.untouched = append(w.ahead, fingerprintOf(r.ID)), lower(w.untouched, below)
+	}
+	if len(w.ahead) == maxAhead {
+		return walk{high: w.untouched, gapped: true}
 	}
 	return w
 }

@@ -79,10 +79,10 @@ func TestAWalkInDoubtGoesOnAsFarAsItsCursorHasRoom(t *testing.T) {
 		shown = append(shown, results...)
 		return next
 	}
-	for range maxAhead / api.MaxLimit {
+	for range maxAhead/api.MaxLimit - 1 {
 		at = must(parseWalk(*read(true).encode("storm"), "storm"))
 	}
-	if !slices.Equal(shown, posts[:maxAhead]) {
+	if !slices.Equal(shown, posts[:maxAhead-api.MaxLimit]) {
 		t.Errorf("in doubt it gave %d posts", len(shown))
 	}
 	encoded := *at.encode("storm")
@@ -91,11 +91,17 @@ func TestAWalkInDoubtGoesOnAsFarAsItsCursorHasRoom(t *testing.T) {
 			t.Errorf("a damaged cursor: %v", err)
 		}
 	}
-	if next := read(false); next != nil || !slices.Equal(shown, posts) {
+	before, given := at, len(shown)
+	at = *read(false)
+	if next := read(false); next != nil || at.gapped || !slices.Equal(shown, posts) {
 		t.Errorf("after the doubt it had given %d posts", len(shown))
 	}
 
-	shown = shown[:maxAhead]
+	shown, at = shown[:given], before
+	at = must(parseWalk(*read(true).encode("storm"), "storm"))
+	if at.high.Compare(posts[maxAhead-1].ID) >= 0 {
+		t.Error("a full cursor reads from the top again, where new posts can fill every page")
+	}
 	if at = must(parseWalk(*read(true).encode("storm"), "storm")); !at.gapped || !slices.Equal(shown, posts) {
 		t.Errorf("in a longer doubt it had given %d posts, and is gapped: %t", len(shown), at.gapped)
 	}
