@@ -1,0 +1,36 @@
+package search
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
+)
+
+func TestAFlaggedOpeningGivesNoOldPostsAsNews(t *testing.T) {
+	s := newStage(t)
+	s.post(1, 24*time.Hour, 0)
+	s.find = func(q quest) finding {
+		return finding{results: s.answer(q).results}
+	}
+	s.expect(3, "1-1, falters")
+	s.post(700, time.Hour, time.Second) // of the shard that did not answer
+	s.find = s.answer
+	said := map[api.EventKind]int{}
+	for range 20 {
+		for _, event := range s.step().events {
+			said[event.Kind]++
+		}
+	}
+	if said[api.EventPost] < api.DefaultLimit || said[api.EventCurrent] == 0 {
+		t.Fatalf("the stream did not open: it said %v", said)
+	}
+	knownbug.Always(t, func() error {
+		if said[api.EventPost] > api.DefaultLimit || said[api.EventSkipped] > 0 {
+			return fmt.Errorf("nothing is new, and it said %v", said)
+		}
+		return nil
+	})
+}
