@@ -44,13 +44,16 @@ func (c *calendar) openAll(peers []*peer, how absence) {
 // The three may leave their writes pending. What they call saved must hold.
 func TestThreeLaptopsWakeBeforeTheRest(t *testing.T) {
 	for name, how := range map[string]absence{
+		"asleep for a night":                  {lasts: 14 * time.Hour},
 		"switched off for a weekend":          {lasts: 40 * time.Hour, switchedOff: true},
 		"asleep for a weekend":                {lasts: 40 * time.Hour},
 		"asleep for a weekend, and left open": {lasts: 40 * time.Hour, together: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			overDays(t, 12, 1, func(_ *testing.T, c *calendar) { c.wakeThreeEarly(how) })
-		})
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				overDays(t, 12, seed, func(_ *testing.T, c *calendar) { c.wakeThreeEarly(how) })
+			})
+		}
 	}
 }
 
@@ -168,6 +171,7 @@ func (c *calendar) inDoubt(reader *peer) bool {
 // Three replicas stop, and minutes later every other peer does. Nobody can return to a network that is not running.
 func TestADoubtOutlastsTheTimeThatEveryPeerIsAway(t *testing.T) {
 	for name, how := range map[string]absence{
+		"switched off for a night":   {lasts: 14 * time.Hour, switchedOff: true, together: true},
 		"switched off for a weekend": {lasts: 60 * time.Hour, switchedOff: true, together: true},
 		"asleep for a weekend":       {lasts: 60 * time.Hour, together: true},
 	} {
