@@ -31,8 +31,10 @@ func TestWritesFromTheSmallSideOfALongCutAreKept(t *testing.T) {
 		peers, seeds int
 		lasts        time.Duration
 	}{
-		"25 hours":                       {14, 2, 25 * time.Hour},
-		"25 hours, beyond any roll call": {36, 1, 25 * time.Hour},
+		"20 hours":                       {14, 1, 20 * time.Hour},
+		"25 hours":                       {14, 4, 25 * time.Hour},
+		"a month":                        {14, 1, 30 * 24 * time.Hour},
+		"25 hours, beyond any roll call": {48, 1, 25 * time.Hour},
 	} {
 		for seed := range uint64(story.seeds) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
@@ -95,6 +97,8 @@ func TestHoldersThatReturnAfterADayBringTheirPostBack(t *testing.T) {
 		away           time.Duration
 		joins, returns int
 	}{
+		"20 hours and five joins":           {20 * time.Hour, 5, 3},
+		"25 hours and no join":              {25 * time.Hour, 0, 3},
 		"25 hours and three joins":          {25 * time.Hour, 3, 3},
 		"25 hours and five joins":           {25 * time.Hour, 5, 3},
 		"a year, nine joins and one return": {365 * 24 * time.Hour, 9, 1},
@@ -202,17 +206,17 @@ func TestARangeIsPartialWhileItsPostsAreBrought(t *testing.T) {
 		_, rest, heal := c.goOnAlone("beacon")
 		posts := c.publishAround(rest, 600, 100*time.Millisecond, func(i int) api.Draft { return api.Draft{Text: fmt.Sprint("beacon ", strings.Repeat(".", i%400))} })
 		heal()
-		newest := func() api.Answer[api.Post] {
-			return must(rest[0].Search(c.ctx, api.Request{Query: "beacon", Limit: 1}))
-		}
-		// A search that begins before any visit cannot know of the posts.
-		c.eventually("the first post has arrived", func() bool { return len(newest().Results) > 0 })
-		c.eventually("the flag ends", func() bool {
-			answer := newest()
-			if !answer.Partial && (len(answer.Results) == 0 || answer.Results[0].ID != posts[len(posts)-1].ID) {
+		arriving := false
+		c.eventually("the posts have arrived", func() bool {
+			answer := must(rest[0].Search(c.ctx, api.Request{Query: "beacon", Limit: 1}))
+			// A search that begins before any visit cannot know of the posts.
+			if arriving = arriving || len(answer.Results) > 0; answer.Partial || !arriving {
+				return false
+			}
+			if len(answer.Results) == 0 || answer.Results[0].ID != posts[len(posts)-1].ID {
 				t.Fatal("a whole answer has only some of them")
 			}
-			return !answer.Partial
+			return true
 		})
 		time.Sleep(time.Minute)
 		c.expect("beacon", posts...)
