@@ -12,4 +12,4 @@ Borrowers seat everyone, and the other side is then whole by the usual shares.
 
 **Rejected.** Letting a split peer seat the entering when everyone answers. That is a new way to change a baseline, which the model does not have.
 
-**Test.** `TestFlagsEndWhenALongEvenSplitHeals`, which also looks for each side's posts from the other. That second part [sometimes fails](bug-even-split-hides-post.md).
+**Test.** `TestFlagsEndWhenALongEvenSplitHeals`, which also looks for each side's posts from the other. That second part showed [another bug](bug-even-split-hides-post.md).

@@ -109,6 +109,7 @@ func (r *rounds) run(ctx context.Context) time.Duration {
 	if r.brisk == 1 || r.count%revisitEvery == 0 {
 		r.tasks.spawn(r.revisit)
 	}
+	r.callStray()
 	_, left := state.At(r.clock.Elapsed())
 	r.mu.Unlock()
 

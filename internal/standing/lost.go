@@ -1,6 +1,7 @@
 package standing
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -20,6 +21,12 @@ type Lost struct {
 	ID transport.ID `cbor:"1,keyasint,omitzero"`
 	// Held is where it was a replica or a standby when it left.
 	Held ring.Arc `cbor:"2,keyasint,omitzero"`
+	// Addr is where it last was. Earlier versions kept none.
+	Addr netip.AddrPort `cbor:"3,keyasint,omitzero"`
+}
+
+func (l Lost) member() Member {
+	return Member{Peer: transport.Peer{ID: l.ID, Addr: l.Addr}, Pos: l.Held.To}
 }
 
 // Lost reports whether a member is away for over a day, or is less than a day back from that.
@@ -29,6 +36,21 @@ func (s *State) Lost(id transport.ID) (Lost, bool) {
 		return Lost{}, false
 	}
 	return s.lost[i], true
+}
+
+// Strays returns the former members that are remembered, and that no census asks.
+func (s *State) Strays() (strays []transport.Peer) {
+	for _, l := range s.lost {
+		if m := l.member(); l.Addr.IsValid() && !s.Knows(m) {
+			strays = append(strays, m.Peer)
+		}
+	}
+	for i := range s.seats {
+		if st := &s.seats[i]; !st.listed && st.ID != s.self.ID {
+			strays = append(strays, st.Peer)
+		}
+	}
+	return strays
 }
 
 // noteHoldings keeps the ranges of members that have just left the table.
@@ -49,7 +71,7 @@ func (s *State) noteLost(st *seat, now Time) {
 		return
 	}
 	s.lost = slices.DeleteFunc(slices.Clone(s.lost), func(l Lost) bool { return l.ID == st.ID })
-	s.lost = append(s.lost[max(len(s.lost)+1-maxLost, 0):], Lost{ID: st.ID, Held: ring.Arc{From: st.heldFrom, To: st.Pos}})
+	s.lost = append(s.lost[max(len(s.lost)+1-maxLost, 0):], Lost{ID: st.ID, Held: ring.Arc{From: st.heldFrom, To: st.Pos}, Addr: st.Addr})
 	s.changes++
 }
 
@@ -82,7 +104,7 @@ func (s *State) joinSide(c *Census) {
 // forgetReturned ends the memory of those who have been back for a day.
 func (s *State) forgetReturned(now Time) {
 	s.lost = slices.DeleteFunc(slices.Clone(s.lost), func(l Lost) bool {
-		st := s.find(Member{Peer: transport.Peer{ID: l.ID}, Pos: l.Held.To})
+		st := s.find(l.member())
 		return st != nil && st.live && st.counts && now.Running-st.seatedAt > LostAfter && now.Running-s.startedAt.Running > LostAfter
 	})
 }
