@@ -58,14 +58,14 @@ func (c *calendar) rankedAt(word string) []*peer {
 	return slices.SortedFunc(slices.Values(c.peers), func(a, b *peer) int { return cmp.Compare(a.placeFrom(home), b.placeFrom(home)) })
 }
 
-func (c *calendar) part(one, other []*peer) (heal func()) {
+func (w *world) part(one, other []*peer) (heal func()) {
 	var sides [2][]netip.AddrPort
 	for i, side := range [][]*peer{one, other} {
 		for _, p := range side {
 			sides[i] = append(sides[i], p.host.Addr())
 		}
 	}
-	return c.net.Cut(sides[0], sides[1])
+	return w.net.Cut(sides[0], sides[1])
 }
 
 // wrongAnswers counts the words for which an answer is whole, and has another number of results.

@@ -1,8 +1,10 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/replica"
 )
 
 // outgrowBackups backs up a network's first peers, lets it grow and save posts, and then stops
@@ -65,15 +68,47 @@ func TestARestartedFounderAnswersWholeOnceItsNetworkCanSave(t *testing.T) {
 	})
 }
 
-// Nothing that these three hold or hear tells them from a network that has only restarted.
+// No seed and no later member can be reached, so only the folders' marks show that these are copies.
+func TestRestoredEarlyFoldersAndTheirNewcomersFlagTheirAnswers(t *testing.T) {
+	for _, c := range []struct{ first, newcomers int }{{1, 2}, {1, 5}, {2, 1}, {3, 0}, {3, 4}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			inEmptyWorld(t, nil, func(t *testing.T, w *world) {
+				restored, posts := w.outgrowBackups(c.first, 0)
+				side, rest := slices.Clone(restored), w.peers[c.first:]
+				w.part(side, rest)
+				for _, p := range restored {
+					st := p.disk.Open()
+					must(0, errors.Join(st.Update(replica.MarkCopied), st.Close()))
+				}
+				w.restartWith(restored, due, nil)
+				for range c.newcomers {
+					side = append(side, w.add())
+					w.part(side[len(side)-1:], rest)
+				}
+				w.neverWrong(90*time.Second, side, posts)
+				w.save(side[0], api.Draft{Text: "calm"})
+			})
+		})
+	}
+}
+
+func TestTheNetworkFindsEarlyBackupsThatHaveNoSeed(t *testing.T) {
+	inEmptyWorld(t, nil, func(t *testing.T, w *world) {
+		restored, posts := w.outgrowBackups(3, 0)
+		time.Sleep(10 * time.Minute)
+		w.restartWith(restored, 0, nil)
+		time.Sleep(3 * time.Minute)
+		if !w.neverWrong(due, restored, posts) {
+			t.Error("answers are still partial")
+		}
+	})
+}
+
+// A snapshot of a volume keeps its mark. Nothing that these three hold or hear tells them from a network that has only restarted.
 func TestAQuorumOfEarlyBackupsWithNoLiveSeedIsNoticed(t *testing.T) {
 	inEmptyWorld(t, nil, func(t *testing.T, w *world) {
 		restored, posts := w.outgrowBackups(3, 0)
-		var apart [2][]netip.AddrPort
-		for i, p := range w.peers {
-			apart[min(i/len(restored), 1)] = append(apart[min(i/len(restored), 1)], p.host.Addr())
-		}
-		w.net.Cut(apart[0], apart[1])
+		w.part(restored, w.peers[len(restored):])
 		w.restartWith(restored, due, nil)
 		knownbug.Always(t, func() error {
 			if answer := must(restored[0].Search(w.ctx, api.Request{Query: "storm"})); !answer.Partial && len(answer.Results) < len(posts) {

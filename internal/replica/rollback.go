@@ -13,6 +13,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -47,10 +48,26 @@ type stamps struct {
 }
 
 // MarkCopied records that a store is a copy, and so may lack what its peer has acknowledged.
-func MarkCopied(w store.Writer) error { return putCopied(w, 0) }
+func MarkCopied(w store.Writer) error { return cmp.Or(putCopied(w, 0), disownEarlyPast(w)) }
 
 func putCopied(w store.Writer, run uint32) error {
 	return w.Put(store.Meta, []byte(copiedKey), binary.BigEndian.AppendUint32(nil, run))
+}
+
+// disownEarlyPast is for a copy from when the network had too few members to save anything. Whatever has been saved since
+// went to sets that it knows nothing of, so it must not tell newcomers that its history goes back to the founding.
+func disownEarlyPast(w store.Writer) error {
+	var saved savedTable
+	if cbor.Unmarshal(w.Get(store.Meta, []byte(tableKey)), &saved) != nil {
+		return nil // it has no table, or a damaged one that the start refuses
+	}
+	saved.Founded = false
+	for i := range saved.Stretches {
+		if s := &saved.Stretches[i]; len(s.Named) < ring.Quorum {
+			s.History.Rooted = false
+		}
+	}
+	return putTable(w, saved)
 }
 
 type savedStamps struct {
