@@ -13,4 +13,8 @@ Open, apart from `leave`.
 **What we considered, and did not build.** Calling the delete saved once its recall is: `TestADeleteIsNotSavedWhileItsPostCanStillShow` has a cut hide the recall from the post. Having the phone look for a recall when it is back:
 the delete may come later. Publishing a tombstone for every cancelled post: that takes the slot which the cancel gave back, and deletes the same post if another device has made it.
 
+**Why no fix can be whole.** The laptop sees the same whether the phone has cancelled the post and been lost, or is offline with it. To end the delete in the first case it must end it in the second.
+The post must then never show, so it would have to wait whenever its author's shard may have lost a recall. That stops writes after three replicas are lost, which we promise will resume, and the recall is still gone when the doubt ends.
+`pending` is the true answer. `/v1/pending` says that the delete waits for its post, and it can be cancelled.
+
 **Test.** `TestADeleteEndsWhenAnotherDeviceHasCancelledItsPost` is expected to fail. `TestAnIdentityThatIsLeavingCanWriteNothing` covers `leave`.

@@ -39,6 +39,16 @@ func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.R
 	return &duty{loser.Sum, rank < ring.Quorum}, r.Courier.Owe(w, winner, loser, rank)
 }
 
+// beginDuties follows the sync of the update that noted them.
+func (r *Replica) beginDuties(duties []*duty) {
+	for _, d := range duties {
+		r.confirmed.owed.Add(d.loser, d.foremost)
+	}
+	if len(duties) > 0 {
+		r.Courier.Wake()
+	}
+}
+
 func (r *Replica) serveOwes(_ context.Context, _ transport.Peer, request wire.Request[wire.Owes]) (wire.Reply[bool], error) {
 	role := r.RoleAt(request.Body.At)
 	foremost, _ := r.confirmed.owed.Peek(request.Body.Loser)

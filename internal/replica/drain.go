@@ -123,7 +123,11 @@ func (r *Replica) drain(s shard.Shard) (again time.Duration) {
 		if err != nil {
 			continue
 		}
-		items[id] = reconcile.Item{Key: key, Sum: record.Sum}
+		if len(r.uncleared(&shard.Entry{Shard: s, Record: record})) == 0 {
+			items[id] = reconcile.Item{Key: key, Sum: record.Sum}
+		} else {
+			again = drainRetry // its duty is handed on only with it
+		}
 		for i, h := range shard.Covering(c.handovers, s.OrderOf(id)) {
 			// What a record supersedes may have gone by any of several rival hand-overs.
 			if i == 0 || record.Kind != posting.Post {

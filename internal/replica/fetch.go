@@ -26,9 +26,9 @@ var (
 )
 
 // take verifies and keeps what a neighbour has sent. It returns the last key, and how many entries were new.
-func (r *Replica) take(from transport.Peer, stock wire.Stock, copied bool) (last shard.Key, kept int, err error) {
-	entries, t := make([]shard.Entry, 0, len(stock)), r.table.Load()
-	for _, stocked := range stock {
+func (r *Replica) take(from transport.Peer, fetched *wire.Fetched, copied bool) (last shard.Key, kept int, err error) {
+	entries, t := make([]shard.Entry, 0, len(fetched.Entries)), r.table.Load()
+	for _, stocked := range fetched.Entries {
 		e, err := stocked.Entry()
 		wanted := false
 		if err == nil {
@@ -45,6 +45,9 @@ func (r *Replica) take(from transport.Peer, stock wire.Stock, copied bool) (last
 		if wanted {
 			entries = append(entries, e)
 		}
+	}
+	if err := r.inherit(fetched); err != nil {
+		return last, 0, err
 	}
 	return last, len(entries), r.keep(entries, copied && len(entries) > bulkAbove)
 }

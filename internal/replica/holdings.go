@@ -78,10 +78,8 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 		return err
 	}
 	r.stamps.confirm(stamp)
-	for _, owed := range displaced {
-		r.confirmed.owed.Add(owed.loser, owed.foremost)
-	}
-	if len(displaced) > 0 || owesCard {
+	r.beginDuties(displaced)
+	if owesCard {
 		r.Courier.Wake()
 	}
 	for _, e := range fresh {

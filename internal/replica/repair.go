@@ -163,7 +163,7 @@ func (r *repairer) fetch(ctx context.Context, c *piece, request wire.Fetch, firs
 		return reached, 0, errNoProgress
 	}
 	began := time.Now()
-	reached, kept, err := r.take(c.from, fetched.Entries, true)
+	reached, kept, err := r.take(c.from, &fetched, true)
 	r.noteStored(time.Since(began))
 	if err == nil && 2*kept < len(fetched.Entries) && r.contested(c) {
 		err = errYield // the other partner is ahead

@@ -25,7 +25,7 @@ type repairer struct {
 	table   func() *table
 	elapsed func() time.Duration
 	// take verifies and keeps entries. It must not be called under mu.
-	take     func(from transport.Peer, stock wire.Stock, copied bool) (last shard.Key, kept int, err error)
+	take     func(from transport.Peer, fetched *wire.Fetched, copied bool) (last shard.Key, kept int, err error)
 	unneeded func() bool
 	// progressed follows the end of a comparison, which a lease may be waiting for.
 	progressed func()

@@ -55,11 +55,13 @@ func (r *Replica) supply(request wire.Fetch) (fetched wire.Fetched, err error) {
 		return fetched, transport.ErrTooLarge
 	}
 	size := 0
-	add := func(key, value []byte) bool {
+	var rests []uint16 // what Rest is if the reply ends before each entry
+	add := func(key, value []byte, rest int) bool {
 		if size += len(key) + len(value); size > wire.MaxFetchBytes {
+			fetched.Rest = uint16(rest)
 			return false
 		}
-		fetched.Entries = append(fetched.Entries, wire.Abridge(shard.Key(key), value))
+		fetched.Entries, rests = append(fetched.Entries, wire.Abridge(shard.Key(key), value)), append(rests, uint16(rest))
 		return true
 	}
 	keys := request.Keys
@@ -69,20 +71,17 @@ func (r *Replica) supply(request wire.Fetch) (fetched wire.Fetched, err error) {
 	}
 	err = r.Store.View(func(tx store.Reader) error {
 		for i, key := range keys {
-			if value := tx.Get(store.Postings, key[:]); value != nil && !add(key[:], value) {
-				fetched.Rest = uint16(len(keys) - i)
+			if value := tx.Get(store.Postings, key[:]); value != nil && !add(key[:], value, len(keys)-i) {
 				break
 			}
 		}
 		if len(keys) == 0 && len(request.From) > 0 && len(request.To) > 0 {
-			tx.Ascend(store.Postings, request.From, request.To, func(k, v []byte) bool {
-				if !add(k, v) {
-					fetched.Rest = 1
-				}
-				return fetched.Rest == 0
-			})
+			tx.Ascend(store.Postings, request.From, request.To, func(k, v []byte) bool { return add(k, v, 1) })
 		}
 		return nil
 	})
+	if fit := r.addDuties(&fetched); fit < len(fetched.Entries) {
+		fetched.Entries, fetched.Rest = fetched.Entries[:fit], rests[fit]
+	}
 	return fetched, err
 }

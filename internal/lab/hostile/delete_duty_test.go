@@ -1,13 +1,11 @@
 package hostile
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -15,8 +13,8 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// Only the holders that saw a delete begin know that a term still lacks it.
-func TestKnownBugARepeatedDeleteIsSavedTooEarlyOnceItsHoldersHaveChanged(t *testing.T) {
+// None of the holders that saw the delete begin is left.
+func TestARepeatedDeleteWaitsForItsTermsThoughItsHoldersHaveChanged(t *testing.T) {
 	simulate(t, 24, func(w *world) {
 		members := w.from(shard.Author(w.writer.author(), shard.Posts).Home)
 		text := word
@@ -44,11 +42,8 @@ func TestKnownBugARepeatedDeleteIsSavedTooEarlyOnceItsHoldersHaveChanged(t *test
 		must(w.reader.CreateIdentity(w.ctx, "shared", node.SecretOf(w.writer.Key)))
 		state := must(w.reader.Delete(w.ctx, post.ID, "shared"))
 		time.Sleep(due)
-		knownbug.Always(w.T, func() error {
-			if found, partial := w.search(w.reader, text); state == api.Saved && !partial && len(found) > 0 {
-				return errors.New("a whole answer has a post whose delete was called saved")
-			}
-			return nil
-		})
+		if found, partial := w.search(w.reader, text); state == api.Saved && !partial && len(found) > 0 {
+			w.Error("a whole answer has a post whose delete was called saved")
+		}
 	})
 }
