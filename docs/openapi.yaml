@@ -190,6 +190,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/me"
+        - {name: resume, in: query, description: "The last `since` of a stream to carry on.", schema: {type: string, format: date-time}}
       responses:
         "200":
           description: >-

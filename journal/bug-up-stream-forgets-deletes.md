@@ -8,6 +8,6 @@ Found by an independent, model-run test of the fixes to searches.
 
 **Fix.** Before it is `current` again, the splice fetches each post after the new `since` that it gave and the new stream has not. A whole answer without the post is a delete. If it cannot tell, it opens the stream again a second later.
 
-**What is left.** The new stream looks after only its first page and newer posts. Deletes of older ones go unreported, and only the `since` of `current` says so. A fix needs a way to open a stream from a date, which was not tried.
+That left the deletes of posts below the new stream's first page unreported. It now [resumes](bug-up-stream-reopens-as-new.md) from the old `since`, so it looks after the same posts, and fills the gap where it used to say `skipped`.
 
-**Tests.** `TestAResumedStreamReportsTheDeletesThatItMissed`, and `TestAResumedStreamLooksAfterPostsBelowItsNewFirstPage`, which is expected to fail.
+**Tests.** `TestAResumedStreamReportsTheDeletesThatItMissed` and `TestAResumedStreamFillsItsGapAndLooksAfterItsOldPosts`.

@@ -160,6 +160,8 @@ type Request struct {
 	Cursor string
 	// As is whom from:me stands for: the name of a local identity, or a key.
 	As string
+	// Resume is for Watch alone. It carries on a stream that has ended, and is the Since of its last EventCurrent.
+	Resume *time.Time
 }
 
 // Answer is one page of verified results, with an account of who answered.

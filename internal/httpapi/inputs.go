@@ -21,7 +21,7 @@ type inputs struct {
 // routeInputs leaves out the routes that take nothing.
 var routeInputs = map[string]inputs{
 	"GET /v1/search":          {parameters: []string{"q", "limit", "cursor", "as"}},
-	liveRoute:                 {parameters: []string{"q", "as"}},
+	liveRoute:                 {parameters: []string{"q", "as", "resume"}},
 	"GET /v1/people":          {parameters: []string{"q", "limit", "cursor"}},
 	"DELETE /v1/posts/{id}":   {parameters: []string{"as"}},
 	"DELETE /v1/profile":      {parameters: []string{"as"}},

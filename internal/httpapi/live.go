@@ -11,6 +11,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -115,6 +116,9 @@ func (c *Client) Follow(ctx context.Context, query string) iter.Seq2[api.Post, e
 func (c *Client) Watch(ctx context.Context, request api.Request) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
 		query := pageQuery(api.Request{Query: request.Query, As: request.As})
+		if request.Resume != nil {
+			query += "&resume=" + url.QueryEscape(request.Resume.Format(time.RFC3339Nano))
+		}
 		stream, err := c.open(ctx, http.MethodGet, "/v1/search/live?"+query, nil)
 		if err == nil {
 			defer stream.Close()

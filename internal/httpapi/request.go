@@ -117,5 +117,12 @@ func readPageRequest(r *http.Request) (api.Request, error) {
 			return api.Request{}, api.Errorf(api.ErrInvalid, "limit must be a number from 1 to %d", api.MaxLimit)
 		}
 	}
+	if values.Has("resume") {
+		since, err := time.Parse(time.RFC3339Nano, values.Get("resume"))
+		if err != nil {
+			return api.Request{}, api.Errorf(api.ErrInvalid, "resume must be a time, as in the since of a current event")
+		}
+		request.Resume = &since
+	}
 	return request, nil
 }

@@ -19,7 +19,9 @@ func resumed(ctx context.Context, peer api.Peer, request api.Request) iter.Seq2[
 		s := splice{given: map[string]givenPost{}}
 		for away := true; away; {
 			away = false
-			s.stream++
+			if s.stream++; s.opened {
+				request.Resume = new(s.since)
+			}
 			for event, err := range peer.Watch(ctx, request) {
 				if away = errors.Is(err, ErrUnreachable); away && s.broken {
 					break
@@ -36,10 +38,8 @@ func resumed(ctx context.Context, peer api.Peer, request api.Request) iter.Seq2[
 					}
 				}
 				for _, event := range events {
-					for _, event := range s.pass(event) {
-						if !yield(event, nil) {
-							return
-						}
+					if event, news := s.pass(event); news && !yield(event, nil) {
+						return
 					}
 				}
 				if away {
@@ -100,17 +100,17 @@ func (s *splice) missing(since time.Time) (ids []string) {
 	return ids
 }
 
-// pass returns what to say for an event.
-func (s *splice) pass(event api.Event) (events []api.Event) {
+// pass returns what to say for an event, unless it is no news.
+func (s *splice) pass(event api.Event) (_ api.Event, news bool) {
 	switch event.Kind {
 	case api.EventPost:
 		if event.Post.Time.Before(s.since) {
-			return nil
+			return event, false
 		}
 		post, given := s.given[event.Post.ID]
 		post.at, post.stream = event.Post.Time, s.stream
 		if s.given[event.Post.ID] = post; given {
-			return nil
+			return event, false
 		}
 	case api.EventDeleted:
 		if post, given := s.given[event.ID]; given {
@@ -118,17 +118,13 @@ func (s *splice) pass(event api.Event) (events []api.Event) {
 			s.given[event.ID] = post
 		}
 	case api.EventCurrent:
-		// The new stream has only the newest matches, and knows nothing of what the last one gave.
-		if s.broken && s.opened {
-			events = append(events, api.Event{Kind: api.EventSkipped, Since: s.since, Until: time.Now().UTC()})
-		}
 		if event.Since.Before(s.since) {
 			event.Since = s.since
 		}
 		s.since, s.opened, s.broken = event.Since, true, false
 		maps.DeleteFunc(s.given, func(_ string, post givenPost) bool { return post.at.Before(s.since) })
 	case "":
-		return nil
+		return event, false
 	}
-	return append(events, event)
+	return event, true
 }

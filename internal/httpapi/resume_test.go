@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"net/http"
 	"net/http/httptest"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 // restartingPeer gives one of its streams each time, and goes away at the end of all but the last.
@@ -67,7 +65,7 @@ func TestAStreamGoesOnAfterThePeerBehindItRestarts(t *testing.T) {
 	for _, match := range regexp.MustCompile(`event: (\w+)`).FindAllStringSubmatch(followFor(t, peer, time.Minute), -1) {
 		kinds = append(kinds, match[1])
 	}
-	if got, want := strings.Join(kinds, " "), "post current error post skipped current"; got != want {
+	if got, want := strings.Join(kinds, " "), "post current error post current"; got != want {
 		t.Errorf("it said %q, want %q", got, want)
 	}
 }
@@ -97,16 +95,4 @@ func TestAResumedStreamReportsTheDeletesThatItMissed(t *testing.T) {
 			t.Errorf("%s: it sent %q", name, sent)
 		}
 	}
-}
-
-func TestAResumedStreamLooksAfterPostsBelowItsNewFirstPage(t *testing.T) {
-	post := api.Event{Kind: api.EventPost, Post: api.Post{ID: "a", Time: time.Unix(1, 0)}}
-	streams := [][]api.Event{{post, {Kind: api.EventCurrent}}, {{Kind: api.EventCurrent, Since: time.Unix(2, 0)}}}
-	sent := followFor(t, &restartingPeer{streams: streams, fetches: []api.Answer[api.Post]{{}}}, time.Minute)
-	knownbug.Always(t, func() error {
-		if !strings.Contains(sent, "event: deleted") {
-			return errors.New("the delete of a post that it gave is not reported")
-		}
-		return nil
-	})
 }

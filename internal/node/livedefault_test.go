@@ -2,17 +2,16 @@ package node_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 func TestAnOpenStreamDoesNotRemakeARemovedIdentity(t *testing.T) {
 	inWorld(t, 5, 1000, func(t *testing.T, w *world) {
 		member := w.peers[1]
+		w.save(member, api.Draft{Text: "mine"})
 		ctx, stop := context.WithTimeout(w.ctx, due)
 		defer stop()
 		removed := false
@@ -28,7 +27,7 @@ func TestAnOpenStreamDoesNotRemakeARemovedIdentity(t *testing.T) {
 }
 
 // The page opens a new stream whenever its identity changes, and so just after a removal.
-func TestKnownBugANewStreamRemakesARemovedIdentity(t *testing.T) {
+func TestANewStreamDoesNotRemakeARemovedIdentity(t *testing.T) {
 	inWorld(t, 5, 1000, func(t *testing.T, w *world) {
 		member := w.peers[1]
 		must(member.SetProfile(w.ctx, api.ProfileDraft{Username: "heron"}))
@@ -43,11 +42,24 @@ func TestKnownBugANewStreamRemakesARemovedIdentity(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		knownbug.Always(t, func() error {
-			if left := must(member.Identities(w.ctx)); len(left) > 0 {
-				return fmt.Errorf("the peer has an identity again: %v", left)
-			}
-			return nil
+		if left := must(member.Identities(w.ctx)); len(left) > 0 {
+			t.Errorf("the peer has an identity again: %v", left)
+		}
+	})
+}
+
+func TestAStreamGivesTheFirstPostsOfAnIdentityThatIsMadeLater(t *testing.T) {
+	inWorld(t, 5, 1000, func(t *testing.T, w *world) {
+		member := w.peers[1]
+		s := w.watch(member, "from:me")
+		time.Sleep(due)
+		for _, age := range []time.Duration{0, time.Minute, 1000 * time.Hour} {
+			w.save(member, api.Draft{Text: "first", Time: time.Now().Add(-age)})
+		}
+		w.eventually("the stream has given them", func() bool {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return len(s.shown) == 3
 		})
 	})
 }

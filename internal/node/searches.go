@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"iter"
-	"sync/atomic"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -17,7 +16,7 @@ func (n *Node) Search(ctx context.Context, request api.Request) (api.Answer[api.
 
 // Watch yields the newest matches, oldest first, and then what happens to those and to newer ones, until ctx ends.
 func (n *Node) Watch(ctx context.Context, request api.Request) iter.Seq2[api.Event, error] {
-	return n.reader.Watch(ctx, request.Query, n.meFromNowOn(ctx, request.As))
+	return n.reader.Watch(ctx, request, n.me(ctx, request.As))
 }
 
 // Follow is Watch with only the posts.
@@ -31,22 +30,5 @@ func (n *Node) me(ctx context.Context, as string) search.Me {
 			return key, nil
 		}
 		return n.keyring.keyOf(ctx, as)
-	}
-}
-
-// meFromNowOn makes the default identity if need be, since a stream must know the key of posts that are yet to come.
-// It does so only at first: one that goes later has been removed on purpose.
-func (n *Node) meFromNowOn(ctx context.Context, as string) search.Me {
-	var asked atomic.Bool
-	return func() (posting.Key, error) {
-		if key, err := n.me(ctx, as)(); asked.Swap(true) || err != nil || key != (posting.Key{}) {
-			return key, err
-		}
-		signer, release, err := n.keyring.holdOrMake(ctx, as)
-		if err != nil {
-			return posting.Key{}, explained(err)
-		}
-		release()
-		return signer.Key(), nil
 	}
 }

@@ -15,9 +15,9 @@ import (
 var errFaltering = api.Errorf(api.ErrUnavailable, "too few replicas answer; the live search goes on, and will catch up")
 
 // Watch yields a query's newest matches, oldest first, and then all that happens to those and to newer ones.
-func (r *Reader) Watch(ctx context.Context, query string, me Me) iter.Seq2[api.Event, error] {
+func (r *Reader) Watch(ctx context.Context, request api.Request, me Me) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
-		if err := r.watch(ctx, query, me, yield); err != nil && ctx.Err() == nil {
+		if err := r.watch(ctx, request, me, yield); err != nil && ctx.Err() == nil {
 			yield(api.Event{}, err)
 		}
 	}
@@ -33,8 +33,8 @@ func (r *Reader) planFor(ctx context.Context, w *watch, search text.Search, me M
 	return r.replan(ctx, search, me, without(last.named, func(key posting.Key) bool { return !w.shows(key) }))
 }
 
-func (r *Reader) watch(ctx context.Context, query string, me Me, yield func(api.Event, error) bool) error {
-	search, err := parseSearch(query)
+func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield func(api.Event, error) bool) error {
+	search, err := parseSearch(request.Query)
 	if err != nil {
 		return err
 	}
@@ -45,6 +45,9 @@ func (r *Reader) watch(ctx context.Context, query string, me Me, yield func(api.
 		f, bill = r.inTurn(ctx, p, q, bill)
 		return f
 	})
+	if request.Resume != nil {
+		w.resume(*request.Resume)
+	}
 	for r.ctx.Err() == nil {
 		if now := r.Verifier.Now(); !p.sure || slices.ContainsFunc(search, hasNames) && now.Sub(plannedAt).Abs() >= lookBackEvery {
 			if p, err = r.planFor(ctx, w, search, me, p); err != nil {
@@ -58,7 +61,15 @@ func (r *Reader) watch(ctx context.Context, query string, me Me, yield func(api.
 				return nil
 			}
 		}
-		if ctx.Err() != nil || turn.falters && !yield(api.Event{}, errFaltering) || !quorum.Sleep(ctx, turn.pause) {
+		if ctx.Err() != nil || turn.falters && !yield(api.Event{}, errFaltering) {
+			break
+		}
+		next := time.Now().Add(turn.pause)
+		if turn.meanwhile != nil {
+			turn.meanwhile()
+		}
+		r.streamPace().pay(ctx, bill.owed, api.DefaultLimit)
+		if bill.owed = 0; !quorum.Sleep(ctx, time.Until(next)) {
 			break
 		}
 	}

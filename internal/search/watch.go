@@ -16,6 +16,7 @@ import (
 //	the head     the first page, at each turn, which relays serve when it is hot
 //	a catch-up   what lies between that and the posts that were last seen whole after they were due
 //	a sweep      one page of the older posts that it looks after, for those that came late and for deletes
+//	strays       posts that it gave before it was sure, and that turned out to lie below its horizon, for their deletes alone
 
 const (
 	turnEvery = time.Second
@@ -39,7 +40,7 @@ type watch struct {
 	find   func(quest) finding
 	postOf func(*posting.Record) api.Post
 
-	// given has the posts that were given, from horizon upwards, and nil for those that were then deleted.
+	// given has the posts that were given, from horizon upwards and any strays, and nil for those that were then deleted.
 	given map[posting.ID]*posting.Record
 	// Every match from horizon up to settled has been looked for after it was due, or else said to be skipped.
 	horizon, settled posting.ID
@@ -50,18 +51,22 @@ type watch struct {
 	crowded bool
 	// sampling says that a catch-up fell short, and that the head has been all new ever since.
 	sampling bool
+	// slow says that turns are far apart, so that the head is a long page, which spares most catch-ups.
+	slow bool
+	// reach is the number of pages that the next catch-up may read.
+	reach int
 
 	// wholeAt is when the last turn began that read all that the stream looks after.
 	wholeAt time.Time
-	// sweepAt is where the sweep goes on.
-	sweepAt                     posting.ID
-	nextCatchUp, nextSweep      time.Time
-	headFailures, sweepFailures int
+	// sweepAt and straysAt are where the sweep and the look at strays go on.
+	sweepAt, straysAt                  posting.ID
+	nextCatchUp, nextSweep, nextStrays time.Time
+	headFailures, sweepFailures        int
 	// faltering says that failures have been reported, and told is the horizon that was, if any.
 	faltering bool
 	told      *posting.ID
 
-	// These are of the present turn.
+	// These are for the present turn, or the next.
 	news   []*posting.Record
 	events []api.Event
 	reads  atomic.Int64
@@ -72,31 +77,46 @@ type turn struct {
 	events  []api.Event
 	falters bool
 	pause   time.Duration
+	// meanwhile, if set, is work for the pause, which would have held the news back.
+	meanwhile func()
 }
 
 func newWatch(now func() time.Time, postOf func(*posting.Record) api.Post, find func(quest) finding) *watch {
 	return &watch{
 		now: now, find: find, postOf: postOf, given: map[posting.ID]*posting.Record{}, began: posting.FirstAt(posting.OrderAt(now())), sweepAt: shard.Top(),
+		reach: catchUpPages,
 	}
+}
+
+// resume takes over from a stream that looked after the matches from some time on. It gives those again.
+func (w *watch) resume(since time.Time) {
+	w.horizon = lower(posting.FirstAt(posting.OrderAt(since)), w.began)
+	w.settled, w.opened, w.reach = w.horizon, true, mostWatched/api.MaxLimit
 }
 
 func (w *watch) turn() (t turn) {
 	now := w.now()
-	w.news, w.events = nil, nil
 	reached, ok := w.readHead(now)
-	t.pause = max(turnEvery, time.Duration(w.reads.Swap(0))*turnPerRead)
-	if w.headFailures = (w.headFailures + 1) * btoi(!ok); ok && !now.Before(w.nextSweep) {
-		w.sweep(now, reached)
+	period := time.Duration(w.reads.Swap(0)) * turnPerRead
+	w.slow = period > lookBackEvery
+	w.headFailures = (w.headFailures + 1) * btoi(!ok)
+	switch {
+	case ok && w.slow:
+		t.meanwhile = func() { w.lookBack(now, reached) }
+	case ok:
+		w.lookBack(now, reached)
 	}
 	if len(w.given) > mostWatched {
 		w.trim()
 	}
+	t.pause = max(turnEvery, period-max(w.now().Sub(now), 0))
 
 	slices.SortFunc(w.news, func(a, b *posting.Record) int { return a.ID.Compare(b.ID) })
 	for _, record := range w.news {
 		t.events = append(t.events, api.Event{Kind: api.EventPost, Post: w.postOf(record)})
 	}
 	t.events = append(t.events, w.events...)
+	w.news, w.events = nil, nil
 	switch {
 	case !w.opened || max(w.headFailures, w.sweepFailures) >= faltersAfter:
 		t.falters, w.faltering, w.told = !w.faltering, true, nil
@@ -110,6 +130,9 @@ func (w *watch) turn() (t turn) {
 // readHead reads the head and any catch-up, and returns how far down they reached.
 func (w *watch) readHead(now time.Time) (reached posting.ID, ok bool) {
 	q := w.firstPage(api.DefaultLimit)
+	if w.opened && w.slow {
+		q.want = api.MaxLimit
+	}
 	head := w.read(q)
 	if !w.opened {
 		head = w.fill(head, q)
@@ -119,9 +142,6 @@ func (w *watch) readHead(now time.Time) (reached posting.ID, ok bool) {
 		} else if next != nil {
 			// What was posted while the stream could not open is news, however much it is.
 			w.horizon = higher(w.horizon, lower(next.Next(), w.began))
-			for id := range w.given { // what it gave before it was sure is looked after too
-				w.horizon = lower(w.horizon, id)
-			}
 			w.settled = w.horizon
 		}
 	}
@@ -137,7 +157,7 @@ func (w *watch) readHead(now time.Time) (reached posting.ID, ok bool) {
 		if reached, ok = w.catchUp(reached); !ok {
 			return reached, false
 		}
-		w.nextCatchUp = now.Add(lookBackEvery)
+		w.nextCatchUp, w.reach = now.Add(lookBackEvery), catchUpPages
 	}
 	if w.sampling = reached.Compare(w.settled) > 0; w.sampling {
 		w.letGo(reached, false)
@@ -173,7 +193,7 @@ func (w *watch) catchUp(reached posting.ID) (_ posting.ID, ok bool) {
 
 // readDown reads some pages below what has been reached, and returns how near to low they came.
 func (w *watch) readDown(reached, low posting.ID) (_ posting.ID, ok bool) {
-	for page := 0; page < catchUpPages && reached.Compare(low) > 0; page++ {
+	for page := 0; page < w.reach && reached.Compare(low) > 0; page++ {
 		high, _ := reached.Previous()
 		f := w.read(quest{low: low, high: high, want: api.MaxLimit})
 		if w.take(f); !f.sure() {
@@ -182,6 +202,15 @@ func (w *watch) readDown(reached, low posting.ID) (_ posting.ID, ok bool) {
 		reached = f.floor
 	}
 	return reached, true
+}
+
+func (w *watch) lookBack(now time.Time, reached posting.ID) {
+	if !now.Before(w.nextSweep) {
+		w.sweep(now, reached)
+	}
+	if !w.crowded && !now.Before(w.nextStrays) {
+		w.lookAtStrays(now)
+	}
 }
 
 // sweep reads the next page of the posts below those that this turn has reached.
@@ -216,6 +245,29 @@ func (w *watch) sweep(now time.Time, reached posting.ID) {
 	if f.sure() && f.floor.Compare(w.horizon) <= 0 && q.high.Compare(below) >= 0 {
 		w.wholeAt = now
 	}
+}
+
+// lookAtStrays reads the page that begins at the next stray, since any number of matches may lie between two of them.
+func (w *watch) lookAtStrays(now time.Time) {
+	var strays []posting.ID
+	for id, record := range w.given {
+		if record != nil && id.Compare(w.horizon) < 0 {
+			strays = append(strays, id)
+		}
+	}
+	if len(strays) == 0 {
+		return
+	}
+	slices.SortFunc(strays, posting.ID.Compare)
+	left, _ := slices.BinarySearchFunc(strays, w.straysAt, posting.ID.Compare)
+	if left == 0 {
+		left = len(strays)
+	}
+	f := w.read(quest{low: strays[0], high: strays[left-1], want: api.MaxLimit})
+	if w.take(f); f.sure() {
+		w.straysAt = f.floor
+	}
+	w.nextStrays = now.Add(max(lookBackEvery, time.Duration(w.reads.Swap(0))*sweepPerRead))
 }
 
 func (w *watch) read(q quest) finding {

@@ -69,6 +69,9 @@ func (s *stage) numbered(n int) posting.ID {
 
 func (s *stage) step() turn {
 	t := s.turn()
+	if t.meanwhile != nil {
+		t.meanwhile()
+	}
 	s.now = s.now.Add(t.pause)
 	return t
 }
@@ -225,7 +228,7 @@ func TestAStreamLooksAfterWhatAFlaggedOpeningGave(t *testing.T) {
 	s.expect(3, "1-20, falters")
 	s.post(25, time.Minute, time.Second) // of the shard that did not answer
 	s.find = s.answer
-	s.expect(20, "21-45, current since -3619")
+	s.expect(20, "26-45, current since -76")
 	s.tombstones = append(s.tombstones, s.numbered(1))
 	s.expect(6, "deleted 1")
 }

@@ -3,19 +3,18 @@ package node_test
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"iter"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/httpapi"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/node"
 )
 
@@ -42,10 +41,10 @@ func (p *leavingPeer) Watch(ctx context.Context, request api.Request) iter.Seq2[
 	}
 }
 
-// followAcrossABreak follows a search through an API in front of a leavingPeer, and reports whether the stream ended by itself.
-func (w *world) followAcrossABreak(p *peer, query string, beforeLeaving func()) (ended bool) {
+// followAcrossABreak follows a search through an API in front of a leavingPeer, and returns what it sent, and whether it ended by itself.
+func (w *world) followAcrossABreak(p *peer, query string, beforeLeaving func()) (sent string, ended bool) {
 	w.t.Helper()
-	ctx, cancel := context.WithTimeout(w.ctx, 4*due)
+	ctx, cancel := context.WithTimeout(w.ctx, 18*due)
 	defer cancel()
 	request := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/v1/search/live?q="+query, nil)
 	request.Header.Set("Authorization", "Bearer token")
@@ -54,23 +53,21 @@ func (w *world) followAcrossABreak(p *peer, query string, beforeLeaving func()) 
 	if behind.streams != 2 {
 		w.t.Fatalf("%d streams were opened, and the API sent %q", behind.streams, reply.Body)
 	}
-	return ctx.Err() == nil
+	return reply.Body.String(), ctx.Err() == nil
 }
 
 func TestAResumedStreamDoesNotRemakeARemovedIdentity(t *testing.T) {
 	inWorld(t, 5, 1000, func(t *testing.T, w *world) {
 		member := w.peers[1]
+		w.save(member, api.Draft{Text: "mine"})
 		w.followAcrossABreak(member, "from:me", func() {
 			if err := member.RemoveIdentity(w.ctx, api.DefaultIdentity); err != nil {
 				t.Error(err)
 			}
 		})
-		knownbug.Always(t, func() error {
-			if len(must(member.Identities(w.ctx))) > 0 {
-				return errors.New("there is a default identity again")
-			}
-			return nil
-		})
+		if len(must(member.Identities(w.ctx))) > 0 {
+			t.Error("there is a default identity again")
+		}
 	})
 }
 
@@ -81,13 +78,34 @@ func TestAResumedStreamGoesOnWhileNobodyHasItsName(t *testing.T) {
 			time.Sleep(due)
 		}
 		rename("ana")
-		ended := w.followAcrossABreak(w.peers[1], "from:@ana", func() { rename("bea") })
-		knownbug.Always(t, func() error {
-			if ended {
-				return errors.New("the stream ended")
+		_, ended := w.followAcrossABreak(w.peers[1], "from:@ana", func() { rename("bea") })
+		if ended {
+			t.Error("the stream ended")
+		}
+	})
+}
+
+func TestAResumedStreamFillsItsGapAndLooksAfterItsOldPosts(t *testing.T) {
+	inWorld(t, 5, 1000, func(t *testing.T, w *world) {
+		const meanwhile = 600
+		author := w.peers[0]
+		old := w.save(author, api.Draft{Text: "storm", Time: time.Now().Add(-meanwhile * time.Hour)})
+		time.Sleep(due)
+		var deleting sync.WaitGroup
+		sent, _ := w.followAcrossABreak(w.peers[1], "storm", func() {
+			for i := range meanwhile {
+				w.save(author, api.Draft{Text: fmt.Sprint("storm ", i), Time: time.Now().Add(-time.Duration(i) * time.Hour)})
 			}
-			return nil
+			deleting.Go(func() {
+				time.Sleep(2 * due)
+				must(author.Delete(w.ctx, old.ID, ""))
+			})
 		})
+		deleting.Wait()
+		said := func(kind api.EventKind) int { return strings.Count(sent, "event: "+string(kind)) }
+		if said(api.EventPost) != meanwhile+1 || said(api.EventDeleted) != 1 || said(api.EventSkipped) > 0 {
+			t.Errorf("it gave %d posts, %d deletes and %d gaps", said(api.EventPost), said(api.EventDeleted), said(api.EventSkipped))
+		}
 	})
 }
 
@@ -121,11 +139,8 @@ func TestATimelineOf300AuthorsIsRepeatedEvery15Seconds(t *testing.T) {
 			defer s.mu.Unlock()
 			return len(s.shown) == len(posts)+1
 		})
-		knownbug.Always(t, func() error {
-			if late > 0 {
-				return fmt.Errorf("%d of %d posts took over %d s", late, len(posts)-patience, patience)
-			}
-			return nil
-		})
+		if late > 0 {
+			t.Errorf("%d of %d posts took over %d s", late, len(posts)-patience, patience)
+		}
 	})
 }

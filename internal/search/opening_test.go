@@ -1,12 +1,10 @@
 package search
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 func TestAFlaggedOpeningGivesNoOldPostsAsNews(t *testing.T) {
@@ -27,10 +25,7 @@ func TestAFlaggedOpeningGivesNoOldPostsAsNews(t *testing.T) {
 	if said[api.EventPost] < api.DefaultLimit || said[api.EventCurrent] == 0 {
 		t.Fatalf("the stream did not open: it said %v", said)
 	}
-	knownbug.Always(t, func() error {
-		if said[api.EventPost] > api.DefaultLimit || said[api.EventSkipped] > 0 {
-			return fmt.Errorf("nothing is new, and it said %v", said)
-		}
-		return nil
-	})
+	if said[api.EventPost] > api.DefaultLimit || said[api.EventSkipped] > 0 {
+		t.Errorf("nothing is new, and it said %v", said)
+	}
 }
