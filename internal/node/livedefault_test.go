@@ -49,7 +49,7 @@ func TestANewStreamDoesNotRemakeARemovedIdentity(t *testing.T) {
 }
 
 func TestAStreamGivesTheFirstPostsOfAnIdentityThatIsMadeLater(t *testing.T) {
-	inWorld(t, 5, 1000, func(t *testing.T, w *world) {
+	inWorld(t, 5, 1000, func(_ *testing.T, w *world) {
 		member := w.peers[1]
 		s := w.watch(member, "from:me")
 		time.Sleep(due)
