@@ -1,9 +1,7 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,32 +12,6 @@ import (
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/ring"
 )
-
-func TestKnownBugACutOffPeerRefusesSearchesInPlaceOfFlaggingThem(t *testing.T) {
-	inWorld(t, 8, 1000, func(t *testing.T, w *world) {
-		const searches, gap = 1000, 5 * time.Millisecond
-		reader := w.phone()
-		time.Sleep(due)
-		offline(reader, true)
-		var refused atomic.Int32
-		var all sync.WaitGroup
-		for _, word := range numbered("word", searches) {
-			all.Go(func() {
-				if _, err := reader.Search(w.ctx, api.Request{Query: word}); errors.Is(err, api.ErrUnavailable) {
-					refused.Add(1)
-				}
-			})
-			time.Sleep(gap)
-		}
-		all.Wait()
-		knownbug.Always(t, func() error {
-			if refused.Load() > 0 {
-				return fmt.Errorf("%d of %d searches got no answer", refused.Load(), searches)
-			}
-			return nil
-		})
-	})
-}
 
 func TestKnownBugASlowDiskDelaysTheReplyToAPublish(t *testing.T) {
 	inWorld(t, 6, 1000, func(t *testing.T, w *world) {

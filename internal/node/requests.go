@@ -62,7 +62,7 @@ func (n *Node) Secret(ctx context.Context, name string) (string, error) {
 
 // People returns a page of the profiles that a name, or the start of one, finds.
 func (n *Node) People(ctx context.Context, request api.Request) (api.Answer[api.Profile], error) {
-	return unlessBusy(&n.entrance, func() (api.Answer[api.Profile], error) { return n.reader.People(ctx, request) })
+	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Profile], error) { return n.reader.People(ctx, request) })
 }
 
 // Profile returns an answer that holds a key's profile, or none.
@@ -71,7 +71,7 @@ func (n *Node) Profile(ctx context.Context, hexKey string) (api.Answer[api.Profi
 	if err != nil {
 		return api.Answer[api.Profile]{}, err
 	}
-	return unlessBusy(&n.entrance, func() (api.Answer[api.Profile], error) { return n.reader.Profile(ctx, key) })
+	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Profile], error) { return n.reader.Profile(ctx, key) })
 }
 
 // Post returns an answer that holds the post with this id, or none.
@@ -80,5 +80,5 @@ func (n *Node) Post(ctx context.Context, encodedID string) (api.Answer[api.Post]
 	if err != nil || id.Order() > math.MaxInt64 {
 		return api.Answer[api.Post]{}, api.Errorf(api.ErrInvalid, "that is not a post id")
 	}
-	return unlessBusy(&n.entrance, func() (api.Answer[api.Post], error) { return n.reader.Post(ctx, id) })
+	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Post], error) { return n.reader.Post(ctx, id) })
 }

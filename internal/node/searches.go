@@ -11,7 +11,9 @@ import (
 
 // Search returns a page of the posts that match a query, newest first.
 func (n *Node) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
-	return unlessBusy(&n.entrance, func() (api.Answer[api.Post], error) { return n.reader.Posts(ctx, request, n.me(ctx, request.As)) })
+	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Post], error) {
+		return n.reader.Posts(ctx, request, n.me(ctx, request.As))
+	})
 }
 
 // Watch yields the newest matches, oldest first, and then what happens to those and to newer ones, until ctx ends.

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -183,7 +184,7 @@ func (p *player) result(verb string, from transport.Peer) *quorum.Result[wire.Pa
 			page.Refs = append(page.Refs, refOf(post))
 		}
 	}
-	must(0, p.g.pool.take(page, posting.ID{}, shard.Top()))
+	must(0, p.g.pool.take(context.Background(), page, posting.ID{}, shard.Top()))
 	return result
 }
 

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -51,7 +52,7 @@ func refOf(r *posting.Record) wire.Ref { return wire.RefOf(r.ID, r.Sum) }
 // take is the only way in for what other peers send. It verifies a page's records and adds those that
 // the term's shards can hold. Any bad one condemns the page. Those outside the
 // range that was asked for, or not among the only IDs that were, are left, since the other pages do not say what supersedes them.
-func (p *pool) take(page *wire.Page, low, high posting.ID, only ...posting.ID) error {
+func (p *pool) take(ctx context.Context, page *wire.Page, low, high posting.ID, only ...posting.ID) error {
 	add := func(r *posting.Record) {
 		if r.ID.Compare(low) >= 0 && r.ID.Compare(high) <= 0 && (len(only) == 0 || slices.Contains(only, r.ID)) {
 			p.add(r)
@@ -71,6 +72,9 @@ func (p *pool) take(page *wire.Page, low, high posting.ID, only ...posting.ID) e
 		}
 		if record.Kind == posting.Claim || record.Kind == posting.Post && !p.matcher.Match(record) {
 			return errNoMatch
+		}
+		if err := ctx.Err(); err != nil {
+			return err // on a starved machine, the rest would make the answer late
 		}
 		if err := p.verifier.Verify(record); err != nil {
 			return err

@@ -1,7 +1,9 @@
 package search
 
 import (
+	"context"
 	"crypto/ed25519"
+	"errors"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -58,7 +60,7 @@ func TestPagesMergeAlikeInAnyOrder(t *testing.T) {
 		arrivals, p := slices.Concat(raws, raws[rng.IntN(len(raws)):]), stormPool(shard.Top())
 		rng.Shuffle(len(arrivals), reflect.Swapper(arrivals))
 		for records := range slices.Chunk(arrivals, 1+rng.IntN(5)) {
-			if err := p.take(&wire.Page{Records: records}, p.low, p.high); err != nil {
+			if err := p.take(t.Context(), &wire.Page{Records: records}, p.low, p.high); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -80,9 +82,18 @@ func TestABadRecordCondemnsItsPageAndIsNoResult(t *testing.T) {
 		"of another network": must(stranger.Post(noon, "storm")).Raw,
 		"a claim":            must(alice.Claim(posting.Slot{}, post.Sum)).Raw,
 	} {
-		if p := stormPool(shard.Top()); p.take(&wire.Page{Records: [][]byte{raw}}, p.low, p.high) == nil || len(p.results(posting.ID{})) > 0 {
+		if p := stormPool(shard.Top()); p.take(t.Context(), &wire.Page{Records: [][]byte{raw}}, p.low, p.high) == nil || len(p.results(posting.ID{})) > 0 {
 			t.Errorf("took a record that is %s", name)
 		}
+	}
+}
+
+func TestNoSignatureIsCheckedOnceASearchIsOver(t *testing.T) {
+	over, cancel := context.WithCancel(t.Context())
+	cancel()
+	p, page := stormPool(shard.Top()), &wire.Page{Records: [][]byte{must(alice.Post(noon, "storm")).Raw}}
+	if err := p.take(over, page, p.low, p.high); !errors.Is(err, context.Canceled) || len(p.known) > 0 {
+		t.Errorf("it checked %d records, and said %v", len(p.known), err)
 	}
 }
 
@@ -95,7 +106,7 @@ func TestAReferenceToAnUnseenPostKeepsTheFloorAboveIt(t *testing.T) {
 	if r := p.reachOf(brief, post.ID.Order()-1); r.resolved || r.floor != brief.Floor || r.excused != post.ID.Order() {
 		t.Error("a post that is not yet due holds the page up")
 	}
-	if err := p.take(&wire.Page{Records: [][]byte{post.Raw}}, p.low, p.high); err != nil {
+	if err := p.take(t.Context(), &wire.Page{Records: [][]byte{post.Raw}}, p.low, p.high); err != nil {
 		t.Fatal(err)
 	}
 	if r := p.reachOf(brief, post.ID.Order()); !r.resolved || r.floor != brief.Floor {
@@ -130,7 +141,7 @@ func FuzzPage(f *testing.F) {
 			return
 		}
 		p, home := stormPool(shard.Top()), &source{shard: shard.Word("storm").Shard, high: shard.Top()}
-		err := p.take(&page, p.low, p.high)
+		err := p.take(t.Context(), &page, p.low, p.high)
 		for _, r := range p.results(posting.ID{}) {
 			if !slices.Equal(r.Raw, post.Raw) && !slices.Equal(r.Raw, other.Raw) {
 				t.Fatalf("the result %+v was never published", r)

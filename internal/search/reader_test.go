@@ -62,7 +62,7 @@ func TestPagingGivesEachResultOnceHoweverFarEachScanGets(t *testing.T) {
 		for next := new(shard.Top()); next != nil; {
 			p, limit := stormPool(*next), 1+rng.IntN(12)
 			p.verifier.Signature = func(_, _, _ []byte) bool { return true }
-			if err := p.take(&everything, p.low, p.high); err != nil {
+			if err := p.take(t.Context(), &everything, p.low, p.high); err != nil {
 				t.Fatal(err)
 			}
 			reached := coverage{progressed: true}

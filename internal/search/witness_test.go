@@ -13,14 +13,14 @@ import (
 // The other pages do not say what supersedes such a record, so a deleted post could come back that way.
 func TestAPageAddsNothingOutsideTheRangeThatItWasAskedFor(t *testing.T) {
 	p, post := stormPool(shard.Top()), must(alice.Post(noon, "storm"))
-	if err := p.take(&wire.Page{Records: [][]byte{post.Raw}}, p.low, posting.FirstAt(post.ID.Order()-1)); err != nil || len(p.results(p.low)) > 0 {
+	if err := p.take(t.Context(), &wire.Page{Records: [][]byte{post.Raw}}, p.low, posting.FirstAt(post.ID.Order()-1)); err != nil || len(p.results(p.low)) > 0 {
 		t.Errorf("the post is a result, or the page was refused: %v", err)
 	}
 }
 
 func TestAPageOfProofsAddsOnlyWhatWasDoubted(t *testing.T) {
 	p, doubted, slipped := stormPool(shard.Top()), must(alice.Post(noon, "storm")), must(alice.Post(noon, "another storm"))
-	err := p.take(&wire.Page{Records: [][]byte{doubted.Raw, slipped.Raw}}, p.low, p.high, doubted.ID)
+	err := p.take(t.Context(), &wire.Page{Records: [][]byte{doubted.Raw, slipped.Raw}}, p.low, p.high, doubted.ID)
 	if results := p.results(p.low); err != nil || len(results) != 1 || results[0].ID != doubted.ID {
 		t.Errorf("%d posts are results: %v", len(results), err)
 	}

@@ -1,5 +1,7 @@
 package transport
 
+import "time"
+
 // Class says what traffic is for. It decides who yields when upload is scarce.
 type Class uint8
 
@@ -69,6 +71,13 @@ func (e *Endpoint) Stats() Stats {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.stats
+}
+
+// Silence returns how long ago a datagram last came.
+func (e *Endpoint) Silence() time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.now() - e.receivedAt
 }
 
 func (e *Endpoint) drop(cause Drop) {

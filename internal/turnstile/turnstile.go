@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A search that takes longer than inTime has probably run out of time. aim is the mean wait that keeps most within it.
-	inTime = time.Second
+	// InTime is how long a search can take before it has probably run out of time. aim is the mean wait that keeps most within it.
+	InTime = time.Second
 	aim    = 700 * time.Millisecond
 	// longest is about how long a search stays under way if nothing answers.
 	longest = 1250 * time.Millisecond
@@ -68,15 +68,15 @@ func (t *Turnstile) Enter(now time.Time) bool {
 func (t *Turnstile) Leave(began, now time.Time) {
 	t.advance(now)
 	took := now.Sub(began)
-	if took <= inTime {
+	if took <= InTime {
 		t.rate += 1 / memory.Seconds()
 	}
 	// Refusals alone are no sign of overload, or they would go on for as long as callers come in bursts. They are
 	// one if the admitted still queue, or if the refused would be a crowd even at this pace.
 	// A slow link looks like a queue, so searches that end in time count only if enough are asked for to make a crowd.
-	queued := took > inTime || took > brisk && t.asked*longest.Seconds() > crowd
+	queued := took > InTime || took > brisk && t.asked*longest.Seconds() > crowd
 	stillNeeded := queued && now.Sub(t.refusedAt) < memory || t.refusals*took.Seconds() > crowd
-	if took > inTime && t.underWay > crowd || stillNeeded {
+	if took > InTime && t.underWay > crowd || stillNeeded {
 		t.waryUntil = now.Add(memory)
 	}
 	t.underWay--

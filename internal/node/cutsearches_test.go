@@ -1,0 +1,34 @@
+package node_test
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+func TestACutOffPeerFlagsSearchesHoweverManyAreUnderWay(t *testing.T) {
+	inWorld(t, 8, 1000, func(t *testing.T, w *world) {
+		const searches, gap = 1000, 5 * time.Millisecond
+		reader := w.phone()
+		time.Sleep(due)
+		offline(reader, true)
+		var refused atomic.Int32
+		var all sync.WaitGroup
+		for _, word := range numbered("word", searches) {
+			all.Go(func() {
+				answer, err := reader.Search(w.ctx, api.Request{Query: word})
+				if err != nil || !answer.Partial || len(answer.Shards) != 1 || answer.Shards[0].State != api.Missing {
+					refused.Add(1)
+				}
+			})
+			time.Sleep(gap)
+		}
+		all.Wait()
+		if refused.Load() > 0 {
+			t.Errorf("%d of %d searches got no answer that names the missing shard", refused.Load(), searches)
+		}
+	})
+}
