@@ -40,5 +40,31 @@ An entry that nobody may take stays on its holder's disk, with the rest of its s
 So either flags never end after a true loss, or they end here too. The same holds for the seconds between the heal and the first visit.
 `TestKnownBugACutOfOverADayHidesPostsUntilItHeals` shows it.
 
-**Not delivered, but no longer erased.** A range's neighbours remember the last 256 members that they lost within 128 places. So a side's posts stay on its own disks, and are not found, for ranges further off than that,
-where fewer than three of its first members return, or if the sides merged under an earlier version. Believing holders that nobody remembers is the first row of the table.
+**Far ranges, and a side that loses two of three.** At first a side's posts stayed on its own disks in ranges over 128 places from it, and wherever fewer than three of its members returned.
+
+- Only a member's neighbours remember it. So a replica that finds no memory around the range now asks around the visitor's own place, again for the word of four.
+  A side of eight among 280 peers then brought a post to the far side of the ring, in 3 runs of 3. Without that the post was not found.
+- Members of a side that has started over now sign for each other, and keep that on disk. One lost visitor with the signatures of two other lost members counts as three, since
+  a saved post must outlast two crashes. A signature has the date of the start over, and counts only for an absence that began before it.
+
+Believing any one lost member would have been simpler, and would let one key lift the rate for every term. So would believing one that left at the same time as two others, in a network where members leave all the time.
+
+That costs a third method, and up to four signatures in a visit. Three hostile members that stay away for a day can now bring posts to any range, not only within 128 places. So can three whose neighbours include four liars, as three members of a gate already can.
+
+**Posts that were never admitted.** A former replica or standby that is back after a day can still bring those to the ranges that it held. No rule over today's entries can stop that and keep saved posts.
+Take a post that three replicas acknowledged, of which two then crash and the third is away for a day. Take a replica that stays away for a day and invents a post. Both return with the author's signature and nothing else,
+and nobody else has ever seen the post. These were weighed:
+
+| Rule | Why not |
+|---|---|
+| Take only posts dated before it left | A liar dates them back. And a member that went on with two newcomers has saved later ones. |
+| Keep each post's admission beside it | That adds three or four signatures to every posting, and a change of format. A day later the signers may all be gone, and a side's own were never the gate's. |
+| Have the gate admit it anew, without the author | The post would take a slot from what the author writes today, and a day's backlog would be flagged for a day. |
+
+`TestKnownBugAReplicaThatIsBackAfterADayBringsAPostThatWasNeverAdmitted` shows it. The other tests are beside it, in `internal/node/farside_test.go`.
+
+**Still not delivered, but not erased.** Outside the ranges that its members held before, a side's posts stay on its disks and are not found
+
+- if it had under three earlier members, since its newcomers are the same to everyone else as a liar's spare keys;
+- if their neighbours have lost 256 others since, or the sides merged under an earlier version;
+- where a term was handed over during the cut and under three return, since nothing signs a hand-over.

@@ -72,7 +72,7 @@ func TestARestartedFounderAnswersWholeOnceItsNetworkCanSave(t *testing.T) {
 func TestRestoredEarlyFoldersAndTheirNewcomersFlagTheirAnswers(t *testing.T) {
 	for _, c := range []struct{ first, newcomers int }{{1, 2}, {1, 5}, {2, 1}, {3, 0}, {3, 4}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			inEmptyWorld(t, nil, func(t *testing.T, w *world) {
+			inEmptyWorld(t, nil, func(_ *testing.T, w *world) {
 				restored, posts := w.outgrowBackups(c.first, 0)
 				side, rest := slices.Clone(restored), w.peers[c.first:]
 				w.part(side, rest)

@@ -176,18 +176,21 @@ func TestASpareCopyGoesOnlyAsFarAsItsReplicasHoldIt(t *testing.T) {
 // A member that was away for a day gains no say over ranges that it did not hold, even with a second one.
 func TestTwoThatReturnCannotPlantAPost(t *testing.T) {
 	overDays(t, 14, 0, func(_ *testing.T, c *calendar) {
-		two := c.rankedAt("beacon")[9:11]
-		for _, p := range two {
-			c.kill(p)
-			p.plant("beacon")
-		}
-		time.Sleep(2 * time.Minute)
-		c.runFor(25 * time.Hour)
-		time.Sleep(time.Minute)
-		c.openAll(two, absence{together: true})
-		time.Sleep(5 * time.Minute)
+		c.plantDuringADayAway(c.rankedAt("beacon")[9:11], "beacon")
 		c.expect("beacon")
 	})
+}
+
+func (c *calendar) plantDuringADayAway(peers []*peer, word string) {
+	for _, p := range peers {
+		c.kill(p)
+		p.plant(word)
+	}
+	time.Sleep(2 * time.Minute)
+	c.runFor(25 * time.Hour)
+	time.Sleep(time.Minute)
+	c.openAll(peers, absence{together: true})
+	time.Sleep(5 * time.Minute)
 }
 
 // goOnAlone cuts three peers off until they start over. None of them is among a word's first seven.

@@ -78,6 +78,7 @@ func (r *rounds) run(ctx context.Context) time.Duration {
 	state := r.baseline()
 	r.log.Debug("ended a round", "standing", r.level(), "member", r.own.member, "members", len(r.table.live), "baseline", state)
 	r.seek()
+	r.callStray()
 	r.footing.stranded = lapsed && r.level() == standing.CutOff && (r.footing.stranded || r.failures > 0)
 	if r.level() == standing.CutOff {
 		r.mu.Unlock()
@@ -109,7 +110,6 @@ func (r *rounds) run(ctx context.Context) time.Duration {
 	if r.brisk == 1 || r.count%revisitEvery == 0 {
 		r.tasks.spawn(r.revisit)
 	}
-	r.callStray()
 	_, left := state.At(r.clock.Elapsed())
 	r.mu.Unlock()
 

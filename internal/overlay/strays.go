@@ -8,11 +8,12 @@ import "github.com/murmur-search/murmur/internal/transport"
 // callStray pings one such member, each in its turn, and merges views if it answers. A side that has
 // started over does so in every round, since its answers lack the other side's posts until they meet.
 func (r *rounds) callStray() {
-	state, turn := r.baseline(), r.count
+	state, turn := r.baseline(), r.count+r.failures
 	if state.Report(r.clock.Elapsed()).StartedOver == 0 {
-		if turn /= revisitEvery; r.count%revisitEvery != 0 {
+		if turn%revisitEvery != 0 {
 			return
 		}
+		turn /= revisitEvery
 	}
 	strays := state.Strays()
 	if len(strays) == 0 {

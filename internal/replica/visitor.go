@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lease"
@@ -18,13 +17,8 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-const (
-	// visitTimeout ends a comparison that a visitor would keep up for ever. What it copied is kept.
-	visitTimeout = 5 * time.Minute
-	// A replica that does not remember a visitor asks vouchRanks members to each side of the range. The word of
-	// vouchers is as hard to come by for liars as three of a gate's eight.
-	vouchRanks, vouchers = 8, 4
-)
+// visitTimeout ends a comparison that a visitor would keep up for ever. What it copied is kept.
+const visitTimeout = 5 * time.Minute
 
 var errManyGaps = errors.New("a visitor has much that cannot be taken on its word")
 
@@ -32,16 +26,18 @@ var errManyGaps = errors.New("a visitor has much that cannot be taken on its wor
 //
 //   - a member of our own sets, as in any repair;
 //   - a member that held the range, and has been away for over a day; or
-//   - any member that has been away that long, if two more show a gap in the same shard. They may have saved it among themselves.
+//   - any member that has been away that long, if two more show a gap in the same shard or have signed for it. They may have saved it among themselves.
 type visitor struct {
 	*Replica
 	peer transport.Peer
 	visitKey
-	// memories are this peer's of the visitor's absence, or its neighbours'. It takes needed of them.
-	memories []standing.Lost
-	needed   int
-	lacking  spans
-	unflag   func()
+	companions []wire.Companion
+	// absence is asked for at the first gap. What a member of our sets brings without one, our lease accounts for.
+	absence *absence
+	// accompanied says that its companions are as good as two more visitors.
+	accompanied bool
+	lacking     spans
+	unflag      func()
 }
 
 func (v *visitor) run(result *visit) {
@@ -150,7 +146,7 @@ func (v *visitor) fetch(ctx context.Context, request wire.Fetch) (last shard.Key
 			taken = append(taken, e)
 		}
 	}
-	if len(taken) > 0 && v.unflag == nil && v.lost() {
+	if len(taken) > 0 && v.unflag == nil && v.absence.lost() {
 		v.unflag = v.visits.flag(v.span)
 	}
 	return last, int(fetched.Rest), v.keep(taken, len(taken) > bulkAbove)
@@ -166,16 +162,17 @@ func (v *visitor) weigh(ctx context.Context, e *shard.Entry) (take bool, err err
 	if lacks, err := v.lacks(e); !lacks || err != nil {
 		return false, err
 	}
-	if v.needed == 0 {
-		v.memories, v.needed = v.recall(ctx)
+	if v.absence == nil {
+		v.absence = new(v.absenceOf(ctx, v.peer, v.span.Lo))
+		v.accompanied = v.weighCompanions(ctx)
 	}
-	lost := v.lost()
+	lost := v.absence.lost()
 	if lost && v.visits.noteGap(v.visitKey, here) {
 		// Others are likely to bear it out, and may reach a fellow first. One that is alone gets no second flag.
 		time.AfterFunc(lease.Term, v.visits.flag(v.span))
 	}
 	// Nothing signs a hand-over, so one peer's word will not do for that.
-	if lost && v.visits.corroborated(here) || e.Record != nil && v.held(at) {
+	if lost && v.visits.corroborated(here) || e.Record != nil && (v.accompanied || v.held(at)) {
 		return true, nil
 	}
 	if v.lacking = v.lacking.plus(here); len(v.lacking) > wire.MaxLacking {
@@ -183,9 +180,6 @@ func (v *visitor) weigh(ctx context.Context, e *shard.Entry) (take bool, err err
 	}
 	return false, nil
 }
-
-// lost reports whether the visitor has been away for a day. What any other member of our sets brings, our lease accounts for.
-func (v *visitor) lost() bool { return len(v.memories) >= v.needed }
 
 // lacks verifies an entry, unless we hold it or a later version.
 func (v *visitor) lacks(e *shard.Entry) (bool, error) {
@@ -208,40 +202,7 @@ func (v *visitor) held(at ring.Position) bool {
 	if s := v.table.Load().at(at); s != nil && (has(s.Named) || slices.ContainsFunc(s.Open, has)) {
 		return true
 	}
-	return quorum.Count(v.memories, func(l standing.Lost) bool { return l.Held.Contains(at) }) >= v.needed
-}
-
-// recall returns what is remembered of the visitor's absence, and how many such memories make it true.
-func (v *visitor) recall(ctx context.Context) (memories []standing.Lost, needed int) {
-	if own, ok := v.Overlay.Lost(v.peer.ID); ok {
-		return []standing.Lost{own}, 1
-	}
-	view := v.Overlay.View()
-	asked := map[transport.ID]bool{v.self: true, v.peer.ID: true}
-	var mu sync.Mutex
-	var calls sync.WaitGroup
-	for _, m := range slices.Concat(view.Successors(v.span.Lo, vouchRanks), view.Predecessors(v.span.Lo, vouchRanks)) {
-		if asked[m.ID] {
-			continue
-		}
-		asked[m.ID] = true
-		calls.Go(func() {
-			if lost, err := callWithin(ctx, v.Endpoint, wire.LostMethod, m.Peer, v.peer.ID); err == nil && lost != nil {
-				mu.Lock()
-				defer mu.Unlock()
-				memories = append(memories, *lost)
-			}
-		})
-	}
-	calls.Wait()
-	return memories, vouchers
-}
-
-func (r *Replica) serveLost(_ context.Context, _ transport.Peer, id transport.ID) (*standing.Lost, error) {
-	if lost, ok := r.Overlay.Lost(id); ok {
-		return &lost, nil
-	}
-	return nil, nil
+	return v.absence.shows(func(l standing.Lost) bool { return l.Held.Contains(at) })
 }
 
 // callPatiently repeats a call for as long as the other side puts other things first.

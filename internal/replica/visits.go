@@ -51,6 +51,8 @@ type visits struct {
 	begun chan func()
 	// returned says that this peer has visits of its own to make.
 	returned chan struct{}
+	// regrouped says that its side has started over, or has changed since.
+	regrouped chan struct{}
 
 	mu  sync.Mutex
 	all map[visitKey]*visit
@@ -61,9 +63,12 @@ type visits struct {
 
 func (r *Replica) startVisits() {
 	r.visits.begun, r.visits.returned, r.visits.all = make(chan func()), make(chan struct{}, 1), map[visitKey]*visit{}
+	r.visits.regrouped = make(chan struct{}, 1)
 	wire.BringMethod.Handle(r.Endpoint, r.serveBring)
 	wire.LostMethod.Handle(r.Endpoint, r.serveLost)
+	wire.CompanionMethod.Handle(r.Endpoint, r.serveCompanion)
 	r.workers.Go(r.bringAfterReturns)
+	r.workers.Go(r.keepCompany)
 	r.workers.Go(func() {
 		for {
 			select {
@@ -169,13 +174,13 @@ func (r *Replica) upToMember(s span, set lease.Set) span {
 func (r *Replica) serveBring(ctx context.Context, from transport.Peer, request wire.Request[wire.Bring]) (wire.Reply[wire.Brought], error) {
 	asked := request.Body.Span
 	role := r.RoleAt(asked.Lo)
-	if !role.Reads || asked.Lo > asked.Hi {
+	if !role.Reads || asked.Lo > asked.Hi || len(request.Body.Companions) > wire.MaxCompanions {
 		return reply(role, request.Named, false, wire.Brought{}), nil
 	}
 	key := visitKey{from.ID, r.upToMember(asked, role.Set)}
 	brought := wire.Brought{Done: from.ID == r.self}
 	if !brought.Done && r.Overlay.Admissible(from) {
-		brought = r.receive(ctx, from, key, request.Body.Visit)
+		brought = r.receive(ctx, from, key, request.Body)
 	}
 	// The comparison passes over whatever has left the table.
 	t := r.table.Load()
@@ -188,15 +193,15 @@ func (r *Replica) serveBring(ctx context.Context, from transport.Peer, request w
 }
 
 // receive starts a visit's comparison if need be, and waits a moment for its result.
-func (r *Replica) receive(ctx context.Context, from transport.Peer, key visitKey, number uint32) wire.Brought {
+func (r *Replica) receive(ctx context.Context, from transport.Peer, key visitKey, asked wire.Bring) wire.Brought {
 	_, lost := r.Overlay.Lost(from.ID)
-	v, isNew := r.visits.open(key, number, lost)
+	v, isNew := r.visits.open(key, asked.Visit, lost)
 	if v == nil {
 		return wire.Brought{}
 	}
 	if isNew {
 		select {
-		case r.visits.begun <- func() { (&visitor{Replica: r, peer: from, visitKey: key}).run(v) }:
+		case r.visits.begun <- func() { (&visitor{Replica: r, peer: from, visitKey: key, companions: asked.Companions}).run(v) }:
 		case <-r.ctx.Done():
 		}
 	}

@@ -23,6 +23,8 @@ type Lost struct {
 	Held ring.Arc `cbor:"2,keyasint,omitzero"`
 	// Addr is where it last was. Earlier versions kept none.
 	Addr netip.AddrPort `cbor:"3,keyasint,omitzero"`
+	// LeftAt is the Unix time at which it left, or 0 if this peer gave it up without a vote.
+	LeftAt int64 `cbor:"4,keyasint,omitzero"`
 }
 
 func (l Lost) member() Member {
@@ -71,7 +73,7 @@ func (s *State) noteLost(st *seat, now Time) {
 		return
 	}
 	s.lost = slices.DeleteFunc(slices.Clone(s.lost), func(l Lost) bool { return l.ID == st.ID })
-	s.lost = append(s.lost[max(len(s.lost)+1-maxLost, 0):], Lost{ID: st.ID, Held: ring.Arc{From: st.heldFrom, To: st.Pos}, Addr: st.Addr})
+	s.lost = append(s.lost[max(len(s.lost)+1-maxLost, 0):], Lost{ID: st.ID, Held: ring.Arc{From: st.heldFrom, To: st.Pos}, Addr: st.Addr, LeftAt: st.left.Unix})
 	s.changes++
 }
 

@@ -1,12 +1,19 @@
 package wire
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// MaxLacking bounds Brought.Lacking.
-const MaxLacking = 64
+const (
+	// MaxLacking bounds Brought.Lacking.
+	MaxLacking = 64
+	// MaxCompanions bounds Bring.Companions.
+	MaxCompanions = 4
+)
 
 // The methods by which a copy outside a set reaches its replicas.
 var (
@@ -14,6 +21,8 @@ var (
 	BringMethod = transport.Method[Request[Bring], Reply[Brought]]{Code: 38, Class: transport.Repair, Habitual: true}
 	// LostMethod asks whether a member has been away for over a day. The reply is nil if it is not remembered so.
 	LostMethod = transport.Method[transport.ID, *standing.Lost]{Code: 39, Class: transport.Repair, Habitual: true}
+	// CompanionMethod asks for a signature that the caller is on a side that has started over. The reply is nil if it is not.
+	CompanionMethod = transport.Method[struct{}, *Companion]{Code: 47, Class: transport.Repair, Habitual: true}
 )
 
 // Bring begins a comparison, or asks how it has ended. It stops where the replica's set does.
@@ -21,6 +30,21 @@ type Bring struct {
 	Span Span `cbor:"1,keyasint,omitzero"`
 	// Visit is a random number. Another calls for a new comparison.
 	Visit uint32 `cbor:"2,keyasint,omitzero"`
+	// Companions have signed for the caller.
+	Companions []Companion `cbor:"3,keyasint,omitzero"`
+}
+
+// Companion is a member's word that another was with it on a side that started over.
+type Companion struct {
+	Peer transport.Peer `cbor:"1,keyasint,omitzero"`
+	// StartedOver is the Unix time at which the side did.
+	StartedOver int64  `cbor:"2,keyasint,omitzero"`
+	Signature   []byte `cbor:"3,keyasint,omitzero"`
+}
+
+// Message is what a companion signs for a member.
+func (c Companion) Message(network [16]byte, member transport.ID) []byte {
+	return binary.BigEndian.AppendUint64(slices.Concat([]byte("murmur companion\x00"), network[:], member[:]), uint64(c.StartedOver))
 }
 
 // Brought is a replica's answer to a Bring.

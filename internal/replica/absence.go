@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// A replica that does not remember a member asks vouchRanks members to each side of a place. The word of
+// vouchers is as hard to come by for liars as three of a gate's eight.
+const vouchRanks, vouchers = 8, 4
+
+// absence is what is remembered of a member's day away.
+type absence struct {
+	// memories are this peer's own, or others'. It takes needed of them.
+	memories []standing.Lost
+	needed   int
+}
+
+// lost reports whether the member has been away for a day.
+func (a absence) lost() bool { return len(a.memories) >= a.needed }
+
+// shows reports whether enough of the memories say something.
+func (a absence) shows(says func(standing.Lost) bool) bool {
+	return quorum.Count(a.memories, says) >= a.needed
+}
+
+// absenceOf goes by this peer's memory, or by that of the members around a range, or by that of the member's own neighbours.
+// Only the last know of a side that was far from the range.
+func (r *Replica) absenceOf(ctx context.Context, member transport.Peer, at ring.Position) absence {
+	if own, ok := r.Overlay.Lost(member.ID); ok {
+		return absence{[]standing.Lost{own}, 1}
+	}
+	if near := r.askAbout(ctx, member.ID, r.membersAround(ctx, at)); near.lost() {
+		return near
+	}
+	return r.askAbout(ctx, member.ID, r.membersAround(ctx, r.Rules.Position(member)))
+}
+
+func (r *Replica) askAbout(ctx context.Context, id transport.ID, witnesses []transport.Peer) absence {
+	found := absence{needed: vouchers}
+	asked := map[transport.ID]bool{r.self: true, id: true}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, witness := range witnesses {
+		if asked[witness.ID] {
+			continue
+		}
+		asked[witness.ID] = true
+		calls.Go(func() {
+			if lost, err := callWithin(ctx, r.Endpoint, wire.LostMethod, witness, id); err == nil && lost != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				found.memories = append(found.memories, *lost)
+			}
+		})
+	}
+	calls.Wait()
+	return found
+}
+
+// membersAround returns the members to each side of a place.
+func (r *Replica) membersAround(ctx context.Context, at ring.Position) (peers []transport.Peer) {
+	view := r.Overlay.View()
+	if !view.Covers(at) {
+		before := at - ring.Position(min(overlay.RoutePeers*view.Gap, 0.5)*(1<<64))
+		return slices.Concat(r.routed(ctx, at), r.routed(ctx, before))
+	}
+	for _, m := range slices.Concat(view.Successors(at, vouchRanks), view.Predecessors(at, vouchRanks)) {
+		peers = append(peers, m.Peer)
+	}
+	return peers
+}
+
+// routed returns those whom two contacts name at a place.
+func (r *Replica) routed(ctx context.Context, at ring.Position) (agreed []transport.Peer) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var named []transport.Peer
+	for route := range r.Overlay.Route(ctx, at, overlay.RouteOptions{Class: transport.Repair}) {
+		for _, p := range route.Peers {
+			if route.Local || slices.Contains(named, p) {
+				agreed = append(agreed, p)
+			}
+		}
+		named = append(named, route.Peers...)
+	}
+	return agreed
+}
+
+func (r *Replica) serveLost(_ context.Context, _ transport.Peer, id transport.ID) (*standing.Lost, error) {
+	if lost, ok := r.Overlay.Lost(id); ok {
+		return &lost, nil
+	}
+	return nil, nil
+}
