@@ -17,8 +17,13 @@ The second rule only refuses, and is exact: no side saves without a majority of 
 
 **The milder rule that was tried first** let a re-formed set save through peers that were whole and within 24 mean gaps of the range. Two shares of 72% around one place meet unless one table is 2.5 times
 the other, and sizing keeps them within about 1.5. That is a margin and not a proof, and it was to stay only if 5,000 new stories and a cut on 512 real processes gave no wrong answer.
-One of 1,800 stories, of which 1,200 were new, gave one. Its cause lay [in the roll call](bug-roll-call-misses-next-members.md) and is fixed, so the margin itself has not been seen to fail. But the other
-stories and the run on real processes were not done. To go back to it, do those first.
+One of 1,800 stories gave one, but its cause lay [in the roll call](bug-roll-call-misses-next-members.md). Once that was fixed, the milder rule was put back and run on new seeds:
+
+    go test ./internal/standing -run AnySequence/sparse -times 600 -first 300000
+
+Five of those 3,600 gave a wrong answer: 302339, 302581, 302681, 302830 and 303457. The shortest is 302681. An arc of 44 among 91 peers is cut off, and ten peers join. Then a peer is whole and has no mark,
+while three beyond the cut are whole too, and may save without it. All five pass with the strict rule, so that stays, and they are now among the seeds that always run.
+More seeds, or the cut on 512 real processes, could not have changed that, and were not run.
 
 **Cost.** In a large network, a post with a term in a range that has lost three replicas at once stays pending until enough return, or for a day. At full size that happens to some range daily.
 In a split, so does every post that needs a re-formed set. Tables grow between 512 and 16,384 members, at most from 90 to 512.
