@@ -20,6 +20,10 @@ const (
 	Ripening = 2*lease.Term + HearingTime
 	// An honest replica makes excuses meanwhile. With these allowed, it has two more hearings for its sync.
 	excusesAllowed = int(Ripening / HearingTime)
+	// SyncTime is what is left of those after its other work.
+	SyncTime = 2*HearingTime - AnswerTime
+	// Recess is how long one that takes longer resigns, so that every juror finds it absent.
+	Recess = 3 * HearingTime
 	// TrialTime is the longest that a trial takes, with a hearing to spare for pings and messages.
 	TrialTime = time.Duration(excusesAllowed+toConvict+toAcquit) * HearingTime
 )
@@ -53,6 +57,9 @@ type Trial struct {
 	Verdict                   Verdict
 	ignored, answered, evaded int
 }
+
+// RestsOnExcuses reports whether the verdict holds only if the replica was able to serve.
+func (t *Trial) RestsOnExcuses() bool { return t.evaded > 0 }
 
 // Hear takes in the next hearing.
 func (t *Trial) Hear(h Hearing) {

@@ -36,6 +36,8 @@ type membership struct {
 	stale    bool // there are votes against the record, or a newer one exists: sign another
 	signedAt time.Duration
 	drops    []time.Duration
+	// awayUntil is when an Announce may take effect again.
+	awayUntil time.Duration
 }
 
 // IsMember reports whether this peer is in the ring, as far as it knows.
@@ -61,7 +63,7 @@ func (o *Overlay) renewRecord() {
 		return
 	}
 	if o.own.member && o.own.stale && now-o.own.signedAt >= refuteEvery ||
-		o.own.wanted && (now >= o.own.notBefore() || o.shortHanded()) && !o.outranked(&entry{Record: Record{Peer: o.self.Peer}, pos: o.self.Pos}) {
+		o.own.wanted && now >= o.own.awayUntil && (now >= o.own.notBefore() || o.shortHanded()) && !o.outranked(&entry{Record: Record{Peer: o.self.Peer}, pos: o.self.Pos}) {
 		o.incarnate()
 	}
 }
@@ -179,6 +181,14 @@ func (o *Overlay) dropOut() {
 func (o *Overlay) Resign() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.resign()
+}
+
+// ResignFor is Resign, and puts off any Announce for a while.
+func (o *Overlay) ResignFor(d time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.own.awayUntil = o.clock.Elapsed() + d
 	o.resign()
 }
 

@@ -17,8 +17,8 @@ const (
 	vouchRanks = 8
 	// vouchMemory is how long a member may still sign after it has lost such a place.
 	vouchMemory = 2 * time.Minute
-	// vouchContacts is how many contacts' tables decide, by majority. One may be out of date, or lying.
-	vouchContacts = 3
+	// vouchContacts is how many contacts' tables decide, by majority. Two may be out of date, or lying.
+	vouchContacts = 5
 	// MaxSigners bounds a list of them.
 	MaxSigners = 4 * vouchRanks
 	// vouchReplyBytes holds a status and the usual members.
@@ -68,7 +68,7 @@ func (rt *router) Remembers(pos ring.Position, peers []transport.ID) bool {
 	return !slices.ContainsFunc(peers, func(id transport.ID) bool { return !slices.Contains(signers, id) })
 }
 
-// Vouch asks others for the Signers with some tags, and for the rest too if all is set. It returns those that most of three
+// Vouch asks others for the Signers with some tags, and for the rest too if all is set. It returns those that most of five
 // contacts name. Where this peer has a table of its own, only most of the replicas that it knows there overrule that.
 // It asks however short the upload is, or writers would only come again, so the caller must ration it.
 func (rt *router) Vouch(ctx context.Context, pos ring.Position, tags []Tag, all bool) (vouched []transport.ID, err error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -14,7 +15,7 @@ import (
 )
 
 // roleFor is RoleAt for a writer's request. A precedent stands in for the lease, and the summons holds
-// the reply back until that is safe. It does not stand in for the data, so the role is partial.
+// the reply back until that is safe. It stands in neither for an admission nor for the data, so the role is partial.
 func (r *Replica) roleFor(ctx context.Context, at ring.Position) Role {
 	if set := summons.Compelled(ctx); set != nil {
 		return Role{Set: set, name: set.Name(), Writes: true, Partial: true, compelled: true}
@@ -72,10 +73,20 @@ func (r *Replica) writeMatter(w *wire.Write) (m matter[wire.Written], ok bool) {
 		}
 		return summons.Excuse
 	}
+	if record.Kind != posting.Card {
+		timely := r.inForce(w.Pass.Slot.Period)
+		m.Admitted = func(ctx context.Context) bool { return timely && r.signedByPresentMembers(ctx, record, &w.Pass) }
+	}
 	if record.Kind == posting.Post {
 		m.Shard, m.Post, m.Hides = w.Shard, record.ID, func(page *wire.Page) bool { return r.hides(page, record) }
 	}
 	return m, true
+}
+
+// lapsedWithinATrial reports whether an admission that has lapsed may have been in force when a juror opened its trial.
+func (r *Replica) lapsedWithinATrial(period uint64) bool {
+	opened := r.Clock.Now().Add(-jury.TrialTime - posting.ClockSlack)
+	return r.periodOver(period) && period >= wire.PeriodAt(opened.Add(-wire.AdmissionGrace), r.Rules.Period)
 }
 
 // hides reports whether a page has neither a post, nor what has taken its place, nor a hand-over to look in.
