@@ -474,6 +474,7 @@ components:
         payload: {$ref: "#/components/schemas/Payload"}
         request_id: {type: string, maxLength: 128, description: At most 128 bytes of UTF-8. A repeat with the same one makes no second post.}
         import: {type: string, maxLength: 128, description: At most 128 bytes of UTF-8. Names a batch that can be deleted as one. Only this peer knows it.}
+        replaces: {type: array, items: {type: string}, description: "The ids of older versions, whose imports this post of an import joins."}
         unless_deleted: {type: boolean, description: Publish nothing if the author has deleted a post of this very time.}
         unless_deleted_as:
           type: array

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -112,6 +113,29 @@ func TestAPostGoesWithTheLastImportThatHasIt(t *testing.T) {
 	member.awaitPosts(key, "Kept", "Typo")
 	member.run(0, "deleted 2 posts", "delete", "--as", "yearly", "--import", "first", "--yes")
 	member.awaitPosts(key)
+}
+
+func TestAnEditedPostStaysWithTheImportThatHadItsOldText(t *testing.T) {
+	const edit = `"id":"2","content":"Typo","updated":"2024-04-01T00:00:00Z"`
+	for name, order := range map[string][]string{"unmarked": {"old", "new"}, "newerfirst": {"new", "old"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			member := newUser(t, sharedPeers(t)[4].Dir)
+			key := runJSON[api.Identity](member, "identity", "create", name).Key
+			files := map[string]string{"old": outboxOf(t, `"id":"2","content":"Tpyo"`), "new": outboxOf(t, edit)}
+			if name == "unmarked" {
+				files["old"] = outboxOf(t, `"content":"Tpyo"`)
+			}
+			for _, file := range order {
+				member.run(0, "imported", "import", "--as", name, "--name", file, "--newest="+strconv.FormatBool(file == "new"), files[file])
+			}
+			member.awaitPosts(key, "Typo")
+			member.run(0, "Still public: 1 post", "delete", "--as", name, "--import", "new", "--yes")
+			member.awaitPosts(key, "Typo")
+			member.run(0, "deleted 1 post", "delete", "--as", name, "--import", "old", "--yes")
+			member.awaitPosts(key)
+		})
+	}
 }
 
 func TestATimeThatIsReadDifferentlyMakesNoOtherPost(t *testing.T) {

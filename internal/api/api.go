@@ -84,6 +84,8 @@ type Draft struct {
 	Time time.Time `json:"time,omitzero"`
 	// Import, if set, names a batch that DeletePosts can take back. Only this peer knows it.
 	Import string `json:"import,omitempty"`
+	// Replaces are the ids of older versions, whose place this post takes in their imports. It does not delete them.
+	Replaces []string `json:"replaces,omitempty"`
 	// UnlessDeleted publishes nothing, and gives a Deleted receipt, if the author has deleted a post of the SameMoment as Time.
 	// It keeps an import from bringing back a post whose text has changed.
 	UnlessDeleted bool `json:"unless_deleted,omitempty"`

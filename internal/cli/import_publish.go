@@ -109,11 +109,7 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 			p, err = im.planFor(ctx, found, post)
 			planned = err == nil
 		}
-		if planned && p.leftOut != "" {
-			im.update(func(s *importState) { s.leftOut = append(s.leftOut, leftOutPost{p.leftOut, post.Place(), p.rival}) })
-			return nil
-		}
-		if planned {
+		if planned && p.draft.Text != "" {
 			receipt, err = im.offer(ctx, turns, p, receipt.State == api.Pending)
 		}
 		pause, reason := importRetry, "waiting for replicas"
@@ -124,6 +120,9 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 			reason = "waiting for the peer"
 		case err != nil:
 			return fmt.Errorf("%s: %w", post.Place(), err)
+		case p.leftOut != "":
+			im.update(func(s *importState) { s.leftOut = append(s.leftOut, leftOutPost{p.leftOut, post.Place(), p.rival}) })
+			return nil
 		case receipt.State == api.Saved:
 			im.update(func(s *importState) { s.saved++ })
 			return nil

@@ -20,7 +20,7 @@ const (
 
 // A plan is what an import does with one post of its file.
 type plan struct {
-	// draft is published, unless it is left out for the sake of the post rival.
+	// draft is offered, if there is one. The file's own version may be left out for the sake of the post rival.
 	draft   api.Draft
 	leftOut archive.Reason
 	rival   string
@@ -70,7 +70,7 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 		case !isCopy(other, post) && s.holds(other.Text, other.Time):
 			// It is another post of this file.
 		case related && its.Edited >= mark.Edited:
-			return plan{leftOut: otherVersion, rival: other.ID}
+			return plan{draft: offerOf(other), leftOut: otherVersion, rival: other.ID}
 		case related:
 			older = append(older, other)
 		case len(other.Payload) == 0 || hasMark && !marked:
@@ -82,8 +82,7 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	case len(same) > 0 && !mayBeImported(same[0], post):
 		return plan{leftOut: otherVersion, rival: same[0].ID}
 	case len(same) > 0:
-		// Offering it again publishes nothing, and makes it a part of this import.
-		p.draft = api.Draft{Text: same[0].Text, Time: same[0].Time, Payload: same[0].Payload}
+		p.draft = offerOf(same[0])
 	case len(older) > 0:
 	case edited && s.isNewest && len(unknown) == 1:
 		older = unknown
@@ -103,7 +102,13 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	for _, version := range older {
 		p.older = append(p.older, version.ID)
 	}
+	p.draft.Replaces = p.older
 	return p
+}
+
+// offerOf is a draft that publishes nothing, and makes a post a part of this import.
+func offerOf(post api.Post) api.Draft {
+	return api.Draft{Text: post.Text, Time: post.Time, Payload: post.Payload}
 }
 
 // unmarkedVersions are a record's text and time, as this release and earlier ones read them.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"slices"
@@ -32,8 +33,8 @@ func TestWhatAnImportDoesWithAPost(t *testing.T) {
 		replaces bool
 	}{
 		"the first version":         {record: edit, there: marked("1", time.Time{}), offers: "at eight", replaces: true},
-		"a later edit":              {record: edit, there: marked("1", summer), leftOut: otherVersion},
-		"another rendering":         {record: edit, there: marked("1", spring), leftOut: otherVersion},
+		"a later edit":              {record: edit, there: marked("1", summer), offers: "at seven", leftOut: otherVersion},
+		"another rendering":         {record: edit, there: marked("1", spring), offers: "at seven", leftOut: otherVersion},
 		"a cross-post":              {record: edit, there: marked("2", time.Time{}), offers: "at eight"},
 		"an earlier release's":      {record: edit, there: unmarked, leftOut: maybeThere},
 		"the member's word":         {record: edit, there: unmarked, newest: true, offers: "at eight", replaces: true},
@@ -50,7 +51,7 @@ func TestWhatAnImportDoesWithAPost(t *testing.T) {
 		if p.leftOut != c.leftOut || p.draft.Text != c.offers || slices.Contains(p.older, "there") != c.replaces {
 			t.Errorf("%s: %+v", name, p)
 		}
-		if c.offers == c.there.Text && !c.replaces && (!p.draft.Time.Equal(c.there.Time) || len(p.draft.Payload) > 0) {
+		if c.offers == c.there.Text && !c.replaces && (!p.draft.Time.Equal(c.there.Time) || !bytes.Equal(p.draft.Payload, c.there.Payload)) {
 			t.Errorf("%s: %+v makes a second post", name, p.draft)
 		}
 	}

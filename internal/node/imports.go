@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -179,33 +180,53 @@ func keysUnder(tx store.Reader, table store.Table, prefix []byte) (keys [][]byte
 }
 
 // noteImport comes before the post is published, so that a crash cannot leave it out of its import.
-func (n *Node) noteImport(name string, post *posting.Record) error {
-	if err := api.CheckImportName(name); err != nil || name == "" {
+func (n *Node) noteImport(draft api.Draft, post *posting.Record) error {
+	replaced, err := replacedBy(draft)
+	name := draft.Import
+	if err = cmp.Or(err, api.CheckImportName(name)); err != nil || name == "" {
 		return err
 	}
-	err := n.cfg.Store.Update(func(w store.Writer) (err error) {
+	err = n.cfg.Store.Update(func(w store.Writer) (err error) {
 		mark, marked := source.Parse(post.Payload)
-		for _, other := range importsOf(w, post.Author) {
-			// A new version takes the old one's place in every import.
-			if marked && hasVersion(w, other, post, mark) {
-				err = errors.Join(err, w.Put(store.Meta, noteKey(post.Author, other, post.ID), mark.Payload()))
-			}
-		}
 		note := []byte{}
 		if marked {
 			note = mark.Payload()
+		}
+		for _, other := range importsOf(w, post.Author) {
+			has := func(id posting.ID) bool { return stands(w.Get(store.Meta, noteKey(post.Author, other, id))) }
+			// A new version takes the old one's place in every import.
+			if marked && hasVersion(w, other, post, mark) || slices.ContainsFunc(replaced, has) {
+				err = errors.Join(err, w.Put(store.Meta, noteKey(post.Author, other, post.ID), note))
+			}
 		}
 		return errors.Join(err, w.Put(store.Meta, noteKey(post.Author, name, post.ID), note))
 	})
 	if err != nil {
 		return err
 	}
-	// A purge that is ordered after this look has the post among its members.
+	// A purge that is ordered after this look finds the note.
 	defer n.purges.takeTurn()()
-	if n.purges.any(post.Author, func(p *purge) bool { return p.Import == name && p.bars(post.ID, n.clock.Now().UnixMicro()) }) {
+	takesIt := func(p *purge) bool {
+		return (p.Import == name || p.covers(post.ID)) && p.bars(post.ID, n.clock.Now().UnixMicro())
+	}
+	if n.purges.any(post.Author, takesIt) {
 		return errBeingPurged
 	}
 	return nil
+}
+
+func replacedBy(draft api.Draft) (ids []posting.ID, err error) {
+	if len(draft.Replaces) > 0 && draft.Import == "" {
+		return nil, api.Errorf(api.ErrInvalid, "only a post of an import takes replaces")
+	}
+	for _, encoded := range draft.Replaces {
+		id, err := parseID(encoded)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
 }
 
 // notedIn returns every post that was offered as part of an import.

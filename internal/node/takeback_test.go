@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -38,4 +39,28 @@ func TestCancellingTheFirstOfTwoTakeBacksKeepsWhatTheyShare(t *testing.T) {
 		time.Sleep(due)
 		w.expectShown("tide")
 	})
+}
+
+func TestAnImportIsNotToldSavedOfAPostThatIsBeingDeleted(t *testing.T) {
+	for _, purge := range []api.Purge{{Import: "first"}, {All: true}} {
+		t.Run(fmt.Sprint(purge.All), func(t *testing.T) {
+			inWorld(t, 6, 100, func(t *testing.T, w *world) {
+				const posts = 20 // more than a purge begins at once
+				phone := w.phone()
+				draft := func(i int, name string) api.Draft {
+					return api.Draft{Text: fmt.Sprint("tide ", i), Time: time.Unix(int64(1000+i), 0), Import: name}
+				}
+				for i := range posts {
+					w.save(phone, draft(i, "first"))
+				}
+				offline(phone, true)
+				must(phone.DeletePosts(w.ctx, purge))
+				for i := range posts {
+					if receipt, err := phone.Publish(w.ctx, draft(i, "second")); !errors.Is(err, api.ErrUnavailable) {
+						t.Errorf("post %d is %q, and the error %v", i, receipt.State, err)
+					}
+				}
+			})
+		})
+	}
 }

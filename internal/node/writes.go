@@ -24,7 +24,7 @@ func (n *Node) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error
 		}
 	}
 	if err == nil {
-		err = n.noteImport(draft.Import, post)
+		err = n.noteImport(draft, post)
 	}
 	if err != nil {
 		return api.Receipt{}, explained(err)
