@@ -33,6 +33,8 @@
 #define FEW_STRUCK      19
 #define STRUCK_ENTRANTS 20
 #define FIRM_CORE       21
+#define LENT_LEVELS     22
+#define ENROL_ALIKE     23
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -44,6 +46,9 @@
 #endif
 #ifndef NEWCOMERS
 #define NEWCOMERS 0 /* the blocs that have yet to join */
+#endif
+#ifndef BORROWERS
+#define BORROWERS 0 /* the blocs that may give up their baseline, at any time and for any reason */
 #endif
 #ifndef CUTS
 #define CUTS 2      /* changes of the cut */
@@ -84,17 +89,21 @@ typedef Bloc {
 
 Bloc bloc[BLOCS];
 byte cuts;
+byte returning; /* the blocs that have given up their baseline, and have yet to enrol again */
 bit bridged;
 byte earlier, backers; /* a bloc that is still Whole by an earlier census, and its voters then */
 
 /* What a census would find now. */
 byte whole, split;
+byte ripe; /* the returning that would be Whole by their own baseline */
 
 hidden byte weight[32];
 hidden byte p, q, u, answer, seats, sides[BLOCS], keeps, backed, shorts, worst, latest, longest, longer, agree, carried, entered, dropped, stricken;
 
 #define share(votes, total) (100 * weight[votes] >= WHOLE_SHARE * (total))
 #define me bloc[p]
+#define borrowing (NEWCOMERS | returning)
+#define lent(b) (has(returning, b) && (bloc[b].reach & whole) != 0)
 
 #define firm    (me.counts & ~(rule(STRUCK_UNSURE) -> me.struck : 0))
 #define unknown (longest - weight[me.listed])
@@ -109,10 +118,10 @@ inline widen() {
 	longest = weight[me.listed];
 	latest = (me.counts & ~answer) == 0;
 	for (q : 0 .. BLOCS - 1) {
-		latest = latest && !(has(me.counts & ~NEWCOMERS, q) && weight[bloc[q].counts] > weight[me.counts]);
+		latest = latest && !(has(me.counts & ~borrowing, q) && weight[bloc[q].counts] > weight[me.counts]);
 		longer = 0;
 		for (u : 0 .. BLOCS - 1) {
-			longer = longer | (has(answer & ~NEWCOMERS, u) && weight[bloc[u].listed] >= weight[bloc[q].listed]) << u
+			longer = longer | (has(answer & ~borrowing, u) && weight[bloc[u].listed] >= weight[bloc[q].listed]) << u
 		}
 		longest = (rule(LONGER_LISTS) && 100 * weight[longer] > 28 * weight[answer] && weight[bloc[q].listed] > longest ->
 			weight[bloc[q].listed] : longest)
@@ -122,7 +131,7 @@ inline widen() {
 
 #define carries(votes) (share((votes) & me.counts, weight[me.counts]) && share(votes, longest) && \
 	(share((votes) & worst, weight[worst] + (latest -> 0 : unknown)) || !rule(WORST_WHOLE)))
-#define judges    (answer & me.counts & ~NEWCOMERS)
+#define judges    (answer & me.counts & ~borrowing)
 #define overruled (2 * weight[judges & shorts] > weight[judges] && rule(SHORT_VOTERS))
 
 /* The voters of p that have a bloc in one of their masks. */
@@ -135,7 +144,7 @@ inline widen() {
 #define freshAskers (rule(FRESH_ASKERS) -> having(fresh, p) : 0) /* those to whom p is fresh */
 
 /* A side has its 40% with the struck who have come back to it, and the others alone leave no Whole share. */
-#define back     (me.counts & me.struck & having(counts, p) & ~having(struck, p))
+#define back     (me.counts & (me.struck | returning) & having(counts, p) & ~having(struck, p))
 #define everyone (weight[me.counts | me.listed & ~answer] + unknown)
 #define rejoined(votes) (100 * weight[votes | back] >= 40 * everyone && \
 	(100 * weight[votes] > 28 * everyone || !rule(FIRM_CORE)))
@@ -150,7 +159,7 @@ inline survey() {
 		widen();
 		seats = seatingMe;
 		keeps = having(counts, p);
-		sides[p] = (rule(UNSTRUCK_SIDES) -> unstruck : answer);
+		sides[p] = (rule(UNSTRUCK_SIDES) -> unstruck : answer) & ~returning;
 		whole = whole | (carries(seats) && !overruled) << p;
 		split = split | carries(keeps) << p;
 		backed = backed | (3 * weight[sides[p] & me.counts] >= weight[me.counts & ~me.struck] || has(whole, p) ||
@@ -164,7 +173,8 @@ inline survey() {
 		split = split | (100 * weight[sides[p] & backed & me.counts] >= 40 * weight[me.counts & ~me.struck] &&
 			(100 * weight[answer & worst] >= 40 * (weight[worst] + unknown) || !rule(SPLIT_OF_LISTED))) << p
 	}
-	whole = whole & ~NEWCOMERS; split = split & ~NEWCOMERS;
+	ripe = whole & returning;
+	whole = whole & ~(rule(LENT_LEVELS) -> borrowing : NEWCOMERS); split = split & ~borrowing;
 
 	for (p : 0 .. BLOCS - 1) {
 		assert(!has(whole | split, p) || bridged || (whole & ~me.reach) == 0);
@@ -177,11 +187,12 @@ inline survey() {
 	}
 }
 
-/* A table takes in all evictions and admissions at once. A newcomer seats all of its table without a vote. */
+/* A table takes in all evictions and admissions at once. A borrower seats all of its table without a vote. */
 inline follow() {
 	p = _pid;
 	me.live = me.reach; me.listed = me.listed | me.live;
-	me.counts = me.counts | (has(NEWCOMERS, p) -> me.live : 0);
+	me.counts = me.counts | (has(borrowing, p) -> me.live : 0);
+	me.struck = me.struck & ~(has(returning, p) -> me.live : 0);
 	printf("bloc %d has table %d\n", p, me.live)
 }
 
@@ -207,6 +218,28 @@ inline amend() {
 	printf("bloc %d lists %d, counts %d and has struck %d\n", p, me.listed, me.counts, me.struck)
 }
 
+/* A borrower with a Whole lender strikes all that it has evicted, and drops them by the votes of those who answer. */
+inline prune() {
+	p = _pid; answer = me.reach & me.counts; dropped = 0;
+	for (q : 0 .. BLOCS - 1) {
+		dropped = dropped | (has(me.struck & ~me.live, q) && share(answer & ~(having(listed, q) & ~having(struck, q)), weight[answer])) << q
+	}
+	me.listed = me.listed & ~dropped; me.counts = me.counts & ~dropped;
+	me.struck = me.listed & ~me.live;
+	printf("borrower %d counts %d and has struck %d\n", p, me.counts, me.struck)
+}
+
+/* It goes by its own baseline again once that shows it Whole, and most lenders seat it in one that is within an eighth of it. */
+inline enrol() {
+	p = _pid; answer = me.reach & me.listed & ~borrowing; agree = 0;
+	for (q : 0 .. BLOCS - 1) {
+		agree = agree | (8 * weight[bloc[q].counts ^ me.counts] <= weight[me.counts]) << q
+	}
+	agree = agree & answer & having(counts, p) & having(live, p) & ~having(struck, p);
+	returning = returning & ~((has(ripe, p) && 2 * weight[agree] > weight[answer] || !rule(ENROL_ALIKE)) << p);
+	printf("blocs %d still borrow\n", returning)
+}
+
 /* Bloc 0 is on the side that is not named. A bridged cut parts the two blocs that are. */
 inline cut(side, isBridged) {
 	cuts++; bridged = isBridged;
@@ -222,6 +255,11 @@ active [BLOCS] proctype peers() {
 end:	do
 	:: d_step { own.live != own.reach -> follow(); survey(); skip }
 	:: d_step { has(whole | split, _pid) && (own.live != own.counts || own.live != own.listed || own.struck != 0) -> amend(); survey(); skip }
+#if BORROWERS > 0
+	:: d_step { has(BORROWERS & ~returning & own.reach, _pid) -> returning = returning | one(_pid); printf("bloc %d borrows\n", _pid); follow(); survey(); skip }
+	:: d_step { lent(_pid) && own.listed != own.live -> prune(); survey(); skip }
+	:: d_step { lent(_pid) -> enrol(); survey(); skip }
+#endif
 #if RESTARTS > 0
 	:: d_step { own.unsaved != 0 -> own.unsaved = 0; printf("bloc %d saves\n", _pid) }
 	:: d_step { own.unsaved != 0 -> own.struck = own.struck & ~own.unsaved; own.unsaved = 0; printf("bloc %d restarts\n", _pid); survey(); skip }

@@ -1,19 +1,17 @@
 package node_test
 
 import (
-	"errors"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/node"
 )
 
-// Two of eight peers are off while seven new machines replace the other six. The bug needs them to be seated again before they learn of their eviction.
-func TestKnownBugTwoReturnersToNewMachinesStayCutOff(t *testing.T) {
+// Two of eight peers are off while seven new machines replace the other six. They may be seated again before they learn of their eviction.
+func TestTwoReturnersToNewMachinesStoreAgain(t *testing.T) {
 	overDays(t, 8, 0, func(t *testing.T, c *calendar) {
 		two, old, off := c.peers[:2], c.peers[2:8], absence{switchedOff: true, together: true}
 		joinBy := func(seed *peer) {
@@ -29,11 +27,10 @@ func TestKnownBugTwoReturnersToNewMachinesStayCutOff(t *testing.T) {
 		joinBy(c.peers[8])
 		c.openAll(two, off)
 		time.Sleep(3 * time.Minute)
-		knownbug.Sometimes(t, func() error {
-			if must(two[0].Status(c.ctx)).Role != api.Storing {
-				return errors.New("a peer does not store three minutes after its return, though every member answers")
+		for _, p := range two {
+			if must(p.Status(c.ctx)).Role != api.Storing {
+				t.Error("a peer does not store three minutes after its return, though every member answers")
 			}
-			return nil
-		})
+		}
 	})
 }

@@ -75,3 +75,36 @@ func TestAPeerAtTheEdgeOfACutDoesNotBorrowFromThoseBehindIt(t *testing.T) {
 		w.expect(Split, edge)
 	}
 }
+
+// The others seat the returners before those take a census, so none is refused.
+func TestPeersThatReturnTogetherToNewMachinesBorrow(t *testing.T) {
+	for returners := 1; returners <= 3; returners++ {
+		t.Run(fmt.Sprint(returners), func(t *testing.T) {
+			w := newWorld(t, 12, 1)
+			back, old := w.peers[:returners], w.peers[returners:12]
+			oneByOne := func(peers []*peer) {
+				for p := range slices.Chunk(peers, 1) {
+					nap(p, true)
+					w.run(time.Minute)
+				}
+			}
+			oneByOne(back)
+			fresh := w.join(old[0], 7)
+			w.run(time.Minute)
+			oneByOne(old)
+			w.expectBaseline(7, fresh...)
+
+			nap(back, false)
+			for _, p := range slices.Concat(back, fresh) {
+				w.admit(p, slices.Concat(back, fresh)...)
+			}
+			for _, p := range fresh {
+				for _, q := range back {
+					p.enter(p.find(q.self), w.now)
+				}
+			}
+			w.run(time.Minute)
+			w.expect(Whole, slices.Concat(back, fresh)...)
+		})
+	}
+}
