@@ -41,12 +41,14 @@ func TestKnownBugABacklogOutlastsItsFaultsUnderLoad(t *testing.T) {
 	})
 }
 
-// Newcomers push the members of a range's open sets so far behind that they report no more, and the range is taken for lost.
-func TestKnownBugAFoundingFlagsAnswersThoughNobodyIsLost(t *testing.T) {
+// Newcomers must not push the members of a range's open sets so far behind that they report no more.
+func TestAFoundingFlagsNextToNoAnswers(t *testing.T) {
 	t.Parallel()
 	answers := judge(t, "storm", "seed=77113", "peers=150", "start=join", "for=6s", "load=3", "warmup=10s", "lead-in=0s", "settle=1s",
 		"data=0", "cold=off", "stand-ins=off", "hostile=0%", "stalls=0%", "sleepers=0%", "churn=0%", "event=none").Answers
-	knownbug.Sometimes(t, func() error { return overOnePercentFlagged(answers) })
+	if err := overOnePercentFlagged(answers); err != nil || answers.Timed == 0 {
+		t.Errorf("of %d answers: %v", answers.Timed, err)
+	}
 }
 
 func overOnePercentFlagged(answers report.Answers) error {
