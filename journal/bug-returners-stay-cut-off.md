@@ -13,7 +13,12 @@ That left `leftBehind`, which let a peer borrow once nine in ten of its voters w
 Split lenders still need nine in ten, because each borrower costs their side a vote.
 
 **Why that is safe.** Silent voters were never counted, so the old rule did the same whenever the other returner's vote was lost. The model now has borrowers too.
-There a bloc may give up its baseline at any time and for any reason, so it covers every rule for when to borrow. It fails if a borrower goes by its own baseline, or enrols before that is like its lenders'.
-With any one of the four blocs as the borrower it also held through three cuts, at about two million states each. No failure was found without the rule that returners make no side, so that has no mutant.
+There a bloc may borrow whenever it reaches one with a better level, which allows more than this rule does. That holds through three cuts, also with all four blocs borrowing (2.9 million states).
+
+**Wrong guess.** That it is safe to borrow at any time. A borrower forgets its strikes, so two blocs that borrow for no reason can make a side with one that the rest have dropped. That is the mutant `BETTER_LENDER`.
+
+**A lead that the model gave.** With `-DWEIGHTS=25472899 -DNEWCOMERS=8 -DBORROWERS=7` it fails. A bloc of 47% borrows, helps another to seat a crowd that doubles the network, and is then cut off with an evicted bloc. Borrowers do not say
+how many they list, so that bloc is whole beside a split side. The new rule does not open this, since that borrower is not short. It has not been shown on real peers, where the evicted bloc should have a break that no roll call ends.
+The model holds if returning borrowers say how many they list. That is not in the code: their lists are stale, and three such among seven new peers could keep their own lenders from being whole.
 
 **Tests.** `TestPeersThatReturnTogetherToNewMachinesBorrow`, `TestTwoReturnersToNewMachinesStoreAgain`.

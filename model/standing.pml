@@ -33,8 +33,7 @@
 #define FEW_STRUCK      19
 #define STRUCK_ENTRANTS 20
 #define FIRM_CORE       21
-#define LENT_LEVELS     22
-#define ENROL_ALIKE     23
+#define BETTER_LENDER   22
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -48,7 +47,7 @@
 #define NEWCOMERS 0 /* the blocs that have yet to join */
 #endif
 #ifndef BORROWERS
-#define BORROWERS 0 /* the blocs that may give up their baseline, at any time and for any reason */
+#define BORROWERS 0 /* the blocs that may give up their baseline */
 #endif
 #ifndef CUTS
 #define CUTS 2      /* changes of the cut */
@@ -103,6 +102,7 @@ hidden byte p, q, u, answer, seats, sides[BLOCS], keeps, backed, shorts, worst, 
 #define share(votes, total) (100 * weight[votes] >= WHOLE_SHARE * (total))
 #define me bloc[p]
 #define borrowing (NEWCOMERS | returning)
+#define outranked(b) (!has(whole, b) && (bloc[b].reach & (whole | (has(split, b) -> 0 : split))) != 0)
 #define lent(b) (has(returning, b) && (bloc[b].reach & whole) != 0)
 
 #define firm    (me.counts & ~(rule(STRUCK_UNSURE) -> me.struck : 0))
@@ -174,7 +174,7 @@ inline survey() {
 			(100 * weight[answer & worst] >= 40 * (weight[worst] + unknown) || !rule(SPLIT_OF_LISTED))) << p
 	}
 	ripe = whole & returning;
-	whole = whole & ~(rule(LENT_LEVELS) -> borrowing : NEWCOMERS); split = split & ~borrowing;
+	whole = whole & ~borrowing; split = split & ~borrowing;
 
 	for (p : 0 .. BLOCS - 1) {
 		assert(!has(whole | split, p) || bridged || (whole & ~me.reach) == 0);
@@ -236,7 +236,7 @@ inline enrol() {
 		agree = agree | (8 * weight[bloc[q].counts ^ me.counts] <= weight[me.counts]) << q
 	}
 	agree = agree & answer & having(counts, p) & having(live, p) & ~having(struck, p);
-	returning = returning & ~((has(ripe, p) && 2 * weight[agree] > weight[answer] || !rule(ENROL_ALIKE)) << p);
+	returning = returning & ~((has(ripe, p) && 2 * weight[agree] > weight[answer]) << p);
 	printf("blocs %d still borrow\n", returning)
 }
 
@@ -256,7 +256,10 @@ end:	do
 	:: d_step { own.live != own.reach -> follow(); survey(); skip }
 	:: d_step { has(whole | split, _pid) && (own.live != own.counts || own.live != own.listed || own.struck != 0) -> amend(); survey(); skip }
 #if BORROWERS > 0
-	:: d_step { has(BORROWERS & ~returning & own.reach, _pid) -> returning = returning | one(_pid); printf("bloc %d borrows\n", _pid); follow(); survey(); skip }
+	:: d_step {
+		has(BORROWERS & ~returning & own.reach, _pid) && (outranked(_pid) || !rule(BETTER_LENDER)) ->
+		returning = returning | one(_pid); printf("bloc %d borrows\n", _pid); follow(); survey(); skip
+	}
 	:: d_step { lent(_pid) && own.listed != own.live -> prune(); survey(); skip }
 	:: d_step { lent(_pid) -> enrol(); survey(); skip }
 #endif
