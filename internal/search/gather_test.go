@@ -143,7 +143,7 @@ func (p *player) begin(typical time.Duration) {
 		s.given = recommended(p.link.Self, wire.AsContact, p.list("contacts"))
 	}
 	plan := s.planRead(p.link, &source{shard: s.home, high: shard.Top(), first: true}, posting.ID{}, 0, true)
-	plan.turn, plan.ahead = 0, 0
+	plan.turn, plan.plannedAt, plan.networkAt = 0, noon, noon
 	plan.relaysWithin = func(float64) []transport.Peer { return peersIn("21,22,23,24,25,26,27,28") }
 	p.g, p.done, p.asked = newGather(plan, pool), false, map[transport.ID]quorum.Target{}
 	p.step(pageEvent{At: noon})
