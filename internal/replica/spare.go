@@ -82,6 +82,9 @@ func (s *sweeper) dropHandedOver(parent shard.Shard) error {
 	if len(moved) == 0 || s.table.Load().at(parent.Position()) != nil {
 		return nil
 	}
+	if err := s.forget(span{Lo: parent.Position(), Hi: parent.Position()}); err != nil {
+		return err
+	}
 	return s.drop(moved)
 }
 
@@ -107,6 +110,9 @@ func (r *Replica) loadsOf(parent shard.Shard, handovers []shard.Handover) (loads
 }
 
 func (s *sweeper) dropSpan(gone span) error {
+	if err := s.forget(gone); err != nil {
+		return err
+	}
 	for s.ctx.Err() == nil {
 		if slices.ContainsFunc(s.table.Load().stretches, func(st stretch) bool { return spans{gone}.overlaps(st.span) }) {
 			return nil

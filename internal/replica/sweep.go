@@ -29,6 +29,8 @@ type sweeper struct {
 	*Replica
 	// inUse holds the window as of each of the last sweeps, the latest last.
 	inUse []spans
+	// retired says that the peer has become a client, and keeps nothing for a window.
+	retired bool
 }
 
 func (r *Replica) sweepRegularly() {
@@ -99,7 +101,7 @@ func (s *sweeper) sweep() error {
 	const remembered = int(spareFor/sweepEvery) + 1
 	s.inUse = append(s.inUse[max(len(s.inUse)-remembered+1, 0):], now)
 	var kept spans
-	if len(s.inUse) < remembered || len(now) == 0 {
+	if !s.retired && (len(s.inUse) < remembered || len(now) == 0) {
 		kept = spansOf(ring.Arc{})
 	}
 	kept = kept.plus(slices.Concat(s.inUse...)...)

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/reconcile"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// Retire is for a peer that has become a client. It takes no part in any set, and drops what it
+// stored before, as far as visits show that the replicas hold it. stop ends that.
+func Retire(cfg Config) (stop func()) {
+	if cfg.Store.Count(store.Postings) == 0 {
+		return func() {}
+	}
+	r := &Replica{Config: cfg, self: cfg.Endpoint.ID(), changes: newChangelog(cfg.Rand.Uint32(), cfg.Store.Commits)}
+	r.index = reconcile.NewIndex(summarised{storedSet{cfg.Store}, &r.moved})
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.table.Store(&table{})
+	r.serveRepair()
+	r.workers.Go((&sweeper{Replica: r, retired: true}).sweepUntilEmpty)
+	return r.Close
+}
+
+// sweepUntilEmpty tries ever less often, since a client's link may be metered.
+func (s *sweeper) sweepUntilEmpty() {
+	for pause := time.Minute; s.Store.Count(store.Postings) > 0 && quorum.Sleep(s.ctx, pause); pause = min(2*pause, spareFor) {
+		if err := s.sweep(); err != nil {
+			s.Log.Warn("cannot drop the shards that this peer once stored", "error", err)
+		}
+	}
+}
+
+// forget takes a span out of a retired peer's saved table before anything there is dropped.
+// If it stores again, it must not vouch for what it has acknowledged there.
+func (s *sweeper) forget(gone span) error {
+	if !s.retired {
+		return nil // a replica drops only what has left its table
+	}
+	t, _, err := loadTable(s.Store, 0)
+	if err != nil {
+		return err
+	}
+	t.stretches = slices.DeleteFunc(t.stretches, func(st stretch) bool { return spans{gone}.overlaps(st.span) })
+	return t.save(s.Store, s.changes.run)
+}
