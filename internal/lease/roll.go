@@ -227,23 +227,41 @@ func (s *State) absentees(roll Roll, arc ring.Arc) (lost []Absentee) {
 	return lost
 }
 
-// distrusted counts the restarted peers that may have lost writes: the copies, and one more. If a disk has gone
-// back and does not know it, as after a snapshot of its volume, so may all of theirs.
+// distrusted counts the restarted peers that may have lost writes: the copies and their originals, and one more. If a disk
+// has gone back and does not know it, as after a snapshot of its volume, so may all of theirs.
 func distrusted(present []Present) int {
 	restarted, copies, unaware := 0, 0, false
 	for i := range present {
 		p := &present[i]
-		restarted += btoi(p.Restarted)
-		if p.Restarted && p.copied() {
-			copies++
-		} else if p.Restarted {
-			unaware = unaware || slices.ContainsFunc(present, func(fellow Present) bool { return slices.ContainsFunc(fellow.Memory.Fellows, p.wentBack) })
+		if !p.Restarted {
+			continue
 		}
+		restarted++
+		if p.copied() {
+			copies++
+			continue
+		}
+		behind, explained := p.objections(present)
+		copies, unaware = copies+btoi(behind), unaware || !explained
 	}
 	if unaware {
 		return restarted
 	}
 	return min(restarted, copies+1)
+}
+
+// objections reports whether some fellow remembers more than p's disk holds, and whether copies of it explain all of that.
+func (p *Present) objections(fellows []Present) (behind, explained bool) {
+	explained = true
+	for i := range fellows {
+		memory := &fellows[i].Memory
+		for _, h := range memory.Fellows {
+			if p.wentBack(h) {
+				behind, explained = true, explained && p.isOriginal(h, memory.Forks)
+			}
+		}
+	}
+	return behind, explained
 }
 
 // discount takes from a fellow's report a doubt that our own roll call has since ended.

@@ -73,6 +73,10 @@ func TestWhichRollCallsEndABreak(t *testing.T) {
 	restarted := func(p *Present) { p.Restarted, p.Memory.Own = true, Lineage{{Run: 2}, {Run: 1, Count: 5}} }
 	copied := func(p *Present) { p.Memory.CopiedIn = 2 }
 	sawAnOldDisk := func(p *Present) { p.Memory.Fellows = []Heard{{Peer: Tag(idOf(10)), Last: Stamp{Run: 1, Count: 6}}} }
+	sawACopyRun := func(p *Present) {
+		p.Memory.Fellows, p.Memory.Forks = []Heard{{Peer: Tag(idOf(10)), Last: Stamp{Run: 7, Count: 6}}}, []Fork{{Peer: Tag(idOf(10)), Run: 7}}
+	}
+	ranAsThatCopy := func(p *Present) { p.Memory.Own[1].Run = 7 }
 
 	for name, c := range map[string]struct {
 		roll Roll
@@ -99,6 +103,10 @@ func TestWhichRollCallsEndABreak(t *testing.T) {
 		"one has restarted and two are silent":    {rollOf(100, 20, 21).with(three[:1], restarted), false},
 		"three have restarted, one's disk is old": {rollOf(100).with(three, restarted).with([]int{5}, sawAnOldDisk), false},
 		"that old disk knows that it is a copy":   {rollOf(100).with(three, restarted).with([]int{5}, sawAnOldDisk).with(three[:1], copied), true},
+		"one lacks only its copy's run":           {rollOf(100).with(three, restarted).with([]int{5}, sawACopyRun), true},
+		"so does one, and one is silent":          {rollOf(100, 20).with(three, restarted).with([]int{5}, sawACopyRun), false},
+		"the copy itself has gone back":           {rollOf(100).with(three, restarted).with([]int{5}, sawACopyRun).with(three[:1], ranAsThatCopy), false},
+		"the original has gone back too":          {rollOf(100).with(three, restarted).with([]int{5}, sawACopyRun).with([]int{6}, sawAnOldDisk), false},
 		"three have restarted, two from copies":   {rollOf(100).with(three, restarted).with(three[:2], copied), false},
 	} {
 		if got, progress := broken.Call(c.roll, noon); got.Equal(&caughtUp) != c.want || !c.want && !got.Equal(&broken.History) {

@@ -64,6 +64,28 @@ type Memory struct {
 	Fellows []Heard `cbor:"2,keyasint,omitzero"`
 	// CopiedIn is the run at whose start the peer found its own disk to be a copy, or 0.
 	CopiedIn uint32 `cbor:"3,keyasint,omitzero"`
+	// Forks are the fellows whose disks it has known a copy of to run.
+	Forks []Fork `cbor:"4,keyasint,omitzero"`
+}
+
+// Fork is a run that began on a copy of a fellow's disk. The original never had its stamps.
+type Fork struct {
+	Peer uint32 `cbor:"1,keyasint,omitzero"`
+	Run  uint32 `cbor:"2,keyasint,omitzero"`
+	// Left is the latest run that was heard right after it and lacked it altogether, or 0.
+	Left uint32 `cbor:"3,keyasint,omitzero"`
+}
+
+// Lacks reports whether the disk has nothing of a run.
+func (l Lineage) Lacks(run uint32) bool { return l.place(run) < 0 }
+
+// isOriginal reports whether all that h has against r's disk is that it lacks the run of a copy.
+func (r *Report) isOriginal(h Heard, forks []Fork) bool {
+	return slices.ContainsFunc(forks, func(f Fork) bool {
+		return f.Peer == h.Peer &&
+			(r.Memory.Own.Holds(h.Last) || h.Last.Run == f.Run && r.Memory.Own.Lacks(f.Run)) &&
+			(!r.behindSince(h.Fell) || h.Fell == f.Left || h.Fell == f.Run)
+	})
 }
 
 // wentBack reports whether r's disk has lost something that h remembers, and r has not caught up since.

@@ -29,6 +29,8 @@ const (
 	stampsKey = "replica/stamps"
 	// copiedKey is there from a start on a copied disk until the peer has caught up. It has that run's number, or 0 before its first stamp.
 	copiedKey = "replica/copied"
+	// forksKey has the fellows' runs that began on copies.
+	forksKey = "replica/forks"
 )
 
 // stamps are those of the peer's own disk, and the last that it has heard from each fellow.
@@ -45,6 +47,7 @@ type stamps struct {
 	firstAt  time.Time
 	copiedIn uint32
 	fellows  map[transport.ID]lease.Heard
+	forks    map[transport.ID]lease.Fork
 }
 
 // MarkCopied records that a store is a copy, and so may lack what its peer has acknowledged.
@@ -78,10 +81,13 @@ type savedStamps struct {
 
 func loadStamps(st store.Store, run uint32) (*stamps, error) {
 	saved := savedStamps{Fellows: map[transport.ID]lease.Heard{}}
-	s := &stamps{synced: lease.Stamp{Run: run}}
+	s := &stamps{synced: lease.Stamp{Run: run}, forks: map[transport.ID]lease.Fork{}}
 	err := st.View(func(tx store.Reader) error {
 		if copied := tx.Get(store.Meta, []byte(copiedKey)); len(copied) == 4 {
 			s.copiedIn = cmp.Or(binary.BigEndian.Uint32(copied), run)
+		}
+		if encoded := tx.Get(store.Meta, []byte(forksKey)); encoded != nil && (cbor.Unmarshal(encoded, &s.forks) != nil || s.forks == nil) {
+			return fmt.Errorf("%w: the runs of copies do not decode", store.ErrDamaged)
 		}
 		if encoded := tx.Get(store.Meta, []byte(stampsKey)); encoded != nil && (cbor.Unmarshal(encoded, &saved) != nil || saved.Fellows == nil) {
 			return fmt.Errorf("%w: the stamps do not decode", store.ErrDamaged)
@@ -105,8 +111,11 @@ func (s *stamps) add(w store.Writer, gap time.Duration) (count uint32, err error
 	s.issued, s.issuedAt = s.issued+1, time.Now()
 	stamp := lease.Stamp{Run: s.synced.Run, Count: s.issued}
 	encoded, err := cbor.Marshal(savedStamps{Own: append(lease.Lineage{stamp}, s.earlier...), Fellows: s.fellows})
-	copiedNow := s.copiedIn == stamp.Run
+	copiedNow, forks := s.copiedIn == stamp.Run, maps.Clone(s.forks)
 	s.mu.Unlock()
+	if err == nil && len(forks) > 0 {
+		err = putForks(w, forks)
+	}
 	if err == nil && copiedNow {
 		err = putCopied(w, stamp.Run)
 	}
@@ -114,6 +123,14 @@ func (s *stamps) add(w store.Writer, gap time.Duration) (count uint32, err error
 		return 0, err
 	}
 	return stamp.Count, w.Put(store.Meta, []byte(stampsKey), encoded)
+}
+
+func putForks(w store.Writer, forks map[transport.ID]lease.Fork) error {
+	encoded, err := cbor.Marshal(forks)
+	if err != nil {
+		return err
+	}
+	return w.Put(store.Meta, []byte(forksKey), encoded)
 }
 
 func (s *stamps) confirm(count uint32) {
@@ -168,6 +185,22 @@ func (s *stamps) own(proven bool) lease.Lineage {
 	return append(lease.Lineage{s.synced}, s.earlier...)
 }
 
+// onCopy reports whether this run began on a copy, and has yet to catch up.
+func (s *stamps) onCopy() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.copiedIn == s.synced.Run
+}
+
+// hearCopy notes that a fellow's present run began on a copy.
+func (s *stamps) hearCopy(from transport.ID, disk lease.Lineage) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(disk) > 0 && s.forks[from].Run != disk[0].Run {
+		s.forks[from] = lease.Fork{Peer: lease.Tag(from), Run: disk[0].Run}
+	}
+}
+
 // hear takes in what a fellow says of its disk, once that has a stamp of the present run.
 func (s *stamps) hear(from transport.ID, disk lease.Lineage) {
 	if len(disk) == 0 || disk[0].Count == 0 {
@@ -178,6 +211,10 @@ func (s *stamps) hear(from transport.ID, disk lease.Lineage) {
 	heard, known := s.fellows[from]
 	if known && !disk.Holds(heard.Last) {
 		heard.Fell = disk[0].Run
+		if fork, ok := s.forks[from]; ok && fork.Run == heard.Last.Run && disk.Lacks(fork.Run) {
+			fork.Left = heard.Fell
+			s.forks[from] = fork
+		}
 	}
 	heard.Peer, heard.Last = lease.Tag(from), disk[0]
 	s.fellows[from] = heard
@@ -187,14 +224,18 @@ func (s *stamps) recall() lease.Memory {
 	own := s.own(false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	fellows := slices.Collect(maps.Values(s.fellows))
-	return lease.Memory{Own: own, Fellows: fellows[:min(len(fellows), wire.MaxFellows)], CopiedIn: s.copiedIn}
+	fellows, forks := slices.Collect(maps.Values(s.fellows)), slices.Collect(maps.Values(s.forks))
+	return lease.Memory{
+		Own: own, CopiedIn: s.copiedIn,
+		Fellows: fellows[:min(len(fellows), wire.MaxFellows)], Forks: forks[:min(len(forks), wire.MaxFellows)],
+	}
 }
 
 func (s *stamps) keepOnly(listed func(transport.ID) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.fellows, func(id transport.ID, _ lease.Heard) bool { return !listed(id) })
+	maps.DeleteFunc(s.forks, func(id transport.ID, _ lease.Fork) bool { return !listed(id) })
 }
 
 // needsMemories reports whether a renewal may have to rest on restarted peers. It needs Replica.mu.
