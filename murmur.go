@@ -33,7 +33,6 @@ import (
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/quietio"
-	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -98,7 +97,13 @@ func Start(ctx context.Context, cfg Config) (*Peer, error) {
 	if inner.Store, err = store.Open(filepath.Join(cfg.Dir, "store.db"), options); err != nil {
 		return nil, err
 	}
-	if err := copymark.Renew(cfg.Dir, inner.Store, replica.MarkCopied); err != nil && cfg.Log != nil {
+	copied := func(w store.Writer) error {
+		if cfg.Log != nil {
+			cfg.Log.Warn("the folder has been copied or restored, so the peer does not vouch for its shards until it has caught up")
+		}
+		return node.MarkCopied(w)
+	}
+	if err := copymark.Renew(cfg.Dir, inner.Store, copied); err != nil && cfg.Log != nil {
 		cfg.Log.Warn("cannot mark the folder, so a restored copy of it may go unnoticed", "err", err) // a full disk must not stop the start
 	}
 	conn, err := net.ListenUDP("udp", listen)
@@ -154,9 +159,7 @@ func (cfg Config) resolve() (inner node.Config, listen *net.UDPAddr, err error) 
 		}
 		onLoopback = onLoopback || addr.Addr().IsLoopback() || name.Host == "localhost"
 	}
-	if onLoopback {
-		inner.UploadBitsPerSecond = cmp.Or(inner.UploadBitsPerSecond, -1)
-	}
+	inner.FreeOnLoopback = onLoopback && cfg.UploadBitsPerSecond == 0
 	return inner, listen, nil
 }
 

@@ -274,6 +274,14 @@ func TestPeersDoNotOutliveAKilledUpWhichStartsAgain(t *testing.T) {
 	})
 }
 
+func TestAKeptNetworkStartsWithAsManyPeersAsItHad(t *testing.T) {
+	u := newUser(t, t.TempDir())
+	stopCleanly(t, u.startUp("--peers", "4", "--no-samples", "--dir", u.dir).cmd, os.Interrupt)
+	if peers := len(u.startUp("--no-samples", "--dir", u.dir).ports); peers != 4 {
+		t.Errorf("%d peers have started", peers)
+	}
+}
+
 func TestAnEarlierUpIsFoundAgainWhenALaterOneEnds(t *testing.T) {
 	u := newUser(t, "")
 	first := u.startUp("--peers", "3", "--no-samples")

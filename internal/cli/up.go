@@ -52,11 +52,16 @@ The other commands find it without flags. Ctrl-C stops every peer.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			f.config.AnyRate, f.config.AnyWork = !cmd.Flags().Changed("rate"), !cmd.Flags().Changed("work")
+			if kept := f.config.Kept(); kept >= localnet.MinPeers && !cmd.Flags().Changed("peers") {
+				f.config.Peers = kept
+			} else if kept > f.config.Peers {
+				fmt.Fprintf(cmd.ErrOrStderr(), "This network has %d peers. Without over a quarter of them it starts slowly, if at all, and its answers are partial.\n", kept)
+			}
 			return unlessInterrupted(cmd.Context(), f.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr()))
 		},
 	}
 	flags := cmd.Flags()
-	flags.IntVar(&f.config.Peers, "peers", 20, "the number of peers")
+	flags.IntVar(&f.config.Peers, "peers", 20, "the number of peers; a kept network has as many as before")
 	flags.StringVar(&f.config.Dir, "dir", "", "keep the network in this `folder`, to start it again later (default: a temporary one)")
 	flags.StringVar(&f.api, "api", "127.0.0.1:0", "the `HOST:PORT` of the page and the API; port 0 picks one, and --dir keeps it")
 	flags.StringVar(&f.config.Rate, "rate", "120/1m", "publishes an identity may make, as `N/DURATION`")

@@ -59,6 +59,16 @@ func (c Config) ruleFlags(founderDir string) (flags []string) {
 
 func (c Config) peerDir(index int) string { return filepath.Join(c.Dir, "peer-"+strconv.Itoa(index)) }
 
+// Kept returns the number of peers that are already in Dir.
+func (c Config) Kept() (peers int) {
+	for ; c.Dir != ""; peers++ {
+		if _, err := os.Stat(filepath.Join(c.peerDir(peers), "store.db")); err != nil {
+			break
+		}
+	}
+	return peers
+}
+
 // Check reports a number of peers or a rule that is out of bounds.
 func (c Config) Check() error {
 	if c.Peers < MinPeers || c.Peers > MaxPeers {

@@ -38,6 +38,8 @@ type Config struct {
 
 	ClientOnly          bool
 	UploadBitsPerSecond int
+	// FreeOnLoopback is the transport's.
+	FreeOnLoopback bool
 
 	Rand io.Reader
 	Wall func() time.Time

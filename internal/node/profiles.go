@@ -123,9 +123,9 @@ func changed[T any](old T, to *T) T {
 
 // nextVersion follows the clock, so that versions still grow when the current one cannot be read.
 func (n *Node) nextVersion(newest *posting.Record) uint64 {
-	last := n.lastVersion.Load()
+	confirmed, last := n.clock.Confirmed(), n.lastVersion.Load()
 	version := max(uint64(max(n.clock.Now().UnixMilli(), 1)), last+1)
-	if !n.lastVersion.CompareAndSwap(last, version) {
+	if confirmed && !n.lastVersion.CompareAndSwap(last, version) {
 		return n.nextVersion(newest)
 	}
 	return max(version, newest.Version+1)

@@ -207,14 +207,10 @@ func (n *Node) putPurge(w store.Writer, order purgeOrder) (next *purge, err erro
 	if err := cmp.Or(settleNotes(w, &order), publish.NoteTime(w, n.clock)); err != nil {
 		return nil, err
 	}
-	encoded, err := cbor.Marshal(order)
-	if err != nil {
-		return nil, err
-	}
 	if order.isPending() {
 		next = n.newPurge(w, order)
 	}
-	return next, w.Put(store.Meta, []byte(purgePrefix+order.id()), encoded)
+	return next, order.put(w)
 }
 
 func (n *Node) startPurge(p *purge) {

@@ -8,9 +8,12 @@ import (
 	"math"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/store"
 )
 
 // purgeStage is where a purge stands. Only a running one deletes, and only a request makes one run.
@@ -22,7 +25,7 @@ import (
 type purgeStage uint8
 
 const (
-	// unconfirmed is an order from the release that noted no stage, and could leave one behind that had ended.
+	// unconfirmed is an order that may have ended: one in a restored folder, or from the release that noted no stage.
 	unconfirmed purgeStage = iota
 	running
 	ended
@@ -51,6 +54,16 @@ type purgeOrder struct {
 	Doubt *clock.Moment `cbor:"11,keyasint,omitzero"`
 	// Named, if set, is the until by which callers know such an order.
 	Named uint64 `cbor:"12,keyasint,omitzero"`
+	// Restored says that it was found in a copy of the folder.
+	Restored bool `cbor:"13,keyasint,omitzero"`
+}
+
+func (o purgeOrder) put(w store.Writer) error {
+	encoded, err := cbor.Marshal(o)
+	if err != nil {
+		return err
+	}
+	return w.Put(store.Meta, []byte(purgePrefix+o.id()), encoded)
 }
 
 var errPurgeCancelled = api.Errorf(api.ErrConflict, "the deleting was cancelled")
@@ -100,7 +113,7 @@ const stampLag = 250
 
 // upgraded lets an unconfirmed order run if it was never repeated, since only a repeat could leave a finished one behind.
 func (o purgeOrder) upgraded() purgeOrder {
-	if o.Stage == unconfirmed && o.Accepted-int64(o.Until) < stampLag {
+	if o.Stage == unconfirmed && !o.Restored && o.Accepted-int64(o.Until) < stampLag {
 		o.Stage, o.Stamped = running, true
 	}
 	return o

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -58,4 +59,42 @@ func TestAFastClockTakesNoLaterPost(t *testing.T) {
 		w.drain(phone)
 		w.expectShown("tide", later)
 	})
+}
+
+func TestAnEditByAFastClockUndoesNoLaterOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		later *api.ProfileChange
+		want  string
+	}{
+		"removed":   {&api.ProfileChange{Remove: true}, ""},
+		"renamed":   {&api.ProfileChange{Username: new("stork")}, "stork///"},
+		"untouched": {nil, "egret/Great/wades/"},
+	} {
+		for restarts := range 2 {
+			t.Run(fmt.Sprint(name, restarts), func(t *testing.T) {
+				inWorld(t, 6, 100, func(_ *testing.T, w *world) {
+					phone := w.phone()
+					laptop := w.laptopOf(phone)
+					key := must(phone.SetProfile(w.ctx, api.ProfileDraft{Username: "heron"})).Key
+					time.Sleep(due)
+					w.restartOffline(phone, time.Hour)
+					must(phone.SetProfile(w.ctx, api.ProfileDraft{Username: "egret"}))
+					must(phone.ChangeProfile(w.ctx, api.ProfileChange{Bio: new("wades")}))
+					must(phone.ChangeProfile(w.ctx, api.ProfileChange{DisplayName: new("Great")}))
+					if time.Sleep(due); c.later != nil {
+						must(laptop.ChangeProfile(w.ctx, *c.later))
+					}
+					for range restarts {
+						w.restartOffline(phone, time.Hour)
+					}
+					offline(phone, false)
+					w.drain(phone)
+					w.expectProfile(key, c.want)
+					if version := must(phone.SetProfile(w.ctx, api.ProfileDraft{Username: "crane"})).Version; version > uint64(time.Now().UnixMilli()) {
+						w.t.Errorf("the next version is %d ms ahead", version-uint64(time.Now().UnixMilli()))
+					}
+				})
+			})
+		}
+	}
 }

@@ -68,7 +68,7 @@ type Update struct {
 
 // Profile publishes a profile, also to the shards of the former ones' names. The caller's wait counts from started.
 func (p *Publisher) Profile(ctx context.Context, u Update, origin Origin, started time.Time) (api.ProfileReceipt, error) {
-	t := task{Record: u.Profile.Raw, Keeps: u.Keeps, Builds: u.Builds}
+	t := task{Record: u.Profile.Raw, Keeps: u.Keeps, Builds: u.Builds, Above: Newest(u.Former...).Version}
 	for i, old := range u.Former {
 		if !old.SameNames(u.Profile) && !slices.ContainsFunc(u.Former[:i], old.SameNames) {
 			t.Former = append(t.Former, old.Raw)
@@ -100,7 +100,7 @@ func (p *Publisher) pendingProfiles(author posting.Key) (pending []pendingProfil
 		pending = append(pending, pendingProfile{t, record})
 		return true
 	})
-	slices.SortFunc(pending, func(a, b pendingProfile) int { return cmp.Compare(a.profile.Version, b.profile.Version) })
+	slices.SortFunc(pending, p.byAge)
 	return pending, err
 }
 
@@ -143,7 +143,7 @@ func (j *job) readyProfile(profile *posting.Record) (*posting.Record, error) {
 		if err != nil {
 			return nil, err
 		}
-		if newest.Version >= version && newest.Supersedes(profile) {
+		if newest.Version > version || newest.Version == version && newest.Supersedes(profile) {
 			j.moveOn(newest)
 			return newest, nil
 		}
@@ -166,30 +166,6 @@ func (j *job) readyProfile(profile *posting.Record) (*posting.Record, error) {
 	return rebased, j.save()
 }
 
-// versionOf returns that of a pending profile, or a higher one if it was made by a clock that has turned out slow.
-func (p *Publisher) versionOf(t *task, profile *posting.Record) uint64 {
-	_, signs := p.secretOf(profile.Author)
-	earliest, _ := p.acceptedAt(t) // or it could replace a later version
-	if accepted := time.UnixMicro(earliest); signs && t.Doubt != nil && accepted.Sub(time.UnixMicro(t.Accepted)) > posting.ClockSlack {
-		return max(profile.Version, uint64(accepted.UnixMilli()))
-	}
-	return profile.Version
-}
-
-// laterJob returns that of the author's latest profile, unless it is this one.
-func (j *job) laterJob() *job {
-	latest := j
-	for _, other := range j.jobsOf(j.record.Author) {
-		if other.record.Kind == posting.Profile && other.record.Version > latest.record.Version {
-			latest = other
-		}
-	}
-	if latest == j {
-		return nil
-	}
-	return latest
-}
-
 // newestProfile returns the newest version that may show. current is the network's, if known.
 func (j *job) newestProfile(author posting.Key, current *posting.Record) (*posting.Record, error) {
 	if current == nil {
@@ -209,7 +185,8 @@ func (j *job) withEarlierEdits(newest, edit *posting.Record) (*posting.Record, e
 	base := newest
 	j.takenIn = nil
 	for _, one := range pending {
-		if version := one.profile.Version; err == nil && version < edit.Version && j.versionOf(&one.task, one.profile) > newest.Version {
+		earlier := j.byAge(one, pendingProfile{j.task, edit}) < 0
+		if version := one.profile.Version; err == nil && earlier && j.versionOf(&one.task, one.profile) > newest.Version {
 			base, err = j.applied(one.profile, one.Keeps, base, version)
 			j.takenIn = append(j.takenIn, version)
 		}

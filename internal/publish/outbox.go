@@ -58,7 +58,7 @@ func (p *Publisher) overRate(period uint64) error {
 }
 
 func (p *Publisher) newJob(key []byte, t task, record *posting.Record) *job {
-	j := &job{Publisher: p, task: t, key: key, record: record, done: make(chan struct{}), repeated: make(chan struct{})}
+	j := &job{Publisher: p, task: t, first: t, key: key, record: record, done: make(chan struct{}), repeated: make(chan struct{})}
 	j.deciding, j.latest = make(chan struct{}, 1), t
 	j.ctx, j.stop = context.WithCancel(p.ctx)
 	return j

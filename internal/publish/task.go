@@ -40,6 +40,8 @@ type task struct {
 	Builds bool   `cbor:"13,keyasint,omitzero"`
 	// Doubt is set if Accepted, and a profile's version, were taken from a clock that was not confirmed.
 	Doubt *clock.Moment `cbor:"14,keyasint,omitzero"`
+	// Above is the newest version of a profile that may have shown when this one was made.
+	Above uint64 `cbor:"15,keyasint,omitzero"`
 }
 
 // firstTask is a task as the first release stored it. Its admission is left behind, which may cost a post a second slot.
