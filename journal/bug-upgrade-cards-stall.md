@@ -8,9 +8,16 @@ Found by an independent, model-run test of upgrades. Fixed in part.
 
 **Fix.** A replica whose own old cards are not all saved flags a read that finds no card. It also tries again to queue them after a full disk.
 
-**What is left.** No peer knows who else still owes cards. Where every peer holds every shard, one that has finished proves that all cards are saved. In a larger network, three replicas of a card can finish
-before any of its author's replicas has sent it, and the wrong answer is possible until one has.
+That is enough only where every peer holds every shard. In a larger network, three replicas of a card could finish before any of its author's replicas had sent it.
+So an upgraded peer now keeps that flag until it has heard that no member owes a card. It asks the next member, which also says how far it has come itself, so the distance doubles with each question.
 
-**Test.** `TestAnUpgradedNetworkDeniesNoPostWhileItsCardsAreOwed`.
+**Rejected.** Flagging for a day after the upgrade. That is not sure to be long enough, and nearly always far too long.
 
-**Expected to fail,** for what is left: `TestKnownBugALargeUpgradedNetworkDeniesAPostWhoseCardIsOwed`.
+**Cost.** One more method. A fetch of an id whose author never posted is flagged until the slowest member has saved its cards.
+
+**What is left.** A peer that joins after the upgrade knows nothing of it. If three such are a card's replicas while the card is still owed, the wrong answer is possible.
+Having every newcomer ask would cure that, at the price of a new step in every join of every network. That was not built.
+
+**Tests.** `TestAnUpgradedNetworkDeniesNoPostWhileItsCardsAreOwed` and `TestALargeUpgradedNetworkDeniesNoPostWhoseCardIsOwed`.
+
+**Expected to fail,** for what is left: `TestKnownBugNewcomersToAnUpgradedNetworkDenyAPostWhoseCardIsOwed`.

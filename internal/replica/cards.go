@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -41,14 +42,13 @@ func (r *Replica) oweCard(w store.Writer, e *shard.Entry) (owed bool, err error)
 	return true, r.Courier.OweCard(w, e.Record.Card(), s.Named.Rank(r.self))
 }
 
-// mayAwaitCard reports whether a read is for a card that may yet be on its way. No peer knows who else owes cards,
-// but the first release's peers are upgraded together, so the others probably do for as long as this one does.
+// mayAwaitCard reports whether a read is for a card that may yet be on its way.
 func (r *Replica) mayAwaitCard(read *wire.Read) (may bool) {
 	if read.Shard != shard.CardOf(read.High.Author()).Shard {
 		return false
 	}
 	err := r.Store.View(func(tx store.Reader) error {
-		may = !areCardsDone(tx)
+		may = !areCardsDone(tx) || awaitsOthersCards(tx)
 		return nil
 	})
 	return may || err != nil
@@ -59,15 +59,21 @@ func areCardsDone(tx store.Reader) bool {
 	return state != nil && len(state) == 0
 }
 
-// oweOldCards publishes, once, the cards of the authors whose shards the first release stored here.
+// oweOldCards publishes, once, the cards of the authors whose shards the first release stored here. It then waits for the others'.
 func (r *Replica) oweOldCards() {
+	watch := &cardWatch{Replica: r}
+	wire.CardsMethod.Handle(r.Endpoint, watch.serve)
 	for warned := false; ; {
 		done, err := r.advanceOldCards()
 		if err != nil && !warned {
 			warned = true
 			r.Log.Warn("older posts cannot be fetched by their ids until this peer has room on its disk", "error", err)
 		}
-		if done || !quorum.Sleep(r.ctx, cardsCheckedEvery) {
+		if done {
+			watch.run()
+			return
+		}
+		if !quorum.Sleep(r.ctx, cardsCheckedEvery) {
 			return
 		}
 	}
@@ -87,7 +93,7 @@ func (r *Replica) advanceOldCards() (done bool, err error) {
 	if err != nil || done || taken && owes {
 		return done, err
 	}
-	if len(cards) == 0 {
+	if taken {
 		err = r.Store.Update(MarkCardsDone)
 		return err == nil, err
 	}
@@ -98,7 +104,7 @@ func (r *Replica) advanceOldCards() (done bool, err error) {
 				return err
 			}
 		}
-		return w.Put(store.Meta, []byte(cardsKey), []byte(cardsOwed))
+		return cmp.Or(w.Put(store.Meta, []byte(cardsKey), []byte(cardsOwed)), w.Put(store.Meta, []byte(othersCardsKey), []byte(cardsOwed)))
 	})
 }
 

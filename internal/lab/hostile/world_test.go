@@ -57,8 +57,10 @@ type device struct {
 	disk          *simdisk.Disk
 	store         store.Store
 	hostile, rash bool
-	tricks        []trick
-	agent         *agent
+	// upgraded says that it starts as the first release left it, having made no cards.
+	upgraded bool
+	tricks   []trick
+	agent    *agent
 }
 
 func (d *device) peer() transport.Peer {
@@ -124,6 +126,9 @@ func (w *world) start() {
 	verify := sharedVerifier()
 	for i, d := range w.all {
 		w.check(prepared.Prepare(d.store, i))
+		if d.upgraded {
+			w.check(d.store.Update(func(tx store.Writer) error { return tx.Delete(store.Meta, []byte("cards")) }))
+		}
 		conn := d.host.Listen()
 		config := node.Config{Store: d.store, Conn: conn, ClientOnly: !d.Storing, Rand: seeded(d), Verify: verify}
 		if d.hostile {

@@ -1,0 +1,17 @@
+package wire
+
+import (
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// CardsMethod asks a member how far the cards for the first release's posts have been saved.
+var CardsMethod = transport.Method[struct{}, CardsSaved]{Code: 48, Class: transport.Repair, Habitual: true}
+
+// CardsSaved is what a member knows of that.
+type CardsSaved struct {
+	// Own says that it owes none itself.
+	Own bool `cbor:"1,keyasint,omitzero"`
+	// Ahead is the distance after its place within which no member does either.
+	Ahead ring.Position `cbor:"2,keyasint,omitzero"`
+}
