@@ -11,6 +11,9 @@ A floor of five on the baseline went with that, and was [undone](bug-small-netwo
 
 **Left.** Writes resumed in none of 10 networks in virtual time, and in 6 with the floor. In the other four, two of the last five learnt of their eviction and became borrowers before
 they were seated again. Their votes then count as those of returners, who may have been dropped elsewhere, and the two sleepers may be going on behind a cut.
-Counting them in full would make a peer whole more easily, and the model has no borrowers to check that with. The posts stay pending until a sleeper returns.
+The posts stay pending until a sleeper returns.
+
+**Why they must.** The baseline has rightly shrunk to the last three, and two of those are whole by it. Suppose that they woke elsewhere, and a newcomer joined them. The eight would have the same disks and get the same packets,
+so any write that they saved would be missing from whole answers over there. Only a baseline that does not shrink avoids that, and it stops a network that has really shrunk.
 
 **Tests.** `TestPeersWithoutStandingAnswerWithWhatTheyHave`. `TestEarlyBirdsFindPostsWithoutTheLastTwoToSleep` expects the writes to fail.

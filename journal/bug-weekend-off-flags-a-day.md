@@ -17,6 +17,8 @@ gives wrong answers in the second. The last release did: `TestSleepersAllowForTh
 - *Only if the missing shared a set.* Three that start over are the whole ring, and hold every range wherever their places are.
 - *Not after a clean stop.* That says nothing of a later start.
 - *Only after a longer absence.* A day is enough to start over. A longer wait for that would lengthen every recovery from a true loss.
+- *A longer wait only for sides of under 28%.* Those are all that a whole share can lack, so a weekend would then be no break. But the survivors of such a loss would save nothing for a week,
+  and a peer of the last release would still start over after a day, unseen.
 - *A shorter roll call.* The three need not be near the range, so it would miss them more often.
 - *Nobody starts over after a restart.* The survivors of a true loss would then never recover from a power cut.
 
