@@ -186,5 +186,9 @@ func (p *Peer) WithSigner(signer crypto.Signer) (Methods, error) {
 // Addr is the address of the peer's UDP socket, which others can join.
 func (p *Peer) Addr() netip.AddrPort { return p.node.Addr() }
 
-// Close stops the peer. Writes that are not yet saved go on when it is started again.
+// Shutdown is Close for a storing peer that may be one of many to stop. If its stop would leave answers partial, it first
+// runs on until the others can spare it, for 45 s at most or until ctx ends.
+func (p *Peer) Shutdown(ctx context.Context) error { return p.node.Shutdown(ctx) }
+
+// Close stops the peer at once. Writes that are not yet saved go on when it is started again.
 func (p *Peer) Close() error { return p.node.Close() }

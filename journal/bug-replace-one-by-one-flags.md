@@ -6,11 +6,11 @@
 
 **Cause.** A stopped peer stays in the baseline for over 30 s, and status did not look at the baseline. So it gave the signal to go on while one more stop would leave under 72%.
 
-**Fix.** Status reports `settling` while members that have left put the peer one loss from a split, and the manual says to wait for no problem.
+**Fix.** A peer that is told to stop [runs on until the others can spare it](bug-mass-stop-flags-a-day.md), so the operator may go as fast as the peers let it.
+Status also reports `settling` while members that have left put the peer one loss from a split. That was the first fix, and did not help an operator who went by the role alone.
 
-**Left.** An operator who goes by the role alone, or stops the next peer before the last is evicted, still causes the split. To the rest, a stop is the same as a cut.
-A signed leave that gives up the seat at once would end that. It would make peers whole more easily, and has no model yet.
+**Failed at first** among four peers. Two silent of six can be borne but not dropped, so by the third stop it was too late to wait. A peer now waits at the second, if a member has come since the first.
 
-**Test.** `TestMachinesAreReplacedOneByOneAsFastAsStatusAllows`.
+**Left.** Peers that are killed, or that run the last release, still need the wait for `settling`.
 
-**Expected to fail,** for what is left: `TestKnownBugReplacingMachinesQuicklyFlagsEveryAnswer`.
+**Tests.** `TestReplacingMachinesQuicklyFlagsNoAnswer`, `TestMachinesAreReplacedOneByOneAsFastAsStatusAllows`.

@@ -13,7 +13,7 @@ That left `leftBehind`, which let a peer borrow once nine in ten of its voters w
 Split lenders still need nine in ten, because each borrower costs their side a vote.
 
 **Why that is safe.** Silent voters were never counted, so the old rule did the same whenever the other returner's vote was lost. The model now has borrowers too.
-There a bloc may borrow whenever it reaches one with a better level, which allows more than this rule does. That holds through three cuts, also with all four blocs borrowing (2.9 million states).
+There a bloc may borrow whenever it reaches one with a better level, which allows more than this rule does. That holds through three cuts, and for other weights also with all four blocs borrowing (2.9 million states).
 
 **Wrong guess.** That it is safe to borrow at any time. A borrower forgets its strikes, so two blocs that borrow for no reason can make a side with one that the rest have dropped. That is the mutant `BETTER_LENDER`.
 

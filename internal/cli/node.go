@@ -74,10 +74,14 @@ func (f *nodeFlags) run(cmd *cobra.Command) error {
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
 	tuneRuntime(ctx)
+	// The end of the lifeline ends all of a parent's peers, so none waits for the others.
+	attached, detach := context.WithCancel(context.WithoutCancel(ctx))
+	defer detach()
 	if f.lifeline {
 		// A read cannot be cancelled, so this goroutine ends with the process.
 		go func() {
 			_, _ = io.Copy(io.Discard, cmd.InOrStdin()) // an error is an end too
+			detach()
 			stop()
 		}()
 	}
@@ -98,7 +102,7 @@ func (f *nodeFlags) run(cmd *cobra.Command) error {
 	case <-ctx.Done():
 	case <-server.Done():
 	}
-	err = errors.Join(server.Close(), peer.Close())
+	err = errors.Join(server.Close(), peer.Shutdown(attached))
 	log.Info("peer stopped")
 	return err
 }

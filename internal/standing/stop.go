@@ -1,0 +1,167 @@
+package standing
+
+import (
+	"bytes"
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// To the others a stop is the same as a cut, and they bear only so many at a time. So a peer whose stop would be one too
+// many runs on until they have dropped those before it. That changes no rule, since a peer may run for as long as it likes.
+
+// StopPatience bounds that wait. It outlasts an eviction, and the votes that the evicted were last given.
+const StopPatience = 5 * Term / 2
+
+// peak is the largest that the table has lately been, and the running time until which it was.
+type peak struct {
+	members int
+	at      time.Duration
+}
+
+// with returns the peak, given that the table has had some members until now. One run of stops shares a peak.
+func (p peak) with(members int, now Time) peak {
+	if members >= p.members || now.Running-p.at > 4*StopPatience {
+		return peak{members, now.Running}
+	}
+	return p
+}
+
+func (b *baseline) live() (n int) {
+	for i := range b.seats {
+		n += btoi(b.seats[i].live)
+	}
+	return n
+}
+
+// Farewell is a census by which a stopping peer finds out whether the others can spare it.
+type Farewell struct {
+	// Census has the peer among its silent voters, and likewise those who began to stop before it.
+	*Census
+	self Member
+	// since is when it began to stop.
+	since int64
+	// sets are those of which it is a member, and that some peer has yet to retire.
+	sets [][]transport.Peer
+	// peak is the table's, and stopping has the voters that are stopping too.
+	peak     int
+	stopping map[transport.ID]bool
+	// earlier has the voters that have not spoken since the latest member came.
+	earlier map[transport.ID]bool
+}
+
+// BeginFarewell notes that the peer has been stopping since a Unix time in milliseconds, and asks the members of its sets first.
+func (s *State) BeginFarewell(since int64, sets [][]transport.Peer, now Time, rng *rand.Rand) *Farewell {
+	s.stopping = since
+	listed, _ := s.listed()
+	counted, _ := s.size()
+	c := &Census{began: now, lead: doubtLead, sparse: s.arc.From != s.arc.To, listed: listed, counted: counted}
+	s.draw(c, slices.Concat(sets...), fullSample, rng)
+	for i := range c.voters {
+		c.voters[i].spared = c.voters[i].gone
+	}
+	if st := s.find(s.self); st != nil && st.listed {
+		c.voters, c.opening = slices.Insert(c.voters, 0, voter{Member: s.self, counts: st.counts, spared: true}), c.opening+1
+	}
+	c.opening = max(c.opening, quickSample)
+	return &Farewell{
+		Census: c, self: s.self, since: since, sets: sets,
+		peak: s.peak.with(s.live(), now).members, stopping: map[transport.ID]bool{}, earlier: s.quietSinceLatestCame(),
+	}
+}
+
+func (s *State) quietSinceLatestCame() map[transport.ID]bool {
+	var latest time.Duration
+	for i := range s.seats {
+		latest = max(latest, s.seats[i].cameAt)
+	}
+	quiet := map[transport.ID]bool{}
+	for i := range s.seats {
+		if st := &s.seats[i]; st.ID != s.self.ID && max(st.seenAt, st.cameAt) < latest {
+			quiet[st.ID] = true
+		}
+	}
+	return quiet
+}
+
+// Hear takes a vote. A peer that has stopped storing gives an empty one.
+func (f *Farewell) Hear(from transport.Peer, vote Vote) {
+	if vote == (Vote{}) {
+		return
+	}
+	if vote.Stopping != 0 {
+		f.stopping[from.ID] = true
+	}
+	if vote.Stopping == 0 || cmp.Or(cmp.Compare(vote.Stopping, f.since), bytes.Compare(from.ID[:], f.self.ID[:])) > 0 {
+		f.Census.Hear(from, vote)
+	}
+}
+
+// Verdict is what a farewell tells the peer to do.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// Spared says that the others can do without it.
+	Spared Verdict = iota
+	// Needed says that they can once they have dropped those who stopped before it.
+	Needed
+	// InVain says that it should not wait for that.
+	InVain
+)
+
+// Decided reports whether a sample shows the peer spared. In a small network any one voter may have more to say.
+func (f *Farewell) Decided() bool {
+	return f.shows(f.Answers(), f.asked) && judge(f.Answers(), f.peakShare()) == Whole && f.bearable()
+}
+
+// Verdict judges by the votes so far.
+//
+// The first stops of a whole network look like those of a part, and its baseline must not follow them down to the last few.
+// Any four in five that return must be a Whole share of it. So it is helped down to 72% of its peak, and no further.
+func (f *Farewell) Verdict() Verdict {
+	peak := f.peakShare()
+	staying := f.others(func(v *voter) bool { return v.heard && !f.stopping[v.ID] })
+	running := staying + len(f.stopping) + 1
+	// A small network bears two silent members, but cannot drop them. That stops it only if it goes on replacing machines.
+	replacing := f.others(func(v *voter) bool { return !v.heard && f.earlier[v.ID] }) > 0
+	jams := replacing && 100*f.Answers() < 72*f.asked && 100*running >= 72*f.asked
+	helps := (staying >= ring.Replicas || jams) && 100*running >= 72*peak && judge(staying, (72*peak+99)/100) != CutOff
+	// The last that may wait leaves those after it a baseline with nobody missing.
+	lags := func(v *voter) bool { return int(v.Counted) > f.counted }
+	last := judge(running-1, peak) != Whole && (running < f.asked || f.others(lags) > 0)
+	switch {
+	case f.bearable() && (!helps || !last && !jams):
+		return Spared
+	case helps:
+		return Needed
+	default:
+		return InVain
+	}
+}
+
+// peakShare is the part of the peak that those who were asked stand for.
+func (f *Farewell) peakShare() int { return f.peak * f.asked / max(f.listed, 1) }
+
+// bearable reports whether the others will be Whole without the peer, and each of its sets will have a majority.
+func (f *Farewell) bearable() bool {
+	heard := f.Heard()
+	for _, set := range f.sets {
+		left := 0
+		for _, p := range set {
+			left += btoi(slices.ContainsFunc(heard, func(v transport.Peer) bool { return v.ID == p.ID }))
+		}
+		if 2*left <= len(set) {
+			return false
+		}
+	}
+	// A voter may have yet to drop those whom this peer has.
+	lags := func(v *voter) bool {
+		return int(v.Counted) > f.counted && judge(len(heard), int(v.Counted)) != Whole
+	}
+	return f.carries(func(v *voter) bool { return v.heard }) && (!f.Exhausted() || f.others(lags) == 0)
+}

@@ -1,0 +1,72 @@
+package standing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// farewell has a peer that began to stop at some moment ask its voters in their order of joining.
+func (w *world) farewell(p *peer, since int64, sets ...[]transport.Peer) Verdict {
+	f := p.BeginFarewell(since, sets, w.now, w.rng)
+	for len(f.Next()) > 0 {
+		for _, q := range w.peers {
+			if q != p && w.reaches(p, q) && !f.Decided() {
+				f.Hear(q.self.Peer, q.Vote(p.self, nil, w.now))
+			}
+		}
+	}
+	return f.Verdict()
+}
+
+func TestWhoWaitsAmongPeersThatStopOneAfterAnother(t *testing.T) {
+	w := newWorld(t, 25, 1)
+	for i, p := range w.peers[:13] {
+		want := Spared
+		switch i {
+		case 7:
+			if got := w.farewell(p, 1); got != Needed {
+				t.Fatalf("the eighth of 25 gets verdict %d", got)
+			}
+			w.run(StopPatience)
+		case 12:
+			want = InVain
+		}
+		if got := w.farewell(p, 1); got != want {
+			t.Fatalf("stop %d gets verdict %d, want %d", i+1, got, want)
+		}
+		nap([]*peer{p}, true)
+		if i == 11 {
+			w.run(round)
+			w.expect(Whole, w.peers[12:]...)
+		}
+	}
+}
+
+func TestOfPeersThatStopTogetherTheLaterWaits(t *testing.T) {
+	w := newWorld(t, 12, 1)
+	for i, p := range w.peers[:4] {
+		p.stopping = int64(i + 1)
+	}
+	for i, want := range []Verdict{Spared, Spared, Spared, Needed} {
+		if got := w.farewell(w.peers[i], int64(i+1)); got != want {
+			t.Errorf("stop %d gets verdict %d, want %d", i+1, got, want)
+		}
+	}
+}
+
+func TestAStopWaitsForTheOneVoterThatHasYetToDropTheDead(t *testing.T) {
+	w := newWorld(t, 8, 1)
+	p, laggard := w.peers[2], w.peers[7]
+	nap(w.peers[:2], true)
+	w.evict(laggard, w.peers[:2]...)
+	w.census(laggard)
+	laggard.due = w.now.Elapsed + time.Hour
+	w.run(StopPatience)
+	w.expectBaseline(6, p)
+	w.expectBaseline(8, laggard)
+	if got := w.farewell(p, 1); got != Needed {
+		t.Errorf("verdict %d", got)
+	}
+}
