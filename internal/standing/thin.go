@@ -9,5 +9,7 @@ func (s *State) Thin(now time.Duration) bool {
 	for i := range s.seats {
 		listed, live = listed+btoi(s.seats[i].listed), live+btoi(s.seats[i].live)
 	}
-	return level == Whole && live < listed && judge(live-1, listed) != Whole
+	// It also takes a share of those who count, among whom the newest members may not be yet.
+	counted, liveCounted := s.size()
+	return level == Whole && live < listed && (judge(live-1, listed) != Whole || liveCounted < counted && judge(liveCounted-1, counted) != Whole)
 }
