@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"strings"
 
 	"github.com/murmur-search/murmur/internal/api"
 )
@@ -103,7 +104,7 @@ func (h *handler) muted(r *http.Request) (int, any, error) {
 }
 
 func (h *handler) setMuted(r *http.Request) (int, any, error) {
-	reply := muteReply{Key: r.PathValue("key"), Muted: r.Method == http.MethodPut}
+	reply := muteReply{Key: strings.ToLower(r.PathValue("key")), Muted: r.Method == http.MethodPut}
 	return http.StatusOK, reply, h.Peer.SetMuted(r.Context(), reply.Key, reply.Muted)
 }
 

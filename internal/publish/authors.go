@@ -67,7 +67,7 @@ func (p *Publisher) SavedPosts(author posting.Key) (ids []posting.ID, err error)
 // UnsettledPosts returns the author's posts that are in the outbox, or whose deletes are and know their terms.
 func (p *Publisher) UnsettledPosts(author posting.Key) (ids []posting.ID, err error) {
 	err = p.ownTasks(nil, func(_ []byte, t task, record *posting.Record) bool {
-		if record.Author == author && (record.Kind == posting.Post || record.Kind == posting.Tombstone && len(t.Former) > 0) {
+		if record.Author == author && (record.Kind == posting.Post || record.Kind == posting.Tombstone && t.knowsTerms()) {
 			ids = append(ids, record.ID)
 		}
 		return true

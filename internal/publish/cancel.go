@@ -88,9 +88,9 @@ func (p *Publisher) CancelUnsent(id posting.ID) error {
 }
 
 func (j *job) withdrawPost() error {
-	err := j.leaveOutbox(func(w store.Writer, _ task) error { return kept{State: api.Cancelled}.put(w, j.record.ID) })
+	err := j.leaveOutbox(func(w store.Writer, _ task) error { return cancelledReceipt(j.record).put(w, j.record.ID) })
 	if err == nil {
-		j.Found(j.record) // a delete may follow, to bar it from backups, and must not wait for it
+		j.Found(j.record) // a delete that follows can then be listed with its text
 	}
 	return err
 }

@@ -29,7 +29,7 @@ func (r ruled) lacksPost(record *posting.Record) bool {
 
 // deliverAheadOfPost writes a tombstone whose post its author's shard lacks. recalled says that the recall is there already.
 func (j *job) deliverAheadOfPost(tombstone *posting.Record, t *ticket, recalled bool) error {
-	if len(j.Former) > 0 {
+	if j.knowsTerms() {
 		if err := j.deliverAll(j.plan(tombstone)[1:], tombstone, t); err != nil {
 			return err
 		}

@@ -1,16 +1,22 @@
 package publish
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// kept is a receipt on disk. That of a deleted or cancelled post has neither its text nor its terms.
+// kept is a receipt on disk. That of a deleted or cancelled post has neither its text nor its words.
 // A cancelled one shows as deleted, but this peer has saved no tombstone for it, so a delete of it has work to do.
+// For that, its Record holds the positions of its terms' shards, 8 bytes each.
 type kept struct {
 	_      struct{} `cbor:",toarray"`
 	State  api.State
@@ -24,6 +30,24 @@ type keptShard struct {
 	Replicas []transport.ID
 	// Acked has a bit for each replica.
 	Acked uint8
+}
+
+func cancelledReceipt(post *posting.Record) kept {
+	k := kept{State: api.Cancelled}
+	for _, term := range shard.TermsOf(post) {
+		k.Record = binary.BigEndian.AppendUint64(k.Record, uint64(term.Shard.Home))
+	}
+	return k
+}
+
+// homes returns the positions in a cancelled post's receipt. Earlier releases kept none.
+func (k kept) homes() (homes []ring.Position) {
+	for position := range slices.Chunk(k.Record, 8) {
+		if k.State == api.Cancelled && len(position) == 8 {
+			homes = append(homes, ring.Position(binary.BigEndian.Uint64(position)))
+		}
+	}
+	return homes
 }
 
 // keptShards lists the shards of a post's words. The author's own comes first in deliveries, and is no term.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -42,7 +43,12 @@ type task struct {
 	Doubt *clock.Moment `cbor:"14,keyasint,omitzero"`
 	// Above is the newest version of a profile that may have shown when this one was made.
 	Above uint64 `cbor:"15,keyasint,omitzero"`
+	// Homes are those of the terms of a tombstone's post, if that was cancelled here and its text is gone.
+	Homes []ring.Position `cbor:"16,keyasint,omitzero"`
 }
+
+// knowsTerms reports whether a tombstone can be taken to its post's terms.
+func (t *task) knowsTerms() bool { return len(t.Former) > 0 || len(t.Homes) > 0 }
 
 // firstTask is a task as the first release stored it. Its admission is left behind, which may cost a post a second slot.
 type firstTask struct {
