@@ -38,7 +38,7 @@ The model fails without that gap (`SHARES_EXCLUDE`). And if a side of under 28% 
 | Resign at every stop | Every upgrade would evict each peer in turn, and a shutdown would move all data onto the last five. |
 
 **Failed at first.** A peer that waited only until it was spared could leave those after it a baseline with several missing, so 5 of 12 were flagged in two runs of three. The last that may wait now does so until every voter has dropped them all.
-And a peer that left on the first four votes of five, as real processes showed, missed the one voter that still needed its vote to drop two others.
+And a peer that left on the first four votes of five, as real processes showed, missed the one voter that still needed its vote to drop two others. Another had seated a newcomer that its voters had not.
 
 **Tests.** `TestStoppingAThirdFlagsNoAnswer`, `TestWritesGoOnAfterTwoThirdsAreStopped`, `TestAReplicaWaitsForTwoFellowsThatStoppedToBeReplaced`, `TestAStopThatCanBeBorneDoesNotWait`, `TestAWholeNetworkStopsAndMostOfItComesBack`.
 

@@ -159,9 +159,11 @@ func (f *Farewell) bearable() bool {
 			return false
 		}
 	}
-	// A voter may have yet to drop those whom this peer has.
-	lags := func(v *voter) bool {
-		return int(v.Counted) > f.counted && judge(len(heard), int(v.Counted)) != Whole
+	// A voter may have yet to drop those whom this peer has, or to seat those who make up for the silent.
+	lacksShare := func(v *voter) bool {
+		counted := int(v.Counted)
+		votes := min(counted, f.listed) - (f.listed - len(heard))
+		return v.Level == Whole && counted > 0 && judge(max(votes, 0), counted) != Whole
 	}
-	return f.carries(func(v *voter) bool { return v.heard }) && (!f.Exhausted() || f.others(lags) == 0)
+	return f.carries(func(v *voter) bool { return v.heard }) && (f.asked < f.listed || f.others(lacksShare) == 0)
 }

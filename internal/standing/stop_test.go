@@ -70,3 +70,24 @@ func TestAStopWaitsForTheOneVoterThatHasYetToDropTheDead(t *testing.T) {
 		t.Errorf("verdict %d", got)
 	}
 }
+
+// Eight of eleven are a Whole share, but seven of ten are not.
+func TestAStopWaitsForVotersThatHaveYetToSeatANewcomer(t *testing.T) {
+	w := newWorld(t, 10, 1)
+	p := w.peers[2]
+	nap(w.peers[:2], true)
+	newcomer := w.join(p, 1)[0]
+	for _, q := range w.peers[2:] {
+		w.admit(q, newcomer)
+	}
+	w.census(newcomer, p)
+	w.expectBaseline(11, p)
+	w.expectBaseline(10, w.peers[3:10]...)
+	if got := w.farewell(p, 1); got != Needed {
+		t.Errorf("verdict %d", got)
+	}
+	w.run(StopPatience)
+	if got := w.farewell(p, 1); got != Spared {
+		t.Errorf("later: verdict %d", got)
+	}
+}
