@@ -39,6 +39,8 @@ The model fails without that gap (`SHARES_EXCLUDE`). And if a side of under 28% 
 
 **Failed at first.** A peer that waited only until it was spared could leave those after it a baseline with several missing, so 5 of 12 were flagged in two runs of three. The last that may wait now does so until every voter has dropped them all.
 And a peer that left on the first four votes of five, as real processes showed, missed the one voter that still needed its vote to drop two others. Another had seated a newcomer that its voters had not.
+Of a voter whose baseline differs, a peer now assumes that it counts all of the silent and none of the new. That took quick replacements from 2 flagged networks of 24 to none of 60.
+Some peers also waited the full 45 s for sets that only a former replica still had open, and would never retire.
 
 **Tests.** `TestStoppingAThirdFlagsNoAnswer`, `TestWritesGoOnAfterTwoThirdsAreStopped`, `TestAReplicaWaitsForTwoFellowsThatStoppedToBeReplaced`, `TestAStopThatCanBeBorneDoesNotWait`, `TestAWholeNetworkStopsAndMostOfItComesBack`.
 

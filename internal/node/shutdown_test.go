@@ -86,13 +86,15 @@ func (w *world) replaceQuickly(pause time.Duration) {
 		seed := w.peers[len(w.peers)-1].host.Addr()
 		w.tune = func(cfg *node.Config) { cfg.Join = []netip.AddrPort{seed} }
 		w.grow(1)
-		w.shutDown([]*peer{old}, false)
+		if w.shutDown([]*peer{old}, false) >= standing.StopPatience {
+			w.t.Error("a peer was never spared")
+		}
 		time.Sleep(pause)
 	}
 }
 
 func TestReplacingMachinesQuicklyFlagsNoAnswer(t *testing.T) {
-	for size := 3; size <= 6; size++ {
+	for _, size := range []int{3, 4, 5, 8} {
 		for _, pause := range []time.Duration{0, 14 * time.Second} {
 			t.Run(fmt.Sprint(size, " peers, ", pause, " apart"), func(t *testing.T) {
 				inWorld(t, size, 1000, func(_ *testing.T, w *world) {

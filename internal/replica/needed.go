@@ -7,7 +7,7 @@ import (
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// OwnSets returns the sets that count on this peer: those that it is in, and that it or a partner has yet to retire.
+// OwnSets returns the sets that count on this peer: those that it is in, and that it or a replica has yet to retire.
 func (r *Replica) OwnSets() (own [][]transport.Peer) {
 	note := func(sets ...lease.Set) {
 		for _, set := range sets {
@@ -16,20 +16,29 @@ func (r *Replica) OwnSets() (own [][]transport.Peer) {
 			}
 		}
 	}
-	for _, s := range r.table.Load().stretches {
-		if s.held() {
-			note(s.Named)
-			note(s.Open...)
-		}
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, p := range r.partners {
-		for i := range p.stretches {
-			if p.silent == 0 {
-				note(p.stretches[i].History.Open...)
+	for _, s := range r.table.Load().stretches {
+		if !s.held() {
+			continue
+		}
+		note(s.Named)
+		note(s.Open...)
+		// A peer that has been pushed out of the stretch never retires its sets, so only the replicas matter.
+		for _, replica := range s.Named {
+			if p := r.partners[replica.ID]; p != nil && p.silent == 0 {
+				note(p.openOn(s.span)...)
 			}
 		}
 	}
 	return own
+}
+
+func (p *partner) openOn(s span) (open []lease.Set) {
+	for i := range p.stretches {
+		if _, hit := overlap(p.stretches[i].Span, s); hit {
+			open = append(open, p.stretches[i].History.Open...)
+		}
+	}
+	return open
 }

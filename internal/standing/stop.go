@@ -59,13 +59,16 @@ func (s *State) BeginFarewell(since int64, sets [][]transport.Peer, now Time, rn
 	s.stopping = since
 	listed, _ := s.listed()
 	counted, _ := s.size()
-	c := &Census{began: now, lead: doubtLead, sparse: s.arc.From != s.arc.To, listed: listed, counted: counted}
+	c := &Census{began: now, lead: doubtLead, sparse: s.arc.From != s.arc.To, listed: listed, counted: counted, sketch: s.sketch()}
 	s.draw(c, slices.Concat(sets...), fullSample, rng)
+	own := cmp.Or(s.find(s.self), &seat{})
 	for i := range c.voters {
-		c.voters[i].spared = c.voters[i].gone
+		// A newcomer has just seated everyone, and knows only of those who came after it that they are new.
+		v := &c.voters[i]
+		v.spared, v.fresh = v.gone, v.fresh && s.find(v.Member).cameAt > own.cameAt
 	}
-	if st := s.find(s.self); st != nil && st.listed {
-		c.voters, c.opening = slices.Insert(c.voters, 0, voter{Member: s.self, counts: st.counts, spared: true}), c.opening+1
+	if own.listed {
+		c.voters, c.opening = slices.Insert(c.voters, 0, voter{Member: s.self, counts: own.counts, spared: true}), c.opening+1
 	}
 	c.opening = max(c.opening, quickSample)
 	return &Farewell{
@@ -160,10 +163,12 @@ func (f *Farewell) bearable() bool {
 		}
 	}
 	// A voter may have yet to drop those whom this peer has, or to seat those who make up for the silent.
+	established := f.others(func(v *voter) bool { return v.heard && v.counts && !v.fresh })
 	lacksShare := func(v *voter) bool {
 		counted := int(v.Counted)
-		votes := min(counted, f.listed) - (f.listed - len(heard))
-		return v.Level == Whole && counted > 0 && judge(max(votes, 0), counted) != Whole
+		differs := counted != f.counted || v.Sketch != f.sketch
+		votes := min(established, counted-(f.listed-len(heard)))
+		return v.Level == Whole && counted > 0 && differs && judge(max(votes, 0), counted) != Whole
 	}
 	return f.carries(func(v *voter) bool { return v.heard }) && (f.asked < f.listed || f.others(lacksShare) == 0)
 }
