@@ -1,11 +1,30 @@
-# A stolen key opens old traffic, and old requests run again
+# Old requests ran again, and a stolen key opens old traffic
 
-Still open. **Found by** the project's own documents.
+**Found by** the project's own documents. The first is fixed.
 
-**How it shows.** A stopped peer's key opens a request that was recorded earlier, and lets its thief pose as any third peer to its owner. A request of an hour ago runs again after a restart.
+## Recorded requests
 
-**Cause.** Pair keys come from the two long-term keys alone, with no handshake, and the calls that have been seen are kept in memory.
+**How it showed.** A request of an hour ago ran again after its server's restart.
 
-**Fix.** None was tried. It needs a handshake such as Noise's, which is a new wire version and a round trip at each first contact.
+**Cause.** The calls that have been seen are kept in memory, and nothing in a request said when it was made.
 
-**Expected to fail.** `TestKnownBugAStolenKeyOpensRecordedTraffic`, `TestKnownBugAStolenKeyPosesAsAnyoneToItsOwner` and `TestKnownBugARecordedRequestRunsAgainAfterARestart`.
+**Fix.** The freshness check of TLS 1.3's early data (RFC 8446, section 8). A request carries the network's time. A server runs it only if that lies within its memory of calls: the last 14 s, and this run.
+Otherwise it answers "stale" with a token, and a live caller asks again with that. The time goes where the padding began, which earlier releases skip, and they leave it zero, so the wire version stays.
+
+**Not taken.** A token for every request needs no clock, but adds a round trip to every first contact, and earlier releases would never be served. Call ids on disk would take a sync for each request.
+
+**Cost.** Four bytes a request. A round trip for each call while two clocks are further apart than allowed, which ends once a peer has the network's time.
+
+**Left.** Requests of earlier releases have no time. A restart within the seconds by which the caller's clock is ahead goes unnoticed.
+
+**Tests.** `TestARecordedRequestDoesNotRunAgainAfterARestart`, `…OnceItsSenderIsForgotten`, `TestAWrongClockCostsOneRoundTrip`, `TestARequestWithoutATimeIsServed`.
+
+## A stolen key: open
+
+A stopped peer's key opens a request that was recorded earlier, and lets its thief pose as any third peer to its owner, because pair keys come from the two long-term keys alone.
+
+A server that has sent nothing yet must be able to open a request with its long-term key alone, and so can a thief. Forward secrecy therefore needs a handshake before each first contact, such as Noise's XK, which also ends the posing.
+That is a fix, and it was not built. Over half of a storm's requests are first contacts, so a search would take four round trips in place of two. And the posing would go on for as long as the present packets are accepted,
+so it would be a new wire version, to which all peers must move at once. A signature on each request would stop only the posing, and has the same need.
+
+Expected to fail: `TestKnownBugAStolenKeyOpensRecordedTraffic` and `TestKnownBugAStolenKeyPosesAsAnyoneToItsOwner`.

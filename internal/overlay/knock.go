@@ -169,7 +169,7 @@ func (k *knocker) serveDialBack(ctx context.Context, _ transport.Peer, req DialB
 		return 0, err
 	}
 	defer conn.Close()
-	spare, err := transport.New(transport.Config{Conn: conn, Key: k.cfg.Key, Network: k.network})
+	spare, err := transport.New(transport.Config{Conn: conn, Key: k.cfg.Key, Network: k.network, Now: k.clock.Now})
 	if err != nil {
 		return 0, err
 	}

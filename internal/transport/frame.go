@@ -8,7 +8,7 @@ import (
 // A frame is the inside of a sealed packet. It begins with type(3 bits) flags(5 bits) and,
 // if flagToken is set, token(8). Then, by type:
 //
-//	request       code(1) class(2 bits) window(6 bits) piece padding
+//	request       code(1) class(2 bits) window(6 bits) piece time(4, if not zero) padding
 //	reply         piece
 //	pull, status  set of pieces(uvarint)
 //	others        nothing
@@ -27,6 +27,8 @@ type frame struct {
 	index   int
 	data    []byte
 	padding int
+	// sentAt is the Unix time of a request, or zero.
+	sentAt uint32
 
 	pieces pieceSet
 }
@@ -81,6 +83,9 @@ func (f *frame) append(b []byte) []byte {
 	switch f.typ {
 	case frameRequest:
 		b = f.appendPiece(append(b, f.code, byte(f.class)<<windowBits|byte(f.window)))
+		if f.sentAt != 0 {
+			b = binary.BigEndian.AppendUint32(b, f.sentAt)
+		}
 		return append(b, make([]byte, f.padding)...)
 	case frameReply:
 		return f.appendPiece(b)
@@ -125,7 +130,11 @@ func parseFrame(b []byte) (f frame, ok bool) {
 			return f, false
 		}
 		f.code, f.class, f.window = b[0], Class(b[1]>>windowBits), int(b[1]&(1<<windowBits-1))
-		f.padding, ok = f.parsePiece(b[2:])
+		if f.padding, ok = f.parsePiece(b[2:]); f.padding >= sentAtBytes {
+			if f.sentAt = binary.BigEndian.Uint32(b[len(b)-f.padding:]); f.sentAt != 0 {
+				f.padding -= sentAtBytes
+			}
+		}
 		return f, ok && f.window > 0 && f.index < pieceCount(f.size)
 	case frameReply:
 		rest, ok := f.parsePiece(b)

@@ -47,21 +47,3 @@ func TestKnownBugAStolenKeyPosesAsAnyoneToItsOwner(t *testing.T) {
 		})
 	})
 }
-
-func TestKnownBugARecordedRequestRunsAgainAfterARestart(t *testing.T) {
-	inNetwork(t, func(t *testing.T, n *testNetwork) {
-		a, b := n.start(1, Config{}), n.start(2, Config{})
-		a.ask(ping, b, order{})
-		recorded := n.takeLog()
-		_, _ = a.Close(), b.Close()
-		time.Sleep(time.Hour)
-		b = n.start(2, Config{})
-		replay(recorded, a.peer.Addr, n.listen(testAddr(3)))
-		knownbug.Always(t, func() error {
-			if b.Stats().Served > 0 {
-				return errors.New("a request of an hour ago has run again")
-			}
-			return nil
-		})
-	})
-}
