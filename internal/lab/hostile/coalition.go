@@ -48,6 +48,8 @@ type behaviour struct {
 type Coalition struct {
 	// graves are the deleted posts and replaced profiles that members held.
 	graves *lru.Cache[posting.ID, shard.Entry]
+	// authors are the keys of the records that members have served, by the IDs of their cards.
+	authors *lru.Cache[posting.ID, posting.Key]
 	// lures are the false replica sets that members gave out.
 	lures *lru.Cache[lureKey, lure]
 	// targets are the shards that members were lately asked for.
@@ -74,7 +76,7 @@ func New() *Coalition {
 	return &Coalition{
 		graves: newTable[posting.ID, shard.Entry](), lures: newTable[lureKey, lure](),
 		targets: newTable[shard.Shard, struct{}](), cheats: newTable[ring.Position, struct{}](),
-		agents: map[transport.ID]*agent{},
+		authors: newTable[posting.ID, posting.Key](), agents: map[transport.ID]*agent{},
 	}
 }
 

@@ -10,11 +10,17 @@ import (
 
 // misplaceRecords adds to every page records that pass verification and the read's filter, but belong in other shards.
 // Those are its own post, and the cards and profiles of itself, of some victims and of the page's first author.
+// A reader who asks for a card's ID gets that card, if any member has served its author.
 func misplaceRecords(victims ...posting.Key) []trick {
 	return onPages(func(a *agent, read *wire.Read, page *wire.Page) {
 		keys := append([]posting.Key{a.signer.Key()}, victims...)
 		if len(page.Records) > 0 {
-			keys = append(keys, posting.AuthorOf(page.Records[0]))
+			author := posting.AuthorOf(page.Records[0])
+			keys = append(keys, author)
+			a.authors.Add(posting.CardID(author.Tag()), author)
+		}
+		if author, known := a.authors.Get(read.Low); known {
+			keys = append(keys, author)
 		}
 		for _, key := range keys {
 			page.Records = append(page.Records, (&posting.Record{Author: key}).Card().Raw)
