@@ -6,6 +6,10 @@ Still open. **Found by** the project's own documents.
 
 **Cause.** Three of five are a quorum. A reader that hears only them sees just what it would see if they were honest and the other two had crashed, and that case must be answered. A jury cannot tell an excuse from an honest lack of a lease without two honest fellows that have one.
 
-**Fix.** None is known for the first, short of flagging every answer that lacks a fourth page, which two crashes would then cause. None was tried for the second.
+**No fix exists within the promises.** For the pages, a reader would have to flag every answer that lacks a fourth, and so every answer after two crashes, which the system must survive. Four hostile holders would then do the same.
+
+For the excuses, take four honest replicas that have lost their leases, and a hostile fifth that claims one. Its jury sees four excuses and one grant, just as when the four are hostile and the fifth is honest. To convict in
+one case is to let one peer have four honest ones banned in the other. With three that also deny polls, all five truly or falsely lack a lease, and nothing shows who denied whom. To compel them without any lease
+would save posts under a set that may have been retired, which loses them.
 
 **Expected to fail.** `TestKnownBugThreeReplicasHidePosts`, `TestKnownBugThreeReplicasShowADeletedPost` and `TestKnownBugReplicasThatSignExcusesKeepAWordPending`.
