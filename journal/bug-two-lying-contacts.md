@@ -1,19 +1,31 @@
-# Two lying contacts can hide posts, or have a write saved on no true replica
+# Two lying contacts could hide posts, or have a write saved on no true replica
 
-Found by the project's own runs at [100,000 peers and more](scale.md). Narrowed, and still open.
+Found by the project's own runs at [100,000 peers and more](scale.md).
 
-**How it shows.** Two of a lookup's contacts name the same accomplices, and answer first. The reader waits 100 ms or so for a third contact, and then believes them.
+**How it showed.** Two of a lookup's contacts named the same accomplices, and answered first. The reader waited 100 ms or so for a third contact, and then believed them. A writer asked only two.
 
-**Cause.** Two contacts' word makes a replica. Anyone can check a peer's place, but not that no other lies before it.
+**Cause.** Two contacts' word made a replica. Anyone can check a peer's place, but not that no other lies before it.
 
-**What was done.** Accomplices mostly lie far behind the position. If a route's five span more than 9 mean gaps, the lookup now hurries for a third contact, and no answer counts
-until that has come or nobody is left to ask.
+**First attempt.** A third contact was awaited only if a route's five spanned more than 9 mean gaps. That left accomplices who lie nearer, and true replicas that are late. It is gone.
 
-**Cost.** One honest position in twenty is that wide. Its reads and writes wait for the third contact, and are flagged or pending if only two can be reached.
+**Fix.** A replica takes three contacts' word, with no time after which two will do. Every lookup asks at least three, and goes on until three agree or five have answered. A writer's second and third send only a hash.
+Relays that contacts name count only once three have answered, and those that a third disputes only beside two other pages. In a network of under five, two contacts still do, since two may be all that are up.
 
-**What is left.** Accomplices within 9 gaps, and true replicas that are late once a third contact has named them. Waiting for those without a limit would let one contact stall any read by
-naming nearer peers that are away. Asking three contacts everywhere would add half to every writer's lookups, and only move the bound to three liars. It was not built.
+That alone did not stop accomplices who are the fifth replica and the standbys. Honest contacts name those too, so they had three contacts' word at once, and made a bare quorum while the true replicas had one.
+So nothing counts until three contacts agree on most of the five, and the time that the replicas are given begins anew when a route names three that have not been asked.
 
-**Tests.** `TestTwoQuickContactsCannotHidePostsBehindDistantAccomplices`, and `TestTwoQuickContactsCannotHidePostsBehindNearAccomplices`, which is expected to fail.
+A query that is really hot had a hole of its own: other contacts advise relays too, so none disputes the liars, and two relays from each of them were a quorum. One relay must now be from a third contact or of the
+reader's own choice, and it asks two from each of three contacts where it asked three from each of two. Relays of its own choice need no third contact, since the hottest terms' contacts leave most lookups unanswered.
 
-**Expected to fail,** for what is left: `TestKnownBugTwoContactsHidePostsWhileTheOthersAreLate` and `TestKnownBugTwoContactsHaveAPostSavedOnNoReplica`.
+**Cost.** A reader or writer that reaches only two contacts is flagged or pending. One run each of `murmur-lab run storm --mode virtual --peers 400 --for 40s --seed 7 --set data=10 --set warmup=30s`,
+in which the second also has three contacts vouch for a gate's members:
+
+| | Before | After |
+|---|--:|--:|
+| Bytes a post, all peers | 148 kB | 162 kB |
+| Bytes a search | 21.8 kB | 23.4 kB |
+| Search p50 / p99 | 176 / 369 ms | 181 / 366 ms |
+| Flagged | 0.17% | 0.25% |
+| Saved p50 / p95 | 581 / 4,127 ms | 610 / 4,767 ms |
+
+**Tests.** `TestTwoQuickContactsCannotHidePostsBehindDistantAccomplices` and `…NearAccomplices`, `TestTwoContactsHideNoPostsWhileTheOthersAreLate`, `TestTwoContactsCannotHideAHotQuerysPostsBehindTheirRelays` and `TestTwoContactsCannotHaveAPostSavedOnNoReplica`.

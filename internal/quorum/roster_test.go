@@ -31,16 +31,17 @@ func TestWhoseWordMakesAReplica(t *testing.T) {
 		witnesses []int
 		want      bool
 	}{
-		"our own table":                       {[]overlay.Route{own}, nil, true},
-		"two contacts":                        {[]overlay.Route{with, with}, nil, true},
-		"one contact and two replicas":        {[]overlay.Route{with, without}, []int{1, 2}, true},
-		"three replicas":                      {[]overlay.Route{without, without}, []int{1, 2, 3}, true},
-		"one contact":                         {[]overlay.Route{with}, nil, false},
-		"one contact and those that it named": {[]overlay.Route{with}, []int{1, 2, 3, 4}, false},
-		"one contact, one replica and itself": {[]overlay.Route{with, without}, []int{1, candidate}, false},
-		"two replicas and strangers":          {[]overlay.Route{without, without}, []int{1, 2, 20, 21}, false},
-		"one replica, three times":            {[]overlay.Route{without, without}, []int{1, 1, 1}, false},
-		"contacts that call it a standby":     {[]overlay.Route{standby, standby}, nil, false},
+		"our own table":                          {[]overlay.Route{own}, nil, true},
+		"three contacts":                         {[]overlay.Route{with, with, with}, nil, true},
+		"one contact and two replicas":           {[]overlay.Route{with, without, without}, []int{1, 2}, true},
+		"three replicas":                         {[]overlay.Route{without, without, without}, []int{1, 2, 3}, true},
+		"one contact":                            {[]overlay.Route{with}, nil, false},
+		"two contacts":                           {[]overlay.Route{with, with}, nil, false},
+		"two contacts and those that they named": {[]overlay.Route{with, with}, []int{1, 2, 3, 4}, false},
+		"two contacts, one replica and itself":   {[]overlay.Route{with, with, without}, []int{1, candidate}, false},
+		"two replicas and strangers":             {[]overlay.Route{without, without, without}, []int{1, 2, 20, 21}, false},
+		"one replica, three times":               {[]overlay.Route{without, without, without}, []int{1, 1, 1}, false},
+		"contacts that call it a standby":        {[]overlay.Route{standby, standby, standby}, nil, false},
 	} {
 		var r roster
 		for _, route := range c.routes {
@@ -55,17 +56,20 @@ func TestWhoseWordMakesAReplica(t *testing.T) {
 	}
 }
 
-func TestNeitherALyingContactNorTwoLyingReplicasBringInAnAccomplice(t *testing.T) {
+func TestNeitherTwoLyingContactsNorTwoLyingReplicasBringInAnAccomplice(t *testing.T) {
 	rng, truth := rand.New(rand.NewPCG(1, 1)), routeTo(0, 1, 2, 3, 4, 5, 6)
 	const firstAccomplice, everyone = 7, 14
 	for round := range 5000 {
 		var r roster
 		liars := rng.Perm(firstAccomplice)[:2]
 		if round%2 == 0 {
-			r.addRoute(routeTo(rng.Perm(everyone)[:1+rng.IntN(7)]...))
+			lie := routeTo(rng.Perm(everyone)[:1+rng.IntN(7)]...)
+			for range 1 + rng.IntN(2) {
+				r.addRoute(lie)
+			}
 			liars = nil
 		}
-		for range 1 + rng.IntN(2) {
+		for range 1 + rng.IntN(3) {
 			r.addRoute(truth)
 		}
 		for n := range everyone {
@@ -111,20 +115,22 @@ func TestAgreeingAnswersNameOneSetAndAreInIt(t *testing.T) {
 	}
 }
 
-func TestRelaysCountOnlyIfTwoAreLeftWithoutAnyOneSponsor(t *testing.T) {
+func TestRelaysCountOnlyIfOneIsLeftWithoutAnyTwoSponsors(t *testing.T) {
 	ann, ben, cat, self := idOf(20), idOf(21), idOf(22), idOf(23)
 	for name, c := range map[string]struct {
 		relays   []int
 		sponsors []transport.ID
 		want     bool
 	}{
-		"three sponsors":             {[]int{1, 2, 3}, []transport.ID{ann, ben, cat}, true},
-		"two relays from each":       {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ben, ben}, true},
-		"our own choice":             {[]int{1, 2, 3}, []transport.ID{self, self, self}, true},
-		"one sponsor":                {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ann, ann}, false},
-		"all but one from a sponsor": {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ann, ben}, false},
-		"a sponsor that relays too":  {[]int{20, 2, 3}, []transport.ID{self, ann, ben}, false},
-		"a relay heard twice":        {[]int{1, 2, 2}, []transport.ID{ann, ben, cat}, false},
+		"three sponsors":              {[]int{1, 2, 3}, []transport.ID{ann, ben, cat}, true},
+		"two relays from each of two": {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ben, ben}, false},
+		"and one from a third":        {[]int{1, 2, 3, 4, 5}, []transport.ID{ann, ann, ben, ben, cat}, true},
+		"and one of our own":          {[]int{1, 2, 3, 4, 5}, []transport.ID{ann, ann, ben, ben, self}, true},
+		"our own choice":              {[]int{1, 2, 3}, []transport.ID{self, self, self}, true},
+		"one sponsor":                 {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ann, ann}, false},
+		"all but one from a sponsor":  {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ann, ben}, false},
+		"a sponsor that relays too":   {[]int{20, 2, 3}, []transport.ID{self, ann, ben}, false},
+		"a relay heard twice":         {[]int{1, 2, 2}, []transport.ID{ann, ben, cat}, false},
 	} {
 		r := Tally[int]{Link: Link{Self: self}}
 		for i, relay := range setOf(c.relays...) {
@@ -162,6 +168,7 @@ func TestAReplicaThatIsAlsoTheContactHasOneVoice(t *testing.T) {
 	lie.From.ID = idOf(1)
 	var r roster
 	r.addRoute(lie)
+	r.addRoute(routeTo(1, 2, 3, 4, 5, 6, 7))
 	r.addRoute(routeTo(1, 2, 3, 4, 5, 6, 7))
 	r.addWord(idOf(1), fiveOf(lie))
 	r.addWord(idOf(2), fiveOf(lie))

@@ -26,22 +26,23 @@ func answeredBy(peers []int, routes ...overlay.Route) *Tally[int] {
 }
 
 func TestTwoContactsWordWaitsForAThird(t *testing.T) {
-	overdue := placed(1, 2, 3, 4, 5, 6, 7)
-	early, own := overdue, overdue
-	early.OthersDue, own.Local = time.Now().Add(time.Hour), true
+	route := placed(1, 2, 3, 4, 5, 6, 7)
+	own := route
+	own.Local = true
 	for name, c := range map[string]struct {
 		routes []overlay.Route
 		over   bool
 		want   int
 	}{
-		"a third may yet answer": {[]overlay.Route{early, early}, false, 0},
-		"it has":                 {[]overlay.Route{early, early, early}, false, 3},
-		"it is overdue":          {[]overlay.Route{overdue, overdue}, false, 3},
-		"none was asked":         {[]overlay.Route{early, early}, true, 3},
-		"our own table":          {[]overlay.Route{own, early}, false, 3},
+		"a third may yet answer": {[]overlay.Route{route, route}, false, 0},
+		"it has":                 {[]overlay.Route{route, route, route}, false, 3},
+		"none is left to ask":    {[]overlay.Route{route, route}, true, 0},
+		"it names others":        {[]overlay.Route{route, route, placed(11, 12, 13, 14, 15, 16, 17)}, true, 0},
+		"our own table":          {[]overlay.Route{own, route}, false, 3},
+		"a network of three":     {[]overlay.Route{placed(1, 2, 3), placed(1, 2, 3)}, false, 3},
 	} {
 		r := answeredBy([]int{1, 2, 3}, c.routes...)
-		r.lookupOver = c.over
+		r.roster.over = c.over
 		if got := len(r.Answers()); got != c.want {
 			t.Errorf("%s: %d answers count, not %d", name, got, c.want)
 		}
@@ -57,7 +58,7 @@ func TestPeersBehindAQuorumThatServesNeverCount(t *testing.T) {
 		"two nearer peers serve": {[]int{20, 21, 22, 1, 2}, 0},
 		"they have all left":     {[]int{20, 21, 22}, 3},
 	} {
-		r := answeredBy(c.answering, lie, lie, truth)
+		r := answeredBy(c.answering, lie, lie, lie, truth)
 		r.contestEnds = time.Now().Add(-time.Second)
 		if got := len(r.Answers()); got != c.want {
 			t.Errorf("%s: %d answers count, not %d", name, got, c.want)

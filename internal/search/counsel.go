@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// relaysAtFirst are asked of a reader's own choice. Of those that contacts name, it takes three from each of two.
-	relaysAtFirst, namedAtFirst = ring.Replicas, 2 * ring.Quorum
+	// relaysAtFirst are asked of a reader's own choice. Of those that contacts name, it takes two from each of three.
+	relaysAtFirst, namedAtFirst = ring.Replicas, perSponsor * ring.Quorum
+	perSponsor                  = 2
 	maxRelaysAsked              = 14
 )
 
@@ -49,7 +50,7 @@ func (c *counsel) note(route overlay.Route, self transport.ID, within func(reach
 		c.shields += btoi(len(route.Peers) == 0)
 		c.spare = append(recommended(route.From.ID, wire.AsRelay, advice.Relays[:min(len(advice.Relays), RelaysAdvised)]), c.spare...)
 		if len(advice.Relays) > 0 || advice.Flare && !c.drawn {
-			c.quota = max(c.quota, min(c.quota+ring.Quorum, namedAtFirst-btoi(advice.Flare)))
+			c.quota = max(c.quota, min(c.quota+perSponsor+btoi(advice.Flare), namedAtFirst-btoi(advice.Flare)))
 		} else if !c.drawn {
 			c.quota = max(c.quota, relaysAtFirst)
 		}
@@ -70,7 +71,7 @@ func (c *counsel) next(hopeful []*pagePeer, self transport.ID) recommendation {
 	share := func(r recommendation) int {
 		return quorum.Count(hopeful, func(p *pagePeer) bool { return (p.Sponsor == r.sponsor || p.ID == r.sponsor) && r.sponsor != self })
 	}
-	i := max(slices.IndexFunc(c.spare, func(r recommendation) bool { return share(r) < ring.Quorum-1 }), 0)
+	i := max(slices.IndexFunc(c.spare, func(r recommendation) bool { return share(r) < perSponsor }), 0)
 	next := c.spare[i]
 	c.spare = slices.Delete(c.spare, i, i+1)
 	return next

@@ -3,7 +3,6 @@ package search
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -101,10 +100,7 @@ func (r *Reader) lookUp(ctx context.Context, work *sync.WaitGroup, h *hints, ter
 	asksAround := !how.Sparing && r.MayMissCrowd(term, r.relayed.seemedHot(term.Shard, p.matcher.Filter))
 	if asksAround {
 		how.Paths = Paths
-	} else if how.Sparing && strings.HasPrefix(term.Name, "#") {
-		how.Paths = ring.Quorum // its outline may be needed though its shard is not
 	}
-	how.Weighty = divertsReader
 	asked, found := time.Now(), r.Overlay.Route(ctx, home, how)
 	passed := make(chan overlay.Route, cap(found))
 	work.Go(func() {
@@ -132,7 +128,7 @@ func (r *Reader) lookUp(ctx context.Context, work *sync.WaitGroup, h *hints, ter
 // noLookup starts a round whose relays are already known.
 func noLookup() <-chan overlay.Route {
 	routes := make(chan overlay.Route, 1)
-	routes <- overlay.Route{}
+	routes <- overlay.Route{Local: true}
 	return routes
 }
 

@@ -12,14 +12,8 @@ import (
 // Advice takes a reader away from a term's replicas, and two contacts can agree on false advice. So it
 // stands only until a third contact contradicts it.
 
-// divertsReader reports whether a route's note offers something in place of the replicas' pages.
-func divertsReader(note []byte) bool {
-	advice := wire.DecodeNote[wire.Advice](note)
-	return advice.Relayed() || advice.Outline != nil
-}
-
 // credibleRelays returns the relays' answers that may be merged. A quorum that rests on disputed advice is left
-// out until two other pages bear it out, or those have had their time and none has more to say.
+// out until two other pages bear it out, however late those are.
 func (g *gather) credibleRelays() []pageAnswer {
 	answers := g.Relayed()
 	if !g.convince(answers) {
@@ -30,7 +24,7 @@ func (g *gather) credibleRelays() []pageAnswer {
 		return others
 	}
 	checks := g.ranked(g.unsuspected(g.Heard()))
-	if slices.ContainsFunc(checks, g.hasMore) || len(checks) < witnesses && (g.checkEnds.IsZero() || g.Now.Before(g.checkEnds)) {
+	if slices.ContainsFunc(checks, g.hasMore) || len(checks) < witnesses {
 		return others
 	}
 	return answers

@@ -29,19 +29,17 @@ func TestAPageOfProofsAddsOnlyWhatWasDoubted(t *testing.T) {
 func TestOnlyThreeOutlinesThatAgreeEndASearch(t *testing.T) {
 	term := shard.Word("storm")
 	for name, c := range map[string]struct {
-		sinces    []uint64
-		othersDue time.Duration
-		want      uint64
+		sinces []uint64
+		want   uint64
 	}{
-		"a third may yet answer": {[]uint64{9, 9}, time.Hour, 0},
-		"it is overdue":          {[]uint64{9, 9}, -time.Second, 0},
-		"it knows an older post": {[]uint64{9, 9, 5}, time.Hour, 5},
-		"one of four is lying":   {[]uint64{9, 9, 0, 9}, time.Hour, 9},
+		"a third has not answered": {[]uint64{9, 9}, 0},
+		"it knows an older post":   {[]uint64{9, 9, 5}, 5},
+		"one of four is lying":     {[]uint64{9, 9, 0, 9}, 9},
 	} {
 		var h hints
 		for _, since := range c.sinces {
 			note := wire.EncodeNote(wire.Advice{Outline: &wire.Outline{Since: since}})
-			h.note(term.Shard.Home, overlay.Route{Note: note, OthersDue: time.Now().Add(c.othersDue)}, time.Now())
+			h.note(term.Shard.Home, overlay.Route{Note: note}, time.Now())
 		}
 		if low, _ := h.oldestMatch([]shard.Term{term}); low.Order() != c.want {
 			t.Errorf("%s: the search ends at %d, not %d", name, low.Order(), c.want)

@@ -1,12 +1,10 @@
 package hostile
 
 import (
-	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -54,11 +52,8 @@ func TestTwoQuickContactsCannotHidePostsBehindDistantAccomplices(t *testing.T) {
 
 func TestTwoQuickContactsCannotHidePostsBehindNearAccomplices(t *testing.T) {
 	simulate(t, 40, func(w *world) {
-		knownbug.Always(w.T, func() error {
-			if w.deceivedByTwoQuickContacts(4) {
-				return errors.New("a whole answer lacks the post")
-			}
-			return nil
-		})
+		if w.deceivedByTwoQuickContacts(4) {
+			w.Error("a whole answer lacks the post")
+		}
 	})
 }

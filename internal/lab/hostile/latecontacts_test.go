@@ -1,7 +1,6 @@
 package hostile
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -40,7 +38,7 @@ func (w *world) lieToTheFirstTwo(armed *atomic.Bool) {
 	w.corrupt(members, []trick{late}, falseRoute)
 }
 
-func TestKnownBugTwoContactsHidePostsWhileTheOthersAreLate(t *testing.T) {
+func TestTwoContactsHideNoPostsWhileTheOthersAreLate(t *testing.T) {
 	simulate(t, 40, func(w *world) {
 		var armed atomic.Bool
 		w.lieToTheFirstTwo(&armed)
@@ -48,23 +46,23 @@ func TestKnownBugTwoContactsHidePostsWhileTheOthersAreLate(t *testing.T) {
 		saved := w.publish(3)
 		time.Sleep(due)
 		armed.Store(true)
-		knownbug.Always(w.T, func() error { return w.silentlyWrong(saved) })
+		w.check(w.silentlyWrong(saved))
 	})
 }
 
-func TestKnownBugTwoContactsHaveAPostSavedOnNoReplica(t *testing.T) {
+func TestTwoContactsCannotHaveAPostSavedOnNoReplica(t *testing.T) {
 	simulate(t, 40, func(w *world) {
 		var armed atomic.Bool
 		w.lieToTheFirstTwo(&armed)
 		w.start()
 		armed.Store(true)
 		receipt := must(w.writer.Publish(w.ctx, api.Draft{Text: word}))
-		knownbug.Always(w.T, func() error {
-			holds := func(d *device) bool { return len(w.entries(d, wordShard())) > 0 }
-			if receipt.State == api.Saved && !slices.ContainsFunc(w.members, holds) {
-				return errors.New("a saved post is in no member's shard of its word")
-			}
-			return nil
-		})
+		holds := func(d *device) bool { return len(w.entries(d, wordShard())) > 0 }
+		if receipt.State == api.Saved && !slices.ContainsFunc(w.members, holds) {
+			w.Error("a saved post is in no member's shard of its word")
+		}
+		armed.Store(false)
+		time.Sleep(3 * due)
+		w.expectStored([]string{receipt.ID})
 	})
 }
