@@ -18,7 +18,9 @@ func TestTheStormsForgersOfferCardsAsProfilesAndProfilesAsPosts(t *testing.T) {
 		var cardAsProfile, profileAsPost atomic.Bool
 		watch := onPages(func(_ *agent, read *wire.Read, page *wire.Page) {
 			has := func(kind posting.Kind) bool {
-				return slices.ContainsFunc(page.Records, func(raw []byte) bool { return posting.KindOf(raw) == kind && posting.AuthorOf(raw) == w.writer.author() })
+				return slices.ContainsFunc(page.Records, func(raw []byte) bool {
+					return posting.KindOf(raw) == kind && posting.AuthorOf(raw) == w.writer.author()
+				})
 			}
 			cardAsProfile.CompareAndSwap(false, read.Low == card && read.Shard.Content() == shard.People && has(posting.Card))
 			profileAsPost.CompareAndSwap(false, read.Shard == feed && has(posting.Profile))
