@@ -28,4 +28,7 @@ in which the second also has three contacts vouch for a gate's members:
 | Flagged | 0.17% | 0.25% |
 | Saved p50 / p95 | 581 / 4,127 ms | 610 / 4,767 ms |
 
+It costs more where the network is already past its capacity. With `--peers 300 --load 10 --for 25s --seed 9 --set data=5 --set warmup=20s`, one run each, flagged answers went from 7.7% to 10.0%,
+and the median time until a post is saved from 29 to 37 s. Both runs saved every post and had no silent gap.
+
 **Tests.** `TestTwoQuickContactsCannotHidePostsBehindDistantAccomplices` and `…NearAccomplices`, `TestTwoContactsHideNoPostsWhileTheOthersAreLate`, `TestTwoContactsCannotHideAHotQuerysPostsBehindTheirRelays` and `TestTwoContactsCannotHaveAPostSavedOnNoReplica`.
