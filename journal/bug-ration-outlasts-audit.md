@@ -1,20 +1,21 @@
-# A gate's ration outlasts the audit (open)
+# A range was taken for lost, and its gate's ration outlasted the audit
 
-**Found by** the lab's fault schedule 710, which ends with "write did not resume". It passed at e1afeaa.
+**Found by** the lab's fault schedule 710, which ended with "write did not resume". It had passed at e1afeaa.
 
-**How it showed.** One of the audit's 20 posts, sent 36 s after the last fault, was still pending 17 s later.
+**How it showed.** One of the audit's 20 posts, sent 36 s after the last fault, was still pending 17 s later. Its author's gate lay in a range that was still `partial`,
+a minute after its replicas had returned. Such a set grants no slot in the period in which it resumed (docs/cuts.md, "The rate"). Nothing was lost.
 
-**Cause.** Its author's gate lay in a range that had lost three replicas at once. They had been back for a minute, but the set was still `partial`,
-and such a set grants no slot in the period in which it resumed (docs/cuts.md, "The rate"). Three replicas answered `Rationed` for every slot.
-The post was admitted as the next period began, and was being written when the audit asked for its receipt. Nothing was lost.
-The audit waits out a period only in runs beyond the promise, and this is not one.
+**Cause.** Five neighbours were killed together, and evicted one by one. The two replicas that were left named each set on the way, although they had no lease and could use none.
+Two members of one such set had never held the range, and never named it. With two others restarted, it had too few witnesses, so the range re-formed in doubt when all were back.
+No roll call could end that: two peers had died for good elsewhere, and the restarted count as a third.
 
-**Not known.** Why the set was still `partial`. Its last roll calls counted three members as unheard, though only two were dead for good.
-Nor was it traced which change since e1afeaa brought the seed here. The outcome is delicate: a build of the same code with debug prints, made outside the repository, passed.
+**Fix.** A stretch whose renewals fail for want of a quorum only proposes its next set, as restarted and split peers already did. The model lets any change be a proposal, so no rule is new.
 
-**Not fixed.** The ration is what keeps the rate across a cut, so the fix must be to end the doubt sooner.
+**Cost.** After three replicas are lost, the next set is taken up once the near view has been calm for 4 s. That mostly falls within the wait before re-forming.
 
-**Wrong guess.** That three replicas of the word "still0" refused the post, as the receipt suggested. Its writes had only just begun.
+**Wrong guesses.** That three replicas of the word "still0" refused the post, as the receipt suggested: its writes had only just begun.
+That the ration was at fault, since it starts anew whenever a set in doubt regains its lease. It is right to, because another set may have granted slots meanwhile.
 
-**Test.** `TestKnownBugAGatesRationOutlastsTheAudit` runs the schedule, but showed the bug in neither of two runs: `go test` does not replay a seed.
-`murmur-lab run schedule --seed 710`, from `scripts/build-lab`, shows it.
+**The seed is a poor test.** Whether the audit meets the ration turns on seconds. A build with one more line in its log passed the seed, while the same range still fell into doubt. That log gave the cause.
+
+**Test.** `TestSetsThatAViewPassesThroughLeaveNoDoubt`. Of eight words that were tried, its two were left flagged without the fix.
