@@ -1,11 +1,25 @@
-# Under load, a backlog outlasts the faults that began it
+# Under load, a backlog outlasted the faults that began it
 
-Still open. **Found by** the project's own documents.
+**Found by** the project's own documents. A model-run check found the first four loops below, and runs with counters in virtual time the last two.
 
-**How it shows.** On 30 peers at 13 times the rates and a quarter of the upload, 500 to 700 writes are pending over a minute after the last kill or cut. The run keeps its promises without the faults, and with them at twice the rates.
+**How it showed.** `murmur-lab run faults --peers 200 --load 20 --for 10m` left a third of its posts pending, two minutes after the traffic.
 
-**Cause.** On 200 peers a model-run check found four loops that keep busy replicas busy: retries, appeals, polls that grow while they are refused, and duties that every holder repeats. The small run has the same symptom, and was not traced.
+**Cause.** Some twenty peers hold up to three times the mean range, or the commonest words. A fault pushes them over their budget, and six loops kept them there, or spread their trouble to all.
 
-**Fix.** None is in. Prototypes for all four drained a packed run, but not the run of processes.
+| Loop | Fix | Test, and its count before |
+|---|---|---|
+| The pause between retries was each record's, so a backlog kept every place busy. | It is the replica's, in [a window](bug-backlog-drains-four-at-a-time.md). | `TestABacklogAsksSwampedReplicasNoMoreOftenThanOnePost`: 558 requests a minute, now at most 36 |
+| Appeals were limited only for each writer, and made the neighbours short too. | A peer that is short delivers none, and a writer backs off from a neighbour that is busy. | `TestAPeerThatIsShortOfUploadDeliversNoAppeals`, and `TestAWriterLeavesBusyNeighboursAlone`: 972 a minute, now at most 96 |
+| Newcomers' polls used up the share for upkeep. Large answers are refused first, and a refused poll's next answer is larger. Each refusal also drew a ping. | Newcomers' polls come out of a share for repair. What upkeep has no room for comes out of the share for storing, which then takes fewer writes. A refusal raises no suspicion. | `TestNewcomersPollsLeaveUpkeepItsShare`, and `TestSmallAnswersDoNotStarveALargeOneThatAnotherShareCanPayFor`: none of 20 answered |
+| Every holder repeated a delete or rename that took over 2 s, and an excuse stopped none that had begun. | Duties go last, in places of their own, and stop when excused. | `TestADutyStopsOnceTheAuthorsDeviceHasDoneIt`: 175 requests, now none |
+| A gate with no ration says so at once, so every pending post asked every 4 s. That took up to 100 kbit/s of the busiest peers' share for storing. | Admissions after the first yield like deliveries. | `TestABacklogAtAGateWithNoRationYieldsToStrain`: 1,225 claims in 30 s, now at most 100 |
+| Answers to retries counted as strain. Seven short peers of 397 kept it at 0.33, so writers yielded while the mean peer sent 130 kbit/s. | They do not count. | `TestRetriesAtShortReplicasAreNoSampleOfTheNetwork` |
 
-**Expected to fail.** `TestKnownBugABacklogOutlastsItsFaultsUnderLoad`.
+**Failed attempts.**
+
+- A writer that made no appeal for a trial's length after one went unanswered, or against a replica that is short. It failed 2 of 27 hostile cases, and three replicas could have stopped all appeals with a flag. So the one who says that it is busy is the neighbour.
+- A neighbour that refused appeals only while its share for upkeep was short. That share has a high weight, so appeals and summonses still took 300 kbit/s of the busiest peers.
+- Cutting a poll's answer to one packet. That ended the refusals, but the poller never caught up.
+
+**Cost.** After swamped replicas recover, a writer may take up to 20 s to try them again. A delete whose device is gone waits behind its holders' own backlogs, for up to ten minutes.
+A flood of polls can now use up the share for storing too, as a flood of offers always could. Newcomers wait longer on an arc that has no upload to spare.

@@ -8,8 +8,8 @@
 
 **Fix.** At most 512 such lookups run at a time, and at most 1,024 deliveries beyond the first 32 of each record.
 
-**What is left.** The same run peaks at 208 MB, since each job still holds the state of all its terms. It has 79 posts left after a minute on four shared cores, and with no upload limit a short post waits behind them.
+With no upload limit a short post still waited behind them, since they filled the places for rounds. Records with over 32 terms now have places of their own.
 
-**Test.** `TestLongPostsDoNotTakeAGoroutineForEveryTerm`.
+**What is left.** The same run peaks at 208 MB, since each job still holds the state of all its terms. It has 79 posts left after a minute on four shared cores.
 
-**Expected to fail,** for what is left: `TestKnownBugAShortPostWaitsBehindPostsWithManyTerms`.
+**Tests.** `TestLongPostsDoNotTakeAGoroutineForEveryTerm` and `TestAShortPostDoesNotWaitBehindPostsWithManyTerms`.

@@ -4,64 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
-	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/store"
 )
-
-func TestKnownBugABacklogDrainsFourWritesAtATime(t *testing.T) {
-	inWorld(t, 6, 1000, func(t *testing.T, w *world) {
-		const posts = 400
-		phone := w.phone()
-		phone.host.SetLink(simnet.Link{Delay: 150 * time.Millisecond})
-		offline(phone, true)
-		var publishing sync.WaitGroup
-		for _, text := range numbered("storm word", posts) {
-			publishing.Go(func() { must(phone.Publish(w.ctx, api.Draft{Text: text})) })
-			time.Sleep(50 * time.Millisecond)
-		}
-		publishing.Wait()
-		offline(phone, false)
-		time.Sleep(time.Minute)
-		knownbug.Always(t, func() error {
-			if left := len(must(phone.Pending(w.ctx))); left > 0 {
-				return fmt.Errorf("%d of %d posts are pending a minute after the cut, in an idle network", left, posts)
-			}
-			return nil
-		})
-	})
-}
-
-func TestKnownBugAShortPostWaitsBehindPostsWithManyTerms(t *testing.T) {
-	inWorld(t, 5, 100, func(t *testing.T, w *world) {
-		const posts, characters = 20, 400
-		phone := w.phone()
-		phone.host.SetLink(simnet.Link{Delay: 50 * time.Millisecond})
-		var publishing sync.WaitGroup
-		defer publishing.Wait()
-		for i := range posts {
-			text := make([]rune, characters)
-			for k := range text {
-				text[k] = rune(0x4e00 + i*characters + k)
-			}
-			publishing.Go(func() { must(phone.Publish(w.ctx, api.Draft{Text: string(text)})) })
-		}
-		time.Sleep(time.Second)
-		receipt := must(phone.Publish(w.ctx, api.Draft{Text: "storm"}))
-		knownbug.Always(t, func() error {
-			if receipt.State != api.Saved {
-				return errors.New("a post of one word is pending, with upload to spare")
-			}
-			return nil
-		})
-	})
-}
 
 func TestKnownBugAPostMadeOfflineKeepsAWrongClocksDate(t *testing.T) {
 	inWorld(t, 6, 100, func(t *testing.T, w *world) {

@@ -36,7 +36,6 @@ func TestTheWaitForAnAdmissionAddsNoPauseAtTheTerms(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var d delivery
 		d.nextPause()
-		d.swamped = true // the round was called off, so nobody answered
 		time.Sleep(time.Hour)
 		if pause := d.nextPause(); pause != 0 {
 			t.Errorf("the first try waits %s", pause)

@@ -44,16 +44,19 @@ func (l *line) enter(ctx context.Context, since time.Time) bool {
 	return false
 }
 
-func (l *line) leave() {
+func (l *line) leave() { l.addPlaces(1) }
+
+// addPlaces takes some away if n is negative. Those who have them keep them.
+func (l *line) addPlaces(n int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.free++
+	l.free += n
 	l.callNext()
 }
 
 // callNext needs l.mu.
 func (l *line) callNext() {
-	if l.free > 0 && len(l.waiting) > 0 {
+	for l.free > 0 && len(l.waiting) > 0 {
 		close(l.waiting[0].called)
 		l.free, l.waiting = l.free-1, l.waiting[1:]
 	}

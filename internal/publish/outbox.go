@@ -61,6 +61,7 @@ func (p *Publisher) newJob(key []byte, t task, record *posting.Record) *job {
 	j := &job{Publisher: p, task: t, first: t, key: key, record: record, done: make(chan struct{}), repeated: make(chan struct{})}
 	j.deciding, j.latest = make(chan struct{}, 1), t
 	j.ctx, j.stop = context.WithCancel(p.ctx)
+	j.unexcused, j.excuse = context.WithCancelCause(j.ctx)
 	return j
 }
 

@@ -1,0 +1,24 @@
+package replica
+
+import (
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+func (r *Replica) servePolls() {
+	method := wire.PollMethod
+	method.Sort = r.sortPoll
+	method.Handle(r.Endpoint, r.servePoll)
+}
+
+// sortPoll says what pays for an answer. A crowd of newcomers stays out of the shares on which leases depend.
+//
+// A share that is short refuses large answers first, and a poller that is refused has a longer list of changes coming. So what upkeep
+// has no room for is paid for by the writes that made the list: their share takes fewer of them long before it refuses anything.
+func (r *Replica) sortPoll(_ transport.Peer, poll *wire.Poll) upload.Work {
+	if poll.Unneeded && !poll.Knock { // one that is ready to join is about to take some of the load
+		return upload.Work{Share: upload.Needed}
+	}
+	return upload.Work{Share: r.Endpoint.ShareOr(upload.Upkeep, upload.Storing)}
+}
