@@ -16,7 +16,7 @@ import (
 func TestSetsThatAViewPassesThroughLeaveNoDoubt(t *testing.T) {
 	for _, word := range []string{"storm", "tide"} {
 		t.Run(word, func(t *testing.T) {
-			inWorld(t, 36, 100, func(t *testing.T, w *world) {
+			inWorld(t, 36, 100, func(_ *testing.T, w *world) {
 				time.Sleep(time.Minute)
 				post := w.save(w.peers[0], api.Draft{Text: word})
 				distance := func(p *peer) uint64 {
