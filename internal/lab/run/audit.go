@@ -129,13 +129,30 @@ func (r *runner) auditRound(round int) {
 	writes.Wait()
 	r.sleep(dueAfter)
 	r.auditSearches(round)
+	r.auditReceipts()
+	r.auditDeletes(rng)
+}
+
+// auditReceipts asks after the posts that were pending. A receipt may take a search, and asking one
+// after another would give the last posts many more minutes to be saved.
+func (r *runner) auditReceipts() {
+	var polls errgroup.Group
+	polls.SetLimit(r.auditWidth())
 	for _, p := range r.posts.all() {
 		c := client{runner: r, peer: p.origin, auditing: true}
 		if session := p.origin.Session(); p.pending && session != nil && session.Generation == p.generation {
-			r.rec.Add(c.poll(p.id))
+			polls.Go(func() error {
+				r.rec.Add(c.poll(p.id))
+				return nil
+			})
 		}
 	}
-	r.auditDeletes(rng)
+	_ = polls.Wait() // failures are in the record
+}
+
+// auditWidth is few enough requests at once that the audit is no test of overload, neither of the peers nor of a machine that they fill.
+func (r *runner) auditWidth() int {
+	return max(2, min(len(r.fleet.Peers)/8, 32+len(r.fleet.Peers)/64))
 }
 
 // auditDeletes repeats the deletes that nobody has heard to be saved. Only a post that was saved at
@@ -173,8 +190,7 @@ func (r *runner) auditSearches(round int) {
 	}
 	r.Progress.enter("audit of searches", int64(len(finds)+len(ordinary)))
 	var searches errgroup.Group
-	// Few enough at once that the audit is no test of overload, neither of the peers nor of a machine that they fill.
-	searches.SetLimit(max(2, min(len(r.fleet.Peers)/8, 32+len(r.fleet.Peers)/64)))
+	searches.SetLimit(r.auditWidth())
 	for i, query := range slices.Concat(finds, ordinary) {
 		c, ok := r.auditor(rng.Uint64())
 		if !ok || r.ctx.Err() != nil || len(r.Hosts) > 0 && r.now() > r.Settings.For+r.Settings.Settle+auditWindow-dueAfter {
