@@ -1,6 +1,6 @@
 # Under load, a backlog outlasted the faults that began it
 
-**Found by** the project's own documents. A model-run check found the first four loops below, and runs with counters in virtual time the last two.
+Fixed in virtual time. The run of processes has not yet been shown to pass. **Found by** the project's own documents. A model-run check found the first four loops below, and runs with counters in virtual time the last two.
 
 **How it showed.** `murmur-lab run faults --peers 200 --load 20 --for 10m` left a third of its posts pending, two minutes after the traffic.
 
@@ -15,10 +15,29 @@
 | A gate with no ration says so at once, so every pending post asked every 4 s. That took up to 100 kbit/s of the busiest peers' share for storing. | Admissions after the first yield like deliveries. | `TestABacklogAtAGateWithNoRationYieldsToStrain`: 1,225 claims in 30 s, now at most 100 |
 | Answers to retries counted as strain. Seven short peers of 397 kept it at 0.33, so writers yielded while the mean peer sent 130 kbit/s. | They do not count. | `TestRetriesAtShortReplicasAreNoSampleOfTheNetwork` |
 
+Slow syncs added to all of them. A write whose handler took 30 ms was sent again, and so was its acknowledgement. A writer now learns how long
+handlers take, from the calls that lost nothing: `TestSlowSyncsDoNotDoubleTheWrites`.
+
+**Runs,** one of each. Those in virtual time had the faults that the run of processes draws, and were stopped while the audit asked for receipts.
+
+| Run | Result |
+|---|---|
+| 200 peers in virtual time, with the first four fixes | Promises kept. Every post was saved 110 s after the traffic. 95% were saved within 111 s. |
+| The same with all six | Promises kept. Every post was saved 100 s after the traffic. 95% were saved within 39 s. |
+| 100 processes that double under bad packets, on 15 cores, with folders on disk and in memory | No backlog: about 300 writes were pending at most. |
+| 100 processes with all faults, on 11 shared cores | Starved, and so invalid. From the doubling on the backlog grew, to 6,000 when it was stopped. |
+
+**What is left.** The last minute of the drain is one range of over twice the mean width. Two of its replicas have no lease, and their answers to retries take the upload that their copying needs.
+About 60 changes of profile stay pending, since their authors' shards are in doubt. A machine with no processor time left still collapses.
+
+`TestKnownBugABacklogOutlastsItsFaultsUnderLoad` is still expected to fail. Its peers have 200 kbit/s, and its 800 writes now drain, but in about four minutes and not one:
+for all that time the busiest peer sends at its full budget.
+
 **Failed attempts.**
 
 - A writer that made no appeal for a trial's length after one went unanswered, or against a replica that is short. It failed 2 of 27 hostile cases, and three replicas could have stopped all appeals with a flag. So the one who says that it is busy is the neighbour.
 - A neighbour that refused appeals only while its share for upkeep was short. That share has a high weight, so appeals and summonses still took 300 kbit/s of the busiest peers.
+- Blaming a set as a whole, and not one replica that failed to serve, so that a window would not widen while its rounds still fail. A hundred writers at eight swamped replicas took 130 to 140 s, against 130.
 - Cutting a poll's answer to one packet. That ended the refusals, but the poller never caught up.
 
 **Cost.** After swamped replicas recover, a writer may take up to 20 s to try them again. A delete whose device is gone waits behind its holders' own backlogs, for up to ten minutes.
