@@ -38,6 +38,7 @@ for all that time the busiest peer sends at its full budget.
 - A writer that made no appeal for a trial's length after one went unanswered, or against a replica that is short. It failed 2 of 27 hostile cases, and three replicas could have stopped all appeals with a flag. So the one who says that it is busy is the neighbour.
 - A neighbour that refused appeals only while its share for upkeep was short. That share has a high weight, so appeals and summonses still took 300 kbit/s of the busiest peers.
 - Blaming a set as a whole, and not one replica that failed to serve, so that a window would not widen while its rounds still fail. A hundred writers at eight swamped replicas took 130 to 140 s, against 130.
+- Taking a bare refusal for a sign of being swamped. Three hostile replicas then made a writer pause for up to 16 s, and one siege in 40 lasted over a minute.
 - Cutting a poll's answer to one packet. That ended the refusals, but the poller never caught up.
 
 **Cost.** After swamped replicas recover, a writer may take up to 20 s to try them again. A delete whose device is gone waits behind its holders' own backlogs, for up to ten minutes.
