@@ -21,10 +21,55 @@ type relayPage struct {
 // answers reports whether the page is all that a usual search needs.
 func (p *relayPage) answers() bool { return p.Finished || len(p.Matches) >= api.DefaultLimit }
 
+// lifeLeft is how much longer the page proves itself: none of the posts that fill it can be due.
+func (p *relayPage) lifeLeft(networkNow time.Time) time.Duration {
+	if p == nil || len(p.Matches) < api.DefaultLimit {
+		return 0
+	}
+	return search.NotYetDue - networkNow.Sub(p.Matches[api.DefaultLimit-1].ID.Time())
+}
+
+// fillsWithin reports whether a usual page of its posts came within some time.
+func (p *relayPage) fillsWithin(span time.Duration) bool {
+	return p != nil && len(p.Matches) >= api.DefaultLimit && p.Matches[0].ID.Time().Sub(p.Matches[api.DefaultLimit-1].ID.Time()) < span
+}
+
+// isBrisk reports whether the next page will probably prove itself, however late this one is: its posts came fast, and it does not show that they have stopped.
+func (p *relayPage) isBrisk(now, networkNow time.Time) bool {
+	return p.fillsWithin(leastLife) && p.lifeLeft(networkNow.Add(p.AsOf.Sub(now))) > 0
+}
+
+func (p *relayPage) firstPage() []*posting.Record {
+	return p.Matches[:min(len(p.Matches), search.UsualPage)]
+}
+
+// worthHolding returns the records that the scan for the next page should be spared.
+func (p *relayPage) worthHolding(order search.Commission) []*posting.Record {
+	if p == nil {
+		return nil
+	}
+	matches := p.Matches
+	if len(matches) >= order.Want && matches[0].ID.Time().Sub(matches[order.Want-1].ID.Time()) < search.Tick/2 {
+		return nil // none of them will still be on it
+	}
+	shallow := len(matches) < order.Want+order.Slack-search.PageSlack && p.Floor != posting.ID{}
+	if len(order.Parents) > 0 && len(matches) >= order.Want && shallow {
+		return nil // with those in hand the read would end before any parent had sent the rest
+	}
+	return matches
+}
+
+// newestFirst returns the records of some lists, once each.
+func newestFirst(lists ...[]*posting.Record) []*posting.Record {
+	records := slices.Concat(lists...)
+	slices.SortFunc(records, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) })
+	return slices.CompactFunc(records, func(a, b *posting.Record) bool { return a.ID == b.ID })
+}
+
 // replaces reports whether the page begins with a usual page of posts that the one before it lacked.
 func (p *relayPage) replaces(before *relayPage) bool {
 	return before != nil && len(p.Matches) >= api.DefaultLimit && !slices.ContainsFunc(p.Matches[:api.DefaultLimit], func(r *posting.Record) bool {
-		return slices.ContainsFunc(before.Matches, func(old *posting.Record) bool { return old.ID == r.ID })
+		return holds(before.Matches, r.ID)
 	})
 }
 
@@ -41,8 +86,7 @@ func (r *Relay) spliced(pages []*relayPage, read *wire.Read) *relayPage {
 	if len(matches) == 0 {
 		return nil
 	}
-	slices.SortFunc(matches, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) })
-	matches = slices.CompactFunc(matches, func(a, b *posting.Record) bool { return a.ID == b.ID })
+	matches = newestFirst(matches)
 	matches = matches[:min(len(matches), int(read.Limit))]
 	floor := matches[len(matches)-1].ID
 	return &relayPage{Report: search.Report{Floor: floor, AsOf: search.BeforeAnyFrom(floor, time.Now(), r.Verifier.Now()), Responders: pages[0].Responders, Matches: matches}}

@@ -22,11 +22,21 @@ func (p *progress) noteYield(got reading) {
 	}
 }
 
+func (p *progress) lanesRead() (n int) {
+	for _, y := range p.yields {
+		n += y.lanes
+	}
+	return n
+}
+
 // joinsWave reports whether a lane is read beside those of its range that are under way, however many they are.
 // A relay's reads are rationed, and in a strained network so are a reader's.
 func (p *progress) joinsWave(src *source, results []*posting.Record) bool {
 	if src.shard.LaneBits == 0 || p.relaying || p.Endpoint.Strained() {
 		return false
+	}
+	if len(results) == 0 && p.lanesRead() >= fewLanes {
+		return true // the term has fallen silent, and a trial of each range would only halve the pace
 	}
 	underWay := quorum.Count(p.sources, func(s *source) bool { return s.reading && s.shard.Range == src.shard.Range })
 	if underWay == 0 {
