@@ -34,6 +34,14 @@ the whole tree below. So a relay serves the middle of the two, with at most half
 **Cost.** A relay of a brisk term gets each page twice. A large crowd has sixteen roots where it had six. No message has changed: a relay of the last release answers a standing
 request at once, and is asked about twice a tick. No network of both releases has been run.
 
+**The scenario.** `murmur-lab run crowd --posts posts.jsonl.gz --seed S` was run on three new seeds. None passed: each was stopped in its audit, which was waiting for pending writes.
+
+| Seed | Flagged | Besides |
+|---|--:|---|
+| 101 | 0.59% of all searches | No report. |
+| 102 | 0.77% of timed searches, and 4% in the last second | 1,515 of 2,745 timed posts were never saved, for a reason that was not traced. One answer had a silent gap. |
+| 103 | 0.29% of timed searches | Five answers had silent gaps, just over the allowance. All name the same five hostile responders, as [lying contacts](bug-two-lying-contacts.md) bring about. The audit's post was pending. |
+
 **Still open.** `TestKnownBugAHotTagIsFlaggedAmongStallsAndNaps` flags 36 to 43%, where it flagged about 45%. In a traced run the tree was sound. The tag has ten posts a second and so no lanes,
 two of its home's replicas are away, and the other three, with 300 kbit/s, refuse the roots their records. Flagged answers make that worse, since their next pages wake the tree of long pages.
 
