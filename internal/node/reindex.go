@@ -15,7 +15,8 @@ import (
 const reindexEvery = 30 * time.Second
 
 // reindexProfiles saves again each profile of this peer's identities that is found by its username
-// alone, so that its other names find it too. It goes on in the background until none is left.
+// alone, so that its other names find it too. It goes on in the background until none is left,
+// and so do the posts that lack terms.
 func (n *Node) reindexProfiles() {
 	left := slices.DeleteFunc(n.keyring.list(), func(identity api.Identity) bool {
 		key, _ := posting.ParseKey(identity.Key) // the keyring wrote it
@@ -25,6 +26,7 @@ func (n *Node) reindexProfiles() {
 	})
 	var ctx context.Context
 	ctx, n.endReindexing = context.WithCancel(context.Background())
+	n.reindexing.Go(func() { n.publisher.Respell(ctx) })
 	n.reindexing.Go(func() {
 		for len(left) > 0 && quorum.Sleep(ctx, reindexEvery) {
 			left = slices.DeleteFunc(left, func(identity api.Identity) bool { return n.reindex(ctx, identity) })

@@ -11,7 +11,8 @@ import (
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
-func TestKnownBugPostsOfTheFirstReleaseLackTheNewerSpellings(t *testing.T) {
+// No running peer has the old post's receipt.
+func TestKnownBugOldPostsLackTheNewerSpellingsUntilTheirPeerIsUpgraded(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		old := must(posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}.Post(time.Now().Add(-time.Hour), "O'Brien"))
 		lists := map[shard.Shard][]*posting.Record{shard.Author(old.Author, shard.Posts): {old}}
