@@ -12,13 +12,13 @@ A restored backup is older by whole transactions and has two sound meta pages, s
 | Option | Verdict |
 |---|---|
 | A flag in bbolt's header while a log exists | Misses a damaged last record, and a copy of that file alone could never be opened. |
-| Sync the note | Doubles the syncs of every commit, for damage that coincides with a power cut. |
-| An unsynced note in a file of its own | Kept. It is exact after a crash of the process, and never ahead after a power cut. |
+| An unsynced note in a file of its own | The first fix. After a power cut it lagged by the system's write-back time, so damage to a commit of that time passed for a torn write. |
+| Sync the note beside the commit | It could then be ahead, and a plain power cut would refuse a sound store. |
+| Sync the note after the commit, before the update returns | Kept. |
 
-**Cost.** One small write a commit, and one more file. The format is the same, and older programs ignore the file.
+**Cost.** A second sync a commit, and one more file. The format is the same, and older programs ignore the file.
+In three alternating runs of `BenchmarkFile` on a busy machine, an insert went from 490–534 µs to 954–1,022 µs, and with 16 writers from 107–118 µs to 161–201 µs.
 
-**What is left.** After a power cut the note can lag by the system's write-back time, and damage to a commit of that time still passes for a torn write. So does removing the note together with the log.
+**What no store can notice.** Removing the note together with the log, which is how an operator asks to go on without the last writes.
 
-**Tests.** `TestAStoreThatHasLostItsLastCommitIsRefused` and `TestABackupOpensInTheFolderOfAStoreThatCrashed` in `internal/store`.
-
-**Expected to fail,** for what is left: `TestKnownBugDamageToACommitJustBeforeAPowerCutGoesUnnoticed`.
+**Tests.** `TestAStoreThatHasLostItsLastCommitIsRefused`, `TestDamageToACommitJustBeforeAPowerCutIsNoticed` and `TestABackupOpensInTheFolderOfAStoreThatCrashed` in `internal/store`.

@@ -22,6 +22,9 @@ func classify(err error) error {
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		return ErrLocked
 	}
+	if errors.Is(err, bolterrors.ErrMaxSizeReached) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
 	for _, full := range noRoom {
 		// bbolt passes some of these on only as text.
 		if errors.Is(err, full) || strings.HasSuffix(err.Error(), full.Error()) {

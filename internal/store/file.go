@@ -21,6 +21,7 @@ type file struct {
 	raw       *os.File // Owned by db.
 	pageSize  int64
 	maxBytes  int64
+	maxFile   int64 // If not zero, updates that add data stop at this size of the file.
 	state     atomic.Pointer[syncedState]
 	failure   atomic.Pointer[error] // Once set, every call fails.
 	onFailure func(error)

@@ -4,14 +4,16 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"os"
+	"path/filepath"
 )
 
 // lastCommit is a note of how far the store has been synced: bbolt's transaction(8), the length of the log's records(4) and a checksum(4).
 // Without it, damage to the newest commit looks like a write that a power cut has torn, and a lost log like none.
-// It is written after a commit's sync and never synced itself, so it may lag but is never ahead. Closing removes it.
+// It is written after a commit's sync, so it is never ahead, and synced before the update returns. Closing removes it.
 type lastCommit struct {
 	path string
 	file *os.File
+	sync func(*os.File) error
 }
 
 const lastCommitBytes = 16
@@ -28,9 +30,12 @@ func (l *lastCommit) note(txID, logged int) {
 		if l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, fileMode); err != nil {
 			return
 		}
+		_ = syncDir(filepath.Dir(l.path))
 	}
 	data := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(make([]byte, 0, lastCommitBytes), uint64(txID)), uint32(logged))
-	_, _ = l.file.WriteAt(binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli())), 0)
+	if _, err := l.file.WriteAt(binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli())), 0); err == nil {
+		_ = l.sync(l.file)
+	}
 }
 
 // check refuses a store that has lost a commit which was synced. One with two sound meta pages that is older

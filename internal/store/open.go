@@ -59,7 +59,7 @@ func Open(path string, options Options) (Store, error) {
 		maxBytes: options.MaxBytes,
 		reserve:  reserve{path: path + ".reserve"},
 		log:      commitLog{path: path + ".log", sync: syncData},
-		last:     lastCommit{path: path + ".last"},
+		last:     lastCommit{path: path + ".last", sync: syncData},
 	}
 	if err := f.open(path); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, classify(err)), f.lock.Close())
@@ -92,6 +92,9 @@ func (f *file) open(path string) error {
 		return errors.Join(err, f.log.Close(), f.db.Close())
 	}
 	f.db.AllocSize = growthBytes
+	if runtime.GOOS == "windows" && f.maxBytes > 0 {
+		f.limitInMapSteps(opened.Size())
+	}
 	f.pageSize = int64(f.db.Info().PageSize)
 	f.scrubber.due = true // The last run may have crashed before it could scrub.
 	f.reserve.restore()

@@ -36,6 +36,7 @@ type fileWriter struct {
 func (f *file) Begin() (Transaction, error) {
 	next := *f.state.Load()
 	next.reverting = nil
+	f.db.MaxSize = 0 // A delete must go through, however scattered the free pages.
 	w := &fileWriter{file: f, next: &next, record: make([]byte, recordHeaderBytes, 512)}
 	w.edits = &next.pending
 	return w, f.Guard(func() (err error) {
@@ -64,6 +65,7 @@ func (w *fileWriter) Set(t Table, k, v []byte, replaces bool) {
 
 func (w *fileWriter) Fits(growth int64, postings bool) bool {
 	f := w.file
+	f.db.MaxSize = int(f.maxFile)
 	return f.reserve.restore() && w.withinLimit((growth+f.state.Load().pendingBytes)*pageOverhead, postings)
 }
 
@@ -127,7 +129,7 @@ func (w *fileWriter) claimRoom() bool {
 	}
 	used := w.base.tx.Size()
 	if end := used + int64(wholeBlocks(int(room))); end > f.claimed {
-		if writeZeros(f.raw, max(f.claimed, used), end) != nil {
+		if !f.mayGrowTo(end) || writeZeros(f.raw, max(f.claimed, used), end) != nil {
 			return false
 		}
 		f.claimed = end
