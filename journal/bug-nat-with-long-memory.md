@@ -8,8 +8,9 @@
 
 **Fix.** Five minutes, also for the holes that an earlier process has left.
 
-**Cost.** True strangers are scarcer, so more knocks come from a new port. A NAT that remembers for longer still fools a plain knock.
+**A NAT that remembers for longer** still let a plain knock through, and one pass made a member. So once a stranger has been blocked, a plain pass must be repeated from a new port, which no NAT has seen.
+We did not disguise every knock: a NAT that filters by host alone admits those from familiar hosts, and only a true stranger's knock finds that kind.
 
-**Test.** `TestPeersBehindANATWithALongMemoryNeverStore`.
+**Cost.** True strangers are scarcer, so more knocks come from a new port. A peer whose port has been opened stores one test, or about a second, later.
 
-**Expected to fail,** for what is left: `TestKnownBugPeersBehindAPatientNATTakePlaces`.
+**Tests.** `TestPeersBehindANATWithALongMemoryNeverStore` and `TestPeersBehindAPatientNATNeverStore`.

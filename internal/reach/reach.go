@@ -105,6 +105,7 @@ type Judge struct {
 	blocked         bool // the last failure was Blocked, which familiar knocks cannot refute
 	failedAt        time.Duration
 	noStrangers     bool
+	confirming      bool // a plain knock has passed since a stranger was blocked
 
 	advertised netip.AddrPort
 	sighting   sighting
@@ -147,14 +148,24 @@ func (j *Judge) Trusts(now time.Duration) bool { return now >= j.holesUntil }
 func (j *Judge) Plan(now time.Duration, members int) Plan {
 	// A quorum that works through its members' own holes is not given up for the sake of a stranger who has yet to come.
 	needed := j.verdict.Stores() && members <= ring.Quorum
-	p := Plan{Addrs: j.candidates(), Disguise: (j.noStrangers || !j.Trusts(now)) && !needed}
+	p := Plan{Addrs: j.candidates(), Disguise: j.wantsDisguise(now) && !needed}
 	p.Routine = j.verdict == Reachable && j.failures == 0 && !j.sighting.confirmed && j.Trusts(now) && slices.Equal(p.Addrs, []netip.AddrPort{j.addr})
 	return p
+}
+
+func (j *Judge) wantsDisguise(now time.Duration) bool {
+	return j.noStrangers || j.confirming || !j.Trusts(now)
 }
 
 // Conclude takes the findings of a round.
 func (j *Judge) Conclude(now time.Duration, findings []Finding) {
 	before, f := j.verdict, j.decisive(findings)
+	// A NAT may remember a knocker for longer than we do, but it has never seen a new port.
+	if f.Outcome == Passed && j.blocked && j.verdict != Reachable && !j.wantsDisguise(now) {
+		j.confirming, j.due = true, now+firstPause
+		return
+	}
+	j.confirming = j.confirming && f.Outcome == Void
 	switch {
 	case f.Outcome == Passed:
 		j.verdict, j.addr = Reachable, f.Addr

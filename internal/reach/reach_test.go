@@ -92,7 +92,13 @@ func TestTranscripts(t *testing.T) {
 			seen | home=blocked | unreachable 2s
 			seen | home=void    | unreachable 4s
 			seen | home=blocked | unreachable 8s
-			seen | home=passed  | reachable home 10m0s`},
+			seen | home=passed  | unreachable 1s
+			seen disguised | home=passed | reachable home 10m0s`},
+		{"a knocker that a NAT still remembers does not clear it", Judge{}, 100, `
+			seen           | home=blocked | unreachable 1s
+			seen           | home=passed  | unreachable 1s
+			seen disguised | home=void    | unreachable 2s
+			seen disguised | home=blocked | unreachable 4s`},
 		{"familiar knocks never clear a NAT, but one from a new port does", Judge{}, 3, `
 			seen           | home=blocked  | unreachable 1s
 			seen           | home=silent   | unreachable 2s

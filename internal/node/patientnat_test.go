@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 	"sync"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -34,7 +32,7 @@ func (n *patientNAT) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error
 	}
 }
 
-func TestKnownBugPeersBehindAPatientNATTakePlaces(t *testing.T) {
+func TestPeersBehindAPatientNATNeverStore(t *testing.T) {
 	inEmptyWorld(t, nil, func(t *testing.T, w *world) {
 		const members, hidden = 10, 10
 		w.grow(members)
@@ -46,13 +44,10 @@ func TestKnownBugPeersBehindAPatientNATTakePlaces(t *testing.T) {
 		for range hidden {
 			w.comesToShow(time.Minute, w.add(), api.Client, "not_reachable")
 		}
-		knownbug.Sometimes(t, func() error {
-			for began := time.Now(); time.Since(began) < 20*time.Minute; time.Sleep(5 * time.Second) {
-				if slices.ContainsFunc(w.peers[members:], func(p *peer) bool { return p.Client().Overlay.IsMember() }) {
-					return fmt.Errorf("after %v a peer that no stranger can reach is a member", time.Since(began))
-				}
+		for began := time.Now(); time.Since(began) < 20*time.Minute; time.Sleep(5 * time.Second) {
+			if slices.ContainsFunc(w.peers[members:], func(p *peer) bool { return p.Client().Overlay.IsMember() }) {
+				t.Fatalf("after %v a peer that no stranger can reach is a member", time.Since(began))
 			}
-			return nil
-		})
+		}
 	})
 }
