@@ -10,7 +10,7 @@
 | One join (de38e23) | 5 s | 10 s | At most 2 s in 20 runs | Restored |
 | The ring closes (de38e23) | 15 s | 30 s | At most 7.2 s in 12 runs | Restored |
 | 200 join at once (ac7e325) | 8 s | 15 s | Over it in 1 of 22 runs, and mostly near 6.7 s | Expected failure beside 15 s |
-| The first joiner behind a NAT resigns (ac7e325, 7060de1) | others come 300 ms apart, half behind NATs | 20 s apart, those as clients only | **Fails in 28 of 40 runs** | Expected failure beside the other |
+| The first joiner behind a NAT resigns (ac7e325, 7060de1) | others come 300 ms apart, half behind NATs | 20 s apart, those as clients only | **Fails in 28 of 40 runs** | Restored, with spare ports |
 | Least peak of a busy searcher (236e558) | 900 kbit/s | 800 | 872 | Stays: the old one was wrong |
 
 **The peak.** The budget is 800 kbit/s, and nothing promises more. A peak over it is the sum of the bursts, which the shares have made smaller. The upper limit is unchanged,
@@ -19,7 +19,8 @@ and with the ceiling taken out `TestNoSpanPassesTheCeilingAndPressureEndsWithIts
 **The shares.** The first test also wanted the whole budget divided by weight, within 5% either way. That was right until the reserve came, which only work that cannot wait may spend.
 Shares now get 70% to 122% of that, by design. So the 5% applies to each share's floor, and to the total.
 
-**Open: a peer behind a NAT goes on storing.** It joined a network of one on trust. After the rush its verdict was still `assumed` an hour later, in 11 of 17 runs.
-Its ranges then serve strangers from four replicas. The cause was not traced, and no fix was tried. A guess: a member's helpers are the seed's latest visitors, who are behind NATs themselves.
+**A peer behind a NAT went on storing.** It joined a network of one on trust. After the rush its verdict was still `assumed` an hour later, in 11 of 17 runs.
+The cause was the test's peers, which had no spare ports. After a rush all have sent to all, and only a knock from a new port can tell a NAT. Real processes have one.
+Once the later joiners have them, it resigns within a minute in 40 of 40 runs. If the founder has one too, the first joiner is not taken on trust within the test's 5 s.
 
-**Tests.** `TestFirstJoinerBehindNATResignsWhenOthersComeInARush`, `TestManyJoinAtOnce` and `TestEveryReplicaSendsPartOfALargeShardWithNoBudget` show what is open.
+**Tests.** `TestManyJoinAtOnce` and `TestEveryReplicaSendsPartOfALargeShardWithNoBudget` show what is open.

@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/standing"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 func joined(peers []*peer) error {
@@ -109,19 +112,31 @@ func TestFirstJoinerBehindNATResigns(t *testing.T) {
 	})
 }
 
-// Half of the others are behind a NAT too.
+// Half of the others are behind a NAT too. Soon all have sent to all, so only a knock from a new port can tell.
 func TestFirstJoinerBehindNATResignsWhenOthersComeInARush(t *testing.T) {
 	simulate(t, 5, func(w *world) {
-		members := w.grow(1, false)
+		var spares atomic.Int64
+		join := func(nat bool) *peer {
+			p := w.device(nat)
+			p.config = func(c *Config) {
+				c.SpareSocket = func() (transport.PacketConn, error) {
+					host, err := w.net.AddAt(simnet.PrivateAddr(1000+int(spares.Add(1))), simnet.Link{Delay: 10 * time.Millisecond})
+					if err != nil {
+						return nil, err
+					}
+					return host.Listen(), nil
+				}
+			}
+			return p.start()
+		}
+		members := w.grow(1, false) // with a spare port it would not have taken the first on trust
 		hidden := w.grow(1, true)
 		w.await("the benefit of the doubt", 5*time.Second, func() error { return agreeFully(w.peers) })
 		for range 10 {
-			members = append(members, w.grow(1, false)...)
-			hidden = append(hidden, w.grow(1, true)...)
+			members, hidden = append(members, join(false)), append(hidden, join(true))
 			time.Sleep(300 * time.Millisecond)
 		}
-		time.Sleep(5 * time.Minute)
-		knownbug.Sometimes(w.t, func() error { return errors.Join(agreeFully(members), storeNothing(hidden)) })
+		w.await("the resignation", time.Minute, func() error { return errors.Join(agreeFully(members), storeNothing(hidden)) })
 	})
 }
 
