@@ -98,6 +98,9 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 	report(presence.Rival.Addr.IsValid(), "subnet_taken",
 		fmt.Sprintf("The peer at %v stores for this subnet, and a public network takes one from each. This one stands by, and can search and publish.", presence.Rival.Addr),
 		"Nothing, if it is meant as a spare. Otherwise move it to another /24 (IPv6: /48), or run it with --client-only.")
+	twin, hasTwin := o.Twin()
+	report(hasTwin, "key_in_use", fmt.Sprintf("The peer at %v has this one's key, so one runs on a copy of the other's folder, and they keep taking each other's place.", twin),
+		"Stop one of them. For another peer, start it on an empty --dir.")
 	report(presence.Displaced, "advertise_unused", "The advertised address does not work for this network, so the peer stores at the one at which others see it.",
 		"Correct --advertise. If the address changes, give a name that follows it.")
 	report(role != api.Client && level == standing.CutOff, "cut_off", "Most of the network does not answer, so this peer saves nothing, and its answers are partial.",

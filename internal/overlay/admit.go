@@ -93,6 +93,7 @@ func (o *Overlay) absorb(from transport.Peer, facts []Fact, how delivery) {
 	}
 	for _, f := range news {
 		if f.Record.Peer.ID == o.id {
+			o.noticeTwin(f.Record)
 			o.takeOwn(f)
 		} else if len(f.Votes) > 0 {
 			o.takeVotes(f)

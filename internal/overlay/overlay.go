@@ -66,6 +66,7 @@ type Overlay struct {
 	joined   bool
 	self     Member
 	own      membership
+	twin     twin
 	reach    reachability
 	footing  footing
 	table    *table

@@ -1,0 +1,29 @@
+package overlay
+
+import (
+	"net/netip"
+	"time"
+)
+
+// twinMemory is how long another process with this peer's key is reported after it was last noticed.
+const twinMemory = time.Minute
+
+// twin is another process that signs records with this peer's key: a copy of its folder, or the original.
+type twin struct {
+	addr      netip.AddrPort
+	noticedAt time.Duration
+}
+
+// noticeTwin precedes takeOwn. An old disk may meet a later record from its own past, but none that outbids one of this run.
+func (o *Overlay) noticeTwin(r Record) {
+	if o.own.signedAt > 0 && r.Peer.Addr != o.self.Addr && r.Incarnation >= o.own.record.Incarnation && r != o.own.record {
+		o.twin = twin{r.Peer.Addr, o.clock.Elapsed()}
+	}
+}
+
+// Twin returns the address at which another process has lately used this peer's key, if one has.
+func (o *Overlay) Twin() (addr netip.AddrPort, ok bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.twin.addr, o.twin.addr.IsValid() && o.clock.Elapsed()-o.twin.noticedAt < twinMemory
+}
