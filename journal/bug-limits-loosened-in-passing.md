@@ -23,4 +23,7 @@ Shares now get 70% to 122% of that, by design. So the 5% applies to each share's
 The cause was the test's peers, which had no spare ports. After a rush all have sent to all, and only a knock from a new port can tell a NAT. Real processes have one.
 Once the later joiners have them, it resigns within a minute in 40 of 40 runs. If the founder has one too, the first joiner is not taken on trust within the test's 5 s.
 
+**Open: one replica sends next to nothing.** We guessed that idle partners sleep through a quick copy, since they look for lots ever more rarely. Waking them when lots are cut changed little:
+in 5 of 20 runs one still sent under 1%, and in the rest 8%. That was undone. A partner may instead begin only with its first report, which was not traced. The copy is whole, and no promise depends on who sends it.
+
 **Tests.** `TestManyJoinAtOnce` and `TestEveryReplicaSendsPartOfALargeShardWithNoBudget` show what is open.

@@ -15,3 +15,10 @@ so the far end was pulled only when the partner happened to be there. A pull now
 With both fixes `TestManyJoinAtOnce` passed over 150 runs in a row, which at the old rate proves little by itself. In one the ring took 20 s of the 30 allowed, for a cause that was not found.
 
 `TestPeersReturnAtNewAddresses` had failed once too. It passed 152 of 152 runs before any of these changes, so no cause beyond those in [reachability](reachability.md#when-every-peer-moves) was found.
+
+**Still open: the last join can take over 8 s.** It took 5.3 to 8.3 s in 19 runs, and over 8 s in one. The one seed's upload budget sets that time.
+
+| Attempt, 4 or 5 runs each | Last join | |
+|---|---|---|
+| Join before the test of reachability | 5.1 to 6.2 s | A small gain, and most knockers are then no strangers. Not kept. |
+| A seed with no upload limit | 2.0 to 2.4 s | Breaks the ceiling, and the test failed a later step in 4 of 5 runs. In the fifth the ring took 14.6 s to close. |

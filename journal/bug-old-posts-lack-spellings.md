@@ -17,6 +17,8 @@ Fixed for each post whose own peer runs this release. **Found by** the project's
 Only the author can get an admission. We weighed letting the author's replicas sign for old posts, and did not build it: a term's replica cannot tell an old post from a backdated one,
 so any three neighbours could draw a key that lands on them and publish without a rate. That is what the gates are there to prevent.
 
+Six real processes, upgraded from the first release, found the old post within 25 s, and not one that another device had deleted.
+
 **Tests.** `TestPostsOfTheFirstReleaseGetTheNewerSpellingsUnlessDeleted`, `TestADeleteWinsOverTheNewerSpellingsAtAnyMoment` and `TestTheNewerSpellingsLeaveAMemberTheWholeRate`.
 
 **Expected to fail,** for what is left: `TestKnownBugOldPostsLackTheNewerSpellingsUntilTheirPeerIsUpgraded`.

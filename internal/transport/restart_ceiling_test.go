@@ -30,7 +30,7 @@ func peakAcrossARestart(t *testing.T, n *testNetwork, crash bool) int {
 		}
 		both.at, both.bytes = append(both.at, socket.at...), append(both.bytes, socket.bytes...)
 	}
-	return int(both.peak())
+	return both.peak()
 }
 
 func TestTheCeilingSpansARestart(t *testing.T) {
