@@ -68,8 +68,11 @@ func (r *Replica) writeMatter(w *wire.Write) (m matter[wire.Written], ok bool) {
 	}
 	m.Matter = summons.Matter{At: w.Shard.Position(), Record: wire.RefOf(record.ID, record.Sum), Compelling: summons.Grant}
 	m.weigh = func(written *wire.Written, _ transport.ID) summons.Service {
-		if written.Outcome == wire.Stored {
+		switch {
+		case written.Outcome == wire.Stored:
 			return summons.Grant
+		case written.Outcome == wire.Wanted && needsItsPost(shard.Entry{Shard: w.Shard, Record: record}, w.Deleted):
+			return summons.Progress
 		}
 		return summons.Excuse
 	}
