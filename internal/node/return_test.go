@@ -208,6 +208,7 @@ func TestARangeIsPartialWhileItsPostsAreBrought(t *testing.T) {
 	overDays(t, 12, 0, func(t *testing.T, c *calendar) {
 		_, rest, heal := c.goOnAlone("beacon")
 		posts := c.publishAround(rest, 600, 100*time.Millisecond, func(i int) api.Draft { return api.Draft{Text: fmt.Sprint("beacon ", strings.Repeat(".", i%400))} })
+		time.Sleep(due) // any answer may lack newer posts
 		heal()
 		arriving := false
 		c.eventually("the posts have arrived", func() bool {
