@@ -147,7 +147,10 @@ func (v *visitor) fetch(ctx context.Context, request wire.Fetch) (last shard.Key
 		}
 	}
 	if len(taken) > 0 && v.unflag == nil && v.absence.lost() {
-		v.unflag = v.visits.flag(v.span)
+		// Readers outvote one flag, and yet show its entries. The visitor's round first reaches the fellows, who then flag too.
+		if v.unflag = v.visits.flag(v.span); !quorum.Sleep(ctx, quorum.RoundTime) {
+			return last, 0, ctx.Err()
+		}
 	}
 	return last, int(fetched.Rest), v.keep(taken, len(taken) > bulkAbove)
 }
