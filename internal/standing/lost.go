@@ -67,9 +67,9 @@ func (b *baseline) noteHoldings(left []Member) {
 }
 
 // noteLost follows the return, the drop or the forgetting of a member that has left the table. The others' day may have
-// ended before ours, so this goes by the date.
+// ended before ours, so this goes by the date. That may have been set back, so our own day counts too.
 func (s *State) noteLost(st *seat, now Time) {
-	if now.Unix-st.left.Unix < int64(LongAway/time.Second) {
+	if now.Unix-st.left.Unix < int64(LongAway/time.Second) && !st.longGone(now) {
 		return
 	}
 	s.lost = slices.DeleteFunc(slices.Clone(s.lost), func(l Lost) bool { return l.ID == st.ID })

@@ -38,6 +38,25 @@ func TestAMemberThatWasAwayForADayIsRememberedUntilItHasBeenBackForOne(t *testin
 	}
 }
 
+// Its seat is forgotten by running time, so a memory that went by the date alone would be of an earlier absence, or of none.
+func TestADayAwayIsRememberedThoughTheDateIsSetBack(t *testing.T) {
+	w := newWorld(t, 20, 1)
+	voter, gone := w.ring[0], w.ring[10]
+	for absence := range 2 {
+		left := w.now.Unix
+		nap([]*peer{gone}, true)
+		w.run(2 * time.Minute)
+		w.skip(LostAfter)
+		w.now.Unix -= int64(2 * time.Hour / time.Second)
+		w.run(time.Minute)
+		if lost, ok := voter.Lost(gone.self.ID); !ok || lost.LeftAt < left {
+			t.Errorf("absence %d, from %d on, is remembered as %+v", absence, left, lost)
+		}
+		nap([]*peer{gone}, false)
+		w.run(2 * time.Minute)
+	}
+}
+
 func TestABorrowerBelongsToTheSideThatLendsToIt(t *testing.T) {
 	w := newWorld(t, 12, 1)
 	island := slices.Clone(w.peers[:3])
