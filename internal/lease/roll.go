@@ -30,6 +30,8 @@ type Attendance struct {
 	Next []transport.Peer `cbor:"3,keyasint,omitzero"`
 	// Before are the last members between the range and itself. Right after the range nobody has those among their Next.
 	Before []transport.Peer `cbor:"4,keyasint,omitzero"`
+	// CopyUntil is the last Unix time at which it ran on a copy of its disk and had yet to catch up, or 0.
+	CopyUntil int64 `cbor:"5,keyasint,omitzero"`
 }
 
 // Absentee is a peer that may have been storing until a Unix time.
@@ -48,6 +50,8 @@ type Present struct {
 	Attendance
 	// Restarted says that it has a history of the range, and has not caught up since it last started.
 	Restarted bool
+	// PushedOut says that it is neither a replica nor a standby, so it will not catch up, and will soon forget its history.
+	PushedOut bool
 }
 
 // Roll is what a peer knows when it calls the roll for a range.
@@ -133,7 +137,8 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 			progress.Ask = append(progress.Ask, guides[i].Member)
 		}
 	}
-	if progress.Unheard = len(unheard) + distrusted(roll.Present); done && progress.Unheard < ring.Quorum {
+	progress.Unheard = len(unheard) + max(restoredSince(roll.Present, s.RollSince()), distrusted(roll.Present, len(unheard) > 0))
+	if done && progress.Unheard < ring.Quorum && !slices.ContainsFunc(s.Owed, roll.mostlyCopies) {
 		s.History, s.called = Founded(nil).History, wall.Add(DoubtLasts).Unix()
 	} else if done && len(unheard) < ring.Quorum {
 		// Only restarts are in the way, and those peers may have caught up since they answered.
@@ -227,13 +232,23 @@ func (s *State) absentees(roll Roll, arc ring.Arc) (lost []Absentee) {
 	return lost
 }
 
+// restoredSince counts those that have been put back to a copy since a time. The original may have saved writes
+// under a set that the copy never knew, so it does not matter what history they have of the range, if any.
+func restoredSince(present []Present, since int64) (n int) {
+	for i := range present {
+		n += btoi(present[i].CopyUntil != 0 && present[i].CopyUntil >= since)
+	}
+	return n
+}
+
 // distrusted counts the restarted peers that may have lost writes: the copies and their originals, and one more. If a disk
 // has gone back and does not know it, as after a snapshot of its volume, so may all of theirs.
-func distrusted(present []Present) int {
+// Those that are pushed out are worth waiting on only while somebody may yet bring what they lost.
+func distrusted(present []Present, someUnheard bool) int {
 	restarted, copies, unaware := 0, 0, false
 	for i := range present {
 		p := &present[i]
-		if !p.Restarted {
+		if !p.Restarted || p.PushedOut && !someUnheard {
 			continue
 		}
 		restarted++
@@ -248,6 +263,16 @@ func distrusted(present []Present) int {
 		return restarted
 	}
 	return min(restarted, copies+1)
+}
+
+// mostlyCopies reports whether copies are a majority of a set. They may have replaced it with one that nobody here knows of.
+func (roll *Roll) mostlyCopies(s Set) bool {
+	copies := 0
+	for i := range roll.Present {
+		p := &roll.Present[i]
+		copies += btoi(s.Has(p.From) && p.Restarted && p.copied())
+	}
+	return copies >= s.Majority()
 }
 
 // objections reports whether some fellow remembers more than p's disk holds, and whether copies of it explain all of that.

@@ -76,6 +76,8 @@ func TestWhichRollCallsEndABreak(t *testing.T) {
 	sawACopyRun := func(p *Present) {
 		p.Memory.Fellows, p.Memory.Forks = []Heard{{Peer: Tag(idOf(10)), Last: Stamp{Run: 7, Count: 6}}}, []Fork{{Peer: Tag(idOf(10)), Run: 7}}
 	}
+	restoredAt := func(at int64) func(*Present) { return func(p *Present) { p.CopyUntil = at } }
+	pushedOut := func(p *Present) { p.PushedOut = true }
 	ranAsThatCopy := func(p *Present) { p.Memory.Own[1].Run = 7 }
 
 	for name, c := range map[string]struct {
@@ -108,6 +110,13 @@ func TestWhichRollCallsEndABreak(t *testing.T) {
 		"the copy itself has gone back":           {rollOf(100).with(three, restarted).with([]int{5}, sawACopyRun).with(three[:1], ranAsThatCopy), false},
 		"the original has gone back too":          {rollOf(100).with(three, restarted).with([]int{5}, sawACopyRun).with([]int{6}, sawAnOldDisk), false},
 		"three have restarted, two from copies":   {rollOf(100).with(three, restarted).with(three[:2], copied), false},
+
+		"two copies have no history, and one is silent": {rollOf(100, 12).with(three[:2], restoredAt(cutAt)), false},
+		"those copies had caught up before the cut":     {rollOf(100, 12).with(three[:2], restoredAt(cutAt-1)), true},
+		"two copies have no history, and all answer":    {rollOf(100).with(three[:2], restoredAt(cutAt)), true},
+		"three copies have no history":                  {rollOf(100).with(three, restoredAt(cutAt)), false},
+		"an old disk is pushed out, and all answer":     {rollOf(100).with(three, restarted).with([]int{5}, sawAnOldDisk).with(three, pushedOut), true},
+		"a restart is pushed out, and two are silent":   {rollOf(100, 20, 21).with(three[:1], restarted).with(three, pushedOut), false},
 	} {
 		if got, progress := broken.Call(c.roll, noon); got.Equal(&caughtUp) != c.want || !c.want && !got.Equal(&broken.History) {
 			t.Errorf("%s: %+v leaves %v", name, progress, &got.History)

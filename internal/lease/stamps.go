@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -113,7 +112,7 @@ func (s *State) MayBeOld(self Self, reports []Report) bool {
 }
 
 // onlyRestarted reports whether no member of a set knows of an old disk among those that have yet to catch up,
-// and too few are copies or silent to have saved a write by themselves.
+// and too few are copies or silent to have saved a write, or replaced the set, by themselves.
 func onlyRestarted(s Set, group []Report) bool {
 	members := slices.DeleteFunc(slices.Clone(group), func(r Report) bool { return r.Liar || !s.Has(r.From) })
 	copies := 0
@@ -124,5 +123,5 @@ func onlyRestarted(s Set, group []Report) bool {
 			return false
 		}
 	}
-	return copies == 0 || copies+len(s)-len(members) < ring.Quorum
+	return copies == 0 || copies+len(s)-len(members) < s.Majority()
 }

@@ -231,3 +231,22 @@ func TestKnownBugSnapshotsOfEveryDiskLosePostsUnflagged(t *testing.T) {
 		})
 	})
 }
+
+// The restarted stood in for the other side's replicas during the cut. The heal pushes them out, so they never catch up there.
+func TestFlagsEndSoonAfterACutInWhichStandInsRestarted(t *testing.T) {
+	overDays(t, 12, 0, func(_ *testing.T, c *calendar) {
+		ranked := c.rankedAt("beacon")
+		near, far := ranked[:7], ranked[7:]
+		snapshot := far[0].disk.Snapshot()
+		heal := c.part(near, far)
+		time.Sleep(2 * time.Minute)
+		saved := c.save(far[0], api.Draft{Text: "beacon"})
+		c.killAll(far)
+		far[0].disk = snapshot
+		c.startAll(far)
+		time.Sleep(90 * time.Second)
+		heal()
+		time.Sleep(time.Minute)
+		c.expect("beacon", saved)
+	})
+}

@@ -29,6 +29,8 @@ const (
 	stampsKey = "replica/stamps"
 	// copiedKey is there from a start on a copied disk until the peer has caught up. It has that run's number, or 0 before its first stamp.
 	copiedKey = "replica/copied"
+	// copyUntilKey has the Unix time at which it last caught up after such a start.
+	copyUntilKey = "replica/copy-until"
 	// forksKey has the fellows' runs that began on copies.
 	forksKey = "replica/forks"
 )
@@ -46,8 +48,10 @@ type stamps struct {
 	// firstAt is when this run's first stamp was synced.
 	firstAt  time.Time
 	copiedIn uint32
-	fellows  map[transport.ID]lease.Heard
-	forks    map[transport.ID]lease.Fork
+	// caughtUpAt is the Unix time at which copiedIn was last cleared, or 0.
+	caughtUpAt int64
+	fellows    map[transport.ID]lease.Heard
+	forks      map[transport.ID]lease.Fork
 }
 
 // MarkCopied records that a store is a copy, and so may lack what its peer has acknowledged.
@@ -85,6 +89,9 @@ func loadStamps(st store.Store, run uint32) (*stamps, error) {
 	err := st.View(func(tx store.Reader) error {
 		if copied := tx.Get(store.Meta, []byte(copiedKey)); len(copied) == 4 {
 			s.copiedIn = cmp.Or(binary.BigEndian.Uint32(copied), run)
+		}
+		if until := tx.Get(store.Meta, []byte(copyUntilKey)); len(until) == 8 {
+			s.caughtUpAt = int64(binary.BigEndian.Uint64(until))
 		}
 		if encoded := tx.Get(store.Meta, []byte(forksKey)); encoded != nil && (cbor.Unmarshal(encoded, &s.forks) != nil || s.forks == nil) {
 			return fmt.Errorf("%w: the runs of copies do not decode", store.ErrDamaged)
@@ -150,16 +157,31 @@ func (s *stamps) begin(st store.Store) error {
 	return s.stampAlone(st, 0)
 }
 
-// caughtUp forgets that the disk was a copy.
-func (s *stamps) caughtUp(st store.Store) error {
+// caughtUp forgets that the disk was a copy, apart from the date.
+func (s *stamps) caughtUp(st store.Store, wall time.Time) error {
 	s.mu.Lock()
 	copied := s.copiedIn != 0
-	s.copiedIn = 0
+	if copied {
+		s.copiedIn, s.caughtUpAt = 0, wall.Unix()
+	}
 	s.mu.Unlock()
 	if !copied {
 		return nil
 	}
-	return st.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(copiedKey)) })
+	until := binary.BigEndian.AppendUint64(nil, uint64(wall.Unix()))
+	return st.Update(func(w store.Writer) error {
+		return cmp.Or(w.Put(store.Meta, []byte(copyUntilKey), until), w.Delete(store.Meta, []byte(copiedKey)))
+	})
+}
+
+// copyUntil returns the last Unix time at which the disk was a copy that had yet to catch up, or 0.
+func (s *stamps) copyUntil(wall time.Time) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.copiedIn != 0 {
+		return wall.Unix()
+	}
+	return s.caughtUpAt
 }
 
 // stampAlone syncs a stamp in an update of its own, unless the last is younger than gap.
@@ -261,7 +283,7 @@ func (r *Replica) stampRegularly() {
 		r.stamps.keepOnly(t.lists)
 		_ = r.stamps.stampAlone(r.Store, idleStampGap/2) // a disk that takes no stamp takes no writes either
 		if t.proven() {
-			_ = r.stamps.caughtUp(r.Store) // a mark that stays is older than every stretch's proof
+			_ = r.stamps.caughtUp(r.Store, r.Clock.Now()) // a mark that stays is older than every stretch's proof
 		}
 	}
 }

@@ -65,9 +65,10 @@ func (l *leasing) callRolls(t *table, stands standing.Report, now time.Duration)
 		known := l.Overlay.Roll(ring.Arc{From: s.Lo - 1, To: s.Lo - 1}, s.RollSince())
 		own := lease.Present{
 			Report:     lease.Report{From: l.self, History: s.History, Memory: l.renewer.Memory},
-			Attendance: attendance(known, stands), Restarted: !s.Proven,
+			Attendance: l.attendance(known, stands), Restarted: !s.Proven,
 		}
 		present := append([]lease.Present{own}, s.roll.present...)
+		markPushedOut(present, known.Members)
 		state, progress := s.Call(lease.Roll{From: s.Lo, Members: known.Members, Whole: known.Whole, Present: present, Place: l.Rules.Position}, l.Clock.Now())
 		if len(progress.Ask) != len(s.roll.ask) || !state.Partial() {
 			l.Log.Debug("called the roll", "to", s.Hi, "whole", !state.Partial(), "present", len(s.roll.present), "constant", progress.Constant, "unheard", progress.Unheard, "asking", len(progress.Ask))
@@ -77,6 +78,14 @@ func (l *leasing) callRolls(t *table, stands standing.Report, now time.Duration)
 			s.roll = roll{}
 		}
 		l.calling = l.calling || len(s.roll.ask) > 0
+	}
+}
+
+// markPushedOut takes the members in ring order, from the range on.
+func markPushedOut(present []lease.Present, members []standing.Member) {
+	holders := members[:min(len(members), window)]
+	for i := range present {
+		present[i].PushedOut = !slices.ContainsFunc(holders, func(m standing.Member) bool { return m.ID == present[i].From })
 	}
 }
 
@@ -122,7 +131,7 @@ func (r *Replica) attend(poll wire.Poll, stands standing.Report) *lease.Attendan
 	}
 	self, _ := r.Overlay.Self()
 	view, passed := r.Overlay.View(), ring.Arc{From: poll.Arc.From, To: self.Pos}
-	answer := attendance(r.Overlay.Roll(passed, poll.RollSince), stands)
+	answer := r.attendance(r.Overlay.Roll(passed, poll.RollSince), stands)
 	for _, m := range view.Successors(self.Pos+1, lease.MaxNext) {
 		answer.Next = append(answer.Next, m.Peer)
 	}
@@ -134,8 +143,8 @@ func (r *Replica) attend(poll wire.Poll, stands standing.Report) *lease.Attendan
 	return &answer
 }
 
-func attendance(known standing.Roll, stands standing.Report) lease.Attendance {
-	answer := lease.Attendance{Enrolled: stands.Enrolled}
+func (r *Replica) attendance(known standing.Roll, stands standing.Report) lease.Attendance {
+	answer := lease.Attendance{Enrolled: stands.Enrolled, CopyUntil: r.stamps.copyUntil(r.Clock.Now())}
 	for _, a := range known.Absent[:min(len(known.Absent), wire.MaxAbsentees)] {
 		answer.Absent = append(answer.Absent, lease.Absentee{Peer: lease.Tag(a.ID), Pos: a.Pos, Until: a.Until})
 	}

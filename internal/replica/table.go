@@ -71,6 +71,9 @@ type table struct {
 	breaks int
 }
 
+// unknownBreaks is the count in a copy's table, which therefore begins with a break. Its original may have had one since, or named other sets.
+const unknownBreaks = -1
+
 func (t *table) at(p ring.Position) *stretch {
 	i, _ := slices.BinarySearchFunc(t.stretches, p, func(s stretch, p ring.Position) int { return cmp.Compare(s.Hi, p) })
 	if i < len(t.stretches) && contains(t.stretches[i].span, p) {

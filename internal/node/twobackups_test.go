@@ -1,0 +1,127 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/node"
+)
+
+// copyFolders backs some peers up, and returns a function that puts the copies in place once they have stopped.
+func copyFolders(peers ...*peer) (putBack func()) {
+	copies := make([]peer, len(peers))
+	for i, p := range peers {
+		copies[i].disk = p.disk.Snapshot()
+	}
+	return func() {
+		for i, p := range peers {
+			p.disk = copies[i].disk
+			st := p.disk.Open()
+			must(0, errors.Join(st.Update(node.MarkCopied), st.Close()))
+		}
+	}
+}
+
+func (c *calendar) killAll(peers []*peer) {
+	for _, p := range peers {
+		c.kill(p)
+	}
+}
+
+func (c *calendar) startAll(peers []*peer) {
+	for _, p := range peers {
+		c.start(p)
+	}
+}
+
+// expectNoDenial checks for a while that every whole answer has a word's one post.
+func (c *calendar) expectNoDenial(word string, lasts time.Duration) {
+	c.t.Helper()
+	for end := time.Now().Add(lasts); time.Now().Before(end); time.Sleep(time.Second) {
+		if c.wrongAnswers(c.anyUp(), []string{word}, 1) > 0 {
+			c.t.Fatal("a whole answer lacks a saved post")
+		}
+	}
+}
+
+// Newcomers have pushed the rest of the backups' set out, which has since forgotten the range. They are the last to return.
+func TestBackupsDoNotVouchForASetThatItsOtherMembersHaveForgotten(t *testing.T) {
+	for _, restored := range []int{1, 2} {
+		t.Run(fmt.Sprint(restored), func(t *testing.T) {
+			overDays(t, 16, 0, func(_ *testing.T, c *calendar) {
+				earlier := c.rankedAt("beacon")
+				putBack := copyFolders(earlier[:restored]...)
+				c.joinAhead("beacon", earlier[restored], earlier[restored], 7-restored)
+				time.Sleep(4 * time.Minute)
+				saved := c.save(earlier[0], api.Draft{Text: "beacon"})
+				c.killAll(c.peers)
+				putBack()
+				time.Sleep(due)
+				c.startAll(earlier)
+				c.expectNoDenial("beacon", 90*time.Second)
+				c.startAll(c.peers[len(earlier):])
+				c.expectNoDenial("beacon", time.Minute)
+				if restored == 1 {
+					c.expect("beacon", saved)
+				}
+			})
+		})
+	}
+}
+
+// Two of a set of three can replace it, and the third has been away since before they did.
+func TestTwoBackupsDoNotVouchForASetOfThree(t *testing.T) {
+	for _, sleeps := range []bool{false, true} {
+		t.Run(fmt.Sprint("the third sleeps ", sleeps), func(t *testing.T) {
+			overDays(t, 3, 0, func(_ *testing.T, c *calendar) {
+				two, third := slices.Clone(c.peers[:2]), c.peers[2]
+				putBack := copyFolders(two...)
+				if offline(third, true); !sleeps {
+					c.kill(third)
+				}
+				time.Sleep(time.Minute)
+				later := []*peer{c.add(), c.add(), c.add()}
+				time.Sleep(2 * time.Minute)
+				c.save(two[0], api.Draft{Text: "beacon"})
+				c.killAll(slices.Concat(two, later))
+				putBack()
+				time.Sleep(due)
+				c.startAll(two)
+				if offline(third, false); !sleeps {
+					c.start(third)
+				}
+				c.expectNoDenial("beacon", 2*time.Minute)
+				c.startAll(later)
+				c.expectNoDenial("beacon", time.Minute)
+			})
+		})
+	}
+}
+
+// Three on the far side of a split have saved a post. Two come back from before the split, with no history of the range.
+func TestARollCallCountsBackupsThatKnowNothingOfTheRange(t *testing.T) {
+	overDays(t, 12, 0, func(_ *testing.T, c *calendar) {
+		ranked := c.rankedAt("beacon")
+		near, far := ranked[:7], ranked[7:]
+		restored, third := far[:2], far[2]
+		time.Sleep(3 * time.Minute) // they forget the ranges that they held while the network grew
+		putBack := copyFolders(restored...)
+		heal := c.part(near, far)
+		time.Sleep(2 * time.Minute)
+		c.killAll(far[3:])
+		saved := c.save(third, api.Draft{Text: "beacon"})
+		c.killAll(far)
+		putBack()
+		heal()
+		time.Sleep(due)
+		c.startAll(slices.Concat(restored, far[3:]))
+		c.expectNoDenial("beacon", 4*time.Minute)
+		c.start(third)
+		c.expectNoDenial("beacon", time.Minute)
+		c.expect("beacon", saved)
+	})
+}
