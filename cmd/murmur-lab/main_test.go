@@ -19,7 +19,7 @@ func TestBadInputGetsAClearError(t *testing.T) {
 		t.Fatal(err)
 	}
 	for line, want := range map[string]string{
-		"run breeze":                        "calm, churn, faults",
+		"run breeze":                        "calm, churn, crowd, faults",
 		"run calm --peers 2":                "at least 5 peers",
 		"run calm --load 0":                 "load must be above 0",
 		"run calm --slow 0.5":               "a factor from 1",
