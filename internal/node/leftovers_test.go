@@ -11,13 +11,20 @@ import (
 )
 
 func TestARemovalErasesTheProfileUnderANameFromAnotherDevice(t *testing.T) {
-	for name, returns := range map[string]bool{"for good": false, "with a new profile after it": true} {
+	for name, c := range map[string]struct {
+		members                 int
+		laptopStays, newProfile bool
+	}{
+		"for good":                    {members: 9},
+		"with a new profile after it": {members: 9, newProfile: true},
+		"among five":                  {members: 5, laptopStays: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 0, 100, func(t *testing.T, w *world) {
 				const bio = "lives at the lake"
 				var stores []store.Store
 				w.tune = func(cfg *node.Config) { stores = append(stores, cfg.Store) }
-				w.grow(9)
+				w.grow(c.members)
 				w.tune = nil
 				phone := w.phone()
 				laptop := w.laptopOf(phone)
@@ -25,9 +32,11 @@ func TestARemovalErasesTheProfileUnderANameFromAnotherDevice(t *testing.T) {
 					must(laptop.SetProfile(w.ctx, api.ProfileDraft{Username: name, Bio: bio}))
 					time.Sleep(2 * due)
 				}
-				w.kill(laptop)
+				if !c.laptopStays {
+					w.kill(laptop)
+				}
 				must(phone.RemoveProfile(w.ctx, ""))
-				if returns {
+				if c.newProfile {
 					must(phone.SetProfile(w.ctx, api.ProfileDraft{Username: "crane"}))
 				}
 				time.Sleep(time.Minute)
