@@ -108,7 +108,11 @@ func TestFirstJoinerBehindNATResigns(t *testing.T) {
 			client.start()
 			time.Sleep(20 * time.Second)
 		}
-		w.await("the resignation", time.Minute, func() error { return errors.Join(agreeFully(members), storeNothing(hidden)) })
+		resigned := func() error { return errors.Join(agreeFully(members), storeNothing(hidden)) }
+		time.Sleep(5*time.Minute - w.await("the resignation", time.Minute, resigned))
+		if err := resigned(); err != nil {
+			w.t.Errorf("five minutes after the rush: %v", err)
+		}
 	})
 }
 
