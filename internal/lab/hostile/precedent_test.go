@@ -24,9 +24,12 @@ func TestAPrecedentDoesNotStandInForAnAdmission(t *testing.T) {
 		w.corrupt(replicas[:2], dropWrites(), falseSummaries())
 		w.start()
 		a := replicas[0].agent
-		if votes := w.votesOn(w.falseWrite(replicas[4], a.post(time.Now(), word), wire.Pass{})); votes > 0 {
+		s := w.falseWrite(replicas[4], a.post(time.Now(), word), wire.Pass{})
+		_, _ = ask(w.ctx, a, wire.SummonMethod, s.Replica, s) // what counts is whether it stores the post
+		if votes := w.votesOn(s); votes > 0 {
 			w.Errorf("%d jurors have voted against a replica that refused a post without an admission", votes)
 		}
+		time.Sleep(due)
 		if found, _ := w.search(w.reader, word); len(found) > 0 {
 			w.Error("a search finds a post that no gate has seen")
 		}
@@ -42,6 +45,21 @@ func TestAnHonestReplicaWithASlowDiskIsNotBanned(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestASlowReplicaWithNoLeaseIsNotBannedOverAPostThatWasNeverAdmitted(t *testing.T) {
+	simulate(t, 14, func(w *world) {
+		replicas := w.replicas(wordShard())
+		w.corrupt(replicas[:3], shun(transport.ErrSilent, fromHonest, wire.PollMethod.Code), obstruct())
+		w.start()
+		time.Sleep(due)
+		victim := replicas[4]
+		victim.disk.SetSyncDelay(10 * time.Second)
+		defer victim.disk.SetSyncDelay(0)
+		if votes := w.votesOn(w.falseWrite(victim, replicas[0].agent.post(time.Now(), word), wire.Pass{})); votes > 0 {
+			w.Errorf("%d jurors have voted against an honest replica", votes)
+		}
+	})
 }
 
 func (w *world) writersGate() shard.Shard { return shard.Author(w.writer.author(), shard.Claims) }
