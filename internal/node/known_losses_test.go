@@ -2,11 +2,13 @@ package node_test
 
 import (
 	"errors"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/node"
 )
 
 // crash kills the last peers of a settled network together, and waits for three times as long as flags may last.
@@ -57,5 +59,21 @@ func TestKnownBugStoppingTwoThirdsFlagsEveryAnswer(t *testing.T) {
 		w.shutDown(w.peers[5:], false)
 		time.Sleep(3 * time.Minute)
 		knownbug.Always(t, func() error { return w.flagsEveryAnswer(w.peers[0]) })
+	})
+}
+
+// The operator goes by the peers' roles, and ends each old peer at once, as Close, a kill or the second release does.
+func TestKnownBugReplacingMachinesQuicklyFlagsEveryAnswer(t *testing.T) {
+	inWorld(t, 5, 1000, func(t *testing.T, w *world) {
+		time.Sleep(30 * time.Second)
+		for _, old := range w.peers {
+			seed := w.peers[len(w.peers)-1].host.Addr()
+			w.tune = func(cfg *node.Config) { cfg.Join = []netip.AddrPort{seed} }
+			w.grow(1)
+			must(0, old.Close())
+			old.up = false
+		}
+		time.Sleep(3 * time.Minute)
+		knownbug.Sometimes(t, func() error { return w.flagsEveryAnswer(w.anyUp()) })
 	})
 }
