@@ -16,3 +16,5 @@ A purge also reached as far as its peer's own posts that were dated ahead, and s
 **What is left.** A clock that was wrong at the write and right at the next start leaves no trace, if its reading lies between the last confirmed time and that start. Nothing on the device can tell it from a right one.
 
 **Test.** `TestAClockThatFallsBehindMovesNoPurgeOn`, `TestAClockThatIsSetBackUndoesNoLeaving` and `TestAPurgeReachesNoFurtherForAPostThatWasDatedAhead`.
+
+**Expected to fail,** for what is left: `TestKnownBugAPurgeByAClockThatWasPutRightTakesALaterPost`.

@@ -14,3 +14,5 @@ An unconfirmed reading no longer counts as the peer's last version.
 **What is left.** A profile that an app has signed keeps its version, and so does an edit that is made on top of such a pending one after the clock has been confirmed.
 
 **Test.** `TestAnEditByAFastClockUndoesNoLaterOne`.
+
+**Expected to fail,** for what is left: `TestKnownBugAnAppsProfileByAFastClockUndoesALaterOne`.

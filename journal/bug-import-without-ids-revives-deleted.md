@@ -9,3 +9,5 @@ Found by an independent, model-run test of the page and the latest fixes.
 **Left.** One that shares its minute can still come back in this way. Holding those back too would lose the rest of a thread for one deleted post.
 
 **Test.** `TestAnyDeleteHoldsBackTheOnlyPostOfItsMinute`.
+
+**Expected to fail,** for what is left: `TestKnownBugRowsWithoutTheirIDsBringADeletedPostBack`.

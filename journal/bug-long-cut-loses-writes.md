@@ -68,3 +68,5 @@ and nobody else has ever seen the post. These were weighed:
 - if it had under three earlier members, since its newcomers are the same to everyone else as a liar's spare keys;
 - if their neighbours have lost 256 others since, or the sides merged under an earlier version;
 - where a term was handed over during the cut and under three return, since nothing signs a hand-over.
+
+`TestKnownBugWhatTwoMembersAndANewcomerSavedIsNotFoundAfterALongCut` shows the first.

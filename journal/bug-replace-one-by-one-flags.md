@@ -17,3 +17,5 @@ An independent, model-run test of the fixes found that.
 **Left.** Peers that are killed, or that run the last release, still need the wait for `settling`, which shows only once the last one is evicted.
 
 **Tests.** `TestReplacingMachinesQuicklyFlagsNoAnswer`, `TestMachinesAreReplacedOneByOneAsFastAsStatusAllows`, `TestStatusAllowsForANewcomerThatIsNotSeated`.
+
+**Expected to fail,** for what is left: `TestKnownBugReplacingMachinesQuicklyFlagsEveryAnswer`.

@@ -18,3 +18,5 @@ Treating a copy like a disk that is known to be old: one moved folder in a netwo
 Flagging it would flag every loss of power. Nor can a backup that predates the mark be told from an upgrade.
 
 **Tests.** `TestOnlyACopyIsTakenForOne`, `TestCopiesOfEveryDiskAreFlaggedAndTwoMovedFoldersAreNot`. `TestKnownBugSnapshotsOfEveryDiskLosePostsUnflagged` shows what is left.
+
+`TestKnownBugABackupFromBeforeMarksIsNotTakenForACopy` shows the backup that predates the mark.

@@ -17,3 +17,5 @@ A disk that holds part of that run, or lacks another, still raises the alarm.
 **Left.** The flags also last a day if the copy was started twice, or if one volume is restored from a snapshot while all the others restart.
 
 **Tests.** `TestAMoveThatIsUndoneLeavesNoFlagAfterACutOfPower` in `internal/node`, and four cases of the roll call's table in `internal/lease`.
+
+**Expected to fail,** for the snapshot: `TestKnownBugOneSnapshotAfterAnOutageFlagsAnswers`.

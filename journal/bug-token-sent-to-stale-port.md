@@ -23,3 +23,5 @@ It holds the peer to the address of its first proof, because a tunnel may hide t
 which reads the tab's storage at the next reload. A token that has already leaked has to be changed by hand.
 
 **Test.** `TestTheTokenGoesOnlyToThePeerThatWroteIt`.
+
+**Expected to fail,** for what is left: `TestKnownBugAGivenTokenGoesToWhateverHasThePort`.

@@ -32,3 +32,5 @@ It costs more where the network is already past its capacity. With `--peers 300 
 and the median time until a post is saved from 29 to 37 s. Both runs saved every post and had no silent gap.
 
 **Tests.** `TestTwoQuickContactsCannotHidePostsBehindDistantAccomplices` and `…NearAccomplices`, `TestTwoContactsHideNoPostsWhileTheOthersAreLate`, `TestTwoContactsCannotHideAHotQuerysPostsBehindTheirRelays` and `TestTwoContactsCannotHaveAPostSavedOnNoReplica`.
+
+**Expected to fail,** for three liars: `TestKnownBugThreeContactsHidePosts`.

@@ -68,7 +68,7 @@ without limit, so a fellow that always had more to compare stopped both. Offers 
 **One replica kept a post pending** (`TestOneReplicaCannotKeepAPostPendingBySayingThatItIsHeld`). Once a stalled post's admission had lapsed, one of its
 author's replicas kept saying that it held the post, and the writer never asked for a new slot (372a9a9).
 
-**A replica at two addresses crashed a writer** (`TestAReplicaAtTwoAddressesGetsNoWriteBeforeTheAdmission`). It asked for the record and named itself at a second address,
+**A replica at two addresses crashed a writer** (`TestAReplicaAtTwoAddressesHoldsNoWriteUp`). It asked for the record and named itself at a second address,
 so the writer went on to send the record before it had an admission. The second address now gets only another offer (372a9a9).
 
 **A healed split emptied the ring** (seeds 1, 152, 158, 472). Each side had evicted the other. A peer that learnt of its

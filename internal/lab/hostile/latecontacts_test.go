@@ -8,15 +8,16 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// lieToTheFirstTwo makes every contact behind the word's holders an accomplice. Once armed is set, the first two
+// lieToTheFirst makes every contact behind the word's holders an accomplice. Once armed is set, the first few
 // that are asked name the nearest of them as the replicas, and the rest stay silent, as honest contacts that are late would.
-func (w *world) lieToTheFirstTwo(armed *atomic.Bool) {
+func (w *world) lieToTheFirst(few int32, armed *atomic.Bool) {
 	members := w.from(wordShard().Position())
 	var liars sync.Map
 	var places atomic.Int32
@@ -29,7 +30,7 @@ func (w *world) lieToTheFirstTwo(armed *atomic.Bool) {
 		if c.request.Pos != wordShard().Position() || !armed.Load() {
 			return c.honest()
 		}
-		if _, lies := liars.Load(c.self.ID); !lies && places.Add(1) > 2 {
+		if _, lies := liars.Load(c.self.ID); !lies && places.Add(1) > few {
 			return overlay.LookupReply{}, transport.ErrSilent
 		}
 		liars.Store(c.self.ID, true)
@@ -41,7 +42,7 @@ func (w *world) lieToTheFirstTwo(armed *atomic.Bool) {
 func TestTwoContactsHideNoPostsWhileTheOthersAreLate(t *testing.T) {
 	simulate(t, 40, func(w *world) {
 		var armed atomic.Bool
-		w.lieToTheFirstTwo(&armed)
+		w.lieToTheFirst(2, &armed)
 		w.start()
 		saved := w.publish(3)
 		time.Sleep(due)
@@ -53,7 +54,7 @@ func TestTwoContactsHideNoPostsWhileTheOthersAreLate(t *testing.T) {
 func TestTwoContactsCannotHaveAPostSavedOnNoReplica(t *testing.T) {
 	simulate(t, 40, func(w *world) {
 		var armed atomic.Bool
-		w.lieToTheFirstTwo(&armed)
+		w.lieToTheFirst(2, &armed)
 		w.start()
 		armed.Store(true)
 		receipt := must(w.writer.Publish(w.ctx, api.Draft{Text: word}))
@@ -64,5 +65,18 @@ func TestTwoContactsCannotHaveAPostSavedOnNoReplica(t *testing.T) {
 		armed.Store(false)
 		time.Sleep(3 * due)
 		w.expectStored([]string{receipt.ID})
+	})
+}
+
+// Anyone can check a peer's place, but not that no other lies before it.
+func TestKnownBugThreeContactsHidePosts(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		var armed atomic.Bool
+		w.lieToTheFirst(3, &armed)
+		w.start()
+		saved := w.publish(3)
+		time.Sleep(due)
+		armed.Store(true)
+		knownbug.Sometimes(w.T, func() error { return w.silentlyWrong(saved) })
 	})
 }

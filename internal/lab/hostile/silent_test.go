@@ -1,29 +1,41 @@
 package hostile
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
 // A common word has lanes in every minute. A reader must visit all of a range's before it vouches for any post below them.
+func (w *world) searchBelowSilentLanes(silentRanges int, age time.Duration) error {
+	const laneBits = 6
+	newest := time.Now().Add(-age)
+	saved := w.plantLanes(newest, []spell{{laneBits, 200, time.Millisecond}})
+	silent := shard.RangeAt(posting.OrderAt(newest), shard.LaneDepth)
+	for range silentRanges {
+		silent = shard.RangeAt(silent.Last()+1, shard.LaneDepth)
+		w.plant(w.replicas(wordShard()), shard.Entry{Shard: wordShard(), Handover: shard.Handover{Range: silent, LaneBits: laneBits}})
+	}
+	w.start()
+	if found, partial := w.search(w.reader, word); partial || !slices.Equal(found, saved[:api.DefaultLimit]) {
+		return fmt.Errorf("the first page has %d posts (partial: %t)", len(found), partial)
+	}
+	return nil
+}
+
 func TestASearchReachesPostsBelowThreeRangesOfSilentLanes(t *testing.T) {
+	simulate(t, 20, func(w *world) { w.check(w.searchBelowSilentLanes(3, 5*time.Minute)) })
+}
+
+func TestKnownBugSilentLanesKeepASearchFromSavedPosts(t *testing.T) {
 	simulate(t, 20, func(w *world) {
-		const laneBits, silentRanges = 6, 3
-		newest := time.Now().Add(-5 * time.Minute)
-		saved := w.plantLanes(newest, []spell{{laneBits, 200, time.Millisecond}})
-		silent := shard.RangeAt(posting.OrderAt(newest), shard.LaneDepth)
-		for range silentRanges {
-			silent = shard.RangeAt(silent.Last()+1, shard.LaneDepth)
-			w.plant(w.replicas(wordShard()), shard.Entry{Shard: wordShard(), Handover: shard.Handover{Range: silent, LaneBits: laneBits}})
-		}
-		w.start()
-		if found, partial := w.search(w.reader, word); partial || !slices.Equal(found, saved[:api.DefaultLimit]) {
-			w.Errorf("the first page has %d posts (partial: %t)", len(found), partial)
-		}
+		short := w.searchBelowSilentLanes(7, 10*time.Minute)
+		knownbug.Always(w.T, func() error { return short })
 	})
 }
