@@ -1,0 +1,40 @@
+package standing
+
+import (
+	"testing"
+	"time"
+)
+
+// Seven of 16 are left. One of them has yet to drop two earlier losses, so it is Split only while all seven count in full.
+func TestSleepersThatWakeIntoANarrowSplitKeepTheirBaseline(t *testing.T) {
+	w := newWorld(t, 18, 1)
+	side, dead, early := w.peers[:7], w.peers[7:16], w.peers[16:]
+	laggard, sleepers, stalled := side[0], side[1:3], side[3:4]
+	nap(early, true)
+	w.evict(laggard, early...)
+	for _, q := range early {
+		laggard.strike(laggard.find(q.self))
+	}
+	for _, p := range w.peers[1:16] {
+		w.evict(p, early...)
+		for _, q := range early {
+			p.drop(p.find(q.self), w.now)
+		}
+	}
+	nap(dead[2:], true)
+	w.run(time.Minute)
+	nap(sleepers, true)
+	w.run(time.Minute)
+	w.expect(Split, side[3:]...)
+
+	nap(dead, true)
+	nap(stalled, true)
+	nap(sleepers, false)
+	w.census(sleepers...)
+	nap(stalled, false)
+	w.run(2 * time.Minute)
+	for range time.Minute / time.Second {
+		w.run(time.Second)
+		w.expect(Split, side...)
+	}
+}
