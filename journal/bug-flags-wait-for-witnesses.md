@@ -12,6 +12,7 @@
 
 **Cost.** A post that is lost on three disks, of which one is a snapshot and one is pushed out, is missing without a flag two minutes sooner. Three [copies](bug-two-backups-hide-posts.md) flag for the day.
 
-**Left.** Two copies, or one snapshot, can still flag a range for a day if its present replicas have restarted too. That was so in 13 of 20 such stories. They may be three old disks, and no answer is wrong.
+**Left.** Two copies, or one snapshot, can still flag a range for a day if its present replicas have restarted too. That was so in 14 of 20 such stories. They may be three old disks, and no answer is wrong.
+`TestKnownBugTwoCopiesAndARestartFlagADay` shows it.
 
 **Tests.** `TestFlagsEndSoonAfterACutInWhichStandInsRestarted`, which failed in 2 runs of 3, and two cases of `TestWhichRollCallsEndABreak`.

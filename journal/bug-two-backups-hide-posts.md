@@ -18,5 +18,6 @@ Two folders of a network of three that are moved at once flag it for a day. A co
 Copies that run an earlier version are not counted.
 
 **Left.** A volume's snapshot does not know that it is one, so with no history of the range it is not counted. To count every restart on the roll, for the whole break, would flag a day after any outage that two peers do not survive.
+`TestKnownBugASnapshotThatKnowsNothingOfTheRangeHidesAPost` shows it.
 
 **Tests.** Those in `internal/node/twobackups_test.go`, four cases of `TestWhichRollCallsEndABreak`, and `COUNT_BLANK_COPIES` in `model/restore.pml`.

@@ -291,3 +291,15 @@ func TestKnownBugTwoDeathsAndARestartFlagADay(t *testing.T) {
 		return nil
 	})
 }
+
+// Everybody has answered, but the restarted one may be a snapshot, and so a third old disk.
+func TestKnownBugTwoCopiesAndARestartFlagADay(t *testing.T) {
+	restarted := func(p *Present) { p.Restarted = true }
+	copied := func(p *Present) { p.Memory.CopiedIn = 2 }
+	knownbug.Always(t, func() error {
+		if s, _ := broken.Call(rollOf(16).with(span(0, 3), restarted).with(span(0, 2), copied), noon); s.Partial() {
+			return errors.New("the roll call does not end")
+		}
+		return nil
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/node"
 )
 
@@ -102,26 +103,45 @@ func TestTwoBackupsDoNotVouchForASetOfThree(t *testing.T) {
 	}
 }
 
-// Three on the far side of a split have saved a post. Two come back from before the split, with no history of the range.
+// loseAFarSidesPost has three on the far side of a split save a post. The third then stays away, and the
+// others come back from before the split, with no history of the range. Those that are not copies are snapshots.
+func (c *calendar) loseAFarSidesPost(copies int) (third *peer, saved api.Receipt) {
+	ranked := c.rankedAt("beacon")
+	near, far := ranked[:7], ranked[7:]
+	time.Sleep(3 * time.Minute) // they forget the ranges that they held while the network grew
+	putBack, snapshot := copyFolders(far[:copies]...), far[1].disk.Snapshot()
+	heal := c.part(near, far)
+	time.Sleep(2 * time.Minute)
+	c.killAll(far[3:])
+	saved = c.save(far[2], api.Draft{Text: "beacon"})
+	c.killAll(far)
+	far[1].disk = snapshot
+	putBack()
+	heal()
+	time.Sleep(due)
+	c.startAll(slices.Concat(far[:2], far[3:]))
+	return far[2], saved
+}
+
 func TestARollCallCountsBackupsThatKnowNothingOfTheRange(t *testing.T) {
 	overDays(t, 12, 0, func(_ *testing.T, c *calendar) {
-		ranked := c.rankedAt("beacon")
-		near, far := ranked[:7], ranked[7:]
-		restored, third := far[:2], far[2]
-		time.Sleep(3 * time.Minute) // they forget the ranges that they held while the network grew
-		putBack := copyFolders(restored...)
-		heal := c.part(near, far)
-		time.Sleep(2 * time.Minute)
-		c.killAll(far[3:])
-		saved := c.save(third, api.Draft{Text: "beacon"})
-		c.killAll(far)
-		putBack()
-		heal()
-		time.Sleep(due)
-		c.startAll(slices.Concat(restored, far[3:]))
+		third, saved := c.loseAFarSidesPost(2)
 		c.expectNoDenial("beacon", 4*time.Minute)
 		c.start(third)
 		c.expectNoDenial("beacon", time.Minute)
 		c.expect("beacon", saved)
+	})
+}
+
+func TestKnownBugASnapshotThatKnowsNothingOfTheRangeHidesAPost(t *testing.T) {
+	overDays(t, 12, 0, func(t *testing.T, c *calendar) {
+		c.loseAFarSidesPost(1)
+		time.Sleep(4 * time.Minute)
+		knownbug.Sometimes(t, func() error {
+			if c.wrongAnswers(c.anyUp(), []string{"beacon"}, 1) > 0 {
+				return errors.New("a whole answer lacks a saved post")
+			}
+			return nil
+		})
 	})
 }
