@@ -36,7 +36,7 @@ func (w *writing) awaitSeed(ctx context.Context, turn int) (answered bool) {
 	select {
 	case <-w.seeding.answered:
 		return true
-	case <-time.After(time.Duration(turn) * max(seedPatience*w.Endpoint.TypicalRTT(), minPatience)):
+	case <-time.After(time.Duration(turn) * w.patienceFor(seedPatience)):
 	case <-ctx.Done():
 	}
 	return false

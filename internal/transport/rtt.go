@@ -62,6 +62,9 @@ func (e *Endpoint) resendDelay(c *call) time.Duration {
 	} else if c.class == Search {
 		slack /= 4 // a needless resend costs two small packets, and a late one is the tail
 	}
+	if c.class == Publish {
+		expected += 2 * e.handling[c.code] // a sync may first wait for the one under way
+	}
 	return min(expected+max(slack, minResendSlack), maxResendDelay)
 }
 
