@@ -15,10 +15,17 @@ Fixed in virtual time. The run of processes has not yet been shown to pass. **Fo
 | A gate with no ration says so at once, so every pending post asked every 4 s. That took up to 100 kbit/s of the busiest peers' share for storing. | Admissions after the first yield like deliveries. | `TestABacklogAtAGateWithNoRationYieldsToStrain`: 1,225 claims in 30 s, now at most 100 |
 | Answers to retries counted as strain. Seven short peers of 397 kept it at 0.33, so writers yielded while the mean peer sent 130 kbit/s. | They do not count. | `TestRetriesAtShortReplicasAreNoSampleOfTheNetwork` |
 
-Slow syncs added to all of them. A write whose handler took 30 ms was sent again, and so was its acknowledgement. A writer now learns how long
-handlers take, from the calls that lost nothing: `TestSlowSyncsDoNotDoubleTheWrites`.
+**Slow syncs** were a seventh loop. Two hundred processes on one disk sync in 45 ms, and a caller resent 30 ms after the round trip. So every write and its acknowledgement went twice,
+and thrifty writes went to the spare replicas too. A writer now learns how long handlers take, from the calls that lost nothing: `TestSlowSyncsDoNotDoubleTheWrites`, with 100 resends in 100 writes before.
 
-**Runs,** one of each. Those in virtual time had the faults that the run of processes draws, and were stopped while the audit asked for receipts.
+| kB a post, among 50 peers in virtual time that lose half | Syncs of 4 ms | 50 ms | 150 ms |
+|---|--:|--:|--:|
+| Before | 70 | 108 | 120 |
+| A resend waits for four handlers in five | 69 | 85 | 95 |
+| The spare replicas wait for them too | | | 90 |
+| And a resend waits twice as long: chosen | 70 | 78 | 85 |
+
+**Runs,** one of each, and without the fix for slow syncs unless they say so. Those in virtual time had the faults that the run of processes draws, and were stopped while the audit asked for receipts.
 
 | Run | Result |
 |---|---|
@@ -26,6 +33,8 @@ handlers take, from the calls that lost nothing: `TestSlowSyncsDoNotDoubleTheWri
 | The same with all six | Promises kept. Every post was saved 100 s after the traffic. 95% were saved within 39 s. |
 | 100 processes that double under bad packets, on 15 cores, with folders on disk and in memory | No backlog: about 300 writes were pending at most. |
 | 100 processes with all faults, on 11 shared cores | Starved, and so invalid. From the doubling on the backlog grew, to 6,000 when it was stopped. |
+| The command itself, on 32 cores of which others used about nine | The 2,900 writes from the first kills did not drain, while the mean peer sent 500 kbit/s for posts. Stopped after four minutes, with 6,300 pending. |
+| The same with the fix for slow syncs, while other work left its peers six cores | Starved, and so invalid. Stopped after four minutes. |
 
 **What is left.** The last minute of the drain is one range of over twice the mean width. Two of its replicas have no lease, and their answers to retries take the upload that their copying needs.
 About 60 changes of profile stay pending, since their authors' shards are in doubt. A machine with no processor time left still collapses.
@@ -42,4 +51,4 @@ for all that time the busiest peer sends at its full budget.
 - Cutting a poll's answer to one packet. That ended the refusals, but the poller never caught up.
 
 **Cost.** After swamped replicas recover, a writer may take up to 20 s to try them again. A delete whose device is gone waits behind its holders' own backlogs, for up to ten minutes.
-A flood of polls can now use up the share for storing too, as a flood of offers always could. Newcomers wait longer on an arc that has no upload to spare.
+A flood of polls can now use up the share for storing too, as a flood of offers always could. While most disks are slow, a lost write is repeated up to a second later. Newcomers wait longer on an arc that has no upload to spare.
