@@ -44,3 +44,19 @@ func TestADeleteThatRacesItsPostsCancelEnds(t *testing.T) {
 		w.drain(phone)
 	})
 }
+
+func TestTheDeleteOfAPostThatAPurgeHasStoppedEnds(t *testing.T) {
+	inWorld(t, 6, 100, func(_ *testing.T, w *world) {
+		phone := w.phone()
+		laptop := w.laptopOf(phone)
+		offline(phone, true)
+		post := w.pend(phone, api.Draft{Text: "regret"})
+		w.purge(laptop, api.Purge{All: true})
+		offline(phone, false)
+		w.drain(phone)
+		w.restartOffline(phone, 0)
+		must(phone.Delete(w.ctx, post.ID, ""))
+		offline(phone, false)
+		w.drain(phone)
+	})
+}

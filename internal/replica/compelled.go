@@ -71,14 +71,16 @@ func (r *Replica) writeMatter(w *wire.Write) (m matter[wire.Written], ok bool) {
 		switch {
 		case written.Outcome == wire.Stored:
 			return summons.Grant
-		case written.Outcome == wire.Wanted && needsItsPost(shard.Entry{Shard: w.Shard, Record: record}, w.Deleted):
+		case written.Outcome == wire.Wanted && needsItsPost(shard.Entry{Shard: w.Shard, Record: record}, w):
 			return summons.Progress
 		}
 		return summons.Excuse
 	}
 	if record.Kind != posting.Card {
 		timely := r.inForce(w.Pass.Slot.Period)
-		m.Admitted = func(ctx context.Context) bool { return timely && r.signedByPresentMembers(ctx, record, &w.Pass) }
+		m.Admitted = func(ctx context.Context) bool {
+			return timely && r.signedByPresentMembers(ctx, w.Homes.Bind(record), &w.Pass)
+		}
 	}
 	if record.Kind == posting.Post {
 		m.Shard, m.Post, m.Hides = w.Shard, record.ID, func(page *wire.Page) bool { return r.hides(page, record) }

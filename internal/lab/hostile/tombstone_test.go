@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -33,6 +35,33 @@ func TestATombstoneIsStoredOnlyUnderTheTermsOfItsPost(t *testing.T) {
 		}
 		if !slices.Equal(takenBy, []string{"word0", "word1"}) {
 			w.Errorf("with its post, the tombstone was taken by %v", takenBy)
+		}
+	})
+}
+
+func TestATombstoneIsStoredOnlyAtTheHomesThatItWasAdmittedWith(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		a := w.startCheat(0)
+		named, other := shard.Word("word0").Shard, shard.Word("word1").Shard
+		one, both := wire.HomesAt([]ring.Position{named.Home}), wire.HomesAt([]ring.Position{named.Home, other.Home})
+		tooMany := wire.Homes(bytes.Repeat(one, wire.MaxHomes+1))
+		for slot, admitted := range []wire.Homes{one, nil, tooMany} {
+			tombstone := must(a.signer.Tombstone(a.post(time.Now(), fmt.Sprint("post", slot)).ID))
+			admission := wire.Admission{Slot: posting.Slot{Period: a.period(), Number: uint32(slot)}}
+			admission = a.claim(w.ctx, admitted.Bind(tombstone), admission, a.gateReplicas(w.ctx))
+			isStored := func(at shard.Shard, shown wire.Homes) bool {
+				request := a.writeOf(at, tombstone, admission)
+				request.Body.Homes = shown
+				return w.isStoredByAny(a, request)
+			}
+			switch {
+			case len(admission.Signers) != admission.Needs():
+				w.Errorf("list %d was not admitted", slot)
+			case isStored(other, admitted) || isStored(other, both):
+				w.Errorf("list %d let the tombstone into a shard that it does not name", slot)
+			case isStored(named, admitted) != bytes.Equal(admitted, one):
+				w.Errorf("list %d was misjudged", slot)
+			}
 		}
 	})
 }
