@@ -1,20 +1,21 @@
 # Places, upload and disk space are cheap to take
 
-**Found by** the project's own documents. Disk space is fixed.
+**Found by** the project's own documents. Still open.
 
-## One tombstone in any number of shards: fixed
+## One tombstone in any number of shards: two fixes failed
 
 **How it showed.** One slot stored the tombstone of no post in 100 of 100 shards.
 
-**Cause.** A tombstone names no terms, so it fitted any shard.
+**Cause.** A tombstone names no terms, so it fits any shard.
 
-**Fix.** A term's replica that lacks the post answers that it wants it. The writer sends it along, with its signature blanked so that nobody can show it. Its id must be the tombstone's, and it must have the term.
-A slot thus buys no more shards for a tombstone than for a post.
+**Built and removed** (9c306e6). A term's replica that lacked the post asked for it, and took the tombstone only if the post had that term. That stopped the flood, and an independent, model-run test of the fixes found two worse bugs.
+The delete of a cancelled post never ended, since its text is gone. And a delete or purge sent the text of a post that had never left the device to the replicas of all its terms.
+A device of an earlier release could not answer either, so some of its deletes stayed pending.
 
-**Cost.** A round trip at replicas that the post never reached. A device of an earlier release cannot answer. Its delete of such a post is finished by the author's replicas, and if those lack the post too, it stays pending until the device is upgraded.
-Tombstones that were stored before stay, since nothing tells them from true ones.
+**A second attempt** (f2d0645) claimed the slot for the tombstone and a list of its post's shards together, and sent that list in place of the text. The delete ended, and a slot bought no other shard.
+But the list gives every replica hashes of all the post's words, which a dictionary reads, and replicas of the last release refuse its pass. A hash tree would hide the list and still be refused.
 
-**Tests.** `TestATombstoneIsStoredOnlyUnderTheTermsOfItsPost`, `TestADeleteIsSavedUnderATermThatItsPostNeverReached`.
+Expected to fail: `TestKnownBugOneTombstoneIsStoredInAnyNumberOfShards`.
 
 ## Many sockets: no fix
 

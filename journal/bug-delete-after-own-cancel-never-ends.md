@@ -12,9 +12,4 @@ Found by an independent, model-run test of the clients.
 
 **Cost.** Until the post is deleted or its identity removed, the author's own disk has hashes of its words. A post that an earlier release cancelled has none, and its delete must be cancelled.
 
-**It came back,** and an independent, model-run test found it again, when replicas began to [ask for a tombstone's post](bug-cheap-places-and-floods.md), which such a delete lacks. It could then not even be cancelled.
-The slot is now claimed for the tombstone and the list of its homes together, and a replica that the list names takes it without the post. So one slot still buys a bounded number of shards.
-Calling the delete saved where no replica has the post would have let a backup publish it during a cut. Deletes that were stuck go on by themselves.
-Each write carries 8 bytes for each of the post's terms. Replicas of the last release refuse that pass, so the delete waits until three of each shard's are upgraded.
-
-**Tests.** `TestATombstoneIsStoredOnlyAtTheHomesThatItWasAdmittedWith`, `TestTheDeleteOfAPostThatAPurgeHasStoppedEnds`, `TestTheDeleteOfAPostThatWasCancelledHereEndsAndBarsItsBackup` and `TestADeleteThatRacesItsPostsCancelEnds`.
+**Tests.** `TestTheDeleteOfAPostThatAPurgeHasStoppedEnds`, `TestTheDeleteOfAPostThatWasCancelledHereEndsAndBarsItsBackup` and `TestADeleteThatRacesItsPostsCancelEnds`.

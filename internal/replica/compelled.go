@@ -68,19 +68,14 @@ func (r *Replica) writeMatter(w *wire.Write) (m matter[wire.Written], ok bool) {
 	}
 	m.Matter = summons.Matter{At: w.Shard.Position(), Record: wire.RefOf(record.ID, record.Sum), Compelling: summons.Grant}
 	m.weigh = func(written *wire.Written, _ transport.ID) summons.Service {
-		switch {
-		case written.Outcome == wire.Stored:
+		if written.Outcome == wire.Stored {
 			return summons.Grant
-		case written.Outcome == wire.Wanted && needsItsPost(shard.Entry{Shard: w.Shard, Record: record}, w):
-			return summons.Progress
 		}
 		return summons.Excuse
 	}
 	if record.Kind != posting.Card {
 		timely := r.inForce(w.Pass.Slot.Period)
-		m.Admitted = func(ctx context.Context) bool {
-			return timely && r.signedByPresentMembers(ctx, w.Homes.Bind(record), &w.Pass)
-		}
+		m.Admitted = func(ctx context.Context) bool { return timely && r.signedByPresentMembers(ctx, record, &w.Pass) }
 	}
 	if record.Kind == posting.Post {
 		m.Shard, m.Post, m.Hides = w.Shard, record.ID, func(page *wire.Page) bool { return r.hides(page, record) }

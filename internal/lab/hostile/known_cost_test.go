@@ -10,8 +10,10 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -40,6 +42,27 @@ func TestKnownBugAFewDrawsOfKeysBuyAQuorumOfAWord(t *testing.T) {
 			})
 			if serving >= ring.Quorum {
 				return fmt.Errorf("%d keys drawn against %d members hold three of a chosen word's five places", draws, members)
+			}
+			return nil
+		})
+	})
+}
+
+func TestKnownBugOneTombstoneIsStoredInAnyNumberOfShards(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		const shards = 100
+		a := w.startCheat(0)
+		tombstone := must(a.signer.Tombstone(a.post(time.Now(), "never published").ID))
+		admission := a.claim(w.ctx, tombstone, wire.Admission{Slot: posting.Slot{Period: a.period()}}, a.gateReplicas(w.ctx))
+		taken := 0
+		for i := range shards {
+			if a.write(w.ctx, shard.Word(fmt.Sprint("word", i)).Shard, tombstone, admission) {
+				taken++
+			}
+		}
+		knownbug.Always(w.T, func() error {
+			if taken > 0 {
+				return fmt.Errorf("one slot stored the tombstone of no post in %d of %d shards", taken, shards)
 			}
 			return nil
 		})
