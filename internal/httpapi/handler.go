@@ -153,7 +153,9 @@ func (p *pageWriter) Write(data []byte) (int, error) {
 func (h *handler) asJSON(route Route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
-		status, body, err := route(r)
+		ctx, cancel := outlastingEOF(r.Context())
+		defer cancel()
+		status, body, err := route(r.WithContext(ctx))
 		if err == nil {
 			err = writeJSON(w, status, body)
 		}
@@ -161,6 +163,17 @@ func (h *handler) asJSON(route Route) http.HandlerFunc {
 			status = h.fail(w, r, err)
 		}
 		h.metrics.observe(r.Pattern, status, time.Since(began))
+	}
+}
+
+// outlastingEOF returns a request's context, for as long as its client may be waiting. The server ends
+// the original when it reads the end of the stream, though the client may only have closed its sending side.
+func outlastingEOF(request context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(request))
+	stop := context.AfterFunc(request, func() { time.AfterFunc(replyTimeout, cancel) })
+	return ctx, func() {
+		stop()
+		cancel()
 	}
 }
 
