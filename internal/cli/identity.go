@@ -86,3 +86,16 @@ func importIdentity(ctx context.Context, s *session, args []string) error {
 	}
 	return s.addIdentity(ctx, args[0], secret)
 }
+
+// keyAmong returns the key of the identity that --as stands for, by its name or else its key, or "".
+func keyAmong(identities []api.Identity, as string) (key string) {
+	for _, identity := range identities {
+		if identity.Name == as {
+			return identity.Key
+		}
+		if strings.EqualFold(identity.Key, as) {
+			key = identity.Key
+		}
+	}
+	return key
+}

@@ -127,14 +127,8 @@ func (im *importer) shows(ctx context.Context, id string) (bool, error) {
 
 // keyOf returns the key of a local identity, or "" if it has not been made yet.
 func (s *session) keyOf(ctx context.Context, name string) (string, error) {
-	if name == "" {
-		name = api.DefaultIdentity
-	}
 	identities, err := s.peer.Identities(ctx)
-	if i := slices.IndexFunc(identities, func(id api.Identity) bool { return id.Name == name }); i >= 0 {
-		return identities[i].Key, nil
-	}
-	return "", err
+	return keyAmong(identities, cmp.Or(name, api.DefaultIdentity)), err
 }
 
 // firstUse makes the default identity, as a post would, and returns its key.

@@ -73,10 +73,8 @@ func ownProfile(ctx context.Context, peer api.Peer, as string) (api.Answer[api.P
 	if err != nil {
 		return none, err
 	}
-	for _, identity := range identities {
-		if identity.Name == as {
-			return peer.Profile(ctx, identity.Key)
-		}
+	if key := keyAmong(identities, as); key != "" {
+		return peer.Profile(ctx, key)
 	}
 	if as != api.DefaultIdentity { // which is made on first use
 		return none, api.Errorf(api.ErrNotFound, "no identity is named %q; see 'murmur identity'", as)
