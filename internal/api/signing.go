@@ -117,8 +117,9 @@ func (s *signing) write(ctx context.Context, write Write) (Outcome, error) {
 			return Outcome{}, err
 		}
 		outcome, err := s.signAndSubmit(ctx, prepared)
-		// An edit that another has overtaken is made again on top of that.
-		if !errors.Is(err, ErrConflict) || prepared.Base == nil || overtaken != nil && *overtaken == *prepared.Base {
+		// A profile that another has overtaken is made again on top of that.
+		sameBase := overtaken != nil && prepared.Base != nil && *overtaken == *prepared.Base
+		if !errors.Is(err, ErrConflict) || write.Profile == nil || sameBase {
 			return outcome, err
 		}
 		overtaken = prepared.Base

@@ -131,22 +131,24 @@ func (n *Node) nextVersion(newest *posting.Record) uint64 {
 	return max(version, newest.Version+1)
 }
 
-// submitProfile publishes an app's profile, unless it keeps fields of a version, base, that is no longer the newest.
+// submitProfile publishes an app's profile, unless a later version would void it, or it keeps fields of one, base, that is no longer the newest.
 func (n *Node) submitProfile(ctx context.Context, profile *posting.Record, base *uint64, started time.Time) (api.ProfileReceipt, error) {
 	return n.updateProfile(ctx, profile.Author, publish.Origin{}, started, func(known versions) (publish.Update, error) {
 		update := publish.Update{Profile: profile, Builds: base != nil}
-		if base == nil {
-			return update, nil
-		}
-		// The note tells a repeat of an edit that has since been replaced from one that came too late.
+		// The note tells a repeat of a write that has since been replaced from one that came too late.
 		note, noted := append([]byte("edit/"), profile.Sum[:]...), false
 		update.Alongside = func(w store.Writer) error { return w.Put(store.Meta, note, []byte{1}) }
 		err := n.cfg.Store.View(func(tx store.Reader) error {
 			noted = tx.Get(store.Meta, note) != nil
 			return nil
 		})
-		if newest := known.newest(); err == nil && newest.Version != *base && newest.Sum != profile.Sum && (!noted || !newest.Supersedes(profile)) {
-			err = api.Errorf(api.ErrConflict, "the profile has changed since this edit was prepared; prepare it again")
+		newest := known.newest()
+		late := !noted
+		if !newest.Supersedes(profile) {
+			late = base != nil && newest.Version != *base && newest.Sum != profile.Sum
+		}
+		if err == nil && late {
+			err = api.Errorf(api.ErrConflict, "the profile has changed since this write was prepared; prepare it again")
 		}
 		return update, err
 	})

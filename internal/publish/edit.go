@@ -69,6 +69,9 @@ type Update struct {
 // Profile publishes a profile, also to the shards of the former ones' names. The caller's wait counts from started.
 func (p *Publisher) Profile(ctx context.Context, u Update, origin Origin, started time.Time) (api.ProfileReceipt, error) {
 	t := task{Record: u.Profile.Raw, Keeps: u.Keeps, Builds: u.Builds, Above: Newest(u.Former...).Version}
+	if u.Keeps != 0 {
+		t.Base = Newest(u.Former...).Raw
+	}
 	for i, old := range u.Former {
 		if !old.SameNames(u.Profile) && !slices.ContainsFunc(u.Former[:i], old.SameNames) {
 			t.Former = append(t.Former, old.Raw)
@@ -208,13 +211,50 @@ func (j *job) applied(edit *posting.Record, keeps Fields, base *posting.Record, 
 	case !ok:
 		return nil, errAgain
 	}
-	from := func(field Fields) *posting.Record {
+	merged := merge(draftOf(edit), keeps, draftOf(base))
+	return signer.WithPayload(merged.Payload).Profile(version, merged.Username, merged.DisplayName, merged.Bio)
+}
+
+func draftOf(profile *posting.Record) api.ProfileDraft {
+	return api.ProfileDraft{Username: profile.Username, DisplayName: profile.DisplayName, Bio: profile.Text, Payload: profile.Payload}
+}
+
+// merge gives an edit the fields that it keeps.
+func merge(edit api.ProfileDraft, keeps Fields, base api.ProfileDraft) api.ProfileDraft {
+	from := func(field Fields) api.ProfileDraft {
 		if keeps&field != 0 {
 			return base
 		}
 		return edit
 	}
-	return signer.WithPayload(from(payload).Payload).Profile(version, from(username).Username, from(displayName).DisplayName, from(bio).Text)
+	return api.ProfileDraft{Username: from(username).Username, DisplayName: from(displayName).DisplayName, Bio: from(bio).Bio, Payload: from(payload).Payload}
+}
+
+// foreseen returns a pending profile as it would go out now. An unsent edit's own record may have fields of one that is cancelled.
+func (p *Publisher) foreseen(profile *posting.Record) api.ProfileDraft {
+	pending, _ := p.pendingProfiles(profile.Author) // a failed store has failed the listing
+	newest := Newest(p.Seen(profile.Author))
+	for _, one := range pending {
+		if base, err := posting.Parse(one.Base); err == nil {
+			newest = Newest(newest, base)
+		}
+	}
+	draft := draftOf(newest)
+	for _, one := range pending {
+		replaced := p.versionOf(&one.task, one.profile) <= newest.Version
+		switch {
+		case one.profile.Sum == profile.Sum && (one.Sent || replaced):
+			return draftOf(profile)
+		case one.profile.Sum == profile.Sum:
+			return merge(draftOf(profile), one.Keeps, draft)
+		case replaced:
+		case one.Sent:
+			draft = draftOf(one.profile)
+		default:
+			draft = merge(draftOf(one.profile), one.Keeps, draft)
+		}
+	}
+	return draftOf(profile)
 }
 
 // takeSendingTurn keeps the cancel of one version apart from the sending of an edit that has taken it in.

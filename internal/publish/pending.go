@@ -56,6 +56,7 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 			_, writes[i].Cancellable = p.secretOf(record.Author)
 		case record.Kind == posting.Profile:
 			writes[i].Cancellable = writes[i].Cancellable && !p.isBuiltOn(record)
+			writes[i].Profile = new(p.foreseen(record))
 		}
 	}
 	slices.SortStableFunc(writes, func(a, b api.PendingWrite) int { return a.Since.Compare(b.Since) })
@@ -77,7 +78,6 @@ func describe(t task, record *posting.Record) api.PendingWrite {
 		}
 	default:
 		write.Kind, dated = api.ProfileWrite, int64(record.Version)*1000
-		write.Profile = &api.ProfileDraft{Username: record.Username, DisplayName: record.DisplayName, Bio: record.Text, Payload: record.Payload}
 	}
 	write.Since = time.UnixMicro(cmp.Or(t.Accepted, dated)).UTC()
 	return write

@@ -45,6 +45,8 @@ type task struct {
 	Above uint64 `cbor:"15,keyasint,omitzero"`
 	// Homes are those of the terms of a tombstone's post, if that was cancelled here and its text is gone.
 	Homes []ring.Position `cbor:"16,keyasint,omitzero"`
+	// Base is the newest version that may have shown when an edit was made.
+	Base []byte `cbor:"17,keyasint,omitzero"`
 }
 
 // knowsTerms reports whether a tombstone can be taken to its post's terms.
