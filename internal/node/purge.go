@@ -207,6 +207,11 @@ func (n *Node) putPurge(w store.Writer, order purgeOrder) (next *purge, err erro
 	if err := cmp.Or(settleNotes(w, &order), publish.NoteTime(w, n.clock)); err != nil {
 		return nil, err
 	}
+	if order.Stage == cancelled && order.Import == "" {
+		if err := publish.Lift(w, order.Author, order.cutoff()); err != nil {
+			return nil, err
+		}
+	}
 	if order.isPending() {
 		next = n.newPurge(w, order)
 	}
@@ -372,6 +377,9 @@ func (n *Node) withPurges(writes []api.PendingWrite) []api.PendingWrite {
 // forgetPurgesOf erases an author's orders as part of an update.
 func forgetPurgesOf(w store.Writer, author posting.Key) error {
 	orders, err := ordersIn(w)
+	for _, key := range keysUnder(w, store.Meta, publish.LiftedPrefix(author)) {
+		err = cmp.Or(err, w.Delete(store.Meta, key))
+	}
 	for _, order := range orders {
 		if err == nil && order.Author == author {
 			err = w.Delete(store.Meta, []byte(purgePrefix+order.id()))

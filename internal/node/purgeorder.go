@@ -79,6 +79,8 @@ func (o purgeOrder) id() string {
 	return "d" + base64.RawURLEncoding.EncodeToString(sum[:15])
 }
 
+func (o purgeOrder) cutoff() posting.ID { return posting.CutoffID(o.Author, o.Until, o.Accepted) }
+
 // isPending reports whether the order is listed, and can be cancelled.
 func (o purgeOrder) isPending() bool {
 	return o.Stage == unconfirmed || o.Stage == running || o.Stage == ended && o.Leaving

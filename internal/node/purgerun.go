@@ -127,7 +127,7 @@ func (r *purgeRun) saveCutoff(ctx context.Context) error {
 	if !r.settles.IsZero() {
 		return nil
 	}
-	cutoff, err := r.signer.Tombstone(posting.CutoffID(r.Author, r.Until, r.Accepted))
+	cutoff, err := r.signer.Tombstone(r.cutoff())
 	if err == nil {
 		err = r.node.publisher.SaveCutoff(ctx, cutoff)
 	}

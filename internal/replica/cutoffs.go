@@ -6,16 +6,17 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// cutoffFor returns one among the author's recalls that stops a post which its device accepted at some time, or nil.
-func (r *Replica) cutoffFor(post *posting.Record, accepted int64) (cutoff []byte) {
-	if post.Kind != posting.Post || accepted == 0 {
+// cutoffFor returns one among the author's recalls that stops a post, or nil.
+func (r *Replica) cutoffFor(post *posting.Record, admit *wire.Admit) (cutoff []byte) {
+	if post.Kind != posting.Post || admit.Accepted == 0 {
 		return nil
 	}
 	_ = r.Store.View(func(tx store.Reader) error { // a failed store has already cost the replica its lease
 		descend(tx, shard.Author(post.Author, shard.Recalls).Home, post.ID, shard.Top(), func(id posting.ID, v shard.Value) bool {
-			if id.CutsOff(post.ID, accepted) {
+			if admit.Heeds(id, post.ID) {
 				cutoff = bytes.Clone(v.Record())
 			}
 			return cutoff == nil

@@ -43,7 +43,7 @@ func (r *Ruling) Proven(v *posting.Verifier, from transport.ID, asked *Admit, re
 		if err != nil || later.Author != record.Author {
 			return false
 		}
-		if later.Kind == posting.Tombstone && record.Kind == posting.Post && later.ID.CutsOff(record.ID, asked.Accepted) {
+		if later.Kind == posting.Tombstone && record.Kind == posting.Post && asked.Heeds(later.ID, record.ID) {
 			return true
 		}
 		return later.ID == record.ID && later.Kind != posting.Claim && later.Supersedes(record)

@@ -1,0 +1,54 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+// cancelPurgeAfterItsCutoff cancels one while it waits for other devices' posts, before it has come to those in its own outbox.
+func (w *world) cancelPurgeAfterItsCutoff(p *peer) {
+	must(p.DeletePosts(w.ctx, api.Purge{All: true}))
+	offline(p, false)
+	time.Sleep(8 * time.Second)
+	pending := must(p.Pending(w.ctx))
+	must(p.Cancel(w.ctx, pending[slices.IndexFunc(pending, func(w api.PendingWrite) bool { return w.Kind == api.PurgeWrite })].ID))
+}
+
+func TestACancelledPurgeDropsNoPendingPostOfItsOwnPeer(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
+			inWorld(t, 6, 100, func(_ *testing.T, w *world) {
+				phone := w.phone()
+				w.laptopOf(phone)
+				offline(phone, true)
+				post := w.pend(phone, api.Draft{Text: "tide"})
+				w.cancelPurgeAfterItsCutoff(phone)
+				if restarts {
+					w.restart(phone)
+				}
+				w.drain(phone)
+				time.Sleep(due)
+				w.expectShown("tide", post)
+			})
+		})
+	}
+}
+
+func TestACancelledPurgeLiftsNoOtherDevicesPurge(t *testing.T) {
+	inWorld(t, 6, 100, func(_ *testing.T, w *world) {
+		phone := w.phone()
+		laptop := w.laptopOf(phone)
+		offline(phone, true)
+		w.pend(phone, api.Draft{Text: "tide"})
+		w.purge(laptop, api.Purge{All: true})
+		later := w.pend(phone, api.Draft{Text: "tide"})
+		w.cancelPurgeAfterItsCutoff(phone)
+		w.drain(phone)
+		time.Sleep(due)
+		w.expectShown("tide", later)
+	})
+}
