@@ -13,7 +13,8 @@ A purge also reached as far as its peer's own posts that were dated ahead, and s
 
 **Cost.** After two offline starts with a slow clock, a purge spares what other devices posted since this one was last online, and a profile loses to one that was saved since.
 
-**What is left.** A clock that was wrong at the write and right at the next start leaves no trace, if its reading lies between the last confirmed time and that start. Nothing on the device can tell it from a right one.
+**What is left.** A clock that was wrong at the write and right at the next start leaves no trace, if its reading lies between the last confirmed time and that start. On Linux and macOS a moment now also holds the system's uptime, which shows that if only the program has restarted (`TestAMomentIsDatedThoughTheClockWasPutRightBeforeARestart`).
+It only moves the earliest date back and the latest on, since it misses a stop of a virtual machine. After a reboot nothing on the device can tell that clock from a right one.
 
 **Test.** `TestAClockThatFallsBehindMovesNoPurgeOn`, `TestAClockThatIsSetBackUndoesNoLeaving` and `TestAPurgeReachesNoFurtherForAPostThatWasDatedAhead`.
 

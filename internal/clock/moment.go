@@ -15,6 +15,7 @@ type Moment struct {
 	Passed time.Duration
 	// Floor is a time of the network that is known to have come before, in microseconds since 1970.
 	Floor int64
+	Up    uptime
 }
 
 // slack covers the errors of two confirmed readings, in microseconds.
@@ -28,7 +29,7 @@ func (c *Clock) Doubt() *Moment {
 	if c.Confirmed() {
 		return nil
 	}
-	return &Moment{Wall: c.wall().UnixMicro(), Run: c.start.UnixNano(), Passed: c.passed(), Floor: c.floor}
+	return &Moment{Wall: c.wall().UnixMicro(), Run: c.start.UnixNano(), Passed: c.passed(), Floor: c.floor, Up: c.uptime()}
 }
 
 // When returns the network's time at a moment, or false while that cannot be told. Across a restart the wall clock
@@ -43,6 +44,11 @@ func (c *Clock) When(m *Moment) (earliest, latest time.Time, known bool) {
 		return started.Add(m.Passed), started.Add(m.Passed), true
 	}
 	first, last := m.between(now.UnixMicro()-c.wall().UnixMicro(), started.UnixMicro())
+	// The wall clock may have been put right since. The uptime shows that, but misses a stop of a virtual machine, so it only widens the doubt.
+	if ago, known := c.uptime().after(m.Up); known {
+		byUptime := min(now.Add(-ago).UnixMicro(), started.UnixMicro())
+		first, last = min(first, byUptime), max(last, byUptime)
+	}
 	return time.UnixMicro(first), time.UnixMicro(last), true
 }
 
