@@ -10,6 +10,8 @@
 
 **Failed attempt.** Counting by the network's time passed the test, and still let 4 of 4 posts through on real peers. Where the system does not count a suspend, that time lags until several peers have been heard.
 
-**What is left,** by reading: a sleep within the one round that stores the post on its author's shard.
+**A sleep within the round** that stores the post on its author's shard still let it through. So the ruling's age is checked again after that round. If it is old, the device asks once more before any term gets the post, and deletes it if there is a cutoff.
 
-**Test.** `TestAPostThatIsHeldUpInItsAdmissionDoesNotOutliveAPurge`, in which a hung disk stands for the sleep.
+**What is left,** by reading: such a post shows under `from:` until then, and for good if its key is an app's, for which the peer cannot sign a delete.
+
+**Test.** `TestAPostThatIsHeldUpInItsAdmissionDoesNotOutliveAPurge`, in which a hung disk stands for the sleep, and `TestAPostWhoseDeviceSleepsAsItIsStoredDoesNotOutliveAPurge`.
