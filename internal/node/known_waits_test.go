@@ -13,23 +13,6 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 )
 
-func TestKnownBugASlowDiskDelaysTheReplyToAPublish(t *testing.T) {
-	inWorld(t, 6, 1000, func(t *testing.T, w *world) {
-		writer := w.phone()
-		w.save(writer, api.Draft{Text: "storm"})
-		writer.disk.SetSyncDelay(time.Second)
-		offline(writer, true)
-		began := time.Now()
-		must(writer.Publish(w.ctx, api.Draft{Text: "storm again"}))
-		knownbug.Always(t, func() error {
-			if took := time.Since(began); took > 2500*time.Millisecond {
-				return fmt.Errorf("the reply took %v", took)
-			}
-			return nil
-		})
-	})
-}
-
 // A machine with no processor time left is slow at whatever it computes, as this one is at each signature.
 // Those are checked under a lock, so this runs in real time.
 func TestKnownBugAStarvedMachineAnswersAfterTwoSeconds(t *testing.T) {

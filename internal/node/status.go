@@ -76,6 +76,9 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 	}
 	report(broken != nil, "store_failed", fmt.Sprintf("The peer's store has failed, so nothing can be saved here (%v).", broken),
 		"Restart the peer. If it will not start, restore its folder from a backup, or join again on an empty --dir and import your identities.")
+	stalled := n.cfg.Store.Stalled()
+	report(stalled, "disk_stalled", fmt.Sprintf("The disk has not finished a write for over %v, so nothing can be saved here.", store.StallTime),
+		"Check the disk or its mount. The peer resumes when that does.")
 	version := n.client.Endpoint.OtherVersion()
 	if version != nil {
 		report(true, "other_version", fmt.Sprintf("The peer at %v speaks wire version %d and this one version %d, so they cannot talk.",
@@ -107,7 +110,7 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		"Check the connection. It resumes by itself.")
 	report(joined && role == api.Client && o.Offline(), "cut_off", "No other peer answers, so searches fail and posts stay pending.",
 		"Check the connection. It resumes by itself.")
-	report(role == api.CatchingUp && level != standing.CutOff && !health.DiskFull && version == nil, "catching_up", "The peer is copying its shards from its neighbours.",
+	report(role == api.CatchingUp && level != standing.CutOff && !health.DiskFull && !stalled && version == nil, "catching_up", "The peer is copying its shards from its neighbours.",
 		"Wait. It can already search and publish.")
 	report(health.Doubtful, "replicas_lost",
 		"Too many peers were lost at once, or three are missing after the whole network was off for a day, so this peer's answers are marked partial.",

@@ -33,6 +33,8 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 		return nil, api.Errorf(api.ErrUnavailable, "the post is being deleted")
 	case p.closed:
 		return nil, errClosed
+	case p.Store.Stalled():
+		return nil, api.Errorf(api.ErrUnavailable, "the peer's disk does not answer")
 	case len(p.jobs) >= maxJobs && !origin.unbounded:
 		return nil, api.Errorf(api.ErrUnavailable, "%d writes are waiting for the network; try again later, or cancel some", len(p.jobs))
 	}

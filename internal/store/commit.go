@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"sync/atomic"
+	"time"
 )
 
 // maxBatchUpdates keeps a steady stream of updates from putting off the first one's sync for ever.
@@ -42,8 +43,10 @@ type committer struct {
 	turn    chan struct{} // A lock on the fields below. Not a mutex, as its holder may sleep.
 	waiting atomic.Int32  // Updates that are certain to take the turn.
 	refused atomic.Int64  // The growth of the last update that found no room, or 0.
-	open    *batch
-	closed  bool
+	// syncingSince is when the commit under way began, or nil.
+	syncingSince atomic.Pointer[time.Time]
+	open         *batch
+	closed       bool
 }
 
 // batch is the updates that share a transaction.
@@ -133,7 +136,7 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 func (c *committer) finish() {
 	b := c.open
 	if b.err == nil && b.changed {
-		if b.err = b.tx.Commit(b.totals); errors.Is(b.err, ErrFull) {
+		if b.err = c.commit(b); errors.Is(b.err, ErrFull) {
 			c.refused.Store(1) // The reserve has been given up, and nothing fits until it is back.
 		}
 	} else {
@@ -141,6 +144,17 @@ func (c *committer) finish() {
 	}
 	c.open = nil
 	close(b.done)
+}
+
+func (c *committer) commit(b *batch) error {
+	c.syncingSince.Store(new(time.Now()))
+	defer c.syncingSince.Store(nil)
+	return b.tx.Commit(b.totals)
+}
+
+func (c *committer) Stalled() bool {
+	since := c.syncingSince.Load()
+	return since != nil && time.Since(*since) > StallTime
 }
 
 // alone runs f while no transaction is open.

@@ -1,7 +1,10 @@
 // Package store keeps a peer's state in ordered key-value tables, in a file or on another Medium.
 package store
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 // Table names one ordered key space. The numbers are part of the file format.
 type Table uint8
@@ -23,6 +26,9 @@ const (
 	MaxKeyBytes   = 1 << 10
 	MaxValueBytes = 8 << 20
 )
+
+// StallTime is beyond what a commit takes on a disk that is only slow.
+const StallTime = 10 * time.Second
 
 var (
 	// ErrFull refuses an update that would grow the store. Reads and updates that shrink it still work.
@@ -79,6 +85,8 @@ type Store interface {
 	Check() error
 	// Full reports whether the last update that was refused for want of room would still find none.
 	Full() bool
+	// Stalled reports whether a commit has been under way for over StallTime. Every update waits for that.
+	Stalled() bool
 	// Close waits for the calls in progress. It may be called again.
 	Close() error
 }

@@ -1,0 +1,57 @@
+package node_test
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+func TestAFrozenDiskIsNamedAndRefusesNewPosts(t *testing.T) {
+	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+		writer := w.peers[1]
+		saysSo := func() bool {
+			return slices.ContainsFunc(must(writer.Status(w.ctx)).Problems, func(p api.Problem) bool { return p.Code == "disk_stalled" })
+		}
+		before := w.save(writer, api.Draft{Text: "storm before"})
+		writer.disk.SetSyncDelay(2 * time.Minute)
+		var first api.Receipt
+		var publishing sync.WaitGroup
+		publishing.Go(func() { first = must(writer.Publish(w.ctx, api.Draft{Text: "storm first"})) })
+		time.Sleep(15 * time.Second)
+		writer.disk.SetSyncDelay(0)
+		if !saysSo() {
+			t.Errorf("the problems are %+v", must(writer.Status(w.ctx)).Problems)
+		}
+		began := time.Now()
+		if _, err := writer.Publish(w.ctx, api.Draft{Text: "storm refused"}); !errors.Is(err, api.ErrUnavailable) || time.Since(began) > 2*time.Second {
+			t.Errorf("a post took %v: %v", time.Since(began), err)
+		}
+
+		publishing.Wait()
+		w.drain(writer)
+		w.settle()
+		after := w.save(writer, api.Draft{Text: "storm after"})
+		time.Sleep(due)
+		if w.expectShown("storm", before, first, after); saysSo() {
+			t.Error("the problem has outlasted its cause")
+		}
+	})
+}
+
+func TestASlowDiskDoesNotDelayTheReplyToAPublish(t *testing.T) {
+	inWorld(t, 6, 1000, func(t *testing.T, w *world) {
+		writer := w.phone()
+		w.save(writer, api.Draft{Text: "storm"})
+		writer.disk.SetSyncDelay(time.Second)
+		offline(writer, true)
+		began := time.Now()
+		must(writer.Publish(w.ctx, api.Draft{Text: "storm again"}))
+		if took := time.Since(began); took > 2500*time.Millisecond {
+			t.Errorf("the reply took %v", took)
+		}
+	})
+}
