@@ -11,3 +11,5 @@
 **Cost.** A lookup when a contact fails.
 
 **Test.** `TestIdleClientsFollowTheReplacementOfEveryMember`. Its first two forms passed without the fix: it takes evenly spaced members, and a leaver that goes right after its successor has joined.
+
+**A later report** of the same with three members did not repeat in 32 runs, with clients idle for up to an hour, restarted or not, and each member killed as soon as its successor stored. `TestAnIdleClientOutlivesAllThreeMembers` keeps one.
