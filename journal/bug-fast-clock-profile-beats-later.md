@@ -11,8 +11,9 @@ An unconfirmed reading no longer counts as the peer's last version.
 
 **Not chosen.** Numbering such an edit just above the last one known, and always raising it. That is less code, but a right clock's reply would then name a version that never shows.
 
-**What is left.** A profile that an app has signed keeps its version, and so does an edit that is made on top of such a pending one after the clock has been confirmed.
+**An app's profile** cannot be signed anew, so `prepare` gives a 503 until the peer has heard the network's time, as for an app's purge. A version just above the last one known would have kept that write available,
+but it would lose to any change that the peer has missed, and a removal would be `saved` while the profile stayed.
 
-**Test.** `TestAnEditByAFastClockUndoesNoLaterOne`.
+**What is left.** An edit keeps a fast version if it is made on top of such a pending one after the clock has been confirmed.
 
-**Expected to fail,** for what is left: `TestKnownBugAnAppsProfileByAFastClockUndoesALaterOne`.
+**Test.** `TestAnEditByAFastClockUndoesNoLaterOne` and `TestAnAppsProfileByAFastClockUndoesNoLaterOne`.

@@ -9,7 +9,10 @@
 **Fix.** A write that is accepted then notes the moment, which the clock can date once it is confirmed: by the time that has passed, or across a restart by the wall clock. A purge bars the identity's posts and waits for that, and then covers at least every post that its peer knows.
 A profile is signed anew with a higher version if the clock was slow. A delete is called impossible only by a confirmed clock. An app's purge gets its `until` from the peer.
 
-**What is left.** A post that is made then keeps the wrong date, since its id holds it. One that is dated ahead waits unsent until that time, and can be cancelled. A profile that an app has signed keeps its version.
+**What is left.** A post that is made then keeps the wrong date, since its id holds it. One that is dated ahead waits unsent until that time, and can be cancelled.
+
+**Why it is not dated anew** (reasoned, not built). The receipt has given out the id. Another device could delete that id while the post shows under a new one, and a reply that names it would point at nothing.
+A restored backup would date it a little differently, and so publish it twice, or again after its delete. An app's post cannot be signed anew at all. Refusing posts until the time is known would end posting offline after any restart.
 
 **Test.** `TestASlowClockSparesNothing` and `TestAFastClockTakesNoLaterPost`.
 

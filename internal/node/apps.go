@@ -25,7 +25,9 @@ type delegates struct {
 	seed    []byte
 }
 
-func permitKey(app posting.Key) []byte { return append([]byte("app/"), app[:]...) }
+const permitPrefix = "app/"
+
+func permitKey(app posting.Key) []byte { return append([]byte(permitPrefix), app[:]...) }
 
 // of returns the delegate for an app's key, and whether the app has given it a permit.
 func (d delegates) of(app posting.Key) (delegate posting.Signer, permitted bool) {
@@ -58,6 +60,22 @@ func (n *Node) claimant(author posting.Key) (posting.Signer, bool) {
 		return signer, true
 	}
 	return n.delegates.of(author)
+}
+
+// authors returns the keys of the local identities, and of the apps that have written here.
+func (n *Node) authors() (keys []posting.Key) {
+	for _, identity := range n.keyring.list() {
+		if key, err := posting.ParseKey(identity.Key); err == nil {
+			keys = append(keys, key)
+		}
+	}
+	_ = n.cfg.Store.View(func(tx store.Reader) error { // a failed store takes no writes
+		for _, key := range keysUnder(tx, store.Meta, []byte(permitPrefix)) {
+			keys = append(keys, posting.Key(key[len(permitPrefix):]))
+		}
+		return nil
+	})
+	return keys
 }
 
 // mayBeElsewhere reports whether other devices may write as an author too.
@@ -107,7 +125,7 @@ func (n *Node) compose(author posting.Signer, write api.Write, known versions) (
 	case write.Purge != nil && (post || remove || profile):
 	case write.Purge != nil && (write.Purge.Import != "" || !write.Purge.All || write.Purge.Leave || !unnamed(write.Purge.As)):
 		return nil, api.Errorf(api.ErrInvalid, "with a key of your own, only all of its posts can be deleted at once")
-	case write.Purge != nil && !n.clock.Confirmed():
+	case (write.Purge != nil || profile) && !n.clock.Confirmed(): // neither could be dated anew
 		return nil, api.Errorf(api.ErrUnavailable, "the peer has not heard the network's time yet; try again")
 	case write.Purge != nil:
 		now := n.publisher.Stamp()

@@ -34,25 +34,3 @@ func TestKnownBugAPurgeByAClockThatWasPutRightTakesALaterPost(t *testing.T) {
 		})
 	})
 }
-
-// The peer cannot sign it anew with a lower version.
-func TestKnownBugAnAppsProfileByAFastClockUndoesALaterOne(t *testing.T) {
-	inWorld(t, 6, 100, func(t *testing.T, w *world) {
-		phone, laptop := w.phone(), w.phone()
-		key := must(app(phone).SetProfile(w.ctx, api.ProfileDraft{Username: "heron"})).Key
-		time.Sleep(due)
-		w.restartOffline(phone, time.Hour)
-		must(app(phone).SetProfile(w.ctx, api.ProfileDraft{Username: "egret"}))
-		time.Sleep(due)
-		must(app(laptop).SetProfile(w.ctx, api.ProfileDraft{Username: "stork"}))
-		offline(phone, false)
-		w.drain(phone)
-		time.Sleep(due)
-		knownbug.Always(t, func() error {
-			if must(w.peers[0].Profile(w.ctx, key)).Results[0].Username != "stork" {
-				return errors.New("an older profile has replaced a later one")
-			}
-			return nil
-		})
-	})
-}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -97,4 +98,22 @@ func TestAnEditByAFastClockUndoesNoLaterOne(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The peer could not sign it anew with a lower version.
+func TestAnAppsProfileByAFastClockUndoesNoLaterOne(t *testing.T) {
+	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+		phone, laptop := w.phone(), w.phone()
+		key := must(app(phone).SetProfile(w.ctx, api.ProfileDraft{Username: "heron"})).Key
+		time.Sleep(due)
+		w.restartOffline(phone, time.Hour)
+		if _, err := app(phone).SetProfile(w.ctx, api.ProfileDraft{Username: "egret"}); !errors.Is(err, api.ErrUnavailable) {
+			t.Errorf("a profile that cannot be dated: %v", err)
+		}
+		time.Sleep(due)
+		must(app(laptop).SetProfile(w.ctx, api.ProfileDraft{Username: "stork"}))
+		offline(phone, false)
+		w.drain(phone)
+		w.expectProfile(key, "stork///")
+	})
 }
