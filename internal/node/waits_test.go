@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 func TestADeleteThatHasWaitedLongEndsSoonAfterItsPostComes(t *testing.T) {
@@ -31,7 +30,7 @@ func TestADeleteThatHasWaitedLongEndsSoonAfterItsPostComes(t *testing.T) {
 }
 
 func TestADeleteEndsWhenAnotherDeviceHasCancelledItsPost(t *testing.T) {
-	inWorld(t, 5, 10, func(t *testing.T, w *world) {
+	inWorld(t, 5, 10, func(_ *testing.T, w *world) {
 		phone := w.phone()
 		laptop := w.laptopOf(phone)
 		offline(phone, true)
@@ -42,12 +41,31 @@ func TestADeleteEndsWhenAnotherDeviceHasCancelledItsPost(t *testing.T) {
 		offline(phone, false)
 		offline(laptop, false)
 		time.Sleep(2 * time.Minute)
-		knownbug.Always(t, func() error {
-			if left := w.listed(laptop); len(left) > 0 {
-				return api.Errorf(api.ErrConflict, "pending are %q", left)
-			}
-			return nil
-		})
+		w.expectListed(laptop)
+	})
+}
+
+func TestADeleteEndsThoughAPurgeStoppedItsPostOnAnotherDevice(t *testing.T) {
+	inWorld(t, 5, 100, func(_ *testing.T, w *world) {
+		phone := w.phone()
+		laptop := w.laptopOf(phone)
+		offline(phone, true)
+		posts := map[string]api.Peer{w.pend(phone, api.Draft{Text: "regret"}).ID: laptop}
+		posts[must(app(phone).Publish(w.ctx, api.Draft{Text: "regret"})).ID] = app(laptop)
+		for _, author := range posts {
+			w.purge(author, api.Purge{All: true})
+		}
+		offline(phone, false)
+		w.drain(phone)
+		w.restart(phone)
+		time.Sleep(time.Minute)
+		offline(laptop, true)
+		for id, author := range posts {
+			must(author.Delete(w.ctx, id, ""))
+		}
+		offline(laptop, false)
+		w.drain(laptop)
+		w.expectShown("regret")
 	})
 }
 

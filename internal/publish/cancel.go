@@ -91,6 +91,7 @@ func (j *job) withdrawPost() error {
 	err := j.leaveOutbox(func(w store.Writer, _ task) error { return cancelledReceipt(j.record).put(w, j.record.ID) })
 	if err == nil {
 		j.Found(j.record) // a delete that follows can then be listed with its text
+		j.watchRecalls()
 	}
 	return err
 }

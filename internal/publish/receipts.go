@@ -42,8 +42,11 @@ func cancelledReceipt(post *posting.Record) kept {
 
 // homes returns the positions in a cancelled post's receipt. Earlier releases kept none.
 func (k kept) homes() (homes []ring.Position) {
+	if k.State != api.Cancelled {
+		return nil
+	}
 	for position := range slices.Chunk(k.Record, 8) {
-		if k.State == api.Cancelled && len(position) == 8 {
+		if len(position) == 8 {
 			homes = append(homes, ring.Position(binary.BigEndian.Uint64(position)))
 		}
 	}
