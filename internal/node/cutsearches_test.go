@@ -32,3 +32,25 @@ func TestACutOffPeerFlagsSearchesHoweverManyAreUnderWay(t *testing.T) {
 		}
 	})
 }
+
+func TestACutOffPeerFlagsSearchesForOnesOwnPostsToo(t *testing.T) {
+	inWorld(t, 8, 1000, func(t *testing.T, w *world) {
+		reader := w.phone()
+		w.save(reader, api.Draft{Text: "storm"})
+		offline(reader, true)
+		time.Sleep(due)
+		var refused atomic.Int32
+		var all sync.WaitGroup
+		for range 1000 {
+			all.Go(func() {
+				if answer, err := reader.Search(w.ctx, api.Request{Query: "from:me"}); err != nil || !answer.Partial {
+					refused.Add(1)
+				}
+			})
+		}
+		all.Wait()
+		if refused.Load() > 0 {
+			t.Errorf("%d searches got no flagged answer", refused.Load())
+		}
+	})
+}

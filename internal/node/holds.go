@@ -15,15 +15,21 @@ func errNoIdentity(name string) error {
 	return api.Errorf(api.ErrNotFound, "this peer has no identity named %q", name)
 }
 
-// lockAt locks the keyring once no removal of an identity is under way, and returns its key. A key's hex stands for its name.
+// resolve needs the lock. A key's hex stands for its name.
+func (k *keyring) resolve(name string) (key posting.Key, known bool) {
+	key, named := k.names[name]
+	if !named {
+		key, _ = posting.ParseKey(name) // or else the zero key, which has no signer
+	}
+	_, known = k.signer[key]
+	return key, known
+}
+
+// lockAt locks the keyring once no removal of an identity is under way, and returns its key.
 func (k *keyring) lockAt(ctx context.Context, name string) (posting.Key, error) {
 	for ctx.Err() == nil {
 		k.mu.Lock()
-		key, named := k.names[name]
-		if !named {
-			key, _ = posting.ParseKey(name) // or else the zero key, which has no signer
-		}
-		_, known := k.signer[key]
+		key, known := k.resolve(name)
 		decided := k.removing[key]
 		if known && decided == nil {
 			return key, nil
@@ -76,16 +82,15 @@ func (k *keyring) holdOrMake(ctx context.Context, name string) (signer posting.S
 }
 
 // keyOf returns an identity's key. A default one that has not been made has the zero key, which has no posts either.
-func (k *keyring) keyOf(ctx context.Context, name string) (posting.Key, error) {
-	signer, release, err := k.hold(ctx, name)
-	switch {
-	case err == nil:
-		release()
-		return signer.Key(), nil
-	case errors.Is(err, api.ErrNotFound) && cmp.Or(name, api.DefaultIdentity) == api.DefaultIdentity:
-		return posting.Key{}, nil
+func (k *keyring) keyOf(name string) (posting.Key, error) {
+	name = cmp.Or(name, api.DefaultIdentity)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	key, known := k.resolve(name)
+	if !known && name != api.DefaultIdentity {
+		return posting.Key{}, errNoIdentity(name)
 	}
-	return posting.Key{}, err
+	return key, nil
 }
 
 // remove takes a name out of use if erase succeeds. last says that its key has no other name. No request can use the key meanwhile.

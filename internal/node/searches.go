@@ -12,13 +12,13 @@ import (
 // Search returns a page of the posts that match a query, newest first.
 func (n *Node) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
 	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Post], error) {
-		return n.reader.Posts(ctx, request, n.me(ctx, request.As))
+		return n.reader.Posts(ctx, request, n.me(request.As))
 	})
 }
 
 // Watch yields the newest matches, oldest first, and then what happens to those and to newer ones, until ctx ends.
 func (n *Node) Watch(ctx context.Context, request api.Request) iter.Seq2[api.Event, error] {
-	return n.reader.Watch(ctx, request, n.me(ctx, request.As))
+	return n.reader.Watch(ctx, request, n.me(request.As))
 }
 
 // Follow is Watch with only the posts.
@@ -26,11 +26,11 @@ func (n *Node) Follow(ctx context.Context, query string) iter.Seq2[api.Post, err
 	return api.PostsOf(n.Watch(ctx, api.Request{Query: query}))
 }
 
-func (n *Node) me(ctx context.Context, as string) search.Me {
+func (n *Node) me(as string) search.Me {
 	return func() (posting.Key, error) {
 		if key, err := posting.ParseKey(as); err == nil {
 			return key, nil
 		}
-		return n.keyring.keyOf(ctx, as)
+		return n.keyring.keyOf(as)
 	}
 }
