@@ -6,8 +6,8 @@
 
 **Cause.** Go's server ends a request's context when it reads the end of the stream. The write was kept all the same.
 
-**Fix.** A request's context now outlasts that by as long as the commands wait for a reply. A live search still ends, or each closed one would hold its place.
+**Fix.** A write's context now outlasts that by as long as the commands wait for a reply.
 
-**Cost.** A search whose client has really gone runs to its end.
+**Cost.** A write whose client has really gone is carried out. A read still stops, since the two cannot be told apart and abandoned searches would add to an overload. So such a client can get a 503 for a read.
 
-**Test.** `TestAClientThatClosesItsSendingSideGetsItsReply`.
+**Test.** `TestAClientThatClosesItsSendingSideGetsItsReply` and `TestASearchStopsWhenItsCallerHasGone`.

@@ -44,3 +44,29 @@ func TestAClientThatClosesItsSendingSideGetsItsReply(t *testing.T) {
 		t.Errorf("status %d", response.StatusCode)
 	}
 }
+
+// waitingPeer searches until its caller gives up.
+type waitingPeer struct {
+	api.Peer
+	hangUp  func()
+	stopped chan struct{}
+}
+
+func (p waitingPeer) Search(ctx context.Context, _ api.Request) (api.Answer[api.Post], error) {
+	p.hangUp()
+	<-ctx.Done()
+	close(p.stopped)
+	return api.Answer[api.Post]{}, ctx.Err()
+}
+
+func TestASearchStopsWhenItsCallerHasGone(t *testing.T) {
+	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	peer := waitingPeer{hangUp: hangUp, stopped: make(chan struct{})}
+	_, _ = listen(t, peer).Client().Search(ctx, api.Request{Query: "storm"}) // it is given up
+	select {
+	case <-peer.stopped:
+	case <-time.After(replyTimeout / 4):
+		t.Error("the search goes on")
+	}
+}

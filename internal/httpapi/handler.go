@@ -153,9 +153,13 @@ func (p *pageWriter) Write(data []byte) (int, error) {
 func (h *handler) asJSON(route Route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
-		ctx, cancel := outlastingEOF(r.Context())
-		defer cancel()
-		status, body, err := route(r.WithContext(ctx))
+		// A write may be made whatever its caller does, so its reply must be true. A read stops when the caller may have gone.
+		if r.Method != http.MethodGet && r.Method != http.MethodHead {
+			ctx, cancel := outlastingEOF(r.Context())
+			defer cancel()
+			r = r.WithContext(ctx)
+		}
+		status, body, err := route(r)
 		if err == nil {
 			err = writeJSON(w, status, body)
 		}
