@@ -15,7 +15,10 @@ Treating a copy like a disk that is known to be old: one moved folder in a netwo
 **Cost.** Copying three folders of a set at once, as when a whole network moves to another disk, makes its range `partial` for a day. A move cannot be told from a restore. Two syncs at each start.
 
 **What cannot be fixed.** A snapshot of a whole volume or machine brings the mark back as it was, and so does writing a store from the last run over itself. No peer can tell that from a restart.
-Flagging it would flag every loss of power. Nor can a backup that predates the mark be told from an upgrade.
+Flagging it would flag every loss of power.
+
+**Left.** A backup that predates the mark passes for an upgraded folder. Its file is younger than its last commit, so it could be told from one that is upgraded in place. That was not built:
+the earlier releases let a stopped network's folders be copied freely, and one that moved at its upgrade would be flagged for a day.
 
 **Tests.** `TestOnlyACopyIsTakenForOne`, `TestCopiesOfEveryDiskAreFlaggedAndTwoMovedFoldersAreNot`. `TestKnownBugSnapshotsOfEveryDiskLosePostsUnflagged` shows what is left.
 
