@@ -153,6 +153,12 @@ func (p *pageWriter) Write(data []byte) (int, error) {
 func (h *handler) asJSON(route Route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
+		// A write may be made whatever its caller does, so its reply must be true. A read stops when the caller may have gone.
+		if r.Method != http.MethodGet && r.Method != http.MethodHead {
+			ctx, cancel := outlastingEOF(r.Context())
+			defer cancel()
+			r = r.WithContext(ctx)
+		}
 		status, body, err := route(r)
 		if err == nil {
 			err = writeJSON(w, status, body)
@@ -161,6 +167,17 @@ func (h *handler) asJSON(route Route) http.HandlerFunc {
 			status = h.fail(w, r, err)
 		}
 		h.metrics.observe(r.Pattern, status, time.Since(began))
+	}
+}
+
+// outlastingEOF returns a request's context, for as long as its client may be waiting. The server ends
+// the original when it reads the end of the stream, though the client may only have closed its sending side.
+func outlastingEOF(request context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(request))
+	stop := context.AfterFunc(request, func() { time.AfterFunc(replyTimeout, cancel) })
+	return ctx, func() {
+		stop()
+		cancel()
 	}
 }
 
