@@ -303,3 +303,13 @@ func TestKnownBugTwoCopiesAndARestartFlagADay(t *testing.T) {
 		return nil
 	})
 }
+
+// Each may as well have been an old backup, and the three may have saved a write on their side.
+func TestKnownBugThreeFoldersMovedDuringASplitFlagADay(t *testing.T) {
+	knownbug.Always(t, func() error {
+		if s, _ := broken.Call(rollOf(10).with(span(4, 7), func(p *Present) { p.CopyUntil = cutAt + 60 }), noon); s.Partial() {
+			return errors.New("the roll call does not end")
+		}
+		return nil
+	})
+}

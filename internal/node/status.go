@@ -114,7 +114,7 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		"Wait. It can already search and publish.")
 	report(health.Doubtful, "replicas_lost",
 		"Too many peers were lost at once, or three are missing after the whole network was off for a day, so this peer's answers are marked partial.",
-		"Bring the lost peers back. Otherwise the mark lapses after a day.")
+		"Bring the lost peers back. Otherwise, or if three run on copied folders, the mark lapses after a day.")
 	report(role == api.Storing && o.Thin(), "settling", "Peers that have left still count, so answers would be marked partial if another stopped now.",
 		"Stop no other peer until this has passed. That takes under a minute, unless over a quarter have left: then start more peers.")
 	report(role == api.Storing && o.Sizes().Members < 3, "too_few_peers", "The network has fewer than three storing peers, so posts stay pending, and after a restart answers are marked partial.",
