@@ -211,18 +211,37 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 	return got
 }
 
-// dissents reports whether a page refers to a due result that nobody has sent, and its peer has yet
+// dissents reports whether a page refers to a result that nobody has sent and that matters, and its peer has yet
 // to be asked for it. Hearing it out costs a liar's round trip at most, and defeats even three withholders.
 func (g *gather) dissents(p rankedPage) bool {
-	return !p.Repeat && g.lacksDue(p) && g.matchesAbove(p.floor) < g.wanted
+	if p.Repeat || p.resolved {
+		return false
+	}
+	// A page that ends above all due posts says nothing of those, so only its own results can keep them off the answer.
+	if notDue := posting.FirstAt(g.dueUpTo() + 1); !g.lacksDue(p) {
+		return p.floor.Compare(notDue) >= 0 && g.matchesAbove(notDue) < g.wanted
+	}
+	return g.matchesAbove(p.floor) < g.wanted
 }
 
 // isBare holds for relays too, of which the hostile ones answer first, since they need fetch nothing.
 func (g *gather) isBare(got gathered) bool {
 	if got.relayed {
-		return len(g.Relayed()) <= ring.Quorum
+		return g.voices(g.Relayed()) <= ring.Quorum
 	}
 	return !got.doubtful && g.Bare(g.Answers())
+}
+
+// voices is the fewest peers that can be behind some relays' answers, if one is a contact that has named accomplices.
+func (g *gather) voices(answers []pageAnswer) int {
+	named, most := map[transport.ID]int{}, 1
+	for _, p := range g.relaysAsked() {
+		if p.Sponsor != g.Link.Self && slices.ContainsFunc(answers, func(a pageAnswer) bool { return a.From == p.ID }) {
+			named[p.Sponsor]++
+			most = max(most, named[p.Sponsor])
+		}
+	}
+	return len(answers) - most + 1
 }
 
 func (g *gather) lacksDue(p rankedPage) bool { return p.floor != higher(p.Body.Floor, g.read.Low) }
