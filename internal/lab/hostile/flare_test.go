@@ -1,0 +1,76 @@
+package hostile
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// The roots hear no notice, and the home never answers them, so only the contacts can tell them of the lanes.
+func TestRootsThatMissedTheNoticeFindTheLanes(t *testing.T) {
+	const roots, filling, lasts = 6, 6 * time.Second, 9 * time.Second
+	simulate(t, relayNetwork, func(w *world) {
+		crowd, members := w.addCrowd(crowdSize), w.from(wordShard().Position())
+		w.corrupt(members[len(members)-roots:], []trick{on(wire.NoticeMethod, func(call[wire.Notice, struct{}]) (struct{}, error) {
+			return struct{}{}, transport.ErrSilent
+		})})
+		w.corrupt(w.replicas(wordShard()), []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			if read := c.request.Body; read.Shard == wordShard() && read.Limit > 0 {
+				return wire.Reply[wire.Page]{}, transport.ErrSilent
+			}
+			return c.honest()
+		})})
+		w.start()
+		var posting sync.WaitGroup
+		defer posting.Wait()
+		posting.Go(func() { throng(crowd, lasts, func(d *device) { must(d.Publish(w.ctx, api.Draft{Text: word})) }) })
+		var asked, failed atomic.Int32
+		began := time.Now()
+		throng(crowd, lasts, func(by *device) {
+			counts := time.Since(began) > filling
+			if found, partial := w.pages(by, word, 1); counts {
+				if asked.Add(1); partial || len(found) < api.DefaultLimit {
+					failed.Add(1)
+				}
+			}
+		})
+		if failed.Load() > asked.Load()/10 {
+			w.Errorf("%d of %d searches got no whole page", failed.Load(), asked.Load())
+		}
+	})
+}
+
+// No lane can open without one of the three, so the posts wait until their set is re-formed, and no longer.
+func TestAFlaresPostsAreSavedAndFoundWhileThreeOfItsHomeSleepOn(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		w.rules.Period = 10 * time.Second // an author whose own shard is re-formed too must wait for the next
+		crowd := w.addCrowd(crowdSize)
+		w.start()
+		for _, d := range w.replicas(wordShard())[:ring.Quorum] {
+			d.host.SetState(simnet.Asleep)
+		}
+		var posts sync.Map
+		throng(crowd, time.Second, func(d *device) { posts.Store(must(d.Publish(w.ctx, api.Draft{Text: word})).ID, d) })
+		time.Sleep(90 * time.Second)
+		var saved []string
+		for id, d := range posts.Range {
+			if state := must(d.(*device).Receipt(w.ctx, id.(string))).State; state != api.Saved {
+				w.Fatalf("a post is %s after 90 s", state)
+			}
+			saved = append(saved, id.(string))
+		}
+		time.Sleep(due)
+		found, _ := w.pages(w.reader, word, len(saved)/api.DefaultLimit+1)
+		if lacking := slices.DeleteFunc(saved, func(id string) bool { return slices.Contains(found, id) }); len(lacking) > 0 {
+			w.Errorf("%d saved posts are not found", len(lacking))
+		}
+	})
+}
