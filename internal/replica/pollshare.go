@@ -8,7 +8,7 @@ import (
 
 func (r *Replica) servePolls() {
 	method := wire.PollMethod
-	method.Sort = r.sortPoll
+	method.Sort, method.Leases = r.sortPoll, true
 	method.Handle(r.Endpoint, r.servePoll)
 }
 
@@ -16,9 +16,9 @@ func (r *Replica) servePolls() {
 //
 // A share that is short refuses large answers first, and a poller that is refused has a longer list of changes coming. So what upkeep
 // has no room for is paid for by the writes that made the list: their share takes fewer of them long before it refuses anything.
-func (r *Replica) sortPoll(_ transport.Peer, poll *wire.Poll) upload.Work {
+func (r *Replica) sortPoll(from transport.Peer, poll *wire.Poll) upload.Work {
 	if poll.Unneeded && !poll.Knock { // one that is ready to join is about to take some of the load
 		return upload.Work{Share: upload.Needed}
 	}
-	return upload.Work{Share: r.Endpoint.ShareOr(upload.Upkeep, upload.Storing)}
+	return upload.Work{Share: r.Endpoint.ShareOr(upload.Upkeep, upload.Storing), ForLease: r.table.Load().lists(from.ID)}
 }
