@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,7 +10,10 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -29,9 +33,9 @@ func TestRootsThatMissedTheNoticeFindTheLanes(t *testing.T) {
 			return c.honest()
 		})})
 		w.start()
-		var posting sync.WaitGroup
-		defer posting.Wait()
-		posting.Go(func() { throng(crowd, lasts, func(d *device) { must(d.Publish(w.ctx, api.Draft{Text: word})) }) })
+		var posts sync.WaitGroup
+		defer posts.Wait()
+		posts.Go(func() { throng(crowd, lasts, func(d *device) { must(d.Publish(w.ctx, api.Draft{Text: word})) }) })
 		var asked, failed atomic.Int32
 		began := time.Now()
 		throng(crowd, lasts, func(by *device) {
@@ -72,5 +76,45 @@ func TestAFlaresPostsAreSavedAndFoundWhileThreeOfItsHomeSleepOn(t *testing.T) {
 		if lacking := slices.DeleteFunc(saved, func(id string) bool { return slices.Contains(found, id) }); len(lacking) > 0 {
 			w.Errorf("%d saved posts are not found", len(lacking))
 		}
+	})
+}
+
+// Four lanes are meant for the rate, so no count of their posts calls for more.
+func TestLanesThatAreShortOfUploadGetMore(t *testing.T) {
+	const pause, lasts = 20 * time.Millisecond, 14 * time.Second
+	for name, wantBits := range map[string]uint8{"with upload to spare": 2, "short": 4} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 12, func(w *world) {
+				crowd := w.addCrowd(crowdSize)
+				if name == "short" {
+					w.corrupt(w.members, spendUpload(w.reader.peer()))
+				}
+				few := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(due)), shard.LaneDepth), LaneBits: 2}
+				w.plant(w.replicas(wordShard()), shard.Entry{Shard: wordShard(), Handover: few})
+				w.start()
+				var posts sync.WaitGroup
+				for i := range int(lasts / pause) {
+					posts.Go(func() { must(crowd[i%len(crowd)].Publish(w.ctx, api.Draft{Text: word})) })
+					time.Sleep(pause)
+				}
+				posts.Wait()
+				var bits uint8
+				for _, e := range w.entries(w.replicas(wordShard())[0], wordShard()) {
+					bits = max(bits, e.Handover.LaneBits)
+				}
+				if bits != wantBits {
+					w.Errorf("the term has %d lanes", 1<<bits)
+				}
+			})
+		})
+	}
+}
+
+// spendUpload keeps a peer short of upload with requests of its own.
+func spendUpload(to transport.Peer) []trick {
+	return every(100*time.Millisecond, func(ctx context.Context, a *agent) {
+		method := overlay.LookupMethod
+		method.Class = transport.Search
+		_, _ = ask(ctx, a, method, to, overlay.Lookup{Note: make([]byte, 20_000)}) // only the bytes matter
 	})
 }
