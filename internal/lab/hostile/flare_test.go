@@ -118,3 +118,52 @@ func spendUpload(to transport.Peer) []trick {
 		_, _ = ask(ctx, a, method, to, overlay.Lookup{Note: make([]byte, 20_000)}) // only the bytes matter
 	})
 }
+
+// The relays have no second page. A crowd that read those itself would take the upload with which they could get one.
+func TestInAStrainedNetworkABusyTermsSecondPageIsLeftToItsRelays(t *testing.T) {
+	const pause, filling, lasts = 50 * time.Millisecond, 5 * time.Second, 8 * time.Second
+	for name, strained := range map[string]bool{"strained": true, "with upload to spare": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, relayNetwork, func(w *world) {
+				crowd := w.addCrowd(crowdSize)
+				var refused, read atomic.Int32
+				isSecond := func(c readCall) bool { return c.from.ID == w.reader.peer().ID && c.request.Body.High != shard.Top() }
+				w.corrupt(w.members, []trick{
+					on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+						if !isSecond(c) {
+							return c.honest()
+						}
+						refused.Add(1)
+						return wire.Reply[wire.Page]{}, transport.ErrBusy
+					}),
+					on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+						if isSecond(c) {
+							read.Add(1)
+						}
+						return c.honest()
+					}),
+				})
+				if strained {
+					w.corrupt(w.members, spendUpload(w.writer.peer()))
+				}
+				w.start()
+				var others sync.WaitGroup
+				defer others.Wait()
+				others.Go(func() { throng(crowd, lasts, func(by *device) { w.pages(by, word, 1) }) })
+				others.Go(func() {
+					for i := range int(lasts / pause) {
+						others.Go(func() { must(crowd[i%len(crowd)].Publish(w.ctx, api.Draft{Text: word})) })
+						time.Sleep(pause)
+					}
+				})
+				for began := time.Now(); time.Since(began) < filling; {
+					w.search(w.reader, "other") // it learns of the strain
+				}
+				found, partial := w.pages(w.reader, word, 2)
+				if refused.Load() == 0 || partial != strained || (read.Load() == 0) != strained || len(found) < api.DefaultLimit {
+					w.Errorf("%d relays refused and %d replicas were asked, for %d posts (partial: %t)", refused.Load(), read.Load(), len(found), partial)
+				}
+			})
+		})
+	}
+}
