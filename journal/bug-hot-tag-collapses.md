@@ -34,16 +34,48 @@ the whole tree below. So a relay serves the middle of the two, with at most half
 **Cost.** A relay of a brisk term gets each page twice. A large crowd has sixteen roots where it had six. No message has changed: a relay of the last release answers a standing
 request at once, and is asked about twice a tick. No network of both releases has been run.
 
-**The scenario.** `murmur-lab run crowd --posts posts.jsonl.gz --seed S` was run on three new seeds. None passed: each was stopped in its audit, which was waiting for pending writes.
+## The scenario's audit
 
-| Seed | Flagged | Besides |
+`murmur-lab run crowd` then flagged under 1% on seeds 101 to 103, but none passed its audit. On seed 102, 1,515 of 2,745 timed posts were never saved and one answer had a silent gap. Seed 103 had five.
+Logs of every read and every round of writes showed five causes.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Three empty pages outvoted an honest one whose references were all too new to be due, although it said nothing of the posts below them. That held for replicas too. | Its peer is asked for the records. | `testdata/reads/records.txt` |
+| Two relays that one liar had named passed for two of the four answers that end a read at once. | One contact's relays are one voice. | `testdata/reads/relays.txt` |
+| The term stayed in four lanes at 100 posts a second. At half the budget they turned posts away, so the count that should have added lanes fell. | Lanes that are short of upload bear half their rate. | `TestLanesThatAreShortOfUploadGetMore` |
+| A poll was judged against the share for upkeep before it was read, so its fallback was never reached. Busy replicas refused their fellows and lost their leases. | The share for relays pays if need be. | `TestAPeerWhoseUpkeepIsSpentStillAnswersWhatALeaseDependsOn` |
+| A reader whose relays were 200 ms late with a second page read every lane. The roots then got sparser pages, from which fewer second pages could be spliced. | In a strained network the relays have the whole time, and there is no fallback. | `TestInAStrainedNetworkABusyTermsSecondPageIsLeftToItsRelays` |
+
+One run each of seed 102, with each step added to those above. All but the third were stopped before their audits.
+
+| Step | Flagged | Posts |
 |---|--:|---|
-| 101 | 0.59% of all searches | No report. |
-| 102 | 0.77% of timed searches, and 4% in the last second | 1,515 of 2,745 timed posts were never saved, for a reason that was not traced. One answer had a silent gap. |
-| 103 | 0.29% of timed searches | Five answers had silent gaps, just over the allowance. All name the same five hostile responders, as [lying contacts](bug-two-lying-contacts.md) bring about. The audit's post was pending. |
+| None | 1.7%, and 9% in the last second | 604 of 2,995 saved within 2 s |
+| Both fixes of silent gaps, and more lanes | 1.3%, rising | |
+| Polls | 2.8%, rising | 2,811 of 2,812 timed posts saved by the audit. The other's lane had two silent hostile replicas. |
+| No fallback for second pages | 0.79%, steady | 1,959 saved within 2 s |
 
-**Still open.** `TestKnownBugAHotTagIsFlaggedAmongStallsAndNaps` flags 36 to 43%, where it flagged about 45%. In a traced run the tree was sound. The tag has ten posts a second and so no lanes,
-two of its home's replicas are away, and the other three, with 300 kbit/s, refuse the roots their records. Flagged answers make that worse, since their next pages wake the tree of long pages.
+With the whole time for the relays too, seed 103 flagged 0.83%. [Performance](../docs/performance.md#a-lasting-crowd) has the runs on new seeds.
+
+**Wrong guesses.** That the gaps took several lying contacts: the five hostile responders were only what the first false page claimed. That the polls alone would keep four lanes going: without more lanes they failed as before.
+
+**Cost.** In a strained network 10 to 16% of a busy term's second pages are flagged, where the fallback had completed most of them until it brought the rest down. A term whose lanes are short has up to four times as many to read.
+A read with four relays' pages, two of them one contact's, waits for a fifth that is on its way.
+
+**Still open: silent gaps.** Seed 103 still had two in 47,583 answers. In both a lying contact's relays and two hostile ones of the reader's own choice sent empty pages, and the others did not answer in time.
+That is three independent hostile peers, as many as can hide a post among replicas. Asking further relays until four voices have answered would make it rarer, and was not tried.
+
+**Still open: a tag with few posts.** `TestKnownBugAHotTagIsFlaggedAmongStallsAndNaps` flags 43 to 48%. Its home now keeps its leases, and 4 to 11 of about 100 posts stay unsaved where 27 to 85 did.
+But the references alone that sixteen roots ask for take most of its replicas' share for relays.
+
+| Tried in vain, on seed 3 | Flagged |
+|---|--:|
+| Roots keep to one page | 47% |
+| No outer tree, so six roots | 35% |
+| Both | 30% |
+
+With six roots the home copes. The posts then dip below the nine a second at which pages flow, every relay and reader needs a quorum, and the members have no upload for that: they already use about 85% of it.
 
 ## Silent lanes
 
@@ -56,7 +88,12 @@ lifts that bound by much. A summary of each range would, but a post can be writt
 Still open: `TestKnownBugThreeSleepersAtItsHomeStopAFlaresPosts`. Nothing was built, because lanes cannot safely be opened without one of the three.
 The other peers cannot tell three sleepers from three replicas beyond a cut. Those renew each other's leases and keep their standing for longer than a post takes to fall due,
 so their readers would get whole answers without the lanes' posts. Signatures of standbys do not change that. The posts must wait until the set is re-formed, as any word's do.
+On 20 members that took 40 s, and `TestAFlaresPostsAreSavedAndFoundWhileThreeOfItsHomeSleepOn` shows that all are then saved and found.
+
+`TestRootsThatMissedTheNoticeFindTheLanes` shows roots that hear no notice and get nothing from the home. If they do not ask the contacts, all of its searches fail.
 
 ## People by one letter
 
-Not reproduced, and not tried again: 83 searches a second on 40 peers flagged none of 1,666. Four times that flagged 45%, which may be plain overload.
+Not reproduced. At full size each of the lab's sixteen first letters has about 11 searches a second. That rate was run on 120 peers with stalls, naps and 18,000 profiles under one letter, in a lab that was changed for it.
+At 800 kbit/s 3 of 464 answers were flagged, and at 400 kbit/s 1 of 323. The rate lies just below that of relays, so they come and go, and the home serves half of the readers as well as the roots.
+The busiest peer sent 830 kbit/s. So a home with a full-size member's other work may well be overloaded, but that is a guess. Virtual time also leaves out the 10 ms that ranking a shard takes, and the large run was starved.
