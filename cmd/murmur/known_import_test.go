@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,23 +12,39 @@ import (
 	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
-// A tombstone shows only its post's time, and the post's mark cannot be known without its id.
-func TestKnownBugRowsWithoutTheirIDsBringADeletedPostBack(t *testing.T) {
-	t.Parallel()
+// importAgainWithoutIDs imports two rows of one minute, deletes some, imports them without their ids, and reports whether the regretted one is back.
+func importAgainWithoutIDs(t *testing.T, as string, deleted []string, left ...string) bool {
 	member := newUser(t, sharedPeers(t)[2].Dir)
-	key := runJSON[api.Identity](member, "identity", "create", "idless").Key
+	key := runJSON[api.Identity](member, "identity", "create", as).Key
 	importTable := func(content string) {
 		path := filepath.Join(t.TempDir(), "posts.csv")
 		check(t, os.WriteFile(path, []byte(content), 0o600))
-		member.run(0, "", "import", "--as", "idless", path)
+		member.run(0, "", "import", "--as", as, path)
 	}
 	importTable("id,text,time\n1,Kept,2020-01-02 09:30\n2,Regret,2020-01-02 09:30\n")
 	member.awaitPosts(key, "Kept", "Regret")
-	member.run(0, "deleted", "delete", "--as", "idless", runJSON[api.Answer[api.Post]](member, "search", "regret from:"+key).Results[0].ID)
-	member.awaitPosts(key, "Kept")
+	for _, post := range runJSON[api.Answer[api.Post]](member, "search", "from:"+key).Results {
+		if slices.Contains(deleted, post.Text) {
+			member.run(0, "deleted", "delete", "--as", as, post.ID)
+		}
+	}
+	member.awaitPosts(key, left...)
 	importTable("text,time\nKept,2020-01-02 09:30\nRegret,2020-01-02 09:30\n")
+	return strings.Contains(member.run(0, "", "search", "from:"+key), "Regret")
+}
+
+func TestRowsWithoutTheirIDsBringNoDeletedPostBack(t *testing.T) {
+	t.Parallel()
+	if importAgainWithoutIDs(t, "idless", []string{"Regret"}, "Kept") {
+		t.Error("a deleted post is published again")
+	}
+}
+
+// A tombstone shows only its post's time, and no post is left to show that the rows had ids.
+func TestKnownBugRowsWithoutTheirIDsBringADeletedMinuteBack(t *testing.T) {
+	t.Parallel()
 	knownbug.Sometimes(t, func() error {
-		if strings.Contains(member.run(0, "", "search", "from:"+key), "Regret") {
+		if importAgainWithoutIDs(t, "allgone", []string{"Kept", "Regret"}) {
 			return errors.New("a deleted post is published again")
 		}
 		return nil

@@ -90,7 +90,9 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 		return plan{leftOut: maybeThere, rival: unknown[0].ID}
 	default:
 		// Any delete of a time that is one post's alone may be of another version. Otherwise only known versions count.
-		p.draft.UnlessDeleted = edited || s.isTimed(post) && (s.hasSeconds || s.inMinute[post.Time.Unix()] == 1)
+		// Nor can a version be known if these rows were imported with their ids before.
+		hadIDs := !marked && slices.ContainsFunc(there, s.holdsMarked)
+		p.draft.UnlessDeleted = edited || s.isTimed(post) && (s.hasSeconds || s.inMinute[post.Time.Unix()] == 1 || hadIDs)
 		for _, v := range unmarkedVersions(post) {
 			isDraft := !marked && v.Text == post.Text && v.Time.Equal(post.Time)
 			if !isDraft && (!p.draft.UnlessDeleted || !v.Time.Equal(post.Time)) {
@@ -104,6 +106,12 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	}
 	p.draft.Replaces = p.older
 	return p
+}
+
+// holdsMarked reports whether a post is one of the file's, and names a source.
+func (s *survey) holdsMarked(post api.Post) bool {
+	_, hasMark := source.Parse(post.Payload)
+	return hasMark && s.holds(post.Text, post.Time)
 }
 
 // offerOf is a draft that publishes nothing, and makes a post a part of this import.
