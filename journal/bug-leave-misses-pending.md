@@ -18,8 +18,6 @@ So old posts that are published after the purge still go through. A post of a sh
 
 **Cost.** One more round trip for each post of an identity whose secret was exported or imported, or is an app's. The request to admit has one more field.
 
-**What is left.** The posting device and its author's replicas must be upgraded. A post that comes while a cut hides every holder of the cutoff gets past it. A post that reached fewer than three of its author's replicas, all of them away during the purge, can show under `from:` later.
+**What is left.** The posting device and its author's replicas must be upgraded. A post that comes while a cut hides every holder of the cutoff gets past it, and [is deleted afterwards](bug-post-passes-purge-in-cut.md). A post that reached fewer than three of its author's replicas, all of them away during the purge, can show under `from:` later.
 
 **Test.** `TestAPostThatWasPendingElsewhereNeverAppearsAfterAPurge`, `TestAPostThatWasOnItsWayElsewhereDoesNotOutliveAPurge` and `TestAPurgeTakesNothingOfTheRate`.
-
-**Expected to fail,** for what is left: `TestKnownBugAPendingPostGetsPastAPurgeWhileACutHidesItsCutoff`.

@@ -36,7 +36,7 @@ func (n *Node) RemoveIdentity(ctx context.Context, name string) error {
 			if err := w.Delete(store.Identities, []byte(name)); err != nil || !last {
 				return err
 			}
-			return errors.Join(forgetPostsOf(w, author), forgetPurgesOf(w, author))
+			return errors.Join(forgetPostsOf(w, author), forgetPurgesOf(w, author), publish.ForgetUnchecked(w, author))
 		})
 		for _, p := range n.purges.list() {
 			if err == nil && last && p.Author == author {

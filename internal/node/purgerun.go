@@ -102,7 +102,18 @@ func (r *purgeRun) attempt(ctx context.Context) error {
 	if err == nil && r.Leaving {
 		err = r.node.publisher.GiveUpRecalls(r.Author)
 	}
+	if err == nil && !r.settles.IsZero() {
+		err = r.save(ctx, r.cutoff().Sequel())
+	}
 	return cmp.Or(err, ctx.Err())
+}
+
+func (r *purgeRun) save(ctx context.Context, cutoff posting.ID) error {
+	tombstone, err := r.signer.Tombstone(cutoff)
+	if err != nil {
+		return err
+	}
+	return r.node.publisher.SaveCutoff(ctx, tombstone)
 }
 
 // deleteListed deletes what the network has. This peer knows its own latest posts, but must wait for those of other devices.
@@ -127,11 +138,7 @@ func (r *purgeRun) saveCutoff(ctx context.Context) error {
 	if !r.settles.IsZero() {
 		return nil
 	}
-	cutoff, err := r.signer.Tombstone(r.cutoff())
-	if err == nil {
-		err = r.node.publisher.SaveCutoff(ctx, cutoff)
-	}
-	if err != nil {
+	if err := r.save(ctx, r.cutoff()); err != nil {
 		return err
 	}
 	if r.settles = time.Now(); !r.Settled {

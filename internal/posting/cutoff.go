@@ -24,3 +24,9 @@ func (id ID) CutsOff(post ID, accepted int64) bool {
 	made := int64(binary.BigEndian.Uint64(id[24:]) << 8 >> 8)
 	return id.IsCutoff() && id.Author() == post.Author() && post.Order() < id.Order() && accepted > 0 && accepted <= made
 }
+
+// Sequel returns the ID of the cutoff that says that this one's purge has ended. It is made a microsecond earlier, so it stops nothing more.
+func (id ID) Sequel() ID {
+	binary.BigEndian.PutUint64(id[24:], binary.BigEndian.Uint64(id[24:])-1)
+	return id
+}

@@ -36,8 +36,10 @@ func (p *Publisher) watchRecalls() {
 			return
 		}
 		orphans := p.cancelledPosts()
-		for pause := firstLook; len(orphans) > 0; {
-			if p.finishRecalled(ctx, orphans) {
+		for pause := firstLook; ; {
+			if sure := p.heedRecalls(ctx, orphans); sure && len(orphans) == 0 {
+				return
+			} else if sure {
 				pause += pause / watchShare
 			} else {
 				pause = min(longestWatch, 2*pause)
@@ -68,20 +70,24 @@ func (p *Publisher) cancelledPosts() (ids []posting.ID) {
 	return ids
 }
 
-// finishRecalled takes on the deletes of some posts that other devices have begun, and reports whether it can have missed none.
-func (p *Publisher) finishRecalled(ctx context.Context, posts []posting.ID) (sure bool) {
+// heedRecalls takes on the deletes of some cancelled posts that other devices have begun, and those of
+// the unchecked posts that they have purged. It reports whether it can have missed none.
+func (p *Publisher) heedRecalls(ctx context.Context, orphans []posting.ID) (sure bool) {
 	sure = true
 	for _, author := range p.Authors() {
-		if !p.Shared(author) || !slices.ContainsFunc(posts, func(id posting.ID) bool { return id.By(author) }) {
+		unchecked := p.uncheckedPosts(author)
+		if !p.Shared(author) || len(unchecked) == 0 && !slices.ContainsFunc(orphans, func(id posting.ID) bool { return id.By(author) }) {
 			continue
 		}
 		recalls, whole := p.Recalls(ctx, author)
-		sure = sure && whole
 		for _, recall := range recalls {
-			if slices.Contains(posts, recall.ID) {
+			if slices.Contains(orphans, recall.ID) {
 				_, err := p.Delete(ctx, recall)
 				sure = sure && err == nil
 			}
+		}
+		if p.deletePurged(ctx, author, unchecked, recalls) != nil || !whole || p.noteChecked(unchecked) != nil {
+			sure = false
 		}
 	}
 	return sure

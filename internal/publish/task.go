@@ -47,6 +47,8 @@ type task struct {
 	Homes []ring.Position `cbor:"16,keyasint,omitzero"`
 	// Base is the newest version that may have shown when an edit was made.
 	Base []byte `cbor:"17,keyasint,omitzero"`
+	// Unchecked says that a post's author's shard was in doubt, and may have lacked a cutoff.
+	Unchecked bool `cbor:"18,keyasint,omitzero"`
 }
 
 // knowsTerms reports whether a tombstone can be taken to its post's terms.
