@@ -1,6 +1,6 @@
 # Under load, a backlog outlasted the faults that began it
 
-Fixed in virtual time. The run of processes has not yet been shown to pass. **Found by** the project's own documents. A model-run check found the first four loops below, and runs with counters in virtual time the last two.
+Fixed in virtual time. **The run of processes has not passed:** every try lacked processor time, and in each the backlog grew. **Found by** the project's own documents. A model-run check found the first four loops below, and runs with counters in virtual time the last two.
 
 **How it showed.** `murmur-lab run faults --peers 200 --load 20 --for 10m` left a third of its posts pending, two minutes after the traffic.
 
@@ -35,6 +35,7 @@ and thrifty writes went to the spare replicas too. A writer now learns how long 
 | 100 processes with all faults, on 11 shared cores | Starved, and so invalid. From the doubling on the backlog grew, to 6,000 when it was stopped. |
 | The command itself, on 32 cores of which others used about nine | The 2,900 writes from the first kills did not drain, while the mean peer sent 500 kbit/s for posts. Stopped after four minutes, with 6,300 pending. |
 | The same with the fix for slow syncs, while other work left its peers six cores | Starved, and so invalid. Stopped after four minutes. |
+| The same on 20 cores of its own, without and with that fix | Both starved from the second minute. After three minutes 5,500 and 5,900 writes were pending, so the fix gains nothing once the processor is the limit. A profile of the peers was flat. |
 
 **What is left.** The last minute of the drain is one range of over twice the mean width. Two of its replicas have no lease, and their answers to retries take the upload that their copying needs.
 About 60 changes of profile stay pending, since their authors' shards are in doubt. A machine with no processor time left still collapses.
@@ -48,6 +49,7 @@ for all that time the busiest peer sends at its full budget.
 - A neighbour that refused appeals only while its share for upkeep was short. That share has a high weight, so appeals and summonses still took 300 kbit/s of the busiest peers.
 - Blaming a set as a whole, and not one replica that failed to serve, so that a window would not widen while its rounds still fail. A hundred writers at eight swamped replicas took 130 to 140 s, against 130.
 - Taking a bare refusal for a sign of being swamped. Three hostile replicas then made a writer pause for up to 16 s, and one siege in 40 lasted over a minute.
+- Allowing for slow handlers in pulls too. On a busy machine a lost pull then waited a second, and so did the lease behind it: up to 109 of 195 peers were catching up, against 58 before and 38 now. `TestALostPullIsRepeatedAtOnceHoweverSlowTheLastOnesWere`.
 - Cutting a poll's answer to one packet. That ended the refusals, but the poller never caught up.
 
 **Cost.** After swamped replicas recover, a writer may take up to 20 s to try them again. A delete whose device is gone waits behind its holders' own backlogs, for up to ten minutes.

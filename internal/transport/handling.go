@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/murmur-search/murmur/internal/upload"
+)
 
 const (
 	// An allowance rises by so many steps when it has been too short, and falls by one when it has been enough. So it
@@ -21,9 +25,12 @@ func (h handlingTimes) move(code uint8, steps time.Duration) {
 	h[code] = min(max(allowed+steps*(allowed/handlingSteps+minHandlingStep), 0), maxHandling)
 }
 
+// isWriters reports whether c serves this peer's own write. A pull of another's must not wait longer, since a lease waits for it.
+func (c *call) isWriters() bool { return c.share == upload.Posting }
+
 // learnHandling follows the first answer to a call. The caller holds e.mu.
 func (e *Endpoint) learnHandling(c *call, f *frame) {
-	if c.class != Publish || c.answered {
+	if !c.isWriters() || c.answered {
 		return
 	}
 	c.answered = true

@@ -36,6 +36,21 @@ func TestSlowSyncsDoNotDoubleTheWrites(t *testing.T) {
 	}
 }
 
+// A lease waits for the pull, which syncs nothing at its server and is ignored when that is short of upload.
+func TestALostPullIsRepeatedAtOnceHoweverSlowTheLastOnesWere(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		a, b := n.start(1, unlimited), n.start(2, unlimited)
+		pull := write
+		pull.Urgent = true
+		for range 100 {
+			a.ask(ping, b, order{})
+			a.ask(pull, b, order{Work: 400 * time.Millisecond})
+		}
+		n.loseNth(a.peer.Addr, 1)
+		wantTrips(t, "a lost pull", a.ask(pull, b, order{}), 2)
+	})
+}
+
 func TestNeitherLossNorOneSlowReplicaDelaysResends(t *testing.T) {
 	for name, loss := range map[string]float64{"loss": 0.3, "one slow replica": 0} {
 		t.Run(name, func(t *testing.T) {

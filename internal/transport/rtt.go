@@ -62,7 +62,7 @@ func (e *Endpoint) resendDelay(c *call) time.Duration {
 	} else if c.class == Search {
 		slack /= 4 // a needless resend costs two small packets, and a late one is the tail
 	}
-	if c.class == Publish {
+	if c.isWriters() {
 		expected += 2 * e.handling[c.code] // a sync may first wait for the one under way
 	}
 	return min(expected+max(slack, minResendSlack), maxResendDelay)
