@@ -74,6 +74,7 @@ func (f *nodeFlags) run(cmd *cobra.Command) error {
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
 	tuneRuntime(ctx)
+	outliveClosedPipes()
 	// The end of the lifeline ends all of a parent's peers, so none waits for the others.
 	attached, detach := context.WithCancel(context.WithoutCancel(ctx))
 	defer detach()

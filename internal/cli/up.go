@@ -51,6 +51,7 @@ func upCommand() *cobra.Command {
 The other commands find it without flags. Ctrl-C stops every peer.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			outliveClosedPipes()
 			f.config.AnyRate, f.config.AnyWork = !cmd.Flags().Changed("rate"), !cmd.Flags().Changed("work")
 			if kept := f.config.Kept(); kept >= localnet.MinPeers && !cmd.Flags().Changed("peers") {
 				f.config.Peers = kept
