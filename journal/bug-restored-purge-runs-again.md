@@ -11,3 +11,5 @@ Found by an independent, model-run test of the operator's tools.
 **Cost.** After a folder is moved to another disk, a pending purge must be asked for again. A volume snapshot [passes for a restart](bug-restored-together.md), so its purges still resume.
 
 **Test.** `TestARestoredPurgeWaitsToBeAskedForAgain`.
+
+**Single deletes** in a backup still go on, also one that was cancelled since. That was reasoned, not tried: if they waited too, each restore or move would leave up the posts whose deletes had been promised.

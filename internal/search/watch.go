@@ -23,7 +23,7 @@ const (
 	// A catch-up waits for lookBackEvery, unless the head is all new. So does the next page of a sweep, unless the last ended in news.
 	lookBackEvery = 3 * time.Second
 	// A search of many shards takes its turns, and sweeps, this much less often for each.
-	turnPerRead, sweepPerRead = 50 * time.Millisecond, time.Second
+	turnPerRead = 50 * time.Millisecond
 	// settledAfter is the age at which a post that was sent at once is due.
 	settledAfter = 12 * time.Second
 	// catchUpPages bounds a catch-up. Posts that come faster than it can follow are sampled.
@@ -161,9 +161,8 @@ func (w *watch) readHead(now time.Time) (reached posting.ID, ok bool) {
 	}
 	if w.sampling = reached.Compare(w.settled) > 0; w.sampling {
 		w.letGo(reached, false)
-	} else {
-		w.settled = higher(w.settled, posting.FirstAt(posting.OrderAt(now.Add(-settledAfter))))
 	}
+	w.settled = higher(w.settled, posting.FirstAt(posting.OrderAt(now.Add(-settledAfter))))
 	return reached, true
 }
 
@@ -231,7 +230,7 @@ func (w *watch) sweep(now time.Time, reached posting.ID) {
 	backlog := len(f.results) > 0 && w.given[f.results[len(f.results)-1].ID] == nil
 	w.take(f)
 	w.sweepFailures = (w.sweepFailures + 1) * btoi(!f.sure())
-	w.nextSweep = now.Add(max(lookBackEvery*time.Duration(btoi(!backlog)), time.Duration(w.reads.Swap(0))*sweepPerRead))
+	w.nextSweep = now.Add(max(lookBackEvery*time.Duration(btoi(!backlog)), time.Duration(w.reads.Swap(0))*turnPerRead))
 	switch {
 	case !f.sure():
 	case f.floor.Compare(w.horizon) <= 0:
@@ -267,7 +266,7 @@ func (w *watch) lookAtStrays(now time.Time) {
 	if w.take(f); f.sure() {
 		w.straysAt = f.floor
 	}
-	w.nextStrays = now.Add(max(lookBackEvery, time.Duration(w.reads.Swap(0))*sweepPerRead))
+	w.nextStrays = now.Add(max(lookBackEvery, time.Duration(w.reads.Swap(0))*turnPerRead))
 }
 
 func (w *watch) read(q quest) finding {
