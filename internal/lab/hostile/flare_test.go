@@ -1,0 +1,169 @@
+package hostile
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// The roots hear no notice, and the home never answers them, so only the contacts can tell them of the lanes.
+func TestRootsThatMissedTheNoticeFindTheLanes(t *testing.T) {
+	const roots, filling, lasts = 6, 6 * time.Second, 9 * time.Second
+	simulate(t, relayNetwork, func(w *world) {
+		crowd, members := w.addCrowd(crowdSize), w.from(wordShard().Position())
+		w.corrupt(members[len(members)-roots:], []trick{on(wire.NoticeMethod, func(call[wire.Notice, struct{}]) (struct{}, error) {
+			return struct{}{}, transport.ErrSilent
+		})})
+		w.corrupt(w.replicas(wordShard()), []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			if read := c.request.Body; read.Shard == wordShard() && read.Limit > 0 {
+				return wire.Reply[wire.Page]{}, transport.ErrSilent
+			}
+			return c.honest()
+		})})
+		w.start()
+		var posts sync.WaitGroup
+		defer posts.Wait()
+		posts.Go(func() { throng(crowd, lasts, func(d *device) { must(d.Publish(w.ctx, api.Draft{Text: word})) }) })
+		var asked, failed atomic.Int32
+		began := time.Now()
+		throng(crowd, lasts, func(by *device) {
+			counts := time.Since(began) > filling
+			if found, partial := w.pages(by, word, 1); counts {
+				if asked.Add(1); partial || len(found) < api.DefaultLimit {
+					failed.Add(1)
+				}
+			}
+		})
+		if failed.Load() > asked.Load()/10 {
+			w.Errorf("%d of %d searches got no whole page", failed.Load(), asked.Load())
+		}
+	})
+}
+
+// No lane can open without one of the three, so the posts wait until their set is re-formed, and no longer.
+func TestAFlaresPostsAreSavedAndFoundWhileThreeOfItsHomeSleepOn(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		w.rules.Period = 10 * time.Second // an author whose own shard is re-formed too must wait for the next
+		crowd := w.addCrowd(crowdSize)
+		w.start()
+		for _, d := range w.replicas(wordShard())[:ring.Quorum] {
+			d.host.SetState(simnet.Asleep)
+		}
+		var posts sync.Map
+		throng(crowd, time.Second, func(d *device) { posts.Store(must(d.Publish(w.ctx, api.Draft{Text: word})).ID, d) })
+		time.Sleep(90 * time.Second)
+		var saved []string
+		for id, d := range posts.Range {
+			if state := must(d.(*device).Receipt(w.ctx, id.(string))).State; state != api.Saved {
+				w.Fatalf("a post is %s after 90 s", state)
+			}
+			saved = append(saved, id.(string))
+		}
+		time.Sleep(due)
+		found, _ := w.pages(w.reader, word, len(saved)/api.DefaultLimit+1)
+		if lacking := slices.DeleteFunc(saved, func(id string) bool { return slices.Contains(found, id) }); len(lacking) > 0 {
+			w.Errorf("%d saved posts are not found", len(lacking))
+		}
+	})
+}
+
+// Four lanes are meant for the rate, so no count of their posts calls for more.
+func TestLanesThatAreShortOfUploadGetMore(t *testing.T) {
+	const pause, lasts = 20 * time.Millisecond, 14 * time.Second
+	for name, wantBits := range map[string]uint8{"with upload to spare": 2, "short": 4} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 12, func(w *world) {
+				crowd := w.addCrowd(crowdSize)
+				if name == "short" {
+					w.corrupt(w.members, spendUpload(w.reader.peer()))
+				}
+				few := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(due)), shard.LaneDepth), LaneBits: 2}
+				w.plant(w.replicas(wordShard()), shard.Entry{Shard: wordShard(), Handover: few})
+				w.start()
+				var posts sync.WaitGroup
+				for i := range int(lasts / pause) {
+					posts.Go(func() { must(crowd[i%len(crowd)].Publish(w.ctx, api.Draft{Text: word})) })
+					time.Sleep(pause)
+				}
+				posts.Wait()
+				var bits uint8
+				for _, e := range w.entries(w.replicas(wordShard())[0], wordShard()) {
+					bits = max(bits, e.Handover.LaneBits)
+				}
+				if bits != wantBits {
+					w.Errorf("the term has %d lanes", 1<<bits)
+				}
+			})
+		})
+	}
+}
+
+// spendUpload keeps a peer short of upload with requests of its own.
+func spendUpload(to transport.Peer) []trick {
+	return every(100*time.Millisecond, func(ctx context.Context, a *agent) {
+		method := overlay.LookupMethod
+		method.Class = transport.Search
+		_, _ = ask(ctx, a, method, to, overlay.Lookup{Note: make([]byte, 20_000)}) // only the bytes matter
+	})
+}
+
+// The relays have no second page. A crowd that read those itself would take the upload with which they could get one.
+func TestInAStrainedNetworkABusyTermsSecondPageIsLeftToItsRelays(t *testing.T) {
+	const pause, filling, lasts = 50 * time.Millisecond, 5 * time.Second, 8 * time.Second
+	for name, strained := range map[string]bool{"strained": true, "with upload to spare": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, relayNetwork, func(w *world) {
+				crowd := w.addCrowd(crowdSize)
+				var refused, read atomic.Int32
+				isSecond := func(c readCall) bool { return c.from.ID == w.reader.peer().ID && c.request.Body.High != shard.Top() }
+				w.corrupt(w.members, []trick{
+					on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+						if !isSecond(c) {
+							return c.honest()
+						}
+						refused.Add(1)
+						return wire.Reply[wire.Page]{}, transport.ErrBusy
+					}),
+					on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+						if isSecond(c) {
+							read.Add(1)
+						}
+						return c.honest()
+					}),
+				})
+				if strained {
+					w.corrupt(w.members, spendUpload(w.writer.peer()))
+				}
+				w.start()
+				var others sync.WaitGroup
+				defer others.Wait()
+				others.Go(func() { throng(crowd, lasts, func(by *device) { w.pages(by, word, 1) }) })
+				others.Go(func() {
+					for i := range int(lasts / pause) {
+						others.Go(func() { must(crowd[i%len(crowd)].Publish(w.ctx, api.Draft{Text: word})) })
+						time.Sleep(pause)
+					}
+				})
+				for began := time.Now(); time.Since(began) < filling; {
+					w.search(w.reader, "other") // it learns of the strain
+				}
+				found, partial := w.pages(w.reader, word, 2)
+				if refused.Load() == 0 || partial != strained || (read.Load() == 0) != strained || len(found) < api.DefaultLimit {
+					w.Errorf("%d relays refused and %d replicas were asked, for %d posts (partial: %t)", refused.Load(), read.Load(), len(found), partial)
+				}
+			})
+		})
+	}
+}
