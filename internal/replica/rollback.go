@@ -48,6 +48,8 @@ type stamps struct {
 	// firstAt is when this run's first stamp was synced.
 	firstAt  time.Time
 	copiedIn uint32
+	// forked says that this run began on a copy.
+	forked bool
 	// caughtUpAt is the Unix time at which copiedIn was last cleared, or 0.
 	caughtUpAt int64
 	fellows    map[transport.ID]lease.Heard
@@ -89,6 +91,7 @@ func loadStamps(st store.Store, run uint32) (*stamps, error) {
 	err := st.View(func(tx store.Reader) error {
 		if copied := tx.Get(store.Meta, []byte(copiedKey)); len(copied) == 4 {
 			s.copiedIn = cmp.Or(binary.BigEndian.Uint32(copied), run)
+			s.forked = s.copiedIn == run
 		}
 		if until := tx.Get(store.Meta, []byte(copyUntilKey)); len(until) == 8 {
 			s.caughtUpAt = int64(binary.BigEndian.Uint64(until))
@@ -207,13 +210,6 @@ func (s *stamps) own(proven bool) lease.Lineage {
 	return append(lease.Lineage{s.synced}, s.earlier...)
 }
 
-// onCopy reports whether this run began on a copy, and has yet to catch up.
-func (s *stamps) onCopy() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.copiedIn == s.synced.Run
-}
-
 // hearCopy notes that a fellow's present run began on a copy.
 func (s *stamps) hearCopy(from transport.ID, disk lease.Lineage) {
 	s.mu.Lock()
@@ -279,11 +275,7 @@ func (r *Replica) needsMemories() bool {
 // stampRegularly keeps an old copy from passing for the disk of a peer that has had nothing to store.
 func (r *Replica) stampRegularly() {
 	for quorum.Sleep(r.ctx, idleStampGap) {
-		t := r.table.Load()
-		r.stamps.keepOnly(t.lists)
+		r.stamps.keepOnly(r.table.Load().lists)
 		_ = r.stamps.stampAlone(r.Store, idleStampGap/2) // a disk that takes no stamp takes no writes either
-		if t.proven() {
-			_ = r.stamps.caughtUp(r.Store, r.Clock.Now()) // a mark that stays is older than every stretch's proof
-		}
 	}
 }
