@@ -16,3 +16,5 @@ A cutoff does not show whether its purge was cancelled, and a saved post must no
 **What is left.** The post shows until then. It stays if its key is an app's, if its device does not return, or if the purge has not ended when the recalls are whole and then misses it.
 
 **Tests.** `TestAPostThatGetsPastAPurgeInACutIsDeletedAfterIt` and `TestAPostThatGetsPastACancelledPurgeStays`.
+
+The first also shows, as an expected failure, that the post is saved during the cut.

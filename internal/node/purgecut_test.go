@@ -2,11 +2,13 @@ package node_test
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -45,9 +47,16 @@ func (w *world) postBehindACut(purge func(laptop *peer)) (gotPast, stays bool) {
 
 func TestAPostThatGetsPastAPurgeInACutIsDeletedAfterIt(t *testing.T) {
 	inWorld(t, 30, 100, func(t *testing.T, w *world) {
-		if _, stays := w.postBehindACut(func(laptop *peer) { w.purge(laptop, api.Purge{All: true}) }); stays {
+		gotPast, stays := w.postBehindACut(func(laptop *peer) { w.purge(laptop, api.Purge{All: true}) })
+		if stays {
 			t.Error("a post that was pending at a saved purge is found")
 		}
+		knownbug.Sometimes(t, func() error {
+			if gotPast {
+				return errors.New("it was saved during the cut")
+			}
+			return nil
+		})
 	})
 }
 
