@@ -127,7 +127,10 @@ func TestInAStrainedNetworkABusyTermsSecondPageIsLeftToItsRelays(t *testing.T) {
 			simulate(t, relayNetwork, func(w *world) {
 				crowd := w.addCrowd(crowdSize)
 				var refused, read atomic.Int32
-				isSecond := func(c readCall) bool { return c.from.ID == w.reader.peer().ID && c.request.Body.High != shard.Top() }
+				var onSecond atomic.Bool // a first page that falls short is read on too
+				isSecond := func(c readCall) bool {
+					return onSecond.Load() && c.from.ID == w.reader.peer().ID && c.request.Body.High != shard.Top()
+				}
 				w.corrupt(w.members, []trick{
 					on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {
 						if !isSecond(c) {
@@ -159,9 +162,17 @@ func TestInAStrainedNetworkABusyTermsSecondPageIsLeftToItsRelays(t *testing.T) {
 				for began := time.Now(); time.Since(began) < filling; {
 					w.search(w.reader, "other") // it learns of the strain
 				}
-				found, partial := w.pages(w.reader, word, 2)
-				if refused.Load() == 0 || partial != strained || (read.Load() == 0) != strained || len(found) < api.DefaultLimit {
-					w.Errorf("%d relays refused and %d replicas were asked, for %d posts (partial: %t)", refused.Load(), read.Load(), len(found), partial)
+				first := must(w.reader.Search(w.ctx, api.Request{Query: word}))
+				for tries := 1; first.Partial || first.Next == nil; tries++ {
+					if tries == 5 {
+						w.Fatal("the relays give no whole first page")
+					}
+					first = must(w.reader.Search(w.ctx, api.Request{Query: word}))
+				}
+				onSecond.Store(true)
+				partial := must(w.reader.Search(w.ctx, api.Request{Query: word, Cursor: *first.Next})).Partial
+				if refused.Load() == 0 || partial != strained || (read.Load() == 0) != strained {
+					w.Errorf("%d relays refused and %d replicas were asked (partial: %t)", refused.Load(), read.Load(), partial)
 				}
 			})
 		})
