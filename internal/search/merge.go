@@ -150,7 +150,17 @@ func (g *gather) mergeAnswers(answers []pageAnswer) gathered {
 	has(lapsed, doubtful)
 	has(short, dissent)
 	has(doubted, doubtful && got.doubters < ring.Quorum)
+	if got.relayed && g.isBare(got) && g.lacksExpected() {
+		got.doubtful, got.flaw = true, max(got.flaw, doubted)
+	}
 	return got
+}
+
+// lacksExpected reports whether contacts see a page of a term's posts come every second or two, and yet the
+// relays have sent none that recent. A query of several terms may well match few of them.
+func (g *gather) lacksExpected() bool {
+	recent := posting.FirstAt(posting.OrderAt(g.networkNow().Add(-MaxAge)))
+	return g.counsel.lives >= witnesses && len(g.pool.matcher.Terms()) == 1 && g.matchesAbove(recent) < g.wanted
 }
 
 // marksResult returns a test for pages that mark a result, or nil if none of these marks does.
