@@ -63,8 +63,9 @@ With the whole time for the relays too, seed 103 flagged 0.83%. [Performance](..
 **Cost.** In a strained network 10 to 16% of a busy term's second pages are flagged, where the fallback had completed most of them until it brought the rest down. A term whose lanes are short has up to four times as many to read.
 A read with four relays' pages, two of them one contact's, waits for a fifth that is on its way.
 
-**Still open: silent gaps.** Seed 103 still had two in 47,583 answers. In both a lying contact's relays and two hostile ones of the reader's own choice sent empty pages, and the others did not answer in time.
-That is three independent hostile peers, as many as can hide a post among replicas. Asking further relays until four voices have answered would make it rarer, and was not tried.
+**Three hostile voices.** Seed 103 still had two in 47,583 answers. In both a lying contact's relays and two hostile ones of the reader's own choice sent empty pages, and the others did not answer in time.
+Honest contacts had said that the page would prove itself. A single term's page that two contacts expect to, and that is not filled by posts of the last 9.5 s, now takes four voices or is flagged (`testdata/reads/relays.txt`).
+Other queries still make do with three once the rest are late, as reads of replicas do: nothing tells their reader that a page is too short, and a fifth of all relays are away. Four hostile voices can still hide any page.
 
 **Still open: a tag with few posts.** `TestKnownBugAHotTagIsFlaggedAmongStallsAndNaps` flags 43 to 48%. Its home now keeps its leases, and 4 to 11 of about 100 posts stay unsaved where 27 to 85 did.
 But the references alone that sixteen roots ask for take most of its replicas' share for relays.
