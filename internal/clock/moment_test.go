@@ -1,12 +1,15 @@
 package clock
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 func TestAMomentIsDatedThoughTheClockWasPutRightBeforeARestart(t *testing.T) {
@@ -45,4 +48,38 @@ func TestTwoRunsShareTheSystemsUptime(t *testing.T) {
 	if ago, known := New(nil).Doubt().Up.after(first); !known || ago <= 0 {
 		t.Errorf("%v ago, known %v", ago, known)
 	}
+}
+
+func TestSleepBeforeTheStartMovesNoMomentOfAnEarlierRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := func() *device {
+			return &device{Clock: over(time.Now, func() time.Duration { return 8 * time.Hour }, func() uptime { return uptime{} })}
+		}
+		truth, moment := time.Now(), start().Doubt()
+		time.Sleep(time.Minute)
+		again := start()
+		again.hear(0, 0)
+		if earliest, latest, _ := again.When(moment); !earliest.Equal(truth) || !latest.Equal(truth) {
+			t.Errorf("it is dated from %v to %v", earliest.Sub(truth), latest.Sub(truth))
+		}
+	})
+}
+
+// The readings are those of a slow clock that was put right. A post takes the latest date, so a purge during the stop misses it.
+func TestKnownBugAStoppedVirtualMachineDatesAnOfflineWriteLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := func() *device {
+			return &device{Clock: over(time.Now, func() time.Duration { return 0 }, func() uptime { return uptime{Boot: "one", Since: time.Minute} })}
+		}
+		truth, moment := time.Now(), start().Doubt()
+		time.Sleep(time.Hour)
+		again := start()
+		again.hear(0, 0)
+		knownbug.Always(t, func() error {
+			if _, latest, _ := again.When(moment); latest.After(truth) {
+				return fmt.Errorf("it may be dated %v late", latest.Sub(truth))
+			}
+			return nil
+		})
+	})
 }
