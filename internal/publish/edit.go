@@ -88,6 +88,9 @@ func (p *Publisher) Profile(ctx context.Context, u Update, origin Origin, starte
 	if err != nil {
 		return api.ProfileReceipt{}, err
 	}
+	if state == api.Saved && j.cutOff { // it was kept before the removal was known
+		return api.ProfileReceipt{}, ErrNoUsername
+	}
 	return api.ProfileReceipt{Key: u.Profile.Author.String(), Version: u.Profile.Version, State: state}, nil
 }
 
