@@ -45,6 +45,9 @@ func (d delegates) of(app posting.Key) (delegate posting.Signer, permitted bool)
 
 // permit keeps the permit that came with a record. A full disk must not stop one that takes something back.
 func (d delegates) permit(record *posting.Record, permit []byte) error {
+	if d.store.Stalled() {
+		return publish.ErrStalled
+	}
 	put := func(w store.Writer) error {
 		return w.Put(store.Meta, permitKey(record.Author), append(binary.BigEndian.AppendUint64(nil, record.Nonce), permit...))
 	}

@@ -42,6 +42,9 @@ func (n *Node) ChangeProfile(ctx context.Context, change api.ProfileChange) (api
 func (n *Node) updateProfile(
 	ctx context.Context, author posting.Key, origin publish.Origin, started time.Time, decide func(versions) (publish.Update, error),
 ) (api.ProfileReceipt, error) {
+	if n.cfg.Store.Stalled() { // the one before may be waiting for it
+		return api.ProfileReceipt{}, publish.ErrStalled
+	}
 	done, err := n.publisher.TakeTurn(ctx, author.String())
 	if err != nil {
 		return api.ProfileReceipt{}, err

@@ -17,7 +17,9 @@ func (n *Node) Receipt(ctx context.Context, encodedID string) (api.Receipt, erro
 		return api.Receipt{}, err
 	}
 	if post := n.publisher.SavedPost(id); post != nil && n.mayBeElsewhere(post.Author) {
-		n.lookForDelete(ctx, post) // offline, the last that it knows must do
+		if _, err := n.lookForDelete(ctx, post); err != nil { // offline, the last that it knows must do
+			return api.Receipt{}, explained(err)
+		}
 	}
 	receipt, err := n.publisher.Receipt(id)
 	return receipt, explained(err)
@@ -29,8 +31,14 @@ func (n *Node) post(ctx context.Context, post *posting.Record, origin publish.Or
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	if saved := n.publisher.SavedPost(id); saved != nil && !n.lookForDelete(ctx, saved) && !repeats && n.mayBeElsewhere(post.Author) {
-		return api.Receipt{}, api.Errorf(api.ErrUnavailable, "the post was saved before, but too few replicas answer to tell whether it has been deleted since")
+	if saved := n.publisher.SavedPost(id); saved != nil {
+		heard, err := n.lookForDelete(ctx, saved)
+		if err != nil {
+			return api.Receipt{}, err
+		}
+		if !heard && !repeats && n.mayBeElsewhere(post.Author) {
+			return api.Receipt{}, api.Errorf(api.ErrUnavailable, "the post was saved before, but too few replicas answer to tell whether it has been deleted since")
+		}
 	}
 	receipt, err := n.publisher.Post(ctx, post, origin)
 	if repeats && errors.Is(err, api.ErrNotFound) {
@@ -55,10 +63,13 @@ func deletedReceipt(id posting.ID) api.Receipt {
 }
 
 // lookForDelete brings a saved post's receipt up to date, and reports whether the network had a word on it.
-func (n *Node) lookForDelete(ctx context.Context, post *posting.Record) (heard bool) {
+func (n *Node) lookForDelete(ctx context.Context, post *posting.Record) (heard bool, err error) {
 	found, sure := n.reader.Find(ctx, shard.Author(post.Author, shard.Posts), post.ID)
-	if found != nil && found.Kind == posting.Tombstone {
-		return n.publisher.NoteDeleted(post) == nil
+	switch {
+	case found == nil || found.Kind != posting.Tombstone:
+		return sure || found != nil, nil
+	case n.cfg.Store.Stalled():
+		return true, publish.ErrStalled
 	}
-	return sure || found != nil
+	return true, n.publisher.NoteDeleted(post)
 }

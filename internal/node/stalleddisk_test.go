@@ -55,3 +55,40 @@ func TestASlowDiskDoesNotDelayTheReplyToAPublish(t *testing.T) {
 		}
 	})
 }
+
+func TestAFrozenDiskRefusesWhatWouldWaitBehindAnEarlierWrite(t *testing.T) {
+	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+		phone := w.phone()
+		post := w.save(phone, api.Draft{Text: "storm"})
+		must(w.laptopOf(phone).Delete(w.ctx, post.ID, ""))
+		time.Sleep(due)
+		rename := func() error {
+			_, err := phone.ChangeProfile(w.ctx, api.ProfileChange{Username: new("ana")})
+			return err
+		}
+		phone.disk.SetSyncDelay(2 * time.Minute)
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		requests.Go(func() { must(0, rename()) })
+		time.Sleep(15 * time.Second)
+		phone.disk.SetSyncDelay(0)
+		for name, request := range map[string]func() error{
+			"a second profile": rename,
+			"an app's first write": func() error {
+				_, err := app(phone).Publish(w.ctx, api.Draft{Text: "storm"})
+				return err
+			},
+			"a receipt that has changed": func() error {
+				_, err := phone.Receipt(w.ctx, post.ID)
+				return err
+			},
+		} {
+			requests.Go(func() {
+				began := time.Now()
+				if err := request(); !errors.Is(err, api.ErrUnavailable) || time.Since(began) > 2*time.Second {
+					t.Errorf("%s took %v: %v", name, time.Since(began), err)
+				}
+			})
+		}
+	})
+}
