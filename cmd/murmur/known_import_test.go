@@ -12,16 +12,17 @@ import (
 	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
+func importTable(t *testing.T, member user, as, content string) {
+	path := filepath.Join(t.TempDir(), "posts.csv")
+	check(t, os.WriteFile(path, []byte(content), 0o600))
+	member.run(0, "", "import", "--as", as, path)
+}
+
 // importAgainWithoutIDs imports two rows of one minute, deletes some, imports them without their ids, and reports whether the regretted one is back.
 func importAgainWithoutIDs(t *testing.T, as string, deleted []string, left ...string) bool {
 	member := newUser(t, sharedPeers(t)[2].Dir)
 	key := runJSON[api.Identity](member, "identity", "create", as).Key
-	importTable := func(content string) {
-		path := filepath.Join(t.TempDir(), "posts.csv")
-		check(t, os.WriteFile(path, []byte(content), 0o600))
-		member.run(0, "", "import", "--as", as, path)
-	}
-	importTable("id,text,time\n1,Kept,2020-01-02 09:30\n2,Regret,2020-01-02 09:30\n")
+	importTable(t, member, as, "id,text,time\n1,Kept,2020-01-02 09:30\n2,Regret,2020-01-02 09:30\n")
 	member.awaitPosts(key, "Kept", "Regret")
 	for _, post := range runJSON[api.Answer[api.Post]](member, "search", "from:"+key).Results {
 		if slices.Contains(deleted, post.Text) {
@@ -29,7 +30,7 @@ func importAgainWithoutIDs(t *testing.T, as string, deleted []string, left ...st
 		}
 	}
 	member.awaitPosts(key, left...)
-	importTable("text,time\nKept,2020-01-02 09:30\nRegret,2020-01-02 09:30\n")
+	importTable(t, member, as, "text,time\nKept,2020-01-02 09:30\nRegret,2020-01-02 09:30\n")
 	return strings.Contains(member.run(0, "", "search", "from:"+key), "Regret")
 }
 
@@ -49,4 +50,17 @@ func TestKnownBugRowsWithoutTheirIDsBringADeletedMinuteBack(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestANewRowIsImportedThoughItsMinuteHasADeleteAndARowWithAnID(t *testing.T) {
+	t.Parallel()
+	member := newUser(t, sharedPeers(t)[2].Dir)
+	key := runJSON[api.Identity](member, "identity", "create", "mixed").Key
+	const rows = "id,text,time\n1,Kept,2020-01-02 09:30\n,Regret,2020-01-02 09:30\n"
+	importTable(t, member, "mixed", rows)
+	member.awaitPosts(key, "Kept", "Regret")
+	member.run(0, "deleted", "delete", "--as", "mixed", runJSON[api.Answer[api.Post]](member, "search", "regret from:"+key).Results[0].ID)
+	member.awaitPosts(key, "Kept")
+	importTable(t, member, "mixed", rows+",Later,2020-01-02 09:30\n")
+	member.awaitPosts(key, "Kept", "Later")
 }

@@ -35,6 +35,8 @@ type survey struct {
 
 	// hasSeconds says that the file's times are finer than minutes, and isNewest is the member's word that no import had a later edit.
 	hasSeconds, isNewest bool
+	// hasIDs says that some record names its source.
+	hasIDs bool
 	// inMinute counts the posts of each time that is a whole minute.
 	inMinute map[int64]int
 
@@ -97,6 +99,7 @@ func (s *survey) add(record archive.Record, digest io.Writer) {
 		s.cautions = append(s.cautions, record.Caution)
 	}
 	s.doubts.add(record)
+	s.hasIDs = s.hasIDs || record.SourceID != ""
 	if record.Time.Equal(record.Time.Truncate(time.Minute)) {
 		s.inMinute[record.Time.Unix()]++
 	} else {

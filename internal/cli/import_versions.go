@@ -91,7 +91,7 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	default:
 		// Any delete of a time that is one post's alone may be of another version. Otherwise only known versions count.
 		// Nor can a version be known if these rows were imported with their ids before.
-		hadIDs := !marked && slices.ContainsFunc(there, s.holdsMarked)
+		hadIDs := !s.hasIDs && slices.ContainsFunc(there, s.holdsMarked)
 		p.draft.UnlessDeleted = edited || s.isTimed(post) && (s.hasSeconds || s.inMinute[post.Time.Unix()] == 1 || hadIDs)
 		for _, v := range unmarkedVersions(post) {
 			isDraft := !marked && v.Text == post.Text && v.Time.Equal(post.Time)
