@@ -52,3 +52,19 @@ func TestACancelledPurgeLiftsNoOtherDevicesPurge(t *testing.T) {
 		w.expectShown("tide", later)
 	})
 }
+
+func TestAPostWhoseDeleteWasCancelledStillObeysAnEarlierPurge(t *testing.T) {
+	inWorld(t, 6, 10, func(_ *testing.T, w *world) {
+		phone := w.phone()
+		laptop := w.laptopOf(phone)
+		offline(phone, true)
+		post := w.pend(phone, api.Draft{Text: "regret"})
+		w.purge(laptop, api.Purge{All: true})
+		must(phone.Delete(w.ctx, post.ID, ""))
+		must(phone.Cancel(w.ctx, must(phone.Pending(w.ctx))[0].ID))
+		offline(phone, false)
+		w.drain(phone)
+		time.Sleep(due)
+		w.expectShown("regret")
+	})
+}

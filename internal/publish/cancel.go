@@ -132,7 +132,13 @@ func (j *job) cancelDelete() error {
 		if !t.Unfinished {
 			return nil
 		}
-		post := task{Record: t.Former[0], Slot: t.Slot, Admitted: t.Admitted, Sent: t.Admitted, Admission: t.Admission, Accepted: t.Accepted, Doubt: t.Doubt, Restored: true}
+		post := task{
+			Record: t.Former[0], Slot: t.Slot, Admitted: t.Admitted, Sent: t.Admitted, Admission: t.Admission,
+			Accepted: t.PostAccepted, Doubt: t.PostDoubt, Unchecked: t.Unchecked, Restored: true,
+		}
+		if post.Accepted == 0 { // an earlier release did not keep it
+			post.Accepted, post.Doubt = t.Accepted, t.Doubt
+		}
 		return post.put(w, taskKey(j.record.ID, posting.SumOf(post.Record)))
 	})
 }

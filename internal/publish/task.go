@@ -49,6 +49,9 @@ type task struct {
 	Base []byte `cbor:"17,keyasint,omitzero"`
 	// Unchecked says that a post's author's shard was in doubt, and may have lacked a cutoff.
 	Unchecked bool `cbor:"18,keyasint,omitzero"`
+	// PostAccepted and PostDoubt are those of an Unfinished post, for when its delete is cancelled.
+	PostAccepted int64         `cbor:"19,keyasint,omitzero"`
+	PostDoubt    *clock.Moment `cbor:"20,keyasint,omitzero"`
 }
 
 // knowsTerms reports whether a tombstone can be taken to its post's terms.
