@@ -56,7 +56,8 @@ One run each of seed 102, with each step added to those above. All but the third
 | Polls | 2.8%, rising | 2,811 of 2,812 timed posts saved by the audit. The other's lane had two silent hostile replicas. |
 | No fallback for second pages | 0.79%, steady | 1,959 saved within 2 s |
 
-With the whole time for the relays too, seed 103 flagged 0.83%. [Performance](../docs/performance.md#a-lasting-crowd) has the runs on new seeds.
+With the whole time for the relays too, seed 103 flagged 0.83%. Those two seeds were tuned on, and [six new ones](../docs/performance.md#a-lasting-crowd) did worse: 1.1 to 15% flagged, with no silent gap.
+Three of five audits passed, and the others had 2 and 20 writes pending. On seeds 201 and 202 the flags of first pages still grew in the last ten seconds. That was not traced, so some feedback may remain.
 
 **Wrong guesses.** That the gaps took several lying contacts: the five hostile responders were only what the first false page claimed. That the polls alone would keep four lanes going: without more lanes they failed as before.
 
