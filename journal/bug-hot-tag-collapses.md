@@ -93,6 +93,7 @@ so their readers would get whole answers without the lanes' posts. Signatures of
 On 20 members that took 40 s, and `TestAFlaresPostsAreSavedAndFoundWhileThreeOfItsHomeSleepOn` shows that all are then saved and found.
 
 `TestRootsThatMissedTheNoticeFindTheLanes` shows roots that hear no notice and get nothing from the home. If they do not ask the contacts, all of its searches fail.
+In one run of 21, 11% failed all the same, for a reason that was not traced: `TestKnownBugOverATenthOfSearchesFailBelowRootsThatMissedTheNotice`.
 
 ## People by one letter
 

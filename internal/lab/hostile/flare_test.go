@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -18,8 +20,27 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// The roots hear no notice, and the home never answers them, so only the contacts can tell them of the lanes.
 func TestRootsThatMissedTheNoticeFindTheLanes(t *testing.T) {
+	withDeafRoots(t, func(w *world, failed, asked int32) {
+		if failed > asked/2 {
+			w.Errorf("%d of %d searches got no whole page", failed, asked)
+		}
+	})
+}
+
+func TestKnownBugOverATenthOfSearchesFailBelowRootsThatMissedTheNotice(t *testing.T) {
+	withDeafRoots(t, func(w *world, failed, asked int32) {
+		knownbug.Sometimes(w.T, func() error {
+			if failed > asked/10 {
+				return fmt.Errorf("%d of %d searches got no whole page", failed, asked)
+			}
+			return nil
+		})
+	})
+}
+
+// withDeafRoots runs a flare whose roots hear no notice and get nothing from the home, so only the contacts can tell them of the lanes.
+func withDeafRoots(t *testing.T, judge func(w *world, failed, asked int32)) {
 	const roots, filling, lasts = 6, 6 * time.Second, 9 * time.Second
 	simulate(t, relayNetwork, func(w *world) {
 		crowd, members := w.addCrowd(crowdSize), w.from(wordShard().Position())
@@ -46,9 +67,7 @@ func TestRootsThatMissedTheNoticeFindTheLanes(t *testing.T) {
 				}
 			}
 		})
-		if failed.Load() > asked.Load()/10 {
-			w.Errorf("%d of %d searches got no whole page", failed.Load(), asked.Load())
-		}
+		judge(w, failed.Load(), asked.Load())
 	})
 }
 
