@@ -24,7 +24,7 @@ const MaxNext, maxBeyond = 8, 512
 type Attendance struct {
 	// Enrolled is the Unix time since which it has been in the baseline, or 0 if it is not.
 	Enrolled int64 `cbor:"1,keyasint,omitzero"`
-	// Absent are those whom it has lost from its table, between the range and itself.
+	// Absent are those whom it has lost from its table, from the range onwards.
 	Absent []Absentee `cbor:"2,keyasint,omitzero"`
 	// Next are the members after it, by which a call goes on beyond the caller's table.
 	Next []transport.Peer `cbor:"3,keyasint,omitzero"`
@@ -32,6 +32,22 @@ type Attendance struct {
 	Before []transport.Peer `cbor:"4,keyasint,omitzero"`
 	// CopyUntil is the last Unix time at which it ran on a copy of its disk and had yet to catch up, or 0.
 	CopyUntil int64 `cbor:"5,keyasint,omitzero"`
+}
+
+// Renew takes a later answer of the same peer. Nobody whom it has named is forgotten: one
+// that is back in its table has not been heard for that, and one that has left it is absent.
+func (a *Attendance) Renew(later Attendance, place func(transport.Peer) ring.Position, wall time.Time) {
+	for _, p := range a.Next {
+		if !slices.ContainsFunc(later.Next, func(next transport.Peer) bool { return next.ID == p.ID }) {
+			later.Absent = append(slices.Clip(later.Absent), Absentee{Peer: Tag(p.ID), Pos: place(p), Until: wall.Unix()})
+		}
+	}
+	for _, lost := range later.Absent {
+		if len(a.Absent) < maxBeyond && !slices.ContainsFunc(a.Absent, func(known Absentee) bool { return known.Peer == lost.Peer }) {
+			a.Absent = append(slices.Clip(a.Absent), lost)
+		}
+	}
+	a.Next = later.Next
 }
 
 // Absentee is a peer that may have been storing until a Unix time.
@@ -122,22 +138,30 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 		unheard[Tag(m.ID)] = true
 	}
 	walked := ring.Arc{From: roll.From - 1, To: end}
-	for _, p := range append(slices.Concat(s.Owed...), roll.strangers(present, walked)...) {
-		if tag := Tag(p.ID); present[tag] == nil && !unheard[tag] {
-			progress.Ask, unheard[tag] = append(progress.Ask, standing.Member{Peer: p, Pos: roll.Place(p)}), true
+	countNamed := func(lone bool) {
+		for _, p := range append(slices.Concat(s.Owed...), roll.strangers(present, walked, lone)...) {
+			if tag := Tag(p.ID); present[tag] == nil && !unheard[tag] {
+				progress.Ask, unheard[tag] = append(progress.Ask, standing.Member{Peer: p, Pos: roll.Place(p)}), true
+			}
+		}
+		for _, a := range s.absentees(roll, walked, lone) {
+			if present[a.Peer] != nil || unheard[a.Peer] {
+				continue
+			}
+			unheard[a.Peer] = true
+			// Beyond the table, only the guide that passed over it can tell of its return.
+			if i := slices.IndexFunc(guides, func(g guide) bool { return g.gap.Contains(a.Pos) }); i >= 0 && !slices.Contains(progress.Ask, guides[i].Member) {
+				progress.Ask = append(progress.Ask, guides[i].Member)
+			}
 		}
 	}
-	for _, a := range s.absentees(roll, walked) {
-		if present[a.Peer] != nil || unheard[a.Peer] {
-			continue
-		}
-		unheard[a.Peer] = true
-		// Beyond the table, only the guide that passed over it can tell of its return.
-		if i := slices.IndexFunc(guides, func(g guide) bool { return g.gap.Contains(a.Pos) }); i >= 0 && !slices.Contains(progress.Ask, guides[i].Member) {
-			progress.Ask = append(progress.Ask, guides[i].Member)
-		}
+	countNamed(false)
+	// A side has three members. If two cannot speak for it, one peer's word on its newcomers must do.
+	restored := restoredSince(roll.Present, s.RollSince())
+	if len(unheard)+restored >= ring.Quorum-1 {
+		countNamed(true)
 	}
-	progress.Unheard = len(unheard) + max(restoredSince(roll.Present, s.RollSince()), distrusted(roll.Present, len(unheard) > 0))
+	progress.Unheard = len(unheard) + max(restored, distrusted(roll.Present, len(unheard) > 0))
 	if done && progress.Unheard < ring.Quorum && !slices.ContainsFunc(s.Owed, roll.mostlyCopies) {
 		s.History, s.called = Founded(nil).History, wall.Add(DoubtLasts).Unix()
 	} else if done && len(unheard) < ring.Quorum {
@@ -196,16 +220,16 @@ func (roll *Roll) walk(present map[uint32]*Present, since int64) (progress Progr
 	return progress, guides, end, true
 }
 
-// strangers returns those on an arc who have not answered, and whom two members have among their neighbours. The
+// strangers returns those on an arc who have not answered, and whom two members have among their neighbours, or a lone one. The
 // caller may have yet to hear of them, if they joined the other side or it joined this one.
-func (roll *Roll) strangers(present map[uint32]*Present, arc ring.Arc) (found []transport.Peer) {
+func (roll *Roll) strangers(present map[uint32]*Present, arc ring.Arc, lone bool) (found []transport.Peer) {
 	namedBy := map[transport.Peer]transport.ID{}
 	for _, p := range roll.Present {
 		for _, next := range slices.Concat(p.Next, p.Before) {
 			if present[Tag(next.ID)] != nil {
 				continue
 			}
-			if other, named := namedBy[next]; !named {
+			if other, named := namedBy[next]; !named && !lone {
 				namedBy[next] = p.From
 			} else if other != p.From && !slices.Contains(found, next) && arc.Contains(roll.Place(next)) {
 				found = append(found, next)
@@ -215,15 +239,15 @@ func (roll *Roll) strangers(present map[uint32]*Present, arc ring.Arc) (found []
 	return found
 }
 
-// absentees returns those on an arc whom the caller or two others have lately lost.
-func (s *State) absentees(roll Roll, arc ring.Arc) (lost []Absentee) {
+// absentees returns those on an arc whom the caller or two others have lately lost, or a lone other.
+func (s *State) absentees(roll Roll, arc ring.Arc, lone bool) (lost []Absentee) {
 	namedBy := map[uint32]transport.ID{}
 	for i, p := range roll.Present {
 		for _, a := range p.Absent {
 			if a.Until < s.RollSince() || !arc.Contains(a.Pos) {
 				continue
 			}
-			if other, named := namedBy[a.Peer]; i == 0 || named && other != p.From {
+			if other, named := namedBy[a.Peer]; i == 0 || lone || named && other != p.From {
 				lost = append(lost, a)
 			}
 			namedBy[a.Peer] = p.From

@@ -33,7 +33,7 @@ func rollOf(n int, silent ...int) Roll {
 	for i, p := range setOf(span(0, n)...) {
 		roll.Members = append(roll.Members, standing.Member{Peer: p, Pos: placeOf(p)})
 		if !slices.Contains(silent, i) {
-			roll.Present = append(roll.Present, Present{Report: Report{From: p.ID}, Attendance: Attendance{Enrolled: 1, Next: setOf(i+1, i+2, i+3)}})
+			roll.Present = append(roll.Present, Present{Report: Report{From: p.ID}, Attendance: Attendance{Enrolled: 1, Next: setOf((i+1)%n, (i+2)%n, (i+3)%n)}})
 		}
 	}
 	return roll
@@ -110,6 +110,10 @@ func TestWhichRollCallsEndABreak(t *testing.T) {
 		"the copy itself has gone back":           {rollOf(100).with(three, restarted).with([]int{5}, sawACopyRun).with(three[:1], ranAsThatCopy), false},
 		"the original has gone back too":          {rollOf(100).with(three, restarted).with([]int{5}, sawACopyRun).with([]int{6}, sawAnOldDisk), false},
 		"three have restarted, two from copies":   {rollOf(100).with(three, restarted).with(three[:2], copied), false},
+
+		"one has lost three, and two are copies": {rollOf(100).without(three, noon.Unix(), 20).with([]int{21, 22}, restoredAt(cutAt)), false},
+		"one has lost three, and two are silent": {rollOf(100, 21, 22).without(three, noon.Unix(), 20), false},
+		"one has lost three, and one is silent":  {rollOf(100, 21).without(three, noon.Unix(), 20), true},
 
 		"two copies have no history, and one is silent": {rollOf(100, 12).with(three[:2], restoredAt(cutAt)), false},
 		"those copies had caught up before the cut":     {rollOf(100, 12).with(three[:2], restoredAt(cutAt-1)), true},
@@ -312,4 +316,15 @@ func TestKnownBugThreeFoldersMovedDuringASplitFlagADay(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestALaterAnswerForgetsNobody(t *testing.T) {
+	lost := func(i int) Absentee {
+		return Absentee{Peer: Tag(idOf(i)), Pos: placeOf(setOf(i)[0]), Until: noon.Unix()}
+	}
+	answer := Attendance{Absent: []Absentee{lost(1)}, Next: setOf(4, 5)}
+	answer.Renew(Attendance{Absent: []Absentee{lost(2)}, Next: setOf(5, 6)}, placeOf, noon)
+	if want := []Absentee{lost(1), lost(2), lost(4)}; !slices.Equal(answer.Absent, want) || !slices.Equal(answer.Next, setOf(5, 6)) {
+		t.Errorf("it names %v as absent and %v as next", answer.Absent, answer.Next)
+	}
 }

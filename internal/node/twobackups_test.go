@@ -3,7 +3,9 @@ package node_test
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -143,5 +145,39 @@ func TestKnownBugASnapshotThatKnowsNothingOfTheRangeHidesAPost(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// Only the side's third member is left to name its newcomers.
+func TestARollCallMissesNewcomersWhomOnlyOneRemembers(t *testing.T) {
+	overDays(t, 6, 0, func(_ *testing.T, c *calendar) {
+		near, far := c.peers[:3:3], c.peers[3:6:6]
+		putBack := copyFolders(far[:2]...)
+		heal := c.part(near, far)
+		time.Sleep(45 * time.Second)
+		c.tune = func(cfg *node.Config) {
+			c.setClock(cfg)
+			cfg.Join = []netip.AddrPort{far[2].host.Addr()}
+		}
+		var heals []func()
+		for range 8 {
+			heals = append(heals, c.part(near, []*peer{c.add()}))
+		}
+		time.Sleep(90 * time.Second)
+		words := numbered("word", 40)
+		c.save(far[2], api.Draft{Text: strings.Join(words, " ")})
+		time.Sleep(15 * time.Second)
+		c.killAll(slices.Concat(c.peers[6:], far[:2]))
+		putBack()
+		for _, heal := range append(heals, heal) {
+			heal()
+		}
+		c.startAll(far[:2])
+		for range 12 {
+			time.Sleep(10 * time.Second)
+			if wrong := c.wrongAnswers(near[0], words, 1); wrong > 0 {
+				c.t.Fatalf("%d whole answers lack a saved post", wrong)
+			}
+		}
 	})
 }

@@ -114,10 +114,10 @@ func (l *leasing) takeAttendance(s *stretch) {
 			present.Memory = *p.memory
 		}
 		if i := slices.IndexFunc(s.roll.present, func(known lease.Present) bool { return known.From == m.ID }); i >= 0 {
-			// Those whom it named before may be back in its table, but have not been heard for that.
 			s.roll.present = slices.Clone(s.roll.present)
 			known := &s.roll.present[i]
-			known.Next, known.Restarted = present.Next, known.Restarted && (present.Restarted || rival)
+			known.Renew(present.Attendance, l.Rules.Position, l.Clock.Now())
+			known.Restarted = known.Restarted && (present.Restarted || rival)
 		} else if !rival && (p.memory != nil || !present.Restarted) {
 			s.roll.present = append(slices.Clip(s.roll.present), present)
 		}
@@ -131,7 +131,8 @@ func (r *Replica) attend(poll wire.Poll, stands standing.Report) *lease.Attendan
 	}
 	self, _ := r.Overlay.Self()
 	view, passed := r.Overlay.View(), ring.Arc{From: poll.Arc.From, To: self.Pos}
-	answer := r.attendance(r.Overlay.Roll(passed, poll.RollSince), stands)
+	// It names those after itself too. No later member may have known them, and one poll can be for ranges on both sides.
+	answer := r.attendance(r.Overlay.Roll(ring.Arc{From: poll.Arc.From, To: poll.Arc.From}, poll.RollSince), stands)
 	for _, m := range view.Successors(self.Pos+1, lease.MaxNext) {
 		answer.Next = append(answer.Next, m.Peer)
 	}
