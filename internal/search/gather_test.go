@@ -30,7 +30,7 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 //	read TYPICAL [strained] [parents=LIST] [contacts=LIST]   begins a read, on a link with that round trip
 //	AT route CONTACT [LIST] [relays=LIST] [reach] [live] [flare]
 //	AT routes                                      three contacts name the peers 1 to 7
-//	AT page LIST [empty] [doubt] [new] [mark] [more] [cut]
+//	AT page LIST [empty] [doubt] [new] [mark] [more] [cut] [lags]
 //	AT busy LIST, AT declines LIST, AT wait
 //
 // A page has what was asked for. One with more refers to a post that no other has, and one that is cut ends where it begins.
@@ -171,6 +171,7 @@ func (p *player) result(verb string, from transport.Peer) *quorum.Result[wire.Pa
 		posts, page.Floor = nil, p.g.read.High
 	}
 	page.Partial, page.Responders = p.has("doubt"), []transport.ID{{1}, {2}, {3}}
+	page.ReaderLags = p.has("lags")
 	if p.has("more") {
 		page.Refs = append(page.Refs, refOf(must(alice.Post(noon.Add(-time.Minute), "storm"))))
 	}

@@ -95,9 +95,13 @@ func (g *gather) merge() gathered {
 
 // beyondDoubt accepts a relay's page that is filled by posts too new for anything among them to be
 // due. It proves itself, so the hottest searches wait for the fastest relay and not for a quorum.
+// That rests on the reader's time, which another peer must have checked.
 func (g *gather) beyondDoubt() (got gathered, ok bool) {
+	if slices.ContainsFunc(g.Respondents(), func(p *pagePeer) bool { return p.Answer != nil && p.Answer.Body.ReaderLags }) {
+		return got, false
+	}
 	for _, p := range g.Respondents() {
-		if p.Answer == nil || !p.Answer.Relay || len(p.Answer.Body.Records) == 0 || p.Answer.Body.ReaderLags {
+		if p.Answer == nil || !p.Answer.Relay || len(p.Answer.Body.Records) == 0 || p.ID == g.Link.Self {
 			continue
 		}
 		// The answer must name a quorum of the shard, and has only this relay's word for it.
