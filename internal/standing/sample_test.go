@@ -1,0 +1,39 @@
+package standing
+
+import (
+	"testing"
+	"time"
+)
+
+// Now and then a quick sample of an even split is so poor that its taker says that it is unbacked, until its next census.
+// Here that has befallen a few at once, so that some other samples are just large enough with them, and too small without.
+func TestAQuickSampleDoesNotEndASplit(t *testing.T) {
+	w := newWorld(t, 2*quickSample+24, 1)
+	side := w.peers[:len(w.peers)/2]
+	unlucky, rest := side[:4], side[4:]
+	w.cut(side)
+	w.run(time.Minute)
+	w.expect(Split, w.peers...)
+
+	for _, p := range unlucky {
+		p.backed = false
+	}
+	for range 20 {
+		w.census(rest...)
+		w.expect(Split, rest...)
+	}
+}
+
+func TestASampledSideThatHasShrunkIsCutOffByTheNextCensus(t *testing.T) {
+	w := newWorld(t, 2*quickSample+24, 1)
+	side := w.peers[:len(w.peers)/2]
+	w.cut(side)
+	w.run(time.Minute)
+	w.expect(Split, w.peers...)
+
+	left := side[:len(w.peers)/5]
+	w.cut(left)
+	w.census(left...)
+	w.census(left...)
+	w.expect(CutOff, left...)
+}
