@@ -177,3 +177,15 @@ func TestAMissingWordIsReadableInTheRing(t *testing.T) {
 	page.until(`getComputedStyle(document.querySelector("#ring .missing")).textDecorationLine === "none"`)
 	page.picture("phone-ring")
 }
+
+func TestTheButtonsShowOnlyOnceTheNetworkViewHasWidenedThePage(t *testing.T) {
+	slowView := func(*http.Request) (int, any, error) {
+		time.Sleep(time.Second)
+		return http.StatusOK, localnet.View{Peers: []localnet.PeerView{{Peer: "you", State: localnet.Running}}}, nil
+	}
+	page := open(t, serve(t, httpapi.Config{Peer: &scriptedPeer{}, Routes: map[string]httpapi.Route{"GET /v1/network": slowView}}).PageURL())
+	page.sees("#open-profile", "")
+	if page.holds(`document.querySelector("#network").hidden`) {
+		t.Error("the buttons show where they will not stay")
+	}
+}

@@ -4,7 +4,7 @@ import { startCompose } from "./compose.js";
 import { byId, element, repeat, setText } from "./dom.js";
 import { loadIdentities } from "./identity.js";
 import { loadMuted } from "./mute.js";
-import { startNetwork } from "./network.js";
+import { loadNetwork, startNetwork } from "./network.js";
 import { loadPending, startPending } from "./pending.js";
 import { startProfile } from "./profile.js";
 import { startSearch } from "./search.js";
@@ -46,7 +46,8 @@ async function checkPeer() {
   if (!hasToken()) return setLocked(true);
   try {
     const { ready, problems } = await call("GET", "/v1/status");
-    await Promise.allSettled([loadIdentities(), loadMuted(), loadPending()]); // a peer that has yet to join has a status and nothing else
+    // A peer that has yet to join has a status and nothing else.
+    await Promise.allSettled([loadIdentities(), loadMuted(), loadPending(), started || loadNetwork()]);
     showHealth(ready ? "good" : "warn", ready ? "connected" : "not ready", problems);
   } catch (error) {
     if (error.code === "unauthorized") return setLocked(true, "This peer does not accept that token.");

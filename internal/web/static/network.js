@@ -28,12 +28,18 @@ export function startNetwork() {
     shards = detail;
     draw();
   });
+  draw();
   repeat(refreshMs, refresh);
+}
+
+/** The view widens the page, so it is loaded before that shows. Or the buttons would jump from under a click. */
+export async function loadNetwork() {
+  view = await call("GET", "/v1/network");
 }
 
 async function refresh() {
   try {
-    view = await call("GET", "/v1/network");
+    await loadNetwork();
   } catch (error) {
     return error.code !== "not_found"; // other failures show in the header, and may pass
   }
