@@ -8,4 +8,11 @@
 
 **Fix.** It forgets in the step in which it has caught up. Its polls still say for the whole run that this began on a copy, since fellows need that to know its original.
 
+**Still open.** A second independent, model-run test found two cases that this misses. Their causes are read from the code, and no fix has been tried.
+
+| Case | Cause | Expected to fail |
+|---|---|---|
+| Three of six are moved. Later all crash, and the halves start a minute apart. | The break dates from the standing that was last saved, which happens hourly, so the moves lie after it. | `TestKnownBugMovesBeforeASlowRestartFlagADay` |
+| The moves come within two minutes of growth, and all restart. | A stretch that a peer was pushed out of cannot catch up, so it stays a copy until that is forgotten. | `TestKnownBugMovesJustAfterGrowthFlagARestart` |
+
 **Test.** `TestFoldersThatWereMovedInTurnOutlastARestartOfAll`.

@@ -14,7 +14,8 @@
 
 **Wrong guess.** That the first was all. The test still failed after the first and third fixes, and a log of the answers showed the second. The third was read from the code, and has only a test of its own rule.
 
-**Cost.** All three only add flags. An answer to a roll call can name more peers, 256 at most as before. Members of an earlier version still name too few.
+**Cost.** All three only add flags. With two dead, a returning peer's old table is now believed alone: an independent, model-run test saw 30 of 30 words flagged where 1 to 4 had been.
+An answer to a roll call can name more peers, 256 at most as before. Members of an earlier version still name too few.
 
 **Tests.** `TestARollCallMissesNewcomersWhomOnlyOneRemembers`, three cases of `TestWhichRollCallsEndABreak`, and `TestALaterAnswerForgetsNobody`.
 The rolls of that table named neighbours beyond the end of a small ring, who counted as two strangers. They now go round it.
