@@ -17,10 +17,11 @@ func TestAGistConfirmsOnlyWhatItsContactWouldHaveNamed(t *testing.T) {
 		client, truth := w.peers[40], ringOf(w.peers[:40])
 		var spoil atomic.Pointer[func(*LookupReply) error]
 		var inFull atomic.Int32
+		var sought atomic.Uint64 // peers make lookups of their own, to find contacts
 		for _, p := range w.peers[:40] {
 			LookupMethod.Handle(p.endpoint, func(_ context.Context, from transport.Peer, req Lookup) (LookupReply, error) {
 				rep, err := p.serveLookup(from, req)
-				if !req.Brief && inFull.Add(1) == 1 {
+				if uint64(req.Pos) == sought.Load() && !req.Brief && inFull.Add(1) == 1 {
 					err = (*spoil.Load())(&rep)
 				}
 				return rep, err
@@ -40,6 +41,7 @@ func TestAGistConfirmsOnlyWhatItsContactWouldHaveNamed(t *testing.T) {
 			for range 20 {
 				inFull.Store(0)
 				pos := w.position()
+				sought.Store(uint64(pos))
 				routes := client.routes(pos, RouteOptions{Class: transport.Publish, Sparing: true})
 				untrue := slices.DeleteFunc(slices.Clone(routes), func(r Route) bool {
 					return slices.Equal(replicasIn(r.Peers), peersOf(truth.Successors(pos, ring.Replicas)))
