@@ -3,6 +3,7 @@ package node_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 )
@@ -17,6 +18,7 @@ func TestASearchFindsEverySpellingOfAWord(t *testing.T) {
 		}
 		fans := save("45000 fans isn't a lot", "45,000 fans isnt a lot", "45.000 Fans", "45 000 fans")
 		dogs, airport, name := save("いぬ", "イヌ"), save("مطار", "المطار", "بالمطار"), save("O'Brien", "OBrien")
+		time.Sleep(due) // a full page does not wait for newer posts
 		for query, want := range map[string][]api.Receipt{
 			"45000": fans, "fans 45,000": fans, "a 45000 isnt": fans[:2], "45000 from:me": fans, "イヌ": dogs,
 			"مطار": airport, "obrien": name, "o'brien OR いぬ": slices.Concat(name, dogs),
