@@ -40,8 +40,8 @@ func (a *arbiter) ruled(refused bool) {
 	})
 }
 
-// refused holds a replica's first request back until one before it has ruled, or all of those have
-// had their time. It reports whether the ruling showed a rival.
+// refused holds a replica's first request back until one has ruled, or all before it in its set have had their time.
+// Those of another set take no turns from it, since a contact can name any. It reports whether the ruling showed a rival.
 func (a *arbiter) refused(ctx context.Context, to quorum.Target) bool {
 	if to.Repeat {
 		return a.hasRefused.Load()
@@ -49,7 +49,7 @@ func (a *arbiter) refused(ctx context.Context, to quorum.Target) bool {
 	select {
 	case <-a.answered:
 	case <-ctx.Done():
-	case <-time.After(time.Duration(to.Nth) * a.patience):
+	case <-time.After(time.Duration(to.Rank) * a.patience):
 	}
 	return a.hasRefused.Load()
 }

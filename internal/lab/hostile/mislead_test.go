@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -49,6 +50,17 @@ func TestOneContactCannotMisleadReadersOrWriters(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Claims go to a gate's replicas in turn, and on a slow link five more turns outlast the caller's patience.
+func TestPeersThatALiarNamesTakeNoTurnsFromAGatesReplicas(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		w.surround(routeLies()[0])
+		w.writer.Delay = 50 * time.Millisecond
+		w.writer.host.SetLink(simnet.Link{Delay: w.writer.Delay})
+		w.start()
+		w.publish(20)
+	})
 }
 
 func TestOneContactAndOneReplicaCannotHidePosts(t *testing.T) {
