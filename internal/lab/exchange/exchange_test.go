@@ -11,15 +11,16 @@ import (
 func TestASlowMachineIsAwaitedAndADeadOneIsNot(t *testing.T) {
 	const patience = 200 * time.Millisecond
 	hosts := make([]netip.AddrPort, 3)
+	reserved := make([]net.Listener, len(hosts)) // held until needed, or the system may give a port twice
 	for i := range hosts {
-		free, err := net.Listen("tcp", "127.0.0.1:0")
+		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
-		hosts[i] = free.Addr().(*net.TCPAddr).AddrPort()
-		free.Close()
+		hosts[i], reserved[i] = l.Addr().(*net.TCPAddr).AddrPort(), l
 	}
 	open := func(machine int) *Exchange {
+		reserved[machine].Close()
 		x, err := Open(Config{Run: "run", Hosts: hosts, Machine: machine, Patience: patience})
 		if err != nil {
 			t.Fatal(err)
@@ -28,6 +29,7 @@ func TestASlowMachineIsAwaitedAndADeadOneIsNot(t *testing.T) {
 		return x
 	}
 	asker, slow := open(0), open(1)
+	reserved[2].Close()
 	time.AfterFunc(3*patience, func() { _ = slow.Offer("word", "late") })
 	got := Gather[string](context.Background(), asker, "word")
 	if got[0] != nil || got[1] == nil || *got[1] != "late" || got[2] != nil {

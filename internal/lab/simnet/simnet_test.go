@@ -175,16 +175,17 @@ func TestCloseFreesEveryReader(t *testing.T) {
 
 func TestSocketsJoinSeparateNetworks(t *testing.T) {
 	layout := Layout{Hosts: 2}
+	var reserved []*socket // held until needed, or the system may give a port twice
 	for range 2 {
-		free, err := bind(netip.AddrPort{})
+		s, err := bind(netip.AddrPort{})
 		if err != nil {
 			t.Fatal(err)
 		}
-		layout.Machines = append(layout.Machines, free.addr)
-		_ = free.close()
+		layout.Machines, reserved = append(layout.Machines, s.addr), append(reserved, s)
 	}
 	var conns [2]*Conn
 	for layout.Machine = range conns {
+		_ = reserved[layout.Machine].close()
 		n, err := NewSockets(1, layout)
 		if err != nil {
 			t.Fatal(err)
