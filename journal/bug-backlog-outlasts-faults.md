@@ -36,6 +36,7 @@ and thrifty writes went to the spare replicas too. A writer now learns how long 
 | The command itself, on 32 cores of which others used about nine | The 2,900 writes from the first kills did not drain, while the mean peer sent 500 kbit/s for posts. Stopped after four minutes, with 6,300 pending. |
 | The same with the fix for slow syncs, while other work left its peers six cores | Starved, and so invalid. Stopped after four minutes. |
 | The same on 20 cores of its own, without and with that fix | Both starved from the second minute. After three minutes 5,500 and 5,900 writes were pending, so the fix gains nothing once the processor is the limit. A profile of the peers was flat. |
+| The command itself to its end, on 30 cores of an otherwise idle machine (9ac4a22) | Starved, and so invalid: 3.1% of packets waited 20 ms or more. After the doubling, 400 processes kept about 200 threads waiting for a core and 250 for the disk, also in the four minutes after the traffic. 12,415 of 24,598 posts were never seen saved. 7,919 answers lacked a due post, all under a flag. |
 | `--peers 100 --for 5m` as processes on those 20 cores, with that fix | Promises kept in 47,356 answers, and not starved. The 1,000 writes from the first kills drained in 40 s. All 6,436 posts were saved, 95% within 47 s. |
 
 **What is left.** The last minute of the drain is one range of over twice the mean width. Two of its replicas have no lease, and their answers to retries take the upload that their copying needs.
