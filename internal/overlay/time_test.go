@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"errors"
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -24,5 +26,73 @@ func TestOneWrongSeedDoesNotSetAJoinersTime(t *testing.T) {
 				t.Fatalf("it has joined with a time that is %v off", off)
 			}
 		}
+	})
+}
+
+func TestPeersThatShareAWrongClockDoNotConfirmItInACut(t *testing.T) {
+	simulate(t, 11, func(w *world) {
+		others, twins := w.grow(7, false), []*peer{w.device(false), w.device(false)}
+		for _, p := range twins {
+			p.skew.Store(int64(-time.Hour))
+			p.start()
+		}
+		w.await("all tables", time.Minute, func() error { return agreeFully(w.peers) })
+		time.Sleep(time.Minute)
+		rightOrInDoubt := func() error {
+			for _, p := range twins {
+				if off := time.Since(p.clock.Now()).Abs(); off > time.Second && p.clock.Confirmed() {
+					return fmt.Errorf("a time that is %v off is confirmed", off)
+				}
+			}
+			return nil
+		}
+
+		heal := w.cut(twins, others)
+		w.hold("the time in a cut", 2*time.Minute, rightOrInDoubt)
+		for _, p := range twins {
+			if off := time.Since(p.clock.Now()).Abs(); off > time.Second {
+				t.Errorf("the time that it knew is lost, by %v", off)
+			}
+			p.kill()
+			p.start()
+		}
+		w.hold("the time after a restart in a cut", time.Minute, rightOrInDoubt)
+		heal()
+		w.hold("the time after the cut", time.Minute, rightOrInDoubt)
+		if !twins[0].clock.Confirmed() {
+			t.Error("the time stays in doubt")
+		}
+	})
+}
+
+func TestAnIdleClientEndsItsDoubtOfTheTime(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		members := w.grow(3, false)
+		w.await("all tables", time.Minute, func() error { return agreeFully(w.peers) })
+		client := w.device(true)
+		client.config = func(c *Config) { c.ClientOnly, c.Seeds = true, []netip.AddrPort{members[0].host.Addr()} }
+		client.start()
+		time.Sleep(5 * time.Minute)
+		client.kill()
+		var heals []func()
+		for i := range members {
+			heals = append(heals, w.cut(members[:i], members[i:]))
+		}
+		time.Sleep(time.Minute)
+		client.start()
+		time.Sleep(10 * time.Second)
+		if client.clock.Confirmed() {
+			t.Fatal("members that are cut off have confirmed the time")
+		}
+
+		for _, heal := range heals {
+			heal()
+		}
+		w.await("the time", 30*time.Second, func() error {
+			if !client.clock.Confirmed() {
+				return errors.New("it is in doubt")
+			}
+			return nil
+		})
 	})
 }
