@@ -4,16 +4,21 @@ Fixed. **Found by** an independent, model-run test of recorded runs with shifted
 
 **How it showed.** Two of nine peers ran on a machine whose clock was an hour slow, and used the network's time. The machine lost its link for 40 s, or booted without one.
 Both then took their own time for the network's. `leave` deleted nothing and erased the secret.
+Likewise three fast clocks of ten set the time on their side of an even split. The posts saved there were dated an hour ahead, and held up copying after the heal.
 
 **Cause.** In the cut each heard only the other, so the samples of the seven aged out, and the own clock won the tie. After a restart the twin was the only sample, and agreed.
 
-**Fix.** A member that says that it is cut off is heard only while the time is in doubt, or after the wall clock has jumped, and it confirms nothing.
+**Fix.** A sample ages only on the word of a member whose standing is no lower than its own was. A member that is cut off confirms nothing, and breaks no tie.
 Samples age after 25 s and not 15, since a standing can outlast a cut by 18 s and a round.
 
 **Wrong guess.** That the first rule was enough. The test then still failed 11 s into the cut, while the twin had its standing.
+
+**Failed attempt.** Ignoring members of a lower standing outright. Two hostile members that claim to be whole would then have set the time in any split. Now such a claim only lets samples age as they did before.
+
+**What is left.** A peer that starts during a split goes by the clocks of its side.
 
 **Not built.** Doubting the time after a jump that no suspend explains. A virtual machine that resumes with its wall clock behind shows no jump at all, so a purge cannot rest on the clock in any case.
 
 **Cost.** A peer that starts while no member has a standing holds its posts back until it hears one that has. An idle client may take a minute to do so. The test never saw more than 6 s.
 
-**Tests.** `TestPeersThatShareAWrongClockDoNotConfirmItInACut` and `TestAnIdleClientEndsItsDoubtOfTheTime`.
+**Tests.** `TestPeersThatShareAWrongClockDoNotConfirmItInACut`, `TestASideOfASplitKeepsTheNetworksTime` and `TestAnIdleClientEndsItsDoubtOfTheTime`.

@@ -6,6 +6,8 @@ import (
 	"time"
 )
 
+const whole Standing = 2
+
 // device has a wall clock that is off by some amount.
 type device struct {
 	*Clock
@@ -20,7 +22,7 @@ func newDevice(off time.Duration) *device {
 
 func (d *device) hear(offsets ...time.Duration) {
 	for i, off := range offsets {
-		d.Observe([32]byte{byte(i)}, time.Now().Add(off), 0, false)
+		d.Observe([32]byte{byte(i)}, whole, time.Now().Add(off), 0)
 	}
 }
 
@@ -132,7 +134,7 @@ func TestPeersThatHaveLeftLoseTheirSay(t *testing.T) {
 				for visitor := range 20 {
 					for round := range 5 {
 						if d.hear(make([]time.Duration, fellows)...); round == 0 {
-							d.Observe([32]byte{1: byte(1 + visitor)}, time.Now().Add(-time.Duration(1+visitor)*10*time.Minute), 0, false)
+							d.Observe([32]byte{1: byte(1 + visitor)}, whole, time.Now().Add(-time.Duration(1+visitor)*10*time.Minute), 0)
 						}
 						if off := time.Until(d.Now()); off != 0 {
 							t.Fatalf("with %d right fellows, visitor %d puts a clock that is wrong by %v off by %v", fellows, visitor, wrongBy, off)

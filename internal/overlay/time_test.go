@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 )
@@ -91,6 +92,28 @@ func TestAnIdleClientEndsItsDoubtOfTheTime(t *testing.T) {
 		w.await("the time", 30*time.Second, func() error {
 			if !client.clock.Confirmed() {
 				return errors.New("it is in doubt")
+			}
+			return nil
+		})
+	})
+}
+
+func TestASideOfASplitKeepsTheNetworksTime(t *testing.T) {
+	simulate(t, 13, func(w *world) {
+		right, fast := w.grow(7, false), []*peer{w.device(false), w.device(false), w.device(false)}
+		for _, p := range fast {
+			p.skew.Store(int64(time.Hour))
+			p.start()
+		}
+		w.await("all tables", time.Minute, func() error { return agreeFully(w.peers) })
+		time.Sleep(time.Minute)
+
+		w.cut(slices.Concat(fast, right[:2]), right[2:])
+		w.hold("the time in a split", 3*time.Minute, func() error {
+			for _, p := range w.peers {
+				if off := time.Since(p.clock.Now()).Abs(); off > time.Second {
+					return fmt.Errorf("a peer that is %v is %v off", p.Standing().Level, off)
+				}
 			}
 			return nil
 		})
