@@ -52,14 +52,18 @@ func (n *Node) recoverReceipt(ctx context.Context, author posting.Key, id postin
 	switch found, sure := n.reader.Find(ctx, shard.Author(author, shard.Posts), id); {
 	case found != nil && found.Kind == posting.Post:
 		return n.publisher.Post(ctx, found, publish.Origin{})
-	case found == nil && !sure:
+	case found != nil:
+		if state, err := n.publisher.Adopt(ctx, found); state != api.Saved {
+			return bareReceipt(id, api.Pending), err
+		}
+	case !sure:
 		return api.Receipt{}, api.Errorf(api.ErrUnavailable, "this request has made a post before, but too few replicas answer to tell what became of it")
 	}
-	return deletedReceipt(id), nil
+	return bareReceipt(id, api.Deleted), nil
 }
 
-func deletedReceipt(id posting.ID) api.Receipt {
-	return api.Receipt{ID: id.String(), Time: id.Time(), State: api.Deleted, Shards: []api.ShardReceipt{}}
+func bareReceipt(id posting.ID, state api.State) api.Receipt {
+	return api.Receipt{ID: id.String(), Time: id.Time(), State: state, Shards: []api.ShardReceipt{}}
 }
 
 // lookForDelete brings a saved post's receipt up to date, and reports whether the network had a word on it.
@@ -71,5 +75,6 @@ func (n *Node) lookForDelete(ctx context.Context, post *posting.Record) (heard b
 	case n.cfg.Store.Stalled():
 		return true, publish.ErrStalled
 	}
-	return true, n.publisher.NoteDeleted(post)
+	_, err = n.publisher.Adopt(ctx, found)
+	return true, err
 }

@@ -20,7 +20,7 @@ func (n *Node) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error
 	if err == nil {
 		var deleted bool
 		if deleted, err = n.wasDeleted(ctx, author, post, draft); deleted {
-			return deletedReceipt(post.ID), nil
+			return bareReceipt(post.ID, api.Deleted), nil
 		}
 	}
 	if err == nil {

@@ -102,17 +102,6 @@ func (p *Publisher) SavedPost(id posting.ID) *posting.Record {
 	return post
 }
 
-// NoteDeleted takes the text out of the receipt of a post that another device has deleted.
-func (p *Publisher) NoteDeleted(post *posting.Record) error {
-	p.Found(post)
-	return p.Store.Update(func(w store.Writer) error {
-		if k, _ := keptIn(w, post.ID); k.State != api.Saved {
-			return nil
-		}
-		return kept{State: api.Cancelled}.put(w, post.ID)
-	})
-}
-
 // Receipt returns the current receipt of a post made on this peer.
 func (p *Publisher) Receipt(id posting.ID) (api.Receipt, error) {
 	var k kept
@@ -121,7 +110,9 @@ func (p *Publisher) Receipt(id posting.ID) (api.Receipt, error) {
 	err := p.Store.View(func(tx store.Reader) error {
 		k, found = keptIn(tx, id)
 		tasksOf(tx, &id, func(key []byte, t task, record *posting.Record) bool {
-			if record.Kind == posting.Post || t.Unfinished {
+			// A saved post whose delete has gone out is neither on all of its shards nor off them.
+			halfDeleted := k.State == api.Saved && t.Sent && !isDuty(key)
+			if record.Kind == posting.Post || t.Unfinished || halfDeleted {
 				k, found, pending = kept{State: api.Pending}, true, key
 			}
 			return pending == nil
