@@ -6,9 +6,15 @@
 
 **Cause.** Nothing looked at how long a commit had been under way.
 
-**Fix.** After 10 s status says `disk_stalled`, and a new post, delete or profile gets a 503 before anything of it is kept or sent.
-A second independent, model-run test found three requests that waited before that check: a profile behind an earlier one, an app's first write, and a receipt that had to note a delete. They are refused too.
+**Fix.** After 10 s status says `disk_stalled` and is not ready, and every request that writes gets a 503 before anything of it is kept or sent. So does a receipt that has a delete to finish.
 
-**What is left.** A write that came before then waits for the disk, since it may or may not be on it and no reply would be true. So do purges, changes of identities, and an import's posts, which are first noted.
+**Failed attempts.** At first the outbox refused. A second independent, model-run test found three requests that waited before they got there, and each was given a check of its own.
+That still left purges, cancels, imports, mutes and changes of identities. One guard now stands before all of them.
 
-**Test.** `TestAFrozenDiskIsNamedAndRefusesNewPosts` and `TestAFrozenDiskRefusesWhatWouldWaitBehindAnEarlierWrite`.
+**Rejected.** Refusing in the store. A process that was paused in a commit looks frozen when it goes on, and its replica would resign on the error.
+
+**Cost.** A secret cannot be exported meanwhile, since the peer must first note that it is shared. A repeat that only asks about an earlier write is refused too.
+
+**What is left.** A write that came before then waits for the disk, since it may or may not be on it and no reply would be true.
+
+**Test.** `TestAFrozenDiskIsNamedAndRefusesNewPosts`, `TestAFrozenDiskRefusesWhatWouldWaitBehindAnEarlierWrite` and `TestAFrozenDiskRefusesEveryRequestThatWrites`.

@@ -45,9 +45,6 @@ func (d delegates) of(app posting.Key) (delegate posting.Signer, permitted bool)
 
 // permit keeps the permit that came with a record. A full disk must not stop one that takes something back.
 func (d delegates) permit(record *posting.Record, permit []byte) error {
-	if d.store.Stalled() {
-		return publish.ErrStalled
-	}
 	put := func(w store.Writer) error {
 		return w.Put(store.Meta, permitKey(record.Author), append(binary.BigEndian.AppendUint64(nil, record.Nonce), permit...))
 	}
@@ -153,12 +150,11 @@ func (n *Node) compose(author posting.Signer, write api.Write, known versions) (
 	return nil, api.Errorf(api.ErrInvalid, "a write with a key of its own is one post, delete, purge or profile, and names no local identity")
 }
 
-// Submit makes a write that Prepare gave and the app has signed. It is safe to repeat.
-func (n *Node) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
+func (n *Node) submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
 	started := time.Now()
 	record, err := n.open(signed)
 	if err = cmp.Or(ctx.Err(), err); err != nil {
-		return api.Outcome{}, explained(err)
+		return api.Outcome{}, err
 	}
 	var outcome api.Outcome
 	switch {
@@ -176,7 +172,7 @@ func (n *Node) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, er
 		outcome = api.Outcome{State: receipt.State, Profile: &receipt}
 	}
 	if err != nil {
-		return api.Outcome{}, explained(err)
+		return api.Outcome{}, err
 	}
 	return outcome, nil
 }

@@ -11,23 +11,20 @@ import (
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-// RemoveProfile replaces an identity's profile with one that has no name, and is shown nowhere.
-func (n *Node) RemoveProfile(ctx context.Context, as string) (api.ProfileReceipt, error) {
+func (n *Node) removeProfile(ctx context.Context, as string) (api.ProfileReceipt, error) {
 	author, release, err := n.keyring.hold(ctx, as)
 	if err != nil {
 		return api.ProfileReceipt{}, err
 	}
 	defer release()
-	return n.ChangeProfile(ctx, api.ProfileChange{Remove: true, As: author.Key().String()})
+	return n.changeProfile(ctx, api.ProfileChange{Remove: true, As: author.Key().String()})
 }
 
-// RemoveIdentity takes an identity's secret off this peer, with the receipts, imports and purges of its posts.
-// It refuses while a write of the identity is pending, which could never be finished.
-func (n *Node) RemoveIdentity(ctx context.Context, name string) error {
+func (n *Node) removeIdentity(ctx context.Context, name string) error {
 	if name == "" {
 		return api.Errorf(api.ErrInvalid, "name the identity to remove")
 	}
-	return explained(n.keyring.remove(ctx, name, func(author posting.Key, last bool) error {
+	return n.keyring.remove(ctx, name, func(author posting.Key, last bool) error {
 		defer n.purges.takeTurn()()
 		if last && (n.publisher.Writing(author) || n.purges.any(author, func(p *purge) bool { return p.Stage == running })) {
 			return errStillWriting(name)
@@ -44,7 +41,7 @@ func (n *Node) RemoveIdentity(ctx context.Context, name string) error {
 			}
 		}
 		return err
-	}))
+	})
 }
 
 func errStillWriting(name string) error {

@@ -29,8 +29,7 @@ func (m *mutedKeys) has(key posting.Key) bool {
 	return muted
 }
 
-// SetMuted hides or shows a key's posts and profile in this peer's searches.
-func (n *Node) SetMuted(_ context.Context, hexKey string, muted bool) error {
+func (n *Node) setMuted(hexKey string, muted bool) error {
 	key, err := parseKey(hexKey)
 	if err != nil {
 		return err
@@ -46,7 +45,7 @@ func (n *Node) SetMuted(_ context.Context, hexKey string, muted bool) error {
 	} else if err == nil {
 		n.muted.keys.Delete(key)
 	}
-	return explained(err)
+	return err
 }
 
 // Muted lists the muted keys.

@@ -21,12 +21,11 @@ func (n *Node) SetProfile(ctx context.Context, draft api.ProfileDraft) (api.Prof
 	return n.ChangeProfile(ctx, draft.Change())
 }
 
-// ChangeProfile sets some fields of an identity's profile.
-func (n *Node) ChangeProfile(ctx context.Context, change api.ProfileChange) (api.ProfileReceipt, error) {
+func (n *Node) changeProfile(ctx context.Context, change api.ProfileChange) (api.ProfileReceipt, error) {
 	started := time.Now()
 	author, release, err := n.keyring.holdOrMake(ctx, change.As)
 	if err != nil {
-		return api.ProfileReceipt{}, explained(err)
+		return api.ProfileReceipt{}, err
 	}
 	defer release()
 	return n.updateProfile(ctx, author.Key(), publish.Origin{New: true}, started, func(known versions) (publish.Update, error) {
@@ -42,9 +41,6 @@ func (n *Node) ChangeProfile(ctx context.Context, change api.ProfileChange) (api
 func (n *Node) updateProfile(
 	ctx context.Context, author posting.Key, origin publish.Origin, started time.Time, decide func(versions) (publish.Update, error),
 ) (api.ProfileReceipt, error) {
-	if n.cfg.Store.Stalled() { // the one before may be waiting for it
-		return api.ProfileReceipt{}, publish.ErrStalled
-	}
 	done, err := n.publisher.TakeTurn(ctx, author.String())
 	if err != nil {
 		return api.ProfileReceipt{}, err
@@ -52,15 +48,15 @@ func (n *Node) updateProfile(
 	defer done()
 	known, err := n.knownProfiles(ctx, author, started)
 	if err != nil {
-		return api.ProfileReceipt{}, explained(err)
+		return api.ProfileReceipt{}, err
 	}
 	update, err := decide(known)
 	if err != nil {
-		return api.ProfileReceipt{}, explained(err)
+		return api.ProfileReceipt{}, err
 	}
 	update.Former, update.Current, update.Sure = known.public, known.current, known.sure
 	receipt, err := n.publisher.Profile(ctx, update, origin, started)
-	return receipt, explained(err)
+	return receipt, err
 }
 
 // versions are those of a profile on the network, on this peer's disk and in its outbox.

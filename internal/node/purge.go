@@ -278,19 +278,18 @@ func (n *Node) purgeNow(id string) (order purgeOrder, found bool, err error) {
 	return order, found, err
 }
 
-// DeletePosts deletes all of an identity's posts, or those of one import. It returns once that is done, or after 2 s.
-func (n *Node) DeletePosts(ctx context.Context, request api.Purge) (api.PurgeReceipt, error) {
+func (n *Node) deletePosts(ctx context.Context, request api.Purge) (api.PurgeReceipt, error) {
 	patience, cancel := context.WithTimeout(ctx, purgePatience)
 	defer cancel()
 	id, err := n.orderPurge(ctx, request)
 	if err != nil {
-		return api.PurgeReceipt{}, explained(err)
+		return api.PurgeReceipt{}, err
 	}
 	order, found, err := n.awaitPurge(patience, id)
 	receipt := api.PurgeReceipt{State: api.Pending, Deleted: order.Deleted, Spared: order.Spared, Until: order.named()}
 	switch {
 	case err != nil:
-		return api.PurgeReceipt{}, explained(err)
+		return api.PurgeReceipt{}, err
 	case !found:
 		return api.PurgeReceipt{}, api.Errorf(api.ErrNotFound, "the identity has been removed")
 	case order.Stage == cancelled:
@@ -298,7 +297,7 @@ func (n *Node) DeletePosts(ctx context.Context, request api.Purge) (api.PurgeRec
 	case order.Stage == ended:
 		receipt.State = api.Saved
 	case n.purges.ctx.Err() != nil:
-		return api.PurgeReceipt{}, explained(store.ErrClosed)
+		return api.PurgeReceipt{}, store.ErrClosed
 	}
 	return receipt, ctx.Err()
 }

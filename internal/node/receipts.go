@@ -69,12 +69,9 @@ func bareReceipt(id posting.ID, state api.State) api.Receipt {
 // lookForDelete brings a saved post's receipt up to date, and reports whether the network had a word on it.
 func (n *Node) lookForDelete(ctx context.Context, post *posting.Record) (heard bool, err error) {
 	found, sure := n.reader.Find(ctx, shard.Author(post.Author, shard.Posts), post.ID)
-	switch {
-	case found == nil || found.Kind != posting.Tombstone:
+	if found == nil || found.Kind != posting.Tombstone {
 		return sure || found != nil, nil
-	case n.cfg.Store.Stalled():
-		return true, publish.ErrStalled
 	}
-	_, err = n.publisher.Adopt(ctx, found)
+	_, err = unlessStalled(n, func() (api.State, error) { return n.publisher.Adopt(ctx, found) })
 	return true, err
 }

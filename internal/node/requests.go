@@ -37,11 +37,10 @@ func parseID(encoded string) (posting.ID, error) {
 	return id, nil
 }
 
-// CreateIdentity makes a new key, or imports one if secret is not empty.
-func (n *Node) CreateIdentity(ctx context.Context, name, secret string) (api.Identity, error) {
+func (n *Node) createIdentity(ctx context.Context, name, secret string) (api.Identity, error) {
 	signer, err := n.keyring.create(ctx, name, secret)
 	if err != nil {
-		return api.Identity{}, explained(err)
+		return api.Identity{}, err
 	}
 	return api.Identity{Name: name, Key: signer.Key().String()}, nil
 }
@@ -49,11 +48,10 @@ func (n *Node) CreateIdentity(ctx context.Context, name, secret string) (api.Ide
 // Identities lists the identities on this peer.
 func (n *Node) Identities(context.Context) ([]api.Identity, error) { return n.keyring.list(), nil }
 
-// Secret returns what another device needs to act as an identity.
-func (n *Node) Secret(ctx context.Context, name string) (string, error) {
+func (n *Node) exportSecret(ctx context.Context, name string) (string, error) {
 	signer, release, err := n.keyring.holdOrMake(ctx, name)
 	if err != nil {
-		return "", explained(err)
+		return "", err
 	}
 	defer release()
 	n.keyring.share(signer)

@@ -92,3 +92,46 @@ func TestAFrozenDiskRefusesWhatWouldWaitBehindAnEarlierWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestAFrozenDiskRefusesEveryRequestThatWrites(t *testing.T) {
+	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+		phone := w.phone()
+		post := w.save(phone, api.Draft{Text: "storm", Import: "old"})
+		spare := must(phone.CreateIdentity(w.ctx, "spare", ""))
+		offline(phone, true)
+		unsent := w.pend(phone, api.Draft{Text: "storm unsent"})
+		phone.disk.SetSyncDelay(2 * time.Minute)
+		var requests sync.WaitGroup
+		requests.Go(func() { must(phone.CreateIdentity(w.ctx, "first", "")) })
+		time.Sleep(15 * time.Second)
+		phone.disk.SetSyncDelay(0)
+		if must(phone.Status(w.ctx)).Ready {
+			t.Error("the peer says that it is ready to publish")
+		}
+		for name, request := range map[string]func() error{
+			"a purge":                func() error { return errorOf(phone.DeletePosts(w.ctx, api.Purge{All: true})) },
+			"a take-back":            func() error { return errorOf(phone.DeletePosts(w.ctx, api.Purge{Import: "old"})) },
+			"a post of an import":    func() error { return errorOf(phone.Publish(w.ctx, api.Draft{Text: "storm", Import: "new"})) },
+			"a delete":               func() error { return errorOf(phone.Delete(w.ctx, post.ID, "")) },
+			"a pending one's delete": func() error { return errorOf(phone.Delete(w.ctx, unsent.ID, "")) },
+			"a cancel":               func() error { return errorOf(phone.Cancel(w.ctx, unsent.ID)) },
+			"a profile":              func() error { return errorOf(phone.SetProfile(w.ctx, api.ProfileDraft{Username: "ana"})) },
+			"a profile's removal":    func() error { return errorOf(phone.RemoveProfile(w.ctx, "")) },
+			"a new identity":         func() error { return errorOf(phone.CreateIdentity(w.ctx, "second", "")) },
+			"an export":              func() error { return errorOf(phone.Secret(w.ctx, "")) },
+			"an identity's removal":  func() error { return phone.RemoveIdentity(w.ctx, spare.Name) },
+			"a mute":                 func() error { return phone.SetMuted(w.ctx, spare.Key, true) },
+		} {
+			requests.Go(func() {
+				began := time.Now()
+				if err := request(); !errors.Is(err, api.ErrUnavailable) || time.Since(began) > 2*time.Second {
+					t.Errorf("%s took %v: %v", name, time.Since(began), err)
+				}
+			})
+		}
+		requests.Wait()
+		w.expectListed(phone, "post storm unsent")
+	})
+}
+
+func errorOf[T any](_ T, err error) error { return err }

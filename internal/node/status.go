@@ -48,7 +48,7 @@ func (n *Node) Status(context.Context) (api.Status, error) {
 	}
 	status := api.Status{
 		Peer:     n.client.Endpoint.ID().String(),
-		Ready:    o.Joined() && n.settled.Load() && broken == nil,
+		Ready:    o.Joined() && n.settled.Load() && broken == nil && !n.cfg.Store.Stalled(),
 		Postings: n.cfg.Store.Count(store.Postings),
 		BytesSent: api.BytesSent{
 			Search: stats.BytesSent[transport.Search], Publish: stats.BytesSent[transport.Publish],

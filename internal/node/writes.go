@@ -9,11 +9,10 @@ import (
 	"github.com/murmur-search/murmur/internal/publish"
 )
 
-// Publish returns once the post is saved, or after 2 s with a pending receipt.
-func (n *Node) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
+func (n *Node) publishDraft(ctx context.Context, draft api.Draft) (api.Receipt, error) {
 	author, release, err := n.keyring.holdOrMake(ctx, draft.As)
 	if err != nil {
-		return api.Receipt{}, explained(err)
+		return api.Receipt{}, err
 	}
 	defer release()
 	post, err := n.publisher.Compose(author, draft)
@@ -27,21 +26,20 @@ func (n *Node) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error
 		err = n.noteImport(draft, post)
 	}
 	if err != nil {
-		return api.Receipt{}, explained(err)
+		return api.Receipt{}, err
 	}
 	receipt, err := n.post(ctx, post, publish.Origin{New: draft.Time.IsZero(), Dated: !draft.Time.IsZero(), RequestID: draft.RequestID})
-	return receipt, explained(err)
+	return receipt, err
 }
 
-// Delete removes a post from every shard. It works on any of the author's devices, and is safe to repeat.
-func (n *Node) Delete(ctx context.Context, encodedID, as string) (api.State, error) {
+func (n *Node) deletePost(ctx context.Context, encodedID, as string) (api.State, error) {
 	id, err := parseID(encodedID)
 	if err != nil {
 		return "", err
 	}
 	author, release, err := n.keyring.holdOrMake(ctx, as)
 	if err != nil {
-		return "", explained(err)
+		return "", err
 	}
 	defer release()
 	tombstone, err := n.publisher.Tombstone(author, id)
@@ -49,7 +47,7 @@ func (n *Node) Delete(ctx context.Context, encodedID, as string) (api.State, err
 		return "", err
 	}
 	state, err := n.publisher.Delete(ctx, tombstone)
-	return state, explained(err)
+	return state, err
 }
 
 // noteShown lets members delete any post of theirs that they can find.
@@ -73,13 +71,12 @@ func (n *Node) Pending(context.Context) ([]api.PendingWrite, error) {
 	return writes, explained(err)
 }
 
-// Cancel gives up a pending write.
-func (n *Node) Cancel(ctx context.Context, id string) (api.State, error) {
+func (n *Node) cancel(ctx context.Context, id string) (api.State, error) {
 	if found, err := n.cancelPurge(id); err != nil {
-		return "", explained(err)
+		return "", err
 	} else if found {
 		return api.Cancelled, nil
 	}
 	state, err := n.publisher.Cancel(ctx, id)
-	return state, explained(err)
+	return state, err
 }

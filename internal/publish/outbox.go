@@ -10,9 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// ErrStalled refuses a request that would wait for a frozen disk.
-var ErrStalled = api.Errorf(api.ErrUnavailable, "the peer's disk does not answer")
-
 // maxJobs bounds the writes in progress. Of those, at most half are on others' behalf.
 const maxJobs = 1024
 
@@ -36,8 +33,6 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 		return nil, api.Errorf(api.ErrUnavailable, "the post is being deleted")
 	case p.closed:
 		return nil, errClosed
-	case p.Store.Stalled():
-		return nil, ErrStalled
 	case len(p.jobs) >= maxJobs && !origin.unbounded:
 		return nil, api.Errorf(api.ErrUnavailable, "%d writes are waiting for the network; try again later, or cancel some", len(p.jobs))
 	}
