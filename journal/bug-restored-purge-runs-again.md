@@ -12,6 +12,4 @@ Found by an independent, model-run test of the operator's tools.
 
 **Test.** `TestARestoredPurgeWaitsToBeAskedForAgain`.
 
-**Single deletes** in a backup still go on, also one that was cancelled since. That was reasoned, not tried: if they waited too, each restore or move would leave up the posts whose deletes had been promised.
-
-`TestKnownBugARestoredBackupRunsADeleteThatWasCancelled` shows it.
+[Single deletes](bug-restored-delete-was-cancelled.md) wait in the same way.

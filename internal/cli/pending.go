@@ -47,6 +47,8 @@ func (s *session) printPending(write api.PendingWrite) {
 		if write.Waiting == api.ForConfirmation {
 			body += "\nThis is from before an upgrade or a restore, and may have ended. Delete the posts again if you still mean to, and cancel it."
 		}
+	case write.Waiting == api.ForConfirmation:
+		body = strings.TrimSpace(body + "\nThis is from before a restore, and may have been cancelled. Delete the post again if you still mean to, or cancel this.")
 	case p != nil && p.Username == "":
 		body = "Remove the profile"
 	case p != nil:

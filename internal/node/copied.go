@@ -6,13 +6,14 @@ import (
 	"crypto/ed25519"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
 // MarkCopied records that a store is a copy. It cannot know what the original has done since, or is still doing.
 func MarkCopied(w store.Writer) error {
-	return cmp.Or(replica.MarkCopied(w), shareIdentities(w), suspendPurges(w))
+	return cmp.Or(replica.MarkCopied(w), shareIdentities(w), suspendPurges(w), publish.SuspendDeletes(w))
 }
 
 func shareIdentities(w store.Writer) error {

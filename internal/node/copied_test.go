@@ -66,3 +66,66 @@ func TestARestoredPeerKnowsThatItsSecretsMayBeElsewhere(t *testing.T) {
 		w.expectShown("tide")
 	})
 }
+
+// backUpAPendingDelete leaves a phone offline, with the delete of a saved post pending.
+func (w *world) backUpAPendingDelete() (phone *peer, post api.Receipt, restore func()) {
+	phone = w.phone()
+	post = w.save(phone, api.Draft{Text: "tide"})
+	offline(phone, true)
+	must(phone.Delete(w.ctx, post.ID, ""))
+	return phone, post, w.backUp(phone)
+}
+
+func TestARestoredBackupRunsNoDeleteThatWasCancelled(t *testing.T) {
+	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+		phone, post, restore := w.backUpAPendingDelete()
+		must(phone.Cancel(w.ctx, must(phone.Pending(w.ctx))[0].ID))
+		offline(phone, false)
+		time.Sleep(due)
+		w.expectShown("tide", post)
+
+		for _, start := range []func(){restore, func() { w.restart(phone) }} {
+			start()
+			time.Sleep(time.Minute)
+			w.expectShown("tide", post)
+			if pending := must(phone.Pending(w.ctx)); len(pending) != 1 || pending[0].Waiting != api.ForConfirmation {
+				t.Fatalf("pending are %+v", pending)
+			}
+		}
+		must(phone.Cancel(w.ctx, post.ID))
+		w.expectListed(phone)
+	})
+}
+
+func TestARestoredDeleteGoesOnOnceItIsKnownToBeMeant(t *testing.T) {
+	for name, mean := range map[string]func(w *world, phone *peer, id string, restore func()){
+		"the original has made it": func(w *world, phone *peer, _ string, restore func()) {
+			offline(phone, false)
+			w.drain(phone)
+			offline(phone, true)
+			restore()
+		},
+		"it is repeated before a crash": func(w *world, phone *peer, id string, restore func()) {
+			restore()
+			must(phone.Delete(w.ctx, id, ""))
+			w.restart(phone)
+		},
+		"a purge covers it": func(w *world, phone *peer, _ string, restore func()) {
+			restore()
+			offline(phone, false)
+			w.purge(phone, api.Purge{All: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 6, 100, func(_ *testing.T, w *world) {
+				phone, post, restore := w.backUpAPendingDelete()
+				mean(w, phone, post.ID, restore)
+				time.Sleep(time.Minute)
+				offline(phone, false)
+				w.drain(phone)
+				time.Sleep(due)
+				w.expectShown("tide")
+			})
+		})
+	}
+}

@@ -12,7 +12,6 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/search"
-	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/source"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -154,7 +153,7 @@ func (n *Node) wasDeleted(ctx context.Context, author posting.Signer, post *post
 		return err == nil, err
 	}
 	for _, id := range versions {
-		switch found, sure := n.reader.Find(ctx, shard.Author(post.Author, shard.Posts), id); {
+		switch found, sure := n.findPost(ctx, post.Author, id); {
 		case found != nil && found.Kind == posting.Tombstone:
 			return true, nil
 		case !sure:

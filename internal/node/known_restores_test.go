@@ -35,27 +35,3 @@ func TestKnownBugOneSnapshotAfterAnOutageFlagsAnswers(t *testing.T) {
 		})
 	})
 }
-
-// A backup cannot know of a later cancel, and a delete that waited to be asked for again would leave its post up after every move.
-func TestKnownBugARestoredBackupRunsADeleteThatWasCancelled(t *testing.T) {
-	inWorld(t, 6, 100, func(t *testing.T, w *world) {
-		phone := w.phone()
-		post := w.save(phone, api.Draft{Text: "tide"})
-		offline(phone, true)
-		must(phone.Delete(w.ctx, post.ID, ""))
-		restore := w.backUp(phone)
-		must(phone.Cancel(w.ctx, must(phone.Pending(w.ctx))[0].ID))
-		offline(phone, false)
-		time.Sleep(due)
-		w.expectShown("tide", post)
-
-		restore()
-		time.Sleep(time.Minute)
-		knownbug.Always(t, func() error {
-			if len(w.findAll(w.peers[0], "tide", 10)) == 0 {
-				return errors.New("a saved post is gone, though its delete was cancelled")
-			}
-			return nil
-		})
-	})
-}

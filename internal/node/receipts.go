@@ -49,7 +49,7 @@ func (n *Node) post(ctx context.Context, post *posting.Record, origin publish.Or
 
 // recoverReceipt makes anew one that was erased with its identity, which has been imported again since.
 func (n *Node) recoverReceipt(ctx context.Context, author posting.Key, id posting.ID) (api.Receipt, error) {
-	switch found, sure := n.reader.Find(ctx, shard.Author(author, shard.Posts), id); {
+	switch found, sure := n.findPost(ctx, author, id); {
 	case found != nil && found.Kind == posting.Post:
 		return n.publisher.Post(ctx, found, publish.Origin{})
 	case found != nil:
@@ -68,10 +68,14 @@ func bareReceipt(id posting.ID, state api.State) api.Receipt {
 
 // lookForDelete brings a saved post's receipt up to date, and reports whether the network had a word on it.
 func (n *Node) lookForDelete(ctx context.Context, post *posting.Record) (heard bool, err error) {
-	found, sure := n.reader.Find(ctx, shard.Author(post.Author, shard.Posts), post.ID)
+	found, sure := n.findPost(ctx, post.Author, post.ID)
 	if found == nil || found.Kind != posting.Tombstone {
 		return sure || found != nil, nil
 	}
 	_, err = unlessStalled(n, func() (api.State, error) { return n.publisher.Adopt(ctx, found) })
 	return true, err
+}
+
+func (n *Node) findPost(ctx context.Context, author posting.Key, id posting.ID) (found *posting.Record, sure bool) {
+	return n.reader.Find(ctx, shard.Author(author, shard.Posts), id)
 }

@@ -108,6 +108,8 @@ func (p *Publisher) DeleteInBulk(ctx context.Context, tombstone *posting.Record)
 
 func (j *job) waitsFor() api.Wait {
 	switch {
+	case j.unconfirmed.Load():
+		return api.ForConfirmation
 	case j.spent.Load() == wire.PeriodAt(j.Verifier.Now(), j.Rules.Period):
 		return api.ForRate
 	case j.awaitsPost.Load():

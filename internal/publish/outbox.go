@@ -59,8 +59,11 @@ func (p *Publisher) overRate(period uint64) error {
 
 func (p *Publisher) newJob(key []byte, t task, record *posting.Record) *job {
 	j := &job{Publisher: p, task: t, first: t, key: key, record: record, done: make(chan struct{}), repeated: make(chan struct{})}
-	j.deciding, j.latest = make(chan struct{}, 1), t
+	j.unconfirmed.Store(t.Unconfirmed)
+	j.Unconfirmed = false
+	j.deciding, j.latest = make(chan struct{}, 1), j.task
 	j.ctx, j.stop = context.WithCancel(p.ctx)
+	j.held, j.release = context.WithCancel(j.ctx)
 	j.unexcused, j.excuse = context.WithCancelCause(j.ctx)
 	return j
 }
@@ -69,6 +72,7 @@ func (p *Publisher) newJob(key []byte, t task, record *posting.Record) *job {
 func (p *Publisher) start(j *job) {
 	p.jobs[string(j.key)] = j
 	p.workers.Go(func() {
+		j.awaitConfirmation()
 		if j.run(); !j.saved && j.interrupted.Load() {
 			_ = j.keep() // or it is dropped, and there is nothing to delete
 		}

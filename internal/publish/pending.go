@@ -64,7 +64,10 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 }
 
 func describe(t task, record *posting.Record) api.PendingWrite {
-	write := api.PendingWrite{Key: record.Author.String(), Waiting: api.ForNetwork, Cancellable: !t.Sent && !t.ByCancel}
+	write := api.PendingWrite{Key: record.Author.String(), Waiting: api.ForNetwork, Cancellable: t.isCancellable()}
+	if t.Unconfirmed {
+		write.Waiting = api.ForConfirmation
+	}
 	dated := int64(record.ID.Order()) // the first release did not note when it accepted a write
 	switch record.Kind {
 	case posting.Post:

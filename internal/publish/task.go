@@ -52,7 +52,11 @@ type task struct {
 	// PostAccepted and PostDoubt are those of an Unfinished post, for when its delete is cancelled.
 	PostAccepted int64         `cbor:"19,keyasint,omitzero"`
 	PostDoubt    *clock.Moment `cbor:"20,keyasint,omitzero"`
+	// Unconfirmed says that a delete was found in a copy of the folder. Its job holds it without the mark, and writes it only to confirm it.
+	Unconfirmed bool `cbor:"21,keyasint,omitzero"`
 }
+
+func (t *task) isCancellable() bool { return !t.Sent && !t.ByCancel }
 
 // knowsTerms reports whether a tombstone can be taken to its post's terms.
 func (t *task) knowsTerms() bool { return len(t.Former) > 0 || len(t.Homes) > 0 }
