@@ -12,6 +12,12 @@
 
 **A sleep within the round** that stores the post on its author's shard still let it through. So the ruling's age is checked again after that round. If it is old, the device asks once more before any term gets the post, and deletes it if there is a cutoff.
 
-**What is left,** by reading: such a post shows under `from:` until then, and for good if its key is an app's, for which the peer cannot sign a delete.
+**An app's post** then stayed under `from:` for good, since the peer cannot sign its delete, and its receipt said `deleted`. So the write to the author's shard now says when the post was accepted, and a replica with a cutoff refuses it.
+It does not under a summons, where a refusal would count against it. An app's post that is on that shard when it meets a cutoff stays `pending` until it meets its tombstone.
 
-**Test.** `TestAPostThatIsHeldUpInItsAdmissionDoesNotOutliveAPurge`, in which a hung disk stands for the sleep, and `TestAPostWhoseDeviceSleepsAsItIsStoredDoesNotOutliveAPurge`.
+**Rejected.** A deadline in the write. Slow links would miss it again and again, while the cutoff refuses only what must not be stored.
+
+**What is left,** by reading: the late write still gets in at a replica that lacks the cutoff or is of the last release, and in the shards into which a large author's has split. An app's post then shows under `from:`, and is listed as pending, until the app deletes it.
+
+**Test.** `TestAPostThatIsHeldUpInItsAdmissionDoesNotOutliveAPurge`, in which a hung disk stands for the sleep, `TestAPostWhoseDeviceSleepsAsItIsStoredDoesNotOutliveAPurge`,
+`TestAnAppsPostThatIsStoredLateDoesNotOutliveAPurge` and `TestAnAppsStoredPostIsNotCalledDeletedForACutoffAlone`.

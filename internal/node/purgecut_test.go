@@ -13,23 +13,29 @@ import (
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
+// cutoffHolders counts a shard's replicas and standbys.
+const cutoffHolders = 7
+
+func sortFromHomeOf(author posting.Key, members []*peer) {
+	home := shard.Author(author, shard.Posts).Home
+	slices.SortFunc(members, func(a, b *peer) int { return cmp.Compare(a.placeFrom(home), b.placeFrom(home)) })
+}
+
 // postBehindACut has a phone return while a cut hides every holder of a purge's cutoff. The set that re-forms knows of no purge.
-// It reports whether the post from before the purge showed during the cut, and whether it does a minute after.
-func (w *world) postBehindACut(purge func(laptop *peer)) (gotPast, stays bool) {
-	const holders = 7
+// It reports whether the post from before the purge showed during the cut, and whether it does a minute after. as gives the author on a device.
+func (w *world) postBehindACut(as func(*peer) api.Peer, purge func(laptop *peer)) (gotPast, stays bool) {
 	members := slices.Clone(w.peers)
 	phone := w.phone()
 	laptop := w.laptopOf(phone)
-	home := shard.Author(must(posting.ParseKey(must(phone.Identities(w.ctx))[0].Key)), shard.Posts).Home
-	slices.SortFunc(members, func(a, b *peer) int { return cmp.Compare(a.placeFrom(home), b.placeFrom(home)) })
+	sortFromHomeOf(must(posting.ParseKey(must(as(phone).Identities(w.ctx))[0].Key)), members)
 	time.Sleep(time.Minute)
 	offline(phone, true)
-	first := w.pend(phone, api.Draft{Text: "regret"})
+	first := w.pend(as(phone), api.Draft{Text: "regret"})
 	time.Sleep(time.Second)
 	purge(laptop)
-	later := w.pend(phone, api.Draft{Text: "regret nothing", Time: first.Time})
+	later := w.pend(as(phone), api.Draft{Text: "regret nothing", Time: first.Time})
 
-	heal := w.part(members[:holders], slices.Concat(members[holders:], []*peer{phone, laptop}))
+	heal := w.part(members[:cutoffHolders], slices.Concat(members[cutoffHolders:], []*peer{phone, laptop}))
 	offline(phone, false)
 	time.Sleep(2 * time.Minute)
 	gotPast = must(phone.Receipt(w.ctx, first.ID)).State == api.Saved
@@ -45,9 +51,11 @@ func (w *world) postBehindACut(purge func(laptop *peer)) (gotPast, stays bool) {
 	return gotPast, shows(first)
 }
 
+func ownIdentity(p *peer) api.Peer { return p }
+
 func TestAPostThatGetsPastAPurgeInACutIsDeletedAfterIt(t *testing.T) {
 	inWorld(t, 30, 100, func(t *testing.T, w *world) {
-		gotPast, stays := w.postBehindACut(func(laptop *peer) { w.purge(laptop, api.Purge{All: true}) })
+		gotPast, stays := w.postBehindACut(ownIdentity, func(laptop *peer) { w.purge(laptop, api.Purge{All: true}) })
 		if stays {
 			t.Error("a post that was pending at a saved purge is found")
 		}
@@ -62,8 +70,35 @@ func TestAPostThatGetsPastAPurgeInACutIsDeletedAfterIt(t *testing.T) {
 
 func TestAPostThatGetsPastACancelledPurgeStays(t *testing.T) {
 	inWorld(t, 30, 100, func(t *testing.T, w *world) {
-		if gotPast, stays := w.postBehindACut(w.cancelPurgeAfterItsCutoff); gotPast && !stays {
+		if gotPast, stays := w.postBehindACut(ownIdentity, w.cancelPurgeAfterItsCutoff); gotPast && !stays {
 			t.Error("a cancelled purge has deleted a saved post")
 		}
+	})
+}
+
+// Its peer could not delete it afterwards.
+func TestAnAppsPostDoesNotGetPastAPurgeInACut(t *testing.T) {
+	inWorld(t, 30, 100, func(t *testing.T, w *world) {
+		gotPast, stays := w.postBehindACut(app, func(laptop *peer) { w.purge(app(laptop), api.Purge{All: true}) })
+		if gotPast || stays {
+			t.Errorf("a post that was pending at a saved purge: saved during the cut %v, found after it %v", gotPast, stays)
+		}
+	})
+}
+
+// An app's post waits while its author's shard is in doubt. One that has just been made need not.
+func TestAnAppPostsWhileItsShardIsInDoubt(t *testing.T) {
+	inWorld(t, 30, 100, func(t *testing.T, w *world) {
+		members := slices.Clone(w.peers)
+		sortFromHomeOf(posting.Key(appKey), members)
+		phone := w.phone()
+		time.Sleep(time.Minute)
+		w.part(members[:cutoffHolders], append(members[cutoffHolders:], phone))
+		time.Sleep(2 * time.Minute)
+		if !must(phone.Search(w.ctx, api.Request{Query: "from:" + posting.Key(appKey).String()})).Partial {
+			t.Fatal("the shard is not in doubt")
+		}
+		must(app(phone).Publish(w.ctx, api.Draft{Text: "storm"}))
+		w.drain(phone)
 	})
 }

@@ -46,7 +46,7 @@ func (w *world) drain(p *peer) {
 	w.eventually("nothing is pending", func() bool { return len(must(p.Pending(w.ctx))) == 0 })
 }
 
-func (w *world) pend(p *peer, draft api.Draft) api.Receipt {
+func (w *world) pend(p api.Peer, draft api.Draft) api.Receipt {
 	w.t.Helper()
 	receipt, err := p.Publish(w.ctx, draft)
 	if receipt.State != api.Pending {

@@ -51,9 +51,21 @@ func (j *job) acceptedFor(record *posting.Record) int64 {
 	return max(latest, 1)              // the first release did not note it
 }
 
-// obeyCutoff ends the job of a post. What may have gone out is deleted, here or else by the purge.
+// needsSureRuling reports whether a post must wait while its author's shard is in doubt, since this peer could not
+// delete it if it had missed a cutoff. One that has only just been accepted is older than no saved purge.
+func (j *job) needsSureRuling() bool {
+	_, signs := j.secretOf(j.record.Author)
+	return !signs && !j.anchored && j.Clock.Elapsed()-j.submitted > rulingLasts
+}
+
+// obeyCutoff ends the job of a post. What may have gone out is deleted, here or else by its app.
 func (j *job) obeyCutoff(post *posting.Record) ruled {
 	signer, ok := j.secretOf(post.Author)
+	if j.Sent && !ok {
+		if found, sure := j.FindPost(j.ctx, post.Author, post.ID); found != nil || !sure {
+			return ruled{err: errAgain} // until it meets its tombstone
+		}
+	}
 	if !j.Sent || !ok {
 		j.cutOff = true
 		return ruled{}

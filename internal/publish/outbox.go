@@ -48,7 +48,7 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 	}
 	j := p.newJob(key, t, record)
 	j.overCount, j.alongside, j.unheardOf = overCount, alongside, origin.New && record.Kind == posting.Post
-	j.justRead = origin.current
+	j.justRead, j.submitted = origin.current, p.Clock.Elapsed()
 	p.start(j)
 	return j, nil
 }

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"bytes"
+	"context"
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/summons"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -24,4 +26,10 @@ func (r *Replica) cutoffFor(post *posting.Record, admit *wire.Admit) (cutoff []b
 		return nil
 	})
 	return cutoff
+}
+
+// isCutOff reports whether a post comes to its author's shard after a cutoff, as when its device has slept since it asked.
+// Under a summons a refusal would count against this replica.
+func (r *Replica) isCutOff(ctx context.Context, e *shard.Entry, w *wire.Write) bool {
+	return e.IsAtAuthor() && !summons.Summoned(ctx) && r.cutoffFor(e.Record, &wire.Admit{Accepted: w.Accepted, Lifted: w.Lifted}) != nil
 }
