@@ -20,7 +20,14 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-func TestAnUpgradedNetworkDeniesNoPostWhileItsCardsAreOwed(t *testing.T) {
+func TestAnUpgradedNetworkDeniesNoPostWhileItsCardsAreOwed(t *testing.T) { fetchAfterUpgrade(t, 0) }
+
+func TestPeersThatJoinAnUpgradedNetworkDenyNoPostWhileItsCardsAreOwed(t *testing.T) {
+	fetchAfterUpgrade(t, 17)
+}
+
+func fetchAfterUpgrade(t *testing.T, newcomers int) {
+	const upgraded = 7
 	t.Parallel()
 	dir := t.TempDir()
 	unpack("testdata/first-release.tar.gz", dir)
@@ -35,13 +42,16 @@ func TestAnUpgradedNetworkDeniesNoPostWhileItsCardsAreOwed(t *testing.T) {
 			}
 			return serve()
 		}
-		for i := range 7 {
-			addr := netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:1710", i))
+		for i := range upgraded + newcomers {
+			addr := netip.MustParseAddrPort(fmt.Sprint("127.0.0.1:", 17100+i))
 			p := &peer{host: must(w.net.AddAt(addr, simnet.Link{Delay: 5 * time.Millisecond})), disk: simdisk.NewDisk(), up: true}
-			p.Node = must(node.Start(w.ctx, node.Config{
-				Store: must(store.Open(filepath.Join(dir, fmt.Sprint(i), "store.db"), store.Options{})), Conn: p.host.Listen(),
-				Wall: func() time.Time { return time.Now().Add(ahead) }, Intercept: holdCards,
-			}))
+			cfg := node.Config{Conn: p.host.Listen(), Wall: func() time.Time { return time.Now().Add(ahead) }, Intercept: holdCards}
+			if i < upgraded {
+				cfg.Store = must(store.Open(filepath.Join(dir, fmt.Sprint(i), "store.db"), store.Options{}))
+			} else {
+				cfg.Store, cfg.Join = p.disk.Open(), []netip.AddrPort{w.peers[0].host.Addr()}
+			}
+			p.Node = must(node.Start(w.ctx, cfg))
 			w.peers = append(w.peers, p)
 		}
 		w.settle()

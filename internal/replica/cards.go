@@ -43,10 +43,11 @@ func (r *Replica) oweCard(w store.Writer, e *shard.Entry) (owed bool, err error)
 }
 
 // mayAwaitCard reports whether a read is for a card that may yet be on its way.
-func (r *Replica) mayAwaitCard(read *wire.Read) (may bool) {
-	if read.Shard != shard.CardOf(read.High.Author()).Shard {
-		return false
-	}
+func (r *Replica) mayAwaitCard(read *wire.Read) bool {
+	return read.Shard == shard.CardOf(read.High.Author()).Shard && r.awaitsOldCards()
+}
+
+func (r *Replica) awaitsOldCards() (may bool) {
 	err := r.Store.View(func(tx store.Reader) error {
 		may = !areCardsDone(tx) || awaitsOthersCards(tx)
 		return nil
@@ -61,8 +62,7 @@ func areCardsDone(tx store.Reader) bool {
 
 // oweOldCards publishes, once, the cards of the authors whose shards the first release stored here. It then waits for the others'.
 func (r *Replica) oweOldCards() {
-	watch := &cardWatch{Replica: r}
-	wire.CardsMethod.Handle(r.Endpoint, watch.serve)
+	wire.CardsMethod.Handle(r.Endpoint, r.serveCards)
 	for warned := false; ; {
 		done, err := r.advanceOldCards()
 		if err != nil && !warned {
@@ -70,7 +70,7 @@ func (r *Replica) oweOldCards() {
 			r.Log.Warn("older posts cannot be fetched by their ids until this peer has room on its disk", "error", err)
 		}
 		if done {
-			watch.run()
+			r.watchCards()
 			return
 		}
 		if !quorum.Sleep(r.ctx, cardsCheckedEvery) {

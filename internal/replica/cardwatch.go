@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -20,7 +19,7 @@ import (
 // Each member that it asks tells how far it has come itself, so the distance doubles with each question.
 
 const (
-	// othersCardsKey is cardsOwed from the upgrade until then, and empty afterwards. Later peers have none.
+	// othersCardsKey is cardsOwed from the upgrade until then, and empty afterwards. A later peer has none unless it learns of that wait.
 	othersCardsKey = "cards/others"
 	allTheWay      = ring.Position(math.MaxUint64)
 )
@@ -29,15 +28,35 @@ func awaitsOthersCards(tx store.Reader) bool {
 	return len(tx.Get(store.Meta, []byte(othersCardsKey))) > 0
 }
 
-type cardWatch struct {
-	*Replica
-	// ahead is this peer's CardsSaved.Ahead.
-	ahead atomic.Uint64
+// learnOfOldCards makes a peer that has joined since the upgrade wait too. It hears this from the fellows whose ranges it
+// takes on, before it serves those.
+func (r *Replica) learnOfOldCards() error {
+	isNews := func(tx store.Reader) bool {
+		return areCardsDone(tx) && tx.Get(store.Meta, []byte(othersCardsKey)) == nil
+	}
+	var news bool
+	err := r.Store.View(func(tx store.Reader) error {
+		news = isNews(tx)
+		return nil
+	})
+	if err != nil || !news {
+		return err
+	}
+	err = store.UpdateFromReserve(r.Store, func(w store.Writer) error {
+		if news = isNews(w); !news {
+			return nil
+		}
+		return w.Put(store.Meta, []byte(othersCardsKey), []byte(cardsOwed))
+	})
+	if err == nil && news {
+		r.workers.Go(r.watchCards)
+	}
+	return err
 }
 
-func (w *cardWatch) serve(context.Context, transport.Peer, struct{}) (saved wire.CardsSaved, err error) {
-	err = w.Store.View(func(tx store.Reader) error {
-		saved = wire.CardsSaved{Own: areCardsDone(tx), Ahead: ring.Position(w.ahead.Load())}
+func (r *Replica) serveCards(context.Context, transport.Peer, struct{}) (saved wire.CardsSaved, err error) {
+	err = r.Store.View(func(tx store.Reader) error {
+		saved = wire.CardsSaved{Own: areCardsDone(tx), Ahead: ring.Position(r.cardsAhead.Load())}
 		if tx.Get(store.Meta, []byte(othersCardsKey)) != nil && !awaitsOthersCards(tx) {
 			saved.Ahead = allTheWay
 		}
@@ -46,49 +65,49 @@ func (w *cardWatch) serve(context.Context, transport.Peer, struct{}) (saved wire
 	return saved, err
 }
 
-func (w *cardWatch) run() {
+func (r *Replica) watchCards() {
 	var awaits bool
-	_ = w.Store.View(func(tx store.Reader) error { // a store that has failed answers no reads
+	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed answers no reads
 		awaits = awaitsOthersCards(tx)
 		return nil
 	})
 	if !awaits {
 		return
 	}
-	for ring.Position(w.ahead.Load()) != allTheWay {
-		if !w.advance() && !quorum.Sleep(w.ctx, cardsCheckedEvery) {
+	for ring.Position(r.cardsAhead.Load()) != allTheWay {
+		if !r.advanceWatch() && !quorum.Sleep(r.ctx, cardsCheckedEvery) {
 			return
 		}
 	}
-	for w.Store.Update(func(tx store.Writer) error { return tx.Put(store.Meta, []byte(othersCardsKey), []byte{}) }) != nil {
-		if !quorum.Sleep(w.ctx, cardsCheckedEvery) {
+	for r.Store.Update(func(tx store.Writer) error { return tx.Put(store.Meta, []byte(othersCardsKey), []byte{}) }) != nil {
+		if !quorum.Sleep(r.ctx, cardsCheckedEvery) {
 			return
 		}
 	}
 }
 
-// advance asks the first member that has not been heard of, and reports whether that has brought it further.
-func (w *cardWatch) advance() bool {
-	self, _ := w.Overlay.Self()
-	if !w.Overlay.IsMember() || w.Overlay.Standing().Level != standing.Whole {
+// advanceWatch asks the first member that has not been heard of, and reports whether that has brought it further.
+func (r *Replica) advanceWatch() bool {
+	self, _ := r.Overlay.Self()
+	if !r.Overlay.IsMember() || r.Overlay.Standing().Level != standing.Whole {
 		return false // its table may lack many that owe cards
 	}
-	ahead := ring.Position(w.ahead.Load())
+	ahead := ring.Position(r.cardsAhead.Load())
 	edge := self.Pos + ahead + 1
-	members := w.membersAround(w.ctx, edge)
+	members := r.membersAround(r.ctx, edge)
 	if len(members) == 0 {
 		return false
 	}
-	next := slices.MinFunc(members, func(a, b transport.Peer) int { return cmp.Compare(w.Rules.Position(a)-edge, w.Rules.Position(b)-edge) })
-	distance := w.Rules.Position(next) - self.Pos
+	next := slices.MinFunc(members, func(a, b transport.Peer) int { return cmp.Compare(r.Rules.Position(a)-edge, r.Rules.Position(b)-edge) })
+	distance := r.Rules.Position(next) - self.Pos
 	if distance <= ahead {
-		w.ahead.Store(uint64(allTheWay))
+		r.cardsAhead.Store(uint64(allTheWay))
 		return true
 	}
-	saved, err := callWithin(w.ctx, w.Endpoint, wire.CardsMethod, next, struct{}{})
+	saved, err := callWithin(r.ctx, r.Endpoint, wire.CardsMethod, next, struct{}{})
 	if !saved.Own && !errors.Is(err, transport.ErrRefused) { // an earlier version cannot say, and its neighbours owe the same cards
 		return false
 	}
-	w.ahead.Store(uint64(distance + min(saved.Ahead, allTheWay-distance)))
+	r.cardsAhead.Store(uint64(distance + min(saved.Ahead, allTheWay-distance)))
 	return true
 }

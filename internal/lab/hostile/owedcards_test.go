@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -59,10 +58,12 @@ func TestALargeUpgradedNetworkDeniesNoPostWhoseCardIsOwed(t *testing.T) {
 	}
 }
 
-// The card's replicas have joined since the upgrade, and know nothing of it.
-func TestKnownBugNewcomersToAnUpgradedNetworkDenyAPostWhoseCardIsOwed(t *testing.T) {
+// The card's replicas were never of the first release, as if they had joined since the upgrade.
+func TestNewcomersToAnUpgradedNetworkDenyNoPostWhoseCardIsOwed(t *testing.T) {
 	simulate(t, 24, func(w *world) {
-		denied := w.fetchWhileCardIsOwed(func(author posting.Key) []*device { return honestOf(w.replicas(shard.Author(author, shard.Posts))) })
-		knownbug.Sometimes(w.T, func() error { return denied })
+		w.check(w.fetchWhileCardIsOwed(func(author posting.Key) []*device { return honestOf(w.replicas(shard.Author(author, shard.Posts))) }))
+		if must(w.reader.Post(w.ctx, posting.FirstAt(1).String())).Partial {
+			w.Error("an unknown id is still flagged a minute after the last card")
+		}
 	})
 }
