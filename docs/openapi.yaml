@@ -476,6 +476,7 @@ components:
         import: {type: string, maxLength: 128, description: At most 128 bytes of UTF-8. Names a batch that can be deleted as one. Only this peer knows it.}
         replaces: {type: array, items: {type: string}, description: "The ids of older versions, whose imports this post of an import joins."}
         unless_deleted: {type: boolean, description: Publish nothing if the author has deleted a post of this very time.}
+        unless_deletes: {type: integer, minimum: 0, description: Publish nothing if the author has deleted at least this many posts of this very time.}
         unless_deleted_as:
           type: array
           maxItems: 8

@@ -89,6 +89,8 @@ type Draft struct {
 	// UnlessDeleted publishes nothing, and gives a Deleted receipt, if the author has deleted a post of the SameMoment as Time.
 	// It keeps an import from bringing back a post whose text has changed.
 	UnlessDeleted bool `json:"unless_deleted,omitempty"`
+	// UnlessDeletes, if set, does the same if the author has deleted at least so many posts of that moment.
+	UnlessDeletes int `json:"unless_deletes,omitempty"`
 	// UnlessDeletedAs does the same if the author has deleted one of these very posts, as which an import may have published it before.
 	UnlessDeletedAs []Version `json:"unless_deleted_as,omitempty"`
 	// Payload is up to 512 bytes of the app's own, which are signed with the post and not searched.

@@ -74,7 +74,7 @@ func (im *importer) list(ctx context.Context, second time.Time) (posts []api.Pos
 // offer publishes a post, and once that is saved deletes its older versions.
 func (im *importer) offer(ctx context.Context, turns *turns, p plan, pending bool) (receipt api.Receipt, err error) {
 	if pending {
-		p.draft.UnlessDeleted, p.draft.UnlessDeletedAs = false, nil
+		p.draft.UnlessDeleted, p.draft.UnlessDeletes, p.draft.UnlessDeletedAs = false, 0, nil
 		receipt, err = im.peer.Publish(ctx, p.draft) // this adds no work, and a stuck post must not hold a turn
 	} else if gone, failure := im.isDeletedSince(ctx, p); gone || failure != nil {
 		return api.Receipt{State: api.Deleted}, failure

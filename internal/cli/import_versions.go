@@ -93,6 +93,11 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 		// Nor can a version be known if these rows were imported with their ids before.
 		hadIDs := !s.hasIDs && slices.ContainsFunc(there, s.holdsMarked)
 		p.draft.UnlessDeleted = edited || s.isTimed(post) && (s.hasSeconds || s.inMinute[post.Time.Unix()] == 1 || hadIDs)
+		isRow := func(other api.Post) bool { return s.holds(other.Text, other.Time) }
+		if !p.draft.UnlessDeleted && !s.hasIDs && s.isTimed(post) && !slices.ContainsFunc(there, isRow) {
+			// No post is left to show that if all were deleted, but there is then a delete for each.
+			p.draft.UnlessDeletes = s.inMinute[post.Time.Unix()]
+		}
 		for _, v := range unmarkedVersions(post) {
 			isDraft := !marked && v.Text == post.Text && v.Time.Equal(post.Time)
 			if !isDraft && (!p.draft.UnlessDeleted || !v.Time.Equal(post.Time)) {

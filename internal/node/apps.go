@@ -134,7 +134,7 @@ func (n *Node) compose(author posting.Signer, write api.Write, known versions) (
 			until = now
 		}
 		return author.Tombstone(posting.CutoffID(author.Key(), min(posting.OrderAt(until), posting.OrderAt(now)), now.UnixMicro()))
-	case post && (write.Post.Import != "" || len(write.Post.Replaces) > 0 || write.Post.UnlessDeleted || len(write.Post.UnlessDeletedAs) > 0):
+	case post && (write.Post.Import != "" || len(write.Post.Replaces) > 0 || write.Post.UnlessDeleted || write.Post.UnlessDeletes != 0 || len(write.Post.UnlessDeletedAs) > 0):
 		return nil, api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
 	case post && !remove && !profile && unnamed(write.Post.As):
 		return n.publisher.Compose(author, *write.Post)

@@ -26,3 +26,19 @@ func TestADeleteIsSeenAmongManyPostsOfOneTime(t *testing.T) {
 		}
 	})
 }
+
+func TestTheDeletesOfOneTimeAreCountedOnceEach(t *testing.T) {
+	inWorld(t, 6, 1000, func(t *testing.T, w *world) {
+		const deletes = 150
+		author, day := w.peers[1], time.Date(1999, 1, 2, 0, 0, 0, 0, time.UTC)
+		for i := range deletes {
+			must(author.Delete(w.ctx, w.save(author, api.Draft{Text: fmt.Sprint("note", i), Time: day}).ID, ""))
+		}
+		time.Sleep(due)
+		for enough, want := range map[int]api.State{deletes: api.Deleted, deletes + 1: api.Saved} {
+			if got := must(author.Publish(w.ctx, api.Draft{Text: fmt.Sprint("unless", enough), Time: day, UnlessDeletes: enough})).State; got != want {
+				t.Errorf("unless %d are deleted, the post is %s", enough, got)
+			}
+		}
+	})
+}

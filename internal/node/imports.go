@@ -134,7 +134,13 @@ func (n *Node) wasDeleted(ctx context.Context, author posting.Signer, post *post
 	if len(draft.UnlessDeletedAs) > maxVersions {
 		return false, api.Errorf(api.ErrInvalid, "unless_deleted_as takes up to %d versions", maxVersions)
 	}
-	if !draft.UnlessDeleted && len(draft.UnlessDeletedAs) == 0 {
+	enough := draft.UnlessDeletes
+	switch {
+	case enough < 0:
+		return false, api.Errorf(api.ErrInvalid, "unless_deletes is a number of posts")
+	case draft.UnlessDeleted:
+		enough = 1
+	case enough == 0 && len(draft.UnlessDeletedAs) == 0:
 		return false, nil
 	}
 	var versions []posting.ID
@@ -144,13 +150,21 @@ func (n *Node) wasDeleted(ctx context.Context, author posting.Signer, post *post
 		}
 	}
 	pending, err := n.publisher.Pending()
-	holdsBack := func(w api.PendingWrite) bool {
-		id, _ := parseID(w.ID) // a delete has its post's
-		atItsTime := draft.UnlessDeleted && api.SameMoment(w.Time, post.ID.Time())
-		return w.Kind == api.DeleteWrite && w.Key == post.Author.String() && (atItsTime || slices.Contains(versions, id))
+	if err != nil {
+		return false, err
 	}
-	if err != nil || slices.ContainsFunc(pending, holdsBack) {
-		return err == nil, err
+	atItsTime := map[posting.ID]bool{}
+	for _, w := range pending {
+		if w.Kind != api.DeleteWrite || w.Key != post.Author.String() {
+			continue
+		}
+		id, _ := parseID(w.ID) // a delete has its post's
+		if api.SameMoment(w.Time, post.ID.Time()) {
+			atItsTime[id] = true
+		}
+		if slices.Contains(versions, id) || enough > 0 && len(atItsTime) >= enough {
+			return true, nil
+		}
 	}
 	for _, id := range versions {
 		switch found, sure := n.findPost(ctx, post.Author, id); {
@@ -160,10 +174,15 @@ func (n *Node) wasDeleted(ctx context.Context, author posting.Signer, post *post
 			return false, search.ErrDeleteUnknown
 		}
 	}
-	if !draft.UnlessDeleted {
+	if enough == 0 {
 		return false, nil
 	}
-	return n.reader.DeletedAt(ctx, post.Author, post.ID.Time())
+	for id, err := range n.reader.DeletedAt(ctx, post.Author, post.ID.Time()) {
+		if atItsTime[id] = true; err != nil || len(atItsTime) >= enough {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // keysUnder returns the keys of a table that start with prefix.

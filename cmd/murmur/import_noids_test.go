@@ -18,8 +18,8 @@ func importTable(t *testing.T, member user, as, content string) {
 	member.run(0, "", "import", "--as", as, path)
 }
 
-// importAgainWithoutIDs imports two rows of one minute, deletes some, imports them without their ids, and reports whether the regretted one is back.
-func importAgainWithoutIDs(t *testing.T, as string, deleted []string, left ...string) bool {
+// importAgainWithoutIDs imports two rows of one minute, deletes some, imports them and some added rows without their ids, and reports whether the regretted one is back.
+func importAgainWithoutIDs(t *testing.T, as, added string, deleted []string, left ...string) bool {
 	member := newUser(t, sharedPeers(t)[2].Dir)
 	key := runJSON[api.Identity](member, "identity", "create", as).Key
 	importTable(t, member, as, "id,text,time\n1,Kept,2020-01-02 09:30\n2,Regret,2020-01-02 09:30\n")
@@ -30,26 +30,47 @@ func importAgainWithoutIDs(t *testing.T, as string, deleted []string, left ...st
 		}
 	}
 	member.awaitPosts(key, left...)
-	importTable(t, member, as, "text,time\nKept,2020-01-02 09:30\nRegret,2020-01-02 09:30\n")
+	importTable(t, member, as, "text,time\nKept,2020-01-02 09:30\nRegret,2020-01-02 09:30\n"+added)
 	return strings.Contains(member.run(0, "", "search", "from:"+key), "Regret")
 }
 
 func TestRowsWithoutTheirIDsBringNoDeletedPostBack(t *testing.T) {
 	t.Parallel()
-	if importAgainWithoutIDs(t, "idless", []string{"Regret"}, "Kept") {
+	if importAgainWithoutIDs(t, "idless", "", []string{"Regret"}, "Kept") {
 		t.Error("a deleted post is published again")
 	}
 }
 
 // A tombstone shows only its post's time, and no post is left to show that the rows had ids.
-func TestKnownBugRowsWithoutTheirIDsBringADeletedMinuteBack(t *testing.T) {
+func TestRowsWithoutTheirIDsBringNoDeletedMinuteBack(t *testing.T) {
+	t.Parallel()
+	if importAgainWithoutIDs(t, "allgone", "", []string{"Kept", "Regret"}) {
+		t.Error("a deleted post is published again")
+	}
+}
+
+// Two deletes cannot say which two of three rows they were of.
+func TestKnownBugRowsWithoutTheirIDsBringADeletedMinuteBackBesideANewRow(t *testing.T) {
 	t.Parallel()
 	knownbug.Sometimes(t, func() error {
-		if importAgainWithoutIDs(t, "allgone", []string{"Kept", "Regret"}) {
+		if importAgainWithoutIDs(t, "grown", "Later,2020-01-02 09:30\n", []string{"Kept", "Regret"}) {
 			return errors.New("a deleted post is published again")
 		}
 		return nil
 	})
+}
+
+func TestOneDeleteHoldsBackNoOtherRowOfItsMinute(t *testing.T) {
+	t.Parallel()
+	member := newUser(t, sharedPeers(t)[2].Dir)
+	key := runJSON[api.Identity](member, "identity", "create", "thread").Key
+	const first = "text,time\nRegret,2020-01-02 09:30\n"
+	importTable(t, member, "thread", first)
+	member.awaitPosts(key, "Regret")
+	member.run(0, "deleted", "delete", "--as", "thread", runJSON[api.Answer[api.Post]](member, "search", "from:"+key).Results[0].ID)
+	member.awaitPosts(key)
+	importTable(t, member, "thread", first+"Later,2020-01-02 09:30\n")
+	member.awaitPosts(key, "Later")
 }
 
 func TestANewRowIsImportedThoughItsMinuteHasADeleteAndARowWithAnID(t *testing.T) {
