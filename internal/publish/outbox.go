@@ -10,9 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// ErrStalled refuses a request that would wait for a frozen disk.
-var ErrStalled = api.Errorf(api.ErrUnavailable, "the peer's disk does not answer")
-
 // maxJobs bounds the writes in progress. Of those, at most half are on others' behalf.
 const maxJobs = 1024
 
@@ -36,8 +33,6 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 		return nil, api.Errorf(api.ErrUnavailable, "the post is being deleted")
 	case p.closed:
 		return nil, errClosed
-	case p.Store.Stalled():
-		return nil, ErrStalled
 	case len(p.jobs) >= maxJobs && !origin.unbounded:
 		return nil, api.Errorf(api.ErrUnavailable, "%d writes are waiting for the network; try again later, or cancel some", len(p.jobs))
 	}
@@ -53,7 +48,7 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 	}
 	j := p.newJob(key, t, record)
 	j.overCount, j.alongside, j.unheardOf = overCount, alongside, origin.New && record.Kind == posting.Post
-	j.justRead = origin.current
+	j.justRead, j.submitted = origin.current, p.Clock.Elapsed()
 	p.start(j)
 	return j, nil
 }
@@ -64,8 +59,11 @@ func (p *Publisher) overRate(period uint64) error {
 
 func (p *Publisher) newJob(key []byte, t task, record *posting.Record) *job {
 	j := &job{Publisher: p, task: t, first: t, key: key, record: record, done: make(chan struct{}), repeated: make(chan struct{})}
-	j.deciding, j.latest = make(chan struct{}, 1), t
+	j.unconfirmed.Store(t.Unconfirmed)
+	j.Unconfirmed = false
+	j.deciding, j.latest = make(chan struct{}, 1), j.task
 	j.ctx, j.stop = context.WithCancel(p.ctx)
+	j.held, j.release = context.WithCancel(j.ctx)
 	j.unexcused, j.excuse = context.WithCancelCause(j.ctx)
 	return j
 }
@@ -74,6 +72,7 @@ func (p *Publisher) newJob(key []byte, t task, record *posting.Record) *job {
 func (p *Publisher) start(j *job) {
 	p.jobs[string(j.key)] = j
 	p.workers.Go(func() {
+		j.awaitConfirmation()
 		if j.run(); !j.saved && j.interrupted.Load() {
 			_ = j.keep() // or it is dropped, and there is nothing to delete
 		}
