@@ -20,6 +20,8 @@ const (
 	namesTimeout  = 500 * time.Millisecond
 	namesInFlight = api.DefaultLimit
 	namesKept     = 1024
+	// namesLast is how long a live search goes by a name. A change of it is due within as long.
+	namesLast = 10 * time.Second
 )
 
 func searchCommand() *cobra.Command {
@@ -149,14 +151,19 @@ func showAnswer[T any](s *session, answer api.Answer[T], printResults func([]T))
 	return err
 }
 
-// usernames remembers authors' names for the length of one command.
+// usernames remembers authors' names for a while.
 type usernames struct {
 	peer  api.Peer
-	byKey *lru.Cache[string, string]
+	byKey *lru.Cache[string, username]
+}
+
+type username struct {
+	name  string
+	asked time.Time
 }
 
 func newUsernames(peer api.Peer) (*usernames, error) {
-	byKey, err := lru.New[string, string](namesKept)
+	byKey, err := lru.New[string, username](namesKept)
 	return &usernames{peer, byKey}, err
 }
 
@@ -166,20 +173,22 @@ func (u *usernames) print(ctx context.Context, s *session, posts ...api.Post) {
 	var lookups errgroup.Group
 	lookups.SetLimit(namesInFlight)
 	for _, post := range posts {
-		if known, _ := u.byKey.ContainsOrAdd(post.Author, ""); known {
+		now := time.Now()
+		if known, _ := u.byKey.Get(post.Author); now.Sub(known.asked) < namesLast {
 			continue
 		}
+		u.byKey.Add(post.Author, username{asked: now})
 		lookups.Go(func() error {
 			answer, err := u.peer.Profile(ctx, post.Author)
 			for _, profile := range answer.Results {
-				u.byKey.Add(post.Author, profile.Username)
+				u.byKey.Add(post.Author, username{profile.Username, now})
 			}
 			return err
 		})
 	}
 	_ = lookups.Wait() // a post is worth showing without its author's name
 	for _, post := range posts {
-		name, _ := u.byKey.Get(post.Author)
-		printPost(s.out, post, name)
+		known, _ := u.byKey.Get(post.Author)
+		printPost(s.out, post, known.name)
 	}
 }
