@@ -64,6 +64,9 @@ type Record struct {
 
 	Text string
 	Time time.Time
+	// Dating says how much Time tells. If that may be only a day, Zone is where the day starts then.
+	Dating Dating
+	Zone   *time.Location
 	// SourceID is the post's id where it was first published, if the file gives one. Origin sets it apart within the file.
 	SourceID, Origin string
 	// Edited is when the text was last changed there, and zero if it never was.
@@ -131,6 +134,7 @@ type draft struct {
 	unknown                 []Field
 	withdraws               []string
 	vanishes                bool
+	anyonesTime             bool // it is not a server's own
 	leftOut                 Reason
 	problem                 error
 	// fatal ends the read.
@@ -212,6 +216,7 @@ func (r *reader) check(d draft) Record {
 		return Record{LeftOut: Unreadable, Problem: err}
 	}
 	record := Record{Text: body, Time: at.UTC(), Caution: d.caution, Unproven: d.unproven, Unknown: d.unknown}
+	record.Dating, record.Zone = r.datingOf(d, at)
 	record.Former = r.versionsOf(d, record)
 	return record
 }

@@ -16,8 +16,7 @@ func (r *reader) readJSONLines(f *textFile) error {
 	line := 1
 	for ; lines.Scan() && lines.Err() == nil; line++ {
 		f.startRecord()
-		// Files that were joined have a byte-order mark at each seam.
-		raw := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte("\ufeff")))
+		raw := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte(byteOrderMark)))
 		if len(raw) == 0 {
 			continue
 		}

@@ -18,6 +18,9 @@ var paragraphTags = []string{"p", "div", "pre", "blockquote", "h1", "h2", "h3", 
 // lineTags stand on lines of their own, as paragraphTags do.
 var lineTags = []string{"li", "ul", "ol", "dl", "dt", "dd", "hr", "table", "tr", "td", "th", "caption", "details", "summary", "figure", "figcaption"}
 
+// surelyMarkup is a tag that HTML with any tag in it has, and prose has not.
+var surelyMarkup = regexp.MustCompile(`(?i)</[a-z]\w*>|<(p|br|hr|img)(\s*/?>|\s+\w+=)`)
+
 var struckTags = []string{"del", "s", "strike"}
 
 // plainText undoes Mastodon's markup. Its own links come out whole, because the parts that its pages

@@ -127,7 +127,9 @@ func isStatus(body cell, row []cell) bool {
 }
 
 func asStatus(d draft, status []cell) draft {
-	d.text = plainText(d.text, statusMentions(status))
+	if !strings.Contains(d.text, "<") || surelyMarkup.MatchString(d.text) { // or a table's maker has taken the markup out
+		d.text = plainText(d.text, statusMentions(status))
+	}
 	if cellNamed(status, "local_only").isBlank() && markedLocalOnly(d.text) {
 		d.leftOut = NotPublic
 	}

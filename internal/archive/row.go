@@ -69,6 +69,7 @@ func (r *reader) fromRow(cells []cell, f format) draft {
 	body, warning := w.take(textField), w.take(warningField).value
 	d := draft{text: body.value, edited: w.take(editedField).value, sourceID: w.take(originField).value, former: formerReading(w)}
 	r.takeTime(w, &d)
+	d.anyonesTime = f == plainFormat || f == tweetTable
 	if d.sourceID != "" {
 		d.origin = r.originOf(d.sourceID, d.time)
 	}
@@ -134,7 +135,7 @@ func (r *reader) takeTime(w *row, d *draft) {
 		w.taken[at] = true
 	}
 	if d.time = strings.TrimSpace(day + " " + clock); day != "" && clock != "" && !isTime(d.time) && hasClock(day) {
-		d.time = day
+		d.time = r.withClock(day, clock)
 	}
 	if unpublished := w.blankPublished(); unpublished != "" && !slices.Contains(r.Ignore, unpublished) && d.time != "" {
 		d.leftOut = Doubtful
@@ -143,6 +144,18 @@ func (r *reader) takeTime(w *row, d *draft) {
 	if zone := w.take(zoneField); zone.value != "" && !slices.Contains(r.Ignore, zone.name) {
 		d.zone = zone.value
 	}
+}
+
+// withClock sets the time of a day that has a clock of its own, if that is the zero with which programs write a date.
+func (r *reader) withClock(day, clock string) string {
+	at, err := parseTime(day, time.UTC, r.Order)
+	switch {
+	case err != nil || !isMidnight(at):
+		return day
+	case dependsOnZone(day, r.Order):
+		return at.Format(time.DateOnly) + " " + clock
+	}
+	return at.Format(time.DateOnly) + " " + clock + at.Format(" Z07:00")
 }
 
 // blankPublished names a column that would say that the post was published, if all such are blank.

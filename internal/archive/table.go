@@ -90,7 +90,8 @@ func (r *reader) readTable(f *textFile) error {
 			return f.failAt(h.line, err)
 		}
 	}
-	rows := newTableReader(content, h.separator)
+	lines := &lineFeeder{content: content}
+	rows := newTableReader(lines, h.separator)
 	for line := h.line; ; {
 		f.startRecord()
 		row, err := rows.Read()
@@ -117,6 +118,9 @@ func (r *reader) readTable(f *textFile) error {
 				continue
 			}
 			d = r.fromLine(h, row)
+		}
+		if (err != nil || filledWidth(row) > len(h.names)) && endsInHeader(lines.last, h.separator) {
+			return f.failAt(line, errJoinedInLine)
 		}
 		if err := r.emit(f.name, line, d); err != nil {
 			return err

@@ -53,7 +53,7 @@ func parseTime(value string, zone *time.Location, order DateOrder) (time.Time, e
 		seconds, _ := strconv.ParseInt(parts[1], 10, 64) // the pattern admits only numbers
 		nanoseconds, _ := strconv.ParseInt((parts[2] + parts[3] + "000000000")[:9], 10, 64)
 		if seconds >= firstUnixTime {
-			return checkTime(value, time.Unix(seconds, nanoseconds))
+			return checkTime(value, time.Unix(seconds, nanoseconds).In(zone))
 		}
 	}
 	plain := namedUTC.Replace(strings.ToUpper(strings.Join(strings.Fields(value), " ")))
@@ -83,6 +83,34 @@ func checkTime(value string, t time.Time) (time.Time, error) {
 		return t, fmt.Errorf("the time %q is too early: posts date from 1970 on", value)
 	}
 	return t, nil
+}
+
+// A Dating says whether a record's time is more than a day.
+type Dating int
+
+// The kinds of time that a record can have.
+const (
+	Timed Dating = iota
+	// Midnight may be a time, or how a program has written a day.
+	Midnight
+	DayAlone
+)
+
+func isMidnight(t time.Time) bool { return t.Format(time.TimeOnly) == "00:00:00" }
+
+// datingOf judges a draft's time. It returns the zone in which that is the start of a day, or else UTC.
+func (r *reader) datingOf(d draft, at time.Time) (Dating, *time.Location) {
+	if !isMidnight(at) {
+		at = at.In(r.Zone)
+	}
+	switch {
+	case !isMidnight(at):
+	case !hasClock(d.time):
+		return DayAlone, at.Location()
+	case d.anyonesTime:
+		return Midnight, at.Location()
+	}
+	return Timed, time.UTC
 }
 
 // parseZone reads a zone's name or its offset. Abbreviations are ambiguous.

@@ -125,7 +125,7 @@ func previewImport(ctx context.Context, found *survey, stdout io.Writer, asJSON 
 	out := bufio.NewWriter(stdout)
 	err := found.eachPost(ctx, func(post archive.Record) error {
 		if asJSON {
-			return printJSON(out, previewLine{post.Text, post.Time, post.SourceID, post.Edited})
+			return printJSON(out, previewLine{post.Text, post.Time.In(post.Zone), post.SourceID, post.Edited})
 		}
 		_, err := fmt.Fprintln(out, post.Time.Format(time.RFC3339))
 		printIndented(out, post.Text)

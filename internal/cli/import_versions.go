@@ -32,7 +32,7 @@ type plan struct {
 
 // isTimed reports whether a post's time sets it apart. A date alone is shared by posts that have nothing to do with each other.
 func (s *survey) isTimed(post archive.Record) bool {
-	return post.Time.In(s.options.Zone).Format(time.TimeOnly) != "00:00:00"
+	return post.Dating == archive.Timed || post.Dating == archive.Midnight && s.hasSeconds && s.inMinute[post.Time.Unix()] == 1
 }
 
 // secondsOf lists the seconds in which the network may have a post already.

@@ -90,7 +90,7 @@ func TestOnlyItsOwnDeleteHoldsBackAPostOfASharedTime(t *testing.T) {
 		record     archive.Record
 		hasSeconds bool
 	}{
-		"a date":   {archive.Record{Text: "CW: storm", Time: day, Former: []archive.Version{{Text: "storm", Time: day}}}, true},
+		"a date":   {archive.Record{Text: "CW: storm", Time: day, Dating: archive.DayAlone, Former: []archive.Version{{Text: "storm", Time: day}}}, true},
 		"a minute": {archive.Record{Text: "storm", Time: day.Add(time.Minute), SourceID: "1"}, false},
 	} {
 		found := &survey{options: archive.Options{Zone: time.UTC}, hasSeconds: c.hasSeconds}

@@ -1,0 +1,36 @@
+package archive
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestATimeCountsBesideADateWithAZeroClock(t *testing.T) {
+	for date, want := range map[string]string{
+		"2024-01-31 00:00:00":       "2024-01-31T09:30:00Z",
+		"2024-01-31T00:00:00.000Z":  "2024-01-31T09:30:00Z",
+		"31.01.2024 00:00":          "2024-01-31T09:30:00Z",
+		"2024-01-31 00:00:00+01:00": "2024-01-31T08:30:00Z",
+		"1706659200000":             "2024-01-31T09:30:00Z",
+		"2024-01-31 09:30:15":       "2024-01-31T09:30:15Z",
+	} {
+		if got := summarise(writeFile(t, "a.csv", "text,date,time\nhello,"+date+",09:30:00\n"), Options{}); !slices.Equal(got, []string{want + " hello"}) {
+			t.Errorf("%s gives %q", date, got)
+		}
+	}
+}
+
+func TestContentWithoutMarkupStaysAsItIs(t *testing.T) {
+	for content, want := range map[string]string{
+		"if a<b then swap them":         "if a<b then swap them",
+		"write to <ana@example.org> ok": "write to <ana@example.org> ok",
+		"<p>if a&lt;b</p>":              "if a<b",
+		"one<br/>two":                   "one\ntwo",
+		"salt &amp; pepper":             "salt & pepper",
+	} {
+		got := summarise(writeFile(t, "a.csv", "content,spoiler_text,time\n"+content+",,2024-01-31\n"), Options{})
+		if !slices.Equal(got, []string{"2024-01-31T00:00:00Z " + want}) {
+			t.Errorf("%s gives %q", content, got)
+		}
+	}
+}
