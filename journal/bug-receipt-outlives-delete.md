@@ -6,7 +6,7 @@
 
 **Cause.** A receipt changed only when a tombstone's job ended on the same peer.
 
-**Fix.** Before a saved receipt answers a repeat, or is shown for an identity that may be elsewhere, the author's shard is asked, and a tombstone there erases the text [once the delete is saved](bug-receipt-says-deleted-early.md). A purge goes through the peer's receipts too.
+**Fix.** Before a saved receipt answers a repeat, or is shown, the author's shard is asked, and a tombstone there erases the text [once the delete is saved](bug-receipt-says-deleted-early.md). A purge goes through the peer's receipts too.
 
 **Cost.** One read for each. Offline, the same post again gets a 503 if the secret may be elsewhere; a receipt, and a repeated `request_id`, give what the peer last knew. The text stays on the phone, and counts in its import, until one of those asks.
 

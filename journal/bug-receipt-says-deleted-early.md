@@ -1,6 +1,6 @@
 # A receipt said `deleted` while its post still showed
 
-**Found by** an independent, model-run test, which saw it once: the post showed in searches for another 30 s.
+**Found by** an independent, model-run test with cuts: the post showed in whole answers for as long as the cut lasted.
 
 **Cause.** A delete goes to its author's shard first, and then to the post's terms. [A receipt that looked for a delete](bug-receipt-outlives-delete.md) took a tombstone in that shard for the end.
 So did a repeated publish, and one whose receipt had been erased with its identity.

@@ -105,7 +105,7 @@ func (n *Node) Prepare(ctx context.Context, write api.Write) (prepared api.Prepa
 			prepared.Base = new(known.newest().Version)
 		}
 	}
-	record, err := n.compose(delegate, write, known)
+	record, err := n.compose(ctx, delegate, write, known)
 	if err != nil {
 		return prepared, explained(err)
 	}
@@ -119,7 +119,7 @@ func (n *Node) Prepare(ctx context.Context, write api.Write) (prepared api.Prepa
 	return prepared, explained(err)
 }
 
-func (n *Node) compose(author posting.Signer, write api.Write, known versions) (*posting.Record, error) {
+func (n *Node) compose(ctx context.Context, author posting.Signer, write api.Write, known versions) (*posting.Record, error) {
 	unnamed := func(as string) bool { return as == "" || as == api.DefaultIdentity }
 	switch post, remove, profile := write.Post != nil, write.Delete != "", write.Profile != nil; {
 	case write.Purge != nil && (post || remove || profile):
@@ -143,7 +143,7 @@ func (n *Node) compose(author posting.Signer, write api.Write, known versions) (
 		if err != nil {
 			return nil, err
 		}
-		return n.publisher.Tombstone(author, id)
+		return n.publisher.Tombstone(ctx, author, id)
 	case profile && !post && !remove && unnamed(write.Profile.As):
 		return n.composeProfile(author, *write.Profile, known)
 	}

@@ -129,3 +129,42 @@ func TestARestoredDeleteGoesOnOnceItIsKnownToBeMeant(t *testing.T) {
 		})
 	}
 }
+
+// copyOf starts a copy of a device's folder beside it.
+func (w *world) copyOf(original *peer) *peer {
+	copied := w.phone()
+	w.kill(copied)
+	copied.disk = original.disk.Snapshot()
+	w.backUp(copied)()
+	return copied
+}
+
+func TestTheOriginalOfACopiedFolderLearnsOfTheCopysDelete(t *testing.T) {
+	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+		phone := w.phone()
+		post := w.save(phone, api.Draft{Text: "tide"})
+		copied := w.copyOf(phone)
+		must(copied.Delete(w.ctx, post.ID, ""))
+		w.drain(copied)
+		w.kill(copied)
+		if state := must(phone.Receipt(w.ctx, post.ID)).State; state != api.Deleted {
+			t.Errorf("the receipt says %s", state)
+		}
+	})
+}
+
+func TestThePurgeOfAnOriginalStopsAPostThatIsPendingOnItsCopy(t *testing.T) {
+	inWorld(t, 6, 100, func(_ *testing.T, w *world) {
+		phone := w.phone()
+		w.save(phone, api.Draft{Text: "tide"})
+		copied := w.copyOf(phone)
+		time.Sleep(due)
+		offline(copied, true)
+		w.pend(copied, api.Draft{Text: "regret"})
+		w.purge(phone, api.Purge{All: true})
+		offline(copied, false)
+		w.drain(copied)
+		time.Sleep(due)
+		w.expectShown("regret")
+	})
+}

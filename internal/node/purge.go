@@ -45,7 +45,7 @@ type purge struct {
 }
 
 func (p *purge) covers(id posting.ID) bool {
-	return id.Order() < p.Until && (p.Import == "" || p.members[id])
+	return id.Order() < p.reach() && (p.Import == "" || p.members[id])
 }
 
 // purges owns the orders. Whoever changes one holds the turn from its look at the order until the disk and the map agree again.
@@ -344,9 +344,12 @@ func (n *Node) orderPurge(ctx context.Context, request api.Purge) (id string, er
 	case request.Leave && !request.Until.IsZero():
 		return "", api.Errorf(api.ErrInvalid, "an identity that leaves spares no posts, so give no until but that of an earlier reply")
 	case request.Leave:
-		order.Until, order.Stamped = posting.OrderAt(now.Add(publish.FutureSlack))+1, true
+		order = order.leavingAt(now)
 	case request.Until.IsZero() || request.Until.After(now):
 		order.Until, order.Stamped = posting.OrderAt(now), true
+		if order.Own, err = n.aboveOwnPosts(order.Author, request); err != nil {
+			return "", err
+		}
 	}
 	if moment := n.clock.Doubt(); moment != nil {
 		order = order.doubted(moment, request.Until)
@@ -358,6 +361,20 @@ func (n *Node) orderPurge(ctx context.Context, request api.Purge) (id string, er
 		return "", cmp.Or(err, api.Errorf(api.ErrNotFound, "the identity %q has made no import named %q on this peer", cmp.Or(request.As, api.DefaultIdentity), order.Import))
 	}
 	return order.id(), n.movePurge(order)
+}
+
+// aboveOwnPosts returns the order above all of this peer's posts that a purge of all asks for, or 0.
+func (n *Node) aboveOwnPosts(author posting.Key, request api.Purge) (above uint64, err error) {
+	if !request.All {
+		return 0, nil
+	}
+	own, err := n.ownPosts(author)
+	for _, id := range own {
+		if request.Until.IsZero() || id.Time().Before(request.Until) {
+			above = max(above, id.Order()+1)
+		}
+	}
+	return above, err
 }
 
 // withPurges adds the pending purges to a list of pending writes.

@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -56,6 +57,10 @@ type purgeOrder struct {
 	Named uint64 `cbor:"12,keyasint,omitzero"`
 	// Restored says that it was found in a copy of the folder.
 	Restored bool `cbor:"13,keyasint,omitzero"`
+	// Own lies above this peer's posts from before the order. It is above Until if the clock has gone back since those.
+	Own uint64 `cbor:"14,keyasint,omitzero"`
+	// Redated says that a leaving has been dated anew, by a clock that the author's replicas did not find slow.
+	Redated bool `cbor:"15,keyasint,omitzero"`
 }
 
 func (o purgeOrder) put(w store.Writer) error {
@@ -110,6 +115,20 @@ func (o purgeOrder) dated(accepted time.Time, atLeast uint64) purgeOrder {
 	return o
 }
 
+// leavingAt returns the order of an identity that leaves at some time.
+func (o purgeOrder) leavingAt(now time.Time) purgeOrder {
+	o.Accepted, o.Until, o.Stamped = now.UnixMicro(), posting.OrderAt(now.Add(publish.FutureSlack))+1, true
+	return o
+}
+
+// reach is the order below which it deletes the posts that it lists or knows. A leaving spares none, whatever the clock said.
+func (o purgeOrder) reach() uint64 {
+	if o.Leaving {
+		return math.MaxInt64
+	}
+	return max(o.Until, o.Own)
+}
+
 // stampLag bounds the microseconds between a peer's choice of Until and its noting of Accepted. No repeat can come so soon.
 const stampLag = 250
 
@@ -123,5 +142,5 @@ func (o purgeOrder) upgraded() purgeOrder {
 
 // bars reports whether the order holds back a post in its scope, which the peer accepted at some time.
 func (o purgeOrder) bars(id posting.ID, accepted int64) bool {
-	return id.Order() < o.Until && (o.Stage == running || o.Stage == unconfirmed && accepted <= o.Accepted)
+	return id.Order() < o.reach() && (o.Stage == running || o.Stage == unconfirmed && accepted <= o.Accepted)
 }

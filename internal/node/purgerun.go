@@ -15,6 +15,8 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
 )
 
 // purgeWidth deletes are under way at a time, which leaves the outbox and the upload to new posts.
@@ -29,6 +31,8 @@ type purgeRun struct {
 	signer posting.Signer
 	// settles is when the posts that the cutoff did not stop are sure to be listed. It is zero until that is saved.
 	settles time.Time
+	// dateHolds says that the cutoff is known to be late enough.
+	dateHolds bool
 
 	mu sync.Mutex
 	// states are those of the deletes that it has made. The pending ones wait for the rate, or for their posts.
@@ -37,7 +41,7 @@ type purgeRun struct {
 
 func newPurgeRun(n *Node, p *purge) *purgeRun {
 	signer, _ := n.keyring.byKey(p.Author) // an identity stays while its purge runs
-	return &purgeRun{purge: p, node: n, signer: signer, states: map[posting.ID]api.State{}}
+	return &purgeRun{purge: p, node: n, signer: signer, dateHolds: !p.Leaving || p.Redated, states: map[posting.ID]api.State{}}
 }
 
 // datePurge settles what a doubted order covers, if the network's time is known by now. It has barred new posts
@@ -56,15 +60,11 @@ func (n *Node) datePurge(p *purge) error {
 	if err != nil {
 		return err
 	}
-	unsettled, err := n.publisher.UnsettledPosts(p.Author)
+	own, err := n.ownPosts(p.Author)
 	if err != nil {
 		return err
 	}
-	saved, err := n.publisher.SavedPosts(p.Author)
-	if err != nil {
-		return err
-	}
-	for _, id := range append(saved, unsettled...) {
+	for _, id := range own {
 		if p.covers(id) && id.Time().Before(now.Add(posting.ClockSlack)) {
 			atLeast = max(atLeast, id.Order()+1)
 		}
@@ -82,6 +82,9 @@ func (p *purge) missesByDate(id posting.ID, accepted int64) bool {
 // attempt returns nil once every post is deleted. Those that show go first: the ones in the outbox are barred meanwhile.
 func (r *purgeRun) attempt(ctx context.Context) error {
 	err := r.node.publisher.CancelUnsentOf(r.Author, r.missesByDate)
+	if err == nil && !r.dateHolds {
+		err = r.checkDate(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -99,6 +102,9 @@ func (r *purgeRun) attempt(ctx context.Context) error {
 	for err == nil && len(r.waiting()) > 0 && quorum.Sleep(ctx, purgePause) {
 		err = r.deleteEach(ctx, r.waiting())
 	}
+	if err == nil && !r.dateHolds {
+		err = errUnlisted
+	}
 	if err == nil && r.Leaving {
 		err = r.node.publisher.GiveUpRecalls(r.Author)
 	}
@@ -106,6 +112,26 @@ func (r *purgeRun) attempt(ctx context.Context) error {
 		err = r.save(ctx, r.cutoff().Sequel())
 	}
 	return cmp.Or(err, ctx.Err())
+}
+
+// checkDate dates a leaving anew if its cutoff may be too early. Replicas flag their pages for a reader whose time lags,
+// so the clock can be believed once the newest posts are listed.
+func (r *purgeRun) checkDate(ctx context.Context) error {
+	if _, _, whole := r.node.reader.PostsBy(ctx, r.Author, shard.Top()); !whole {
+		return nil
+	}
+	now := r.node.publisher.Stamp()
+	if r.dateHolds = now.Sub(posting.FirstAt(r.Until).Time()).Abs() <= posting.ClockSlack; r.dateHolds {
+		return nil
+	}
+	// A cancel lifts only the last cutoff.
+	err := store.UpdateFromReserve(r.node.cfg.Store, func(w store.Writer) error { return publish.Lift(w, r.Author, r.cutoff()) })
+	if err != nil {
+		return err
+	}
+	next := r.leavingAt(now)
+	next.Named, next.Redated, next.Settled, next.Deleted = cmp.Or(r.Named, r.Until), true, false, int(r.deleted.Load())
+	return cmp.Or(r.node.replacePurge(r.purge, next), ctx.Err())
 }
 
 func (r *purgeRun) save(ctx context.Context, cutoff posting.ID) error {
@@ -116,11 +142,8 @@ func (r *purgeRun) save(ctx context.Context, cutoff posting.ID) error {
 	return r.node.publisher.SaveCutoff(ctx, tombstone)
 }
 
-// deleteListed deletes what the network has. This peer knows its own latest posts, but must wait for those of other devices.
+// deleteListed deletes what the network has. Any folder may have been copied, so there is always a cutoff.
 func (r *purgeRun) deleteListed(ctx context.Context) error {
-	if !r.node.mayBeElsewhere(r.Author) {
-		return r.sweep(ctx)
-	}
 	if r.settles.IsZero() || time.Now().Before(r.settles) {
 		// What shows goes at once, however long the cutoff takes.
 		var first errgroup.Group
@@ -141,7 +164,8 @@ func (r *purgeRun) saveCutoff(ctx context.Context) error {
 	if err := r.save(ctx, r.cutoff()); err != nil {
 		return err
 	}
-	if r.settles = time.Now(); !r.Settled {
+	// This peer knows its own latest posts, but must wait for those of other devices.
+	if r.settles = time.Now(); !r.Settled && r.node.mayBeElsewhere(r.Author) {
 		r.settles = r.settles.Add(api.PurgeSettles)
 	}
 	return nil
@@ -149,7 +173,11 @@ func (r *purgeRun) saveCutoff(ctx context.Context) error {
 
 // sweep goes once through the author's shard.
 func (r *purgeRun) sweep(ctx context.Context) error {
-	for high := new(posting.LastAt(r.Until)); high != nil; {
+	top := posting.LastAt(r.Until)
+	if r.Leaving {
+		top = shard.Top()
+	}
+	for high := &top; high != nil; {
 		posts, next, whole := r.node.reader.PostsBy(ctx, r.Author, *high)
 		var ids []posting.ID
 		for _, post := range posts {
@@ -164,17 +192,22 @@ func (r *purgeRun) sweep(ctx context.Context) error {
 	return nil
 }
 
-// deleteOwn deletes the posts that this peer knows of. It looks at the outbox first, since a post leaves that for a receipt.
+// ownPosts returns the posts that this peer knows of. It looks at the outbox first, since a post leaves that for a receipt.
+func (n *Node) ownPosts(author posting.Key) ([]posting.ID, error) {
+	unsettled, err := n.publisher.UnsettledPosts(author)
+	if err != nil {
+		return nil, err
+	}
+	saved, err := n.publisher.SavedPosts(author)
+	return append(saved, unsettled...), err
+}
+
 func (r *purgeRun) deleteOwn(ctx context.Context) error {
-	unsettled, err := r.node.publisher.UnsettledPosts(r.Author)
+	own, err := r.node.ownPosts(r.Author)
 	if err != nil {
 		return err
 	}
-	saved, err := r.node.publisher.SavedPosts(r.Author)
-	if err != nil {
-		return err
-	}
-	return r.deleteEach(ctx, append(saved, unsettled...))
+	return r.deleteEach(ctx, own)
 }
 
 // deleteEach returns once the delete of each post that the purge covers is saved, or has to wait.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -16,10 +17,8 @@ func (n *Node) Receipt(ctx context.Context, encodedID string) (api.Receipt, erro
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	if post := n.publisher.SavedPost(id); post != nil && n.mayBeElsewhere(post.Author) {
-		if _, err := n.lookForDelete(ctx, post); err != nil { // offline, the last that it knows must do
-			return api.Receipt{}, explained(err)
-		}
+	if _, err := n.updateReceipt(ctx, id); err != nil { // offline, the last that it knows must do
+		return api.Receipt{}, explained(err)
 	}
 	receipt, err := n.publisher.Receipt(id)
 	return receipt, explained(err)
@@ -31,14 +30,12 @@ func (n *Node) post(ctx context.Context, post *posting.Record, origin publish.Or
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	if saved := n.publisher.SavedPost(id); saved != nil {
-		heard, err := n.lookForDelete(ctx, saved)
-		if err != nil {
-			return api.Receipt{}, err
-		}
-		if !heard && !repeats && n.mayBeElsewhere(post.Author) {
-			return api.Receipt{}, api.Errorf(api.ErrUnavailable, "the post was saved before, but too few replicas answer to tell whether it has been deleted since")
-		}
+	unchecked, err := n.updateReceipt(ctx, id)
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	if unchecked && !repeats && n.mayBeElsewhere(post.Author) {
+		return api.Receipt{}, api.Errorf(api.ErrUnavailable, "the post was saved before, but too few replicas answer to tell whether it has been deleted since")
 	}
 	receipt, err := n.publisher.Post(ctx, post, origin)
 	if repeats && errors.Is(err, api.ErrNotFound) {
@@ -66,14 +63,22 @@ func bareReceipt(id posting.ID, state api.State) api.Receipt {
 	return api.Receipt{ID: id.String(), Time: id.Time(), State: state, Shards: []api.ShardReceipt{}}
 }
 
-// lookForDelete brings a saved post's receipt up to date, and reports whether the network had a word on it.
-func (n *Node) lookForDelete(ctx context.Context, post *posting.Record) (heard bool, err error) {
-	found, sure := n.findPost(ctx, post.Author, post.ID)
-	if found == nil || found.Kind != posting.Tombstone {
-		return sure || found != nil, nil
+// updateReceipt asks what other devices have done to a post: deleted one that is saved here, or published one that was cancelled.
+// Any folder may have been copied. It reports whether a saved post is left without the network's word.
+func (n *Node) updateReceipt(ctx context.Context, id posting.ID) (unchecked bool, err error) {
+	saved, authors := n.publisher.SavedPost(id) != nil, n.authors()
+	i := slices.IndexFunc(authors, id.By)
+	if i < 0 || !saved && !n.publisher.WasCancelled(id) {
+		return false, nil
 	}
-	_, err = unlessStalled(n, func() (api.State, error) { return n.publisher.Adopt(ctx, found) })
-	return true, err
+	found, sure := n.findPost(ctx, authors[i], id)
+	if found == nil {
+		return saved && !sure, nil
+	}
+	if saved == (found.Kind == posting.Tombstone) {
+		_, err = unlessStalled(n, func() (api.State, error) { return n.publisher.Adopt(ctx, found) })
+	}
+	return false, err
 }
 
 func (n *Node) findPost(ctx context.Context, author posting.Key, id posting.ID) (found *posting.Record, sure bool) {

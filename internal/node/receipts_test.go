@@ -86,3 +86,48 @@ func TestARecoveredReceiptSaysDeletedOnlyOnceTheDeleteIsSaved(t *testing.T) {
 		}
 	})
 }
+
+func TestAPostThatWasCancelledHereAndSavedElsewhereIsNotCalledDeleted(t *testing.T) {
+	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+		phone := w.phone()
+		laptop := w.laptopOf(phone)
+		looked, repeated := api.Draft{Text: "old", Time: time.Unix(1000, 0), Import: "old"}, api.Draft{Text: "old", Time: time.Unix(2000, 0), Import: "old"}
+		offline(phone, true)
+		for _, draft := range []api.Draft{looked, repeated} {
+			must(phone.Cancel(w.ctx, w.pend(phone, draft).ID))
+		}
+		offline(phone, false)
+		post := w.save(laptop, looked)
+		w.save(laptop, repeated)
+		for _, receipt := range []api.Receipt{must(phone.Receipt(w.ctx, post.ID)), must(phone.Publish(w.ctx, repeated))} {
+			if receipt.State == api.Deleted {
+				t.Errorf("the post of %v is called deleted", receipt.Time)
+			}
+		}
+		w.purge(phone, api.Purge{Import: "old"})
+		time.Sleep(due)
+		w.expectShown("old")
+	})
+}
+
+func TestAnotherPostsDeleteDoesNotMakeALivePostsRepeatSayDeleted(t *testing.T) {
+	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+		phone := w.phone()
+		laptop := w.laptopOf(phone)
+		dated := api.Draft{Text: "one", Time: time.Unix(1000, 0), UnlessDeleted: true}
+		requested := api.Draft{Text: "two", Time: dated.Time, UnlessDeleted: true, RequestID: "two"}
+		w.save(phone, dated)
+		w.save(phone, requested)
+		must(phone.Delete(w.ctx, w.save(phone, api.Draft{Text: "three", Time: dated.Time}).ID, ""))
+		time.Sleep(due)
+		for name, receipt := range map[string]api.Receipt{
+			"the same post":           must(phone.Publish(w.ctx, dated)),
+			"the same request":        must(phone.Publish(w.ctx, requested)),
+			"the same post elsewhere": must(laptop.Publish(w.ctx, dated)),
+		} {
+			if receipt.State != api.Saved {
+				t.Errorf("%s is %s", name, receipt.State)
+			}
+		}
+	})
+}

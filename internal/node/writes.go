@@ -16,20 +16,34 @@ func (n *Node) publishDraft(ctx context.Context, draft api.Draft) (api.Receipt, 
 	}
 	defer release()
 	post, err := n.publisher.Compose(author, draft)
-	if err == nil {
-		var deleted bool
-		if deleted, err = n.wasDeleted(ctx, author, post, draft); deleted {
-			return bareReceipt(post.ID, api.Deleted), nil
-		}
-	}
-	if err == nil {
-		err = n.noteImport(draft, post)
-	}
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	receipt, err := n.post(ctx, post, publish.Origin{New: draft.Time.IsZero(), Dated: !draft.Time.IsZero(), RequestID: draft.RequestID})
-	return receipt, err
+	origin := publish.Origin{New: draft.Time.IsZero(), Dated: !draft.Time.IsZero(), RequestID: draft.RequestID}
+	if held, err := n.isHeldBack(ctx, author, post, draft, origin); held {
+		return bareReceipt(post.ID, api.Deleted), nil
+	} else if err != nil {
+		return api.Receipt{}, err
+	}
+	if err := n.noteImport(draft, post); err != nil {
+		return api.Receipt{}, err
+	}
+	return n.post(ctx, post, origin)
+}
+
+// isHeldBack is wasDeleted for a post that has not been made. One that has is answered for by its own receipt.
+func (n *Node) isHeldBack(ctx context.Context, author posting.Signer, post *posting.Record, draft api.Draft, origin publish.Origin) (bool, error) {
+	if _, repeats, err := n.publisher.Requested(post, origin); repeats || err != nil {
+		return false, err
+	}
+	if deleted, err := n.wasDeleted(ctx, author, post, draft); !deleted {
+		return false, err
+	}
+	if receipt, err := n.publisher.Receipt(post.ID); err == nil && (receipt.State == api.Saved || receipt.State == api.Pending) {
+		return false, nil
+	}
+	found, _ := n.findPost(ctx, post.Author, post.ID) // offline, a delete that is pending here decides
+	return found == nil || found.Kind != posting.Post, nil
 }
 
 func (n *Node) deletePost(ctx context.Context, encodedID, as string) (api.State, error) {
@@ -42,7 +56,7 @@ func (n *Node) deletePost(ctx context.Context, encodedID, as string) (api.State,
 		return "", err
 	}
 	defer release()
-	tombstone, err := n.publisher.Tombstone(author, id)
+	tombstone, err := n.publisher.Tombstone(ctx, author, id)
 	if err != nil {
 		return "", err
 	}

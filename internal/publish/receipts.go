@@ -92,6 +92,12 @@ func (p *Publisher) kept(id posting.ID) (k kept, ok bool) {
 	return k, ok
 }
 
+// WasCancelled reports whether a post's receipt says that it never left this peer.
+func (p *Publisher) WasCancelled(id posting.ID) bool {
+	k, _ := p.kept(id)
+	return k.State == api.Cancelled
+}
+
 // SavedPost returns the post of a receipt that says that it is saved, or nil.
 func (p *Publisher) SavedPost(id posting.ID) *posting.Record {
 	k, _ := p.kept(id)
