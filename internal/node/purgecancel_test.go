@@ -18,14 +18,19 @@ func (w *world) cancelPurgeAfterItsCutoff(p *peer) {
 	must(p.Cancel(w.ctx, pending[slices.IndexFunc(pending, func(w api.PendingWrite) bool { return w.Kind == api.PurgeWrite })].ID))
 }
 
+// pendBesideALaptop leaves a phone offline with a post pending. The laptop has the same identity.
+func (w *world) pendBesideALaptop(text string) (phone, laptop *peer, post api.Receipt) {
+	phone = w.phone()
+	laptop = w.laptopOf(phone)
+	offline(phone, true)
+	return phone, laptop, w.pend(phone, api.Draft{Text: text})
+}
+
 func TestACancelledPurgeDropsNoPendingPostOfItsOwnPeer(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
 			inWorld(t, 6, 100, func(_ *testing.T, w *world) {
-				phone := w.phone()
-				w.laptopOf(phone)
-				offline(phone, true)
-				post := w.pend(phone, api.Draft{Text: "tide"})
+				phone, _, post := w.pendBesideALaptop("tide")
 				w.cancelPurgeAfterItsCutoff(phone)
 				if restarts {
 					w.restart(phone)
@@ -40,10 +45,7 @@ func TestACancelledPurgeDropsNoPendingPostOfItsOwnPeer(t *testing.T) {
 
 func TestACancelledPurgeLiftsNoOtherDevicesPurge(t *testing.T) {
 	inWorld(t, 6, 100, func(_ *testing.T, w *world) {
-		phone := w.phone()
-		laptop := w.laptopOf(phone)
-		offline(phone, true)
-		w.pend(phone, api.Draft{Text: "tide"})
+		phone, laptop, _ := w.pendBesideALaptop("tide")
 		w.purge(laptop, api.Purge{All: true})
 		later := w.pend(phone, api.Draft{Text: "tide"})
 		w.cancelPurgeAfterItsCutoff(phone)
@@ -55,10 +57,7 @@ func TestACancelledPurgeLiftsNoOtherDevicesPurge(t *testing.T) {
 
 func TestAPostWhoseDeleteWasCancelledStillObeysAnEarlierPurge(t *testing.T) {
 	inWorld(t, 6, 10, func(_ *testing.T, w *world) {
-		phone := w.phone()
-		laptop := w.laptopOf(phone)
-		offline(phone, true)
-		post := w.pend(phone, api.Draft{Text: "regret"})
+		phone, laptop, post := w.pendBesideALaptop("regret")
 		w.purge(laptop, api.Purge{All: true})
 		must(phone.Delete(w.ctx, post.ID, ""))
 		must(phone.Cancel(w.ctx, must(phone.Pending(w.ctx))[0].ID))

@@ -15,9 +15,10 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// lieToTheFirst makes every contact behind the word's holders an accomplice. Once armed is set, the first few
+// lieToTheFirst makes every contact behind the word's holders an accomplice, and starts the network. Once armed is set, the first few
 // that are asked name the nearest of them as the replicas, and the rest stay silent, as honest contacts that are late would.
-func (w *world) lieToTheFirst(few int32, armed *atomic.Bool) {
+func (w *world) lieToTheFirst(few int32) (armed *atomic.Bool) {
+	armed = new(atomic.Bool)
 	members := w.from(wordShard().Position())
 	var liars sync.Map
 	var places atomic.Int32
@@ -37,25 +38,28 @@ func (w *world) lieToTheFirst(few int32, armed *atomic.Bool) {
 		return c.honest()
 	})
 	w.corrupt(members, []trick{late}, falseRoute)
+	w.start()
+	return armed
+}
+
+// searchAmongLiars saves posts before a few contacts begin to lie, and returns what is then wrong with an answer.
+func (w *world) searchAmongLiars(few int32) error {
+	armed := w.lieToTheFirst(few)
+	saved := w.publish(3)
+	time.Sleep(due)
+	armed.Store(true)
+	return w.silentlyWrong(saved)
 }
 
 func TestTwoContactsHideNoPostsWhileTheOthersAreLate(t *testing.T) {
 	simulate(t, 40, func(w *world) {
-		var armed atomic.Bool
-		w.lieToTheFirst(2, &armed)
-		w.start()
-		saved := w.publish(3)
-		time.Sleep(due)
-		armed.Store(true)
-		w.check(w.silentlyWrong(saved))
+		w.check(w.searchAmongLiars(2))
 	})
 }
 
 func TestTwoContactsCannotHaveAPostSavedOnNoReplica(t *testing.T) {
 	simulate(t, 40, func(w *world) {
-		var armed atomic.Bool
-		w.lieToTheFirst(2, &armed)
-		w.start()
+		armed := w.lieToTheFirst(2)
 		armed.Store(true)
 		receipt := must(w.writer.Publish(w.ctx, api.Draft{Text: word}))
 		holds := func(d *device) bool { return len(w.entries(d, wordShard())) > 0 }
@@ -71,12 +75,6 @@ func TestTwoContactsCannotHaveAPostSavedOnNoReplica(t *testing.T) {
 // Anyone can check a peer's place, but not that no other lies before it.
 func TestKnownBugThreeContactsHidePosts(t *testing.T) {
 	simulate(t, 40, func(w *world) {
-		var armed atomic.Bool
-		w.lieToTheFirst(3, &armed)
-		w.start()
-		saved := w.publish(3)
-		time.Sleep(due)
-		armed.Store(true)
-		knownbug.Sometimes(w.T, func() error { return w.silentlyWrong(saved) })
+		knownbug.Sometimes(w.T, func() error { return w.searchAmongLiars(3) })
 	})
 }
