@@ -16,6 +16,10 @@ A purge also reached as far as its peer's own posts that were dated ahead, and s
 **What is left.** A clock that was wrong at the write and right at the next start leaves no trace, if its reading lies between the last confirmed time and that start. On Linux and macOS a moment now also holds the system's uptime, which shows that if only the program has restarted (`TestAMomentIsDatedThoughTheClockWasPutRightBeforeARestart`).
 It only moves the earliest date back and the latest on, since it misses a stop of a virtual machine. After a reboot nothing on the device can tell that clock from a right one.
 
+**Why no rule fixes it.** Take a phone that reads 12:05 at a purge, and a post that a laptop saves at 12:01. If the phone was right, the post must go. If it was five minutes fast, the post must stay. After the reboot both leave the same disk, clock and network.
+Going back to the last confirmed time spares the post in both, and so makes the far commoner right clock leave posts up under a `saved` purge. Asking the member would stop every such purge whose clock was right, which `TestAClockThatFallsBehindMovesNoPurgeOn` and `TestASlowClockSparesNothing` forbid.
+Noting how long the peer ran after the purge would bound the error by the time for which it was off, and so help only a quick reboot. These were reasoned, not built.
+
 **Test.** `TestAClockThatFallsBehindMovesNoPurgeOn`, `TestAClockThatIsSetBackUndoesNoLeaving` and `TestAPurgeReachesNoFurtherForAPostThatWasDatedAhead`.
 
 **Expected to fail,** for what is left: `TestKnownBugAPurgeByAClockThatWasPutRightTakesALaterPost`.

@@ -21,4 +21,4 @@ An app's post that was not saved on its author's shard within 5 s, say offline o
 
 **Tests.** `TestAPostThatGetsPastAPurgeInACutIsDeletedAfterIt`, `TestAPostThatGetsPastACancelledPurgeStays`, `TestAnAppsPostDoesNotGetPastAPurgeInACut` and `TestAnAppPostsWhileItsShardIsInDoubt`.
 
-The first also shows, as an expected failure, that the post is saved during the cut.
+The first also shows, as an expected failure, that the post is saved during the cut. `TestKnownBugAnAppsPendingPostWaitsWhileItsShardIsInDoubt` shows the wait.

@@ -18,3 +18,5 @@
 A cancelled post or profile in a backup is still made. No request could confirm those, and unlike a delete they can be undone.
 
 **Tests.** `TestARestoredBackupRunsNoDeleteThatWasCancelled` and `TestARestoredDeleteGoesOnOnceItIsKnownToBeMeant`.
+
+**Expected to fail,** for what is left: `TestKnownBugARestoredBackupPublishesAPostThatWasCancelled`.

@@ -13,6 +13,7 @@ A profile is signed anew with a higher version if the clock was slow. A delete i
 
 **Why it is not dated anew** (reasoned, not built). The receipt has given out the id. Another device could delete that id while the post shows under a new one, and a reply that names it would point at nothing.
 A restored backup would date it a little differently, and so publish it twice, or again after its delete. An app's post cannot be signed anew at all. Refusing posts until the time is known would end posting offline after any restart.
+That is the whole choice: the reply must name an id, the id holds the date, and an offline peer has no other date to give. The date is wrong either way, or the reply is, or there is none.
 
 **Test.** `TestASlowClockSparesNothing` and `TestAFastClockTakesNoLaterPost`.
 

@@ -35,3 +35,23 @@ func TestKnownBugOneSnapshotAfterAnOutageFlagsAnswers(t *testing.T) {
 		})
 	})
 }
+
+// A backup cannot know of a later cancel, and no request could confirm a post that waited.
+func TestKnownBugARestoredBackupPublishesAPostThatWasCancelled(t *testing.T) {
+	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+		phone := w.phone()
+		offline(phone, true)
+		post := w.pend(phone, api.Draft{Text: "regret"})
+		restore := w.backUp(phone)
+		must(phone.Cancel(w.ctx, post.ID))
+		offline(phone, false)
+		restore()
+		time.Sleep(time.Minute)
+		knownbug.Always(t, func() error {
+			if len(w.findAll(w.peers[0], "regret", 10)) > 0 {
+				return errors.New("a cancelled post is published")
+			}
+			return nil
+		})
+	})
+}

@@ -86,19 +86,43 @@ func TestAnAppsPostDoesNotGetPastAPurgeInACut(t *testing.T) {
 	})
 }
 
-// An app's post waits while its author's shard is in doubt. One that has just been made need not.
-func TestAnAppPostsWhileItsShardIsInDoubt(t *testing.T) {
-	inWorld(t, 30, 100, func(t *testing.T, w *world) {
-		members := slices.Clone(w.peers)
-		sortFromHomeOf(posting.Key(appKey), members)
-		phone := w.phone()
-		time.Sleep(time.Minute)
+// cutOffAppsHolders returns a phone, and what leaves it on the side of a cut where an app's shard is in doubt.
+func (w *world) cutOffAppsHolders() (phone *peer, cut func()) {
+	members := slices.Clone(w.peers)
+	sortFromHomeOf(posting.Key(appKey), members)
+	phone = w.phone()
+	time.Sleep(time.Minute)
+	return phone, func() {
 		w.part(members[:cutoffHolders], append(members[cutoffHolders:], phone))
+		offline(phone, false)
 		time.Sleep(2 * time.Minute)
 		if !must(phone.Search(w.ctx, api.Request{Query: "from:" + posting.Key(appKey).String()})).Partial {
-			t.Fatal("the shard is not in doubt")
+			w.t.Fatal("the shard is not in doubt")
 		}
+	}
+}
+
+func TestAnAppPostsWhileItsShardIsInDoubt(t *testing.T) {
+	inWorld(t, 30, 100, func(_ *testing.T, w *world) {
+		phone, cut := w.cutOffAppsHolders()
+		cut()
 		must(app(phone).Publish(w.ctx, api.Draft{Text: "storm"}))
 		w.drain(phone)
+	})
+}
+
+// The phone cannot know that there was no purge.
+func TestKnownBugAnAppsPendingPostWaitsWhileItsShardIsInDoubt(t *testing.T) {
+	inWorld(t, 30, 100, func(t *testing.T, w *world) {
+		phone, cut := w.cutOffAppsHolders()
+		offline(phone, true)
+		w.pend(app(phone), api.Draft{Text: "storm"})
+		cut()
+		knownbug.Always(t, func() error {
+			if len(must(phone.Pending(w.ctx))) > 0 {
+				return errors.New("a post is pending two minutes after its shard's replicas were lost")
+			}
+			return nil
+		})
 	})
 }
