@@ -8,4 +8,6 @@ Fixed. **Found by** an independent, model-run test of the clients and imports.
 
 **Fix.** A table is read line by line without those marks. The same leak followed when the first file had no last line break, with or without a mark. That now ends the read, with a message.
 
+**Failed attempt.** Taking any one name of a text or time after the line's last digit for such a header. That missed `text,time,private,media1`, and stopped at "Eat, sleep, post, repeat". It now takes two names of known columns.
+
 **Tests.** `TestJoinedTablesKeepTheirOwnHeaders` and `TestTablesThatWereJoinedWithinALineEndTheRead`.

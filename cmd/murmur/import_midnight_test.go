@@ -9,6 +9,16 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 )
 
+const midnightActivity = `{"type":"Create","to":["https://www.w3.org/ns/activitystreams#Public"],"object":{"type":"Note","id":"1","content":"TEXT","published":"2020-01-02T00:00:00Z"EDIT}}`
+
+// importPreview imports the one line that a dry run prints, in place of its file.
+func (u user) importPreview(as, path string) {
+	u.t.Helper()
+	lines := u.run(0, "", "import", "--dry-run", "--json", path)
+	check(u.t, os.WriteFile(path, []byte(lines[strings.Index(lines, "{"):strings.Index(lines, "}")+1]), 0o600))
+	u.run(0, "", "import", "--as", as, path)
+}
+
 func (u user) deleteFound(as, query string) {
 	u.t.Helper()
 	u.run(0, "deleted", "delete", "--as", as, runJSON[api.Answer[api.Post]](u, "search", query).Results[0].ID)
@@ -16,9 +26,8 @@ func (u user) deleteFound(as, query string) {
 
 func TestAPostOfMidnightIsKnownAgainAfterAnEdit(t *testing.T) {
 	t.Parallel()
-	const activity = `{"type":"Create","to":["https://www.w3.org/ns/activitystreams#Public"],"object":{"type":"Note","id":"1","content":"TEXT","published":"2020-01-02T00:00:00Z"EDIT}}`
 	for as, c := range map[string]struct{ file, edit string }{
-		"scheduled": {activity, `,"updated":"2020-02-02T10:00:00Z"`},
+		"scheduled": {midnightActivity, `,"updated":"2020-02-02T10:00:00Z"`},
 		"exact":     {`{"id":"1","text":"TEXT","time":"2020-01-02T00:00:00Z"EDIT}` + "\n" + `{"text":"Other","time":"2020-01-03T09:30:15Z"}`, `,"edited_at":"2020-02-02T10:00:00Z"`},
 	} {
 		member := newUser(t, sharedPeers(t)[2].Dir)
@@ -49,8 +58,28 @@ func TestADeleteBarsNoOtherPostOfADayInItsOwnZone(t *testing.T) {
 
 	path := filepath.Join(t.TempDir(), "posts")
 	check(t, os.WriteFile(path, []byte(row("Previewed")), 0o600))
-	lines := member.run(0, "", "import", "--dry-run", "--json", path)
-	check(t, os.WriteFile(path, []byte(lines[strings.Index(lines, "{"):strings.Index(lines, "}")+1]), 0o600))
-	member.run(0, "", "import", "--as", "zoned", path)
+	member.importPreview("zoned", path)
 	member.awaitPosts(key, "Previewed", "Unrelated")
+}
+
+func TestOtherRowsDoNotChangeWhatAPostOfMidnightIs(t *testing.T) {
+	t.Parallel()
+	member := newUser(t, sharedPeers(t)[2].Dir)
+	key := runJSON[api.Identity](member, "identity", "create", "steady").Key
+	const rows = "id,text,time\n1,Kept,2020-05-05 00:00:00\n2,Regret,2020-05-06 00:00:00\n3,Timed,2020-05-07 09:30:15\n"
+	importTable(t, member, "steady", rows)
+	member.deleteFound("steady", "regret from:"+key)
+	importTable(t, member, "steady", rows+"4,Later,2020-05-05 00:00:00\n5,Last,2020-05-06 00:00:00\n")
+	member.awaitPosts(key, "Kept", "Last", "Later", "Timed")
+}
+
+func TestThePreviewOfAServersMidnightIsTheSamePost(t *testing.T) {
+	t.Parallel()
+	member := newUser(t, sharedPeers(t)[2].Dir)
+	key := runJSON[api.Identity](member, "identity", "create", "previewed").Key
+	path := filepath.Join(t.TempDir(), "posts")
+	check(t, os.WriteFile(path, []byte(strings.NewReplacer("TEXT", "Once", "EDIT", "").Replace(midnightActivity)), 0o600))
+	member.run(0, "", "import", "--as", "previewed", path)
+	member.importPreview("previewed", path)
+	member.awaitPosts(key, "Once")
 }

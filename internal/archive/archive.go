@@ -64,7 +64,7 @@ type Record struct {
 
 	Text string
 	Time time.Time
-	// Dating says how much Time tells. If that may be only a day, Zone is where the day starts then.
+	// Dating says how much Time tells. Written in Zone, it tells the same to another read.
 	Dating Dating
 	Zone   *time.Location
 	// SourceID is the post's id where it was first published, if the file gives one. Origin sets it apart within the file.

@@ -35,9 +35,17 @@ func (l *lineFeeder) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// endsInHeader reports whether a line that is no row has column names after its last digit.
+// endsInHeader reports whether a line that is no row has two names of columns. Prose between commas may have one.
 func endsInHeader(line string, separator rune) bool {
-	pieces := strings.Split(line[strings.LastIndexAny(line, "0123456789")+1:], string(separator))
-	found, _ := findColumns(pieces[1:]) // the first has run into the row, and a doubled name is a name too
-	return len(slices.Concat(found[textField], found[timeField])) > 0
+	names, runIn := 0, 0
+	for piece := range strings.SplitSeq(line, string(separator)) {
+		ends := func(name string) bool { return strings.HasSuffix(plainName(piece), name) }
+		switch {
+		case isFieldName(piece) || understoodAs(strings.Trim(piece, "\" \n")) != unknown:
+			names++
+		case slices.ContainsFunc(slices.Concat(fieldNames[textField], fieldNames[timeField]), ends): // the first has run into the row's last cell
+			runIn = 1
+		}
+	}
+	return names+runIn >= 2
 }

@@ -98,9 +98,9 @@ const (
 
 func isMidnight(t time.Time) bool { return t.Format(time.TimeOnly) == "00:00:00" }
 
-// datingOf judges a draft's time. It returns the zone in which that is the start of a day, or else UTC.
+// datingOf judges a draft's time. It returns a zone in which that can be written, and will be judged alike.
 func (r *reader) datingOf(d draft, at time.Time) (Dating, *time.Location) {
-	if !isMidnight(at) {
+	if _, offset := at.Zone(); offset == 0 && !isMidnight(at) {
 		at = at.In(r.Zone)
 	}
 	switch {
@@ -109,6 +109,9 @@ func (r *reader) datingOf(d draft, at time.Time) (Dating, *time.Location) {
 		return DayAlone, at.Location()
 	case d.anyonesTime:
 		return Midnight, at.Location()
+	}
+	if isMidnight(at.UTC()) {
+		return Timed, time.FixedZone("", int(time.Hour.Seconds()))
 	}
 	return Timed, time.UTC
 }

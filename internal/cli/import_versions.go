@@ -31,13 +31,12 @@ type plan struct {
 }
 
 // isTimed reports whether a post's time sets it apart. A date alone is shared by posts that have nothing to do with each other.
-func (s *survey) isTimed(post archive.Record) bool {
-	return post.Dating == archive.Timed || post.Dating == archive.Midnight && s.hasSeconds && s.inMinute[post.Time.Unix()] == 1
-}
+// It decides the post's mark and so its id, on which the other rows must have no bearing.
+func isTimed(post archive.Record) bool { return post.Dating == archive.Timed }
 
 // secondsOf lists the seconds in which the network may have a post already.
 func (s *survey) secondsOf(post archive.Record) (seconds []time.Time) {
-	if s.isTimed(post) || len(post.Former) > 0 {
+	if isTimed(post) || len(post.Former) > 0 {
 		seconds = append(seconds, post.Time.Truncate(time.Second))
 	}
 	for _, former := range post.Former {
@@ -53,11 +52,11 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	// What an earlier release made of this record can be what another record of the file now is.
 	post.Former = slices.DeleteFunc(slices.Clone(post.Former), func(v archive.Version) bool { return s.holds(v.Text, v.Time) })
 	p := plan{draft: api.Draft{Text: post.Text, Time: post.Time}}
-	mark, marked := source.MarkOf(post.SourceID, post.Edited), post.SourceID != "" && s.isTimed(post)
+	mark, marked := source.MarkOf(post.SourceID, post.Edited), post.SourceID != "" && isTimed(post)
 	if marked {
 		p.draft.Payload = mark.Payload()
 	}
-	edited := !post.Edited.IsZero() && s.isTimed(post)
+	edited := !post.Edited.IsZero() && isTimed(post)
 
 	var same, older, unknown []api.Post
 	for _, other := range there {
@@ -92,9 +91,10 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 		// Any delete of a time that is one post's alone may be of another version. Otherwise only known versions count.
 		// Nor can a version be known if these rows were imported with their ids before.
 		hadIDs := !s.hasIDs && slices.ContainsFunc(there, s.holdsMarked)
-		p.draft.UnlessDeleted = edited || s.isTimed(post) && (s.hasSeconds || s.inMinute[post.Time.Unix()] == 1 || hadIDs)
+		mayBeEdit := !post.Edited.IsZero() && post.Dating != archive.DayAlone
+		p.draft.UnlessDeleted = mayBeEdit || isTimed(post) && (s.hasSeconds || s.inMinute[post.Time.Unix()] == 1 || hadIDs)
 		isRow := func(other api.Post) bool { return s.holds(other.Text, other.Time) }
-		if !p.draft.UnlessDeleted && !s.hasIDs && s.isTimed(post) && !slices.ContainsFunc(there, isRow) {
+		if !p.draft.UnlessDeleted && !s.hasIDs && isTimed(post) && !slices.ContainsFunc(there, isRow) {
 			// No post is left to show that if all were deleted, but there is then a delete for each.
 			p.draft.UnlessDeletes = s.inMinute[post.Time.Unix()]
 		}
