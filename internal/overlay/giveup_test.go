@@ -104,3 +104,26 @@ func TestSurvivorsWhoseDaysEndApartAgree(t *testing.T) {
 		})
 	}
 }
+
+// The last survivor's table is full of members that the others have given up, so no census of its own is decided early.
+func TestASurvivorThatBorrowsAmongTheDeadKeepsItsStandingAndEvictsThem(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			simulate(t, seed, func(w *world) {
+				w.prepared(16, 0)
+				for _, p := range w.peers[4:] {
+					p.kill()
+				}
+				rest, last := w.peers[:4], w.peers[3]
+				time.Sleep(time.Minute)
+				last.restartAfter(5 * time.Minute) // so its day ends long after the others'
+				skip(rest, standing.LostAfter-7*time.Minute)
+				w.await("a new start", 3*time.Minute, func() error { return stand(rest, standing.Whole) })
+				w.hold("all are whole", 3*time.Minute, func() error { return stand(rest, standing.Whole) })
+				if err := agreeFully(rest); err != nil {
+					w.t.Error(err)
+				}
+			})
+		})
+	}
+}

@@ -184,6 +184,11 @@ func (r *rounds) check(ctx context.Context, merged bool) (unsettled bool) {
 	if confirms {
 		r.confirm(c.Census)
 	}
+	// A band that is all dead has no partner to show that the others have forgotten its members, and will never vote on them.
+	lenders := c.OutnumberedLenders()
+	for _, p := range lenders[:min(len(lenders), mergeRanks)] {
+		r.syncSoon(p)
+	}
 	return unsettled
 }
 
