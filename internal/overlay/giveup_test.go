@@ -107,7 +107,7 @@ func TestSurvivorsWhoseDaysEndApartAgree(t *testing.T) {
 
 // The last survivor's table is full of members that the others have given up, so no census of its own is decided early.
 func TestASurvivorThatBorrowsAmongTheDeadKeepsItsStandingAndEvictsThem(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range uint64(5) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			simulate(t, seed, func(w *world) {
 				w.prepared(16, 0)
