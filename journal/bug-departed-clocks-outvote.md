@@ -10,6 +10,8 @@ searches found no saved post, and deletes gave 404. Separately, a client that jo
 **Fix.** A sample goes once its peer has been silent for 15 s and the rest have been heard twice over. The own clock wins a tie together with those that agree with it.
 A join asks more members if its only sample disagrees with the own clock, and `Clock.Confirmed` tells callers whether the time rests on more than one clock.
 
+The first rule also dropped members that were not asked, and [has been replaced](bug-twins-confirm-a-wrong-clock.md).
+
 **Rejected.** Ageing by time alone: an idle client hears a member every few minutes, and would be left with the word of one or two.
 Dropping a sample at an eviction: clients hear of none.
 

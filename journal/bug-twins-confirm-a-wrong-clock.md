@@ -15,10 +15,16 @@ Samples age after 25 s and not 15, since a standing can outlast a cut by 18 s an
 
 **Failed attempt.** Ignoring members of a lower standing outright. Two hostile members that claim to be whole would then have set the time in any split. Now such a claim only lets samples age as they did before.
 
+**A second test of the fix** found two more ways, for a client on that machine. With no fault at all, it aged out the members that it had merely not asked, since its lookups prefer the quickest.
+And one that started in a cut's first seconds took the word of the twins, who still had their standing. So a sample now ages only from the moment when its peer is evicted or found silent,
+and confirmation takes as many as could be a side, or the median of most. A plain count of samples failed: just after a heal, two twins and two others made four.
+
 **What is left.** A peer that starts during a split goes by the clocks of its side.
 
 **Not built.** Doubting the time after a jump that no suspend explains. A virtual machine that resumes with its wall clock behind shows no jump at all, so a purge cannot rest on the clock in any case.
 
-**Cost.** A peer that starts while no member has a standing holds its posts back until it hears one that has. An idle client may take a minute to do so. The test never saw more than 6 s.
+**Cost.** A peer that starts while no member has a standing holds its posts back until it hears one that has. An idle client may take a minute to do so, though the test never saw more than 6 s.
+In a network of over five, a start takes one more round trip, and longer if several of the seven that it asks are asleep.
 
-**Tests.** `TestPeersThatShareAWrongClockDoNotConfirmItInACut`, `TestASideOfASplitKeepsTheNetworksTime` and `TestAnIdleClientEndsItsDoubtOfTheTime`.
+**Tests.** `TestPeersThatShareAWrongClockDoNotConfirmItInACut`, `TestASideOfASplitKeepsTheNetworksTime`, `TestMembersThatAreNotAskedKeepTheirSayOnTheTime`,
+`TestTwoOfNineConfirmNoTimeToAClientThatStartsInACut`, `TestVisitorsThatHaveLeftSetNobodysTime` and `TestAnIdleClientEndsItsDoubtOfTheTime`.

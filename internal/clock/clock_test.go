@@ -135,6 +135,7 @@ func TestPeersThatHaveLeftLoseTheirSay(t *testing.T) {
 					for round := range 5 {
 						if d.hear(make([]time.Duration, fellows)...); round == 0 {
 							d.Observe([32]byte{1: byte(1 + visitor)}, whole, time.Now().Add(-time.Duration(1+visitor)*10*time.Minute), 0)
+							d.GiveUp([32]byte{1: byte(1 + visitor)})
 						}
 						if off := time.Until(d.Now()); off != 0 {
 							t.Fatalf("with %d right fellows, visitor %d puts a clock that is wrong by %v off by %v", fellows, visitor, wrongBy, off)
@@ -170,4 +171,14 @@ func TestOneClockAloneConfirmsNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestClocksThatAllDifferConfirmTheirMedian(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDevice(time.Hour)
+		d.Expect(5)
+		if d.hear(0, 5*time.Second, 10*time.Second); !d.Confirmed() || time.Until(d.Now()) != 5*time.Second {
+			t.Errorf("confirmed is %v, at %v", d.Confirmed(), time.Until(d.Now()))
+		}
+	})
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 )
 
-// confirmTime asks more members for the time, if one has given another than ours. Whoever waits for the join
-// would otherwise date posts by that one clock. In a network of one or two there may be nobody else to ask.
+// confirmTime asks more members for the time, until it is confirmed. Whoever waits for the join
+// would otherwise date posts by the first few clocks. In a network of one or two there may be nobody else to ask.
 func (o *Overlay) confirmTime(ctx context.Context) {
 	if o.clock.Confirmed() {
 		return

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -32,21 +33,9 @@ func TestOneWrongSeedDoesNotSetAJoinersTime(t *testing.T) {
 
 func TestPeersThatShareAWrongClockDoNotConfirmItInACut(t *testing.T) {
 	simulate(t, 11, func(w *world) {
-		others, twins := w.grow(7, false), []*peer{w.device(false), w.device(false)}
-		for _, p := range twins {
-			p.skew.Store(int64(-time.Hour))
-			p.start()
-		}
-		w.await("all tables", time.Minute, func() error { return agreeFully(w.peers) })
-		time.Sleep(time.Minute)
-		rightOrInDoubt := func() error {
-			for _, p := range twins {
-				if off := time.Since(p.clock.Now()).Abs(); off > time.Second && p.clock.Confirmed() {
-					return fmt.Errorf("a time that is %v off is confirmed", off)
-				}
-			}
-			return nil
-		}
+		others, twins, client := w.twinsAndAClient()
+		twins = append(twins, client)
+		rightOrInDoubt := func() error { return isRightOrInDoubt(twins...) }
 
 		heal := w.cut(twins, others)
 		w.hold("the time in a cut", 2*time.Minute, rightOrInDoubt)
@@ -117,5 +106,75 @@ func TestASideOfASplitKeepsTheNetworksTime(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// twinsAndAClient starts seven members, and two more and a client on a machine whose clock is an hour slow.
+func (w *world) twinsAndAClient() (others, twins []*peer, client *peer) {
+	others, twins, client = w.grow(7, false), []*peer{w.device(false), w.device(false)}, w.device(true)
+	for _, p := range twins {
+		p.skew.Store(int64(-time.Hour))
+		p.start()
+	}
+	w.await("all tables", time.Minute, func() error { return agreeFully(slices.Concat(others, twins)) })
+	client.skew.Store(int64(-time.Hour))
+	client.config = func(c *Config) { c.ClientOnly = true }
+	client.start()
+	time.Sleep(time.Minute)
+	return others, twins, client
+}
+
+func isRightOrInDoubt(peers ...*peer) error {
+	for _, p := range peers {
+		if off := time.Since(p.clock.Now()).Abs(); off > time.Second && p.clock.Confirmed() {
+			return fmt.Errorf("a time that is %v off is confirmed", off)
+		}
+	}
+	return nil
+}
+
+func TestMembersThatAreNotAskedKeepTheirSayOnTheTime(t *testing.T) {
+	simulate(t, 14, func(w *world) {
+		_, twins, client := w.twinsAndAClient()
+		for range 180 {
+			for _, p := range twins {
+				_, _ = client.ping(context.Background(), p.peer(), time.Second)
+			}
+			w.hold("the client's time", time.Second, func() error { return isRightOrInDoubt(client) })
+		}
+	})
+}
+
+func TestTwoOfNineConfirmNoTimeToAClientThatStartsInACut(t *testing.T) {
+	simulate(t, 15, func(w *world) {
+		others, twins, client := w.twinsAndAClient()
+		w.cut(append(twins, client), others)
+		client.kill()
+		client.start()
+		for _, p := range twins {
+			_, _ = client.ping(context.Background(), p.peer(), time.Second)
+		}
+		w.hold("the client's time", time.Minute, func() error { return isRightOrInDoubt(client) })
+	})
+}
+
+func TestVisitorsThatHaveLeftSetNobodysTime(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		stayers, client := w.grow(5, false), w.device(true)
+		client.config = func(c *Config) { c.ClientOnly = true }
+		stayers = append(stayers, client.start())
+		for i := range 12 {
+			visitor := w.device(false)
+			visitor.skew.Store(int64(-10 * time.Minute))
+			visitor.start()
+			time.Sleep(20 * time.Second)
+			_, _ = client.ping(context.Background(), visitor.peer(), time.Second)
+			if i%2 == 0 {
+				visitor.Resign()
+			}
+			w.hold("the time with a visitor", 5*time.Second, func() error { return isRightOrInDoubt(stayers...) })
+			visitor.kill()
+			w.hold("the time after a visitor", 20*time.Second, func() error { return isRightOrInDoubt(stayers...) })
+		}
 	})
 }

@@ -104,6 +104,7 @@ func (rt *router) checkContacts(ctx context.Context, routine bool) (doubts, onli
 		switch {
 		case silent[i] && online:
 			c.state = failed
+			rt.clock.GiveUp(c.ID)
 		case c.state == doubted:
 			c.state = healthy
 		}
