@@ -11,12 +11,13 @@ In the last case a delete of a saved post also got 404.
 - A leaving lists from the top, and deletes every post that it finds or knows. Replicas flag their pages for a reader whose time lags, so it cannot end while its clock is slow.
   Once such a listing is whole, a cutoff that is over 2 s from the present is made anew, so that it stops what was pending on other devices.
 - A purge of all notes the latest date of its own peer's posts, and deletes those up to there. It lists other devices' only below `until`, since it must spare their later ones.
+- Any other purge first shows the peer's time to the author's replicas, and gets a 503 if three say that it lags.
 - A delete that is dated ahead gets 404 only if the peer has no receipt, and the author's shard surely has no such post.
 
 **Rejected.** Dating every purge anew once its clock has been checked. A virtual machine that was stopped after the order reads the same as one stopped before it, and the purge would then take later posts.
 
-**Cost.** A leaving takes one more read. One that had to wait also takes the posts that other devices made meanwhile. A delete of a post that is dated ahead waits until that date, and its purge refuses the peer's new posts so long.
+**Cost.** A purge takes one more read, and offline waits 1 s for it. A leaving that had to wait also takes the posts that other devices made meanwhile. A delete of a post that is dated ahead waits until that date, and its purge refuses the peer's new posts so long.
 
-**What is left.** A purge of all by a clock that is confirmed and slow spares other devices' latest posts. So does an app's, which lists by date. The secret stays, so either can be run again.
+**What is left.** A purge of all that is taken offline, by a clock that is confirmed and slow, spares other devices' latest posts. The secret stays, so it can be run again. `TestKnownBugAnOfflinePurgeByAResumedMachineSparesAPostOfItsPause` is expected to fail.
 
-**Tests.** `TestLeavingSparesNoPostThatIsDatedAfterIt`, `TestAPurgeTakesItsPeersPostsThatAreDatedAfterIt` and `TestADeleteReachesAPostThatIsDatedAfterThePresent`.
+**Tests.** `TestLeavingSparesNoPostThatIsDatedAfterIt`, `TestAPurgeByAResumedMachineSparesNoPostOfItsPause`, `TestAPurgeTakesItsPeersPostsThatAreDatedAfterIt` and `TestADeleteReachesAPostThatIsDatedAfterThePresent`.

@@ -128,6 +128,9 @@ func (n *Node) compose(ctx context.Context, author posting.Signer, write api.Wri
 	case (write.Purge != nil || profile) && !n.clock.Confirmed(): // neither could be dated anew
 		return nil, api.Errorf(api.ErrUnavailable, "the peer has not heard the network's time yet; try again")
 	case write.Purge != nil:
+		if err := n.checkPurgeTime(ctx, author.Key(), *write.Purge); err != nil {
+			return nil, err
+		}
 		now := n.publisher.Stamp()
 		until := write.Purge.Until
 		if until.IsZero() {

@@ -329,6 +329,9 @@ func (n *Node) orderPurge(ctx context.Context, request api.Purge) (id string, er
 		return "", err
 	}
 	defer release()
+	if err := n.checkPurgeTime(ctx, author.Key(), request); err != nil {
+		return "", err
+	}
 	defer n.purges.takeTurn()()
 	order := purgeOrder{Author: author.Key(), Import: request.Import, Until: posting.OrderAt(request.Until), Stage: running, Leaving: request.Leave}
 	before, found, err := n.purgeNow(order.id())

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/node"
 )
 
@@ -93,5 +94,69 @@ func TestLeavingSparesNoPostThatIsDatedAfterIt(t *testing.T) {
 		w.drain(tablet)
 		time.Sleep(time.Minute)
 		w.expectShown("regret")
+	})
+}
+
+// resumeBehind has a phone miss a minute as a stopped virtual machine does, while a laptop saves a post as the same author.
+// Here everyone else's clocks move on instead. The phone is left offline.
+func resumeBehind(t *testing.T, as func(*peer) api.Peer) (w *world, phone *peer) {
+	var ahead atomic.Int64
+	w = newWorld(t, 0, 1000)
+	w.tune = func(cfg *node.Config) {
+		cfg.Wall = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+	}
+	w.grow(12)
+	laptop, phone := w.peers[1], w.phone()
+	must(phone.CreateIdentity(w.ctx, api.DefaultIdentity, must(laptop.Secret(w.ctx, ""))))
+	for range 30 {
+		must(phone.Search(w.ctx, api.Request{Query: "calm"}))
+	}
+	offline(phone, true)
+	ahead.Store(int64(time.Minute))
+	time.Sleep(due)
+	must(as(laptop).Publish(w.ctx, api.Draft{Text: "regret"}))
+	w.drain(laptop)
+	time.Sleep(due)
+	return w, phone
+}
+
+func TestAPurgeByAResumedMachineSparesNoPostOfItsPause(t *testing.T) {
+	for name, as := range map[string]func(*peer) api.Peer{"a local identity": ownIdentity, "an app": app} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				w, phone := resumeBehind(t, as)
+				offline(phone, false)
+				request := api.Purge{All: true}
+				w.eventually("the purge is saved", func() bool {
+					receipt, err := as(phone).DeletePosts(w.ctx, request)
+					if err != nil && !errors.Is(err, api.ErrUnavailable) {
+						t.Fatal(err)
+					}
+					request.Until = receipt.Until
+					return receipt.State == api.Saved
+				})
+				time.Sleep(due)
+				w.expectShown("regret")
+			})
+		})
+	}
+}
+
+// A stop just after the purge would read the same, and the post would then have to stay.
+func TestKnownBugAnOfflinePurgeByAResumedMachineSparesAPostOfItsPause(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w, phone := resumeBehind(t, ownIdentity)
+		must(phone.DeletePosts(w.ctx, api.Purge{All: true}))
+		offline(phone, false)
+		w.drain(phone)
+		time.Sleep(due)
+		knownbug.Sometimes(t, func() error {
+			if len(w.findAll(w.peers[0], "regret", 10)) > 0 {
+				return errors.New("a purge has spared a post that was saved before it")
+			}
+			return nil
+		})
 	})
 }
