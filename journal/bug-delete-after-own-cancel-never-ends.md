@@ -13,3 +13,5 @@ Found by an independent, model-run test of the clients.
 **Cost.** Until the post is deleted or its identity removed, the author's own disk has hashes of its words. A post that an earlier release cancelled has none, and its delete must be cancelled.
 
 **Tests.** `TestTheDeleteOfAPostThatAPurgeHasStoppedEnds`, `TestTheDeleteOfAPostThatWasCancelledHereEndsAndBarsItsBackup` and `TestADeleteThatRacesItsPostsCancelEnds`.
+
+**Expected to fail,** for an earlier release's cancel: `TestKnownBugTheDeleteOfAPostThatAnEarlierReleaseCancelledStaysPending`.

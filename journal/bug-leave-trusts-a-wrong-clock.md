@@ -20,4 +20,7 @@ In the last case a delete of a saved post also got 404.
 
 **What is left.** A purge of all that is taken offline, by a clock that is confirmed and slow, spares other devices' latest posts. The secret stays, so it can be run again. `TestKnownBugAnOfflinePurgeByAResumedMachineSparesAPostOfItsPause` is expected to fail.
 
+Posts that a fast majority has saved also keep their words flagged until their date, once the clocks are put right, and a newcomer's copy stops at them. No peer can tell them from posts that an author has dated ahead to stay on top.
+Passing over them would make an answer or a copy whole without a saved post, and taking them would let any hostile replica plant such dates. That was reasoned, not built. `TestKnownBugPostsOfAFastMajorityFlagTheirWordsUntilTheirDate` shows the flag.
+
 **Tests.** `TestLeavingSparesNoPostThatIsDatedAfterIt`, `TestAPurgeByAResumedMachineSparesNoPostOfItsPause`, `TestAPurgeTakesItsPeersPostsThatAreDatedAfterIt` and `TestADeleteReachesAPostThatIsDatedAfterThePresent`.

@@ -144,7 +144,10 @@ With --key there is no secret on the peer, and the file is left alone.`,
 // leave erases an identity's secret once nothing is left that would need it.
 func (s *session) leave(ctx context.Context, as string) (api.PurgeReceipt, error) {
 	request := api.Purge{All: true, Leave: true, As: as}
-	receipt, _, err := s.withdraw(ctx, s.peer, request)
+	receipt, removal, err := s.withdraw(ctx, s.peer, request)
+	if err == nil && removal.State != api.Saved {
+		err = s.persist(ctx, func() error { return s.checkRemoved(ctx, removal.Key) })
+	}
 	if err != nil {
 		return receipt, err
 	}
@@ -155,6 +158,32 @@ func (s *session) leave(ctx context.Context, as string) (api.PurgeReceipt, error
 		}
 		return s.removeEveryName(ctx, as)
 	})
+}
+
+// checkRemoved returns a conflict while the removal of a profile may yet be saved. One that is no longer pending may have been cancelled.
+func (s *session) checkRemoved(ctx context.Context, key string) error {
+	pending, err := s.peer.Pending(ctx)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(pending, func(w api.PendingWrite) bool { return w.Kind == api.ProfileWrite && w.Key == key }) {
+		return api.Errorf(api.ErrConflict, "the removal of the profile is not yet saved")
+	}
+	muted, err := s.peer.Muted(ctx)
+	if err != nil {
+		return err
+	}
+	switch answer, err := s.peer.Profile(ctx, key); {
+	case err != nil:
+		return err
+	case len(answer.Results) > 0:
+		return errors.New("the identity stays, since its profile is still there. To leave, run this again. To stay, cancel its purge in 'murmur pending'")
+	case slices.Contains(muted, key):
+		return errors.New("the identity stays, since this peer has muted it and cannot see whether its profile is gone. Run this again")
+	case answer.Partial:
+		return api.Errorf(api.ErrConflict, "too few replicas answer to tell whether the profile is gone")
+	}
+	return nil
 }
 
 // removeEveryName erases the secret of an identity that is given by a name or its key. as stays valid until the last step.
@@ -192,9 +221,9 @@ func (s *session) leaveWithKey(ctx context.Context, author api.Peer, yes bool) e
 	if err != nil {
 		return err
 	}
-	receipt.State = removal
+	receipt.State = removal.State
 	return s.show(receipt, func() {
-		if removal == api.Pending {
+		if removal.State == api.Pending {
 			fmt.Fprintf(s.out, "deleted %s; the removal of the profile is pending\n", count(receipt.Deleted, "post"))
 			fmt.Fprintln(s.notes, keepsTrying)
 		} else {
@@ -204,13 +233,12 @@ func (s *session) leaveWithKey(ctx context.Context, author api.Peer, yes bool) e
 }
 
 // withdraw deletes all of an author's posts, and then removes the profile.
-func (s *session) withdraw(ctx context.Context, author api.Peer, request api.Purge) (posts api.PurgeReceipt, removal api.State, err error) {
+func (s *session) withdraw(ctx context.Context, author api.Peer, request api.Purge) (posts api.PurgeReceipt, removal api.ProfileReceipt, err error) {
 	if posts, err = s.purge(ctx, author, request); err != nil {
 		return posts, removal, err
 	}
-	err = s.persist(ctx, func() error {
-		receipt, err := author.RemoveProfile(ctx, request.As)
-		removal = receipt.State
+	err = s.persist(ctx, func() (err error) {
+		removal, err = author.RemoveProfile(ctx, request.As)
 		return err
 	})
 	return posts, removal, err

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -65,5 +66,29 @@ func TestAPostWhoseDeleteWasCancelledStillObeysAnEarlierPurge(t *testing.T) {
 		w.drain(phone)
 		time.Sleep(due)
 		w.expectShown("regret")
+	})
+}
+
+func TestAPollDoesNotRestartACancelledPurge(t *testing.T) {
+	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+		phone := w.phone()
+		post := w.save(phone, api.Draft{Text: "tide", Time: time.Unix(1000, 0)})
+		request := api.Purge{All: true, Until: time.Unix(2000, 0)}
+		offline(phone, true)
+		must(phone.DeletePosts(w.ctx, request))
+		must(phone.Cancel(w.ctx, must(phone.Pending(w.ctx))[0].ID))
+		offline(phone, false)
+		for range 2 {
+			if _, err := phone.DeletePosts(w.ctx, request); !errors.Is(err, api.ErrConflict) {
+				t.Errorf("a poll after the cancel: %v", err)
+			}
+			w.restart(phone)
+			time.Sleep(due)
+		}
+		w.expectShown("tide", post)
+
+		request.Until = request.Until.Add(time.Microsecond)
+		w.purge(phone, request)
+		w.expectShown("tide")
 	})
 }

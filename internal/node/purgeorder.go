@@ -71,7 +71,7 @@ func (o purgeOrder) put(w store.Writer) error {
 	return w.Put(store.Meta, []byte(purgePrefix+o.id()), encoded)
 }
 
-var errPurgeCancelled = api.Errorf(api.ErrConflict, "the deleting was cancelled")
+var errPurgeCancelled = api.Errorf(api.ErrConflict, "the deleting was cancelled; to begin anew, give another until, or none")
 
 func (o purgeOrder) named() time.Time { return posting.FirstAt(cmp.Or(o.Named, o.Until)).Time() }
 
@@ -91,9 +91,9 @@ func (o purgeOrder) isPending() bool {
 	return o.Stage == unconfirmed || o.Stage == running || o.Stage == ended && o.Leaving
 }
 
-// repeated returns what stands when a request comes for the same posts as this order.
+// repeated returns what stands when a request comes for the same posts as this order. A poll looks like a new order, so a cancel stands.
 func (o purgeOrder) repeated(request purgeOrder) purgeOrder {
-	if o.Stage == running || o.Stamped {
+	if o.Stage == running || o.Stage == cancelled || o.Stamped {
 		return o
 	}
 	// The member may mean posts that were published since, or may only be asking whether it has ended.

@@ -160,3 +160,24 @@ func TestKnownBugAnOfflinePurgeByAResumedMachineSparesAPostOfItsPause(t *testing
 		})
 	})
 }
+
+// No peer shows or copies a record that is dated ahead, since any author could then stay at the top of every search.
+func TestKnownBugPostsOfAFastMajorityFlagTheirWordsUntilTheirDate(t *testing.T) {
+	inWorldWithOneClock(t, func(w *world, addDevice func() *peer, setAhead func(time.Duration)) {
+		phone := addDevice()
+		setAhead(time.Hour)
+		w.save(phone, api.Draft{Text: "tide"})
+		setAhead(0)
+		time.Sleep(2 * time.Minute)
+		answer := must(phone.Search(w.ctx, api.Request{Query: "tide"}))
+		if !answer.Partial && len(answer.Results) == 0 {
+			w.t.Error("a whole answer lacks a saved post")
+		}
+		knownbug.Always(w.t, func() error {
+			if answer.Partial {
+				return errors.New("a word is flagged two minutes after all clocks were put right")
+			}
+			return nil
+		})
+	})
+}

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/httpapi"
+)
+
+// leavingPeer has the removal of a profile pending for two looks. The profile shows afterwards if that was cancelled.
+type leavingPeer struct {
+	api.Peer
+	cancelled, muted, erased bool
+	looks                    int
+}
+
+func (*leavingPeer) Status(context.Context) (api.Status, error) { return api.Status{}, nil }
+
+func (*leavingPeer) DeletePosts(context.Context, api.Purge) (api.PurgeReceipt, error) {
+	return api.PurgeReceipt{State: api.Saved}, nil
+}
+
+func (*leavingPeer) RemoveProfile(context.Context, string) (api.ProfileReceipt, error) {
+	return api.ProfileReceipt{Key: "key", State: api.Pending}, nil
+}
+
+func (p *leavingPeer) Pending(context.Context) (writes []api.PendingWrite, _ error) {
+	if p.looks++; p.looks <= 2 {
+		writes = append(writes, api.PendingWrite{Kind: api.ProfileWrite, Key: "key"})
+	}
+	return writes, nil
+}
+
+func (p *leavingPeer) Profile(context.Context, string) (answer api.Answer[api.Profile], _ error) {
+	if (p.cancelled || p.looks <= 2) && !p.muted {
+		answer.Results = []api.Profile{{Username: "heron"}}
+	}
+	return answer, nil
+}
+
+func (p *leavingPeer) Muted(context.Context) (keys []string, _ error) {
+	if p.muted {
+		keys = []string{"key"}
+	}
+	return keys, nil
+}
+
+func (*leavingPeer) Identities(context.Context) ([]api.Identity, error) {
+	return []api.Identity{{Name: "me", Key: "key"}}, nil
+}
+
+func (p *leavingPeer) RemoveIdentity(context.Context, string) error {
+	p.erased = true
+	return nil
+}
+
+func TestLeavingKeepsTheSecretIfTheProfilesRemovalIsCancelled(t *testing.T) {
+	for _, peer := range []*leavingPeer{{}, {cancelled: true}, {cancelled: true, muted: true}} {
+		server := httptest.NewServer(httpapi.Handler(httpapi.Config{Peer: peer, Token: "token"}))
+		t.Setenv(tokenVariable, "token")
+		var output strings.Builder
+		code := Run(t.Context(), []string{"leave", "--as", "me", "--yes", "--api", server.Listener.Addr().String()}, nil, &output, &output)
+		if server.Close(); peer.erased == peer.cancelled || peer.erased != (code == exitOK) {
+			t.Errorf("%+v: exit %d: %s", peer, code, output.String())
+		}
+	}
+}
