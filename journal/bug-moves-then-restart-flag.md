@@ -8,11 +8,19 @@
 
 **Fix.** It forgets in the step in which it has caught up. Its polls still say for the whole run that this began on a copy, since fellows need that to know its original.
 
-**Still open.** A second independent, model-run test found two cases that this misses. Their causes are read from the code, and no fix has been tried.
+**Two cases that this missed.** A second independent, model-run test found them.
 
-| Case | Cause | Expected to fail |
+| Case | Cause | Fix |
 |---|---|---|
-| Three of six are moved. Later all crash, and the halves start a minute apart. | The break dates from the standing that was last saved, which happens hourly, so the moves lie after it. | `TestKnownBugMovesBeforeASlowRestartFlagADay` |
-| The moves come within two minutes of growth, and all restart. | A stretch that a peer was pushed out of cannot catch up, so it stays a copy until that is forgotten. | `TestKnownBugMovesJustAfterGrowthFlagARestart` |
+| Three of six are moved. Later all crash, and the halves start a minute apart. | The break dates from the standing that was last saved, which happened hourly, so the moves lay after it. | For an hour a former copy's votes say when it caught up. A peer whose saved date is earlier saves its standing, once it has been whole since. |
+| The moves come within two minutes of growth, and all restart. | A stretch that a peer was pushed out of cannot catch up, so it stayed a copy until that was forgotten. | It has caught up once its window has. The other stretches keep their break, and are still reported as a copy's. |
 
-**Test.** `TestFoldersThatWereMovedInTurnOutlastARestartOfAll`.
+**Rejected.** Saving the date on the copy and its fellows: a roll call counts copies up to 32 members away. Saving it with each minute's stamp: three moves take less than that.
+Forgetting the copy altogether once the window has caught up: a stretch that it was pushed out of is still a witness of old sets, and may be out of date.
+
+**Cost.** An added field in votes, an added key in the store, and one more write of the baseline for each peer that hears of a move.
+A member that lies about the date can cause such a write at every second census that asks it.
+
+**Left.** A peer must have asked the moved ones since they caught up. That takes a round of 6 s among seven peers, and longer in a larger network. A crash of all within that time, followed by a slow restart, still counts the last moves.
+
+**Tests.** Those in `internal/node/moved_test.go`, `TestEveryDiskIsDatedOnceAfterACopyHasCaughtUp` and `TestACopyThatHasCaughtUpInItsWindowIsStillOneWhereItWasPushedOut`.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 func (c *calendar) moveInTurn(peers []*peer) {
@@ -18,33 +17,32 @@ func (c *calendar) moveInTurn(peers []*peer) {
 	}
 }
 
-func (c *calendar) flagsAWord() error {
-	for _, word := range numbered("word", 40) {
-		if must(c.peers[0].Search(c.ctx, api.Request{Query: word})).Partial {
-			return fmt.Errorf("%s is flagged, though every peer is back", word)
-		}
+// The restart passes through a split, whose break dates from the standing that was last saved.
+func TestMovesBeforeASlowRestartLeaveNoFlag(t *testing.T) {
+	for _, story := range []struct {
+		peers, moved int
+		calm         time.Duration
+	}{{6, 3, 100 * time.Second}, {6, 6, 10 * time.Second}, {16, 3, 20 * time.Second}} {
+		t.Run(fmt.Sprint(story), func(t *testing.T) {
+			overDays(t, story.peers, 0, func(_ *testing.T, c *calendar) {
+				expectWhole := c.saveAllOverTheRing()
+				c.moveInTurn(c.peers[:story.moved])
+				time.Sleep(story.calm)
+				c.killAll(c.peers)
+				c.startAll(c.peers[:story.peers/2])
+				time.Sleep(time.Minute)
+				c.startAll(c.peers[story.peers/2:])
+				time.Sleep(90 * time.Second)
+				expectWhole(c.peers[0])
+			})
+		})
 	}
-	return nil
 }
 
-// The break dates from a standing that was saved before the moves, so the roll call counts three copies.
-func TestKnownBugMovesBeforeASlowRestartFlagADay(t *testing.T) {
-	overDays(t, 6, 0, func(t *testing.T, c *calendar) {
-		c.saveAllOverTheRing()
-		c.moveInTurn(c.peers[:3])
-		time.Sleep(100 * time.Second)
-		c.killAll(c.peers)
-		c.startAll(c.peers[:3])
-		time.Sleep(time.Minute)
-		c.startAll(c.peers[3:])
-		time.Sleep(90 * time.Second)
-		knownbug.Sometimes(t, c.flagsAWord)
-	})
-}
-
-// A stretch that a peer has been pushed out of never catches up, so the peer still counts as a copy.
-func TestKnownBugMovesJustAfterGrowthFlagARestart(t *testing.T) {
-	overDays(t, 5, 0, func(t *testing.T, c *calendar) {
+// The moved peers still have stretches that they have been pushed out of, and those never catch up.
+func TestMovesJustAfterGrowthOutlastARestartOfAll(t *testing.T) {
+	overDays(t, 5, 0, func(_ *testing.T, c *calendar) {
+		expectWhole := c.saveAllOverTheRing()
 		c.grow(5)
 		time.Sleep(15 * time.Second)
 		c.moveInTurn(c.peers)
@@ -52,7 +50,7 @@ func TestKnownBugMovesJustAfterGrowthFlagARestart(t *testing.T) {
 		c.killAll(c.peers)
 		c.startAll(c.peers)
 		time.Sleep(90 * time.Second)
-		knownbug.Sometimes(t, c.flagsAWord)
+		expectWhole(c.peers[0])
 	})
 }
 

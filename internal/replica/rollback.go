@@ -29,6 +29,8 @@ const (
 	stampsKey = "replica/stamps"
 	// copiedKey is there from a start on a copied disk until the peer has caught up. It has that run's number, or 0 before its first stamp.
 	copiedKey = "replica/copied"
+	// pushedOutKey has that number from then on, while there are stretches left that it has been pushed out of and that cannot catch up.
+	pushedOutKey = "replica/copied-pushed-out"
 	// copyUntilKey has the Unix time at which it last caught up after such a start.
 	copyUntilKey = "replica/copy-until"
 	// forksKey has the fellows' runs that began on copies.
@@ -46,11 +48,13 @@ type stamps struct {
 	issued   uint32
 	issuedAt time.Time
 	// firstAt is when this run's first stamp was synced.
-	firstAt  time.Time
+	firstAt time.Time
+	// copiedIn is the run that began on a copy, while some stretch has not caught up since. behind says that one in the window has not.
 	copiedIn uint32
+	behind   bool
 	// forked says that this run began on a copy.
 	forked bool
-	// caughtUpAt is the Unix time at which copiedIn was last cleared, or 0.
+	// caughtUpAt is the Unix time at which behind was last cleared, or 0.
 	caughtUpAt int64
 	fellows    map[transport.ID]lease.Heard
 	forks      map[transport.ID]lease.Fork
@@ -91,7 +95,9 @@ func loadStamps(st store.Store, run uint32) (*stamps, error) {
 	err := st.View(func(tx store.Reader) error {
 		if copied := tx.Get(store.Meta, []byte(copiedKey)); len(copied) == 4 {
 			s.copiedIn = cmp.Or(binary.BigEndian.Uint32(copied), run)
-			s.forked = s.copiedIn == run
+			s.behind, s.forked = true, s.copiedIn == run
+		} else if copied := tx.Get(store.Meta, []byte(pushedOutKey)); len(copied) == 4 {
+			s.copiedIn = binary.BigEndian.Uint32(copied)
 		}
 		if until := tx.Get(store.Meta, []byte(copyUntilKey)); len(until) == 8 {
 			s.caughtUpAt = int64(binary.BigEndian.Uint64(until))
@@ -121,7 +127,7 @@ func (s *stamps) add(w store.Writer, gap time.Duration) (count uint32, err error
 	s.issued, s.issuedAt = s.issued+1, time.Now()
 	stamp := lease.Stamp{Run: s.synced.Run, Count: s.issued}
 	encoded, err := cbor.Marshal(savedStamps{Own: append(lease.Lineage{stamp}, s.earlier...), Fellows: s.fellows})
-	copiedNow, forks := s.copiedIn == stamp.Run, maps.Clone(s.forks)
+	copiedNow, forks := s.behind && s.copiedIn == stamp.Run, maps.Clone(s.forks)
 	s.mu.Unlock()
 	if err == nil && len(forks) > 0 {
 		err = putForks(w, forks)
@@ -160,28 +166,46 @@ func (s *stamps) begin(st store.Store) error {
 	return s.stampAlone(st, 0)
 }
 
-// caughtUp forgets that the disk was a copy, apart from the date.
-func (s *stamps) caughtUp(st store.Store, wall time.Time) error {
+// caughtUp notes that the whole window has caught up. If the other stretches have too, it forgets that the disk was a copy, apart from the date.
+func (s *stamps) caughtUp(st store.Store, everywhere bool, wall time.Time) error {
 	s.mu.Lock()
-	copied := s.copiedIn != 0
-	if copied {
-		s.copiedIn, s.caughtUpAt = 0, wall.Unix()
+	changed := s.behind || everywhere && s.copiedIn != 0
+	if s.behind {
+		s.behind, s.caughtUpAt = false, wall.Unix()
 	}
+	if everywhere {
+		s.copiedIn = 0
+	}
+	run, until := s.copiedIn, uint64(s.caughtUpAt)
 	s.mu.Unlock()
-	if !copied {
+	if !changed {
 		return nil
 	}
-	until := binary.BigEndian.AppendUint64(nil, uint64(wall.Unix()))
 	return st.Update(func(w store.Writer) error {
-		return cmp.Or(w.Put(store.Meta, []byte(copyUntilKey), until), w.Delete(store.Meta, []byte(copiedKey)))
+		err := cmp.Or(w.Put(store.Meta, []byte(copyUntilKey), binary.BigEndian.AppendUint64(nil, until)), w.Delete(store.Meta, []byte(copiedKey)))
+		if everywhere {
+			return cmp.Or(err, w.Delete(store.Meta, []byte(pushedOutKey)))
+		}
+		return cmp.Or(err, w.Put(store.Meta, []byte(pushedOutKey), binary.BigEndian.AppendUint32(nil, run)))
 	})
+}
+
+// noteCatchingUp follows the saving of a table.
+func (l *leasing) noteCatchingUp(t *table) {
+	if !t.windowProven() {
+		return
+	}
+	_ = l.stamps.caughtUp(l.Store, t.proven(), l.Clock.Now()) // a mark that stays costs only a break at the next start
+	if until := l.stamps.copyUntil(l.Clock.Now()); until != 0 {
+		l.Overlay.WasCopy(until)
+	}
 }
 
 // copyUntil returns the last Unix time at which the disk was a copy that had yet to catch up, or 0.
 func (s *stamps) copyUntil(wall time.Time) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.copiedIn != 0 {
+	if s.behind {
 		return wall.Unix()
 	}
 	return s.caughtUpAt

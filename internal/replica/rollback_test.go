@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lease"
@@ -77,5 +78,28 @@ func TestAFellowNoticesExactlyTheDisksThatLackAStampItHasHeard(t *testing.T) {
 	}
 	if falls == 0 {
 		t.Fatal("no disk went back")
+	}
+}
+
+func TestACopyThatHasCaughtUpInItsWindowIsStillOneWhereItWasPushedOut(t *testing.T) {
+	peer, caughtUpAt, later := &stamping{t: t}, time.Unix(1000, 0), time.Unix(2000, 0)
+	peer.start(simdisk.NewDisk(), 1)
+	if err := peer.store.Update(MarkCopied); err != nil {
+		t.Fatal(err)
+	}
+	peer.start(peer.disk, 2)
+	for i, step := range []struct {
+		everywhere bool
+		at         time.Time
+		copiedIn   uint32
+	}{{false, caughtUpAt, 2}, {false, later, 2}, {true, later, 0}} {
+		if err := peer.caughtUp(peer.store, step.everywhere, step.at); err != nil {
+			t.Fatal(err)
+		}
+		peer.stamp()
+		peer.start(peer.disk, uint32(3+i))
+		if until := peer.copyUntil(later); peer.behind || until != caughtUpAt.Unix() || peer.recall().CopiedIn != step.copiedIn {
+			t.Errorf("after step %d: behind %t, a copy until %d and in run %d", i, peer.behind, until, peer.recall().CopiedIn)
+		}
 	}
 }

@@ -108,6 +108,11 @@ func (t *table) proven() bool {
 	return len(t.stretches) > 0 && !slices.ContainsFunc(t.stretches, func(s stretch) bool { return !s.Proven })
 }
 
+// windowProven is proven without the stretches that the peer has been pushed out of, which it no longer renews.
+func (t *table) windowProven() bool {
+	return t.holdsAny(span{Hi: ^ring.Position(0)}) && !slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.held() && !s.Proven })
+}
+
 func (t *table) spans() (all spans) {
 	for i := range t.stretches {
 		if s, n := t.stretches[i].span, len(all)-1; n >= 0 && all[n].Hi+1 == s.Lo {

@@ -84,7 +84,7 @@ func (s *State) noteAbsence(now Time) {
 	if dated && now.Unix-s.wholeAt.Unix >= int64(LongAway/time.Second) && !s.overdue(now) {
 		s.breaks++
 	}
-	if hour := int64(time.Hour / time.Second); now.Unix/hour != s.wholeAt.Unix/hour {
+	if now.Unix/redateEvery != s.wholeAt.Unix/redateEvery {
 		s.saveSoon() // or any restart of a calm network would look like a long absence
 	}
 }
