@@ -14,7 +14,7 @@
 
 **Wrong guess.** That the first was all. The test still failed after the first and third fixes, and a log of the answers showed the second. The third was read from the code, and has only a test of its own rule.
 
-**Cost.** All three only add flags. With two dead, a returning peer's old table is now believed alone: an independent, model-run test saw 30 of 30 words flagged where 1 to 4 had been.
+**Cost.** All three only add flags. With two dead, a returning peer's old table was then believed alone, which [has been put right](bug-stale-namer-flags-everything.md).
 An answer to a roll call can name more peers, 256 at most as before. Members of an earlier version still name too few.
 
 **Tests.** `TestARollCallMissesNewcomersWhomOnlyOneRemembers`, three cases of `TestWhichRollCallsEndABreak`, and `TestALaterAnswerForgetsNobody`.

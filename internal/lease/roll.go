@@ -32,11 +32,25 @@ type Attendance struct {
 	Before []transport.Peer `cbor:"4,keyasint,omitzero"`
 	// CopyUntil is the last Unix time at which it ran on a copy of its disk and had yet to catch up, or 0.
 	CopyUntil int64 `cbor:"5,keyasint,omitzero"`
+	// Stale are the tags of the Absent with whom it has shared no side since the break, and whom it only had in an old table.
+	Stale []uint32 `cbor:"6,keyasint,omitzero"`
+}
+
+// Within reports whether it names no more peers than an answer may.
+func (a *Attendance) Within(maxAbsent int) bool {
+	return max(len(a.Absent), len(a.Stale)) <= maxAbsent && max(len(a.Next), len(a.Before)) <= MaxNext
+}
+
+// vouchesFor reports whether it names a peer, and not just from an old table.
+func (a *Attendance) vouchesFor(tag uint32) bool {
+	return slices.ContainsFunc(a.Next, func(p transport.Peer) bool { return Tag(p.ID) == tag }) ||
+		slices.ContainsFunc(a.Absent, func(lost Absentee) bool { return lost.Peer == tag }) && !slices.Contains(a.Stale, tag)
 }
 
 // Renew takes a later answer of the same peer. Nobody whom it has named is forgotten: one
 // that is back in its table has not been heard for that, and one that has left it is absent.
 func (a *Attendance) Renew(later Attendance, place func(transport.Peer) ring.Position, wall time.Time) {
+	a.Stale = slices.DeleteFunc(slices.Clone(later.Stale), a.vouchesFor)
 	for _, p := range a.Next {
 		if !slices.ContainsFunc(later.Next, func(next transport.Peer) bool { return next.ID == p.ID }) {
 			later.Absent = append(slices.Clip(later.Absent), Absentee{Peer: Tag(p.ID), Pos: place(p), Until: wall.Unix()})
@@ -133,38 +147,21 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 		present[Tag(roll.Present[i].From)] = &roll.Present[i]
 	}
 	progress, guides, end, done := roll.walk(present, s.RollSince())
-	unheard := map[uint32]bool{}
+	t := tally{roll: roll, walked: ring.Arc{From: roll.From - 1, To: end}, guides: guides, present: present, unheard: map[uint32]bool{}}
 	for _, m := range progress.Ask {
-		unheard[Tag(m.ID)] = true
+		t.miss(m)
 	}
-	walked := ring.Arc{From: roll.From - 1, To: end}
-	countNamed := func(lone bool) {
-		for _, p := range append(slices.Concat(s.Owed...), roll.strangers(present, walked, lone)...) {
-			if tag := Tag(p.ID); present[tag] == nil && !unheard[tag] {
-				progress.Ask, unheard[tag] = append(progress.Ask, standing.Member{Peer: p, Pos: roll.Place(p)}), true
-			}
-		}
-		for _, a := range s.absentees(roll, walked, lone) {
-			if present[a.Peer] != nil || unheard[a.Peer] {
-				continue
-			}
-			unheard[a.Peer] = true
-			// Beyond the table, only the guide that passed over it can tell of its return.
-			if i := slices.IndexFunc(guides, func(g guide) bool { return g.gap.Contains(a.Pos) }); i >= 0 && !slices.Contains(progress.Ask, guides[i].Member) {
-				progress.Ask = append(progress.Ask, guides[i].Member)
-			}
-		}
-	}
-	countNamed(false)
+	s.countNamed(&t, false)
 	// A side has three members. If two cannot speak for it, one peer's word on its newcomers must do.
 	restored := restoredSince(roll.Present, s.RollSince())
-	if len(unheard)+restored >= ring.Quorum-1 {
-		countNamed(true)
+	if len(t.unheard)+restored >= ring.Quorum-1 {
+		s.countNamed(&t, true)
 	}
-	progress.Unheard = len(unheard) + max(restored, distrusted(roll.Present, len(unheard) > 0))
+	unheard := len(t.unheard)
+	progress.Ask, progress.Unheard = t.ask, unheard+max(restored, distrusted(roll.Present, unheard > 0))
 	if done && progress.Unheard < ring.Quorum && !slices.ContainsFunc(s.Owed, roll.mostlyCopies) {
 		s.History, s.called = Founded(nil).History, wall.Add(DoubtLasts).Unix()
-	} else if done && len(unheard) < ring.Quorum {
+	} else if done && unheard < ring.Quorum {
 		// Only restarts are in the way, and those peers may have caught up since they answered.
 		for _, m := range roll.Members {
 			if p := present[Tag(m.ID)]; p != nil && p.Restarted && p != &roll.Present[0] && !slices.Contains(progress.Ask, m) {
@@ -173,6 +170,41 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 		}
 	}
 	return s, progress
+}
+
+// tally is who has answered a roll call, and who has not, by their tags.
+type tally struct {
+	roll    Roll
+	walked  ring.Arc
+	guides  []guide
+	present map[uint32]*Present
+	unheard map[uint32]bool
+	ask     []standing.Member
+}
+
+func (t *tally) counted(tag uint32) bool { return t.present[tag] != nil || t.unheard[tag] }
+
+func (t *tally) miss(m standing.Member) {
+	t.ask, t.unheard[Tag(m.ID)] = append(t.ask, m), true
+}
+
+// countNamed adds the members of owed sets to the unheard, and those whom two answers name, or a lone one.
+func (s *State) countNamed(t *tally, lone bool) {
+	for _, p := range append(slices.Concat(s.Owed...), t.roll.strangers(t.present, t.walked, lone)...) {
+		if !t.counted(Tag(p.ID)) {
+			t.miss(standing.Member{Peer: p, Pos: t.roll.Place(p)})
+		}
+	}
+	for _, a := range s.absentees(t.roll, t.walked, lone) {
+		if t.counted(a.Peer) {
+			continue
+		}
+		t.unheard[a.Peer] = true
+		// Beyond the table, only the guide that passed over it can tell of its return.
+		if i := slices.IndexFunc(t.guides, func(g guide) bool { return g.gap.Contains(a.Pos) }); i >= 0 && !slices.Contains(t.ask, t.guides[i].Member) {
+			t.ask = append(t.ask, t.guides[i].Member)
+		}
+	}
 }
 
 // guide is a member on whose word a call has stepped over a gap beyond the caller's table.
@@ -239,7 +271,7 @@ func (roll *Roll) strangers(present map[uint32]*Present, arc ring.Arc, lone bool
 	return found
 }
 
-// absentees returns those on an arc whom the caller or two others have lately lost, or a lone other.
+// absentees returns those on an arc whom the caller or two others have lately lost, or a lone other that may have been on their side.
 func (s *State) absentees(roll Roll, arc ring.Arc, lone bool) (lost []Absentee) {
 	namedBy := map[uint32]transport.ID{}
 	for i, p := range roll.Present {
@@ -247,7 +279,7 @@ func (s *State) absentees(roll Roll, arc ring.Arc, lone bool) (lost []Absentee) 
 			if a.Until < s.RollSince() || !arc.Contains(a.Pos) {
 				continue
 			}
-			if other, named := namedBy[a.Peer]; i == 0 || lone || named && other != p.From {
+			if other, named := namedBy[a.Peer]; i == 0 || lone && !slices.Contains(p.Stale, a.Peer) || named && other != p.From {
 				lost = append(lost, a)
 			}
 			namedBy[a.Peer] = p.From

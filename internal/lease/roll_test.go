@@ -77,6 +77,11 @@ func TestWhichRollCallsEndABreak(t *testing.T) {
 		p.Memory.Fellows, p.Memory.Forks = []Heard{{Peer: Tag(idOf(10)), Last: Stamp{Run: 7, Count: 6}}}, []Fork{{Peer: Tag(idOf(10)), Run: 7}}
 	}
 	restoredAt := func(at int64) func(*Present) { return func(p *Present) { p.CopyUntil = at } }
+	fromAnOldTable := func(p *Present) {
+		for _, a := range p.Absent {
+			p.Stale = append(p.Stale, a.Peer)
+		}
+	}
 	pushedOut := func(p *Present) { p.PushedOut = true }
 	ranAsThatCopy := func(p *Present) { p.Memory.Own[1].Run = 7 }
 
@@ -114,6 +119,10 @@ func TestWhichRollCallsEndABreak(t *testing.T) {
 		"one has lost three, and two are copies": {rollOf(100).without(three, noon.Unix(), 20).with([]int{21, 22}, restoredAt(cutAt)), false},
 		"one has lost three, and two are silent": {rollOf(100, 21, 22).without(three, noon.Unix(), 20), false},
 		"one has lost three, and one is silent":  {rollOf(100, 21).without(three, noon.Unix(), 20), true},
+
+		"one old table has three, and two are silent": {rollOf(100, 21, 22).without(three, noon.Unix(), 20).with([]int{20}, fromAnOldTable), true},
+		"two old tables have three":                   {rollOf(100).without(three, noon.Unix(), 20, 21).with([]int{20, 21}, fromAnOldTable), false},
+		"the caller's old table has three":            {rollOf(100).without(three, noon.Unix(), 0).with([]int{0}, fromAnOldTable), false},
 
 		"two copies have no history, and one is silent": {rollOf(100, 12).with(three[:2], restoredAt(cutAt)), false},
 		"those copies had caught up before the cut":     {rollOf(100, 12).with(three[:2], restoredAt(cutAt-1)), true},
@@ -326,5 +335,19 @@ func TestALaterAnswerForgetsNobody(t *testing.T) {
 	answer.Renew(Attendance{Absent: []Absentee{lost(2)}, Next: setOf(5, 6)}, placeOf, noon)
 	if want := []Absentee{lost(1), lost(2), lost(4)}; !slices.Equal(answer.Absent, want) || !slices.Equal(answer.Next, setOf(5, 6)) {
 		t.Errorf("it names %v as absent and %v as next", answer.Absent, answer.Next)
+	}
+}
+
+func TestALaterAnswerTakesBackNoWord(t *testing.T) {
+	tags, lost := make([]uint32, 6), make([]Absentee, 6)
+	for i := range lost {
+		tags[i] = Tag(idOf(i))
+		lost[i].Peer = tags[i]
+	}
+	// Of peer 0 it has since heard, 1 is as stale as before, and 4 and 5 are new.
+	answer := Attendance{Absent: lost[:3], Stale: tags[:2], Next: setOf(3)}
+	answer.Renew(Attendance{Absent: lost, Stale: tags[1:5]}, placeOf, noon)
+	if want := []uint32{tags[1], tags[4]}; !slices.Equal(answer.Stale, want) {
+		t.Errorf("%v are stale, want %v", answer.Stale, want)
 	}
 }

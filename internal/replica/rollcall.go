@@ -148,6 +148,9 @@ func (r *Replica) attendance(known standing.Roll, stands standing.Report) lease.
 	answer := lease.Attendance{Enrolled: stands.Enrolled, CopyUntil: r.stamps.copyUntil(r.Clock.Now())}
 	for _, a := range known.Absent[:min(len(known.Absent), wire.MaxAbsentees)] {
 		answer.Absent = append(answer.Absent, lease.Absentee{Peer: lease.Tag(a.ID), Pos: a.Pos, Until: a.Until})
+		if a.Stale {
+			answer.Stale = append(answer.Stale, lease.Tag(a.ID))
+		}
 	}
 	return answer
 }
