@@ -65,8 +65,8 @@ and nobody else has ever seen the post. These were weighed:
 
 **Still not delivered, but not erased.** Outside the ranges that its members held before, a side's posts stay on its disks and are not found
 
-- if it had under three earlier members, since its newcomers are the same to everyone else as a liar's spare keys;
+- if under three of it are earlier members or [have joined the rest](bug-small-side-with-newcomers.md), or only its newcomers hold the post;
 - if their neighbours have lost 256 others since, or the sides merged under an earlier version;
 - where a term was handed over during the cut and under three return, since nothing signs a hand-over.
 
-`TestKnownBugWhatTwoMembersAndANewcomerSavedIsNotFoundAfterALongCut` shows the first.
+`TestKnownBugWhatTwoMembersSavedWithANewcomerThatIsGoneIsNotFoundAfterALongCut` shows the first.

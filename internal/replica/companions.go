@@ -18,6 +18,7 @@ import (
 
 // Three lost members are believed for any range, since they may have saved writes among themselves. But two of
 // them may crash before the cut heals. So the members of a side that has started over sign for each other beforehand.
+// A side's newcomers were never lost, and count once they are members here: a signature must cost a place.
 
 const companionsKey = "replica/companions"
 
@@ -89,12 +90,16 @@ func (r *Replica) gatherCompanions() (again bool) {
 // isLaterStart reports whether a date is that of another start over. The members and sides of one cut have different ones, but no side starts over twice in a day.
 func isLaterStart(date, than int64) bool { return date-than >= int64(standing.LongAway/time.Second) }
 
-func (r *Replica) serveCompanion(_ context.Context, from transport.Peer, _ struct{}) (*wire.Companion, error) {
+func (r *Replica) serveCompanion(ctx context.Context, from transport.Peer, _ struct{}) (*wire.Companion, error) {
 	self, _ := r.Overlay.Self()
 	since := r.Overlay.Standing().StartedOver
 	_, lost := r.Overlay.Lost(from.ID)
 	next := r.Overlay.View().Successors(r.Rules.Position(from), 1)
 	if since == 0 || lost || len(next) == 0 || next[0].ID != from.ID {
+		return nil, nil
+	}
+	// A newcomer remembers nobody as lost, and must not sign for one that is back from another side.
+	if len(r.askAbout(ctx, from.ID, r.membersAround(ctx, next[0].Pos)).memories) > 0 {
 		return nil, nil
 	}
 	companion := wire.Companion{Peer: self.Peer, StartedOver: since}
@@ -106,12 +111,12 @@ func (r *Replica) signedFor(member transport.ID, c wire.Companion) bool {
 	return r.Verifier.Signature(c.Peer.ID[:], c.Message(r.Verifier.Network, member), c.Signature)
 }
 
-// weighCompanions reports whether the visitor was, during this absence, on a side with enough other lost members to save a write.
+// weighCompanions reports whether the visitor was, during this absence, on a side with enough other members to save a write.
 func (v *visitor) weighCompanions(ctx context.Context) bool {
 	side := map[transport.ID]bool{v.peer.ID: true}
 	for _, c := range v.companions {
 		meanwhile := v.absence.shows(func(l standing.Lost) bool { return l.LeftAt < c.StartedOver })
-		if !side[c.Peer.ID] && meanwhile && v.signedFor(v.peer.ID, c) && v.absenceOf(ctx, c.Peer, v.span.Lo).lost() {
+		if !side[c.Peer.ID] && meanwhile && v.signedFor(v.peer.ID, c) && (v.absenceOf(ctx, c.Peer, v.span.Lo).lost() || v.isMember(ctx, c.Peer)) {
 			side[c.Peer.ID] = true
 		}
 		if len(side) == ring.Quorum {

@@ -26,7 +26,7 @@ var errManyGaps = errors.New("a visitor has much that cannot be taken on its wor
 //
 //   - a member of our own sets, as in any repair;
 //   - a member that held the range, and has been away for over a day; or
-//   - any member that has been away that long, if two more show a gap in the same shard or have signed for it. They may have saved it among themselves.
+//   - any member that has been away that long, if two more show a gap in the same shard or two others have signed for it. They may have saved it among themselves.
 type visitor struct {
 	*Replica
 	peer transport.Peer
