@@ -17,7 +17,6 @@ Asking what a copy is still believed about gave three that fail every time.
 Two folders of a network of three that are moved at once flag it for a day. A copy that restarts before it has caught up starts its break anew. An added field in roll calls, and an added key in the store.
 Copies that run an earlier version are not counted.
 
-**Left.** A volume's snapshot does not know that it is one, so with no history of the range it is not counted. To count every restart on the roll, for the whole break, would flag a day after any outage that two peers do not survive.
-`TestKnownBugASnapshotThatKnowsNothingOfTheRangeHidesAPost` shows it.
+**Left.** A volume's snapshot does not know that it is one, so with no history of the range it is counted [only if a fellow notices it](bug-blank-snapshot-hides-post.md).
 
 **Tests.** Those in `internal/node/twobackups_test.go`, four cases of `TestWhichRollCallsEndABreak`, and `COUNT_BLANK_COPIES` in `model/restore.pml`.

@@ -34,11 +34,15 @@ type Attendance struct {
 	CopyUntil int64 `cbor:"5,keyasint,omitzero"`
 	// Stale are the tags of the Absent with whom it has shared no side since the break, and whom it only had in an old table.
 	Stale []uint32 `cbor:"6,keyasint,omitzero"`
+	// Starts is how many of its runs have begun since the break. If any has, Disk is its lineage.
+	Starts uint8   `cbor:"7,keyasint,omitzero"`
+	Disk   Lineage `cbor:"8,keyasint,omitzero"`
 }
 
-// Within reports whether it names no more peers than an answer may.
+// Within reports whether it lists no more than an answer may.
 func (a *Attendance) Within(maxAbsent int) bool {
-	return max(len(a.Absent), len(a.Stale)) <= maxAbsent && max(len(a.Next), len(a.Before)) <= MaxNext
+	return max(len(a.Absent), len(a.Stale)) <= maxAbsent && max(len(a.Next), len(a.Before)) <= MaxNext &&
+		int(a.Starts) <= len(a.Disk) && len(a.Disk) <= MaxRuns
 }
 
 // vouchesFor reports whether it names a peer, and not just from an old table.
@@ -61,7 +65,7 @@ func (a *Attendance) Renew(later Attendance, place func(transport.Peer) ring.Pos
 			a.Absent = append(slices.Clip(a.Absent), lost)
 		}
 	}
-	a.Next = later.Next
+	a.Next, a.Starts, a.Disk = later.Next, later.Starts, later.Disk
 }
 
 // Absentee is a peer that may have been storing until a Unix time.
@@ -152,19 +156,20 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 		t.miss(m)
 	}
 	s.countNamed(&t, false)
-	// A side has three members. If two cannot speak for it, one peer's word on its newcomers must do.
-	restored := restoredSince(roll.Present, s.RollSince())
+	// A side has three members. If two cannot speak for it, one peer's word on its newcomers and its disks must do.
+	restored := restoredSince(roll.Present, s.RollSince(), false)
 	if len(t.unheard)+restored >= ring.Quorum-1 {
 		s.countNamed(&t, true)
+		restored = restoredSince(roll.Present, s.RollSince(), true)
 	}
 	unheard := len(t.unheard)
 	progress.Ask, progress.Unheard = t.ask, unheard+max(restored, distrusted(roll.Present, unheard > 0))
 	if done && progress.Unheard < ring.Quorum && !slices.ContainsFunc(s.Owed, roll.mostlyCopies) {
 		s.History, s.called = Founded(nil).History, wall.Add(DoubtLasts).Unix()
 	} else if done && unheard < ring.Quorum {
-		// Only restarts are in the way, and those peers may have caught up since they answered.
+		// Only restarts are in the way, and those peers may have caught up since they answered. Or a fellow has only heard a later run.
 		for _, m := range roll.Members {
-			if p := present[Tag(m.ID)]; p != nil && p.Restarted && p != &roll.Present[0] && !slices.Contains(progress.Ask, m) {
+			if p := present[Tag(m.ID)]; p != nil && (p.Restarted || p.fellBack(roll.Present, true)) && p != &roll.Present[0] && !slices.Contains(progress.Ask, m) {
 				progress.Ask = append(progress.Ask, m)
 			}
 		}
@@ -286,63 +291,6 @@ func (s *State) absentees(roll Roll, arc ring.Arc, lone bool) (lost []Absentee) 
 		}
 	}
 	return lost
-}
-
-// restoredSince counts those that have been put back to a copy since a time. The original may have saved writes
-// under a set that the copy never knew, so it does not matter what history they have of the range, if any.
-func restoredSince(present []Present, since int64) (n int) {
-	for i := range present {
-		n += btoi(present[i].CopyUntil != 0 && present[i].CopyUntil >= since)
-	}
-	return n
-}
-
-// distrusted counts the restarted peers that may have lost writes: the copies and their originals, and one more. If a disk
-// has gone back and does not know it, as after a snapshot of its volume, so may all of theirs.
-// Those that are pushed out are worth waiting on only while somebody may yet bring what they lost.
-func distrusted(present []Present, someUnheard bool) int {
-	restarted, copies, unaware := 0, 0, false
-	for i := range present {
-		p := &present[i]
-		if !p.Restarted || p.PushedOut && !someUnheard {
-			continue
-		}
-		restarted++
-		if p.copied() {
-			copies++
-			continue
-		}
-		behind, explained := p.objections(present)
-		copies, unaware = copies+btoi(behind), unaware || !explained
-	}
-	if unaware {
-		return restarted
-	}
-	return min(restarted, copies+1)
-}
-
-// mostlyCopies reports whether copies are a majority of a set. They may have replaced it with one that nobody here knows of.
-func (roll *Roll) mostlyCopies(s Set) bool {
-	copies := 0
-	for i := range roll.Present {
-		p := &roll.Present[i]
-		copies += btoi(s.Has(p.From) && p.Restarted && p.copied())
-	}
-	return copies >= s.Majority()
-}
-
-// objections reports whether some fellow remembers more than p's disk holds, and whether copies of it explain all of that.
-func (p *Present) objections(fellows []Present) (behind, explained bool) {
-	explained = true
-	for i := range fellows {
-		memory := &fellows[i].Memory
-		for _, h := range memory.Fellows {
-			if p.wentBack(h) {
-				behind, explained = true, explained && p.isOriginal(h, memory.Forks)
-			}
-		}
-	}
-	return behind, explained
 }
 
 // discount takes from a fellow's report a doubt that our own roll call has since ended.

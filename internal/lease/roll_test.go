@@ -82,6 +82,17 @@ func TestWhichRollCallsEndABreak(t *testing.T) {
 			p.Stale = append(p.Stale, a.Peer)
 		}
 	}
+	startedOnce := func(p *Present) { p.Starts, p.Disk = 1, Lineage{{Run: 3}, {Run: 2, Count: 7}, {Run: 1, Count: 5}} }
+	wasNotShown := func(count, inRun uint32) func(*Present) {
+		return func(p *Present) {
+			p.Memory.Unshown = []Heard{{Peer: Tag(idOf(10)), Last: Stamp{Run: 1, Count: count}, Fell: inRun}}
+		}
+	}
+	sawThreeFall := func(p *Present) {
+		for _, n := range three {
+			p.Memory.Fellows = append(p.Memory.Fellows, Heard{Peer: Tag(idOf(n)), Last: Stamp{Run: 2, Count: 8}})
+		}
+	}
 	pushedOut := func(p *Present) { p.PushedOut = true }
 	ranAsThatCopy := func(p *Present) { p.Memory.Own[1].Run = 7 }
 
@@ -123,6 +134,14 @@ func TestWhichRollCallsEndABreak(t *testing.T) {
 		"one old table has three, and two are silent": {rollOf(100, 21, 22).without(three, noon.Unix(), 20).with([]int{20}, fromAnOldTable), true},
 		"two old tables have three":                   {rollOf(100).without(three, noon.Unix(), 20, 21).with([]int{20, 21}, fromAnOldTable), false},
 		"the caller's old table has three":            {rollOf(100).without(three, noon.Unix(), 0).with([]int{0}, fromAnOldTable), false},
+
+		"a snapshot has no history, and two are silent": {rollOf(100, 20, 21).with(three[:1], startedOnce).with([]int{5}, sawAnOldDisk), false},
+		"a fellow has seen that one fall":               {rollOf(100, 20, 21).with(three[:1], startedOnce).with([]int{5}, wasNotShown(6, 3)), false},
+		"it fell before the cut":                        {rollOf(100, 20, 21).with(three[:1], startedOnce).with([]int{5}, wasNotShown(6, 2)), true},
+		"it has only restarted":                         {rollOf(100, 20, 21).with(three[:1], startedOnce).with([]int{5}, wasNotShown(5, 3)), true},
+		"it has run since before the cut":               {rollOf(100, 20, 21).with([]int{5}, sawAnOldDisk), true},
+		"one says that three are snapshots":             {rollOf(100).with(three, startedOnce).with([]int{5}, sawThreeFall), true},
+		"two say so":                                    {rollOf(100).with(three, startedOnce).with([]int{5, 6}, sawThreeFall), false},
 
 		"two copies have no history, and one is silent": {rollOf(100, 12).with(three[:2], restoredAt(cutAt)), false},
 		"those copies had caught up before the cut":     {rollOf(100, 12).with(three[:2], restoredAt(cutAt-1)), true},

@@ -65,6 +65,14 @@ type Memory struct {
 	CopiedIn uint32 `cbor:"3,keyasint,omitzero"`
 	// Forks are the fellows whose disks it has known a copy of to run.
 	Forks []Fork `cbor:"4,keyasint,omitzero"`
+	// Unshown has, for each fellow with a Fell, the stamp that this run was not shown to hold as its Last.
+	// It may hold it all the same, since a peer that has long caught up shows only its present run.
+	Unshown []Heard `cbor:"5,keyasint,omitzero"`
+}
+
+// Within reports whether it lists no more than a reply may.
+func (m *Memory) Within(maxFellows int) bool {
+	return len(m.Own) <= MaxRuns && max(len(m.Fellows), len(m.Forks), len(m.Unshown)) <= maxFellows
 }
 
 // Fork is a run that began on a copy of a fellow's disk. The original never had its stamps.

@@ -68,3 +68,16 @@ func TestFoldersThatWereMovedInTurnOutlastARestartOfAll(t *testing.T) {
 		})
 	}
 }
+
+// By the time the second half is back, the first shows only its present runs. That must not pass for old disks.
+func TestAVerySlowRestartLeavesNoFlag(t *testing.T) {
+	overDays(t, 8, 0, func(_ *testing.T, c *calendar) {
+		expectWhole := c.saveAllOverTheRing()
+		c.killAll(c.peers)
+		c.startAll(c.peers[:5])
+		time.Sleep(5 * time.Minute)
+		c.startAll(c.peers[5:])
+		time.Sleep(time.Minute)
+		expectWhole(c.peers[0])
+	})
+}

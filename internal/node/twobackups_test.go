@@ -106,15 +106,18 @@ func TestTwoBackupsDoNotVouchForASetOfThree(t *testing.T) {
 }
 
 // loseAFarSidesPost has three on the far side of a split save a post. The third then stays away, and the
-// others come back from before the split, with no history of the range. Those that are not copies are snapshots.
-func (c *calendar) loseAFarSidesPost(copies int) (third *peer, saved api.Receipt) {
+// others come back from before the split, with no history of the range. Those that are not copies are snapshots,
+// which may instead be from just before the post.
+func (c *calendar) loseAFarSidesPost(copies int, lateSnapshot bool) (third *peer, saved api.Receipt) {
 	ranked := c.rankedAt("beacon")
 	near, far := ranked[:7], ranked[7:]
 	time.Sleep(3 * time.Minute) // they forget the ranges that they held while the network grew
 	putBack, snapshot := copyFolders(far[:copies]...), far[1].disk.Snapshot()
 	heal := c.part(near, far)
 	time.Sleep(2 * time.Minute)
-	c.killAll(far[3:])
+	if c.killAll(far[3:]); lateSnapshot {
+		snapshot = far[1].disk.Snapshot()
+	}
 	saved = c.save(far[2], api.Draft{Text: "beacon"})
 	c.killAll(far)
 	far[1].disk = snapshot
@@ -125,19 +128,27 @@ func (c *calendar) loseAFarSidesPost(copies int) (third *peer, saved api.Receipt
 	return far[2], saved
 }
 
-func TestARollCallCountsBackupsThatKnowNothingOfTheRange(t *testing.T) {
-	overDays(t, 12, 0, func(_ *testing.T, c *calendar) {
-		third, saved := c.loseAFarSidesPost(2)
-		c.expectNoDenial("beacon", 4*time.Minute)
-		c.start(third)
-		c.expectNoDenial("beacon", time.Minute)
-		c.expect("beacon", saved)
-	})
+func (c *calendar) awaitTheThirdHolder(copies int) {
+	third, saved := c.loseAFarSidesPost(copies, false)
+	c.expectNoDenial("beacon", 4*time.Minute)
+	c.start(third)
+	c.expectNoDenial("beacon", time.Minute)
+	c.expect("beacon", saved)
 }
 
-func TestKnownBugASnapshotThatKnowsNothingOfTheRangeHidesAPost(t *testing.T) {
+func TestARollCallCountsBackupsThatKnowNothingOfTheRange(t *testing.T) {
+	overDays(t, 12, 0, func(_ *testing.T, c *calendar) { c.awaitTheThirdHolder(2) })
+}
+
+// The rest of the far side remember later stamps of its disk.
+func TestARollCallCountsASnapshotThatKnowsNothingOfTheRange(t *testing.T) {
+	overDays(t, 12, 0, func(_ *testing.T, c *calendar) { c.awaitTheThirdHolder(1) })
+}
+
+// Only the two other holders have heard the snapshot's later stamps.
+func TestKnownBugASnapshotThatNobodyNoticesHidesAPost(t *testing.T) {
 	overDays(t, 12, 0, func(t *testing.T, c *calendar) {
-		c.loseAFarSidesPost(1)
+		c.loseAFarSidesPost(1, true)
 		time.Sleep(4 * time.Minute)
 		knownbug.Sometimes(t, func() error {
 			if c.wrongAnswers(c.anyUp(), []string{"beacon"}, 1) > 0 {

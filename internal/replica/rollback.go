@@ -35,18 +35,25 @@ const (
 	copyUntilKey = "replica/copy-until"
 	// forksKey has the fellows' runs that began on copies.
 	forksKey = "replica/forks"
+	// unshownKey has the stamps that fellows' later runs were not shown to hold.
+	unshownKey = "replica/unshown"
+	// begunKey has the Unix time of each run's first stamp.
+	begunKey = "replica/begun"
 )
 
 // stamps are those of the peer's own disk, and the last that it has heard from each fellow.
 type stamps struct {
 	// earlier has the last stamp of each earlier run, newest first. It never changes.
 	earlier lease.Lineage
+	wall    func() time.Time
 
 	mu sync.Mutex
 	// synced is the newest stamp on disk, and issued the count of the newest that may be.
 	synced   lease.Stamp
 	issued   uint32
 	issuedAt time.Time
+	// begun is as under begunKey. Runs of earlier versions have no date.
+	begun map[uint32]int64
 	// firstAt is when this run's first stamp was synced.
 	firstAt time.Time
 	// copiedIn is the run that began on a copy, while some stretch has not caught up since. behind says that one in the window has not.
@@ -57,6 +64,7 @@ type stamps struct {
 	// caughtUpAt is the Unix time at which behind was last cleared, or 0.
 	caughtUpAt int64
 	fellows    map[transport.ID]lease.Heard
+	unshown    map[transport.ID]lease.Heard
 	forks      map[transport.ID]lease.Fork
 }
 
@@ -89,9 +97,9 @@ type savedStamps struct {
 	Fellows map[transport.ID]lease.Heard
 }
 
-func loadStamps(st store.Store, run uint32) (*stamps, error) {
+func loadStamps(st store.Store, run uint32, wall func() time.Time) (*stamps, error) {
 	saved := savedStamps{Fellows: map[transport.ID]lease.Heard{}}
-	s := &stamps{synced: lease.Stamp{Run: run}, forks: map[transport.ID]lease.Fork{}}
+	s := &stamps{wall: wall, synced: lease.Stamp{Run: run}}
 	err := st.View(func(tx store.Reader) error {
 		if copied := tx.Get(store.Meta, []byte(copiedKey)); len(copied) == 4 {
 			s.copiedIn = cmp.Or(binary.BigEndian.Uint32(copied), run)
@@ -102,8 +110,8 @@ func loadStamps(st store.Store, run uint32) (*stamps, error) {
 		if until := tx.Get(store.Meta, []byte(copyUntilKey)); len(until) == 8 {
 			s.caughtUpAt = int64(binary.BigEndian.Uint64(until))
 		}
-		if encoded := tx.Get(store.Meta, []byte(forksKey)); encoded != nil && (cbor.Unmarshal(encoded, &s.forks) != nil || s.forks == nil) {
-			return fmt.Errorf("%w: the runs of copies do not decode", store.ErrDamaged)
+		if err := cmp.Or(getMap(tx, forksKey, &s.forks), getMap(tx, unshownKey, &s.unshown), getMap(tx, begunKey, &s.begun)); err != nil {
+			return err
 		}
 		if encoded := tx.Get(store.Meta, []byte(stampsKey)); encoded != nil && (cbor.Unmarshal(encoded, &saved) != nil || saved.Fellows == nil) {
 			return fmt.Errorf("%w: the stamps do not decode", store.ErrDamaged)
@@ -111,10 +119,20 @@ func loadStamps(st store.Store, run uint32) (*stamps, error) {
 		return nil
 	})
 	s.earlier, s.fellows = saved.Own[:min(len(saved.Own), wire.MaxRuns-1)], saved.Fellows
+	maps.DeleteFunc(s.begun, func(run uint32, _ int64) bool { return s.earlier.Lacks(run) })
 	for _, stamp := range s.earlier {
 		s.issued = max(s.issued, stamp.Count)
 	}
 	return s, err
+}
+
+// getMap reads a map, which is empty if the store lacks it.
+func getMap[K comparable, V any](tx store.Reader, key string, into *map[K]V) error {
+	*into = map[K]V{}
+	if encoded := tx.Get(store.Meta, []byte(key)); encoded != nil && (cbor.Unmarshal(encoded, into) != nil || *into == nil) {
+		return fmt.Errorf("%w: %s does not decode", store.ErrDamaged, key)
+	}
+	return nil
 }
 
 // add puts a new stamp into an update, unless the last is younger than gap. confirm must follow its sync.
@@ -127,11 +145,14 @@ func (s *stamps) add(w store.Writer, gap time.Duration) (count uint32, err error
 	s.issued, s.issuedAt = s.issued+1, time.Now()
 	stamp := lease.Stamp{Run: s.synced.Run, Count: s.issued}
 	encoded, err := cbor.Marshal(savedStamps{Own: append(lease.Lineage{stamp}, s.earlier...), Fellows: s.fellows})
-	copiedNow, forks := s.behind && s.copiedIn == stamp.Run, maps.Clone(s.forks)
-	s.mu.Unlock()
-	if err == nil && len(forks) > 0 {
-		err = putForks(w, forks)
+	copiedNow, forks, unshown := s.behind && s.copiedIn == stamp.Run, maps.Clone(s.forks), maps.Clone(s.unshown)
+	var begun map[uint32]int64
+	if s.synced.Count == 0 {
+		s.begun[stamp.Run] = s.wall().Unix()
+		begun = maps.Clone(s.begun)
 	}
+	s.mu.Unlock()
+	err = cmp.Or(err, putMap(w, forksKey, forks), putMap(w, unshownKey, unshown), putMap(w, begunKey, begun))
 	if err == nil && copiedNow {
 		err = putCopied(w, stamp.Run)
 	}
@@ -141,12 +162,16 @@ func (s *stamps) add(w store.Writer, gap time.Duration) (count uint32, err error
 	return stamp.Count, w.Put(store.Meta, []byte(stampsKey), encoded)
 }
 
-func putForks(w store.Writer, forks map[transport.ID]lease.Fork) error {
-	encoded, err := cbor.Marshal(forks)
+// putMap writes a map, unless it is empty.
+func putMap[K comparable, V any](w store.Writer, key string, value map[K]V) error {
+	if len(value) == 0 {
+		return nil
+	}
+	encoded, err := cbor.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return w.Put(store.Meta, []byte(forksKey), encoded)
+	return w.Put(store.Meta, []byte(key), encoded)
 }
 
 func (s *stamps) confirm(count uint32) {
@@ -211,6 +236,19 @@ func (s *stamps) copyUntil(wall time.Time) int64 {
 	return s.caughtUpAt
 }
 
+// startsSince counts the runs that may have begun since a Unix time, and returns the lineage if there are any.
+func (s *stamps) startsSince(since int64) (starts uint8, disk lease.Lineage) {
+	own := s.own(false)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, stamp := range own {
+		if stamp.Count == 0 || s.begun[stamp.Run] >= since {
+			starts, disk = uint8(i+1), own
+		}
+	}
+	return starts, disk
+}
+
 // stampAlone syncs a stamp in an update of its own, unless the last is younger than gap.
 func (s *stamps) stampAlone(st store.Store, gap time.Duration) error {
 	var count uint32
@@ -253,6 +291,7 @@ func (s *stamps) hear(from transport.ID, disk lease.Lineage) {
 	heard, known := s.fellows[from]
 	if known && !disk.Holds(heard.Last) {
 		heard.Fell = disk[0].Run
+		s.unshown[from] = heard
 		if fork, ok := s.forks[from]; ok && fork.Run == heard.Last.Run && disk.Lacks(fork.Run) {
 			fork.Left = heard.Fell
 			s.forks[from] = fork
@@ -266,17 +305,18 @@ func (s *stamps) recall() lease.Memory {
 	own := s.own(false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	fellows, forks := slices.Collect(maps.Values(s.fellows)), slices.Collect(maps.Values(s.forks))
-	return lease.Memory{
-		Own: own, CopiedIn: s.copiedIn,
-		Fellows: fellows[:min(len(fellows), wire.MaxFellows)], Forks: forks[:min(len(forks), wire.MaxFellows)],
-	}
+	return lease.Memory{Own: own, CopiedIn: s.copiedIn, Fellows: toTell(s.fellows), Forks: toTell(s.forks), Unshown: toTell(s.unshown)}
+}
+
+func toTell[V any](ofFellows map[transport.ID]V) []V {
+	return slices.Collect(maps.Values(ofFellows))[:min(len(ofFellows), wire.MaxFellows)]
 }
 
 func (s *stamps) keepOnly(listed func(transport.ID) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.fellows, func(id transport.ID, _ lease.Heard) bool { return !listed(id) })
+	maps.DeleteFunc(s.unshown, func(id transport.ID, _ lease.Heard) bool { return !listed(id) })
 	maps.DeleteFunc(s.forks, func(id transport.ID, _ lease.Fork) bool { return !listed(id) })
 }
 

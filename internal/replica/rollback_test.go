@@ -27,7 +27,7 @@ func (p *stamping) start(disk *simdisk.Disk, run uint32) {
 	}
 	var err error
 	p.disk, p.store = disk, disk.Open()
-	if p.stamps, err = loadStamps(p.store, run); err != nil {
+	if p.stamps, err = loadStamps(p.store, run, time.Now); err != nil {
 		p.t.Fatal(err)
 	}
 }
@@ -100,6 +100,20 @@ func TestACopyThatHasCaughtUpInItsWindowIsStillOneWhereItWasPushedOut(t *testing
 		peer.start(peer.disk, uint32(3+i))
 		if until := peer.copyUntil(later); peer.behind || until != caughtUpAt.Unix() || peer.recall().CopiedIn != step.copiedIn {
 			t.Errorf("after step %d: behind %t, a copy until %d and in run %d", i, peer.behind, until, peer.recall().CopiedIn)
+		}
+	}
+}
+
+func TestTheDatesOfRunsOutlastRestarts(t *testing.T) {
+	peer, disk := &stamping{t: t}, simdisk.NewDisk()
+	for run := uint32(1); run <= 3; run++ {
+		peer.start(disk, run)
+		peer.wall = func() time.Time { return time.Unix(100*int64(run), 0) }
+		peer.stamp()
+	}
+	for since, want := range map[int64]uint8{100: 3, 101: 2, 300: 1, 301: 0} {
+		if starts, own := peer.startsSince(since); starts != want || (len(own) == 3) != (want > 0) {
+			t.Errorf("since %d: %d starts of %v, want %d", since, starts, own, want)
 		}
 	}
 }

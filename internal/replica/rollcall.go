@@ -65,7 +65,7 @@ func (l *leasing) callRolls(t *table, stands standing.Report, now time.Duration)
 		known := l.Overlay.Roll(ring.Arc{From: s.Lo - 1, To: s.Lo - 1}, s.RollSince())
 		own := lease.Present{
 			Report:     lease.Report{From: l.self, History: s.History, Memory: l.renewer.Memory},
-			Attendance: l.attendance(known, stands), Restarted: !s.Proven,
+			Attendance: l.attendance(known, stands, s.RollSince()), Restarted: !s.Proven,
 		}
 		present := append([]lease.Present{own}, s.roll.present...)
 		markPushedOut(present, known.Members)
@@ -132,7 +132,7 @@ func (r *Replica) attend(poll wire.Poll, stands standing.Report) *lease.Attendan
 	self, _ := r.Overlay.Self()
 	view, passed := r.Overlay.View(), ring.Arc{From: poll.Arc.From, To: self.Pos}
 	// It names those after itself too. No later member may have known them, and one poll can be for ranges on both sides.
-	answer := r.attendance(r.Overlay.Roll(ring.Arc{From: poll.Arc.From, To: poll.Arc.From}, poll.RollSince), stands)
+	answer := r.attendance(r.Overlay.Roll(ring.Arc{From: poll.Arc.From, To: poll.Arc.From}, poll.RollSince), stands, poll.RollSince)
 	for _, m := range view.Successors(self.Pos+1, lease.MaxNext) {
 		answer.Next = append(answer.Next, m.Peer)
 	}
@@ -144,8 +144,9 @@ func (r *Replica) attend(poll wire.Poll, stands standing.Report) *lease.Attendan
 	return &answer
 }
 
-func (r *Replica) attendance(known standing.Roll, stands standing.Report) lease.Attendance {
+func (r *Replica) attendance(known standing.Roll, stands standing.Report, since int64) lease.Attendance {
 	answer := lease.Attendance{Enrolled: stands.Enrolled, CopyUntil: r.stamps.copyUntil(r.Clock.Now())}
+	answer.Starts, answer.Disk = r.stamps.startsSince(since)
 	for _, a := range known.Absent[:min(len(known.Absent), wire.MaxAbsentees)] {
 		answer.Absent = append(answer.Absent, lease.Absentee{Peer: lease.Tag(a.ID), Pos: a.Pos, Until: a.Until})
 		if a.Stale {
