@@ -17,9 +17,6 @@ Treating a copy like a disk that is known to be old: one moved folder in a netwo
 **What cannot be fixed.** A snapshot of a whole volume or machine brings the mark back as it was, and so does writing a store from the last run over itself. No peer can tell that from a restart.
 Flagging it would flag every loss of power.
 
-**Left.** A backup that predates the mark passes for an upgraded folder. Its file is younger than its last commit, so it could be told from one that is upgraded in place. That was not built:
-the earlier releases let a stopped network's folders be copied freely, and one that moved at its upgrade would be flagged for a day.
+A backup that predates the mark [is told by its file's times](bug-unmarked-backups-pass.md).
 
 **Tests.** `TestOnlyACopyIsTakenForOne`, `TestCopiesOfEveryDiskAreFlaggedAndTwoMovedFoldersAreNot`. `TestKnownBugSnapshotsOfEveryDiskLosePostsUnflagged` shows what is left.
-
-`TestKnownBugABackupFromBeforeMarksIsNotTakenForACopy` shows the backup that predates the mark.

@@ -22,39 +22,64 @@ const (
 	markKey = "folder/mark"
 )
 
-// Renew replaces a folder's mark. If the store was last open beside another, copied is part of the same update.
-// The old mark goes last, so a crash at any point leaves the folder passing for itself.
-func Renew(dir string, st store.Store, copied func(store.Writer) error) error {
+// Renew replaces a folder's mark. If the store was last open beside another, or has none and its past shows a copy,
+// copied is part of the same update. The old mark goes last, so a crash at any point leaves a marked folder passing for itself.
+func Renew(dir string, st store.Store, past Past, copied func(store.Writer) error) error {
 	name := prefix + rand.Text()
+	older, err := marksIn(dir, name)
+	if err != nil {
+		return err
+	}
 	mark, err := create(dir, name)
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
 	}
+	var last string
 	err = st.Update(func(w store.Writer) error {
-		if last := string(w.Get(store.Meta, []byte(markKey))); last != "" {
-			lastName, _, _ := strings.Cut(last, " ")
-			found, err := describe(dir, lastName)
-			if err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-			if found != last {
-				if err := copied(w); err != nil {
-					return err
-				}
-			}
+		last = string(w.Get(store.Meta, []byte(markKey)))
+		isCopy, err := lacks(dir, last)
+		if err == nil && (isCopy || last == "" && past.showsCopy(len(older) > 0)) {
+			err = copied(w)
+		}
+		if err != nil {
+			return err
 		}
 		return w.Put(store.Meta, []byte(markKey), []byte(mark))
 	})
 	if err != nil {
+		if last == "" {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, name))) // it would pass for a later store's
+		}
 		return err
 	}
-	entries, err := os.ReadDir(dir)
-	for _, entry := range entries {
-		if other := entry.Name(); other != name && len(other) == len(name) && strings.HasPrefix(other, prefix) {
-			err = errors.Join(err, os.Remove(filepath.Join(dir, other)))
-		}
+	for _, other := range older {
+		err = errors.Join(err, os.Remove(filepath.Join(dir, other)))
 	}
 	return err
+}
+
+// marksIn lists the marks in a folder, whose names are as long as one that is given.
+func marksIn(dir, like string) (names []string, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if name := entry.Name(); len(name) == len(like) && strings.HasPrefix(name, prefix) {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// lacks reports whether a store's mark, if it has one, is missing from a folder or has been made anew.
+func lacks(dir, mark string) (bool, error) {
+	if mark == "" {
+		return false, nil
+	}
+	name, _, _ := strings.Cut(mark, " ")
+	found, err := describe(dir, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	}
+	return found != mark, err
 }
 
 // create makes a mark that outlasts a loss of power, and describes it.

@@ -14,9 +14,18 @@ import (
 // start opens a folder as a peer does, and reports whether it was taken for a copy.
 func start(t *testing.T, dir string) (copied bool) {
 	t.Helper()
-	st, err := store.Open(filepath.Join(dir, "store.db"), store.Options{})
+	return startJoined(t, dir, time.Time{})
+}
+
+// startJoined is start for a store that says when its peer joined.
+func startJoined(t *testing.T, dir string, joined time.Time) (copied bool) {
+	t.Helper()
+	path := filepath.Join(dir, "store.db")
+	past := copymark.Look(path)
+	past.Joined = joined
+	st, err := store.Open(path, store.Options{})
 	check(t, err)
-	check(t, errors.Join(copymark.Renew(dir, st, func(store.Writer) error { copied = true; return nil }), st.Close()))
+	check(t, errors.Join(copymark.Renew(dir, st, past, func(store.Writer) error { copied = true; return nil }), st.Close()))
 	return copied
 }
 
