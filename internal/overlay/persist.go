@@ -21,6 +21,8 @@ const (
 	ownKey      = "overlay/own"
 	tablesKey   = "overlay/tables"
 	baselineKey = "overlay/baseline"
+	// copiedKey is there from a start on a copied disk until a baseline is saved, which then says so itself.
+	copiedKey = "overlay/copied"
 
 	saveDelay  = 200 * time.Millisecond // gathers a burst of changes
 	saveEvery  = 2 * time.Second
@@ -71,6 +73,7 @@ type snapshot struct {
 	own      savedOwn
 	tables   savedTables[Record]
 	baseline *standing.Saved
+	copied   bool
 }
 
 // readSnapshot returns nil if the store holds no state.
@@ -80,7 +83,7 @@ func readSnapshot(st store.Store) (s *snapshot, err error) {
 		if own == nil {
 			return nil
 		}
-		s = new(snapshot)
+		s = &snapshot{copied: r.Get(store.Meta, []byte(copiedKey)) != nil}
 		if tables := r.Get(store.Meta, []byte(tablesKey)); tables != nil {
 			if err := cbor.Unmarshal(tables, &s.tables); err != nil {
 				return err
@@ -136,7 +139,9 @@ func (o *Overlay) restoreMembership(s *snapshot) {
 	o.self = o.place(s.own.Self)
 	o.own.member, o.own.stale = s.own.Member, s.own.Record.Peer != s.own.Self
 	o.restoreTable(s, o.clock.Elapsed())
-	o.startStanding(standing.Restore(o.self, o.savedBaseline(s), o.cfg.Rules.Position, o.now()))
+	saved := o.savedBaseline(s)
+	saved.Doubled = saved.Doubled || s.copied
+	o.startStanding(standing.Restore(o.self, saved, o.cfg.Rules.Position, o.now()))
 	o.restoreDepartures()
 }
 
@@ -234,6 +239,11 @@ func (o *Overlay) save(all bool) error {
 	err := o.cfg.Store.Update(func(w store.Writer) error {
 		if err := put(w, ownKey, s.own); err != nil || !withBaseline {
 			return err
+		}
+		if !s.copied {
+			if err := w.Delete(store.Meta, []byte(copiedKey)); err != nil {
+				return err
+			}
 		}
 		if err := put(w, baselineKey, s.baseline); err != nil || !withTables {
 			return err

@@ -3,6 +3,8 @@ package overlay
 import (
 	"net/netip"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/store"
 )
 
 // twinMemory is how long another process with this peer's key is reported after it was last noticed.
@@ -14,10 +16,14 @@ type twin struct {
 	noticedAt time.Duration
 }
 
+// MarkCopied records that a store is a copy, whose original may be running beyond a cut.
+func MarkCopied(w store.Writer) error { return w.Put(store.Meta, []byte(copiedKey), []byte{1}) }
+
 // noticeTwin precedes takeOwn. An old disk may meet a later record from its own past, but none that outbids one of this run.
 func (o *Overlay) noticeTwin(r Record) {
 	if o.own.signedAt > 0 && r.Peer.Addr != o.self.Addr && r.Incarnation >= o.own.record.Incarnation && r != o.own.record {
 		o.twin = twin{r.Peer.Addr, o.clock.Elapsed()}
+		o.footing.state.MayBeDoubled(o.now(), twinMemory)
 	}
 }
 

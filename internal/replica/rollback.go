@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
@@ -69,7 +70,9 @@ type stamps struct {
 }
 
 // MarkCopied records that a store is a copy, and so may lack what its peer has acknowledged.
-func MarkCopied(w store.Writer) error { return cmp.Or(putCopied(w, 0), disownEarlyPast(w)) }
+func MarkCopied(w store.Writer) error {
+	return cmp.Or(putCopied(w, 0), disownEarlyPast(w), overlay.MarkCopied(w))
+}
 
 func putCopied(w store.Writer, run uint32) error {
 	return w.Put(store.Meta, []byte(copiedKey), binary.BigEndian.AppendUint32(nil, run))

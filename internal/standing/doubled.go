@@ -1,0 +1,29 @@
+package standing
+
+import "time"
+
+// The shares overlap only if each member is on one side. A peer and a copy of it can be on both, and among up to seven
+// members that makes two sides of three. So a peer that may be doubled votes as one that is returning: it is none
+// of a side's three, and makes nobody Whole with under 72%. That ends once it has itself been Whole by that rule.
+
+// doubling says that another process may have this peer's key. Censuses that begin before until cannot end that.
+type doubling struct {
+	suspected bool
+	until     time.Duration
+}
+
+// MayBeDoubled notes that another process may have this peer's key, for at least some running time.
+func (s *State) MayBeDoubled(now Time, atLeast time.Duration) {
+	if !s.doubled.suspected {
+		s.saveSoon()
+	}
+	s.doubled = doubling{true, now.Running + atLeast}
+}
+
+// clearDoubling follows a Whole level by the peer's own baseline.
+func (s *State) clearDoubling(began Time) {
+	if s.doubled.suspected && began.Running >= s.doubled.until {
+		s.doubled = doubling{}
+		s.saveSoon()
+	}
+}

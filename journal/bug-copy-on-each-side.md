@@ -1,0 +1,24 @@
+# A peer and its copy on two sides of a cut let both sides go on
+
+**Found by** an independent, model-run test of copies and cuts.
+
+**How it showed.** Five peers were cut into three and two. The smaller side's operator took one of the three for dead and restored its backup. That side then saved posts, and the other gave whole answers without them.
+If the copy had already been running beside its original, both sides did so.
+
+**Cause.** Standing counts keys, and its shares overlap only if each is on one side. The gap between 72% and 40% bears one key on both sides, but the rule for small networks does not: a majority with two silent is whole, and those two and the double make a side of three.
+
+**Fix.** A peer that may be doubled votes as a returning borrower does. It is none of a side's three, and nobody is whole on its vote with under 72%. Peers of the last release already know that kind of vote.
+That holds from a start on a copy, or from noticing another process with its key, until the peer has been whole by that rule and has noticed none for a minute. It outlasts restarts.
+
+**Rejected.** Ending it when the copy has caught up: among six, it catches up from three fellows on its own side. Taking its vote for silence: a network that was restored as a whole would have no standing while one member is missing.
+
+**Cost.** It only takes levels away. If two of five are down and a third is moved or restored, the three are cut off until one of the two returns, or for a day: answers are flagged and writes wait. So are two of three.
+Among six or seven the rest are split. A side of a split that needs a restored peer for its three, or has many, is cut off. None of these can be told from the case above.
+
+**Left.**
+
+- A snapshot that first starts beyond the cut does not know that it is a copy, and neither does an original that starts there after its copy has been whole. `TestKnownBugASnapshotThatStartsBeyondACutMakesASecondSide` shows the first.
+- Two or more doubled keys can make up 72% on one side and a level on the other. That is read from the code.
+- A standing from before the cut lasts up to 18 s. No run showed a gap in that time, perhaps since tables have only one of the two addresses.
+
+**Tests.** Those in `internal/node/doubled_test.go`.
