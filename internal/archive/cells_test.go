@@ -20,6 +20,13 @@ func TestATimeCountsBesideADateWithAZeroClock(t *testing.T) {
 	}
 }
 
+func TestATimeMayNameTheZoneThatItsDateNames(t *testing.T) {
+	got := summarise(writeFile(t, "a.csv", "text,date,time\nhello,2024-01-31T00:00:00Z,09:30:00Z\n"), Options{})
+	if !slices.Equal(got, []string{"2024-01-31T09:30:00Z hello"}) {
+		t.Errorf("it gives %q", got)
+	}
+}
+
 func TestContentWithoutMarkupStaysAsItIs(t *testing.T) {
 	for content, want := range map[string]string{
 		"if a<b then swap them":         "if a<b then swap them",

@@ -149,13 +149,14 @@ func (r *reader) takeTime(w *row, d *draft) {
 // withClock sets the time of a day that has a clock of its own, if that is the zero with which programs write a date.
 func (r *reader) withClock(day, clock string) string {
 	at, err := parseTime(day, time.UTC, r.Order)
-	switch {
-	case err != nil || !isMidnight(at):
+	if err != nil || !isMidnight(at) {
 		return day
-	case dependsOnZone(day, r.Order):
-		return at.Format(time.DateOnly) + " " + clock
 	}
-	return at.Format(time.DateOnly) + " " + clock + at.Format(" Z07:00")
+	joined := at.Format(time.DateOnly) + " " + clock
+	if dependsOnZone(joined, r.Order) && !dependsOnZone(day, r.Order) {
+		joined += at.Format(" Z07:00")
+	}
+	return joined
 }
 
 // blankPublished names a column that would say that the post was published, if all such are blank.
