@@ -23,8 +23,8 @@ and confirmation takes as many as could be a side, or the median of most. A plai
 
 **Not built.** Doubting the time after a jump that no suspend explains. A virtual machine that resumes with its wall clock behind shows no jump at all, so a purge cannot rest on the clock in any case.
 
-**Cost.** A peer that starts while no member has a standing holds its posts back until it hears one that has. An idle client may take a minute to do so, though the test never saw more than 6 s.
-In a network of over five, a start takes one more round trip, and longer if several of the seven that it asks are asleep.
+**Cost.** A peer that starts while no member has a standing holds its posts back until it hears one that has. It asks every 8 s at most. Without that, the tests whose peers all start together left their first posts pending.
+In a network of over five, a start takes one more round trip, and longer if most of those that it asks are asleep.
 
 **Tests.** `TestPeersThatShareAWrongClockDoNotConfirmItInACut`, `TestASideOfASplitKeepsTheNetworksTime`, `TestMembersThatAreNotAskedKeepTheirSayOnTheTime`,
 `TestTwoOfNineConfirmNoTimeToAClientThatStartsInACut`, `TestVisitorsThatHaveLeftSetNobodysTime` and `TestAnIdleClientEndsItsDoubtOfTheTime`.

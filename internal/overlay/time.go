@@ -2,34 +2,37 @@ package overlay
 
 import (
 	"context"
+	"sync"
 
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
-// confirmTime asks more members for the time, until it is confirmed. Whoever waits for the join
-// would otherwise date posts by the first few clocks. In a network of one or two there may be nobody else to ask.
-func (o *Overlay) confirmTime(ctx context.Context) {
-	if o.clock.Confirmed() {
+// confirmTime asks more members for the time, if it is in doubt. Posts wait for that, and would otherwise be dated
+// by the first few clocks. In a network of one or two there may be nobody else to ask.
+func (rt *router) confirmTime(ctx context.Context) {
+	if rt.clock.Confirmed() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*o.patience())
-	defer cancel()
-	o.mu.Lock()
-	pos := ring.Position(o.rng.Uint64())
-	o.mu.Unlock()
-	members := o.lookUp(ctx, pos)
-	answered := make(chan struct{}, len(members))
-	for _, m := range members {
-		if !o.tasks.spawn(func() {
-			_, _ = o.ping(ctx, m, o.patience()) // the reply's time is all that matters
-			answered <- struct{}{}
-		}) {
-			return
+	rt.mu.Lock()
+	contacts, pos := rt.contacts.sample(rt.rng, minContacts), ring.Position(rt.rng.Uint64())
+	rt.mu.Unlock()
+	if len(contacts) == 0 {
+		return
+	}
+	var calls sync.WaitGroup
+	ctx, confirmed := context.WithTimeout(ctx, 2*rt.patience())
+	defer confirmed()
+	ask := func(members []transport.Peer) {
+		for _, m := range members {
+			calls.Go(func() {
+				if _, err := rt.ping(ctx, m, rt.patience()); err == nil && rt.clock.Confirmed() {
+					confirmed()
+				}
+			})
 		}
 	}
-	for range members {
-		if <-answered; o.clock.Confirmed() {
-			return
-		}
-	}
+	ask(contacts)
+	ask(rt.lookUp(ctx, pos))
+	calls.Wait()
 }

@@ -40,6 +40,8 @@ func (rt *router) keepContacts(rejoin func()) {
 		checked, online := rt.checkContacts(rt.ctx, routine)
 		if !online && routine {
 			rejoin()
+		} else if routine {
+			rt.confirmTime(rt.ctx) // the members may all have been without standing
 		}
 		if online && rt.fillGaps(rt.ctx, routine, &filledFor) || online && checked {
 			rt.wakeUpkeep.raise()
