@@ -104,7 +104,7 @@ func (s *share) check(ctx context.Context, progress io.Writer) ([]*check.Summary
 	fmt.Fprintln(progress, "fetching the other machines' summaries")
 	summaries := exchange.Gather[check.Summary](ctx, s.Exchange, summaryOffer)
 	summaries[0] = summary
-	return slices.DeleteFunc(summaries, func(s *check.Summary) bool { return s == nil }), s.Offer(mergedOffer, true)
+	return slices.DeleteFunc(summaries, func(s *check.Summary) bool { return s == nil }), s.OfferLast(mergedOffer, true)
 }
 
 func machinePrefix(config *run.Config) string {

@@ -47,6 +47,7 @@ type offer struct {
 	once    sync.Once
 	made    chan struct{}
 	encoded []byte
+	taken   chan struct{} // has a token for each time that it was served
 }
 
 // Open starts serving on this machine's address.
@@ -76,7 +77,7 @@ func (x *Exchange) offerOf(name string) *offer {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.offers[name] == nil {
-		x.offers[name] = &offer{made: make(chan struct{})}
+		x.offers[name] = &offer{made: make(chan struct{}), taken: make(chan struct{}, len(x.Hosts))}
 	}
 	return x.offers[name]
 }
@@ -95,11 +96,35 @@ func (x *Exchange) Offer(name string, value any) error {
 	return nil
 }
 
+// OfferLast is Offer for a machine that is about to close, which those that have yet to ask would take for lost.
+// It returns once each machine that is not lost has taken the value, or its patience has run out.
+func (x *Exchange) OfferLast(name string, value any) error {
+	if err := x.Offer(name, value); err != nil {
+		return err
+	}
+	taken, giveUp := x.offerOf(name).taken, time.After(x.Patience)
+	for machine := range x.Hosts {
+		if machine == x.Machine || x.lost[machine].Load() {
+			continue
+		}
+		select {
+		case <-taken:
+		case <-giveUp:
+			return nil
+		}
+	}
+	return nil
+}
+
 func (x *Exchange) serve(w http.ResponseWriter, r *http.Request) {
 	o := x.offerOf(r.PathValue("name"))
 	select {
 	case <-o.made:
 		_, _ = w.Write(o.encoded) // the reader asks again
+		select {
+		case o.taken <- struct{}{}:
+		default:
+		}
 	case <-r.Context().Done():
 	}
 }

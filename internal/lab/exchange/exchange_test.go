@@ -8,9 +8,9 @@ import (
 	"time"
 )
 
-func TestASlowMachineIsAwaitedAndADeadOneIsNot(t *testing.T) {
-	const patience = 200 * time.Millisecond
-	hosts := make([]netip.AddrPort, 3)
+// machines opens an exchange for each machine that is up. The dead ones follow them.
+func machines(t *testing.T, up, dead int, patience time.Duration) (opened []*Exchange) {
+	hosts := make([]netip.AddrPort, up+dead)
 	reserved := make([]net.Listener, len(hosts)) // held until needed, or the system may give a port twice
 	for i := range hosts {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -19,20 +19,47 @@ func TestASlowMachineIsAwaitedAndADeadOneIsNot(t *testing.T) {
 		}
 		hosts[i], reserved[i] = l.Addr().(*net.TCPAddr).AddrPort(), l
 	}
-	open := func(machine int) *Exchange {
-		reserved[machine].Close()
+	for machine, l := range reserved {
+		if l.Close(); machine >= up {
+			continue
+		}
 		x, err := Open(Config{Run: "run", Hosts: hosts, Machine: machine, Patience: patience})
 		if err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { x.Close() })
-		return x
+		opened = append(opened, x)
 	}
-	asker, slow := open(0), open(1)
-	reserved[2].Close()
+	return opened
+}
+
+func TestASlowMachineIsAwaitedAndADeadOneIsNot(t *testing.T) {
+	const patience = 200 * time.Millisecond
+	up := machines(t, 2, 1, patience)
+	asker, slow := up[0], up[1]
 	time.AfterFunc(3*patience, func() { _ = slow.Offer("word", "late") })
 	got := Gather[string](context.Background(), asker, "word")
 	if got[0] != nil || got[1] == nil || *got[1] != "late" || got[2] != nil {
 		t.Errorf("got %v, want only the slow machine's word", got)
+	}
+}
+
+func TestTheLastOfferReachesAMachineThatAsksLate(t *testing.T) {
+	up := machines(t, 3, 0, 10*time.Second)
+	go func() {
+		_ = up[0].OfferLast("word", "goodbye")
+		up[0].Close()
+	}()
+	for _, late := range up[1:] {
+		time.Sleep(100 * time.Millisecond)
+		if Fetch[string](t.Context(), late, 0, "word") == nil {
+			t.Errorf("machine %d found machine 0 gone", late.Machine)
+		}
+	}
+}
+
+func TestTheLastOfferOutwaitsADeadMachine(t *testing.T) {
+	if err := machines(t, 1, 1, 50*time.Millisecond)[0].OfferLast("word", "goodbye"); err != nil {
+		t.Error(err)
 	}
 }
