@@ -32,11 +32,29 @@ type Attendance struct {
 	Before []transport.Peer `cbor:"4,keyasint,omitzero"`
 	// CopyUntil is the last Unix time at which it ran on a copy of its disk and had yet to catch up, or 0.
 	CopyUntil int64 `cbor:"5,keyasint,omitzero"`
+	// Stale are the tags of the Absent with whom it has shared no side since the break, and whom it only had in an old table.
+	Stale []uint32 `cbor:"6,keyasint,omitzero"`
+	// Starts is how many of its runs have begun since the break. If any has, Disk is its lineage.
+	Starts uint8   `cbor:"7,keyasint,omitzero"`
+	Disk   Lineage `cbor:"8,keyasint,omitzero"`
+}
+
+// Within reports whether it lists no more than an answer may.
+func (a *Attendance) Within(maxAbsent int) bool {
+	return max(len(a.Absent), len(a.Stale)) <= maxAbsent && max(len(a.Next), len(a.Before)) <= MaxNext &&
+		int(a.Starts) <= len(a.Disk) && len(a.Disk) <= MaxRuns
+}
+
+// vouchesFor reports whether it names a peer, and not just from an old table.
+func (a *Attendance) vouchesFor(tag uint32) bool {
+	return slices.ContainsFunc(a.Next, func(p transport.Peer) bool { return Tag(p.ID) == tag }) ||
+		slices.ContainsFunc(a.Absent, func(lost Absentee) bool { return lost.Peer == tag }) && !slices.Contains(a.Stale, tag)
 }
 
 // Renew takes a later answer of the same peer. Nobody whom it has named is forgotten: one
 // that is back in its table has not been heard for that, and one that has left it is absent.
 func (a *Attendance) Renew(later Attendance, place func(transport.Peer) ring.Position, wall time.Time) {
+	a.Stale = slices.DeleteFunc(slices.Clone(later.Stale), a.vouchesFor)
 	for _, p := range a.Next {
 		if !slices.ContainsFunc(later.Next, func(next transport.Peer) bool { return next.ID == p.ID }) {
 			later.Absent = append(slices.Clip(later.Absent), Absentee{Peer: Tag(p.ID), Pos: place(p), Until: wall.Unix()})
@@ -47,7 +65,7 @@ func (a *Attendance) Renew(later Attendance, place func(transport.Peer) ring.Pos
 			a.Absent = append(slices.Clip(a.Absent), lost)
 		}
 	}
-	a.Next = later.Next
+	a.Next, a.Starts, a.Disk = later.Next, later.Starts, later.Disk
 }
 
 // Absentee is a peer that may have been storing until a Unix time.
@@ -133,46 +151,65 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 		present[Tag(roll.Present[i].From)] = &roll.Present[i]
 	}
 	progress, guides, end, done := roll.walk(present, s.RollSince())
-	unheard := map[uint32]bool{}
+	t := tally{roll: roll, walked: ring.Arc{From: roll.From - 1, To: end}, guides: guides, present: present, unheard: map[uint32]bool{}}
 	for _, m := range progress.Ask {
-		unheard[Tag(m.ID)] = true
+		t.miss(m)
 	}
-	walked := ring.Arc{From: roll.From - 1, To: end}
-	countNamed := func(lone bool) {
-		for _, p := range append(slices.Concat(s.Owed...), roll.strangers(present, walked, lone)...) {
-			if tag := Tag(p.ID); present[tag] == nil && !unheard[tag] {
-				progress.Ask, unheard[tag] = append(progress.Ask, standing.Member{Peer: p, Pos: roll.Place(p)}), true
-			}
-		}
-		for _, a := range s.absentees(roll, walked, lone) {
-			if present[a.Peer] != nil || unheard[a.Peer] {
-				continue
-			}
-			unheard[a.Peer] = true
-			// Beyond the table, only the guide that passed over it can tell of its return.
-			if i := slices.IndexFunc(guides, func(g guide) bool { return g.gap.Contains(a.Pos) }); i >= 0 && !slices.Contains(progress.Ask, guides[i].Member) {
-				progress.Ask = append(progress.Ask, guides[i].Member)
-			}
-		}
+	s.countNamed(&t, false)
+	// A side has three members. If two cannot speak for it, one peer's word on its newcomers and its disks must do.
+	restored := restoredSince(roll.Present, s.RollSince(), false)
+	if len(t.unheard)+restored >= ring.Quorum-1 {
+		s.countNamed(&t, true)
+		restored = restoredSince(roll.Present, s.RollSince(), true)
 	}
-	countNamed(false)
-	// A side has three members. If two cannot speak for it, one peer's word on its newcomers must do.
-	restored := restoredSince(roll.Present, s.RollSince())
-	if len(unheard)+restored >= ring.Quorum-1 {
-		countNamed(true)
-	}
-	progress.Unheard = len(unheard) + max(restored, distrusted(roll.Present, len(unheard) > 0))
+	unheard := len(t.unheard)
+	progress.Ask, progress.Unheard = t.ask, unheard+max(restored, distrusted(roll.Present, unheard > 0))
 	if done && progress.Unheard < ring.Quorum && !slices.ContainsFunc(s.Owed, roll.mostlyCopies) {
 		s.History, s.called = Founded(nil).History, wall.Add(DoubtLasts).Unix()
-	} else if done && len(unheard) < ring.Quorum {
-		// Only restarts are in the way, and those peers may have caught up since they answered.
+	} else if done && unheard < ring.Quorum {
+		// Only restarts are in the way, and those peers may have caught up since they answered. Or a fellow has only heard a later run.
 		for _, m := range roll.Members {
-			if p := present[Tag(m.ID)]; p != nil && p.Restarted && p != &roll.Present[0] && !slices.Contains(progress.Ask, m) {
+			if p := present[Tag(m.ID)]; p != nil && (p.Restarted || p.fellBack(roll.Present, true)) && p != &roll.Present[0] && !slices.Contains(progress.Ask, m) {
 				progress.Ask = append(progress.Ask, m)
 			}
 		}
 	}
 	return s, progress
+}
+
+// tally is who has answered a roll call, and who has not, by their tags.
+type tally struct {
+	roll    Roll
+	walked  ring.Arc
+	guides  []guide
+	present map[uint32]*Present
+	unheard map[uint32]bool
+	ask     []standing.Member
+}
+
+func (t *tally) counted(tag uint32) bool { return t.present[tag] != nil || t.unheard[tag] }
+
+func (t *tally) miss(m standing.Member) {
+	t.ask, t.unheard[Tag(m.ID)] = append(t.ask, m), true
+}
+
+// countNamed adds the members of owed sets to the unheard, and those whom two answers name, or a lone one.
+func (s *State) countNamed(t *tally, lone bool) {
+	for _, p := range append(slices.Concat(s.Owed...), t.roll.strangers(t.present, t.walked, lone)...) {
+		if !t.counted(Tag(p.ID)) {
+			t.miss(standing.Member{Peer: p, Pos: t.roll.Place(p)})
+		}
+	}
+	for _, a := range s.absentees(t.roll, t.walked, lone) {
+		if t.counted(a.Peer) {
+			continue
+		}
+		t.unheard[a.Peer] = true
+		// Beyond the table, only the guide that passed over it can tell of its return.
+		if i := slices.IndexFunc(t.guides, func(g guide) bool { return g.gap.Contains(a.Pos) }); i >= 0 && !slices.Contains(t.ask, t.guides[i].Member) {
+			t.ask = append(t.ask, t.guides[i].Member)
+		}
+	}
 }
 
 // guide is a member on whose word a call has stepped over a gap beyond the caller's table.
@@ -239,7 +276,7 @@ func (roll *Roll) strangers(present map[uint32]*Present, arc ring.Arc, lone bool
 	return found
 }
 
-// absentees returns those on an arc whom the caller or two others have lately lost, or a lone other.
+// absentees returns those on an arc whom the caller or two others have lately lost, or a lone other that may have been on their side.
 func (s *State) absentees(roll Roll, arc ring.Arc, lone bool) (lost []Absentee) {
 	namedBy := map[uint32]transport.ID{}
 	for i, p := range roll.Present {
@@ -247,70 +284,13 @@ func (s *State) absentees(roll Roll, arc ring.Arc, lone bool) (lost []Absentee) 
 			if a.Until < s.RollSince() || !arc.Contains(a.Pos) {
 				continue
 			}
-			if other, named := namedBy[a.Peer]; i == 0 || lone || named && other != p.From {
+			if other, named := namedBy[a.Peer]; i == 0 || lone && !slices.Contains(p.Stale, a.Peer) || named && other != p.From {
 				lost = append(lost, a)
 			}
 			namedBy[a.Peer] = p.From
 		}
 	}
 	return lost
-}
-
-// restoredSince counts those that have been put back to a copy since a time. The original may have saved writes
-// under a set that the copy never knew, so it does not matter what history they have of the range, if any.
-func restoredSince(present []Present, since int64) (n int) {
-	for i := range present {
-		n += btoi(present[i].CopyUntil != 0 && present[i].CopyUntil >= since)
-	}
-	return n
-}
-
-// distrusted counts the restarted peers that may have lost writes: the copies and their originals, and one more. If a disk
-// has gone back and does not know it, as after a snapshot of its volume, so may all of theirs.
-// Those that are pushed out are worth waiting on only while somebody may yet bring what they lost.
-func distrusted(present []Present, someUnheard bool) int {
-	restarted, copies, unaware := 0, 0, false
-	for i := range present {
-		p := &present[i]
-		if !p.Restarted || p.PushedOut && !someUnheard {
-			continue
-		}
-		restarted++
-		if p.copied() {
-			copies++
-			continue
-		}
-		behind, explained := p.objections(present)
-		copies, unaware = copies+btoi(behind), unaware || !explained
-	}
-	if unaware {
-		return restarted
-	}
-	return min(restarted, copies+1)
-}
-
-// mostlyCopies reports whether copies are a majority of a set. They may have replaced it with one that nobody here knows of.
-func (roll *Roll) mostlyCopies(s Set) bool {
-	copies := 0
-	for i := range roll.Present {
-		p := &roll.Present[i]
-		copies += btoi(s.Has(p.From) && p.Restarted && p.copied())
-	}
-	return copies >= s.Majority()
-}
-
-// objections reports whether some fellow remembers more than p's disk holds, and whether copies of it explain all of that.
-func (p *Present) objections(fellows []Present) (behind, explained bool) {
-	explained = true
-	for i := range fellows {
-		memory := &fellows[i].Memory
-		for _, h := range memory.Fellows {
-			if p.wentBack(h) {
-				behind, explained = true, explained && p.isOriginal(h, memory.Forks)
-			}
-		}
-	}
-	return behind, explained
 }
 
 // discount takes from a fellow's report a doubt that our own roll call has since ended.

@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
@@ -29,35 +30,49 @@ const (
 	stampsKey = "replica/stamps"
 	// copiedKey is there from a start on a copied disk until the peer has caught up. It has that run's number, or 0 before its first stamp.
 	copiedKey = "replica/copied"
+	// pushedOutKey has that number from then on, while there are stretches left that it has been pushed out of and that cannot catch up.
+	pushedOutKey = "replica/copied-pushed-out"
 	// copyUntilKey has the Unix time at which it last caught up after such a start.
 	copyUntilKey = "replica/copy-until"
 	// forksKey has the fellows' runs that began on copies.
 	forksKey = "replica/forks"
+	// unshownKey has the stamps that fellows' later runs were not shown to hold.
+	unshownKey = "replica/unshown"
+	// begunKey has the Unix time of each run's first stamp.
+	begunKey = "replica/begun"
 )
 
 // stamps are those of the peer's own disk, and the last that it has heard from each fellow.
 type stamps struct {
 	// earlier has the last stamp of each earlier run, newest first. It never changes.
 	earlier lease.Lineage
+	wall    func() time.Time
 
 	mu sync.Mutex
 	// synced is the newest stamp on disk, and issued the count of the newest that may be.
 	synced   lease.Stamp
 	issued   uint32
 	issuedAt time.Time
+	// begun is as under begunKey. Runs of earlier versions have no date.
+	begun map[uint32]int64
 	// firstAt is when this run's first stamp was synced.
-	firstAt  time.Time
+	firstAt time.Time
+	// copiedIn is the run that began on a copy, while some stretch has not caught up since. behind says that one in the window has not.
 	copiedIn uint32
+	behind   bool
 	// forked says that this run began on a copy.
 	forked bool
-	// caughtUpAt is the Unix time at which copiedIn was last cleared, or 0.
+	// caughtUpAt is the Unix time at which behind was last cleared, or 0.
 	caughtUpAt int64
 	fellows    map[transport.ID]lease.Heard
+	unshown    map[transport.ID]lease.Heard
 	forks      map[transport.ID]lease.Fork
 }
 
 // MarkCopied records that a store is a copy, and so may lack what its peer has acknowledged.
-func MarkCopied(w store.Writer) error { return cmp.Or(putCopied(w, 0), disownEarlyPast(w)) }
+func MarkCopied(w store.Writer) error {
+	return cmp.Or(putCopied(w, 0), disownEarlyPast(w), overlay.MarkCopied(w))
+}
 
 func putCopied(w store.Writer, run uint32) error {
 	return w.Put(store.Meta, []byte(copiedKey), binary.BigEndian.AppendUint32(nil, run))
@@ -85,19 +100,21 @@ type savedStamps struct {
 	Fellows map[transport.ID]lease.Heard
 }
 
-func loadStamps(st store.Store, run uint32) (*stamps, error) {
+func loadStamps(st store.Store, run uint32, wall func() time.Time) (*stamps, error) {
 	saved := savedStamps{Fellows: map[transport.ID]lease.Heard{}}
-	s := &stamps{synced: lease.Stamp{Run: run}, forks: map[transport.ID]lease.Fork{}}
+	s := &stamps{wall: wall, synced: lease.Stamp{Run: run}}
 	err := st.View(func(tx store.Reader) error {
 		if copied := tx.Get(store.Meta, []byte(copiedKey)); len(copied) == 4 {
 			s.copiedIn = cmp.Or(binary.BigEndian.Uint32(copied), run)
-			s.forked = s.copiedIn == run
+			s.behind, s.forked = true, s.copiedIn == run
+		} else if copied := tx.Get(store.Meta, []byte(pushedOutKey)); len(copied) == 4 {
+			s.copiedIn = binary.BigEndian.Uint32(copied)
 		}
 		if until := tx.Get(store.Meta, []byte(copyUntilKey)); len(until) == 8 {
 			s.caughtUpAt = int64(binary.BigEndian.Uint64(until))
 		}
-		if encoded := tx.Get(store.Meta, []byte(forksKey)); encoded != nil && (cbor.Unmarshal(encoded, &s.forks) != nil || s.forks == nil) {
-			return fmt.Errorf("%w: the runs of copies do not decode", store.ErrDamaged)
+		if err := cmp.Or(getMap(tx, forksKey, &s.forks), getMap(tx, unshownKey, &s.unshown), getMap(tx, begunKey, &s.begun)); err != nil {
+			return err
 		}
 		if encoded := tx.Get(store.Meta, []byte(stampsKey)); encoded != nil && (cbor.Unmarshal(encoded, &saved) != nil || saved.Fellows == nil) {
 			return fmt.Errorf("%w: the stamps do not decode", store.ErrDamaged)
@@ -105,10 +122,20 @@ func loadStamps(st store.Store, run uint32) (*stamps, error) {
 		return nil
 	})
 	s.earlier, s.fellows = saved.Own[:min(len(saved.Own), wire.MaxRuns-1)], saved.Fellows
+	maps.DeleteFunc(s.begun, func(run uint32, _ int64) bool { return s.earlier.Lacks(run) })
 	for _, stamp := range s.earlier {
 		s.issued = max(s.issued, stamp.Count)
 	}
 	return s, err
+}
+
+// getMap reads a map, which is empty if the store lacks it.
+func getMap[K comparable, V any](tx store.Reader, key string, into *map[K]V) error {
+	*into = map[K]V{}
+	if encoded := tx.Get(store.Meta, []byte(key)); encoded != nil && (cbor.Unmarshal(encoded, into) != nil || *into == nil) {
+		return fmt.Errorf("%w: %s does not decode", store.ErrDamaged, key)
+	}
+	return nil
 }
 
 // add puts a new stamp into an update, unless the last is younger than gap. confirm must follow its sync.
@@ -121,11 +148,14 @@ func (s *stamps) add(w store.Writer, gap time.Duration) (count uint32, err error
 	s.issued, s.issuedAt = s.issued+1, time.Now()
 	stamp := lease.Stamp{Run: s.synced.Run, Count: s.issued}
 	encoded, err := cbor.Marshal(savedStamps{Own: append(lease.Lineage{stamp}, s.earlier...), Fellows: s.fellows})
-	copiedNow, forks := s.copiedIn == stamp.Run, maps.Clone(s.forks)
-	s.mu.Unlock()
-	if err == nil && len(forks) > 0 {
-		err = putForks(w, forks)
+	copiedNow, forks, unshown := s.behind && s.copiedIn == stamp.Run, maps.Clone(s.forks), maps.Clone(s.unshown)
+	var begun map[uint32]int64
+	if s.synced.Count == 0 {
+		s.begun[stamp.Run] = s.wall().Unix()
+		begun = maps.Clone(s.begun)
 	}
+	s.mu.Unlock()
+	err = cmp.Or(err, putMap(w, forksKey, forks), putMap(w, unshownKey, unshown), putMap(w, begunKey, begun))
 	if err == nil && copiedNow {
 		err = putCopied(w, stamp.Run)
 	}
@@ -135,12 +165,16 @@ func (s *stamps) add(w store.Writer, gap time.Duration) (count uint32, err error
 	return stamp.Count, w.Put(store.Meta, []byte(stampsKey), encoded)
 }
 
-func putForks(w store.Writer, forks map[transport.ID]lease.Fork) error {
-	encoded, err := cbor.Marshal(forks)
+// putMap writes a map, unless it is empty.
+func putMap[K comparable, V any](w store.Writer, key string, value map[K]V) error {
+	if len(value) == 0 {
+		return nil
+	}
+	encoded, err := cbor.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return w.Put(store.Meta, []byte(forksKey), encoded)
+	return w.Put(store.Meta, []byte(key), encoded)
 }
 
 func (s *stamps) confirm(count uint32) {
@@ -160,31 +194,62 @@ func (s *stamps) begin(st store.Store) error {
 	return s.stampAlone(st, 0)
 }
 
-// caughtUp forgets that the disk was a copy, apart from the date.
-func (s *stamps) caughtUp(st store.Store, wall time.Time) error {
+// caughtUp notes that the whole window has caught up. If the other stretches have too, it forgets that the disk was a copy, apart from the date.
+func (s *stamps) caughtUp(st store.Store, everywhere bool, wall time.Time) error {
 	s.mu.Lock()
-	copied := s.copiedIn != 0
-	if copied {
-		s.copiedIn, s.caughtUpAt = 0, wall.Unix()
+	changed := s.behind || everywhere && s.copiedIn != 0
+	if s.behind {
+		s.behind, s.caughtUpAt = false, wall.Unix()
 	}
+	if everywhere {
+		s.copiedIn = 0
+	}
+	run, until := s.copiedIn, uint64(s.caughtUpAt)
 	s.mu.Unlock()
-	if !copied {
+	if !changed {
 		return nil
 	}
-	until := binary.BigEndian.AppendUint64(nil, uint64(wall.Unix()))
 	return st.Update(func(w store.Writer) error {
-		return cmp.Or(w.Put(store.Meta, []byte(copyUntilKey), until), w.Delete(store.Meta, []byte(copiedKey)))
+		err := cmp.Or(w.Put(store.Meta, []byte(copyUntilKey), binary.BigEndian.AppendUint64(nil, until)), w.Delete(store.Meta, []byte(copiedKey)))
+		if everywhere {
+			return cmp.Or(err, w.Delete(store.Meta, []byte(pushedOutKey)))
+		}
+		return cmp.Or(err, w.Put(store.Meta, []byte(pushedOutKey), binary.BigEndian.AppendUint32(nil, run)))
 	})
+}
+
+// noteCatchingUp follows the saving of a table.
+func (l *leasing) noteCatchingUp(t *table) {
+	if !t.windowProven() {
+		return
+	}
+	_ = l.stamps.caughtUp(l.Store, t.proven(), l.Clock.Now()) // a mark that stays costs only a break at the next start
+	if until := l.stamps.copyUntil(l.Clock.Now()); until != 0 {
+		l.Overlay.WasCopy(until)
+	}
 }
 
 // copyUntil returns the last Unix time at which the disk was a copy that had yet to catch up, or 0.
 func (s *stamps) copyUntil(wall time.Time) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.copiedIn != 0 {
+	if s.behind {
 		return wall.Unix()
 	}
 	return s.caughtUpAt
+}
+
+// startsSince counts the runs that may have begun since a Unix time, and returns the lineage if there are any.
+func (s *stamps) startsSince(since int64) (starts uint8, disk lease.Lineage) {
+	own := s.own(false)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, stamp := range own {
+		if stamp.Count == 0 || s.begun[stamp.Run] >= since {
+			starts, disk = uint8(i+1), own
+		}
+	}
+	return starts, disk
 }
 
 // stampAlone syncs a stamp in an update of its own, unless the last is younger than gap.
@@ -229,6 +294,7 @@ func (s *stamps) hear(from transport.ID, disk lease.Lineage) {
 	heard, known := s.fellows[from]
 	if known && !disk.Holds(heard.Last) {
 		heard.Fell = disk[0].Run
+		s.unshown[from] = heard
 		if fork, ok := s.forks[from]; ok && fork.Run == heard.Last.Run && disk.Lacks(fork.Run) {
 			fork.Left = heard.Fell
 			s.forks[from] = fork
@@ -242,17 +308,18 @@ func (s *stamps) recall() lease.Memory {
 	own := s.own(false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	fellows, forks := slices.Collect(maps.Values(s.fellows)), slices.Collect(maps.Values(s.forks))
-	return lease.Memory{
-		Own: own, CopiedIn: s.copiedIn,
-		Fellows: fellows[:min(len(fellows), wire.MaxFellows)], Forks: forks[:min(len(forks), wire.MaxFellows)],
-	}
+	return lease.Memory{Own: own, CopiedIn: s.copiedIn, Fellows: toTell(s.fellows), Forks: toTell(s.forks), Unshown: toTell(s.unshown)}
+}
+
+func toTell[V any](ofFellows map[transport.ID]V) []V {
+	return slices.Collect(maps.Values(ofFellows))[:min(len(ofFellows), wire.MaxFellows)]
 }
 
 func (s *stamps) keepOnly(listed func(transport.ID) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.fellows, func(id transport.ID, _ lease.Heard) bool { return !listed(id) })
+	maps.DeleteFunc(s.unshown, func(id transport.ID, _ lease.Heard) bool { return !listed(id) })
 	maps.DeleteFunc(s.forks, func(id transport.ID, _ lease.Fork) bool { return !listed(id) })
 }
 
