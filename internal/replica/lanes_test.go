@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 func TestOnlyATermAboveItsRateIsSpread(t *testing.T) {
@@ -15,7 +17,7 @@ func TestOnlyATermAboveItsRateIsSpread(t *testing.T) {
 		var w warmth
 		start, hot := time.Unix(1e9, 0), false
 		now := start
-		for ; !hot && now.Sub(start) < time.Hour; hot = w.note(now, shard.HomeRate) {
+		for ; !hot && now.Sub(start) < time.Hour; hot = w.note(wire.RefOf(posting.FirstAt(posting.OrderAt(now)), posting.Sum{}), shard.HomeRate) {
 			now = now.Add(time.Duration(rng.ExpFloat64() / rate * float64(time.Second)))
 		}
 		if hot != (within > 0) || hot && now.Sub(start) > within {
