@@ -14,6 +14,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -57,6 +58,8 @@ type Crier struct {
 	attested  *simplelru.LRU[wire.Heat, time.Time]
 	gathering *simplelru.LRU[wire.Heat, map[transport.ID][]byte]
 	board     board
+	// held has, by home, the range of the lane in which this peer last stored a new post.
+	held *simplelru.LRU[ring.Position, shard.Range]
 }
 
 // New returns a Crier with an empty board.
@@ -65,6 +68,7 @@ func New(cfg Config) *Crier {
 		Config: cfg, newLanes: rate.NewLimiter(newsRate, newsBurst), newCrowds: rate.NewLimiter(newsRate, newsBurst),
 		crowds: newLRU[query, *crowd](maxQueries), attested: newLRU[wire.Heat, time.Time](maxGathering),
 		gathering: newLRU[wire.Heat, map[transport.ID][]byte](maxGathering), board: newBoard(),
+		held: newLRU[ring.Position, shard.Range](maxHomes),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
@@ -94,6 +98,21 @@ func (c *Crier) LanesInUse(home ring.Position) []shard.Handover {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.board.lanes(home, postsFollowIn, c.Now())
+}
+
+// NoteLane records that this peer has stored a new post in a lane. Notices reach only a home's contacts, and a lane may lie anywhere.
+func (c *Crier) NoteLane(lane shard.Shard) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held.Add(lane.Home, lane.Range)
+}
+
+// HoldsLane reports whether this peer stores one of the lanes that take a home's posts now.
+func (c *Crier) HoldsLane(home ring.Position) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	held, ok := c.held.Peek(home)
+	return ok && held.Contains(posting.OrderAt(c.Now()))
 }
 
 // Crowd returns the searches a second that a home's replicas have counted for a query, or 0.

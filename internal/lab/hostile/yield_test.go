@@ -1,0 +1,79 @@
+package hostile
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/search"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+func TestInAStrainedNetworkOneReaderWakesNoTreeOfLongPages(t *testing.T) {
+	const filling, lasts = 12 * time.Second, 16 * time.Second
+	for name, strained := range map[string]bool{"strained": true, "with upload to spare": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, relayNetwork, func(w *world) {
+				crowd := w.addCrowd(crowdSize)
+				var passedOn atomic.Int32
+				w.corrupt(w.members, []trick{on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+					if c.from.ID != w.reader.peer().ID && c.request.Body.Limit > search.UsualDepth {
+						passedOn.Add(1)
+					}
+					return c.honest()
+				})})
+				if strained {
+					w.corrupt(w.members, spendUpload(w.writer.peer()))
+				}
+				w.start()
+				w.publish(3)
+				var others sync.WaitGroup
+				others.Go(func() { throng(crowd, lasts, func(by *device) { w.pages(by, word, 1) }) })
+				time.Sleep(filling)
+				answer := must(w.reader.Search(w.ctx, api.Request{Query: word, Limit: api.MaxLimit}))
+				others.Wait()
+				if n := passedOn.Load(); strained && n > 0 || !strained && answer.Partial {
+					w.Errorf("relays asked each other for %d long pages (partial: %t)", n, answer.Partial)
+				}
+			})
+		})
+	}
+}
+
+func TestALanesReplicaThatCannotKeepUpLeavesRelayingToOthers(t *testing.T) {
+	const filling, lasts, pause = 2 * time.Second, 3 * time.Second, time.Millisecond
+	simulate(t, relayNetwork, func(w *world) {
+		crowd := w.addCrowd(crowdSize)
+		lanes := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(due)), shard.LaneDepth), LaneBits: 2}
+		w.plant(w.replicas(wordShard()), shard.Entry{Shard: wordShard(), Handover: lanes})
+		holders := w.from(wordShard().Position())[:7]
+		var busy []*device
+		for _, lane := range wordShard().Children(lanes) {
+			busy = append(busy, slices.DeleteFunc(w.replicas(lane), func(d *device) bool { return slices.Contains(holders, d) })...)
+		}
+		w.corrupt([]*device{w.reader}, nil)
+		w.start()
+		var posting sync.WaitGroup
+		defer posting.Wait()
+		posting.Go(func() { w.burst(crowd, int(lasts/pause), pause) })
+		time.Sleep(filling)
+		var served atomic.Int32
+		paced(len(busy), time.Second/20, func(i int) {
+			ctx, cancel := context.WithTimeout(w.ctx, search.Deadline)
+			defer cancel()
+			read := wire.Read{Shard: wordShard(), High: shard.Top(), Limit: 1, Brief: true, Role: wire.AsRelay}
+			if _, err := ask(ctx, w.reader.agent, wire.RelayMethod, busy[i].peer(), wire.Request[wire.Read]{Body: read}); err == nil {
+				served.Add(1)
+			}
+		})
+		if int(served.Load()) > len(busy)/2 {
+			w.Errorf("%d of %d relayed a page", served.Load(), len(busy))
+		}
+	})
+}
