@@ -2,7 +2,6 @@ package hostile
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -20,31 +18,13 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
+// The roots hear no notice and get nothing from the home, so only the contacts can tell them of the lanes. They are each other's quickest.
 func TestRootsThatMissedTheNoticeFindTheLanes(t *testing.T) {
-	withDeafRoots(t, func(w *world, failed, asked int32) {
-		if failed > asked/2 {
-			w.Errorf("%d of %d searches got no whole page", failed, asked)
-		}
-	})
-}
-
-func TestKnownBugOverATenthOfSearchesFailBelowRootsThatMissedTheNotice(t *testing.T) {
-	withDeafRoots(t, func(w *world, failed, asked int32) {
-		knownbug.Sometimes(w.T, func() error {
-			if failed > asked/10 {
-				return fmt.Errorf("%d of %d searches got no whole page", failed, asked)
-			}
-			return nil
-		})
-	})
-}
-
-// withDeafRoots runs a flare whose roots hear no notice and get nothing from the home, so only the contacts can tell them of the lanes.
-func withDeafRoots(t *testing.T, judge func(w *world, failed, asked int32)) {
 	const roots, filling, lasts = 6, 6 * time.Second, 9 * time.Second
 	simulate(t, relayNetwork, func(w *world) {
 		crowd, members := w.addCrowd(crowdSize), w.from(wordShard().Position())
-		w.corrupt(members[len(members)-roots:], []trick{on(wire.NoticeMethod, func(call[wire.Notice, struct{}]) (struct{}, error) {
+		deaf := members[len(members)-roots:]
+		w.corrupt(deaf, []trick{on(wire.NoticeMethod, func(call[wire.Notice, struct{}]) (struct{}, error) {
 			return struct{}{}, transport.ErrSilent
 		})})
 		w.corrupt(w.replicas(wordShard()), []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
@@ -57,6 +37,17 @@ func withDeafRoots(t *testing.T, judge func(w *world, failed, asked int32)) {
 		var posts sync.WaitGroup
 		defer posts.Wait()
 		posts.Go(func() { throng(crowd, lasts, func(d *device) { must(d.Publish(w.ctx, api.Draft{Text: word})) }) })
+		posts.Go(func() {
+			time.Sleep(lasts - time.Second)
+			for i, root := range deaf {
+				posts.Go(func() {
+					read := wire.Read{Shard: wordShard(), Filter: shard.Filter{Mode: shard.Query, Text: word}, High: shard.Top(), Limit: 1, Brief: true, Role: wire.AsRelay}
+					if _, err := ask(w.ctx, deaf[(i+1)%roots].agent, wire.RelayMethod, root.peer(), wire.Request[wire.Read]{Body: read}); err != nil {
+						w.Errorf("a root has no page: %v", err)
+					}
+				})
+			}
+		})
 		var asked, failed atomic.Int32
 		began := time.Now()
 		throng(crowd, lasts, func(by *device) {
@@ -67,7 +58,9 @@ func withDeafRoots(t *testing.T, judge func(w *world, failed, asked int32)) {
 				}
 			}
 		})
-		judge(w, failed.Load(), asked.Load())
+		if failed.Load() > asked.Load()/10 {
+			w.Errorf("%d of %d searches got no whole page", failed.Load(), asked.Load())
+		}
 	})
 }
 
