@@ -37,8 +37,6 @@ type counsel struct {
 	quota int
 	// live says that every adviser expects a page to prove itself.
 	live bool
-	// lives counts those that do.
-	lives int
 	// drawn is set once relays have been drawn from our own tables.
 	drawn bool
 	// cold counts the routes that advise no relays, and shields those that leave the replicas out.
@@ -49,7 +47,6 @@ func (c *counsel) note(route overlay.Route, self transport.ID, within func(reach
 	advice := wire.DecodeNote[wire.Advice](route.Note)
 	if advice.Relayed() {
 		c.live = advice.Live && (c.live || c.quota == 0)
-		c.lives += btoi(advice.Live)
 		c.shields += btoi(len(route.Peers) == 0)
 		c.spare = append(recommended(route.From.ID, wire.AsRelay, advice.Relays[:min(len(advice.Relays), RelaysAdvised)]), c.spare...)
 		if len(advice.Relays) > 0 || advice.Flare && !c.drawn {

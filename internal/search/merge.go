@@ -95,13 +95,13 @@ func (g *gather) merge() gathered {
 
 // beyondDoubt accepts a relay's page that is filled by posts too new for anything among them to be
 // due. It proves itself, so the hottest searches wait for the fastest relay and not for a quorum.
-// That rests on the reader's time, which another peer must have checked.
+// That rests on the reader's time, which that relay must have checked, and another peer too.
 func (g *gather) beyondDoubt() (got gathered, ok bool) {
 	if slices.ContainsFunc(g.Respondents(), func(p *pagePeer) bool { return p.Answer != nil && p.Answer.Body.ReaderLags }) {
 		return got, false
 	}
 	for _, p := range g.Respondents() {
-		if p.Answer == nil || !p.Answer.Relay || len(p.Answer.Body.Records) == 0 || p.ID == g.Link.Self {
+		if p.Answer == nil || !p.Answer.Relay || len(p.Answer.Body.Records) == 0 || p.ID == g.Link.Self || !g.timeSeconded(p.ID) {
 			continue
 		}
 		// The answer must name a quorum of the shard, and has only this relay's word for it.
@@ -112,6 +112,14 @@ func (g *gather) beyondDoubt() (got gathered, ok bool) {
 		}
 	}
 	return got, false
+}
+
+// timeSeconded reports whether a third peer agrees with the reader's time, since a relay's clock may have been stopped along with its own.
+// A relay need not wait for that: its readers judge its page by their own time.
+func (g *gather) timeSeconded(relay transport.ID) bool {
+	isThird := func(id transport.ID) bool { return id != relay && id != g.Link.Self }
+	return g.forOthers || slices.ContainsFunc(g.onTime, isThird) ||
+		slices.ContainsFunc(g.Respondents(), func(p *pagePeer) bool { return hasAnswered(p) && isThird(p.ID) })
 }
 
 // BeforeAnyFrom returns a time at which no post with an ID of at least floor can have been saved. The network's clock shows networkNow at now.
@@ -154,17 +162,17 @@ func (g *gather) mergeAnswers(answers []pageAnswer) gathered {
 	has(lapsed, doubtful)
 	has(short, dissent)
 	has(doubted, doubtful && got.doubters < ring.Quorum)
-	if got.relayed && g.isBare(got) && g.lacksExpected() {
+	if got.relayed && g.advised && g.isBare(got) && g.mayHideDue() {
 		got.doubtful, got.flaw = true, max(got.flaw, doubted)
 	}
 	return got
 }
 
-// lacksExpected reports whether contacts see a page of a term's posts come every second or two, and yet the
-// relays have sent none that recent. A query of several terms may well match few of them.
-func (g *gather) lacksExpected() bool {
+// mayHideDue reports whether the page reaches back to where due posts can be. Three relays then do not do for it,
+// since they may all be hostile, and unlike replicas there are always more to ask.
+func (g *gather) mayHideDue() bool {
 	recent := posting.FirstAt(posting.OrderAt(g.networkNow().Add(-MaxAge)))
-	return g.counsel.lives >= witnesses && len(g.pool.matcher.Terms()) == 1 && g.matchesAbove(recent) < g.wanted
+	return g.read.Shard.Content() != shard.Posts || g.matchesAbove(recent) < g.wanted
 }
 
 // marksResult returns a test for pages that mark a result, or nil if none of these marks does.

@@ -1,16 +1,33 @@
 package hostile
 
 import (
+	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
+
+// relayNothingToReader has a relay tell the reader, in the replicas' names, that the word has no posts.
+func (w *world) relayNothingToReader() []trick {
+	return []trick{on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+		if c.from.ID != w.reader.peer().ID {
+			return c.honest()
+		}
+		page := emptyPage(&c.request.Body)
+		for _, replica := range w.replicas(wordShard()) {
+			page.Responders = append(page.Responders, replica.peer().ID)
+		}
+		return wire.Reply[wire.Page]{Serving: true, Body: page}, nil
+	})}
+}
 
 // The other contacts advise relays too, so none of them disputes the liars, whose relays are the quickest.
 func TestTwoContactsCannotHideAHotQuerysPostsBehindTheirRelays(t *testing.T) {
@@ -31,16 +48,7 @@ func TestTwoContactsCannotHideAHotQuerysPostsBehindTheirRelays(t *testing.T) {
 			}
 			return reply, err
 		})})
-		w.corrupt(accomplices, []trick{on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {
-			if c.from.ID != w.reader.peer().ID {
-				return c.honest()
-			}
-			page := emptyPage(&c.request.Body)
-			for _, replica := range w.replicas(wordShard()) {
-				page.Responders = append(page.Responders, replica.peer().ID)
-			}
-			return wire.Reply[wire.Page]{Serving: true, Body: page}, nil
-		})})
+		w.corrupt(accomplices, w.relayNothingToReader())
 		w.start()
 		saved := w.publish(3)
 		time.Sleep(due)
@@ -55,4 +63,62 @@ func TestTwoContactsCannotHideAHotQuerysPostsBehindTheirRelays(t *testing.T) {
 			}
 		}
 	})
+}
+
+// amongLateRelays searches for a hot word whose honest relays are all too late for the reader, and reports a whole answer that is empty.
+func amongLateRelays(t *testing.T, hostile int, busy bool, judge func(w *world, wrong error)) {
+	const filling, lasts, pause, searches = 3 * time.Second, 8 * time.Second, 25 * time.Millisecond, 16
+	simulate(t, relayNetwork, func(w *world) {
+		crowd, members := w.addCrowd(crowdSize), w.from(wordShard().Position())
+		liars := members[relayNetwork/2:][:hostile]
+		w.corrupt(liars, w.relayNothingToReader())
+		honest := slices.DeleteFunc(slices.Clone(members), func(d *device) bool { return slices.Contains(liars, d) })
+		w.corrupt(honest, []trick{on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			if c.from.ID == w.reader.peer().ID {
+				return wire.Reply[wire.Page]{}, transport.ErrSilent
+			}
+			return c.honest()
+		})})
+		// Each of the reader's contacts happens to name another liar.
+		var named atomic.Int32
+		w.corrupt(members, []trick{on(overlay.LookupMethod, func(c lookupCall) (overlay.LookupReply, error) {
+			reply, err := c.honest()
+			if advice := wire.DecodeNote[wire.Advice](reply.Note); c.from.ID == w.reader.peer().ID && advice.Relayed() {
+				advice.Relays = []transport.Peer{liars[int(named.Add(1))%hostile].peer()}
+				reply.Note = wire.EncodeNote(advice)
+			}
+			return reply, err
+		})})
+		w.start()
+		w.publish(3)
+		time.Sleep(due)
+		var others sync.WaitGroup
+		defer others.Wait()
+		others.Go(func() { throng(crowd, lasts, func(by *device) { w.pages(by, word, 1) }) })
+		if busy {
+			others.Go(func() { w.burst(crowd, int(lasts/pause), pause) })
+		}
+		time.Sleep(filling)
+		var hidden atomic.Bool
+		paced(searches, time.Second/4, func(int) {
+			if found, partial := w.search(w.reader, word); !partial && len(found) == 0 {
+				hidden.Store(true)
+			}
+		})
+		var wrong error
+		if hidden.Load() {
+			wrong = errors.New("a whole answer has none of the saved posts")
+		}
+		judge(w, wrong)
+	})
+}
+
+func TestThreeRelaysHideNothingThoughTheHonestOnesAreLate(t *testing.T) {
+	for name, busy := range map[string]bool{"a quiet term": false, "a busy term": true} {
+		t.Run(name, func(t *testing.T) { amongLateRelays(t, 3, busy, (*world).check) })
+	}
+}
+
+func TestKnownBugFourRelaysHideAHotQuerysPosts(t *testing.T) {
+	amongLateRelays(t, 4, false, func(w *world, wrong error) { knownbug.Always(w.T, func() error { return wrong }) })
 }

@@ -59,8 +59,10 @@ type device struct {
 	hostile, rash bool
 	// upgraded says that it starts as the first release left it, having made no cards.
 	upgraded bool
-	tricks   []trick
-	agent    *agent
+	// wall, if set, is its clock.
+	wall   func() time.Time
+	tricks []trick
+	agent  *agent
 }
 
 func (d *device) peer() transport.Peer {
@@ -130,7 +132,7 @@ func (w *world) start() {
 			w.check(d.store.Update(func(tx store.Writer) error { return tx.Delete(store.Meta, []byte("cards")) }))
 		}
 		conn := d.host.Listen()
-		config := node.Config{Store: d.store, Conn: conn, ClientOnly: !d.Storing, Rand: seeded(d), Verify: verify}
+		config := node.Config{Store: d.store, Conn: conn, ClientOnly: !d.Storing, Rand: seeded(d), Verify: verify, Wall: d.wall}
 		if d.hostile {
 			d.agent = w.coalition.enlist(&fleet.Captive{Peer: i, Config: &config, Conn: conn, Key: d.Key, Rules: w.rules}, d.tricks)
 			d.agent.rash = d.rash
