@@ -32,7 +32,7 @@ type plan struct {
 
 // isTimed reports whether a post's time sets it apart. A date alone is shared by posts that have nothing to do with each other.
 func (s *survey) isTimed(post archive.Record) bool {
-	return post.Time.In(s.options.Zone).Format(time.TimeOnly) != "00:00:00"
+	return post.Dating == archive.Timed || post.Dating == archive.Midnight && s.hasSeconds && s.inMinute[post.Time.Unix()] == 1
 }
 
 // secondsOf lists the seconds in which the network may have a post already.
@@ -93,6 +93,11 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 		// Nor can a version be known if these rows were imported with their ids before.
 		hadIDs := !s.hasIDs && slices.ContainsFunc(there, s.holdsMarked)
 		p.draft.UnlessDeleted = edited || s.isTimed(post) && (s.hasSeconds || s.inMinute[post.Time.Unix()] == 1 || hadIDs)
+		isRow := func(other api.Post) bool { return s.holds(other.Text, other.Time) }
+		if !p.draft.UnlessDeleted && !s.hasIDs && s.isTimed(post) && !slices.ContainsFunc(there, isRow) {
+			// No post is left to show that if all were deleted, but there is then a delete for each.
+			p.draft.UnlessDeletes = s.inMinute[post.Time.Unix()]
+		}
 		for _, v := range unmarkedVersions(post) {
 			isDraft := !marked && v.Text == post.Text && v.Time.Equal(post.Time)
 			if !isDraft && (!p.draft.UnlessDeleted || !v.Time.Equal(post.Time)) {
