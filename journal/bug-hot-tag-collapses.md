@@ -57,7 +57,7 @@ One run each of seed 102, with each step added to those above. All but the third
 | No fallback for second pages | 0.79%, steady | 1,959 saved within 2 s |
 
 With the whole time for the relays too, seed 103 flagged 0.83%. Those two seeds were tuned on, and [six new ones](../docs/performance.md#a-lasting-crowd) did worse: 1.1 to 15% flagged, with no silent gap.
-Three of five audits passed, and the others had 2 and 20 writes pending. On seeds 201 and 202 the flags of first pages still grew in the last ten seconds. That was not traced, so some feedback may remain.
+Three of five audits passed, and the others had 2 and 20 writes pending. On seeds 201 and 202 the flags of first pages still grew in the last ten seconds. [Two more loops](#the-flags-that-grew-late) were behind that.
 
 **Wrong guesses.** That the gaps took several lying contacts: the five hostile responders were only what the first false page claimed. That the polls alone would keep four lanes going: without more lanes they failed as before.
 
@@ -66,7 +66,7 @@ A read with four relays' pages, two of them one contact's, waits for a fifth tha
 
 **Three hostile voices.** Seed 103 still had two in 47,583 answers. In both a lying contact's relays and two hostile ones of the reader's own choice sent empty pages, and the others did not answer in time.
 Honest contacts had said that the page would prove itself. A single term's page that two contacts expect to, and that is not filled by posts of the last 9.5 s, now takes four voices or is flagged (`testdata/reads/relays.txt`).
-Other queries still make do with three once the rest are late, as reads of replicas do: nothing tells their reader that a page is too short, and a fifth of all relays are away. Four hostile voices can still hide any page.
+That rule has since been [extended to every first page](bug-three-relays-hide-posts.md).
 
 **Still open: a tag with few posts.** `TestKnownBugAHotTagIsFlaggedAmongStallsAndNaps` flags 43 to 48%. Its home now keeps its leases, and 4 to 11 of about 100 posts stay unsaved where 27 to 85 did.
 But the references alone that sixteen roots ask for take most of its replicas' share for relays.
@@ -78,6 +78,34 @@ But the references alone that sixteen roots ask for take most of its replicas' s
 | Both | 30% |
 
 With six roots the home copes. The posts then dip below the nine a second at which pages flow, every relay and reader needs a quorum, and the members have no upload for that: they already use about 85% of it.
+
+## The flags that grew late
+
+Seed 205 was run with a log of every read, refresh and round of writes, and of each peer's upload by share. The median member used all of its 400 kbit/s, so any waste came back as failures. There were two loops.
+
+**A flagged page woke a second tree.** The cursor of a flagged first page reads again from the top, for 20 results and those that it has given. That is a long page, which comes from the tree of 120.
+A cold relay asks five or six parents, and draws new ones when they fail. So a few such readers kept some 130 relays refreshing, all in vain, and their roots asked the lanes for 61 records each. That flagged more first pages.
+In a strained network a relay that serves a query's usual pages now refuses its long ones.
+
+**Lanes' replicas were relays too.** They spent about 100 kbit/s on that and had 50 for storing, so they turned posts away, and the retries took the rest. Five lanes of sixteen saved at most two rounds in three, three of them under one in six.
+A root then took two seconds of posts to fill its page, which stopped proving itself before it reached the leaves. A lane's replica that is short of upload for storing now leaves the term to other relays.
+
+| Seed 205, one run each, stopped before the audit | Flagged | Posts saved within 2 s |
+|---|--:|--:|
+| Before | 22.5% | 1,245 |
+| Long pages yield | 3.4% | 1,302 |
+| And a relay that is short for storing refuses | 0.83% | 1,805 |
+
+The last row also had the [rule of four voices](bug-three-relays-hide-posts.md), and refused for any term. That was narrowed to the lane's own, or a network that is overloaded with writes would have no relays. Seed 201 then flagged 1.2%, where it had 8.7%.
+
+**What is left** does not feed on itself in these runs. A tenth to a third of second pages fail. Most failed first pages are those of roots, and of members whose upkeep among the stalls leaves them nothing to ask with.
+A lane with three replicas away saves nothing until its set is re-formed.
+
+**Rejected on paper.** Counting long pages as a query of their own, so that only a crowd of them has a tree: each lone reader would then read all sixteen lanes.
+
+**Cost.** In a strained network a hot query's pages of over 20 results are flagged, and its live searches cannot catch up or look for deletes. Every such refresh failed in the run before the change, but under milder strain some would have worked.
+
+**Tests.** `TestInAStrainedNetworkOneReaderWakesNoTreeOfLongPages`, in which one reader caused over 140 requests before, and `TestALanesReplicaThatCannotKeepUpLeavesRelayingToOthers`.
 
 ## Silent lanes
 
@@ -93,7 +121,7 @@ so their readers would get whole answers without the lanes' posts. Signatures of
 On 20 members that took 40 s, and `TestAFlaresPostsAreSavedAndFoundWhileThreeOfItsHomeSleepOn` shows that all are then saved and found.
 
 `TestRootsThatMissedTheNoticeFindTheLanes` shows roots that hear no notice and get nothing from the home. If they do not ask the contacts, all of its searches fail.
-In one run of 21, 11% failed all the same, for a reason that was not traced: `TestKnownBugOverATenthOfSearchesFailBelowRootsThatMissedTheNotice`.
+In one run of 21, 11% failed all the same, because [they asked each other](bug-deaf-roots-agree.md).
 
 ## People by one letter
 

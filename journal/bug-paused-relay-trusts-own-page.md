@@ -10,6 +10,10 @@
 
 **Cost.** A reader that draws itself as a relay waits for another.
 
-**Left.** If the first to answer was paused along with the reader, their clocks agree and its page is still taken. That is read from the code.
+**A relay that was paused with its reader.** Their clocks agree, so its page was still taken. That was read from the code, and a test then showed it in every run.
+Now a third peer must agree with the reader's time: a contact, whose reply already carries its clock, or a second relay. A veto by contacts was rejected, since a member that routes by its own table asks none.
+Such a member now waits for a second relay, and asks three more for references meanwhile.
 
-**Test.** Two reads in `internal/search/testdata/reads/relays.txt`.
+**Left.** Three peers that were paused together still agree. More witnesses only move that bound, since a stopped clock cannot be noticed from within.
+
+**Tests.** Three reads in `internal/search/testdata/reads/relays.txt`, `TestARelayThatWasPausedWithItsReaderPassesOffNoStalePage` and `TestKnownBugTwoRelaysThatWerePausedWithTheirReaderGiveAStalePage`.
