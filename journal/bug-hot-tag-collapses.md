@@ -81,13 +81,13 @@ With six roots the home copes. The posts then dip below the nine a second at whi
 
 ## The flags that grew late
 
-Seed 205 was run with a log of every read, refresh and round of writes, and of each peer's upload by share. The median member used all of its 400 kbit/s, so any waste came back as failures. There were two loops.
+Seed 205 was run with a log of every read, refresh and round of writes, and of each peer's upload by share. The median member used nearly all of its 400 kbit/s, so any waste came back as failures. There were two loops.
 
 **A flagged page woke a second tree.** The cursor of a flagged first page reads again from the top, for 20 results and those that it has given. That is a long page, which comes from the tree of 120.
 A cold relay asks five or six parents, and draws new ones when they fail. So a few such readers kept some 130 relays refreshing, all in vain, and their roots asked the lanes for 61 records each. That flagged more first pages.
 In a strained network a relay that serves a query's usual pages now refuses its long ones.
 
-**Lanes' replicas were relays too.** They spent about 100 kbit/s on that and had 50 for storing, so they turned posts away, and the retries took the rest. Five lanes of sixteen saved at most two rounds in three, three of them under one in six.
+**Lanes' replicas were relays too.** They spent about 100 kbit/s on that and had 50 for storing, so they turned posts away, and the retries took the rest. Three lanes of sixteen saved under one round in six.
 A root then took two seconds of posts to fill its page, which stopped proving itself before it reached the leaves. A lane's replica that is short of upload for storing now leaves the term to other relays.
 
 | Seed 205, one run each, stopped before the audit | Flagged | Posts saved within 2 s |
@@ -103,7 +103,7 @@ A lane with three replicas away saves nothing until its set is re-formed.
 
 **Rejected on paper.** Counting long pages as a query of their own, so that only a crowd of them has a tree: each lone reader would then read all sixteen lanes.
 
-**Cost.** In a strained network a hot query's pages of over 20 results are flagged, and its live searches cannot catch up or look for deletes. Every such refresh failed in the run before the change, but under milder strain some would have worked.
+**Cost.** In a strained network a hot query's pages of over 20 results are flagged, and its live searches cannot catch up or look for deletes. Nearly every such refresh failed in the run before the change, but under milder strain some would have worked.
 
 **Tests.** `TestInAStrainedNetworkOneReaderWakesNoTreeOfLongPages`, in which one reader caused over 140 requests before, and `TestALanesReplicaThatCannotKeepUpLeavesRelayingToOthers`.
 
