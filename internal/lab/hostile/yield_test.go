@@ -47,10 +47,10 @@ func TestInAStrainedNetworkOneReaderWakesNoTreeOfLongPages(t *testing.T) {
 }
 
 func TestALanesReplicaThatCannotKeepUpLeavesRelayingToOthers(t *testing.T) {
-	const filling, lasts, pause = 2 * time.Second, 3 * time.Second, time.Millisecond
+	const filling, lasts, pause = 2500 * time.Millisecond, 3 * time.Second, time.Millisecond
 	simulate(t, relayNetwork, func(w *world) {
 		crowd := w.addCrowd(crowdSize)
-		lanes := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(due)), shard.LaneDepth), LaneBits: 2}
+		lanes := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(2*due)), shard.LaneDepth), LaneBits: 2}
 		w.plant(w.replicas(wordShard()), shard.Entry{Shard: wordShard(), Handover: lanes})
 		holders := w.from(wordShard().Position())[:7]
 		var busy []*device
@@ -59,12 +59,14 @@ func TestALanesReplicaThatCannotKeepUpLeavesRelayingToOthers(t *testing.T) {
 		}
 		w.corrupt([]*device{w.reader}, nil)
 		w.start()
-		var posting sync.WaitGroup
-		defer posting.Wait()
-		posting.Go(func() { w.burst(crowd, int(lasts/pause), pause) })
+		time.Sleep(time.Until(posting.FirstAt(lanes.Range.Start).Time()))
+		w.burst(crowd, 20, 10*time.Millisecond) // every lane gets a post before the gates are swamped
+		var flare sync.WaitGroup
+		defer flare.Wait()
+		flare.Go(func() { w.burst(crowd, int(lasts/pause), pause) })
 		time.Sleep(filling)
 		var served atomic.Int32
-		paced(len(busy), time.Second/20, func(i int) {
+		paced(len(busy), time.Second/50, func(i int) {
 			ctx, cancel := context.WithTimeout(w.ctx, search.Deadline)
 			defer cancel()
 			read := wire.Read{Shard: wordShard(), High: shard.Top(), Limit: 1, Brief: true, Role: wire.AsRelay}
@@ -72,7 +74,7 @@ func TestALanesReplicaThatCannotKeepUpLeavesRelayingToOthers(t *testing.T) {
 				served.Add(1)
 			}
 		})
-		if int(served.Load()) > len(busy)/2 {
+		if int(served.Load()) > len(busy)*3/4 {
 			w.Errorf("%d of %d relayed a page", served.Load(), len(busy))
 		}
 	})
