@@ -1,0 +1,183 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/node"
+)
+
+// inWorldWithOneClock runs a test in which all clocks can be set together, so that each peer is sure of a wrong time.
+// addDevice gives clients of one identity.
+func inWorldWithOneClock(t *testing.T, test func(w *world, addDevice func() *peer, setAhead func(time.Duration))) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var ahead atomic.Int64
+		wall := func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+		w := newWorld(t, 0, 100)
+		w.tune = func(cfg *node.Config) { cfg.Wall = wall }
+		w.grow(6)
+		w.tune = func(cfg *node.Config) { cfg.Wall, cfg.ClientOnly = wall, true }
+		secret := must(w.peers[0].Secret(w.ctx, ""))
+		addDevice := func() *peer {
+			p := w.add()
+			w.eventually("the device is ready", func() bool { return must(p.Status(w.ctx)).Ready })
+			must(p.CreateIdentity(w.ctx, api.DefaultIdentity, secret))
+			return p
+		}
+		test(w, addDevice, func(d time.Duration) {
+			ahead.Store(int64(d))
+			time.Sleep(15 * time.Second)
+			for _, p := range w.peers {
+				w.eventually("the new time is believed", func() bool {
+					must(p.Search(w.ctx, api.Request{Query: fmt.Sprint("word", w.rng.Uint32())}))
+					return p.host.Link().Loss == 1 || !slices.ContainsFunc(must(p.Status(w.ctx)).Problems, func(p api.Problem) bool { return p.Code == "clock_wrong" })
+				})
+			}
+		})
+	})
+}
+
+func TestADeleteReachesAPostThatIsDatedAfterThePresent(t *testing.T) {
+	inWorldWithOneClock(t, func(w *world, addDevice func() *peer, setAhead func(time.Duration)) {
+		phone, laptop := addDevice(), addDevice()
+		setAhead(90 * time.Second)
+		own, others := w.save(phone, api.Draft{Text: "regret"}), w.save(laptop, api.Draft{Text: "regret"})
+		setAhead(0)
+		for _, post := range []api.Receipt{own, others} {
+			if _, err := phone.Delete(w.ctx, post.ID, ""); err != nil {
+				w.t.Errorf("the delete of a saved post: %v", err)
+			}
+		}
+		w.drain(phone)
+		time.Sleep(time.Minute)
+		w.expectShown("regret")
+	})
+}
+
+func TestAPurgeTakesItsPeersPostsThatAreDatedAfterIt(t *testing.T) {
+	inWorldWithOneClock(t, func(w *world, addDevice func() *peer, setAhead func(time.Duration)) {
+		phone, laptop := addDevice(), addDevice()
+		setAhead(90 * time.Second)
+		w.save(phone, api.Draft{Text: "tide"})
+		setAhead(0)
+		begun := must(phone.DeletePosts(w.ctx, api.Purge{All: true}))
+		if _, err := phone.Publish(w.ctx, api.Draft{Text: "tide"}); !errors.Is(err, api.ErrUnavailable) {
+			w.t.Errorf("a new post that the purge could not tell from the old: %v", err)
+		}
+		later := w.save(laptop, api.Draft{Text: "tide"})
+		w.purge(phone, api.Purge{All: true, Until: begun.Until})
+		time.Sleep(time.Minute)
+		w.expectShown("tide", later)
+	})
+}
+
+func TestLeavingSparesNoPostThatIsDatedAfterIt(t *testing.T) {
+	inWorldWithOneClock(t, func(w *world, addDevice func() *peer, setAhead func(time.Duration)) {
+		phone, laptop, tablet := addDevice(), addDevice(), addDevice()
+		setAhead(90 * time.Second)
+		offline(tablet, true)
+		w.pend(tablet, api.Draft{Text: "regret"})
+		time.Sleep(due)
+		w.save(phone, api.Draft{Text: "regret"})
+		w.save(laptop, api.Draft{Text: "regret"})
+		setAhead(0)
+		w.purge(phone, api.Purge{All: true, Leave: true})
+		offline(tablet, false)
+		w.drain(tablet)
+		time.Sleep(time.Minute)
+		w.expectShown("regret")
+	})
+}
+
+// resumeBehind has a phone miss a minute as a stopped virtual machine does, while a laptop saves a post as the same author.
+// Here everyone else's clocks move on instead. The phone is left offline.
+func resumeBehind(t *testing.T, as func(*peer) api.Peer) (w *world, phone *peer) {
+	var ahead atomic.Int64
+	w = newWorld(t, 0, 1000)
+	w.tune = func(cfg *node.Config) {
+		cfg.Wall = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+	}
+	w.grow(12)
+	laptop, phone := w.peers[1], w.phone()
+	must(phone.CreateIdentity(w.ctx, api.DefaultIdentity, must(laptop.Secret(w.ctx, ""))))
+	for range 30 {
+		must(phone.Search(w.ctx, api.Request{Query: "calm"}))
+	}
+	offline(phone, true)
+	ahead.Store(int64(time.Minute))
+	time.Sleep(due)
+	must(as(laptop).Publish(w.ctx, api.Draft{Text: "regret"}))
+	w.drain(laptop)
+	time.Sleep(due)
+	return w, phone
+}
+
+func TestAPurgeByAResumedMachineSparesNoPostOfItsPause(t *testing.T) {
+	for name, as := range map[string]func(*peer) api.Peer{"a local identity": ownIdentity, "an app": app} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				w, phone := resumeBehind(t, as)
+				offline(phone, false)
+				request := api.Purge{All: true}
+				w.eventually("the purge is saved", func() bool {
+					receipt, err := as(phone).DeletePosts(w.ctx, request)
+					if err != nil && !errors.Is(err, api.ErrUnavailable) {
+						t.Fatal(err)
+					}
+					request.Until = receipt.Until
+					return receipt.State == api.Saved
+				})
+				time.Sleep(due)
+				w.expectShown("regret")
+			})
+		})
+	}
+}
+
+// A stop just after the purge would read the same, and the post would then have to stay.
+func TestKnownBugAnOfflinePurgeByAResumedMachineSparesAPostOfItsPause(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w, phone := resumeBehind(t, ownIdentity)
+		must(phone.DeletePosts(w.ctx, api.Purge{All: true}))
+		offline(phone, false)
+		w.drain(phone)
+		time.Sleep(due)
+		knownbug.Sometimes(t, func() error {
+			if len(w.findAll(w.peers[0], "regret", 10)) > 0 {
+				return errors.New("a purge has spared a post that was saved before it")
+			}
+			return nil
+		})
+	})
+}
+
+// No peer shows or copies a record that is dated ahead, since any author could then stay at the top of every search.
+func TestKnownBugPostsOfAFastMajorityFlagTheirWordsUntilTheirDate(t *testing.T) {
+	inWorldWithOneClock(t, func(w *world, addDevice func() *peer, setAhead func(time.Duration)) {
+		phone := addDevice()
+		setAhead(time.Hour)
+		w.save(phone, api.Draft{Text: "tide"})
+		setAhead(0)
+		time.Sleep(2 * time.Minute)
+		answer := must(phone.Search(w.ctx, api.Request{Query: "tide"}))
+		if !answer.Partial && len(answer.Results) == 0 {
+			w.t.Error("a whole answer lacks a saved post")
+		}
+		knownbug.Always(w.t, func() error {
+			if answer.Partial {
+				return errors.New("a word is flagged two minutes after all clocks were put right")
+			}
+			return nil
+		})
+	})
+}
