@@ -98,7 +98,8 @@ A root then took two seconds of posts to fill its page, which stopped proving it
 
 The last row also had the [rule of four voices](bug-three-relays-hide-posts.md), and refused for any term. That was narrowed to the lane's own, or a network that is overloaded with writes would have no relays. Seed 201 then flagged 1.2%, where it had 8.7%.
 
-**What is left** does not feed on itself in these runs. A tenth to a third of second pages fail. Most failed first pages are those of roots, and of members whose upkeep among the stalls leaves them nothing to ask with.
+**Still open.** Seed 301, which was new, flagged 5.4%, most of that in its last five seconds. Half of its posts took over 4 s to save, and two were pending at the audit. So some loop remains.
+On seeds 201 and 205 a tenth to a third of second pages fail. Most failed first pages are those of roots, and of members whose upkeep among the stalls leaves them nothing to ask with.
 A lane with three replicas away saves nothing until its set is re-formed.
 
 **Rejected on paper.** Counting long pages as a query of their own, so that only a crowd of them has a tree: each lone reader would then read all sixteen lanes.
