@@ -99,6 +99,7 @@ A root then took two seconds of posts to fill its page, which stopped proving it
 The last row also had the [rule of four voices](bug-three-relays-hide-posts.md), and refused for any term. That was narrowed to the lane's own, or a network that is overloaded with writes would have no relays. Seed 201 then flagged 1.2%, where it had 8.7%.
 
 **Still open.** Seed 301, which was new, flagged 5.4%, most of that in its last five seconds. Half of its posts took over 4 s to save, and two were pending at the audit. So some loop remains.
+A log of its first twelve seconds showed two of sixteen lanes that saved nothing, and one of the four earlier lanes that still had six times a lane's usual rounds and saved half. Every flare now [begins with those four](bug-burst-makes-word-dear.md), so that change may have a part in it. Its end was not traced.
 On seeds 201 and 205 a tenth to a third of second pages fail. Most failed first pages are those of roots, and of members whose upkeep among the stalls leaves them nothing to ask with.
 A lane with three replicas away saves nothing until its set is re-formed.
 
