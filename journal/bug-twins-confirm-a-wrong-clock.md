@@ -19,6 +19,8 @@ Samples age after 25 s and not 15, since a standing can outlast a cut by 18 s an
 And one that started in a cut's first seconds took the word of the twins, who still had their standing. So a sample now ages only from the moment when its peer is evicted or found silent,
 and confirmation takes as many as could be a side, or the median of most. A plain count of samples failed: just after a heal, two twins and two others made four.
 
+**A third test** found that this left the posts of a client pending for good, if its round trip was over 1 s: such replies gave no sample, but for the first. The limit now follows the link, up to 3 s. `TestAClientOnASlowLinkConfirmsTheTime`.
+
 **What is left.** A peer that starts during a split goes by the clocks of its side.
 
 **Not built.** Doubting the time after a jump that no suspend explains. A virtual machine that resumes with its wall clock behind shows no jump at all, so a purge cannot rest on the clock in any case.

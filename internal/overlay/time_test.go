@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
 func TestOneWrongSeedDoesNotSetAJoinersTime(t *testing.T) {
@@ -78,12 +80,7 @@ func TestAnIdleClientEndsItsDoubtOfTheTime(t *testing.T) {
 		for _, heal := range heals {
 			heal()
 		}
-		w.await("the time", 30*time.Second, func() error {
-			if !client.clock.Confirmed() {
-				return errors.New("it is in doubt")
-			}
-			return nil
-		})
+		w.await("the time", 30*time.Second, func() error { return isConfirmed(client) })
 	})
 }
 
@@ -122,6 +119,13 @@ func (w *world) twinsAndAClient() (others, twins []*peer, client *peer) {
 	client.start()
 	time.Sleep(time.Minute)
 	return others, twins, client
+}
+
+func isConfirmed(p *peer) error {
+	if !p.clock.Confirmed() {
+		return errors.New("it is in doubt")
+	}
+	return nil
 }
 
 func isRightOrInDoubt(peers ...*peer) error {
@@ -176,5 +180,17 @@ func TestVisitorsThatHaveLeftSetNobodysTime(t *testing.T) {
 			visitor.kill()
 			w.hold("the time after a visitor", 20*time.Second, func() error { return isRightOrInDoubt(stayers...) })
 		}
+	})
+}
+
+func TestAClientOnASlowLinkConfirmsTheTime(t *testing.T) {
+	simulate(t, 17, func(w *world) {
+		w.grow(12, false)
+		w.await("all tables", time.Minute, func() error { return agreeFully(w.peers) })
+		client := w.device(true)
+		client.host.SetLink(simnet.Link{Delay: 600 * time.Millisecond, NAT: true})
+		client.config = func(c *Config) { c.ClientOnly = true }
+		client.start()
+		w.await("the time", 30*time.Second, func() error { return isConfirmed(client) })
 	})
 }
