@@ -9,6 +9,7 @@ If the copy had already been running beside its original, both sides did so.
 
 **Fix.** A peer that may be doubled votes as a returning borrower does. It is none of a side's three, and nobody is whole on its vote with under 72%. Peers of the last release already know that kind of vote.
 That holds from a start on a copy, or from noticing another process with its key, until the peer has been whole by that rule and has noticed none for a minute. It outlasts restarts.
+An answer from [every member of the others' baseline](bug-restored-peer-never-settles.md) does as well as being whole.
 
 **Rejected.** Ending it when the copy has caught up: among six, it catches up from three fellows on its own side. Taking its vote for silence: a network that was restored as a whole would have no standing while one member is missing.
 

@@ -34,6 +34,7 @@
 #define STRUCK_ENTRANTS 20
 #define FIRM_CORE       21
 #define BETTER_LENDER   22
+#define ALL_AHEAD       23
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -97,7 +98,7 @@ byte whole, split;
 byte ripe; /* the returning that would be Whole by their own baseline */
 
 hidden byte weight[32];
-hidden byte p, q, u, answer, seats, sides[BLOCS], keeps, backed, shorts, worst, latest, longest, longer, agree, carried, entered, dropped, stricken;
+hidden byte p, q, u, answer, seats, sides[BLOCS], keeps, backed, shorts, worst, latest, longest, longer, agree, carried, entered, dropped, stricken, ahead;
 
 #define share(votes, total) (100 * weight[votes] >= WHOLE_SHARE * (total))
 #define me bloc[p]
@@ -211,7 +212,13 @@ inline amend() {
 	me.listed = me.listed & ~dropped;
 	me.counts = (me.counts | entered) & ~dropped;
 	me.struck = me.struck & ~entered & ~dropped;
-	stricken = (has(whole, p) && share(me.counts & me.live & ~(rule(FEW_STRUCK) -> me.struck : 0), weight[me.counts]) ->
+	/* It may also follow the rest of its table, if all of those are Whole and count just that table. */
+	ahead = one(p);
+	for (q : 0 .. BLOCS - 1) {
+		ahead = ahead | (has(whole & me.reach, q) && bloc[q].counts == me.live && (bloc[q].listed & ~bloc[q].struck) == me.live) << q
+	}
+	ahead = me.live != one(p) && ((me.live & ~(ahead & me.counts & ~me.struck)) == 0 || !rule(ALL_AHEAD));
+	stricken = (has(whole, p) && (ahead || share(me.counts & me.live & ~(rule(FEW_STRUCK) -> me.struck : 0), weight[me.counts])) ->
 		me.listed & ~me.live & ~me.struck : 0);
 	me.struck = me.struck | stricken;
 	me.unsaved = (me.unsaved | RESTARTS * stricken) & me.struck;

@@ -47,6 +47,8 @@ type stamps struct {
 	// earlier has the last stamp of each earlier run, newest first. It never changes.
 	earlier lease.Lineage
 	wall    func() time.Time
+	// news says that a fellow's disk has gone back or been copied. Unless that is saved, a restart would hold the old stamps against it anew.
+	news chan struct{}
 
 	mu sync.Mutex
 	// synced is the newest stamp on disk, and issued the count of the newest that may be.
@@ -102,7 +104,7 @@ type savedStamps struct {
 
 func loadStamps(st store.Store, run uint32, wall func() time.Time) (*stamps, error) {
 	saved := savedStamps{Fellows: map[transport.ID]lease.Heard{}}
-	s := &stamps{wall: wall, synced: lease.Stamp{Run: run}}
+	s := &stamps{wall: wall, news: make(chan struct{}, 1), synced: lease.Stamp{Run: run}}
 	err := st.View(func(tx store.Reader) error {
 		if copied := tx.Get(store.Meta, []byte(copiedKey)); len(copied) == 4 {
 			s.copiedIn = cmp.Or(binary.BigEndian.Uint32(copied), run)
@@ -281,6 +283,7 @@ func (s *stamps) hearCopy(from transport.ID, disk lease.Lineage) {
 	defer s.mu.Unlock()
 	if len(disk) > 0 && s.forks[from].Run != disk[0].Run {
 		s.forks[from] = lease.Fork{Peer: lease.Tag(from), Run: disk[0].Run}
+		signal(s.news)
 	}
 }
 
@@ -295,6 +298,7 @@ func (s *stamps) hear(from transport.ID, disk lease.Lineage) {
 	if known && !disk.Holds(heard.Last) {
 		heard.Fell = disk[0].Run
 		s.unshown[from] = heard
+		signal(s.news)
 		if fork, ok := s.forks[from]; ok && fork.Run == heard.Last.Run && disk.Lacks(fork.Run) {
 			fork.Left = heard.Fell
 			s.forks[from] = fork
@@ -344,5 +348,18 @@ func (r *Replica) stampRegularly() {
 	for quorum.Sleep(r.ctx, idleStampGap) {
 		r.stamps.keepOnly(r.table.Load().lists)
 		_ = r.stamps.stampAlone(r.Store, idleStampGap/2) // a disk that takes no stamp takes no writes either
+	}
+}
+
+// stampOnNews saves what has been heard of fellows' old disks. The pause bounds the syncs that a liar can cause.
+func (r *Replica) stampOnNews() {
+	for {
+		select {
+		case <-r.ctx.Done():
+			return
+		case <-r.stamps.news:
+		}
+		_ = r.stamps.stampAlone(r.Store, 0) // the regular stamp tries again
+		quorum.Sleep(r.ctx, stampGap)
 	}
 }

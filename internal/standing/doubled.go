@@ -20,7 +20,7 @@ func (s *State) MayBeDoubled(now Time, atLeast time.Duration) {
 	s.doubled = doubling{true, now.Running + atLeast}
 }
 
-// clearDoubling follows a Whole level by the peer's own baseline.
+// clearDoubling follows a Whole level by the peer's own baseline, or a census that all of the others' baseline have answered.
 func (s *State) clearDoubling(began Time) {
 	if s.doubled.suspected && began.Running >= s.doubled.until {
 		s.doubled = doubling{}
