@@ -12,6 +12,9 @@ One that lacks a remembered stamp, in a run since the break, counts as a copy. A
 **A first attempt was wrong.** It went by the run in which a fellow had seen a disk fall. But a peer that has long caught up shows only its present run, so a fellow that returns late notes a fall after any restart.
 The fellow now keeps the stamp that it was not shown, and the caller compares that with the whole lineage.
 
+**It caused a regression,** which an independent, model-run test found. Three snapshots that had been restored in turn counted in a later slow restart, whose break [dates from the saved standing](bug-moves-then-restart-flag.md).
+A snapshot does not know to have that date renewed, so a fellow that hears of an old disk now does it.
+
 **Rejected.** Having the snapshot mark itself as a copy once a fellow objects: it can answer a roll call before it has heard from that fellow.
 Counting every restart since the break: any slow restart that two peers do not survive would flag every range for a day.
 
@@ -20,4 +23,4 @@ Counting every restart since the break: any slow restart that two peers do not s
 **Left.** A snapshot whose later stamps nobody present has kept cannot be told from a restart. A fellow keeps them only while the two share a set, and only for the last such run.
 `TestKnownBugASnapshotThatNobodyNoticesHidesAPost` shows it.
 
-**Tests.** `TestARollCallCountsASnapshotThatKnowsNothingOfTheRange`, seven cases of `TestWhichRollCallsEndABreak`, `TestTheDatesOfRunsOutlastRestarts` and `TestAVerySlowRestartLeavesNoFlag`.
+**Tests.** `TestARollCallCountsASnapshotThatKnowsNothingOfTheRange`, seven cases of `TestWhichRollCallsEndABreak`, `TestTheDatesOfRunsOutlastRestarts`, `TestSnapshotsThatWereRestoredInTurnLeaveNoFlagAfterASlowRestart` and `TestAVerySlowRestartLeavesNoFlag`.

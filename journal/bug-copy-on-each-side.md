@@ -11,6 +11,9 @@ If the copy had already been running beside its original, both sides did so.
 That holds from a start on a copy, or from noticing another process with its key, until the peer has been whole by that rule and has noticed none for a minute. It outlasts restarts.
 An answer from [every member of the others' baseline](bug-restored-peer-never-settles.md) does as well as being whole.
 
+**Two holes in the first version.** A second independent, model-run test found them. An original that had signed nothing since its restart took its copy's record for its own past, and went on counting in full.
+Now any later record of its key at another address is reason enough, though only one that outbids this run is reported as `key_in_use`. And a restart ended the minute's wait, which it now begins anew.
+
 **Rejected.** Ending it when the copy has caught up: among six, it catches up from three fellows on its own side. Taking its vote for silence: a network that was restored as a whole would have no standing while one member is missing.
 
 **Cost.** It only takes levels away. If two of five are down and a third is moved or restored, the three are cut off until one of the two returns, or for a day: answers are flagged and writes wait. So are two of three.
@@ -22,4 +25,4 @@ Among six or seven the rest are split. A side of a split that needs a restored p
 - Two or more doubled keys can make up 72% on one side and a level on the other. That is read from the code.
 - A standing from before the cut lasts up to 18 s. No run showed a gap in that time, perhaps since tables have only one of the two addresses.
 
-**Tests.** Those in `internal/node/doubled_test.go`.
+**Tests.** Those in `internal/node/doubled_test.go`, and `TestARestartDoesNotShortenTheWaitOfAPeerThatHasMetItsDouble`.

@@ -119,3 +119,23 @@ func TestKnownBugASnapshotThatStartsBeyondACutMakesASecondSide(t *testing.T) {
 		knownbug.Sometimes(t, func() error { return d.postOnBothSides(4 * time.Minute) })
 	})
 }
+
+// The copy is rightly whole while the original is unplugged. The original has signed nothing since its restart.
+func TestAnOriginalThatReturnsBeyondACutFromItsCopyMakesNoSecondSide(t *testing.T) {
+	overDays(t, 5, 0, func(t *testing.T, c *calendar) {
+		original := c.peers[2]
+		c.kill(original)
+		c.start(original)
+		time.Sleep(30 * time.Second)
+		d := c.copyThirdPeer(true)
+		offline(original, true)
+		time.Sleep(20 * time.Second)
+		c.start(d.clone)
+		time.Sleep(75 * time.Second)
+		c.part(d.sides[0], d.sides[1])
+		offline(original, false)
+		if err := d.postOnBothSides(4 * time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	})
+}

@@ -71,3 +71,27 @@ func TestAPeerThatWasRestoredOutlastsARestartOfAllRightAfter(t *testing.T) {
 		})
 	}
 }
+
+func TestSnapshotsThatWereRestoredInTurnLeaveNoFlagAfterASlowRestart(t *testing.T) {
+	overDays(t, 6, 0, func(_ *testing.T, c *calendar) {
+		var putBack []func()
+		for _, p := range c.peers[:3] {
+			putBack = append(putBack, backUp(p, true))
+		}
+		expectWhole := c.saveAllOverTheRing()
+		for i, p := range c.peers[:3] {
+			c.kill(p)
+			putBack[i]()
+			c.start(p)
+			c.eventually("the restored peer stores", func() bool { return c.shows(p, api.Storing) })
+			time.Sleep(5 * time.Second)
+		}
+		time.Sleep(70 * time.Second)
+		c.killAll(c.peers)
+		c.startAll(c.peers[:3])
+		time.Sleep(time.Minute)
+		c.startAll(c.peers[3:])
+		time.Sleep(90 * time.Second)
+		expectWhole(c.peers[0])
+	})
+}

@@ -20,10 +20,14 @@ type twin struct {
 func MarkCopied(w store.Writer) error { return w.Put(store.Meta, []byte(copiedKey), []byte{1}) }
 
 // noticeTwin precedes takeOwn. An old disk may meet a later record from its own past, but none that outbids one of this run.
+// So only the latter is reported, though either may be a twin's.
 func (o *Overlay) noticeTwin(r Record) {
-	if o.own.signedAt > 0 && r.Peer.Addr != o.self.Addr && r.Incarnation >= o.own.record.Incarnation && r != o.own.record {
+	if r.Peer.Addr == o.self.Addr || r.Incarnation < o.own.record.Incarnation || r == o.own.record {
+		return
+	}
+	o.footing.state.MayBeDoubled(o.now(), twinMemory)
+	if o.own.signedAt > 0 {
 		o.twin = twin{r.Peer.Addr, o.clock.Elapsed()}
-		o.footing.state.MayBeDoubled(o.now(), twinMemory)
 	}
 }
 

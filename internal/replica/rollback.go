@@ -227,7 +227,7 @@ func (l *leasing) noteCatchingUp(t *table) {
 	}
 	_ = l.stamps.caughtUp(l.Store, t.proven(), l.Clock.Now()) // a mark that stays costs only a break at the next start
 	if until := l.stamps.copyUntil(l.Clock.Now()); until != 0 {
-		l.Overlay.WasCopy(until)
+		l.Overlay.NoteCopy(until)
 	}
 }
 
@@ -359,7 +359,8 @@ func (r *Replica) stampOnNews() {
 			return
 		case <-r.stamps.news:
 		}
-		_ = r.stamps.stampAlone(r.Store, 0) // the regular stamp tries again
+		r.Overlay.NoteCopy(r.Clock.Now().Unix()) // a snapshot cannot say so itself
+		_ = r.stamps.stampAlone(r.Store, 0)      // the regular stamp tries again
 		quorum.Sleep(r.ctx, stampGap)
 	}
 }

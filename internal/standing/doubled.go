@@ -9,15 +9,16 @@ import "time"
 // doubling says that another process may have this peer's key. Censuses that begin before until cannot end that.
 type doubling struct {
 	suspected bool
-	until     time.Duration
+	// lasts is how far until lay ahead when it was set. A restart begins that time anew.
+	until, lasts time.Duration
 }
 
 // MayBeDoubled notes that another process may have this peer's key, for at least some running time.
 func (s *State) MayBeDoubled(now Time, atLeast time.Duration) {
-	if !s.doubled.suspected {
+	if !s.doubled.suspected || s.doubled.lasts != atLeast {
 		s.saveSoon()
 	}
-	s.doubled = doubling{true, now.Running + atLeast}
+	s.doubled = doubling{true, now.Running + atLeast, atLeast}
 }
 
 // clearDoubling follows a Whole level by the peer's own baseline, or a census that all of the others' baseline have answered.

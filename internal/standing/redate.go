@@ -7,10 +7,10 @@ import "time"
 
 const redateEvery = int64(time.Hour / time.Second)
 
-// WasCopy notes the last Unix time at which this peer ran on a copy of its disk and had yet to catch up.
-func (s *State) WasCopy(until int64) { s.copyUntil = until }
+// NoteCopy takes a Unix time at which this peer caught up on a copy of its disk, or heard that a fellow's disk is an old one.
+func (s *State) NoteCopy(until int64) { s.copyUntil = max(s.copyUntil, until) }
 
-// recentCopyUntil returns that time, or 0 once everybody has saved a later date anyway.
+// recentCopyUntil returns the latest such time, or 0 once everybody has saved a later date anyway.
 func (s *State) recentCopyUntil(now Time) int64 {
 	if now.Unix-s.copyUntil > redateEvery {
 		return 0

@@ -8,7 +8,7 @@ import (
 func TestEveryDiskIsDatedOnceAfterACopyHasCaughtUp(t *testing.T) {
 	w := newWorld(t, 12, 1)
 	caughtUpAt := w.now.Unix
-	w.peers[3].WasCopy(caughtUpAt)
+	w.peers[3].NoteCopy(caughtUpAt)
 	w.run(time.Minute)
 	dates := map[*peer]int64{}
 	for _, p := range w.peers {
