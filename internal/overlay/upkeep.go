@@ -40,6 +40,8 @@ func (rt *router) keepContacts(rejoin func()) {
 		checked, online := rt.checkContacts(rt.ctx, routine)
 		if !online && routine {
 			rejoin()
+		} else if routine {
+			rt.confirmTime(rt.ctx) // the members may all have been without standing
 		}
 		if online && rt.fillGaps(rt.ctx, routine, &filledFor) || online && checked {
 			rt.wakeUpkeep.raise()
@@ -104,6 +106,7 @@ func (rt *router) checkContacts(ctx context.Context, routine bool) (doubts, onli
 		switch {
 		case silent[i] && online:
 			c.state = failed
+			rt.clock.GiveUp(c.ID)
 		case c.state == doubted:
 			c.state = healthy
 		}
