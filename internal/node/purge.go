@@ -207,8 +207,10 @@ func (n *Node) putPurge(w store.Writer, order purgeOrder) (next *purge, err erro
 	if err := cmp.Or(settleNotes(w, &order), publish.NoteTime(w, n.clock)); err != nil {
 		return nil, err
 	}
-	if order.Stage == cancelled && order.Import == "" {
-		if err := publish.Lift(w, order.Author, order.cutoff()); err != nil {
+	// One that has ended has dealt with this peer's earlier posts. Later ones may seem earlier, if the clocks go back.
+	if (order.Stage == cancelled || order.Stage == ended) && order.Import == "" {
+		cutoff := order.cutoff()
+		if err := cmp.Or(publish.Lift(w, order.Author, cutoff), publish.Lift(w, order.Author, cutoff.Sequel())); err != nil {
 			return nil, err
 		}
 	}

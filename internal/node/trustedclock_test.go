@@ -181,3 +181,21 @@ func TestKnownBugPostsOfAFastMajorityFlagTheirWordsUntilTheirDate(t *testing.T) 
 		})
 	})
 }
+
+func TestAPurgeByAFastNetworkStopsNoLaterPost(t *testing.T) {
+	inWorldWithOneClock(t, func(w *world, addDevice func() *peer, setAhead func(time.Duration)) {
+		phone, laptop := addDevice(), addDevice()
+		setAhead(3 * time.Minute)
+		w.save(phone, api.Draft{Text: "tide"})
+		w.purge(phone, api.Purge{All: true})
+		setAhead(0)
+		posts := []api.Receipt{w.save(phone, api.Draft{Text: "fresh"}), w.save(laptop, api.Draft{Text: "fresh"})}
+		offline(phone, true)
+		posts = append(posts, w.pend(phone, api.Draft{Text: "fresh"}))
+		time.Sleep(4 * time.Minute) // past the purge's date
+		offline(phone, false)
+		w.drain(phone)
+		time.Sleep(due)
+		w.expectShown("fresh", posts...)
+	})
+}

@@ -7,7 +7,7 @@ import (
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-// A cutoff cannot be taken off the network, so the peer that cancels its purge tells replicas to pass it over:
+// A cutoff cannot be taken off the network, so the peer that has cancelled or ended its purge tells replicas to pass it over:
 //
 //	"lifted/" | the author's key | the cutoff's ID  →  nothing
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // Writes must go on while an author's shard is in doubt, so a post can miss a cutoff. It is noted, and held against the recalls once they are whole:
@@ -67,7 +68,8 @@ func (p *Publisher) deletePurged(ctx context.Context, author posting.Key, posts 
 		held[recall.ID] = true
 	}
 	for id, accepted := range posts {
-		covers := func(cutoff *posting.Record) bool { return cutoff.ID.CutsOff(id, accepted) && held[cutoff.ID.Sequel()] }
+		asked := wire.Admit{Accepted: accepted, Lifted: p.liftedFor(&posting.Record{Author: author, ID: id}, accepted)}
+		covers := func(cutoff *posting.Record) bool { return asked.Heeds(cutoff.ID, id) && held[cutoff.ID.Sequel()] }
 		if !ok || !slices.ContainsFunc(recalls, covers) {
 			continue
 		}

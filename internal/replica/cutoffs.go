@@ -16,8 +16,10 @@ func (r *Replica) cutoffFor(post *posting.Record, admit *wire.Admit) (cutoff []b
 	if post.Kind != posting.Post || admit.Accepted == 0 {
 		return nil
 	}
+	// One from the future was made before the clocks went back, and so before the posts that are accepted now.
+	present := posting.LastAt(posting.OrderAt(r.Clock.Now().Add(posting.ClockSlack)))
 	_ = r.Store.View(func(tx store.Reader) error { // a failed store has already cost the replica its lease
-		descend(tx, shard.Author(post.Author, shard.Recalls).Home, post.ID, shard.Top(), func(id posting.ID, v shard.Value) bool {
+		descend(tx, shard.Author(post.Author, shard.Recalls).Home, post.ID, present, func(id posting.ID, v shard.Value) bool {
 			if admit.Heeds(id, post.ID) {
 				cutoff = bytes.Clone(v.Record())
 			}

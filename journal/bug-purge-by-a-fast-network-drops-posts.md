@@ -1,0 +1,14 @@
+# After a purge, clocks that were put right made the network drop new posts
+
+Fixed. **Found by** an independent, model-run test of the fixes to purges. It was a regression: every purge of all had just begun to leave a cutoff, and a post's first write to heed one.
+
+**How it showed.** Five peers shared a clock that was 80 s fast. `delete --all` ended, and the clock was put right. New posts stayed pending, and were dropped as `deleted` once the time reached the purge's.
+
+**Cause.** A cutoff stops what was accepted before it was made, by two readings of a clock that had gone back in between. The writer could not even verify the cutoff meanwhile, and so distrusted the replicas that showed it.
+
+**Fix.** A replica passes over a cutoff that is dated in the future. And a peer lifts the cutoff of its own purge once that has ended, since it has dealt with all its earlier posts. With only the first half, a post that was offline until the purge's date was still dropped.
+
+**What is left.** Such an offline post on another device, or an app's, cannot be told from one that the purge was meant for. It is dropped as [any fast purge](../README.md#known-issues) drops one.
+In turn, a post that was pending elsewhere before the purge can go out while the cutoff lies in the future.
+
+**Test.** `TestAPurgeByAFastNetworkStopsNoLaterPost`.
