@@ -47,13 +47,15 @@ func (r *Reader) Post(ctx context.Context, id posting.ID) (api.Answer[api.Post],
 // PostsBy returns a page of an author's posts from high down, muted or not, and where the next page
 // begins, if there is one. whole says that the page lacks nothing.
 func (r *Reader) PostsBy(ctx context.Context, author posting.Key, high posting.ID) (posts []*posting.Record, next *posting.ID, whole bool) {
-	ctx, cancel := r.inTime(ctx, Deadline)
+	// Nobody waits for it, so it may take as many round trips on a slow link as on a quick one.
+	extra := max(0, stuckTrips*r.Endpoint.TypicalRTT()-stuckAfter)
+	ctx, cancel := r.inTime(ctx, Deadline+extra)
 	defer cancel()
 	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
 	home := shard.Author(author, shard.Posts)
 	s := &scan{
 		Reader: r, home: home, pool: r.newPool(home, everything, posting.ID{}, high),
-		want: api.MaxLimit, slack: PageSlack, giveUp: r.stuckAt(time.Now()),
+		want: api.MaxLimit, slack: PageSlack, giveUp: r.stuckAt(time.Now().Add(extra)),
 	}
 	covered := s.run(ctx)
 	posts, next = s.pool.page(covered, api.MaxLimit)
