@@ -12,3 +12,11 @@ Fixed. **Found by** an independent, model-run test of the fixes to purges. It wa
 In turn, a post that was pending elsewhere before the purge can go out while the cutoff lies in the future.
 
 **Test.** `TestAPurgeByAFastNetworkStopsNoLaterPost`.
+
+## A machine that has just resumed
+
+The same test found the same root with right clocks. A virtual machine was stopped for 40 s while another device's purge ended. A post that it made at once after resuming got 201 and `deleted`, 8 times of 10.
+
+Its time lagged, so the post seemed to be from before the purge. A post now counts as no older than the peer has held it, by the time that the peer has learned since. `TestAPurgeDuringAMachinesStopDropsNoPostThatItMakesAfterwards`.
+
+The price is the opposite case, which reads the same: a post that was pending through such a stop gets past the purge, unless the machine's wall clock is put forward first. Keeping a post destroys less than dropping one.

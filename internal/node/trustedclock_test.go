@@ -199,3 +199,16 @@ func TestAPurgeByAFastNetworkStopsNoLaterPost(t *testing.T) {
 		w.expectShown("fresh", posts...)
 	})
 }
+
+func TestAPurgeDuringAMachinesStopDropsNoPostThatItMakesAfterwards(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w, phone := resumeBehind(t, ownIdentity)
+		w.purge(w.peers[1], api.Purge{All: true})
+		post := w.pend(phone, api.Draft{Text: "fresh"})
+		offline(phone, false)
+		w.drain(phone)
+		time.Sleep(due)
+		w.expectShown("fresh", post)
+	})
+}

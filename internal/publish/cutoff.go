@@ -48,7 +48,11 @@ func (j *job) acceptedFor(record *posting.Record) int64 {
 		return 0
 	}
 	_, latest := j.acceptedAt(&j.task) // a post that may be later than a purge is kept
-	return max(latest, 1)              // the first release did not note it
+	// A virtual machine that has just resumed is sure of a time that lags, and learns better only from its next calls.
+	if byAge := j.Verifier.Now().Add(j.submitted - j.Clock.Elapsed() - posting.ClockSlack); j.submitted != 0 {
+		latest = max(latest, byAge.UnixMicro())
+	}
+	return max(latest, 1) // the first release did not note it
 }
 
 // needsSureRuling reports whether a post must wait while its author's shard is in doubt, since this peer could not
