@@ -25,4 +25,4 @@ A crash in the moment between a folder's first mark and its store's note of it m
 **Left.** These still pass: a backup that is written over a store that was never upgraded, one on which the earlier release has run again, a copy that was slower than the bound and did not keep the times,
 and one in a new folder on a file system that keeps no times of birth. A peer that has never stored has no date, so only the first rule tells its copies.
 
-**Tests.** Those in `internal/copymark/unmarked_test.go`. With both earlier releases' programs, five peers that were upgraded in place flagged nothing. After a restore in each of the three ways, all 20 words were flagged and none was wrong.
+**Tests.** Those in `internal/copymark/unmarked_test.go`, and two in `known_unmarked_test.go` for what is left. With both earlier releases' programs, five peers that were upgraded in place flagged nothing. After a restore in each of the three ways, all 20 words were flagged and none was wrong.
