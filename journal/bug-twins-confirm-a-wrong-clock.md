@@ -8,7 +8,7 @@ Likewise three fast clocks of ten set the time on their side of an even split. T
 
 **Cause.** In the cut each heard only the other, so the samples of the seven aged out, and the own clock won the tie. After a restart the twin was the only sample, and agreed.
 
-**Fix.** A sample ages only on the word of a member whose standing is no lower than its own was. A member that is cut off confirms nothing, and breaks no tie.
+**Fix.** A sample ages only on the word of a member whose standing is no lower than its own was. A member that is cut off confirms nothing.
 Samples age after 25 s and not 15, since a standing can outlast a cut by 18 s and a round.
 
 **Wrong guess.** That the first rule was enough. The test then still failed 11 s into the cut, while the twin had its standing.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 // timeAmongVisitors has members with wrong clocks come and go, and returns the first error in the time of those who stay.
@@ -53,8 +51,10 @@ func TestThreeMembersAndAClientKeepTheTimeAmongVisitors(t *testing.T) {
 	}
 }
 
-func TestKnownBugTwoMembersTakeTheTimeOfVisitorsThatHaveLeft(t *testing.T) {
+func TestTwoMembersKeepTheTimeAmongVisitors(t *testing.T) {
 	simulate(t, 16, func(w *world) {
-		knownbug.Sometimes(w.t, func() error { return w.timeAmongVisitors(2, 0) })
+		if err := w.timeAmongVisitors(2, 0); err != nil {
+			w.t.Error(err)
+		}
 	})
 }
