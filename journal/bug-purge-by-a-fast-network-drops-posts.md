@@ -19,4 +19,6 @@ The same test found the same root with right clocks. A virtual machine was stopp
 
 Its time lagged, so the post seemed to be from before the purge. A post now counts as no older than the peer has held it, by the time that the peer has learned since. `TestAPurgeDuringAMachinesStopDropsNoPostThatItMakesAfterwards`.
 
-The price is the opposite case, which reads the same: a post that was pending through such a stop gets past the purge, unless the machine's wall clock is put forward first. Keeping a post destroys less than dropping one.
+At first that held for a post of any age. A further test found that one which was pending through such a stop then outlived `leave`, since the two read the same. So it now holds for 5 s from the post's acceptance: `TestAPostThatWasPendingThroughAMachinesStopObeysAPurge`.
+
+**What is left** lies on both sides of that. A later post that waits offline for longer is dropped, as is one whose machine's clock is put forward first: `TestKnownBugAPurgeDuringAMachinesStopDropsALaterPostThatWaitsOffline`. And one that was taken in the last seconds before the stop can get past the purge.

@@ -99,7 +99,7 @@ func TestLeavingSparesNoPostThatIsDatedAfterIt(t *testing.T) {
 
 // resumeBehind has a phone miss a minute as a stopped virtual machine does, while a laptop saves a post as the same author.
 // Here everyone else's clocks move on instead. The phone is left offline.
-func resumeBehind(t *testing.T, as func(*peer) api.Peer) (w *world, phone *peer) {
+func resumeBehind(t *testing.T, as func(*peer) api.Peer, beforeTheStop ...func(*world, *peer)) (w *world, phone *peer) {
 	var ahead atomic.Int64
 	w = newWorld(t, 0, 1000)
 	w.tune = func(cfg *node.Config) {
@@ -112,6 +112,9 @@ func resumeBehind(t *testing.T, as func(*peer) api.Peer) (w *world, phone *peer)
 		must(phone.Search(w.ctx, api.Request{Query: "calm"}))
 	}
 	offline(phone, true)
+	for _, do := range beforeTheStop {
+		do(w, phone)
+	}
 	ahead.Store(int64(time.Minute))
 	time.Sleep(due)
 	must(as(laptop).Publish(w.ctx, api.Draft{Text: "regret"}))
@@ -210,5 +213,42 @@ func TestAPurgeDuringAMachinesStopDropsNoPostThatItMakesAfterwards(t *testing.T)
 		w.drain(phone)
 		time.Sleep(due)
 		w.expectShown("fresh", post)
+	})
+}
+
+func TestAPostThatWasPendingThroughAMachinesStopObeysAPurge(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w, phone := resumeBehind(t, ownIdentity, func(w *world, phone *peer) {
+			w.pend(phone, api.Draft{Text: "stale"})
+			w.purge(w.peers[1], api.Purge{All: true})
+		})
+		offline(phone, false)
+		for i := range 20 { // so that it learns the time before its next try
+			must(phone.Search(w.ctx, api.Request{Query: fmt.Sprint("word", i)}))
+		}
+		w.drain(phone)
+		time.Sleep(due)
+		w.expectShown("stale")
+	})
+}
+
+// To the peer it reads like the post above.
+func TestKnownBugAPurgeDuringAMachinesStopDropsALaterPostThatWaitsOffline(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w, phone := resumeBehind(t, ownIdentity)
+		w.purge(w.peers[1], api.Purge{All: true})
+		w.pend(phone, api.Draft{Text: "fresh"})
+		time.Sleep(due)
+		offline(phone, false)
+		w.drain(phone)
+		time.Sleep(due)
+		knownbug.Sometimes(t, func() error {
+			if len(w.findAll(w.peers[0], "fresh", 10)) == 0 {
+				return errors.New("a post from after the purge is dropped")
+			}
+			return nil
+		})
 	})
 }

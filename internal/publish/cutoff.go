@@ -48,9 +48,10 @@ func (j *job) acceptedFor(record *posting.Record) int64 {
 		return 0
 	}
 	_, latest := j.acceptedAt(&j.task) // a post that may be later than a purge is kept
-	// A virtual machine that has just resumed is sure of a time that lags, and learns better only from its next calls.
-	if byAge := j.Verifier.Now().Add(j.submitted - j.Clock.Elapsed() - posting.ClockSlack); j.submitted != 0 {
-		latest = max(latest, byAge.UnixMicro())
+	if j.isFresh() {
+		// A virtual machine that has just resumed is sure of a time that lags, and learns better only from its next calls.
+		// A post that has waited longer may as well be from before the stop.
+		latest = max(latest, j.Verifier.Now().Add(j.submitted-j.Clock.Elapsed()-posting.ClockSlack).UnixMicro())
 	}
 	return max(latest, 1) // the first release did not note it
 }
@@ -59,8 +60,10 @@ func (j *job) acceptedFor(record *posting.Record) int64 {
 // delete it if it had missed a cutoff. One that has only just been accepted is older than no saved purge.
 func (j *job) needsSureRuling() bool {
 	_, signs := j.secretOf(j.record.Author)
-	return !signs && !j.anchored && j.Clock.Elapsed()-j.submitted > rulingLasts
+	return !signs && !j.anchored && !j.isFresh()
 }
+
+func (j *job) isFresh() bool { return j.Clock.Elapsed()-j.submitted <= rulingLasts }
 
 // obeyCutoff ends the job of a post. What may have gone out is deleted, here or else by its app.
 func (j *job) obeyCutoff(post *posting.Record) ruled {
