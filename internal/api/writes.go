@@ -41,7 +41,8 @@ const (
 	ForNetwork Wait = "network" // too few replicas have answered
 	ForRate    Wait = "rate"    // the identity's allowance is used up until the next period
 	ForPost    Wait = "post"    // a delete's post has yet to reach the network from another device
-	// ForConfirmation is a purge or delete from before an upgrade or a restore, which may have ended or been cancelled. A repeat of its request makes it run.
+	// ForConfirmation is a purge or delete from before an upgrade or a restore, or a leaving from before a restart,
+	// which may have ended or been cancelled. A repeat of its request makes it run.
 	ForConfirmation Wait = "confirmation"
 	// ForLeaving is a purge that has ended, and keeps its identity from writing until that is removed.
 	ForLeaving Wait = "leaving"

@@ -168,3 +168,54 @@ func TestThePurgeOfAnOriginalStopsAPostThatIsPendingOnItsCopy(t *testing.T) {
 		w.expectShown("regret")
 	})
 }
+
+// A snapshot passes for a restart, and cannot know of a later cancel.
+func TestASnapshotOfACancelledLeavingSparesLaterPosts(t *testing.T) {
+	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+		phone := w.phone()
+		w.save(phone, api.Draft{Text: "tide"})
+		offline(phone, true)
+		begun := must(phone.DeletePosts(w.ctx, api.Purge{All: true, Leave: true}))
+		snapshot := phone.disk.Snapshot()
+		must(phone.Cancel(w.ctx, must(phone.Pending(w.ctx))[0].ID))
+		offline(phone, false)
+		time.Sleep(time.Minute)
+		later := w.save(phone, api.Draft{Text: "tide"})
+
+		w.kill(phone)
+		phone.disk = snapshot
+		w.start(phone)
+		time.Sleep(time.Minute)
+		w.expectShown("tide", later)
+		if pending := must(phone.Pending(w.ctx)); len(pending) != 1 || pending[0].Waiting != api.ForConfirmation {
+			t.Errorf("pending are %+v", pending)
+		}
+
+		w.kill(phone)
+		w.start(phone)
+		time.Sleep(time.Minute)
+		w.expectShown("tide", later)
+		w.purge(phone, api.Purge{All: true, Leave: true, Until: begun.Until})
+		time.Sleep(due)
+		w.expectShown("tide")
+	})
+}
+
+func TestALeavingThatIsPolledAcrossARestartSparesNothing(t *testing.T) {
+	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+		phone := w.phone()
+		laptop := w.laptopOf(phone)
+		w.save(phone, api.Draft{Text: "tide"})
+		offline(phone, true)
+		begun := must(phone.DeletePosts(w.ctx, api.Purge{All: true, Leave: true}))
+		time.Sleep(time.Minute)
+		w.save(laptop, api.Draft{Text: "tide"})
+
+		w.kill(phone)
+		w.start(phone)
+		offline(phone, false)
+		w.purge(phone, api.Purge{All: true, Leave: true, Until: begun.Until})
+		time.Sleep(due)
+		w.expectShown("tide")
+	})
+}

@@ -138,7 +138,7 @@ func (n *Node) loadPurges() error {
 		for _, order := range orders {
 			// An earlier release kept orders with names that no import can have, and with no signer.
 			if _, signs := n.keyring.byKey(order.Author); signs && order.isPending() && api.CheckImportName(order.Import) == nil {
-				n.purges.set(order.id(), n.newPurge(tx, order.upgraded()))
+				n.purges.set(order.id(), n.newPurge(tx, order.resumed()))
 			}
 		}
 		return err
@@ -232,7 +232,7 @@ func (n *Node) startPurge(p *purge) {
 			if p.Doubt != nil {
 				_ = n.datePurge(p)
 			} else if run.attempt(p.replaced) == nil {
-				_ = n.endPurge(p, ended)
+				_ = n.endPurge(p, p.afterRun())
 			}
 		}
 	})

@@ -26,7 +26,7 @@ import (
 type purgeStage uint8
 
 const (
-	// unconfirmed is an order that may have ended: one in a restored folder, or from the release that noted no stage.
+	// unconfirmed is an order that may have ended: one in a restored folder, a resumed leaving, or one from the release that noted no stage.
 	unconfirmed purgeStage = iota
 	running
 	ended
@@ -55,7 +55,7 @@ type purgeOrder struct {
 	Doubt *clock.Moment `cbor:"11,keyasint,omitzero"`
 	// Named, if set, is the until by which callers know such an order.
 	Named uint64 `cbor:"12,keyasint,omitzero"`
-	// Restored says that it was found in a copy of the folder.
+	// Restored says that it was found in what may be a copy of the folder.
 	Restored bool `cbor:"13,keyasint,omitzero"`
 	// Own lies above this peer's posts from before the order. It is above Until if the clock has gone back since those.
 	Own uint64 `cbor:"14,keyasint,omitzero"`
@@ -121,9 +121,29 @@ func (o purgeOrder) leavingAt(now time.Time) purgeOrder {
 	return o
 }
 
-// reach is the order below which it deletes the posts that it lists or knows. A leaving spares none, whatever the clock said.
+// sparesNone reports whether the order takes posts of any date, whatever the clock said.
+func (o purgeOrder) sparesNone() bool { return o.Leaving && !o.Restored }
+
+// resumed returns an order that a start has found. A snapshot passes for a restart, and its leaving may have been
+// cancelled since. So that one goes only up to its date until it is asked for again.
+func (o purgeOrder) resumed() purgeOrder {
+	if o = o.upgraded(); o.Stage == running && o.Leaving {
+		o.Restored, o.Stamped = true, false
+	}
+	return o
+}
+
+// afterRun is the stage of an order that has deleted all within its reach.
+func (o purgeOrder) afterRun() purgeStage {
+	if o.Restored {
+		return unconfirmed
+	}
+	return ended
+}
+
+// reach is the order below which it deletes the posts that it lists or knows.
 func (o purgeOrder) reach() uint64 {
-	if o.Leaving {
+	if o.sparesNone() {
 		return math.MaxInt64
 	}
 	return max(o.Until, o.Own)

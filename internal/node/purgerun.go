@@ -41,7 +41,7 @@ type purgeRun struct {
 
 func newPurgeRun(n *Node, p *purge) *purgeRun {
 	signer, _ := n.keyring.byKey(p.Author) // an identity stays while its purge runs
-	return &purgeRun{purge: p, node: n, signer: signer, dateHolds: !p.Leaving || p.Redated, states: map[posting.ID]api.State{}}
+	return &purgeRun{purge: p, node: n, signer: signer, dateHolds: !p.sparesNone() || p.Redated, states: map[posting.ID]api.State{}}
 }
 
 // datePurge settles what a doubted order covers, if the network's time is known by now. It has barred new posts
@@ -52,7 +52,7 @@ func (n *Node) datePurge(p *purge) error {
 		return nil
 	}
 	now, atLeast := n.clock.Now(), uint64(0)
-	if p.Leaving {
+	if p.sparesNone() {
 		accepted = now
 	}
 	// To reach a post that is dated ahead, the order would have to take the later posts of other devices.
@@ -105,7 +105,7 @@ func (r *purgeRun) attempt(ctx context.Context) error {
 	if err == nil && !r.dateHolds {
 		err = errUnlisted
 	}
-	if err == nil && r.Leaving {
+	if err == nil && r.sparesNone() {
 		err = r.node.publisher.GiveUpRecalls(r.Author)
 	}
 	if err == nil && !r.settles.IsZero() {
@@ -174,7 +174,7 @@ func (r *purgeRun) saveCutoff(ctx context.Context) error {
 // sweep goes once through the author's shard.
 func (r *purgeRun) sweep(ctx context.Context) error {
 	top := posting.LastAt(r.Until)
-	if r.Leaving {
+	if r.sparesNone() {
 		top = shard.Top()
 	}
 	for high := &top; high != nil; {

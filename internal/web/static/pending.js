@@ -12,7 +12,7 @@ const waits = {
   network: "waits for the network",
   rate: "waits for its turn under the posting rate",
   post: "waits for the post to arrive from another device",
-  confirmation: "is from before an upgrade or a restore and may have ended, so it deletes nothing until you ask again",
+  confirmation: "is from before a restart and may have ended, so it deletes nothing more until you ask again",
   leaving: "is done, and keeps the identity from writing until that is removed",
 };
 const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
