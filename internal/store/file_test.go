@@ -61,12 +61,18 @@ func TestNewerFormatIsRefused(t *testing.T) {
 }
 
 func TestAnOlderFormatOpensAndIsRaisedByTheFirstWrite(t *testing.T) {
+	for release, version := range map[string]byte{"8135c49": 1, "e1afeaa": 2} {
+		t.Run(release, func(t *testing.T) { expectRaised(t, version) })
+	}
+}
+
+func expectRaised(t *testing.T, version byte) {
 	path := tempPath(t)
 	must(t, openFile(t, path, Options{}).Close())
 	db, err := bolt.Open(path, fileMode, nil)
 	must(t, err)
 	must(t, db.Update(func(tx *bolt.Tx) error {
-		return tx.Bucket([]byte(headerBucket)).Put([]byte(versionKey), []byte{0, 0, 0, 1})
+		return tx.Bucket([]byte(headerBucket)).Put([]byte(versionKey), []byte{0, 0, 0, version})
 	}))
 	must(t, db.Close())
 
@@ -79,7 +85,7 @@ func TestAnOlderFormatOpensAndIsRaisedByTheFirstWrite(t *testing.T) {
 	must(t, err)
 	defer db.Close()
 	must(t, db.View(func(tx *bolt.Tx) error {
-		if outdated(tx) {
+		if tx.Bucket([]byte(headerBucket)).Get([]byte(versionKey))[3] <= version {
 			t.Error("after a crash an older program would read the new entry")
 		}
 		return nil

@@ -21,7 +21,8 @@ import (
 
 const (
 	// formatVersion 2 lets entries hold parts that a reader of 1 would take for their records.
-	formatVersion = 2
+	// 3 keeps purges that have ended or were cancelled, which a reader of 2 would run.
+	formatVersion = 3
 	fileMode      = 0o600
 	// growthBytes is the step by which the file grows.
 	growthBytes = 1 << 20
