@@ -4,9 +4,11 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/standing"
 )
 
-const whole Standing = 2
+const whole = standing.Whole
 
 // device has a wall clock that is off by some amount.
 type device struct {

@@ -20,14 +20,14 @@ func Lift(w store.Writer, author posting.Key, cutoff posting.ID) error {
 }
 
 // liftedFor returns the lifted cutoffs that would stop a post which was accepted at some time.
-func (p *Publisher) liftedFor(post *posting.Record, accepted int64) (lifted []posting.ID) {
+func (p *Publisher) liftedFor(author posting.Key, post posting.ID, accepted int64) (lifted []posting.ID) {
 	if accepted == 0 {
 		return nil
 	}
-	prefix := LiftedPrefix(post.Author)
+	prefix := LiftedPrefix(author)
 	_ = p.Store.View(func(tx store.Reader) error { // a failed store cannot record the post's end either
-		tx.Ascend(store.Meta, slices.Concat(prefix, post.ID[:]), append(prefix, 0xff), func(key, _ []byte) bool {
-			if cutoff := posting.ID(key[len(prefix):]); cutoff.CutsOff(post.ID, accepted) {
+		tx.Ascend(store.Meta, slices.Concat(prefix, post[:]), append(prefix, 0xff), func(key, _ []byte) bool {
+			if cutoff := posting.ID(key[len(prefix):]); cutoff.CutsOff(post, accepted) {
 				lifted = append(lifted, cutoff)
 			}
 			return true

@@ -68,7 +68,7 @@ func (p *Publisher) deletePurged(ctx context.Context, author posting.Key, posts 
 		held[recall.ID] = true
 	}
 	for id, accepted := range posts {
-		asked := wire.Admit{Accepted: accepted, Lifted: p.liftedFor(&posting.Record{Author: author, ID: id}, accepted)}
+		asked := wire.Admit{Accepted: accepted, Lifted: p.liftedFor(author, id, accepted)}
 		covers := func(cutoff *posting.Record) bool { return asked.Heeds(cutoff.ID, id) && held[cutoff.ID.Sequel()] }
 		if !ok || !slices.ContainsFunc(recalls, covers) {
 			continue
