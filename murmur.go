@@ -107,7 +107,9 @@ func Start(ctx context.Context, cfg Config) (*Peer, error) {
 		}
 		return node.MarkCopied(w)
 	}
-	if err := copymark.Renew(cfg.Dir, inner.Store, past, copied); err != nil && cfg.Log != nil {
+	if err := copymark.Renew(cfg.Dir, inner.Store, past, copied); errors.Is(err, copymark.ErrUnnoted) {
+		return nil, errors.Join(err, inner.Store.Close())
+	} else if err != nil && cfg.Log != nil {
 		cfg.Log.Warn("cannot mark the folder, so a restored copy of it may go unnoticed", "err", err) // a full disk must not stop the start
 	}
 	conn, err := net.ListenUDP("udp", listen)

@@ -22,30 +22,39 @@ const (
 	markKey = "folder/mark"
 )
 
+// ErrUnnoted means that a folder is a copy, and that its store could not take note of that. It must not be used.
+var ErrUnnoted = errors.New("the folder has been copied or restored, and its store cannot record that")
+
 // Renew replaces a folder's mark. If the store was last open beside another, or has none and its past shows a copy,
-// copied is part of the same update. The old mark goes last, so a crash at any point leaves a marked folder passing for itself.
+// it first updates the store with copied. The old mark goes last, so a crash at any point leaves a marked folder passing for itself.
 func Renew(dir string, st store.Store, past Past, copied func(store.Writer) error) error {
 	name := prefix + rand.Text()
 	older, err := marksIn(dir, name)
 	if err != nil {
 		return err
 	}
+	var last string
+	err = st.View(func(tx store.Reader) error {
+		last = string(tx.Get(store.Meta, []byte(markKey)))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	isCopy, err := lacks(dir, last)
+	if err != nil {
+		return err
+	}
+	if isCopy || last == "" && past.showsCopy(len(older) > 0) {
+		if err := store.UpdateFromReserve(st, copied); err != nil {
+			return fmt.Errorf("%w: %w", ErrUnnoted, err)
+		}
+	}
 	mark, err := create(dir, name)
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
 	}
-	var last string
-	err = st.Update(func(w store.Writer) error {
-		last = string(w.Get(store.Meta, []byte(markKey)))
-		isCopy, err := lacks(dir, last)
-		if err == nil && (isCopy || last == "" && past.showsCopy(len(older) > 0)) {
-			err = copied(w)
-		}
-		if err != nil {
-			return err
-		}
-		return w.Put(store.Meta, []byte(markKey), []byte(mark))
-	})
+	err = store.UpdateFromReserve(st, func(w store.Writer) error { return w.Put(store.Meta, []byte(markKey), []byte(mark)) })
 	if err != nil {
 		if last == "" {
 			err = errors.Join(err, os.Remove(filepath.Join(dir, name))) // it would pass for a later store's
