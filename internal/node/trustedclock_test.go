@@ -100,6 +100,10 @@ func TestLeavingSparesNoPostThatIsDatedAfterIt(t *testing.T) {
 // resumeBehind has a phone miss a minute as a stopped virtual machine does, while a laptop saves a post as the same author.
 // Here everyone else's clocks move on instead. The phone is left offline.
 func resumeBehind(t *testing.T, as func(*peer) api.Peer, beforeTheStop ...func(*world, *peer)) (w *world, phone *peer) {
+	return resumeBehindBy(t, time.Minute, as, beforeTheStop...)
+}
+
+func resumeBehindBy(t *testing.T, missed time.Duration, as func(*peer) api.Peer, beforeTheStop ...func(*world, *peer)) (w *world, phone *peer) {
 	var ahead atomic.Int64
 	w = newWorld(t, 0, 1000)
 	w.tune = func(cfg *node.Config) {
@@ -115,7 +119,7 @@ func resumeBehind(t *testing.T, as func(*peer) api.Peer, beforeTheStop ...func(*
 	for _, do := range beforeTheStop {
 		do(w, phone)
 	}
-	ahead.Store(int64(time.Minute))
+	ahead.Store(int64(missed))
 	time.Sleep(due)
 	must(as(laptop).Publish(w.ctx, api.Draft{Text: "regret"}))
 	w.drain(laptop)
@@ -250,5 +254,23 @@ func TestKnownBugAPurgeDuringAMachinesStopDropsALaterPostThatWaitsOffline(t *tes
 			}
 			return nil
 		})
+	})
+}
+
+// The replicas show a cutoff that is dated in the machine's future. It needs their clocks to learn that it lags.
+func TestAResumedMachineTakesNoReplicaForALiar(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w, phone := resumeBehindBy(t, 40*time.Second, ownIdentity, func(w *world, phone *peer) { w.pend(phone, api.Draft{Text: "stale"}) })
+		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute))) // so that both times are in one period
+		must(w.peers[1].DeletePosts(w.ctx, api.Purge{All: true}))
+		time.Sleep(time.Second)
+		offline(phone, false)
+		w.drain(phone)
+		for _, p := range w.peers {
+			if phone.Client().Overlay.Distrusted(p.Client().Endpoint.ID()) {
+				t.Errorf("it distrusts the honest peer at %s", p.Addr())
+			}
+		}
 	})
 }
