@@ -10,4 +10,8 @@ Fixed. **Found by** an independent, model-run test of the clients and imports.
 
 **Failed attempt.** Taking any one name of a text or time after the line's last digit for such a header. That missed `text,time,private,media1`, and stopped at "Eat, sleep, post, repeat". It now takes two names of known columns.
 
-**Tests.** `TestJoinedTablesKeepTheirOwnHeaders` and `TestTablesThatWereJoinedWithinALineEndTheRead`.
+**Tables without a time.** A later independent, model-run test of the clients joined two of those. The second header was published as a post, and so was a private row, since a header had to name a time.
+Such a row cannot be told from the post "post" with the audience "public", so it ends the read with a message, unless it repeats the header. My first rule took any cell for the name of a text, which would have refused every table whose `type` is "post".
+It now takes a known name in the text's own column, so a header that has an unknown one there is still missed. No rule can tell that from a row.
+
+**Tests.** `TestAHeaderWithoutATimeIsNeverReadAsARow`, `TestJoinedTablesKeepTheirOwnHeaders` and `TestTablesThatWereJoinedWithinALineEndTheRead`.

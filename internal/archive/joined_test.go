@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestJoinedTablesKeepTheirOwnHeaders(t *testing.T) {
@@ -30,5 +31,27 @@ func TestProseWithOneNameOfAColumnIsNoHeader(t *testing.T) {
 	got := summarise(writeFile(t, "a.csv", "time,text\n2020-02-02 10:00,Eat, sleep, post, repeat\n2020-02-03,next\n"), Options{})
 	if len(got) != 2 || !strings.HasPrefix(got[0], "unreadable") {
 		t.Errorf("it gives %q", got)
+	}
+}
+
+func TestAHeaderWithoutATimeIsNeverReadAsARow(t *testing.T) {
+	undated := Options{Undated: time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)}
+	for _, joined := range []string{
+		"text,id\nfirst,1\ntext,visibility\nsecret,private\n",
+		"text,id\nfirst,1\nid,text\n2,second\n",
+		"text,public\nfirst,TRUE\ntext,private\nsecret,TRUE\n",
+		"text,time\nfirst,2024-01-01\ntext,private\nsecret,\n",
+	} {
+		got := summarise(writeFile(t, "joined.csv", joined), undated)
+		if len(got) != 2 || !strings.HasPrefix(got[1], "error:") || !strings.Contains(got[1], "another file") {
+			t.Errorf("%q gives %q", joined, got)
+		}
+	}
+	if got := summarise(writeFile(t, "typed.csv", "text,type,visibility\nhello,post,public\n"), undated); len(got) != 1 || strings.HasPrefix(got[0], "error:") {
+		t.Errorf("a row with a type gives %q", got)
+	}
+	got := summarise(writeFile(t, "joined.csv", "text,id\npost,1\ntext,id\nsecond,2\n"), undated)
+	if len(got) != 2 || !strings.HasSuffix(got[0], " post") || !strings.HasSuffix(got[1], " second") {
+		t.Errorf("two files with one header give %q", got)
 	}
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"bufio"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -12,7 +13,13 @@ import (
 
 const byteOrderMark = "\ufeff"
 
-var errJoinedInLine = errors.New("the column names of another file seem to follow this row: put a line break before them")
+var (
+	errJoinedInLine  = errors.New("the column names of another file seem to follow this row: put a line break before them")
+	errJoinedUndated = errors.New("this row seems to be the column names of another file: import that by itself, or give the row a time")
+
+	// startsWithDigit tells an id or a count from the name of a column.
+	startsWithDigit = regexp.MustCompile(`^\d`)
+)
 
 // A lineFeeder gives one line at a time, without a byte-order mark.
 type lineFeeder struct {
@@ -35,13 +42,17 @@ func (l *lineFeeder) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+func isColumnName(cell string) bool {
+	return isFieldName(cell) || understoodAs(strings.Trim(cell, "\" \n")) != unknown
+}
+
 // endsInHeader reports whether a line that is no row has two names of columns. Prose between commas may have one.
 func endsInHeader(line string, separator rune) bool {
 	names, runIn := 0, 0
 	for piece := range strings.SplitSeq(line, string(separator)) {
 		ends := func(name string) bool { return strings.HasSuffix(plainName(piece), name) }
 		switch {
-		case isFieldName(piece) || understoodAs(strings.Trim(piece, "\" \n")) != unknown:
+		case isColumnName(piece):
 			names++
 		case slices.ContainsFunc(slices.Concat(fieldNames[textField], fieldNames[timeField]), ends): // the first has run into the row's last cell
 			runIn = 1

@@ -113,7 +113,9 @@ func (r *reader) readTable(f *textFile) error {
 		default:
 			line, _ = rows.FieldPos(0)
 			line += h.line
-			if again, isHeader := h.repeatedIn(row); isHeader { // files were joined
+			if again, isHeader, err := h.repeatedIn(row); err != nil {
+				return f.failAt(line, err)
+			} else if isHeader { // files were joined
 				h.names, h.columns = slices.Clone(row[:filledWidth(row)]), again
 				continue
 			}
@@ -129,12 +131,26 @@ func (r *reader) readTable(f *textFile) error {
 }
 
 // repeatedIn returns the columns that row names, if it is a header. A post has a time in it, and a header has no digit.
-func (h header) repeatedIn(row []string) (columns, bool) {
+// Other names without that of a time may as well be a post such as "post,public", and either guess could publish private rows.
+func (h header) repeatedIn(row []string) (found columns, isHeader bool, err error) {
 	if slices.ContainsFunc(h.columns[timeField], func(at int) bool { return at < len(row) && strings.ContainsAny(row[at], "0123456789") }) {
-		return columns{}, false
+		return found, false, nil
 	}
-	found, err := findColumns(row)
-	return found, err == nil && len(found[textField]) > 0 && len(found[timeField]) > 0
+	found, err = findColumns(row)
+	switch {
+	case !namesText(row, found):
+		return found, false, nil
+	case err == nil && (len(found[timeField]) > 0 || slices.Equal(row[:filledWidth(row)], h.names)):
+		return found, true, nil
+	case slices.ContainsFunc(row, startsWithDigit.MatchString), !h.hasNameAsText(row):
+		return found, false, nil
+	}
+	return found, false, errJoinedUndated
+}
+
+// hasNameAsText reports whether a row's text would be the name of a column. Other cells, such as a type, often say "post".
+func (h header) hasNameAsText(row []string) bool {
+	return slices.ContainsFunc(h.columns[textField], func(at int) bool { return at < len(row) && isColumnName(row[at]) })
 }
 
 func (r *reader) fromLine(h header, row []string) draft {
