@@ -37,6 +37,12 @@ const (
 	Paths = 4
 )
 
+// IsLong reports whether relays serve a read from their tree of long pages.
+// Only a member's own read asks for extra references. The usual tree may hold no more than one page for it.
+func IsLong(read *wire.Read) bool {
+	return read.Limit+read.Extra > UsualDepth || read.Extra > 0 && read.Limit > UsualPage
+}
+
 // routeFor looks up a term's home for a first page, so that contacts can count it and advise relays.
 func (r *Reader) routeFor(ctx context.Context, home shard.Shard, filter shard.Filter) <-chan overlay.Route {
 	errand := wire.EncodeNote(wire.Errand{Query: wire.QueryOf(home, filter)})

@@ -37,6 +37,8 @@ type counsel struct {
 	quota int
 	// live says that every adviser expects a page to prove itself.
 	live bool
+	// long says that the read is of a long page.
+	long bool
 	// drawn is set once relays have been drawn from our own tables.
 	drawn bool
 	// cold counts the routes that advise no relays, and shields those that leave the replicas out.
@@ -56,7 +58,11 @@ func (c *counsel) note(route overlay.Route, self transport.ID, within func(reach
 		}
 		if advice.Reach > 0 && !c.drawn {
 			own := recommended(self, wire.AsRelay, within(min(float64(advice.Reach)/(1<<16), MaxReach)))
-			c.spare, c.drawn = slices.Concat(c.spare, own, []recommendation{{route.From, wire.AsRelay, route.From.ID}}), true
+			c.spare, c.drawn = append(c.spare, own...), true
+			// The contact is the last resort. It may have no part in the tree, and so cannot know that long pages must yield.
+			if !c.long {
+				c.spare = append(c.spare, recommendation{route.From, wire.AsRelay, route.From.ID})
+			}
 		}
 		if advice.Flare { // the tree is still cold, so the contacts make up the quorum
 			c.spare, c.quota = slices.Insert(c.spare, 0, recommendation{route.From, wire.AsRelay, self}), c.quota+1

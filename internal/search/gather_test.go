@@ -27,7 +27,7 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 // TestTranscripts plays the reads in testdata/reads. Peers are numbers, and times are in milliseconds.
 // Indented lines are what the reader does, and the others what happens to it:
 //
-//	read TYPICAL [strained] [parents=LIST] [contacts=LIST]   begins a read, on a link with that round trip
+//	read TYPICAL [strained] [long] [parents=LIST] [contacts=LIST]   begins a read, on a link with that round trip
 //	AT route CONTACT [LIST] [relays=LIST] [reach] [live] [flare] [later]   one that is later has a clock 15 s ahead
 //	AT routes                                      three contacts name the peers 1 to 7
 //	AT page LIST [empty] [doubt] [new] [mark] [more] [cut] [lags]
@@ -139,6 +139,9 @@ func (p *player) begin(typical time.Duration) {
 	s := &scan{
 		Reader: New(Config{Verifier: pool.verifier, Rand: rand.New(rand.NewPCG(1, 1))}), home: shard.Word("storm").Shard, pool: pool,
 		want: api.DefaultLimit, slack: PageSlack, relays: true, given: recommended(p.link.Self, wire.AsRelay, p.list("parents")),
+	}
+	if p.has("long") {
+		s.want = api.MaxLimit
 	}
 	if s.relaying = len(s.given) > 0; !s.relaying {
 		s.given = recommended(p.link.Self, wire.AsContact, p.list("contacts"))

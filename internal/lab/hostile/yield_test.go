@@ -3,7 +3,6 @@ package hostile
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -52,16 +50,9 @@ func TestInAStrainedNetworkOneReaderWakesNoTreeOfLongPages(t *testing.T) {
 				if strained && 2*refused.Load() < asked.Load() || !strained && answer.Partial {
 					w.Errorf("relays refused %d of %d long pages (partial: %t)", refused.Load(), asked.Load(), answer.Partial)
 				}
-				if !strained {
-					return
+				if n := passedOn.Load(); strained && n > 0 {
+					w.Errorf("relays asked each other for %d long pages", n)
 				}
-				// A relay that has been idle learns of the strain only by asking.
-				knownbug.Sometimes(w.T, func() error {
-					if n := passedOn.Load(); n > 0 {
-						return fmt.Errorf("relays asked each other for %d long pages", n)
-					}
-					return nil
-				})
 			})
 		})
 	}
