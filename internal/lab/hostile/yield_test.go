@@ -14,6 +14,7 @@ import (
 	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -68,6 +69,18 @@ func TestALanesReplicaThatCannotKeepUpLeavesRelayingToOthers(t *testing.T) {
 		var busy []*device
 		for _, lane := range wordShard().Children(lanes) {
 			busy = append(busy, slices.DeleteFunc(w.replicas(lane), func(d *device) bool { return slices.Contains(holders, d) })...)
+		}
+		// The flare leaves only some of them short at any moment, and the others are right to relay.
+		watch := on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			short := c.Endpoint.Pressed(upload.Storing)
+			reply, err := c.honest()
+			if short && err == nil {
+				w.Error("a replica that is short of upload for storing relayed a page")
+			}
+			return reply, err
+		})
+		for _, d := range busy {
+			d.hostile, d.tricks = true, []trick{watch} // corrupt would quicken their links
 		}
 		w.corrupt([]*device{w.reader}, nil)
 		w.start()
