@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -24,9 +25,7 @@ func TestRootsThatMissedTheNoticeFindTheLanes(t *testing.T) {
 	simulate(t, relayNetwork, func(w *world) {
 		crowd, members := w.addCrowd(crowdSize), w.from(wordShard().Position())
 		deaf := members[len(members)-roots:]
-		w.corrupt(deaf, []trick{on(wire.NoticeMethod, func(call[wire.Notice, struct{}]) (struct{}, error) {
-			return struct{}{}, transport.ErrSilent
-		})})
+		w.corrupt(deaf, missNotices())
 		w.corrupt(w.replicas(wordShard()), []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
 			if read := c.request.Body; read.Shard == wordShard() && read.Limit > 0 {
 				return wire.Reply[wire.Page]{}, transport.ErrSilent
@@ -64,6 +63,10 @@ func TestRootsThatMissedTheNoticeFindTheLanes(t *testing.T) {
 	})
 }
 
+func missNotices() []trick {
+	return []trick{on(wire.NoticeMethod, func(call[wire.Notice, struct{}]) (struct{}, error) { return struct{}{}, transport.ErrSilent })}
+}
+
 // No lane can open without one of the three, so the posts wait until their set is re-formed, and no longer.
 func TestAFlaresPostsAreSavedAndFoundWhileThreeOfItsHomeSleepOn(t *testing.T) {
 	simulate(t, 20, func(w *world) {
@@ -89,6 +92,49 @@ func TestAFlaresPostsAreSavedAndFoundWhileThreeOfItsHomeSleepOn(t *testing.T) {
 			w.Errorf("%d saved posts are not found", len(lacking))
 		}
 	})
+}
+
+// To the writers and to the other holders these three are the same as sleepers. But they keep their standing, renew each other's leases and answer whole.
+// One misses its notices, as one member in a hundred does, and so has only their pages to go by.
+func TestThreeOfItsHomeBeyondACutHideNoneOfAFlaresPosts(t *testing.T) {
+	const pause, lasts = time.Second, 20 * time.Second
+	simulate(t, 20, func(w *world) {
+		crowd, holders := w.addCrowd(crowdSize), w.from(wordShard().Position())[:overlay.RoutePeers]
+		beyond, others := holders[:ring.Quorum], holders[ring.Quorum:]
+		w.corrupt(beyond[:1], missNotices())
+		w.start()
+		w.net.Cut(addresses(beyond...), addresses(slices.Concat(others, crowd)...))
+		cut := time.Now()
+		var posts sync.Map
+		var flare sync.WaitGroup
+		defer flare.Wait()
+		flare.Go(func() {
+			throng(crowd, time.Second, func(d *device) { posts.Store(must(d.Publish(w.ctx, api.Draft{Text: word})).ID, d) })
+		})
+		savedAt := map[string]time.Time{}
+		for began := cut; began.Sub(cut) < lasts; began = time.Now() {
+			found, partial := w.pages(beyond[0], word, int(time.Second/crowdPause)/api.DefaultLimit+1)
+			for id, at := range savedAt {
+				if !partial && began.Sub(at) >= due && !slices.Contains(found, id) {
+					w.Fatalf("a whole answer lacks a post %v after it was saved", began.Sub(at))
+				}
+			}
+			for _, id := range w.savedOf(&posts) {
+				savedAt[id] = cmp.Or(savedAt[id], time.Now())
+			}
+			time.Sleep(pause)
+		}
+	})
+}
+
+// savedOf returns the ids of those posts that are saved, given each one's device by its id.
+func (w *world) savedOf(posts *sync.Map) (saved []string) {
+	for id, d := range posts.Range {
+		if must(d.(*device).Receipt(w.ctx, id.(string))).State == api.Saved {
+			saved = append(saved, id.(string))
+		}
+	}
+	return saved
 }
 
 // Four lanes are meant for the rate, so no count of their posts calls for more.
