@@ -28,7 +28,7 @@ func heraldsOf(view *overlay.View, home ring.Position) []overlay.Member {
 // replicasOf returns those whose signatures count, or nothing if the table does not reach so far.
 func replicasOf(view *overlay.View, home ring.Position) (ids []transport.ID) {
 	if view.Covers(home) {
-		for _, m := range view.Successors(home, overlay.RoutePeers) {
+		for _, m := range view.Successors(home, ring.Replicas) {
 			ids = append(ids, m.ID)
 		}
 	}
