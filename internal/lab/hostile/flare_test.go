@@ -1,7 +1,6 @@
 package hostile
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -104,37 +103,31 @@ func TestThreeOfItsHomeBeyondACutHideNoneOfAFlaresPosts(t *testing.T) {
 		w.corrupt(beyond[:1], missNotices())
 		w.start()
 		w.net.Cut(addresses(beyond...), addresses(slices.Concat(others, crowd)...))
-		cut := time.Now()
-		var posts sync.Map
+		end := time.Now().Add(lasts)
+		var savedAt sync.Map
 		var flare sync.WaitGroup
 		defer flare.Wait()
 		flare.Go(func() {
-			throng(crowd, time.Second, func(d *device) { posts.Store(must(d.Publish(w.ctx, api.Draft{Text: word})).ID, d) })
-		})
-		savedAt := map[string]time.Time{}
-		for began := cut; began.Sub(cut) < lasts; began = time.Now() {
-			found, partial := w.pages(beyond[0], word, int(time.Second/crowdPause)/api.DefaultLimit+1)
-			for id, at := range savedAt {
-				if !partial && began.Sub(at) >= due && !slices.Contains(found, id) {
-					w.Fatalf("a whole answer lacks a post %v after it was saved", began.Sub(at))
+			throng(crowd, time.Second, func(d *device) {
+				receipt := must(d.Publish(w.ctx, api.Draft{Text: word}))
+				for ; receipt.State != api.Saved && time.Now().Before(end); receipt = must(d.Receipt(w.ctx, receipt.ID)) {
+					time.Sleep(pause)
 				}
-			}
-			for _, id := range w.savedOf(&posts) {
-				savedAt[id] = cmp.Or(savedAt[id], time.Now())
+				if receipt.State == api.Saved {
+					savedAt.Store(receipt.ID, time.Now())
+				}
+			})
+		})
+		for began := time.Now(); began.Before(end); began = time.Now() {
+			found, partial := w.pages(beyond[0], word, int(time.Second/crowdPause)/api.DefaultLimit+1)
+			for id, at := range savedAt.Range {
+				if age := began.Sub(at.(time.Time)); !partial && age >= due && !slices.Contains(found, id.(string)) {
+					w.Fatalf("a whole answer lacks a post %v after it was saved", age)
+				}
 			}
 			time.Sleep(pause)
 		}
 	})
-}
-
-// savedOf returns the ids of those posts that are saved, given each one's device by its id.
-func (w *world) savedOf(posts *sync.Map) (saved []string) {
-	for id, d := range posts.Range {
-		if must(d.(*device).Receipt(w.ctx, id.(string))).State == api.Saved {
-			saved = append(saved, id.(string))
-		}
-	}
-	return saved
 }
 
 // Four lanes are meant for the rate, so no count of their posts calls for more.
