@@ -108,6 +108,17 @@ A lane with three replicas away saves nothing until its set is re-formed.
 **Cost.** In a strained network a hot query's pages of over 20 results are flagged, and its live searches cannot catch up or look for deletes. Nearly every such refresh failed in the run before the change, but under milder strain some would have worked.
 
 **Tests.** `TestInAStrainedNetworkOneReaderWakesNoTreeOfLongPages`, in which one reader caused over 140 requests before, and `TestALanesReplicaThatCannotKeepUpLeavesRelayingToOthers`.
+`TestKnownBugLongPagesAreFlaggedWhereRelaysAreShortOfUpload` shows the cost. `TestKnownBugACrowdWithLanesIsFlaggedAmongStallsAndNaps` is the crowd on 60 peers, where each has far more of the writes to store.
+
+**A limit of that last test** went from a half of eight replicas to three quarters in dfb4e80. The half was wrong: a trace of three runs showed only three or four short of upload when they were asked, and the others are right to relay.
+The test now also requires that every one that is short refuses.
+
+**Two leads that came to nothing.** Each figure is one run in virtual time.
+
+- In a small network every member holds a lane, so all might refuse to relay. On 34 members with 80 searches a second, at most half of the requests met a relay that was short for storing.
+  With 150 posts of five terms a second 5 of 1,145 searches failed, and 2 of 1,144 without the rule. With 400 of one tag, nearly all failed from the seventh second on and no post was saved within 2 s, with the rule or without.
+- A hot tag's backlog drained at two posts a second. One device with 1,000 pending posts did that in a network whose period is 10 s, since admissions lapse while they wait and must be got again.
+  With a period of a minute it saved 11 a second, or 6 at the worst, and its own upload was the limit throughout. Sixty devices drained as many within 14 s of the home's return.
 
 ## Silent lanes
 
@@ -117,9 +128,26 @@ lifts that bound by much. A summary of each range would, but a post can be writt
 
 ## Three sleepers at the home
 
-Still open: `TestKnownBugThreeSleepersAtItsHomeStopAFlaresPosts`. Nothing was built, because lanes cannot safely be opened without one of the three.
-The other peers cannot tell three sleepers from three replicas beyond a cut. Those renew each other's leases and keep their standing for longer than a post takes to fall due,
-so their readers would get whole answers without the lanes' posts. Signatures of standbys do not change that. The posts must wait until the set is re-formed, as any word's do.
+Still open: `TestKnownBugThreeSleepersAtItsHomeStopAFlaresPosts`.
+
+**Tried: standbys sign too** (f16e0fe, undone). The two replicas that are awake and the two standbys all see the flare, so three of seven holders could sign its notice.
+On 20 members that test's posts were then saved in time, in three runs of three.
+
+| The three are not asleep but | With that change, a post is saved after 3.5 to 4 s, and |
+|---|---|
+| cut off from all | they answer whole for 9.6 s at most, so nothing was due yet. Their standing may last 18 s. |
+| cut off from the writers and the other holders | the notice reaches them through the rest, and one that searches reads the lanes |
+| the same, and one misses the notice | **its whole answers lack the saved posts**, in three runs of three |
+
+`TestThreeOfItsHomeBeyondACutHideNoneOfAFlaresPosts` is the last row. **Wrong guess:** that a plain cut would show the harm. A census that fails ends a standing early.
+
+**Why no other signers would do.** Writers and the other holders hear the same from three sleepers as from those three. Those renew each other's leases, and a reader needs only their pages.
+So a post that is saved without one of them can be due while a whole answer lacks it. Its writer must wait until they can answer no more, which is what re-forming the set waits for.
+
+**Rejected on paper.** A lease could take four of the seven holders, so that the other four may open lanes. But standbys are in no set, so two views of the seven need not overlap.
+Every shard would pay for it, and the last release's replicas would go on answering with three. Or every reader could read four lanes of every term, which is five times the reads.
+
+So the posts wait until the set is re-formed, as any word's do, or from 435 members on until a sleeper wakes.
 On 20 members that took 40 s, and `TestAFlaresPostsAreSavedAndFoundWhileThreeOfItsHomeSleepOn` shows that all are then saved and found.
 
 `TestRootsThatMissedTheNoticeFindTheLanes` shows roots that hear no notice and get nothing from the home. If they do not ask the contacts, all of its searches fail.

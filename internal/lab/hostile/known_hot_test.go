@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -12,7 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 )
 
-// Lanes would take the posts, but it takes three of the home's replicas to announce them.
+// Lanes would take the posts, but it takes three of the home's replicas to announce them. TestThreeOfItsHomeBeyondACutHideNoneOfAFlaresPosts shows why.
 func TestKnownBugThreeSleepersAtItsHomeStopAFlaresPosts(t *testing.T) {
 	simulate(t, 20, func(w *world) {
 		crowd := w.addCrowd(crowdSize)
@@ -30,6 +31,27 @@ func TestKnownBugThreeSleepersAtItsHomeStopAFlaresPosts(t *testing.T) {
 				}
 			}
 			return errors.New("no post of the flare is saved after 10 s")
+		})
+	})
+}
+
+// They yield to the usual pages, which have more readers. A live search needs them to catch up and to look for deletes.
+func TestKnownBugLongPagesAreFlaggedWhereRelaysAreShortOfUpload(t *testing.T) {
+	const filling, lasts = 12 * time.Second, 13 * time.Second
+	simulate(t, relayNetwork, func(w *world) {
+		crowd := w.addCrowd(crowdSize)
+		w.corrupt(w.members, spendUpload(w.writer.peer()))
+		w.start()
+		w.publish(3)
+		var others sync.WaitGroup
+		defer others.Wait()
+		others.Go(func() { throng(crowd, lasts, func(by *device) { w.pages(by, word, 1) }) })
+		time.Sleep(filling)
+		knownbug.Sometimes(w.T, func() error {
+			if answer := must(w.reader.Search(w.ctx, api.Request{Query: word, Limit: api.MaxLimit})); answer.Partial {
+				return fmt.Errorf("a page of %d is flagged, and has %d of 3 posts", api.MaxLimit, len(answer.Results))
+			}
+			return nil
 		})
 	})
 }

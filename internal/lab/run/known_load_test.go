@@ -28,6 +28,13 @@ func TestKnownBugAHotTagIsFlaggedAmongStallsAndNaps(t *testing.T) {
 	knownbug.Sometimes(t, func() error { return overOnePercentFlagged(answers) })
 }
 
+// The lab's crowd, scaled down: a search a second for each peer, and just enough posts for lanes.
+func TestKnownBugACrowdWithLanesIsFlaggedAmongStallsAndNaps(t *testing.T) {
+	t.Parallel()
+	answers := judge(t, "crowd", "seed=1", "peers=60", "for=8s", "surges=#b01 1s 8s 60 45", "full-tables=off", "warmup=5s", "settle=1s").Answers
+	knownbug.Sometimes(t, func() error { return overOnePercentFlagged(answers) })
+}
+
 // Less upload stands for more load. This passes without the faults, and with them at a sixth of the load.
 func TestKnownBugABacklogOutlastsItsFaultsUnderLoad(t *testing.T) {
 	t.Parallel()
