@@ -115,9 +115,9 @@ The test now also requires that every one that is short refuses.
 
 **Two leads that came to nothing.** Each figure is one run in virtual time.
 
-- In a small network every member holds a lane, so all might refuse to relay. On 34 members with 80 searches a second, at most half of the requests met a relay that was short for storing.
-  With 150 posts of five terms a second 5 of 1,145 searches failed, and 2 of 1,144 without the rule. With 400 of one tag, nearly all failed from the seventh second on and no post was saved within 2 s, with the rule or without.
-- A hot tag's backlog drained at two posts a second. One device with 1,000 pending posts did that in a network whose period is 10 s, since admissions lapse while they wait and must be got again.
+- In a small network every member holds a lane, so all might refuse to relay. On 34 members with 80 searches a second, at most about half of the requests met a relay that was short for storing.
+  With 150 posts of five words a second 5 of 1,145 searches failed, and 2 of 1,144 without the rule. With 400 of one tag, nearly all failed from the seventh second on and no post was saved within 2 s, with the rule or without.
+- A hot tag's backlog drained at two posts a second. One device with 1,000 pending posts did that in a network that allows 1,000 in 10 s, since admissions lapse while they wait and must be got again.
   With a period of a minute it saved 11 a second, or 6 at the worst, and its own upload was the limit throughout. Sixty devices drained as many within 14 s of the home's return.
 
 ## Silent lanes
