@@ -24,9 +24,7 @@ func TestRootsThatMissedTheNoticeFindTheLanes(t *testing.T) {
 	simulate(t, relayNetwork, func(w *world) {
 		crowd, members := w.addCrowd(crowdSize), w.from(wordShard().Position())
 		deaf := members[len(members)-roots:]
-		w.corrupt(deaf, []trick{on(wire.NoticeMethod, func(call[wire.Notice, struct{}]) (struct{}, error) {
-			return struct{}{}, transport.ErrSilent
-		})})
+		w.corrupt(deaf, missNotices())
 		w.corrupt(w.replicas(wordShard()), []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
 			if read := c.request.Body; read.Shard == wordShard() && read.Limit > 0 {
 				return wire.Reply[wire.Page]{}, transport.ErrSilent
@@ -64,6 +62,10 @@ func TestRootsThatMissedTheNoticeFindTheLanes(t *testing.T) {
 	})
 }
 
+func missNotices() []trick {
+	return []trick{on(wire.NoticeMethod, func(call[wire.Notice, struct{}]) (struct{}, error) { return struct{}{}, transport.ErrSilent })}
+}
+
 // No lane can open without one of the three, so the posts wait until their set is re-formed, and no longer.
 func TestAFlaresPostsAreSavedAndFoundWhileThreeOfItsHomeSleepOn(t *testing.T) {
 	simulate(t, 20, func(w *world) {
@@ -87,6 +89,43 @@ func TestAFlaresPostsAreSavedAndFoundWhileThreeOfItsHomeSleepOn(t *testing.T) {
 		found, _ := w.pages(w.reader, word, len(saved)/api.DefaultLimit+1)
 		if lacking := slices.DeleteFunc(saved, func(id string) bool { return slices.Contains(found, id) }); len(lacking) > 0 {
 			w.Errorf("%d saved posts are not found", len(lacking))
+		}
+	})
+}
+
+// To the writers and to the other holders these three are the same as sleepers. But they keep their standing, renew each other's leases and answer whole.
+// One misses its notices, as one member in a hundred does, and so has only their pages to go by.
+func TestThreeOfItsHomeBeyondACutHideNoneOfAFlaresPosts(t *testing.T) {
+	const pause, lasts = time.Second, 20 * time.Second
+	simulate(t, 20, func(w *world) {
+		crowd, holders := w.addCrowd(crowdSize), w.from(wordShard().Position())[:overlay.RoutePeers]
+		beyond, others := holders[:ring.Quorum], holders[ring.Quorum:]
+		w.corrupt(beyond[:1], missNotices())
+		w.start()
+		w.net.Cut(addresses(beyond...), addresses(slices.Concat(others, crowd)...))
+		end := time.Now().Add(lasts)
+		var savedAt sync.Map
+		var flare sync.WaitGroup
+		defer flare.Wait()
+		flare.Go(func() {
+			throng(crowd, time.Second, func(d *device) {
+				receipt := must(d.Publish(w.ctx, api.Draft{Text: word}))
+				for ; receipt.State != api.Saved && time.Now().Before(end); receipt = must(d.Receipt(w.ctx, receipt.ID)) {
+					time.Sleep(pause)
+				}
+				if receipt.State == api.Saved {
+					savedAt.Store(receipt.ID, time.Now())
+				}
+			})
+		})
+		for began := time.Now(); began.Before(end); began = time.Now() {
+			found, partial := w.pages(beyond[0], word, int(time.Second/crowdPause)/api.DefaultLimit+1)
+			for id, at := range savedAt.Range {
+				if age := began.Sub(at.(time.Time)); !partial && age >= due && !slices.Contains(found, id.(string)) {
+					w.Fatalf("a whole answer lacks a post %v after it was saved", age)
+				}
+			}
+			time.Sleep(pause)
 		}
 	})
 }
