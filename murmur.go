@@ -68,7 +68,7 @@ type Config struct {
 	// UploadBitsPerSecond is the upload budget, and negative is no limit. Zero is 800 kbit/s,
 	// or no limit in a network on loopback addresses, which has no uplink to spare.
 	UploadBitsPerSecond int
-	// Log is silent if nil.
+	// Log is silent if nil. The peer waits for its handler, which must not block.
 	Log *slog.Logger
 }
 

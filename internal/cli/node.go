@@ -67,7 +67,9 @@ the same folder it is the same peer, and finds the network from the peers it rem
 }
 
 func (f *nodeFlags) run(cmd *cobra.Command) error {
-	if err := f.complete(cmd); err != nil {
+	logs := newLogQueue(cmd.ErrOrStderr())
+	defer logs.drain()
+	if err := f.complete(cmd, logs); err != nil {
 		return err
 	}
 	log := f.config.Log
@@ -109,7 +111,7 @@ func (f *nodeFlags) run(cmd *cobra.Command) error {
 }
 
 // complete checks the flags before anything is written, and fills in the rest of the config.
-func (f *nodeFlags) complete(cmd *cobra.Command) (err error) {
+func (f *nodeFlags) complete(cmd *cobra.Command, logs io.Writer) (err error) {
 	if err := errors.Join(checkAddress("listen", f.config.Listen), checkAddress("api", f.api)); err != nil {
 		return err
 	}
@@ -118,7 +120,7 @@ func (f *nodeFlags) complete(cmd *cobra.Command) (err error) {
 	}
 	f.config.MaxDiskBytes = f.maxDisk.value
 	f.config.UploadBitsPerSecond = int(f.maxUpload.value)
-	if f.config.Log, err = newLogger(cmd.ErrOrStderr(), f.logFormat, f.logLevel); err != nil {
+	if f.config.Log, err = newLogger(logs, f.logFormat, f.logLevel); err != nil {
 		return err
 	}
 	f.config.Dir, err = peerDir(f.config.Dir)
