@@ -3,6 +3,7 @@ package node_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
@@ -10,7 +11,9 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/standing"
 )
 
 // double is a peer that has been copied, and the two sides of a cut that parts it from the copy.
@@ -32,6 +35,22 @@ func (c *calendar) copyThirdPeer(marked bool) *double {
 		c.setClock(cfg)
 		cfg.Join = []netip.AddrPort{d.sides[1][0].host.Addr()}
 	}
+	return d
+}
+
+// copyBehindNAT does that in a new network. The copy can find that it is unreachable, if the world has spare sockets.
+func (w *world) copyBehindNAT(size int, seed uint64, marked bool) *double {
+	w.rng = rand.New(rand.NewPCG(seed, 5))
+	w.grow(size)
+	time.Sleep(time.Minute)
+	giveSockets := w.tune
+	d := (&calendar{world: w}).copyThirdPeer(marked)
+	join := w.tune
+	w.tune = func(cfg *node.Config) {
+		giveSockets(cfg)
+		join(cfg)
+	}
+	setNAT(d.clone, true)
 	return d
 }
 
@@ -109,15 +128,139 @@ func TestAMovedPeerComesToCountInFull(t *testing.T) {
 	})
 }
 
-// It does not know that it is a copy, and to its side it is the original after a restart.
-func TestKnownBugASnapshotThatStartsBeyondACutMakesASecondSide(t *testing.T) {
-	overDays(t, 5, 0, func(t *testing.T, c *calendar) {
-		d := c.copyThirdPeer(false)
-		c.part(d.sides[0], d.sides[1])
-		time.Sleep(15 * time.Second)
-		c.start(d.clone)
-		knownbug.Sometimes(t, func() error { return d.postOnBothSides(4 * time.Minute) })
+// The copy has been whole, but has yet to sign its address, so the original knows nothing of it.
+func TestACutJustAfterACopysStartMakesNoSecondSide(t *testing.T) {
+	for _, after := range []time.Duration{100, 300, 500, 700} {
+		t.Run(fmt.Sprint(after*time.Millisecond), func(t *testing.T) {
+			overDays(t, 5, 0, func(t *testing.T, c *calendar) {
+				d := c.copyThirdPeer(true)
+				c.start(d.clone)
+				time.Sleep(after * time.Millisecond)
+				c.part(d.sides[0], d.sides[1])
+				if err := d.postOnBothSides(2 * time.Minute); err != nil {
+					t.Fatal(err)
+				}
+			})
+		})
+	}
+}
+
+// Only its address shows that it may be a copy.
+func TestASnapshotThatStartsBeyondACutMakesNoSecondSide(t *testing.T) {
+	for _, story := range []struct {
+		peers int
+		after time.Duration
+	}{{5, 0}, {5, 15 * time.Second}, {7, 15 * time.Second}} {
+		t.Run(fmt.Sprint(story.peers, " peers after ", story.after), func(t *testing.T) {
+			overDays(t, story.peers, 0, func(t *testing.T, c *calendar) {
+				d := c.copyThirdPeer(false)
+				c.part(d.sides[0], d.sides[1])
+				time.Sleep(story.after)
+				c.start(d.clone)
+				if err := d.postOnBothSides(4 * time.Minute); err != nil {
+					t.Fatal(err)
+				}
+			})
+		})
+	}
+}
+
+// Behind a NAT it never takes a new address. Until it gives up storing, its side's calls are forwarded to it.
+func TestCallsThatAreForwardedToASnapshotMakeNoSideWhole(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inEmptyWorld(t, nil, func(t *testing.T, w *world) {
+				d := w.copyBehindNAT(7, seed, false)
+				w.part(d.sides[0], d.sides[1])
+				time.Sleep(time.Minute)
+				w.start(d.clone)
+				for range 150 {
+					time.Sleep(200 * time.Millisecond)
+					for _, p := range d.sides[1] {
+						if p != d.clone && p.Client().Overlay.Standing().Level == standing.Whole {
+							t.Fatal("four of seven are whole, while the other three save posts")
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+// Its own acknowledgement is one of three for as long as its side's standings last.
+func TestKnownBugACopyThatCannotBeReachedSavesAPostAsACutBegins(t *testing.T) {
+	inEmptyWorld(t, nil, func(t *testing.T, w *world) {
+		d := w.copyBehindNAT(5, 0, true)
+		w.start(d.clone)
+		time.Sleep(4500 * time.Millisecond)
+		w.part(d.sides[0], d.sides[1])
+		saved := must(d.clone.Publish(w.ctx, api.Draft{Text: "apart"})).State == api.Saved
+		time.Sleep(time.Minute)
+		knownbug.Sometimes(t, func() error {
+			if saved && d.wrongAnswers(d.sides[0][0], []string{"apart"}, 1) > 0 {
+				return errors.New("a whole answer lacks a post that the copy has saved")
+			}
+			return nil
+		})
 	})
+}
+
+// A peer that has been seen at its address in this run is no copy of one that runs there.
+func TestARunningPeerChangesItsAddressWhileTwoOfFiveAreDown(t *testing.T) {
+	overDays(t, 4, 0, func(_ *testing.T, c *calendar) {
+		socket := new(roaming)
+		c.tune = func(cfg *node.Config) {
+			c.setClock(cfg)
+			socket.current.Store(cfg.Conn.(*simnet.Conn))
+			cfg.Conn = socket
+		}
+		c.grow(1)
+		time.Sleep(time.Minute)
+		c.killAll(c.peers[2:4])
+		time.Sleep(time.Minute)
+		mover := c.peers[4]
+		mover.host.SetState(simnet.Asleep)
+		mover.host = must(c.net.Add(homeLink))
+		_ = socket.current.Swap(mover.host.Listen()).Close() // it cannot fail
+		time.Sleep(time.Minute)
+		c.saveAllOverTheRing()(c.peers[0])
+	})
+}
+
+// The three cannot tell that from a copy beyond a cut, whose original goes on with the two. Nor can five of seven, who drop nobody.
+func TestKnownBugAMoveWhileTwoOfFiveAreDownFlagsAnswers(t *testing.T) {
+	for _, newcomers := range []int{0, 2} {
+		t.Run(fmt.Sprint(newcomers, " newcomers"), func(t *testing.T) {
+			overDays(t, 5, 0, func(t *testing.T, c *calendar) {
+				c.moveAfterTwoDeaths(newcomers)
+				knownbug.Always(t, func() error {
+					if must(c.peers[0].Search(c.ctx, api.Request{Query: "word"})).Partial {
+						return errors.New("an answer is flagged two minutes after the move")
+					}
+					return nil
+				})
+			})
+		})
+	}
+}
+
+func TestAMoveLeavesNoFlagOnceThreeHaveReplacedTwoOfFive(t *testing.T) {
+	overDays(t, 5, 0, func(_ *testing.T, c *calendar) {
+		expectWhole := c.saveAllOverTheRing()
+		c.moveAfterTwoDeaths(3)
+		expectWhole(c.peers[0])
+	})
+}
+
+func (c *calendar) moveAfterTwoDeaths(newcomers int) {
+	c.killAll(c.peers[3:])
+	time.Sleep(time.Minute)
+	c.grow(newcomers)
+	time.Sleep(time.Minute)
+	c.kill(c.peers[2])
+	copyFolders(c.peers[2])()
+	c.start(c.peers[2])
+	time.Sleep(2 * time.Minute)
 }
 
 // The copy is rightly whole while the original is unplugged. The original has signed nothing since its restart.

@@ -38,6 +38,8 @@ type membership struct {
 	drops    []time.Duration
 	// awayUntil is when an Announce may take effect again.
 	awayUntil time.Duration
+	// seenAt is the last of its own addresses from which a request of this run has come.
+	seenAt netip.AddrPort
 }
 
 // IsMember reports whether this peer is in the ring, as far as it knows.
@@ -211,6 +213,7 @@ func (o *Overlay) move(addr netip.AddrPort) {
 	}
 	next := o.place(transport.Peer{ID: o.id, Addr: addr})
 	if next.Pos == o.table.center {
+		o.suspectTwin()
 		o.self, o.own.stale = next, o.own.member
 		o.renewRecord()
 	} else {

@@ -25,6 +25,9 @@ type moves struct {
 	seeking  bool
 	checking []transport.ID
 	told     netip.AddrPort // the new address of our own that the neighbours have been shown
+	// doubtful are members, as listed, whose calls are forwarded. Each may be a copy that has yet to find that out,
+	// so its votes count as a doubled peer's until this peer has been Whole with one.
+	doubtful []transport.Peer
 }
 
 // seek asks around for members that have moved, for as long as some may have. It is called after each round.
@@ -98,12 +101,29 @@ func (o *Overlay) follow(p transport.Peer, how delivery) {
 	o.tasks.spawn(func() {
 		if !o.anyAnswers(o.ctx, []transport.Peer{listed.Peer}) && o.receives(p, within) {
 			o.log.Info("a member answers at a new address", "peer", listed.Peer, "address", p.Addr)
-			o.ep.Forward(listed.Peer, p.Addr)
-			o.wakeRounds.raise()
+			o.forward(listed.Peer, p.Addr)
 		}
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		m.checking = slices.DeleteFunc(m.checking, func(id transport.ID) bool { return id == p.ID })
+	})
+}
+
+func (o *Overlay) forward(listed transport.Peer, to netip.AddrPort) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.moves.doubtful = appendLast(o.moves.doubtful, listed, wholeTable)
+	o.ep.Forward(listed, to)
+	o.wakeRounds.raise()
+}
+
+// reviewDoubtful follows a census.
+func (o *Overlay) reviewDoubtful(c *standing.Census) {
+	state := o.footing.state
+	whole := o.level() == standing.Whole && state.ConnectedSince(c.Began()-1)
+	o.moves.doubtful = slices.DeleteFunc(o.moves.doubtful, func(p transport.Peer) bool {
+		forwarded := slices.ContainsFunc(o.ep.Forwardings(), func(f transport.Forwarding) bool { return f.Old == p })
+		return !forwarded || whole && slices.Contains(c.Heard(), p)
 	})
 }
 

@@ -270,6 +270,9 @@ func (o *Overlay) observe(by transport.Peer, addr netip.AddrPort) {
 	if !o.dialable(addr) || network.RealmOf(addr) != o.realm() {
 		return
 	}
+	if addr == o.self.Addr {
+		o.own.seenAt = addr
+	}
 	if o.reach.Observe(by.ID, addr, len(o.table.live) <= 2, o.clock.Elapsed()) {
 		o.wakeReach.raise()
 	}

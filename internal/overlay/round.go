@@ -181,6 +181,7 @@ func (r *rounds) check(ctx context.Context, merged bool) (unsettled bool) {
 		return false
 	}
 	unsettled = r.act(state.Conclude(c.Census, r.now()), c.buried, merged)
+	r.reviewDoubtful(c.Census)
 	if confirms {
 		r.confirm(c.Census)
 	}

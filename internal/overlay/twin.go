@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -28,6 +29,16 @@ func (o *Overlay) noticeTwin(r Record) {
 	o.footing.state.MayBeDoubled(o.now(), twinMemory)
 	if o.own.signedAt > 0 {
 		o.twin = twin{r.Peer.Addr, o.clock.Elapsed()}
+	}
+}
+
+// suspectTwin precedes a change of address. A peer that has not been seen at the old one since it started may be a copy, whose original
+// runs on there. That one learns of it only from the new record, which takes a level to sign and some rounds to reach it.
+func (o *Overlay) suspectTwin() {
+	if o.wasMember() && o.own.seenAt != o.self.Addr {
+		o.footing.state.MayBeDoubled(o.now(), standing.Term)
+		o.footing.state.Lapse()
+		o.standingChanged()
 	}
 }
 

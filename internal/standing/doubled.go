@@ -15,6 +15,9 @@ type doubling struct {
 
 // MayBeDoubled notes that another process may have this peer's key, for at least some running time.
 func (s *State) MayBeDoubled(now Time, atLeast time.Duration) {
+	if s.doubled.suspected && s.doubled.until > now.Running+atLeast {
+		return
+	}
 	if !s.doubled.suspected || s.doubled.lasts != atLeast {
 		s.saveSoon()
 	}
