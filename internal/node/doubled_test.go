@@ -187,8 +187,8 @@ func TestCallsThatAreForwardedToASnapshotMakeNoSideWhole(t *testing.T) {
 	}
 }
 
-// Its own acknowledgement is one of three for as long as its side's standings last.
-func TestKnownBugACopyThatCannotBeReachedSavesAPostAsACutBegins(t *testing.T) {
+// Its own acknowledgement would be one of three, for as long as its side's standings last.
+func TestACopyThatCannotBeReachedSavesNoPostAsACutBegins(t *testing.T) {
 	inEmptyWorld(t, nil, func(t *testing.T, w *world) {
 		d := w.copyBehindNAT(5, 0, true)
 		w.start(d.clone)
@@ -196,12 +196,9 @@ func TestKnownBugACopyThatCannotBeReachedSavesAPostAsACutBegins(t *testing.T) {
 		w.part(d.sides[0], d.sides[1])
 		saved := must(d.clone.Publish(w.ctx, api.Draft{Text: "apart"})).State == api.Saved
 		time.Sleep(time.Minute)
-		knownbug.Sometimes(t, func() error {
-			if saved && d.wrongAnswers(d.sides[0][0], []string{"apart"}, 1) > 0 {
-				return errors.New("a whole answer lacks a post that the copy has saved")
-			}
-			return nil
-		})
+		if saved && d.wrongAnswers(d.sides[0][0], []string{"apart"}, 1) > 0 {
+			t.Error("a whole answer lacks a post that the copy has saved")
+		}
 	})
 }
 

@@ -132,6 +132,9 @@ func (o *Overlay) testReach(ctx context.Context) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.log.Debug("tested reachability", "via", via, "findings", findings)
+	if r.Astray() {
+		o.changed.raise() // its standing may show from now on
+	}
 	r.Conclude(o.clock.Elapsed(), findings)
 	o.followVerdict()
 }

@@ -40,7 +40,7 @@ func (j *Judge) Observe(by transport.ID, addr netip.AddrPort, sole bool, now tim
 	s := &j.sighting
 	switch {
 	case addr == j.addr && j.verdict.Stores():
-		*s = sighting{}
+		*s, j.remembered = sighting{}, false
 		return false
 	case addr != s.addr:
 		*s = sighting{addr: addr, by: by}
@@ -51,6 +51,9 @@ func (j *Judge) Observe(by transport.ID, addr netip.AddrPort, sole bool, now tim
 	s.confirmed, j.due, j.pause = true, min(j.due, now), 0
 	return true
 }
+
+// Astray reports whether a restarted peer has been seen only elsewhere, and no knock has reached it yet.
+func (j *Judge) Astray() bool { return j.remembered && j.sighting.confirmed }
 
 // candidates lists the addresses that the peer might have, the one that it would rather have first.
 func (j *Judge) candidates() (addrs []netip.AddrPort) {

@@ -109,6 +109,8 @@ type Judge struct {
 
 	advertised netip.AddrPort
 	sighting   sighting
+	// remembered says that only the disk speaks for the address: nobody has seen the peer there, and no knock has arrived.
+	remembered bool
 }
 
 // Founder returns the judge of a peer that starts a network. Joiners are yet to show whether it is right.
@@ -119,7 +121,7 @@ func Founder(addr netip.AddrPort, now time.Duration) Judge {
 // Resume returns the judge of a restarted peer in a network of so many members. luck is from 0 to 1,
 // and spreads the tests of peers that start together.
 func Resume(v Verdict, addr netip.AddrPort, members int, now time.Duration, luck float64) Judge {
-	j := Judge{verdict: min(v, Reachable), addr: addr, blocked: v == Unreachable, holesUntil: now + NATMemory}
+	j := Judge{verdict: min(v, Reachable), addr: addr, blocked: v == Unreachable, holesUntil: now + NATMemory, remembered: true}
 	switch j.verdict {
 	case Unreachable:
 		j.pause = min(time.Duration(members)*firstPause, resumePause)
@@ -166,6 +168,7 @@ func (j *Judge) Conclude(now time.Duration, findings []Finding) {
 		return
 	}
 	j.confirming = j.confirming && f.Outcome == Void
+	j.remembered = j.remembered && f.Outcome != Passed && !f.Outcome.vague()
 	switch {
 	case f.Outcome == Passed:
 		j.verdict, j.addr = Reachable, f.Addr

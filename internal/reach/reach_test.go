@@ -185,3 +185,18 @@ func FuzzNoHistoryIsFinal(f *testing.F) {
 		}
 	})
 }
+
+// A host with several addresses may always be seen at another than its own.
+func TestARestartedPeerThatIsSeenElsewhereIsAstrayUntilAKnockArrives(t *testing.T) {
+	for outcome, astray := range map[Outcome]bool{Void: true, Silent: true, Blocked: true, Alone: false, Familiar: false, Passed: false} {
+		j := Resume(Reachable, addrs["home"], 5, 0, 0.5)
+		j.Observe(transport.ID{1}, addrs["away"], false, 0)
+		j.Observe(transport.ID{2}, addrs["away"], false, 0)
+		if !j.Astray() || j.Due() > 0 {
+			t.Fatalf("astray %t, with a test due at %v", j.Astray(), j.Due())
+		}
+		if j.Conclude(0, []Finding{{Addr: addrs["home"], Outcome: outcome}}); j.Astray() != astray || astray && j.Due() > openPause {
+			t.Errorf("after outcome %d: astray %t, with a test due at %v", outcome, j.Astray(), j.Due())
+		}
+	}
+}
