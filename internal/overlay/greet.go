@@ -20,9 +20,25 @@ func (o *Overlay) seedAddresses(ctx context.Context) []netip.AddrPort {
 	return pick(o.rng, seeds, maxSeeds)
 }
 
-// greetSeeds returns as soon as one seed of our network has answered.
+// greetSeeds returns as soon as one seed of our network has answered, or else one of their deputies.
 func (o *Overlay) greetSeeds(ctx context.Context) bool {
-	seeds := o.seedAddresses(ctx)
+	return o.greetAny(ctx, o.seedAddresses(ctx)) || o.greetAny(ctx, o.deputyAddresses())
+}
+
+// deputyAddresses returns none once this peer has another contact than its seeds.
+func (o *Overlay) deputyAddresses() (addrs []netip.AddrPort) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if slices.ContainsFunc(o.contacts.list, func(c *contact) bool { return !slices.Contains(o.others.seeds, c.Peer) }) {
+		return nil
+	}
+	for _, p := range o.others.deputies {
+		addrs = append(addrs, p.Addr)
+	}
+	return addrs
+}
+
+func (o *Overlay) greetAny(ctx context.Context, seeds []netip.AddrPort) bool {
 	greeted := make(chan bool, len(seeds))
 	for _, addr := range seeds {
 		if !o.tasks.spawn(func() { greeted <- o.greetSeed(ctx, addr) }) {
@@ -71,6 +87,11 @@ func (o *Overlay) greet(ctx context.Context, seed transport.Peer) (instead trans
 	o.mu.Lock()
 	o.others.seeds = slices.DeleteFunc(slices.Clone(o.others.seeds), func(p transport.Peer) bool { return p.ID == seed.ID && p != seed })
 	o.others.seeds = appendLast(o.others.seeds, seed, maxSeeds)
+	for _, p := range rep.Deputies[:min(len(rep.Deputies), maxDeputies)] {
+		if p.ID != o.id && o.admissible(p) {
+			o.others.deputies = appendLast(o.others.deputies, p, maxSeeds)
+		}
+	}
 	o.observe(seed, rep.Observed)
 	o.mu.Unlock()
 	o.heardAs(seed, rep.Status, o.clock.Elapsed()-began, true)
@@ -90,7 +111,7 @@ func (o *Overlay) serveGreet(ctx context.Context, from transport.Peer, req Greet
 	}
 	o.expectVisitor(from, transport.Earn(ctx, pingBytes))
 	o.others.visitedAt = o.clock.Elapsed()
-	return Greeted{Status: o.status(), Observed: from.Addr}, nil
+	return Greeted{Status: o.status(), Observed: from.Addr, Deputies: o.contacts.sample(o.rng, maxDeputies)}, nil
 }
 
 // expectVisitor makes a visitor of a peer that has greeted us, once it has shown that it receives at its address.

@@ -96,6 +96,30 @@ func TestJoinerWaitsForItsSeed(t *testing.T) {
 	})
 }
 
+func TestAJoinerGoesOnIfItsOnlySeedDiesJustAfterItsGreeting(t *testing.T) {
+	for name, clientOnly := range map[string]bool{"a member": false, "a client": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 4, func(w *world) {
+				seed := w.grow(6, false)[0]
+				w.await("the joins", time.Minute, func() error { return agreeFully(w.peers) })
+				time.Sleep(30 * time.Second)
+				joiner := w.device(false)
+				joiner.config = func(c *Config) { c.ClientOnly = clientOnly }
+				for joiner.start(); joiner.Sizes().Contacts == 0; {
+					time.Sleep(time.Millisecond)
+				}
+				seed.kill()
+				w.await("the join", time.Minute, func() error {
+					if sizes := joiner.Sizes(); sizes.Contacts < 3 || !clientOnly && !joiner.IsMember() {
+						return fmt.Errorf("it has %+v", sizes)
+					}
+					return nil
+				})
+			})
+		})
+	}
+}
+
 func TestFirstJoinerBehindNATResigns(t *testing.T) {
 	simulate(t, 5, func(w *world) {
 		members := w.grow(1, false)

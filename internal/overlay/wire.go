@@ -63,6 +63,8 @@ type Greeted struct {
 	Observed netip.AddrPort `cbor:"2,keyasint,omitzero"`
 	// Instead is a member to greet, if the members' addresses are of another realm than the one dialed.
 	Instead transport.Peer `cbor:"3,keyasint,omitzero"`
+	// Deputies are members to greet if this one falls silent before the joiner has met another.
+	Deputies []transport.Peer `cbor:"4,keyasint,omitzero"`
 }
 
 // Turn asks a seed for a turn to enter the ring, or gives the turn back.
