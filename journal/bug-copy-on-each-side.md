@@ -14,15 +14,22 @@ An answer from [every member of the others' baseline](bug-restored-peer-never-se
 **Two holes in the first version.** A second independent, model-run test found them. An original that had signed nothing since its restart took its copy's record for its own past, and went on counting in full.
 Now any later record of its key at another address is reason enough, though only one that outbids this run is reported as `key_in_use`. And a restart ended the minute's wait, which it now begins anew.
 
+**Two more** are in [the entry on new addresses](bug-copy-at-a-new-address.md).
+
 **Rejected.** Ending it when the copy has caught up: among six, it catches up from three fellows on its own side. Taking its vote for silence: a network that was restored as a whole would have no standing while one member is missing.
 
 **Cost.** It only takes levels away. If two of five are down and a third is moved or restored, the three are cut off until one of the two returns, or for a day: answers are flagged and writes wait. So are two of three.
 Among six or seven the rest are split. A side of a split that needs a restored peer for its three, or has many, is cut off. None of these can be told from the case above.
 
+**Two newcomers do not end that cost,** as an independent, model-run test found: posts are saved again, but answers stay flagged. Five of seven are under the 72% that it takes to drop the two.
+Those two and the original would be three of seven, which is a split side and saves posts. So the five cannot be whole. Dropping two of seven was not tried:
+[drops under the rule for two silent members](cuts.md) were unsafe in random stories, and the model lacks that rule. A third newcomer before the move ends it.
+`TestKnownBugAMoveWhileTwoOfFiveAreDownFlagsAnswers` and `TestAMoveLeavesNoFlagOnceThreeHaveReplacedTwoOfFive` show both.
+
 **Left.**
 
-- A snapshot that first starts beyond the cut does not know that it is a copy, and neither does an original that starts there after its copy has been whole. `TestKnownBugASnapshotThatStartsBeyondACutMakesASecondSide` shows the first.
-- Two or more doubled keys can make up 72% on one side and a level on the other. That is read from the code.
+- Two or more doubled keys can make up 72% on one side and a level on the other. `TestKnownBugCopiesOfTwoPeersBeyondACutMakeASecondSide` shows it.
+  No rule ends that: a side on which every member answers, half of them from copies, may be a network that was restored, or have their originals beyond a cut. To doubt it would keep every restored network down for a day.
 - A standing from before the cut lasts up to 18 s. No run showed a gap in that time, perhaps since tables have only one of the two addresses.
 
 **Tests.** Those in `internal/node/doubled_test.go`, and `TestARestartDoesNotShortenTheWaitOfAPeerThatHasMetItsDouble`.

@@ -279,3 +279,35 @@ func TestAnOriginalThatReturnsBeyondACutFromItsCopyMakesNoSecondSide(t *testing.
 		}
 	})
 }
+
+// The copy was whole, so some member of any side of three has its later record.
+func TestAnOriginalThatStartsBeyondACutMakesNoSecondSide(t *testing.T) {
+	overDays(t, 5, 0, func(t *testing.T, c *calendar) {
+		original := c.peers[2]
+		c.kill(original)
+		d := c.copyThirdPeer(true)
+		c.start(d.clone)
+		time.Sleep(time.Minute)
+		c.part(d.sides[0], d.sides[1])
+		time.Sleep(15 * time.Second)
+		c.start(original)
+		if err := d.postOnBothSides(2 * time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+// Four members and two copies are 72% of eight, and the other two and the originals are 40%.
+func TestKnownBugCopiesOfTwoPeersBeyondACutMakeASecondSide(t *testing.T) {
+	overDays(t, 8, 0, func(t *testing.T, c *calendar) {
+		d := &double{calendar: c, sides: [2][]*peer{slices.Clone(c.peers[4:]), slices.Clone(c.peers[:4])}}
+		var copies []*peer
+		for _, original := range c.peers[6:] {
+			copies = append(copies, &peer{host: must(c.net.Add(homeLink)), disk: original.disk.Snapshot()})
+		}
+		c.peers = append(c.peers, copies...)
+		c.part(d.sides[0], slices.Concat(d.sides[1], copies))
+		c.startAll(copies)
+		knownbug.Sometimes(t, func() error { return d.postOnBothSides(2 * time.Minute) })
+	})
+}

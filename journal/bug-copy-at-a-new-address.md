@@ -1,0 +1,35 @@
+# A copy at a new address counted in full before its original knew of it
+
+**Found by** an independent, model-run test of restores, as a lead, and then shown in virtual time.
+
+**How it showed.** A backup of one of five peers started at another address, beside its original. A cut parted them within its first 0.5 s. Both sides saved posts, and each gave whole answers without the other's.
+A snapshot that started beyond a cut did the same at any time.
+
+**Cause.** [A copy's doubt](bug-copy-on-each-side.md) ended with its first whole census. From then on safety rested on the original, which learns of the copy from a record with the new address.
+But that is signed only after a test of reachability. A snapshot had no doubt to begin with.
+
+**Wrong guess.** That the mark of a copy is lost with the change of address. With two of five down, a real peer that was restored at a new port was cut off as it should be.
+
+**Fix.** The address is the sign: two processes cannot share one. Each of three steps was added after a search over sizes, moments, NAT and kinds of network had failed without it.
+
+| Step | Without it |
+|---|---|
+| A peer that takes a new address, and has not been seen at the old one in this run, votes as a copy for 18 s and until it is whole. Its standing lapses, so it signs only after a census by that rule. | The two cases above. |
+| A member that forwards calls to a new address counts that vote as a copy's, until the address is signed or it has been whole with the vote. | A snapshot behind a NAT never takes an address. It made four of seven whole for some seconds, and they hid the posts of the other three. |
+| A restarted peer that two others see elsewhere acknowledges nothing until a knock has reached it. | A copy behind a NAT caught up, and was itself one of the three that saved its post as a cut began. |
+
+All three only take levels away, so the model is unchanged.
+
+An original that starts beyond a cut after a move was thought to be left too. It is not: its copy was whole with its record signed, so some member of any side of three has that record.
+
+**Rejected.** Doubting every forwarded vote: three peers that move to new subnets must be whole with two while one has left its place.
+Doubting a peer that is seen at another address than its own: a host with several is so for good.
+
+**Cost.** A restart at a new address now costs what a restore does. With two of five down, the three are cut off until one returns, or for a day. So is a network that returns at new addresses with over 28% missing.
+A host that is always seen at another address serves one test of reachability later after a restart. An address that changes under a running peer costs nothing.
+
+**Left,** by reading. The third step lacks its two witnesses behind a NAT that gives each partner another port. On a public network it ends a moment before the copy leaves its old place.
+A post that is made on such a copy within seconds after a cut begins could be hidden until the heal.
+
+**Tests.** `TestACutJustAfterACopysStartMakesNoSecondSide`, `TestASnapshotThatStartsBeyondACutMakesNoSecondSide`, `TestCallsThatAreForwardedToASnapshotMakeNoSideWhole`,
+`TestACopyThatCannotBeReachedSavesNoPostAsACutBegins`, `TestAnOriginalThatStartsBeyondACutMakesNoSecondSide` and `TestARunningPeerChangesItsAddressWhileTwoOfFiveAreDown`.
