@@ -22,5 +22,6 @@ Forgetting the copy altogether once the window has caught up: a stretch that it 
 A member that lies about the date can cause such a write at every second census that asks it.
 
 **Left.** A peer must have asked the moved ones since they caught up. That takes a round of 6 s among seven peers, and longer in a larger network. A crash of all within that time, followed by a slow restart, still counts the last moves.
+`TestKnownBugMovesJustBeforeACrashFlagASlowRestart` shows it, and no longer does with 30 s before the crash. A date that was never saved cannot be had after it, and without one the copies may be later than the break.
 
 **Tests.** Those in `internal/node/moved_test.go`, `TestEveryDiskIsDatedOnceAfterACopyHasCaughtUp` and `TestACopyThatHasCaughtUpInItsWindowIsStillOneWhereItWasPushedOut`.

@@ -14,5 +14,6 @@
 The model has no old disks and no rule for two silent members, so the case itself rests on the test.
 
 **Left.** A peer that lacks most of its old baseline, as after two replacements among three, is still cut off for about 45 s before it borrows. The same test saw flags or pending posts for 70 s there.
+`TestKnownBugAPeerRestoredFromBeforeMostReplacementsIsCutOffForLong` shows it. The wait is what shows that the others have gone ahead for longer than any standing lasts, and [to borrow without a reason is unsafe](bug-returners-stay-cut-off.md).
 
 **Test.** `TestAPeerThatIsRestoredFromBeforeTwoReplacementsSettles`.

@@ -18,7 +18,8 @@ There a bloc may borrow whenever it reaches one with a better level, which allow
 **Wrong guess.** That it is safe to borrow at any time. A borrower forgets its strikes, so two blocs that borrow for no reason can make a side with one that the rest have dropped. That is the mutant `BETTER_LENDER`.
 
 **A lead that the model gave.** With `-DWEIGHTS=25472899 -DNEWCOMERS=8 -DBORROWERS=7` it fails. A bloc of 47% borrows, helps another to seat a crowd that doubles the network, and is then cut off with an evicted bloc. Borrowers do not say
-how many they list, so that bloc is whole beside a split side. The new rule does not open this, since that borrower is not short. It has not been shown on real peers, where the evicted bloc should have a break that no roll call ends.
+how many they list, so that bloc is whole beside a split side. The new rule does not open this, since that borrower is not short. `TestKnownBugReturnersHideThatTheNetworkHasDoubled` takes those steps with the code's own states.
+It has not been shown on real peers, whose tables would learn of the crowd from the borrowers within a round, and where the evicted bloc should have a break that no roll call ends.
 The model holds if returning borrowers say how many they list. That is not in the code: their lists are stale, and three such among seven new peers could keep their own lenders from being whole.
 
 **Tests.** `TestPeersThatReturnTogetherToNewMachinesBorrow`, `TestTwoReturnersToNewMachinesStoreAgain`.

@@ -2,11 +2,14 @@ package node_test
 
 import (
 	"errors"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/standing"
 )
 
 // Snapshots are often restored together, so one that is noticed casts doubt on every restarted peer.
@@ -54,4 +57,62 @@ func TestKnownBugARestoredBackupPublishesAPostThatWasCancelled(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+// It has lost most of its baseline, and borrows only once the others have been ahead of it for longer than any standing lasts.
+func TestKnownBugAPeerRestoredFromBeforeMostReplacementsIsCutOffForLong(t *testing.T) {
+	overDays(t, 3, 0, func(t *testing.T, c *calendar) {
+		restored := c.peers[2]
+		putBack := copyFolders(restored)
+		c.tune = func(cfg *node.Config) {
+			c.setClock(cfg)
+			cfg.Join = []netip.AddrPort{c.peers[max(2, len(c.peers)-2)].host.Addr()}
+		}
+		for _, old := range c.peers[:2] {
+			c.grow(1)
+			time.Sleep(time.Minute)
+			c.kill(old)
+			time.Sleep(time.Minute)
+		}
+		c.kill(restored)
+		putBack()
+		c.start(restored)
+		time.Sleep(30 * time.Second)
+		knownbug.Sometimes(t, func() error {
+			if restored.Client().Overlay.Standing().Level == standing.CutOff {
+				return errors.New("it is cut off for 30 s, though every member answers")
+			}
+			return nil
+		})
+	})
+}
+
+// The others have yet to save a date after the moves, so the break of the slow restart counts three copies.
+func TestKnownBugMovesJustBeforeACrashFlagASlowRestart(t *testing.T) {
+	overDays(t, 9, 0, func(t *testing.T, c *calendar) {
+		ring := c.rankedAt("word")
+		moved := []*peer{ring[0], ring[3], ring[6]} // no set has all three
+		c.killAll(moved)
+		copyFolders(moved...)()
+		c.startAll(moved)
+		for _, p := range moved {
+			c.comesToShow(time.Minute, p, api.Storing)
+		}
+		c.killAll(c.peers)
+		c.startAll(c.peers[:5])
+		time.Sleep(time.Minute)
+		c.startAll(c.peers[5:])
+		time.Sleep(2 * time.Minute)
+		knownbug.Sometimes(t, c.anyFlag)
+	})
+}
+
+// anyFlag returns an error if the first peer's answer for some word is flagged.
+func (w *world) anyFlag() error {
+	for _, word := range numbered("word", 24) {
+		if must(w.peers[0].Search(w.ctx, api.Request{Query: word})).Partial {
+			return errors.New("an answer is flagged, though every peer has long been back")
+		}
+	}
+	return nil
 }
