@@ -19,10 +19,7 @@ func (p *Present) fellBack(present []Present, lone bool) bool {
 	if p.Starts == 0 {
 		return false
 	}
-	// If the run after the remembered one began before the break, that is when the disk went back.
-	lost := func(h Heard) bool {
-		return h.Peer == Tag(p.From) && !p.Disk.Holds(h.Last) && p.Disk.place(h.Last.Run) <= int(p.Starts)
-	}
+	lost := func(h Heard) bool { return h.Peer == Tag(p.From) && !p.Disk.Holds(h.Last) }
 	lostSince := func(h Heard) bool { return lost(h) && !p.Disk[:p.Starts].Lacks(h.Fell) }
 	witnesses := 0
 	for i := range present {
