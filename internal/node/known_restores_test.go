@@ -116,3 +116,30 @@ func (w *world) anyFlag() error {
 	}
 	return nil
 }
+
+// The absentee remembers stamps that the restored disks lack, and cannot say that they lacked them before the outage.
+func TestKnownBugAPeerThatMissedThreeRestoresFlagsAnswersAfterAnOutage(t *testing.T) {
+	overDays(t, 5, 1, func(t *testing.T, c *calendar) {
+		var putBack []func()
+		for _, p := range c.peers[:3] {
+			putBack = append(putBack, copyFolders(p))
+		}
+		time.Sleep(2 * time.Minute) // until its fellows have later stamps on disk
+		c.saveAllOverTheRing()
+		c.kill(c.peers[4])
+		time.Sleep(25 * time.Second)
+		for i, p := range c.peers[:3] {
+			c.kill(p)
+			putBack[i]()
+			c.start(p)
+			c.comesToShow(time.Minute, p, api.Storing)
+		}
+		time.Sleep(30 * time.Second)
+		c.killAll([]*peer{c.peers[1], c.peers[3]})
+		time.Sleep(time.Minute)
+		c.killAll(c.peers)
+		c.startAll(c.peers)
+		time.Sleep(2 * time.Minute)
+		knownbug.Sometimes(t, c.anyFlag)
+	})
+}
