@@ -3,7 +3,7 @@
 **Found by** an independent, model-run test of restores, as a lead, and then shown in virtual time.
 
 **How it showed.** A backup of one of five peers started at another address, beside its original. A cut parted them within its first 0.5 s. Both sides saved posts, and each gave whole answers without the other's.
-A snapshot that started beyond a cut did the same at any time.
+A snapshot that started beyond a cut did the same at any time. With real processes, whole answers lacked all 9 posts that a snapshot's side had saved. With the fix that side is cut off.
 
 **Cause.** [A copy's doubt](bug-copy-on-each-side.md) ended with its first whole census. From then on safety rested on the original, which learns of the copy from a record with the new address.
 But that is signed only after a test of reachability. A snapshot had no doubt to begin with.
