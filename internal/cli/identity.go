@@ -77,7 +77,7 @@ func exportIdentity(ctx context.Context, s *session, args []string) error {
 
 // importIdentity takes no argument for the secret, which would show in process lists and shell history.
 func importIdentity(ctx context.Context, s *session, args []string) error {
-	secret, err := s.readInput()
+	secret, err := s.readInput(ctx)
 	if err != nil {
 		return err
 	}

@@ -66,7 +66,7 @@ same command again goes on from there, and never makes a post twice.`,
 		keyboard, ok := s.in.(io.Writer)
 		switch canAsk := ok && isTerminal(keyboard) && isTerminal(s.notes) && !*yes; {
 		case canAsk && (len(found.cautions) > 0 || found.doubts.open()):
-			err = s.confirm(false, "These posts are about to become public.")
+			err = s.confirm(ctx, false, "These posts are about to become public.")
 		case found.doubts.open():
 			err = found.doubts.refusal()
 		}

@@ -21,7 +21,7 @@ func withAuthor(cmd *cobra.Command, run func(ctx context.Context, s *session, au
 		if !cmd.Flags().Changed("key") {
 			return run(ctx, s, s.peer, args)
 		}
-		key, err := readKey(*path)
+		key, err := awaitInput(ctx, func() (ed25519.PrivateKey, error) { return readKey(*path) })
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ func yesFlag(cmd *cobra.Command) *bool {
 }
 
 // confirm stands before what cannot be undone. A script has nobody to ask, and must say --yes.
-func (s *session) confirm(yes bool, warning string) error {
+func (s *session) confirm(ctx context.Context, yes bool, warning string) error {
 	if yes {
 		return nil
 	}
@@ -31,7 +31,8 @@ func (s *session) confirm(yes bool, warning string) error {
 		return api.Errorf(api.ErrInvalid, "%s\nTo go ahead, add --yes.", warning)
 	}
 	fmt.Fprint(s.notes, warning, "\nType yes to go ahead: ")
-	if answer, _ := bufio.NewReader(s.in).ReadString('\n'); !strings.EqualFold(strings.TrimSpace(answer), "yes") {
+	answer, _ := awaitInput(ctx, func() (string, error) { return bufio.NewReader(s.in).ReadString('\n') })
+	if !strings.EqualFold(strings.TrimSpace(answer), "yes") {
 		return errors.New("nothing was changed")
 	}
 	return nil
@@ -68,7 +69,7 @@ func (s *session) deleteMany(ctx context.Context, author api.Peer, request api.P
 	if !request.All {
 		which = fmt.Sprintf("the posts of the import %q", request.Import)
 	}
-	if err := s.confirm(yes, "This deletes "+which+" for good. Importing them again does not bring them back."); err != nil {
+	if err := s.confirm(ctx, yes, "This deletes "+which+" for good. Importing them again does not bring them back."); err != nil {
 		return err
 	}
 	receipt, err := s.purge(ctx, author, request)
@@ -102,7 +103,7 @@ func removeIdentityCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "remove NAME", Short: "Take an identity's secret off this peer; its posts stay", Args: cobra.ExactArgs(1)}
 	yes := yesFlag(cmd)
 	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
-		err := s.confirm(*yes, "Unless you have its secret elsewhere, nobody can ever delete this identity's posts or change its profile.")
+		err := s.confirm(ctx, *yes, "Unless you have its secret elsewhere, nobody can ever delete this identity's posts or change its profile.")
 		if err == nil {
 			err = s.peer.RemoveIdentity(ctx, args[0])
 		}
@@ -128,7 +129,7 @@ With --key there is no secret on the peer, and the file is left alone.`,
 		if author != api.Peer(s.peer) {
 			return s.leaveWithKey(ctx, author, *yes)
 		}
-		if err := s.confirm(*yes, fmt.Sprintf("This deletes every post of the identity %q, its profile and its secret, for good.", *as)); err != nil {
+		if err := s.confirm(ctx, *yes, fmt.Sprintf("This deletes every post of the identity %q, its profile and its secret, for good.", *as)); err != nil {
 			return err
 		}
 		receipt, err := s.leave(ctx, *as)
@@ -214,7 +215,7 @@ func (s *session) removeEveryName(ctx context.Context, as string) error {
 }
 
 func (s *session) leaveWithKey(ctx context.Context, author api.Peer, yes bool) error {
-	if err := s.confirm(yes, "This deletes every post of the key, and its profile, for good."); err != nil {
+	if err := s.confirm(ctx, yes, "This deletes every post of the key, and its profile, for good."); err != nil {
 		return err
 	}
 	receipt, removal, err := s.withdraw(ctx, author, api.Purge{All: true})

@@ -11,26 +11,30 @@ import (
 )
 
 // payloadFlags returns a function that gives the payload, or nil if none was given.
-func payloadFlags(cmd *cobra.Command) func() (*[]byte, error) {
+func payloadFlags(cmd *cobra.Command) func(ctx context.Context) (*[]byte, error) {
 	flags := cmd.Flags()
 	literal := flags.String("payload", "", "an app's own `text`, which is signed but not searched")
 	path := flags.String("payload-file", "", "take the payload from this `file`")
 	cmd.MarkFlagsMutuallyExclusive("payload", "payload-file")
-	return func() (*[]byte, error) {
+	return func(ctx context.Context) (*[]byte, error) {
 		switch {
 		case flags.Changed("payload"):
 			return new([]byte(*literal)), nil
 		case !flags.Changed("payload-file"):
 			return nil, nil
 		}
-		file, err := os.Open(*path)
-		if err != nil {
-			return nil, api.Errorf(api.ErrInvalid, "--payload-file: %w", err)
-		}
-		defer file.Close()
-		payload, err := io.ReadAll(io.LimitReader(file, maxInputBytes)) // the peer refuses far less
-		return &payload, err
+		return awaitInput(ctx, func() (*[]byte, error) { return readPayload(*path) })
 	}
+}
+
+func readPayload(path string) (*[]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, api.Errorf(api.ErrInvalid, "--payload-file: %w", err)
+	}
+	defer file.Close()
+	payload, err := io.ReadAll(io.LimitReader(file, maxInputBytes)) // the peer refuses far less
+	return &payload, err
 }
 
 func showCommand() *cobra.Command {

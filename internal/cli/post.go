@@ -39,13 +39,13 @@ func postCommand() *cobra.Command {
 		if draft.Time, err = parseTime(*date); err != nil {
 			return err
 		}
-		if payload, err := payloadOf(); err != nil {
+		if payload, err := payloadOf(ctx); err != nil {
 			return err
 		} else if payload != nil {
 			draft.Payload = *payload
 		}
 		if draft.Text == "-" {
-			if draft.Text, err = s.readInput(); err != nil {
+			if draft.Text, err = s.readInput(ctx); err != nil {
 				return err
 			}
 		}
@@ -146,8 +146,8 @@ func parseTime(s string) (time.Time, error) {
 }
 
 // readInput returns standard input without the byte-order mark and last line break that editors add.
-func (s *session) readInput() (string, error) {
-	data, err := io.ReadAll(io.LimitReader(s.in, maxInputBytes+1))
+func (s *session) readInput(ctx context.Context) (string, error) {
+	data, err := awaitInput(ctx, func() ([]byte, error) { return io.ReadAll(io.LimitReader(s.in, maxInputBytes+1)) })
 	if len(data) > maxInputBytes {
 		return "", api.Errorf(api.ErrInvalid, "the input is too long")
 	}

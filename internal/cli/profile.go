@@ -32,7 +32,7 @@ func profileCommand() *cobra.Command {
 			}
 			return new(cmd.Flag(flag).Value.String())
 		}
-		payload, err := payloadOf()
+		payload, err := payloadOf(ctx)
 		if err != nil {
 			return err
 		}
