@@ -1,8 +1,8 @@
 // Draws one result.
 import { deletePost } from "./compose.js";
-import { button, element } from "./dom.js";
+import { button, element, setText } from "./dom.js";
 import { ownerOf } from "./identity.js";
-import { mutable, muteButton } from "./mute.js";
+import { drawMute, mutable, muteButton } from "./mute.js";
 import { avatar, nameLabel } from "./names.js";
 import { payloadDetails } from "./payload.js";
 
@@ -13,18 +13,39 @@ const calendar = new Intl.DateTimeFormat(undefined, { dateStyle: "medium" });
 export const postIn = (query) => query.match(/^post:([\w-]+)$/)?.[1];
 
 export function postCard(post) {
-  const time = new Date(post.time);
-  const isToday = time.toDateString() === new Date().toDateString();
-  const stamp = element("a", { class: "stamp", href: `#${new URLSearchParams({ posts: `post:${post.id}` })}`, title: time.toLocaleString() },
-    element("time", { datetime: post.time }, (isToday ? clock : calendar).format(time)));
-  const owner = ownerOf(post.author);
-  const action = owner ? button("Delete", () => deletePost(post, owner), { class: "plain delete" }) : muteButton(post.author);
-  return card(post.author, [stamp, action], linkHashtags(post), { payload: post.payload });
+  const address = `#${new URLSearchParams({ posts: `post:${post.id}` })}`;
+  const stamp = element("a", { class: "stamp", href: address, title: new Date(post.time).toLocaleString() }, element("time", { datetime: post.time }));
+  return renewCard(card(post.author, [stamp, muteButton(post.author)], linkHashtags(post), { payload: post.payload }), post);
 }
 
 export function profileCard(profile) {
-  const action = ownerOf(profile.key) ? element("span", { class: "badge" }, "you") : muteButton(profile.key);
-  return card(profile.key, [action], profile.bio ? [profile.bio] : [], { isKnown: true, payload: profile.payload });
+  return renewCard(card(profile.key, [muteButton(profile.key)], profile.bio ? [profile.bio] : [], { isKnown: true, payload: profile.payload }), profile);
+}
+
+/** Draws what can change while the result stays the same: whose it is, whether it is muted, and whether it is of today. */
+export function renewCard(card, result) {
+  const stamp = card.querySelector("time");
+  if (stamp) {
+    const time = new Date(result.time);
+    setText(stamp, (time.toDateString() === new Date().toDateString() ? clock : calendar).format(time));
+  }
+  if (!result.isMuted) drawAction(card, result);
+  return drawMute(card);
+}
+
+function drawAction(card, result) {
+  const { author } = card.dataset;
+  const owner = ownerOf(author);
+  if (card.dataset.owner === owner?.name) return;
+  const before = card.querySelector(".corner").lastElementChild;
+  if (before === document.activeElement) card.focus({ preventScroll: true });
+  if (owner) {
+    card.dataset.owner = owner.name;
+    before.replaceWith(result.id ? button("Delete", () => deletePost(result, owner), { class: "plain delete" }) : element("span", { class: "badge" }, "you"));
+  } else {
+    delete card.dataset.owner;
+    before.replaceWith(muteButton(author));
+  }
 }
 
 /** Stands for a person whom an answer leaves out because they are muted. */

@@ -8,18 +8,27 @@ const chosenKey = "murmur-identity";
 export const defaultName = "default"; // the peer makes it on first use
 
 let identities = [];
+let [asked, answered] = [0, 0];
 
 // A new tab starts with the latest choice, and from then on keeps its own.
 sessionStorage.setItem(chosenKey, sessionStorage.getItem(chosenKey) ?? localStorage.getItem(chosenKey) ?? defaultName);
 
 export async function loadIdentities() {
-  ({ identities } = await call("GET", "/v1/identities"));
+  const turn = ++asked;
+  const answer = await call("GET", "/v1/identities");
+  if (turn < answered) return;
+  const hasChanged = JSON.stringify(answer.identities) !== JSON.stringify(identities);
+  [identities, answered] = [answer.identities, turn];
+  if (hasChanged) document.dispatchEvent(new Event("redraw"));
 }
 
 // A key from a file is named by itself. It stays listed after a reload has lost its secret, so that nothing is sent as somebody else.
 const ownKeys = () => kept("own-keys") ?? [];
 
-export const listOwnKey = (key, listed) => keep("own-keys", [...ownKeys().filter((other) => other !== key), ...(listed ? [key] : [])]);
+export function listOwnKey(key, listed) {
+  keep("own-keys", [...ownKeys().filter((other) => other !== key), ...(listed ? [key] : [])]);
+  document.dispatchEvent(new Event("redraw"));
+}
 
 const keyFile = (key) => ({ name: key, key, isOwn: true });
 

@@ -1,15 +1,20 @@
 // Shows who a key is: the name from its profile, and always its fingerprint, since names are not unique.
 import { call } from "./api.js";
+import { dueMs } from "./deleted.js";
 import { element } from "./dom.js";
 
 const maxKnown = 1000;
-const keepMs = 60_000;
+export const renewEveryMs = 1000;
+// A change of name is due within dueMs. This leaves time for the next renewal and its answer.
+const keepMs = dueMs - 2 * renewEveryMs;
 // A browser opens six connections to a host, and searches must not queue behind names.
 const maxLookups = 2;
 
-const known = new Map(); // key -> {profile, version, at}, oldest first. version outlives a removed profile.
+const known = new Map(); // key -> {profile, version, askedAt, at}, oldest first. version outlives a removed profile.
 const looking = new Set();
-const inView = new Set(); // labels on the screen that have not asked for their profile yet
+const askedLately = new Set(); // keys, for keepMs each
+const inView = new Set(); // labels on the screen
+const waiting = new Set(); // labels whose turn for a lookup is to come
 
 export const fingerprint = (key) => key.slice(0, 16).match(/.{4}/g).join("-");
 
@@ -18,7 +23,8 @@ export const postsBy = (key) => `#${new URLSearchParams({ posts: `from:${key}` }
 /** isKnown spares the lookup, which would also make the peer count the key as met. */
 export function nameLabel(key, { isKnown = false } = {}) {
   const label = element("a", { class: "who", href: postsBy(key), "data-key": key, title: `Posts by ${key}` });
-  draw(label);
+  // A name from longer ago may have been changed or removed since.
+  draw(label, isKnown || performance.now() - known.get(key)?.askedAt < dueMs ? profileOf(key) : null);
   label.toggleAttribute("data-known", isKnown);
   // The observer reports each label once straight away. Labels below the fold wait for a scroll.
   if (!isKnown) watcher.observe(label);
@@ -28,9 +34,15 @@ export function nameLabel(key, { isKnown = false } = {}) {
 /** Labels hear of no change while they are off the page. */
 export function renewLabels(list) {
   for (const label of list.querySelectorAll(".who")) {
-    draw(label);
+    draw(label, profileOf(label.dataset.key));
     if (!label.hasAttribute("data-known")) watcher.observe(label);
   }
+}
+
+/** Asks again for the names on the screen that are about to be out of date. */
+export function renewNamesInView() {
+  for (const label of inView) waiting.add(label);
+  lookUp();
 }
 
 export function avatar(key) {
@@ -45,14 +57,17 @@ export function remember(key, profile, askedAt) {
   const before = known.get(key);
   const version = profile?.version ?? before?.version ?? -1;
   // A removal has no version to go by, and answers can overtake each other.
-  if (before && (version < before.version || (version === before.version && askedAt < before.at))) return;
-  known.delete(key);
-  known.set(key, { profile, version, at: performance.now() });
-  if (known.size > maxKnown) known.delete(known.keys().next().value);
-  if (before && before.profile?.version === profile?.version) return;
-  document.querySelectorAll(`.who[data-key="${CSS.escape(key)}"]`).forEach(draw);
-  if (before) document.dispatchEvent(new Event("redraw"));
+  const isOlder = before && (version < before.version || (version === before.version && askedAt < before.at));
+  if (!isOlder) {
+    known.delete(key);
+    known.set(key, { profile, version, askedAt, at: performance.now() });
+    if (known.size > maxKnown) known.delete(known.keys().next().value);
+  }
+  for (const label of document.querySelectorAll(`.who[data-key="${CSS.escape(key)}"]`)) draw(label, profileOf(key));
+  if (before && before.profile?.version !== profileOf(key)?.version) document.dispatchEvent(new Event("redraw"));
 }
+
+const profileOf = (key) => known.get(key)?.profile;
 
 export const isRemembered = (key) => known.has(key);
 
@@ -67,9 +82,12 @@ export async function fetchProfile(key, signal) {
   return answer;
 }
 
-function draw(label) {
+/** Leaves equal names alone, so that a click or a selection on them is not lost. */
+function draw(label, profile) {
   const { key } = label.dataset;
-  const profile = known.get(key)?.profile;
+  const names = JSON.stringify([profile?.display_name, profile?.username]);
+  if (label.dataset.names === names) return;
+  label.dataset.names = names;
   const parts = [
     profile?.display_name && element("bdi", { class: "name" }, profile.display_name),
     profile && element("bdi", { class: "username" }, `@${profile.username}`),
@@ -80,19 +98,25 @@ function draw(label) {
 
 const watcher = new IntersectionObserver((entries) => {
   for (const { target, isIntersecting } of entries) {
-    if (isIntersecting) inView.add(target);
-    if (isIntersecting || !target.isConnected) watcher.unobserve(target);
+    for (const labels of [inView, waiting]) {
+      if (isIntersecting) labels.add(target);
+      else labels.delete(target);
+    }
+    if (!target.isConnected) watcher.unobserve(target);
   }
   lookUp();
 }, { rootMargin: "200px" });
 
 function lookUp() {
-  for (const label of inView) {
+  for (const label of waiting) {
     if (looking.size >= maxLookups) return;
-    inView.delete(label);
+    waiting.delete(label);
     const { key } = label.dataset;
-    if (!label.isConnected || looking.has(key) || performance.now() - known.get(key)?.at < keepMs) continue;
+    if (!label.isConnected) inView.delete(label);
+    if (!label.isConnected || looking.has(key) || askedLately.has(key)) continue;
     looking.add(key);
+    askedLately.add(key);
+    setTimeout(() => askedLately.delete(key), keepMs);
     fetchProfile(key)
       .catch(() => {}) // the fingerprint alone is still a true name
       .finally(() => {

@@ -1,12 +1,12 @@
 // One query and its results: pages, live posts, and catching up after a gap.
 import { clearAccount, drawShards, lacksShard, mayLack, showFailure, summarize } from "./account.js";
 import { call } from "./api.js";
-import { mutedCard, postCard, postIn, profileCard } from "./cards.js";
+import { mutedCard, postCard, postIn, profileCard, renewCard } from "./cards.js";
 import { dueMs, isDeleted, noteDeleted, noteFound } from "./deleted.js";
 import { arrange, byId, count, keepingPlace, setText } from "./dom.js";
 import { chosenName } from "./identity.js";
 import { keepFollowing } from "./live.js";
-import { drawMute, isMuted } from "./mute.js";
+import { isMuted } from "./mute.js";
 import { isRemembered, newestOf, remember, renewLabels } from "./names.js";
 
 const [firstRetryMs, lastRetryMs] = [2000, 30_000];
@@ -276,7 +276,7 @@ export class Results {
   #cardOf(result) {
     const drawn = this.#cards.get(idOf(result));
     const version = String(result.version);
-    if (drawn && (result.isMuted || drawn.dataset.version === version)) return drawMute(drawn);
+    if (drawn && (result.isMuted || drawn.dataset.version === version)) return renewCard(drawn, result);
     const card = (result.isMuted ? mutedCard : this.kind === "posts" ? postCard : profileCard)(result);
     card.dataset.version = version;
     card.classList.toggle("arrived", Boolean(result.arrived));

@@ -1,6 +1,7 @@
 // The search box and the address: searches as the member types, and takes Back to where they were.
 import { clearAccount } from "./account.js";
-import { byId } from "./dom.js";
+import { byId, repeat } from "./dom.js";
+import { renewEveryMs, renewNamesInView } from "./names.js";
 import { Results } from "./results.js";
 
 const typingPauseMs = 200;
@@ -17,6 +18,7 @@ let current = null;
 let typing = 0;
 let startedWithAt = false;
 let kindBeforeAt = "posts";
+let today = new Date().toDateString();
 
 export function startSearch() {
   // An input method's unfinished characters are no query yet.
@@ -48,6 +50,15 @@ export function startSearch() {
   addEventListener("hashchange", searchFromAddress);
   searchFromAddress();
   input.focus();
+  repeat(renewEveryMs, renew);
+}
+
+/** No event tells of another's new name, or of midnight. */
+function renew() {
+  if (byId("live").checked) renewNamesInView();
+  if (today === new Date().toDateString()) return;
+  today = new Date().toDateString();
+  current?.draw();
 }
 
 /** An @ at the start switches to people for as long as it is there. */
