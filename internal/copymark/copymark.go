@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/djherbis/times"
 
@@ -103,17 +104,22 @@ func create(dir, name string) (string, error) {
 	return describe(dir, name)
 }
 
-// describe prefers the time of birth, which a change of owner or mode leaves alone.
 func describe(dir, name string) (string, error) {
 	file, err := times.Stat(filepath.Join(dir, name))
 	if err != nil {
 		return "", err
 	}
-	made := file.ModTime()
-	if file.HasBirthTime() {
-		made = file.BirthTime()
-	} else if file.HasChangeTime() {
-		made = file.ChangeTime()
+	return fmt.Sprint(name, " ", madeAt(file).UnixNano()), nil
+}
+
+// madeAt prefers the time of birth, which a change of owner or mode leaves alone.
+func madeAt(file times.Timespec) time.Time {
+	switch {
+	case file.HasBirthTime():
+		return file.BirthTime()
+	case file.HasChangeTime():
+		return file.ChangeTime()
+	default:
+		return file.ModTime()
 	}
-	return fmt.Sprint(name, " ", made.UnixNano()), nil
 }

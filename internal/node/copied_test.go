@@ -202,7 +202,7 @@ func TestASnapshotOfACancelledLeavingSparesLaterPosts(t *testing.T) {
 }
 
 func TestALeavingThatIsPolledAcrossARestartSparesNothing(t *testing.T) {
-	inWorld(t, 6, 100, func(t *testing.T, w *world) {
+	inWorld(t, 6, 100, func(_ *testing.T, w *world) {
 		phone := w.phone()
 		laptop := w.laptopOf(phone)
 		w.save(phone, api.Draft{Text: "tide"})

@@ -2,12 +2,15 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -41,5 +44,27 @@ func TestKnownBugAStarvedMachineAnswersAfterTwoSeconds(t *testing.T) {
 			return fmt.Errorf("the answer took %v", took)
 		}
 		return nil
+	})
+}
+
+// Writes are paced by the upload that is allowed, and nothing measures the link.
+func TestKnownBugALinkBelowTheUploadLimitKeepsPostsPending(t *testing.T) {
+	inWorld(t, 8, 1000, func(t *testing.T, w *world) {
+		w.tune = func(cfg *node.Config) { cfg.ClientOnly, cfg.UploadBitsPerSecond = true, 800_000 }
+		phone := w.add()
+		w.save(phone, api.Draft{Text: "hello"})
+		phone.host.SetLink(simnet.Link{Delay: 20 * time.Millisecond, UpBitsPerSecond: 128_000, Queue: 300 * time.Millisecond})
+		var posting sync.WaitGroup
+		for _, prefix := range numbered("post", 10) {
+			posting.Go(func() { must(phone.Publish(w.ctx, api.Draft{Text: strings.Join(numbered(prefix+"word", 40), " ")})) })
+		}
+		posting.Wait()
+		time.Sleep(time.Minute)
+		knownbug.Sometimes(t, func() error {
+			if left := len(must(phone.Pending(w.ctx))); left > 0 {
+				return fmt.Errorf("%d of 10 posts are pending after a minute", left)
+			}
+			return nil
+		})
 	})
 }
