@@ -85,3 +85,21 @@ func TestANewRowIsImportedThoughItsMinuteHasADeleteAndARowWithAnID(t *testing.T)
 	importTable(t, member, "mixed", rows+",Later,2020-01-02 09:30\n")
 	member.awaitPosts(key, "Kept", "Later")
 }
+
+// A tombstone shows only its post's time, so it may as well be of an earlier version of the row that now has that time.
+func TestKnownBugTheRightZoneLeavesOutRowsAtTheTimesOfAWrongImport(t *testing.T) {
+	t.Parallel()
+	member := newUser(t, sharedPeers(t)[2].Dir)
+	key := runJSON[api.Identity](member, "identity", "create", "rezoned").Key
+	importTable(t, member, "rezoned", "text,time\nNine,2020-01-02 09:00\nTen,2020-01-02 10:00\n")
+	member.awaitPosts(key, "Nine", "Ten")
+	member.run(0, "deleted", "delete", "--as", "rezoned", "--all", "--yes")
+	member.awaitPosts(key)
+	importTable(t, member, "rezoned", "text,time\nNine,2020-01-02 09:00+01:00\nTen,2020-01-02 10:00+01:00\n")
+	knownbug.Always(t, func() error {
+		if !strings.Contains(member.run(0, "Nine", "search", "from:"+key), "Ten") {
+			return errors.New("a row is left out for the delete of another")
+		}
+		return nil
+	})
+}

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 func TestFileIsPrivate(t *testing.T) {
@@ -22,15 +24,37 @@ func TestFileIsPrivate(t *testing.T) {
 	}
 }
 
-// TestFileThatCannotGrow runs itself, since the limit would also stop the log that `go test` keeps.
-func TestFileThatCannotGrow(t *testing.T) {
+// ranApart runs a test in a process of its own, and is false in that one. A limit on files would also stop the log that `go test` keeps.
+func ranApart(t *testing.T) bool {
 	const variable = "MURMUR_TEST_LIMITED"
-	if os.Getenv(variable) == "" {
-		limited := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		limited.Env = append(os.Environ(), variable+"=1")
-		if out, err := limited.CombinedOutput(); err != nil {
-			t.Fatalf("%v\n%s", err, out)
-		}
+	if os.Getenv(variable) != "" {
+		return false
+	}
+	limited := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	limited.Env = append(os.Environ(), variable+"=1")
+	out, err := limited.CombinedOutput()
+	t.Logf("%s", out)
+	must(t, err)
+	return true
+}
+
+// The limit stands for another program, which takes the room that the reserve has left.
+func TestKnownBugADiskThatIsKeptFullStopsDeletes(t *testing.T) {
+	if ranApart(t) {
+		return
+	}
+	path := tempPath(t)
+	s := openFile(t, path, Options{})
+	file, err := os.Stat(path)
+	must(t, err)
+	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: uint64(file.Size()), Max: uint64(file.Size())}))
+	knownbug.Always(t, func() error {
+		return UpdateFromReserve(s, func(w Writer) error { return w.Put(Meta, []byte("deletes"), make([]byte, reserveBytes/4)) })
+	})
+}
+
+func TestFileThatCannotGrow(t *testing.T) {
+	if ranApart(t) {
 		return
 	}
 	var before syscall.Rlimit
