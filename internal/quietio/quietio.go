@@ -3,7 +3,8 @@
 // Every ordinary system call wakes that thread, which then polls every 20 µs until the process is
 // idle again. A peer wakes for one small packet at a time, so that was a quarter of its CPU. Calls
 // that cannot block need no monitor, and on Linux this package makes them unannounced. Waiting
-// is still left to the runtime's poller, so deadlines and Close work as usual.
+// is still left to the runtime's poller, so deadlines and Close work as usual. A datagram alone
+// does not wait for room there: its write fails.
 package quietio
 
 import (

@@ -54,6 +54,17 @@ func sender(raw syscall.RawConn) *transfer {
 	return t
 }
 
+// datagramSender fails while the socket's buffer is full. A slow link, or a neighbour that has lost power, can keep it so for many seconds.
+func datagramSender(raw syscall.RawConn) *transfer {
+	t := sender(raw)
+	once := func(fd uintptr) bool {
+		t.attempt(fd)
+		return true
+	}
+	t.wait = func(func(uintptr) bool) error { return raw.Write(once) }
+	return t
+}
+
 // run makes the call once the socket is ready. The caller holds t.mu.
 func (t *transfer) run(conn net.Conn, buf []byte) (int, error) {
 	t.buf = buf
@@ -87,7 +98,7 @@ func UDP(conn *net.UDPConn) PacketConn {
 		return conn
 	}
 	_, ipv6 := local.(*unix.SockaddrInet6)
-	quiet := &udpConn{UDPConn: conn, in: receiver(raw), out: sender(raw), ipv6: ipv6}
+	quiet := &udpConn{UDPConn: conn, in: receiver(raw), out: datagramSender(raw), ipv6: ipv6}
 	if bound, ok := conn.LocalAddr().(*net.UDPAddr); ok && bound.IP.IsUnspecified() {
 		return onEveryAddress(quiet, raw)
 	}
