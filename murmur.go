@@ -164,6 +164,7 @@ func (cfg Config) resolve() (inner node.Config, listen *net.UDPAddr, err error) 
 		onLoopback = onLoopback || addr.Addr().IsLoopback() || name.Host == "localhost"
 	}
 	inner.FreeOnLoopback = onLoopback && cfg.UploadBitsPerSecond == 0
+	inner.SentFile = filepath.Join(cfg.Dir, "sent")
 	return inner, listen, nil
 }
 

@@ -1,6 +1,6 @@
 # A quick restart passed the upload ceiling
 
-Fixed for a stop, but not for a crash. **Found by** the project's own documents.
+**Found by** the project's own documents.
 
 **How it showed.** Ten seconds that spanned a restart held 1,185 kbit/s.
 
@@ -10,9 +10,17 @@ Fixed for a stop, but not for a crash. **Found by** the project's own documents.
 
 **Cost.** One more small update at a stop. A peer that was at its ceiling stays there after a restart, for 10 s at most.
 
-**What is left.** A crash leaves no count. The old process may have spent the whole 10 s in its last five, so without one the new process would have to be silent for several seconds after every crash,
-and its searches could not answer. A count that is exact at any moment takes a write to disk before datagrams leave, so a slow disk would hold up answers. Neither was built.
-
 **Tests.** `TestTheCeilingSpansARestart` and `TestWhatAPeerSentBeforeAStopCountsForTenSeconds`.
 
-**Expected to fail,** for what is left: `TestKnownBugAQuickRestartAfterACrashPassesTheCeiling`.
+## After a crash
+
+**A wrong guess.** This was first left open. The old process may have spent the whole 10 s in its last five, so without its count the new one would have to be silent for seconds. And a count that is exact at any moment
+seemed to need a sync before datagrams leave. It needs neither. The system's cache outlasts a process, and whatever loses the cache, a reboot, takes longer than 10 s. The ceiling also lies 100 ms of the budget below the promise, so the count may lag by that much.
+
+**Fix.** After each 50 ms of the budget, 5 kB by default, a goroutine overwrites the file `sent`, with no sync. A start takes the later of that count and the store's. The store cannot do this job, since it syncs every update.
+
+**Cost.** At a full upload, twenty writes a second of under 600 bytes to the system's cache. None if no budget is in force.
+
+**Left.** No datagram waits for the file, so a crash while the disk is stalled, or too full to make the file, loses the count as before.
+
+**Tests.** `TestWhatAPeerSentBeforeACrashCountsForTenSeconds`, and the crash in `TestTheCeilingSpansARestart`.

@@ -40,6 +40,8 @@ type Config struct {
 	UploadBitsPerSecond int
 	// FreeOnLoopback is the transport's.
 	FreeOnLoopback bool
+	// SentFile, if set, is where the upload ceiling's count outlasts a crash.
+	SentFile string
 
 	Rand io.Reader
 	Wall func() time.Time

@@ -1,6 +1,10 @@
 package node
 
 import (
+	"context"
+	"errors"
+	"os"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -18,20 +22,68 @@ type lastSent struct {
 	Slots []uint32
 }
 
+// encodeLastSent returns nil if no budget is in force.
+func (n *Node) encodeLastSent() []byte {
+	sent := lastSent{Slots: n.client.Endpoint.SentLately(), Until: n.clock.Wall().UnixMicro()}
+	if encoded, err := cbor.Marshal(sent); err == nil && sent.Slots != nil {
+		return encoded
+	}
+	return nil
+}
+
 // noteLastSent is best effort, like all of a stop.
 func (n *Node) noteLastSent() {
-	sent := lastSent{Until: n.clock.Wall().UnixMicro(), Slots: n.client.Endpoint.SentLately()}
-	if encoded, err := cbor.Marshal(sent); err == nil && sent.Slots != nil {
+	if encoded := n.encodeLastSent(); encoded != nil {
 		_ = n.cfg.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, []byte(lastSentKey), encoded) })
 	}
 }
 
-func (n *Node) resumeLastSent() error {
-	return n.cfg.Store.View(func(tx store.Reader) error {
-		var sent lastSent
-		if cbor.Unmarshal(tx.Get(store.Meta, []byte(lastSentKey)), &sent) == nil {
-			n.client.Endpoint.CountAsSent(sent.Slots, n.clock.Wall().Sub(time.UnixMicro(sent.Until)))
+// keepSentFile notes the count as it grows, for the case of a crash. No datagram waits for that.
+func (n *Node) keepSentFile() {
+	if n.cfg.SentFile == "" {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var writing sync.WaitGroup
+	n.endSentFile = func() {
+		cancel()
+		writing.Wait()
+	}
+	writing.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-n.client.Endpoint.SentMore():
+				_ = overwrite(n.cfg.SentFile, n.encodeLastSent()) // a failure matters only if a crash follows
+			}
 		}
+	})
+}
+
+// overwrite does not sync: the system's cache outlasts a process, and a reboot takes longer than the ceiling's span.
+// Nor does it truncate, so that no moment has an empty file.
+func overwrite(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
+}
+
+// resumeLastSent takes over the later of the counts that a stop and a crash have left.
+func (n *Node) resumeLastSent() error {
+	inFile, _ := os.ReadFile(n.cfg.SentFile) // there may be none
+	return n.cfg.Store.View(func(tx store.Reader) error {
+		var last lastSent
+		for _, encoded := range [][]byte{inFile, tx.Get(store.Meta, []byte(lastSentKey))} {
+			var sent lastSent
+			if _, err := cbor.UnmarshalFirst(encoded, &sent); err == nil && sent.Until >= last.Until {
+				last = sent
+			}
+		}
+		n.client.Endpoint.CountAsSent(last.Slots, n.clock.Wall().Sub(time.UnixMicro(last.Until)))
 		return nil
 	})
 }

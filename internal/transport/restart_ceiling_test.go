@@ -1,15 +1,12 @@
 package transport
 
 import (
-	"fmt"
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
-// peakAcrossARestart returns the most that 10 s held, in bit/s. A crash hands nothing on.
+// peakAcrossARestart returns the most that 10 s held, in bit/s. A crash hands on only what was noted when SentMore last rang.
 func peakAcrossARestart(t *testing.T, n *testNetwork, crash bool) int {
 	const run, servers = 5 * time.Second, 10
 	var both meteredSocket
@@ -24,7 +21,14 @@ func peakAcrossARestart(t *testing.T, n *testNetwork, crash bool) int {
 		for server := range servers {
 			searches.offer(&wg, b, n.start(1+i*servers+server, unlimited), page, 100, 10*time.Millisecond, run)
 		}
-		time.Sleep(run)
+		for end, ended := time.After(run), false; !ended; {
+			select {
+			case <-b.SentMore():
+				lately = b.SentLately()
+			case <-end:
+				ended = true
+			}
+		}
 		if _ = b.Close(); !crash {
 			lately = b.SentLately()
 		}
@@ -34,20 +38,11 @@ func peakAcrossARestart(t *testing.T, n *testNetwork, crash bool) int {
 }
 
 func TestTheCeilingSpansARestart(t *testing.T) {
-	inNetwork(t, func(t *testing.T, n *testNetwork) {
-		if peak := peakAcrossARestart(t, n, false); peak > 1_000_000 || peak < 800_000 {
-			t.Errorf("10 s held %d bit/s", peak)
-		}
-	})
-}
-
-func TestKnownBugAQuickRestartAfterACrashPassesTheCeiling(t *testing.T) {
-	inNetwork(t, func(t *testing.T, n *testNetwork) {
-		knownbug.Always(t, func() error {
-			if peak := peakAcrossARestart(t, n, true); peak > 1_000_000 {
-				return fmt.Errorf("10 s held %d bit/s", peak)
+	for _, crash := range []bool{false, true} {
+		inNetwork(t, func(t *testing.T, n *testNetwork) {
+			if peak := peakAcrossARestart(t, n, crash); peak > 1_000_000 || peak < 800_000 {
+				t.Errorf("10 s held %d bit/s (crash: %t)", peak, crash)
 			}
-			return nil
 		})
-	})
+	}
 }
