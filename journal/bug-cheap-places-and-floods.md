@@ -17,11 +17,28 @@ But the list gives every replica hashes of all the post's words, which a diction
 
 Expected to fail: `TestKnownBugOneTombstoneIsStoredInAnyNumberOfShards`.
 
-## Many sockets: no fix
+## Many sockets of one host: fixed for reads
 
-Under 83 requests a second from 60 sockets, a replica serves 0 or 1 of another reader's 20. Each flooder has its own address and key, and asks less often than that reader. They ask for several times the upload,
-and readers need no account, so any rule that favours the one must favour a flooder in its place. Counting a subnet as one sender would stop an attacker with one host, but also put all honest readers behind
-one NAT or on one private network together. It was not built. The peer stays within its budget and says that it is busy.
+**How it showed.** Under 83 requests a second from 60 sockets of one address, a replica served 1 or 2 of another reader's 20.
+
+**Cause.** Each socket counted as a light sender, and together they counted as a crowd, of which the other reader was taken to be a part.
+
+**Fix.** The transport notes the hosts from which several sockets ask. Such a host adds to a shard's crowd as one sender does. Its senders must leave what the host has lately had, up to half of the share, and their own prices are scaled into the other half.
+The reader now gets 20 of 20, in each of 40 runs. A host with one socket is treated just as before, so no figure of the lab changes.
+
+**Not taken.** To count a host as one sender would let one socket starve all others behind its NAT, and a crowd there their lookups. To keep back more than half would do that to the lookups too, since the page that is just admitted then leaves less than they need.
+Writes, repair and leases are left out, so that no post or delete is held up for its address.
+
+**Cost.** 1 kB a peer. In the scheduler alone, with all readers on one host and 1.5 and 5 times the budget in pages, as many pages are served as before, and 99.6 and 98.9% of the lookups in place of all.
+
+**Left.** A flood of 400-byte answers holds the share at its half. Another host then gets 36 of 40 pages of 4.5 kB, 23 of 5.5 kB and 1 of 6.5 kB. The share for crowds is two fifths as deep.
+
+**Tests.** `TestManySocketsOfOneHostLeaveRoomForOthers`, `TestTheSendersOfOneHostLeaveRoomForAnother`, `TestAHostThatHasAPeerToItselfIsServedAsWell`, `TestAHostDoesNotCountAgainstWritesRepairOrLeases`.
+
+## Many hosts: no fix
+
+If each of the 60 has its own address and key, the replica serves 0 or 1 of the 20. Each flooder asks less often than that reader. They ask for several times the upload,
+and readers need no account, so any rule that favours the one must favour a flooder in its place. The peer stays within its budget and says that it is busy.
 Expected to fail: `TestKnownBugManySocketsKeepAPeerFromServingOthers`.
 
 ## Cheap places: no fix

@@ -37,12 +37,8 @@ type workLimiter struct {
 }
 
 func (l *workLimiter) allow(from netip.AddrPort, now time.Duration) bool {
-	address := from.Addr()
-	if address.Is6() {
-		address = netip.PrefixFrom(address, 64).Masked().Addr() // one host commands a whole /64
-	}
 	socket := &l.sockets[maphash.Comparable(l.seed, from)%uint64(len(l.sockets))]
-	host := &l.addresses[maphash.Comparable(l.seed, address)%uint64(len(l.addresses))]
+	host := &l.addresses[maphash.Comparable(l.seed, hostOf(from))%uint64(len(l.addresses))]
 	if max(socket.owed(now), host.owed(now), l.overall.owed(now)) >= workBurst {
 		return false
 	}

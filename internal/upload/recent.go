@@ -54,16 +54,29 @@ func (r *recent) add(share Share, key uint64, bytes int) {
 
 // had is what counts against some work.
 func (r *recent) had(w Work) int {
-	if w.Topic == 0 {
-		return r.of(w.Share, w.Sender)
+	had := r.of(w.Share, w.Sender)
+	if w.Topic != 0 {
+		had = max(had, r.of(w.Share, w.Topic))
 	}
-	return max(r.of(w.Share, w.Sender), r.of(w.Share, w.Topic))
+	if w.Topic != 0 && w.countsByHost() {
+		had = max(had, r.of(w.Share, w.hostsTopic()))
+	}
+	return had
 }
 
 func (r *recent) note(w Work) {
-	// One who comes again and again is no crowd, and must not use up what a topic's other readers get.
-	if w.Topic != 0 && r.of(w.Share, w.Sender) < w.Bytes/2 {
-		r.add(w.Share, w.Topic, w.Bytes)
+	// One who comes again and again is no crowd, and must not use up what a topic's other readers get. Nor is one host.
+	isLight := func(key uint64) bool { return r.of(w.Share, key) < w.Bytes/2 }
+	if w.Topic != 0 && isLight(w.Sender) {
+		if !w.countsByHost() || isLight(w.hostsTopic()) {
+			r.add(w.Share, w.Topic, w.Bytes)
+		}
+		if w.countsByHost() {
+			r.add(w.Share, w.hostsTopic(), w.Bytes)
+		}
+	}
+	if w.countsByHost() {
+		r.add(w.Share, w.Host, w.Bytes)
 	}
 	r.add(w.Share, w.Sender, w.Bytes)
 }

@@ -1,14 +1,11 @@
 package hostile
 
 import (
-	"context"
 	"crypto/ed25519"
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -71,32 +68,10 @@ func TestKnownBugOneTombstoneIsStoredInAnyNumberOfShards(t *testing.T) {
 
 func TestKnownBugManySocketsKeepAPeerFromServingOthers(t *testing.T) {
 	simulate(t, 8, func(w *world) {
-		const reads, pause = 20, time.Second / 2
-		flooded, flooders := w.replicas(wordShard())[0], w.addCrowd(60)
-		w.start()
-		w.publish(3 * api.DefaultLimit)
-		time.Sleep(due)
-		var flood sync.WaitGroup
-		defer flood.Wait()
-		flood.Go(func() {
-			throng(flooders, due+reads*pause, func(d *device) {
-				ctx, cancel := context.WithTimeout(w.ctx, pause)
-				defer cancel()
-				_, _ = wire.ReadMethod.Call(ctx, d.Client().Endpoint, flooded.peer(), largestRead(wordShard())) // most are refused
-			})
-		})
-		time.Sleep(due)
-		served := 0
-		for range reads {
-			next := time.Now().Add(pause)
-			if w.isServedBy(flooded, next) {
-				served++
-			}
-			time.Sleep(time.Until(next))
-		}
+		served := w.servedDuringAFlood(w.addCrowd(floodSockets), largestRead(wordShard()))
 		knownbug.Always(w.T, func() error {
-			if served < reads*9/10 {
-				return fmt.Errorf("the peer served %d of another's %d reads", served, reads)
+			if served < othersReads*9/10 {
+				return fmt.Errorf("the peer served %d of another's %d reads", served, othersReads)
 			}
 			return nil
 		})
