@@ -70,10 +70,7 @@ func (r *Replica) examine(e *shard.Entry, key shard.Key, from transport.ID, t *t
 	if r.moved.has(reconcile.Item{Key: key, Sum: e.Record.Sum}) {
 		return false, nil
 	}
-	if err := r.Verifier.Verify(e.Record); err != nil {
-		return false, err
-	}
-	return !r.unattested(e), nil
+	return true, r.Verifier.Verify(e.Record)
 }
 
 func callWithin[Req, Rep any](ctx context.Context, e *transport.Endpoint, method transport.Method[Req, Rep], to transport.Peer, request Req) (Rep, error) {
