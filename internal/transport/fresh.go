@@ -28,8 +28,5 @@ func (e *Endpoint) isFresh(x *exchange, f *frame, running time.Duration) bool {
 		return !f.has(flagToken) // earlier releases send no time
 	}
 	now, sent := e.clock(), int64(f.sentAt)
-	if e.hasRunBefore && sent <= now.Add(maxAhead-running).Unix() {
-		return false // the last process may have taken it
-	}
 	return sent >= now.Add(-min(running, exchangeLife)).Unix() && sent <= now.Add(maxAhead).Unix()
 }
