@@ -19,9 +19,12 @@ address, or the other program could fetch the proof from the true peer once that
 **The page.** It asks for the proof before every request, since a hidden tab does not notice an outage and a script cannot tell one connection from another. That is one more round trip each.
 It holds the peer to the address of its first proof, because a tunnel may hide the true one. `TestTheTokenGoesToNoOtherProgramOnThePeersPort` shows it.
 
-**Left.** `curl`, `--api` with `$MURMUR_TOKEN`, and a page that is not on loopback, where browsers offer no HMAC, send the token as they are told. A program that has the page's port can also serve a page of its own,
+**A token in `$MURMUR_TOKEN`** was at first sent with no proof. It now gets the same one as a folder's token with `--api`, at the same cost. That takes a proof for any address, since `--api` may name a tunnel.
+So a program on the old port still gets the token if it forwards to the true peer at a new one. It then is a tunnel, and nothing tells it from the user's own.
+
+**Left.** `curl`, and a page that is not on loopback, where browsers offer no HMAC, send the token as they are told. A program that has the page's port can also serve a page of its own,
 which reads the tab's storage at the next reload. A token that has already leaked has to be changed by hand.
 
-**Test.** `TestTheTokenGoesOnlyToThePeerThatWroteIt`.
+**Tests.** `TestTheTokenGoesOnlyToThePeerThatWroteIt`, `TestAGivenTokenGoesOnlyToWhatKnowsIt`.
 
-**Expected to fail,** for what is left: `TestKnownBugAGivenTokenGoesToWhateverHasThePort`.
+**Expected to fail,** for what is left: `TestKnownBugAGivenTokenGoesToWhateverForwardsToItsPeer`.

@@ -3,22 +3,40 @@ package main
 import (
 	"errors"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
-// A peer is asked to prove itself only if the token comes from its folder.
-func TestKnownBugAGivenTokenGoesToWhateverHasThePort(t *testing.T) {
-	const token = "a-token-of-a-crashed-peer"
-	other := eavesdrop(t, http.NotFoundHandler())
-	cmd := newUser(t, t.TempDir()).command("status", "--api", other.Listener.Addr().String())
+// statusWith runs a command that is given an address and a token.
+func statusWith(t *testing.T, address, token string) error {
+	cmd := newUser(t, t.TempDir()).command("status", "--api", address)
 	cmd.Env = append(cmd.Env, "MURMUR_TOKEN="+token)
-	if cmd.Run() == nil {
+	return cmd.Run()
+}
+
+func TestAGivenTokenGoesOnlyToWhatKnowsIt(t *testing.T) {
+	peer, other := sharedPeers(t)[2].Client(), eavesdrop(t, http.NotFoundHandler())
+	if statusWith(t, other.Listener.Addr().String(), peer.Token()) == nil {
 		t.Error("another program has passed for a peer")
 	}
+	if other.overheard(peer.Token()) {
+		t.Error("another program was told the token")
+	}
+	if err := statusWith(t, peer.Address(), peer.Token()); err != nil {
+		t.Errorf("the true peer: %v", err)
+	}
+}
+
+// Nothing tells such a program from a tunnel that the user has set up.
+func TestKnownBugAGivenTokenGoesToWhateverForwardsToItsPeer(t *testing.T) {
+	peer := sharedPeers(t)[2].Client()
+	other := eavesdrop(t, httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: peer.Address()}))
+	check(t, statusWith(t, other.Listener.Addr().String(), peer.Token()))
 	knownbug.Always(t, func() error {
-		if other.overheard(token) {
+		if other.overheard(peer.Token()) {
 			return errors.New("another program was told the token")
 		}
 		return nil

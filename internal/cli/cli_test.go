@@ -2,7 +2,6 @@ package cli
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,11 +12,10 @@ type fullDisk struct{}
 func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
 
 func TestOutputThatCannotBeWrittenFailsTheCommand(t *testing.T) {
-	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	peer := servePeer(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = w.Write([]byte(`{"secret":"s","identities":[{"name":"default","key":"k"}]}`))
 	}))
 	defer peer.Close()
-	t.Setenv(tokenVariable, "token")
 	var stderr strings.Builder
 	code := Run(t.Context(), []string{"identity", "export", "--api", peer.Listener.Addr().String()}, nil, fullDisk{}, &stderr)
 	if code != exitFailed || !strings.Contains(stderr.String(), syscall.ENOSPC.Error()) {
@@ -26,11 +24,10 @@ func TestOutputThatCannotBeWrittenFailsTheCommand(t *testing.T) {
 }
 
 func TestExportMakesNoIdentity(t *testing.T) {
-	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	peer := servePeer(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = w.Write([]byte(`{"secret":"new","identities":[{"name":"work","key":"k"}]}`))
 	}))
 	defer peer.Close()
-	t.Setenv(tokenVariable, "token")
 	var stdout, stderr strings.Builder
 	if code := Run(t.Context(), []string{"identity", "export", "--api", peer.Listener.Addr().String()}, nil, &stdout, &stderr); code != exitFailed || stdout.Len() > 0 {
 		t.Errorf("exit %d: %s%s", code, &stdout, &stderr)

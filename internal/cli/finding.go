@@ -68,7 +68,7 @@ func usualPeer(ctx context.Context, notes io.Writer) (*httpapi.Client, error) {
 
 func peerAt(dir, address string) (peer *httpapi.Client, err error) {
 	if token := os.Getenv(tokenVariable); token != "" {
-		return httpapi.NewClient(address, token), nil
+		return httpapi.DialWith(address, token, "$"+tokenVariable), nil
 	}
 	if dir, err = peerDir(dir); err == nil {
 		peer, err = httpapi.DialAt(dir, address)

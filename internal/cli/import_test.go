@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -148,9 +147,8 @@ func TestImportNamesThePostThatFailed(t *testing.T) {
 
 // importThrough returns a function that runs `murmur import` against peer, over HTTP.
 func importThrough(t *testing.T, peer http.Handler) func(args ...string) (code int, stdout, stderr string) {
-	server := httptest.NewServer(peer)
+	server := servePeer(t, peer)
 	t.Cleanup(server.Close)
-	t.Setenv(tokenVariable, "token")
 	return func(args ...string) (int, string, string) {
 		var stdout, stderr strings.Builder
 		args = append([]string{"import", "--api", server.Listener.Addr().String()}, args...)

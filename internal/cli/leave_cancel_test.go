@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -59,8 +58,7 @@ func (p *leavingPeer) RemoveIdentity(context.Context, string) error {
 
 func TestLeavingKeepsTheSecretIfTheProfilesRemovalIsCancelled(t *testing.T) {
 	for _, peer := range []*leavingPeer{{}, {cancelled: true}, {cancelled: true, muted: true}} {
-		server := httptest.NewServer(httpapi.Handler(httpapi.Config{Peer: peer, Token: "token"}))
-		t.Setenv(tokenVariable, "token")
+		server := servePeer(t, httpapi.Handler(httpapi.Config{Peer: peer, Token: "token"}))
 		var output strings.Builder
 		code := Run(t.Context(), []string{"leave", "--as", "me", "--yes", "--api", server.Listener.Addr().String()}, nil, &output, &output)
 		if server.Close(); peer.erased == peer.cancelled || peer.erased != (code == exitOK) {

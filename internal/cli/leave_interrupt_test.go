@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 )
@@ -12,14 +11,13 @@ func TestAnInterruptedPurgeSaysThatItGoesOn(t *testing.T) {
 	for _, command := range [][]string{{"delete", "--all"}, {"delete", "--import", "old"}, {"leave"}} {
 		ctx, interrupt := context.WithCancel(t.Context())
 		ended := make(chan struct{})
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		server := servePeer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/v1/purges" { // the peer has the order, and has not replied yet
 				interrupt()
 				<-ended
 			}
 			_, _ = w.Write([]byte("{}")) // the command may have hung up
 		}))
-		t.Setenv(tokenVariable, "token")
 		var output strings.Builder
 		code := Run(ctx, append(command, "--yes", "--api", server.Listener.Addr().String()), nil, &output, &output)
 		close(ended)

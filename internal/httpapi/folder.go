@@ -47,9 +47,14 @@ func DialAt(dir, address string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	return DialWith(address, token, dir), nil
+}
+
+// DialWith is DialAt for a token that is at hand. Errors name source as where it came from.
+func DialWith(address, token, source string) *Client {
 	client := NewClient(address, token).demandProof(true)
-	client.impostor = api.Errorf(ErrUnauthorized, "what listens at %s does not know the token in %s, or is an older version that needs a restart", address, dir)
-	return client, nil
+	client.impostor = api.Errorf(ErrUnauthorized, "what listens at %s does not know the token in %s, or is an older version that needs a restart", address, source)
+	return client
 }
 
 var errNoAddress = errors.New("no address")

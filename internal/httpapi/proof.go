@@ -16,7 +16,7 @@ import (
 )
 
 // A crashed peer leaves its address behind, and any program can then take its port. So a client
-// that has the token from a folder first has the other end of each connection prove that it knows it.
+// first has the other end of each connection prove that it knows it.
 const (
 	challengeHeader = "Murmur-Challenge"
 	proofHeader     = "Murmur-Proof"
@@ -31,9 +31,10 @@ func proof(token, address, challenge string) string {
 	return address + " " + hex.EncodeToString(mac.Sum(nil))
 }
 
-func (s *Server) answerChallenge(w http.ResponseWriter, r *http.Request) {
+// AnswerChallenge adds to a reply the proof that its request asks for, if any. address is the server's own.
+func AnswerChallenge(w http.ResponseWriter, r *http.Request, token, address string) {
 	if challenge := r.Header.Get(challengeHeader); challenge != "" {
-		w.Header().Set(proofHeader, proof(s.client.token, s.client.address, challenge))
+		w.Header().Set(proofHeader, proof(token, address, challenge))
 	}
 }
 

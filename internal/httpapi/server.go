@@ -72,7 +72,7 @@ func Listen(dir, address string, config Config) (*Server, error) {
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
-	s.answerChallenge(w, r)
+	AnswerChallenge(w, r, s.client.token, s.client.address)
 	s.handler.Load().ServeHTTP(w, r)
 }
 

@@ -1,0 +1,20 @@
+package cli
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/murmur-search/murmur/internal/httpapi"
+)
+
+// servePeer starts a stand-in for a peer, and puts its token in the environment. The handler sees no request for a proof.
+func servePeer(t *testing.T, peer http.Handler) *httptest.Server {
+	const token = "token"
+	t.Setenv(tokenVariable, token)
+	return httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if httpapi.AnswerChallenge(w, r, token, r.Host); r.Method != http.MethodHead {
+			peer.ServeHTTP(w, r)
+		}
+	}))
+}
