@@ -2,7 +2,7 @@
 
 **Found by** the project's own documents. Still open.
 
-## One tombstone in any number of shards: two fixes failed
+## One tombstone in any number of shards: three fixes failed
 
 **How it showed.** One slot stored the tombstone of no post in 100 of 100 shards.
 
@@ -14,6 +14,14 @@ A device of an earlier release could not answer either, so some of its deletes s
 
 **A second attempt** (f2d0645) claimed the slot for the tombstone and a list of its post's shards together, and sent that list in place of the text. The delete ended, and a slot bought no other shard.
 But the list gives every replica hashes of all the post's words, which a dictionary reads, and replicas of the last release refuse its pass. A hash tree would hide the list and still be refused.
+
+**A third attempt** (3716bbf) needed nothing of the writer. A replica let one admission bring a tombstone into 2,000 homes, more than any post has terms. But an admission is no secret, and does not name who may present it.
+Another peer used one up on invented words, and then no replica took the author's own tombstone under the post's word. The bound was also each replica's, so five stored it in 10,000 shards.
+
+**No fix keeps every delete.** The delete of a cancelled post shows a replica a tombstone, a slot and a shard, and the text that would tie them together is gone. An invented one shows the same. Whichever a replica refuses may be the honest one.
+Nor can it drop such a tombstone later, since a backup or a peer that was away may bring the post at any time.
+
+A fix would not keep disks from filling either. One slot buys a post of 1,613 bytes under 501 terms, which is the room of some 6,000 tombstones, and an identity with 30 slots a minute costs 0.05 s.
 
 Expected to fail: `TestKnownBugOneTombstoneIsStoredInAnyNumberOfShards`.
 

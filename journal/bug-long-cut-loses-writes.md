@@ -60,6 +60,7 @@ and nobody else has ever seen the post. These were weighed:
 | Take only posts dated before it left | A liar dates them back. And a member that went on with two newcomers has saved later ones. |
 | Keep each post's admission beside it | That adds three or four signatures to every posting, and a change of format. A day later the signers may all be gone, and a side's own were never the gate's. |
 | Have the gate admit it anew, without the author | The post would take a slot from what the author writes today, and a day's backlog would be flagged for a day. |
+| Take only posts that their author's shard knows | [Built and removed](bug-posts-without-admission.md#one-replicas-repair-no-fix-keeps-every-saved-post). A liar brings them there too. |
 
 `TestKnownBugAReplicaThatIsBackAfterADayBringsAPostThatWasNeverAdmitted` shows it. The other tests are beside it, in `internal/node/farside_test.go`.
 

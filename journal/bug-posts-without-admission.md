@@ -35,6 +35,13 @@ The date does not tell them apart, since the author chooses it and imports keep 
 | Take a post only from two or three fellows | The post above is lost. |
 | Refuse old posts while the replica has had a lease without a break | A lease rests on two fellows' reports. If those two acknowledged a post and dropped it, the third's copy is the only one. |
 
+**Built and removed** (33c62e2). That argument leaves out one witness: every saved post has also been at its author's shard. So a replica copied a post, from a fellow or a visitor, unless a whole answer from there lacked it.
+That made both expected failures pass, this one and that of the replica which is back after a day, and it was still no fix:
+
+- The attacker chooses the author. The fifth key drawn, among 40 peers, had its shard on the hostile replica too, and all 12 posts got in as before.
+- It lost a saved post. With the author's shard emptied, as after the loss of its holders, the word's new replicas refused to copy the post, and once the old ones had left a whole answer lacked it. Without the check it was found.
+- Each copied post cost a search, in the midst of repair.
+
 Expected to fail: `TestKnownBugOneReplicaSpreadsPostsThatWereNeverAdmitted`.
 
 ## Three members of a gate: no fix within the design

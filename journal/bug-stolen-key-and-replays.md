@@ -1,6 +1,6 @@
 # Old requests ran again, and a stolen key opens old traffic
 
-**Found by** the project's own documents. The first is fixed.
+**Found by** the project's own documents. The first is fixed, but for a restart within seconds.
 
 ## Recorded requests
 
@@ -15,7 +15,12 @@ Otherwise it answers "stale" with a token, and a live caller asks again with tha
 
 **Cost.** Four bytes a request. A round trip for each call while two clocks are further apart than allowed, which ends once a peer has the network's time.
 
-**Left.** Requests of earlier releases have no time. A restart within the seconds by which the caller's clock is ahead goes unnoticed.
+**Left.** Requests of earlier releases have no time. To doubt them all would shut those releases out, since they send a token only with a request that would need padding.
+
+A restart within the request's own second, or the 3 s by which its clock may be ahead, goes unnoticed. **Built and removed** (ec0b7b5): a peer that had run before doubted all requests dated up to 3 s after its start.
+That stopped the replay, and gave every call a second round trip for 4 s after every start. With 500 reads a second, the slowest heartbeat took 360 ms in place of 82, as its token came out of the share for refusals.
+A test of 136 peers then failed in 7 runs of 7, and passed in both with 10 s more for their start. The gain did not justify a change to the timing of every restart: such a recording is stale within 18 s, and
+a live caller's resend runs twice across a restart too, so handlers are idempotent. Expected to fail: `TestKnownBugARecordedRequestRunsAgainAfterARestartWithinItsSecond`.
 
 **Tests.** `TestARecordedRequestDoesNotRunAgainAfterARestart`, `…OnceItsSenderIsForgotten`, `TestAWrongClockCostsOneRoundTrip`, `TestARequestWithoutATimeIsServed`.
 

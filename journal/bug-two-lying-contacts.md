@@ -33,4 +33,7 @@ and the median time until a post is saved from 29 to 37 s. Both runs saved every
 
 **Tests.** `TestTwoQuickContactsCannotHidePostsBehindDistantAccomplices` and `…NearAccomplices`, `TestTwoContactsHideNoPostsWhileTheOthersAreLate`, `TestTwoContactsCannotHideAHotQuerysPostsBehindTheirRelays` and `TestTwoContactsCannotHaveAPostSavedOnNoReplica`.
 
+**Three liars: no fix.** Whoever hears only them sees what it would see if they were honest and the other two contacts had crashed, and in a network of five there is nobody else to ask. A larger one could wait for a fourth, which four would defeat.
+Nobody can prove that no peer lies before those that it names, so a route always rests on some number of voices.
+
 **Expected to fail,** for three liars: `TestKnownBugThreeContactsHidePosts`.

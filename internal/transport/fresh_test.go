@@ -1,8 +1,11 @@
 package transport
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 func offBy(skew time.Duration) Config {
@@ -28,6 +31,23 @@ func TestARecordedRequestDoesNotRunAgainAfterARestart(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownBugARecordedRequestRunsAgainAfterARestartWithinItsSecond(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		a, b := n.start(1, Config{}), n.start(2, Config{})
+		a.ask(ping, b, order{})
+		recorded := n.takeLog()
+		_, _ = a.Close(), b.Close()
+		b = n.start(2, Config{})
+		replay(recorded, a.peer.Addr, n.listen(testAddr(3)))
+		knownbug.Always(t, func() error {
+			if b.Stats().Served > 0 {
+				return errors.New("the request has run again")
+			}
+			return nil
+		})
+	})
 }
 
 func TestARecordedRequestDoesNotRunAgainOnceItsSenderIsForgotten(t *testing.T) {
