@@ -19,6 +19,8 @@ seemed to need a sync before datagrams leave. It needs neither. The system's cac
 
 **Fix.** After each 50 ms of the budget, 5 kB by default, a goroutine overwrites the file `sent`, with no sync. A start takes the later of that count and the store's. The store cannot do this job, since it syncs every update.
 
+A real client under a load of searches, killed after 5 s and started again at once, sent 1,430 and 1,435 kbit/s over 10 s before, and 958 and 966 now, by its own metrics.
+
 **Cost.** At a full upload, twenty writes a second of under 600 bytes to the system's cache. None if no budget is in force.
 
 **Left.** No datagram waits for the file, so a crash while the disk is stalled, or too full to make the file, loses the count as before.
