@@ -132,6 +132,9 @@ func (o *Overlay) testReach(ctx context.Context) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.log.Debug("tested reachability", "via", via, "findings", findings)
+	if r.Astray() {
+		o.changed.raise() // its standing may show from now on
+	}
 	r.Conclude(o.clock.Elapsed(), findings)
 	o.followVerdict()
 }
@@ -269,6 +272,9 @@ func (o *Overlay) setJudge(j reach.Judge) {
 func (o *Overlay) observe(by transport.Peer, addr netip.AddrPort) {
 	if !o.dialable(addr) || network.RealmOf(addr) != o.realm() {
 		return
+	}
+	if addr == o.self.Addr {
+		o.own.seenAt = addr
 	}
 	if o.reach.Observe(by.ID, addr, len(o.table.live) <= 2, o.clock.Elapsed()) {
 		o.wakeReach.raise()
