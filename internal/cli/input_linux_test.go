@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"testing"
 	"time"
@@ -18,14 +17,13 @@ func TestAnInterruptEndsACommandThatWaitsForInput(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer terminal.Close()
-	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	peer := servePeer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodGet {
 			t.Errorf("an interrupted command sent %s %s", r.Method, r.URL)
 		}
 		_, _ = w.Write([]byte("{}")) // the command may have hung up
 	}))
 	defer peer.Close()
-	t.Setenv(tokenVariable, "token")
 
 	for _, command := range [][]string{
 		{"leave"}, {"delete", "--all"}, {"identity", "remove", "old"}, {"identity", "import", "new"}, {"post", "-"},
