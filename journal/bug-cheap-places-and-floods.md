@@ -2,7 +2,7 @@
 
 **Found by** the project's own documents. Still open.
 
-## One tombstone in any number of shards: two fixes failed
+## One tombstone in any number of shards: three fixes failed
 
 **How it showed.** One slot stored the tombstone of no post in 100 of 100 shards.
 
@@ -15,13 +15,38 @@ A device of an earlier release could not answer either, so some of its deletes s
 **A second attempt** (f2d0645) claimed the slot for the tombstone and a list of its post's shards together, and sent that list in place of the text. The delete ended, and a slot bought no other shard.
 But the list gives every replica hashes of all the post's words, which a dictionary reads, and replicas of the last release refuse its pass. A hash tree would hide the list and still be refused.
 
+**A third attempt** (3716bbf) needed nothing of the writer. A replica let one admission bring a tombstone into 2,000 homes, more than any post has terms. But an admission is no secret, and does not name who may present it.
+Another peer used one up on invented words, and then no replica took the author's own tombstone under the post's word. The bound was also each replica's, so five stored it in 10,000 shards.
+
+**No fix keeps every delete.** The delete of a cancelled post shows a replica a tombstone, a slot and a shard, and the text that would tie them together is gone. An invented one shows the same. Whichever a replica refuses may be the honest one.
+Nor can it drop such a tombstone later, since a backup or a peer that was away may bring the post at any time.
+
+A fix would not keep disks from filling either. One slot buys a post of 1,613 bytes under 501 terms, which is the room of some 6,000 tombstones, and an identity with 30 slots a minute costs 0.05 s.
+
 Expected to fail: `TestKnownBugOneTombstoneIsStoredInAnyNumberOfShards`.
 
-## Many sockets: no fix
+## Many sockets of one host: fixed for reads
 
-Under 83 requests a second from 60 sockets, a replica serves 0 or 1 of another reader's 20. Each flooder has its own address and key, and asks less often than that reader. They ask for several times the upload,
-and readers need no account, so any rule that favours the one must favour a flooder in its place. Counting a subnet as one sender would stop an attacker with one host, but also put all honest readers behind
-one NAT or on one private network together. It was not built. The peer stays within its budget and says that it is busy.
+**How it showed.** Under 83 requests a second from 60 sockets of one address, a replica served 1 or 2 of another reader's 20.
+
+**Cause.** Each socket counted as a light sender, and together they counted as a crowd, of which the other reader was taken to be a part.
+
+**Fix.** The transport notes the hosts from which several sockets ask. Such a host adds to a shard's crowd as one sender does. Its senders must leave what the host has lately had, up to half of the share, and their own prices are scaled into the other half.
+The reader now gets 20 of 20, in each of 40 runs. A host with one socket is treated just as before, so no figure of the lab changes.
+
+**Not taken.** To count a host as one sender would let one socket starve all others behind its NAT, and a crowd there their lookups. To keep back more than half would do that to the lookups too, since the page that is just admitted then leaves less than they need.
+Writes, repair and leases are left out, so that no post or delete is held up for its address.
+
+**Cost.** 1 kB a peer. In the scheduler alone, with all readers on one host and 1.5 and 5 times the budget in pages, as many pages are served as before, and 99.6 and 98.9% of the lookups in place of all.
+
+**Left.** A flood of 400-byte answers holds the share at its half. Another host then gets 36 of 40 pages of 4.5 kB, 23 of 5.5 kB and 1 of 6.5 kB. The share for crowds is two fifths as deep.
+
+**Tests.** `TestManySocketsOfOneHostLeaveRoomForOthers`, `TestTheSendersOfOneHostLeaveRoomForAnother`, `TestAHostThatHasAPeerToItselfIsServedAsWell`, `TestAHostDoesNotCountAgainstWritesRepairOrLeases`.
+
+## Many hosts: no fix
+
+If each of the 60 has its own address and key, the replica serves 0 or 1 of the 20. Each flooder asks less often than that reader. They ask for several times the upload,
+and readers need no account, so any rule that favours the one must favour a flooder in its place. The peer stays within its budget and says that it is busy.
 Expected to fail: `TestKnownBugManySocketsKeepAPeerFromServingOthers`.
 
 ## Cheap places: no fix
