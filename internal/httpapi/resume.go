@@ -5,9 +5,11 @@ import (
 	"errors"
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
 )
 
 // reopenAfter is the pause before a peer that has gone away is asked for its stream again.
@@ -21,6 +23,7 @@ func resumed(ctx context.Context, peer api.Peer, request api.Request) iter.Seq2[
 			away = false
 			if s.stream++; s.opened {
 				request.Resume = new(s.since)
+				s.noteFirst()
 			}
 			for event, err := range peer.Watch(ctx, request) {
 				if away = errors.Is(err, ErrUnreachable); away && s.broken {
@@ -84,10 +87,29 @@ type splice struct {
 	// given are the posts that were given, of those after since.
 	given map[string]givenPost
 	since time.Time
+	// first is the oldest post that was given of the date since. A resumed stream goes back to that date's start, and so beyond it.
+	first posting.ID
 	// stream numbers the present one.
 	stream int
 	// opened says that a stream has been current, and broken that none has been since the last one ended.
 	opened, broken bool
+}
+
+func (s *splice) noteFirst() {
+	var tied []posting.ID
+	for encoded, post := range s.given {
+		if id, err := posting.ParseID(encoded); err == nil && post.at.Equal(s.since) {
+			tied = append(tied, id)
+		}
+	}
+	if len(tied) > 0 {
+		s.first = slices.MinFunc(tied, posting.ID.Compare)
+	}
+}
+
+func (s *splice) isBeforeFirst(encoded string) bool {
+	id, err := posting.ParseID(encoded)
+	return err == nil && id.Compare(s.first) < 0
 }
 
 // missing lists the posts from since on that an earlier stream gave, and the present one has not.
@@ -104,7 +126,7 @@ func (s *splice) missing(since time.Time) (ids []string) {
 func (s *splice) pass(event api.Event) (_ api.Event, news bool) {
 	switch event.Kind {
 	case api.EventPost:
-		if event.Post.Time.Before(s.since) {
+		if event.Post.Time.Before(s.since) || s.isBeforeFirst(event.Post.ID) {
 			return event, false
 		}
 		post, given := s.given[event.Post.ID]
@@ -116,6 +138,8 @@ func (s *splice) pass(event api.Event) (_ api.Event, news bool) {
 		if post, given := s.given[event.ID]; given {
 			post.deleted = true
 			s.given[event.ID] = post
+		} else if s.isBeforeFirst(event.ID) {
+			return event, false
 		}
 	case api.EventCurrent:
 		if event.Since.Before(s.since) {

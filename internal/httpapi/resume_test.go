@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
 )
 
 // restartingPeer gives one of its streams each time, and goes away at the end of all but the last.
@@ -94,5 +96,21 @@ func TestAResumedStreamReportsTheDeletesThatItMissed(t *testing.T) {
 		if strings.Count(sent, "event: deleted") != c.deletes || strings.Count(sent, "event: current") != len(c.streams) {
 			t.Errorf("%s: it sent %q", name, sent)
 		}
+	}
+}
+
+func TestAResumedStreamGivesNoOlderPostOfItsFirstDate(t *testing.T) {
+	date := time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+	tied := func(rank byte) api.Event {
+		id := posting.FirstAt(posting.OrderAt(date))
+		id[8] = rank
+		return api.Event{Kind: api.EventPost, Post: api.Post{ID: id.String(), Time: date, Text: fmt.Sprint("rank", rank)}}
+	}
+	deleted := func(rank byte) api.Event { return api.Event{Kind: api.EventDeleted, ID: tied(rank).Post.ID} }
+	current := api.Event{Kind: api.EventCurrent, Since: date}
+	again := []api.Event{tied(1), tied(2), tied(3), tied(13), tied(15), current}
+	sent := followFor(t, &restartingPeer{streams: [][]api.Event{{tied(3), tied(15), current}, again, append(again, deleted(1), deleted(3))}}, time.Minute)
+	if got, want := strings.Join(regexp.MustCompile(`rank\d+|event: deleted`).FindAllString(sent, -1), " "), "rank3 rank15 rank13 event: deleted"; got != want {
+		t.Errorf("it gave %q, want %q", got, want)
 	}
 }
