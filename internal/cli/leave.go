@@ -279,7 +279,7 @@ func importsCommand() *cobra.Command {
 			if len(imports) == 0 {
 				fmt.Fprintln(s.notes, "No imports.")
 			} else {
-				fmt.Fprintln(s.notes, "Take one back with 'murmur delete --import NAME'.")
+				fmt.Fprintln(s.notes, "Take one back with 'murmur delete --import NAME --as IDENTITY'.")
 			}
 		})
 	})
