@@ -102,7 +102,10 @@ func (f *upFlags) run(ctx context.Context, out, notes io.Writer) (err error) {
 	defer network.Close()
 	ready := time.Since(began)
 	if !f.noSamples {
-		if err := network.PublishSamples(starting); err != nil {
+		err := network.PublishSamples(starting)
+		if _, isOverRate := errors.AsType[*api.RateLimitError](err); isOverRate {
+			fmt.Fprintln(notes, "This network's rate is too low for all the sample posts, so it starts without the rest.")
+		} else if err != nil {
 			return err
 		}
 	}
