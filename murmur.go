@@ -193,7 +193,8 @@ func (p *Peer) WithSigner(signer crypto.Signer) (Methods, error) {
 	return api.WithSigner(p.Methods, signer)
 }
 
-// Addr is the address of the peer's UDP socket, which others can join.
+// Addr is the address of the peer's UDP socket. Others can join it if Config.Listen names a host,
+// and otherwise its port at an address of this machine.
 func (p *Peer) Addr() netip.AddrPort { return p.node.Addr() }
 
 // Shutdown is Close for a storing peer that may be one of many to stop. If its stop would leave answers partial, it first

@@ -50,6 +50,8 @@ var kindCases = []struct {
 	{"well", nil, []string{"we'll see"}},
 	{"we'll", nil, []string{"very well"}},
 	{"#mothers", nil, []string{"#mother's"}},
+	{`"mothers day @ana"`, []string{"Mother’s Day @ana"}, []string{"Mother’s Day ana"}},
+	{`"#vote obrien"`, []string{"#vote O'Brien"}, []string{"vote O'Brien #vote", "#vot'e O'Brien"}},
 	{"go -dont", []string{"don't go"}, []string{"dont go"}},
 
 	// Numbers

@@ -54,8 +54,18 @@ func (q *Query) match(text string, work *Work) bool {
 			second.folded = reread(text, folded)
 			*work += byteWork * Work(len(folded))
 		}
-		if !p.mayBeIn(second.folded) || slices.ContainsFunc(p.tokens, func(t token) bool { return t.tagEnd > 0 }) {
+		if !p.mayBeIn(second.folded) {
 			return false
+		}
+		for i, t := range p.tokens {
+			if t.tagEnd == 0 {
+				continue
+			}
+			// A hashtag or mention has no second reading, though the words beside it have.
+			tag := pattern{reading: reading{p.folded, p.tokens[i : i+1]}}
+			if first = first.scanned(); !tag.isIn(first, work) {
+				return false
+			}
 		}
 		if second = second.scanned(); !p.isIn(second, work) {
 			return false
