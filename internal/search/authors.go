@@ -27,6 +27,9 @@ func (r *Reader) among(query *text.Query, authors []posting.Key) finder {
 	parts, wanted := make([]finder, len(authors)), map[posting.Key]bool{}
 	for i, author := range authors {
 		parts[i], wanted[author] = r.oneAuthor(query.By(author)), true
+		if i > 0 { // the first accounts for the query's words
+			parts[i] = unlessOver(parts[i], author)
+		}
 	}
 	byAuthor := union(parts, func(want int) int {
 		if len(authors) <= fewAuthors {
@@ -109,6 +112,16 @@ func (r *Reader) oneAuthor(query *text.Query) finder {
 		}
 		f.shards = append(f.shards, unreadSpellings(query)...)
 		return f
+	}
+}
+
+// unlessOver does no more than list an author's shard as missing once time is up, since a thousand may be left then.
+func unlessOver(find finder, author posting.Key) finder {
+	return func(ctx context.Context, q quest) finding {
+		if ctx.Err() == nil {
+			return find(ctx, q)
+		}
+		return finding{floor: q.low, shards: []api.ShardAnswer{shardAnswer(shard.From(author, shard.Posts), coverage{})}}
 	}
 }
 

@@ -59,7 +59,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 	if err != nil {
 		return answer, err
 	}
-	within, cancel := r.inTime(ctx, Deadline)
+	within, cancel := r.inTime(ctx, Deadline-time.Since(start))
 	defer cancel()
 	p, err := r.plan(within, search, me)
 	if err != nil {

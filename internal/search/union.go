@@ -30,7 +30,7 @@ func union(parts []finder, share func(want int) int) finder {
 		first.want, first.enough = share(q.want), u.bar
 		heard := make(chan int, len(parts))
 		for i := range parts {
-			u.start(func() {
+			u.start(ctx, func() {
 				u.hear(i, parts[i](ctx, first))
 				heard <- i
 			})
@@ -68,8 +68,13 @@ type uniting struct {
 	stale bool
 }
 
-// start waits for a place first, so that the parts that wait take no memory.
-func (u *uniting) start(ask func()) {
+// start waits for a place first, so that the parts that wait take no memory. Once time is up a part
+// only gives its account, for which it need not wait for a busy processor again.
+func (u *uniting) start(ctx context.Context, ask func()) {
+	if ctx.Err() != nil {
+		ask()
+		return
+	}
 	u.places <- struct{}{}
 	u.work.Go(func() {
 		defer func() { <-u.places }()
@@ -88,11 +93,14 @@ func (u *uniting) hear(part int, f finding) {
 
 // readOn starts to ask a part for the rest of what it may have for the page.
 func (u *uniting) readOn(ctx context.Context, part int) {
+	if ctx.Err() != nil {
+		return
+	}
 	f, rest := u.found[part], u.quest
-	if rest.low = u.bar(); ctx.Err() == nil && f.mayHaveMore(rest.low) {
+	if rest.low = u.bar(); f.mayHaveMore(rest.low) {
 		rest.high, _ = f.floor.Previous()
 		rest.want, rest.enough = max(u.want-len(f.results), 1), u.bar
-		u.start(func() { u.hear(part, f.followedBy(u.parts[part](ctx, rest))) })
+		u.start(ctx, func() { u.hear(part, f.followedBy(u.parts[part](ctx, rest))) })
 	}
 }
 
