@@ -62,7 +62,10 @@ func newHandler(config Config) *handler {
 	}
 	for _, routes := range []map[string]Route{h.peerRoutes(), config.Routes} {
 		for pattern, route := range routes {
-			h.mux.HandleFunc(pattern, h.asJSON(checked(route)))
+			if route = checked(route); pattern == searchRoute {
+				route = boundedBySize(route)
+			}
+			h.mux.HandleFunc(pattern, h.asJSON(route))
 		}
 	}
 	h.mux.HandleFunc(liveRoute, h.follow)

@@ -11,11 +11,6 @@ import (
 
 // Search returns a page of the posts that match a query, newest first.
 func (n *Node) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
-	leave, admitted := n.entrance.enterWith(request.Query)
-	if !admitted {
-		return api.Answer[api.Post]{}, errBusy()
-	}
-	defer leave()
 	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Post], error) {
 		return n.reader.Posts(ctx, request, n.me(request.As))
 	})

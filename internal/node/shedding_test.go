@@ -11,7 +11,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/text"
 )
 
 func TestAPeerShedsTheSearchesThatItCannotAnswer(t *testing.T) {
@@ -59,40 +58,5 @@ func TestAPeerShedsTheSearchesThatItCannotAnswer(t *testing.T) {
 		if _, refused := offer(best / 4); refused > 0 {
 			t.Errorf("%d were refused after the load had ended", refused)
 		}
-	})
-}
-
-// Each takes a peer's one core some milliseconds, so hundreds at once would all answer late.
-func TestAPeerTakesOnOnlySoManySearchesAmongManyAuthors(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const callers, room = 100, 32
-		w := newWorld(t, 5, 1000)
-		must(w.peers[0].Publish(w.ctx, api.Draft{Text: "storm"}))
-		w.tune = func(cfg *node.Config) { cfg.ClientOnly = true }
-		gateway, long := w.add(), api.Request{Query: "other"}
-		for i := range text.MaxAuthors {
-			long.Query += fmt.Sprintf(" from:%064x", i)
-		}
-		time.Sleep(20 * time.Second)
-
-		var searches sync.WaitGroup
-		var refused atomic.Int32
-		for range callers {
-			searches.Go(func() {
-				_, err := gateway.Search(w.ctx, long)
-				if _, busy := errors.AsType[*api.BusyError](err); busy {
-					refused.Add(1)
-				} else if err != nil {
-					t.Error(err)
-				}
-			})
-		}
-		synctest.Wait()
-		if taken := callers - refused.Load(); taken != room {
-			t.Errorf("it took on %d", taken)
-		}
-		must(gateway.Search(w.ctx, api.Request{Query: "storm"}))
-		searches.Wait()
-		must(gateway.Search(w.ctx, long))
 	})
 }

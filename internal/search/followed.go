@@ -19,8 +19,9 @@ const (
 	followedKept = 1000
 	// followedFor bounds how long contacts who lied, and were believed, go on being so.
 	followedFor = 5 * time.Minute
-	// authorsAtOnce bounds the memory of all such searches together, live ones too.
-	authorsAtOnce = 16 * partsAtOnce
+	// authorsAtOnce bounds the reads of all such searches together, live ones too. They are four seconds of a default
+	// upload. More would only wait for it, and take the processor from the answers when they are called off.
+	authorsAtOnce = 4 * partsAtOnce
 )
 
 // rememberedRoutes led to a whole page of an author's shard.

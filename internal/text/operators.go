@@ -1,6 +1,7 @@
 package text
 
 import (
+	"bytes"
 	"fmt"
 	"regexp"
 	"slices"
@@ -45,14 +46,20 @@ func (p piece) check() error {
 	if name, value := p.filter(); value != "" && slices.Contains(lackedOperators, name) {
 		return fmt.Errorf("there is no %s: operator. There are from:, since:, until:, after: and before:, and quotes search for the text itself", name)
 	}
-	if wildcard.Match(fold(nil, p.typed)) {
+	if folded := fold(nil, p.typed); bytes.HasSuffix(folded, []byte("*")) && wildcard.Match(folded) {
 		return fmt.Errorf("there is no wildcard, as in %.80q. Join whole words with OR, or use quotes to search for the text itself", p.typed)
 	}
 	return nil
 }
 
+// asciiSigns spares a query of a thousand keys an allocation for each character.
+var asciiSigns = string(foldedASCII[:])
+
 // firstSign returns the folded form of the first character, so that curly quotes and full-width signs work as syntax.
 func firstSign(s string) (sign string, size int) {
+	if s != "" && s[0] < utf8.RuneSelf {
+		return asciiSigns[s[0] : s[0]+1], 1
+	}
 	_, size = utf8.DecodeRuneInString(s)
 	return string(fold(nil, s[:size])), size
 }
