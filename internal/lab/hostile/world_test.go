@@ -59,6 +59,8 @@ type device struct {
 	hostile, rash bool
 	// upgraded says that it starts as the first release left it, having made no cards.
 	upgraded bool
+	// upload, if set, is its budget in bits a second.
+	upload int
 	// wall, if set, is its clock.
 	wall   func() time.Time
 	tricks []trick
@@ -132,7 +134,7 @@ func (w *world) start() {
 			w.check(d.store.Update(func(tx store.Writer) error { return tx.Delete(store.Meta, []byte("cards")) }))
 		}
 		conn := d.host.Listen()
-		config := node.Config{Store: d.store, Conn: conn, ClientOnly: !d.Storing, Rand: seeded(d), Verify: verify, Wall: d.wall}
+		config := node.Config{Store: d.store, Conn: conn, ClientOnly: !d.Storing, Rand: seeded(d), Verify: verify, Wall: d.wall, UploadBitsPerSecond: d.upload}
 		if d.hostile {
 			d.agent = w.coalition.enlist(&fleet.Captive{Peer: i, Config: &config, Conn: conn, Key: d.Key, Rules: w.rules}, d.tricks)
 			d.agent.rash = d.rash
