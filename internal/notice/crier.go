@@ -19,7 +19,6 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
-	"github.com/murmur-search/murmur/internal/upload"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -126,14 +125,13 @@ func (c *Crier) Crowd(home ring.Position, hash uint32, searches float64) float64
 
 // NoteReader counts a first page that this peer is asked for as a replica, and reports whether that makes a crowd.
 func (c *Crier) NoteReader(home ring.Position, hash uint32, reader transport.ID) (begun bool) {
-	q, short := query{home, hash}, c.Endpoint.Pressed(upload.Pages)
+	q := query{home, hash}
 	c.mu.Lock()
 	counted, ok := c.crowds.Get(q)
 	if !ok {
 		counted = &crowd{}
 		c.crowds.Add(q, counted)
 	}
-	counted.short = short
 	facts := counted.note(q, reader, c.Now())
 	c.mu.Unlock()
 	for _, h := range facts {

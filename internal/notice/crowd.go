@@ -27,8 +27,6 @@ type crowd struct {
 	reads []read
 	// levels counts those that have been attested in period.
 	levels uint8
-	// short says that the replica is short of upload, so that a third of the rate is a crowd.
-	short  bool
 	period uint64
 }
 
@@ -49,9 +47,6 @@ func (c *crowd) note(q query, by transport.ID, now time.Time) (facts []wire.Heat
 	}
 	span := time.Duration(next.at - c.reads[0].at).Abs()
 	c.reads = slices.Delete(c.reads, 0, 1)
-	if c.short && span.Seconds()*CrowdRate > crowdSample {
-		span = max(span/3, crowdSample*time.Second/CrowdRate)
-	}
 	if period := wire.PeriodAt(now, crowdPeriod); period != c.period {
 		c.period, c.levels = period, 0
 	}
