@@ -87,7 +87,6 @@ func readPage(tx store.Reader, read *wire.Read, matcher *shard.Matcher, now time
 				page.Records, size = append(page.Records, bytes.Clone(record)), size+len(record)
 			}
 		case posting.KindOf(record) == posting.Post:
-		case farther != nil: // a full page marks whatever it does not list
 		case read.Proofs:
 			page.Records, size = append(page.Records, bytes.Clone(record)), size+len(record)
 		default:
