@@ -13,3 +13,4 @@ With no upload limit a short post still waited behind them, since they filled th
 **What is left.** The same run peaks at 208 MB, since each job still holds the state of all its terms. It has 79 posts left after a minute on four shared cores.
 
 **Tests.** `TestLongPostsDoNotTakeAGoroutineForEveryTerm` and `TestAShortPostDoesNotWaitBehindPostsWithManyTerms`.
+`TestKnownBugPendingPostsWithManyTermsHaveNoBoundOnTheirDeliveries` is expected to fail. It counts the 32 goroutines that each such post has beside the shared ones, and not the state of its terms.

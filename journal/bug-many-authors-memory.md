@@ -9,6 +9,6 @@ Found by an earlier model-run check.
 **Fix.** A part of a union has a goroutine only while it is being asked. All of a peer's searches and streams together read at most 1,024 authors' shards at once, and a part whose
 time has run out starts no read. [A page that vouches for nothing](bug-flagged-cursor-skips.md) gives all that arrived.
 
-**Cost.** Beyond sixteen such searches at once they wait for each other, and may be flagged.
+**Cost.** Beyond sixteen such searches at once they wait for each other, and may be flagged. [A later fix](bug-many-authors-answer-late.md) made that four.
 
 **Test.** `TestAUnionsWaitingPartsTakeNoGoroutines`.

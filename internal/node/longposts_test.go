@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"bytes"
+	"fmt"
 	"runtime"
 	"sync"
 	"testing"
@@ -8,6 +10,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/node"
 )
 
 // It runs alone, since it counts the process's goroutines.
@@ -21,11 +25,7 @@ func TestLongPostsDoNotTakeAGoroutineForEveryTerm(t *testing.T) {
 		var publishing sync.WaitGroup
 		defer publishing.Wait()
 		for i := range posts {
-			text := make([]rune, characters)
-			for k := range text {
-				text[k] = rune(0x4e00 + i*characters + k)
-			}
-			publishing.Go(func() { must(phone.Publish(w.ctx, api.Draft{Text: string(text)})) })
+			publishing.Go(func() { must(phone.Publish(w.ctx, api.Draft{Text: manyTerms(i, characters)})) })
 			time.Sleep(time.Millisecond)
 		}
 		time.Sleep(500 * time.Millisecond)
@@ -33,4 +33,33 @@ func TestLongPostsDoNotTakeAGoroutineForEveryTerm(t *testing.T) {
 			t.Errorf("%d posts took %d goroutines", posts, more)
 		}
 	})
+}
+
+// Goroutines stand for memory. There are places for 1,024 deliveries, but each post also has some of its own.
+func TestKnownBugPendingPostsWithManyTermsHaveNoBoundOnTheirDeliveries(t *testing.T) {
+	const posts, characters, places = 8, 490, 1024
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 5, 100)
+		w.tune = func(cfg *node.Config) { cfg.ClientOnly, cfg.UploadBitsPerSecond = true, 400_000 }
+		phone, most, stacks := w.add(), 0, make([]byte, 16<<20)
+		for i := range posts {
+			must(phone.Publish(w.ctx, api.Draft{Text: manyTerms(i, characters)}))
+			most = max(most, bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("deliverAll.func")))
+		}
+		knownbug.Sometimes(t, func() error {
+			if most > places+posts {
+				return fmt.Errorf("%d pending posts had %d goroutines for their deliveries", posts, most)
+			}
+			return nil
+		})
+	})
+}
+
+// manyTerms returns the nth of some texts that share no character.
+func manyTerms(n, characters int) string {
+	text := make([]rune, characters)
+	for k := range text {
+		text[k] = rune(0x4e00 + n*characters + k)
+	}
+	return string(text)
 }
