@@ -33,7 +33,7 @@ Each row is one to three runs of 12 to 20 s on three cores of a shared machine. 
 **Still open.** The HTTP server needs a third of a millisecond to read a request of 70 kB before any of the peer's code sees it, and Go's scheduler has no priorities.
 So enough callers always fill the core, as on any starved machine. Sixteen searches that begin together also end together, and the last of them is late. A smaller room would lessen that, and refuse an app with a few users.
 
-**Cost.** A seventeenth search among 1,000 authors gets a 503, in a cut too, and even if it has a word and would have been quick. Searches among up to 100 authors are never refused for their size.
+**Cost.** A seventeenth search among 1,000 authors gets a 503, in a cut too, and even if it has a word and would have been quick. Query strings of up to 8 KiB, about 100 authors, are never refused for their size.
 With no upload limit, more than four searches among hundreds of authors wait for each other, where sixteen did not.
 
 **Tests.** `TestAuthorsThatAreLeftWhenTimeIsUpAreOnlyListed` and `TestOnlySoManySearchesAmongManyAuthorsAreTakenOn`. `TestKnownBugAFloodOfSearchesAmongManyAuthorsIsAnsweredLate` is expected to fail.
