@@ -28,6 +28,8 @@ Each row is one to three runs of 12 to 20 s on three cores of a shared machine. 
 | The fix, but with 1,024 reads | 1.9, 3.3 | 2.3, 4.2 |
 | The fix | 1.8, 2.5 | 1.9 to 2.2, 2.5 to 3.5 |
 
+By the peer's own count, the check that found it now has 2.2 s for its slowest answer, and 272 MB where it had 688 (one run each).
+
 **Wrong guess.** That a bound on admissions would do. Even two searches at once were late, since a refusal cost a millisecond and hundreds stood before each of their steps.
 
 **Still open.** The HTTP server needs a third of a millisecond to read a request of 70 kB before any of the peer's code sees it, and Go's scheduler has no priorities.
