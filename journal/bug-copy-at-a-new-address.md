@@ -25,6 +25,12 @@ An original that starts beyond a cut after a move was thought to be left too. It
 **Rejected.** Doubting every forwarded vote: three peers that move to new subnets must be whole with two while one has left its place.
 Doubting a peer that is seen at another address than its own: a host with several is so for good.
 
+**The first version left small networks cut off with every peer running.** Two of three had returned at new addresses. One was whole with the peer that stayed, so it never showed that peer where it was.
+The other then lacked 72%, and could not sign. A restarted peer that is seen elsewhere now shows itself, whole or not. That also mends two of three without a seed, which had been stuck before.
+And a mover leaves its place only once its voters are whole, since they may need its vote to end a doubt.
+Of 102 stories of three to five peers with movers, 93 now end whole and saving, and 84 did before. Five ended worse, each with one peer away and all others moved.
+`TestKnownBugThreeOfFourAtNewAddressesWaitForTheFourth` shows the worst: a mover resigns before a second peer has told it its address, and the other two look like copies.
+
 **Cost.** A restart at a new address now costs what a restore does. With two of five down, the three are cut off until one returns, or for a day. So is a network that returns at new addresses with over 28% missing.
 A host that is always seen at another address serves one test of reachability later after a restart. An address that changes under a running peer costs nothing.
 
@@ -33,3 +39,4 @@ A post that is made on such a copy within seconds after a cut begins could be hi
 
 **Tests.** `TestACutJustAfterACopysStartMakesNoSecondSide`, `TestASnapshotThatStartsBeyondACutMakesNoSecondSide`, `TestCallsThatAreForwardedToASnapshotMakeNoSideWhole`,
 `TestACopyThatCannotBeReachedSavesNoPostAsACutBegins`, `TestAnOriginalThatStartsBeyondACutMakesNoSecondSide` and `TestARunningPeerChangesItsAddressWhileTwoOfFiveAreDown`.
+For the first version, `TestTwoOfThreeReturnAtNewAddresses` and `TestAPeerKeepsItsPlaceWhileAVoterIsNotWhole`.

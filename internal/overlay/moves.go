@@ -33,7 +33,7 @@ type moves struct {
 // seek asks around for members that have moved, for as long as some may have. It is called after each round.
 func (o *Overlay) seek() {
 	forwardings := o.ep.Forwardings()
-	if o.moves.seeking || len(forwardings) == 0 && o.level() == standing.Whole {
+	if o.moves.seeking || len(forwardings) == 0 && o.level() == standing.Whole && !o.reach.MayBeAstray() {
 		return
 	}
 	var voters, movers []transport.Peer

@@ -52,8 +52,11 @@ func (j *Judge) Observe(by transport.ID, addr netip.AddrPort, sole bool, now tim
 	return true
 }
 
-// Astray reports whether a restarted peer has been seen only elsewhere, and no knock has reached it yet.
-func (j *Judge) Astray() bool { return j.remembered && j.sighting.confirmed }
+// MayBeAstray reports whether a restarted peer has been seen only elsewhere, and no knock has reached it yet.
+func (j *Judge) MayBeAstray() bool { return j.remembered && j.sighting.addr.IsValid() }
+
+// Astray is MayBeAstray on the word of two peers.
+func (j *Judge) Astray() bool { return j.MayBeAstray() && j.sighting.confirmed }
 
 // candidates lists the addresses that the peer might have, the one that it would rather have first.
 func (j *Judge) candidates() (addrs []netip.AddrPort) {
