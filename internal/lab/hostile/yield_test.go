@@ -3,7 +3,6 @@ package hostile
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,11 +10,11 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -52,16 +51,9 @@ func TestInAStrainedNetworkOneReaderWakesNoTreeOfLongPages(t *testing.T) {
 				if strained && 2*refused.Load() < asked.Load() || !strained && answer.Partial {
 					w.Errorf("relays refused %d of %d long pages (partial: %t)", refused.Load(), asked.Load(), answer.Partial)
 				}
-				if !strained {
-					return
+				if n := passedOn.Load(); strained && n > 0 {
+					w.Errorf("relays asked each other for %d long pages", n)
 				}
-				// A relay that has been idle learns of the strain only by asking.
-				knownbug.Sometimes(w.T, func() error {
-					if n := passedOn.Load(); n > 0 {
-						return fmt.Errorf("relays asked each other for %d long pages", n)
-					}
-					return nil
-				})
 			})
 		})
 	}
@@ -77,6 +69,18 @@ func TestALanesReplicaThatCannotKeepUpLeavesRelayingToOthers(t *testing.T) {
 		var busy []*device
 		for _, lane := range wordShard().Children(lanes) {
 			busy = append(busy, slices.DeleteFunc(w.replicas(lane), func(d *device) bool { return slices.Contains(holders, d) })...)
+		}
+		// The flare leaves only some of them short at any moment, and the others are right to relay.
+		watch := on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			short := c.Endpoint.Pressed(upload.Storing)
+			reply, err := c.honest()
+			if short && err == nil {
+				w.Error("a replica that is short of upload for storing relayed a page")
+			}
+			return reply, err
+		})
+		for _, d := range busy {
+			d.hostile, d.tricks = true, []trick{watch} // corrupt would quicken their links
 		}
 		w.corrupt([]*device{w.reader}, nil)
 		w.start()
