@@ -102,6 +102,8 @@ The last row also had the [rule of four voices](bug-three-relays-hide-posts.md),
 A log of its first twelve seconds showed two of sixteen lanes that saved nothing, and one of the four earlier lanes that still had six times a lane's usual rounds and saved half. Every flare now [begins with those four](bug-burst-makes-word-dear.md), so that change may have a part in it. Its end was not traced.
 On seeds 201 and 205 a tenth to a third of second pages fail. Most failed first pages are those of roots, and of members whose upkeep among the stalls leaves them nothing to ask with.
 A lane with three replicas away saves nothing until its set is re-formed.
+[Three later seeds](../docs/performance.md#a-lasting-crowd) flagged 0.47 to 1.5%. Seed 401 left 38 posts pending. All of its sleepers wake as the traffic ends, and 30 s later 352 peers had not recovered, among them three replicas of a lane that held posts up.
+With a later audit none was pending. No fix was tried for that.
 
 **Rejected on paper.** Counting long pages as a query of their own, so that only a crowd of them has a tree: each lone reader would then read all sixteen lanes.
 
