@@ -9,4 +9,6 @@ Found by an independent, model-run test of imports and the page.
 **Fix.** Each record's values decide: a flag is no time and no reason for a warning, and `NULL` is a blank. The zone is applied, and a blank `published_at` beside another time leaves the row out.
 In Mastodon's and Misskey's own records a warning is what its author typed, even "no".
 
-**Tests.** `TestColumnsOfTrueAndFalse`, `TestTimesInSeveralColumns`.
+A later test of the clients noticed that PostgreSQL's `t` and `f` were no flags. A table with `is_retweet` lost every row as a repost. They now count.
+
+**Tests.** `TestFlagsAsPostgreSQLWritesThem`, `TestColumnsOfTrueAndFalse`, `TestTimesInSeveralColumns`.

@@ -68,8 +68,8 @@ var (
 )
 
 var (
-	yesWords    = []string{"true", "yes", "y", "1"}
-	noWords     = []string{"false", "no", "n", "0"}
+	yesWords    = []string{"true", "yes", "y", "t", "1"}
+	noWords     = []string{"false", "no", "n", "f", "0"}
 	publicWords = []string{"public", "everyone"}
 	// Of these, "home" and "specified" are Misskey's.
 	privateWords = []string{

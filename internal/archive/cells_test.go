@@ -41,3 +41,11 @@ func TestContentWithoutMarkupStaysAsItIs(t *testing.T) {
 		}
 	}
 }
+
+func TestFlagsAsPostgreSQLWritesThem(t *testing.T) {
+	const table = "text,time,is_retweet,cw,private\nmine,2024-01-01,f,f,f\nshared,2024-01-02,t,f,f\nsecret,2024-01-03,f,f,t\n"
+	want := []string{"2024-01-01T00:00:00Z mine", string(Repost), string(NotPublic)}
+	if got := summarise(writeFile(t, "dump.csv", table), Options{}); !slices.Equal(got, want) {
+		t.Errorf("it gives %q", got)
+	}
+}
