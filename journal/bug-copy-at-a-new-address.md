@@ -31,10 +31,15 @@ And a mover leaves its place only once its voters are whole, since they may need
 Of 102 stories of three to five peers with movers, 93 now end whole and saving, and 84 did before. Five ended worse, each with one peer away and all others moved.
 `TestKnownBugThreeOfFourAtNewAddressesWaitForTheFourth` shows the worst: a mover resigns before a second peer has told it its address, and the other two look like copies.
 
+**An independent, model-run test of this fix found two more,** with real processes. Its scripts pass now.
+- A host that advertises a second address is never seen there, so it was taken for a copy when that address went, and three of five stayed cut off. A knock that has arrived now counts as being seen (`TestARunningPeerLosesItsSecondAddressWhileTwoOfFiveAreDown`).
+- A snapshot behind a NAT that gives each partner another port had no two witnesses that agreed, so it never doubted itself. The others were whole with its forwarded vote, and a cut then had two lasting sides.
+  Any two that see it elsewhere now do (`TestARestartedPeerThatTwoSeeAtDifferentAddressesIsAstray`).
+
 **Cost.** A restart at a new address now costs what a restore does. With two of five down, the three are cut off until one returns, or for a day. So is a network that returns at new addresses with over 28% missing.
 A host that is always seen at another address serves one test of reachability later after a restart. An address that changes under a running peer costs nothing.
 
-**Left,** by reading. The third step lacks its two witnesses behind a NAT that gives each partner another port. On a public network it ends a moment before the copy leaves its old place.
+**Left,** by reading. On a public network the third step ends a moment before the copy leaves its old place.
 A post that is made on such a copy within seconds after a cut begins could be hidden until the heal.
 
 **Tests.** `TestACutJustAfterACopysStartMakesNoSecondSide`, `TestASnapshotThatStartsBeyondACutMakesNoSecondSide`, `TestCallsThatAreForwardedToASnapshotMakeNoSideWhole`,

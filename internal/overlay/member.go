@@ -38,7 +38,7 @@ type membership struct {
 	drops    []time.Duration
 	// awayUntil is when an Announce may take effect again.
 	awayUntil time.Duration
-	// seenAt is the last of its own addresses from which a request of this run has come.
+	// seenAt is the last of its own addresses at which this run has been seen or reached.
 	seenAt netip.AddrPort
 }
 

@@ -137,6 +137,10 @@ func (o *Overlay) testReach(ctx context.Context) {
 	}
 	r.Conclude(o.clock.Elapsed(), findings)
 	o.followVerdict()
+	// A host with several addresses may never be seen at its own.
+	if slices.ContainsFunc(findings, func(f reach.Finding) bool { return f.Addr == o.self.Addr && f.Outcome.Arrived() }) {
+		o.own.seenAt = o.self.Addr
+	}
 }
 
 // advertise gives the judge the advertised address that is in the network's realm. If there are none, the last still hold.

@@ -33,7 +33,7 @@ func (j *Judge) Advertise(addr netip.AddrPort, now time.Duration) bool {
 
 // Observe notes where a peer saw a request come from. sole says that there is nobody else to ask.
 // It reports whether that has made a round due.
-func (j *Judge) Observe(by transport.ID, addr netip.AddrPort, sole bool, now time.Duration) bool {
+func (j *Judge) Observe(by transport.ID, addr netip.AddrPort, sole bool, now time.Duration) (due bool) {
 	if port := j.advertised.Port(); port != 0 {
 		addr = netip.AddrPortFrom(addr.Addr(), port) // a forwarded port outlasts the router's address
 	}
@@ -43,10 +43,15 @@ func (j *Judge) Observe(by transport.ID, addr netip.AddrPort, sole bool, now tim
 		*s, j.remembered = sighting{}, false
 		return false
 	case addr != s.addr:
+		// Some NATs give each partner another port, so two need not agree on where a restarted peer is.
+		due = j.remembered && !j.scattered && s.addr.IsValid() && by != s.by && j.verdict.Stores()
 		*s = sighting{addr: addr, by: by}
 	}
+	if due {
+		j.scattered, j.due, j.pause = true, min(j.due, now), 0
+	}
 	if s.confirmed || by == s.by && !sole || !j.verdict.Stores() {
-		return false
+		return due
 	}
 	s.confirmed, j.due, j.pause = true, min(j.due, now), 0
 	return true
@@ -56,7 +61,7 @@ func (j *Judge) Observe(by transport.ID, addr netip.AddrPort, sole bool, now tim
 func (j *Judge) MayBeAstray() bool { return j.remembered && j.sighting.addr.IsValid() }
 
 // Astray is MayBeAstray on the word of two peers.
-func (j *Judge) Astray() bool { return j.MayBeAstray() && j.sighting.confirmed }
+func (j *Judge) Astray() bool { return j.MayBeAstray() && (j.sighting.confirmed || j.scattered) }
 
 // candidates lists the addresses that the peer might have, the one that it would rather have first.
 func (j *Judge) candidates() (addrs []netip.AddrPort) {

@@ -70,6 +70,9 @@ const (
 	Passed
 )
 
+// Arrived reports whether a knock got through, if only a familiar peer's, with no sign of a NAT.
+func (o Outcome) Arrived() bool { return o == Passed || o.vague() }
+
 func (o Outcome) vague() bool { return o == Alone || o == Familiar }
 
 // EndsRound reports whether the addresses after this one need no test.
@@ -111,6 +114,8 @@ type Judge struct {
 	sighting   sighting
 	// remembered says that only the disk speaks for the address: nobody has seen the peer there, and no knock has arrived.
 	remembered bool
+	// scattered says that two peers have meanwhile seen it at two other addresses.
+	scattered bool
 }
 
 // Founder returns the judge of a peer that starts a network. Joiners are yet to show whether it is right.
@@ -151,7 +156,7 @@ func (j *Judge) Plan(now time.Duration, members int) Plan {
 	// A quorum that works through its members' own holes is not given up for the sake of a stranger who has yet to come.
 	needed := j.verdict.Stores() && members <= ring.Quorum
 	p := Plan{Addrs: j.candidates(), Disguise: j.wantsDisguise(now) && !needed}
-	p.Routine = j.verdict == Reachable && j.failures == 0 && !j.sighting.confirmed && j.Trusts(now) && slices.Equal(p.Addrs, []netip.AddrPort{j.addr})
+	p.Routine = j.verdict == Reachable && j.failures == 0 && !j.sighting.confirmed && !j.Astray() && j.Trusts(now) && slices.Equal(p.Addrs, []netip.AddrPort{j.addr})
 	return p
 }
 
@@ -168,7 +173,7 @@ func (j *Judge) Conclude(now time.Duration, findings []Finding) {
 		return
 	}
 	j.confirming = j.confirming && f.Outcome == Void
-	j.remembered = j.remembered && f.Outcome != Passed && !f.Outcome.vague()
+	j.remembered = j.remembered && !f.Outcome.Arrived()
 	switch {
 	case f.Outcome == Passed:
 		j.verdict, j.addr = Reachable, f.Addr

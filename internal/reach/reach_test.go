@@ -200,3 +200,17 @@ func TestARestartedPeerThatIsSeenElsewhereIsAstrayUntilAKnockArrives(t *testing.
 		}
 	}
 }
+
+// Some NATs give each partner another port, so that no two agree.
+func TestARestartedPeerThatTwoSeeAtDifferentAddressesIsAstray(t *testing.T) {
+	j := Resume(Reachable, addrs["home"], 5, 0, 0.5)
+	for port, by := range []byte{1, 1, 2, 1} {
+		j.Observe(transport.ID{by}, netip.AddrPortFrom(addrs["away"].Addr(), uint16(1000+port)), false, 0)
+		if want := port >= 2; j.Astray() != want || want && j.Due() > 0 {
+			t.Errorf("after sighting %d: astray %t, with a test due at %v", port, j.Astray(), j.Due())
+		}
+	}
+	if j.Observe(transport.ID{3}, addrs["home"], false, 0); j.Astray() {
+		t.Error("it is astray, though seen at its own address")
+	}
+}
