@@ -6,7 +6,7 @@
 
 **Cause.** Lines were written as they were logged, some under locks that searches need.
 
-**Fix.** `murmur node` queues its lines, and drops them when 1,024 wait. The queue is written out before it exits. A program that embeds a peer brings its own handler, and `Config.Log` says that it must not block.
+**Fix.** `murmur node` queues its lines, and drops them when 1,024 wait. Its exit waits up to 2 s for them. The first version waited for good, as a test of the fix showed. A program that embeds a peer brings its own handler, and `Config.Log` says that it must not block.
 
 **Rejected.** Moving the calls out of the locks: whichever goroutine logged would still stop.
 

@@ -41,6 +41,7 @@ func TestAHeaderWithoutATimeIsNeverReadAsARow(t *testing.T) {
 		"text,id\nfirst,1\nid,text\n2,second\n",
 		"text,public\nfirst,TRUE\ntext,private\nsecret,TRUE\n",
 		"text,time\nfirst,2024-01-01\ntext,private\nsecret,\n",
+		"text,time,public\nfirst,2024-01-01,TRUE\ntext,media1,private\nsecret,,TRUE\n",
 	} {
 		got := summarise(writeFile(t, "joined.csv", joined), undated)
 		if len(got) != 2 || !strings.HasPrefix(got[1], "error:") || !strings.Contains(got[1], "another file") {
@@ -53,5 +54,12 @@ func TestAHeaderWithoutATimeIsNeverReadAsARow(t *testing.T) {
 	got := summarise(writeFile(t, "joined.csv", "text,id\npost,1\ntext,id\nsecond,2\n"), undated)
 	if len(got) != 2 || !strings.HasSuffix(got[0], " post") || !strings.HasSuffix(got[1], " second") {
 		t.Errorf("two files with one header give %q", got)
+	}
+}
+
+func TestATableOfOneColumnHasOnlyPosts(t *testing.T) {
+	got := summarise(writeFile(t, "a.csv", "text\ntext\nMessage\n"), Options{Undated: time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)})
+	if len(got) != 2 || !strings.HasSuffix(got[0], " text") || !strings.HasSuffix(got[1], "Z Message") {
+		t.Errorf("it gives %q", got)
 	}
 }

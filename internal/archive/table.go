@@ -130,10 +130,11 @@ func (r *reader) readTable(f *textFile) error {
 	}
 }
 
-// repeatedIn returns the columns that row names, if it is a header. A post has a time in it, and a header has no digit.
+// repeatedIn returns the columns that row names, if it is a header. A post has a time in it, or is all that its table has.
 // Other names without that of a time may as well be a post such as "post,public", and either guess could publish private rows.
 func (h header) repeatedIn(row []string) (found columns, isHeader bool, err error) {
-	if slices.ContainsFunc(h.columns[timeField], func(at int) bool { return at < len(row) && strings.ContainsAny(row[at], "0123456789") }) {
+	isDated := func(at int) bool { return at < len(row) && (startsWithDigit.MatchString(row[at]) || isTime(row[at])) }
+	if slices.ContainsFunc(h.columns[timeField], isDated) || len(h.names) == 1 && filledWidth(row) == 1 {
 		return found, false, nil
 	}
 	found, err = findColumns(row)

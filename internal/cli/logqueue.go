@@ -3,10 +3,11 @@ package cli
 import (
 	"bytes"
 	"io"
+	"time"
 )
 
-// queuedLines is how many lines of the log can wait for its reader.
-const queuedLines = 1024
+// queuedLines is how many lines of the log can wait for its reader, and drainPatience how long an exit does.
+const queuedLines, drainPatience = 1024, 2 * time.Second
 
 // A logQueue keeps a terminal that is held, or a full pipe, from holding up the peer.
 type logQueue struct {
@@ -35,8 +36,11 @@ func (q *logQueue) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// drain returns once the lines so far are written.
+// drain returns once the lines so far are written, or their reader has had its time.
 func (q *logQueue) drain() {
-	q.lines <- nil
-	<-q.written
+	go func() { q.lines <- nil }()
+	select {
+	case <-q.written:
+	case <-time.After(drainPatience):
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestALogThatNobodyReadsHoldsUpNoWriter(t *testing.T) {
@@ -26,6 +27,20 @@ func TestALogThatNobodyReadsHoldsUpNoWriter(t *testing.T) {
 		}()
 		if got, err := io.ReadAll(unread); err != nil || !strings.HasPrefix(string(got), want.String()) {
 			t.Errorf("the log has %d bytes, and not the first %d: %v", len(got), want.Len(), err)
+		}
+	})
+}
+
+func TestALogThatNobodyReadsHoldsUpNoExit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		unread, out := io.Pipe()
+		defer unread.Close()
+		queue, began := newLogQueue(out), time.Now()
+		for i := range 2 * queuedLines {
+			fmt.Fprintln(queue, i)
+		}
+		if queue.drain(); time.Since(began) != drainPatience {
+			t.Errorf("it waited %v", time.Since(began))
 		}
 	})
 }
