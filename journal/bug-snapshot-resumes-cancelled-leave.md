@@ -12,6 +12,8 @@
 
 **Cost.** A client that polls across a restart waits for a second run, 10 s if the secret is shared.
 
+A test of the fix noticed that the page took such an order for its own "Delete all", which then never ended. `TestAPurgeEndsBesideOneThatWaitsForConfirmation` failed until that was mended.
+
 **What is left.** The posts from before the cancelled leaving are still deleted, as by [any purge in a snapshot](bug-restored-purge-runs-again.md).
 
 **Tests.** `TestASnapshotOfACancelledLeavingSparesLaterPosts`, which failed before, and `TestALeavingThatIsPolledAcrossARestartSparesNothing`.

@@ -25,7 +25,7 @@ func TestAGivenTokenGoesOnlyToWhatKnowsIt(t *testing.T) {
 	if other.overheard(peer.Token()) {
 		t.Error("another program was told the token")
 	}
-	if err := statusWith(t, peer.Address(), peer.Token()); err != nil {
+	if err := statusWith(t, peer.Address(), peer.Token()+" "); err != nil { // as pasted
 		t.Errorf("the true peer: %v", err)
 	}
 }

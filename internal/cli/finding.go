@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -67,7 +68,7 @@ func usualPeer(ctx context.Context, notes io.Writer) (*httpapi.Client, error) {
 }
 
 func peerAt(dir, address string) (peer *httpapi.Client, err error) {
-	if token := os.Getenv(tokenVariable); token != "" {
+	if token := strings.TrimSpace(os.Getenv(tokenVariable)); token != "" {
 		return httpapi.DialWith(address, token, "$"+tokenVariable), nil
 	}
 	if dir, err = peerDir(dir); err == nil {

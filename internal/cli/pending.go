@@ -45,7 +45,7 @@ func (s *session) printPending(write api.PendingWrite) {
 	case write.Kind == api.PurgeWrite:
 		body = fmt.Sprintf("%s: %s deleted so far", cmp.Or(write.Import, "All posts"), count(write.Deleted, "post"))
 		if write.Waiting == api.ForConfirmation {
-			body += "\nThis is from before a restart, and may have ended. Delete the posts again if you still mean to, and cancel it."
+			body += "\nThis is from before a restart, and may have ended. If you still mean it, run 'murmur leave' or 'murmur delete' again. Then cancel it, if it is still listed."
 		}
 	case write.Waiting == api.ForConfirmation:
 		body = strings.TrimSpace(body + "\nThis is from before a restore, and may have been cancelled. Delete the post again if you still mean to, or cancel this.")

@@ -85,7 +85,7 @@ func expectRaised(t *testing.T, version byte) {
 	must(t, err)
 	defer db.Close()
 	must(t, db.View(func(tx *bolt.Tx) error {
-		if tx.Bucket([]byte(headerBucket)).Get([]byte(versionKey))[3] <= version {
+		if outdated(tx) || tx.Bucket([]byte(headerBucket)).Get([]byte(versionKey))[3] <= version {
 			t.Error("after a crash an older program would read the new entry")
 		}
 		return nil

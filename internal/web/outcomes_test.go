@@ -165,6 +165,16 @@ func TestAPurgeSaysHowItEnded(t *testing.T) {
 	}
 }
 
+func TestAPurgeEndsBesideOneThatWaitsForConfirmation(t *testing.T) {
+	peer := withOutbox()
+	peer.purgeEnds = &api.PurgeReceipt{State: api.Saved, Deleted: 5}
+	page := open(t, linkTo(t, peer).url)
+	page.confirmStep("all your posts")
+	page.sees("#activity li", "2 deleted so far")
+	peer.outbox.Store(&[]api.PendingWrite{{ID: "earlier", Kind: api.PurgeWrite, Key: stranger, As: "default", Waiting: api.ForConfirmation}})
+	page.sees("#activity li", "5 posts, gone")
+}
+
 func TestACancelledProfileEditKeepsItsText(t *testing.T) {
 	peer := twoIdentities(t)
 	must(peer.SetProfile(t.Context(), api.ProfileDraft{Username: "ada", Bio: "a long story", As: "work"}))

@@ -66,7 +66,8 @@ async function purge(line, body) {
   await line.whilePending(async () => {
     if (receipt.state === "pending") {
       await loadPending();
-      const going = pendingWrites("purge").find((write) => write.key === body.as && write.import === body.import && write.waiting !== "leaving");
+      const isRunning = (write) => write.waiting !== "leaving" && write.waiting !== "confirmation";
+      const going = pendingWrites("purge").find((write) => write.key === body.as && write.import === body.import && isRunning(write));
       try {
         // With the peer's own until, a repeat only reports how it ended.
         if (!going) receipt = await call("POST", "/v1/purges", { body: { ...body, until: receipt.until } });
