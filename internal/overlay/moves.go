@@ -44,7 +44,9 @@ func (o *Overlay) seek() {
 		movers = append(movers, f.New())
 		o.contacts.list = slices.DeleteFunc(o.contacts.list, func(c *contact) bool { return c.Peer == f.Old })
 	}
-	o.askAround(slices.Concat(o.others.seeds, pick(o.rng, movers, 1), pick(o.rng, voters, askedWhere)), o.moves.told)
+	// A contact that is no voter at its address may be the only peer that still answers.
+	others := slices.DeleteFunc(o.contacts.sample(o.rng, askedWhere), func(p transport.Peer) bool { return slices.Contains(voters, p) })
+	o.askAround(slices.Concat(o.others.seeds, pick(o.rng, movers, 1), pick(o.rng, voters, askedWhere), others), o.moves.told)
 }
 
 // askAround also shows those asked where this peer is. It ends after they have had time to check that.
