@@ -14,7 +14,7 @@ But that is signed only after a test of reachability. A snapshot had no doubt to
 
 | Step | Without it |
 |---|---|
-| A peer that takes a new address, and has not been seen at the old one in this run, votes as a copy for 18 s and until it is whole. Its standing lapses, so it signs only after a census by that rule. | The two cases above. |
+| A peer that takes a new address votes as a copy for 18 s and until it is whole. Its standing lapses, so it signs only after a census by that rule. | The two cases above. |
 | A member that forwards calls to a new address counts that vote as a copy's, until the address is signed or it has been whole with the vote. | A snapshot behind a NAT never takes an address. It made four of seven whole for some seconds, and they hid the posts of the other three. |
 | A restarted peer that two others see elsewhere acknowledges nothing until a knock has reached it. | A copy behind a NAT caught up, and was itself one of the three that saved its post as a cut began. |
 
@@ -31,17 +31,19 @@ And a mover leaves its place only once its voters are whole, since they may need
 Of 102 stories of three to five peers with movers, 93 now end whole and saving, and 84 did before. Five ended worse, each with one peer away and all others moved.
 `TestKnownBugThreeOfFourAtNewAddressesWaitForTheFourth` shows the worst: a mover resigns before a second peer has told it its address, and the other two look like copies.
 
-**An independent, model-run test of this fix found two more,** with real processes. Its scripts pass now.
-- A host that advertises a second address is never seen there, so it was taken for a copy when that address went, and three of five stayed cut off. A knock that has arrived now counts as being seen (`TestARunningPeerLosesItsSecondAddressWhileTwoOfFiveAreDown`).
+**An independent, model-run test of this fix found two more,** with real processes.
+- The first version spared a peer that had been seen at its old address in this run. A host that advertises a second address never is, so it was cut off with two of five down when that address went. I let a knock count as being seen (c877d51).
+  The next test then gave that address to a snapshot beyond a cut, as in a failover, and whole answers lacked the other side's posts. So they did with one address, on every build. The original cannot tell an address that went from one that went to its copy.
+  So no change of address is spared now (`TestASnapshotThatTakesOverItsOriginalsAddressMakesNoSecondSide`). The two tests that demanded the exception are one expected failure, `TestKnownBugARunningPeerChangesItsAddressWhileTwoOfFiveAreDown`.
 - A snapshot behind a NAT that gives each partner another port had no two witnesses that agreed, so it never doubted itself. The others were whole with its forwarded vote, and a cut then had two lasting sides.
   Any two that see it elsewhere now do (`TestARestartedPeerThatTwoSeeAtDifferentAddressesIsAstray`).
 
-**Cost.** A restart at a new address now costs what a restore does. With two of five down, the three are cut off until one returns, or for a day. So is a network that returns at new addresses with over 28% missing.
-A host that is always seen at another address serves one test of reachability later after a restart. An address that changes under a running peer costs nothing.
+**Cost.** A change of address now costs what a restore does. With two of five down, the three are cut off until one returns, or for a day. So is a network that returns at new addresses with over 28% missing.
+A host that is always seen at another address serves one test of reachability later after a restart.
 
 **Left,** by reading. On a public network the third step ends a moment before the copy leaves its old place.
 A post that is made on such a copy within seconds after a cut begins could be hidden until the heal.
 
 **Tests.** `TestACutJustAfterACopysStartMakesNoSecondSide`, `TestASnapshotThatStartsBeyondACutMakesNoSecondSide`, `TestCallsThatAreForwardedToASnapshotMakeNoSideWhole`,
-`TestACopyThatCannotBeReachedSavesNoPostAsACutBegins`, `TestAnOriginalThatStartsBeyondACutMakesNoSecondSide` and `TestARunningPeerChangesItsAddressWhileTwoOfFiveAreDown`.
+`TestACopyThatCannotBeReachedSavesNoPostAsACutBegins` and `TestAnOriginalThatStartsBeyondACutMakesNoSecondSide`.
 For the first version, `TestTwoOfThreeReturnAtNewAddresses` and `TestAPeerKeepsItsPlaceWhileAVoterIsNotWhole`.

@@ -165,6 +165,25 @@ func TestASnapshotThatStartsBeyondACutMakesNoSecondSide(t *testing.T) {
 	}
 }
 
+// As in a failover. The copy is where the peer is listed, so only its original can have a doubt.
+func TestASnapshotThatTakesOverItsOriginalsAddressMakesNoSecondSide(t *testing.T) {
+	overDays(t, 4, 0, func(t *testing.T, c *calendar) {
+		socket := c.growRoaming()
+		original := c.peers[4]
+		clone := &peer{host: original.host, disk: original.disk.Snapshot()}
+		original.host = must(c.net.Add(homeLink))
+		c.peers = append(c.peers, clone)
+		d := double{calendar: c, clone: clone, sides: [2][]*peer{{c.peers[2], c.peers[3], original}, {c.peers[0], c.peers[1], clone}}}
+		c.part(d.sides[0], d.sides[1])
+		_ = socket.current.Swap(original.host.Listen()).Close() // it cannot fail
+		c.tune = c.setClock
+		c.start(clone)
+		if err := d.postOnBothSides(4 * time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
 // Behind a NAT it never takes a new address. Until it gives up storing, its side's calls are forwarded to it.
 func TestCallsThatAreForwardedToASnapshotMakeNoSideWhole(t *testing.T) {
 	for seed := range uint64(3) {
@@ -202,23 +221,32 @@ func TestACopyThatCannotBeReachedSavesNoPostAsACutBegins(t *testing.T) {
 	})
 }
 
-// A peer that has been seen at its address in this run is no copy of one that runs there.
-func TestARunningPeerChangesItsAddressWhileTwoOfFiveAreDown(t *testing.T) {
-	overDays(t, 4, 0, func(_ *testing.T, c *calendar) {
-		socket := new(roaming)
-		c.tune = func(cfg *node.Config) {
-			c.setClock(cfg)
-			socket.current.Store(cfg.Conn.(*simnet.Conn))
-			cfg.Conn = socket
-		}
-		c.grow(1)
-		time.Sleep(time.Minute)
+// growRoaming adds a peer whose address can change under it.
+func (c *calendar) growRoaming() *roaming {
+	socket := new(roaming)
+	c.tune = func(cfg *node.Config) {
+		c.setClock(cfg)
+		socket.current.Store(cfg.Conn.(*simnet.Conn))
+		cfg.Conn = socket
+	}
+	c.grow(1)
+	time.Sleep(time.Minute)
+	return socket
+}
+
+// To the three it reads like the failover above.
+func TestKnownBugARunningPeerChangesItsAddressWhileTwoOfFiveAreDown(t *testing.T) {
+	overDays(t, 4, 0, func(t *testing.T, c *calendar) {
+		socket := c.growRoaming()
 		c.killAll(c.peers[2:4])
 		time.Sleep(time.Minute)
 		mover := c.peers[4]
 		mover.host.SetState(simnet.Asleep)
 		mover.host = must(c.net.Add(homeLink))
 		_ = socket.current.Swap(mover.host.Listen()).Close() // it cannot fail
+		err := c.recovers(c.peers[0])
+		knownbug.Sometimes(t, func() error { return err })
+		c.startAll(c.peers[2:3])
 		time.Sleep(time.Minute)
 		c.saveAllOverTheRing()(c.peers[0])
 	})

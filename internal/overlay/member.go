@@ -38,8 +38,6 @@ type membership struct {
 	drops    []time.Duration
 	// awayUntil is when an Announce may take effect again.
 	awayUntil time.Duration
-	// seenAt is the last of its own addresses at which this run has been seen or reached.
-	seenAt netip.AddrPort
 }
 
 // IsMember reports whether this peer is in the ring, as far as it knows.

@@ -137,10 +137,6 @@ func (o *Overlay) testReach(ctx context.Context) {
 	}
 	r.Conclude(o.clock.Elapsed(), findings)
 	o.followVerdict()
-	// A host with several addresses may never be seen at its own.
-	if slices.ContainsFunc(findings, func(f reach.Finding) bool { return f.Addr == o.self.Addr && f.Outcome.Arrived() }) {
-		o.own.seenAt = o.self.Addr
-	}
 }
 
 // advertise gives the judge the advertised address that is in the network's realm. If there are none, the last still hold.
@@ -276,9 +272,6 @@ func (o *Overlay) setJudge(j reach.Judge) {
 func (o *Overlay) observe(by transport.Peer, addr netip.AddrPort) {
 	if !o.dialable(addr) || network.RealmOf(addr) != o.realm() {
 		return
-	}
-	if addr == o.self.Addr {
-		o.own.seenAt = addr
 	}
 	if o.reach.Observe(by.ID, addr, len(o.table.live) <= 2, o.clock.Elapsed()) {
 		o.wakeReach.raise()

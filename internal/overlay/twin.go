@@ -32,10 +32,10 @@ func (o *Overlay) noticeTwin(r Record) {
 	}
 }
 
-// suspectTwin precedes a change of address. A peer that has not been seen at the old one since it started may be a copy, whose original
-// runs on there. That one learns of it only from the new record, which takes a level to sign and some rounds to reach it.
+// suspectTwin precedes a change of address. This peer may be a copy whose original runs on at the old one, or an original
+// whose copy has taken that over. The other learns of it only from the new record, which takes a level to sign and some rounds to reach it.
 func (o *Overlay) suspectTwin() {
-	if o.wasMember() && o.own.seenAt != o.self.Addr {
+	if o.wasMember() {
 		o.footing.state.MayBeDoubled(o.now(), standing.Term)
 		o.footing.state.Lapse()
 		o.standingChanged()

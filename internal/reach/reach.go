@@ -70,9 +70,6 @@ const (
 	Passed
 )
 
-// Arrived reports whether a knock got through, if only a familiar peer's, with no sign of a NAT.
-func (o Outcome) Arrived() bool { return o == Passed || o.vague() }
-
 func (o Outcome) vague() bool { return o == Alone || o == Familiar }
 
 // EndsRound reports whether the addresses after this one need no test.
@@ -173,7 +170,7 @@ func (j *Judge) Conclude(now time.Duration, findings []Finding) {
 		return
 	}
 	j.confirming = j.confirming && f.Outcome == Void
-	j.remembered = j.remembered && !f.Outcome.Arrived()
+	j.remembered = j.remembered && f.Outcome != Passed && !f.Outcome.vague()
 	switch {
 	case f.Outcome == Passed:
 		j.verdict, j.addr = Reachable, f.Addr
