@@ -1,8 +1,14 @@
 package archive
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 func TestATimeCountsBesideADateWithAZeroClock(t *testing.T) {
@@ -48,4 +54,27 @@ func TestFlagsAsPostgreSQLWritesThem(t *testing.T) {
 	if got := summarise(writeFile(t, "dump.csv", table), Options{}); !slices.Equal(got, want) {
 		t.Errorf("it gives %q", got)
 	}
+}
+
+// strayQuotePublishes reports whether a private row between two stray quotes becomes part of a post.
+func strayQuotePublishes(t *testing.T, yes, no string) bool {
+	table := fmt.Sprintf("text,private\n\"she said,%s\nsecret,%s\nthe end\",%[1]s\n", no, yes)
+	got := summarise(writeFile(t, "a.csv", table), Options{Undated: time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)})
+	return strings.Contains(strings.Join(got, " "), "secret")
+}
+
+func TestAStrayQuoteSwallowsNoRowWithAFlagOfOneLetter(t *testing.T) {
+	if strayQuotePublishes(t, "t", "f") || strayQuotePublishes(t, "y", "n") {
+		t.Error("a private row is published")
+	}
+}
+
+// Prose has such digits between commas too, as in 1,500.
+func TestKnownBugAStrayQuoteSwallowsARowWithAFlagOfOneDigit(t *testing.T) {
+	knownbug.Always(t, func() error {
+		if strayQuotePublishes(t, "1", "0") {
+			return errors.New("a private row is published")
+		}
+		return nil
+	})
 }

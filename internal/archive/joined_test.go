@@ -63,3 +63,10 @@ func TestATableOfOneColumnHasOnlyPosts(t *testing.T) {
 		t.Errorf("it gives %q", got)
 	}
 }
+
+func TestARowWithAnOddTimeIsNoHeader(t *testing.T) {
+	got := summarise(writeFile(t, "a.csv", "text,time,type\ntime,Jan 5th 2024,post\nnext,2024-01-06,post\n"), Options{})
+	if len(got) != 2 || !strings.HasSuffix(got[1], " next") {
+		t.Errorf("it gives %q", got)
+	}
+}

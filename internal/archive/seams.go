@@ -19,6 +19,8 @@ var (
 
 	// startsWithDigit tells an id or a count from the name of a column.
 	startsWithDigit = regexp.MustCompile(`^\d`)
+	// numberedName is one such as "media1".
+	numberedName = regexp.MustCompile(`^\pL[\pL_ ]*\d\d?$`)
 )
 
 // A lineFeeder gives one line at a time, without a byte-order mark.

@@ -133,7 +133,9 @@ func (r *reader) readTable(f *textFile) error {
 // repeatedIn returns the columns that row names, if it is a header. A post has a time in it, or is all that its table has.
 // Other names without that of a time may as well be a post such as "post,public", and either guess could publish private rows.
 func (h header) repeatedIn(row []string) (found columns, isHeader bool, err error) {
-	isDated := func(at int) bool { return at < len(row) && (startsWithDigit.MatchString(row[at]) || isTime(row[at])) }
+	isDated := func(at int) bool {
+		return at < len(row) && strings.ContainsAny(row[at], "0123456789") && !numberedName.MatchString(row[at])
+	}
 	if slices.ContainsFunc(h.columns[timeField], isDated) || len(h.names) == 1 && filledWidth(row) == 1 {
 		return found, false, nil
 	}
@@ -188,6 +190,7 @@ func swallowsRow(value, separator string) bool {
 	pieces := strings.Split(strings.ReplaceAll(value, "\n", separator), separator)
 	return slices.ContainsFunc(pieces[1:len(pieces)-1], func(piece string) bool {
 		word := strings.ToLower(piece) // in prose a space would follow the comma
-		return isTime(strings.TrimSpace(piece)) || slices.Contains(slices.Concat(publicWords, privateWords, yesWords[:2], noWords[:2]), word)
+		isFlag := (isYes(word) || isNo(word)) && !startsWithDigit.MatchString(word)
+		return isTime(strings.TrimSpace(piece)) || isFlag || slices.Contains(slices.Concat(publicWords, privateWords), word)
 	})
 }
