@@ -58,9 +58,9 @@ func TestFlagsAsPostgreSQLWritesThem(t *testing.T) {
 
 // strayQuotePublishes reports whether a private row between two stray quotes becomes part of a post.
 func strayQuotePublishes(t *testing.T, yes, no string) bool {
-	table := fmt.Sprintf("text,private\n\"she said,%s\nsecret,%s\nthe end\",%[1]s\n", no, yes)
+	table := fmt.Sprintf("text,private\n\"she said,%s\nmy diary,%s\nthe end\",%[1]s\n", no, yes)
 	got := summarise(writeFile(t, "a.csv", table), Options{Undated: time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)})
-	return strings.Contains(strings.Join(got, " "), "secret")
+	return strings.Contains(strings.Join(got, " "), "diary")
 }
 
 func TestAStrayQuoteSwallowsNoRowWithAFlagOfOneLetter(t *testing.T) {
