@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -63,6 +64,65 @@ func TestKnownBugALinkBelowTheUploadLimitKeepsPostsPending(t *testing.T) {
 		knownbug.Sometimes(t, func() error {
 			if left := len(must(phone.Pending(w.ctx))); left > 0 {
 				return fmt.Errorf("%d of 10 posts are pending after a minute", left)
+			}
+			return nil
+		})
+	})
+}
+
+// A refusal leaves no receipt, so each repeat begins its own wait once it has the turn.
+func TestKnownBugOverlappingRepeatsOverTheRateAreAnsweredInTurn(t *testing.T) {
+	const rate = 4
+	inWorld(t, 5, rate, func(t *testing.T, w *world) {
+		phone := w.phone()
+		w.laptopOf(phone)
+		offline(phone, true)
+		var late atomic.Bool
+		var sending sync.WaitGroup
+		for _, word := range numbered("word", 4*rate) {
+			draft := api.Draft{Text: word, Time: time.Now().Add(-time.Hour), RequestID: word}
+			for range 3 {
+				sending.Go(func() {
+					began := time.Now()
+					_, _ = phone.Publish(w.ctx, draft) // most are refused
+					late.CompareAndSwap(false, time.Since(began) > 3*time.Second)
+				})
+			}
+			time.Sleep(400 * time.Millisecond)
+		}
+		sending.Wait()
+		knownbug.Sometimes(t, func() error {
+			if late.Load() {
+				return errors.New("a post is answered after over 3 s")
+			}
+			return nil
+		})
+	})
+}
+
+func TestKnownBugManyRenamesKeepReplicasOutboxesFull(t *testing.T) {
+	inWorld(t, 0, 1000, func(t *testing.T, w *world) {
+		w.tune = func(cfg *node.Config) { cfg.UploadBitsPerSecond = 800_000 }
+		w.grow(7)
+		phone := w.phone()
+		var renaming sync.WaitGroup
+		for _, name := range numbered("user", 10) {
+			must(phone.CreateIdentity(w.ctx, name, ""))
+			renaming.Go(func() {
+				for i := range 45 {
+					draft := api.ProfileDraft{As: name, Username: fmt.Sprint(name, "name", i%3), DisplayName: fmt.Sprint(name, "shown", i%4, " Smith", i%2)}
+					must(phone.SetProfile(w.ctx, draft))
+					time.Sleep(3 * time.Second)
+				}
+			})
+		}
+		renaming.Wait()
+		time.Sleep(time.Minute)
+		knownbug.Sometimes(t, func() error {
+			for _, p := range w.peers {
+				if left := must(p.Status(w.ctx)).Outbox; left > 0 {
+					return fmt.Errorf("an outbox has %d writes a minute after the last rename", left)
+				}
 			}
 			return nil
 		})
