@@ -176,7 +176,6 @@ func TestASnapshotThatTakesOverItsOriginalsAddressMakesNoSecondSide(t *testing.T
 		d := double{calendar: c, clone: clone, sides: [2][]*peer{{c.peers[2], c.peers[3], original}, {c.peers[0], c.peers[1], clone}}}
 		c.part(d.sides[0], d.sides[1])
 		_ = socket.current.Swap(original.host.Listen()).Close() // it cannot fail
-		c.tune = c.setClock
 		c.start(clone)
 		if err := d.postOnBothSides(4 * time.Minute); err != nil {
 			t.Fatal(err)
@@ -230,6 +229,7 @@ func (c *calendar) growRoaming() *roaming {
 		cfg.Conn = socket
 	}
 	c.grow(1)
+	c.tune = c.setClock
 	time.Sleep(time.Minute)
 	return socket
 }
