@@ -10,7 +10,7 @@ But that is signed only after a test of reachability. A snapshot had no doubt to
 
 **Wrong guess.** That the mark of a copy is lost with the change of address. With two of five down, a real peer that was restored at a new port was cut off as it should be.
 
-**Fix.** The address is the sign: two processes cannot share one. Each of three steps was added after a search over sizes, moments, NAT and kinds of network had failed without it.
+**Fix.** The address is the sign: two processes cannot share one, [unless a cut parts them](bug-snapshot-at-the-same-address.md). Each of three steps was added after a search over sizes, moments, NAT and kinds of network had failed without it.
 
 | Step | Without it |
 |---|---|
