@@ -10,7 +10,7 @@ Found by an independent, model-run test of imports and the page.
 In Mastodon's and Misskey's own records a warning is what its author typed, even "no".
 
 A later test of the clients noticed that PostgreSQL's `t` and `f` were no flags. A table with `is_retweet` lost every row as a repost. They now count.
-A test of that fix showed that two stray quotes could then publish a row marked `t` inside another, in a table without times. Flags of one letter now show such a row, as longer ones did.
+A test of that fix showed that two stray quotes could then publish a row marked `t` inside another, in a table without times. Flags of one letter now show such a row, as longer ones did, if the row around it has one too. Without that condition a quoted `f(x,y,z)` was refused.
 Those of one digit do not, since every quoted text with a line that starts "1,500" would be refused: `TestKnownBugAStrayQuoteSwallowsARowWithAFlagOfOneDigit`.
 
 **Tests.** `TestFlagsAsPostgreSQLWritesThem`, `TestColumnsOfTrueAndFalse`, `TestTimesInSeveralColumns`.

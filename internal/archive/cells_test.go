@@ -78,3 +78,10 @@ func TestKnownBugAStrayQuoteSwallowsARowWithAFlagOfOneDigit(t *testing.T) {
 		return nil
 	})
 }
+
+func TestALetterBetweenCommasIsTextInATableWithoutSuchFlags(t *testing.T) {
+	got := summarise(writeFile(t, "a.csv", "text,time\n\"f(x,y,z)\nis odd\",2024-01-01\n"), Options{})
+	if !slices.Equal(got, []string{"2024-01-01T00:00:00Z f(x,y,z)\nis odd"}) {
+		t.Errorf("it gives %q", got)
+	}
+}

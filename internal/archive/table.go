@@ -166,7 +166,7 @@ func (r *reader) fromLine(h header, row []string) draft {
 		if !utf8.ValidString(row[i]) && nestedText.MatchString(name) {
 			return draft{leftOut: Unreadable, problem: errNotUTF8} // quote would silently alter it
 		}
-		if swallowsRow(row[i], string(h.separator)) && !(cell{value: row[i]}).unpacked().nested {
+		if swallowsRow(row[i], string(h.separator), row) && !(cell{value: row[i]}).unpacked().nested {
 			return unreadable(`a quote seems to open here and close in a later row, which may not be public: ` +
 				`put the field in quotes, and write "" for a quote inside it`)
 		}
@@ -179,7 +179,7 @@ func (r *reader) fromLine(h header, row []string) draft {
 
 // swallowsRow reports whether a quoted field holds the end of one row and the start of another. Files
 // that quote nothing give such a field when one text starts with a quote and a later one ends with one.
-func swallowsRow(value, separator string) bool {
+func swallowsRow(value, separator string, row []string) bool {
 	if !strings.Contains(value, "\n") || !strings.Contains(value, separator) {
 		return false
 	}
@@ -190,7 +190,12 @@ func swallowsRow(value, separator string) bool {
 	pieces := strings.Split(strings.ReplaceAll(value, "\n", separator), separator)
 	return slices.ContainsFunc(pieces[1:len(pieces)-1], func(piece string) bool {
 		word := strings.ToLower(piece) // in prose a space would follow the comma
-		isFlag := (isYes(word) || isNo(word)) && !startsWithDigit.MatchString(word)
+		isFlag := len(word) > 1 && (isYes(word) || isNo(word)) || isLetterFlag(word) && slices.ContainsFunc(row, isLetterFlag)
 		return isTime(strings.TrimSpace(piece)) || isFlag || slices.Contains(slices.Concat(publicWords, privateWords), word)
 	})
+}
+
+// isLetterFlag is true of text such as the y in f(x,y,z) too, so it shows a row only in a table that has such cells.
+func isLetterFlag(cell string) bool {
+	return len(cell) == 1 && (isYes(cell) || isNo(cell)) && !startsWithDigit.MatchString(cell)
 }
