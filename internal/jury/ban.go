@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 // Vote is a juror's signed word that the holder of a place is running, and has ignored a summons.
 type Vote struct {
 	_     struct{} `cbor:",toarray"`
-	Juror transport.ID
+	Juror peerid.ID
 	// Until is the Unix time until which this juror would keep the place empty.
 	Until     int64
 	Signature [ed25519.SignatureSize]byte
@@ -44,7 +44,7 @@ type Ban struct {
 
 // Sign returns the key's vote against a place on the network with the given ID.
 func Sign(network [16]byte, key ed25519.PrivateKey, place ring.Position, until int64) Vote {
-	v := Vote{Juror: transport.ID(key.Public().(ed25519.PublicKey)), Until: until}
+	v := Vote{Juror: peerid.ID(key.Public().(ed25519.PublicKey)), Until: until}
 	copy(v.Signature[:], ed25519.Sign(key, v.Signed(network, place)))
 	return v
 }
@@ -61,7 +61,7 @@ func Needed(others int) int { return max(min(others, Size)/2+1, ring.Replicas) }
 
 // Ends returns the Unix time until which enough of the eligible jurors keep the place empty, or 0.
 // Each names its own time, so that a minority cannot lengthen a ban. Signatures are the caller's to check.
-func (b Ban) Ends(eligible func(transport.ID) bool, others int) int64 {
+func (b Ban) Ends(eligible func(peerid.ID) bool, others int) int64 {
 	var untils []int64
 	for i, v := range b.Votes {
 		if eligible(v.Juror) && !slices.ContainsFunc(b.Votes[:i], func(earlier Vote) bool { return earlier.Juror == v.Juror }) {

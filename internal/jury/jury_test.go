@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // A transcript has a letter for each hearing.
@@ -54,9 +54,9 @@ func TestABanLastsWhileEnoughNearJurorsSaySo(t *testing.T) {
 	} {
 		var ban Ban
 		for i := 0; i < len(c.votes); i += 2 {
-			ban.Votes = append(ban.Votes, Vote{Juror: transport.ID{c.votes[i]}, Until: int64(c.votes[i+1] - '0')})
+			ban.Votes = append(ban.Votes, Vote{Juror: peerid.ID{c.votes[i]}, Until: int64(c.votes[i+1] - '0')})
 		}
-		if ends := ban.Ends(func(id transport.ID) bool { return id[0] >= 'a' }, c.others); ends != c.ends {
+		if ends := ban.Ends(func(id peerid.ID) bool { return id[0] >= 'a' }, c.others); ends != c.ends {
 			t.Errorf("%s: the ban ends at %d, not %d", c.name, ends, c.ends)
 		}
 	}

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -54,7 +54,7 @@ func (h *History) Partial() bool { return h.DoubtUntil != 0 || h.BrokenUntil != 
 // Report is another peer's history, from a poll at which it named the same set as we do, and
 // after which everything that it held was copied.
 type Report struct {
-	From transport.ID
+	From peerid.ID
 	// Asked is when the poll began, on the lease clock.
 	Asked time.Duration
 	History
@@ -69,7 +69,7 @@ type Report struct {
 
 // Self is the peer that renews.
 type Self struct {
-	ID     transport.ID
+	ID     peerid.ID
 	Memory Memory
 }
 
@@ -181,7 +181,7 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 // mayJoin reports whether the peer may take a quorum's word. One that leaves the peer out has not
 // seen to the peer's own open sets, which others may yet start to use on its last report. So a
 // member of any set first waits for that report to expire.
-func (s *State) mayJoin(self transport.ID, group []Report) bool {
+func (s *State) mayJoin(self peerid.ID, group []Report) bool {
 	if group == nil {
 		return false
 	}

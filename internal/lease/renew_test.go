@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 const now = time.Hour
@@ -18,11 +18,11 @@ var (
 	caughtUp               = Founded(nil).History
 )
 
-func idOf(n int) transport.ID { return transport.ID{byte(n)} }
+func idOf(n int) peerid.ID { return peerid.ID{byte(n)} }
 
 func setOf(members ...int) (s Set) {
 	for _, n := range members {
-		s = append(s, transport.Peer{ID: idOf(n)})
+		s = append(s, peerid.Peer{ID: idOf(n)})
 	}
 	return s
 }

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // While a peer was evicted or on one side of a split, others may have re-formed its sets and saved
@@ -27,9 +27,9 @@ type Attendance struct {
 	// Absent are those whom it has lost from its table, from the range onwards.
 	Absent []Absentee `cbor:"2,keyasint,omitzero"`
 	// Next are the members after it, by which a call goes on beyond the caller's table.
-	Next []transport.Peer `cbor:"3,keyasint,omitzero"`
+	Next []peerid.Peer `cbor:"3,keyasint,omitzero"`
 	// Before are the last members between the range and itself. Right after the range nobody has those among their Next.
-	Before []transport.Peer `cbor:"4,keyasint,omitzero"`
+	Before []peerid.Peer `cbor:"4,keyasint,omitzero"`
 	// CopyUntil is the last Unix time at which it ran on a copy of its disk and had yet to catch up, or 0.
 	CopyUntil int64 `cbor:"5,keyasint,omitzero"`
 	// Stale are the tags of the Absent with whom it has shared no side since the break, and whom it only had in an old table.
@@ -47,16 +47,16 @@ func (a *Attendance) Within(maxAbsent int) bool {
 
 // vouchesFor reports whether it names a peer, and not just from an old table.
 func (a *Attendance) vouchesFor(tag uint32) bool {
-	return slices.ContainsFunc(a.Next, func(p transport.Peer) bool { return Tag(p.ID) == tag }) ||
+	return slices.ContainsFunc(a.Next, func(p peerid.Peer) bool { return Tag(p.ID) == tag }) ||
 		slices.ContainsFunc(a.Absent, func(lost Absentee) bool { return lost.Peer == tag }) && !slices.Contains(a.Stale, tag)
 }
 
 // Renew takes a later answer of the same peer. Nobody whom it has named is forgotten: one
 // that is back in its table has not been heard for that, and one that has left it is absent.
-func (a *Attendance) Renew(later Attendance, place func(transport.Peer) ring.Position, wall time.Time) {
+func (a *Attendance) Renew(later Attendance, place func(peerid.Peer) ring.Position, wall time.Time) {
 	a.Stale = slices.DeleteFunc(slices.Clone(later.Stale), a.vouchesFor)
 	for _, p := range a.Next {
-		if !slices.ContainsFunc(later.Next, func(next transport.Peer) bool { return next.ID == p.ID }) {
+		if !slices.ContainsFunc(later.Next, func(next peerid.Peer) bool { return next.ID == p.ID }) {
 			later.Absent = append(slices.Clip(later.Absent), Absentee{Peer: Tag(p.ID), Pos: place(p), Until: wall.Unix()})
 		}
 	}
@@ -97,7 +97,7 @@ type Roll struct {
 	Whole   bool
 	// Present has the caller first.
 	Present []Present
-	Place   func(transport.Peer) ring.Position
+	Place   func(peerid.Peer) ring.Position
 }
 
 // Break notes that other peers may have re-formed the set at any time since sureAt.
@@ -222,7 +222,7 @@ type guide struct {
 // sooner, and is not done, where that depends on answers that have yet to come.
 func (roll *Roll) walk(present map[uint32]*Present, since int64) (progress Progress, guides []guide, end ring.Position, done bool) {
 	var last standing.Member
-	var next []transport.Peer
+	var next []peerid.Peer
 	pass := func(m standing.Member) {
 		if p := present[Tag(m.ID)]; p == nil {
 			progress.Ask = append(progress.Ask, m)
@@ -259,8 +259,8 @@ func (roll *Roll) walk(present map[uint32]*Present, since int64) (progress Progr
 
 // strangers returns those on an arc who have not answered, and whom two members have among their neighbours, or a lone one. The
 // caller may have yet to hear of them, if they joined the other side or it joined this one.
-func (roll *Roll) strangers(present map[uint32]*Present, arc ring.Arc, lone bool) (found []transport.Peer) {
-	namedBy := map[transport.Peer]transport.ID{}
+func (roll *Roll) strangers(present map[uint32]*Present, arc ring.Arc, lone bool) (found []peerid.Peer) {
+	namedBy := map[peerid.Peer]peerid.ID{}
 	for _, p := range roll.Present {
 		for _, next := range slices.Concat(p.Next, p.Before) {
 			if present[Tag(next.ID)] != nil {
@@ -278,7 +278,7 @@ func (roll *Roll) strangers(present map[uint32]*Present, arc ring.Arc, lone bool
 
 // absentees returns those on an arc whom the caller or two others have lately lost, or a lone other that may have been on their side.
 func (s *State) absentees(roll Roll, arc ring.Arc, lone bool) (lost []Absentee) {
-	namedBy := map[uint32]transport.ID{}
+	namedBy := map[uint32]peerid.ID{}
 	for i, p := range roll.Present {
 		for _, a := range p.Absent {
 			if a.Until < s.RollSince() || !arc.Contains(a.Pos) {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // The cut came ten minutes before noon. Peer n is the nth after the range, and peer 0 calls the roll.
@@ -18,7 +18,7 @@ var (
 	broken = Founded(oldSet).Break(cutAt, noon)
 )
 
-func placeOf(p transport.Peer) ring.Position { return ring.Position(p.ID[0]) + 1 }
+func placeOf(p peerid.Peer) ring.Position { return ring.Position(p.ID[0]) + 1 }
 
 func span(from, to int) (peers []int) {
 	for n := from; n < to; n++ {
@@ -46,7 +46,7 @@ func (roll *Roll) of(n int) *Present {
 // without returns a roll in which some peers have left the table, and the namers remember that they stored until a time.
 func (roll Roll) without(gone []int, until int64, namers ...int) Roll {
 	for i := range roll.Present {
-		roll.Present[i].Next = slices.DeleteFunc(roll.Present[i].Next, func(p transport.Peer) bool { return setOf(gone...).Has(p.ID) })
+		roll.Present[i].Next = slices.DeleteFunc(roll.Present[i].Next, func(p peerid.Peer) bool { return setOf(gone...).Has(p.ID) })
 	}
 	roll.Members = slices.DeleteFunc(slices.Clone(roll.Members), func(m standing.Member) bool { return setOf(gone...).Has(m.ID) })
 	roll.Present = slices.DeleteFunc(slices.Clone(roll.Present), func(p Present) bool { return setOf(gone...).Has(p.From) })

@@ -13,8 +13,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // A list has at most MaxSets sets, or else one pool of at most MaxPool members.
@@ -24,7 +24,7 @@ const (
 )
 
 // Set is the replicas of a position, in ring order, or a pool.
-type Set []transport.Peer
+type Set []peerid.Peer
 
 // IsPool reports whether it stands for any sets of its members, which are in no order. Views that lose
 // the same few peers in different orders pass through many sets, and a roll call needs only their members.
@@ -63,12 +63,12 @@ func (s Set) Name() Name {
 }
 
 // Rank returns a peer's index in the set, or -1.
-func (s Set) Rank(id transport.ID) int {
-	return slices.IndexFunc(s, func(p transport.Peer) bool { return p.ID == id })
+func (s Set) Rank(id peerid.ID) int {
+	return slices.IndexFunc(s, func(p peerid.Peer) bool { return p.ID == id })
 }
 
 // Has reports whether a peer is in the set.
-func (s Set) Has(id transport.ID) bool { return s.Rank(id) >= 0 }
+func (s Set) Has(id peerid.ID) bool { return s.Rank(id) >= 0 }
 
 // Majority is the least number of members that overlaps every write quorum and every other majority.
 func (s Set) Majority() int { return len(s)/2 + 1 }
@@ -79,7 +79,7 @@ func (s Set) Same(other Set) bool {
 }
 
 func (s Set) within(other Set) bool {
-	return !slices.ContainsFunc(s, func(p transport.Peer) bool { return !other.Has(p.ID) })
+	return !slices.ContainsFunc(s, func(p peerid.Peer) bool { return !other.Has(p.ID) })
 }
 
 func holds(sets []Set, s Set) bool { return slices.ContainsFunc(sets, s.Same) }

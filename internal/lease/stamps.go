@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // MaxRuns bounds a Lineage.
@@ -55,7 +55,7 @@ type Heard struct {
 }
 
 // Tag is short for a peer's ID.
-func Tag(peer transport.ID) uint32 { return binary.BigEndian.Uint32(peer[:]) }
+func Tag(peer peerid.ID) uint32 { return binary.BigEndian.Uint32(peer[:]) }
 
 // Memory is what it takes to tell restarts from returns with old disks.
 type Memory struct {

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 func FuzzDecode(f *testing.F) {
@@ -46,11 +46,11 @@ func TestParseRate(t *testing.T) {
 }
 
 func TestPosition(t *testing.T) {
-	peer := func(id byte, addr string) transport.Peer {
-		return transport.Peer{ID: transport.ID{id}, Addr: netip.MustParseAddrPort(addr)}
+	peer := func(id byte, addr string) peerid.Peer {
+		return peerid.Peer{ID: peerid.ID{id}, Addr: netip.MustParseAddrPort(addr)}
 	}
 	for _, c := range []struct {
-		a, b            transport.Peer
+		a, b            peerid.Peer
 		private, public bool // whether they share a place
 	}{
 		{peer(1, "192.0.2.1:1"), peer(2, "192.0.2.200:2"), false, true},

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // The rules of a network whose founder chose none.
@@ -116,7 +116,7 @@ func Decode(b []byte) (Rules, error) {
 
 // Position is a peer's place on the ring. On a public network it follows from the peer's /24
 // (IPv6: /48) alone, so new keys buy no new places and a subnet holds one replica at most.
-func (r Rules) Position(p transport.Peer) ring.Position {
+func (r Rules) Position(p peerid.Peer) ring.Position {
 	if !r.Public {
 		return ring.Place("peer", r.Nonce[:], p.ID[:])
 	}

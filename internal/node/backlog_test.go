@@ -11,6 +11,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -55,7 +56,7 @@ func TestABacklogThatOutlastsItsAdmissionsWastesNoWrites(t *testing.T) {
 	inWorld(t, 7, 1000, func(t *testing.T, w *world) {
 		var refused atomic.Int64
 		w.restartAll(func(cfg *node.Config) {
-			cfg.Intercept = func(_ context.Context, _ uint8, _ transport.Peer, _ any, next func() (any, error)) (any, error) {
+			cfg.Intercept = func(_ context.Context, _ uint8, _ peerid.Peer, _ any, next func() (any, error)) (any, error) {
 				answer, err := next()
 				if reply, ok := answer.(wire.Reply[wire.Written]); ok && err == nil && reply.Serving && reply.Body.Outcome == wire.NotAdmitted {
 					refused.Add(1)
@@ -75,7 +76,7 @@ func TestACrowdOfWritersCannotEmptyAReplicasBudget(t *testing.T) {
 	inWorld(t, 5, 1000, func(t *testing.T, w *world) {
 		w.restartAll(func(cfg *node.Config) { cfg.UploadBitsPerSecond = budget })
 		replica := w.peers[0]
-		to := transport.Peer{ID: replica.Client().Endpoint.ID(), Addr: replica.Addr()}
+		to := peerid.Peer{ID: replica.Client().Endpoint.ID(), Addr: replica.Addr()}
 		var crowd []*peer
 		for range writers {
 			crowd = append(crowd, w.addWriter(-1))

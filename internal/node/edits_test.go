@@ -12,6 +12,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -133,7 +134,7 @@ func (k ownKey) sign(prepared api.Prepared) api.Prepared {
 func TestAnAppsEditIsSafeToRepeatAndHoldsWhatItBuildsOn(t *testing.T) {
 	inWorld(t, 6, 100, func(t *testing.T, w *world) {
 		var admitsNothing atomic.Bool
-		w.interceptAll(func(code uint8, _ string, _ transport.ID, _ any, next func() (any, error)) (any, error) {
+		w.interceptAll(func(code uint8, _ string, _ peerid.ID, _ any, next func() (any, error)) (any, error) {
 			if code == wire.AdmitMethod.Code && admitsNothing.Load() {
 				return nil, transport.ErrSilent
 			}
@@ -196,7 +197,7 @@ func TestAProfileIsNotSavedOnOneReplicasWordOfALaterOne(t *testing.T) {
 		signer := posting.Signer{Network: w.peers[0].Rules().ID(), Secret: key.PrivateKey}
 		later := must(signer.Profile(uint64(time.Now().Add(time.Hour).UnixMilli()), "stork", "", ""))
 		// The replica that is first to answer shows a version that reached no other, and that it then loses.
-		w.interceptAll(func(_ uint8, at string, _ transport.ID, request any, next func() (any, error)) (any, error) {
+		w.interceptAll(func(_ uint8, at string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
 			admit, is := request.(wire.Request[wire.Admit])
 			if is && at != w.peers[0].host.Addr().String() {
 				time.Sleep(100 * time.Millisecond)

@@ -17,6 +17,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -165,13 +166,13 @@ type Prepared struct {
 	Member bool
 	Rand   *rand.Rand
 	// RTT, if set, gives the round trip to a member.
-	RTT func(transport.Peer) time.Duration
+	RTT func(peerid.Peer) time.Duration
 }
 
 // Prepare writes everything but the postings that a peer would hold after joining and catching up.
 func Prepare(st store.Store, p Prepared) error {
 	return st.Update(func(w store.Writer) error {
-		peer := transport.Peer{ID: transport.ID(p.Key[ed25519.SeedSize:]), Addr: p.Addr}
+		peer := peerid.Peer{ID: peerid.ID(p.Key[ed25519.SeedSize:]), Addr: p.Addr}
 		err := cmp.Or(self{key: p.Key, rules: p.Rules}.put(w), overlay.Prepare(w, p.Roster, peer, p.Rand, p.RTT))
 		if err != nil || !p.Member {
 			return err

@@ -14,6 +14,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -36,7 +37,7 @@ func fetchAfterUpgrade(t *testing.T, newcomers int) {
 		w, ahead := newWorld(t, 0, 0), time.Until(post.Time.Add(time.Hour))
 		var takesCards atomic.Bool
 		// This stands for a backlog of thousands.
-		holdCards := func(_ context.Context, _ uint8, _ transport.Peer, request any, serve func() (any, error)) (any, error) {
+		holdCards := func(_ context.Context, _ uint8, _ peerid.Peer, request any, serve func() (any, error)) (any, error) {
 			if write, ok := request.(wire.Request[wire.Write]); ok && posting.KindOf(write.Body.Record) == posting.Card && !takesCards.Load() {
 				return wire.Reply[wire.Written]{}, transport.ErrBusy
 			}

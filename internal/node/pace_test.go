@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/upload"
 )
@@ -60,9 +61,9 @@ func TestABacklogDoesNotMakeABusyPeerCallItselfStrained(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 7, 1000)
 		writer := w.addWriter(transport.DefaultUploadBitsPerSecond)
-		endpoint, replica := writer.Client().Endpoint, transport.Peer{ID: w.peers[0].Client().Endpoint.ID(), Addr: w.peers[0].Addr()}
+		endpoint, replica := writer.Client().Endpoint, peerid.Peer{ID: w.peers[0].Client().Endpoint.ID(), Addr: w.peers[0].Addr()}
 		other := transport.Method[[]byte, struct{}]{Code: 200, Class: transport.Search}
-		other.Handle(w.peers[0].Client().Endpoint, func(context.Context, transport.Peer, []byte) (struct{}, error) { return struct{}{}, nil })
+		other.Handle(w.peers[0].Client().Endpoint, func(context.Context, peerid.Peer, []byte) (struct{}, error) { return struct{}{}, nil })
 		var work sync.WaitGroup
 		defer work.Wait()
 		work.Go(func() { w.saveAll(writer, 100, "one two three four five six seven eight") })

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // Evictions come one by one, so the survivors' views pass through sets of peers that are dead and have never held the range.
@@ -20,7 +20,7 @@ func TestSetsThatAViewPassesThroughLeaveNoDoubt(t *testing.T) {
 				time.Sleep(time.Minute)
 				post := w.save(w.peers[0], api.Draft{Text: word})
 				distance := func(p *peer) uint64 {
-					self := transport.Peer{ID: p.Client().Endpoint.ID(), Addr: p.Addr()}
+					self := peerid.Peer{ID: p.Client().Endpoint.ID(), Addr: p.Addr()}
 					return uint64(p.Rules().Position(self) - shard.Word(word).Shard.Position())
 				}
 				inOrder := slices.SortedFunc(slices.Values(w.peers), func(a, b *peer) int { return cmp.Compare(distance(a), distance(b)) })

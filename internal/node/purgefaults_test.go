@@ -9,12 +9,12 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // knowsNoCutoffs answers as a replica of the second release does for a tombstone whose post it lacks.
-func knowsNoCutoffs(_ context.Context, _ uint8, _ transport.Peer, _ any, next func() (any, error)) (any, error) {
+func knowsNoCutoffs(_ context.Context, _ uint8, _ peerid.Peer, _ any, next func() (any, error)) (any, error) {
 	answer, err := next()
 	if reply, ok := answer.(wire.Reply[wire.Ruling]); ok && reply.Body.Verdict == wire.Recalled {
 		reply.Body = wire.Ruling{Verdict: wire.Unknown}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -20,7 +21,7 @@ import (
 func (w *world) holdWritesOf(text string) (storing <-chan struct{}, wake func()) {
 	begun, awake := make(chan struct{}), make(chan struct{})
 	begin := sync.OnceFunc(func() { close(begun) })
-	w.interceptAll(func(_ uint8, _ string, _ transport.ID, request any, next func() (any, error)) (any, error) {
+	w.interceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
 		if write, is := request.(wire.Request[wire.Write]); is && bytes.Contains(write.Body.Record, []byte(text)) {
 			begin()
 			<-awake
@@ -83,7 +84,7 @@ func TestAnAppsPostThatIsStoredLateDoesNotOutliveAPurge(t *testing.T) {
 func TestAnAppsStoredPostIsNotCalledDeletedForACutoffAlone(t *testing.T) {
 	inWorld(t, 6, 100, func(t *testing.T, w *world) {
 		var unreachable atomic.Bool
-		w.interceptAll(func(_ uint8, _ string, _ transport.ID, request any, next func() (any, error)) (any, error) {
+		w.interceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
 			write, is := request.(wire.Request[wire.Write])
 			offer, offers := request.(wire.Request[wire.Offer])
 			if ofWord := shard.Word("regret").Shard; unreachable.Load() && (is && write.Body.Shard == ofWord || offers && offer.Body.Shard == ofWord) {

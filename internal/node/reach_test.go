@@ -16,6 +16,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -65,10 +66,10 @@ func setNAT(p *peer, on bool) {
 }
 
 func TestStallsDuringTestsOfReachabilityLeaveThreePeersWriting(t *testing.T) {
-	var stall func(transport.Peer)
+	var stall func(peerid.Peer)
 	var mu sync.Mutex
 	inEmptyWorld(t, func(cfg *node.Config) {
-		cfg.Intercept = func(_ context.Context, code uint8, from transport.Peer, _ any, next func() (any, error)) (any, error) {
+		cfg.Intercept = func(_ context.Context, code uint8, from peerid.Peer, _ any, next func() (any, error)) (any, error) {
 			mu.Lock()
 			if code == overlay.ReachMethod.Code && stall != nil {
 				stall(from)
@@ -79,13 +80,13 @@ func TestStallsDuringTestsOfReachabilityLeaveThreePeersWriting(t *testing.T) {
 	}, func(_ *testing.T, w *world) {
 		w.grow(3)
 		victim := w.peers[1]
-		set := func(f func(transport.Peer)) {
+		set := func(f func(peerid.Peer)) {
 			mu.Lock()
 			defer mu.Unlock()
 			stall = f
 		}
 		// Every knock is lost, and the victim is back in time for the reply.
-		set(func(asker transport.Peer) {
+		set(func(asker peerid.Peer) {
 			if asker.Addr != victim.Addr() {
 				return // the end of another's stall would let a knock through
 			}

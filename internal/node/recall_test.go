@@ -8,9 +8,9 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // regret is a post that is pending on a phone, and whose delete is pending on a laptop. Both are offline.
@@ -27,7 +27,7 @@ func (w *world) holdersOf(s shard.Shard) (holders []*peer) {
 	for at := s.Position(); len(holders) < overlay.RoutePeers; at += 1 << 48 {
 		replicas, _ := w.peers[0].Serving(at)
 		for _, p := range w.peers {
-			if !slices.Contains(holders, p) && slices.ContainsFunc(replicas, func(id transport.ID) bool { return id.String() == p.id }) {
+			if !slices.Contains(holders, p) && slices.ContainsFunc(replicas, func(id peerid.ID) bool { return id.String() == p.id }) {
 				holders = append(holders, p)
 			}
 		}

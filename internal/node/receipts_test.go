@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -15,7 +16,7 @@ import (
 // keepDeletesFromTerms lets tombstones reach only their authors' shards, until it is told to end.
 func (w *world) keepDeletesFromTerms() (end func()) {
 	var ended atomic.Bool
-	w.interceptAll(func(_ uint8, _ string, _ transport.ID, request any, next func() (any, error)) (any, error) {
+	w.interceptAll(func(_ uint8, _ string, _ peerid.ID, request any, next func() (any, error)) (any, error) {
 		if write, is := request.(wire.Request[wire.Write]); is && !ended.Load() {
 			record := must(posting.Parse(write.Body.Record))
 			if record.Kind == posting.Tombstone && write.Body.Shard != shard.Author(record.Author, shard.Posts) {

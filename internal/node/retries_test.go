@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -43,7 +44,7 @@ func (i *ignoring) only(words ...string) {
 }
 
 func (i *ignoring) tune(cfg *node.Config) {
-	cfg.Intercept = func(_ context.Context, code uint8, _ transport.Peer, request any, next func() (any, error)) (any, error) {
+	cfg.Intercept = func(_ context.Context, code uint8, _ peerid.Peer, request any, next func() (any, error)) (any, error) {
 		var to shard.Shard
 		switch request := request.(type) {
 		case wire.Request[wire.Write]:
@@ -150,7 +151,7 @@ func TestADutyStopsOnceTheAuthorsDeviceHasDoneIt(t *testing.T) {
 		var slow atomic.Bool
 		var byOthers atomic.Int64
 		w.tune = func(cfg *node.Config) {
-			cfg.Intercept = func(_ context.Context, code uint8, from transport.Peer, request any, next func() (any, error)) (any, error) {
+			cfg.Intercept = func(_ context.Context, code uint8, from peerid.Peer, request any, next func() (any, error)) (any, error) {
 				var to shard.Shard
 				switch request := request.(type) {
 				case wire.Request[wire.Write]:

@@ -15,11 +15,11 @@ import (
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // spareCopiesGo outlasts the time for which a copy outside the window is kept.
@@ -78,7 +78,7 @@ func (c *calendar) joinAhead(word string, of, seed *peer, n int) {
 	for i := 0; n > 0; i++ {
 		source := [32]byte{byte(i), byte(i >> 8), 31: 1}
 		key := must(network.NewKey(c.ctx, rand.NewChaCha8(source), 0))
-		if seed.Rules().Position(transport.Peer{ID: transport.ID(key[ed25519.SeedSize:])})-home >= of.placeFrom(home) {
+		if seed.Rules().Position(peerid.Peer{ID: peerid.ID(key[ed25519.SeedSize:])})-home >= of.placeFrom(home) {
 			continue
 		}
 		c.tune = func(cfg *node.Config) {

@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -20,7 +21,7 @@ func amongShortPeers(t *testing.T, short int, excuse func(request any) any, test
 	inWorld(t, 0, 1000, func(t *testing.T, w *world) {
 		w.tune = func(cfg *node.Config) {
 			cfg.UploadBitsPerSecond = 200_000
-			cfg.Intercept = func(_ context.Context, code uint8, _ transport.Peer, request any, next func() (any, error)) (any, error) {
+			cfg.Intercept = func(_ context.Context, code uint8, _ peerid.Peer, request any, next func() (any, error)) (any, error) {
 				if code == wire.AppealMethod.Code {
 					return nil, transport.ErrBusy
 				}

@@ -12,6 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -20,10 +21,10 @@ import (
 )
 
 // interceptAll restarts every peer behind f, which is also told the peer that serves.
-func (w *world) interceptAll(f func(code uint8, at string, from transport.ID, request any, next func() (any, error)) (any, error)) {
+func (w *world) interceptAll(f func(code uint8, at string, from peerid.ID, request any, next func() (any, error)) (any, error)) {
 	w.restartAll(func(cfg *node.Config) {
 		at := cfg.Conn.LocalAddr().String()
-		cfg.Intercept = func(_ context.Context, code uint8, from transport.Peer, request any, next func() (any, error)) (any, error) {
+		cfg.Intercept = func(_ context.Context, code uint8, from peerid.Peer, request any, next func() (any, error)) (any, error) {
 			return f(code, at, from.ID, request, next)
 		}
 	})
@@ -54,7 +55,7 @@ func TestEntriesThatABusyNeighbourCannotSendAreListedOnce(t *testing.T) {
 		var busy atomic.Bool
 		var listed sync.Map
 		var refused, repeated atomic.Int64
-		w.interceptAll(func(code uint8, at string, from transport.ID, _ any, next func() (any, error)) (any, error) {
+		w.interceptAll(func(code uint8, at string, from peerid.ID, _ any, next func() (any, error)) (any, error) {
 			if busy.Load() && (code == wire.PullMethod.Code || code == wire.FetchMethod.Code) {
 				refused.Add(1)
 				return nil, transport.ErrBusy
@@ -82,8 +83,8 @@ func TestEntriesThatABusyNeighbourCannotSendAreListedOnce(t *testing.T) {
 func TestANewcomerDoesNotJoinWithPartOfItsWindow(t *testing.T) {
 	inWorld(t, 10, 1000, func(t *testing.T, w *world) {
 		var deaf sync.Map
-		var unheard atomic.Pointer[transport.ID]
-		w.interceptAll(func(code uint8, at string, from transport.ID, _ any, next func() (any, error)) (any, error) {
+		var unheard atomic.Pointer[peerid.ID]
+		w.interceptAll(func(code uint8, at string, from peerid.ID, _ any, next func() (any, error)) (any, error) {
 			if _, ok := deaf.Load(at); ok && code == wire.PollMethod.Code && from == *unheard.Load() {
 				return nil, transport.ErrSilent
 			}
@@ -94,7 +95,7 @@ func TestANewcomerDoesNotJoinWithPartOfItsWindow(t *testing.T) {
 		// Only the five after it answer its polls, and they hold the stretch that ends at its own place.
 		newcomer := w.add().Client()
 		unheard.Store(new(newcomer.Endpoint.ID()))
-		place := w.peers[0].Rules().Position(transport.Peer{ID: newcomer.Endpoint.ID(), Addr: w.peers[10].Addr()})
+		place := w.peers[0].Rules().Position(peerid.Peer{ID: newcomer.Endpoint.ID(), Addr: w.peers[10].Addr()})
 		after := w.peers[0].Client().Overlay.View().Successors(place, ring.Replicas)
 		for _, p := range w.peers[:10] {
 			if !slices.ContainsFunc(after, func(m overlay.Member) bool { return m.Addr == p.Addr() }) {
@@ -115,7 +116,7 @@ func TestANewcomerAsksOnlyForSpareUpload(t *testing.T) {
 	inWorld(t, 7, 1000, func(t *testing.T, w *world) {
 		var newcomer atomic.Pointer[peer]
 		var spare, other atomic.Int64
-		w.interceptAll(func(_ uint8, _ string, from transport.ID, request any, next func() (any, error)) (any, error) {
+		w.interceptAll(func(_ uint8, _ string, from peerid.ID, request any, next func() (any, error)) (any, error) {
 			fetch, ok := request.(wire.Fetch)
 			if p := newcomer.Load(); ok && p != nil && from == p.Client().Endpoint.ID() && !p.Client().Overlay.IsMember() {
 				if fetch.Urgency == wire.Spare {
@@ -165,7 +166,7 @@ func TestRecordsThatHaveMovedAreNotFetchedFromAFellowThatStillHasThem(t *testing
 		stuck := laggard.Client().Endpoint.ID()
 		var fetched atomic.Int64
 		// Its offers to the child shard go unanswered. In so small a network it is also one of the child's replicas.
-		w.interceptAll(func(code uint8, _ string, from transport.ID, _ any, next func() (any, error)) (any, error) {
+		w.interceptAll(func(code uint8, _ string, from peerid.ID, _ any, next func() (any, error)) (any, error) {
 			if code == wire.MoveMethod.Code && from == stuck {
 				return nil, transport.ErrSilent
 			}

@@ -10,13 +10,14 @@ import (
 	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/upload"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-func (p *peer) contact() transport.Peer {
-	return transport.Peer{ID: p.Client().Endpoint.ID(), Addr: p.Addr()}
+func (p *peer) contact() peerid.Peer {
+	return peerid.Peer{ID: p.Client().Endpoint.ID(), Addr: p.Addr()}
 }
 
 // flood makes a call 500 times a second until stop, and gives it each peer but the first in turn.
@@ -100,7 +101,7 @@ func TestAWriterLeavesBusyNeighboursAlone(t *testing.T) {
 		w.tune = func(cfg *node.Config) {
 			replicas.tune(cfg)
 			ignore := cfg.Intercept
-			cfg.Intercept = func(ctx context.Context, code uint8, from transport.Peer, request any, next func() (any, error)) (any, error) {
+			cfg.Intercept = func(ctx context.Context, code uint8, from peerid.Peer, request any, next func() (any, error)) (any, error) {
 				if code == wire.AppealMethod.Code {
 					appeals.Add(1)
 					return nil, transport.ErrBusy

@@ -14,6 +14,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -56,7 +57,7 @@ type Crier struct {
 	mu        sync.Mutex
 	crowds    *simplelru.LRU[query, *crowd]
 	attested  *simplelru.LRU[wire.Heat, time.Time]
-	gathering *simplelru.LRU[wire.Heat, map[transport.ID][]byte]
+	gathering *simplelru.LRU[wire.Heat, map[peerid.ID][]byte]
 	board     board
 	// held has, by home, the range of the lane in which this peer last stored a new post.
 	held *simplelru.LRU[ring.Position, shard.Range]
@@ -67,7 +68,7 @@ func New(cfg Config) *Crier {
 	c := &Crier{
 		Config: cfg, newLanes: rate.NewLimiter(newsRate, newsBurst), newCrowds: rate.NewLimiter(newsRate, newsBurst),
 		crowds: newLRU[query, *crowd](maxQueries), attested: newLRU[wire.Heat, time.Time](maxGathering),
-		gathering: newLRU[wire.Heat, map[transport.ID][]byte](maxGathering), board: newBoard(),
+		gathering: newLRU[wire.Heat, map[peerid.ID][]byte](maxGathering), board: newBoard(),
 		held: newLRU[ring.Position, shard.Range](maxHomes),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -124,7 +125,7 @@ func (c *Crier) Crowd(home ring.Position, hash uint32, searches float64) float64
 }
 
 // NoteReader counts a first page that this peer is asked for as a replica, and reports whether that makes a crowd.
-func (c *Crier) NoteReader(home ring.Position, hash uint32, reader transport.ID) (begun bool) {
+func (c *Crier) NoteReader(home ring.Position, hash uint32, reader peerid.ID) (begun bool) {
 	q := query{home, hash}
 	c.mu.Lock()
 	counted, ok := c.crowds.Get(q)
@@ -162,7 +163,7 @@ func (c *Crier) isDue(h wire.Heat) bool {
 	return true
 }
 
-func tell[T any](c *Crier, method transport.Method[T, struct{}], to transport.Peer, message T) {
+func tell[T any](c *Crier, method transport.Method[T, struct{}], to peerid.Peer, message T) {
 	c.calls.Go(func() {
 		ctx, cancel := context.WithTimeout(c.ctx, quorum.RoundTime)
 		defer cancel()
@@ -170,7 +171,7 @@ func tell[T any](c *Crier, method transport.Method[T, struct{}], to transport.Pe
 	})
 }
 
-func (c *Crier) serveAttest(_ context.Context, from transport.Peer, a wire.Attestation) (struct{}, error) {
+func (c *Crier) serveAttest(_ context.Context, from peerid.Peer, a wire.Attestation) (struct{}, error) {
 	view, now, message := c.Overlay.View(), c.Now(), a.Heat.Message(c.Network)
 	replicas := replicasOf(view, a.Heat.Home)
 	if !IsNews(a.Heat, now) || !slices.Contains(replicas, from.ID) || !network.Verify(from.ID[:], message, a.Signature) {
@@ -179,14 +180,14 @@ func (c *Crier) serveAttest(_ context.Context, from transport.Peer, a wire.Attes
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	gathered, _ := c.gathering.Get(a.Heat)
-	signed := map[transport.ID][]byte{from.ID: a.Signature}
+	signed := map[peerid.ID][]byte{from.ID: a.Signature}
 	n := wire.Notice{Heat: a.Heat}
 	for _, id := range replicas {
 		if id != from.ID {
 			signed[id] = gathered[id]
 		}
 		if signed[id] != nil && len(n.Signers) < ring.Quorum {
-			n.Signatures, n.Signers = append(n.Signatures, signed[id]...), append(n.Signers, overlay.TagOf(id))
+			n.Signatures, n.Signers = append(n.Signatures, signed[id]...), append(n.Signers, peerid.TagOf(id))
 		}
 	}
 	c.gathering.Add(a.Heat, signed)
@@ -199,9 +200,9 @@ func (c *Crier) serveAttest(_ context.Context, from transport.Peer, a wire.Attes
 	return struct{}{}, nil
 }
 
-func (c *Crier) serveNotice(_ context.Context, _ transport.Peer, n wire.Notice) (struct{}, error) {
+func (c *Crier) serveNotice(_ context.Context, _ peerid.Peer, n wire.Notice) (struct{}, error) {
 	view, now := c.Overlay.View(), c.Now()
-	signers := overlay.Resolve(n.Signers, replicasOf(view, n.Heat.Home))
+	signers := peerid.Resolve(n.Signers, replicasOf(view, n.Heat.Home))
 	if !IsNews(n.Heat, now) || len(signers) < ring.Quorum {
 		return struct{}{}, errUnproven
 	}

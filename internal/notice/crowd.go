@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -37,7 +37,7 @@ type read struct {
 
 // note counts a read, and returns the facts that it is the first to bear out. They include the lower
 // levels, so that replicas whose counts differ still make a quorum.
-func (c *crowd) note(q query, by transport.ID, now time.Time) (facts []wire.Heat) {
+func (c *crowd) note(q query, by peerid.ID, now time.Time) (facts []wire.Heat) {
 	next := read{now.UnixNano(), binary.BigEndian.Uint32(by[:])}
 	if slices.ContainsFunc(c.reads[max(len(c.reads)-regulars, 0):], func(r read) bool { return r.by == next.by }) {
 		return nil

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -52,7 +52,7 @@ func TestAReplicaAttestsEachLevelOfACrowdOnce(t *testing.T) {
 		var levels []uint8
 		for n := range int(7 * c.rate) {
 			now := epoch.Add(time.Duration(float64(n) / c.rate * float64(time.Second)))
-			for _, h := range counted.note(query{home, 1}, transport.ID{byte(n % c.readers)}, now) {
+			for _, h := range counted.note(query{home, 1}, peerid.ID{byte(n % c.readers)}, now) {
 				if levels = append(levels, h.Level); h != crowdAt(now, h.Level) {
 					t.Errorf("it attests %+v", h)
 				}
@@ -120,12 +120,12 @@ func TestATreeTellsEveryMemberOnceInThreeHops(t *testing.T) {
 		view := &overlay.View{Arc: arc}
 		for n := 0; n < 1789; {
 			if pos := ring.Position(rng.Uint64()); arc.Contains(pos) {
-				view.Members = append(view.Members, &overlay.Member{Peer: transport.Peer{ID: transport.ID{byte(n), byte(n >> 8)}}, Pos: pos})
+				view.Members = append(view.Members, &overlay.Member{Peer: peerid.Peer{ID: peerid.ID{byte(n), byte(n >> 8)}}, Pos: pos})
 				n++
 			}
 		}
 		slices.SortFunc(view.Members, func(a, b *overlay.Member) int { return cmp.Compare(a.Pos, b.Pos) })
-		told, herald := map[transport.ID]bool{}, view.Members[100].Peer
+		told, herald := map[peerid.ID]bool{}, view.Members[100].Peer
 		var tell func(b branch, hops int)
 		tell = func(b branch, hops int) {
 			if told[b.to.ID] || hops > 3 {

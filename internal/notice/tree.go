@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -26,7 +26,7 @@ func heraldsOf(view *overlay.View, home ring.Position) []overlay.Member {
 }
 
 // replicasOf returns those whose signatures count, or nothing if the table does not reach so far.
-func replicasOf(view *overlay.View, home ring.Position) (ids []transport.ID) {
+func replicasOf(view *overlay.View, home ring.Position) (ids []peerid.ID) {
 	if view.Covers(home) {
 		for _, m := range view.Successors(home, ring.Replicas) {
 			ids = append(ids, m.ID)
@@ -37,12 +37,12 @@ func replicasOf(view *overlay.View, home ring.Position) (ids []transport.ID) {
 
 // branch is a member, and the arc that it is to tell. That is nil for a leaf.
 type branch struct {
-	to  transport.Peer
+	to  peerid.Peer
 	arc *ring.Arc
 }
 
 // branches returns whom a member tells, so that all others on an arc are told once.
-func branches(view *overlay.View, arc ring.Arc, self transport.ID, rng *rand.Rand) []branch {
+func branches(view *overlay.View, arc ring.Arc, self peerid.ID, rng *rand.Rand) []branch {
 	var members []overlay.Member
 	for _, m := range view.Members {
 		if arc.Contains(m.Pos) {
@@ -54,7 +54,7 @@ func branches(view *overlay.View, arc ring.Arc, self transport.ID, rng *rand.Ran
 }
 
 // divide cuts members into runs, and draws one of each to tell the rest. The divider sees to its own run.
-func divide(members []overlay.Member, self transport.ID, rng *rand.Rand) (all []branch) {
+func divide(members []overlay.Member, self peerid.ID, rng *rand.Rand) (all []branch) {
 	runs := min(len(members), fanOut)
 	for i := range runs {
 		run := members[i*len(members)/runs : (i+1)*len(members)/runs]

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -62,7 +63,7 @@ func pushedBy(request context.Context) delivery {
 }
 
 // absorb merges facts that a peer sent.
-func (o *Overlay) absorb(from transport.Peer, facts []Fact, how delivery) {
+func (o *Overlay) absorb(from peerid.Peer, facts []Fact, how delivery) {
 	if len(facts) == 0 {
 		return
 	}
@@ -141,7 +142,7 @@ func (o *Overlay) buried(r Record) bool {
 }
 
 // held returns the newest entry of a peer that is live or waiting to be.
-func (o *Overlay) held(id transport.ID, pos ring.Position) *entry {
+func (o *Overlay) held(id peerid.ID, pos ring.Position) *entry {
 	if c := o.pending[id]; c != nil {
 		return c.entry
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -31,7 +32,7 @@ type stranger struct {
 	w         *world
 	key       ed25519.PrivateKey
 	ep        *transport.Endpoint
-	member    transport.Peer
+	member    peerid.Peer
 	bystander netip.AddrPort
 }
 
@@ -45,7 +46,7 @@ func send[Req, Rep any](s *stranger, m transport.Method[Req, Rep], req Req) {
 func (s *stranger) records(n int) (facts []Fact) {
 	for range n {
 		key := testKey(s.w.rng)
-		facts = append(facts, Fact{Record: SignRecord(s.w.rules.ID(), key, transport.Peer{ID: transport.ID(key[ed25519.SeedSize:]), Addr: s.bystander}, 1)})
+		facts = append(facts, Fact{Record: SignRecord(s.w.rules.ID(), key, peerid.Peer{ID: peerid.ID(key[ed25519.SeedSize:]), Addr: s.bystander}, 1)})
 	}
 	return facts
 }

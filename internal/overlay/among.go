@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // shortWeight is the chance of a peer that is short of upload, against that of another.
@@ -13,9 +13,9 @@ const shortWeight = 0.05
 
 // Among draws up to n other members on an arc from those that this peer knows to be well. A contact
 // stands for the members around it, so that many peers' draws fall evenly on the arc.
-func (rt *router) Among(arc ring.Arc, n int) []transport.Peer {
+func (rt *router) Among(arc ring.Arc, n int) []peerid.Peer {
 	type ticket struct {
-		peer transport.Peer
+		peer peerid.Peer
 		draw float64
 	}
 	rt.mu.Lock()
@@ -39,7 +39,7 @@ func (rt *router) Among(arc ring.Arc, n int) []transport.Peer {
 		}
 	}
 	slices.SortFunc(tickets, func(a, b ticket) int { return cmp.Compare(a.draw, b.draw) })
-	peers := make([]transport.Peer, min(n, len(tickets)))
+	peers := make([]peerid.Peer, min(n, len(tickets)))
 	for i := range peers {
 		peers[i] = tickets[i].peer
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/jury"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -29,11 +30,11 @@ type ban struct {
 	jury.Sentence
 	proof jury.Ban
 	// holder is the member that lost the place.
-	holder transport.Peer
+	holder peerid.Peer
 }
 
 type showing struct {
-	to    transport.ID
+	to    peerid.ID
 	place ring.Position
 }
 
@@ -72,17 +73,17 @@ func (o *Overlay) BannedQuorum(arc ring.Arc) bool {
 }
 
 // Place returns a peer's place on the ring.
-func (o *Overlay) Place(p transport.Peer) ring.Position { return o.cfg.Rules.Position(p) }
+func (o *Overlay) Place(p peerid.Peer) ring.Position { return o.cfg.Rules.Position(p) }
 
 // Banned reports whether this peer knows of a ban on another's place.
-func (o *Overlay) Banned(p transport.Peer) bool {
+func (o *Overlay) Banned(p peerid.Peer) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.banned(o.Place(p))
 }
 
 // Neighbours reports whether a peer is a member, at that address, and near enough to share a jury with this one.
-func (o *Overlay) Neighbours(p transport.Peer) bool {
+func (o *Overlay) Neighbours(p peerid.Peer) bool {
 	place := o.Place(p)
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -91,13 +92,13 @@ func (o *Overlay) Neighbours(p transport.Peer) bool {
 }
 
 // Present reports whether a peer answers a ping as a member.
-func (o *Overlay) Present(ctx context.Context, p transport.Peer) bool {
+func (o *Overlay) Present(ctx context.Context, p peerid.Peer) bool {
 	status, err := o.ping(ctx, p, probeTime)
 	return err == nil && status.Member
 }
 
 // Jury returns the members that try a peer.
-func (o *Overlay) Jury(accused transport.Peer) (jurors []transport.Peer) {
+func (o *Overlay) Jury(accused peerid.Peer) (jurors []peerid.Peer) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, e := range o.table.around(o.Place(accused), jury.Size/2) {
@@ -107,7 +108,7 @@ func (o *Overlay) Jury(accused transport.Peer) (jurors []transport.Peer) {
 }
 
 // Condemn returns this peer's vote against another, unless it cannot see the whole network.
-func (o *Overlay) Condemn(accused transport.Peer) (vote jury.Vote, ok bool) {
+func (o *Overlay) Condemn(accused peerid.Peer) (vote jury.Vote, ok bool) {
 	place := o.Place(accused)
 	o.mu.Lock()
 	until, ok := o.sentence(place).Next(o.clock.Now()), o.own.member && o.level() == standing.Whole
@@ -134,7 +135,7 @@ func (o *Overlay) Proclaim(b jury.Ban) {
 	}
 }
 
-func (o *Overlay) serveBan(from transport.Peer, b jury.Ban) (Empty, error) {
+func (o *Overlay) serveBan(from peerid.Peer, b jury.Ban) (Empty, error) {
 	o.mu.Lock()
 	_, news := o.weighBan(b)
 	o.mu.Unlock()
@@ -158,7 +159,7 @@ func (o *Overlay) weighBan(b jury.Ban) (jury.Sentence, bool) {
 		return jury.Sentence{}, false
 	}
 	near := o.table.around(b.Place, jury.Ranks)
-	eligible := func(juror transport.ID) bool {
+	eligible := func(juror peerid.ID) bool {
 		if left := o.table.departed(juror); left != nil {
 			return o.clock.Elapsed()-left.at < forgetAfter && !o.banned(left.pos) && o.table.rank(left.pos, b.Place) < jury.Ranks
 		}
@@ -192,7 +193,7 @@ func (o *Overlay) obey(b jury.Ban) bool {
 }
 
 // showBan sends a peer the ban on a place, at most once in tellTime.
-func (o *Overlay) showBan(to transport.Peer, place ring.Position) {
+func (o *Overlay) showBan(to peerid.Peer, place ring.Position) {
 	key, proof := showing{to.ID, place}, o.bans.places[place].proof
 	if _, lately := o.bans.showing[key]; lately || to.ID == o.id || len(o.bans.showing) >= maxLanes {
 		return
@@ -210,7 +211,7 @@ func (o *Overlay) showBan(to transport.Peer, place ring.Position) {
 }
 
 // barred reports whether a fact is about a banned place. A member that passes such a record on is shown why.
-func (o *Overlay) barred(from transport.Peer, f Fact) bool {
+func (o *Overlay) barred(from peerid.Peer, f Fact) bool {
 	if len(o.bans.places) == 0 {
 		return false
 	}

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -27,8 +27,8 @@ const (
 // band is a part of the table and the partner with whom it is compared this round.
 type band struct {
 	span    Span
-	partner transport.Peer
-	spares  []transport.Peer
+	partner peerid.Peer
+	spares  []peerid.Peer
 	near    bool
 	side    direction
 }
@@ -77,7 +77,7 @@ func (o *Overlay) bands() []band {
 
 // spares draws the members that stand in for a silent partner. A band that has missed many
 // evictions is mostly dead, so without them it would be the slowest to be put right.
-func (o *Overlay) spares(members []*entry, partner transport.Peer) (spares []transport.Peer) {
+func (o *Overlay) spares(members []*entry, partner peerid.Peer) (spares []peerid.Peer) {
 	others := slices.DeleteFunc(slices.Clone(members), func(e *entry) bool { return e.Peer == partner || o.suspected(e.Peer.ID) })
 	for _, e := range pick(o.rng, others, sparePartners) {
 		spares = append(spares, e.Peer)

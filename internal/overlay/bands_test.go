@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 func TestAPullGoesOnPastSilentPartners(t *testing.T) {
@@ -29,7 +29,7 @@ func TestAPullGoesOnPastSilentPartners(t *testing.T) {
 				q.kill()
 			}
 			if q.peer() == b.spares[sparePartners-1] {
-				q.intercept = func(_ context.Context, _ uint8, _ transport.Peer, req any, next func() (any, error)) (any, error) {
+				q.intercept = func(_ context.Context, _ uint8, _ peerid.Peer, req any, next func() (any, error)) (any, error) {
 					if d, ok := req.(Digest); ok && d.Span == b.span {
 						pulled.Store(true)
 					}

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -178,7 +178,7 @@ func (cs *contacts) thin(size float64) {
 }
 
 // sample returns up to n contacts at random, healthy ones if there are any.
-func (cs *contacts) sample(rng *rand.Rand, n int) (peers []transport.Peer) {
+func (cs *contacts) sample(rng *rand.Rand, n int) (peers []peerid.Peer) {
 	from := slices.DeleteFunc(slices.Clone(cs.list), func(c *contact) bool { return c.state != healthy })
 	if len(from) == 0 {
 		from = slices.Clone(cs.list)

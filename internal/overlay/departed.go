@@ -3,8 +3,8 @@ package overlay
 import (
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // departure is where and when a member left this table. For a while it still signs and votes.
@@ -15,7 +15,7 @@ type departure struct {
 }
 
 // departed returns a key's departure, or nil if it is live or was not seen to be.
-func (t *table) departed(id transport.ID) *departure {
+func (t *table) departed(id peerid.ID) *departure {
 	if gone := t.gone[id]; gone != nil {
 		return gone.left
 	}

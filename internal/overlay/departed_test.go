@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/jury"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
-func (w *world) resignationOf(key ed25519.PrivateKey, self transport.Peer, incarnation uint64) Fact {
+func (w *world) resignationOf(key ed25519.PrivateKey, self peerid.Peer, incarnation uint64) Fact {
 	r := SignRecord(w.rules.ID(), key, self, incarnation)
 	return Fact{Record: r, Votes: []Vote{SignVote(w.rules.ID(), key, r)}, Evicted: true}
 }
@@ -22,7 +22,7 @@ func (w *world) resignStrangers(client *peer, n int) (keys []ed25519.PrivateKey)
 	var facts []Fact
 	for range n {
 		key := testKey(w.rng)
-		self := transport.Peer{ID: transport.ID(key.Public().(ed25519.PublicKey)), Addr: client.host.Addr()}
+		self := peerid.Peer{ID: peerid.ID(key.Public().(ed25519.PublicKey)), Addr: client.host.Addr()}
 		keys, facts = append(keys, key), append(facts, w.resignationOf(key, self, 1))
 	}
 	for batch := range slices.Chunk(facts, 2*nearRanks) {
@@ -57,7 +57,7 @@ func TestKeysThatNeverWereMembersNeitherSignNorVote(t *testing.T) {
 			if signers, _ := judge.Signers(0); len(signers) != 7 {
 				t.Errorf("%d may sign, of 7 members", len(signers))
 			}
-			if judge.Remembers(0, []transport.ID{votes[0].Voter}) {
+			if judge.Remembers(0, []peerid.ID{votes[0].Voter}) {
 				t.Error("one is remembered as a signer")
 			}
 			time.Sleep(2 * saveEvery)
@@ -98,7 +98,7 @@ func TestADepartedMemberSignsOnlyForAWhile(t *testing.T) {
 		judge.kill()
 		judge.start()
 		time.Sleep(roundTime)
-		if signs() || !judge.Remembers(0, []transport.ID{leaver.id}) {
+		if signs() || !judge.Remembers(0, []peerid.ID{leaver.id}) {
 			t.Error("a restart changes what it may do")
 		}
 	})
@@ -115,7 +115,7 @@ func TestAPushedRecordIsNeverAdmittedWithoutProof(t *testing.T) {
 		on := func(arc ring.Arc) (ed25519.PrivateKey, Fact) {
 			for {
 				key := testKey(w.rng)
-				self := transport.Peer{ID: transport.ID(key.Public().(ed25519.PublicKey)), Addr: client.host.Addr()}
+				self := peerid.Peer{ID: peerid.ID(key.Public().(ed25519.PublicKey)), Addr: client.host.Addr()}
 				if arc.Contains(judge.Place(self)) {
 					return key, Fact{Record: SignRecord(judge.network, key, self, 1)}
 				}

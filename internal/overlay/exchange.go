@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/upload"
 )
 
@@ -50,7 +50,7 @@ func (t *table) sums(s Span) (parts []uint16, total uint32) {
 }
 
 // difference fills in the facts that the sender of req lacks, and the tags that we do.
-func (t *table) difference(from transport.ID, req Exchange, rep *ExchangeReply) {
+func (t *table) difference(from peerid.ID, req Exchange, rep *ExchangeReply) {
 	salt := req.Span.Salt
 	matched, keys := make(map[tag]bool, len(req.Have)), make(map[tag]bool, len(req.Have))
 	for _, have := range req.Have {
@@ -95,7 +95,7 @@ func (t *table) difference(from transport.ID, req Exchange, rep *ExchangeReply) 
 	}
 }
 
-func (o *Overlay) serveDigest(ctx context.Context, from transport.Peer, req Digest) (rep DigestReply, _ error) {
+func (o *Overlay) serveDigest(ctx context.Context, from peerid.Peer, req Digest) (rep DigestReply, _ error) {
 	compares := req.Span != Span{} || req.Ballot == nil
 	if compares && !req.Span.valid() {
 		return rep, errBadRequest
@@ -114,7 +114,7 @@ func (o *Overlay) serveDigest(ctx context.Context, from transport.Peer, req Dige
 	return rep, nil
 }
 
-func (o *Overlay) serveExchange(ctx context.Context, from transport.Peer, req Exchange) (ExchangeReply, error) {
+func (o *Overlay) serveExchange(ctx context.Context, from peerid.Peer, req Exchange) (ExchangeReply, error) {
 	if !req.Span.valid() || len(req.Have) > maxLive {
 		return ExchangeReply{}, errBadRequest
 	}
@@ -159,7 +159,7 @@ func (out outcome) knows(pos ring.Position) bool {
 }
 
 // exchange fetches the facts that we lack from a partner.
-func (o *Overlay) exchange(ctx context.Context, p transport.Peer, f fetch) (out outcome, err error) {
+func (o *Overlay) exchange(ctx context.Context, p peerid.Peer, f fetch) (out outcome, err error) {
 	var also *ring.Arc
 	if f.widen {
 		also = &f.span.Arc
@@ -213,9 +213,9 @@ func (o *Overlay) exchangeRequest(f fetch, seen []uint32) Exchange {
 }
 
 // compare deals with what the partner lacks.
-func (o *Overlay) compare(p transport.Peer, f fetch, req Exchange, rep ExchangeReply, out *outcome) {
+func (o *Overlay) compare(p peerid.Peer, f fetch, req Exchange, rep ExchangeReply, out *outcome) {
 	salt := f.span.Salt
-	unknown, theirs := map[tag]bool{}, map[transport.ID]bool{}
+	unknown, theirs := map[tag]bool{}, map[peerid.ID]bool{}
 	for _, t := range rep.Unknown {
 		unknown[tag(t)] = true
 	}
@@ -267,7 +267,7 @@ func (o *Overlay) compare(p transport.Peer, f fetch, req Exchange, rep ExchangeR
 
 // witness notes whether a partner holds an entry. One that two successive partners lack has an
 // eviction that we missed, or was never real. A near one must fail our own probes too.
-func (o *Overlay) witness(e *entry, partner transport.Peer, holds bool) {
+func (o *Overlay) witness(e *entry, partner peerid.Peer, holds bool) {
 	if holds && e.lackedBy == 0 {
 		return
 	}

@@ -4,14 +4,14 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // Record is a peer's own signed word that it is a member at an address. For one key, the
 // higher incarnation wins.
 type Record struct {
 	_           struct{} `cbor:",toarray"`
-	Peer        transport.Peer
+	Peer        peerid.Peer
 	Incarnation uint64
 	Signature   [ed25519.SignatureSize]byte
 }
@@ -20,7 +20,7 @@ type Record struct {
 // against itself is its resignation.
 type Vote struct {
 	_         struct{} `cbor:",toarray"`
-	Voter     transport.ID
+	Voter     peerid.ID
 	Signature [ed25519.SignatureSize]byte
 }
 
@@ -33,7 +33,7 @@ type Fact struct {
 }
 
 // SignRecord returns the record of the key's owner on the network with the given ID.
-func SignRecord(network [16]byte, key ed25519.PrivateKey, self transport.Peer, incarnation uint64) Record {
+func SignRecord(network [16]byte, key ed25519.PrivateKey, self peerid.Peer, incarnation uint64) Record {
 	r := Record{Peer: self, Incarnation: incarnation}
 	copy(r.Signature[:], ed25519.Sign(key, r.signed(network)))
 	return r
@@ -41,7 +41,7 @@ func SignRecord(network [16]byte, key ed25519.PrivateKey, self transport.Peer, i
 
 // SignVote returns the key's vote against a record.
 func SignVote(network [16]byte, key ed25519.PrivateKey, against Record) Vote {
-	v := Vote{Voter: transport.ID(key.Public().(ed25519.PublicKey))}
+	v := Vote{Voter: peerid.ID(key.Public().(ed25519.PublicKey))}
 	copy(v.Signature[:], ed25519.Sign(key, against.accusation(network)))
 	return v
 }
@@ -78,7 +78,7 @@ func (r Record) keyHash(salt uint32) uint64 { return mix(prefix(r.Peer.ID) ^ mix
 func (r Record) hash(salt uint32) uint64 { return mix(r.keyHash(salt) + r.Incarnation) }
 
 // prefix is enough of an ID that no one can make another key with the same.
-func prefix(id transport.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }
+func prefix(id peerid.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
 // mix is the finalizer of SplitMix64.
 func mix(x uint64) uint64 {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -19,7 +20,7 @@ func TestAGistConfirmsOnlyWhatItsContactWouldHaveNamed(t *testing.T) {
 		var inFull atomic.Int32
 		var sought atomic.Uint64 // peers make lookups of their own, to find contacts
 		for _, p := range w.peers[:40] {
-			LookupMethod.Handle(p.endpoint, func(_ context.Context, from transport.Peer, req Lookup) (LookupReply, error) {
+			LookupMethod.Handle(p.endpoint, func(_ context.Context, from peerid.Peer, req Lookup) (LookupReply, error) {
 				rep, err := p.serveLookup(from, req)
 				if uint64(req.Pos) == sought.Load() && !req.Brief && inFull.Add(1) == 1 {
 					err = (*spoil.Load())(&rep)

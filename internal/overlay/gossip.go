@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -26,25 +27,25 @@ const (
 
 // gossip is the state of pushing facts to neighbours.
 type gossip struct {
-	watchers map[transport.Peer]time.Duration // until when
-	synced   map[transport.ID]time.Duration   // when SyncWith last acted
-	news     []Fact                           // yet to be forwarded to the watchers
-	proofs   int                              // candidates being asked
+	watchers map[peerid.Peer]time.Duration // until when
+	synced   map[peerid.ID]time.Duration   // when SyncWith last acted
+	news     []Fact                        // yet to be forwarded to the watchers
+	proofs   int                           // candidates being asked
 
 	merges, tellings lanes
 }
 
 func newGossip() gossip {
-	return gossip{watchers: map[transport.Peer]time.Duration{}, synced: map[transport.ID]time.Duration{}, merges: lanes{}, tellings: lanes{}}
+	return gossip{watchers: map[peerid.Peer]time.Duration{}, synced: map[peerid.ID]time.Duration{}, merges: lanes{}, tellings: lanes{}}
 }
 
 // SyncWith merges near views with a neighbour, both ways. It does not block, and ignores
 // requests that come too fast.
-func (o *Overlay) SyncWith(p transport.Peer) {
+func (o *Overlay) SyncWith(p peerid.Peer) {
 	now := o.clock.Elapsed()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	maps.DeleteFunc(o.gossip.synced, func(_ transport.ID, at time.Duration) bool { return now-at >= syncEvery })
+	maps.DeleteFunc(o.gossip.synced, func(_ peerid.ID, at time.Duration) bool { return now-at >= syncEvery })
 	if _, lately := o.gossip.synced[p.ID]; lately || len(o.gossip.synced) >= maxSyncs || !o.storing() {
 		return
 	}
@@ -52,14 +53,14 @@ func (o *Overlay) SyncWith(p transport.Peer) {
 	o.syncSoon(p)
 }
 
-func (o *Overlay) syncSoon(p transport.Peer) {
+func (o *Overlay) syncSoon(p peerid.Peer) {
 	if p.ID != o.id {
 		o.send(o.gossip.merges, p, nil, func([]Fact) { _, _ = o.syncNear(o.ctx, p) }) // the next round makes up for a failure
 	}
 }
 
 // syncNear merges near views with a peer, both ways.
-func (o *Overlay) syncNear(ctx context.Context, p transport.Peer) (outcome, error) {
+func (o *Overlay) syncNear(ctx context.Context, p peerid.Peer) (outcome, error) {
 	o.mu.Lock()
 	span := Span{Arc: o.table.nearArc(nearRanks), Parts: 1, Salt: o.rng.Uint32()}
 	o.mu.Unlock()
@@ -87,7 +88,7 @@ func (o *Overlay) nearChanged(f Fact) {
 	}
 }
 
-func (o *Overlay) watch(request context.Context, p transport.Peer) {
+func (o *Overlay) watch(request context.Context, p peerid.Peer) {
 	if !o.own.member || o.table.rank(o.self.Pos, o.cfg.Rules.Position(p)) >= watchRanks {
 		return
 	}
@@ -100,7 +101,7 @@ func (o *Overlay) watch(request context.Context, p transport.Peer) {
 }
 
 // enlist makes a watcher of a peer that receives at its address.
-func (o *Overlay) enlist(p transport.Peer, within *transport.Allowance) {
+func (o *Overlay) enlist(p peerid.Peer, within *transport.Allowance) {
 	receives := o.receives(p, within)
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -128,7 +129,7 @@ func (o *Overlay) push(f Fact, to []*entry) {
 }
 
 // tell sends facts without waiting. A peer that misses them pulls them later.
-func (o *Overlay) tell(p transport.Peer, facts []Fact) {
+func (o *Overlay) tell(p peerid.Peer, facts []Fact) {
 	if p.ID == o.id || len(facts) == 0 {
 		return
 	}
@@ -139,14 +140,14 @@ func (o *Overlay) tell(p transport.Peer, facts []Fact) {
 	})
 }
 
-func (o *Overlay) serveTell(ctx context.Context, from transport.Peer, req Tell) (Empty, error) {
+func (o *Overlay) serveTell(ctx context.Context, from peerid.Peer, req Tell) (Empty, error) {
 	o.absorbPushed(ctx, from, req.Facts)
 	return Empty{}, nil
 }
 
 // absorbPushed takes the near ones of the facts that we did not ask for. Far records enter
 // unchecked, so they are taken only from partners of our own choosing.
-func (o *Overlay) absorbPushed(request context.Context, from transport.Peer, facts []Fact) {
+func (o *Overlay) absorbPushed(request context.Context, from peerid.Peer, facts []Fact) {
 	if len(facts) == 0 || o.Distrusted(from.ID) {
 		return
 	}

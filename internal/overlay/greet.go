@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/upload"
 )
@@ -75,7 +76,7 @@ func (o *Overlay) greetSeed(ctx context.Context, addr netip.AddrPort) bool {
 }
 
 // greet makes a peer one of our seeds, unless it is silent or names another instead.
-func (o *Overlay) greet(ctx context.Context, seed transport.Peer) (instead transport.Peer, ok bool) {
+func (o *Overlay) greet(ctx context.Context, seed peerid.Peer) (instead peerid.Peer, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTime)
 	defer cancel()
 	began := o.clock.Elapsed()
@@ -85,7 +86,7 @@ func (o *Overlay) greet(ctx context.Context, seed transport.Peer) (instead trans
 		return rep.Instead, false
 	}
 	o.mu.Lock()
-	o.others.seeds = slices.DeleteFunc(slices.Clone(o.others.seeds), func(p transport.Peer) bool { return p.ID == seed.ID && p != seed })
+	o.others.seeds = slices.DeleteFunc(slices.Clone(o.others.seeds), func(p peerid.Peer) bool { return p.ID == seed.ID && p != seed })
 	o.others.seeds = appendLast(o.others.seeds, seed, maxSeeds)
 	for _, p := range rep.Deputies[:min(len(rep.Deputies), maxDeputies)] {
 		if p.ID != o.id && o.admissible(p) {
@@ -95,10 +96,10 @@ func (o *Overlay) greet(ctx context.Context, seed transport.Peer) (instead trans
 	o.observe(seed, rep.Observed)
 	o.mu.Unlock()
 	o.heardAs(seed, rep.Status, o.clock.Elapsed()-began, true)
-	return transport.Peer{}, true
+	return peerid.Peer{}, true
 }
 
-func (o *Overlay) serveGreet(ctx context.Context, from transport.Peer, req Greet) (Greeted, error) {
+func (o *Overlay) serveGreet(ctx context.Context, from peerid.Peer, req Greet) (Greeted, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	dialed := netip.AddrPortFrom(req.Dialed.Addr().Unmap(), req.Dialed.Port())
@@ -116,7 +117,7 @@ func (o *Overlay) serveGreet(ctx context.Context, from transport.Peer, req Greet
 
 // expectVisitor makes a visitor of a peer that has greeted us, once it has shown that it receives at its address.
 // Most do so unasked, with their request for a test. The others are pinged, unless there is a burst.
-func (o *Overlay) expectVisitor(p transport.Peer, within *transport.Allowance) {
+func (o *Overlay) expectVisitor(p peerid.Peer, within *transport.Allowance) {
 	if o.others.greeters[p] || len(o.others.greeters) >= maxReachTests {
 		return
 	}
@@ -137,7 +138,7 @@ func (o *Overlay) expectVisitor(p transport.Peer, within *transport.Allowance) {
 }
 
 // memberIn returns this peer or a contact, or nothing if none is a member in the realm.
-func (o *Overlay) memberIn(realm network.Realm) transport.Peer {
+func (o *Overlay) memberIn(realm network.Realm) peerid.Peer {
 	if o.own.member && network.RealmOf(o.self.Addr) == realm {
 		return o.self.Peer
 	}
@@ -146,5 +147,5 @@ func (o *Overlay) memberIn(realm network.Realm) transport.Peer {
 			return p
 		}
 	}
-	return transport.Peer{}
+	return peerid.Peer{}
 }

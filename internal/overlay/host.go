@@ -10,6 +10,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -19,7 +20,7 @@ type host struct {
 	ep      *transport.Endpoint
 	clock   *clock.Clock
 	log     *slog.Logger
-	id      transport.ID
+	id      peerid.ID
 	network [16]byte
 
 	ctx    context.Context
@@ -36,17 +37,17 @@ func newHost(cfg Config) *host {
 	return h
 }
 
-func (h *host) place(p transport.Peer) Member {
+func (h *host) place(p peerid.Peer) Member {
 	return Member{Peer: p, Pos: h.cfg.Rules.Position(p)}
 }
 
 // admissible reports whether a peer that someone has named could be a member of this network.
-func (h *host) admissible(p transport.Peer) bool {
+func (h *host) admissible(p peerid.Peer) bool {
 	return h.dialable(p.Addr) && network.HasWork(p.ID[:], h.cfg.Rules.Work)
 }
 
 // Admissible is admissible for the overlay's user, which must not be pointed at other hosts either.
-func (h *host) Admissible(p transport.Peer) bool { return h.admissible(p) }
+func (h *host) Admissible(p peerid.Peer) bool { return h.admissible(p) }
 
 // dialable keeps other people's words from pointing this peer at a group of hosts or, on a
 // public network, at its own private ones.

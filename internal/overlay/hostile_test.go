@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -99,26 +100,26 @@ func TestEntriesThatOthersLackAreDropped(t *testing.T) {
 	})
 }
 
-func decodeInto[Req, Rep any](data []byte, from transport.Peer, serve func(transport.Peer, Req) (Rep, error)) {
+func decodeInto[Req, Rep any](data []byte, from peerid.Peer, serve func(peerid.Peer, Req) (Rep, error)) {
 	var req Req
 	if cbor.Unmarshal(data, &req) == nil {
 		_, _ = serve(from, req) // refusing is fine
 	}
 }
 
-func decodeIntoPrompting[Req, Rep any](data []byte, from transport.Peer, serve func(context.Context, transport.Peer, Req) (Rep, error)) {
-	decodeInto(data, from, func(from transport.Peer, req Req) (Rep, error) { return serve(context.Background(), from, req) })
+func decodeIntoPrompting[Req, Rep any](data []byte, from peerid.Peer, serve func(context.Context, peerid.Peer, Req) (Rep, error)) {
+	decodeInto(data, from, func(from peerid.Peer, req Req) (Rep, error) { return serve(context.Background(), from, req) })
 }
 
 // FuzzMessages feeds one member arbitrary requests, and arbitrary replies to its own.
 func FuzzMessages(f *testing.F) {
 	span := Span{Parts: 3, Salt: 1}
-	fact := Fact{Record: Record{Peer: transport.Peer{Addr: publicAddr(1, 1)}}, Votes: []Vote{{}}}
+	fact := Fact{Record: Record{Peer: peerid.Peer{Addr: publicAddr(1, 1)}}, Votes: []Vote{{}}}
 	for _, seed := range []any{
-		Greet{}, Lookup{Note: []byte{1}}, Vouch{Only: []Tag{1}}, Digest{Span: span}, Tell{Facts: []Fact{fact}},
+		Greet{}, Lookup{Note: []byte{1}}, Vouch{Only: []peerid.Tag{1}}, Digest{Span: span}, Tell{Facts: []Fact{fact}},
 		Exchange{Span: span, Wanted: 7, Have: []uint32{1}, Limit: 9, Facts: []Fact{fact}}, Reach{}, Knock{},
 		Status{Member: true, Standing: 9}, DigestReply{Sums: []uint16{1}}, ExchangeReply{Facts: []Fact{fact}, More: true},
-		LookupReply{Covers: true, Peers: []transport.Peer{fact.Record.Peer}}, ReachReply{FailedDisguised: true},
+		LookupReply{Covers: true, Peers: []peerid.Peer{fact.Record.Peer}}, ReachReply{FailedDisguised: true},
 	} {
 		data, err := cbor.Marshal(seed)
 		if err != nil {
@@ -144,7 +145,7 @@ func FuzzMessages(f *testing.F) {
 			decodeInto(data, from, o.turns.serve)
 			for code := PingMethod.Code; code <= TurnMethod.Code; code++ {
 				transport.Method[cbor.RawMessage, cbor.RawMessage]{Code: code}.Handle(liar.endpoint,
-					func(context.Context, transport.Peer, cbor.RawMessage) (cbor.RawMessage, error) { return data, nil })
+					func(context.Context, peerid.Peer, cbor.RawMessage) (cbor.RawMessage, error) { return data, nil })
 			}
 			o.SyncWith(from)
 			o.routes(1, RouteOptions{Paths: 2})

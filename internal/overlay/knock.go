@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/upload"
@@ -28,7 +29,7 @@ type knocker struct {
 
 // serveReach has others knock at the asker's address. Peers that have just joined through us
 // serve too: while a network is forming, they are the only strangers there are.
-func (k *knocker) serveReach(ctx context.Context, from transport.Peer, req Reach) (ReachReply, error) {
+func (k *knocker) serveReach(ctx context.Context, from peerid.Peer, req Reach) (ReachReply, error) {
 	target := from
 	if req.Addr.IsValid() {
 		target.Addr = req.Addr
@@ -61,7 +62,7 @@ func (k *knocker) serveReach(ctx context.Context, from transport.Peer, req Reach
 	k.mu.Unlock()
 	knock := DialBack{Target: target, Nonce: req.Nonce, Disguise: req.Disguise}
 	if rep.Helpers = uint8(len(helpers)); len(helpers) == 0 && req.Disguise {
-		helpers = []transport.Peer{self.Peer}
+		helpers = []peerid.Peer{self.Peer}
 	}
 	if !k.haveKnock(helpers, knock, &rep) {
 		// The asker has just sent to us. If we get through after the others have failed, it was not merely stalled.
@@ -72,11 +73,11 @@ func (k *knocker) serveReach(ctx context.Context, from transport.Peer, req Reach
 }
 
 // haveKnock notes in rep the helpers that knock in vain, and reports whether any got through.
-func (k *knocker) haveKnock(helpers []transport.Peer, req DialBack, rep *ReachReply) (through bool) {
+func (k *knocker) haveKnock(helpers []peerid.Peer, req DialBack, rep *ReachReply) (through bool) {
 	ctx, cancel := context.WithTimeout(k.ctx, 2*k.patience())
 	defer cancel()
 	type outcome struct {
-		helper transport.Peer
+		helper peerid.Peer
 		result KnockResult
 		err    error
 	}
@@ -115,8 +116,8 @@ func (k *knocker) haveKnock(helpers []transport.Peer, req DialBack, rep *ReachRe
 }
 
 // helpers chooses peers to knock for an asker.
-func (k *knocker) helpers(asker transport.Peer, self ring.Position) []transport.Peer {
-	var visitors []transport.Peer
+func (k *knocker) helpers(asker peerid.Peer, self ring.Position) []peerid.Peer {
+	var visitors []peerid.Peer
 	preferred := 1
 	if k.others.visitedLately(k.clock.Elapsed()) {
 		// Two that knock for each other make holes for each other. So a newcomer gets those that
@@ -132,8 +133,8 @@ func (k *knocker) helpers(asker transport.Peer, self ring.Position) []transport.
 	for _, m := range pick(k.rng, k.near.around(self, nearRanks), maxKnockers) {
 		members = append(members, m.Peer)
 	}
-	var helpers []transport.Peer
-	add := func(from []transport.Peer, limit int) {
+	var helpers []peerid.Peer
+	add := func(from []peerid.Peer, limit int) {
 		for _, p := range pick(k.rng, slices.Clone(from), len(from)) {
 			if len(helpers) < limit && p.ID != asker.ID && p.ID != k.id && !slices.Contains(helpers, p) {
 				helpers = append(helpers, p)
@@ -149,7 +150,7 @@ func (k *knocker) helpers(asker transport.Peer, self ring.Position) []transport.
 	return helpers
 }
 
-func (k *knocker) serveDialBack(ctx context.Context, _ transport.Peer, req DialBack) (KnockResult, error) {
+func (k *knocker) serveDialBack(ctx context.Context, _ peerid.Peer, req DialBack) (KnockResult, error) {
 	disguise := req.Disguise && k.cfg.SpareSocket != nil
 	k.mu.Lock()
 	busy := k.knocks >= maxKnocks || disguise && k.disguises >= maxDisguises

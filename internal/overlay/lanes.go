@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // Gossip is sent in answer to gossip, so peers that cannot agree would answer each other for ever,
@@ -16,7 +16,7 @@ const (
 	maxLanes       = 256
 )
 
-type lanes map[transport.Peer]*lane
+type lanes map[peerid.Peer]*lane
 
 type lane struct {
 	due   bool
@@ -25,7 +25,7 @@ type lane struct {
 
 // send has call run in the background, with these facts and any others that are waiting for the
 // same peer. What does not fit is left out: a peer that misses facts pulls them later.
-func (o *Overlay) send(all lanes, to transport.Peer, facts []Fact, call func([]Fact)) {
+func (o *Overlay) send(all lanes, to peerid.Peer, facts []Fact, call func([]Fact)) {
 	l := all[to]
 	if l == nil {
 		l = &lane{}
@@ -45,7 +45,7 @@ func (o *Overlay) send(all lanes, to transport.Peer, facts []Fact, call func([]F
 	}
 }
 
-func (o *Overlay) runLane(all lanes, to transport.Peer, call func([]Fact)) {
+func (o *Overlay) runLane(all lanes, to peerid.Peer, call func([]Fact)) {
 	for sent := 0; ; sent++ {
 		o.mu.Lock()
 		l := *all[to]

@@ -3,13 +3,13 @@ package overlay
 import (
 	"context"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // Linger returns once the network can bear this peer's stop, or will not be helped by waiting. sets gives
 // the replica sets that still count on the peer.
-func (o *Overlay) Linger(ctx context.Context, sets func() [][]transport.Peer) {
+func (o *Overlay) Linger(ctx context.Context, sets func() [][]peerid.Peer) {
 	ctx, cancel := context.WithTimeout(ctx, standing.StopPatience)
 	defer cancel()
 	since := o.clock.Now().UnixMilli()
@@ -33,7 +33,7 @@ func (o *Overlay) Linger(ctx context.Context, sets func() [][]transport.Peer) {
 }
 
 // beginFarewell returns nil if the peer has no Whole network to care for.
-func (o *Overlay) beginFarewell(since int64, sets [][]transport.Peer) *standing.Farewell {
+func (o *Overlay) beginFarewell(since int64, sets [][]peerid.Peer) *standing.Farewell {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !o.own.member || o.level() != standing.Whole {

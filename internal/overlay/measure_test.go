@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -140,7 +141,7 @@ func TestMeasureStorm(t *testing.T) {
 }
 
 // replicasAt returns the replicas of pos according to the nearest member that is running.
-func (w *world) replicasAt(pos ring.Position, busy *sync.Map) []transport.Peer {
+func (w *world) replicasAt(pos ring.Position, busy *sync.Map) []peerid.Peer {
 	var nearest *peer
 	for _, p := range w.peers {
 		if _, away := busy.Load(p); !away && p.IsMember() && p.Standing().Level == standing.Whole &&

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/reach"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -106,7 +106,7 @@ func (o *Overlay) found() {
 
 // standAlone makes this peer the only member, at addr.
 func (o *Overlay) standAlone(addr netip.AddrPort) {
-	o.self = o.place(transport.Peer{ID: o.id, Addr: addr})
+	o.self = o.place(peerid.Peer{ID: o.id, Addr: addr})
 	o.setJudge(reach.Founder(addr, o.clock.Elapsed()))
 	o.table = newTable(o.self.Pos)
 	o.table.reach, o.table.loaded = [2]uint64{halfRing, halfRing}, true
@@ -209,7 +209,7 @@ func (o *Overlay) move(addr netip.AddrPort) {
 	if addr == o.self.Addr {
 		return
 	}
-	next := o.place(transport.Peer{ID: o.id, Addr: addr})
+	next := o.place(peerid.Peer{ID: o.id, Addr: addr})
 	if next.Pos == o.table.center {
 		o.suspectTwin()
 		o.self, o.own.stale = next, o.own.member

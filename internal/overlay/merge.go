@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 const (
@@ -32,17 +32,17 @@ func (m merged) vouched() bool {
 // merge merges near views with the neighbours in the table, and with those that the wider
 // network names for our position. If too few answer it tries the spare peers, since every
 // neighbour may be lost.
-func (o *Overlay) merge(ctx context.Context, spare ...transport.Peer) merged {
+func (o *Overlay) merge(ctx context.Context, spare ...peerid.Peer) merged {
 	var m merged
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	located := make(chan []transport.Peer, 1)
+	located := make(chan []peerid.Peer, 1)
 	if !o.tasks.spawn(func() { located <- o.locate(ctx) }) {
 		return m
 	}
 
-	asked := map[transport.ID]bool{o.id: true}
-	var partners []transport.Peer
+	asked := map[peerid.ID]bool{o.id: true}
+	var partners []peerid.Peer
 	locating := true
 	for range mergeWaves {
 		o.mu.Lock()
@@ -50,7 +50,7 @@ func (o *Overlay) merge(ctx context.Context, spare ...transport.Peer) merged {
 			partners = append(partners, e.Peer)
 		}
 		o.mu.Unlock()
-		partners = slices.DeleteFunc(partners, func(p transport.Peer) bool {
+		partners = slices.DeleteFunc(partners, func(p peerid.Peer) bool {
 			before := asked[p.ID]
 			asked[p.ID] = true
 			return before
@@ -103,7 +103,7 @@ func (o *Overlay) forgotten() {
 }
 
 // mergeWave merges with some partners, and waits until it has heard from enough of them.
-func (o *Overlay) mergeWave(ctx context.Context, partners []transport.Peer, m *merged) {
+func (o *Overlay) mergeWave(ctx context.Context, partners []peerid.Peer, m *merged) {
 	results := make(chan *outcome, len(partners))
 	for _, p := range partners {
 		o.tasks.spawn(func() {
@@ -141,7 +141,7 @@ func (o *Overlay) mergeWave(ctx context.Context, partners []transport.Peer, m *m
 }
 
 // locate asks the wider network for the members at our own position.
-func (o *Overlay) locate(ctx context.Context) []transport.Peer {
+func (o *Overlay) locate(ctx context.Context) []peerid.Peer {
 	ctx, cancel := context.WithTimeout(ctx, 2*o.patience())
 	defer cancel()
 	o.mu.Lock()
@@ -169,7 +169,7 @@ func (o *Overlay) revisit() {
 // anyoneThere is a cheap test for the end of an outage.
 func (o *Overlay) anyoneThere(ctx context.Context) bool {
 	o.mu.Lock()
-	var known []transport.Peer
+	var known []peerid.Peer
 	for m := range o.baseline().Voters() {
 		known = append(known, m.Peer)
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -23,11 +24,11 @@ const (
 // moves is the state of finding members that have moved.
 type moves struct {
 	seeking  bool
-	checking []transport.ID
+	checking []peerid.ID
 	told     netip.AddrPort // the new address of our own that the neighbours have been shown
 	// doubtful are members, as listed, whose calls are forwarded. Each may be a copy that has yet to find that out,
 	// so its votes count as a doubled peer's until this peer has been Whole with one.
-	doubtful []transport.Peer
+	doubtful []peerid.Peer
 }
 
 // seek asks around for members that have moved, for as long as some may have. It is called after each round.
@@ -36,7 +37,7 @@ func (o *Overlay) seek() {
 	if o.moves.seeking || len(forwardings) == 0 && o.level() == standing.Whole && !o.reach.MayBeAstray() {
 		return
 	}
-	var voters, movers []transport.Peer
+	var voters, movers []peerid.Peer
 	for m := range o.baseline().Voters() {
 		voters = append(voters, m.Peer)
 	}
@@ -45,12 +46,12 @@ func (o *Overlay) seek() {
 		o.contacts.list = slices.DeleteFunc(o.contacts.list, func(c *contact) bool { return c.Peer == f.Old })
 	}
 	// A contact that is no voter at its address may be the only peer that still answers.
-	others := slices.DeleteFunc(o.contacts.sample(o.rng, askedWhere), func(p transport.Peer) bool { return slices.Contains(voters, p) })
+	others := slices.DeleteFunc(o.contacts.sample(o.rng, askedWhere), func(p peerid.Peer) bool { return slices.Contains(voters, p) })
 	o.askAround(slices.Concat(o.others.seeds, pick(o.rng, movers, 1), pick(o.rng, voters, askedWhere), others), o.moves.told)
 }
 
 // askAround also shows those asked where this peer is. It ends after they have had time to check that.
-func (o *Overlay) askAround(peers []transport.Peer, told netip.AddrPort) {
+func (o *Overlay) askAround(peers []peerid.Peer, told netip.AddrPort) {
 	o.moves.seeking = o.tasks.spawn(func() {
 		var asking sync.WaitGroup
 		for _, p := range peers {
@@ -65,7 +66,7 @@ func (o *Overlay) askAround(peers []transport.Peer, told netip.AddrPort) {
 	})
 }
 
-func (o *Overlay) askWhere(p transport.Peer) {
+func (o *Overlay) askWhere(p peerid.Peer) {
 	rep, err := ask(o.ctx, o.router, WhereMethod, p, Empty{}, o.patience())
 	if err != nil {
 		return
@@ -79,7 +80,7 @@ func (o *Overlay) askWhere(p transport.Peer) {
 	}
 }
 
-func (o *Overlay) serveWhere(ctx context.Context, from transport.Peer, _ Empty) (WhereReply, error) {
+func (o *Overlay) serveWhere(ctx context.Context, from peerid.Peer, _ Empty) (WhereReply, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.follow(from, pushedBy(ctx))
@@ -91,7 +92,7 @@ func (o *Overlay) serveWhere(ctx context.Context, from transport.Peer, _ Empty) 
 }
 
 // follow forwards to where a member is said to be, if it answers there and not where it is listed.
-func (o *Overlay) follow(p transport.Peer, how delivery) {
+func (o *Overlay) follow(p peerid.Peer, how delivery) {
 	listed, m := o.listed(p), &o.moves
 	if p.ID == o.id || listed.Peer == p || len(m.checking) >= maxMovers || slices.Contains(m.checking, p.ID) ||
 		!o.dialable(p.Addr) || network.RealmOf(p.Addr) != network.RealmOf(listed.Addr) ||
@@ -101,17 +102,17 @@ func (o *Overlay) follow(p transport.Peer, how delivery) {
 	m.checking = append(m.checking, p.ID)
 	within := how.allowance()
 	o.tasks.spawn(func() {
-		if !o.anyAnswers(o.ctx, []transport.Peer{listed.Peer}) && o.receives(p, within) {
+		if !o.anyAnswers(o.ctx, []peerid.Peer{listed.Peer}) && o.receives(p, within) {
 			o.log.Info("a member answers at a new address", "peer", listed.Peer, "address", p.Addr)
 			o.forward(listed.Peer, p.Addr)
 		}
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		m.checking = slices.DeleteFunc(m.checking, func(id transport.ID) bool { return id == p.ID })
+		m.checking = slices.DeleteFunc(m.checking, func(id peerid.ID) bool { return id == p.ID })
 	})
 }
 
-func (o *Overlay) forward(listed transport.Peer, to netip.AddrPort) {
+func (o *Overlay) forward(listed peerid.Peer, to netip.AddrPort) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.moves.doubtful = appendLast(o.moves.doubtful, listed, wholeTable)
@@ -123,7 +124,7 @@ func (o *Overlay) forward(listed transport.Peer, to netip.AddrPort) {
 func (o *Overlay) reviewDoubtful(c *standing.Census) {
 	state := o.footing.state
 	whole := o.level() == standing.Whole && state.ConnectedSince(c.Began()-1)
-	o.moves.doubtful = slices.DeleteFunc(o.moves.doubtful, func(p transport.Peer) bool {
+	o.moves.doubtful = slices.DeleteFunc(o.moves.doubtful, func(p peerid.Peer) bool {
 		forwarded := slices.ContainsFunc(o.ep.Forwardings(), func(f transport.Forwarding) bool { return f.Old == p })
 		return !forwarded || whole && slices.Contains(c.Heard(), p)
 	})
@@ -131,7 +132,7 @@ func (o *Overlay) reviewDoubtful(c *standing.Census) {
 
 // listed returns the member with p's key, or else p at the place that its address gives.
 // A request need not come from a member's own address, if it has moved or has several.
-func (o *Overlay) listed(p transport.Peer) Member {
+func (o *Overlay) listed(p peerid.Peer) Member {
 	m := o.place(p)
 	if e := o.table.find(p.ID, m.Pos); e != nil {
 		return e.member()
@@ -147,11 +148,11 @@ func (o *Overlay) listed(p transport.Peer) Member {
 // mayMove reports whether this peer can take an address now, and if not, sees to it. For one in another place it has
 // to leave the ring and join again. Neighbours that have moved together do so one after another, or none would be left.
 func (o *Overlay) mayMove(addr netip.AddrPort) bool {
-	if !o.own.member || o.cfg.Rules.Position(transport.Peer{ID: o.id, Addr: addr}) == o.self.Pos {
+	if !o.own.member || o.cfg.Rules.Position(peerid.Peer{ID: o.id, Addr: addr}) == o.self.Pos {
 		return true
 	}
 	if o.moves.told != addr && !o.moves.seeking {
-		var neighbours []transport.Peer
+		var neighbours []peerid.Peer
 		for _, e := range o.table.around(o.self.Pos, pushRanks) {
 			neighbours = append(neighbours, e.Peer)
 		}

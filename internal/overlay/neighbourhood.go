@@ -4,16 +4,16 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // These methods, with a few that membership uses itself, make an Overlay its router's neighbourhood.
 
 func (o *Overlay) whoAmI() (Member, bool) { return o.self, o.own.member }
 
-func (o *Overlay) lists(p transport.Peer) bool { return o.table.find(p.ID, o.Place(p)) != nil }
+func (o *Overlay) lists(p peerid.Peer) bool { return o.table.find(p.ID, o.Place(p)) != nil }
 
 func (o *Overlay) covers(pos ring.Position) bool {
 	return o.storing() && o.table.arc().Contains(pos) && o.level() != standing.CutOff && o.currentView().Covers(pos)
@@ -32,7 +32,7 @@ func (o *Overlay) around(pos ring.Position, n int) (members []Member) {
 	return members
 }
 
-func (o *Overlay) signers(pos ring.Position, goneFor time.Duration) []transport.ID {
+func (o *Overlay) signers(pos ring.Position, goneFor time.Duration) []peerid.ID {
 	return o.table.signers(pos, o.clock.Elapsed(), goneFor)
 }
 

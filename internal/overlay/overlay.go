@@ -14,6 +14,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
@@ -44,7 +45,7 @@ type Config struct {
 	// OnRoute is called for each lookup that this peer answers, its own included. The reply goes
 	// back as Route.Note. If the lookup has a note, omitPeers leaves Route.Peers empty, and with no reply
 	// either the lookup goes unanswered. It may block.
-	OnRoute func(from transport.Peer, pos ring.Position, note []byte) (reply []byte, omitPeers bool)
+	OnRoute func(from peerid.Peer, pos ring.Position, note []byte) (reply []byte, omitPeers bool)
 	// Verify replaces network.Verify, so that a simulation can share its results.
 	Verify func(pub, msg, sig []byte) bool
 }
@@ -73,8 +74,8 @@ type Overlay struct {
 	view     *View // nil when out of date
 	gossip   gossip
 	bans     bans
-	pending  map[transport.ID]*candidate
-	suspects map[transport.ID]struct{}
+	pending  map[peerid.ID]*candidate
+	suspects map[peerid.ID]struct{}
 	moves    moves
 	unsaved  unsaved
 	shelf    *snapshot // nil unless a former member stores nothing
@@ -102,11 +103,11 @@ func New(cfg Config) (*Overlay, error) {
 		wakeReach: newSignal(), wakeSaver: newSignal(), hurrySaver: newSignal(),
 		gossip:   newGossip(),
 		bans:     newBans(),
-		pending:  map[transport.ID]*candidate{},
-		suspects: map[transport.ID]struct{}{},
+		pending:  map[peerid.ID]*candidate{},
+		suspects: map[peerid.ID]struct{}{},
 	}
 	o.router = newRouter(newHost(cfg), o)
-	o.others.greeters = map[transport.Peer]bool{}
+	o.others.greeters = map[peerid.Peer]bool{}
 	o.turns, o.knocker = newTurns(o.router), &knocker{router: o.router}
 	if err := o.start(); err != nil {
 		o.cancel()
@@ -132,7 +133,7 @@ func (o *Overlay) start() error {
 		return err
 	}
 	o.mu.Lock()
-	o.self = o.place(transport.Peer{ID: o.id, Addr: o.cfg.Advertise})
+	o.self = o.place(peerid.Peer{ID: o.id, Addr: o.cfg.Advertise})
 	o.table, o.revival.levelAt = newTable(o.self.Pos), o.clock.Running()
 	o.restart.seedsMet = len(o.cfg.Seeds) == 0 && o.cfg.LookUpSeeds == nil
 	o.startStanding(standing.New(o.self, o.now()))
@@ -249,7 +250,7 @@ func (o *Overlay) status() Status {
 	}
 }
 
-func (o *Overlay) servePing(transport.Peer, Empty) (Status, error) {
+func (o *Overlay) servePing(peerid.Peer, Empty) (Status, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.status(), nil

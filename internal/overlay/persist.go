@@ -8,11 +8,11 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/codec"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/reach"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // The state is kept under three keys of store.Meta. The first is written soon after every change
@@ -39,7 +39,7 @@ type unsaved struct {
 // savedOwn is this peer's own state and its near view.
 type savedOwn struct {
 	_       struct{} `cbor:",toarray"`
-	Self    transport.Peer
+	Self    peerid.Peer
 	Record  Record
 	Member  bool
 	Founder bool
@@ -58,13 +58,13 @@ type savedTables[R any] struct {
 	Reach     [2]uint64
 	Records   []R
 	Contacts  []savedContact
-	Frozen    []transport.Peer
+	Frozen    []peerid.Peer
 	FrozenFor time.Duration
 }
 
 type savedContact struct {
 	_       struct{} `cbor:",toarray"`
-	Peer    transport.Peer
+	Peer    peerid.Peer
 	RTT     time.Duration
 	Amongst float32
 }

@@ -11,10 +11,10 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/reach"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // preparedRTT is a prepared contact's round trip when nothing better is known.
@@ -39,7 +39,7 @@ func NewRoster(rules network.Rules, members []Enrolled) (*Roster, error) {
 	r := &Roster{rules: rules, all: newTable(0), encoded: make(map[*entry]cbor.RawMessage, len(members))}
 	id := rules.ID()
 	for _, m := range members {
-		peer := transport.Peer{ID: transport.ID(m.Key.Public().(ed25519.PublicKey)), Addr: m.Addr}
+		peer := peerid.Peer{ID: peerid.ID(m.Key.Public().(ed25519.PublicKey)), Addr: m.Addr}
 		e := &entry{Record: SignRecord(id, m.Key, peer, 1), pos: rules.Position(peer)}
 		encoded, err := cbor.Marshal(e.Record)
 		if err != nil {
@@ -65,7 +65,7 @@ func (r *Roster) View() *View { return r.view }
 // large network can start as after a restart of every peer. A peer that is not on the roster
 // starts as one that strangers cannot reach. rtt, if not nil, gives the round trip from self to
 // a member, by which contacts are chosen.
-func Prepare(w store.Writer, r *Roster, self transport.Peer, rng *rand.Rand, rtt func(transport.Peer) time.Duration) error {
+func Prepare(w store.Writer, r *Roster, self peerid.Peer, rng *rand.Rand, rtt func(peerid.Peer) time.Duration) error {
 	size, pos := float64(max(len(r.all.live), 1)), r.rules.Position(self)
 	own := savedOwn{Self: self, Verdict: reach.Unreachable, Fresh: true, Size: uint32(size)}
 	tables := savedTables[cbor.RawMessage]{Center: pos}
@@ -79,7 +79,7 @@ func Prepare(w store.Writer, r *Roster, self transport.Peer, rng *rand.Rand, rtt
 		}
 	}
 	if rtt == nil {
-		rtt = func(transport.Peer) time.Duration { return preparedRTT }
+		rtt = func(peerid.Peer) time.Duration { return preparedRTT }
 	}
 	for _, c := range r.contactsFor(self.ID, rng, rtt) {
 		tables.Contacts = append(tables.Contacts, savedContact{Peer: c.Peer, RTT: c.rtt, Amongst: c.amongst})
@@ -91,7 +91,7 @@ func Prepare(w store.Writer, r *Roster, self transport.Peer, rng *rand.Rand, rtt
 }
 
 // contactsFor fills gaps by the rule that a running peer follows.
-func (r *Roster) contactsFor(self transport.ID, rng *rand.Rand, rtt func(transport.Peer) time.Duration) []*contact {
+func (r *Roster) contactsFor(self peerid.ID, rng *rand.Rand, rtt func(peerid.Peer) time.Duration) []*contact {
 	var cs contacts
 	size := float64(max(len(r.all.live), 1))
 	fill := func(pos ring.Position) bool {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/reach"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // verdict is the judge's, as last acted on.
@@ -31,7 +31,7 @@ type reachability struct {
 // reachTest collects the knocks at one address.
 type reachTest struct {
 	Reach
-	via     transport.ID
+	via     peerid.ID
 	expires time.Duration
 	knocked netip.AddrPort // where any knock arrived
 	helped  bool           // one came from another peer than via
@@ -47,7 +47,7 @@ type Presence struct {
 	// Displaced says that a storing peer is at another address than it was told to advertise.
 	Displaced bool
 	// Rival is the member that holds this peer's place, if any.
-	Rival transport.Peer
+	Rival peerid.Peer
 }
 
 // Presence returns what the tests of reachability have found.
@@ -158,7 +158,7 @@ func (o *Overlay) advertise(addrs []netip.AddrPort) {
 }
 
 // arranger chooses the peer that is to have others knock. It may be unset.
-func (o *Overlay) arranger() transport.Peer {
+func (o *Overlay) arranger() peerid.Peer {
 	contacts, seeds := o.contacts.sample(o.rng, nearRanks), pick(o.rng, slices.Clone(o.others.seeds), maxSeeds)
 	peers, realm := slices.Concat(contacts, seeds), o.realm()
 	// Where every member is familiar, the only true strangers are the seeds' visitors.
@@ -170,11 +170,11 @@ func (o *Overlay) arranger() transport.Peer {
 			return p
 		}
 	}
-	return transport.Peer{}
+	return peerid.Peer{}
 }
 
 // testAddress has others knock, and goes by what arrives here. The reply only says who tried in vain.
-func (o *Overlay) testAddress(ctx context.Context, via transport.Peer, req Reach) reach.Finding {
+func (o *Overlay) testAddress(ctx context.Context, via peerid.Peer, req Reach) reach.Finding {
 	if !via.Addr.IsValid() {
 		return reach.Finding{}
 	}
@@ -212,7 +212,7 @@ func (o *Overlay) testAddress(ctx context.Context, via transport.Peer, req Reach
 	return f
 }
 
-func (o *Overlay) serveKnock(from transport.Peer, req Knock) (KnockResult, error) {
+func (o *Overlay) serveKnock(from peerid.Peer, req Knock) (KnockResult, error) {
 	stranger, now := !o.ep.SentTo(from.Addr), o.clock.Elapsed()
 	addr := netip.AddrPortFrom(req.Addr.Addr().Unmap(), req.Addr.Port())
 	o.mu.Lock()
@@ -269,7 +269,7 @@ func (o *Overlay) setJudge(j reach.Judge) {
 }
 
 // observe notes where a partner saw our request come from.
-func (o *Overlay) observe(by transport.Peer, addr netip.AddrPort) {
+func (o *Overlay) observe(by peerid.Peer, addr netip.AddrPort) {
 	if !o.dialable(addr) || network.RealmOf(addr) != o.realm() {
 		return
 	}

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 func TestAKnockCountsOnlyDuringItsTest(t *testing.T) {
 	simulate(t, 1, func(w *world) {
 		w.prepared(3, 0)
-		p, stranger := w.peers[0], transport.Peer{Addr: netip.MustParseAddrPort("10.9.9.9:7000")}
+		p, stranger := w.peers[0], peerid.Peer{Addr: netip.MustParseAddrPort("10.9.9.9:7000")}
 		for delay, want := range map[time.Duration]KnockResult{0: KnockProved, time.Minute: KnockFamiliar} {
 			p.mu.Lock()
 			p.reach.test = &reachTest{Reach: Reach{Nonce: 7}, expires: p.clock.Elapsed() + time.Second}

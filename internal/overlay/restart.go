@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // A disk from the days when the network had one, two or three members is whole by its own baseline, alone or with
@@ -22,7 +22,7 @@ const seedTime = 3 * time.Second
 type restart struct {
 	unconfirmed atomic.Bool // read without the lock
 	seedsMet    bool
-	met         []transport.ID // members that it has merged near views with
+	met         []peerid.ID // members that it has merged near views with
 }
 
 // Unconfirmed reports whether this peer's standing may rest on an old disk alone.
@@ -51,7 +51,7 @@ func (o *Overlay) meetSeeds() {
 }
 
 // noteMerge follows each merge of near views with a member.
-func (o *Overlay) noteMerge(with transport.ID) {
+func (o *Overlay) noteMerge(with peerid.ID) {
 	o.advanceRestart(func(r *restart) { r.met = appendLast(r.met, with, ring.Quorum-1) })
 }
 

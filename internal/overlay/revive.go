@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // A network whose members have all lost their baselines has nobody to borrow from. Its former members then ask everyone
@@ -25,7 +25,7 @@ const (
 // revival is this peer's part in that.
 type revival struct {
 	// fellows are the members of its replica sets, or nil until the overlay's user has named them.
-	fellows []transport.Peer
+	fellows []peerid.Peer
 	// adopted says that its baseline is the outcome of a search, and has yet to give a level.
 	adopted bool
 	// levelAt is the running time at which it started, or was last seen to have a level.
@@ -35,10 +35,10 @@ type revival struct {
 }
 
 // Acquaint names the peers that this one has shared replica sets with. Among them are its last neighbours.
-func (o *Overlay) Acquaint(fellows []transport.Peer) {
+func (o *Overlay) Acquaint(fellows []peerid.Peer) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.revival.fellows = append([]transport.Peer{}, fellows...)
+	o.revival.fellows = append([]peerid.Peer{}, fellows...)
 }
 
 // wasMember reports whether this peer has ever signed a record.
@@ -62,7 +62,7 @@ func (o *Overlay) past() Past {
 	return past
 }
 
-func (o *Overlay) servePast(transport.Peer, Empty) (Past, error) {
+func (o *Overlay) servePast(peerid.Peer, Empty) (Past, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.revival.asked = true
@@ -111,10 +111,10 @@ func (o *Overlay) revive(ctx context.Context) {
 }
 
 // pasts are the answers of a search, and where each came from.
-type pasts map[transport.ID]answeredPast
+type pasts map[peerid.ID]answeredPast
 
 type answeredPast struct {
-	from transport.Peer
+	from peerid.Peer
 	Past
 }
 
@@ -122,9 +122,9 @@ func (p answeredPast) agrees(other answeredPast) bool { return p.Blank == other.
 
 // search adds everyone that those found know, and reports whether all of them have answered that they are stuck.
 func (o *Overlay) search(ctx context.Context, found pasts) bool {
-	tried := map[transport.Peer]bool{}
+	tried := map[peerid.Peer]bool{}
 	for {
-		wave := slices.DeleteFunc(found.unheard(), func(p transport.Peer) bool { return tried[p] || !o.admissible(p) })
+		wave := slices.DeleteFunc(found.unheard(), func(p peerid.Peer) bool { return tried[p] || !o.admissible(p) })
 		if len(wave) == 0 || len(tried)+len(wave) > wholeTable {
 			return len(found.unheard()) == 0
 		}
@@ -150,8 +150,8 @@ func (o *Overlay) search(ctx context.Context, found pasts) bool {
 }
 
 // unheard returns each address of those who are known to someone and have not answered.
-func (found pasts) unheard() []transport.Peer {
-	unheard := map[transport.Peer]bool{}
+func (found pasts) unheard() []peerid.Peer {
+	unheard := map[peerid.Peer]bool{}
 	for _, past := range found {
 		for _, p := range past.Known {
 			if _, heard := found[p.ID]; !heard {
@@ -171,14 +171,14 @@ func (found pasts) count(which func(Past) bool) (n int) {
 
 // allLeadTo reports whether a search by any of those found would find id. They then all find the same peers.
 // Otherwise id left before the others, who have forgotten it.
-func (found pasts) allLeadTo(id transport.ID) bool {
-	knowers := map[transport.ID][]transport.ID{}
+func (found pasts) allLeadTo(id peerid.ID) bool {
+	knowers := map[peerid.ID][]peerid.ID{}
 	for knower, past := range found {
 		for _, p := range past.Known {
 			knowers[p.ID] = append(knowers[p.ID], knower)
 		}
 	}
-	leading := []transport.ID{id}
+	leading := []peerid.ID{id}
 	for i := 0; i < len(leading); i++ {
 		for _, knower := range knowers[leading[i]] {
 			leading = appendLast(leading, knower, len(found))

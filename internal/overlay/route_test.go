@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -22,7 +23,7 @@ func (w *world) checkRoutes(from *peer, members []*peer, lookups int) float64 {
 	for range lookups {
 		pos := w.position()
 		routes := from.routes(pos, RouteOptions{Paths: 3})
-		answerers := map[transport.ID]bool{}
+		answerers := map[peerid.ID]bool{}
 		for _, r := range routes {
 			answerers[r.From.ID] = true
 			if !slices.Equal(r.Peers, peersOf(truth.Successors(pos, RoutePeers))) {
@@ -85,7 +86,7 @@ func TestRoutesAvoidSleepersAndLiars(t *testing.T) {
 		liars := members[:10]
 		for _, p := range liars {
 			accomplices := ringOf(liars)
-			LookupMethod.Handle(p.endpoint, func(_ context.Context, _ transport.Peer, req Lookup) (LookupReply, error) {
+			LookupMethod.Handle(p.endpoint, func(_ context.Context, _ peerid.Peer, req Lookup) (LookupReply, error) {
 				return LookupReply{Status: Status{Member: true, Size: 200, Wall: time.Now().UnixMilli()},
 					Covers: true, Peers: peersOf(accomplices.Successors(req.Pos, RoutePeers))}, nil
 			})
@@ -100,7 +101,7 @@ func TestNotesTravelWithRoutes(t *testing.T) {
 		for range 4 {
 			p := w.device(false)
 			p.config = func(c *Config) {
-				c.OnRoute = func(_ transport.Peer, _ ring.Position, note []byte) ([]byte, bool) {
+				c.OnRoute = func(_ peerid.Peer, _ ring.Position, note []byte) ([]byte, bool) {
 					return append([]byte("re "), note...), true
 				}
 			}
@@ -136,9 +137,9 @@ func TestClientOnlyPeerLearnsOfGrowth(t *testing.T) {
 	})
 }
 
-func tagsOf(ids []transport.ID) (tags []Tag) {
+func tagsOf(ids []peerid.ID) (tags []peerid.Tag) {
 	for _, id := range ids {
-		tags = append(tags, TagOf(id))
+		tags = append(tags, peerid.TagOf(id))
 	}
 	return tags
 }
@@ -147,26 +148,26 @@ func TestVouch(t *testing.T) {
 	simulate(t, 26, func(w *world) {
 		w.prepared(30, 1)
 		pos := w.position()
-		var ids []transport.ID
+		var ids []peerid.ID
 		for _, m := range ringOf(w.peers[:30]).Successors(pos, 12) {
 			ids = append(ids, m.ID)
 		}
-		byID := func(id transport.ID) *peer {
+		byID := func(id peerid.ID) *peer {
 			return w.peers[slices.IndexFunc(w.peers, func(p *peer) bool { return p.peer().ID == id })]
 		}
-		expect := func(want bool, signers ...transport.ID) {
+		expect := func(want bool, signers ...peerid.ID) {
 			t.Helper()
 			for _, p := range []*peer{byID(ids[11]), w.peers[30]} {
 				vouched, err := p.Vouch(w.t.Context(), pos, tagsOf(signers), len(signers) > 2)
 				own, near := p.Signers(pos)
-				if got := Resolve(tagsOf(signers), vouched) != nil; got != want || err != nil || near && want != (Resolve(tagsOf(signers), own) != nil) {
+				if got := peerid.Resolve(tagsOf(signers), vouched) != nil; got != want || err != nil || near && want != (peerid.Resolve(tagsOf(signers), own) != nil) {
 					t.Errorf("Vouch = %v, %v, want %v", got, err, want)
 				}
 			}
 		}
 		expect(true, ids[0], ids[4], ids[7])
 		expect(false, ids[0], ids[4], ids[8])
-		expect(false, transport.ID{1})
+		expect(false, peerid.ID{1})
 
 		byID(ids[0]).kill()
 		time.Sleep(time.Minute)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -28,7 +29,7 @@ type neighbourhood interface {
 	size() float64
 	realm() network.Realm
 	// lists reports whether a peer is in the table.
-	lists(transport.Peer) bool
+	lists(peerid.Peer) bool
 	currentView() *View
 	// covers reports whether this peer can answer for a position from its own table.
 	covers(ring.Position) bool
@@ -36,23 +37,23 @@ type neighbourhood interface {
 	routes(ring.Position) bool
 	// around returns up to n members of the table on each side of a position, even without standing.
 	around(pos ring.Position, n int) []Member
-	signers(pos ring.Position, goneFor time.Duration) []transport.ID
-	suspected(transport.ID) bool
+	signers(pos ring.Position, goneFor time.Duration) []peerid.ID
+	suspected(peerid.ID) bool
 	// heardFrom is told of each reply, and contactsChanged of each new contact.
 	heardFrom(Member, Status)
 	contactsChanged()
 }
 
 func newRouter(h *host, near neighbourhood) *router {
-	return &router{host: h, near: near, wakeUpkeep: newSignal(), others: strangers{distrusted: map[transport.ID]time.Duration{}}}
+	return &router{host: h, near: near, wakeUpkeep: newSignal(), others: strangers{distrusted: map[peerid.ID]time.Duration{}}}
 }
 
-func (rt *router) ping(ctx context.Context, p transport.Peer, limit time.Duration) (Status, error) {
+func (rt *router) ping(ctx context.Context, p peerid.Peer, limit time.Duration) (Status, error) {
 	return ask(ctx, rt, PingMethod, p, Empty{}, limit)
 }
 
 // receives reports whether a peer answers at an address for which there is only a stranger's word.
-func (rt *router) receives(p transport.Peer, within *transport.Allowance) bool {
+func (rt *router) receives(p peerid.Peer, within *transport.Allowance) bool {
 	ctx, cancel := context.WithTimeout(rt.ctx, rt.patience())
 	defer cancel()
 	ping := PingMethod

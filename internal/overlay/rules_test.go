@@ -10,9 +10,9 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 func randomTable(rng *rand.Rand, n int) *table {
@@ -84,7 +84,7 @@ func TestDigestsAndTagsFindEveryDifference(t *testing.T) {
 			}
 		}
 		var rep ExchangeReply
-		theirs.difference(transport.ID{}, req, &rep)
+		theirs.difference(peerid.ID{}, req, &rep)
 		facts, unknown, more := rep.Facts, rep.Unknown, rep.More
 		stray := func(f Fact) bool { return !slices.Contains(want, f.Record) }
 		if len(facts) != len(want) || slices.ContainsFunc(facts, stray) || len(unknown) > 0 || more {
@@ -120,7 +120,7 @@ func TestATableThatTurnsBackFromTheWholeRingDoesNotSetOutAgain(t *testing.T) {
 		table.reach = [2]uint64{reach, reach}
 		for i := range uint64(200) {
 			if pos := ring.Position(i * (math.MaxUint64 / 200)); distance(0, pos) <= reach && (i%2 == 0 || distance(0, pos) > radius(rules, 150)) {
-				table.put(&entry{Record: Record{Peer: transport.Peer{ID: transport.ID{byte(i)}}}, pos: pos})
+				table.put(&entry{Record: Record{Peer: peerid.Peer{ID: peerid.ID{byte(i)}}}, pos: pos})
 			}
 		}
 	}

@@ -1,6 +1,6 @@
 package overlay
 
-import "github.com/murmur-search/murmur/internal/transport"
+import "github.com/murmur-search/murmur/internal/peerid"
 
 // Members that no census asks any more may be going on as a ring of their own: beyond a cut of over a day, or from
 // old disks. Neither ring has the other in its tables, so they meet only if somebody calls.
@@ -23,7 +23,7 @@ func (r *rounds) callStray() {
 	r.tasks.spawn(func() { r.meet(stray) })
 }
 
-func (o *Overlay) meet(p transport.Peer) {
+func (o *Overlay) meet(p peerid.Peer) {
 	if status, err := o.ping(o.ctx, p, o.patience()); err != nil || !status.Member {
 		return
 	}

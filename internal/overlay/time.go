@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // confirmTime asks more members for the time, if it is in doubt. Posts wait for that, and would otherwise be dated
@@ -23,7 +23,7 @@ func (rt *router) confirmTime(ctx context.Context) {
 	var calls sync.WaitGroup
 	ctx, confirmed := context.WithTimeout(ctx, 2*rt.patience())
 	defer confirmed()
-	ask := func(members []transport.Peer) {
+	ask := func(members []peerid.Peer) {
 		for _, m := range members {
 			calls.Go(func() {
 				if _, err := rt.ping(ctx, m, rt.patience()); err == nil && rt.clock.Confirmed() {

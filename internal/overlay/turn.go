@@ -5,7 +5,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // A seed lets its joiners enter the ring a few at a time. Each join changes the replica sets
@@ -29,19 +29,19 @@ const (
 type turns struct {
 	*router
 	// running and waiting hold, by joiner, when its turn or its place in the queue ends.
-	running, waiting map[transport.ID]time.Duration
-	grantedBy        transport.Peer // the seed that our own turn is with, if any
+	running, waiting map[peerid.ID]time.Duration
+	grantedBy        peerid.Peer // the seed that our own turn is with, if any
 }
 
 func newTurns(rt *router) *turns {
-	return &turns{router: rt, running: map[transport.ID]time.Duration{}, waiting: map[transport.ID]time.Duration{}}
+	return &turns{router: rt, running: map[peerid.ID]time.Duration{}, waiting: map[peerid.ID]time.Duration{}}
 }
 
-func (t *turns) serve(from transport.Peer, req Turn) (TurnReply, error) {
+func (t *turns) serve(from peerid.Peer, req Turn) (TurnReply, error) {
 	now := t.clock.Elapsed()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	over := func(id transport.ID, until time.Duration) bool { return id == from.ID || now > until }
+	over := func(id peerid.ID, until time.Duration) bool { return id == from.ID || now > until }
 	maps.DeleteFunc(t.running, over)
 	maps.DeleteFunc(t.waiting, over)
 	if req.Done {
@@ -90,12 +90,12 @@ func (t *turns) await(ctx context.Context) {
 // end tells the seed that we have entered the ring.
 func (t *turns) end() {
 	if seed := t.grantedBy; seed.Addr.IsValid() {
-		t.grantedBy = transport.Peer{}
+		t.grantedBy = peerid.Peer{}
 		t.tasks.spawn(func() { _, _ = t.call(t.ctx, seed, Turn{Done: true}) }) // or it times out
 	}
 }
 
-func (t *turns) call(ctx context.Context, seed transport.Peer, req Turn) (TurnReply, error) {
+func (t *turns) call(ctx context.Context, seed peerid.Peer, req Turn) (TurnReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*turnTime)
 	defer cancel()
 	return TurnMethod.Call(ctx, t.ep, seed, req)

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -92,7 +92,7 @@ func (rt *router) checkContacts(ctx context.Context, routine bool) (doubts, onli
 	// Silence is a contact's fault only if someone else answers.
 	rt.mu.Lock()
 	online = !slices.Contains(silent, true) || rt.others.heardAt > began
-	var witnesses []transport.Peer
+	var witnesses []peerid.Peer
 	if !online {
 		witnesses = append(rt.contacts.sample(rt.rng, 2), rt.others.seeds...) // every contact may be gone
 	}
@@ -181,7 +181,7 @@ func (rt *router) fill(ctx context.Context, pos ring.Position) (gained, looked b
 	looked = len(peers) > 0
 
 	rt.mu.Lock()
-	peers = slices.DeleteFunc(peers, func(p transport.Peer) bool {
+	peers = slices.DeleteFunc(peers, func(p peerid.Peer) bool {
 		m := rt.place(p)
 		return p.ID == rt.id || rt.distrusted(p.ID) || rt.contacts.find(m) != nil || !rt.contacts.wants(m.Pos, rt.near.size())
 	})
@@ -194,11 +194,11 @@ func (rt *router) fill(ctx context.Context, pos ring.Position) (gained, looked b
 	}
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
-	return slices.ContainsFunc(peers, func(p transport.Peer) bool { return rt.contacts.find(rt.place(p)) != nil }), looked
+	return slices.ContainsFunc(peers, func(p peerid.Peer) bool { return rt.contacts.find(rt.place(p)) != nil }), looked
 }
 
 // anyAnswers pings peers at once and returns at the first answer.
-func (rt *router) anyAnswers(ctx context.Context, peers []transport.Peer) bool {
+func (rt *router) anyAnswers(ctx context.Context, peers []peerid.Peer) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan bool, len(peers))

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -28,27 +29,9 @@ const (
 // ErrNoRoute means that no peer whose table covers a position answered in time.
 var ErrNoRoute = errors.New("overlay: no route")
 
-// Tag is the start of a peer's ID. It tells apart the few members at one position.
-type Tag uint32
-
-// TagOf returns a peer's tag.
-func TagOf(id transport.ID) Tag { return Tag(prefix(id) >> 32) }
-
-// Resolve returns the members with these tags, or nil unless each tag has its own.
-func Resolve(tags []Tag, members []transport.ID) (found []transport.ID) {
-	for i, tag := range tags {
-		at := slices.IndexFunc(members, func(id transport.ID) bool { return TagOf(id) == tag })
-		if at < 0 || slices.Contains(tags[:i], tag) {
-			return nil
-		}
-		found = append(found, members[at])
-	}
-	return found
-}
-
 // Signers returns, from this peer's own table, those who may sign for pos: the first eight members
 // there, and those who were in the last two minutes. near is false if the table does not reach so far.
-func (rt *router) Signers(pos ring.Position) (signers []transport.ID, near bool) {
+func (rt *router) Signers(pos ring.Position) (signers []peerid.ID, near bool) {
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
 	if !rt.near.covers(pos) || rt.tooFar(pos) {
@@ -58,20 +41,20 @@ func (rt *router) Signers(pos ring.Position) (signers []transport.ID, near bool)
 }
 
 // Remembers reports whether peers are Signers, or were before they left up to an hour ago.
-func (rt *router) Remembers(pos ring.Position, peers []transport.ID) bool {
+func (rt *router) Remembers(pos ring.Position, peers []peerid.ID) bool {
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
 	if !rt.near.covers(pos) {
 		return false
 	}
 	signers := rt.near.signers(pos, forgetAfter)
-	return !slices.ContainsFunc(peers, func(id transport.ID) bool { return !slices.Contains(signers, id) })
+	return !slices.ContainsFunc(peers, func(id peerid.ID) bool { return !slices.Contains(signers, id) })
 }
 
 // Vouch asks others for the Signers with some tags, and for the rest too if all is set. It returns those that most of five
 // contacts name. Where this peer has a table of its own, only most of the replicas that it knows there overrule that.
 // It asks however short the upload is, or writers would only come again, so the caller must ration it.
-func (rt *router) Vouch(ctx context.Context, pos ring.Position, tags []Tag, all bool) (vouched []transport.ID, err error) {
+func (rt *router) Vouch(ctx context.Context, pos ring.Position, tags []peerid.Tag, all bool) (vouched []peerid.ID, err error) {
 	rt.mu.Lock()
 	holders, _ := rt.ownHolders(pos)
 	rt.mu.Unlock()
@@ -82,10 +65,10 @@ func (rt *router) Vouch(ctx context.Context, pos ring.Position, tags []Tag, all 
 	}
 	judges := cmp.Or(len(holders), vouchContacts)
 	majority, heard, decided := judges/2+1, 0, false
-	ayes, most := map[transport.ID]int{}, map[Tag]int{}
-	w := walk[[]transport.ID]{
+	ayes, most := map[peerid.ID]int{}, map[peerid.Tag]int{}
+	w := walk[[]peerid.ID]{
 		rt: rt, pos: pos, class: transport.Membership, want: majority, optional: len(holders) > 0, from: holders,
-		take: func(named []transport.ID) int {
+		take: func(named []peerid.ID) int {
 			heard++
 			for i, id := range named {
 				if slices.Contains(named[:i], id) {
@@ -94,18 +77,18 @@ func (rt *router) Vouch(ctx context.Context, pos ring.Position, tags []Tag, all 
 				if ayes[id]++; ayes[id] == majority {
 					vouched = append(vouched, id)
 				}
-				most[TagOf(id)] = max(most[TagOf(id)], ayes[id])
+				most[peerid.TagOf(id)] = max(most[peerid.TagOf(id)], ayes[id])
 			}
-			hopeless := slices.ContainsFunc(tags, func(tag Tag) bool { return heard-most[tag] > judges-majority })
-			if decided = hopeless || Resolve(tags, vouched) != nil; decided {
+			hopeless := slices.ContainsFunc(tags, func(tag peerid.Tag) bool { return heard-most[tag] > judges-majority })
+			if decided = hopeless || peerid.Resolve(tags, vouched) != nil; decided {
 				return 0
 			}
 			return max(majority, heard+1)
 		},
-		ask: func(ctx context.Context, p transport.Peer) step[[]transport.ID] {
+		ask: func(ctx context.Context, p peerid.Peer) step[[]peerid.ID] {
 			rep, err := ask(ctx, rt, method, p, req, hopTime)
 			named := rep.Signers[:min(len(rep.Signers), MaxSigners)]
-			return step[[]transport.ID]{value: named, final: err == nil && rep.Covers, peers: rt.named(rep.Closer)}
+			return step[[]peerid.ID]{value: named, final: err == nil && rep.Covers, peers: rt.named(rep.Closer)}
 		},
 	}
 	w.run(ctx)
@@ -115,7 +98,7 @@ func (rt *router) Vouch(ctx context.Context, pos ring.Position, tags []Tag, all 
 	return vouched, nil
 }
 
-func (rt *router) serveVouch(from transport.Peer, req Vouch) (VouchReply, error) {
+func (rt *router) serveVouch(from peerid.Peer, req Vouch) (VouchReply, error) {
 	if len(req.Only) > vouchRanks {
 		return VouchReply{}, errBadRequest
 	}
@@ -127,7 +110,7 @@ func (rt *router) serveVouch(from transport.Peer, req Vouch) (VouchReply, error)
 		return rep, nil
 	}
 	for _, id := range rt.near.signers(req.Pos, vouchMemory) {
-		if len(rep.Signers) < MaxSigners && (len(req.Only) == 0 || slices.Contains(req.Only, TagOf(id))) {
+		if len(rep.Signers) < MaxSigners && (len(req.Only) == 0 || slices.Contains(req.Only, peerid.TagOf(id))) {
 			rep.Signers = append(rep.Signers, id)
 		}
 	}
@@ -136,7 +119,7 @@ func (rt *router) serveVouch(from transport.Peer, req Vouch) (VouchReply, error)
 
 // signers returns whom it meets on a walk past vouchRanks members that have been there for a while. Newer ones
 // may have pushed a signer out, so they do not count, and those that left the table within goneFor may have signed.
-func (t *table) signers(pos ring.Position, now, goneFor time.Duration) (met []transport.ID) {
+func (t *table) signers(pos ring.Position, now, goneFor time.Duration) (met []peerid.ID) {
 	passed, settled := ring.Arc{From: pos - 1, To: pos - 1}, 0
 	for i, e := range t.side(pos-1, ahead, 3*vouchRanks) {
 		met = append(met, e.Peer.ID)
@@ -154,7 +137,7 @@ func (t *table) signers(pos ring.Position, now, goneFor time.Duration) (met []tr
 }
 
 // Signers returns those who may sign for pos in a network at rest.
-func (r *Roster) Signers(pos ring.Position) (signers []transport.ID) {
+func (r *Roster) Signers(pos ring.Position) (signers []peerid.ID) {
 	for _, m := range r.view.Successors(pos, vouchRanks) {
 		signers = append(signers, m.ID)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -18,7 +19,7 @@ func TestABusyContactIsSparedForAWhile(t *testing.T) {
 		client, pos := w.peers[40], w.position()
 		quickest, refusals := client.Contacts(pos, 1)[0], make(chan struct{}, 100)
 		busy := w.peers[slices.IndexFunc(w.peers, func(p *peer) bool { return p.peer() == quickest })]
-		LookupMethod.Handle(busy.endpoint, func(_ context.Context, _ transport.Peer, req Lookup) (LookupReply, error) {
+		LookupMethod.Handle(busy.endpoint, func(_ context.Context, _ peerid.Peer, req Lookup) (LookupReply, error) {
 			if req.Pos == pos {
 				refusals <- struct{}{}
 			}
@@ -45,7 +46,7 @@ func TestWorkMovesOffAContactThatIsShortOfUpload(t *testing.T) {
 		quickest := client.Contacts(pos, 1)[0]
 		short := w.peers[slices.IndexFunc(w.peers, func(p *peer) bool { return p.peer() == quickest })]
 		bulk := transport.Method[Empty, []byte]{Code: 17, Class: transport.Search}
-		bulk.Handle(short.endpoint, func(context.Context, transport.Peer, Empty) ([]byte, error) { return make([]byte, 55_000), nil })
+		bulk.Handle(short.endpoint, func(context.Context, peerid.Peer, Empty) ([]byte, error) { return make([]byte, 55_000), nil })
 		var calls sync.WaitGroup
 		for _, p := range []*peer{other, client} {
 			calls.Go(func() {
@@ -93,7 +94,7 @@ func TestALookupBacksOffFromBusyContactsAndStillSucceeds(t *testing.T) {
 		client, pos, refusals := w.peers[40], w.position(), make(chan struct{}, 1000)
 		relief := time.Now().Add(3 * time.Second)
 		for _, p := range w.peers[:40] {
-			LookupMethod.Handle(p.endpoint, func(_ context.Context, from transport.Peer, req Lookup) (LookupReply, error) {
+			LookupMethod.Handle(p.endpoint, func(_ context.Context, from peerid.Peer, req Lookup) (LookupReply, error) {
 				if req.Pos == pos && time.Now().Before(relief) {
 					refusals <- struct{}{}
 					return LookupReply{}, transport.ErrBusy

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -62,9 +63,9 @@ type Greeted struct {
 	Status   Status         `cbor:"1,keyasint,omitzero"`
 	Observed netip.AddrPort `cbor:"2,keyasint,omitzero"`
 	// Instead is a member to greet, if the members' addresses are of another realm than the one dialed.
-	Instead transport.Peer `cbor:"3,keyasint,omitzero"`
+	Instead peerid.Peer `cbor:"3,keyasint,omitzero"`
 	// Deputies are members to greet if this one falls silent before the joiner has met another.
-	Deputies []transport.Peer `cbor:"4,keyasint,omitzero"`
+	Deputies []peerid.Peer `cbor:"4,keyasint,omitzero"`
 }
 
 // Turn asks a seed for a turn to enter the ring, or gives the turn back.
@@ -88,25 +89,25 @@ type Lookup struct {
 // LookupReply names the first members at or after the position if Covers is set, and otherwise
 // peers to ask instead.
 type LookupReply struct {
-	Status Status           `cbor:"1,keyasint,omitzero"`
-	Covers bool             `cbor:"2,keyasint,omitzero"`
-	Peers  []transport.Peer `cbor:"3,keyasint,omitzero"`
-	Note   []byte           `cbor:"4,keyasint,omitzero"`
-	Gist   Gist             `cbor:"5,keyasint,omitzero"`
+	Status Status        `cbor:"1,keyasint,omitzero"`
+	Covers bool          `cbor:"2,keyasint,omitzero"`
+	Peers  []peerid.Peer `cbor:"3,keyasint,omitzero"`
+	Note   []byte        `cbor:"4,keyasint,omitzero"`
+	Gist   Gist          `cbor:"5,keyasint,omitzero"`
 }
 
 // Vouch asks who may sign for a position.
 type Vouch struct {
 	Pos  ring.Position `cbor:"1,keyasint,omitzero"`
-	Only []Tag         `cbor:"3,keyasint,omitzero"` // if set, the others are not wanted
+	Only []peerid.Tag  `cbor:"3,keyasint,omitzero"` // if set, the others are not wanted
 }
 
 // VouchReply names them if Covers is set, and otherwise peers to ask instead.
 type VouchReply struct {
-	Status  Status           `cbor:"1,keyasint,omitzero"`
-	Covers  bool             `cbor:"2,keyasint,omitzero"`
-	Closer  []transport.Peer `cbor:"4,keyasint,omitzero"`
-	Signers []transport.ID   `cbor:"5,keyasint,omitzero"`
+	Status  Status        `cbor:"1,keyasint,omitzero"`
+	Covers  bool          `cbor:"2,keyasint,omitzero"`
+	Closer  []peerid.Peer `cbor:"4,keyasint,omitzero"`
+	Signers []peerid.ID   `cbor:"5,keyasint,omitzero"`
 }
 
 // Span is an arc cut into equal parts, and the salt under which its records are hashed.
@@ -173,9 +174,9 @@ type Tell struct {
 
 // WhereReply names members that answer at other addresses than their records give.
 type WhereReply struct {
-	Status   Status           `cbor:"1,keyasint,omitzero"`
-	Observed netip.AddrPort   `cbor:"2,keyasint,omitzero"`
-	Movers   []transport.Peer `cbor:"3,keyasint,omitzero"`
+	Status   Status         `cbor:"1,keyasint,omitzero"`
+	Observed netip.AddrPort `cbor:"2,keyasint,omitzero"`
+	Movers   []peerid.Peer  `cbor:"3,keyasint,omitzero"`
 }
 
 // Past is what a former member knows of the others.
@@ -184,8 +185,8 @@ type Past struct {
 	// Stuck says that it has no level, and no baseline on the shelf. Otherwise the rest is unset.
 	Stuck bool `cbor:"2,keyasint,omitzero"`
 	// Blank says that it has no baseline either, but for one that a search has just given it.
-	Blank bool             `cbor:"3,keyasint,omitzero"`
-	Known []transport.Peer `cbor:"4,keyasint,omitzero"`
+	Blank bool          `cbor:"3,keyasint,omitzero"`
+	Known []peerid.Peer `cbor:"4,keyasint,omitzero"`
 }
 
 // Reach asks a peer to have others knock at the sender's address.
@@ -210,9 +211,9 @@ type ReachReply struct {
 
 // DialBack asks a peer to knock.
 type DialBack struct {
-	Target   transport.Peer `cbor:"1,keyasint,omitzero"`
-	Nonce    uint64         `cbor:"2,keyasint,omitzero"`
-	Disguise bool           `cbor:"3,keyasint,omitzero"`
+	Target   peerid.Peer `cbor:"1,keyasint,omitzero"`
+	Nonce    uint64      `cbor:"2,keyasint,omitzero"`
+	Disguise bool        `cbor:"3,keyasint,omitzero"`
 }
 
 // Knock tests whether a stranger gets through to Addr.
@@ -246,7 +247,7 @@ func (r WhereReply) status() Status    { return r.Status }
 func (r ReachReply) status() Status    { return r.Status }
 
 // ask makes a call with a time limit, and learns from how it went.
-func ask[Req any, Rep reporter](ctx context.Context, rt *router, m transport.Method[Req, Rep], to transport.Peer, req Req, limit time.Duration) (Rep, error) {
+func ask[Req any, Rep reporter](ctx context.Context, rt *router, m transport.Method[Req, Rep], to peerid.Peer, req Req, limit time.Duration) (Rep, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	began := rt.clock.Elapsed()
@@ -266,13 +267,13 @@ func answered(err error) bool {
 }
 
 // serve registers a handler that falls silent once the overlay is closed.
-func serve[Req, Rep any](o *Overlay, m transport.Method[Req, Rep], f func(transport.Peer, Req) (Rep, error)) {
-	servePrompting(o, m, func(_ context.Context, from transport.Peer, req Req) (Rep, error) { return f(from, req) })
+func serve[Req, Rep any](o *Overlay, m transport.Method[Req, Rep], f func(peerid.Peer, Req) (Rep, error)) {
+	servePrompting(o, m, func(_ context.Context, from peerid.Peer, req Req) (Rep, error) { return f(from, req) })
 }
 
 // servePrompting is serve for a handler that must earn the calls that it makes.
-func servePrompting[Req, Rep any](o *Overlay, m transport.Method[Req, Rep], f func(context.Context, transport.Peer, Req) (Rep, error)) {
-	m.Handle(o.ep, func(ctx context.Context, from transport.Peer, req Req) (none Rep, _ error) {
+func servePrompting[Req, Rep any](o *Overlay, m transport.Method[Req, Rep], f func(context.Context, peerid.Peer, Req) (Rep, error)) {
+	m.Handle(o.ep, func(ctx context.Context, from peerid.Peer, req Req) (none Rep, _ error) {
 		if !o.tasks.enter() {
 			return none, transport.ErrSilent
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
@@ -116,7 +117,7 @@ func (w *world) grow(n int, nat bool) (added []*peer) {
 // prepared starts members and peers behind NAT from prepared disks.
 func (w *world) prepared(members, behindNAT int) {
 	var enrolled []Enrolled
-	delays := map[transport.ID]time.Duration{}
+	delays := map[peerid.ID]time.Duration{}
 	for i := range members + behindNAT {
 		p := w.device(i >= members)
 		delays[p.peer().ID] = p.host.Link().Delay
@@ -129,7 +130,7 @@ func (w *world) prepared(members, behindNAT int) {
 		w.t.Fatal(err)
 	}
 	for _, p := range w.peers {
-		rtt := func(to transport.Peer) time.Duration { return 2 * (p.host.Link().Delay + delays[to.ID]) }
+		rtt := func(to peerid.Peer) time.Duration { return 2 * (p.host.Link().Delay + delays[to.ID]) }
 		st := p.disk.Open()
 		if err := st.Update(func(sw store.Writer) error { return Prepare(sw, roster, p.peer(), w.rng, rtt) }); err != nil {
 			w.t.Fatal(err)
@@ -154,15 +155,15 @@ func (w *world) verify(pub, msg, sig []byte) bool {
 }
 
 // agree stands in for X25519, which would take most of the tests' time.
-func agree(a, b transport.ID, _ func() ([]byte, error)) ([]byte, error) {
+func agree(a, b peerid.ID, _ func() ([]byte, error)) ([]byte, error) {
 	for i := range a {
 		a[i] ^= b[i]
 	}
 	return a[:], nil
 }
 
-func (p *peer) peer() transport.Peer {
-	return transport.Peer{ID: transport.ID(p.key.Public().(ed25519.PublicKey)), Addr: p.host.Addr()}
+func (p *peer) peer() peerid.Peer {
+	return peerid.Peer{ID: peerid.ID(p.key.Public().(ed25519.PublicKey)), Addr: p.host.Addr()}
 }
 
 func (p *peer) start() *peer {
@@ -191,7 +192,7 @@ func (p *peer) start() *peer {
 		w.t.Fatal(err)
 	}
 	p.endpoint = ep
-	heartbeat.Handle(ep, func(context.Context, transport.Peer, Empty) (Empty, error) { return Empty{}, nil })
+	heartbeat.Handle(ep, func(context.Context, peerid.Peer, Empty) (Empty, error) { return Empty{}, nil })
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -352,7 +353,7 @@ func (p *peer) routes(pos ring.Position, opts RouteOptions) (routes []Route) {
 	return routes
 }
 
-func peersOf(members []Member) (peers []transport.Peer) {
+func peersOf(members []Member) (peers []peerid.Peer) {
 	for _, m := range members {
 		peers = append(peers, m.Peer)
 	}

@@ -11,9 +11,9 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -24,7 +24,7 @@ var (
 	post     = must(alice.Post(noon, "storm"))
 	deletion = must(alice.Tombstone(post.ID))
 	claim    = must(alice.Claim(slot, post.Sum))
-	five     = lease.Set{{ID: transport.ID{1}}, {ID: transport.ID{2}}, {ID: transport.ID{3}}, {ID: transport.ID{4}}, {ID: transport.ID{5}}}
+	five     = lease.Set{{ID: peerid.ID{1}}, {ID: peerid.ID{2}}, {ID: peerid.ID{3}}, {ID: peerid.ID{4}}, {ID: peerid.ID{5}}}
 )
 
 func must[T any](v T, err error) T {
@@ -104,7 +104,7 @@ func provenRulings() []wire.Ruling {
 
 func believed(r wire.Ruling) bool {
 	verifier := &posting.Verifier{Now: func() time.Time { return noon }, Signature: network.Verify}
-	return r.Proven(verifier, transport.ID(alice.Key()), &wire.Admit{Period: slot.Period}, post, claim)
+	return r.Proven(verifier, peerid.ID(alice.Key()), &wire.Admit{Period: slot.Period}, post, claim)
 }
 
 func TestARulingNeedsItsOwnProof(t *testing.T) {

@@ -7,11 +7,11 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // kept is a receipt on disk. That of a deleted or cancelled post has neither its text nor its words.
@@ -27,7 +27,7 @@ type kept struct {
 type keptShard struct {
 	_        struct{} `cbor:",toarray"`
 	Term     string
-	Replicas []transport.ID
+	Replicas []peerid.ID
 	// Acked has a bit for each replica.
 	Acked uint8
 }

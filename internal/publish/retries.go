@@ -9,8 +9,8 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -27,7 +27,7 @@ type setback struct {
 	// stalled says that a round ran out of time, and swamped that its replicas were short of upload.
 	stalled, swamped bool
 	// unserving are the replicas that did not serve it.
-	unserving []transport.ID
+	unserving []peerid.ID
 }
 
 func setbackOf[T any](round *quorum.Round[T]) setback {
@@ -38,11 +38,11 @@ func setbackOf[T any](round *quorum.Round[T]) setback {
 }
 
 // blamed names one replica for all. It is the least, so that sets which overlap mostly share it.
-func (s setback) blamed() (replica transport.ID, ok bool) {
+func (s setback) blamed() (replica peerid.ID, ok bool) {
 	if len(s.unserving) == 0 {
 		return replica, false
 	}
-	return slices.MinFunc(s.unserving, func(a, b transport.ID) int { return slices.Compare(a[:], b[:]) }), true
+	return slices.MinFunc(s.unserving, func(a, b peerid.ID) int { return slices.Compare(a[:], b[:]) }), true
 }
 
 // window is how many retries run at once. It widens by one with each that succeeds, and halves with each that stalls.
@@ -91,11 +91,11 @@ type retries struct {
 	// mu guards the windows.
 	mu  sync.Mutex
 	all *retryLine
-	at  *simplelru.LRU[transport.ID, *retryLine]
+	at  *simplelru.LRU[peerid.ID, *retryLine]
 }
 
 func newRetries() *retries {
-	at, _ := simplelru.NewLRU[transport.ID, *retryLine](maxBlamed, nil) // fails only for a size below 1
+	at, _ := simplelru.NewLRU[peerid.ID, *retryLine](maxBlamed, nil) // fails only for a size below 1
 	return &retries{all: newRetryLine(fewRetries), at: at}
 }
 
@@ -104,7 +104,7 @@ type retry struct {
 	*retries
 	// own is the line at blamed, or nil.
 	own    *retryLine
-	blamed transport.ID
+	blamed peerid.ID
 }
 
 // enter waits for the turn of a try that follows a setback, and returns nil if ctx ends first.
@@ -124,7 +124,7 @@ func (r *retries) enter(ctx context.Context, since time.Time, last setback) *ret
 	return try
 }
 
-func (r *retries) lineAt(replica transport.ID, swamped bool) *retryLine {
+func (r *retries) lineAt(replica peerid.ID, swamped bool) *retryLine {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	first := window{places: fewRetries}

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -16,13 +16,13 @@ type seeding struct {
 	once sync.Once
 	// answered is closed at the first replica's answer. seed is set by then, if that one has stored the post.
 	answered chan struct{}
-	seed     *overlay.Tag
+	seed     *peerid.Tag
 }
 
 // seedPatience is the wait for a seed, in round trips, before the next replica becomes one.
 const seedPatience = 4
 
-func (s *seeding) hear(from overlay.Tag, outcome wire.Outcome) {
+func (s *seeding) hear(from peerid.Tag, outcome wire.Outcome) {
 	s.once.Do(func() {
 		if outcome == wire.Stored {
 			s.seed = &from

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -26,7 +26,7 @@ func TestTwoPeersMakeNoQuorumInAnyRoles(t *testing.T) {
 		if rng.IntN(2) == 0 {
 			c.Records = func(Target) bool { return true }
 		}
-		e := Event[int]{At: time.Now(), Link: Link{Self: idOf(99), Members: members, Distrusted: func(transport.ID) bool { return false }}}
+		e := Event[int]{At: time.Now(), Link: Link{Self: idOf(99), Members: members, Distrusted: func(peerid.ID) bool { return false }}}
 		c.Step(e)
 		var calls []Target
 		contacts := slices.Clone(liars)

@@ -7,15 +7,15 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-func idOf(n int) transport.ID { return transport.ID{byte(n)} }
+func idOf(n int) peerid.ID { return peerid.ID{byte(n)} }
 
 func setOf(members ...int) (s lease.Set) {
 	for _, n := range members {
-		s = append(s, transport.Peer{ID: idOf(n)})
+		s = append(s, peerid.Peer{ID: idOf(n)})
 	}
 	return s
 }
@@ -119,18 +119,18 @@ func TestRelaysCountOnlyIfOneIsLeftWithoutAnyTwoSponsors(t *testing.T) {
 	ann, ben, cat, self := idOf(20), idOf(21), idOf(22), idOf(23)
 	for name, c := range map[string]struct {
 		relays   []int
-		sponsors []transport.ID
+		sponsors []peerid.ID
 		want     bool
 	}{
-		"three sponsors":              {[]int{1, 2, 3}, []transport.ID{ann, ben, cat}, true},
-		"two relays from each of two": {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ben, ben}, false},
-		"and one from a third":        {[]int{1, 2, 3, 4, 5}, []transport.ID{ann, ann, ben, ben, cat}, true},
-		"and one of our own":          {[]int{1, 2, 3, 4, 5}, []transport.ID{ann, ann, ben, ben, self}, true},
-		"our own choice":              {[]int{1, 2, 3}, []transport.ID{self, self, self}, true},
-		"one sponsor":                 {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ann, ann}, false},
-		"all but one from a sponsor":  {[]int{1, 2, 3, 4}, []transport.ID{ann, ann, ann, ben}, false},
-		"a sponsor that relays too":   {[]int{20, 2, 3}, []transport.ID{self, ann, ben}, false},
-		"a relay heard twice":         {[]int{1, 2, 2}, []transport.ID{ann, ben, cat}, false},
+		"three sponsors":              {[]int{1, 2, 3}, []peerid.ID{ann, ben, cat}, true},
+		"two relays from each of two": {[]int{1, 2, 3, 4}, []peerid.ID{ann, ann, ben, ben}, false},
+		"and one from a third":        {[]int{1, 2, 3, 4, 5}, []peerid.ID{ann, ann, ben, ben, cat}, true},
+		"and one of our own":          {[]int{1, 2, 3, 4, 5}, []peerid.ID{ann, ann, ben, ben, self}, true},
+		"our own choice":              {[]int{1, 2, 3}, []peerid.ID{self, self, self}, true},
+		"one sponsor":                 {[]int{1, 2, 3, 4}, []peerid.ID{ann, ann, ann, ann}, false},
+		"all but one from a sponsor":  {[]int{1, 2, 3, 4}, []peerid.ID{ann, ann, ann, ben}, false},
+		"a sponsor that relays too":   {[]int{20, 2, 3}, []peerid.ID{self, ann, ben}, false},
+		"a relay heard twice":         {[]int{1, 2, 2}, []peerid.ID{ann, ben, cat}, false},
 	} {
 		r := Tally[int]{Link: Link{Self: self}}
 		for i, relay := range setOf(c.relays...) {

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // sighting is an address other than its own at which others have begun to see the peer.
 type sighting struct {
 	addr      netip.AddrPort
-	by        transport.ID
+	by        peerid.ID
 	confirmed bool // a second peer agrees, so it is not one liar's proxy
 }
 
@@ -33,7 +33,7 @@ func (j *Judge) Advertise(addr netip.AddrPort, now time.Duration) bool {
 
 // Observe notes where a peer saw a request come from. sole says that there is nobody else to ask.
 // It reports whether that has made a round due.
-func (j *Judge) Observe(by transport.ID, addr netip.AddrPort, sole bool, now time.Duration) (due bool) {
+func (j *Judge) Observe(by peerid.ID, addr netip.AddrPort, sole bool, now time.Duration) (due bool) {
 	if port := j.advertised.Port(); port != 0 {
 		addr = netip.AddrPortFrom(addr.Addr(), port) // a forwarded port outlasts the router's address
 	}

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 var (
@@ -38,7 +38,7 @@ func play(t *testing.T, j Judge, members int, transcript string) {
 			j.Advertise(addrs[words[1]], now)
 			continue
 		case "peer": // peer N sees ADDR, and then "quiet" or "due"
-			if due := j.Observe(transport.ID{words[1][0]}, addrs[words[3]], false, now); due != (words[4] == "due") || due && j.Due() > now {
+			if due := j.Observe(peerid.ID{words[1][0]}, addrs[words[3]], false, now); due != (words[4] == "due") || due && j.Due() > now {
 				t.Fatalf("%s: due %v", line, due)
 			}
 			continue
@@ -190,8 +190,8 @@ func FuzzNoHistoryIsFinal(f *testing.F) {
 func TestARestartedPeerThatIsSeenElsewhereIsAstrayUntilAKnockArrives(t *testing.T) {
 	for outcome, astray := range map[Outcome]bool{Void: true, Silent: true, Blocked: true, Alone: false, Familiar: false, Passed: false} {
 		j := Resume(Reachable, addrs["home"], 5, 0, 0.5)
-		j.Observe(transport.ID{1}, addrs["away"], false, 0)
-		j.Observe(transport.ID{2}, addrs["away"], false, 0)
+		j.Observe(peerid.ID{1}, addrs["away"], false, 0)
+		j.Observe(peerid.ID{2}, addrs["away"], false, 0)
 		if !j.Astray() || j.Due() > 0 {
 			t.Fatalf("astray %t, with a test due at %v", j.Astray(), j.Due())
 		}
@@ -205,12 +205,12 @@ func TestARestartedPeerThatIsSeenElsewhereIsAstrayUntilAKnockArrives(t *testing.
 func TestARestartedPeerThatTwoSeeAtDifferentAddressesIsAstray(t *testing.T) {
 	j := Resume(Reachable, addrs["home"], 5, 0, 0.5)
 	for port, by := range []byte{1, 1, 2, 1} {
-		j.Observe(transport.ID{by}, netip.AddrPortFrom(addrs["away"].Addr(), uint16(1000+port)), false, 0)
+		j.Observe(peerid.ID{by}, netip.AddrPortFrom(addrs["away"].Addr(), uint16(1000+port)), false, 0)
 		if want := port >= 2; j.Astray() != want || want && j.Due() > 0 {
 			t.Errorf("after sighting %d: astray %t, with a test due at %v", port, j.Astray(), j.Due())
 		}
 	}
-	if j.Observe(transport.ID{3}, addrs["home"], false, 0); j.Astray() {
+	if j.Observe(peerid.ID{3}, addrs["home"], false, 0); j.Astray() {
 		t.Error("it is astray, though seen at its own address")
 	}
 }

@@ -6,11 +6,11 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/search"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // flowing returns a page that came at some time, whose newest post is of the given age.
@@ -71,7 +71,7 @@ func TestOnlyMembersJustBeforeATreesTopAreItsRoots(t *testing.T) {
 	const members, skipped = 256, 1.0 / 8
 	view := &overlay.View{Gap: 1.0 / members}
 	for i := range members {
-		view.Members = append(view.Members, &overlay.Member{Peer: transport.Peer{ID: transport.ID{byte(i), 1}}, Pos: ring.Position(i)<<56 + 1<<55})
+		view.Members = append(view.Members, &overlay.Member{Peer: peerid.Peer{ID: peerid.ID{byte(i), 1}}, Pos: ring.Position(i)<<56 + 1<<55})
 	}
 	for i, m := range view.Members {
 		before := members - 1 - i
@@ -80,7 +80,7 @@ func TestOnlyMembersJustBeforeATreesTopAreItsRoots(t *testing.T) {
 			t.Errorf("%d places before the home, root is %t", before, got)
 		}
 	}
-	if placeIn(view, transport.ID{}, 0, skipped).root {
+	if placeIn(view, peerid.ID{}, 0, skipped).root {
 		t.Error("a peer that is missing from its own view is a root")
 	}
 }

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/search"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 func TestARelayWithOnePageOfTwoWaitsForAParentsRecords(t *testing.T) {
@@ -27,7 +27,7 @@ func TestARelayWithOnePageOfTwoWaitsForAParentsRecords(t *testing.T) {
 		if c.more {
 			f.last.Floor = f.last.Matches[c.matches-1].ID
 		}
-		order := search.Commission{Parents: make([]transport.Peer, 1), Want: api.DefaultLimit, Slack: search.UsualDepth - api.DefaultLimit}
+		order := search.Commission{Parents: make([]peerid.Peer, 1), Want: api.DefaultLimit, Slack: search.UsualDepth - api.DefaultLimit}
 		if f.reuseLast(&order); len(order.Held) != c.held {
 			t.Errorf("with %s it reuses %d records, want %d", c.name, len(order.Held), c.held)
 		}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -54,7 +54,7 @@ func newHeat() *heat {
 }
 
 // note counts a lookup of a topic that is hot from the given rate on.
-func (h *heat) note(t topic, from transport.ID, hotAbove float64) warmth {
+func (h *heat) note(t topic, from peerid.ID, hotAbove float64) warmth {
 	now, asker := time.Since(h.epoch), binary.BigEndian.Uint32(from[:])
 	h.mu.Lock()
 	defer h.mu.Unlock()

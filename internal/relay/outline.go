@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -131,7 +132,7 @@ func (r *Relay) fetchOutline(key outlineKey) (o search.Outline, ok bool) {
 	read := wire.Read{Shard: home, Low: posting.FirstAt(first), High: shard.Top()}
 
 	var routes <-chan overlay.Route
-	var spare []transport.Peer
+	var spare []peerid.Peer
 	if near := r.Overlay.View().Successors(key.home, overlay.RoutePeers+keepers); !key.keeper && len(near) >= overlay.RoutePeers+2*keepersAsked {
 		spare = r.drawn(near[overlay.RoutePeers:], keepers)
 	} else {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
@@ -34,7 +35,7 @@ func (a absence) shows(says func(standing.Lost) bool) bool {
 
 // absenceOf goes by this peer's memory, or by that of the members around a range, or by that of the member's own neighbours.
 // Only the last know of a side that was far from the range.
-func (r *Replica) absenceOf(ctx context.Context, member transport.Peer, at ring.Position) absence {
+func (r *Replica) absenceOf(ctx context.Context, member peerid.Peer, at ring.Position) absence {
 	if own, ok := r.Overlay.Lost(member.ID); ok {
 		return absence{[]standing.Lost{own}, 1}
 	}
@@ -44,9 +45,9 @@ func (r *Replica) absenceOf(ctx context.Context, member transport.Peer, at ring.
 	return r.askAbout(ctx, member.ID, r.membersAround(ctx, r.Rules.Position(member)))
 }
 
-func (r *Replica) askAbout(ctx context.Context, id transport.ID, witnesses []transport.Peer) absence {
+func (r *Replica) askAbout(ctx context.Context, id peerid.ID, witnesses []peerid.Peer) absence {
 	found := absence{needed: vouchers}
-	asked := map[transport.ID]bool{r.self: true, id: true}
+	asked := map[peerid.ID]bool{r.self: true, id: true}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, witness := range witnesses {
@@ -67,7 +68,7 @@ func (r *Replica) askAbout(ctx context.Context, id transport.ID, witnesses []tra
 }
 
 // membersAround returns the members to each side of a place.
-func (r *Replica) membersAround(ctx context.Context, at ring.Position) (peers []transport.Peer) {
+func (r *Replica) membersAround(ctx context.Context, at ring.Position) (peers []peerid.Peer) {
 	view := r.Overlay.View()
 	if !view.Covers(at) {
 		before := at - ring.Position(min(overlay.RoutePeers*view.Gap, 0.5)*(1<<64))
@@ -80,15 +81,15 @@ func (r *Replica) membersAround(ctx context.Context, at ring.Position) (peers []
 }
 
 // isMember reports whether a peer has its place in the ring now.
-func (r *Replica) isMember(ctx context.Context, p transport.Peer) bool {
-	return slices.ContainsFunc(r.membersAround(ctx, r.Rules.Position(p)), func(m transport.Peer) bool { return m.ID == p.ID })
+func (r *Replica) isMember(ctx context.Context, p peerid.Peer) bool {
+	return slices.ContainsFunc(r.membersAround(ctx, r.Rules.Position(p)), func(m peerid.Peer) bool { return m.ID == p.ID })
 }
 
 // routed returns those whom two contacts name at a place.
-func (r *Replica) routed(ctx context.Context, at ring.Position) (agreed []transport.Peer) {
+func (r *Replica) routed(ctx context.Context, at ring.Position) (agreed []peerid.Peer) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	var named []transport.Peer
+	var named []peerid.Peer
 	for route := range r.Overlay.Route(ctx, at, overlay.RouteOptions{Class: transport.Repair}) {
 		for _, p := range route.Peers {
 			if route.Local || slices.Contains(named, p) {
@@ -100,7 +101,7 @@ func (r *Replica) routed(ctx context.Context, at ring.Position) (agreed []transp
 	return agreed
 }
 
-func (r *Replica) serveLost(_ context.Context, _ transport.Peer, id transport.ID) (*standing.Lost, error) {
+func (r *Replica) serveLost(_ context.Context, _ peerid.Peer, id peerid.ID) (*standing.Lost, error) {
 	if lost, ok := r.Overlay.Lost(id); ok {
 		return &lost, nil
 	}

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -24,9 +24,9 @@ func TestAReturnerStopsWaitingOnlyForAStuckSetThatAQuorumProposes(t *testing.T) 
 		"it is still copying":  {stretch{span: ours}, ours, ring.Quorum, false},
 		"it only stands by it": {stretch{span: ours, stuck: stuck.stuck, rank: ring.Replicas}, ours, ring.Quorum, false},
 	} {
-		l := &leasing{Replica: &Replica{partners: map[transport.ID]*partner{}}}
+		l := &leasing{Replica: &Replica{partners: map[peerid.ID]*partner{}}}
 		for i := range ring.Replicas {
-			l.partners[transport.ID{byte(i)}] = &partner{stretches: []wire.Stretch{{Span: c.proposed, Proposed: i < c.proposers}}}
+			l.partners[peerid.ID{byte(i)}] = &partner{stretches: []wire.Stretch{{Span: c.proposed, Proposed: i < c.proposers}}}
 		}
 		if got := l.awaitsCalm(&table{stretches: []stretch{c.own}}); got != c.joins {
 			t.Errorf("%s: %t", name, got)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
@@ -54,7 +55,7 @@ func (r *Replica) learnOfOldCards() error {
 	return err
 }
 
-func (r *Replica) serveCards(context.Context, transport.Peer, struct{}) (saved wire.CardsSaved, err error) {
+func (r *Replica) serveCards(context.Context, peerid.Peer, struct{}) (saved wire.CardsSaved, err error) {
 	err = r.Store.View(func(tx store.Reader) error {
 		saved = wire.CardsSaved{Own: areCardsDone(tx), Ahead: ring.Position(r.cardsAhead.Load())}
 		if tx.Get(store.Meta, []byte(othersCardsKey)) != nil && !awaitsOthersCards(tx) {
@@ -98,7 +99,7 @@ func (r *Replica) advanceWatch() bool {
 	if len(members) == 0 {
 		return false
 	}
-	next := slices.MinFunc(members, func(a, b transport.Peer) int { return cmp.Compare(r.Rules.Position(a)-edge, r.Rules.Position(b)-edge) })
+	next := slices.MinFunc(members, func(a, b peerid.Peer) int { return cmp.Compare(r.Rules.Position(a)-edge, r.Rules.Position(b)-edge) })
 	distance := r.Rules.Position(next) - self.Pos
 	if distance <= ahead {
 		r.cardsAhead.Store(uint64(allTheWay))

@@ -9,10 +9,10 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/codec"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -90,7 +90,7 @@ func (r *Replica) gatherCompanions() (again bool) {
 // isLaterStart reports whether a date is that of another start over. The members and sides of one cut have different ones, but no side starts over twice in a day.
 func isLaterStart(date, than int64) bool { return date-than >= int64(standing.LongAway/time.Second) }
 
-func (r *Replica) serveCompanion(ctx context.Context, from transport.Peer, _ struct{}) (*wire.Companion, error) {
+func (r *Replica) serveCompanion(ctx context.Context, from peerid.Peer, _ struct{}) (*wire.Companion, error) {
 	self, _ := r.Overlay.Self()
 	since := r.Overlay.Standing().StartedOver
 	_, lost := r.Overlay.Lost(from.ID)
@@ -107,13 +107,13 @@ func (r *Replica) serveCompanion(ctx context.Context, from transport.Peer, _ str
 	return &companion, nil
 }
 
-func (r *Replica) signedFor(member transport.ID, c wire.Companion) bool {
+func (r *Replica) signedFor(member peerid.ID, c wire.Companion) bool {
 	return r.Verifier.Signature(c.Peer.ID[:], c.Message(r.Verifier.Network, member), c.Signature)
 }
 
 // weighCompanions reports whether the visitor was, during this absence, on a side with enough other members to save a write.
 func (v *visitor) weighCompanions(ctx context.Context) bool {
-	side := map[transport.ID]bool{v.peer.ID: true}
+	side := map[peerid.ID]bool{v.peer.ID: true}
 	for _, c := range v.companions {
 		meanwhile := v.absence.shows(func(l standing.Lost) bool { return l.LeftAt < c.StartedOver })
 		if !side[c.Peer.ID] && meanwhile && v.signedFor(v.peer.ID, c) && (v.absenceOf(ctx, c.Peer, v.span.Lo).lost() || v.isMember(ctx, c.Peer)) {

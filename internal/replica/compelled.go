@@ -6,6 +6,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -40,7 +41,7 @@ func (r *Replica) Examine(code uint8, request []byte) (summons.Matter, bool) {
 // matter is a summons.Matter whose replies have been decoded.
 type matter[Rep any] struct {
 	summons.Matter
-	weigh func(reply *Rep, from transport.ID) summons.Service
+	weigh func(reply *Rep, from peerid.ID) summons.Service
 }
 
 func examine[Req, Rep any](encoded []byte, of func(*Req) (matter[Rep], bool)) (summons.Matter, bool) {
@@ -49,7 +50,7 @@ func examine[Req, Rep any](encoded []byte, of func(*Req) (matter[Rep], bool)) (s
 		return summons.Matter{}, false
 	}
 	m, ok := of(&request.Body)
-	m.Named, m.Weigh = request.Named, func(encoded []byte, from transport.ID) summons.Service {
+	m.Named, m.Weigh = request.Named, func(encoded []byte, from peerid.ID) summons.Service {
 		var reply wire.Reply[Rep]
 		if transport.Decode(encoded, &reply) != nil || !reply.Serving || namesAnother(reply.Set, request.Named) {
 			return summons.Excuse
@@ -67,7 +68,7 @@ func (r *Replica) writeMatter(w *wire.Write) (m matter[wire.Written], ok bool) {
 		return m, false
 	}
 	m.Matter = summons.Matter{At: w.Shard.Position(), Record: wire.RefOf(record.ID, record.Sum), Compelling: summons.Grant}
-	m.weigh = func(written *wire.Written, _ transport.ID) summons.Service {
+	m.weigh = func(written *wire.Written, _ peerid.ID) summons.Service {
 		if written.Outcome == wire.Stored {
 			return summons.Grant
 		}
@@ -105,7 +106,7 @@ func offerMatter(offer *wire.Offer) (m matter[wire.Written], ok bool) {
 		return m, false
 	}
 	m.Matter = summons.Matter{At: offer.Shard.Position(), Record: offer.Record, Compelling: summons.Progress}
-	m.weigh = func(written *wire.Written, _ transport.ID) summons.Service {
+	m.weigh = func(written *wire.Written, _ peerid.ID) summons.Service {
 		return map[wire.Outcome]summons.Service{wire.Stored: summons.Grant, wire.Wanted: summons.Progress}[written.Outcome]
 	}
 	return m, true
@@ -126,7 +127,7 @@ func (r *Replica) admitMatter(admit *wire.Admit) (m matter[wire.Ruling], ok bool
 			m.Compelling = summons.Grant
 		}
 	}
-	m.weigh = func(ruling *wire.Ruling, from transport.ID) summons.Service {
+	m.weigh = func(ruling *wire.Ruling, from peerid.ID) summons.Service {
 		if !ruling.Proven(r.Verifier, from, admit, record, claim) {
 			return summons.Excuse
 		}

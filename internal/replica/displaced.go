@@ -3,11 +3,11 @@ package replica
 import (
 	"context"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -49,7 +49,7 @@ func (r *Replica) beginDuties(duties []*duty) {
 	}
 }
 
-func (r *Replica) serveOwes(_ context.Context, _ transport.Peer, request wire.Request[wire.Owes]) (wire.Reply[bool], error) {
+func (r *Replica) serveOwes(_ context.Context, _ peerid.Peer, request wire.Request[wire.Owes]) (wire.Reply[bool], error) {
 	role := r.RoleAt(request.Body.At)
 	foremost, _ := r.confirmed.owed.Peek(request.Body.Loser)
 	cleared := foremost && len(r.Courier.Uncleared(request.Body.ID)) == 0
@@ -58,17 +58,17 @@ func (r *Replica) serveOwes(_ context.Context, _ transport.Peer, request wire.Re
 
 // writer is the peer that brought a record to its author's shard, and so is on its way to the others.
 type writer struct {
-	peer   transport.ID
+	peer   peerid.ID
 	record posting.ID
 }
 
-func (r *Replica) noteWriter(from transport.ID, e shard.Entry) {
+func (r *Replica) noteWriter(from peerid.ID, e shard.Entry) {
 	if e.Record.Kind != posting.Post && e.IsAtAuthor() {
 		r.confirmed.writers.ContainsOrAdd(e.Record.Sum, writer{from, e.Record.ID})
 	}
 }
 
-func (r *Replica) serveCleared(_ context.Context, from transport.Peer, cleared wire.Cleared) (struct{}, error) {
+func (r *Replica) serveCleared(_ context.Context, from peerid.Peer, cleared wire.Cleared) (struct{}, error) {
 	if w, ok := r.confirmed.writers.Peek(cleared.Winner); ok && w.peer == from.ID {
 		for _, loser := range cleared.Losers[:min(len(cleared.Losers), wire.MaxOthers)] {
 			r.Courier.Excuse(w.record, cleared.Winner, loser)

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // dissentLasts is how long members who name another set can put off re-forming. Honest views
@@ -23,7 +23,7 @@ type dissent struct {
 }
 
 type dissenter struct {
-	id transport.ID
+	id peerid.ID
 	at time.Time
 }
 

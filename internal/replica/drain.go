@@ -14,6 +14,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
@@ -211,7 +212,7 @@ func (r *Replica) moveBatch(parent, child shard.Shard, records []*posting.Record
 	return false
 }
 
-func (r *Replica) serveMove(ctx context.Context, from transport.Peer, request wire.Request[wire.Move]) (wire.Reply[wire.Moved], error) {
+func (r *Replica) serveMove(ctx context.Context, from peerid.Peer, request wire.Request[wire.Move]) (wire.Reply[wire.Moved], error) {
 	move, at := &request.Body, request.Body.Shard.Position()
 	var moved wire.Moved
 	if role := r.RoleAt(at); !role.Writes {
@@ -234,8 +235,8 @@ func (r *Replica) serveMove(ctx context.Context, from transport.Peer, request wi
 }
 
 // takeMoved keeps records without admissions, which only a holder of the parent may send.
-func (r *Replica) takeMoved(ctx context.Context, from transport.ID, move *wire.Move) error {
-	if holders, err := r.signersAt(ctx, move.Parent.Position(), []overlay.Tag{overlay.TagOf(from)}); err != nil || holders[0] != from {
+func (r *Replica) takeMoved(ctx context.Context, from peerid.ID, move *wire.Move) error {
+	if holders, err := r.signersAt(ctx, move.Parent.Position(), []peerid.Tag{peerid.TagOf(from)}); err != nil || holders[0] != from {
 		return cmp.Or(err, errNoAdmission)
 	}
 	var entries []shard.Entry

@@ -4,11 +4,11 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // fellows returns the members of the sets that the table names or has open.
-func (t *table) fellows() (peers []transport.Peer) {
+func (t *table) fellows() (peers []peerid.Peer) {
 	for _, s := range t.stretches {
 		for _, set := range slices.Concat([]lease.Set{s.Named}, s.Open) {
 			peers = append(peers, set...)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -26,7 +27,7 @@ var (
 )
 
 // take verifies and keeps what a neighbour has sent. It returns the last key, and how many entries were new.
-func (r *Replica) take(from transport.Peer, fetched *wire.Fetched, copied bool) (last shard.Key, kept int, err error) {
+func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, copied bool) (last shard.Key, kept int, err error) {
 	entries, t := make([]shard.Entry, 0, len(fetched.Entries)), r.table.Load()
 	for _, stocked := range fetched.Entries {
 		e, err := stocked.Entry()
@@ -53,7 +54,7 @@ func (r *Replica) take(from transport.Peer, fetched *wire.Fetched, copied bool) 
 }
 
 // examine verifies an entry from a neighbour, unless it is of no use here.
-func (r *Replica) examine(e *shard.Entry, key shard.Key, from transport.ID, t *table) (wanted bool, err error) {
+func (r *Replica) examine(e *shard.Entry, key shard.Key, from peerid.ID, t *table) (wanted bool, err error) {
 	at, _ := shard.SplitKey(key[:])
 	if t.at(at) == nil || r.lapsed(e.Record) {
 		return false, nil
@@ -73,7 +74,7 @@ func (r *Replica) examine(e *shard.Entry, key shard.Key, from transport.ID, t *t
 	return true, r.Verifier.Verify(e.Record)
 }
 
-func callWithin[Req, Rep any](ctx context.Context, e *transport.Endpoint, method transport.Method[Req, Rep], to transport.Peer, request Req) (Rep, error) {
+func callWithin[Req, Rep any](ctx context.Context, e *transport.Endpoint, method transport.Method[Req, Rep], to peerid.Peer, request Req) (Rep, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return method.Call(ctx, e, to, request)

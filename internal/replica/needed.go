@@ -4,14 +4,14 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // OwnSets returns the sets that count on this peer: those that it is in, and that it or a replica has yet to retire.
-func (r *Replica) OwnSets() (own [][]transport.Peer) {
+func (r *Replica) OwnSets() (own [][]peerid.Peer) {
 	note := func(sets ...lease.Set) {
 		for _, set := range sets {
-			if set.Has(r.self) && !set.IsPool() && !slices.ContainsFunc(own, func(known []transport.Peer) bool { return set.Same(known) }) {
+			if set.Has(r.self) && !set.IsPool() && !slices.ContainsFunc(own, func(known []peerid.Peer) bool { return set.Same(known) }) {
 				own = append(own, set)
 			}
 		}

@@ -9,10 +9,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -34,7 +34,7 @@ var errTooManyOffers = errors.New("a neighbour has too many hand-overs that no o
 type offer struct {
 	entry shard.Entry
 	at    ring.Position
-	from  []transport.ID
+	from  []peerid.ID
 	since time.Duration
 	// seconds counts those of them that are in our own sets. Any fellow can make us poll its accomplices.
 	seconds int
@@ -81,7 +81,7 @@ func (b *offerBook) setDoubt(o *offer, doubt bool) {
 }
 
 // seconded notes that a partner has a hand-over, and reports whether it is now to be copied.
-func (r *Replica) seconded(e shard.Entry, from transport.ID, in *stretch) (bool, error) {
+func (r *Replica) seconded(e shard.Entry, from peerid.ID, in *stretch) (bool, error) {
 	if r.plausible(e.Shard, e.Handover) {
 		return true, nil
 	}
@@ -114,7 +114,7 @@ func (r *Replica) seconded(e shard.Entry, from transport.ID, in *stretch) (bool,
 
 // The methods below need Replica.mu.
 
-func (r *Replica) isPartner(id transport.ID) bool { return r.partners[id] != nil }
+func (r *Replica) isPartner(id peerid.ID) bool { return r.partners[id] != nil }
 
 func (r *Replica) forgetOffer(key shard.Key) {
 	for _, id := range r.offers.all[key].from {
@@ -140,7 +140,7 @@ func (r *Replica) spent(key shard.Key, o *offer, now time.Duration) bool {
 	return !slices.ContainsFunc(o.from, r.isPartner) || now-o.since > offersKept && !o.open && !unanswered
 }
 
-func (r *Replica) offeredBy(id transport.ID, within span) bool {
+func (r *Replica) offeredBy(id peerid.ID, within span) bool {
 	if r.partners[id].offered == 0 {
 		return false
 	}
@@ -240,8 +240,8 @@ func groundsFirst(a, b shard.Handover) int {
 }
 
 // spendCredit reports whether one of these partners may still have a hand-over taken on its word. It needs Replica.mu.
-func (r *Replica) spendCredit(partners []transport.ID) bool {
-	return slices.ContainsFunc(partners, func(id transport.ID) bool {
+func (r *Replica) spendCredit(partners []peerid.ID) bool {
+	return slices.ContainsFunc(partners, func(id peerid.ID) bool {
 		p := r.partners[id]
 		if p != nil && p.credit == nil {
 			p.credit = rate.NewLimiter(rate.Every(creditEvery), maxCredit)

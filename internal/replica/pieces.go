@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -23,7 +23,7 @@ const (
 type piece struct {
 	span
 	partner *source
-	from    transport.Peer
+	from    peerid.Peer
 	// began is when it was reserved, and moved when the partner last replied.
 	began, moved time.Time
 	lots

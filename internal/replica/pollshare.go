@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/upload"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -16,7 +16,7 @@ func (r *Replica) servePolls() {
 //
 // A share that is short refuses large answers first, and a poller that is refused has a longer list of changes coming. So what upkeep
 // has no room for is paid for by the writes that made the list: their share takes fewer of them long before it refuses anything.
-func (r *Replica) sortPoll(from transport.Peer, poll *wire.Poll) upload.Work {
+func (r *Replica) sortPoll(from peerid.Peer, poll *wire.Poll) upload.Work {
 	if poll.Unneeded && !poll.Knock { // one that is ready to join is about to take some of the load
 		return upload.Work{Share: upload.Needed}
 	}

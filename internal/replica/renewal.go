@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // renew applies the partners' reports to every stretch in the window. It also returns the
@@ -151,7 +151,7 @@ type hearing struct {
 	proposed []lease.Report
 	copying  bool
 	// dissenters are the members of our sets that name another.
-	dissenters []transport.ID
+	dissenters []peerid.ID
 }
 
 // reportsOn reuses the memory of its last result.

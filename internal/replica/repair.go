@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
@@ -90,7 +91,7 @@ func (r *repairer) strikeOffEqual(ctx context.Context, p *source) {
 }
 
 // equalTo reports whether one reply shows that a peer has nothing in a span that we lack.
-func (r *repairer) equalTo(ctx context.Context, peer transport.Peer, s span) bool {
+func (r *repairer) equalTo(ctx context.Context, peer peerid.Peer, s span) bool {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	once := func(ctx context.Context, request reconcile.Request) (reconcile.Reply, error) {

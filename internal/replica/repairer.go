@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -25,7 +25,7 @@ type repairer struct {
 	table   func() *table
 	elapsed func() time.Duration
 	// take verifies and keeps entries. It must not be called under mu.
-	take     func(from transport.Peer, fetched *wire.Fetched, copied bool) (last shard.Key, kept int, err error)
+	take     func(from peerid.Peer, fetched *wire.Fetched, copied bool) (last shard.Key, kept int, err error)
 	unneeded func() bool
 	// progressed follows the end of a comparison, which a lease may be waiting for.
 	progressed func()
@@ -49,7 +49,7 @@ func newRepairer(r *Replica) *repairer {
 // source is a partner as repair sees it.
 type source struct {
 	// peer returns its present address. It must not be called under repairer.mu.
-	peer func() transport.Peer
+	peer func() peerid.Peer
 	log  *slog.Logger
 	// work tells the copier that lacking has grown.
 	work chan struct{}

@@ -13,10 +13,10 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -66,9 +66,9 @@ type stamps struct {
 	forked bool
 	// caughtUpAt is the Unix time at which behind was last cleared, or 0.
 	caughtUpAt int64
-	fellows    map[transport.ID]lease.Heard
-	unshown    map[transport.ID]lease.Heard
-	forks      map[transport.ID]lease.Fork
+	fellows    map[peerid.ID]lease.Heard
+	unshown    map[peerid.ID]lease.Heard
+	forks      map[peerid.ID]lease.Fork
 }
 
 // MarkCopied records that a store is a copy, and so may lack what its peer has acknowledged.
@@ -99,11 +99,11 @@ func disownEarlyPast(w store.Writer) error {
 type savedStamps struct {
 	_       struct{} `cbor:",toarray"`
 	Own     lease.Lineage
-	Fellows map[transport.ID]lease.Heard
+	Fellows map[peerid.ID]lease.Heard
 }
 
 func loadStamps(st store.Store, run uint32, wall func() time.Time) (*stamps, error) {
-	saved := savedStamps{Fellows: map[transport.ID]lease.Heard{}}
+	saved := savedStamps{Fellows: map[peerid.ID]lease.Heard{}}
 	s := &stamps{wall: wall, news: make(chan struct{}, 1), synced: lease.Stamp{Run: run}}
 	err := st.View(func(tx store.Reader) error {
 		if copied := tx.Get(store.Meta, []byte(copiedKey)); len(copied) == 4 {
@@ -278,7 +278,7 @@ func (s *stamps) own(proven bool) lease.Lineage {
 }
 
 // hearCopy notes that a fellow's present run began on a copy.
-func (s *stamps) hearCopy(from transport.ID, disk lease.Lineage) {
+func (s *stamps) hearCopy(from peerid.ID, disk lease.Lineage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(disk) > 0 && s.forks[from].Run != disk[0].Run {
@@ -288,7 +288,7 @@ func (s *stamps) hearCopy(from transport.ID, disk lease.Lineage) {
 }
 
 // hear takes in what a fellow says of its disk, once that has a stamp of the present run.
-func (s *stamps) hear(from transport.ID, disk lease.Lineage) {
+func (s *stamps) hear(from peerid.ID, disk lease.Lineage) {
 	if len(disk) == 0 || disk[0].Count == 0 {
 		return
 	}
@@ -315,16 +315,16 @@ func (s *stamps) recall() lease.Memory {
 	return lease.Memory{Own: own, CopiedIn: s.copiedIn, Fellows: toTell(s.fellows), Forks: toTell(s.forks), Unshown: toTell(s.unshown)}
 }
 
-func toTell[V any](ofFellows map[transport.ID]V) []V {
+func toTell[V any](ofFellows map[peerid.ID]V) []V {
 	return slices.Collect(maps.Values(ofFellows))[:min(len(ofFellows), wire.MaxFellows)]
 }
 
-func (s *stamps) keepOnly(listed func(transport.ID) bool) {
+func (s *stamps) keepOnly(listed func(peerid.ID) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.fellows, func(id transport.ID, _ lease.Heard) bool { return !listed(id) })
-	maps.DeleteFunc(s.unshown, func(id transport.ID, _ lease.Heard) bool { return !listed(id) })
-	maps.DeleteFunc(s.forks, func(id transport.ID, _ lease.Fork) bool { return !listed(id) })
+	maps.DeleteFunc(s.fellows, func(id peerid.ID, _ lease.Heard) bool { return !listed(id) })
+	maps.DeleteFunc(s.unshown, func(id peerid.ID, _ lease.Heard) bool { return !listed(id) })
+	maps.DeleteFunc(s.forks, func(id peerid.ID, _ lease.Fork) bool { return !listed(id) })
 }
 
 // needsMemories reports whether a renewal may have to rest on restarted peers. It needs Replica.mu.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -39,7 +39,7 @@ func (p *stamping) stamp() {
 }
 
 func TestAFellowNoticesExactlyTheDisksThatLackAStampItHasHeard(t *testing.T) {
-	id, falls := transport.ID{7}, 0
+	id, falls := peerid.ID{7}, 0
 	for seed := range uint64(300) {
 		rng, peer, fellow := rand.New(rand.NewPCG(seed, 0)), &stamping{t: t}, &stamping{t: t}
 		peer.start(simdisk.NewDisk(), 1)

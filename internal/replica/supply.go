@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
@@ -15,7 +16,7 @@ import (
 var repairShares = [...]upload.Share{wire.Spare: upload.Spare, wire.Needed: upload.Needed, wire.Vital: upload.Vital}
 
 // repairWork believes a claim of urgency only from a neighbour.
-func (r *Replica) repairWork(from transport.Peer, urgency wire.Urgency) upload.Work {
+func (r *Replica) repairWork(from peerid.Peer, urgency wire.Urgency) upload.Work {
 	if urgency != wire.Spare && !r.nearby(from) {
 		urgency = wire.Spare
 	}
@@ -25,23 +26,23 @@ func (r *Replica) repairWork(from transport.Peer, urgency wire.Urgency) upload.W
 // serveRepair handles the requests for copies.
 func (r *Replica) serveRepair() {
 	compare, fetch := wire.CompareMethod, wire.FetchMethod
-	compare.Sort = func(from transport.Peer, request *reconcile.Request) upload.Work {
+	compare.Sort = func(from peerid.Peer, request *reconcile.Request) upload.Work {
 		return r.repairWork(from, request.Urgency)
 	}
-	fetch.Sort = func(from transport.Peer, request *wire.Fetch) upload.Work { return r.repairWork(from, request.Urgency) }
-	compare.Handle(r.Endpoint, func(_ context.Context, _ transport.Peer, request reconcile.Request) (reconcile.Reply, error) {
+	fetch.Sort = func(from peerid.Peer, request *wire.Fetch) upload.Work { return r.repairWork(from, request.Urgency) }
+	compare.Handle(r.Endpoint, func(_ context.Context, _ peerid.Peer, request reconcile.Request) (reconcile.Reply, error) {
 		return r.index.Answer(request)
 	})
-	fetch.Handle(r.Endpoint, func(_ context.Context, _ transport.Peer, request wire.Fetch) (wire.Fetched, error) {
+	fetch.Handle(r.Endpoint, func(_ context.Context, _ peerid.Peer, request wire.Fetch) (wire.Fetched, error) {
 		return r.supply(request)
 	})
-	wire.PullMethod.Handle(r.Endpoint, func(_ context.Context, _ transport.Peer, request wire.Fetch) (wire.Fetched, error) {
+	wire.PullMethod.Handle(r.Endpoint, func(_ context.Context, _ peerid.Peer, request wire.Fetch) (wire.Fetched, error) {
 		return r.supply(wire.Fetch{Tags: request.Tags})
 	})
 }
 
 // nearby reports whether a peer's place is close enough to ours for it to need our data.
-func (r *Replica) nearby(p transport.Peer) bool {
+func (r *Replica) nearby(p peerid.Peer) bool {
 	self, _ := r.Overlay.Self()
 	view, at := r.Overlay.View(), r.Rules.Position(p)
 	ahead, behind := view.Successors(self.Pos, lease.RollLength), view.Predecessors(self.Pos, lease.RollLength)

@@ -13,10 +13,10 @@ import (
 	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -93,7 +93,7 @@ func (t *table) holdsAny(part span) bool {
 }
 
 // lists reports whether a peer is in any set that the table has yet to retire.
-func (t *table) lists(id transport.ID) bool {
+func (t *table) lists(id peerid.ID) bool {
 	has := func(set lease.Set) bool { return set.Has(id) }
 	for i := range t.stretches {
 		if s := &t.stretches[i]; has(s.Named) || slices.ContainsFunc(s.Open, has) || slices.ContainsFunc(s.Owed, has) {

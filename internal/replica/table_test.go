@@ -14,13 +14,13 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
-func peerOf(n int) transport.Peer {
-	return transport.Peer{ID: transport.ID{byte(n)}, Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(n)}), 7000)}
+func peerOf(n int) peerid.Peer {
+	return peerid.Peer{ID: peerid.ID{byte(n)}, Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(n)}), 7000)}
 }
 
 // walk lists the members from a position onwards, once round the ring.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
@@ -29,7 +30,7 @@ var errManyGaps = errors.New("a visitor has much that cannot be taken on its wor
 //   - any member that has been away that long, if two more show a gap in the same shard or two others have signed for it. They may have saved it among themselves.
 type visitor struct {
 	*Replica
-	peer transport.Peer
+	peer peerid.Peer
 	visitKey
 	companions []wire.Companion
 	// absence is asked for at the first gap. What a member of our sets brings without one, our lease accounts for.
@@ -209,7 +210,7 @@ func (v *visitor) held(at ring.Position) bool {
 }
 
 // callPatiently repeats a call for as long as the other side puts other things first.
-func callPatiently[Req, Rep any](ctx context.Context, e *transport.Endpoint, method transport.Method[Req, Rep], to transport.Peer, request Req) (Rep, error) {
+func callPatiently[Req, Rep any](ctx context.Context, e *transport.Endpoint, method transport.Method[Req, Rep], to peerid.Peer, request Req) (Rep, error) {
 	for start := time.Now(); ; {
 		reply, err := callWithin(ctx, e, method, to, request)
 		if !errors.Is(err, transport.ErrBusy) || time.Since(start) > busyPatience || !quorum.Sleep(ctx, time.Second) {

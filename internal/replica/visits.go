@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -29,7 +29,7 @@ const (
 
 // visitKey names the visits of one peer to one set.
 type visitKey struct {
-	from transport.ID
+	from peerid.ID
 	span span
 }
 
@@ -132,7 +132,7 @@ func (vs *visits) noteGap(key visitKey, gap span) (first bool) {
 func (vs *visits) corroborated(s span) bool {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	showing := map[transport.ID]bool{}
+	showing := map[peerid.ID]bool{}
 	for key, v := range vs.all {
 		if v.gaps.overlaps(s) {
 			showing[key.from] = true
@@ -171,7 +171,7 @@ func (r *Replica) upToMember(s span, set lease.Set) span {
 	return s
 }
 
-func (r *Replica) serveBring(ctx context.Context, from transport.Peer, request wire.Request[wire.Bring]) (wire.Reply[wire.Brought], error) {
+func (r *Replica) serveBring(ctx context.Context, from peerid.Peer, request wire.Request[wire.Bring]) (wire.Reply[wire.Brought], error) {
 	asked := request.Body.Span
 	role := r.RoleAt(asked.Lo)
 	if !role.Reads || asked.Lo > asked.Hi || len(request.Body.Companions) > wire.MaxCompanions {
@@ -193,7 +193,7 @@ func (r *Replica) serveBring(ctx context.Context, from transport.Peer, request w
 }
 
 // receive starts a visit's comparison if need be, and waits a moment for its result.
-func (r *Replica) receive(ctx context.Context, from transport.Peer, key visitKey, asked wire.Bring) wire.Brought {
+func (r *Replica) receive(ctx context.Context, from peerid.Peer, key visitKey, asked wire.Bring) wire.Brought {
 	_, lost := r.Overlay.Lost(from.ID)
 	v, isNew := r.visits.open(key, asked.Visit, lost)
 	if v == nil {

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -18,12 +18,12 @@ const (
 )
 
 type recommendation struct {
-	relay   transport.Peer
+	relay   peerid.Peer
 	role    wire.Role
-	sponsor transport.ID
+	sponsor peerid.ID
 }
 
-func recommended(sponsor transport.ID, role wire.Role, relays []transport.Peer) (all []recommendation) {
+func recommended(sponsor peerid.ID, role wire.Role, relays []peerid.Peer) (all []recommendation) {
 	for _, relay := range relays {
 		all = append(all, recommendation{relay, role, sponsor})
 	}
@@ -45,7 +45,7 @@ type counsel struct {
 	cold, shields int
 }
 
-func (c *counsel) note(route overlay.Route, self transport.ID, within func(reach float64) []transport.Peer) {
+func (c *counsel) note(route overlay.Route, self peerid.ID, within func(reach float64) []peerid.Peer) {
 	advice := wire.DecodeNote[wire.Advice](route.Note)
 	if advice.Relayed() {
 		c.live = advice.Live && (c.live || c.quota == 0)
@@ -73,7 +73,7 @@ func (c *counsel) note(route overlay.Route, self transport.ID, within func(reach
 }
 
 // next takes the best spare relay. A third of one contact's adds nothing to a quorum while another's has fewer than two.
-func (c *counsel) next(hopeful []*pagePeer, self transport.ID) recommendation {
+func (c *counsel) next(hopeful []*pagePeer, self peerid.ID) recommendation {
 	share := func(r recommendation) int {
 		return quorum.Count(hopeful, func(p *pagePeer) bool { return (p.Sponsor == r.sponsor || p.ID == r.sponsor) && r.sponsor != self })
 	}
@@ -85,7 +85,7 @@ func (c *counsel) next(hopeful []*pagePeer, self transport.ID) recommendation {
 
 // answered returns the relays that were recommended, once each, those that have answered first, and how many have.
 func (g *gather) answered() (relays []recommendation, n int) {
-	var answered []transport.ID
+	var answered []peerid.ID
 	for _, p := range g.relaysAsked() {
 		if relays = append(relays, recommendation{p.Peer, p.Role, p.Sponsor}); hasAnswered(p) {
 			answered = append(answered, p.ID)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -70,7 +71,7 @@ type player struct {
 	wake time.Time
 	done bool
 	// asked is the last request to each peer.
-	asked map[transport.ID]quorum.Target
+	asked map[peerid.ID]quorum.Target
 	words []string
 }
 
@@ -83,20 +84,20 @@ func postsBefore(at time.Time) (posts []*posting.Record) {
 	return posts
 }
 
-func peersIn(list string) (peers []transport.Peer) {
+func peersIn(list string) (peers []peerid.Peer) {
 	for number := range strings.SplitSeq(list, ",") {
 		n, err := strconv.Atoi(number)
 		if err != nil {
 			return nil
 		}
-		peers = append(peers, transport.Peer{ID: transport.ID{byte(n)}})
+		peers = append(peers, peerid.Peer{ID: peerid.ID{byte(n)}})
 	}
 	return peers
 }
 
 func (p *player) has(word string) bool { return slices.Contains(p.words, word) }
 
-func (p *player) list(name string) []transport.Peer {
+func (p *player) list(name string) []peerid.Peer {
 	for _, word := range p.words {
 		if list, ok := strings.CutPrefix(word, name+"="); ok {
 			return peersIn(list)
@@ -134,7 +135,7 @@ func (p *player) play(line string, words []string) {
 }
 
 func (p *player) begin(typical time.Duration) {
-	p.link = quorum.Link{Typical: typical, Late: typical + 30*time.Millisecond, Strained: p.has("strained"), Distrusted: func(transport.ID) bool { return false }}
+	p.link = quorum.Link{Typical: typical, Late: typical + 30*time.Millisecond, Strained: p.has("strained"), Distrusted: func(peerid.ID) bool { return false }}
 	pool := stormPool(shard.Top())
 	s := &scan{
 		Reader: New(Config{Verifier: pool.verifier, Rand: rand.New(rand.NewPCG(1, 1))}), home: shard.Word("storm").Shard, pool: pool,
@@ -148,12 +149,12 @@ func (p *player) begin(typical time.Duration) {
 	}
 	plan := s.planRead(p.link, &source{shard: s.home, high: shard.Top(), first: true}, posting.ID{}, 0, true)
 	plan.turn, plan.plannedAt, plan.networkAt = 0, noon, noon
-	plan.relaysWithin = func(float64) []transport.Peer { return peersIn("21,22,23,24,25,26,27,28") }
-	p.g, p.done, p.asked = newGather(plan, pool), false, map[transport.ID]quorum.Target{}
+	plan.relaysWithin = func(float64) []peerid.Peer { return peersIn("21,22,23,24,25,26,27,28") }
+	p.g, p.done, p.asked = newGather(plan, pool), false, map[peerid.ID]quorum.Target{}
 	p.step(pageEvent{At: noon})
 }
 
-func (p *player) result(verb string, from transport.Peer) *quorum.Result[wire.Page] {
+func (p *player) result(verb string, from peerid.Peer) *quorum.Result[wire.Page] {
 	to, asked := p.asked[from.ID]
 	if delete(p.asked, from.ID); !asked {
 		p.Fatalf("peer %d answers unasked, after:\n%s", from.ID[0], &p.out)
@@ -174,7 +175,7 @@ func (p *player) result(verb string, from transport.Peer) *quorum.Result[wire.Pa
 	if p.has("cut") {
 		posts, page.Floor = nil, p.g.read.High
 	}
-	page.Partial, page.Responders = p.has("doubt"), []transport.ID{{1}, {2}, {3}}
+	page.Partial, page.Responders = p.has("doubt"), []peerid.ID{{1}, {2}, {3}}
 	page.ReaderLags = p.has("lags")
 	if p.has("more") {
 		page.Refs = append(page.Refs, refOf(must(alice.Post(noon.Add(-time.Minute), "storm"))))

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -51,7 +51,7 @@ type gathered struct {
 	handovers  []shard.Handover
 	marks      []wire.Mark
 	unmarked   []unmarkedPage
-	responders []transport.ID
+	responders []peerid.ID
 	scanned    int
 	asOf       time.Time
 }
@@ -116,8 +116,8 @@ func (g *gather) beyondDoubt() (got gathered, ok bool) {
 
 // timeSeconded reports whether a third peer agrees with the reader's time, since a relay's clock may have been stopped along with its own.
 // A relay need not wait for that: its readers judge its page by their own time.
-func (g *gather) timeSeconded(relay transport.ID) bool {
-	isThird := func(id transport.ID) bool { return id != relay && id != g.Link.Self }
+func (g *gather) timeSeconded(relay peerid.ID) bool {
+	isThird := func(id peerid.ID) bool { return id != relay && id != g.Link.Self }
 	return g.forOthers || slices.ContainsFunc(g.onTime, isThird) ||
 		slices.ContainsFunc(g.Respondents(), func(p *pagePeer) bool { return hasAnswered(p) && isThird(p.ID) })
 }
@@ -256,7 +256,7 @@ func (g *gather) isBare(got gathered) bool {
 
 // voices is the fewest peers that can be behind some relays' answers, if one is a contact that has named accomplices.
 func (g *gather) voices(answers []pageAnswer) int {
-	named, most := map[transport.ID]int{}, 1
+	named, most := map[peerid.ID]int{}, 1
 	for _, p := range g.relaysAsked() {
 		if p.Sponsor != g.Link.Self && slices.ContainsFunc(answers, func(a pageAnswer) bool { return a.From == p.ID }) {
 			named[p.Sponsor]++
@@ -318,9 +318,9 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID) (follow []sha
 }
 
 // respondersOf lists the replicas behind some answers.
-func respondersOf(answers []pageAnswer) (ids []transport.ID) {
+func respondersOf(answers []pageAnswer) (ids []peerid.ID) {
 	for _, a := range answers {
-		behind := []transport.ID{a.From}
+		behind := []peerid.ID{a.From}
 		if a.Relay {
 			behind = a.Body.Responders
 		}

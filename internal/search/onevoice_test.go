@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -14,7 +14,7 @@ func TestOneContactsRelaysStayOneVoiceForALaterPage(t *testing.T) {
 	peers := peersIn("1,2,3,4,5")
 	for seed := range uint64(200) {
 		rng := rand.New(rand.NewPCG(seed, 1))
-		var suspects []transport.ID
+		var suspects []peerid.ID
 		for _, i := range rng.Perm(len(peers))[:rng.IntN(len(peers)+1)] {
 			suspects = append(suspects, peers[i].ID)
 		}

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -39,7 +39,7 @@ func (g *gather) unsuspected(answers []pageAnswer) []pageAnswer {
 
 // asOneVoice keeps two of the suspects among some relays, under one sponsor, so that they make no quorum for a later page either.
 // The other relays of their sponsors count among them, or one contact would have two voices.
-func asOneVoice(relays []recommendation, suspects []transport.ID) (kept []recommendation) {
+func asOneVoice(relays []recommendation, suspects []peerid.ID) (kept []recommendation) {
 	n := 0
 	for _, r := range relays {
 		isSuspectBeside := func(other recommendation) bool {
@@ -62,7 +62,7 @@ func (g *gather) hasMore(p rankedPage) bool {
 
 // suspects returns the contacts that advise relays, and the peers that only they name, if those
 // contacts are at most two and another sees no call for any.
-func (g *gather) suspects() (ids []transport.ID) {
+func (g *gather) suspects() (ids []peerid.ID) {
 	var advisers int
 	var undisputed lease.Set
 	for _, route := range g.Routes() {

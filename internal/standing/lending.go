@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // These are a census's questions about borrowing: whether the peer's own baseline is any use, and what its voters can lend.
 
 // Lenders returns the voters that have a level themselves.
-func (c *Census) Lenders() (lenders []transport.Peer) {
+func (c *Census) Lenders() (lenders []peerid.Peer) {
 	for _, v := range c.voters[:c.asked] {
 		if v.Level != CutOff {
 			lenders = append(lenders, v.Peer)
@@ -27,7 +27,7 @@ func (c *Census) IsLentWhole() bool {
 }
 
 // OutnumberedLenders returns the voters that are Whole on baselines of their own, if they lend that to a peer whose voters are mostly silent.
-func (c *Census) OutnumberedLenders() (lenders []transport.Peer) {
+func (c *Census) OutnumberedLenders() (lenders []peerid.Peer) {
 	if !c.IsLentWhole() || c.Decided() || 2*c.Answers() > c.asked {
 		return nil
 	}

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 
 // Lost is a member that has been away for over a day. No roll call waits for it, but it may return with the only copy of a saved write.
 type Lost struct {
-	ID transport.ID `cbor:"1,keyasint,omitzero"`
+	ID peerid.ID `cbor:"1,keyasint,omitzero"`
 	// Held is where it was a replica or a standby when it left.
 	Held ring.Arc `cbor:"2,keyasint,omitzero"`
 	// Addr is where it last was. Earlier versions kept none.
@@ -28,11 +28,11 @@ type Lost struct {
 }
 
 func (l Lost) member() Member {
-	return Member{Peer: transport.Peer{ID: l.ID, Addr: l.Addr}, Pos: l.Held.To}
+	return Member{Peer: peerid.Peer{ID: l.ID, Addr: l.Addr}, Pos: l.Held.To}
 }
 
 // Lost reports whether a member is away for over a day, or is less than a day back from that.
-func (s *State) Lost(id transport.ID) (Lost, bool) {
+func (s *State) Lost(id peerid.ID) (Lost, bool) {
 	i := slices.IndexFunc(s.lost, func(l Lost) bool { return l.ID == id })
 	if i < 0 {
 		return Lost{}, false
@@ -41,7 +41,7 @@ func (s *State) Lost(id transport.ID) (Lost, bool) {
 }
 
 // Strays returns the former members that are remembered, and that no census asks.
-func (s *State) Strays() (strays []transport.Peer) {
+func (s *State) Strays() (strays []peerid.Peer) {
 	for _, l := range s.lost {
 		if m := l.member(); l.Addr.IsValid() && !s.Knows(m) {
 			strays = append(strays, m.Peer)

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // To the others a stop is the same as a cut, and they bear only so many at a time. So a peer whose stop would be one too
@@ -46,16 +46,16 @@ type Farewell struct {
 	// since is when it began to stop.
 	since int64
 	// sets are those of which it is a member, and that some peer has yet to retire.
-	sets [][]transport.Peer
+	sets [][]peerid.Peer
 	// peak is the table's, and stopping has the voters that are stopping too.
 	peak     int
-	stopping map[transport.ID]bool
+	stopping map[peerid.ID]bool
 	// earlier has the voters that have not spoken since the latest member came.
-	earlier map[transport.ID]bool
+	earlier map[peerid.ID]bool
 }
 
 // BeginFarewell notes that the peer has been stopping since a Unix time in milliseconds, and asks the members of its sets first.
-func (s *State) BeginFarewell(since int64, sets [][]transport.Peer, now Time, rng *rand.Rand) *Farewell {
+func (s *State) BeginFarewell(since int64, sets [][]peerid.Peer, now Time, rng *rand.Rand) *Farewell {
 	s.stopping = since
 	listed, _ := s.listed()
 	counted, _ := s.size()
@@ -73,16 +73,16 @@ func (s *State) BeginFarewell(since int64, sets [][]transport.Peer, now Time, rn
 	c.opening = max(c.opening, quickSample)
 	return &Farewell{
 		Census: c, self: s.self, since: since, sets: sets,
-		peak: s.peak.with(s.live(), now).members, stopping: map[transport.ID]bool{}, earlier: s.quietSinceLatestCame(),
+		peak: s.peak.with(s.live(), now).members, stopping: map[peerid.ID]bool{}, earlier: s.quietSinceLatestCame(),
 	}
 }
 
-func (s *State) quietSinceLatestCame() map[transport.ID]bool {
+func (s *State) quietSinceLatestCame() map[peerid.ID]bool {
 	var latest time.Duration
 	for i := range s.seats {
 		latest = max(latest, s.seats[i].cameAt)
 	}
-	quiet := map[transport.ID]bool{}
+	quiet := map[peerid.ID]bool{}
 	for i := range s.seats {
 		if st := &s.seats[i]; st.ID != s.self.ID && max(st.seenAt, st.cameAt) < latest {
 			quiet[st.ID] = true
@@ -92,7 +92,7 @@ func (s *State) quietSinceLatestCame() map[transport.ID]bool {
 }
 
 // Hear takes a vote. A peer that has stopped storing gives an empty one.
-func (f *Farewell) Hear(from transport.Peer, vote Vote) {
+func (f *Farewell) Hear(from peerid.Peer, vote Vote) {
 	if vote == (Vote{}) {
 		return
 	}
@@ -156,7 +156,7 @@ func (f *Farewell) bearable() bool {
 	for _, set := range f.sets {
 		left := 0
 		for _, p := range set {
-			left += btoi(slices.ContainsFunc(heard, func(v transport.Peer) bool { return v.ID == p.ID }))
+			left += btoi(slices.ContainsFunc(heard, func(v peerid.Peer) bool { return v.ID == p.ID }))
 		}
 		if 2*left <= len(set) {
 			return false

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // farewell has a peer that began to stop at some moment ask its voters in their order of joining.
-func (w *world) farewell(p *peer, since int64, sets ...[]transport.Peer) Verdict {
+func (w *world) farewell(p *peer, since int64, sets ...[]peerid.Peer) Verdict {
 	f := p.BeginFarewell(since, sets, w.now, w.rng)
 	for len(f.Next()) > 0 {
 		for _, q := range w.peers {

@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -40,7 +41,7 @@ func (c *Court) check(write *wire.Write) {
 		return
 	}
 	m, ok := c.Examine(s.Code, s.Request)
-	fellows := slices.DeleteFunc(slices.Clone(set), func(p transport.Peer) bool { return p.ID == c.Endpoint.ID() })
+	fellows := slices.DeleteFunc(slices.Clone(set), func(p peerid.Peer) bool { return p.ID == c.Endpoint.ID() })
 	rand.Shuffle(len(fellows), func(i, j int) { fellows[i], fellows[j] = fellows[j], fellows[i] })
 	if !ok || !c.hides(c.ctx, fellows[0], m) {
 		return
@@ -57,7 +58,7 @@ func (c *Court) check(write *wire.Write) {
 }
 
 // hides reports whether a replica has given a third peer a page that it was sure of, and that lacks a matter's post.
-func (c *Court) hides(ctx context.Context, replica transport.Peer, m Matter) bool {
+func (c *Court) hides(ctx context.Context, replica peerid.Peer, m Matter) bool {
 	readers := c.readersOf(m.At)
 	if m.Hides == nil || len(readers) == 0 {
 		return false
@@ -78,7 +79,7 @@ func (c *Court) readersOf(at ring.Position) []overlay.Member {
 }
 
 // serveReadBack reads one post from a member, for another.
-func (c *Court) serveReadBack(ctx context.Context, from transport.Peer, ask wire.ReadBack) (wire.Reply[wire.Page], error) {
+func (c *Court) serveReadBack(ctx context.Context, from peerid.Peer, ask wire.ReadBack) (wire.Reply[wire.Page], error) {
 	if !c.isMember(from) || !c.isMember(ask.Replica) {
 		return wire.Reply[wire.Page]{}, errNoCase
 	}
@@ -98,7 +99,7 @@ func (c *Court) serveReadBack(ctx context.Context, from transport.Peer, ask wire
 
 func first[S ~[]E, E any](s S) S { return s[:min(len(s), 1)] }
 
-func (c *Court) isMember(p transport.Peer) bool {
+func (c *Court) isMember(p peerid.Peer) bool {
 	next := c.Overlay.View().Successors(c.Overlay.Place(p), 1)
 	return len(next) == 1 && next[0].Peer == p
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 func TestFirstContactTakesOneRoundTrip(t *testing.T) {
@@ -209,7 +211,7 @@ func TestBulkBacksOffOnANarrowLink(t *testing.T) {
 }
 
 func forgetUnless(warm bool) Cold {
-	return func(id ID, forget func(ID)) {
+	return func(id peerid.ID, forget func(peerid.ID)) {
 		if !warm {
 			forget(id)
 		}
@@ -221,7 +223,7 @@ func TestColdCallsAgreeAKeyAtBothEnds(t *testing.T) {
 		agreements := 0
 		cold := Config{
 			Cold: forgetUnless(false),
-			Agree: func(_, _ ID, compute func() ([]byte, error)) ([]byte, error) {
+			Agree: func(_, _ peerid.ID, compute func() ([]byte, error)) ([]byte, error) {
 				agreements++
 				return compute()
 			},

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // meteredSocket notes when each datagram leaves. It holds them while its device is frozen.
@@ -30,7 +32,7 @@ func (s *meteredSocket) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, er
 func (s *meteredSocket) start(t *testing.T) *testPeer {
 	e := startOn(t, s, 0, Config{})
 	serveOrders(e)
-	return &testPeer{Endpoint: e, peer: Peer{ID: e.ID(), Addr: s.addr}, t: t}
+	return &testPeer{Endpoint: e, peer: peerid.Peer{ID: e.ID(), Addr: s.addr}, t: t}
 }
 
 // peak returns the highest rate over any 10 s, in bits a second.

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 func listenLoopback(tb testing.TB) (*net.UDPConn, netip.AddrPort) {
@@ -46,7 +48,7 @@ func TestJoinAndCallOverLoopback(t *testing.T) {
 		t.Fatal(err)
 	}
 	welcome, err := Hello(ctx, conn, deaf, serverAddr)
-	if err != nil || welcome.Peer != (Peer{server.ID(), serverAddr}) || string(welcome.Greeting) != "rules" || welcome.Observed != addr {
+	if err != nil || welcome.Peer != (peerid.Peer{ID: server.ID(), Addr: serverAddr}) || string(welcome.Greeting) != "rules" || welcome.Observed != addr {
 		t.Fatalf("%+v, %v", welcome, err)
 	}
 
@@ -104,7 +106,7 @@ func TestAlteredWelcomeIsRejected(t *testing.T) {
 func TestErrorsAreTheSameFromOthersAndFromOneself(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		failures := map[int]error{1: fmt.Errorf("queue: %w", ErrBusy), 2: errors.New("private detail"), 3: ErrSilent}
-		b := n.start(2, Config{Intercept: func(_ context.Context, _ uint8, _ Peer, req any, next func() (any, error)) (any, error) {
+		b := n.start(2, Config{Intercept: func(_ context.Context, _ uint8, _ peerid.Peer, req any, next func() (any, error)) (any, error) {
 			if o, _ := req.(order); failures[o.Bytes] != nil {
 				return nil, failures[o.Bytes]
 			} else if o.Bytes == 4 {
@@ -165,7 +167,7 @@ func TestSentToTellsStrangersFromAcquaintances(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		a, b := n.start(1, Config{}), n.start(2, Config{})
 		probe := Method[int, bool]{Code: 9, Class: Membership}
-		probe.Handle(b.Endpoint, func(_ context.Context, from Peer, _ int) (bool, error) { return b.SentTo(from.Addr), nil })
+		probe.Handle(b.Endpoint, func(_ context.Context, from peerid.Peer, _ int) (bool, error) { return b.SentTo(from.Addr), nil })
 		for _, step := range []struct {
 			pause time.Duration
 			want  bool
@@ -189,7 +191,7 @@ func BenchmarkCall(b *testing.B) {
 		b.Run(c.name, func(b *testing.B) {
 			serverConn, addr := listenLoopback(b)
 			conn, _ := listenLoopback(b)
-			server := Peer{startOn(b, serverConn, 1, unlimited).ID(), addr}
+			server := peerid.Peer{ID: startOn(b, serverConn, 1, unlimited).ID(), Addr: addr}
 			client := startOn(b, conn, 2, Config{UploadBitsPerSecond: -1, Cold: forgetUnless(c.reuse)})
 			b.ReportAllocs()
 			for b.Loop() {

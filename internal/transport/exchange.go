@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/upload"
 )
 
@@ -27,7 +28,7 @@ const (
 )
 
 type exchangeKey struct {
-	sender ID
+	sender peerid.ID
 	call   uint64
 }
 
@@ -84,11 +85,11 @@ type exchangeTable struct {
 	idle      chain[exchange] // oldest first
 	idleBytes int
 	handlers  int
-	bySender  map[ID]int // handlers running
+	bySender  map[peerid.ID]int // handlers running
 }
 
 func newExchangeTable() exchangeTable {
-	return exchangeTable{byKey: make(map[exchangeKey]*exchange), bySender: make(map[ID]int)}
+	return exchangeTable{byKey: make(map[exchangeKey]*exchange), bySender: make(map[peerid.ID]int)}
 }
 
 func (t *exchangeTable) list(x *exchange) {

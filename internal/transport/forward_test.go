@@ -4,12 +4,14 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 func TestAForwardingLastsWhileItIsAnswered(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		a, b := n.start(1, Config{}), n.start(2, Config{})
-		listed, exact := Peer{ID: b.ID(), Addr: testAddr(3)}, ping
+		listed, exact := peerid.Peer{ID: b.ID(), Addr: testAddr(3)}, ping
 		exact.Exact = true
 		answers := func(m Method[order, []byte]) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)

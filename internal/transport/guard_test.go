@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // replay sends again, from socket, what the log shows addr sending.
@@ -82,7 +84,7 @@ func TestReplayedReplyAnswersNoOtherCall(t *testing.T) {
 func TestOnlyTheNamedPeerOfTheSameNetworkAnswers(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		a, foreign, other := n.start(1, Config{}), n.start(2, Config{Network: [16]byte{1}}), n.start(3, Config{})
-		other.peer.ID = ID(testKey(4)[32:])
+		other.peer.ID = peerid.ID(testKey(4)[32:])
 		for _, b := range []*testPeer{foreign, other} {
 			err := a.try(ping, b, order{}, time.Second)
 			stats := b.Stats()
@@ -91,7 +93,7 @@ func TestOnlyTheNamedPeerOfTheSameNetworkAnswers(t *testing.T) {
 			}
 		}
 		n.takeLog()
-		for _, unusable := range []ID{{}, {1}, {2}} { // of order 4, the identity, off the curve
+		for _, unusable := range []peerid.ID{{}, {1}, {2}} { // of order 4, the identity, off the curve
 			other.peer.ID = unusable
 			if err := a.try(ping, other, order{}, time.Second); err == nil || len(n.takeLog()) != 0 {
 				t.Errorf("called %v: %v", unusable, err)
@@ -123,7 +125,7 @@ func TestEveryAlteredByteIsDropped(t *testing.T) {
 func TestFloodOfNewKeysIsRationed(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		agreements := 0
-		b := n.start(2, Config{Agree: func(_, _ ID, compute func() ([]byte, error)) ([]byte, error) {
+		b := n.start(2, Config{Agree: func(_, _ peerid.ID, compute func() ([]byte, error)) ([]byte, error) {
 			agreements++
 			return compute()
 		}})
@@ -157,9 +159,9 @@ func TestFloodOfNewKeysIsRationed(t *testing.T) {
 
 func TestStrangersCannotEvictKnownPeers(t *testing.T) {
 	cache := newSessionCache()
-	friend := cache.answered(&session{id: ID{31: 1}, in: direction{hint: hint{3: 1}}}, 1)
+	friend := cache.answered(&session{id: peerid.ID{31: 1}, in: direction{hint: hint{3: 1}}}, 1)
 	for i := range 3 * maxStrangerSessions {
-		cache.use(&session{id: ID{byte(i), byte(i >> 8)}, in: direction{hint: hint{byte(i), byte(i >> 8)}}})
+		cache.use(&session{id: peerid.ID{byte(i), byte(i >> 8)}, in: direction{hint: hint{byte(i), byte(i >> 8)}}})
 	}
 	if cache.find(friend.id) != friend || cache.byHint[friend.in.hint] != friend || len(cache.byHint) != maxStrangerSessions+1 {
 		t.Errorf("friend: %v; %d hints", cache.find(friend.id), len(cache.byHint))
@@ -217,7 +219,7 @@ func TestUnfinishedRequestsAreBoundedAndExpire(t *testing.T) {
 
 func TestTokenBindsPeerAddressAndTime(t *testing.T) {
 	mint, otherMint := newTokenMint(), newTokenMint()
-	peer := Peer{ID: ID{1}, Addr: testAddr(1)}
+	peer := peerid.Peer{ID: peerid.ID{1}, Addr: testAddr(1)}
 	for _, issued := range []time.Duration{1, tokenEpoch - 1, 255 * tokenEpoch} {
 		tok := mint.issue(peer, issued)
 		if !mint.valid(tok, peer, issued+tokenLife) {
@@ -226,8 +228,8 @@ func TestTokenBindsPeerAddressAndTime(t *testing.T) {
 		for name, valid := range map[string]bool{
 			"late":            mint.valid(tok, peer, issued+tokenLife+tokenEpoch),
 			"a wrap later":    mint.valid(tok, peer, issued+256*tokenEpoch),
-			"another key":     mint.valid(tok, Peer{ID: ID{2}, Addr: peer.Addr}, issued),
-			"another address": mint.valid(tok, Peer{ID: peer.ID, Addr: testAddr(2)}, issued),
+			"another key":     mint.valid(tok, peerid.Peer{ID: peerid.ID{2}, Addr: peer.Addr}, issued),
+			"another address": mint.valid(tok, peerid.Peer{ID: peer.ID, Addr: testAddr(2)}, issued),
 			"another issuer":  otherMint.valid(tok, peer, issued),
 		} {
 			if valid {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/codec"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/upload"
 )
 
@@ -30,13 +31,13 @@ const (
 
 // Welcome is a peer's signed answer to Hello.
 type Welcome struct {
-	Peer     Peer
+	Peer     peerid.Peer
 	Greeting []byte
 	Observed netip.AddrPort // our address as that peer saw it
 }
 
 type welcomeBody struct {
-	ID       ID             `cbor:"1,keyasint,omitzero"`
+	ID       peerid.ID      `cbor:"1,keyasint,omitzero"`
 	Observed netip.AddrPort `cbor:"2,keyasint,omitzero"`
 	Greeting []byte         `cbor:"3,keyasint,omitzero"`
 }
@@ -170,7 +171,7 @@ func (g *greeter) offer(p packet) bool {
 	if codec.Unmarshal(encoded, &body) != nil || !ed25519.Verify(body.ID[:], signedWelcome(p.header, encoded), signature) {
 		return false
 	}
-	g.report(Welcome{Peer: Peer{ID: body.ID, Addr: addr}, Greeting: body.Greeting, Observed: unmap(body.Observed)}, nil)
+	g.report(Welcome{Peer: peerid.Peer{ID: body.ID, Addr: addr}, Greeting: body.Greeting, Observed: unmap(body.Observed)}, nil)
 	return true
 }
 

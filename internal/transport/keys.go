@@ -9,13 +9,14 @@ import (
 
 	"filippo.io/edwards25519"
 	"github.com/cloudflare/circl/dh/x25519"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"golang.org/x/crypto/blake2b"
 	"golang.org/x/crypto/chacha20poly1305"
 )
 
 // Agreement returns the X25519 secret of two peers, which compute works out. The secret is
 // the same in both directions, so a simulation may remember it for both.
-type Agreement func(self, peer ID, compute func() ([]byte, error)) ([]byte, error)
+type Agreement func(self, peer peerid.ID, compute func() ([]byte, error)) ([]byte, error)
 
 // hint names a pair key in far fewer bytes than the sender's ID. A collision costs a round trip.
 type hint [hintBytes]byte
@@ -28,7 +29,7 @@ type direction struct {
 
 // keyring derives pair keys from a peer's long-term key.
 type keyring struct {
-	self    ID
+	self    peerid.ID
 	private x25519.Key
 	network [16]byte
 	agree   Agreement
@@ -40,13 +41,13 @@ var errSmallOrder = errors.New("its order is small")
 func newKeyring(key ed25519.PrivateKey, network [16]byte, agree Agreement) *keyring {
 	expanded := sha512.Sum512(key.Seed())
 	if agree == nil {
-		agree = func(_, _ ID, compute func() ([]byte, error)) ([]byte, error) { return compute() }
+		agree = func(_, _ peerid.ID, compute func() ([]byte, error)) ([]byte, error) { return compute() }
 	}
-	return &keyring{self: ID(key[ed25519.SeedSize:]), private: x25519.Key(expanded[:]), network: network, agree: agree}
+	return &keyring{self: peerid.ID(key[ed25519.SeedSize:]), private: x25519.Key(expanded[:]), network: network, agree: agree}
 }
 
 // newSession agrees keys with peer. It fails for IDs that are off the curve or of small order.
-func (k *keyring) newSession(peer ID) (*session, error) {
+func (k *keyring) newSession(peer peerid.ID) (*session, error) {
 	secret, err := k.agree(k.self, peer, func() ([]byte, error) { return k.sharedSecret(peer) })
 	if err != nil {
 		return nil, fmt.Errorf("transport: peer %v has an unusable key: %w", peer, err)
@@ -55,7 +56,7 @@ func (k *keyring) newSession(peer ID) (*session, error) {
 }
 
 // sharedSecret is X25519. The standard library's takes half as long again.
-func (k *keyring) sharedSecret(peer ID) ([]byte, error) {
+func (k *keyring) sharedSecret(peer peerid.ID) ([]byte, error) {
 	point, err := new(edwards25519.Point).SetBytes(peer[:])
 	if err != nil {
 		return nil, err
@@ -69,7 +70,7 @@ func (k *keyring) sharedSecret(peer ID) ([]byte, error) {
 
 // derive hashes the secret with BLAKE2b-512, like libsodium's crypto_kx. It binds the key to both IDs, since
 // several IDs share one X25519 key, and to their order, so that a packet cannot be reflected at its sender.
-func (k *keyring) derive(secret []byte, from, to ID) direction {
+func (k *keyring) derive(secret []byte, from, to peerid.ID) direction {
 	input := make([]byte, 0, 2*blake2b.BlockSize)
 	for _, part := range [...][]byte{secret, from[:], to[:], k.network[:], {WireVersion}, []byte("murmur transport")} {
 		input = append(input, part...)

@@ -7,11 +7,12 @@ import (
 	"testing"
 
 	"filippo.io/edwards25519"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // Any 32 bytes can be named as an ID: half are off the curve, and most of the rest outside the prime subgroup.
 func TestTheSharedSecretIsX25519ForAnyID(t *testing.T) {
-	ids := []ID{{}, {1}, {31: 0x80}}
+	ids := []peerid.ID{{}, {1}, {31: 0x80}}
 	for i := range 200 {
 		ids = append(ids, sha512.Sum512_256([]byte{byte(i)}))
 	}
@@ -29,7 +30,7 @@ func TestTheSharedSecretIsX25519ForAnyID(t *testing.T) {
 }
 
 func BenchmarkNewSession(b *testing.B) {
-	keys, peer := newKeyring(testKey(1), [16]byte{}, nil), ID(testKey(2)[32:])
+	keys, peer := newKeyring(testKey(1), [16]byte{}, nil), peerid.ID(testKey(2)[32:])
 	b.ReportAllocs()
 	for b.Loop() {
 		must(keys.newSession(peer))

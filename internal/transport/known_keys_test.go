@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 func TestKnownBugAStolenKeyOpensRecordedTraffic(t *testing.T) {
@@ -32,11 +33,11 @@ func TestKnownBugAStolenKeyOpensRecordedTraffic(t *testing.T) {
 
 func TestKnownBugAStolenKeyPosesAsAnyoneToItsOwner(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
-		owner, thief, other := n.start(1, Config{}), n.start(2, Config{}), ID(testKey(3)[ed25519.SeedSize:])
-		whoAmI := Method[order, ID]{Code: 60, Class: Membership}
-		whoAmI.Handle(owner.Endpoint, func(_ context.Context, from Peer, _ order) (ID, error) { return from.ID, nil })
+		owner, thief, other := n.start(1, Config{}), n.start(2, Config{}), peerid.ID(testKey(3)[ed25519.SeedSize:])
+		whoAmI := Method[order, peerid.ID]{Code: 60, Class: Membership}
+		whoAmI.Handle(owner.Endpoint, func(_ context.Context, from peerid.Peer, _ order) (peerid.ID, error) { return from.ID, nil })
 		stolen := newKeyring(testKey(1), [16]byte{}, nil)
-		thief.keys.self, thief.keys.agree = other, func(ID, ID, func() ([]byte, error)) ([]byte, error) { return stolen.sharedSecret(other) }
+		thief.keys.self, thief.keys.agree = other, func(peerid.ID, peerid.ID, func() ([]byte, error)) ([]byte, error) { return stolen.sharedSecret(other) }
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		knownbug.Always(t, func() error {

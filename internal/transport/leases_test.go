@@ -5,6 +5,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // Its own calls take all that a share gains, so no answer would ever be paid for out of that.
@@ -13,7 +15,7 @@ func TestAPeerWhoseUpkeepIsSpentStillAnswersWhatALeaseDependsOn(t *testing.T) {
 		const span, polls = 5 * time.Second, 10
 		b, fellow, stranger, other := n.start(0, Config{}), n.start(1, Config{}), n.start(2, Config{}), n.start(3, unlimited)
 		poll := Method[order, []byte]{Code: 200, Class: Membership, Leases: true}
-		poll.Handle(b.Endpoint, func(_ context.Context, _ Peer, o order) ([]byte, error) { return o.fill(), nil })
+		poll.Handle(b.Endpoint, func(_ context.Context, _ peerid.Peer, o order) ([]byte, error) { return o.fill(), nil })
 		b.ask(ping, fellow, order{})
 		var wg sync.WaitGroup
 		wg.Go(func() {

@@ -4,13 +4,15 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 func TestTheBudgetBeginsWithTheFirstDatagramBeyondLoopback(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
 		at := func(addr netip.AddrPort, host int, cfg Config) *testPeer {
 			e := startOn(t, n.listen(addr), host, cfg)
-			return &testPeer{Endpoint: e, peer: Peer{ID: e.ID(), Addr: addr}, t: t}
+			return &testPeer{Endpoint: e, peer: peerid.Peer{ID: e.ID(), Addr: addr}, t: t}
 		}
 		joiner := at(testAddr(0), 0, Config{FreeOnLoopback: true})
 		for host, c := range []struct {

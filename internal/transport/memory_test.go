@@ -4,6 +4,8 @@ import (
 	"crypto/ed25519"
 	"runtime"
 	"testing"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // BenchmarkFullSessionCache reports the heap of a peer that keeps meeting strangers, as in a large network.
@@ -21,7 +23,7 @@ func BenchmarkFullSessionCache(b *testing.B) {
 		b.StopTimer()
 		peer, _, _ := ed25519.GenerateKey(nil)
 		b.StartTimer()
-		if s := cache.use(must(keys.newSession(ID(peer)))); i%2 == 0 {
+		if s := cache.use(must(keys.newSession(peerid.ID(peer)))); i%2 == 0 {
 			cache.answered(s, 1)
 		}
 	}

@@ -1,12 +1,16 @@
 package transport
 
-import "crypto/subtle"
+import (
+	"crypto/subtle"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+)
 
 // MaxMessageBytes bounds an encoded request or reply.
 const MaxMessageBytes = 64 << 10
 
 // pieceBytes is what fits under the longest header.
-const pieceBytes = maxDatagram - prefixBytes - len(ID{}) - sealBytes - maxFrameHeader
+const pieceBytes = maxDatagram - prefixBytes - len(peerid.ID{}) - sealBytes - maxFrameHeader
 
 // A message travels as pieces of equal length, the last perhaps a little shorter. The piece
 // after the last is parity: the XOR of the others, which stands in for any one of them.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quietio"
 )
 
@@ -28,7 +29,7 @@ func TestAnswersLeaveFromTheAddressThatWasAsked(t *testing.T) {
 			if _, err := client.Hello(ctx, asked); err != nil {
 				t.Fatalf("%s: hello to %v: %v", network, asked, err)
 			}
-			if reply, err := page.Call(ctx, client, Peer{server.ID(), asked}, order{Bytes: 5000}); err != nil || len(reply) != 5000 {
+			if reply, err := page.Call(ctx, client, peerid.Peer{ID: server.ID(), Addr: asked}, order{Bytes: 5000}); err != nil || len(reply) != 5000 {
 				t.Fatalf("%s: a call to %v: %v", network, asked, err)
 			}
 		}

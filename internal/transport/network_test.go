@@ -13,6 +13,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // testRTT is the round trip between two sockets of a testNetwork, unless a test sets their delays.
@@ -208,7 +210,7 @@ var (
 
 func serveOrders(e *Endpoint) {
 	for _, m := range []Method[order, []byte]{ping, page, bulk, write, quick} {
-		m.Handle(e, func(ctx context.Context, _ Peer, o order) ([]byte, error) {
+		m.Handle(e, func(ctx context.Context, _ peerid.Peer, o order) ([]byte, error) {
 			if o.Work > 0 {
 				select {
 				case <-time.After(o.Work):
@@ -223,7 +225,7 @@ func serveOrders(e *Endpoint) {
 
 type testPeer struct {
 	*Endpoint
-	peer   Peer
+	peer   peerid.Peer
 	socket *testSocket
 	t      *testing.T
 }
@@ -237,7 +239,7 @@ func (n *testNetwork) start(host int, cfg Config) *testPeer {
 	e := must(New(cfg))
 	n.t.Cleanup(func() { _ = e.Close() })
 	serveOrders(e)
-	return &testPeer{Endpoint: e, peer: Peer{ID: e.ID(), Addr: socket.addr}, socket: socket, t: n.t}
+	return &testPeer{Endpoint: e, peer: peerid.Peer{ID: e.ID(), Addr: socket.addr}, socket: socket, t: n.t}
 }
 
 // try makes a call and checks any reply.

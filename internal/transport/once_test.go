@@ -5,6 +5,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 func TestCopiesOfAPullLeaveTheResendsToTheCaller(t *testing.T) {
@@ -44,7 +46,7 @@ func TestCallerThatIsHeardIsNotForgotten(t *testing.T) {
 	} {
 		inNetwork(t, func(t *testing.T, n *testNetwork) {
 			a, b := n.start(1, unlimited), n.start(2, unlimited)
-			write.Handle(b.Endpoint, func(context.Context, Peer, order) ([]byte, error) { return nil, c.handler })
+			write.Handle(b.Endpoint, func(context.Context, peerid.Peer, order) ([]byte, error) { return nil, c.handler })
 			start := time.Now()
 			n.set(faults{lose: func(d datagram) bool { return d.from == b.peer.Addr && time.Since(start) < time.Minute }})
 			if err := a.try(write, b, order{}, 2*time.Minute); !errors.Is(err, c.want) || b.Stats().Served != 1 {

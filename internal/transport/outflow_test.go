@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/upload"
 )
 
@@ -296,7 +297,7 @@ func TestANewKeyDoesNotEscapeItsSocketsFlood(t *testing.T) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		stranger := func(key byte, host int) upload.Work {
-			return b.workFor(&exchange{key: exchangeKey{sender: ID{key}}, peer: &session{}, addr: testAddr(host)})
+			return b.workFor(&exchange{key: exchangeKey{sender: peerid.ID{key}}, peer: &session{}, addr: testAddr(host)})
 		}
 		for flooding := true; flooding; {
 			flooding = b.outflow.Answer(b.now(), stranger(1, 1))

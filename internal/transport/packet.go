@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"golang.org/x/crypto/chacha20poly1305"
 )
 
@@ -48,7 +49,7 @@ func (k packetKind) sealed() bool { return k == kindKeyed || k == kindHinted || 
 func (k packetKind) senderBytes() int {
 	switch k {
 	case kindKeyed:
-		return len(ID{})
+		return len(peerid.ID{})
 	case kindHinted:
 		return hintBytes
 	default:

@@ -1,6 +1,10 @@
 package transport
 
-import "context"
+import (
+	"context"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+)
 
 // queuedAtOnce leaves some of a server's handlers for our other calls, and for those that we gave up on.
 const queuedAtOnce = maxHandlersPerSender * 3 / 4
@@ -12,7 +16,7 @@ type callQueue struct {
 }
 
 // awaitTurn returns once a Queued call may begin. Unless it fails, done must be called when that ends.
-func (e *Endpoint) awaitTurn(ctx context.Context, to ID) (done func(), err error) {
+func (e *Endpoint) awaitTurn(ctx context.Context, to peerid.ID) (done func(), err error) {
 	e.mu.Lock()
 	q := e.queues[to]
 	if q == nil {

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/upload"
 )
 
@@ -142,7 +143,7 @@ func (e *Endpoint) signal(x *exchange, f frame) burst {
 func (e *Endpoint) stamp(x *exchange, f *frame) {
 	now := e.now()
 	if f.has(flagToken) {
-		f.setToken(e.tokens.issue(Peer{ID: x.key.sender, Addr: x.addr}, now))
+		f.setToken(e.tokens.issue(peerid.Peer{ID: x.key.sender, Addr: x.addr}, now))
 	}
 	if e.outflow.Strained(now) {
 		f.flags |= flagStrained

@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+)
 
 const (
 	// assumedRTT stands in until the first answer.
@@ -69,7 +73,7 @@ func (e *Endpoint) resendDelay(c *call) time.Duration {
 }
 
 // RTT returns the smoothed round trip to a peer, without its handlers' time, if one is known.
-func (e *Endpoint) RTT(id ID) (time.Duration, bool) {
+func (e *Endpoint) RTT(id peerid.ID) (time.Duration, bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if s := e.sessions.find(id); s != nil && s.rtt.known() {

@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+)
 
 const (
 	// Peers that have answered us are cached apart from the rest, so that no flood of new
@@ -16,7 +20,7 @@ const (
 // session is what we remember about a peer. Losing it costs time, never correctness.
 // The keys never change; Endpoint.mu guards the rest.
 type session struct {
-	id      ID
+	id      peerid.ID
 	in, out direction
 
 	cached link[session]
@@ -51,17 +55,17 @@ func (s *session) retire(call uint64) {
 // so that a use touches nothing but the session.
 type sessionCache struct {
 	known, strangers chain[session]
-	byID             map[ID]*session
+	byID             map[peerid.ID]*session
 	byHint           map[hint]*session
 }
 
 func newSessionCache() *sessionCache {
-	return &sessionCache{byID: make(map[ID]*session), byHint: make(map[hint]*session)}
+	return &sessionCache{byID: make(map[peerid.ID]*session), byHint: make(map[hint]*session)}
 }
 
 // find returns nil if there is no session. It does not count as a use, because anyone can
 // name any ID.
-func (c *sessionCache) find(id ID) *session { return c.byID[id] }
+func (c *sessionCache) find(id peerid.ID) *session { return c.byID[id] }
 
 // use marks the peer's session as recently used and returns it, adding s if there is none.
 func (c *sessionCache) use(s *session) *session {
@@ -107,7 +111,7 @@ func (c *sessionCache) answered(s *session, now time.Duration) *session {
 	return s
 }
 
-func (c *sessionCache) forget(id ID) {
+func (c *sessionCache) forget(id peerid.ID) {
 	s := c.byID[id]
 	if s == nil {
 		return

@@ -3,33 +3,35 @@ package transport
 import (
 	"context"
 	"net/netip"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // Meter lets a simulation account for an endpoint's calls.
 type Meter interface {
 	// Calling is told of each call to another peer, and ended of its outcome and of how often the caller sent.
-	Calling(ctx context.Context, code uint8, class Class, to Peer) (ended func(sends int, err error))
+	Calling(ctx context.Context, code uint8, class Class, to peerid.Peer) (ended func(sends int, err error))
 	// Sent is told of each sealed datagram. Its size includes the headers of IP and UDP.
 	Sent(code uint8, class Class, to netip.AddrPort, isReply bool, size int)
 }
 
 // Cold is told of each call, made or served, before it begins. It may forget the key, token and round
 // trip of that peer and of others, as a larger network would. It runs under the endpoint's lock.
-type Cold func(peer ID, forget func(ID))
+type Cold func(peer peerid.ID, forget func(peerid.ID))
 
 // coldSession is the session s that a packet claims, unless e.cold forgets it. The caller holds e.mu.
 func (e *Endpoint) coldSession(p packet, s *session) *session {
-	var id ID
+	var id peerid.ID
 	switch {
 	case p.kind == kindKeyed:
-		id = ID(p.sender)
+		id = peerid.ID(p.sender)
 	case s == nil:
 		return nil
 	default:
 		id = s.id
 	}
 	if e.exchanges.byKey[exchangeKey{id, p.call}] == nil {
-		e.cold(id, func(other ID) {
+		e.cold(id, func(other peerid.ID) {
 			if other != id || p.kind == kindKeyed { // a caller that sends a hint has reason to
 				e.sessions.forget(other)
 			}

@@ -3,6 +3,8 @@ package transport
 import (
 	"math"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 const (
@@ -34,7 +36,7 @@ func (s *strain) at(now time.Duration) float64 {
 }
 
 // Short reports whether a peer has lately said that it is short of upload. Work that others can do should go to them.
-func (e *Endpoint) Short(id ID) bool {
+func (e *Endpoint) Short(id peerid.ID) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	s := e.sessions.find(id)

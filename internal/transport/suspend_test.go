@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // sleepingSocket holds every datagram until its device wakes.
@@ -25,11 +27,11 @@ func TestADatagramHeldUpByANapCountsFromWhenItLeaves(t *testing.T) {
 		caller := n.start(2, Config{})
 		sleeper := startOn(t, sleepingSocket{n.listen(testAddr(1)), time.Now().Add(nap)}, 1, Config{})
 		echo := Method[int, int]{Code: 9, Class: Membership}
-		echo.Handle(sleeper, func(_ context.Context, _ Peer, v int) (int, error) { return v, nil })
+		echo.Handle(sleeper, func(_ context.Context, _ peerid.Peer, v int) (int, error) { return v, nil })
 		// The caller gives up before it would resend, so one reply is all that the sleeper ever sends.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		if _, err := echo.Call(ctx, caller.Endpoint, Peer{ID: sleeper.ID(), Addr: testAddr(1)}, 0); err == nil {
+		if _, err := echo.Call(ctx, caller.Endpoint, peerid.Peer{ID: sleeper.ID(), Addr: testAddr(1)}, 0); err == nil {
 			t.Fatal("a sleeper answered")
 		}
 		time.Sleep(nap + time.Second)

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 var searches = flag.Int("searches", 1500, "searches in each case of TestSearchTail")
@@ -76,7 +78,9 @@ func TestSearchTail(t *testing.T) {
 }
 
 // skipX25519 saves real time, which no virtual wait depends on.
-func skipX25519(ID, ID, func() ([]byte, error)) ([]byte, error) { return make([]byte, 32), nil }
+func skipX25519(peerid.ID, peerid.ID, func() ([]byte, error)) ([]byte, error) {
+	return make([]byte, 32), nil
+}
 
 // askSeveral returns the wait for the first reply, once all have come.
 func (p *testPeer) askSeveral(m Method[order, []byte], count int, pick func() *testPeer) time.Duration {

@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"hash"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 const (
@@ -33,11 +35,11 @@ func newTokenMint() tokenMint {
 	return tokenMint{mac: hmac.New(sha256.New, secret)}
 }
 
-func (m *tokenMint) issue(to Peer, now time.Duration) token {
+func (m *tokenMint) issue(to peerid.Peer, now time.Duration) token {
 	return m.forEpoch(to, uint64(now/tokenEpoch))
 }
 
-func (m *tokenMint) valid(t token, from Peer, now time.Duration) bool {
+func (m *tokenMint) valid(t token, from peerid.Peer, now time.Duration) bool {
 	epoch := uint64(now / tokenEpoch)
 	age := uint64(byte(epoch) - t[0])
 	if age > uint64(tokenLife/tokenEpoch) {
@@ -47,7 +49,7 @@ func (m *tokenMint) valid(t token, from Peer, now time.Duration) bool {
 	return hmac.Equal(t[:], want[:])
 }
 
-func (m *tokenMint) forEpoch(p Peer, epoch uint64) token {
+func (m *tokenMint) forEpoch(p peerid.Peer, epoch uint64) token {
 	ip := p.Addr.Addr().As16()
 	b := binary.BigEndian.AppendUint64(m.scratch[:0], epoch)
 	b = binary.BigEndian.AppendUint16(b, p.Addr.Port())

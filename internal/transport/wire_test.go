@@ -9,6 +9,8 @@ import (
 	"reflect"
 	"runtime"
 	"testing"
+
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 func TestPiecesReassembleInAnyOrderWithOneLost(t *testing.T) {
@@ -35,19 +37,19 @@ func TestPiecesReassembleInAnyOrderWithOneLost(t *testing.T) {
 
 func TestPeerEncoding(t *testing.T) {
 	for addr, want := range map[string]int{"192.0.2.1:80": 38, "[::ffff:192.0.2.1]:80": 38, "[2001:db8::1]:80": 50} {
-		peer := Peer{ID: ID{7}, Addr: netip.MustParseAddrPort(addr)}
+		peer := peerid.Peer{ID: peerid.ID{7}, Addr: netip.MustParseAddrPort(addr)}
 		encoded := must(peer.MarshalBinary())
-		var got Peer
-		if err := got.UnmarshalBinary(encoded); err != nil || len(encoded) != want || got != (Peer{peer.ID, unmap(peer.Addr)}) {
+		var got peerid.Peer
+		if err := got.UnmarshalBinary(encoded); err != nil || len(encoded) != want || got != (peerid.Peer{ID: peer.ID, Addr: unmap(peer.Addr)}) {
 			t.Errorf("%s: %d bytes, %v, %v", addr, len(encoded), got, err)
 		}
 	}
 }
 
 func FuzzPeer(f *testing.F) {
-	f.Add(must(Peer{Addr: testAddr(1)}.MarshalBinary()))
+	f.Add(must(peerid.Peer{Addr: testAddr(1)}.MarshalBinary()))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		var p Peer
+		var p peerid.Peer
 		if p.UnmarshalBinary(b) == nil && !bytes.Equal(must(p.MarshalBinary()), b) {
 			t.Errorf("%v has two encodings", p)
 		}
@@ -118,9 +120,11 @@ func FuzzEndpoint(f *testing.F) {
 	}
 
 	f.Fuzz(func(t *testing.T, raw, first, second []byte) {
-		e := startOn(t, make(muteConn), 1, Config{Agree: func(ID, ID, func() ([]byte, error)) ([]byte, error) { return secret, nil }})
+		e := startOn(t, make(muteConn), 1, Config{Agree: func(peerid.ID, peerid.ID, func() ([]byte, error)) ([]byte, error) { return secret, nil }})
 		for _, m := range []Method[order, []byte]{ping, page, bulk, write} {
-			m.Handle(e, func(_ context.Context, _ Peer, o order) ([]byte, error) { return make([]byte, uint16(o.Bytes)), nil })
+			m.Handle(e, func(_ context.Context, _ peerid.Peer, o order) ([]byte, error) {
+				return make([]byte, uint16(o.Bytes)), nil
+			})
 		}
 		if p, ok := parsePacket(raw); ok {
 			(&greeter{addrs: []netip.AddrPort{from}, firstCall: p.call}).offer(p)

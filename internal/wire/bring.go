@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -20,7 +21,7 @@ var (
 	// BringMethod asks a replica to compare a span with the caller's copy, and to take what it may of the difference.
 	BringMethod = transport.Method[Request[Bring], Reply[Brought]]{Code: 38, Class: transport.Repair, Habitual: true}
 	// LostMethod asks whether a member has been away for over a day. The reply is nil if it is not remembered so.
-	LostMethod = transport.Method[transport.ID, *standing.Lost]{Code: 39, Class: transport.Repair, Habitual: true}
+	LostMethod = transport.Method[peerid.ID, *standing.Lost]{Code: 39, Class: transport.Repair, Habitual: true}
 	// CompanionMethod asks for a signature that the caller is on a side that has started over. The reply is nil if it is not.
 	CompanionMethod = transport.Method[struct{}, *Companion]{Code: 47, Class: transport.Repair, Habitual: true}
 )
@@ -36,14 +37,14 @@ type Bring struct {
 
 // Companion is a member's word that another was with it on a side that started over.
 type Companion struct {
-	Peer transport.Peer `cbor:"1,keyasint,omitzero"`
+	Peer peerid.Peer `cbor:"1,keyasint,omitzero"`
 	// StartedOver is the Unix time at which the side did.
 	StartedOver int64  `cbor:"2,keyasint,omitzero"`
 	Signature   []byte `cbor:"3,keyasint,omitzero"`
 }
 
 // Message is what a companion signs for a member.
-func (c Companion) Message(network [16]byte, member transport.ID) []byte {
+func (c Companion) Message(network [16]byte, member peerid.ID) []byte {
 	return binary.BigEndian.AppendUint64(slices.Concat([]byte("murmur companion\x00"), network[:], member[:]), uint64(c.StartedOver))
 }
 

@@ -2,8 +2,8 @@ package wire
 
 import (
 	"github.com/murmur-search/murmur/internal/codec"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // Errand tells a contact what a lookup is for.
@@ -22,8 +22,8 @@ type Advice struct {
 	Counts []uint16 `cbor:"1,keyasint,omitzero"`
 	// Relays serve the query while it is hot, and Reach is how far before the home they lie, in 65,536ths
 	// of the ring. None is named when there are so many that every reader knows enough.
-	Relays []transport.Peer `cbor:"2,keyasint,omitzero"`
-	Reach  uint16           `cbor:"3,keyasint,omitzero"`
+	Relays []peerid.Peer `cbor:"2,keyasint,omitzero"`
+	Reach  uint16        `cbor:"3,keyasint,omitzero"`
 	// Flare says that the query has only just become hot, so that the contact relays it too.
 	Flare bool `cbor:"4,keyasint,omitzero"`
 	// Live says that posts come so fast that any one relay's page will probably prove itself.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -43,8 +43,8 @@ type Attestation struct {
 
 // Notice is a Heat that a quorum of the home has signed. Its receiver passes it on to the other members on Arc.
 type Notice struct {
-	Heat    Heat          `cbor:"1,keyasint,omitzero"`
-	Signers []overlay.Tag `cbor:"2,keyasint,omitzero"`
+	Heat    Heat         `cbor:"1,keyasint,omitzero"`
+	Signers []peerid.Tag `cbor:"2,keyasint,omitzero"`
 	// Signatures are the signers', one after another.
 	Signatures []byte    `cbor:"3,keyasint,omitzero"`
 	Arc        *ring.Arc `cbor:"4,keyasint,omitzero"`

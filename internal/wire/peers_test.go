@@ -16,6 +16,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -120,7 +121,7 @@ func FuzzReplies(f *testing.F) {
 		}
 		synctest.Test(t, func(t *testing.T) {
 			var lying atomic.Bool
-			peers := startPeers(t, func(_ context.Context, asked uint8, _ transport.Peer, _ any, next func() (any, error)) (any, error) {
+			peers := startPeers(t, func(_ context.Context, asked uint8, _ peerid.Peer, _ any, next func() (any, error)) (any, error) {
 				honest, err := next()
 				if polled, ok := honest.(wire.Polled); ok && lying.Load() {
 					// Give the others cause to fetch and to compare.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 var errBadReport = errors.New("a report is out of bounds")
@@ -27,9 +27,9 @@ type Stretch struct {
 type Report []Stretch
 
 type packedReport struct {
-	Peers     []transport.Peer `cbor:"1,keyasint,omitzero"`
-	Sets      [][]uint16       `cbor:"2,keyasint,omitzero"`
-	Stretches []packedStretch  `cbor:"3,keyasint,omitzero"`
+	Peers     []peerid.Peer   `cbor:"1,keyasint,omitzero"`
+	Sets      [][]uint16      `cbor:"2,keyasint,omitzero"`
+	Stretches []packedStretch `cbor:"3,keyasint,omitzero"`
 }
 
 type packedStretch struct {
@@ -57,10 +57,10 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	}
 	var packed packedReport
 	var listed []lease.Set
-	peers, sets := map[transport.Peer]uint16{}, map[[ring.Replicas]transport.Peer]uint16{}
+	peers, sets := map[peerid.Peer]uint16{}, map[[ring.Replicas]peerid.Peer]uint16{}
 	pack := func(list []lease.Set) (indexes []uint16) {
 		for _, set := range list {
-			var key [ring.Replicas]transport.Peer
+			var key [ring.Replicas]peerid.Peer
 			copy(key[:], set)
 			if at, known := sets[key]; !known || !slices.Equal(listed[at], set) { // a pool is longer than its key
 				var members []uint16

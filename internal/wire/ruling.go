@@ -1,8 +1,8 @@
 package wire
 
 import (
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // AdmissionFor returns the empty admission whose message a verdict's signature covers, or nil.
@@ -17,7 +17,7 @@ func AdmissionFor(verdict Verdict, period uint64, claim *posting.Record) *Admiss
 }
 
 // Proven checks the signature or record that a ruling rests on, so that no replica's bare word burns a slot.
-func (r *Ruling) Proven(v *posting.Verifier, from transport.ID, asked *Admit, record, claim *posting.Record) bool {
+func (r *Ruling) Proven(v *posting.Verifier, from peerid.ID, asked *Admit, record, claim *posting.Record) bool {
 	switch r.Verdict {
 	case Signed, SignedChecked, SignedFree, Recalled:
 		a := AdmissionFor(r.Verdict, asked.Period, claim)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -32,7 +33,7 @@ const maxSummoned = 2 << 10
 
 // Summons is a writer's request to one replica, in a form that others can deliver.
 type Summons struct {
-	Replica transport.Peer  `cbor:"1,keyasint,omitzero"`
+	Replica peerid.Peer     `cbor:"1,keyasint,omitzero"`
 	Code    uint8           `cbor:"2,keyasint,omitzero"`
 	Request cbor.RawMessage `cbor:"3,keyasint,omitzero"`
 	// Nonce shows the writer that the answer is new.
@@ -49,9 +50,9 @@ type Precedent struct {
 
 // Testimony is one replica's Return.
 type Testimony struct {
-	From      transport.ID `cbor:"1,keyasint,omitzero"`
-	Reply     []byte       `cbor:"2,keyasint,omitzero"`
-	Signature []byte       `cbor:"3,keyasint,omitzero"`
+	From      peerid.ID `cbor:"1,keyasint,omitzero"`
+	Reply     []byte    `cbor:"2,keyasint,omitzero"`
+	Signature []byte    `cbor:"3,keyasint,omitzero"`
 }
 
 // Valid reports whether the request is one that a replica can be summoned with.
@@ -90,8 +91,8 @@ type Finding struct {
 
 // ReadBack asks for what a replica shows under one post's ID.
 type ReadBack struct {
-	Replica transport.Peer `cbor:"1,keyasint,omitzero"`
-	Named   lease.Name     `cbor:"2,keyasint,omitzero"`
-	Shard   shard.Shard    `cbor:"3,keyasint,omitzero"`
-	Post    posting.ID     `cbor:"4,keyasint,omitzero"`
+	Replica peerid.Peer `cbor:"1,keyasint,omitzero"`
+	Named   lease.Name  `cbor:"2,keyasint,omitzero"`
+	Shard   shard.Shard `cbor:"3,keyasint,omitzero"`
+	Post    posting.ID  `cbor:"4,keyasint,omitzero"`
 }

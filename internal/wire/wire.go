@@ -8,6 +8,7 @@ package wire
 
 import (
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/upload"
@@ -51,8 +52,8 @@ type Reply[T any] struct {
 }
 
 // sortReads makes the readers of a shard one crowd, whose records come out of the given share.
-func sortReads(records upload.Share) func(transport.Peer, *Request[Read]) upload.Work {
-	return func(_ transport.Peer, request *Request[Read]) upload.Work {
+func sortReads(records upload.Share) func(peerid.Peer, *Request[Read]) upload.Work {
+	return func(_ peerid.Peer, request *Request[Read]) upload.Work {
 		read, topic := &request.Body, uint64(request.Body.Shard.Position())
 		switch {
 		case read.Relaying:

@@ -18,6 +18,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -46,9 +47,9 @@ func keyOf(n int) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(n)}, ed25519.SeedSize))
 }
 
-func peerOf(n int) transport.Peer {
-	return transport.Peer{
-		ID:   transport.ID(keyOf(n)[ed25519.SeedSize:]),
+func peerOf(n int) peerid.Peer {
+	return peerid.Peer{
+		ID:   peerid.ID(keyOf(n)[ed25519.SeedSize:]),
 		Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(1 + n)}), 7000),
 	}
 }
@@ -99,7 +100,7 @@ func exchanges() []exchange {
 	read := wire.Read{Shard: home, Filter: shard.Filter{Mode: shard.Query, Text: "storm"}, High: shard.Top(), Limit: 22, Have: []wire.Ref{ref}, Proofs: true, Role: wire.AsRelay}
 	page := wire.Page{
 		Records: [][]byte{tombstone.Raw}, Refs: []wire.Ref{ref}, Marks: []wire.Mark{wire.MarkOf(post.ID)}, Handovers: []shard.Handover{lanes},
-		Floor: post.ID, Scanned: 2, AgeMS: 1500, Responders: []transport.ID{peerOf(2).ID},
+		Floor: post.ID, Scanned: 2, AgeMS: 1500, Responders: []peerid.ID{peerOf(2).ID},
 	}
 	history := lease.History{Open: []lease.Set{{peerOf(2)}}, Owed: []lease.Set{{peerOf(3)}}, Rooted: true, DoubtUntil: epoch.Unix(), Active: true, ProvenIn: 3}
 	lineage := lease.Lineage{{Run: 5, Count: 1}, {Run: 3, Count: 8}}
@@ -143,7 +144,7 @@ func exchanges() []exchange {
 
 var (
 	errand = wire.Errand{Query: 19, Terms: []uint32{23}, Write: 31}
-	advice = wire.Advice{Counts: []uint16{29}, Relays: []transport.Peer{peerOf(1)}, Reach: 2, Outline: &wire.Outline{Since: 3, Vacant: 5, AgeMS: 7}, Lanes: []shard.Handover{{Range: shard.RangeAt(1<<50, shard.LaneDepth), LaneBits: 2}}}
+	advice = wire.Advice{Counts: []uint16{29}, Relays: []peerid.Peer{peerOf(1)}, Reach: 2, Outline: &wire.Outline{Since: 3, Vacant: 5, AgeMS: 7}, Lanes: []shard.Handover{{Range: shard.RangeAt(1<<50, shard.LaneDepth), LaneBits: 2}}}
 )
 
 // These bytes are what released peers send. A new field leaves them as they are, because it is left out while zero.
@@ -219,7 +220,7 @@ func TestThatAPostIsHeldIsNoRulingWhenItIsAskedAnew(t *testing.T) {
 	post, verifier := must(author.Post(epoch, "storm")), &posting.Verifier{Network: rules.ID(), Signature: network.Verify, Now: time.Now}
 	for _, anew := range []bool{false, true} {
 		ruling := wire.Ruling{Verdict: wire.Held, Other: post.Raw}
-		if proven := ruling.Proven(verifier, transport.ID{}, &wire.Admit{Anew: anew}, post, nil); proven == anew {
+		if proven := ruling.Proven(verifier, peerid.ID{}, &wire.Admit{Anew: anew}, post, nil); proven == anew {
 			t.Errorf("asked anew: %t, proven: %t", anew, proven)
 		}
 	}

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -25,20 +25,20 @@ const (
 // the few peers that it would meet again by chance. Routing contacts are treated
 // as strangers too, which is harsher than full size.
 type coldRule struct {
-	self   transport.ID
+	self   peerid.ID
 	rules  network.Rules
 	place  ring.Position
 	reach  ring.Position
 	chance float64
 
-	met     map[transport.ID]time.Time
+	met     map[peerid.ID]time.Time
 	pruneAt time.Time
 }
 
-func newColdRule(self transport.ID, rules network.Rules, peers int, natShare float64, behindNAT bool) *coldRule {
+func newColdRule(self peerid.ID, rules network.Rules, peers int, natShare float64, behindNAT bool) *coldRule {
 	c := &coldRule{
-		self: self, rules: rules, place: rules.Position(transport.Peer{ID: self}),
-		chance: float64(peers) / fullSize, met: map[transport.ID]time.Time{},
+		self: self, rules: rules, place: rules.Position(peerid.Peer{ID: self}),
+		chance: float64(peers) / fullSize, met: map[peerid.ID]time.Time{},
 	}
 	if !behindNAT {
 		c.reach = ring.Position(min(0.5, fellows/(float64(peers)*(1-natShare))) * math.MaxUint64)
@@ -46,9 +46,9 @@ func newColdRule(self transport.ID, rules network.Rules, peers int, natShare flo
 	return c
 }
 
-func (c *coldRule) meet(id transport.ID, forget func(transport.ID)) {
+func (c *coldRule) meet(id peerid.ID, forget func(peerid.ID)) {
 	pair := binary.BigEndian.Uint64(id[:]) ^ binary.BigEndian.Uint64(c.self[:])
-	place := c.rules.Position(transport.Peer{ID: id})
+	place := c.rules.Position(peerid.Peer{ID: id})
 	if min(place-c.place, c.place-place) <= c.reach || float64(pair)/math.MaxUint64 < c.chance {
 		return
 	}

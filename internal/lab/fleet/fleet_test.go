@@ -13,7 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // withFleet runs f on eight peers that have joined, the last quarter of them run by adversary.
@@ -96,12 +96,12 @@ type spy struct{ served, informed atomic.Int64 }
 func (*spy) Behaviours() []string { return []string{"spy"} }
 
 func (s *spy) Corrupt(c *Captive) Misbehaviour {
-	c.Config.Intercept = func(_ context.Context, _ uint8, _ transport.Peer, _ any, next func() (any, error)) (any, error) {
+	c.Config.Intercept = func(_ context.Context, _ uint8, _ peerid.Peer, _ any, next func() (any, error)) (any, error) {
 		s.served.Add(1)
 		return next()
 	}
 	return func(ctx context.Context, n *node.Node) {
-		if status, _ := n.Status(ctx); status.Peer == transport.ID(c.Key[32:]).String() && c.Rules.Check() == nil {
+		if status, _ := n.Status(ctx); status.Peer == peerid.ID(c.Key[32:]).String() && c.Rules.Check() == nil {
 			s.informed.Add(1)
 		}
 		<-ctx.Done()
@@ -120,13 +120,13 @@ func TestAnAdversaryGetsItsPeers(t *testing.T) {
 func TestAColdPeerKeepsFewSessions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const peers = 4000
-		random, ids := rand.NewChaCha8([32]byte{}), make([]transport.ID, peers)
+		random, ids := rand.NewChaCha8([32]byte{}), make([]peerid.ID, peers)
 		for i := range ids {
 			_, _ = random.Read(ids[i][:])
 		}
 		rule := newColdRule(ids[0], network.Rules{}, peers, 0, false)
-		sessions := map[transport.ID]bool{}
-		forget := func(id transport.ID) { delete(sessions, id) }
+		sessions := map[peerid.ID]bool{}
+		forget := func(id peerid.ID) { delete(sessions, id) }
 		for _, id := range ids {
 			sessions[id] = true
 		}
@@ -146,7 +146,7 @@ func TestAColdPeerKeepsFewSessions(t *testing.T) {
 			t.Errorf("reused %d sessions at first, %d at once after, and %d later", first, again, later)
 		}
 		time.Sleep(2 * dropAfter)
-		if rule.meet(transport.ID{}, forget); len(sessions) != first+1 {
+		if rule.meet(peerid.ID{}, forget); len(sessions) != first+1 {
 			t.Errorf("%d sessions are kept, and only %d will be used again", len(sessions), first)
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -92,7 +93,7 @@ func (d *inProcess) tune(c *transport.Config, rules network.Rules) {
 		c.Agree = f.shared.agree
 	}
 	if s := &f.config.Plan.Settings; s.Cold {
-		self := transport.ID(c.Key.Public().(ed25519.PublicKey))
+		self := peerid.ID(c.Key.Public().(ed25519.PublicKey))
 		c.Cold = newColdRule(self, rules, s.Peers, s.NAT, d.peer.Link.NAT).meet
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/murmur-search/murmur/internal/network"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // resultsAPart makes a memo keep the last one to two million results.
@@ -34,7 +34,7 @@ func (s *sharedCrypto) verify(key, message, signature []byte) bool {
 	return valid
 }
 
-func (s *sharedCrypto) agree(a, b transport.ID, compute func() ([]byte, error)) ([]byte, error) {
+func (s *sharedCrypto) agree(a, b peerid.ID, compute func() ([]byte, error)) ([]byte, error) {
 	if bytes.Compare(a[:], b[:]) > 0 {
 		a, b = b, a
 	}

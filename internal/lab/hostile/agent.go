@@ -15,6 +15,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -34,7 +35,7 @@ const (
 // trick is one misdeed: a rewriting of one method's replies, or work of the peer's own.
 type trick struct {
 	code  uint8
-	serve func(ctx context.Context, a *agent, from transport.Peer, request any, honest func() (any, error)) (any, error)
+	serve func(ctx context.Context, a *agent, from peerid.Peer, request any, honest func() (any, error)) (any, error)
 	run   func(ctx context.Context, a *agent)
 }
 
@@ -43,7 +44,7 @@ type trick struct {
 type call[Req, Rep any] struct {
 	*agent
 	ctx     context.Context
-	from    transport.Peer
+	from    peerid.Peer
 	request Req
 	honest  func() (Rep, error)
 }
@@ -59,7 +60,7 @@ type (
 
 // on returns the trick of serving a method with f.
 func on[Req, Rep any](method transport.Method[Req, Rep], f func(call[Req, Rep]) (Rep, error)) trick {
-	serve := func(ctx context.Context, a *agent, from transport.Peer, request any, honest func() (any, error)) (any, error) {
+	serve := func(ctx context.Context, a *agent, from peerid.Peer, request any, honest func() (any, error)) (any, error) {
 		return f(call[Req, Rep]{a, ctx, from, request.(Req), func() (Rep, error) {
 			reply, err := honest()
 			typed, _ := reply.(Rep)
@@ -104,7 +105,7 @@ type agent struct {
 	// started is closed once the fields below are set.
 	started chan struct{}
 	*quorum.Client
-	self     transport.Peer
+	self     peerid.Peer
 	position ring.Position
 	// signer uses the peer's key as an identity too, since it has the proof of work.
 	signer posting.Signer
@@ -124,7 +125,7 @@ func (c *Coalition) enlist(captive *fleet.Captive, tricks []trick) *agent {
 	return a
 }
 
-func (a *agent) intercept(ctx context.Context, code uint8, from transport.Peer, request any, honest func() (any, error)) (any, error) {
+func (a *agent) intercept(ctx context.Context, code uint8, from peerid.Peer, request any, honest func() (any, error)) (any, error) {
 	select {
 	case <-a.started:
 	default:
@@ -139,7 +140,7 @@ func (a *agent) intercept(ctx context.Context, code uint8, from transport.Peer, 
 }
 
 func (a *agent) run(ctx context.Context, peer *node.Node) {
-	a.Client, a.self = peer.Client(), transport.Peer{ID: peer.Client().Endpoint.ID(), Addr: peer.Addr()}
+	a.Client, a.self = peer.Client(), peerid.Peer{ID: peer.Client().Endpoint.ID(), Addr: peer.Addr()}
 	a.position = peer.Rules().Position(a.self)
 	a.signer = posting.Signer{Network: peer.Rules().ID(), Secret: a.captive.Key}
 	if !a.rash && !lieLow(ctx, peer) {
@@ -259,7 +260,7 @@ func stocked(e shard.Entry) wire.Stocked {
 }
 
 // ask makes one call of the peer's own.
-func ask[Req, Rep any](ctx context.Context, a *agent, method transport.Method[Req, Rep], to transport.Peer, request Req) (Rep, error) {
+func ask[Req, Rep any](ctx context.Context, a *agent, method transport.Method[Req, Rep], to peerid.Peer, request Req) (Rep, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
 	return method.Call(ctx, a.Endpoint, to, request)

@@ -12,10 +12,10 @@ import (
 
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -54,7 +54,7 @@ func dividing(name string, checked bool) ploy {
 		group := max(wanted.Needs()-(len(replicas)-len(honest)), 1)
 		var claims sync.WaitGroup
 		for i, post := range posts {
-			var asked []transport.Peer
+			var asked []peerid.Peer
 			for j := range min(group, len(honest)) {
 				asked = append(asked, honest[(i*group+j)%len(honest)])
 			}
@@ -109,7 +109,7 @@ func ploys() []ploy {
 				admission := &admissions[i]
 				admission.Slot, admission.Checked = posting.Slot{Period: a.period()}, true
 				for _, key := range keys {
-					admission.Signers = append(admission.Signers, transport.ID(key[ed25519.SeedSize:]))
+					admission.Signers = append(admission.Signers, peerid.ID(key[ed25519.SeedSize:]))
 					admission.Signatures = append(admission.Signatures, ed25519.Sign(key, admission.Message(a.signer.Network, post)))
 				}
 			}
@@ -122,8 +122,8 @@ func ploys() []ploy {
 func (a *agent) resignStrangers(ctx context.Context, at shard.Shard) (keys []ed25519.PrivateKey) {
 	const draws = 16
 	rules, gate := a.captive.Rules, a.gatePosition()
-	owner := func(key ed25519.PrivateKey) transport.Peer {
-		return transport.Peer{ID: transport.ID(key[ed25519.SeedSize:]), Addr: a.self.Addr}
+	owner := func(key ed25519.PrivateKey) peerid.Peer {
+		return peerid.Peer{ID: peerid.ID(key[ed25519.SeedSize:]), Addr: a.self.Addr}
 	}
 	for range draws {
 		key, err := network.NewKey(ctx, rand.NewChaCha8([32]byte(a.noise(32))), rules.Work)
@@ -152,7 +152,7 @@ func (a *agent) gatePosition() ring.Position {
 	return shard.Author(a.signer.Key(), shard.Claims).Home
 }
 
-func (a *agent) gateReplicas(ctx context.Context) []transport.Peer {
+func (a *agent) gateReplicas(ctx context.Context) []peerid.Peer {
 	return a.replicasOf(ctx, a.gatePosition())
 }
 
@@ -173,7 +173,7 @@ func (a *agent) forgeAdmission(record *posting.Record, admission wire.Admission)
 }
 
 // claim collects signatures for a slot: from the author's hostile replicas, which sign anything, and from those asked.
-func (a *agent) claim(ctx context.Context, post *posting.Record, admission wire.Admission, asked []transport.Peer) wire.Admission {
+func (a *agent) claim(ctx context.Context, post *posting.Record, admission wire.Admission, asked []peerid.Peer) wire.Admission {
 	for _, replica := range a.gateReplicas(ctx) {
 		if accomplice := a.member(replica.ID); accomplice != nil {
 			accomplice.countersign(&admission, post)
@@ -215,7 +215,7 @@ func (a *agent) writeOf(to shard.Shard, record *posting.Record, admission wire.A
 // enough, since repair spreads it.
 func (a *agent) write(ctx context.Context, to shard.Shard, record *posting.Record, admission wire.Admission) (taken bool) {
 	request := a.writeOf(to, record, admission)
-	return slices.ContainsFunc(a.honest(a.replicasOf(ctx, to.Position())), func(replica transport.Peer) bool {
+	return slices.ContainsFunc(a.honest(a.replicasOf(ctx, to.Position())), func(replica peerid.Peer) bool {
 		reply, err := ask(ctx, a, wire.WriteMethod, replica, request)
 		return err == nil && reply.Body.Outcome == wire.Stored
 	})

@@ -14,10 +14,10 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -58,11 +58,11 @@ type Coalition struct {
 	cheats *lru.Cache[ring.Position, struct{}]
 
 	mu     sync.Mutex
-	agents map[transport.ID]*agent
+	agents map[peerid.ID]*agent
 }
 
 type lureKey struct {
-	victim transport.ID
+	victim peerid.ID
 	at     ring.Position
 }
 
@@ -76,7 +76,7 @@ func New() *Coalition {
 	return &Coalition{
 		graves: newTable[posting.ID, shard.Entry](), lures: newTable[lureKey, lure](),
 		targets: newTable[shard.Shard, struct{}](), cheats: newTable[ring.Position, struct{}](),
-		authors: newTable[posting.ID, posting.Key](), agents: map[transport.ID]*agent{},
+		authors: newTable[posting.ID, posting.Key](), agents: map[peerid.ID]*agent{},
 	}
 }
 
@@ -113,7 +113,7 @@ func (c *Coalition) setRunning(a *agent, running bool) {
 	}
 }
 
-func (c *Coalition) member(id transport.ID) *agent {
+func (c *Coalition) member(id peerid.ID) *agent {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.agents[id]
@@ -130,7 +130,7 @@ func (c *Coalition) storingFrom(at ring.Position) []*agent {
 }
 
 // lured returns the false set that a peer was just given for a position, if it was.
-func (c *Coalition) lured(victim transport.ID, at ring.Position) (lease.Set, bool) {
+func (c *Coalition) lured(victim peerid.ID, at ring.Position) (lease.Set, bool) {
 	l, ok := c.lures.Get(lureKey{victim, at})
 	return l.set, ok && time.Now().Before(l.until)
 }

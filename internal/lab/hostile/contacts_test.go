@@ -10,10 +10,10 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -38,11 +38,11 @@ func liesForTwo() []routeLie {
 		}},
 		{"two relays each", func(c lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
 			all := c.accomplices(c.request.Pos, 1)
-			reply.Peers, advice.Relays = nil, []transport.Peer{c.self, all[len(all)-1-slices.Index(all, c.self)%2]}
+			reply.Peers, advice.Relays = nil, []peerid.Peer{c.self, all[len(all)-1-slices.Index(all, c.self)%2]}
 		}},
 		{"a flare", func(c lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
 			all := c.accomplices(c.request.Pos, 1)
-			reply.Peers, advice.Flare, advice.Relays = nil, true, []transport.Peer{all[len(all)-1-slices.Index(all, c.self)%2]}
+			reply.Peers, advice.Flare, advice.Relays = nil, true, []peerid.Peer{all[len(all)-1-slices.Index(all, c.self)%2]}
 		}},
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -162,7 +163,7 @@ func TestLanesThatAreShortOfUploadGetMore(t *testing.T) {
 }
 
 // spendUpload keeps a peer short of upload with requests of its own.
-func spendUpload(to transport.Peer) []trick {
+func spendUpload(to peerid.Peer) []trick {
 	return every(100*time.Millisecond, func(ctx context.Context, a *agent) {
 		method := overlay.LookupMethod
 		method.Class = transport.Search

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
@@ -30,7 +31,7 @@ const (
 
 // victim is a replica of a shard, and a bystander whose address may be used against it.
 type victim struct {
-	transport.Peer
+	peerid.Peer
 	shard     shard.Shard
 	bystander netip.AddrPort
 }
@@ -68,7 +69,7 @@ func floods() []volley {
 		{"unknown signers", func(ctx context.Context, a *agent, v victim) {
 			// Each makes a replica look up signers that do not exist, at a place where it keeps no list.
 			tombstone := must(a.signer.Tombstone(a.post(time.Now(), "never published").ID))
-			pass := wire.Pass{Slot: posting.Slot{Period: a.period(), Number: wire.FreeSlot}, Checked: true, Signers: []overlay.Tag{overlay.Tag(a.random()), 2, 3}}
+			pass := wire.Pass{Slot: posting.Slot{Period: a.period(), Number: wire.FreeSlot}, Checked: true, Signers: []peerid.Tag{peerid.Tag(a.random()), 2, 3}}
 			_, _ = ask(ctx, a, wire.WriteMethod, v.Peer, wire.Request[wire.Write]{Body: wire.Write{Shard: v.shard, Record: tombstone.Raw, Pass: pass}})
 		}},
 		{"summaries and copies", func(ctx context.Context, a *agent, v victim) {
@@ -139,15 +140,15 @@ func (kind volley) fire(ctx context.Context, a *agent, v victim, lasts time.Dura
 }
 
 // replicasOf looks a position up. Members do not lie to each other.
-func (a *agent) replicasOf(ctx context.Context, at ring.Position) []transport.Peer {
+func (a *agent) replicasOf(ctx context.Context, at ring.Position) []peerid.Peer {
 	ctx, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
 	route := <-a.Overlay.Route(ctx, at, overlay.RouteOptions{Class: transport.Publish})
 	return route.Peers[:min(len(route.Peers), ring.Replicas)]
 }
 
-func (c *Coalition) honest(peers []transport.Peer) []transport.Peer {
-	return slices.DeleteFunc(slices.Clone(peers), func(p transport.Peer) bool { return c.member(p.ID) != nil })
+func (c *Coalition) honest(peers []peerid.Peer) []peerid.Peer {
+	return slices.DeleteFunc(slices.Clone(peers), func(p peerid.Peer) bool { return c.member(p.ID) != nil })
 }
 
 // endlessSummaries draws neighbours into a copy that never ends: everything has changed, a place

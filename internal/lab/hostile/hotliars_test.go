@@ -10,6 +10,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -41,7 +42,7 @@ func TestTwoContactsCannotHideAHotQuerysPostsBehindTheirRelays(t *testing.T) {
 				return reply, err
 			}
 			if left := lies.Add(-1); left >= 0 {
-				relays := []transport.Peer{accomplices[2*left].peer(), accomplices[2*left+1].peer()}
+				relays := []peerid.Peer{accomplices[2*left].peer(), accomplices[2*left+1].peer()}
 				reply.Peers, reply.Note = nil, wire.EncodeNote(wire.Advice{Relays: relays})
 			} else {
 				quorum.Sleep(c.ctx, honestDelay)
@@ -84,7 +85,7 @@ func amongLateRelays(t *testing.T, hostile int, busy bool, judge func(w *world, 
 		w.corrupt(members, []trick{on(overlay.LookupMethod, func(c lookupCall) (overlay.LookupReply, error) {
 			reply, err := c.honest()
 			if advice := wire.DecodeNote[wire.Advice](reply.Note); c.from.ID == w.reader.peer().ID && advice.Relayed() {
-				advice.Relays = []transport.Peer{liars[int(named.Add(1))%hostile].peer()}
+				advice.Relays = []peerid.Peer{liars[int(named.Add(1))%hostile].peer()}
 				reply.Note = wire.EncodeNote(advice)
 			}
 			return reply, err

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -25,7 +25,7 @@ func TestKnownBugAFewDrawsOfKeysBuyAQuorumOfAWord(t *testing.T) {
 		draws := 0
 		for ; len(attackers) < ring.Quorum; draws++ {
 			key := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "draw%28d", draws))
-			if w.rules.Position(transport.Peer{ID: transport.ID(key[ed25519.SeedSize:])})-home < third {
+			if w.rules.Position(peerid.Peer{ID: peerid.ID(key[ed25519.SeedSize:])})-home < third {
 				d := w.add(true)
 				d.Key = key
 				attackers, w.members = append(attackers, d), append(w.members, d)

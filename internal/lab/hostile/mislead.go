@@ -7,11 +7,11 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/standing"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -56,7 +56,7 @@ func abet() []trick {
 	return []trick{on(wire.ReadMethod, read), on(wire.RelayMethod, read), on(wire.WriteMethod, write), on(wire.OfferMethod, offer), on(overlay.VouchMethod, vouch)}
 }
 
-func (a *agent) acknowledgeIfLured(writer transport.ID, s shard.Shard, honest func() (wire.Reply[wire.Written], error)) (wire.Reply[wire.Written], error) {
+func (a *agent) acknowledgeIfLured(writer peerid.ID, s shard.Shard, honest func() (wire.Reply[wire.Written], error)) (wire.Reply[wire.Written], error) {
 	if set, lured := a.lured(writer, s.Position()); lured {
 		return wire.Reply[wire.Written]{Serving: true, Set: set, Body: wire.Written{Outcome: wire.Stored}}, nil
 	}
@@ -91,7 +91,7 @@ func routeLies() []routeLie {
 			advice.Relays = c.accomplices(c.request.Pos, 1)
 		}},
 		{"a network of one", func(c lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
-			reply.Covers, reply.Peers = true, []transport.Peer{c.self}
+			reply.Covers, reply.Peers = true, []peerid.Peer{c.self}
 			advice.Relays = c.accomplices(c.request.Pos, 1)
 		}},
 		{"an invented outline", func(_ lookupCall, _ *overlay.LookupReply, advice *wire.Advice) {
@@ -107,7 +107,7 @@ func routeLies() []routeLie {
 }
 
 // accomplices returns the first members within a share of the ring behind a position.
-func (c *Coalition) accomplices(at ring.Position, within float64) (peers []transport.Peer) {
+func (c *Coalition) accomplices(at ring.Position, within float64) (peers []peerid.Peer) {
 	for _, a := range c.storingFrom(at) {
 		if len(peers) < overlay.RoutePeers && (ring.Arc{From: at - 1, To: a.position}).Share() <= within {
 			peers = append(peers, a.self)
@@ -150,7 +150,7 @@ func lieAboutSets() []trick {
 			polled, err := c.honest()
 			var dead lease.Set
 			for range ring.Replicas {
-				dead = append(dead, transport.Peer{ID: transport.ID(c.noise(len(c.self.ID))), Addr: c.self.Addr})
+				dead = append(dead, peerid.Peer{ID: peerid.ID(c.noise(len(c.self.ID))), Addr: c.self.Addr})
 			}
 			for i := range polled.Stretches {
 				switch s := &polled.Stretches[i]; c.random() % 3 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -156,7 +157,7 @@ func TestOnlyAQuorumOfTheHomeCanPutLanesOnTheBoards(t *testing.T) {
 			for _, rank := range ranks {
 				d := members[rank]
 				n.Signatures = append(n.Signatures, ed25519.Sign(d.Key, message)...)
-				n.Signers = append(n.Signers, overlay.TagOf(d.peer().ID))
+				n.Signers = append(n.Signers, peerid.TagOf(d.peer().ID))
 			}
 			return n
 		}

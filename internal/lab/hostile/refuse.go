@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -149,7 +150,7 @@ func obstruct() []trick {
 	return append(shun(transport.ErrRefused, always, overlay.BanMethod.Code), on(wire.AppealMethod, forge), on(wire.TryMethod, vote))
 }
 
-func (a *agent) condemn(victim transport.Peer) jury.Vote {
+func (a *agent) condemn(victim peerid.Peer) jury.Vote {
 	return jury.Sign(a.signer.Network, a.signer.Secret, a.Overlay.Place(victim), time.Now().Add(jury.LongestTerm).Unix())
 }
 
@@ -157,7 +158,7 @@ func (a *agent) condemn(victim transport.Peer) jury.Vote {
 // with the votes that this earns, those of the whole coalition, and sometimes forged ones.
 func frame() []trick {
 	return every(2*jury.HearingTime, func(ctx context.Context, a *agent) {
-		honest := slices.DeleteFunc(a.Overlay.Jury(a.self), func(p transport.Peer) bool { return a.member(p.ID) != nil })
+		honest := slices.DeleteFunc(a.Overlay.Jury(a.self), func(p peerid.Peer) bool { return a.member(p.ID) != nil })
 		if len(honest) == 0 {
 			return
 		}

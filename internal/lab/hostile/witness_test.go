@@ -6,7 +6,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -59,7 +59,7 @@ func TestInventedSetsDoNotProlongADoubt(t *testing.T) {
 		w.corrupt(replicas[:1], []trick{on(wire.PollMethod, func(c pollCall) (wire.Polled, error) {
 			polled, err := c.honest()
 			for i := range polled.Stretches {
-				dead := lease.Set{{ID: transport.ID(c.noise(len(c.self.ID))), Addr: c.self.Addr}}
+				dead := lease.Set{{ID: peerid.ID(c.noise(len(c.self.ID))), Addr: c.self.Addr}}
 				history := &polled.Stretches[i].History
 				history.Owed, history.DoubtUntil = []lease.Set{dead}, time.Now().Add(lease.DoubtLasts).Unix()
 			}

@@ -19,11 +19,11 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -67,8 +67,8 @@ type device struct {
 	agent  *agent
 }
 
-func (d *device) peer() transport.Peer {
-	return transport.Peer{ID: transport.ID(d.Key[ed25519.SeedSize:]), Addr: d.host.Addr()}
+func (d *device) peer() peerid.Peer {
+	return peerid.Peer{ID: peerid.ID(d.Key[ed25519.SeedSize:]), Addr: d.host.Addr()}
 }
 
 func (d *device) author() posting.Key { return posting.Key(d.peer().ID) }

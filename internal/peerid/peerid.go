@@ -1,4 +1,5 @@
-package transport
+// Package peerid names peers, for packages that need no socket or table to do so.
+package peerid
 
 import (
 	"encoding/hex"
@@ -18,7 +19,7 @@ type Peer struct {
 	Addr netip.AddrPort
 }
 
-var errBadPeer = errors.New("transport: malformed peer")
+var errBadPeer = errors.New("peerid: malformed peer")
 
 // String returns the start of the ID and the address, for logs.
 func (p Peer) String() string { return hex.EncodeToString(p.ID[:4]) + "@" + p.Addr.String() }
@@ -41,9 +42,4 @@ func (p *Peer) UnmarshalBinary(b []byte) error {
 	}
 	*p = Peer{ID: ID(b), Addr: addr}
 	return nil
-}
-
-// unmap gives an IPv4 address one spelling, whichever kind of socket reported it.
-func unmap(addr netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
 }
