@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/jury"
+	"github.com/murmur-search/murmur/internal/opcode"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
@@ -14,7 +15,7 @@ import (
 )
 
 // BanMethod passes on a jury's ban.
-var BanMethod = transport.Method[jury.Ban, Empty]{Code: 13, Class: transport.Membership}
+var BanMethod = transport.Method[jury.Ban, Empty]{Code: opcode.Ban, Class: transport.Membership}
 
 // banFanout is the number of neighbours on each side, and of random members, to which a new ban is passed.
 const banFanout = 2

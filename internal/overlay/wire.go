@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/opcode"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
@@ -15,19 +16,19 @@ import (
 
 // The overlay's methods.
 var (
-	PingMethod     = transport.Method[Empty, Status]{Code: 1, Class: transport.Membership, Quick: true}
-	GreetMethod    = transport.Method[Greet, Greeted]{Code: 2, Class: transport.Membership, Prompts: true, ReplyBytes: tokenReplyBytes}
-	LookupMethod   = transport.Method[Lookup, LookupReply]{Code: 3, Class: transport.Search, ReplyBytes: lookupReplyBytes, Quick: true}
-	VouchMethod    = transport.Method[Vouch, VouchReply]{Code: 4, Class: transport.Publish, Urgent: true}
-	DigestMethod   = transport.Method[Digest, DigestReply]{Code: 5, Class: transport.Membership, Quick: true, Prompts: true}
-	ExchangeMethod = transport.Method[Exchange, ExchangeReply]{Code: 6, Class: transport.Membership, Prompts: true}
-	TellMethod     = transport.Method[Tell, Empty]{Code: 7, Class: transport.Membership, Prompts: true}
-	ReachMethod    = transport.Method[Reach, ReachReply]{Code: 8, Class: transport.Membership, Prompts: true, ReplyBytes: tokenReplyBytes, Stake: knockStake}
-	DialBackMethod = transport.Method[DialBack, KnockResult]{Code: 9, Class: transport.Membership, Prompts: true}
-	KnockMethod    = transport.Method[Knock, KnockResult]{Code: 10, Class: transport.Membership, Exact: true}
-	TurnMethod     = transport.Method[Turn, TurnReply]{Code: 11, Class: transport.Membership}
-	WhereMethod    = transport.Method[Empty, WhereReply]{Code: 12, Class: transport.Membership, Prompts: true}
-	PastMethod     = transport.Method[Empty, Past]{Code: 14, Class: transport.Membership}
+	PingMethod     = transport.Method[Empty, Status]{Code: opcode.Ping, Class: transport.Membership, Quick: true}
+	GreetMethod    = transport.Method[Greet, Greeted]{Code: opcode.Greet, Class: transport.Membership, Prompts: true, ReplyBytes: tokenReplyBytes}
+	LookupMethod   = transport.Method[Lookup, LookupReply]{Code: opcode.Lookup, Class: transport.Search, ReplyBytes: lookupReplyBytes, Quick: true}
+	VouchMethod    = transport.Method[Vouch, VouchReply]{Code: opcode.Vouch, Class: transport.Publish, Urgent: true}
+	DigestMethod   = transport.Method[Digest, DigestReply]{Code: opcode.Digest, Class: transport.Membership, Quick: true, Prompts: true}
+	ExchangeMethod = transport.Method[Exchange, ExchangeReply]{Code: opcode.Exchange, Class: transport.Membership, Prompts: true}
+	TellMethod     = transport.Method[Tell, Empty]{Code: opcode.Tell, Class: transport.Membership, Prompts: true}
+	ReachMethod    = transport.Method[Reach, ReachReply]{Code: opcode.Reach, Class: transport.Membership, Prompts: true, ReplyBytes: tokenReplyBytes, Stake: knockStake}
+	DialBackMethod = transport.Method[DialBack, KnockResult]{Code: opcode.DialBack, Class: transport.Membership, Prompts: true}
+	KnockMethod    = transport.Method[Knock, KnockResult]{Code: opcode.Knock, Class: transport.Membership, Exact: true}
+	TurnMethod     = transport.Method[Turn, TurnReply]{Code: opcode.Turn, Class: transport.Membership}
+	WhereMethod    = transport.Method[Empty, WhereReply]{Code: opcode.Where, Class: transport.Membership, Prompts: true}
+	PastMethod     = transport.Method[Empty, Past]{Code: opcode.Past, Class: transport.Membership}
 )
 
 const (

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/opcode"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -19,11 +20,11 @@ const (
 // The methods by which a copy outside a set reaches its replicas.
 var (
 	// BringMethod asks a replica to compare a span with the caller's copy, and to take what it may of the difference.
-	BringMethod = transport.Method[Request[Bring], Reply[Brought]]{Code: 38, Class: transport.Repair, Habitual: true}
+	BringMethod = transport.Method[Request[Bring], Reply[Brought]]{Code: opcode.Bring, Class: transport.Repair, Habitual: true}
 	// LostMethod asks whether a member has been away for over a day. The reply is nil if it is not remembered so.
-	LostMethod = transport.Method[peerid.ID, *standing.Lost]{Code: 39, Class: transport.Repair, Habitual: true}
+	LostMethod = transport.Method[peerid.ID, *standing.Lost]{Code: opcode.Lost, Class: transport.Repair, Habitual: true}
 	// CompanionMethod asks for a signature that the caller is on a side that has started over. The reply is nil if it is not.
-	CompanionMethod = transport.Method[struct{}, *Companion]{Code: 47, Class: transport.Repair, Habitual: true}
+	CompanionMethod = transport.Method[struct{}, *Companion]{Code: opcode.Companion, Class: transport.Repair, Habitual: true}
 )
 
 // Bring begins a comparison, or asks how it has ended. It stops where the replica's set does.

@@ -1,12 +1,13 @@
 package wire
 
 import (
+	"github.com/murmur-search/murmur/internal/opcode"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // CardsMethod asks a member how far the cards for the first release's posts have been saved.
-var CardsMethod = transport.Method[struct{}, CardsSaved]{Code: 48, Class: transport.Repair, Habitual: true}
+var CardsMethod = transport.Method[struct{}, CardsSaved]{Code: opcode.Cards, Class: transport.Repair, Habitual: true}
 
 // CardsSaved is what a member knows of that.
 type CardsSaved struct {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"github.com/murmur-search/murmur/internal/opcode"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -13,9 +14,9 @@ import (
 // The methods by which a home's replicas tell its contacts that it is hot. They must pass just when upload is short.
 var (
 	// AttestMethod takes one replica's signature to a herald.
-	AttestMethod = transport.Method[Attestation, struct{}]{Code: 44, Class: transport.Membership}
+	AttestMethod = transport.Method[Attestation, struct{}]{Code: opcode.Attest, Class: transport.Membership}
 	// NoticeMethod takes a quorum's to a member.
-	NoticeMethod = transport.Method[Notice, struct{}]{Code: 45, Class: transport.Membership}
+	NoticeMethod = transport.Method[Notice, struct{}]{Code: opcode.Notice, Class: transport.Membership}
 )
 
 // Heat is a fact about a term's home: either that it has handed a range to lanes, or that a query has a crowd.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/opcode"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -19,13 +20,13 @@ import (
 // The methods by which a writer reaches a replica that ignores it.
 var (
 	// AppealMethod asks a replica's neighbour to summon it.
-	AppealMethod = transport.Method[Summons, Return]{Code: 32, Class: transport.Publish, Habitual: true, ReplyBytes: 600}
+	AppealMethod = transport.Method[Summons, Return]{Code: opcode.Appeal, Class: transport.Publish, Habitual: true, ReplyBytes: 600}
 	// SummonMethod is served however short the upload, so that no honest replica is too busy for it.
-	SummonMethod = transport.Method[Summons, Return]{Code: 33, Class: transport.Membership, Habitual: true, ReplyBytes: 600}
+	SummonMethod = transport.Method[Summons, Return]{Code: opcode.Summon, Class: transport.Membership, Habitual: true, ReplyBytes: 600}
 	// TryMethod asks a juror to summon the replica itself. The reply is its vote, if it has one.
-	TryMethod = transport.Method[Summons, Finding]{Code: 34, Class: transport.Membership, Habitual: true}
+	TryMethod = transport.Method[Summons, Finding]{Code: opcode.Try, Class: transport.Membership, Habitual: true}
 	// ReadBackMethod has a third peer read a post from a replica, which cannot tell for whom.
-	ReadBackMethod = transport.Method[ReadBack, Reply[Page]]{Code: 35, Class: transport.Publish, Habitual: true}
+	ReadBackMethod = transport.Method[ReadBack, Reply[Page]]{Code: opcode.ReadBack, Class: transport.Publish, Habitual: true}
 )
 
 // maxSummoned bounds a summoned request, so that a whole jury's are no burden on a slow link.

@@ -8,6 +8,7 @@ package wire
 
 import (
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/opcode"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -16,21 +17,21 @@ import (
 
 // The methods that replicas and relays serve. Codes below 16 are the overlay's.
 var (
-	ReadMethod    = transport.Method[Request[Read], Reply[Page]]{Code: 16, Class: transport.Search, Sort: sortReads(upload.Pages)}
-	RelayMethod   = transport.Method[Request[Read], Reply[Page]]{Code: 17, Class: transport.Search, Sort: sortReads(upload.Crowds)}
-	AdmitMethod   = transport.Method[Request[Admit], Reply[Ruling]]{Code: 18, Class: transport.Publish, Stores: true, Habitual: true}
-	WriteMethod   = transport.Method[Request[Write], Reply[Written]]{Code: 19, Class: transport.Publish, Stores: true}
-	OfferMethod   = transport.Method[Request[Offer], Reply[Written]]{Code: 25, Class: transport.Publish, Stores: true}
-	OwesMethod    = transport.Method[Request[Owes], Reply[bool]]{Code: 30, Class: transport.Publish, Habitual: true}
-	ClearedMethod = transport.Method[Cleared, struct{}]{Code: 31, Class: transport.Publish, Habitual: true}
+	ReadMethod    = transport.Method[Request[Read], Reply[Page]]{Code: opcode.Read, Class: transport.Search, Sort: sortReads(upload.Pages)}
+	RelayMethod   = transport.Method[Request[Read], Reply[Page]]{Code: opcode.Relay, Class: transport.Search, Sort: sortReads(upload.Crowds)}
+	AdmitMethod   = transport.Method[Request[Admit], Reply[Ruling]]{Code: opcode.Admit, Class: transport.Publish, Stores: true, Habitual: true}
+	WriteMethod   = transport.Method[Request[Write], Reply[Written]]{Code: opcode.Write, Class: transport.Publish, Stores: true}
+	OfferMethod   = transport.Method[Request[Offer], Reply[Written]]{Code: opcode.Offer, Class: transport.Publish, Stores: true}
+	OwesMethod    = transport.Method[Request[Owes], Reply[bool]]{Code: opcode.Owes, Class: transport.Publish, Habitual: true}
+	ClearedMethod = transport.Method[Cleared, struct{}]{Code: opcode.Cleared, Class: transport.Publish, Habitual: true}
 	// MoveMethod is part of the cost of writes, which fill shards. No loss causes it.
-	MoveMethod = transport.Method[Request[Move], Reply[Moved]]{Code: 20, Class: transport.Publish, Stores: true, Habitual: true}
+	MoveMethod = transport.Method[Request[Move], Reply[Moved]]{Code: opcode.Move, Class: transport.Publish, Stores: true, Habitual: true}
 
-	PollMethod = transport.Method[Poll, Polled]{Code: 21, Class: transport.Membership, ReplyBytes: 400, Quick: true}
+	PollMethod = transport.Method[Poll, Polled]{Code: opcode.Poll, Class: transport.Membership, ReplyBytes: 400, Quick: true}
 	// PullMethod fetches by tag. A lease depends on it, so writers are turned away before it is.
-	PullMethod    = transport.Method[Fetch, Fetched]{Code: 24, Class: transport.Membership, Habitual: true, Stores: true, Urgent: true, ReplyBytes: 1000}
-	CompareMethod = transport.Method[reconcile.Request, reconcile.Reply]{Code: 22, Class: transport.Repair, ReplyBytes: 1000}
-	FetchMethod   = transport.Method[Fetch, Fetched]{Code: 23, Class: transport.Repair, ReplyBytes: 1000}
+	PullMethod    = transport.Method[Fetch, Fetched]{Code: opcode.Pull, Class: transport.Membership, Habitual: true, Stores: true, Urgent: true, ReplyBytes: 1000}
+	CompareMethod = transport.Method[reconcile.Request, reconcile.Reply]{Code: opcode.Compare, Class: transport.Repair, ReplyBytes: 1000}
+	FetchMethod   = transport.Method[Fetch, Fetched]{Code: opcode.Fetch, Class: transport.Repair, ReplyBytes: 1000}
 )
 
 // Request is addressed to the replicas of a position.
