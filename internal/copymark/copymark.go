@@ -14,14 +14,11 @@ import (
 
 	"github.com/djherbis/times"
 
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-const (
-	prefix = "mark-"
-	// markKey has the last mark's name, a space, and when it was made.
-	markKey = "folder/mark"
-)
+const prefix = "mark-"
 
 // ErrUnnoted means that a folder is a copy, and that its store could not take note of that. It must not be used.
 var ErrUnnoted = errors.New("the folder has been copied or restored, and its store cannot record that")
@@ -36,7 +33,7 @@ func Renew(dir string, st store.Store, past Past, copied func(store.Writer) erro
 	}
 	var last string
 	err = st.View(func(tx store.Reader) error {
-		last = string(tx.Get(store.Meta, []byte(markKey)))
+		last = string(tx.Get(store.Meta, []byte(metakey.FolderMark)))
 		return nil
 	})
 	if err != nil {
@@ -55,7 +52,7 @@ func Renew(dir string, st store.Store, past Past, copied func(store.Writer) erro
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
 	}
-	err = store.UpdateFromReserve(st, func(w store.Writer) error { return w.Put(store.Meta, []byte(markKey), []byte(mark)) })
+	err = store.UpdateFromReserve(st, func(w store.Writer) error { return w.Put(store.Meta, []byte(metakey.FolderMark), []byte(mark)) })
 	if err != nil {
 		if last == "" {
 			err = errors.Join(err, os.Remove(filepath.Join(dir, name))) // it would pass for a later store's

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
@@ -25,9 +26,7 @@ type delegates struct {
 	seed    []byte
 }
 
-const permitPrefix = "app/"
-
-func permitKey(app posting.Key) []byte { return append([]byte(permitPrefix), app[:]...) }
+func permitKey(app posting.Key) []byte { return append([]byte(metakey.PermitPrefix), app[:]...) }
 
 // of returns the delegate for an app's key, and whether the app has given it a permit.
 func (d delegates) of(app posting.Key) (delegate posting.Signer, permitted bool) {
@@ -70,8 +69,8 @@ func (n *Node) authors() (keys []posting.Key) {
 		}
 	}
 	_ = n.cfg.Store.View(func(tx store.Reader) error { // a failed store takes no writes
-		for _, key := range keysUnder(tx, store.Meta, []byte(permitPrefix)) {
-			keys = append(keys, posting.Key(key[len(permitPrefix):]))
+		for _, key := range keysUnder(tx, store.Meta, []byte(metakey.PermitPrefix)) {
+			keys = append(keys, posting.Key(key[len(metakey.PermitPrefix):]))
 		}
 		return nil
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -22,9 +23,6 @@ import (
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
-
-// selfKey holds the peer's key beside its data, so that a peer that has lost the one is a stranger to the other.
-const selfKey = "node/self"
 
 // self is what makes a store one peer of one network.
 type self struct {
@@ -45,12 +43,12 @@ func (s self) put(w store.Writer) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(w.Put(store.Meta, []byte(selfKey), encoded), replica.MarkCardsDone(w))
+	return cmp.Or(w.Put(store.Meta, []byte(metakey.Self), encoded), replica.MarkCardsDone(w))
 }
 
 func loadSelf(st store.Store) (s self, found bool, err error) {
 	err = st.View(func(tx store.Reader) error {
-		encoded := tx.Get(store.Meta, []byte(selfKey))
+		encoded := tx.Get(store.Meta, []byte(metakey.Self))
 		if found = encoded != nil; !found {
 			return nil
 		}

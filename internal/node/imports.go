@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/search"
@@ -33,7 +34,9 @@ func stands(note []byte) bool {
 	return note != nil && !bytes.Equal(note, takenBack) && !bytes.HasPrefix(note, setAside)
 }
 
-func importsPrefix(author posting.Key) []byte { return append([]byte("import/"), author[:]...) }
+func importsPrefix(author posting.Key) []byte {
+	return append([]byte(metakey.ImportPrefix), author[:]...)
+}
 
 func importPrefix(author posting.Key, name string) []byte {
 	return append(append(importsPrefix(author), name...), 0)

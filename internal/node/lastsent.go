@@ -9,10 +9,9 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/store"
 )
-
-const lastSentKey = "node/sent"
 
 // lastSent is what a peer uploaded just before it stopped. The upload ceiling spans a restart.
 type lastSent struct {
@@ -34,7 +33,7 @@ func (n *Node) encodeLastSent() []byte {
 // noteLastSent is best effort, like all of a stop.
 func (n *Node) noteLastSent() {
 	if encoded := n.encodeLastSent(); encoded != nil {
-		_ = n.cfg.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, []byte(lastSentKey), encoded) })
+		_ = n.cfg.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, []byte(metakey.LastSent), encoded) })
 	}
 }
 
@@ -77,7 +76,7 @@ func (n *Node) resumeLastSent() error {
 	inFile, _ := os.ReadFile(n.cfg.SentFile) // there may be none
 	return n.cfg.Store.View(func(tx store.Reader) error {
 		var last lastSent
-		for _, encoded := range [][]byte{inFile, tx.Get(store.Meta, []byte(lastSentKey))} {
+		for _, encoded := range [][]byte{inFile, tx.Get(store.Meta, []byte(metakey.LastSent))} {
 			var sent lastSent
 			if _, err := cbor.UnmarshalFirst(encoded, &sent); err == nil && sent.Until >= last.Until {
 				last = sent

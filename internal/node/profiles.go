@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -135,7 +136,7 @@ func (n *Node) submitProfile(ctx context.Context, profile *posting.Record, base 
 	return n.updateProfile(ctx, profile.Author, publish.Origin{}, started, func(known versions) (publish.Update, error) {
 		update := publish.Update{Profile: profile, Builds: base != nil}
 		// The note tells a repeat of a write that has since been replaced from one that came too late.
-		note, noted := append([]byte("edit/"), profile.Sum[:]...), false
+		note, noted := append([]byte(metakey.EditPrefix), profile.Sum[:]...), false
 		update.Alongside = func(w store.Writer) error { return w.Put(store.Meta, note, []byte{1}) }
 		err := n.cfg.Store.View(func(tx store.Reader) error {
 			noted = tx.Get(store.Meta, note) != nil

@@ -14,6 +14,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -21,7 +22,6 @@ import (
 )
 
 const (
-	purgePrefix = "purge/"
 	// purgePatience is how long a caller waits, as for any write, and purgePause the wait after a failure.
 	purgePatience, purgePause = 2 * time.Second, 2 * time.Second
 	// maxPurges bounds those that are pending.
@@ -119,7 +119,7 @@ func (ps *purges) close() {
 }
 
 func ordersIn(tx store.Reader) (orders []purgeOrder, err error) {
-	for _, key := range keysUnder(tx, store.Meta, []byte(purgePrefix)) {
+	for _, key := range keysUnder(tx, store.Meta, []byte(metakey.PurgePrefix)) {
 		var order purgeOrder
 		if err := cbor.Unmarshal(tx.Get(store.Meta, key), &order); err != nil {
 			return nil, fmt.Errorf("%w: a pending delete of many posts: %w", store.ErrDamaged, err)
@@ -271,7 +271,7 @@ func (n *Node) purgeNow(id string) (order purgeOrder, found bool, err error) {
 		return order, true, nil
 	}
 	err = n.cfg.Store.View(func(tx store.Reader) error {
-		if encoded := tx.Get(store.Meta, []byte(purgePrefix+id)); encoded != nil {
+		if encoded := tx.Get(store.Meta, []byte(metakey.PurgePrefix+id)); encoded != nil {
 			found = true
 			return cbor.Unmarshal(encoded, &order)
 		}
@@ -403,7 +403,7 @@ func forgetPurgesOf(w store.Writer, author posting.Key) error {
 	}
 	for _, order := range orders {
 		if err == nil && order.Author == author {
-			err = w.Delete(store.Meta, []byte(purgePrefix+order.id()))
+			err = w.Delete(store.Meta, []byte(metakey.PurgePrefix+order.id()))
 		}
 	}
 	return err

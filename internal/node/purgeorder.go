@@ -12,6 +12,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/clock"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/store"
@@ -68,7 +69,7 @@ func (o purgeOrder) put(w store.Writer) error {
 	if err != nil {
 		return err
 	}
-	return w.Put(store.Meta, []byte(purgePrefix+o.id()), encoded)
+	return w.Put(store.Meta, []byte(metakey.PurgePrefix+o.id()), encoded)
 }
 
 var errPurgeCancelled = api.Errorf(api.ErrConflict, "the deleting was cancelled; to begin anew, give another until, or none")

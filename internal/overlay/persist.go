@@ -8,6 +8,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/codec"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/reach"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -18,12 +19,6 @@ import (
 // The state is kept under three keys of store.Meta. The first is written soon after every change
 // nearby, the tables now and then, and the baseline with those or when it has changed enough.
 const (
-	ownKey      = "overlay/own"
-	tablesKey   = "overlay/tables"
-	baselineKey = "overlay/baseline"
-	// copiedKey is there from a start on a copied disk until a baseline is saved, which then says so itself.
-	copiedKey = "overlay/copied"
-
 	saveDelay  = 200 * time.Millisecond // gathers a burst of changes
 	saveEvery  = 2 * time.Second
 	tablesTime = 10 * time.Minute
@@ -79,17 +74,17 @@ type snapshot struct {
 // readSnapshot returns nil if the store holds no state.
 func readSnapshot(st store.Store) (s *snapshot, err error) {
 	err = st.View(func(r store.Reader) error {
-		own := r.Get(store.Meta, []byte(ownKey))
+		own := r.Get(store.Meta, []byte(metakey.OverlayOwn))
 		if own == nil {
 			return nil
 		}
-		s = &snapshot{copied: r.Get(store.Meta, []byte(copiedKey)) != nil}
-		if tables := r.Get(store.Meta, []byte(tablesKey)); tables != nil {
+		s = &snapshot{copied: r.Get(store.Meta, []byte(metakey.OverlayCopied)) != nil}
+		if tables := r.Get(store.Meta, []byte(metakey.OverlayTables)); tables != nil {
 			if err := cbor.Unmarshal(tables, &s.tables); err != nil {
 				return err
 			}
 		}
-		if baseline := r.Get(store.Meta, []byte(baselineKey)); baseline != nil {
+		if baseline := r.Get(store.Meta, []byte(metakey.OverlayBaseline)); baseline != nil {
 			if err := cbor.Unmarshal(baseline, &s.baseline); err != nil {
 				return err
 			}
@@ -237,18 +232,18 @@ func (o *Overlay) save(all bool) error {
 	o.mu.Unlock()
 
 	err := o.cfg.Store.Update(func(w store.Writer) error {
-		if err := put(w, ownKey, s.own); err != nil || !withBaseline {
+		if err := put(w, metakey.OverlayOwn, s.own); err != nil || !withBaseline {
 			return err
 		}
 		if !s.copied {
-			if err := w.Delete(store.Meta, []byte(copiedKey)); err != nil {
+			if err := w.Delete(store.Meta, []byte(metakey.OverlayCopied)); err != nil {
 				return err
 			}
 		}
-		if err := put(w, baselineKey, s.baseline); err != nil || !withTables {
+		if err := put(w, metakey.OverlayBaseline, s.baseline); err != nil || !withTables {
 			return err
 		}
-		return put(w, tablesKey, s.tables)
+		return put(w, metakey.OverlayTables, s.tables)
 	})
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/reach"
@@ -84,10 +85,10 @@ func Prepare(w store.Writer, r *Roster, self peerid.Peer, rng *rand.Rand, rtt fu
 	for _, c := range r.contactsFor(self.ID, rng, rtt) {
 		tables.Contacts = append(tables.Contacts, savedContact{Peer: c.Peer, RTT: c.rtt, Amongst: c.amongst})
 	}
-	if err := put(w, ownKey, own); err != nil {
+	if err := put(w, metakey.OverlayOwn, own); err != nil {
 		return err
 	}
-	return put(w, tablesKey, tables)
+	return put(w, metakey.OverlayTables, tables)
 }
 
 // contactsFor fills gaps by the rule that a running peer follows.

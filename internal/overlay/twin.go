@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -18,7 +19,9 @@ type twin struct {
 }
 
 // MarkCopied records that a store is a copy, whose original may be running beyond a cut.
-func MarkCopied(w store.Writer) error { return w.Put(store.Meta, []byte(copiedKey), []byte{1}) }
+func MarkCopied(w store.Writer) error {
+	return w.Put(store.Meta, []byte(metakey.OverlayCopied), []byte{1})
+}
 
 // noticeTwin precedes takeOwn. An old disk may meet a later record from its own past, but none that outbids one of this run.
 // So only the latter is reported, though either may be a twin's.

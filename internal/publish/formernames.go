@@ -3,6 +3,7 @@ package publish
 import (
 	"encoding/binary"
 
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -15,7 +16,9 @@ import (
 //	"former/" | author (32) | the shard's position (8)
 
 // FormerNamesPrefix begins the keys of an author's notes in the Meta table.
-func FormerNamesPrefix(author posting.Key) []byte { return append([]byte("former/"), author[:]...) }
+func FormerNamesPrefix(author posting.Key) []byte {
+	return append([]byte(metakey.FormerNamePrefix), author[:]...)
+}
 
 func formerKey(author posting.Key, home ring.Position) []byte {
 	return binary.BigEndian.AppendUint64(FormerNamesPrefix(author), uint64(home))

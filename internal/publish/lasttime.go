@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/clock"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
 // The last confirmed time is kept, so that a write which is taken offline after a restart is never dated before it.
-var lastTimeKey = []byte("last time")
+var lastTimeKey = []byte(metakey.LastTime)
 
 // NoteTime keeps the network's time, if that is known, as part of an update.
 func NoteTime(w store.Writer, c *clock.Clock) error {

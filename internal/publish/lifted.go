@@ -3,6 +3,7 @@ package publish
 import (
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -12,7 +13,9 @@ import (
 //	"lifted/" | the author's key | the cutoff's ID  →  nothing
 
 // LiftedPrefix begins the keys of an author's lifted cutoffs in store.Meta.
-func LiftedPrefix(author posting.Key) []byte { return append([]byte("lifted/"), author[:]...) }
+func LiftedPrefix(author posting.Key) []byte {
+	return append([]byte(metakey.LiftedPrefix), author[:]...)
+}
 
 // Lift notes, as part of an update, that a cutoff is to stop none of this peer's posts.
 func Lift(w store.Writer, author posting.Key, cutoff posting.ID) error {

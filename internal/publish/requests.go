@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -30,7 +31,7 @@ func requestOf(id string, post *posting.Record) request {
 		return mac.Sum(nil)[:16]
 	}
 	content := append(binary.BigEndian.AppendUint16(nil, uint16(len(post.Payload))), post.Payload...)
-	return request{key: append([]byte("request/"), hash(post.Author[:])...), content: hash(append(content, post.Text...))}
+	return request{key: append([]byte(metakey.RequestPrefix), hash(post.Author[:])...), content: hash(append(content, post.Text...))}
 }
 
 // Requested returns the ID of the post that a request will be answered with, and whether its id was used before.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -14,7 +15,7 @@ import (
 // Writes must go on while an author's shard is in doubt, so a post can miss a cutoff. It is noted, and held against the recalls once they are whole:
 //
 //	"unchecked/" | the post's ID  →  when it was accepted, in microseconds since 1970 (8)
-const uncheckedPrefix = "unchecked/"
+const uncheckedPrefix = metakey.UncheckedPrefix
 
 func uncheckedKey(id posting.ID) []byte { return append([]byte(uncheckedPrefix), id[:]...) }
 

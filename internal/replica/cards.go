@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -17,13 +18,13 @@ import (
 // An author's replicas publish the author's card when the first post arrives, so a post costs no more for it.
 
 const (
-	// cardsKey is about the cards for posts that the first release left in a store. It is cardsOwed while they are in the outbox, and then empty.
-	cardsKey, cardsOwed = "cards", "owed"
-	cardsCheckedEvery   = 5 * time.Second
+	// cardsOwed stands under metakey.Cards while the cards are in the outbox. Then the value is empty.
+	cardsOwed         = "owed"
+	cardsCheckedEvery = 5 * time.Second
 )
 
 // MarkCardsDone is part of the update that makes a new peer.
-func MarkCardsDone(w store.Writer) error { return w.Put(store.Meta, []byte(cardsKey), []byte{}) }
+func MarkCardsDone(w store.Writer) error { return w.Put(store.Meta, []byte(metakey.Cards), []byte{}) }
 
 // oweCard takes on that duty if e, which is about to be stored, is the first entry of its author's shard.
 func (r *Replica) oweCard(w store.Writer, e *shard.Entry) (owed bool, err error) {
@@ -56,7 +57,7 @@ func (r *Replica) awaitsOldCards() (may bool) {
 }
 
 func areCardsDone(tx store.Reader) bool {
-	state := tx.Get(store.Meta, []byte(cardsKey))
+	state := tx.Get(store.Meta, []byte(metakey.Cards))
 	return state != nil && len(state) == 0
 }
 
@@ -85,7 +86,7 @@ func (r *Replica) advanceOldCards() (done bool, err error) {
 	var taken, owes bool
 	err = r.Store.View(func(tx store.Reader) error {
 		done, owes = areCardsDone(tx), r.Courier.OwesCards(tx)
-		if taken = tx.Get(store.Meta, []byte(cardsKey)) != nil; !taken {
+		if taken = tx.Get(store.Meta, []byte(metakey.Cards)) != nil; !taken {
 			cards = cardsOfAuthorsIn(tx)
 		}
 		return nil
@@ -104,7 +105,7 @@ func (r *Replica) advanceOldCards() (done bool, err error) {
 				return err
 			}
 		}
-		return cmp.Or(w.Put(store.Meta, []byte(cardsKey), []byte(cardsOwed)), w.Put(store.Meta, []byte(othersCardsKey), []byte(cardsOwed)))
+		return cmp.Or(w.Put(store.Meta, []byte(metakey.Cards), []byte(cardsOwed)), w.Put(store.Meta, []byte(metakey.OthersCards), []byte(cardsOwed)))
 	})
 }
 

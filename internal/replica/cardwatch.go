@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -20,20 +21,18 @@ import (
 // Each member that it asks tells how far it has come itself, so the distance doubles with each question.
 
 const (
-	// othersCardsKey is cardsOwed from the upgrade until then, and empty afterwards. A later peer has none unless it learns of that wait.
-	othersCardsKey = "cards/others"
-	allTheWay      = ring.Position(math.MaxUint64)
+	allTheWay = ring.Position(math.MaxUint64)
 )
 
 func awaitsOthersCards(tx store.Reader) bool {
-	return len(tx.Get(store.Meta, []byte(othersCardsKey))) > 0
+	return len(tx.Get(store.Meta, []byte(metakey.OthersCards))) > 0
 }
 
 // learnOfOldCards makes a peer that has joined since the upgrade wait too. It hears this from the fellows whose ranges it
 // takes on, before it serves those.
 func (r *Replica) learnOfOldCards() error {
 	isNews := func(tx store.Reader) bool {
-		return areCardsDone(tx) && tx.Get(store.Meta, []byte(othersCardsKey)) == nil
+		return areCardsDone(tx) && tx.Get(store.Meta, []byte(metakey.OthersCards)) == nil
 	}
 	var news bool
 	err := r.Store.View(func(tx store.Reader) error {
@@ -47,7 +46,7 @@ func (r *Replica) learnOfOldCards() error {
 		if news = isNews(w); !news {
 			return nil
 		}
-		return w.Put(store.Meta, []byte(othersCardsKey), []byte(cardsOwed))
+		return w.Put(store.Meta, []byte(metakey.OthersCards), []byte(cardsOwed))
 	})
 	if err == nil && news {
 		r.workers.Go(r.watchCards)
@@ -58,7 +57,7 @@ func (r *Replica) learnOfOldCards() error {
 func (r *Replica) serveCards(context.Context, peerid.Peer, struct{}) (saved wire.CardsSaved, err error) {
 	err = r.Store.View(func(tx store.Reader) error {
 		saved = wire.CardsSaved{Own: areCardsDone(tx), Ahead: ring.Position(r.cardsAhead.Load())}
-		if tx.Get(store.Meta, []byte(othersCardsKey)) != nil && !awaitsOthersCards(tx) {
+		if tx.Get(store.Meta, []byte(metakey.OthersCards)) != nil && !awaitsOthersCards(tx) {
 			saved.Ahead = allTheWay
 		}
 		return nil
@@ -80,7 +79,7 @@ func (r *Replica) watchCards() {
 			return
 		}
 	}
-	for r.Store.Update(func(tx store.Writer) error { return tx.Put(store.Meta, []byte(othersCardsKey), []byte{}) }) != nil {
+	for r.Store.Update(func(tx store.Writer) error { return tx.Put(store.Meta, []byte(metakey.OthersCards), []byte{}) }) != nil {
 		if !quorum.Sleep(r.ctx, cardsCheckedEvery) {
 			return
 		}

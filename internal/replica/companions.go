@@ -9,6 +9,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/codec"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
@@ -20,8 +21,6 @@ import (
 // them may crash before the cut heals. So the members of a side that has started over sign for each other beforehand.
 // A side's newcomers were never lost, and count once they are members here: a signature must cost a place.
 
-const companionsKey = "replica/companions"
-
 // company is the signatures that this peer has gathered since its side started over.
 type company struct {
 	StartedOver int64            `cbor:"1,keyasint,omitzero"`
@@ -30,7 +29,7 @@ type company struct {
 
 func (r *Replica) loadCompany() (c company) {
 	_ = r.Store.View(func(tx store.Reader) error { // without them it is believed as any other lost member
-		return cbor.Unmarshal(tx.Get(store.Meta, []byte(companionsKey)), &c)
+		return cbor.Unmarshal(tx.Get(store.Meta, []byte(metakey.Companions)), &c)
 	})
 	return c
 }
@@ -40,7 +39,7 @@ func (r *Replica) saveCompany(c company) error {
 	if err != nil {
 		return err
 	}
-	return r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, []byte(companionsKey), encoded) })
+	return r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, []byte(metakey.Companions), encoded) })
 }
 
 // keepCompany asks ever less often after each change of the side, since its members do not all start over together.

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -18,8 +19,6 @@ const (
 	mergeTime = 2 * time.Minute
 	// firstPause is the least time between two passes of a tour.
 	firstPause = time.Second
-	// returnedKey is set until a return has been seen to, so that a restart does not end that.
-	returnedKey = "replica/returned"
 )
 
 // noteReturn looks for signs that this peer meets others who stopped waiting for it.
@@ -44,7 +43,7 @@ func (l *leasing) noteReturn(stands standing.Report, broken, renamed bool) {
 
 func (r *Replica) bringAfterReturns() {
 	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed has nothing to bring
-		if tx.Get(store.Meta, []byte(returnedKey)) != nil {
+		if tx.Get(store.Meta, []byte(metakey.Returned)) != nil {
 			signal(r.visits.returned)
 		}
 		return nil
@@ -56,9 +55,9 @@ func (r *Replica) bringAfterReturns() {
 		case <-r.visits.returned:
 		}
 		// If either update fails, the sweep still brings whatever it would drop.
-		_ = r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, []byte(returnedKey), []byte{1}) })
+		_ = r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, []byte(metakey.Returned), []byte{1}) })
 		if r.bringAll() {
-			_ = r.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(returnedKey)) })
+			_ = r.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(metakey.Returned)) })
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -26,20 +27,6 @@ import (
 const (
 	// A stamp rides on a write at most every stampGap, and gets a sync of its own after idleStampGap.
 	stampGap, idleStampGap = time.Second, time.Minute
-
-	stampsKey = "replica/stamps"
-	// copiedKey is there from a start on a copied disk until the peer has caught up. It has that run's number, or 0 before its first stamp.
-	copiedKey = "replica/copied"
-	// pushedOutKey has that number from then on, while there are stretches left that it has been pushed out of and that cannot catch up.
-	pushedOutKey = "replica/copied-pushed-out"
-	// copyUntilKey has the Unix time at which it last caught up after such a start.
-	copyUntilKey = "replica/copy-until"
-	// forksKey has the fellows' runs that began on copies.
-	forksKey = "replica/forks"
-	// unshownKey has the stamps that fellows' later runs were not shown to hold.
-	unshownKey = "replica/unshown"
-	// begunKey has the Unix time of each run's first stamp.
-	begunKey = "replica/begun"
 )
 
 // stamps are those of the peer's own disk, and the last that it has heard from each fellow.
@@ -55,7 +42,7 @@ type stamps struct {
 	synced   lease.Stamp
 	issued   uint32
 	issuedAt time.Time
-	// begun is as under begunKey. Runs of earlier versions have no date.
+	// begun is as under metakey.Begun. Runs of earlier versions have no date.
 	begun map[uint32]int64
 	// firstAt is when this run's first stamp was synced.
 	firstAt time.Time
@@ -77,14 +64,14 @@ func MarkCopied(w store.Writer) error {
 }
 
 func putCopied(w store.Writer, run uint32) error {
-	return w.Put(store.Meta, []byte(copiedKey), binary.BigEndian.AppendUint32(nil, run))
+	return w.Put(store.Meta, []byte(metakey.ReplicaCopied), binary.BigEndian.AppendUint32(nil, run))
 }
 
 // disownEarlyPast is for a copy from when the network had too few members to save anything. Whatever has been saved since
 // went to sets that it knows nothing of, so it must not tell newcomers that its history goes back to the founding.
 func disownEarlyPast(w store.Writer) error {
 	var saved savedTable
-	if cbor.Unmarshal(w.Get(store.Meta, []byte(tableKey)), &saved) != nil {
+	if cbor.Unmarshal(w.Get(store.Meta, []byte(metakey.ReplicaTable)), &saved) != nil {
 		return nil // it has no table, or a damaged one that the start refuses
 	}
 	saved.Founded = false
@@ -106,19 +93,19 @@ func loadStamps(st store.Store, run uint32, wall func() time.Time) (*stamps, err
 	saved := savedStamps{Fellows: map[peerid.ID]lease.Heard{}}
 	s := &stamps{wall: wall, news: make(chan struct{}, 1), synced: lease.Stamp{Run: run}}
 	err := st.View(func(tx store.Reader) error {
-		if copied := tx.Get(store.Meta, []byte(copiedKey)); len(copied) == 4 {
+		if copied := tx.Get(store.Meta, []byte(metakey.ReplicaCopied)); len(copied) == 4 {
 			s.copiedIn = cmp.Or(binary.BigEndian.Uint32(copied), run)
 			s.behind, s.forked = true, s.copiedIn == run
-		} else if copied := tx.Get(store.Meta, []byte(pushedOutKey)); len(copied) == 4 {
+		} else if copied := tx.Get(store.Meta, []byte(metakey.PushedOut)); len(copied) == 4 {
 			s.copiedIn = binary.BigEndian.Uint32(copied)
 		}
-		if until := tx.Get(store.Meta, []byte(copyUntilKey)); len(until) == 8 {
+		if until := tx.Get(store.Meta, []byte(metakey.CopyUntil)); len(until) == 8 {
 			s.caughtUpAt = int64(binary.BigEndian.Uint64(until))
 		}
-		if err := cmp.Or(getMap(tx, forksKey, &s.forks), getMap(tx, unshownKey, &s.unshown), getMap(tx, begunKey, &s.begun)); err != nil {
+		if err := cmp.Or(getMap(tx, metakey.Forks, &s.forks), getMap(tx, metakey.Unshown, &s.unshown), getMap(tx, metakey.Begun, &s.begun)); err != nil {
 			return err
 		}
-		if encoded := tx.Get(store.Meta, []byte(stampsKey)); encoded != nil && (cbor.Unmarshal(encoded, &saved) != nil || saved.Fellows == nil) {
+		if encoded := tx.Get(store.Meta, []byte(metakey.Stamps)); encoded != nil && (cbor.Unmarshal(encoded, &saved) != nil || saved.Fellows == nil) {
 			return fmt.Errorf("%w: the stamps do not decode", store.ErrDamaged)
 		}
 		return nil
@@ -157,14 +144,14 @@ func (s *stamps) add(w store.Writer, gap time.Duration) (count uint32, err error
 		begun = maps.Clone(s.begun)
 	}
 	s.mu.Unlock()
-	err = cmp.Or(err, putMap(w, forksKey, forks), putMap(w, unshownKey, unshown), putMap(w, begunKey, begun))
+	err = cmp.Or(err, putMap(w, metakey.Forks, forks), putMap(w, metakey.Unshown, unshown), putMap(w, metakey.Begun, begun))
 	if err == nil && copiedNow {
 		err = putCopied(w, stamp.Run)
 	}
 	if err != nil {
 		return 0, err
 	}
-	return stamp.Count, w.Put(store.Meta, []byte(stampsKey), encoded)
+	return stamp.Count, w.Put(store.Meta, []byte(metakey.Stamps), encoded)
 }
 
 // putMap writes a map, unless it is empty.
@@ -212,11 +199,11 @@ func (s *stamps) caughtUp(st store.Store, everywhere bool, wall time.Time) error
 		return nil
 	}
 	return st.Update(func(w store.Writer) error {
-		err := cmp.Or(w.Put(store.Meta, []byte(copyUntilKey), binary.BigEndian.AppendUint64(nil, until)), w.Delete(store.Meta, []byte(copiedKey)))
+		err := cmp.Or(w.Put(store.Meta, []byte(metakey.CopyUntil), binary.BigEndian.AppendUint64(nil, until)), w.Delete(store.Meta, []byte(metakey.ReplicaCopied)))
 		if everywhere {
-			return cmp.Or(err, w.Delete(store.Meta, []byte(pushedOutKey)))
+			return cmp.Or(err, w.Delete(store.Meta, []byte(metakey.PushedOut)))
 		}
-		return cmp.Or(err, w.Put(store.Meta, []byte(pushedOutKey), binary.BigEndian.AppendUint32(nil, run)))
+		return cmp.Or(err, w.Put(store.Meta, []byte(metakey.PushedOut), binary.BigEndian.AppendUint32(nil, run)))
 	})
 }
 

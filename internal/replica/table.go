@@ -12,6 +12,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -26,14 +27,6 @@ const (
 	// A peer that others have pushed out of a stretch stays a witness to its old sets for a while.
 	witnessRanks = 24
 	witnessFor   = 2 * time.Minute
-
-	tableKey = "replica/table"
-	// provenKey has each saved stretch's History.ProvenIn, in four bytes.
-	provenKey = "replica/proven"
-	// brokenKey has each one's BrokenUntil and SureAt, in eight bytes each.
-	brokenKey = "replica/broken"
-	// waitedKey has each one's two Waits, likewise.
-	waitedKey = "replica/waited"
 )
 
 // stretch is a span of the ring with one replica set and one history.
@@ -229,7 +222,7 @@ func putTable(w store.Writer, saved savedTable) error {
 	if err != nil {
 		return err
 	}
-	return w.Put(store.Meta, []byte(tableKey), encoded)
+	return w.Put(store.Meta, []byte(metakey.ReplicaTable), encoded)
 }
 
 // save writes the table in the given run of the peer.
@@ -247,8 +240,8 @@ func (t *table) save(st store.Store, run uint32) error {
 		saved.Stretches = append(saved.Stretches, savedStretch{Span: s.span, Named: s.firm().Named, History: history})
 	}
 	return st.Update(func(w store.Writer) error {
-		return errors.Join(putTable(w, saved), w.Put(store.Meta, []byte(provenKey), proven),
-			w.Put(store.Meta, []byte(brokenKey), broken), w.Put(store.Meta, []byte(waitedKey), waited))
+		return errors.Join(putTable(w, saved), w.Put(store.Meta, []byte(metakey.ReplicaProven), proven),
+			w.Put(store.Meta, []byte(metakey.ReplicaBroken), broken), w.Put(store.Meta, []byte(metakey.ReplicaWaited), waited))
 	})
 }
 
@@ -263,19 +256,19 @@ func (t *table) sameOnDisk(other *table) bool {
 func loadTable(st store.Store, now time.Duration) (t *table, founded bool, err error) {
 	var saved savedTable
 	err = st.View(func(tx store.Reader) error {
-		if encoded := tx.Get(store.Meta, []byte(tableKey)); encoded != nil && cbor.Unmarshal(encoded, &saved) != nil {
+		if encoded := tx.Get(store.Meta, []byte(metakey.ReplicaTable)); encoded != nil && cbor.Unmarshal(encoded, &saved) != nil {
 			return fmt.Errorf("%w: the table of replica sets does not decode", store.ErrDamaged)
 		}
-		proven := tx.Get(store.Meta, []byte(provenKey))
+		proven := tx.Get(store.Meta, []byte(metakey.ReplicaProven))
 		for i := range min(len(saved.Stretches), len(proven)/4) {
 			saved.Stretches[i].History.ProvenIn = binary.BigEndian.Uint32(proven[4*i:])
 		}
-		broken := tx.Get(store.Meta, []byte(brokenKey))
+		broken := tx.Get(store.Meta, []byte(metakey.ReplicaBroken))
 		for i := range min(len(saved.Stretches), len(broken)/16) {
 			h := &saved.Stretches[i].History
 			h.BrokenUntil, h.SureAt = int64(binary.BigEndian.Uint64(broken[16*i:])), int64(binary.BigEndian.Uint64(broken[16*i+8:]))
 		}
-		waited := tx.Get(store.Meta, []byte(waitedKey))
+		waited := tx.Get(store.Meta, []byte(metakey.ReplicaWaited))
 		for i := range min(len(saved.Stretches), len(waited)/16) {
 			w := &saved.Stretches[i].History.Waited
 			w.Doubt, w.Broken = time.Duration(binary.BigEndian.Uint64(waited[16*i:])), time.Duration(binary.BigEndian.Uint64(waited[16*i+8:]))

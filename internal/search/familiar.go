@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -35,7 +36,7 @@ type acquaintance struct {
 	since uint64
 }
 
-func familiarKey(key posting.Key) []byte { return append([]byte("familiar/"), key[:]...) }
+func familiarKey(key posting.Key) []byte { return append([]byte(metakey.FamiliarPrefix), key[:]...) }
 
 func acquaintanceOf(key posting.Key, value []byte) acquaintance {
 	if len(value) != 1+8 {

@@ -1,0 +1,70 @@
+// Package metakey lists the keys of the table store.Meta, which many packages share.
+package metakey
+
+// The folder and the peer.
+const (
+	// FolderMark has the last mark's name, a space, and when it was made.
+	FolderMark = "folder/mark"
+	// Self holds the peer's key beside its data, so that a peer that has lost the one is a stranger to the other.
+	Self     = "node/self"
+	LastSent = "node/sent"
+)
+
+// The overlay.
+const (
+	OverlayOwn      = "overlay/own"
+	OverlayTables   = "overlay/tables"
+	OverlayBaseline = "overlay/baseline"
+	// OverlayCopied is there from a start on a copied disk until a baseline is saved,
+	// which then says so itself.
+	OverlayCopied = "overlay/copied"
+)
+
+// A replica.
+const (
+	ReplicaTable = "replica/table"
+	// ReplicaProven has each saved stretch's History.ProvenIn, in four bytes.
+	ReplicaProven = "replica/proven"
+	// ReplicaBroken has each one's BrokenUntil and SureAt, in eight bytes each.
+	ReplicaBroken = "replica/broken"
+	// ReplicaWaited has each one's two Waits, likewise.
+	ReplicaWaited = "replica/waited"
+	Companions    = "replica/companions"
+	// Returned is set until a return has been seen to, so that a restart does not end that.
+	Returned = "replica/returned"
+	Stamps   = "replica/stamps"
+	// ReplicaCopied is there from a start on a copied disk until the peer has caught up.
+	// It has that run's number, or 0 before its first stamp.
+	ReplicaCopied = "replica/copied"
+	// PushedOut has that number from then on, while there are stretches left
+	// that it has been pushed out of and that cannot catch up.
+	PushedOut = "replica/copied-pushed-out"
+	// CopyUntil has the Unix time at which it last caught up after such a start.
+	CopyUntil = "replica/copy-until"
+	// Forks has the fellows' runs that began on copies.
+	Forks = "replica/forks"
+	// Unshown has the stamps that fellows' later runs were not shown to hold.
+	Unshown = "replica/unshown"
+	// Begun has the Unix time of each run's first stamp.
+	Begun = "replica/begun"
+	// OthersCards is "owed" from the upgrade until the others' cards are saved, and empty afterwards.
+	// A later peer has none unless it learns of that wait.
+	OthersCards = "cards/others"
+	// Cards is about the cards for posts that the first release left in a store.
+	Cards         = "cards"
+	SignersPrefix = "signers/"
+)
+
+// A member's writes and searches. A key that ends in a slash is a prefix.
+const (
+	PermitPrefix     = "app/"
+	PurgePrefix      = "purge/"
+	ImportPrefix     = "import/"
+	EditPrefix       = "edit/"
+	FormerNamePrefix = "former/"
+	LiftedPrefix     = "lifted/"
+	RequestPrefix    = "request/"
+	LastTime         = "last time"
+	FamiliarPrefix   = "familiar/"
+	UncheckedPrefix  = "unchecked/"
+)
