@@ -1,6 +1,10 @@
 package store
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+	"runtime"
+)
 
 // On Windows bbolt makes the file as large as its map, which doubles up to 1 GiB and then grows by that much.
 const (
@@ -9,7 +13,15 @@ const (
 	freeShare = 8
 )
 
-// limitInMapSteps keeps such a file within maxBytes, or at the size that it has if that is more.
+// firstMapBytes leaves the file room to grow, because bbolt blocks new reads while it waits to move its map.
+func firstMapBytes() int {
+	if runtime.GOOS == "windows" {
+		return 0
+	}
+	return min(largestMapStep, math.MaxInt/16) // 32-bit systems have few addresses to spare
+}
+
+// limitInMapSteps keeps a file on Windows within maxBytes, or at the size that it has if that is more.
 func (f *file) limitInMapSteps(fileBytes int64) {
 	largest := largestMapWithin(f.maxBytes)
 	f.maxBytes = largest - largest/freeShare

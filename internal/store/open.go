@@ -24,8 +24,8 @@ const (
 	// 3 keeps purges that have ended or were cancelled, which a reader of 2 would run.
 	formatVersion = 3
 	fileMode      = 0o600
-	// growthBytes is the step by which the file grows.
-	growthBytes = 1 << 20
+	// growthBytes is what the file takes beyond its need when it grows. More would fail early on a nearly full disk.
+	growthBytes = 128 << 10
 	// bbolt's own lock lasts as long as its mapping, which can outlive a killed process by a tenth of
 	// a second. So a lock file tells a live owner at once, and bbolt's lock is waited for.
 	lingeringLockWait = 5 * time.Second
@@ -105,8 +105,9 @@ func (f *file) open(path string) error {
 
 func (f *file) attach(path string, readOnly bool) (err error) {
 	f.db, err = bolt.Open(path, fileMode, &bolt.Options{
-		Timeout:  lingeringLockWait,
-		ReadOnly: readOnly,
+		Timeout:         lingeringLockWait,
+		ReadOnly:        readOnly,
+		InitialMmapSize: firstMapBytes(),
 		OpenFile: func(name string, flag int, mode os.FileMode) (*os.File, error) {
 			var err error
 			if f.raw, err = os.OpenFile(name, flag&^os.O_CREATE, mode); err == nil {
