@@ -1,5 +1,5 @@
 // Package knownbug runs tests that are expected to fail, because they show a bug that is still open.
-// README.md lists each under "Known issues".
+// docs/known-issues lists each.
 //
 // A case returns the wrong behaviour that it saw as an error, or nil if it saw none.
 // Whatever else goes wrong, such as its set-up, it reports to its testing.T, and that fails the test as usual.
@@ -12,7 +12,7 @@ import "testing"
 func Always(t testing.TB, shows func() error) {
 	t.Helper()
 	if !report(t, shows()) {
-		t.Error("the known bug is gone: make this an ordinary test, and remove its entry from README.md")
+		t.Error("the known bug is gone: make this an ordinary test, and remove its entry from docs/known-issues")
 	}
 }
 
