@@ -4,11 +4,13 @@ package node
 
 import (
 	"context"
+	"crypto/ed25519"
 	"io"
 	"log/slog"
 	"net/netip"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/account"
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -56,3 +58,6 @@ type Config struct {
 }
 
 var _ api.Peer = (*Node)(nil)
+
+// SecretOf returns the form in which an identity moves between devices.
+func SecretOf(key ed25519.PrivateKey) string { return account.SecretOf(key) }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"iter"
+	"math"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -31,6 +32,29 @@ func (n *Node) me(as string) search.Me {
 		if key, err := posting.ParseKey(as); err == nil {
 			return key, nil
 		}
-		return n.keyring.keyOf(as)
+		return n.KeyOf(as)
 	}
+}
+
+// People returns a page of the profiles that a name, or the start of one, finds.
+func (n *Node) People(ctx context.Context, request api.Request) (api.Answer[api.Profile], error) {
+	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Profile], error) { return n.reader.People(ctx, request) })
+}
+
+// Profile returns an answer that holds a key's profile, or none.
+func (n *Node) Profile(ctx context.Context, hexKey string) (api.Answer[api.Profile], error) {
+	key, err := posting.ParseKey(hexKey)
+	if err != nil {
+		return api.Answer[api.Profile]{}, api.Errorf(api.ErrInvalid, "%w", err)
+	}
+	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Profile], error) { return n.reader.Profile(ctx, key) })
+}
+
+// Post returns an answer that holds the post with this id, or none.
+func (n *Node) Post(ctx context.Context, encodedID string) (api.Answer[api.Post], error) {
+	id, err := posting.ParseID(encodedID)
+	if err != nil || id.Order() > math.MaxInt64 {
+		return api.Answer[api.Post]{}, api.Errorf(api.ErrInvalid, "that is not a post id")
+	}
+	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Post], error) { return n.reader.Post(ctx, id) })
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/account"
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/turnstile"
@@ -22,7 +23,7 @@ func unlessBusy[T any](ctx context.Context, n *Node, read func(context.Context) 
 	if admitted {
 		defer n.entrance.leave(began)
 		answer, err := read(ctx)
-		return answer, explained(err)
+		return answer, account.Explained(err)
 	}
 	// A cut makes reads slow too. Those are owed an answer that says what is missing, which a read with no time gives for nothing.
 	if n.inCut() {

@@ -1,4 +1,4 @@
-package node
+package account
 
 import (
 	"cmp"
@@ -130,31 +130,31 @@ func ordersIn(tx store.Reader) (orders []purgeOrder, err error) {
 }
 
 // loadPurges comes before the outbox is opened, so that no post which is to be deleted goes out.
-func (n *Node) loadPurges() error {
-	n.purges.turn, n.purges.pending = make(chan struct{}, 1), map[string]*purge{}
-	n.purges.ctx, n.purges.stop = context.WithCancel(context.Background())
-	return n.cfg.Store.View(func(tx store.Reader) error {
+func (a *Account) loadPurges() error {
+	a.purges.turn, a.purges.pending = make(chan struct{}, 1), map[string]*purge{}
+	a.purges.ctx, a.purges.stop = context.WithCancel(context.Background())
+	return a.store.View(func(tx store.Reader) error {
 		orders, err := ordersIn(tx)
 		for _, order := range orders {
 			// An earlier release kept orders with names that no import can have, and with no signer.
-			if _, signs := n.keyring.byKey(order.Author); signs && order.isPending() && api.CheckImportName(order.Import) == nil {
-				n.purges.set(order.id(), n.newPurge(tx, order.resumed()))
+			if _, signs := a.keyring.byKey(order.Author); signs && order.isPending() && api.CheckImportName(order.Import) == nil {
+				a.purges.set(order.id(), a.newPurge(tx, order.resumed()))
 			}
 		}
 		return err
 	})
 }
 
-func (n *Node) resumePurges() {
-	for _, p := range n.purges.list() {
-		n.startPurge(p)
+func (a *Account) resumePurges() {
+	for _, p := range a.purges.list() {
+		a.startPurge(p)
 	}
 }
 
-func (n *Node) newPurge(tx store.Reader, order purgeOrder) *purge {
+func (a *Account) newPurge(tx store.Reader, order purgeOrder) *purge {
 	p := &purge{purgeOrder: order, deleted: &atomic.Int64{}}
 	p.deleted.Store(int64(order.Deleted))
-	p.replaced, p.replace = context.WithCancel(n.purges.ctx)
+	p.replaced, p.replace = context.WithCancel(a.purges.ctx)
 	if order.Import != "" {
 		p.members = map[posting.ID]bool{}
 		for _, id := range notedIn(tx, order.Author, order.Import) {
@@ -165,12 +165,12 @@ func (n *Node) newPurge(tx store.Reader, order purgeOrder) *purge {
 }
 
 // movePurge takes an order to its next stage. It needs the turn.
-func (n *Node) movePurge(order purgeOrder) error {
-	orders := append([]purgeOrder{order}, n.purges.narrowedBy(order)...)
+func (a *Account) movePurge(order purgeOrder) error {
+	orders := append([]purgeOrder{order}, a.purges.narrowedBy(order)...)
 	next := make([]*purge, len(orders))
-	err := store.UpdateFromReserve(n.cfg.Store, func(w store.Writer) (err error) {
+	err := store.UpdateFromReserve(a.store, func(w store.Writer) (err error) {
 		for i, order := range orders {
-			if next[i], err = n.putPurge(w, order); err != nil {
+			if next[i], err = a.putPurge(w, order); err != nil {
 				return err
 			}
 		}
@@ -180,8 +180,8 @@ func (n *Node) movePurge(order purgeOrder) error {
 		return err
 	}
 	for i, p := range next {
-		if n.purges.set(orders[i].id(), p); p != nil {
-			n.startPurge(p)
+		if a.purges.set(orders[i].id(), p); p != nil {
+			a.startPurge(p)
 		}
 	}
 	return nil
@@ -203,8 +203,8 @@ func (ps *purges) narrowedBy(order purgeOrder) (others []purgeOrder) {
 }
 
 // putPurge stores an order with its import's notes, and returns its purge if it is pending.
-func (n *Node) putPurge(w store.Writer, order purgeOrder) (next *purge, err error) {
-	if err := cmp.Or(settleNotes(w, &order), publish.NoteTime(w, n.clock)); err != nil {
+func (a *Account) putPurge(w store.Writer, order purgeOrder) (next *purge, err error) {
+	if err := cmp.Or(settleNotes(w, &order), publish.NoteTime(w, a.clock)); err != nil {
 		return nil, err
 	}
 	// One that has ended has dealt with this peer's earlier posts. Later ones may seem earlier, if the clocks go back.
@@ -215,48 +215,48 @@ func (n *Node) putPurge(w store.Writer, order purgeOrder) (next *purge, err erro
 		}
 	}
 	if order.isPending() {
-		next = n.newPurge(w, order)
+		next = a.newPurge(w, order)
 	}
 	return next, order.put(w)
 }
 
-func (n *Node) startPurge(p *purge) {
+func (a *Account) startPurge(p *purge) {
 	if p.Stage != running || p.replaced.Err() != nil {
 		return
 	}
-	n.publisher.Interrupt(p.Author)
-	run := newPurgeRun(n, p)
-	n.purges.runners.Go(func() {
+	a.publisher.Interrupt(p.Author)
+	run := newPurgeRun(a, p)
+	a.purges.runners.Go(func() {
 		for pause := time.Duration(0); quorum.Sleep(p.replaced, pause); pause = purgePause {
 			// Whatever fails is tried again.
 			if p.Doubt != nil {
-				_ = n.datePurge(p)
+				_ = a.datePurge(p)
 			} else if run.attempt(p.replaced) == nil {
-				_ = n.endPurge(p, p.afterRun())
+				_ = a.endPurge(p, p.afterRun())
 			}
 		}
 	})
 }
 
 // endPurge ends or cancels a purge, unless something else has happened to it.
-func (n *Node) endPurge(p *purge, stage purgeStage) error {
+func (a *Account) endPurge(p *purge, stage purgeStage) error {
 	order := p.purgeOrder
 	order.Stage, order.Deleted = stage, int(p.deleted.Load())
-	return n.replacePurge(p, order)
+	return a.replacePurge(p, order)
 }
 
-func (n *Node) replacePurge(p *purge, next purgeOrder) error {
-	defer n.purges.takeTurn()()
-	if n.purges.get(p.id()) != p {
+func (a *Account) replacePurge(p *purge, next purgeOrder) error {
+	defer a.purges.takeTurn()()
+	if a.purges.get(p.id()) != p {
 		return publish.ErrNotPending
 	}
-	return n.movePurge(next)
+	return a.movePurge(next)
 }
 
 // cancelPurge stops the purge with this id, if there is one. The deletes that it has begun go on.
-func (n *Node) cancelPurge(id string) (found bool, err error) {
-	for p := n.purges.get(id); p != nil; p = n.purges.get(id) {
-		if err = n.endPurge(p, cancelled); !errors.Is(err, publish.ErrNotPending) {
+func (a *Account) cancelPurge(id string) (found bool, err error) {
+	for p := a.purges.get(id); p != nil; p = a.purges.get(id) {
+		if err = a.endPurge(p, cancelled); !errors.Is(err, publish.ErrNotPending) {
 			return true, err
 		}
 	}
@@ -264,13 +264,13 @@ func (n *Node) cancelPurge(id string) (found bool, err error) {
 }
 
 // purgeNow returns an order as it stands. It needs the turn.
-func (n *Node) purgeNow(id string) (order purgeOrder, found bool, err error) {
-	if p := n.purges.get(id); p != nil {
+func (a *Account) purgeNow(id string) (order purgeOrder, found bool, err error) {
+	if p := a.purges.get(id); p != nil {
 		order = p.purgeOrder
 		order.Deleted = int(p.deleted.Load())
 		return order, true, nil
 	}
-	err = n.cfg.Store.View(func(tx store.Reader) error {
+	err = a.store.View(func(tx store.Reader) error {
 		if encoded := tx.Get(store.Meta, []byte(metakey.PurgePrefix+id)); encoded != nil {
 			found = true
 			return cbor.Unmarshal(encoded, &order)
@@ -280,14 +280,14 @@ func (n *Node) purgeNow(id string) (order purgeOrder, found bool, err error) {
 	return order, found, err
 }
 
-func (n *Node) deletePosts(ctx context.Context, request api.Purge) (api.PurgeReceipt, error) {
+func (a *Account) deletePosts(ctx context.Context, request api.Purge) (api.PurgeReceipt, error) {
 	patience, cancel := context.WithTimeout(ctx, purgePatience)
 	defer cancel()
-	id, err := n.orderPurge(ctx, request)
+	id, err := a.orderPurge(ctx, request)
 	if err != nil {
 		return api.PurgeReceipt{}, err
 	}
-	order, found, err := n.awaitPurge(patience, id)
+	order, found, err := a.awaitPurge(patience, id)
 	receipt := api.PurgeReceipt{State: api.Pending, Deleted: order.Deleted, Spared: order.Spared, Until: order.named()}
 	switch {
 	case err != nil:
@@ -298,20 +298,20 @@ func (n *Node) deletePosts(ctx context.Context, request api.Purge) (api.PurgeRec
 		return api.PurgeReceipt{}, errPurgeCancelled
 	case order.Stage == ended:
 		receipt.State = api.Saved
-	case n.purges.ctx.Err() != nil:
+	case a.purges.ctx.Err() != nil:
 		return api.PurgeReceipt{}, store.ErrClosed
 	}
 	return receipt, ctx.Err()
 }
 
 // awaitPurge returns an order once it no longer runs, or as it stands when ctx ends.
-func (n *Node) awaitPurge(ctx context.Context, id string) (order purgeOrder, found bool, err error) {
+func (a *Account) awaitPurge(ctx context.Context, id string) (order purgeOrder, found bool, err error) {
 	for {
-		done := n.purges.takeTurn()
-		p := n.purges.get(id)
-		order, found, err = n.purgeNow(id)
+		done := a.purges.takeTurn()
+		p := a.purges.get(id)
+		order, found, err = a.purgeNow(id)
 		done()
-		if p == nil || p.Stage != running || ctx.Err() != nil || n.purges.ctx.Err() != nil {
+		if p == nil || p.Stage != running || ctx.Err() != nil || a.purges.ctx.Err() != nil {
 			return order, found, err
 		}
 		select {
@@ -322,25 +322,25 @@ func (n *Node) awaitPurge(ctx context.Context, id string) (order purgeOrder, fou
 }
 
 // orderPurge checks a request, and returns the id of the order that stands for it.
-func (n *Node) orderPurge(ctx context.Context, request api.Purge) (id string, err error) {
+func (a *Account) orderPurge(ctx context.Context, request api.Purge) (id string, err error) {
 	if err := request.Check(); err != nil {
 		return "", err
 	}
-	author, release, err := n.keyring.hold(ctx, request.As)
+	author, release, err := a.keyring.hold(ctx, request.As)
 	if err != nil {
 		return "", err
 	}
 	defer release()
-	if err := n.checkPurgeTime(ctx, author.Key(), request); err != nil {
+	if err := a.checkPurgeTime(ctx, author.Key(), request); err != nil {
 		return "", err
 	}
-	defer n.purges.takeTurn()()
+	defer a.purges.takeTurn()()
 	order := purgeOrder{Author: author.Key(), Import: request.Import, Until: posting.OrderAt(request.Until), Stage: running, Leaving: request.Leave}
-	before, found, err := n.purgeNow(order.id())
+	before, found, err := a.purgeNow(order.id())
 	if err != nil {
 		return "", err
 	}
-	now := n.publisher.Stamp()
+	now := a.publisher.Stamp()
 	switch order.Accepted = now.UnixMicro(); {
 	case found && !request.Until.IsZero():
 		if order = before.repeated(order); order == before {
@@ -352,28 +352,28 @@ func (n *Node) orderPurge(ctx context.Context, request api.Purge) (id string, er
 		order = order.leavingAt(now)
 	case request.Until.IsZero() || request.Until.After(now):
 		order.Until, order.Stamped = posting.OrderAt(now), true
-		if order.Own, err = n.aboveOwnPosts(order.Author, request); err != nil {
+		if order.Own, err = a.aboveOwnPosts(order.Author, request); err != nil {
 			return "", err
 		}
 	}
-	if moment := n.clock.Doubt(); moment != nil {
+	if moment := a.clock.Doubt(); moment != nil {
 		order = order.doubted(moment, request.Until)
 	}
-	if len(n.purges.list()) >= maxPurges {
+	if len(a.purges.list()) >= maxPurges {
 		return "", api.Errorf(api.ErrUnavailable, "%d purges are pending; try again later, or cancel some", maxPurges)
 	}
-	if known, err := n.hasImport(order.Author, order.Import); err != nil || !known && order.Import != "" {
+	if known, err := a.hasImport(order.Author, order.Import); err != nil || !known && order.Import != "" {
 		return "", cmp.Or(err, api.Errorf(api.ErrNotFound, "the identity %q has made no import named %q on this peer", cmp.Or(request.As, api.DefaultIdentity), order.Import))
 	}
-	return order.id(), n.movePurge(order)
+	return order.id(), a.movePurge(order)
 }
 
 // aboveOwnPosts returns the order above all of this peer's posts that a purge of all asks for, or 0.
-func (n *Node) aboveOwnPosts(author posting.Key, request api.Purge) (above uint64, err error) {
+func (a *Account) aboveOwnPosts(author posting.Key, request api.Purge) (above uint64, err error) {
 	if !request.All {
 		return 0, nil
 	}
-	own, err := n.ownPosts(author)
+	own, err := a.ownPosts(author)
 	for _, id := range own {
 		if request.Until.IsZero() || id.Time().Before(request.Until) {
 			above = max(above, id.Order()+1)
@@ -383,9 +383,9 @@ func (n *Node) aboveOwnPosts(author posting.Key, request api.Purge) (above uint6
 }
 
 // withPurges adds the pending purges to a list of pending writes.
-func (n *Node) withPurges(writes []api.PendingWrite) []api.PendingWrite {
+func (a *Account) withPurges(writes []api.PendingWrite) []api.PendingWrite {
 	waits := map[purgeStage]api.Wait{unconfirmed: api.ForConfirmation, running: api.ForNetwork, ended: api.ForLeaving}
-	for _, p := range n.purges.list() {
+	for _, p := range a.purges.list() {
 		writes = append(writes, api.PendingWrite{
 			ID: p.id(), Kind: api.PurgeWrite, Key: p.Author.String(), Since: time.UnixMicro(p.Accepted).UTC(), Time: p.named(),
 			Waiting: waits[p.Stage], Cancellable: true, Import: p.Import, Deleted: int(p.deleted.Load()),

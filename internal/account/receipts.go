@@ -1,4 +1,4 @@
-package node
+package account
 
 import (
 	"context"
@@ -12,45 +12,45 @@ import (
 )
 
 // Receipt returns the current receipt of a post made on this peer.
-func (n *Node) Receipt(ctx context.Context, encodedID string) (api.Receipt, error) {
+func (a *Account) Receipt(ctx context.Context, encodedID string) (api.Receipt, error) {
 	id, err := parseID(encodedID)
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	if _, err := n.updateReceipt(ctx, id); err != nil { // offline, the last that it knows must do
-		return api.Receipt{}, explained(err)
+	if _, err := a.updateReceipt(ctx, id); err != nil { // offline, the last that it knows must do
+		return api.Receipt{}, Explained(err)
 	}
-	receipt, err := n.publisher.Receipt(id)
-	return receipt, explained(err)
+	receipt, err := a.publisher.Receipt(id)
+	return receipt, Explained(err)
 }
 
 // post publishes a signed post. One that was saved before is not called saved again on the word of its receipt alone.
-func (n *Node) post(ctx context.Context, post *posting.Record, origin publish.Origin) (api.Receipt, error) {
-	id, repeats, err := n.publisher.Requested(post, origin)
+func (a *Account) post(ctx context.Context, post *posting.Record, origin publish.Origin) (api.Receipt, error) {
+	id, repeats, err := a.publisher.Requested(post, origin)
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	unchecked, err := n.updateReceipt(ctx, id)
+	unchecked, err := a.updateReceipt(ctx, id)
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	if unchecked && !repeats && n.mayBeElsewhere(post.Author) {
+	if unchecked && !repeats && a.mayBeElsewhere(post.Author) {
 		return api.Receipt{}, api.Errorf(api.ErrUnavailable, "the post was saved before, but too few replicas answer to tell whether it has been deleted since")
 	}
-	receipt, err := n.publisher.Post(ctx, post, origin)
+	receipt, err := a.publisher.Post(ctx, post, origin)
 	if repeats && errors.Is(err, api.ErrNotFound) {
-		return n.recoverReceipt(ctx, post.Author, id)
+		return a.recoverReceipt(ctx, post.Author, id)
 	}
 	return receipt, err
 }
 
 // recoverReceipt makes anew one that was erased with its identity, which has been imported again since.
-func (n *Node) recoverReceipt(ctx context.Context, author posting.Key, id posting.ID) (api.Receipt, error) {
-	switch found, sure := n.findPost(ctx, author, id); {
+func (a *Account) recoverReceipt(ctx context.Context, author posting.Key, id posting.ID) (api.Receipt, error) {
+	switch found, sure := a.findPost(ctx, author, id); {
 	case found != nil && found.Kind == posting.Post:
-		return n.publisher.Post(ctx, found, publish.Origin{})
+		return a.publisher.Post(ctx, found, publish.Origin{})
 	case found != nil:
-		if state, err := n.publisher.Adopt(ctx, found); state != api.Saved {
+		if state, err := a.publisher.Adopt(ctx, found); state != api.Saved {
 			return bareReceipt(id, api.Pending), err
 		}
 	case !sure:
@@ -65,22 +65,22 @@ func bareReceipt(id posting.ID, state api.State) api.Receipt {
 
 // updateReceipt asks what other devices have done to a post: deleted one that is saved here, or published one that was cancelled.
 // Any folder may have been copied. It reports whether a saved post is left without the network's word.
-func (n *Node) updateReceipt(ctx context.Context, id posting.ID) (unchecked bool, err error) {
-	saved, authors := n.publisher.SavedPost(id) != nil, n.authors()
+func (a *Account) updateReceipt(ctx context.Context, id posting.ID) (unchecked bool, err error) {
+	saved, authors := a.publisher.SavedPost(id) != nil, a.authors()
 	i := slices.IndexFunc(authors, id.By)
-	if i < 0 || !saved && !n.publisher.WasCancelled(id) {
+	if i < 0 || !saved && !a.publisher.WasCancelled(id) {
 		return false, nil
 	}
-	found, sure := n.findPost(ctx, authors[i], id)
+	found, sure := a.findPost(ctx, authors[i], id)
 	if found == nil {
 		return saved && !sure, nil
 	}
 	if saved == (found.Kind == posting.Tombstone) {
-		_, err = unlessStalled(n, func() (api.State, error) { return n.publisher.Adopt(ctx, found) })
+		_, err = unlessStalled(a, func() (api.State, error) { return a.publisher.Adopt(ctx, found) })
 	}
 	return false, err
 }
 
-func (n *Node) findPost(ctx context.Context, author posting.Key, id posting.ID) (found *posting.Record, sure bool) {
-	return n.reader.Find(ctx, shard.Author(author, shard.Posts), id)
+func (a *Account) findPost(ctx context.Context, author posting.Key, id posting.ID) (found *posting.Record, sure bool) {
+	return a.reader.Find(ctx, shard.Author(author, shard.Posts), id)
 }

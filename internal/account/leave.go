@@ -1,4 +1,4 @@
-package node
+package account
 
 import (
 	"context"
@@ -11,33 +11,33 @@ import (
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-func (n *Node) removeProfile(ctx context.Context, as string) (api.ProfileReceipt, error) {
-	author, release, err := n.keyring.hold(ctx, as)
+func (a *Account) removeProfile(ctx context.Context, as string) (api.ProfileReceipt, error) {
+	author, release, err := a.keyring.hold(ctx, as)
 	if err != nil {
 		return api.ProfileReceipt{}, err
 	}
 	defer release()
-	return n.changeProfile(ctx, api.ProfileChange{Remove: true, As: author.Key().String()})
+	return a.changeProfile(ctx, api.ProfileChange{Remove: true, As: author.Key().String()})
 }
 
-func (n *Node) removeIdentity(ctx context.Context, name string) error {
+func (a *Account) removeIdentity(ctx context.Context, name string) error {
 	if name == "" {
 		return api.Errorf(api.ErrInvalid, "name the identity to remove")
 	}
-	return n.keyring.remove(ctx, name, func(author posting.Key, last bool) error {
-		defer n.purges.takeTurn()()
-		if last && (n.publisher.Writing(author) || n.purges.any(author, func(p *purge) bool { return p.Stage == running })) {
+	return a.keyring.remove(ctx, name, func(author posting.Key, last bool) error {
+		defer a.purges.takeTurn()()
+		if last && (a.publisher.Writing(author) || a.purges.any(author, func(p *purge) bool { return p.Stage == running })) {
 			return errStillWriting(name)
 		}
-		err := n.cfg.Store.Update(func(w store.Writer) error {
+		err := a.store.Update(func(w store.Writer) error {
 			if err := w.Delete(store.Identities, []byte(name)); err != nil || !last {
 				return err
 			}
 			return errors.Join(forgetPostsOf(w, author), forgetPurgesOf(w, author), publish.ForgetUnchecked(w, author))
 		})
-		for _, p := range n.purges.list() {
+		for _, p := range a.purges.list() {
 			if err == nil && last && p.Author == author {
-				n.purges.set(p.id(), nil)
+				a.purges.set(p.id(), nil)
 			}
 		}
 		return err

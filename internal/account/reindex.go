@@ -1,4 +1,4 @@
-package node
+package account
 
 import (
 	"context"
@@ -14,22 +14,22 @@ import (
 
 const reindexEvery = 30 * time.Second
 
-// reindexProfiles saves again each profile of this peer's identities that is found by its username
+// ReindexProfiles saves again each profile of this peer's identities that is found by its username
 // alone, so that its other names find it too. It goes on in the background until none is left,
 // and so do the posts that lack terms.
-func (n *Node) reindexProfiles() {
-	left := slices.DeleteFunc(n.keyring.list(), func(identity api.Identity) bool {
+func (a *Account) ReindexProfiles() {
+	left := slices.DeleteFunc(a.keyring.list(), func(identity api.Identity) bool {
 		key, _ := posting.ParseKey(identity.Key) // the keyring wrote it
-		seen := n.reader.Seen(key)
-		sent, unsent, _ := n.publisher.PendingProfiles(key) // a store that has failed can save nothing
+		seen := a.reader.Seen(key)
+		sent, unsent, _ := a.publisher.PendingProfiles(key) // a store that has failed can save nothing
 		return !slices.ContainsFunc(append(slices.Concat(sent, unsent), seen), func(p *posting.Record) bool { return p != nil && p.UsernameOnly })
 	})
 	var ctx context.Context
-	ctx, n.endReindexing = context.WithCancel(context.Background())
-	n.reindexing.Go(func() { n.publisher.Respell(ctx) })
-	n.reindexing.Go(func() {
+	ctx, a.endReindexing = context.WithCancel(context.Background())
+	a.reindexing.Go(func() { a.publisher.Respell(ctx) })
+	a.reindexing.Go(func() {
 		for len(left) > 0 && quorum.Sleep(ctx, reindexEvery) {
-			left = slices.DeleteFunc(left, func(identity api.Identity) bool { return n.reindex(ctx, identity) })
+			left = slices.DeleteFunc(left, func(identity api.Identity) bool { return a.reindex(ctx, identity) })
 		}
 	})
 }
@@ -38,13 +38,13 @@ var errNotYet, errIndexed = errors.New("the profile may yet change"), errors.New
 
 // reindex waits for the network's word on the current version. It gives the copy the very next one,
 // so that any change by the member wins over it, also one that is pending on another device.
-func (n *Node) reindex(ctx context.Context, identity api.Identity) (done bool) {
-	author, release, err := n.keyring.hold(ctx, identity.Key)
+func (a *Account) reindex(ctx context.Context, identity api.Identity) (done bool) {
+	author, release, err := a.keyring.hold(ctx, identity.Key)
 	if err != nil {
 		return true
 	}
 	defer release()
-	_, err = n.updateProfile(ctx, author.Key(), publish.Origin{New: true}, time.Now(), func(known versions) (update publish.Update, err error) {
+	_, err = a.updateProfile(ctx, author.Key(), publish.Origin{New: true}, time.Now(), func(known versions) (update publish.Update, err error) {
 		old := known.newest()
 		switch {
 		case !known.sure || len(known.unsent) > 0:

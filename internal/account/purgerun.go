@@ -1,4 +1,4 @@
-package node
+package account
 
 import (
 	"cmp"
@@ -27,8 +27,8 @@ var errUnlisted = errors.New("too few replicas answer to list the author's posts
 // purgeRun is the work of a running purge since the peer started.
 type purgeRun struct {
 	*purge
-	node   *Node
-	signer posting.Signer
+	account *Account
+	signer  posting.Signer
 	// settles is when the posts that the cutoff did not stop are sure to be listed. It is zero until that is saved.
 	settles time.Time
 	// dateHolds says that the cutoff is known to be late enough.
@@ -39,28 +39,28 @@ type purgeRun struct {
 	states map[posting.ID]api.State
 }
 
-func newPurgeRun(n *Node, p *purge) *purgeRun {
-	signer, _ := n.keyring.byKey(p.Author) // an identity stays while its purge runs
-	return &purgeRun{purge: p, node: n, signer: signer, dateHolds: !p.sparesNone() || p.Redated, states: map[posting.ID]api.State{}}
+func newPurgeRun(a *Account, p *purge) *purgeRun {
+	signer, _ := a.keyring.byKey(p.Author) // an identity stays while its purge runs
+	return &purgeRun{purge: p, account: a, signer: signer, dateHolds: !p.sparesNone() || p.Redated, states: map[posting.ID]api.State{}}
 }
 
 // datePurge settles what a doubted order covers, if the network's time is known by now. It has barred new posts
 // meanwhile, so all that this peer has were made before it, whatever their dates.
-func (n *Node) datePurge(p *purge) error {
-	accepted, _, known := n.clock.When(p.Doubt) // the earliest, since a delete is final
+func (a *Account) datePurge(p *purge) error {
+	accepted, _, known := a.clock.When(p.Doubt) // the earliest, since a delete is final
 	if !known {
 		return nil
 	}
-	now, atLeast := n.clock.Now(), uint64(0)
+	now, atLeast := a.clock.Now(), uint64(0)
 	if p.sparesNone() {
 		accepted = now
 	}
 	// To reach a post that is dated ahead, the order would have to take the later posts of other devices.
-	err := n.publisher.CancelUnsentOf(p.Author, func(id posting.ID, _ int64) bool { return p.covers(id) && id.Time().After(accepted) })
+	err := a.publisher.CancelUnsentOf(p.Author, func(id posting.ID, _ int64) bool { return p.covers(id) && id.Time().After(accepted) })
 	if err != nil {
 		return err
 	}
-	own, err := n.ownPosts(p.Author)
+	own, err := a.ownPosts(p.Author)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (n *Node) datePurge(p *purge) error {
 			atLeast = max(atLeast, id.Order()+1)
 		}
 	}
-	return n.replacePurge(p, p.dated(accepted, atLeast))
+	return a.replacePurge(p, p.dated(accepted, atLeast))
 }
 
 // missesByDate reports whether a post was made before a purge of everything so far, and only a fast clock has dated it later.
@@ -81,7 +81,7 @@ func (p *purge) missesByDate(id posting.ID, accepted int64) bool {
 
 // attempt returns nil once every post is deleted. Those that show go first: the ones in the outbox are barred meanwhile.
 func (r *purgeRun) attempt(ctx context.Context) error {
-	err := r.node.publisher.CancelUnsentOf(r.Author, r.missesByDate)
+	err := r.account.publisher.CancelUnsentOf(r.Author, r.missesByDate)
 	if err == nil && !r.dateHolds {
 		err = r.checkDate(ctx)
 	}
@@ -92,7 +92,7 @@ func (r *purgeRun) attempt(ctx context.Context) error {
 		err = r.deleteListed(ctx)
 	} else {
 		var saved []posting.ID
-		if saved, err = r.node.publisher.SavedPosts(r.Author); err == nil {
+		if saved, err = r.account.publisher.SavedPosts(r.Author); err == nil {
 			err = r.deleteEach(ctx, saved)
 		}
 	}
@@ -106,7 +106,7 @@ func (r *purgeRun) attempt(ctx context.Context) error {
 		err = errUnlisted
 	}
 	if err == nil && r.sparesNone() {
-		err = r.node.publisher.GiveUpRecalls(r.Author)
+		err = r.account.publisher.GiveUpRecalls(r.Author)
 	}
 	if err == nil && !r.settles.IsZero() {
 		err = r.save(ctx, r.cutoff().Sequel())
@@ -117,21 +117,21 @@ func (r *purgeRun) attempt(ctx context.Context) error {
 // checkDate dates a leaving anew if its cutoff may be too early. Replicas flag their pages for a reader whose time lags,
 // so the clock can be believed once the newest posts are listed.
 func (r *purgeRun) checkDate(ctx context.Context) error {
-	if _, _, whole := r.node.reader.PostsBy(ctx, r.Author, shard.Top()); !whole {
+	if _, _, whole := r.account.reader.PostsBy(ctx, r.Author, shard.Top()); !whole {
 		return nil
 	}
-	now := r.node.publisher.Stamp()
+	now := r.account.publisher.Stamp()
 	if r.dateHolds = now.Sub(posting.FirstAt(r.Until).Time()).Abs() <= posting.ClockSlack; r.dateHolds {
 		return nil
 	}
 	// A cancel lifts only the last cutoff.
-	err := store.UpdateFromReserve(r.node.cfg.Store, func(w store.Writer) error { return publish.Lift(w, r.Author, r.cutoff()) })
+	err := store.UpdateFromReserve(r.account.store, func(w store.Writer) error { return publish.Lift(w, r.Author, r.cutoff()) })
 	if err != nil {
 		return err
 	}
 	next := r.leavingAt(now)
 	next.Named, next.Redated, next.Settled, next.Deleted = cmp.Or(r.Named, r.Until), true, false, int(r.deleted.Load())
-	return cmp.Or(r.node.replacePurge(r.purge, next), ctx.Err())
+	return cmp.Or(r.account.replacePurge(r.purge, next), ctx.Err())
 }
 
 func (r *purgeRun) save(ctx context.Context, cutoff posting.ID) error {
@@ -139,7 +139,7 @@ func (r *purgeRun) save(ctx context.Context, cutoff posting.ID) error {
 	if err != nil {
 		return err
 	}
-	return r.node.publisher.SaveCutoff(ctx, tombstone)
+	return r.account.publisher.SaveCutoff(ctx, tombstone)
 }
 
 // deleteListed deletes what the network has. Any folder may have been copied, so there is always a cutoff.
@@ -165,7 +165,7 @@ func (r *purgeRun) saveCutoff(ctx context.Context) error {
 		return err
 	}
 	// This peer knows its own latest posts, but must wait for those of other devices.
-	if r.settles = time.Now(); !r.Settled && r.node.mayBeElsewhere(r.Author) {
+	if r.settles = time.Now(); !r.Settled && r.account.mayBeElsewhere(r.Author) {
 		r.settles = r.settles.Add(api.PurgeSettles)
 	}
 	return nil
@@ -178,10 +178,10 @@ func (r *purgeRun) sweep(ctx context.Context) error {
 		top = shard.Top()
 	}
 	for high := &top; high != nil; {
-		posts, next, whole := r.node.reader.PostsBy(ctx, r.Author, *high)
+		posts, next, whole := r.account.reader.PostsBy(ctx, r.Author, *high)
 		var ids []posting.ID
 		for _, post := range posts {
-			r.node.publisher.Found(post) // only one replica may have it
+			r.account.publisher.Found(post) // only one replica may have it
 			ids = append(ids, post.ID)
 		}
 		if err := r.deleteEach(ctx, ids); err != nil || !whole {
@@ -193,17 +193,17 @@ func (r *purgeRun) sweep(ctx context.Context) error {
 }
 
 // ownPosts returns the posts that this peer knows of. It looks at the outbox first, since a post leaves that for a receipt.
-func (n *Node) ownPosts(author posting.Key) ([]posting.ID, error) {
-	unsettled, err := n.publisher.UnsettledPosts(author)
+func (a *Account) ownPosts(author posting.Key) ([]posting.ID, error) {
+	unsettled, err := a.publisher.UnsettledPosts(author)
 	if err != nil {
 		return nil, err
 	}
-	saved, err := n.publisher.SavedPosts(author)
+	saved, err := a.publisher.SavedPosts(author)
 	return append(saved, unsettled...), err
 }
 
 func (r *purgeRun) deleteOwn(ctx context.Context) error {
-	own, err := r.node.ownPosts(r.Author)
+	own, err := r.account.ownPosts(r.Author)
 	if err != nil {
 		return err
 	}
@@ -223,7 +223,7 @@ func (r *purgeRun) deleteEach(ctx context.Context, ids []posting.ID) error {
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
-			state, err := r.node.publisher.DeleteInBulk(ctx, tombstone)
+			state, err := r.account.publisher.DeleteInBulk(ctx, tombstone)
 			if err != nil && !errors.Is(err, api.ErrNotFound) { // which is a post that was stopped before it left
 				return err
 			}

@@ -1,4 +1,4 @@
-package node
+package account
 
 import (
 	"bytes"
@@ -133,7 +133,7 @@ func closeNotes(w store.Writer, order *purgeOrder) error {
 const maxVersions = 8
 
 // wasDeleted reports whether a delete holds a draft back. One that is pending here counts.
-func (n *Node) wasDeleted(ctx context.Context, author posting.Signer, post *posting.Record, draft api.Draft) (bool, error) {
+func (a *Account) wasDeleted(ctx context.Context, author posting.Signer, post *posting.Record, draft api.Draft) (bool, error) {
 	if len(draft.UnlessDeletedAs) > maxVersions {
 		return false, api.Errorf(api.ErrInvalid, "unless_deleted_as takes up to %d versions", maxVersions)
 	}
@@ -152,7 +152,7 @@ func (n *Node) wasDeleted(ctx context.Context, author posting.Signer, post *post
 			versions = append(versions, version.ID)
 		}
 	}
-	pending, err := n.publisher.Pending()
+	pending, err := a.publisher.Pending()
 	if err != nil {
 		return false, err
 	}
@@ -170,7 +170,7 @@ func (n *Node) wasDeleted(ctx context.Context, author posting.Signer, post *post
 		}
 	}
 	for _, id := range versions {
-		switch found, sure := n.findPost(ctx, post.Author, id); {
+		switch found, sure := a.findPost(ctx, post.Author, id); {
 		case found != nil && found.Kind == posting.Tombstone:
 			return true, nil
 		case !sure:
@@ -180,7 +180,7 @@ func (n *Node) wasDeleted(ctx context.Context, author posting.Signer, post *post
 	if enough == 0 {
 		return false, nil
 	}
-	for id, err := range n.reader.DeletedAt(ctx, post.Author, post.ID.Time()) {
+	for id, err := range a.reader.DeletedAt(ctx, post.Author, post.ID.Time()) {
 		if atItsTime[id] = true; err != nil || len(atItsTime) >= enough {
 			return err == nil, err
 		}
@@ -201,13 +201,13 @@ func keysUnder(tx store.Reader, table store.Table, prefix []byte) (keys [][]byte
 }
 
 // noteImport comes before the post is published, so that a crash cannot leave it out of its import.
-func (n *Node) noteImport(draft api.Draft, post *posting.Record) error {
+func (a *Account) noteImport(draft api.Draft, post *posting.Record) error {
 	replaced, err := replacedBy(draft)
 	name := draft.Import
 	if err = cmp.Or(err, api.CheckImportName(name)); err != nil || name == "" {
 		return err
 	}
-	err = n.cfg.Store.Update(func(w store.Writer) (err error) {
+	err = a.store.Update(func(w store.Writer) (err error) {
 		mark, marked := source.Parse(post.Payload)
 		note := []byte{}
 		if marked {
@@ -226,11 +226,11 @@ func (n *Node) noteImport(draft api.Draft, post *posting.Record) error {
 		return err
 	}
 	// A purge that is ordered after this look finds the note.
-	defer n.purges.takeTurn()()
+	defer a.purges.takeTurn()()
 	takesIt := func(p *purge) bool {
-		return (p.Import == name || p.covers(post.ID)) && p.bars(post.ID, n.clock.Now().UnixMicro())
+		return (p.Import == name || p.covers(post.ID)) && p.bars(post.ID, a.clock.Now().UnixMicro())
 	}
-	if n.purges.any(post.Author, takesIt) {
+	if a.purges.any(post.Author, takesIt) {
 		return errBeingPurged
 	}
 	return nil
@@ -261,8 +261,8 @@ func notedIn(tx store.Reader, author posting.Key, name string) (ids []posting.ID
 	return ids
 }
 
-func (n *Node) hasImport(author posting.Key, name string) (has bool, err error) {
-	err = n.cfg.Store.View(func(tx store.Reader) error {
+func (a *Account) hasImport(author posting.Key, name string) (has bool, err error) {
+	err = a.store.View(func(tx store.Reader) error {
 		has = slices.Contains(importsOf(tx, author), name)
 		return nil
 	})
@@ -270,35 +270,35 @@ func (n *Node) hasImport(author posting.Key, name string) (has bool, err error) 
 }
 
 // imported returns the posts of an import. Those that were refused or have been deleted are not among them.
-func (n *Node) imported(author posting.Key, name string) (ids []posting.ID, err error) {
-	err = n.cfg.Store.View(func(tx store.Reader) error {
+func (a *Account) imported(author posting.Key, name string) (ids []posting.ID, err error) {
+	err = a.store.View(func(tx store.Reader) error {
 		ids = notedIn(tx, author, name)
 		return nil
 	})
 	return slices.DeleteFunc(ids, func(id posting.ID) bool {
-		receipt, err := n.publisher.Receipt(id)
+		receipt, err := a.publisher.Receipt(id)
 		return err != nil || receipt.State == api.Deleted
 	}), err
 }
 
 // Imports lists the imports that still have posts, by identity and name.
-func (n *Node) Imports(context.Context) ([]api.Import, error) {
+func (a *Account) Imports(context.Context) ([]api.Import, error) {
 	imports := []api.Import{}
-	for _, identity := range n.keyring.list() {
+	for _, identity := range a.keyring.list() {
 		author, _ := posting.ParseKey(identity.Key) // list wrote it
 		var names []string
-		err := n.cfg.Store.View(func(tx store.Reader) error {
+		err := a.store.View(func(tx store.Reader) error {
 			names = importsOf(tx, author)
 			return nil
 		})
 		for _, name := range names {
 			var ids []posting.ID
-			if ids, err = n.imported(author, name); len(ids) > 0 {
+			if ids, err = a.imported(author, name); len(ids) > 0 {
 				imports = append(imports, api.Import{Name: name, As: identity.Name, Key: identity.Key, Posts: len(ids)})
 			}
 		}
 		if err != nil {
-			return nil, explained(err)
+			return nil, Explained(err)
 		}
 	}
 	return imports, nil

@@ -1,4 +1,4 @@
-package node
+package account
 
 import (
 	"context"
@@ -24,34 +24,35 @@ func (m *mutedKeys) load(st store.Store) error {
 	})
 }
 
-func (m *mutedKeys) has(key posting.Key) bool {
-	_, muted := m.keys.Load(key)
+// IsMuted reports whether searches here hide a key.
+func (a *Account) IsMuted(key posting.Key) bool {
+	_, muted := a.muted.keys.Load(key)
 	return muted
 }
 
-func (n *Node) setMuted(hexKey string, muted bool) error {
+func (a *Account) setMuted(hexKey string, muted bool) error {
 	key, err := parseKey(hexKey)
 	if err != nil {
 		return err
 	}
-	err = n.cfg.Store.Update(func(w store.Writer) error {
+	err = a.store.Update(func(w store.Writer) error {
 		if muted {
 			return w.Put(store.Muted, key[:], nil)
 		}
 		return w.Delete(store.Muted, key[:])
 	})
 	if err == nil && muted {
-		n.muted.keys.Store(key, nil)
+		a.muted.keys.Store(key, nil)
 	} else if err == nil {
-		n.muted.keys.Delete(key)
+		a.muted.keys.Delete(key)
 	}
 	return err
 }
 
 // Muted lists the muted keys.
-func (n *Node) Muted(context.Context) ([]string, error) {
+func (a *Account) Muted(context.Context) ([]string, error) {
 	keys := []string{}
-	for key := range n.muted.keys.Range {
+	for key := range a.muted.keys.Range {
 		keys = append(keys, key.(posting.Key).String())
 	}
 	slices.Sort(keys)

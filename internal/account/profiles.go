@@ -1,4 +1,4 @@
-package node
+package account
 
 import (
 	"context"
@@ -18,36 +18,36 @@ import (
 const profileReadTime = time.Second
 
 // SetProfile replaces an identity's profile.
-func (n *Node) SetProfile(ctx context.Context, draft api.ProfileDraft) (api.ProfileReceipt, error) {
-	return n.ChangeProfile(ctx, draft.Change())
+func (a *Account) SetProfile(ctx context.Context, draft api.ProfileDraft) (api.ProfileReceipt, error) {
+	return a.ChangeProfile(ctx, draft.Change())
 }
 
-func (n *Node) changeProfile(ctx context.Context, change api.ProfileChange) (api.ProfileReceipt, error) {
+func (a *Account) changeProfile(ctx context.Context, change api.ProfileChange) (api.ProfileReceipt, error) {
 	started := time.Now()
-	author, release, err := n.keyring.holdOrMake(ctx, change.As)
+	author, release, err := a.keyring.holdOrMake(ctx, change.As)
 	if err != nil {
 		return api.ProfileReceipt{}, err
 	}
 	defer release()
-	return n.updateProfile(ctx, author.Key(), publish.Origin{New: true}, started, func(known versions) (publish.Update, error) {
-		if !change.Remove && n.purges.isLeaving(author.Key()) {
+	return a.updateProfile(ctx, author.Key(), publish.Origin{New: true}, started, func(known versions) (publish.Update, error) {
+		if !change.Remove && a.purges.isLeaving(author.Key()) {
 			return publish.Update{}, errLeaving
 		}
-		profile, err := n.composeProfile(author, change, known)
+		profile, err := a.composeProfile(author, change, known)
 		return publish.Update{Profile: profile, Keeps: publish.KeptBy(change)}, err
 	})
 }
 
 // updateProfile publishes what decide makes of the known versions. Each update builds on the one before, so that must be kept or refused first.
-func (n *Node) updateProfile(
+func (a *Account) updateProfile(
 	ctx context.Context, author posting.Key, origin publish.Origin, started time.Time, decide func(versions) (publish.Update, error),
 ) (api.ProfileReceipt, error) {
-	done, err := n.publisher.TakeTurn(ctx, author.String())
+	done, err := a.publisher.TakeTurn(ctx, author.String())
 	if err != nil {
 		return api.ProfileReceipt{}, err
 	}
 	defer done()
-	known, err := n.knownProfiles(ctx, author, started)
+	known, err := a.knownProfiles(ctx, author, started)
 	if err != nil {
 		return api.ProfileReceipt{}, err
 	}
@@ -56,7 +56,7 @@ func (n *Node) updateProfile(
 		return api.ProfileReceipt{}, err
 	}
 	update.Former, update.Current, update.Sure = known.public, known.current, known.sure
-	receipt, err := n.publisher.Profile(ctx, update, origin, started)
+	receipt, err := a.publisher.Profile(ctx, update, origin, started)
 	return receipt, err
 }
 
@@ -73,28 +73,28 @@ func (v versions) all() []*posting.Record { return slices.Concat(v.public, v.uns
 
 func (v versions) newest() *posting.Record { return publish.Newest(v.all()...) }
 
-func (n *Node) findProfile(ctx context.Context, key posting.Key) (current *posting.Record, sure bool) {
-	return n.reader.Find(ctx, shard.Author(key, shard.People), posting.ID(key))
+func (a *Account) findProfile(ctx context.Context, key posting.Key) (current *posting.Record, sure bool) {
+	return a.reader.Find(ctx, shard.Author(key, shard.People), posting.ID(key))
 }
 
-func (n *Node) knownProfiles(ctx context.Context, key posting.Key, started time.Time) (known versions, err error) {
+func (a *Account) knownProfiles(ctx context.Context, key posting.Key, started time.Time) (known versions, err error) {
 	reading, cancel := context.WithDeadline(ctx, started.Add(profileReadTime))
 	defer cancel()
-	known.current, known.sure = n.findProfile(reading, key)
+	known.current, known.sure = a.findProfile(reading, key)
 	// The outbox comes first, since a profile is seen before it leaves that.
-	known.public, known.unsent, err = n.publisher.PendingProfiles(key)
-	known.public = slices.DeleteFunc(append(known.public, known.current, n.reader.Seen(key)), func(r *posting.Record) bool { return r == nil })
+	known.public, known.unsent, err = a.publisher.PendingProfiles(key)
+	known.public = slices.DeleteFunc(append(known.public, known.current, a.reader.Seen(key)), func(r *posting.Record) bool { return r == nil })
 	return known, err
 }
 
 // composeProfile applies a change to the newest known version.
-func (n *Node) composeProfile(author posting.Signer, change api.ProfileChange, known versions) (*posting.Record, error) {
+func (a *Account) composeProfile(author posting.Signer, change api.ProfileChange, known versions) (*posting.Record, error) {
 	base := known.newest()
 	switch {
 	case change.Remove && change != (api.ProfileChange{Remove: true, As: change.As}):
 		return nil, api.Errorf(api.ErrInvalid, "a change that removes the profile sets no fields")
 	case change.Remove:
-		return author.Profile(n.nextVersion(base), "", "", "")
+		return author.Profile(a.nextVersion(base), "", "", "")
 	case !known.sure && author.For != nil && publish.KeptBy(change) != 0: // it could not be signed anew
 		return nil, api.Errorf(api.ErrUnavailable, "could not read the profile, to keep its other fields; try again, or give all four")
 	case base.Username == "" && change.Username == nil && !known.sure:
@@ -107,7 +107,7 @@ func (n *Node) composeProfile(author posting.Signer, change api.ProfileChange, k
 	if _, err := posting.CheckProfile(username, displayName, bio); err != nil {
 		return nil, api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	profile, err := author.WithPayload(changed(base.Payload, change.Payload)).Profile(n.nextVersion(base), username, displayName, bio)
+	profile, err := author.WithPayload(changed(base.Payload, change.Payload)).Profile(a.nextVersion(base), username, displayName, bio)
 	if err != nil {
 		return nil, api.Errorf(api.ErrInvalid, "%w", err)
 	}
@@ -122,23 +122,23 @@ func changed[T any](old T, to *T) T {
 }
 
 // nextVersion follows the clock, so that versions still grow when the current one cannot be read.
-func (n *Node) nextVersion(newest *posting.Record) uint64 {
-	confirmed, last := n.clock.Confirmed(), n.lastVersion.Load()
-	version := max(uint64(max(n.clock.Now().UnixMilli(), 1)), last+1)
-	if confirmed && !n.lastVersion.CompareAndSwap(last, version) {
-		return n.nextVersion(newest)
+func (a *Account) nextVersion(newest *posting.Record) uint64 {
+	confirmed, last := a.clock.Confirmed(), a.lastVersion.Load()
+	version := max(uint64(max(a.clock.Now().UnixMilli(), 1)), last+1)
+	if confirmed && !a.lastVersion.CompareAndSwap(last, version) {
+		return a.nextVersion(newest)
 	}
 	return max(version, newest.Version+1)
 }
 
 // submitProfile publishes an app's profile, unless a later version would void it, or it keeps fields of one, base, that is no longer the newest.
-func (n *Node) submitProfile(ctx context.Context, profile *posting.Record, base *uint64, started time.Time) (api.ProfileReceipt, error) {
-	return n.updateProfile(ctx, profile.Author, publish.Origin{}, started, func(known versions) (publish.Update, error) {
+func (a *Account) submitProfile(ctx context.Context, profile *posting.Record, base *uint64, started time.Time) (api.ProfileReceipt, error) {
+	return a.updateProfile(ctx, profile.Author, publish.Origin{}, started, func(known versions) (publish.Update, error) {
 		update := publish.Update{Profile: profile, Builds: base != nil}
 		// The note tells a repeat of a write that has since been replaced from one that came too late.
 		note, noted := append([]byte(metakey.EditPrefix), profile.Sum[:]...), false
 		update.Alongside = func(w store.Writer) error { return w.Put(store.Meta, note, []byte{1}) }
-		err := n.cfg.Store.View(func(tx store.Reader) error {
+		err := a.store.View(func(tx store.Reader) error {
 			noted = tx.Get(store.Meta, note) != nil
 			return nil
 		})

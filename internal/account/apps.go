@@ -1,4 +1,4 @@
-package node
+package account
 
 import (
 	"bytes"
@@ -54,21 +54,21 @@ func (d delegates) permit(record *posting.Record, permit []byte) error {
 }
 
 // claimant returns what claims an author's slots here: the author's own secret, or a delegate.
-func (n *Node) claimant(author posting.Key) (posting.Signer, bool) {
-	if signer, ok := n.keyring.byKey(author); ok {
+func (a *Account) claimant(author posting.Key) (posting.Signer, bool) {
+	if signer, ok := a.keyring.byKey(author); ok {
 		return signer, true
 	}
-	return n.delegates.of(author)
+	return a.delegates.of(author)
 }
 
 // authors returns the keys of the local identities, and of the apps that have written here.
-func (n *Node) authors() (keys []posting.Key) {
-	for _, identity := range n.keyring.list() {
+func (a *Account) authors() (keys []posting.Key) {
+	for _, identity := range a.keyring.list() {
 		if key, err := posting.ParseKey(identity.Key); err == nil {
 			keys = append(keys, key)
 		}
 	}
-	_ = n.cfg.Store.View(func(tx store.Reader) error { // a failed store takes no writes
+	_ = a.store.View(func(tx store.Reader) error { // a failed store takes no writes
 		for _, key := range keysUnder(tx, store.Meta, []byte(metakey.PermitPrefix)) {
 			keys = append(keys, posting.Key(key[len(metakey.PermitPrefix):]))
 		}
@@ -78,59 +78,59 @@ func (n *Node) authors() (keys []posting.Key) {
 }
 
 // mayBeElsewhere reports whether other devices may write as an author too.
-func (n *Node) mayBeElsewhere(author posting.Key) bool {
-	_, here := n.keyring.byKey(author)
-	return !here || n.keyring.isShared(author)
+func (a *Account) mayBeElsewhere(author posting.Key) bool {
+	_, here := a.keyring.byKey(author)
+	return !here || a.keyring.isShared(author)
 }
 
 // Prepare returns the bytes that an app must sign to make a write with its own key. It changes nothing.
-func (n *Node) Prepare(ctx context.Context, write api.Write) (prepared api.Prepared, err error) {
+func (a *Account) Prepare(ctx context.Context, write api.Write) (prepared api.Prepared, err error) {
 	key, err := parseKey(write.Key)
 	if err != nil {
 		return prepared, err
 	}
-	delegate, permitted := n.delegates.of(key)
+	delegate, permitted := a.delegates.of(key)
 	if !permitted {
-		if delegate.For.Nonce, err = network.FindNonce(ctx, key[:], n.rules.Work); err != nil {
+		if delegate.For.Nonce, err = network.FindNonce(ctx, key[:], a.rules.Work); err != nil {
 			return prepared, err
 		}
 	}
 	var known versions
 	if write.Profile != nil {
-		if known, err = n.knownProfiles(ctx, key, time.Now()); err != nil {
-			return prepared, explained(err)
+		if known, err = a.knownProfiles(ctx, key, time.Now()); err != nil {
+			return prepared, Explained(err)
 		}
 		if publish.KeptBy(*write.Profile) != 0 {
 			prepared.Base = new(known.newest().Version)
 		}
 	}
-	record, err := n.compose(ctx, delegate, write, known)
+	record, err := a.compose(ctx, delegate, write, known)
 	if err != nil {
-		return prepared, explained(err)
+		return prepared, Explained(err)
 	}
 	if prepared.Messages = [][]byte{record.Signed(delegate.Network)}; !permitted {
 		prepared.Messages = append(prepared.Messages, delegate.PermitBytes())
 	}
 	if write.Post != nil {
 		prepared.RequestID = write.Post.RequestID
-		_, _, err = n.publisher.Requested(record, publish.Origin{RequestID: prepared.RequestID, Dated: !write.Post.Time.IsZero()})
+		_, _, err = a.publisher.Requested(record, publish.Origin{RequestID: prepared.RequestID, Dated: !write.Post.Time.IsZero()})
 	}
-	return prepared, explained(err)
+	return prepared, Explained(err)
 }
 
-func (n *Node) compose(ctx context.Context, author posting.Signer, write api.Write, known versions) (*posting.Record, error) {
+func (a *Account) compose(ctx context.Context, author posting.Signer, write api.Write, known versions) (*posting.Record, error) {
 	unnamed := func(as string) bool { return as == "" || as == api.DefaultIdentity }
 	switch post, remove, profile := write.Post != nil, write.Delete != "", write.Profile != nil; {
 	case write.Purge != nil && (post || remove || profile):
 	case write.Purge != nil && (write.Purge.Import != "" || !write.Purge.All || write.Purge.Leave || !unnamed(write.Purge.As)):
 		return nil, api.Errorf(api.ErrInvalid, "with a key of your own, only all of its posts can be deleted at once")
-	case (write.Purge != nil || profile) && !n.clock.Confirmed(): // neither could be dated anew
+	case (write.Purge != nil || profile) && !a.clock.Confirmed(): // neither could be dated anew
 		return nil, api.Errorf(api.ErrUnavailable, "the peer has not heard the network's time yet; try again")
 	case write.Purge != nil:
-		if err := n.checkPurgeTime(ctx, author.Key(), *write.Purge); err != nil {
+		if err := a.checkPurgeTime(ctx, author.Key(), *write.Purge); err != nil {
 			return nil, err
 		}
-		now := n.publisher.Stamp()
+		now := a.publisher.Stamp()
 		until := write.Purge.Until
 		if until.IsZero() {
 			until = now
@@ -139,22 +139,22 @@ func (n *Node) compose(ctx context.Context, author posting.Signer, write api.Wri
 	case post && (write.Post.Import != "" || len(write.Post.Replaces) > 0 || write.Post.UnlessDeleted || write.Post.UnlessDeletes != 0 || len(write.Post.UnlessDeletedAs) > 0):
 		return nil, api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
 	case post && !remove && !profile && unnamed(write.Post.As):
-		return n.publisher.Compose(author, *write.Post)
+		return a.publisher.Compose(author, *write.Post)
 	case remove && !post && !profile:
 		id, err := parseID(write.Delete)
 		if err != nil {
 			return nil, err
 		}
-		return n.publisher.Tombstone(ctx, author, id)
+		return a.publisher.Tombstone(ctx, author, id)
 	case profile && !post && !remove && unnamed(write.Profile.As):
-		return n.composeProfile(author, *write.Profile, known)
+		return a.composeProfile(author, *write.Profile, known)
 	}
 	return nil, api.Errorf(api.ErrInvalid, "a write with a key of its own is one post, delete, purge or profile, and names no local identity")
 }
 
-func (n *Node) submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
+func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
 	started := time.Now()
-	record, err := n.open(signed)
+	record, err := a.open(signed)
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return api.Outcome{}, err
 	}
@@ -162,15 +162,15 @@ func (n *Node) submit(ctx context.Context, signed api.Prepared) (api.Outcome, er
 	switch {
 	case record.Kind == posting.Post:
 		var receipt api.Receipt
-		receipt, err = n.post(ctx, record, publish.Origin{RequestID: signed.RequestID})
+		receipt, err = a.post(ctx, record, publish.Origin{RequestID: signed.RequestID})
 		outcome = api.Outcome{State: receipt.State, Post: &receipt}
 	case record.Kind == posting.Tombstone && record.ID.IsCutoff():
-		outcome, err = n.submitCutoff(ctx, record)
+		outcome, err = a.submitCutoff(ctx, record)
 	case record.Kind == posting.Tombstone:
-		outcome.State, err = n.publisher.Delete(ctx, record)
+		outcome.State, err = a.publisher.Delete(ctx, record)
 	default:
 		var receipt api.ProfileReceipt
-		receipt, err = n.submitProfile(ctx, record, signed.Base, started)
+		receipt, err = a.submitProfile(ctx, record, signed.Base, started)
 		outcome = api.Outcome{State: receipt.State, Profile: &receipt}
 	}
 	if err != nil {
@@ -180,31 +180,31 @@ func (n *Node) submit(ctx context.Context, signed api.Prepared) (api.Outcome, er
 }
 
 // submitCutoff begins an app's purge. The rest needs the app, so there is no use in keeping it pending.
-func (n *Node) submitCutoff(ctx context.Context, cutoff *posting.Record) (api.Outcome, error) {
+func (a *Account) submitCutoff(ctx context.Context, cutoff *posting.Record) (api.Outcome, error) {
 	within, cancel := context.WithTimeout(ctx, purgePatience)
 	defer cancel()
-	if n.publisher.SaveCutoff(within, cutoff) != nil {
+	if a.publisher.SaveCutoff(within, cutoff) != nil {
 		return api.Outcome{}, cmp.Or(ctx.Err(), api.Errorf(api.ErrUnavailable, "too few replicas answer to begin deleting the key's posts; try again"))
 	}
 	return api.Outcome{State: api.Saved, Until: cutoff.ID.Time()}, nil
 }
 
 // open verifies a signed write, and keeps the permit that comes with a key's first.
-func (n *Node) open(signed api.Prepared) (*posting.Record, error) {
+func (a *Account) open(signed api.Prepared) (*posting.Record, error) {
 	if count := len(signed.Messages); count < 1 || count > 2 || len(signed.Signatures) != count {
 		return nil, api.Errorf(api.ErrInvalid, "send the messages as they were prepared, with one signature for each")
 	}
-	record, err := posting.Assemble(n.rules.ID(), signed.Messages[0], signed.Signatures[0])
+	record, err := posting.Assemble(a.rules.ID(), signed.Messages[0], signed.Signatures[0])
 	if err == nil && (record.Kind == posting.Claim || record.Kind == posting.Card) {
 		err = posting.ErrMalformed
 	}
 	if err == nil {
-		err = n.publisher.Verifier.Verify(record)
+		err = a.publisher.Verifier.Verify(record)
 	}
 	if err != nil {
 		return nil, api.Errorf(api.ErrInvalid, "%w", err)
 	}
-	delegate, permitted := n.delegates.of(record.Author)
+	delegate, permitted := a.delegates.of(record.Author)
 	if permitted {
 		return record, nil
 	}
@@ -212,5 +212,5 @@ func (n *Node) open(signed api.Prepared) (*posting.Record, error) {
 	if !network.Verify(record.Author[:], delegate.PermitBytes(), permit) {
 		return nil, api.Errorf(api.ErrInvalid, "the key's permit for this peer is missing or badly signed; prepare the write here, and sign every message")
 	}
-	return record, n.delegates.permit(record, permit)
+	return record, a.delegates.permit(record, permit)
 }

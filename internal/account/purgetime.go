@@ -1,4 +1,4 @@
-package node
+package account
 
 import (
 	"context"
@@ -17,16 +17,16 @@ var errTimeLags = api.Errorf(api.ErrUnavailable, "the peer's time is behind the 
 
 // checkPurgeTime refuses a purge that this peer would date too early. A virtual machine that has just resumed is sure of
 // a time that lags, and the purge could not be dated anew: a stop just after it reads the same as one just before.
-func (n *Node) checkPurgeTime(ctx context.Context, author posting.Key, request api.Purge) error {
-	datedHere := request.Until.IsZero() || request.Until.After(n.clock.Now())
-	if request.Leave || !datedHere || !n.clock.Confirmed() { // the others rest on no clock, or are dated later
+func (a *Account) checkPurgeTime(ctx context.Context, author posting.Key, request api.Purge) error {
+	datedHere := request.Until.IsZero() || request.Until.After(a.clock.Now())
+	if request.Leave || !datedHere || !a.clock.Confirmed() { // the others rest on no clock, or are dated later
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, purgePatience/2)
 	defer cancel()
 	home := shard.Author(author, shard.Posts)
-	read := wire.Read{Shard: home, TimeMS: n.clock.Now().UnixMilli()}
-	round := quorum.Begin(ctx, &n.client, home.Home, overlay.RouteOptions{Class: transport.Search}, quorum.Call(&n.client, wire.ReadMethod, read))
+	read := wire.Read{Shard: home, TimeMS: a.clock.Now().UnixMilli()}
+	round := quorum.Begin(ctx, a.client, home.Home, overlay.RouteOptions{Class: transport.Search}, quorum.Call(a.client, wire.ReadMethod, read))
 	defer round.Close()
 	for round.Next() {
 		answers := round.Answers()

@@ -1,0 +1,91 @@
+// Package account is what a peer keeps and does for its own members: their identities, the permits of their apps,
+// their mutes, and their posts, profiles, imports and purges until the publisher has them.
+package account
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/murmur-search/murmur/internal/clock"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/publish"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/search"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// Config is what an account needs before the peer can search.
+type Config struct {
+	Store  store.Store
+	Rules  network.Rules
+	Clock  *clock.Clock
+	Client *quorum.Client
+	// Rand makes new identities.
+	Rand io.Reader
+	// PeerSeed is the seed of the peer's own key, from which its delegates derive.
+	PeerSeed []byte
+}
+
+// Account serves the requests of a peer's members, other than searches.
+type Account struct {
+	store     store.Store
+	rules     network.Rules
+	clock     *clock.Clock
+	client    *quorum.Client
+	reader    *search.Reader
+	publisher *publish.Publisher
+
+	keyring   *keyring
+	delegates delegates
+	purges    purges
+	muted     mutedKeys
+	// lastVersion keeps apart the profiles that are signed here at the same moment.
+	lastVersion atomic.Uint64
+
+	reindexing    sync.WaitGroup
+	endReindexing context.CancelFunc
+}
+
+// Open loads an account. It does nothing until Resume.
+func Open(cfg Config) (*Account, error) {
+	keyring, err := loadKeyring(cfg.Store, cfg.Rules, cfg.Rand)
+	if err != nil {
+		return nil, err
+	}
+	a := &Account{
+		store: cfg.Store, rules: cfg.Rules, clock: cfg.Clock, client: cfg.Client, keyring: keyring,
+		delegates: delegates{store: cfg.Store, network: cfg.Rules.ID(), seed: cfg.PeerSeed},
+	}
+	if err := publish.ResumeTime(a.store, a.clock); err != nil {
+		return nil, err
+	}
+	return a, a.muted.load(a.store)
+}
+
+// Resume takes up the pending purges and writes. It completes writing with what only the account knows, and returns the
+// publisher, which the caller closes after the account.
+func (a *Account) Resume(reader *search.Reader, writing publish.Config) (*publish.Publisher, error) {
+	a.reader = reader
+	if err := a.loadPurges(); err != nil {
+		return nil, err
+	}
+	writing.Signer, writing.Authors, writing.Shared = a.claimant, a.authors, a.mayBeElsewhere
+	writing.Barred, writing.FindProfile, writing.FindPost = a.purges.barred, a.findProfile, a.findPost
+	a.publisher = publish.Start(writing)
+	a.resumePurges()
+	return a.publisher, nil
+}
+
+// Close ends the account's own work, and waits for it.
+func (a *Account) Close() {
+	if a.purges.close(); a.publisher != nil {
+		// Without it, the time of the last write stands.
+		_ = a.store.Update(func(w store.Writer) error { return publish.NoteTime(w, a.clock) })
+	}
+	if a.endReindexing != nil {
+		a.endReindexing()
+	}
+	a.reindexing.Wait()
+}

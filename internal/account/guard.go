@@ -1,0 +1,79 @@
+package account
+
+import (
+	"context"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+// Every request that writes to the disk comes in here.
+
+var errStalled = api.Errorf(api.ErrUnavailable, "the peer's disk does not answer")
+
+// unlessStalled makes a request, or refuses it before it can wait for a frozen disk or for another request that does.
+// The store must not refuse for it: a process that was paused in a commit looks frozen too, and its replica would resign.
+func unlessStalled[T any](a *Account, request func() (T, error)) (reply T, err error) {
+	if a.store.Stalled() {
+		return reply, errStalled
+	}
+	reply, err = request()
+	return reply, Explained(err)
+}
+
+// Publish returns once the post is saved, or after 2 s with a pending receipt.
+func (a *Account) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
+	return unlessStalled(a, func() (api.Receipt, error) { return a.publishDraft(ctx, draft) })
+}
+
+// Delete removes a post from every shard. It works on any of the author's devices, and is safe to repeat.
+func (a *Account) Delete(ctx context.Context, encodedID, as string) (api.State, error) {
+	return unlessStalled(a, func() (api.State, error) { return a.deletePost(ctx, encodedID, as) })
+}
+
+// Cancel gives up a pending write.
+func (a *Account) Cancel(ctx context.Context, id string) (api.State, error) {
+	return unlessStalled(a, func() (api.State, error) { return a.cancel(ctx, id) })
+}
+
+// ChangeProfile sets some fields of an identity's profile.
+func (a *Account) ChangeProfile(ctx context.Context, change api.ProfileChange) (api.ProfileReceipt, error) {
+	return unlessStalled(a, func() (api.ProfileReceipt, error) { return a.changeProfile(ctx, change) })
+}
+
+// RemoveProfile replaces an identity's profile with one that has no name, and is shown nowhere.
+func (a *Account) RemoveProfile(ctx context.Context, as string) (api.ProfileReceipt, error) {
+	return unlessStalled(a, func() (api.ProfileReceipt, error) { return a.removeProfile(ctx, as) })
+}
+
+// Submit makes a write that Prepare gave and the app has signed. It is safe to repeat.
+func (a *Account) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
+	return unlessStalled(a, func() (api.Outcome, error) { return a.submit(ctx, signed) })
+}
+
+// DeletePosts deletes all of an identity's posts, or those of one import. It returns once that is done, or after 2 s.
+func (a *Account) DeletePosts(ctx context.Context, request api.Purge) (api.PurgeReceipt, error) {
+	return unlessStalled(a, func() (api.PurgeReceipt, error) { return a.deletePosts(ctx, request) })
+}
+
+// CreateIdentity makes a new key, or imports one if secret is not empty.
+func (a *Account) CreateIdentity(ctx context.Context, name, secret string) (api.Identity, error) {
+	return unlessStalled(a, func() (api.Identity, error) { return a.createIdentity(ctx, name, secret) })
+}
+
+// Secret returns what another device needs to act as an identity.
+func (a *Account) Secret(ctx context.Context, name string) (string, error) {
+	return unlessStalled(a, func() (string, error) { return a.exportSecret(ctx, name) })
+}
+
+// RemoveIdentity takes an identity's secret off this peer, with the receipts, imports and purges of its posts.
+// It refuses while a write of the identity is pending, which could never be finished.
+func (a *Account) RemoveIdentity(ctx context.Context, name string) error {
+	_, err := unlessStalled(a, func() (any, error) { return nil, a.removeIdentity(ctx, name) })
+	return err
+}
+
+// SetMuted hides or shows a key's posts and profile in this peer's searches.
+func (a *Account) SetMuted(_ context.Context, hexKey string, muted bool) error {
+	_, err := unlessStalled(a, func() (any, error) { return nil, a.setMuted(hexKey, muted) })
+	return err
+}

@@ -1,0 +1,96 @@
+package account
+
+import (
+	"context"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/publish"
+)
+
+func (a *Account) publishDraft(ctx context.Context, draft api.Draft) (api.Receipt, error) {
+	author, release, err := a.keyring.holdOrMake(ctx, draft.As)
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	defer release()
+	post, err := a.publisher.Compose(author, draft)
+	if err != nil {
+		return api.Receipt{}, err
+	}
+	origin := publish.Origin{New: draft.Time.IsZero(), Dated: !draft.Time.IsZero(), RequestID: draft.RequestID}
+	if held, err := a.isHeldBack(ctx, author, post, draft, origin); held {
+		return bareReceipt(post.ID, api.Deleted), nil
+	} else if err != nil {
+		return api.Receipt{}, err
+	}
+	if err := a.noteImport(draft, post); err != nil {
+		return api.Receipt{}, err
+	}
+	return a.post(ctx, post, origin)
+}
+
+// isHeldBack is wasDeleted for a post that has not been made. One that has is answered for by its own receipt.
+func (a *Account) isHeldBack(ctx context.Context, author posting.Signer, post *posting.Record, draft api.Draft, origin publish.Origin) (bool, error) {
+	if _, repeats, err := a.publisher.Requested(post, origin); repeats || err != nil {
+		return false, err
+	}
+	if deleted, err := a.wasDeleted(ctx, author, post, draft); !deleted {
+		return false, err
+	}
+	if receipt, err := a.publisher.Receipt(post.ID); err == nil && (receipt.State == api.Saved || receipt.State == api.Pending) {
+		return false, nil
+	}
+	found, _ := a.findPost(ctx, post.Author, post.ID) // offline, a delete that is pending here decides
+	return found == nil || found.Kind != posting.Post, nil
+}
+
+func (a *Account) deletePost(ctx context.Context, encodedID, as string) (api.State, error) {
+	id, err := parseID(encodedID)
+	if err != nil {
+		return "", err
+	}
+	author, release, err := a.keyring.holdOrMake(ctx, as)
+	if err != nil {
+		return "", err
+	}
+	defer release()
+	tombstone, err := a.publisher.Tombstone(ctx, author, id)
+	if err != nil {
+		return "", err
+	}
+	state, err := a.publisher.Delete(ctx, tombstone)
+	return state, err
+}
+
+// NoteShown lets members delete any post of theirs that they can find.
+func (a *Account) NoteShown(post *posting.Record) {
+	if _, own := a.keyring.byKey(post.Author); own {
+		a.publisher.Found(post)
+	}
+}
+
+// Pending lists the writes that are not yet saved, oldest first.
+func (a *Account) Pending(context.Context) ([]api.PendingWrite, error) {
+	names := map[string]string{}
+	for _, identity := range slices.Backward(a.keyring.list()) {
+		names[identity.Key] = identity.Name
+	}
+	writes, err := a.publisher.Pending()
+	writes = a.withPurges(writes)
+	for i := range writes {
+		writes[i].As = names[writes[i].Key]
+	}
+	return writes, Explained(err)
+}
+
+func (a *Account) cancel(ctx context.Context, id string) (api.State, error) {
+	if found, err := a.cancelPurge(id); err != nil {
+		return "", err
+	} else if found {
+		return api.Cancelled, nil
+	}
+	state, err := a.publisher.Cancel(ctx, id)
+	return state, err
+}
