@@ -8,7 +8,7 @@ Found by an independent, model-run test of recorded runs against every promise.
 
 **Fix.** The stream notes when it last read its whole span in one turn. Unless that was the sweep before, by a clock read at that moment, it says `skipped`.
 
-**The same kind.** Relay pages and outlines aged by the monotonic clock, which stops in a suspend, so a woken peer could serve or believe one that was days old. `search.Age` counts the wall clock too.
+**The same kind.** Relay pages and outlines aged by the monotonic clock, which stops in a suspend, so a woken peer could serve or believe one that was days old. `hot.Age` counts the wall clock too.
 This came from reading the code, and was not shown on real peers.
 
 **Cost.** A stream with over a hundred posts says `skipped` once when its query becomes hot, though it may have missed nothing.

@@ -4,15 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/search"
 )
 
 const (
 	// Pages that come within oneWave of each other are of the same tick.
-	oneWave = search.Tick / 2
+	oneWave = hot.Tick / 2
 	// A page has a say in a relay's only while it will prove itself for leastLife more: through this tick, and a late next one.
-	leastLife = 2 * search.Tick
+	leastLife = 2 * hot.Tick
 )
 
 // confluence makes one page a tick of those that a relay's two parents send. Each parent that keeps time has an equal say.
@@ -60,7 +61,7 @@ func (c *confluence) next(now, networkNow time.Time) (page *relayPage, wait time
 // has added is halved at each level, and gives half of the first page at most to such posts.
 func mix(a, b *relayPage, now, networkNow time.Time) *relayPage {
 	shadows := newestFirst(a.Shadows, b.Shadows)
-	surplus := len(newestFirst(a.firstPage(), b.firstPage())) - search.UsualPage
+	surplus := len(newestFirst(a.firstPage(), b.firstPage())) - hot.UsualPage
 	var matches []*posting.Record
 	var onlyA, onlyB int
 	for _, record := range newestFirst(a.Matches, b.Matches)[max(surplus, 0)/2:] {
@@ -70,7 +71,7 @@ func mix(a, b *relayPage, now, networkNow time.Time) *relayPage {
 		} else if !holds(a.Matches, record.ID) {
 			only = &onlyB
 		}
-		if !holds(shadows, record.ID) && (*only < search.UsualPage/2 || len(matches) >= search.UsualPage) {
+		if !holds(shadows, record.ID) && (*only < hot.UsualPage/2 || len(matches) >= hot.UsualPage) {
 			matches, *only = append(matches, record), *only+1
 		}
 	}
@@ -79,7 +80,7 @@ func mix(a, b *relayPage, now, networkNow time.Time) *relayPage {
 		return nil
 	}
 	page.Floor = page.Matches[len(page.Matches)-1].ID
-	page.AsOf = search.BeforeAnyFrom(page.Floor, now, networkNow)
+	page.AsOf = hot.BeforeAnyFrom(page.Floor, now, networkNow)
 	return page
 }
 

@@ -5,18 +5,18 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/search"
 )
 
 // flowing returns a page that came at some time, whose newest post is of the given age.
 func flowing(came time.Time, age, gap time.Duration) *relayPage {
 	page := &relayPage{fetched: came}
-	for i := range search.UsualPage {
+	for i := range hot.UsualPage {
 		page.Matches = append(page.Matches, &posting.Record{ID: posting.FirstAt(posting.OrderAt(came.Add(-age - time.Duration(i)*gap)))})
 	}
 	return page
@@ -44,7 +44,7 @@ func TestOneParentCannotChooseARelaysPage(t *testing.T) {
 				[]*relayPage{honest, chosen}[parent].fetched = now.Add(-time.Millisecond)
 			}
 			shown := quorum.Count(served.Matches[:api.DefaultLimit], func(r *posting.Record) bool { return holds(honest.Matches, r.ID) })
-			if shown < api.DefaultLimit-search.UsualPage/2 || served.lifeLeft(now) < leastLife {
+			if shown < api.DefaultLimit-hot.UsualPage/2 || served.lifeLeft(now) < leastLife {
 				t.Errorf("beside a page that is %s, %d of the honest one's posts show, for %v", name, shown, served.lifeLeft(now))
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/search"
@@ -16,9 +17,9 @@ func TestARelayWithOnePageOfTwoWaitsForAParentsRecords(t *testing.T) {
 		matches, held int
 		more          bool
 	}{
-		{"one page of many", search.UsualPage, 0, true},
-		{"all that there are", search.UsualPage, search.UsualPage, false},
-		{"both pages", search.UsualDepth, search.UsualDepth, true},
+		{"one page of many", hot.UsualPage, 0, true},
+		{"all that there are", hot.UsualPage, hot.UsualPage, false},
+		{"both pages", hot.UsualDepth, hot.UsualDepth, true},
 	} {
 		f := feed{last: &relayPage{fetched: time.Now()}}
 		for i := range c.matches {
@@ -27,7 +28,7 @@ func TestARelayWithOnePageOfTwoWaitsForAParentsRecords(t *testing.T) {
 		if c.more {
 			f.last.Floor = f.last.Matches[c.matches-1].ID
 		}
-		order := search.Commission{Parents: make([]peerid.Peer, 1), Want: api.DefaultLimit, Slack: search.UsualDepth - api.DefaultLimit}
+		order := search.Commission{Parents: make([]peerid.Peer, 1), Want: api.DefaultLimit, Slack: hot.UsualDepth - api.DefaultLimit}
 		if f.reuseLast(&order); len(order.Held) != c.held {
 			t.Errorf("with %s it reuses %d records, want %d", c.name, len(order.Held), c.held)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -47,7 +48,7 @@ type outlineKey struct {
 }
 
 type keptOutline struct {
-	search.Outline
+	hot.Outline
 	// begun is when the last request for it began, and done is open while that lasts.
 	begun time.Time
 	done  chan struct{}
@@ -59,15 +60,15 @@ func newOutlineCache() *outlineCache {
 }
 
 // peek returns a contact's outline. Its lanes stay good however old it is.
-func (c *outlineCache) peek(home ring.Position) search.Outline { return c.get(outlineKey{home: home}) }
+func (c *outlineCache) peek(home ring.Position) hot.Outline { return c.get(outlineKey{home: home}) }
 
-func (c *outlineCache) get(key outlineKey) search.Outline {
+func (c *outlineCache) get(key outlineKey) hot.Outline {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if kept, ok := c.homes.Peek(key); ok {
 		return kept.Outline
 	}
-	return search.Outline{}
+	return hot.Outline{}
 }
 
 // renew fetches an outline in the background unless that was begun within the pause, and returns the end of a fetch that is under way.
@@ -124,7 +125,7 @@ func (r *Relay) serveOutline(ctx context.Context, home shard.Shard) (reply wire.
 }
 
 // fetchOutline asks a quorum of the keepers, or of the replicas if this peer is a keeper or sees too few.
-func (r *Relay) fetchOutline(key outlineKey) (o search.Outline, ok bool) {
+func (r *Relay) fetchOutline(key outlineKey) (o hot.Outline, ok bool) {
 	ctx, cancel := context.WithTimeout(r.ctx, search.Deadline)
 	defer cancel()
 	home := shard.Shard{Home: key.home}
@@ -156,17 +157,17 @@ func (r *Relay) fetchOutline(key outlineKey) (o search.Outline, ok bool) {
 		if !round.Next() {
 			return o, ok
 		}
-		var all []search.Outline
+		var all []hot.Outline
 		for _, a := range slices.Concat(round.Answers(), round.Relayed()) {
 			if page := a.Body; !page.Partial && page.Floor.Order() <= first {
-				all = append(all, search.OutlineOf(wire.Outline{Since: page.Since, Vacant: max(page.Vacant, first), AgeMS: page.AgeMS}, page.Handovers, a.Asked))
+				all = append(all, hot.OutlineOf(wire.Outline{Since: page.Since, Vacant: max(page.Vacant, first), AgeMS: page.AgeMS}, page.Handovers, a.Asked))
 			}
 		}
-		if o, ok = search.Agreed(home, all, round.Needs()); ok && settleAt.IsZero() {
+		if o, ok = hot.Agreed(home, all, round.Needs()); ok && settleAt.IsZero() {
 			settleAt = time.Now().Add(stragglerTime)
 			round.WakeAt(settleAt)
 		}
-		differs := func(one search.Outline) bool { return one.Since != o.Since || len(one.Lanes) != len(o.Lanes) }
+		differs := func(one hot.Outline) bool { return one.Since != o.Since || len(one.Lanes) != len(o.Lanes) }
 		if ok && (!slices.ContainsFunc(all, differs) || !round.Waiting() || !time.Now().Before(settleAt)) {
 			return o, true
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/search"
@@ -26,7 +27,7 @@ func (p *relayPage) lifeLeft(networkNow time.Time) time.Duration {
 	if p == nil || len(p.Matches) < api.DefaultLimit {
 		return 0
 	}
-	return search.NotYetDue - networkNow.Sub(p.Matches[api.DefaultLimit-1].ID.Time())
+	return hot.NotYetDue - networkNow.Sub(p.Matches[api.DefaultLimit-1].ID.Time())
 }
 
 // fillsWithin reports whether a usual page of its posts came within some time.
@@ -40,7 +41,7 @@ func (p *relayPage) isBrisk(now, networkNow time.Time) bool {
 }
 
 func (p *relayPage) firstPage() []*posting.Record {
-	return p.Matches[:min(len(p.Matches), search.UsualPage)]
+	return p.Matches[:min(len(p.Matches), hot.UsualPage)]
 }
 
 // worthHolding returns the records that the scan for the next page should be spared.
@@ -49,10 +50,10 @@ func (p *relayPage) worthHolding(order search.Commission) []*posting.Record {
 		return nil
 	}
 	matches := p.Matches
-	if len(matches) >= order.Want && matches[0].ID.Time().Sub(matches[order.Want-1].ID.Time()) < search.Tick/2 {
+	if len(matches) >= order.Want && matches[0].ID.Time().Sub(matches[order.Want-1].ID.Time()) < hot.Tick/2 {
 		return nil // none of them will still be on it
 	}
-	shallow := len(matches) < order.Want+order.Slack-search.PageSlack && p.Floor != posting.ID{}
+	shallow := len(matches) < order.Want+order.Slack-hot.PageSlack && p.Floor != posting.ID{}
 	if len(order.Parents) > 0 && len(matches) >= order.Want && shallow {
 		return nil // with those in hand the read would end before any parent had sent the rest
 	}
@@ -89,7 +90,7 @@ func (r *Relay) spliced(pages []*relayPage, read *wire.Read) *relayPage {
 	matches = newestFirst(matches)
 	matches = matches[:min(len(matches), int(read.Limit))]
 	floor := matches[len(matches)-1].ID
-	return &relayPage{Report: search.Report{Floor: floor, AsOf: search.BeforeAnyFrom(floor, time.Now(), r.Verifier.Now()), Responders: pages[0].Responders, Matches: matches}}
+	return &relayPage{Report: search.Report{Floor: floor, AsOf: hot.BeforeAnyFrom(floor, time.Now(), r.Verifier.Now()), Responders: pages[0].Responders, Matches: matches}}
 }
 
 // upTo returns the matches with an ID of at most high.
@@ -99,7 +100,7 @@ func (p *relayPage) upTo(high posting.ID) []*posting.Record {
 
 func (p *relayPage) answer(read *wire.Read) wire.Page {
 	page := wire.Page{
-		Floor: p.Floor, AgeMS: uint32(search.Age(p.AsOf).Milliseconds()), Partial: p.Doubtful, Responders: p.Responders,
+		Floor: p.Floor, AgeMS: uint32(hot.Age(p.AsOf).Milliseconds()), Partial: p.Doubtful, Responders: p.Responders,
 	}
 	size, matches := 0, p.nearest(p.upTo(read.High), int(read.Limit))
 	for i, record := range matches {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -30,7 +30,7 @@ func pageOf(first, n int) *relayPage {
 func TestALaterPageIsSplicedFromSeveralTicks(t *testing.T) {
 	r := &Relay{Config: Config{Verifier: &posting.Verifier{Now: func() time.Time { return noon }}}}
 	pages, all := []*relayPage{pageOf(0, 22), pageOf(15, 20), pageOf(30, 20)}, pageOf(0, 50).Matches
-	read := &wire.Read{Shard: shard.Word("storm").Shard, High: all[20].ID, Limit: search.UsualPage}
+	read := &wire.Read{Shard: shard.Word("storm").Shard, High: all[20].ID, Limit: hot.UsualPage}
 	page := r.spliced(pages, read)
 	if want := all[20:42]; !slices.EqualFunc(page.Matches, want, func(a, b *posting.Record) bool { return a.ID == b.ID }) || page.Floor != want[21].ID {
 		t.Errorf("it has %d posts, or another floor", len(page.Matches))
@@ -53,7 +53,7 @@ func TestTooManyMarksLeaveAPageSureOfWhatItLists(t *testing.T) {
 	for _, doubtful := range []bool{false, true} {
 		p := pageOf(0, 20)
 		p.Marks, p.Doubtful = make([]wire.Mark, wire.MaxPageMarks+1), doubtful
-		page := p.answer(&wire.Read{High: shard.Top(), Limit: search.UsualPage})
+		page := p.answer(&wire.Read{High: shard.Top(), Limit: hot.UsualPage})
 		if !page.Partial || page.Unmarked == doubtful || len(page.Marks) > 0 {
 			t.Errorf("in doubt: %t, partial: %t, unmarked: %t", doubtful, page.Partial, page.Unmarked)
 		}

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -29,7 +30,7 @@ func TestAClockThatIsSetBackDuringAReadExcusesNoPost(t *testing.T) {
 	s := &scan{Reader: New(Config{Verifier: pool.verifier, Rand: rand.New(rand.NewPCG(1, 1))}), home: shard.Word("storm").Shard, pool: pool, want: api.DefaultLimit}
 	g := newGather(s.planRead(quorum.Link{}, &source{shard: s.home, high: shard.Top()}, posting.ID{}, 0, true), pool)
 	g.Now = nowSetBack(t, 120)
-	if short := pool.verifier.Now().Add(-NotYetDue).Sub(posting.FirstAt(g.dueUpTo()).Time()); short > 0 {
+	if short := pool.verifier.Now().Add(-hot.NotYetDue).Sub(posting.FirstAt(g.dueUpTo()).Time()); short > 0 {
 		t.Errorf("%v of due posts are excused", short)
 	}
 }

@@ -3,6 +3,7 @@ package search
 import (
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -50,14 +51,14 @@ func (c *counsel) note(route overlay.Route, self peerid.ID, within func(reach fl
 	if advice.Relayed() {
 		c.live = advice.Live && (c.live || c.quota == 0)
 		c.shields += btoi(len(route.Peers) == 0)
-		c.spare = append(recommended(route.From.ID, wire.AsRelay, advice.Relays[:min(len(advice.Relays), RelaysAdvised)]), c.spare...)
+		c.spare = append(recommended(route.From.ID, wire.AsRelay, advice.Relays[:min(len(advice.Relays), hot.RelaysAdvised)]), c.spare...)
 		if len(advice.Relays) > 0 || advice.Flare && !c.drawn {
 			c.quota = max(c.quota, min(c.quota+perSponsor+btoi(advice.Flare), namedAtFirst-btoi(advice.Flare)))
 		} else if !c.drawn {
 			c.quota = max(c.quota, relaysAtFirst)
 		}
 		if advice.Reach > 0 && !c.drawn {
-			own := recommended(self, wire.AsRelay, within(min(float64(advice.Reach)/(1<<16), MaxReach)))
+			own := recommended(self, wire.AsRelay, within(min(float64(advice.Reach)/(1<<16), hot.MaxReach)))
 			c.spare, c.drawn = append(c.spare, own...), true
 			// The contact is the last resort. It may have no part in the tree, and so cannot know that long pages must yield.
 			if !c.long {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -55,7 +56,7 @@ func (r *Reader) PostsBy(ctx context.Context, author posting.Key, high posting.I
 	home := shard.Author(author, shard.Posts)
 	s := &scan{
 		Reader: r, home: home, pool: r.newPool(home, everything, posting.ID{}, high),
-		want: api.MaxLimit, slack: PageSlack, giveUp: r.stuckAt(time.Now().Add(extra)),
+		want: api.MaxLimit, slack: hot.PageSlack, giveUp: r.stuckAt(time.Now().Add(extra)),
 	}
 	covered := s.run(ctx)
 	posts, next = s.pool.page(covered, api.MaxLimit)

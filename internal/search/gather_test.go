@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -139,7 +140,7 @@ func (p *player) begin(typical time.Duration) {
 	pool := stormPool(shard.Top())
 	s := &scan{
 		Reader: New(Config{Verifier: pool.verifier, Rand: rand.New(rand.NewPCG(1, 1))}), home: shard.Word("storm").Shard, pool: pool,
-		want: api.DefaultLimit, slack: PageSlack, relays: true, given: recommended(p.link.Self, wire.AsRelay, p.list("parents")),
+		want: api.DefaultLimit, slack: hot.PageSlack, relays: true, given: recommended(p.link.Self, wire.AsRelay, p.list("parents")),
 	}
 	if p.has("long") {
 		s.want = api.MaxLimit

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -30,7 +31,7 @@ type termHints struct {
 	lanes []shard.Handover
 	told  chan struct{}
 	// outlines are from different contacts, and witnessed is closed when they are enough.
-	outlines  []Outline
+	outlines  []hot.Outline
 	witnessed chan struct{}
 	local     bool
 	// swamped says that a contact has counted more readers than the home can bear.
@@ -61,13 +62,13 @@ func (h *hints) note(home ring.Position, route overlay.Route, asked time.Time) {
 	if len(advice.Lanes) == 0 && advice.Outline == nil {
 		return
 	}
-	t.swamped = t.swamped || advice.Outline != nil && advice.Crowd >= SwampedAbove
+	t.swamped = t.swamped || advice.Outline != nil && advice.Crowd >= hot.SwampedAbove
 	if !t.relayed && t.lanes == nil && len(advice.Lanes) > 0 {
 		t.lanes = advice.Lanes
 		close(t.told)
 	}
-	if advice.Outline != nil && !t.local && len(t.outlines) < Paths {
-		t.outlines, t.local = append(t.outlines, OutlineOf(*advice.Outline, advice.Lanes, asked)), route.Local && len(t.outlines) == 0
+	if advice.Outline != nil && !t.local && len(t.outlines) < hot.Paths {
+		t.outlines, t.local = append(t.outlines, hot.OutlineOf(*advice.Outline, advice.Lanes, asked)), route.Local && len(t.outlines) == 0
 		if t.local || len(t.outlines) == ring.Quorum {
 			close(t.witnessed)
 		}
@@ -82,12 +83,12 @@ func (h *hints) get(home ring.Position) termHints {
 }
 
 // outline returns the term's outline, if it can be relied on.
-func (t termHints) outline(home shard.Shard) (Outline, bool) {
+func (t termHints) outline(home shard.Shard) (hot.Outline, bool) {
 	if t.local {
-		return Agreed(home, t.outlines, 1)
+		return hot.Agreed(home, t.outlines, 1)
 	}
 	// It stands in for the replicas' pages, so like those it takes more than two peers, who may be liars.
-	return Agreed(home, t.outlines, ring.Quorum)
+	return hot.Agreed(home, t.outlines, ring.Quorum)
 }
 
 // lookUp looks up a term's home for a search, and shows each route to the search's hints. A later
@@ -99,7 +100,7 @@ func (r *Reader) lookUp(ctx context.Context, work *sync.WaitGroup, h *hints, ter
 	}
 	asksAround := !how.Sparing && r.MayMissCrowd(term, r.relayed.seemedHot(term.Shard, p.matcher.Filter))
 	if asksAround {
-		how.Paths = Paths
+		how.Paths = hot.Paths
 	}
 	asked, found := time.Now(), r.Overlay.Route(ctx, home, how)
 	passed := make(chan overlay.Route, cap(found))

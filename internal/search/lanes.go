@@ -3,6 +3,7 @@ package search
 import (
 	"math"
 
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -42,7 +43,7 @@ func (p *progress) joinsWave(src *source, results []*posting.Record) bool {
 	if underWay == 0 {
 		return false
 	}
-	if 1<<src.shard.LaneBits <= someLanes && p.want > UsualDepth {
+	if 1<<src.shard.LaneBits <= someLanes && p.want > hot.UsualDepth {
 		return true // at most rates a long page lies in all of so few
 	}
 	y := p.yields[src.shard.Range]

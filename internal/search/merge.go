@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -108,7 +109,7 @@ func (g *gather) beyondDoubt() (got gathered, ok bool) {
 		responders, newest := respondersOf([]pageAnswer{*p.Answer}), g.pool.results(posting.FirstAt(g.dueUpTo()+1))
 		if len(responders) >= g.Needs() && len(newest) >= g.wanted {
 			floor := newest[min(len(newest), int(g.read.Limit))-1].ID
-			return gathered{relayed: true, floor: floor, responders: responders, asOf: BeforeAnyFrom(floor, g.Now, g.networkNow())}, true
+			return gathered{relayed: true, floor: floor, responders: responders, asOf: hot.BeforeAnyFrom(floor, g.Now, g.networkNow())}, true
 		}
 	}
 	return got, false
@@ -120,11 +121,6 @@ func (g *gather) timeSeconded(relay peerid.ID) bool {
 	isThird := func(id peerid.ID) bool { return id != relay && id != g.Link.Self }
 	return g.forOthers || slices.ContainsFunc(g.onTime, isThird) ||
 		slices.ContainsFunc(g.Respondents(), func(p *pagePeer) bool { return hasAnswered(p) && isThird(p.ID) })
-}
-
-// BeforeAnyFrom returns a time at which no post with an ID of at least floor can have been saved. The network's clock shows networkNow at now.
-func BeforeAnyFrom(floor posting.ID, now, networkNow time.Time) time.Time {
-	return now.Add(floor.Time().Sub(networkNow) - posting.ClockSlack - time.Second)
 }
 
 func (g *gather) mergeAnswers(answers []pageAnswer) gathered {
@@ -171,7 +167,7 @@ func (g *gather) mergeAnswers(answers []pageAnswer) gathered {
 // mayHideDue reports whether the page reaches back to where due posts can be. Three relays then do not do for it,
 // since they may all be hostile, and unlike replicas there are always more to ask.
 func (g *gather) mayHideDue() bool {
-	recent := posting.FirstAt(posting.OrderAt(g.networkNow().Add(-MaxAge)))
+	recent := posting.FirstAt(posting.OrderAt(g.networkNow().Add(-hot.MaxAge)))
 	return g.read.Shard.Content() != shard.Posts || g.matchesAbove(recent) < g.wanted
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -20,8 +21,6 @@ import (
 const (
 	// MaxContenders is the number of a query's terms whose shards may be asked.
 	MaxContenders = 4
-	// PageSlack is how many more results are asked for than are needed.
-	PageSlack = 2
 	// minHedge keeps a fast network from asking a second term at every hiccup, which would flag the answer.
 	minHedge = 150 * time.Millisecond
 )
@@ -191,7 +190,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		c.started = started
 		c.needed()
 		s := r.scanFor(c.Shard, c.pool, q)
-		s.slack, s.routes, s.hints, s.relays, s.crowded, s.giveUp = PageSlack, c.routes, told, firstPage, c.crowded, stuck
+		s.slack, s.routes, s.hints, s.relays, s.crowded, s.giveUp = hot.PageSlack, c.routes, told, firstPage, c.crowded, stuck
 		s.responded = func() { c.responded.Store(true) }
 		s.troubled = sync.OnceFunc(func() { troubled <- struct{}{} })
 		if started == 1 {

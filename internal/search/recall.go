@@ -5,6 +5,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -44,7 +45,7 @@ func (c recall) lastServed(home shard.Shard, p *pool) []recommendation {
 	if p.high == shard.Top() || p.low != (posting.ID{}) {
 		return nil
 	}
-	if last, ok := c.served.Peek(hotQuery{home, p.matcher.Filter}); ok && time.Since(last.at) < (PagesKept-1)*Tick {
+	if last, ok := c.served.Peek(hotQuery{home, p.matcher.Filter}); ok && time.Since(last.at) < (hot.PagesKept-1)*hot.Tick {
 		return last.relays
 	}
 	return nil

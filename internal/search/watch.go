@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -277,7 +278,7 @@ func (w *watch) read(q quest) finding {
 	}
 	slices.SortFunc(q.held, func(a, b *posting.Record) int { return b.ID.Compare(a.ID) })
 	checked := q.low
-	if most := q.want + PageSlack; len(q.held) > most {
+	if most := q.want + hot.PageSlack; len(q.held) > most {
 		q.held, checked = q.held[:most], q.held[most].ID.Next()
 	}
 	q.reading = func() { w.reads.Add(1) }

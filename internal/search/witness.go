@@ -3,6 +3,7 @@ package search
 import (
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -69,7 +70,7 @@ func (g *gather) suspects() (ids []peerid.ID) {
 		advice := wire.DecodeNote[wire.Advice](route.Note)
 		if advice.Relayed() {
 			advisers, ids = advisers+1, append(ids, route.From.ID)
-			for _, named := range slices.Concat(route.Peers, advice.Relays[:min(len(advice.Relays), RelaysAdvised)]) {
+			for _, named := range slices.Concat(route.Peers, advice.Relays[:min(len(advice.Relays), hot.RelaysAdvised)]) {
 				ids = append(ids, named.ID)
 			}
 		} else if !route.Local && !advice.Crowded {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -26,7 +27,7 @@ func TestInAStrainedNetworkOneReaderWakesNoTreeOfLongPages(t *testing.T) {
 				crowd := w.addCrowd(crowdSize)
 				var asked, refused, passedOn atomic.Int32
 				w.corrupt(w.members, []trick{on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {
-					if c.request.Body.Limit <= search.UsualDepth {
+					if c.request.Body.Limit <= hot.UsualDepth {
 						return c.honest()
 					}
 					if asked.Add(1); c.from.ID != w.reader.peer().ID {

@@ -1,25 +1,23 @@
-package search
+// Package hot is what the readers and the relays of a hot term must agree on: the shape of a tree of relays, a term's
+// outline, and how old either's answers may be.
+package hot
 
 import (
-	"context"
 	"math"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
-
-// Readers and the relay package must agree on what this file defines.
 
 const (
 	// Tick is how often a tree refreshes, from the roots outwards, so that the ages of its pages do not add up.
 	Tick = 1100 * time.Millisecond
 	// PagesKept lets a reader's second page come from the same one of a relay's as its first.
 	PagesKept = 3
+	// PageSlack is how many more results are asked for than are needed.
+	PageSlack = 2
 	// UsualPage is a page of the usual size with its slack.
 	UsualPage = api.DefaultLimit + PageSlack
 	// UsualDepth is what a relay keeps for such readers.
@@ -32,7 +30,8 @@ const (
 	SwampedAbove = 100
 	// RelaysAdvised is the number of relays that a contact names.
 	RelaysAdvised = 4
-	adviceBytes   = 40*RelaysAdvised + 30
+	// AdviceBytes is the room that a lookup leaves for advice.
+	AdviceBytes = 40*RelaysAdvised + 30
 	// Paths is the number of contacts that a search asks.
 	Paths = 4
 )
@@ -41,12 +40,6 @@ const (
 // Only a member's own read asks for extra references. The usual tree may hold no more than one page for it.
 func IsLong(read *wire.Read) bool {
 	return read.Limit+read.Extra > UsualDepth || read.Extra > 0 && read.Limit > UsualPage
-}
-
-// routeFor looks up a term's home for a first page, so that contacts can count it and advise relays.
-func (r *Reader) routeFor(ctx context.Context, home shard.Shard, filter shard.Filter) <-chan overlay.Route {
-	errand := wire.EncodeNote(wire.Errand{Query: wire.QueryOf(home, filter)})
-	return r.Overlay.Route(ctx, home.Home, overlay.RouteOptions{Class: transport.Search, Note: errand, NoteBytes: adviceBytes})
 }
 
 // Before returns the arc that lies between two shares of the ring before a position.

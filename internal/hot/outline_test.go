@@ -1,4 +1,4 @@
-package search
+package hot
 
 import (
 	"math"
@@ -12,7 +12,7 @@ import (
 )
 
 func TestLiarsCannotNarrowAnOutline(t *testing.T) {
-	home, now := shard.Word("#storm").Shard, posting.OrderAt(noon)
+	home, now := shard.Word("#storm").Shard, posting.OrderAt(time.Date(2026, 1, 1, 12, 0, 0, 0, time.UTC))
 	lanes := shard.Handover{Range: shard.RangeAt(now, shard.LaneDepth), LaneBits: 2}
 	invented := shard.Handover{Range: lanes.Range, LaneBits: 8}
 	honest := Outline{Since: 7, Vacant: lanes.Range.Start, Lanes: []shard.Handover{lanes}, AsOf: time.Now()}
@@ -37,7 +37,7 @@ func TestLiarsCannotNarrowAnOutline(t *testing.T) {
 
 func TestAnOldOutlineIsNotReliedOn(t *testing.T) {
 	fresh, old := Outline{Since: 7, AsOf: time.Now()}, Outline{Since: 7, AsOf: time.Now().Add(-MaxAge)}
-	if _, ok := Agreed(shard.Word("#storm").Shard, []Outline{fresh, old}, witnesses); ok || old.Encode() != nil {
+	if _, ok := Agreed(shard.Word("#storm").Shard, []Outline{fresh, old}, 2); ok || old.Encode() != nil {
 		t.Error("an outline that may lack a due post counts")
 	}
 }

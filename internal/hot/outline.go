@@ -1,4 +1,4 @@
-package search
+package hot
 
 import (
 	"math"
@@ -10,8 +10,8 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// maxOutlineLanes bounds the lanes that are taken from contacts.
-const maxOutlineLanes = 8
+// MaxOutlineLanes bounds the lanes that are taken from contacts.
+const MaxOutlineLanes = 8
 
 // Outline is a wire.Outline with its lanes. It never changes, and the zero value says nothing.
 type Outline struct {
@@ -44,13 +44,16 @@ func Agreed(home shard.Shard, all []Outline, needs int) (o Outline, ok bool) {
 	var shown []shard.Handover
 	o.AsOf = time.Now()
 	for _, one := range all {
-		sinces, vacants, o.AsOf = append(sinces, one.Since), append(vacants, one.Vacant), earlier(o.AsOf, one.AsOf)
-		for _, h := range one.Lanes[:min(len(one.Lanes), 4*maxOutlineLanes)] {
+		sinces, vacants = append(sinces, one.Since), append(vacants, one.Vacant)
+		if one.AsOf.Before(o.AsOf) {
+			o.AsOf = one.AsOf
+		}
+		for _, h := range one.Lanes[:min(len(one.Lanes), 4*MaxOutlineLanes)] {
 			if home.Allows(h) && !slices.Contains(shown, h) {
 				shown = append(shown, h)
 			}
 		}
-		if len(one.Lanes) > 4*maxOutlineLanes {
+		if len(one.Lanes) > 4*MaxOutlineLanes {
 			vacants[len(vacants)-1] = math.MaxUint64
 		}
 	}
@@ -59,7 +62,7 @@ func Agreed(home shard.Shard, all []Outline, needs int) (o Outline, ok bool) {
 	o.Since, o.Vacant = sinces[len(all)-needs], vacants[needs-1]
 	for _, h := range shown {
 		holders := quorum.Count(all, func(one Outline) bool { return slices.Contains(one.Lanes, h) })
-		if holders >= needs && h.LaneBits > 0 && len(o.Lanes) < maxOutlineLanes {
+		if holders >= needs && h.LaneBits > 0 && len(o.Lanes) < MaxOutlineLanes {
 			o.Lanes = append(o.Lanes, h)
 		} else if lackers := quorum.Count(all, func(one Outline) bool {
 			return one.Vacant <= o.Vacant && !slices.Contains(one.Lanes, h)
