@@ -144,3 +144,14 @@ var (
 	ErrDamaged = store.ErrDamaged
 	ErrVersion = store.ErrVersion
 )
+
+// Hold says why a pending write waits for its member to Confirm it.
+type Hold = api.Hold
+
+// The causes of a hold.
+const (
+	ByCopy  = api.ByCopy
+	ByPurge = api.ByPurge
+	ByFlag  = api.ByFlag
+	ByPosts = api.ByPosts
+)

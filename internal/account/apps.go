@@ -127,15 +127,7 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 	case (write.Purge != nil || profile) && !a.clock.Confirmed(): // neither could be dated anew
 		return nil, api.Errorf(api.ErrUnavailable, "the peer has not heard the network's time yet; try again")
 	case write.Purge != nil:
-		if err := a.checkPurgeTime(ctx, author.Key(), *write.Purge); err != nil {
-			return nil, err
-		}
-		now := a.publisher.Stamp()
-		until := write.Purge.Until
-		if until.IsZero() {
-			until = now
-		}
-		return author.Tombstone(posting.CutoffID(author.Key(), min(posting.OrderAt(until), posting.OrderAt(now)), now.UnixMicro()))
+		return a.composeCutoff(ctx, author, *write.Purge)
 	case post && (write.Post.Import != "" || len(write.Post.Replaces) > 0 || write.Post.UnlessDeleted || write.Post.UnlessDeletes != 0 || len(write.Post.UnlessDeletedAs) > 0):
 		return nil, api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
 	case post && !remove && !profile && unnamed(write.Post.As):
@@ -179,14 +171,27 @@ func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome,
 	return outcome, nil
 }
 
+var errPurgeUnheard = api.Errorf(api.ErrUnavailable,
+	"too few replicas answer to begin deleting the key's posts; try again")
+
+func (a *Account) composeCutoff(ctx context.Context, app posting.Signer, request api.Purge) (*posting.Record, error) {
+	seen := a.surveyWithin(ctx, app.Key(), purgePatience)
+	if seen == nil {
+		return nil, cmp.Or(ctx.Err(), errPurgeUnheard)
+	}
+	return app.Tombstone(purgeOrder{Author: app.Key(), Spares: limitOf(request)}.reached(*seen).Cutoff)
+}
+
 // submitCutoff begins an app's purge. The rest needs the app, so there is no use in keeping it pending.
 func (a *Account) submitCutoff(ctx context.Context, cutoff *posting.Record) (api.Outcome, error) {
 	within, cancel := context.WithTimeout(ctx, purgePatience)
 	defer cancel()
 	if a.publisher.SaveCutoff(within, cutoff) != nil {
-		return api.Outcome{}, cmp.Or(ctx.Err(), api.Errorf(api.ErrUnavailable, "too few replicas answer to begin deleting the key's posts; try again"))
+		return api.Outcome{}, cmp.Or(ctx.Err(), errPurgeUnheard)
 	}
-	return api.Outcome{State: api.Saved, Until: cutoff.ID.Time()}, nil
+	// A number is at least the time of its survey, so a repeat gives the same until.
+	until := cmp.Or(cutoff.ID.Order(), min(cutoff.ID.Number(), posting.OrderAt(a.publisher.Stamp())))
+	return api.Outcome{State: api.Saved, Until: posting.FirstAt(until).Time()}, nil
 }
 
 // open verifies a signed write, and keeps the permit that comes with a key's first.

@@ -6,13 +6,15 @@ import (
 	"crypto/ed25519"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
 // MarkCopied prepares the account in a copy of a store, which cannot know what the original has done since.
 func MarkCopied(w store.Writer) error {
-	return cmp.Or(shareIdentities(w), suspendPurges(w), publish.SuspendDeletes(w))
+	all := func(*posting.Record) bool { return true }
+	return cmp.Or(shareIdentities(w), suspendPurges(w), publish.HoldWrites(w, all))
 }
 
 func shareIdentities(w store.Writer) error {
@@ -26,16 +28,4 @@ func shareIdentities(w store.Writer) error {
 		}
 	}
 	return nil
-}
-
-// suspendPurges has each purge wait for the member's word, since it may have ended or been cancelled.
-func suspendPurges(w store.Writer) error {
-	orders, err := ordersIn(w)
-	for _, order := range orders {
-		if err == nil && (order.Stage == running || order.Stage == unconfirmed) {
-			order.Stage, order.Restored, order.Stamped, order.Spared = unconfirmed, true, false, 0
-			err = cmp.Or(settleNotes(w, &order), order.put(w))
-		}
-	}
-	return err
 }

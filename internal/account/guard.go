@@ -35,6 +35,11 @@ func (a *Account) Cancel(ctx context.Context, id string) (api.State, error) {
 	return unlessStalled(a, func() (api.State, error) { return a.cancel(ctx, id) })
 }
 
+// Confirm lets a held write go on.
+func (a *Account) Confirm(ctx context.Context, id string) (api.State, error) {
+	return unlessStalled(a, func() (api.State, error) { return a.confirm(ctx, id) })
+}
+
 // ChangeProfile sets some fields of an identity's profile.
 func (a *Account) ChangeProfile(ctx context.Context, change api.ProfileChange) (api.ProfileReceipt, error) {
 	return unlessStalled(a, func() (api.ProfileReceipt, error) { return a.changeProfile(ctx, change) })

@@ -95,7 +95,7 @@ func settleNotes(w store.Writer, order *purgeOrder) (err error) {
 		return closeNotes(w, order)
 	}
 	for _, id := range sharedBy(w, order.Author, order.Import) {
-		if id.Order() >= order.Until {
+		if id.Order() >= order.Own {
 			continue
 		}
 		if !publish.IsDeleted(w, id) {
@@ -113,14 +113,14 @@ func closeNotes(w store.Writer, order *purgeOrder) error {
 	stillUntil := uint64(0)
 	for _, other := range orders {
 		if other.Stage == running && other.Author == order.Author && other.Import == order.Import && other.id() != order.id() {
-			stillUntil = max(stillUntil, other.Until)
+			stillUntil = max(stillUntil, other.Own)
 		}
 	}
 	prefix := importPrefix(order.Author, order.Import)
 	for _, key := range keysUnder(w, store.Meta, prefix) {
 		before, aside := bytes.CutPrefix(w.Get(store.Meta, key), setAside)
 		switch at := posting.ID(key[len(prefix):]).Order(); {
-		case order.Stage == ended && at < order.Until:
+		case order.Stage == ended && at < order.Own:
 			err = errors.Join(err, w.Put(store.Meta, key, takenBack))
 		case aside && at >= stillUntil:
 			err = errors.Join(err, w.Put(store.Meta, key, bytes.Clone(before)))
@@ -228,7 +228,7 @@ func (a *Account) noteImport(draft api.Draft, post *posting.Record) error {
 	// A purge that is ordered after this look finds the note.
 	defer a.purges.takeTurn()()
 	takesIt := func(p *purge) bool {
-		return (p.Import == name || p.covers(post.ID)) && p.bars(post.ID, a.clock.Now().UnixMicro())
+		return p.Stage == running && (p.Import == name || p.covers(post.ID)) && p.judge(post.ID, true) == take
 	}
 	if a.purges.any(post.Author, takesIt) {
 		return errBeingPurged

@@ -49,8 +49,12 @@ func errStillWriting(name string) error {
 }
 
 func forgetPostsOf(w store.Writer, author posting.Key) error {
+	notes := keysUnder(w, store.Meta, importsPrefix(author))
+	for _, prefix := range publish.PrefixesOf(author) {
+		notes = append(notes, keysUnder(w, store.Meta, prefix)...)
+	}
 	for table, keys := range map[store.Table][][]byte{
-		store.Meta:     append(keysUnder(w, store.Meta, importsPrefix(author)), keysUnder(w, store.Meta, publish.FormerNamesPrefix(author))...),
+		store.Meta:     notes,
 		store.Receipts: slices.DeleteFunc(keysUnder(w, store.Receipts, nil), func(id []byte) bool { return !posting.ID(id).By(author) }),
 	} {
 		for _, key := range keys {

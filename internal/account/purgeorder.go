@@ -6,73 +6,243 @@ import (
 	"encoding/base64"
 	"fmt"
 	"math"
+	"slices"
 	"time"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/clock"
-	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/publish"
-	"github.com/murmur-search/murmur/internal/store"
 )
 
-// purgeStage is where a purge stands. Only a running one deletes, and only a request makes one run.
+// This file is pure: an order takes an event and returns the next order.
+
+// purgeStage is where a purge stands. Only a running one deletes. Any that is pending can be cancelled.
 //
-//	request ──▶ running ──▶ ended
-//	               ▲  └──▶ cancelled
-//	      request  │          ▲
-//	          unconfirmed ────┘
+//	                   ┌──has left posts──▶ asking ──────┐
+//	request ──▶ running┼──may be in a copy─▶ unconfirmed ┴─confirmed─▶ running
+//	                   └──▶ ended
 type purgeStage uint8
 
 const (
-	// unconfirmed is an order that may have ended: one in a restored folder, a resumed leaving, or one from the release that noted no stage.
 	unconfirmed purgeStage = iota
 	running
 	ended
 	cancelled
+	asking
 )
 
+// endless lies above every date.
+const endless = math.MaxInt64
+
 // purgeOrder is what the store holds of a purge. Its progress needs no record: a deleted post is not listed again.
+// Its times are in microseconds since 1970.
 type purgeOrder struct {
 	Author posting.Key `cbor:"1,keyasint"`
 	Import string      `cbor:"2,keyasint,omitzero"`
-	// Until and Accepted are in microseconds since 1970.
-	Until    uint64     `cbor:"3,keyasint"`
-	Accepted int64      `cbor:"4,keyasint"`
-	Stage    purgeStage `cbor:"5,keyasint,omitzero"`
-	// Stamped says that the peer chose Until, so that a request which names it can only be a repeat.
+	Stage  purgeStage  `cbor:"5,keyasint,omitzero"`
+	// Named is the until by which callers know it, and Accepted when they asked. Neither decides anything.
+	Named    uint64 `cbor:"12,keyasint,omitzero"`
+	Accepted int64  `cbor:"4,keyasint"`
+	// Stamped says that the peer chose Named, so that a request which names it can only be a repeat.
 	Stamped bool `cbor:"6,keyasint,omitzero"`
+
+	// Own lies above this peer's posts from before the order. The peer takes no new one below it meanwhile.
+	Own uint64 `cbor:"14,keyasint,omitzero"`
+	// Of other devices' posts, those below Until are older than the order, and those from Spares on are not its business.
+	Until  uint64 `cbor:"3,keyasint"`
+	Spares uint64 `cbor:"16,keyasint,omitzero"`
+	// Listed are posts that it deletes whatever their dates, or that it asks about. They are sorted.
+	Listed []posting.ID `cbor:"17,keyasint,omitzero"`
+	// Answered says that only those are left.
+	Answered bool `cbor:"18,keyasint,omitzero"`
+	// Cutoff is set once the author's shard has been reached.
+	Cutoff posting.ID `cbor:"19,keyasint,omitzero"`
+
 	// Settled says that an order for the same posts has ended before, so that none of them is still on its way.
 	Settled bool `cbor:"7,keyasint,omitzero"`
 	// Leaving keeps the identity from writing, until that is removed or the order is cancelled.
 	Leaving bool `cbor:"8,keyasint,omitzero"`
-	// Deleted is set at the end.
-	Deleted int `cbor:"9,keyasint,omitzero"`
-	// Spared counts the posts that are left to other imports.
-	Spared int `cbor:"10,keyasint,omitzero"`
-	// Doubt is set until the clock that gave Accepted is confirmed. Until is only an upper bound so long, and nothing is deleted.
-	Doubt *clock.Moment `cbor:"11,keyasint,omitzero"`
-	// Named, if set, is the until by which callers know such an order.
-	Named uint64 `cbor:"12,keyasint,omitzero"`
 	// Restored says that it was found in what may be a copy of the folder.
 	Restored bool `cbor:"13,keyasint,omitzero"`
-	// Own lies above this peer's posts from before the order. It is above Until if the clock has gone back since those.
-	Own uint64 `cbor:"14,keyasint,omitzero"`
-	// Redated says that a leaving has been dated anew, by a clock that the author's replicas did not find slow.
-	Redated bool `cbor:"15,keyasint,omitzero"`
+	// Deleted is brought up to date with each stage. Spared counts the posts that are left to other imports.
+	Deleted int `cbor:"9,keyasint,omitzero"`
+	Spared  int `cbor:"10,keyasint,omitzero"`
+
+	// Doubt is found only in a store of version 3.
+	Doubt *clock.Moment `cbor:"11,keyasint,omitzero"`
 }
 
-func (o purgeOrder) put(w store.Writer) error {
-	encoded, err := cbor.Marshal(o)
-	if err != nil {
-		return err
+// ordering is what a peer knows as it takes a request.
+type ordering struct {
+	// stamp is its own time, and past one that the network has surely reached.
+	stamp, past uint64
+	// own lies above all of its posts that the request names.
+	own uint64
+}
+
+// survey is a whole answer from the author's shard. Replicas give none to a peer whose time lags.
+type survey struct {
+	now uint64
+	// number is the highest of the cutoffs there, and newest the first page of its posts.
+	number uint64
+	newest []posting.ID
+}
+
+// nextNumber is above all that were found. The time only lifts it above some that the shard may have lost.
+func (s survey) nextNumber() uint64 { return max(s.number+1, s.now) }
+
+func limitOf(request api.Purge) uint64 {
+	if request.Until.IsZero() {
+		return endless
 	}
-	return w.Put(store.Meta, []byte(metakey.PurgePrefix+o.id()), encoded)
+	return max(posting.OrderAt(request.Until), 1)
 }
 
-var errPurgeCancelled = api.Errorf(api.ErrConflict, "the deleting was cancelled; to begin anew, give another until, or none")
+func newOrder(author posting.Key, request api.Purge, at ordering) purgeOrder {
+	limit := limitOf(request)
+	o := purgeOrder{
+		Author: author, Import: request.Import, Leaving: request.Leave, Stage: running,
+		Named: limit, Accepted: int64(at.stamp),
+		Own: min(limit, max(at.own, at.stamp, at.past)), Until: min(limit, at.past), Spares: limit,
+	}
+	if limit == endless || limit > at.stamp && at.stamp == at.past {
+		o.Named, o.Stamped = at.stamp, true
+	}
+	return o
+}
+
+// reached takes in the first survey after the request was answered. Whatever is dated later than that is newer.
+func (o purgeOrder) reached(s survey) purgeOrder {
+	until := uint64(posting.AnyDate)
+	if o.Spares <= s.now && !o.Leaving {
+		until = o.Spares
+	}
+	o.Cutoff = posting.CutoffID(o.Author, until, s.nextNumber())
+	above := s.now
+	for _, id := range s.newest {
+		above = max(above, id.Order()+1)
+	}
+	o.Spares = min(o.Spares, max(above, o.Until))
+	return o
+}
+
+// reachedAtOnce takes in a survey that was made during the request. All that it lists is older than the order.
+func (o purgeOrder) reachedAtOnce(s survey) purgeOrder {
+	o.Listed = slices.DeleteFunc(slices.Clone(s.newest), func(id posting.ID) bool { return o.judge(id, false) != ask })
+	slices.SortFunc(o.Listed, posting.ID.Compare)
+	o = o.reached(s)
+	o.Spares = o.Until
+	return o
+}
+
+// told takes in the network's time. If that has gone back, a date no longer shows that a post is older than the order.
+func (o purgeOrder) told(now time.Time) purgeOrder {
+	if o.Until > posting.OrderAt(now.Add(posting.ClockSlack)) {
+		o.Until = 0
+	}
+	return o
+}
+
+// done takes in that every post is deleted which the order is sure of.
+func (o purgeOrder) done(undecided []posting.ID) purgeOrder {
+	switch {
+	case o.Restored:
+		o.Stage = unconfirmed
+	case len(undecided) > 0:
+		o.Stage, o.Listed = asking, slices.SortedFunc(slices.Values(undecided), posting.ID.Compare)
+	default:
+		o.Stage, o.Listed = ended, nil
+	}
+	return o
+}
+
+// confirmed takes in the member's word.
+func (o purgeOrder) confirmed() purgeOrder {
+	if o.Stage == asking {
+		o.Answered = true
+	} else {
+		o.Restored, o.Cutoff = false, posting.ID{}
+	}
+	o.Stage = running
+	return o
+}
+
+func (o purgeOrder) cancelled() purgeOrder {
+	o.Stage, o.Listed = cancelled, nil
+	return o
+}
+
+// copied returns an order that is found in a copy of the folder. It may have ended or been cancelled.
+func (o purgeOrder) copied() purgeOrder {
+	if o.Stage == running || o.Stage == unconfirmed {
+		o.Stage, o.Restored, o.Spared = unconfirmed, true, 0
+	}
+	return o
+}
+
+// resumed returns an order that a start has found. A snapshot passes for a restart, and its leaving may have been
+// cancelled since. So that one takes only what is older than it, until it is asked for again.
+func (o purgeOrder) resumed() purgeOrder {
+	o.Restored = o.Restored || o.Stage == running && o.Leaving
+	return o
+}
+
+// repeat is what a request means that names an order's until.
+type repeat uint8
+
+const (
+	polls repeat = iota
+	confirms
+	// renews may mean posts that were published since, or may only ask whether the order has ended.
+	renews
+)
+
+func (o purgeOrder) repeated() repeat {
+	switch {
+	case o.Stage == unconfirmed || o.Stage == running && o.Restored:
+		return confirms
+	case o.Stage == ended && !o.Stamped && !o.Answered:
+		return renews
+	}
+	return polls
+}
+
+// verdict is what an order makes of a post.
+type verdict uint8
+
+const (
+	spare verdict = iota
+	ask
+	take
+)
+
+// judge is told whether this peer has made the post.
+func (o purgeOrder) judge(id posting.ID, own bool) verdict {
+	_, listed := slices.BinarySearchFunc(o.Listed, id, posting.ID.Compare)
+	switch date := id.Order(); {
+	case listed || o.sparesNone():
+		return take
+	case o.Answered:
+		return spare
+	case date < o.Until || own && date < o.Own:
+		return take
+	case date < o.Spares && !own:
+		return ask
+	}
+	return spare
+}
+
+// sparesNone reports whether the order takes posts of any date.
+func (o purgeOrder) sparesNone() bool { return o.Leaving && !o.Restored }
+
+// isPending reports whether the order is listed, and can be cancelled.
+func (o purgeOrder) isPending() bool {
+	return o.Stage == running || o.hold() != "" || o.Stage == ended && o.Leaving
+}
+
+func (o purgeOrder) hold() api.Hold {
+	return map[purgeStage]api.Hold{unconfirmed: api.ByCopy, asking: api.ByPosts}[o.Stage]
+}
 
 func (o purgeOrder) named() time.Time { return posting.FirstAt(cmp.Or(o.Named, o.Until)).Time() }
 
@@ -85,83 +255,48 @@ func (o purgeOrder) id() string {
 	return "d" + base64.RawURLEncoding.EncodeToString(sum[:15])
 }
 
-func (o purgeOrder) cutoff() posting.ID { return posting.CutoffID(o.Author, o.Until, o.Accepted) }
+// purgeStep is a part of a running order's work. Each is safe to repeat.
+type purgeStep uint8
 
-// isPending reports whether the order is listed, and can be cancelled.
-func (o purgeOrder) isPending() bool {
-	return o.Stage == unconfirmed || o.Stage == running || o.Stage == ended && o.Leaving
-}
+const (
+	// surveying ends with the order replaced by a reached one.
+	surveying purgeStep = iota
+	// sweepingEarly deletes what shows, while the survey fails.
+	sweepingEarly
+	// cuttingOff saves the cutoff, and deletes what shows meanwhile.
+	cuttingOff
+	// sweeping needs a whole list of the author's shard.
+	sweeping
+	deletingSaved
+	// deletingOwn comes last, since the posts in the outbox are barred meanwhile. It ends with the order done.
+	deletingOwn
+)
 
-// repeated returns what stands when a request comes for the same posts as this order. A poll looks like a new order, so a cancel stands.
-func (o purgeOrder) repeated(request purgeOrder) purgeOrder {
-	if o.Stage == running || o.Stage == cancelled || o.Stamped {
-		return o
+func (o purgeOrder) firstStep() purgeStep {
+	switch {
+	case o.Import != "":
+		return deletingSaved
+	case o.Answered:
+		return sweeping
+	case o.Cutoff.IsCutoff():
+		return cuttingOff
 	}
-	// The member may mean posts that were published since, or may only be asking whether it has ended.
-	request.Settled = o.Stage == ended
-	return request
+	return surveying
 }
 
-// doubted returns the order of a peer that does not know the time. until is that of the request.
-func (o purgeOrder) doubted(moment *clock.Moment, until time.Time) purgeOrder {
-	if o.Doubt, o.Named, o.Until = moment, max(o.Until, 1), math.MaxInt64; !until.IsZero() {
-		o.Named, o.Until, o.Stamped = posting.OrderAt(until), posting.OrderAt(until), false
+// stepAfter returns the next step, and the wait before it.
+func (o purgeOrder) stepAfter(last purgeStep, succeeded bool) (purgeStep, time.Duration) {
+	switch {
+	case last == surveying:
+		return sweepingEarly, 0
+	case last == sweepingEarly:
+		return surveying, purgePause
+	case !succeeded:
+		return last, purgePause
+	case last == cuttingOff && o.Settled:
+		return sweeping, 0
+	case last == cuttingOff:
+		return sweeping, api.PurgeSettles // any folder may have been copied, so there may be posts on their way
 	}
-	return o
-}
-
-// dated returns a doubted order once it is known when it was accepted. It covers the posts below an order at least.
-func (o purgeOrder) dated(accepted time.Time, atLeast uint64) purgeOrder {
-	o.Doubt, o.Accepted, o.Until = nil, accepted.UnixMicro(), min(o.Until, max(posting.OrderAt(accepted), atLeast))
-	return o
-}
-
-// leavingAt returns the order of an identity that leaves at some time.
-func (o purgeOrder) leavingAt(now time.Time) purgeOrder {
-	o.Accepted, o.Until, o.Stamped = now.UnixMicro(), posting.OrderAt(now.Add(publish.FutureSlack))+1, true
-	return o
-}
-
-// sparesNone reports whether the order takes posts of any date, whatever the clock said.
-func (o purgeOrder) sparesNone() bool { return o.Leaving && !o.Restored }
-
-// resumed returns an order that a start has found. A snapshot passes for a restart, and its leaving may have been
-// cancelled since. So that one goes only up to its date until it is asked for again.
-func (o purgeOrder) resumed() purgeOrder {
-	if o = o.upgraded(); o.Stage == running && o.Leaving {
-		o.Restored, o.Stamped = true, false
-	}
-	return o
-}
-
-// afterRun is the stage of an order that has deleted all within its reach.
-func (o purgeOrder) afterRun() purgeStage {
-	if o.Restored {
-		return unconfirmed
-	}
-	return ended
-}
-
-// reach is the order below which it deletes the posts that it lists or knows.
-func (o purgeOrder) reach() uint64 {
-	if o.sparesNone() {
-		return math.MaxInt64
-	}
-	return max(o.Until, o.Own)
-}
-
-// stampLag bounds the microseconds between a peer's choice of Until and its noting of Accepted. No repeat can come so soon.
-const stampLag = 250
-
-// upgraded lets an unconfirmed order run if it was never repeated, since only a repeat could leave a finished one behind.
-func (o purgeOrder) upgraded() purgeOrder {
-	if o.Stage == unconfirmed && !o.Restored && o.Accepted-int64(o.Until) < stampLag {
-		o.Stage, o.Stamped = running, true
-	}
-	return o
-}
-
-// bars reports whether the order holds back a post in its scope, which the peer accepted at some time.
-func (o purgeOrder) bars(id posting.ID, accepted int64) bool {
-	return id.Order() < o.reach() && (o.Stage == running || o.Stage == unconfirmed && accepted <= o.Accepted)
+	return deletingOwn, 0
 }

@@ -13,10 +13,8 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/store"
 )
 
 // purgeWidth deletes are under way at a time, which leaves the outbox and the upload to new posts.
@@ -29,10 +27,8 @@ type purgeRun struct {
 	*purge
 	account *Account
 	signer  posting.Signer
-	// settles is when the posts that the cutoff did not stop are sure to be listed. It is zero until that is saved.
-	settles time.Time
-	// dateHolds says that the cutoff is known to be late enough.
-	dateHolds bool
+	// undecided are the posts that the last sweep has left for the member to decide on.
+	undecided []posting.ID
 
 	mu sync.Mutex
 	// states are those of the deletes that it has made. The pending ones wait for the rate, or for their posts.
@@ -41,155 +37,90 @@ type purgeRun struct {
 
 func newPurgeRun(a *Account, p *purge) *purgeRun {
 	signer, _ := a.keyring.byKey(p.Author) // an identity stays while its purge runs
-	return &purgeRun{purge: p, account: a, signer: signer, dateHolds: !p.sparesNone() || p.Redated, states: map[posting.ID]api.State{}}
+	return &purgeRun{purge: p, account: a, signer: signer, states: map[posting.ID]api.State{}}
 }
 
-// datePurge settles what a doubted order covers, if the network's time is known by now. It has barred new posts
-// meanwhile, so all that this peer has were made before it, whatever their dates.
-func (a *Account) datePurge(p *purge) error {
-	accepted, _, known := a.clock.When(p.Doubt) // the earliest, since a delete is final
-	if !known {
-		return nil
+// run takes the order's steps until it has been replaced.
+func (r *purgeRun) run() {
+	for step, pause := r.firstStep(), time.Duration(0); quorum.Sleep(r.replaced, pause); {
+		step, pause = r.stepAfter(step, r.take(r.replaced, step) == nil)
 	}
-	now, atLeast := a.clock.Now(), uint64(0)
-	if p.sparesNone() {
-		accepted = now
-	}
-	// To reach a post that is dated ahead, the order would have to take the later posts of other devices.
-	err := a.publisher.CancelUnsentOf(p.Author, func(id posting.ID, _ int64) bool { return p.covers(id) && id.Time().After(accepted) })
-	if err != nil {
-		return err
-	}
-	own, err := a.ownPosts(p.Author)
-	if err != nil {
-		return err
-	}
-	for _, id := range own {
-		if p.covers(id) && id.Time().Before(now.Add(posting.ClockSlack)) {
-			atLeast = max(atLeast, id.Order()+1)
+}
+
+func (r *purgeRun) take(ctx context.Context, step purgeStep) error {
+	a := r.account
+	switch step {
+	case surveying:
+		if seen := a.survey(ctx, r.Author); seen != nil {
+			return a.replacePurge(r.purge, r.reached(*seen))
 		}
-	}
-	return a.replacePurge(p, p.dated(accepted, atLeast))
-}
-
-// missesByDate reports whether a post was made before a purge of everything so far, and only a fast clock has dated it later.
-func (p *purge) missesByDate(id posting.ID, accepted int64) bool {
-	datedAhead := id.Time().After(time.UnixMicro(accepted).Add(publish.FutureSlack))
-	meant := p.Stamped && accepted <= p.Accepted && datedAhead && (p.Import == "" || p.members[id])
-	return id.Order() >= p.Until && (meant || p.Leaving)
-}
-
-// attempt returns nil once every post is deleted. Those that show go first: the ones in the outbox are barred meanwhile.
-func (r *purgeRun) attempt(ctx context.Context) error {
-	err := r.account.publisher.CancelUnsentOf(r.Author, r.missesByDate)
-	if err == nil && !r.dateHolds {
-		err = r.checkDate(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	if r.Import == "" {
-		err = r.deleteListed(ctx)
-	} else {
-		var saved []posting.ID
-		if saved, err = r.account.publisher.SavedPosts(r.Author); err == nil {
-			err = r.deleteEach(ctx, saved)
-		}
-	}
-	if err == nil {
-		err = r.deleteOwn(ctx)
-	}
-	for err == nil && len(r.waiting()) > 0 && quorum.Sleep(ctx, purgePause) {
-		err = r.deleteEach(ctx, r.waiting())
-	}
-	if err == nil && !r.dateHolds {
-		err = errUnlisted
-	}
-	if err == nil && r.sparesNone() {
-		err = r.account.publisher.GiveUpRecalls(r.Author)
-	}
-	if err == nil && !r.settles.IsZero() {
-		err = r.save(ctx, r.cutoff().Sequel())
-	}
-	return cmp.Or(err, ctx.Err())
-}
-
-// checkDate dates a leaving anew if its cutoff may be too early. Replicas flag their pages for a reader whose time lags,
-// so the clock can be believed once the newest posts are listed.
-func (r *purgeRun) checkDate(ctx context.Context) error {
-	if _, _, whole := r.account.reader.PostsBy(ctx, r.Author, shard.Top()); !whole {
-		return nil
-	}
-	now := r.account.publisher.Stamp()
-	if r.dateHolds = now.Sub(posting.FirstAt(r.Until).Time()).Abs() <= posting.ClockSlack; r.dateHolds {
-		return nil
-	}
-	// A cancel lifts only the last cutoff.
-	err := store.UpdateFromReserve(r.account.store, func(w store.Writer) error { return publish.Lift(w, r.Author, r.cutoff()) })
-	if err != nil {
-		return err
-	}
-	next := r.leavingAt(now)
-	next.Named, next.Redated, next.Settled, next.Deleted = cmp.Or(r.Named, r.Until), true, false, int(r.deleted.Load())
-	return cmp.Or(r.account.replacePurge(r.purge, next), ctx.Err())
-}
-
-func (r *purgeRun) save(ctx context.Context, cutoff posting.ID) error {
-	tombstone, err := r.signer.Tombstone(cutoff)
-	if err != nil {
-		return err
-	}
-	return r.account.publisher.SaveCutoff(ctx, tombstone)
-}
-
-// deleteListed deletes what the network has. Any folder may have been copied, so there is always a cutoff.
-func (r *purgeRun) deleteListed(ctx context.Context) error {
-	if r.settles.IsZero() || time.Now().Before(r.settles) {
-		// What shows goes at once, however long the cutoff takes.
-		var first errgroup.Group
-		first.Go(func() error { return r.saveCutoff(ctx) })
-		first.Go(func() error { return r.sweep(ctx) })
-		if err := first.Wait(); err != nil {
+		return errUnlisted
+	case cuttingOff:
+		return r.cutOff(ctx)
+	case sweepingEarly, sweeping:
+		return r.sweep(ctx)
+	case deletingSaved:
+		saved, err := a.publisher.SavedPosts(r.Author)
+		return cmp.Or(err, r.deleteEach(ctx, slices.DeleteFunc(saved, r.spares)))
+	default:
+		if err := r.deleteOwn(ctx); err != nil {
 			return err
 		}
-		quorum.Sleep(ctx, time.Until(r.settles))
+		return a.replacePurge(r.purge, r.done(r.undecided))
 	}
-	return r.sweep(ctx)
 }
 
-func (r *purgeRun) saveCutoff(ctx context.Context) error {
-	if !r.settles.IsZero() {
-		return nil
-	}
-	if err := r.save(ctx, r.cutoff()); err != nil {
+func (r *purgeRun) spares(own posting.ID) bool { return !r.covers(own) }
+
+// cutOff saves the cutoff. What shows goes at once, however long that takes.
+func (r *purgeRun) cutOff(ctx context.Context) error {
+	cutoff, err := r.signer.Tombstone(r.Cutoff)
+	if err != nil {
 		return err
 	}
-	// This peer knows its own latest posts, but must wait for those of other devices.
-	if r.settles = time.Now(); !r.Settled && r.account.mayBeElsewhere(r.Author) {
-		r.settles = r.settles.Add(api.PurgeSettles)
-	}
-	return nil
+	var early sync.WaitGroup
+	defer early.Wait()
+	early.Go(func() { _ = r.sweep(ctx) }) // another follows
+	return r.account.publisher.SaveCutoff(ctx, cutoff)
 }
 
 // sweep goes once through the author's shard.
 func (r *purgeRun) sweep(ctx context.Context) error {
-	top := posting.LastAt(r.Until)
-	if r.sparesNone() {
+	a, top := r.account, posting.LastAt(r.Spares)
+	if r.sparesNone() || len(r.Listed) > 0 || r.Spares == endless {
 		top = shard.Top()
 	}
+	r.undecided = nil
 	for high := &top; high != nil; {
-		posts, next, whole := r.account.reader.PostsBy(ctx, r.Author, *high)
-		var ids []posting.ID
-		for _, post := range posts {
-			r.account.publisher.Found(post) // only one replica may have it
-			ids = append(ids, post.ID)
+		posts, next, whole := a.reader.PostsBy(ctx, r.Author, *high)
+		if !a.clock.Confirmed() {
+			return errUnlisted
 		}
-		if err := r.deleteEach(ctx, ids); err != nil || !whole {
+		if told := r.told(a.clock.Now()); told.Until != r.Until {
+			return cmp.Or(a.replacePurge(r.purge, told), errUnlisted)
+		}
+		if err := r.deleteEach(ctx, r.sort(posts)); err != nil || !whole {
 			return cmp.Or(err, errUnlisted)
 		}
 		high = next
 	}
 	return nil
+}
+
+// sort returns the listed posts that are to go, and notes the undecided ones.
+func (r *purgeRun) sort(posts []*posting.Record) (taken []posting.ID) {
+	for _, post := range posts {
+		_, unknown := r.account.publisher.Receipt(post.ID)
+		switch r.judge(post.ID, unknown == nil) {
+		case take:
+			r.account.publisher.Found(post) // only one replica may have it
+			taken = append(taken, post.ID)
+		case ask:
+			r.undecided = append(r.undecided, post.ID)
+		case spare:
+		}
+	}
+	return taken
 }
 
 // ownPosts returns the posts that this peer knows of. It looks at the outbox first, since a post leaves that for a receipt.
@@ -202,22 +133,30 @@ func (a *Account) ownPosts(author posting.Key) ([]posting.ID, error) {
 	return append(saved, unsettled...), err
 }
 
+// deleteOwn returns nil once this peer's posts are gone, and every delete of the purge is saved.
 func (r *purgeRun) deleteOwn(ctx context.Context) error {
-	own, err := r.account.ownPosts(r.Author)
-	if err != nil {
+	// No replica takes the tombstone of a post that is dated ahead, so those that may be are only cancelled.
+	past := posting.OrderAt(r.account.clock.Past())
+	mayLieAhead := func(id posting.ID) bool { return r.covers(id) && id.Order() > past }
+	if err := r.account.publisher.CancelUnsentOf(r.Author, mayLieAhead); err != nil {
 		return err
 	}
-	return r.deleteEach(ctx, own)
+	own, err := r.account.ownPosts(r.Author)
+	err = cmp.Or(err, r.deleteEach(ctx, slices.DeleteFunc(own, r.spares)))
+	for err == nil && len(r.waiting()) > 0 && quorum.Sleep(ctx, purgePause) {
+		err = r.deleteEach(ctx, r.waiting())
+	}
+	if err = cmp.Or(err, ctx.Err()); err == nil && r.sparesNone() {
+		err = r.account.publisher.GiveUpRecalls(r.Author)
+	}
+	return err
 }
 
-// deleteEach returns once the delete of each post that the purge covers is saved, or has to wait.
+// deleteEach returns once the delete of each post is saved, or has to wait.
 func (r *purgeRun) deleteEach(ctx context.Context, ids []posting.ID) error {
 	var workers errgroup.Group
 	workers.SetLimit(purgeWidth)
 	for _, id := range ids {
-		if !r.covers(id) {
-			continue
-		}
 		workers.Go(func() error {
 			tombstone, err := r.signer.Tombstone(id)
 			if err = cmp.Or(err, ctx.Err()); err != nil {

@@ -66,6 +66,7 @@ func bareReceipt(id posting.ID, state api.State) api.Receipt {
 // updateReceipt asks what other devices have done to a post: deleted one that is saved here, or published one that was cancelled.
 // Any folder may have been copied. It reports whether a saved post is left without the network's word.
 func (a *Account) updateReceipt(ctx context.Context, id posting.ID) (unchecked bool, err error) {
+	id = a.publisher.Current(id)
 	saved, authors := a.publisher.SavedPost(id) != nil, a.authors()
 	i := slices.IndexFunc(authors, id.By)
 	if i < 0 || !saved && !a.publisher.WasCancelled(id) {

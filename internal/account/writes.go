@@ -94,3 +94,10 @@ func (a *Account) cancel(ctx context.Context, id string) (api.State, error) {
 	state, err := a.publisher.Cancel(ctx, id)
 	return state, err
 }
+
+func (a *Account) confirm(ctx context.Context, id string) (api.State, error) {
+	if p := a.purges.get(id); p != nil {
+		return a.confirmPurge(ctx, p)
+	}
+	return a.publisher.Confirm(ctx, id)
+}

@@ -48,6 +48,8 @@ type Peer interface {
 	// Cancel gives up a pending write, and returns Cancelled. A post that has partly gone out is deleted
 	// instead, and Pending means that its delete is.
 	Cancel(ctx context.Context, id string) (State, error)
+	// Confirm lets a pending write go on that is Held, and returns Saved, or Pending after 2 s.
+	Confirm(ctx context.Context, id string) (State, error)
 
 	// Prepare and Submit make a write with a key that the caller holds. [WithSigner] calls both.
 	Prepare(ctx context.Context, write Write) (Prepared, error)

@@ -13,7 +13,7 @@ import (
 // MaxImportName bounds the bytes of Draft.Import.
 const MaxImportName = 128
 
-// PurgeSettles is how long a purge of a key that other devices may hold waits for their latest posts to show.
+// PurgeSettles is how long a purge of all waits for the latest posts of other devices to show.
 const PurgeSettles = 10 * time.Second
 
 // CheckImportName says why a name cannot be an import's, or returns nil.
@@ -51,6 +51,8 @@ type PurgeReceipt struct {
 	Deleted int `json:"deleted"`
 	// Spared counts the posts of an import that stay, because another import on this peer has them too.
 	Spared int `json:"spared,omitempty"`
+	// Question, if set, is the id of the pending write that waits for the member to Confirm or Cancel it.
+	Question string `json:"question,omitempty"`
 	// Until makes a repeat of the request spare the posts that were made since.
 	Until time.Time `json:"until"`
 }

@@ -41,11 +41,26 @@ const (
 	ForNetwork Wait = "network" // too few replicas have answered
 	ForRate    Wait = "rate"    // the identity's allowance is used up until the next period
 	ForPost    Wait = "post"    // a delete's post has yet to reach the network from another device
-	// ForConfirmation is a purge or delete from before an upgrade or a restore, or a leaving from before a restart,
-	// which may have ended or been cancelled. A repeat of its request makes it run.
+	// ForConfirmation is a write that only its member can decide on, by Confirm or Cancel. Its Held says why.
 	ForConfirmation Wait = "confirmation"
 	// ForLeaving is a purge that has ended, and keeps its identity from writing until that is removed.
 	ForLeaving Wait = "leaving"
+)
+
+// Hold says why a peer will not make a write on its own judgement.
+type Hold string
+
+// The causes of a hold.
+const (
+	// ByCopy is a write from before a restore, a move or an upgrade, or a leaving from before a restart.
+	// It may have been cancelled since.
+	ByCopy Hold = "copy"
+	// ByPurge is a post that may be older than another device's purge.
+	ByPurge Hold = "purge"
+	// ByFlag is a post whose author's shard is flagged, and may hide such a purge. It goes on when the flag ends.
+	ByFlag Hold = "flag"
+	// ByPosts is a purge that has left some posts of other devices, which may be newer than it.
+	ByPosts Hold = "posts"
 )
 
 // RestoredSuffix ends the pending id of a post whose delete was cancelled.
@@ -53,7 +68,7 @@ const RestoredSuffix = ".again"
 
 // PendingWrite is a write that this peer has accepted and not yet saved.
 type PendingWrite struct {
-	// ID is what Cancel takes. For a post or a delete it is the post's, perhaps with RestoredSuffix.
+	// ID is what Cancel and Confirm take. For a post or a delete it is the post's, perhaps with RestoredSuffix.
 	ID   string    `json:"id"`
 	Kind WriteKind `json:"kind"`
 	Key  string    `json:"key"`
@@ -61,6 +76,8 @@ type PendingWrite struct {
 	As      string    `json:"as"`
 	Since   time.Time `json:"since"`
 	Waiting Wait      `json:"waiting"`
+	// Held is set if Confirm would let the write go on.
+	Held Hold `json:"held,omitempty"`
 	// Cancellable is false once the write may have reached others and this peer cannot take it back.
 	Cancellable bool `json:"cancellable"`
 
@@ -73,4 +90,6 @@ type PendingWrite struct {
 	// Import and Deleted are those of a purge, and Time is its until.
 	Import  string `json:"import,omitempty"`
 	Deleted int    `json:"deleted,omitempty"`
+	// Undecided are the ids of the posts that a purge would delete if it were confirmed, oldest first.
+	Undecided []string `json:"undecided,omitempty"`
 }

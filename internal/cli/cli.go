@@ -104,6 +104,7 @@ func rootCommand() *cobra.Command {
 	addGroup(root, "Run peers:", upCommand(), nodeCommand(), statusCommand())
 	addGroup(root, "Use a running peer:",
 		searchCommand(), peopleCommand(), postCommand(), receiptCommand(), showCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
+		confirmCommand(),
 		profileCommand(), identityCommand(), leaveCommand(), importCommand(), importsCommand(), muteCommand(), unmuteCommand(), pageCommand())
 	return root
 }

@@ -45,9 +45,9 @@ func isOver(err error) bool {
 	return failedWrite(err) == "refused" || errors.Is(err, api.ErrConflict)
 }
 
-// purge follows a delete of many posts to its end.
+// purge follows a delete of many posts to its end, or until it has a question.
 func (s *session) purge(ctx context.Context, author api.Peer, request api.Purge) (receipt api.PurgeReceipt, err error) {
-	for receipt.State != api.Saved {
+	for receipt.State != api.Saved && receipt.Question == "" {
 		deleted := receipt.Deleted
 		if receipt, err = author.DeletePosts(ctx, request); err != nil {
 			// The peer may have taken the order, though no reply says so.
@@ -78,6 +78,10 @@ func (s *session) deleteMany(ctx context.Context, author api.Peer, request api.P
 	}
 	return s.show(receipt, func() {
 		fmt.Fprintln(s.out, "deleted", count(receipt.Deleted, "post"))
+		if receipt.Question != "" {
+			fmt.Fprintln(s.notes, "Still public: some posts of other devices, which may be newer than this request.",
+				"See them with 'murmur pending', and then confirm or cancel it.")
+		}
 		if receipt.Spared > 0 {
 			fmt.Fprintf(s.notes, "Still public: %s that another import has too. See 'murmur imports'.\n", count(receipt.Spared, "post"))
 		}

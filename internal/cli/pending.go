@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +24,7 @@ func pendingCommand() *cobra.Command {
 		}
 		return s.show(map[string]any{"pending": writes}, func() {
 			for _, write := range writes {
-				s.printPending(write)
+				s.printPending(ctx, write)
 			}
 			if len(writes) == 0 {
 				fmt.Fprintln(s.notes, "Nothing is pending.")
@@ -33,7 +35,7 @@ func pendingCommand() *cobra.Command {
 	})
 }
 
-func (s *session) printPending(write api.PendingWrite) {
+func (s *session) printPending(ctx context.Context, write api.PendingWrite) {
 	head := fmt.Sprintf("%s %s  as %s, since %s, waiting for the %s",
 		write.Kind, write.ID, cmp.Or(write.As, byline(write.Key, "")), write.Since.Local().Format(time.DateTime), write.Waiting)
 	if !write.Cancellable {
@@ -44,18 +46,68 @@ func (s *session) printPending(write api.PendingWrite) {
 	switch p := write.Profile; {
 	case write.Kind == api.PurgeWrite:
 		body = fmt.Sprintf("%s: %s deleted so far", cmp.Or(write.Import, "All posts"), count(write.Deleted, "post"))
-		if write.Waiting == api.ForConfirmation {
-			body += "\nThis is from before a restart, and may have ended. If you still mean it, run 'murmur leave' or 'murmur delete' again. Then cancel it, if it is still listed."
-		}
-	case write.Waiting == api.ForConfirmation:
-		body = strings.TrimSpace(body + "\nThis is from before a restore, and may have been cancelled. Delete the post again if you still mean to, or cancel this.")
 	case p != nil && p.Username == "":
 		body = "Remove the profile"
 	case p != nil:
 		body = strings.TrimSpace("@" + p.Username + " " + p.DisplayName + "\n" + p.Bio)
 	}
 	printIndented(s.out, body)
+	if write.Held != "" {
+		printIndented(s.out, strings.ReplaceAll(holdNotes[write.Held], "ID", write.ID))
+		s.printUndecided(ctx, write.Undecided)
+	}
 	fmt.Fprintln(s.out)
+}
+
+var holdNotes = map[api.Hold]string{
+	api.ByCopy: "Held: this is from before a restore or a restart, and may have been cancelled since.\n" +
+		"If you still mean it, run 'murmur confirm ID'. If not, cancel it.",
+	api.ByPurge: "Held: this identity's posts were deleted, and this one may be from before that.\n" +
+		"To publish it, run 'murmur confirm ID'. To drop it, cancel it.",
+	api.ByFlag: "Held until enough replicas can tell whether this identity's posts were deleted meanwhile.\n" +
+		"To publish it now, run 'murmur confirm ID'.",
+	api.ByPosts: "Held: the posts below are from other devices, and may be newer than this request. They are still public.\n" +
+		"To delete them, run 'murmur confirm ID'. To keep them, run 'murmur cancel ID'.",
+}
+
+// undecidedShown bounds the posts whose texts are fetched.
+const undecidedShown = 20
+
+func (s *session) printUndecided(ctx context.Context, ids []string) {
+	if older := len(ids) - undecidedShown; older > 0 {
+		printIndented(s.out, fmt.Sprintf("%s, which --json lists, and:", count(older, "older post")))
+		ids = ids[older:]
+	}
+	lines := slices.Clone(ids)
+	var fetches sync.WaitGroup
+	for i, id := range ids {
+		fetches.Go(func() {
+			if answer, _ := s.peer.Post(ctx, id); len(answer.Results) > 0 { // or else the id must do
+				post := answer.Results[0]
+				lines[i] = fmt.Sprintf("%s  %s\n%s", id, post.Time.Local().Format(time.DateTime), post.Text)
+			}
+		})
+	}
+	fetches.Wait()
+	for _, line := range lines {
+		printIndented(s.out, "- "+strings.ReplaceAll(line, "\n", "\n  "))
+	}
+}
+
+func confirmCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "confirm ID...", Short: "Let pending writes go on that are held", Args: cobra.MinimumNArgs(1)}
+	return withPeer(cmd, func(ctx context.Context, s *session, ids []string) error {
+		for _, id := range ids {
+			state, err := s.peer.Confirm(ctx, id)
+			if err == nil {
+				err = s.show(map[string]api.State{"state": state}, func() { fmt.Fprintln(s.out, state, text.Printable(id)) })
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func cancelCommand() *cobra.Command {

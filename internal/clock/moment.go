@@ -32,36 +32,48 @@ func (c *Clock) Doubt() *Moment {
 	return &Moment{Wall: c.wall().UnixMicro(), Run: c.start.UnixNano(), Passed: c.passed(), Floor: c.floor, Up: c.uptime()}
 }
 
+// Past returns a time of the network that has surely come. A confirmed clock may lag, but does not lead.
+func (c *Clock) Past() time.Time {
+	if c.Confirmed() {
+		return c.Now()
+	}
+	return time.UnixMicro(c.floor)
+}
+
 // When returns the network's time at a moment, or false while that cannot be told. Across a restart the wall clock
-// may have been set, or have stood still, so there are two answers. Callers take the one that destroys less.
-func (c *Clock) When(m *Moment) (earliest, latest time.Time, known bool) {
+// may have been set, or have stood still, so there is a best guess and a bound.
+func (c *Clock) When(m *Moment) (earliest, likeliest time.Time, known bool) {
 	if !c.Confirmed() {
-		return earliest, latest, false
+		return earliest, likeliest, false
 	}
 	now := c.Now()
 	started := now.Add(-c.passed())
 	if m.Run == c.start.UnixNano() {
 		return started.Add(m.Passed), started.Add(m.Passed), true
 	}
-	first, last := m.between(now.UnixMicro()-c.wall().UnixMicro(), started.UnixMicro())
-	// The wall clock may have been put right since. The uptime shows that, but misses a stop of a virtual machine, so it only widens the doubt.
+	first, guess := m.across(now.UnixMicro()-c.wall().UnixMicro(), started.UnixMicro())
+	// The uptime shows a fast clock that was put right since. A slow one reads like the stop of a virtual machine.
 	if ago, known := c.uptime().after(m.Up); known {
-		byUptime := min(now.Add(-ago).UnixMicro(), started.UnixMicro())
-		first, last = min(first, byUptime), max(last, byUptime)
+		guess = min(guess, now.Add(-ago).UnixMicro())
 	}
-	return time.UnixMicro(first), time.UnixMicro(last), true
+	return time.UnixMicro(min(first, guess)), time.UnixMicro(guess), true
 }
 
-// between dates a moment of an earlier run, in microseconds. behind is what the wall clock lacks now.
-func (m *Moment) between(behind, started int64) (earliest, latest int64) {
-	// The clock was right, or as wrong as it is now, or else nothing is known but the floor and this run's start.
-	possible := slices.DeleteFunc([]int64{m.Wall, m.Wall + behind}, func(t int64) bool { return t < m.Floor-slack || t > started+slack })
-	earliest, latest = m.Floor, started
-	if len(possible) > 0 {
-		// A clock that is behind may have stood still, so it proves no time later than the one that it showed.
-		earliest, latest = min(slices.Min(possible), m.Wall), slices.Max(possible)
+// squeeze fits a day's moments into a second, in their order.
+const squeeze = 24 * 60 * 60
+
+// across dates a moment of an earlier run, in microseconds. behind is what the wall clock lacks now.
+func (m *Moment) across(behind, started int64) (earliest, likeliest int64) {
+	within := func(t int64) int64 { return min(max(t, m.Floor), started) }
+	// The clock was as wrong as it is now, or right, or else nothing is known but the floor and this run's start.
+	possible := slices.DeleteFunc([]int64{m.Wall + behind, m.Wall}, func(t int64) bool {
+		return t < m.Floor-slack || t > started+slack
+	})
+	if len(possible) == 0 {
+		return within(m.Floor), started + m.Passed.Microseconds()/squeeze
 	}
-	return min(max(earliest, m.Floor), started), min(max(latest, m.Floor), started)
+	// A clock that is behind may have stood still, so it proves no time later than the one that it showed.
+	return within(min(slices.Min(possible), m.Wall)), within(possible[0])
 }
 
 // passed counts suspends, and no setting of the wall clock.

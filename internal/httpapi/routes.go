@@ -27,6 +27,7 @@ func (h *handler) peerRoutes() map[string]Route {
 		"DELETE /v1/identities/{name}":     h.removeIdentity,
 		"GET /v1/pending":                  h.pending,
 		"DELETE /v1/pending/{id}":          h.cancel,
+		"POST /v1/pending/{id}/confirm":    h.confirm,
 		"POST /v1/writes/prepare":          h.prepare,
 		"POST /v1/writes":                  h.submit,
 		"GET /v1/profiles/{key}":           h.profile,

@@ -34,6 +34,17 @@ func (c *Client) Cancel(ctx context.Context, id string) (api.State, error) {
 	return reply.State, err
 }
 
+func (h *handler) confirm(r *http.Request) (int, any, error) {
+	state, err := h.Peer.Confirm(r.Context(), r.PathValue("id"))
+	return writeStatus(state, http.StatusOK), stateReply{state}, err
+}
+
+// Confirm implements api.Peer.
+func (c *Client) Confirm(ctx context.Context, id string) (api.State, error) {
+	reply, err := Call[stateReply](ctx, c, http.MethodPost, "/v1/pending/"+url.PathEscape(id)+"/confirm", nil)
+	return reply.State, err
+}
+
 func (h *handler) changeProfile(r *http.Request) (int, any, error) {
 	change, err := ReadBody[api.ProfileChange](r)
 	if err != nil {

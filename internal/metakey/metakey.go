@@ -62,6 +62,8 @@ const (
 	ImportPrefix     = "import/"
 	EditPrefix       = "edit/"
 	FormerNamePrefix = "former/"
+	HeardPrefix      = "heard/"
+	RedatedPrefix    = "redated/"
 	LiftedPrefix     = "lifted/"
 	RequestPrefix    = "request/"
 	LastTime         = "last time"

@@ -56,5 +56,6 @@ func (n *Node) Post(ctx context.Context, encodedID string) (api.Answer[api.Post]
 	if err != nil || id.Order() > math.MaxInt64 {
 		return api.Answer[api.Post]{}, api.Errorf(api.ErrInvalid, "that is not a post id")
 	}
+	id = n.publisher.Current(id)
 	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Post], error) { return n.reader.Post(ctx, id) })
 }

@@ -2,31 +2,50 @@ package posting
 
 import "encoding/binary"
 
-// A cutoff is an author's word to its own devices: of the posts dated before some time, publish none that
-// was asked for before another. It is a tombstone whose ID has that second time in place of a post's hash:
+// A cutoff is an author's word to its own devices: hold back the posts that you took before you heard of this.
+// It is a tombstone whose ID has a label in place of a post's hash. A purge's has a number above all before it:
 //
-//	until (8) | hash of the author (12) | "purge" | made, in microseconds since 1970 (7)
-const cutoffLabel = "purge"
+//	until (8), or 0 for any date | hash of the author (12) | "purge" | number (7)
+//
+// Another kind holds back the one post that has been signed anew with the right date:
+//
+//	1 (8) | hash of the author (12) | "dated" | the end of the post's ID (7)
+const purgeLabel, redatedLabel = "purge", "dated"
 
-// CutoffID returns the ID of the cutoff, made at some time, for the posts below an order.
-func CutoffID(author Key, until uint64, made int64) ID {
+// AnyDate is the until of a cutoff that holds back posts of all dates.
+const AnyDate = 0
+
+// CutoffID returns the ID of a purge's cutoff, for the posts below an order.
+func CutoffID(author Key, until, number uint64) ID {
 	id := postID(until, author, Sum{})
-	binary.BigEndian.PutUint64(id[24:], uint64(made))
-	copy(id[20:], cutoffLabel)
+	binary.BigEndian.PutUint64(id[24:], number)
+	copy(id[20:], purgeLabel)
 	return id
 }
+
+// Redated returns the ID of the cutoff which says that this post has been signed anew.
+func (id ID) Redated() ID {
+	binary.BigEndian.PutUint64(id[:], 1)
+	copy(id[20:], redatedLabel)
+	return id
+}
+
+func (id ID) label() string { return string(id[20:25]) }
 
 // IsCutoff reports whether a tombstone with this ID is a cutoff.
-func (id ID) IsCutoff() bool { return string(id[20:20+len(cutoffLabel)]) == cutoffLabel }
+func (id ID) IsCutoff() bool { return id.label() == purgeLabel || id.label() == redatedLabel }
 
-// CutsOff reports whether this is the ID of a cutoff that stops a post which its device accepted at some time.
-func (id ID) CutsOff(post ID, accepted int64) bool {
-	made := int64(binary.BigEndian.Uint64(id[24:]) << 8 >> 8)
-	return id.IsCutoff() && id.Author() == post.Author() && post.Order() < id.Order() && accepted > 0 && accepted <= made
+// Number is that of a purge's cutoff, and 0 for any other ID.
+func (id ID) Number() uint64 {
+	if id.label() != purgeLabel {
+		return 0
+	}
+	return binary.BigEndian.Uint64(id[24:]) << 8 >> 8
 }
 
-// Sequel returns the ID of the cutoff that says that this one's purge has ended. It is made a microsecond earlier, so it stops nothing more.
-func (id ID) Sequel() ID {
-	binary.BigEndian.PutUint64(id[24:], binary.BigEndian.Uint64(id[24:])-1)
-	return id
+// CutsOff reports whether this is the ID of a cutoff that holds back a post. unheard is the lowest number
+// that the post's device had not heard of when it took the post, or 0 if no cutoff applies.
+func (id ID) CutsOff(post ID, unheard uint64) bool {
+	covers := id.Author() == post.Author() && (id.Order() == AnyDate || post.Order() < id.Order())
+	return unheard > 0 && (covers && id.Number() >= unheard || id == post.Redated())
 }

@@ -42,7 +42,7 @@ func (p *Publisher) Stamp() time.Time { return p.stamp(p.Verifier.Now()) }
 func (p *Publisher) Interrupt(author posting.Key) {
 	var barred []*job
 	for _, j := range p.jobsOf(author) {
-		if j.record.Kind == posting.Post && p.Barred(j.record, j.Accepted) != nil {
+		if j.record.Kind == posting.Post && p.Barred(j.record) != nil {
 			barred = append(barred, j)
 		}
 	}
@@ -75,17 +75,13 @@ func (p *Publisher) UnsettledPosts(author posting.Key) (ids []posting.ID, err er
 	return ids, err
 }
 
-// CancelUnsentOf cancels some of the author's unsent posts. which is given the latest time at which each can have been accepted.
-func (p *Publisher) CancelUnsentOf(author posting.Key, which func(id posting.ID, accepted int64) bool) error {
-	var ids []posting.ID
-	err := p.ownTasks(nil, func(_ []byte, t task, record *posting.Record) bool {
-		if _, latest := p.acceptedAt(&t); record.Author == author && record.Kind == posting.Post && which(record.ID, latest) {
-			ids = append(ids, record.ID)
-		}
-		return true
-	})
+// CancelUnsentOf cancels some of the author's unsent posts.
+func (p *Publisher) CancelUnsentOf(author posting.Key, which func(posting.ID) bool) error {
+	ids, err := p.UnsettledPosts(author)
 	for _, id := range ids {
-		err = errors.Join(err, p.CancelUnsent(id))
+		if which(id) {
+			err = errors.Join(err, p.CancelUnsent(id))
+		}
 	}
 	return err
 }
@@ -108,7 +104,7 @@ func (p *Publisher) DeleteInBulk(ctx context.Context, tombstone *posting.Record)
 
 func (j *job) waitsFor() api.Wait {
 	switch {
-	case j.unconfirmed.Load():
+	case j.isHeld():
 		return api.ForConfirmation
 	case j.spent.Load() == wire.PeriodAt(j.Verifier.Now(), j.Rules.Period):
 		return api.ForRate

@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -13,7 +14,7 @@ var errBuiltOn = api.Errorf(api.ErrConflict, "too late to cancel: a later versio
 
 // Cancel takes a write out of the outbox. A post that may have been sent is deleted instead, which may stay pending.
 func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
-	done, err := p.TakeTurn(ctx, "cancel "+id)
+	done, err := p.takeCancelTurn(ctx, id)
 	if err != nil {
 		return "", err
 	}
@@ -39,8 +40,15 @@ func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
 	return state, err
 }
 
+func (p *Publisher) takeCancelTurn(ctx context.Context, id string) (done func(), err error) {
+	return p.TakeTurn(ctx, "cancel "+id)
+}
+
 // pendingJob returns the job that a pending id names. A post comes before a delete of the same id.
 func (p *Publisher) pendingJob(id string) (*job, error) {
+	if first, err := posting.ParseID(strings.TrimSuffix(id, api.RestoredSuffix)); err == nil && p.Current(first) != first {
+		id = p.Current(first).String()
+	}
 	var key []byte
 	missing := ErrNotPending
 	err := p.ownTasks(nil, func(k []byte, t task, record *posting.Record) bool {
@@ -66,7 +74,7 @@ func (p *Publisher) pendingJob(id string) (*job, error) {
 
 // leaveOutbox is withdraw, and waits for the job's end.
 func (j *job) leaveOutbox(leave func(store.Writer, task) error) error {
-	err := j.withdraw(leave)
+	err := j.withdraw(errCancelled, leave)
 	if err == nil {
 		<-j.done
 	}
@@ -132,9 +140,11 @@ func (j *job) cancelDelete() error {
 		if !t.Unfinished {
 			return nil
 		}
+		sent := t.Admitted || t.Admission != nil
 		post := task{
-			Record: t.Former[0], Slot: t.Slot, Admitted: t.Admitted, Sent: t.Admitted, Admission: t.Admission,
-			Accepted: t.PostAccepted, Doubt: t.PostDoubt, Unchecked: t.Unchecked, Restored: true,
+			Record: t.Former[0], Slot: t.Slot, Admitted: sent, Sent: sent, Admission: t.Admission,
+			Accepted: t.PostAccepted, Doubt: t.PostDoubt, Caution: t.PostCaution, Restored: true,
+			Dated: t.Dated, Replaces: t.Replaces,
 		}
 		if post.Accepted == 0 { // an earlier release did not keep it
 			post.Accepted, post.Doubt = t.Accepted, t.Doubt

@@ -3,66 +3,126 @@ package publish
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-// A copy of a folder cannot know whether its original has cancelled a delete, and a delete is final.
-// So one that could still be cancelled waits until it is asked for again, or is found on the network.
-
-// SuspendDeletes is part of the update that marks a store as a copy.
-func SuspendDeletes(w store.Writer) (err error) {
-	deletes := map[string]task{}
-	someTasksOf(w, nil, func(key []byte) bool { return !isDuty(key) }, func(key []byte, t task, record *posting.Record) bool {
-		if record.Kind == posting.Tombstone && t.isCancellable() {
-			deletes[string(key)] = t
+// HoldWrites has some of the pending writes wait for their member, as part of an update. A copy of a folder cannot
+// know whether its original has cancelled them.
+func HoldWrites(w store.Writer, which func(*posting.Record) bool) (err error) {
+	held := map[string]task{}
+	ownTasksIn(w, nil, func(key []byte, t task, record *posting.Record) bool {
+		if which(record) && (t.isCancellable() || record.Kind == posting.Post) {
+			held[string(key)] = t
 		}
 		return true
 	})
-	for key, t := range deletes {
-		t.Unconfirmed = true
+	for key, t := range held {
+		t.Caution.Copied = true
 		err = cmp.Or(err, t.put(w, []byte(key)))
 	}
 	return err
 }
 
-// suspension holds the job of such a delete.
-type suspension struct {
-	unconfirmed atomic.Bool
-	// held ends with the job, or once it is confirmed.
-	held    context.Context
-	release context.CancelFunc
+// Confirm lets a held write go on, and waits for it as its first request did.
+func (p *Publisher) Confirm(ctx context.Context, id string) (api.State, error) {
+	j, err := p.pendingJob(id)
+	if err == nil {
+		err = j.confirm()
+	}
+	if err != nil {
+		return "", err
+	}
+	return j.await(ctx, patience)
 }
 
-// confirm lets a suspended delete go on, across restarts too.
+// hold says why the job waits for its member, if it does.
+func (j *job) hold() api.Hold {
+	hold := j.caution.Load().hold()
+	if hold == "" && j.flagged.Load() {
+		return api.ByFlag
+	}
+	return hold
+}
+
+func (j *job) isHeld() bool { return j.caution.Load().hold() != "" }
+
 func (j *job) confirm() error {
-	if !j.unconfirmed.Load() {
+	hold := j.hold()
+	if hold == "" {
 		return nil
 	}
+	heard := j.heard(j.record.Author)
+	return j.changeCaution(func(c caution) caution { return c.confirmed(heard, hold == api.ByFlag) })
+}
+
+// changeCaution takes effect once the disk agrees.
+func (j *job) changeCaution(change func(caution) caution) error {
 	return j.unlessDropped(func() error {
-		if !j.unconfirmed.Load() { // the job may have ended since
-			return nil
+		next := j.latest
+		next.Caution = change(*j.caution.Load())
+		if j.inOutbox.Load() {
+			err := j.update(func(w store.Writer) error {
+				if w.Get(store.Outbox, j.key) == nil { // the job has just ended
+					return nil
+				}
+				return next.put(w, j.key)
+			})
+			if err != nil {
+				return err
+			}
 		}
-		if err := j.write(); err != nil {
-			return err
+		j.caution.Store(&next.Caution)
+		j.flagged.Store(false)
+		select {
+		case j.cautionChanged <- struct{}{}:
+		default:
 		}
-		j.unconfirmed.Store(false)
-		j.release()
 		return nil
 	})
 }
 
-// awaitConfirmation returns once the job may run, or has been stopped.
-func (j *job) awaitConfirmation() {
-	for pause := time.Duration(0); j.unconfirmed.Load() && quorum.Sleep(j.held, pause); pause = min(2*pause+firstLook, longestWatch) {
-		if found, sure := j.FindPost(j.held, j.record.Author, j.record.ID); found != nil && found.Kind == posting.Tombstone {
-			_ = j.confirm() // or else after the next look
-		} else if sure {
-			<-j.held.Done()
+// awaitConfirmation returns true once the job may go on, and false if it has been stopped.
+func (j *job) awaitConfirmation() bool {
+	if j.isHeld() {
+		j.watchRecalls()
+	}
+	for pause := firstLook; j.isHeld() && j.ctx.Err() == nil; pause = min(2*pause, longestWatch) {
+		var again <-chan time.Time
+		if final := j.lookForAnswer(); !final {
+			again = time.After(pause)
+		}
+		select {
+		case <-again:
+		case <-j.cautionChanged:
+		case <-j.ctx.Done():
 		}
 	}
+	return j.ctx.Err() == nil
+}
+
+// lookForAnswer spares the member the question if the network has the write, or what supersedes it.
+// It reports whether another look would be of no use.
+func (j *job) lookForAnswer() (final bool) {
+	if j.record.Kind == posting.Profile {
+		current, _ := j.FindProfile(j.ctx, j.record.Author)
+		if Newest(current).Version >= j.versionOf(&j.task, j.record) {
+			_ = j.changeCaution(caution.madeElsewhere) // or else after the next look
+		}
+		return false
+	}
+	found, sure := j.FindPost(j.ctx, j.record.Author, j.record.ID)
+	switch isPost := j.record.Kind == posting.Post; {
+	case found != nil && found.Kind == posting.Tombstone:
+		if posting.KindOf(j.Record) == posting.Post {
+			j.moveOn(found)
+		}
+		return j.changeCaution(func(caution) caution { return caution{} }) == nil
+	case found != nil && isPost && j.caution.Load().Copied:
+		return j.changeCaution(caution.madeElsewhere) == nil
+	}
+	return sure && !j.Sent // a purge may yet list a post that has partly gone out
 }

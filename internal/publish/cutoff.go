@@ -4,20 +4,20 @@ import (
 	"context"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
-	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // A purge cannot list the posts that are pending on other devices, so it leaves a cutoff among the author's recalls,
-// and lists the author's shard once more when the cutoff has settled. A post of a shared identity goes to that shard only
-// just after it has heard of no cutoff there, and to its terms only once it is saved there. So it is stopped, or it is listed.
+// and lists the author's shard once more when the cutoff has settled. That shard takes no post which may be older than
+// a cutoff, and a post goes to its terms only once it is saved there. So it is held, or it is listed.
 
-// rulingLasts is how long after it began to ask such a post may still leave for its author's shard.
+// newerThanAnyPurge is an age at which no purge can have begun and ended since a post was taken.
 // With a round's time, it is well within api.PurgeSettles.
-const rulingLasts = 5 * time.Second
+const newerThanAnyPurge = api.PurgeSettles / 2
 
 // SaveCutoff returns once a cutoff is saved, or ctx ends. It keeps nothing in the outbox.
 func (p *Publisher) SaveCutoff(ctx context.Context, cutoff *posting.Record) error {
@@ -29,76 +29,51 @@ func (p *Publisher) SaveCutoff(ctx context.Context, cutoff *posting.Record) erro
 	for pause := time.Duration(0); quorum.Sleep(j.ctx, pause); pause = longer(pause) {
 		r := j.admit(cutoff)
 		if r.admission != nil && j.deliverAll(recalls, cutoff, newTicket(r.admission.Pass())) == nil {
+			p.hear(cutoff)
 			return nil
 		}
-		j.retrying, j.postUnknown = true, j.postUnknown || lacked(r.err) // replicas that know no cutoffs ask for a slot
+		j.retrying = true
 	}
 	return j.ctx.Err()
 }
 
-// needsSlotAtSome reports whether a quorum has answered for a cutoff, but only with replicas that know none.
-func needsSlotAtSome(answers []ruling) bool {
-	unaware := quorum.Count(answers, says(wire.Unknown, wire.Doubtful))
-	return unaware > 0 && unaware+quorum.Count(answers, says(wire.Recalled)) >= ring.Quorum
-}
-
-// acceptedFor returns what lets the author's replicas hold the job's own post against their cutoffs, or 0.
-func (j *job) acceptedFor(record *posting.Record) int64 {
+// heeded returns what lets the author's replicas hold a record against their cutoffs, if it is a post.
+func (j *job) heeded(record *posting.Record) (unheard uint64, lifted []posting.ID) {
 	if record.Kind != posting.Post || posting.KindOf(j.Record) != posting.Post {
-		return 0
+		return 0, nil
 	}
-	_, latest := j.acceptedAt(&j.task) // a post that may be later than a purge is kept
-	if j.isFresh() {
-		// A virtual machine that has just resumed is sure of a time that lags, and learns better only from its next calls.
-		// A post that has waited longer may as well be from before the stop.
-		latest = max(latest, j.Verifier.Now().Add(j.submitted-j.Clock.Elapsed()-posting.ClockSlack).UnixMicro())
+	c := j.caution.Load()
+	if unheard = c.Heard + 1; c.Overruled.CutsOff(record.ID, unheard) {
+		lifted = []posting.ID{c.Overruled}
 	}
-	return max(latest, 1) // the first release did not note it
+	return unheard, append(lifted, j.liftedFor(record.Author, record.ID, unheard)...)
 }
 
-// needsSureRuling reports whether a post must wait while its author's shard is in doubt, since this peer could not
-// delete it if it had missed a cutoff. One that has only just been accepted is older than no saved purge.
-func (j *job) needsSureRuling() bool {
-	_, signs := j.secretOf(j.record.Author)
-	return !signs && !j.anchored && !j.isFresh()
+// age is the time since the write was taken, by the lease clock. It is great after a restart.
+func (j *job) age() time.Duration { return j.Clock.Elapsed() - j.submitted }
+
+// isWary reports whether a post must wait while its author's shard may lack another device's cutoff.
+func (j *job) isWary() bool {
+	return !j.anchored && !j.caution.Load().Insists && j.age() > newerThanAnyPurge && j.Shared(j.record.Author)
 }
 
-func (j *job) isFresh() bool { return j.Clock.Elapsed()-j.submitted <= rulingLasts }
+// meetCutoff takes in one that stands against the job's post. The next attempt passes it, or waits for the member.
+func (j *job) meetCutoff(cutoff *posting.Record) {
+	duringRequest := j.age() < patience
+	// If the disk fails, the next attempt meets it again.
+	_ = j.changeCaution(func(c caution) caution { return c.met(cutoff.ID, duringRequest) })
+	j.hear(cutoff)
+}
 
-// obeyCutoff ends the job of a post. What may have gone out is deleted, here or else by its app.
-func (j *job) obeyCutoff(post *posting.Record) ruled {
-	signer, ok := j.secretOf(post.Author)
-	if j.Sent && !ok {
-		if found, sure := j.FindPost(j.ctx, post.Author, post.ID); found != nil || !sure {
-			return ruled{err: errAgain} // until it meets its tombstone
+// meetCutoffIn looks for one among the records with which the author's shard has refused a post.
+func (j *job) meetCutoffIn(others [][]byte, post *posting.Record) {
+	var asked wire.Admit
+	asked.Unheard, asked.Lifted = j.heeded(post)
+	for _, raw := range others {
+		other, err := j.Verifier.Open(raw)
+		if err == nil && other.Kind == posting.Tombstone && other.Author == post.Author && asked.Heeds(other.ID, post.ID) {
+			j.meetCutoff(other)
+			return
 		}
 	}
-	if !j.Sent || !ok {
-		j.cutOff = true
-		return ruled{}
-	}
-	tombstone, err := signer.Tombstone(post.ID)
-	if err != nil {
-		return ruled{err: err}
-	}
-	j.moveOn(tombstone)
-	j.Admitted = false // or the post would be put on its author's shard, to earn the tombstone a free admission
-	return ruled{err: errAgain}
-}
-
-// mayMissCutoff reports whether a post must ask its author's shard again before a delivery.
-func (j *job) mayMissCutoff(d *delivery, post *posting.Record, t *ticket) bool {
-	return t.anchor.firm && d.term.Shard == shard.Author(post.Author, shard.Posts) && j.Clock.Elapsed()-t.asked > rulingLasts
-}
-
-// clearOfCutoffs asks again if need be. That takes no slot, and the delivery keeps the upload that it has waited for.
-func (j *job) clearOfCutoffs(d *delivery, post *posting.Record, t *ticket) bool {
-	if !j.mayMissCutoff(d, post, t) {
-		return true
-	}
-	asked := j.Clock.Elapsed()
-	if r := j.ask(post, wire.PeriodAt(j.Verifier.Now(), j.Rules.Period), nil); r.admission != nil || lacked(r.err) {
-		t.asked = asked
-	}
-	return !j.mayMissCutoff(d, post, t)
 }

@@ -100,10 +100,12 @@ type pendingProfile struct {
 	profile *posting.Record
 }
 
-// pendingProfiles returns an author's, oldest first.
+// pendingProfiles returns an author's, oldest first. One that is held may have been cancelled, so nothing builds on it.
 func (p *Publisher) pendingProfiles(author posting.Key) (pending []pendingProfile, err error) {
 	err = p.ownTasks((*posting.ID)(&author), func(_ []byte, t task, record *posting.Record) bool {
-		pending = append(pending, pendingProfile{t, record})
+		if t.Caution.hold() == "" {
+			pending = append(pending, pendingProfile{t, record})
+		}
 		return true
 	})
 	slices.SortFunc(pending, p.byAge)

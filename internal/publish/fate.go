@@ -73,7 +73,7 @@ func (j *job) refuse(reason error) {
 }
 
 // withdraw drops a kept write that has not been sent, and has leave write what takes its place.
-func (j *job) withdraw(leave func(store.Writer, task) error) error {
+func (j *job) withdraw(reason error, leave func(store.Writer, task) error) error {
 	return j.unlessDropped(func() error {
 		if j.latest.Sent {
 			return errSent
@@ -88,7 +88,7 @@ func (j *job) withdraw(leave func(store.Writer, task) error) error {
 			return leave(w, j.latest)
 		})
 		if err == nil {
-			j.drop(errCancelled)
+			j.drop(reason)
 		}
 		return err
 	})
@@ -102,6 +102,7 @@ func (j *job) drop(reason error) {
 
 // write drops an undecided write that the disk will not take.
 func (j *job) write() error {
+	j.latest.Caution = *j.caution.Load()
 	err := j.update(func(w store.Writer) error {
 		if j.alongside != nil {
 			if err := j.alongside(w); err != nil {

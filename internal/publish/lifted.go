@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/metakey"
@@ -8,29 +9,60 @@ import (
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-// A cutoff cannot be taken off the network, so the peer that has cancelled or ended its purge tells replicas to pass it over:
+// A peer keeps the highest number that it has heard of each author's cutoffs. It tells replicas to pass over those of
+// its own purges, which deal with its posts themselves, and may be cancelled:
 //
+//	"heard/" | the author's key  →  the number (8)
 //	"lifted/" | the author's key | the cutoff's ID  →  nothing
 
-// LiftedPrefix begins the keys of an author's lifted cutoffs in store.Meta.
-func LiftedPrefix(author posting.Key) []byte {
+func heardKey(author posting.Key) []byte { return append([]byte(metakey.HeardPrefix), author[:]...) }
+
+func heardIn(tx store.Reader, author posting.Key) uint64 {
+	if number := tx.Get(store.Meta, heardKey(author)); len(number) == 8 {
+		return binary.BigEndian.Uint64(number)
+	}
+	return 0
+}
+
+func (p *Publisher) heard(author posting.Key) (number uint64) {
+	_ = p.Store.View(func(tx store.Reader) error { // too low a number can only cost a question
+		number = heardIn(tx, author)
+		return nil
+	})
+	return number
+}
+
+func (p *Publisher) hear(cutoff *posting.Record) {
+	if cutoff.ID.Number() <= p.heard(cutoff.Author) {
+		return
+	}
+	_ = p.Store.Update(func(w store.Writer) error { // too low a number can only cost a question
+		number := max(cutoff.ID.Number(), heardIn(w, cutoff.Author))
+		return w.Put(store.Meta, heardKey(cutoff.Author), binary.BigEndian.AppendUint64(nil, number))
+	})
+}
+
+// PrefixesOf returns the beginnings of the keys in store.Meta that are about an author's writes.
+func PrefixesOf(author posting.Key) [][]byte {
+	tag := posting.CutoffID(author, 0, 0).Author()
+	return [][]byte{heardKey(author), liftedPrefix(author), redatedPrefix(tag), FormerNamesPrefix(author)}
+}
+
+func liftedPrefix(author posting.Key) []byte {
 	return append([]byte(metakey.LiftedPrefix), author[:]...)
 }
 
 // Lift notes, as part of an update, that a cutoff is to stop none of this peer's posts.
 func Lift(w store.Writer, author posting.Key, cutoff posting.ID) error {
-	return w.Put(store.Meta, append(LiftedPrefix(author), cutoff[:]...), nil)
+	return w.Put(store.Meta, append(liftedPrefix(author), cutoff[:]...), nil)
 }
 
-// liftedFor returns the lifted cutoffs that would stop a post which was accepted at some time.
-func (p *Publisher) liftedFor(author posting.Key, post posting.ID, accepted int64) (lifted []posting.ID) {
-	if accepted == 0 {
-		return nil
-	}
-	prefix := LiftedPrefix(author)
+// liftedFor returns the lifted cutoffs that would hold a post back.
+func (p *Publisher) liftedFor(author posting.Key, post posting.ID, unheard uint64) (lifted []posting.ID) {
+	prefix := liftedPrefix(author)
 	_ = p.Store.View(func(tx store.Reader) error { // a failed store cannot record the post's end either
-		tx.Ascend(store.Meta, slices.Concat(prefix, post[:]), append(prefix, 0xff), func(key, _ []byte) bool {
-			if cutoff := posting.ID(key[len(prefix):]); cutoff.CutsOff(post, accepted) {
+		tx.Ascend(store.Meta, prefix, slices.Concat(prefix, []byte{0xff}), func(key, _ []byte) bool {
+			if cutoff := posting.ID(key[len(prefix):]); cutoff.CutsOff(post, unheard) {
 				lifted = append(lifted, cutoff)
 			}
 			return true

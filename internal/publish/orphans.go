@@ -7,12 +7,13 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-// Another device's delete waits for its post, which never comes if it was cancelled here or stopped by a purge. Only this peer
+// Another device's delete waits for its post, which never comes if it was cancelled, held or signed anew here. Only this peer
 // knows that post's shards, so it looks for the recall and finishes the delete. It reads all recalls, so as to name no post.
 
 // firstLook is the first pause between two looks. Each that finds the network adds its share, since the delete may never come.
@@ -35,7 +36,7 @@ func (p *Publisher) watchRecalls() {
 		if !quorum.Sleep(ctx, firstLook) {
 			return
 		}
-		orphans := p.cancelledPosts()
+		orphans := p.orphans()
 		for pause := firstLook; ; {
 			if sure := p.heedRecalls(ctx, orphans); sure && len(orphans) == 0 {
 				return
@@ -48,16 +49,22 @@ func (p *Publisher) watchRecalls() {
 				return
 			}
 			orphans = slices.DeleteFunc(orphans, func(id posting.ID) bool {
-				k, _ := p.kept(id)
-				return len(k.homes()) == 0
+				k, ended := p.kept(id)
+				return ended && len(k.homes()) == 0
 			})
 		}
 	})
 }
 
-// cancelledPosts returns those whose shards this peer still knows.
-func (p *Publisher) cancelledPosts() (ids []posting.ID) {
+// orphans returns the held posts, and the cancelled ones whose shards this peer still knows.
+func (p *Publisher) orphans() (ids []posting.ID) {
 	_ = p.Store.View(func(tx store.Reader) error { // a failed store could keep no delete
+		ownTasksIn(tx, nil, func(_ []byte, t task, record *posting.Record) bool {
+			if record.Kind == posting.Post && t.Caution.hold() != "" {
+				ids = append(ids, record.ID)
+			}
+			return true
+		})
 		tx.Ascend(store.Receipts, nil, nil, func(key, value []byte) bool {
 			var k kept
 			if cbor.Unmarshal(value, &k) == nil && len(k.homes()) > 0 {
@@ -82,7 +89,10 @@ func (p *Publisher) heedRecalls(ctx context.Context, orphans []posting.ID) (sure
 		recalls, whole := p.Recalls(ctx, author)
 		for _, recall := range recalls {
 			if slices.Contains(orphans, recall.ID) {
-				_, err := p.Delete(ctx, recall)
+				state, err := p.Delete(ctx, recall)
+				if state == api.Saved { // which may have been said of the post's new ID
+					_, err = p.delete(ctx, recall, Origin{})
+				}
 				sure = sure && err == nil
 			}
 		}

@@ -24,9 +24,10 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 		return j, nil
 	}
 	if record.Kind == posting.Post {
-		if err := p.Barred(record, now.UnixMicro()); err != nil {
+		if err := p.Barred(record); err != nil {
 			return nil, err
 		}
+		t.Caution.Heard, t.Dated = p.heard(record.Author), !origin.New
 	}
 	switch {
 	case record.Kind == posting.Post && p.halted[record.ID] > 0:
@@ -59,11 +60,10 @@ func (p *Publisher) overRate(period uint64) error {
 
 func (p *Publisher) newJob(key []byte, t task, record *posting.Record) *job {
 	j := &job{Publisher: p, task: t, first: t, key: key, record: record, done: make(chan struct{}), repeated: make(chan struct{})}
-	j.unconfirmed.Store(t.Unconfirmed)
-	j.Unconfirmed = false
+	j.caution.Store(&t.Caution)
+	j.cautionChanged = make(chan struct{}, 1)
 	j.deciding, j.latest = make(chan struct{}, 1), j.task
 	j.ctx, j.stop = context.WithCancel(p.ctx)
-	j.held, j.release = context.WithCancel(j.ctx)
 	j.unexcused, j.excuse = context.WithCancelCause(j.ctx)
 	return j
 }
@@ -72,7 +72,6 @@ func (p *Publisher) newJob(key []byte, t task, record *posting.Record) *job {
 func (p *Publisher) start(j *job) {
 	p.jobs[string(j.key)] = j
 	p.workers.Go(func() {
-		j.awaitConfirmation()
 		if j.run(); !j.saved && j.interrupted.Load() {
 			_ = j.keep() // or it is dropped, and there is nothing to delete
 		}

@@ -26,20 +26,24 @@ func pendingID(key []byte, t task, record *posting.Record) string {
 	return record.ID.String()
 }
 
-// ownTasks is tasksOf without the duties.
+// ownTasksIn is tasksOf without the duties.
+func ownTasksIn(tx store.Reader, id *posting.ID, f func(key []byte, t task, r *posting.Record) bool) {
+	someTasksOf(tx, id, func(key []byte) bool { return !isDuty(key) }, f)
+}
+
 func (p *Publisher) ownTasks(id *posting.ID, f func(key []byte, t task, r *posting.Record) bool) error {
 	return p.Store.View(func(tx store.Reader) error {
-		someTasksOf(tx, id, func(key []byte) bool { return !isDuty(key) }, f)
+		ownTasksIn(tx, id, f)
 		return nil
 	})
 }
 
 // Pending lists this peer's own writes in the outbox, oldest first, without the identities' names.
 func (p *Publisher) Pending() ([]api.PendingWrite, error) {
-	waits := map[string]api.Wait{}
+	waits, holds := map[string]api.Wait{}, map[string]api.Hold{}
 	p.mu.Lock()
 	for key, j := range p.jobs {
-		waits[key] = j.waitsFor()
+		waits[key], holds[key] = j.waitsFor(), j.hold()
 	}
 	p.mu.Unlock()
 	writes := []api.PendingWrite{}
@@ -47,6 +51,7 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 	err := p.ownTasks(nil, func(key []byte, t task, record *posting.Record) bool {
 		write := describe(t, record)
 		write.ID, write.Waiting = pendingID(key, t, record), cmp.Or(waits[string(key)], write.Waiting)
+		write.Held = cmp.Or(holds[string(key)], write.Held)
 		writes, records = append(writes, write), append(records, record)
 		return true
 	})
@@ -65,7 +70,7 @@ func (p *Publisher) Pending() ([]api.PendingWrite, error) {
 
 func describe(t task, record *posting.Record) api.PendingWrite {
 	write := api.PendingWrite{Key: record.Author.String(), Waiting: api.ForNetwork, Cancellable: t.isCancellable()}
-	if t.Unconfirmed {
+	if write.Held = t.Caution.hold(); write.Held != "" {
 		write.Waiting = api.ForConfirmation
 	}
 	dated := int64(record.ID.Order()) // the first release did not note when it accepted a write

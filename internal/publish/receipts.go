@@ -114,6 +114,7 @@ func (p *Publisher) Receipt(id posting.ID) (api.Receipt, error) {
 	var found bool
 	var pending []byte
 	err := p.Store.View(func(tx store.Reader) error {
+		id = CurrentIn(tx, id)
 		k, found = keptIn(tx, id)
 		tasksOf(tx, &id, func(key []byte, t task, record *posting.Record) bool {
 			// A saved post whose delete has gone out is neither on all of its shards nor off them.

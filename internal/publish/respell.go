@@ -102,7 +102,7 @@ func (p *Publisher) respell(ctx context.Context, id posting.ID, period uint64) (
 		return true
 	}
 	// No cutoff applies: a purge lists the post, and deletes it under every term.
-	j := p.newJob(nil, task{Record: post.Raw, Admitted: true, Accepted: p.Verifier.Now().UnixMicro()}, post)
+	j := p.newJob(nil, task{Record: post.Raw, Admitted: true, Caution: heedless}, post)
 	defer j.lingering.Wait()
 	defer j.stop()
 	defer context.AfterFunc(ctx, j.stop)()

@@ -47,13 +47,18 @@ type task struct {
 	Homes []ring.Position `cbor:"16,keyasint,omitzero"`
 	// Base is the newest version that may have shown when an edit was made.
 	Base []byte `cbor:"17,keyasint,omitzero"`
-	// Unchecked says that a post's author's shard was in doubt, and may have lacked a cutoff.
-	Unchecked bool `cbor:"18,keyasint,omitzero"`
 	// PostAccepted and PostDoubt are those of an Unfinished post, for when its delete is cancelled.
 	PostAccepted int64         `cbor:"19,keyasint,omitzero"`
 	PostDoubt    *clock.Moment `cbor:"20,keyasint,omitzero"`
-	// Unconfirmed says that a delete was found in a copy of the folder. Its job holds it without the mark, and writes it only to confirm it.
+	// Unconfirmed is how a store of version 3 says Caution.Copied.
 	Unconfirmed bool `cbor:"21,keyasint,omitzero"`
+	// Caution is as it was last written. A job has the present one. PostCaution is that of an Unfinished post.
+	Caution     caution `cbor:"22,keyasint,omitzero"`
+	PostCaution caution `cbor:"23,keyasint,omitzero"`
+	// Dated says that the caller chose a post's date.
+	Dated bool `cbor:"24,keyasint,omitzero"`
+	// Replaces is the ID that a post had before it was signed anew, until the network has been told.
+	Replaces posting.ID `cbor:"25,keyasint,omitzero"`
 }
 
 func (t *task) isCancellable() bool { return !t.Sent && !t.ByCancel }
@@ -84,6 +89,7 @@ func decodeTask(encoded []byte) (t task, record *posting.Record, err error) {
 			Unfinished: old.Unfinished, Pause: old.Pause,
 		}
 	}
+	t.Caution.Copied, t.Unconfirmed = t.Caution.Copied || t.Unconfirmed, false
 	record, err = posting.Parse(t.Record)
 	return t, record, err
 }
@@ -94,16 +100,6 @@ func (t *task) put(w store.Writer, key []byte) error {
 		return err
 	}
 	return w.Put(store.Outbox, key, encoded)
-}
-
-// acceptedAt returns a task's Accepted, as the network's clock had it if that is known by now. A restart can leave it in doubt.
-func (p *Publisher) acceptedAt(t *task) (earliest, latest int64) {
-	if t.Doubt != nil {
-		if first, last, known := p.Clock.When(t.Doubt); known {
-			return first.UnixMicro(), last.UnixMicro()
-		}
-	}
-	return t.Accepted, t.Accepted
 }
 
 func taskKey(id posting.ID, sum posting.Sum) []byte { return append(id[:], sum[:]...) }

@@ -15,11 +15,14 @@ func (p *Publisher) versionOf(t *task, profile *posting.Record) uint64 {
 	if _, signs := p.secretOf(profile.Author); !signs || t.Doubt == nil {
 		return profile.Version
 	}
-	earliest, _ := p.acceptedAt(t) // or it could replace a later version
-	accepted, shown := time.UnixMicro(earliest), time.UnixMicro(t.Accepted)
+	accepted, _, known := p.Clock.When(t.Doubt) // the earliest, or it could replace a later version
+	if !known {
+		return profile.Version
+	}
+	shown := time.UnixMicro(t.Accepted)
 	version := uint64(accepted.UnixMilli())
 	// It must stay above what it replaces, and the floor is all that is known of a clock that made no sense.
-	mayFall := !t.Sent && version > t.Above && earliest > t.Doubt.Floor
+	mayFall := !t.Sent && version > t.Above && accepted.UnixMicro() > t.Doubt.Floor
 	switch {
 	case accepted.Sub(shown) > posting.ClockSlack:
 		return max(profile.Version, version)
@@ -38,7 +41,10 @@ func (p *Publisher) byAge(a, b pendingProfile) int {
 func (j *job) laterJob() *job {
 	latest := j
 	for _, other := range j.jobsOf(j.record.Author) {
-		if other.record.Kind == posting.Profile && j.byAge(pendingProfile{other.first, other.record}, pendingProfile{latest.first, latest.record}) > 0 {
+		if other.record.Kind != posting.Profile || other.isHeld() {
+			continue
+		}
+		if j.byAge(pendingProfile{other.first, other.record}, pendingProfile{latest.first, latest.record}) > 0 {
 			latest = other
 		}
 	}

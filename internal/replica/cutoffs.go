@@ -11,27 +11,55 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// cutoffFor returns one among the author's recalls that stops a post, or nil.
+// cutoffFor returns the last of the author's cutoffs that hold a post back, or nil.
 func (r *Replica) cutoffFor(post *posting.Record, admit *wire.Admit) (cutoff []byte) {
-	if post.Kind != posting.Post || admit.Accepted == 0 {
+	if post.Kind != posting.Post || admit.Unheard == 0 {
 		return nil
 	}
-	// One from the future was made before the clocks went back, and so before the posts that are accepted now.
+	var number uint64
+	consider := func(id posting.ID, v shard.Value) bool {
+		if admit.Heeds(id, post.ID) && id.Number() >= number {
+			cutoff, number = bytes.Clone(v.Record()), id.Number()
+		}
+		return true
+	}
+	recalls := shard.Author(post.Author, shard.Recalls).Home
+	// The writer could not verify one that is dated ahead.
 	present := posting.LastAt(posting.OrderAt(r.Clock.Now().Add(posting.ClockSlack)))
 	_ = r.Store.View(func(tx store.Reader) error { // a failed store has already cost the replica its lease
-		descend(tx, shard.Author(post.Author, shard.Recalls).Home, post.ID, present, func(id posting.ID, v shard.Value) bool {
-			if admit.Heeds(id, post.ID) {
-				cutoff = bytes.Clone(v.Record())
-			}
-			return cutoff == nil
-		})
+		ascend(tx, recalls, posting.ID{}, post.ID.Redated(), consider)
+		ascend(tx, recalls, post.ID, present, consider)
 		return nil
 	})
 	return cutoff
 }
 
-// isCutOff reports whether a post comes to its author's shard after a cutoff, as when its device has slept since it asked.
+// holdBack refuses a post that comes to its author's shard after a cutoff, however long ago its device has asked.
 // Under a summons a refusal would count against this replica.
-func (r *Replica) isCutOff(ctx context.Context, e *shard.Entry, w *wire.Write) bool {
-	return e.IsAtAuthor() && !summons.Summoned(ctx) && r.cutoffFor(e.Record, &wire.Admit{Accepted: w.Accepted, Lifted: w.Lifted}) != nil
+func (r *Replica) holdBack(ctx context.Context, e *shard.Entry, w *wire.Write) (refusal wire.Written, refused bool) {
+	if w.Unheard == 0 || !e.IsAtAuthor() || summons.Summoned(ctx) {
+		return refusal, false
+	}
+	post, asked, role := e.Record, &wire.Admit{Unheard: w.Unheard, Lifted: w.Lifted}, r.RoleAt(e.Shard.Position())
+	cutoff, whole := r.cutoffFor(post, asked), !role.Partial
+	// A purge waits long enough to list a recent post. For an older one, a replica that may lack the recalls reads them.
+	if cutoff == nil && !r.recent(post.ID) && (!e.Shard.IsHome() || !role.Reads) {
+		if r.checkAdmission(ctx, *e, &w.Pass) != nil { // or anyone could set it reading
+			return refusal, false
+		}
+		var recalls []*posting.Record
+		recalls, whole = r.Recalls(ctx, post.Author)
+		for _, recall := range recalls {
+			if asked.Heeds(recall.ID, post.ID) {
+				cutoff = recall.Raw
+			}
+		}
+	}
+	if cutoff != nil {
+		refusal.Others = [][]byte{cutoff}
+	}
+	if refused = cutoff != nil || w.Wary && !whole; refused {
+		r.admitted.Remove(wire.RefOf(post.ID, post.Sum)) // or an offer would get it in
+	}
+	return refusal, refused
 }

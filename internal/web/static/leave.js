@@ -56,6 +56,8 @@ async function take({ label, verb, act }, identity) {
 
 const goneNote = (deleted) => (deleted > 0 ? `${count(deleted, "post")}, gone from every search within 10 s.` : "No post was left to delete.");
 
+const questionNote = "Some posts of other devices may be newer, and are still public. Decide on them under “pending”.";
+
 async function purge(line, body) {
   let receipt = await call("POST", "/v1/purges", { body });
   let deleted = receipt.deleted; // the peer counts afresh after a restart
@@ -79,7 +81,8 @@ async function purge(line, body) {
       deleted = Math.max(deleted, (going ?? receipt).deleted ?? 0);
     }
     if (receipt.state === "saved") return end("deleted", goneNote(deleted));
-    line.show("pending", `${deleted} deleted so far. ${pendingNote}`);
+    const asks = pendingWrites("purge").some(({ id, held }) => id === receipt.question && held);
+    line.show("pending", `${deleted} deleted so far. ${asks ? questionNote : pendingNote}`);
     return "pending";
   });
 }

@@ -3,7 +3,7 @@ import { addActivity, pendingNote } from "./activity.js";
 import { call, explain, isRefusal, whyFailed } from "./api.js";
 import { draftButton } from "./compose.js";
 import { noteCancelledDelete, notePendingDeletes } from "./deleted.js";
-import { arrange, button, byId, element, setText, showError, unlessDoubled } from "./dom.js";
+import { arrange, button, byId, count, element, setText, showError, unlessDoubled } from "./dom.js";
 import { fingerprint } from "./names.js";
 import { editButton } from "./profile.js";
 
@@ -12,15 +12,21 @@ const waits = {
   network: "waits for the network",
   rate: "waits for its turn under the posting rate",
   post: "waits for the post to arrive from another device",
-  confirmation: "is from before a restart and may have ended, so it deletes nothing more until you ask again",
   leaving: "is done, and keeps the identity from writing until that is removed",
 };
+const holds = {
+  copy: "is held, since it is from before a restore or a restart and may have been cancelled since",
+  purge: "is held, since all posts were deleted and this one may be from before that",
+  flag: "waits until the network can tell whether all posts were deleted meanwhile",
+  posts: "is held, since those are from other devices and may be newer than your request",
+};
+const confirmations = { post: "Publish", delete: "Delete", profile: "Save", purge: "Delete" };
 const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
 let writes = [];
 let rows = new Map(); // by what they say
 let [asked, answered] = [0, 0];
-const cancelling = new Set(); // ids
+const deciding = new Set(); // ids
 
 export const pendingWrites = (kind) => writes.filter((write) => write.kind === kind);
 
@@ -49,29 +55,52 @@ function draw() {
   setText(byId("open-pending"), `${writes.length} pending`);
   if (!byId("pending-dialog").open) return;
   byId("none-pending").hidden = writes.length > 0;
-  const sayings = writes.map(({ id, kind, waiting, cancellable }) => [id, kind, waiting, cancellable].join());
+  const sayings = writes.map(({ id, kind, waiting, held, cancellable }) => [id, kind, waiting, held, cancellable].join());
   rows = new Map(writes.map((write, i) => [sayings[i], rows.get(sayings[i]) ?? row(write)]));
   arrange(byId("pending"), [...rows.values()], byId("close-pending"));
 }
 
 function row(write) {
-  const { kind, as, key, since, waiting } = write;
+  const { kind, as, key, since, waiting, held } = write;
   return element("li", { tabindex: -1 },
     element("span", { class: "about" },
       element("span", { class: "text", dir: "auto" }, describe(write)),
-      element("span", { class: "detail" }, `${kinds[kind]} by ${as || fingerprint(key)}, ${moment.format(new Date(since))}; ${waits[waiting]}`)),
+      element("span", { class: "detail" }, `${kinds[kind]} by ${as || fingerprint(key)}, ${moment.format(new Date(since))}; ${holds[held] ?? waits[waiting]}`),
+      ...(write.undecided ?? []).slice(-undecidedShown).map(undecidedPost)),
+    ...(held ? [button(confirmations[kind], unlessDoubled(() => confirm(write)))] : []),
     write.cancellable ? button("Cancel", unlessDoubled(() => cancel(write))) : element("span", { class: "detail" }, "Already sent"));
 }
 
-function describe({ id, kind, text, profile, import: name }) {
+const undecidedShown = 20;
+
+function undecidedPost(id) {
+  const line = element("span", { class: "detail", dir: "auto" }, id);
+  call("GET", `/v1/posts/${id}/content`).then(({ results: [post] }) => {
+    if (post) setText(line, `${moment.format(new Date(post.time))}: ${post.text}`);
+  }, () => {}); // the id must do
+  return line;
+}
+
+async function confirm({ id }) {
+  if (deciding.has(id)) return;
+  deciding.add(id);
+  setText(byId("pending-error"), "");
+  await call("POST", `/v1/pending/${id}/confirm`)
+    .catch((error) => showError(byId("pending-error"), whyFailed(error, "Not confirmed.")));
+  await loadPending().catch(() => {}); // the next poll will do
+  deciding.delete(id);
+}
+
+function describe({ id, kind, text, profile, import: name, undecided }) {
+  if (undecided) return `${count(undecided.length, "post")} still public`;
   if (kind === "purge") return name ? `The posts of the import “${name}”` : "All posts";
   if (profile) return profile.username ? [`@${profile.username}`, profile.display_name, profile.bio].filter(Boolean).join(" · ") : "No profile";
   return text || id;
 }
 
 async function cancel(write) {
-  if (cancelling.has(write.id)) return;
-  cancelling.add(write.id);
+  if (deciding.has(write.id)) return;
+  deciding.add(write.id);
   setText(byId("pending-error"), "");
   try {
     const { state } = await call("DELETE", `/v1/pending/${write.id}`);
@@ -84,7 +113,7 @@ async function cancel(write) {
     if (!isRefusal(error)) lineFor(write).show("unconfirmed", "It may have been cancelled.");
   }
   await loadPending().catch(() => {}); // the next poll will do
-  cancelling.delete(write.id);
+  deciding.delete(write.id);
 }
 
 /** A line in the tray that keeps the write's words within reach. */

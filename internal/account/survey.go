@@ -1,0 +1,43 @@
+package account
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+// surveyPause lies between two tries during a request. A peer whose time lags learns better from each.
+const surveyPause = 50 * time.Millisecond
+
+// survey reads an author's cutoffs and newest posts. It returns nil unless both answers are whole.
+func (a *Account) survey(ctx context.Context, author posting.Key) *survey {
+	var posts []*posting.Record
+	var listed bool
+	var listing sync.WaitGroup
+	listing.Go(func() { posts, _, listed = a.reader.PostsBy(ctx, author, shard.Top()) })
+	recalls, whole := a.reader.RecallsBy(ctx, author)
+	if listing.Wait(); !listed || !whole || !a.clock.Confirmed() {
+		return nil
+	}
+	s := &survey{now: posting.OrderAt(a.publisher.Stamp())}
+	for _, recall := range recalls {
+		s.number = max(s.number, recall.ID.Number())
+	}
+	for _, post := range posts {
+		s.newest = append(s.newest, post.ID)
+	}
+	return s
+}
+
+func (a *Account) surveyWithin(ctx context.Context, author posting.Key, patience time.Duration) (s *survey) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for pause := time.Duration(0); s == nil && quorum.Sleep(ctx, pause); pause = 2*pause + surveyPause {
+		s = a.survey(ctx, author)
+	}
+	return s
+}

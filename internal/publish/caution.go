@@ -1,0 +1,61 @@
+package publish
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+)
+
+// caution is what decides whether a write must wait for its member. It rests on no clock.
+//
+//	going ──found in a copy, or meets a cutoff after its request──▶ held ──confirmed──▶ going
+type caution struct {
+	// Heard is the highest number of a cutoff that a post is known to come after.
+	Heard uint64 `cbor:"1,keyasint,omitzero"`
+	// Met is the cutoff that holds it, and Overruled the last that did.
+	Met       posting.ID `cbor:"2,keyasint,omitzero"`
+	Overruled posting.ID `cbor:"3,keyasint,omitzero"`
+	// Copied says that the write was found in a copy of the folder, whose original may have cancelled it.
+	Copied bool `cbor:"4,keyasint,omitzero"`
+	// Insists says that the member wants a post sent though its author's shard may lack cutoffs.
+	Insists bool `cbor:"5,keyasint,omitzero"`
+}
+
+// heedless is for a saved post, which a purge will list.
+var heedless = caution{Heard: math.MaxInt64, Insists: true}
+
+// hold is empty for a write that may go on.
+func (c caution) hold() api.Hold {
+	switch {
+	case c.Met.Number() > 0:
+		return api.ByPurge
+	case c.Copied || c.Met.IsCutoff(): // a post that was signed anew elsewhere shows that this folder is a copy
+		return api.ByCopy
+	}
+	return ""
+}
+
+// met takes in a cutoff. One that is there before the post's request has been answered comes before the post.
+func (c caution) met(cutoff posting.ID, duringRequest bool) caution {
+	if duringRequest && cutoff.Number() > 0 {
+		c.Heard = max(c.Heard, cutoff.Number())
+	} else {
+		c.Met = cutoff
+	}
+	return c
+}
+
+// confirmed takes in the member's word, which comes after every cutoff that the device has heard of.
+func (c caution) confirmed(heard uint64, flagged bool) caution {
+	return caution{
+		Heard: max(c.Heard, heard, c.Met.Number()), Overruled: cmp.Or(c.Met, c.Overruled), Insists: c.Insists || flagged,
+	}
+}
+
+// madeElsewhere takes in that the network has the write, so that it was not cancelled.
+func (c caution) madeElsewhere() caution {
+	c.Copied = false
+	return c
+}
