@@ -273,6 +273,17 @@ paths:
         "202": {description: "The post had partly gone out, and its delete is pending", content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/pending/{id}/confirm:
+    post:
+      operationId: confirm
+      summary: Let a held write go on
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: Saved, content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}}
+        "202": {description: It goes on, content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/writes/prepare:
     post:
       operationId: prepare
@@ -509,6 +520,7 @@ components:
         as: {type: string, description: Empty if an app holds the key.}
         since: {type: string, format: date-time}
         waiting: {type: string, enum: [network, rate, post, confirmation, leaving]}
+        held: {$ref: "#/components/schemas/Hold"}
         cancellable: {type: boolean}
         text: {type: string, description: The post's. A delete has it if this peer knows it.}
         time: {type: string, format: date-time, description: "The post's, or a purge's until."}
@@ -516,6 +528,15 @@ components:
         profile: {$ref: "#/components/schemas/ProfileChange"}
         import: {type: string}
         deleted: {$ref: "#/components/schemas/Count"}
+        undecided:
+          type: array
+          description: The posts that a purge would delete if it were confirmed, oldest first.
+          items: {$ref: "#/components/schemas/PostID"}
+
+    Hold:
+      type: string
+      enum: [copy, purge, flag, posts]
+      description: Why the peer leaves a write for the member to confirm or cancel.
 
     Prepared:
       type: object
@@ -543,6 +564,7 @@ components:
         id: {$ref: "#/components/schemas/PostID"}
         time: {type: string, format: date-time}
         state: {type: string, enum: [pending, saved, refused, deleted]}
+        held: {$ref: "#/components/schemas/Hold"}
         shards:
           type: array
           items:
@@ -566,6 +588,7 @@ components:
         state: {type: string, enum: [saved, pending]}
         deleted: {$ref: "#/components/schemas/Count"}
         spared: {type: integer, minimum: 1, description: "Posts of the import that stay, because another import has them too."}
+        question: {type: string, description: "The id of the pending write, once that waits to be confirmed or cancelled."}
         until: {type: string, format: date-time}
 
     ProfileReceipt:

@@ -49,6 +49,9 @@ func (r *purgeRun) run() {
 
 func (r *purgeRun) take(ctx context.Context, step purgeStep) error {
 	a := r.account
+	if !a.clock.Confirmed() { // until the network has been heard, a cancel undoes everything
+		return errUnlisted
+	}
 	switch step {
 	case surveying:
 		if seen := a.survey(ctx, r.Author); seen != nil {
@@ -93,9 +96,6 @@ func (r *purgeRun) sweep(ctx context.Context) error {
 	r.undecided = nil
 	for high := &top; high != nil; {
 		posts, next, whole := a.reader.PostsBy(ctx, r.Author, *high)
-		if !a.clock.Confirmed() {
-			return errUnlisted
-		}
 		if told := r.told(a.clock.Now()); told.Until != r.Until {
 			return cmp.Or(a.replacePurge(r.purge, told), errUnlisted)
 		}

@@ -141,6 +141,8 @@ type Receipt struct {
 	Time   time.Time      `json:"time"`
 	State  State          `json:"state"`
 	Shards []ShardReceipt `json:"shards"`
+	// Held is that of the PendingWrite.
+	Held Hold `json:"held,omitempty"`
 }
 
 // ShardReceipt names the replicas of one term's shard, and those that have the post on disk.

@@ -123,6 +123,8 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 		case p.leftOut != "":
 			im.update(func(s *importState) { s.leftOut = append(s.leftOut, leftOutPost{p.leftOut, post.Place(), p.rival}) })
 			return nil
+		case receipt.Held != "":
+			reason = "held; see 'murmur pending'"
 		case receipt.State == api.Saved:
 			im.update(func(s *importState) { s.saved++ })
 			return nil

@@ -53,11 +53,13 @@ func (s *session) printPending(ctx context.Context, write api.PendingWrite) {
 	}
 	printIndented(s.out, body)
 	if write.Held != "" {
-		printIndented(s.out, strings.ReplaceAll(holdNotes[write.Held], "ID", write.ID))
+		printIndented(s.out, holdNote(write.Held, write.ID))
 		s.printUndecided(ctx, write.Undecided)
 	}
 	fmt.Fprintln(s.out)
 }
+
+func holdNote(hold api.Hold, id string) string { return strings.ReplaceAll(holdNotes[hold], "ID", id) }
 
 var holdNotes = map[api.Hold]string{
 	api.ByCopy: "Held: this is from before a restore or a restart, and may have been cancelled since.\n" +

@@ -87,10 +87,12 @@ func (s *session) showReceipt(receipt api.Receipt) error {
 		if shards != nil {
 			fmt.Fprintf(s.notes, "Replicas that have it: %s.\n", strings.Join(shards, ", "))
 		}
-		switch receipt.State {
-		case api.Pending:
+		switch {
+		case receipt.Held != "":
+			fmt.Fprintln(s.notes, holdNote(receipt.Held, id))
+		case receipt.State == api.Pending:
 			fmt.Fprintf(s.notes, "It is saved once %d replicas of each word have it. %s\nCheck with 'murmur receipt %s', or 'murmur pending'.\n", ring.Quorum, keepsTrying, id)
-		case api.Refused:
+		case receipt.State == api.Refused:
 			fmt.Fprintln(s.notes, "It was over this identity's rate and will never appear. Post it again later.")
 		}
 	})

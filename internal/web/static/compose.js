@@ -137,13 +137,15 @@ function whyNotPosted(error, { isInDoubt }) {
   return `Not posted. ${explain(error)}`;
 }
 
+const heldNote = "Your peer is holding it back. Publish or cancel it under “pending”.";
+
 function track({ name, post, isInDoubt }, first) {
   const line = addActivity(post.text);
   // The receipt may be that of a try from long ago.
   const once = isInDoubt ? ` Your tries made one post, dated ${new Date(first.time).toLocaleString()}.` : "";
   const another = isInDoubt ? draftButton("Post another", line, name, post) : null;
-  const show = ({ state, shards }) => {
-    const note = { saved: `Stored on ${count(shards?.length ?? 0, "shard")}.`, pending: pendingNote }[state];
+  const show = ({ state, shards, held }) => {
+    const note = { saved: `Stored on ${count(shards?.length ?? 0, "shard")}.`, pending: held ? heldNote : pendingNote }[state];
     if (note) line.show(state, note + once, another);
     else line.show("cancelled", "It has been cancelled or deleted.", draftButton("Edit again", line, name, post));
     return state;
