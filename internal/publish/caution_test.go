@@ -1,0 +1,37 @@
+package publish
+
+import (
+	"testing"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+)
+
+func TestCautionTranscript(t *testing.T) {
+	meets := func(number uint64, duringRequest bool) func(caution) caution {
+		return func(c caution) caution { return c.met(posting.CutoffID(posting.Key{}, 0, number), duringRequest) }
+	}
+	confirmed := func(heard uint64) func(caution) caution {
+		return func(c caution) caution { return c.confirmed(heard, false) }
+	}
+	c := caution{Copied: true}
+	for i, line := range []struct {
+		event func(caution) caution
+		hold  api.Hold
+		heard uint64
+	}{
+		{caution.madeElsewhere, "", 0},
+		{meets(3, true), "", 3},
+		{meets(4, false), api.ByPurge, 3},
+		{caution.madeElsewhere, api.ByPurge, 3},
+		{confirmed(0), "", 4},
+		{meets(5, false), api.ByPurge, 4},
+		{confirmed(7), "", 7},
+		{func(c caution) caution { return c.met(posting.FirstAt(9).Redated(), true) }, api.ByCopy, 7},
+		{confirmed(0), "", 7},
+	} {
+		if c = line.event(c); c.hold() != line.hold || c.Heard != line.heard {
+			t.Errorf("line %d: held by %q, and has heard %d", i+1, c.hold(), c.Heard)
+		}
+	}
+}
