@@ -23,6 +23,11 @@ linters:
     presets:
       # Unchecked errors of Close, Flush, os.Remove and printing.
       - std-error-handling
+    rules:
+      # These tests read as stories in the words of their harness.
+      - path: internal/node/tests/
+        source: '\. ".*/internal/lab/world"'
+        text: dot.imports
 
 formatters:
   enable:

@@ -1,0 +1,117 @@
+package addresses_test
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/knownbug"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
+)
+
+// outage stops some of a new network's peers for a minute. The first of them return at new addresses, and the last stay away.
+type outage struct {
+	block              string // 198.20 counts as public, and exists only in the simulated network
+	size, moving, away int
+	// seeded says that they are told the first one's new address.
+	seeded bool
+}
+
+// play returns an error if the network cannot save a post and answer in full, some minutes later.
+func (o outage) play(w *World) error {
+	foundIn(w, o.block, o.size)
+	movers, giveSockets := w.Peers[:o.moving], w.Tune
+	for i, p := range movers {
+		w.Kill(p)
+		p.Host = Must(w.Net.AddAt(netip.MustParseAddrPort(fmt.Sprintf("%s.%d.1:7707", o.block, 100+i)), HomeLink))
+	}
+	for _, p := range w.Peers[o.size-o.away:] {
+		w.Kill(p)
+	}
+	time.Sleep(time.Minute)
+	w.Tune = func(cfg *node.Config) {
+		giveSockets(cfg)
+		if cfg.Join = nil; o.seeded {
+			cfg.Join = []netip.AddrPort{movers[0].Host.Addr()}
+		}
+	}
+	for _, p := range movers {
+		w.Start(p)
+		time.Sleep(time.Second)
+	}
+	return w.Recovers(w.Peers[o.size-o.away-1])
+}
+
+func foundIn(w *World, block string, size int) {
+	for i := range size {
+		addAt(w, fmt.Sprintf("%s.%d.1:7707", block, i), HomeLink)
+	}
+	w.Settle()
+	time.Sleep(30 * time.Second)
+}
+
+// restartAt kills a peer, and starts it at another address after a pause, with one seed.
+func restartAt(w *World, p *Peer, addr string, pause time.Duration, seed *Peer) {
+	w.Kill(p)
+	p.Host = Must(w.Net.AddAt(netip.MustParseAddrPort(addr), HomeLink))
+	time.Sleep(pause)
+	giveSockets := w.Tune
+	w.Tune = func(cfg *node.Config) {
+		giveSockets(cfg)
+		cfg.Join = []netip.AddrPort{seed.Host.Addr()}
+	}
+	w.Start(p)
+	w.Tune = giveSockets
+}
+
+// The second reaches the third at its old address, so it never greets its seed, and knows that one only as a contact.
+func TestThreeRestartAtNewAddressesInQuickTurns(t *testing.T) {
+	for gap := 100 * time.Millisecond; gap < time.Second; gap += 200 * time.Millisecond {
+		t.Run(gap.String(), func(t *testing.T) {
+			InEmptyWorld(t, nil, func(t *testing.T, w *World) {
+				foundIn(w, "10.1", 3)
+				for turn, seed := range []*Peer{w.Peers[0], w.Peers[2], w.Peers[2]} {
+					restartAt(w, w.Peers[(turn+2)%3], fmt.Sprintf("10.1.%d.1:7707", 100+turn), 2*time.Second, seed)
+					time.Sleep(gap)
+				}
+				if err := w.Recovers(w.Peers[0]); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+// The mover takes its new seat before the dead one is evicted, and four of six seats are too few to drop any.
+func TestKnownBugADeathAndAMoveToANewSubnetFlagADay(t *testing.T) {
+	InEmptyWorld(t, nil, func(t *testing.T, w *World) {
+		foundIn(w, "198.20", 5)
+		w.Kill(w.Peers[4])
+		restartAt(w, w.Peers[1], "198.20.100.1:7707", 0, w.Peers[0])
+		err := w.Recovers(w.Peers[0])
+		knownbug.Sometimes(t, func() error { return err })
+	})
+}
+
+// Each mover is whole with the peer that stayed, which is not whole until it has found both.
+func TestTwoOfThreeReturnAtNewAddresses(t *testing.T) {
+	for _, o := range []outage{{"10.1", 3, 2, 0, false}, {"10.1", 3, 2, 0, true}, {"198.20", 3, 2, 0, false}, {"198.20", 3, 2, 0, true}} {
+		t.Run(fmt.Sprint(o), func(t *testing.T) {
+			InEmptyWorld(t, nil, func(t *testing.T, w *World) {
+				if err := o.play(w); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+// One mover resigns before a second peer has told it its address. The other two may be copies, and are then too few.
+func TestKnownBugThreeOfFourAtNewAddressesWaitForTheFourth(t *testing.T) {
+	InEmptyWorld(t, nil, func(t *testing.T, w *World) {
+		err := outage{"10.1", 4, 3, 1, true}.play(w)
+		knownbug.Sometimes(t, func() error { return err })
+	})
+}

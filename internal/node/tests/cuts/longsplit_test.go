@@ -1,0 +1,43 @@
+package cuts_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+)
+
+// The outcome depends on the order of the first censuses after the heal, so it takes many networks.
+func TestFlagsEndWhenALongEvenSplitHeals(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			OverDays(t, 14, seed, func(t *testing.T, c *Calendar) {
+				sides := [][]*Peer{c.Peers[:7], c.Peers[7:]}
+				heal := c.Part(sides[0], sides[1])
+				time.Sleep(2 * time.Minute)
+				c.RunFor(25 * time.Hour)
+				time.Sleep(3*time.Minute + time.Duration(seed)*time.Second)
+				words := Numbered("word", len(c.Peers))
+				for i, p := range c.Peers {
+					c.Save(p, api.Draft{Text: words[i]})
+				}
+				heal()
+				time.Sleep(3 * time.Minute)
+
+				for i, p := range slices.Backward(c.Peers) {
+					word := words[len(words)-1-i]
+					answer := Must(p.Search(c.Ctx, api.Request{Query: word}))
+					if answer.Partial || len(answer.Results) > 1 {
+						t.Fatalf("%d results, partial %v", len(answer.Results), answer.Partial)
+					}
+					if len(answer.Results) == 0 {
+						t.Errorf("a whole answer lacks the saved post %q", word)
+					}
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,94 @@
+package cuts_test
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
+)
+
+// cutOffForADay has a few of fourteen peers start over, none of which holds "beacon".
+func cutOffForADay(c *Calendar, n int) (side, rest []*Peer, heal func()) {
+	ranked := c.RankedAt("beacon")
+	side, rest = ranked[10:10+n], slices.Concat(ranked[:10], ranked[10+n:])
+	heal = c.Part(side, rest)
+	time.Sleep(2 * time.Minute)
+	c.RunFor(25 * time.Hour)
+	time.Sleep(3 * time.Minute)
+	return side, rest, heal
+}
+
+// joinApart adds peers through a seed, and cuts them off from some others.
+func joinApart(c *Calendar, n int, seed *Peer, from []*Peer) (joined []*Peer, heal func()) {
+	c.Tune = func(cfg *node.Config) {
+		c.SetClock(cfg)
+		cfg.Join = []netip.AddrPort{seed.Host.Addr()}
+	}
+	for range n {
+		joined = append(joined, c.Add())
+	}
+	heal = c.Part(joined, from)
+	time.Sleep(3 * time.Minute)
+	return joined, heal
+}
+
+func TestWhatAFewMembersAndTheirNewcomersSavedIsFoundAfterALongCut(t *testing.T) {
+	for _, story := range []struct{ members, newcomers int }{{2, 1}, {1, 2}} {
+		t.Run(fmt.Sprint(story), func(t *testing.T) {
+			OverDays(t, 14, 0, func(_ *testing.T, c *Calendar) {
+				side, rest, heal := cutOffForADay(c, story.members)
+				_, healNewcomers := joinApart(c, story.newcomers, side[0], rest)
+				saved := c.Save(side[0], api.Draft{Text: "beacon"})
+				heal()
+				healNewcomers()
+				time.Sleep(5 * time.Minute)
+				c.Expect("beacon", saved)
+			})
+		})
+	}
+}
+
+// The newcomers of a network that has started over do not remember who was lost, and would sign for anyone.
+func TestOneThatReturnsGetsNoSignaturesFromTheOtherSidesNewcomers(t *testing.T) {
+	OverDays(t, 16, 0, func(_ *testing.T, c *Calendar) {
+		ranked := c.RankedAt("beacon")
+		planter := ranked[10]
+		c.KillAll(ranked[9:])
+		plant(planter, "beacon")
+		time.Sleep(2 * time.Minute)
+		c.RunFor(25 * time.Hour)
+		time.Sleep(3 * time.Minute)
+		joinApart(c, 5, ranked[0], nil)
+		c.Start(planter)
+		time.Sleep(5 * time.Minute)
+		if slices.Index(c.RankedAt("beacon"), planter) < 7 {
+			t.Fatal("the planter holds the word")
+		}
+		c.Expect("beacon")
+	})
+}
+
+// To the rest, a newcomer that they have never seen is the same as a spare key of two liars.
+func TestKnownBugWhatTwoMembersSavedWithANewcomerThatIsGoneIsNotFoundAfterALongCut(t *testing.T) {
+	OverDays(t, 14, 0, func(t *testing.T, c *Calendar) {
+		side, rest, heal := cutOffForADay(c, 2)
+		newcomers, _ := joinApart(c, 1, side[0], rest)
+		c.Save(side[0], api.Draft{Text: "beacon"})
+		c.KillAll(newcomers)
+		heal()
+		time.Sleep(5 * time.Minute)
+		knownbug.Sometimes(t, func() error {
+			if c.WrongAnswers(rest[0], []string{"beacon"}, 1) > 0 {
+				return errors.New("a whole answer lacks a saved post, five minutes after the heal")
+			}
+			return nil
+		})
+	})
+}

@@ -1,0 +1,146 @@
+package disks_test
+
+import (
+	"errors"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/standing"
+)
+
+// Snapshots are often restored together, so one that is noticed casts doubt on every restarted peer.
+func TestKnownBugOneSnapshotAfterAnOutageFlagsAnswers(t *testing.T) {
+	InWorld(t, 8, 1000, func(t *testing.T, w *World) {
+		time.Sleep(time.Minute)
+		restored := w.Peers[3]
+		snapshot := restored.Disk.Snapshot()
+		posts := w.SavePosts(4)
+		time.Sleep(2 * time.Minute) // until its fellows have its later stamps on disk
+		for _, p := range w.Peers {
+			w.Kill(p)
+		}
+		restored.Disk = snapshot
+		for _, p := range w.Peers {
+			w.Start(p)
+		}
+		w.NeverWrong(3*time.Minute, w.Peers[:1], posts)
+		knownbug.Sometimes(t, func() error {
+			for _, word := range Numbered("word", 24) {
+				if Must(w.Peers[0].Search(w.Ctx, api.Request{Query: word})).Partial {
+					return errors.New("an answer is flagged three minutes after all are back, with seven of eight disks whole")
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// A backup cannot know of a later cancel, and no request could confirm a post that waited.
+func TestKnownBugARestoredBackupPublishesAPostThatWasCancelled(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		Offline(phone, true)
+		post := w.Pend(phone, api.Draft{Text: "regret"})
+		restore := w.BackUp(phone)
+		Must(phone.Cancel(w.Ctx, post.ID))
+		Offline(phone, false)
+		restore()
+		time.Sleep(time.Minute)
+		knownbug.Always(t, func() error {
+			if len(w.FindAll(w.Peers[0], "regret", 10)) > 0 {
+				return errors.New("a cancelled post is published")
+			}
+			return nil
+		})
+	})
+}
+
+// It has lost most of its baseline, and borrows only once the others have been ahead of it for longer than any standing lasts.
+func TestKnownBugAPeerRestoredFromBeforeMostReplacementsIsCutOffForLong(t *testing.T) {
+	OverDays(t, 3, 0, func(t *testing.T, c *Calendar) {
+		restored := c.Peers[2]
+		putBack := copyFolders(restored)
+		c.Tune = func(cfg *node.Config) {
+			c.SetClock(cfg)
+			cfg.Join = []netip.AddrPort{c.Peers[max(2, len(c.Peers)-2)].Host.Addr()}
+		}
+		for _, old := range c.Peers[:2] {
+			c.Grow(1)
+			time.Sleep(time.Minute)
+			c.Kill(old)
+			time.Sleep(time.Minute)
+		}
+		c.Kill(restored)
+		putBack()
+		c.Start(restored)
+		time.Sleep(30 * time.Second)
+		knownbug.Sometimes(t, func() error {
+			if restored.Client().Overlay.Standing().Level == standing.CutOff {
+				return errors.New("it is cut off for 30 s, though every member answers")
+			}
+			return nil
+		})
+	})
+}
+
+// The others have yet to save a date after the moves, so the break of the slow restart counts three copies.
+func TestKnownBugMovesJustBeforeACrashFlagASlowRestart(t *testing.T) {
+	OverDays(t, 9, 0, func(t *testing.T, c *Calendar) {
+		ring := c.RankedAt("word")
+		moved := []*Peer{ring[0], ring[3], ring[6]} // no set has all three
+		c.KillAll(moved)
+		copyFolders(moved...)()
+		startAll(c, moved)
+		for _, p := range moved {
+			c.ComesToShow(time.Minute, p, api.Storing)
+		}
+		c.KillAll(c.Peers)
+		startAll(c, c.Peers[:5])
+		time.Sleep(time.Minute)
+		startAll(c, c.Peers[5:])
+		time.Sleep(2 * time.Minute)
+		knownbug.Sometimes(t, func() error { return anyFlag(c.World) })
+	})
+}
+
+// anyFlag returns an error if the first peer's answer for some word is flagged.
+func anyFlag(w *World) error {
+	for _, word := range Numbered("word", 24) {
+		if Must(w.Peers[0].Search(w.Ctx, api.Request{Query: word})).Partial {
+			return errors.New("an answer is flagged, though every peer has long been back")
+		}
+	}
+	return nil
+}
+
+// The absentee remembers stamps that the restored disks lack, and cannot say that they lacked them before the outage.
+func TestKnownBugAPeerThatMissedThreeRestoresFlagsAnswersAfterAnOutage(t *testing.T) {
+	OverDays(t, 5, 1, func(t *testing.T, c *Calendar) {
+		var putBack []func()
+		for _, p := range c.Peers[:3] {
+			putBack = append(putBack, copyFolders(p))
+		}
+		time.Sleep(2 * time.Minute) // until its fellows have later stamps on disk
+		c.SaveAllOverTheRing()
+		c.Kill(c.Peers[4])
+		time.Sleep(25 * time.Second)
+		for i, p := range c.Peers[:3] {
+			c.Kill(p)
+			putBack[i]()
+			c.Start(p)
+			c.ComesToShow(time.Minute, p, api.Storing)
+		}
+		time.Sleep(30 * time.Second)
+		c.KillAll([]*Peer{c.Peers[1], c.Peers[3]})
+		time.Sleep(time.Minute)
+		c.KillAll(c.Peers)
+		startAll(c, c.Peers)
+		time.Sleep(2 * time.Minute)
+		knownbug.Sometimes(t, func() error { return anyFlag(c.World) })
+	})
+}

@@ -1,0 +1,133 @@
+package load_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/ring"
+)
+
+// A machine with no processor time left is slow at whatever it computes, as this one is at each signature.
+// Those are checked under a lock, so this runs in real time.
+func TestKnownBugAStarvedMachineAnswersAfterTwoSeconds(t *testing.T) {
+	Long(t)
+	t.Parallel()
+	var starved atomic.Bool
+	w := NewWorld(t, ring.Quorum, 1000)
+	for _, other := range Numbered("word", api.DefaultLimit) {
+		w.Save(w.Peers[0], api.Draft{Text: "storm " + other})
+	}
+	w.Tune = func(cfg *node.Config) {
+		cfg.ClientOnly, cfg.Verify = true, func(key, message, signature []byte) bool {
+			if starved.Load() {
+				time.Sleep(300 * time.Millisecond)
+			}
+			return network.Verify(key, message, signature)
+		}
+	}
+	reader := w.Add()
+	w.Eventually("the reader is ready", func() bool { return Must(reader.Status(w.Ctx)).Ready })
+	starved.Store(true)
+	defer starved.Store(false)
+	knownbug.Sometimes(t, func() error {
+		began := time.Now()
+		Must(reader.Search(w.Ctx, api.Request{Query: "storm"}))
+		if took := time.Since(began); took > 2*time.Second {
+			return fmt.Errorf("the answer took %v", took)
+		}
+		return nil
+	})
+}
+
+// Writes are paced by the upload that is allowed, and nothing measures the link.
+func TestKnownBugALinkBelowTheUploadLimitKeepsPostsPending(t *testing.T) {
+	InWorld(t, 8, 1000, func(t *testing.T, w *World) {
+		w.Tune = func(cfg *node.Config) { cfg.ClientOnly, cfg.UploadBitsPerSecond = true, 800_000 }
+		phone := w.Add()
+		w.Save(phone, api.Draft{Text: "hello"})
+		phone.Host.SetLink(simnet.Link{Delay: 20 * time.Millisecond, UpBitsPerSecond: 128_000, Queue: 300 * time.Millisecond})
+		var posting sync.WaitGroup
+		for _, prefix := range Numbered("post", 10) {
+			posting.Go(func() { Must(phone.Publish(w.Ctx, api.Draft{Text: strings.Join(Numbered(prefix+"word", 40), " ")})) })
+		}
+		posting.Wait()
+		time.Sleep(time.Minute)
+		knownbug.Sometimes(t, func() error {
+			if left := len(Must(phone.Pending(w.Ctx))); left > 0 {
+				return fmt.Errorf("%d of 10 posts are pending after a minute", left)
+			}
+			return nil
+		})
+	})
+}
+
+// A refusal leaves no receipt, so each repeat begins its own wait once it has the turn.
+func TestKnownBugOverlappingRepeatsOverTheRateAreAnsweredInTurn(t *testing.T) {
+	const rate = 4
+	InWorld(t, 5, rate, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		w.LaptopOf(phone)
+		Offline(phone, true)
+		var late atomic.Bool
+		var sending sync.WaitGroup
+		for _, word := range Numbered("word", 4*rate) {
+			draft := api.Draft{Text: word, Time: time.Now().Add(-time.Hour), RequestID: word}
+			for range 3 {
+				sending.Go(func() {
+					began := time.Now()
+					_, _ = phone.Publish(w.Ctx, draft) // most are refused
+					late.CompareAndSwap(false, time.Since(began) > 3*time.Second)
+				})
+			}
+			time.Sleep(400 * time.Millisecond)
+		}
+		sending.Wait()
+		knownbug.Sometimes(t, func() error {
+			if late.Load() {
+				return errors.New("a post is answered after over 3 s")
+			}
+			return nil
+		})
+	})
+}
+
+func TestKnownBugManyRenamesKeepReplicasOutboxesFull(t *testing.T) {
+	Long(t)
+	InWorld(t, 0, 1000, func(t *testing.T, w *World) {
+		w.Tune = func(cfg *node.Config) { cfg.UploadBitsPerSecond = 800_000 }
+		w.Grow(7)
+		phone := w.Phone()
+		var renaming sync.WaitGroup
+		for _, name := range Numbered("user", 10) {
+			Must(phone.CreateIdentity(w.Ctx, name, ""))
+			renaming.Go(func() {
+				for i := range 45 {
+					draft := api.ProfileDraft{As: name, Username: fmt.Sprint(name, "name", i%3), DisplayName: fmt.Sprint(name, "shown", i%4, " Smith", i%2)}
+					Must(phone.SetProfile(w.Ctx, draft))
+					time.Sleep(3 * time.Second)
+				}
+			})
+		}
+		renaming.Wait()
+		time.Sleep(time.Minute)
+		knownbug.Sometimes(t, func() error {
+			for _, p := range w.Peers {
+				if left := Must(p.Status(w.Ctx)).Outbox; left > 0 {
+					return fmt.Errorf("an outbox has %d writes a minute after the last rename", left)
+				}
+			}
+			return nil
+		})
+	})
+}

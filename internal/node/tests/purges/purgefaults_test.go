@@ -1,0 +1,120 @@
+package purges_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// knowsNoCutoffs answers as a replica of the second release does for a tombstone whose post it lacks.
+func knowsNoCutoffs(_ context.Context, _ uint8, _ peerid.Peer, _ any, next func() (any, error)) (any, error) {
+	answer, err := next()
+	if reply, ok := answer.(wire.Reply[wire.Ruling]); ok && reply.Body.Verdict == wire.Recalled {
+		reply.Body = wire.Ruling{Verdict: wire.Unknown}
+		return reply, err
+	}
+	return answer, err
+}
+
+func TestAPurgeEndsWhileHalfOfTheReplicasAreUpgraded(t *testing.T) {
+	InWorld(t, 2, 100, func(_ *testing.T, w *World) {
+		w.Tune = func(cfg *node.Config) { cfg.Intercept = knowsNoCutoffs }
+		w.Grow(2)
+		phone := w.Phone()
+		w.Save(w.LaptopOf(phone), api.Draft{Text: "tide"})
+		w.Purge(phone, api.Purge{All: true})
+		w.ExpectShown("tide")
+	})
+}
+
+func TestACancelledTakeBackKeepsItsPosts(t *testing.T) {
+	InWorld(t, 6, 100, func(t *testing.T, w *World) {
+		phone := w.Phone()
+		draft := api.Draft{Text: "tide", Time: time.Unix(1000, 0)}
+		var shared api.Receipt
+		for _, draft.Import = range []string{"first", "second"} {
+			shared = w.Save(phone, draft)
+		}
+		w.RestartOffline(phone, 0)
+		// Of two orders, the one that is cancelled first gives nothing back.
+		for _, until := range []int64{2000, 3000} {
+			Must(phone.DeletePosts(w.Ctx, api.Purge{Import: "first", Until: time.Unix(until, 0)}))
+		}
+		for i, order := range Must(phone.Pending(w.Ctx)) {
+			Must(phone.Cancel(w.Ctx, order.ID))
+			if imports := Must(phone.Imports(w.Ctx)); len(imports) != i+1 {
+				t.Fatalf("after %d cancels: %+v", i+1, imports)
+			}
+		}
+		Offline(phone, false)
+		w.Purge(phone, api.Purge{Import: "second"})
+		time.Sleep(Due)
+		w.ExpectShown("tide", shared)
+		w.Purge(phone, api.Purge{Import: "first"})
+		w.ExpectShown("tide")
+	})
+}
+
+func TestARemovalOnAFullDiskEndsThePendingVersionsToo(t *testing.T) {
+	for _, change := range []api.ProfileChange{{Username: new("egret")}, api.ProfileDraft{Username: "egret"}.Change()} {
+		t.Run(fmt.Sprint("whole=", change.Bio != nil), func(t *testing.T) {
+			InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+				phone := w.Phone()
+				key := Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "heron"})).Key
+				Offline(phone, true)
+				Must(phone.ChangeProfile(w.Ctx, change))
+				phone.Disk.SetFull(true)
+				Offline(phone, false)
+				time.Sleep(90 * time.Second)
+				Must(phone.RemoveProfile(w.Ctx, ""))
+				w.Drain(phone)
+				w.ExpectProfile(key, "")
+			})
+		})
+	}
+}
+
+// A disk that hangs holds a post between its ruling and its delivery, as a suspend can.
+func TestAPostThatIsHeldUpInItsAdmissionDoesNotOutliveAPurge(t *testing.T) {
+	InWorld(t, 6, 100, func(_ *testing.T, w *World) {
+		phone := w.Phone()
+		laptop := w.LaptopOf(phone)
+		w.Save(phone, api.Draft{Text: "tide"})
+		NextPeriod()
+		phone.Disk.SetSyncDelay(30 * time.Second)
+		var publishing sync.WaitGroup
+		publishing.Go(func() { Must(phone.Publish(w.Ctx, api.Draft{Text: "regret"})) })
+		time.Sleep(time.Second)
+		phone.Disk.SetSyncDelay(0)
+		w.Purge(laptop, api.Purge{All: true})
+		publishing.Wait()
+		w.Drain(phone)
+		time.Sleep(Due)
+		w.ExpectShown("regret")
+	})
+}
+
+func TestABacklogOfASharedIdentityWastesNoUpload(t *testing.T) {
+	Long(t)
+	InWorld(t, 5, 1000, func(t *testing.T, w *World) {
+		const posts = 200
+		writer := w.AddWriter(400_000)
+		w.Save(writer, api.Draft{Text: "tide"})
+		NextPeriod()
+		alone := w.SaveAll(writer, posts, "one two three")
+		Must(writer.Secret(w.Ctx, ""))
+		NextPeriod()
+		// Asking for cutoffs adds under a half.
+		if shared := w.SaveAll(writer, posts, "four five six"); shared > alone*8/5 {
+			t.Fatalf("it takes %v of virtual time, and %v once the secret is exported", alone, shared)
+		}
+	})
+}
