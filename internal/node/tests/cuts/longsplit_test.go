@@ -12,6 +12,7 @@ import (
 
 // The outcome depends on the order of the first censuses after the heal, so it takes many networks.
 func TestFlagsEndWhenALongEvenSplitHeals(t *testing.T) {
+	Long(t)
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			OverDays(t, 14, seed, func(t *testing.T, c *Calendar) {

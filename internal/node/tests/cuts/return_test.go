@@ -23,6 +23,7 @@ const spareCopiesGo = 100 * time.Minute
 
 // Three peers are cut off, and a member posts and deletes there. No peer stops, and the cut heals.
 func TestWritesFromTheSmallSideOfALongCutAreKept(t *testing.T) {
+	Long(t)
 	for name, story := range map[string]struct {
 		peers, seeds int
 		lasts        time.Duration
@@ -69,6 +70,7 @@ func writeBehindACut(c *Calendar, lasts time.Duration) {
 
 // The three that saved a post are away while others join ahead of them. They return with their disks intact.
 func TestHoldersThatReturnAfterADayBringTheirPostBack(t *testing.T) {
+	Long(t)
 	for name, story := range map[string]struct {
 		away           time.Duration
 		joins, returns int

@@ -104,6 +104,7 @@ func TestAStopThatCanBeBorneDoesNotWait(t *testing.T) {
 
 // Had the baseline followed the stops down to the last few, the first twelve to stop would be cut off without those.
 func TestAWholeNetworkStopsAndMostOfItComesBack(t *testing.T) {
+	Long(t)
 	inTurnAndTogether(t, 15, func(t *testing.T, c *Calendar, together bool) {
 		time.Sleep(30 * time.Second)
 		if took := shutDown(c.World, c.Peers, together); together && took > 5*time.Second || took > 2*standing.StopPatience {

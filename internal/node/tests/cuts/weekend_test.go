@@ -44,6 +44,7 @@ func openAll(c *Calendar, peers []*Peer, how absence) {
 // Twelve laptops are closed on Friday. Three are opened on Sunday, and the rest on Monday.
 // The three may leave their writes pending. What they call saved must hold.
 func TestThreeLaptopsWakeBeforeTheRest(t *testing.T) {
+	Long(t)
 	for name, how := range map[string]absence{
 		"asleep for a night":                  {lasts: 14 * time.Hour},
 		"switched off for a weekend":          {lasts: 40 * time.Hour, switchedOff: true},
