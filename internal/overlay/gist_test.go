@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -45,7 +44,7 @@ func TestAGistConfirmsOnlyWhatItsContactWouldHaveNamed(t *testing.T) {
 				sought.Store(uint64(pos))
 				routes := client.routes(pos, RouteOptions{Class: transport.Publish, Sparing: true})
 				untrue := slices.DeleteFunc(slices.Clone(routes), func(r Route) bool {
-					return slices.Equal(replicasIn(r.Peers), peersOf(truth.Successors(pos, ring.Replicas)))
+					return slices.Equal(r.Peers, peersOf(truth.Successors(pos, RoutePeers)))
 				})
 				if len(routes) < agreeingPaths || len(untrue) > c.untrue {
 					t.Fatalf("after %s first contact, %d of %d routes are untrue", name, len(untrue), len(routes))

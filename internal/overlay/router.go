@@ -48,6 +48,9 @@ func newRouter(h *host, near neighbourhood) *router {
 	return &router{host: h, near: near, wakeUpkeep: newSignal(), others: strangers{distrusted: map[peerid.ID]time.Duration{}}}
 }
 
+// Rules returns the network's.
+func (rt *router) Rules() network.Rules { return rt.cfg.Rules }
+
 func (rt *router) ping(ctx context.Context, p peerid.Peer, limit time.Duration) (Status, error) {
 	return ask(ctx, rt, PingMethod, p, Empty{}, limit)
 }

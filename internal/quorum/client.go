@@ -28,7 +28,7 @@ func (c *Client) Link() Link {
 	e := c.Endpoint
 	return Link{
 		Self: e.ID(), Typical: e.TypicalRTT(), Late: e.LateRTT(), Strained: e.Strained(),
-		Members: c.Overlay.Sizes().Network, Distrusted: c.Overlay.Distrusted,
+		Members: c.Overlay.Sizes().Network, Distrusted: c.Overlay.Distrusted, Rules: c.Overlay.Rules(),
 	}
 }
 

@@ -1,0 +1,95 @@
+package hostile
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// nameFalsely has the first few contacts that are asked for the word, once armed is set, name a false route from
+// then on. The others tell the truth, at an honest peer's pace.
+func nameFalsely(armed *atomic.Bool, few int32, route []*device) []trick {
+	var liars sync.Map
+	var places atomic.Int32
+	lie := lieAboutRoutes(routeLie{apply: func(_ lookupCall, reply *overlay.LookupReply, _ *wire.Advice) {
+		reply.Covers, reply.Peers = true, nil
+		for _, d := range route {
+			reply.Peers = append(reply.Peers, d.peer())
+		}
+	}})[0]
+	return []trick{on(overlay.LookupMethod, func(c lookupCall) (overlay.LookupReply, error) {
+		if c.request.Pos != wordShard().Position() || !armed.Load() {
+			return c.honest()
+		}
+		if _, lies := liars.Load(c.self.ID); !lies && places.Add(1) > few {
+			quorum.Sleep(c.ctx, 2*honestDelay)
+			return c.honest()
+		}
+		liars.Store(c.self.ID, true)
+		reply, err := lie.serve(c.ctx, c.agent, c.from, c.request, func() (any, error) { return c.honest() })
+		return reply.(overlay.LookupReply), err
+	})}
+}
+
+// requireSavedOnlyIfHeld publishes a post, and returns its id.
+func (w *world) requireSavedOnlyIfHeld() string {
+	w.Helper()
+	receipt := must(w.writer.Publish(w.ctx, api.Draft{Text: word}))
+	holds := func(d *device) bool { return len(w.entries(d, wordShard())) > 0 }
+	if holders := quorum.Count(w.replicas(wordShard()), holds); receipt.State == api.Saved && holders < ring.Quorum {
+		w.Errorf("a post is saved, and %d of its word's replicas have it", holders)
+	}
+	return receipt.ID
+}
+
+// The five replicas are honest, and merely late.
+func TestOneContactAndTwoStandbysCannotHaveAPostSavedOnStrangers(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		var armed atomic.Bool
+		members := w.from(wordShard().Position())
+		route := slices.Concat(members[ring.Replicas:overlay.RoutePeers], members[20:25])
+		w.corrupt(members[ring.Replicas:], nameFalsely(&armed, 1, route))
+		w.start()
+		armed.Store(true)
+		heal := w.net.Cut(addresses(w.writer), addresses(members[:ring.Replicas]...))
+		id := w.requireSavedOnlyIfHeld()
+		heal()
+		time.Sleep(due)
+		w.expectStored([]string{id})
+	})
+}
+
+func TestThreeQuickContactsCannotHaveAPostSavedOnDistantAccomplices(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		var armed atomic.Bool
+		members := w.from(wordShard().Position())
+		w.corrupt(members[overlay.RoutePeers:], nameFalsely(&armed, 3, members[15:22]))
+		w.start()
+		armed.Store(true)
+		w.requireSavedOnlyIfHeld()
+	})
+}
+
+func TestThreeQuickContactsCannotHidePostsBehindDistantAccomplices(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		var armed atomic.Bool
+		members := w.from(wordShard().Position())
+		w.corrupt(members[overlay.RoutePeers:], nameFalsely(&armed, 3, members[15:22]))
+		w.reader.host.SetLink(simnet.Link{Delay: 4 * hostileDelay})
+		w.start()
+		saved := w.publish(1)
+		time.Sleep(due)
+		armed.Store(true)
+		w.check(w.silentlyWrong(saved))
+		w.requireLured()
+	})
+}
