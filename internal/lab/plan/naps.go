@@ -34,8 +34,30 @@ func (p *Plan) AllNaps(peer int) iter.Seq[Span] {
 	return a.spans(p.Rand(a.purpose, peer), p.Settings.For)
 }
 
-// inRun leaves out the past. Peers that are away when the traffic starts go during the warm-up, and not all at once.
+// StartsAsleep reports whether one of the first peers is in the middle of a nap when the warm-up begins.
+func (p *Plan) StartsAsleep(peer int) bool {
+	for nap := range p.Naps(peer) {
+		return p.Peers[peer].Joins == 0 && nap.From < -p.Settings.Warmup
+	}
+	return false
+}
+
+// inRun leaves out the spans that ended before the warm-up.
 func (p *Plan) inRun(a absence, peer int) iter.Seq[Span] {
+	if !p.Settings.StartsSteady() {
+		return p.atNightfall(a, peer)
+	}
+	return func(yield func(Span) bool) {
+		for away := range a.spans(p.Rand(a.purpose, peer), p.Settings.For) {
+			if away.To > -p.Settings.Warmup && !yield(away) {
+				return
+			}
+		}
+	}
+}
+
+// atNightfall has all who are away when the traffic starts go during the warm-up, and nobody return in it.
+func (p *Plan) atNightfall(a absence, peer int) iter.Seq[Span] {
 	return func(yield func(Span) bool) {
 		s, rng := &p.Settings, p.Rand(a.purpose, peer)
 		for away := range a.spans(rng, s.For) {

@@ -55,10 +55,18 @@ func TestTheStormHasItsShares(t *testing.T) {
 	expect("hostile and reachable", 0.025, func(_ int, p Peer) bool { return p.Hostile > 0 && !p.Link.NAT })
 	expect("delay below the median", 0.5, func(_ int, p Peer) bool { return p.Link.Delay < medianDelay })
 	expect("leaving", 0.1, func(_ int, p Peer) bool { return p.Leaves != Never })
-	for _, at := range []time.Duration{0, 10 * time.Minute} {
+	for _, at := range []time.Duration{-s.Warmup, 0, 10 * time.Minute} {
 		expect("frozen", 0.05, awayAt(at, p.Stalls))
 		expect("asleep", 0.15, awayAt(at, p.Naps))
 	}
+	expect("asleep from the start", 0.15, func(i int, _ Peer) bool { return p.StartsAsleep(i) })
+	expect("dropping off in the warm-up, at one nap in 1,100 s", s.Warmup.Seconds()/1100, func(i int, _ Peer) bool {
+		inWarmup := func(nap Span) bool { return -s.Warmup <= nap.From && nap.From < 0 }
+		return slices.ContainsFunc(slices.Collect(p.Naps(i)), inWarmup)
+	})
+	expect("NATs above the median of 30 s to 10 min", 0.25, func(_ int, p Peer) bool {
+		return p.Link.NATMemory > 134*time.Second
+	})
 	if joiners := len(p.Peers) - s.Peers; joiners < 900 || joiners > 1100 {
 		t.Errorf("%d joiners, want about 1000", joiners)
 	}

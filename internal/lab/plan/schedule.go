@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/scenario"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
 // Schedule returns the settings of a seeded fault schedule: a small network in
@@ -29,7 +30,7 @@ func Schedule(seed uint64) scenario.Settings {
 		s.Start, s.Data, s.Import = scenario.JoinStart, 0, 50
 	}
 	if s.Peers >= 24 && rng.IntN(3) == 0 {
-		s.NAT = 0.25
+		s.NAT, s.NATMemory = 0.25, simnet.NATMemory // the shortest is the hardest
 	}
 
 	names := Kinds()

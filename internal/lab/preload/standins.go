@@ -16,8 +16,7 @@ const (
 // AddStandIns gives each storing device the copies that it made in the last hour, when sleepers
 // before it on the ring brought it among the holders of their ranges.
 func (n *Network) AddStandIns(naps func(device int) iter.Seq[plan.Span]) {
-	size := len(n.members)
-	asleep := make([][moments]bool, size)
+	asleep := make([][moments]bool, len(n.members))
 	for i, m := range n.members {
 		for nap := range naps(n.byID[m.ID]) {
 			for moment := range moments {
@@ -29,16 +28,9 @@ func (n *Network) AddStandIns(naps func(device int) iter.Seq[plan.Span]) {
 	}
 	for i := range n.members {
 		for moment := range moments {
-			if asleep[i][moment] {
-				continue
+			if !asleep[i][moment] {
+				n.deepen(i, func(member int) bool { return asleep[member][moment] })
 			}
-			depth := 0
-			for awake := 0; awake < holders && depth < size; {
-				if depth++; !asleep[(i+size-depth)%size][moment] {
-					awake++
-				}
-			}
-			n.depths[i], n.deepest = max(n.depths[i], depth), max(n.deepest, depth)
 		}
 	}
 }

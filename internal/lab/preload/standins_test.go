@@ -34,3 +34,23 @@ func TestStandInsKeepWhatTheyCopiedInTheLastHour(t *testing.T) {
 		}
 	}
 }
+
+func TestThoseAfterASleeperHoldItsRanges(t *testing.T) {
+	devices := make([]Device, 30)
+	for i := range devices {
+		devices[i] = Device{Key: keyFrom(i), Addr: simnet.PrivateAddr(i), Storing: true, Asleep: i%4 == 0}
+	}
+	net := must(NewNetwork(network.Rules{}, devices))
+	for _, m := range net.members {
+		awake := 0
+		for _, device := range net.From(m.Pos) {
+			if arc, _ := net.Holds(device); !devices[device].Asleep && arc.Contains(m.Pos) {
+				awake++
+			}
+		}
+		listedBy := func(device int) bool { return net.rosters[device].View().Successors(m.Pos, 1)[0].ID == m.ID }
+		if self := net.byID[m.ID]; awake != holders || !listedBy(self) || listedBy(1) == devices[self].Asleep {
+			t.Errorf("device %d has %d holders awake, and is listed by another: %v", self, awake, listedBy(1))
+		}
+	}
+}

@@ -24,7 +24,7 @@ func judge(t *testing.T, name string, assignments ...string) *report.Report {
 func TestKnownBugAHotTagIsFlaggedAmongStallsAndNaps(t *testing.T) {
 	t.Parallel()
 	answers := judge(t, "flare", "seed=3", "peers=150", "upload=300", "for=14s", "load=0.05", "surges=#b01 1s 14s 150 10",
-		"stalls=5%", "sleepers=15%", "full-tables=off", "data=0", "warmup=10s", "settle=1s").Answers
+		"stalls=5%", "sleepers=15%", "nightfall=on", "full-tables=off", "data=0", "warmup=10s", "settle=1s").Answers
 	knownbug.Sometimes(t, func() error { return overOnePercentFlagged(answers) })
 }
 

@@ -131,7 +131,9 @@ func (r *runner) firstNetwork() (*preload.Network, error) {
 		var key ed25519.PrivateKey
 		key, err = network.NewKey(context.Background(), r.plan.Source("key", i), s.Work)
 		link := r.plan.Peers[i].Link
-		devices[i] = preload.Device{Key: key, Addr: r.fleet.Addr(i), Storing: !link.NAT, Delay: link.Delay}
+		devices[i] = preload.Device{
+			Key: key, Addr: r.fleet.Addr(i), Storing: !link.NAT, Asleep: r.plan.StartsAsleep(i), Delay: link.Delay,
+		}
 		return err
 	})
 	if err != nil {
@@ -148,7 +150,7 @@ func (r *runner) firstNetwork() (*preload.Network, error) {
 // ready, and says how long that took.
 func (r *runner) boot() (time.Duration, error) {
 	s, start := &r.Settings, time.Now()
-	first := r.fleet.Select(func(p *fleet.Peer) bool { return p.Joins == 0 })
+	first := r.fleet.Select(func(p *fleet.Peer) bool { return p.Joins == 0 && !r.plan.StartsAsleep(p.Index) })
 	waves := [][]*fleet.Peer{first}
 	if s.Start == scenario.JoinStart {
 		waves = [][]*fleet.Peer{first[:1], first[1:]}
@@ -196,6 +198,7 @@ func (r *runner) bootInStep() {
 		switch {
 		case p.Leaves <= r.resumed:
 			p.Leave()
+		case r.plan.StartsAsleep(p.Index): // it starts when it wakes
 		case p.Joins == 0 && r.Settings.Start == scenario.JoinStart:
 			r.at(start+time.Duration(bits.Len(uint(i)))*doublingTime, p.Boot)
 		case p.Joins <= max(0, r.resumed):

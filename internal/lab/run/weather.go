@@ -2,6 +2,7 @@ package run
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/fleet"
@@ -23,7 +24,7 @@ func (r *runner) startWeather() {
 			})
 		}
 		r.weather.Go(func() { r.absences(p, "stall", r.plan.Stalls(p.Index), p.Freeze) })
-		r.weather.Go(func() { r.absences(p, "nap", r.plan.Naps(p.Index), p.Suspend) })
+		r.weather.Go(func() { r.naps(p) })
 	}
 	if len(r.plan.Stages) > 0 {
 		r.at(0, r.runCuts)
@@ -44,12 +45,28 @@ func (r *runner) at(when time.Duration, do func()) {
 	})
 }
 
+// naps starts a peer that was prepared as asleep at the end of its first.
+func (r *runner) naps(p *fleet.Peer) {
+	naps := slices.Collect(r.plan.Naps(p.Index))
+	if r.plan.StartsAsleep(p.Index) {
+		if naps[0].To > r.resumed {
+			r.recordFault("nap", r.now(), naps[0].To, "from the start", p)
+		}
+		if !r.until(naps[0].To) {
+			return
+		}
+		p.Boot()
+		naps = naps[1:]
+	}
+	r.absences(p, "nap", slices.Values(naps), p.Suspend)
+}
+
 func (r *runner) absences(p *fleet.Peer, kind string, spans iter.Seq[plan.Span], pause func() (resume func())) {
 	for away := range spans {
 		if away.To <= r.resumed || p.Joins > 0 && away.From <= p.Joins {
 			continue
 		}
-		if !r.until(away.From) || p.Gone() {
+		if !r.until(max(away.From, -r.Settings.Warmup)) || p.Gone() {
 			return
 		}
 		resume := pause()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 )
 
@@ -35,19 +36,33 @@ func Load(name string) (Settings, error) {
 	return Parse(strings.TrimSuffix(filepath.Base(name), extension), string(content))
 }
 
-// Parse reads lines of "name = value" over the defaults. A line that starts with # is a comment.
+// Parse reads lines of "name = value" over the defaults. A line that starts with # is a comment,
+// and "like = NAME" first starts from a built-in scenario.
 func Parse(name, content string) (Settings, error) {
 	s := Defaults()
-	s.Name = name
 	for i, line := range strings.Split(content, "\n") {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}
-		if err := s.Assign(line); err != nil {
+		if err := s.readLine(line); err != nil {
 			return Settings{}, fmt.Errorf("%s, line %d: %w", name, i+1, err)
 		}
 	}
+	s.Name = name
 	return s, nil
+}
+
+func (s *Settings) readLine(line string) error {
+	name, value, _ := strings.Cut(line, "=")
+	if strings.TrimSpace(name) != "like" {
+		return s.Assign(line)
+	}
+	content, err := builtIn.ReadFile("files/" + strings.TrimSpace(value) + extension)
+	if err != nil || !reflect.DeepEqual(*s, Defaults()) {
+		return fmt.Errorf("like must come first, and be one of %s", strings.Join(Names(), ", "))
+	}
+	*s, err = Parse("", string(content))
+	return err
 }
 
 // Assign applies one "name=value".

@@ -32,7 +32,7 @@ func TestTheStormIsNotEased(t *testing.T) {
 }
 
 func TestErrorsNameTheLine(t *testing.T) {
-	for _, bad := range []string{"peers", "peers = -1", "nat = 0.5", "nat = NaN%", "cold = yes", "mode = fast", "for = 5", "wind = 3", "surges = #tram 1s 2s 3", "surges = #tram 1s 2s 3 x"} {
+	for _, bad := range []string{"peers", "peers = -1", "nat = 0.5", "nat = NaN%", "cold = yes", "mode = fast", "for = 5", "wind = 3", "like = wind", "surges = #tram 1s 2s 3", "surges = #tram 1s 2s 3 x"} {
 		if _, err := Parse("mine", "# comment\n"+bad); err == nil || !strings.Contains(err.Error(), "mine, line 2") {
 			t.Errorf("%q: %v", bad, err)
 		}

@@ -71,6 +71,8 @@ type Settings struct {
 	NAT, Stalls, Sleepers, Churn, Hostile float64
 	Event                                 string
 	Data                                  int
+	NATMemory                             time.Duration
+	Nightfall                             bool
 
 	LeadIn               time.Duration
 	Idle, Warmup, Steady time.Duration
@@ -105,7 +107,7 @@ func Defaults() Settings {
 	return Settings{
 		Seed: 1, Load: 1, For: 3 * time.Minute,
 		Mode: Packed, Disks: MemoryDisks, Start: PreparedStart, Tick: time.Millisecond, Rate: "30/1m",
-		Links: PerfectLinks, Event: NoEvent, ReplicaBehaviour: "invent",
+		Links: PerfectLinks, NATMemory: 10 * time.Minute, Event: NoEvent, ReplicaBehaviour: "invent",
 		Warmup: 10 * time.Second, LongList: 1_000_000, Followed: 300,
 		FaultGap: 20 * time.Second, LongestPause: time.Minute,
 		Settle: 2 * time.Minute, AuditPosts: 5000, AuditSearches: 200, AuditPages: 2,
@@ -136,8 +138,10 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(choice{&s.Links, []string{PerfectLinks, StormLinks, DoubledLinks}}, "links",
 		"perfect; storm (20 ms median access delay, 1% loss, 5 Mbit/s up, 20 down); or doubled (twice that delay)")
 	f.Var(share{&s.NAT, 0.9}, "nat", "share of peers behind NAT")
+	f.Var(span{&s.NATMemory}, "nat-memory", "each NAT remembers an address for between 30 s and this")
 	f.Var(share{&s.Stalls, 0.9}, "stalls", "share of peers frozen at any moment, for 2 to 10 s each")
 	f.Var(share{&s.Sleepers, 0.9}, "sleepers", "share of peers asleep at any moment, for 30 s to 5 min each")
+	f.Var(toggle{&s.Nightfall}, "nightfall", "all start awake, and the sleepers drop off within the warm-up")
 	f.Var(share{&s.Churn, 100}, "churn", "share of peers that leave silently each hour; as many join")
 	f.Var(share{&s.Hostile, 0.9}, "hostile", "share of hostile peers, split evenly among the behaviours")
 	f.Var(choice{&s.Event, []string{NoEvent, StormEvent, DoublingEvent, AbsoluteEvent, UntidyEvents}}, "event",
@@ -145,7 +149,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(count{&s.Data}, "data", "posts a peer, spread over the past year and loaded beforehand")
 
 	f.Var(span{&s.Idle}, "idle", "quiet time before the warm-up, in which upkeep is measured")
-	f.Var(span{&s.Warmup}, "warmup", "time before the traffic, in which stalls and naps set in")
+	f.Var(span{&s.Warmup}, "warmup", "time before the traffic, with stalls and naps")
 	f.Var(span{&s.LeadIn}, "lead-in", "the end of the warm-up has traffic that is checked but not timed, so that busy terms have their relays and lanes")
 	f.Var(span{&s.Steady}, "steady", "traffic before churn begins, to compare the rest with")
 	f.Var(share{&s.Exodus, 0.9}, "exodus", "share of peers that leave within one minute, a third of the way in")
@@ -234,6 +238,9 @@ func (s *Settings) Check() error {
 func (s *Settings) InMemory() bool {
 	return s.Mode == Virtual || s.Mode == Packed && s.Disks == MemoryDisks
 }
+
+// StartsSteady reports whether sleepers are asleep from the start. Peers that join must all be awake for that.
+func (s *Settings) StartsSteady() bool { return s.Start == PreparedStart && !s.Nightfall }
 
 // TrafficFrom is when the first requests are sent. Those before 0 are not timed.
 func (s *Settings) TrafficFrom() time.Duration { return -min(s.LeadIn, s.Warmup) }
