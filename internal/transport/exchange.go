@@ -45,6 +45,7 @@ const (
 // exchange is the server's side of a call.
 type exchange struct {
 	key      exchangeKey
+	date     int64
 	peer     *session
 	state    exchangeState
 	code     uint8
@@ -84,6 +85,7 @@ type exchangeTable struct {
 	byKey     map[exchangeKey]*exchange
 	idle      chain[exchange] // oldest first
 	idleBytes int
+	evicted   evictedCalls
 	handlers  int
 	bySender  map[peerid.ID]int // handlers running
 }
@@ -124,6 +126,7 @@ func (t *exchangeTable) unpark(x *exchange) {
 }
 
 func (t *exchangeTable) expire(now time.Duration) {
+	t.evicted.age(now)
 	for t.idle.length > 0 {
 		x := t.idle.first.item
 		if t.idleBytes <= maxIdleBytes && now-x.idleSince < exchangeLife {
@@ -132,7 +135,9 @@ func (t *exchangeTable) expire(now time.Duration) {
 		t.unpark(x)
 		delete(t.byKey, x.key)
 		x.listed = false
-		x.peer.retire(x.key.call)
+		if now-x.idleSince < exchangeLife {
+			t.evicted.add(x.key.sender, datedCall{x.date, x.key.call})
+		}
 	}
 }
 

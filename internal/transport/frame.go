@@ -8,9 +8,10 @@ import (
 // A frame is the inside of a sealed packet. It begins with type(3 bits) flags(5 bits) and,
 // if flagToken is set, token(8). Then, by type:
 //
-//	request       code(1) class(2 bits) window(6 bits) piece time(4, if not zero) padding
+//	request       date(6) code(1) class(2 bits) window(6 bits) piece padding
 //	reply         piece
 //	pull, status  set of pieces(uvarint)
+//	stale         date(6)
 //	others        nothing
 //
 // where piece is: message size(uvarint) index(1, only if the message has several) data.
@@ -18,6 +19,8 @@ type frame struct {
 	typ   frameType
 	flags frameFlags
 	token token
+	// date is in Unix milliseconds: when a call began, or the time of a server that calls one stale.
+	date int64
 
 	code   uint8
 	class  Class
@@ -27,8 +30,6 @@ type frame struct {
 	index   int
 	data    []byte
 	padding int
-	// sentAt is the Unix time of a request, or zero.
-	sentAt uint32
 
 	pieces pieceSet
 }
@@ -42,7 +43,7 @@ const (
 	frameStatus                   // the pieces of the request that have arrived
 	frameBusy                     // ErrBusy
 	frameRefused                  // ErrRefused
-	frameStale                    // the call id is forgotten or used up; ask again under a new one
+	frameStale                    // the call may have been forgotten; ask again under a new id and date
 	numFrameTypes
 )
 
@@ -64,11 +65,14 @@ const (
 
 const (
 	windowBits = 6
-	// maxFrameHeader is a request's: type, token, code, class, size and index.
-	maxFrameHeader = 1 + len(token{}) + 1 + 1 + 3 + 1
+	dateBytes  = 6
+	// maxFrameHeader is a request's: type, token, date, code, class, size and index.
+	maxFrameHeader = 1 + len(token{}) + dateBytes + 1 + 1 + 3 + 1
 )
 
 func (f *frame) has(flag frameFlags) bool { return f.flags&flag != 0 }
+
+func (f *frame) isDated() bool { return f.typ == frameRequest || f.typ == frameStale }
 
 func (f *frame) setToken(t token) {
 	f.token = t
@@ -80,12 +84,12 @@ func (f *frame) append(b []byte) []byte {
 	if f.has(flagToken) {
 		b = append(b, f.token[:]...)
 	}
+	if f.isDated() {
+		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(b, uint16(f.date>>32)), uint32(f.date))
+	}
 	switch f.typ {
 	case frameRequest:
 		b = f.appendPiece(append(b, f.code, byte(f.class)<<windowBits|byte(f.window)))
-		if f.sentAt != 0 {
-			b = binary.BigEndian.AppendUint32(b, f.sentAt)
-		}
 		return append(b, make([]byte, f.padding)...)
 	case frameReply:
 		return f.appendPiece(b)
@@ -124,27 +128,34 @@ func parseFrame(b []byte) (f frame, ok bool) {
 		}
 		f.token, b = token(b), b[len(f.token):]
 	}
+	if f.isDated() {
+		if len(b) < dateBytes {
+			return f, false
+		}
+		f.date, b = int64(binary.BigEndian.Uint16(b))<<32|int64(binary.BigEndian.Uint32(b[2:])), b[dateBytes:]
+	}
+	ok = f.parseBody(b)
+	return f, ok
+}
+
+func (f *frame) parseBody(b []byte) (ok bool) {
 	switch f.typ {
 	case frameRequest:
 		if len(b) < 2 {
-			return f, false
+			return false
 		}
 		f.code, f.class, f.window = b[0], Class(b[1]>>windowBits), int(b[1]&(1<<windowBits-1))
-		if f.padding, ok = f.parsePiece(b[2:]); f.padding >= sentAtBytes {
-			if f.sentAt = binary.BigEndian.Uint32(b[len(b)-f.padding:]); f.sentAt != 0 {
-				f.padding -= sentAtBytes
-			}
-		}
-		return f, ok && f.window > 0 && f.index < pieceCount(f.size)
+		f.padding, ok = f.parsePiece(b[2:])
+		return ok && f.window > 0 && f.index < pieceCount(f.size)
 	case frameReply:
 		rest, ok := f.parsePiece(b)
-		return f, ok && rest == 0
+		return ok && rest == 0
 	case framePull, frameStatus:
 		set, n := binary.Uvarint(b)
 		f.pieces = pieceSet(set)
-		return f, n > 0 && n == len(b)
+		return n > 0 && n == len(b)
 	default:
-		return f, f.typ < numFrameTypes && len(b) == 0
+		return f.typ < numFrameTypes && len(b) == 0
 	}
 }
 

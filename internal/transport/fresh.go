@@ -1,32 +1,68 @@
 package transport
 
-import "time"
+import (
+	"cmp"
+	"time"
 
-// A server remembers calls only for a while, and not across a restart. So, as with early data in TLS 1.3
-// (RFC 8446, section 8), it runs a new one only if that was sent within the time that it remembers. A caller
-// whose clock is wrong shows a token instead, which only this run of the server can have issued.
-
-const (
-	sentAtBytes = 4
-	// maxAhead is how far a caller's clock may be ahead of its server's.
-	maxAhead = 3 * time.Second
+	"github.com/murmur-search/murmur/internal/peerid"
 )
 
-// date gives a piece of a request the time, if there is room. Only a token can take that.
-func (f *frame) date(now time.Time) {
-	if f.sentAt = 0; !f.has(flagToken) || len(f.data)+sentAtBytes <= pieceBytes {
-		f.sentAt = uint32(now.Unix())
+// A server remembers calls only for a while, and not across a restart. So, as with early data in TLS 1.3
+// (RFC 8446, section 8), it runs a new one only if that is dated within the time that it remembers. A caller
+// whose clock is wrong is told the server's time, and asks again.
+
+const (
+	// maxAhead and maxBehind are how far a call's date may lie from its server's time.
+	// An exchange outlives both together, so no call is still fresh when it expires.
+	maxAhead  = 3 * time.Second
+	maxBehind = exchangeLife - maxAhead - time.Second
+)
+
+// datedCall orders the calls of one sender.
+type datedCall struct {
+	date int64
+	id   uint64
+}
+
+func (c datedCall) after(other datedCall) bool {
+	return cmp.Or(cmp.Compare(c.date, other.date), cmp.Compare(c.id, other.id)) > 0
+}
+
+// evictedCalls holds each sender's newest call that was forgotten early for want of room, until that is too old
+// to run anyway. It is usually empty, and grows no faster than new senders are let in.
+type evictedCalls struct {
+	young, old map[peerid.ID]datedCall
+	since      time.Duration
+}
+
+func (e *evictedCalls) age(now time.Duration) {
+	if now-e.since >= exchangeLife {
+		e.young, e.old, e.since = nil, e.young, now
 	}
 }
 
-// isFresh reports whether the first piece of an exchange cannot be a recording of one that has been forgotten.
-func (e *Endpoint) isFresh(x *exchange, f *frame, running time.Duration) bool {
-	if x.proven {
-		return true
+func (e *evictedCalls) newest(sender peerid.ID) datedCall {
+	return cmp.Or(e.young[sender], e.old[sender])
+}
+
+func (e *evictedCalls) add(sender peerid.ID, call datedCall) {
+	if !call.after(e.newest(sender)) {
+		return
 	}
-	if f.sentAt == 0 {
-		return !f.has(flagToken) // earlier releases send no time
+	if e.young == nil {
+		e.young = map[peerid.ID]datedCall{}
 	}
-	now, sent := e.clock(), int64(f.sentAt)
-	return sent >= now.Add(-min(running, exchangeLife)).Unix() && sent <= now.Add(maxAhead).Unix()
+	e.young[sender] = call
+}
+
+// isFresh reports whether a new exchange cannot be a recording of one that has been forgotten.
+func (e *Endpoint) isFresh(x *exchange, running time.Duration) bool {
+	now := e.clock()
+	return x.date >= now.Add(-min(running, maxBehind)).UnixMilli() && x.date <= now.Add(maxAhead).UnixMilli() &&
+		datedCall{x.date, x.key.call}.after(e.exchanges.evicted.newest(x.key.sender))
+}
+
+// freshDate is a date with which a sender's next call would be run.
+func (e *Endpoint) freshDate(sender peerid.ID) int64 {
+	return max(e.clock().UnixMilli(), e.exchanges.evicted.newest(sender).date+1)
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,12 +14,12 @@ func offBy(skew time.Duration) Config {
 }
 
 func TestARecordedRequestDoesNotRunAgainAfterARestart(t *testing.T) {
-	for _, away := range []time.Duration{time.Second, time.Minute, time.Hour} {
+	for _, away := range []time.Duration{0, time.Second, time.Minute, time.Hour} {
 		inNetwork(t, func(t *testing.T, n *testNetwork) {
 			a, b := n.start(1, Config{}), n.start(2, Config{})
 			a.ask(ping, b, order{})
 			a.ask(page, b, order{Bytes: pageBytes})
-			a.ask(page, b, order{Bytes: pageBytes, Cargo: make([]byte, 2*pieceBytes-10)}) // its token leaves no room for the time
+			a.ask(page, b, order{Bytes: pageBytes, Cargo: make([]byte, 2*pieceBytes-10)}) // with a token
 			a.ask(write, b, order{Cargo: make([]byte, 3*pieceBytes)})
 			recorded := n.takeLog()
 			_, _ = a.Close(), b.Close()
@@ -33,9 +34,9 @@ func TestARecordedRequestDoesNotRunAgainAfterARestart(t *testing.T) {
 	}
 }
 
-func TestKnownBugARecordedRequestRunsAgainAfterARestartWithinItsSecond(t *testing.T) {
+func TestKnownBugARequestFromAFastClockRunsAgainAfterAQuickRestart(t *testing.T) {
 	inNetwork(t, func(t *testing.T, n *testNetwork) {
-		a, b := n.start(1, Config{}), n.start(2, Config{})
+		a, b := n.start(1, offBy(2*time.Second)), n.start(2, Config{})
 		a.ask(ping, b, order{})
 		recorded := n.takeLog()
 		_, _ = a.Close(), b.Close()
@@ -51,18 +52,30 @@ func TestKnownBugARecordedRequestRunsAgainAfterARestartWithinItsSecond(t *testin
 }
 
 func TestARecordedRequestDoesNotRunAgainOnceItsSenderIsForgotten(t *testing.T) {
-	inNetwork(t, func(t *testing.T, n *testNetwork) {
-		a, b := n.start(1, Config{}), n.start(2, Config{})
-		a.ask(ping, b, order{})
-		recorded := n.takeLog()
-		time.Sleep(time.Minute)
-		b.mu.Lock()
-		b.sessions.forget(a.peer.ID)
-		b.mu.Unlock()
-		if replay(recorded, a.peer.Addr, a.socket); b.Stats().Served > 1 {
-			t.Error("the request has run again")
+	for _, skew := range []time.Duration{-time.Hour, 0, maxAhead} {
+		for _, after := range []time.Duration{0, exchangeLife, time.Minute, 10 * time.Minute} {
+			inNetwork(t, func(t *testing.T, n *testNetwork) {
+				a, b, c := n.start(1, offBy(skew)), n.start(2, unlimited), n.start(3, unlimited)
+				a.ask(page, b, order{Bytes: pageBytes})
+				a.ask(page, b, order{Bytes: pageBytes}) // with a token
+				a.ask(ping, b, order{})
+				recorded := n.takeLog()
+				time.Sleep(after)
+				var crowd sync.WaitGroup // its replies leave no room for the exchanges above
+				for range maxIdleBytes/60_000 + 1 {
+					crowd.Go(func() { c.ask(write, b, order{Bytes: 60_000}) })
+				}
+				crowd.Wait()
+				b.mu.Lock()
+				b.sessions.forget(a.peer.ID)
+				b.mu.Unlock()
+				before := b.Stats().Served
+				if replay(recorded, a.peer.Addr, a.socket); b.Stats().Served > before {
+					t.Errorf("with a clock off by %v, a request has run again after %v", skew, after)
+				}
+			})
 		}
-	})
+	}
 }
 
 func TestAWrongClockCostsOneRoundTrip(t *testing.T) {
@@ -71,19 +84,12 @@ func TestAWrongClockCostsOneRoundTrip(t *testing.T) {
 			a, b := n.start(1, offBy(skew)), n.start(2, Config{})
 			time.Sleep(time.Minute)
 			wantTrips(t, "a call", a.ask(ping, b, order{}), trips)
+			wantTrips(t, "the next", a.ask(ping, b, order{}), 1)
+			a = n.start(3, offBy(skew))
 			wantTrips(t, "a long one", a.ask(write, b, order{Cargo: make([]byte, 3*pieceBytes)}), trips)
-			if served := b.Stats().Served; served != 2 {
-				t.Errorf("two calls ran %d times", served)
+			if served := b.Stats().Served; served != 3 {
+				t.Errorf("three calls ran %d times", served)
 			}
 		})
 	}
-}
-
-// The time of 1970 is sent as none at all.
-func TestARequestWithoutATimeIsServed(t *testing.T) {
-	inNetwork(t, func(t *testing.T, n *testNetwork) {
-		a, b := n.start(1, Config{Now: func() time.Time { return time.Unix(0, 0) }}), n.start(2, Config{})
-		wantTrips(t, "a padded call", a.ask(page, b, order{Bytes: pageBytes}), 1)
-		wantTrips(t, "a plain one", a.ask(ping, b, order{}), 1)
-	})
 }

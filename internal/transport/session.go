@@ -11,10 +11,6 @@ const (
 	// keys can push them out. A session costs about 400 bytes.
 	maxKnownSessions    = 2048
 	maxStrangerSessions = 1024
-
-	// runSpan separates one run of a peer from the next: its call ids count up from a random
-	// 64-bit start, so ids this close together come from the same run.
-	runSpan = 1 << 32
 )
 
 // session is what we remember about a peer. Losing it costs time, never correctness.
@@ -33,23 +29,14 @@ type session struct {
 	rtt        rttEstimate
 	token      token
 	tokenAt    time.Duration // zero without a token
+	skewMS     int64         // what it has told us to add to our time
 	bulkWindow int           // zero until a Repair call has ended
 
 	// As its server.
-	retired      uint64 // the newest of its calls that we served and have since forgotten
-	partialBytes int    // held for its requests that are still arriving
+	partialBytes int // held for its requests that are still arriving
 }
 
 func (s *session) known() bool { return s.answeredAt != 0 }
-
-// isRetired reports whether call is no newer than a finished call of the same run.
-func (s *session) isRetired(call uint64) bool { return s.retired != 0 && s.retired-call < runSpan }
-
-func (s *session) retire(call uint64) {
-	if !s.isRetired(call) {
-		s.retired = call
-	}
-}
 
 // sessionCache is a bounded set of sessions, found by ID or by hint. It evicts by second chance,
 // so that a use touches nothing but the session.
