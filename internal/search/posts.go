@@ -65,7 +65,7 @@ func (r *Reader) Posts(ctx context.Context, request api.Request, me Me) (answer 
 		return answer, err
 	}
 
-	found := p.run(within, at.quest(limit))
+	found := at.find(within, p.run, limit)
 	results, next := at.page(found, limit)
 	answer.Results = make([]api.Post, len(results))
 	for i, record := range results {

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"context"
 	"encoding/base64"
 	"slices"
 
@@ -10,7 +11,8 @@ import (
 )
 
 // A cursor never passes a range that no page has vouched for. A page that may lack posts gives what it has all the
-// same, so its cursor names those. The next page reads the range again, and leaves them out.
+// same, so its cursor names those. The next page reads the range again, and leaves them out. That may take all
+// of its time, so it also reads on from where the last page ended.
 
 // maxAhead bounds the results that a cursor names. Beyond it, a walk goes on below them, and is flagged to its end.
 const maxAhead = 400
@@ -24,14 +26,36 @@ func fingerprintOf(id posting.ID) fingerprint { return fingerprint(id[idSize-len
 type walk struct {
 	// Every due post above high has been given.
 	high posting.ID
-	// ahead are the others that have been given, all of which lie above untouched.
+	// ahead are the others that have been given. No page has reached down to untouched, which is at most high.
 	ahead     []fingerprint
 	untouched posting.ID
 	// gapped says that it has passed a range unvouched after all, for want of room.
 	gapped bool
 }
 
-func (w walk) quest(limit int) quest { return quest{high: w.high, want: limit + len(w.ahead)} }
+// find looks for the walk's next page.
+func (w walk) find(ctx context.Context, find finder, limit int) finding {
+	if w.untouched == w.high {
+		return find(ctx, quest{high: w.high, want: limit})
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	onward := make(chan finding)
+	go func() { onward <- find(ctx, quest{high: w.untouched, want: limit}) }()
+	again := find(ctx, quest{high: w.high, want: limit + len(w.ahead)})
+	if again.sure() {
+		cancel()
+		<-onward
+		return again
+	}
+	f := <-onward
+	f.results, f.shards = resultsOf([]finding{again, f}), onePerTerm(slices.Concat(again.shards, f.shards))
+	for i := range f.shards {
+		f.shards[i].Covered = false
+	}
+	f.doubtful = true
+	return f
+}
 
 // page cuts the finding of the walk's quest to a limit, and says where the walk goes on, if it does.
 func (w walk) page(f finding, limit int) (results []*posting.Record, next *walk) {
@@ -39,14 +63,17 @@ func (w walk) page(f finding, limit int) (results []*posting.Record, next *walk)
 	f.results = without(found, func(r *posting.Record) bool { return slices.Contains(w.ahead, fingerprintOf(r.ID)) })
 	if !f.sure() {
 		results = f.results[:min(len(f.results), limit, maxAhead-len(w.ahead))]
+		if below, ok := f.floor.Previous(); ok && len(results) == len(f.results) {
+			w.untouched = lower(w.untouched, below)
+		}
 		return results, new(w.giving(results))
 	}
 	results, high := f.page(quest{high: w.high, want: limit})
 	if high == nil {
 		return results, nil
 	}
-	next = &walk{high: *high, gapped: w.gapped}
-	if len(w.ahead) > 0 && high.Compare(w.untouched) > 0 {
+	next = &walk{high: *high, untouched: *high, gapped: w.gapped}
+	if high.Compare(w.untouched) > 0 {
 		passed := from(found, high.Next())
 		next.untouched, next.ahead = w.untouched, without(w.ahead, func(given fingerprint) bool {
 			return slices.ContainsFunc(passed, func(r *posting.Record) bool { return fingerprintOf(r.ID) == given })
@@ -57,16 +84,13 @@ func (w walk) page(f finding, limit int) (results []*posting.Record, next *walk)
 
 // giving returns the walk after a page that vouches for nothing. Not even our own time, which may lag, lowers its top.
 func (w walk) giving(results []*posting.Record) walk {
-	if len(w.ahead) == 0 {
-		w.untouched = w.high
-	}
 	w.ahead = slices.Clone(w.ahead)
 	for _, r := range results {
 		below, _ := r.ID.Previous()
 		w.ahead, w.untouched = append(w.ahead, fingerprintOf(r.ID)), lower(w.untouched, below)
 	}
 	if len(w.ahead) == maxAhead {
-		return walk{high: w.untouched, gapped: true}
+		return walk{high: w.untouched, untouched: w.untouched, gapped: true}
 	}
 	return w
 }
@@ -78,7 +102,7 @@ const wholeWalk, gappedWalk = 1, 2
 //
 //	whole or gapped (1) | high (32) | the fingerprints (9 each)
 func (w walk) encode(query string) *string {
-	if len(w.ahead) == 0 && !w.gapped {
+	if w.untouched == w.high && !w.gapped {
 		return cursor{high: w.high}.encode(shard.Filter{Text: query})
 	}
 	raw := append([]byte{wholeWalk}, w.high[:]...)
@@ -96,7 +120,7 @@ func parseWalk(encoded, query string) (walk, error) {
 	plain, rest := splitCursor(encoded)
 	head, err := parseCursor(plain, shard.Filter{Text: query + rest})
 	if err != nil || rest == "" {
-		return walk{high: head.high}, err
+		return walk{high: head.high, untouched: head.high}, err
 	}
 	raw, err := base64.RawURLEncoding.DecodeString(rest)
 	size := len(raw) - 1 - idSize

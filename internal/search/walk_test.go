@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/shard"
 )
 
 func signedPosts(n int) (posts []*posting.Record) {
@@ -25,7 +25,10 @@ func signedPosts(n int) (posts []*posting.Record) {
 // unreliable now and then gets nowhere, or is in doubt, and has then lost some of its posts.
 func unreliable(posts []*posting.Record, seed uint64, oneIn int) finder {
 	rng := rand.New(rand.NewPCG(seed, 1))
+	var mu sync.Mutex
 	return func(ctx context.Context, q quest) finding {
+		mu.Lock()
+		defer mu.Unlock()
 		if rng.IntN(oneIn) > 0 {
 			return listed(posts, 0, 1+rng.IntN(200))(ctx, q)
 		}
@@ -54,7 +57,7 @@ func TestFollowingCursorsGivesEachPostOnceWhicheverPagesAreFlagged(t *testing.T)
 		var shown []*posting.Record
 		for encoded := new(""); encoded != nil; {
 			at, limit := must(parseWalk(*encoded, "storm")), 1+rng.IntN(30)
-			f := find(t.Context(), at.quest(limit))
+			f := at.find(t.Context(), find, limit)
 			results, next := at.page(f, limit)
 			if len(results) > limit || !f.partial() && next != nil && len(results) < limit {
 				t.Fatalf("seed %d: %d results for a limit of %d", seed, len(results), limit)
@@ -70,10 +73,10 @@ func TestFollowingCursorsGivesEachPostOnceWhicheverPagesAreFlagged(t *testing.T)
 }
 
 func TestAWalkInDoubtGoesOnAsFarAsItsCursorHasRoom(t *testing.T) {
-	posts, at := signedPosts(maxAhead+50), walk{high: shard.Top()}
+	posts, at := signedPosts(maxAhead+50), must(parseWalk("", "storm"))
 	var shown []*posting.Record
 	read := func(doubtful bool) (next *walk) {
-		f := listed(posts, 0, len(posts)+1)(t.Context(), at.quest(api.MaxLimit))
+		f := at.find(t.Context(), listed(posts, 0, len(posts)+1), api.MaxLimit)
 		f.doubtful = doubtful
 		results, next := at.page(f, api.MaxLimit)
 		shown = append(shown, results...)
@@ -109,9 +112,33 @@ func TestAWalkInDoubtGoesOnAsFarAsItsCursorHasRoom(t *testing.T) {
 
 func TestAFlaggedFirstPageLeavesTheTopToTheNext(t *testing.T) {
 	posts := signedPosts(3)
-	_, next := walk{high: shard.Top()}.page(finding{results: posts[2:]}, 20)
+	_, next := must(parseWalk("", "storm")).page(finding{results: posts[2:]}, 20)
 	at := must(parseWalk(*next.encode("storm"), "storm"))
-	if results, _ := at.page(listed(posts, 0, 4)(t.Context(), at.quest(20)), 20); !slices.Equal(results, posts[:2]) {
+	if results, _ := at.page(at.find(t.Context(), listed(posts, 0, 4), 20), 20); !slices.Equal(results, posts[:2]) {
 		t.Errorf("the next page has %d posts", len(results))
+	}
+}
+
+func TestAWalkInDoubtReachesTheEndThoughNoReadGetsFar(t *testing.T) {
+	const depth = 150
+	posts := signedPosts(700)
+	for _, oneIn := range []int{1, 2*depth + 10} {
+		misses := func(r *posting.Record) bool { return slices.Index(posts, r)%oneIn > 0 }
+		find := func(ctx context.Context, q quest) finding {
+			q.want = len(posts)
+			f := listed(posts, 0, depth)(ctx, q)
+			f.results, f.doubtful = without(f.results, misses), true
+			return f
+		}
+		var shown []*posting.Record
+		cursor := ""
+		for range len(posts) / api.MaxLimit {
+			at := must(parseWalk(cursor, "storm"))
+			results, next := at.page(at.find(t.Context(), find, api.MaxLimit), api.MaxLimit)
+			shown, cursor = append(shown, results...), *next.encode("storm")
+		}
+		if want := without(posts, misses); !slices.Equal(shown, want) {
+			t.Errorf("the pages held %d of %d matches", len(shown), len(want))
+		}
 	}
 }
