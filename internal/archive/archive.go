@@ -1,5 +1,5 @@
 // Package archive reads a member's old posts from JSON lines, CSV, and what Mastodon,
-// Twitter, Misskey, Bluesky and Nostr export. It streams: one record is in memory at a time.
+// Twitter, Misskey, Bluesky, Nostr, Threads and Instagram export. It streams: one record is in memory at a time.
 //
 // Reading is repeatable. The same file and options always give the same texts and
 // times, which is what lets an import run twice without making duplicates.
@@ -38,6 +38,8 @@ type Options struct {
 	Ignore []string
 	// Authors, if any are given, are what the file calls the member. All other records are left out.
 	Authors []string
+	// Warn, if set, is told what the member should know about the archive as a whole.
+	Warn func(string)
 }
 
 // A Reason says why a record is left out, in words that follow a count.
@@ -116,12 +118,13 @@ type reader struct {
 	Options
 	yield func(Record) error
 	// archive holds the file being read, and so the files that say more about it.
-	archive  container
-	account  *twitterAccount // nil until the first tweet
-	actor    *mastodonActor  // nil until the first activity
-	glitch   bool            // the outbox is from glitch-soc
-	meanings map[string]meaning
-	zones    map[string]*time.Location
+	archive    container
+	account    *twitterAccount // nil until the first tweet
+	tweetFiles []string        // those that have been read
+	actor      *mastodonActor  // nil until the first activity
+	glitch     bool            // the outbox is from glitch-soc
+	meanings   map[string]meaning
+	zones      map[string]*time.Location
 }
 
 // A draft is a record as its format gives it, before the checks that all formats share.

@@ -1,14 +1,11 @@
 package archive
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 func TestATimeCountsBesideADateWithAZeroClock(t *testing.T) {
@@ -69,14 +66,22 @@ func TestAStrayQuoteSwallowsNoRowWithAFlagOfOneLetter(t *testing.T) {
 	}
 }
 
-// Prose has such digits between commas too, as in 1,500.
-func TestKnownBugAStrayQuoteSwallowsARowWithAFlagOfOneDigit(t *testing.T) {
-	knownbug.Always(t, func() error {
-		if strayQuotePublishes(t, "1", "0") {
-			return errors.New("a private row is published")
+func TestAStrayQuoteSwallowsNoRowWithAFlagOfOneDigit(t *testing.T) {
+	if strayQuotePublishes(t, "1", "0") || strayQuotePublishes(t, "1", "") || strayQuotePublishes(t, "x", "") {
+		t.Error("a private row is published")
+	}
+	for table, isText := range map[string]bool{
+		"private,text\n0,\"she said\n1,my diary\"\n":             false,
+		"id,text,dm,likes\n7,\"she said,0,5\n8,my diary\",0,2\n": false,
+		"text,private\n\"we were\n1,500 strong\",0\n":            true,
+		"text,private\n\"about 1,500\ncame, 0,5 l each\",0\n":    true,
+		"id,text\n7,\"we were\n1,500 strong\"\n":                 true,
+	} {
+		got := summarise(writeFile(t, "a.csv", table), Options{Undated: time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)})
+		if strings.HasPrefix(got[0], "2024") != isText {
+			t.Errorf("%q gives %q", table, got)
 		}
-		return nil
-	})
+	}
 }
 
 func TestALetterBetweenCommasIsTextInATableWithoutSuchFlags(t *testing.T) {

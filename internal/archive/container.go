@@ -21,7 +21,7 @@ import (
 // It can be walked again, also from inside a walk.
 type container func(wanted *regexp.Regexp, visit func(name string, content io.Reader) error) error
 
-var postFiles = regexp.MustCompile(`^(outbox\.json|tweets?(-part\d+)?\.js)$`)
+var postFiles = regexp.MustCompile(`^(outbox\.json|threads_and_replies\.json|tweets?(-part\d+)?\.js)$`)
 
 // archiveDepth reaches "twitter-2024/data/tweets.js", and no further into a member's files.
 const archiveDepth = 3
@@ -46,7 +46,10 @@ func (r *reader) readPath(name string) error {
 			return r.readArchive(name, tarFile(name))
 		}
 		r.archive = folder(os.DirFS(filepath.Dir(name)), 1)
-		return r.readFile(name, content)
+		if err := r.readFile(name, content); err != nil {
+			return err
+		}
+		return r.warnOfUnread()
 	})
 }
 
@@ -98,10 +101,14 @@ func (r *reader) readArchive(name string, archive container) error {
 		}
 		return r.readFile(member, content)
 	})
-	if err == nil && first == "" {
-		return fmt.Errorf("%s holds neither Mastodon's outbox.json nor Twitter's tweets.js: name the file with the posts itself", name)
+	if err != nil {
+		return err
 	}
-	return err
+	if first == "" {
+		return fmt.Errorf("%s holds neither Mastodon's outbox.json nor Twitter's tweets.js "+
+			"nor the threads_and_replies.json of Threads: name the file with the posts itself", name)
+	}
+	return r.warnOfUnread()
 }
 
 func folder(files fs.FS, depth int) container {

@@ -19,6 +19,10 @@ func (r *reader) fromFields(cells []cell) (d draft) {
 		return r.fromActivity(cells)
 	case has("pubkey") && has("kind"):
 		d = r.fromNostr(cells)
+	case isMeta(cells):
+		d = r.fromMeta(cells)
+	case isFacebook(cells):
+		return draft{fatal: errFacebook}
 	default:
 		cells = unwrapBluesky(cells)
 		d = r.fromRow(cells, formatOf(cells))
@@ -68,6 +72,10 @@ func (r *reader) fromRow(cells []cell, f format) draft {
 	w, err := newRow(cells)
 	body, warning := w.take(textField), w.take(warningField).value
 	d := draft{text: body.value, edited: w.take(editedField).value, sourceID: w.take(originField).value, former: formerReading(w)}
+	// Before it is trimmed, since the last byte of a letter such as à would pass for a space.
+	if mended, ok := ungarbled(cellNamed(cells, body.name).value); ok && f == plainFormat && body.value != "" {
+		d.text, d.caution = mended, mendedText
+	}
 	r.takeTime(w, &d)
 	d.anyonesTime = f == plainFormat || f == tweetTable
 	if d.sourceID != "" {

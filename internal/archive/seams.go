@@ -3,7 +3,6 @@ package archive
 import (
 	"bufio"
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -16,11 +15,6 @@ const byteOrderMark = "\ufeff"
 var (
 	errJoinedInLine  = errors.New("the column names of another file seem to follow this row: put a line break before them")
 	errJoinedUndated = errors.New("this row seems to be the column names of another file: import that by itself, or give the row a time")
-
-	// startsWithDigit tells an id or a count from the name of a column.
-	startsWithDigit = regexp.MustCompile(`^\d`)
-	// numberedName is one such as "media1".
-	numberedName = regexp.MustCompile(`^\pL[\pL_ ]*\d\d?$`)
 )
 
 // A lineFeeder gives one line at a time, without a byte-order mark.
@@ -44,8 +38,57 @@ func (l *lineFeeder) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-func isColumnName(cell string) bool {
-	return isFieldName(cell) || understoodAs(strings.Trim(cell, "\" \n")) != unknown
+// repeatedIn returns the columns that row names, if it is a header. A post has a time in it, or is all that its
+// table has. Names without that of a time may as well be a post such as "post,public", and either guess could
+// publish private rows.
+func (h header) repeatedIn(row []string) (found columns, isHeader bool, err error) {
+	holds := func(f field, t traits) bool {
+		return slices.ContainsFunc(h.columns[f], func(at int) bool { return at < len(row) && t.in(row[at]) })
+	}
+	found, err = findColumns(row)
+	switch {
+	case !namesText(row, found), holds(timeField, numberTrait|timeTrait), len(h.names) == 1 && filledWidth(row) == 1:
+		return found, false, nil
+	case err == nil && (len(found[timeField]) > 0 || slices.Equal(row[:filledWidth(row)], h.names)):
+		return found, true, nil
+	case slices.ContainsFunc(row, numberTrait.in), !holds(textField, nameTrait): // a type often says "post"
+		return found, false, nil
+	}
+	return found, false, errJoinedUndated
+}
+
+// swallowsRow reports whether a row's quoted field holds the end of one row and the start of another. Files
+// that quote nothing give such a field when one text starts with a quote and a later one ends with one.
+func (h header) swallowsRow(row []string, at int) bool {
+	value, separator := row[at], string(h.separator)
+	if !strings.Contains(value, "\n") || !strings.Contains(value, separator) {
+		return false
+	}
+	// The first and last pieces are text. Prose has commas too, so a piece between them must look like a cell.
+	pieces := strings.Split(strings.ReplaceAll(value, "\n", separator), separator)
+	if separator == "\t" || slices.ContainsFunc(pieces[1:len(pieces)-1], (timeTrait|flagTrait).in) {
+		return true
+	}
+	lines := strings.Split(value, "\n")
+	for i := range lines[1:] {
+		end, start := strings.Split(lines[i], separator), strings.Split(lines[i+1], separator)
+		if after := h.names[at+1:]; len(end) > len(after) && len(start) > at &&
+			(hasMark(after, end[len(end)-len(after):]) || hasMark(h.names[:at], start)) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasMark reports whether a mark stands in a column that could hold a flag.
+func hasMark(names, cells []string) bool {
+	for i, name := range names {
+		counts := meaningOf(name) == harmless || slices.Contains(fieldNames[originField], plainName(name))
+		if markTrait.in(cells[i]) && (!counts || !numberTrait.in(cells[i])) {
+			return true
+		}
+	}
+	return false
 }
 
 // endsInHeader reports whether a line that is no row has two names of columns. Prose between commas may have one.
@@ -54,7 +97,7 @@ func endsInHeader(line string, separator rune) bool {
 	for piece := range strings.SplitSeq(line, string(separator)) {
 		ends := func(name string) bool { return strings.HasSuffix(plainName(piece), name) }
 		switch {
-		case isColumnName(piece):
+		case nameTrait.in(piece):
 			names++
 		case slices.ContainsFunc(slices.Concat(fieldNames[textField], fieldNames[timeField]), ends): // the first has run into the row's last cell
 			runIn = 1

@@ -130,32 +130,6 @@ func (r *reader) readTable(f *textFile) error {
 	}
 }
 
-// repeatedIn returns the columns that row names, if it is a header. A post has a time in it, or is all that its table has.
-// Other names without that of a time may as well be a post such as "post,public", and either guess could publish private rows.
-func (h header) repeatedIn(row []string) (found columns, isHeader bool, err error) {
-	isDated := func(at int) bool {
-		return at < len(row) && strings.ContainsAny(row[at], "0123456789") && !numberedName.MatchString(row[at])
-	}
-	if slices.ContainsFunc(h.columns[timeField], isDated) || len(h.names) == 1 && filledWidth(row) == 1 {
-		return found, false, nil
-	}
-	found, err = findColumns(row)
-	switch {
-	case !namesText(row, found):
-		return found, false, nil
-	case err == nil && (len(found[timeField]) > 0 || slices.Equal(row[:filledWidth(row)], h.names)):
-		return found, true, nil
-	case slices.ContainsFunc(row, startsWithDigit.MatchString), !h.hasNameAsText(row):
-		return found, false, nil
-	}
-	return found, false, errJoinedUndated
-}
-
-// hasNameAsText reports whether a row's text would be the name of a column. Other cells, such as a type, often say "post".
-func (h header) hasNameAsText(row []string) bool {
-	return slices.ContainsFunc(h.columns[textField], func(at int) bool { return at < len(row) && isColumnName(row[at]) })
-}
-
 func (r *reader) fromLine(h header, row []string) draft {
 	if len(row) < len(h.names) || filledWidth(row) > len(h.names) {
 		return unreadable("the header names %d columns and this row has %d: a text with %q or a line break in it must be in quotes",
@@ -166,7 +140,7 @@ func (r *reader) fromLine(h header, row []string) draft {
 		if !utf8.ValidString(row[i]) && nestedText.MatchString(name) {
 			return draft{leftOut: Unreadable, problem: errNotUTF8} // quote would silently alter it
 		}
-		if swallowsRow(row[i], string(h.separator), row) && !(cell{value: row[i]}).unpacked().nested {
+		if h.swallowsRow(row, i) && !(cell{value: row[i]}).unpacked().nested {
 			return unreadable(`a quote seems to open here and close in a later row, which may not be public: ` +
 				`put the field in quotes, and write "" for a quote inside it`)
 		}
@@ -175,27 +149,4 @@ func (r *reader) fromLine(h header, row []string) draft {
 		}
 	}
 	return r.fromFields(cells)
-}
-
-// swallowsRow reports whether a quoted field holds the end of one row and the start of another. Files
-// that quote nothing give such a field when one text starts with a quote and a later one ends with one.
-func swallowsRow(value, separator string, row []string) bool {
-	if !strings.Contains(value, "\n") || !strings.Contains(value, separator) {
-		return false
-	}
-	if separator == "\t" {
-		return true
-	}
-	// The first and last pieces are text. Prose has commas too, so a piece between them must look like a cell.
-	pieces := strings.Split(strings.ReplaceAll(value, "\n", separator), separator)
-	return slices.ContainsFunc(pieces[1:len(pieces)-1], func(piece string) bool {
-		word := strings.ToLower(piece) // in prose a space would follow the comma
-		isFlag := len(word) > 1 && (isYes(word) || isNo(word)) || isLetterFlag(word) && slices.ContainsFunc(row, isLetterFlag)
-		return isTime(strings.TrimSpace(piece)) || isFlag || slices.Contains(slices.Concat(publicWords, privateWords), word)
-	})
-}
-
-// isLetterFlag is true of text such as the y in f(x,y,z) too, so it shows a row only in a table that has such cells.
-func isLetterFlag(cell string) bool {
-	return len(cell) == 1 && (isYes(cell) || isNo(cell)) && !startsWithDigit.MatchString(cell)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"time"
@@ -49,6 +50,7 @@ func readAssignment(f *textFile, each func(kind string, line int, raw []byte) er
 }
 
 func (r *reader) readTweets(f *textFile) error {
+	r.tweetFiles = append(r.tweetFiles, filepath.Base(f.name))
 	return readAssignment(f, func(kind string, line int, raw []byte) error {
 		// Deleted tweets and tweets to a circle have the same form as public ones.
 		if kind != "tweets" && kind != "tweet" {

@@ -29,7 +29,8 @@ func importCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Publish your old posts, with their dates",
 		Long: `Publish the public posts in a Mastodon or Twitter archive (zip, tar.gz or folder), in an
-export of Misskey, Bluesky or Nostr, or in a JSON lines or CSV file with the fields "text" and "time".
+export of Threads, Instagram, Misskey, Bluesky or Nostr, or in a JSON lines or CSV file
+with the fields "text" and "time".
 
 The whole file is checked before anything is published. Stop at any time: running the
 same command again goes on from there, and never makes a post twice.`,
@@ -47,7 +48,7 @@ same command again goes on from there, and never makes a post twice.`,
 	flags.StringVar(&f.undated, "undated", "", "spread posts without a time over this past `day` (YYYY-MM-DD)")
 	flags.BoolVar(&f.dayFirst, "day-first", false, "read 01/02/2024 as 1 February")
 	flags.BoolVar(&f.monthFirst, "month-first", false, "read 01/02/2024 as January 2")
-	flags.BoolVar(&f.wasPublic, "was-public", false, "your Twitter or Misskey account did not hide its posts, which an export may not show")
+	flags.BoolVar(&f.wasPublic, "was-public", false, "your account did not hide its posts, which an export may not show")
 	flags.BoolVar(&f.circle, "circle", false, "you used Twitter Circle: leave out all tweets from May 2022 to November 2023")
 	flags.BoolVar(&f.noCircle, "no-circle", false, "you never used Twitter Circle: tweets from its time were public")
 	flags.BoolVar(&f.noLocalOnly, "no-local-only", false, "you made no local-only posts on your glitch-soc server")

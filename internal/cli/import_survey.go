@@ -51,6 +51,7 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 		return nil, err
 	}
 	s := &survey{path: path, options: options, isNewest: f.newest, inMinute: map[int64]int{}, leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{}}
+	options.Warn = s.warn
 	digest := sha256.New()
 	var selection archive.Selection
 	err = archive.Read(path, options, func(record archive.Record) error {
@@ -95,9 +96,7 @@ func (s *survey) add(record archive.Record, digest io.Writer) {
 		}
 		return
 	}
-	if record.Caution != "" && !slices.Contains(s.cautions, record.Caution) {
-		s.cautions = append(s.cautions, record.Caution)
-	}
+	s.warn(record.Caution)
 	s.doubts.add(record)
 	s.hasIDs = s.hasIDs || record.SourceID != ""
 	if record.Time.Equal(record.Time.Truncate(time.Minute)) {
@@ -106,6 +105,12 @@ func (s *survey) add(record archive.Record, digest io.Writer) {
 		s.hasSeconds = true
 	}
 	fmt.Fprintln(digest, record.Time.UnixMicro(), len(record.Text), record.Text)
+}
+
+func (s *survey) warn(caution string) {
+	if caution != "" && !slices.Contains(s.cautions, caution) {
+		s.cautions = append(s.cautions, caution)
+	}
 }
 
 func (s *survey) describe(notes io.Writer) {
