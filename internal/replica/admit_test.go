@@ -29,7 +29,7 @@ func TestARefusedClaimIsShownItsRivalAndAVacantSlot(t *testing.T) {
 		}
 		_ = storeOf(t, entries).View(func(tx store.Reader) error {
 			for number := range uint32(rate) {
-				got := r.rivalOf(tx, claimOf(period, number, 2))
+				got := newGate(r).rivalOf(tx, claimOf(period, number, 2))
 				switch refused := taken>>number&1 == 1; {
 				case refused != (got.Other != nil):
 				case !refused, got.Verdict == wire.Full && taken == 1<<rate-1:
@@ -69,7 +69,7 @@ func TestAWastedSlotLetsOneRecordWait(t *testing.T) {
 			entries = append(entries, shard.Entry{Shard: shard.Author(alice.Key(), shard.Claims), Record: claim})
 		}
 		_ = storeOf(t, entries).View(func(tx store.Reader) error {
-			if got := r.rivalOf(tx, claimOf(2, c.asker)); got.Verdict != c.want {
+			if got := newGate(r).rivalOf(tx, claimOf(2, c.asker)); got.Verdict != c.want {
 				t.Errorf("%s: verdict %d, want %d", c.name, got.Verdict, c.want)
 			}
 			return nil

@@ -23,8 +23,8 @@ type childCount struct {
 	turns  *semaphore.Weighted
 }
 
-func (r *Replica) newChildCount() childCount {
-	return childCount{r.ctx, r.Client, semaphore.NewWeighted(surveysAtOnce)}
+func (k *handoverKeeper) newChildCount() childCount {
+	return childCount{k.r.ctx, k.r.Client, semaphore.NewWeighted(surveysAtOnce)}
 }
 
 // in returns a number of records that some shards hold, and whether each of them has been heard.

@@ -75,8 +75,8 @@ func (r *Replica) writeMatter(w *wire.Write) (m matter[wire.Written], ok bool) {
 		return summons.Excuse
 	}
 	if record.Kind != posting.Card {
-		timely := r.inForce(w.Pass.Slot.Period)
-		m.Admitted = func(ctx context.Context) bool { return timely && r.signedByPresentMembers(ctx, record, &w.Pass) }
+		timely := r.gate.inForce(w.Pass.Slot.Period)
+		m.Admitted = func(ctx context.Context) bool { return timely && r.gate.signedByPresentMembers(ctx, record, &w.Pass) }
 	}
 	if record.Kind == posting.Post {
 		m.Shard, m.Post, m.Hides = w.Shard, record.ID, func(page *wire.Page) bool { return r.hides(page, record) }
@@ -87,7 +87,7 @@ func (r *Replica) writeMatter(w *wire.Write) (m matter[wire.Written], ok bool) {
 // lapsedWithinATrial reports whether an admission that has lapsed may have been in force when a juror opened its trial.
 func (r *Replica) lapsedWithinATrial(period uint64) bool {
 	opened := r.Clock.Now().Add(-jury.TrialTime - posting.ClockSlack)
-	return r.periodOver(period) && period >= wire.PeriodAt(opened.Add(-wire.AdmissionGrace), r.Rules.Period)
+	return r.gate.periodOver(period) && period >= wire.PeriodAt(opened.Add(-wire.AdmissionGrace), r.Rules.Period)
 }
 
 // hides reports whether a page has neither a post, nor what has taken its place, nor a hand-over to look in.
@@ -114,13 +114,13 @@ func offerMatter(offer *wire.Offer) (m matter[wire.Written], ok bool) {
 
 func (r *Replica) admitMatter(admit *wire.Admit) (m matter[wire.Ruling], ok bool) {
 	record, at, err := parseAdmit(admit)
-	if err != nil || !r.inForce(admit.Period) || record.Kind == posting.Tombstone && r.Verifier.Verify(record) != nil {
+	if err != nil || !r.gate.inForce(admit.Period) || record.Kind == posting.Tombstone && r.Verifier.Verify(record) != nil {
 		return m, false
 	}
 	m.Matter = summons.Matter{At: at, Record: wire.RefOf(record.ID, record.Sum), Compelling: summons.Progress}
 	var claim *posting.Record
 	if admit.Claim != nil {
-		if claim, err = record, r.checkClaim(record, admit.Period); err != nil {
+		if claim, err = record, r.gate.checkClaim(record, admit.Period); err != nil {
 			return m, false
 		}
 		if m.Record = wire.RefOf(claim.ID, claim.Sum); !admit.Peek {

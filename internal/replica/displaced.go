@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -18,6 +20,20 @@ type duty struct {
 	foremost bool
 }
 
+// displacements remembers what has been established about displaced records.
+type displacements struct {
+	// owed holds the displaced versions whose shards the courier has been told to clear, and whether the duty is foremost.
+	owed *lru.Cache[posting.Sum, bool]
+	// writers holds, by the sum of a tombstone or profile, who brought it to its author's shard.
+	writers *lru.Cache[posting.Sum, writer]
+}
+
+func newDisplacements() displacements {
+	owed, _ := lru.New[posting.Sum, bool](1024) // fails only for a size below 1
+	writers, _ := lru.New[posting.Sum, writer](64)
+	return displacements{owed, writers}
+}
+
 // noteDisplaced gives that duty to every holder of an author's shard at which two versions meet, in case the author's
 // device never knew of both. After a cut any of them may have had the only copy of the loser. It returns nil if there is none.
 func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.Record, wins bool) (*duty, error) {
@@ -29,7 +45,7 @@ func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.R
 		return nil, nil
 	}
 	// Once is enough, however often a neighbour brings the old version back.
-	if !wins && r.confirmed.owed.Contains(loser.Sum) {
+	if !wins && r.displaced.owed.Contains(loser.Sum) {
 		return nil, nil
 	}
 	rank := ring.Replicas
@@ -42,7 +58,7 @@ func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.R
 // beginDuties follows the sync of the update that noted them.
 func (r *Replica) beginDuties(duties []*duty) {
 	for _, d := range duties {
-		r.confirmed.owed.Add(d.loser, d.foremost)
+		r.displaced.owed.Add(d.loser, d.foremost)
 	}
 	if len(duties) > 0 {
 		r.Courier.Wake()
@@ -51,7 +67,7 @@ func (r *Replica) beginDuties(duties []*duty) {
 
 func (r *Replica) serveOwes(_ context.Context, _ peerid.Peer, request wire.Request[wire.Owes]) (wire.Reply[bool], error) {
 	role := r.RoleAt(request.Body.At)
-	foremost, _ := r.confirmed.owed.Peek(request.Body.Loser)
+	foremost, _ := r.displaced.owed.Peek(request.Body.Loser)
 	cleared := foremost && len(r.Courier.Uncleared(request.Body.ID)) == 0
 	return reply(role, request.Named, role.Writes, cleared), r.checkStore()
 }
@@ -64,12 +80,12 @@ type writer struct {
 
 func (r *Replica) noteWriter(from peerid.ID, e shard.Entry) {
 	if e.Record.Kind != posting.Post && e.IsAtAuthor() {
-		r.confirmed.writers.ContainsOrAdd(e.Record.Sum, writer{from, e.Record.ID})
+		r.displaced.writers.ContainsOrAdd(e.Record.Sum, writer{from, e.Record.ID})
 	}
 }
 
 func (r *Replica) serveCleared(_ context.Context, from peerid.Peer, cleared wire.Cleared) (struct{}, error) {
-	if w, ok := r.confirmed.writers.Peek(cleared.Winner); ok && w.peer == from.ID {
+	if w, ok := r.displaced.writers.Peek(cleared.Winner); ok && w.peer == from.ID {
 		for _, loser := range cleared.Losers[:min(len(cleared.Losers), wire.MaxOthers)] {
 			r.Courier.Excuse(w.record, cleared.Winner, loser)
 		}

@@ -9,9 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/singleflight"
-
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -49,28 +46,11 @@ func drainPause(rank int) time.Duration {
 	return drainRetry
 }
 
-// confirmations remembers what has been established about hand-overs and displaced records.
-type confirmations struct {
-	links   *lru.Cache[[2]shard.Shard, struct{}]
-	pending *singleflight.Group
-	// owed holds the displaced versions whose shards the courier has been told to clear, and whether the duty is foremost.
-	owed *lru.Cache[posting.Sum, bool]
-	// writers holds, by the sum of a tombstone or profile, who brought it to its author's shard.
-	writers *lru.Cache[posting.Sum, writer]
-}
-
-func newConfirmations() confirmations {
-	links, _ := lru.New[[2]shard.Shard, struct{}](256) // fails only for a size below 1
-	owed, _ := lru.New[posting.Sum, bool](1024)
-	writers, _ := lru.New[posting.Sum, writer](64)
-	return confirmations{writers: writers, links: links, pending: new(singleflight.Group), owed: owed}
-}
-
 // confirm reports whether a quorum of parent has handed records to child, so that readers will look there. The
 // contacts of a hot term know, which spares its home. For a writer's hint they can say no too, since only they give hints.
-func (r *Replica) confirm(ctx context.Context, parent, child shard.Shard, hinted bool) bool {
+func (k *handoverKeeper) confirm(ctx context.Context, parent, child shard.Shard, hinted bool) bool {
 	link := [2]shard.Shard{parent, child}
-	if r.confirmed.links.Contains(link) {
+	if k.links.Contains(link) {
 		return true
 	}
 	h := shard.Handover{Range: child.Range}
@@ -81,32 +61,32 @@ func (r *Replica) confirm(ctx context.Context, parent, child shard.Shard, hinted
 		return false
 	}
 	from, to := shard.KeyAt(parent.Position(), posting.ID{}), shard.KeyAt(child.Position(), posting.ID{})
-	_, err, _ := r.confirmed.pending.Do(string(from[:8])+string(to[:8]), func() (any, error) {
+	_, err, _ := k.confirming.Do(string(from[:8])+string(to[:8]), func() (any, error) {
 		if h.LaneBits > 0 {
-			if borneOut, denied := r.noticed(ctx, parent, h); borneOut {
-				return r.confirmed.links.Add(link, struct{}{}), nil
+			if borneOut, denied := k.noticed(ctx, parent, h); borneOut {
+				return k.links.Add(link, struct{}{}), nil
 			} else if denied && hinted {
 				return nil, errUnconfirmed
 			}
 		}
 		shows := func(p wire.Page) bool { return slices.Contains(p.Handovers, h) }
 		// A quorum without it settles the matter too, or a false hint would wait out every silent replica.
-		pages := r.Survey(ctx, parent, h.Range.Start, h.Range.Start, controlClass, func(pages []wire.Page) bool {
+		pages := k.r.Survey(ctx, parent, h.Range.Start, h.Range.Start, controlClass, func(pages []wire.Page) bool {
 			shown := quorum.Count(pages, shows)
 			return max(shown, len(pages)-shown) >= ring.Quorum
 		})
 		if quorum.Count(pages, shows) < ring.Quorum {
 			return nil, errUnconfirmed
 		}
-		return r.confirmed.links.Add(link, struct{}{}), nil
+		return k.links.Add(link, struct{}{}), nil
 	})
 	return err == nil
 }
 
 // drain moves a shard's handed-over records to its children, and then drops them.
-func (r *Replica) drain(s shard.Shard) (again time.Duration) {
-	c, err := r.contentsOf(s)
-	st := r.table.Load().at(s.Position())
+func (k *handoverKeeper) drain(s shard.Shard) (again time.Duration) {
+	c, err := k.contentsOf(s)
+	st := k.r.table.Load().at(s.Position())
 	if err != nil || st == nil || len(c.handed) == 0 {
 		return 0
 	}
@@ -116,7 +96,7 @@ func (r *Replica) drain(s shard.Shard) (again time.Duration) {
 	loads, items := map[shard.Shard][]*posting.Record{}, map[posting.ID]reconcile.Item{}
 	for _, id := range c.handed {
 		key := shard.KeyAt(s.Position(), id)
-		value, _ := r.stored(key)
+		value, _ := k.r.stored(key)
 		if value == nil {
 			continue
 		}
@@ -124,7 +104,7 @@ func (r *Replica) drain(s shard.Shard) (again time.Duration) {
 		if err != nil {
 			continue
 		}
-		if len(r.uncleared(&shard.Entry{Shard: s, Record: record})) == 0 {
+		if len(k.r.uncleared(&shard.Entry{Shard: s, Record: record})) == 0 {
 			items[id] = reconcile.Item{Key: key, Sum: record.Sum}
 		} else {
 			again = drainRetry // its duty is handed on only with it
@@ -143,27 +123,27 @@ func (r *Replica) drain(s shard.Shard) (again time.Duration) {
 			part := slices.DeleteFunc(slices.Clone(records), func(record *posting.Record) bool {
 				return (int(record.Sum[1])%ring.Replicas == st.rank) != own
 			})
-			for _, record := range r.move(s, child, part) {
+			for _, record := range k.move(s, child, part) {
 				delete(items, record.ID)
 				again = drainRetry
 			}
 		}
-		if own && !quorum.Sleep(r.ctx, beat) {
+		if own && !quorum.Sleep(k.r.ctx, beat) {
 			return 0
 		}
 	}
-	if len(items) == 0 || !quorum.Sleep(r.ctx, dropAfter) {
+	if len(items) == 0 || !quorum.Sleep(k.r.ctx, dropAfter) {
 		return again
 	}
 	moved := slices.Collect(maps.Values(items))
-	if r.noteMoved(moved); r.drop(moved) != nil {
+	if k.noteMoved(moved); k.r.drop(moved) != nil {
 		return drainRetry
 	}
 	return again
 }
 
 // move saves records in a child shard, batch by batch, and returns those that it could not.
-func (r *Replica) move(parent, child shard.Shard, records []*posting.Record) (left []*posting.Record) {
+func (k *handoverKeeper) move(parent, child shard.Shard, records []*posting.Record) (left []*posting.Record) {
 	for len(records) > 0 {
 		n, size := 0, 0
 		for ; n < len(records) && size < moveBytes; n++ {
@@ -171,26 +151,26 @@ func (r *Replica) move(parent, child shard.Shard, records []*posting.Record) (le
 		}
 		var sent atomic.Int64
 		start := time.Now()
-		if !r.Endpoint.AwaitPosting(r.ctx, size) || !r.moveBatch(parent, child, records[:n], &sent) {
+		if !k.r.Endpoint.AwaitPosting(k.r.ctx, size) || !k.moveBatch(parent, child, records[:n], &sent) {
 			break
 		}
 		records = records[n:]
-		if budget := r.Endpoint.Budget(); budget > 0 {
-			quorum.Sleep(r.ctx, time.Duration(float64(8*sent.Load())/drainShare/float64(budget)*float64(time.Second))-time.Since(start))
+		if budget := k.r.Endpoint.Budget(); budget > 0 {
+			quorum.Sleep(k.r.ctx, time.Duration(float64(8*sent.Load())/drainShare/float64(budget)*float64(time.Second))-time.Since(start))
 		}
 	}
 	return records
 }
 
-func (r *Replica) moveBatch(parent, child shard.Shard, records []*posting.Record, sent *atomic.Int64) bool {
+func (k *handoverKeeper) moveBatch(parent, child shard.Shard, records []*posting.Record, sent *atomic.Int64) bool {
 	offer := wire.Move{Parent: parent, Shard: child}
 	for _, record := range records {
 		offer.Offer = append(offer.Offer, wire.RefOf(record.ID, record.Sum))
 	}
-	round := quorum.Begin(r.ctx, r.Client, child.Position(), overlay.RouteOptions{Class: transport.Repair},
+	round := quorum.Begin(k.r.ctx, k.r.Client, child.Position(), overlay.RouteOptions{Class: transport.Repair},
 		func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Moved], error) {
 			sent.Add(int64(moveOverhead + len(offer.Offer)*len(wire.Ref{})))
-			answer, err := quorum.Call(r.Client, wire.MoveMethod, offer)(ctx, to)
+			answer, err := quorum.Call(k.r.Client, wire.MoveMethod, offer)(ctx, to)
 			if err != nil || !answer.Serving || len(answer.Body.Lacks) == 0 {
 				return answer, err
 			}
@@ -201,7 +181,7 @@ func (r *Replica) moveBatch(parent, child shard.Shard, records []*posting.Record
 					sent.Add(int64(len(record.Raw)))
 				}
 			}
-			return quorum.Call(r.Client, wire.MoveMethod, rest)(ctx, to)
+			return quorum.Call(k.r.Client, wire.MoveMethod, rest)(ctx, to)
 		})
 	defer round.Close()
 	for round.Next() {
@@ -212,36 +192,36 @@ func (r *Replica) moveBatch(parent, child shard.Shard, records []*posting.Record
 	return false
 }
 
-func (r *Replica) serveMove(ctx context.Context, from peerid.Peer, request wire.Request[wire.Move]) (wire.Reply[wire.Moved], error) {
+func (k *handoverKeeper) serveMove(ctx context.Context, from peerid.Peer, request wire.Request[wire.Move]) (wire.Reply[wire.Moved], error) {
 	move, at := &request.Body, request.Body.Shard.Position()
 	var moved wire.Moved
-	if role := r.RoleAt(at); !role.Writes {
+	if role := k.r.RoleAt(at); !role.Writes {
 		return reply(role, request.Named, false, moved), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
 	defer cancel()
-	if len(move.Offer) > moveBytes/64 || !r.confirm(ctx, move.Parent, move.Shard, false) {
+	if len(move.Offer) > moveBytes/64 || !k.confirm(ctx, move.Parent, move.Shard, false) {
 		return wire.Reply[wire.Moved]{}, errUnconfirmed
 	}
-	err := r.Store.View(func(tx store.Reader) error {
+	err := k.r.Store.View(func(tx store.Reader) error {
 		moved.Lacks = lacking(tx, at, move.Offer)
 		return nil
 	})
 	if err == nil && len(move.Records) > 0 {
-		err = r.takeMoved(ctx, from.ID, move)
+		err = k.takeMoved(ctx, from.ID, move)
 	}
-	role := r.RoleAt(at)
-	return reply(role, request.Named, role.Writes, moved), cmp.Or(err, r.checkStore())
+	role := k.r.RoleAt(at)
+	return reply(role, request.Named, role.Writes, moved), cmp.Or(err, k.r.checkStore())
 }
 
 // takeMoved keeps records without admissions, which only a holder of the parent may send.
-func (r *Replica) takeMoved(ctx context.Context, from peerid.ID, move *wire.Move) error {
-	if holders, err := r.signersAt(ctx, move.Parent.Position(), []peerid.Tag{peerid.TagOf(from)}); err != nil || holders[0] != from {
+func (k *handoverKeeper) takeMoved(ctx context.Context, from peerid.ID, move *wire.Move) error {
+	if holders, err := k.r.gate.signersAt(ctx, move.Parent.Position(), []peerid.Tag{peerid.TagOf(from)}); err != nil || holders[0] != from {
 		return cmp.Or(err, errNoAdmission)
 	}
 	var entries []shard.Entry
 	for _, raw := range move.Records {
-		record, err := r.Verifier.Open(raw)
+		record, err := k.r.Verifier.Open(raw)
 		if err != nil {
 			return err
 		}
@@ -251,5 +231,5 @@ func (r *Replica) takeMoved(ctx context.Context, from peerid.ID, move *wire.Move
 		}
 		entries = append(entries, entry)
 	}
-	return r.keep(entries, false)
+	return k.r.keep(entries, false)
 }

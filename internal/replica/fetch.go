@@ -56,7 +56,7 @@ func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, copied bool) (la
 // examine verifies an entry from a neighbour, unless it is of no use here.
 func (r *Replica) examine(e *shard.Entry, key shard.Key, from peerid.ID, t *table) (wanted bool, err error) {
 	at, _ := shard.SplitKey(key[:])
-	if t.at(at) == nil || r.lapsed(e.Record) {
+	if t.at(at) == nil || r.gate.lapsed(e.Record) {
 		return false, nil
 	}
 	if held, _ := r.stored(key); held != nil && (e.Record == nil || held.Sum() == e.Record.Sum) {
@@ -66,9 +66,9 @@ func (r *Replica) examine(e *shard.Entry, key shard.Key, from peerid.ID, t *tabl
 		return false, err
 	}
 	if e.Record == nil {
-		return r.seconded(*e, from, t.at(at))
+		return r.handovers.seconded(*e, from, t.at(at))
 	}
-	if r.moved.has(reconcile.Item{Key: key, Sum: e.Record.Sum}) {
+	if r.handovers.moved.has(reconcile.Item{Key: key, Sum: e.Record.Sum}) {
 		return false, nil
 	}
 	return true, r.Verifier.Verify(e.Record)

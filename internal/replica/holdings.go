@@ -102,17 +102,17 @@ func against(stored shard.Value, e *shard.Entry) (wins bool, rival *posting.Reco
 func (r *Replica) noteKept(e *shard.Entry, bulk bool) {
 	switch {
 	case e.Record == nil:
-		r.heldNow(e.Key())
-		r.attest(e.Shard, e.Handover)
-		r.tending.add(e.Shard, 0)
+		r.handovers.heldNow(e.Key())
+		r.handovers.attest(e.Shard, e.Handover)
+		r.handovers.tending.add(e.Shard, 0)
 	case e.Record.Sum[0]%sizeCheckOdds == 0 && e.Shard.Content() != shard.Claims:
-		r.tending.add(e.Shard, 0)
+		r.handovers.tending.add(e.Shard, 0)
 	case !bulk && len(r.handoversAt(e.Shard, e.Shard.OrderOf(e.Record.ID))) > 0:
-		r.tending.add(e.Shard, 0)
+		r.handovers.tending.add(e.Shard, 0)
 	}
 	if terms := e.PostTerms(); terms != nil && !bulk {
 		r.Sample(terms, e.Shard.Home)
-		r.noteWrite(e)
+		r.handovers.noteWrite(e)
 	}
 }
 

@@ -38,37 +38,37 @@ type inquiry struct {
 }
 
 // mayLackHandover reports whether the shard at a position may have handed records to a child that we do not know of.
-func (r *Replica) mayLackHandover(at ring.Position) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.offers.doubts[at] > 0
+func (k *handoverKeeper) mayLackHandover(at ring.Position) bool {
+	k.r.mu.Lock()
+	defer k.r.mu.Unlock()
+	return k.offers.doubts[at] > 0
 }
 
 // beginInquiries takes up those of some offers that have not been copied.
-func (r *Replica) beginInquiries(offers []*offer) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+func (k *handoverKeeper) beginInquiries(offers []*offer) {
+	k.r.mu.Lock()
+	defer k.r.mu.Unlock()
 	for _, o := range offers {
-		if key := o.entry.Key(); r.offers.all[key] == o {
-			o.inquiry, r.offers.asking[key] = inquiry{needed: o.needed || o.overdue}, o
-			r.offers.setDoubt(o, o.doubt || o.needed)
-			signal(r.inquiring)
+		if key := o.entry.Key(); k.offers.all[key] == o {
+			o.inquiry, k.offers.asking[key] = inquiry{needed: o.needed || o.overdue}, o
+			k.offers.setDoubt(o, o.doubt || o.needed)
+			signal(k.inquiring)
 		}
 	}
 }
 
-func (r *Replica) inquireAsNeeded() {
+func (k *handoverKeeper) inquireAsNeeded() {
 	for {
 		select {
-		case <-r.ctx.Done():
+		case <-k.r.ctx.Done():
 			return
-		case <-r.inquiring:
+		case <-k.inquiring:
 		}
-		for due, left := r.dueInquiries(); left; due, left = r.dueInquiries() {
+		for due, left := k.dueInquiries(); left; due, left = k.dueInquiries() {
 			for s, offers := range due {
-				r.inquire(s, offers)
+				k.inquire(s, offers)
 			}
-			if !quorum.Sleep(r.ctx, leastInquiryPause) {
+			if !quorum.Sleep(k.r.ctx, leastInquiryPause) {
 				return
 			}
 		}
@@ -76,15 +76,15 @@ func (r *Replica) inquireAsNeeded() {
 }
 
 // dueInquiries returns all those of each shard that has one due, and whether any has yet to end.
-func (r *Replica) dueInquiries() (due map[shard.Shard][]*offer, left bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+func (k *handoverKeeper) dueInquiries() (due map[shard.Shard][]*offer, left bool) {
+	k.r.mu.Lock()
+	defer k.r.mu.Unlock()
 	all, due := map[shard.Shard][]*offer{}, map[shard.Shard][]*offer{}
-	for _, o := range r.offers.asking {
+	for _, o := range k.offers.asking {
 		all[o.entry.Shard] = append(all[o.entry.Shard], o)
 	}
 	for s, offers := range all {
-		if len(slices.DeleteFunc(slices.Clone(offers), r.notDue)) > 0 {
+		if len(slices.DeleteFunc(slices.Clone(offers), k.notDue)) > 0 {
 			due[s] = offers
 		}
 	}
@@ -92,8 +92,8 @@ func (r *Replica) dueInquiries() (due map[shard.Shard][]*offer, left bool) {
 }
 
 // inquire copies those of one shard's offers that their children bear out.
-func (r *Replica) inquire(s shard.Shard, offers []*offer) {
-	c, err := r.contentsOf(s)
+func (k *handoverKeeper) inquire(s shard.Shard, offers []*offer) {
+	c, err := k.contentsOf(s)
 	if err != nil {
 		return
 	}
@@ -101,81 +101,81 @@ func (r *Replica) inquire(s shard.Shard, offers []*offer) {
 	hoped := contents{handovers: slices.Clone(c.handovers)}
 	var asking errgroup.Group
 	asking.SetLimit(inquiriesAtOnce)
-	count := r.newChildCount()
+	count := k.newChildCount()
 	for _, o := range offers {
 		if slices.Contains(c.handovers, o.entry.Handover) {
-			r.heldNow(o.entry.Key())
+			k.heldNow(o.entry.Key())
 			continue
 		}
 		var children []shard.Shard
-		if h := o.entry.Handover; hoped.couldHave(h, r.latestLanes()) {
+		if h := o.entry.Handover; hoped.couldHave(h, k.latestLanes()) {
 			hoped.handovers, children = append(hoped.handovers, h), s.Children(h)
 		}
-		if r.takeTurn(o, len(children)) {
+		if k.takeTurn(o, len(children)) {
 			asking.Go(func() error {
 				moved, known := count.in(children)
-				r.Log.Debug("asked the children of a hand-over that few have", "shard", o.at, "children", len(children), "records", moved, "known", known)
-				r.noteCount(o, moved, known)
+				k.r.Log.Debug("asked the children of a hand-over that few have", "shard", o.at, "children", len(children), "records", moved, "known", known)
+				k.noteCount(o, moved, known)
 				return nil
 			})
 		}
 	}
 	_ = asking.Wait() // none fails
-	if entries := r.judge(c, offers); len(entries) > 0 && r.keep(entries, false) == nil {
-		signal(r.wake)
+	if entries := k.judge(c, offers); len(entries) > 0 && k.r.keep(entries, false) == nil {
+		signal(k.r.wake)
 	}
 }
 
 // noteCount follows the asking of an offer's children. If they are empty, nothing has been drained and nothing is hidden.
-func (r *Replica) noteCount(o *offer, moved int, known bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.offers.asking[o.entry.Key()] != o {
+func (k *handoverKeeper) noteCount(o *offer, moved int, known bool) {
+	k.r.mu.Lock()
+	defer k.r.mu.Unlock()
+	if k.offers.asking[o.entry.Key()] != o {
 		return
 	}
-	now := r.Clock.Elapsed()
+	now := k.r.Clock.Elapsed()
 	o.moved, o.counted, o.due = moved, known && moved > 0, now+min((now-o.since)/4, mostInquiryPause)
 	if !known || moved > 0 {
 		return
 	}
-	if allowance := r.vouching(o); allowance != nil {
+	if allowance := k.vouching(o); allowance != nil {
 		allowance.Reserve()
 	}
-	if r.offers.setDoubt(o, false); o.needed && !o.lookedOnce {
+	if k.offers.setDoubt(o, false); o.needed && !o.lookedOnce {
 		o.lookedOnce, o.due = true, now+secondLookAfter
 	} else {
-		delete(r.offers.asking, o.entry.Key())
+		delete(k.offers.asking, o.entry.Key())
 	}
 }
 
 // takeTurn reports whether so many children of an offer are to be asked now.
-func (r *Replica) takeTurn(o *offer, children int) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if o.counted || r.notDue(o) {
+func (k *handoverKeeper) takeTurn(o *offer, children int) bool {
+	k.r.mu.Lock()
+	defer k.r.mu.Unlock()
+	if o.counted || k.notDue(o) {
 		return false
 	}
 	for i := 0; i < children && !o.doubt; i++ {
-		r.offers.idle.Reserve()
+		k.offers.idle.Reserve()
 	}
 	return true
 }
 
 // judge returns the offers to copy now. One that must wait for its partner's credit leaves the shard in doubt.
-func (r *Replica) judge(c contents, offers []*offer) (taken []shard.Entry) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	offers = slices.DeleteFunc(offers, func(o *offer) bool { return r.offers.asking[o.entry.Key()] != o })
+func (k *handoverKeeper) judge(c contents, offers []*offer) (taken []shard.Entry) {
+	k.r.mu.Lock()
+	defer k.r.mu.Unlock()
+	offers = slices.DeleteFunc(offers, func(o *offer) bool { return k.offers.asking[o.entry.Key()] != o })
 	// Each may account for others.
 	for before := -1; before < len(taken); {
 		before = len(taken)
 		offers = slices.DeleteFunc(offers, func(o *offer) bool {
 			// The next lanes are still empty, and become credible once those before them are taken.
 			h := o.entry.Handover
-			if next := o.needed && h.LaneBits > 0 && r.takes(o, c, true); !next && !c.withChildrenBearOut(h, o.moved, r.latestLanes(), o.needed) {
+			if next := o.needed && h.LaneBits > 0 && k.takes(o, c, true); !next && !c.withChildrenBearOut(h, o.moved, k.latestLanes(), o.needed) {
 				return false
 			}
-			if r.offers.setDoubt(o, true); o.needed || r.spendCredit(o.from) {
+			if k.offers.setDoubt(o, true); o.needed || k.spendCredit(o.from) {
 				taken, c.handovers = append(taken, o.entry), append(c.handovers, h)
 			}
 			return true
@@ -183,8 +183,8 @@ func (r *Replica) judge(c contents, offers []*offer) (taken []shard.Entry) {
 	}
 	for _, o := range offers {
 		if o.counted {
-			r.offers.setDoubt(o, false)
-			o.due = r.Clock.Elapsed() + mostInquiryPause
+			k.offers.setDoubt(o, false)
+			o.due = k.r.Clock.Elapsed() + mostInquiryPause
 		}
 	}
 	return taken
@@ -193,18 +193,18 @@ func (r *Replica) judge(c contents, offers []*offer) (taken []shard.Entry) {
 // The methods below need Replica.mu.
 
 // notDue also puts off the offers of a partner that keeps inventing them, which then leave nothing in doubt.
-func (r *Replica) notDue(o *offer) bool {
-	if !o.needed && !o.counted && r.vouching(o) == nil {
-		r.offers.setDoubt(o, false)
+func (k *handoverKeeper) notDue(o *offer) bool {
+	if !o.needed && !o.counted && k.vouching(o) == nil {
+		k.offers.setDoubt(o, false)
 		return true
 	}
-	return o.due > r.Clock.Elapsed() || !o.doubt && !o.counted && (r.offers.idle.Tokens() < 1 || r.Endpoint.Strained())
+	return o.due > k.r.Clock.Elapsed() || !o.doubt && !o.counted && (k.offers.idle.Tokens() < 1 || k.r.Endpoint.Strained())
 }
 
 // vouching returns the allowance of one of an offer's partners that has some left, or nil.
-func (r *Replica) vouching(o *offer) *rate.Limiter {
+func (k *handoverKeeper) vouching(o *offer) *rate.Limiter {
 	for _, id := range o.from {
-		p := r.partners[id]
+		p := k.r.partners[id]
 		if p != nil && p.vain == nil {
 			p.vain = rate.NewLimiter(rate.Every(vainInquiryEvery), maxVainInquiries)
 		}

@@ -69,9 +69,9 @@ func (m *movedRecords) has(item reconcile.Item) bool {
 }
 
 // noteMoved remembers items that are about to be dropped, and forgets the old ones.
-func (r *Replica) noteMoved(items []reconcile.Item) {
-	for _, item := range r.moved.add(items) {
-		r.index.Touch(item.Key)
+func (k *handoverKeeper) noteMoved(items []reconcile.Item) {
+	for _, item := range k.moved.add(items) {
+		k.r.index.Touch(item.Key)
 	}
 }
 

@@ -81,14 +81,14 @@ func (b *offerBook) setDoubt(o *offer, doubt bool) {
 }
 
 // seconded notes that a partner has a hand-over, and reports whether it is now to be copied.
-func (r *Replica) seconded(e shard.Entry, from peerid.ID, in *stretch) (bool, error) {
-	if r.plausible(e.Shard, e.Handover) {
+func (k *handoverKeeper) seconded(e shard.Entry, from peerid.ID, in *stretch) (bool, error) {
+	if k.plausible(e.Shard, e.Handover) {
 		return true, nil
 	}
 	key := e.Key()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	p, o := r.partners[from], r.offers.all[key]
+	k.r.mu.Lock()
+	defer k.r.mu.Unlock()
+	p, o := k.r.partners[from], k.offers.all[key]
 	switch {
 	case p == nil:
 		return false, nil
@@ -98,14 +98,14 @@ func (r *Replica) seconded(e shard.Entry, from peerid.ID, in *stretch) (bool, er
 		return false, errTooManyOffers
 	case o == nil:
 		o = &offer{entry: e, at: e.Shard.Position()}
-		r.offers.all[key] = o
+		k.offers.all[key] = o
 	}
 	p.offered++
-	r.offers.open[key] = o
-	o.from, o.since, o.open = append(o.from, from), r.Clock.Elapsed(), true
+	k.offers.open[key] = o
+	o.from, o.since, o.open = append(o.from, from), k.r.Clock.Elapsed(), true
 	o.witnessed = in.Fresh(o.since) && in.DoubtUntil == 0
 	// The fellows that are about to give us a lease without it may be in doubt themselves.
-	r.offers.setDoubt(o, o.doubt || !o.witnessed)
+	k.offers.setDoubt(o, o.doubt || !o.witnessed)
 	if has := func(set lease.Set) bool { return set.Has(from) }; has(in.Named) || slices.ContainsFunc(in.Open, has) {
 		o.seconds++
 	}
@@ -114,37 +114,37 @@ func (r *Replica) seconded(e shard.Entry, from peerid.ID, in *stretch) (bool, er
 
 // The methods below need Replica.mu.
 
-func (r *Replica) isPartner(id peerid.ID) bool { return r.partners[id] != nil }
+func (k *handoverKeeper) isPartner(id peerid.ID) bool { return k.r.partners[id] != nil }
 
-func (r *Replica) forgetOffer(key shard.Key) {
-	for _, id := range r.offers.all[key].from {
-		if p := r.partners[id]; p != nil {
+func (k *handoverKeeper) forgetOffer(key shard.Key) {
+	for _, id := range k.offers.all[key].from {
+		if p := k.r.partners[id]; p != nil {
 			p.offered = max(p.offered-1, 0)
 		}
 	}
-	r.offers.setDoubt(r.offers.all[key], false)
-	delete(r.offers.all, key)
-	delete(r.offers.open, key)
-	delete(r.offers.asking, key)
+	k.offers.setDoubt(k.offers.all[key], false)
+	delete(k.offers.all, key)
+	delete(k.offers.open, key)
+	delete(k.offers.asking, key)
 }
 
 // spent reports whether nothing more can come of an offer. One that leaves a doubt outlasts its partners.
-func (r *Replica) spent(key shard.Key, o *offer, now time.Duration) bool {
-	unanswered := r.offers.asking[key] != nil && !o.counted
+func (k *handoverKeeper) spent(key shard.Key, o *offer, now time.Duration) bool {
+	unanswered := k.offers.asking[key] != nil && !o.counted
 	switch {
-	case r.table.Load().at(o.at) == nil:
+	case k.r.table.Load().at(o.at) == nil:
 		return true
 	case o.doubt, unanswered && o.needed:
 		return false
 	}
-	return !slices.ContainsFunc(o.from, r.isPartner) || now-o.since > offersKept && !o.open && !unanswered
+	return !slices.ContainsFunc(o.from, k.isPartner) || now-o.since > offersKept && !o.open && !unanswered
 }
 
-func (r *Replica) offeredBy(id peerid.ID, within span) bool {
-	if r.partners[id].offered == 0 {
+func (k *handoverKeeper) offeredBy(id peerid.ID, within span) bool {
+	if k.r.partners[id].offered == 0 {
 		return false
 	}
-	for _, o := range r.offers.open {
+	for _, o := range k.offers.open {
 		if o.open && contains(within, o.at) && slices.Contains(o.from, id) {
 			return true
 		}
@@ -153,22 +153,22 @@ func (r *Replica) offeredBy(id peerid.ID, within span) bool {
 }
 
 // settleOffers follows a renewal of the stretch, and returns the offers that it has shown to lack a quorum.
-func (r *Replica) settleOffers(s *stretch) (settled []*offer) {
-	for key, o := range r.offers.open {
+func (k *handoverKeeper) settleOffers(s *stretch) (settled []*offer) {
+	for key, o := range k.offers.open {
 		if o.open && contains(s.span, o.at) && s.AsOf > o.since {
 			o.open, o.overdue, settled = false, false, append(settled, o)
 		}
-		if r.spent(key, o, s.AsOf) {
-			r.forgetOffer(key)
+		if k.spent(key, o, s.AsOf) {
+			k.forgetOffer(key)
 		} else if !o.open {
-			delete(r.offers.open, key)
+			delete(k.offers.open, key)
 		}
 	}
-	if s.AsOf-r.offers.tidied > tidyEvery {
-		r.offers.tidied = s.AsOf
-		for key, o := range r.offers.all {
-			if r.spent(key, o, s.AsOf) {
-				r.forgetOffer(key)
+	if s.AsOf-k.offers.tidied > tidyEvery {
+		k.offers.tidied = s.AsOf
+		for key, o := range k.offers.all {
+			if k.spent(key, o, s.AsOf) {
+				k.forgetOffer(key)
 			}
 		}
 	}
@@ -176,13 +176,13 @@ func (r *Replica) settleOffers(s *stretch) (settled []*offer) {
 }
 
 // overdueOffers returns all the open ones once any has waited too long, or a partner with a new one at each poll would never count.
-func (r *Replica) overdueOffers(within span) (open []*offer) {
-	for _, o := range r.offers.open {
+func (k *handoverKeeper) overdueOffers(within span) (open []*offer) {
+	for _, o := range k.offers.open {
 		if o.open && contains(within, o.at) {
 			open = append(open, o)
 		}
 	}
-	if !slices.ContainsFunc(open, func(o *offer) bool { return r.Clock.Elapsed()-o.since > offerPatience }) {
+	if !slices.ContainsFunc(open, func(o *offer) bool { return k.r.Clock.Elapsed()-o.since > offerPatience }) {
 		return nil
 	}
 	for _, o := range open {
@@ -192,7 +192,7 @@ func (r *Replica) overdueOffers(within span) (open []*offer) {
 }
 
 // adopt stores the offered hand-overs that the shard's own records bear out. It leaves the rest to inquiries, and takes Replica.mu itself.
-func (r *Replica) adopt(offers []*offer) {
+func (k *handoverKeeper) adopt(offers []*offer) {
 	var entries []shard.Entry
 	looked := map[shard.Shard]contents{}
 	slices.SortFunc(offers, func(a, b *offer) int { return groundsFirst(a.entry.Handover, b.entry.Handover) })
@@ -200,39 +200,41 @@ func (r *Replica) adopt(offers []*offer) {
 		s, h := o.entry.Shard, o.entry.Handover
 		c, ok := looked[s]
 		if !ok {
-			c, _ = r.contentsOf(s) // an empty shard bears nothing out
+			c, _ = k.contentsOf(s) // an empty shard bears nothing out
 		}
-		r.mu.Lock()
-		taken := r.takes(o, c, o.overdue)
+		k.r.mu.Lock()
+		taken := k.takes(o, c, o.overdue)
 		o.open = o.open && (taken || !o.overdue)
-		r.mu.Unlock()
+		k.r.mu.Unlock()
 		if taken {
 			entries, c.handovers = append(entries, o.entry), append(c.handovers, h)
 		}
 		looked[s] = c
 	}
-	if len(offers) > 0 && r.keep(entries, false) == nil {
-		signal(r.wake)
+	if len(offers) > 0 && k.r.keep(entries, false) == nil {
+		signal(k.r.wake)
 	}
-	r.beginInquiries(offers)
+	k.beginInquiries(offers)
 }
 
 // takes judges an offer by the shard's own records. If it is needed, two partners' word will do for what could be true. It needs Replica.mu.
-func (r *Replica) takes(o *offer, c contents, needed bool) bool {
-	h, latest := o.entry.Handover, r.latestLanes()
+func (k *handoverKeeper) takes(o *offer, c contents, needed bool) bool {
+	h, latest := o.entry.Handover, k.latestLanes()
 	if !needed {
-		return c.bearOut(h, latest) && r.spendCredit(o.from)
+		return c.bearOut(h, latest) && k.spendCredit(o.from)
 	}
 	possible := c.bearOut(h, latest) || c.fill(h) || len(o.from) > 1 && c.allow(h, latest, o.witnessed)
 	if h.LaneBits > 0 {
 		return possible // writers may be on their way to lanes that are still empty
 	}
 	// A true range holds records. If none is here they have been drained, which an inquiry will show.
-	return possible && slices.ContainsFunc(c.own, h.Range.Contains) && r.spendCredit(o.from)
+	return possible && slices.ContainsFunc(c.own, h.Range.Contains) && k.spendCredit(o.from)
 }
 
 // latestLanes is the last order at which lanes that exist now can begin.
-func (r *Replica) latestLanes() uint64 { return posting.OrderAt(r.Clock.Now().Add(2 * renewBefore)) }
+func (k *handoverKeeper) latestLanes() uint64 {
+	return posting.OrderAt(k.r.Clock.Now().Add(2 * renewBefore))
+}
 
 // groundsFirst puts hand-overs before those that they can account for: lanes as they grew, and then ranges.
 func groundsFirst(a, b shard.Handover) int {
@@ -240,9 +242,9 @@ func groundsFirst(a, b shard.Handover) int {
 }
 
 // spendCredit reports whether one of these partners may still have a hand-over taken on its word. It needs Replica.mu.
-func (r *Replica) spendCredit(partners []peerid.ID) bool {
+func (k *handoverKeeper) spendCredit(partners []peerid.ID) bool {
 	return slices.ContainsFunc(partners, func(id peerid.ID) bool {
-		p := r.partners[id]
+		p := k.r.partners[id]
 		if p != nil && p.credit == nil {
 			p.credit = rate.NewLimiter(rate.Every(creditEvery), maxCredit)
 		}
@@ -251,10 +253,10 @@ func (r *Replica) spendCredit(partners []peerid.ID) bool {
 }
 
 // heldNow forgets the offer of a hand-over that has been stored. It takes Replica.mu itself.
-func (r *Replica) heldNow(key shard.Key) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.offers.all[key] != nil {
-		r.forgetOffer(key)
+func (k *handoverKeeper) heldNow(key shard.Key) {
+	k.r.mu.Lock()
+	defer k.r.mu.Unlock()
+	if k.offers.all[key] != nil {
+		k.forgetOffer(key)
 	}
 }

@@ -13,15 +13,15 @@ import (
 
 // ration returns how many of an author's slots in a period this replica may grant, so that the rate
 // holds over all sides of a cut together.
-func (r *Replica) ration(author posting.Key, period uint64, role Role) uint32 {
-	within := func(t time.Time) bool { return wire.PeriodAt(t, r.Rules.Period) >= period }
-	rivalAt := r.Overlay.Standing().RivalAt
+func (g *gate) ration(author posting.Key, period uint64, role Role) uint32 {
+	within := func(t time.Time) bool { return wire.PeriodAt(t, g.r.Rules.Period) >= period }
+	rivalAt := g.r.Overlay.Standing().RivalAt
 	rivalled := func(by standing.Rival) bool { return rivalAt[by] != 0 && within(time.Unix(rivalAt[by], 0)) }
-	switch s, rate := r.table.Load().at(shard.Author(author, shard.Claims).Home), uint32(r.Rules.Rate); {
-	case s == nil || role.Partial && within(s.resumed) && !r.anyBanned(s.Owed, ring.Quorum):
+	switch s, rate := g.r.table.Load().at(shard.Author(author, shard.Claims).Home), uint32(g.r.Rules.Rate); {
+	case s == nil || role.Partial && within(s.resumed) && !g.r.anyBanned(s.Owed, ring.Quorum):
 		return 0 // whoever served before it may have granted them all, and a hostile quorum knew no rate anyway
 	case !role.Partial && (rivalled(standing.EqualRival) || rivalled(standing.SmallerRival)):
-		return rate - min(r.doubled(author, period), rate/2) // the sides have merged their claims
+		return rate - min(g.doubled(author, period), rate/2) // the sides have merged their claims
 	case rivalled(standing.EqualRival):
 		return rate / 2 // at most two sides go on
 	case rivalled(standing.SmallerRival):
@@ -32,9 +32,9 @@ func (r *Replica) ration(author posting.Key, period uint64, role Role) uint32 {
 }
 
 // doubled counts an author's claims in a period that are on the same slot as another.
-func (r *Replica) doubled(author posting.Key, period uint64) (n uint32) {
+func (g *gate) doubled(author posting.Key, period uint64) (n uint32) {
 	var last posting.Slot
-	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed takes no claim either
+	_ = g.r.Store.View(func(tx store.Reader) error { // a store that has failed takes no claim either
 		ascend(tx, shard.Author(author, shard.Claims).Home, posting.FirstAt(period), posting.LastAt(period), func(id posting.ID, _ shard.Value) bool {
 			if id.Slot() == last {
 				n++

@@ -173,7 +173,7 @@ func TestPagingReachesEveryHandoverOfALongList(t *testing.T) {
 func TestContentsAreHandedOverExactlyWhereAHandoverCoversThem(t *testing.T) {
 	for seed := range uint64(10) {
 		r := &Replica{Config: Config{Store: storeOf(t, randomShard(rand.New(rand.NewPCG(seed, 2)), 400, 0.1))}}
-		c := must(r.contentsOf(storm))
+		c := must(newHandoverKeeper(r).contentsOf(storm))
 		if len(c.own) == 0 || len(c.handed) == 0 || !slices.IsSorted(c.own) {
 			t.Fatalf("seed %d: %d own records and %d handed over", seed, len(c.own), len(c.handed))
 		}

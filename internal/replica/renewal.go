@@ -98,7 +98,7 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 			s.resumed, s.roll = wall, roll{}
 		}
 		s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven && !l.suspect
-		return l.settleOffers(s)
+		return l.handovers.settleOffers(s)
 	}
 	// A restarted peer may need every fellow, and one of those can keep it copying for ever.
 	waitedOut := s.Rooted && !s.Proven && s.DoubtUntil == 0 && now-s.Since > 2*lease.Patience
@@ -110,7 +110,7 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 		// The peers are there; only their data is not here yet.
 		s.stuck = time.Time{}
 		if onlyOffers || !heard.copying {
-			return l.overdueOffers(s.span)
+			return l.handovers.overdueOffers(s.span)
 		}
 		return nil
 	}
@@ -128,7 +128,7 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 			signal(l.wake)
 		}
 		if waitedOut || !heard.copying {
-			return l.overdueOffers(s.span)
+			return l.handovers.overdueOffers(s.span)
 		}
 	}
 	return nil
@@ -185,7 +185,7 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 				h.proposed = append(h.proposed, report)
 			} else if h.all = append(h.all, report); uncopied {
 				h.copying = true
-			} else if l.offeredBy(id, s.span) {
+			} else if l.handovers.offeredBy(id, s.span) {
 				h.offering = append(h.offering, report)
 			} else {
 				h.copied = append(h.copied, report)

@@ -17,7 +17,8 @@ func Retire(cfg Config) (stop func()) {
 		return func() {}
 	}
 	r := &Replica{Config: cfg, self: cfg.Endpoint.ID(), changes: newChangelog(cfg.Rand.Uint32(), cfg.Store.Commits)}
-	r.index = reconcile.NewIndex(summarised{storedSet{cfg.Store}, &r.moved})
+	r.gate, r.handovers = newGate(r), newHandoverKeeper(r)
+	r.index = reconcile.NewIndex(summarised{storedSet{cfg.Store}, &r.handovers.moved})
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.table.Store(&table{})
 	r.serveRepair()

@@ -70,7 +70,7 @@ func (s *sweeper) dropHandedOver(parent shard.Shard) error {
 	var moved []reconcile.Item
 	left := map[*posting.Record]bool{}
 	for child, records := range loads {
-		for _, record := range s.move(parent, child, records) {
+		for _, record := range s.handovers.move(parent, child, records) {
 			left[record] = true
 		}
 	}

@@ -13,10 +13,10 @@ import (
 
 // handOver stores our own decision. Fellow replicas come to it themselves or copy it, and nobody
 // relies on it before a quorum has it.
-func (r *Replica) handOver(s shard.Shard, h shard.Handover) bool {
-	err := r.keep([]shard.Entry{{Shard: s, Handover: h}}, false)
+func (k *handoverKeeper) handOver(s shard.Shard, h shard.Handover) bool {
+	err := k.r.keep([]shard.Entry{{Shard: s, Handover: h}}, false)
 	if err != nil {
-		r.Log.Warn("cannot store a hand-over", "error", err)
+		k.r.Log.Warn("cannot store a hand-over", "error", err)
 	}
 	return err == nil
 }
@@ -29,9 +29,9 @@ type contents struct {
 	handed    []posting.ID
 }
 
-func (r *Replica) contentsOf(s shard.Shard) (c contents, err error) {
+func (k *handoverKeeper) contentsOf(s shard.Shard) (c contents, err error) {
 	c.shard = s
-	err = r.Store.View(func(tx store.Reader) error {
+	err = k.r.Store.View(func(tx store.Reader) error {
 		c.handovers = handovers(tx, s.Position(), 0, math.MaxUint64)
 		// Both come latest first, so a hand-over that starts above a record is passed for good.
 		ahead := c.handovers
@@ -54,26 +54,26 @@ func (r *Replica) contentsOf(s shard.Shard) (c contents, err error) {
 }
 
 // tend keeps one shard within its size and write rate.
-func (r *Replica) tend(s shard.Shard) (again time.Duration) {
-	st := r.table.Load().at(s.Position())
+func (k *handoverKeeper) tend(s shard.Shard) (again time.Duration) {
+	st := k.r.table.Load().at(s.Position())
 	if st == nil || !st.held() {
 		return 0
 	}
-	if !st.Fresh(r.Clock.Elapsed()) {
+	if !st.Fresh(k.r.Clock.Elapsed()) {
 		return 2 * beat // decisions on half of the data would differ from the others'
 	}
-	c, err := r.contentsOf(s)
+	c, err := k.contentsOf(s)
 	if err != nil {
 		return 0
 	}
-	if h, full := s.NextHandover(c.own, c.handovers); full && r.handOver(s, h) {
+	if h, full := s.NextHandover(c.own, c.handovers); full && k.handOver(s, h) {
 		return 0 // storing it has put the shard on the agenda again
 	}
 	if len(c.handed) > 0 {
-		r.draining.add(s, drainPause(st.rank))
+		k.draining.add(s, drainPause(st.rank))
 	}
 	if st.rank >= ring.Replicas {
 		return 0
 	}
-	return r.watchLanes(s, c.handovers)
+	return k.watchLanes(s, c.handovers)
 }
