@@ -1,30 +1,28 @@
 /*
- * How a hand-over that nothing signs spreads among the five replicas of its shard.
+ * How a hand-over is sealed, and spreads among the five replicas of its shard.
  * A replica that shows it to a fellow "offers" it. handover.pml takes it from there.
  *
- * Either replicas 3 and 4 are hostile, and show it to whom they like, or up to two
- * replicas crash and have their places taken by standbys that never made it.
- *
- * Once the child has the post, the drain may take away the records that made the hand-over
- * credible. A liar may also plant a post in the child of one that it has invented.
+ * Either replicas 3 and 4 are hostile: they sign anything, and show it to whom they like.
+ * One honest replica may then be pushed out by a newcomer, and stays as a standby.
+ * Or up to two replicas crash, and have their places taken by newcomers.
+ * One that comes after the post is saved cannot tell whether the seal's signers were replicas.
  *
  * Properties: once a post is saved in the child and is due, a reader who hears any
- * three sure replicas reads the child, and no honest one is left without it; and a
- * hand-over that no honest replica could have made is never copied by one that has a
- * lease without the hostile ones.
+ * three sure replicas reads the child, and no honest one is left without it; and no
+ * honest replica ever holds a hand-over that no honest replica's own records have called for.
  *
  * -DWITHOUT=RULE takes one rule out, and a property must then fail.
  */
 
-#define QUORUM_REDIRECTS   1
-#define OFFER_HOLDS_LEASE  2
-#define COPY_CREDIBLE      3
-#define COPY_ONLY_CREDIBLE 4
-#define PAIR_ONLY_OVERDUE  5
-#define READ_ON_ONE_WORD   6
-#define DOUBT_UNTIL_ASKED  7
-#define COPY_BY_CHILD      8
-#define CHILD_IN_EARNEST   9
+#define QUORUM_REDIRECTS  1
+#define OFFER_HOLDS_LEASE 2
+#define OWN_EVIDENCE      3
+#define THREE_SIGN        4
+#define COPY_SEALED       5
+#define HOLDERS_SIGN      6
+#define STRANGER_BELIEVES 7
+#define WITNESS_DENIES    8
+#define READ_ON_ONE_WORD  9
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -40,95 +38,81 @@
 #define has(mask, i) (((mask) >> (i)) & 1)
 #define count(mask)  (has(mask, 0) + has(mask, 1) + has(mask, 2) + has(mask, 3) + has(mask, 4))
 
-/* Each of these is a mask of replicas. */
-byte fact;     /* the honest ones that hold the hand-over */
-byte current;  /* those whose lease began after the post was saved */
+/* Each of these is a mask of honest replicas. */
+byte fact;      /* those that hold the hand-over */
+byte current;   /* those whose lease began after the post was saved */
 byte down;
-byte asking;   /* those that have passed it over, and have yet to ask the child */
-byte needed;   /* those of them that had no lease without its offer */
-byte doubt;    /* those of them whose pages are partial meanwhile */
+byte newcomers; /* those that came after the post was saved */
+byte strangers; /* those that have yet to get their first lease */
 
-bit called;    /* records have called for it, as they must for an honest replica to make it */
-bit drained;   /* they are now in the child alone */
-bit planted;
+bit called;     /* the shard's records call for the hand-over */
+bit drained;    /* they are now in the child alone */
+bit endorsed;   /* an honest replica has signed it */
 bit saved;
-bit starved;   /* some honest replica has had no lease without the hostile ones */
-byte crashes;
+bit standby;    /* one that was pushed out holds the hand-over */
+byte changes;
 
-#define credible (called && !drained)
-
-/* Without that rule a report counts whatever its sender offers, so nothing makes a replica look at the offer. */
-#define passedBy (!rule(OFFER_HOLDS_LEASE))
-
-inline forget(mask) {
-	asking = asking & ~(mask); needed = needed & ~(mask); doubt = doubt & ~(mask)
-}
+#define enough    (rule(THREE_SIGN) -> 3 : 2)
+#define signs     ((called && !drained) || !rule(OWN_EVIDENCE))
+#define sealed    (endorsed || count(HOSTILE) >= enough)
+#define witnesses (HONEST & ~down & ~strangers & ~fact)
 
 /*
- * A poll's reply brings its sender's offer. The renewal leaves out those that made one
- * if it can, and else waits until it is overdue. Then the offer is copied or passed over.
- * The drain waits a lease time, so a replica that first hears of it afterwards had no lease.
+ * A poll's reply brings its sender's offer. The replica copies it by its seal, or asks the holders for a new one.
+ * Failing that, it renews without those that made the offer if it can.
  */
 inline renew(heard, offers) {
-	overdue = count(heard & ~offers) < 2 && rule(OFFER_HOLDS_LEASE);
-	starved = starved || (overdue && count(heard & HONEST) < 2);
+	needed = count(heard & ~offers) < 2 + has(strangers, _pid) && rule(OFFER_HOLDS_LEASE);
 	if
-	:: count(offers) >= 3 ||
-	   (count(offers) == 2 && (overdue || !rule(PAIR_ONLY_OVERDUE))) ||
-	   (offers != 0 && (credible || !rule(COPY_ONLY_CREDIBLE)) && (overdue || (rule(COPY_CREDIBLE) && !passedBy))) ->
+	:: offers != 0 && (
+	   (sealed && !has(newcomers, _pid) && rule(COPY_SEALED)) ||
+	   (count(offers) + (standby && rule(HOLDERS_SIGN)) >= enough) ||
+	   (needed && has(strangers, _pid) && rule(STRANGER_BELIEVES) && (witnesses == 0 || !rule(WITNESS_DENIES)))) ->
 		fact = fact | one(_pid); printf("replica %d copies it from %d\n", _pid, offers)
-	:: else ->
-		if
-		:: offers != 0 && !passedBy ->
-			asking = asking | one(_pid);
-			needed = needed | (overdue -> one(_pid) : 0);
-			doubt = doubt | (rule(DOUBT_UNTIL_ASKED) && (overdue || (drained && !has(current, _pid))) -> one(_pid) : 0)
-		:: else
-		fi
+	:: else
 	fi;
-	forget(fact);
-	current = current | (saved -> one(_pid) : 0)
+	if
+	:: needed && has(strangers & ~fact, _pid) && rule(STRANGER_BELIEVES) /* it waits */
+	:: else -> strangers = strangers & ~one(_pid); current = current | (saved -> one(_pid) : 0)
+	fi
+}
+
+inline vacate() {
+	changes++; fact = fact & ~one(_pid); current = current & ~one(_pid);
+	newcomers = newcomers | (saved -> one(_pid) : 0); strangers = strangers | one(_pid)
 }
 
 active [5] proctype replica() {
 	byte heard, lying;
-	bit overdue;
+	bit needed;
 
 	has(HONEST, _pid);
 end:	do
-	:: d_step { credible && !has(fact | down, _pid) -> fact = fact | one(_pid); forget(fact); printf("replica %d makes it\n", _pid) }
+	:: d_step {
+		signs && !has(fact | down | strangers, _pid) ->
+		endorsed = 1; fact = fact | one(_pid); printf("replica %d gathers a seal\n", _pid)
+	}
 	:: atomic {
 		!has(down, _pid) ->
 		select(heard : 0 .. ALL); select(lying : 0 .. HOSTILE / 8);
-		heard = heard & ~down & ~one(_pid);
+		heard = heard & ~down & ~strangers & ~one(_pid);
 		/* With two hostile replicas a post, too, spreads only because the honest ones hear each other. */
 		if
-		:: count(heard) >= 2 && (!HOSTILE || !called || (HONEST & ~heard) == one(_pid)) ->
+		:: count(heard) >= 2 + has(strangers, _pid) && (!HOSTILE || !called || (HONEST & ~heard) == one(_pid)) ->
 			renew(heard, (heard & (fact | lying * 8)))
 		:: else
 		fi;
-		heard = 0; lying = 0; overdue = 0;
-		assert(called || starved || fact == 0)
+		heard = 0; lying = 0; needed = 0; newcomers = newcomers & ~fact;
+		assert((called || fact == 0) && (current & ~fact) == 0)
 	}
 	:: d_step {
-		has(asking, _pid) ->
-		if
-		:: (saved || planted) && rule(COPY_BY_CHILD) && (has(needed, _pid) || drained || !rule(CHILD_IN_EARNEST)) ->
-			fact = fact | one(_pid); printf("replica %d copies it on the child's word\n", _pid)
-		:: else -> assert(!drained)
-		fi;
-		forget(one(_pid));
-		assert(called || starved || fact == 0)
+		!HOSTILE && changes < 2 && !has(down, _pid) ->
+		down = down | one(_pid); vacate(); printf("replica %d crashes\n", _pid)
 	}
+	:: d_step { has(down, _pid) -> down = down & ~one(_pid); printf("a newcomer takes place %d\n", _pid) }
 	:: d_step {
-		!HOSTILE && crashes < 2 && !has(down, _pid) ->
-		crashes++; down = down | one(_pid); fact = fact & ~down; current = current & ~down; forget(down);
-		printf("replica %d crashes\n", _pid)
-	}
-	/* Its successor takes part once it has renewed through a majority of the old set. */
-	:: d_step {
-		has(down, _pid) && (!saved || (ALL & ~down & ~current) == 0) ->
-		down = down & ~one(_pid); printf("a standby takes place %d\n", _pid)
+		HOSTILE && changes == 0 && (!called || current == HONEST) ->
+		standby = has(fact, _pid); vacate(); printf("a newcomer pushes replica %d out\n", _pid)
 	}
 	od
 }
@@ -137,8 +121,7 @@ active proctype client() {
 	byte heard;
 
 	if
-	:: called = 1
-	:: HOSTILE -> planted = 1
+	:: changes == 0 -> called = 1
 	:: true
 	fi;
 	atomic {
@@ -149,14 +132,15 @@ active proctype client() {
 	:: called -> drained = 1; printf("the drain drops the records\n")
 	:: true
 	fi;
-	/* Hostile replicas deny it to the reader. One that they forced on a starved replica took a third fault. */
+	/* Hostile replicas deny it to the reader. */
 	atomic {
 		select(heard : 0 .. ALL);
 		if
-		:: count(heard) == 3 && (heard & ~((current & ~doubt) | HOSTILE)) == 0 && (called || !starved) ->
+		:: count(heard) == 3 && (heard & ~(current | HOSTILE)) == 0 ->
 			printf("a reader hears %d\n", heard);
 			assert(count(heard & fact) >= (rule(READ_ON_ONE_WORD) -> 1 : 3))
 		:: else
-		fi
+		fi;
+		heard = 0
 	}
 }
