@@ -1,0 +1,21 @@
+# Stricter rules, for the lines that were written after one commit.
+version: "2"
+
+run:
+  allow-parallel-runners: true
+
+linters:
+  default: none
+  enable:
+    - gocyclo
+    - lll
+  settings:
+    gocyclo:
+      min-complexity: 20
+    lll:
+      line-length: 120
+
+issues:
+  new-from-rev: f5170ef6
+  max-issues-per-linter: 0
+  max-same-issues: 0
