@@ -68,7 +68,7 @@ var holdNotes = map[api.Hold]string{
 		"To publish it, run 'murmur confirm ID'. To drop it, cancel it.",
 	api.ByFlag: "Held until enough replicas can tell whether this identity's posts were deleted meanwhile.\n" +
 		"To publish it now, run 'murmur confirm ID'.",
-	api.ByPosts: "Held: the posts below are from other devices, and may be newer than this request. They are still public.\n" +
+	api.ByPosts: "Held: the posts below are from other devices, and may be newer than this. They are still public.\n" +
 		"To delete them, run 'murmur confirm ID'. To keep them, run 'murmur cancel ID'.",
 }
 
@@ -97,7 +97,7 @@ func (s *session) printUndecided(ctx context.Context, ids []string) {
 }
 
 func confirmCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "confirm ID...", Short: "Let pending writes go on that are held", Args: cobra.MinimumNArgs(1)}
+	cmd := &cobra.Command{Use: "confirm ID...", Short: "Let held writes go on", Args: cobra.MinimumNArgs(1)}
 	return withPeer(cmd, func(ctx context.Context, s *session, ids []string) error {
 		for _, id := range ids {
 			state, err := s.peer.Confirm(ctx, id)

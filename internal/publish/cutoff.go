@@ -67,13 +67,9 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 
 // meetCutoffIn looks for one among the records with which the author's shard has refused a post.
 func (j *job) meetCutoffIn(others [][]byte, post *posting.Record) {
-	var asked wire.Admit
-	asked.Unheard, asked.Lifted = j.heeded(post)
-	for _, raw := range others {
-		other, err := j.Verifier.Open(raw)
-		if err == nil && other.Kind == posting.Tombstone && other.Author == post.Author && asked.Heeds(other.ID, post.ID) {
-			j.meetCutoff(other)
-			return
-		}
+	var write wire.Write
+	write.Unheard, write.Lifted = j.heeded(post)
+	if cutoff := write.CutoffAmong(others, post, j.Verifier); cutoff != nil {
+		j.meetCutoff(cutoff)
 	}
 }

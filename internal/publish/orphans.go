@@ -13,8 +13,9 @@ import (
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-// Another device's delete waits for its post, which never comes if it was cancelled, held or signed anew here. Only this peer
-// knows that post's shards, so it looks for the recall and finishes the delete. It reads all recalls, so as to name no post.
+// Another device's delete waits for its post, which never comes if it was cancelled, held or signed anew here.
+// Only this peer knows that post's shards, so it looks for the recall and finishes the delete.
+// It reads all recalls, so as to name no post.
 
 // firstLook is the first pause between two looks. Each that finds the network adds its share, since the delete may never come.
 const firstLook = 5 * time.Second

@@ -53,7 +53,9 @@ func eraseUnchecked(w store.Writer, posts map[posting.ID]uint64) (err error) {
 }
 
 // deletePurged deletes those of some unchecked posts that a purge covers. One that has not ended may have been cancelled, so it deletes nothing.
-func (p *Publisher) deletePurged(ctx context.Context, author posting.Key, posts map[posting.ID]uint64, recalls []*posting.Record) (err error) {
+func (p *Publisher) deletePurged(
+	ctx context.Context, author posting.Key, posts map[posting.ID]uint64, recalls []*posting.Record,
+) (err error) {
 	signer, ok := p.secretOf(author)
 	held := map[posting.ID]bool{}
 	for _, recall := range recalls {

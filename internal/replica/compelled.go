@@ -72,6 +72,9 @@ func (r *Replica) writeMatter(w *wire.Write) (m matter[wire.Written], ok bool) {
 		if written.Outcome == wire.Stored {
 			return summons.Grant
 		}
+		if w.CutoffAmong(written.Others, record, r.Verifier) != nil {
+			return summons.Progress
+		}
 		return summons.Excuse
 	}
 	if record.Kind != posting.Card {

@@ -35,15 +35,16 @@ func (g *gate) cutoffFor(post *posting.Record, admit *wire.Admit) (cutoff []byte
 }
 
 // holdBack refuses a post that comes to its author's shard after a cutoff, however long ago its device has asked.
-// Under a summons a refusal would count against this replica.
+// A replica that two fellows compel may refuse only with the cutoff in hand.
 func (g *gate) holdBack(ctx context.Context, e *shard.Entry, w *wire.Write) (refusal wire.Written, refused bool) {
-	if w.Unheard == 0 || !e.IsAtAuthor() || summons.Summoned(ctx) {
+	if w.Unheard == 0 || !e.IsAtAuthor() {
 		return refusal, false
 	}
 	post, asked, role := e.Record, &wire.Admit{Unheard: w.Unheard, Lifted: w.Lifted}, g.r.RoleAt(e.Shard.Position())
-	cutoff, whole := g.cutoffFor(post, asked), !role.Partial
+	compelled := summons.Compelled(ctx) != nil
+	cutoff, whole := g.cutoffFor(post, asked), !role.Partial || compelled
 	// A purge waits long enough to list a recent post. For an older one, recalls that may be lacking are read.
-	if cutoff == nil && !g.r.recent(post.ID) && (!e.Shard.IsHome() || !role.Reads) {
+	if cutoff == nil && !compelled && !g.r.recent(post.ID) && (!e.Shard.IsHome() || !role.Reads) {
 		if g.checkAdmission(ctx, *e, &w.Pass) != nil { // or anyone could set it reading
 			return refusal, false
 		}
