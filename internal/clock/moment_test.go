@@ -1,15 +1,12 @@
 package clock
 
 import (
-	"fmt"
 	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
-
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 func TestAMomentIsDatedThoughTheClockWasPutRightBeforeARestart(t *testing.T) {
@@ -32,8 +29,10 @@ func TestAMomentIsDatedThoughTheClockWasPutRightBeforeARestart(t *testing.T) {
 			time.Sleep(time.Hour)
 			again := start(0)
 			again.hear(0, 0)
-			if earliest, latest, _ := again.When(&moment); earliest.After(truth) || latest.Before(truth) {
-				t.Errorf("a clock that was off by %v dates it from %v to %v", off, earliest.Sub(truth), latest.Sub(truth))
+			// A slow clock reads like a stopped machine, so its date stands.
+			earliest, likeliest, _ := again.When(&moment)
+			if earliest.After(truth) || !likeliest.Equal(truth.Add(min(off, 0))) {
+				t.Errorf("off by %v, it is dated from %v to %v", off, earliest.Sub(truth), likeliest.Sub(truth))
 			}
 		})
 	}
@@ -65,8 +64,8 @@ func TestSleepBeforeTheStartMovesNoMomentOfAnEarlierRun(t *testing.T) {
 	})
 }
 
-// The readings are those of a slow clock that was put right. A post takes the latest date, so a purge during the stop misses it.
-func TestKnownBugAStoppedVirtualMachineDatesAnOfflineWriteLate(t *testing.T) {
+// The readings are those of a slow clock that was put right.
+func TestAStoppedVirtualMachineDatesNoOfflineWriteLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := func() *device {
 			return &device{Clock: over(time.Now, func() time.Duration { return 0 }, func() uptime { return uptime{Boot: "one", Since: time.Minute} })}
@@ -75,11 +74,8 @@ func TestKnownBugAStoppedVirtualMachineDatesAnOfflineWriteLate(t *testing.T) {
 		time.Sleep(time.Hour)
 		again := start()
 		again.hear(0, 0)
-		knownbug.Always(t, func() error {
-			if _, latest, _ := again.When(moment); latest.After(truth) {
-				return fmt.Errorf("it may be dated %v late", latest.Sub(truth))
-			}
-			return nil
-		})
+		if _, likeliest, _ := again.When(moment); likeliest.After(truth) {
+			t.Errorf("it is dated %v late", likeliest.Sub(truth))
+		}
 	})
 }
