@@ -155,3 +155,16 @@ func (w *World) PublishAround(spared []*Peer, n int, gap time.Duration, draft fu
 	posting.Wait()
 	return receipts
 }
+
+// ExpectHeld waits until all of a peer's pending writes wait for their member, and checks why they do.
+func (w *World) ExpectHeld(p *Peer, want ...api.Hold) (held []api.PendingWrite) {
+	w.T.Helper()
+	w.Eventually("only held writes are pending", func() bool {
+		held = Must(p.Pending(w.Ctx))
+		return !slices.ContainsFunc(held, func(one api.PendingWrite) bool { return one.Waiting != api.ForConfirmation })
+	})
+	if !slices.EqualFunc(held, want, func(one api.PendingWrite, why api.Hold) bool { return one.Held == why }) {
+		w.T.Fatalf("held are %+v, want %q", held, want)
+	}
+	return held
+}

@@ -149,7 +149,7 @@ func TestThePurgeOfAnOriginalStopsAPostThatIsPendingOnItsCopy(t *testing.T) {
 		w.Pend(copied, api.Draft{Text: "regret"})
 		w.Purge(phone, api.Purge{All: true})
 		Offline(copied, false)
-		w.Drain(copied)
+		w.ExpectHeld(copied, api.ByPurge)
 		time.Sleep(Due)
 		w.ExpectShown("regret")
 	})

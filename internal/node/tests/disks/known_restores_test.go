@@ -40,26 +40,6 @@ func TestKnownBugOneSnapshotAfterAnOutageFlagsAnswers(t *testing.T) {
 	})
 }
 
-// A backup cannot know of a later cancel, and no request could confirm a post that waited.
-func TestKnownBugARestoredBackupPublishesAPostThatWasCancelled(t *testing.T) {
-	InWorld(t, 6, 100, func(t *testing.T, w *World) {
-		phone := w.Phone()
-		Offline(phone, true)
-		post := w.Pend(phone, api.Draft{Text: "regret"})
-		restore := w.BackUp(phone)
-		Must(phone.Cancel(w.Ctx, post.ID))
-		Offline(phone, false)
-		restore()
-		time.Sleep(time.Minute)
-		knownbug.Always(t, func() error {
-			if len(w.FindAll(w.Peers[0], "regret", 10)) > 0 {
-				return errors.New("a cancelled post is published")
-			}
-			return nil
-		})
-	})
-}
-
 // It has lost most of its baseline, and borrows only once the others have been ahead of it for longer than any standing lasts.
 func TestKnownBugAPeerRestoredFromBeforeMostReplacementsIsCutOffForLong(t *testing.T) {
 	OverDays(t, 3, 0, func(t *testing.T, c *Calendar) {

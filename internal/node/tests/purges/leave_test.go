@@ -104,11 +104,6 @@ func TestARemovedProfileIsFoundNowhere(t *testing.T) {
 	})
 }
 
-func awaitNothingPending(w *World, p *Peer) {
-	w.T.Helper()
-	w.Eventually("nothing is pending", func() bool { return len(Must(p.Pending(w.Ctx))) == 0 })
-}
-
 func TestOneImportCanBeTakenBack(t *testing.T) {
 	InWorldWithWork(t, 20, func(t *testing.T, w *World, phone *Peer) {
 		var kept []api.Receipt
@@ -162,7 +157,7 @@ func TestDeletingAllPostsOutlastsARestart(t *testing.T) {
 		later := w.Save(w.Peers[1], api.Draft{Text: "tide, later"})
 		w.Kill(phone)
 		w.Start(phone)
-		awaitNothingPending(w, phone)
+		keep(w, phone, later)
 		w.Kill(phone) // it would not show the muted key's posts
 		w.Expect("tide", others, later)
 		w.Expect("from:"+key, later)

@@ -175,10 +175,17 @@ func TestAPostThatWasPendingElsewhereNeverAppearsAfterAPurge(t *testing.T) {
 			time.Sleep(time.Second)
 			w.Purge(devices[1], api.Purge{All: true})
 			Offline(phone, false)
-			w.Eventually("the phone gives it up", func() bool {
+			w.Eventually("the phone holds it", func() bool {
 				w.ExpectShown("regret")
-				return Must(phone.Receipt(w.Ctx, post.ID)).State == api.Deleted
+				return Must(phone.Receipt(w.Ctx, post.ID)).Held == api.ByPurge
 			})
+			w.Restart(phone)
+			time.Sleep(time.Minute)
+			w.ExpectShown("regret")
+			Must(phone.Cancel(w.Ctx, post.ID))
+			if state := Must(phone.Receipt(w.Ctx, post.ID)).State; state != api.Deleted {
+				t.Fatalf("a cancelled post is %s", state)
+			}
 			if since := Must(devices[0].Publish(w.Ctx, api.Draft{Text: "archive", Time: time.Unix(1000, 0)})); since.State != api.Saved {
 				t.Fatalf("an old post that is published since is %s", since.State)
 			}
@@ -200,6 +207,11 @@ func TestAPostThatWasOnItsWayElsewhereDoesNotOutliveAPurge(t *testing.T) {
 			Offline(phone, false)
 			w.Eventually("nothing is pending", func() bool {
 				w.ExpectShown("regret")
+				for _, write := range Must(phone.Pending(w.Ctx)) {
+					if write.Held == api.ByPurge {
+						_, _ = phone.Cancel(w.Ctx, write.ID) // it may just have met its tombstone
+					}
+				}
 				return len(w.Listed(phone)) == 0
 			})
 		}
@@ -342,6 +354,35 @@ func (s *purgeStory) step(rng *rand.Rand) {
 	time.Sleep(time.Duration(rng.Int64N(int64(4 * time.Second))))
 }
 
+// answer settles a device's held writes as a member would who knows what came first. It returns how many were pending.
+func (s *purgeStory) answer(device *Peer) int {
+	pending := Must(device.Pending(s.Ctx))
+	for _, write := range pending {
+		if write.Waiting != api.ForConfirmation {
+			continue
+		}
+		for _, id := range write.Undecided {
+			if s.precedes(id, func(p *storyPurge) bool { return p.device == device && p.Until.Equal(write.Time) }) {
+				Must(device.Delete(s.Ctx, id, ""))
+			}
+		}
+		decide := device.Confirm
+		if write.Held == api.ByPosts || s.precedes(write.ID, func(p *storyPurge) bool { return p.device != device }) {
+			decide = device.Cancel
+		}
+		_, _ = decide(s.Ctx, write.ID) // it may just have ended
+	}
+	return len(pending)
+}
+
+// precedes reports whether a post was made before one of some purges of all.
+func (s *purgeStory) precedes(id string, which func(*storyPurge) bool) bool {
+	post := s.posts[slices.IndexFunc(s.posts, func(p storyPost) bool { return p.ID == id })]
+	return slices.ContainsFunc(s.purges, func(p *storyPurge) bool {
+		return p.All && which(p) && !post.accepted.After(p.ordered)
+	})
+}
+
 // verdict says whether a post must be gone, and whether it may be.
 func (s *purgeStory) verdict(post storyPost) (must, may bool) {
 	for _, p := range s.purges {
@@ -366,9 +407,7 @@ func TestRandomPurgesDeleteWhatTheySayAndNothingElse(t *testing.T) {
 					Offline(device, false)
 					w.Restart(device)
 				}
-				for _, device := range s.devices {
-					w.Drain(device)
-				}
+				w.Eventually("nothing is pending", func() bool { return s.answer(phone)+s.answer(s.devices[1]) == 0 })
 				for _, p := range s.purges {
 					s.ask(p)
 				}

@@ -25,7 +25,7 @@ func TestAClockThatFallsBehindMovesNoPurgeOn(t *testing.T) {
 				time.Sleep(30 * time.Second)
 				w.RestartOffline(phone, -behind)
 				Offline(phone, false)
-				w.Drain(phone)
+				keep(w, phone, later)
 				w.ExpectShown("tide", later)
 			})
 		})
@@ -44,7 +44,7 @@ func TestAClockThatIsSetBackUndoesNoLeaving(t *testing.T) {
 		time.Sleep(Due)
 		w.RestartOffline(phone, -time.Hour)
 		Offline(phone, false)
-		w.Drain(phone)
+		w.ExpectHeld(phone, api.ByPurge)
 		w.ExpectProfile(key, "")
 		w.ExpectShown("regret")
 	})
@@ -64,9 +64,12 @@ func TestAnEndedPurgeDropsNoPostThatASlowClockDatesBeforeIt(t *testing.T) {
 				post := w.Pend(phone, api.Draft{Text: "tide"})
 				w.RestartOffline(phone, 0)
 				Offline(phone, false)
+				if elsewhere {
+					Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByPurge)[0].ID))
+				}
 				w.Drain(phone)
 				time.Sleep(Due)
-				w.ExpectShown("tide", post)
+				w.ExpectShown("tide", Must(phone.Receipt(w.Ctx, post.ID)))
 			})
 		})
 	}
@@ -102,7 +105,7 @@ func TestAPurgeReachesNoFurtherForAPostThatWasDatedAhead(t *testing.T) {
 		later := w.Save(laptop, api.Draft{Text: "tide"})
 		time.Sleep(2 * time.Minute)
 		Offline(phone, false)
-		w.Drain(phone)
+		keep(w, phone, later)
 		w.ExpectShown("tide", later)
 	})
 }

@@ -2,13 +2,11 @@ package purges_test
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -22,9 +20,9 @@ func sortFromHomeOf(author posting.Key, members []*Peer) {
 	slices.SortFunc(members, func(a, b *Peer) int { return cmp.Compare(a.PlaceFrom(home), b.PlaceFrom(home)) })
 }
 
-// postBehindACut has a phone return while a cut hides every holder of a purge's cutoff. The set that re-forms knows of no purge.
-// It reports whether the post from before the purge showed during the cut, and whether it does a minute after. as gives the author on a device.
-func postBehindACut(w *World, as func(*Peer) api.Peer, purge func(laptop *Peer)) (gotPast, stays bool) {
+// postBehindACut has a phone return while a cut hides every holder of a purge's cutoff. The set that re-forms knows of
+// no purge. The post from before that must wait, and be held once the cut is over. as gives the author on a device.
+func postBehindACut(w *World, as func(*Peer) api.Peer, purge func(laptop *Peer)) {
 	members := slices.Clone(w.Peers)
 	phone := w.Phone()
 	laptop := w.LaptopOf(phone)
@@ -39,55 +37,34 @@ func postBehindACut(w *World, as func(*Peer) api.Peer, purge func(laptop *Peer))
 	heal := w.Part(members[:cutoffHolders], slices.Concat(members[cutoffHolders:], []*Peer{phone, laptop}))
 	Offline(phone, false)
 	time.Sleep(2 * time.Minute)
-	gotPast = Must(phone.Receipt(w.Ctx, first.ID)).State == api.Saved
+	if receipt := Must(phone.Receipt(w.Ctx, first.ID)); receipt.Held != api.ByFlag {
+		w.T.Errorf("during the cut the post is %+v", receipt)
+	}
 	heal()
 	time.Sleep(time.Minute)
-	found := Must(laptop.Search(w.Ctx, api.Request{Query: "regret"})).Results
-	shows := func(post api.Receipt) bool {
-		return slices.ContainsFunc(found, func(p api.Post) bool { return p.ID == post.ID })
-	}
-	if !shows(later) {
-		w.T.Error("a post from after the purge is gone")
-	}
-	return gotPast, shows(first)
+	w.ExpectHeld(phone, api.ByPurge, api.ByPurge)
+	Must(phone.Confirm(w.Ctx, later.ID))
+	time.Sleep(Due)
+	w.ExpectShown("regret", later)
 }
 
 func ownIdentity(p *Peer) api.Peer { return p }
 
-func TestAPostThatGetsPastAPurgeInACutIsDeletedAfterIt(t *testing.T) {
+func TestNoPostGetsPastAPurgeInACut(t *testing.T) {
 	Long(t)
-	InWorld(t, 30, 100, func(t *testing.T, w *World) {
-		gotPast, stays := postBehindACut(w, ownIdentity, func(laptop *Peer) { w.Purge(laptop, api.Purge{All: true}) })
-		if stays {
-			t.Error("a post that was pending at a saved purge is found")
-		}
-		knownbug.Sometimes(t, func() error {
-			if gotPast {
-				return errors.New("it was saved during the cut")
-			}
-			return nil
+	for name, as := range map[string]func(*Peer) api.Peer{"a local identity": ownIdentity, "an app": App} {
+		t.Run(name, func(t *testing.T) {
+			InWorld(t, 30, 100, func(_ *testing.T, w *World) {
+				postBehindACut(w, as, func(laptop *Peer) { w.Purge(as(laptop), api.Purge{All: true}) })
+			})
 		})
-	})
+	}
 }
 
-func TestAPostThatGetsPastACancelledPurgeStays(t *testing.T) {
+func TestACancelledPurgeDropsNoPostBehindACut(t *testing.T) {
 	Long(t)
-	InWorld(t, 30, 100, func(t *testing.T, w *World) {
-		cancel := func(p *Peer) { cancelPurgeAfterItsCutoff(w, p) }
-		if gotPast, stays := postBehindACut(w, ownIdentity, cancel); gotPast && !stays {
-			t.Error("a cancelled purge has deleted a saved post")
-		}
-	})
-}
-
-// Its peer could not delete it afterwards.
-func TestAnAppsPostDoesNotGetPastAPurgeInACut(t *testing.T) {
-	Long(t)
-	InWorld(t, 30, 100, func(t *testing.T, w *World) {
-		gotPast, stays := postBehindACut(w, App, func(laptop *Peer) { w.Purge(App(laptop), api.Purge{All: true}) })
-		if gotPast || stays {
-			t.Errorf("a post that was pending at a saved purge: saved during the cut %v, found after it %v", gotPast, stays)
-		}
+	InWorld(t, 30, 100, func(_ *testing.T, w *World) {
+		postBehindACut(w, ownIdentity, func(laptop *Peer) { cancelPurgeAfterItsCutoff(w, laptop) })
 	})
 }
 
@@ -118,18 +95,18 @@ func TestAnAppPostsWhileItsShardIsInDoubt(t *testing.T) {
 }
 
 // The phone cannot know that there was no purge.
-func TestKnownBugAnAppsPendingPostWaitsWhileItsShardIsInDoubt(t *testing.T) {
+func TestAPostThatWaitsWhileItsShardIsInDoubtCanBeConfirmed(t *testing.T) {
 	Long(t)
 	InWorld(t, 30, 100, func(t *testing.T, w *World) {
 		phone, cut := cutOffAppsHolders(w)
 		Offline(phone, true)
 		w.Pend(App(phone), api.Draft{Text: "storm"})
 		cut()
-		knownbug.Always(t, func() error {
-			if len(Must(phone.Pending(w.Ctx))) > 0 {
-				return errors.New("a post is pending two minutes after its shard's replicas were lost")
-			}
-			return nil
-		})
+		waiting := Must(phone.Pending(w.Ctx))[0]
+		if waiting.Held != api.ByFlag {
+			t.Fatalf("the post is %+v", waiting)
+		}
+		Must(phone.Confirm(w.Ctx, waiting.ID))
+		w.Drain(phone)
 	})
 }

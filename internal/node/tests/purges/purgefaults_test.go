@@ -1,7 +1,6 @@
 package purges_test
 
 import (
-	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -9,31 +8,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	. "github.com/murmur-search/murmur/internal/lab/world"
-	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/wire"
 )
-
-// knowsNoCutoffs answers as a replica of the second release does for a tombstone whose post it lacks.
-func knowsNoCutoffs(_ context.Context, _ uint8, _ peerid.Peer, _ any, next func() (any, error)) (any, error) {
-	answer, err := next()
-	if reply, ok := answer.(wire.Reply[wire.Ruling]); ok && reply.Body.Verdict == wire.Recalled {
-		reply.Body = wire.Ruling{Verdict: wire.Unknown}
-		return reply, err
-	}
-	return answer, err
-}
-
-func TestAPurgeEndsWhileHalfOfTheReplicasAreUpgraded(t *testing.T) {
-	InWorld(t, 2, 100, func(_ *testing.T, w *World) {
-		w.Tune = func(cfg *node.Config) { cfg.Intercept = knowsNoCutoffs }
-		w.Grow(2)
-		phone := w.Phone()
-		w.Save(w.LaptopOf(phone), api.Draft{Text: "tide"})
-		w.Purge(phone, api.Purge{All: true})
-		w.ExpectShown("tide")
-	})
-}
 
 func TestACancelledTakeBackKeepsItsPosts(t *testing.T) {
 	InWorld(t, 6, 100, func(t *testing.T, w *World) {
@@ -96,7 +71,7 @@ func TestAPostThatIsHeldUpInItsAdmissionDoesNotOutliveAPurge(t *testing.T) {
 		phone.Disk.SetSyncDelay(0)
 		w.Purge(laptop, api.Purge{All: true})
 		publishing.Wait()
-		w.Drain(phone)
+		w.ExpectHeld(phone, api.ByPurge)
 		time.Sleep(Due)
 		w.ExpectShown("regret")
 	})

@@ -56,7 +56,7 @@ func TestAPostWhoseDeviceSleepsAsItIsStoredDoesNotOutliveAPurge(t *testing.T) {
 		if publishing.Wait(); state != api.Saved {
 			t.Fatalf("the purge was %s", state)
 		}
-		w.Drain(phone)
+		w.ExpectHeld(phone, api.ByPurge)
 		time.Sleep(Due)
 		w.ExpectShown("regret")
 	})
@@ -75,6 +75,9 @@ func TestAnAppsPostThatIsStoredLateDoesNotOutliveAPurge(t *testing.T) {
 		Offline(phone, false)
 		time.Sleep(time.Minute)
 		w.ExpectShown("from:" + hex.EncodeToString(AppKey))
+		w.ExpectHeld(phone, api.ByPurge)
+		Must(App(phone).Delete(w.Ctx, post.ID, ""))
+		w.Drain(phone)
 		if state := Must(phone.Receipt(w.Ctx, post.ID)).State; state != api.Deleted {
 			t.Errorf("the receipt says %s", state)
 		}

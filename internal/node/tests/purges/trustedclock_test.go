@@ -69,12 +69,12 @@ func TestAPurgeTakesItsPeersPostsThatAreDatedAfterIt(t *testing.T) {
 		setAhead(90 * time.Second)
 		w.Save(phone, api.Draft{Text: "tide"})
 		setAhead(0)
-		begun := Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
+		Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
 		if _, err := phone.Publish(w.Ctx, api.Draft{Text: "tide"}); !errors.Is(err, api.ErrUnavailable) {
 			w.T.Errorf("a new post that the purge could not tell from the old: %v", err)
 		}
 		later := w.Save(laptop, api.Draft{Text: "tide"})
-		w.Purge(phone, api.Purge{All: true, Until: begun.Until})
+		keep(w, phone, later)
 		time.Sleep(time.Minute)
 		w.ExpectShown("tide", later)
 	})
@@ -92,7 +92,7 @@ func TestLeavingSparesNoPostThatIsDatedAfterIt(t *testing.T) {
 		setAhead(0)
 		w.Purge(phone, api.Purge{All: true, Leave: true})
 		Offline(tablet, false)
-		w.Drain(tablet)
+		w.ExpectHeld(tablet, api.ByPurge)
 		time.Sleep(time.Minute)
 		w.ExpectShown("regret")
 	})
@@ -152,20 +152,20 @@ func TestAPurgeByAResumedMachineSparesNoPostOfItsPause(t *testing.T) {
 }
 
 // A stop just after the purge would read the same, and the post would then have to stay.
-func TestKnownBugAnOfflinePurgeByAResumedMachineSparesAPostOfItsPause(t *testing.T) {
+func TestAnOfflinePurgeByAResumedMachineAsksAboutAPostOfItsPause(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w, phone := resumeBehind(t, ownIdentity)
-		Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
+		request := api.Purge{All: true}
+		request.Until = Must(phone.DeletePosts(w.Ctx, request)).Until
 		Offline(phone, false)
-		w.Drain(phone)
-		time.Sleep(Due)
-		knownbug.Sometimes(t, func() error {
-			if len(w.FindAll(w.Peers[0], "regret", 10)) > 0 {
-				return errors.New("a purge has spared a post that was saved before it")
-			}
-			return nil
-		})
+		question := askedAbout(w, phone, w.FindAll(w.Peers[0], "regret", 10)[0]).ID
+		if reply := Must(phone.DeletePosts(w.Ctx, request)); reply.State != api.Pending || reply.Question != question {
+			t.Fatalf("a purge that has left a post: %+v", reply)
+		}
+		Must(phone.Confirm(w.Ctx, question))
+		w.Purge(phone, request)
+		w.ExpectShown("regret")
 	})
 }
 
@@ -208,17 +208,24 @@ func TestAPurgeByAFastNetworkStopsNoLaterPost(t *testing.T) {
 	})
 }
 
+// To the peer it reads like the post of the next test.
 func TestAPurgeDuringAMachinesStopDropsNoPostThatItMakesAfterwards(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		w, phone := resumeBehind(t, ownIdentity)
-		w.Purge(w.Peers[1], api.Purge{All: true})
-		post := w.Pend(phone, api.Draft{Text: "fresh"})
-		Offline(phone, false)
-		w.Drain(phone)
-		time.Sleep(Due)
-		w.ExpectShown("fresh", post)
-	})
+	for _, offline := range []time.Duration{0, Due} {
+		t.Run(offline.String(), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				w, phone := resumeBehind(t, ownIdentity)
+				w.Purge(w.Peers[1], api.Purge{All: true})
+				post := w.Pend(phone, api.Draft{Text: "fresh"})
+				time.Sleep(offline)
+				Offline(phone, false)
+				Must(phone.Confirm(w.Ctx, w.ExpectHeld(phone, api.ByPurge)[0].ID))
+				w.Drain(phone)
+				time.Sleep(Due)
+				w.ExpectShown("fresh", post)
+			})
+		})
+	}
 }
 
 func TestAPostThatWasPendingThroughAMachinesStopObeysAPurge(t *testing.T) {
@@ -232,29 +239,9 @@ func TestAPostThatWasPendingThroughAMachinesStopObeysAPurge(t *testing.T) {
 		for i := range 20 { // so that it learns the time before its next try
 			Must(phone.Search(w.Ctx, api.Request{Query: fmt.Sprint("word", i)}))
 		}
-		w.Drain(phone)
+		w.ExpectHeld(phone, api.ByPurge)
 		time.Sleep(Due)
 		w.ExpectShown("stale")
-	})
-}
-
-// To the peer it reads like the post above.
-func TestKnownBugAPurgeDuringAMachinesStopDropsALaterPostThatWaitsOffline(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		w, phone := resumeBehind(t, ownIdentity)
-		w.Purge(w.Peers[1], api.Purge{All: true})
-		w.Pend(phone, api.Draft{Text: "fresh"})
-		time.Sleep(Due)
-		Offline(phone, false)
-		w.Drain(phone)
-		time.Sleep(Due)
-		knownbug.Sometimes(t, func() error {
-			if len(w.FindAll(w.Peers[0], "fresh", 10)) == 0 {
-				return errors.New("a post from after the purge is dropped")
-			}
-			return nil
-		})
 	})
 }
 
@@ -267,7 +254,7 @@ func TestAResumedMachineTakesNoReplicaForALiar(t *testing.T) {
 		Must(w.Peers[1].DeletePosts(w.Ctx, api.Purge{All: true}))
 		time.Sleep(time.Second)
 		Offline(phone, false)
-		w.Drain(phone)
+		w.ExpectHeld(phone, api.ByPurge)
 		for _, p := range w.Peers {
 			if phone.Client().Overlay.Distrusted(p.Client().Endpoint.ID()) {
 				t.Errorf("it distrusts the honest peer at %s", p.Addr())

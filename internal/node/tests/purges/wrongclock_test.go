@@ -26,11 +26,11 @@ func TestASlowClockSparesNothing(t *testing.T) {
 		}
 		Must(phone.SetProfile(w.Ctx, api.ProfileDraft{Username: "egret"}))
 		Must(phone.ChangeProfile(w.Ctx, api.ProfileChange{Bio: new("wades")}))
-		begun := Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
+		Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
 		later := w.Save(laptop, api.Draft{Text: "tide"})
 		w.RestartOffline(phone, -time.Hour)
 		Offline(phone, false)
-		w.Purge(phone, api.Purge{All: true, Until: begun.Until})
+		keep(w, phone, later)
 		w.Purge(App(phone), api.Purge{All: true})
 		w.Drain(phone)
 		w.ExpectProfile(key, "egret//wades/")
@@ -48,7 +48,7 @@ func TestAFastClockTakesNoLaterPost(t *testing.T) {
 		Must(phone.DeletePosts(w.Ctx, api.Purge{All: true}))
 		later := w.Save(laptop, api.Draft{Text: "tide"})
 		Offline(phone, false)
-		w.Drain(phone)
+		keep(w, phone, later)
 		w.ExpectShown("tide", later)
 	})
 }

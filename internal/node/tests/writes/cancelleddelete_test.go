@@ -54,7 +54,7 @@ func TestTheDeleteOfAPostThatAPurgeHasStoppedEnds(t *testing.T) {
 		post := w.Pend(phone, api.Draft{Text: "regret"})
 		w.Purge(laptop, api.Purge{All: true})
 		Offline(phone, false)
-		w.Drain(phone)
+		w.ExpectHeld(phone, api.ByPurge)
 		w.RestartOffline(phone, 0)
 		Must(phone.Delete(w.Ctx, post.ID, ""))
 		Offline(phone, false)

@@ -2,7 +2,6 @@ package writes_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -14,23 +13,6 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
 )
-
-func TestKnownBugAPostMadeOfflineKeepsAWrongClocksDate(t *testing.T) {
-	InWorld(t, 6, 100, func(t *testing.T, w *World) {
-		phone := w.Phone()
-		w.Save(phone, api.Draft{Text: "storm"})
-		w.RestartOffline(phone, time.Hour)
-		post := w.Pend(phone, api.Draft{Text: "storm again"})
-		Offline(phone, false)
-		time.Sleep(3 * time.Minute)
-		knownbug.Always(t, func() error {
-			if len(Must(phone.Pending(w.Ctx))) > 0 {
-				return fmt.Errorf("a post is dated %v ahead, and still pending", time.Until(post.Time).Round(time.Minute))
-			}
-			return nil
-		})
-	})
-}
 
 // An earlier release kept nothing of a cancelled post, and a delete is saved only once it has reached its post's terms.
 func TestKnownBugTheDeleteOfAPostThatAnEarlierReleaseCancelledStaysPending(t *testing.T) {

@@ -57,6 +57,8 @@ func TestADeleteIsNotSavedWhileItsPostCanStillShow(t *testing.T) {
 
 		heal := r.cutOffHolders()
 		Offline(r.phone, false)
+		w.Eventually("it is held", func() bool { return Must(r.phone.Receipt(w.Ctx, r.post.ID)).Held == api.ByFlag })
+		Must(r.phone.Confirm(w.Ctx, r.post.ID))
 		w.Drain(r.phone)
 		if answer := Must(r.phone.Search(w.Ctx, api.Request{Query: word})); answer.Partial {
 			t.Fatal("the word's answer is flagged, so the cut is not the one that was meant")

@@ -57,7 +57,7 @@ func TestADeleteEndsThoughAPurgeStoppedItsPostOnAnotherDevice(t *testing.T) {
 			w.Purge(author, api.Purge{All: true})
 		}
 		Offline(phone, false)
-		w.Drain(phone)
+		w.ExpectHeld(phone, api.ByPurge, api.ByPurge)
 		w.Restart(phone)
 		time.Sleep(time.Minute)
 		Offline(laptop, true)
