@@ -1,3 +1,5 @@
+Replaced by [ordering purges and posts by numbers](purges-by-numbers.md).
+
 # A clock that fell behind made an old purge delete later posts
 
 **Found by** an independent, model-run test of the fixes to writes.

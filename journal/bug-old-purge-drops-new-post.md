@@ -1,3 +1,5 @@
+Replaced by [ordering purges and posts by numbers](purges-by-numbers.md).
+
 # A finished purge dropped a post that was made after it
 
 **Found by** an independent, model-run test of the fixes to writes.

@@ -1,3 +1,5 @@
+Replaced by [ordering purges and posts by numbers](purges-by-numbers.md).
+
 # A pending post got past a purge while a cut hid the cutoff
 
 **Found by** a model-run reading of [the cutoff's design](bug-leave-misses-pending.md).

@@ -1,3 +1,5 @@
+Replaced by [ordering purges and posts by numbers](purges-by-numbers.md).
+
 # After a purge, clocks that were put right made the network drop new posts
 
 Fixed. **Found by** an independent, model-run test of the fixes to purges. It was a regression: every purge of all had just begun to leave a cutoff, and a post's first write to heed one.

@@ -1,3 +1,5 @@
+Replaced by [ordering purges and posts by numbers](purges-by-numbers.md).
+
 # A purge stalled in a half-upgraded network
 
 **Found by** an independent, model-run test of the fixes to writes.

@@ -1,3 +1,5 @@
+Replaced by [ordering purges and posts by numbers](purges-by-numbers.md).
+
 # An offline post outlives `leave` if its virtual machine was stopped meanwhile
 
 Still open. **Found by** an independent, model-run test of the fixes to writes. It came with [dating by uptime](bug-clock-behind-redates-offline-writes.md).
