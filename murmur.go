@@ -25,16 +25,12 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/copymark"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/quietio"
-	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -86,31 +82,8 @@ func Start(ctx context.Context, cfg Config) (*Peer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+	if inner.Store, err = cfg.openFolder(); err != nil {
 		return nil, err
-	}
-	options := store.Options{MaxBytes: cfg.MaxDiskBytes}
-	if cfg.Log != nil {
-		options.Failed = func(err error) {
-			cfg.Log.Error("the store has failed, and saves nothing more until the peer is restarted", "err", err)
-		}
-	}
-	path := filepath.Join(cfg.Dir, "store.db")
-	past := copymark.Look(path)
-	if inner.Store, err = store.Open(path, options); err != nil {
-		return nil, err
-	}
-	past.Joined = overlay.LastJoined(inner.Store)
-	copied := func(w store.Writer) error {
-		if cfg.Log != nil {
-			cfg.Log.Warn("the folder has been copied or restored, so the peer does not vouch for its shards until it has caught up")
-		}
-		return node.MarkCopied(w)
-	}
-	if err := copymark.Renew(cfg.Dir, inner.Store, past, copied); errors.Is(err, copymark.ErrUnnoted) {
-		return nil, errors.Join(err, inner.Store.Close())
-	} else if err != nil && cfg.Log != nil {
-		cfg.Log.Warn("cannot mark the folder, so a restored copy of it may go unnoticed", "err", err) // a full disk must not stop the start
 	}
 	conn, err := net.ListenUDP("udp", listen)
 	if err != nil {

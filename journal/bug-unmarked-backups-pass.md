@@ -1,3 +1,5 @@
+Replaced by [the operator's word](moved-or-restored.md): a store without a mark is now a copy, whatever its file's times.
+
 # Backups that an earlier release had made passed for the folders themselves
 
 **Found by** reading what [the folder's mark](bug-restored-together.md) leaves out.

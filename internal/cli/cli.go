@@ -101,7 +101,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addGroup(root, "Run peers:", upCommand(), nodeCommand(), statusCommand())
+	addGroup(root, "Run peers:", upCommand(), nodeCommand(), markLatestCommand(), statusCommand())
 	addGroup(root, "Use a running peer:",
 		searchCommand(), peopleCommand(), postCommand(), receiptCommand(), showCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
 		profileCommand(), identityCommand(), leaveCommand(), importCommand(), importsCommand(), muteCommand(), unmuteCommand(), pageCommand())

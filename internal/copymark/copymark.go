@@ -20,43 +20,36 @@ import (
 
 const prefix = "mark-"
 
-// ErrUnnoted means that a folder is a copy, and that its store could not take note of that. It must not be used.
-var ErrUnnoted = errors.New("the folder has been copied or restored, and its store cannot record that")
+// ErrUnnoted means that a folder may be a copy, and that its store could not take note of that. It must not be used.
+var ErrUnnoted = errors.New("the folder may have been copied or restored, and its store cannot record that")
 
-// Renew replaces a folder's mark. If the store was last open beside another, or has none and its past shows a copy,
-// it first updates the store with copied. The old mark goes last, so a crash at any point leaves a marked folder passing for itself.
-func Renew(dir string, st store.Store, past Past, copied func(store.Writer) error) error {
+// Renew replaces a folder's mark at a start. If the folder is a copy, it first updates the store with copied.
+func Renew(dir string, st store.Store, copied func(store.Writer) error) error {
+	original, err := isOriginal(dir, st)
+	if err == nil && !original {
+		err = store.UpdateFromReserve(st, copied)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnnoted, err)
+	}
+	return Put(dir, st)
+}
+
+// Put makes a folder pass for the original. The old mark goes last, so a crash leaves a marked folder marked.
+func Put(dir string, st store.Store) error {
 	name := prefix + rand.Text()
 	older, err := marksIn(dir, name)
 	if err != nil {
 		return err
 	}
-	var last string
-	err = st.View(func(tx store.Reader) error {
-		last = string(tx.Get(store.Meta, []byte(metakey.FolderMark)))
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	isCopy, err := lacks(dir, last)
-	if err != nil {
-		return err
-	}
-	if isCopy || last == "" && past.showsCopy(len(older) > 0) {
-		if err := store.UpdateFromReserve(st, copied); err != nil {
-			return fmt.Errorf("%w: %w", ErrUnnoted, err)
-		}
-	}
 	mark, err := create(dir, name)
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(filepath.Join(dir, name)))
 	}
-	err = store.UpdateFromReserve(st, func(w store.Writer) error { return w.Put(store.Meta, []byte(metakey.FolderMark), []byte(mark)) })
+	err = store.UpdateFromReserve(st, func(w store.Writer) error {
+		return w.Put(store.Meta, []byte(metakey.FolderMark), []byte(mark))
+	})
 	if err != nil {
-		if last == "" {
-			err = errors.Join(err, os.Remove(filepath.Join(dir, name))) // it would pass for a later store's
-		}
 		return err
 	}
 	for _, other := range older {
@@ -76,17 +69,25 @@ func marksIn(dir, like string) (names []string, err error) {
 	return names, err
 }
 
-// lacks reports whether a store's mark, if it has one, is missing from a folder or has been made anew.
-func lacks(dir, mark string) (bool, error) {
-	if mark == "" {
-		return false, nil
+// isOriginal reports whether a store is new, or the folder has the very mark that the store names.
+// A peer's store that names none is from before marks, and nothing tells it from a backup of that time.
+func isOriginal(dir string, st store.Store) (bool, error) {
+	var mark string
+	var isNew bool
+	err := st.View(func(tx store.Reader) error {
+		mark = string(tx.Get(store.Meta, []byte(metakey.FolderMark)))
+		isNew = tx.Get(store.Meta, []byte(metakey.Self)) == nil
+		return nil
+	})
+	if err != nil || isNew || mark == "" {
+		return isNew, err
 	}
 	name, _, _ := strings.Cut(mark, " ")
 	found, err := describe(dir, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return true, nil
+		return false, nil
 	}
-	return found != mark, err
+	return found == mark, err
 }
 
 // create makes a mark that outlasts a loss of power, and describes it.

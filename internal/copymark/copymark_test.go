@@ -8,25 +8,36 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/copymark"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
 // start opens a folder as a peer does, and reports whether it was taken for a copy.
 func start(t *testing.T, dir string) (copied bool) {
 	t.Helper()
-	return startJoined(t, dir, time.Time{})
+	st, err := store.Open(filepath.Join(dir, "store.db"), store.Options{})
+	check(t, err)
+	check(t, copymark.Renew(dir, st, func(store.Writer) error { copied = true; return nil }))
+	check(t, errors.Join(st.Update(putKey), st.Close()))
+	return copied
 }
 
-// startJoined is start for a store that says when its peer joined.
-func startJoined(t *testing.T, dir string, joined time.Time) (copied bool) {
-	t.Helper()
-	path := filepath.Join(dir, "store.db")
-	past := copymark.Look(path)
-	past.Joined = joined
-	st, err := store.Open(path, store.Options{})
-	check(t, err)
-	check(t, errors.Join(copymark.Renew(dir, st, past, func(store.Writer) error { copied = true; return nil }), st.Close()))
-	return copied
+func putKey(w store.Writer) error { return w.Put(store.Meta, []byte(metakey.Self), []byte("a key")) }
+
+// Whether it was upgraded in place, unpacked, or written over another store, it has the same bits.
+func TestAStoreFromBeforeMarksIsACopyUnlessItIsGivenOne(t *testing.T) {
+	for _, given := range []bool{false, true} {
+		dir := t.TempDir()
+		st, err := store.Open(filepath.Join(dir, "store.db"), store.Options{})
+		check(t, err)
+		if check(t, st.Update(putKey)); given {
+			check(t, copymark.Put(dir, st))
+		}
+		check(t, st.Close())
+		if first, second := start(t, dir), start(t, dir); first == given || second {
+			t.Errorf("given a mark %v: a copy at the first start %v, and at the second %v", given, first, second)
+		}
+	}
 }
 
 func check(t *testing.T, err error) {
@@ -56,7 +67,7 @@ func TestOnlyACopyIsTakenForOne(t *testing.T) {
 	} {
 		dir := t.TempDir()
 		if start(t, dir) {
-			t.Fatal("a store without a mark is taken for a copy")
+			t.Fatal("a new store is taken for a copy")
 		}
 		dir, err := c.change(dir, filepath.Join(t.TempDir(), "other"))
 		check(t, err)

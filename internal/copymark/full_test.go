@@ -25,7 +25,7 @@ func openFullCopy(t *testing.T) (dir string, st store.Store) {
 func TestACopyIsNotedInAFullStore(t *testing.T) {
 	dir, st := openFullCopy(t)
 	key := []byte("copied")
-	check(t, copymark.Renew(dir, st, copymark.Past{}, func(w store.Writer) error { return w.Put(store.Meta, key, key) }))
+	check(t, copymark.Renew(dir, st, func(w store.Writer) error { return w.Put(store.Meta, key, key) }))
 	check(t, st.View(func(tx store.Reader) error {
 		if tx.Get(store.Meta, key) == nil {
 			t.Error("the copy was not noted")
@@ -37,7 +37,7 @@ func TestACopyIsNotedInAFullStore(t *testing.T) {
 func TestACopyThatCannotBeNotedIsReportedAndStaysOne(t *testing.T) {
 	dir, st := openFullCopy(t)
 	for range 2 {
-		err := copymark.Renew(dir, st, copymark.Past{}, func(store.Writer) error { return store.ErrFull })
+		err := copymark.Renew(dir, st, func(store.Writer) error { return store.ErrFull })
 		if !errors.Is(err, copymark.ErrUnnoted) || !errors.Is(err, store.ErrFull) {
 			t.Errorf("the error is %v", err)
 		}

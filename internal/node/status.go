@@ -84,9 +84,7 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		report(true, "other_version", fmt.Sprintf("The peer at %v speaks wire version %d and this one version %d, so they cannot talk.",
 			version.Addr, version.Version, transport.WireVersion), upgradeAdvice)
 	}
-	if other := n.otherNetwork.Load(); other != nil {
-		problems = append(problems, *other)
-	}
+	problems = append(problems, n.folderProblems(role)...)
 	reachAdvice := fmt.Sprintf("Open or forward its UDP port for %v, with --advertise if the port differs, or run it with --client-only. It tests again by itself.", presence.Realm)
 	if n.rules.Public {
 		reachAdvice += " The network was founded on a public address, so only peers on public addresses store."

@@ -63,6 +63,21 @@ func MarkCopied(w store.Writer) error {
 	return cmp.Or(putCopied(w, 0), disownEarlyPast(w), overlay.MarkCopied(w))
 }
 
+// UnmarkCopied takes MarkCopied back, on the operator's word that the store lacks nothing.
+func UnmarkCopied(w store.Writer) (err error) {
+	for _, key := range []string{metakey.ReplicaCopied, metakey.PushedOut, metakey.CopyUntil, metakey.OverlayCopied} {
+		err = cmp.Or(err, w.Delete(store.Meta, []byte(key)))
+	}
+	return err
+}
+
+// OnCopy reports whether the peer runs on a copy of its disk, and has yet to catch up.
+func (r *Replica) OnCopy() bool {
+	r.stamps.mu.Lock()
+	defer r.stamps.mu.Unlock()
+	return r.stamps.behind
+}
+
 func putCopied(w store.Writer, run uint32) error {
 	return w.Put(store.Meta, []byte(metakey.ReplicaCopied), binary.BigEndian.AppendUint32(nil, run))
 }

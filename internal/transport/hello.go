@@ -194,6 +194,7 @@ func (e *Endpoint) receiveWelcome(p packet) {
 	switch {
 	case isProbe:
 		e.noteVersion(p, probed)
+		e.noteNetwork(p, probed)
 	case g == nil:
 		e.drop(DropLate)
 	case g.offer(p):

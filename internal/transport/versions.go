@@ -9,7 +9,7 @@ import (
 )
 
 // Only hellos and welcomes cross versions. Their prefix never changes, and a welcome holds the greeting
-// verbatim. So a peer that seems to speak another version is sent one hello, and its welcome settles it.
+// verbatim. So a peer that seems to be of another version or network is sent one hello, and its welcome settles it.
 const (
 	probeEvery = 5 * time.Second
 	// versionMemory is how long another version is reported after it was last met, and the time between log lines.
@@ -64,12 +64,11 @@ func (e *Endpoint) OtherVersion() *VersionError {
 	return e.versions.met
 }
 
-// receiveOtherVersion acts on a packet that anyone could have made, so it only asks: a peer that we
-// have sent to ourselves, and with no more than the packet has earned.
+// receiveOtherVersion acts on a packet that anyone could have made, so it only asks.
 func (e *Endpoint) receiveOtherVersion(p packet, from netip.AddrPort, size int) {
 	if p.kind != kindHello {
-		if amplification*size >= wireBytes(helloBytes, from) && e.SentTo(from) {
-			e.probeVersion(from)
+		if e.onOtherNetwork != nil || e.SentTo(from) {
+			e.probeCaller(from, size)
 		}
 		return
 	}
@@ -78,6 +77,20 @@ func (e *Endpoint) receiveOtherVersion(p packet, from netip.AddrPort, size int) 
 	e.mu.Unlock()
 	if news {
 		e.log.Info("a peer of another wire version said hello, and was told ours", "peer", from, "theirs", p.version, "ours", WireVersion)
+	}
+}
+
+// probeCaller follows up a call that could not be read, with no more than its size has earned.
+func (e *Endpoint) probeCaller(from netip.AddrPort, size int) {
+	if amplification*size >= wireBytes(helloBytes, from) {
+		e.probeVersion(from)
+	}
+}
+
+// noteNetwork learns from the welcome that answers a probe.
+func (e *Endpoint) noteNetwork(welcome packet, from netip.AddrPort) {
+	if e.onOtherNetwork != nil && !bytes.Contains(welcome.body, e.greeting) {
+		e.onOtherNetwork(from)
 	}
 }
 

@@ -8,7 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/copymark"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
+	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -76,7 +78,15 @@ func (f folder) Open() (store.Store, error) {
 	if err := os.MkdirAll(f.dir, 0o700); err != nil {
 		return nil, err
 	}
-	return store.Open(filepath.Join(f.dir, storeFile), store.Options{})
+	st, err := store.Open(filepath.Join(f.dir, storeFile), store.Options{})
+	if err != nil {
+		return nil, err
+	}
+	// A store that is written beforehand would count as a backup without a mark.
+	if err := copymark.Renew(f.dir, st, node.MarkCopied); err != nil {
+		return nil, errors.Join(err, st.Close())
+	}
+	return st, nil
 }
 
 func (f folder) Wipe() error { return os.RemoveAll(f.dir) }
