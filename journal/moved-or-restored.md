@@ -25,6 +25,14 @@ Fellows' stamps still count against a disk that is marked by mistake.
 
 **Cost.** An upgrade from the first two releases takes one more step, without which answers are flagged. `murmur status` and the log name it.
 
-RESULTS
+Five real processes saved a post of 20 words under an earlier release, stopped, and started with this program. Each row is one run.
+
+| From | The command | All 20 whole and right |
+|---|---|---|
+| 8135c49 | before the start, 17 ms a folder | after 4.6 s |
+| e1afeaa | before the start | after 4.6 s |
+| e1afeaa | forgotten | not in 50 s; the status says `copied_folder` |
+| the same | then given | 4.4 s after the restart |
+| 4aacf34 | not needed | after 4.2 s |
 
 **Tests.** `TestAStoreFromBeforeMarksIsACopyUnlessItIsGivenOne`, and those in `folder_test.go`.
