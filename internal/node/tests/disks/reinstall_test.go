@@ -1,0 +1,55 @@
+package disks_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simdisk"
+	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/overlay"
+)
+
+func TestAFounderThatHasLostItsFolderSaysThatTheOldMembersCall(t *testing.T) {
+	InWorld(t, 6, 1000, func(_ *testing.T, w *World) {
+		founder := w.Peers[0]
+		post := w.Save(w.Peers[1], api.Draft{Text: "fete"})
+		reinstall := func() {
+			w.Kill(founder)
+			founder.Disk = simdisk.NewDisk()
+			w.Start(founder)
+		}
+		time.Sleep(time.Minute)
+		reinstall()
+		w.ComesToShow(10*time.Second, founder, api.Storing, "other_network", "too_few_peers")
+
+		time.Sleep(10 * time.Minute) // the old members drop it, and call ever more rarely
+		reinstall()
+		w.ComesToShow(3*time.Minute, founder, api.Storing, "other_network", "too_few_peers")
+
+		w.Tune = func(cfg *node.Config) { cfg.Join = []netip.AddrPort{w.Peers[1].Host.Addr()} }
+		reinstall()
+		w.ComesToShow(time.Minute, founder, api.Storing)
+		w.Expect("fete", post)
+	})
+}
+
+func TestCallsFromAnotherNetworkDoNotStopATrueFounder(t *testing.T) {
+	InWorld(t, 1, 1000, func(_ *testing.T, w *World) {
+		founder, _ := w.Peers[0].Client().Overlay.Self()
+		w.Tune = func(cfg *node.Config) { cfg.Join = nil }
+		stranger := w.Add()
+		w.Tune = nil
+		go func() { // it resends until the stranger stops
+			_, _ = overlay.PingMethod.Call(w.Ctx, stranger.Client().Endpoint, founder.Peer, overlay.Empty{})
+		}()
+		w.ComesToShow(10*time.Second, w.Peers[0], api.Storing, "other_network", "too_few_peers")
+		w.Grow(4)
+		post := w.Save(w.Peers[0], api.Draft{Text: "fete"})
+		w.Kill(stranger)
+		time.Sleep(Due)
+		w.Expect("fete", post)
+	})
+}
