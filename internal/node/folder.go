@@ -14,7 +14,7 @@ import (
 // foreignCallMemory outlasts the pauses at which members call one that they have lost.
 const foreignCallMemory = time.Hour
 
-const foreignCallAdvice = "If this machine has lost its folder, it has founded a second network, with none of the posts. " +
+const foreignCallAdvice = "If this machine has lost its folder, it has founded a second, empty network. " +
 	"Stop it, and start it on an empty --dir with --join and a member that you know. Otherwise nothing."
 
 // foreignCall is the last one from a peer of another network.
