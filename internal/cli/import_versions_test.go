@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -84,20 +85,13 @@ func TestAnEditDoesNotOvertakeAPendingDelete(t *testing.T) {
 	}
 }
 
-func TestOnlyItsOwnDeleteHoldsBackAPostOfASharedTime(t *testing.T) {
+func TestOnlyItsOwnDeleteHoldsBackAPostWithADateAlone(t *testing.T) {
 	day := time.Date(2024, 3, 1, 0, 0, 0, 0, time.UTC)
-	for name, c := range map[string]struct {
-		record     archive.Record
-		hasSeconds bool
-	}{
-		"a date":   {archive.Record{Text: "CW: storm", Time: day, Dating: archive.DayAlone, Former: []archive.Version{{Text: "storm", Time: day}}}, true},
-		"a minute": {archive.Record{Text: "storm", Time: day.Add(time.Minute), SourceID: "1"}, false},
-	} {
-		found := &survey{options: archive.Options{Zone: time.UTC}, hasSeconds: c.hasSeconds}
-		draft := found.plan(c.record, nil).draft
-		if draft.UnlessDeleted || !slices.Equal(draft.UnlessDeletedAs, []api.Version{{Text: "storm", Time: c.record.Time}}) {
-			t.Errorf("%s: %+v", name, draft)
-		}
+	record := archive.Record{Text: "CW: storm", Time: day, Dating: archive.DayAlone}
+	record.Former = []archive.Version{{Text: "storm", Time: day}}
+	draft := (&survey{options: archive.Options{Zone: time.UTC}, hasSeconds: true}).plan(record, nil).draft
+	if draft.UnlessDeleted || !slices.Equal(draft.UnlessDeletedAs, []api.Version{{Text: "storm", Time: day}}) {
+		t.Errorf("%+v", draft)
 	}
 }
 
@@ -131,17 +125,25 @@ func TestAFormerReadingThatIsAnotherPostOfTheFileIsNoCopy(t *testing.T) {
 	}
 }
 
-func TestAnyDeleteHoldsBackTheOnlyPostOfItsMinute(t *testing.T) {
-	found, err := importFlags{}.survey(t.Context(), numberedPostsFile(t, 0, "alone,1999-01-02 09:30,public\none,1999-01-02 09:31,public\ntwo,1999-01-02 09:31,public\n"), io.Discard)
-	if err == nil {
-		err = found.eachPost(t.Context(), func(post archive.Record) error {
-			if draft := found.plan(post, nil).draft; draft.UnlessDeleted != (post.Text == "alone") {
-				t.Errorf("%+v", draft)
-			}
-			return nil
-		})
-	}
+func TestAnyDeleteOfItsTimeHoldsBackARowUnlessItIsOfAnother(t *testing.T) {
+	const rows = "alone,1999-01-02 09:30,public\none,1999-01-02 09:31,public\ntwo,1999-01-02 09:31,public\n" +
+		"one,1999-01-02 10:31,public\ntomorrow,1999-01-03 09:31,public\n"
+	found, err := importFlags{}.survey(t.Context(), numberedPostsFile(t, 0, rows), io.Discard)
 	if err != nil {
 		t.Fatal(err)
+	}
+	var got []string
+	err = found.eachPost(t.Context(), func(post archive.Record) error {
+		near, err := found.rowsNear(t.Context(), map[int64]bool{post.Time.Unix(): true})
+		line := fmt.Sprint(post.Text, " ", found.plan(post, nil).draft.UnlessDeleted)
+		for _, other := range near.othersAt(post) {
+			line += fmt.Sprint(" ", other.Text, other.Time.Sub(post.Time))
+		}
+		got = append(got, line)
+		return err
+	})
+	want := []string{"alone true", "one true two0s", "two true one0s one0s", "one true two0s", "tomorrow true"}
+	if err != nil || !slices.Equal(got, want) {
+		t.Errorf("%q, %v", got, err)
 	}
 }
