@@ -30,7 +30,7 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 // Indented lines are what the reader does, and the others what happens to it:
 //
 //	read TYPICAL [strained] [long] [parents=LIST] [contacts=LIST]   begins a read, on a link with that round trip
-//	AT route CONTACT [LIST] [relays=LIST] [reach] [live] [flare] [later]   one that is later has a clock 15 s ahead
+//	AT route CONTACT [LIST] [relays=LIST] [reach] [live] [flare] [later] [earlier]   its clock is so by 15 s
 //	AT routes                                      three contacts name the peers 1 to 7
 //	AT page LIST [empty] [doubt] [new] [mark] [more] [cut] [lags]
 //	AT busy LIST, AT declines LIST, AT wait
@@ -126,7 +126,7 @@ func (p *player) play(line string, words []string) {
 		}
 	case "route":
 		advice := wire.Advice{Relays: p.list("relays"), Reach: uint16(btoi(p.has("reach"))), Live: p.has("live"), Flare: p.has("flare")}
-		wall := at.Add(time.Duration(btoi(p.has("later"))) * 15 * time.Second)
+		wall := at.Add(time.Duration(btoi(p.has("later"))-btoi(p.has("earlier"))) * 15 * time.Second)
 		p.step(pageEvent{At: at, Route: &overlay.Route{From: peersIn(words[2])[0], Peers: peersIn(p.words[3]), Note: wire.EncodeNote(advice), Wall: wall}})
 	default:
 		for _, peer := range peersIn(words[2]) {
