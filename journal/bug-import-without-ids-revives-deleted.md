@@ -1,3 +1,5 @@
+Replaced by [one rule for deletes at a row's time](bug-import-right-zone-after-wrong.md), which also mends what was left.
+
 # Importing the same rows without their ids brought a deleted post back
 
 Found by an independent, model-run test of the page and the latest fixes.
@@ -16,5 +18,3 @@ If every post of a shared minute was deleted, none is left to show that. So the 
 **Cost.** A row that an interrupted import with ids never published is left out by one without, if a post of its minute has been deleted. So are new rows of a minute in which as many other posts were deleted. Each such row takes one more read.
 
 **Test.** `TestAnyDeleteHoldsBackTheOnlyPostOfItsMinute`, `TestRowsWithoutTheirIDsBringNoDeletedPostBack`, `TestRowsWithoutTheirIDsBringNoDeletedMinuteBack` and `TestOneDeleteHoldsBackNoOtherRowOfItsMinute`.
-
-**Expected to fail,** for what is left: `TestKnownBugRowsWithoutTheirIDsBringADeletedMinuteBackBesideANewRow`.

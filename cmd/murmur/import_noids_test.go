@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 func importTable(t *testing.T, member user, as, content string) {
@@ -49,15 +47,32 @@ func TestRowsWithoutTheirIDsBringNoDeletedMinuteBack(t *testing.T) {
 	}
 }
 
-// Two deletes cannot say which two of three rows they were of.
-func TestKnownBugRowsWithoutTheirIDsBringADeletedMinuteBackBesideANewRow(t *testing.T) {
+func TestRowsWithoutTheirIDsBringNoDeletedMinuteBackBesideANewRow(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, func() error {
-		if importAgainWithoutIDs(t, "grown", "Later,2020-01-02 09:30\n", []string{"Kept", "Regret"}) {
-			return errors.New("a deleted post is published again")
-		}
-		return nil
-	})
+	if importAgainWithoutIDs(t, "grown", "Later,2020-01-02 09:30\n", []string{"Kept", "Regret"}) {
+		t.Error("a deleted post is published again")
+	}
+	newUser(t, sharedPeers(t)[2].Dir).run(0, "Later", "search", "--as", "grown", "from:me")
+}
+
+func TestARowAtTheTimeOfAnUnknownDeleteIsListedAndNeedsTheMembersWord(t *testing.T) {
+	t.Parallel()
+	member := newUser(t, sharedPeers(t)[2].Dir)
+	key := runJSON[api.Identity](member, "identity", "create", "unknown").Key
+	importTable(t, member, "unknown", "text,time\nGone,2020-01-02 09:30\nRegret,2020-01-02 09:30\n")
+	member.awaitPosts(key, "Gone", "Regret")
+	member.run(0, "deleted", "delete", "--as", "unknown", "--all", "--yes")
+	path := filepath.Join(t.TempDir(), "posts.csv")
+	check(t, os.WriteFile(path, []byte("text,time\nRegret,2020-01-02 09:30\nLater,2020-01-02 09:30\n"), 0o600))
+	result := runJSON[struct {
+		HeldBack []string `json:"held_back"`
+	}](member, "import", "--as", "unknown", path)
+	if !slices.Equal(result.HeldBack, []string{path + ", line 2", path + ", line 3"}) {
+		t.Errorf("it lists %q", result.HeldBack)
+	}
+	member.awaitPosts(key)
+	member.run(0, "imported 1 post", "import", "--as", "unknown", "--despite-deletes", path)
+	member.awaitPosts(key, "Later")
 }
 
 func TestOneDeleteHoldsBackNoOtherRowOfItsMinute(t *testing.T) {
@@ -86,8 +101,7 @@ func TestANewRowIsImportedThoughItsMinuteHasADeleteAndARowWithAnID(t *testing.T)
 	member.awaitPosts(key, "Kept", "Later")
 }
 
-// A tombstone shows only its post's time, so it may as well be of an earlier version of the row that now has that time.
-func TestKnownBugTheRightZoneLeavesOutRowsAtTheTimesOfAWrongImport(t *testing.T) {
+func TestTheRightZoneImportsRowsAtTheTimesOfAWrongImport(t *testing.T) {
 	t.Parallel()
 	member := newUser(t, sharedPeers(t)[2].Dir)
 	key := runJSON[api.Identity](member, "identity", "create", "rezoned").Key
@@ -96,10 +110,5 @@ func TestKnownBugTheRightZoneLeavesOutRowsAtTheTimesOfAWrongImport(t *testing.T)
 	member.run(0, "deleted", "delete", "--as", "rezoned", "--all", "--yes")
 	member.awaitPosts(key)
 	importTable(t, member, "rezoned", "text,time\nNine,2020-01-02 09:00+01:00\nTen,2020-01-02 10:00+01:00\n")
-	knownbug.Always(t, func() error {
-		if !strings.Contains(member.run(0, "Nine", "search", "from:"+key), "Ten") {
-			return errors.New("a row is left out for the delete of another")
-		}
-		return nil
-	})
+	member.awaitPosts(key, "Nine", "Ten")
 }

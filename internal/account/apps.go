@@ -136,7 +136,7 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 			until = now
 		}
 		return author.Tombstone(posting.CutoffID(author.Key(), min(posting.OrderAt(until), posting.OrderAt(now)), now.UnixMicro()))
-	case post && (write.Post.Import != "" || len(write.Post.Replaces) > 0 || write.Post.UnlessDeleted || write.Post.UnlessDeletes != 0 || len(write.Post.UnlessDeletedAs) > 0):
+	case post && (write.Post.Import != "" || len(write.Post.Replaces) > 0 || heedsDeletes(*write.Post)):
 		return nil, api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
 	case post && !remove && !profile && unnamed(write.Post.As):
 		return a.publisher.Compose(author, *write.Post)

@@ -12,7 +12,6 @@ import (
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
-	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/source"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -127,65 +126,6 @@ func closeNotes(w store.Writer, order *purgeOrder) error {
 		}
 	}
 	return err
-}
-
-// maxVersions bounds the searches that one draft can ask for.
-const maxVersions = 8
-
-// wasDeleted reports whether a delete holds a draft back. One that is pending here counts.
-func (a *Account) wasDeleted(ctx context.Context, author posting.Signer, post *posting.Record, draft api.Draft) (bool, error) {
-	if len(draft.UnlessDeletedAs) > maxVersions {
-		return false, api.Errorf(api.ErrInvalid, "unless_deleted_as takes up to %d versions", maxVersions)
-	}
-	enough := draft.UnlessDeletes
-	switch {
-	case enough < 0:
-		return false, api.Errorf(api.ErrInvalid, "unless_deletes is a number of posts")
-	case draft.UnlessDeleted:
-		enough = 1
-	case enough == 0 && len(draft.UnlessDeletedAs) == 0:
-		return false, nil
-	}
-	var versions []posting.ID
-	for _, v := range draft.UnlessDeletedAs {
-		if version, err := author.Post(v.Time, v.Text); err == nil { // or no such post was ever made
-			versions = append(versions, version.ID)
-		}
-	}
-	pending, err := a.publisher.Pending()
-	if err != nil {
-		return false, err
-	}
-	atItsTime := map[posting.ID]bool{}
-	for _, w := range pending {
-		if w.Kind != api.DeleteWrite || w.Key != post.Author.String() {
-			continue
-		}
-		id, _ := parseID(w.ID) // a delete has its post's
-		if api.SameMoment(w.Time, post.ID.Time()) {
-			atItsTime[id] = true
-		}
-		if slices.Contains(versions, id) || enough > 0 && len(atItsTime) >= enough {
-			return true, nil
-		}
-	}
-	for _, id := range versions {
-		switch found, sure := a.findPost(ctx, post.Author, id); {
-		case found != nil && found.Kind == posting.Tombstone:
-			return true, nil
-		case !sure:
-			return false, search.ErrDeleteUnknown
-		}
-	}
-	if enough == 0 {
-		return false, nil
-	}
-	for id, err := range a.reader.DeletedAt(ctx, post.Author, post.ID.Time()) {
-		if atItsTime[id] = true; err != nil || len(atItsTime) >= enough {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }
 
 // keysUnder returns the keys of a table that start with prefix.

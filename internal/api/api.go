@@ -93,6 +93,8 @@ type Draft struct {
 	UnlessDeletes int `json:"unless_deletes,omitempty"`
 	// UnlessDeletedAs does the same if the author has deleted one of these very posts, as which an import may have published it before.
 	UnlessDeletedAs []Version `json:"unless_deleted_as,omitempty"`
+	// DespiteDeletesOf are other posts, whose deletes count for neither UnlessDeleted nor UnlessDeletes.
+	DespiteDeletesOf []OtherPost `json:"despite_deletes_of,omitempty"`
 	// Payload is up to 512 bytes of the app's own, which are signed with the post and not searched.
 	Payload []byte `json:"payload,omitempty"`
 	// RequestID makes a retry safe: on this peer, drafts with the same one and the same identity make one post.
@@ -104,6 +106,16 @@ type Version struct {
 	Text string    `json:"text"`
 	Time time.Time `json:"time"`
 }
+
+// OtherPost is all that makes a post, apart from its author.
+type OtherPost struct {
+	Text    string    `json:"text"`
+	Time    time.Time `json:"time"`
+	Payload []byte    `json:"payload,omitempty"`
+}
+
+// MaxOtherPosts bounds Draft.DespiteDeletesOf.
+const MaxOtherPosts = 128
 
 // SameMoment reports whether two times of posts are equal, or one is the other without its fraction of a second.
 func SameMoment(a, b time.Time) bool {

@@ -21,6 +21,7 @@ type importFlags struct {
 	circle, skipBad       bool
 	noCircle, noLocalOnly bool
 	wasPublic, newest     bool
+	despiteDeletes        bool
 	ignore, authors       []string
 }
 
@@ -53,6 +54,8 @@ same command again goes on from there, and never makes a post twice.`,
 	flags.BoolVar(&f.noCircle, "no-circle", false, "you never used Twitter Circle: tweets from its time were public")
 	flags.BoolVar(&f.noLocalOnly, "no-local-only", false, "you made no local-only posts on your glitch-soc server")
 	flags.BoolVar(&f.newest, "newest", false, "no earlier import had a later edit: an edited post replaces the one other post of its time, though that names no source")
+	flags.BoolVar(&f.despiteDeletes, "despite-deletes", false,
+		"no post here is a version of one that you deleted, though it has its time")
 	flags.StringArrayVar(&f.ignore, "ignore-field", nil, "this `field` says nothing about who could read a post; may be repeated")
 	flags.StringArrayVar(&f.authors, "author", nil, "import only the posts of this `name`, as the file writes it; may be repeated")
 	cmd.MarkFlagsMutuallyExclusive("circle", "no-circle")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,6 +33,8 @@ type importResult struct {
 	Replaced int                    `json:"replaced,omitempty"`
 	LeftOut  map[archive.Reason]int `json:"left_out"`
 	Name     string                 `json:"name"`
+	// HeldBack names the places of the deleted rows that may be other posts than those that were deleted.
+	HeldBack []string `json:"held_back,omitempty"`
 }
 
 func (s *session) importPosts(ctx context.Context, found *survey, as, name string) error {
@@ -71,19 +74,38 @@ func (s *session) importPosts(ctx context.Context, found *survey, as, name strin
 	for _, post := range state.leftOut {
 		found.leftOut[post.reason]++
 	}
-	return s.show(importResult{found.posts, state.saved, state.deleted, state.replaced, found.leftOut, name}, func() {
+	result := importResult{found.posts, state.saved, state.deleted, state.replaced, found.leftOut, name, im.heldPlaces()}
+	return s.show(result, func() {
 		fmt.Fprintf(s.out, "imported %s\n", count(state.saved, "post"))
 		fmt.Fprintln(s.notes, text.Printable(fmt.Sprintf("To take it back: murmur delete --as %s --import %q", as, name)))
-		state.remark(s.notes)
+		state.remark(s.notes, result.HeldBack)
 	})
 }
 
-func (s importState) remark(notes io.Writer) {
+// heldPlaces lists the oldest first. The import must have ended.
+func (im *importer) heldPlaces() (places []string) {
+	inOrder := func(a, b heldRow) int { return cmp.Or(cmp.Compare(a.second, b.second), cmp.Compare(a.place, b.place)) }
+	for _, row := range slices.SortedFunc(maps.Values(im.heldBack), inOrder) {
+		places = append(places, row.place)
+	}
+	return places
+}
+
+func (s importState) remark(notes io.Writer, heldBack []string) {
 	if s.replaced > 0 {
 		fmt.Fprintf(notes, "Replaced: %s from an earlier import.\n", count(s.replaced, "older version"))
 	}
 	if s.deleted > 0 {
 		fmt.Fprintf(notes, "Not brought back: %s with the time of one that you deleted.\n", count(s.deleted, "post"))
+	}
+	for _, place := range heldBack[:min(len(heldBack), maxListedProblems)] {
+		fmt.Fprintln(notes, "  "+text.Printable(place))
+	}
+	if len(heldBack) > maxListedProblems {
+		fmt.Fprintln(notes, "  and others, which --json lists")
+	}
+	if len(heldBack) > 0 {
+		fmt.Fprintln(notes, "If some are not what you deleted, import a file of those alone, with --despite-deletes.")
 	}
 	s.listLeftOut(notes, otherVersion, "The network has a later edit, or the same one as another export gave it.")
 	s.listLeftOut(notes, maybeThere, "You have another post of that second, which names no source. If this file has the newest edits, add --newest to replace those.")

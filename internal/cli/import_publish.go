@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -45,14 +46,22 @@ type importer struct {
 	key, name string
 	listings  *lru.Cache[int64, func() ([]api.Post, error)]
 	// waiting are the author's posts that were pending at the start, by their second.
-	waiting map[int64][]api.Post
+	waiting   map[int64][]api.Post
+	otherRows rowsBySecond
 
 	mu    sync.Mutex
 	state importState
+	// heldBack are the rows that were not published because of a delete at their time.
+	heldBack map[archive.Fingerprint]heldRow
+}
+
+type heldRow struct {
+	second int64
+	place  string
 }
 
 func newImporter(peer importTarget, key, name string) *importer {
-	im := &importer{peer: peer, key: key, name: name}
+	im := &importer{peer: peer, key: key, name: name, heldBack: map[archive.Fingerprint]heldRow{}}
 	im.listings, _ = lru.New[int64, func() ([]api.Post, error)](importWorkers) // fails only for a size below 1
 	return im
 }
@@ -87,13 +96,41 @@ func (im *importer) update(change func(*importState)) {
 	change(&im.state)
 }
 
-// run offers every post of the file. Those that an earlier run saved cost only a look.
+// run offers every post of the file. Those that an earlier run saved cost only a look. Those that a delete holds
+// back are offered again, along with the other rows that it may be of.
 func (im *importer) run(ctx context.Context, found *survey) error {
+	err := im.publishEach(ctx, found, func(archive.Record) bool { return true })
+	if err != nil || len(im.heldBack) == 0 {
+		return err
+	}
+	heldBack, seconds := maps.Clone(im.heldBack), map[int64]bool{}
+	for _, row := range heldBack {
+		seconds[row.second] = true
+	}
+	if im.otherRows, err = found.rowsNear(ctx, seconds); err != nil {
+		return err
+	}
+	return im.publishEach(ctx, found, func(post archive.Record) bool {
+		row := archive.FingerprintOf(post.Text, post.Time)
+		if _, held := heldBack[row]; !held || len(im.otherRows.othersAt(post)) == 0 {
+			return false
+		}
+		im.update(func(s *importState) {
+			s.deleted--
+			delete(im.heldBack, row)
+		})
+		return true
+	})
+}
+
+func (im *importer) publishEach(ctx context.Context, found *survey, wanted func(archive.Record) bool) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(importWorkers)
 	turns := newTurns()
 	err := found.eachPost(ctx, func(post archive.Record) error {
-		workers.Go(func() error { return im.publish(ctx, turns, found, post) })
+		if wanted(post) {
+			workers.Go(func() error { return im.publish(ctx, turns, found, post) })
+		}
 		return nil
 	})
 	return cmp.Or(workers.Wait(), err) // the reading only sees the cancellation that a failure causes
@@ -127,7 +164,11 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 			im.update(func(s *importState) { s.saved++ })
 			return nil
 		case receipt.State == api.Deleted:
-			im.update(func(s *importState) { s.deleted++ })
+			im.update(func(s *importState) {
+				if s.deleted++; p.draft.UnlessDeleted {
+					im.heldBack[archive.FingerprintOf(post.Text, post.Time)] = heldRow{post.Time.Unix(), post.Place()}
+				}
+			})
 			return nil
 		}
 		again := time.Now().Add(pause)

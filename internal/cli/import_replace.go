@@ -28,6 +28,9 @@ func (im *importer) planFor(ctx context.Context, found *survey, post archive.Rec
 	}
 	p := found.plan(post, there)
 	p.draft.As, p.draft.Import = im.key, im.name
+	if p.draft.UnlessDeleted {
+		p.draft.DespiteDeletesOf = im.otherRows.othersAt(post)
+	}
 	return p, nil
 }
 

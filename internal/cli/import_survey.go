@@ -35,10 +35,8 @@ type survey struct {
 
 	// hasSeconds says that the file's times are finer than minutes, and isNewest is the member's word that no import had a later edit.
 	hasSeconds, isNewest bool
-	// hasIDs says that some record names its source.
-	hasIDs bool
-	// inMinute counts the posts of each time that is a whole minute.
-	inMinute map[int64]int
+	// despiteDeletes is their word that no row is another version of a deleted post.
+	despiteDeletes bool
 
 	doubts  doubts
 	authors authors
@@ -50,7 +48,7 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 	if err != nil {
 		return nil, err
 	}
-	s := &survey{path: path, options: options, isNewest: f.newest, inMinute: map[int64]int{}, leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{}}
+	s := &survey{path: path, options: options, isNewest: f.newest, despiteDeletes: f.despiteDeletes, leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{}}
 	options.Warn = s.warn
 	digest := sha256.New()
 	var selection archive.Selection
@@ -98,12 +96,7 @@ func (s *survey) add(record archive.Record, digest io.Writer) {
 	}
 	s.warn(record.Caution)
 	s.doubts.add(record)
-	s.hasIDs = s.hasIDs || record.SourceID != ""
-	if record.Time.Equal(record.Time.Truncate(time.Minute)) {
-		s.inMinute[record.Time.Unix()]++
-	} else {
-		s.hasSeconds = true
-	}
+	s.hasSeconds = s.hasSeconds || !record.Time.Equal(record.Time.Truncate(time.Minute))
 	fmt.Fprintln(digest, record.Time.UnixMicro(), len(record.Text), record.Text)
 }
 

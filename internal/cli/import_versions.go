@@ -88,20 +88,11 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	case len(unknown) > 0 && (edited || marked && s.hasSeconds):
 		return plan{leftOut: maybeThere, rival: unknown[0].ID}
 	default:
-		// Any delete of a time that is one post's alone may be of another version. Otherwise only known versions count.
-		// Nor can a version be known if these rows were imported with their ids before.
-		hadIDs := !s.hasIDs && slices.ContainsFunc(there, s.holdsMarked)
-		mayBeEdit := !post.Edited.IsZero() && post.Dating != archive.DayAlone
-		p.draft.UnlessDeleted = mayBeEdit || isTimed(post) && (s.hasSeconds || s.inMinute[post.Time.Unix()] == 1 || hadIDs)
-		isRow := func(other api.Post) bool { return s.holds(other.Text, other.Time) }
-		if !p.draft.UnlessDeleted && !s.hasIDs && isTimed(post) && !slices.ContainsFunc(there, isRow) {
-			// No post is left to show that if all were deleted, but there is then a delete for each.
-			p.draft.UnlessDeletes = s.inMinute[post.Time.Unix()]
-		}
+		p.draft.UnlessDeleted = s.heedsItsTime(post)
 		for _, v := range unmarkedVersions(post) {
 			isDraft := !marked && v.Text == post.Text && v.Time.Equal(post.Time)
 			if !isDraft && (!p.draft.UnlessDeleted || !v.Time.Equal(post.Time)) {
-				p.draft.UnlessDeletedAs = append(p.draft.UnlessDeletedAs, api.Version(v))
+				p.draft.UnlessDeletedAs = append(p.draft.UnlessDeletedAs, api.Version{Text: v.Text, Time: v.Time})
 			}
 		}
 	}
@@ -111,12 +102,6 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	}
 	p.draft.Replaces = p.older
 	return p
-}
-
-// holdsMarked reports whether a post is one of the file's, and names a source.
-func (s *survey) holdsMarked(post api.Post) bool {
-	_, hasMark := source.Parse(post.Payload)
-	return hasMark && s.holds(post.Text, post.Time)
 }
 
 // offerOf is a draft that publishes nothing, and makes a post a part of this import.

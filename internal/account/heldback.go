@@ -1,0 +1,117 @@
+package account
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/search"
+	"github.com/murmur-search/murmur/internal/source"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+// A tombstone shows only its post's time and ID. But the same draft always makes the same ID, so
+// the author alone can tell what was deleted, by signing what it may have been.
+
+// maxVersions bounds the searches that one draft can ask for.
+const maxVersions = 8
+
+func heedsDeletes(d api.Draft) bool {
+	return d.UnlessDeleted || d.UnlessDeletes != 0 || len(d.UnlessDeletedAs)+len(d.DespiteDeletesOf) > 0
+}
+
+// wasDeleted reports whether a delete holds a draft back. One that is pending here counts.
+func (a *Account) wasDeleted(
+	ctx context.Context, author posting.Signer, post *posting.Record, d api.Draft,
+) (bool, error) {
+	switch {
+	case !heedsDeletes(d):
+		return false, nil
+	case len(d.UnlessDeletedAs) > maxVersions:
+		return false, api.Errorf(api.ErrInvalid, "unless_deleted_as takes up to %d versions", maxVersions)
+	case len(d.DespiteDeletesOf) > api.MaxOtherPosts:
+		return false, api.Errorf(api.ErrInvalid, "despite_deletes_of takes up to %d posts", api.MaxOtherPosts)
+	case d.UnlessDeletes < 0:
+		return false, api.Errorf(api.ErrInvalid, "unless_deletes is a number of posts")
+	case d.UnlessDeleted:
+		d.UnlessDeletes = 1
+	}
+	var versions []posting.ID
+	for _, v := range d.UnlessDeletedAs {
+		versions = append(versions, idsOf(author, api.OtherPost{Text: v.Text, Time: v.Time})...)
+	}
+	others := idsOf(author, d.DespiteDeletesOf...)
+	unexplained := map[posting.ID]bool{}
+	for id, err := range a.deletesAmong(ctx, post, versions, d.UnlessDeletes > 0) {
+		if err != nil || slices.Contains(versions, id) {
+			return err == nil, err
+		}
+		if id == post.ID || !slices.Contains(others, id) && !a.wasImportedAs(author, id, d.DespiteDeletesOf) {
+			if unexplained[id] = true; len(unexplained) >= d.UnlessDeletes {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
+
+func idsOf(author posting.Signer, versions ...api.OtherPost) (ids []posting.ID) {
+	for _, v := range versions {
+		if post, err := author.WithPayload(v.Payload).Post(v.Time, v.Text); err == nil { // or it was never made
+			ids = append(ids, post.ID)
+		}
+	}
+	return ids
+}
+
+// wasImportedAs reports whether this peer imported one of some versions as that post, with a mark that they lack.
+func (a *Account) wasImportedAs(author posting.Signer, id posting.ID, versions []api.OtherPost) bool {
+	var mark []byte
+	_ = a.store.View(func(tx store.Reader) error { // without the note, the delete holds the draft back
+		for _, name := range importsOf(tx, author.Key()) {
+			if noted, ok := source.Parse(tx.Get(store.Meta, noteKey(author.Key(), name, id))); ok {
+				mark = noted.Payload()
+			}
+		}
+		return nil
+	})
+	return mark != nil && slices.ContainsFunc(versions, func(v api.OtherPost) bool {
+		marked := api.OtherPost{Text: v.Text, Time: v.Time, Payload: mark}
+		return len(v.Payload) == 0 && slices.Contains(idsOf(author, marked), id)
+	})
+}
+
+// deletesAmong gives those of some versions that are deleted, and if ofItsTime also the deletes of a post's moment.
+// Those that are pending here come first, so that they decide offline.
+func (a *Account) deletesAmong(
+	ctx context.Context, post *posting.Record, versions []posting.ID, ofItsTime bool,
+) iter.Seq2[posting.ID, error] {
+	return func(yield func(posting.ID, error) bool) {
+		pending, err := a.publisher.Pending()
+		if err != nil && !yield(posting.ID{}, err) {
+			return
+		}
+		for _, w := range pending {
+			id, _ := parseID(w.ID) // a delete has its post's
+			counts := slices.Contains(versions, id) || ofItsTime && api.SameMoment(w.Time, post.ID.Time())
+			if w.Kind == api.DeleteWrite && w.Key == post.Author.String() && counts && !yield(id, nil) {
+				return
+			}
+		}
+		for _, id := range versions {
+			found, sure := a.findPost(ctx, post.Author, id)
+			if found != nil && found.Kind == posting.Tombstone {
+				if !yield(id, nil) {
+					return
+				}
+			} else if !sure && !yield(id, search.ErrDeleteUnknown) {
+				return
+			}
+		}
+		if ofItsTime {
+			a.reader.DeletedAt(ctx, post.Author, post.ID.Time())(yield)
+		}
+	}
+}
