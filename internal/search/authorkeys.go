@@ -31,7 +31,7 @@ func (r *Reader) keysOf(list text.Authors, bearers map[string][]posting.Key, me 
 	for _, key := range list.Keys {
 		keys = append(keys, key)
 	}
-	r.acquaint(chosen, keys...)
+	r.choose(keys)
 	for _, name := range list.Names {
 		keys = append(keys, bearers[name]...)
 	}

@@ -53,6 +53,7 @@ type Reader struct {
 	// newlyMet counts the keys that have become familiar since the oldest were last looked for.
 	newlyMet   atomic.Int64
 	forgetting atomic.Bool
+	unnamed    nameQueue
 
 	ctx     context.Context
 	cancel  context.CancelFunc
