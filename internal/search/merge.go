@@ -98,7 +98,7 @@ func (g *gather) merge() gathered {
 // due. It proves itself, so the hottest searches wait for the fastest relay and not for a quorum.
 // That rests on the reader's time, which that relay must have checked, and another peer too.
 func (g *gather) beyondDoubt() (got gathered, ok bool) {
-	if slices.ContainsFunc(g.Respondents(), func(p *pagePeer) bool { return p.Answer != nil && p.Answer.Body.ReaderLags }) {
+	if g.timeDisputed() {
 		return got, false
 	}
 	for _, p := range g.Respondents() {
@@ -113,14 +113,6 @@ func (g *gather) beyondDoubt() (got gathered, ok bool) {
 		}
 	}
 	return got, false
-}
-
-// timeSeconded reports whether a third peer agrees with the reader's time, since a relay's clock may have been stopped along with its own.
-// A relay need not wait for that: its readers judge its page by their own time.
-func (g *gather) timeSeconded(relay peerid.ID) bool {
-	isThird := func(id peerid.ID) bool { return id != relay && id != g.Link.Self }
-	return g.forOthers || slices.ContainsFunc(g.onTime, isThird) ||
-		slices.ContainsFunc(g.Respondents(), func(p *pagePeer) bool { return hasAnswered(p) && isThird(p.ID) })
 }
 
 func (g *gather) mergeAnswers(answers []pageAnswer) gathered {
@@ -160,6 +152,9 @@ func (g *gather) mergeAnswers(answers []pageAnswer) gathered {
 	has(doubted, doubtful && got.doubters < ring.Quorum)
 	if got.relayed && g.advised && g.isBare(got) && g.mayHideDue() {
 		got.doubtful, got.flaw = true, max(got.flaw, doubted)
+	}
+	if got.relayed && g.timeRefuted() {
+		got.doubtful, got.lagging, got.flaw = true, true, max(got.flaw, lapsed)
 	}
 	return got
 }

@@ -8,21 +8,28 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
 func TestARelayThatWasPausedWithItsReaderPassesOffNoStalePage(t *testing.T) {
-	afterPauseWithRelays(t, 1, (*world).check)
+	afterPauseWithRelays(t, 1, false, (*world).check)
 }
 
-func TestKnownBugTwoRelaysThatWerePausedWithTheirReaderGiveAStalePage(t *testing.T) {
-	afterPauseWithRelays(t, 2, func(w *world, stale error) { knownbug.Always(w.T, func() error { return stale }) })
+func TestNoNumberOfPausedRelaysOutweighsContactsThatWereAwake(t *testing.T) {
+	for _, n := range []int{2, hot.RelaysAdvised} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) { afterPauseWithRelays(t, n, false, (*world).check) })
+	}
+}
+
+func TestKnownBugRelaysAndContactsThatWerePausedWithTheirReaderGiveAStalePage(t *testing.T) {
+	afterPauseWithRelays(t, 2, true, func(w *world, stale error) { knownbug.Always(w.T, func() error { return stale }) })
 }
 
 // afterPauseWithRelays stops the machine of a reader and some relays with its clocks, which here is a jump of everybody else's.
-func afterPauseWithRelays(t *testing.T, n int, judge func(w *world, stale error)) {
+func afterPauseWithRelays(t *testing.T, n int, contactsToo bool, judge func(w *world, stale error)) {
 	const lasts, pause, stoppedFor = 4 * time.Second, 50 * time.Millisecond, 15 * time.Second
 	simulate(t, relayNetwork, func(w *world) {
 		crowd, relays := w.addCrowd(crowdSize), w.from(wordShard().Position())[relayNetwork/2:][:n]
@@ -40,6 +47,9 @@ func afterPauseWithRelays(t *testing.T, n int, judge func(w *world, stale error)
 			reply, err := c.honest()
 			if c.from.ID == w.reader.peer().ID && c.request.Pos == wordShard().Position() {
 				reply.Peers, reply.Note = nil, wire.EncodeNote(advice)
+				if contactsToo {
+					reply.Status.Wall = time.Now().UnixMilli()
+				}
 			}
 			return reply, err
 		})})
