@@ -22,11 +22,14 @@ export function startCompose() {
   byId("open-compose").addEventListener("click", () => openCompose());
   byId("compose").addEventListener("submit", publish);
   byId("post-as").addEventListener("change", ({ target }) => {
-    keep("draft-as", null);
+    keep("draft-as", draft.value.trim() ? target.value : null);
     choose(target.value);
   });
   draft.value = kept("draft") ?? "";
-  draft.addEventListener("input", () => setDraft(draft.value));
+  draft.addEventListener("input", () => {
+    keep("draft-as", byId("post-as").value); // only the member gives a draft to another identity
+    setDraft(draft.value);
+  });
   appData.value = kept("draft-payload") ?? "";
   appData.addEventListener("input", () => setAppData(appData.value));
   draft.addEventListener("keydown", (event) => {

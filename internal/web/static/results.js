@@ -2,7 +2,7 @@
 import { clearAccount, drawShards, lacksShard, mayLack, showFailure, summarize } from "./account.js";
 import { call } from "./api.js";
 import { mutedCard, postCard, postIn, profileCard, renewCard } from "./cards.js";
-import { dueMs, isDeleted, noteDeleted, noteFound } from "./deleted.js";
+import { checkEach, dueMs, isDeleted, noteDeleted, noteFound } from "./deleted.js";
 import { arrange, byId, count, keepingPlace, setText } from "./dom.js";
 import { chosenName } from "./identity.js";
 import { keepFollowing } from "./live.js";
@@ -30,6 +30,11 @@ function isAtOrBelow(post, other) {
 
 /** Moving the list would lose the member's place, or put another post under their finger. */
 const isBeingRead = () => list.getBoundingClientRect().top < 0 || list.contains(document.activeElement);
+
+function isInView(card) {
+  const { top, bottom } = card.getBoundingClientRect();
+  return bottom > 0 && top < innerHeight;
+}
 
 /** The last query's results stay on the screen until the first page of this one comes. */
 export class Results {
@@ -116,7 +121,12 @@ export class Results {
 
   /** Says whether pages from the top go as far as the list does. */
   #reaches(results) {
-    if (this.kind === "people") return results.length >= this.#asked;
+    if (this.kind === "people") {
+      // Their order changes with whom the member knows, so one who has lost their place may be further down.
+      const found = new Set(results.map(idOf));
+      const hasAll = results.length >= this.#asked && this.#results.every(({ key }) => found.has(key));
+      return hasAll || this.#isTooMany(results);
+    }
     if (!this.#oldest) return true;
     const hasMore = this.#answer.next !== null; // or whatever is below the oldest belongs in the list too
     return results.some((post) => isNewer(this.#oldest, post) || (hasMore && isAtOrBelow(post, this.#oldest)));
@@ -126,8 +136,8 @@ export class Results {
     const before = this.#results;
     const isWhole = !gaps && !fellShort && !mayLack(answer);
     // Pages end lower with each new post. The list keeps its end and its cursor, or it would grow at both ends.
-    const canKeepEnd = isWhole && !this.#gaps && this.#oldest && this.#answer.next && !mayLack(this.#answer);
-    const found = canKeepEnd ? results.filter((post) => !isNewer(this.#oldest, post)) : results;
+    const canKeepEnd = isWhole && !this.#gaps && this.#answer?.next && !mayLack(this.#answer);
+    const found = canKeepEnd ? this.#upToEnd(results) : results;
     // A new search for people would move the one whom the member has just opened to the top.
     const inOrder = new Set(this.#gaps ? [] : found.map(idOf));
     this.#answer = fellShort || found.length < results.length ? { ...answer, next: this.#answer.next } : answer;
@@ -141,6 +151,11 @@ export class Results {
     this.#extendTo(found);
     this.#holdNewerThan(before);
     this.#isUnsure = this.#results.some(({ arrived }) => arrived > began - dueMs);
+  }
+
+  #upToEnd(results) {
+    if (this.kind === "people") return results.filter(({ key }, i) => i < this.#asked || this.#cards.has(key));
+    return results.filter((post) => !this.#oldest || !isNewer(this.#oldest, post));
   }
 
   #extendTo(results) {
@@ -230,9 +245,19 @@ export class Results {
   }
 
   #goOver() {
-    // Each of these ends with a refresh of its own, or says that the list is not whole.
-    if (document.hidden || this.#isSkipping || this.#overgrown || this.#isCutShort) return;
-    this.refresh({ isRoutine: true });
+    if (!document.hidden && !this.#isOutOfReach()) this.refresh({ isRoutine: true });
+  }
+
+  /** Says that pages from the top would not get as far as the list does. */
+  #isOutOfReach() {
+    return this.#isSkipping || this.#overgrown || this.#isCutShort;
+  }
+
+  /** While the list is not read again, the posts that the member can see are asked for one by one. */
+  checkInView() {
+    if (this.kind !== "posts" || document.hidden || !this.#isOutOfReach()) return;
+    if (!this.#isLive() && !this.#overgrown) return;
+    checkEach([...this.#cards.keys()].filter((id) => isInView(this.#cards.get(id))));
   }
 
   #merge(results) {
