@@ -1,14 +1,12 @@
 package searches_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
 
@@ -23,11 +21,8 @@ func TestAChosenKeyGoesAheadOfNamesakesThoughItsNameWasNeverSeen(t *testing.T) {
 		reader, friend := w.Peers[1], slices.Min(keys) // it is the last on the list
 		Must(reader.Search(w.Ctx, api.Request{Query: "from:" + friend}))
 		time.Sleep(Due)
-		knownbug.Always(t, func() error {
-			if answer := Must(reader.People(w.Ctx, api.Request{Query: "ana"})); answer.Results[0].Key != friend {
-				return errors.New("a stranger is first")
-			}
-			return nil
-		})
+		if first := Must(reader.People(w.Ctx, api.Request{Query: "ana"})).Results[0]; first.Key != friend {
+			t.Errorf("the stranger %s is first", first.Key)
+		}
 	})
 }
