@@ -48,7 +48,10 @@ func (f importFlags) survey(ctx context.Context, path string, notes io.Writer) (
 	if err != nil {
 		return nil, err
 	}
-	s := &survey{path: path, options: options, isNewest: f.newest, despiteDeletes: f.despiteDeletes, leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{}}
+	s := &survey{
+		path: path, options: options, isNewest: f.newest, despiteDeletes: f.despiteDeletes,
+		leftOut: map[archive.Reason]int{}, problems: map[archive.Reason][]string{},
+	}
 	options.Warn = s.warn
 	digest := sha256.New()
 	var selection archive.Selection

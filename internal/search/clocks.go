@@ -19,7 +19,8 @@ func (g *gather) noteClock(route overlay.Route) {
 	}
 }
 
-// timeSeconded reports whether a third peer agrees with the reader's time, since a relay's clock may have been stopped along with its own.
+// timeSeconded reports whether a third peer agrees with the reader's time,
+// since a relay's clock may have been stopped along with its own.
 // A relay need not wait for that: its readers judge its page by their own time.
 func (g *gather) timeSeconded(relay peerid.ID) bool {
 	isThird := func(id peerid.ID) bool { return id != relay && id != g.Link.Self }
