@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -55,8 +56,15 @@ func serve(t *testing.T, config httpapi.Config) *httpapi.Client {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { server.Close() })
+	origin, _, _ := strings.Cut(server.Client().PageURL(), "#")
+	if _, isUsed := origins.LoadOrStore(origin, true); isUsed {
+		return serve(t, config)
+	}
 	return server.Client()
 }
+
+// origins are those that tests have had. The browser keeps their storage, and the system may give a port out again.
+var origins sync.Map
 
 // browser is started by the first test that needs it. Each test has a port, and so storage, of its own.
 var browser struct {

@@ -5,6 +5,7 @@ import { renewEveryMs, renewNamesInView } from "./names.js";
 import { Results } from "./results.js";
 
 const typingPauseMs = 200;
+const checkEveryMs = 1000;
 const maxVisits = 20;
 
 const hints = { posts: "Search words and #hashtags", people: "Search names" };
@@ -51,6 +52,7 @@ export function startSearch() {
   searchFromAddress();
   input.focus();
   repeat(renewEveryMs, renew);
+  repeat(checkEveryMs, () => current?.checkInView());
 }
 
 /** No event tells of another's new name, or of midnight. */
