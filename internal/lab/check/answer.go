@@ -16,7 +16,7 @@ const earlySpan = 10 * time.Second
 
 // begin checks that an answer came, and in time.
 func (c *checker) begin(r request, partial bool) Outcome {
-	out := Outcome{Due: r.Due, Wait: r.End - r.Due, Failed: r.Err != "", Partial: partial}
+	out := Outcome{Peer: r.Peer, Due: r.Due, Wait: r.End - r.Due, Failed: r.Err != "", Partial: partial}
 	out.Early = slices.ContainsFunc(c.Events, func(e history.Event) bool { return r.Due >= e.From && r.Due < e.From+earlySpan })
 	switch {
 	case r.Own != history.Awake:

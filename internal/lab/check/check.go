@@ -39,7 +39,7 @@ const (
 // Class is a kind of search with waits of its own.
 type Class string
 
-// The classes of search.
+// The classes of search. Each workload.Sample and history.Occasion is one too, under its own name.
 const (
 	OneWord      Class = "one word"
 	SeveralWords Class = "several words"
@@ -57,6 +57,7 @@ type Outcome struct {
 	// Class is empty for an answer that counts in no wait: a probe, an audit, a
 	// read of one profile, or one whose own peer was away.
 	Class     Class
+	Peer      int
 	Due, Wait time.Duration // Wait runs from Due, whatever the answer held
 	Early     bool          // due in the first 10 s of an event
 	Span      int           // postings of the rarest term that a deep search had to read
@@ -95,12 +96,16 @@ func Waits(saves []Save) []time.Duration {
 type Save struct {
 	Publish *history.Publish // nil if a Summary has left it out
 	Wait    time.Duration
+	Due     time.Duration
+	Peer    int
 }
 
 // Result is all that the checker found.
 type Result struct {
 	Answers []Outcome // of every peer that is not hostile
 	Saves   []Save
+	// Attended are the posts and deletes whose peer stayed for AttendedFor, whatever became of them.
+	Attended []Write
 	// Finds are the times from a publish being due until a probe found it.
 	// HotAges are the ages of the hot tag's newest result.
 	Finds, HotAges []time.Duration
@@ -136,6 +141,7 @@ func Share(record *history.Record) *Result {
 	c := &checker{Record: record, writes: writes, posts: newLedger(past, writes), profiles: newDirectory(past, writes)}
 	r := &Result{Published: len(record.Publishes)}
 	c.checkWrites(r)
+	r.Attended = c.attendedWrites()
 	c.checkRate(r)
 	c.checkSearches(r)
 	c.checkLookups(r)
@@ -169,6 +175,7 @@ func Conclude(record *history.Record, shares ...*Result) *Result {
 
 func (r *Result) add(o *Result) {
 	r.Answers, r.Saves = append(r.Answers, o.Answers...), append(r.Saves, o.Saves...)
+	r.Attended = append(r.Attended, o.Attended...)
 	r.Finds, r.HotAges = append(r.Finds, o.Finds...), append(r.HotAges, o.HotAges...)
 	r.Results, r.Signatures, r.Receipts = r.Results+o.Results, r.Signatures+o.Signatures, r.Receipts+o.Receipts
 	r.Refusals, r.Audits, r.Published = r.Refusals+o.Refusals, r.Audits+o.Audits, r.Published+o.Published

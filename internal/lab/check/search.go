@@ -7,6 +7,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lab/check/match"
 	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/workload"
 )
 
 type searchChecker struct {
@@ -89,7 +90,8 @@ func (s *searchChecker) check(i int) Outcome {
 	limit := cmp.Or(search.Limit, defaultLimit)
 	scope := s.scopeOf(i, q, limit)
 	if timed(search.Op) && search.Probe == "" {
-		out.Class, out.Span = s.classify(search.Due, q, scope), scope.span
+		out.Class = cmp.Or(Class(search.Occasion), sampleOf(q), s.classify(search.Due, q, scope))
+		out.Span = scope.span
 	}
 	if out.Failed {
 		return out
@@ -161,6 +163,16 @@ func (s *searchChecker) whereSaved(p *post, q *query) string {
 		}
 	}
 	return where
+}
+
+// sampleOf is empty unless the query is a rung of the ladder or a pair.
+func sampleOf(q *query) Class {
+	for _, sample := range workload.Samples {
+		if len(q.Required) == 2 && slices.Contains(q.Required, sample.Term) {
+			return Class(sample.Name)
+		}
+	}
+	return ""
 }
 
 func (s *searchChecker) classify(due time.Duration, q *query, scope scope) Class {

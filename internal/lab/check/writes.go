@@ -28,7 +28,7 @@ func (c *checker) checkWrites(result *Result) {
 			saved = p.saved
 		}
 		if c.isTimed(publish) {
-			result.Saves = append(result.Saves, Save{&c.Publishes[i], since(publish.Due, saved)})
+			result.Saves = append(result.Saves, Save{&c.Publishes[i], since(publish.Due, saved), r.Due, r.Peer})
 		}
 		if refused := isRefused(publish); publish.Audit && publish.Own == history.Awake && saved == Never && !refused {
 			c.blame(r, StuckWrite, "it was never saved: state %q, error %q", publish.Receipt.State, publish.Err)

@@ -222,6 +222,7 @@ func (p *Peer) announce(status api.Status) {
 	defer p.fleet.mu.Unlock()
 	p.fleet.members = append(p.fleet.members, history.Member{
 		Peer: p.Index, Generation: p.generation, ID: status.Peer, ClientOnly: p.Link.NAT, Delay: p.Link.Delay, Hostile: p.Behaviour,
+		Thin: p.Link.UpBitsPerSecond == plan.ThinSpeed, SlowTrip: p.SlowTrip,
 	})
 }
 
@@ -294,8 +295,8 @@ func (p *Peer) Asleep() bool {
 	return p.sleeps > 0
 }
 
-// Usable reports whether the peer is awake and honest.
-func (p *Peer) Usable() bool { return p.Behaviour == "" && p.Awake() }
+// Usable reports whether the peer is awake and honest, and has no task of its own.
+func (p *Peer) Usable() bool { return p.Behaviour == "" && p.Task == plan.NoTask && p.Awake() }
 
 // Gone reports whether the peer has left for good.
 func (p *Peer) Gone() bool {

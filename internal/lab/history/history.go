@@ -47,6 +47,8 @@ type Member struct {
 	ID               string
 	ClientOnly       bool          // it is behind NAT
 	Delay            time.Duration // of its access link, one way
+	Thin             bool          // its link uploads 128 kbit/s
+	SlowTrip         time.Duration // the round trip that its link has during a SlowLink fault
 	Hostile          string        // its kind of misbehaviour; empty if honest
 }
 
@@ -57,6 +59,13 @@ type Fault struct {
 	Peers     []int
 	Detail    string
 }
+
+// The kinds of Fault that targets depend on.
+const (
+	Nap      = "nap"
+	Stall    = "stall"
+	SlowLink = "slow link"
+)
 
 // Event is a span in which a hashtag is hot.
 type Event struct {
@@ -78,10 +87,11 @@ type PhaseName string
 
 // The phases that targets are measured in.
 const (
-	Idle   PhaseName = "idle"   // no client traffic: upkeep is measured
-	Steady PhaseName = "steady" // traffic without churn, to compare Churn with
-	Churn  PhaseName = "churn"  // the same traffic while peers leave
-	Whole  PhaseName = "whole"  // after a fault, no cut is left and every peer that will return has
+	Idle     PhaseName = "idle"     // no client traffic: upkeep is measured
+	Steady   PhaseName = "steady"   // traffic without churn, to compare Churn with
+	Churn    PhaseName = "churn"    // the same traffic while peers leave
+	Blackout PhaseName = "blackout" // many peers are away that vanished at once
+	Whole    PhaseName = "whole"    // after a fault, no cut is left and every peer that will return has
 )
 
 // Record is a whole history in memory. Equal results share one *Post or *Profile.

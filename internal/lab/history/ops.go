@@ -162,9 +162,20 @@ type Search struct {
 	// Probe is the id of a post that this search looks for, again and again
 	// from its publishing on, to time when it becomes findable. Probes are
 	// checked like any search but count in no class.
-	Probe  string
-	Answer Answer[Post]
+	Probe string
+	// Occasion is set if the search is not one of the ordinary traffic.
+	Occasion Occasion
+	Answer   Answer[Post]
 }
+
+// Occasion is why the lab made a search that has a target of its own.
+type Occasion string
+
+// The occasions.
+const (
+	Opening      Occasion = "first after opening"
+	KeptMajority Occasion = "range that kept its majority"
+)
 
 // Lookup is a search for people if it has a Query, or else a read of the
 // profile of Key.

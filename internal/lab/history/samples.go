@@ -107,3 +107,11 @@ const (
 	PacketLateness  GaugeName = "wait of a packet for the machine, ms"
 	VeryLatePackets GaugeName = "share of packets that waited 20 ms for it" // 0 to 1
 )
+
+// The gauges of clients that do only one thing. Each is read once, for the whole traffic.
+const (
+	IdleSilence  GaugeName = "longest silence of an idle client, s"
+	QuietWatch   GaugeName = "a live search with no news, MB an hour"
+	AuthorsWatch GaugeName = "a live search of 30 authors, MB an hour"
+	BurstDelay   GaugeName = "p95 of the delay that a burst of posts adds to 1 Mbit/s, ms"
+)

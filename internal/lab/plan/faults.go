@@ -41,6 +41,8 @@ const (
 	KillChild Kind = "kill-child"
 	// DiskOldThree always loses saved posts, so it is not among "all" either.
 	DiskOldThree Kind = "disk-old-three"
+	// PowerMany is the blackout, which has settings of its own.
+	PowerMany Kind = "power-many"
 )
 
 // Fault is one fault. Its victims are chosen when it strikes, from the ring as it then is.

@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// phoneOpen is how long a phone is awake at a time, on average.
+const phoneOpen = time.Minute
+
 // Span is a stretch of a run.
 type Span struct{ From, To time.Duration }
 
@@ -14,23 +17,32 @@ type absence struct {
 	purpose           string
 	share             float64
 	shortest, longest time.Duration
+	// regular keeps the time between two spans within half of its mean.
+	regular bool
 }
 
-func (p *Plan) napping() absence {
-	return absence{"naps", p.Settings.Sleepers, 30 * time.Second, 5 * time.Minute}
+func (p *Plan) napping(peer int) absence {
+	a := absence{purpose: "naps", share: p.Settings.Sleepers, shortest: 30 * time.Second, longest: 5 * time.Minute}
+	if mean := (a.shortest + a.longest) / 2; p.Peers[peer].Phone {
+		a.share, a.regular = float64(mean)/float64(mean+phoneOpen), true
+	} else if p.Peers[peer].Sleepless {
+		a.share = 0
+	}
+	return a
 }
 
 // Stalls yields, in order, the spans in which a peer is frozen.
 func (p *Plan) Stalls(peer int) iter.Seq[Span] {
-	return p.inRun(absence{"stalls", p.Settings.Stalls, 2 * time.Second, 10 * time.Second}, peer)
+	a := absence{purpose: "stalls", share: p.Settings.Stalls, shortest: 2 * time.Second, longest: 10 * time.Second}
+	return p.inRun(a, peer)
 }
 
 // Naps yields, in order, the spans in which a peer is asleep.
-func (p *Plan) Naps(peer int) iter.Seq[Span] { return p.inRun(p.napping(), peer) }
+func (p *Plan) Naps(peer int) iter.Seq[Span] { return p.inRun(p.napping(peer), peer) }
 
 // AllNaps is Naps from over an hour before the run on, and without regard to its warm-up.
 func (p *Plan) AllNaps(peer int) iter.Seq[Span] {
-	a := p.napping()
+	a := p.napping(peer)
 	return a.spans(p.Rand(a.purpose, peer), p.Settings.For)
 }
 
@@ -44,6 +56,9 @@ func (p *Plan) StartsAsleep(peer int) bool {
 
 // inRun leaves out the spans that ended before the warm-up.
 func (p *Plan) inRun(a absence, peer int) iter.Seq[Span] {
+	if p.Peers[peer].Task != NoTask {
+		a.share = 0
+	}
 	if !p.Settings.StartsSteady() {
 		return p.atNightfall(a, peer)
 	}
@@ -78,8 +93,12 @@ func (p *Plan) atNightfall(a absence, peer int) iter.Seq[Span] {
 func (a absence) spans(rng *rand.Rand, end time.Duration) iter.Seq[Span] {
 	return func(yield func(Span) bool) {
 		meanPresence := float64(a.shortest+a.longest) / 2 * (1 - a.share) / a.share
+		presence := rng.ExpFloat64
+		if a.regular {
+			presence = func() float64 { return 0.5 + rng.Float64() }
+		}
 		for at := -20 * a.longest; a.share > 0; {
-			from := float64(at) + meanPresence*rng.ExpFloat64()
+			from := float64(at) + meanPresence*presence()
 			if from >= float64(end) {
 				return
 			}

@@ -29,16 +29,17 @@ type Report struct {
 	Excused    []check.Violation  `json:"excused"`    // silent gaps within hostile peers' allowance
 	Targets    []Target           `json:"targets"`    // only those that the run measured
 
-	Waits   []Spread       `json:"waits"` // an answer that lacks a due post counts as infinite
-	Writes  []Spread       `json:"writes"`
-	Answers Answers        `json:"answers"`
-	Upload  *Upload        `json:"upload,omitempty"`
-	Ledger  *Ledger        `json:"ledger,omitempty"`
-	Stores  *Stores        `json:"stores,omitempty"`
-	Tables  *Tables        `json:"tables,omitempty"`
-	Mending *check.Mending `json:"mending,omitempty"`
-	Gauges  []Gauge        `json:"gauges"`
-	Faults  map[string]int `json:"faults"` // how many of each kind were applied
+	Waits    []Spread       `json:"waits"` // an answer that lacks a due post counts as infinite
+	Writes   []Spread       `json:"writes"`
+	FullSize []Sampled      `json:"full_size,omitempty"`
+	Answers  Answers        `json:"answers"`
+	Upload   *Upload        `json:"upload,omitempty"`
+	Ledger   *Ledger        `json:"ledger,omitempty"`
+	Stores   *Stores        `json:"stores,omitempty"`
+	Tables   *Tables        `json:"tables,omitempty"`
+	Mending  *check.Mending `json:"mending,omitempty"`
+	Gauges   []Gauge        `json:"gauges"`
+	Faults   map[string]int `json:"faults"` // how many of each kind were applied
 
 	record *history.Record
 	result *check.Result
@@ -105,6 +106,7 @@ func Of(record *history.Record, result *check.Result) *Report {
 	r.Upload = measureUpload(record, r.Answers.Timed)
 	r.Starved = starvation(r.Gauges)
 	r.measureWaits()
+	r.FullSize = measureFullSize(result.Answers)
 	r.judgeTargets()
 	r.addNotes()
 	return r

@@ -8,7 +8,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/history"
 )
 
-// Target is a figure that must not exceed its limit.
+// Target is a figure that must not exceed its limit or, if AtLeast is set, fall short of it.
 type Target struct {
 	Name    string `json:"name"`
 	Value   Number `json:"value"`
@@ -16,19 +16,34 @@ type Target struct {
 	Unit    Unit   `json:"unit,omitempty"`
 	Samples int    `json:"samples"`
 	Met     bool   `json:"met"`
+	AtLeast bool   `json:"at_least,omitempty"`
 }
 
 // target judges a figure, unless nothing was measured to get it.
 func (r *Report) target(name string, value, limit Number, unit Unit, samples int) {
 	if samples > 0 {
-		r.Targets = append(r.Targets, Target{name, value, limit, unit, samples, value <= limit})
+		r.Targets = append(r.Targets, Target{name, value, limit, unit, samples, value <= limit, false})
+	}
+}
+
+// targetAtLeast is target for a figure that must reach its limit.
+func (r *Report) targetAtLeast(name string, value, limit Number, unit Unit, samples int) {
+	if samples > 0 {
+		r.Targets = append(r.Targets, Target{name, value, limit, unit, samples, value >= limit, true})
 	}
 }
 
 func (r *Report) judgeTargets() {
-	r.judgeWaits()
-	r.judgeAnswers()
-	r.judgeWrites()
+	if blackout, ok := r.phase(history.Blackout); ok {
+		r.judgeBlackout(blackout)
+	} else if slices.ContainsFunc(r.record.Members, hasBadLink) {
+		r.judgeLinks()
+	} else {
+		r.judgeRequests()
+	}
+	r.judgeSilentGaps()
+	r.judgeFullSize()
+	r.judgeTasks()
 	r.judgeLoad()
 	r.judgeLedger()
 	r.judgeRepair()
@@ -36,15 +51,25 @@ func (r *Report) judgeTargets() {
 	r.judgeProcesses()
 }
 
+func (r *Report) judgeRequests() {
+	r.judgeWaits()
+	r.judgeAnswers()
+	r.judgeWrites()
+	opening := r.spread("", ofClass(check.Class(history.Opening)))
+	r.target("a phone's first search after it opens: p99", opening.P99, 1000, millis, opening.Count)
+}
+
+// deepSpan is the most postings for which a deep search's p99 has a target.
+const deepSpan = 300_000
+
 func (r *Report) judgeWaits() {
-	const deepSpan = 100_000
 	for _, s := range r.Waits {
 		switch {
 		case s.Name == allSearches:
 			continue
 		case s.Name == string(check.Deep):
 			short := r.spread("", func(out check.Outcome) bool { return out.Class == check.Deep && out.Span <= deepSpan })
-			r.target("deep: p99, spans up to 100,000 postings", short.P99, 1000, millis, short.Count)
+			r.target("deep: p99, spans up to 300,000 postings", short.P99, 800, millis, short.Count)
 		case r.Run.DelaysDoubled:
 			r.target(s.Name+": p99, delays doubled", s.P99, 800, millis, s.Count)
 		default:
@@ -63,9 +88,13 @@ func (r *Report) judgeWaits() {
 }
 
 func (r *Report) judgeAnswers() {
-	a, all := r.Answers, r.Checked.Answers
+	a := r.Answers
 	r.target("answers that lack a due post", ratio(a.Flagged+a.Silent+a.Failed, a.Timed), 0.001, share, a.Timed)
-	r.target("answers flagged partial", ratio(a.Partial, a.Timed), 0.01, share, a.Timed)
+	r.target("answers flagged partial", ratio(a.Partial, a.Timed), 0.005, share, a.Timed)
+}
+
+func (r *Report) judgeSilentGaps() {
+	a, all := r.Answers, r.Checked.Answers
 	if all == 0 {
 		return
 	}

@@ -100,7 +100,11 @@ func (r *Report) targetTable() table {
 		if !target.Met {
 			verdict = "MISSED"
 		}
-		t.add(!target.Met, target.Name, target.Unit.format(target.Value), target.Unit.format(target.Limit), verdict)
+		limit := target.Unit.format(target.Limit)
+		if target.AtLeast {
+			limit = "at least " + limit
+		}
+		t.add(!target.Met, target.Name, target.Unit.format(target.Value), limit, verdict)
 	}
 	return t
 }
@@ -121,7 +125,8 @@ func (r *Report) promiseTable() table {
 
 func (r *Report) tables() []table {
 	return []table{
-		r.promiseTable(), r.waitTable("Search wait", r.Waits), r.waitTable("Freshness", r.Writes), r.figureTable(), r.ledgerTable(), r.targetTable(),
+		r.promiseTable(), r.waitTable("Search wait", r.Waits), r.fullSizeTable(), r.waitTable("Freshness", r.Writes),
+		r.figureTable(), r.ledgerTable(), r.targetTable(),
 	}
 }
 

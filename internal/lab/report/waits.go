@@ -1,6 +1,7 @@
 package report
 
 import (
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/check"
@@ -48,7 +49,7 @@ func (a *Answers) add(out check.Outcome) {
 	if out.Silent {
 		a.SilentInAll++
 	}
-	if out.Class == "" {
+	if !slices.Contains(classes, out.Class) {
 		return
 	}
 	a.Timed++
@@ -74,7 +75,9 @@ func wait(out check.Outcome) time.Duration {
 	return out.Wait
 }
 
-func isOrdinary(out check.Outcome) bool { return out.Class != "" && out.Class != check.Deep }
+func isOrdinary(out check.Outcome) bool {
+	return out.Class != check.Deep && slices.Contains(classes, out.Class)
+}
 
 func (r *Report) spread(name string, keep func(check.Outcome) bool) Spread {
 	var waits []time.Duration

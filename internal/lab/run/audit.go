@@ -42,7 +42,7 @@ func (r *runner) audit() {
 		r.wait("recovering", s.For+s.Settle)
 		defer r.Audited(r.ctx)
 		defer r.Progress.enter("waiting for the other machines", 0)
-	} else if len(r.plan.Faults) > 0 || s.Stalls+s.Sleepers+s.Churn+s.Exodus > 0 {
+	} else if len(r.plan.Faults) > 0 || s.Stalls+s.Sleepers+s.Churn+s.Exodus+s.Blackout+s.Phones > 0 {
 		r.settle(calmAfterFaults)
 	} else {
 		r.settle(time.Second)

@@ -21,6 +21,7 @@ type client struct {
 	*runner
 	peer     *fleet.Peer
 	auditing bool
+	occasion history.Occasion
 }
 
 // call times a request that was due at the given time.
@@ -58,7 +59,9 @@ func (c client) identity(ctx context.Context, session *fleet.Session, author int
 }
 
 func (c client) search(due time.Duration, request api.Request, probe string) history.Search {
-	entry := history.Search{Query: request.Query, Limit: request.Limit, Cursor: request.Cursor, Probe: probe}
+	entry := history.Search{
+		Query: request.Query, Limit: request.Limit, Cursor: request.Cursor, Probe: probe, Occasion: c.occasion,
+	}
 	var calls []history.Call
 	entry.Op, calls = c.tracedCall(due, func(ctx context.Context, s *fleet.Session) error {
 		answer, err := s.Client.Search(ctx, request)

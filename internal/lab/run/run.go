@@ -17,6 +17,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/plan"
+	"github.com/murmur-search/murmur/internal/lab/preload"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/workload"
 	"github.com/murmur-search/murmur/internal/network"
@@ -71,6 +72,8 @@ type runner struct {
 	load  *workload.Workload
 	fleet *fleet.Fleet
 	rec   *history.Recorder
+	// first is the prepared network, if a blackout needs it.
+	first *preload.Network
 	// resumed is when this machine took up a run that was under way; before that it was down.
 	resumed time.Duration
 

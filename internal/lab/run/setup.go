@@ -71,6 +71,9 @@ func (r *runner) prepare() error {
 		return err
 	}
 	r.placeHostile(net.From)
+	if s.Blackout > 0 {
+		r.first = net
+	}
 	peers := r.fleet.Select(func(p *fleet.Peer) bool { return p.Joins == 0 })
 	index, err := r.signPast(net)
 	if err != nil {

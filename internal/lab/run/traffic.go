@@ -62,15 +62,31 @@ func (r *runner) member(pick uint64) (client, bool) {
 	return client{runner: r, peer: peer}, peer != nil
 }
 
+// restedMember is member, among those that have not lately made a heavy request.
+func (r *runner) restedMember(request workload.Request, heavyAt map[*fleet.Peer]time.Duration) (client, bool) {
+	const rest = 20 * time.Second
+	peer := r.fleet.Pick(request.Pick, func(p *fleet.Peer) bool {
+		last, made := heavyAt[p]
+		return p.Usable() && (!made || request.Due-last > rest)
+	})
+	heavyAt[peer] = request.Due
+	return client{runner: r, peer: peer}, peer != nil
+}
+
 // sendTraffic starts each request when it is due, whatever became of the others.
 func (r *runner) sendTraffic() {
 	r.requests.Go(r.sendImports)
 	r.requests.Go(func() {
+		heavyAt := map[*fleet.Peer]time.Duration{}
 		for request := range r.load.Requests(r.Machine, r.fleet.Machines()) {
 			if !r.until(request.Due) {
 				return
 			}
-			if c, ok := r.member(request.Pick); ok && request.Due >= r.resumed {
+			c, ok := r.member(request.Pick)
+			if request.Heavy {
+				c, ok = r.restedMember(request, heavyAt)
+			}
+			if ok && request.Due >= r.resumed {
 				r.requests.Go(func() { c.send(request) })
 			}
 		}

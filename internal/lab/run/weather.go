@@ -23,8 +23,17 @@ func (r *runner) startWeather() {
 				r.leave(p)
 			})
 		}
-		r.weather.Go(func() { r.absences(p, "stall", r.plan.Stalls(p.Index), p.Freeze) })
+		r.weather.Go(func() { r.absences(p, history.Stall, r.plan.Stalls(p.Index), p.Freeze) })
 		r.weather.Go(func() { r.naps(p) })
+		if p.SlowTrip > 0 {
+			r.weather.Go(func() { r.jump(p) })
+		}
+		if p.Task != plan.NoTask {
+			r.weather.Go(client{runner: r, peer: p}.doTask)
+		}
+	}
+	if r.Settings.Blackout > 0 {
+		r.at(r.Settings.BlackoutAt, r.blackOut)
 	}
 	if len(r.plan.Stages) > 0 {
 		r.at(0, r.runCuts)
@@ -50,7 +59,7 @@ func (r *runner) naps(p *fleet.Peer) {
 	naps := slices.Collect(r.plan.Naps(p.Index))
 	if r.plan.StartsAsleep(p.Index) {
 		if naps[0].To > r.resumed {
-			r.recordFault("nap", r.now(), naps[0].To, "from the start", p)
+			r.recordFault(history.Nap, r.now(), naps[0].To, "from the start", p)
 		}
 		if !r.until(naps[0].To) {
 			return
@@ -58,7 +67,11 @@ func (r *runner) naps(p *fleet.Peer) {
 		p.Boot()
 		naps = naps[1:]
 	}
-	r.absences(p, "nap", slices.Values(naps), p.Suspend)
+	suspend := p.Suspend
+	if p.Phone && p.Behaviour == "" {
+		suspend = r.openPhone(p).suspend
+	}
+	r.absences(p, history.Nap, slices.Values(naps), suspend)
 }
 
 func (r *runner) absences(p *fleet.Peer, kind string, spans iter.Seq[plan.Span], pause func() (resume func())) {

@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -15,6 +16,7 @@ func newWorkload(c *Config, rules network.Rules) (*workload.Workload, error) {
 		Seed: s.Seed, Peers: s.Peers, Load: s.Load, From: s.TrafficFrom(), Duration: s.For, Epoch: c.Epoch, Corpus: c.Corpus,
 		Network: rules.ID(), Work: s.Work, PostsPerPeer: s.Data, Imports: s.Import,
 		Events: events(s), Words: s.Words, Surges: s.Surges, BareSurges: s.BareSurges, Comb: s.Comb,
+		Ladder: s.Ladder, Pairs: s.Pairs,
 		Operators: workload.Operators{Either: s.Either, Among: s.Among, Alone: s.Alone, Followed: s.Followed},
 	}
 	if config.Epoch.IsZero() {
@@ -29,17 +31,18 @@ func newWorkload(c *Config, rules network.Rules) (*workload.Workload, error) {
 	return workload.New(config)
 }
 
-// events leaves the first third of the traffic ordinary, so that the event comes without warning.
+// events leaves the start of the traffic ordinary, so that the event comes without warning.
 func events(s *scenario.Settings) []workload.Event {
+	from := cmp.Or(s.EventFrom, s.For/3)
 	switch s.Event {
 	case scenario.StormEvent:
-		return []workload.Event{workload.StormEvent(s.For/3, s.For)}
+		return []workload.Event{workload.StormEvent(from, s.For)}
 	case scenario.DoublingEvent:
-		event := workload.StormEvent(s.For/3, s.For)
+		event := workload.StormEvent(from, s.For)
 		event.DoubleAt = s.For * 2 / 3
 		return []workload.Event{event}
 	case scenario.AbsoluteEvent:
-		return []workload.Event{workload.AbsoluteEvent(s.For/3, s.For)}
+		return []workload.Event{workload.AbsoluteEvent(from, s.For)}
 	case scenario.UntidyEvents:
 		return workload.UntidyEvents(s.For)
 	}

@@ -51,6 +51,9 @@ const (
 
 const tickingPeers = 200
 
+// ShortestJump is the least round trip that a jumping link jumps to, and the most at which answers must be whole.
+const ShortestJump = 700 * time.Millisecond
+
 // Settings is everything that decides a run. The table in define says what each means.
 type Settings struct {
 	Name  string
@@ -84,6 +87,16 @@ type Settings struct {
 	Import               int
 	Burst                bool
 
+	Ladder int
+	Pairs  float64
+
+	EventFrom               time.Duration
+	Blackout                float64
+	BlackoutAt, BlackoutFor time.Duration
+
+	Phones, Sleepless, ThinLinks, JumpingLinks float64
+	SlowestTrip                                time.Duration
+
 	Surges                         []Surge
 	BareSurges                     bool
 	Comb                           int
@@ -109,6 +122,7 @@ func Defaults() Settings {
 		Mode: Packed, Disks: MemoryDisks, Start: PreparedStart, Tick: time.Millisecond, Rate: "30/1m",
 		Links: PerfectLinks, NATMemory: 10 * time.Minute, Event: NoEvent, ReplicaBehaviour: "invent",
 		Warmup: 10 * time.Second, LongList: 1_000_000, Followed: 300,
+		BlackoutAt: 30 * time.Second, SlowestTrip: 1500 * time.Millisecond,
 		FaultGap: 20 * time.Second, LongestPause: time.Minute,
 		Settle: 2 * time.Minute, AuditPosts: 5000, AuditSearches: 200, AuditPages: 2,
 	}
@@ -183,7 +197,33 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(count{&s.AuditSearches}, "audit-searches", "ordinary searches in the audit")
 	f.Var(count{&s.AuditPages}, "audit-pages", "pages read of each; 0 reads to the end")
 	f.Var(toggle{&s.Drill}, "drill", "repeat the audit after killing two replicas, and after restarting every peer")
+	s.defineFullSize(f)
+	s.defineBlackout(f)
+	s.definePhones(f)
 	return f
+}
+
+func (s *Settings) defineFullSize(f *flag.FlagSet) {
+	f.Var(count{&s.Ladder}, "ladder", "extra searches read lists of 1,000 postings and up to this many to their ends")
+	f.Var(share{&s.Pairs, 1}, "pairs",
+		"share of the other surges' posts that hold the first one's term too; 40% of their searches then ask for both")
+}
+
+func (s *Settings) defineBlackout(f *flag.FlagSet) {
+	f.Var(span{&s.EventFrom}, "event-from", "when the event begins; 0s is a third of the way in")
+	f.Var(share{&s.Blackout, 0.9}, "blackout", "share of peers that are killed at one moment")
+	f.Var(span{&s.BlackoutAt}, "blackout-at", "that moment")
+	f.Var(span{&s.BlackoutFor}, "blackout-for", "how long they stay away; 0s is for good")
+}
+
+func (s *Settings) definePhones(f *flag.FlagSet) {
+	f.Var(share{&s.Phones, 0.9}, "phones",
+		"share of peers that are phones: behind NAT, open for 30 to 90 s with a live search, and then asleep")
+	f.Var(share{&s.Sleepless, 1}, "sleepless", "share of the reachable peers that never nap")
+	f.Var(share{&s.ThinLinks, 0.5}, "thin-links", "share of links that upload 128 kbit/s")
+	f.Var(share{&s.JumpingLinks, 0.5}, "jumping-links",
+		"share of links that jump every 10 to 60 s between their usual round trip and one of 0.7 s or more")
+	f.Var(span{&s.SlowestTrip}, "slowest-trip", "the longest of those")
 }
 
 // Set changes one setting.
@@ -230,6 +270,24 @@ func (s *Settings) Check() error {
 		return errors.New("a sequence of cuts decides who is there: set nat, churn and exodus to 0%, and faults=none")
 	case s.Mode == Process && (s.Cold || s.Hostile > 0):
 		return errors.New("peer processes are unmodified, so they cannot be cold or hostile: set cold=off and hostile=0")
+	}
+	return s.checkBenchmarks()
+}
+
+func (s *Settings) checkBenchmarks() error {
+	switch {
+	case s.Start == JoinStart && (s.Ladder > 0 || s.Blackout+s.Phones > 0):
+		return errors.New("ladder, blackout and phones need a prepared start")
+	case s.Ladder > 0 && s.Ladder < 1000:
+		return errors.New("the ladder's lowest rung has 1000 postings")
+	case s.EventFrom >= s.For || s.Event == DoublingEvent && s.EventFrom >= s.For*2/3:
+		return errors.New("event-from is too late for the traffic")
+	case s.Blackout > 0 && (s.BlackoutAt == 0 || s.BlackoutAt+s.BlackoutFor >= s.For):
+		return errors.New("a blackout must begin and end within the traffic: change blackout-at, blackout-for or for")
+	case s.Phones > s.NAT:
+		return errors.New("phones are behind NAT, so their share cannot be above nat")
+	case s.SlowestTrip < ShortestJump:
+		return fmt.Errorf("slowest-trip must be %v or more", ShortestJump)
 	}
 	return nil
 }

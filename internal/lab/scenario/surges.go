@@ -33,8 +33,10 @@ func (v surges) Set(text string) error {
 		if len(fields) != 5 {
 			return errors.New("each surge is TERM FROM TO SEARCHES POSTS, such as #tram 10s 40s 30 50")
 		}
-		s := Surge{Term: fields[0]}
-		err := errors.Join(span{&s.From}.Set(fields[1]), span{&s.To}.Set(fields[2]), count{&s.Searches}.Set(fields[3]), count{&s.Posts}.Set(fields[4]))
+		from, err := time.ParseDuration(fields[1]) // it may lie in the warm-up
+		s := Surge{Term: fields[0], From: from}
+		err = errors.Join(err, span{&s.To}.Set(fields[2]),
+			count{&s.Searches}.Set(fields[3]), count{&s.Posts}.Set(fields[4]))
 		if err != nil {
 			return err
 		}

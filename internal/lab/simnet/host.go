@@ -40,6 +40,7 @@ type Host struct {
 	sentTo   map[netip.AddrPort]time.Duration // the NAT's table
 	pruneAt  time.Duration
 	meter    meter
+	received int64
 	drops    Drops
 	late     Lateness
 }
@@ -102,6 +103,20 @@ func (h *Host) Drops() Drops {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.drops
+}
+
+// Received is the bytes that have crossed the host's downlink, headers included.
+func (h *Host) Received() int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.received
+}
+
+// Backlog is how long a packet that was sent now would wait for the uplink.
+func (h *Host) Backlog() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return max(0, h.up.freeAt-h.net.now())
 }
 
 // send passes a payload through the host's uplink and on to its destination.
@@ -202,6 +217,8 @@ func (h *Host) admit(p *packet) (time.Duration, bool) {
 	at, ok := h.down.book(p.at, wireTime(len(p.payload), h.link.DownBitsPerSecond), h.link.queue())
 	if !ok {
 		h.drops.QueueFull++
+		return 0, false
 	}
-	return at, ok
+	h.received += int64(len(p.payload) + HeaderBytes)
+	return at, true
 }

@@ -23,9 +23,9 @@ func (w *Workload) ordinaryQuery(r *rand.Rand) string {
 	case draw < mix.Either:
 		return w.eitherQuery(r)
 	case draw < mix.Either+mix.Among:
-		return w.vocabulary.query(r, 0) + " " + w.followed(r)
+		return w.vocabulary.query(r, 0) + " " + w.AuthorsQuery(r, max(mix.Followed, 2))
 	case draw < mix.Either+mix.Among+mix.Alone:
-		return w.followed(r)
+		return w.AuthorsQuery(r, max(mix.Followed, 2))
 	}
 	return w.vocabulary.query(r, 0)
 }
@@ -39,8 +39,9 @@ func (w *Workload) eitherQuery(r *rand.Rand) string {
 	return query
 }
 
-func (w *Workload) followed(r *rand.Rand) string {
-	keys := make([]string, max(w.cfg.Operators.Followed, 2))
+// AuthorsQuery draws a search for the posts of so many authors.
+func (w *Workload) AuthorsQuery(r *rand.Rand, authors int) string {
+	keys := make([]string, authors)
 	for i := range keys {
 		keys[i] = "from:" + w.Past.Signer(r.IntN(w.Authors())).Key().String()
 	}

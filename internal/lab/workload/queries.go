@@ -125,6 +125,9 @@ func (w *Workload) peopleQuery(r *rand.Rand) string {
 	return name[:1+r.IntN(len(name))]
 }
 
+// Query draws an ordinary search.
+func (w *Workload) Query(r *rand.Rand) string { return w.vocabulary.query(r, 0) }
+
 // AuditQueries draws n ordinary searches, for after the run. Each machine has its own, or they would make a crowd.
 func (w *Workload) AuditQueries(n, machine int) []string {
 	r := w.random(forAudit, machine)

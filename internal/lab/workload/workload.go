@@ -49,6 +49,9 @@ type Config struct {
 	Surges    []scenario.Surge
 	// BareSurges leaves the second word out of their posts and searches.
 	BareSurges bool
+	// Ladder is the postings of its top rung. Pairs is the share of later surges' posts that hold the first's term.
+	Ladder int
+	Pairs  float64
 	// Comb is backdated posts, deletes of past posts and searches by date, a second, on the busy terms.
 	Comb int
 	// ProfileRate is profile updates a second in the whole network. Zero means
@@ -87,7 +90,7 @@ func New(cfg Config) (*Workload, error) {
 		return nil, errors.New("a workload needs a peer, and no negative load, duration, rate or count of posts")
 	}
 	w := &Workload{source: source(cfg.Seed), cfg: cfg, ordinary: cfg.Peers * cfg.PostsPerPeer}
-	posts := w.ordinary
+	posts := w.ordinary + 2*cfg.Ladder
 	for _, list := range cfg.LongLists {
 		if !isOneWord(list.Word) || list.Posts < 0 {
 			return nil, fmt.Errorf("the long list %q needs one plain word and a count of posts", list.Word)
