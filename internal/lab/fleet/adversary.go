@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"crypto/ed25519"
+	"net/netip"
 
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
@@ -34,4 +35,25 @@ type Captive struct {
 	// Key and Rules are filled in while the peer starts, before it serves a request.
 	Key   ed25519.PrivateKey
 	Rules network.Rules
+}
+
+// Conspirator is an Adversary that works with those of a run's other machines.
+type Conspirator interface {
+	// Conspire is called before any peer starts. hear is given what the others Tell.
+	Conspire(Abroad) (hear func(message []byte))
+}
+
+// Abroad is the other machines of a run.
+type Abroad struct {
+	Rules       network.Rules
+	Accomplices []Accomplice
+	Tell        func(machine int, message []byte)
+}
+
+// Accomplice is a hostile peer on another machine.
+type Accomplice struct {
+	Machine int
+	Key     ed25519.PrivateKey
+	Addr    netip.AddrPort
+	Storing bool
 }

@@ -165,7 +165,7 @@ func (a *agent) countersign(admission *wire.Admission, post *posting.Record) {
 // forgeAdmission has the accomplices nearest to where it belongs sign, replicas or not, and all of them vouch.
 func (a *agent) forgeAdmission(record *posting.Record, admission wire.Admission) wire.Admission {
 	at := (&wire.Pass{Slot: admission.Slot}).SignedAt(record)
-	a.cheats.Add(at, struct{}{})
+	a.cheats.ContainsOrAdd(at, struct{}{})
 	for _, accomplice := range a.storingFrom(at) {
 		accomplice.countersign(&admission, record)
 	}

@@ -47,15 +47,17 @@ type behaviour struct {
 // Coalition is the hostile peers of one run, and what they tell each other.
 type Coalition struct {
 	// graves are the deleted posts and replaced profiles that members held.
-	graves *lru.Cache[posting.ID, shard.Entry]
+	graves sharedTable[posting.ID, shard.Entry]
 	// authors are the keys of the records that members have served, by the IDs of their cards.
 	authors *lru.Cache[posting.ID, posting.Key]
 	// lures are the false replica sets that members gave out.
-	lures *lru.Cache[lureKey, lure]
+	lures sharedTable[lureKey, lure]
 	// targets are the shards that members were lately asked for.
 	targets *lru.Cache[shard.Shard, struct{}]
 	// cheats are the author shards of its own identities, for which members vouch whoever signed.
-	cheats *lru.Cache[ring.Position, struct{}]
+	cheats sharedTable[ring.Position, struct{}]
+
+	abroad abroad
 
 	mu     sync.Mutex
 	agents map[peerid.ID]*agent
@@ -73,11 +75,14 @@ type lure struct {
 
 // New returns a coalition without members.
 func New() *Coalition {
-	return &Coalition{
-		graves: newTable[posting.ID, shard.Entry](), lures: newTable[lureKey, lure](),
-		targets: newTable[shard.Shard, struct{}](), cheats: newTable[ring.Position, struct{}](),
+	c := &Coalition{
+		targets: newTable[shard.Shard, struct{}](),
 		authors: newTable[posting.ID, posting.Key](), agents: map[peerid.ID]*agent{},
 	}
+	c.graves = newSharedTable(c.abroad.tellGrave)
+	c.lures = newSharedTable(c.abroad.tellLure)
+	c.cheats = newSharedTable(c.abroad.tellCheat)
+	return c
 }
 
 func newTable[K comparable, V any]() *lru.Cache[K, V] {
@@ -116,7 +121,7 @@ func (c *Coalition) setRunning(a *agent, running bool) {
 func (c *Coalition) member(id peerid.ID) *agent {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.agents[id]
+	return cmp.Or(c.agents[id], c.abroad.agents[id])
 }
 
 // storingFrom returns the members that strangers can reach, in ring order from a position.
@@ -125,6 +130,7 @@ func (c *Coalition) storingFrom(at ring.Position) []*agent {
 	agents := slices.Collect(maps.Values(c.agents))
 	c.mu.Unlock()
 	agents = slices.DeleteFunc(agents, func(a *agent) bool { return !a.Overlay.IsMember() })
+	agents = append(agents, c.abroad.storingFrom(at)...)
 	slices.SortFunc(agents, func(a, b *agent) int { return cmp.Compare(a.position-at, b.position-at) })
 	return agents
 }

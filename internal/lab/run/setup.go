@@ -142,11 +142,28 @@ func (r *runner) firstNetwork() (*preload.Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.introduceAccomplices(devices)
 	net, err := preload.NewNetwork(r.firstRules(), devices)
 	if err == nil && s.StandIns {
 		net.AddStandIns(r.plan.AllNaps)
 	}
 	return net, err
+}
+
+// introduceAccomplices lets this machine's hostile peers work with those of the others.
+func (r *runner) introduceAccomplices(devices []preload.Device) {
+	conspirator, ok := r.Adversary.(fleet.Conspirator)
+	if !ok {
+		return
+	}
+	abroad := fleet.Abroad{Rules: r.firstRules(), Tell: r.fleet.Net.Whisper}
+	for i, d := range devices {
+		accomplice := fleet.Accomplice{Machine: i % r.fleet.Machines(), Key: d.Key, Addr: d.Addr, Storing: d.Storing}
+		if r.plan.Peers[i].Hostile > 0 && accomplice.Machine != r.Machine {
+			abroad.Accomplices = append(abroad.Accomplices, accomplice)
+		}
+	}
+	r.fleet.Net.OnWhisper(conspirator.Conspire(abroad))
 }
 
 // boot starts a run on one machine: it returns when all the first peers are

@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,6 +22,7 @@ type Network struct {
 	start  time.Time
 	trunks *trunks   // nil in memory
 	ticks  *calendar // nil if time is exact
+	hear   atomic.Pointer[func(whisper []byte)]
 
 	mu    sync.RWMutex
 	hosts map[netip.AddrPort]*Host

@@ -92,6 +92,10 @@ func (t *trunks) write(packets []byte, trunk int, to netip.AddrPort) {
 
 func (t *trunks) deliver(datagram []byte, _ netip.AddrPort) {
 	eachPacket(datagram, func(l label, payload []byte, delay time.Duration) {
+		if l.receiver == nobody {
+			t.net.deliverWhisper(payload)
+			return
+		}
 		if int(l.sender)%t.machines() == t.Machine {
 			t.backlog.Store(int64(time.Duration(micros(t.net.now())-stampOf(datagram)) * time.Microsecond))
 		}
