@@ -76,7 +76,7 @@ func (r *Report) judgeLinks() {
 	bad := peersWhere(r.record, hasBadLink)
 	r.judgePart("on ordinary links", func(peer int, _ time.Duration) bool { return !bad[int32(peer)] })
 
-	slow := r.onSlowLinks()
+	slow := struckBy(r.record, history.SlowLink)
 	mild := peersWhere(r.record, func(m history.Member) bool { return m.SlowTrip == scenario.ShortestJump })
 	r.judgeWhole("whole answers, from a jump to a round trip of 700 ms on",
 		r.answersIn(func(peer int, due time.Duration) bool { return mild[int32(peer)] && slow(peer, due) }), 0.99)
@@ -87,15 +87,16 @@ func (r *Report) judgeLinks() {
 		func(w check.Write) bool { return thin[int32(w.Peer)] }, 0.99)
 }
 
-func (r *Report) onSlowLinks() part {
-	jumps := map[int][]history.Fault{}
-	for _, f := range only(r.record.Faults, func(f history.Fault) bool { return f.Kind == history.SlowLink }) {
+// struckBy is the spans in which peers had one kind of fault.
+func struckBy(record *history.Record, kind string) part {
+	faults := map[int][]history.Fault{}
+	for _, f := range only(record.Faults, func(f history.Fault) bool { return f.Kind == kind }) {
 		for _, peer := range f.Peers {
-			jumps[peer] = append(jumps[peer], f)
+			faults[peer] = append(faults[peer], f)
 		}
 	}
 	return func(peer int, due time.Duration) bool {
-		return slices.ContainsFunc(jumps[peer], func(f history.Fault) bool { return f.At <= due && due < f.Until })
+		return slices.ContainsFunc(faults[peer], func(f history.Fault) bool { return f.At <= due && due < f.Until })
 	}
 }
 

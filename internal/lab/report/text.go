@@ -76,6 +76,7 @@ func (r *Report) figureTable() table {
 			kinds = append(kinds, kind+" "+kbits.format(u.Mean[kind]))
 		}
 		figure("mean upload", "%s", strings.Join(kinds, ", "))
+		figure("upkeep of a storing peer", "%s", kbits.format(u.Upkeep))
 		figure("busiest upload", "%s, by peer %d in the 10 s up to %.0f s", kbits.format(u.Busiest), u.BusiestPeer, u.BusiestAt.Seconds())
 		if r.Ledger == nil { // peer processes tell only their bytes by kind
 			figure("bytes a search", "%s, by all peers together", plain.format(u.BytesPerSearch))

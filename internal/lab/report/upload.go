@@ -30,6 +30,8 @@ type Upload struct {
 
 	Mean           map[string]Number `json:"mean_kbit_s"` // of a peer, by kind of traffic
 	BytesPerSearch Number            `json:"bytes_per_search"`
+	// Upkeep is what a storing peer sends for membership, while it does not nap.
+	Upkeep Number `json:"upkeep_kbit_s"`
 
 	peaks    map[int32]Number // each peer's highest rate
 	overTime []uploadMoment
@@ -94,7 +96,23 @@ func measureUpload(record *history.Record, searches int) *Upload {
 		u.Mean[name] = inKbits(total.bytes[kind], total.peerTime)
 	}
 	u.BytesPerSearch = ratio(total.bytes[0], int64(searches))
+	u.Upkeep = measureUpkeep(record)
 	return u
+}
+
+func measureUpkeep(record *history.Record) Number {
+	storing := peersWhere(record, func(m history.Member) bool { return !m.ClientOnly && !isHostile(m) })
+	napping := struckBy(record, history.Nap)
+	var bytes int64
+	var span time.Duration
+	for _, sample := range record.Uploads {
+		for _, sent := range sample.Peers {
+			if sample.At > 0 && storing[sent.Peer] && !napping(int(sent.Peer), sample.At-sample.Span/2) {
+				bytes, span = bytes+int64(sent.Membership), span+sample.Span
+			}
+		}
+	}
+	return inKbits(bytes, span)
 }
 
 func (m *uploadMoment) add(o uploadMoment) {

@@ -89,8 +89,14 @@ func (r *Report) spread(name string, keep func(check.Outcome) bool) Spread {
 	return spreadOf(name, waits)
 }
 
+// SearchWaits is the waits of all ordinary searches but the deep ones.
+func (r *Report) SearchWaits() Spread { return r.spread(allSearches, isOrdinary) }
+
+// SaveWaits is the waits of posts until they were saved.
+func (r *Report) SaveWaits() Spread { return spreadOf(untilSaved, check.Waits(r.result.Saves)) }
+
 func (r *Report) measureWaits() {
-	waits := []Spread{r.spread(allSearches, isOrdinary)}
+	waits := []Spread{r.SearchWaits()}
 	for _, class := range classes {
 		waits = append(waits, r.spread(string(class), func(out check.Outcome) bool { return out.Class == class }))
 	}
@@ -100,7 +106,7 @@ func (r *Report) measureWaits() {
 			return out.Early && (out.Class == check.HotTag || out.Class == check.HotPlusWord)
 		}))
 	r.Waits = measured(waits...)
-	r.Writes = measured(spreadOf(untilSaved, check.Waits(r.result.Saves)), spreadOf(untilFound, r.result.Finds), spreadOf(hotAge, r.result.HotAges))
+	r.Writes = measured(r.SaveWaits(), spreadOf(untilFound, r.result.Finds), spreadOf(hotAge, r.result.HotAges))
 }
 
 func measured(spreads ...Spread) []Spread {

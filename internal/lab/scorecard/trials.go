@@ -1,0 +1,90 @@
+// Package scorecard runs a fixed set of the lab's scenarios side by side, and sums them up in one table.
+// See docs/scorecard.md.
+package scorecard
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/lab/scenario"
+)
+
+const (
+	// fullCores is the machine that the trials are sized for.
+	fullCores = 32
+	// busyShare is how much of its cores a run on real sockets should use.
+	busyShare = 0.6
+)
+
+// trial is a scenario, cut to the scorecard's size.
+type trial struct {
+	name, scenario string
+	set            []string
+	seeds          int
+	// cores is each seed's share of fullCores.
+	cores int
+	// needs is how many cores its traffic would keep busy in real time. It is 0 in virtual time.
+	needs float64
+	// memory is each seed's soft limit, in GiB.
+	memory int
+}
+
+// The names of the trials.
+const storm, ladder, pairs, crowd, tenfold = "storm", "ladder", "pairs", "crowd", "tenfold"
+
+var trials = []trial{
+	{name: storm, scenario: "full-tables", seeds: 3, cores: 6, needs: 25, memory: 24,
+		set: []string{"data=5", "warmup=25s", "lead-in=5s", "for=30s"}},
+	{name: ladder, scenario: "ladder", seeds: 1, cores: 4, memory: 12, set: []string{"for=45s"}},
+	{name: pairs, scenario: "pairs", seeds: 1, cores: 3, memory: 8, set: []string{"for=20s"}},
+	{name: crowd, scenario: "crowd", seeds: 1, cores: 3, memory: 8},
+	{name: tenfold, scenario: "storm", seeds: 1, cores: 4, memory: 8,
+		set: []string{"mode=virtual", "peers=400", "load=10", "data=30", "warmup=25s", "lead-in=10s", "for=60s"}},
+}
+
+var shortAudit = []string{"settle=20s", "audit-posts=50", "audit-searches=10"}
+
+// job is one run of a trial.
+type job struct {
+	trial
+	settings scenario.Settings
+}
+
+func (j *job) String() string { return fmt.Sprintf("%s-%d", j.name, j.settings.Seed) }
+
+// slow is the factor of its clock.
+func (j *job) slow() float64 { return max(1, math.Ceil(10*j.needs/busyShare/float64(j.cores))/10) }
+
+func (c *Config) jobs() (jobs []*job, err error) {
+	for _, t := range trials {
+		if len(c.Only) > 0 && !slices.Contains(c.Only, t.name) {
+			continue
+		}
+		for i := range t.seeds {
+			j, err := c.job(t, c.Seed+uint64(i))
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w", t.name, err)
+			}
+			jobs = append(jobs, j)
+		}
+	}
+	return jobs, nil
+}
+
+func (c *Config) job(t trial, seed uint64) (*job, error) {
+	s, err := scenario.Load(t.scenario)
+	for _, assignment := range slices.Concat(shortAudit, t.set) {
+		err = errors.Join(err, s.Assign(assignment))
+	}
+	s.Seed, s.Posts = seed, c.Posts
+	scaled := func(n int) int { return int(math.Ceil(float64(n) * c.Scale)) }
+	s.Peers, s.Ladder = scaled(s.Peers), scaled(s.Ladder)
+	for i, surge := range s.Surges {
+		s.Surges[i].Searches, s.Surges[i].Posts = scaled(surge.Searches), scaled(surge.Posts)
+	}
+	// On fewer cores the runs take turns, since each needs its memory whatever its share.
+	t.needs, t.cores = t.needs*c.Scale, min(c.Cores, max(scaled(t.cores), t.cores*c.Cores/fullCores))
+	return &job{t, s}, errors.Join(err, s.Check())
+}
