@@ -1,0 +1,69 @@
+package run
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/check"
+	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/report"
+)
+
+func mustJudge(t *testing.T, record *history.Record, names ...string) {
+	t.Helper()
+	targets := report.New(record).Targets
+	for _, name := range names {
+		if !slices.ContainsFunc(targets, func(target report.Target) bool { return strings.Contains(target.Name, name) }) {
+			t.Errorf("the target %q was not measured", name)
+		}
+	}
+}
+
+func TestTheLadderIsReadToItsEnds(t *testing.T) {
+	t.Parallel()
+	record := mustPass(t, small(t, "calm", "peers=30", "for=20s", "idle=0s", "data=2", "ladder=10000"))
+	spans := map[check.Class]int{}
+	for _, out := range check.Run(record).Answers {
+		if strings.HasPrefix(string(out.Class), "list of") {
+			if spans[out.Class] = out.Span; len(out.Search.Answer.Results) != 10 {
+				t.Errorf("%q found %d posts, want 10", out.Search.Query, len(out.Search.Answer.Results))
+			}
+		}
+	}
+	if len(spans) != 3 || spans["list of 1,000"] != 1000 || spans["list of 10,000"] != 10000 {
+		t.Errorf("the rungs span %v", spans)
+	}
+}
+
+func TestPairsAreTimedApart(t *testing.T) {
+	t.Parallel()
+	s := small(t, "pairs", "for=5s", "warmup=10s", "settle=20s", "surges=common10 -5s 5s 2 4, common30 -5s 5s 8 4")
+	mustJudge(t, mustPass(t, s), "pair, 30th word: p99")
+}
+
+func TestABlackoutIsJudgedDuringAndAfter(t *testing.T) {
+	t.Parallel()
+	record := mustPass(t, small(t, "blackout", "peers=30", "nat=0%", "data=2", "warmup=10s", "blackout=20%",
+		"event-from=1s", "blackout-at=5s", "blackout-for=80s", "for=155s"))
+	running := func(at time.Duration) int {
+		return len(record.Uploads[slices.IndexFunc(record.Uploads, func(u history.Uploads) bool { return u.At == at })].Peers)
+	}
+	// Some of the six are asleep.
+	if lost := running(4*time.Second) - running(7*time.Second); lost < 4 || lost > 6 {
+		t.Errorf("%d peers vanished", lost)
+	}
+	mustJudge(t, record, "ranges that kept their majority", "after the return, answers flagged")
+}
+
+func TestPhonesAreJudgedByTheirLinks(t *testing.T) {
+	t.Parallel()
+	s := small(t, "phones", "peers=80", "data=2", "warmup=15s", "for=80s", "jumping-links=40%", "settle=1s")
+	record, _, err := runVirtually(t, s, time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mustJudge(t, record, "on ordinary links, one word", "first search after it opens", "round trip of 700 ms",
+		"on slow links", string(history.QuietWatch), string(history.AuthorsWatch), string(history.BurstDelay))
+}
