@@ -21,7 +21,7 @@ const keptTraces = 100
 func (r *runner) openLedger() (record func()) {
 	r.fleet.TakeCosts()
 	from, searches, writes := r.now(), r.Progress.searches.Load(), r.written.Load()
-	peers := len(r.fleet.Select(func(p *fleet.Peer) bool { return p.Session() != nil }))
+	peers := len(r.fleet.Select(func(p *fleet.Peer) bool { return p.Joins == 0 && !p.Gone() }))
 	cpu := processCPU(os.Getpid())
 	return func() {
 		costs := history.Costs{
