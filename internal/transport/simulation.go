@@ -11,6 +11,8 @@ import (
 type Meter interface {
 	// Calling is told of each call to another peer, and ended of its outcome and of how often the caller sent.
 	Calling(ctx context.Context, code uint8, class Class, to peerid.Peer) (ended func(sends int, err error))
+	// Serving is told of each request from another peer, and returns the context for its handler.
+	Serving(ctx context.Context, from netip.AddrPort) context.Context
 	// Sent is told of each sealed datagram. Its size includes the headers of IP and UDP.
 	Sent(code uint8, class Class, to netip.AddrPort, isReply bool, size int)
 }
