@@ -119,7 +119,8 @@ func (c *Config) perform(ctx context.Context, r *run) (cpu time.Duration, err er
 		return 0, err
 	}
 	lab := exec.CommandContext(ctx, c.Lab, "run", settings, "--quiet", "--out", out, "--slow", fmt.Sprint(r.slow()))
-	lab.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", r.cores), "GOGC=200", fmt.Sprintf("GOMEMLIMIT=%dGiB", r.memory))
+	lab.Env = append(os.Environ(),
+		fmt.Sprint("GOMAXPROCS=", r.cores), "GOGC=200", fmt.Sprintf("GOMEMLIMIT=%dGiB", r.memory))
 	var complaint strings.Builder
 	lab.Stderr = &complaint
 	// A run that only has a bad verdict exits with 1 too, but without a complaint.
