@@ -37,6 +37,9 @@ func TestTheLaterReleasesPendingWritesAreSaved(t *testing.T) {
 					w.Peers = append(w.Peers, &Peer{Node: running, Host: host, Disk: simdisk.NewDisk(), Up: true})
 				}
 				w.Settle()
+				if release == "second-release" { // which did not note whether a purge that was polled had ended
+					Must(w.Peers[0].Confirm(w.Ctx, w.ExpectHeld(w.Peers[0], api.ByCopy)[0].ID))
+				}
 				w.Drain(w.Peers[0])
 				time.Sleep(Due)
 				w.Expect("storm", kept, waiting, afterItsPurge)
