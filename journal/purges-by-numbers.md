@@ -34,7 +34,7 @@ decide both.
 - A purge that reaches the author's shard during its request deletes all that it lists. One that had to wait
   deletes its own device's earlier posts, and others' from before it last heard the network's time. It asks about
   the rest, and is not `saved` until it is answered.
-- A post that has waited is held while its author's shard is flagged, unless no other device can have the secret.
+- A post that has been away is held while its author's shard is flagged, unless no other device can have the secret.
 - A known copy of a folder holds all of its pending writes.
 - Every post is saved on its author's shard before it goes to its terms. A folder does not know that it has been
   copied, so the probe that spared a lone device this round trip had to go.
@@ -49,11 +49,15 @@ it lay ahead. One cure is to keep a draft, and reply with a request id. That bre
 `id` of a pending receipt. So the post is signed at once, and signed anew if its date proves wrong by over 2 s. The
 first id goes on naming it on that peer. A cutoff for the first id keeps a snapshot from publishing both.
 
-## A hole in the first version
+## Two faults of the first version
 
 A replica skipped the cutoffs when a neighbour delivered the write, since a refusal would have counted against it.
 A phone that had been offline appeals at once, so `TestAPostThatWasOnItsWayElsewhereDoesNotOutliveAPurge` showed its
 post after the purge. A refusal that shows the cutoff now counts as service.
+
+That version also held every post that had waited 5 s at a flagged shard. Three hostile replicas could then hold up
+a post for a day, by being banned. A purge takes 10 s from its cutoff, so a post that calls at the shard more often
+than that would have met it. Now only a post that has missed 10 s is held.
 
 ## What it costs
 

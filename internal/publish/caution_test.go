@@ -2,6 +2,7 @@ package publish
 
 import (
 	"testing"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -32,6 +33,19 @@ func TestCautionTranscript(t *testing.T) {
 	} {
 		if c = line.event(c); c.hold() != line.hold || c.Heard != line.heard {
 			t.Errorf("line %d: held by %q, and has heard %d", i+1, c.hold(), c.Heard)
+		}
+	}
+}
+
+func TestOnlyAGapThatAPurgeFitsInBreaksAVigil(t *testing.T) {
+	var v vigil
+	for _, line := range []struct {
+		second        time.Duration
+		whole, broken bool
+	}{{9, false, false}, {18, false, false}, {29, false, true}, {30, false, true}, {31, true, false}} {
+		now := line.second * time.Second
+		if v = v.called(now, line.whole); v.brokenAt(now) != line.broken {
+			t.Errorf("at %v broken is %t", now, !line.broken)
 		}
 	}
 }

@@ -2,9 +2,10 @@ package publish
 
 import (
 	"context"
+	"slices"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -14,10 +15,6 @@ import (
 // A purge cannot list the posts that are pending on other devices, so it leaves a cutoff among the author's recalls,
 // and lists the author's shard once more when the cutoff has settled. That shard takes no post which may be older than
 // a cutoff, and a post goes to its terms only once it is saved there. So it is held, or it is listed.
-
-// newerThanAnyPurge is an age at which no purge can have begun and ended since a post was taken.
-// With a round's time, it is well within api.PurgeSettles.
-const newerThanAnyPurge = api.PurgeSettles / 2
 
 // SaveCutoff returns once a cutoff is saved, or ctx ends. It keeps nothing in the outbox.
 func (p *Publisher) SaveCutoff(ctx context.Context, cutoff *posting.Record) error {
@@ -54,7 +51,8 @@ func (j *job) age() time.Duration { return j.Clock.Elapsed() - j.submitted }
 
 // isWary reports whether a post must wait while its author's shard may lack another device's cutoff.
 func (j *job) isWary() bool {
-	return !j.anchored && !j.caution.Load().Insists && j.age() > newerThanAnyPurge && j.Shared(j.record.Author)
+	missed := j.vigil.brokenAt(j.Clock.Elapsed())
+	return missed && !j.anchored && !j.caution.Load().Insists && j.Shared(j.record.Author)
 }
 
 // meetCutoff takes in one that stands against the job's post. The next attempt passes it, or waits for the member.
@@ -72,4 +70,9 @@ func (j *job) meetCutoffIn(others [][]byte, post *posting.Record) {
 	if cutoff := write.CutoffAmong(others, post, j.Verifier); cutoff != nil {
 		j.meetCutoff(cutoff)
 	}
+}
+
+// reachedNetwork reports whether any other peer has answered in a round or its lookup.
+func reachedNetwork[T any](round *quorum.Round[T]) bool {
+	return slices.ContainsFunc(round.Routes(), func(r overlay.Route) bool { return !r.Local }) || round.HeardOthers()
 }

@@ -50,6 +50,7 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 	j := p.newJob(key, t, record)
 	j.overCount, j.alongside, j.unheardOf = overCount, alongside, origin.New && record.Kind == posting.Post
 	j.justRead, j.submitted = origin.current, p.Clock.Elapsed()
+	j.vigil = vigil{last: j.submitted}
 	p.start(j)
 	return j, nil
 }
@@ -111,6 +112,7 @@ func (p *Publisher) resumeTask(key []byte, t task, record *posting.Record) {
 	}
 	j := p.newJob(key, t, record)
 	j.inOutbox.Store(true)
+	j.vigil.broken = true
 	j.counted = t.Slot.Period // replicas may hold its claim from before a restart
 	p.start(j)
 }
