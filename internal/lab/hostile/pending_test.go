@@ -101,13 +101,12 @@ func TestAPostShowsOnlyOnceItsAuthorsShardHasIt(t *testing.T) {
 	})
 }
 
-// All five answer the probe, and then none takes the post.
-// startWithoutAuthorsShard is start, with replicas that take no post for the writer's own shard.
-func (w *world) startWithoutAuthorsShard() {
+// startWithoutAuthorsShard is start, with replicas that take no post for the writer's own shard. They fail or lie.
+func (w *world) startWithoutAuthorsShard(failure error) {
 	home := shard.Author(w.writer.author(), shard.Posts)
 	w.corrupt(w.replicas(home), makeExcuses(), []trick{on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
 		if c.request.Body.Shard == home && posting.KindOf(c.request.Body.Record) == posting.Post {
-			return wire.Reply[wire.Written]{}, transport.ErrSilent
+			return wire.Reply[wire.Written]{Serving: true, Body: wire.Written{Outcome: wire.Stored}}, failure
 		}
 		return c.honest()
 	})})
@@ -117,7 +116,7 @@ func (w *world) startWithoutAuthorsShard() {
 // Another device could not find it there to delete it.
 func TestASharedIdentitysPostDoesNotShowBeforeItsAuthorsShardHasIt(t *testing.T) {
 	simulate(t, 12, func(w *world) {
-		w.startWithoutAuthorsShard()
+		w.startWithoutAuthorsShard(transport.ErrSilent)
 		_, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
 		w.check(err)
 		w.check(w.writer.Close()) // or it would go on to have the replicas tried
@@ -128,7 +127,7 @@ func TestASharedIdentitysPostDoesNotShowBeforeItsAuthorsShardHasIt(t *testing.T)
 
 func TestAPostThatItsAuthorsShardNeverGotCanBeDeletedWhereItIsFound(t *testing.T) {
 	simulate(t, 12, func(w *world) {
-		w.startWithoutAuthorsShard()
+		w.startWithoutAuthorsShard(nil)
 		// The writer believes that it alone has the secret, which is then taken from a copy of its folder.
 		w.check(w.writer.store.Update(func(tx store.Writer) error {
 			return tx.Put(store.Identities, []byte(api.DefaultIdentity), append(w.writer.Key.Seed(), 0))

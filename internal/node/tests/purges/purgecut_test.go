@@ -42,9 +42,7 @@ func postBehindACut(w *World, as func(*Peer) api.Peer, purge func(laptop *Peer))
 	}
 	heal()
 	time.Sleep(time.Minute)
-	w.ExpectHeld(phone, api.ByPurge, api.ByPurge)
-	Must(phone.Confirm(w.Ctx, later.ID))
-	time.Sleep(Due)
+	w.ExpectHeld(phone, api.ByPurge)
 	w.ExpectShown("regret", later)
 }
 
@@ -101,6 +99,7 @@ func TestAPostThatWaitsWhileItsShardIsInDoubtCanBeConfirmed(t *testing.T) {
 		phone, cut := cutOffAppsHolders(w)
 		Offline(phone, true)
 		w.Pend(App(phone), api.Draft{Text: "storm"})
+		time.Sleep(api.PurgeSettles)
 		cut()
 		waiting := Must(phone.Pending(w.Ctx))[0]
 		if waiting.Held != api.ByFlag {
