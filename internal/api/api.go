@@ -48,6 +48,8 @@ type Peer interface {
 	// Cancel gives up a pending write, and returns Cancelled. A post that has partly gone out is deleted
 	// instead, and Pending means that its delete is.
 	Cancel(ctx context.Context, id string) (State, error)
+	// Confirm lets a pending write go on that is Held, and returns Saved, or Pending after 2 s.
+	Confirm(ctx context.Context, id string) (State, error)
 
 	// Prepare and Submit make a write with a key that the caller holds. [WithSigner] calls both.
 	Prepare(ctx context.Context, write Write) (Prepared, error)
@@ -151,6 +153,8 @@ type Receipt struct {
 	Time   time.Time      `json:"time"`
 	State  State          `json:"state"`
 	Shards []ShardReceipt `json:"shards"`
+	// Held is that of the PendingWrite.
+	Held Hold `json:"held,omitempty"`
 }
 
 // ShardReceipt names the replicas of one term's shard, and those that have the post on disk.

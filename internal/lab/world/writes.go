@@ -37,7 +37,16 @@ func (w *World) PublishMany(n int, gap time.Duration, draft func(i int) api.Draf
 // Drain waits until a peer has no pending write.
 func (w *World) Drain(p *Peer) {
 	w.T.Helper()
-	w.Eventually("nothing is pending", func() bool { return len(Must(p.Pending(w.Ctx))) == 0 })
+	var left []api.PendingWrite
+	defer func() {
+		if len(left) > 0 {
+			w.T.Logf("%d writes are pending, first %+v", len(left), left[0])
+		}
+	}()
+	w.Eventually("nothing is pending", func() bool {
+		left = Must(p.Pending(w.Ctx))
+		return len(left) == 0
+	})
 }
 
 // Pend publishes a post that must stay pending.
@@ -154,4 +163,17 @@ func (w *World) PublishAround(spared []*Peer, n int, gap time.Duration, draft fu
 	}
 	posting.Wait()
 	return receipts
+}
+
+// ExpectHeld waits until all of a peer's pending writes wait for their member, and checks why they do.
+func (w *World) ExpectHeld(p *Peer, want ...api.Hold) (held []api.PendingWrite) {
+	w.T.Helper()
+	w.Eventually("only held writes are pending", func() bool {
+		held = Must(p.Pending(w.Ctx))
+		return !slices.ContainsFunc(held, func(one api.PendingWrite) bool { return one.Waiting != api.ForConfirmation })
+	})
+	if !slices.EqualFunc(held, want, func(one api.PendingWrite, why api.Hold) bool { return one.Held == why }) {
+		w.T.Fatalf("held are %+v, want %q", held, want)
+	}
+	return held
 }
