@@ -1,6 +1,6 @@
 # `#web3` does not find `#web3.0`
 
-Open. Found by an independent, model-run test.
+Fixed since, by [lent slots](late-terms.md). Found by an independent, model-run test.
 
 **Cause.** A dot or comma between digits stays inside a word, as in `6.2`, and a hashtag is made of whole words. The post's terms are `#web3.0` and `web3.0`.
 The query's is `#web3`, and it cannot list every number that may follow. So no change to queries alone can find the post.
@@ -15,4 +15,4 @@ The query's is `#web3`, and it cannot list every number that may follow. So no c
 
 That is a new term format. It needs peers to move stored posts to further shards, which nothing does today, so we left it out.
 
-**Test.** `TestAHashtagEndsAtADotBetweenDigits`, expected to fail.
+**Test.** `TestKindsOfText`.

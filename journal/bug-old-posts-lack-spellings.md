@@ -1,6 +1,6 @@
 # Posts of the first release lacked the newer spellings
 
-Fixed for each post whose own peer runs this release. **Found by** the project's own documents.
+Replaced by [lent slots](late-terms.md), which need no author. This fixed it for each post whose own peer was upgraded. **Found by** the project's own documents.
 
 **How it showed.** `obrien` found a new post with "O'Brien", and not one that the first release stored. The answer was whole.
 
@@ -18,7 +18,3 @@ Only the author can get an admission. We weighed letting the author's replicas s
 so any three neighbours could draw a key that lands on them and publish without a rate. That is what the gates are there to prevent.
 
 Six real processes, upgraded from the first release, found the old post within 25 s, and not one that another device had deleted.
-
-**Tests.** `TestPostsOfTheFirstReleaseGetTheNewerSpellingsUnlessDeleted`, `TestADeleteWinsOverTheNewerSpellingsAtAnyMoment` and `TestTheNewerSpellingsLeaveAMemberTheWholeRate`.
-
-**Expected to fail,** for what is left: `TestKnownBugOldPostsLackTheNewerSpellingsUntilTheirPeerIsUpgraded`.

@@ -19,6 +19,7 @@ import (
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -43,7 +44,7 @@ func (s self) put(w store.Writer) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(w.Put(store.Meta, []byte(metakey.Self), encoded), replica.MarkCardsDone(w))
+	return cmp.Or(w.Put(store.Meta, []byte(metakey.Self), encoded), replica.MarkCardsDone(w), publish.MarkRespelled(w))
 }
 
 func loadSelf(st store.Store) (s self, found bool, err error) {

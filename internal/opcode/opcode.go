@@ -45,6 +45,7 @@ const (
 	Notice    uint8 = 45
 	Companion uint8 = 47
 	Cards     uint8 = 48
+	Lend      uint8 = 64
 )
 
 // names does not compile if two methods share a code.
@@ -85,6 +86,7 @@ var names = [256]string{
 	Notice:    "notice",
 	Companion: "companion",
 	Cards:     "cards",
+	Lend:      "lend",
 }
 
 // Name returns a method's name, for reports.

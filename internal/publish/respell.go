@@ -2,146 +2,155 @@ package publish
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
-	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/metakey"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/text"
+	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// The first release gave a post fewer terms, and a receipt shows which it reached. A term's replicas take a post only with
-// an admission, so its author must bring it to the rest. That uses slots which are about to lapse, so the member does not miss them.
+// Earlier releases gave a post fewer terms. Once after an upgrade, each holder of an author's shard takes its posts
+// to the rest, on slots that the author's gate lends.
 
-const (
-	// lapsingTime is the end of a period, in which its unused slots are spare.
-	lapsingTime = 5 * time.Second
-	// maxRespelled bounds the posts that one period's end sees to.
-	maxRespelled = 16
-)
+// respellPause comes before each post, which leaves the upload to searches.
+const respellPause = 500 * time.Millisecond
 
-// Respell takes the posts that were saved from this peer to the terms that they lack. It returns when none is left, or ctx ends.
+var unhurried = overlay.RouteOptions{Class: transport.Publish, Sparing: true}
+
+// MarkRespelled is part of the update that makes a new peer.
+func MarkRespelled(w store.Writer) error {
+	return w.Put(store.Meta, []byte(metakey.Respelled), []byte{})
+}
+
+// Respell returns when no post in the authors' shards of this store lacks a term, or ctx ends.
 func (p *Publisher) Respell(ctx context.Context) {
-	for left := p.lackingTerms(); len(left) > 0; {
-		period, ok := p.awaitPeriodsEnd(ctx)
-		if !ok {
-			return
+	var left []shard.Key
+	var done bool
+	err := p.Store.View(func(tx store.Reader) error {
+		if done = tx.Get(store.Meta, []byte(metakey.Respelled)) != nil; !done {
+			left = withLateTerms(tx)
 		}
-		batch := left[:min(len(left), maxRespelled)]
-		done := make([]bool, len(batch))
-		var posts sync.WaitGroup
-		for i, id := range batch {
-			posts.Go(func() { done[i] = p.respell(ctx, id, period) })
-		}
-		posts.Wait()
-		left = left[len(batch):]
-		for i, id := range batch {
-			if !done[i] {
-				left = append(left, id)
-			}
-		}
-		quorum.Sleep(ctx, min(wire.PeriodEnd(period, p.Rules.Period).Sub(p.Verifier.Now()), lapsingTime))
-	}
-}
-
-// awaitPeriodsEnd returns a period whose slots are about to lapse. It looks at the clock again now and then, which may be put right.
-func (p *Publisher) awaitPeriodsEnd(ctx context.Context) (period uint64, ok bool) {
-	for wait := time.Duration(0); quorum.Sleep(ctx, min(wait, time.Minute)); {
-		now := p.Verifier.Now()
-		period = wire.PeriodAt(now, p.Rules.Period)
-		if wait = wire.PeriodEnd(period, p.Rules.Period).Sub(now) - min(lapsingTime, p.Rules.Period/2); wait <= 0 {
-			return period, true
-		}
-	}
-	return 0, false
-}
-
-// lackingTerms lists the saved posts whose receipts lack a term, newest first.
-func (p *Publisher) lackingTerms() (ids []posting.ID) {
-	_ = p.Store.View(func(tx store.Reader) error { // a failed store can note nothing either
-		tx.Ascend(store.Receipts, nil, nil, func(_, value []byte) bool {
-			var k kept
-			if cbor.Unmarshal(value, &k) == nil {
-				if post, terms := k.lacked(); len(terms) > 0 {
-					ids = append(ids, post.ID)
-				}
-			}
-			return true
-		})
 		return nil
 	})
-	slices.Reverse(ids)
-	return ids
-}
-
-// lacked returns a saved post, and those of its terms that the receipt does not name.
-func (k kept) lacked() (*posting.Record, []shard.Term) {
-	post, err := posting.Parse(k.Record)
-	if err != nil || k.State != api.Saved || post.Kind != posting.Post {
-		return nil, nil
+	if err != nil || done {
+		return
 	}
-	return post, slices.DeleteFunc(slices.Clone(shard.TermsOf(post)[1:]), func(term shard.Term) bool { return k.names(term.Name) })
+	// Each holder has its own order, so they share the work.
+	p.Rand.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
+	for len(left) > 0 && p.awaitNextPeriod(ctx) {
+		left = slices.DeleteFunc(left, func(key shard.Key) bool { return p.awaitLoans(ctx) && p.respell(ctx, key) })
+	}
+	if len(left) == 0 {
+		_ = p.Store.Update(MarkRespelled) // or else the next start looks again
+	}
 }
 
-func (k kept) names(term string) bool {
-	return slices.ContainsFunc(k.Shards, func(s keptShard) bool { return s.Term == term })
-}
-
-// respell makes one try at a post, and reports whether it needs no other. It keeps nothing in the outbox, since the post is saved.
-func (p *Publisher) respell(ctx context.Context, id posting.ID, period uint64) (done bool) {
-	receipt, _ := p.kept(id)
-	post, terms := receipt.lacked()
-	if len(terms) == 0 {
+func withLateTerms(tx store.Reader) (keys []shard.Key) {
+	tx.Ascend(store.Postings, nil, nil, func(key, value []byte) bool {
+		e, err := shard.Decode(key, value)
+		if err == nil && e.IsAtAuthor() && e.Record.Kind == posting.Post && len(text.LateTerms(e.Record.Text)) > 0 {
+			keys = append(keys, shard.Key(key))
+		}
 		return true
-	}
-	// No cutoff applies: a purge lists the post, and deletes it under every term.
-	j := p.newJob(nil, task{Record: post.Raw, Admitted: true, Accepted: p.Verifier.Now().UnixMicro()}, post)
-	defer j.lingering.Wait()
-	defer j.stop()
-	defer context.AfterFunc(ctx, j.stop)()
+	})
+	return keys
+}
 
-	// A delete by the first release went only to the terms of then, so a quorum must be sure that there was none. A later one reaches all.
-	asked := j.ask(post, period, nil)
-	if asked.superseding != nil {
-		return true
-	}
-	if !errors.Is(asked.err, errNoSuchPost) || wire.PeriodAt(p.Verifier.Now(), p.Rules.Period) != period {
-		return false
-	}
-	if j.Slot = p.slots.pickSpare(post.Author, period); j.Slot.Number == noSlot {
-		return false
-	}
-	j.unheardOf = true // the author's shard has had its say
-	admitted := j.admit(post)
-	if admitted.admission == nil {
-		return false
+func (p *Publisher) awaitNextPeriod(ctx context.Context) bool {
+	now := p.Verifier.Now()
+	return quorum.Sleep(ctx, wire.PeriodEnd(wire.PeriodAt(now, p.Rules.Period), p.Rules.Period).Sub(now))
+}
+
+func (p *Publisher) lastPeriod() uint64 { return wire.PeriodAt(p.Verifier.Now(), p.Rules.Period) - 1 }
+
+// awaitLoans waits until an admission for the last period would leave time for a few rounds.
+func (p *Publisher) awaitLoans(ctx context.Context) bool {
+	late := p.Verifier.Now().Sub(wire.PeriodEnd(p.lastPeriod(), p.Rules.Period)) > wire.AdmissionGrace*2/3
+	return (!late || p.awaitNextPeriod(ctx)) && quorum.Sleep(ctx, respellPause)
+}
+
+// respell makes one try at a stored post, and reports whether it needs no other. It keeps nothing in the outbox.
+func (p *Publisher) respell(ctx context.Context, key shard.Key) (done bool) {
+	var e shard.Entry
+	err := p.Store.View(func(tx store.Reader) error {
+		e, _ = shard.Decode(key[:], slices.Clone(tx.Get(store.Postings, key[:]))) // it fails if the entry has gone
+		return nil
+	})
+	post := e.Record
+	if post == nil || post.Kind != posting.Post {
+		return err == nil
 	}
 	deliveries := []*delivery{{term: shard.From(post.Author, shard.Posts), saved: true}}
-	for _, term := range terms {
-		deliveries = append(deliveries, &delivery{term: term})
+	for _, term := range shard.Words(text.LateTerms(post.Text)) {
+		if !p.isSavedIn(ctx, term.Shard, post) {
+			deliveries = append(deliveries, &delivery{term: term})
+		}
 	}
-	t := newTicket(admitted.admission.Pass())
+	if len(deliveries) == 1 {
+		return true
+	}
+	admission := p.borrow(ctx, post)
+	if admission == nil {
+		found, sure := p.FindPost(ctx, post.Author, post.ID) // this copy may be out of date
+		return sure && (found == nil || found.Sum != post.Sum)
+	}
+	j := p.newJob(nil, task{Record: post.Raw, Pause: dutyPause}, post)
+	defer j.stop()
+	defer context.AfterFunc(ctx, j.stop)()
+	defer j.lingering.Wait()
+	t := newTicket(admission.Pass())
 	t.anchor.drop()
-	return j.deliverAll(deliveries, post, t) == nil && p.addToReceipt(id, deliveries) == nil
+	return j.deliverAll(deliveries, post, t) == nil
 }
 
-func (p *Publisher) addToReceipt(id posting.ID, deliveries []*delivery) error {
-	p.mu.Lock()
-	reached := keptShards(deliveries)
-	p.mu.Unlock()
-	return p.Store.Update(func(w store.Writer) error {
-		k, _ := keptIn(w, id)
-		if k.State != api.Saved {
-			return nil
+// isSavedIn reports whether a quorum of a home's own replicas have a post.
+func (p *Publisher) isSavedIn(ctx context.Context, home shard.Shard, post *posting.Record) bool {
+	offer := wire.Offer{Shard: home, Record: wire.RefOf(post.ID, post.Sum)}
+	round := quorum.Begin(ctx, p.Client, home.Position(), unhurried, quorum.Call(p.Client, wire.OfferMethod, offer))
+	defer round.Close()
+	for round.Next() {
+		answers := round.Answers()
+		stored := len(quorum.Agreeing(answers, comesTo(wire.Stored)))
+		if max(stored, len(answers)-stored) >= ring.Quorum {
+			return stored >= ring.Quorum
 		}
-		k.Shards = append(k.Shards, reached...)
-		return k.put(w, id)
-	})
+	}
+	return false
+}
+
+// borrow returns an admission on a lapsed slot of the post's author, or nil.
+func (p *Publisher) borrow(ctx context.Context, post *posting.Record) *wire.Admission {
+	lend, gate := wire.Lend{Post: post.Raw, Period: p.lastPeriod()}, shard.Author(post.Author, shard.Claims).Home
+	round := quorum.Begin(ctx, p.Client, gate, unhurried, quorum.Call(p.Client, wire.LendMethod, lend))
+	defer round.Close()
+	hasSigned := func(a quorum.Answer[[]byte]) bool {
+		admission := lend.Admission(p.Rules.Rate, len(a.Set))
+		return len(a.Body) > 0 && p.Verifier.Signature(a.From[:], admission.Message(p.Verifier.Network, post), a.Body)
+	}
+	for round.Next() {
+		answers := round.Answers()
+		signers := quorum.Agreeing(answers, hasSigned)
+		if len(answers)-len(signers) >= ring.Quorum {
+			break
+		}
+		if len(signers) < ring.Quorum {
+			continue
+		}
+		if admission := lend.Admission(p.Rules.Rate, len(signers[0].Set)); len(signers) >= admission.Needs() {
+			for _, a := range signers[:admission.Needs()] {
+				admission.Signers = append(admission.Signers, a.From)
+				admission.Signatures = append(admission.Signatures, a.Body)
+			}
+			return &admission
+		}
+	}
+	return nil
 }

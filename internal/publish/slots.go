@@ -74,17 +74,6 @@ func (s *slots) pickFrom(author posting.Key, period uint64, from, limit uint32) 
 	return s.of(author, period).take(from, limit)
 }
 
-// pickSpare is pick for work that can wait, which leaves half of the slots to the member.
-func (s *slots) pickSpare(author posting.Key, period uint64) posting.Slot {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	a := s.of(author, period)
-	if 2*len(a.taken) >= s.rate {
-		return posting.Slot{Period: period, Number: noSlot}
-	}
-	return a.take(uint32(s.rand.IntN(s.rate)), uint32(s.rate))
-}
-
 func (a *allowance) take(from, limit uint32) posting.Slot {
 	for i := range limit {
 		if number := uint32((uint64(from) + uint64(i)) % uint64(limit)); !a.taken[number] {

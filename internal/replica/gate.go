@@ -20,9 +20,12 @@ type gate struct {
 	r         *Replica
 	claimants claimants
 	admitted  *lru.Cache[wire.Ref, admittedPost]
+	loans     *loans
 }
 
-func newGate(r *Replica) *gate { return &gate{r: r, admitted: newAdmitted()} }
+func newGate(r *Replica) *gate {
+	return &gate{r: r, admitted: newAdmitted(), loans: newLoans(wire.PeriodAt(r.Clock.Now(), r.Rules.Period))}
+}
 
 // expireClaims drops claims as their period ends. All peers do so at the same moment, since a lapsed
 // claim that one still holds is a difference that every comparison has to find again.

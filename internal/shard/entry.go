@@ -112,6 +112,8 @@ const (
 	hasDigest
 	hasTie
 	hasSumEnd
+	// digestIsWhole is not set by earlier releases, whose digests may lack a post's late terms.
+	digestIsWhole
 
 	// sumEndSize is the part of a post's sum that its ID lacks.
 	sumEndSize = 4
@@ -133,7 +135,7 @@ func (e *Entry) Encode() (Key, Value) {
 		value[0] |= hasTie
 	}
 	if terms := e.PostTerms(); terms != nil {
-		value[0] |= hasSumEnd | hasDigest
+		value[0] |= hasSumEnd | hasDigest | digestIsWhole
 		digest := digestOf(terms)
 		value = append(value, e.Record.Sum[sumInID:]...)
 		value = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, digest[0]), digest[1])

@@ -66,11 +66,14 @@ func TestPositionsAndEntriesStayAsTheyAre(t *testing.T) {
 	}
 }
 
-func TestEntriesOfTheFirstFormatReadAlike(t *testing.T) {
-	old := regexp.MustCompile(`value (\w+)`).FindAllSubmatch(must(os.ReadFile("testdata/entries-format-1.txt")), -1)
+func TestEntriesOfEarlierFormatsReadAlike(t *testing.T) {
+	old := func(format, i int) Value {
+		file := must(os.ReadFile(fmt.Sprintf("testdata/entries-format-%d.txt", format)))
+		return must(hex.DecodeString(string(regexp.MustCompile(`value (\w+)`).FindAllSubmatch(file, -1)[i][1])))
+	}
 	for i, e := range samples() {
 		key, value := e.Encode()
-		for _, stored := range []Value{value, must(hex.DecodeString(string(old[i][1])))} {
+		for _, stored := range []Value{value, old(1, i), old(2, i)} {
 			if _, again := new(must(Decode(key[:], stored))).Encode(); !bytes.Equal(again, value) || stored.SumUnder(key[:]) != value.Sum() {
 				t.Errorf("entry %d reads otherwise from %x", i, stored)
 			}

@@ -26,7 +26,7 @@ func (m *Matcher) Weigh(r *posting.Record) (matches bool, work text.Work) {
 
 // WeighStored is Weigh for a record in the store.
 func (m *Matcher) WeighStored(v Value) (matches bool, work text.Work) {
-	if v[0]&hasDigest != 0 && !v.mayHold(m.digest) {
+	if v[0]&hasDigest != 0 && v[0]&digestIsWhole != 0 && !v.mayHold(m.digest) {
 		return false, 0
 	}
 	r, err := posting.Parse(v.Record())

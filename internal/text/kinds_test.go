@@ -64,6 +64,15 @@ var kindCases = []struct {
 	{"0250", nil, []string{"0.250"}},
 	{"35", nil, []string{"3.5", "3,5"}},
 
+	// Hashtags with a version
+	{"#web3", []string{"all about #web3.0", "#Web3,0!", "#web3.0.1 #a1.2", "#a1.2#web3.0"},
+		[]string{"web3.0", "#web30", "#web33.0", "@web3.0", "a.example/#web3.0"}},
+	{"web3", []string{"#web3.0"}, []string{"web3.0"}},
+	{"#web3.0", []string{"#web3.0"}, []string{"#web3", "#web3.0.1"}},
+	{`"#ios17 is out"`, []string{"#iOS17.2 is out"}, nil},
+	{"#原神4", []string{"#原神4.2版"}, []string{"原神4.2"}},
+	{"#1", nil, []string{"#1,200", "#1.5"}},
+
 	// Kana
 	{"いぬ", []string{"イヌが好き", "ｲﾇ", "いぬ"}, []string{"ヌイ", "イ ヌ"}},
 	{"ラーメン", []string{"らーめん屋"}, []string{"らめん"}},

@@ -49,6 +49,9 @@ func (q *Query) match(text string, work *Work) bool {
 			if first = first.scanned(); p.isIn(first, work) {
 				continue
 			}
+			if p.isIn(reading{folded: dropVersions(folded)}.scanned(), work) {
+				continue
+			}
 		}
 		if second.folded == nil {
 			second.folded = reread(text, folded)

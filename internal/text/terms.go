@@ -19,7 +19,7 @@ const (
 const fewTerms = 64
 
 // Terms returns the distinct terms that a post is indexed under, in the order in
-// which they first appear, and then those of its second reading.
+// which they first appear, and then those of its further readings.
 // "#storm" gives "#storm" and "storm". A post of nothing
 // but punctuation has none.
 func Terms(s string) []string {
@@ -28,7 +28,15 @@ func Terms(s string) []string {
 	if second := reread(s, folded); second != nil {
 		terms = appendTerms(terms, second, false)
 	}
+	if short := dropVersions(folded); short != nil {
+		terms = appendTerms(terms, short, true)
+	}
 	return distinct(terms)
+}
+
+// LateTerms returns those of Terms that only further readings give. An earlier release may have left them out.
+func LateTerms(s string) []string {
+	return Terms(s)[len(distinct(appendTerms(nil, fold(nil, s), true))):]
 }
 
 func appendTerms(terms []string, folded []byte, withHashtags bool) []string {

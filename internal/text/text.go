@@ -8,7 +8,7 @@
 // Text passes through two steps. Folding (fold.go) removes the differences that
 // search ignores, and scanning (scan.go) cuts the folded text into tokens.
 // Where a word has several spellings, a query asks for each (spellings.go), or a
-// post is read twice (reread.go). Where punctuation matters, the match alone sees
+// post is read again (reread.go, versioned.go). Where punctuation matters, the match alone sees
 // to it (edges.go, hosts.go).
 package text
 

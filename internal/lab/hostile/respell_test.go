@@ -1,91 +1,154 @@
 package hostile
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
-	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// plantFirstRelease stores posts of "O'Brien" as the first release did, with their receipts. Another device has deleted some more.
-func (w *world) plantFirstRelease(kept, deleted int) (ids []string) {
+// plantFirstRelease stores posts under the terms that the first release gave them. No peer has their receipts.
+// The last few are deleted.
+func (w *world) plantFirstRelease(kept, deleted int) (posts []*posting.Record) {
 	signer := posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}
-	lists := map[shard.Shard][]*posting.Record{}
+	terms := append(shard.Words([]string{"o", "brien", "#web3.0", "web3.0"}), shard.From(w.writer.author(), shard.Posts))
 	for i := range kept + deleted {
-		post := must(signer.Post(time.Now().Add(-time.Duration(i+1)*time.Hour), "O'Brien"))
-		receipt := must(cbor.Marshal([]any{api.Saved, post.Raw, [][]any{{"o", nil, 7}, {"brien", nil, 7}}}))
-		w.check(w.writer.store.Update(func(tx store.Writer) error { return tx.Put(store.Receipts, post.ID[:], receipt) }))
-		if i < kept {
-			ids = append(ids, post.ID.String())
-		} else {
-			post = must(signer.Tombstone(post.ID))
+		record := must(signer.Post(time.Now().Add(-time.Duration(i+1)*time.Hour), "O'Brien #web3.0"))
+		termsOfPost := terms
+		if posts = append(posts, record); i >= kept {
+			record, termsOfPost = must(signer.Tombstone(record.ID)), nil
 		}
-		for _, s := range []shard.Shard{shard.Author(post.Author, shard.Posts), shard.Word("o").Shard, shard.Word("brien").Shard} {
-			lists[s] = append(lists[s], post)
+		for _, term := range terms {
+			key, value := (&shard.Entry{Shard: term.Shard, Record: record, Terms: termsOfPost}).Encode()
+			value[0] &= 0x0f // the flags of then
+			for _, d := range w.replicas(term.Shard) {
+				w.check(d.store.Update(func(tx store.Writer) error { return tx.Put(store.Postings, key[:], value) }))
+			}
 		}
 	}
-	w.plantLists(lists)
-	return ids
+	for _, d := range w.members {
+		d.upgraded = true
+	}
+	return posts
 }
 
 func (w *world) sleepToNextPeriod(early time.Duration) {
 	time.Sleep(time.Until(wire.PeriodEnd(wire.PeriodAt(time.Now(), w.rules.Period), w.rules.Period)) - early)
 }
 
-func (w *world) expectOBriens(ids []string) {
+func (w *world) expectUnderLateTerms(posts []*posting.Record) {
 	w.Helper()
-	if found, partial := w.search(w.reader, "obrien"); partial || fmt.Sprint(found) != fmt.Sprint(ids) {
-		w.Fatalf("found %d posts (partial: %t), not the %d that are left", len(found), partial, len(ids))
+	from := "from:" + w.writer.author().String()
+	for _, query := range []string{"obrien", "#web3", "brien #web3", "o obrien", "#web3 " + from} {
+		found, partial := w.search(w.reader, query)
+		same := slices.EqualFunc(found, posts, func(id string, p *posting.Record) bool { return id == p.ID.String() })
+		if partial || !same {
+			w.Errorf("%s found %d posts (partial: %t), not the %d that are left", query, len(found), partial, len(posts))
+		}
 	}
 }
 
-func TestPostsOfTheFirstReleaseGetTheNewerSpellingsUnlessDeleted(t *testing.T) {
-	simulate(t, 8, func(w *world) {
-		w.rules.Period = time.Minute
-		ids := w.plantFirstRelease(18, 3)
-		w.start()
-		time.Sleep(3 * time.Minute)
-		w.expectOBriens(ids)
-		if shards := must(w.writer.Receipt(w.ctx, ids[0])).Shards; len(shards) != 3 || shards[2].Term != "obrien" || len(shards[2].Acked) < 3 {
-			w.Fatalf("the receipt names %+v", shards)
-		}
-	})
+func TestOldPostsGainTheirLateTermsWithoutTheirAuthorUnlessDeleted(t *testing.T) {
+	for _, members := range []int{3, 16} {
+		t.Run(fmt.Sprint(members), func(t *testing.T) {
+			simulate(t, members, func(w *world) {
+				w.rules.Rate, w.rules.Period = 30, time.Minute
+				posts := w.plantFirstRelease(18, 3)
+				w.start()
+				w.check(w.writer.Close())
+				time.Sleep(4 * time.Minute)
+				w.expectUnderLateTerms(posts[:18])
+				for _, d := range w.members {
+					w.check(d.store.View(func(tx store.Reader) error {
+						if tx.Get(store.Meta, []byte(metakey.Respelled)) == nil {
+							w.Error("a holder has not finished")
+						}
+						return nil
+					}))
+				}
+			})
+		})
+	}
 }
 
 func TestADeleteWinsOverTheNewerSpellingsAtAnyMoment(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		w.rules.Period = time.Minute
-		ids := w.plantFirstRelease(12, 0)
+		posts := w.plantFirstRelease(20, 0)
 		w.start()
-		w.sleepToNextPeriod(5200 * time.Millisecond)
-		for _, id := range ids[2:] {
-			w.misbehaving.Go(func() { must(w.writer.Delete(w.ctx, id, "")) })
-			time.Sleep(80 * time.Millisecond)
+		w.sleepToNextPeriod(0)
+		for _, post := range posts[2:] {
+			time.Sleep(120 * time.Millisecond)
+			w.misbehaving.Go(func() { must(w.writer.Delete(w.ctx, post.ID.String(), "")) })
 		}
 		time.Sleep(3 * time.Minute)
-		w.expectOBriens(ids[:2])
+		w.expectUnderLateTerms(posts[:2])
 	})
 }
 
 func TestTheNewerSpellingsLeaveAMemberTheWholeRate(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		w.rules.Rate, w.rules.Period = 4, time.Minute
-		ids := w.plantFirstRelease(8, 0)
+		posts := w.plantFirstRelease(8, 0)
 		w.start()
-		w.sleepToNextPeriod(0)
-		w.sleepToNextPeriod(10 * time.Second)
-		w.publish(w.rules.Rate)
-		time.Sleep(20 * time.Second)
-		w.sleepToNextPeriod(3 * time.Second)
-		w.publish(w.rules.Rate / 2)
+		for _, early := range []time.Duration{55 * time.Second, 3 * time.Second} {
+			w.sleepToNextPeriod(0)
+			w.sleepToNextPeriod(early)
+			w.publish(w.rules.Rate)
+		}
 		time.Sleep(5 * time.Minute)
-		w.expectOBriens(ids)
+		w.expectUnderLateTerms(posts)
+	})
+}
+
+// lent asks one of a gate's replicas for each post, and counts its signatures.
+func (w *world) lent(by *device, period uint64, posts []*posting.Record) (n int) {
+	ctx, cancel := context.WithTimeout(w.ctx, due)
+	defer cancel()
+	for _, post := range posts {
+		request := wire.Request[wire.Lend]{Body: wire.Lend{Post: post.Raw, Period: period}}
+		if len(must(wire.LendMethod.Call(ctx, w.reader.Client().Endpoint, by.peer(), request)).Body) > 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// The author's shard has any number of posts, as it would if its replicas were the author's accomplices.
+func TestAGateLendsOnlyUnusedSlotsAndOnlyToPostsThatStand(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		w.rules.Rate, w.rules.Period = 5, time.Minute
+		posts := w.plantFirstRelease(40, 10)
+		for _, d := range w.members {
+			d.upgraded = false
+		}
+		unheld := must(posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}.Post(time.Now(), "O'Hara"))
+		gate := w.replicas(shard.Author(w.writer.author(), shard.Claims))[0]
+		expect := func(what string, want int, period uint64, posts []*posting.Record) {
+			if got := w.lent(gate, period, posts); got != want {
+				w.Errorf("%s: %d slots were lent, not %d", what, got, want)
+			}
+		}
+		w.start()
+		period := wire.PeriodAt(time.Now(), w.rules.Period)
+		w.publish(3)
+		expect("before the period's end", 0, period, posts[:40])
+		w.sleepToNextPeriod(-time.Second)
+		expect("after it", 2, period, posts[:40])
+		w.restart(gate)
+		time.Sleep(due)
+		expect("after a restart", 0, period, posts[:40])
+		w.sleepToNextPeriod(-time.Second)
+		expect("once its claims are dropped", 0, period, posts[:40])
+		expect("to deleted and unknown posts", 0, period+1, append([]*posting.Record{unheld}, posts[40:]...))
+		w.sleepToNextPeriod(-time.Second)
+		expect("after an idle period", 5, period+2, posts[:40])
 	})
 }

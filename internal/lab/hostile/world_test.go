@@ -17,6 +17,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/preload"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -107,7 +108,9 @@ func (w *world) from(at ring.Position) []*device {
 	})
 }
 
-func (w *world) replicas(s shard.Shard) []*device { return w.from(s.Position())[:ring.Replicas] }
+func (w *world) replicas(s shard.Shard) []*device {
+	return w.from(s.Position())[:min(len(w.members), ring.Replicas)]
+}
 
 func (w *world) corrupt(devices []*device, tricks ...[]trick) {
 	for _, d := range devices {
@@ -132,6 +135,7 @@ func (w *world) start() {
 		w.check(prepared.Prepare(d.store, i))
 		if d.upgraded {
 			w.check(d.store.Update(func(tx store.Writer) error { return tx.Delete(store.Meta, []byte("cards")) }))
+			w.check(d.store.Update(func(tx store.Writer) error { return tx.Delete(store.Meta, []byte(metakey.Respelled)) }))
 		}
 		conn := d.host.Listen()
 		config := node.Config{Store: d.store, Conn: conn, ClientOnly: !d.Storing, Rand: seeded(d), Verify: verify, Wall: d.wall, UploadBitsPerSecond: d.upload}

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"context"
+	"maps"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/text"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// A post of an earlier release may lack terms, and its author may never return to claim a slot for them.
+// So its gate lends it one that the author has let lapse, which keeps to the rate and takes nothing from the author.
+
+// Each loan costs a gate's replica a read of the author's shard, and an entry in memory.
+const loansASecond, loansAtOnce = 4, 32
+
+type authorsSlot struct {
+	author posting.Key
+	posting.Slot
+}
+
+// loans are the lent slots whose admissions are still in force.
+type loans struct {
+	// since is the period in which this run began. An earlier run may have lent the slots of any before it.
+	since uint64
+	pace  *rate.Limiter
+
+	mu sync.Mutex
+	to map[authorsSlot]posting.Sum
+}
+
+func newLoans(since uint64) *loans {
+	return &loans{since: since, pace: rate.NewLimiter(loansASecond, loansAtOnce), to: map[authorsSlot]posting.Sum{}}
+}
+
+// take reports whether a slot can go to a post, and then keeps it from any other.
+func (l *loans) take(slot authorsSlot, post posting.Sum, isOver func(period uint64) bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.to, func(s authorsSlot, _ posting.Sum) bool { return isOver(s.Period) })
+	if holder, lent := l.to[slot]; lent && holder != post || slot.Period < l.since || !l.pace.Allow() {
+		return false
+	}
+	l.to[slot] = post
+	return true
+}
+
+func (g *gate) serveLend(
+	ctx context.Context, _ peerid.Peer, request wire.Request[wire.Lend],
+) (wire.Reply[[]byte], error) {
+	post, err := g.r.Verifier.Open(request.Body.Post)
+	if err != nil || post.Kind != posting.Post || len(text.LateTerms(post.Text)) == 0 {
+		return wire.Reply[[]byte]{}, posting.ErrMalformed
+	}
+	role := g.r.RoleAt(shard.Author(post.Author, shard.Claims).Home)
+	admission := request.Body.Admission(g.r.Rules.Rate, len(role.Set))
+	slot := authorsSlot{post.Author, admission.Slot}
+	var signature []byte
+	if g.hasLapsedUnused(slot, role) && g.loans.take(slot, post.Sum, g.periodOver) && g.stillStands(ctx, post) {
+		signature = g.sign(admission, post)
+	}
+	return reply(role, request.Named, role.Writes, signature), nil
+}
+
+func (g *gate) hasLapsedUnused(slot authorsSlot, role Role) bool {
+	ended := slot.Period < wire.PeriodAt(g.r.Clock.Now(), g.r.Rules.Period)
+	if !ended || !role.Writes || role.Partial || slot.Number >= g.ration(slot.author, slot.Period, role) {
+		return false
+	}
+	claimed := false
+	err := g.r.Store.View(func(tx store.Reader) error {
+		at, first := shard.Author(slot.author, shard.Claims).Home, posting.SlotID(slot.Slot, posting.Sum{})
+		ascend(tx, at, first, posting.LastAt(slot.Period), func(id posting.ID, _ shard.Value) bool {
+			claimed = id.Slot() == slot.Slot
+			return false
+		})
+		return nil
+	})
+	return err == nil && !claimed && !g.periodOver(slot.Period) // or its claims may have been dropped
+}
+
+// stillStands asks the author's shard, since a delete by an earlier release went only to the terms of then.
+// A later one goes to all, and wins in either order.
+func (g *gate) stillStands(ctx context.Context, post *posting.Record) bool {
+	found, sure := g.r.Find(ctx, shard.Author(post.Author, shard.Posts), post.ID)
+	return sure && found != nil && found.Sum == post.Sum
+}

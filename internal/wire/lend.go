@@ -1,0 +1,30 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/murmur-search/murmur/internal/opcode"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+)
+
+// LendMethod replies with a signature of the Lend's admission, or with nothing.
+var LendMethod = transport.Method[Request[Lend], Reply[[]byte]]{
+	Code: opcode.Lend, Class: transport.Publish, Habitual: true,
+}
+
+// Lend asks a gate to admit a stored post again, on a slot that its author has let lapse. Anybody may ask.
+type Lend struct {
+	Post []byte `cbor:"1,keyasint,omitzero"`
+	// Period has just ended.
+	Period uint64 `cbor:"2,keyasint,omitzero"`
+}
+
+// Admission returns what the replicas of a gate sign. The post and the period fix the slot, so those who ask
+// side by side do not waste several. Where there are only three replicas all sign, which leaves none for a rival.
+func (l *Lend) Admission(rate, replicas int) Admission {
+	drawn := ring.Place("lend", binary.BigEndian.AppendUint64(nil, l.Period), l.Post)
+	slot := posting.Slot{Period: l.Period, Number: uint32(uint64(drawn) % uint64(rate))}
+	return Admission{Slot: slot, Checked: replicas <= ring.Quorum}
+}
