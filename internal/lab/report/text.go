@@ -76,6 +76,7 @@ func (r *Report) figureTable() table {
 			kinds = append(kinds, kind+" "+kbits.format(u.Mean[kind]))
 		}
 		figure("mean upload", "%s", strings.Join(kinds, ", "))
+		figure("upkeep of a storing peer", "%s", kbits.format(u.Upkeep))
 		figure("busiest upload", "%s, by peer %d in the 10 s up to %.0f s", kbits.format(u.Busiest), u.BusiestPeer, u.BusiestAt.Seconds())
 		if r.Ledger == nil { // peer processes tell only their bytes by kind
 			figure("bytes a search", "%s, by all peers together", plain.format(u.BytesPerSearch))
@@ -100,7 +101,11 @@ func (r *Report) targetTable() table {
 		if !target.Met {
 			verdict = "MISSED"
 		}
-		t.add(!target.Met, target.Name, target.Unit.format(target.Value), target.Unit.format(target.Limit), verdict)
+		limit := target.Unit.format(target.Limit)
+		if target.AtLeast {
+			limit = "at least " + limit
+		}
+		t.add(!target.Met, target.Name, target.Unit.format(target.Value), limit, verdict)
 	}
 	return t
 }
@@ -121,7 +126,8 @@ func (r *Report) promiseTable() table {
 
 func (r *Report) tables() []table {
 	return []table{
-		r.promiseTable(), r.waitTable("Search wait", r.Waits), r.waitTable("Freshness", r.Writes), r.figureTable(), r.ledgerTable(), r.targetTable(),
+		r.promiseTable(), r.waitTable("Search wait", r.Waits), r.fullSizeTable(), r.waitTable("Freshness", r.Writes),
+		r.figureTable(), r.ledgerTable(), r.targetTable(),
 	}
 }
 
