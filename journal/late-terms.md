@@ -14,7 +14,7 @@ Somebody other than the author must put a post into a further shard, without bri
 A lent slot is an ordinary slot of the period that has just ended, signed by four in the 30 s for which its claims are kept. So term replicas did not change, and the argument for the rate is the old one.
 The author's own pass over its receipts is gone, and with it the refusals in a period's last 5 s. An old receipt no longer gains the new shards.
 
-Loans are kept in memory. A replica lends nothing for a period that ended before its run began, so a restart lends no slot twice.
+Loans are kept in memory. A replica lends nothing in the first 30 s of its run, so a restart lends no slot twice.
 
 **Deletes.** An earlier release's went only to the terms of then, so each of the gate's replicas reads the author's shard itself. A later delete goes to all terms, and wins in either order.
 

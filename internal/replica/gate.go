@@ -23,9 +23,7 @@ type gate struct {
 	loans     *loans
 }
 
-func newGate(r *Replica) *gate {
-	return &gate{r: r, admitted: newAdmitted(), loans: newLoans(wire.PeriodAt(r.Clock.Now(), r.Rules.Period))}
-}
+func newGate(r *Replica) *gate { return &gate{r: r, admitted: newAdmitted(), loans: newLoans()} }
 
 // expireClaims drops claims as their period ends. All peers do so at the same moment, since a lapsed
 // claim that one still holds is a difference that every comparison has to find again.

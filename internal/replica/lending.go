@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -28,16 +29,17 @@ type authorsSlot struct {
 
 // loans are the lent slots whose admissions are still in force.
 type loans struct {
-	// since is the period in which this run began. An earlier run may have lent the slots of any before it.
-	since uint64
+	// began is this run's start. An earlier run's loans are forgotten, so they must have lapsed.
+	began time.Time
 	pace  *rate.Limiter
 
 	mu sync.Mutex
 	to map[authorsSlot]posting.Sum
 }
 
-func newLoans(since uint64) *loans {
-	return &loans{since: since, pace: rate.NewLimiter(loansASecond, loansAtOnce), to: map[authorsSlot]posting.Sum{}}
+func newLoans() *loans {
+	pace := rate.NewLimiter(loansASecond, loansAtOnce)
+	return &loans{began: time.Now(), pace: pace, to: map[authorsSlot]posting.Sum{}}
 }
 
 // take reports whether a slot can go to a post, and then keeps it from any other.
@@ -45,7 +47,8 @@ func (l *loans) take(slot authorsSlot, post posting.Sum, isOver func(period uint
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	maps.DeleteFunc(l.to, func(s authorsSlot, _ posting.Sum) bool { return isOver(s.Period) })
-	if holder, lent := l.to[slot]; lent && holder != post || slot.Period < l.since || !l.pace.Allow() {
+	holder, lent := l.to[slot]
+	if lent && holder != post || time.Since(l.began) < wire.AdmissionGrace || !l.pace.Allow() {
 		return false
 	}
 	l.to[slot] = post
