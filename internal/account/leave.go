@@ -59,5 +59,5 @@ func forgetPostsOf(w store.Writer, author posting.Key) error {
 			}
 		}
 	}
-	return nil
+	return publish.ForgetChecks(w, author)
 }

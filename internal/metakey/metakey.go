@@ -57,6 +57,8 @@ const (
 
 // A member's writes and searches. A key that ends in a slash is a prefix.
 const (
+	CheckPrefix      = "check/"
+	CheckDuePrefix   = "check-due/"
 	PermitPrefix     = "app/"
 	PurgePrefix      = "purge/"
 	ImportPrefix     = "import/"

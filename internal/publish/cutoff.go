@@ -29,7 +29,7 @@ func (p *Publisher) SaveCutoff(ctx context.Context, cutoff *posting.Record) erro
 	for pause := time.Duration(0); quorum.Sleep(j.ctx, pause); pause = longer(pause) {
 		r := j.admit(cutoff)
 		if r.admission != nil && j.deliverAll(recalls, cutoff, newTicket(r.admission.Pass())) == nil {
-			return nil
+			return j.keepCheck()
 		}
 		j.retrying, j.postUnknown = true, j.postUnknown || lacked(r.err) // replicas that know no cutoffs ask for a slot
 	}

@@ -10,8 +10,10 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -92,4 +94,36 @@ func TestThreeQuickContactsCannotHidePostsBehindDistantAccomplices(t *testing.T)
 		w.check(w.silentlyWrong(saved))
 		w.requireLured()
 	})
+}
+
+// A liar has a choice of lanes, each with other replicas, and picks one in which its accomplices are a quorum.
+func TestOneContactCannotSendAPostToAFalseLane(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		w.hintAtFalseLane(ring.Quorum)
+		w.requireSavedOnlyIfHeld()
+	})
+}
+
+// hintAtFalseLane starts the network. A post that is made at once is sent to a lane with so many droppers.
+func (w *world) hintAtFalseLane(droppers int) {
+	order := posting.OrderAt(time.Now().Add(due))
+	lanes := shard.Handover{Range: shard.RangeAt(order, shard.LaneDepth), LaneBits: 1}
+	atHome := func(d *device) bool { return slices.Contains(w.replicas(wordShard()), d) }
+	for slices.ContainsFunc(w.replicas(wordShard().Child(lanes, order)), atHome) {
+		lanes.LaneBits++
+	}
+	var lying atomic.Bool
+	hint := routeLie{apply: func(_ lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
+		reply.Peers, reply.Gist, advice.Lanes = nil, overlay.Gist{}, []shard.Handover{lanes}
+	}}
+	w.corrupt(w.from(wordShard().Position())[ring.Replicas:], lieWhen(func() bool { return lying.Swap(false) }, hint))
+	acknowledge := on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
+		if !c.request.Body.Hinted {
+			return c.honest()
+		}
+		return wire.Reply[wire.Written]{Serving: true, Body: wire.Written{Outcome: wire.Stored}}, nil
+	})
+	w.corrupt(w.replicas(wordShard().Child(lanes, order))[:droppers], []trick{acknowledge})
+	w.start()
+	lying.Store(true)
 }

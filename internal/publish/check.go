@@ -1,0 +1,133 @@
+package publish
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/murmur-search/murmur/internal/metakey"
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/recheck"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// check is a saved record that this peer has yet to look for again. A later version takes its place.
+//
+//	"check/" | the record's ID                                →  the check
+//	"check-due/" | when, in microseconds since 1970 (8) | ID  →  nothing
+type check struct {
+	// Task is as the write ended, without the versions that it displaced.
+	Task task `cbor:"1,keyasint"`
+	// Saved is when it was, in microseconds since 1970.
+	Saved int64        `cbor:"2,keyasint"`
+	Plan  recheck.Plan `cbor:"3,keyasint"`
+}
+
+// noteSite follows a round that has saved the record.
+func (w *writing) noteSite(round *quorum.Round[wire.Written]) {
+	if w.write.Shard.IsTied() { // where no offer can tell whether a replica has a record
+		return
+	}
+	site := recheck.Site{Shard: w.write.Shard, Hinted: w.write.Hinted}
+	for _, route := range round.Routes() {
+		site.Vouchers = append(site.Vouchers, peerid.TagOf(route.From.ID))
+	}
+	for _, a := range quorum.Agreeing(round.Answers(), comesTo(wire.Stored)) {
+		site.Vouchers = append(site.Vouchers, peerid.TagOf(a.From))
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sites = append(slices.DeleteFunc(w.sites, func(s recheck.Site) bool { return s.Shard == site.Shard }), site)
+}
+
+func (j *job) newCheck() *check {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	c := &check{Task: j.task, Saved: j.Verifier.Now().UnixMicro(), Plan: recheck.NewPlan(slices.Clone(j.sites))}
+	c.Task.Former, c.Task.Base, c.Task.Homes = nil, nil, nil
+	return c
+}
+
+// keepCheck is for a write that has no task in the outbox.
+func (j *job) keepCheck() error {
+	c := j.newCheck()
+	defer j.checker.wake()
+	return j.update(func(w store.Writer) error { return c.put(w, j.record.ID) })
+}
+
+func (c *check) ageAt(t time.Time) time.Duration { return t.Sub(time.UnixMicro(c.Saved)) }
+
+func checkKey(id posting.ID) []byte { return append([]byte(metakey.CheckPrefix), id[:]...) }
+
+// appointment is a check's place in the order in which they are due.
+type appointment struct {
+	due int64
+	id  posting.ID
+}
+
+func (c *check) appointment(id posting.ID) appointment {
+	return appointment{c.Saved + c.Plan.Due.Microseconds(), id}
+}
+
+func (a appointment) key() []byte {
+	return append(binary.BigEndian.AppendUint64([]byte(metakey.CheckDuePrefix), uint64(a.due)), a.id[:]...)
+}
+
+func appointmentAfter(tx store.Reader, last appointment) (next appointment, ok bool) {
+	tx.Ascend(store.Meta, append(last.key(), 0), []byte(metakey.CheckDuePrefix+"\xff"), func(key, _ []byte) bool {
+		key = key[len(metakey.CheckDuePrefix):]
+		next, ok = appointment{int64(binary.BigEndian.Uint64(key)), posting.ID(key[8:])}, true
+		return false
+	})
+	return next, ok
+}
+
+func checkIn(tx store.Reader, id posting.ID) (c *check) {
+	if cbor.Unmarshal(tx.Get(store.Meta, checkKey(id)), &c) != nil {
+		return nil
+	}
+	return c
+}
+
+// put replaces the check of an ID. One with no sites only ends the last.
+func (c *check) put(w store.Writer, id posting.ID) error {
+	if err := eraseCheck(w, id); err != nil || len(c.Plan.Sites) == 0 {
+		return err
+	}
+	encoded, err := cbor.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return errors.Join(w.Put(store.Meta, checkKey(id), encoded), w.Put(store.Meta, c.appointment(id).key(), nil))
+}
+
+func eraseCheck(w store.Writer, id posting.ID) error {
+	c := checkIn(w, id)
+	if c == nil {
+		return nil
+	}
+	return errors.Join(w.Delete(store.Meta, checkKey(id)), w.Delete(store.Meta, c.appointment(id).key()))
+}
+
+// ForgetChecks erases those of an author's records, as part of an update.
+func ForgetChecks(w store.Writer, author posting.Key) (err error) {
+	var ids []posting.ID
+	w.Ascend(store.Meta, checkKey(posting.ID{}), checkKey(posting.LastAt(1<<64-1)), func(_, value []byte) bool {
+		var c check
+		_ = cbor.Unmarshal(value, &c) // or its record does not parse
+		if record, err := posting.Parse(c.Task.Record); err == nil && record.Author == author {
+			ids = append(ids, record.ID)
+		}
+		return true
+	})
+	for _, id := range ids {
+		err = errors.Join(err, eraseCheck(w, id))
+	}
+	return err
+}
