@@ -67,16 +67,13 @@ func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, 
 	return unmended
 }
 
-// writeAgain makes one try at a site, and one from its home if it turns out to be no lane.
+// writeAgain makes one try at a site. A hint may have been false, so that way is sought anew.
 func (j *job) writeAgain(site recheck.Site, t *ticket) {
-	d := &delivery{term: shard.Term{Shard: site.Shard}, refuted: maxRefuted, bulky: true}
+	d := &delivery{term: shard.Term{Shard: site.Shard}, bulky: true}
 	if site.Hinted {
-		d.term.Shard, d.lane, d.laneHinted = shard.Shard{Home: site.Shard.Home}, site.Shard, true
+		d.term.Shard = shard.Shard{Home: site.Shard.Home}
 	}
-	record := recordAt(site.Shard, j.record)
-	if j.deliverInTurn(j.ctx, d, record, t); d.refuted > maxRefuted {
-		j.deliverInTurn(j.ctx, d, record, t)
-	}
+	j.deliverInTurn(j.ctx, d, recordAt(site.Shard, j.record), t)
 }
 
 // hasTask reports whether the outbox has a version of a record, such as its tombstone.

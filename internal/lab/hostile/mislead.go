@@ -103,6 +103,8 @@ func routeLies() []routeLie {
 				advice.Counts[i] = ^count
 			}
 		}},
+		{"a narrow route", nameNarrowRoute},
+		{"chosen lanes", hintAtChosenLanes},
 	}
 }
 

@@ -1,0 +1,181 @@
+package hostile
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// snapshot returns what puts some shards back as they are now, on every member and with no other trace.
+func (w *world) snapshot(shards ...shard.Shard) (rollBack func()) {
+	held := func(d *device) (entries []shard.Entry) {
+		for _, s := range shards {
+			entries = append(entries, w.entries(d, s)...)
+		}
+		return entries
+	}
+	var then [][]shard.Entry
+	for _, d := range w.members {
+		then = append(then, held(d))
+	}
+	return func() {
+		for i, d := range w.members {
+			for _, e := range held(d) {
+				key := e.Key()
+				w.check(d.store.Update(func(tx store.Writer) error { return tx.Delete(store.Postings, key[:]) }))
+			}
+			w.plant([]*device{d}, then[i]...)
+		}
+	}
+}
+
+func (w *world) writersShard() shard.Shard { return shard.Author(w.writer.author(), shard.Posts) }
+
+func (w *world) restartWriterAfter(away time.Duration) {
+	d := w.writer
+	w.check(d.Close())
+	time.Sleep(away)
+	d.store = d.disk.Open()
+	config := node.Config{Store: d.store, Conn: d.host.Listen(), ClientOnly: true, Rand: rand.NewChaCha8([32]byte{1})}
+	d.Node = must(node.Start(w.ctx, config))
+}
+
+// Nothing tells three liars from three honest contacts while nobody else answers.
+func TestAPostThatThreeContactsLedAstrayIsMendedAfterARestart(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		armed := w.lieToTheFirst(3)
+		armed.Store(true)
+		saved := w.publishSlowly(1)
+		holds := func(d *device) bool { return len(w.entries(d, wordShard())) > 0 }
+		if slices.ContainsFunc(w.members, holds) {
+			w.Fatal("the lie has failed")
+		}
+		armed.Store(false)
+		w.restartWriterAfter(due)
+		time.Sleep(due)
+		w.expect(saved)
+	})
+}
+
+func TestAPostInAFalseLaneOfFourDroppersIsMended(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		w.hintAtFalseLane(ring.Quorum + 1)
+		saved := w.publish(1)
+		w.expectStored(nil)
+		time.Sleep(due)
+		w.expect(saved)
+	})
+}
+
+func TestWhatEveryReplicaLosesIsPutBackAndCostsTheMemberNoSlot(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.rules.Rate, w.rules.Period = 2, 10*time.Second
+		w.start()
+		deleted := w.publish(1)
+		time.Sleep(due)
+		rollBack := w.snapshot(wordShard())
+		w.delete(deleted[0])
+		saved := w.publish(1)
+		time.Sleep(3 * due)
+		rollBack()
+		w.expectStored(deleted)
+		for range 5 {
+			w.sleepToNextPeriod(-time.Second)
+			time.Sleep(7 * time.Second)
+			for range w.rules.Rate {
+				must(w.writer.Publish(w.ctx, api.Draft{Text: "calm"}))
+			}
+		}
+		w.expect(saved)
+	})
+}
+
+func TestATombstoneThatItsAuthorsShardLosesTooIsPutBack(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.rules.Period = 20 * time.Second
+		w.start()
+		loseAll := w.snapshot(w.writersShard())
+		deleted := w.publish(1)
+		time.Sleep(due)
+		loseTombstone := w.snapshot(wordShard())
+		w.delete(deleted[0])
+		time.Sleep(3 * due)
+		loseAll()
+		loseTombstone()
+		w.expectStored(deleted)
+		time.Sleep(time.Minute)
+		w.expect(nil)
+	})
+}
+
+func TestALookBringsBackNoPostThatAnotherDeviceHasDeleted(t *testing.T) {
+	const same = "same"
+	deletes := func(w *world, id string) { must(w.reader.Delete(w.ctx, id, same)) }
+	purges := func(w *world, _ string) { must(w.reader.DeletePosts(w.ctx, api.Purge{All: true, As: same})) }
+	for name, c := range map[string]struct {
+		remove func(*world, string)
+		// The author's shard loses the post before that, or whatever it has afterwards. The word's loses that anyway.
+		before, after bool
+	}{
+		"a delete":                      {remove: deletes},
+		"a delete that is lost as well": {remove: deletes, after: true},
+		"a purge":                       {remove: purges},
+		"a purge that could not see it": {remove: purges, before: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 12, func(w *world) {
+				w.start()
+				must(w.reader.CreateIdentity(w.ctx, same, node.SecretOf(w.writer.Key)))
+				emptyWord, emptyAuthor := w.snapshot(wordShard()), w.snapshot(w.writersShard())
+				id := w.publish(1)[0]
+				if time.Sleep(due); c.before {
+					emptyAuthor()
+				}
+				c.remove(w, id)
+				time.Sleep(3 * due)
+				w.reader.host.Unplug()
+				if emptyWord(); c.after {
+					emptyAuthor()
+				}
+				w.restartWriterAfter(time.Minute)
+				time.Sleep(time.Minute)
+				w.expectStored(nil)
+			})
+		})
+	}
+}
+
+func TestLooksTakeOneOfferAShardAndThenFallSilent(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		var offers atomic.Int32
+		w.corrupt(w.members, []trick{on(wire.OfferMethod, func(c offerCall) (wire.Reply[wire.Written], error) {
+			offers.Add(1)
+			return c.honest()
+		})})
+		w.start()
+		w.publish(1) // which takes the author's card along
+		time.Sleep(2 * time.Minute)
+		text := "one two three four five six"
+		must(w.writer.Publish(w.ctx, api.Draft{Text: text}))
+		var counts []int32
+		for _, span := range []time.Duration{3 * time.Second, due, time.Minute, 5 * time.Minute} {
+			time.Sleep(span)
+			counts = append(counts, offers.Swap(0))
+		}
+		post := must(posting.Signer{Secret: w.writer.Key}.Post(time.Now(), text))
+		if got, want := fmt.Sprint(counts[1:]), fmt.Sprint([]int{len(shard.TermsOf(post)), 2, 0}); got != want {
+			w.Errorf("offers: %s, not %s", got, want)
+		}
+	})
+}

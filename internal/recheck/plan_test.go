@@ -1,0 +1,81 @@
+package recheck
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// looks returns when a record on five sites is looked for, and where.
+func looks(finding func(site int, age time.Duration) Finding) (transcript []string) {
+	plan := NewPlan(make([]Site, 5))
+	for more := true; more; {
+		sites, findings := plan.Pick(), map[int]Finding{}
+		for _, site := range sites {
+			findings[site] = finding(site, plan.Due)
+		}
+		transcript = append(transcript, fmt.Sprint(plan.Due, sites))
+		more = plan.Note(findings, plan.Due)
+	}
+	return transcript
+}
+
+func TestWhenAndWhereARecordIsLookedFor(t *testing.T) {
+	const all = "4s [0 1 2 3 4]"
+	for name, c := range map[string]struct {
+		site        int
+		from, until time.Duration
+		finding     Finding
+		want        []string
+	}{
+		"nothing is amiss": {want: []string{all, "1m0s [0 1]", "1h0m0s [2 3]", "24h0m0s [4 0]"}},
+		"a site never had it": {3, 0, 7 * time.Second, Lacking,
+			[]string{all, "6s [3]", "10s [3]", "1m0s [0 1]", "1h0m0s [2 3]", "24h0m0s [4 0]"}},
+		"a site has lost it": {2, time.Hour, time.Hour + time.Second, Lacking,
+			[]string{all, "1m0s [0 1]", "1h0m0s [2 3]", "1h0m2s [0 1 2 4]", "24h0m0s [4 0]"}},
+		"a site is silent": {2, time.Hour, time.Hour + time.Second, Unanswered,
+			[]string{all, "1m0s [0 1]", "1h0m0s [2 3]", "1h0m2s [2]", "24h0m0s [4 0]"}},
+	} {
+		got := looks(func(site int, age time.Duration) Finding {
+			if site == c.site && age >= c.from && age < c.until {
+				return c.finding
+			}
+			return Held
+		})
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: %q", name, got)
+		}
+	}
+}
+
+func TestASiteThatNeverConfirmsCostsFewLooks(t *testing.T) {
+	if got := looks(func(int, time.Duration) Finding { return Lacking }); len(got) != 17 {
+		t.Errorf("%d looks: %q", len(got), got)
+	}
+}
+
+func TestWhatReplicasAnswersComeTo(t *testing.T) {
+	for name, c := range map[string]struct {
+		vouchers int
+		answers  []Finding
+		asked    int
+		want     Finding
+	}{
+		"a fourth copy":            {3, []Finding{Held, Held}, 1, Held},
+		"a sleeper":                {3, []Finding{Unanswered, Held}, 2, Held},
+		"nobody":                   {3, []Finding{Unanswered, Unanswered}, 2, Unanswered},
+		"four droppers":            {3, []Finding{Lacking, Held}, 2, Lacking},
+		"other replicas have it":   {0, []Finding{Held, Held, Held}, 2, Held},
+		"other replicas lack it":   {0, []Finding{Lacking, Lacking, Held}, 2, Lacking},
+		"and an accomplice covers": {0, []Finding{Held, Lacking, Lacking, Lacking, Held}, 4, Lacking},
+	} {
+		poll, asked := Poll{Vouchers: c.vouchers}, 0
+		for done := false; !done && asked < len(c.answers); asked++ {
+			done = poll.Hear(c.answers[asked])
+		}
+		if asked != c.asked || poll.Finding() != c.want {
+			t.Errorf("%s: finding %d after %d answers", name, poll.Finding(), asked)
+		}
+	}
+}
