@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -22,11 +23,13 @@ import (
 //	"check/" | the record's ID                                →  the check
 //	"check-due/" | when, in microseconds since 1970 (8) | ID  →  nothing
 type check struct {
-	// Task is as the write ended, without the versions that it displaced.
-	Task task `cbor:"1,keyasint"`
+	Record []byte `cbor:"1,keyasint"`
 	// Saved is when it was, in microseconds since 1970.
 	Saved int64        `cbor:"2,keyasint"`
 	Plan  recheck.Plan `cbor:"3,keyasint"`
+	// Admission and Caution are those of a post's task.
+	Admission *wire.Admission `cbor:"4,keyasint,omitzero"`
+	Caution   caution         `cbor:"5,keyasint,omitzero"`
 }
 
 // noteSite follows a round that has saved the record.
@@ -46,22 +49,37 @@ func (w *writing) noteSite(round *quorum.Round[wire.Written]) {
 	w.sites = append(slices.DeleteFunc(w.sites, func(s recheck.Site) bool { return s.Shard == site.Shard }), site)
 }
 
-func (j *job) newCheck() *check {
+// takeCheck gives the sites away, so that a disk which has no room for them can still end the write at the next try.
+func (j *job) takeCheck() check {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	c := &check{Task: j.task, Saved: j.Verifier.Now().UnixMicro(), Plan: recheck.NewPlan(slices.Clone(j.sites))}
-	c.Task.Former, c.Task.Base, c.Task.Homes = nil, nil, nil
-	return c
+	plan := recheck.NewPlan(j.sites)
+	j.sites = nil
+	return check{j.Record, j.Verifier.Now().UnixMicro(), plan, j.Admission, *j.caution.Load()}
 }
 
 // keepCheck is for a write that has no task in the outbox.
-func (j *job) keepCheck() error {
-	c := j.newCheck()
-	defer j.checker.wake()
-	return j.update(func(w store.Writer) error { return c.put(w, j.record.ID) })
+func (j *job) keepCheck() {
+	_ = j.update(j.takeCheck().begin) // it is saved all the same
+	j.checker.wake()
 }
 
-func (c *check) ageAt(t time.Time) time.Duration { return t.Sub(time.UnixMicro(c.Saved)) }
+// begin takes the place of the check of an earlier version. A repeated write may have gone to fewer sites than the first.
+func (c check) begin(w store.Writer) error {
+	record, err := posting.Parse(c.Record)
+	if err != nil {
+		return err
+	}
+	if last := checkIn(w, record.ID); last != nil {
+		other, err := posting.Parse(last.Record)
+		if err == nil && (other.Supersedes(record) || other.Sum == record.Sum && len(last.Plan.Sites) > len(c.Plan.Sites)) {
+			return nil
+		}
+	}
+	return c.put(w, record.ID)
+}
+
+func (c check) ageAt(t time.Time) time.Duration { return t.Sub(time.UnixMicro(c.Saved)) }
 
 func checkKey(id posting.ID) []byte { return append([]byte(metakey.CheckPrefix), id[:]...) }
 
@@ -71,7 +89,7 @@ type appointment struct {
 	id  posting.ID
 }
 
-func (c *check) appointment(id posting.ID) appointment {
+func (c check) appointment(id posting.ID) appointment {
 	return appointment{c.Saved + c.Plan.Due.Microseconds(), id}
 }
 
@@ -79,13 +97,17 @@ func (a appointment) key() []byte {
 	return append(binary.BigEndian.AppendUint64([]byte(metakey.CheckDuePrefix), uint64(a.due)), a.id[:]...)
 }
 
-func appointmentAfter(tx store.Reader, last appointment) (next appointment, ok bool) {
-	tx.Ascend(store.Meta, append(last.key(), 0), []byte(metakey.CheckDuePrefix+"\xff"), func(key, _ []byte) bool {
-		key = key[len(metakey.CheckDuePrefix):]
-		next, ok = appointment{int64(binary.BigEndian.Uint64(key)), posting.ID(key[8:])}, true
-		return false
+// firstAppointment passes over those of the records that are being looked for.
+func firstAppointment(tx store.Reader, underWay *sync.Map) (first appointment, found bool) {
+	const prefix = metakey.CheckDuePrefix
+	tx.Ascend(store.Meta, []byte(prefix), []byte(prefix+"\xff"), func(key, _ []byte) bool {
+		key = key[len(prefix):]
+		first = appointment{int64(binary.BigEndian.Uint64(key)), posting.ID(key[8:])}
+		_, taken := underWay.Load(first.id)
+		found = !taken
+		return taken
 	})
-	return next, ok
+	return first, found
 }
 
 func checkIn(tx store.Reader, id posting.ID) (c *check) {
@@ -96,7 +118,7 @@ func checkIn(tx store.Reader, id posting.ID) (c *check) {
 }
 
 // put replaces the check of an ID. One with no sites only ends the last.
-func (c *check) put(w store.Writer, id posting.ID) error {
+func (c check) put(w store.Writer, id posting.ID) error {
 	if err := eraseCheck(w, id); err != nil || len(c.Plan.Sites) == 0 {
 		return err
 	}
@@ -121,7 +143,7 @@ func ForgetChecks(w store.Writer, author posting.Key) (err error) {
 	w.Ascend(store.Meta, checkKey(posting.ID{}), checkKey(posting.LastAt(1<<64-1)), func(_, value []byte) bool {
 		var c check
 		_ = cbor.Unmarshal(value, &c) // or its record does not parse
-		if record, err := posting.Parse(c.Task.Record); err == nil && record.Author == author {
+		if record, err := posting.Parse(c.Record); err == nil && record.Author == author {
 			ids = append(ids, record.ID)
 		}
 		return true

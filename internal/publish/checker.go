@@ -1,25 +1,20 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/murmur-search/murmur/internal/lease"
-	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/recheck"
-	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
-	"github.com/murmur-search/murmur/internal/wire"
 )
 
 const (
@@ -33,9 +28,15 @@ const (
 type checker struct {
 	publisher *Publisher
 	added     chan struct{}
+	// underWay holds the IDs of the records that are being looked for.
+	underWay sync.Map
+	savings  *lru.Cache[savingKey, saving]
 }
 
-func newChecker(p *Publisher) *checker { return &checker{p, make(chan struct{}, 1)} }
+func newChecker(p *Publisher) *checker {
+	savings, _ := lru.New[savingKey, saving](savingsKept) // fails only for a size below 1
+	return &checker{publisher: p, added: make(chan struct{}, 1), savings: savings}
+}
 
 // wake follows the writing of a check.
 func (k *checker) wake() {
@@ -48,32 +49,45 @@ func (k *checker) wake() {
 func (k *checker) run(ctx context.Context) {
 	var checks errgroup.Group
 	checks.SetLimit(maxChecks)
-	for last := (appointment{}); ctx.Err() == nil; {
-		now := k.publisher.Verifier.Now()
-		if last.due > now.UnixMicro() { // the clock has gone back
-			last = appointment{}
+	for ctx.Err() == nil {
+		next, due := k.awaitNext(ctx)
+		if !due {
+			continue
 		}
-		var next appointment
-		var found bool
-		_ = k.publisher.Store.View(func(tx store.Reader) error { // a failed store has nothing to check
-			next, found = appointmentAfter(tx, last)
+		k.underWay.Store(next.id, nil)
+		checks.Go(func() error {
+			if k.keep(ctx, next) != nil { // so it is still due
+				quorum.Sleep(ctx, time.Hour)
+			}
+			k.underWay.Delete(next.id)
+			k.wake()
 			return nil
 		})
-		var alarm <-chan time.Time
-		if wait := time.UnixMicro(next.due).Sub(now); found && wait <= 0 {
-			last = next
-			checks.Go(func() error { return k.keep(ctx, next) })
-			continue
-		} else if found {
-			alarm = time.After(min(wait, longestNap))
-		}
-		select {
-		case <-alarm:
-		case <-k.added:
-		case <-ctx.Done():
-		}
 	}
-	_ = checks.Wait() // a check that could not be noted is made again after the next start
+	_ = checks.Wait() // none fails
+}
+
+// awaitNext returns an appointment that is due, or waits until one may be.
+func (k *checker) awaitNext(ctx context.Context) (next appointment, due bool) {
+	var found bool
+	_ = k.publisher.Store.View(func(tx store.Reader) error { // a failed store has nothing to check
+		next, found = firstAppointment(tx, &k.underWay)
+		return nil
+	})
+	var alarm <-chan time.Time
+	if found {
+		wait := time.UnixMicro(next.due).Sub(k.publisher.Verifier.Now())
+		if wait <= 0 {
+			return next, true
+		}
+		alarm = time.After(min(wait, longestNap))
+	}
+	select {
+	case <-alarm:
+	case <-k.added:
+	case <-ctx.Done():
+	}
+	return next, false
 }
 
 // keep makes the look of an appointment, and notes the next.
@@ -85,19 +99,14 @@ func (k *checker) keep(ctx context.Context, a appointment) error {
 		return nil
 	})
 	if c == nil || c.appointment(a.id) != a {
-		return err
+		return cmp.Or(err, p.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, a.key()) }))
 	}
-	record, err := posting.Parse(c.Task.Record)
-	if err != nil {
-		return err
-	}
-	if !k.attend(ctx, c, record) {
+	if record, err := posting.Parse(c.Record); err != nil || !k.attend(ctx, c, record) {
 		c.Plan.Sites = nil
 	}
 	if ctx.Err() != nil {
 		return nil
 	}
-	defer k.wake()
 	return p.Store.Update(func(w store.Writer) error {
 		if current := checkIn(w, a.id); current == nil || current.appointment(a.id) != a {
 			return nil
@@ -119,79 +128,4 @@ func (k *checker) attend(ctx context.Context, c *check, record *posting.Record) 
 		c.Plan.Due = c.ageAt(p.slotsLapseAt(time.UnixMicro(c.Saved).Add(c.Plan.Due)))
 	}
 	return more && outcome != superseded
-}
-
-// lookAtAll waits behind every write that is in line for upload.
-func (k *checker) lookAtAll(ctx context.Context, record *posting.Record, plan *recheck.Plan) map[int]recheck.Finding {
-	findings := map[int]recheck.Finding{}
-	for sites := range slices.Chunk(plan.Pick(), maxLooks) {
-		if !k.publisher.awaitTurn(ctx, time.Now().Add(time.Hour), len(sites)*offerBytes) {
-			break
-		}
-		var looks sync.WaitGroup
-		var mu sync.Mutex
-		for _, i := range sites {
-			looks.Go(func() {
-				finding := k.lookAt(ctx, recordAt(plan.Sites[i].Shard, record), plan.Sites[i])
-				mu.Lock()
-				defer mu.Unlock()
-				findings[i] = finding
-			})
-		}
-		looks.Wait()
-	}
-	return findings
-}
-
-// recordAt returns what a shard holds of a record: itself, or the card that went with it.
-func recordAt(s shard.Shard, record *posting.Record) *posting.Record {
-	if record.Kind == posting.Post && s.Home == shard.CardOf(record.ID.Author()).Shard.Home {
-		return record.Card()
-	}
-	return record
-}
-
-// lookAt has one contact name a site's replicas, and asks one of those. Neither has vouched for it, if others answer.
-func (k *checker) lookAt(ctx context.Context, record *posting.Record, site recheck.Site) recheck.Finding {
-	p, at := k.publisher, site.Shard.Position()
-	how := overlay.RouteOptions{Class: transport.Publish, Besides: site.Vouchers}
-	if !p.Overlay.RoutesLocally(at) {
-		how.Paths = 1
-	}
-	lookup, cancel := context.WithTimeout(ctx, quorum.RoundTime)
-	route := <-p.Overlay.Route(lookup, at, how)
-	cancel()
-
-	replicas := slices.Clone(route.Peers[:min(len(route.Peers), ring.Replicas)])
-	request := wire.Request[wire.Offer]{
-		Named: lease.Set(replicas).Name(),
-		Body:  wire.Offer{Shard: site.Shard, Record: wire.RefOf(record.ID, record.Sum), Hinted: site.Hinted, Insists: true},
-	}
-	p.Rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
-	vouched := func(peer peerid.Peer) bool { return slices.Contains(site.Vouchers, peerid.TagOf(peer.ID)) }
-	poll := recheck.Poll{Vouchers: quorum.Count(replicas, vouched)}
-	if poll.Vouchers < len(replicas) {
-		replicas = slices.DeleteFunc(replicas, vouched)
-	}
-	for _, replica := range replicas {
-		if poll.Hear(k.offer(ctx, replica, request)) {
-			break
-		}
-	}
-	return poll.Finding()
-}
-
-func (k *checker) offer(ctx context.Context, to peerid.Peer, offer wire.Request[wire.Offer]) recheck.Finding {
-	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
-	defer cancel()
-	method := wire.OfferMethod
-	method.Habitual = true // those that have missed a record are the busiest
-	switch reply, err := method.Call(ctx, k.publisher.Endpoint, to, offer); {
-	case err != nil:
-	case reply.Body.Outcome == wire.Stored: // which needs no lease, since three droppers could deny it one
-		return recheck.Held
-	case reply.Body.Outcome == wire.Wanted, reply.Body.Outcome == wire.Unconfirmed:
-		return recheck.Lacking
-	}
-	return recheck.Unanswered
 }

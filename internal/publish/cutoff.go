@@ -30,7 +30,8 @@ func (p *Publisher) SaveCutoff(ctx context.Context, cutoff *posting.Record) erro
 		r := j.admit(cutoff)
 		if r.admission != nil && j.deliverAll(recalls, cutoff, newTicket(r.admission.Pass())) == nil {
 			p.hear(cutoff)
-			return j.keepCheck()
+			j.keepCheck()
+			return nil
 		}
 		j.retrying = true
 	}

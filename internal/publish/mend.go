@@ -3,7 +3,6 @@ package publish
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -28,52 +27,54 @@ const (
 
 // mend writes a record again to the sites that lack it. It keeps nothing in the outbox, since the record is saved.
 func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, found map[int]recheck.Finding) mending {
-	j := p.newJob(nil, c.Task, record)
-	j.Admitted, j.Sent = true, false // which keeps it off the disk
+	j := p.newJob(nil, task{Record: c.Record, Admitted: true, Admission: c.Admission, Caution: c.Caution}, record)
 	defer j.stop()
 	defer j.lingering.Wait()
 	defer context.AfterFunc(ctx, j.stop)()
 
-	if p.hasTask(record.ID) || !j.mayRestore(c, found) {
+	if p.hasTask(record.ID) || record.Kind == posting.Post && p.Barred(record) != nil {
 		return unmended
 	}
-	admission, outcome := j.readmit()
+	asked := j.askAgain()
+	if asked.superseding != nil {
+		return superseded
+	}
+	lacking := recheck.ToMend(found, j.deletableElsewhere())
+	if len(lacking) == 0 {
+		return unmended
+	}
+	admission, outcome := j.readmit(asked)
 	if admission == nil {
 		return outcome
 	}
 	if record.Kind == posting.Post {
-		c.Task.Admission = admission
+		c.Admission = admission
 	}
 	t := newTicket(admission.Pass())
 	var writes errgroup.Group
 	writes.SetLimit(maxLooks)
-	for i, site := range c.Plan.Sites {
-		if found[i] != recheck.Lacking {
-			continue
-		}
+	for _, i := range lacking {
 		writes.Go(func() error {
-			j.writeAgain(site, t)
+			j.writeAgain(&c.Plan.Sites[i], t)
 			return nil
 		})
 	}
 	_ = writes.Wait() // none fails
-	for i, site := range c.Plan.Sites {
-		anew := slices.IndexFunc(j.sites, func(s recheck.Site) bool { return s.Shard.Home == site.Shard.Home })
-		if found[i] == recheck.Lacking && anew >= 0 {
-			c.Plan.Sites[i] = j.sites[anew]
-			c.Plan.Sites[i].Confirmed = site.Confirmed
-		}
-	}
 	return unmended
 }
 
-// writeAgain makes one try at a site. A hint may have been false, so that way is sought anew.
-func (j *job) writeAgain(site recheck.Site, t *ticket) {
+// writeAgain makes one try at a site, and notes where that has led. A hint may have been false, so that way is sought anew.
+func (j *job) writeAgain(site *recheck.Site, t *ticket) {
 	d := &delivery{term: shard.Term{Shard: site.Shard}, bulky: true}
 	if site.Hinted {
 		d.term.Shard = shard.Shard{Home: site.Shard.Home}
 	}
 	j.deliverInTurn(j.ctx, d, recordAt(site.Shard, j.record), t)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if i := slices.IndexFunc(j.sites, func(s recheck.Site) bool { return s.Shard.Home == site.Shard.Home }); i >= 0 {
+		site.Shard, site.Hinted, site.Vouchers = j.sites[i].Shard, j.sites[i].Hinted, j.sites[i].Vouchers
+	}
 }
 
 // hasTask reports whether the outbox has a version of a record, such as its tombstone.
@@ -88,37 +89,28 @@ func (p *Publisher) hasTask(id posting.ID) (has bool) {
 	return has || err != nil
 }
 
-// mayRestore reports false if the author's shard may have lost another device's tombstone along with the record.
-func (j *job) mayRestore(c *check, found map[int]recheck.Finding) bool {
-	record := j.record
-	atAuthor := slices.IndexFunc(c.Plan.Sites, func(s recheck.Site) bool {
-		return (&shard.Entry{Shard: s.Shard, Record: record}).IsAtAuthor()
-	})
-	finding, looked := found[atAuthor]
-	deletable := record.Kind == posting.Post || record.Kind == posting.Profile && !record.IsRemoval()
-	if !looked || finding == recheck.Held || !deletable || !j.Shared(record.Author) {
-		return true
-	}
-	// A saved delete has reached every shard, so one that still has the record shows that there was none.
-	survives := slices.Contains(slices.Collect(maps.Values(found)), recheck.Held)
-	return survives || c.ageAt(j.Verifier.Now()) < recheck.SecondLook
+func (j *job) deletableElsewhere() bool {
+	_, ours := j.secretOf(j.record.Author)
+	deletable := j.record.Kind == posting.Post || j.record.Kind == posting.Profile && !j.record.IsRemoval()
+	return deletable && (!ours || j.Shared(j.record.Author))
 }
 
-// readmit returns an admission for a saved record, once a quorum of its author's replicas know of no later version.
-func (j *job) readmit() (*wire.Admission, mending) {
+// askAgain has the author's replicas say whether a saved record has a later version, or has met a cutoff.
+func (j *job) askAgain() ruled {
+	period := wire.PeriodAt(j.Verifier.Now(), j.Rules.Period)
+	if j.record.Kind == posting.Card {
+		return ruled{admission: &wire.Admission{Slot: posting.Slot{Period: period, Number: wire.FreeSlot}}}
+	}
+	return j.ask(j.record, period, nil)
+}
+
+// readmit returns an admission for a saved record, once a quorum of its author's replicas have nothing against it.
+func (j *job) readmit(asked ruled) (*wire.Admission, mending) {
+	if !lacked(asked.err) || errors.Is(asked.err, errInDoubt) && j.deletableElsewhere() {
+		return asked.admission, unmended
+	}
 	record, now := j.record, j.Verifier.Now()
 	period := wire.PeriodAt(now, j.Rules.Period)
-	if record.Kind == posting.Card {
-		return &wire.Admission{Slot: posting.Slot{Period: period, Number: wire.FreeSlot}}, unmended
-	}
-	switch asked := j.ask(record, period, nil); {
-	case asked.superseding != nil:
-		return nil, superseded
-	case !lacked(asked.err):
-		return asked.admission, unmended
-	case errors.Is(asked.err, errInDoubt) && record.Kind != posting.Tombstone && j.Shared(record.Author):
-		return nil, unmended
-	}
 	j.unheardOf = true // the author's shard has had its say
 	if record.Kind == posting.Post && j.Admission != nil {
 		if j.current(new(j.Admission.Pass())) {

@@ -5,6 +5,7 @@
 package recheck
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 
 const (
 	// firstLook leaves honest replicas time to copy the record from each other.
-	firstLook, SecondLook, lastLook = 4 * time.Second, time.Minute, 24 * time.Hour
+	firstLook, secondLook, lastLook = 4 * time.Second, time.Minute, 24 * time.Hour
 	// firstPause comes before the next look at a shard that has not confirmed the record. It doubles, up to a day.
 	firstPause = 2 * time.Second
 	// sampled is the number of shards in each later look.
@@ -48,18 +49,32 @@ type Plan struct {
 // NewPlan returns the plan for a record that has just been saved on one site or more.
 func NewPlan(sites []Site) Plan { return Plan{Sites: sites, Due: firstLook} }
 
-// Pick returns the sites to look at: those that are not confirmed, or else a sample.
+// Pick returns the sites to look at: a sample, or those that are not confirmed and one that may bear witness for them.
 func (p *Plan) Pick() (sites []int) {
 	for i, site := range p.Sites {
 		if !site.Confirmed {
 			sites = append(sites, i)
 		}
 	}
-	if len(sites) > 0 {
-		return sites
+	for want := min(max(len(sites)+1, sampled), len(p.Sites)); len(sites) < want; p.Turn = (p.Turn + 1) % len(p.Sites) {
+		if p.Sites[p.Turn].Confirmed {
+			sites = append(sites, p.Turn)
+		}
 	}
-	for range min(sampled, len(p.Sites)) {
-		sites, p.Turn = append(sites, p.Turn), (p.Turn+1)%len(p.Sites)
+	return sites
+}
+
+// ToMend returns the sites of a look to which the record may be written again. If another device could have deleted it,
+// the tombstone may have been lost as well. But a saved delete reaches every site, so one that has the record disproves it.
+func ToMend(findings map[int]Finding, deletableElsewhere bool) (sites []int) {
+	survives := false
+	for _, site := range slices.Sorted(maps.Keys(findings)) {
+		if survives = survives || findings[site] == Held; findings[site] == Lacking {
+			sites = append(sites, site)
+		}
+	}
+	if deletableElsewhere && !survives {
+		return nil
 	}
 	return sites
 }
@@ -82,7 +97,7 @@ func (p *Plan) Note(findings map[int]Finding, age time.Duration) (more bool) {
 		return p.Pause < lastLook
 	}
 	p.Pause = 0
-	for _, p.Due = range []time.Duration{SecondLook, time.Hour, lastLook} {
+	for _, p.Due = range []time.Duration{secondLook, time.Hour, lastLook} {
 		if p.Due > age {
 			return true
 		}

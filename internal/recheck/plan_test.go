@@ -31,11 +31,11 @@ func TestWhenAndWhereARecordIsLookedFor(t *testing.T) {
 	}{
 		"nothing is amiss": {want: []string{all, "1m0s [0 1]", "1h0m0s [2 3]", "24h0m0s [4 0]"}},
 		"a site never had it": {3, 0, 7 * time.Second, Lacking,
-			[]string{all, "6s [3]", "10s [3]", "1m0s [0 1]", "1h0m0s [2 3]", "24h0m0s [4 0]"}},
+			[]string{all, "6s [3 0]", "10s [3 1]", "1m0s [2 3]", "1h0m0s [4 0]", "24h0m0s [1 2]"}},
 		"a site has lost it": {2, time.Hour, time.Hour + time.Second, Lacking,
-			[]string{all, "1m0s [0 1]", "1h0m0s [2 3]", "1h0m2s [0 1 2 4]", "24h0m0s [4 0]"}},
+			[]string{all, "1m0s [0 1]", "1h0m0s [2 3]", "1h0m2s [0 1 2 4 3]", "24h0m0s [4 0]"}},
 		"a site is silent": {2, time.Hour, time.Hour + time.Second, Unanswered,
-			[]string{all, "1m0s [0 1]", "1h0m0s [2 3]", "1h0m2s [2]", "24h0m0s [4 0]"}},
+			[]string{all, "1m0s [0 1]", "1h0m0s [2 3]", "1h0m2s [2 4]", "24h0m0s [0 1]"}},
 	} {
 		got := looks(func(site int, age time.Duration) Finding {
 			if site == c.site && age >= c.from && age < c.until {
@@ -52,6 +52,18 @@ func TestWhenAndWhereARecordIsLookedFor(t *testing.T) {
 func TestASiteThatNeverConfirmsCostsFewLooks(t *testing.T) {
 	if got := looks(func(int, time.Duration) Finding { return Lacking }); len(got) != 17 {
 		t.Errorf("%d looks: %q", len(got), got)
+	}
+}
+
+func TestWhatAnotherDeviceMayHaveDeletedIsMendedOnlyIfSomeSiteHasIt(t *testing.T) {
+	for _, c := range []struct {
+		other     Finding
+		deletable bool
+		want      []int
+	}{{Held, true, []int{1}}, {Unanswered, true, nil}, {Lacking, true, nil}, {Lacking, false, []int{1, 4}}} {
+		if got := ToMend(map[int]Finding{1: Lacking, 4: c.other}, c.deletable); !slices.Equal(got, c.want) {
+			t.Errorf("%+v: %v", c, got)
+		}
 	}
 }
 

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
@@ -156,7 +156,29 @@ func TestALookBringsBackNoPostThatAnotherDeviceHasDeleted(t *testing.T) {
 	}
 }
 
-func TestLooksTakeOneOfferAShardAndThenFallSilent(t *testing.T) {
+// The look after an hour samples two of its words, and not the author's shard.
+func TestALateLookBringsBackNoPostWhoseDeleteWasLostWithIt(t *testing.T) {
+	simulate(t, 5, func(w *world) {
+		w.start()
+		must(w.reader.CreateIdentity(w.ctx, "same", node.SecretOf(w.writer.Key)))
+		words := []string{word, "two", "three", "four"}
+		shards := []shard.Shard{w.writersShard()}
+		for _, name := range words {
+			shards = append(shards, shard.Word(name).Shard)
+		}
+		loseAll := w.snapshot(shards...)
+		id := must(w.writer.Publish(w.ctx, api.Draft{Text: strings.Join(words, " ")})).ID
+		time.Sleep(2 * time.Minute)
+		must(w.reader.Delete(w.ctx, id, "same"))
+		time.Sleep(3 * due)
+		w.reader.host.Unplug()
+		loseAll()
+		time.Sleep(time.Hour)
+		w.expectStored(nil)
+	})
+}
+
+func TestAnUndisputedSaveCostsTwoOffersInItsFirstMinutes(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		var offers atomic.Int32
 		w.corrupt(w.members, []trick{on(wire.OfferMethod, func(c offerCall) (wire.Reply[wire.Written], error) {
@@ -166,15 +188,13 @@ func TestLooksTakeOneOfferAShardAndThenFallSilent(t *testing.T) {
 		w.start()
 		w.publish(1) // which takes the author's card along
 		time.Sleep(2 * time.Minute)
-		text := "one two three four five six"
-		must(w.writer.Publish(w.ctx, api.Draft{Text: text}))
+		must(w.writer.Publish(w.ctx, api.Draft{Text: "one two three four five six"}))
 		var counts []int32
 		for _, span := range []time.Duration{3 * time.Second, due, time.Minute, 5 * time.Minute} {
 			time.Sleep(span)
 			counts = append(counts, offers.Swap(0))
 		}
-		post := must(posting.Signer{Secret: w.writer.Key}.Post(time.Now(), text))
-		if got, want := fmt.Sprint(counts[1:]), fmt.Sprint([]int{len(shard.TermsOf(post)), 2, 0}); got != want {
+		if got, want := fmt.Sprint(counts[1:]), "[0 2 0]"; got != want {
 			w.Errorf("offers: %s, not %s", got, want)
 		}
 	})

@@ -1,0 +1,130 @@
+package publish
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/recheck"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// savingsKept bounds the rounds that are remembered until their first look.
+const savingsKept = 1024
+
+type savingKey struct {
+	record posting.Sum
+	shard  shard.Shard
+}
+
+// saving is what a round on an undisputed route has shown. It spares the first look its lookup, and mostly its offer.
+type saving struct {
+	replicas lease.Set
+	// fourth says that more than a quorum of them have acknowledged.
+	fourth bool
+}
+
+// noteSaving follows the last answer of a round that has saved the record.
+func (w *writing) noteSaving(round *quorum.Round[wire.Written], undisputed lease.Set) {
+	answers := round.Answers()
+	if len(undisputed) > 0 && !slices.ContainsFunc(answers, comesTo(wire.Unconfirmed)) {
+		fourth := !w.write.Hinted && !round.Bare(quorum.Agreeing(answers, comesTo(wire.Stored)))
+		w.checker.savings.Add(savingKey{w.subject.Sum, w.write.Shard}, saving{undisputed, fourth})
+	}
+}
+
+// lookAtAll waits behind every write that is in line for upload.
+func (k *checker) lookAtAll(ctx context.Context, record *posting.Record, plan *recheck.Plan) map[int]recheck.Finding {
+	findings := map[int]recheck.Finding{}
+	for sites := range slices.Chunk(plan.Pick(), maxLooks) {
+		if !k.publisher.awaitTurn(ctx, time.Now().Add(time.Hour), len(sites)*offerBytes) {
+			break
+		}
+		var looks sync.WaitGroup
+		var mu sync.Mutex
+		for _, i := range sites {
+			looks.Go(func() {
+				finding := k.lookAt(ctx, recordAt(plan.Sites[i].Shard, record), plan.Sites[i])
+				mu.Lock()
+				defer mu.Unlock()
+				findings[i] = finding
+			})
+		}
+		looks.Wait()
+	}
+	return findings
+}
+
+// recordAt returns what a shard holds of a record: itself, or the card that went with it.
+func recordAt(s shard.Shard, record *posting.Record) *posting.Record {
+	if record.Kind == posting.Post && s.Home == shard.CardOf(record.ID.Author()).Shard.Home {
+		return record.Card()
+	}
+	return record
+}
+
+// replicasOf has one contact name those of a site. It has not vouched for that, if others answer.
+func (k *checker) replicasOf(ctx context.Context, site recheck.Site) lease.Set {
+	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
+	defer cancel()
+	p, at := k.publisher, site.Shard.Position()
+	how := overlay.RouteOptions{Class: transport.Publish, Besides: site.Vouchers}
+	if !p.Overlay.RoutesLocally(at) {
+		how.Paths = 1
+	}
+	route := <-p.Overlay.Route(ctx, at, how)
+	return route.Peers[:min(len(route.Peers), ring.Replicas)]
+}
+
+// lookAt asks a site's replicas that have not vouched for it, one after another.
+func (k *checker) lookAt(ctx context.Context, record *posting.Record, site recheck.Site) recheck.Finding {
+	key := savingKey{record.Sum, site.Shard}
+	saved, known := k.savings.Get(key)
+	if k.savings.Remove(key); saved.fourth {
+		return recheck.Held
+	}
+	if !known {
+		saved.replicas = k.replicasOf(ctx, site)
+	}
+	replicas := slices.Clone(saved.replicas)
+	request := wire.Request[wire.Offer]{
+		Named: replicas.Name(),
+		Body:  wire.Offer{Shard: site.Shard, Record: wire.RefOf(record.ID, record.Sum), Hinted: site.Hinted, Insists: true},
+	}
+	k.publisher.Rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	vouched := func(peer peerid.Peer) bool { return slices.Contains(site.Vouchers, peerid.TagOf(peer.ID)) }
+	poll := recheck.Poll{Vouchers: quorum.Count(replicas, vouched)}
+	if poll.Vouchers < len(replicas) {
+		replicas = slices.DeleteFunc(replicas, vouched)
+	}
+	for _, replica := range replicas {
+		if poll.Hear(k.offer(ctx, replica, request)) {
+			break
+		}
+	}
+	return poll.Finding()
+}
+
+func (k *checker) offer(ctx context.Context, to peerid.Peer, offer wire.Request[wire.Offer]) recheck.Finding {
+	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
+	defer cancel()
+	method := wire.OfferMethod
+	method.Habitual = true // those that have missed a record are the busiest
+	switch reply, err := method.Call(ctx, k.publisher.Endpoint, to, offer); {
+	case err != nil:
+	case reply.Body.Outcome == wire.Stored: // which needs no lease, since three droppers could deny it one
+		return recheck.Held
+	case reply.Body.Outcome == wire.Wanted, reply.Body.Outcome == wire.Unconfirmed:
+		return recheck.Lacking
+	}
+	return recheck.Unanswered
+}
