@@ -34,7 +34,8 @@ type check struct {
 
 // noteSite follows a round that has saved the record.
 func (w *writing) noteSite(round *quorum.Round[wire.Written]) {
-	if w.write.Shard.IsTied() { // where no offer can tell whether a replica has a record
+	// No offer can tell whether a replica has a record among ties. A card is written again by its author's replicas.
+	if w.write.Shard.IsTied() || w.subject.Kind == posting.Card {
 		return
 	}
 	site := recheck.Site{Shard: w.write.Shard, Hinted: w.write.Hinted}

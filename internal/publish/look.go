@@ -34,10 +34,12 @@ type saving struct {
 }
 
 // noteSaving follows the last answer of a round that has saved the record.
-func (w *writing) noteSaving(round *quorum.Round[wire.Written], undisputed lease.Set) {
+func (w *writing) noteSaving(round *quorum.Round[wire.Written]) {
 	answers := round.Answers()
-	if len(undisputed) > 0 && !slices.ContainsFunc(answers, comesTo(wire.Unconfirmed)) {
-		fourth := !w.write.Hinted && !round.Bare(quorum.Agreeing(answers, comesTo(wire.Stored)))
+	fourth := !w.write.Hinted && !round.Bare(quorum.Agreeing(answers, comesTo(wire.Stored)))
+	// Liars who lack a fourth accomplice fill their route with peers that are silent.
+	suspect := !fourth && round.Expired() || slices.ContainsFunc(answers, comesTo(wire.Unconfirmed))
+	if undisputed := round.Undisputed(); len(undisputed) > 0 && !suspect {
 		w.checker.savings.Add(savingKey{w.subject.Sum, w.write.Shard}, saving{undisputed, fourth})
 	}
 }
@@ -53,7 +55,7 @@ func (k *checker) lookAtAll(ctx context.Context, record *posting.Record, plan *r
 		var mu sync.Mutex
 		for _, i := range sites {
 			looks.Go(func() {
-				finding := k.lookAt(ctx, recordAt(plan.Sites[i].Shard, record), plan.Sites[i])
+				finding := k.lookAt(ctx, record, plan.Sites[i])
 				mu.Lock()
 				defer mu.Unlock()
 				findings[i] = finding
@@ -62,14 +64,6 @@ func (k *checker) lookAtAll(ctx context.Context, record *posting.Record, plan *r
 		looks.Wait()
 	}
 	return findings
-}
-
-// recordAt returns what a shard holds of a record: itself, or the card that went with it.
-func recordAt(s shard.Shard, record *posting.Record) *posting.Record {
-	if record.Kind == posting.Post && s.Home == shard.CardOf(record.ID.Author()).Shard.Home {
-		return record.Card()
-	}
-	return record
 }
 
 // replicasOf has one contact name those of a site. It has not vouched for that, if others answer.

@@ -35,8 +35,8 @@ func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, 
 	if p.hasTask(record.ID) || record.Kind == posting.Post && p.Barred(record) != nil {
 		return unmended
 	}
-	asked := j.askAgain()
-	if asked.superseding != nil {
+	asked := j.ask(record, wire.PeriodAt(p.Verifier.Now(), p.Rules.Period), nil)
+	if asked.superseding != nil { // a later version, or a cutoff
 		return superseded
 	}
 	lacking := recheck.ToMend(found, j.deletableElsewhere())
@@ -69,7 +69,7 @@ func (j *job) writeAgain(site *recheck.Site, t *ticket) {
 	if site.Hinted {
 		d.term.Shard = shard.Shard{Home: site.Shard.Home}
 	}
-	j.deliverInTurn(j.ctx, d, recordAt(site.Shard, j.record), t)
+	j.deliverInTurn(j.ctx, d, j.record, t)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if i := slices.IndexFunc(j.sites, func(s recheck.Site) bool { return s.Shard.Home == site.Shard.Home }); i >= 0 {
@@ -93,15 +93,6 @@ func (j *job) deletableElsewhere() bool {
 	_, ours := j.secretOf(j.record.Author)
 	deletable := j.record.Kind == posting.Post || j.record.Kind == posting.Profile && !j.record.IsRemoval()
 	return deletable && (!ours || j.Shared(j.record.Author))
-}
-
-// askAgain has the author's replicas say whether a saved record has a later version, or has met a cutoff.
-func (j *job) askAgain() ruled {
-	period := wire.PeriodAt(j.Verifier.Now(), j.Rules.Period)
-	if j.record.Kind == posting.Card {
-		return ruled{admission: &wire.Admission{Slot: posting.Slot{Period: period, Number: wire.FreeSlot}}}
-	}
-	return j.ask(j.record, period, nil)
 }
 
 // readmit returns an admission for a saved record, once a quorum of its author's replicas have nothing against it.

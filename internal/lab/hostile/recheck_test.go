@@ -11,6 +11,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
@@ -52,6 +53,25 @@ func (w *world) restartWriterAfter(away time.Duration) {
 }
 
 // Nothing tells three liars from three honest contacts while nobody else answers.
+func TestAPostOnThreeAccomplicesIsMendedBeforeItIsDue(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		armed := w.lieToTheFirst(3)
+		armed.Store(true)
+		named := w.from(wordShard().Position())[ring.Replicas:][:overlay.RoutePeers]
+		heal := w.net.Cut(addresses(w.writer), addresses(named[ring.Quorum:]...))
+		receipt := must(w.writer.Publish(w.ctx, api.Draft{Text: word}))
+		if receipt.State != api.Saved {
+			w.Fatal("the lie has failed")
+		}
+		w.expectStored(nil)
+		armed.Store(false)
+		time.Sleep(due)
+		heal()
+		w.expect([]string{receipt.ID})
+	})
+}
+
+// These have five accomplices, and the other contacts stay silent until the device is off.
 func TestAPostThatThreeContactsLedAstrayIsMendedAfterARestart(t *testing.T) {
 	simulate(t, 40, func(w *world) {
 		armed := w.lieToTheFirst(3)
