@@ -1,6 +1,6 @@
 # Three hostile replicas hide posts, show deleted ones and stop writes
 
-Still open. **Found by** the project's own documents.
+The promises now assume that it does not happen. **Found by** the project's own documents.
 
 **How it shows.** With the honest holders late, a whole answer has 1 of 4 posts, or a deleted one. Three that sign excuses and deny their fellows polls, or four that sign excuses, keep a post pending for as long as the test runs.
 

@@ -65,7 +65,7 @@ func (j *job) keepCheck() {
 	j.checker.wake()
 }
 
-// begin takes the place of the check of an earlier version. A repeated write may have gone to fewer sites than the first.
+// begin takes the place of the check of an earlier version. A repeated write may have gone to fewer sites.
 func (c check) begin(w store.Writer) error {
 	record, err := posting.Parse(c.Record)
 	if err != nil {

@@ -63,7 +63,7 @@ func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, 
 	return unmended
 }
 
-// writeAgain makes one try at a site, and notes where that has led. A hint may have been false, so that way is sought anew.
+// writeAgain makes one try at a site, and notes where that has led. A hinted way is sought anew.
 func (j *job) writeAgain(site *recheck.Site, t *ticket) {
 	d := &delivery{term: shard.Term{Shard: site.Shard}, bulky: true}
 	if site.Hinted {

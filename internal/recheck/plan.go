@@ -64,8 +64,9 @@ func (p *Plan) Pick() (sites []int) {
 	return sites
 }
 
-// ToMend returns the sites of a look to which the record may be written again. If another device could have deleted it,
-// the tombstone may have been lost as well. But a saved delete reaches every site, so one that has the record disproves it.
+// ToMend returns the sites of a look to which the record may be written again. If another device could have
+// deleted it, the tombstone may have been lost as well. But a saved delete reaches every site, so one that has
+// the record disproves it.
 func ToMend(findings map[int]Finding, deletableElsewhere bool) (sites []int) {
 	survives := false
 	for _, site := range slices.Sorted(maps.Keys(findings)) {

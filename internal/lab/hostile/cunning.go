@@ -16,7 +16,8 @@ import (
 // unquestionedGaps is the widest route, in mean gaps, for which three contacts' word is enough.
 const unquestionedGaps = 9
 
-// nameNarrowRoute puts the accomplices within that first. The nearest members fill the route, at an address where they are silent.
+// nameNarrowRoute puts the accomplices within that first. The nearest members fill the route,
+// at an address where they are silent.
 func nameNarrowRoute(c lookupCall, reply *overlay.LookupReply, _ *wire.Advice) {
 	view := c.Overlay.View()
 	peers := c.accomplices(c.request.Pos, unquestionedGaps*view.Gap)

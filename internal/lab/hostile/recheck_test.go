@@ -88,6 +88,24 @@ func TestAPostThatThreeContactsLedAstrayIsMendedAfterARestart(t *testing.T) {
 	})
 }
 
+// The post is saved on one honest disk, whose peer crashes before its fellows have copied it.
+func TestAPostThatTwoDroppersAndACrashLoseIsMendedAfterARestart(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		holders := w.from(wordShard().Position())
+		w.corrupt(holders[:2], dropWrites(), falseSummaries())
+		w.start()
+		reconnect := w.net.Cut(addresses(w.writer), addresses(holders[3:7]...))
+		heal := w.net.Cut(addresses(holders[2]), addresses(slices.Concat(holders[:2], holders[3:])...))
+		saved := w.publish(1)
+		holders[2].host.Unplug()
+		w.restartWriterAfter(due)
+		heal()
+		reconnect()
+		time.Sleep(2 * due)
+		w.expect(saved)
+	})
+}
+
 func TestAPostInAFalseLaneOfFourDroppersIsMended(t *testing.T) {
 	simulate(t, 40, func(w *world) {
 		w.hintAtFalseLane(ring.Quorum + 1)
