@@ -56,7 +56,7 @@ func (p *Publisher) awaitPeriodsEnd(ctx context.Context) (period uint64, ok bool
 	for wait := time.Duration(0); quorum.Sleep(ctx, min(wait, time.Minute)); {
 		now := p.Verifier.Now()
 		period = wire.PeriodAt(now, p.Rules.Period)
-		if wait = p.slotsLapseAt(now).Sub(now); wait <= 0 {
+		if wait = wire.PeriodEnd(period, p.Rules.Period).Sub(now) - min(lapsingTime, p.Rules.Period/2); wait <= 0 {
 			return period, true
 		}
 	}
