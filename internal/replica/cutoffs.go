@@ -12,7 +12,7 @@ import (
 )
 
 // cutoffFor returns the last of the author's cutoffs that hold a post back, or nil.
-func (r *Replica) cutoffFor(post *posting.Record, admit *wire.Admit) (cutoff []byte) {
+func (g *gate) cutoffFor(post *posting.Record, admit *wire.Admit) (cutoff []byte) {
 	if post.Kind != posting.Post || admit.Unheard == 0 {
 		return nil
 	}
@@ -25,8 +25,8 @@ func (r *Replica) cutoffFor(post *posting.Record, admit *wire.Admit) (cutoff []b
 	}
 	recalls := shard.Author(post.Author, shard.Recalls).Home
 	// The writer could not verify one that is dated ahead.
-	present := posting.LastAt(posting.OrderAt(r.Clock.Now().Add(posting.ClockSlack)))
-	_ = r.Store.View(func(tx store.Reader) error { // a failed store has already cost the replica its lease
+	present := posting.LastAt(posting.OrderAt(g.r.Clock.Now().Add(posting.ClockSlack)))
+	_ = g.r.Store.View(func(tx store.Reader) error { // a failed store has already cost the replica its lease
 		ascend(tx, recalls, posting.ID{}, post.ID.Redated(), consider)
 		ascend(tx, recalls, post.ID, present, consider)
 		return nil
@@ -35,20 +35,21 @@ func (r *Replica) cutoffFor(post *posting.Record, admit *wire.Admit) (cutoff []b
 }
 
 // holdBack refuses a post that comes to its author's shard after a cutoff, however long ago its device has asked.
-// Under a summons a refusal would count against this replica.
-func (r *Replica) holdBack(ctx context.Context, e *shard.Entry, w *wire.Write) (refusal wire.Written, refused bool) {
-	if w.Unheard == 0 || !e.IsAtAuthor() || summons.Summoned(ctx) {
+// A replica that two fellows compel may refuse only with the cutoff in hand.
+func (g *gate) holdBack(ctx context.Context, e *shard.Entry, w *wire.Write) (refusal wire.Written, refused bool) {
+	if w.Unheard == 0 || !e.IsAtAuthor() {
 		return refusal, false
 	}
-	post, asked, role := e.Record, &wire.Admit{Unheard: w.Unheard, Lifted: w.Lifted}, r.RoleAt(e.Shard.Position())
-	cutoff, whole := r.cutoffFor(post, asked), !role.Partial
-	// A purge waits long enough to list a recent post. For an older one, a replica that may lack the recalls reads them.
-	if cutoff == nil && !r.recent(post.ID) && (!e.Shard.IsHome() || !role.Reads) {
-		if r.checkAdmission(ctx, *e, &w.Pass) != nil { // or anyone could set it reading
+	post, asked, role := e.Record, &wire.Admit{Unheard: w.Unheard, Lifted: w.Lifted}, g.r.RoleAt(e.Shard.Position())
+	compelled := summons.Compelled(ctx) != nil
+	cutoff, whole := g.cutoffFor(post, asked), !role.Partial || compelled
+	// A purge waits long enough to list a recent post. For an older one, recalls that may be lacking are read.
+	if cutoff == nil && !compelled && !g.r.recent(post.ID) && (!e.Shard.IsHome() || !role.Reads) {
+		if g.checkAdmission(ctx, *e, &w.Pass) != nil { // or anyone could set it reading
 			return refusal, false
 		}
 		var recalls []*posting.Record
-		recalls, whole = r.Recalls(ctx, post.Author)
+		recalls, whole = g.r.Recalls(ctx, post.Author)
 		for _, recall := range recalls {
 			if asked.Heeds(recall.ID, post.ID) {
 				cutoff = recall.Raw
@@ -59,7 +60,7 @@ func (r *Replica) holdBack(ctx context.Context, e *shard.Entry, w *wire.Write) (
 		refusal.Others = [][]byte{cutoff}
 	}
 	if refused = cutoff != nil || w.Wary && !whole; refused {
-		r.admitted.Remove(wire.RefOf(post.ID, post.Sum)) // or an offer would get it in
+		g.admitted.Remove(wire.RefOf(post.ID, post.Sum)) // or an offer would get it in
 	}
 	return refusal, refused
 }
