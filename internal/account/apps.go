@@ -128,7 +128,7 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 		return nil, api.Errorf(api.ErrUnavailable, "the peer has not heard the network's time yet; try again")
 	case write.Purge != nil:
 		return a.composeCutoff(ctx, author, *write.Purge)
-	case post && (write.Post.Import != "" || len(write.Post.Replaces) > 0 || write.Post.UnlessDeleted || write.Post.UnlessDeletes != 0 || len(write.Post.UnlessDeletedAs) > 0):
+	case post && (write.Post.Import != "" || len(write.Post.Replaces) > 0 || heedsDeletes(*write.Post)):
 		return nil, api.Errorf(api.ErrInvalid, "only the posts of a local identity can belong to an import")
 	case post && !remove && !profile && unnamed(write.Post.As):
 		return a.publisher.Compose(author, *write.Post)

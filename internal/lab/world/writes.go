@@ -37,7 +37,16 @@ func (w *World) PublishMany(n int, gap time.Duration, draft func(i int) api.Draf
 // Drain waits until a peer has no pending write.
 func (w *World) Drain(p *Peer) {
 	w.T.Helper()
-	w.Eventually("nothing is pending", func() bool { return len(Must(p.Pending(w.Ctx))) == 0 })
+	var left []api.PendingWrite
+	defer func() {
+		if len(left) > 0 {
+			w.T.Logf("%d writes are pending, first %+v", len(left), left[0])
+		}
+	}()
+	w.Eventually("nothing is pending", func() bool {
+		left = Must(p.Pending(w.Ctx))
+		return len(left) == 0
+	})
 }
 
 // Pend publishes a post that must stay pending.
