@@ -31,8 +31,8 @@ One run a cell, and the same with `storm`. Bytes are what all peers sent for a p
 | Option | Calm, kB | Storm, kB | Verdict |
 |---|--:|--:|---|
 | A fourth copy on the saving route | 98.5 | 159.6 | Mends neither a false route nor a rollback. |
-| Another contact and another replica for every shard | 111.8 | STORMALL | Too dear. A look costs about 0.75 kB a shard, two thirds of it for the lookup. |
-| **The same, except after an undisputed save with four acknowledgements** | 98.2 | STORMNEW | Kept. |
+| Another contact and another replica for every shard | 111.8 | 181.1 | Too dear. A look costs about 0.75 kB a shard, two thirds of it for the lookup. |
+| **The same, except after an undisputed save with four acknowledgements** | 98.2 | 163.6 | Kept. |
 
 The looks that these runs are too short for should add about 3.6 kB (computed: 4.8 shards). In the calm the median wait until `saved` was 464 ms in all three.
 
