@@ -132,7 +132,7 @@ func FuzzRuling(f *testing.F) {
 			return
 		}
 		r, _ := decide(answers, post, slot.Period, claim)
-		if r.err != nil || r.superseding != nil && r.superseding.Sum != deletion.Sum {
+		if r.err != nil && (!r.superseded() || r.met[0].Sum != deletion.Sum) {
 			t.Fatalf("one replica's word came to %+v", r)
 		}
 	})

@@ -10,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // jobsOf returns the author's own writes that are under way.
@@ -18,7 +17,7 @@ func (p *Publisher) jobsOf(author posting.Key) (jobs []*job) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, j := range p.jobs {
-		if j.record.Author == author && j.Pause == 0 {
+		if j.record.Author == author && !j.isDuty() {
 			jobs = append(jobs, j)
 		}
 	}
@@ -106,7 +105,7 @@ func (j *job) waitsFor() api.Wait {
 	switch {
 	case j.isHeld():
 		return api.ForConfirmation
-	case j.spent.Load() == wire.PeriodAt(j.Verifier.Now(), j.Rules.Period):
+	case j.spent.Load() == j.period():
 		return api.ForRate
 	case j.awaitsPost.Load():
 		return api.ForPost

@@ -28,8 +28,8 @@ func (p *Publisher) OwesCards(tx store.Reader) (owes bool) {
 
 // deliverCard asks for no admission, since each key has only one card.
 func (j *job) deliverCard(card *posting.Record) error {
-	none := wire.Pass{Slot: posting.Slot{Period: wire.PeriodAt(j.Verifier.Now(), j.Rules.Period), Number: wire.FreeSlot}}
-	return j.deliverAll([]*delivery{{term: shard.CardOf(card.ID.Author())}}, card, newTicket(none))
+	none := wire.Pass{Slot: posting.Slot{Period: j.period(), Number: wire.FreeSlot}}
+	return j.deliverAll([]*delivery{{term: shard.CardOf(card.ID.Author())}}, card, &ticket{pass: none})
 }
 
 // cardsKept is the number of authors whose cards a publisher remembers having saved.

@@ -24,8 +24,6 @@ type caution struct {
 	Insists bool `cbor:"5,keyasint,omitzero"`
 }
 
-// heedless is for a saved post, which a purge will list.
-var heedless = caution{Heard: math.MaxInt64, Insists: true}
 
 // hold is empty for a write that may go on.
 func (c caution) hold() api.Hold {

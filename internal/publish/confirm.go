@@ -117,9 +117,7 @@ func (j *job) lookForAnswer() (final bool) {
 	found, sure := j.FindPost(j.ctx, j.record.Author, j.record.ID)
 	switch isPost := j.record.Kind == posting.Post; {
 	case found != nil && found.Kind == posting.Tombstone:
-		if posting.KindOf(j.Record) == posting.Post {
-			j.moveOn(found)
-		}
+		j.meet([]*posting.Record{found})
 		return j.changeCaution(func(caution) caution { return caution{} }) == nil
 	case found != nil && isPost && j.caution.Load().Copied:
 		return j.changeCaution(caution.madeElsewhere) == nil

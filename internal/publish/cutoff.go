@@ -8,7 +8,6 @@ import (
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
-	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -18,26 +17,20 @@ import (
 
 // SaveCutoff returns once a cutoff is saved, or ctx ends. It keeps nothing in the outbox.
 func (p *Publisher) SaveCutoff(ctx context.Context, cutoff *posting.Record) error {
-	j := p.newJob(nil, task{Record: cutoff.Raw}, cutoff)
-	defer j.lingering.Wait()
-	defer j.stop()
-	defer context.AfterFunc(ctx, j.stop)()
-	recalls := []*delivery{{term: shard.From(cutoff.Author, shard.Recalls)}}
-	for pause := time.Duration(0); quorum.Sleep(j.ctx, pause); pause = longer(pause) {
-		r := j.admit(cutoff)
-		if r.admission != nil && j.deliverAll(recalls, cutoff, newTicket(r.admission.Pass())) == nil {
-			p.hear(cutoff)
-			j.keepCheck()
-			return nil
-		}
-		j.retrying = true
+	j, end := p.errand(ctx, task{Record: cutoff.Raw}, cutoff)
+	defer end()
+	defer j.stop() // so that no silent replica is waited for
+	if !j.runUntil(finishing) {
+		return j.ctx.Err()
 	}
-	return j.ctx.Err()
+	p.hear(cutoff)
+	j.keepCheck()
+	return nil
 }
 
 // heeded returns what lets the author's replicas hold a record against their cutoffs, if it is a post.
 func (j *job) heeded(record *posting.Record) (unheard uint64, lifted []posting.ID) {
-	if record.Kind != posting.Post || posting.KindOf(j.Record) != posting.Post {
+	if record.Kind != posting.Post || j.subject.Kind != posting.Post {
 		return 0, nil
 	}
 	c := j.caution.Load()

@@ -134,44 +134,44 @@ func (p *Publisher) isBuiltOn(profile *posting.Record) bool {
 	return err != nil || slices.ContainsFunc(pending, builds) || Newest(p.Seen(profile.Author)).Version > profile.Version
 }
 
-// readyProfile returns the record to send for a profile that has not been sent, or nil if nothing is left to do.
-func (j *job) readyProfile(profile *posting.Record) (*posting.Record, error) {
-	current := j.justRead
-	j.justRead = nil
+// readyProfile settles what is to go out for a profile that has not been sent.
+func (j *job) readyProfile() error {
+	profile, current := j.subject, j.justRead
+	j.justRead, j.takenIn = nil, nil
 	if later := j.laterJob(); later != nil {
 		// That one has all of this one's changes that still count, so only it goes out.
 		if await(j.ctx, later.done) && later.saved && !later.cutOff {
-			return nil, nil
+			return errNeedless
 		}
-		return nil, errAgain
+		return errAgain
 	}
 	version, base := j.versionOf(&j.task, profile), &posting.Record{}
 	if j.Keeps != 0 {
 		newest, err := j.newestProfile(profile.Author, current)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if newest.Version > version || newest.Version == version && newest.Supersedes(profile) {
 			j.moveOn(newest)
-			return newest, nil
+			return nil
 		}
 		if base, err = j.withEarlierEdits(newest, profile); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	rebased, err := j.applied(profile, j.Keeps, base, version)
 	switch {
 	case err != nil:
-		return nil, err
+		return err
 	case rebased == base: // the profile has been removed, and stays so
 		j.refuse(ErrNoUsername)
 		j.cutOff = true
-		return nil, nil
+		return errNeedless
 	case rebased.Sum == profile.Sum:
-		return profile, nil
+		return nil
 	}
-	j.Record = rebased.Raw
-	return rebased, j.save()
+	j.Record, j.subject = rebased.Raw, rebased
+	return j.save()
 }
 
 // newestProfile returns the newest version that may show. current is the network's, if known.
@@ -191,7 +191,6 @@ func (j *job) newestProfile(author posting.Key, current *posting.Record) (*posti
 func (j *job) withEarlierEdits(newest, edit *posting.Record) (*posting.Record, error) {
 	pending, err := j.pendingProfiles(edit.Author)
 	base := newest
-	j.takenIn = nil
 	for _, one := range pending {
 		earlier := j.byAge(one, pendingProfile{j.task, edit}) < 0
 		if version := one.profile.Version; err == nil && earlier && j.versionOf(&one.task, one.profile) > newest.Version {

@@ -125,7 +125,7 @@ func (j *job) write() error {
 
 // update lets a member's delete, or the removal of a profile, through on a full disk.
 func (j *job) update(f func(store.Writer) error) error {
-	if j.latest.Pause == 0 && (j.record.Kind == posting.Tombstone || j.record.IsRemoval() || j.endsInRemoval()) {
+	if !j.latest.isDuty() && (j.record.Kind == posting.Tombstone || j.record.IsRemoval() || j.endsInRemoval()) {
 		return store.UpdateFromReserve(j.Store, f)
 	}
 	return j.Store.Update(f)

@@ -28,7 +28,7 @@ func formerKey(author posting.Key, home ring.Position) []byte {
 func noteFormerNames(w store.Writer, t *task) error {
 	for _, raw := range t.Former {
 		former, err := posting.Parse(raw)
-		if err != nil || former.Kind != posting.Profile || t.Pause > 0 {
+		if err != nil || former.Kind != posting.Profile || t.isDuty() {
 			continue
 		}
 		for _, term := range shard.TermsOf(former) {

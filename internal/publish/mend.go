@@ -27,16 +27,14 @@ const (
 
 // mend writes a record again to the sites that lack it. It keeps nothing in the outbox, since the record is saved.
 func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, found map[int]recheck.Finding) mending {
-	j := p.newJob(nil, task{Record: c.Record, Admitted: true, Admission: c.Admission, Caution: c.Caution}, record)
-	defer j.stop()
-	defer j.lingering.Wait()
-	defer context.AfterFunc(ctx, j.stop)()
+	j, end := p.errand(ctx, task{Record: c.Record, Admitted: true, Admission: c.Admission, Caution: c.Caution}, record)
+	defer end()
 
 	if p.hasTask(record.ID) || record.Kind == posting.Post && p.Barred(record) != nil {
 		return unmended
 	}
-	asked := j.ask(record, wire.PeriodAt(p.Verifier.Now(), p.Rules.Period), nil)
-	if asked.superseding != nil { // a later version, or a cutoff
+	asked := j.ask(record, p.period(), nil)
+	if asked.superseded() {
 		return superseded
 	}
 	lacking := recheck.ToMend(found, j.deletableElsewhere())
@@ -50,12 +48,11 @@ func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, 
 	if record.Kind == posting.Post {
 		c.Admission = admission
 	}
-	t := newTicket(admission.Pass())
 	var writes errgroup.Group
 	writes.SetLimit(maxLooks)
 	for _, i := range lacking {
 		writes.Go(func() error {
-			j.writeAgain(&c.Plan.Sites[i], t)
+			j.writeAgain(&c.Plan.Sites[i], admission.Pass())
 			return nil
 		})
 	}
@@ -64,12 +61,12 @@ func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, 
 }
 
 // writeAgain makes one try at a site, and notes where that has led. A hinted way is sought anew.
-func (j *job) writeAgain(site *recheck.Site, t *ticket) {
-	d := &delivery{term: shard.Term{Shard: site.Shard}, bulky: true}
+func (j *job) writeAgain(site *recheck.Site, pass wire.Pass) {
+	d := &delivery{term: shard.Term{Shard: site.Shard}, class: bulk}
 	if site.Hinted {
 		d.term.Shard = shard.Shard{Home: site.Shard.Home}
 	}
-	j.deliverInTurn(j.ctx, d, j.record, t)
+	j.tryOnce(d, j.record, pass)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if i := slices.IndexFunc(j.sites, func(s recheck.Site) bool { return s.Shard.Home == site.Shard.Home }); i >= 0 {

@@ -60,20 +60,36 @@ func (p *Publisher) overRate(period uint64) error {
 }
 
 func (p *Publisher) newJob(key []byte, t task, record *posting.Record) *job {
-	j := &job{Publisher: p, task: t, first: t, key: key, record: record, done: make(chan struct{}), repeated: make(chan struct{})}
+	j := &job{Publisher: p, course: newCourse(t, record), first: t, key: key, record: record}
+	j.done, j.repeated = make(chan struct{}), make(chan struct{})
 	j.caution.Store(&t.Caution)
 	j.cautionChanged = make(chan struct{}, 1)
 	j.deciding, j.latest = make(chan struct{}, 1), j.task
 	j.ctx, j.stop = context.WithCancel(p.ctx)
 	j.unexcused, j.excuse = context.WithCancelCause(j.ctx)
+	j.ticket = newTicket(j.ctx)
 	return j
+}
+
+// errand returns a job that has no task in the outbox. It lasts until ctx ends, or end has waited for its rounds.
+func (p *Publisher) errand(ctx context.Context, t task, record *posting.Record) (j *job, end func()) {
+	j = p.newJob(nil, t, record)
+	release := context.AfterFunc(ctx, j.stop)
+	return j, func() {
+		j.lingering.Wait()
+		release()
+		j.stop()
+	}
 }
 
 // start needs p.mu.
 func (p *Publisher) start(j *job) {
 	p.jobs[string(j.key)] = j
 	p.workers.Go(func() {
-		if j.run(); !j.saved && j.interrupted.Load() {
+		j.saved = j.runUntil(ended)
+		if j.ticket.lapse(); j.saved {
+			j.excuseReplicas()
+		} else if j.interrupted.Load() {
 			_ = j.keep() // or it is dropped, and there is nothing to delete
 		}
 		j.freeSlot()
@@ -83,7 +99,7 @@ func (p *Publisher) start(j *job) {
 		p.mu.Unlock()
 		close(j.done)
 		if backlog {
-			p.wake(j.Pause == 0)
+			p.wake(!j.isDuty())
 		}
 		j.lingering.Wait()
 		j.stop()
@@ -107,7 +123,7 @@ func (p *Publisher) resumeTask(key []byte, t task, record *posting.Record) {
 		return
 	}
 	p.slots.hold(record.Author, t.Slot)
-	if period := wire.PeriodAt(p.Verifier.Now(), p.Rules.Period); record.Kind != posting.Tombstone && period == wire.PeriodAt(time.UnixMicro(t.Accepted), p.Rules.Period) {
+	if period := p.period(); record.Kind != posting.Tombstone && period == wire.PeriodAt(time.UnixMicro(t.Accepted), p.Rules.Period) {
 		p.slots.count(record, period)
 	}
 	j := p.newJob(key, t, record)
@@ -215,7 +231,7 @@ func (p *Publisher) Undelivered(id posting.ID) (post []byte) {
 func (p *Publisher) Uncleared(id posting.ID) (versions [][]byte) {
 	_ = p.Store.View(func(tx store.Reader) error { // a failed store has already cost the replica its lease
 		tasksOf(tx, &id, func(_ []byte, t task, _ *posting.Record) bool {
-			if t.Pause > 0 && len(t.Former) > 0 {
+			if t.isDuty() && len(t.Former) > 0 {
 				versions = append(versions, t.Former[0])
 			}
 			return len(versions) < wire.MaxOthers

@@ -1,12 +1,9 @@
 package publish
 
 import (
-	"errors"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // A delete is saved only once it has reached its post's terms, since those alone decide what their readers see. Any device
@@ -20,32 +17,9 @@ const (
 	foundKept = 256
 )
 
-var errAwaitsPost = errors.New("the post has yet to reach its author's shard")
-
-// lacksPost reports whether the admitted record is a tombstone that its author's shard has no version of.
-func (r ruled) lacksPost(record *posting.Record) bool {
-	return record.Kind == posting.Tombstone && (r.recalled || r.admission.Slot.Number != wire.FreeSlot)
-}
-
-// deliverAheadOfPost writes a tombstone whose post its author's shard lacks. recalled says that the recall is there already.
-func (j *job) deliverAheadOfPost(tombstone *posting.Record, t *ticket, recalled bool) error {
-	if j.knowsTerms() {
-		if err := j.deliverAll(j.plan(tombstone)[1:], tombstone, t); err != nil {
-			return err
-		}
-		return j.displace(tombstone, t)
-	}
-	if !recalled {
-		if err := j.deliverAll([]*delivery{{term: shard.From(tombstone.Author, shard.Recalls)}}, tombstone, t); err != nil {
-			return err
-		}
-	}
-	j.postUnknown = false // the recall earns the next admission
-	return errAwaitsPost
-}
-
-// awaitPost rests between two looks for a post, which may stay on another device for ever.
-func (j *job) awaitPost() {
+// restUntilPost lies between two looks for a post, which may stay on another device for ever.
+func (j *job) restUntilPost() {
+	j.awaitsPost.Store(true)
 	select {
 	case <-time.After(min(j.Verifier.Now().Sub(time.UnixMicro(j.Accepted))/watchShare, longestWatch)):
 	case <-j.repeated:

@@ -10,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // A post that is taken before the peer has heard the network's time is signed with the device's, so that its caller
@@ -62,16 +61,16 @@ func (j *job) rightDate(post *posting.Record) (date time.Time, misdated bool) {
 
 // admitRightlyDated is admit. But it ends the job of a misdated post in favour of one with the right date,
 // unless the author's shard knows of the post.
-func (j *job) admitRightlyDated(record *posting.Record) ruled {
+func (j *job) admitRightlyDated(record *posting.Record) report {
 	if date, misdated := j.rightDate(record); misdated {
-		r := j.ask(record, wire.PeriodAt(j.Verifier.Now(), j.Rules.Period), nil)
+		r := j.ask(record, j.period(), nil)
 		if lacked(r.err) {
 			r.err = cmp.Or(j.redate(record, date), errRedated)
 		}
-		return r
+		return r.report
 	}
 	if err := j.barFirstVersion(); err != nil {
-		return ruled{err: err}
+		return report{err: err}
 	}
 	return j.admit(record)
 }

@@ -69,7 +69,7 @@ func (p *Publisher) awaitNextPeriod(ctx context.Context) bool {
 	return quorum.Sleep(ctx, wire.PeriodEnd(wire.PeriodAt(now, p.Rules.Period), p.Rules.Period).Sub(now))
 }
 
-func (p *Publisher) lastPeriod() uint64 { return wire.PeriodAt(p.Verifier.Now(), p.Rules.Period) - 1 }
+func (p *Publisher) lastPeriod() uint64 { return p.period() - 1 }
 
 // awaitLoans waits until an admission for the last period would leave time for a few rounds.
 func (p *Publisher) awaitLoans(ctx context.Context) bool {
@@ -102,13 +102,9 @@ func (p *Publisher) respell(ctx context.Context, key shard.Key) (done bool) {
 		found, sure := p.FindPost(ctx, post.Author, post.ID) // this copy may be out of date
 		return sure && (found == nil || found.Sum != post.Sum)
 	}
-	j := p.newJob(nil, task{Record: post.Raw, Pause: dutyPause, Caution: heedless}, post)
-	defer j.stop()
-	defer context.AfterFunc(ctx, j.stop)()
-	defer j.lingering.Wait()
-	t := newTicket(admission.Pass())
-	t.anchor.drop()
-	return j.deliverAll(deliveries, post, t) == nil
+	j, end := p.errand(ctx, task{Record: post.Raw, Pause: dutyPause}, post)
+	defer end()
+	return j.deliverAll(deliveries, post, &ticket{pass: admission.Pass()}) == nil
 }
 
 // isSavedIn reports whether a quorum of a home's own replicas have a post.

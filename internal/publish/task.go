@@ -61,6 +61,8 @@ type task struct {
 	Replaces posting.ID `cbor:"25,keyasint,omitzero"`
 }
 
+func (t *task) isDuty() bool { return t.Pause > 0 }
+
 func (t *task) isCancellable() bool { return !t.Sent && !t.ByCancel }
 
 // knowsTerms reports whether a tombstone can be taken to its post's terms.

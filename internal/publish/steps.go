@@ -1,0 +1,226 @@
+package publish
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// runUntil takes the steps of the job's course up to one. It reports false if the job is stopped first.
+func (j *job) runUntil(goal step) bool {
+	var last report
+	for s := resting; s != goal; s = j.next(s, last, time.Now()) {
+		if j.ctx.Err() != nil && s != finishing {
+			return false
+		}
+		last = j.take(s, last)
+	}
+	return true
+}
+
+// take carries a step out. last is what came of the one before.
+func (j *job) take(s step, last report) (r report) {
+	switch s {
+	case resting:
+		j.rest()
+	case preparing:
+		r.err = j.prepare()
+	case admitting:
+		r = j.admitInTurn()
+	case committing:
+		r.err = j.commit()
+	case noting:
+		r.err = j.save()
+	case toAuthor, toTerms, toAll, toRecalls:
+		r = j.send(s)
+	case restoring:
+		j.restorePost()
+	case awaitingPost:
+		j.restUntilPost()
+	case heeding:
+		j.meetCutoff(last.cutoff)
+	case refusing:
+		j.refuse(last.err)
+	default:
+		if r.err = j.unlessDropped(j.finish); r.err != nil && j.ctx.Err() == nil {
+			j.Log.Warn("cannot record the end of a write", "error", r.err)
+		}
+	}
+	return r
+}
+
+// rest has a write that waits for the rate ask as the next period begins, or newer ones would always take its slots.
+func (j *job) rest() {
+	j.ticket.lapse()
+	j.ticket = newTicket(j.ctx)
+	pause := j.pause
+	if left := wire.PeriodEnd(j.spent.Load(), j.Rules.Period).Sub(j.Verifier.Now()); left > 0 {
+		pause = min(pause, left)
+	}
+	if quorum.Sleep(j.ctx, pause) {
+		j.awaitConfirmation()
+	}
+}
+
+func (j *job) prepare() error {
+	switch {
+	case j.relieved():
+		return errNeedless
+	case j.mustWait(j.subject):
+		return errAgain
+	case j.subject.Kind == posting.Profile && !j.isDuty() && !j.Sent:
+		return j.readyProfile()
+	case j.subject.Kind == posting.Post && !j.retrying && !j.inOutbox.Load() && j.Slot.Number != noSlot:
+		j.lookAhead(j.shards(), j.subject, j.ticket)
+	}
+	return nil
+}
+
+// mustWait reports whether a post or profile may not go yet, whatever the network says.
+func (j *job) mustWait(record *posting.Record) bool {
+	if record.Kind != posting.Tombstone && j.Doubt != nil && !j.Clock.Confirmed() {
+		return true
+	}
+	// No replica would take a post that is dated ahead, and once admitted it could not simply be cancelled.
+	_, misdated := j.rightDate(record)
+	ahead := !misdated && record.ID.Time().After(j.Verifier.Now().Add(FutureSlack))
+	return record.Kind == posting.Post && (ahead || j.Barred(record) != nil)
+}
+
+func (j *job) commit() (err error) {
+	if !j.Sent || len(j.Former) != len(j.latest.Former) {
+		admitted, sent := j.Admitted, j.Sent
+		j.Admitted, j.Sent = admitted || j.subject.Kind != posting.Tombstone, true
+		if err := j.saveSent(); err != nil {
+			j.Admitted, j.Sent = admitted, sent
+			return err
+		}
+	}
+	if j.subject.Kind == posting.Profile {
+		_, err = j.See([]*posting.Record{j.subject})
+	}
+	return err
+}
+
+// send writes to the shards of a step, and reports what the author's replicas have shown.
+func (j *job) send(s step) (r report) {
+	record, all := j.subject, j.shards()
+	switch {
+	case record.Kind == posting.Card:
+		return report{err: j.deliverCard(record)}
+	case s == toRecalls:
+		recalls := []*delivery{{term: shard.From(record.Author, shard.Recalls)}}
+		return report{err: j.deliverAll(recalls, record, j.ticket)}
+	case s == toTerms:
+		return report{err: j.deliverAll(all[1:], record, j.ticket)}
+	case j.isDuty():
+		return report{err: j.deliverAll(all, record, j.ticket)}
+	case s == toAuthor:
+		r.err = j.deliverAll(all[:1], record, j.ticket)
+	case record.Kind == posting.Post:
+		r.err = j.withCard(record, func() error { return j.deliverAll(all, record, j.ticket) })
+	default:
+		r.err = j.deliverAll(all, record, j.ticket)
+	}
+	atAuthor := all[0]
+	for _, raw := range atAuthor.met {
+		if other, err := j.Verifier.Open(raw); err == nil {
+			r.met = append(r.met, other)
+		}
+	}
+	if j.anchored = atAuthor.saved; !j.anchored {
+		var write wire.Write
+		write.Unheard, write.Lifted = j.heeded(record)
+		r.cutoff = write.CutoffAmong(atAuthor.met, record, j.Verifier)
+	}
+	r.metAll, atAuthor.met = atAuthor.metAll, nil
+	if s == toAll && record.Kind == posting.Profile && !r.metAll {
+		atAuthor.saved = false // so that the next attempt asks again
+	}
+	return r
+}
+
+// shards returns the deliveries to all that the record must reach, the author's own first.
+func (j *job) shards() []*delivery {
+	var terms []shard.Term
+	if j.subject.Kind == posting.Tombstone {
+		terms = []shard.Term{shard.From(j.subject.Author, shard.Posts)}
+	} else if !j.isDuty() {
+		terms = shard.TermsOf(j.subject)
+	}
+	if j.subject.IsRemoval() && !j.isDuty() {
+		terms = append(terms, j.formerNames(j.subject.Author)...)
+	}
+	for _, home := range j.Homes {
+		terms = append(terms, shard.Term{Shard: shard.Shard{Home: home}})
+	}
+	for _, raw := range j.Former {
+		if former, err := posting.Parse(raw); err == nil {
+			terms = append(terms, shard.TermsOf(former)...)
+		}
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.progressOf != j.subject {
+		j.progress, j.sites, j.progressOf = nil, nil, j.subject
+	}
+	for _, term := range terms {
+		if !slices.ContainsFunc(j.progress, func(d *delivery) bool { return d.term.Shard == term.Shard }) {
+			j.progress = append(j.progress, &delivery{term: term})
+		}
+	}
+	return j.progress
+}
+
+func (j *job) restorePost() {
+	post, err := posting.Parse(j.Former[0])
+	if err != nil {
+		return
+	}
+	if r := j.admit(post); r.admission != nil {
+		j.tryOnce(&delivery{term: shard.From(post.Author, shard.Posts)}, post, r.admission.Pass())
+	}
+}
+
+// finish takes the task out of the outbox, and leaves a receipt if it concerns a post of this peer.
+func (j *job) finish() error {
+	id := j.record.ID
+	j.Caution = *j.caution.Load()
+	j.mu.Lock()
+	receipt := kept{State: api.Saved, Record: j.Record, Shards: keptShards(j.progress)}
+	j.mu.Unlock()
+	check := j.takeCheck()
+	defer j.checker.wake()
+	return j.update(func(w store.Writer) error {
+		if err := check.begin(w); err != nil {
+			return err
+		}
+		if !j.isDuty() {
+			if err := NoteTime(w, j.Clock); err != nil {
+				return err
+			}
+		}
+		if j.subject.IsRemoval() && !j.isDuty() {
+			if err := forgetFormerNames(w, j.subject.Author, j.progress); err != nil {
+				return err
+			}
+		}
+		if err := w.Delete(store.Outbox, j.key); err != nil || j.record.Kind == posting.Profile || j.record.Kind == posting.Card {
+			return err
+		}
+		before, madeHere := keptIn(w, id)
+		switch {
+		case j.record.Kind == posting.Tombstone && (j.isDuty() || !madeHere && !j.Unfinished), before.State == api.Deleted:
+			return nil
+		case j.subject.Kind == posting.Tombstone:
+			receipt = kept{State: api.Deleted}
+		}
+		return receipt.put(w, id)
+	})
+}
