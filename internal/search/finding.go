@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -62,11 +63,23 @@ func findingOf(p *pool, c coverage, q quest) finding {
 	if c.progressed && c.floor != p.low {
 		f.floor = c.floor
 	}
-	f.results = c.undisputed(p, f.floor)
+	if f.results = c.undisputed(p, f.floor); c.responded && !c.progressed {
+		f.results = slices.DeleteFunc(f.results, c.mayBeDeleted(p))
+	}
 	for _, tombstone := range p.versions(p.low, func(v version) bool { return v.Kind == posting.Tombstone }) {
 		f.deleted = append(f.deleted, tombstone.ID)
 	}
 	return f
+}
+
+// mayBeDeleted returns a test for the results of which a shard that was not read can hold a due tombstone. A post
+// may linger in a parent while its tombstone goes to the child, and a term that has responded must not show it.
+func (c coverage) mayBeDeleted(p *pool) func(*posting.Record) bool {
+	due := posting.OrderAt(p.verifier.Now().Add(-hot.NotYetDue))
+	return func(r *posting.Record) bool {
+		holds := func(s *source) bool { return len(s.mayHold([]posting.ID{r.ID})) > 0 }
+		return r.Kind == posting.Post && r.ID.Order() <= due && slices.ContainsFunc(c.unread, holds)
+	}
 }
 
 // page cuts the results to a limit, and says where the search goes on, if it does.
