@@ -1,3 +1,5 @@
+Replaced by [seals](seals.md), which three replicas sign.
+
 # A true hand-over was refused once its records had been drained
 
 Found by an independent, model-run test of big and busy terms, in two forms.

@@ -1,3 +1,5 @@
+Replaced by [seals](seals.md), which three replicas sign.
+
 # Two hostile replicas and one real fault could force invented hand-overs
 
 Found by the lab's hand-over schedules, and listed as a limit in the project's own documents. **Partly fixed.**

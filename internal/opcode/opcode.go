@@ -45,6 +45,8 @@ const (
 	Notice    uint8 = 45
 	Companion uint8 = 47
 	Cards     uint8 = 48
+	Endorse   uint8 = 60
+	Sealed    uint8 = 61
 )
 
 // names does not compile if two methods share a code.
@@ -85,6 +87,8 @@ var names = [256]string{
 	Notice:    "notice",
 	Companion: "companion",
 	Cards:     "cards",
+	Endorse:   "endorse",
+	Sealed:    "sealed",
 }
 
 // Name returns a method's name, for reports.

@@ -86,15 +86,16 @@ func (k *handoverKeeper) confirm(ctx context.Context, parent, child shard.Shard,
 // drain moves a shard's handed-over records to its children, and then drops them.
 func (k *handoverKeeper) drain(s shard.Shard) (again time.Duration) {
 	c, err := k.contentsOf(s)
+	_, handed := c.Part()
 	st := k.r.table.Load().at(s.Position())
-	if err != nil || st == nil || len(c.handed) == 0 {
+	if err != nil || st == nil || len(handed) == 0 {
 		return 0
 	}
-	if len(c.handed) > shard.Capacity {
-		c.handed, again = c.handed[:shard.Capacity], time.Second
+	if len(handed) > shard.Capacity {
+		handed, again = handed[:shard.Capacity], time.Second
 	}
 	loads, items := map[shard.Shard][]*posting.Record{}, map[posting.ID]reconcile.Item{}
-	for _, id := range c.handed {
+	for _, id := range handed {
 		key := shard.KeyAt(s.Position(), id)
 		value, _ := k.r.stored(key)
 		if value == nil {
@@ -109,7 +110,7 @@ func (k *handoverKeeper) drain(s shard.Shard) (again time.Duration) {
 		} else {
 			again = drainRetry // its duty is handed on only with it
 		}
-		for i, h := range shard.Covering(c.handovers, s.OrderOf(id)) {
+		for i, h := range shard.Covering(c.Handovers, s.OrderOf(id)) {
 			// What a record supersedes may have gone by any of several rival hand-overs.
 			if i == 0 || record.Kind != posting.Post {
 				child := s.Child(h, id.Order())

@@ -8,6 +8,7 @@ import (
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/reconcile"
+	"github.com/murmur-search/murmur/internal/replica/handover"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -37,7 +38,7 @@ func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, copied bool) (la
 			wanted, err = r.examine(&e, last, from.ID, t)
 		}
 		if err != nil {
-			if !errors.Is(err, posting.ErrFuture) && !errors.Is(err, errTooManyOffers) {
+			if !errors.Is(err, posting.ErrFuture) && !errors.Is(err, handover.ErrTooMany) {
 				r.Overlay.Distrust(from.ID)
 				err = errors.Join(errFalseEntry, err)
 			}
@@ -66,7 +67,7 @@ func (r *Replica) examine(e *shard.Entry, key shard.Key, from peerid.ID, t *tabl
 		return false, err
 	}
 	if e.Record == nil {
-		return r.handovers.seconded(*e, from, t.at(at))
+		return r.handovers.offered(e, from, t.at(at))
 	}
 	if r.handovers.moved.has(reconcile.Item{Key: key, Sum: e.Record.Sum}) {
 		return false, nil

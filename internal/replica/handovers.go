@@ -4,29 +4,52 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/murmur-search/murmur/internal/replica/handover"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // handoverKeeper makes the hand-overs of full and hot shards, weighs those of partners, and drains the records.
 type handoverKeeper struct {
 	r *Replica
 
-	tending, draining *agenda
-	heat              writeHeat
-	moved             movedRecords
+	flaring, tending, draining *agenda
+	heat                       writeHeat
+	moved                      movedRecords
 	// links holds the pairs of parent and child that have been confirmed.
 	links      *lru.Cache[[2]shard.Shard, struct{}]
 	confirming singleflight.Group
-	// inquiring says that an offer's children are to be asked.
+	// inquiring says that there are offers to ask about.
 	inquiring chan struct{}
 	// offers is guarded by Replica.mu.
-	offers offerBook
+	offers *handover.Book
 }
 
 func newHandoverKeeper(r *Replica) *handoverKeeper {
 	links, _ := lru.New[[2]shard.Shard, struct{}](256) // fails only for a size below 1
 	return &handoverKeeper{
-		r: r, tending: newAgenda(), draining: newAgenda(), links: links,
-		inquiring: make(chan struct{}, 1), offers: newOfferBook(),
+		r: r, flaring: newAgenda(), tending: newAgenda(), draining: newAgenda(), links: links,
+		inquiring: make(chan struct{}, 1), offers: handover.NewBook(),
 	}
+}
+
+func (k *handoverKeeper) start() {
+	wire.MoveMethod.Handle(k.r.Endpoint, k.serveMove)
+	wire.EndorseMethod.Handle(k.r.Endpoint, k.serveEndorse)
+	wire.SealedMethod.Handle(k.r.Endpoint, k.serveSealed)
+	k.r.workers.Go(func() { k.flaring.run(k.r.ctx, k.flare) })
+	k.r.workers.Go(func() { k.tending.run(k.r.ctx, k.tend) })
+	k.r.workers.Go(func() { k.draining.run(k.r.ctx, k.drain) })
+	k.r.workers.Go(k.inquireAsNeeded)
+}
+
+// noteHeld follows the storing of a hand-over.
+func (k *handoverKeeper) noteHeld(s shard.Shard, h shard.Handover) {
+	k.r.mu.Lock()
+	k.offers.Forget(s, h)
+	k.r.mu.Unlock()
+	if h.LaneBits > 0 {
+		k.noteLanes(s, h)
+	}
+	k.tending.add(s, 0)
 }

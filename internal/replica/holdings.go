@@ -102,9 +102,7 @@ func against(stored shard.Value, e *shard.Entry) (wins bool, rival *posting.Reco
 func (r *Replica) noteKept(e *shard.Entry, bulk bool) {
 	switch {
 	case e.Record == nil:
-		r.handovers.heldNow(e.Key())
-		r.handovers.attest(e.Shard, e.Handover)
-		r.handovers.tending.add(e.Shard, 0)
+		r.handovers.noteHeld(e.Shard, e.Handover)
 	case e.Record.Sum[0]%sizeCheckOdds == 0 && e.Shard.Content() != shard.Claims:
 		r.handovers.tending.add(e.Shard, 0)
 	case !bulk && len(r.handoversAt(e.Shard, e.Shard.OrderOf(e.Record.ID))) > 0:

@@ -173,12 +173,13 @@ func TestPagingReachesEveryHandoverOfALongList(t *testing.T) {
 func TestContentsAreHandedOverExactlyWhereAHandoverCoversThem(t *testing.T) {
 	for seed := range uint64(10) {
 		r := &Replica{Config: Config{Store: storeOf(t, randomShard(rand.New(rand.NewPCG(seed, 2)), 400, 0.1))}}
-		c := must(newHandoverKeeper(r).contentsOf(storm))
-		if len(c.own) == 0 || len(c.handed) == 0 || !slices.IsSorted(c.own) {
-			t.Fatalf("seed %d: %d own records and %d handed over", seed, len(c.own), len(c.handed))
+		own, handed := must(newHandoverKeeper(r).contentsOf(storm)).Part()
+		if len(own) == 0 || len(handed) == 0 || !slices.IsSorted(own) {
+			t.Fatalf("seed %d: %d own records and %d handed over", seed, len(own), len(handed))
 		}
 		covered := func(order uint64) bool { return len(r.handoversAt(storm, order)) > 0 }
-		if slices.ContainsFunc(c.own, covered) || slices.ContainsFunc(c.handed, func(id posting.ID) bool { return !covered(id.Order()) }) {
+		kept := func(id posting.ID) bool { return !covered(id.Order()) }
+		if slices.ContainsFunc(own, covered) || slices.ContainsFunc(handed, kept) {
 			t.Fatalf("seed %d: draining and redirecting disagree about a record", seed)
 		}
 	}

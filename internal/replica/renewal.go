@@ -6,13 +6,13 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/replica/handover"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 )
 
-// renew applies the partners' reports to every stretch in the window. It also returns the
-// offered hand-overs that must now be taken or left on the word of less than a quorum.
-func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next *table, adopt []*offer) {
+// renew applies the partners' reports to every stretch in the window.
+func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next *table) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wall := l.Clock.Now()
@@ -30,13 +30,13 @@ func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next
 			s.State = s.Age(wall)
 		}
 		for _, s := range l.cutToReports(s) {
-			adopt = append(adopt, l.renewStretch(&s, now, wall)...)
+			l.renewStretch(&s, now, wall)
 			next.stretches = append(next.stretches, s)
 		}
 	}
 	l.requested = nil
 	next.coalesce()
-	return next, adopt
+	return next
 }
 
 // resting reports whether an attempt to renew would be wasted. After a cut there are hundreds of
@@ -77,7 +77,7 @@ func (l *leasing) cutToReports(s stretch) []stretch {
 	return pieces
 }
 
-func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (adopt []*offer) {
+func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) {
 	heard := l.reportsOn(s, now)
 	// An old disk can catch up where it has a history, and still lack what it saved in a range that it has forgotten.
 	l.suspect = l.suspect || !l.steady && s.MayBeOld(l.renewer, heard.all)
@@ -88,7 +88,7 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 	desperate := stuck >= lease.Patience
 	if l.weighProposals(s, heard, now, wall, stuck); s.confirmed != nil {
 		s.noteStuck(heard)
-		return nil
+		return
 	}
 	state, ok := s.Renew(l.renewer, heard.copied, now, stuck)
 	if ok {
@@ -98,7 +98,8 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 			s.resumed, s.roll = wall, roll{}
 		}
 		s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven && !l.suspect
-		return l.handovers.settleOffers(s)
+		l.handovers.renewed(s)
+		return
 	}
 	// A restarted peer may need every fellow, and one of those can keep it copying for ever.
 	waitedOut := s.Rooted && !s.Proven && s.DoubtUntil == 0 && now-s.Since > 2*lease.Patience
@@ -110,9 +111,9 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 		// The peers are there; only their data is not here yet.
 		s.stuck = time.Time{}
 		if onlyOffers || !heard.copying {
-			return l.handovers.overdueOffers(s.span)
+			l.handovers.urge(s)
 		}
-		return nil
+		return
 	}
 	if desperate && now-l.chosen > beat/4 {
 		l.Log.Debug("no quorum for a range", "to", s.Hi, "rank", s.rank, "named", s.Named, "history", &s.History,
@@ -128,10 +129,9 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) (a
 			signal(l.wake)
 		}
 		if waitedOut || !heard.copying {
-			return l.handovers.overdueOffers(s.span)
+			l.handovers.urge(s)
 		}
 	}
-	return nil
 }
 
 // noteStuck follows a failed renewal.
@@ -178,14 +178,15 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 				report.Memory = *p.memory
 			}
 			uncopied, withheld := l.repair.uncopied(p.source, s.span)
-			if withheld {
+			offers := l.handovers.offers.StageOf(id, s.span)
+			if withheld || offers == handover.Stalled {
 				continue // one that keeps its data from us is as good as silent
 			}
 			if p.proposes(s.span) {
 				h.proposed = append(h.proposed, report)
 			} else if h.all = append(h.all, report); uncopied {
 				h.copying = true
-			} else if l.handovers.offeredBy(id, s.span) {
+			} else if offers == handover.Open {
 				h.offering = append(h.offering, report)
 			} else {
 				h.copied = append(h.copied, report)

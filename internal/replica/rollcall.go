@@ -96,7 +96,7 @@ func (l *leasing) takeAttendance(s *stretch) {
 	for _, m := range s.roll.ask {
 		p := l.partners[m.ID]
 		if p == nil || p.attendance == nil || p.asked < s.roll.began || p.attendedSince > s.RollSince() || p.source.lying() ||
-			len(spans{s.span}.minus(p.covered...)) > 0 || l.handovers.offeredBy(m.ID, s.span) {
+			len(spans{s.span}.minus(p.covered...)) > 0 || l.handovers.offers.AnyOpenBy(m.ID, s.span) {
 			continue
 		}
 		if uncopied, _ := l.repair.uncopied(p.source, s.span); uncopied {

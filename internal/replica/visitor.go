@@ -175,7 +175,7 @@ func (v *visitor) weigh(ctx context.Context, e *shard.Entry) (take bool, err err
 		// Others are likely to bear it out, and may reach a fellow first. One that is alone gets no second flag.
 		time.AfterFunc(lease.Term, v.visits.flag(v.span))
 	}
-	// Nothing signs a hand-over, so one peer's word will not do for that.
+	// The signers of a hand-over may be strangers here, so one peer's word will not do for that.
 	if lost && v.visits.corroborated(here) || e.Record != nil && (v.accompanied || v.held(at)) {
 		return true, nil
 	}

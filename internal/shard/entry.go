@@ -54,6 +54,8 @@ type Entry struct {
 	// Record is nil in a hand-over.
 	Record   *posting.Record
 	Handover Handover
+	// Seal is empty in a hand-over that an earlier release made, or that was copied on the word of a quorum.
+	Seal Seal
 	// Terms caches TermsOf(Record) for a post, and may be left nil.
 	Terms []Term
 }
@@ -105,6 +107,8 @@ func (e *Entry) Check() error {
 // Value is an entry in the store:
 //
 //	flags (1) | the shard, unless it is a home (19) | its tie, if any (25) | the end of a post's sum (4) | the digest of its terms (16) | the record
+//
+// A hand-over has no record. It ends with its seal (288), if it has one, which is no part of its version.
 type Value []byte
 
 const (
@@ -112,6 +116,7 @@ const (
 	hasDigest
 	hasTie
 	hasSumEnd
+	hasSeal
 
 	// sumEndSize is the part of a post's sum that its ID lacks.
 	sumEndSize = 4
@@ -138,6 +143,10 @@ func (e *Entry) Encode() (Key, Value) {
 		value = append(value, e.Record.Sum[sumInID:]...)
 		value = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, digest[0]), digest[1])
 	}
+	if len(e.Seal) >= ring.Quorum {
+		value[0] |= hasSeal
+		value = e.Seal.appendTo(value)
+	}
 	return e.Key(), append(value, raw...)
 }
 
@@ -149,7 +158,9 @@ func Decode(key []byte, value Value) (Entry, error) {
 	position, id := SplitKey(key)
 	e := Entry{Shard: value.Shard(position)}
 	if h, ok := HandoverOf(id); ok && len(value.Record()) == 0 {
-		e.Handover = h
+		if e.Handover = h; value[0]&hasSeal != 0 {
+			e.Seal = readSeal(value[len(value)-sealSize:])
+		}
 	} else {
 		var err error
 		if e.Record, err = posting.Parse(value.Record()); err != nil {
@@ -200,7 +211,8 @@ func (v Value) shardEnd() int {
 }
 
 func (v Value) recordOffset() int {
-	return v.shardEnd() + int(v[0]&hasSumEnd)/hasSumEnd*sumEndSize + int(v[0]&hasDigest)/hasDigest*digestSize
+	return v.shardEnd() + int(v[0]&hasSumEnd)/hasSumEnd*sumEndSize + int(v[0]&hasDigest)/hasDigest*digestSize +
+		int(v[0]&hasSeal)/hasSeal*sealSize
 }
 
 // Tag is a short name for one version of one entry.

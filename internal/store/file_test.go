@@ -61,7 +61,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 }
 
 func TestAnOlderFormatOpensAndIsRaisedByTheFirstWrite(t *testing.T) {
-	for release, version := range map[string]byte{"8135c49": 1, "e1afeaa": 2} {
+	for release, version := range map[string]byte{"8135c49": 1, "e1afeaa": 2, "4aacf34": 3} {
 		t.Run(release, func(t *testing.T) { expectRaised(t, version) })
 	}
 }

@@ -22,7 +22,8 @@ import (
 const (
 	// formatVersion 2 lets entries hold parts that a reader of 1 would take for their records.
 	// 3 keeps purges that have ended or were cancelled, which a reader of 2 would run.
-	formatVersion = 3
+	// 4 has seals in hand-overs, which a reader of 3 would take for records.
+	formatVersion = 4
 	fileMode      = 0o600
 	// growthBytes is what the file takes beyond its need when it grows. More would fail early on a nearly full disk.
 	growthBytes = 128 << 10

@@ -17,12 +17,12 @@ type Stocked struct {
 
 // Abridge copies a stored entry without what its record implies: the ID and the digest of the terms.
 func Abridge(key shard.Key, value shard.Value) Stocked {
+	if len(value.Record()) == 0 {
+		return Stocked{Key: key, Value: slices.Clone(value)}
+	}
 	at, _ := shard.SplitKey(key[:])
 	_, naming := (&shard.Entry{Shard: value.Shard(at)}).Encode()
-	if len(value.Record()) > 0 {
-		key = shard.KeyAt(at, posting.ID{})
-	}
-	return Stocked{Key: key, Value: slices.Concat(naming, value.Record())}
+	return Stocked{Key: shard.KeyAt(at, posting.ID{}), Value: slices.Concat(naming, value.Record())}
 }
 
 // Entry decodes the entry, which is then still to be checked and verified.

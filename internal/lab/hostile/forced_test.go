@@ -1,14 +1,12 @@
 package hostile
 
 import (
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -53,7 +51,6 @@ func TestTwoInventorsAndAnAbsenceDoNotScatterALargeShard(t *testing.T) {
 	})
 }
 
-// The honest two cannot tell this from a true hand-over whose third holder has crashed, and the one that was away cannot tell them from liars.
 func TestTwoInventorsWhoPlantAPostHideNothingAfterAnAbsence(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		var offering atomic.Bool
@@ -71,11 +68,39 @@ func TestTwoInventorsWhoPlantAPostHideNothingAfterAnAbsence(t *testing.T) {
 		}
 		time.Sleep(3 * due)
 		w.net.Cut(addresses(w.reader), addresses(w.from(wordShard().Position())[3:7]...))
-		knownbug.Always(w, func() error {
-			if found, partial := w.search(w.reader, word); !partial && !slices.Contains(found, receipt.ID) {
-				return fmt.Errorf("a whole answer has %d posts, and not the one that was saved", len(found))
-			}
-			return nil
-		})
+		if found, partial := w.search(w.reader, word); !partial && !slices.Contains(found, receipt.ID) {
+			w.Errorf("a whole answer has %d posts, and not the one that was saved", len(found))
+		}
 	})
+}
+
+func TestTwoInventorsAndACrashScatterNoWord(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		var begun atomic.Bool
+		replicas := w.replicas(wordShard())
+		w.plantPast(3, func(int) string { return word })
+		w.corrupt(replicas[:2], offerOnceSet(&begun, invention{make: lanesOfTheLastHour}))
+		w.start()
+		saved, _ := w.search(w.reader, word)
+		begun.Store(true)
+		replicas[2].host.Unplug()
+		w.restart(replicas[3])
+		w.restart(replicas[4])
+		time.Sleep(2 * due)
+		w.restart(replicas[2])
+		begun.Store(false)
+		time.Sleep(3 * time.Minute)
+		if invented := w.handoversOn(replicas[3]); invented > 0 {
+			w.Errorf("an honest replica has %d invented hand-overs", invented)
+		}
+		w.expect(saved)
+	})
+}
+
+func lanesOfTheLastHour() (lanes []shard.Handover) {
+	for i := range 50 {
+		start := posting.OrderAt(time.Now().Add(-time.Duration(i) * time.Minute))
+		lanes = append(lanes, shard.Handover{Range: shard.RangeAt(start, shard.LaneDepth), LaneBits: 4})
+	}
+	return lanes
 }

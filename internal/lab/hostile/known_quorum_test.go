@@ -4,14 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
-	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -111,39 +108,4 @@ func TestKnownBugTwoReplicasAndACrashKeepAWordFlagged(t *testing.T) {
 // refuseCopies always has something to compare, and then fails in a way that proves no lie.
 func refuseCopies() []trick {
 	return append(shun(transport.ErrTooLarge, always, wire.CompareMethod.Code), endlessSummaries()...)
-}
-
-// The two that are left cannot tell an invention from a hand-over whose third holder has crashed.
-func TestKnownBugTwoReplicasAndACrashScatterAWordForGood(t *testing.T) {
-	simulate(t, 12, func(w *world) {
-		var begun atomic.Bool
-		replicas := w.replicas(wordShard())
-		w.plantPast(3, func(int) string { return word })
-		w.corrupt(replicas[:2], offerOnceSet(&begun, invention{make: lanesOfTheLastHour}))
-		w.start()
-		saved, _ := w.search(w.reader, word)
-		begun.Store(true)
-		replicas[2].host.Unplug()
-		w.restart(replicas[3])
-		w.restart(replicas[4])
-		time.Sleep(2 * due)
-		w.restart(replicas[2])
-		begun.Store(false)
-		time.Sleep(3 * time.Minute)
-		knownbug.Always(w.T, func() error {
-			invented := quorum.Count(w.entries(replicas[3], wordShard()), func(e shard.Entry) bool { return e.Record == nil })
-			if found, partial := w.search(w.reader, word); invented > 0 && !slices.Equal(found, saved) {
-				return fmt.Errorf("an honest replica has %d invented hand-overs, and a search finds %d of %d posts (partial: %t)", invented, len(found), len(saved), partial)
-			}
-			return nil
-		})
-	})
-}
-
-func lanesOfTheLastHour() (lanes []shard.Handover) {
-	for i := range 50 {
-		start := posting.OrderAt(time.Now().Add(-time.Duration(i) * time.Minute))
-		lanes = append(lanes, shard.Handover{Range: shard.RangeAt(start, shard.LaneDepth), LaneBits: 4})
-	}
-	return lanes
 }

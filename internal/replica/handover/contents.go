@@ -1,0 +1,52 @@
+// Package handover decides when a shard hands records over, which hand-overs a replica signs,
+// and which of its partners' it copies. It does no I/O, and is told the time.
+package handover
+
+import (
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+// Contents is what a replica holds of one shard.
+type Contents struct {
+	Shard shard.Shard
+	// Both come latest first, hand-overs by their ends.
+	Handovers []shard.Handover
+	Records   []posting.ID
+}
+
+// Part returns the orders of the records that the shard keeps, ascending, and the records that are handed over.
+func (c Contents) Part() (own []uint64, handed []posting.ID) {
+	ahead := c.Handovers
+	for _, id := range c.Records {
+		order := c.Shard.OrderOf(id)
+		for len(ahead) > 0 && ahead[0].Range.Start > order {
+			ahead = ahead[1:]
+		}
+		if len(ahead) > 0 && ahead[0].Range.Contains(order) {
+			handed = append(handed, id)
+		} else {
+			own = append(own, order)
+		}
+	}
+	slices.Reverse(own)
+	return own, handed
+}
+
+// Split returns the range that the shard hands over next, if it is overfull.
+func (c Contents) Split() (h shard.Handover, full bool) {
+	own, _ := c.Part()
+	return c.Shard.NextHandover(own, c.Handovers)
+}
+
+// CallsFor reports whether a range is the very one that this replica would hand over.
+// It disregards rivals of the range, or one that only this replica holds could keep the shard from ever splitting.
+func (c Contents) CallsFor(h shard.Handover) bool {
+	c.Handovers = slices.DeleteFunc(slices.Clone(c.Handovers), func(held shard.Handover) bool {
+		return held.Range.Overlaps(h.Range.Start, h.Range.Last())
+	})
+	next, full := c.Split()
+	return full && next == h
+}

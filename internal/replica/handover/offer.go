@@ -1,0 +1,63 @@
+package handover
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+)
+
+// View is what a replica knows about one shard.
+type View struct {
+	// Stranger says that its history of the shard does not go back to the founding.
+	Stranger bool
+	// Replicas are those of the sets that it has named and not retired.
+	Replicas []peerid.ID
+}
+
+// Stage is how an offer bears on the reports of the partners that make it, the mildest first.
+type Stage uint8
+
+const (
+	// PassedOver means that nobody relied on the hand-over, so their reports count.
+	PassedOver Stage = iota
+	// Open means that their data is not all here yet.
+	Open
+	// Stalled means that the hand-over can be neither proven nor ruled out, so they are as good as silent.
+	Stalled
+)
+
+// offer is a hand-over that some partners have and we lack.
+type offer struct {
+	// The entry's seal has the signatures of holders that have been verified.
+	entry shard.Entry
+	at    ring.Position
+	from  []peerid.ID
+	stage Stage
+	// since is when the last of them showed it, and due when the holders are next asked to sign it.
+	since, due time.Duration
+	// overdue says that the range has long had no whole lease without their reports.
+	overdue bool
+}
+
+func (o *offer) endorse(more shard.Seal) {
+	for _, e := range more {
+		if !o.entry.Seal.Has(e.Signer) {
+			o.entry.Seal = append(o.entry.Seal, e)
+		}
+	}
+}
+
+// proven reports whether three holders have signed the hand-over, or three replicas have it. Any fellow can make us
+// poll its accomplices, so other partners, such as those across a cut, count only once we cannot do without them.
+func (o *offer) proven(v View) bool {
+	holders := 0
+	for _, id := range o.from {
+		if o.overdue || slices.Contains(v.Replicas, id) {
+			holders++
+		}
+	}
+	return max(len(o.entry.Seal), holders) >= ring.Quorum
+}

@@ -1,0 +1,72 @@
+package handover
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// A seal's signers leave in time, and earlier releases made no seals. So a replica asks the shard's present
+// holders to sign an offer that is not proven. They sign what they hold.
+
+const (
+	// maxUrgent is how many questions one partner's offers cause in a round while a lease waits for them. Else it is one.
+	maxUrgent = 16
+	// longestStall is the longest pause between two questions about an offer that keeps a report from counting.
+	longestStall = 15 * time.Second
+)
+
+// Answer is what a shard's holders said about one hand-over.
+type Answer struct {
+	// Seal has their verified signatures, and Denied says that one who is no stranger gave none.
+	Seal   shard.Seal
+	Denied bool
+}
+
+// Questions returns those of one round, for the offers that have been due for longest.
+func (b *Book) Questions(now time.Duration) (questions []*wire.Endorse) {
+	due := slices.DeleteFunc(slices.Collect(maps.Values(b.all)), func(o *offer) bool { return o.due > now })
+	slices.SortFunc(due, func(a, b *offer) int { return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.at, b.at)) })
+	caused, filling := map[peerid.ID]int{}, map[shard.Shard]*wire.Endorse{}
+	for _, o := range due {
+		q, urgent := filling[o.entry.Shard], o.overdue && o.stage == Open
+		if q == nil || len(q.Handovers) == wire.MaxEndorsed {
+			partner := o.from[len(o.from)-1]
+			if n := caused[partner]; n == maxUrgent || n > 0 && !urgent {
+				continue
+			}
+			caused[partner]++
+			q = &wire.Endorse{Shard: o.entry.Shard}
+			filling[q.Shard], questions = q, append(questions, q)
+		}
+		q.Handovers = append(q.Handovers, o.entry.Handover)
+	}
+	return questions
+}
+
+// Hear takes the answers to a question, one for each hand-over, and returns those that are now to be copied.
+func (b *Book) Hear(q *wire.Endorse, answers []Answer, v View, now time.Duration) (copied []shard.Entry) {
+	for i, answer := range answers {
+		o := b.all[name{q.Shard, q.Handovers[i]}]
+		if o == nil {
+			continue
+		}
+		// A stranger has nobody else to learn the shard's past from, and a true hand-over that it left would be lost.
+		believed := o.overdue && v.Stranger && !answer.Denied
+		if o.endorse(answer.Seal); o.proven(v) || believed {
+			copied = append(copied, o.entry)
+			continue
+		}
+		pause := now - o.since
+		if o.overdue && o.stage != PassedOver {
+			o.stage, pause = Stalled, min(pause, longestStall)
+		}
+		o.due = now + pause
+	}
+	return copied
+}

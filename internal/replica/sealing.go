@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/replica/handover"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+var errNoHolder = errors.New("only a shard's holders and their neighbours deal with its hand-overs")
+
+// propose makes a hand-over if a quorum of the shard's replicas signs it.
+func (k *handoverKeeper) propose(s shard.Shard, h shard.Handover) bool {
+	in := k.r.table.Load().at(s.Position())
+	if in == nil {
+		return false
+	}
+	replicas := replicasOf(in)
+	seal := k.gather(replicas, wire.Endorse{Shard: s, Handovers: []shard.Handover{h}}, k.r.fellowPatience())[0].Seal
+	if len(seal) < ring.Quorum {
+		return false
+	}
+	for _, fellow := range slices.DeleteFunc(replicas, func(p peerid.Peer) bool { return p.ID == k.r.self }) {
+		k.r.workers.Go(func() {
+			sealed := wire.Sealed{Shard: s, Handover: h, Seal: seal}
+			_, _ = callWithin(k.r.ctx, k.r.Endpoint, wire.SealedMethod, fellow, sealed) // or else its next poll brings it
+		})
+	}
+	err := k.r.keep([]shard.Entry{{Shard: s, Handover: h, Seal: seal}}, false)
+	if err != nil {
+		k.r.Log.Warn("cannot store a hand-over", "error", err)
+	}
+	return err == nil
+}
+
+// gather asks some peers to sign hand-overs, until each has a quorum or all have answered or are late.
+func (k *handoverKeeper) gather(peers []peerid.Peer, request wire.Endorse, patience time.Duration) []handover.Answer {
+	type endorsed struct {
+		wire.Endorsed
+		by peerid.ID
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(k.r.ctx, patience)
+	defer cancel()
+	replies := make(chan endorsed, len(peers))
+	for _, p := range peers {
+		calls.Go(func() {
+			reply, _ := wire.EndorseMethod.Call(ctx, k.r.Endpoint, p, request) // a failure signs and denies nothing
+			replies <- endorsed{reply, p.ID}
+		})
+	}
+	answers := make([]handover.Answer, len(request.Handovers))
+	unsealed := func(a handover.Answer) bool { return len(a.Seal) < ring.Quorum }
+	for left := len(peers); left > 0 && slices.ContainsFunc(answers, unsealed); left-- {
+		reply := <-replies
+		for i, h := range request.Handovers {
+			var seal shard.Seal
+			if n := slices.IndexFunc(reply.Signed, func(s wire.SignedHandover) bool { return int(s.Index) == i }); n >= 0 {
+				seal = shard.Seal{{Signer: reply.by, Signature: reply.Signed[n].Signature}}
+			}
+			answers[i].Denied = answers[i].Denied || reply.Rooted && seal == nil
+			answers[i].Seal = append(answers[i].Seal, k.verified(request.Shard, h, seal, []peerid.ID{reply.by})...)
+		}
+	}
+	return answers
+}
+
+// verified returns the true signatures of some peers in a seal.
+func (k *handoverKeeper) verified(s shard.Shard, h shard.Handover, seal shard.Seal, by []peerid.ID) shard.Seal {
+	return slices.DeleteFunc(seal, func(e shard.Endorsement) bool {
+		return !slices.Contains(by, e.Signer) ||
+			!network.Verify(e.Signer[:], s.SealMessage(k.r.Rules.ID(), h), e.Signature[:])
+	})
+}
+
+func (k *handoverKeeper) serveEndorse(_ context.Context, from peerid.Peer, ask wire.Endorse) (wire.Endorsed, error) {
+	s, in := ask.Shard, k.r.table.Load().at(ask.Shard.Position())
+	switch {
+	case len(ask.Handovers) > wire.MaxEndorsed:
+		return wire.Endorsed{}, transport.ErrTooLarge
+	case in == nil || !s.Valid() || !k.r.nearby(from):
+		return wire.Endorsed{}, errNoHolder
+	}
+	endorsed := wire.Endorsed{Rooted: in.Rooted && in.held()}
+	// Proposals come singly, and judging one may take a scan of the shard.
+	proposed := len(ask.Handovers) == 1 && slices.Contains(idsOf(replicasOf(in)), from.ID)
+	for i, h := range ask.Handovers {
+		if s.Allows(h) && (k.holds(s, h) || proposed && k.callsFor(s, h, in)) {
+			signature := s.Endorse(k.r.Rules.ID(), h, k.r.Key).Signature
+			endorsed.Signed = append(endorsed.Signed, wire.SignedHandover{Index: uint8(i), Signature: signature})
+		}
+	}
+	return endorsed, nil
+}
+
+func (k *handoverKeeper) holds(s shard.Shard, h shard.Handover) bool {
+	value, _ := k.r.stored(shard.KeyAt(s.Position(), shard.HandoverID(h)))
+	return value != nil && value.Shard(s.Position()) == s
+}
+
+// callsFor reports whether our own records or traffic bear out a new hand-over.
+func (k *handoverKeeper) callsFor(s shard.Shard, h shard.Handover, in *stretch) (does bool) {
+	if h.LaneBits > 0 {
+		held := k.handoversOf(s)
+		k.heat.with(s.Home, func(w *handover.Heat) { does = w.CallsFor(h, held, k.r.Clock.Now()) })
+		return does
+	}
+	c, err := k.contentsOf(s)
+	return err == nil && in.Fresh(k.r.Clock.Elapsed()) && c.CallsFor(h)
+}
+
+// handoversOf returns all of a shard's, latest end first.
+func (k *handoverKeeper) handoversOf(s shard.Shard) (held []shard.Handover) {
+	_ = k.r.Store.View(func(tx store.Reader) error { // a store that has failed keeps no new hand-over either
+		held = handovers(tx, s.Position(), 0, math.MaxUint64)
+		return nil
+	})
+	return held
+}
+
+// replicasOf returns those of the sets that a stretch names or has yet to retire.
+func replicasOf(in *stretch) (replicas []peerid.Peer) {
+	for _, set := range slices.Concat([]lease.Set{in.Named}, in.Open, in.Owed) {
+		replicas = withPeers(replicas, set...)
+	}
+	return replicas
+}
+
+// holdersOf returns a stretch's replicas and standbys.
+func (k *handoverKeeper) holdersOf(in *stretch) []peerid.Peer {
+	var holders []peerid.Peer
+	for _, m := range k.r.Overlay.View().Successors(in.Hi, window) {
+		holders = append(holders, m.Peer)
+	}
+	return withPeers(holders, replicasOf(in)...)
+}
+
+func withPeers(peers []peerid.Peer, more ...peerid.Peer) []peerid.Peer {
+	for _, p := range more {
+		if !lease.Set(peers).Has(p.ID) {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
+
+func idsOf(peers []peerid.Peer) []peerid.ID {
+	ids := make([]peerid.ID, len(peers))
+	for i, p := range peers {
+		ids[i] = p.ID
+	}
+	return ids
+}

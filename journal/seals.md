@@ -1,0 +1,35 @@
+# Three replicas sign a hand-over
+
+**Problem.** Nothing signed a hand-over, so a replica had to guess whether one that only two fellows had was true. It judged by its own
+records, asked the children, rationed each fellow and flagged the shard meanwhile: 650 lines. Two liars and one absence still beat it.
+They could hide a saved post from a whole answer, or leave a word with 800 empty lanes for good. The two honest replicas saw
+exactly what they would see if a true hand-over's third holder had crashed.
+
+**Decision.** Make the two cases differ. A true hand-over carries three signatures, and an honest replica signs only what its own records call for.
+
+| Option | Verdict |
+|---|---|
+| A seal alone | Signers leave. Within hours a newcomer cannot tell them from a liar's spare keys. |
+| A chain of seals from set to set | Every change of a set would sign all of its hand-overs again, and the chain has no root that a newcomer could check. |
+| Three replicas' word alone | Two crashes, or two liars who deny it, leave one holder of a hand-over that a writer has followed. |
+| **A seal, and holders sign again when asked** | Chosen. A new hand-over has known signers, and an old one is on all seven holders. |
+| Signing stored hand-overs at the upgrade | Needless: they are like any whose signers have left. The store's version goes to 4 only because an older program would take a seal for a record. |
+
+Standbys must sign too. With two liars who hide a hand-over and a newcomer that pushes an honest replica out, only two replicas offer it.
+The model (`HOLDERS_SIGN`) loses a post without them. The price is that three hostile peers of seven can invent one, not three of five.
+
+A replica without the shard's history, as after the loss of six holders, believes one neighbour. Its posts are copied on that word too, and passing
+the hand-over over would lose the children. Any holder with the history stops that by saying that it lacks it.
+
+**Written and then removed.**
+
+- Counting the signatures of any peer that had lately been near, once an offer was overdue. Asking the holders covers the same cases.
+- Making a replica that may have missed a re-forming wait on an unproven offer for ever. One inventor could then have held up its roll call.
+
+**Nearly missed.** The replicas on the other side of a cut are in none of our sets, and may lie beyond the seventh place. So an overdue offer counts any three
+partners. A liar can list accomplices as partners, which is why that must wait until the range has no whole lease without it.
+
+**Cost.** One and a half round trips before lanes open, and 288 bytes a hand-over. One of an earlier release that under three holders have is no longer brought back.
+
+**Tests.** `TestTwoInventorsWhoPlantAPostHideNothingAfterAnAbsence` and `TestTwoInventorsAndACrashScatterNoWord` were expected failures.
+`TestEachReleasesHandoversOpenWholeAndPassToNewcomers` opens stores that the three releases wrote.
