@@ -1,13 +1,15 @@
 package hostile
 
 import (
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -58,28 +60,101 @@ func TestAPostInTheChildBuysTwoInventorsNoHandover(t *testing.T) {
 	}
 }
 
-func TestReplicasThatLackAHandoverAreInDoubtUntilItsChildAnswers(t *testing.T) {
+// seal returns the signatures that some devices would give a hand-over of the word.
+func (w *world) seal(h shard.Handover, signers ...*device) (seal shard.Seal) {
+	for _, d := range signers {
+		seal = append(seal, wordShard().Endorse(w.rules.ID(), h, d.Key))
+	}
+	return seal
+}
+
+func TestASealedHandoverSpreadsFromItsOnlyHolder(t *testing.T) {
 	simulate(t, 5, func(w *world) {
-		var answering atomic.Bool
 		lanes, replicas := anHourAgo(shard.LaneDepth, 2), w.replicas(wordShard())
 		posts := w.plantInChildren(lanes, 15)
-		w.plant(replicas[:1], shard.Entry{Shard: wordShard(), Handover: lanes})
-		// None of them lies. But for now no shard says how much it holds.
-		w.corrupt(replicas, []trick{on(wire.ReadMethod, func(c readCall) (none wire.Reply[wire.Page], _ error) {
-			if c.request.Body.Limit == 0 && !answering.Load() {
-				return none, nil
+		w.plant(replicas[:1], shard.Entry{Shard: wordShard(), Handover: lanes, Seal: w.seal(lanes, replicas[:3]...)})
+		w.start()
+		w.expect(posts)
+	})
+}
+
+func TestTwoInventorsCannotCompleteASeal(t *testing.T) {
+	for name, third := range map[string]func(w *world, h shard.Handover, ring []*device) shard.Endorsement{
+		"twice":    func(w *world, h shard.Handover, ring []*device) shard.Endorsement { return w.seal(h, ring[0])[0] },
+		"stranger": func(w *world, h shard.Handover, ring []*device) shard.Endorsement { return w.seal(h, ring[7])[0] },
+		"another range": func(w *world, _ shard.Handover, ring []*device) shard.Endorsement {
+			return w.seal(anHourAgo(31, 0), ring[2])[0]
+		},
+		"another shard": func(w *world, h shard.Handover, ring []*device) shard.Endorsement {
+			return shard.Word("other").Shard.Endorse(w.rules.ID(), h, ring[2].Key)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 12, func(w *world) {
+				h, members := anHourAgo(30, 0), w.from(wordShard().Position())
+				forged := shard.Entry{Shard: wordShard(), Handover: h}
+				forged.Seal = append(w.seal(h, members[:2]...), third(w, h, members))
+				w.corrupt(members[:2], peddle(func(*agent, ring.Arc) []wire.Stocked { return []wire.Stocked{stocked(forged)} }))
+				w.start()
+				saved := w.publish(1)
+				time.Sleep(due)
+				w.expectStored(saved)
+			})
+		})
+	}
+}
+
+func TestHonestReplicasSignNoInvention(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		replicas := w.replicas(wordShard())
+		w.corrupt(replicas[:1])
+		w.start()
+		w.publish(3)
+		few := lanesNow()
+		few.LaneBits = 2
+		for _, h := range []shard.Handover{few, lanesNow(), anHourAgo(30, 0), {Range: shard.RangeAt(0, 1)}} {
+			proposal := wire.Endorse{Shard: wordShard(), Handovers: []shard.Handover{h}}
+			endorsed, err := ask(w.ctx, replicas[0].agent, wire.EndorseMethod, replicas[1].peer(), proposal)
+			if err != nil || len(endorsed.Signed) > 0 {
+				w.Errorf("%+v got %d signatures: %v", h, len(endorsed.Signed), err)
+			}
+		}
+	})
+}
+
+// Its tombstone goes to a lane, while a replica of the home goes on showing the post.
+func TestAFlaggedAnswerShowsNoDeletedPostOfALaneThatItCouldNotRead(t *testing.T) {
+	simulate(t, 40, func(w *world) {
+		replicas := w.replicas(wordShard())
+		lanes := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(due)), shard.LaneDepth), LaneBits: 2}
+		time.Sleep(time.Until(posting.FirstAt(lanes.Range.Last() + 1).Time()))
+		lanes.Range.Start = lanes.Range.Last() + 1
+		w.plant(replicas, shard.Entry{Shard: wordShard(), Handover: lanes})
+		post := must(posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}.Post(time.Now().Add(time.Second), word))
+		w.corrupt(replicas[:1], onPages(func(_ *agent, read *wire.Read, page *wire.Page) {
+			if read.Shard == wordShard() && read.Limit > 0 {
+				page.Records = [][]byte{post.Raw}
+			}
+		}))
+		var swamped atomic.Bool
+		w.corrupt(w.members, []trick{on(wire.ReadMethod, func(c readCall) (none wire.Reply[wire.Page], _ error) {
+			if c.request.Body.Shard.LaneBits > 0 && swamped.Load() {
+				return none, transport.ErrBusy
 			}
 			return c.honest()
 		})})
 		w.start()
-		for range 10 {
-			if found, partial := w.search(w.reader, word); !partial && !slices.Equal(found, posts) {
-				w.Fatalf("a whole answer has %d of %d posts", len(found), len(posts))
-			}
-			time.Sleep(due)
+		receipt := must(w.writer.Publish(w.ctx, api.Draft{Text: word, Time: post.ID.Time()}))
+		if w.delete(receipt.ID); receipt.ID != post.ID.String() {
+			w.Fatal("another post was saved")
 		}
-		answering.Store(true)
-		time.Sleep(3 * due)
-		w.expect(posts)
+		time.Sleep(due)
+		w.expect(nil)
+		swamped.Store(true)
+		for _, query := range []string{word, word + " until:" + time.Now().UTC().Format(time.RFC3339)} {
+			if found, partial := w.search(w.reader, query); len(found) > 0 || !partial {
+				w.Errorf("%q found %d posts (partial: %t)", query, len(found), partial)
+			}
+		}
 	})
 }

@@ -69,9 +69,9 @@ func TestOnlyTheParentsHoldersCanMove(t *testing.T) {
 }
 
 // Each of these ranges is one that a shard could have split off.
-func TestOneReplicaAddsFewHandoversHoweverCredible(t *testing.T) {
+func TestOneReplicaAddsNoHandoverHoweverCredible(t *testing.T) {
 	simulate(t, 12, func(w *world) {
-		const offered, credit = 100, 10
+		const offered = 100
 		old := func(i int) shard.Entry {
 			return shard.Entry{Shard: wordShard(), Handover: shard.Handover{Range: shard.RangeAt(uint64(i)<<32, 32)}}
 		}
@@ -86,8 +86,7 @@ func TestOneReplicaAddsFewHandoversHoweverCredible(t *testing.T) {
 		w.plant(w.from(wordShard().Position())[:overlay.RoutePeers], old(0))
 		w.start()
 		time.Sleep(due)
-		// Honest holders pass on what they have taken, each on its own credit.
-		if added := len(w.entries(replicas[1], wordShard())) - shard.Capacity/2 - 1; added == 0 || added > credit*overlay.RoutePeers {
+		if added := w.handoversOn(replicas[1]) - 1; added != 0 {
 			w.Errorf("a replica took %d of %d", added, offered)
 		}
 	})
