@@ -9,6 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -104,7 +105,8 @@ func TestDrainedTiesOutliveACrashAndThreeJoins(t *testing.T) {
 		w.ExpectTied("talk", posts, 100)
 		w.ExpectTied("from:"+Must(writer.Identities(w.Ctx))[0].Key, posts, 100)
 
-		loseHandovers(w, w.Peers[2:], "talk")
+		// One signer has gone, so it takes three holders.
+		loseHandovers(w, w.Peers[2:4], "talk")
 		w.ExpectTied("talk", posts, 100)
 	})
 }
@@ -132,21 +134,23 @@ func forgetHandovers(w *World, p *Peer) {
 	}
 }
 
-// loseHandovers restarts all peers but one as if they had passed every hand-over over. A minute later they must have the word's again.
+// loseHandovers restarts some peers as if they had passed every hand-over over.
+// A minute later they must have the word's again.
 func loseHandovers(w *World, losers []*Peer, word string) {
 	w.T.Helper()
+	home := shard.Word(word).Shard
+	all := quorum.Count(w.Peers, func(p *Peer) bool { return p.Up })
 	for _, p := range losers {
 		forgetHandovers(w, p)
 	}
 	for _, p := range losers {
 		w.Start(p)
 	}
-	home := shard.Word(word).Shard
-	if holders := holdersOfHandovers(w, home); holders != 1 {
+	if holders := holdersOfHandovers(w, home); holders != all-len(losers) {
 		w.T.Fatalf("%d peers have the hand-over", holders)
 	}
 	time.Sleep(time.Minute)
-	if holders := holdersOfHandovers(w, home); holders != len(losers)+1 {
+	if holders := holdersOfHandovers(w, home); holders != all {
 		w.T.Errorf("%d peers have the hand-over again", holders)
 	}
 }
