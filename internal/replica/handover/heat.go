@@ -33,8 +33,10 @@ const (
 	watchEvery, watchNewEvery, newFor = 4 * time.Second, time.Second, 8 * time.Second
 	// renewBefore is how long before its lanes end a term that is still hot gets the next ones.
 	renewBefore = 24 * time.Second
-	// ShortLook and LongLook are spans of orders: one turn of 64 lanes, and of the most there can be.
-	ShortLook, LongLook = 1 << 21, 1 << 23
+	// ShortLook is the span of orders that a watch counts: one turn of 64 lanes.
+	ShortLook = 1 << 21
+	// LongLook is the same when a range ends: one turn of the most there can be.
+	LongLook = 1 << 23
 )
 
 // Heat is what one replica has seen of a term's new posts. The zero value has seen none.
