@@ -47,6 +47,7 @@ const (
 	Cards     uint8 = 48
 	Endorse   uint8 = 60
 	Sealed    uint8 = 61
+	Lend      uint8 = 64
 )
 
 // names does not compile if two methods share a code.
@@ -89,6 +90,7 @@ var names = [256]string{
 	Cards:     "cards",
 	Endorse:   "endorse",
 	Sealed:    "sealed",
+	Lend:      "lend",
 }
 
 // Name returns a method's name, for reports.
