@@ -8,7 +8,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/metakey"
@@ -97,7 +96,7 @@ func (a *Account) Prepare(ctx context.Context, write api.Write) (prepared api.Pr
 	}
 	var known versions
 	if write.Profile != nil {
-		if known, err = a.knownProfiles(ctx, key, time.Now()); err != nil {
+		if known, err = a.knownProfiles(ctx, key); err != nil {
 			return prepared, Explained(err)
 		}
 		if publish.KeptBy(*write.Profile) != 0 {
@@ -145,7 +144,6 @@ func (a *Account) compose(ctx context.Context, author posting.Signer, write api.
 }
 
 func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
-	started := time.Now()
 	record, err := a.open(signed)
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return api.Outcome{}, err
@@ -162,7 +160,7 @@ func (a *Account) submit(ctx context.Context, signed api.Prepared) (api.Outcome,
 		outcome.State, err = a.publisher.Delete(ctx, record)
 	default:
 		var receipt api.ProfileReceipt
-		receipt, err = a.submitProfile(ctx, record, signed.Base, started)
+		receipt, err = a.submitProfile(ctx, record, signed.Base)
 		outcome = api.Outcome{State: receipt.State, Profile: &receipt}
 	}
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/publish"
 )
 
 // Every request that writes to the disk comes in here.
@@ -22,36 +23,43 @@ func unlessStalled[T any](a *Account, request func() (T, error)) (reply T, err e
 
 // Publish returns once the post is saved, or after 2 s with a pending receipt.
 func (a *Account) Publish(ctx context.Context, draft api.Draft) (api.Receipt, error) {
+	ctx = publish.Asked(ctx)
 	return unlessStalled(a, func() (api.Receipt, error) { return a.publishDraft(ctx, draft) })
 }
 
 // Delete removes a post from every shard. It works on any of the author's devices, and is safe to repeat.
 func (a *Account) Delete(ctx context.Context, encodedID, as string) (api.State, error) {
+	ctx = publish.Asked(ctx)
 	return unlessStalled(a, func() (api.State, error) { return a.deletePost(ctx, encodedID, as) })
 }
 
 // Cancel gives up a pending write.
 func (a *Account) Cancel(ctx context.Context, id string) (api.State, error) {
+	ctx = publish.Asked(ctx)
 	return unlessStalled(a, func() (api.State, error) { return a.cancel(ctx, id) })
 }
 
 // Confirm lets a held write go on.
 func (a *Account) Confirm(ctx context.Context, id string) (api.State, error) {
+	ctx = publish.Asked(ctx)
 	return unlessStalled(a, func() (api.State, error) { return a.confirm(ctx, id) })
 }
 
 // ChangeProfile sets some fields of an identity's profile.
 func (a *Account) ChangeProfile(ctx context.Context, change api.ProfileChange) (api.ProfileReceipt, error) {
+	ctx = publish.Asked(ctx)
 	return unlessStalled(a, func() (api.ProfileReceipt, error) { return a.changeProfile(ctx, change) })
 }
 
 // RemoveProfile replaces an identity's profile with one that has no name, and is shown nowhere.
 func (a *Account) RemoveProfile(ctx context.Context, as string) (api.ProfileReceipt, error) {
+	ctx = publish.Asked(ctx)
 	return unlessStalled(a, func() (api.ProfileReceipt, error) { return a.removeProfile(ctx, as) })
 }
 
 // Submit makes a write that Prepare gave and the app has signed. It is safe to repeat.
 func (a *Account) Submit(ctx context.Context, signed api.Prepared) (api.Outcome, error) {
+	ctx = publish.Asked(ctx)
 	return unlessStalled(a, func() (api.Outcome, error) { return a.submit(ctx, signed) })
 }
 

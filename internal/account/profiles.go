@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -23,13 +24,12 @@ func (a *Account) SetProfile(ctx context.Context, draft api.ProfileDraft) (api.P
 }
 
 func (a *Account) changeProfile(ctx context.Context, change api.ProfileChange) (api.ProfileReceipt, error) {
-	started := time.Now()
 	author, release, err := a.keyring.holdOrMake(ctx, change.As)
 	if err != nil {
 		return api.ProfileReceipt{}, err
 	}
 	defer release()
-	return a.updateProfile(ctx, author.Key(), publish.Origin{New: true}, started, func(known versions) (publish.Update, error) {
+	return a.updateProfile(ctx, author.Key(), publish.Origin{New: true}, func(known versions) (publish.Update, error) {
 		if !change.Remove && a.purges.isLeaving(author.Key()) {
 			return publish.Update{}, errLeaving
 		}
@@ -40,14 +40,15 @@ func (a *Account) changeProfile(ctx context.Context, change api.ProfileChange) (
 
 // updateProfile publishes what decide makes of the known versions. Each update builds on the one before, so that must be kept or refused first.
 func (a *Account) updateProfile(
-	ctx context.Context, author posting.Key, origin publish.Origin, started time.Time, decide func(versions) (publish.Update, error),
+	ctx context.Context, author posting.Key, origin publish.Origin, decide func(versions) (publish.Update, error),
 ) (api.ProfileReceipt, error) {
 	done, err := a.publisher.TakeTurn(ctx, author.String())
 	if err != nil {
 		return api.ProfileReceipt{}, err
 	}
+	done = sync.OnceFunc(done)
 	defer done()
-	known, err := a.knownProfiles(ctx, author, started)
+	known, err := a.knownProfiles(ctx, author)
 	if err != nil {
 		return api.ProfileReceipt{}, err
 	}
@@ -56,8 +57,7 @@ func (a *Account) updateProfile(
 		return api.ProfileReceipt{}, err
 	}
 	update.Former, update.Current, update.Sure = known.public, known.current, known.sure
-	receipt, err := a.publisher.Profile(ctx, update, origin, started)
-	return receipt, err
+	return a.publisher.Profile(ctx, update, origin, done)
 }
 
 // versions are those of a profile on the network, on this peer's disk and in its outbox.
@@ -77,8 +77,8 @@ func (a *Account) findProfile(ctx context.Context, key posting.Key) (current *po
 	return a.reader.Find(ctx, shard.Author(key, shard.People), posting.ID(key))
 }
 
-func (a *Account) knownProfiles(ctx context.Context, key posting.Key, started time.Time) (known versions, err error) {
-	reading, cancel := context.WithDeadline(ctx, started.Add(profileReadTime))
+func (a *Account) knownProfiles(ctx context.Context, key posting.Key) (known versions, err error) {
+	reading, cancel := context.WithDeadline(ctx, publish.AskedAt(ctx).Add(profileReadTime))
 	defer cancel()
 	known.current, known.sure = a.findProfile(reading, key)
 	// The outbox comes first, since a profile is seen before it leaves that.
@@ -132,8 +132,10 @@ func (a *Account) nextVersion(newest *posting.Record) uint64 {
 }
 
 // submitProfile publishes an app's profile, unless a later version would void it, or it keeps fields of one, base, that is no longer the newest.
-func (a *Account) submitProfile(ctx context.Context, profile *posting.Record, base *uint64, started time.Time) (api.ProfileReceipt, error) {
-	return a.updateProfile(ctx, profile.Author, publish.Origin{}, started, func(known versions) (publish.Update, error) {
+func (a *Account) submitProfile(
+	ctx context.Context, profile *posting.Record, base *uint64,
+) (api.ProfileReceipt, error) {
+	return a.updateProfile(ctx, profile.Author, publish.Origin{}, func(known versions) (publish.Update, error) {
 		update := publish.Update{Profile: profile, Builds: base != nil}
 		// The note tells a repeat of a write that has since been replaced from one that came too late.
 		note, noted := append([]byte(metakey.EditPrefix), profile.Sum[:]...), false

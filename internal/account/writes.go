@@ -19,7 +19,9 @@ func (a *Account) publishDraft(ctx context.Context, draft api.Draft) (api.Receip
 	if err != nil {
 		return api.Receipt{}, err
 	}
-	origin := publish.Origin{New: draft.Time.IsZero(), Dated: !draft.Time.IsZero(), RequestID: draft.RequestID}
+	origin := publish.Origin{
+		New: draft.Time.IsZero(), Dated: !draft.Time.IsZero(), RequestID: draft.RequestID, Imported: draft.Import != "",
+	}
 	if held, err := a.isHeldBack(ctx, author, post, draft, origin); held {
 		return bareReceipt(post.ID, api.Deleted), nil
 	} else if err != nil {

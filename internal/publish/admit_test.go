@@ -80,7 +80,7 @@ func TestWhatRulingsComeTo(t *testing.T) {
 			got = "admitted"
 		case decided && r.taken:
 			got = "taken"
-		case decided && errors.Is(r.err, errNoSuchPost):
+		case decided && (errors.Is(r.err, errNoSuchPost) || errors.Is(r.err, errFull)):
 			got = "refused"
 		case decided:
 			got = "something else"

@@ -91,7 +91,7 @@ func (p *Publisher) DeleteInBulk(ctx context.Context, tombstone *posting.Record)
 	j, err := p.startDelete(tombstone, Origin{unbounded: true})
 	for j != nil && err == nil {
 		var state api.State
-		if state, err = j.await(ctx, patience); state == api.Saved || j.waitsFor() != api.ForNetwork || j.ctx.Err() != nil {
+		if state, err = j.await(ctx); state == api.Saved || j.waitsFor() != api.ForNetwork || j.ctx.Err() != nil {
 			return state, err
 		}
 	}

@@ -26,7 +26,7 @@ func (p *Publisher) Cancel(ctx context.Context, id string) (api.State, error) {
 	var state api.State
 	switch {
 	case j.ByCancel:
-		state, err = j.await(ctx, patience)
+		state, err = j.await(ctx)
 	case j.record.Kind == posting.Post:
 		state, err = j.cancelPost(ctx)
 	case j.record.Kind == posting.Profile:

@@ -2,7 +2,6 @@ package publish
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -23,7 +22,6 @@ type caution struct {
 	// Insists says that the member wants a post sent though its author's shard may lack cutoffs.
 	Insists bool `cbor:"5,keyasint,omitzero"`
 }
-
 
 // hold is empty for a write that may go on.
 func (c caution) hold() api.Hold {

@@ -36,7 +36,7 @@ func (p *Publisher) Confirm(ctx context.Context, id string) (api.State, error) {
 	if err != nil {
 		return "", err
 	}
-	return j.await(ctx, patience)
+	return j.await(ctx)
 }
 
 // hold says why the job waits for its member, if it does.

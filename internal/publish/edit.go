@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -66,8 +65,9 @@ type Update struct {
 	Alongside func(store.Writer) error
 }
 
-// Profile publishes a profile, also to the shards of the former ones' names. The caller's wait counts from started.
-func (p *Publisher) Profile(ctx context.Context, u Update, origin Origin, started time.Time) (api.ProfileReceipt, error) {
+// Profile publishes a profile, also to the shards of the former ones' names. It calls decided once that
+// is kept or refused, and the next update can build on it.
+func (p *Publisher) Profile(ctx context.Context, u Update, origin Origin, decided func()) (api.ProfileReceipt, error) {
 	t := task{Record: u.Profile.Raw, Keeps: u.Keeps, Builds: u.Builds, Above: Newest(u.Former...).Version}
 	if u.Keeps != 0 {
 		t.Base = Newest(u.Former...).Raw
@@ -84,7 +84,9 @@ func (p *Publisher) Profile(ctx context.Context, u Update, origin Origin, starte
 	if err != nil {
 		return api.ProfileReceipt{}, err
 	}
-	state, err := j.await(ctx, patience-time.Since(started))
+	_ = j.awaitFate(ctx, AskedAt(ctx)) // await says so again
+	decided()
+	state, err := j.await(ctx)
 	if err != nil {
 		return api.ProfileReceipt{}, err
 	}

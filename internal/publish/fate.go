@@ -26,7 +26,8 @@ type fate struct {
 	// inOutbox may be read without the lock.
 	inOutbox atomic.Bool
 	// dropped is the reason, if it was.
-	dropped error
+	dropped  error
+	finished bool
 }
 
 var (
@@ -59,7 +60,12 @@ func (j *job) keep() error {
 	if j.inOutbox.Load() {
 		return nil
 	}
-	return j.unlessDropped(j.write)
+	return j.unlessDropped(func() error {
+		if j.finished { // without ever needing the outbox
+			return nil
+		}
+		return j.write()
+	})
 }
 
 // refuse drops the write, unless it has been kept.

@@ -40,7 +40,7 @@ func (p *Publisher) submit(t task, record *posting.Record, origin Origin, alongs
 	period, overCount := wire.PeriodAt(now, p.Rules.Period), false
 	switch t.Accepted, t.Doubt = now.UnixMicro(), p.Clock.Doubt(); {
 	case record.Kind == posting.Tombstone:
-	case p.slots.count(record, period):
+	case (!origin.Imported || p.slots.mayImport(record.Author, period)) && p.slots.count(record, period):
 		t.Slot = p.slots.pick(record.Author, period)
 	case origin.New:
 		return nil, p.overRate(period)

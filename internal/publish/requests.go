@@ -70,20 +70,3 @@ func (p *Publisher) postOnce(ctx context.Context, post *posting.Record, origin O
 	}
 	return p.post(ctx, post, origin, func(w store.Writer) error { return w.Put(store.Meta, r.key, append(post.ID[:], r.content...)) })
 }
-
-// TakeTurn waits until nobody else holds a name, and holds it until done is called.
-func (p *Publisher) TakeTurn(ctx context.Context, name string) (done func(), err error) {
-	mine := make(chan struct{})
-	for {
-		held, taken := p.turns.LoadOrStore(name, mine)
-		if !taken {
-			return func() {
-				p.turns.Delete(name)
-				close(mine)
-			}, nil
-		}
-		if !await(ctx, held.(chan struct{})) {
-			return nil, ctx.Err()
-		}
-	}
-}

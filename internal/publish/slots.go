@@ -53,6 +53,17 @@ func (s *slots) count(record *posting.Record, period uint64) bool {
 	return a.accepted[record.Sum]
 }
 
+// importsLeave is the part of the rate, rounded up, that imports leave to the member's other writes.
+const importsLeave = 10
+
+// mayImport reports whether a period has more room than imports must leave. They may always take one slot.
+func (s *slots) mayImport(author posting.Key, period uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a := s.of(author, period)
+	return max(len(a.accepted), len(a.taken)) < max(s.rate*(importsLeave-1)/importsLeave, 1)
+}
+
 // uncount undoes count for a write that was refused, cancelled or free.
 func (s *slots) uncount(record *posting.Record) {
 	s.mu.Lock()

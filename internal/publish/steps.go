@@ -189,7 +189,8 @@ func (j *job) restorePost() {
 }
 
 // finish takes the task out of the outbox, and leaves a receipt if it concerns a post of this peer.
-func (j *job) finish() error {
+func (j *job) finish() (err error) {
+	defer func() { j.finished = err == nil }()
 	id := j.record.ID
 	j.Caution = *j.caution.Load()
 	j.mu.Lock()

@@ -72,36 +72,6 @@ func TestKnownBugALinkBelowTheUploadLimitKeepsPostsPending(t *testing.T) {
 	})
 }
 
-// A refusal leaves no receipt, so each repeat begins its own wait once it has the turn.
-func TestKnownBugOverlappingRepeatsOverTheRateAreAnsweredInTurn(t *testing.T) {
-	const rate = 4
-	InWorld(t, 5, rate, func(t *testing.T, w *World) {
-		phone := w.Phone()
-		w.LaptopOf(phone)
-		Offline(phone, true)
-		var late atomic.Bool
-		var sending sync.WaitGroup
-		for _, word := range Numbered("word", 4*rate) {
-			draft := api.Draft{Text: word, Time: time.Now().Add(-time.Hour), RequestID: word}
-			for range 3 {
-				sending.Go(func() {
-					began := time.Now()
-					_, _ = phone.Publish(w.Ctx, draft) // most are refused
-					late.CompareAndSwap(false, time.Since(began) > 3*time.Second)
-				})
-			}
-			time.Sleep(400 * time.Millisecond)
-		}
-		sending.Wait()
-		knownbug.Sometimes(t, func() error {
-			if late.Load() {
-				return errors.New("a post is answered after over 3 s")
-			}
-			return nil
-		})
-	})
-}
-
 func TestKnownBugManyRenamesKeepReplicasOutboxesFull(t *testing.T) {
 	Long(t)
 	InWorld(t, 0, 1000, func(t *testing.T, w *World) {

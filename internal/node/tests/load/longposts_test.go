@@ -36,23 +36,20 @@ func TestLongPostsDoNotTakeAGoroutineForEveryTerm(t *testing.T) {
 	})
 }
 
-// Goroutines stand for memory. There are places for 1,024 deliveries, but each post also has some of its own.
-func TestKnownBugPendingPostsWithManyTermsHaveNoBoundOnTheirDeliveries(t *testing.T) {
-	const posts, characters, places = 8, 490, 1024
+// Goroutines stand for memory.
+func TestOnlyTheDeliveriesThatRunHaveGoroutines(t *testing.T) {
+	const posts, characters, places = 8, 490, 256
 	synctest.Test(t, func(t *testing.T) {
 		w := NewWorld(t, 5, 100)
 		w.Tune = func(cfg *node.Config) { cfg.ClientOnly, cfg.UploadBitsPerSecond = true, 400_000 }
 		phone, most, stacks := w.Add(), 0, make([]byte, 16<<20)
 		for i := range posts {
 			Must(phone.Publish(w.Ctx, api.Draft{Text: manyTerms(i, characters)}))
-			most = max(most, bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("deliverAll.func")))
+			most = max(most, bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("enqueue.func")))
 		}
-		knownbug.Sometimes(t, func() error {
-			if most > places+posts {
-				return fmt.Errorf("%d pending posts had %d goroutines for their deliveries", posts, most)
-			}
-			return nil
-		})
+		if most == 0 || most > places {
+			t.Errorf("%d pending posts had %d goroutines for their deliveries", posts, most)
+		}
 	})
 }
 

@@ -1,0 +1,96 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// patience is how long a caller waits for a write before it is told that it is pending.
+const patience = 2 * time.Second
+
+type askedKey struct{}
+
+// Asked returns the context of a request that has just come. Whatever it waits for counts against its one patience.
+func Asked(ctx context.Context) context.Context {
+	return context.WithValue(ctx, askedKey{}, time.Now())
+}
+
+// AskedAt returns when a request came. The peer's own work has its whole patience at any time.
+func AskedAt(ctx context.Context) time.Time {
+	if at, ok := ctx.Value(askedKey{}).(time.Time); ok {
+		return at
+	}
+	return time.Now()
+}
+
+// TakeTurn waits until nobody else holds a name, and holds it until done is called.
+// The first to come is served first, so no request waits for one that has more patience left.
+func (p *Publisher) TakeTurn(ctx context.Context, name string) (done func(), err error) {
+	mine := make(chan struct{})
+	done = func() {
+		p.turns.CompareAndDelete(name, mine)
+		close(mine)
+	}
+	before, taken := p.turns.Swap(name, mine)
+	if !taken || await(ctx, before.(chan struct{})) {
+		return done, nil
+	}
+	go func() {
+		<-before.(chan struct{})
+		done()
+	}()
+	return nil, ctx.Err()
+}
+
+// awaitFate returns once a write has ended or is kept, and else why it was refused.
+func (j *job) awaitFate(ctx context.Context, asked time.Time) error {
+	// The disk gets the second half of the patience. Some writes use all of it to learn that they must be refused.
+	wait := patience / 2
+	if j.overCount || j.record.Kind == posting.Tombstone {
+		wait = patience
+	}
+	if j.isSavedBy(ctx, asked.Add(wait)) {
+		return nil
+	}
+	if j.overCount {
+		j.refuse(j.overRate(wire.PeriodAt(time.UnixMicro(j.first.Accepted), j.Rules.Period)))
+	}
+	return j.keep()
+}
+
+// await returns Saved, or the reason for a refusal. Failing either in time, it keeps the write and returns Pending.
+func (j *job) await(ctx context.Context) (api.State, error) {
+	select {
+	case j.repeated <- struct{}{}:
+	default:
+	}
+	asked := AskedAt(ctx)
+	err := j.awaitFate(ctx, asked)
+	if err == nil && j.isSavedBy(ctx, asked.Add(patience)) {
+		return api.Saved, nil
+	}
+	if err == nil && j.ctx.Err() != nil {
+		err = j.unlessDropped(func() error { return nil })
+	}
+	if err != nil && !errors.Is(err, errRedated) {
+		return "", err
+	}
+	return api.Pending, ctx.Err()
+}
+
+func (j *job) isSavedBy(ctx context.Context, deadline time.Time) bool {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	await(ctx, j.done)
+	select {
+	case <-j.done:
+		return j.saved
+	default:
+		return false
+	}
+}
