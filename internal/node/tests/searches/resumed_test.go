@@ -43,10 +43,16 @@ func (p *leavingPeer) Watch(ctx context.Context, request api.Request) iter.Seq2[
 }
 
 // followAcrossABreak follows a search through an API in front of a leavingPeer, and returns what it sent, and whether it ended by itself.
-func followAcrossABreak(w *World, p *Peer, query string, beforeLeaving func()) (sent string, ended bool) {
+func followAcrossABreak(
+	w *World, p *Peer, query string, after time.Duration, meanwhile func(),
+) (sent string, ended bool) {
 	w.T.Helper()
-	ctx, cancel := context.WithTimeout(w.Ctx, 18*Due)
+	ctx, cancel := context.WithTimeout(w.Ctx, 10*time.Minute)
 	defer cancel()
+	beforeLeaving := func() {
+		meanwhile()
+		time.AfterFunc(after, cancel)
+	}
 	request := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/v1/search/live?q="+query, nil)
 	request.Header.Set("Authorization", "Bearer token")
 	behind, reply := &leavingPeer{Peer: p, beforeLeaving: beforeLeaving}, httptest.NewRecorder()
@@ -61,7 +67,7 @@ func TestAResumedStreamDoesNotRemakeARemovedIdentity(t *testing.T) {
 	InWorld(t, 5, 1000, func(t *testing.T, w *World) {
 		member := w.Peers[1]
 		w.Save(member, api.Draft{Text: "mine"})
-		followAcrossABreak(w, member, "from:me", func() {
+		followAcrossABreak(w, member, "from:me", 18*Due, func() {
 			if err := member.RemoveIdentity(w.Ctx, api.DefaultIdentity); err != nil {
 				t.Error(err)
 			}
@@ -79,7 +85,7 @@ func TestAResumedStreamGoesOnWhileNobodyHasItsName(t *testing.T) {
 			time.Sleep(Due)
 		}
 		rename("ana")
-		_, ended := followAcrossABreak(w, w.Peers[1], "from:@ana", func() { rename("bea") })
+		_, ended := followAcrossABreak(w, w.Peers[1], "from:@ana", 18*Due, func() { rename("bea") })
 		if ended {
 			t.Error("the stream ended")
 		}
@@ -93,7 +99,7 @@ func TestAResumedStreamFillsItsGapAndLooksAfterItsOldPosts(t *testing.T) {
 		old := w.Save(author, api.Draft{Text: "storm", Time: time.Now().Add(-meanwhile * time.Hour)})
 		time.Sleep(Due)
 		var deleting sync.WaitGroup
-		sent, _ := followAcrossABreak(w, w.Peers[1], "storm", func() {
+		sent, _ := followAcrossABreak(w, w.Peers[1], "storm", 6*Due, func() {
 			for i := range meanwhile {
 				w.Save(author, api.Draft{Text: fmt.Sprint("storm ", i), Time: time.Now().Add(-time.Duration(i) * time.Hour)})
 			}
