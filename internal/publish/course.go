@@ -193,10 +193,11 @@ func (c *course) meet(others []*posting.Record) {
 	for _, other := range others {
 		known := func(raw []byte) bool { return posting.SumOf(raw) == other.Sum }
 		switch {
-		case !rivals(c.subject, other) || slices.ContainsFunc(c.Former, known):
+		case !rivals(c.subject, other):
 		case other.Supersedes(c.subject):
 			c.moveOn(other)
 			return
+		case slices.ContainsFunc(c.Former, known):
 		case other.Kind == posting.Post || !other.SameNames(c.subject):
 			c.Former = append(c.Former, other.Raw)
 		}
