@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -90,7 +89,7 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		reachAdvice += " The network was founded on a public address, so only peers on public addresses store."
 	}
 	joined, level, skew := o.Joined(), o.Standing().Level, n.clock.Skew()
-	report(presence.Outside, "other_addresses", fmt.Sprintf("The network's members are at %v addresses, and this device cannot reach them there.", presence.Realm), outsideAdvice(presence.Realm))
+	report(presence.Outside, "other_addresses", outsideMessage(presence), outsideAdvice(presence))
 	report(!joined && !presence.Outside && version == nil, "not_joined", "No other peer of the network has answered.",
 		"Check the connection, or restart with --join and the address of a running peer.")
 	report(joined && n.replica != nil && presence.Unreachable, "not_reachable",
@@ -121,11 +120,4 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 	report(skew.Abs() > noticeableSkew, "clock_wrong", fmt.Sprintf("This device's clock is %s off the network's, which the peer uses instead.", skew.Abs().Round(time.Second)),
 		"Turn on automatic time.")
 	return problems
-}
-
-func outsideAdvice(realm network.Realm) string {
-	if realm == network.Loopback4 || realm == network.Loopback6 {
-		return "That network serves only its own machine. For one that others can join, give every --join the machine's own address."
-	}
-	return fmt.Sprintf("Connect this device to %v, and let --listen include it. The peer keeps trying.", realm)
 }

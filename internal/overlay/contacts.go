@@ -71,7 +71,7 @@ func contactsOfAPlace(rules network.Rules, size float64) float64 {
 
 // contacts are spread evenly round the ring.
 type contacts struct {
-	list []*contact // sorted by position, one for each
+	list []*contact // sorted by position; one for each position, and one for each key
 }
 
 func (cs *contacts) search(pos ring.Position) int {
@@ -130,7 +130,8 @@ func (cs *contacts) wants(pos ring.Position, size float64) bool {
 func (cs *contacts) add(c *contact, size float64) {
 	step := spacing(size)
 	cs.list = slices.DeleteFunc(cs.list, func(old *contact) bool {
-		return old.Pos == c.Pos || len(cs.list) > minContacts && !old.counts(size) && distance(old.Pos, c.Pos) < step
+		useless := len(cs.list) > minContacts && !old.counts(size) && distance(old.Pos, c.Pos) < step
+		return old.Pos == c.Pos || old.ID == c.ID || useless
 	})
 	cs.list = slices.Insert(cs.list, cs.search(c.Pos), c)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/upload"
 )
@@ -70,7 +71,10 @@ func (o *Overlay) greetSeed(ctx context.Context, addr netip.AddrPort) bool {
 	if _, ok = o.greet(ctx, instead); !ok {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		o.reach.outside = new(network.RealmOf(instead.Addr))
+		o.reach.outside, o.reach.walled = new(network.RealmOf(instead.Addr)), netip.AddrPort{}
+		if *o.reach.outside == network.RealmOf(addr) {
+			o.reach.walled = instead.Addr
+		}
 	}
 	return ok
 }
@@ -107,12 +111,20 @@ func (o *Overlay) serveGreet(ctx context.Context, from peerid.Peer, req Greet) (
 	if o.alone() && guessed && network.RealmOf(dialed) != o.realm() && o.dialable(dialed) {
 		o.standAlone(dialed)
 	}
-	if member := o.memberIn(o.realm()); member.Addr.IsValid() && network.RealmOf(member.Addr) != network.RealmOf(dialed) {
+	elsewhere := network.RealmOf(dialed) != o.realm() || network.IsPublic(dialed.Addr()) && o.isWalledIn()
+	if member := o.memberIn(o.realm()); elsewhere && member.Addr.IsValid() {
 		return Greeted{Instead: member}, nil
 	}
 	o.expectVisitor(from, transport.Earn(ctx, pingBytes))
 	o.others.visitedAt = o.clock.Elapsed()
 	return Greeted{Status: o.status(), Observed: from.Addr, Deputies: o.contacts.sample(o.rng, maxDeputies)}, nil
+}
+
+// isWalledIn reports whether the network runs at private addresses alone. A joiner that has come through a
+// forwarded port must then reach one of those, or every lookup would lead it nowhere.
+func (o *Overlay) isWalledIn() bool {
+	isPublic := func(e *entry) bool { return network.IsPublic(e.Peer.Addr.Addr()) }
+	return o.level() == standing.Whole && !o.alone() && !slices.ContainsFunc(o.table.live, isPublic)
 }
 
 // expectVisitor makes a visitor of a peer that has greeted us, once it has shown that it receives at its address.

@@ -29,6 +29,8 @@ type moves struct {
 	// doubtful are members, as listed, whose calls are forwarded. Each may be a copy that has yet to find that out,
 	// so its votes count as a doubled peer's until this peer has been Whole with one.
 	doubtful []peerid.Peer
+	// witnesses is how many answered the last census, and so could say where this peer is.
+	witnesses int
 }
 
 // seek asks around for members that have moved, for as long as some may have. It is called after each round.
@@ -122,6 +124,7 @@ func (o *Overlay) forward(listed peerid.Peer, to netip.AddrPort) {
 
 // reviewDoubtful follows a census.
 func (o *Overlay) reviewDoubtful(c *standing.Census) {
+	o.moves.witnesses = c.Answers()
 	state := o.footing.state
 	whole := o.level() == standing.Whole && state.ConnectedSince(c.Began()-1)
 	o.moves.doubtful = slices.DeleteFunc(o.moves.doubtful, func(p peerid.Peer) bool {

@@ -47,4 +47,7 @@ func (o *Overlay) heardFrom(m Member, s Status) {
 	}
 }
 
-func (o *Overlay) contactsChanged() { o.unsaved.tables = true }
+func (o *Overlay) contactsChanged() {
+	o.unsaved.tables = true
+	o.wakeSaver.raise() // a few contacts can all be replaced before the next routine save
+}

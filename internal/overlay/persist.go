@@ -110,7 +110,12 @@ func (o *Overlay) restore(s *snapshot) {
 	now := o.clock.Elapsed()
 	o.own.record, o.own.founder = s.own.Record, s.own.Founder
 	o.others.report(o.id, s.own.Size, now)
+	seen := map[peerid.ID]bool{} // earlier releases also saved the places that a member had left
 	for _, c := range s.tables.Contacts[:min(len(s.tables.Contacts), maxContacts)] {
+		if seen[c.Peer.ID] {
+			continue
+		}
+		seen[c.Peer.ID] = true
 		o.contacts.list = append(o.contacts.list, &contact{Member: o.place(c.Peer), rtt: c.RTT, amongst: c.Amongst})
 	}
 	if s.own.Self.ID != o.id {

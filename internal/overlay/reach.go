@@ -26,6 +26,8 @@ type reachability struct {
 	rounds     int
 	// outside is where members are said to be, if none has answered as a member since.
 	outside *network.Realm
+	// walled is the private address that a seed of our own realm has named in vain.
+	walled netip.AddrPort
 }
 
 // reachTest collects the knocks at one address.
@@ -44,6 +46,8 @@ type Presence struct {
 	// Realm is that of the members' addresses, and Outside says that this peer cannot send to it.
 	Realm   network.Realm
 	Outside bool
+	// Walled is a member's address, if this peer is Outside because all of those are private.
+	Walled netip.AddrPort
 	// Displaced says that a storing peer is at another address than it was told to advertise.
 	Displaced bool
 	// Rival is the member that holds this peer's place, if any.
@@ -57,7 +61,7 @@ func (o *Overlay) Presence() Presence {
 	r := &o.reach
 	p := Presence{Unreachable: r.Verdict() == reach.Unreachable, Realm: o.realm()}
 	if r.outside != nil && !slices.ContainsFunc(o.contacts.list, func(c *contact) bool { return c.state == healthy }) {
-		p.Realm, p.Outside = *r.outside, true
+		p.Realm, p.Outside, p.Walled = *r.outside, true, r.walled
 	}
 	p.Displaced = o.own.member && len(r.advertised) > 0 && !slices.Contains(r.advertised, o.self.Addr)
 	if o.storing() && o.outranked(&entry{Record: Record{Peer: o.self.Peer}, pos: o.self.Pos}) {
@@ -273,7 +277,7 @@ func (o *Overlay) observe(by peerid.Peer, addr netip.AddrPort) {
 	if !o.dialable(addr) || network.RealmOf(addr) != o.realm() {
 		return
 	}
-	if o.reach.Observe(by.ID, addr, len(o.table.live) <= 2, o.clock.Elapsed()) {
+	if o.reach.Observe(by.ID, addr, o.moves.witnesses <= 1, o.clock.Elapsed()) {
 		o.wakeReach.raise()
 	}
 }

@@ -8,11 +8,12 @@ import (
 	"github.com/murmur-search/murmur/internal/peerid"
 )
 
-// sighting is an address other than its own at which others have begun to see the peer.
+// sighting is where others have seen the peer since one last saw it at its own address.
 type sighting struct {
-	addr      netip.AddrPort
+	addr      netip.AddrPort // the latest
 	by        peerid.ID
-	confirmed bool // a second peer agrees, so it is not one liar's proxy
+	seconded  bool // two have seen it elsewhere; they need not agree, since some NATs give each partner another port
+	confirmed bool // two agree, so it is not one liar's proxy
 }
 
 func (s *sighting) forget(own netip.AddrPort) {
@@ -37,31 +38,25 @@ func (j *Judge) Observe(by peerid.ID, addr netip.AddrPort, sole bool, now time.D
 	if port := j.advertised.Port(); port != 0 {
 		addr = netip.AddrPortFrom(addr.Addr(), port) // a forwarded port outlasts the router's address
 	}
-	s := &j.sighting
-	switch {
-	case addr == j.addr && j.verdict.Stores():
-		*s, j.remembered = sighting{}, false
+	if addr == j.addr && j.verdict.Stores() {
+		j.sighting, j.remembered = sighting{}, false
 		return false
-	case addr != s.addr:
-		// Some NATs give each partner another port, so two need not agree on where a restarted peer is.
-		due = j.remembered && !j.scattered && s.addr.IsValid() && by != s.by && j.verdict.Stores()
-		*s = sighting{addr: addr, by: by}
 	}
-	if due {
-		j.scattered, j.due, j.pause = true, min(j.due, now), 0
+	last := j.sighting
+	second := j.verdict.Stores() && last.addr.IsValid() && (by != last.by || sole)
+	next := sighting{addr, by, last.seconded || second, addr == last.addr && (last.confirmed || second)}
+	j.sighting = next
+	if due = next.seconded && !last.seconded || next.confirmed && !last.confirmed; due {
+		j.due, j.pause = min(j.due, now), 0
 	}
-	if s.confirmed || by == s.by && !sole || !j.verdict.Stores() {
-		return due
-	}
-	s.confirmed, j.due, j.pause = true, min(j.due, now), 0
-	return true
+	return due
 }
 
 // MayBeAstray reports whether a restarted peer has been seen only elsewhere, and no knock has reached it yet.
 func (j *Judge) MayBeAstray() bool { return j.remembered && j.sighting.addr.IsValid() }
 
 // Astray is MayBeAstray on the word of two peers.
-func (j *Judge) Astray() bool { return j.MayBeAstray() && (j.sighting.confirmed || j.scattered) }
+func (j *Judge) Astray() bool { return j.remembered && j.sighting.seconded }
 
 // candidates lists the addresses that the peer might have, the one that it would rather have first.
 func (j *Judge) candidates() (addrs []netip.AddrPort) {

@@ -111,8 +111,6 @@ type Judge struct {
 	sighting   sighting
 	// remembered says that only the disk speaks for the address: nobody has seen the peer there, and no knock has arrived.
 	remembered bool
-	// scattered says that two peers have meanwhile seen it at two other addresses.
-	scattered bool
 }
 
 // Founder returns the judge of a peer that starts a network. Joiners are yet to show whether it is right.
@@ -153,7 +151,8 @@ func (j *Judge) Plan(now time.Duration, members int) Plan {
 	// A quorum that works through its members' own holes is not given up for the sake of a stranger who has yet to come.
 	needed := j.verdict.Stores() && members <= ring.Quorum
 	p := Plan{Addrs: j.candidates(), Disguise: j.wantsDisguise(now) && !needed}
-	p.Routine = j.verdict == Reachable && j.failures == 0 && !j.sighting.confirmed && !j.Astray() && j.Trusts(now) && slices.Equal(p.Addrs, []netip.AddrPort{j.addr})
+	settled := j.verdict == Reachable && j.failures == 0 && !j.sighting.seconded
+	p.Routine = settled && j.Trusts(now) && slices.Equal(p.Addrs, []netip.AddrPort{j.addr})
 	return p
 }
 
@@ -192,7 +191,7 @@ func (j *Judge) Conclude(now time.Duration, findings []Finding) {
 		j.pause = min(j.pause, restPause)
 	case j.verdict != Reachable || j.failures > 0 || f.Outcome == Void || f.Outcome.vague() && j.vague == 1:
 		j.pause = min(j.pause, openPause)
-	case j.sighting.confirmed || j.advertised.IsValid() && j.advertised != j.addr:
+	case j.sighting.seconded || j.advertised.IsValid() && j.advertised != j.addr:
 		j.pause = watchPause
 	default:
 		j.pause = restPause

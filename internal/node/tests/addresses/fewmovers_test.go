@@ -3,10 +3,12 @@ package addresses_test
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/knownbug"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 )
@@ -108,10 +110,39 @@ func TestTwoOfThreeReturnAtNewAddresses(t *testing.T) {
 	}
 }
 
-// One mover resigns before a second peer has told it its address. The other two may be copies, and are then too few.
-func TestKnownBugThreeOfFourAtNewAddressesWaitForTheFourth(t *testing.T) {
+// A mover that waited for a second witness would resign. The other two may be copies, and would then be too few.
+func TestThreeOfFourAtNewAddressesGoOnWithoutTheFourth(t *testing.T) {
 	InEmptyWorld(t, nil, func(t *testing.T, w *World) {
-		err := outage{"10.1", 4, 3, 1, true}.play(w)
-		knownbug.Sometimes(t, func() error { return err })
+		if err := (outage{"10.1", 4, 3, 1, true}).play(w); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// Each mover reaches only the third, so one peer's word must be enough for it to test its address.
+func TestTwoOfThreeRunningPeersChangeTheirAddressesTogether(t *testing.T) {
+	var sockets []*Roaming
+	roam := func(cfg *node.Config) {
+		socket := new(Roaming)
+		socket.Current.Store(cfg.Conn.(*simnet.Conn))
+		cfg.Conn, sockets = socket, append(sockets, socket)
+	}
+	InEmptyWorld(t, roam, func(t *testing.T, w *World) {
+		// In a larger network they pass their tests for sure, and the next are ten minutes away.
+		foundIn(w, "10.1", 5)
+		for _, p := range w.Peers[1:3] {
+			w.Kill(p)
+			time.Sleep(time.Minute)
+		}
+		w.Peers = slices.Delete(w.Peers, 1, 3)
+		for i, socket := range sockets[3:] {
+			mover := w.Peers[1+i]
+			mover.Host = Must(w.Net.Add(HomeLink))
+			_ = socket.Current.Swap(mover.Host.Listen()).Close() // it cannot fail
+		}
+		awaitNewAddresses(w, time.Minute)
+		if err := w.Recovers(w.Peers[0]); err != nil {
+			t.Error(err)
+		}
 	})
 }
