@@ -45,6 +45,9 @@ const (
 	Notice    uint8 = 45
 	Companion uint8 = 47
 	Cards     uint8 = 48
+	Endorse   uint8 = 60
+	Sealed    uint8 = 61
+	Lend      uint8 = 64
 )
 
 // names does not compile if two methods share a code.
@@ -85,6 +88,9 @@ var names = [256]string{
 	Notice:    "notice",
 	Companion: "companion",
 	Cards:     "cards",
+	Endorse:   "endorse",
+	Sealed:    "sealed",
+	Lend:      "lend",
 }
 
 // Name returns a method's name, for reports.
