@@ -44,7 +44,8 @@ func (a *Account) reindex(ctx context.Context, identity api.Identity) (done bool
 		return true
 	}
 	defer release()
-	_, err = a.updateProfile(ctx, author.Key(), publish.Origin{New: true}, func(known versions) (update publish.Update, err error) {
+	origin := publish.Origin{New: true}
+	_, err = a.updateProfile(ctx, author.Key(), origin, func(known versions) (update publish.Update, err error) {
 		old := known.newest()
 		switch {
 		case !known.sure || len(known.unsent) > 0:

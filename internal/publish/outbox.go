@@ -123,7 +123,8 @@ func (p *Publisher) resumeTask(key []byte, t task, record *posting.Record) {
 		return
 	}
 	p.slots.hold(record.Author, t.Slot)
-	if period := p.period(); record.Kind != posting.Tombstone && period == wire.PeriodAt(time.UnixMicro(t.Accepted), p.Rules.Period) {
+	period := wire.PeriodAt(time.UnixMicro(t.Accepted), p.Rules.Period)
+	if record.Kind != posting.Tombstone && period == p.period() {
 		p.slots.count(record, period)
 	}
 	j := p.newJob(key, t, record)

@@ -217,7 +217,8 @@ func (j *job) finish() (err error) {
 		}
 		before, madeHere := keptIn(w, id)
 		switch {
-		case j.record.Kind == posting.Tombstone && (j.isDuty() || !madeHere && !j.Unfinished), before.State == api.Deleted:
+		case j.record.Kind == posting.Tombstone && (j.isDuty() || !madeHere && !j.Unfinished),
+			before.State == api.Deleted:
 			return nil
 		case j.subject.Kind == posting.Tombstone:
 			receipt = kept{State: api.Deleted}
