@@ -15,6 +15,9 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
+// lapsingTime is the end of a period, in which its unused slots are spare.
+const lapsingTime = 5 * time.Second
+
 // mending is what came of a try at putting a saved record back.
 type mending uint8
 
