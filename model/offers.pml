@@ -62,7 +62,8 @@ byte changes;
  * Failing that, it renews without those that made the offer if it can.
  */
 inline renew(heard, offers) {
-	needed = count(heard & ~offers) < 2 + has(strangers, _pid) && rule(OFFER_HOLDS_LEASE);
+	/* A newcomer needs three of the old set, unless liars tell it that there was none. */
+	needed = count(heard & ~offers) < 2 + (has(strangers, _pid) && !HOSTILE) && rule(OFFER_HOLDS_LEASE);
 	if
 	:: offers != 0 && (
 	   (sealed && !has(newcomers, _pid) && rule(COPY_SEALED)) ||
