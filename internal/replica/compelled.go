@@ -117,7 +117,8 @@ func offerMatter(offer *wire.Offer) (m matter[wire.Written], ok bool) {
 
 func (r *Replica) admitMatter(admit *wire.Admit) (m matter[wire.Ruling], ok bool) {
 	record, at, err := parseAdmit(admit)
-	if err != nil || !r.gate.inForce(admit.Period) || record.Kind == posting.Tombstone && r.Verifier.Verify(record) != nil {
+	if err != nil || !r.gate.inForce(admit.Period) ||
+		record.Kind == posting.Tombstone && r.Verifier.Verify(record) != nil {
 		return m, false
 	}
 	m.Matter = summons.Matter{At: at, Record: wire.RefOf(record.ID, record.Sum), Compelling: summons.Progress}

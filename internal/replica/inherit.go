@@ -52,7 +52,8 @@ func (r *Replica) inherit(fetched *wire.Fetched) error {
 	var owed []*duty
 	var losers []*posting.Record
 	for _, raw := range fetched.Displaced[:min(len(fetched.Displaced), len(winners)*wire.MaxOthers)] {
-		if loser, err := r.Verifier.Open(raw); err == nil && winners[loser.ID] != nil && !r.displaced.owed.Contains(loser.Sum) {
+		if loser, err := r.Verifier.Open(raw); err == nil && winners[loser.ID] != nil &&
+			!r.displaced.owed.Contains(loser.Sum) {
 			losers = append(losers, loser)
 		}
 	}

@@ -36,7 +36,8 @@ func (g *gate) checkAdmission(ctx context.Context, e shard.Entry, pass *wire.Pas
 	if known, ok := g.admitted.Get(ref); ok && bytes.Equal(known.Raw, record.Raw) && g.inForce(known.pass.Slot.Period) {
 		return nil
 	}
-	// Each key has only one card, and each post one tombstone, which takes no more room. Fellows could bring any record by repair.
+	// Each key has only one card, and each post one tombstone, which takes no more room.
+	// Fellows could bring any record by repair.
 	if record.Kind == posting.Card || record.Kind == posting.Tombstone && g.r.holds(e.Key()) {
 		return g.r.Verifier.Verify(record)
 	}
