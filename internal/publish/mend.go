@@ -1,0 +1,134 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/recheck"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// lapsingTime is the end of a period, in which its unused slots are spare.
+const lapsingTime = 5 * time.Second
+
+// mending is what came of a try at putting a saved record back.
+type mending uint8
+
+const (
+	// unmended also stands for a try that has worked, since only the next look shows that.
+	unmended mending = iota
+	superseded
+	needsSlot
+)
+
+// mend writes a record again to the sites that lack it. It keeps nothing in the outbox, since the record is saved.
+func (p *Publisher) mend(ctx context.Context, c *check, record *posting.Record, found map[int]recheck.Finding) mending {
+	j := p.newJob(nil, task{Record: c.Record, Admitted: true, Admission: c.Admission, Caution: c.Caution}, record)
+	defer j.stop()
+	defer j.lingering.Wait()
+	defer context.AfterFunc(ctx, j.stop)()
+
+	if p.hasTask(record.ID) || record.Kind == posting.Post && p.Barred(record) != nil {
+		return unmended
+	}
+	asked := j.ask(record, wire.PeriodAt(p.Verifier.Now(), p.Rules.Period), nil)
+	if asked.superseding != nil { // a later version, or a cutoff
+		return superseded
+	}
+	lacking := recheck.ToMend(found, j.deletableElsewhere())
+	if len(lacking) == 0 {
+		return unmended
+	}
+	admission, outcome := j.readmit(asked)
+	if admission == nil {
+		return outcome
+	}
+	if record.Kind == posting.Post {
+		c.Admission = admission
+	}
+	t := newTicket(admission.Pass())
+	var writes errgroup.Group
+	writes.SetLimit(maxLooks)
+	for _, i := range lacking {
+		writes.Go(func() error {
+			j.writeAgain(&c.Plan.Sites[i], t)
+			return nil
+		})
+	}
+	_ = writes.Wait() // none fails
+	return unmended
+}
+
+// writeAgain makes one try at a site, and notes where that has led. A hinted way is sought anew.
+func (j *job) writeAgain(site *recheck.Site, t *ticket) {
+	d := &delivery{term: shard.Term{Shard: site.Shard}, bulky: true}
+	if site.Hinted {
+		d.term.Shard = shard.Shard{Home: site.Shard.Home}
+	}
+	j.deliverInTurn(j.ctx, d, j.record, t)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if i := slices.IndexFunc(j.sites, func(s recheck.Site) bool { return s.Shard.Home == site.Shard.Home }); i >= 0 {
+		site.Shard, site.Hinted, site.Vouchers = j.sites[i].Shard, j.sites[i].Hinted, j.sites[i].Vouchers
+	}
+}
+
+// hasTask reports whether the outbox has a version of a record, such as its tombstone.
+func (p *Publisher) hasTask(id posting.ID) (has bool) {
+	err := p.Store.View(func(tx store.Reader) error {
+		tasksOf(tx, &id, func([]byte, task, *posting.Record) bool {
+			has = true
+			return false
+		})
+		return nil
+	})
+	return has || err != nil
+}
+
+func (j *job) deletableElsewhere() bool {
+	_, ours := j.secretOf(j.record.Author)
+	deletable := j.record.Kind == posting.Post || j.record.Kind == posting.Profile && !j.record.IsRemoval()
+	return deletable && (!ours || j.Shared(j.record.Author))
+}
+
+// readmit returns an admission for a saved record, once a quorum of its author's replicas have nothing against it.
+func (j *job) readmit(asked ruled) (*wire.Admission, mending) {
+	if !lacked(asked.err) || errors.Is(asked.err, errInDoubt) && j.deletableElsewhere() {
+		return asked.admission, unmended
+	}
+	record, now := j.record, j.Verifier.Now()
+	period := wire.PeriodAt(now, j.Rules.Period)
+	j.unheardOf = true // the author's shard has had its say
+	if record.Kind == posting.Post && j.Admission != nil {
+		if j.current(new(j.Admission.Pass())) {
+			return j.Admission, unmended
+		}
+		j.Slot = posting.Slot{Period: period, Number: noSlot}
+		if free := j.admit(record).admission; free != nil {
+			return free, unmended
+		}
+	}
+	// Only a slot that is about to lapse is taken, so that the member does not miss it.
+	if now.Before(j.slotsLapseAt(now)) {
+		return nil, needsSlot
+	}
+	if j.Slot = j.slots.pickSpare(record.Author, period); j.Slot.Number == noSlot {
+		return nil, needsSlot
+	}
+	j.Admitted, j.postUnknown = false, true
+	return j.admit(record).admission, unmended
+}
+
+// slotsLapseAt returns the first moment from t on at which a period's unused slots are spare.
+func (p *Publisher) slotsLapseAt(t time.Time) time.Time {
+	period := p.Rules.Period
+	end := wire.PeriodEnd(wire.PeriodAt(t, period), period)
+	return t.Add(max(end.Sub(t)-min(lapsingTime, period/2), 0))
+}
