@@ -130,6 +130,11 @@ func (c client) poll(id string) history.Poll {
 	var entry history.Poll
 	entry.Op = c.call(c.now(), func(ctx context.Context, s *fleet.Session) error {
 		receipt, err := s.Client.Receipt(ctx, id)
+		// The lab's members neither purge nor cancel, so they know that neither a flag nor a backup hides that.
+		if receipt.Held == api.ByFlag || receipt.Held == api.ByCopy {
+			_, _ = s.Client.Confirm(ctx, id) // or else at the next poll
+			receipt, err = s.Client.Receipt(ctx, id)
+		}
 		entry.Receipt = recordReceipt(receipt)
 		return err
 	})
