@@ -8,7 +8,6 @@ import (
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
-	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // A purge cannot list the posts that are pending on other devices, so it leaves a cutoff among the author's recalls,
@@ -55,15 +54,6 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 	// If the disk fails, the next attempt meets it again.
 	_ = j.changeCaution(func(c caution) caution { return c.met(cutoff.ID, duringRequest) })
 	j.hear(cutoff)
-}
-
-// meetCutoffIn looks for one among the records with which the author's shard has refused a post.
-func (j *job) meetCutoffIn(others [][]byte, post *posting.Record) {
-	var write wire.Write
-	write.Unheard, write.Lifted = j.heeded(post)
-	if cutoff := write.CutoffAmong(others, post, j.Verifier); cutoff != nil {
-		j.meetCutoff(cutoff)
-	}
 }
 
 // reachedNetwork reports whether any other peer has answered in a round or its lookup.

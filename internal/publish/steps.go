@@ -212,7 +212,8 @@ func (j *job) finish() (err error) {
 				return err
 			}
 		}
-		if err := w.Delete(store.Outbox, j.key); err != nil || j.record.Kind == posting.Profile || j.record.Kind == posting.Card {
+		concernsPost := j.record.Kind == posting.Post || j.record.Kind == posting.Tombstone
+		if err := w.Delete(store.Outbox, j.key); err != nil || !concernsPost {
 			return err
 		}
 		before, madeHere := keptIn(w, id)
