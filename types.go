@@ -60,6 +60,10 @@ type (
 	Profile = api.Profile
 	// Status is a peer's account of itself.
 	Status = api.Status
+	// Member is a storing peer, as one peer sees it.
+	Member = api.Member
+	// Presence says whether a Member takes part in the network.
+	Presence = api.Presence
 	// BytesSent counts a peer's upload by its purpose.
 	BytesSent = api.BytesSent
 	// Role says whether a peer stores shards.
@@ -143,6 +147,14 @@ var (
 	ErrLocked  = store.ErrLocked
 	ErrDamaged = store.ErrDamaged
 	ErrVersion = store.ErrVersion
+)
+
+// The kinds of Presence.
+const (
+	MemberPresent  = api.MemberPresent
+	MemberMissing  = api.MemberMissing
+	MemberRetiring = api.MemberRetiring
+	MemberRetired  = api.MemberRetired
 )
 
 // Hold says why a pending write waits for its member to Confirm it.

@@ -348,6 +348,34 @@ paths:
         "200": {description: The page, content: {application/json: {schema: {$ref: "#/components/schemas/ProfileAnswer"}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/peers:
+    get:
+      operationId: listPeers
+      summary: List the members that this peer knows, and those that it misses
+      description: A peer that stores no shards gives the list of one that does.
+      responses:
+        "200":
+          description: The members, in the order of the ring
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [peers]
+                properties: {peers: {type: array, items: {$ref: "#/components/schemas/Member"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/peers/retire:
+    post:
+      operationId: retire
+      summary: Give the operator's word that some members are gone for good
+      description: >-
+        It takes effect once most of the storing peers that are left have been told. Nobody is retired
+        if one is unknown (404), or if one still answers or this peer stores no shards (409).
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Retirement"}}}}
+      responses:
+        "202": {description: The word is on disk, content: {application/json: {schema: {$ref: "#/components/schemas/Retirement"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/muted:
     get:
       operationId: listMuted
@@ -706,6 +734,20 @@ components:
               code: {type: string}
               message: {type: string}
               advice: {type: string}
+
+    Member:
+      type: object
+      required: [peer, address, presence]
+      properties:
+        peer: {type: string, pattern: "^[0-9a-f]{64}$"}
+        address: {type: string}
+        presence: {type: string, enum: [present, missing, retiring, retired]}
+
+    Retirement:
+      type: object
+      required: [peers]
+      properties:
+        peers: {type: array, items: {type: string, description: "An address, a key, or 8 or more of its first digits."}}
 
     LocalPeer:
       type: object

@@ -19,6 +19,11 @@ const (
 // Peer is everything a member can ask of a running peer. All methods are safe for concurrent use.
 type Peer interface {
 	Status(ctx context.Context) (Status, error)
+	// Peers lists the members that this peer knows, and those that it misses.
+	Peers(ctx context.Context) ([]Member, error)
+	// Retire gives the operator's word that some members, named by key or address, are gone for good. It takes effect
+	// once most of the storing peers that are left have had it. It fails with ErrConflict if one still answers.
+	Retire(ctx context.Context, peers []string) error
 
 	// CreateIdentity makes a new key, or imports one if secret is not empty.
 	CreateIdentity(ctx context.Context, name, secret string) (Identity, error)

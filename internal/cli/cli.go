@@ -101,7 +101,8 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addGroup(root, "Run peers:", upCommand(), nodeCommand(), markLatestCommand(), statusCommand())
+	addGroup(root, "Run peers:",
+		upCommand(), nodeCommand(), markLatestCommand(), statusCommand(), peersCommand(), retireCommand())
 	addGroup(root, "Use a running peer:",
 		searchCommand(), peopleCommand(), postCommand(), receiptCommand(), showCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
 		confirmCommand(),

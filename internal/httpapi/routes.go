@@ -11,6 +11,8 @@ import (
 func (h *handler) peerRoutes() map[string]Route {
 	return map[string]Route{
 		"GET /v1/status":                   h.status,
+		"GET /v1/peers":                    h.peers,
+		"POST /v1/peers/retire":            h.retire,
 		"GET /v1/identities":               h.identities,
 		"POST /v1/identities":              h.createIdentity,
 		"GET /v1/identities/{name}/secret": h.secret,

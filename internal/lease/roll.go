@@ -95,6 +95,8 @@ type Roll struct {
 	// Members are those of the view from the range onwards. Whole says that they go all the way round.
 	Members []standing.Member
 	Whole   bool
+	// Retired are gone for good. They count as unheard only in a set that is owed.
+	Retired []standing.Member
 	// Present has the caller first.
 	Present []Present
 	Place   func(peerid.Peer) ring.Position
@@ -201,7 +203,8 @@ func (s *State) countNamed(t *tally, lone bool) {
 		}
 	}
 	for _, a := range s.absentees(t.roll, t.walked, lone) {
-		if t.counted(a.Peer) {
+		retired := slices.ContainsFunc(t.roll.Retired, func(m standing.Member) bool { return Tag(m.ID) == a.Peer })
+		if retired || t.counted(a.Peer) {
 			continue
 		}
 		t.unheard[a.Peer] = true

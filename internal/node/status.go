@@ -27,7 +27,7 @@ const (
 const upgradeAdvice = "Upgrade whichever is older. All the peers of a network need the same wire version."
 
 // Status returns the peer's account of itself.
-func (n *Node) Status(context.Context) (api.Status, error) {
+func (n *Node) Status(ctx context.Context) (api.Status, error) {
 	o, stats := n.client.Overlay, n.Stats()
 	self, mayStore := o.Self()
 	presence, broken := o.Presence(), n.cfg.Store.Check()
@@ -56,7 +56,7 @@ func (n *Node) Status(context.Context) (api.Status, error) {
 		Network: fmt.Sprintf("%x", n.rules.ID()), Rate: formatRate(n.rules.Rate, n.rules.Period), Work: n.rules.Work,
 		Role: role, Position: float64(self.Pos) / math.Exp2(64), Neighbours: o.Sizes().Members,
 		Outbox: n.cfg.Store.Count(store.Outbox), StoreBytes: n.cfg.Store.Bytes(),
-		Problems: n.problems(role, health, presence, broken),
+		Problems: append(n.problems(role, health, presence, broken), n.lossProblems(ctx)...),
 	}
 	for _, dropped := range stats.Drops {
 		status.Dropped += dropped
@@ -103,17 +103,13 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		"Stop one of them. For another peer, start it on an empty --dir.")
 	report(presence.Displaced, "advertise_unused", "The advertised address does not work for this network, so the peer stores at the one at which others see it.",
 		"Correct --advertise. If the address changes, give a name that follows it.")
-	report(role != api.Client && level == standing.CutOff, "cut_off", "Most of the network does not answer, so this peer saves nothing, and its answers are partial.",
-		"Check the connection. It resumes by itself.")
 	report(joined && role == api.Client && o.Offline(), "cut_off", "No other peer answers, so searches fail and posts stay pending.",
 		"Check the connection. It resumes by itself.")
 	report(role == api.CatchingUp && level != standing.CutOff && !health.DiskFull && !stalled && version == nil, "catching_up", "The peer is copying its shards from its neighbours.",
 		"Wait. It can already search and publish.")
-	report(health.Doubtful, "replicas_lost",
-		"Too many peers were lost at once, or three are missing after the whole network was off for a day, so this peer's answers are marked partial.",
-		"Bring the lost peers back. Otherwise, or if three run on copied folders, the mark lapses after a day.")
 	report(role == api.Storing && o.Thin(), "settling", "Peers that have left still count, so answers would be marked partial if another stopped now.",
-		"Stop no other peer until this has passed. That takes under a minute, unless over a quarter have left: then start more peers.")
+		"Stop no other peer until this has passed. "+
+			"That takes under a minute, unless over a third have left: then start more peers.")
 	report(role == api.Storing && o.Sizes().Members < 3, "too_few_peers", "The network has fewer than three storing peers, so posts stay pending, and after a restart answers are marked partial.",
 		"Start more peers with --join.")
 	report(health.DiskFull || n.cfg.Store.Full(), "disk_full", "The disk is full, so the peer takes no new posts or postings, and shows no profile that it has not seen before.", "Free some space, or raise --max-disk.")

@@ -19,78 +19,80 @@ const (
 	Where    uint8 = 12
 	Ban      uint8 = 13
 	Past     uint8 = 14
+	Word     uint8 = 15
+	Roster   uint8 = 47
 )
 
 // The methods of package wire.
 const (
-	Read      uint8 = 16
-	Relay     uint8 = 17
-	Admit     uint8 = 18
-	Write     uint8 = 19
-	Move      uint8 = 20
-	Poll      uint8 = 21
-	Compare   uint8 = 22
-	Fetch     uint8 = 23
-	Pull      uint8 = 24
-	Offer     uint8 = 25
-	Owes      uint8 = 30
-	Cleared   uint8 = 31
-	Appeal    uint8 = 32
-	Summon    uint8 = 33
-	Try       uint8 = 34
-	ReadBack  uint8 = 35
-	Bring     uint8 = 38
-	Lost      uint8 = 39
-	Attest    uint8 = 44
-	Notice    uint8 = 45
-	Companion uint8 = 47
-	Cards     uint8 = 48
-	Endorse   uint8 = 60
-	Sealed    uint8 = 61
-	Lend      uint8 = 64
+	Read     uint8 = 16
+	Relay    uint8 = 17
+	Admit    uint8 = 18
+	Write    uint8 = 19
+	Move     uint8 = 20
+	Poll     uint8 = 21
+	Compare  uint8 = 22
+	Fetch    uint8 = 23
+	Pull     uint8 = 24
+	Offer    uint8 = 25
+	Owes     uint8 = 30
+	Cleared  uint8 = 31
+	Appeal   uint8 = 32
+	Summon   uint8 = 33
+	Try      uint8 = 34
+	ReadBack uint8 = 35
+	Bring    uint8 = 38
+	Lost     uint8 = 39
+	Attest   uint8 = 44
+	Notice   uint8 = 45
+	Cards    uint8 = 48
+	Endorse  uint8 = 60
+	Sealed   uint8 = 61
+	Lend     uint8 = 64
 )
 
 // names does not compile if two methods share a code.
 var names = [256]string{
-	Ping:      "ping",
-	Greet:     "greet",
-	Lookup:    "lookup",
-	Vouch:     "vouch",
-	Digest:    "digest",
-	Exchange:  "exchange",
-	Tell:      "tell",
-	Reach:     "reach",
-	DialBack:  "dial back",
-	Knock:     "knock",
-	Turn:      "turn",
-	Where:     "where",
-	Ban:       "ban",
-	Past:      "past",
-	Read:      "read",
-	Relay:     "relay",
-	Admit:     "admit",
-	Write:     "write",
-	Move:      "move",
-	Poll:      "poll",
-	Compare:   "compare",
-	Fetch:     "fetch",
-	Pull:      "pull",
-	Offer:     "offer",
-	Owes:      "owes",
-	Cleared:   "cleared",
-	Appeal:    "appeal",
-	Summon:    "summon",
-	Try:       "try",
-	ReadBack:  "read back",
-	Bring:     "bring",
-	Lost:      "lost",
-	Attest:    "attest",
-	Notice:    "notice",
-	Companion: "companion",
-	Cards:     "cards",
-	Endorse:   "endorse",
-	Sealed:    "sealed",
-	Lend:      "lend",
+	Ping:     "ping",
+	Greet:    "greet",
+	Lookup:   "lookup",
+	Vouch:    "vouch",
+	Digest:   "digest",
+	Exchange: "exchange",
+	Tell:     "tell",
+	Reach:    "reach",
+	DialBack: "dial back",
+	Knock:    "knock",
+	Turn:     "turn",
+	Where:    "where",
+	Ban:      "ban",
+	Past:     "past",
+	Word:     "word",
+	Roster:   "roster",
+	Read:     "read",
+	Relay:    "relay",
+	Admit:    "admit",
+	Write:    "write",
+	Move:     "move",
+	Poll:     "poll",
+	Compare:  "compare",
+	Fetch:    "fetch",
+	Pull:     "pull",
+	Offer:    "offer",
+	Owes:     "owes",
+	Cleared:  "cleared",
+	Appeal:   "appeal",
+	Summon:   "summon",
+	Try:      "try",
+	ReadBack: "read back",
+	Bring:    "bring",
+	Lost:     "lost",
+	Attest:   "attest",
+	Notice:   "notice",
+	Cards:    "cards",
+	Endorse:  "endorse",
+	Sealed:   "sealed",
+	Lend:     "lend",
 }
 
 // Name returns a method's name, for reports.

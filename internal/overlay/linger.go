@@ -62,7 +62,7 @@ func (o *Overlay) takeFarewell(ctx context.Context, f *standing.Farewell) standi
 	for wave := f.Next(); len(wave) > 0; wave = f.Next() {
 		for _, p := range wave {
 			awaited += btoi(o.tasks.spawn(func() {
-				rep, err := ask(ctx, o.router, DigestMethod, p, Digest{Ballot: &Ballot{}}, o.patience())
+				rep, err := ask(ctx, o.router, DigestMethod, p, Digest{Ballot: &Ballot{Farewell: true}}, o.patience())
 				replies <- reply{p, rep, err}
 			}))
 		}

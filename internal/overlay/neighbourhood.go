@@ -38,6 +38,7 @@ func (o *Overlay) signers(pos ring.Position, goneFor time.Duration) []peerid.ID 
 
 func (o *Overlay) heardFrom(m Member, s Status) {
 	o.footing.state.Saw(m, o.clock.Elapsed())
+	o.noteTrouble(m.Peer, s)
 	switch elsewhere := s.Realm != network.RealmOf(m.Addr); {
 	case !s.Member:
 	case elsewhere && s.Realm < network.NumRealms:

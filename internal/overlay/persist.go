@@ -152,7 +152,7 @@ func (o *Overlay) savedBaseline(s *snapshot) standing.Saved {
 	}
 	saved := standing.Saved{WholeArc: o.table.arc(), WholeAt: 1, WholeAgo: s.tables.FrozenFor, Enrolled: int64(btoi(!s.own.Fresh)), Split: s.own.Split}
 	for _, p := range s.tables.Frozen {
-		saved.Seats = append(saved.Seats, standing.SavedSeat{Peer: p, Silent: uint32(saved.WholeAgo / time.Minute)})
+		saved.Seats = append(saved.Seats, standing.SavedSeat{Peer: p})
 	}
 	if len(saved.Seats) == 0 {
 		for m := range o.table.members {

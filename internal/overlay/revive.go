@@ -32,6 +32,11 @@ type revival struct {
 	levelAt time.Duration
 	// asked says that another peer has searched since this one last did.
 	asked bool
+	// baseless says that its last census found only borrowers, whose tables can never give a level.
+	baseless bool
+	// unheard are those whom its last search waited for, and retired those of whom its operator has said that it need not.
+	unheard []peerid.Peer
+	retired []peerid.ID
 }
 
 // Acquaint names the peers that this one has shared replica sets with. Among them are its last neighbours.
@@ -57,7 +62,9 @@ func (o *Overlay) past() Past {
 	}
 	past := Past{Status: o.status(), Stuck: true, Blank: !o.table.loaded || o.revival.adopted}
 	for _, p := range known {
-		past.Known = appendLast(past.Known, p, wholeTable)
+		if !slices.Contains(o.revival.retired, p.ID) {
+			past.Known = appendLast(past.Known, p, wholeTable)
+		}
 	}
 	return past
 }
@@ -74,7 +81,7 @@ func (o *Overlay) revive(ctx context.Context) {
 	o.mu.Lock()
 	r, own, state := &o.revival, o.past(), o.footing.state
 	began := o.clock.Elapsed()
-	worthIt := own.Stuck && !r.adopted && (own.Blank || r.asked && o.clock.Running()-r.levelAt > stuckFor)
+	worthIt := own.Stuck && !r.adopted && (own.Blank || r.baseless || r.asked && o.clock.Running()-r.levelAt > stuckFor)
 	first := pasts{o.id: {o.self.Peer, own}}
 	found := maps.Clone(first)
 	r.asked = false
@@ -90,7 +97,7 @@ func (o *Overlay) revive(ctx context.Context) {
 		return
 	}
 	switch blank := found.count(func(p Past) bool { return p.Blank }); {
-	case !own.Blank && blank > 0:
+	case !own.Blank && (blank > 0 || r.baseless):
 		o.log.Warn("no peer has a standing and some have lost their baselines, so this one gives up its own")
 		r.fellows = own.Known
 		o.dropOut()
@@ -126,7 +133,10 @@ func (o *Overlay) search(ctx context.Context, found pasts) bool {
 	for {
 		wave := slices.DeleteFunc(found.unheard(), func(p peerid.Peer) bool { return tried[p] || !o.admissible(p) })
 		if len(wave) == 0 || len(tried)+len(wave) > wholeTable {
-			return len(found.unheard()) == 0
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			o.revival.unheard = found.unheard()
+			return len(o.revival.unheard) == 0
 		}
 		replies := make([]*Past, len(wave))
 		var asking sync.WaitGroup

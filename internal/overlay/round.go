@@ -73,6 +73,7 @@ func (r *rounds) run(ctx context.Context) time.Duration {
 	} else {
 		unsettled = r.check(ctx, true)
 	}
+	unsettled = r.retire(ctx, r.offline) || unsettled
 
 	r.mu.Lock()
 	state := r.baseline()
@@ -91,6 +92,7 @@ func (r *rounds) run(ctx context.Context) time.Duration {
 		return backoff(firstRetry, lastRetry, r.failures-1) / time.Duration(1+2*btoi(r.offline))
 	}
 	r.failures, r.revival.adopted, r.revival.levelAt = 0, false, r.clock.Running()
+	r.revival.unheard, r.revival.retired = nil, nil
 	r.count++
 	members := len(r.table.live)
 	if members > r.members+r.members/4+1 || unsettled {
@@ -195,13 +197,7 @@ func (r *rounds) check(ctx context.Context, merged bool) (unsettled bool) {
 
 // act follows up a census.
 func (o *Overlay) act(out standing.Outcome, buried, merged bool) (unsettled bool) {
-	if len(out.Lost) > 0 {
-		o.log.Warn("giving up on peers that have been silent for a day", "lost", len(out.Lost))
-		for _, m := range out.Lost {
-			o.table.remove(m.ID, m.Pos)
-		}
-		o.tableChanged()
-	}
+	o.revival.baseless = out.Baseless
 	if out.Refused && !merged {
 		o.forgotten()
 	}

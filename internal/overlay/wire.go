@@ -52,6 +52,7 @@ type Status struct {
 	Size     uint32         `cbor:"3,keyasint,omitzero"` // its estimate of the number of members
 	Wall     int64          `cbor:"4,keyasint,omitzero"` // its uncorrected clock, in Unix milliseconds
 	Realm    network.Realm  `cbor:"5,keyasint,omitzero"` // of its address as a member
+	Doubtful bool           `cbor:"9,keyasint,omitzero"` // some of its ranges are partial
 }
 
 // Greet is a peer's first request to a seed.
@@ -131,6 +132,8 @@ type Ballot struct {
 	Motions Motions `cbor:"1,keyasint,omitzero"`
 	// Record is the sender's own, if voters may have evicted an earlier one.
 	Record *Record `cbor:"2,keyasint,omitzero"`
+	// Farewell says that the sender is about to stop.
+	Farewell bool `cbor:"3,keyasint,omitzero"`
 }
 
 // DigestReply has the sum of each part, or nothing if the totals agree.
@@ -296,6 +299,8 @@ func (o *Overlay) serveAll() {
 	servePrompting(o, DialBackMethod, o.knocker.serveDialBack)
 	serve(o, KnockMethod, o.serveKnock)
 	serve(o, PastMethod, o.servePast)
+	serve(o, WordMethod, o.serveWord)
+	serve(o, RosterMethod, o.serveRoster)
 	serve(o, TurnMethod, o.turns.serve)
 	servePrompting(o, WhereMethod, o.serveWhere)
 }

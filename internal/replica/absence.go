@@ -80,11 +80,6 @@ func (r *Replica) membersAround(ctx context.Context, at ring.Position) (peers []
 	return peers
 }
 
-// isMember reports whether a peer has its place in the ring now.
-func (r *Replica) isMember(ctx context.Context, p peerid.Peer) bool {
-	return slices.ContainsFunc(r.membersAround(ctx, r.Rules.Position(p)), func(m peerid.Peer) bool { return m.ID == p.ID })
-}
-
 // routed returns those whom two contacts name at a place.
 func (r *Replica) routed(ctx context.Context, at ring.Position) (agreed []peerid.Peer) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

@@ -17,8 +17,7 @@ import (
 // tour takes this peer's copies to their replicas, set by set.
 type tour struct {
 	*Replica
-	number     uint32
-	companions []wire.Companion
+	number uint32
 	// ended are the visits that need not be repeated while the view names the same set.
 	ended map[stop]visited
 }
@@ -44,7 +43,7 @@ type visited struct {
 }
 
 func (r *Replica) newTour() *tour {
-	return &tour{Replica: r, number: r.Rand.Uint32(), companions: r.loadCompany().Companions, ended: map[stop]visited{}}
+	return &tour{Replica: r, number: r.Rand.Uint32(), ended: map[stop]visited{}}
 }
 
 // pass makes or follows up one visit to each set that has entries of ours in some spans.
@@ -98,7 +97,7 @@ type broughtAnswer = quorum.Answer[wire.Brought]
 // visit asks the replicas at the beginning of a span. Their answer stops where their set does.
 func (t *tour) visit(s span) visited {
 	round := quorum.Begin(t.ctx, t.Client, s.Lo, overlay.RouteOptions{Class: transport.Repair},
-		quorum.Call(t.Client, wire.BringMethod, wire.Bring{Span: s, Visit: t.number, Companions: t.companions}))
+		quorum.Call(t.Client, wire.BringMethod, wire.Bring{Span: s, Visit: t.number}))
 	defer round.Close()
 	v := visited{s, outcome{pending: spans{s}}}
 	for round.Next() {

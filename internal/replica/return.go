@@ -35,9 +35,6 @@ func (l *leasing) noteReturn(stands standing.Report, broken, renamed bool) {
 	if returned || l.startedOver != 0 && (broken || stands.StartedOver == 0) {
 		signal(l.visits.returned)
 	}
-	if stands.StartedOver != 0 && (renamed || stands.StartedOver != l.startedOver) {
-		signal(l.visits.regrouped)
-	}
 	l.startedOver = stands.StartedOver
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
@@ -38,8 +39,8 @@ func (t *table) noteBreak(which func(*stretch) bool, sureAt int64, wall time.Tim
 
 // mayHaveRivals reports whether peers that this one cannot reach may be saving writes for a stretch now.
 func (l *leasing) mayHaveRivals(s *stretch, stands standing.Report) bool {
-	if stands.Level == standing.Split || len(stands.Contested) < ring.Quorum || len(s.Named) == 0 {
-		return stands.Level == standing.Split
+	if stands.Level == standing.Split || stands.Exact || len(stands.Contested) < ring.Quorum || len(s.Named) == 0 {
+		return stands.Unsure()
 	}
 	self, _ := l.Overlay.Self()
 	passed := ring.Arc{From: s.Lo - 1, To: s.Lo + max(l.Rules.Position(s.Named[len(s.Named)-1])-s.Lo, self.Pos-s.Lo)}
@@ -69,7 +70,10 @@ func (l *leasing) callRolls(t *table, stands standing.Report, now time.Duration)
 		}
 		present := append([]lease.Present{own}, s.roll.present...)
 		markPushedOut(present, known.Members)
-		state, progress := s.Call(lease.Roll{From: s.Lo, Members: known.Members, Whole: known.Whole, Present: present, Place: l.Rules.Position}, l.Clock.Now())
+		state, progress := s.Call(lease.Roll{
+			From: s.Lo, Members: known.Members, Whole: known.Whole, Retired: known.Retired,
+			Present: present, Place: l.Rules.Position,
+		}, l.Clock.Now())
 		if len(progress.Ask) != len(s.roll.ask) || !state.Partial() {
 			l.Log.Debug("called the roll", "to", s.Hi, "whole", !state.Partial(), "present", len(s.roll.present), "constant", progress.Constant, "unheard", progress.Unheard, "asking", len(progress.Ask))
 		}
@@ -79,6 +83,9 @@ func (l *leasing) callRolls(t *table, stands standing.Report, now time.Duration)
 		}
 		l.calling = l.calling || len(s.roll.ask) > 0
 	}
+	l.Overlay.SetDoubtful(slices.ContainsFunc(t.stretches, func(s stretch) bool {
+		return s.rank < ring.Replicas && (s.DoubtUntil != 0 || s.Partial() && s.Fresh(now))
+	}))
 }
 
 // markPushedOut takes the members in ring order, from the range on.
@@ -154,4 +161,18 @@ func (r *Replica) attendance(known standing.Roll, stands standing.Report, since 
 		}
 	}
 	return answer
+}
+
+// maySaveReformed reports whether this peer may acknowledge writes at a position whose set has re-formed.
+func (r *Replica) maySaveReformed(s *stretch, p ring.Position, level standing.Level) bool {
+	if r.Overlay.Confirms(p, r.Rules.Position(s.Named[len(s.Named)-1])) {
+		return true
+	}
+	// A set can do nothing more once most of it is gone for good, whatever the network's size.
+	ended := func(set lease.Set) bool { return quorum.Count(set, r.Overlay.Retired) >= set.Majority() }
+	mayGoOn := func(set lease.Set) bool {
+		elsewhere := quorum.Count(set, func(m peerid.Peer) bool { return !s.Named.Has(m.ID) && !r.Overlay.Retired(m) })
+		return elsewhere >= min(ring.Quorum, set.Majority())
+	}
+	return level == standing.Whole && slices.ContainsFunc(s.Owed, ended) && !slices.ContainsFunc(s.Owed, mayGoOn)
 }

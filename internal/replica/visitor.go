@@ -27,18 +27,16 @@ var errManyGaps = errors.New("a visitor has much that cannot be taken on its wor
 //
 //   - a member of our own sets, as in any repair;
 //   - a member that held the range, and has been away for over a day; or
-//   - any member that has been away that long, if two more show a gap in the same shard or two others have signed for it. They may have saved it among themselves.
+//   - any member that has been away that long, if two more show a gap in the same shard.
+//     They may have saved it among themselves.
 type visitor struct {
 	*Replica
 	peer peerid.Peer
 	visitKey
-	companions []wire.Companion
 	// absence is asked for at the first gap. What a member of our sets brings without one, our lease accounts for.
 	absence *absence
-	// accompanied says that its companions are as good as two more visitors.
-	accompanied bool
-	lacking     spans
-	unflag      func()
+	lacking spans
+	unflag  func()
 }
 
 func (v *visitor) run(result *visit) {
@@ -168,7 +166,6 @@ func (v *visitor) weigh(ctx context.Context, e *shard.Entry) (take bool, err err
 	}
 	if v.absence == nil {
 		v.absence = new(v.absenceOf(ctx, v.peer, v.span.Lo))
-		v.accompanied = v.weighCompanions(ctx)
 	}
 	lost := v.absence.lost()
 	if lost && v.visits.noteGap(v.visitKey, here) {
@@ -176,7 +173,7 @@ func (v *visitor) weigh(ctx context.Context, e *shard.Entry) (take bool, err err
 		time.AfterFunc(lease.Term, v.visits.flag(v.span))
 	}
 	// The signers of a hand-over may be strangers here, so one peer's word will not do for that.
-	if lost && v.visits.corroborated(here) || e.Record != nil && (v.accompanied || v.held(at)) {
+	if lost && v.visits.corroborated(here) || e.Record != nil && v.held(at) {
 		return true, nil
 	}
 	if v.lacking = v.lacking.plus(here); len(v.lacking) > wire.MaxLacking {

@@ -51,8 +51,6 @@ type visits struct {
 	begun chan func()
 	// returned says that this peer has visits of its own to make.
 	returned chan struct{}
-	// regrouped says that its side has started over, or has changed since.
-	regrouped chan struct{}
 
 	mu  sync.Mutex
 	all map[visitKey]*visit
@@ -63,12 +61,9 @@ type visits struct {
 
 func (r *Replica) startVisits() {
 	r.visits.begun, r.visits.returned, r.visits.all = make(chan func()), make(chan struct{}, 1), map[visitKey]*visit{}
-	r.visits.regrouped = make(chan struct{}, 1)
 	wire.BringMethod.Handle(r.Endpoint, r.serveBring)
 	wire.LostMethod.Handle(r.Endpoint, r.serveLost)
-	wire.CompanionMethod.Handle(r.Endpoint, r.serveCompanion)
 	r.workers.Go(r.bringAfterReturns)
-	r.workers.Go(r.keepCompany)
 	r.workers.Go(func() {
 		for {
 			select {
@@ -174,7 +169,7 @@ func (r *Replica) upToMember(s span, set lease.Set) span {
 func (r *Replica) serveBring(ctx context.Context, from peerid.Peer, request wire.Request[wire.Bring]) (wire.Reply[wire.Brought], error) {
 	asked := request.Body.Span
 	role := r.RoleAt(asked.Lo)
-	if !role.Reads || asked.Lo > asked.Hi || len(request.Body.Companions) > wire.MaxCompanions {
+	if !role.Reads || asked.Lo > asked.Hi {
 		return reply(role, request.Named, false, wire.Brought{}), nil
 	}
 	key := visitKey{from.ID, r.upToMember(asked, role.Set)}
@@ -201,7 +196,7 @@ func (r *Replica) receive(ctx context.Context, from peerid.Peer, key visitKey, a
 	}
 	if isNew {
 		select {
-		case r.visits.begun <- func() { (&visitor{Replica: r, peer: from, visitKey: key, companions: asked.Companions}).run(v) }:
+		case r.visits.begun <- func() { (&visitor{Replica: r, peer: from, visitKey: key}).run(v) }:
 		case <-r.ctx.Done():
 		}
 	}

@@ -39,5 +39,5 @@ func (t *table) waited(from, to passage) *table {
 // splitHealed reports whether the other side of a split has just come back. Its day then begins anew,
 // or the mark could run out before the roll has been called.
 func (l *leasing) splitHealed(stands standing.Report) bool {
-	return l.passed.split && stands.Level == standing.Whole && stands.StartedOver <= l.sureAt
+	return l.passed.split && !stands.Exact && stands.Level == standing.Whole && stands.StartedOver <= l.sureAt
 }

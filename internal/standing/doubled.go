@@ -4,7 +4,8 @@ import "time"
 
 // The shares overlap only if each member is on one side. A peer and a copy of it can be on both, and among up to seven
 // members that makes two sides of three. So a peer that may be doubled votes as one that is returning: it is none
-// of a side's three, and makes nobody Whole with under 72%. That ends once it has itself been Whole by that rule.
+// of a side's three, and makes nobody Whole with under 75% unless the other votes are half.
+// That ends once it has itself been Whole by that rule.
 
 // doubling says that another process may have this peer's key. Censuses that begin before until cannot end that.
 type doubling struct {

@@ -111,7 +111,7 @@ func (c *Census) lent() (level Level, left time.Duration) {
 	switch standing := whole + lends(Split); {
 	case standing == 0 || 2*standing < c.others(func(v *voter) bool { return v.enrolled() && v.Level == CutOff }):
 		return CutOff, 0
-	case whole > 0 && 100*whole >= 72*(whole+split):
+	case whole > 0 && reaches(100-manyShare, whole, whole+split):
 		level = Whole
 	default:
 		level = Split

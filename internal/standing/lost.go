@@ -77,18 +77,6 @@ func (s *State) noteLost(st *seat, now Time) {
 	s.changes++
 }
 
-// noteAbsence precedes a Whole level. While this peer was stopped or asleep, a few others may have run for their day and
-// started over. They have no votes to evict it with, so it must take that for a break by itself.
-func (s *State) noteAbsence(now Time) {
-	dated := s.wholeAt.Unix > 1 // a founder's first level, or a store without a baseline, has no date
-	if dated && now.Unix-s.wholeAt.Unix >= int64(LongAway/time.Second) && !s.overdue(now) {
-		s.breaks++
-	}
-	if now.Unix/redateEvery != s.wholeAt.Unix/redateEvery {
-		s.saveSoon() // or any restart of a calm network would look like a long absence
-	}
-}
-
 // joinSide makes a borrower one of a side that has started over, if most of its lenders are, and otherwise no longer.
 func (s *State) joinSide(c *Census) {
 	var dates []int64

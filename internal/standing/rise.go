@@ -5,8 +5,9 @@ import "time"
 // riseQuiet is how long no further voter must have returned before restarted peers take the rest for lost.
 const riseQuiet = 40 * time.Second
 
-// rise is the return of a network that was Whole when this peer stopped. If peers start one by one, the first 40% would
-// take it for a split, after which no roll call can account for those who never start. To stay cut off is always safe.
+// rise is the return of a network that was Whole when this peer stopped. If peers start one by one, the first
+// majority would take it for a split, after which no roll call can account for those who never start.
+// To stay cut off is always safe.
 type rise struct {
 	// under says that the peer has had no level since it started.
 	under bool

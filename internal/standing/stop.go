@@ -17,6 +17,9 @@ import (
 // StopPatience bounds that wait. It outlasts an eviction, and the votes that the evicted were last given.
 const StopPatience = 5 * Term / 2
 
+// floorShare is the least part of a network that is still Whole without a fifth of that network.
+const floorShare = 100*20/(100-wholeShare) + 1
+
 // peak is the largest that the table has lately been, and the running time until which it was.
 type peak struct {
 	members int
@@ -125,26 +128,35 @@ func (f *Farewell) Decided() bool {
 // Verdict judges by the votes so far.
 //
 // The first stops of a whole network look like those of a part, and its baseline must not follow them down to the last few.
-// Any four in five that return must be a Whole share of it. So it is helped down to 72% of its peak, and no further.
+// Any four in five that return must be a Whole share of it.
+// So it is helped down to floorShare of its peak, and no further.
 func (f *Farewell) Verdict() Verdict {
 	peak := f.peakShare()
 	staying := f.others(func(v *voter) bool { return v.heard && !f.stopping[v.ID] })
 	running := staying + len(f.stopping) + 1
 	// A small network bears two silent members, but cannot drop them. That stops it only if it goes on replacing machines.
 	replacing := f.others(func(v *voter) bool { return !v.heard && f.earlier[v.ID] }) > 0
-	jams := replacing && 100*f.Answers() < 72*f.asked && 100*running >= 72*f.asked
-	helps := (staying >= ring.Replicas || jams) && 100*running >= 72*peak && judge(staying, (72*peak+99)/100) != CutOff
+	jams := replacing && !spares(f.Answers(), f.asked) && spares(running, f.asked)
+	helps := (staying >= ring.Replicas || jams) && reaches(floorShare, running, peak) &&
+		judge(staying, (floorShare*peak+99)/100) != CutOff
 	// The last that may wait leaves those after it a baseline with nobody missing.
 	lags := func(v *voter) bool { return int(v.Counted) > f.counted }
-	last := judge(running-1, peak) != Whole && (running < f.asked || f.others(lags) > 0)
+	last := !reaches(floorShare, running-1, peak) && (running < f.asked || f.others(lags) > 0)
 	switch {
 	case f.bearable() && (!helps || !last && !jams):
 		return Spared
-	case helps:
+	case helps, f.awaitsDoubled():
 		return Needed
 	default:
 		return InVain
 	}
+}
+
+// awaitsDoubled reports whether the others would be Whole but for voters that may be doubled or have just returned.
+// That passes within seconds while this peer runs on, and never once it has stopped.
+func (f *Farewell) awaitsDoubled() bool {
+	return judge(f.Answers(), f.asked) == Whole && f.others(func(v *voter) bool { return v.Returning }) > 0 &&
+		!f.carries(func(v *voter) bool { return v.heard })
 }
 
 // peakShare is the part of the peak that those who were asked stand for.

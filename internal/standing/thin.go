@@ -11,5 +11,9 @@ func (s *State) Thin(now time.Duration) bool {
 	}
 	// It also takes a share of those who count, among whom the newest members may not be yet.
 	counted, liveCounted := s.size()
-	return level == Whole && live < listed && (judge(live-1, listed) != Whole || liveCounted < counted && judge(liveCounted-1, counted) != Whole)
+	wornDown := live < listed &&
+		(judge(live-1, listed) != Whole || liveCounted < counted && judge(liveCounted-1, counted) != Whole)
+	// Short of an ample share, the votes that are beyond doubt must be half.
+	doubted := s.doubtedVotes > 0 && !reaches(ampleShare, live-1, listed) && 2*(live-1-s.doubtedVotes) < listed
+	return level == Whole && (wornDown || doubted)
 }

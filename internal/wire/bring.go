@@ -1,21 +1,14 @@
 package wire
 
 import (
-	"encoding/binary"
-	"slices"
-
 	"github.com/murmur-search/murmur/internal/opcode"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
-const (
-	// MaxLacking bounds Brought.Lacking.
-	MaxLacking = 64
-	// MaxCompanions bounds Bring.Companions.
-	MaxCompanions = 4
-)
+// MaxLacking bounds Brought.Lacking.
+const MaxLacking = 64
 
 // The methods by which a copy outside a set reaches its replicas.
 var (
@@ -23,8 +16,6 @@ var (
 	BringMethod = transport.Method[Request[Bring], Reply[Brought]]{Code: opcode.Bring, Class: transport.Repair, Habitual: true}
 	// LostMethod asks whether a member has been away for over a day. The reply is nil if it is not remembered so.
 	LostMethod = transport.Method[peerid.ID, *standing.Lost]{Code: opcode.Lost, Class: transport.Repair, Habitual: true}
-	// CompanionMethod asks for a signature that the caller is on a side that has started over. The reply is nil if it is not.
-	CompanionMethod = transport.Method[struct{}, *Companion]{Code: opcode.Companion, Class: transport.Repair, Habitual: true}
 )
 
 // Bring begins a comparison, or asks how it has ended. It stops where the replica's set does.
@@ -32,21 +23,6 @@ type Bring struct {
 	Span Span `cbor:"1,keyasint,omitzero"`
 	// Visit is a random number. Another calls for a new comparison.
 	Visit uint32 `cbor:"2,keyasint,omitzero"`
-	// Companions have signed for the caller.
-	Companions []Companion `cbor:"3,keyasint,omitzero"`
-}
-
-// Companion is a member's word that another was with it on a side that started over.
-type Companion struct {
-	Peer peerid.Peer `cbor:"1,keyasint,omitzero"`
-	// StartedOver is the Unix time at which the side did.
-	StartedOver int64  `cbor:"2,keyasint,omitzero"`
-	Signature   []byte `cbor:"3,keyasint,omitzero"`
-}
-
-// Message is what a companion signs for a member.
-func (c Companion) Message(network [16]byte, member peerid.ID) []byte {
-	return binary.BigEndian.AppendUint64(slices.Concat([]byte("murmur companion\x00"), network[:], member[:]), uint64(c.StartedOver))
 }
 
 // Brought is a replica's answer to a Bring.

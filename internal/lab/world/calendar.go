@@ -16,6 +16,8 @@ func NextPeriod() { time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(t
 type Calendar struct {
 	*World
 	skipped atomic.Int64
+	// postsApart numbers the words of PostOnBothSides.
+	postsApart int
 }
 
 // OverDays runs a test in a network that has settled.

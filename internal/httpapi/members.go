@@ -1,0 +1,45 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+type (
+	peersReply struct {
+		Peers []api.Member `json:"peers"`
+	}
+	retireRequest struct {
+		Peers []string `json:"peers"`
+	}
+)
+
+func (h *handler) peers(r *http.Request) (int, any, error) {
+	members, err := h.Peer.Peers(r.Context())
+	return http.StatusOK, peersReply{orEmpty(members)}, err
+}
+
+func (h *handler) retire(r *http.Request) (int, any, error) {
+	request, err := ReadBody[retireRequest](r)
+	if err != nil {
+		return 0, nil, err
+	}
+	return http.StatusAccepted, request, h.Peer.Retire(r.Context(), request.Peers)
+}
+
+// Peers implements api.Peer.
+func (c *Client) Peers(ctx context.Context) ([]api.Member, error) {
+	reply, err := Call[peersReply](ctx, c, http.MethodGet, "/v1/peers", nil)
+	return reply.Peers, err
+}
+
+// Retire implements api.Peer.
+func (c *Client) Retire(ctx context.Context, peers []string) error {
+	if err := checkUTF8(peers...); err != nil {
+		return err
+	}
+	_, err := Call[retireRequest](ctx, c, http.MethodPost, "/v1/peers/retire", retireRequest{peers})
+	return err
+}

@@ -1,0 +1,79 @@
+package standing
+
+// amend makes the changes of the baseline that a census allows.
+func (s *State) amend(c *Census, now Time) {
+	s.contested = nil
+	for i, p := range c.proposals {
+		switch st := s.find(p.subject); {
+		case st == nil:
+		case p.kind() == oust && !st.live:
+			s.settleOusting(st, c, i)
+		case p.kind() == enter && st.live && (s.level == Whole || st.struck) && c.passes(c.agreesTo(i)):
+			s.enter(st, now)
+		case p.kind() == leave && st.struck && !st.live:
+			s.settleLeaving(st, c, i, now)
+		}
+	}
+	s.strikeEvicted(c, now)
+	if s.level == Whole {
+		s.tidy(now)
+	}
+}
+
+func (s *State) settleOusting(st *seat, c *Census, motion int) {
+	alive := c.others(func(v *voter) bool { return v.Alive>>motion&1 == 1 }) > 0
+	st.ousted = c.prevails(c.agreesTo(motion))
+	if st.contested = !st.ousted && (st.contested || alive); st.contested {
+		s.contested = append(s.contested, st.Pos)
+	}
+}
+
+// settleLeaving drops a member that a Whole share has struck. After a day a bare majority will do:
+// the rest can have no majority without one of those, so only one side ever starts over.
+func (s *State) settleLeaving(st *seat, c *Census, motion int, now Time) {
+	agrees := c.agreesTo(motion)
+	votes, total := c.count(func(v *voter) bool { return v.sides() && agrees(v) }), c.largest(agrees)
+	switch {
+	case s.level == Whole && c.passes(agrees):
+		s.noteLost(st, now)
+		s.drop(st, now)
+	case s.level == Split && !s.Borrows() && st.longGone(now) && !c.quick && 2*votes > total:
+		s.giveUp(st, now)
+	}
+}
+
+// giveUp drops a member for whom no roll call is to wait.
+func (s *State) giveUp(st *seat, now Time) {
+	if level, _ := s.At(now.Elapsed); level != Whole {
+		s.startedOver = now.Unix
+	}
+	s.drop(st, Time{Running: now.Running})
+}
+
+// strikeEvicted strikes no more at a time than leaves a Whole share with a vote to spare, or the shares would not
+// overlap. Nor may two sides that had evicted each other both strike the other when they meet.
+func (s *State) strikeEvicted(c *Census, now Time) {
+	total, kept := 0, 0
+	for i := range s.seats {
+		st := &s.seats[i]
+		total, kept = total+btoi(st.counts), kept+btoi(st.counts && st.live && !st.struck)
+	}
+	mayStrike := s.Borrows() || spares(kept, total) || kept == s.live() && s.tableIsEveryone(c)
+	for i := range s.seats {
+		st := &s.seats[i]
+		if st.listed && !st.live && (s.level == Whole && (mayStrike || !st.counts) || st.longGone(now)) {
+			s.strike(st)
+		}
+	}
+}
+
+// tableIsEveryone reports whether all others in the table are Whole, on a baseline of just that table. Any further
+// members of ours have then been dropped step by step, and this peer has missed it, as an old disk does.
+func (s *State) tableIsEveryone(c *Census) bool {
+	live, sketch := s.live(), s.sketchOf(func(st *seat) bool { return st.live })
+	agrees := func(v *voter) bool {
+		return v.enrolled() && v.Level == Whole && v.seats() &&
+			int(v.Listed) == live && int(v.Counted) == live && v.Sketch == sketch
+	}
+	return live > 1 && c.others(agrees) == live-1
+}

@@ -1,0 +1,208 @@
+package standing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/ring"
+)
+
+// Survivors cannot tell dead members from members beyond a cut, but their operators can. A peer retires a
+// silent member, with no level and no day's wait, once most of those who would be left have been given that word.
+
+// retiringFor is how long a peer goes on drawing attention to a retirement, for those who were not told.
+const retiringFor = time.Minute
+
+// Presence is what a peer takes a member for.
+type Presence uint8
+
+// The kinds of presence.
+const (
+	Present Presence = iota
+	// Absent members do not answer. They are in the baseline, or have left it within the day.
+	Absent
+	// Retiring members are gone for good, by the word of this peer's operator.
+	Retiring
+	// Retired members are so by the word of most operators. Nobody waits for them.
+	Retired
+)
+
+// Entry is one line of a peer's roster.
+type Entry struct {
+	_        struct{} `cbor:",toarray"`
+	Peer     peerid.Peer
+	Presence Presence
+}
+
+// Roster lists the members of the table, and those that have lately left it, in ring order.
+func (s *State) Roster(now Time) (roster []Entry) {
+	for i := range s.seats {
+		roster = append(roster, Entry{Peer: s.seats[i].Peer, Presence: s.presence(&s.seats[i], now)})
+	}
+	return roster
+}
+
+func (s *State) presence(st *seat, now Time) Presence {
+	level, _ := s.At(now.Elapsed)
+	switch {
+	case st.retired():
+		return Retired
+	case st.forGood:
+		return Retiring
+	case st.ID == s.self.ID, st.activeAt != 0 && now.Elapsed-st.activeAt < Term:
+		return Present
+	case st.live && level != CutOff: // a peer that is cut off evicts nobody
+		return Present
+	default:
+		return Absent
+	}
+}
+
+// retired reports whether it was dropped on the operators' word, and so with no date that a roll call would heed.
+func (st *seat) retired() bool { return st.forGood && !st.listed && st.left.Unix <= 1 }
+
+// active notes that it has taken part in a census, which refutes any word that it is gone.
+func (s *State) active(st *seat, now Time) {
+	if st.activeAt = now.Elapsed; st.forGood {
+		st.forGood = false
+		s.saveSoon()
+	}
+}
+
+// IsRetired reports whether a member has been retired within the last day.
+func (s *State) IsRetired(m Member) bool {
+	st := s.find(m)
+	return st != nil && st.retired()
+}
+
+// TakeWord notes the operator's word that some members are gone for good.
+func (s *State) TakeWord(gone ...peerid.ID) {
+	for i := range s.seats {
+		if st := &s.seats[i]; st.ID != s.self.ID && slices.Contains(gone, st.ID) {
+			st.forGood = true
+		}
+	}
+	s.saveSoon()
+}
+
+// TakeLeave follows the farewell of a member that is stopping. Half of a pair would be cut off, and a pair saves
+// nothing, so there a farewell is as good as the operator's word. Only one of the two can take it.
+func (s *State) TakeLeave(of Member, now Time) {
+	level, _ := s.At(now.Elapsed)
+	if listed, _ := s.listed(); listed == 2 && s.seatOf(of) != Out && level == Whole && s.stopping == 0 {
+		s.TakeWord(of.ID)
+	}
+}
+
+// Word is what one peer knows to be gone for good.
+type Word struct {
+	Gone []peerid.ID `cbor:"1,keyasint,omitzero"`
+	// Arc is its table's. It has no say on members beyond that.
+	Arc      ring.Arc `cbor:"2,keyasint,omitzero"`
+	Borrowed bool     `cbor:"3,keyasint,omitzero"`
+}
+
+// Word returns this peer's.
+func (s *State) Word() Word {
+	word := Word{Arc: s.arc, Borrowed: s.Borrows()}
+	for i := range s.seats {
+		if s.seats[i].forGood {
+			word.Gone = append(word.Gone, s.seats[i].ID)
+		}
+	}
+	return word
+}
+
+// retiring reports whether the peer has a word that others should come and hear.
+func (s *State) retiring(now Time) bool {
+	for i := range s.seats {
+		if st := &s.seats[i]; st.forGood && (!st.retired() || now.Running-st.left.Running < retiringFor) {
+			return true
+		}
+	}
+	return false
+}
+
+// MayRetire reports whether it is worth asking all voters for their Word.
+// alone says that none answered the last census.
+func (s *State) MayRetire(alone bool, now Time) bool {
+	awaited := func(e Entry) bool { return e.Presence == Absent || e.Presence == Retiring }
+	if alone && !s.retiring(now) || !alone && !s.urged {
+		return false
+	}
+	return slices.ContainsFunc(s.Roster(now), awaited)
+}
+
+// Retire takes the words of the voters that have answered, when all were asked. It returns the
+// members that it has retired, who must leave the table.
+func (s *State) Retire(words map[peerid.ID]Word, now Time) (retired []Member) {
+	t := s.tallyWords(words, now)
+	var named []*seat
+	for i := range s.seats {
+		st := &s.seats[i]
+		if _, heard := words[st.ID]; !heard && st.ID != s.self.ID && !st.retired() && t.carries(st, 0) {
+			named, t.silent = append(named, st), t.silent-btoi(st.listed)
+		}
+	}
+	if level, _ := s.At(now.Elapsed); level == CutOff && t.silent > 0 {
+		return nil // the named may have voted to drop this side, so that any of the silent could be going on
+	}
+	for _, st := range named {
+		if t.carries(st, t.silent) {
+			retired = append(retired, st.Member)
+		}
+	}
+	if len(retired) == 0 {
+		return nil
+	}
+	s.noteHoldings(slices.DeleteFunc(slices.Clone(retired), func(m Member) bool { return !s.find(m).live }))
+	for _, m := range retired {
+		st := s.find(m)
+		st.forGood = true
+		s.giveUp(st, now)
+	}
+	if t.silent == 0 && !slices.ContainsFunc(t.words, func(w Word) bool { return !w.Borrowed }) {
+		s.Lapse() // nobody is left to lend, so the table becomes a baseline
+		s.enrol(now.Unix)
+	}
+	s.saveSoon()
+	return retired
+}
+
+// wordTally counts the words of the listed members, this peer among them.
+type wordTally struct {
+	words  []Word
+	named  map[peerid.ID]int
+	silent int
+}
+
+func (s *State) tallyWords(words map[peerid.ID]Word, now Time) wordTally {
+	t := wordTally{named: map[peerid.ID]int{}}
+	for m := range s.Voters() {
+		if word, heard := words[m.ID]; heard {
+			s.active(s.find(m), now)
+			t.words = append(t.words, word)
+		} else {
+			t.silent++
+		}
+	}
+	t.words = append(t.words, s.Word())
+	for _, word := range t.words {
+		once := map[peerid.ID]bool{}
+		for _, id := range word.Gone {
+			t.named[id] += btoi(!once[id])
+			once[id] = true
+		}
+	}
+	return t
+}
+
+// carries reports whether most say that a member is gone, if some more are taken to deny it.
+func (t *wordTally) carries(st *seat, against int) bool {
+	voters := against
+	for _, word := range t.words {
+		voters += btoi(word.Arc.Contains(st.Pos) || slices.Contains(word.Gone, st.ID))
+	}
+	return 2*t.named[st.ID] > voters
+}
