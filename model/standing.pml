@@ -5,7 +5,8 @@
  * The network is four or five blocs of peers. A bloc's peers share their fate and act as one,
  * and its weight is their number, so the shares are the product's own.
  *
- * Properties: no bloc is Whole while one on another side of a cut has a level; and
+ * Properties: no bloc is Whole while one on another side of a cut has a level; among honest
+ * peers with sound disks, no two sides have a level at all; and
  * no bloc is Whole, even by an earlier census, while one that has a level has ousted it.
  *
  * Groups of blocs are bit masks. -DWITHOUT=RULE takes one rule out, and a property
@@ -21,20 +22,21 @@
 #define ENTER_BY_VOTE    7
 #define RESEAT_BY_VOTE   8
 #define LONGER_LISTS     9
-#define SPLIT_OF_LISTED 10
-#define OUST_BY_VOTE    11
-#define VOTES_EXPIRE    12
-#define FRESH_VOTERS    13
-#define FRESH_ASKERS    14
-#define WORST_WHOLE     15
-#define WORST_SPLIT     16
-#define STRUCK_UNSURE   17
-#define SHORT_VOTERS    18
-#define FEW_STRUCK      19
-#define STRUCK_ENTRANTS 20
-#define FIRM_CORE       21
-#define BETTER_LENDER   22
-#define ALL_AHEAD       23
+#define OUST_BY_VOTE    10
+#define VOTES_EXPIRE    11
+#define FRESH_VOTERS    12
+#define WORST_WHOLE     13
+#define WORST_SPLIT     14
+#define STRUCK_UNSURE   15
+#define SHORT_VOTERS    16
+#define STRUCK_ENTRANTS 17
+#define MAJORITY_ONLY   18
+#define BETTER_LENDER   19
+#define RETURNERS_LIST  20
+#define GIVE_UP_BY_VOTE 21
+#define RETIRE_THE_DEAD 22
+#define NO_OTHERS_RUN   23
+#define BACKED_KEEPERS  24
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -42,7 +44,7 @@
 
 /* Bounds. Evictions, admissions and censuses are not limited in number. */
 #ifndef WEIGHTS
-#define WEIGHTS 11176012 /* two digits a bloc */
+#define WEIGHTS 19430137 /* two digits a bloc, and at most 255 in all */
 #endif
 #ifndef NEWCOMERS
 #define NEWCOMERS 0 /* the blocs that have yet to join */
@@ -58,6 +60,18 @@
 #endif
 #ifndef RESTARTS
 #define RESTARTS 0  /* 1 lets strikes wait for the disk, and restarts undo them */
+#endif
+#ifndef DAYS
+#define DAYS 0      /* 1 lets a day pass at any time, after which a Split bloc gives up on the silent */
+#endif
+#ifndef MORTAL
+#define MORTAL 0    /* the blocs that may die, and then be retired by any of the others */
+#endif
+#ifndef LIARS
+#define LIARS 0     /* the weight of members that are on every side and vote for everything, as copies may */
+#endif
+#ifndef OLD
+#define OLD 0       /* the blocs that may go back to their first disks */
 #endif
 
 #ifndef FIFTH
@@ -75,7 +89,7 @@
 #define has(mask, i) (((mask) >> (i)) & 1)
 #define weigh(m)     (has(m, 0) * (WEIGHTS / 1000000) + has(m, 1) * (WEIGHTS / 10000 % 100) + \
 	has(m, 2) * (WEIGHTS / 100 % 100) + has(m, 3) * (WEIGHTS % 100) + has(m, 4) * FIFTH)
-#define WHOLE_SHARE  (rule(SHARES_EXCLUDE) -> 72 : 60)
+#define WHOLE_SHARE  (rule(SHARES_EXCLUDE) -> 62 : 50)
 
 typedef Bloc {
 	unsigned reach : 5;
@@ -90,6 +104,7 @@ typedef Bloc {
 Bloc bloc[BLOCS];
 byte cuts;
 byte returning; /* the blocs that have given up their baseline, and have yet to enrol again */
+byte dead;
 bit bridged;
 byte earlier, backers; /* a bloc that is still Whole by an earlier census, and its voters then */
 
@@ -98,9 +113,11 @@ byte whole, split;
 byte ripe; /* the returning that would be Whole by their own baseline */
 
 hidden byte weight[32];
-hidden byte p, q, u, answer, seats, sides[BLOCS], keeps, backed, shorts, worst, latest, longest, longer, agree, carried, entered, dropped, stricken, ahead;
+hidden byte p, q, u, answer, seats, sides[BLOCS], keeps[BLOCS], backed, shorts, worst, latest, longest, longer, agree, carried, outvoted, entered, dropped, stricken, ahead;
 
 #define share(votes, total) (100 * weight[votes] >= WHOLE_SHARE * (total))
+#define most(votes, total)  (100 * weight[votes] > (rule(MAJORITY_ONLY) -> 50 : 40) * (total))
+#define honest(m) (weight[m] - LIARS) /* every group's weight includes the liars' */
 #define me bloc[p]
 #define borrowing (NEWCOMERS | returning)
 #define outranked(b) (!has(whole, b) && (bloc[b].reach & (whole | (has(split, b) -> 0 : split))) != 0)
@@ -122,9 +139,9 @@ inline widen() {
 		latest = latest && !(has(me.counts & ~borrowing, q) && weight[bloc[q].counts] > weight[me.counts]);
 		longer = 0;
 		for (u : 0 .. BLOCS - 1) {
-			longer = longer | (has(answer & ~borrowing, u) && weight[bloc[u].listed] >= weight[bloc[q].listed]) << u
+			longer = longer | (has(answer & me.counts & ~(rule(RETURNERS_LIST) -> NEWCOMERS : borrowing), u) && weight[bloc[u].listed] >= weight[bloc[q].listed]) << u
 		}
-		longest = (rule(LONGER_LISTS) && 100 * weight[longer] > 28 * weight[answer] && weight[bloc[q].listed] > longest ->
+		longest = (rule(LONGER_LISTS) && 100 * honest(longer) > 28 * weight[answer & me.counts] && weight[bloc[q].listed] > longest ->
 			weight[bloc[q].listed] : longest)
 	}
 	worst = firm | me.listed & ~answer & (latest -> me.counts : ALL)
@@ -132,8 +149,9 @@ inline widen() {
 
 #define carries(votes) (share((votes) & me.counts, weight[me.counts]) && share(votes, longest) && \
 	(share((votes) & worst, weight[worst] + (latest -> 0 : unknown)) || !rule(WORST_WHOLE)))
+#define largest   (weight[me.counts | me.listed & ~answer & (rule(WORST_SPLIT) -> ALL : 0) & ~(rule(STRUCK_ENTRANTS) -> 0 : me.struck)] + unknown)
 #define judges    (answer & me.counts & ~borrowing)
-#define overruled (2 * weight[judges & shorts] > weight[judges] && rule(SHORT_VOTERS))
+#define overruled (2 * honest(judges & shorts) > weight[judges] && rule(SHORT_VOTERS))
 
 /* The voters of p that have a bloc in one of their masks. */
 #define having(mask, b) (me.reach & me.listed & (has(bloc[0].mask, b) | has(bloc[1].mask, b) << 1 | \
@@ -142,48 +160,41 @@ inline widen() {
 #define seatingMe  (rule(SEATED_VOTES) -> unstruck & having(live, p) : me.reach & me.listed)
 #define promised(b) (has(earlier, b) && rule(VOTES_EXPIRE) -> backers : 0)
 #define freshVoters (rule(FRESH_VOTERS) -> me.fresh : 0)
-#define freshAskers (rule(FRESH_ASKERS) -> having(fresh, p) : 0) /* those to whom p is fresh */
-
-/* A side has its 40% with the struck who have come back to it, and the others alone leave no Whole share. */
-#define back     (me.counts & (me.struck | returning) & having(counts, p) & ~having(struck, p))
-#define everyone (weight[me.counts | me.listed & ~answer] + unknown)
-#define rejoined(votes) (100 * weight[votes | back] >= 40 * everyone && \
-	(100 * weight[votes] > 28 * everyone || !rule(FIRM_CORE)))
+#define freshAskers having(fresh, p) /* those to whom p is fresh */
 
 /* Finds every bloc's level, and checks the properties. */
 inline survey() {
 	whole = 0; split = 0; backed = 0; shorts = 0;
 	for (p : 0 .. BLOCS - 1) {
-		shorts = shorts | (!share(firm & me.reach, weight[firm])) << p
+		shorts = shorts | (!share(firm & unstruck, weight[firm])) << p
 	}
 	for (p : 0 .. BLOCS - 1) {
 		widen();
-		seats = seatingMe;
-		keeps = having(counts, p);
+		seats = seatingMe | answer & ~me.counts;
+		keeps[p] = having(counts, p) | answer & ~me.counts;
 		sides[p] = (rule(UNSTRUCK_SIDES) -> unstruck : answer) & ~returning;
 		whole = whole | (carries(seats) && !overruled) << p;
-		split = split | carries(keeps) << p;
-		backed = backed | (3 * weight[sides[p] & me.counts] >= weight[me.counts & ~me.struck] || has(whole, p) ||
-			rejoined(sides[p] & me.counts) || !rule(BACKED_SIDES)) << p
+		backed = backed | (most(sides[p] & me.counts, largest) || has(whole, p) ||
+			carries(keeps[p]) || !rule(BACKED_SIDES)) << p
 	}
 	for (p : 0 .. BLOCS - 1) {
 		widen();
-		split = split | rejoined(sides[p] & backed & me.counts) << p;
-		worst = me.listed & ~me.counts & (rule(WORST_SPLIT) -> ~answer : ALL) & ~(rule(STRUCK_ENTRANTS) -> 0 : me.struck);
-		worst = worst | me.counts & ~me.struck;
-		split = split | (100 * weight[sides[p] & backed & me.counts] >= 40 * weight[me.counts & ~me.struck] &&
-			(100 * weight[answer & worst] >= 40 * (weight[worst] + unknown) || !rule(SPLIT_OF_LISTED))) << p
+		keeps[p] = keeps[p] & (rule(BACKED_KEEPERS) -> backed | ~me.counts : ALL);
+		split = split | carries(keeps[p]) << p;
+		split = split | most(sides[p] & backed & me.counts, largest) << p
 	}
 	ripe = whole & returning;
-	whole = whole & ~borrowing; split = split & ~borrowing;
+	whole = whole & ~borrowing & ~dead; split = split & ~borrowing & ~dead;
 
 	for (p : 0 .. BLOCS - 1) {
 		assert(!has(whole | split, p) || bridged || (whole & ~me.reach) == 0);
+		assert(!has(split, p) || bridged || LIARS + OLD > 0 || (split & ~me.reach) == 0);
 		for (q : 0 .. BLOCS - 1) {
 			answer = me.reach & me.counts;
 			agree = answer & ~having(live, q) & ~promised(q) & ~freshVoters & ~freshAskers;
 			assert(!(has(whole | split, p) && has(me.listed & ~me.live & (whole | earlier) & ~me.reach, q) &&
-				(share(agree, weight[answer]) || !rule(OUST_BY_VOTE))))
+				(4 * weight[agree] >= 3 * weight[answer] && !share(me.counts & ~agree, weight[me.counts]) ||
+				share(agree, weight[me.counts]) || !rule(OUST_BY_VOTE))))
 		}
 	}
 }
@@ -199,15 +210,17 @@ inline follow() {
 
 /* Makes the changes of the baseline that a census carries. */
 inline amend() {
-	p = _pid; widen(); carried = 0;
+	p = _pid; widen(); carried = 0; outvoted = 0;
 	for (q : 0 .. BLOCS - 1) {
 		agree = (has(me.live, q) -> having(live, q) :
 			answer & ~(having(listed, q) & ~having(struck, q)) & ~promised(q) & ~freshVoters & ~(rule(DURABLE_STRIKES) -> having(unsaved, q) : 0));
-		carried = carried | carries(agree) << q
+		carried = carried | carries(agree) << q;
+		outvoted = outvoted | (most(agree & firm & unstruck & ~returning, weight[me.counts | me.listed & ~agree] + unknown) ||
+			!rule(GIVE_UP_BY_VOTE)) << q
 	}
 	entered = me.live & (me.struck & (rule(RESEAT_BY_VOTE) -> carried : ALL) |
 		~me.struck & (rule(ENTER_BY_VOTE) -> (has(whole, p) -> carried : 0) : ALL));
-	dropped = (has(whole, p) -> me.struck & ~me.live & (rule(DROP_BY_VOTE) -> carried : ALL) : 0);
+	dropped = me.struck & ~me.live & (has(whole, p) -> (rule(DROP_BY_VOTE) -> carried : ALL) : DAYS * outvoted);
 	me.fresh = me.fresh | (earlier != 0 -> entered & (~me.counts | me.struck) : 0);
 	me.listed = me.listed & ~dropped;
 	me.counts = (me.counts | entered) & ~dropped;
@@ -217,8 +230,8 @@ inline amend() {
 	for (q : 0 .. BLOCS - 1) {
 		ahead = ahead | (has(whole & me.reach, q) && bloc[q].counts == me.live && (bloc[q].listed & ~bloc[q].struck) == me.live) << q
 	}
-	ahead = me.live != one(p) && ((me.live & ~(ahead & me.counts & ~me.struck)) == 0 || !rule(ALL_AHEAD));
-	stricken = (has(whole, p) && (ahead || share(me.counts & me.live & ~(rule(FEW_STRUCK) -> me.struck : 0), weight[me.counts])) ->
+	ahead = me.live != one(p) && (me.live & ~(ahead & me.counts & ~me.struck)) == 0;
+	stricken = (DAYS || has(whole, p) && (ahead || share(me.counts & me.live & ~me.struck, weight[me.counts])) ->
 		me.listed & ~me.live & ~me.struck : 0);
 	me.struck = me.struck | stricken;
 	me.unsaved = (me.unsaved | RESTARTS * stricken) & me.struck;
@@ -251,12 +264,22 @@ inline enrol() {
 inline cut(side, isBridged) {
 	cuts++; bridged = isBridged;
 	for (p : 0 .. BLOCS - 1) {
-		me.reach = (has(side, p) -> (bridged -> ALL & ~side | one(p) : side) : (bridged -> ALL : ALL & ~side))
+		me.reach = (has(side, p) -> (bridged -> ALL & ~side | one(p) : side) : (bridged -> ALL : ALL & ~side)) & ~dead
 	}
 	printf("blocs %d are cut off, bridged %d\n", side, bridged)
 }
 
 #define own bloc[_pid]
+#define named     (own.listed & (rule(RETIRE_THE_DEAD) -> dead : ~own.reach))
+#define mayRetire (has(whole | split, _pid) || (own.reach | dead) == ALL || !rule(NO_OTHERS_RUN))
+#define retirable (mayRetire && !has(dead, _pid) -> named : 0)
+
+/* The operators' word takes members out of a baseline with no level and no vote. */
+inline retire() {
+	own.live = own.live & ~dropped; own.listed = own.listed & ~dropped;
+	own.counts = own.counts & ~dropped; own.struck = own.struck & ~dropped;
+	printf("bloc %d retires %d\n", _pid, dropped)
+}
 
 active [BLOCS] proctype peers() {
 end:	do
@@ -269,6 +292,21 @@ end:	do
 	}
 	:: d_step { lent(_pid) && own.listed != own.live -> prune(); survey(); skip }
 	:: d_step { lent(_pid) -> enrol(); survey(); skip }
+#endif
+#if MORTAL > 0
+	:: d_step {
+		has(MORTAL & own.reach, _pid) -> dead = dead | one(_pid); printf("bloc %d dies\n", _pid);
+		for (p : 0 .. BLOCS - 1) { me.reach = me.reach & ~dead }
+		survey(); skip
+	}
+	:: d_step { retirable != 0 -> dropped = retirable; retire(); survey(); skip }
+	:: d_step { retirable != 0 -> dropped = retirable; dropped = dropped & ~(dropped - 1); retire(); survey(); skip }
+#endif
+#if OLD > 0
+	:: d_step {
+		has(OLD & own.reach, _pid) -> own.live = ALL & ~NEWCOMERS; own.listed = own.live; own.counts = own.live; own.struck = 0;
+		printf("bloc %d goes back to its first disk\n", _pid); survey(); skip
+	}
 #endif
 #if RESTARTS > 0
 	:: d_step { own.unsaved != 0 -> own.unsaved = 0; printf("bloc %d saves\n", _pid) }
@@ -285,7 +323,7 @@ byte side;
 
 active proctype network() {
 	d_step {
-		for (u : 0 .. ALL) { weight[u] = weigh(u) }
+		for (u : 0 .. ALL) { weight[u] = weigh(u) + LIARS }
 		for (p : 0 .. BLOCS - 1) {
 			me.reach = ALL; me.live = ALL & ~NEWCOMERS | one(p); me.listed = me.live; me.counts = me.live
 		}
