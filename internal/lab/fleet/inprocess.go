@@ -55,7 +55,6 @@ func (d *inProcess) start(ctx context.Context, join []netip.AddrPort) (Client, e
 	if err != nil {
 		return nil, err
 	}
-	p.lastStarted.Store(started)
 	if d.node = started; misbehave != nil {
 		done := make(chan struct{})
 		d.misbehaving = done

@@ -16,7 +16,6 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
-	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -40,7 +39,6 @@ type Peer struct {
 	fleet       *Fleet
 	device      device
 	clockOffset atomic.Int64
-	lastStarted atomic.Pointer[node.Node]
 
 	turn      chan struct{} // held while the peer is being started or stopped
 	kills     int
@@ -262,14 +260,6 @@ func (p *Peer) pause(holds *int) func() {
 
 // ShiftClock moves the wall clock of a peer in this process.
 func (p *Peer) ShiftClock(by time.Duration) { p.clockOffset.Add(int64(by)) }
-
-// Skip passes time for a peer in this process, which takes itself to have been running if it is up.
-func (p *Peer) Skip(by time.Duration) {
-	p.ShiftClock(by)
-	if started := p.lastStarted.Load(); started != nil {
-		started.Skip(by)
-	}
-}
 
 // Session returns the running peer, or nil if it is down or has not become ready.
 func (p *Peer) Session() *Session {

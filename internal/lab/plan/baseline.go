@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A network is whole with this percentage of its baseline, and cut off with less than that.
-	wholePercent, cutOffPercent = 72, 40
+	// A network is whole with this percentage of its baseline, and cut off without a majority.
+	wholePercent, cutOffPercent = 62, 50
 	// A whole network drops a silent member from its baseline no sooner than it can evict it, and no
 	// later than the end of the next check of standing.
 	earliestDrop, latestDrop = 12 * time.Second, 24 * time.Second
@@ -33,17 +33,17 @@ type life struct {
 	inBaseline          bool
 }
 
-// Outnumbered reports whether the changes that the lab made leave under 40% of the
+// Outnumbered reports whether the changes that the lab made leave no majority of the
 // storing peers of the last whole baseline. The survivors cannot tell that from being
-// the small side of a cut, so they may refuse writes for a day. The two results
+// the small side of a cut, so they may refuse writes until the lost are retired. The two results
 // differ if that turns on the seconds that the protocol leaves open.
 func (p *Plan) Outnumbered(made []Change) (surely, possibly bool) {
 	best, worst := p.remnant(made, true), p.remnant(made, false)
-	return max(best, worst) < cutOffPercent, min(best, worst) < cutOffPercent
+	return max(best, worst) <= cutOffPercent, min(best, worst) <= cutOffPercent
 }
 
 // remnant returns the percentage of the baseline that is left, if luck is with the survivors or against them.
-func (p *Plan) remnant(made []Change, lucky bool) int {
+func (p *Plan) remnant(made []Change, lucky bool) float64 {
 	lives := p.lives(made)
 	var times []time.Duration
 	for _, l := range lives {
@@ -54,7 +54,7 @@ func (p *Plan) remnant(made []Change, lucky bool) int {
 	}
 	slices.Sort(times)
 
-	percent := 100
+	percent := 100.0
 	for _, now := range slices.Compact(times) {
 		if now == Never {
 			break
@@ -72,7 +72,7 @@ func (p *Plan) remnant(made []Change, lucky bool) int {
 			}
 		}
 		if total > 0 {
-			percent = 100 * answering / total
+			percent = float64(100*answering) / float64(total)
 		}
 	}
 	return percent

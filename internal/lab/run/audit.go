@@ -14,7 +14,6 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/plan"
-	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/workload"
 )
 
@@ -34,8 +33,8 @@ const (
 // every post is looked for.
 func (r *runner) audit() {
 	s := &r.Settings
-	if s.Mode == scenario.Virtual && r.needsDay() {
-		r.skipDay()
+	if len(r.Hosts) == 0 && r.needsOperators() {
+		r.retireTheLost()
 	}
 	if len(r.Hosts) > 0 {
 		// No machine can see whether the others have recovered.
