@@ -66,11 +66,11 @@ func TestFalseHintsRemoveOnlyTheSilentAndOnlyForAWhile(t *testing.T) {
 func TestASplitOfWideTablesHeals(t *testing.T) {
 	simulate(t, 53, func(w *world) {
 		w.wide()
-		a, b := w.peers[:len(w.peers)/2], w.peers[len(w.peers)/2:]
-		holdBack(w.peers)
+		a, b := w.peers[:len(w.peers)*55/100], w.peers[len(w.peers)*55/100:]
+		holdBack(a)
 		heal := w.cut(a, b)
 		time.Sleep(standing.Term)
-		w.hold("both sides go on, flagged", 40*time.Second, func() error { return stand(w.peers, standing.Split) })
+		w.hold("the majority goes on, flagged", 40*time.Second, func() error { return stand(a, standing.Split) })
 		heal()
 		w.await("the end of the split", time.Minute, func() error { return errors.Join(stand(w.peers, standing.Whole), agreeNearby(w.peers)) })
 		w.await("all tables", time.Minute, func() error { return agreeFully(w.peers) })

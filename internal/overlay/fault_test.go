@@ -141,26 +141,29 @@ func TestSplitHeals(t *testing.T) {
 	for _, c := range []struct {
 		size int
 		cut  time.Duration
-	}{{2, time.Minute}, {8, time.Minute}, {8, forgetAfter + 2*time.Minute}, {60, 40 * time.Second}} {
+	}{{7, time.Minute}, {9, time.Minute}, {9, forgetAfter + 2*time.Minute}, {60, 40 * time.Second}} {
 		t.Run(fmt.Sprint(c.size, " for ", c.cut), func(t *testing.T) {
 			simulate(t, 16, func(w *world) {
 				w.prepared(c.size, 0)
-				a, b := w.peers[:c.size/2], w.peers[c.size/2:]
-				holdBack(w.peers)
+				a, b := w.peers[:c.size/2+1], w.peers[c.size/2+1:]
 				breaks := map[*peer]int{}
 				for _, p := range w.peers {
 					breaks[p] = p.Standing().Breaks
 				}
 				heal := w.cut(a, b)
 				time.Sleep(standing.Term)
-				w.hold("both sides go on, flagged", c.cut, func() error { return stand(w.peers, standing.Split) })
-				if err := errors.Join(agreeNearby(a), agreeNearby(b)); err != nil {
+				w.hold("the majority goes on, flagged", c.cut, func() error {
+					return errors.Join(stand(a, standing.Split), stand(b, standing.CutOff))
+				})
+				if err := agreeNearby(a); err != nil {
 					t.Fatal(err)
 				}
 				heal()
 				w.await("the end of the split", time.Minute, func() error {
 					// A break keeps a peer's answers partial until it has copied from the other side.
-					if i := slices.IndexFunc(w.peers, func(p *peer) bool { return p.Standing().Breaks == breaks[p] }); i >= 0 {
+					if i := slices.IndexFunc(w.peers, func(p *peer) bool {
+						return p.Standing().Level != standing.CutOff && p.Standing().Breaks == breaks[p]
+					}); i >= 0 {
 						t.Fatalf("%v does not know that others went on without it", w.peers[i].peer())
 					}
 					return errors.Join(stand(w.peers, standing.Whole), agreeNearby(w.peers))
@@ -174,9 +177,9 @@ func TestSplitHeals(t *testing.T) {
 func TestNobodyDropsOutOfASplitThatHealsAfterARestart(t *testing.T) {
 	simulate(t, 20, func(w *world) {
 		w.prepared(20, 0)
-		a, b := w.peers[:10], w.peers[10:]
+		a, b := w.peers[:11], w.peers[11:]
 		heal := w.cut(a, b)
-		w.await("two rings", time.Minute, func() error { return errors.Join(agreeFully(a), agreeFully(b)) })
+		w.await("the evictions", time.Minute, func() error { return agreeFully(a) })
 		time.Sleep(5 * time.Second)
 		for _, p := range w.peers {
 			p.kill()
@@ -185,8 +188,8 @@ func TestNobodyDropsOutOfASplitThatHealsAfterARestart(t *testing.T) {
 		for _, p := range w.peers {
 			p.start()
 		}
-		holdBack(w.peers)
-		defer release(w.peers)
+		holdBack(a)
+		defer release(a)
 		w.await("one ring", time.Minute, func() error { return errors.Join(stand(w.peers, standing.Whole), agreeFully(w.peers)) })
 	})
 }
@@ -194,10 +197,10 @@ func TestNobodyDropsOutOfASplitThatHealsAfterARestart(t *testing.T) {
 func TestSplitSurvivesRestartsAndIsInherited(t *testing.T) {
 	simulate(t, 17, func(w *world) {
 		w.prepared(12, 0)
-		for _, p := range w.peers[6:] {
+		for _, p := range w.peers[7:] {
 			p.kill()
 		}
-		side := slices.Clone(w.peers[:6])
+		side := slices.Clone(w.peers[:7])
 		w.await("the split", 30*time.Second, func() error { return errors.Join(stand(side, standing.Split), agreeFully(side)) })
 		time.Sleep(5 * time.Second)
 		for _, p := range side {
@@ -212,17 +215,18 @@ func TestSplitSurvivesRestartsAndIsInherited(t *testing.T) {
 	})
 }
 
-func TestSurvivorsStartOverAfterADay(t *testing.T) {
+func TestAMajorityStartsOverAfterADay(t *testing.T) {
 	simulate(t, 18, func(w *world) {
 		w.quiet = true
-		w.prepared(8, 0)
-		for _, p := range w.peers[2:] {
+		w.prepared(9, 0)
+		for _, p := range w.peers[5:] {
 			p.kill()
 		}
-		rest := w.peers[:2]
+		rest := w.peers[:5]
 		time.Sleep(time.Minute)
 		skip(rest, standing.LostAfter-2*time.Minute)
-		w.hold("they wait out the day", time.Minute, func() error { return stand(rest, standing.CutOff) })
+		w.await("a level", 30*time.Second, func() error { return stand(rest, standing.Split) })
+		w.hold("they wait out the day", time.Minute, func() error { return stand(rest, standing.Split) })
 		w.await("a new start", 3*time.Minute, func() error { return errors.Join(stand(rest, standing.Whole), agreeFully(rest)) })
 	})
 }

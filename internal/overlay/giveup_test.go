@@ -7,16 +7,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
 )
 
-// splitThenGrow loses half of a network for good, and lets newcomers join the half that is left.
+// splitThenGrow loses five of twelve for good, and lets newcomers join the rest.
 func splitThenGrow(w *world) (old, newcomers []*peer) {
 	w.prepared(12, 0)
-	for _, p := range w.peers[6:] {
+	for _, p := range w.peers[7:] {
 		p.kill()
 	}
-	old = slices.Clone(w.peers[:6])
+	old = slices.Clone(w.peers[:7])
 	w.await("the split", 30*time.Second, func() error { return errors.Join(stand(old, standing.Split), agreeFully(old)) })
 	newcomers = w.grow(6, false)
 	w.await("the joins", time.Minute, func() error { return agreeFully(slices.Concat(old, newcomers)) })
@@ -44,7 +45,22 @@ func (p *peer) restartAfter(d time.Duration) {
 	p.start()
 }
 
-func TestLostNewcomersCostNoSecondDay(t *testing.T) {
+// retireAllBut tells some peers that every member outside their side is gone for good.
+func (w *world) retireAllBut(side, told []*peer) {
+	var gone []peerid.Peer
+	for _, p := range w.peers {
+		if !slices.Contains(side, p) {
+			gone = append(gone, p.peer())
+		}
+	}
+	for _, p := range told {
+		if running, err := p.Retire(w.t.Context(), gone); err != nil || len(running) > 0 {
+			w.t.Fatalf("%v still answer: %v", running, err)
+		}
+	}
+}
+
+func TestLostNewcomersCanBeRetiredToo(t *testing.T) {
 	simulate(t, 21, func(w *world) {
 		old, newcomers := splitThenGrow(w)
 		time.Sleep(2 * time.Minute)
@@ -53,9 +69,12 @@ func TestLostNewcomersCostNoSecondDay(t *testing.T) {
 			p.kill()
 		}
 		time.Sleep(time.Minute)
-		skip(rest, standing.LostAfter-5*time.Minute)
-		w.hold("they wait out the newcomers' day", 3*time.Minute, func() error { return stand(rest, standing.CutOff) })
-		w.await("a new start", 3*time.Minute, func() error { return errors.Join(stand(rest, standing.Whole), agreeFully(rest)) })
+		skip(rest, 2*standing.LostAfter)
+		w.hold("they wait", 3*time.Minute, func() error { return stand(rest, standing.CutOff) })
+		w.retireAllBut(rest, rest)
+		w.await("a new start", time.Minute, func() error {
+			return errors.Join(stand(rest, standing.Whole), agreeFully(rest))
+		})
 	})
 }
 
@@ -76,7 +95,7 @@ func TestTheEndOfADayDoesNotFreeTheSmallSideOfANewCut(t *testing.T) {
 					}
 				}
 				w.hold("the small side stops", 5*time.Minute, func() error { return stand(small, standing.CutOff) })
-				if err := stand(large, standing.Whole); err != nil {
+				if err := stand(large, standing.CutOff); err != nil {
 					t.Fatal(err)
 				}
 			})
@@ -84,7 +103,7 @@ func TestTheEndOfADayDoesNotFreeTheSmallSideOfANewCut(t *testing.T) {
 	}
 }
 
-func TestSurvivorsWhoseDaysEndApartAgree(t *testing.T) {
+func TestSurvivorsThatAreToldApartAgree(t *testing.T) {
 	for _, left := range []int{2, 3, 4, 5} {
 		t.Run(fmt.Sprint(left, " of 16"), func(t *testing.T) {
 			simulate(t, 18, func(w *world) {
@@ -93,13 +112,14 @@ func TestSurvivorsWhoseDaysEndApartAgree(t *testing.T) {
 					p.kill()
 				}
 				rest := w.peers[:left]
-				lost := time.Now()
 				time.Sleep(time.Minute)
-				for i, p := range rest[1:] {
-					p.restartAfter(time.Duration(i+1) * 30 * time.Second) // which does not count towards its day
+				for i, p := range rest[:left/2+1] {
+					w.retireAllBut(rest, rest[i:i+1])
+					p.restartAfter(30 * time.Second)
 				}
-				skip(rest, standing.LostAfter-time.Minute-time.Since(lost))
-				w.await("a new start", 10*time.Minute, func() error { return errors.Join(stand(rest, standing.Whole), agreeFully(rest)) })
+				w.await("a new start", time.Minute, func() error {
+					return errors.Join(stand(rest, standing.Whole), agreeFully(rest))
+				})
 			})
 		})
 	}
@@ -116,8 +136,10 @@ func TestASurvivorThatBorrowsAmongTheDeadKeepsItsStandingAndEvictsThem(t *testin
 				}
 				rest, last := w.peers[:4], w.peers[3]
 				time.Sleep(time.Minute)
-				last.restartAfter(5 * time.Minute) // so its day ends long after the others'
-				skip(rest, standing.LostAfter-7*time.Minute)
+				last.kill()
+				w.retireAllBut(rest[:3], rest[:3])
+				time.Sleep(5 * time.Minute)
+				last.start()
 				w.await("a new start", 3*time.Minute, func() error { return stand(rest, standing.Whole) })
 				w.hold("all are whole", 3*time.Minute, func() error { return stand(rest, standing.Whole) })
 				if err := agreeFully(rest); err != nil {

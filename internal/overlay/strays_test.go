@@ -30,6 +30,8 @@ func TestSidesThatGaveEachOtherUpMeetWhenTheCutHeals(t *testing.T) {
 				one, other := w.peers[:c.apart], w.peers[c.apart:]
 				heal := w.cut(one, other)
 				time.Sleep(2 * time.Minute)
+				w.retireAllBut(one, one)
+				w.retireAllBut(other, other)
 				skip(w.peers, standing.LostAfter+time.Hour)
 				time.Sleep(3 * time.Minute)
 				if err := errors.Join(stand(w.peers, standing.Whole), agreeFully(one), agreeFully(other)); err != nil {

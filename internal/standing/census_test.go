@@ -6,14 +6,14 @@ import (
 	"time"
 )
 
-func TestOneWholeSideCutsOffAllOthers(t *testing.T) {
+func TestOneSideWithALevelCutsOffAllOthers(t *testing.T) {
 	for total := 1; total <= 300; total++ {
 		for side := range total + 1 {
 			if side > 0 && judge(side, total) < judge(side-1, total) {
 				t.Fatalf("%d of %d stands worse than one fewer", side, total)
 			}
-			if judge(side, total) == Whole && judge(total-side, total) != CutOff {
-				t.Fatalf("%d of %d is whole, and the rest %v", side, total, judge(total-side, total))
+			if judge(side, total) != CutOff && judge(total-side, total) != CutOff {
+				t.Fatalf("%d of %d has a level, and the rest are %v", side, total, judge(total-side, total))
 			}
 		}
 	}
@@ -71,9 +71,9 @@ func TestAQuickCensusDoesNotFindASideOfASplitWhole(t *testing.T) {
 func TestASplitPeerAsksOnlyScoutsAmongTheEvictedUntilOneAnswers(t *testing.T) {
 	w := newWorld(t, 60, 1)
 	p := w.peers[0]
-	w.cut(w.peers[:30])
+	w.cut(w.peers[:31])
 	w.run(time.Minute)
-	if c := w.ask(p); c.Answers() != 29 || len(c.Silent()) != scouts {
+	if c := w.ask(p); c.Answers() != 30 || len(c.Silent()) != scouts {
 		t.Fatalf("%d answer, and %d are asked in vain", c.Answers(), len(c.Silent()))
 	}
 

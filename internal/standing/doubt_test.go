@@ -36,7 +36,8 @@ func TestNewcomersDoNotOutweighThoseWhomTheOtherSideHasSeated(t *testing.T) {
 	w.seatOnOneSide(6, quick)
 	w.joinBehindTheCut(20, slow)
 	w.run(2 * time.Minute)
-	w.expect(Split, w.peers...)
+	w.expect(Split, slow...)
+	w.expect(CutOff, quick...)
 
 	w.heal()
 	w.run(time.Minute)
@@ -84,11 +85,11 @@ func TestAFounderSeatsACrowdThoughSomeOfItIsSilent(t *testing.T) {
 	w.expect(Whole, w.peers[:16]...)
 }
 
-// dropOnOneSide has the quick drop ten of forty and strike eight more, whom a cut then parts from them. So nine
+// dropOnOneSide has the quick drop ten of forty before a cut parts them from the rest. So sixteen
 // are a side there. The slow have only struck the ten, and the idle not even that. The ten then return to those.
 func dropOnOneSide(t *testing.T, idlers int) (w *world, idle []*peer) {
 	w = newWorld(t, 40, 1)
-	quick, gone, rest := w.peers[:9], w.peers[9:19], w.peers[19:]
+	quick, gone, rest := w.peers[:16], w.peers[16:26], w.peers[26:]
 	idle, slow := rest[:idlers], rest[idlers:]
 	w.cut(gone)
 	for _, p := range slices.Concat(quick, rest) {
@@ -101,10 +102,6 @@ func dropOnOneSide(t *testing.T, idlers int) (w *world, idle []*peer) {
 	}
 	w.expectBaseline(30, quick...)
 
-	for _, p := range quick {
-		w.evict(p, slow[:8]...)
-	}
-	w.census(quick...)
 	w.cut(quick)
 	for _, p := range rest {
 		w.admit(p, gone...)
@@ -115,7 +112,8 @@ func dropOnOneSide(t *testing.T, idlers int) (w *world, idle []*peer) {
 func TestThoseWhomTheOtherSideHasDroppedMakeNobodyWhole(t *testing.T) {
 	w, _ := dropOnOneSide(t, 0)
 	w.run(2 * time.Minute)
-	w.expect(Split, w.peers[:9]...)
+	w.expect(Split, w.peers[:16]...)
+	w.expect(CutOff, w.peers[16:]...)
 
 	w.heal()
 	w.run(time.Minute)
@@ -125,11 +123,12 @@ func TestThoseWhomTheOtherSideHasDroppedMakeNobodyWhole(t *testing.T) {
 func TestAPeerThatMissedAStrikeGoesByItsVoters(t *testing.T) {
 	w, idle := dropOnOneSide(t, 1)
 	w.run(time.Minute)
-	for _, p := range w.peers[20:] {
+	for _, p := range w.peers[27:] {
 		w.restart(p)
 	}
 	w.run(time.Minute)
-	w.expect(Split, slices.Concat(idle, w.peers[:9])...)
+	w.expect(Split, w.peers[:16]...)
+	w.expect(CutOff, idle...)
 }
 
 func TestTheStruckWhoAreBackLeaveNoRoomForMoreStrikes(t *testing.T) {
@@ -151,8 +150,8 @@ func TestTheStruckWhoAreBackLeaveNoRoomForMoreStrikes(t *testing.T) {
 	w.expect(CutOff, few...)
 }
 
-// Five of the fourteen others are too few, but the rest cannot be Whole even if they have dropped the sleepers.
-func TestStruckSleepersThatWakeMakeUpASide(t *testing.T) {
+// Seven of sixteen are no side, and those who have struck each other must still come together.
+func TestStruckSleepersGoOnWithTheRestAfterARetirement(t *testing.T) {
 	w := newWorld(t, 16, 1)
 	sleepers, awake, lost := w.peers[:2], w.peers[2:7], w.peers[7:]
 	nap(sleepers, true)
@@ -166,7 +165,10 @@ func TestStruckSleepersThatWakeMakeUpASide(t *testing.T) {
 
 	nap(sleepers, false)
 	w.run(2 * time.Minute)
-	w.expect(Split, w.peers[:7]...)
+	w.expect(CutOff, w.peers[:7]...)
+	tell(w.peers[:7], lost)
+	w.run(time.Minute)
+	w.expect(Whole, w.peers[:7]...)
 }
 
 // Those who were cut off later have borrowed a level that was about to end, and so no longer know whom they struck.
@@ -205,14 +207,15 @@ func TestAClockThatJumpsDoesNotEndTheDay(t *testing.T) {
 
 func TestADayAsleepIsNoDay(t *testing.T) {
 	w := newWorld(t, 12, 1)
-	early := w.peers[:3]
-	nap(w.peers[3:], true)
+	early := w.peers[:7]
+	nap(w.peers[7:], true)
+	w.run(time.Minute)
 	w.now.Elapsed += 2 * LostAfter
 	w.now.Unix += int64(2 * LostAfter / time.Second)
 	w.run(time.Minute)
 	w.restart(early[0])
 	w.run(time.Minute)
-	w.expect(CutOff, early...)
+	w.expect(Split, early...)
 
 	w.skip(LostAfter)
 	w.run(time.Minute)

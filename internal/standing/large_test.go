@@ -14,7 +14,7 @@ func TestSparseTablesAreAllowedForUntilADayAfterTheLast(t *testing.T) {
 	}{{"at once", 0, false}, {"within the day", LostAfter - time.Hour, false}, {"later", LostAfter + 5*time.Hour, true}} {
 		t.Run(c.name, func(t *testing.T) {
 			w := newWorld(t, 40, 1)
-			saver, sparse := w.ring[20], w.ring[:16]
+			saver, sparse := w.ring[18], w.ring[:16]
 			for _, p := range sparse {
 				p.cover(0.9)
 				w.follow(p)
@@ -32,10 +32,10 @@ func TestSparseTablesAreAllowedForUntilADayAfterTheLast(t *testing.T) {
 			w.restart(saver)
 			w.run(time.Minute)
 
-			w.cut(w.ring[20:])
+			w.cut(w.ring[18:])
 			w.run(time.Minute)
 			w.expect(Split, saver)
-			if saves := w.savesWithout(saver, w.ring[19]); saves != c.saves {
+			if saves := w.savesWithout(saver, w.ring[17]); saves != c.saves {
 				t.Errorf("it saves for a re-formed set: %t", saves)
 			}
 		})

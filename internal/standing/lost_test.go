@@ -62,7 +62,7 @@ func TestABorrowerBelongsToTheSideThatLendsToIt(t *testing.T) {
 	island := slices.Clone(w.peers[:3])
 	nap(w.peers[3:], true)
 	w.run(time.Minute)
-	w.skip(LostAfter)
+	tell(island, w.peers[3:])
 	w.run(time.Minute)
 	island = append(island, w.join(island[0], 1)...)
 	w.run(time.Minute)

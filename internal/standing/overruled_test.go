@@ -11,7 +11,7 @@ func TestAPeerThatStruckMoreThanItsSideReturnsToIt(t *testing.T) {
 	for _, wasSplit := range []bool{true, false} {
 		t.Run(fmt.Sprint("was split: ", wasSplit), func(t *testing.T) {
 			w := newWorld(t, 23, 1)
-			p, side, dead := w.peers[0], w.peers[:16], w.peers[16:]
+			p, side, dead := w.peers[0], w.peers[:14], w.peers[14:]
 			nap(dead, true)
 			w.evict(p, dead[:3]...)
 			for _, q := range dead[:3] {

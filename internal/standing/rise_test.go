@@ -24,12 +24,12 @@ func TestARestartOneByOnePassesThroughNoSplit(t *testing.T) {
 	w.expect(Whole, back...)
 }
 
-func TestHalfThatRestartGoOnOnceNoMoreCome(t *testing.T) {
+func TestAMajorityThatRestartsGoesOnOnceNoMoreCome(t *testing.T) {
 	w := newWorld(t, 10, 1)
-	nap(w.peers[5:], true)
-	for _, p := range w.peers[:5] {
+	nap(w.peers[6:], true)
+	for _, p := range w.peers[:6] {
 		w.restart(p)
 	}
 	w.run(riseQuiet + 15*time.Second)
-	w.expect(Split, w.peers[:5]...)
+	w.expect(Split, w.peers[:6]...)
 }

@@ -5,15 +5,15 @@ import (
 	"time"
 )
 
-// Now and then a quick sample of an even split is so poor that its taker says that it is unbacked, until its next census.
+// A voter says that it is unbacked after a poor census, until its next.
 // Here that has befallen a few at once, so that some other samples are just large enough with them, and too small without.
 func TestAQuickSampleDoesNotEndASplit(t *testing.T) {
 	w := newWorld(t, 2*quickSample+24, 1)
-	side := w.peers[:len(w.peers)/2]
+	side := w.peers[:len(w.peers)*55/100]
 	unlucky, rest := side[:4], side[4:]
 	w.cut(side)
 	w.run(time.Minute)
-	w.expect(Split, w.peers...)
+	w.expect(Split, side...)
 
 	for _, p := range unlucky {
 		p.backed = false
@@ -26,10 +26,10 @@ func TestAQuickSampleDoesNotEndASplit(t *testing.T) {
 
 func TestASampledSideThatHasShrunkIsCutOffByTheNextCensus(t *testing.T) {
 	w := newWorld(t, 2*quickSample+24, 1)
-	side := w.peers[:len(w.peers)/2]
+	side := w.peers[:len(w.peers)*55/100]
 	w.cut(side)
 	w.run(time.Minute)
-	w.expect(Split, w.peers...)
+	w.expect(Split, side...)
 
 	left := side[:len(w.peers)/5]
 	w.cut(left)

@@ -81,7 +81,7 @@ func TestASplitPeerWithASparseTableSavesForNoReformedSet(t *testing.T) {
 	w := newWorld(t, 100, 1)
 	saver := w.ring[50]
 	w.coverRanks(saver, 30, 70)
-	w.cut(w.ring[50:])
+	w.cut(w.ring[5:50])
 	w.run(time.Minute)
 	w.expect(Split, saver)
 	for rank := 49; rank > 30; rank-- {

@@ -22,34 +22,34 @@ func (w *world) farewell(p *peer, since int64, sets ...[]peerid.Peer) Verdict {
 
 func TestWhoWaitsAmongPeersThatStopOneAfterAnother(t *testing.T) {
 	w := newWorld(t, 25, 1)
-	for i, p := range w.peers[:13] {
+	for i, p := range w.peers[:17] {
 		want := Spared
 		switch i {
-		case 7:
+		case 9, 11:
 			if got := w.farewell(p, 1); got != Needed {
-				t.Fatalf("the eighth of 25 gets verdict %d", got)
+				t.Fatalf("stop %d of 25 gets verdict %d", i+1, got)
 			}
 			w.run(StopPatience)
-		case 12:
+		case 16:
 			want = InVain
 		}
 		if got := w.farewell(p, 1); got != want {
 			t.Fatalf("stop %d gets verdict %d, want %d", i+1, got, want)
 		}
 		nap([]*peer{p}, true)
-		if i == 11 {
+		if i == 15 {
 			w.run(round)
-			w.expect(Whole, w.peers[12:]...)
+			w.expect(Whole, w.peers[16:]...)
 		}
 	}
 }
 
 func TestOfPeersThatStopTogetherTheLaterWaits(t *testing.T) {
 	w := newWorld(t, 12, 1)
-	for i, p := range w.peers[:4] {
+	for i, p := range w.peers[:5] {
 		p.stopping = int64(i + 1)
 	}
-	for i, want := range []Verdict{Spared, Spared, Spared, Needed} {
+	for i, want := range []Verdict{Spared, Spared, Spared, Spared, Needed} {
 		if got := w.farewell(w.peers[i], int64(i+1)); got != want {
 			t.Errorf("stop %d gets verdict %d, want %d", i+1, got, want)
 		}
@@ -57,32 +57,33 @@ func TestOfPeersThatStopTogetherTheLaterWaits(t *testing.T) {
 }
 
 func TestAStopWaitsForTheOneVoterThatHasYetToDropTheDead(t *testing.T) {
-	w := newWorld(t, 8, 1)
-	p, laggard := w.peers[2], w.peers[7]
-	nap(w.peers[:2], true)
-	w.evict(laggard, w.peers[:2]...)
+	w := newWorld(t, 10, 1)
+	p, laggard := w.peers[3], w.peers[9]
+	nap(w.peers[:3], true)
+	w.evict(laggard, w.peers[:3]...)
 	w.census(laggard)
 	laggard.due = w.now.Elapsed + time.Hour
 	w.run(StopPatience)
-	w.expectBaseline(6, p)
-	w.expectBaseline(8, laggard)
+	laggard.until = w.now.Elapsed + Term
+	w.expectBaseline(7, p)
+	w.expectBaseline(10, laggard)
 	if got := w.farewell(p, 1); got != Needed {
 		t.Errorf("verdict %d", got)
 	}
 }
 
-// Eight of eleven are a Whole share, but seven of ten are not.
+// Seven of eleven are a Whole share, but six of ten are not.
 func TestAStopWaitsForVotersThatHaveYetToSeatANewcomer(t *testing.T) {
 	w := newWorld(t, 10, 1)
-	p := w.peers[2]
-	nap(w.peers[:2], true)
+	p := w.peers[3]
+	nap(w.peers[:3], true)
 	newcomer := w.join(p, 1)[0]
-	for _, q := range w.peers[2:] {
+	for _, q := range w.peers[3:] {
 		w.admit(q, newcomer)
 	}
 	w.census(newcomer, p)
 	w.expectBaseline(11, p)
-	w.expectBaseline(10, w.peers[3:10]...)
+	w.expectBaseline(10, w.peers[4:10]...)
 	if got := w.farewell(p, 1); got != Needed {
 		t.Errorf("verdict %d", got)
 	}

@@ -5,24 +5,24 @@ import (
 	"time"
 )
 
-// Seven of 16 are left. One of them has yet to drop two earlier losses, so it is Split only while all seven count in full.
+// Seventeen of 30 are left. One of them has yet to drop two earlier losses,
+// so it is Split only while all of them count in full.
 func TestSleepersThatWakeIntoANarrowSplitKeepTheirBaseline(t *testing.T) {
-	w := newWorld(t, 18, 1)
-	side, dead, early := w.peers[:7], w.peers[7:16], w.peers[16:]
+	w := newWorld(t, 32, 1)
+	side, dead, early := w.peers[:17], w.peers[17:30], w.peers[30:]
 	laggard, sleepers, stalled := side[0], side[1:3], side[3:4]
 	nap(early, true)
 	w.evict(laggard, early...)
 	for _, q := range early {
 		laggard.strike(laggard.find(q.self))
 	}
-	for _, p := range w.peers[1:16] {
+	for _, p := range w.peers[1:30] {
 		w.evict(p, early...)
 		for _, q := range early {
 			p.drop(p.find(q.self), w.now)
 		}
 	}
 	nap(dead[2:], true)
-	w.run(time.Minute)
 	nap(sleepers, true)
 	w.run(time.Minute)
 	w.expect(Split, side[3:]...)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/preload"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
@@ -47,31 +46,6 @@ func TestASidesPostsReachARangeOnTheFarSideOfTheRing(t *testing.T) {
 	})
 }
 
-func TestOneThatReturnsFromASideOfThreeBringsWhatItSaved(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		t.Run(fmt.Sprint("restarts ", restarts), func(t *testing.T) {
-			OverDays(t, 14, 0, func(_ *testing.T, c *Calendar) {
-				author := c.RankedAt("beacon")[13]
-				old := c.Save(author, api.Draft{Text: "beacon old"})
-				three, _, heal := goOnAlone(c, "beacon")
-				saved := c.Save(author, api.Draft{Text: "beacon"})
-				Must(author.Delete(c.Ctx, old.ID, ""))
-				c.Drain(author)
-				c.Kill(three[1])
-				c.Kill(author)
-				if time.Sleep(time.Minute); restarts {
-					c.Kill(three[0])
-					c.Start(three[0])
-				}
-				heal()
-				time.Sleep(time.Minute)
-				c.Expect("beacon", saved)
-			})
-		})
-	}
-}
-
-// Its companions' word is for one absence. It does not count when the peer leaves again, though they are still lost.
 func TestOneThatOnceWasOnASideOfThreeCannotPlantAPostLater(t *testing.T) {
 	Long(t)
 	OverDays(t, 14, 0, func(_ *testing.T, c *Calendar) {

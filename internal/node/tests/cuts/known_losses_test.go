@@ -3,6 +3,7 @@ package cuts_test
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,9 +33,9 @@ func flagsEveryAnswer(w *World, reader *Peer) error {
 	return errors.New("20 of 20 answers are flagged, three minutes after the loss")
 }
 
-func TestKnownBugLosingAThirdAtOnceFlagsEveryAnswer(t *testing.T) {
+func TestKnownBugLosingFiveOfTwelveAtOnceFlagsEveryAnswer(t *testing.T) {
 	InWorld(t, 12, 1000, func(t *testing.T, w *World) {
-		left := crash(w, 4)
+		left := crash(w, 5)
 		knownbug.Always(t, func() error { return flagsEveryAnswer(w, left[0]) })
 	})
 }
@@ -53,13 +54,19 @@ func TestKnownBugLosingTwoThirdsAtOnceStopsWrites(t *testing.T) {
 	})
 }
 
-// These stops look like the first of the whole network's, so the baseline does not follow them all the way.
-func TestKnownBugStoppingTwoThirdsFlagsEveryAnswer(t *testing.T) {
+// These stops look like the first of the whole network's, so the last three do not wait to be replaced.
+func TestKnownBugStoppingTwoThirdsFlagsSomeAnswers(t *testing.T) {
 	InWorld(t, 15, 1000, func(t *testing.T, w *World) {
 		time.Sleep(time.Minute)
 		shutDown(w, w.Peers[5:], false)
 		time.Sleep(3 * time.Minute)
-		knownbug.Always(t, func() error { return flagsEveryAnswer(w, w.Peers[0]) })
+		flagged := func(word string) bool { return Must(w.Peers[0].Search(w.Ctx, api.Request{Query: word})).Partial }
+		knownbug.Always(t, func() error {
+			if slices.ContainsFunc(Numbered("word", 40), flagged) {
+				return errors.New("an answer is flagged, three minutes after the stops")
+			}
+			return nil
+		})
 	})
 }
 
@@ -70,11 +77,18 @@ func TestKnownBugReplacingMachinesQuicklyFlagsEveryAnswer(t *testing.T) {
 		for _, old := range w.Peers {
 			seed := w.Peers[len(w.Peers)-1].Host.Addr()
 			w.Tune = func(cfg *node.Config) { cfg.Join = []netip.AddrPort{seed} }
-			w.Grow(1)
+			added := w.Add()
+			for waited := 0; waited < 150 && Must(added.Status(w.Ctx)).Role != api.Storing; waited++ {
+				time.Sleep(200 * time.Millisecond)
+			}
 			Must(0, old.Close())
 			old.Up = false
 		}
 		time.Sleep(3 * time.Minute)
 		knownbug.Sometimes(t, func() error { return flagsEveryAnswer(w, w.AnyUp()) })
+
+		w.Retire(w.Peers[5:], w.Peers[:5])
+		w.Settle()
+		w.Save(w.AnyUp(), api.Draft{Text: "storm"})
 	})
 }

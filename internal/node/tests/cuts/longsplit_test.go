@@ -11,13 +11,16 @@ import (
 )
 
 // The outcome depends on the order of the first censuses after the heal, so it takes many networks.
-func TestFlagsEndWhenALongEvenSplitHeals(t *testing.T) {
+func TestFlagsEndWhenHalvesThatRetiredEachOtherMeet(t *testing.T) {
 	Long(t)
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			OverDays(t, 14, seed, func(t *testing.T, c *Calendar) {
 				sides := [][]*Peer{c.Peers[:7], c.Peers[7:]}
 				heal := c.Part(sides[0], sides[1])
+				time.Sleep(2 * time.Minute)
+				c.Retire(sides[0], sides[1])
+				c.Retire(sides[1], sides[0])
 				time.Sleep(2 * time.Minute)
 				c.RunFor(25 * time.Hour)
 				time.Sleep(3*time.Minute + time.Duration(seed)*time.Second)

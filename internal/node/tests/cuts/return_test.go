@@ -2,7 +2,6 @@ package cuts_test
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -172,11 +170,13 @@ func plantDuringADayAway(c *Calendar, peers []*Peer, word string) {
 	time.Sleep(5 * time.Minute)
 }
 
-// goOnAlone cuts three peers off until they start over. None of them is among a word's first seven.
+// goOnAlone cuts three peers off, whose operators wrongly retire the rest. None of them is among a word's first seven.
 func goOnAlone(c *Calendar, word string) (three, rest []*Peer, heal func()) {
 	ranked := c.RankedAt(word)
 	three, rest = ranked[len(ranked)-3:], ranked[:len(ranked)-3]
 	heal = c.Part(three, rest)
+	time.Sleep(2 * time.Minute)
+	c.Retire(three, rest)
 	time.Sleep(2 * time.Minute)
 	c.RunFor(25 * time.Hour)
 	time.Sleep(3 * time.Minute)
@@ -247,17 +247,24 @@ func TestASpareCopyOfMovedRecordsIsDropped(t *testing.T) {
 	})
 }
 
-// To each side a cut is the same as a loss, and after a loss flags must end.
-func TestKnownBugACutOfOverADayHidesPostsUntilItHeals(t *testing.T) {
-	OverDays(t, 12, 0, func(t *testing.T, c *Calendar) {
-		three, rest, _ := goOnAlone(c, "beacon")
-		c.Save(three[0], api.Draft{Text: "beacon"})
-		time.Sleep(Due)
-		knownbug.Always(t, func() error {
-			if c.WrongAnswers(rest[0], []string{"beacon"}, 1) > 0 {
-				return errors.New("a whole answer lacks a post that the other side has saved")
-			}
-			return nil
+func TestACutOfOverADayHidesNoPost(t *testing.T) {
+	for _, few := range []int{3, 5, 6} {
+		t.Run(fmt.Sprint(few, " of 12"), func(t *testing.T) {
+			OverDays(t, 12, 0, func(t *testing.T, c *Calendar) {
+				sides := [2][]*Peer{c.Peers[:few], c.Peers[few:]}
+				heal := c.Part(sides[0], sides[1])
+				for range 3 {
+					time.Sleep(2 * time.Minute)
+					c.RunFor(25 * time.Hour)
+					if err := c.PostOnBothSides(sides, 2*time.Minute); err != nil {
+						t.Fatal(err)
+					}
+				}
+				waiting := c.Pend(c.Peers[0], api.Draft{Text: "beacon"})
+				heal()
+				time.Sleep(time.Minute + Due)
+				c.Expect("beacon", waiting)
+			})
 		})
-	})
+	}
 }

@@ -124,16 +124,16 @@ func TestAWholeNetworkStopsAndMostOfItComesBack(t *testing.T) {
 func TestAShutdownEndsWithItsContext(t *testing.T) {
 	InWorld(t, 12, 1000, func(t *testing.T, w *World) {
 		time.Sleep(30 * time.Second)
-		for _, p := range w.Peers[9:] {
+		for _, p := range w.Peers[8:] {
 			w.Kill(p)
 		}
 		const allowed = 4 * time.Second
 		ctx, cancel := context.WithTimeout(w.Ctx, allowed)
 		defer cancel()
-		began, fourth := time.Now(), w.Peers[8]
-		Must(0, fourth.Shutdown(ctx))
-		if fourth.Up = false; time.Since(began).Round(time.Second) != allowed {
-			t.Errorf("the fourth of twelve took %v to stop", time.Since(began))
+		began, fifth := time.Now(), w.Peers[7]
+		Must(0, fifth.Shutdown(ctx))
+		if fifth.Up = false; time.Since(began).Round(time.Second) != allowed {
+			t.Errorf("the fifth of twelve took %v to stop", time.Since(began))
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package cuts_test
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -9,12 +8,11 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 )
 
-// cutOffForADay has a few of fourteen peers start over, none of which holds "beacon".
+// cutOffForADay parts a few of fourteen peers from the rest, none of which holds "beacon".
 func cutOffForADay(c *Calendar, n int) (side, rest []*Peer, heal func()) {
 	ranked := c.RankedAt("beacon")
 	side, rest = ranked[10:10+n], slices.Concat(ranked[:10], ranked[10+n:])
@@ -39,30 +37,34 @@ func joinApart(c *Calendar, n int, seed *Peer, from []*Peer) (joined []*Peer, he
 	return joined, heal
 }
 
-func TestWhatAFewMembersAndTheirNewcomersSavedIsFoundAfterALongCut(t *testing.T) {
+func TestAFewMembersAndTheirNewcomersSaveOnlyAfterALongCutHeals(t *testing.T) {
 	for _, story := range []struct{ members, newcomers int }{{2, 1}, {1, 2}} {
 		t.Run(fmt.Sprint(story), func(t *testing.T) {
 			OverDays(t, 14, 0, func(_ *testing.T, c *Calendar) {
 				side, rest, heal := cutOffForADay(c, story.members)
-				_, healNewcomers := joinApart(c, story.newcomers, side[0], rest)
-				saved := c.Save(side[0], api.Draft{Text: "beacon"})
+				newcomers, _ := joinApart(c, story.newcomers, side[0], rest)
+				post := c.Pend(side[0], api.Draft{Text: "beacon"})
+				if time.Sleep(3 * time.Minute); Must(side[0].Receipt(c.Ctx, post.ID)).State != api.Pending {
+					c.T.Fatal("a minority has saved a post")
+				}
+				c.KillAll(newcomers)
 				heal()
-				healNewcomers()
 				time.Sleep(5 * time.Minute)
-				c.Expect("beacon", saved)
+				c.Expect("beacon", post)
 			})
 		})
 	}
 }
 
-// The newcomers of a network that has started over do not remember who was lost, and would sign for anyone.
-func TestOneThatReturnsGetsNoSignaturesFromTheOtherSidesNewcomers(t *testing.T) {
+// The newcomers of a network that has started over do not remember who was lost.
+func TestOneThatReturnsToNewcomersCannotPlantAPost(t *testing.T) {
 	OverDays(t, 16, 0, func(_ *testing.T, c *Calendar) {
 		ranked := c.RankedAt("beacon")
 		planter := ranked[10]
 		c.KillAll(ranked[9:])
 		plant(planter, "beacon")
 		time.Sleep(2 * time.Minute)
+		c.Retire(ranked[:9], ranked[9:])
 		c.RunFor(25 * time.Hour)
 		time.Sleep(3 * time.Minute)
 		joinApart(c, 5, ranked[0], nil)
@@ -72,23 +74,5 @@ func TestOneThatReturnsGetsNoSignaturesFromTheOtherSidesNewcomers(t *testing.T) 
 			t.Fatal("the planter holds the word")
 		}
 		c.Expect("beacon")
-	})
-}
-
-// To the rest, a newcomer that they have never seen is the same as a spare key of two liars.
-func TestKnownBugWhatTwoMembersSavedWithANewcomerThatIsGoneIsNotFoundAfterALongCut(t *testing.T) {
-	OverDays(t, 14, 0, func(t *testing.T, c *Calendar) {
-		side, rest, heal := cutOffForADay(c, 2)
-		newcomers, _ := joinApart(c, 1, side[0], rest)
-		c.Save(side[0], api.Draft{Text: "beacon"})
-		c.KillAll(newcomers)
-		heal()
-		time.Sleep(5 * time.Minute)
-		knownbug.Sometimes(t, func() error {
-			if c.WrongAnswers(rest[0], []string{"beacon"}, 1) > 0 {
-				return errors.New("a whole answer lacks a saved post, five minutes after the heal")
-			}
-			return nil
-		})
 	})
 }

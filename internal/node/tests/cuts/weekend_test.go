@@ -100,7 +100,7 @@ func wakeThreeEarly(c *Calendar, how absence) {
 }
 
 // Three run on while nine sleep through the weekend, so they start over. The nine cannot know whether they have.
-func TestSleepersAllowForThoseWhoRanOnForADay(t *testing.T) {
+func TestAFewThatRunOnForADaySaveNothingWithoutTheSleepers(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			OverDays(t, 12, seed, func(_ *testing.T, c *Calendar) {
@@ -112,12 +112,14 @@ func TestSleepersAllowForThoseWhoRanOnForADay(t *testing.T) {
 				}
 				words := Numbered("sunday", 20)
 				for _, word := range words {
-					c.Save(three[0], api.Draft{Text: word})
+					c.Pend(three[0], api.Draft{Text: word})
+				}
+				if time.Sleep(3 * time.Minute); len(Must(three[0].Pending(c.Ctx))) < len(words) {
+					c.T.Fatal("three of twelve have saved a post")
 				}
 				closeAll(c, three, asleep)
 				openAll(c, nine, asleep)
 				time.Sleep(2 * time.Minute)
-				expectNoWrongAnswer(c, "with the nine open", nine[1], words, nil)
 
 				openAll(c, three, asleep)
 				time.Sleep(2 * time.Minute)

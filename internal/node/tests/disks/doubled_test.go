@@ -55,26 +55,6 @@ func copyBehindNAT(w *World, size int, seed uint64, marked bool) *double {
 	return d
 }
 
-// postOnBothSides returns an error if a whole answer on one side lacks a post that is saved on the other.
-func (d *double) postOnBothSides(lasts time.Duration) error {
-	words := 0
-	for end := time.Now().Add(lasts); time.Now().Before(end); {
-		var saved [2][]string
-		for i, side := range d.sides {
-			words++
-			word := fmt.Sprint("apart", words)
-			if Must(side[0].Publish(d.Ctx, api.Draft{Text: word})).State == api.Saved {
-				saved[i] = append(saved[i], word)
-			}
-		}
-		time.Sleep(Due)
-		if d.WrongAnswers(d.sides[1][0], saved[0], 1)+d.WrongAnswers(d.sides[0][0], saved[1], 1) > 0 {
-			return errors.New("a whole answer lacks a post that the other side has saved")
-		}
-	}
-	return nil
-}
-
 func TestABackupThatIsRestoredBeyondACutMakesNoSecondSide(t *testing.T) {
 	for _, story := range []struct {
 		peers    int
@@ -91,7 +71,7 @@ func TestABackupThatIsRestoredBeyondACutMakesNoSecondSide(t *testing.T) {
 					c.Kill(d.clone)
 					c.Start(d.clone)
 				}
-				if err := d.postOnBothSides(4 * time.Minute); err != nil {
+				if err := d.PostOnBothSides(d.sides, 4*time.Minute); err != nil {
 					t.Fatal(err)
 				}
 				c.Kill(d.clone)
@@ -111,7 +91,7 @@ func TestTwoRunningPeersWithOneKeyMakeNoTwoSides(t *testing.T) {
 				c.Start(d.clone)
 				time.Sleep(time.Minute + time.Duration(seed)*time.Second) // a standing outlasts the cut by up to a round
 				c.Part(d.sides[0], d.sides[1])
-				if err := d.postOnBothSides(4 * time.Minute); err != nil {
+				if err := d.PostOnBothSides(d.sides, 4*time.Minute); err != nil {
 					t.Fatal(err)
 				}
 			})
@@ -138,7 +118,7 @@ func TestACutJustAfterACopysStartMakesNoSecondSide(t *testing.T) {
 				c.Start(d.clone)
 				time.Sleep(after * time.Millisecond)
 				c.Part(d.sides[0], d.sides[1])
-				if err := d.postOnBothSides(2 * time.Minute); err != nil {
+				if err := d.PostOnBothSides(d.sides, 2*time.Minute); err != nil {
 					t.Fatal(err)
 				}
 			})
@@ -158,7 +138,7 @@ func TestASnapshotThatStartsBeyondACutMakesNoSecondSide(t *testing.T) {
 				c.Part(d.sides[0], d.sides[1])
 				time.Sleep(story.after)
 				c.Start(d.clone)
-				if err := d.postOnBothSides(4 * time.Minute); err != nil {
+				if err := d.PostOnBothSides(d.sides, 4*time.Minute); err != nil {
 					t.Fatal(err)
 				}
 			})
@@ -178,7 +158,7 @@ func TestASnapshotThatTakesOverItsOriginalsAddressMakesNoSecondSide(t *testing.T
 		c.Part(d.sides[0], d.sides[1])
 		_ = socket.Current.Swap(original.Host.Listen()).Close() // it cannot fail
 		c.Start(clone)
-		if err := d.postOnBothSides(4 * time.Minute); err != nil {
+		if err := d.PostOnBothSides(d.sides, 4*time.Minute); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -189,7 +169,7 @@ func TestCallsThatAreForwardedToASnapshotMakeNoSideWhole(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			InEmptyWorld(t, nil, func(t *testing.T, w *World) {
-				d := copyBehindNAT(w, 7, seed, false)
+				d := copyBehindNAT(w, 5, seed, false)
 				w.Part(d.sides[0], d.sides[1])
 				time.Sleep(time.Minute)
 				w.Start(d.clone)
@@ -197,7 +177,7 @@ func TestCallsThatAreForwardedToASnapshotMakeNoSideWhole(t *testing.T) {
 					time.Sleep(200 * time.Millisecond)
 					for _, p := range d.sides[1] {
 						if p != d.clone && p.Client().Overlay.Standing().Level == standing.Whole {
-							t.Fatal("four of seven are whole, while the other three save posts")
+							t.Fatal("two of five are whole, while the other three save posts")
 						}
 					}
 				}
@@ -253,27 +233,26 @@ func TestKnownBugARunningPeerChangesItsAddressWhileTwoOfFiveAreDown(t *testing.T
 	})
 }
 
-// The three cannot tell that from a copy beyond a cut, whose original goes on with the two. Nor can five of seven, who drop nobody.
+// The three cannot tell that from a copy beyond a cut, whose original goes on with the two.
 func TestKnownBugAMoveWhileTwoOfFiveAreDownFlagsAnswers(t *testing.T) {
-	for _, newcomers := range []int{0, 2} {
-		t.Run(fmt.Sprint(newcomers, " newcomers"), func(t *testing.T) {
-			OverDays(t, 5, 0, func(t *testing.T, c *Calendar) {
-				moveAfterTwoDeaths(c, newcomers)
-				knownbug.Always(t, func() error {
-					if Must(c.Peers[0].Search(c.Ctx, api.Request{Query: "word"})).Partial {
-						return errors.New("an answer is flagged two minutes after the move")
-					}
-					return nil
-				})
-			})
+	OverDays(t, 5, 0, func(t *testing.T, c *Calendar) {
+		moveAfterTwoDeaths(c, 0)
+		knownbug.Always(t, func() error {
+			if Must(c.Peers[0].Search(c.Ctx, api.Request{Query: "word"})).Partial {
+				return errors.New("an answer is flagged two minutes after the move")
+			}
+			return nil
 		})
-	}
+		c.Retire(c.Peers[:3], c.Peers[3:])
+		time.Sleep(time.Minute)
+		c.SaveAllOverTheRing()(c.Peers[0])
+	})
 }
 
-func TestAMoveLeavesNoFlagOnceThreeHaveReplacedTwoOfFive(t *testing.T) {
+func TestAMoveLeavesNoFlagOnceTwoHaveReplacedTwoOfFive(t *testing.T) {
 	OverDays(t, 5, 0, func(_ *testing.T, c *Calendar) {
 		expectWhole := c.SaveAllOverTheRing()
-		moveAfterTwoDeaths(c, 3)
+		moveAfterTwoDeaths(c, 2)
 		expectWhole(c.Peers[0])
 	})
 }
@@ -303,7 +282,7 @@ func TestAnOriginalThatReturnsBeyondACutFromItsCopyMakesNoSecondSide(t *testing.
 		time.Sleep(75 * time.Second)
 		c.Part(d.sides[0], d.sides[1])
 		Offline(original, false)
-		if err := d.postOnBothSides(4 * time.Minute); err != nil {
+		if err := d.PostOnBothSides(d.sides, 4*time.Minute); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -320,23 +299,40 @@ func TestAnOriginalThatStartsBeyondACutMakesNoSecondSide(t *testing.T) {
 		c.Part(d.sides[0], d.sides[1])
 		time.Sleep(15 * time.Second)
 		c.Start(original)
-		if err := d.postOnBothSides(2 * time.Minute); err != nil {
+		if err := d.PostOnBothSides(d.sides, 2*time.Minute); err != nil {
 			t.Fatal(err)
 		}
 	})
 }
 
-// Four members and two copies are 72% of eight, and the other two and the originals are 40%.
-func TestKnownBugCopiesOfTwoPeersBeyondACutMakeASecondSide(t *testing.T) {
+// startTwoCopiesBeyondACut halves a network of eight, and starts snapshots of two of one half in the other.
+func startTwoCopiesBeyondACut(c *Calendar) (sides [2][]*Peer) {
+	sides = [2][]*Peer{slices.Clone(c.Peers[4:]), slices.Clone(c.Peers[:4])}
+	var copies []*Peer
+	for _, original := range c.Peers[6:] {
+		copies = append(copies, &Peer{Host: Must(c.Net.Add(HomeLink)), Disk: original.Disk.Snapshot()})
+	}
+	c.Peers = append(c.Peers, copies...)
+	c.Part(sides[0], slices.Concat(sides[1], copies))
+	startAll(c, copies)
+	return sides
+}
+
+// Four members and two copies are whole among eight, and the other two and the originals are no majority.
+func TestCopiesOfTwoPeersBeyondACutMakeNoSecondSide(t *testing.T) {
 	OverDays(t, 8, 0, func(t *testing.T, c *Calendar) {
-		d := &double{Calendar: c, sides: [2][]*Peer{slices.Clone(c.Peers[4:]), slices.Clone(c.Peers[:4])}}
-		var copies []*Peer
-		for _, original := range c.Peers[6:] {
-			copies = append(copies, &Peer{Host: Must(c.Net.Add(HomeLink)), Disk: original.Disk.Snapshot()})
+		sides := startTwoCopiesBeyondACut(c)
+		time.Sleep(standing.Term)
+		if err := c.PostOnBothSides(sides, 2*time.Minute); err != nil {
+			t.Error(err)
 		}
-		c.Peers = append(c.Peers, copies...)
-		c.Part(d.sides[0], slices.Concat(d.sides[1], copies))
-		startAll(c, copies)
-		knownbug.Sometimes(t, func() error { return d.postOnBothSides(2 * time.Minute) })
+	})
+}
+
+// The originals save with a third until their standing runs out. Beyond the cut that is two old disks and a crash.
+func TestKnownBugCopiesOfTwoReplicasHideAPostOfACutsFirstSeconds(t *testing.T) {
+	OverDays(t, 8, 0, func(t *testing.T, c *Calendar) {
+		sides := startTwoCopiesBeyondACut(c)
+		knownbug.Sometimes(t, func() error { return c.PostOnBothSides(sides, standing.Term) })
 	})
 }

@@ -236,7 +236,7 @@ func TestKnownBugSnapshotsOfEveryDiskLosePostsUnflagged(t *testing.T) {
 
 // The restarted stood in for the other side's replicas during the cut. The heal pushes them out, so they never catch up there.
 func TestFlagsEndSoonAfterACutInWhichStandInsRestarted(t *testing.T) {
-	OverDays(t, 12, 0, func(_ *testing.T, c *Calendar) {
+	OverDays(t, 16, 0, func(_ *testing.T, c *Calendar) {
 		ranked := c.RankedAt("beacon")
 		near, far := ranked[:7], ranked[7:]
 		snapshot := far[0].Disk.Snapshot()

@@ -110,7 +110,7 @@ func loseAFarSidesPost(c *Calendar, copies int, lateSnapshot bool) (third *Peer,
 	putBack, snapshot := copyFolders(far[:copies]...), far[1].Disk.Snapshot()
 	heal := c.Part(near, far)
 	time.Sleep(2 * time.Minute)
-	if c.KillAll(far[3:]); lateSnapshot {
+	if c.KillAll(far[3:5]); lateSnapshot {
 		snapshot = far[1].Disk.Snapshot()
 	}
 	saved = c.Save(far[2], api.Draft{Text: "beacon"})
@@ -133,19 +133,19 @@ func awaitTheThirdHolder(c *Calendar, copies int) {
 
 func TestARollCallCountsBackupsThatKnowNothingOfTheRange(t *testing.T) {
 	Long(t)
-	OverDays(t, 12, 0, func(_ *testing.T, c *Calendar) { awaitTheThirdHolder(c, 2) })
+	OverDays(t, 16, 0, func(_ *testing.T, c *Calendar) { awaitTheThirdHolder(c, 2) })
 }
 
 // The rest of the far side remember later stamps of its disk.
 func TestARollCallCountsASnapshotThatKnowsNothingOfTheRange(t *testing.T) {
 	Long(t)
-	OverDays(t, 12, 0, func(_ *testing.T, c *Calendar) { awaitTheThirdHolder(c, 1) })
+	OverDays(t, 16, 0, func(_ *testing.T, c *Calendar) { awaitTheThirdHolder(c, 1) })
 }
 
 // Only the two other holders have heard the snapshot's later stamps.
 func TestKnownBugASnapshotThatNobodyNoticesHidesAPost(t *testing.T) {
 	Long(t)
-	OverDays(t, 12, 0, func(t *testing.T, c *Calendar) {
+	OverDays(t, 16, 0, func(t *testing.T, c *Calendar) {
 		loseAFarSidesPost(c, 1, true)
 		time.Sleep(4 * time.Minute)
 		knownbug.Sometimes(t, func() error {
@@ -159,9 +159,9 @@ func TestKnownBugASnapshotThatNobodyNoticesHidesAPost(t *testing.T) {
 
 // Only the side's third member is left to name its newcomers.
 func TestARollCallMissesNewcomersWhomOnlyOneRemembers(t *testing.T) {
-	OverDays(t, 6, 0, func(_ *testing.T, c *Calendar) {
-		near, far := c.Peers[:3:3], c.Peers[3:6:6]
-		putBack := copyFolders(far[:2]...)
+	OverDays(t, 7, 0, func(_ *testing.T, c *Calendar) {
+		near, far := c.Peers[:3:3], c.Peers[3:7:7]
+		putBack, snapshot := copyFolders(far[:2]...), far[3].Disk.Snapshot()
 		heal := c.Part(near, far)
 		time.Sleep(45 * time.Second)
 		c.Tune = func(cfg *node.Config) {
@@ -176,12 +176,13 @@ func TestARollCallMissesNewcomersWhomOnlyOneRemembers(t *testing.T) {
 		words := Numbered("word", 40)
 		c.Save(far[2], api.Draft{Text: strings.Join(words, " ")})
 		time.Sleep(15 * time.Second)
-		c.KillAll(slices.Concat(c.Peers[6:], far[:2]))
+		c.KillAll(slices.Concat(c.Peers[7:], far[:2], far[3:]))
+		far[3].Disk = snapshot
 		putBack()
 		for _, heal := range append(heals, heal) {
 			heal()
 		}
-		startAll(c, far[:2])
+		startAll(c, slices.Concat(far[:2], far[3:]))
 		for range 12 {
 			time.Sleep(10 * time.Second)
 			if wrong := c.WrongAnswers(near[0], words, 1); wrong > 0 {

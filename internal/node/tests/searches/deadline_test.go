@@ -25,7 +25,7 @@ func TestASearchThatGetsNowhereLeavesRoomForLateTimers(t *testing.T) {
 
 func TestSearchesEndSoonerInASplitNetwork(t *testing.T) {
 	InWorld(t, 20, 1000, func(t *testing.T, w *World) {
-		for _, p := range w.Peers[10:] {
+		for _, p := range w.Peers[11:] {
 			w.Kill(p)
 		}
 		reader := w.Peers[0]
