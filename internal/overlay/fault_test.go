@@ -217,7 +217,6 @@ func TestSplitSurvivesRestartsAndIsInherited(t *testing.T) {
 
 func TestAMajorityStartsOverAfterADay(t *testing.T) {
 	simulate(t, 18, func(w *world) {
-		w.quiet = true
 		w.prepared(9, 0)
 		for _, p := range w.peers[5:] {
 			p.kill()
