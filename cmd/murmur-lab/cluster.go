@@ -37,12 +37,15 @@ type clusterOptions struct {
 func (o *clusterOptions) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringSliceVar(&o.hosts, "hosts", nil, "the `MACHINES` of a run on several, each HOST or HOST:FIRSTPORT, with commas")
 	cmd.Flags().IntVar(&o.index, "index", 0, "this machine's place in --hosts, from 0")
-	cmd.Flags().StringVar(&o.epoch, "epoch", "", "the real `TIME` at which all machines start the traffic: Unix seconds or RFC 3339")
-	cmd.MarkFlagsRequiredTogether("hosts", "index", "epoch")
+	cmd.Flags().StringVar(&o.epoch, "epoch", "",
+		"without --slow, the `TIME` at which all machines start the traffic: Unix seconds or RFC 3339")
+	cmd.MarkFlagsRequiredTogether("hosts", "index")
 }
 
 func (o *clusterOptions) checkCluster(s *scenario.Settings) error {
 	switch {
+	case len(o.hosts) == 0 && o.epoch != "":
+		return errors.New("--epoch needs --hosts")
 	case len(o.hosts) == 0:
 		return nil
 	case s.Mode != scenario.Packed:
@@ -61,13 +64,8 @@ func (o *clusterOptions) place(ctx context.Context, config *run.Config) error {
 		return nil
 	}
 	config.Machine = o.index
-	if seconds, err := strconv.ParseInt(o.epoch, 10, 64); err == nil {
-		config.Epoch = time.Unix(seconds, 0)
-	} else if config.Epoch, err = time.Parse(time.RFC3339, o.epoch); err != nil {
-		return fmt.Errorf("--epoch %q is neither Unix seconds nor an RFC 3339 time", o.epoch)
-	}
-	if _, end := realSpan(config); time.Now().After(end) {
-		return errors.New("--epoch is so far past that the run is over")
+	if err := o.setEpoch(config); err != nil {
+		return err
 	}
 	p, err := plan.New(config.Settings)
 	if err != nil {
@@ -83,6 +81,24 @@ func (o *clusterOptions) place(ctx context.Context, config *run.Config) error {
 			return fmt.Errorf("--hosts: %s has too few ports for its peers", host)
 		}
 		config.Hosts = append(config.Hosts, first)
+	}
+	return nil
+}
+
+func (o *clusterOptions) setEpoch(config *run.Config) error {
+	if config.Paced == (o.epoch != "") {
+		return errors.New("--hosts needs either --epoch, or --slow, with which the machines start when all are ready")
+	}
+	if config.Paced {
+		return nil
+	}
+	if seconds, err := strconv.ParseInt(o.epoch, 10, 64); err == nil {
+		config.Epoch = time.Unix(seconds, 0)
+	} else if config.Epoch, err = time.Parse(time.RFC3339, o.epoch); err != nil {
+		return fmt.Errorf("--epoch %q is neither Unix seconds nor an RFC 3339 time", o.epoch)
+	}
+	if time.Since(config.Epoch) > config.Settings.For+config.Settings.Settle+run.AuditWindow {
+		return errors.New("--epoch is so far past that the run is over")
 	}
 	return nil
 }
@@ -110,9 +126,13 @@ func (o *clusterOptions) createHistory(out string, config *run.Config) (*os.File
 	if len(o.hosts) == 0 {
 		return os.Create(filepath.Join(out, "run"+historyExtension))
 	}
+	flags := os.O_WRONLY | os.O_CREATE | os.O_EXCL
+	if !config.Settings.InMemory() {
+		flags |= os.O_SYNC
+	}
 	for start := 1; ; start++ {
 		name := fmt.Sprintf("%s-start%d%s", machinePrefix(config), start, historyExtension)
-		file, err := os.OpenFile(filepath.Join(out, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_SYNC, 0o644)
+		file, err := os.OpenFile(filepath.Join(out, name), flags, 0o644)
 		if errors.Is(err, fs.ErrExist) && config.Settings.InMemory() {
 			return nil, errors.New("this machine has been in the run before, and its peers' simulated disks are gone: choose a new --epoch")
 		}

@@ -63,7 +63,8 @@ func runCommand() *cobra.Command {
 		flags.String(f[0], "", f[1])
 	}
 	flags.StringArrayVar(&o.set, "set", nil, "override a setting, as `NAME=VALUE`; may be repeated")
-	flags.StringVar(&o.slow, "slow", "1", "run every clock `FACTOR` times slower, so that a core carries more peers; auto fits the run to the cores")
+	flags.StringVar(&o.slow, "slow", "1",
+		"slow every clock as far as the cores need (auto), and in the traffic at least by `FACTOR`")
 	o.verdictOptions.addFlags(cmd)
 	flags.StringVar(&o.dir, "dir", "", "keep the peers' folders and logs in `DIR` (default: under --out, until the run passes)")
 	flags.StringVar(&o.binary, "binary", "", "the murmur `PROGRAM` of the process mode (default: built from the source here)")
@@ -131,7 +132,7 @@ func (o *runOptions) run(cmd *cobra.Command, name string) error {
 		return err
 	}
 	config := run.Config{Settings: settings, Progress: &run.Progress{}, Binary: o.binary, Adversary: hostile.New()}
-	if config.Slow, err = slowFactor(o.slow, &settings, len(o.hosts)); err != nil {
+	if err := setPace(o.slow, &config); err != nil {
 		return err
 	}
 	if settings.Posts != "" {
@@ -141,6 +142,13 @@ func (o *runOptions) run(cmd *cobra.Command, name string) error {
 	}
 	if err := o.place(cmd.Context(), &config); err != nil {
 		return err
+	}
+	var own *share
+	if len(o.hosts) > 0 {
+		if own, err = openShare(cmd.Context(), &config); err != nil {
+			return err
+		}
+		defer own.Close()
 	}
 	if err := o.makeFolders(&config); err != nil {
 		return err
@@ -154,24 +162,14 @@ func (o *runOptions) run(cmd *cobra.Command, name string) error {
 		return err
 	}
 
-	var own *share
-	if len(o.hosts) > 0 {
-		if own, err = openShare(&config, o.out); err != nil {
-			return err
-		}
-		defer own.Close()
-	}
-
 	progress := cmd.ErrOrStderr()
 	if o.quiet {
 		progress = io.Discard
 	}
 	fmt.Fprintf(progress, "%s: %d peers, %s, load %g, %v, seed %d; results in %s\n",
 		settings.Name, settings.Peers, settings.Mode, settings.Load, settings.For, settings.Seed, o.out)
-	if config.Slow > 1 {
-		fmt.Fprintln(progress, describeSlowing(&config))
-	}
 	path, runErr := o.perform(cmd.Context(), config, progress)
+	config.Council.Close()
 	if info, err := os.Stat(path); err != nil || info.Size() == 0 {
 		return runErr
 	}

@@ -1,28 +1,34 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/gob"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/check"
 	"github.com/murmur-search/murmur/internal/lab/exchange"
 	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/pace"
 	"github.com/murmur-search/murmur/internal/lab/run"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
 const (
 	summaryExtension = ".summary"
 	// lostAfter is how long a machine may be out of reach before the others go on without it.
 	lostAfter = time.Minute
+	// timingFor is how long the machines are timed.
+	timingFor = 3 * time.Second
 )
 
 // What the machines offer each other, in this order.
@@ -37,26 +43,55 @@ const (
 // the writes of all, and machine 0 merges the summaries.
 type share struct {
 	*exchange.Exchange
-	out, prefix string // of its files
+	prefix string // of its files
 }
 
 // openShare also has the run keep its peers up until every machine has done its audit.
-func openShare(config *run.Config, out string) (*share, error) {
+func openShare(ctx context.Context, config *run.Config) (*share, error) {
+	common := config.Settings
+	common.Posts = "" // a path on this machine
+	name := sha256.Sum256(fmt.Append(nil, common.File(), config.Epoch.Unix(), len(config.Hosts)))
 	x, err := exchange.Open(exchange.Config{
-		Run: strconv.FormatInt(config.Epoch.Unix(), 10), Hosts: config.Hosts, Machine: config.Machine,
-		Patience: time.Duration(float64(lostAfter) / config.Slow), // its timers are slowed too
+		Run: hex.EncodeToString(name[:8]), Hosts: config.Hosts, Machine: config.Machine, Patience: lostAfter,
 	})
+	if err != nil {
+		return nil, err
+	}
 	config.Audited = func(ctx context.Context) {
 		_ = x.Offer(auditedOffer, true) // a bool can be encoded
 		exchange.Gather[bool](ctx, x, auditedOffer)
 	}
-	return &share{x, out, machinePrefix(config)}, err
+	if config.Paced {
+		if err := meet(ctx, x, config); err != nil {
+			return nil, errors.Join(err, x.Close())
+		}
+	}
+	return &share{x, machinePrefix(config)}, nil
+}
+
+// meet has paced machines time themselves, and agree on who takes which peers and on the date of the past.
+func meet(ctx context.Context, x *exchange.Exchange, config *run.Config) (err error) {
+	type terms struct {
+		Speeds []float64
+		Now    time.Time
+	}
+	if config.Council, err = x.Convene(ctx); err != nil {
+		return err
+	}
+	agreed, err := exchange.Decide(config.Council, pace.Speed(timingFor), lostAfter, func(speeds []float64) terms {
+		return terms{speeds, time.Now().Round(0)}
+	})
+	if err != nil || len(agreed.Speeds) < len(x.Hosts) {
+		return cmp.Or(err, errors.New("a machine was lost before the run began"))
+	}
+	config.Deal, config.Epoch = simnet.DealBySpeed(agreed.Speeds), agreed.Now
+	return nil
 }
 
 // finish does this machine's part once its peers have stopped. Machine 0 then gives the verdict on the run.
 func (s *share) finish(ctx context.Context, o *verdictOptions, stdout, progress io.Writer) error {
 	// A run that was interrupted is checked as far as it went.
-	summaries, err := s.check(context.WithoutCancel(ctx), progress)
+	summaries, err := s.check(context.WithoutCancel(ctx), o.out, progress)
 	switch {
 	case err != nil:
 		return err
@@ -68,8 +103,8 @@ func (s *share) finish(ctx context.Context, o *verdictOptions, stdout, progress 
 }
 
 // check returns the summaries of all machines on machine 0, and none on the others.
-func (s *share) check(ctx context.Context, progress io.Writer) ([]*check.Summary, error) {
-	paths, err := findFiles([]string{s.out}, historyExtension)
+func (s *share) check(ctx context.Context, out string, progress io.Writer) ([]*check.Summary, error) {
+	paths, err := findFiles([]string{out}, historyExtension)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +126,7 @@ func (s *share) check(ctx context.Context, progress io.Writer) ([]*check.Summary
 	}
 	fmt.Fprintln(progress, "checking this machine's answers")
 	summary := check.Summarize(record)
-	if err := writeSummary(filepath.Join(s.out, s.prefix+summaryExtension), summary); err != nil {
+	if err := writeSummary(filepath.Join(out, s.prefix+summaryExtension), summary); err != nil {
 		return nil, err
 	}
 	if s.Machine != 0 {

@@ -15,8 +15,8 @@ import (
 const earlySpan = 10 * time.Second
 
 // begin checks that an answer came, and in time.
-func (c *checker) begin(r request, partial bool) Outcome {
-	out := Outcome{Peer: r.Peer, Due: r.Due, Wait: r.End - r.Due, Failed: r.Err != "", Partial: partial}
+func (c *checker) begin(r request) Outcome {
+	out := Outcome{Peer: r.Peer, Due: r.Due, Wait: r.End - r.Due, Failed: r.Err != "", Partial: r.partial}
 	out.Early = slices.ContainsFunc(c.Events, func(e history.Event) bool { return r.Due >= e.From && r.Due < e.From+earlySpan })
 	switch {
 	case r.Own != history.Awake:

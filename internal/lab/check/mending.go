@@ -71,7 +71,7 @@ func (c *checker) checkFlagsEnd(whole history.Phase) (lasted time.Duration) {
 	}
 	for _, s := range c.Searches {
 		if s.Answer.Partial {
-			flagged(request{s.Op, "search", s.Query, s.Cursor, s.Answer.Shards})
+			flagged(request{s.Op, "search", s.Query, s.Cursor, s.Answer.Shards, s.Answer.Partial})
 		}
 	}
 	for i := range c.Lookups {

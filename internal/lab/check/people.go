@@ -40,15 +40,15 @@ func (c *checker) checkLookups(r *Result) {
 
 func lookupRequest(lookup *history.Lookup) request {
 	if lookup.Query == "" {
-		return request{lookup.Op, "profile of", lookup.Key, "", lookup.Answer.Shards}
+		return request{lookup.Op, "profile of", lookup.Key, "", lookup.Answer.Shards, lookup.Answer.Partial}
 	}
-	return request{lookup.Op, "people", lookup.Query, lookup.Cursor, lookup.Answer.Shards}
+	return request{lookup.Op, "people", lookup.Query, lookup.Cursor, lookup.Answer.Shards, lookup.Answer.Partial}
 }
 
 func (l *lookupChecker) check(i int) Outcome {
 	lookup := &l.Lookups[i]
 	r, byKey := lookupRequest(lookup), lookup.Query == ""
-	out := l.begin(r, lookup.Answer.Partial)
+	out := l.begin(r)
 	limit := 1
 	if !byKey {
 		limit = cmp.Or(lookup.Limit, defaultLimit)

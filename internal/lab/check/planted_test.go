@@ -174,6 +174,12 @@ var postPlants = []plant{
 		s.search("rain", 20, next)
 	}},
 	{"deleted post back", DeletedBack, func(s *scene) { s.show(s.deleted); s.search("hail", 20, "") }},
+	{"deleted post in a flagged answer of the audit", DeletedStill, func(s *scene) {
+		s.show(s.deleted)
+		search := s.search("hail", 20, "")
+		flag(&search.Answer)
+		search.Audit = true
+	}},
 	{"post shown just after its delete", "", func(s *scene) { s.delete(s.rain[0]); s.searchWith(s.rain[0]) }},
 
 	{"bad signature", Forged, func(s *scene) { s.alter(func(p *history.Post) { p.Signature = s.rain[1].Signature }) }},

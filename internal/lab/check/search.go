@@ -80,13 +80,13 @@ func (c *checker) judgePost(result *history.Post) judgedPost {
 
 func (s *searchChecker) check(i int) Outcome {
 	search := &s.Searches[i]
-	r := request{search.Op, "search", search.Query, search.Cursor, search.Answer.Shards}
+	r := request{search.Op, "search", search.Query, search.Cursor, search.Answer.Shards, search.Answer.Partial}
 	q := s.queries[search.Query]
 	if q == nil {
 		s.blame(r, NothingChecked, "the checker cannot read the query")
 		return Outcome{}
 	}
-	out := s.begin(r, search.Answer.Partial)
+	out := s.begin(r)
 	limit := cmp.Or(search.Limit, defaultLimit)
 	scope := s.scopeOf(i, q, limit)
 	if timed(search.Op) && search.Probe == "" {
@@ -122,7 +122,11 @@ func (s *searchChecker) checkResult(r request, q *query, result *history.Post, w
 	}
 	// Without a quorum the tombstone may be out of reach, and the flag says so.
 	if p := s.posts.at(judged.place); isDue(p.deleteSaved, r.Start) && (whole || r.Audit && !s.Run.BeyondPromise) {
-		s.blame(r, DeletedBack, "%s, whose tombstone was saved at %s%s", p, moment(p.deleteSaved), s.whereSaved(p, q))
+		kind := DeletedStill
+		if whole {
+			kind = DeletedBack
+		}
+		s.blame(r, kind, "%s, whose tombstone was saved at %s%s", p, moment(p.deleteSaved), s.whereSaved(p, q))
 	}
 }
 

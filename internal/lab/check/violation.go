@@ -17,11 +17,12 @@ type Kind string
 
 // The kinds of violation.
 const (
-	SilentGap   Kind = "silent gap"
-	Lost        Kind = "saved write lost"
-	DeletedBack Kind = "deleted post back"
-	BadReceipt  Kind = "bad receipt"
-	StuckWrite  Kind = "write did not resume"
+	SilentGap    Kind = "silent gap"
+	Lost         Kind = "saved write lost"
+	DeletedBack  Kind = "deleted post back"
+	DeletedStill Kind = "deleted post in a flagged audit"
+	BadReceipt   Kind = "bad receipt"
+	StuckWrite   Kind = "write did not resume"
 
 	LingeringWrite Kind = "write pending after 60 s"
 	LingeringFlag  Kind = "flag after 60 s"
@@ -50,7 +51,7 @@ const (
 // run itself that is at fault.
 func (k Kind) Promise() int {
 	switch k {
-	case SilentGap, Lost, DeletedBack, BadReceipt, StuckWrite, LingeringWrite:
+	case SilentGap, Lost, DeletedBack, DeletedStill, BadReceipt, StuckWrite, LingeringWrite:
 		return 1
 	case Forged, NeverPublished, NotMatching:
 		return 2
@@ -64,6 +65,12 @@ func (k Kind) Promise() int {
 	return 0
 }
 
+// IsLateness reports whether k only says that something had not happened in time. Every other kind is a wrong
+// answer, which no delay excuses.
+func (k Kind) IsLateness() bool {
+	return slices.Contains([]Kind{Lost, DeletedStill, StuckWrite, LingeringWrite, LingeringFlag, Late, NoAnswer}, k)
+}
+
 // Violation is one broken promise. Whatever came from a peer or a post is quoted
 // in it, so it is safe to print.
 type Violation struct {
@@ -72,12 +79,16 @@ type Violation struct {
 	Op     string        `json:"op"` // the request, its peer and its times
 	Detail string        `json:"detail"`
 	Shards string        `json:"shards,omitempty"` // who answered
+	// Flagged says that the answer called itself partial.
+	Flagged bool `json:"flagged"`
 }
 
 func (v Violation) String() string {
 	s := fmt.Sprintf("%s: %s\n    %s", v.Kind, v.Op, v.Detail)
-	if v.Shards != "" {
-		s += "\n    " + v.Shards
+	if v.Flagged {
+		s += "\n    flagged partial: " + v.Shards
+	} else if v.Shards != "" {
+		s += "\n    not flagged: " + v.Shards
 	}
 	return s
 }
@@ -126,6 +137,7 @@ type request struct {
 	verb, object string
 	cursor       string
 	shards       []history.Shard
+	partial      bool
 }
 
 func (c *checker) blame(r request, kind Kind, format string, args ...any) {
@@ -141,11 +153,12 @@ func (c *checker) blame(r request, kind Kind, format string, args ...any) {
 		shards = append(shards, fmt.Sprintf("%q %q by %s", s.Term, s.State, c.peerNames(s.Responders)))
 	}
 	c.found.add(Violation{
-		Kind:   kind,
-		At:     r.Start,
-		Op:     fmt.Sprintf("%s on peer %d (generation %d) from %s to %s", op, r.Peer, r.Generation, moment(r.Start), moment(r.End)),
-		Detail: fmt.Sprintf(format, args...),
-		Shards: strings.Join(shards, "; "),
+		Kind:    kind,
+		At:      r.Start,
+		Op:      fmt.Sprintf("%s on peer %d (generation %d) from %s to %s", op, r.Peer, r.Generation, moment(r.Start), moment(r.End)),
+		Detail:  fmt.Sprintf(format, args...),
+		Shards:  strings.Join(shards, "; "),
+		Flagged: r.partial,
 	})
 }
 

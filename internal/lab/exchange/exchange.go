@@ -38,6 +38,8 @@ type Exchange struct {
 	server *http.Server
 	client *http.Client
 	lost   []atomic.Bool
+	// callers are the machines that have come for the council.
+	callers chan line
 
 	mu     sync.Mutex
 	offers map[string]*offer
@@ -58,8 +60,10 @@ func Open(config Config) (*Exchange, error) {
 	}
 	x := &Exchange{Config: config, lost: make([]atomic.Bool, len(config.Hosts)), offers: map[string]*offer{}}
 	x.client = &http.Client{Transport: &http.Transport{DialContext: (&net.Dialer{Timeout: config.Patience}).DialContext, DisableKeepAlives: true}}
+	x.callers = make(chan line, len(config.Hosts))
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /"+config.Run+"/{name}", x.serve)
+	routes.HandleFunc("GET /"+config.Run+"/line/{machine}", x.acceptLine)
 	x.server = &http.Server{Handler: routes, ReadHeaderTimeout: time.Minute}
 	go func() { _ = x.server.Serve(listener) }() // it ends with Close
 	return x, nil

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -60,6 +62,44 @@ func TestTheLastOfferReachesAMachineThatAsksLate(t *testing.T) {
 
 func TestTheLastOfferOutwaitsADeadMachine(t *testing.T) {
 	if err := machines(t, 1, 1, 50*time.Millisecond)[0].OfferLast("word", "goodbye"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACouncilGoesOnWithoutTheSilentButNotWithoutItsChair(t *testing.T) {
+	sum := func(words []int) (sum int) {
+		for _, word := range words {
+			sum = 10*sum + word
+		}
+		return sum
+	}
+	// Machine 2 falls silent after the first decision, and machine 0 leaves after the second.
+	decisions := [][]int{{123, 12}, {123, 12, 0}, {123}}
+	var all sync.WaitGroup
+	for _, x := range machines(t, 3, 0, time.Minute) {
+		all.Go(func() {
+			council, err := x.Convene(t.Context())
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			for round, want := range decisions[x.Machine] {
+				got, err := Decide(council, x.Machine+1, time.Duration(round)*2*time.Second, sum)
+				if got != want || (err != nil) != (want == 0) {
+					t.Errorf("machine %d got %d, want %d: %v", x.Machine, got, want, err)
+				}
+			}
+			if x.Machine == 0 {
+				council.Close()
+			}
+		})
+	}
+	all.Wait()
+}
+
+func TestACouncilNamesWhoDidNotCome(t *testing.T) {
+	_, err := machines(t, 1, 2, 50*time.Millisecond)[0].Convene(t.Context())
+	if err == nil || !strings.Contains(err.Error(), "[1 2]") {
 		t.Error(err)
 	}
 }

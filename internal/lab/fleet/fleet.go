@@ -30,6 +30,8 @@ type Config struct {
 	// Machine is this one's place among them.
 	Hosts   []netip.AddrPort
 	Machine int
+	// Deal says which machine has which peer. If it is nil they take them in turn.
+	Deal simnet.Deal
 	// Adversary runs the plan's hostile peers. Without one they are honest.
 	Adversary Adversary
 	// Log, if set, takes the logs of the peers in this process.
@@ -57,13 +59,18 @@ type Fleet struct {
 // New makes the hosts and disks of this machine's peers.
 func New(config Config) (*Fleet, error) {
 	s := &config.Plan.Settings
+	if config.Deal == nil {
+		config.Deal = simnet.EvenDeal(len(config.Hosts))
+	}
 	f := &Fleet{config: config}
 	switch s.Mode {
 	case scenario.Virtual:
 		f.Net, f.shared = simnet.NewTicking(s.Seed, s.PacketTick()), &sharedCrypto{}
 	case scenario.Packed:
 		var err error
-		f.Net, err = simnet.NewSockets(s.Seed, simnet.Layout{Hosts: len(config.Plan.Peers), Machines: config.Hosts, Machine: config.Machine})
+		f.Net, err = simnet.NewSockets(s.Seed, simnet.Layout{
+			Hosts: len(config.Plan.Peers), Deal: config.Deal, Machines: config.Hosts, Machine: config.Machine,
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -71,7 +78,10 @@ func New(config Config) (*Fleet, error) {
 		f.Net = simnet.New(s.Seed)
 		f.relay = simnet.NewRelay(f.Net)
 	}
-	for i := config.Machine; i < len(config.Plan.Peers); i += f.Machines() {
+	for i := range config.Plan.Peers {
+		if f.MachineOf(i) != config.Machine {
+			continue
+		}
 		host, err := f.addHost(i)
 		if err != nil {
 			return nil, errors.Join(err, f.Close())
@@ -91,6 +101,9 @@ func (f *Fleet) addHost(i int) (*simnet.Host, error) {
 
 // Machines is the number of machines in the run.
 func (f *Fleet) Machines() int { return max(1, len(f.config.Hosts)) }
+
+// MachineOf says which machine runs one of the plan's peers.
+func (f *Fleet) MachineOf(i int) int { return f.config.Deal.MachineOf(i) }
 
 // Addr is the address of any of the plan's peers.
 func (f *Fleet) Addr(i int) netip.AddrPort {
@@ -171,7 +184,10 @@ func (f *Fleet) seeds(rng *rand.Rand, self *Peer) []netip.AddrPort {
 		}
 	}
 	// With everyone down, the link is that of a peer that will be back.
-	gone := func(i int) bool { return i%f.Machines() == f.config.Machine && f.Peers[i/f.Machines()].Gone() }
+	gone := func(i int) bool {
+		at, own := slices.BinarySearchFunc(f.Peers, i, func(p *Peer, i int) int { return p.Index - i })
+		return own && f.Peers[at].Gone()
+	}
 	for i := 0; len(seeds) == 0 && i < len(f.config.Plan.Peers); i++ {
 		if i != self.Index && !f.config.Plan.Peers[i].Link.NAT && !gone(i) {
 			seeds = append(seeds, f.Addr(i))

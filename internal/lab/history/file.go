@@ -26,7 +26,7 @@ type frame struct {
 	Refs    []uint32
 }
 
-const format = "murmur-lab history 3"
+const format = "murmur-lab history 4"
 
 var errBadRef = errors.New("a frame refers to something that was never written")
 

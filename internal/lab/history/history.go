@@ -18,7 +18,7 @@ type Run struct {
 	Duration time.Duration `json:"duration_ns"` // of the traffic, without the audit after it
 	Mode     string        `json:"mode"`        // how the peers ran, in words
 	Virtual  bool          `json:"virtual"`     // time was simulated, so computing took none
-	Slow     float64       `json:"slow"`        // how many times slower than real time the clocks ran during the traffic
+	Paced    bool          `json:"paced"`       // the clocks were slowed
 	Cold     bool          `json:"cold"`
 
 	// Rate and Period are the network's limit for each identity.
@@ -122,6 +122,7 @@ type Record struct {
 	Losses    []Loss
 	Processes []Process
 	Gauges    []Gauge
+	Strains   []Strain
 	Costs     []Costs
 	Handovers []Handover
 }

@@ -137,6 +137,7 @@ func (r *Record) Merge(o *Record) {
 	r.Copies = append(r.Copies, o.Copies...)
 	r.Losses = append(r.Losses, o.Losses...)
 	r.Processes = append(r.Processes, o.Processes...)
+	r.Strains = append(r.Strains, o.Strains...)
 	r.Costs = append(r.Costs, o.Costs...)
 	r.Gauges = append(r.Gauges, o.Gauges...)
 	r.Handovers = append(r.Handovers, o.Handovers...)

@@ -96,16 +96,15 @@ type GaugeName string
 
 // The gauges that the report gives a meaning to.
 const (
-	SilentReplicas  GaugeName = "share of replicas silent and not yet replaced" // 0 to 1
-	AbsentReplicas  GaugeName = "share of replicas silent, stalled ones aside"  // 0 to 1
-	FirstContacts   GaugeName = "share of requests that were first contacts"    // 0 to 1, since the last reading
-	TableSize       GaugeName = "mean peers in a routing table"
-	MachineLoad     GaugeName = "share of the machine's CPU in use" // 0 to 1
-	Lateness        GaugeName = "lateness of the lab's timers, ms"
-	PackedCPU       GaugeName = "CPU of a packed peer, ms a second"
-	PackedMemory    GaugeName = "live memory of a packed peer, MB"
-	PacketLateness  GaugeName = "wait of a packet for the machine, ms"
-	VeryLatePackets GaugeName = "share of packets that waited 20 ms for it" // 0 to 1
+	SilentReplicas GaugeName = "share of replicas silent and not yet replaced" // 0 to 1
+	AbsentReplicas GaugeName = "share of replicas silent, stalled ones aside"  // 0 to 1
+	FirstContacts  GaugeName = "share of requests that were first contacts"    // 0 to 1, since the last reading
+	TableSize      GaugeName = "mean peers in a routing table"
+	MachineLoad    GaugeName = "share of the machine's CPU in use" // 0 to 1
+	Lateness       GaugeName = "lateness of the lab's timers, ms"
+	PackedCPU      GaugeName = "CPU of a packed peer, ms a second"
+	PackedMemory   GaugeName = "live memory of a packed peer, MB"
+	PacketLateness GaugeName = "wait of a packet for the machine, ms"
 )
 
 // The gauges of clients that do only one thing. Each is read once, for the whole traffic.

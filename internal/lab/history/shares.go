@@ -4,7 +4,7 @@ import "slices"
 
 // Same reports whether two machines took part in one run.
 func (r *Run) Same(o *Run) bool {
-	return r.Scenario == o.Scenario && r.Seed == o.Seed && r.Epoch.Equal(o.Epoch) && r.Slow == o.Slow
+	return r.Scenario == o.Scenario && r.Seed == o.Seed && r.Epoch.Equal(o.Epoch) && r.Paced == o.Paced
 }
 
 // Writes returns what the other machines need to know of this one to check their answers: who its peers

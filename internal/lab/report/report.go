@@ -20,11 +20,15 @@ type Report struct {
 	// Notes say what limits the meaning of the figures.
 	Notes []string `json:"notes"`
 	// Starved, unless empty, says why the run is invalid.
-	Starved string  `json:"starved,omitempty"`
+	Starved string   `json:"starved,omitempty"`
+	Efforts []Effort `json:"stages,omitempty"`
+	// Slowed is the mean factor of a slowed clock during the traffic.
+	Slowed  Number  `json:"slowed,omitempty"`
 	Checked Checked `json:"checked"`
 
 	Promises   []Promise          `json:"promises"`
 	Broken     map[check.Kind]int `json:"broken"`
+	Unproven   map[check.Kind]int `json:"unproven"`   // what starvation may have caused
 	Violations []check.Violation  `json:"violations"` // the earliest few of each kind
 	Excused    []check.Violation  `json:"excused"`    // silent gaps within hostile peers' allowance
 	Targets    []Target           `json:"targets"`    // only those that the run measured
@@ -82,20 +86,22 @@ func Of(record *history.Record, result *check.Result) *Report {
 			Answers: len(result.Answers), Audits: result.Audits, Results: result.Results, Signatures: result.Signatures,
 			Receipts: result.Receipts, Refusals: result.Refusals, PastPosts: record.Past.Posts,
 		},
-		Broken: result.Counts, Violations: result.Violations, Excused: result.Excused,
+		Broken: maps.Clone(result.Counts), Violations: result.Violations, Excused: result.Excused,
 		Answers: countAnswers(result.Answers),
 		Ledger:  measureLedger(record),
 		Stores:  measureStores(record),
 		Tables:  measureTables(record),
 		Mending: result.Mending,
 		Gauges:  measureGauges(record),
+		Efforts: measureEfforts(record.Strains),
 		Faults:  map[string]int{},
 		record:  record, result: result,
 	}
 	for i, name := range promiseNames {
 		r.Promises = append(r.Promises, Promise{Number: i + 1, Name: name})
 	}
-	for kind, n := range result.Counts {
+	r.judgeEfforts()
+	for kind, n := range r.Broken {
 		if number := kind.Promise(); number > 0 {
 			r.Promises[number-1].Broken += n
 		}
@@ -104,7 +110,6 @@ func Of(record *history.Record, result *check.Result) *Report {
 		r.Faults[fault.Kind]++
 	}
 	r.Upload = measureUpload(record, r.Answers.Timed)
-	r.Starved = starvation(r.Gauges)
 	r.measureWaits()
 	r.FullSize = measureFullSize(result.Answers)
 	r.judgeTargets()
@@ -123,11 +128,11 @@ func (r *Report) addNotes() {
 	if lost := r.record.Lost; len(lost) > 0 {
 		note("The history of machines %v is absent or cut short. What they sent last could not be checked.", lost)
 	}
-	if r.Run.Slow > 1 {
-		note("Slowed %g times: every figure is on the slowed clock, where computing takes that much less time.", r.Run.Slow)
+	if r.Run.Paced {
+		note("Slowed %.1f times: every figure is on the slowed clock, where computing takes that much less time.", r.Slowed)
 	}
 	if r.Starved != "" {
-		note("Starved, and so invalid: %s. Raise --slow, or shrink the run.", r.Starved)
+		note("Starved, and so invalid: %s. Use --slow, or shrink the run.", r.Starved)
 	}
 	var few []string
 	for _, s := range r.Waits {
@@ -161,9 +166,14 @@ func (r *Report) Summary() string {
 	verdict := "promises kept"
 	if len(r.Broken) > 0 {
 		verdict = "FAILED (" + tally(r.Broken) + ")"
+	} else if r.Starved != "" {
+		verdict = "no breach shown"
 	}
 	if r.Starved != "" {
-		verdict = "INVALID (starved of CPU), " + verdict
+		verdict = "INVALID (starved in the " + r.starvedStages() + "), " + verdict
+	}
+	if len(r.Unproven) > 0 {
+		verdict += ", unproven (" + tally(r.Unproven) + ")"
 	}
 	line := fmt.Sprintf("%s seed %d, %d peers: %s; %d answers checked; %d of %d targets met",
 		r.Run.Scenario, r.Run.Seed, r.Run.Peers, verdict, r.Checked.Answers, len(r.Targets)-r.missed(), len(r.Targets))
@@ -176,8 +186,8 @@ func (r *Report) Summary() string {
 	if m := r.Mending; m != nil {
 		line += fmt.Sprintf("; with every peer back, flags lasted %.1f s and pending posts %.1f s", m.Flags.Seconds(), m.Writes.Seconds())
 	}
-	if r.Run.Slow > 1 {
-		line += fmt.Sprintf("; slowed %g times", r.Run.Slow)
+	if r.Run.Paced {
+		line += fmt.Sprintf("; slowed %.1f times", r.Slowed)
 	}
 	if len(r.record.Lost) > 0 {
 		line += fmt.Sprintf("; machines lost: %d", len(r.record.Lost))

@@ -52,7 +52,9 @@ type Gauge struct {
 	Max  Number            `json:"max"`
 }
 
-var shareGauges = []history.GaugeName{history.SilentReplicas, history.AbsentReplicas, history.FirstContacts, history.MachineLoad, history.VeryLatePackets}
+var shareGauges = []history.GaugeName{
+	history.SilentReplicas, history.AbsentReplicas, history.FirstContacts, history.MachineLoad,
+}
 
 func measureGauges(record *history.Record) []Gauge {
 	readings := map[history.GaugeName][]Number{}

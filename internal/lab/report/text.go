@@ -31,8 +31,8 @@ func (r *Report) title() string {
 	if r.Run.Cold {
 		title += ", cold"
 	}
-	if r.Run.Slow > 1 {
-		title += fmt.Sprintf(", slowed %g times", r.Run.Slow)
+	if r.Run.Paced {
+		title += fmt.Sprintf(", slowed %.1f times", r.Slowed)
 	}
 	if r.Run.Machines > 1 {
 		title += fmt.Sprintf(", on %d machines", r.Run.Machines)
@@ -118,6 +118,8 @@ func (r *Report) promiseTable() table {
 			verdict = fmt.Sprintf("BROKEN (%d)", p.Broken)
 		} else if r.Checked.Results == 0 {
 			verdict = "not checked"
+		} else if r.Starved != "" {
+			verdict = "no breach shown"
 		}
 		t.add(p.Broken > 0, fmt.Sprintf("%d. %s", p.Number, p.Name), verdict)
 	}
@@ -127,7 +129,7 @@ func (r *Report) promiseTable() table {
 func (r *Report) tables() []table {
 	return []table{
 		r.promiseTable(), r.waitTable("Search wait", r.Waits), r.fullSizeTable(), r.waitTable("Freshness", r.Writes),
-		r.figureTable(), r.ledgerTable(), r.targetTable(),
+		r.stageTable(), r.figureTable(), r.ledgerTable(), r.targetTable(),
 	}
 }
 

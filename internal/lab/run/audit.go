@@ -26,8 +26,8 @@ const (
 	calmAfterFaults = 30 * time.Second
 
 	auditWrites = 20
-	// auditWindow is how long the audit of one machine among several may take.
-	auditWindow = time.Minute
+	// AuditWindow is how long the audit of one machine among several may take.
+	AuditWindow = time.Minute
 )
 
 // audit waits for the healed network to recover. Then writes must work, and
@@ -40,13 +40,13 @@ func (r *runner) audit() {
 	if len(r.Hosts) > 0 {
 		// No machine can see whether the others have recovered.
 		r.wait("recovering", s.For+s.Settle)
-		defer r.Audited(r.ctx)
-		defer r.Progress.enter("waiting for the other machines", 0)
+		defer r.awaitOtherAudits()
 	} else if len(r.plan.Faults) > 0 || s.Stalls+s.Sleepers+s.Churn+s.Exodus+s.Blackout+s.Phones > 0 {
 		r.settle(calmAfterFaults)
 	} else {
 		r.settle(time.Second)
 	}
+	r.auditFrom.Store(int64(r.now()))
 	r.auditRound(0)
 	if !s.Drill || r.ctx.Err() != nil {
 		return
@@ -193,7 +193,7 @@ func (r *runner) auditSearches(round int) {
 	searches.SetLimit(r.auditWidth())
 	for i, query := range slices.Concat(finds, ordinary) {
 		c, ok := r.auditor(rng.Uint64())
-		if !ok || r.ctx.Err() != nil || len(r.Hosts) > 0 && r.now() > r.Settings.For+r.Settings.Settle+auditWindow-dueAfter {
+		if !ok || r.ctx.Err() != nil || len(r.Hosts) > 0 && r.now() > r.Settings.For+r.Settings.Settle+AuditWindow-dueAfter {
 			break
 		}
 		pages := 1

@@ -7,7 +7,8 @@ import (
 // signPast lays out and signs the past posts and profiles that this machine's peers hold.
 func (r *runner) signPast(net *preload.Network) (*preload.Index, error) {
 	r.Progress.enter("laying out the past year", 0)
-	index, err := preload.NewIndex(r.load.Past, net.HeldBy(func(peer int) bool { return peer%r.fleet.Machines() == r.Machine }))
+	isOwn := func(peer int) bool { return r.fleet.MachineOf(peer) == r.Machine }
+	index, err := preload.NewIndex(r.load.Past, net.HeldBy(isOwn))
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 )
 
@@ -14,7 +15,8 @@ type Progress struct {
 	// It has no lock, since a wait for one that is held outside would change the order within a bubble.
 	stage atomic.Pointer[stage]
 
-	late                              atomic.Int64 // the mean wait of a packet for the machine, in the last second
+	strain atomic.Pointer[history.Strain] // of the last second
+
 	done, beats                       atomic.Int64
 	searches, partial, writes, faults atomic.Int64
 }
@@ -51,8 +53,13 @@ func (p *Progress) String() string {
 		line += fmt.Sprintf(": %d searches (%d partial), %d writes, %d faults",
 			p.searches.Load(), p.partial.Load(), p.writes.Load(), p.faults.Load())
 	}
-	if late := time.Duration(p.late.Load()); late >= simnet.VeryLate {
-		line += fmt.Sprintf("; STARVED: packets wait %d ms for the machine", late.Milliseconds())
+	if last := p.strain.Load(); last != nil {
+		late := last.Waited / time.Duration(max(1, last.Packets))
+		line += fmt.Sprintf("; slowed %.1f, %.0f%% busy, %.1f GB, packets wait %.1f ms", last.Real.Seconds(),
+			100*last.CPU.Seconds()/last.Real.Seconds()/float64(last.Cores), float64(last.LiveBytes)/1e9, 1000*late.Seconds())
+		if late >= simnet.VeryLate {
+			line += ": STARVED"
+		}
 	}
 	return line
 }

@@ -14,11 +14,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/lab/exchange"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/lab/pace"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/preload"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/lab/workload"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -37,21 +40,28 @@ type Config struct {
 	// Progress, if set, is kept up to date.
 	Progress *Progress
 
-	// Dir, Binary, Hosts, Machine, Adversary and Log are those of fleet.Config.
+	// Dir, Binary, Hosts, Machine, Deal, Adversary and Log are those of fleet.Config.
 	Dir, Binary string
 	Hosts       []netip.AddrPort
 	Machine     int
+	Deal        simnet.Deal
 	Adversary   fleet.Adversary
 	Log         io.Writer
 
-	// Epoch is when the traffic starts on every machine. On one machine it is
-	// zero, and the traffic starts when the peers are ready.
+	// Epoch is when the traffic starts on every machine. On one machine it is zero, and the traffic starts when the
+	// peers are ready. So it does on paced machines, where it only dates the past.
 	Epoch time.Time
-	// Slow, if above 1, is how many times slower than real time the clock runs during the traffic. Epoch is in real time.
-	Slow float64
-	// Audited, on several machines, tells the others that this one has done its audit, and waits for theirs.
+	// Paced slows the clock as far as the machines need, and during the traffic at least Slow times.
+	Paced bool
+	Slow  float64
+	// Council joins paced machines.
+	Council *exchange.Council
+	// Audited tells machines that are not paced that this one has done its audit, and waits for theirs.
 	Audited func(context.Context)
 }
+
+// timingMargin is how long before and after the traffic the clock is slowed as for the traffic.
+const timingMargin = 2 * time.Second
 
 var (
 	// ErrInterrupted means that the run was stopped early. Its history is sound as far as it goes.
@@ -72,6 +82,7 @@ type runner struct {
 	load  *workload.Workload
 	fleet *fleet.Fleet
 	rec   *history.Recorder
+	pacer *pace.Pacer // nil in real and in virtual time
 	// first is the prepared network, if a blackout needs it.
 	first *preload.Network
 	// resumed is when this machine took up a run that was under way; before that it was down.
@@ -86,6 +97,9 @@ type runner struct {
 	handovers handoverWatch
 	written   atomic.Int64 // posts, deletes and changes of profile, without repeats
 	slowest   slowWaits
+
+	timing    atomic.Bool
+	auditFrom atomic.Int64 // on the run's clock
 }
 
 // Run carries out a run. An error means that it could not be done, or that a
@@ -101,9 +115,6 @@ func Run(ctx context.Context, config Config) error {
 	if s := &r.Settings; len(r.Hosts) > 0 && len(s.Handovers)+s.HostileReplicas+s.HostileRelays > 0 {
 		return errors.New("handovers, hostile-replicas and hostile-relays need all peers on one machine")
 	}
-	if r.Slow > 1 && len(r.Hosts) > 0 {
-		r.followTimetable()
-	}
 	if r.plan, err = plan.New(r.Settings); err != nil {
 		return err
 	}
@@ -111,7 +122,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	r.fleet, err = fleet.New(fleet.Config{
-		Plan: r.plan, Dir: r.Dir, Binary: r.Binary, Hosts: r.Hosts, Machine: r.Machine, Adversary: r.Adversary, Log: r.Log,
+		Plan: r.plan, Dir: r.Dir, Binary: r.Binary, Hosts: r.Hosts, Machine: r.Machine, Deal: r.Deal,
+		Adversary: r.Adversary, Log: r.Log,
 	})
 	if err != nil {
 		return err
@@ -127,6 +139,9 @@ func Run(ctx context.Context, config Config) error {
 	r.Progress.enter("stopping the peers", 0)
 	err = errors.Join(err, r.fleet.Close())
 	r.requests.Wait()
+	if r.pacer != nil {
+		r.pacer.Stop()
+	}
 	for _, p := range r.fleet.Peers {
 		if errors.Is(p.Problem(), fleet.ErrCrashed) {
 			err = errors.Join(err, fmt.Errorf("%w: %w", ErrPeerFailed, p.Problem()))
@@ -151,8 +166,9 @@ func (r *runner) perform() error {
 	if err := r.prepare(); err != nil {
 		return err
 	}
-	stopHurrying := r.hurry()
-	defer stopHurrying()
+	if err := r.startPacing(); err != nil {
+		return err
+	}
 	entries := []history.Entry{r.load.Past.Past}
 	if len(r.Hosts) > 0 {
 		r.bootInStep()
@@ -180,15 +196,18 @@ func (r *runner) perform() error {
 	}
 	r.startWeather()
 	r.sendTraffic()
-	r.wait("warming up", r.Settings.TrafficFrom()-paceMargin)
-	stopHurrying()
+	r.wait("warming up", -timingMargin)
+	r.timing.Store(true)
 	r.wait("leading in", 0)
 	costs := r.readProcesses()
 	recordCosts := r.openLedger()
 	r.wait("traffic", r.Settings.For)
 	recordCosts()
 	r.recordProcesses(costs)
-	defer r.hurry()()
+	r.requests.Go(func() {
+		r.sleep(timingMargin)
+		r.timing.Store(false)
+	})
 	r.weather.Wait()
 	r.audit()
 	if len(r.Settings.Handovers) > 0 {
@@ -206,7 +225,7 @@ func (r *runner) header() history.Run {
 	s := &r.Settings
 	run := history.Run{
 		Scenario: s.Name, Seed: s.Seed, Peers: s.Peers, Load: s.Load, Epoch: r.Epoch, Duration: s.For,
-		Mode: r.describeMode(), Virtual: s.Mode == scenario.Virtual, Slow: max(1, r.Slow), Cold: s.Cold,
+		Mode: r.describeMode(), Virtual: s.Mode == scenario.Virtual, Paced: r.Paced, Cold: s.Cold,
 		DelaysDoubled: s.Links == scenario.DoubledLinks, Naps: s.Stalls+s.Sleepers > 0, BeyondPromise: r.plan.Beyond,
 		NeedsRanges: slices.Contains(s.Handovers, scenario.Ranges), NeedsLanes: slices.Contains(s.Handovers, scenario.Lanes),
 		Machine: r.Machine, Machines: len(r.Hosts),

@@ -10,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
-	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -30,7 +29,7 @@ type sampler struct {
 	readings []reading // one for each of the fleet's peers
 	last     time.Duration
 	cpu      cpuTicks
-	late     simnet.Lateness
+	effort   effort
 }
 
 // reading is what the sampler last saw of a peer.
@@ -49,6 +48,9 @@ func (r *runner) startSampling() (stop func()) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
+		if r.Settings.Mode != scenario.Virtual {
+			s.effort = r.readEffort()
+		}
 		s.readPeers()
 		s.last = r.now()
 		// On whole seconds, so that the samples of several machines add up.
@@ -103,13 +105,7 @@ func (s *sampler) recordMembers() {
 
 func (s *sampler) sampleMachine(at time.Duration) {
 	s.rec.Add(history.Gauge{At: at, Name: history.Lateness, Value: (s.now() - at).Seconds() * 1000})
-	before := s.late
-	s.late = s.fleet.Net.Lateness()
-	if late := s.late.Since(before); late.Packets > 0 {
-		s.Progress.late.Store(int64(late.Mean()))
-		s.rec.Add(history.Gauge{At: at, Name: history.PacketLateness, Value: late.Mean().Seconds() * 1000},
-			history.Gauge{At: at, Name: history.VeryLatePackets, Value: float64(late.Very) / float64(late.Packets)})
-	}
+	s.sampleStrain(at)
 	cpu, ok := readCPU()
 	if ok && s.cpu.all > 0 && cpu.all > s.cpu.all {
 		s.rec.Add(history.Gauge{At: at, Name: history.MachineLoad, Value: (cpu.busy - s.cpu.busy) / (cpu.all - s.cpu.all)})

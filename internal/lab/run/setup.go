@@ -38,7 +38,7 @@ func (r *runner) isResuming() bool {
 }
 
 // mayResume reports whether this machine's peers outlive it.
-func (r *runner) mayResume() bool { return len(r.Hosts) > 0 && !r.Settings.InMemory() }
+func (r *runner) mayResume() bool { return len(r.Hosts) > 0 && !r.Paced && !r.Settings.InMemory() }
 
 func (r *runner) markStarted() error {
 	if err := r.rec.Flush(); err != nil || !r.mayResume() {
@@ -158,7 +158,7 @@ func (r *runner) introduceAccomplices(devices []preload.Device) {
 	}
 	abroad := fleet.Abroad{Rules: r.firstRules(), Tell: r.fleet.Net.Whisper}
 	for i, d := range devices {
-		accomplice := fleet.Accomplice{Machine: i % r.fleet.Machines(), Key: d.Key, Addr: d.Addr, Storing: d.Storing}
+		accomplice := fleet.Accomplice{Machine: r.fleet.MachineOf(i), Key: d.Key, Addr: d.Addr, Storing: d.Storing}
 		if r.plan.Peers[i].Hostile > 0 && accomplice.Machine != r.Machine {
 			abroad.Accomplices = append(abroad.Accomplices, accomplice)
 		}

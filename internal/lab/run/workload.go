@@ -22,6 +22,9 @@ func newWorkload(c *Config, rules network.Rules) (*workload.Workload, error) {
 	if config.Epoch.IsZero() {
 		config.Epoch = time.Now()
 	}
+	if c.Deal != nil {
+		config.Weight = c.Deal.Share(c.Machine) * float64(len(c.Hosts))
+	}
 	for i := range s.LongLists {
 		config.LongLists = append(config.LongLists, workload.LongList{Word: fmt.Sprintf("longlist%d", i+1), Posts: s.LongList})
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/check"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/report"
+	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/workload"
 )
 
@@ -118,7 +119,10 @@ func (c *Config) perform(ctx context.Context, r *run) (cpu time.Duration, err er
 	if err := errors.Join(os.MkdirAll(out, 0o755), os.WriteFile(settings, []byte(r.settings.File()), 0o644)); err != nil {
 		return 0, err
 	}
-	lab := exec.CommandContext(ctx, c.Lab, "run", settings, "--quiet", "--out", out, "--slow", fmt.Sprint(r.slow()))
+	lab := exec.CommandContext(ctx, c.Lab, "run", settings, "--quiet", "--out", out)
+	if r.settings.Mode == scenario.Packed {
+		lab.Args = append(lab.Args, "--slow", "auto")
+	}
 	lab.Env = append(os.Environ(),
 		fmt.Sprint("GOMAXPROCS=", r.cores), "GOGC=200", fmt.Sprintf("GOMEMLIMIT=%dGiB", r.memory))
 	var complaint strings.Builder

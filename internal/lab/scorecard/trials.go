@@ -11,12 +11,8 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 )
 
-const (
-	// fullCores is the machine that the trials are sized for.
-	fullCores = 32
-	// busyShare is how much of its cores a run on real sockets should use.
-	busyShare = 0.6
-)
+// fullCores is the machine that the trials are sized for.
+const fullCores = 32
 
 // trial is a scenario, cut to the scorecard's size.
 type trial struct {
@@ -25,8 +21,6 @@ type trial struct {
 	seeds          int
 	// cores is each seed's share of fullCores.
 	cores int
-	// needs is how many cores its traffic would keep busy in real time. It is 0 in virtual time.
-	needs float64
 	// memory is each seed's soft limit, in GiB.
 	memory int
 }
@@ -35,7 +29,7 @@ type trial struct {
 const storm, ladder, pairs, crowd, tenfold = "storm", "ladder", "pairs", "crowd", "tenfold"
 
 var trials = []trial{
-	{name: storm, scenario: "full-tables", seeds: 3, cores: 6, needs: 25, memory: 24,
+	{name: storm, scenario: "full-tables", seeds: 3, cores: 6, memory: 24,
 		set: []string{"data=5", "warmup=25s", "lead-in=5s", "for=30s"}},
 	{name: ladder, scenario: "ladder", seeds: 1, cores: 4, memory: 12, set: []string{"for=45s"}},
 	{name: pairs, scenario: "pairs", seeds: 1, cores: 3, memory: 8, set: []string{"for=20s"}},
@@ -53,9 +47,6 @@ type job struct {
 }
 
 func (j *job) String() string { return fmt.Sprintf("%s-%d", j.name, j.settings.Seed) }
-
-// slow is the factor of its clock.
-func (j *job) slow() float64 { return max(1, math.Ceil(10*j.needs/busyShare/float64(j.cores))/10) }
 
 func (c *Config) jobs() (jobs []*job, err error) {
 	for _, t := range trials {
@@ -85,6 +76,6 @@ func (c *Config) job(t trial, seed uint64) (*job, error) {
 		s.Surges[i].Searches, s.Surges[i].Posts = scaled(surge.Searches), scaled(surge.Posts)
 	}
 	// On fewer cores the runs take turns, since each needs its memory whatever its share.
-	t.needs, t.cores = t.needs*c.Scale, min(c.Cores, max(scaled(t.cores), t.cores*c.Cores/fullCores))
+	t.cores = min(c.Cores, max(scaled(t.cores), t.cores*c.Cores/fullCores))
 	return &job{t, s}, errors.Join(err, s.Check())
 }

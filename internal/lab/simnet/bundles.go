@@ -14,8 +14,20 @@ const (
 	maxBundleBytes = 8000
 )
 
-// A datagram is some packets, each after its label, and then the microseconds on the sender's clock.
-const stampBytes = 4
+// A datagram is some packets, each after its label, and then a stamp of three numbers of four bytes.
+type stamp struct {
+	machine, number uint32
+	left            uint32 // microseconds on that machine's clock
+}
+
+const stampBytes = 12
+
+func (s stamp) append(packets []byte) []byte {
+	for _, field := range [...]uint32{s.machine, s.number, s.left} {
+		packets = binary.BigEndian.AppendUint32(packets, field)
+	}
+	return packets
+}
 
 // label is five numbers of four bytes. Its times are in microseconds.
 type label struct {
@@ -34,20 +46,24 @@ func appendPacket(datagram []byte, l label, payload []byte) []byte {
 	return append(datagram, payload...)
 }
 
-// stampOf returns the microseconds on the sender's clock at which a datagram left.
-func stampOf(datagram []byte) uint32 {
-	return binary.BigEndian.Uint32(datagram[len(datagram)-stampBytes:])
+func stampOf(datagram []byte) (stamp, bool) {
+	if len(datagram) < stampBytes {
+		return stamp{}, false
+	}
+	field := func(at int) uint32 { return binary.BigEndian.Uint32(datagram[len(datagram)-stampBytes+at:]) }
+	return stamp{field(0), field(4), field(8)}, true
 }
 
 // eachPacket visits a datagram's packets, each with what is left of its sender's delay.
 func eachPacket(datagram []byte, visit func(l label, payload []byte, delay time.Duration)) {
+	s, _ := stampOf(datagram)
 	for len(datagram) >= labelBytes+stampBytes {
 		field := func(at int) uint32 { return binary.BigEndian.Uint32(datagram[at:]) }
-		l, left := label{field(0), field(4), field(8), field(12), field(16)}, stampOf(datagram)
+		l := label{field(0), field(4), field(8), field(12), field(16)}
 		if datagram = datagram[labelBytes:]; uint64(l.length) > uint64(len(datagram)-stampBytes) {
 			return
 		}
-		visit(l, datagram[:l.length], (time.Duration(l.delay)-time.Duration(left-l.sent))*time.Microsecond)
+		visit(l, datagram[:l.length], (time.Duration(l.delay)-time.Duration(s.left-l.sent))*time.Microsecond)
 		datagram = datagram[l.length:]
 	}
 }
@@ -58,20 +74,21 @@ type bundle struct {
 	packets []byte
 }
 
-// join adds a packet to its machine's bundle.
+// join adds a packet to one of its machine's bundles.
 func (t *trunks) join(machine int, l label, payload []byte) {
-	b := &t.bundles[machine]
+	i := machine*t.lanes + t.trunkOf(int(l.sender))%t.lanes
+	b := &t.bundles[i]
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.packets = appendPacket(b.packets, l, payload); len(b.packets) > maxBundleBytes-labelBytes-MTU-stampBytes {
-		t.flush(machine)
+		t.flush(i)
 	}
 }
 
 // flush needs the bundle's lock.
-func (t *trunks) flush(machine int) {
-	if b := &t.bundles[machine]; len(b.packets) > 0 {
-		t.write(b.packets, machine%len(t.sockets), t.port(machine, t.Machine%len(t.sockets)))
+func (t *trunks) flush(i int) {
+	if b := &t.bundles[i]; len(b.packets) > 0 {
+		t.write(b.packets, i%len(t.sockets), i/t.lanes, (t.Machine*t.lanes+i%t.lanes)%len(t.sockets))
 		b.packets = b.packets[:0]
 	}
 }
@@ -85,10 +102,10 @@ func (t *trunks) flushUntilClosed() {
 			return
 		case <-ticker.C:
 		}
-		for machine := range t.bundles {
-			t.bundles[machine].mu.Lock()
-			t.flush(machine)
-			t.bundles[machine].mu.Unlock()
+		for i := range t.bundles {
+			t.bundles[i].mu.Lock()
+			t.flush(i)
+			t.bundles[i].mu.Unlock()
 		}
 	}
 }

@@ -115,7 +115,7 @@ func (c *Conn) ReadFromUDPAddrPort(buf []byte) (int, netip.AddrPort, error) {
 			c.wakeForPacket(c.inbox[0].at, now)
 		}
 		if ok {
-			h.late.add(p.late + max(0, c.wokenAt-max(p.at, c.awakeAt)))
+			h.late.add(p.late, max(0, c.wokenAt-max(p.at, c.awakeAt)))
 			return copy(buf, p.payload), p.from, nil
 		}
 		c.wakeBy(c.deadline, now)

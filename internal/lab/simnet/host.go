@@ -201,6 +201,7 @@ func (h *Host) receive(payload []byte, from netip.AddrPort, delay time.Duration)
 	p := packet{at: at, from: from, payload: slices.Clone(payload)}
 	if t := h.net.trunks; t != nil {
 		p.late = time.Duration(t.backlog.Load())
+		h.late.Sum += p.late // at once, since a slowed clock is steered by it
 	}
 	h.conn.enqueue(p, now)
 }

@@ -12,9 +12,10 @@ type Lateness struct {
 	Sum           time.Duration
 }
 
-func (l *Lateness) add(late time.Duration) {
+// add takes a packet that has been read. Its wait in a socket is already in the sum.
+func (l *Lateness) add(inSocket, late time.Duration) {
 	l.Packets++
-	if l.Sum += late; late >= VeryLate {
+	if l.Sum += late; inSocket+late >= VeryLate {
 		l.Very++
 	}
 }

@@ -174,7 +174,7 @@ func TestCloseFreesEveryReader(t *testing.T) {
 }
 
 func TestSocketsJoinSeparateNetworks(t *testing.T) {
-	layout := Layout{Hosts: 2}
+	layout := Layout{Hosts: 2, Deal: EvenDeal(2)}
 	var reserved []*socket // held until needed, or the system may give a port twice
 	for range 2 {
 		s, err := bind(netip.AddrPort{})

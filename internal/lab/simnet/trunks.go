@@ -1,9 +1,9 @@
 package simnet
 
 import (
-	"encoding/binary"
 	"errors"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,10 +12,10 @@ import (
 // maxTrunks is how many sockets a machine's hosts share. So a run of any size fits any limit on open files.
 const maxTrunks = 64
 
-// Layout says where the hosts of a network on sockets are. Host i has the address
-// PrivateAddr(i), and the machines take the hosts in turn.
+// Layout says where the hosts of a network on sockets are. Host i has the address PrivateAddr(i).
 type Layout struct {
 	Hosts int
+	Deal  Deal
 	// Machines holds each machine's first address, and Machine is this one's
 	// place there. With none, this is the only machine and uses free loopback ports.
 	Machines []netip.AddrPort
@@ -34,15 +34,54 @@ type trunks struct {
 	sockets []*socket
 	// backlog is how long the last datagram between two hosts of this machine took to be read.
 	backlog atomic.Int64
-	bundles []bundle // by machine
+	// Each machine has so many lanes of bundles that a few readers need not feed all of its cores.
+	bundles []bundle
+	lanes   int
+	flows   []flow // by machine
 	closed  chan struct{}
 	flusher sync.WaitGroup
+}
+
+// flow counts the datagrams to and from one machine. They are numbered, so the receiver can tell how many it lacks.
+type flow struct {
+	sent atomic.Uint32
+
+	mu          sync.Mutex
+	first, last uint32
+	received    int64
+}
+
+func (f *flow) receive(number uint32) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.received++; f.received == 1 {
+		f.first = number // this machine may have come late
+	}
+	f.first, f.last = min(f.first, number), max(f.last, number)
+}
+
+// Datagrams counts the real ones that were sent to this machine, and those of them that it has not got.
+func (n *Network) Datagrams() (sent, lost int64) {
+	if n.trunks == nil {
+		return 0, 0
+	}
+	for i := range n.trunks.flows {
+		f := &n.trunks.flows[i]
+		if f.mu.Lock(); f.received > 0 {
+			numbered := max(f.received, int64(f.last-f.first)+1) // a machine that restarts numbers them anew
+			sent, lost = sent+numbered, lost+numbered-f.received
+		}
+		f.mu.Unlock()
+	}
+	return sent, lost
 }
 
 var datagrams = sync.Pool{New: func() any { return new([labelBytes + MTU + stampBytes]byte) }}
 
 func openTrunks(n *Network, layout Layout) (*trunks, error) {
-	t := &trunks{Layout: layout, net: n, bundles: make([]bundle, layout.machines()), closed: make(chan struct{})}
+	t := &trunks{Layout: layout, net: n, flows: make([]flow, layout.machines()), closed: make(chan struct{})}
+	t.lanes = max(1, min(t.Ports(), runtime.GOMAXPROCS(0)/2)/t.machines())
+	t.bundles = make([]bundle, t.machines()*t.lanes)
 	for i := range t.Ports() {
 		var addr netip.AddrPort
 		if len(t.Machines) > 0 {
@@ -76,28 +115,34 @@ func (t *trunks) send(payload []byte, from, to netip.AddrPort, delay time.Durati
 	if receiver < 0 || receiver >= t.Hosts {
 		return
 	}
-	l, machine := label{sender: uint32(sender), receiver: uint32(receiver), delay: micros(delay), sent: micros(t.net.now())}, receiver%t.machines()
+	l := label{sender: uint32(sender), receiver: uint32(receiver), delay: micros(delay), sent: micros(t.net.now())}
+	machine := t.Deal.MachineOf(receiver)
 	if delay > bundleWait {
 		t.join(machine, l, payload)
 		return
 	}
 	buf := datagrams.Get().(*[labelBytes + MTU + stampBytes]byte)
 	defer datagrams.Put(buf)
-	t.write(appendPacket(buf[:0], l, payload), t.trunkOf(sender), t.port(machine, t.trunkOf(receiver)))
+	t.write(appendPacket(buf[:0], l, payload), t.trunkOf(sender), machine, t.trunkOf(receiver))
 }
 
-func (t *trunks) write(packets []byte, trunk int, to netip.AddrPort) {
-	_, _ = t.sockets[trunk].udp.WriteToUDPAddrPort(binary.BigEndian.AppendUint32(packets, micros(t.net.now())), to) // a failed send is a loss
+func (t *trunks) write(packets []byte, trunk, machine, theirTrunk int) {
+	s := stamp{machine: uint32(t.Machine), number: t.flows[machine].sent.Add(1), left: micros(t.net.now())}
+	_, _ = t.sockets[trunk].udp.WriteToUDPAddrPort(s.append(packets), t.port(machine, theirTrunk)) // failing is a loss
 }
 
 func (t *trunks) deliver(datagram []byte, _ netip.AddrPort) {
+	s, ok := stampOf(datagram)
+	if !ok || s.machine >= uint32(len(t.flows)) {
+		return
+	}
+	if t.flows[s.machine].receive(s.number); int(s.machine) == t.Machine {
+		t.backlog.Store(int64(time.Duration(micros(t.net.now())-s.left) * time.Microsecond))
+	}
 	eachPacket(datagram, func(l label, payload []byte, delay time.Duration) {
 		if l.receiver == nobody {
 			t.net.deliverWhisper(payload)
 			return
-		}
-		if int(l.sender)%t.machines() == t.Machine {
-			t.backlog.Store(int64(time.Duration(micros(t.net.now())-stampOf(datagram)) * time.Microsecond))
 		}
 		// The sender may be on another machine, which knows nothing of our cuts.
 		from := PrivateAddr(int(l.sender))

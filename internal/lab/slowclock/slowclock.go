@@ -8,9 +8,13 @@ import (
 	"time"
 )
 
-// notice is how far ahead a change is scheduled, so that no thread has read the
-// old clock beyond it.
-const notice = 100 * time.Millisecond
+const (
+	// Held is the factor of a clock that waits. It never stands quite still, since the runtime has timeouts of its own.
+	Held = 2000
+	// notice is how far ahead the clock is first slowed, so that no thread has read the old one beyond that.
+	// Every later change only makes it faster than it would have been.
+	notice = 200 * time.Millisecond
+)
 
 // leg is a stretch of the clock, from a reading of the real and of the slowed monotonic clock on.
 type leg struct {
@@ -18,24 +22,39 @@ type leg struct {
 	Factor    float64
 }
 
+func (l leg) read(at int64) int64 { return l.Lab + int64(float64(at-l.Real)/l.Factor) }
+
 // legs are in order, and the first also covers all time before it.
 type legs []leg
 
-// then returns the legs up to a real time, and one more from there on.
+// then adds a leg, from a real time that is not before the last one's.
 func (l legs) then(from int64, factor float64) legs {
-	kept := 1
-	for kept < len(l) && l[kept].Real < from {
-		kept++
-	}
-	return append(l[:kept:kept], leg{from, l[kept-1].read(from), factor})
+	return append(l[:len(l):len(l)], leg{from, l[len(l)-1].read(from), factor})
 }
 
-func (l leg) read(at int64) int64 { return l.Lab + int64(float64(at-l.Real)/l.Factor) }
+// advance takes a held clock to a reading in so much real time, once it has come as far as it was let before.
+func (l legs) advance(now, to, length int64) legs {
+	held := l[len(l)-1]
+	from := max(now, held.Real)
+	factor := min(Held, float64(length)/float64(max(1, to-held.read(from))))
+	for len(l) > 1 && l[1].Real < now-length {
+		l = l[1:]
+	}
+	return l.then(from, factor).then(from+length, Held)
+}
 
 var (
 	mu      sync.Mutex
 	current = legs{{Factor: 1}}
 )
+
+// change passes the system's two clocks to next.
+func change(next func(wall, now int64) legs) {
+	mu.Lock()
+	defer mu.Unlock()
+	current = next(realNow())
+	install(current)
+}
 
 // Real is the system's time of day, with no monotonic reading.
 func Real() time.Time {
@@ -43,56 +62,22 @@ func Real() time.Time {
 	return time.Unix(0, wall)
 }
 
-// Set changes the factor, a moment from now.
-func Set(factor float64) {
-	mu.Lock()
-	defer mu.Unlock()
-	_, now := realNow()
-	for len(current) > 1 && current[1].Real < now-int64(time.Minute) {
-		current = current[1:]
-	}
-	current = current.then(now+int64(notice), factor)
-	install(current, 0)
+// Hold all but stops the clock, a moment from now, and returns what it will read then.
+func Hold() (at time.Time) {
+	change(func(wall, now int64) legs {
+		held := current.then(now+int64(notice), Held)
+		at = time.Unix(0, wall-now+held[len(held)-1].Lab)
+		return held
+	})
+	return at
 }
 
-// Stage is a span of the slowed clock.
-type Stage struct {
-	For    time.Duration
-	Factor float64
+// Advance lets a held clock go on evenly to a time of day, in so much real time after its last advance.
+func Advance(to time.Time, length time.Duration) {
+	change(func(wall, now int64) legs { return current.advance(now, to.UnixNano()-wall+now, int64(length)) })
 }
 
-func (s Stage) length() time.Duration { return time.Duration(float64(s.For) * s.Factor) }
-
-// Length is how long stages really take.
-func Length(stages []Stage) (length time.Duration) {
-	for _, stage := range stages {
-		length += stage.length()
-	}
-	return length
-}
-
-// Follow runs the clock in real time up to start, and then through the stages, of which the last
-// never ends. Programs that follow the same stages read the same time of day, whenever they
-// call it. It must be the only change that a program makes.
-func Follow(start time.Time, stages []Stage) {
-	wall, now := realNow()
-	install(timetable(now+start.UnixNano()-wall, stages, now+int64(notice)))
-}
-
-// timetable lays out stages from a real time, for a clock that is real until it joins them.
-// What a clock that joins late should have lost by then is the shift of its time of day.
-func timetable(start int64, stages []Stage, joins int64) (own legs, shift int64) {
-	common := legs{{Factor: 1}}
-	for _, stage := range stages {
-		common = common.then(start, stage.Factor)
-		start += int64(stage.length())
-	}
-	for len(common) > 1 && common[1].Real <= joins {
-		common = common[1:]
-	}
-	own = legs{{Factor: 1}}.then(joins, common[0].Factor)
-	for _, next := range common[1:] {
-		own = own.then(next.Real, next.Factor)
-	}
-	return own, common[0].read(joins) - joins
+// Release gives a held clock the speed of real time again.
+func Release() {
+	change(func(_, now int64) legs { return current.then(max(now, current[len(current)-1].Real), 1) })
 }

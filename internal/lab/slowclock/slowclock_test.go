@@ -1,36 +1,35 @@
 package slowclock
 
 import (
+	"math/rand/v2"
 	"testing"
-	"time"
 )
 
 func (l legs) read(at int64) int64 {
-	next := l.then(at, 1)
-	return next[len(next)-1].Lab
+	for len(l) > 1 && l[1].Real <= at {
+		l = l[1:]
+	}
+	return l[0].read(at)
 }
 
-func TestMachinesAgreeOnTheTimeWheneverTheyJoin(t *testing.T) {
-	const start = 1000
-	stages := []Stage{{100, 4}, {50, 2}, {1, 10}}
-	timeOfDay := map[int64]int64{900: 900, 1200: 1050, 1400: 1100, 1450: 1125, 2500: 1250}
-	for _, joins := range []int64{0, 1000, 1040, 1420, 2000} {
-		own, shift := timetable(start, stages, joins)
-		if own.read(joins) != joins {
-			t.Errorf("joining at %d, the monotonic clock jumps to %d", joins, own.read(joins))
-		}
-		for at, want := range timeOfDay {
-			if got := own.read(at) + shift; at >= joins && got != want {
-				t.Errorf("joining at %d, it reads %d at %d, want %d", joins, got, at, want)
+func TestAClockReachesEachStepHoweverLateItHearsOfIt(t *testing.T) {
+	const length = 200_000
+	rng := rand.New(rand.NewPCG(1, 2))
+	clock := legs{{Factor: 1}}.then(0, Held)
+	for now, to := int64(0), int64(0); to < 100*length; {
+		now, to = now+rng.Int64N(3*length), to+1000+rng.Int64N(length)
+		next := clock.advance(now, to, length)
+		for at := now; at < now+5*length; at += length / 7 {
+			if next.read(at) < clock.read(at) {
+				t.Fatalf("at %d it goes back from %d to %d", at, clock.read(at), next.read(at))
 			}
 		}
-	}
-}
-
-func TestAChangeReplacesThoseAfterIt(t *testing.T) {
-	second := int64(time.Second)
-	l := legs{{Factor: 1}}.then(second, 2).then(9*second, 100).then(5*second, 4)
-	if got := time.Duration(l.read(13 * second)); got != 5*time.Second {
-		t.Errorf("it reads %v", got)
+		if next.read(now) != clock.read(now) {
+			t.Fatalf("at %d it jumps from %d to %d", now, clock.read(now), next.read(now))
+		}
+		clock = next
+		if last := clock[len(clock)-1]; last.Factor != Held || last.Lab > to || last.Lab < to-1 {
+			t.Fatalf("it ends with %+v, want it held at %d", last, to)
+		}
 	}
 }

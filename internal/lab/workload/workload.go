@@ -23,6 +23,9 @@ const (
 
 // Config describes a run's traffic.
 type Config struct {
+	// Weight is how many even shares of the traffic this machine sends. Zero means one.
+	Weight float64
+
 	Seed     uint64
 	Peers    int
 	Load     float64 // multiplies the true rates

@@ -12,11 +12,7 @@ type LabLeg struct {
 }
 
 // LabClock replaces the program's clocks. Its first leg also covers all time before.
-type LabClock struct {
-	Legs []LabLeg
-	// Shift is added to the wall clock, which otherwise lags as the monotonic one does.
-	Shift int64
-}
+type LabClock struct{ Legs []LabLeg }
 
 var labClock atomic.Pointer[LabClock]
 
@@ -50,15 +46,26 @@ func labNanotime(real int64) int64 {
 func labNow() (sec int64, nsec int32, mono int64) {
 	wall, real := LabRealNow()
 	mono = labNanotime(real)
-	if c := labClock.Load(); c != nil {
-		wall += mono - real + c.Shift
-	}
+	wall += mono - real
 	return wall / 1e9, int32(wall % 1e9), mono
 }
 
-// labTimeSlice is forcePreemptNS in real time, so that work which fills idle
-// cores, as the collector's does, holds up a timer for less on a slowed clock.
+// labTimeSlice is forcePreemptNS in real time, so that long work holds up a timer for less on a slowed clock.
 func labTimeSlice() int64 {
 	real := nanotime1()
 	return labNanotime(real+forcePreemptNS) - labNanotime(real)
+}
+
+// LabHeap returns what the last collection left, the heap's size, and the size at which the next would start by itself.
+func LabHeap() (marked, size, trigger uint64) {
+	trigger, _ = gcController.trigger()
+	return gcController.heapMarked, gcController.heapLive.Load(), trigger
+}
+
+// LabCollect is GC without the sweep, which one core would do while the others wait.
+func LabCollect() {
+	n := work.cycles.Load()
+	gcWaitOnMark(n)
+	gcStart(gcTrigger{kind: gcTriggerCycle, n: n + 1})
+	gcWaitOnMark(n + 1)
 }
