@@ -148,6 +148,7 @@ func (c *checker) blame(r request, kind Kind, format string, args ...any) {
 	if r.Audit {
 		op = "audit's " + op
 	}
+	op += fmt.Sprintf(" on peer %d (generation %d) from %s to %s", r.Peer, r.Generation, moment(r.Start), moment(r.End))
 	var shards []string
 	for _, s := range r.shards {
 		shards = append(shards, fmt.Sprintf("%q %q by %s", s.Term, s.State, c.peerNames(s.Responders)))
@@ -155,7 +156,7 @@ func (c *checker) blame(r request, kind Kind, format string, args ...any) {
 	c.found.add(Violation{
 		Kind:    kind,
 		At:      r.Start,
-		Op:      fmt.Sprintf("%s on peer %d (generation %d) from %s to %s", op, r.Peer, r.Generation, moment(r.Start), moment(r.End)),
+		Op:      op,
 		Detail:  fmt.Sprintf(format, args...),
 		Shards:  strings.Join(shards, "; "),
 		Flagged: r.partial,

@@ -109,13 +109,13 @@ func (c *Council) Close() {
 // Decide has machine 0 call decide with the word of every machine, in their order, and returns the result on all.
 // A machine that has left, or is silent for longer than patience unless that is 0, has no part from then on.
 // It fails on a machine that has lost machine 0.
-func Decide[Word, Result any](c *Council, own Word, patience time.Duration, decide func([]Word) Result) (Result, error) {
+func Decide[Word, R any](c *Council, own Word, patience time.Duration, decide func([]Word) R) (R, error) {
 	words := []Word{own}
 	if c == nil {
 		return decide(words), nil
 	}
 	if !c.chairs {
-		return ask[Result](c.lines[0], own, 2*patience) // machine 0 may be waiting for another
+		return ask[R](c.lines[0], own, 2*patience) // machine 0 may be waiting for another
 	}
 	c.lines = slices.DeleteFunc(c.lines, func(l line) bool {
 		var word Word
