@@ -55,6 +55,7 @@ func (o *verdictOptions) report(stdout io.Writer, record *history.Record, result
 	r := report.Of(record, result)
 	for name, write := range map[string]func(io.Writer) error{
 		"report.txt": r.WriteText, "report.json": r.WriteJSON, "report.html": r.WriteHTML, "trace.txt": r.WriteTrace,
+		"explain.txt": r.WriteExplanation,
 	} {
 		file, err := os.Create(filepath.Join(o.out, name))
 		if err != nil {

@@ -17,6 +17,7 @@ const earlySpan = 10 * time.Second
 // begin checks that an answer came, and in time.
 func (c *checker) begin(r request) Outcome {
 	out := Outcome{Peer: r.Peer, Due: r.Due, Wait: r.End - r.Due, Failed: r.Err != "", Partial: r.partial}
+	out.Later = r.cursor != ""
 	out.Early = slices.ContainsFunc(c.Events, func(e history.Event) bool { return r.Due >= e.From && r.Due < e.From+earlySpan })
 	switch {
 	case r.Own != history.Awake:

@@ -61,6 +61,8 @@ type Outcome struct {
 	Due, Wait time.Duration // Wait runs from Due, whatever the answer held
 	Early     bool          // due in the first 10 s of an event
 	Span      int           // postings of the rarest term that a deep search had to read
+	Rarest    float32       // the share of all posts that have that term
+	Later     bool          // it asked for a later page
 
 	Failed  bool // there was no answer
 	Partial bool
@@ -98,6 +100,9 @@ type Save struct {
 	Wait    time.Duration
 	Due     time.Duration
 	Peer    int
+	// Cause is why its first reply did not say saved, and Terms are those whose shards were then short.
+	Cause string
+	Terms []string
 }
 
 // Result is all that the checker found.

@@ -17,6 +17,7 @@ type query struct {
 	// lists has, for each of its keys, ORs and set of authors, the places in the ledger
 	// of the posts with that, in order. If exact, a post on all of them surely has its words.
 	lists [][]int32
+	names []string // each list's first key
 	exact bool
 }
 
@@ -67,7 +68,7 @@ func indexQueries(l *ledger, searches []history.Search) map[string]*query {
 				slices.Sort(list)
 				list = slices.Compact(list)
 			}
-			q.lists = append(q.lists, list)
+			q.lists, q.names = append(q.lists, list), append(q.names, group[0])
 		}
 	}
 	return queries

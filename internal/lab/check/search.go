@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/check/match"
@@ -91,7 +92,7 @@ func (s *searchChecker) check(i int) Outcome {
 	scope := s.scopeOf(i, q, limit)
 	if timed(search.Op) && search.Probe == "" {
 		out.Class = cmp.Or(Class(search.Occasion), sampleOf(q), s.classify(search.Due, q, scope))
-		out.Span = scope.span
+		out.Span, out.Rarest = scope.span, s.rarest(q, out.Class)
 	}
 	if out.Failed {
 		return out
@@ -167,6 +168,18 @@ func (s *searchChecker) whereSaved(p *post, q *query) string {
 		}
 	}
 	return where
+}
+
+// rarest leaves a hot tag out, so that the word beside it shows.
+func (s *searchChecker) rarest(q *query, class Class) float32 {
+	shortest := s.posts.past.Posts + len(s.posts.posts)
+	all := float32(max(1, shortest))
+	for i, list := range q.lists {
+		if class != HotPlusWord || !strings.HasPrefix(q.names[i], "#") {
+			shortest = min(shortest, len(list))
+		}
+	}
+	return float32(shortest) / all
 }
 
 // sampleOf is empty unless the query is a rung of the ladder or a pair.

@@ -28,7 +28,8 @@ func (c *checker) checkWrites(result *Result) {
 			saved = p.saved
 		}
 		if c.isTimed(publish) {
-			result.Saves = append(result.Saves, Save{&c.Publishes[i], since(publish.Due, saved), r.Due, r.Peer})
+			cause, terms := holdUp(&publish)
+			result.Saves = append(result.Saves, Save{&c.Publishes[i], since(publish.Due, saved), r.Due, r.Peer, cause, terms})
 		}
 		if refused := isRefused(publish); publish.Audit && publish.Own == history.Awake && saved == Never && !refused {
 			c.blame(r, StuckWrite, "it was never saved: state %q, error %q", publish.Receipt.State, publish.Err)
@@ -125,6 +126,9 @@ func (c *checker) checkReceipt(result *Result, r request, receipt history.Receip
 
 // shortfall lists the shards that a pending post is waiting for.
 func (c *checker) shortfall(receipt history.Receipt) string {
+	if receipt.Held != "" {
+		return fmt.Sprintf("; its peer holds it: %q", receipt.Held)
+	}
 	var b strings.Builder
 	for _, at := range receipt.Shards {
 		if len(at.Acked) < quorum {

@@ -50,6 +50,7 @@ type Fleet struct {
 	// ports are those that have been given to processes.
 	ports  sync.Map
 	ledger ledger
+	levels levels
 	shared *sharedCrypto // nil unless time is virtual
 
 	mu      sync.Mutex

@@ -125,9 +125,12 @@ type Record struct {
 	Strains   []Strain
 	Costs     []Costs
 	Handovers []Handover
+	Ring      Ring
+	Duties    []Duty
+	Levels    []Level
 }
 
-// Entry is anything that a Recorder takes: a Past, or a value of one of the element
+// Entry is anything that a Recorder takes: a Past, a Ring, or a value of one of the element
 // types of Record's slices.
 type Entry interface{ addTo(*Record) }
 

@@ -97,6 +97,7 @@ type Receipt struct {
 	Time   time.Time   `json:"time"`
 	State  string      `json:"state"`
 	Shards []Placement `json:"shards"`
+	Held   string      `json:"held"` // why the peer will not make the write, if it will not
 }
 
 // Placement is what a receipt says of one term.

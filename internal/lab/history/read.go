@@ -138,6 +138,11 @@ func (r *Record) Merge(o *Record) {
 	r.Losses = append(r.Losses, o.Losses...)
 	r.Processes = append(r.Processes, o.Processes...)
 	r.Strains = append(r.Strains, o.Strains...)
+	if len(o.Ring) > 0 {
+		r.Ring = o.Ring
+	}
+	r.Duties = append(r.Duties, o.Duties...)
+	r.Levels = append(r.Levels, o.Levels...)
 	r.Costs = append(r.Costs, o.Costs...)
 	r.Gauges = append(r.Gauges, o.Gauges...)
 	r.Handovers = append(r.Handovers, o.Handovers...)

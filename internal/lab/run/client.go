@@ -199,7 +199,9 @@ func recordAnswer[From any, To history.Post | history.Profile](answer api.Answer
 }
 
 func recordReceipt(receipt api.Receipt) history.Receipt {
-	recorded := history.Receipt{ID: receipt.ID, Time: receipt.Time, State: string(receipt.State)}
+	recorded := history.Receipt{
+		ID: receipt.ID, Time: receipt.Time, State: string(receipt.State), Held: string(receipt.Held),
+	}
 	for _, s := range receipt.Shards {
 		recorded.Shards = append(recorded.Shards, history.Placement(s))
 	}

@@ -85,6 +85,9 @@ type runner struct {
 	pacer *pace.Pacer // nil in real and in virtual time
 	// first is the prepared network, if a blackout needs it.
 	first *preload.Network
+	// ring and hot are what the samples of duties and levels refer to.
+	ring history.Ring
+	hot  history.Event
 	// resumed is when this machine took up a run that was under way; before that it was down.
 	resumed time.Duration
 
@@ -181,6 +184,9 @@ func (r *runner) perform() error {
 	}
 	r.rec = history.NewRecorder(r.History, r.header())
 	r.rec.Add(entries...)
+	if r.Machine == 0 {
+		r.rec.Add(r.ring)
+	}
 	r.recordPhases()
 	if r.resumed > 0 {
 		r.recordFault("machine restart", r.resumed, r.resumed, "", r.fleet.Peers...)

@@ -26,7 +26,8 @@ const (
 // sampler reads the fleet once a second.
 type sampler struct {
 	*runner
-	readings []reading // one for each of the fleet's peers
+	readings []reading      // one for each of the fleet's peers
+	duties   []history.Duty // the last recorded for each
 	last     time.Duration
 	cpu      cpuTicks
 	effort   effort
@@ -44,7 +45,8 @@ type reading struct {
 }
 
 func (r *runner) startSampling() (stop func()) {
-	s := &sampler{runner: r, readings: make([]reading, len(r.fleet.Peers))}
+	peers := len(r.fleet.Peers)
+	s := &sampler{runner: r, readings: make([]reading, peers), duties: make([]history.Duty, peers)}
 	ctx, cancel := context.WithCancel(r.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -87,6 +89,8 @@ func (s *sampler) sample(at time.Duration) {
 	}
 	s.last = now
 	s.sampleCopies(at)
+	s.recordDuties(at)
+	s.recordLevels(at)
 	if at/time.Second%slowSamples == 0 {
 		s.recordStores(at)
 		s.recordFirstContacts(at)

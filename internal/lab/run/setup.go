@@ -71,6 +71,7 @@ func (r *runner) prepare() error {
 		return err
 	}
 	r.placeHostile(net.From)
+	r.watchInsides(net)
 	if s.Blackout > 0 {
 		r.first = net
 	}

@@ -1,0 +1,61 @@
+package report
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lab/history"
+)
+
+func mustExplain(t *testing.T, record *history.Record, wants ...string) {
+	t.Helper()
+	var text strings.Builder
+	if err := New(record).WriteExplanation(&text); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range wants {
+		if !strings.Contains(strings.Join(strings.Fields(text.String()), " "), want) {
+			t.Fatalf("no %q in\n%s", want, &text)
+		}
+	}
+}
+
+func TestARunExplainsItsSlowRequests(t *testing.T) {
+	record, three := goodRun(), []string{"a", "b", "c"}
+	record.Searches[75].End += time.Second
+	record.Add(history.Publish{Op: history.Op{End: 2 * time.Second}, Text: "y z", Receipt: history.Receipt{
+		ID: "y", State: history.Pending,
+		Shards: []history.Placement{{Term: "y", Replicas: three, Acked: three[:2]}, {Term: "z", Acked: three}},
+	}})
+	for range 2 { // machines
+		record.Add(history.Level{Level: 2, Peers: 4, Bytes: 4000, MostBytes: 2000, Calls: []history.Calls{
+			{Method: "relay", Made: 10, Answered: 5, Busy: 4, Waited: time.Second},
+		}})
+	}
+	mustExplain(t, record,
+		" 7 10 174 ms 1175 ms 1 (10.00%) 0 0 0 8 10 ", "one word, over 10% 1000 ", "up to 10 ms 1000 ",
+		"one shard, acknowledged by 2 1 infinite", `never saved "y" 1 infinite`,
+		"first 5 s, 7 to 15 8 8 kbit/s 16 kbit/s relay 20 (40%, 10%, 200 ms)")
+}
+
+func TestAStuckSetIsListedWithItsMembers(t *testing.T) {
+	record := goodRun()
+	record.Add(history.Ring{10, 20, 30, 40, 50, 60, 70, 80})
+	duty := func(second, peer int, reads, writes uint16, state string) {
+		at := time.Duration(second) * time.Second
+		record.Add(history.Duty{At: at, Peer: peer, Range: peer, Reads: reads, Writes: writes, State: state})
+	}
+	for peer := range 8 {
+		duty(0, peer, 0b11111, 0b11111, "storing")
+	}
+	// Range 6 has peers 6, 7, 0, 1 and 2. A stall leaves other ranges short too, but not for long.
+	duty(3, 6, 0, 0, "asleep")
+	duty(4, 0, 0, 0, "gone")
+	duty(5, 2, 0b11111, 0b01111, "catching-up")
+	duty(8, 7, 0, 0, "stalled")
+	duty(18, 7, 0b11111, 0b11111, "storing")
+	duty(30, 2, 0b11111, 0b11111, "storing")
+	mustExplain(t, record, "Stuck sets: 1 times", "range 6, from 5s to 30s 6: 3 asleep 7: ",
+		"2: 0 storing rw, 5 catching-up r, 30 storing rw")
+}

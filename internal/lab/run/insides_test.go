@@ -1,0 +1,26 @@
+package run
+
+import (
+	"math/bits"
+	"slices"
+	"testing"
+
+	"github.com/murmur-search/murmur/internal/lab/history"
+	"github.com/murmur-search/murmur/internal/ring"
+)
+
+func TestACalmRunShowsFiveWritersOfEachRangeAndCallsToTheHotHome(t *testing.T) {
+	t.Parallel()
+	r := mustPass(t, small(t, "calm", "for=6s", "load=10", "data=5", "idle=0s", "warmup=10s", "event=storm"))
+	if len(r.Duties) != len(r.Ring) || len(r.Ring) == 0 {
+		t.Errorf("%d duties for %d members", len(r.Duties), len(r.Ring))
+	}
+	for _, d := range r.Duties {
+		if bits.TrailingZeros16(^d.Writes) != ring.Replicas || d.Reads != d.Writes || d.Flags != 0 {
+			t.Errorf("%+v", d)
+		}
+	}
+	if !slices.ContainsFunc(r.Levels, func(l history.Level) bool { return l.Level == 0 && len(l.Calls) > 0 }) {
+		t.Errorf("the home got no calls: %+v", r.Levels)
+	}
+}
