@@ -8,8 +8,6 @@ import (
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
-	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // A purge cannot list the posts that are pending on other devices, so it leaves a cutoff among the author's recalls,
@@ -18,26 +16,20 @@ import (
 
 // SaveCutoff returns once a cutoff is saved, or ctx ends. It keeps nothing in the outbox.
 func (p *Publisher) SaveCutoff(ctx context.Context, cutoff *posting.Record) error {
-	j := p.newJob(nil, task{Record: cutoff.Raw}, cutoff)
-	defer j.lingering.Wait()
-	defer j.stop()
-	defer context.AfterFunc(ctx, j.stop)()
-	recalls := []*delivery{{term: shard.From(cutoff.Author, shard.Recalls)}}
-	for pause := time.Duration(0); quorum.Sleep(j.ctx, pause); pause = longer(pause) {
-		r := j.admit(cutoff)
-		if r.admission != nil && j.deliverAll(recalls, cutoff, newTicket(r.admission.Pass())) == nil {
-			p.hear(cutoff)
-			j.keepCheck()
-			return nil
-		}
-		j.retrying = true
+	j, end := p.errand(ctx, task{Record: cutoff.Raw}, cutoff)
+	defer end()
+	defer j.stop() // so that no silent replica is waited for
+	if !j.runUntil(finishing) {
+		return j.ctx.Err()
 	}
-	return j.ctx.Err()
+	p.hear(cutoff)
+	j.keepCheck()
+	return nil
 }
 
 // heeded returns what lets the author's replicas hold a record against their cutoffs, if it is a post.
 func (j *job) heeded(record *posting.Record) (unheard uint64, lifted []posting.ID) {
-	if record.Kind != posting.Post || posting.KindOf(j.Record) != posting.Post {
+	if record.Kind != posting.Post || j.subject.Kind != posting.Post {
 		return 0, nil
 	}
 	c := j.caution.Load()
@@ -62,15 +54,6 @@ func (j *job) meetCutoff(cutoff *posting.Record) {
 	// If the disk fails, the next attempt meets it again.
 	_ = j.changeCaution(func(c caution) caution { return c.met(cutoff.ID, duringRequest) })
 	j.hear(cutoff)
-}
-
-// meetCutoffIn looks for one among the records with which the author's shard has refused a post.
-func (j *job) meetCutoffIn(others [][]byte, post *posting.Record) {
-	var write wire.Write
-	write.Unheard, write.Lifted = j.heeded(post)
-	if cutoff := write.CutoffAmong(others, post, j.Verifier); cutoff != nil {
-		j.meetCutoff(cutoff)
-	}
 }
 
 // reachedNetwork reports whether any other peer has answered in a round or its lookup.

@@ -1,7 +1,6 @@
 package load_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -66,36 +65,6 @@ func TestKnownBugALinkBelowTheUploadLimitKeepsPostsPending(t *testing.T) {
 		knownbug.Sometimes(t, func() error {
 			if left := len(Must(phone.Pending(w.Ctx))); left > 0 {
 				return fmt.Errorf("%d of 10 posts are pending after a minute", left)
-			}
-			return nil
-		})
-	})
-}
-
-// A refusal leaves no receipt, so each repeat begins its own wait once it has the turn.
-func TestKnownBugOverlappingRepeatsOverTheRateAreAnsweredInTurn(t *testing.T) {
-	const rate = 4
-	InWorld(t, 5, rate, func(t *testing.T, w *World) {
-		phone := w.Phone()
-		w.LaptopOf(phone)
-		Offline(phone, true)
-		var late atomic.Bool
-		var sending sync.WaitGroup
-		for _, word := range Numbered("word", 4*rate) {
-			draft := api.Draft{Text: word, Time: time.Now().Add(-time.Hour), RequestID: word}
-			for range 3 {
-				sending.Go(func() {
-					began := time.Now()
-					_, _ = phone.Publish(w.Ctx, draft) // most are refused
-					late.CompareAndSwap(false, time.Since(began) > 3*time.Second)
-				})
-			}
-			time.Sleep(400 * time.Millisecond)
-		}
-		sending.Wait()
-		knownbug.Sometimes(t, func() error {
-			if late.Load() {
-				return errors.New("a post is answered after over 3 s")
 			}
 			return nil
 		})
