@@ -45,7 +45,7 @@ func (h *History) countWaits(reports []Report) {
 // Age ends a doubt or a break whose day is over: the lost replicas then count as crashed.
 func (s State) Age(wall time.Time) State {
 	if s.DoubtUntil != 0 && wall.Unix() >= s.DoubtUntil && s.Waited.Doubt >= DoubtLasts {
-		s.Owed, s.DoubtUntil, s.Waited.Doubt, s.Rooted, s.Proven = nil, 0, 0, true, s.Active
+		s.Owed, s.Forced, s.DoubtUntil, s.Waited.Doubt, s.Rooted, s.Proven = nil, nil, 0, 0, true, s.Active
 	}
 	if wall.Unix() >= s.BrokenUntil && s.Waited.Broken >= DoubtLasts {
 		s.BrokenUntil, s.Waited.Broken = 0, 0

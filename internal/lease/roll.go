@@ -296,7 +296,7 @@ func (s *State) absentees(roll Roll, arc ring.Arc, lone bool) (lost []Absentee) 
 // discount takes from a fellow's report a doubt that our own roll call has since ended.
 func (s *State) discount(r Report) Report {
 	if r.DoubtUntil != 0 && r.DoubtUntil <= s.called {
-		r.Owed, r.DoubtUntil, r.Proven = nil, 0, r.Proven || r.Active
+		r.Owed, r.Forced, r.DoubtUntil, r.Proven = nil, nil, 0, r.Proven || r.Active
 	}
 	return r
 }

@@ -2,9 +2,9 @@
 // answer and acknowledge there. It needs no consensus and does no I/O: the caller polls other peers,
 // copies what they hold, and passes in their reports.
 //
-// Each peer names the replica set that its own view gives, and remembers every set it has named
-// and not yet retired. A set is retired once a majority of it names the new set, so that it can save
-// nothing more, and their data has been copied. docs/replication.md gives the argument.
+// Each peer names the set of voters that its own view gives, and remembers every set it has named and not yet
+// retired. A set is closed once most of its voters name the new set, so that it can renew no lease. It is retired
+// once most of its replicas have been copied too. docs/replication.md gives the argument.
 package lease
 
 import (
@@ -23,12 +23,28 @@ const (
 	MaxPool = MaxSets * ring.Replicas
 )
 
-// Set is the replicas of a position, in ring order, or a pool.
+// Set is the voters of a position in ring order, or a pool. The first five are its replicas.
 type Set []peerid.Peer
 
 // IsPool reports whether it stands for any sets of its members, which are in no order. Views that lose
 // the same few peers in different orders pass through many sets, and a roll call needs only their members.
-func (s Set) IsPool() bool { return len(s) > ring.Replicas }
+func (s Set) IsPool() bool { return len(s) > ring.Voters }
+
+// AsPool returns the pool of a set's members. A pool is told by its length, so a small one repeats a member.
+func (s Set) AsPool() Set {
+	for !s.IsPool() {
+		s = append(slices.Clip(s), s[0])
+	}
+	return s
+}
+
+// Replicas returns the members that may acknowledge writes.
+func (s Set) Replicas() Set {
+	if s.IsPool() {
+		return s
+	}
+	return slices.Clip(s[:min(len(s), ring.Replicas)])
+}
 
 // Bounded reports whether a history may have such a list.
 func Bounded(list []Set) bool {
@@ -38,17 +54,17 @@ func Bounded(list []Set) bool {
 	return len(list) <= MaxSets
 }
 
-// poolOf returns the members of a list that is not Bounded. There are over five, which make only 31 sets.
+// poolOf returns the members of a list that is not Bounded.
 func poolOf(list []Set) (pool Set) {
 	for _, p := range slices.Concat(list...) {
 		if !pool.Has(p.ID) {
 			pool = append(pool, p)
 		}
 	}
-	return pool
+	return pool.AsPool()
 }
 
-// Name is a short hash of a set's members, whatever their order and addresses.
+// Name is a short hash of a set's members, and of which are replicas, whatever their addresses.
 type Name uint64
 
 // Name returns the set's name.
@@ -57,7 +73,9 @@ func (s Set) Name() Name {
 	for i := range s {
 		ids[i] = s[i].ID[:]
 	}
-	slices.SortFunc(ids, bytes.Compare)
+	replicas := len(s.Replicas())
+	slices.SortFunc(ids[:replicas], bytes.Compare)
+	slices.SortFunc(ids[replicas:], bytes.Compare)
 	sum := sha256.Sum256(bytes.Join(ids, nil))
 	return Name(binary.BigEndian.Uint64(sum[:]))
 }
@@ -73,8 +91,14 @@ func (s Set) Has(id peerid.ID) bool { return s.Rank(id) >= 0 }
 // Majority is the least number of members that overlaps every write quorum and every other majority.
 func (s Set) Majority() int { return len(s)/2 + 1 }
 
-// Same reports whether two sets have the same members.
+// Same reports whether two sets have the same members, and the same replicas among those.
 func (s Set) Same(other Set) bool {
+	return s.sameMembers(other) && s.sameReplicas(other)
+}
+
+func (s Set) sameReplicas(other Set) bool { return s.Replicas().sameMembers(other.Replicas()) }
+
+func (s Set) sameMembers(other Set) bool {
 	return len(s) == len(other) && (slices.Equal(s, other) || s.within(other) && other.within(s))
 }
 

@@ -31,7 +31,9 @@ const (
 	ReplicaBroken = "replica/broken"
 	// ReplicaWaited has each one's two Waits, likewise.
 	ReplicaWaited = "replica/waited"
-	Companions    = "replica/companions"
+	// ReplicaVotes has what each one holds for its voters. Tables of store versions up to 3 have none.
+	ReplicaVotes = "replica/votes"
+	Companions   = "replica/companions"
 	// Returned is set until a return has been seen to, so that a restart does not end that.
 	Returned = "replica/returned"
 	Stamps   = "replica/stamps"

@@ -37,7 +37,7 @@ func (r *Replica) oweCard(w store.Writer, e *shard.Entry) (owed bool, err error)
 		return false
 	})
 	s := r.table.Load().at(e.Shard.Home)
-	if !first || s == nil || s.Named.Rank(r.self) < 0 {
+	if !first || s == nil || !s.Named.Replicas().Has(r.self) {
 		return false, nil
 	}
 	return true, r.Courier.OweCard(w, e.Record.Card(), s.Named.Rank(r.self))

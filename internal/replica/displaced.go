@@ -49,7 +49,7 @@ func (r *Replica) noteDisplaced(w store.Writer, e *shard.Entry, rival *posting.R
 		return nil, nil
 	}
 	rank := ring.Replicas
-	if s := r.table.Load().at(e.Shard.Position()); s != nil && s.Named.Has(r.self) {
+	if s := r.table.Load().at(e.Shard.Position()); s != nil && s.Named.Replicas().Has(r.self) {
 		rank = s.Named.Rank(r.self)
 	}
 	return &duty{loser.Sum, rank < ring.Quorum}, r.Courier.Owe(w, winner, loser, rank)

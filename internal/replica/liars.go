@@ -34,7 +34,7 @@ func (p *source) lying() bool {
 // checkSets requires the members of every listed set to be in ring order, as every view gives them.
 func (r *Replica) checkSets(reported []wire.Stretch) error {
 	for _, s := range reported {
-		if slices.ContainsFunc(slices.Concat(s.History.Open, s.History.Owed), r.outOfOrder) {
+		if slices.ContainsFunc(slices.Concat(s.History.Open, s.History.Owed, s.History.Forced), r.outOfOrder) {
 			return errFalseSet
 		}
 	}
@@ -57,8 +57,8 @@ func (r *Replica) outOfOrder(set lease.Set) bool {
 	return false
 }
 
-// hasWaitedForTheHonest reports whether the stretch has been in need for as long as a poll takes.
+// hasWaitedForTheHonest reports whether the stretch has been in need or in doubt for as long as a poll takes.
 // Only then may a liar make up a majority, since it may hide what a slower fellow would show.
 func (s *stretch) hasWaitedForTheHonest(now time.Duration) bool {
-	return now-s.Since > pollTimeout && (!s.Settled() || now-s.AsOf > ageing+pollTimeout)
+	return now-s.Since > pollTimeout && (!s.Settled() || s.DoubtUntil != 0 || now-s.AsOf > ageing+pollTimeout)
 }

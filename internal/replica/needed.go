@@ -11,6 +11,9 @@ import (
 func (r *Replica) OwnSets() (own [][]peerid.Peer) {
 	note := func(sets ...lease.Set) {
 		for _, set := range sets {
+			sets = append(slices.Clip(sets), set.Replicas())
+		}
+		for _, set := range sets {
 			if set.Has(r.self) && !set.IsPool() && !slices.ContainsFunc(own, func(known []peerid.Peer) bool { return set.Same(known) }) {
 				own = append(own, set)
 			}
@@ -19,10 +22,9 @@ func (r *Replica) OwnSets() (own [][]peerid.Peer) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, s := range r.table.Load().stretches {
-		if !s.held() {
+		if note(s.Named); !s.held() {
 			continue
 		}
-		note(s.Named)
 		note(s.Open...)
 		// A peer that has been pushed out of the stretch never retires its sets, so only the replicas matter.
 		for _, replica := range s.Named {

@@ -37,7 +37,7 @@ func (c *piece) reserved() bool {
 // differences, which are soon done.
 func (r *repairer) urgency(s *stretch, firstCopy bool) wire.Urgency {
 	switch {
-	case s == nil || !s.held() || r.unneeded() || firstCopy && !s.Named.Has(r.Endpoint.ID()):
+	case s == nil || !s.held() || r.unneeded() || firstCopy && !s.Named.Replicas().Has(r.Endpoint.ID()):
 		return wire.Spare
 	case s.rank >= ring.Replicas:
 		return wire.Needed

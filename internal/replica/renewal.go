@@ -9,6 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/replica/handover"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // renew applies the partners' reports to every stretch in the window.
@@ -16,11 +17,15 @@ func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wall := l.Clock.Now()
-	l.renewer = lease.Self{ID: l.self, Memory: l.stamps.recall()}
+	l.renewer = lease.Self{ID: l.self, Memory: l.stamps.recall(), Wall: wall}
 	next = &table{stretches: make([]stretch, 0, len(t.stretches))}
 	for _, s := range t.stretches {
 		if slices.Contains(l.requested, s.name) {
 			s.confirmed = nil
+		}
+		if s.entrusting(now) {
+			next.stretches = append(next.stretches, l.entrust(s, now)...)
+			continue
 		}
 		if !s.held() || s.resting(now) {
 			next.stretches = append(next.stretches, s)
@@ -37,6 +42,18 @@ func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next
 	l.requested = nil
 	next.coalesce()
 	return next
+}
+
+// entrust lets a voter outside the window leave its past to the replicas. It keeps no copy from then on.
+func (l *leasing) entrust(s stretch, now time.Duration) []stretch {
+	pieces := l.cutToReports(s)
+	for i := range pieces {
+		s := &pieces[i]
+		if state, ok := s.Entrust(l.reportsOn(s, now).named); ok {
+			s.State, s.bare, s.confirmed, s.stuck = state, true, nil, time.Time{}
+		}
+	}
+	return pieces
 }
 
 // resting reports whether an attempt to renew would be wasted. After a cut there are hundreds of
@@ -81,7 +98,7 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) {
 	heard := l.reportsOn(s, now)
 	// An old disk can catch up where it has a history, and still lack what it saved in a range that it has forgotten.
 	l.suspect = l.suspect || !l.steady && s.MayBeOld(l.renewer, heard.all)
-	stuck := min(s.stuckFor(), s.dissent.quietFor())
+	stuck := min(s.stuckFor(), max(s.dissent.quietFor(), lease.Grace))
 	if stuck >= lease.Term && l.passesBannedQuorum(s) {
 		stuck = max(stuck, lease.Patience) // the banned were within their juries' reach, so this is no cut to wait out
 	}
@@ -96,6 +113,9 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) {
 		state.DoubtUntil, state.BrokenUntil = min(state.DoubtUntil, day), min(state.BrokenUntil, day)
 		if !s.lately(now) {
 			s.resumed, s.roll = wall, roll{}
+		}
+		if state.DoubtUntil > s.DoubtUntil && !state.Reformed() {
+			s.resumed = wall.Add(lease.Term) // those that it has passed over may have a lease until then
 		}
 		s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven && !l.suspect
 		l.handovers.renewed(s)
@@ -122,8 +142,8 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) {
 	if s.noteStuck(heard); desperate && s.dissent.quietFor() >= lease.Patience && !s.awaitsConfirmation() {
 		// Copies under way are not waited for: they would give no quorum either.
 		if state, ok := s.Reform(l.renewer, heard.copied, wall, stuck); ok {
-			if s.DoubtUntil == 0 && s.Named.Has(l.self) {
-				l.Log.Warn("most replicas of a range are lost; its answers are partial until they return", "from", s.Lo, "to", s.Hi)
+			if !s.Reformed() && s.Named.Replicas().Has(l.self) {
+				l.Log.Warn("most voters of a range are lost; its answers are partial until they return", "from", s.Lo, "to", s.Hi)
 			}
 			s.State, s.stuck = state, time.Now()
 			signal(l.wake)
@@ -144,53 +164,35 @@ func (s *stretch) noteStuck(h hearing) {
 
 // hearing is what the partners have lately said about one stretch.
 type hearing struct {
-	// all name our set. Of those, copied come from partners whose data is all here, and offering
-	// from those of whose data only some hand-overs are not.
+	// named name our set or propose it, whether or not we copy from them.
+	named []lease.Report
+	// all are bound by it, and are copied unless they keep no copy. Of those, copied come from partners whose
+	// data is all here, and offering from those of whose data only some hand-overs are not.
 	all, copied, offering []lease.Report
 	// proposed are not among them, since they only propose our set.
 	proposed []lease.Report
 	copying  bool
-	// dissenters are the members of our sets that name another.
+	// dissenters are the replicas of our sets that name another.
 	dissenters []peerid.ID
 }
 
 // reportsOn reuses the memory of its last result.
 func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
-	h.all, h.copied = l.reports[0][:0], l.reports[1][:0]
-	defer func() { l.reports = [...][]lease.Report{h.all, h.copied} }()
+	h.all, h.copied, h.named = l.reports[0][:0], l.reports[1][:0], l.reports[2][:0]
+	defer func() { l.reports = [...][]lease.Report{h.all, h.copied, h.named} }()
 	var liars []lease.Report
 	for id, p := range l.partners {
 		if now-p.asked >= lease.Term {
 			continue
 		}
-		history, named, ok := p.reportOn(s.span)
-		switch {
+		switch reported, ok := p.reportOn(s.span); {
 		case p.source.lying():
 			liars = append(liars, lease.Report{From: id, Asked: p.asked, Liar: true})
 		case !ok:
-		case named != s.name:
-			if p.member && (s.Named.Has(id) || slices.ContainsFunc(s.Open, func(open lease.Set) bool { return open.Has(id) })) {
-				h.dissenters = append(h.dissenters, id)
-			}
-		default:
-			report := lease.Report{From: id, Asked: p.asked, History: history, NoMemory: p.memory == nil}
-			if p.memory != nil {
-				report.Memory = *p.memory
-			}
-			uncopied, withheld := l.repair.uncopied(p.source, s.span)
-			offers := l.handovers.offers.StageOf(id, s.span)
-			if withheld || offers == handover.Stalled {
-				continue // one that keeps its data from us is as good as silent
-			}
-			if p.proposes(s.span) {
-				h.proposed = append(h.proposed, report)
-			} else if h.all = append(h.all, report); uncopied {
-				h.copying = true
-			} else if offers == handover.Open {
-				h.offering = append(h.offering, report)
-			} else {
-				h.copied = append(h.copied, report)
-			}
+		case reported.Named == s.name:
+			l.hear(&h, p, &reported, s.span)
+		case p.member && s.isReplica(id):
+			h.dissenters = append(h.dissenters, id)
 		}
 	}
 	if (len(h.dissenters) > 0 || len(s.dissent.heeded) > 0) && l.anyBanned(s.Open, 1) {
@@ -200,4 +202,29 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 		h.all, h.copied = append(h.all, liars...), append(h.copied, liars...)
 	}
 	return h
+}
+
+// hear sorts the report of a partner that names our set.
+func (l *leasing) hear(h *hearing, p *partner, reported *wire.Stretch, s span) {
+	report := lease.Report{
+		From: p.peer.ID, Asked: p.asked, History: reported.History,
+		Leased: reported.Leased, VoteOnly: !p.covers(s), NoMemory: p.memory == nil,
+	}
+	if p.memory != nil {
+		report.Memory = *p.memory
+	}
+	h.named = append(h.named, report)
+	uncopied, withheld := l.repair.uncopied(p.source, s)
+	switch offers := l.handovers.offers.StageOf(report.From, s); {
+	case withheld || offers == handover.Stalled: // one that keeps its data from us is as good as silent
+	case report.VoteOnly && !reported.Bare: // it may have retired a set whose writes only its own copy has
+	case reported.Proposed:
+		h.proposed = append(h.proposed, report)
+	case uncopied:
+		h.all, h.copying = append(h.all, report), true
+	case offers == handover.Open:
+		h.all, h.offering = append(h.all, report), append(h.offering, report)
+	default:
+		h.all, h.copied = append(h.all, report), append(h.copied, report)
+	}
 }

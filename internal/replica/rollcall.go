@@ -42,7 +42,7 @@ func (l *leasing) mayHaveRivals(s *stretch, stands standing.Report) bool {
 		return stands.Level == standing.Split
 	}
 	self, _ := l.Overlay.Self()
-	passed := ring.Arc{From: s.Lo - 1, To: s.Lo + max(l.Rules.Position(s.Named[len(s.Named)-1])-s.Lo, self.Pos-s.Lo)}
+	passed := ring.Arc{From: s.Lo - 1, To: s.Lo + max(l.Rules.Position(s.lastReplica())-s.Lo, self.Pos-s.Lo)}
 	return quorum.Count(stands.Contested, passed.Contains) >= ring.Quorum
 }
 
@@ -104,7 +104,7 @@ func (l *leasing) takeAttendance(s *stretch) {
 		}
 		present, rival := lease.Present{Report: lease.Report{From: m.ID}, Attendance: *p.attendance}, false
 		for _, reported := range p.stretches {
-			if _, hit := overlap(reported.Span, s.span); hit {
+			if _, hit := overlap(reported.Span, s.span); hit && !reported.Bare {
 				if rival = rival || reported.Named != s.name; !reported.History.Proven {
 					present.History, present.Restarted = reported.History, true
 				}

@@ -134,7 +134,7 @@ func (k *handoverKeeper) handoversOf(s shard.Shard) (held []shard.Handover) {
 // replicasOf returns those of the sets that a stretch names or has yet to retire.
 func replicasOf(in *stretch) (replicas []peerid.Peer) {
 	for _, set := range slices.Concat([]lease.Set{in.Named}, in.Open, in.Owed) {
-		replicas = withPeers(replicas, set...)
+		replicas = withPeers(replicas, set.Replicas()...)
 	}
 	return replicas
 }

@@ -114,7 +114,7 @@ func (s *sweeper) dropSpan(gone span) error {
 		return err
 	}
 	for s.ctx.Err() == nil {
-		if slices.ContainsFunc(s.table.Load().stretches, func(st stretch) bool { return spans{gone}.overlaps(st.span) }) {
+		if s.table.Load().spans().overlaps(gone) {
 			return nil
 		}
 		var batch []reconcile.Item

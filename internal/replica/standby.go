@@ -16,7 +16,7 @@ const (
 	cheapCopy = 64
 )
 
-// vacancies are the spans in which a peer would be a standby, and has no stretch yet.
+// vacancies are the spans in which a peer would be a standby, and keeps no copy yet.
 type vacancies struct {
 	open spans
 	// waited is for how long any have been open, in our running time, since an hour last passed without one.
@@ -65,8 +65,8 @@ func (l *leasing) entriesLacking(t *table, s span) float64 {
 		})
 		return nil
 	})
-	for i := range t.stretches {
-		width += float64(t.stretches[i].Hi - t.stretches[i].Lo)
+	for _, kept := range t.spans() {
+		width += float64(kept.Hi - kept.Lo)
 	}
 	return float64(l.Store.Count(store.Postings)) * float64(first-s.Lo) / width
 }

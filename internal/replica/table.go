@@ -33,14 +33,17 @@ const (
 type stretch struct {
 	span
 	lease.State
-	name lease.Name
+	// name is that of Named, and writeName that of its replicas, by which writers know it.
+	name, writeName lease.Name
+	// bare says that the peer only votes here, and keeps no copy.
+	bare bool
 	// confirmed is the state to go back to, while Named is only proposed.
 	confirmed *lease.State
 	// asking is since when it has been asking partners to confirm Named.
 	asking time.Time
 	// rank is the number of members that come before this peer, seen from the stretch.
 	rank int
-	// left is when the rank first passed the window.
+	// left is when the rank first passed the voters.
 	left time.Time
 	// stuck is when renewals began to fail for want of peers.
 	stuck   time.Time
@@ -52,7 +55,25 @@ type stretch struct {
 	roll    roll
 }
 
-func (s *stretch) held() bool { return s.rank < window }
+func (s *stretch) held() bool { return s.rank < window && !s.bare }
+
+func (s *stretch) votes() bool { return s.rank < ring.Voters }
+
+// entrusting reports whether the peer is a voter outside the window that is due to hear from the replicas.
+func (s *stretch) entrusting(now time.Duration) bool {
+	return s.votes() && !s.held() && (!s.bare || !s.Entrusted()) && now >= s.EntrustFrom()
+}
+
+// isReplica reports whether a peer is one in the named set or an open one.
+func (s *stretch) isReplica(id peerid.ID) bool {
+	has := func(set lease.Set) bool { return set.Replicas().Has(id) }
+	return has(s.Named) || slices.ContainsFunc(s.Open, has)
+}
+
+func (s *stretch) lastReplica() peerid.Peer {
+	replicas := s.Named.Replicas()
+	return replicas[len(replicas)-1]
+}
 
 // lately reports whether it has had a lease within two terms, and so may have one again at any moment.
 func (s *stretch) lately(now time.Duration) bool { return s.AsOf > 0 && now-s.AsOf < 2*lease.Term }
@@ -62,14 +83,17 @@ type table struct {
 	stretches []stretch
 	// breaks is the count of the standing's breaks that the stretches take account of.
 	breaks int
+	// stepped is when it was published.
+	stepped time.Duration
 }
 
 // unknownBreaks is the count in a copy's table, which therefore begins with a break. Its original may have had one since, or named other sets.
 const unknownBreaks = -1
 
+// at returns the stretch at a position, if the peer keeps a copy there.
 func (t *table) at(p ring.Position) *stretch {
 	i, _ := slices.BinarySearchFunc(t.stretches, p, func(s stretch, p ring.Position) int { return cmp.Compare(s.Hi, p) })
-	if i < len(t.stretches) && contains(t.stretches[i].span, p) {
+	if i < len(t.stretches) && contains(t.stretches[i].span, p) && !t.stretches[i].bare {
 		return &t.stretches[i]
 	}
 	return nil
@@ -89,7 +113,7 @@ func (t *table) holdsAny(part span) bool {
 func (t *table) lists(id peerid.ID) bool {
 	has := func(set lease.Set) bool { return set.Has(id) }
 	for i := range t.stretches {
-		if s := &t.stretches[i]; has(s.Named) || slices.ContainsFunc(s.Open, has) || slices.ContainsFunc(s.Owed, has) {
+		if s := &t.stretches[i]; has(s.Named) || slices.ContainsFunc(slices.Concat(s.Open, s.Owed, s.Forced), has) {
 			return true
 		}
 	}
@@ -106,8 +130,12 @@ func (t *table) windowProven() bool {
 	return t.holdsAny(span{Hi: ^ring.Position(0)}) && !slices.ContainsFunc(t.stretches, func(s stretch) bool { return s.held() && !s.Proven })
 }
 
+// spans returns where the peer keeps a copy.
 func (t *table) spans() (all spans) {
 	for i := range t.stretches {
+		if t.stretches[i].bare {
+			continue
+		}
 		if s, n := t.stretches[i].span, len(all)-1; n >= 0 && all[n].Hi+1 == s.Lo {
 			all[n].Hi = s.Hi
 		} else {
@@ -117,8 +145,8 @@ func (t *table) spans() (all spans) {
 	return all
 }
 
-// redraw cuts the stretches to a view. A span that is new to the window gets its state from
-// blank, which may also leave it out. If wary, stretches without a lease only propose their new sets.
+// redraw cuts the stretches to a view. A span that is new to the peer gets its state from blank, which also
+// says whether to begin a copy. If wary, stretches without a lease only propose their new sets.
 func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration, wary bool, blank func(stretch) (lease.State, bool)) *table {
 	ends := []ring.Position{self}
 	for _, m := range view.Predecessors(self, witnessRanks) {
@@ -131,11 +159,12 @@ func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration
 	}
 	next := &table{}
 	for rank := range len(ends) - 1 {
-		named := setAt(view, ends[rank])
+		named := votersAt(view, ends[rank])
 		if len(named) == 0 {
 			continue
 		}
-		name, arc := named.Name(), spansOf(ring.Arc{From: ends[rank+1], To: ends[rank]})
+		name, writeName := named.Name(), named.Replicas().Name()
+		arc := spansOf(ring.Arc{From: ends[rank+1], To: ends[rank]})
 		unknown := arc
 		for _, piece := range arc {
 			for _, s := range t.stretches {
@@ -143,27 +172,24 @@ func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration
 				if s.span, hit = overlap(s.span, piece); !hit {
 					continue
 				}
-				if s.held() {
+				if s.votes() {
 					s.left = time.Now()
 				}
-				if s.rank = rank; s.held() || time.Since(s.left) < witnessFor {
+				if s.rank = rank; s.votes() || time.Since(s.left) < witnessFor {
 					s.rename(named, wary, now)
-					s.name, s.tried = name, 0
+					s.name, s.writeName, s.tried = name, writeName, 0
+					if s.bare {
+						_, copies := blank(s)
+						s.bare = !copies
+					}
 					next.stretches, unknown = append(next.stretches, s), unknown.minus(s.span)
 				}
 			}
 		}
 		for _, piece := range unknown {
-			s := stretch{span: piece, State: lease.State{Named: named}, name: name, rank: rank}
-			if !s.held() {
-				continue
-			}
-			if state, ok := blank(s); ok {
-				if s.State = state; !s.Rooted && (wary || !s.Proven) {
-					state.Named = nil
-					s.confirmed = &state
-				}
-				next.stretches = append(next.stretches, s)
+			s := stretch{span: piece, State: lease.State{Named: named}, name: name, writeName: writeName, rank: rank}
+			if s.votes() {
+				next.stretches = append(next.stretches, s.begun(wary, blank))
 			}
 		}
 	}
@@ -172,9 +198,22 @@ func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration
 	return next
 }
 
-func setAt(view *overlay.View, p ring.Position) lease.Set {
+// begun returns a stretch of which the peer has no history.
+func (s stretch) begun(wary bool, blank func(stretch) (lease.State, bool)) stretch {
+	state, copies := blank(s)
+	if s.State, s.bare = state, !copies; !s.Rooted && !s.Informed && (wary || !s.Proven) {
+		state.Named = nil
+		s.confirmed = &state
+	}
+	return s
+}
+
+// setAt returns the replicas of a position.
+func setAt(view *overlay.View, p ring.Position) lease.Set { return votersAt(view, p).Replicas() }
+
+func votersAt(view *overlay.View, p ring.Position) lease.Set {
 	var set lease.Set
-	for _, m := range view.Successors(p, ring.Replicas) {
+	for _, m := range view.Successors(p, ring.Voters) {
 		set = append(set, m.Peer)
 	}
 	return set
@@ -185,8 +224,9 @@ func (t *table) coalesce() {
 	joined := t.stretches[:0]
 	for _, s := range t.stretches {
 		if n := len(joined) - 1; n >= 0 {
-			if last := &joined[n]; last.Hi+1 == s.Lo && last.rank == s.rank && last.name == s.name && last.AsOf == s.AsOf &&
-				last.Settled() == s.Settled() && last.Equal(&s.History) && last.sameProposal(&s) && last.roll.same(&s.roll) {
+			if last := &joined[n]; last.Hi+1 == s.Lo && last.rank == s.rank && last.name == s.name &&
+				last.bare == s.bare && last.AsOf == s.AsOf && last.Settled() == s.Settled() &&
+				last.Equal(&s.History) && last.sameProposal(&s) && last.roll.same(&s.roll) {
 				last.Hi, last.Since = s.Hi, max(last.Since, s.Since)
 				if s.resumed.After(last.resumed) {
 					last.resumed = s.resumed
@@ -214,6 +254,26 @@ type savedStretch struct {
 	History lease.History
 }
 
+// savedVotes is the rest of a savedStretch.
+type savedVotes struct {
+	Forced   []lease.Set `cbor:"1,keyasint,omitzero"`
+	Informed bool        `cbor:"2,keyasint,omitzero"`
+	Bare     bool        `cbor:"3,keyasint,omitzero"`
+}
+
+// upgrade reads a stretch from when a set was its five replicas. A longer list was a pool, and a doubt a re-forming.
+func (s *savedStretch) upgrade() (votes savedVotes) {
+	for _, list := range [][]lease.Set{s.History.Open, s.History.Owed} {
+		if len(list) == 1 && len(list[0]) > ring.Replicas {
+			list[0] = list[0].AsPool()
+		}
+	}
+	if votes.Forced = s.History.Owed; s.History.DoubtUntil != 0 && len(votes.Forced) == 0 {
+		votes.Forced = []lease.Set{s.Named}
+	}
+	return votes
+}
+
 // MarkFounded records that a store holds every write for its peer's window, as a founder's does.
 func MarkFounded(w store.Writer) error { return putTable(w, savedTable{Founded: true}) }
 
@@ -228,6 +288,7 @@ func putTable(w store.Writer, saved savedTable) error {
 // save writes the table in the given run of the peer.
 func (t *table) save(st store.Store, run uint32) error {
 	var saved savedTable
+	var votes []savedVotes
 	proven, broken, waited := []byte{}, []byte{}, []byte{}
 	for _, s := range t.stretches {
 		history := s.firm().History
@@ -238,9 +299,15 @@ func (t *table) save(st store.Store, run uint32) error {
 		broken = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(broken, uint64(history.BrokenUntil)), uint64(history.SureAt))
 		waited = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(waited, uint64(history.Waited.Doubt)), uint64(history.Waited.Broken))
 		saved.Stretches = append(saved.Stretches, savedStretch{Span: s.span, Named: s.firm().Named, History: history})
+		votes = append(votes, savedVotes{Forced: history.Forced, Informed: history.Informed, Bare: s.bare})
+	}
+	encodedVotes, err := codec.Marshal(votes)
+	if err != nil {
+		return err
 	}
 	return st.Update(func(w store.Writer) error {
 		return errors.Join(putTable(w, saved), w.Put(store.Meta, []byte(metakey.ReplicaProven), proven),
+			w.Put(store.Meta, []byte(metakey.ReplicaVotes), encodedVotes),
 			w.Put(store.Meta, []byte(metakey.ReplicaBroken), broken), w.Put(store.Meta, []byte(metakey.ReplicaWaited), waited))
 	})
 }
@@ -249,15 +316,20 @@ func (t *table) save(st store.Store, run uint32) error {
 func (t *table) sameOnDisk(other *table) bool {
 	return slices.EqualFunc(t.stretches, other.stretches, func(a, b stretch) bool {
 		return a.span == b.span && a.firm().Named.Same(b.firm().Named) && a.firm().Equal(&b.firm().History) &&
-			a.firm().Waited.Coarse() == b.firm().Waited.Coarse()
+			a.bare == b.bare && a.firm().Waited.Coarse() == b.firm().Waited.Coarse()
 	})
 }
 
 func loadTable(st store.Store, now time.Duration) (t *table, founded bool, err error) {
 	var saved savedTable
+	var votes []savedVotes
 	err = st.View(func(tx store.Reader) error {
 		if encoded := tx.Get(store.Meta, []byte(metakey.ReplicaTable)); encoded != nil && cbor.Unmarshal(encoded, &saved) != nil {
 			return fmt.Errorf("%w: the table of replica sets does not decode", store.ErrDamaged)
+		}
+		encoded := tx.Get(store.Meta, []byte(metakey.ReplicaVotes))
+		if encoded != nil && cbor.Unmarshal(encoded, &votes) != nil {
+			return fmt.Errorf("%w: the votes on replica sets do not decode", store.ErrDamaged)
 		}
 		proven := tx.Get(store.Meta, []byte(metakey.ReplicaProven))
 		for i := range min(len(saved.Stretches), len(proven)/4) {
@@ -276,9 +348,16 @@ func loadTable(st store.Store, now time.Duration) (t *table, founded bool, err e
 		return nil
 	})
 	t = &table{}
-	for _, s := range saved.Stretches {
+	for i, s := range saved.Stretches {
+		if i == len(votes) {
+			votes = append(votes, s.upgrade())
+		}
 		state := lease.State{Named: s.Named, History: s.History}
-		t.stretches = append(t.stretches, stretch{span: s.Span, State: state.Restarted(now + quorum.RoundTime), name: s.Named.Name()})
+		state.Forced, state.Informed = votes[i].Forced, votes[i].Informed
+		t.stretches = append(t.stretches, stretch{
+			span: s.Span, State: state.Restarted(now + quorum.RoundTime),
+			name: s.Named.Name(), writeName: s.Named.Replicas().Name(), bare: votes[i].Bare,
+		})
 	}
 	return t, saved.Founded, err
 }

@@ -30,7 +30,7 @@ func walk(members []overlay.Member, from ring.Position) []overlay.Member {
 
 func blank(s stretch) (lease.State, bool) {
 	s.Proven = true
-	return s.State, true
+	return s.State, s.rank < window
 }
 
 func TestRedrawnTableFollowsTheViewAndForgetsNoSet(t *testing.T) {
@@ -60,7 +60,7 @@ func TestRedrawnTableFollowsTheViewAndForgetsNoSet(t *testing.T) {
 				var named lease.Set
 				rank := 0
 				for _, m := range walk(members, p) {
-					if len(named) < ring.Replicas {
+					if len(named) < ring.Voters {
 						named = append(named, m.Peer)
 					}
 					if m.Pos-p < self.Pos-p {
@@ -70,6 +70,9 @@ func TestRedrawnTableFollowsTheViewAndForgetsNoSet(t *testing.T) {
 				before, got := old.at(p), next.at(p)
 				if kept := rank < window || before != nil && rank < witnessRanks; kept != (got != nil) {
 					t.Fatalf("seed %d step %d: at rank %d the stretch is %+v", seed, step, rank, got)
+				}
+				if rank < ring.Voters && !slices.ContainsFunc(next.stretches, func(s stretch) bool { return contains(s.span, p) }) {
+					t.Fatalf("seed %d step %d: no vote at rank %d", seed, step, rank)
 				}
 				if got == nil {
 					continue
@@ -103,6 +106,7 @@ func TestASavedTableComesBackUnproven(t *testing.T) {
 		"868181582602000000000000000000000000000000000000000000000000000000000000000a000002581b" +
 		"8181582603000000000000000000000000000000000000000000000000000000000000000a000003581bf51863f5f5"
 	history := lease.History{Open: []lease.Set{{peerOf(2)}}, Owed: []lease.Set{{peerOf(3)}}, Rooted: true, DoubtUntil: 99, Proven: true, Active: true}
+	history.Forced = history.Owed
 	saved := &table{stretches: []stretch{{span: span{Lo: 5, Hi: 9}, State: lease.State{Named: lease.Set{peerOf(1)}, History: history, AsOf: time.Hour}}}}
 	old, current := putSavedTable(t, must(hex.DecodeString(pinned))), putSavedTable(t, nil)
 	if err := saved.save(current, 7); err != nil {

@@ -202,8 +202,7 @@ func (v *visitor) lacks(e *shard.Entry) (bool, error) {
 
 // held reports whether the visitor is in one of our sets at a position, or was a holder there before its absence.
 func (v *visitor) held(at ring.Position) bool {
-	has := func(set lease.Set) bool { return set.Has(v.peer.ID) }
-	if s := v.table.Load().at(at); s != nil && (has(s.Named) || slices.ContainsFunc(s.Open, has)) {
+	if s := v.table.Load().at(at); s != nil && s.isReplica(v.peer.ID) {
 		return true
 	}
 	return v.absence.shows(func(l standing.Lost) bool { return l.Held.Contains(at) })

@@ -13,6 +13,9 @@ const Replicas = 5
 // Quorum is the number of replicas that save a write or answer a read.
 const Quorum = 3
 
+// Voters is the number of storing peers, from a position onwards, most of whom must agree on its replicas.
+const Voters = 9
+
 // Position is a place on the ring. Subtraction wraps, so b-a is the way forward from a to b.
 type Position uint64
 

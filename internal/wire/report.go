@@ -19,7 +19,9 @@ type Stretch struct {
 	Named lease.Name
 	// Proposed says that the peer would name the set, and is not yet bound by it.
 	Proposed bool
-	History  lease.History
+	// Leased says that it has a lease under that set, and Bare that it only votes and keeps no copy.
+	Leased, Bare bool
+	History      lease.History
 }
 
 // Report is a peer's stretches, in ascending order. When many peers are lost, neighbouring
@@ -46,8 +48,13 @@ type packedStretch struct {
 	BrokenUntil int64      `cbor:"11,keyasint,omitzero"`
 	SureAt      int64      `cbor:"12,keyasint,omitzero"`
 	// The waits are in minutes.
-	DoubtWaited  uint16 `cbor:"13,keyasint,omitzero"`
-	BrokenWaited uint16 `cbor:"14,keyasint,omitzero"`
+	DoubtWaited  uint16          `cbor:"13,keyasint,omitzero"`
+	BrokenWaited uint16          `cbor:"14,keyasint,omitzero"`
+	Forced       []uint16        `cbor:"15,keyasint,omitzero"`
+	Informed     bool            `cbor:"16,keyasint,omitzero"`
+	Left         []time.Duration `cbor:"17,keyasint,omitzero"`
+	Leased       bool            `cbor:"18,keyasint,omitzero"`
+	Bare         bool            `cbor:"19,keyasint,omitzero"`
 }
 
 // MarshalCBOR encodes the report, and an empty one as null.
@@ -57,10 +64,10 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 	}
 	var packed packedReport
 	var listed []lease.Set
-	peers, sets := map[peerid.Peer]uint16{}, map[[ring.Replicas]peerid.Peer]uint16{}
+	peers, sets := map[peerid.Peer]uint16{}, map[[ring.Voters]peerid.Peer]uint16{}
 	pack := func(list []lease.Set) (indexes []uint16) {
 		for _, set := range list {
-			var key [ring.Replicas]peerid.Peer
+			var key [ring.Voters]peerid.Peer
 			copy(key[:], set)
 			if at, known := sets[key]; !known || !slices.Equal(listed[at], set) { // a pool is longer than its key
 				var members []uint16
@@ -83,6 +90,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 			Span: s.Span, Named: s.Named, Open: pack(h.Open), Owed: pack(h.Owed),
 			DoubtUntil: h.DoubtUntil, Rooted: h.Rooted, Proven: h.Proven, Active: h.Active, ProvenIn: h.ProvenIn, Proposed: s.Proposed,
 			BrokenUntil: h.BrokenUntil, SureAt: h.SureAt,
+			Forced: pack(h.Forced), Informed: h.Informed, Left: h.Left, Leased: s.Leased, Bare: s.Bare,
 			DoubtWaited: uint16(waited.Doubt / time.Minute), BrokenWaited: uint16(waited.Broken / time.Minute),
 		})
 	}
@@ -102,14 +110,20 @@ func (r *Report) UnmarshalCBOR(encoded []byte) error {
 	}
 	*r = nil
 	for _, s := range packed.Stretches {
-		*r = append(*r, Stretch{Span: s.Span, Named: s.Named, Proposed: s.Proposed, History: lease.History{
+		h := lease.History{
+			Forced: pick(sets, s.Forced, lease.MaxSets, &valid), Informed: s.Informed, Left: s.Left,
 			Open: pick(sets, s.Open, lease.MaxSets, &valid), Owed: pick(sets, s.Owed, lease.MaxSets, &valid),
 			DoubtUntil: s.DoubtUntil, Rooted: s.Rooted, Proven: s.Proven, Active: s.Active, ProvenIn: s.ProvenIn,
 			BrokenUntil: s.BrokenUntil, SureAt: s.SureAt,
 			Waited: lease.Waits{Doubt: time.Duration(s.DoubtWaited) * time.Minute, Broken: time.Duration(s.BrokenWaited) * time.Minute},
-		}})
+		}
+		valid = valid && lease.Bounded(h.Open) && lease.Bounded(h.Owed) && lease.Bounded(h.Forced) &&
+			len(h.Left) <= len(h.Open)
+		*r = append(*r, Stretch{
+			Span: s.Span, Named: s.Named, Proposed: s.Proposed, Leased: s.Leased, Bare: s.Bare, History: h,
+		})
 	}
-	if !valid || slices.ContainsFunc(*r, func(s Stretch) bool { return !lease.Bounded(s.History.Open) || !lease.Bounded(s.History.Owed) }) {
+	if !valid {
 		return errBadReport
 	}
 	return nil

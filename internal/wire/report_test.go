@@ -22,10 +22,10 @@ func randomReport(rng *rand.Rand, stretches int) (report wire.Report) {
 	}
 	sets := func() (list []lease.Set) {
 		if rng.IntN(4) == 0 {
-			return []lease.Set{neighbours[:ring.Replicas+1+rng.IntN(3)]}
+			return []lease.Set{neighbours[:ring.Voters+1+rng.IntN(3)]}
 		}
 		for range rng.IntN(1+lease.MaxSets) >> rng.IntN(6) {
-			list = append(list, neighbours[rng.IntN(len(neighbours)-ring.Replicas):][:1+rng.IntN(ring.Replicas)])
+			list = append(list, neighbours[rng.IntN(len(neighbours)-ring.Voters):][:1+rng.IntN(ring.Voters)])
 		}
 		return list
 	}
@@ -35,6 +35,11 @@ func randomReport(rng *rand.Rand, stretches int) (report wire.Report) {
 			Open: sets(), Owed: sets(), DoubtUntil: rng.Int64N(3), Rooted: flags&1 > 0, Proven: flags&2 > 0, Active: flags&4 > 0,
 			Waited: lease.Waits{Doubt: time.Duration(i) * 10 * time.Minute, Broken: time.Duration(flags) * time.Hour},
 		}})
+		last := &report[i]
+		last.Leased, last.Bare, last.History.Informed, last.History.Forced = i%2 == 0, i%3 == 0, i%5 == 0, sets()
+		for range last.History.Open {
+			last.History.Left = append(last.History.Left, time.Duration(rng.Int64()))
+		}
 	}
 	return report
 }
@@ -53,7 +58,7 @@ func TestAReportArrivesWholeUnlessItIsOutOfBounds(t *testing.T) {
 		"stretches":          randomReport(rng, wire.MaxStretches+1),
 		"sets":               {{History: lease.History{Owed: slices.Repeat([]lease.Set{one}, lease.MaxSets+1)}}},
 		"members":            {{History: lease.History{Open: []lease.Set{slices.Repeat(one, lease.MaxPool+1)}}}},
-		"sets beside a pool": {{History: lease.History{Open: []lease.Set{one, slices.Repeat(one, ring.Replicas+1)}}}},
+		"sets beside a pool": {{History: lease.History{Open: []lease.Set{one, slices.Repeat(one, ring.Voters+1)}}}},
 	} {
 		if cbor.Unmarshal(must(cbor.Marshal(sent)), new(wire.Report)) == nil {
 			t.Errorf("took a report with too many %s", name)

@@ -1,0 +1,219 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+)
+
+// scope is the part of the past that a quorum accounts for.
+type scope uint8
+
+const (
+	unbroken       scope = iota // every write
+	whole                       // those of the sets that its members know of
+	voted                       // the same, less those of sets that their voters have closed
+	sinceReforming              // those of the re-formed set
+)
+
+// demand is what a renewing peer asks of a group of reports.
+type demand struct {
+	named Set
+	in    scope
+	// heldTo is the time before which the peer has every write in that scope.
+	heldTo time.Duration
+	// mayOwe says which replicas it would do without. It is set where the scope is voted.
+	mayOwe func(replicas Set) bool
+}
+
+// newestQuorum returns a quorum from the shortest prefix of reports that holds one, in their order.
+// It prefers one with the first report, which is the peer's own.
+func (d *demand) newestQuorum(reports []Report) []Report {
+	greatest := d.quorum(reports)
+	for n := d.named.Replicas().Majority(); n < len(greatest); n++ {
+		group := d.quorum(greatest[:n])
+		if group != nil && group[0].From == greatest[0].From && len(d.debts(group)) <= len(d.debts(greatest)) {
+			return group
+		}
+	}
+	return greatest
+}
+
+// quorum finds the greatest group that accounts for every set that a member lists.
+// Dropping those whose needs are not met means that a liar who lists dead sets only excludes itself.
+func (d *demand) quorum(group []Report) []Report {
+	anchors := func(r Report) bool { return r.anchors(d.in) }
+	unclosed := func(s Set) bool { return d.in != sinceReforming && !closes(group, s, d.named) }
+	needed := func(s Set) bool { return d.in != voted || !d.mayOwe(s) }
+	needy := func(r Report) bool {
+		return slices.ContainsFunc(r.Open, unclosed) || slices.ContainsFunc(r.Forced, unclosed) ||
+			slices.ContainsFunc(d.uncopied(&r.History, group), needed)
+	}
+	replicas := d.named.Replicas()
+	for holdsWrites(group, replicas, d.named, d.in) && !unclosed(d.named) && slices.ContainsFunc(group, anchors) {
+		first := slices.IndexFunc(group, needy)
+		if first < 0 {
+			return group
+		}
+		group = slices.Concat(group[:first], slices.DeleteFunc(slices.Clone(group[first+1:]), needy))
+	}
+	return nil
+}
+
+// uncopied returns the replicas of each set in a history whose writes the group may lack. A voter with no copy
+// lists a set for long after the replicas have retired it, so one that it left before heldTo is of no account.
+func (d *demand) uncopied(h *History, group []Report) (sets []Set) {
+	for i, open := range h.Open {
+		if (d.heldTo == 0 || h.leftAt(i) >= d.heldTo) && !holdsWrites(group, open.Replicas(), d.named, d.in) {
+			sets = append(sets, open.Replicas())
+		}
+	}
+	for _, owed := range h.Owed {
+		if d.in != sinceReforming && !holdsWrites(group, owed, d.named, whole) {
+			sets = append(sets, owed)
+		}
+	}
+	return sets
+}
+
+// debts returns what a peer that renews through a quorum comes to owe.
+func (d *demand) debts(group []Report) (owed []Set) {
+	if d.in == voted {
+		for i := range group {
+			owed = union(owed, d.uncopied(&group[i].History, group)...)
+		}
+	}
+	return owed
+}
+
+// outcome returns what becomes of a peer's history when it renews through a quorum.
+func (d *demand) outcome(own History, group []Report, wall time.Time) History {
+	h := History{Rooted: d.in == unbroken, Proven: true, Active: true}
+	if d.in == unbroken {
+		return h
+	}
+	h.inherit(group)
+	if d.in == voted {
+		h.Owed = union(d.uncopied(&History{Owed: own.Owed}, group), d.debts(group)...)
+	}
+	if len(h.Owed) == 0 {
+		return h
+	}
+	h.Proven, h.ProvenIn = own.Proven, own.ProvenIn
+	var dated []Set
+	for _, r := range append([]Report{{History: own}}, group...) {
+		if r.DoubtUntil > wall.Unix() || r.Asked == 0 {
+			dated, h.DoubtUntil = append(dated, r.Owed...), max(h.DoubtUntil, r.DoubtUntil)
+		}
+	}
+	if slices.ContainsFunc(h.Owed, func(s Set) bool { return !covers(dated, s) }) {
+		h.doubt(wall, Patience)
+	}
+	h.bound()
+	return h
+}
+
+// anchors reports whether a history reaches back far enough to say which sets could have saved writes.
+func (h *History) anchors(in scope) bool {
+	if in == sinceReforming {
+		return h.Reformed() && h.DoubtUntil != 0
+	}
+	return h.Rooted && (in != unbroken || h.BrokenUntil == 0)
+}
+
+// witnesses reports whether a member of a set can say what followed it. One that has forgotten the set cannot.
+func (h *History) witnesses(s, named Set, same func(Set, Set) bool) bool {
+	is := func(other Set) bool { return same(s, other) }
+	return h.Rooted || h.Informed || is(named) ||
+		slices.ContainsFunc(h.Open, is) || slices.ContainsFunc(h.Owed, is) || slices.ContainsFunc(h.Forced, is)
+}
+
+// holdsWrites reports whether the group has the copies of a steady majority of some replicas, or else of
+// all but one, which is two of any three that saved a write. Nobody can speak for a pool.
+func holdsWrites(group []Report, s, named Set, in scope) bool {
+	if len(s) == 0 || s.IsPool() {
+		return false
+	}
+	present, steady, liars := countCopies(group, s, named, in)
+	if steady+liars >= s.Majority() {
+		return true
+	}
+	if present+liars < len(s)-btoi(len(s) >= ring.Quorum && liars == 0) {
+		return false
+	}
+	// The restarted could have saved a write by themselves. If one's disk has gone back, so may all of theirs.
+	return in == sinceReforming || len(s)-liars-steady < s.Majority() || onlyRestarted(s, group)
+}
+
+func countCopies(group []Report, s, named Set, in scope) (present, steady, liars int) {
+	for i := range group {
+		switch r := &group[i]; {
+		case r.VoteOnly || !s.Has(r.From):
+		case r.Liar:
+			liars = btoi(len(s) == ring.Replicas) // however many there are, so that two honest members are always heard
+		case r.anchors(in) || r.witnesses(s, named, Set.sameReplicas):
+			present, steady = present+1, steady+btoi(r.Proven || in >= voted && r.Active)
+		}
+	}
+	return present, steady, liars
+}
+
+// votes counts some voters of a set, and the replicas among them.
+type votes struct{ all, replicas int }
+
+func (v votes) with(rank int) votes { return votes{v.all + 1, v.replicas + btoi(rank < ring.Replicas)} }
+
+// carry reports whether they are most of the set. Of two halves, that with most replicas does.
+func (v votes) carry(s Set) bool {
+	return 2*v.all > len(s) || 2*v.all == len(s) && v.replicas >= s.Replicas().Majority()
+}
+
+// closes reports whether the group has most of a set's voters, so that no other can. Restarted voters
+// count only with one vote to spare, since a disk that has gone back has forgotten how it voted.
+func closes(group []Report, s, named Set) bool {
+	if s.IsPool() {
+		return false
+	}
+	var steady votes
+	var restarted []Report
+	liar := false
+	for i := range group {
+		r := &group[i]
+		switch rank := s.Rank(r.From); {
+		case rank < 0:
+		case r.Liar:
+			if !liar && len(s) >= ring.Replicas {
+				steady, liar = steady.with(rank), true
+			}
+		case !r.witnesses(s, named, Set.Same):
+		case r.Proven || r.Active && !r.Reformed():
+			steady = steady.with(rank)
+		default:
+			restarted = append(restarted, *r)
+		}
+	}
+	switch {
+	case steady.carry(s):
+		return true
+	case len(s) <= ring.Replicas:
+		return holdsWrites(group, s, named, whole)
+	default:
+		return carryWithRestarted(group, s, steady, restarted, 1+btoi(liar))
+	}
+}
+
+// carryWithRestarted adds the votes of those whose disks no voter knows to have gone back.
+func carryWithRestarted(group []Report, s Set, v votes, restarted []Report, spare int) bool {
+	copies := 0
+	for _, r := range restarted {
+		objects := func(fellow Report) bool {
+			return s.Has(fellow.From) && slices.ContainsFunc(fellow.Memory.Fellows, r.wentBack)
+		}
+		if !r.NoMemory && !slices.ContainsFunc(group, objects) {
+			v, copies = v.with(s.Rank(r.From)), copies+btoi(r.copied())
+		}
+	}
+	spare = max(spare, copies)
+	return votes{v.all - spare, v.replicas - spare}.carry(s)
+}

@@ -1,0 +1,98 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+)
+
+// Reform gives up on the open sets without their voters' leave, and marks answers partial.
+// It needs reports from most of the named replicas.
+func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Duration) (State, bool) {
+	replicas, own := s.Named.Replicas(), Report{From: self.ID, History: s.History, Memory: self.Memory}
+	group := slices.DeleteFunc(seconded(s.Named, append([]Report{own}, reports...), stuck), func(r Report) bool {
+		return r.From != self.ID && (!replicas.Has(r.From) || r.Asked < s.Since)
+	})
+	if len(group)-btoi(!replicas.Has(self.ID)) < replicas.Majority() {
+		return s, false
+	}
+	for _, r := range group {
+		s.Owed = union(union(s.Owed, replicasOf(r.Open)...), r.Owed...)
+	}
+	if !holdsWrites(group, replicas, s.Named, whole) {
+		s.Owed = union(s.Owed, replicas)
+	}
+	s.force(group)
+	s.inherit(group)
+	s.doubt(wall, stuck)
+	s.countWaits(group)
+	s.bound()
+	return s, true
+}
+
+// renewReformed renews among the replicas of a re-formed set, who need no other voters.
+func (s State) renewReformed(self peerid.ID, usable []Report, stuck time.Duration) (State, bool) {
+	d := demand{named: s.Named, in: sinceReforming}
+	greatest := d.quorum(seconded(s.Named, usable, stuck))
+	group := d.newestQuorum(greatest)
+	if !s.mayJoin(self, group) {
+		return s, false
+	}
+	if group[0].From != self {
+		s.Owed = union(s.Owed, replicasOf(s.Open)...)
+	}
+	for _, r := range greatest {
+		s.Owed, s.DoubtUntil = union(s.Owed, r.Owed...), max(s.DoubtUntil, r.DoubtUntil)
+	}
+	s.force(greatest)
+	s.inherit(group)
+	s.countWaits(usable)
+	s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
+	s.bound()
+	return s, true
+}
+
+// force gives up the open sets, and keeps as Forced those of the group's that its votes do not close.
+func (s *State) force(group []Report) {
+	listed := union(s.Forced, s.Open...)
+	for _, r := range group {
+		listed = union(union(listed, r.Forced...), r.Open...)
+	}
+	s.Forced = slices.DeleteFunc(slices.Clone(listed), func(set Set) bool { return closes(group, set, s.Named) })
+	if len(s.Forced) == 0 {
+		s.Forced = []Set{s.Named} // only a renewal with the voters' leave ends a re-forming
+	}
+	s.Open, s.Left, s.Active = nil, nil, true
+}
+
+func replicasOf(sets []Set) (replicas []Set) {
+	for _, s := range sets {
+		replicas = append(replicas, s.Replicas())
+	}
+	return replicas
+}
+
+// seconded leaves out those that list a set which no other does, for as long as the rest may do. Whoever
+// takes on an invented set is in doubt for a day. The first report is the peer's own.
+func seconded(named Set, reports []Report, stuck time.Duration) []Report {
+	reports = slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return r.VoteOnly })
+	if stuck >= Suspicion {
+		return reports
+	}
+	kept := reports[:1:1]
+	for _, r := range reports[1:] {
+		alone := func(s Set) bool {
+			return !s.sameReplicas(named) && !slices.ContainsFunc(reports, func(other Report) bool {
+				return other.From != r.From && (covers(other.Open, s) || covers(other.Forced, s) || other.lists(s))
+			})
+		}
+		if !slices.ContainsFunc(slices.Concat(r.Open, r.Owed, r.Forced), alone) {
+			kept = append(kept, r)
+		}
+	}
+	if len(reports)-len(kept) >= named.Replicas().Majority() {
+		return reports // too many to be liars
+	}
+	return kept
+}
