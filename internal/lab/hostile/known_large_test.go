@@ -10,13 +10,12 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 )
 
-// Sparse tables stand for a network of 435 or more, where a side of a cut cannot be sure that it is the only one that goes on.
-func TestKnownBugThreeLostReplicasStopAWordsWritesInALargeNetwork(t *testing.T) {
-	simulate(t, 130, func(w *world) {
-		w.rules.Sparse = true
+// A side of a cut cannot be sure that it is the only one that goes on.
+func TestKnownBugMostVotersLostStopAWordsWritesInALargeNetwork(t *testing.T) {
+	inLargeNetwork(t, func(w *world, voters []*device) {
 		w.start()
 		w.publish(1)
-		for _, d := range w.replicas(wordShard())[:ring.Quorum] {
+		for _, d := range voters[:ring.Voters/2+1] {
 			d.host.Unplug()
 		}
 		post := must(w.writer.Publish(w.ctx, api.Draft{Text: word}))
