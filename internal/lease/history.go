@@ -148,10 +148,10 @@ func (h *History) doubt(wall time.Time, stuck time.Duration) {
 
 // Equal reports whether two histories say the same. Either's Waited then holds for both.
 func (h *History) Equal(other *History) bool {
-	return h.Rooted == other.Rooted && h.DoubtUntil == other.DoubtUntil && h.Proven == other.Proven && h.Active == other.Active &&
-		h.ProvenIn == other.ProvenIn && h.BrokenUntil == other.BrokenUntil && h.SureAt == other.SureAt &&
-		h.Informed == other.Informed && slices.Equal(h.Left, other.Left) &&
-		slices.EqualFunc(h.Forced, other.Forced, Set.Same) &&
+	return h.Rooted == other.Rooted && h.Informed == other.Informed &&
+		h.Proven == other.Proven && h.Active == other.Active && h.ProvenIn == other.ProvenIn &&
+		h.DoubtUntil == other.DoubtUntil && h.BrokenUntil == other.BrokenUntil && h.SureAt == other.SureAt &&
+		slices.Equal(h.Left, other.Left) && slices.EqualFunc(h.Forced, other.Forced, Set.Same) &&
 		slices.EqualFunc(h.Open, other.Open, Set.Same) && slices.EqualFunc(h.Owed, other.Owed, Set.Same)
 }
 

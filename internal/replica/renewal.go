@@ -102,23 +102,12 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) {
 	if stuck >= lease.Term && l.passesBannedQuorum(s) {
 		stuck = max(stuck, lease.Patience) // the banned were within their juries' reach, so this is no cut to wait out
 	}
-	desperate := stuck >= lease.Patience
 	if l.weighProposals(s, heard, now, wall, stuck); s.confirmed != nil {
 		s.noteStuck(heard)
 		return
 	}
-	state, ok := s.Renew(l.renewer, heard.copied, now, stuck)
-	if ok {
-		day := wall.Add(lease.DoubtLasts).Unix()
-		state.DoubtUntil, state.BrokenUntil = min(state.DoubtUntil, day), min(state.BrokenUntil, day)
-		if !s.lately(now) {
-			s.resumed, s.roll = wall, roll{}
-		}
-		if state.DoubtUntil > s.DoubtUntil && !state.Reformed() {
-			s.resumed = wall.Add(lease.Term) // those that it has passed over may have a lease until then
-		}
-		s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven && !l.suspect
-		l.handovers.renewed(s)
+	if state, ok := s.Renew(l.renewer, heard.copied, now, stuck); ok {
+		l.takeLease(s, state, now, wall)
 		return
 	}
 	// A restarted peer may need every fellow, and one of those can keep it copying for ever.
@@ -135,23 +124,42 @@ func (l *leasing) renewStretch(s *stretch, now time.Duration, wall time.Time) {
 		}
 		return
 	}
-	if desperate && now-l.chosen > beat/4 {
+	if s.noteStuck(heard); stuck >= lease.Patience && l.reform(s, heard, now, stuck) && (waitedOut || !heard.copying) {
+		l.handovers.urge(s)
+	}
+}
+
+func (l *leasing) takeLease(s *stretch, state lease.State, now time.Duration, wall time.Time) {
+	day := wall.Add(lease.DoubtLasts).Unix()
+	state.DoubtUntil, state.BrokenUntil = min(state.DoubtUntil, day), min(state.BrokenUntil, day)
+	if !s.lately(now) {
+		s.resumed, s.roll = wall, roll{}
+	}
+	if state.DoubtUntil > s.DoubtUntil && !state.Reformed() {
+		s.resumed = wall.Add(lease.Term) // those that it has passed over may have a lease until then
+	}
+	s.State, s.stuck, l.steady = state, time.Time{}, l.steady || state.Proven && !l.suspect
+	l.handovers.renewed(s)
+}
+
+// reform tries to go on without the voters' leave. It returns false while there is reason to wait for them.
+func (l *leasing) reform(s *stretch, heard hearing, now, stuck time.Duration) (tried bool) {
+	if now-l.chosen > beat/4 {
 		l.Log.Debug("no quorum for a range", "to", s.Hi, "rank", s.rank, "named", s.Named, "history", &s.History,
 			"reports", len(heard.all), "copied", len(heard.copied), "dissenters", len(heard.dissenters))
 	}
-	if s.noteStuck(heard); desperate && s.dissent.quietFor() >= lease.Patience && !s.awaitsConfirmation() {
-		// Copies under way are not waited for: they would give no quorum either.
-		if state, ok := s.Reform(l.renewer, heard.copied, wall, stuck); ok {
-			if !s.Reformed() && s.Named.Replicas().Has(l.self) {
-				l.Log.Warn("most voters of a range are lost; its answers are partial until they return", "from", s.Lo, "to", s.Hi)
-			}
-			s.State, s.stuck = state, time.Now()
-			signal(l.wake)
-		}
-		if waitedOut || !heard.copying {
-			l.handovers.urge(s)
-		}
+	if s.dissent.quietFor() < lease.Patience || s.awaitsConfirmation() {
+		return false
 	}
+	// Copies under way are not waited for: they would give no quorum either.
+	if state, ok := s.Reform(l.renewer, heard.copied, l.renewer.Wall, stuck); ok {
+		if !s.Reformed() && s.Named.Replicas().Has(l.self) {
+			l.Log.Warn("most voters of a range are lost; its answers are partial until they return", "from", s.Lo, "to", s.Hi)
+		}
+		s.State, s.stuck = state, time.Now()
+		signal(l.wake)
+	}
+	return true
 }
 
 // noteStuck follows a failed renewal.
