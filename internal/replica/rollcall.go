@@ -43,7 +43,7 @@ func (l *leasing) mayHaveRivals(s *stretch, stands standing.Report) bool {
 		return stands.Unsure()
 	}
 	self, _ := l.Overlay.Self()
-	passed := ring.Arc{From: s.Lo - 1, To: s.Lo + max(l.Rules.Position(s.Named[len(s.Named)-1])-s.Lo, self.Pos-s.Lo)}
+	passed := ring.Arc{From: s.Lo - 1, To: s.Lo + max(l.Rules.Position(s.lastReplica())-s.Lo, self.Pos-s.Lo)}
 	return quorum.Count(stands.Contested, passed.Contains) >= ring.Quorum
 }
 
@@ -111,7 +111,7 @@ func (l *leasing) takeAttendance(s *stretch) {
 		}
 		present, rival := lease.Present{Report: lease.Report{From: m.ID}, Attendance: *p.attendance}, false
 		for _, reported := range p.stretches {
-			if _, hit := overlap(reported.Span, s.span); hit {
+			if _, hit := overlap(reported.Span, s.span); hit && !reported.Bare {
 				if rival = rival || reported.Named != s.name; !reported.History.Proven {
 					present.History, present.Restarted = reported.History, true
 				}
@@ -165,7 +165,7 @@ func (r *Replica) attendance(known standing.Roll, stands standing.Report, since 
 
 // maySaveReformed reports whether this peer may acknowledge writes at a position whose set has re-formed.
 func (r *Replica) maySaveReformed(s *stretch, p ring.Position, level standing.Level) bool {
-	if r.Overlay.Confirms(p, r.Rules.Position(s.Named[len(s.Named)-1])) {
+	if r.Overlay.Confirms(p, r.Rules.Position(s.lastReplica())) {
 		return true
 	}
 	// A set can do nothing more once most of it is gone for good, whatever the network's size.
@@ -174,5 +174,5 @@ func (r *Replica) maySaveReformed(s *stretch, p ring.Position, level standing.Le
 		elsewhere := quorum.Count(set, func(m peerid.Peer) bool { return !s.Named.Has(m.ID) && !r.Overlay.Retired(m) })
 		return elsewhere >= min(ring.Quorum, set.Majority())
 	}
-	return level == standing.Whole && slices.ContainsFunc(s.Owed, ended) && !slices.ContainsFunc(s.Owed, mayGoOn)
+	return level == standing.Whole && slices.ContainsFunc(s.Forced, ended) && !slices.ContainsFunc(s.Forced, mayGoOn)
 }
