@@ -50,7 +50,7 @@ func (s *State) presence(st *seat, now Time) Presence {
 		return Retired
 	case st.forGood:
 		return Retiring
-	case st.ID == s.self.ID, st.activeAt != 0 && now.Elapsed-st.activeAt < Term:
+	case st.ID == s.self.ID, st.isActive(now):
 		return Present
 	case st.live && level != CutOff: // a peer that is cut off evicts nobody
 		return Present
@@ -61,6 +61,8 @@ func (s *State) presence(st *seat, now Time) Presence {
 
 // retired reports whether it was dropped on the operators' word, and so with no date that a roll call would heed.
 func (st *seat) retired() bool { return st.forGood && !st.listed && st.left.Unix <= 1 }
+
+func (st *seat) isActive(now Time) bool { return st.activeAt != 0 && now.Elapsed-st.activeAt < Term }
 
 // active notes that it has taken part in a census, which refutes any word that it is gone.
 func (s *State) active(st *seat, now Time) {
@@ -127,11 +129,12 @@ func (s *State) retiring(now Time) bool {
 // MayRetire reports whether it is worth asking all voters for their Word.
 // alone says that none answered the last census.
 func (s *State) MayRetire(alone bool, now Time) bool {
-	awaited := func(e Entry) bool { return e.Presence == Absent || e.Presence == Retiring }
 	if alone && !s.retiring(now) || !alone && !s.urged {
 		return false
 	}
-	return slices.ContainsFunc(s.Roster(now), awaited)
+	return slices.ContainsFunc(s.seats, func(st seat) bool {
+		return st.ID != s.self.ID && !st.retired() && !st.isActive(now)
+	})
 }
 
 // Retire takes the words of the voters that have answered, when all were asked. It returns the
