@@ -131,7 +131,8 @@ func (c client) poll(id string) history.Poll {
 	entry.Op = c.call(c.now(), func(ctx context.Context, s *fleet.Session) error {
 		receipt, err := s.Client.Receipt(ctx, id)
 		// The lab's members neither purge nor cancel, so they know that neither a flag nor a backup hides that.
-		if receipt.Held == api.ByFlag || receipt.Held == api.ByCopy {
+		// They answer only after the traffic, so a held post counts as pending until then.
+		if c.now() > c.Settings.For && (receipt.Held == api.ByFlag || receipt.Held == api.ByCopy) {
 			_, _ = s.Client.Confirm(ctx, id) // or else at the next poll
 			receipt, err = s.Client.Receipt(ctx, id)
 		}

@@ -2,11 +2,13 @@ package purges_test
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -93,7 +95,7 @@ func TestAnAppPostsWhileItsShardIsInDoubt(t *testing.T) {
 }
 
 // The phone cannot know that there was no purge.
-func TestAPostThatWaitsWhileItsShardIsInDoubtCanBeConfirmed(t *testing.T) {
+func TestKnownBugAPostThatWasAwayWaitsWhileItsShardIsInDoubt(t *testing.T) {
 	Long(t)
 	InWorld(t, 30, 100, func(t *testing.T, w *World) {
 		phone, cut := cutOffAppsHolders(w)
@@ -101,11 +103,13 @@ func TestAPostThatWaitsWhileItsShardIsInDoubtCanBeConfirmed(t *testing.T) {
 		w.Pend(App(phone), api.Draft{Text: "storm"})
 		time.Sleep(api.PurgeSettles)
 		cut()
-		waiting := Must(phone.Pending(w.Ctx))[0]
-		if waiting.Held != api.ByFlag {
-			t.Fatalf("the post is %+v", waiting)
-		}
-		Must(phone.Confirm(w.Ctx, waiting.ID))
+		knownbug.Always(t, func() error {
+			if waiting := Must(phone.Pending(w.Ctx)); len(waiting) > 0 && waiting[0].Held == api.ByFlag {
+				Must(phone.Confirm(w.Ctx, waiting[0].ID))
+				return errors.New("a post needs its member's word two minutes after its shard's replicas were lost")
+			}
+			return nil
+		})
 		w.Drain(phone)
 	})
 }
