@@ -8,8 +8,8 @@ func (s *State) amend(c *Census, now Time) {
 		case st == nil:
 		case p.kind() == oust && !st.live:
 			s.settleOusting(st, c, i)
-		case p.kind() == enter && st.live && (s.level == Whole || st.struck) && c.passes(c.agreesTo(i)):
-			s.enter(st, now)
+		case p.kind() == enter && st.live && c.passes(c.agreesTo(i)):
+			s.settleEntering(st, c, now)
 		case p.kind() == leave && st.struck && !st.live:
 			s.settleLeaving(st, c, i, now)
 		}
@@ -17,6 +17,15 @@ func (s *State) amend(c *Census, now Time) {
 	s.strikeEvicted(c, now)
 	if s.level == Whole {
 		s.tidy(now)
+	}
+}
+
+// settleEntering waits for a member that has yet to give up an old baseline. Once it counts, its longer list
+// would pass for news, and cost this peer its level.
+func (s *State) settleEntering(st *seat, c *Census, now Time) {
+	behind := func(v *voter) bool { return v.Member == st.Member && v.enrolled() && v.Level == CutOff }
+	if st.struck && st.counts || (s.level == Whole || st.struck) && c.others(behind) == 0 {
+		s.enter(st, now)
 	}
 }
 

@@ -56,3 +56,77 @@ func TestAWholePeerInALargeNetworkPassesOnlyOverTheConvicted(t *testing.T) {
 		t.Error("it does not save though they are banned")
 	}
 }
+
+// grownWorld returns a network that has long been whole. Its peers take a census only when the test says so.
+func grownWorld(t *testing.T, n int) *world {
+	w := foundWorld(t, n, 1)
+	for _, p := range w.peers {
+		w.admit(p, w.peers...)
+		for i := range p.seats {
+			p.seats[i].counts, p.seats[i].admittedAt = true, 0
+		}
+		p.enrol(1)
+	}
+	for range 4 {
+		w.census(w.peers...)
+	}
+	w.expect(Whole, w.peers...)
+	return w
+}
+
+func TestOnlyASplitOfAClearlyLargeNetworkLeavesAnswersWhole(t *testing.T) {
+	for size, exact := range map[int]bool{largeFrom - 1: false, exactFrom - 1: false, exactFrom: true} {
+		w := grownWorld(t, size)
+		most, rest := w.peers[:size*55/100], w.peers[size*55/100:]
+		before := most[0].Report(w.now.Elapsed)
+		w.cut(most)
+		w.evict(most[0], rest...)
+		w.evict(rest[0], most...)
+		w.census(most[0], rest[0])
+		w.expect(Split, most[0])
+		if after := most[0].Report(w.now.Elapsed); after.Unsure() == exact || (after.Breaks == before.Breaks) != exact {
+			t.Errorf("the majority of %d reports %+v", size, after)
+		}
+		if (w.level(rest[0]) == Split) != exact {
+			t.Errorf("45%% of %d are %v", size, w.level(rest[0]))
+		}
+	}
+}
+
+func TestALargeSplitIsFlaggedBeforeAnySideStartsOver(t *testing.T) {
+	w := grownWorld(t, exactFrom)
+	most, rest := w.peers[:exactFrom*55/100], w.peers[exactFrom*55/100:]
+	w.cut(most)
+	w.restart(most[0])
+	w.skip(LongAway - 90*time.Minute)
+	w.census(most[0], most[0])
+	w.skip(time.Minute)
+	w.census(most[0], most[0])
+	if report := most[0].Report(w.now.Elapsed); report.Level != Split || report.Unsure() {
+		t.Errorf("a peer that has restarted reports %+v", report)
+	}
+
+	w.skip(90 * time.Minute)
+	w.census(most[0], most[0], rest[0], rest[0])
+	w.expect(CutOff, rest[0])
+	if !most[0].Report(w.now.Elapsed).Unsure() {
+		t.Error("the majority's answers are still whole")
+	}
+}
+
+// Those who have missed that the network has grown would save for re-formed sets.
+func TestAPeerIsNotExactWhileManyVotersTakeTheNetworkForSmall(t *testing.T) {
+	w := grownWorld(t, exactFrom)
+	for _, p := range w.peers[exactFrom-largeFrom/2:] {
+		p.largeUntil = 0
+	}
+	for _, p := range w.peers[:100] {
+		p.exactUntil, p.boundLead = 0, 0
+		for range 20 {
+			w.census(p)
+		}
+		if p.Report(w.now.Elapsed).Exact {
+			t.Fatalf("%v is exact", p)
+		}
+	}
+}

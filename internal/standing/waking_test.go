@@ -38,3 +38,30 @@ func TestSleepersThatWakeIntoANarrowSplitKeepTheirBaseline(t *testing.T) {
 		w.expect(Split, side...)
 	}
 }
+
+// Each sleeper wakes with the baseline that it had when it fell asleep, which is longer than the last one.
+func TestSleepersThatWakeInAnyOrderComeTogether(t *testing.T) {
+	for seed := range uint64(40) {
+		w := newWorld(t, 12, seed)
+		for _, asleep := range []bool{true, false} {
+			for _, i := range w.rng.Perm(len(w.peers)) {
+				if nap(w.peers[i:][:1], asleep); !asleep {
+					w.meetTheAwake(w.peers[i])
+				}
+				w.run(45 * time.Second)
+			}
+		}
+		w.run(time.Minute)
+		w.expectOneNetwork()
+	}
+}
+
+// meetTheAwake merges tables, as peers do even without a level.
+func (w *world) meetTheAwake(p *peer) {
+	for _, q := range w.peers {
+		if !q.asleep {
+			w.admit(p, q)
+			w.admit(q, p)
+		}
+	}
+}
