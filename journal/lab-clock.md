@@ -1,5 +1,7 @@
 # Slowing the lab's clock
 
+[Common steps](lab-steps.md) have replaced the fixed factor, the timetable and the changes to the collector.
+
 **Problem.** The storm on 20,000 peers needs some 170 cores in real time. It had taken 32 to 80 machines, some of them saturated. Virtual time needs no such machines,
 but uses few cores, has no real sockets, and lets peers share their cryptography.
 

@@ -1,0 +1,48 @@
+# Large runs that are valid to the end
+
+**Problem.** A run of 100,000 peers cost 166 core-hours, and its audit was worthless. Its machines followed a timetable that was worked out beforehand from a guess of the costs.
+They were 45% busy in the traffic. All 39 starved in the recovery, when the sleepers woke and the timetable quickened, and the verdict looked only at the traffic's mean over all machines.
+At 400,000 peers even 57% busy starved, for a second at each garbage collection.
+
+## The clock
+
+| Option | Outcome |
+|---|---|
+| A better guess, with fixed slots for collections | Not built. The guess was wrong by a factor of two between 3,600 and 400,000 peers, and every change to the peer outdates it. Each slot must be as long as the worst collection. |
+| Collections in pauses, on one machine | The prototype. On 3,600 peers, packets that waited 20 ms fell from 2.1% and 0.8% to none of 2.3 million. Pauses took 2.1 s in 43. |
+| Common steps, at the pace of the slowest machine, with pauses on demand | Chosen. It needs no guess of the factor, of the loading time or of the heap. It also replaced three patches to Go's collector. |
+
+We had kept one factor for the traffic so that a figure has one to state. But what a slowed clock changes is the time spent computing and queueing, and a fixed factor lets that vary with the load.
+Now that is what stays fixed. `--slow K` still gives one factor, if K is enough.
+
+## What failed
+
+Storms of 1,000 to 1,500 peers on four cores that other programs used too, one run each.
+
+| Version | What happened |
+|---|---|
+| A packet's wait in a socket counted when its peer read it | The factor ran to its limit of 500 and stayed there for 20 s. That is up to 100 ms later on the slowed clock, so the slower it went, the longer the bad news lasted. It now counts on arrival. |
+| Steps of 200 ms of real time | At a factor of 3, a stall of the machine left packets 130 ms late. In the recovery 3.1% waited 20 ms, and in the traffic 0.38%, with 0.34% of datagrams lost. |
+| Steps of 10 ms of the slowed clock | At most 0.02% waited 20 ms in any stage, and none was lost. Searches took 182 / 370 ms, against 184 / 392. The traffic took 65 s, against 40. |
+| Machine 0 steers by the worst lateness of each step | Dropped on paper: among 100 machines one is always late by chance. Each machine now evens out its own wish. |
+
+With three machines on loopback, one was stopped for 8 s and later killed. The other two stayed valid in every stage.
+
+## The lab's own cost
+
+We expected much to cut, and found little. Of 289 s of CPU in a storm of 1,500 peers:
+
+| Part | Share |
+|---|--:|
+| Links, bundles and sockets | 4.7% |
+| Loading | 3.2% |
+| The rule that makes peers forget each other | 1.0% |
+| Samples | 0.8% |
+
+The waste was idle cores, and not the lab's work. Loading 400,000 peers takes each machine 305 s of CPU before it signs the past: 77 s for authors' keys, 84 s for nine rosters, and most of the rest to lay out shards.
+Signing the rosters once would save under 3 core-hours of such a run, so we left it.
+
+## Explaining a run
+
+A machine sees only its own peers, and a set's members are on five machines. So each records which of the 16 ranges before it a peer serves, when that changes, and the report adds those up.
+Relays are grouped by their distance from the home and measured by their callers, so the table needs nothing of the relays' own state, and outlives changes to it.
