@@ -28,6 +28,21 @@ Storms of 1,000 to 1,500 peers on four cores that other programs used too, one r
 
 With three machines on loopback, one was stopped for 8 s and later killed. The other two stayed valid in every stage.
 
+## What it gave
+
+One run each, all valid in every stage.
+
+| Run | Busy in the traffic | Pauses | Packets that waited 20 ms, worst stage | Real time |
+|---|--:|--:|--:|--:|
+| 1,500 peers on four shared cores | 34% | 0 to 4% | 0.02% | 3 min |
+| 6,000 peers there, in 14 GiB | 81% | 5 to 13% | 0.09% | 8 min |
+| 20,000 peers on four machines of 8 cores, 45 s of traffic | 76% | 4 to 7% | 0.07% | 8 min |
+
+A small factor leaves cores idle, since 0.5 ms on the clock is then little more than a timer's own lateness. The four machines took 4,610 to 5,312 peers, and were 75 to 78% busy.
+
+**An estimate for 400,000.** The stages of 20,000 peers cost 3.9 core-hours, at 5.1 ms a peer and second. Twenty times as many at 14 ms, as last measured at that size, make 215.
+Loading adds about 30, and two minutes each for starting 116 machines and for checking add 60. That is about 300 core-hours.
+
 ## The lab's own cost
 
 We expected much to cut, and found little. Of 289 s of CPU in a storm of 1,500 peers:
