@@ -29,6 +29,10 @@ the hand-over over would lose the children. Any holder with the history stops th
 **Nearly missed.** The replicas on the other side of a cut are in none of our sets, and may lie beyond the seventh place. So an overdue offer counts any three
 partners. A liar can list accomplices as partners, which is why that must wait until the range has no whole lease without it.
 
+**Missed.** An independent, model-run test then lost 60 posts with no liar. In a network of three, a stand-in signed while a member was off, and had left when that came back.
+The member had a history, so it passed the offer over and denied it to every newcomer. Removing the rule for absentees had gone too far. A replica with a break now denies nothing,
+and believes two holders unless a witness denies it (`TestAHandoverOutlivesTheStandInThatSignedIt`). Two liars gain an invention only if every honest holder has had a break too.
+
 **Cost.** One and a half round trips before lanes open, and 288 bytes a hand-over. One of an earlier release that under three holders have is no longer brought back.
 
 **Tests.** `TestTwoInventorsWhoPlantAPostHideNothingAfterAnAbsence` and `TestTwoInventorsAndACrashScatterNoWord` were expected failures.

@@ -31,7 +31,7 @@ func (k *handoverKeeper) offered(e *shard.Entry, from peerid.ID, in *stretch) (b
 }
 
 func viewOf(in *stretch) handover.View {
-	return handover.View{Stranger: !in.Rooted, Replicas: idsOf(replicasOf(in))}
+	return handover.View{Stranger: !in.Rooted, Absent: in.BrokenUntil != 0, Replicas: idsOf(replicasOf(in))}
 }
 
 func (k *handoverKeeper) serveSealed(_ context.Context, from peerid.Peer, sealed wire.Sealed) (none struct{}, _ error) {

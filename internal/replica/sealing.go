@@ -71,7 +71,7 @@ func (k *handoverKeeper) gather(peers []peerid.Peer, request wire.Endorse, patie
 			if n := slices.IndexFunc(reply.Signed, func(s wire.SignedHandover) bool { return int(s.Index) == i }); n >= 0 {
 				seal = shard.Seal{{Signer: reply.by, Signature: reply.Signed[n].Signature}}
 			}
-			answers[i].Denied = answers[i].Denied || reply.Rooted && seal == nil
+			answers[i].Denied = answers[i].Denied || reply.Witness && seal == nil
 			answers[i].Seal = append(answers[i].Seal, k.verified(request.Shard, h, seal, []peerid.ID{reply.by})...)
 		}
 	}
@@ -94,7 +94,7 @@ func (k *handoverKeeper) serveEndorse(_ context.Context, from peerid.Peer, ask w
 	case in == nil || !s.Valid() || !k.r.nearby(from):
 		return wire.Endorsed{}, errNoHolder
 	}
-	endorsed := wire.Endorsed{Rooted: in.Rooted && in.held()}
+	endorsed := wire.Endorsed{Witness: in.Rooted && in.BrokenUntil == 0 && in.held()}
 	// Proposals come singly, and judging one may take a scan of the shard.
 	proposed := len(ask.Handovers) == 1 && slices.Contains(idsOf(replicasOf(in)), from.ID)
 	for i, h := range ask.Handovers {

@@ -28,8 +28,8 @@ type Endorse struct {
 // Endorsed is a holder's answer to an Endorse.
 type Endorsed struct {
 	Signed []SignedHandover `cbor:"1,keyasint,omitzero"`
-	// Rooted says that the holder's history of the shard goes back to the founding.
-	Rooted bool `cbor:"2,keyasint,omitzero"`
+	// Witness says that the holder's history of the shard goes back to the founding, without a break.
+	Witness bool `cbor:"2,keyasint,omitzero"`
 }
 
 // SignedHandover is a signature of the hand-over at an index of the request.

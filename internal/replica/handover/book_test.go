@@ -14,6 +14,7 @@ import (
 var (
 	everywhere = wire.Span{Hi: ^ring.Position(0)}
 	replica    = View{Replicas: []peerid.ID{{1}, {2}, {3}, {4}, {5}}}
+	returner   = View{Absent: true, Replicas: replica.Replicas}
 	stranger   = View{Stranger: true, Replicas: replica.Replicas}
 )
 
@@ -48,10 +49,13 @@ func TestWhatBecomesOfAnOverdueOffer(t *testing.T) {
 		denied, copied bool
 		stage          Stage
 	}{
-		"two fellows'":              {replica, []byte{1, 2}, false, false, PassedOver},
-		"three from across a cut":   {replica, []byte{1, 8, 9}, true, true, Open},
-		"to a stranger":             {stranger, []byte{1}, false, true, Open},
-		"to a stranger, and denied": {stranger, []byte{1, 2}, true, false, Stalled},
+		"two fellows'":               {replica, []byte{1, 2}, false, false, PassedOver},
+		"three from across a cut":    {replica, []byte{1, 8, 9}, true, true, Open},
+		"two fellows' after a break": {returner, []byte{1, 2}, false, true, Open},
+		"the same, but denied":       {returner, []byte{1, 2}, true, false, Stalled},
+		"one fellow's after a break": {returner, []byte{1}, false, false, PassedOver},
+		"to a stranger":              {stranger, []byte{1}, false, true, Open},
+		"to a stranger, and denied":  {stranger, []byte{1, 2}, true, false, Stalled},
 	} {
 		b, _ := offeredBy(c.View, c.partners...)
 		answers := []Answer{{Denied: c.denied}}
@@ -59,7 +63,8 @@ func TestWhatBecomesOfAnOverdueOffer(t *testing.T) {
 			t.Errorf("%s: it was copied before it was overdue", name)
 		}
 		b.Urge(everywhere, c.View, late)
-		copied := len(b.Hear(b.Questions(late)[0], answers, c.View, late)) > 0
+		asked := b.Questions(late)
+		copied := len(asked) > 0 && len(b.Hear(asked[0], answers, c.View, late)) > 0
 		if stage := b.StageOf(peerid.ID{1}, everywhere); copied != c.copied || stage != c.stage {
 			t.Errorf("%s: copied is %t, and the stage %d", name, copied, stage)
 		}

@@ -13,6 +13,8 @@ import (
 type View struct {
 	// Stranger says that its history of the shard does not go back to the founding.
 	Stranger bool
+	// Absent says that it has had a break, so that peers whom it never met may have signed hand-overs and left.
+	Absent bool
 	// Replicas are those of the sets that it has named and not retired.
 	Replicas []peerid.ID
 }
@@ -60,4 +62,10 @@ func (o *offer) proven(v View) bool {
 		}
 	}
 	return max(len(o.entry.Seal), holders) >= ring.Quorum
+}
+
+// believable reports whether a replica that cannot know the signers takes the hand-over unproven, if nobody who could
+// know denies it. A true one that it left would be lost. All holders may have had a break, so one liar must not do.
+func (o *offer) believable(v View) bool {
+	return o.overdue && (v.Stranger || v.Absent && max(len(o.entry.Seal), len(o.from)) > 1)
 }

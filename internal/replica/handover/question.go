@@ -23,7 +23,7 @@ const (
 
 // Answer is what a shard's holders said about one hand-over.
 type Answer struct {
-	// Seal has their verified signatures, and Denied says that one who is no stranger gave none.
+	// Seal has their verified signatures, and Denied says that a witness gave none.
 	Seal   shard.Seal
 	Denied bool
 }
@@ -56,9 +56,7 @@ func (b *Book) Hear(q *wire.Endorse, answers []Answer, v View, now time.Duration
 		if o == nil {
 			continue
 		}
-		// A stranger has nobody else to learn the shard's past from, and a true hand-over that it left would be lost.
-		believed := o.overdue && v.Stranger && !answer.Denied
-		if o.endorse(answer.Seal); o.proven(v) || believed {
+		if o.endorse(answer.Seal); o.proven(v) || o.believable(v) && !answer.Denied {
 			copied = append(copied, o.entry)
 			continue
 		}
