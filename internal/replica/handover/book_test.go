@@ -59,8 +59,10 @@ func TestWhatBecomesOfAnOverdueOffer(t *testing.T) {
 	} {
 		b, _ := offeredBy(c.View, c.partners...)
 		answers := []Answer{{Denied: c.denied}}
-		if early := b.Hear(b.Questions(AskEvery)[0], answers, c.View, AskEvery); len(early) > 0 {
-			t.Errorf("%s: it was copied before it was overdue", name)
+		for _, q := range b.Questions(AskEvery) {
+			if len(b.Hear(q, answers, c.View, AskEvery)) > 0 {
+				t.Errorf("%s: it was copied before it was overdue", name)
+			}
 		}
 		b.Urge(everywhere, c.View, late)
 		asked := b.Questions(late)
@@ -74,6 +76,7 @@ func TestWhatBecomesOfAnOverdueOffer(t *testing.T) {
 func TestAFloodOfOffersCostsBoundedMemoryAndOneQuestionARound(t *testing.T) {
 	b := NewBook()
 	for order := range uint64(maxPerPartner + 1) {
+		_, _ = b.Offer(tieAt(order), peerid.ID{2}, replica, 0)
 		_, err := b.Offer(tieAt(order), peerid.ID{1}, replica, 0)
 		if errors.Is(err, ErrTooMany) != (order == maxPerPartner) {
 			t.Fatalf("offer %d: %v", order, err)

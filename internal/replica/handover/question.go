@@ -30,7 +30,9 @@ type Answer struct {
 
 // Questions returns those of one round, for the offers that have been due for longest.
 func (b *Book) Questions(now time.Duration) (questions []*wire.Endorse) {
-	due := slices.DeleteFunc(slices.Collect(maps.Values(b.all)), func(o *offer) bool { return o.due > now })
+	// One liar alone must cause no questions, unless a lease waits for its report.
+	waits := func(o *offer) bool { return o.due > now || len(o.from) == 1 && (!o.overdue || o.stage == PassedOver) }
+	due := slices.DeleteFunc(slices.Collect(maps.Values(b.all)), waits)
 	slices.SortFunc(due, func(a, b *offer) int { return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.at, b.at)) })
 	caused, filling := map[peerid.ID]int{}, map[shard.Shard]*wire.Endorse{}
 	for _, o := range due {
