@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -25,7 +26,8 @@ const (
 type moves struct {
 	seeking  bool
 	checking []peerid.ID
-	told     netip.AddrPort // the new address of our own that the neighbours have been shown
+	// sparedFor is a new address of our own that the neighbours have just been shown, and have let us leave for.
+	sparedFor netip.AddrPort
 	// doubtful are members, as listed, whose calls are forwarded. Each may be a copy that has yet to find that out,
 	// so its votes count as a doubled peer's until this peer has been Whole with one.
 	doubtful []peerid.Peer
@@ -49,29 +51,35 @@ func (o *Overlay) seek() {
 	}
 	// A contact that is no voter at its address may be the only peer that still answers.
 	others := slices.DeleteFunc(o.contacts.sample(o.rng, askedWhere), func(p peerid.Peer) bool { return slices.Contains(voters, p) })
-	o.askAround(slices.Concat(o.others.seeds, pick(o.rng, movers, 1), pick(o.rng, voters, askedWhere), others), o.moves.told)
+	asked := slices.Concat(o.others.seeds, pick(o.rng, movers, 1), pick(o.rng, voters, askedWhere), others)
+	o.askAround(asked, netip.AddrPort{})
 }
 
 // askAround also shows those asked where this peer is. It ends after they have had time to check that.
-func (o *Overlay) askAround(peers []peerid.Peer, told netip.AddrPort) {
+// It may leave for the address next if those who can spare it would be a majority without it.
+func (o *Overlay) askAround(peers []peerid.Peer, next netip.AddrPort) {
 	o.moves.seeking = o.tasks.spawn(func() {
 		var asking sync.WaitGroup
+		var sparing atomic.Int64
 		for _, p := range peers {
-			asking.Go(func() { o.askWhere(p) })
+			asking.Go(func() { sparing.Add(int64(btoi(o.askWhere(p)))) })
 		}
 		asking.Wait()
 		sleep(o.ctx, 2*o.patience())
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		o.moves.seeking, o.moves.told = false, told
+		if n := int(sparing.Load()); n == len(peers) || 2*n > len(peers)+1 {
+			o.moves.sparedFor = next
+		}
+		o.moves.seeking = false
 		o.wakeReach.raise()
 	})
 }
 
-func (o *Overlay) askWhere(p peerid.Peer) {
+func (o *Overlay) askWhere(p peerid.Peer) (spares bool) {
 	rep, err := ask(o.ctx, o.router, WhereMethod, p, Empty{}, o.patience())
 	if err != nil {
-		return
+		return false
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -80,13 +88,14 @@ func (o *Overlay) askWhere(p peerid.Peer) {
 	for _, mover := range rep.Movers[:min(len(rep.Movers), maxMovers)] {
 		o.follow(mover, delivery{})
 	}
+	return rep.Spares
 }
 
 func (o *Overlay) serveWhere(ctx context.Context, from peerid.Peer, _ Empty) (WhereReply, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.follow(from, pushedBy(ctx))
-	rep := WhereReply{Status: o.status(), Observed: from.Addr}
+	rep := WhereReply{Status: o.status(), Observed: from.Addr, Spares: o.canSpareOne()}
 	for _, f := range pick(o.rng, o.ep.Forwardings(), maxMovers) {
 		rep.Movers = append(rep.Movers, f.New())
 	}
@@ -154,15 +163,29 @@ func (o *Overlay) mayMove(addr netip.AddrPort) bool {
 	if !o.own.member || o.cfg.Rules.Position(peerid.Peer{ID: o.id, Addr: addr}) == o.self.Pos {
 		return true
 	}
-	if o.moves.told != addr && !o.moves.seeking {
+	if !o.baseline().MayLeave(o.clock.Elapsed()) || len(o.moves.checking) > 0 ||
+		slices.ContainsFunc(o.ep.Forwardings(), o.goesFirst) {
+		o.moves.sparedFor = netip.AddrPort{}
+		return false
+	}
+	if o.moves.sparedFor != addr && !o.moves.seeking {
 		var neighbours []peerid.Peer
 		for _, e := range o.table.around(o.self.Pos, pushRanks) {
 			neighbours = append(neighbours, e.Peer)
 		}
 		o.askAround(neighbours, addr)
 	}
-	return o.moves.told == addr && o.baseline().MayLeave(o.clock.Elapsed()) && len(o.moves.checking) == 0 &&
-		!slices.ContainsFunc(o.ep.Forwardings(), o.goesFirst)
+	return o.moves.sparedFor == addr
+}
+
+// canSpareOne reports whether a member may leave its seat. That counts as silent until it is dropped, and beside
+// other such seats it may be one too many for any to be dropped.
+func (o *Overlay) canSpareOne() bool {
+	seats, empty := 1, 0
+	for m := range o.baseline().Voters() {
+		seats, empty = seats+1, empty+btoi(o.table.find(m.ID, m.Pos) == nil)
+	}
+	return empty == 0 || 4*(empty+1) <= seats
 }
 
 // goesFirst reports whether a neighbour has a lower key or has already left, and has yet to change its old seat for a new one.

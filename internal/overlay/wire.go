@@ -181,6 +181,8 @@ type WhereReply struct {
 	Status   Status         `cbor:"1,keyasint,omitzero"`
 	Observed netip.AddrPort `cbor:"2,keyasint,omitzero"`
 	Movers   []peerid.Peer  `cbor:"3,keyasint,omitzero"`
+	// Spares says that the asker may leave its place for a new one.
+	Spares bool `cbor:"4,keyasint,omitzero"`
 }
 
 // Past is what a former member knows of the others.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
@@ -86,17 +85,6 @@ func TestThreeRestartAtNewAddressesInQuickTurns(t *testing.T) {
 	}
 }
 
-// The mover takes its new seat before the dead one is evicted, and four of six seats are too few to drop any.
-func TestKnownBugADeathAndAMoveToANewSubnetFlagADay(t *testing.T) {
-	InEmptyWorld(t, nil, func(t *testing.T, w *World) {
-		foundIn(w, "198.20", 5)
-		w.Kill(w.Peers[4])
-		restartAt(w, w.Peers[1], "198.20.100.1:7707", 0, w.Peers[0])
-		err := w.Recovers(w.Peers[0])
-		knownbug.Sometimes(t, func() error { return err })
-	})
-}
-
 // Each mover is whole with the peer that stayed, which is not whole until it has found both.
 func TestTwoOfThreeReturnAtNewAddresses(t *testing.T) {
 	for _, o := range []outage{{"10.1", 3, 2, 0, false}, {"10.1", 3, 2, 0, true}, {"198.20", 3, 2, 0, false}, {"198.20", 3, 2, 0, true}} {
@@ -119,15 +107,19 @@ func TestThreeOfFourAtNewAddressesGoOnWithoutTheFourth(t *testing.T) {
 	})
 }
 
+// roamers are the sockets of all runs so far, whose addresses can change under them.
+type roamers []*Roaming
+
+func (r *roamers) add(cfg *node.Config) {
+	socket := new(Roaming)
+	socket.Current.Store(cfg.Conn.(*simnet.Conn))
+	cfg.Conn, *r = socket, append(*r, socket)
+}
+
 // Each mover reaches only the third, so one peer's word must be enough for it to test its address.
 func TestTwoOfThreeRunningPeersChangeTheirAddressesTogether(t *testing.T) {
-	var sockets []*Roaming
-	roam := func(cfg *node.Config) {
-		socket := new(Roaming)
-		socket.Current.Store(cfg.Conn.(*simnet.Conn))
-		cfg.Conn, sockets = socket, append(sockets, socket)
-	}
-	InEmptyWorld(t, roam, func(t *testing.T, w *World) {
+	var sockets roamers
+	InEmptyWorld(t, sockets.add, func(t *testing.T, w *World) {
 		// In a larger network they pass their tests for sure, and the next are ten minutes away.
 		foundIn(w, "10.1", 5)
 		for _, p := range w.Peers[1:3] {
