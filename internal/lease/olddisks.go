@@ -35,7 +35,8 @@ func (p *Present) fellBack(present []Present, lone bool) bool {
 // distrusted counts the restarted peers that may have lost writes: the copies and their originals, and one more. If a disk
 // has gone back and does not know it, as after a snapshot of its volume, so may all of theirs.
 // Those that are pushed out are worth waiting on only while somebody may yet bring what they lost.
-func distrusted(present []Present, someUnheard bool) int {
+// Nor is the one more once all the unheard are retired.
+func distrusted(present []Present, someUnheard, allRetired bool) int {
 	restarted, copies, unaware := 0, 0, false
 	for i := range present {
 		p := &present[i]
@@ -53,7 +54,7 @@ func distrusted(present []Present, someUnheard bool) int {
 	if unaware {
 		return restarted
 	}
-	return min(restarted, copies+1)
+	return min(restarted, copies+btoi(!allRetired))
 }
 
 // mostlyCopies reports whether copies are a majority of a set. They may have replaced it with one that nobody here knows of.

@@ -165,7 +165,8 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 		restored = restoredSince(roll.Present, s.RollSince(), true)
 	}
 	unheard := len(t.unheard)
-	progress.Ask, progress.Unheard = t.ask, unheard+max(restored, distrusted(roll.Present, unheard > 0))
+	progress.Ask = t.ask
+	progress.Unheard = unheard + max(restored, distrusted(roll.Present, unheard > 0, t.missesOnlyTheRetired()))
 	if done && progress.Unheard < ring.Quorum && !slices.ContainsFunc(s.Owed, roll.mostlyCopies) {
 		s.History, s.called = Founded(nil).History, wall.Add(DoubtLasts).Unix()
 	} else if done && unheard < ring.Quorum {
@@ -190,6 +191,16 @@ type tally struct {
 }
 
 func (t *tally) counted(tag uint32) bool { return t.present[tag] != nil || t.unheard[tag] }
+
+func (t *tally) missesOnlyTheRetired() bool {
+	retired := map[uint32]bool{}
+	for _, m := range t.roll.Retired {
+		if t.unheard[Tag(m.ID)] {
+			retired[Tag(m.ID)] = true
+		}
+	}
+	return len(retired) > 0 && len(retired) == len(t.unheard)
+}
 
 func (t *tally) miss(m standing.Member) {
 	t.ask, t.unheard[Tag(m.ID)] = append(t.ask, m), true

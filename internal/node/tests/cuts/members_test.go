@@ -66,6 +66,24 @@ func TestSurvivorsRecoverWithinAMinuteOfARetirement(t *testing.T) {
 	}
 }
 
+func TestFlagsEndOnceTwoThatNeverReturnFromAPowerCutAreRetired(t *testing.T) {
+	for _, struck := range []int{5, 8, 12} {
+		t.Run(fmt.Sprint(struck, " of 12"), func(t *testing.T) {
+			OverDays(t, 12, 0, func(_ *testing.T, c *Calendar) {
+				expectWhole := c.SaveAllOverTheRing()
+				ranked := c.RankedAt("beacon")
+				c.KillAll(ranked[:struck])
+				time.Sleep(time.Minute)
+				openAll(c, ranked[2:struck], absence{switchedOff: true, together: true})
+				time.Sleep(time.Minute)
+				c.Retire(ranked[2:], ranked[:2])
+				time.Sleep(time.Minute)
+				expectWhole(c.AnyUp())
+			})
+		})
+	}
+}
+
 func TestOnePeerRetiresNobodyForTheRest(t *testing.T) {
 	OverDays(t, 9, 0, func(t *testing.T, c *Calendar) {
 		three, rest := c.Peers[:3], c.Peers[3:]
