@@ -23,6 +23,7 @@ the break after a day switched off, and the struck making up a side's 40%.
 A peer retires a member once most of those who would be left have been told. A signed order that spreads from one peer would be handier, but one liar could then split the network.
 A minority may not retire just some silent members, and count again: the dead may have helped a living member beyond the cut to drop the survivors.
 So a peer without a standing needs the word on all that it misses.
+At first it took its fellows' words without its own operator's. A test then cut one honest member off with two liars, who retired the other 17 for it.
 
 ## What the model found
 
@@ -51,6 +52,11 @@ It now also runs when a census hears every voter, and all of them borrow.
 
 From 435 members on no re-formed set saves, so a lease is proof enough, and a split need flag nothing else. In a prototype, 52 of 150 peers with sparse tables vanished:
 flags on words that kept three replicas fell from 420 of 492 to none. Near 435 the other side may take itself for small, so a peer relies on this only from 512 on, and on its voters' word for the next day.
+
+That was wrong among liars. Both halves of a cut had a standing with 40%, and one voter that reached both made five of nine on each: one half saved, and the other answered whole without the post.
+Flagging unless seven voters are present would bear two liars, but leaves 19% of ranges whole when 42% are lost (computed). Instead the roles are swapped in a large network:
+a majority answers, and only a whole side saves, which is the usual overlap of 12 points. It costs little, since with 38% lost about 1% of posts find all their sets (computed).
+One liar could also vouch for the past of a range whose holders were all beyond the cut. So a split still flags every range that has lost three replicas, whatever its lease says.
 
 ## What is left
 

@@ -47,7 +47,7 @@ func retireCommand() *cobra.Command {
 PEER is an address or a key from 'murmur peers', or the first 8 digits of the key.
 
 It takes effect once most of the storing peers that are left have been told. If those
-are no majority of the network, they must retire every member that they miss.
+are no majority of the network, each of them must be told of every member that it misses.
 
 Never do so while these members, or any others, may be running out of your reach. Both
 sides would go on, and each would lack the other's posts without saying so.`,
@@ -59,7 +59,7 @@ sides would go on, and each would lack the other's posts without saying so.`,
 		}
 		return s.show(map[string]any{"peers": args}, func() {
 			fmt.Fprintln(s.out, "retiring", count(len(args), "member"))
-			fmt.Fprintln(s.notes, "Tell most of the other storing peers too. 'murmur peers' shows when it has taken effect.")
+			fmt.Fprintln(s.notes, "Tell the other storing peers too. 'murmur peers' shows when it has taken effect.")
 		})
 	})
 }

@@ -125,8 +125,9 @@ const nothingToRetire = "Nothing. Where posts may have been lost with retired pe
 
 func lossAdvice(level standing.Level, absent map[standing.Presence][]peerid.Peer) string {
 	missing, advice := slices.Concat(absent[standing.Absent], absent[standing.Retiring]), ""
+	share := "most"
 	if level == standing.CutOff {
-		advice = "Check the connection. "
+		advice, share = "Check the connection. ", "each"
 	}
 	command := "'murmur retire' with those that 'murmur peers' misses"
 	if len(missing) <= mostNamed {
@@ -139,9 +140,10 @@ func lossAdvice(level standing.Level, absent map[standing.Presence][]peerid.Peer
 	switch {
 	case len(absent[standing.Absent]) > 0:
 		return advice + "Bring them back. Only if they are gone for good, and not just out of reach, run " +
-			command + " on most of the storing peers that are left."
+			command + " on " + share + " of the storing peers that are left."
 	case len(missing) > 0:
-		return "This peer has been told to retire them. Run " + command + " on most of the other storing peers too."
+		return "This peer has been told to retire them. Run " + command +
+			" on " + share + " of the other storing peers too."
 	case level == standing.CutOff:
 		return advice + "It resumes by itself."
 	default:

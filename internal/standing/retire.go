@@ -141,22 +141,7 @@ func (s *State) MayRetire(alone bool, now Time) bool {
 // members that it has retired, who must leave the table.
 func (s *State) Retire(words map[peerid.ID]Word, now Time) (retired []Member) {
 	t := s.tallyWords(words, now)
-	var named []*seat
-	for i := range s.seats {
-		st := &s.seats[i]
-		if _, heard := words[st.ID]; !heard && st.ID != s.self.ID && !st.retired() && t.carries(st, 0) {
-			named, t.silent = append(named, st), t.silent-btoi(st.listed)
-		}
-	}
-	if level, _ := s.At(now.Elapsed); level == CutOff && t.silent > 0 {
-		return nil // the named may have voted to drop this side, so that any of the silent could be going on
-	}
-	for _, st := range named {
-		if t.carries(st, t.silent) {
-			retired = append(retired, st.Member)
-		}
-	}
-	if len(retired) == 0 {
+	if retired = s.carriedWords(&t, words, now); len(retired) == 0 {
 		return nil
 	}
 	s.noteHoldings(slices.DeleteFunc(slices.Clone(retired), func(m Member) bool { return !s.find(m).live }))
@@ -170,6 +155,30 @@ func (s *State) Retire(words map[peerid.ID]Word, now Time) (retired []Member) {
 		s.enrol(now.Unix)
 	}
 	s.saveSoon()
+	return retired
+}
+
+// carriedWords returns the silent members whom enough words name.
+func (s *State) carriedWords(t *wordTally, words map[peerid.ID]Word, now Time) (retired []Member) {
+	// Those who answer a peer that is cut off may all be liars, so it goes by nothing that it was not told itself.
+	level, _ := s.At(now.Elapsed)
+	cutOff := level == CutOff || len(t.words) <= t.silent
+	var named []*seat
+	for i := range s.seats {
+		st := &s.seats[i]
+		_, heard := words[st.ID]
+		if !heard && st.ID != s.self.ID && !st.retired() && (st.forGood || !cutOff) && t.carries(st, 0) {
+			named, t.silent = append(named, st), t.silent-btoi(st.listed)
+		}
+	}
+	if cutOff && t.silent > 0 {
+		return nil // the named may have voted to drop this side, so that any of the silent could be going on
+	}
+	for _, st := range named {
+		if t.carries(st, t.silent) {
+			retired = append(retired, st.Member)
+		}
+	}
 	return retired
 }
 

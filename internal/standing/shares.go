@@ -6,8 +6,6 @@ const (
 	wholeShare = 62
 	// ampleShare leaves no majority to the rest, even if they have dropped half of the baseline.
 	ampleShare = 75
-	// exactShare takes the place of a majority where no re-formed set saves anything.
-	exactShare = 40
 	// manyShare is more voters than liars are taken to be.
 	manyShare = 28
 )
