@@ -39,9 +39,12 @@ func (r *runner) retireTheLost() {
 	r.recordFault("the lost are retired", r.now(), r.now(), "most peers are lost for good", survivors...)
 	running := map[string]bool{}
 	for _, p := range survivors {
-		if status, err := p.Status(r.ctx); err == nil {
-			running[status.Peer] = true
+		status, err := p.Status(r.ctx)
+		if err != nil && !p.Link.NAT {
+			r.recordFault("nobody is told", r.now(), r.now(), err.Error(), p) // it would be taken for lost
+			return
 		}
+		running[status.Peer] = true
 	}
 	fleet.Each(survivors, func(p *fleet.Peer) {
 		session := p.Session()
