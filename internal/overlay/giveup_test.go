@@ -113,7 +113,7 @@ func TestSurvivorsThatAreToldApartAgree(t *testing.T) {
 				}
 				rest := w.peers[:left]
 				time.Sleep(time.Minute)
-				for i, p := range rest[:left/2+1] {
+				for i, p := range rest {
 					w.retireAllBut(rest, rest[i:i+1])
 					p.restartAfter(30 * time.Second)
 				}

@@ -87,9 +87,10 @@ func TestOnlyASplitOfAClearlyLargeNetworkLeavesAnswersWhole(t *testing.T) {
 		if after := most[0].Report(w.now.Elapsed); after.Unsure() == exact || (after.Breaks == before.Breaks) != exact {
 			t.Errorf("the majority of %d reports %+v", size, after)
 		}
-		if (w.level(rest[0]) == Split) != exact {
-			t.Errorf("45%% of %d are %v", size, w.level(rest[0]))
+		if saves := most[0].Report(w.now.Elapsed).Saves(); saves != (size < largeFrom) {
+			t.Errorf("the majority of %d saves: %t", size, saves)
 		}
+		w.expect(CutOff, rest[0])
 	}
 }
 

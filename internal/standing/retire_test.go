@@ -17,7 +17,7 @@ func loseMost(t *testing.T, left int) (w *world, survivors, dead []*peer) {
 	return w, survivors, dead
 }
 
-func TestSurvivorsGoOnOnceMostOfThemAreTold(t *testing.T) {
+func TestAMinorityGoesOnOnceItIsTold(t *testing.T) {
 	for _, left := range []int{1, 2, 3, 5, 10} {
 		t.Run(fmt.Sprint(left), func(t *testing.T) {
 			w, survivors, dead := loseMost(t, left)
@@ -27,7 +27,7 @@ func TestSurvivorsGoOnOnceMostOfThemAreTold(t *testing.T) {
 			w.expectBaseline(20, survivors...)
 
 			w.restart(survivors[0])
-			tell(survivors[left/2:][:1], dead)
+			tell(survivors[left/2:], dead)
 			w.run(30 * time.Second)
 			w.expect(Whole, survivors...)
 			w.expectBaseline(left, survivors...)

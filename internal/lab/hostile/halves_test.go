@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -30,10 +31,11 @@ func flatter(armed *atomic.Bool) []trick {
 	})}
 }
 
-// halve deals the members behind the voters to two sides in turn, and cuts those apart.
-func (w *world) halve(sides [2][]*device) [2][]*device {
+// halve deals the members behind the voters to two sides, some percent to the first, and cuts those apart.
+func (w *world) halve(sides [2][]*device, percent int) [2][]*device {
 	for i, d := range w.from(wordShard().Position())[ring.Voters:] {
-		sides[i%2] = append(slices.Clip(sides[i%2]), d)
+		side := 1 - ((i+1)*percent/100 - i*percent/100)
+		sides[side] = append(slices.Clip(sides[side]), d)
 	}
 	w.net.Cut(addresses(sides[0]...), addresses(sides[1]...))
 	return sides
@@ -48,14 +50,23 @@ func (w *world) expectFoundOrFlagged(by *device, id string, lasting time.Duratio
 	}
 }
 
+// inHalves runs a test for an even cut, and for one that leaves the readers a majority.
+func inHalves(t *testing.T, test func(w *world, voters []*device, percent int)) {
+	for _, percent := range []int{50, 57} {
+		t.Run(fmt.Sprint(percent), func(t *testing.T) {
+			inLargeNetwork(t, func(w *world, voters []*device) { test(w, voters, percent) })
+		})
+	}
+}
+
 func TestOneVoterOnBothSidesOfACutHidesNoPost(t *testing.T) {
-	inLargeNetwork(t, func(w *world, v []*device) {
+	inHalves(t, func(w *world, v []*device, percent int) {
 		var armed atomic.Bool
 		w.corrupt(v[8:], flatter(&armed))
 		w.start()
 		time.Sleep(2 * due)
 		armed.Store(true)
-		sides := w.halve([2][]*device{{v[0], v[2], v[4], v[6]}, {v[1], v[3], v[5], v[7]}})
+		sides := w.halve([2][]*device{{v[0], v[2], v[4], v[6]}, {v[1], v[3], v[5], v[7]}}, percent)
 		time.Sleep(5 * due)
 		for _, w.writer = range sides[1][:12] { // an author's own shards may be on the other side
 			if post := must(w.writer.Publish(w.ctx, api.Draft{Text: word})); post.State == api.Saved {
@@ -69,7 +80,7 @@ func TestOneVoterOnBothSidesOfACutHidesNoPost(t *testing.T) {
 }
 
 func TestOneLiarCannotVouchForARangeThatIsBeyondACut(t *testing.T) {
-	inLargeNetwork(t, func(w *world, voters []*device) {
+	inHalves(t, func(w *world, voters []*device, percent int) {
 		var armed atomic.Bool
 		w.corrupt(voters[8:], flatter(&armed))
 		w.start()
@@ -77,7 +88,7 @@ func TestOneLiarCannotVouchForARangeThatIsBeyondACut(t *testing.T) {
 		w.writer.host.Unplug()
 		time.Sleep(2 * due)
 		armed.Store(true)
-		sides := w.halve([2][]*device{voters[7:], voters[:7]})
+		sides := w.halve([2][]*device{voters[7:], voters[:7]}, percent)
 		w.expectFoundOrFlagged(sides[0][10], saved, 8*due)
 	})
 }

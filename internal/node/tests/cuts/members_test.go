@@ -29,7 +29,7 @@ func expectPresence(w *Calendar, at *Peer, want api.Presence, of []*Peer) {
 }
 
 func TestSurvivorsRecoverWithinAMinuteOfARetirement(t *testing.T) {
-	for _, story := range []struct{ size, lost, told int }{{9, 3, 6}, {9, 4, 3}, {9, 6, 2}, {12, 6, 4}, {15, 10, 5}} {
+	for _, story := range []struct{ size, lost, told int }{{9, 3, 6}, {9, 4, 3}, {9, 6, 3}, {12, 6, 6}, {15, 10, 5}} {
 		t.Run(fmt.Sprintf("%+v", story), func(t *testing.T) {
 			OverDays(t, story.size, 0, func(t *testing.T, c *Calendar) {
 				dead, left := c.Peers[:story.lost], c.Peers[story.lost:]
