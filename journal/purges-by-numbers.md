@@ -49,7 +49,7 @@ it lay ahead. One cure is to keep a draft, and reply with a request id. That bre
 `id` of a pending receipt. So the post is signed at once, and signed anew if its date proves wrong by over 2 s. The
 first id goes on naming it on that peer. A cutoff for the first id keeps a snapshot from publishing both.
 
-## Two faults of the first version
+## Faults of the first version
 
 A replica skipped the cutoffs when a neighbour delivered the write, since a refusal would have counted against it.
 A phone that had been offline appeals at once, so `TestAPostThatWasOnItsWayElsewhereDoesNotOutliveAPurge` showed its
@@ -58,6 +58,10 @@ post after the purge. A refusal that shows the cutoff now counts as service.
 That version also held every post that had waited 5 s at a flagged shard. Three hostile replicas could then hold up
 a post for a day, by being banned. A purge takes 10 s from its cutoff, so a post that calls at the shard more often
 than that would have met it. Now only a post that has missed 10 s is held.
+
+A third fault came to light later. A post had reached one replica, which was down during the purge, and spread it on
+its return. Its device held it, and so left it showing. Deleting it could lose a post from after the purge that a stale
+replica had taken. So the device deletes it and holds a copy: `TestAPostOnOneAbsentReplicaDoesNotOutliveAPurge`.
 
 ## What it costs
 

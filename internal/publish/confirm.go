@@ -85,8 +85,8 @@ func (j *job) changeCaution(change func(caution) caution) error {
 	})
 }
 
-// awaitConfirmation returns true once the job may go on, and false if it has been stopped.
-func (j *job) awaitConfirmation() bool {
+// awaitConfirmation returns once the job may go on, or has been stopped.
+func (j *job) awaitConfirmation() {
 	if j.isHeld() {
 		j.watchRecalls()
 	}
@@ -101,7 +101,6 @@ func (j *job) awaitConfirmation() bool {
 		case <-j.ctx.Done():
 		}
 	}
-	return j.ctx.Err() == nil
 }
 
 // lookForAnswer spares the member the question if the network has the write, or what supersedes it.
@@ -115,6 +114,9 @@ func (j *job) lookForAnswer() (final bool) {
 		return false
 	}
 	found, sure := j.FindPost(j.ctx, j.record.Author, j.record.ID)
+	if found != nil && found.Kind == posting.Post && j.Sent && j.hold() == api.ByPurge {
+		found = cmp.Or(j.retract(), found)
+	}
 	switch isPost := j.record.Kind == posting.Post; {
 	case found != nil && found.Kind == posting.Tombstone:
 		j.meet([]*posting.Record{found})
@@ -123,4 +125,25 @@ func (j *job) lookForAnswer() (final bool) {
 		return j.changeCaution(caution.madeElsewhere) == nil
 	}
 	return sure && !j.Sent // a purge may yet list a post that has partly gone out
+}
+
+// retract is for a held post that shows, because a replica took it before it had the cutoff. The purge may have missed
+// it, and yet it may be the later of the two. So a copy is held in its place, and the tombstone returned, or else nil.
+func (j *job) retract() *posting.Record {
+	post := j.record
+	signer, signs := j.secretOf(post.Author)
+	if !signs {
+		return nil
+	}
+	tombstone, _ := signer.Tombstone(post.ID) // which is the author's
+	anew, err := signer.WithPayload(post.Payload).Post(post.ID.Time().Add(time.Microsecond), post.Text)
+	if err != nil {
+		return nil
+	}
+	held := task{Record: anew.Raw, Accepted: j.Accepted, Caution: *j.caution.Load()}
+	if j.Store.Update(func(w store.Writer) error { return held.succeed(w, post.ID, anew) }) != nil {
+		return nil
+	}
+	j.wake(true)
+	return tombstone
 }

@@ -28,7 +28,7 @@ func redatedKey(id posting.ID) []byte { return append(redatedPrefix(id.Author())
 // CurrentIn returns the ID that a post of this peer has now.
 func CurrentIn(tx store.Reader, id posting.ID) posting.ID {
 	if current := tx.Get(store.Meta, redatedKey(id)); len(current) == len(id) {
-		return posting.ID(current)
+		return CurrentIn(tx, posting.ID(current))
 	}
 	return id
 }
@@ -99,9 +99,13 @@ func (j *job) redate(post *posting.Record, date time.Time) error {
 	// The first version has reached no term, so a delete of it need go to none.
 	receipt := kept{State: api.Cancelled, Record: cancelledReceipt(post).Record[:8]}
 	return j.withdraw(errRedated, func(w store.Writer, _ task) error {
-		return cmp.Or(
-			next.put(w, taskKey(anew.ID, anew.Sum)), receipt.put(w, post.ID), w.Put(store.Meta, redatedKey(post.ID), anew.ID[:]))
+		return cmp.Or(next.succeed(w, post.ID, anew), receipt.put(w, post.ID))
 	})
+}
+
+// succeed stores the task of a post that has been signed anew, and has the former ID name it.
+func (t *task) succeed(w store.Writer, former posting.ID, anew *posting.Record) error {
+	return cmp.Or(t.put(w, taskKey(anew.ID, anew.Sum)), w.Put(store.Meta, redatedKey(former), anew.ID[:]))
 }
 
 // barFirstVersion comes before a redated post is sent. A snapshot of this disk would otherwise publish it again.
