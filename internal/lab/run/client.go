@@ -131,7 +131,8 @@ func (c client) poll(id string) history.Poll {
 	entry.Op = c.call(c.now(), func(ctx context.Context, s *fleet.Session) error {
 		receipt, err := s.Client.Receipt(ctx, id)
 		// The lab's members neither purge nor cancel, so they know that neither a flag nor a backup hides that.
-		if receipt.Held == api.ByFlag || receipt.Held == api.ByCopy {
+		// They answer only after the traffic, so a held post counts as pending until then.
+		if c.now() > c.Settings.For && (receipt.Held == api.ByFlag || receipt.Held == api.ByCopy) {
 			_, _ = s.Client.Confirm(ctx, id) // or else at the next poll
 			receipt, err = s.Client.Receipt(ctx, id)
 		}
@@ -204,7 +205,9 @@ func recordAnswer[From any, To history.Post | history.Profile](answer api.Answer
 }
 
 func recordReceipt(receipt api.Receipt) history.Receipt {
-	recorded := history.Receipt{ID: receipt.ID, Time: receipt.Time, State: string(receipt.State)}
+	recorded := history.Receipt{
+		ID: receipt.ID, Time: receipt.Time, State: string(receipt.State), Held: string(receipt.Held),
+	}
 	for _, s := range receipt.Shards {
 		recorded.Shards = append(recorded.Shards, history.Placement(s))
 	}
