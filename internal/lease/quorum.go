@@ -43,7 +43,7 @@ func (d *demand) newestQuorum(reports []Report) []Report {
 // quorum finds the greatest group that accounts for every set that a member lists.
 // Dropping those whose needs are not met means that a liar who lists dead sets only excludes itself.
 func (d *demand) quorum(group []Report) []Report {
-	anchors := func(r Report) bool { return r.anchors(d.in) }
+	anchors := func(r Report) bool { return !r.VoteOnly && r.anchors(d.in) }
 	unclosed := func(s Set) bool { return d.in != sinceReforming && !closes(group, s, d.named) }
 	needed := func(s Set) bool { return d.in != voted || !d.mayOwe(s) }
 	needy := func(r Report) bool {
@@ -101,17 +101,29 @@ func (d *demand) outcome(own History, group []Report, wall time.Time) History {
 		return h
 	}
 	h.Proven, h.ProvenIn = own.Proven, own.ProvenIn
-	var dated []Set
-	for _, r := range append([]Report{{History: own}}, group...) {
-		if r.DoubtUntil > wall.Unix() || r.Asked == 0 {
-			dated, h.DoubtUntil = append(dated, r.Owed...), max(h.DoubtUntil, r.DoubtUntil)
-		}
-	}
-	if slices.ContainsFunc(h.Owed, func(s Set) bool { return !covers(dated, s) }) {
-		h.doubt(wall, Patience)
-	}
+	h.dateDebts(own, group, wall)
 	h.bound()
 	return h
+}
+
+// dateDebts gives a doubt the latest date that the group knows, so that neither a sleeper nor a newcomer lengthens
+// its day. But a liar can call any set long owed. One that is still open somewhere is a new debt, unless three owe it.
+func (h *History) dateDebts(own History, group []Report, wall time.Time) {
+	open := replicasOf(own.Open)
+	h.DoubtUntil = own.DoubtUntil
+	for _, r := range group {
+		open, h.DoubtUntil = append(open, replicasOf(r.Open)...), max(h.DoubtUntil, r.DoubtUntil)
+	}
+	isNew := func(s Set) bool {
+		debtors := 0
+		for i := range group {
+			debtors += btoi(covers(group[i].Owed, s))
+		}
+		return covers(h.Owed, s) && !covers(own.Owed, s) && debtors < ring.Quorum
+	}
+	if h.DoubtUntil == 0 || slices.ContainsFunc(open, isNew) {
+		h.doubt(wall, Patience)
+	}
 }
 
 // anchors reports whether a history reaches back far enough to say which sets could have saved writes.

@@ -3,8 +3,6 @@ package lease
 import (
 	"slices"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/peerid"
 )
 
 // Reform gives up on the open sets without their voters' leave, and marks answers partial.
@@ -32,21 +30,23 @@ func (s State) Reform(self Self, reports []Report, wall time.Time, stuck time.Du
 }
 
 // renewReformed renews among the replicas of a re-formed set, who need no other voters.
-func (s State) renewReformed(self peerid.ID, usable []Report, stuck time.Duration) (State, bool) {
+func (s State) renewReformed(self Self, usable []Report, stuck time.Duration) (State, bool) {
 	d := demand{named: s.Named, in: sinceReforming}
 	greatest := d.quorum(seconded(s.Named, usable, stuck))
 	group := d.newestQuorum(greatest)
-	if !s.mayJoin(self, group) {
+	if !s.mayJoin(self.ID, group) {
 		return s, false
 	}
-	if group[0].From != self {
+	own := s.History
+	if group[0].From != self.ID {
 		s.Owed = union(s.Owed, replicasOf(s.Open)...)
 	}
 	for _, r := range greatest {
-		s.Owed, s.DoubtUntil = union(s.Owed, r.Owed...), max(s.DoubtUntil, r.DoubtUntil)
+		s.Owed = union(s.Owed, r.Owed...)
 	}
 	s.force(greatest)
 	s.inherit(group)
+	s.dateDebts(own, greatest, self.Wall)
 	s.countWaits(usable)
 	s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
 	s.bound()

@@ -72,7 +72,7 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 	if s.Rooted && !s.Reformed() && stuck < Patience {
 		return s, false
 	}
-	return s.renewReformed(self.ID, usable, stuck)
+	return s.renewReformed(self, usable, stuck)
 }
 
 // usable returns the peer's own report, and then those that still count, newest first.
