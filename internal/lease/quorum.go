@@ -21,10 +21,12 @@ const (
 type demand struct {
 	named Set
 	in    scope
-	// heldTo is the time before which the peer has every write in that scope.
+	// heldTo is the time before which the peer has every write in that scope, or owes it.
 	heldTo time.Duration
 	// mayOwe says which replicas it would do without. It is set where the scope is voted.
 	mayOwe func(replicas Set) bool
+	// incurs says that those may be new debts.
+	incurs bool
 }
 
 // newestQuorum returns a quorum from the shortest prefix of reports that holds one, in their order.
@@ -88,20 +90,20 @@ func (d *demand) debts(group []Report) (owed []Set) {
 }
 
 // outcome returns what becomes of a peer's history when it renews through a quorum.
-func (d *demand) outcome(own History, group []Report, wall time.Time) History {
+func (d *demand) outcome(own History, self Self, group []Report) History {
 	h := History{Rooted: d.in == unbroken, Proven: true, Active: true}
 	if d.in == unbroken {
 		return h
 	}
 	h.inherit(group)
-	if d.in == voted {
-		h.Owed = union(d.uncopied(&History{Owed: own.Owed}, group), d.debts(group)...)
+	if d.heldTo == 0 && group[0].From != self.ID {
+		own.Open, own.Owed, own.DoubtUntil = nil, nil, 0 // the group accounts for all of the past by itself
 	}
-	if len(h.Owed) == 0 {
+	if h.Owed = union(d.debts(group), d.uncopied(&History{Owed: own.Owed}, group)...); len(h.Owed) == 0 {
 		return h
 	}
 	h.Proven, h.ProvenIn = own.Proven, own.ProvenIn
-	h.dateDebts(own, group, wall)
+	h.dateDebts(own, group, self.Wall)
 	h.bound()
 	return h
 }
@@ -114,13 +116,7 @@ func (h *History) dateDebts(own History, group []Report, wall time.Time) {
 	for _, r := range group {
 		open, h.DoubtUntil = append(open, replicasOf(r.Open)...), max(h.DoubtUntil, r.DoubtUntil)
 	}
-	isNew := func(s Set) bool {
-		debtors := 0
-		for i := range group {
-			debtors += btoi(covers(group[i].Owed, s))
-		}
-		return covers(h.Owed, s) && !covers(own.Owed, s) && debtors < ring.Quorum
-	}
+	isNew := func(s Set) bool { return covers(h.Owed, s) && !covers(own.Owed, s) && debtors(s, group) < ring.Quorum }
 	if h.DoubtUntil == 0 || slices.ContainsFunc(open, isNew) {
 		h.doubt(wall, Patience)
 	}

@@ -31,3 +31,14 @@ func TestADebtKeepsItsDateOnTheWordOfThree(t *testing.T) {
 		}
 	}
 }
+
+func TestASleeperOwesNoSetThatTheOthersHaveRetired(t *testing.T) {
+	retired, named := setOf(20, 21, 22, 0, 1, 2, 3, 4, 5), setOf(0, 1, 2, 3, 4, 5, 6, 7, 8)
+	self, fellows := Self{ID: idOf(0), Wall: noon}, reports(caughtUp, 1, 2, 3, 4, 5)
+	if state, ok := Founded(retired).Rename(named, now-Term/2).Renew(self, fellows, now, Grace); ok {
+		t.Errorf("it renews before its last report has expired: %v", &state.History)
+	}
+	if state, ok := Founded(retired).Rename(named, now-2*Term).Renew(self, fellows, now, Grace); !ok || state.Partial() {
+		t.Errorf("renewed %t: %v", ok, &state.History)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/ring"
 )
 
 const (
@@ -59,12 +60,17 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 		return s, false
 	}
 	usable := s.usable(self, reports, now)
+	outrun := false
 	for _, d := range s.demands(usable, stuck) {
+		if d.incurs && outrun {
+			break // others do without its old sets, so it waits to join them
+		}
 		group := d.newestQuorum(usable)
 		if !s.mayJoin(self.ID, group) {
+			outrun = outrun || group != nil
 			continue
 		}
-		s.History = d.outcome(s.History, group, self.Wall)
+		s.History = d.outcome(s.History, self, group)
 		s.countWaits(usable)
 		s.AsOf = max(s.AsOf, group[len(group)-1].Asked)
 		return s, true
@@ -96,26 +102,39 @@ func (s *State) demands(reports []Report, stuck time.Duration) []demand {
 		heldTo = s.AsOf
 	}
 	demands := []demand{{named: s.Named, in: unbroken}, {named: s.Named, in: whole}}
-	if s.DoubtUntil == 0 {
-		demands[0].heldTo, demands[1].heldTo = heldTo, heldTo
+	if s.DoubtUntil != 0 || stuck >= Grace {
+		shared := func(set Set) bool { return debtors(set, reports) >= ring.Quorum }
+		demands = append(demands, demand{named: s.Named, in: voted, mayOwe: shared})
 	}
-	owing := func(mayOwe func(Set) bool) {
-		demands = append(demands, demand{named: s.Named, in: voted, heldTo: heldTo, mayOwe: mayOwe})
+	if s.DoubtUntil == 0 {
+		for i := range demands {
+			demands[i].heldTo = heldTo
+		}
+	}
+	owing := func(incurs bool, mayOwe func(Set) bool) {
+		demands = append(demands, demand{named: s.Named, in: voted, heldTo: heldTo, mayOwe: mayOwe, incurs: incurs})
 	}
 	if s.DoubtUntil != 0 {
-		owing(func(set Set) bool { return covers(s.Owed, set) })
+		owing(false, func(set Set) bool { return covers(s.Owed, set) })
 	}
 	if stuck >= Grace {
-		owing(s.lists)
+		owing(true, s.lists)
 	}
 	// A peer that has seen no change itself has more reason to doubt the others' word.
 	if unmoved := s.Rooted && s.DoubtUntil == 0 && len(s.Open) == 0; stuck >= Patience || stuck >= Grace && !unmoved {
-		owing(func(set Set) bool { return s.lists(set) || listers(set, reports) > 1 })
+		owing(true, func(set Set) bool { return s.lists(set) || listers(set, reports) > 1 })
 	}
 	if stuck >= Suspicion {
-		owing(func(Set) bool { return true })
+		owing(true, func(Set) bool { return true })
 	}
 	return demands
+}
+
+func debtors(s Set, reports []Report) (n int) {
+	for i := range reports {
+		n += btoi(covers(reports[i].Owed, s))
+	}
+	return n
 }
 
 func listers(s Set, reports []Report) (n int) {
@@ -133,5 +152,6 @@ func (s *State) mayJoin(self peerid.ID, group []Report) bool {
 		return false
 	}
 	witness := s.Named.Has(self) || slices.ContainsFunc(s.Open, func(open Set) bool { return open.Has(self) })
-	return group[0].From == self || !witness || len(s.Open) == 0 || group[len(group)-1].Asked >= s.Since+Term
+	return group[0].From == self || !witness || len(s.Open)+len(s.Owed) == 0 ||
+		group[len(group)-1].Asked >= s.Since+Term
 }
