@@ -26,8 +26,9 @@ the hand-over over would lose the children. Any holder with the history stops th
 - Counting the signatures of any peer that had lately been near, once an offer was overdue. Asking the holders covers the same cases.
 - Making a replica that may have missed a re-forming wait on an unproven offer for ever. One inventor could then have held up its roll call.
 
-**Nearly missed.** The replicas on the other side of a cut are in none of our sets, and may lie beyond the seventh place. So an overdue offer counts any three
-partners. A liar can list accomplices as partners, which is why that must wait until the range has no whole lease without it.
+**Too lenient.** The replicas on the other side of a cut are in none of our sets, so an overdue offer first counted any three partners. A hand-over schedule with two inventors a set,
+two crashes and three pauses then left two words with an invented hand-over, and flagged: a range in doubt calls the roll, and so polls every liar nearby. Now only a replica with a break
+counts so, and only if no witness denies it. A holder that is too busy to answer counts as denying (`TestTwoInventorsAndAnAccompliceThatIsNoHolderForceNothing`).
 
 **Missed.** An independent, model-run test then lost 60 posts with no liar. In a network of three, a stand-in signed while a member was off, and had left when that came back.
 The member had a history, so it passed the offer over and denied it to every newcomer. Removing the rule for absentees had gone too far. A replica with a break now denies nothing,

@@ -55,10 +55,13 @@ func (k *handoverKeeper) gather(peers []peerid.Peer, request wire.Endorse, patie
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(k.r.ctx, patience)
 	defer cancel()
-	replies := make(chan endorsed, len(peers))
+	replies, present := make(chan endorsed, len(peers)), k.presentHolders(request.Shard.Position())
 	for _, p := range peers {
 		calls.Go(func() {
-			reply, _ := wire.EndorseMethod.Call(ctx, k.r.Endpoint, p, request) // a failure signs and denies nothing
+			reply, err := wire.EndorseMethod.Call(ctx, k.r.Endpoint, p, request)
+			if err != nil { // it may be a witness that is busy, so nothing is believed until it answers or is evicted
+				reply.Witness = present.Has(p.ID)
+			}
 			replies <- endorsed{reply, p.ID}
 		})
 	}
@@ -91,8 +94,10 @@ func (k *handoverKeeper) serveEndorse(_ context.Context, from peerid.Peer, ask w
 	switch {
 	case len(ask.Handovers) > wire.MaxEndorsed:
 		return wire.Endorsed{}, transport.ErrTooLarge
-	case in == nil || !s.Valid() || !k.r.nearby(from):
+	case !s.Valid() || !k.r.nearby(from):
 		return wire.Endorsed{}, errNoHolder
+	case in == nil:
+		return wire.Endorsed{}, nil
 	}
 	endorsed := wire.Endorsed{Witness: in.Rooted && in.BrokenUntil == 0 && in.held()}
 	// Proposals come singly, and judging one may take a scan of the shard.
@@ -139,13 +144,17 @@ func replicasOf(in *stretch) (replicas []peerid.Peer) {
 	return replicas
 }
 
-// holdersOf returns a stretch's replicas and standbys.
-func (k *handoverKeeper) holdersOf(in *stretch) []peerid.Peer {
-	var holders []peerid.Peer
-	for _, m := range k.r.Overlay.View().Successors(in.Hi, window) {
+// presentHolders returns the replicas and standbys that the view gives.
+func (k *handoverKeeper) presentHolders(at ring.Position) (holders lease.Set) {
+	for _, m := range k.r.Overlay.View().Successors(at, window) {
 		holders = append(holders, m.Peer)
 	}
-	return withPeers(holders, replicasOf(in)...)
+	return holders
+}
+
+// holdersOf adds the replicas of the sets that a stretch has yet to retire.
+func (k *handoverKeeper) holdersOf(in *stretch) []peerid.Peer {
+	return withPeers(k.presentHolders(in.Hi), replicasOf(in)...)
 }
 
 func withPeers(peers []peerid.Peer, more ...peerid.Peer) []peerid.Peer {

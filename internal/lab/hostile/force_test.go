@@ -94,3 +94,29 @@ func TestAHandoverThatWasForcedOnOneReplicaHidesNothing(t *testing.T) {
 		w.expect([]string{receipt.ID})
 	})
 }
+
+// Two crashes leave the range without a lease but by the inventors' reports, and have the third inventor polled.
+func TestTwoInventorsAndAnAccompliceThatIsNoHolderForceNothing(t *testing.T) {
+	simulate(t, 24, func(w *world) {
+		var begun atomic.Bool
+		members := w.from(wordShard().Position())
+		listed := lease.Set{members[0].peer(), members[1].peer(), members[12].peer()}
+		w.corrupt([]*device{members[0], members[1], members[12]}, offerOnceSet(&begun, inventions()[0]))
+		w.corrupt(members[:1], []trick{on(wire.PollMethod, func(c pollCall) (wire.Polled, error) {
+			polled, err := c.honest()
+			for i := 0; i < len(polled.Stretches) && begun.Load(); i++ {
+				polled.Stretches[i].History.Open = []lease.Set{listed}
+			}
+			return polled, err
+		})})
+		w.start()
+		w.publish(3)
+		begun.Store(true)
+		members[2].host.Unplug()
+		members[3].host.Unplug()
+		time.Sleep(6 * due)
+		if invented := w.handoversOn(members[4]); invented > 0 {
+			w.Errorf("an honest replica has %d invented hand-overs", invented)
+		}
+	})
+}

@@ -126,7 +126,7 @@ func (b *Book) Urge(in wire.Span, v View, now time.Duration) (passedOver bool) {
 		if !o.overdue {
 			o.overdue, o.due = true, now
 		}
-		if !o.believable(v) && !o.proven(v) {
+		if !o.believable(v) {
 			o.stage, passedOver = PassedOver, true
 			delete(b.open, key)
 		}

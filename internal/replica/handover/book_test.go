@@ -50,7 +50,8 @@ func TestWhatBecomesOfAnOverdueOffer(t *testing.T) {
 		stage          Stage
 	}{
 		"two fellows'":               {replica, []byte{1, 2}, false, false, PassedOver},
-		"three from across a cut":    {replica, []byte{1, 8, 9}, true, true, Open},
+		"with an accomplice":         {replica, []byte{1, 2, 9}, false, false, PassedOver},
+		"from across a cut":          {returner, []byte{7, 8, 9}, false, true, Open},
 		"two fellows' after a break": {returner, []byte{1, 2}, false, true, Open},
 		"the same, but denied":       {returner, []byte{1, 2}, true, false, Stalled},
 		"one fellow's after a break": {returner, []byte{1}, false, false, PassedOver},

@@ -52,20 +52,22 @@ func (o *offer) endorse(more shard.Seal) {
 	}
 }
 
-// proven reports whether three holders have signed the hand-over, or three replicas have it. Any fellow can make us
-// poll its accomplices, so other partners, such as those across a cut, count only once we cannot do without them.
-func (o *offer) proven(v View) bool {
-	holders := 0
+// support counts the holders that have signed the hand-over, or the replicas that have it.
+// Any fellow can make us poll its accomplices, so other partners do not count.
+func (o *offer) support(v View) int {
+	replicas := 0
 	for _, id := range o.from {
-		if o.overdue || slices.Contains(v.Replicas, id) {
-			holders++
+		if slices.Contains(v.Replicas, id) {
+			replicas++
 		}
 	}
-	return max(len(o.entry.Seal), holders) >= ring.Quorum
+	return max(len(o.entry.Seal), replicas)
 }
 
-// believable reports whether a replica that cannot know the signers takes the hand-over unproven, if nobody who could
-// know denies it. A true one that it left would be lost. All holders may have had a break, so one liar must not do.
+func (o *offer) proven(v View) bool { return o.support(v) >= ring.Quorum }
+
+// believable reports whether a replica that cannot know the signers takes the hand-over unproven, if no witness
+// denies it. A true one that it left would be lost. Its third signer may have left, or all three be across a cut.
 func (o *offer) believable(v View) bool {
-	return o.overdue && (v.Stranger || v.Absent && max(len(o.entry.Seal), len(o.from)) > 1)
+	return o.overdue && (v.Stranger || v.Absent && (o.support(v) >= ring.Quorum-1 || len(o.from) >= ring.Quorum))
 }

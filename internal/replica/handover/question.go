@@ -23,7 +23,7 @@ const (
 
 // Answer is what a shard's holders said about one hand-over.
 type Answer struct {
-	// Seal has their verified signatures, and Denied says that a witness gave none.
+	// Seal has their verified signatures, and Denied says that a witness gave none, or may have been silent.
 	Seal   shard.Seal
 	Denied bool
 }
