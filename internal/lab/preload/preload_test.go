@@ -59,6 +59,10 @@ func contents(s store.Store) map[string]string {
 	entries := map[string]string{}
 	_ = s.View(func(r store.Reader) error {
 		r.Ascend(store.Postings, nil, nil, func(key, value []byte) bool {
+			if e := must(shard.Decode(key, value)); e.Seal != nil {
+				e.Seal = nil // it says only who signed first, and is of no use once those have left
+				_, value = e.Encode()
+			}
 			if position, _ := shard.SplitKey(key); shard.Value(value).Shard(position).Content() != shard.Claims {
 				entries[string(key)] = string(value)
 			}
