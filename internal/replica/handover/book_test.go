@@ -68,7 +68,7 @@ func TestWhatBecomesOfAnOverdueOffer(t *testing.T) {
 		b.Urge(everywhere, c.View, late)
 		asked := b.Questions(late)
 		copied := len(asked) > 0 && len(b.Hear(asked[0], answers, c.View, late)) > 0
-		if stage := b.StageOf(peerid.ID{1}, everywhere); copied != c.copied || stage != c.stage {
+		if stage := b.StageOf(peerid.ID{c.partners[0]}, everywhere); copied != c.copied || stage != c.stage {
 			t.Errorf("%s: copied is %t, and the stage %d", name, copied, stage)
 		}
 	}
