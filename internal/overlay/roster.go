@@ -93,7 +93,8 @@ func (o *Overlay) Trouble(ctx context.Context) (Account, bool) {
 	if len(f.troubled) == 0 {
 		return Account{}, false
 	}
-	if now := o.clock.Elapsed(); now >= f.hearsayUntil { // a status may be asked for many times a second
+	// A status may be asked for many times a second, and by a caller that cannot wait.
+	if now := o.clock.Elapsed(); now >= f.hearsayUntil && ctx.Err() == nil {
 		troubled := slices.Clone(f.troubled)
 		f.hearsayUntil = now + roundTime
 		o.mu.Unlock()

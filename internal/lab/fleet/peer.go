@@ -16,6 +16,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -200,6 +201,12 @@ func (p *Peer) Status(ctx context.Context) (api.Status, error) {
 
 // status notes the peer's place, which it tells only once it knows that it may store.
 func (p *Peer) status(ctx context.Context, client Client) (api.Status, error) {
+	if _, inProcess := client.(*node.Node); inProcess {
+		// With time to spare it would ask its neighbours, and thousands of peers are read in turn.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(context.WithoutCancel(ctx))
+		cancel()
+	}
 	status, err := client.Status(ctx)
 	if err == nil && status.Role != api.Client {
 		p.mu.Lock()

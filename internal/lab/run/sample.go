@@ -49,23 +49,15 @@ func (r *runner) startSampling() (stop func()) {
 	s := &sampler{runner: r, readings: make([]reading, peers), duties: make([]history.Duty, peers)}
 	ctx, cancel := context.WithCancel(r.ctx)
 	var running sync.WaitGroup
+	if r.Settings.Mode != scenario.Virtual {
+		// Apart from the rest, so that a peer that hangs cannot keep the machine from being judged.
+		s.effort = r.readEffort()
+		running.Go(func() { r.everySecond(ctx, s.sampleMachine) })
+	}
 	running.Go(func() {
-		if r.Settings.Mode != scenario.Virtual {
-			s.effort = r.readEffort()
-		}
 		s.readPeers()
 		s.last = r.now()
-		// On whole seconds, so that the samples of several machines add up.
-		for {
-			at := r.now().Truncate(time.Second)
-			if at <= r.now() {
-				at += time.Second
-			}
-			if !quorum.Sleep(ctx, at-r.now()) {
-				return
-			}
-			s.sample(at)
-		}
+		r.everySecond(ctx, s.sample)
 	})
 	return func() {
 		cancel()
@@ -75,10 +67,21 @@ func (r *runner) startSampling() (stop func()) {
 	}
 }
 
-func (s *sampler) sample(at time.Duration) {
-	if s.Settings.Mode != scenario.Virtual {
-		s.sampleMachine(at)
+// everySecond keeps to whole seconds, so that the samples of several machines add up.
+func (r *runner) everySecond(ctx context.Context, sample func(at time.Duration)) {
+	for {
+		at := r.now().Truncate(time.Second)
+		if at <= r.now() {
+			at += time.Second
+		}
+		if !quorum.Sleep(ctx, at-r.now()) {
+			return
+		}
+		sample(at)
 	}
+}
+
+func (s *sampler) sample(at time.Duration) {
 	s.recordMembers()
 	now := s.now()
 	s.readPeers()
