@@ -51,7 +51,7 @@ It now also runs when a census hears every voter, and all of them borrow.
 ## Large networks
 
 From 435 members on no re-formed set saves, so a lease is proof enough, and a split need flag nothing else. In a prototype, 52 of 150 peers with sparse tables vanished:
-flags on words that kept three replicas fell from 420 of 492 to none. Near 435 the other side may take itself for small, so a peer relies on this only from 512 on, and on its voters' word for the next day.
+flags on words that kept three replicas fell from 420 of 492 to none. Near 435 the other side may take itself for small, so a peer relies on this only from 512 on, and on its voters' word for the next day. A test showed that one sample of six soon gave that word where 42% of the voters did not, so it is added up over censuses.
 
 That was wrong among liars. Both halves of a cut had a standing with 40%, and one voter that reached both made five of nine on each: one half saved, and the other answered whole without the post.
 Flagging unless seven voters are present would bear two liars, but leaves 19% of ranges whole when 42% are lost (computed). Instead the roles are swapped in a large network:
