@@ -86,7 +86,8 @@ inline endLease() {
 #define witnesses(q, s) (has(heard, q) && (peer[q].rooted || peer[q].informed || has(peer[q].open, s)))
 #define copied(s)       (witnesses(s, s) && peer[s].steady)
 #define paid(s)         (copied(s) || !rule(PAY_WHEN_RENAMED) && peer[s].holds <= me.holds)
-#define leftLongAgo(q, s) (s != peer[q].named && (has(past[q * SETS + s], _pid) || me.leased && !rule(LEFT_BEFORE)))
+#define keepsDebts      (has(heard, _pid) || me.owed == 0)
+#define leftLongAgo(q, s) (s != peer[q].named && keepsDebts && (has(past[q * SETS + s], _pid) || me.leased && !rule(LEFT_BEFORE)))
 
 /* Any poll may be lost, so trying every group of reports covers the greatest group too. */
 inline gather() {
@@ -171,7 +172,11 @@ end:	do
 	INVENT(0) INVENT(1) INVENT(2)
 
 	:: atomic {
-		me.named == _pid || has(STANDBYS, _pid) -> heard = one(_pid);
+		me.named == _pid || has(STANDBYS, _pid) ->
+		if
+		:: heard = one(_pid)
+		:: me.open == one(me.named) /* it may take the word of a group that leaves it out */
+		fi;
 		MAYBE_POLL(0); MAYBE_POLL(1); MAYBE_POLL(2); MAYBE_POLL(3);
 		d_step { renew(); skip }
 	}
