@@ -95,6 +95,8 @@ type Roll struct {
 	// Members are those of the view from the range onwards. Whole says that they go all the way round.
 	Members []standing.Member
 	Whole   bool
+	// Retired are gone for good. They count as unheard only in a set that is owed.
+	Retired []standing.Member
 	// Present has the caller first.
 	Present []Present
 	Place   func(peerid.Peer) ring.Position
@@ -163,7 +165,8 @@ func (s State) Call(roll Roll, wall time.Time) (State, Progress) {
 		restored = restoredSince(roll.Present, s.RollSince(), true)
 	}
 	unheard := len(t.unheard)
-	progress.Ask, progress.Unheard = t.ask, unheard+max(restored, distrusted(roll.Present, unheard > 0))
+	progress.Ask = t.ask
+	progress.Unheard = unheard + max(restored, distrusted(roll.Present, unheard > 0, t.missesOnlyTheRetired()))
 	if done && progress.Unheard < ring.Quorum && !slices.ContainsFunc(s.Owed, roll.mostlyCopies) {
 		s.History, s.called = Founded(nil).History, wall.Add(DoubtLasts).Unix()
 	} else if done && unheard < ring.Quorum {
@@ -189,6 +192,16 @@ type tally struct {
 
 func (t *tally) counted(tag uint32) bool { return t.present[tag] != nil || t.unheard[tag] }
 
+func (t *tally) missesOnlyTheRetired() bool {
+	retired := map[uint32]bool{}
+	for _, m := range t.roll.Retired {
+		if t.unheard[Tag(m.ID)] {
+			retired[Tag(m.ID)] = true
+		}
+	}
+	return len(retired) > 0 && len(retired) == len(t.unheard)
+}
+
 func (t *tally) miss(m standing.Member) {
 	t.ask, t.unheard[Tag(m.ID)] = append(t.ask, m), true
 }
@@ -201,7 +214,8 @@ func (s *State) countNamed(t *tally, lone bool) {
 		}
 	}
 	for _, a := range s.absentees(t.roll, t.walked, lone) {
-		if t.counted(a.Peer) {
+		retired := slices.ContainsFunc(t.roll.Retired, func(m standing.Member) bool { return Tag(m.ID) == a.Peer })
+		if retired || t.counted(a.Peer) {
 			continue
 		}
 		t.unheard[a.Peer] = true
