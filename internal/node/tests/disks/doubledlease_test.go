@@ -1,0 +1,38 @@
+package disks_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	. "github.com/murmur-search/murmur/internal/lab/world"
+	"github.com/murmur-search/murmur/internal/lease"
+)
+
+// The original's two fellows are still whole from before the cut, so only their leases can stop them.
+func TestAnOriginalAndItsCopyRenewNoLeasesOnBothSidesOfACut(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			OverDays(t, 5, seed, func(t *testing.T, c *Calendar) {
+				original := c.Peers[2]
+				c.Restart(original)
+				time.Sleep(30 * time.Second)
+				d := copyThirdPeer(c, true)
+				Offline(original, true)
+				time.Sleep(20 * time.Second)
+				c.Start(d.clone)
+				time.Sleep(75 * time.Second)
+				c.Part(d.sides[0], d.sides[1])
+				Offline(original, false)
+				time.Sleep(lease.Term)
+				for range 15 {
+					time.Sleep(time.Second)
+					_, here := d.sides[0][0].Serving(0)
+					if _, there := d.sides[1][0].Serving(0); here && there {
+						t.Fatal("both sides have leases")
+					}
+				}
+			})
+		})
+	}
+}
