@@ -45,15 +45,18 @@ func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next
 }
 
 // entrust lets a voter outside the window leave its past to the replicas. It keeps no copy from then on.
-func (l *leasing) entrust(s stretch, now time.Duration) []stretch {
-	pieces := l.cutToReports(s)
-	for i := range pieces {
-		s := &pieces[i]
-		if state, ok := s.Entrust(l.reportsOn(s, now).named); ok {
+// One that has been pushed out forgets the stretch only then, since a stuck range may need its vote at any time.
+func (l *leasing) entrust(whole stretch, now time.Duration) (kept []stretch) {
+	for _, s := range l.cutToReports(whole) {
+		state, ok := s.Entrust(l.reportsOn(&s, now).named)
+		if ok {
 			s.State, s.bare, s.confirmed, s.stuck = state, true, nil, time.Time{}
 		}
+		if !ok || s.votes() {
+			kept = append(kept, s)
+		}
 	}
-	return pieces
+	return kept
 }
 
 // resting reports whether an attempt to renew would be wasted. After a cut there are hundreds of

@@ -59,9 +59,16 @@ func (s *stretch) held() bool { return s.rank < window && !s.bare }
 
 func (s *stretch) votes() bool { return s.rank < ring.Voters }
 
-// entrusting reports whether the peer is a voter outside the window that is due to hear from the replicas.
+// overstays reports whether the peer has been pushed out for longer than a range needs it, unless that is stuck.
+func (s *stretch) overstays() bool { return !s.votes() && time.Since(s.left) >= witnessFor }
+
+// expired reports whether to forget the stretch unasked. A restarted peer's history only holds up roll calls.
+func (s *stretch) expired() bool { return s.overstays() && !s.Proven }
+
+// entrusting reports whether the peer is outside the window, and due to hear from the replicas.
 func (s *stretch) entrusting(now time.Duration) bool {
-	return s.votes() && !s.held() && (!s.bare || !s.Entrusted()) && now >= s.EntrustFrom()
+	due := s.votes() && !s.held() && (!s.bare || !s.Entrusted()) || s.overstays()
+	return due && now >= s.EntrustFrom()
 }
 
 // isReplica reports whether a peer is one in the named set or an open one.
@@ -175,7 +182,7 @@ func (t *table) redraw(view *overlay.View, self ring.Position, now time.Duration
 				if s.votes() {
 					s.left = time.Now()
 				}
-				if s.rank = rank; s.votes() || time.Since(s.left) < witnessFor {
+				if s.rank = rank; !s.expired() {
 					s.rename(named, wary, now)
 					s.name, s.writeName, s.tried = name, writeName, 0
 					if s.bare {

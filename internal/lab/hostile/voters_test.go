@@ -52,9 +52,7 @@ func TestASetThatLosesThreeSavesAgainAndFlagsWhatTheyHeld(t *testing.T) {
 		onlyTheirs := w.publish(1)[0]
 		w.writer.host.Unplug() // or it would go on to a fourth
 		w.writer = w.from(wordShard().Position())[50]
-		for _, d := range lost {
-			d.host.SetState(simnet.Asleep)
-		}
+		setState(lost, simnet.Asleep)
 		time.Sleep(time.Second)
 		deaf.Store(false)
 
@@ -87,7 +85,7 @@ func TestThreeReplicasWithoutMostVotersLoseTheirLeases(t *testing.T) {
 func TestSteadyReplicasConfirmTheirProposalsAtOnce(t *testing.T) {
 	simulate(t, 14, func(w *world) {
 		var stalled atomic.Bool
-		w.corrupt(w.members, shun(transport.ErrBusy, func(anyCall) bool { return stalled.Load() }, wire.PollMethod.Code))
+		w.corrupt(w.members, refusePolls(&stalled))
 		w.start()
 		replicas := w.replicas(wordShard())
 		gone, rest := replicas[0], replicas[1:]
@@ -121,21 +119,58 @@ func TestARangeAmongThreeLiarsIsWholeAgainAfterNaps(t *testing.T) {
 		w.start()
 		saved := w.publish(3)
 		time.Sleep(due)
-		for _, sleepers := range [][]*device{near[:1], near[1:2], near[5:6]} {
-			for _, d := range sleepers {
-				d.host.SetState(simnet.Asleep)
-			}
+		sleepers := []*device{near[0], near[1], near[5]}
+		for _, d := range sleepers {
+			d.host.SetState(simnet.Asleep)
 			time.Sleep(time.Minute)
 		}
-		for _, d := range []*device{near[0], near[1], near[5]} {
+		for _, d := range sleepers {
 			d.host.SetState(simnet.Awake)
 			time.Sleep(3 * due)
 		}
-		for _, d := range honestOf(near[:ring.Replicas]) {
-			reply := must(wire.ReadMethod.Call(w.ctx, w.reader.Client().Endpoint, d.peer(), largestRead(wordShard())))
-			if !reply.Serving || reply.Body.Partial || len(reply.Body.Records) != len(saved) {
-				w.Errorf("a replica serves %d posts (partial: %t)", len(reply.Body.Records), reply.Body.Partial)
-			}
-		}
+		w.expectWholePages(honestOf(near[:ring.Replicas]), len(saved))
 	})
+}
+
+func TestStandInsKeepTheirVotesWhileARangeIsStuck(t *testing.T) {
+	simulate(t, 16, func(w *world) {
+		near := w.from(wordShard().Position())
+		var firstMute, restMute atomic.Bool
+		w.corrupt(near[:3], refusePolls(&firstMute))
+		w.corrupt(near[3:7], refusePolls(&restMute))
+		w.start()
+		saved := w.publish(1)
+		sleepers := near[7:ring.Voters]
+		setState(sleepers, simnet.Asleep)
+		time.Sleep(time.Minute)
+		firstMute.Store(true)
+		restMute.Store(true)
+		time.Sleep(due)
+		setState(sleepers, simnet.Awake)
+		time.Sleep(3 * time.Minute)
+		// The stand-ins' set now has five voters only with those two.
+		firstMute.Store(false)
+		time.Sleep(due)
+		w.expectWholePages(near[:2], len(saved))
+	})
+}
+
+func refusePolls(while *atomic.Bool) []trick {
+	return shun(transport.ErrBusy, func(anyCall) bool { return while.Load() }, wire.PollMethod.Code)
+}
+
+func setState(devices []*device, state simnet.State) {
+	for _, d := range devices {
+		d.host.SetState(state)
+	}
+}
+
+func (w *world) expectWholePages(replicas []*device, posts int) {
+	w.Helper()
+	for _, d := range replicas {
+		reply := must(wire.ReadMethod.Call(w.ctx, w.reader.Client().Endpoint, d.peer(), largestRead(wordShard())))
+		if page := &reply.Body; !reply.Serving || page.Partial || len(page.Records) != posts {
+			w.Errorf("a replica has %d posts (serving: %t, partial: %t)", len(page.Records), reply.Serving, page.Partial)
+		}
+	}
 }
