@@ -1,0 +1,67 @@
+# More members vote than store
+
+**Problem.** From 435 members on, a set that lost three replicas saved nothing until one returned, and a post needs some 17 sets.
+In one storm on 1,000 peers 6.9% of posts waited over 30 s for that, and part of one range saved nothing for over eight minutes.
+
+All runs below are in virtual time, one a seed. A probe looked at 6,000 points of the ring each second, and printed the holders' histories wherever no three could acknowledge.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Let re-formed sets save on a share of a census | Shares of different tables need not overlap. It gave wrong answers in 5 of 3,600 stories. |
+| 31 witnesses license each peer | It held among honest peers. One lying witness silenced 71 of 100 honest sets in a simulation, and the repairs cost most of the gain. |
+| Seven voters | Built, as `ring.Voters = 7`. |
+| **Nine voters** | Built. Nobody saves without most of the old voters, so no timer or census is part of the argument. |
+
+    murmur-lab run storm --mode virtual --peers 1000 --for 2m --seed 11 --posts FILE --set data=10 --set warmup=20s --set lead-in=5s
+
+| Voters | Saved: p95, p99, p99.9 | Flagged, of 9,336 | Membership, kbit/s a peer | Polls, bytes/s a peer | Repair against lost | First stop in `nightfall --seed 1` |
+|--:|---|--:|--:|--:|--:|--:|
+| 5 | 4.8, 33, 47 s | 37 | 14.2 | 647 | 3.5 | 84 s |
+| 7 | 3.7, 6.5, 11 s | 11 | 16.3 | 849 | 4.5 | 48 s |
+| 9 | 3.7, 7.6, 11 s | 11 | 19.0 | 1,181 | 4.7 | under 16 s |
+
+That storm does not tell seven from nine. The last column does, since four neighbours fell asleep together there.
+A simulation of naps with 0.8% silent liars held 0.3% of posts for over 30 s with seven, and 0.03% with nine. The target is 0.1%, so nine it is.
+
+## The range that stayed stuck
+
+`murmur-lab run nightfall --mode virtual --peers 1000 --for 15m --seed 1 --set data=10` has a silent, a flooding and a misleading peer within seven places.
+Three minutes in, four of their honest neighbours fall asleep. Four things then kept the range from recovering.
+
+1. **All owed sets had to be satisfied at one moment,** and each further nap added one. Now each debt is paid by itself.
+2. **A caught liar counted as a witness only while the lease was in need,** and a re-formed set's never is. Sets with two honest members so stayed owed with everyone awake.
+   No roll call ended that, since it never heard the three. Now a liar also counts while a set is owed.
+3. **A set that owed anything saved nothing.** Now only one whose voters have not closed it does.
+4. **Stand-ins forgot.** This showed only once the others were mended. The sleepers' return pushed their stand-ins out, who dropped the stretch two minutes later.
+   Sets with those voters could then never be closed. Now they forget only when three replicas say that they have gone on.
+
+Sets that were passed over must still be closed at one moment, and every voter lists each set that it named meanwhile. Beside three liars each takes four of six honest voters.
+Remembering closures would cure that, but needs rules that the model lacks. Counting a second liar's vote was rejected: two groups of three honest voters could then each go on.
+
+## Sets that stayed proposed
+
+Partners' proposals counted only after 4 s without a change among the 30 nearest members. The eviction that made the proposal was such a change, and in a storm the next often came within those seconds.
+The calm guards against sets that nobody can witness, which takes restarted peers or a re-forming. Steady peers' proposals now count at once. Its gain in the storm was not measured by itself.
+
+## What the polls cost
+
+These are on 300 peers for 50 s, seed 12, with no event. A count by cause showed that half of all polls were early ones, after a change of set or for an ageing lease.
+
+| Change | Polls a second a peer | Bytes/s | Kept |
+|---|--:|--:|---|
+| Nine voters | 2.27 | 1,133 | |
+| Early polls only to partners that have yet to agree | 1.82 | 962 | yes |
+| That, and no spare voter is asked while in need | 1.75 | 934 | no: too little gain for a slower change beside a stall |
+| Those, and no votes from partners that are polled anyway | 2.06 | 967 | no |
+
+Of what is left, about 45% is packets' overhead and resends, 24% reports, and 12% tags of new entries. Polls are 43% of upkeep.
+Polls that go both ways in one exchange would save some 4% of upkeep (computed), and the answering side would learn nothing about when the other's report was made. They were not built.
+Naming peers in reports by short tags would save some 6%.
+
+## Wrong guesses
+
+- **A debt's date could be taken from any fellow.** One lying voter called the sleepers' set nearly a day owed, and whole answers then lacked their post. An independent, model-run test found it.
+- **Owing is always better than waiting.** A sleeper woke with a set that the others had retired hours before, took it for a debt, and began the range's day anew.
+- **A peer may drop its debts when a quorum does without them.** Not if it has also skipped sets because its own lease covers them: that lease covers them only together with its debts. Story 59 caught it.
