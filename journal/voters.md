@@ -63,5 +63,6 @@ Naming peers in reports by short tags would save some 6%.
 ## Wrong guesses
 
 - **A debt's date could be taken from any fellow.** One lying voter called the sleepers' set nearly a day owed, and whole answers then lacked their post. An independent, model-run test found it.
+  It then did the same with two accomplices from elsewhere on the ring, until only replicas' word counted.
 - **Owing is always better than waiting.** A sleeper woke with a set that the others had retired hours before, took it for a debt, and began the range's day anew.
 - **A peer may drop its debts when a quorum does without them.** Not if it has also skipped sets because its own lease covers them: that lease covers them only together with its debts. Story 59 caught it.

@@ -103,20 +103,22 @@ func (d *demand) outcome(own History, self Self, group []Report) History {
 		return h
 	}
 	h.Proven, h.ProvenIn = own.Proven, own.ProvenIn
-	h.dateDebts(own, group, self.Wall)
+	h.dateDebts(own, d.named, group, self.Wall)
 	h.bound()
 	return h
 }
 
 // dateDebts gives a doubt the latest date that the group knows, so that neither a sleeper nor a newcomer lengthens
 // its day. But a liar can call any set long owed. One that is still open somewhere is a new debt, unless three owe it.
-func (h *History) dateDebts(own History, group []Report, wall time.Time) {
+func (h *History) dateDebts(own History, named Set, group []Report, wall time.Time) {
 	open := replicasOf(own.Open)
 	h.DoubtUntil = own.DoubtUntil
 	for _, r := range group {
 		open, h.DoubtUntil = append(open, replicasOf(r.Open)...), max(h.DoubtUntil, r.DoubtUntil)
 	}
-	isNew := func(s Set) bool { return covers(h.Owed, s) && !covers(own.Owed, s) && debtors(s, group) < ring.Quorum }
+	isNew := func(s Set) bool {
+		return covers(h.Owed, s) && !covers(own.Owed, s) && debtors(s, named, group) < ring.Quorum
+	}
 	if h.DoubtUntil == 0 || slices.ContainsFunc(open, isNew) {
 		h.doubt(wall, Patience)
 	}

@@ -103,7 +103,7 @@ func (s *State) demands(reports []Report, stuck time.Duration) []demand {
 	}
 	demands := []demand{{named: s.Named, in: unbroken}, {named: s.Named, in: whole}}
 	if s.DoubtUntil != 0 || stuck >= Grace {
-		shared := func(set Set) bool { return debtors(set, reports) >= ring.Quorum }
+		shared := func(set Set) bool { return debtors(set, s.Named, reports) >= ring.Quorum }
 		demands = append(demands, demand{named: s.Named, in: voted, mayOwe: shared})
 	}
 	if s.DoubtUntil == 0 {
@@ -122,7 +122,7 @@ func (s *State) demands(reports []Report, stuck time.Duration) []demand {
 	}
 	// A peer that has seen no change itself has more reason to doubt the others' word.
 	if unmoved := s.Rooted && s.DoubtUntil == 0 && len(s.Open) == 0; stuck >= Patience || stuck >= Grace && !unmoved {
-		owing(true, func(set Set) bool { return s.lists(set) || listers(set, reports) > 1 })
+		owing(true, func(set Set) bool { return s.lists(set) || listers(set, s.Named, reports) > 1 })
 	}
 	if stuck >= Suspicion {
 		owing(true, func(Set) bool { return true })
@@ -130,16 +130,18 @@ func (s *State) demands(reports []Report, stuck time.Duration) []demand {
 	return demands
 }
 
-func debtors(s Set, reports []Report) (n int) {
+// debtors counts the named replicas that owe a set. Any liar can have its accomplices polled, so others do not count.
+func debtors(s, named Set, reports []Report) (n int) {
 	for i := range reports {
-		n += btoi(covers(reports[i].Owed, s))
+		n += btoi(named.Replicas().Has(reports[i].From) && covers(reports[i].Owed, s))
 	}
 	return n
 }
 
-func listers(s Set, reports []Report) (n int) {
+// listers counts the named voters that have a set open or owed.
+func listers(s, named Set, reports []Report) (n int) {
 	for i := range reports {
-		n += btoi(reports[i].lists(s))
+		n += btoi(named.Has(reports[i].From) && reports[i].lists(s))
 	}
 	return n
 }
