@@ -23,15 +23,22 @@ func (k *handoverKeeper) offered(e *shard.Entry, from peerid.ID, in *stretch) (b
 	if k.r.partners[from] == nil {
 		return false, nil
 	}
-	proven, err := k.offers.Offer(*e, from, viewOf(in), k.r.Clock.Elapsed())
+	proven, err := k.offers.Offer(*e, from, k.viewOf(in), k.r.Clock.Elapsed())
 	if signal(k.inquiring); proven != nil {
 		*e = *proven
 	}
 	return proven != nil, err
 }
 
-func viewOf(in *stretch) handover.View {
-	return handover.View{Stranger: !in.Rooted, Absent: in.BrokenUntil != 0, Replicas: idsOf(replicasOf(in))}
+func (k *handoverKeeper) viewOf(in *stretch) handover.View {
+	return handover.View{
+		Stranger: !in.Rooted, Absent: in.BrokenUntil != 0, Small: k.isSmallNetwork(), Replicas: idsOf(replicasOf(in)),
+	}
+}
+
+// isSmallNetwork reports whether every member is near enough to report on every stretch.
+func (k *handoverKeeper) isSmallNetwork() bool {
+	return len(k.r.Overlay.View().Members) <= witnessRanks
 }
 
 func (k *handoverKeeper) serveSealed(_ context.Context, from peerid.Peer, sealed wire.Sealed) (none struct{}, _ error) {
@@ -57,7 +64,7 @@ func (k *handoverKeeper) renewed(s *stretch) {
 
 // urge says that a stretch has no whole lease without the partners that make offers. It needs Replica.mu.
 func (k *handoverKeeper) urge(s *stretch) {
-	if k.offers.AnyOpen() && k.offers.Urge(s.span, viewOf(s), k.r.Clock.Elapsed()) {
+	if k.offers.AnyOpen() && k.offers.Urge(s.span, k.viewOf(s), k.r.Clock.Elapsed()) {
 		signal(k.r.wake)
 	}
 }
@@ -102,7 +109,7 @@ func (k *handoverKeeper) inquire(q *wire.Endorse) error {
 	}
 	answers := k.gather(k.holdersOf(in), *q, callTimeout)
 	k.r.mu.Lock()
-	proven := k.offers.Hear(q, answers, viewOf(in), k.r.Clock.Elapsed())
+	proven := k.offers.Hear(q, answers, k.viewOf(in), k.r.Clock.Elapsed())
 	k.r.mu.Unlock()
 	defer signal(k.r.wake)
 	return k.r.keep(proven, false)

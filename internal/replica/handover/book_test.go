@@ -90,3 +90,15 @@ func TestAFloodOfOffersCostsBoundedMemoryAndOneQuestionARound(t *testing.T) {
 		t.Error("they are never forgotten")
 	}
 }
+
+func TestOneSignerIsBelievedOnlyAfterABreakInASmallNetwork(t *testing.T) {
+	signed := tieAt(1)
+	signed.Seal = shard.Seal{{Signer: peerid.ID{1}}}
+	for _, v := range []View{{}, {Absent: true}, {Small: true}, {Absent: true, Small: true}} {
+		b := NewBook()
+		_, _ = b.Offer(signed, peerid.ID{1}, v, 0)
+		if passedOver := b.Urge(everywhere, v, late); passedOver == (v.Absent && v.Small) {
+			t.Errorf("%+v: passed over is %t", v, passedOver)
+		}
+	}
+}

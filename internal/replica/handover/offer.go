@@ -15,6 +15,8 @@ type View struct {
 	Stranger bool
 	// Absent says that it has had a break, so that peers whom it never met may have signed hand-overs and left.
 	Absent bool
+	// Small says that the network is one in which three members may have gone on by themselves.
+	Small bool
 	// Replicas are those of the sets that it has named and not retired.
 	Replicas []peerid.ID
 }
@@ -67,7 +69,9 @@ func (o *offer) support(v View) int {
 func (o *offer) proven(v View) bool { return o.support(v) >= ring.Quorum }
 
 // believable reports whether a replica that cannot know the signers takes the hand-over unproven, if no witness
-// denies it. A true one that it left would be lost. Its third signer may have left, or all three be across a cut.
+// denies it. A true one that it left would be lost. Its signers may be across a cut, or two of them have crashed.
+// That leaves a single holder only in a small network. In a large one, every liar would be believed after a split.
 func (o *offer) believable(v View) bool {
-	return o.overdue && (v.Stranger || v.Absent && (o.support(v) >= ring.Quorum-1 || len(o.from) >= ring.Quorum))
+	survived := o.support(v) > 1 || len(o.from) >= ring.Quorum || v.Small && len(o.entry.Seal) > 0
+	return o.overdue && (v.Stranger || v.Absent && survived)
 }
