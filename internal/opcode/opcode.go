@@ -23,6 +23,7 @@ const (
 
 // The methods of package wire.
 const (
+	Ahead     uint8 = 70
 	Read      uint8 = 16
 	Relay     uint8 = 17
 	Admit     uint8 = 18
@@ -64,6 +65,7 @@ var names = [256]string{
 	Where:     "where",
 	Ban:       "ban",
 	Past:      "past",
+	Ahead:     "ahead",
 	Read:      "read",
 	Relay:     "relay",
 	Admit:     "admit",

@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -40,6 +41,8 @@ type contact struct {
 	busyUntil  time.Duration // it refused a lookup, and is asked last until then
 	amongst    float32       // the size of the network when it was chosen
 	state      health
+	// token proves our address to it. The transport would forget that long before we next ask.
+	token transport.Token
 }
 
 // counts reports whether the contact does its job in a network of the given size.

@@ -20,7 +20,7 @@ func TestAGistConfirmsOnlyWhatItsContactWouldHaveNamed(t *testing.T) {
 		var sought atomic.Uint64 // peers make lookups of their own, to find contacts
 		for _, p := range w.peers[:40] {
 			LookupMethod.Handle(p.endpoint, func(_ context.Context, from peerid.Peer, req Lookup) (LookupReply, error) {
-				rep, err := p.serveLookup(from, req)
+				rep, err := p.serveLookup(t.Context(), from, req)
 				if uint64(req.Pos) == sought.Load() && !req.Brief && inFull.Add(1) == 1 {
 					err = (*spoil.Load())(&rep)
 				}

@@ -134,7 +134,9 @@ func FuzzMessages(f *testing.F) {
 			o, liar := w.peers[0], w.peers[1]
 			from := liar.peer()
 			decodeIntoPrompting(data, from, o.serveGreet)
-			decodeInto(data, from, o.serveLookup)
+			decodeInto(data, from, func(from peerid.Peer, req Lookup) (LookupReply, error) {
+				return o.serveLookup(o.ctx, from, req)
+			})
 			decodeInto(data, from, o.serveVouch)
 			decodeIntoPrompting(data, from, o.serveDigest)
 			decodeIntoPrompting(data, from, o.serveExchange)

@@ -15,7 +15,6 @@ import (
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -45,7 +44,7 @@ type Config struct {
 	// OnRoute is called for each lookup that this peer answers, its own included. The reply goes
 	// back as Route.Note. If the lookup has a note, omitPeers leaves Route.Peers empty, and with no reply
 	// either the lookup goes unanswered. It may block.
-	OnRoute func(from peerid.Peer, pos ring.Position, note []byte) (reply []byte, omitPeers bool)
+	OnRoute func(context.Context, Asked) (reply []byte, omitPeers bool)
 	// Verify replaces network.Verify, so that a simulation can share its results.
 	Verify func(pub, msg, sig []byte) bool
 }

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // The state is kept under three keys of store.Meta. The first is written soon after every change
@@ -62,6 +64,18 @@ type savedContact struct {
 	Peer    peerid.Peer
 	RTT     time.Duration
 	Amongst float32
+	Token   transport.Token
+}
+
+// UnmarshalCBOR also reads a contact of stores up to version 3, which has no token.
+func (c *savedContact) UnmarshalCBOR(encoded []byte) error {
+	fields := []any{&c.Peer, &c.RTT, &c.Amongst, &c.Token}
+	var values []cbor.RawMessage
+	err := cbor.Unmarshal(encoded, &values)
+	for i := range min(len(values), len(fields)) {
+		err = cmp.Or(err, cbor.Unmarshal(values[i], fields[i]))
+	}
+	return err
 }
 
 type snapshot struct {
@@ -111,7 +125,8 @@ func (o *Overlay) restore(s *snapshot) {
 	o.own.record, o.own.founder = s.own.Record, s.own.Founder
 	o.others.report(o.id, s.own.Size, now)
 	for _, c := range s.tables.Contacts[:min(len(s.tables.Contacts), maxContacts)] {
-		o.contacts.list = append(o.contacts.list, &contact{Member: o.place(c.Peer), rtt: c.RTT, amongst: c.Amongst})
+		restored := &contact{Member: o.place(c.Peer), rtt: c.RTT, amongst: c.Amongst, token: c.Token}
+		o.contacts.list = append(o.contacts.list, restored)
 	}
 	if s.own.Self.ID != o.id {
 		return
@@ -283,7 +298,7 @@ func (o *Overlay) tablesToSave() savedTables[Record] {
 
 func (o *Overlay) contactsToSave() (saved []savedContact) {
 	for _, c := range o.contacts.list {
-		saved = append(saved, savedContact{Peer: c.Peer, RTT: c.rtt, Amongst: c.amongst})
+		saved = append(saved, savedContact{Peer: c.Peer, RTT: c.rtt, Amongst: c.amongst, Token: c.token})
 	}
 	return saved
 }

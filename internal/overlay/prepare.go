@@ -16,6 +16,7 @@ import (
 	"github.com/murmur-search/murmur/internal/reach"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // preparedRTT is a prepared contact's round trip when nothing better is known.
@@ -33,11 +34,13 @@ type Roster struct {
 	view    *View
 	all     *table
 	encoded map[*entry]cbor.RawMessage
+	mints   map[peerid.ID]transport.Mint
 }
 
 // NewRoster signs each member's record.
 func NewRoster(rules network.Rules, members []Enrolled) (*Roster, error) {
 	r := &Roster{rules: rules, all: newTable(0), encoded: make(map[*entry]cbor.RawMessage, len(members))}
+	r.mints = make(map[peerid.ID]transport.Mint, len(members))
 	id := rules.ID()
 	for _, m := range members {
 		peer := peerid.Peer{ID: peerid.ID(m.Key.Public().(ed25519.PublicKey)), Addr: m.Addr}
@@ -47,6 +50,7 @@ func NewRoster(rules network.Rules, members []Enrolled) (*Roster, error) {
 			return nil, err
 		}
 		r.all.live, r.encoded[e] = append(r.all.live, e), encoded
+		r.mints[peer.ID] = transport.NewMint(m.Key)
 	}
 	slices.SortFunc(r.all.live, func(a, b *entry) int {
 		return cmp.Or(cmp.Compare(a.pos, b.pos), slices.Compare(a.Peer.ID[:], b.Peer.ID[:]))
@@ -83,7 +87,8 @@ func Prepare(w store.Writer, r *Roster, self peerid.Peer, rng *rand.Rand, rtt fu
 		rtt = func(peerid.Peer) time.Duration { return preparedRTT }
 	}
 	for _, c := range r.contactsFor(self.ID, rng, rtt) {
-		tables.Contacts = append(tables.Contacts, savedContact{Peer: c.Peer, RTT: c.rtt, Amongst: c.amongst})
+		token := r.mints[c.ID].Issue(self, time.Now()) // a contact is one that has answered
+		tables.Contacts = append(tables.Contacts, savedContact{Peer: c.Peer, RTT: c.rtt, Amongst: c.amongst, Token: token})
 	}
 	if err := put(w, metakey.OverlayOwn, own); err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -101,7 +100,8 @@ func TestNotesTravelWithRoutes(t *testing.T) {
 		for range 4 {
 			p := w.device(false)
 			p.config = func(c *Config) {
-				c.OnRoute = func(_ peerid.Peer, _ ring.Position, note []byte) ([]byte, bool) {
+				c.OnRoute = func(_ context.Context, asked Asked) ([]byte, bool) {
+					note := asked.Note
 					return append([]byte("re "), note...), true
 				}
 			}

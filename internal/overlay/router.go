@@ -51,6 +51,23 @@ func newRouter(h *host, near neighbourhood) *router {
 // Rules returns the network's.
 func (rt *router) Rules() network.Rules { return rt.cfg.Rules }
 
+// Lists reports whether the table has a peer at this address, where its neighbours have heard it answer.
+func (rt *router) Lists(p peerid.Peer) bool {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	return rt.near.lists(p)
+}
+
+// withContact calls f if the peer is one.
+func (rt *router) withContact(p peerid.Peer, f func(*contact)) {
+	m := rt.place(p)
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	if c := rt.contacts.find(m); c != nil {
+		f(c)
+	}
+}
+
 func (rt *router) ping(ctx context.Context, p peerid.Peer, limit time.Duration) (Status, error) {
 	return ask(ctx, rt, PingMethod, p, Empty{}, limit)
 }

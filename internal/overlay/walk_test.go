@@ -99,7 +99,7 @@ func TestALookupBacksOffFromBusyContactsAndStillSucceeds(t *testing.T) {
 					refusals <- struct{}{}
 					return LookupReply{}, transport.ErrBusy
 				}
-				return p.serveLookup(from, req)
+				return p.serveLookup(t.Context(), from, req)
 			})
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)

@@ -16,9 +16,11 @@ import (
 
 // The overlay's methods.
 var (
-	PingMethod     = transport.Method[Empty, Status]{Code: opcode.Ping, Class: transport.Membership, Quick: true}
-	GreetMethod    = transport.Method[Greet, Greeted]{Code: opcode.Greet, Class: transport.Membership, Prompts: true, ReplyBytes: tokenReplyBytes}
-	LookupMethod   = transport.Method[Lookup, LookupReply]{Code: opcode.Lookup, Class: transport.Search, ReplyBytes: lookupReplyBytes, Quick: true}
+	PingMethod   = transport.Method[Empty, Status]{Code: opcode.Ping, Class: transport.Membership, Quick: true}
+	GreetMethod  = transport.Method[Greet, Greeted]{Code: opcode.Greet, Class: transport.Membership, Prompts: true, ReplyBytes: tokenReplyBytes}
+	LookupMethod = transport.Method[Lookup, LookupReply]{
+		Code: opcode.Lookup, Class: transport.Search, ReplyBytes: lookupReplyBytes, Quick: true, Prompts: true,
+	}
 	VouchMethod    = transport.Method[Vouch, VouchReply]{Code: opcode.Vouch, Class: transport.Publish, Urgent: true}
 	DigestMethod   = transport.Method[Digest, DigestReply]{Code: opcode.Digest, Class: transport.Membership, Quick: true, Prompts: true}
 	ExchangeMethod = transport.Method[Exchange, ExchangeReply]{Code: opcode.Exchange, Class: transport.Membership, Prompts: true}
@@ -251,11 +253,14 @@ func (r ReachReply) status() Status    { return r.Status }
 func ask[Req any, Rep reporter](ctx context.Context, rt *router, m transport.Method[Req, Rep], to peerid.Peer, req Req, limit time.Duration) (Rep, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
+	m.Token = new(transport.Token)
+	rt.withContact(to, func(c *contact) { *m.Token = c.token })
 	began := rt.clock.Elapsed()
 	rep, err := m.Call(ctx, rt.ep, to, req)
 	took := rt.clock.Elapsed() - began
 	if err == nil {
 		rt.heard(to, rep.status(), took)
+		rt.withContact(to, func(c *contact) { c.token = *m.Token })
 	} else if !answered(err) {
 		rt.missed(to, took)
 	}
@@ -286,7 +291,7 @@ func servePrompting[Req, Rep any](o *Overlay, m transport.Method[Req, Rep], f fu
 func (o *Overlay) serveAll() {
 	serve(o, PingMethod, o.servePing)
 	servePrompting(o, GreetMethod, o.serveGreet)
-	serve(o, LookupMethod, o.serveLookup)
+	servePrompting(o, LookupMethod, o.serveLookup)
 	serve(o, VouchMethod, o.serveVouch)
 	servePrompting(o, DigestMethod, o.serveDigest)
 	servePrompting(o, ExchangeMethod, o.serveExchange)

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/ahead"
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/overlay"
@@ -29,8 +30,9 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 // TestTranscripts plays the reads in testdata/reads. Peers are numbers, and times are in milliseconds.
 // Indented lines are what the reader does, and the others what happens to it:
 //
-//	read TYPICAL [strained] [long] [parents=LIST] [contacts=LIST]   begins a read, on a link with that round trip
+//	read TYPICAL [strained] [long] [parents=LIST] [proofs] [ticket]   begins a read, on a link with that round trip
 //	AT route CONTACT [LIST] [relays=LIST] [reach] [live] [flare] [later] [earlier]   its clock is so by 15 s
+//	AT route CONTACT LIST started|stalls           it has started the read, and promises letters in 50 ms or 5 s
 //	AT routes                                      three contacts name the peers 1 to 7
 //	AT page LIST [empty] [doubt] [new] [mark] [more] [cut] [lags]
 //	AT busy LIST, AT declines LIST, AT wait
@@ -126,6 +128,7 @@ func (p *player) play(line string, words []string) {
 		}
 	case "route":
 		advice := wire.Advice{Relays: p.list("relays"), Reach: uint16(btoi(p.has("reach"))), Live: p.has("live"), Flare: p.has("flare")}
+		advice.StartedMS = uint16(50*btoi(p.has("started")) + 5000*btoi(p.has("stalls")))
 		wall := at.Add(time.Duration(btoi(p.has("later"))-btoi(p.has("earlier"))) * 15 * time.Second)
 		p.step(pageEvent{At: at, Route: &overlay.Route{From: peersIn(words[2])[0], Peers: peersIn(p.words[3]), Note: wire.EncodeNote(advice), Wall: wall}})
 	default:
@@ -145,11 +148,12 @@ func (p *player) begin(typical time.Duration) {
 	if p.has("long") {
 		s.want = api.MaxLimit
 	}
-	if s.relaying = len(s.given) > 0; !s.relaying {
-		s.given = recommended(p.link.Self, wire.AsContact, p.list("contacts"))
-	}
+	s.relaying, s.proofs = len(s.given) > 0, p.has("proofs")
 	plan := s.planRead(p.link, &source{shard: s.home, high: shard.Top(), first: true}, posting.ID{}, 0, true)
-	plan.turn, plan.plannedAt, plan.networkAt = 0, noon, noon
+	if p.has("ticket") {
+		plan.ahead = &ahead.Read{}
+	}
+	plan.senders.Turn, plan.plannedAt, plan.networkAt = 0, noon, noon
 	plan.relaysWithin = func(float64) []peerid.Peer { return peersIn("21,22,23,24,25,26,27,28") }
 	p.g, p.done, p.asked = newGather(plan, pool), false, map[peerid.ID]quorum.Target{}
 	p.step(pageEvent{At: noon})
@@ -204,7 +208,11 @@ func (p *player) step(e pageEvent) {
 	var does []string
 	for _, to := range actions.Calls {
 		p.asked[to.ID] = to
-		does = append(does, []string{"", "relay ", "contact "}[to.Role]+fmt.Sprint(to.ID[0])+strings.Repeat(" for records", btoi(to.Records)))
+		call := []string{"", "relay "}[to.Role] + fmt.Sprint(to.ID[0]) + strings.Repeat(" for records", btoi(to.Records))
+		if to.Expected > 0 {
+			call += fmt.Sprint(" in ", to.Expected.Milliseconds())
+		}
+		does = append(does, call)
 	}
 	if p.wake, p.done = actions.Wake, got != nil; p.done {
 		flaw := []string{"flawless", "bare", "contested", "lapsed", "short", "doubted", "stuck", "no quorum"}[got.flaw]

@@ -211,7 +211,7 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 	// A page that is not full can afford to wait for even the newest post, which may be the reader's own.
 	exhausted := got.floor == g.read.Low || len(got.handovers) > int(g.read.Handovers)/2
 	complete := exhausted && !slices.ContainsFunc(candidates[:n], func(p rankedPage) bool {
-		return !p.resolved && (g.asksContacts() || !p.Relay || g.lacksDue(p)) // a hot query's relays lag anyway
+		return !p.resolved && (!p.Relay || g.lacksDue(p)) // a hot query's relays lag anyway
 	})
 	// References alone get nowhere: another read would only find the same peers as busy.
 	found := g.matchesAbove(got.floor)

@@ -148,7 +148,8 @@ func (r *Reader) findBearers(ctx context.Context, name string) finding {
 	p := r.newPool(term.Shard, matcher, q.low, q.high)
 	p.upgrade = r.newestSeen
 	s := r.scanFor(term.Shard, p, q)
-	s.relays, s.routes, s.giveUp = true, r.routeFor(ctx, term.Shard, matcher.Filter), r.stuckAt(time.Now())
+	s.giveUp = r.stuckAt(time.Now())
+	s.lookUpFirstPage(ctx)
 	covered := s.run(ctx)
 	f := findingOf(p, covered, q)
 	f.shards = []api.ShardAnswer{shardAnswer(term, covered)}

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/hot"
-	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/text"
@@ -28,14 +26,13 @@ const (
 // contender is a term whose shard could answer the query.
 type contender struct {
 	shard.Term
-	count  int
-	routes <-chan overlay.Route
+	count int
+	scan  *scan
 	// needed tells the lookup that its routes are now waited for.
 	needed func()
 	// advice is that of the first route.
-	advice  chan wire.Advice
-	crowded bool
-	// started is its place among those that were asked, from 1.
+	advice chan wire.Advice
+	// started counts from 1, and is one more than the last if it was asked because the others were late.
 	started   int
 	responded atomic.Bool
 	// pool is its own, so that no other shard can add to it once its tombstones have been applied.
@@ -96,7 +93,7 @@ func (r *Reader) anyTerm(matcher *shard.Matcher, query *text.Query, hidden func(
 		}
 		for _, c := range contenders {
 			account := skipped(c.Term)
-			if c.started > 0 && (c.started <= best.started || c.coverage.responded || !best.coverage.responded) {
+			if c.started > 0 && (c.started < best.started || c.coverage.responded || !best.coverage.responded) {
 				account = shardAnswer(c.Term, c.coverage)
 			}
 			account.Covered = account.State == api.Missing && f.sure()
@@ -168,13 +165,12 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 	stuck := r.stuckAt(began)
 	firstPage := p.low == posting.ID{} && p.high == shard.Top()
 	told := &hints{}
-	delegated := r.delegates(ctx, firstPage, len(contenders))
-	contenders = r.rank(ctx, &work, told, contenders, delegated, func(c *contender) uint32 {
-		if !firstPage {
-			return 0
-		}
-		return wire.QueryOf(c.Shard, p.matcher.Filter)
-	})
+	for _, c := range contenders {
+		c.scan = r.scanFor(c.Shard, c.pool, q)
+		c.scan.slack, c.scan.hints, c.scan.relays, c.scan.giveUp = hot.PageSlack, told, firstPage, stuck
+	}
+	begun := make(chan *contender, len(contenders))
+	contenders = r.rank(ctx, &work, contenders, begun)
 
 	done, deep := make(chan *contender, len(contenders)), make(chan struct{}, 1)
 	troubled := make(chan struct{}, len(contenders))
@@ -189,12 +185,10 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		started, running = started+1, running+1
 		c.started = started
 		c.needed()
-		s := r.scanFor(c.Shard, c.pool, q)
-		s.slack, s.routes, s.hints, s.relays, s.crowded, s.giveUp = hot.PageSlack, c.routes, told, firstPage, c.crowded, stuck
+		s := c.scan
 		s.responded = func() { c.responded.Store(true) }
 		s.troubled = sync.OnceFunc(func() { troubled <- struct{}{} })
 		if started == 1 {
-			s.delegated = delegated
 			s.deep = sync.OnceFunc(func() { deep <- struct{}{} })
 		}
 		work.Go(func() {
@@ -215,11 +209,18 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 			if !slices.ContainsFunc(contenders, func(c *contender) bool { return c.responded.Load() }) {
 				startNext()
 			}
+		case c := <-begun: // its pages are on their way already
+			if i := slices.Index(contenders, c); i >= started {
+				contenders[i], contenders[started] = contenders[started], c
+				startNext()
+				c.started = min(c.started, 1)
+			}
 		case <-troubled:
 			startNext()
 		case <-deep:
 			// A hashtag can be common now and have no past, and close counts are mostly noise.
-			if started == 1 && len(contenders) > 1 && (strings.HasPrefix(contenders[1].Name, "#") || contenders[1].count <= contenders[0].count+2) {
+			if started == 1 && len(contenders) > 1 &&
+				(contenders[1].isHashtag() || contenders[1].count <= contenders[0].count+2) {
 				startNext()
 			}
 		case c := <-done:

@@ -21,7 +21,11 @@ type Sample struct {
 	rows  *[2][sampleColumns]uint16
 }
 
-func sampleKey(home ring.Position) uint32 { return uint32(home >> 32) }
+// IsClearlyRarer reports whether one count is lower than another by more than chance would make it.
+func IsClearlyRarer(count, than int) bool { return count+count/2+1 < than }
+
+// SampleKey is what a term is counted under.
+func SampleKey(home ring.Position) uint32 { return uint32(home >> 32) }
 
 func (s *Sample) cells(key uint32) (a, b *uint16) {
 	return &s.rows[0][key%sampleColumns], &s.rows[1][key/sampleColumns%sampleColumns]
@@ -35,7 +39,7 @@ func (s *Sample) Add(terms []shard.Term, in ring.Position) {
 		s.rows = new([2][sampleColumns]uint16)
 	}
 	for _, term := range terms {
-		if a, b := s.cells(sampleKey(term.Shard.Home)); term.Shard.Home != in {
+		if a, b := s.cells(SampleKey(term.Shard.Home)); term.Shard.Home != in {
 			// Raising only the lower cell keeps rare terms from inheriting a common one's count.
 			count := min(*a, *b) + 1
 			*a, *b = max(*a, count), max(*b, count)

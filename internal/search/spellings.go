@@ -35,7 +35,7 @@ func (r *Reader) rarestChoice(matcher *shard.Matcher, query *text.Query) [][]str
 	rarestOf := func(terms []shard.Term) rarity {
 		all := make([]rarity, len(terms))
 		for i, t := range terms {
-			all[i] = rarity{int(r.Sample.Count(sampleKey(t.Shard.Home))), len(t.Name)}
+			all[i] = rarity{int(r.Sample.Count(SampleKey(t.Shard.Home))), len(t.Name)}
 		}
 		return slices.MinFunc(all, compare)
 	}

@@ -85,9 +85,9 @@ func (s *stretch) before(n int, list shard.List) bookmark {
 }
 
 func (r *Reader) scanPeople(ctx context.Context, home shard.Shard, pool *pool, want int, first bool) coverage {
-	s := &scan{Reader: r, home: home, pool: pool, want: want, slack: hot.PageSlack, relays: first, giveUp: r.stuckAt(time.Now())}
+	s := &scan{Reader: r, home: home, pool: pool, want: want, slack: hot.PageSlack, giveUp: r.stuckAt(time.Now())}
 	if first {
-		s.routes = r.routeFor(ctx, home, pool.matcher.Filter)
+		s.lookUpFirstPage(ctx)
 	}
 	return s.run(ctx)
 }

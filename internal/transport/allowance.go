@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"net/netip"
 	"sync/atomic"
 )
 
@@ -20,8 +21,9 @@ func (a *Allowance) spend(bytes int) bool {
 
 // prompting is the request that a handler is serving.
 type prompting struct {
-	e *Endpoint
-	x *exchange
+	e    *Endpoint
+	x    *exchange
+	from netip.AddrPort
 }
 
 type promptingKey struct{}

@@ -43,7 +43,7 @@ func TestTokenReplacesPaddingUntilItExpires(t *testing.T) {
 		for _, step := range []struct {
 			pause  time.Duration
 			padded bool
-		}{{0, true}, {time.Second, false}, {14 * time.Minute, false}, {14 * time.Minute, false}, {16 * time.Minute, true}} {
+		}{{0, true}, {time.Second, false}, {5 * time.Hour, false}, {5 * time.Hour, false}, {6 * time.Hour, true}} {
 			time.Sleep(step.pause)
 			wantTrips(t, "a page", a.ask(page, b, order{Bytes: 4000}), 1)
 			if sent, _ := traffic(n.takeLog(), a.peer.Addr); sent > 200 != step.padded {
@@ -79,15 +79,16 @@ func TestHeartbeatsAreSmall(t *testing.T) {
 	})
 }
 
-func TestRestartCostsOneRoundTrip(t *testing.T) {
-	for _, m := range []Method[order, []byte]{ping, page} {
+// A search carries its key, and its token outlasts the restart.
+func TestRestartCostsOneRoundTripAtMost(t *testing.T) {
+	for extra, m := range []Method[order, []byte]{page, ping} {
 		inNetwork(t, func(t *testing.T, n *testNetwork) {
 			a, b := n.start(1, Config{}), n.start(2, Config{})
 			o := order{Bytes: m.ReplyBytes}
 			a.ask(m, b, o)
 			_ = b.Close()
 			b = n.start(2, Config{})
-			wantTrips(t, "calling a restarted server", a.ask(m, b, o), 2)
+			wantTrips(t, "calling a restarted server", a.ask(m, b, o), 1+extra)
 			wantTrips(t, "calling it again", a.ask(m, b, o), 1)
 
 			time.Sleep(time.Minute)

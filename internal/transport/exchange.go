@@ -55,6 +55,9 @@ type exchange struct {
 	handler  handler
 	window   int
 	parity   bool
+	// addressee, if set, gets the reply as a letter for its box.
+	addressee *session
+	box       Box
 
 	local     netip.Addr
 	addr      netip.AddrPort

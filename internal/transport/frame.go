@@ -18,7 +18,7 @@ import (
 type frame struct {
 	typ   frameType
 	flags frameFlags
-	token token
+	token Token
 	// date is in Unix milliseconds: when a call began, or the time of a server that calls one stale.
 	date int64
 
@@ -67,14 +67,14 @@ const (
 	windowBits = 6
 	dateBytes  = 6
 	// maxFrameHeader is a request's: type, token, date, code, class, size and index.
-	maxFrameHeader = 1 + len(token{}) + dateBytes + 1 + 1 + 3 + 1
+	maxFrameHeader = 1 + len(Token{}) + dateBytes + 1 + 1 + 3 + 1
 )
 
 func (f *frame) has(flag frameFlags) bool { return f.flags&flag != 0 }
 
 func (f *frame) isDated() bool { return f.typ == frameRequest || f.typ == frameStale }
 
-func (f *frame) setToken(t token) {
+func (f *frame) setToken(t Token) {
 	f.token = t
 	f.flags |= flagToken
 }
@@ -126,7 +126,7 @@ func parseFrame(b []byte) (f frame, ok bool) {
 		if len(b) < len(f.token) {
 			return f, false
 		}
-		f.token, b = token(b), b[len(f.token):]
+		f.token, b = Token(b), b[len(f.token):]
 	}
 	if f.isDated() {
 		if len(b) < dateBytes {

@@ -218,16 +218,18 @@ func TestUnfinishedRequestsAreBoundedAndExpire(t *testing.T) {
 }
 
 func TestTokenBindsPeerAddressAndTime(t *testing.T) {
-	mint, otherMint := newTokenMint(), newTokenMint()
+	mint, otherMint := NewMint(testKey(1)), NewMint(testKey(2))
 	peer := peerid.Peer{ID: peerid.ID{1}, Addr: testAddr(1)}
-	for _, issued := range []time.Duration{1, tokenEpoch - 1, 255 * tokenEpoch} {
-		tok := mint.issue(peer, issued)
-		if !mint.valid(tok, peer, issued+tokenLife) {
+	const tokenLife = tokenEpochs * tokenEpoch
+	for _, since := range []time.Duration{1, tokenEpoch - 1, 255 * tokenEpoch} {
+		issued := time.Unix(0, 0).Add(since)
+		tok := NewMint(testKey(1)).Issue(peer, issued)
+		if !mint.valid(tok, peer, issued.Add(tokenLife)) {
 			t.Errorf("a token of %v expired early", issued)
 		}
 		for name, valid := range map[string]bool{
-			"late":            mint.valid(tok, peer, issued+tokenLife+tokenEpoch),
-			"a wrap later":    mint.valid(tok, peer, issued+256*tokenEpoch),
+			"late":            mint.valid(tok, peer, issued.Add(tokenLife+tokenEpoch)),
+			"a wrap later":    mint.valid(tok, peer, issued.Add(256*tokenEpoch)),
 			"another key":     mint.valid(tok, peerid.Peer{ID: peerid.ID{2}, Addr: peer.Addr}, issued),
 			"another address": mint.valid(tok, peerid.Peer{ID: peer.ID, Addr: testAddr(2)}, issued),
 			"another issuer":  otherMint.valid(tok, peer, issued),

@@ -41,14 +41,15 @@ const (
 	kindHinted                    // from a caller, who is named by a hint of the pair key
 	kindAnswer                    // to a caller; the call id implies the sender
 	kindWho                       // to a caller whose hint we do not know; not sealed
+	kindLetter                    // to the peer for whom another has called; the sender is named by its key
 	numKinds
 )
 
-func (k packetKind) sealed() bool { return k == kindKeyed || k == kindHinted || k == kindAnswer }
+func (k packetKind) sealed() bool { return k != kindHello && k != kindWelcome && k != kindWho }
 
 func (k packetKind) senderBytes() int {
 	switch k {
-	case kindKeyed:
+	case kindKeyed, kindLetter:
 		return len(peerid.ID{})
 	case kindHinted:
 		return hintBytes

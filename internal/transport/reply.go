@@ -143,7 +143,7 @@ func (e *Endpoint) signal(x *exchange, f frame) burst {
 func (e *Endpoint) stamp(x *exchange, f *frame) {
 	now := e.now()
 	if f.has(flagToken) {
-		f.setToken(e.tokens.issue(peerid.Peer{ID: x.key.sender, Addr: x.addr}, now))
+		f.setToken(e.tokens.Issue(peerid.Peer{ID: x.key.sender, Addr: x.addr}, e.clock()))
 	}
 	if e.outflow.Strained(now) {
 		f.flags |= flagStrained
@@ -166,5 +166,9 @@ func (e *Endpoint) add(x *exchange, b *burst, f frame) bool {
 }
 
 func (x *exchange) burst() burst {
-	return burst{local: x.local, to: x.addr, peer: x.peer, kind: kindAnswer, call: x.key.call, code: x.code, class: x.class}
+	b := burst{local: x.local, to: x.addr, peer: x.peer, kind: kindAnswer, call: x.key.call, code: x.code, class: x.class}
+	if x.addressee != nil {
+		b.peer, b.kind, b.call = x.addressee, kindLetter, uint64(x.box)
+	}
+	return b
 }

@@ -27,10 +27,9 @@ type session struct {
 	answeredAt time.Duration // zero if it has never answered
 	shortUntil time.Duration // its last answer was flagged, and is believed until then
 	rtt        rttEstimate
-	token      token
-	tokenAt    time.Duration // zero without a token
-	skewMS     int64         // what it has told us to add to our time
-	bulkWindow int           // zero until a Repair call has ended
+	token      Token
+	skewMS     int64 // what it has told us to add to our time
+	bulkWindow int   // zero until a Repair call has ended
 
 	// As its server.
 	partialBytes int // held for its requests that are still arriving

@@ -1,11 +1,11 @@
 package transport
 
 import (
+	"crypto/ed25519"
+	"crypto/hkdf"
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
-	"hash"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -15,48 +15,46 @@ const (
 	// amplification bounds what an unproven address is sent, as a multiple of what it sent.
 	amplification = 3
 
-	tokenEpoch = 5 * time.Minute
-	// tokenLife is how long a caller relies on a token. Its issuer accepts it for up to one epoch more.
-	tokenLife = 3 * tokenEpoch
+	tokenEpoch = time.Hour
+	// tokenEpochs is how long a caller relies on a token, which is time to check each of its contacts twice.
+	// The issuer accepts it for one more.
+	tokenEpochs = 6
 )
 
-// token proves that a peer receives at an address: the low byte of an epoch, then 56 bits of a MAC.
-type token [8]byte
+// Token proves that a peer receives at an address: the low byte of an epoch, then 56 bits of a MAC.
+// The zero value proves nothing.
+type Token [8]byte
 
-// tokenMint issues and checks tokens without remembering them. It is not safe for concurrent use.
-type tokenMint struct {
-	mac     hash.Hash
-	scratch []byte
+func epochAt(now time.Time) int64 { return now.Unix() / int64(tokenEpoch/time.Second) }
+
+// age is in epochs.
+func (t Token) age(now time.Time) int64 { return int64(byte(epochAt(now)) - t[0]) }
+
+func (t Token) isWithin(epochs int64, now time.Time) bool {
+	return t != Token{} && t.age(now) <= epochs
 }
 
-func newTokenMint() tokenMint {
-	secret := make([]byte, sha256.Size)
-	rand.Read(secret)
-	return tokenMint{mac: hmac.New(sha256.New, secret)}
+// Mint issues and checks one peer's tokens without remembering them. They outlast its restarts.
+type Mint struct{ secret []byte }
+
+// NewMint returns the mint of the peer with this key.
+func NewMint(key ed25519.PrivateKey) Mint {
+	return Mint{must(hkdf.Key(sha256.New, key.Seed(), nil, "murmur tokens", sha256.Size))}
 }
 
-func (m *tokenMint) issue(to peerid.Peer, now time.Duration) token {
-	return m.forEpoch(to, uint64(now/tokenEpoch))
+// Issue returns the token for a peer at its address.
+func (m Mint) Issue(to peerid.Peer, now time.Time) Token { return m.forEpoch(to, epochAt(now)) }
+
+func (m Mint) valid(t Token, from peerid.Peer, now time.Time) bool {
+	want := m.forEpoch(from, epochAt(now)-t.age(now))
+	return t.isWithin(tokenEpochs, now) && hmac.Equal(t[:], want[:])
 }
 
-func (m *tokenMint) valid(t token, from peerid.Peer, now time.Duration) bool {
-	epoch := uint64(now / tokenEpoch)
-	age := uint64(byte(epoch) - t[0])
-	if age > uint64(tokenLife/tokenEpoch) {
-		return false
-	}
-	want := m.forEpoch(from, epoch-age)
-	return hmac.Equal(t[:], want[:])
-}
-
-func (m *tokenMint) forEpoch(p peerid.Peer, epoch uint64) token {
-	ip := p.Addr.Addr().As16()
-	b := binary.BigEndian.AppendUint64(m.scratch[:0], epoch)
-	b = binary.BigEndian.AppendUint16(b, p.Addr.Port())
-	m.scratch = append(append(b, ip[:]...), p.ID[:]...)
-	m.mac.Reset()
-	m.mac.Write(m.scratch)
-	t := token(m.mac.Sum(m.scratch[:0]))
+func (m Mint) forEpoch(p peerid.Peer, epoch int64) Token {
+	encoded, _ := p.MarshalBinary() // never fails
+	mac := hmac.New(sha256.New, m.secret)
+	mac.Write(binary.BigEndian.AppendUint64(encoded, uint64(epoch)))
+	t := Token(mac.Sum(nil))
 	t[0] = byte(epoch)
 	return t
 }

@@ -14,6 +14,10 @@ type Errand struct {
 	Terms []uint32 `cbor:"2,keyasint,omitzero"`
 	// Write is the order of the post or tombstone that the lookup is for; else 0.
 	Write uint64 `cbor:"3,keyasint,omitzero"`
+	// Ticket asks the contact to start the read, unless it takes one of the Rivals for clearly rarer.
+	// Those are bits for the Terms.
+	Ticket *Ticket `cbor:"4,keyasint,omitzero"`
+	Rivals uint8   `cbor:"5,keyasint,omitzero"`
 }
 
 // Advice is what a contact adds to a route. None of it is trusted on one contact's word.
@@ -35,6 +39,8 @@ type Advice struct {
 	Lanes []shard.Handover `cbor:"8,keyasint,omitzero"`
 	// Outline lets a reader do without a home that has too many.
 	Outline *Outline `cbor:"9,keyasint,omitzero"`
+	// StartedMS, if set, says that the contact has started the ticket's read, and within what time its letters are due.
+	StartedMS uint16 `cbor:"10,keyasint,omitzero"`
 }
 
 // Relayed reports whether the advice sends a reader to relays.

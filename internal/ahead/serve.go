@@ -1,0 +1,50 @@
+package ahead
+
+import (
+	"context"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/upload"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// answeredKept is the number of tickets that a holder remembers. All of one's copies come within a round trip.
+const answeredKept = 64
+
+// Start is a contact's part. It sends a lookup's ticket to the holders, and reports false if it has not.
+func Start(ctx context.Context, e *transport.Endpoint, lookup overlay.Asked, ticket *wire.Ticket) bool {
+	method := wire.AheadMethod
+	if e.Pressed(upload.Pages) || e.Pressed(upload.Asking) || !method.PassOn(ctx, ticket.Box) {
+		return false
+	}
+	method.Spared = ticket.Senders.Count > 2
+	named := lease.Set(lookup.Holders[:min(len(lookup.Holders), ring.Replicas)]).Name()
+	for rank, holder := range lookup.Holders {
+		brief := !ticket.Senders.Has(rank)
+		method.Tell(e, holder, wire.Ahead{Ticket: *ticket, Reader: lookup.From.ID, Named: named, Brief: brief})
+	}
+	return true
+}
+
+// Serve is a holder's part. It answers each ticket once, through the contact that is first with it.
+func Serve(c *quorum.Client) {
+	answered, _ := lru.New[wire.TicketSum, struct{}](answeredKept) // fails only for a size below 1
+	serve := func(ctx context.Context, contact peerid.Peer, a wire.Ahead) (letter wire.Letter, err error) {
+		letter.Ticket, letter.Named = a.Ticket.Sum(), a.Named
+		if again, _ := answered.ContainsOrAdd(letter.Ticket, struct{}{}); again {
+			return letter, transport.ErrSilent
+		}
+		if err = transport.Readdress(ctx, a.Reader, a.Ticket.Box, c.Overlay.Lists(contact)); err == nil {
+			letter.Reply, err = wire.ReadMethod.CallAs(ctx, c.Endpoint, peerid.Peer{ID: a.Reader}, a.Request())
+		}
+		return letter, err
+	}
+	wire.AheadMethod.Handle(c.Endpoint, serve)
+}

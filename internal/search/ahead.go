@@ -1,0 +1,60 @@
+package search
+
+import (
+	"context"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/ahead"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// aheadLink is the typical round trip from which contacts start a reader's reads. A quicker reader's link is no
+// slower than its contacts', which its pages would cross in its place.
+const aheadLink = 60 * time.Millisecond
+
+// readAhead returns the read that contacts are to start, and its ticket. Both are nil if that would not pay.
+func (s *scan) readAhead(ctx context.Context, plan *readPlan) (*ahead.Read, *wire.Ticket) {
+	read := plan.read
+	pays := plan.hurried && s.Endpoint.TypicalRTT() >= aheadLink && len(read.Have) == 0
+	if !pays || s.Overlay.RoutesLocally(read.Shard.Position()) {
+		return nil, nil
+	}
+	read.TimeMS = s.Verifier.Now().UnixMilli()
+	begun := ahead.Begin(ctx, s.Endpoint, read, plan.senders)
+	return begun, &begun.Ticket
+}
+
+// firstTicket is for a lookup of the home that begins before the scan does. It may be nil.
+func (s *scan) firstTicket(ctx context.Context) (ticket *wire.Ticket) {
+	plan := s.planRead(s.Link(), &source{shard: s.home, high: s.pool.high, first: true}, s.pool.low, 0, true)
+	s.ahead, ticket = s.readAhead(ctx, &plan)
+	return ticket
+}
+
+// letters says when the page of each holder is due at which a contact has started the read.
+type letters map[peerid.Peer]time.Time
+
+// note takes in a route. No contact can make the reader wait longer than its own request would take.
+func (due letters) note(route *overlay.Route, now time.Time, most time.Duration) {
+	within := time.Duration(wire.DecodeNote[wire.Advice](route.Note).StartedMS) * time.Millisecond
+	for _, holder := range route.Peers {
+		if _, noted := due[holder]; !noted && within > 0 {
+			due[holder] = now.Add(min(within+letterSlack, most))
+		}
+	}
+}
+
+// letterSlack is the time that the pages take to leave a holder and a contact.
+const letterSlack = 20 * time.Millisecond
+
+// expect turns the calls for which a letter is yet to come into waits for that.
+func (due letters) expect(calls []quorum.Target, now time.Time) {
+	for i, to := range calls {
+		if to.Role == wire.AsReplica && due[to.Peer].After(now) {
+			calls[i].Expected, due[to.Peer] = due[to.Peer].Sub(now), now
+		}
+	}
+}

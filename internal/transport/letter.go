@@ -1,0 +1,195 @@
+package transport
+
+import (
+	"context"
+	"net/netip"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/upload"
+)
+
+// A letter is a reply to a request that a go-between has made for another peer:
+//
+//	addressee          go-between              server
+//	OpenMailbox ─────▶ PassOn, Method.Tell ──▶ Readdress
+//	Mailbox.Await ◀─── unopened ◀───────────── sealed for the addressee
+//
+// So the go-between can delay or drop a letter, but not read, change or invent one. Nothing is resent.
+
+const (
+	// maxLetters bounds the senders of one mailbox, each of which costs a key agreement.
+	maxLetters = 32
+	// A go-between passes on so many bytes for one mailbox, for so long.
+	passageBytes, passageLife = 64 << 10, time.Second
+	maxPassages               = 512
+)
+
+// Box names a mailbox. It cannot be guessed.
+type Box uint64
+
+// Mailbox takes one letter from each sender.
+type Mailbox struct {
+	Box
+	e *Endpoint
+	// Endpoint.mu guards letters.
+	letters map[peerid.ID]*letter
+}
+
+type letter struct {
+	assembly
+	from  *session
+	whole chan struct{}
+}
+
+// OpenMailbox returns one that lasts until ctx ends.
+func (e *Endpoint) OpenMailbox(ctx context.Context) *Mailbox {
+	m := &Mailbox{Box: Box(randomCallID()), e: e, letters: map[peerid.ID]*letter{}}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.mailboxes[m.Box] = m
+	context.AfterFunc(ctx, func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		delete(e.mailboxes, m.Box)
+	})
+	return m
+}
+
+// letterFrom needs Endpoint.mu.
+func (m *Mailbox) letterFrom(sender peerid.ID) *letter {
+	if m.letters[sender] == nil {
+		m.letters[sender] = &letter{whole: make(chan struct{})}
+	}
+	return m.letters[sender]
+}
+
+// Await returns a server's letter in reply to this method, once it has come.
+func (m Method[Req, Rep]) Await(ctx context.Context, box *Mailbox, from peerid.Peer) (rep Rep, err error) {
+	if meter := box.e.meter; meter != nil {
+		ended := meter.Calling(ctx, m.Code, m.Class, from)
+		defer func() { ended(1, err) }()
+	}
+	box.e.mu.Lock()
+	l := box.letterFrom(from.ID)
+	box.e.mu.Unlock()
+	select {
+	case <-l.whole:
+		return decodeReply[Rep](l.message)
+	case <-ctx.Done():
+		return rep, ctx.Err()
+	}
+}
+
+func (e *Endpoint) receiveLetter(p packet) {
+	sender := peerid.ID(p.sender)
+	e.mu.Lock()
+	box, s := e.mailboxes[Box(p.call)], e.sessions.find(sender)
+	if e.cold != nil {
+		s = nil
+	}
+	welcome := box != nil && (box.letters[sender] != nil || len(box.letters) < maxLetters)
+	var l *letter
+	if welcome {
+		l = box.letterFrom(sender)
+	}
+	e.mu.Unlock()
+	if !welcome {
+		e.passOn(p)
+		return
+	}
+	// Only this goroutine touches a letter until it is whole.
+	var err error
+	if l.from == nil {
+		if l.from = s; s == nil {
+			l.from, err = e.keys.newSession(sender)
+		}
+	}
+	if err != nil {
+		e.drop(DropUnauthentic)
+	} else if f, _, ok := e.unseal(p, l.from); ok && f.typ == frameReply && l.add(&f) && l.complete() {
+		close(l.whole)
+	}
+}
+
+// passage is a go-between's leave to send one mailbox's letters on.
+type passage struct {
+	to    netip.AddrPort
+	local netip.Addr
+	code  uint8
+	work  upload.Work
+	left  int
+}
+
+// PassOn sends the letters that answer this method for a box on to the caller whose request is being served.
+// It reports false unless that has proven its address. ctx is as for Earn.
+func (m Method[Req, Rep]) PassOn(ctx context.Context, box Box) bool {
+	p, ok := ctx.Value(promptingKey{}).(prompting)
+	if !ok {
+		return false
+	}
+	e, x := p.e, p.x
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !x.proven || e.passages[box] != nil || len(e.passages) >= maxPassages {
+		return false
+	}
+	e.passages[box] = &passage{to: x.addr, local: x.local, code: m.Code, work: x.work, left: passageBytes}
+	time.AfterFunc(passageLife, func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		delete(e.passages, box)
+	})
+	return true
+}
+
+func (e *Endpoint) passOn(p packet) {
+	datagram := p.header[:len(p.header)+len(p.body)]
+	e.mu.Lock()
+	via := e.passages[Box(p.call)]
+	if via == nil {
+		e.mu.Unlock()
+		e.drop(DropLate)
+		return
+	}
+	work := via.work
+	work.Bytes = wireBytes(len(datagram), via.to)
+	via.left -= work.Bytes
+	paid := via.left >= 0 && e.outflow.Answer(e.now(), work) && e.account(via.to, Search, work.Share, work.Bytes)
+	e.mu.Unlock()
+	if !paid {
+		return
+	}
+	if e.meter != nil {
+		e.meter.Sent(via.code, Search, via.to, true, work.Bytes)
+	}
+	e.write(datagram, via.local, via.to)
+}
+
+// Tell sends a request once if there is upload for it, and waits for nothing.
+func (m Method[Req, Rep]) Tell(e *Endpoint, to peerid.Peer, req Req) {
+	if request, err := encode(&req); err == nil && to.ID != e.ID() {
+		_, _ = e.call(ended, to, m.outgoing(request)) // it fails once the request has left
+	}
+}
+
+// Readdress turns the reply to the request being served into a letter for another peer's box.
+// Listed says that the caller is known to receive at its address. ctx is as for Earn.
+func Readdress(ctx context.Context, to peerid.ID, box Box, listed bool) error {
+	p, ok := ctx.Value(promptingKey{}).(prompting)
+	if !ok {
+		return ErrRefused
+	}
+	e, x := p.e, p.x
+	e.mu.Lock()
+	mayAgree := e.work.allow(x.addr, e.now())
+	e.mu.Unlock()
+	if !mayAgree {
+		return ErrBusy
+	}
+	addressee, err := e.keys.newSession(to)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	x.addressee, x.box, x.proven = addressee, box, x.proven || listed && x.addr == p.from
+	return err
+}
