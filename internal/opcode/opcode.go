@@ -46,6 +46,8 @@ const (
 	Notice    uint8 = 45
 	Companion uint8 = 47
 	Cards     uint8 = 48
+	Endorse   uint8 = 60
+	Sealed    uint8 = 61
 	Lend      uint8 = 64
 )
 
@@ -88,6 +90,8 @@ var names = [256]string{
 	Notice:    "notice",
 	Companion: "companion",
 	Cards:     "cards",
+	Endorse:   "endorse",
+	Sealed:    "sealed",
 	Lend:      "lend",
 }
 
