@@ -45,7 +45,7 @@ func (r *Read) Page(ctx context.Context, from quorum.Target, ask quorum.Ask[wire
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	asked := make(chan quorum.Result[wire.Page], 1)
-	late := time.AfterFunc(from.Expected, func() {
+	late := time.AfterFunc(from.After, func() {
 		reply, err := ask(ctx, from)
 		asked <- quorum.Result[wire.Page]{Reply: reply, Err: err}
 		cancel()

@@ -2,11 +2,10 @@ package search
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ahead"
-	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -34,27 +33,22 @@ func (s *scan) firstTicket(ctx context.Context) (ticket *wire.Ticket) {
 	return ticket
 }
 
-// letters says when the page of each holder is due at which a contact has started the read.
-type letters map[peerid.Peer]time.Time
-
-// note takes in a route. No contact can make the reader wait longer than its own request would take.
-func (due letters) note(route *overlay.Route, now time.Time, most time.Duration) {
-	within := time.Duration(wire.DecodeNote[wire.Advice](route.Note).StartedMS) * time.Millisecond
-	for _, holder := range route.Peers {
-		if _, noted := due[holder]; !noted && within > 0 {
-			due[holder] = now.Add(min(within+letterSlack, most))
-		}
-	}
-}
-
 // letterSlack is the time that the pages take to leave a holder and a contact.
 const letterSlack = 20 * time.Millisecond
 
-// expect turns the calls for which a letter is yet to come into waits for that.
-func (due letters) expect(calls []quorum.Target, now time.Time) {
+// expectLetters lets a letter answer the first call to each holder, and holds that call back if a contact has said
+// that one is coming. No contact can make the reader wait longer than its own request would take.
+func (g *gather) expectLetters(calls []quorum.Target) {
 	for i, to := range calls {
-		if to.Role == wire.AsReplica && due[to.Peer].After(now) {
-			calls[i].Expected, due[to.Peer] = due[to.Peer].Sub(now), now
+		if to.Role != wire.AsReplica || slices.Contains(g.expected, to.ID) {
+			continue
+		}
+		g.expected, calls[i].ByLetter = append(g.expected, to.ID), true
+		for _, route := range g.Routes() {
+			within := time.Duration(wire.DecodeNote[wire.Advice](route.Note).StartedMS) * time.Millisecond
+			if within > 0 && slices.Contains(route.Peers, to.Peer) {
+				calls[i].After = min(within+letterSlack, g.TimeToAnswer())
+			}
 		}
 	}
 }

@@ -209,8 +209,8 @@ func (p *player) step(e pageEvent) {
 	for _, to := range actions.Calls {
 		p.asked[to.ID] = to
 		call := []string{"", "relay "}[to.Role] + fmt.Sprint(to.ID[0]) + strings.Repeat(" for records", btoi(to.Records))
-		if to.Expected > 0 {
-			call += fmt.Sprint(" in ", to.Expected.Milliseconds())
+		if to.After > 0 {
+			call += fmt.Sprint(" in ", to.After.Milliseconds())
 		}
 		does = append(does, call)
 	}

@@ -38,8 +38,10 @@ type Mailbox struct {
 
 type letter struct {
 	assembly
-	from  *session
+	from *session
+	// whole is closed once the letter is, or its sender has said that it is busy.
 	whole chan struct{}
+	busy  bool
 }
 
 // OpenMailbox returns one that lasts until ctx ends.
@@ -75,6 +77,9 @@ func (m Method[Req, Rep]) Await(ctx context.Context, box *Mailbox, from peerid.P
 	box.e.mu.Unlock()
 	select {
 	case <-l.whole:
+		if l.busy {
+			return rep, ErrBusy
+		}
 		return decodeReply[Rep](l.message)
 	case <-ctx.Done():
 		return rep, ctx.Err()
@@ -82,34 +87,33 @@ func (m Method[Req, Rep]) Await(ctx context.Context, box *Mailbox, from peerid.P
 }
 
 func (e *Endpoint) receiveLetter(p packet) {
-	sender := peerid.ID(p.sender)
-	e.mu.Lock()
-	box, s := e.mailboxes[Box(p.call)], e.sessions.find(sender)
-	if e.cold != nil {
-		s = nil
-	}
-	welcome := box != nil && (box.letters[sender] != nil || len(box.letters) < maxLetters)
-	var l *letter
-	if welcome {
-		l = box.letterFrom(sender)
-	}
-	e.mu.Unlock()
-	if !welcome {
+	l := e.letterFor(p)
+	if l == nil {
 		e.passOn(p)
 		return
 	}
-	// Only this goroutine touches a letter until it is whole.
-	var err error
+	// Only this goroutine changes a letter.
 	if l.from == nil {
-		if l.from = s; s == nil {
-			l.from, err = e.keys.newSession(sender)
-		}
+		l.from, _ = e.keys.newSession(peerid.ID(p.sender))
 	}
-	if err != nil {
-		e.drop(DropUnauthentic)
-	} else if f, _, ok := e.unseal(p, l.from); ok && f.typ == frameReply && l.add(&f) && l.complete() {
+	if l.from == nil || l.busy || l.complete() {
+		return
+	}
+	f, _, ok := e.unseal(p, l.from)
+	if l.busy = ok && f.typ == frameBusy; l.busy || ok && f.typ == frameReply && l.add(&f) && l.complete() {
 		close(l.whole)
 	}
+}
+
+// letterFor returns nil unless the packet is for a mailbox here.
+func (e *Endpoint) letterFor(p packet) *letter {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	box, sender := e.mailboxes[Box(p.call)], peerid.ID(p.sender)
+	if box == nil || box.letters[sender] == nil && len(box.letters) >= maxLetters {
+		return nil
+	}
+	return box.letterFrom(sender)
 }
 
 // passage is a go-between's leave to send one mailbox's letters on.
