@@ -146,6 +146,7 @@ func TestAShardWithoutLeasesIsLeftForTheNextTermAtOnce(t *testing.T) {
 			declined <- struct{}{}
 			return wire.Reply[wire.Page]{}, nil
 		})})
+		w.reader.host.SetLink(simnet.Link{Delay: hostileDelay}) // so quick that no contact starts its reads
 		w.start()
 		answer, err := w.reader.Search(w.ctx, api.Request{Query: word + " sea"})
 		w.check(err)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -215,6 +216,7 @@ func TestFalseMarksHideNothingWhileASetIsInDoubt(t *testing.T) {
 		holders := w.from(wordShard().Position())
 		w.corrupt(holders[:1], withholdPages(concealments()[slices.IndexFunc(concealments(), func(c concealment) bool { return c.name == "false marks" })]))
 		w.corrupt(holders[:3], onPages(func(_ *agent, _ *wire.Read, page *wire.Page) { page.Partial = true }))
+		w.reader.host.SetLink(simnet.Link{Delay: hostileDelay}) // so quick that no contact starts its reads
 		w.start()
 		saved := w.publish(3)
 		time.Sleep(due)
