@@ -20,7 +20,7 @@ The first four rows are prototypes on 1,000 peers, for one word.
 | Design | p50 / p99 | Verdict |
 |---|--:|---|
 | As it was | 184 / 380 | |
-| Contacts start the read, and pass the pages back | 160 / 303 | Taken, with the first four of seven. |
+| Contacts start the read, and pass the pages back | 160 / 303 | Taken. |
 | Pages go straight to the reader | 142 / 298 | The reader's own request must open its NAT in time. A carrier's NAT lies beyond the slow link: it opens at 3R + 2C, and the page is there at R + 2C + 2H. So it fails for just the readers who need it. Nor can a holder know that the address is the reader's. Reasoned, not run behind such a NAT. |
 | A stale map of the whole ring | 127 / 343 (all searches) | 41 MB a day, and it aims a flare at the home. |
 | Each contact reads for the reader, and sends one answer | | Not built. One contact in five is silent, so three must do it: an estimated 60 kB. |
@@ -44,13 +44,24 @@ Virtual time, seed 11, real posts, the storm without its event, 30 posts a peer.
 | None | 1,000 | 184 / 391 | 185 / 385 | 204 / 429 | 24.5 |
 | The first four of seven count, and nothing is forwarded | 1,000 | 164 / 390 | 166 / 395 | 176 / 423 | 21.8 |
 | And four contacts start the read | 600 | 143 / 291 | 146 / 311 | 154 / 298 | 29.2 |
-| **Five do** | 600 | 142 / 278 | 142 / 298 | 153 / 280 | 31.2 |
+| Five do | 600 | 142 / 278 | 142 / 298 | 153 / 280 | 31.2 |
 | Six do, and three holders always send records | 600 | 142 / 295 | 145 / 320 | 152 / 300 | 36.1 |
+| **Five do, and pages with a standby's must be five** | 600 | 149 / 290 | 150 / 318 | 161 / 296 | 31.2 |
 
 The runs of 600 had five times the searches and half the posts; those of 1,000 four times both.
 
 The fifth contact is for the routes, not the pages. Three must agree, and with four asked that takes a second try in 18% of lookups, which the read used to hide.
 
-## A wrong guess
+## Four pages of seven, or five
+
+Any four of seven are 7 ms quicker. But two hostile replicas and two hostile standbys then hide posts whenever they answer first, and liars are the quickest.
+At 5% hostile that is 2 sets in 10,000, against 0.3 for four of five and 0.06 for five of seven. Two existing tests of liars failed on it.
+So a read ends at four replicas or at five holders, and at four holders only once it is late, as before.
+
+## Wrong guesses
+
+Letters at first carried no refusals. Busy replicas then looked silent, and hostile standbys stood in for them.
+
+The reader at first took letters only if its first route announced them. When that contact had declined, a slow link paid two more crossings for pages that were already there.
 
 With standbys asked at once, three pages seemed good enough after one late round trip. That halves the time in which an honest holder can outvote three liars, so it stays at two.
