@@ -80,7 +80,7 @@ func TestWhatRulingsComeTo(t *testing.T) {
 			got = "admitted"
 		case decided && r.taken:
 			got = "taken"
-		case decided && errors.Is(r.err, errNoSuchPost):
+		case decided && (errors.Is(r.err, errNoSuchPost) || errors.Is(r.err, errFull)):
 			got = "refused"
 		case decided:
 			got = "something else"
@@ -132,7 +132,7 @@ func FuzzRuling(f *testing.F) {
 			return
 		}
 		r, _ := decide(answers, post, slot.Period, claim)
-		if r.err != nil || r.superseding != nil && r.superseding.Sum != deletion.Sum {
+		if r.err != nil && (!r.superseded() || r.met[0].Sum != deletion.Sum) {
 			t.Fatalf("one replica's word came to %+v", r)
 		}
 	})

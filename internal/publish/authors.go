@@ -10,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // jobsOf returns the author's own writes that are under way.
@@ -18,7 +17,7 @@ func (p *Publisher) jobsOf(author posting.Key) (jobs []*job) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, j := range p.jobs {
-		if j.record.Author == author && j.Pause == 0 {
+		if j.record.Author == author && !j.isDuty() {
 			jobs = append(jobs, j)
 		}
 	}
@@ -92,7 +91,7 @@ func (p *Publisher) DeleteInBulk(ctx context.Context, tombstone *posting.Record)
 	j, err := p.startDelete(tombstone, Origin{unbounded: true})
 	for j != nil && err == nil {
 		var state api.State
-		if state, err = j.await(ctx, patience); state == api.Saved || j.waitsFor() != api.ForNetwork || j.ctx.Err() != nil {
+		if state, err = j.await(ctx); state == api.Saved || j.waitsFor() != api.ForNetwork || j.ctx.Err() != nil {
 			return state, err
 		}
 	}
@@ -106,7 +105,7 @@ func (j *job) waitsFor() api.Wait {
 	switch {
 	case j.isHeld():
 		return api.ForConfirmation
-	case j.spent.Load() == wire.PeriodAt(j.Verifier.Now(), j.Rules.Period):
+	case j.spent.Load() == j.period():
 		return api.ForRate
 	case j.awaitsPost.Load():
 		return api.ForPost

@@ -26,7 +26,8 @@ type fate struct {
 	// inOutbox may be read without the lock.
 	inOutbox atomic.Bool
 	// dropped is the reason, if it was.
-	dropped error
+	dropped  error
+	finished bool
 }
 
 var (
@@ -59,7 +60,12 @@ func (j *job) keep() error {
 	if j.inOutbox.Load() {
 		return nil
 	}
-	return j.unlessDropped(j.write)
+	return j.unlessDropped(func() error {
+		if j.finished { // without ever needing the outbox
+			return nil
+		}
+		return j.write()
+	})
 }
 
 // refuse drops the write, unless it has been kept.
@@ -125,7 +131,7 @@ func (j *job) write() error {
 
 // update lets a member's delete, or the removal of a profile, through on a full disk.
 func (j *job) update(f func(store.Writer) error) error {
-	if j.latest.Pause == 0 && (j.record.Kind == posting.Tombstone || j.record.IsRemoval() || j.endsInRemoval()) {
+	if !j.latest.isDuty() && (j.record.Kind == posting.Tombstone || j.record.IsRemoval() || j.endsInRemoval()) {
 		return store.UpdateFromReserve(j.Store, f)
 	}
 	return j.Store.Update(f)
