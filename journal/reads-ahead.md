@@ -60,6 +60,11 @@ So a read ends at four replicas or at five holders, and at four holders only onc
 
 ## Wrong guesses
 
+The ticket's hash lies in a letter's first piece, and each piece is sealed by itself. So one contact could order two reads for one mailbox, and join the head of the true letter to the tail of the other.
+That hid a post with no flag (`TestAContactCannotSpliceLetters`). A hash of the whole letter would not do, since a chosen parity piece can turn the first piece into anything. Each piece now bears its letter's random postmark, for 8 bytes.
+
+A holder asked only whether its table had the contact's key. One member with a false source address made 201 bytes draw 14,207 (`TestAMemberCannotAimLettersAtABystander`).
+
 Letters at first carried no refusals. Busy replicas then looked silent, and hostile standbys stood in for them.
 
 The reader at first took letters only if its first route announced them. When that contact had declined, a slow link paid two more crossings for pages that were already there.

@@ -15,6 +15,15 @@ func (o *Overlay) whoAmI() (Member, bool) { return o.self, o.own.member }
 
 func (o *Overlay) lists(p peerid.Peer) bool { return o.table.find(p.ID, o.Place(p)) != nil }
 
+// Lists reports whether the table has a peer at this very address.
+func (o *Overlay) Lists(p peerid.Peer) bool {
+	pos := o.Place(p)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	e := o.table.find(p.ID, pos)
+	return e != nil && e.Peer == p
+}
+
 func (o *Overlay) covers(pos ring.Position) bool {
 	return o.storing() && o.table.arc().Contains(pos) && o.level() != standing.CutOff && o.currentView().Covers(pos)
 }

@@ -51,13 +51,6 @@ func newRouter(h *host, near neighbourhood) *router {
 // Rules returns the network's.
 func (rt *router) Rules() network.Rules { return rt.cfg.Rules }
 
-// Lists reports whether the table has a peer at this address, where its neighbours have heard it answer.
-func (rt *router) Lists(p peerid.Peer) bool {
-	rt.mu.Lock()
-	defer rt.mu.Unlock()
-	return rt.near.lists(p)
-}
-
 // withContact calls f if the peer is one.
 func (rt *router) withContact(p peerid.Peer, f func(*contact)) {
 	m := rt.place(p)

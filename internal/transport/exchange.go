@@ -58,6 +58,7 @@ type exchange struct {
 	// addressee, if set, gets the reply as a letter for its box.
 	addressee *session
 	box       Box
+	postmark  Token
 
 	local     netip.Addr
 	addr      netip.AddrPort

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/rand"
 	"net/netip"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 //	Mailbox.Await ◀─── unopened ◀───────────── sealed for the addressee
 //
 // So the go-between can delay or drop a letter, but not read, change or invent one. Nothing is resent.
+// It can order several for one box, so the pieces of each bear a random postmark, in the place of a token.
 
 const (
 	// maxLetters bounds the senders of one mailbox, each of which costs a key agreement.
@@ -38,7 +40,8 @@ type Mailbox struct {
 
 type letter struct {
 	assembly
-	from *session
+	from     *session
+	postmark Token
 	// whole is closed once the letter is, or its sender has said that it is busy.
 	whole chan struct{}
 	busy  bool
@@ -100,7 +103,11 @@ func (e *Endpoint) receiveLetter(p packet) {
 		return
 	}
 	f, _, ok := e.unseal(p, l.from)
-	if l.busy = ok && f.typ == frameBusy; l.busy || ok && f.typ == frameReply && l.add(&f) && l.complete() {
+	if !ok || l.started() && f.token != l.postmark {
+		return
+	}
+	l.postmark, l.busy = f.token, f.typ == frameBusy
+	if l.busy || f.typ == frameReply && l.add(&f) && l.complete() {
 		close(l.whole)
 	}
 }
@@ -195,5 +202,6 @@ func Readdress(ctx context.Context, to peerid.ID, box Box, listed bool) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	x.addressee, x.box, x.proven = addressee, box, x.proven || listed && x.addr == p.from
+	rand.Read(x.postmark[:])
 	return err
 }

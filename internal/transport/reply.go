@@ -60,6 +60,12 @@ func (e *Endpoint) payAndFlush(x *exchange, pieces pieceSet) burst {
 
 // withToken makes room in f for a token, if the caller wants one or will need one to get the rest.
 func (x *exchange) withToken(f frame) frame {
+	if x.addressee != nil {
+		if f.size > pieceBytes {
+			f.setToken(x.postmark)
+		}
+		return f
+	}
 	needed := f.typ == frameStatus || f.size > pieceBytes
 	if x.wantToken && (f.typ == frameReply || !x.proven) || needed && !x.proven {
 		f.flags |= flagToken
@@ -142,7 +148,7 @@ func (e *Endpoint) signal(x *exchange, f frame) burst {
 
 func (e *Endpoint) stamp(x *exchange, f *frame) {
 	now := e.now()
-	if f.has(flagToken) {
+	if f.has(flagToken) && x.addressee == nil {
 		f.setToken(e.tokens.Issue(peerid.Peer{ID: x.key.sender, Addr: x.addr}, e.clock()))
 	}
 	if e.outflow.Strained(now) {

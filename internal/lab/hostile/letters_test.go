@@ -101,4 +101,3 @@ func TestAMemberCannotAimLettersAtABystander(t *testing.T) {
 		}
 	})
 }
-
