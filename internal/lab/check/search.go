@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/check/match"
@@ -80,18 +81,18 @@ func (c *checker) judgePost(result *history.Post) judgedPost {
 
 func (s *searchChecker) check(i int) Outcome {
 	search := &s.Searches[i]
-	r := request{search.Op, "search", search.Query, search.Cursor, search.Answer.Shards}
+	r := request{search.Op, "search", search.Query, search.Cursor, search.Answer.Shards, search.Answer.Partial}
 	q := s.queries[search.Query]
 	if q == nil {
 		s.blame(r, NothingChecked, "the checker cannot read the query")
 		return Outcome{}
 	}
-	out := s.begin(r, search.Answer.Partial)
+	out := s.begin(r)
 	limit := cmp.Or(search.Limit, defaultLimit)
 	scope := s.scopeOf(i, q, limit)
 	if timed(search.Op) && search.Probe == "" {
 		out.Class = cmp.Or(Class(search.Occasion), sampleOf(q), s.classify(search.Due, q, scope))
-		out.Span = scope.span
+		out.Span, out.Rarest = scope.span, s.rarest(q, out.Class)
 	}
 	if out.Failed {
 		return out
@@ -122,7 +123,11 @@ func (s *searchChecker) checkResult(r request, q *query, result *history.Post, w
 	}
 	// Without a quorum the tombstone may be out of reach, and the flag says so.
 	if p := s.posts.at(judged.place); isDue(p.deleteSaved, r.Start) && (whole || r.Audit && !s.Run.BeyondPromise) {
-		s.blame(r, DeletedBack, "%s, whose tombstone was saved at %s%s", p, moment(p.deleteSaved), s.whereSaved(p, q))
+		kind := DeletedStill
+		if whole {
+			kind = DeletedBack
+		}
+		s.blame(r, kind, "%s, whose tombstone was saved at %s%s", p, moment(p.deleteSaved), s.whereSaved(p, q))
 	}
 }
 
@@ -163,6 +168,18 @@ func (s *searchChecker) whereSaved(p *post, q *query) string {
 		}
 	}
 	return where
+}
+
+// rarest leaves a hot tag out, so that the word beside it shows.
+func (s *searchChecker) rarest(q *query, class Class) float32 {
+	shortest := s.posts.past.Posts + len(s.posts.posts)
+	all := float32(max(1, shortest))
+	for i, list := range q.lists {
+		if class != HotPlusWord || !strings.HasPrefix(q.names[i], "#") {
+			shortest = min(shortest, len(list))
+		}
+	}
+	return float32(shortest) / all
 }
 
 // sampleOf is empty unless the query is a rung of the ladder or a pair.
