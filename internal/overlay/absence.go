@@ -31,7 +31,7 @@ func (o *Overlay) absentees(span Span, tags []uint32) (absent []*entry) {
 	}
 	slices.Sort(tags)
 	for e := range o.table.within(span.Arc) {
-		if _, named := slices.BinarySearch(tags, uint32(e.tag(span.Salt))); named && !o.isNear(e.pos) {
+		if _, named := slices.BinarySearch(tags, uint32(e.tag(span))); named && !o.isNear(e.pos) {
 			absent = append(absent, e)
 		}
 	}

@@ -89,3 +89,24 @@ func TestMotionsArriveInAnyOrder(t *testing.T) {
 		t.Error("too many motions, or half of one, are accepted")
 	}
 }
+
+func TestARefutationStaysNearItsMember(t *testing.T) {
+	simulate(t, 54, func(w *world) {
+		w.rules.Wide = true
+		w.prepared(4*distantRanks, 0)
+		accused := w.peers[0]
+		accused.mu.Lock()
+		accused.renewRecord()
+		self, renewed := accused.self, accused.own.record.Incarnation
+		accused.mu.Unlock()
+		time.Sleep(time.Minute)
+		for _, p := range w.peers[1:] {
+			p.mu.Lock()
+			e, rank := p.table.find(self.ID, self.Pos), p.table.rank(p.self.Pos, self.Pos)
+			p.mu.Unlock()
+			if has := e.Incarnation == renewed; rank < distantRanks/2 && !has || rank > distantRanks+1 && has {
+				t.Fatalf("a table at rank %d has the new record: %t", rank, has)
+			}
+		}
+	})
+}

@@ -61,6 +61,7 @@ func (o *Overlay) bands() []band {
 			if len(partners) > 0 {
 				parts := min(len(partners)/partSize+1, maxParts)
 				span := Span{Arc: d.arc(o.self.Pos, inner, outer), Parts: uint8(parts), Salt: o.rng.Uint32()}
+				span.Distant = first >= distantRanks
 				// Records flow only outwards, and only partners within twice the first rank are
 				// nearer than we are to the whole band. The others are fresher about its far end.
 				if first > 0 && o.rng.IntN(2) == 0 {
@@ -138,7 +139,8 @@ func (o *Overlay) pullBeyond(b band, covered ring.Arc) {
 		return
 	}
 	partner := members[o.rng.IntN(len(members))].Peer
-	b = band{Span{Arc: rest, Parts: b.span.Parts, Salt: o.rng.Uint32()}, partner, o.spares(members, partner), false, b.side}
+	b.span.Arc, b.span.Salt = rest, o.rng.Uint32()
+	b = band{b.span, partner, o.spares(members, partner), false, b.side}
 	o.mu.Unlock()
 	_, _ = o.digest(b, nil) // the next round makes up for a failure
 }

@@ -42,7 +42,7 @@ func (s Span) holds(pos ring.Position, wanted uint64) bool {
 func (t *table) sums(s Span) (parts []uint16, total uint32) {
 	parts = make([]uint16, s.Parts)
 	for e := range t.within(s.Arc) {
-		hash := uint32(e.hash(s.Salt))
+		hash := uint32(e.hash(s))
 		parts[s.part(e.pos)] += uint16(hash)
 		total += hash
 	}
@@ -51,7 +51,7 @@ func (t *table) sums(s Span) (parts []uint16, total uint32) {
 
 // difference fills in the facts that the sender of req lacks, and the tags that we do.
 func (t *table) difference(from peerid.ID, req Exchange, rep *ExchangeReply) {
-	salt := req.Span.Salt
+	span := req.Span
 	matched, keys := make(map[tag]bool, len(req.Have)), make(map[tag]bool, len(req.Have))
 	for _, have := range req.Have {
 		matched[tag(have)], keys[tag(have).key()] = false, true
@@ -61,20 +61,20 @@ func (t *table) difference(from peerid.ID, req Exchange, rep *ExchangeReply) {
 		if !req.Span.holds(e.pos, req.Wanted) {
 			continue
 		}
-		if _, ok := matched[e.tag(salt)]; ok {
-			matched[e.tag(salt)] = true
+		if _, ok := matched[e.tag(span)]; ok {
+			matched[e.tag(span)] = true
 		} else if !req.Outward || distance(t.center, e.pos) < distance(req.Center, e.pos) || t.rank(req.Center, e.pos) < nearRanks {
 			lacking = append(lacking, e)
 		}
 	}
 	for id, e := range t.gone {
-		if asked := req.Span.holds(e.pos, req.Wanted) && keys[e.tag(salt).key()]; id != from && !asked {
+		if asked := req.Span.holds(e.pos, req.Wanted) && keys[e.tag(span).key()]; id != from && !asked {
 			continue
 		}
 		if !e.hearsay && (id == from || t.rank(req.Center, e.pos) < distantRanks) {
 			lacking = append(lacking, e)
-		} else if _, same := matched[e.tag(salt)]; same {
-			rep.Absent = append(rep.Absent, uint32(e.tag(salt)))
+		} else if _, same := matched[e.tag(span)]; same {
+			rep.Absent = append(rep.Absent, uint32(e.tag(span)))
 		}
 	}
 	slices.SortFunc(lacking, func(a, b *entry) int {
@@ -180,7 +180,7 @@ func (o *Overlay) exchange(ctx context.Context, p peerid.Peer, f fetch) (out out
 		}
 		for _, fact := range rep.Facts {
 			if !fact.Evicted {
-				seen = append(seen, uint32(fact.Record.tag(f.span.Salt)))
+				seen = append(seen, uint32(fact.Record.tag(f.span)))
 			}
 		}
 	}
@@ -193,7 +193,7 @@ func (o *Overlay) exchangeRequest(f fetch, seen []uint32) Exchange {
 	req := Exchange{Span: f.span, Wanted: f.wanted, Have: slices.Clone(seen), Center: o.self.Pos, Limit: f.limit, Outward: !f.widen}
 	have := func(e *entry) {
 		if f.span.holds(e.pos, f.wanted) {
-			req.Have = append(req.Have, uint32(e.tag(f.span.Salt)))
+			req.Have = append(req.Have, uint32(e.tag(f.span)))
 		}
 	}
 	for e := range o.table.within(f.span.Arc) {
@@ -214,7 +214,7 @@ func (o *Overlay) exchangeRequest(f fetch, seen []uint32) Exchange {
 
 // compare deals with what the partner lacks.
 func (o *Overlay) compare(p peerid.Peer, f fetch, req Exchange, rep ExchangeReply, out *outcome) {
-	salt := f.span.Salt
+	span := f.span
 	unknown, theirs := map[tag]bool{}, map[peerid.ID]bool{}
 	for _, t := range rep.Unknown {
 		unknown[tag(t)] = true
@@ -242,10 +242,10 @@ func (o *Overlay) compare(p peerid.Peer, f fetch, req Exchange, rep ExchangeRepl
 		}
 	}
 	for _, e := range slices.Collect(o.table.within(f.span.Arc)) {
-		if _, asked := slices.BinarySearch(req.Have, uint32(e.tag(salt))); !asked {
+		if _, asked := slices.BinarySearch(req.Have, uint32(e.tag(span))); !asked {
 			continue
 		}
-		lacks := unknown[e.tag(salt)]
+		lacks := unknown[e.tag(span)]
 		if e.Peer.ID == o.id {
 			out.lacksUs = lacks && !theirs[o.id]
 			continue

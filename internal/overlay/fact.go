@@ -62,12 +62,12 @@ func (r Record) statement(purpose string, network [16]byte, subject []byte) []by
 	return append(binary.BigEndian.AppendUint64(b, r.Incarnation), subject...)
 }
 
-// tag stands for a record in one exchange: 24 bits for its key, then 8 for its incarnation.
+// tag stands for a record in one exchange: 24 bits for its key, then 8 for its version.
 // The salt is new each time, so a collision, chance or crafted, does not last.
 type tag uint32
 
-func (r Record) tag(salt uint32) tag {
-	return tag(r.keyHash(salt))&^0xff | tag(r.hash(salt))&0xff
+func (r Record) tag(in Span) tag {
+	return tag(r.keyHash(in.Salt))&^0xff | tag(r.hash(in))&0xff
 }
 
 // key is the part of a tag that all incarnations of a peer share.
@@ -75,7 +75,14 @@ func (t tag) key() tag { return t >> 8 }
 
 func (r Record) keyHash(salt uint32) uint64 { return mix(prefix(r.Peer.ID) ^ mix(uint64(salt))) }
 
-func (r Record) hash(salt uint32) uint64 { return mix(r.keyHash(salt) + r.Incarnation) }
+func (r Record) hash(in Span) uint64 {
+	version := r.Incarnation
+	if in.Distant {
+		ip := r.Peer.Addr.Addr().As16()
+		version = mix(mix(binary.BigEndian.Uint64(ip[:]))+binary.BigEndian.Uint64(ip[8:])) + uint64(r.Peer.Addr.Port())
+	}
+	return mix(r.keyHash(in.Salt) + version)
+}
 
 // prefix is enough of an ID that no one can make another key with the same.
 func prefix(id peerid.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }

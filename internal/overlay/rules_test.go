@@ -80,7 +80,7 @@ func TestDigestsAndTagsFindEveryDifference(t *testing.T) {
 		}
 		for _, e := range ours.live {
 			if span.holds(e.pos, req.Wanted) {
-				req.Have = append(req.Have, uint32(e.tag(span.Salt)))
+				req.Have = append(req.Have, uint32(e.tag(span)))
 			}
 		}
 		var rep ExchangeReply

@@ -119,6 +119,8 @@ type Span struct {
 	Arc   ring.Arc
 	Parts uint8
 	Salt  uint32
+	// Distant leaves incarnations out of the hashes. Any neighbour can make a member renew its record, by one vote.
+	Distant bool
 }
 
 // Digest asks whether the live records of a span, if it has one, add up to Sum.
