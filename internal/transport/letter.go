@@ -21,10 +21,8 @@ const (
 	// maxLetters bounds the senders of one mailbox, each of which costs a key agreement.
 	maxLetters = 32
 	// A go-between passes on so many bytes for one mailbox, for so long.
-	passageBytes, passageLife = 32 << 10, time.Second
-	// usualPassage is what it must have upload for. It then drops none, since half of the letters are of no use.
-	usualPassage = 8 << 10
-	maxPassages  = 512
+	passageBytes, passageLife = 64 << 10, time.Second
+	maxPassages               = 512
 )
 
 // Box names a mailbox. It cannot be guessed.
@@ -137,9 +135,7 @@ func (m Method[Req, Rep]) PassOn(ctx context.Context, box Box) bool {
 	e, x := p.e, p.x
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	work := x.work
-	work.Bytes = usualPassage
-	if !x.proven || e.passages[box] != nil || len(e.passages) >= maxPassages || !e.outflow.Admits(e.now(), work) {
+	if !x.proven || e.passages[box] != nil || len(e.passages) >= maxPassages {
 		return false
 	}
 	e.passages[box] = &passage{to: x.addr, local: x.local, code: m.Code, work: x.work, left: passageBytes}
@@ -163,10 +159,7 @@ func (e *Endpoint) passOn(p packet) {
 	work := via.work
 	work.Bytes = wireBytes(len(datagram), via.to)
 	via.left -= work.Bytes
-	paid := via.left >= 0 && e.account(via.to, Search, work.Share, work.Bytes)
-	if paid {
-		e.outflow.Spend(e.now(), work)
-	}
+	paid := via.left >= 0 && e.outflow.Answer(e.now(), work) && e.account(via.to, Search, work.Share, work.Bytes)
 	e.mu.Unlock()
 	if !paid {
 		return
