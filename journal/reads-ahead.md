@@ -65,3 +65,5 @@ Letters at first carried no refusals. Busy replicas then looked silent, and host
 The reader at first took letters only if its first route announced them. When that contact had declined, a slow link paid two more crossings for pages that were already there.
 
 With standbys asked at once, three pages seemed good enough after one late round trip. That halves the time in which an honest holder can outvote three liars, so it stays at two.
+
+Traces showed reads that lacked most of their letters, and the contact's upload budget was blamed. Having it admit a whole read and then drop nothing gave 149 / 302 ms, so that was removed again.

@@ -96,7 +96,7 @@ func TestARefutationStaysNearItsMember(t *testing.T) {
 		w.prepared(4*distantRanks, 0)
 		accused := w.peers[0]
 		accused.mu.Lock()
-		accused.renewRecord()
+		accused.incarnate()
 		self, renewed := accused.self, accused.own.record.Incarnation
 		accused.mu.Unlock()
 		time.Sleep(time.Minute)
