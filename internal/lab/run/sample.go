@@ -10,7 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
-	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -27,10 +26,11 @@ const (
 // sampler reads the fleet once a second.
 type sampler struct {
 	*runner
-	readings []reading // one for each of the fleet's peers
+	readings []reading      // one for each of the fleet's peers
+	duties   []history.Duty // the last recorded for each
 	last     time.Duration
 	cpu      cpuTicks
-	late     simnet.Lateness
+	effort   effort
 }
 
 // reading is what the sampler last saw of a peer.
@@ -45,10 +45,14 @@ type reading struct {
 }
 
 func (r *runner) startSampling() (stop func()) {
-	s := &sampler{runner: r, readings: make([]reading, len(r.fleet.Peers))}
+	peers := len(r.fleet.Peers)
+	s := &sampler{runner: r, readings: make([]reading, peers), duties: make([]history.Duty, peers)}
 	ctx, cancel := context.WithCancel(r.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
+		if r.Settings.Mode != scenario.Virtual {
+			s.effort = r.readEffort()
+		}
 		s.readPeers()
 		s.last = r.now()
 		// On whole seconds, so that the samples of several machines add up.
@@ -85,6 +89,8 @@ func (s *sampler) sample(at time.Duration) {
 	}
 	s.last = now
 	s.sampleCopies(at)
+	s.recordDuties(at)
+	s.recordLevels(at)
 	if at/time.Second%slowSamples == 0 {
 		s.recordStores(at)
 		s.recordFirstContacts(at)
@@ -103,13 +109,7 @@ func (s *sampler) recordMembers() {
 
 func (s *sampler) sampleMachine(at time.Duration) {
 	s.rec.Add(history.Gauge{At: at, Name: history.Lateness, Value: (s.now() - at).Seconds() * 1000})
-	before := s.late
-	s.late = s.fleet.Net.Lateness()
-	if late := s.late.Since(before); late.Packets > 0 {
-		s.Progress.late.Store(int64(late.Mean()))
-		s.rec.Add(history.Gauge{At: at, Name: history.PacketLateness, Value: late.Mean().Seconds() * 1000},
-			history.Gauge{At: at, Name: history.VeryLatePackets, Value: float64(late.Very) / float64(late.Packets)})
-	}
+	s.sampleStrain(at)
 	cpu, ok := readCPU()
 	if ok && s.cpu.all > 0 && cpu.all > s.cpu.all {
 		s.rec.Add(history.Gauge{At: at, Name: history.MachineLoad, Value: (cpu.busy - s.cpu.busy) / (cpu.all - s.cpu.all)})
