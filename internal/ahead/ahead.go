@@ -67,7 +67,7 @@ func (r *Read) letter(ctx context.Context, from quorum.Target) (wire.Reply[wire.
 	switch {
 	case err != nil:
 		return wire.Reply[wire.Page]{}, err
-	case letter.Ticket != r.sum:
+	case letter.Ticket != r.sum || letter.Role != from.Role:
 		return wire.Reply[wire.Page]{}, errOtherRead
 	case len(letter.Reply.Set) == 0 && letter.Named != from.Named:
 		letter.Reply.Set = lease.Set{from.Peer} // it has agreed with some contact, and so vouches for none of our set

@@ -20,10 +20,10 @@ const answeredKept = 64
 
 // Start is a contact's part. It sends a lookup's ticket to the holders, and reports false if it has not.
 func Start(ctx context.Context, e *transport.Endpoint, lookup overlay.Asked, ticket *wire.Ticket) bool {
-	method := wire.AheadMethod
-	if e.Pressed(upload.Pages) || e.Pressed(upload.Asking) || !method.PassOn(ctx, ticket.Box) {
+	if !opensPassage(ctx, e, ticket) {
 		return false
 	}
+	method := wire.AheadMethod
 	method.Spared = ticket.Senders.Count > 2
 	named := lease.Set(lookup.Holders[:min(len(lookup.Holders), ring.Replicas)]).Name()
 	for rank, holder := range lookup.Holders {
@@ -33,16 +33,33 @@ func Start(ctx context.Context, e *transport.Endpoint, lookup overlay.Asked, tic
 	return true
 }
 
-// Serve is a holder's part. It answers each ticket once, through the contact that is first with it.
+// StartAtRelays is Start for a hot query.
+func StartAtRelays(ctx context.Context, e *transport.Endpoint, to peerid.ID, t *wire.Ticket, at []peerid.Peer) bool {
+	if !opensPassage(ctx, e, t) {
+		return false
+	}
+	method := wire.AheadMethod
+	method.Spared = len(at) > 1
+	for _, relay := range at {
+		method.Tell(e, relay, wire.Ahead{Ticket: *t, Reader: to, Role: wire.AsRelay})
+	}
+	return true
+}
+
+func opensPassage(ctx context.Context, e *transport.Endpoint, ticket *wire.Ticket) bool {
+	return !e.Pressed(upload.Pages) && !e.Pressed(upload.Asking) && wire.AheadMethod.PassOn(ctx, ticket.Box)
+}
+
+// Serve is a holder's or a relay's part. It answers each ticket once, through the contact that is first with it.
 func Serve(c *quorum.Client) {
 	answered, _ := lru.New[wire.TicketSum, struct{}](answeredKept) // fails only for a size below 1
 	serve := func(ctx context.Context, contact peerid.Peer, a wire.Ahead) (letter wire.Letter, err error) {
-		letter.Ticket, letter.Named = a.Ticket.Sum(), a.Named
+		letter.Ticket, letter.Named, letter.Role = a.Ticket.Sum(), a.Named, a.Role
 		if again, _ := answered.ContainsOrAdd(letter.Ticket, struct{}{}); again {
 			return letter, transport.ErrSilent
 		}
 		if err = transport.Readdress(ctx, a.Reader, a.Ticket.Box, c.Overlay.Lists(contact)); err == nil {
-			letter.Reply, err = wire.ReadMethod.CallAs(ctx, c.Endpoint, peerid.Peer{ID: a.Reader}, a.Request())
+			letter.Reply, err = a.Role.Method().CallAs(ctx, c.Endpoint, peerid.Peer{ID: a.Reader}, a.Request())
 		}
 		return letter, err
 	}

@@ -31,7 +31,7 @@ const (
 	// RelaysAdvised is the number of relays that a contact names.
 	RelaysAdvised = 4
 	// AdviceBytes is the room that a lookup leaves for advice.
-	AdviceBytes = 40*RelaysAdvised + 30
+	AdviceBytes = 40*RelaysAdvised + 10*RumoursTold + 30
 	// Paths is the number of contacts that a search asks.
 	Paths = 4
 )

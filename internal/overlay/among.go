@@ -2,10 +2,12 @@ package overlay
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // shortWeight is the chance of a peer that is short of upload, against that of another.
@@ -44,6 +46,35 @@ func (rt *router) Among(arc ring.Arc, n int) []peerid.Peer {
 		peers[i] = tickets[i].peer
 	}
 	return peers
+}
+
+// Picked returns up to n members on an arc, or none unless the table has all of it. Tables that differ a little
+// mostly pick the same ones for the same lot.
+func (rt *router) Picked(arc ring.Arc, lot uint64, n int) (peers []peerid.Peer) {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	view := rt.near.currentView()
+	if !view.Arc.Contains(arc.From) || !view.Arc.Contains(arc.To) {
+		return nil
+	}
+	var members []*Member
+	for _, m := range view.Members {
+		if arc.Contains(m.Pos) && m.ID != rt.id && !rt.near.suspected(m.ID) {
+			members = append(members, m)
+		}
+	}
+	draw := func(m *Member) uint64 { return rand.NewPCG(lot, uint64(m.Pos)).Uint64() }
+	slices.SortFunc(members, func(a, b *Member) int { return cmp.Compare(draw(a), draw(b)) })
+	for _, m := range members[:min(len(members), n)] {
+		peers = append(peers, m.Peer)
+	}
+	return peers
+}
+
+// TokenOf returns the proof of our address that a contact has given, or else the zero Token.
+func (rt *router) TokenOf(p peerid.Peer) (token transport.Token) {
+	rt.withContact(p, func(c *contact) { token = c.token })
+	return token
 }
 
 // ContactSpacing is the mean share of the ring between a peer's contacts, given that between members.

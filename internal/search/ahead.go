@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/ahead"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -17,7 +18,7 @@ const aheadLink = 60 * time.Millisecond
 // readAhead returns the read that contacts are to start, and its ticket. Both are nil if that would not pay.
 func (s *scan) readAhead(ctx context.Context, plan *readPlan) (*ahead.Read, *wire.Ticket) {
 	read := plan.read
-	pays := plan.hurried && s.Endpoint.TypicalRTT() >= aheadLink && len(read.Have) == 0
+	pays := plan.hurried && s.Endpoint.TypicalRTT() >= aheadLink && len(read.Have) == 0 && len(plan.rumoured) == 0
 	if !pays || s.Overlay.RoutesLocally(read.Shard.Position()) {
 		return nil, nil
 	}
@@ -40,15 +41,24 @@ const letterSlack = 20 * time.Millisecond
 // that one is coming. No contact can make the reader wait longer than its own request would take.
 func (g *gather) expectLetters(calls []quorum.Target) {
 	for i, to := range calls {
-		if to.Role != wire.AsReplica || slices.Contains(g.expected, to.ID) {
+		if slices.Contains(g.expected, to.ID) {
 			continue
 		}
-		g.expected, calls[i].ByLetter = append(g.expected, to.ID), true
-		for _, route := range g.Routes() {
-			within := time.Duration(wire.DecodeNote[wire.Advice](route.Note).StartedMS) * time.Millisecond
-			if within > 0 && slices.Contains(route.Peers, to.Peer) {
-				calls[i].After = min(within+letterSlack, g.TimeToAnswer())
-			}
+		within := g.letterDueIn(to.Peer, to.Role)
+		if calls[i].ByLetter = within > 0 || to.Role == wire.AsReplica; calls[i].ByLetter {
+			g.expected, calls[i].After = append(g.expected, to.ID), min(within, g.TimeToAnswer())
 		}
 	}
+}
+
+// letterDueIn returns 0 unless a contact has started the read at a peer.
+func (g *gather) letterDueIn(from peerid.Peer, role wire.Role) time.Duration {
+	for _, route := range g.Routes() {
+		advice := wire.DecodeNote[wire.Advice](route.Note)
+		inRole := advice.Relayed() == (role == wire.AsRelay)
+		if g.ahead != nil && inRole && slices.Contains(advice.StartedAt(route.Peers), from) {
+			return time.Duration(advice.StartedMS)*time.Millisecond + letterSlack
+		}
+	}
+	return 0
 }

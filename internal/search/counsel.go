@@ -58,7 +58,7 @@ func (c *counsel) note(route overlay.Route, self peerid.ID, within func(reach fl
 			c.quota = max(c.quota, relaysAtFirst)
 		}
 		if advice.Reach > 0 && !c.drawn {
-			own := recommended(self, wire.AsRelay, within(min(float64(advice.Reach)/(1<<16), hot.MaxReach)))
+			own := recommended(self, wire.AsRelay, within(min(advice.Reach.Share(), hot.MaxReach)))
 			c.spare, c.drawn = append(c.spare, own...), true
 			// The contact is the last resort. It may have no part in the tree, and so cannot know that long pages must yield.
 			if !c.long {

@@ -127,7 +127,7 @@ func (p *player) play(line string, words []string) {
 			p.step(pageEvent{At: at, Route: &overlay.Route{From: contact, Peers: peersIn("1,2,3,4,5,6,7")}})
 		}
 	case "route":
-		advice := wire.Advice{Relays: p.list("relays"), Reach: uint16(btoi(p.has("reach"))), Live: p.has("live"), Flare: p.has("flare")}
+		advice := wire.Advice{Relays: p.list("relays"), Reach: wire.Reach(btoi(p.has("reach"))), Live: p.has("live"), Flare: p.has("flare")}
 		advice.StartedMS = uint16(50*btoi(p.has("started")) + 5000*btoi(p.has("stalls")))
 		wall := at.Add(time.Duration(btoi(p.has("later"))-btoi(p.has("earlier"))) * 15 * time.Second)
 		p.step(pageEvent{At: at, Route: &overlay.Route{From: peersIn(words[2])[0], Peers: peersIn(p.words[3]), Note: wire.EncodeNote(advice), Wall: wall}})

@@ -15,6 +15,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -42,6 +43,8 @@ type Reader struct {
 	Config
 	// Sample estimates how common terms are.
 	Sample Sample
+	// Rumours are of the queries that have the largest crowds.
+	Rumours hot.Rumours
 
 	relayed  recall
 	authors  *lru.Cache[posting.AuthorTag, posting.Key]

@@ -15,7 +15,7 @@ import (
 // AheadMethod is how a contact starts a reader's read. Its reply is a letter to that reader.
 var AheadMethod = transport.Method[Ahead, Letter]{
 	Code: opcode.Ahead, Class: transport.Search, Prompts: true,
-	Sort: func(from peerid.Peer, a *Ahead) upload.Work { return ReadMethod.Sort(from, new(a.Request())) },
+	Sort: func(from peerid.Peer, a *Ahead) upload.Work { return a.Role.Method().Sort(from, new(a.Request())) },
 }
 
 // Ticket rides on a lookup, and asks the contact to start the read that is to follow it.
@@ -47,27 +47,38 @@ func (t *Ticket) Sum() TicketSum {
 	return TicketSum(sum[:])
 }
 
-// Ahead is a ticket on its way from a contact to a holder.
+// Ahead is a ticket on its way from a contact to a holder or a relay.
 type Ahead struct {
 	_      struct{} `cbor:",toarray"`
 	Ticket Ticket
 	Reader peerid.ID
 	Named  lease.Name
 	Brief  bool
+	Role   Role
 }
 
 // Request is what the reader would have sent.
 func (a *Ahead) Request() Request[Read] {
 	read := a.Ticket.Read
-	read.Brief = a.Brief
+	read.Brief, read.Role = a.Brief, a.Role
 	return Request[Read]{Named: a.Named, Body: read}
 }
 
-// Letter is a holder's answer to a ticket.
+// Method returns the one by which a peer is asked in this role.
+func (r Role) Method() transport.Method[Request[Read], Reply[Page]] {
+	if r == AsReplica {
+		return ReadMethod
+	}
+	return RelayMethod
+}
+
+// Letter is the answer to a ticket.
 type Letter struct {
 	_      struct{} `cbor:",toarray"`
 	Ticket TicketSum
 	// Named is the set that the contact believed in, which the reply does not repeat.
 	Named lease.Name
+	// Role is the one in which the contact asked. A holder may be a relay too, and its pages as one count for less.
+	Role  Role
 	Reply Reply[Page]
 }

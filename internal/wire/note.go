@@ -24,10 +24,10 @@ type Errand struct {
 type Advice struct {
 	// Counts say how many of the contact's sample of posts hold each of the errand's terms.
 	Counts []uint16 `cbor:"1,keyasint,omitzero"`
-	// Relays serve the query while it is hot, and Reach is how far before the home they lie, in 65,536ths
-	// of the ring. None is named when there are so many that every reader knows enough.
+	// Relays serve the query while it is hot, and Reach is how far before the home they lie.
+	// None is named when there are so many that every reader knows enough.
 	Relays []peerid.Peer `cbor:"2,keyasint,omitzero"`
-	Reach  uint16        `cbor:"3,keyasint,omitzero"`
+	Reach  Reach         `cbor:"3,keyasint,omitzero"`
 	// Flare says that the query has only just become hot, so that the contact relays it too.
 	Flare bool `cbor:"4,keyasint,omitzero"`
 	// Live says that posts come so fast that any one relay's page will probably prove itself.
@@ -41,6 +41,35 @@ type Advice struct {
 	Outline *Outline `cbor:"9,keyasint,omitzero"`
 	// StartedMS, if set, says that the contact has started the ticket's read, and within what time its letters are due.
 	StartedMS uint16 `cbor:"10,keyasint,omitzero"`
+	// Rumours are about other queries, which the reader may make later.
+	Rumours []Rumour `cbor:"11,keyasint,omitzero"`
+}
+
+// Reach is a part of the ring, in 65,536ths.
+type Reach uint16
+
+// Share is the same as a fraction.
+func (r Reach) Share() float64 { return float64(r) / (1 << 16) }
+
+// Rumour says that a query has so many relays that every reader knows some.
+type Rumour struct {
+	_     struct{} `cbor:",toarray"`
+	Query uint32
+	Reach Reach
+}
+
+// RelaysStarted is the number of relays at which a contact starts a read. It names those first.
+const RelaysStarted = 2
+
+// StartedAt returns the peers at which the contact that named some holders has started the read.
+func (a Advice) StartedAt(holders []peerid.Peer) []peerid.Peer {
+	switch {
+	case a.StartedMS == 0:
+		return nil
+	case a.Relayed():
+		return a.Relays[:min(len(a.Relays), RelaysStarted)]
+	}
+	return holders
 }
 
 // Relayed reports whether the advice sends a reader to relays.

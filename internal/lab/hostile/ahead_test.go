@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -57,6 +58,27 @@ func TestASearchCrossesASlowLinkOnlyTwice(t *testing.T) {
 			began := time.Now()
 			if _, partial := w.search(w.reader, query); partial || time.Since(began) > 3*delay {
 				w.Errorf("%q took %v (partial: %t)", query, time.Since(began), partial)
+			}
+		}
+	})
+}
+
+// The first search is started at the relays by a contact, and the second follows a rumour.
+func TestARelayedSearchCrossesASlowLinkOnlyTwice(t *testing.T) {
+	const delay, lasts, pause = 200 * time.Millisecond, 6 * time.Second, 30 * time.Millisecond
+	simulate(t, relayNetwork, func(w *world) {
+		crowd := w.addCrowd(crowdSize)
+		w.reader.host.SetLink(simnet.Link{Delay: delay, NAT: true})
+		w.start()
+		var others sync.WaitGroup
+		defer others.Wait()
+		others.Go(func() { throng(crowd, lasts, func(by *device) { w.pages(by, word, 1) }) })
+		others.Go(func() { w.burst(crowd, int(lasts/pause), pause) })
+		time.Sleep(lasts - 2*time.Second)
+		for i := range 2 {
+			began := time.Now()
+			if _, partial := w.pages(w.reader, word, 1); partial || time.Since(began) > 3*delay {
+				w.Errorf("search %d took %v (partial: %t)", i, time.Since(began), partial)
 			}
 		}
 	})
