@@ -55,10 +55,14 @@ func Serve(c *quorum.Client) {
 	answered, _ := lru.New[wire.TicketSum, struct{}](answeredKept) // fails only for a size below 1
 	serve := func(ctx context.Context, contact peerid.Peer, a wire.Ahead) (letter wire.Letter, err error) {
 		letter.Ticket, letter.Named, letter.Role = a.Ticket.Sum(), a.Named, a.Role
+		listed := c.Overlay.Lists(contact)
+		if !listed && !transport.Proven(ctx) {
+			return letter, transport.ErrSilent // the page could not leave, and another contact may bring the ticket
+		}
 		if again, _ := answered.ContainsOrAdd(letter.Ticket, struct{}{}); again {
 			return letter, transport.ErrSilent
 		}
-		if err = transport.Readdress(ctx, a.Reader, a.Ticket.Box, c.Overlay.Lists(contact)); err == nil {
+		if err = transport.Readdress(ctx, a.Reader, a.Ticket.Box, listed); err == nil {
 			letter.Reply, err = a.Role.Method().CallAs(ctx, c.Endpoint, peerid.Peer{ID: a.Reader}, a.Request())
 		}
 		return letter, err
