@@ -15,6 +15,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/opcode"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -87,15 +88,18 @@ func TestTheSampleRequestsAreServed(t *testing.T) {
 	})
 }
 
-// FuzzRequests sends one request to a running replica, and as the note of a lookup.
+// asNote is no method's code.
+const asNote uint8 = 0
+
+// FuzzRequests sends one request of any method to a running replica, or as the note of a lookup.
 func FuzzRequests(f *testing.F) {
-	for _, e := range exchanges() {
+	for _, e := range slices.Concat(exchanges(), madeUpExchanges(f)) {
 		f.Add(e.code, must(cbor.Marshal(e.request)))
 	}
-	f.Add(overlay.LookupMethod.Code, wire.EncodeNote(errand))
+	f.Add(asNote, wire.EncodeNote(errand))
 	f.Fuzz(func(t *testing.T, code uint8, request []byte) {
-		isNote := code == overlay.LookupMethod.Code
-		if !isNote && (code < wire.ReadMethod.Code || code > wire.FetchMethod.Code) || cbor.Wellformed(request) != nil {
+		isNote := code == asNote
+		if !isNote && !slices.Contains(opcode.All(), code) || cbor.Wellformed(request) != nil {
 			t.Skip()
 		}
 		synctest.Test(t, func(t *testing.T) {
@@ -110,13 +114,15 @@ func FuzzRequests(f *testing.F) {
 	})
 }
 
-// FuzzReplies makes one member give the same reply to every request of one method.
+// FuzzReplies decodes a reply of any method, and makes one member give it to every request of that method.
 func FuzzReplies(f *testing.F) {
-	for _, e := range exchanges() {
+	replies := map[uint8]any{}
+	for _, e := range slices.Concat(exchanges(), madeUpExchanges(f)) {
+		replies[e.code] = e.reply
 		f.Add(e.code, must(cbor.Marshal(e.reply)))
 	}
 	f.Fuzz(func(t *testing.T, code uint8, reply []byte) {
-		if code < wire.ReadMethod.Code || code > wire.FetchMethod.Code || cbor.Wellformed(reply) != nil {
+		if replies[code] == nil || decodeAs(replies[code], reply) != nil {
 			t.Skip()
 		}
 		synctest.Test(t, func(t *testing.T) {
