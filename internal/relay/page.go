@@ -125,8 +125,8 @@ func (p *relayPage) answer(read *wire.Read) wire.Page {
 	}
 	page.Marks = append(page.Marks, p.Marks...)
 	// Without all its marks a page must say so, or it could not stop another from bringing a deleted post back.
-	if len(page.Marks) > wire.MaxPageMarks || p.Unmarked {
-		page.Marks, page.Partial, page.Unmarked = nil, true, !p.Doubtful
+	if page.Unmarked = p.Unmarked || len(page.Marks) > wire.MaxPageMarks; page.Unmarked {
+		page.Marks = page.Marks[:min(len(page.Marks), wire.FewMarks)]
 	}
 	return page
 }

@@ -54,7 +54,7 @@ func TestTooManyMarksLeaveAPageSureOfWhatItLists(t *testing.T) {
 		p := pageOf(0, 20)
 		p.Marks, p.Doubtful = make([]wire.Mark, wire.MaxPageMarks+1), doubtful
 		page := p.answer(&wire.Read{High: shard.Top(), Limit: hot.UsualPage})
-		if !page.Partial || page.Unmarked == doubtful || len(page.Marks) > 0 {
+		if page.Partial != doubtful || !page.Unmarked || len(page.Marks) > wire.FewMarks {
 			t.Errorf("in doubt: %t, partial: %t, unmarked: %t", doubtful, page.Partial, page.Unmarked)
 		}
 	}

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/sieve"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/text"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -14,6 +16,8 @@ import (
 const (
 	// pageWork ends a page, whose reader then asks for the next. It is enough for a full shard of ordinary posts.
 	pageWork text.Work = 5_000_000
+	// entryWork is that of passing an entry.
+	entryWork = 8
 	// quickWork is what a read may take before it must wait for its turn.
 	quickWork = pageWork / 32
 	// readerPatience is when a remote reader has given up. The transport does not say so.
@@ -39,14 +43,24 @@ func (e *effort) spend(work text.Work) bool {
 type scanner struct {
 	store store.Store
 	turn  chan struct{}
+	// wasted is the work that reads have done for want of a sieve, since one was last asked for.
+	wasted atomic.Int64
+	// unsieved are the spans that are to get one.
+	unsieved chan sieve.Span
 }
 
-func newScanner(s store.Store) scanner { return scanner{s, make(chan struct{}, 1)} }
+func newScanner(s store.Store) *scanner {
+	return &scanner{store: s, turn: make(chan struct{}, 1), unsieved: make(chan sieve.Span, maxUnsieved)}
+}
 
-func (s scanner) page(ctx context.Context, read *wire.Read, matcher *shard.Matcher, now func() time.Time) (page wire.Page, err error) {
+func (s *scanner) page(
+	ctx context.Context, read *wire.Read, matcher *shard.Matcher, now func() time.Time,
+) (page wire.Page, err error) {
+	var wasted text.Work
+	defer func() { s.noteWaste(read, page.Floor, wasted) }()
 	scan := func(e *effort) error {
 		return s.store.View(func(tx store.Reader) error {
-			page = readPage(tx, read, matcher, now(), e)
+			page, wasted = readPage(tx, read, matcher, now(), e)
 			return e.ctx.Err()
 		})
 	}

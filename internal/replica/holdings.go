@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/sieve"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -53,7 +55,7 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 			}
 			if err == nil && wins {
 				keys[shard.Tag(key, value.Sum())], fresh = key, append(fresh, e)
-				err = w.Put(store.Postings, key[:], value)
+				err = cmp.Or(w.Put(store.Postings, key[:], value), sieve.Forget(w, key))
 			}
 			if err != nil {
 				return err
@@ -121,7 +123,7 @@ func (r *Replica) drop(items []reconcile.Item) error {
 	err := r.Store.Update(func(w store.Writer) error {
 		for _, item := range items {
 			if stored := shard.Value(w.Get(store.Postings, item.Key[:])); stored != nil && stored.Sum() == item.Sum {
-				if err := w.Delete(store.Postings, item.Key[:]); err != nil {
+				if err := cmp.Or(w.Delete(store.Postings, item.Key[:]), sieve.Forget(w, item.Key)); err != nil {
 					return err
 				}
 			}

@@ -96,7 +96,10 @@ func TestAPageGivesEverythingThatMattersDownToItsFloor(t *testing.T) {
 			}
 		}
 		ids := slices.SortedFunc(maps.Keys(records), posting.ID.Compare)
-		for range 100 {
+		for i := range 200 {
+			if i == 100 {
+				sieveAll(st)
+			}
 			low, newest := rng.IntN(len(ids)), records[ids[len(ids)-1]]
 			read := wire.Read{
 				Shard: storm, Filter: shard.Filter{Mode: shard.Query, Text: []string{"storm", "storm rain", "storm -rain", "storm snow"}[rng.IntN(4)]},
@@ -117,6 +120,11 @@ func TestAPageGivesEverythingThatMattersDownToItsFloor(t *testing.T) {
 	}
 }
 
+func impliesMark(page wire.Page, id posting.ID) bool {
+	handed := func(h shard.Handover) bool { return h.Range.Contains(id.Order()) }
+	return page.Unmarked && !slices.ContainsFunc(page.Handovers, handed)
+}
+
 // checkRecords compares a page with a look at every record.
 func checkRecords(t *testing.T, read wire.Read, page wire.Page, records map[posting.ID]*posting.Record) {
 	matcher, matches, shadows, size := must(read.Filter.Compile()), 0, 0, 0
@@ -131,7 +139,9 @@ func checkRecords(t *testing.T, read wire.Read, page wire.Page, records map[post
 		}
 		switch {
 		case r.Kind == posting.Tombstone:
-			if shadows++; !given && (read.Proofs || !slices.Contains(page.Marks, wire.MarkOf(id))) {
+			if given || !read.Proofs && slices.Contains(page.Marks, wire.MarkOf(id)) {
+				shadows++
+			} else if read.Proofs || !impliesMark(page, id) {
 				t.Fatalf("%+v: a tombstone is left out", read)
 			}
 		case matcher.Match(r):

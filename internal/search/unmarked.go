@@ -1,18 +1,32 @@
 package search
 
 import (
+	"slices"
+
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// unmarkedPage is a relay's page that had more marks than it could carry. Every due match in its span that it does not list counts as marked.
+// unmarkedPage is one that has left out marks. Every due match in its span that it does not list counts as marked.
 type unmarkedPage struct {
 	listed    map[wire.Ref]bool
 	low, high posting.ID
+	shard     shard.Shard
+	handovers []shard.Handover
+}
+
+func (u unmarkedPage) spans(id posting.ID) bool {
+	handed := func(h shard.Handover) bool { return h.Range.Contains(u.shard.OrderOf(id)) }
+	inBounds := id.Compare(u.low) >= 0 && id.Compare(u.high) <= 0
+	return inBounds && u.shard.Holds(id) && !slices.ContainsFunc(u.handovers, handed)
 }
 
 func (g *gather) unmarked(page *wire.Page) unmarkedPage {
-	u := unmarkedPage{listed: map[wire.Ref]bool{}, low: page.Floor, high: lower(g.read.High, posting.LastAt(g.dueUpTo()))}
+	u := unmarkedPage{
+		listed: map[wire.Ref]bool{}, low: higher(page.Floor, g.read.Low),
+		high: lower(g.read.High, posting.LastAt(g.dueUpTo())), shard: g.read.Shard, handovers: page.Handovers,
+	}
 	for _, ref := range page.Refs {
 		u.listed[ref] = true
 	}
@@ -30,7 +44,7 @@ func (u unmarkedPage) marks(p *pool) (marks []wire.Mark) {
 	p.mu.Lock()
 	for ref, r := range p.known {
 		newest := p.newest[r.ID].Record
-		if !u.listed[ref] && r.ID.Compare(u.low) >= 0 && r.ID.Compare(u.high) <= 0 && (newest == nil || newest == r) {
+		if !u.listed[ref] && u.spans(r.ID) && (newest == nil || newest == r) {
 			lacked = append(lacked, r)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/text"
 )
 
@@ -117,4 +118,27 @@ func (m *Matcher) Match(r *posting.Record) bool {
 func (m *Matcher) MatchStored(v Value) bool {
 	matches, _ := m.WeighStored(v)
 	return matches
+}
+
+// Need is a required word's spellings. A match has all the terms of one.
+type Need [][]Term
+
+// Needs returns what sets a query's matches apart among the posts of a home.
+func (m *Matcher) Needs(home ring.Position) (needs []Need) {
+	if m.query == nil {
+		return nil
+	}
+	for i, term := range m.terms {
+		if term.Shard.Home != home {
+			needs = append(needs, Need{m.terms[i : i+1]})
+		}
+	}
+	for _, choice := range m.query.Choices() {
+		var need Need
+		for _, spelling := range choice {
+			need = append(need, Words(spelling))
+		}
+		needs = append(needs, need)
+	}
+	return needs
 }

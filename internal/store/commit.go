@@ -123,7 +123,7 @@ func (c *committer) takeTurn(b *batch, f func(Writer) error) error {
 	err := c.Guard(func() error { return f(w) })
 	// Room is judged on the whole update, so that a post can always give way to its tombstone.
 	if err == nil && b.totals.Bytes > before.Bytes && !w.usesReserve {
-		postings := b.totals.Entries[Postings] > before.Entries[Postings]
+		postings := b.totals.Entries[Postings] > before.Entries[Postings] || b.totals.Entries[Sieves] > before.Entries[Sieves]
 		if !b.tx.Fits(b.totals.Bytes-c.Synced().Bytes, postings) {
 			c.refused.Store(b.totals.Bytes - before.Bytes)
 			err = ErrFull

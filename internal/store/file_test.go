@@ -61,7 +61,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 }
 
 func TestAnOlderFormatOpensAndIsRaisedByTheFirstWrite(t *testing.T) {
-	for release, version := range map[string]byte{"8135c49": 1, "e1afeaa": 2} {
+	for release, version := range map[string]byte{"8135c49": 1, "e1afeaa": 2, "4aacf34": 3} {
 		t.Run(release, func(t *testing.T) { expectRaised(t, version) })
 	}
 }
@@ -72,12 +72,19 @@ func expectRaised(t *testing.T, version byte) {
 	db, err := bolt.Open(path, fileMode, nil)
 	must(t, err)
 	must(t, db.Update(func(tx *bolt.Tx) error {
-		return tx.Bucket([]byte(headerBucket)).Put([]byte(versionKey), []byte{0, 0, 0, version})
+		header := tx.Bucket([]byte(headerBucket))
+		return errors.Join(
+			header.Put([]byte(versionKey), []byte{0, 0, 0, version}),
+			header.Put([]byte(totalsKey), make([]byte, 8*(Sieves+1))), tx.DeleteBucket([]byte{byte(Sieves)}),
+		)
 	}))
 	must(t, db.Close())
 
 	s := openFile(t, path, Options{})
-	must(t, s.Update(func(w Writer) error { return w.Put(Postings, []byte("k"), []byte("v")) }))
+	must(t, s.Update(func(w Writer) error {
+		w.Descend(Sieves, nil, nil, func(_, _ []byte) bool { panic("it has a sieve") })
+		return errors.Join(w.Put(Postings, []byte("k"), []byte("v")), w.Put(Sieves, []byte("k"), []byte("v")))
+	}))
 	crashed, err := os.ReadFile(path)
 	must(t, err)
 	must(t, os.WriteFile(path+".copy", crashed, fileMode))

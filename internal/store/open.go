@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -22,7 +23,8 @@ import (
 const (
 	// formatVersion 2 lets entries hold parts that a reader of 1 would take for their records.
 	// 3 keeps purges that have ended or were cancelled, which a reader of 2 would run.
-	formatVersion = 3
+	// 4 has sieves, which a writer of 3 would leave out of date.
+	formatVersion = 4
 	fileMode      = 0o600
 	// growthBytes is what the file takes beyond its need when it grows. More would fail early on a nearly full disk.
 	growthBytes = 128 << 10
@@ -195,7 +197,11 @@ func readHeader(tx *bolt.Tx) (sums Totals, err error) {
 	if version > formatVersion {
 		return sums, fmt.Errorf("%w: its format is %d and this program reads %d", ErrVersion, version, formatVersion)
 	}
-	if _, err := binary.Decode(header.Get([]byte(totalsKey)), binary.BigEndian, &sums); err != nil {
+	encoded := header.Get([]byte(totalsKey))
+	if at := 8 * int(Sieves); version < formatVersion && len(encoded) > at {
+		encoded = slices.Concat(encoded[:at], make([]byte, 8), encoded[at:]) // it counts no sieves
+	}
+	if _, err := binary.Decode(encoded, binary.BigEndian, &sums); err != nil {
 		return sums, damaged("no totals")
 	}
 	return sums, nil

@@ -51,9 +51,10 @@ func (r *fileReader) next(t Table, k, stored []byte) []byte {
 	return unseal(t, k, stored)
 }
 
+// bucket returns nil for a table that the file's version does not have.
 func (r *fileReader) bucket(t Table) *bolt.Bucket {
 	if r.buckets[t] == nil {
-		if r.buckets[t] = r.tx.Bucket([]byte{byte(t)}); r.buckets[t] == nil {
+		if r.buckets[t] = r.tx.Bucket([]byte{byte(t)}); r.buckets[t] == nil && (t < Sieves || !outdated(r.tx)) {
 			panic(damaged("table %d is missing", t))
 		}
 	}
@@ -61,6 +62,9 @@ func (r *fileReader) bucket(t Table) *bolt.Bucket {
 }
 
 func (r *fileReader) get(t Table, key []byte) []byte {
+	if r.bucket(t) == nil {
+		return nil
+	}
 	stored := r.bucket(t).Get(key)
 	if stored == nil {
 		return nil
@@ -69,6 +73,9 @@ func (r *fileReader) get(t Table, key []byte) []byte {
 }
 
 func (r *fileReader) ascend(t Table, from, to []byte, f func(k, v []byte) bool) {
+	if r.bucket(t) == nil {
+		return
+	}
 	c := r.bucket(t).Cursor()
 	k, v := c.Seek(from)
 	for k != nil && (to == nil || bytes.Compare(k, to) <= 0) && f(k, r.next(t, k, v)) {
@@ -77,6 +84,9 @@ func (r *fileReader) ascend(t Table, from, to []byte, f func(k, v []byte) bool) 
 }
 
 func (r *fileReader) descend(t Table, from, to []byte, f func(k, v []byte) bool) {
+	if r.bucket(t) == nil {
+		return
+	}
 	c := r.bucket(t).Cursor()
 	// The scan stops at the lowest key by itself, so that an end before it shows as damage.
 	lowest, _ := c.Seek(from)

@@ -18,6 +18,8 @@ const (
 	Identities
 	Profiles
 	Muted
+	// Sieves is missing from the files of earlier releases, until their first commit.
+	Sieves
 	TableCount
 )
 

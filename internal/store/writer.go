@@ -171,6 +171,9 @@ func (f *file) commitToBolt(next *syncedState) (txID int, err error) {
 		before := *f.state.Load()
 		before.reverting = next.pending.revertedTo(&mergedReader{fileReader{tx: tx}, &before.pending})
 		f.state.Store(&before)
+		if _, err := tx.CreateBucketIfNotExists([]byte{byte(Sieves)}); err != nil {
+			return err
+		}
 		next.applyTo(tx)
 		if err := errors.Join(f.failed(), writeHeader(tx, next.totals)); err != nil {
 			return err

@@ -126,7 +126,7 @@ func resurrect() []trick {
 		if err != nil {
 			return
 		}
-		page.Marks = nil
+		page.Marks, page.Unmarked = nil, false
 		page.Records = slices.DeleteFunc(page.Records, func(raw []byte) bool {
 			record, err := posting.Parse(raw)
 			return err != nil || !matcher.Match(record) || a.graves.Contains(record.ID)

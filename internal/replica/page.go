@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/sieve"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/text"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// settlesIn is the age from which every replica with a lease has a saved post.
+const settlesIn = 10 * time.Second
+
+// pageMaker fills a page with the entries that a scan brings.
+type pageMaker struct {
+	wire.Page
+	tx      store.Reader
+	span    sieve.Span
+	read    *wire.Read
+	matcher *shard.Matcher
+	effort  *effort
+	// farther are the people whom the page passes over, or nil if it is not ranked.
+	farther map[posting.ID]bool
+	// settled is the order up to which every replica has what this one has.
+	settled uint64
+
+	// handed are the hand-overs among the entries that were left when the page became unmarked.
+	handed []shard.Handover
+	// shadows are the records of the first few marks.
+	shadows [][]byte
+	// ahead counts the matches that others may lack.
+	matches, ahead, size int
+	// inVain is the work that has found no match.
+	inVain text.Work
+}
+
+// readPage scans a shard, newest first, until the page is full or the effort is spent.
+// It also returns the work that a sieve might have spared it.
+func readPage(
+	tx store.Reader, read *wire.Read, matcher *shard.Matcher, now time.Time, e *effort,
+) (wire.Page, text.Work) {
+	ranking := *e
+	defer func() { e.cut = e.cut || ranking.cut }()
+	read, farther := nearest(tx, read, matcher, &ranking)
+	m := &pageMaker{tx: tx, span: spanOf(read), read: read, matcher: matcher, effort: e, farther: farther}
+	m.Floor, m.settled = read.Low, posting.OrderAt(now.Add(-settlesIn))
+	scan := sieve.Scan{Span: m.span, WantsTombstones: m.wantsTombstones, Visit: m.visit}
+	if matcher.Among != "" {
+		scan.Concerns = matcher.Concerns
+	}
+	switch {
+	case read.Limit == 0:
+		scan.Needs = []shard.Need{nil} // which no post meets
+		scan.Run(tx)
+		m.Since, m.Vacant = extent(tx, scan.At)
+	case len(read.Doubted) > 0:
+		m.visitDoubted()
+	default:
+		scan.Needs = matcher.Needs(read.Shard.Home)
+		scan.Run(tx)
+	}
+	m.Scanned += uint32(scan.Skipped)
+	m.finish()
+	if scan.Unsieved <= m.matches {
+		return m.Page, 0
+	}
+	return m.Page, m.inVain
+}
+
+func spanOf(read *wire.Read) sieve.Span {
+	high := slices.MinFunc([]posting.ID{read.High, shard.Top()}, posting.ID.Compare)
+	return sieve.Span{At: read.Shard.Position(), Low: read.Low, High: high}
+}
+
+func (m *pageMaker) visitDoubted() {
+	span := m.span
+	ids := slices.Compact(slices.SortedFunc(slices.Values(m.read.Doubted), posting.ID.Compare))
+	for _, id := range slices.Backward(ids) {
+		key := shard.KeyAt(span.At, id)
+		value := m.tx.Get(store.Postings, key[:])
+		if value != nil && span.Low.Compare(id) <= 0 && id.Compare(span.High) <= 0 && !m.visit(id, value) {
+			return
+		}
+	}
+}
+
+// visit reports whether the page goes on below an entry.
+func (m *pageMaker) visit(id posting.ID, value shard.Value) bool {
+	m.Scanned++
+	record, isMatch, work := value.Record(), false, text.Work(0)
+	if m.read.Limit > 0 && !m.farther[id] && m.matcher.Concerns(id) {
+		kind := posting.KindOf(record)
+		if kind != posting.Tombstone {
+			isMatch, work = m.matcher.WeighStored(value)
+		}
+		if isMatch {
+			m.addMatch(id, record)
+		} else if kind != posting.Post {
+			m.addShadow(id, record)
+		}
+	}
+	if !isMatch {
+		m.inVain += entryWork + work
+	}
+	// A page that passes over farther names must be full, or it would hide them. Ranking has bounded its work.
+	spent := m.farther == nil && !m.effort.spend(entryWork+work)
+	full := m.read.Limit > 0 && m.matches == int(m.read.Limit)+m.ahead
+	if spent || full || m.size > wire.MaxPageBytes || len(m.Marks) == wire.MaxPageMarks {
+		m.Floor = id
+		return false
+	}
+	return true
+}
+
+func (m *pageMaker) addMatch(id posting.ID, record []byte) {
+	read := m.read
+	if m.matches++; id.Order() > m.settled || read.Shard.Content() != shard.Posts {
+		m.ahead = min(m.ahead+1, int(read.Extra))
+	}
+	if ref := wire.RefTo(id, record); read.Brief || m.matches > int(read.Limit) || slices.Contains(read.Have, ref) {
+		m.Refs = append(m.Refs, ref)
+	} else {
+		m.addRecord(record)
+	}
+}
+
+func (m *pageMaker) addRecord(record []byte) {
+	m.Records, m.size = append(m.Records, bytes.Clone(record)), m.size+len(record)
+}
+
+func (m *pageMaker) addShadow(id posting.ID, record []byte) {
+	if m.read.Proofs {
+		m.addRecord(record)
+		return
+	}
+	if !m.wantsTombstones(id, id) {
+		return
+	}
+	if m.Marks = append(m.Marks, wire.MarkOf(id)); len(m.shadows) < wire.FewShadows {
+		m.shadows = append(m.shadows, record)
+	}
+	if len(m.Marks) == wire.FewMarks && m.read.Shard.Content() == shard.Posts {
+		m.Unmarked = true
+		ascend(m.tx, m.span.At, m.span.Low, id, func(lowest posting.ID, _ shard.Value) bool {
+			m.handed = handovers(m.tx, m.span.At, m.read.Shard.OrderOf(lowest), m.read.Shard.OrderOf(id))
+			return false
+		})
+	}
+}
+
+// wantsTombstones reports whether the page must show those between two IDs. That an unmarked page lacks a post
+// says nothing in a range that was handed over, where a tombstone may yet be waiting to be moved.
+func (m *pageMaker) wantsTombstones(low, high posting.ID) bool {
+	first, last := m.read.Shard.OrderOf(low), m.read.Shard.OrderOf(high)
+	overlaps := func(h shard.Handover) bool { return h.Range.Overlaps(first, last) }
+	return m.read.Limit > 0 && (!m.Unmarked || slices.ContainsFunc(m.handed, overlaps))
+}
+
+func (m *pageMaker) finish() {
+	if !m.read.Brief && len(m.Marks) <= wire.FewShadows {
+		for _, record := range m.shadows {
+			m.addRecord(record)
+		}
+		m.Marks = nil
+	}
+	floor := m.read.Shard.OrderOf(m.Floor)
+	m.Handovers = handovers(m.tx, m.span.At, floor, m.read.Shard.OrderOf(m.span.High))
+	if most := cmp.Or(int(m.read.Handovers), wire.MaxPageHandovers); len(m.Handovers) > most {
+		_, unlisted := m.read.Shard.Between(0, max(m.Handovers[most].Range.Last(), floor))
+		m.Floor, m.Handovers = unlisted.Next(), m.Handovers[:most]
+	}
+}
+
+// extent returns the lowest order that a shard has or has handed over, and the one after the highest that it holds itself.
+func extent(tx store.Reader, at ring.Position) (since, vacant uint64) {
+	since = math.MaxUint64
+	ascend(tx, at, posting.ID{}, shard.Top(), func(id posting.ID, _ shard.Value) bool {
+		since = id.Order()
+		return false
+	})
+	descend(tx, at, posting.ID{}, shard.Top(), func(id posting.ID, _ shard.Value) bool {
+		vacant = id.Order() + 1
+		return false
+	})
+	for _, h := range handovers(tx, at, 0, since) {
+		since = min(since, h.Range.Start)
+	}
+	return since, vacant
+}
