@@ -102,7 +102,7 @@ func (p *Publisher) respell(ctx context.Context, key shard.Key) (done bool) {
 		found, sure := p.FindPost(ctx, post.Author, post.ID) // this copy may be out of date
 		return sure && (found == nil || found.Sum != post.Sum)
 	}
-	j := p.newJob(nil, task{Record: post.Raw, Pause: dutyPause}, post)
+	j := p.newJob(nil, task{Record: post.Raw, Pause: dutyPause, Caution: heedless}, post)
 	defer j.stop()
 	defer context.AfterFunc(ctx, j.stop)()
 	defer j.lingering.Wait()
