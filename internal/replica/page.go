@@ -179,7 +179,8 @@ func (m *pageMaker) finish() {
 	}
 }
 
-// extent returns the lowest order that a shard has or has handed over, and the one after the highest that it holds itself.
+// extent returns the lowest order that a shard has or has handed over,
+// and the one after the highest that it holds itself.
 func extent(tx store.Reader, at ring.Position) (since, vacant uint64) {
 	since = math.MaxUint64
 	ascend(tx, at, posting.ID{}, shard.Top(), func(id posting.ID, _ shard.Value) bool {

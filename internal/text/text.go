@@ -23,6 +23,7 @@ import (
 
 // Version numbers the rules that turn text into terms. It places every shard, so a new one
 // hides all stored posts. A change that takes a term from a post needs one; adding terms does not.
+// But that outdates the stored digests and sieves, and stored posts must be taken to those terms.
 const Version = 1
 
 // MaxPostChars is the length of the longest post, in Unicode code points.
