@@ -23,6 +23,7 @@ const (
 
 // The methods of package wire.
 const (
+	Ahead     uint8 = 70
 	Read      uint8 = 16
 	Relay     uint8 = 17
 	Admit     uint8 = 18
@@ -45,6 +46,8 @@ const (
 	Notice    uint8 = 45
 	Companion uint8 = 47
 	Cards     uint8 = 48
+	Endorse   uint8 = 60
+	Sealed    uint8 = 61
 	Lend      uint8 = 64
 )
 
@@ -64,6 +67,7 @@ var names = [256]string{
 	Where:     "where",
 	Ban:       "ban",
 	Past:      "past",
+	Ahead:     "ahead",
 	Read:      "read",
 	Relay:     "relay",
 	Admit:     "admit",
@@ -86,6 +90,8 @@ var names = [256]string{
 	Notice:    "notice",
 	Companion: "companion",
 	Cards:     "cards",
+	Endorse:   "endorse",
+	Sealed:    "sealed",
 	Lend:      "lend",
 }
 

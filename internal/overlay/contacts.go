@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -40,6 +41,8 @@ type contact struct {
 	busyUntil  time.Duration // it refused a lookup, and is asked last until then
 	amongst    float32       // the size of the network when it was chosen
 	state      health
+	// token proves our address to it. The transport would forget that long before we next ask.
+	token transport.Token
 }
 
 // counts reports whether the contact does its job in a network of the given size.
@@ -71,7 +74,7 @@ func contactsOfAPlace(rules network.Rules, size float64) float64 {
 
 // contacts are spread evenly round the ring.
 type contacts struct {
-	list []*contact // sorted by position, one for each
+	list []*contact // sorted by position; one for each position, and one for each key
 }
 
 func (cs *contacts) search(pos ring.Position) int {
@@ -130,7 +133,8 @@ func (cs *contacts) wants(pos ring.Position, size float64) bool {
 func (cs *contacts) add(c *contact, size float64) {
 	step := spacing(size)
 	cs.list = slices.DeleteFunc(cs.list, func(old *contact) bool {
-		return old.Pos == c.Pos || len(cs.list) > minContacts && !old.counts(size) && distance(old.Pos, c.Pos) < step
+		useless := len(cs.list) > minContacts && !old.counts(size) && distance(old.Pos, c.Pos) < step
+		return old.Pos == c.Pos || old.ID == c.ID || useless
 	})
 	cs.list = slices.Insert(cs.list, cs.search(c.Pos), c)
 }

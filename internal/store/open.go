@@ -23,7 +23,7 @@ import (
 const (
 	// formatVersion 2 lets entries hold parts that a reader of 1 would take for their records.
 	// 3 keeps purges that have ended or were cancelled, which a reader of 2 would run.
-	// 4 has sieves, which a writer of 3 would leave out of date.
+	// 4 has seals in hand-overs, which a reader of 3 would take for records, and a table of sieves.
 	formatVersion = 4
 	fileMode      = 0o600
 	// growthBytes is what the file takes beyond its need when it grows. More would fail early on a nearly full disk.
@@ -185,6 +185,11 @@ func outdated(tx *bolt.Tx) bool {
 	return binary.BigEndian.Uint32(tx.Bucket([]byte(headerBucket)).Get([]byte(versionKey))) < formatVersion
 }
 
+// predatesSieves reports whether the header counts only the tables before that one, and the bytes.
+func predatesSieves(tx *bolt.Tx) bool {
+	return len(tx.Bucket([]byte(headerBucket)).Get([]byte(totalsKey))) == 8*(int(Sieves)+1)
+}
+
 func readHeader(tx *bolt.Tx) (sums Totals, err error) {
 	header := tx.Bucket([]byte(headerBucket))
 	if header == nil {
@@ -198,8 +203,8 @@ func readHeader(tx *bolt.Tx) (sums Totals, err error) {
 		return sums, fmt.Errorf("%w: its format is %d and this program reads %d", ErrVersion, version, formatVersion)
 	}
 	encoded := header.Get([]byte(totalsKey))
-	if at := 8 * int(Sieves); version < formatVersion && len(encoded) > at {
-		encoded = slices.Concat(encoded[:at], make([]byte, 8), encoded[at:]) // it counts no sieves
+	if at := 8 * int(Sieves); predatesSieves(tx) {
+		encoded = slices.Concat(encoded[:at], make([]byte, 8), encoded[at:])
 	}
 	if _, err := binary.Decode(encoded, binary.BigEndian, &sums); err != nil {
 		return sums, damaged("no totals")

@@ -54,7 +54,7 @@ func (r *fileReader) next(t Table, k, stored []byte) []byte {
 // bucket returns nil for a table that the file's version does not have.
 func (r *fileReader) bucket(t Table) *bolt.Bucket {
 	if r.buckets[t] == nil {
-		if r.buckets[t] = r.tx.Bucket([]byte{byte(t)}); r.buckets[t] == nil && (t < Sieves || !outdated(r.tx)) {
+		if r.buckets[t] = r.tx.Bucket([]byte{byte(t)}); r.buckets[t] == nil && (t < Sieves || !predatesSieves(r.tx)) {
 			panic(damaged("table %d is missing", t))
 		}
 	}
