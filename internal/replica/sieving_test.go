@@ -86,25 +86,15 @@ func BenchmarkPage(b *testing.B) {
 	}
 }
 
-// BenchmarkWriteBesideASieve syncs new posts one at a time, without the look for a block and with it.
+// BenchmarkWriteBesideASieve times what a new post's update does besides, which is lost in the noise of its sync.
 func BenchmarkWriteBesideASieve(b *testing.B) {
 	st := realShard(b)
 	sieveAll(st)
-	e := shard.Entry{Shard: storm, Record: must(alice.Post(noon, "storm"))}
-	_, value := e.Encode()
-	id := e.Record.ID
-	for _, looks := range []bool{false, true, false, true, false, true} {
-		b.Run(fmt.Sprint("looks=", looks), func(b *testing.B) {
-			for b.Loop() {
-				id = id.Next()
-				key := shard.KeyAt(storm.Home, id)
-				must(0, st.Update(func(w store.Writer) (err error) {
-					if looks {
-						err = sieve.Forget(w, key)
-					}
-					return cmp.Or(err, w.Put(store.Postings, key[:], value))
-				}))
-			}
-		})
-	}
+	key := shard.KeyAt(storm.Home, posting.FirstAt(posting.OrderAt(noon)))
+	must(0, st.Update(func(w store.Writer) (err error) {
+		for b.Loop() {
+			err = cmp.Or(err, sieve.Forget(w, key))
+		}
+		return err
+	}))
 }
