@@ -34,7 +34,8 @@ type pageMaker struct {
 
 	// handed are the hand-overs among the entries that were left when the page became unmarked.
 	handed []shard.Handover
-	// shadows are the records of the first few marks.
+	// shaded are the IDs of the shadows, and shadows the records of the first few.
+	shaded  []posting.ID
 	shadows [][]byte
 	// ahead counts the matches that others may lack.
 	matches, ahead, size int
@@ -68,7 +69,8 @@ func readPage(
 		scan.Run(tx)
 	}
 	m.Scanned += uint32(scan.Skipped)
-	m.finish()
+	m.listHandovers()
+	m.listShadows()
 	if scan.Unsieved <= m.matches {
 		return m.Page, 0
 	}
@@ -113,7 +115,7 @@ func (m *pageMaker) visit(id posting.ID, value shard.Value) bool {
 	// A page that passes over farther names must be full, or it would hide them. Ranking has bounded its work.
 	spent := m.farther == nil && !m.effort.spend(entryWork+work)
 	full := m.read.Limit > 0 && m.matches == int(m.read.Limit)+m.ahead
-	if spent || full || m.size > wire.MaxPageBytes || len(m.Marks) == wire.MaxPageMarks {
+	if spent || full || m.size > wire.MaxPageBytes || len(m.shaded) == wire.MaxPageMarks {
 		m.Floor = id
 		return false
 	}
@@ -144,10 +146,10 @@ func (m *pageMaker) addShadow(id posting.ID, record []byte) {
 	if !m.wantsTombstones(id, id) {
 		return
 	}
-	if m.Marks = append(m.Marks, wire.MarkOf(id)); len(m.shadows) < wire.FewShadows {
+	if m.shaded = append(m.shaded, id); len(m.shadows) < wire.FewShadows {
 		m.shadows = append(m.shadows, record)
 	}
-	if len(m.Marks) == wire.FewMarks && m.read.Shard.Content() == shard.Posts {
+	if len(m.shaded) == wire.FewMarks && m.read.Shard.Content() == shard.Posts {
 		m.Unmarked = true
 		ascend(m.tx, m.span.At, m.span.Low, id, func(lowest posting.ID, _ shard.Value) bool {
 			m.handed = handovers(m.tx, m.span.At, m.read.Shard.OrderOf(lowest), m.read.Shard.OrderOf(id))
@@ -159,18 +161,30 @@ func (m *pageMaker) addShadow(id posting.ID, record []byte) {
 // wantsTombstones reports whether the page must show those between two IDs. That an unmarked page lacks a post
 // says nothing in a range that was handed over, where a tombstone may yet be waiting to be moved.
 func (m *pageMaker) wantsTombstones(low, high posting.ID) bool {
-	first, last := m.read.Shard.OrderOf(low), m.read.Shard.OrderOf(high)
-	overlaps := func(h shard.Handover) bool { return h.Range.Overlaps(first, last) }
-	return m.read.Limit > 0 && (!m.Unmarked || slices.ContainsFunc(m.handed, overlaps))
+	return m.read.Limit > 0 && (!m.Unmarked || m.overlap(m.handed, low, high))
 }
 
-func (m *pageMaker) finish() {
-	if !m.read.Brief && len(m.Marks) <= wire.FewShadows {
+func (m *pageMaker) overlap(handovers []shard.Handover, low, high posting.ID) bool {
+	first, last := m.read.Shard.OrderOf(low), m.read.Shard.OrderOf(high)
+	return slices.ContainsFunc(handovers, func(h shard.Handover) bool { return h.Range.Overlaps(first, last) })
+}
+
+// listShadows leaves out the marks that an unmarked page implies.
+func (m *pageMaker) listShadows() {
+	if !m.read.Brief && len(m.shaded) <= wire.FewShadows {
 		for _, record := range m.shadows {
 			m.addRecord(record)
 		}
-		m.Marks = nil
+		return
 	}
+	for _, id := range m.shaded {
+		if !m.Unmarked || id.Order() > m.settled || m.overlap(m.Handovers, id, id) {
+			m.Marks = append(m.Marks, wire.MarkOf(id))
+		}
+	}
+}
+
+func (m *pageMaker) listHandovers() {
 	floor := m.read.Shard.OrderOf(m.Floor)
 	m.Handovers = handovers(m.tx, m.span.At, floor, m.read.Shard.OrderOf(m.span.High))
 	if most := cmp.Or(int(m.read.Handovers), wire.MaxPageHandovers); len(m.Handovers) > most {
