@@ -53,6 +53,17 @@ func (s *slots) count(record *posting.Record, period uint64) bool {
 	return a.accepted[record.Sum]
 }
 
+// importsLeave is the part of the rate, rounded up, that imports leave to the member's other writes.
+const importsLeave = 10
+
+// mayImport reports whether a period has more room than imports must leave. They may always take one slot.
+func (s *slots) mayImport(author posting.Key, period uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a := s.of(author, period)
+	return max(len(a.accepted), len(a.taken)) < max(s.rate*(importsLeave-1)/importsLeave, 1)
+}
+
 // uncount undoes count for a write that was refused, cancelled or free.
 func (s *slots) uncount(record *posting.Record) {
 	s.mu.Lock()
@@ -72,6 +83,17 @@ func (s *slots) pickFrom(author posting.Key, period uint64, from, limit uint32) 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.of(author, period).take(from, limit)
+}
+
+// pickSpare is pick for work that can wait, which leaves half of the slots to the member.
+func (s *slots) pickSpare(author posting.Key, period uint64) posting.Slot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a := s.of(author, period)
+	if 2*len(a.taken) >= s.rate {
+		return posting.Slot{Period: period, Number: noSlot}
+	}
+	return a.take(uint32(s.rand.IntN(s.rate)), uint32(s.rate))
 }
 
 func (a *allowance) take(from, limit uint32) posting.Slot {

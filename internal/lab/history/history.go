@@ -18,7 +18,7 @@ type Run struct {
 	Duration time.Duration `json:"duration_ns"` // of the traffic, without the audit after it
 	Mode     string        `json:"mode"`        // how the peers ran, in words
 	Virtual  bool          `json:"virtual"`     // time was simulated, so computing took none
-	Slow     float64       `json:"slow"`        // how many times slower than real time the clocks ran during the traffic
+	Paced    bool          `json:"paced"`       // the clocks were slowed
 	Cold     bool          `json:"cold"`
 
 	// Rate and Period are the network's limit for each identity.
@@ -122,11 +122,15 @@ type Record struct {
 	Losses    []Loss
 	Processes []Process
 	Gauges    []Gauge
+	Strains   []Strain
 	Costs     []Costs
 	Handovers []Handover
+	Ring      Ring
+	Duties    []Duty
+	Levels    []Level
 }
 
-// Entry is anything that a Recorder takes: a Past, or a value of one of the element
+// Entry is anything that a Recorder takes: a Past, a Ring, or a value of one of the element
 // types of Record's slices.
 type Entry interface{ addTo(*Record) }
 

@@ -1,0 +1,131 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/recheck"
+	"github.com/murmur-search/murmur/internal/store"
+)
+
+const (
+	// maxChecks bounds the records that are looked for at once, and maxLooks the shards of each.
+	maxChecks, maxLooks = 8, 16
+	// longestNap bounds a sleep until some date, since timers do not count a suspend.
+	longestNap = time.Minute
+)
+
+// checker looks for the records that this peer has saved, as their plans say, and mends what it misses.
+type checker struct {
+	publisher *Publisher
+	added     chan struct{}
+	// underWay holds the IDs of the records that are being looked for.
+	underWay sync.Map
+	savings  *lru.Cache[savingKey, saving]
+}
+
+func newChecker(p *Publisher) *checker {
+	savings, _ := lru.New[savingKey, saving](savingsKept) // fails only for a size below 1
+	return &checker{publisher: p, added: make(chan struct{}, 1), savings: savings}
+}
+
+// wake follows the writing of a check.
+func (k *checker) wake() {
+	select {
+	case k.added <- struct{}{}:
+	default:
+	}
+}
+
+func (k *checker) run(ctx context.Context) {
+	var checks errgroup.Group
+	checks.SetLimit(maxChecks)
+	for ctx.Err() == nil {
+		next, due := k.awaitNext(ctx)
+		if !due {
+			continue
+		}
+		k.underWay.Store(next.id, nil)
+		checks.Go(func() error {
+			if k.keep(ctx, next) != nil { // so it is still due
+				quorum.Sleep(ctx, time.Hour)
+			}
+			k.underWay.Delete(next.id)
+			k.wake()
+			return nil
+		})
+	}
+	_ = checks.Wait() // none fails
+}
+
+// awaitNext returns an appointment that is due, or waits until one may be.
+func (k *checker) awaitNext(ctx context.Context) (next appointment, due bool) {
+	var found bool
+	_ = k.publisher.Store.View(func(tx store.Reader) error { // a failed store has nothing to check
+		next, found = firstAppointment(tx, &k.underWay)
+		return nil
+	})
+	var alarm <-chan time.Time
+	if found {
+		wait := time.UnixMicro(next.due).Sub(k.publisher.Verifier.Now())
+		if wait <= 0 {
+			return next, true
+		}
+		alarm = time.After(min(wait, longestNap))
+	}
+	select {
+	case <-alarm:
+	case <-k.added:
+	case <-ctx.Done():
+	}
+	return next, false
+}
+
+// keep makes the look of an appointment, and notes the next.
+func (k *checker) keep(ctx context.Context, a appointment) error {
+	p := k.publisher
+	var c *check
+	err := p.Store.View(func(tx store.Reader) error {
+		c = checkIn(tx, a.id)
+		return nil
+	})
+	if c == nil || c.appointment(a.id) != a {
+		return cmp.Or(err, p.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, a.key()) }))
+	}
+	if record, err := posting.Parse(c.Record); err != nil || !k.attend(ctx, c, record) {
+		c.Plan.Sites = nil
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return p.Store.Update(func(w store.Writer) error {
+		if current := checkIn(w, a.id); current == nil || current.appointment(a.id) != a {
+			return nil
+		}
+		return c.put(w, a.id)
+	})
+}
+
+// attend looks, mends, and moves a check on. It reports whether another look is due.
+func (k *checker) attend(ctx context.Context, c *check, record *posting.Record) (more bool) {
+	p := k.publisher
+	findings, outcome := k.lookAtAll(ctx, record, &c.Plan), unmended
+	if slices.Contains(slices.Collect(maps.Values(findings)), recheck.Lacking) {
+		outcome = p.mend(ctx, c, record, findings)
+	}
+	now := p.Verifier.Now()
+	more = c.Plan.Note(findings, c.ageAt(now))
+	if outcome == needsSlot {
+		c.Plan.Due = c.ageAt(p.slotsLapseAt(time.UnixMicro(c.Saved).Add(c.Plan.Due)))
+	}
+	return more && outcome != superseded
+}
