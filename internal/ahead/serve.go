@@ -2,10 +2,12 @@ package ahead
 
 import (
 	"context"
+	"net/netip"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -28,13 +30,13 @@ func Start(ctx context.Context, e *transport.Endpoint, lookup overlay.Asked, tic
 	named := lease.Set(lookup.Holders[:min(len(lookup.Holders), ring.Replicas)]).Name()
 	for rank, holder := range lookup.Holders {
 		brief := !ticket.Senders.Has(rank)
-		method.Tell(e, holder, wire.Ahead{Ticket: *ticket, Reader: lookup.From.ID, Named: named, Brief: brief})
+		method.Tell(e, holder, wire.Ahead{Ticket: *ticket, Reader: lookup.From, Named: named, Brief: brief})
 	}
 	return true
 }
 
 // StartAtRelays is Start for a hot query.
-func StartAtRelays(ctx context.Context, e *transport.Endpoint, to peerid.ID, t *wire.Ticket, at []peerid.Peer) bool {
+func StartAtRelays(ctx context.Context, e *transport.Endpoint, to peerid.Peer, t *wire.Ticket, at []peerid.Peer) bool {
 	if !opensPassage(ctx, e, t) {
 		return false
 	}
@@ -62,8 +64,11 @@ func Serve(c *quorum.Client) {
 		if again, _ := answered.ContainsOrAdd(letter.Ticket, struct{}{}); again {
 			return letter, transport.ErrSilent
 		}
+		if !network.IsPublic(a.Reader.Addr.Addr()) && network.IsPublic(contact.Addr.Addr()) {
+			a.Reader.Addr = netip.AddrPort{} // or a stranger could have letters sent into our own network
+		}
 		if err = transport.Readdress(ctx, a.Reader, a.Ticket.Box, listed); err == nil {
-			letter.Reply, err = a.Role.Method().CallAs(ctx, c.Endpoint, peerid.Peer{ID: a.Reader}, a.Request())
+			letter.Reply, err = a.Role.Method().CallAs(ctx, c.Endpoint, a.Reader, a.Request())
 		}
 		return letter, err
 	}

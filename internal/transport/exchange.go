@@ -56,9 +56,11 @@ type exchange struct {
 	window   int
 	parity   bool
 	// addressee, if set, gets the reply as a letter for its box.
-	addressee *session
-	box       Box
-	postmark  Token
+	addressee   *session
+	box         Box
+	postmark    Token
+	addresseeAt netip.AddrPort
+	earned      int
 
 	local     netip.Addr
 	addr      netip.AddrPort

@@ -17,7 +17,8 @@ import (
 //	Mailbox.Await ◀─── unopened ◀───────────── sealed for the addressee
 //
 // So the go-between can delay or drop a letter, but not read, change or invent one. Nothing is resent.
-// It can order several for one box, so the pieces of each bear a random postmark, in the place of a token.
+// A letter that the request has earned also goes straight to the addressee, and mostly comes first.
+// The go-between can order several for one box, so the pieces of each bear a random postmark in place of a token.
 
 const (
 	// maxLetters bounds the senders of one mailbox, each of which costs a key agreement.
@@ -77,7 +78,11 @@ func (m Method[Req, Rep]) Await(ctx context.Context, box *Mailbox, from peerid.P
 	}
 	box.e.mu.Lock()
 	l := box.letterFrom(from.ID)
+	opens := box.e.sendsNow(from.Addr, upload.Asking, wireBytes(prefixBytes, from.Addr))
 	box.e.mu.Unlock()
+	if opens { // our NAT, for a letter that comes straight. The server ignores it.
+		box.e.write(appendPrefix(nil, kindWho, 0), netip.Addr{}, from.Addr)
+	}
 	select {
 	case <-l.whole:
 		if l.busy {
@@ -186,7 +191,7 @@ func (m Method[Req, Rep]) Tell(e *Endpoint, to peerid.Peer, req Req) {
 
 // Readdress turns the reply to the request being served into a letter for another peer's box.
 // Listed says that the caller is known to receive at its address. ctx is as for Earn.
-func Readdress(ctx context.Context, to peerid.ID, box Box, listed bool) error {
+func Readdress(ctx context.Context, to peerid.Peer, box Box, listed bool) error {
 	p, ok := ctx.Value(promptingKey{}).(prompting)
 	if !ok {
 		return ErrRefused
@@ -198,10 +203,26 @@ func Readdress(ctx context.Context, to peerid.ID, box Box, listed bool) error {
 	if !mayAgree {
 		return ErrBusy
 	}
-	addressee, err := e.keys.newSession(to)
+	addressee, err := e.keys.newSession(to.ID)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	x.addressee, x.box, x.proven = addressee, box, x.proven || listed && x.addr == p.from
+	x.addresseeAt, x.earned = unmap(to.Addr), x.credit
 	rand.Read(x.postmark[:])
 	return err
+}
+
+// straight returns the copy of a letter that skips the go-between. There is only its word for that address,
+// so the copy is empty unless its request has earned all of it. The caller holds e.mu.
+func (e *Endpoint) straight(x *exchange, b burst) burst {
+	if x.addressee == nil || !isUsable(x.addresseeAt) {
+		return burst{}
+	}
+	work := x.work
+	b.to, b.local = x.addresseeAt, netip.Addr{}
+	work.Bytes = b.bytes()
+	if work.Bytes > x.earned || !e.outflow.Answer(e.now(), work) || !e.account(b.to, x.class, work.Share, work.Bytes) {
+		return burst{}
+	}
+	return b
 }

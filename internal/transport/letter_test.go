@@ -11,7 +11,7 @@ import (
 
 // errand has a go-between order a page for a box.
 type errand struct {
-	For peerid.ID
+	For peerid.Peer
 	Box Box
 }
 
@@ -32,7 +32,7 @@ func byLetter(t *testing.T, n *testNetwork, token func(reader peerid.Peer) Token
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	box := reader.OpenMailbox(ctx)
-	must(ask.Call(ctx, reader.Endpoint, between.peer, errand{reader.ID(), box.Box}))
+	must(ask.Call(ctx, reader.Endpoint, between.peer, errand{reader.peer, box.Box}))
 	got, _ := fetch.Await(ctx, box, server.peer)
 	return bytes.Equal(got, want), n.takeLog()
 }

@@ -51,7 +51,7 @@ func (t *Ticket) Sum() TicketSum {
 type Ahead struct {
 	_      struct{} `cbor:",toarray"`
 	Ticket Ticket
-	Reader peerid.ID
+	Reader peerid.Peer
 	Named  lease.Name
 	Brief  bool
 	Role   Role
