@@ -52,6 +52,24 @@ The runs of 600 had five times the searches and half the posts; those of 1,000 f
 
 The fifth contact is for the routes, not the pages. Three must agree, and with four asked that takes a second try in 18% of lookups, which the read used to hide.
 
+## Short letters go straight too
+
+The read waits for the fifth of seven holders, and only for the first of two senders. So the pages of references are the late ones, and those fit in three times the contact's request.
+They now go both ways. Nothing detects a carrier's NAT: it drops the straight copy, and the other comes as before.
+
+| 600 peers, seed 12, with nine voters | All searches | One word | Several words | People | kB |
+|---|--:|--:|--:|--:|--:|
+| Through the contact only | 152 / 337 | 153 / 367 | 147 / 310 | 166 / 351 | 33.3 |
+| **Both ways** | 140 / 323 | 145 / 346 | 131 / 279 | 149 / 379 | 34.7 |
+| And tickets from a round trip of 30 ms, not 60 | 140 / 340 | 146 / 364 | 130 / 304 | 151 / 335 | 36.4 |
+
+The lab's NAT is at the device, as a home's is. Readers behind a carrier's would gain little of this.
+
+## Found by an independent, model-run check
+
+- Pieces are sealed one by one, so a contact could join the head of one letter to the tail of another, and hide a post. Each piece now bears its letter's postmark.
+- "Listed" compared only the key, so a member with a false source address drew 70 times its bytes.
+
 ## Four pages of seven, or five
 
 Any four of seven are 7 ms quicker. But two hostile replicas and two hostile standbys then hide posts whenever they answer first, and liars are the quickest.

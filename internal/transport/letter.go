@@ -114,6 +114,9 @@ func (e *Endpoint) receiveLetter(p packet) {
 	l.postmark, l.busy = f.token, f.typ == frameBusy
 	if l.busy || f.typ == frameReply && l.add(&f) && l.complete() {
 		close(l.whole)
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.strain.note(e.now(), f.has(flagStrained)) // or only the quickest contacts would count, who are the busiest
 	}
 }
 

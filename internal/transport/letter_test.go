@@ -50,6 +50,25 @@ func TestALetterReachesAProvenAddressThoughAPieceIsLost(t *testing.T) {
 	})
 }
 
+func TestALetterGoesStraightOnlyIfItsRequestHasEarnedIt(t *testing.T) {
+	for size, arrives := range map[int]bool{300: true, 1000: false} {
+		inNetwork(t, func(t *testing.T, n *testNetwork) {
+			reader, between, server := n.start(1, unlimited), n.start(2, unlimited), n.start(3, unlimited)
+			fetch := Method[errand, []byte]{Code: 61, Class: Search, Prompts: true}
+			fetch.Handle(server.Endpoint, func(ctx context.Context, _ peerid.Peer, e errand) ([]byte, error) {
+				return make([]byte, size), Readdress(ctx, e.For, e.Box, true)
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			box := reader.OpenMailbox(ctx)
+			fetch.Tell(between.Endpoint, server.peer, errand{reader.peer, box.Box})
+			if _, err := fetch.Await(ctx, box, server.peer); (err == nil) != arrives {
+				t.Errorf("a letter of %d bytes: %v", size, err)
+			}
+		})
+	}
+}
+
 func TestLettersCannotBeAimedAtAVictim(t *testing.T) {
 	forOwnAddress := func(p peerid.Peer) Token { return earlierToken(peerid.Peer{ID: p.ID, Addr: testAddr(9)}) }
 	for name, c := range map[string]struct {

@@ -25,7 +25,7 @@ func orderLetters(c lookupCall, ticket wire.Ticket) map[netip.AddrPort][][]byte 
 	method.Spared = true
 	before := c.tap.recorded()
 	for _, holder := range holders {
-		method.Tell(c.Endpoint, holder, wire.Ahead{Ticket: ticket, Reader: c.from.ID, Named: named})
+		method.Tell(c.Endpoint, holder, wire.Ahead{Ticket: ticket, Reader: c.from, Named: named})
 	}
 	time.Sleep(4 * honestDelay)
 	pieces := map[netip.AddrPort][][]byte{}
@@ -94,7 +94,7 @@ func TestAMemberCannotAimLettersAtABystander(t *testing.T) {
 		masked := must(transport.New(transport.Config{Conn: conn, Key: a.captive.Key, Network: a.signer.Network}))
 		defer masked.Close()
 		ticket := wire.Ticket{Read: wire.Read{Shard: wordShard(), High: shard.Top(), Limit: 120}}
-		wire.AheadMethod.Tell(masked, members[0].peer(), wire.Ahead{Ticket: ticket, Reader: a.self.ID})
+		wire.AheadMethod.Tell(masked, members[0].peer(), wire.Ahead{Ticket: ticket, Reader: a.self})
 		time.Sleep(due)
 		if sent, got := int64(masked.Stats().BytesSent[transport.Search]), received.Load(); got == 0 || got > 3*sent {
 			w.Errorf("%d bytes drew %d", sent, got)
