@@ -96,7 +96,7 @@ func TestAMemberCannotAimLettersAtABystander(t *testing.T) {
 		ticket := wire.Ticket{Read: wire.Read{Shard: wordShard(), High: shard.Top(), Limit: 120}}
 		wire.AheadMethod.Tell(masked, members[0].peer(), wire.Ahead{Ticket: ticket, Reader: a.self})
 		time.Sleep(due)
-		if sent, got := int64(masked.Stats().BytesSent[transport.Search]), received.Load(); got == 0 || got > 3*sent {
+		if sent, got := int64(masked.Stats().BytesSent[transport.Search]), received.Load(); sent == 0 || got > 0 {
 			w.Errorf("%d bytes drew %d", sent, got)
 		}
 	})
