@@ -16,8 +16,10 @@ import (
 
 // The overlay's methods.
 var (
-	PingMethod   = transport.Method[Empty, Status]{Code: opcode.Ping, Class: transport.Membership, Quick: true}
-	GreetMethod  = transport.Method[Greet, Greeted]{Code: opcode.Greet, Class: transport.Membership, Prompts: true, ReplyBytes: tokenReplyBytes}
+	PingMethod  = transport.Method[Empty, Status]{Code: opcode.Ping, Class: transport.Membership, Quick: true}
+	GreetMethod = transport.Method[Greet, Greeted]{
+		Code: opcode.Greet, Class: transport.Membership, Prompts: true, ReplyBytes: tokenReplyBytes,
+	}
 	LookupMethod = transport.Method[Lookup, LookupReply]{
 		Code: opcode.Lookup, Class: transport.Search, ReplyBytes: lookupReplyBytes, Quick: true, Prompts: true,
 	}
