@@ -11,7 +11,7 @@ import (
 
 // errand has a go-between order a page for a box.
 type errand struct {
-	For peerid.ID
+	For peerid.Peer
 	Box Box
 }
 
@@ -32,7 +32,7 @@ func byLetter(t *testing.T, n *testNetwork, token func(reader peerid.Peer) Token
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	box := reader.OpenMailbox(ctx)
-	must(ask.Call(ctx, reader.Endpoint, between.peer, errand{reader.ID(), box.Box}))
+	must(ask.Call(ctx, reader.Endpoint, between.peer, errand{reader.peer, box.Box}))
 	got, _ := fetch.Await(ctx, box, server.peer)
 	return bytes.Equal(got, want), n.takeLog()
 }
@@ -48,6 +48,25 @@ func TestALetterReachesAProvenAddressThoughAPieceIsLost(t *testing.T) {
 			t.Error("the letter did not arrive")
 		}
 	})
+}
+
+func TestALetterGoesStraightOnlyIfItsRequestHasEarnedIt(t *testing.T) {
+	for size, arrives := range map[int]bool{300: true, 1000: false} {
+		inNetwork(t, func(t *testing.T, n *testNetwork) {
+			reader, between, server := n.start(1, unlimited), n.start(2, unlimited), n.start(3, unlimited)
+			fetch := Method[errand, []byte]{Code: 61, Class: Search, Prompts: true}
+			fetch.Handle(server.Endpoint, func(ctx context.Context, _ peerid.Peer, e errand) ([]byte, error) {
+				return make([]byte, size), Readdress(ctx, e.For, e.Box, true)
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			box := reader.OpenMailbox(ctx)
+			fetch.Tell(between.Endpoint, server.peer, errand{reader.peer, box.Box})
+			if _, err := fetch.Await(ctx, box, server.peer); (err == nil) != arrives {
+				t.Errorf("a letter of %d bytes: %v", size, err)
+			}
+		})
+	}
 }
 
 func TestLettersCannotBeAimedAtAVictim(t *testing.T) {
