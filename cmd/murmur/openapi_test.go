@@ -121,6 +121,8 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(200, "GET", "/v1/muted", "")
 	call(200, "DELETE", "/v1/muted/"+key, "")
 	call(200, "GET", "/metrics", "")
+	call(200, "GET", "/v1/peers", "")
+	call(404, "POST", "/v1/peers/retire", `{"peers": ["192.0.2.1:7707"]}`)
 
 	call(200, "GET", "/v1/network", "")
 	call(404, "POST", "/v1/network/peers/5/kill", "")
@@ -132,6 +134,7 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(200, "GET", "/v1/pending", "")
 	call(200, "DELETE", "/v1/pending/"+id, "")
 	call(404, "DELETE", "/v1/pending/"+id, "")
+	call(404, "POST", "/v1/pending/"+id+"/confirm", "")
 	call(200, "POST", "/v1/network/event", "")
 	call(200, "GET", "/v1/network", "")
 
