@@ -1,3 +1,5 @@
+The sizes here were replaced by [larger shards and fewer lanes](shard-size.md).
+
 # A burst of sixty posts made a word dear for good
 
 **Found by** an independent, model-run test on real processes.

@@ -37,7 +37,7 @@ const (
 	rulesVersion = 1
 	rulesBytes   = 31
 
-	flagPublic, flagSparse, flagFar, flagWide = 1, 2, 4, 8
+	flagPublic, flagSparse, flagFar, flagWide, flagSmallShards = 1, 2, 4, 8, 16
 )
 
 // ErrRules reports rules that are malformed or out of bounds.
@@ -56,6 +56,9 @@ type Rules struct {
 	// table spares it as few lookups, and with Wide the table holds as many members. With both, a position's
 	// lookups are divided among as many contacts.
 	Far, Wide bool
+	// SmallShards makes shards split and get lanes early, so that a test meets hand-overs with a sixteenth of the posts.
+	// It makes deep searches slow: see journal/shard-size.md.
+	SmallShards bool
 }
 
 // Check reports whether the rules are within bounds.
@@ -90,12 +93,15 @@ func (r Rules) Encode() []byte {
 	if r.Wide {
 		flags |= flagWide
 	}
+	if r.SmallShards {
+		flags |= flagSmallShards
+	}
 	return append(b, byte(r.Work), flags)
 }
 
 // Decode reverses Encode and checks the result.
 func Decode(b []byte) (Rules, error) {
-	if len(b) != rulesBytes || b[0] != rulesVersion || b[30] > flagPublic|flagSparse|flagFar|flagWide {
+	if len(b) != rulesBytes || b[0] != rulesVersion || b[30] > flagPublic|flagSparse|flagFar|flagWide|flagSmallShards {
 		return Rules{}, fmt.Errorf("%w: unknown format", ErrRules)
 	}
 	r := Rules{
@@ -107,6 +113,8 @@ func Decode(b []byte) (Rules, error) {
 		Sparse: b[30]&flagSparse != 0,
 		Far:    b[30]&flagFar != 0,
 		Wide:   b[30]&flagWide != 0,
+
+		SmallShards: b[30]&flagSmallShards != 0,
 	}
 	if err := r.Check(); err != nil {
 		return Rules{}, err

@@ -37,6 +37,8 @@ type Config struct {
 	Rate   int
 	Period time.Duration
 	Work   *int
+	// SmallShards is one more, for tests.
+	SmallShards bool
 
 	ClientOnly          bool
 	UploadBitsPerSecond int

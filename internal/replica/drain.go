@@ -1,9 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -11,7 +11,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
@@ -29,14 +28,14 @@ const (
 	// moveBytes bounds a batch, which goes to five replicas at once.
 	moveBytes  = 8 << 10
 	drainRetry = 30 * time.Second
-	// drainShare is the part of the upload budget that moving takes, which keeps up with shard.HomeRate.
+	// drainSlice bounds the records that a drain holds in memory.
+	drainSlice = 2048
+	// drainShare is the part of the upload budget that moving takes, which keeps up with a home's rate.
 	// It also bounds what the child's replicas must pass on to their standbys.
 	drainShare = 0.3
 	// moveOverhead is what a call to one replica takes besides its references or records, lookups included.
 	moveOverhead = 250
 )
-
-var errUnconfirmed = errors.New("no quorum of the parent shard has that hand-over")
 
 // drainPause lets the replicas send the records, so that the standbys send only references.
 func drainPause(rank int) time.Duration {
@@ -46,101 +45,89 @@ func drainPause(rank int) time.Duration {
 	return drainRetry
 }
 
-// confirm reports whether a quorum of parent has handed records to child, so that readers will look there. The
-// contacts of a hot term know, which spares its home. For a writer's hint they can say no too, since only they give hints.
-func (k *handoverKeeper) confirm(ctx context.Context, parent, child shard.Shard, hinted bool) bool {
-	link := [2]shard.Shard{parent, child}
-	if k.links.Contains(link) {
-		return true
-	}
-	h := shard.Handover{Range: child.Range}
-	if parent.LaneBits == 0 {
-		h.LaneBits = child.LaneBits
-	}
-	if !parent.Valid() || !parent.Allows(h) || !slices.Contains(parent.Children(h), child) {
-		return false
-	}
-	from, to := shard.KeyAt(parent.Position(), posting.ID{}), shard.KeyAt(child.Position(), posting.ID{})
-	_, err, _ := k.confirming.Do(string(from[:8])+string(to[:8]), func() (any, error) {
-		if h.LaneBits > 0 {
-			if borneOut, denied := k.noticed(ctx, parent, h); borneOut {
-				return k.links.Add(link, struct{}{}), nil
-			} else if denied && hinted {
-				return nil, errUnconfirmed
-			}
-		}
-		shows := func(p wire.Page) bool { return slices.Contains(p.Handovers, h) }
-		// A quorum without it settles the matter too, or a false hint would wait out every silent replica.
-		pages := k.r.Survey(ctx, parent, h.Range.Start, h.Range.Start, controlClass, func(pages []wire.Page) bool {
-			shown := quorum.Count(pages, shows)
-			return max(shown, len(pages)-shown) >= ring.Quorum
-		})
-		if quorum.Count(pages, shows) < ring.Quorum {
-			return nil, errUnconfirmed
-		}
-		return k.links.Add(link, struct{}{}), nil
-	})
-	return err == nil
-}
-
-// drain moves a shard's handed-over records to its children, and then drops them.
+// drain moves one slice of a shard's handed-over records to its children, and has them dropped.
 func (k *handoverKeeper) drain(s shard.Shard) (again time.Duration) {
-	c, err := k.contentsOf(s)
-	_, handed := c.Part()
-	st := k.r.table.Load().at(s.Position())
-	if err != nil || st == nil || len(handed) == 0 {
+	high := cmp.Or(k.drained[s], shard.Top())
+	delete(k.drained, s)
+	st, held := k.r.table.Load().at(s.Position()), k.handoversOf(s)
+	if st == nil {
 		return 0
 	}
-	if len(handed) > shard.Capacity {
-		handed, again = handed[:shard.Capacity], time.Second
+	records := k.handedOver(s, held, high, drainSlice)
+	moved := k.moveAll(s, held, records, st.rank)
+	if len(moved) > 0 {
+		k.r.workers.Go(func() {
+			if quorum.Sleep(k.r.ctx, dropAfter) {
+				k.noteMoved(moved)
+				_ = k.r.drop(moved) // or else the next pass finds them
+			}
+		})
 	}
-	loads, items := map[shard.Shard][]*posting.Record{}, map[posting.ID]reconcile.Item{}
-	for _, id := range handed {
-		key := shard.KeyAt(s.Position(), id)
-		value, _ := k.r.stored(key)
-		if value == nil {
-			continue
+	switch {
+	case len(records) == drainSlice:
+		k.drained[s], _ = records[drainSlice-1].ID.Previous()
+		return time.Millisecond // other shards take their turns between
+	case len(records) == 0 && high == shard.Top():
+		return 0
+	}
+	return drainRetry
+}
+
+// handedOver returns the newest of a shard's records up to some ID that hand-overs cover. Those come latest end first.
+func (k *handoverKeeper) handedOver(s shard.Shard, by []shard.Handover, high posting.ID, most int) []*posting.Record {
+	var records []*posting.Record
+	_ = k.r.Store.View(func(tx store.Reader) error { // a store that has failed has nothing to move
+		for i, more := 0, true; more && i < len(by) && len(records) < most; i++ {
+			first, last := s.Between(by[i].Range.Start, by[i].Range.Last())
+			if first.Compare(high) > 0 {
+				continue
+			}
+			last = slices.MinFunc([]posting.ID{last, high}, posting.ID.Compare)
+			descend(tx, s.Position(), first, last, func(_ posting.ID, v shard.Value) bool {
+				if record, err := posting.Parse(bytes.Clone(v.Record())); err == nil {
+					records = append(records, record)
+				}
+				return len(records) < most
+			})
+			high, more = first.Previous()
 		}
-		record, err := posting.Parse(value.Record())
-		if err != nil {
-			continue
+		return nil
+	})
+	return records
+}
+
+// moveAll saves records in the children that some hand-overs give them to, and returns those that may be dropped.
+func (k *handoverKeeper) moveAll(s shard.Shard, by []shard.Handover, all []*posting.Record, rank int) []reconcile.Item {
+	// Each replica first sends its own fifth, so that the rest is mostly there when it offers that.
+	own, rest := map[shard.Shard][]*posting.Record{}, map[shard.Shard][]*posting.Record{}
+	items := map[posting.ID]reconcile.Item{}
+	for _, record := range all {
+		if len(k.r.uncleared(&shard.Entry{Shard: s, Record: record})) == 0 { // its duty is handed on only with it
+			items[record.ID] = reconcile.Item{Key: shard.KeyAt(s.Position(), record.ID), Sum: record.Sum}
 		}
-		if len(k.r.uncleared(&shard.Entry{Shard: s, Record: record})) == 0 {
-			items[id] = reconcile.Item{Key: key, Sum: record.Sum}
-		} else {
-			again = drainRetry // its duty is handed on only with it
+		loads := rest
+		if int(record.Sum[1])%ring.Replicas == rank {
+			loads = own
 		}
-		for i, h := range shard.Covering(c.Handovers, s.OrderOf(id)) {
+		for i, h := range shard.Covering(by, s.OrderOf(record.ID)) {
 			// What a record supersedes may have gone by any of several rival hand-overs.
-			if i == 0 || record.Kind != posting.Post {
-				child := s.Child(h, id.Order())
+			if child := s.Child(h, record.ID.Order()); i == 0 || record.Kind != posting.Post {
 				loads[child] = append(loads[child], record)
 			}
 		}
 	}
-	// Each replica first sends its own fifth, so that the rest is mostly there when it offers that.
-	for _, own := range []bool{true, false} {
+	send := func(loads map[shard.Shard][]*posting.Record) {
 		for child, records := range loads {
-			part := slices.DeleteFunc(slices.Clone(records), func(record *posting.Record) bool {
-				return (int(record.Sum[1])%ring.Replicas == st.rank) != own
-			})
-			for _, record := range k.move(s, child, part) {
+			for _, record := range k.move(s, child, records) {
 				delete(items, record.ID)
-				again = drainRetry
 			}
 		}
-		if own && !quorum.Sleep(k.r.ctx, beat) {
-			return 0
-		}
 	}
-	if len(items) == 0 || !quorum.Sleep(k.r.ctx, dropAfter) {
-		return again
+	if send(own); len(rest) > 0 && !quorum.Sleep(k.r.ctx, beat) {
+		return nil
 	}
-	moved := slices.Collect(maps.Values(items))
-	if k.noteMoved(moved); k.r.drop(moved) != nil {
-		return drainRetry
-	}
-	return again
+	send(rest)
+	return slices.Collect(maps.Values(items))
 }
 
 // move saves records in a child shard, batch by batch, and returns those that it could not.
@@ -157,7 +144,8 @@ func (k *handoverKeeper) move(parent, child shard.Shard, records []*posting.Reco
 		}
 		records = records[n:]
 		if budget := k.r.Endpoint.Budget(); budget > 0 {
-			quorum.Sleep(k.r.ctx, time.Duration(float64(8*sent.Load())/drainShare/float64(budget)*float64(time.Second))-time.Since(start))
+			seconds := float64(8*sent.Load()) / drainShare / float64(budget)
+			quorum.Sleep(k.r.ctx, time.Duration(seconds*float64(time.Second))-time.Since(start))
 		}
 	}
 	return records
@@ -191,46 +179,4 @@ func (k *handoverKeeper) moveBatch(parent, child shard.Shard, records []*posting
 		}
 	}
 	return false
-}
-
-func (k *handoverKeeper) serveMove(ctx context.Context, from peerid.Peer, request wire.Request[wire.Move]) (wire.Reply[wire.Moved], error) {
-	move, at := &request.Body, request.Body.Shard.Position()
-	var moved wire.Moved
-	if role := k.r.RoleAt(at); !role.Writes {
-		return reply(role, request.Named, false, moved), nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
-	defer cancel()
-	if len(move.Offer) > moveBytes/64 || !k.confirm(ctx, move.Parent, move.Shard, false) {
-		return wire.Reply[wire.Moved]{}, errUnconfirmed
-	}
-	err := k.r.Store.View(func(tx store.Reader) error {
-		moved.Lacks = lacking(tx, at, move.Offer)
-		return nil
-	})
-	if err == nil && len(move.Records) > 0 {
-		err = k.takeMoved(ctx, from.ID, move)
-	}
-	role := k.r.RoleAt(at)
-	return reply(role, request.Named, role.Writes, moved), cmp.Or(err, k.r.checkStore())
-}
-
-// takeMoved keeps records without admissions, which only a holder of the parent may send.
-func (k *handoverKeeper) takeMoved(ctx context.Context, from peerid.ID, move *wire.Move) error {
-	if holders, err := k.r.gate.signersAt(ctx, move.Parent.Position(), []peerid.Tag{peerid.TagOf(from)}); err != nil || holders[0] != from {
-		return cmp.Or(err, errNoAdmission)
-	}
-	var entries []shard.Entry
-	for _, raw := range move.Records {
-		record, err := k.r.Verifier.Open(raw)
-		if err != nil {
-			return err
-		}
-		entry := shard.Entry{Shard: move.Shard, Record: record}
-		if err := entry.Check(); err != nil {
-			return err
-		}
-		entries = append(entries, entry)
-	}
-	return k.r.keep(entries, false)
 }

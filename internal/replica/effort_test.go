@@ -67,8 +67,9 @@ func TestDearPostsShortenAPageAndHideNothing(t *testing.T) {
 }
 
 func TestAFullShardOfOrdinaryPostsTakesOnePage(t *testing.T) {
-	st, _ := postsOf(t, shard.Capacity-1, "Storm alert: the ferry is cancelled, and the bridge is closed until noon today, so stay at home", "alert storm")
-	if page := pageOf(t, st, queryRead(`"alert storm"`)); page.Scanned != shard.Capacity || len(page.Records) != 1 {
+	st, _ := postsOf(t, shard.SmallCapacity-1,
+		"Storm alert: the ferry is cancelled, and the bridge is closed until noon today, so stay at home", "alert storm")
+	if page := pageOf(t, st, queryRead(`"alert storm"`)); page.Scanned != shard.SmallCapacity || len(page.Records) != 1 {
 		t.Errorf("the page has passed %d posts and found %d", page.Scanned, len(page.Records))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/replica/handover"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -11,11 +12,14 @@ import (
 
 // handoverKeeper makes the hand-overs of full and hot shards, weighs those of partners, and drains the records.
 type handoverKeeper struct {
-	r *Replica
+	r      *Replica
+	limits shard.Limits
 
 	flaring, tending, draining *agenda
 	heat                       writeHeat
 	moved                      movedRecords
+	// drained says where the next slice of each long drain begins. Only the draining goroutine uses it.
+	drained map[shard.Shard]posting.ID
 	// links holds the pairs of parent and child that have been confirmed.
 	links      *lru.Cache[[2]shard.Shard, struct{}]
 	confirming singleflight.Group
@@ -27,9 +31,11 @@ type handoverKeeper struct {
 
 func newHandoverKeeper(r *Replica) *handoverKeeper {
 	links, _ := lru.New[[2]shard.Shard, struct{}](256) // fails only for a size below 1
+	limits := shard.LimitsOf(r.Rules.SmallShards)
 	return &handoverKeeper{
-		r: r, flaring: newAgenda(), tending: newAgenda(), draining: newAgenda(), links: links,
-		inquiring: make(chan struct{}, 1), offers: handover.NewBook(),
+		r: r, limits: limits, heat: writeHeat{limits: limits},
+		flaring: newAgenda(), tending: newAgenda(), draining: newAgenda(), links: links,
+		inquiring: make(chan struct{}, 1), offers: handover.NewBook(), drained: map[shard.Shard]posting.ID{},
 	}
 }
 

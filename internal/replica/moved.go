@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	maxMoved = 2 * shard.Capacity
+	maxMoved = 4 * drainSlice
 	// movedKept is time enough for the neighbours to drop the same records.
 	movedKept = sweepEvery
 )

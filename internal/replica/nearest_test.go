@@ -39,7 +39,7 @@ func TestAPageOfPeopleLeavesSomeOutOnlyIfItIsFull(t *testing.T) {
 }
 
 func BenchmarkNearest(b *testing.B) {
-	for _, n := range []int{20, 200, shard.Capacity} {
+	for _, n := range []int{20, 200, shard.SmallCapacity} {
 		b.Run(fmt.Sprint(n), func(b *testing.B) {
 			st, read := peopleNamed(b, n, "Writes notes longer than the paper.")
 			for b.Loop() {

@@ -183,13 +183,14 @@ func TestPagingReachesEveryHandoverOfALongList(t *testing.T) {
 func TestContentsAreHandedOverExactlyWhereAHandoverCoversThem(t *testing.T) {
 	for seed := range uint64(10) {
 		r := &Replica{Config: Config{Store: storeOf(t, randomShard(rand.New(rand.NewPCG(seed, 2)), 400, 0.1))}}
-		own, handed := must(newHandoverKeeper(r).contentsOf(storm)).Part()
-		if len(own) == 0 || len(handed) == 0 || !slices.IsSorted(own) {
-			t.Fatalf("seed %d: %d own records and %d handed over", seed, len(own), len(handed))
+		k := newHandoverKeeper(r)
+		all := k.handedOver(storm, []shard.Handover{{}}, shard.Top(), drainSlice)
+		handed := k.handedOver(storm, k.handoversOf(storm), shard.Top(), drainSlice)
+		if len(handed) == 0 || len(handed) == len(all) {
+			t.Fatalf("seed %d: %d of %d records are handed over", seed, len(handed), len(all))
 		}
-		covered := func(order uint64) bool { return len(r.handoversAt(storm, order)) > 0 }
-		kept := func(id posting.ID) bool { return !covered(id.Order()) }
-		if slices.ContainsFunc(own, covered) || slices.ContainsFunc(handed, kept) {
+		kept := func(record *posting.Record) bool { return len(r.handoversAt(storm, record.ID.Order())) == 0 }
+		if !slices.EqualFunc(slices.DeleteFunc(all, kept), handed, func(a, b *posting.Record) bool { return a.ID == b.ID }) {
 			t.Fatalf("seed %d: draining and redirecting disagree about a record", seed)
 		}
 	}

@@ -1,8 +1,7 @@
 package replica
 
 import (
-	"bytes"
-	"maps"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -63,50 +61,20 @@ func (s *sweeper) dropHandedOver(parent shard.Shard) error {
 			}
 		}
 	}
-	loads, err := s.loadsOf(parent, agreed)
-	if err != nil {
-		return err
-	}
-	var moved []reconcile.Item
-	left := map[*posting.Record]bool{}
-	for child, records := range loads {
-		for _, record := range s.handovers.move(parent, child, records) {
-			left[record] = true
+	slices.SortFunc(agreed, func(a, b shard.Handover) int { return cmp.Compare(b.Range.Last(), a.Range.Last()) })
+	for at := parent.Position(); ; {
+		records := s.handovers.handedOver(parent, agreed, shard.Top(), drainSlice)
+		moved := s.handovers.moveAll(parent, agreed, records, window)
+		if len(moved) == 0 || s.table.Load().at(at) != nil {
+			return nil
+		}
+		if err := s.forget(span{Lo: at, Hi: at}); err != nil {
+			return err
+		}
+		if err := s.drop(moved); err != nil {
+			return err
 		}
 	}
-	for _, record := range slices.Concat(slices.Collect(maps.Values(loads))...) {
-		if !left[record] {
-			moved = append(moved, reconcile.Item{Key: shard.KeyAt(parent.Position(), record.ID), Sum: record.Sum})
-		}
-	}
-	if len(moved) == 0 || s.table.Load().at(parent.Position()) != nil {
-		return nil
-	}
-	if err := s.forget(span{Lo: parent.Position(), Hi: parent.Position()}); err != nil {
-		return err
-	}
-	return s.drop(moved)
-}
-
-// loadsOf sorts a shard's stored records by the child that some hand-overs give them to.
-func (r *Replica) loadsOf(parent shard.Shard, handovers []shard.Handover) (loads map[shard.Shard][]*posting.Record, err error) {
-	loads = map[shard.Shard][]*posting.Record{}
-	err = r.Store.View(func(tx store.Reader) error {
-		ascend(tx, parent.Position(), posting.ID{}, shard.Top(), func(id posting.ID, v shard.Value) bool {
-			record, err := posting.Parse(bytes.Clone(v.Record()))
-			if err != nil {
-				return true // it stays
-			}
-			for i, h := range shard.Covering(handovers, parent.OrderOf(id)) {
-				if child := parent.Child(h, id.Order()); i == 0 || record.Kind != posting.Post {
-					loads[child] = append(loads[child], record)
-				}
-			}
-			return true
-		})
-		return nil
-	})
-	return loads, err
 }
 
 func (s *sweeper) dropSpan(gone span) error {

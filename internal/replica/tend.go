@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
@@ -11,12 +10,18 @@ import (
 	"github.com/murmur-search/murmur/internal/store"
 )
 
-func (k *handoverKeeper) contentsOf(s shard.Shard) (c handover.Contents, err error) {
-	c.Shard = s
+// contentsOf lists no records of a shard whose summary shows that it has room.
+func (k *handoverKeeper) contentsOf(s shard.Shard) (handover.Contents, error) {
+	at := s.Position()
+	c := handover.Contents{Shard: s, Capacity: k.limits.CapacityOf(s), Handovers: k.handoversOf(s)}
+	held, err := k.r.index.Summary(shard.KeyAt(at, posting.ID{}), shard.KeyAt(at, shard.Top()))
+	if err != nil || int(held.Count) <= c.Capacity {
+		return c, err
+	}
+	c.Orders = make([]uint64, 0, held.Count)
 	err = k.r.Store.View(func(tx store.Reader) error {
-		c.Handovers = handovers(tx, s.Position(), 0, math.MaxUint64)
-		descend(tx, s.Position(), posting.ID{}, shard.Top(), func(id posting.ID, _ shard.Value) bool {
-			c.Records = append(c.Records, id)
+		ascend(tx, at, posting.ID{}, shard.Top(), func(id posting.ID, _ shard.Value) bool {
+			c.Orders = append(c.Orders, s.OrderOf(id))
 			return true
 		})
 		return nil
@@ -40,7 +45,7 @@ func (k *handoverKeeper) tend(s shard.Shard) (again time.Duration) {
 	if h, full := c.Split(); full && st.rank < ring.Replicas && !k.propose(s, h) {
 		k.tending.add(s, beat) // by then the fellows have the same records
 	}
-	if _, handed := c.Part(); len(handed) > 0 {
+	if len(k.handedOver(s, c.Handovers, shard.Top(), 1)) > 0 {
 		k.draining.add(s, drainPause(st.rank))
 	}
 	if st.rank >= ring.Replicas {

@@ -15,6 +15,8 @@ type frontier struct {
 	seen    map[shard.Shard]bool
 	// only, if set, are the IDs that matter. A shard that can hold none of them is no source.
 	only []posting.ID
+	// future has lanes read that have yet to begin. They hold no due post, but may while a relay still serves its page.
+	future bool
 }
 
 // floor returns the lowest ID above every unread one, and false if nothing is unread.
@@ -54,6 +56,9 @@ func (f *frontier) lowerAll(floor posting.ID) {
 func (f *frontier) follow(parent shard.Shard, from posting.ID, handovers []shard.Handover, now time.Time) (lagged bool) {
 	for _, h := range handovers {
 		high := from
+		if h.LaneBits > 0 && h.Range.Start > posting.OrderAt(now) && !f.future {
+			continue
+		}
 		if h.LaneBits > 0 {
 			limit := now.Add(posting.ClockSlack)
 			if 1<<h.LaneBits > someLanes {

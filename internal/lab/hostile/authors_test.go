@@ -77,7 +77,7 @@ func (c *crowd) from(n int) (query string) {
 func TestAuthorsShardsFinishWhatACommonWordBegins(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		c := w.crowd(5)
-		saved := c.say(word, 3*shard.Capacity, 30)
+		saved := c.say(word, 3*shard.SmallCapacity, 30)
 		c.settle()
 		answer := must(w.reader.Search(w.ctx, api.Request{Query: word + c.from(5)}))
 		if answer.Partial || !slices.EqualFunc(answer.Results, saved[:api.DefaultLimit], func(p api.Post, id string) bool { return p.ID == id }) {

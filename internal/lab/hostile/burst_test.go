@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 // paced begins something n times, a pause apart, and returns when all have ended.
@@ -55,15 +54,17 @@ func (w *world) searchLongAfterBurst(posts int) error {
 	return nil
 }
 
-func TestAShortBurstLeavesAWordCheapToSearch(t *testing.T) {
-	simulate(t, 8, func(w *world) { w.check(w.searchLongAfterBurst(60)) })
-}
-
-func TestKnownBugALongerBurstMakesAWordDear(t *testing.T) {
-	simulate(t, 8, func(w *world) {
-		dear := w.searchLongAfterBurst(400)
-		knownbug.Always(w.T, func() error { return dear })
-	})
+func TestABurstLeavesAWordCheapToSearch(t *testing.T) {
+	for posts, lanes := range map[int]int{60: 1, 400: 4} {
+		t.Run(fmt.Sprint(posts), func(t *testing.T) {
+			simulate(t, 8, func(w *world) {
+				w.rules.SmallShards = false
+				if w.check(w.searchLongAfterBurst(posts)); w.mostLanes() > lanes {
+					w.Errorf("it has %d lanes", w.mostLanes())
+				}
+			})
+		})
+	}
 }
 
 // The home sees enough of it before writers learn to pass it by, and need not wait for a count of its lanes.

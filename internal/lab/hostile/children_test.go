@@ -46,7 +46,7 @@ func TestAPostInTheChildBuysTwoInventorsNoHandover(t *testing.T) {
 				w.corrupt(replicas[:2], offerOnceSet(&begun, invention{make: func() []shard.Handover { return []shard.Handover{h} }}),
 					onPages(func(_ *agent, read *wire.Read, page *wire.Page) {
 						if read.Limit == 0 {
-							page.Scanned = shard.Capacity
+							page.Scanned = shard.SmallCapacity
 						}
 					}))
 				w.start()

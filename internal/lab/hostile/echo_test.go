@@ -34,7 +34,7 @@ func (w *world) plant(on []*device, entries ...shard.Entry) {
 // plantNewer gives the word's holders as many recent posts as a shard has left when it has just split.
 func (w *world) plantNewer() {
 	signer := posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}
-	entries := make([]shard.Entry, shard.Capacity/2)
+	entries := make([]shard.Entry, shard.SmallCapacity/2)
 	for i := range entries {
 		entries[i] = shard.Entry{Shard: wordShard(), Record: must(signer.Post(time.Now().Add(-time.Duration(i+1)*time.Second), word))}
 	}

@@ -25,7 +25,7 @@ func TestKnownBugACopyOnDemandTakesOverAMinute(t *testing.T) {
 			if w.replicas(home)[0] != holders[0] {
 				continue
 			}
-			entries := make([]shard.Entry, shard.Capacity/2)
+			entries := make([]shard.Entry, shard.SmallCapacity/2)
 			for n := range entries {
 				entries[n] = shard.Entry{Shard: home, Record: must(signer.Post(time.Now().Add(-time.Duration(n+1)*time.Hour), term+strings.Repeat(" .", 200)))}
 			}

@@ -29,7 +29,8 @@ func (w *world) plantPast(n int, text func(i int) string) (posts []*posting.Reco
 // plantLists writes each term's posts, which are oldest first, into the shards that it would have spread to.
 func (w *world) plantLists(lists map[shard.Shard][]*posting.Record) {
 	for home, list := range lists {
-		for _, part := range shard.Layout(home, len(list), func(i int) uint64 { return list[i].ID.Order() }) {
+		order := func(i int) uint64 { return list[i].ID.Order() }
+		for _, part := range shard.Layout(home, shard.LimitsOf(w.rules.SmallShards).CapacityOf(home), len(list), order) {
 			var entries []shard.Entry
 			for _, post := range list[part.First:part.End] {
 				entries = append(entries, shard.Entry{Shard: part.Shard, Record: post})

@@ -38,7 +38,7 @@ func TestMorePostsOfOneTimeThanAShardHoldsAreDividedAndFound(t *testing.T) {
 		signer, at := posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}, time.Now().Add(-time.Hour)
 		var saved []posting.ID
 		var entries []shard.Entry
-		for i := range shard.Capacity + 50 {
+		for i := range shard.SmallCapacity + 50 {
 			post := must(signer.Post(at, word+" "+strconv.Itoa(i)))
 			saved, entries = append(saved, post.ID), append(entries, shard.Entry{Shard: wordShard(), Record: post})
 		}
@@ -61,7 +61,7 @@ func TestMorePostsOfOneTimeThanAShardHoldsAreDividedAndFound(t *testing.T) {
 		var walk func(shard.Shard)
 		walk = func(s shard.Shard) {
 			held := w.entries(w.replicas(s)[0], s)
-			if shards[s] = true; len(held) > shard.Capacity {
+			if shards[s] = true; len(held) > shard.SmallCapacity {
 				w.Errorf("%+v holds %d entries", s, len(held))
 			}
 			for _, e := range held {

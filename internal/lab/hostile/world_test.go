@@ -80,6 +80,7 @@ func simulate(t *testing.T, members int, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(context.Background())
 		w := &world{T: t, ctx: ctx, rules: network.Rules{Rate: 100, Period: time.Hour}, net: simnet.New(1), coalition: New()}
+		w.rules.SmallShards = true
 		defer w.stop(cancel)
 		for range members {
 			w.members = append(w.members, w.add(true))

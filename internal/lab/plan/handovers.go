@@ -8,6 +8,9 @@ import (
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
+// The seeds after lastSmallSeed have shards of the real size.
+const lastSmallSeed = 10_000
+
 // HandoverSchedule returns the settings of a seeded schedule in which a full shard hands ranges
 // over and a hot term gets lanes, while faults and hostile peers go for the shards concerned.
 func HandoverSchedule(seed uint64) scenario.Settings {
@@ -21,9 +24,12 @@ func HandoverSchedule(seed uint64) scenario.Settings {
 	s.Data, s.Rate = 2, "120/1m"
 	s.AuditPosts, s.AuditSearches, s.AuditPages = 50, 10, 0
 	s.Handovers = []string{scenario.Ranges, scenario.Lanes}
-	s.LongLists, s.LongList, s.Comb = 1, shard.Capacity-rng.IntN(10), 12
+	s.SmallShards = seed <= lastSmallSeed
+	limits := shard.LimitsOf(s.SmallShards)
+	s.LongLists, s.LongList, s.Comb = 1, limits.Posts-rng.IntN(10), 12
 
-	hot := scenario.Surge{Term: "#surge1", From: Between(rng, 0, 10*time.Second).Round(time.Second), Searches: 8, Posts: 3 * shard.HomeRate / 2}
+	hot := scenario.Surge{Term: "#surge1", From: Between(rng, 0, 10*time.Second).Round(time.Second), Searches: 8}
+	hot.Posts = int(max(3*limits.HomeRate/2, limits.HomeRate+limits.Surge/6)) // half of its posts go to lanes
 	blocked := seed%8 == 0
 	if blocked {
 		hot.From = 0 // no fault strikes before the lanes, and the move must not be over by then
@@ -33,11 +39,12 @@ func HandoverSchedule(seed uint64) scenario.Settings {
 		hot.Term = "longlist1" // both kinds of hand-over in one shard
 	}
 	// A replica looks at its shard's size only now and then, so the full one gets enough posts for that.
-	fill := scenario.Surge{Term: "longlist1", To: 10 * time.Second, Posts: shard.HomeRate / 2}
+	fill := scenario.Surge{Term: "longlist1", To: 10 * time.Second, Posts: 20}
 	s.Surges = []scenario.Surge{fill, hot, {Term: hot.Term, From: hot.To, To: s.For, Searches: 4, Posts: 4}}
 	if rng.IntN(3) == 0 { // a rush that calls for more lanes, beside those that it has
 		from := Between(rng, hot.From, hot.To).Round(time.Second)
-		s.Surges = append(s.Surges, scenario.Surge{Term: hot.Term, From: from, To: from + 2*time.Second, Posts: 120})
+		rush := scenario.Surge{Term: hot.Term, From: from, To: from + 2*time.Second, Posts: int(6 * limits.LaneRate)}
+		s.Surges = append(s.Surges, rush)
 	}
 
 	faults := []Kind{KillTwo, KillTwoChanging, KillThree, KillPublisher, KillDeleter, PowerOne, DiskFull, DiskSlow, DiskEmpty, DiskOld, Pause, Rival}

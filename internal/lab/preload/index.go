@@ -35,8 +35,8 @@ type record struct {
 }
 
 // NewIndex lays out the past, and keeps the shards at positions that wanted accepts. They have no entries until Sign.
-func NewIndex(past *workload.Past, wanted func(ring.Position) bool) (*Index, error) {
-	parts, err := layOut(past, wanted)
+func NewIndex(past *workload.Past, smallShards bool, wanted func(ring.Position) bool) (*Index, error) {
+	parts, err := layOut(past, smallShards, wanted)
 	x := &Index{past: past, parts: parts}
 	for _, p := range parts {
 		x.numbers = append(x.numbers, p.records...)

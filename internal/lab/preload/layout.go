@@ -28,14 +28,15 @@ type part struct {
 // list hands over lands anywhere on the ring, but it makes no more of a list than is wanted.
 type layout struct {
 	past   *workload.Past
+	small  bool
 	wanted func(ring.Position) bool
 
 	mu    sync.Mutex
 	parts []part
 }
 
-func layOut(past *workload.Past, wanted func(ring.Position) bool) ([]part, error) {
-	l := &layout{past: past, wanted: wanted}
+func layOut(past *workload.Past, small bool, wanted func(ring.Position) bool) ([]part, error) {
+	l := &layout{past: past, small: small, wanted: wanted}
 	for _, add := range []func() error{l.addWords, l.addAuthors, l.addProfiles} {
 		if err := add(); err != nil {
 			return nil, err
@@ -88,7 +89,8 @@ func (l *layout) addProfiles() error {
 
 // add keeps the wanted parts of a term's list.
 func (l *layout) add(home shard.Shard, length int, at func(i int) int32, order func(record int32) uint64) {
-	for _, laid := range shard.Layout(home, length, func(i int) uint64 { return order(at(i)) }) {
+	capacity := shard.LimitsOf(l.small).CapacityOf(home)
+	for _, laid := range shard.Layout(home, capacity, length, func(i int) uint64 { return order(at(i)) }) {
 		p := part{position: laid.Shard.Position(), shard: laid.Shard, handovers: laid.Handovers}
 		if !l.wanted(p.position) {
 			continue

@@ -50,7 +50,7 @@ func pastOf(rules network.Rules, authors, posts int) *workload.Past {
 }
 
 func indexOf(past *workload.Past, wanted func(ring.Position) bool) *Index {
-	index := must(NewIndex(past, wanted))
+	index := must(NewIndex(past, true, wanted))
 	return must(index, index.Sign(func() error { return nil }))
 }
 
@@ -82,7 +82,7 @@ func TestPublishingGivesTheSameStores(t *testing.T) {
 			hosts[i] = must(links.Add(simnet.Link{Delay: time.Millisecond}))
 			devices[i] = Device{Key: keyFrom(i), Addr: hosts[i].Addr(), Storing: true}
 		}
-		net := must(NewNetwork(network.Rules{Rate: 10000, Period: time.Minute}, devices))
+		net := must(NewNetwork(network.Rules{Rate: 10000, Period: time.Minute, SmallShards: true}, devices))
 		var stores []store.Store
 		var peer *node.Node
 		var verdicts sync.Map // every signature here is good, so the first verdict on it will do
@@ -100,7 +100,7 @@ func TestPublishingGivesTheSameStores(t *testing.T) {
 		time.Sleep(time.Minute)
 
 		// Enough posts that the common word and the author each hand a range over.
-		past := pastOf(net.Rules, 1, shard.Capacity+100)
+		past := pastOf(net.Rules, 1, shard.SmallCapacity+100)
 		must(peer.CreateIdentity(ctx, "author", node.SecretOf(past.Signer(0).Secret)))
 		for n := range past.Posts {
 			must(peer.Publish(ctx, api.Draft{Text: past.Text(n), Time: past.Time(n), As: "author"}))
@@ -163,7 +163,7 @@ func TestAMachineKeepsJustWhatItsPeersHold(t *testing.T) {
 func TestOnlyWantedRecordsAreMade(t *testing.T) {
 	past, home := pastOf(network.Rules{}, 20, 2_000_000), shard.Word("common").Shard.Home
 	past.Texts = []string{"common"}
-	if n := indexOf(past, func(p ring.Position) bool { return p == home }).Records(); n == 0 || n > shard.Capacity {
+	if n := indexOf(past, func(p ring.Position) bool { return p == home }).Records(); n == 0 || n > shard.SmallCapacity {
 		t.Errorf("%d records were made, want those of one shard", n)
 	}
 }
@@ -198,7 +198,7 @@ func TestEveryRecordLiesInEachOfItsHomes(t *testing.T) {
 func BenchmarkLayOutFullSize(b *testing.B) {
 	for b.Loop() {
 		load := must(workload.New(workload.Config{Peers: 400_000, PostsPerPeer: workload.PostsPerPeer, Epoch: time.Now()}))
-		index := must(NewIndex(load.Past, func(p ring.Position) bool { return p>>8%10_000 == 0 }))
+		index := must(NewIndex(load.Past, false, func(p ring.Position) bool { return p>>8%10_000 == 0 }))
 		b.ReportMetric(float64(index.Records()), "records")
 	}
 }

@@ -8,7 +8,7 @@ import (
 func (r *runner) signPast(net *preload.Network) (*preload.Index, error) {
 	r.Progress.enter("laying out the past year", 0)
 	isOwn := func(peer int) bool { return r.fleet.MachineOf(peer) == r.Machine }
-	index, err := preload.NewIndex(r.load.Past, net.HeldBy(isOwn))
+	index, err := preload.NewIndex(r.load.Past, r.Settings.SmallShards, net.HeldBy(isOwn))
 	if err != nil {
 		return nil, err
 	}

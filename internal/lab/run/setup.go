@@ -120,6 +120,7 @@ func loadPeer(p *fleet.Peer, net *preload.Network, index *preload.Index, shared 
 func (r *runner) firstRules() network.Rules {
 	s := &r.Settings
 	rules := network.Rules{Work: s.Work, Sparse: s.Cold || s.Sparse, Far: s.Cold, Wide: s.FullTables}
+	rules.SmallShards = s.SmallShards
 	rules.Rate, rules.Period, _ = network.ParseRate(s.Rate) // checked with the settings
 	_, _ = r.plan.Source("network", 0).Read(rules.Nonce[:]) // it cannot fail
 	return rules

@@ -67,6 +67,7 @@ type Settings struct {
 	Tick                 time.Duration
 	Cold, Sparse         bool
 	FullTables, StandIns bool
+	SmallShards          bool
 	Rate                 string
 	Work, Upload         int
 
@@ -144,6 +145,7 @@ func (s *Settings) define() *flag.FlagSet {
 	f.Var(toggle{&s.Cold}, "cold", "reuse sessions, address proofs and a peer's own table no more often than among 400,000 peers")
 	f.Var(toggle{&s.Sparse}, "sparse", "from 128 members on, a prepared table holds only its neighbourhood; cold implies it")
 	f.Var(toggle{&s.FullTables}, "full-tables", "a prepared table holds 1,789 members, as among 400,000 peers, or all if there are fewer")
+	f.Var(toggle{&s.SmallShards}, "small-shards", "shards split at 4,096 posts, not 65,536, and get lanes far sooner")
 	f.Var(toggle{&s.StandIns}, "stand-ins", "prepared stores also hold the copies that an hour of naps would have left in them")
 	f.StringVar(&s.Rate, "rate", s.Rate, "the network's publishes per identity")
 	f.Var(count{&s.Work}, "work", "the network's proof-of-work bits")
@@ -276,8 +278,8 @@ func (s *Settings) Check() error {
 
 func (s *Settings) checkBenchmarks() error {
 	switch {
-	case s.Start == JoinStart && (s.Ladder > 0 || s.Blackout+s.Phones > 0):
-		return errors.New("ladder, blackout and phones need a prepared start")
+	case s.Start == JoinStart && (s.SmallShards || s.Ladder > 0 || s.Blackout+s.Phones > 0):
+		return errors.New("small-shards, ladder, blackout and phones need a prepared start")
 	case s.Ladder > 0 && s.Ladder < 1000:
 		return errors.New("the ladder's lowest rung has 1000 postings")
 	case s.EventFrom >= s.For || s.Event == DoublingEvent && s.EventFrom >= s.For*2/3:

@@ -74,6 +74,7 @@ func (w *World) Start(p *Peer) {
 		Store: p.Disk.Open(), Conn: p.Host.Listen(), Rate: w.Rate, Period: time.Minute, Work: new(0), UploadBitsPerSecond: -1,
 		Rand: rand.NewChaCha8([32]byte{byte(w.Rand.Uint32()), byte(w.Rand.Uint32()), byte(w.Rand.Uint32()), byte(w.Rand.Uint32())}),
 	}
+	cfg.SmallShards = true
 	if p != w.Peers[0] {
 		cfg.Join = []netip.AddrPort{w.Peers[0].Host.Addr()}
 	}

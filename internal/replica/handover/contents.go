@@ -5,40 +5,31 @@ package handover
 import (
 	"slices"
 
-	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
 // Contents is what a replica holds of one shard.
 type Contents struct {
-	Shard shard.Shard
-	// Both come latest first, hand-overs by their ends.
+	Shard    shard.Shard
+	Capacity int
+	// Handovers come latest end first, and the records' Orders ascending.
 	Handovers []shard.Handover
-	Records   []posting.ID
-}
-
-// Part returns the orders of the records that the shard keeps, ascending, and the records that are handed over.
-func (c Contents) Part() (own []uint64, handed []posting.ID) {
-	ahead := c.Handovers
-	for _, id := range c.Records {
-		order := c.Shard.OrderOf(id)
-		for len(ahead) > 0 && ahead[0].Range.Start > order {
-			ahead = ahead[1:]
-		}
-		if len(ahead) > 0 && ahead[0].Range.Contains(order) {
-			handed = append(handed, id)
-		} else {
-			own = append(own, order)
-		}
-	}
-	slices.Reverse(own)
-	return own, handed
+	Orders    []uint64
 }
 
 // Split returns the range that the shard hands over next, if it is overfull.
 func (c Contents) Split() (h shard.Handover, full bool) {
-	own, _ := c.Part()
-	return c.Shard.NextHandover(own, c.Handovers)
+	own, ahead := make([]uint64, 0, len(c.Orders)), c.Handovers
+	for _, order := range slices.Backward(c.Orders) {
+		for len(ahead) > 0 && ahead[0].Range.Start > order {
+			ahead = ahead[1:]
+		}
+		if len(ahead) == 0 || !ahead[0].Range.Contains(order) {
+			own = append(own, order)
+		}
+	}
+	slices.Reverse(own)
+	return c.Shard.NextHandover(own, c.Handovers, c.Capacity)
 }
 
 // CallsFor reports whether a range is the very one that this replica would hand over.

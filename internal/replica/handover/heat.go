@@ -12,37 +12,39 @@ import (
 
 // Rates are new posts a second.
 const (
-	// CoolRate is that below which a term goes home again, and the most that a home takes while short of upload.
-	CoolRate = 20
 	// A home's first estimate gives at most this many lanes, since it counts posts that it could not check.
 	firstLaneBits = 4
 	leastLaneBits = 2
-	// surge is how many posts a home takes beyond its rate, within the time remembered, before it
-	// spreads the term. Neither chance nor one author at the usual limit gets a cooler term there.
-	surge, remembered = 30, 5 * time.Second
-	// maxRemembered is more posts than the first lanes take in the time remembered.
-	maxRemembered = 512
+	// A rate is judged by the posts of the time remembered, which must be from leastSample to maxRemembered.
+	remembered                 = 5 * time.Second
+	leastSample, maxRemembered = 30, 512
+	// Posts that the first lanes would take in leastSpan call for no more, however fast they came.
+	leastSpan = time.Second
 	// overrun is how far lanes may exceed their rate in one short look before more are added.
 	overrun = 1.25
-	// Lanes that are short of upload bear only half of their rate, as a home does.
-	shortLoad = shard.HomeRate / CoolRate
+	// A home or lane that is short of upload bears only half of its rate.
+	shortLoad = 2
 	// leeway is how far a fellow's estimate of a rate may exceed our own, since each counts another lane.
 	leeway = 3
 
 	// New lanes are watched more often, since the first estimate of a flare is too low.
 	watchEvery, watchNewEvery, newFor = 4 * time.Second, time.Second, 8 * time.Second
-	// renewBefore is how long before its lanes end a term that is still hot gets the next ones.
-	renewBefore = 24 * time.Second
+	// A term that is still hot gets its next lanes in the last watches of a range. Any sooner, more would stay empty.
+	renewingWatches = 3
 	// ShortLook is the span of orders that a watch counts: one turn of 64 lanes.
 	ShortLook = 1 << 21
 	// LongLook is the same when a range ends: one turn of the most there can be.
 	LongLook = 1 << 23
 )
 
-// Heat is what one replica has seen of a term's new posts. The zero value has seen none.
+// Heat is what one replica has seen of a term's new posts.
 type Heat struct {
+	shard.Limits
 	// latest are the last posts, oldest first.
 	latest []wire.Ref
+	// excess is how far the home was beyond its rate when the last was noted.
+	excess float64
+	noted  time.Time
 	// rate is the last estimate, made at measured. spreadAt is when the term last got more lanes.
 	rate               float64
 	measured, spreadAt time.Time
@@ -52,17 +54,20 @@ type Heat struct {
 }
 
 // LaneBitsFor goes in steps of four lanes, so that replicas with close estimates decide alike.
-func LaneBitsFor(rate float64) uint8 {
+func (w *Heat) LaneBitsFor(rate float64) uint8 {
 	bits := uint8(leastLaneBits)
-	for bits < shard.MaxLaneBits && rate > shard.LanesRate(bits) {
+	for bits < shard.MaxLaneBits && rate > w.LanesRate(bits) {
 		bits += 2
 	}
 	return bits
 }
 
-// Note counts a post once, and reports whether the home has had too many for the rate that it can bear.
-// Posts go by their own dates, because fellow replicas pass them on in bursts.
-func (w *Heat) Note(post wire.Ref, bearable float64, now time.Time) (hot bool) {
+// coolRate is that below which a term goes home again.
+func (w *Heat) coolRate() float64 { return w.HomeRate / shortLoad }
+
+// Note counts a post once, and reports whether the home has had too many. pressed says that it is short of upload.
+// The rate goes by the posts' own dates, because fellow replicas pass them on in bursts.
+func (w *Heat) Note(post wire.Ref, pressed bool, now time.Time) (hot bool) {
 	at, counted := slices.BinarySearchFunc(w.latest, post, func(a, b wire.Ref) int { return bytes.Compare(a[:], b[:]) })
 	if counted {
 		return false
@@ -71,23 +76,21 @@ func (w *Heat) Note(post wire.Ref, bearable float64, now time.Time) (hot bool) {
 	newest := w.latest[len(w.latest)-1].Order()
 	isRemembered := func(r wire.Ref) bool { return r.Order()+uint64(remembered.Microseconds()) >= newest }
 	w.latest = slices.Delete(w.latest, 0, max(slices.IndexFunc(w.latest, isRemembered), len(w.latest)-maxRemembered))
-	for n := surge; n <= len(w.latest) && !hot; n++ {
-		// The watch corrects an underestimate.
-		span := max(float64(newest-w.latest[len(w.latest)-n].Order())/1e6, 0.05)
-		w.rate, w.measured, hot = float64(n)/span, now, float64(n-surge) > bearable*span
+	span := time.Duration(newest-w.latest[0].Order()) * time.Microsecond
+	if len(w.latest) >= leastSample {
+		w.rate, w.measured = float64(len(w.latest))/max(span, leastSpan).Seconds(), now
 	}
-	// Lanes are for good, and readers pay for each. Posts that the first four would take in one look
-	// call for no more, however fast they came.
-	overALook := float64(len(w.latest)) / (ShortLook / 1e6)
-	if len(w.latest) >= surge && LaneBitsFor(overALook) == leastLaneBits {
-		w.rate = min(w.rate, overALook)
+	bearable, surge := w.HomeRate, w.Surge
+	if pressed {
+		bearable, surge = w.coolRate(), leastSample // soon it will ignore posts, and never count a whole surge
 	}
-	return hot
+	w.excess, w.noted = max(w.excess-bearable*now.Sub(w.noted).Abs().Seconds(), 0)+1, now
+	return w.excess > surge && float64(len(w.latest)) > bearable*span.Seconds()
 }
 
 // Flare returns the lanes that a hot home calls for, unless it holds as many.
 func (w *Heat) Flare(held []shard.Handover, now time.Time) (lanes shard.Handover, wanted bool) {
-	order, bits := posting.OrderAt(now), min(LaneBitsFor(w.rate), firstLaneBits)
+	order, bits := posting.OrderAt(now), min(w.LaneBitsFor(w.rate), firstLaneBits)
 	if slices.ContainsFunc(shard.Covering(held, order), func(h shard.Handover) bool { return h.LaneBits >= bits }) {
 		return lanes, false
 	}
@@ -104,11 +107,11 @@ func (w *Heat) JustSpread(now time.Time) bool {
 
 // CallsFor reports whether our own sight of a term bears out the lanes that a fellow proposes.
 func (w *Heat) CallsFor(h shard.Handover, held []shard.Handover, now time.Time) bool {
-	if !h.Range.Overlaps(posting.OrderAt(now), posting.OrderAt(now.Add(renewBefore+posting.ClockSlack))) {
+	if !h.Range.Overlaps(posting.OrderAt(now), posting.OrderAt(now.Add(renewingWatches*watchEvery+posting.ClockSlack))) {
 		return false
 	}
 	if now.Sub(w.measured).Abs() < 3*watchEvery {
-		return w.rate >= CoolRate/2 && h.LaneBits <= LaneBitsFor(leeway*w.rate)
+		return w.rate >= w.coolRate()/2 && h.LaneBits <= w.LaneBitsFor(leeway*w.rate)
 	}
 	// Lanes that are too busy to be counted go on as they are.
 	present := LanesAt(held, posting.OrderAt(now))

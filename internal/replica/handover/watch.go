@@ -32,14 +32,18 @@ type Sight struct {
 func (w *Heat) Watch(held []shard.Handover, now time.Time) Watch {
 	lanes := LanesAt(held, posting.OrderAt(now))
 	watch := Watch{
-		Lanes: lanes, Look: ShortLook, Again: watchEvery, IfShort: LaneBitsFor(shortLoad * w.rate),
-		next:   LanesAt(held, lanes.Range.Last()+1),
-		young:  now.Sub(w.spreadAt).Abs() < newFor,
-		ending: lanes.Range.Last() < posting.OrderAt(now.Add(renewBefore)),
+		Lanes: lanes, Look: ShortLook, Again: watchEvery,
+		next:  LanesAt(held, lanes.Range.Last()+1),
+		young: now.Sub(w.spreadAt).Abs() < newFor,
+	}
+	if !w.JustSpread(now) { // or a burst that is over would get more
+		watch.IfShort = w.LaneBitsFor(shortLoad * w.rate)
 	}
 	if watch.young {
 		watch.Again = watchNewEvery
-	} else if watch.ending || lanes.LaneBits == shard.MaxLaneBits {
+	}
+	watch.ending = lanes.Range.Last() < posting.OrderAt(now.Add(renewingWatches*watch.Again))
+	if !watch.young && (watch.ending || lanes.LaneBits == shard.MaxLaneBits) {
 		watch.Look = LongLook
 	}
 	return watch
@@ -69,10 +73,10 @@ func (w *Heat) count(watch Watch, rate float64, now time.Time) (bits uint8, hot 
 	if w.short {
 		load *= shortLoad
 	}
-	if bits = watch.Lanes.LaneBits; load > overrun*shard.LanesRate(bits) || watch.Look == LongLook {
-		bits = LaneBitsFor(load)
+	if bits = watch.Lanes.LaneBits; load > overrun*w.LanesRate(bits) || watch.Look == LongLook {
+		bits = w.LaneBitsFor(load)
 	}
-	if hot = watch.young || rate >= CoolRate; watch.young {
+	if hot = rate >= w.coolRate(); watch.young {
 		rate = max(rate, w.rate) // the look reaches back before the flare
 	}
 	w.rate, w.measured, w.short = rate, now, w.short && hot

@@ -228,7 +228,7 @@ func TestASpareCopyOfMovedRecordsIsDropped(t *testing.T) {
 		start := time.Now()
 		publish := func(from, n int) {
 			c.PublishAround(nil, n, 40*time.Millisecond, func(i int) api.Draft {
-				return api.Draft{Text: "tide", Time: start.Add(-time.Duration(shard.Capacity+400-from-i) * time.Hour)}
+				return api.Draft{Text: "tide", Time: start.Add(-time.Duration(shard.SmallCapacity+400-from-i) * time.Hour)}
 			})
 		}
 		publish(0, 100)
@@ -237,8 +237,8 @@ func TestASpareCopyOfMovedRecordsIsDropped(t *testing.T) {
 		outsider := ranked[6]
 		c.JoinAhead("tide", outsider, ranked[0], 1)
 		time.Sleep(3 * time.Minute)
-		publish(100, shard.Capacity+300)
-		if time.Sleep(3 * time.Minute); entriesOf(outsider, "tide") != 100 || entriesOf(ranked[0], "tide") > shard.Capacity {
+		publish(100, shard.SmallCapacity+300)
+		if time.Sleep(3 * time.Minute); entriesOf(outsider, "tide") != 100 || entriesOf(ranked[0], "tide") > shard.SmallCapacity {
 			t.Fatal("the records are not both moved and spare")
 		}
 		if time.Sleep(spareCopiesGo); entriesOf(outsider, "tide") != 0 {

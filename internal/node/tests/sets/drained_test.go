@@ -95,7 +95,7 @@ func TestDrainedTiesOutliveACrashAndThreeJoins(t *testing.T) {
 	Long(t)
 	InWorld(t, 3, 10000, func(_ *testing.T, w *World) {
 		writer := w.AddOutsider()
-		posts := burst(w, writer, shard.Capacity+300, 5*time.Millisecond, TiedAt(time.Now().Add(-time.Hour)))
+		posts := burst(w, writer, shard.SmallCapacity+300, 5*time.Millisecond, TiedAt(time.Now().Add(-time.Hour)))
 		time.Sleep(drainTime)
 		w.Kill(w.Peers[1])
 		for range 3 {

@@ -170,7 +170,7 @@ func TestRecordsThatHaveMovedAreNotFetchedFromAFellowThatStillHasThem(t *testing
 			}
 			return answer, err
 		})
-		w.PublishMany(shard.Capacity+300, 10*time.Millisecond, func(i int) api.Draft {
+		w.PublishMany(shard.SmallCapacity+300, 10*time.Millisecond, func(i int) api.Draft {
 			return api.Draft{Text: "tide", Time: time.Now().Add(-time.Duration(i+1) * time.Hour)}
 		})
 		time.Sleep(3 * time.Minute)

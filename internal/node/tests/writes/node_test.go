@@ -225,7 +225,7 @@ func TestALongListIsHandedOverAndStaysWhole(t *testing.T) {
 	Long(t)
 	InWorld(t, 10, 10000, func(t *testing.T, w *World) {
 		start := time.Now()
-		posts := w.PublishMany(shard.Capacity+500, 10*time.Millisecond, func(i int) api.Draft {
+		posts := w.PublishMany(shard.SmallCapacity+500, 10*time.Millisecond, func(i int) api.Draft {
 			return api.Draft{Text: "tide", Time: start.Add(-time.Duration(i) * time.Hour)}
 		})
 		time.Sleep(Due)
