@@ -16,3 +16,13 @@ Searches took 151 / 368 ms and 42 kB, with 0.11% flagged and no silent gap. Post
 
 **Questions.** The last such run, at 4aacf34, had a p99 of 1,250 ms and a third of its posts over 2 s, and its audit was starved. Are the promises kept in a valid run?
 What fails first at 12,000 searches a second for one tag, which no smaller network can carry? Why did 43% of the late shards name no replica?
+
+**Answers,** at e0355cc2 with seed 9002, on 30 machines of 8 cores. It was valid in every stage, slowed 6.6 times in the traffic, and took 17 minutes and 66 core-hours (78 with the machines' start).
+
+**It failed.** In the audit 57 flagged answers lacked a saved post, and two writes were still pending. One answer of 864,112 had a silent gap, within the allowance for hostile peers.
+
+- The 57 were searches for "the", "a", "i", "this" and "my". Their lanes fell silent when the traffic ended, and a reader ran to its deadline through hundreds of empty ones.
+- Searches took 149 / 1,250 ms and 50 kB, with 4.3% flagged. Before the event the p99 was about 500 ms. In the flare's first 3 s, 34 to 47% of all searches were flagged.
+- Words in 0.5 to 3% of the posts, and pairs with lanes, had p99s of 868 to 1,450 ms. Later pages were flagged 15% of the time.
+- Posts took 1,038 ms at the median and 14.8 s at the p95, with 194 kB and 125 lookups. 17% took over 2 s before the event, and 32% over the run. 69 ranges were stuck for over 10 s.
+- A storing peer's upkeep was 60 kbit/s, and members far from the tag's home sent 330 to 500 kbit/s. The tag's absolute rate is four times the share that a peer would have among 400,000.
