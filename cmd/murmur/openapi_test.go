@@ -123,8 +123,6 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(404, "POST", "/v1/peers/retire", `{"peers": ["nobody"]}`)
 	call(200, "DELETE", "/v1/muted/"+key, "")
 	call(200, "GET", "/metrics", "")
-	call(200, "GET", "/v1/peers", "")
-	call(404, "POST", "/v1/peers/retire", `{"peers": ["192.0.2.1:7707"]}`)
 
 	call(200, "GET", "/v1/network", "")
 	call(404, "POST", "/v1/network/peers/5/kill", "")

@@ -31,7 +31,6 @@ var routeInputs = map[string]inputs{
 	"PUT /v1/profile":         {body: true},
 	"PATCH /v1/profile":       {body: true},
 	"POST /v1/purges":         {body: true},
-	"POST /v1/peers/retire":   {body: true},
 	"POST /v1/writes/prepare": {body: true},
 	"POST /v1/writes":         {body: true},
 }
