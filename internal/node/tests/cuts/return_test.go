@@ -238,7 +238,8 @@ func TestASpareCopyOfMovedRecordsIsDropped(t *testing.T) {
 		c.JoinAhead("tide", outsider, ranked[0], 1)
 		time.Sleep(3 * time.Minute)
 		publish(100, shard.SmallCapacity+300)
-		if time.Sleep(3 * time.Minute); entriesOf(outsider, "tide") != 100 || entriesOf(ranked[0], "tide") > shard.SmallCapacity {
+		time.Sleep(3 * time.Minute)
+		if entriesOf(outsider, "tide") != 100 || entriesOf(ranked[0], "tide") > shard.SmallCapacity {
 			t.Fatal("the records are not both moved and spare")
 		}
 		if time.Sleep(spareCopiesGo); entriesOf(outsider, "tide") != 0 {
