@@ -24,6 +24,10 @@ Profiles stay at 4,096, since a search for people ranks a whole shard. Three thi
 - The drain held all that it moved in memory, and rested 10 s after each pass. It now takes slices of 2,048, and drops them in the background.
 - The reader took a child for 1,400 posts. It now judges by the shards that it has read, since those of earlier releases stay small.
 
+A fourth showed only in a hand-over schedule at the real size. A standby had copied a range of 17,000 while it was being drained. The replicas remembered only the last 8,192 that they had
+dropped, fetched the rest back, and lost their leases meanwhile. Copies move ten times as fast as a drain, so the posts then went round the holders for over a minute.
+Remembering a whole range would take 4 MB, for the hour that a stand-in keeps its copy. Instead a replica with a whole lease copies nothing of a handed-over range by comparison.
+
 Tests would take sixteen times as long to fill a shard, so a network's rules can keep the old sizes. No command sets that.
 
 ## Lanes of 120 posts a second

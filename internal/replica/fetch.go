@@ -44,6 +44,10 @@ func (r *Replica) take(from peerid.Peer, fetched *wire.Fetched, copied bool) (la
 			}
 			return last, 0, err
 		}
+		if wanted && copied {
+			_, drained := r.handovers.drainedThrough(last)
+			wanted = !drained
+		}
 		if wanted {
 			entries = append(entries, e)
 		}

@@ -80,6 +80,9 @@ func keyAfter(key shard.Key) []byte { return append(key[:], 0) }
 
 // copyPage fetches the first entries of a lot, and returns what is left of it.
 func (r *repairer) copyPage(ctx context.Context, c *piece, l lot, firstCopy bool) (rest lot, err error) {
+	if l = r.undrained(l); l.from == nil {
+		return l, nil
+	}
 	reached, more, err := r.fetch(ctx, c, wire.Fetch{From: l.from, To: l.to}, firstCopy)
 	switch {
 	case err != nil:
@@ -89,7 +92,21 @@ func (r *repairer) copyPage(ctx context.Context, c *piece, l lot, firstCopy bool
 	case bytes.Compare(reached[:], l.from) < 0 || bytes.Compare(reached[:], l.to) > 0:
 		return l, errNoProgress
 	}
-	return lot{keyAfter(reached), l.to}, nil
+	return r.undrained(lot{keyAfter(reached), l.to}), nil
+}
+
+// undrained returns a lot without the handed-over ranges that it begins with.
+func (r *repairer) undrained(l lot) lot {
+	for next := shard.Key(l.from); bytes.Compare(l.from, l.to) <= 0; {
+		last, drained := r.drained(next)
+		if !drained {
+			return l
+		}
+		at, id := shard.SplitKey(last[:])
+		next = shard.KeyAt(at, id.Next())
+		l.from = bytes.Clone(next[:])
+	}
+	return lot{}
 }
 
 // nextLot takes a lot for the piece's own partner. It waits a little for those that are out, or they would be sent twice.

@@ -2,12 +2,15 @@ package replica
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
 )
 
 const (
@@ -103,4 +106,27 @@ func (s summarised) Ascend(from, to reconcile.Key, f func(reconcile.Item) bool) 
 		f(moved[0])
 	}
 	return nil
+}
+
+// drainedThrough returns the last key of a handed-over range that holds a key, if comparisons may pass that range by.
+//
+// A peer that comes back with an old copy has a whole range of records that we have moved and forgotten. Fetched again,
+// they would go round the holders faster than those drain them. With a whole lease we have had every saved one,
+// and later ones come by the partners' logs.
+func (k *handoverKeeper) drainedThrough(key shard.Key) (last shard.Key, drained bool) {
+	at, id := shard.SplitKey(key[:])
+	if role := k.r.RoleAt(at); !role.Current || role.Partial || id.Compare(shard.Top()) > 0 {
+		return key, false
+	}
+	_ = k.r.Store.View(func(tx store.Reader) error { // a store that has failed keeps no copy either
+		descend(tx, at, shard.Top().Next(), posting.LastAt(math.MaxUint64), func(named posting.ID, v shard.Value) bool {
+			h, _ := shard.HandoverOf(named)
+			low, high := v.Shard(at).Between(h.Range.Start, h.Range.Last())
+			last = shard.KeyAt(at, slices.MinFunc([]posting.ID{high, shard.Top()}, posting.ID.Compare))
+			drained = low.Compare(id) <= 0 && id.Compare(high) <= 0
+			return !drained && id.Compare(high) <= 0
+		})
+		return nil
+	})
+	return last, drained
 }

@@ -127,7 +127,9 @@ func (r *repairer) copyPiece(ctx context.Context, c *piece) error {
 			return r.copyAll(ctx, c, gap)
 		}
 		for _, item := range gap.Items {
-			keys = append(keys, item.Key)
+			if _, drained := r.drained(item.Key); !drained {
+				keys = append(keys, item.Key)
+			}
 		}
 		return flush(pullBatch)
 	})

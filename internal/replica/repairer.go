@@ -27,6 +27,8 @@ type repairer struct {
 	// take verifies and keeps entries. It must not be called under mu.
 	take     func(from peerid.Peer, fetched *wire.Fetched, copied bool) (last shard.Key, kept int, err error)
 	unneeded func() bool
+	// drained returns the end of a run of keys, from the given one on, that need not be copied.
+	drained func(shard.Key) (last shard.Key, ok bool)
 	// progressed follows the end of a comparison, which a lease may be waiting for.
 	progressed func()
 
@@ -42,7 +44,8 @@ type repairer struct {
 func newRepairer(r *Replica) *repairer {
 	return &repairer{
 		Client: r.Client, log: r.Log, index: r.index, changes: r.changes, table: r.table.Load, elapsed: r.Clock.Elapsed,
-		take: r.take, unneeded: r.unneeded, progressed: func() { signal(r.wake) }, pulling: map[uint64]time.Time{},
+		drained: r.handovers.drainedThrough,
+		take:    r.take, unneeded: r.unneeded, progressed: func() { signal(r.wake) }, pulling: map[uint64]time.Time{},
 	}
 }
 

@@ -91,3 +91,26 @@ func TestOneReplicaAddsNoHandoverHoweverCredible(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOldCopyOfADrainedRangeIsNotFetchedBack(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		const posts = 1000
+		h, holders := anHourAgo(38, 0), w.from(wordShard().Position())[:overlay.RoutePeers]
+		saved := w.plantInChildren(h, posts)
+		w.plant(holders, shard.Entry{Shard: wordShard(), Handover: h})
+		stale := w.entries(w.replicas(wordShard().Child(h, 0))[0], wordShard().Child(h, 0))
+		for i := range stale {
+			stale[i].Shard = wordShard()
+		}
+		w.start()
+		w.plant(holders[4:5], stale...)
+		w.restart(holders[4])
+		for range 40 {
+			time.Sleep(time.Second / 2)
+			if held := len(w.entries(holders[0], wordShard())); held > 1 {
+				w.Fatalf("a replica has %d of the posts again", held-1)
+			}
+		}
+		w.expect(saved)
+	})
+}
