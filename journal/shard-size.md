@@ -41,7 +41,14 @@ Tests would take sixteen times as long to fill a shard, so a network's rules can
 | The same with 2, 4, 8… lanes of 95 | 372 / 1,074 | 623 / 1,720 | 0%, 75% | 15 s |
 | **70; 120, and only 30 beyond half of that once upload is short** | 301 / 630 | 318 / 805 | 0%, 11% | 3.3 s |
 
-The last row also has later changes to the rest of the peer.
+The last row also has later changes to the rest of the peer. Seed 2 was then run with nothing else changed:
+
+| Seed 2 | Pair, 30th word | Pair, 100th word | Not whole | Saved, p95 |
+|---|--:|--:|--:|--:|
+| Before | 540 / 1,751 | 303 / infinite | 2.9%, 1.8% | 1.25 s |
+| After | 261 / 567 | 301 / 1,213 | 0%, 0.9% | 1.03 s |
+
+On both seeds the 100th word's home ran short of upload and got four lanes, so its pairs gained nothing. A full-size network will thus have more than the 280 lanes that we aimed at, by our estimate some 700.
 
 **Wrong guess: a home can always take a surge of 500.** We wanted no burst of that size to get lanes. But the 100th word's home had two faulty replicas and 18 searches a second.
 The other three ran short of upload and ignored posts, so they never counted a surge, and saved nothing for half a minute. A flare lost 30% of its first three seconds' posts to retries in the same way.
