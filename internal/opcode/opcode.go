@@ -24,6 +24,7 @@ const (
 // The methods of package wire.
 const (
 	Ahead     uint8 = 70
+	Vote      uint8 = 80
 	Read      uint8 = 16
 	Relay     uint8 = 17
 	Admit     uint8 = 18
@@ -68,6 +69,7 @@ var names = [256]string{
 	Ban:       "ban",
 	Past:      "past",
 	Ahead:     "ahead",
+	Vote:      "vote",
 	Read:      "read",
 	Relay:     "relay",
 	Admit:     "admit",

@@ -41,7 +41,7 @@ func TestTwoPeersMakeNoQuorumInAnyRoles(t *testing.T) {
 			case choice == 3:
 				c.AskStandbys()
 			case choice == 4:
-				c.AskRelay(Target{Peer: liars[rng.IntN(2)], Role: wire.AsRelay + wire.Role(rng.IntN(2))}, idOf([]int{1, 2, 99}[rng.IntN(3)]))
+				c.AskRelay(Target{Peer: liars[rng.IntN(2)], Role: wire.AsRelay + wire.Role(rng.IntN(2))})
 			case len(calls) > 0:
 				e.Result, calls = &Result[int]{To: calls[0], Reply: wire.Reply[int]{Serving: true, Set: setOf(someOf()...)}}, calls[1:]
 			}

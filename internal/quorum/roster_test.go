@@ -8,7 +8,6 @@ import (
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/wire"
 )
 
 func idOf(n int) peerid.ID { return peerid.ID{byte(n)} }
@@ -112,33 +111,6 @@ func TestAgreeingAnswersNameOneSetAndAreInIt(t *testing.T) {
 	got := Agreeing(answers, func(a Answer[bool]) bool { return a.Body })
 	if len(got) != 2 || got[0].From != idOf(2) || got[1].From != idOf(3) {
 		t.Errorf("got %+v", got)
-	}
-}
-
-func TestRelaysCountOnlyIfOneIsLeftWithoutAnyTwoSponsors(t *testing.T) {
-	ann, ben, cat, self := idOf(20), idOf(21), idOf(22), idOf(23)
-	for name, c := range map[string]struct {
-		relays   []int
-		sponsors []peerid.ID
-		want     bool
-	}{
-		"three sponsors":              {[]int{1, 2, 3}, []peerid.ID{ann, ben, cat}, true},
-		"two relays from each of two": {[]int{1, 2, 3, 4}, []peerid.ID{ann, ann, ben, ben}, false},
-		"and one from a third":        {[]int{1, 2, 3, 4, 5}, []peerid.ID{ann, ann, ben, ben, cat}, true},
-		"and one of our own":          {[]int{1, 2, 3, 4, 5}, []peerid.ID{ann, ann, ben, ben, self}, true},
-		"our own choice":              {[]int{1, 2, 3}, []peerid.ID{self, self, self}, true},
-		"one sponsor":                 {[]int{1, 2, 3, 4}, []peerid.ID{ann, ann, ann, ann}, false},
-		"all but one from a sponsor":  {[]int{1, 2, 3, 4}, []peerid.ID{ann, ann, ann, ben}, false},
-		"a sponsor that relays too":   {[]int{20, 2, 3}, []peerid.ID{self, ann, ben}, false},
-		"a relay heard twice":         {[]int{1, 2, 2}, []peerid.ID{ann, ben, cat}, false},
-	} {
-		r := Tally[int]{Link: Link{Self: self}}
-		for i, relay := range setOf(c.relays...) {
-			r.asked = append(r.asked, &Respondent[int]{Target: Target{Peer: relay, Role: wire.AsRelay}, Answer: &Answer[int]{From: relay.ID, Relay: true, sponsor: c.sponsors[i]}})
-		}
-		if relayed := r.Relayed(); r.Convincing(relayed, len(relayed)) != c.want || len(r.Answers()) > 0 {
-			t.Errorf("%s: want %v", name, c.want)
-		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/search"
 )
 
 const (
@@ -60,7 +59,7 @@ func (c *confluence) next(now, networkNow time.Time) (page *relayPage, wait time
 // mix merges two pages that prove themselves. It begins midway between them, so that what one parent alone
 // has added is halved at each level, and gives half of the first page at most to such posts.
 func mix(a, b *relayPage, now, networkNow time.Time) *relayPage {
-	shadows := newestFirst(a.Shadows, b.Shadows)
+	shadows := newestFirst(a.Tombstones, b.Tombstones)
 	surplus := len(newestFirst(a.firstPage(), b.firstPage())) - hot.UsualPage
 	var matches []*posting.Record
 	var onlyA, onlyB int
@@ -75,12 +74,10 @@ func mix(a, b *relayPage, now, networkNow time.Time) *relayPage {
 			matches, *only = append(matches, record), *only+1
 		}
 	}
-	page := &relayPage{Report: search.Report{Progressed: true, Finished: true, Shadows: shadows, Responders: a.Responders}, fetched: now}
+	page := &relayPage{Page: hot.Page{Tombstones: shadows, Responders: a.Responders}, fetched: now}
 	if page.Matches = matches[:min(len(matches), max(len(a.Matches), len(b.Matches)))]; page.lifeLeft(networkNow) <= 0 {
 		return nil
 	}
-	page.Floor = page.Matches[len(page.Matches)-1].ID
-	page.AsOf = hot.BeforeAnyFrom(page.Floor, now, networkNow)
 	return page
 }
 

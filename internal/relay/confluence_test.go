@@ -15,9 +15,10 @@ import (
 
 // flowing returns a page that came at some time, whose newest post is of the given age.
 func flowing(came time.Time, age, gap time.Duration) *relayPage {
-	page := &relayPage{fetched: came}
+	page := &relayPage{Page: hot.Page{Responders: responders}, fetched: came}
 	for i := range hot.UsualPage {
-		page.Matches = append(page.Matches, &posting.Record{ID: posting.FirstAt(posting.OrderAt(came.Add(-age - time.Duration(i)*gap)))})
+		id := posting.FirstAt(posting.OrderAt(came.Add(-age - time.Duration(i)*gap)))
+		page.Matches = append(page.Matches, &posting.Record{Kind: posting.Post, ID: id})
 	}
 	return page
 }

@@ -16,14 +16,14 @@ func TestHeatFollowsACrowdAndIgnoresOnePeer(t *testing.T) {
 			var crowd, loner float64
 			for n := range byte(maxSightings) {
 				time.Sleep(time.Duration(float64(time.Second) / perSecond))
-				crowd, loner = h.note(topic{home: 1}, peerid.ID{n}, 1).rate, h.note(topic{home: 2}, peerid.ID{}, 1).rate
+				crowd, loner = h.note(subject{home: 1}, peerid.ID{n}, 1).rate, h.note(subject{home: 2}, peerid.ID{}, 1).rate
 			}
 			if crowd < 0.99*perSecond || crowd > 1.01*perSecond || loner != 0 {
 				t.Errorf("at %v a second: %v from a crowd and %v from one peer", perSecond, crowd, loner)
 			}
 		}
 		for home := range ring.Position(2 * maxTopics) {
-			h.note(topic{home: home}, peerid.ID{}, 1)
+			h.note(subject{home: home}, peerid.ID{}, 1)
 		}
 		if h.topics.Len() > maxTopics {
 			t.Errorf("%d topics are remembered", h.topics.Len())

@@ -4,7 +4,7 @@ import "testing"
 
 func TestOnlyTheLargerCrowdLeads(t *testing.T) {
 	for _, mostAreLong := range []bool{false, true} {
-		var usual relayedTopic
+		usual := topic{fed: true}
 		for range 100 { // an earlier crowd of the other kind
 			usual.leadsAfter(!mostAreLong)
 		}

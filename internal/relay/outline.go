@@ -78,7 +78,7 @@ func (r *Relay) renew(key outlineKey, pause time.Duration) <-chan struct{} {
 	defer c.mu.Unlock()
 	kept, ok := c.homes.Get(key)
 	if !ok {
-		if !r.relayed.newTopics.Allow() {
+		if !r.newTopics.Allow() {
 			return nil
 		}
 		kept = &keptOutline{}
@@ -149,7 +149,7 @@ func (r *Relay) fetchOutline(key outlineKey) (o hot.Outline, ok bool) {
 	for more := keepersAsked; ; {
 		if !time.Now().Before(hedgeAt) || !round.Waiting() {
 			for ; more > 0 && len(spare) > 0; more, spare = more-1, spare[1:] {
-				round.AskRelay(quorum.Target{Peer: spare[0], Role: wire.AsRelay}, r.Endpoint.ID())
+				round.AskRelay(quorum.Target{Peer: spare[0], Role: wire.AsRelay})
 			}
 			more, hedgeAt = 2, time.Now().Add(2*stragglerTime)
 			round.WakeAt(hedgeAt)

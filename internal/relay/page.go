@@ -7,27 +7,52 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
-	"github.com/murmur-search/murmur/internal/search"
-	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// relayPage is the outcome of a scan, cut to a depth. It never changes.
+// briskLife is how long a page must last as it leaves a root: through the tree, its tick and a late next one.
+const briskLife = leastLife + oneWave
+
+// relayPage is a page that this peer has. It never changes.
 type relayPage struct {
-	search.Report
+	hot.Page
 	fetched time.Time
+	long    bool
 }
 
-// answers reports whether the page is all that a usual search needs.
-func (p *relayPage) answers() bool { return p.Finished || len(p.Matches) >= api.DefaultLimit }
+func (t *topic) pageOf(page hot.Page) *relayPage { return &relayPage{page, time.Now(), t.isLong()} }
 
 // lifeLeft is how much longer the page proves itself: none of the posts that fill it can be due.
 func (p *relayPage) lifeLeft(networkNow time.Time) time.Duration {
-	if p == nil || len(p.Matches) < api.DefaultLimit {
+	switch {
+	case p == nil:
 		return 0
+	case p.long:
+		return p.LifeLeft(min(max(len(p.Matches), hot.UsualDepth), api.MaxLimit), networkNow)
 	}
-	return hot.NotYetDue - networkNow.Sub(p.Matches[api.DefaultLimit-1].ID.Time())
+	return p.LifeLeft(api.DefaultLimit, networkNow)
+}
+
+func (p *relayPage) isSigned() bool { return p != nil && p.IsSigned() }
+
+func (p *relayPage) isProven(networkNow time.Time) bool {
+	return p.isSigned() || p.lifeLeft(networkNow) > inTransit
+}
+
+// isBrisk reports whether posts come so fast that pages need no votes.
+func (p *relayPage) isBrisk(networkNow time.Time) bool { return p.lifeLeft(networkNow) >= briskLife }
+
+// betters reports whether the page should be served in place of the last.
+func (p *relayPage) betters(last *relayPage, networkNow time.Time) bool {
+	switch {
+	case !last.isProven(networkNow):
+		return true
+	case p.isSigned() && last.isSigned():
+		return p.Cast.After(last.Cast)
+	case last.isSigned():
+		return p.lifeLeft(networkNow) >= hot.Tick
+	}
+	return p.lifeLeft(networkNow) > inTransit || p.isSigned() && !last.isBrisk(networkNow)
 }
 
 // fillsWithin reports whether a usual page of its posts came within some time.
@@ -35,29 +60,21 @@ func (p *relayPage) fillsWithin(span time.Duration) bool {
 	return p != nil && len(p.Matches) >= api.DefaultLimit && p.Matches[0].ID.Time().Sub(p.Matches[api.DefaultLimit-1].ID.Time()) < span
 }
 
-// isBrisk reports whether the next page will probably prove itself, however late this one is: its posts came fast, and it does not show that they have stopped.
-func (p *relayPage) isBrisk(now, networkNow time.Time) bool {
-	return p.fillsWithin(leastLife) && p.lifeLeft(networkNow.Add(p.AsOf.Sub(now))) > 0
-}
-
 func (p *relayPage) firstPage() []*posting.Record {
 	return p.Matches[:min(len(p.Matches), hot.UsualPage)]
 }
 
-// worthHolding returns the records that the scan for the next page should be spared.
-func (p *relayPage) worthHolding(order search.Commission) []*posting.Record {
-	if p == nil {
+// turnsOver reports whether a whole page of posts is coming within some time.
+func (p *relayPage) turnsOver(within time.Duration, networkNow time.Time) bool {
+	return p.lifeLeft(networkNow) > 0 && !p.long && p.fillsWithin(within)
+}
+
+// worthHolding returns the records that may still be on the next page.
+func (p *relayPage) worthHolding(networkNow time.Time) []*posting.Record {
+	if p == nil || p.turnsOver(hot.Tick/2, networkNow) {
 		return nil
 	}
-	matches := p.Matches
-	if len(matches) >= order.Want && matches[0].ID.Time().Sub(matches[order.Want-1].ID.Time()) < hot.Tick/2 {
-		return nil // none of them will still be on it
-	}
-	shallow := len(matches) < order.Want+order.Slack-hot.PageSlack && p.Floor != posting.ID{}
-	if len(order.Parents) > 0 && len(matches) >= order.Want && shallow {
-		return nil // with those in hand the read would end before any parent had sent the rest
-	}
-	return matches
+	return p.Matches
 }
 
 // newestFirst returns the records of some lists, once each.
@@ -67,81 +84,42 @@ func newestFirst(lists ...[]*posting.Record) []*posting.Record {
 	return slices.CompactFunc(records, func(a, b *posting.Record) bool { return a.ID == b.ID })
 }
 
-// replaces reports whether the page begins with a usual page of posts that the one before it lacked.
-func (p *relayPage) replaces(before *relayPage) bool {
-	return before != nil && len(p.Matches) >= api.DefaultLimit && !slices.ContainsFunc(p.Matches[:api.DefaultLimit], func(r *posting.Record) bool {
-		return holds(before.Matches, r.ID)
-	})
-}
-
-// spliced makes a later page of the posts of several ticks, or returns nil. It has gaps, so it
-// vouches only for the time before any of its posts can have been saved.
-func (r *Relay) spliced(pages []*relayPage, read *wire.Read) *relayPage {
-	if read.High == shard.Top() || read.Shard.Content() != shard.Posts {
-		return nil
-	}
-	var matches []*posting.Record
+// laterPage returns the newest of some pages that is proven below a cursor, or else one of all their posts, or nil.
+func laterPage(pages []*relayPage, read *wire.Read, networkNow time.Time) *relayPage {
+	spliced, wanted := &relayPage{}, max(int(read.Limit)-hot.PageSlack, 1)
 	for _, page := range pages {
-		matches = append(matches, page.upTo(read.High)...)
+		spliced.Matches, spliced.Responders = newestFirst(spliced.Matches, page.Matches), page.Responders
 	}
-	if len(matches) == 0 {
-		return nil
+	for _, page := range append(slices.Clone(pages), spliced) {
+		rest := page.Page
+		rest.Matches = hot.UpTo(page.Matches, read.High)
+		reaches := len(rest.Matches) >= wanted || page.Floor == posting.ID{}
+		if page.isSigned() && reaches || rest.LifeLeft(wanted, networkNow) > inTransit {
+			return page
+		}
 	}
-	matches = newestFirst(matches)
-	matches = matches[:min(len(matches), int(read.Limit))]
-	floor := matches[len(matches)-1].ID
-	return &relayPage{Report: search.Report{Floor: floor, AsOf: hot.BeforeAnyFrom(floor, time.Now(), r.Verifier.Now()), Responders: pages[0].Responders, Matches: matches}}
-}
-
-// upTo returns the matches with an ID of at most high.
-func (p *relayPage) upTo(high posting.ID) []*posting.Record {
-	return p.Matches[quorum.Count(p.Matches, func(r *posting.Record) bool { return r.ID.Compare(high) > 0 }):]
+	return nil
 }
 
 func (p *relayPage) answer(read *wire.Read) wire.Page {
-	page := wire.Page{
-		Floor: p.Floor, AgeMS: uint32(hot.Age(p.AsOf).Milliseconds()), Partial: p.Doubtful, Responders: p.Responders,
+	reply := wire.Page{Responders: p.Responders}
+	if p.isSigned() {
+		reply = wire.Page{Ballot: p.Ballot, AgeMS: uint32(hot.Age(p.AsOf).Milliseconds())}
 	}
-	size, matches := 0, p.nearest(p.upTo(read.High), int(read.Limit))
-	for i, record := range matches {
-		if ref := wire.RefOf(record.ID, record.Sum); read.Brief || i >= int(read.Limit) || slices.Contains(read.Have, ref) {
-			page.Refs = append(page.Refs, ref)
-		} else {
-			page.Records, size = append(page.Records, record.Raw), size+len(record.Raw)
-		}
-		if i+1 < len(matches) && (size > wire.MaxPageBytes || i+1 == int(read.Limit)+int(read.Extra)) {
-			page.Floor = record.ID
-			break
-		}
-	}
-	// Even a brief page has its few shadows in full. Another relay's may be a tick older, and a mark would send the reader to the replicas for the proof.
-	shadows := slices.DeleteFunc(slices.Clone(p.Shadows), func(r *posting.Record) bool { return r.ID.Compare(page.Floor) < 0 || r.ID.Compare(read.High) > 0 })
-	for i, record := range shadows {
-		if i < wire.FewShadows {
-			page.Records = append(page.Records, record.Raw)
-		} else {
-			page.Marks = append(page.Marks, wire.MarkOf(record.ID))
+	// A reference does not show on which side of the cursor a tie lies.
+	matches := hot.UpTo(p.Matches, posting.LastAt(read.High.Order()))
+	ties, size := len(matches)-len(hot.UpTo(matches, read.High)), 0
+	for _, record := range matches[:min(len(matches), ties+int(read.Limit))] {
+		switch ref := wire.RefOf(record.ID, record.Sum); {
+		case size > wire.MaxPageBytes && len(reply.Records) >= hot.UsualPage: // so many always fit a message
+		case !slices.Contains(read.Have, ref):
+			reply.Records, size = append(reply.Records, record.Raw), size+len(record.Raw)
+		case len(reply.Ballot.Votes) == 0:
+			reply.Refs = append(reply.Refs, ref)
 		}
 	}
-	page.Marks = append(page.Marks, p.Marks...)
-	// Without all its marks a page must say so, or it could not stop another from bringing a deleted post back.
-	if len(page.Marks) > wire.MaxPageMarks || p.Unmarked {
-		page.Marks, page.Partial, page.Unmarked = nil, true, !p.Doubtful
+	for _, tombstone := range p.Tombstones[:min(len(p.Tombstones), wire.FewShadows)] {
+		reply.Records = append(reply.Records, tombstone.Raw)
 	}
-	return page
-}
-
-// nearest keeps, of more people than a page holds, those that a replica would send.
-func (p *relayPage) nearest(matches []*posting.Record, limit int) []*posting.Record {
-	if len(matches) <= limit || len(matches) != len(p.Ranked) {
-		return matches
-	}
-	size := 0
-	for _, record := range p.Ranked[:limit] {
-		size += len(record.Raw)
-	}
-	if size > wire.MaxPageBytes {
-		return matches
-	}
-	return slices.DeleteFunc(slices.Clone(matches), func(r *posting.Record) bool { return !slices.Contains(p.Ranked[:limit], r) })
+	return reply
 }

@@ -1,25 +1,28 @@
 package relay
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
 var (
-	noon  = time.Date(2026, 1, 2, 12, 0, 0, 0, time.UTC)
-	alice = posting.Signer{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	noon       = time.Date(2026, 1, 2, 12, 0, 0, 0, time.UTC)
+	responders = []peerid.ID{{1}, {2}, {3}}
+	alice      = posting.Signer{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 )
 
 // pageOf has n posts that lie 50 ms apart, from the given one downwards.
 func pageOf(first, n int) *relayPage {
-	page := &relayPage{}
+	page := &relayPage{Page: hot.Page{Responders: responders}}
 	for i := range n {
 		post, _ := alice.Post(noon.Add(-time.Duration(first+i)*50*time.Millisecond), "storm") // the text is valid
 		page.Matches = append(page.Matches, post)
@@ -27,35 +30,32 @@ func pageOf(first, n int) *relayPage {
 	return page
 }
 
-func TestALaterPageIsSplicedFromSeveralTicks(t *testing.T) {
-	r := &Relay{Config: Config{Verifier: &posting.Verifier{Now: func() time.Time { return noon }}}}
-	pages, all := []*relayPage{pageOf(0, 22), pageOf(15, 20), pageOf(30, 20)}, pageOf(0, 50).Matches
+func TestALaterPageIsSplicedFromSeveralTicksWhileThatProvesItself(t *testing.T) {
+	pages, all := []*relayPage{pageOf(0, 22), pageOf(15, 20), pageOf(30, 15)}, pageOf(0, 45).Matches
 	read := &wire.Read{Shard: shard.Word("storm").Shard, High: all[20].ID, Limit: hot.UsualPage}
-	page := r.spliced(pages, read)
-	if want := all[20:42]; !slices.EqualFunc(page.Matches, want, func(a, b *posting.Record) bool { return a.ID == b.ID }) || page.Floor != want[21].ID {
-		t.Errorf("it has %d posts, or another floor", len(page.Matches))
+	got := laterPage(pages, read, noon).answer(read).Records
+	if !slices.EqualFunc(got, all[20:42], func(raw []byte, r *posting.Record) bool { return bytes.Equal(raw, r.Raw) }) {
+		t.Errorf("it has %d posts, or other ones", len(got))
 	}
-	if age := time.Since(page.AsOf); age < noon.Sub(page.Floor.Time())+posting.ClockSlack {
-		t.Errorf("it vouches for a time %v ago, when a post in one of its gaps could have been saved", age)
-	}
-	if read.High = shard.Top(); r.spliced(pages, read) != nil {
-		t.Error("a first page was spliced")
+	if laterPage(pages, read, all[39].ID.Time().Add(hot.NotYetDue)) != nil {
+		t.Error("it is served when a post in one of its gaps could be due")
 	}
 }
 
-func TestOnlyAWholePageOfNewPostsReplacesTheLast(t *testing.T) {
-	if last := pageOf(20, 44); !pageOf(0, 44).replaces(last) || pageOf(1, 44).replaces(last) || pageOf(0, 19).replaces(last) {
-		t.Error("a page with an old post among its first twenty, or with fewer, counts as new; or a new one does not")
-	}
+func signedAt(cast time.Time) *relayPage {
+	return &relayPage{Page: hot.Page{Ballot: wire.Ballot{Votes: make([]wire.Vote, 4)}, Cast: cast, AsOf: time.Now()}}
 }
 
-func TestTooManyMarksLeaveAPageSureOfWhatItLists(t *testing.T) {
-	for _, doubtful := range []bool{false, true} {
-		p := pageOf(0, 20)
-		p.Marks, p.Doubtful = make([]wire.Mark, wire.MaxPageMarks+1), doubtful
-		page := p.answer(&wire.Read{High: shard.Top(), Limit: hot.UsualPage})
-		if !page.Partial || page.Unmarked == doubtful || len(page.Marks) > 0 {
-			t.Errorf("in doubt: %t, partial: %t, unmarked: %t", doubtful, page.Partial, page.Unmarked)
+func TestAParentCannotReplaceAProvenPageByAWorseOne(t *testing.T) {
+	signed, older, brisk, unproven := signedAt(noon), signedAt(noon.Add(-hot.Tick)), pageOf(0, 22), pageOf(200, 22)
+	for name, c := range map[string]struct{ better, worse *relayPage }{
+		"older votes":             {signed, older},
+		"no votes":                {signed, unproven},
+		"old posts":               {brisk, unproven},
+		"votes from before posts": {brisk, signed},
+	} {
+		if !c.better.betters(c.worse, noon) || c.worse.betters(c.better, noon) {
+			t.Errorf("a page with %s is served", name)
 		}
 	}
 }

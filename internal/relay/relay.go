@@ -4,8 +4,11 @@ package relay
 
 import (
 	"context"
+	"crypto/ed25519"
 	"math/rand/v2"
 	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/murmur-search/murmur/internal/notice"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -18,6 +21,7 @@ import (
 type Config struct {
 	// Client may be filled in after New, but before Serve or Advise.
 	*quorum.Client
+	Key      ed25519.PrivateKey
 	Notices  *notice.Crier
 	Reader   *search.Reader
 	Verifier *posting.Verifier
@@ -30,7 +34,8 @@ type Relay struct {
 	Config
 	heat     *heat
 	outlines *outlineCache
-	relayed  *relayCache
+	topics   *lru.Cache[relayKey, *topic]
+	rations
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -39,13 +44,17 @@ type Relay struct {
 
 // New returns a relay.
 func New(cfg Config) *Relay {
-	r := &Relay{Config: cfg, heat: newHeat(), outlines: newOutlineCache(), relayed: newRelayCache()}
+	r := &Relay{Config: cfg, heat: newHeat(), outlines: newOutlineCache(), rations: newRations()}
+	r.topics, _ = lru.New[relayKey, *topic](maxRelayed) // fails only for a size below 1
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
 }
 
 // Serve makes the peer a relay for those who ask.
-func (r *Relay) Serve() { wire.RelayMethod.Handle(r.Endpoint, r.serveRelay) }
+func (r *Relay) Serve() {
+	wire.RelayMethod.Handle(r.Endpoint, r.serveRelay)
+	wire.VoteMethod.Handle(r.Endpoint, r.serveVote)
+}
 
 // Close ends the work that relaying began. The endpoint must be closed first.
 func (r *Relay) Close() {

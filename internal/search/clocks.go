@@ -19,21 +19,20 @@ func (g *gather) noteClock(route overlay.Route) {
 	}
 }
 
-// timeSeconded reports whether a third peer agrees with the reader's time,
-// since a relay's clock may have been stopped along with its own.
-// A relay need not wait for that: its readers judge its page by their own time.
-func (g *gather) timeSeconded(relay peerid.ID) bool {
-	isThird := func(id peerid.ID) bool { return id != relay && id != g.Link.Self }
-	return g.forOthers || slices.ContainsFunc(g.onTime, isThird) ||
-		slices.ContainsFunc(g.Respondents(), func(p *pagePeer) bool { return hasAnswered(p) && isThird(p.ID) })
+// isTimeBorneOut reports whether a relay's page may be judged by the reader's time. That relay must agree with it, and
+// so must a third peer, and half of all who have spoken. Other relays count once a contact has, if any is asked.
+func (g *gather) isTimeBorneOut(by pageAnswer) bool {
+	onTime, later := slices.Clone(g.onTime), g.laterClocks
+	if by.Body.ReaderLags || later > len(onTime) || len(g.given) == 0 && len(g.Routes()) == 0 {
+		return false
+	}
+	for _, a := range g.Relayed() {
+		if a.Body.ReaderLags {
+			later++
+		} else {
+			onTime = append(onTime, a.From)
+		}
+	}
+	isThird := func(id peerid.ID) bool { return id != by.From && id != g.Link.Self }
+	return later <= len(onTime) && slices.ContainsFunc(onTime, isThird)
 }
-
-// timeDisputed reports whether a replica or relay, or most of the contacts so far, say that the reader's time lags.
-// No page then proves itself, which costs only a wait for more relays.
-func (g *gather) timeDisputed() bool {
-	saysSo := func(p *pagePeer) bool { return p.Answer != nil && p.Answer.Body.ReaderLags }
-	return !g.forOthers && g.laterClocks > len(g.onTime) || slices.ContainsFunc(g.Respondents(), saysSo)
-}
-
-// timeRefuted flags whatever relays say, so it takes more contacts than two, who may be liars.
-func (g *gather) timeRefuted() bool { return !g.forOthers && g.laterClocks > witnesses }

@@ -1,7 +1,7 @@
 package search
 
 import (
-	"context"
+	"crypto/ed25519"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -22,6 +22,7 @@ import (
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/vote"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -30,11 +31,11 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 // TestTranscripts plays the reads in testdata/reads. Peers are numbers, and times are in milliseconds.
 // Indented lines are what the reader does, and the others what happens to it:
 //
-//	read TYPICAL [strained] [long] [parents=LIST] [proofs] [ticket]   begins a read, on a link with that round trip
-//	AT route CONTACT [LIST] [relays=LIST] [reach] [live] [flare] [later] [earlier]   its clock is so by 15 s
+//	read TYPICAL [strained] [long] [given|rumoured=LIST] [proofs] [ticket]   begins one, with that round trip
+//	AT route CONTACT [LIST] [relays=LIST] [reach] [shielded] [later] [earlier]   its clock is so by 15 s
 //	AT route CONTACT LIST started|stalls           it has started the read, and promises letters in 50 ms or 5 s
 //	AT routes                                      three contacts name the peers 1 to 7
-//	AT page LIST [empty] [doubt] [new] [mark] [more] [cut] [lags]
+//	AT page LIST [empty] [doubt] [new] [mark] [more] [cut] [lags] [votes=LIST] [stale]
 //	AT busy LIST, AT declines LIST, AT wait
 //
 // A page has what was asked for. One with more refers to a post that no other has, and one that is cut ends where it begins.
@@ -93,7 +94,7 @@ func peersIn(list string) (peers []peerid.Peer) {
 		if err != nil {
 			return nil
 		}
-		peers = append(peers, peerid.Peer{ID: peerid.ID{byte(n)}})
+		peers = append(peers, peerid.Peer{ID: peerIDs[n]})
 	}
 	return peers
 }
@@ -127,7 +128,8 @@ func (p *player) play(line string, words []string) {
 			p.step(pageEvent{At: at, Route: &overlay.Route{From: contact, Peers: peersIn("1,2,3,4,5,6,7")}})
 		}
 	case "route":
-		advice := wire.Advice{Relays: p.list("relays"), Reach: wire.Reach(btoi(p.has("reach"))), Live: p.has("live"), Flare: p.has("flare")}
+		advice := wire.Advice{Relays: p.list("relays"), Reach: wire.Reach(btoi(p.has("reach")))}
+		advice.Shielded = p.has("shielded")
 		advice.StartedMS = uint16(50*btoi(p.has("started")) + 5000*btoi(p.has("stalls")))
 		wall := at.Add(time.Duration(btoi(p.has("later"))-btoi(p.has("earlier"))) * 15 * time.Second)
 		p.step(pageEvent{At: at, Route: &overlay.Route{From: peersIn(words[2])[0], Peers: peersIn(p.words[3]), Note: wire.EncodeNote(advice), Wall: wall}})
@@ -143,18 +145,19 @@ func (p *player) begin(typical time.Duration) {
 	pool := stormPool(shard.Top())
 	s := &scan{
 		Reader: New(Config{Verifier: pool.verifier, Rand: rand.New(rand.NewPCG(1, 1))}), home: shard.Word("storm").Shard, pool: pool,
-		want: api.DefaultLimit, slack: hot.PageSlack, relays: true, given: recommended(p.link.Self, wire.AsRelay, p.list("parents")),
+		want: api.DefaultLimit, slack: hot.PageSlack, given: p.list("given"),
 	}
 	if p.has("long") {
 		s.want = api.MaxLimit
 	}
-	s.relaying, s.proofs = len(s.given) > 0, p.has("proofs")
+	s.relays, s.proofs = len(s.given) == 0, p.has("proofs")
 	plan := s.planRead(p.link, &source{shard: s.home, high: shard.Top(), first: true}, posting.ID{}, 0, true)
 	if p.has("ticket") {
 		plan.ahead = &ahead.Read{}
 	}
 	plan.senders.Turn, plan.plannedAt, plan.networkAt = 0, noon, noon
-	plan.relaysWithin = func(float64) []peerid.Peer { return peersIn("21,22,23,24,25,26,27,28") }
+	plan.rumoured = p.list("rumoured")
+	plan.relaysWithin = func(wire.Reach) []peerid.Peer { return peersIn("21,22,23,24,25,26,27,28") }
 	p.g, p.done, p.asked = newGather(plan, pool), false, map[peerid.ID]quorum.Target{}
 	p.step(pageEvent{At: noon})
 }
@@ -162,7 +165,7 @@ func (p *player) begin(typical time.Duration) {
 func (p *player) result(verb string, from peerid.Peer) *quorum.Result[wire.Page] {
 	to, asked := p.asked[from.ID]
 	if delete(p.asked, from.ID); !asked {
-		p.Fatalf("peer %d answers unasked, after:\n%s", from.ID[0], &p.out)
+		p.Fatalf("peer %d answers unasked, after:\n%s", numberOf(from.ID), &p.out)
 	}
 	result := &quorum.Result[wire.Page]{To: to, Reply: wire.Reply[wire.Page]{Serving: verb == "page"}}
 	if verb == "busy" {
@@ -177,6 +180,7 @@ func (p *player) result(verb string, from peerid.Peer) *quorum.Result[wire.Page]
 	} else if p.has("empty") {
 		posts = nil
 	}
+	page.Ballot = p.ballotFor(hot.RefsTo(posts))
 	if p.has("cut") {
 		posts, page.Floor = nil, p.g.read.High
 	}
@@ -195,9 +199,38 @@ func (p *player) result(verb string, from peerid.Peer) *quorum.Result[wire.Page]
 			page.Refs = append(page.Refs, refOf(post))
 		}
 	}
-	must(0, p.g.pool.take(context.Background(), page, posting.ID{}, shard.Top()))
+	if to.Role == wire.AsRelay {
+		must(0, p.g.offered.takeRelayed(p.Context(), page))
+	} else {
+		must(0, p.g.pool.take(p.Context(), page, posting.ID{}, shard.Top()))
+	}
 	return result
 }
+
+func (p *player) ballotFor(results wire.Refs) wire.Ballot {
+	query := vote.Query{Network: p.g.pool.verifier.Network, Home: p.g.read.Shard, Filter: p.g.read.Filter}
+	v := wire.Vote{CastMS: noon.UnixMilli() - int64(btoi(p.has("stale")))*hot.MaxAge.Milliseconds()}
+	var ballots []wire.Ballot
+	for _, voter := range p.list("votes") {
+		ballots = append(ballots, query.Cast(keyOf(numberOf(voter.ID)), v, results))
+	}
+	if len(ballots) == 0 {
+		return wire.Ballot{}
+	}
+	return vote.Join(ballots, results)
+}
+
+func keyOf(n int) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", n)) }
+
+// peerIDs are by their numbers. The reader is 0.
+var peerIDs = func() (ids [40]peerid.ID) {
+	for n := 1; n < len(ids); n++ {
+		ids[n] = peerid.ID(keyOf(n)[ed25519.SeedSize:])
+	}
+	return ids
+}()
+
+func numberOf(id peerid.ID) int { return slices.Index(peerIDs[:], id) }
 
 func (p *player) step(e pageEvent) {
 	if p.done {
@@ -208,7 +241,8 @@ func (p *player) step(e pageEvent) {
 	var does []string
 	for _, to := range actions.Calls {
 		p.asked[to.ID] = to
-		call := []string{"", "relay "}[to.Role] + fmt.Sprint(to.ID[0]) + strings.Repeat(" for records", btoi(to.Records))
+		call := []string{"", "relay "}[to.Role] + fmt.Sprint(numberOf(to.ID))
+		call += strings.Repeat(" for records", btoi(to.Records))
 		if to.After > 0 {
 			call += fmt.Sprint(" in ", to.After.Milliseconds())
 		}

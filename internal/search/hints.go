@@ -8,6 +8,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -38,7 +39,7 @@ type termHints struct {
 	swamped bool
 	// relayed says that the query has relays, and relays are those that served the page before this one.
 	relayed bool
-	relays  []recommendation
+	relays  []peerid.Peer
 }
 
 // of needs h.mu.
@@ -134,7 +135,7 @@ func noLookup() <-chan overlay.Route {
 }
 
 // recall notes the relays that served a term's first page, and reports false if they have been tried.
-func (h *hints) recall(home ring.Position, relays []recommendation) bool {
+func (h *hints) recall(home ring.Position, relays []peerid.Peer) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	t := h.of(home)

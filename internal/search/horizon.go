@@ -14,9 +14,9 @@ import (
 // marksOf returns a page's marks. For a full page of people it notes the horizon, and adds a mark for
 // each nearer result that the page lacks. Both rest on verified records alone, so a liar can only
 // make the reader ask again.
-func (g *gather) marksOf(page *wire.Page, relayed bool) []wire.Mark {
+func (g *gather) marksOf(page *wire.Page) []wire.Mark {
 	p := g.pool
-	if !p.matcher.Ranks() || g.read.Proofs || !relayed && len(page.Records)+len(page.Refs) < int(g.read.Limit) {
+	if !p.matcher.Ranks() || g.read.Proofs || len(page.Records)+len(page.Refs) < int(g.read.Limit) {
 		return page.Marks
 	}
 	p.mu.Lock()
@@ -81,18 +81,4 @@ func nearer(a, b shard.Rank) shard.Rank {
 		return b
 	}
 	return a
-}
-
-// nearestFirst returns some of the pool's results by their ranks, or nil if they have none.
-func (p *pool) nearestFirst(results []*posting.Record) []*posting.Record {
-	if !p.matcher.Ranks() {
-		return nil
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.SortedFunc(slices.Values(results), func(a, b *posting.Record) int {
-		first, _ := p.rankOf(a)
-		second, _ := p.rankOf(b)
-		return first.Compare(second)
-	})
 }

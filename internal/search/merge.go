@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -69,7 +68,7 @@ func (g *gather) ranked(answers []pageAnswer) []rankedPage {
 	for i, a := range answers {
 		pages[i] = rankedPage{a, g.pool.reachOf(&a.Body, due)}
 		pages[i].floor = higher(pages[i].floor, g.read.Low)
-		pages[i].Body.Marks = g.marksOf(&a.Body, a.Relay)
+		pages[i].Body.Marks = g.marksOf(&a.Body)
 		if a.Body.Unmarked {
 			pages[i].Body.Marks = slices.Concat(pages[i].Body.Marks, g.unmarked(&a.Body).marks(g.pool))
 		}
@@ -80,44 +79,13 @@ func (g *gather) ranked(answers []pageAnswer) []rankedPage {
 
 func (got gathered) usable() bool { return got.flaw < stuck }
 
-// merge returns the better of what the replicas and the relays have sent so far.
+// merge returns a relay's page, or else what the replicas have sent so far.
 func (g *gather) merge() gathered {
-	if got, ok := g.beyondDoubt(); ok {
+	if got, ok := g.fromRelay(); ok {
 		return got
 	}
-	replicas := g.mergeAnswers(g.Answers())
-	if replicas.flaw == flawless {
-		return replicas
-	}
-	return slices.MinFunc([]gathered{replicas, g.mergeAnswers(g.credibleRelays())}, func(a, b gathered) int {
-		return cmp.Or(prefer(a.usable() && !a.doubtful, b.usable() && !b.doubtful), cmp.Compare(a.flaw, b.flaw))
-	})
-}
-
-// beyondDoubt accepts a relay's page that is filled by posts too new for anything among them to be
-// due. It proves itself, so the hottest searches wait for the fastest relay and not for a quorum.
-// That rests on the reader's time, which that relay must have checked, and another peer too.
-func (g *gather) beyondDoubt() (got gathered, ok bool) {
-	if g.timeDisputed() {
-		return got, false
-	}
-	for _, p := range g.Respondents() {
-		if p.Answer == nil || !p.Answer.Relay || len(p.Answer.Body.Records) == 0 || p.ID == g.Link.Self || !g.timeSeconded(p.ID) {
-			continue
-		}
-		// The answer must name a quorum of the shard, and has only this relay's word for it.
-		responders, newest := respondersOf([]pageAnswer{*p.Answer}), g.pool.results(posting.FirstAt(g.dueUpTo()+1))
-		if len(responders) >= g.Needs() && len(newest) >= g.wanted {
-			floor := newest[min(len(newest), int(g.read.Limit))-1].ID
-			return gathered{relayed: true, floor: floor, responders: responders, asOf: hot.BeforeAnyFrom(floor, g.Now, g.networkNow())}, true
-		}
-	}
-	return got, false
-}
-
-func (g *gather) mergeAnswers(answers []pageAnswer) gathered {
-	// The answer must name a quorum of the shard, which relays may fail to.
-	if !g.convince(answers) || answers[0].Relay && len(respondersOf(answers)) < g.Needs() {
+	answers := g.Answers()
+	if !g.Convincing(answers, len(answers)) {
 		return gathered{flaw: noQuorum}
 	}
 	heard := g.ranked(answers)
@@ -142,7 +110,7 @@ func (g *gather) mergeAnswers(answers []pageAnswer) gathered {
 		}
 	}
 	dissent := slices.ContainsFunc(heard, g.dissents)
-	got.relayed, got.responders, got.doubters = answers[0].Relay, respondersOf(answers), len(answers)-len(sure)
+	got.responders, got.doubters = respondersOf(answers), len(answers)-len(sure)
 	// A peer that will not send what it refers to is a liar, unless many are too busy to.
 	got.doubtful = doubtful || dissent && g.Link.Strained
 	got.lagging = doubtful && slices.ContainsFunc(heard, func(p rankedPage) bool { return p.Body.ReaderLags })
@@ -150,20 +118,7 @@ func (g *gather) mergeAnswers(answers []pageAnswer) gathered {
 	has(lapsed, doubtful)
 	has(short, dissent)
 	has(doubted, doubtful && got.doubters < ring.Quorum)
-	if got.relayed && g.advised && g.isBare(got) && g.mayHideDue() {
-		got.doubtful, got.flaw = true, max(got.flaw, doubted)
-	}
-	if got.relayed && g.timeRefuted() {
-		got.doubtful, got.lagging, got.flaw = true, true, max(got.flaw, lapsed)
-	}
 	return got
-}
-
-// mayHideDue reports whether the page reaches back to where due posts can be. Three relays then do not do for it,
-// since they may all be hostile, and unlike replicas there are always more to ask.
-func (g *gather) mayHideDue() bool {
-	recent := posting.FirstAt(posting.OrderAt(g.networkNow().Add(-hot.MaxAge)))
-	return g.read.Shard.Content() != shard.Posts || g.matchesAbove(recent) < g.wanted
 }
 
 // marksResult returns a test for pages that mark a result, or nil if none of these marks does.
@@ -210,9 +165,7 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 
 	// A page that is not full can afford to wait for even the newest post, which may be the reader's own.
 	exhausted := got.floor == g.read.Low || len(got.handovers) > int(g.read.Handovers)/2
-	complete := exhausted && !slices.ContainsFunc(candidates[:n], func(p rankedPage) bool {
-		return !p.resolved && (!p.Relay || g.lacksDue(p)) // a hot query's relays lag anyway
-	})
+	complete := exhausted && !slices.ContainsFunc(candidates[:n], func(p rankedPage) bool { return !p.resolved })
 	// References alone get nowhere: another read would only find the same peers as busy.
 	found := g.matchesAbove(got.floor)
 	progress := got.floor.Compare(g.read.High) <= 0 && (found > 0 || len(got.handovers) > 0 || !g.lacksDue(candidates[n-1]))
@@ -237,24 +190,8 @@ func (g *gather) dissents(p rankedPage) bool {
 	return g.matchesAbove(p.floor) < g.wanted
 }
 
-// isBare holds for relays too, of which the hostile ones answer first, since they need fetch nothing.
 func (g *gather) isBare(got gathered) bool {
-	if got.relayed {
-		return g.voices(g.Relayed()) <= ring.Quorum
-	}
 	return !got.doubtful && g.Bare(g.Answers())
-}
-
-// voices is the fewest peers that can be behind some relays' answers, if one is a contact that has named accomplices.
-func (g *gather) voices(answers []pageAnswer) int {
-	named, most := map[peerid.ID]int{}, 1
-	for _, p := range g.relaysAsked() {
-		if p.Sponsor != g.Link.Self && slices.ContainsFunc(answers, func(a pageAnswer) bool { return a.From == p.ID }) {
-			named[p.Sponsor]++
-			most = max(most, named[p.Sponsor])
-		}
-	}
-	return len(answers) - most + 1
 }
 
 func (g *gather) lacksDue(p rankedPage) bool { return p.floor != higher(p.Body.Floor, g.read.Low) }
@@ -296,7 +233,7 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID) (follow []sha
 	// Pages in doubt get here only if the answer will be flagged, and must not leave it to one replica's inventions.
 	for h, n := range shown {
 		mayHave := func(p rankedPage) bool {
-			return p.Relay || orderOf(p.Body.Floor) > h.Range.Last() || slices.Contains(p.Body.Handovers, h)
+			return orderOf(p.Body.Floor) > h.Range.Last() || slices.Contains(p.Body.Handovers, h)
 		}
 		if n == len(pages) || !g.convincing(without(pages, mayHave), len(pages)) {
 			follow = append(follow, h)
@@ -308,18 +245,9 @@ func (g *gather) handoversOf(pages []rankedPage, floor posting.ID) (follow []sha
 	return follow, lone
 }
 
-// respondersOf lists the replicas behind some answers.
 func respondersOf(answers []pageAnswer) (ids []peerid.ID) {
-	for _, a := range answers {
-		behind := []peerid.ID{a.From}
-		if a.Relay {
-			behind = a.Body.Responders
-		}
-		for _, id := range behind {
-			if len(ids) < ring.Replicas && !slices.Contains(ids, id) {
-				ids = append(ids, id)
-			}
-		}
+	for _, a := range answers[:min(len(answers), ring.Replicas)] {
+		ids = append(ids, a.From)
 	}
 	return ids
 }

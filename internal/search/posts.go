@@ -33,8 +33,9 @@ type contender struct {
 	// advice is that of the first route.
 	advice chan wire.Advice
 	// started counts from 1, and is one more than the last if it was asked because the others were late.
-	started   int
-	responded atomic.Bool
+	started int
+	// told is the news that its scan has had.
+	told [kindsOfNews]atomic.Bool
 	// pool is its own, so that no other shard can add to it once its tombstones have been applied.
 	pool     *pool
 	coverage coverage
@@ -172,8 +173,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 	begun := make(chan *contender, len(contenders))
 	contenders = r.rank(ctx, &work, contenders, begun)
 
-	done, deep := make(chan *contender, len(contenders)), make(chan struct{}, 1)
-	troubled := make(chan struct{}, len(contenders))
+	done, heard := make(chan *contender, len(contenders)), make(chan news, len(contenders)*kindsOfNews)
 	hedge := time.NewTimer(0)
 	defer hedge.Stop()
 	started, running := 0, 0
@@ -186,10 +186,10 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		c.started = started
 		c.needed()
 		s := c.scan
-		s.responded = func() { c.responded.Store(true) }
-		s.troubled = sync.OnceFunc(func() { troubled <- struct{}{} })
-		if started == 1 {
-			s.deep = sync.OnceFunc(func() { deep <- struct{}{} })
+		s.listener = func(n news) {
+			if !c.told[n].Swap(true) {
+				heard <- n
+			}
 		}
 		work.Go(func() {
 			c.coverage = s.run(ctx)
@@ -206,7 +206,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 	for startNext(); running > 0 && winner == nil; {
 		select {
 		case <-hedge.C:
-			if !slices.ContainsFunc(contenders, func(c *contender) bool { return c.responded.Load() }) {
+			if !slices.ContainsFunc(contenders, func(c *contender) bool { return c.told[homeResponded].Load() }) {
 				startNext()
 			}
 		case c := <-begun: // its pages are on their way already
@@ -215,12 +215,8 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 				startNext()
 				c.started = min(c.started, 1)
 			}
-		case <-troubled:
-			startNext()
-		case <-deep:
-			// A hashtag can be common now and have no past, and close counts are mostly noise.
-			if started == 1 && len(contenders) > 1 &&
-				(contenders[1].isHashtag() || contenders[1].count <= contenders[0].count+2) {
+		case n := <-heard:
+			if n == homeTroubled || n == runsDeep && started == 1 && isCloseRace(contenders) {
 				startNext()
 			}
 		case c := <-done:
@@ -248,6 +244,12 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		}
 	}
 	return best
+}
+
+// isCloseRace reports whether the second term may have the shorter list.
+// A hashtag can be common now and have no past, and close counts are mostly noise.
+func isCloseRace(contenders []*contender) bool {
+	return len(contenders) > 1 && (contenders[1].isHashtag() || contenders[1].count <= contenders[0].count+2)
 }
 
 // prefer orders true before false.

@@ -69,6 +69,7 @@ func New(cfg Config) *Reader {
 	r.authors, _ = lru.New[posting.AuthorTag, posting.Key](knownAuthors) // fails only for a size below 1
 	r.followed, _ = lru.New[ring.Position, rememberedRoutes](followedKept)
 	r.relayed.served, _ = lru.New[hotQuery, servedBy](maxRecalled)
+	r.relayed.holders, _ = lru.New[shard.Shard, heldBy](maxRecalled)
 	r.streamPace = sync.OnceValue(func() *streamPace { return newStreamPace(r.Endpoint.Budget()) })
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r

@@ -1,13 +1,17 @@
 package search
 
 import (
+	"context"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/vote"
 )
 
 // maxRecalled is the number of hot queries that a reader remembers.
@@ -15,7 +19,8 @@ const maxRecalled = 32
 
 // recall is the queries that have lately seemed hot to this reader, and the relays that served them.
 type recall struct {
-	served *lru.Cache[hotQuery, servedBy]
+	served  *lru.Cache[hotQuery, servedBy]
+	holders *lru.Cache[shard.Shard, heldBy]
 }
 
 type hotQuery struct {
@@ -24,12 +29,12 @@ type hotQuery struct {
 }
 
 type servedBy struct {
-	relays []recommendation
+	relays []peerid.Peer
 	at     time.Time
 }
 
 // noteServed remembers that a query seems hot, and which relays sent its first page, if any did.
-func (c recall) noteServed(home shard.Shard, filter shard.Filter, relays []recommendation) {
+func (c recall) noteServed(home shard.Shard, filter shard.Filter, relays []peerid.Peer) {
 	c.served.Add(hotQuery{home, filter}, servedBy{relays, time.Now()})
 }
 
@@ -41,7 +46,7 @@ func (c recall) seemedHot(home shard.Shard, filter shard.Filter) bool {
 }
 
 // lastServed returns the relays that may still have a later page of a search.
-func (c recall) lastServed(home shard.Shard, p *pool) []recommendation {
+func (c recall) lastServed(home shard.Shard, p *pool) []peerid.Peer {
 	if p.high == shard.Top() || p.low != (posting.ID{}) {
 		return nil
 	}
@@ -49,4 +54,26 @@ func (c recall) lastServed(home shard.Shard, p *pool) []recommendation {
 		return last.relays
 	}
 	return nil
+}
+
+type heldBy struct {
+	holders lease.Set
+	at      time.Time
+}
+
+// HoldersOf returns those whose votes count for a home. A ballot has one to spare, so they may be a little out of date.
+func (r *Reader) HoldersOf(ctx context.Context, home shard.Shard) lease.Set {
+	const keptFor = 20 * time.Second
+	if last, ok := r.relayed.holders.Get(home); ok && hot.Age(last.at) < keptFor {
+		return last.holders
+	}
+	holders := r.LookUpHolders(ctx, home.Home)
+	r.relayed.noteHolders(home, holders)
+	return holders
+}
+
+func (c recall) noteHolders(home shard.Shard, holders lease.Set) {
+	if len(holders) >= vote.Most {
+		c.holders.Add(home, heldBy{holders, time.Now()})
+	}
 }

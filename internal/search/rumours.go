@@ -18,6 +18,10 @@ func (s *scan) rumouredRelays() []peerid.Peer {
 	if reach == 0 || !s.isWide(reach) {
 		return nil
 	}
+	return s.relaysWithin(reach)
+}
+
+func (s *scan) relaysWithin(reach wire.Reach) []peerid.Peer {
 	return s.Overlay.Among(hot.ReadersArc(s.home.Home, reach.Share()), maxRelaysAsked)
 }
 
@@ -35,7 +39,7 @@ func (s *scan) noteRumours(g *gather) {
 		if !route.Local {
 			s.Rumours.Hear(advice.Rumours, g.Now)
 		}
-		if !advice.Live || !s.isWide(advice.Reach) {
+		if advice.Reach > 0 && !s.isWide(advice.Reach) {
 			advice.Reach = 0
 		}
 		advised = append(advised, advice.Reach)

@@ -28,10 +28,6 @@ type Advice struct {
 	// None is named when there are so many that every reader knows enough.
 	Relays []peerid.Peer `cbor:"2,keyasint,omitzero"`
 	Reach  Reach         `cbor:"3,keyasint,omitzero"`
-	// Flare says that the query has only just become hot, so that the contact relays it too.
-	Flare bool `cbor:"4,keyasint,omitzero"`
-	// Live says that posts come so fast that any one relay's page will probably prove itself.
-	Live bool `cbor:"5,keyasint,omitzero"`
 	// Crowded says that the term's shard has more readers than it should, whatever they ask, and Crowd how many a second.
 	Crowded bool   `cbor:"6,keyasint,omitzero"`
 	Crowd   uint16 `cbor:"7,keyasint,omitzero"`
@@ -43,6 +39,8 @@ type Advice struct {
 	StartedMS uint16 `cbor:"10,keyasint,omitzero"`
 	// Rumours are about other queries, which the reader may make later.
 	Rumours []Rumour `cbor:"11,keyasint,omitzero"`
+	// Shielded says that the replicas could not bear even those readers whom the relays fail.
+	Shielded bool `cbor:"12,keyasint,omitzero"`
 }
 
 // Reach is a part of the ring, in 65,536ths.

@@ -70,7 +70,7 @@ func on[Req, Rep any](method transport.Method[Req, Rep], f func(call[Req, Rep]) 
 	return trick{code: method.Code, serve: serve}
 }
 
-// onPages rewrites the pages that the peer serves, as a replica and as a relay.
+// onPages rewrites the pages that the peer serves, as a replica, a relay and a voter.
 func onPages(rewrite func(a *agent, read *wire.Read, page *wire.Page)) []trick {
 	serve := func(c readCall) (wire.Reply[wire.Page], error) {
 		reply, err := c.honest()
@@ -79,7 +79,7 @@ func onPages(rewrite func(a *agent, read *wire.Read, page *wire.Page)) []trick {
 		}
 		return reply, err
 	}
-	return []trick{on(wire.ReadMethod, serve), on(wire.RelayMethod, serve)}
+	return []trick{on(wire.ReadMethod, serve), on(wire.RelayMethod, serve), on(wire.VoteMethod, serve)}
 }
 
 // every returns the trick of doing f again and again.

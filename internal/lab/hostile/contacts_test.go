@@ -40,9 +40,9 @@ func liesForTwo() []routeLie {
 			all := c.accomplices(c.request.Pos, 1)
 			reply.Peers, advice.Relays = nil, []peerid.Peer{c.self, all[len(all)-1-slices.Index(all, c.self)%2]}
 		}},
-		{"a flare", func(c lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
+		{"a shielded home", func(c lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
 			all := c.accomplices(c.request.Pos, 1)
-			reply.Peers, advice.Flare, advice.Relays = nil, true, []peerid.Peer{all[len(all)-1-slices.Index(all, c.self)%2]}
+			reply.Peers, advice.Shielded, advice.Relays = nil, true, []peerid.Peer{all[len(all)-1-slices.Index(all, c.self)%2]}
 		}},
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -120,6 +119,4 @@ func TestThreeRelaysHideNothingThoughTheHonestOnesAreLate(t *testing.T) {
 	}
 }
 
-func TestKnownBugFourRelaysHideAHotQuerysPosts(t *testing.T) {
-	amongLateRelays(t, 4, false, func(w *world, wrong error) { knownbug.Always(w.T, func() error { return wrong }) })
-}
+func TestFourRelaysHideNothingEither(t *testing.T) { amongLateRelays(t, 4, false, (*world).check) }

@@ -88,7 +88,7 @@ func routeLies() []routeLie {
 		}},
 		{"accomplices as relays", func(c lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
 			reply.Covers, reply.Peers = true, nil
-			advice.Relays = c.accomplices(c.request.Pos, 1)
+			advice.Relays, advice.Shielded = c.accomplices(c.request.Pos, 1), true
 		}},
 		{"a network of one", func(c lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
 			reply.Covers, reply.Peers = true, []peerid.Peer{c.self}

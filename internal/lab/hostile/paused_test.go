@@ -39,7 +39,7 @@ func afterPauseWithRelays(t *testing.T, n int, contactsToo bool, judge func(w *w
 			d.wall = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
 		}
 		// The reader's contacts happen to name those.
-		advice := wire.Advice{Live: true}
+		advice := wire.Advice{Shielded: true}
 		for _, d := range relays {
 			advice.Relays = append(advice.Relays, d.peer())
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/vote"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -62,7 +63,18 @@ func omit(page *wire.Page, which func(wire.Ref) bool) {
 }
 
 func withholdPages(kinds ...concealment) []trick {
-	return onPages(func(a *agent, read *wire.Read, page *wire.Page) { oneOf(a, kinds).apply(read, page) })
+	return onPages(func(a *agent, read *wire.Read, page *wire.Page) {
+		votes := page.Ballot.Votes
+		if oneOf(a, kinds).apply(read, page); len(votes) == 1 && len(page.Ballot.Votes) == 0 {
+			page.Ballot = a.voteFor(read, nil)
+		}
+	})
+}
+
+// voteFor signs that a query has just these results.
+func (a *agent) voteFor(read *wire.Read, results wire.Refs) wire.Ballot {
+	query := vote.Query{Network: a.captive.Rules.ID(), Home: read.Shard, Filter: read.Filter}
+	return query.Cast(a.captive.Key, wire.Vote{CastMS: time.Now().UnixMilli()}, results)
 }
 
 // dropWrites acknowledges at once, for whatever set the writer believes in, and stores nothing.
@@ -103,6 +115,7 @@ func keepSilent() (tricks []trick) {
 	for _, code := range []uint8{
 		overlay.LookupMethod.Code, overlay.VouchMethod.Code, wire.ReadMethod.Code, wire.RelayMethod.Code, wire.AdmitMethod.Code,
 		wire.WriteMethod.Code, wire.OfferMethod.Code, wire.MoveMethod.Code, wire.CompareMethod.Code, wire.FetchMethod.Code, wire.PullMethod.Code,
+		wire.VoteMethod.Code,
 	} {
 		tricks = append(tricks, on(transport.Method[any, any]{Code: code}, func(call[any, any]) (any, error) { return nil, transport.ErrSilent }))
 	}

@@ -1,0 +1,60 @@
+package hostile
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/vote"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// The liars answer the roots and their fellows at once, each with the votes of all of them and of accomplices nearby.
+func TestHoldersThatVoteForAnEmptyPageHideNothing(t *testing.T) {
+	for hostile, mostFlagged := range map[int]int64{2: 2, 3: 250} {
+		t.Run(fmt.Sprint(hostile), func(t *testing.T) {
+			simulate(t, relayNetwork, func(w *world) {
+				members, crowd := w.from(wordShard().Position()), w.addCrowd(crowdSize)
+				liars := members[overlay.RoutePeers-hostile:][:vote.Most]
+				var lies, flagged atomic.Int64
+				w.corrupt(liars, voteForNothing(liars, &lies))
+				w.start()
+				saved := w.publish(3)
+				time.Sleep(due)
+				throng(crowd, 3*time.Second, func(by *device) { w.pages(by, word, 1) })
+				throng(crowd, 3*time.Second, func(by *device) {
+					if found, partial := w.pages(by, word, 1); partial {
+						flagged.Add(1)
+					} else if !slices.Equal(found, saved) {
+						w.Errorf("a whole answer has %d of 3 posts", len(found))
+					}
+				})
+				if flagged.Load() > mostFlagged || lies.Load() == 0 {
+					w.Errorf("%d of 250 answers were flagged, after %d lies", flagged.Load(), lies.Load())
+				}
+			})
+		})
+	}
+}
+
+func voteForNothing(liars []*device, lies *atomic.Int64) []trick {
+	reply := func(ballots ...wire.Ballot) (wire.Reply[wire.Page], error) {
+		lies.Add(1)
+		return wire.Reply[wire.Page]{Serving: true, Body: wire.Page{Ballot: vote.Join(ballots, nil)}}, nil
+	}
+	return []trick{
+		on(wire.VoteMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			return reply(c.voteFor(&c.request.Body, nil))
+		}),
+		on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+			var ballots []wire.Ballot
+			for _, liar := range liars {
+				ballots = append(ballots, liar.agent.voteFor(&c.request.Body, nil))
+			}
+			return reply(ballots...)
+		}),
+	}
+}

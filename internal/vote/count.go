@@ -1,0 +1,96 @@
+package vote
+
+import (
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+const (
+	// It takes toShow votes for a candidate to be a result, and toOmit without it for it to be none.
+	toShow, toOmit = ring.Quorum, ring.Quorum + 1
+	// Most is the votes of a full ballot, which always do one of the two, and never both.
+	Most = toShow + toOmit - 1
+	// Ample votes still count with a reader that does not know one of the voters.
+	Ample = toOmit + 1
+)
+
+// Outcome is what a ballot proves.
+type Outcome struct {
+	// Results are all from Floor up that were saved by AsOf, or if Cut, those that rank before the last.
+	Results wire.Refs
+	Floor   posting.ID
+	Cut     bool
+	// Cast is when the oldest vote was. Both are network times.
+	Cast, AsOf time.Time
+	Voters     []peerid.ID
+}
+
+// Count returns the outcome of the holders' votes in a genuine ballot, and false if they are too few.
+func Count(b wire.Ballot, content shard.Content, holders lease.Set) (Outcome, bool) {
+	b.Votes = slices.DeleteFunc(slices.Clone(b.Votes), func(v wire.Vote) bool { return !holders.Has(v.By) })
+	if len(b.Votes) < toOmit {
+		return Outcome{}, false
+	}
+	o, end := commonGround(b)
+	for i, ref := range b.Candidates[:end] {
+		switch votes := votesFor(b, i); {
+		case ref.Order() < o.Floor.Order():
+		case votes >= toShow:
+			o.Results = append(o.Results, ref)
+		case content != shard.Posts:
+			if !isSettled(b, ref.Order()) {
+				return Outcome{}, false
+			}
+		case len(b.Votes)-votes < toOmit: // mostly a post that came while they searched
+			o.AsOf = earlier(o.AsOf, posting.FirstAt(ref.Order()).Time().Add(-posting.ClockSlack))
+		}
+	}
+	return o, true
+}
+
+// commonGround returns what all votes cover: an outcome without results, and a number of the candidates.
+func commonGround(b wire.Ballot) (o Outcome, end int) {
+	o.Voters, end = votersOf(b.Votes), len(b.Candidates)
+	o.Cast = time.UnixMilli(b.Votes[0].CastMS)
+	o.AsOf = o.Cast
+	for _, v := range b.Votes {
+		cast := time.UnixMilli(v.CastMS)
+		o.Cast, o.AsOf = earlier(o.Cast, cast), earlier(o.AsOf, cast.Add(-time.Duration(v.AgeMS)*time.Millisecond))
+		o.Floor, o.Cut = slices.MaxFunc([]posting.ID{o.Floor, v.Floor}, posting.ID.Compare), o.Cut || v.Cut
+		last := len(b.Candidates)
+		for v.Cut && last > 0 && !lists(v, last-1) {
+			last--
+		}
+		end = min(end, last)
+	}
+	return o, end
+}
+
+func votesFor(b wire.Ballot, candidate int) int {
+	return quorum.Count(b.Votes, func(v wire.Vote) bool { return lists(v, candidate) })
+}
+
+// isSettled reports whether a person is shown in some version, or omitted in all. Versions have the same order.
+func isSettled(b wire.Ballot, order uint64) bool {
+	lacking := slices.Clone(b.Votes)
+	for i, ref := range b.Candidates {
+		if ref.Order() != order {
+			continue
+		}
+		if votesFor(b, i) >= toShow {
+			return true
+		}
+		lacking = slices.DeleteFunc(lacking, func(v wire.Vote) bool { return lists(v, i) })
+	}
+	return len(lacking) >= toOmit
+}
+
+func earlier(a, b time.Time) time.Time { return slices.MinFunc([]time.Time{a, b}, time.Time.Compare) }
