@@ -113,7 +113,7 @@ func (r Receipt) Signed(p Page, reply *wire.Page, holders lease.Set) (Page, bool
 	p.Responders = outcome.Voters[:min(len(outcome.Voters), ring.Replicas)]
 
 	results := slices.DeleteFunc(outcome.Results, func(ref wire.Ref) bool { return ref.Order() > r.Read.High.Order() })
-	sent := recordsFor(results, p.Matches)
+	sent := RecordsFor(results, p.Matches)
 	p.Matches = UpTo(sent, r.Read.High)
 	if len(sent) < len(results) {
 		if !p.IsFull(r.Wanted) {
@@ -126,8 +126,8 @@ func (r Receipt) Signed(p Page, reply *wire.Page, holders lease.Set) (Page, bool
 	return p, p.Floor.Compare(r.Read.High) <= 0 && (!p.Cut || r.Matcher.Ranks() && len(p.Matches) > 0)
 }
 
-// recordsFor returns the records of some references, up to the first that is lacking.
-func recordsFor(refs wire.Refs, records []*posting.Record) (found []*posting.Record) {
+// RecordsFor returns the records of some references, up to the first that is lacking.
+func RecordsFor(refs wire.Refs, records []*posting.Record) (found []*posting.Record) {
 	have := RefsTo(records)
 	for _, ref := range refs {
 		i := slices.Index(have, ref)

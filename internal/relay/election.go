@@ -1,66 +1,93 @@
 package relay
 
 import (
+	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
-	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/vote"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// A ballot proves only what all its votes cover, so a holder leaves out those that fall far short of its own.
-const (
-	mostShorter = hot.UsualPage / 2
-	mostOlder   = 3 * time.Second
-)
+// ampleLife is how long a ballot should last as it leaves a root, so that the tree can miss a tick.
+const ampleLife = 3 * hot.Tick
 
 // election makes one page of the holders' own. It does no I/O.
 type election struct {
-	matcher *shard.Matcher
-	own     hot.Page
-	// pages have a ballot of one genuine vote each.
-	pages []hot.Page
+	holders lease.Set
+	// ballots have one genuine vote each.
+	ballots []wire.Ballot
+	// known are the records at hand, and sent is the longest page that any holder has sent.
+	known []*posting.Record
+	sent  hot.Page
 }
 
-// add reports whether a page's vote is taken.
-func (e *election) add(page hot.Page) bool {
-	takes := len(e.pages) < vote.Most && len(page.Ballot.Votes) == 1 && e.isSound(page)
-	if takes {
-		e.pages = append(e.pages, page)
+// add takes a holder's page and ballot, in place of any that it has sent before.
+func (e *election) add(from peerid.ID, page hot.Page, ballot wire.Ballot) {
+	if e.known = append(e.known, page.Matches...); len(page.Matches) >= len(e.sent.Matches) {
+		e.sent = page
 	}
-	return takes
+	if len(ballot.Votes) == 1 && ballot.Votes[0].By == from {
+		others := slices.DeleteFunc(e.ballots, func(b wire.Ballot) bool { return b.Votes[0].By == from })
+		e.ballots = append(others, ballot)
+	}
 }
 
-func (e *election) isSound(page hot.Page) bool {
-	v, own := page.Ballot.Votes[0], e.own.Ballot.Votes[0]
-	if !slices.Equal(vote.Listed(v, page.Ballot.Candidates), hot.RefsTo(page.Matches)) {
-		return false
-	}
-	uncovered := quorum.Count(e.own.Matches, func(r *posting.Record) bool { return r.ID.Compare(v.Floor) < 0 })
-	if v.Cut {
-		uncovered = max(uncovered, len(e.own.Matches)-len(page.Matches))
-	}
-	ends := v.Cut || v.Floor.Compare(own.Floor) > 0
-	shallow := ends && (uncovered > mostShorter || len(e.own.Matches)-uncovered < hot.UsualPage)
-	oldest := own.CastMS - mostOlder.Milliseconds()
-	sureSince := min(oldest-int64(own.AgeMS), own.CastMS-lease.Term.Milliseconds())
-	stale := v.CastMS < oldest || v.CastMS-int64(v.AgeMS) < sureSince
-	return !shallow && !stale && (!v.Cut || e.matcher.Ranks())
+// recordsOf returns those of a ballot, and false if any is lacking.
+func (e *election) recordsOf(ballot wire.Ballot) ([]*posting.Record, bool) {
+	records := hot.RecordsFor(ballot.Candidates, e.known)
+	return records, len(records) == len(ballot.Candidates)
 }
 
-// outcome returns the page that the votes so far prove, if any.
-func (e *election) outcome(receipt hot.Receipt, holders lease.Set) (hot.Page, bool) {
+// unresolved returns the voters that list a record which nobody has sent.
+func (e *election) unresolved() (voters []peerid.ID) {
+	for _, ballot := range e.ballots {
+		if _, ok := e.recordsOf(ballot); !ok {
+			voters = append(voters, ballot.Votes[0].By)
+		}
+	}
+	return voters
+}
+
+// outcome returns the best page so far, which may have no proof, and whether it is full and fresh.
+// A ballot proves only what all its votes cover, so a liar's that is short or stale must be left out.
+func (e *election) outcome(receipt hot.Receipt) (best hot.Page, good bool) {
+	best = e.sent
+	for size := vote.Most; size >= vote.Fewest; size-- {
+		for chosen := range uint(1) << len(e.ballots) {
+			if bits.OnesCount(chosen) != size {
+				continue
+			}
+			page, ok := e.pageOf(chosen, receipt)
+			full := len(page.Matches) >= receipt.Wanted || page.Floor == posting.ID{} && !page.Cut
+			if ok && full && receipt.Now.Sub(page.AsOf) < hot.MaxAge-ampleLife {
+				return page, true
+			}
+			if ok && (len(best.Ballot.Votes) == 0 || len(page.Matches) > len(best.Matches)) {
+				best = page
+			}
+		}
+	}
+	return best, false
+}
+
+// pageOf returns what the ballots with some bits prove together.
+func (e *election) pageOf(chosen uint, receipt hot.Receipt) (hot.Page, bool) {
 	var ballots []wire.Ballot
-	all := hot.Page{Tombstones: e.own.Tombstones}
-	for _, page := range e.pages {
-		ballots = append(ballots, page.Ballot)
-		all.Matches = append(all.Matches, page.Matches...)
+	all := hot.Page{Tombstones: e.sent.Tombstones}
+	for i, ballot := range e.ballots {
+		if chosen>>i&1 == 0 {
+			continue
+		}
+		records, ok := e.recordsOf(ballot)
+		if !ok || !slices.Equal(records, hot.InOrder(receipt.Matcher, records)) {
+			return all, false
+		}
+		ballots, all.Matches = append(ballots, ballot), append(all.Matches, records...)
 	}
-	all.Matches = hot.InOrder(e.matcher, all.Matches)
-	return receipt.Signed(all, &wire.Page{Ballot: vote.Join(ballots, hot.RefsTo(all.Matches))}, holders)
+	all.Matches = hot.InOrder(receipt.Matcher, all.Matches)
+	return receipt.Signed(all, &wire.Page{Ballot: vote.Join(ballots, hot.RefsTo(all.Matches))}, e.holders)
 }

@@ -21,23 +21,28 @@ func (t *topic) readFor(depth uint8, held []*posting.Record) wire.Read {
 	}
 }
 
-// fetch returns another peer's reply, and the verified records of it.
+// fetch returns another peer's reply, and the verified records of it. Both are empty if it fails.
 func (r *Relay) fetch(
 	ctx context.Context, method transport.Method[pageRequest, pageReply], from peerid.Peer,
 	t *topic, read wire.Read, held []*posting.Record,
 ) (hot.Page, *wire.Page, error) {
 	method.Token = new(r.Overlay.TokenOf(from))
-	method.ReplyBytes = search.RelayedBytes + max(int(read.Limit)-len(held), 0)*search.RecordBytes
+	if method.ReplyBytes = search.RelayedBytes; !read.Brief {
+		method.ReplyBytes += max(int(read.Limit)-len(held), hot.UsualPage/2) * search.RecordBytes
+	}
 	method.Spared = true // there is another parent or voter
 	reply, err := method.Call(ctx, r.Endpoint, from, pageRequest{Body: read})
 	if err != nil {
-		return hot.Page{}, nil, err
+		return hot.Page{}, &wire.Page{}, err
 	}
 	page, err := r.Reader.Verified(ctx, t.home, t.matcher, &reply.Body, held)
-	if err != nil && !errors.Is(err, posting.ErrFuture) && ctx.Err() == nil {
+	if err == nil {
+		return page, &reply.Body, nil
+	}
+	if !errors.Is(err, posting.ErrFuture) && ctx.Err() == nil {
 		r.Overlay.Distrust(from.ID)
 	}
-	return page, &reply.Body, err
+	return hot.Page{}, &wire.Page{}, err
 }
 
 func (r *Relay) receiptFor(t *topic, read *wire.Read, asked time.Time) hot.Receipt {

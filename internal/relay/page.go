@@ -106,6 +106,9 @@ func (p *relayPage) answer(read *wire.Read) wire.Page {
 	if p.isSigned() {
 		reply = wire.Page{Ballot: p.Ballot, AgeMS: uint32(hot.Age(p.AsOf).Milliseconds())}
 	}
+	if read.Brief {
+		return reply
+	}
 	// A reference does not show on which side of the cursor a tie lies.
 	matches := hot.UpTo(p.Matches, posting.LastAt(read.High.Order()))
 	ties, size := len(matches)-len(hot.UpTo(matches, read.High)), 0

@@ -18,8 +18,10 @@ const (
 	toShow, toOmit = ring.Quorum, ring.Quorum + 1
 	// Most is the votes of a full ballot, which always do one of the two, and never both.
 	Most = toShow + toOmit - 1
+	// Fewest is the votes that can prove anything.
+	Fewest = toOmit
 	// Ample votes still count with a reader that does not know one of the voters.
-	Ample = toOmit + 1
+	Ample = Fewest + 1
 )
 
 // Outcome is what a ballot proves.
@@ -36,7 +38,7 @@ type Outcome struct {
 // Count returns the outcome of the holders' votes in a genuine ballot, and false if they are too few.
 func Count(b wire.Ballot, content shard.Content, holders lease.Set) (Outcome, bool) {
 	b.Votes = slices.DeleteFunc(slices.Clone(b.Votes), func(v wire.Vote) bool { return !holders.Has(v.By) })
-	if len(b.Votes) < toOmit {
+	if len(b.Votes) < Fewest {
 		return Outcome{}, false
 	}
 	o, end := commonGround(b)
@@ -49,7 +51,7 @@ func Count(b wire.Ballot, content shard.Content, holders lease.Set) (Outcome, bo
 			if !isSettled(b, ref.Order()) {
 				return Outcome{}, false
 			}
-		case len(b.Votes)-votes < toOmit: // mostly a post that came while they searched
+		case len(b.Votes)-votes < toOmit: // mostly a post that is still on its way to the others
 			o.AsOf = earlier(o.AsOf, posting.FirstAt(ref.Order()).Time().Add(-posting.ClockSlack))
 		}
 	}

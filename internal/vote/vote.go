@@ -1,5 +1,5 @@
 // Package vote lets a page of a hot query pass through any number of strangers. Each holder of the term's home signs
-// the results of its own search, and whoever knows the holders can count their votes.
+// the results that it has, and whoever knows the holders can count their votes.
 package vote
 
 import (

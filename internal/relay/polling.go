@@ -1,0 +1,92 @@
+package relay
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/vote"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// votesWait is how long a root waits for the holders, who may have to read lanes first.
+const votesWait = 3 * hot.Tick / 4
+
+// poll is a root's request for the holders' votes.
+type poll struct {
+	*feed
+	election
+	answers chan pollAnswer
+	// out counts the calls that have not ended, and askedInFull are the holders that have been asked for records.
+	out         int
+	askedInFull []peerid.ID
+}
+
+type pollAnswer struct {
+	from   peerid.ID
+	inFull bool
+	page   hot.Page
+	ballot wire.Ballot
+}
+
+// pollHolders returns the page that their votes make. They send records one at a time, so that each comes once.
+func (f *feed) pollHolders(last *relayPage) hot.Page {
+	p := &poll{feed: f}
+	p.holders, p.known = f.Reader.HoldersOf(f.ctx, f.home), slices.Clone(last.worthHolding(f.Verifier.Now()))
+	p.answers = make(chan pollAnswer, 2*len(p.holders))
+	ctx, cancel := context.WithTimeout(f.ctx, votesWait)
+	defer cancel()
+	senders := wire.Senders{Count: 1, Turn: uint8(f.Rand.IntN(ring.Replicas))}
+	for rank, holder := range p.holders {
+		p.ask(ctx, holder, senders.Has(rank))
+	}
+
+	best, late, isLate := hot.Page{}, time.NewTicker(max(f.Endpoint.LateRTT(), time.Millisecond)), false
+	defer late.Stop()
+	for sending := true; p.out > 0; {
+		select {
+		case a := <-p.answers:
+			p.add(a.from, a.page, a.ballot)
+			p.out, sending = p.out-1, sending && !a.inFull
+		case <-late.C:
+			isLate, sending = true, false
+		}
+		read, good := f.readFor(f.depth-2*hot.PageSlack, nil), false
+		best, good = p.outcome(f.receiptFor(f.topic, &read, time.Now()))
+		if good && (isLate || len(best.Ballot.Votes) >= vote.Ample) {
+			break
+		}
+		sending = sending || p.askForLacking(ctx)
+	}
+	return best
+}
+
+// askForLacking asks one more voter for records that nobody has sent, and reports whether there is any.
+func (p *poll) askForLacking(ctx context.Context) bool {
+	unresolved := p.unresolved()
+	for _, holder := range p.holders {
+		if slices.Contains(unresolved, holder.ID) && !slices.Contains(p.askedInFull, holder.ID) {
+			p.ask(ctx, holder, true)
+			return true
+		}
+	}
+	return false
+}
+
+func (p *poll) ask(ctx context.Context, holder peerid.Peer, inFull bool) {
+	var held []*posting.Record
+	if p.out++; inFull {
+		held, p.askedInFull = hot.InOrder(p.matcher, p.known), append(p.askedInFull, holder.ID)
+		held = held[:min(len(held), 2*int(p.depth))]
+	}
+	read := p.readFor(p.depth, held)
+	read.Brief, read.Relaying = !inFull, true
+	p.workers.Go(func() {
+		page, reply, _ := p.fetch(ctx, wire.VoteMethod, holder, p.topic, read, held) // a failure has no vote
+		p.answers <- pollAnswer{holder.ID, inFull, page, reply.Ballot}
+	})
+}
