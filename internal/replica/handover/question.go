@@ -23,14 +23,16 @@ const (
 
 // Answer is what a shard's holders said about one hand-over.
 type Answer struct {
-	// Seal has their verified signatures, and Denied says that one who is no stranger gave none.
+	// Seal has their verified signatures, and Denied says that a witness gave none.
 	Seal   shard.Seal
 	Denied bool
 }
 
 // Questions returns those of one round, for the offers that have been due for longest.
 func (b *Book) Questions(now time.Duration) (questions []*wire.Endorse) {
-	due := slices.DeleteFunc(slices.Collect(maps.Values(b.all)), func(o *offer) bool { return o.due > now })
+	// One liar alone must cause no questions, unless a lease waits for its report.
+	waits := func(o *offer) bool { return o.due > now || len(o.from) == 1 && (!o.overdue || o.stage == PassedOver) }
+	due := slices.DeleteFunc(slices.Collect(maps.Values(b.all)), waits)
 	slices.SortFunc(due, func(a, b *offer) int { return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.at, b.at)) })
 	caused, filling := map[peerid.ID]int{}, map[shard.Shard]*wire.Endorse{}
 	for _, o := range due {
@@ -56,9 +58,7 @@ func (b *Book) Hear(q *wire.Endorse, answers []Answer, v View, now time.Duration
 		if o == nil {
 			continue
 		}
-		// A stranger has nobody else to learn the shard's past from, and a true hand-over that it left would be lost.
-		believed := o.overdue && v.Stranger && !answer.Denied
-		if o.endorse(answer.Seal); o.proven(v) || believed {
+		if o.endorse(answer.Seal); o.proven(v) || o.believable(v) && !answer.Denied {
 			copied = append(copied, o.entry)
 			continue
 		}
