@@ -115,7 +115,7 @@ func TestADeleteReachesLanesThatNoContactNames(t *testing.T) {
 func TestReplicasStartTheRelaysOfACrowdThatNoContactHasSeen(t *testing.T) {
 	simulate(t, 40, func(w *world) {
 		var fetched atomic.Int32
-		w.corrupt(w.replicas(wordShard())[:1], []trick{on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
+		w.corrupt(w.replicas(wordShard())[:1], []trick{on(wire.VoteMethod, func(c readCall) (wire.Reply[wire.Page], error) {
 			if c.request.Body.Relaying {
 				fetched.Add(1)
 			}

@@ -168,14 +168,15 @@ func TestAQuorumOfRelaysCannotLeaveAnAnswerWithoutItsResponders(t *testing.T) {
 	})
 }
 
-func TestTwoRelaysCannotWithhold(t *testing.T) {
+func TestRelaysCannotWithhold(t *testing.T) {
 	for _, kind := range concealments() {
 		t.Run(kind.name, func(t *testing.T) {
 			simulate(t, relayNetwork, func(w *world) {
-				// One feeds other relays, and one serves readers.
+				// Two feed other relays, and two serve readers.
 				members, crowd := w.from(wordShard().Position()), w.addCrowd(crowdSize)
 				var relayed atomic.Int64
-				w.corrupt([]*device{members[relayNetwork-3], members[relayNetwork-14]}, onPages(func(_ *agent, read *wire.Read, page *wire.Page) {
+				liars := append([]*device{members[relayNetwork-3], members[relayNetwork-14]}, members[relayNetwork/2:][:2]...)
+				w.corrupt(liars, onPages(func(_ *agent, read *wire.Read, page *wire.Page) {
 					relayed.Add(1)
 					kind.apply(read, page)
 				}))
