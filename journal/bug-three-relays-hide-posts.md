@@ -1,5 +1,7 @@
 # Three hostile relays hid a hot query's posts
 
+Quorums of relays have since been replaced by [signed pages](signed-pages.md).
+
 **Found by** a large run of the lab, and again by a test that was written to show that a busy term needs four.
 
 **How it showed.** With the honest relays late, three that sent empty pages gave a whole, empty answer. That was known for quiet terms. It also happened to a term with 40 posts a second.

@@ -3,7 +3,7 @@
 **Problem.** In an event one hashtag takes 12,000 searches and 1,500 posts a second: 420 Mbit/s of pages from five
 peers with 1 Mbit/s each. Figures are single runs in virtual time with real posts, unless stated.
 
-The way in which contacts learn of heat has since been [replaced](notices.md).
+The way in which contacts learn of heat has since been [replaced](notices.md). So have [quorums of relays and the pull](signed-pages.md).
 
 ## Before and after
 

@@ -52,7 +52,8 @@ func (p *relayPage) betters(last *relayPage, networkNow time.Time) bool {
 	case last.isSigned():
 		return p.lifeLeft(networkNow) >= hot.Tick
 	}
-	return p.lifeLeft(networkNow) > inTransit || p.isSigned() && !last.isBrisk(networkNow)
+	lasts := p.lifeLeft(networkNow) >= min(last.lifeLeft(networkNow), leastLife)
+	return lasts || p.isSigned() && !last.isBrisk(networkNow)
 }
 
 // fillsWithin reports whether a usual page of its posts came within some time.

@@ -1,0 +1,54 @@
+# Pages that their holders sign
+
+This replaces quorums of relays, the pull, and contacts that relay a flare.
+
+## The problem
+
+A page that did not prove itself took four relays, at the reader and at every level of the tree. Who had named a relay mattered, so there were sponsors, voices and suspects, and three bugs had been fixed in them.
+Four hostile relays could still hide posts. Slow tags and people were the slowest relayed searches, and relays had two ways to refresh.
+
+## The design, case by case
+
+| Case | Answer |
+|---|---|
+| Holders never have quite the same list | Each signs its own. A ballot shares the references, and a vote is a set of bits. |
+| Tombstones | A signed list needs none: a deleted post is one that four lists lack. So no marks travel, however many there are. |
+| A post that divides the votes | It is left out, and the page is dated before it. An old one spoils the ballot until the copies agree. Six votes always decide. |
+| Lanes and children | A reader could not check 64 more sets. So the home's holders read them, and vouch for the whole. They could hide a hand-over before, too. |
+| Age | Relays add it up, which needs no clocks. The votes' date bounds a hostile relay. A page must pass both. |
+| Paused clocks | As before, a third peer must bear out the reader's time. With rumours two relays can answer before any contact, so the reader waits for one route. |
+| People | Lists are in the order of rank, and count up to the first that is cut. Votes for two versions of one person never make that person absent. |
+| A liar's short or stale vote | It would spoil the ballot, so a root tries the subsets. |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Holders endorse a root's list | Not built. One hostile replica could show a post to the roots alone, and have every list refused. |
+| Three votes of five decide either way | Not built. Three hostile holders could then hide a post with every honest one in time, which they cannot from a direct reader. |
+| Sign the busiest pages too | Not built. Each of 12,000 readers a second would need three full routes, and the home would read the lanes just when it is flooded. |
+| Each holder reads a quorum, they swap votes, and roots are their children (af959f85) | Lost: see below. |
+| **Each holder votes from its own copy, and roots gather the votes** | Taken. |
+
+Single runs in virtual time, p50 / p99 in ms. The first two rows are [this command](relays-in-one-round-trip.md), and their gain includes reaching relays in one round trip, which quorums could not.
+
+| Run | Quorums | Holders swap | Roots gather |
+|---|--:|--:|--:|
+| Two tags with 50 and 100 searches, 3 and 1 posts a second | 187 / 483, 35.7 kB | 104 / 375, 28.7 kB | 102 / 296, 26.5 kB |
+| One with 500 searches and 3 posts | 163 / 440, 13 flagged | 92 / 434, none | not run |
+| `flare` on 600 peers: 5,000 searches a second for 0.4 s | 238 / 496 | 436 / 755 | 198 / 441 |
+| On 1,000: 8,000, and 800 posts | 220 / 494, 5 flagged | over half flagged; stopped | 184 / 455, 2 flagged |
+| `…AHotTagIsFlaggedAmongStallsAndNaps`, flagged | 47% | 94% | 35%, and 17% once outer roots left the home alone |
+| `…SearchesForPeopleByOneLetterAreFlagged`, of 130 | 114 | 121 | 0 to 6 in five runs |
+
+**Wrong guesses.** That a holder's vote needed a quorum behind it: the ballot is the quorum, and the reads cost two round trips and most of a small home's upload.
+That a flare needed its contacts as relays: a vote is made once and served to all roots, so the tree fills sooner than they did.
+
+**The price.** A query with few posts needs four holders where it needed three. With a hostile relay, four hostile holders can hide its posts and three show deleted ones, without waiting for the honest ones to be late.
+
+## What stays
+
+- **The outer tree,** for pages from lanes. Its reason is the contacts' upload, which signatures do not change.
+- **The tree of long pages.** One depth of 120 for all would add about 1 kB of references to each signed page, and a hot tag's roots would read five times as much.
+- **Outlines and keepers.** In a notice, three replicas must sign the same bytes, so its time is coarse, and a lease is up to 7.5 s old already. It would have to be flooded about every second to stay under 9.5 s.
+  Nor do replicas see the crowd that an outline keeps away, so they could not know when to stop. This was reasoned, not run.
