@@ -12,6 +12,8 @@ const (
 	// NotYetDue is the span before now in which no post can have been saved, or deleted, 10 s ago:
 	// what is left of the 10 s after the slack that clocks are allowed.
 	NotYetDue = 5 * time.Second
+	// SpareLag is the part of that slack which a page that proves itself may use, as far as its reader's clock does not.
+	SpareLag = 1500 * time.Millisecond
 )
 
 // Age is the time since t was read from this device's clock. The monotonic clock stops during a suspend, so the

@@ -71,12 +71,12 @@ func RefsTo(records []*posting.Record) (refs wire.Refs) {
 	return refs
 }
 
-// LifeLeft is how much longer the page's first n matches prove themselves.
+// LifeLeft is how much longer the page's first n matches prove themselves, to a reader whose clock is right.
 func (p Page) LifeLeft(n int, networkNow time.Time) time.Duration {
 	if len(p.Matches) < n || p.Matches[n-1].Kind != posting.Post || len(p.Responders) < ring.Quorum {
 		return 0 // an answer must name a quorum of the shard
 	}
-	return NotYetDue - networkNow.Sub(p.Matches[n-1].ID.Time())
+	return NotYetDue + SpareLag - networkNow.Sub(p.Matches[n-1].ID.Time())
 }
 
 // IsFull reports whether the page has the matches that are wanted, or as many as one reply takes.

@@ -12,7 +12,7 @@ const (
 	// Pages that come within oneWave of each other are of the same tick.
 	oneWave = hot.Tick / 2
 	// A page has a say in a relay's only while it will prove itself for leastLife more: through this tick, and a late next one.
-	leastLife = 2 * hot.Tick
+	leastLife = 2*hot.Tick + hot.SpareLag
 )
 
 // confluence makes one page a tick of those that a relay's two parents send. Each parent that keeps time has an equal say.

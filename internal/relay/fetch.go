@@ -17,7 +17,8 @@ import (
 // readFor is the request for a topic's first page.
 func (t *topic) readFor(depth uint8, held []*posting.Record) wire.Read {
 	return wire.Read{
-		Shard: t.home, Filter: t.filter, High: shard.Top(), Limit: depth, Role: wire.AsRelay, Have: hot.RefsTo(held),
+		Shard: t.home, Filter: t.filter, High: shard.Top(), Limit: depth,
+		Role: wire.AsRelay, Relaying: true, Have: hot.RefsTo(held),
 	}
 }
 
@@ -52,9 +53,9 @@ func (r *Relay) receiptFor(t *topic, read *wire.Read, asked time.Time) hot.Recei
 }
 
 // commission is a search of this peer's own for all of a topic's depth.
-func (r *Relay) commission(t *topic, inDemand bool) search.Commission {
+func (r *Relay) commission(t *topic) search.Commission {
 	return search.Commission{
 		Home: t.home, Matcher: t.matcher, Want: int(t.depth) - hot.PageSlack, Depth: int(t.depth),
-		Ration: func() bool { return r.mayRead(inDemand) },
+		Ration: func() bool { return r.mayRead(t.inDemand.Load()) },
 	}
 }

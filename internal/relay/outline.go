@@ -130,7 +130,7 @@ func (r *Relay) fetchOutline(key outlineKey) (o hot.Outline, ok bool) {
 	defer cancel()
 	home := shard.Shard{Home: key.home}
 	first := posting.OrderAt(r.Verifier.Now().Add(-outlineSpan))
-	read := wire.Read{Shard: home, Low: posting.FirstAt(first), High: shard.Top()}
+	read := wire.Read{Shard: home, Low: posting.FirstAt(first), High: shard.Top(), Relaying: true}
 
 	var routes <-chan overlay.Route
 	var spare []peerid.Peer

@@ -10,9 +10,6 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// briskLife is how long a page must last as it leaves a root: through the tree, its tick and a late next one.
-const briskLife = leastLife + oneWave
-
 // relayPage is a page that this peer has. It never changes.
 type relayPage struct {
 	hot.Page
@@ -40,7 +37,7 @@ func (p *relayPage) isProven(networkNow time.Time) bool {
 }
 
 // isBrisk reports whether posts come so fast that pages need no votes.
-func (p *relayPage) isBrisk(networkNow time.Time) bool { return p.lifeLeft(networkNow) >= briskLife }
+func (p *relayPage) isBrisk(networkNow time.Time) bool { return p.lifeLeft(networkNow) >= leastLife }
 
 // betters reports whether the page should be served in place of the last.
 func (p *relayPage) betters(last *relayPage, networkNow time.Time) bool {
@@ -50,7 +47,7 @@ func (p *relayPage) betters(last *relayPage, networkNow time.Time) bool {
 	case p.isSigned() && last.isSigned():
 		return p.Cast.After(last.Cast)
 	case last.isSigned():
-		return p.lifeLeft(networkNow) >= hot.Tick
+		return p.lifeLeft(networkNow) >= leastLife-hot.Tick
 	}
 	lasts := p.lifeLeft(networkNow) >= min(last.lifeLeft(networkNow), leastLife)
 	return lasts || p.isSigned() && !last.isBrisk(networkNow)

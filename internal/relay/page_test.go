@@ -37,7 +37,7 @@ func TestALaterPageIsSplicedFromSeveralTicksWhileThatProvesItself(t *testing.T) 
 	if !slices.EqualFunc(got, all[20:42], func(raw []byte, r *posting.Record) bool { return bytes.Equal(raw, r.Raw) }) {
 		t.Errorf("it has %d posts, or other ones", len(got))
 	}
-	if laterPage(pages, read, all[39].ID.Time().Add(hot.NotYetDue)) != nil {
+	if laterPage(pages, read, all[39].ID.Time().Add(hot.NotYetDue+hot.SpareLag)) != nil {
 		t.Error("it is served when a post in one of its gaps could be due")
 	}
 }

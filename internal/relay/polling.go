@@ -84,7 +84,7 @@ func (p *poll) ask(ctx context.Context, holder peerid.Peer, inFull bool) {
 		held = held[:min(len(held), 2*int(p.depth))]
 	}
 	read := p.readFor(p.depth, held)
-	read.Brief, read.Relaying = !inFull, true
+	read.Brief = !inFull
 	p.workers.Go(func() {
 		page, reply, _ := p.fetch(ctx, wire.VoteMethod, holder, p.topic, read, held) // a failure has no vote
 		p.answers <- pollAnswer{holder.ID, inFull, page, reply.Ballot}

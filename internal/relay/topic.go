@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/hot"
@@ -31,6 +32,8 @@ type topic struct {
 	matcher *shard.Matcher
 	// own is this peer's vote, if it is a holder.
 	own ownVote
+	// inDemand says that more than one request has come. Until then its reads count as those of a new topic.
+	inDemand atomic.Bool
 
 	mu sync.Mutex
 	// pages are the latest, newest first, and changed is closed when another comes.
@@ -39,8 +42,6 @@ type topic struct {
 	// fed says that it is being kept fresh, for as many more ticks as it has credit.
 	fed    bool
 	credit int
-	// askedAgain says that more than one request has come. Until then its reads count as those of a new topic.
-	askedAgain bool
 	// lead is how many more of the latest requests were for this usual page than for a long one.
 	lead int
 }
@@ -66,20 +67,21 @@ func (r *Relay) topicFor(key relayKey) (*topic, error) {
 func (t *topic) noteRequest() (unfed bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	unfed, t.askedAgain = !t.fed, t.fed
+	unfed = !t.fed
+	t.inDemand.Store(t.fed)
 	if t.fed, t.credit = true, idleTicks; unfed {
 		t.credit = 1
 	}
 	return unfed
 }
 
-// spendCredit reports whether the feed goes on for another tick, and whether for more than one request.
-func (t *topic) spendCredit() (goesOn, inDemand bool) {
+// spendCredit reports whether the feed goes on for another tick.
+func (t *topic) spendCredit() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.credit--
 	t.fed = t.credit >= 0
-	return t.fed, t.askedAgain
+	return t.fed
 }
 
 // maxLead is how many requests of one kind a relay remembers against the other.

@@ -26,12 +26,12 @@ type ownVote struct {
 func (r *Relay) ownPage(ctx context.Context, t *topic) *relayPage {
 	own := &t.own
 	own.mu.Lock()
+	t.inDemand.Store(hot.Age(own.begun) < idleTicks*hot.Tick)
 	if own.done == nil && hot.Age(own.begun) >= oneWave {
-		inDemand := hot.Age(own.begun) < idleTicks*hot.Tick
 		own.begun, own.done = time.Now(), make(chan struct{})
 		held := own.page.worthHolding(r.Verifier.Now())
 		r.workers.Go(func() {
-			page := r.searchAndVote(t, held, inDemand)
+			page := r.searchAndVote(t, held)
 			own.mu.Lock()
 			defer own.mu.Unlock()
 			close(own.done)
@@ -47,8 +47,8 @@ func (r *Relay) ownPage(ctx context.Context, t *topic) *relayPage {
 	return own.page
 }
 
-func (r *Relay) searchAndVote(t *topic, held []*posting.Record, inDemand bool) *relayPage {
-	order := r.commission(t, inDemand)
+func (r *Relay) searchAndVote(t *topic, held []*posting.Record) *relayPage {
+	order := r.commission(t)
 	order.Held = held
 	report := r.Reader.Commissioned(r.ctx, order)
 	if len(report.Responders) == 0 {

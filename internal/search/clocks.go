@@ -12,7 +12,8 @@ import (
 // its reader believes them. Only the clock of a peer elsewhere can show that.
 
 func (g *gather) noteClock(route overlay.Route) {
-	if lead := route.Wall.Sub(g.networkNow()); lead > wire.MaxLag {
+	lead := route.Wall.Sub(g.networkNow())
+	if g.lag = max(g.lag, lead); lead > wire.MaxLag {
 		g.laterClocks++
 	} else if lead >= -wire.MaxLag {
 		g.onTime = append(g.onTime, route.From.ID)

@@ -35,7 +35,7 @@ var update = flag.Bool("update", false, "rewrite the indented lines of the trans
 //	AT route CONTACT [LIST] [relays=LIST] [reach] [shielded] [later] [earlier]   its clock is so by 15 s
 //	AT route CONTACT LIST started|stalls           it has started the read, and promises letters in 50 ms or 5 s
 //	AT routes                                      three contacts name the peers 1 to 7
-//	AT page LIST [empty] [doubt] [new] [mark] [more] [cut] [lags] [votes=LIST] [stale]
+//	AT page LIST [empty] [doubt] [new] [mark] [more] [cut] [lags] [votes=LIST] [stale] [aged] [leads]
 //	AT busy LIST, AT declines LIST, AT wait
 //
 // A page has what was asked for. One with more refers to a post that no other has, and one that is cut ends where it begins.
@@ -177,6 +177,8 @@ func (p *player) result(verb string, from peerid.Peer) *quorum.Result[wire.Page]
 	page, posts := &result.Reply.Body, oldPosts[:p.g.read.Limit]
 	if p.has("new") {
 		posts = newPosts[:p.g.read.Limit]
+	} else if p.has("aged") {
+		posts = postsBefore(noon.Add(-hot.NotYetDue))[:p.g.read.Limit]
 	} else if p.has("empty") {
 		posts = nil
 	}
@@ -185,7 +187,7 @@ func (p *player) result(verb string, from peerid.Peer) *quorum.Result[wire.Page]
 		posts, page.Floor = nil, p.g.read.High
 	}
 	page.Partial, page.Responders = p.has("doubt"), []peerid.ID{{1}, {2}, {3}}
-	page.ReaderLags = p.has("lags")
+	page.ReaderLags, page.LeadMS = p.has("lags"), uint16(2900*btoi(p.has("leads")))
 	if p.has("more") {
 		page.Refs = append(page.Refs, refOf(must(alice.Post(noon.Add(-time.Minute), "storm"))))
 	}

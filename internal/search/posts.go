@@ -170,7 +170,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		c.scan = r.scanFor(c.Shard, c.pool, q)
 		c.scan.slack, c.scan.hints, c.scan.relays, c.scan.giveUp = hot.PageSlack, told, firstPage, stuck
 	}
-	begun := make(chan *contender, len(contenders))
+	begun := make(chan *contender, len(contenders)+1)
 	contenders = r.rank(ctx, &work, contenders, begun)
 
 	done, heard := make(chan *contender, len(contenders)), make(chan news, len(contenders)*kindsOfNews)
@@ -218,6 +218,8 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 		case n := <-heard:
 			if n == homeTroubled || n == runsDeep && started == 1 && isCloseRace(contenders) {
 				startNext()
+			} else if n == homeSwamped && started == 1 && len(contenders) > 1 {
+				begun <- contenders[1] // beside the first, which has not failed
 			}
 		case c := <-done:
 			if running--; c.coverage.whole() {

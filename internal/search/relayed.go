@@ -2,6 +2,7 @@ package search
 
 import (
 	"slices"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/overlay"
@@ -88,11 +89,11 @@ func (g *gather) fromRelay() (got gathered, ok bool) {
 		}
 		g.pool.addPage(page)
 		g.servedBy = a.From
-		listed := &wire.Page{Refs: hot.RefsTo(page.Matches), Floor: page.Floor}
-		return gathered{
-			relayed: true, floor: page.Floor, responders: page.Responders, asOf: page.AsOf,
-			unmarked: []unmarkedPage{g.unmarked(listed)},
-		}, true
+		got = gathered{relayed: true, floor: page.Floor, responders: page.Responders, asOf: page.AsOf}
+		if len(page.Ballot.Votes) > 0 {
+			got.unmarked = []unmarkedPage{g.unmarked(&wire.Page{Refs: hot.RefsTo(page.Matches), Floor: page.Floor})}
+		}
+		return got, true
 	}
 	return got, false
 }
@@ -108,10 +109,12 @@ func (g *gather) proven(a pageAnswer) (hot.Page, bool) {
 		}
 	}
 	page.Matches = hot.UpTo(page.Matches, g.read.High)
-	if !page.IsFull(g.wanted) || page.LifeLeft(min(g.wanted, len(page.Matches)), now) <= 0 {
+	lag := max(g.lag, time.Duration(a.Body.LeadMS)*time.Millisecond)
+	latest := now.Add(max(min(lag, wire.MaxLag)+hot.SpareLag-wire.MaxLag, 0))
+	if !page.IsFull(g.wanted) || page.LifeLeft(min(g.wanted, len(page.Matches)), latest) <= 0 {
 		return page, false
 	}
-	page.Matches = from(page.Matches, posting.FirstAt(g.dueUpTo()+1))
+	page.Matches = from(page.Matches, posting.FirstAt(posting.OrderAt(latest.Add(-hot.NotYetDue-hot.SpareLag))))
 	page.Floor = page.Matches[len(page.Matches)-1].ID
 	page.AsOf = hot.BeforeAnyFrom(page.Floor, g.Now, now)
 	return page, true
