@@ -21,10 +21,12 @@ const (
 type demand struct {
 	named Set
 	in    scope
-	// heldTo is the time before which the peer has every write in that scope.
+	// heldTo is the time before which the peer has every write in that scope, or owes it.
 	heldTo time.Duration
 	// mayOwe says which replicas it would do without. It is set where the scope is voted.
 	mayOwe func(replicas Set) bool
+	// incurs says that those may be new debts.
+	incurs bool
 }
 
 // newestQuorum returns a quorum from the shortest prefix of reports that holds one, in their order.
@@ -43,7 +45,7 @@ func (d *demand) newestQuorum(reports []Report) []Report {
 // quorum finds the greatest group that accounts for every set that a member lists.
 // Dropping those whose needs are not met means that a liar who lists dead sets only excludes itself.
 func (d *demand) quorum(group []Report) []Report {
-	anchors := func(r Report) bool { return r.anchors(d.in) }
+	anchors := func(r Report) bool { return !r.VoteOnly && r.anchors(d.in) }
 	unclosed := func(s Set) bool { return d.in != sinceReforming && !closes(group, s, d.named) }
 	needed := func(s Set) bool { return d.in != voted || !d.mayOwe(s) }
 	needy := func(r Report) bool {
@@ -88,30 +90,36 @@ func (d *demand) debts(group []Report) (owed []Set) {
 }
 
 // outcome returns what becomes of a peer's history when it renews through a quorum.
-func (d *demand) outcome(own History, group []Report, wall time.Time) History {
+func (d *demand) outcome(own History, self Self, group []Report) History {
 	h := History{Rooted: d.in == unbroken, Proven: true, Active: true}
 	if d.in == unbroken {
 		return h
 	}
 	h.inherit(group)
-	if d.in == voted {
-		h.Owed = union(d.uncopied(&History{Owed: own.Owed}, group), d.debts(group)...)
+	if d.heldTo == 0 && group[0].From != self.ID {
+		own.Open, own.Owed, own.DoubtUntil = nil, nil, 0 // the group accounts for all of the past by itself
 	}
-	if len(h.Owed) == 0 {
+	if h.Owed = union(d.debts(group), d.uncopied(&History{Owed: own.Owed}, group)...); len(h.Owed) == 0 {
 		return h
 	}
 	h.Proven, h.ProvenIn = own.Proven, own.ProvenIn
-	var dated []Set
-	for _, r := range append([]Report{{History: own}}, group...) {
-		if r.DoubtUntil > wall.Unix() || r.Asked == 0 {
-			dated, h.DoubtUntil = append(dated, r.Owed...), max(h.DoubtUntil, r.DoubtUntil)
-		}
-	}
-	if slices.ContainsFunc(h.Owed, func(s Set) bool { return !covers(dated, s) }) {
-		h.doubt(wall, Patience)
-	}
+	h.dateDebts(own, group, self.Wall)
 	h.bound()
 	return h
+}
+
+// dateDebts gives a doubt the latest date that the group knows, so that neither a sleeper nor a newcomer lengthens
+// its day. But a liar can call any set long owed. One that is still open somewhere is a new debt, unless three owe it.
+func (h *History) dateDebts(own History, group []Report, wall time.Time) {
+	open := replicasOf(own.Open)
+	h.DoubtUntil = own.DoubtUntil
+	for _, r := range group {
+		open, h.DoubtUntil = append(open, replicasOf(r.Open)...), max(h.DoubtUntil, r.DoubtUntil)
+	}
+	isNew := func(s Set) bool { return covers(h.Owed, s) && !covers(own.Owed, s) && debtors(s, group) < ring.Quorum }
+	if h.DoubtUntil == 0 || slices.ContainsFunc(open, isNew) {
+		h.doubt(wall, Patience)
+	}
 }
 
 // anchors reports whether a history reaches back far enough to say which sets could have saved writes.

@@ -50,7 +50,8 @@ func TestWhatBecomesOfAnOverdueOffer(t *testing.T) {
 		stage          Stage
 	}{
 		"two fellows'":               {replica, []byte{1, 2}, false, false, PassedOver},
-		"three from across a cut":    {replica, []byte{1, 8, 9}, true, true, Open},
+		"with an accomplice":         {replica, []byte{1, 2, 9}, false, false, PassedOver},
+		"from across a cut":          {returner, []byte{7, 8, 9}, false, true, Open},
 		"two fellows' after a break": {returner, []byte{1, 2}, false, true, Open},
 		"the same, but denied":       {returner, []byte{1, 2}, true, false, Stalled},
 		"one fellow's after a break": {returner, []byte{1}, false, false, PassedOver},
@@ -67,7 +68,7 @@ func TestWhatBecomesOfAnOverdueOffer(t *testing.T) {
 		b.Urge(everywhere, c.View, late)
 		asked := b.Questions(late)
 		copied := len(asked) > 0 && len(b.Hear(asked[0], answers, c.View, late)) > 0
-		if stage := b.StageOf(peerid.ID{1}, everywhere); copied != c.copied || stage != c.stage {
+		if stage := b.StageOf(peerid.ID{c.partners[0]}, everywhere); copied != c.copied || stage != c.stage {
 			t.Errorf("%s: copied is %t, and the stage %d", name, copied, stage)
 		}
 	}
