@@ -46,6 +46,24 @@ That a flare needed its contacts as relays: a vote is made once and served to al
 
 **The price.** A query with few posts needs four holders where it needed three. With a hostile relay, four hostile holders can hide its posts and three show deleted ones, without waiting for the honest ones to be late.
 
+## A flare's first seconds
+
+On 100,000 peers, before votes, nearly all of the tag's searches were flagged for three seconds. Its roots and holders refused 39 to 82% of the calls to them as relays. `flare` did not show that, but this does:
+
+    murmur-lab run crowd --peers 900 --seed 5 --for 6s --posts posts.jsonl.gz --set upload=500 --set nightfall=off --set warmup=3s --set lead-in=0s --set settle=1s \
+        --set 'surges=#flare1 1s 6s 900 300, #flare1 1s 1150ms 8000 0'
+
+| Each added to those above | Flagged, of the first 3,500 to 3,800 |
+|---|--:|
+| Quorums | 1,395 |
+| Votes; roots try again at once; first pages use the share for relays | 1,606 |
+| A read is not refused by the share for pages before it is decoded; a busy holder is asked again | 18 |
+
+Relays had a share of their own, but a request reached it only after it had passed that for pages, which the crowd had emptied. Outlines had never used it.
+
+**Pages that prove themselves** could once be 6.5 s old if three relays sent them. With 5 s alone, the flags of `crowd` grew as its lanes fell behind. The 5 s allow for a reader whose clock lags by 3 s,
+so the reader now takes the 1.5 s back if neither its contacts nor the relay show such a lag.
+
 ## What stays
 
 - **The outer tree,** for pages from lanes. Its reason is the contacts' upload, which signatures do not change.
