@@ -48,7 +48,11 @@ func (g *gather) relaysDue(gathered) bool {
 func (g *gather) askRelays(gathered) {
 	wanted := 1 + btoi(!g.Link.Strained || g.Link.Typical >= hurriedLink)
 	if len(g.given) > 0 {
-		wanted++ // without a lookup, another relay must bear out the time
+		// The first has just served us. Without a lookup, others must bear out the time, which takes no records.
+		wanted = 1 + btoi(g.Asked() > 1+witnesses)
+		for _, relay := range g.given[max(len(g.given)-witnesses, 1):] {
+			g.AskRelay(quorum.Target{Peer: relay, Role: wire.AsRelay})
+		}
 	}
 	g.counsel.spare = slices.DeleteFunc(g.counsel.spare, func(relay peerid.Peer) bool {
 		comesAnyway := g.letterDueIn(relay, wire.AsRelay) > 0
@@ -70,7 +74,7 @@ func (g *gather) hopefulRelays() (n int) {
 	patience := g.Link.Typical * 3 / 2
 	for _, p := range g.relaysAsked() {
 		switch {
-		case !p.Waiting && !g.awaitsRoutes(p):
+		case !p.Records || !p.Waiting && !g.awaitsRoutes(p):
 		case g.Due(p.Sent.Add(patience)):
 			patience += g.Link.Typical / 2
 		default:
@@ -150,6 +154,10 @@ func (g *gather) relaysKnown() (relays []peerid.Peer) {
 		relays = append(relays, p.Peer)
 	}
 	slices.SortStableFunc(relays, func(a, b peerid.Peer) int { return prefer(a.ID == g.servedBy, b.ID == g.servedBy) })
-	relays = append(relays, g.counsel.spare...)
-	return relays[:min(len(relays), maxRelaysAsked/2)]
+	for _, relay := range g.counsel.spare {
+		if !slices.Contains(relays, relay) {
+			relays = append(relays, relay)
+		}
+	}
+	return relays[:min(len(relays), maxRelaysAsked*2/3)]
 }
