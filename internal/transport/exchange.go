@@ -55,6 +55,10 @@ type exchange struct {
 	handler  handler
 	window   int
 	parity   bool
+	// addressee, if set, gets the reply as a letter for its box.
+	addressee *session
+	box       Box
+	postmark  Token
 
 	local     netip.Addr
 	addr      netip.AddrPort
