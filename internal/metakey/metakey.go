@@ -69,6 +69,7 @@ const (
 	EditPrefix       = "edit/"
 	FormerNamePrefix = "former/"
 	HeardPrefix      = "heard/"
+	KnownPrefix      = "known/"
 	RedatedPrefix    = "redated/"
 	LiftedPrefix     = "lifted/"
 	RequestPrefix    = "request/"

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -24,6 +25,8 @@ type ruling = quorum.Answer[wire.Ruling]
 // ruled is what a round comes to.
 type ruled struct {
 	report
+	// signedBy is the set that has given the admission.
+	signedBy lease.Set
 	// taken goes with errAgain, and says to try another slot, from vacant on.
 	taken  bool
 	vacant uint32
@@ -212,7 +215,7 @@ func decide(answers []ruling, record *posting.Record, period uint64, claim *post
 				admission.Signers = append(admission.Signers, a.From)
 				admission.Signatures = append(admission.Signatures, a.Body.Signature)
 			}
-			r.admission, r.recalled = admission, verdict == wire.Recalled
+			r.admission, r.recalled, r.signedBy = admission, verdict == wire.Recalled, signers[0].Set
 			return r, true
 		}
 	}

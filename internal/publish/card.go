@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
@@ -32,23 +31,10 @@ func (j *job) deliverCard(card *posting.Record) error {
 	return j.deliverAll([]*delivery{{term: shard.CardOf(card.ID.Author())}}, card, &ticket{pass: none})
 }
 
-// cardsKept is the number of authors whose cards a publisher remembers having saved.
-const cardsKept = 4096
-
-// withCard delivers a post, and beside it its author's card unless that is known to be saved. A reader who finds
-// no card says that the post does not exist, so the post is not saved until the card is.
-func (j *job) withCard(post *posting.Record, deliver func() error) error {
-	if _, saved := j.carded.Get(post.Author); saved {
-		return deliver()
+// recordFor returns what a shard takes of a record: the card of a post's author, or else the record itself.
+func recordFor(to shard.Shard, record *posting.Record) *posting.Record {
+	if record.Kind == posting.Post && to.Content() == shard.People {
+		return record.Card()
 	}
-	outcome := make(chan error, 1)
-	go func() {
-		err := j.deliverCard(post.Card())
-		if err == nil {
-			j.carded.Add(post.Author, struct{}{})
-		}
-		outcome <- err
-	}()
-	err := deliver()
-	return cmp.Or(err, <-outcome)
+	return record
 }

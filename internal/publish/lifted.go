@@ -45,7 +45,9 @@ func (p *Publisher) hear(cutoff *posting.Record) {
 // PrefixesOf returns the beginnings of the keys in store.Meta that are about an author's writes.
 func PrefixesOf(author posting.Key) [][]byte {
 	tag := posting.CutoffID(author, 0, 0).Author()
-	return [][]byte{heardKey(author), liftedPrefix(author), redatedPrefix(tag), FormerNamesPrefix(author)}
+	return [][]byte{
+		heardKey(author), knownKey(author), liftedPrefix(author), redatedPrefix(tag), FormerNamesPrefix(author),
+	}
 }
 
 func liftedPrefix(author posting.Key) []byte {

@@ -86,6 +86,7 @@ func (p *Publisher) errand(ctx context.Context, t task, record *posting.Record) 
 func (p *Publisher) start(j *job) {
 	p.jobs[string(j.key)] = j
 	p.workers.Go(func() {
+		j.known = p.knownOf(j.record.Author)
 		j.saved = j.runUntil(ended)
 		if j.ticket.lapse(); j.saved {
 			j.excuseReplicas()

@@ -56,6 +56,9 @@ func (k kept) homes() (homes []ring.Position) {
 // keptShards lists the shards of a post's words. The author's own comes first in deliveries, and is no term.
 func keptShards(deliveries []*delivery) (shards []keptShard) {
 	for _, d := range deliveries[min(1, len(deliveries)):] {
+		if d.term.Shard.Content() == shard.People { // the card
+			continue
+		}
 		kept := keptShard{Term: d.term.Name, Acked: d.acked}
 		for _, replica := range d.replicas {
 			kept.Replicas = append(kept.Replicas, replica.ID)

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -123,8 +124,6 @@ func (j *job) send(s step) (r report) {
 		return report{err: j.deliverAll(all, record, j.ticket)}
 	case s == toAuthor:
 		r.err = j.deliverAll(all[:1], record, j.ticket)
-	case record.Kind == posting.Post:
-		r.err = j.withCard(record, func() error { return j.deliverAll(all, record, j.ticket) })
 	default:
 		r.err = j.deliverAll(all, record, j.ticket)
 	}
@@ -153,6 +152,10 @@ func (j *job) shards() []*delivery {
 		terms = []shard.Term{shard.From(j.subject.Author, shard.Posts)}
 	} else if !j.isDuty() {
 		terms = shard.TermsOf(j.subject)
+	}
+	// A reader who finds no card says that the post does not exist, so the post is not saved until the card is.
+	if j.subject.Kind == posting.Post && j.known.Carded == 0 {
+		terms = append(slices.Clip(terms), shard.CardOf(j.subject.ID.Author()))
 	}
 	if j.subject.IsRemoval() && !j.isDuty() {
 		terms = append(terms, j.formerNames(j.subject.Author)...)
@@ -203,7 +206,7 @@ func (j *job) finish() (err error) {
 			return err
 		}
 		if !j.isDuty() {
-			if err := NoteTime(w, j.Clock); err != nil {
+			if err := cmp.Or(NoteTime(w, j.Clock), j.noteKnown(w)); err != nil {
 				return err
 			}
 		}
