@@ -30,6 +30,9 @@ type Enrolled struct {
 
 // Roster is all the members of a network that is being prepared. It is safe for concurrent use.
 type Roster struct {
+	// Napping are those who have lately left it, by position. They are set before it is used.
+	Napping []Member
+
 	rules   network.Rules
 	view    *View
 	all     *table

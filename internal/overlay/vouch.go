@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -18,6 +19,8 @@ const (
 	vouchRanks = 8
 	// vouchMemory is how long a member may still sign after it has lost such a place.
 	vouchMemory = 2 * time.Minute
+	// napMemory is that time for a list which will be kept, since most who have left come back.
+	napMemory = 10 * time.Minute
 	// vouchContacts is how many contacts' tables decide, by majority. Two may be out of date, or lying.
 	vouchContacts = 5
 	// MaxSigners bounds a list of them.
@@ -109,7 +112,11 @@ func (rt *router) serveVouch(from peerid.Peer, req Vouch) (VouchReply, error) {
 		rep.Closer = rt.closer(req.Pos, from.ID)
 		return rep, nil
 	}
-	for _, id := range rt.near.signers(req.Pos, vouchMemory) {
+	goneFor := vouchMemory
+	if len(req.Only) == 0 {
+		goneFor = napMemory
+	}
+	for _, id := range rt.near.signers(req.Pos, goneFor) {
 		if len(rep.Signers) < MaxSigners && (len(req.Only) == 0 || slices.Contains(req.Only, peerid.TagOf(id))) {
 			rep.Signers = append(rep.Signers, id)
 		}
@@ -138,7 +145,16 @@ func (t *table) signers(pos ring.Position, now, goneFor time.Duration) (met []pe
 
 // Signers returns those who may sign for pos in a network at rest.
 func (r *Roster) Signers(pos ring.Position) (signers []peerid.ID) {
+	var reach ring.Position
 	for _, m := range r.view.Successors(pos, vouchRanks) {
+		signers, reach = append(signers, m.ID), m.Pos-pos
+	}
+	first := sort.Search(len(r.Napping), func(i int) bool { return r.Napping[i].Pos >= pos })
+	for i := range r.Napping {
+		m := r.Napping[(first+i)%len(r.Napping)]
+		if m.Pos-pos > reach {
+			break
+		}
 		signers = append(signers, m.ID)
 	}
 	return signers
