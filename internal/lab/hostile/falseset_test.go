@@ -112,11 +112,11 @@ func (w *world) hintAtFalseLane(droppers int) {
 	for slices.ContainsFunc(w.replicas(wordShard().Child(lanes, order)), atHome) {
 		lanes.LaneBits++
 	}
-	var lying atomic.Bool
+	var lies atomic.Int32
 	hint := routeLie{apply: func(_ lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
 		reply.Peers, reply.Gist, advice.Lanes = nil, overlay.Gist{}, []shard.Handover{lanes}
 	}}
-	w.corrupt(w.from(wordShard().Position())[ring.Replicas:], lieWhen(func() bool { return lying.Swap(false) }, hint))
+	w.corrupt(w.from(wordShard().Position())[ring.Replicas:], lieWhen(func() bool { return lies.Add(-1) >= 0 }, hint))
 	acknowledge := on(wire.WriteMethod, func(c writeCall) (wire.Reply[wire.Written], error) {
 		if !c.request.Body.Hinted {
 			return c.honest()
@@ -125,5 +125,5 @@ func (w *world) hintAtFalseLane(droppers int) {
 	})
 	w.corrupt(w.replicas(wordShard().Child(lanes, order))[:droppers], []trick{acknowledge})
 	w.start()
-	lying.Store(true)
+	lies.Store(2)
 }

@@ -171,7 +171,7 @@ func TestAPostThatOutlastsItsAdmissionTakesNoSecondSlot(t *testing.T) {
 		}), on(wire.OfferMethod, func(offerCall) (wire.Reply[wire.Written], error) {
 			return wire.Reply[wire.Written]{Serving: true, Body: wire.Written{Outcome: wire.Wanted}}, nil
 		})})
-		w.start()
+		w.startWithoutAppeals()
 		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute)))
 		stalled, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
 		if err != nil || stalled.State != api.Pending {

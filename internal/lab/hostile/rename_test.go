@@ -24,7 +24,7 @@ func TestAnUpdateIsNotSavedWhileAnEarlierRenameStillShowsItsOldName(t *testing.T
 			}
 			return c.honest()
 		})})
-		w.start()
+		w.startWithoutAppeals()
 		w.rename("ada")
 		stalled.Store(true)
 		for _, name := range []string{"grace", "hopper"} {
@@ -149,7 +149,7 @@ func TestReplicasRepeatADeleteOnlyIfItsDeviceHasNotFinished(t *testing.T) {
 					}
 					return c.honest()
 				})})
-				w.start()
+				w.startWithoutAppeals()
 				saved := w.publish(2)
 				time.Sleep(due)
 				deleting.Store(true)

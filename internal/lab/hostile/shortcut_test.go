@@ -38,7 +38,7 @@ func TestOneReplicaCannotKeepAPostPendingBySayingThatItIsHeld(t *testing.T) {
 			}
 			return c.honest()
 		})})
-		w.start()
+		w.startWithoutAppeals()
 		stalled, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
 		if err != nil || stalled.State != api.Pending {
 			w.Fatalf("a stalled post is %q: %v", stalled.State, err)
@@ -96,4 +96,12 @@ func TestTwoContactsCannotInventAnOutline(t *testing.T) {
 			}
 		}
 	})
+}
+
+// startWithoutAppeals is start, for a test whose stall no neighbour may end.
+func (w *world) startWithoutAppeals() {
+	w.corrupt(w.members, []trick{on(wire.AppealMethod, func(summonsCall) (wire.Return, error) {
+		return wire.Return{}, transport.ErrBusy
+	})})
+	w.start()
 }
