@@ -57,6 +57,9 @@ func (b *batch) beginEach(deliveries []*delivery) {
 
 // begin puts a delivery's next try in line, or its followers' once it is saved.
 func (b *batch) begin(d *delivery, followers []*delivery) {
+	if !d.saved && recordFor(d.term.Shard, b.record) != b.record { // another post may have saved the card meanwhile
+		d.saved = b.job.knownOf(b.record.Author).Carded != 0
+	}
 	if d.saved {
 		b.beginEach(followers)
 		return
