@@ -97,7 +97,7 @@ func TestThreeQuickContactsCannotHidePostsBehindDistantAccomplices(t *testing.T)
 }
 
 // A liar has a choice of lanes, each with other replicas, and picks one in which its accomplices are a quorum.
-func TestOneContactCannotSendAPostToAFalseLane(t *testing.T) {
+func TestTwoContactsCannotSendAPostToAFalseLane(t *testing.T) {
 	simulate(t, 40, func(w *world) {
 		w.hintAtFalseLane(ring.Quorum)
 		w.requireSavedOnlyIfHeld()
