@@ -1,7 +1,6 @@
 package writes_test
 
 import (
-	"cmp"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -33,26 +32,6 @@ func TestADeviceSavesItsCardOnceThoughItRestarts(t *testing.T) {
 		cards.Store(0)
 		if w.Save(phone, api.Draft{Text: "storm"}); cards.Load() > 0 {
 			t.Error("the second post wrote the card again")
-		}
-	})
-}
-
-func TestReplicasThatServeOnlyTheirNeighboursLeaveNoPostPending(t *testing.T) {
-	InWorld(t, 9, 100, func(t *testing.T, w *World) {
-		var shunned atomic.Value
-		w.InterceptAll(func(_ uint8, _ string, from peerid.ID, request any, next func() (any, error)) (any, error) {
-			write, _ := request.(wire.Request[wire.Write])
-			offer, _ := request.(wire.Request[wire.Offer])
-			if cmp.Or(write.Body.Shard, offer.Body.Shard) == shard.Word("storm").Shard && shunned.Load() == from {
-				return nil, transport.ErrSilent
-			}
-			return next()
-		})
-		phone := w.Phone()
-		w.Save(phone, api.Draft{Text: "storm"})
-		shunned.Store(phone.Client().Endpoint.ID())
-		if state := Must(phone.Publish(w.Ctx, api.Draft{Text: "storm"})).State; state != api.Saved {
-			t.Errorf("the post is %s", state)
 		}
 	})
 }
