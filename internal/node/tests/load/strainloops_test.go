@@ -67,7 +67,7 @@ func TestRetriesAtShortReplicasAreNoSampleOfTheNetwork(t *testing.T) {
 		}
 		return nil
 	}
-	amongShortPeers(t, 2, excuse, func(t *testing.T, w *World, phone *Peer) {
+	amongShortPeers(t, 5, excuse, func(t *testing.T, w *World, phone *Peer) {
 		refusing.Store(true)
 		w.PendAll(phone, Numbered("storm word", 10), time.Second)
 		time.Sleep(30 * time.Second)
