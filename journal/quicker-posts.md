@@ -21,7 +21,7 @@ These runs made only a tenth of the searches, to save time.
 | As it was, with the card looked up ahead | 543 | 6.1% | 140 | |
 | No resends once a shard is saved | 552 | 6.0% | **128** | Kept |
 | A lane needs two contacts' word | **520** | **4.6%** | 140 | Kept |
-| Replicas repeat a delete or rename after 10 s, not 2 | 544 | 6.3% | 139 | Kept: 322 such rounds, not 1,452 |
+| Replicas repeat a delete or rename after 10 s, not 2 | 544 | 6.3% | 139 | Removed: a delete whose device dies then shows for too long |
 | An appeal after 0.6 s | 550 | 5.5% | 144 | Removed, see below |
 | Terms start at the author's shard's first acknowledgement | 533 | 6.4% | 140 | Not worth its risk |
 | That, and five writes whenever three fit the budget | 517 | 5.8% | 143 | The five writes are kept |
