@@ -26,3 +26,9 @@ What fails first at 12,000 searches a second for one tag, which no smaller netwo
 - Words in 0.5 to 3% of the posts, and pairs with lanes, had p99s of 868 to 1,450 ms. Later pages were flagged 15% of the time.
 - Posts took 1,038 ms at the median and 14.8 s at the p95, with 194 kB and 125 lookups. 17% took over 2 s before the event, and 32% over the run. 69 ranges were stuck for over 10 s.
 - A storing peer's upkeep was 60 kbit/s, and members far from the tag's home sent 330 to 500 kbit/s. The tag's absolute rate is four times the share that a peer would have among 400,000.
+
+## 100,000 peers again
+
+Since that run, shards hold 65,536 posts with a quarter as many lanes, holders sign the pages that relays pass on, and gates' lists keep members that nap.
+
+**Questions.** Does the audit pass? Is the flare's onset whole, as it now is on 900 peers? Can a home bear 70 posts a second, and a lane 120, when every writer is a stranger?
