@@ -18,6 +18,9 @@ All figures are single runs in virtual time, which leaves computing out. Waits a
 | 300,000 | 1,750, 57% not whole | 405 / 715 |
 | Fullest store against the mean | 1.88 | 1.96 |
 
+Repair does not suffer. On 50 peers with four lists of 65,000 and eight departures, five copies were back in 21.8 s against 26.8, for 0.97 against 0.90 times the bytes lost.
+The fullest store was 3.1 against 2.0 times the mean of 22 MB.
+
 Profiles stay at 4,096, since a search for people ranks a whole shard. Three things had assumed a small one:
 
 - Every 64th write listed the shard to see whether it was full. Its summary now gives the count.
