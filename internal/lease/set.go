@@ -82,7 +82,12 @@ func (s Set) Name() Name {
 
 // Rank returns a peer's index in the set, or -1.
 func (s Set) Rank(id peerid.ID) int {
-	return slices.IndexFunc(s, func(p peerid.Peer) bool { return p.ID == id })
+	for i := range s { // slices.IndexFunc would copy each peer
+		if s[i].ID == id {
+			return i
+		}
+	}
+	return -1
 }
 
 // Has reports whether a peer is in the set.

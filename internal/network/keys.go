@@ -65,6 +65,9 @@ func NewKey(ctx context.Context, rand io.Reader, work int) (ed25519.PrivateKey, 
 	return nil, ctx.Err()
 }
 
+// Sign gives the standard library's signature, in about three fifths of the time.
+func Sign(key ed25519.PrivateKey, msg []byte) []byte { return voi.Sign(voi.PrivateKey(key), msg) }
+
 // Verify is the one signature rule: the standard library's, less the keys that are not
 // canonically encoded or have small order. Anyone can sign for a key of small order.
 //

@@ -116,3 +116,13 @@ func BenchmarkVerify(b *testing.B) {
 		})
 	}
 }
+
+func TestSignGivesTheStandardSignature(t *testing.T) {
+	for i := range 50 {
+		seed := sha512.Sum512_256([]byte{byte(i)})
+		key, msg := ed25519.NewKeyFromSeed(seed[:]), bytes.Repeat(seed[:], i)
+		if !bytes.Equal(Sign(key, msg), ed25519.Sign(key, msg)) {
+			t.Errorf("they differ for seed %x", seed)
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // tasks owns the overlay's goroutines.
@@ -32,6 +34,7 @@ func (t *tasks) spawn(f func()) bool {
 	}
 	go func() {
 		defer t.leave()
+		transport.GrowStack()
 		f()
 	}()
 	return true

@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/network"
 )
 
 // Signer makes one author's records for one network.
@@ -91,7 +93,7 @@ func (s Signer) sign(kind Kind, extra, body []byte) (*Record, error) {
 	}
 	raw = append(raw, body...)
 	if s.For == nil || kind == Claim {
-		copy(raw, ed25519.Sign(s.Secret, signedBytes(s.Network, raw)))
+		copy(raw, network.Sign(s.Secret, signedBytes(s.Network, raw)))
 	}
 	return Parse(raw)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -172,5 +173,5 @@ func forgeRulings(verdicts ...wire.Verdict) []trick {
 }
 
 func (a *agent) signAdmission(admission wire.Admission, record *posting.Record) []byte {
-	return ed25519.Sign(a.signer.Secret, admission.Message(a.signer.Network, record))
+	return network.Sign(a.signer.Secret, admission.Message(a.signer.Network, record))
 }
