@@ -22,26 +22,35 @@ func (rt *router) Among(arc ring.Arc, n int) []peerid.Peer {
 	}
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
-	var tickets []ticket
-	enter := func(m Member, weight float64) {
-		if arc.Contains(m.Pos) && m.ID != rt.id && !rt.near.suspected(m.ID) && !rt.distrusted(m.ID) {
-			if rt.ep.Short(m.ID) {
-				weight *= shortWeight
-			}
-			tickets = append(tickets, ticket{m.Peer, rt.rng.ExpFloat64() / weight})
+	tickets := make([]ticket, 0, n+1) // the lowest draws so far, in order
+	enter := func(m *Member, weight float64) {
+		// Nearly every draw loses, which spares looking the member up.
+		draw := rt.rng.ExpFloat64() / weight
+		if n == 0 || len(tickets) == n && draw >= tickets[n-1].draw {
+			return
 		}
+		if m.ID == rt.id || rt.near.suspected(m.ID) || rt.distrusted(m.ID) {
+			return
+		}
+		if rt.ep.Short(m.ID) {
+			draw /= shortWeight
+		}
+		at, _ := slices.BinarySearchFunc(tickets, draw, func(t ticket, draw float64) int { return cmp.Compare(t.draw, draw) })
+		tickets = slices.Insert(tickets, at, ticket{m.Peer, draw})
+		tickets = tickets[:min(n, len(tickets))]
 	}
 	view, size := rt.near.currentView(), rt.near.size()
-	for _, m := range view.Members {
-		enter(*m, 1)
-	}
-	for _, c := range rt.contacts.list {
-		if c.state == healthy && (len(view.Members) == 0 || !view.Arc.Contains(c.Pos)) {
-			enter(c.Member, ContactSpacing(1/size)*size)
+	for _, stretch := range view.on(arc) {
+		for _, m := range stretch {
+			enter(m, 1)
 		}
 	}
-	slices.SortFunc(tickets, func(a, b ticket) int { return cmp.Compare(a.draw, b.draw) })
-	peers := make([]peerid.Peer, min(n, len(tickets)))
+	for _, c := range rt.contacts.list {
+		if c.state == healthy && arc.Contains(c.Pos) && (len(view.Members) == 0 || !view.Arc.Contains(c.Pos)) {
+			enter(&c.Member, ContactSpacing(1/size)*size)
+		}
+	}
+	peers := make([]peerid.Peer, len(tickets))
 	for i := range peers {
 		peers[i] = tickets[i].peer
 	}

@@ -58,6 +58,18 @@ func (v *View) run(pos ring.Position, n, offset, step int, beforeEdge func(Membe
 	return run
 }
 
+// on returns the members on an arc, in two stretches if it passes zero.
+func (v *View) on(arc ring.Arc) [2][]*Member {
+	after := func(pos ring.Position) int {
+		return sort.Search(len(v.Members), func(i int) bool { return v.Members[i].Pos > pos })
+	}
+	first, end := after(arc.From), after(arc.To)
+	if arc.From < arc.To {
+		return [2][]*Member{v.Members[first:end]}
+	}
+	return [2][]*Member{v.Members[first:], v.Members[:end]}
+}
+
 func (v *View) search(pos ring.Position) int {
 	return sort.Search(len(v.Members), func(i int) bool { return v.Members[i].Pos >= pos })
 }

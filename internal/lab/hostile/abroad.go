@@ -70,7 +70,7 @@ func (c *Coalition) hear(message []byte) {
 		c.lures.Cache.Add(lureKey{n.Victim, n.At}, lure{set: n.Set, until: time.Now().Add(lureLasts)})
 	case len(n.Record) > 0:
 		if record, err := posting.Parse(n.Record); err == nil {
-			c.graves.Cache.ContainsOrAdd(record.ID, shard.Entry{Shard: n.Shard, Record: record})
+			c.graves.Cache.ContainsOrAdd(record.ID, graveOf(n.Shard, record))
 		}
 	default:
 		c.cheats.Cache.Add(n.At, struct{}{})

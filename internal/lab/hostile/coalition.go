@@ -140,3 +140,8 @@ func (c *Coalition) lured(victim peerid.ID, at ring.Position) (lease.Set, bool) 
 	l, ok := c.lures.Get(lureKey{victim, at})
 	return l.set, ok && time.Now().Before(l.until)
 }
+
+// graveOf works out the record's terms once, since every poll goes through all graves.
+func graveOf(s shard.Shard, record *posting.Record) shard.Entry {
+	return shard.Entry{Shard: s, Record: record, Terms: shard.TermsOf(record)}
+}

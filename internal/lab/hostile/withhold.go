@@ -114,7 +114,7 @@ func keepFormer(c writeCall) {
 	write := &c.request.Body
 	if record, err := posting.Parse(write.Record); err == nil && record.Kind != posting.Post {
 		if former := c.held(write.Shard, record.ID); former != nil && former.Kind != posting.Tombstone && record.Supersedes(former) {
-			c.graves.ContainsOrAdd(former.ID, shard.Entry{Shard: write.Shard, Record: former})
+			c.graves.ContainsOrAdd(former.ID, graveOf(write.Shard, former))
 		}
 	}
 }
@@ -142,7 +142,7 @@ func resurrect() []trick {
 	})
 	return append(serve, peddle(func(a *agent, arc ring.Arc) (wares []wire.Stocked) {
 		for _, grave := range a.graves.Values() {
-			for _, term := range shard.TermsOf(grave.Record) {
+			for _, term := range grave.Terms {
 				if arc.Contains(term.Shard.Home) && len(wares) < maxWares {
 					wares = append(wares, stocked(shard.Entry{Shard: term.Shard, Record: grave.Record}))
 				}
