@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"github.com/murmur-search/murmur/internal/transport"
 )
 
 // tasks owns the overlay's goroutines.
@@ -34,7 +32,6 @@ func (t *tasks) spawn(f func()) bool {
 	}
 	go func() {
 		defer t.leave()
-		transport.GrowStack()
 		f()
 	}()
 	return true

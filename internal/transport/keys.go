@@ -3,13 +3,13 @@ package transport
 import (
 	"crypto/cipher"
 	"crypto/ed25519"
+	"crypto/sha512"
 	"errors"
 	"fmt"
 
+	"filippo.io/edwards25519"
+	"github.com/cloudflare/circl/dh/x25519"
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
-	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 	"golang.org/x/crypto/blake2b"
 	"golang.org/x/crypto/chacha20poly1305"
 )
@@ -30,7 +30,7 @@ type direction struct {
 // keyring derives pair keys from a peer's long-term key.
 type keyring struct {
 	self    peerid.ID
-	private *scalar.Scalar
+	private x25519.Key
 	network [16]byte
 	agree   Agreement
 }
@@ -39,12 +39,11 @@ var errSmallOrder = errors.New("its order is small")
 
 // newKeyring converts the Ed25519 key to X25519 as libsodium and age do.
 func newKeyring(key ed25519.PrivateKey, network [16]byte, agree Agreement) *keyring {
-	// The scalar is not reduced, so it stays a multiple of the cofactor.
-	private := must(scalar.NewFromBits(x25519.EdPrivateKeyToX25519([]byte(key))))
+	expanded := sha512.Sum512(key.Seed())
 	if agree == nil {
 		agree = func(_, _ peerid.ID, compute func() ([]byte, error)) ([]byte, error) { return compute() }
 	}
-	return &keyring{self: peerid.ID(key[ed25519.SeedSize:]), private: private, network: network, agree: agree}
+	return &keyring{self: peerid.ID(key[ed25519.SeedSize:]), private: x25519.Key(expanded[:]), network: network, agree: agree}
 }
 
 // newSession agrees keys with peer. It fails for IDs that are off the curve or of small order.
@@ -56,16 +55,17 @@ func (k *keyring) newSession(peer peerid.ID) (*session, error) {
 	return &session{id: peer, out: k.derive(secret, k.self, peer), in: k.derive(secret, peer, k.self)}, nil
 }
 
-// sharedSecret is X25519. It multiplies on the Edwards curve, where the ID already is and vectors can be used.
+// sharedSecret is X25519. The standard library's takes half as long again.
 func (k *keyring) sharedSecret(peer peerid.ID) ([]byte, error) {
-	var point curve.EdwardsPoint
-	if _, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&peer)); err != nil {
+	point, err := new(edwards25519.Point).SetBytes(peer[:])
+	if err != nil {
 		return nil, err
 	}
-	if point.IsSmallOrder() {
+	var secret x25519.Key
+	if public := x25519.Key(point.BytesMontgomery()); !x25519.Shared(&secret, &k.private, &public) {
 		return nil, errSmallOrder
 	}
-	return new(curve.MontgomeryPoint).SetEdwards(point.Mul(&point, k.private))[:], nil
+	return secret[:], nil
 }
 
 // derive hashes the secret with BLAKE2b-512, like libsodium's crypto_kx. It binds the key to both IDs, since

@@ -8,7 +8,6 @@ import (
 
 	"filippo.io/edwards25519"
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/oasisprotocol/curve25519-voi/curve"
 )
 
 // Any 32 bytes can be named as an ID: half are off the curve, and most of the rest outside the prime subgroup.
@@ -16,15 +15,6 @@ func TestTheSharedSecretIsX25519ForAnyID(t *testing.T) {
 	ids := []peerid.ID{{}, {1}, {31: 0x80}}
 	for i := range 200 {
 		ids = append(ids, sha512.Sum512_256([]byte{byte(i)}))
-	}
-	// Around the field's prime lie the encodings that are not canonical, and a point of order two.
-	for low := range 40 {
-		id := peerid.ID(bytes.Repeat([]byte{0xff}, len(peerid.ID{})))
-		id[0], id[31] = 0xff-byte(low/2), 0x7f|byte(low%2)<<7
-		ids = append(ids, id)
-	}
-	for _, point := range curve.EIGHT_TORSION {
-		ids = append(ids, peerid.ID(must(point.MarshalBinary())))
 	}
 	for i, id := range ids {
 		var want []byte

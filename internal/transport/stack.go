@@ -3,9 +3,6 @@ package transport
 // Most requests run on a new goroutine, whose stack is too small. Go doubles a stack when it runs
 // out, and then adjusts every frame on it. Growing it once, while it holds few frames, costs less.
 
-// GrowStack prepares a new goroutine for making calls.
-func GrowStack() { growForCall(0) }
-
 // growForHandler leaves a stack of at least 16 KiB.
 //
 //go:noinline
