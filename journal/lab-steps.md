@@ -26,6 +26,8 @@ Storms of 1,000 to 1,500 peers on four cores that other programs used too, one r
 | Steps of 10 ms of the slowed clock | At most 0.02% waited 20 ms in any stage, and none was lost. Searches took 182 / 370 ms, against 184 / 392. The traffic took 65 s, against 40. |
 | Machine 0 steers by the worst lateness of each step | Dropped on paper: among 100 machines one is always late by chance. Each machine now evens out its own wish. |
 
+Later a peer's status came to ask its neighbours, and the sampler, which reads thousands in turn, fell silent. So it now asks without waiting, and machines are judged apart from it.
+
 With three machines on loopback, one was stopped for 8 s and later killed. The other two stayed valid in every stage.
 
 ## What it gave
@@ -37,11 +39,14 @@ One run each, all valid in every stage.
 | 1,500 peers on four shared cores | 34% | 0 to 4% | 0.02% | 3 min |
 | 6,000 peers there, in 14 GiB | 81% | 5 to 13% | 0.09% | 8 min |
 | 20,000 peers on four machines of 8 cores, 45 s of traffic | 76% | 4 to 7% | 0.07% | 8 min |
+| 100,000 peers on 30 such machines, with the event at its absolute rate | 65% | 3 to 13% | under 0.01% | 17 min before checking |
 
 A small factor leaves cores idle, since 0.5 ms on the clock is then little more than a timer's own lateness. The four machines took 4,610 to 5,312 peers, and were 75 to 78% busy.
 
-**An estimate for 400,000.** The stages of 20,000 peers cost 3.9 core-hours, at 5.1 ms a peer and second. Twenty times as many at 14 ms, as last measured at that size, make 215.
-Loading adds about 30, and two minutes each for starting 116 machines and for checking add 60. That is about 300 core-hours.
+The stages of 100,000 peers cost 66 core-hours, where the invalid run had cost 166 in all. Its machines took 2,205 to 3,876 peers and were 54 to 76% busy, the slowest least: the timing overrates their differences.
+
+**An estimate for 400,000.** Four times that is 265 core-hours. Tables double, but the event does not grow.
+Loading adds about 30, and two minutes each for starting 116 machines and for checking add 60. That is about 350 core-hours.
 
 ## The lab's own cost
 
