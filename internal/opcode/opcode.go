@@ -50,6 +50,7 @@ const (
 	Sealed   uint8 = 61
 	Lend     uint8 = 64
 	Ahead    uint8 = 70
+	Vote     uint8 = 80
 )
 
 // names does not compile if two methods share a code.
@@ -95,6 +96,7 @@ var names = [256]string{
 	Sealed:   "sealed",
 	Lend:     "lend",
 	Ahead:    "ahead",
+	Vote:     "vote",
 }
 
 // Name returns a method's name, for reports.
