@@ -43,6 +43,17 @@ We found the last change through a run of 100,000 peers. A post of 53 terms ther
 minute, long after the traffic had ended. That is the pace of a writer that yields. We infer, and did not see, that
 retries at some swamped word had kept its strain up.
 
+## Together
+
+On seeds 6 and 7, which no tuning used, with all searches and with the later duties still in:
+
+| | p50, ms | p95, s | Over 2 s | kB | Tenfold, over 5 s |
+|---|--:|--:|--:|--:|--:|
+| Before | 617 | 3.7 | 12.9% | 150 | 39% |
+| After | 538 | 3.3 | 8.9% | 123 | 28% |
+
+The second row also has other work of the same hour. **Every target is missed.** Sevenfold still has 10% over 5 s.
+
 ## Two round trips: not built
 
 Skipping the wait for the author's shard gains 85 ms. But a post can then show under its terms while no purge can list
