@@ -159,6 +159,8 @@ func TestTwoContactsCannotCutASearchShortByAnotherTermsOutline(t *testing.T) {
 		child := wordShard().Child(moved, 0)
 		w.plant(w.from(wordShard().Position())[:overlay.RoutePeers], shard.Entry{Shard: wordShard(), Handover: moved})
 		w.plant(w.from(child.Position())[:overlay.RoutePeers], shard.Entry{Shard: child, Record: old})
+		second := shard.Word(other).Shard // whose page may come first
+		w.plant(w.from(second.Position())[:overlay.RoutePeers], shard.Entry{Shard: second, Record: old})
 		w.reader.host.SetLink(simnet.Link{Delay: 2 * honestDelay}) // so that a third contact would be overdue
 		w.start()
 		answer, err := w.reader.Search(w.ctx, api.Request{Query: word + " " + other})
