@@ -17,8 +17,8 @@ import (
 
 const (
 	simPeers = 8
-	// roundTime is quorum.RoundTime, within which the acknowledgements of one write fall.
-	roundTime = 2500 * time.Millisecond
+	// roundTime is quorum.AnswerLife, within which the acknowledgements of one write fall.
+	roundTime = 4 * time.Second
 )
 
 var candidateSets = []Set{oldSet, newSet, setOf(2, 3, 4, 5, 6), farSet, setOf(0, 2, 4, 5, 7), setOf(0, 1, 5, 6, 7)}

@@ -8,8 +8,10 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -107,6 +109,10 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 		"Check the connection. It resumes by itself.")
 	report(joined && role == api.Client && o.Offline(), "cut_off", "No other peer answers, so searches fail and posts stay pending.",
 		"Check the connection. It resumes by itself.")
+	roundTrip := n.client.Endpoint.TypicalRTT().Round(10 * time.Millisecond)
+	report(2*roundTrip > search.Deadline, "slow_link",
+		fmt.Sprintf("A round trip to other peers takes %v, so answers may be partial and posts are slow.", roundTrip),
+		fmt.Sprintf("Use a quicker connection. From %v on, posts stay pending.", quorum.AnswerLife))
 	report(role == api.CatchingUp && level != standing.CutOff && !health.DiskFull && !stalled && version == nil, "catching_up", "The peer is copying its shards from its neighbours.",
 		"Wait. It can already search and publish.")
 	report(health.Doubtful, "replicas_lost",

@@ -68,7 +68,7 @@ func (k *checker) lookAtAll(ctx context.Context, record *posting.Record, plan *r
 
 // replicasOf has one contact name those of a site. It has not vouched for that, if others answer.
 func (k *checker) replicasOf(ctx context.Context, site recheck.Site) lease.Set {
-	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
+	ctx, cancel := k.publisher.ForRound(ctx)
 	defer cancel()
 	p, at := k.publisher, site.Shard.Position()
 	how := overlay.RouteOptions{Class: transport.Publish, Besides: site.Vouchers}
@@ -109,7 +109,7 @@ func (k *checker) lookAt(ctx context.Context, record *posting.Record, site reche
 }
 
 func (k *checker) offer(ctx context.Context, to peerid.Peer, offer wire.Request[wire.Offer]) recheck.Finding {
-	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
+	ctx, cancel := k.publisher.ForRound(ctx)
 	defer cancel()
 	method := wire.OfferMethod
 	method.Habitual = true // those that have missed a record are the busiest

@@ -11,9 +11,15 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// RoundTime bounds a round. Acknowledgements from different rounds never add up, because a replica
-// may have lost its disk between them.
-const RoundTime = 2500 * time.Millisecond
+const (
+	// AnswerLife is how long after its request an answer of a round counts. A replica may have lost its disk since,
+	// so a restarted one waits this long before it catches up. No link stretches it.
+	AnswerLife = 4 * time.Second
+	// RoundTime bounds a round on a quick link.
+	RoundTime = 2500 * time.Millisecond
+	// roundTrips is a lookup, an offer and a write, a loss, and asking again those whose answers have lapsed.
+	roundTrips = 6
+)
 
 // Client is a peer's means of reaching replicas.
 type Client struct {
@@ -32,6 +38,20 @@ func (c *Client) Link() Link {
 	}
 }
 
+// ForRound returns a context that lasts for a round. It judges the link when RoundTime is over, since
+// the round's own answers may be the first to show that it has become slow.
+func (c *Client) ForRound(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(RoundTime, func() {
+		Sleep(ctx, roundTrips*min(c.Endpoint.TypicalRTT(), AnswerLife)-RoundTime)
+		cancel(context.DeadlineExceeded)
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
 // Call returns the Ask that sends the same body to every replica.
 func Call[Req, Rep any](c *Client, method transport.Method[wire.Request[Req], wire.Reply[Rep]], body Req) Ask[Rep] {
 	return func(ctx context.Context, to Target) (wire.Reply[Rep], error) {
@@ -43,9 +63,9 @@ func Call[Req, Rep any](c *Client, method transport.Method[wire.Request[Req], wi
 	}
 }
 
-// Begin looks a position up and starts a round there, for at most RoundTime.
+// Begin looks a position up and starts a round there.
 func Begin[T any](ctx context.Context, c *Client, at ring.Position, how overlay.RouteOptions, ask Ask[T]) *Round[T] {
-	ctx, stop := context.WithTimeout(ctx, RoundTime)
+	ctx, stop := c.ForRound(ctx)
 	r := Start(ctx, c, c.Overlay.Route(ctx, at, how), ask)
 	r.stop = stop
 	return r

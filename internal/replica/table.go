@@ -355,7 +355,7 @@ func loadTable(st store.Store, now time.Duration) (t *table, founded bool, err e
 		state := lease.State{Named: s.Named, History: s.History}
 		state.Forced, state.Informed = votes[i].Forced, votes[i].Informed
 		t.stretches = append(t.stretches, stretch{
-			span: s.Span, State: state.Restarted(now + quorum.RoundTime),
+			span: s.Span, State: state.Restarted(now + quorum.AnswerLife),
 			name: s.Named.Name(), writeName: s.Named.Replicas().Name(), bare: votes[i].Bare,
 		})
 	}

@@ -29,11 +29,13 @@ const (
 type giveUp struct {
 	usual, strained time.Time
 	isStrained      func() bool
+	// slowness, if set, is how much a slow link puts usual off. It may first show in this search's own replies.
+	slowness func() time.Duration
 }
 
 // searchEnd is the give-up time of a whole search.
 func (r *Reader) searchEnd(usual time.Time) giveUp {
-	return giveUp{usual, usual.Add(-strainMargin), r.inTrouble}
+	return giveUp{usual: usual, strained: usual.Add(-strainMargin), isStrained: r.inTrouble}
 }
 
 // inTrouble also counts a split, since peers that recover from one are short of processor time.
@@ -44,7 +46,8 @@ func (r *Reader) inTrouble() bool {
 // stuckAt is when a search that began at start gives up on a term of which it has no sure page.
 func (r *Reader) stuckAt(start time.Time) giveUp {
 	at := r.searchEnd(start.Add(shallowDeadline))
-	at.usual = earlier(at.usual, start.Add(max(stuckAfter, stuckTrips*r.Endpoint.TypicalRTT())))
+	at.usual = start.Add(stuckAfter)
+	at.slowness = func() time.Duration { return max(min(stuckTrips*r.Endpoint.TypicalRTT(), Deadline)-stuckAfter, 0) }
 	return at
 }
 
@@ -53,19 +56,30 @@ func (at giveUp) timeLeft() time.Duration {
 	if at.isStrained() {
 		return time.Until(at.strained)
 	}
+	if at.slowness != nil {
+		return time.Until(at.usual) + at.slowness()
+	}
 	return time.Until(at.usual)
 }
 
-// bound judges the strain only when the time comes, since a peer that has been idle, or has just
-// started, learns of it from this search's own replies.
+// bound judges the strain and the link only when the time comes, since a peer that has been idle, or has just
+// started, learns of them from this search's own replies.
 func (at giveUp) bound(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithDeadline(ctx, at.usual)
+	latest := at.usual
+	if at.slowness != nil {
+		latest = latest.Add(Deadline - stuckAfter)
+	}
+	ctx, cancel := context.WithDeadline(ctx, latest)
 	ctx, cut := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(time.Until(at.strained), func() {
-		if at.timeLeft() <= 0 {
+	var judge func()
+	judge = func() {
+		if left := at.timeLeft(); left <= 0 {
 			cut(context.DeadlineExceeded)
+		} else if ctx.Err() == nil {
+			time.AfterFunc(left, judge)
 		}
-	})
+	}
+	timer := time.AfterFunc(time.Until(earlier(at.strained, at.usual)), judge)
 	return ctx, func() {
 		timer.Stop()
 		cancel()

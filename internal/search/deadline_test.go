@@ -22,7 +22,7 @@ func TestAScanGivesUpSoonerOnlyIfStrainedWhenTheTimeComes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				start := time.Now()
-				s := &scan{giveUp: giveUp{start.Add(usual), start.Add(strained), func() bool {
+				s := &scan{giveUp: giveUp{usual: start.Add(usual), strained: start.Add(strained), isStrained: func() bool {
 					return c.strainFrom <= time.Since(start) && time.Since(start) < c.strainTo
 				}}}
 				if left := s.giveUp.timeLeft(); (left == strained) != (c.strainFrom == 0) {

@@ -9,6 +9,8 @@ import (
 const (
 	// assumedRTT stands in until the first answer.
 	assumedRTT = 100 * time.Millisecond
+	// leastRTT keeps an estimate that moves by ratios off zero.
+	leastRTT = 100 * time.Microsecond
 	// minResendSlack leaves a quick handler time to finish on a very short path.
 	minResendSlack = 30 * time.Millisecond
 	maxResendDelay = 4 * time.Second
@@ -50,12 +52,17 @@ func (t *typicalRTT) add(sample time.Duration) {
 	if t.samples == 1 {
 		step = maxResendDelay
 	}
-	t.median = max(min(max(sample, t.median-step), t.median+step), 100*time.Microsecond)
+	t.median = max(min(max(sample, t.median-step), t.median+step), leastRTT)
 	if t.samples == 1 {
 		t.lead = t.median / 8
 	} else if sample < t.median {
 		t.lead += (t.median - sample - t.lead) / time.Duration(min(t.samples, 16))
 	}
+}
+
+// restart begins anew from a round trip that a few peers agree on.
+func (t *typicalRTT) restart(rtt time.Duration) {
+	*t = typicalRTT{median: max(rtt, leastRTT), lead: min(rtt, assumedRTT) / 8, samples: changeWitnesses}
 }
 
 // resendDelay is how long c waits before repeating itself. The caller holds e.mu.

@@ -28,8 +28,9 @@ type session struct {
 	shortUntil time.Duration // its last answer was flagged, and is believed until then
 	rtt        rttEstimate
 	token      Token
-	skewMS     int64 // what it has told us to add to our time
-	bulkWindow int   // zero until a Repair call has ended
+	tokenAt    time.Duration // when it came, or zero if the caller has kept it
+	skewMS     int64         // what it has told us to add to our time
+	bulkWindow int           // zero until a Repair call has ended
 
 	// As its server.
 	partialBytes int // held for its requests that are still arriving
