@@ -61,11 +61,9 @@ func (h *host) dialable(addr netip.AddrPort) bool {
 
 // patience is how long to wait for a reply, resends included, before moving on.
 func (h *host) patience() time.Duration {
-	return min(max(5*h.ep.TypicalRTT(), time.Second), h.longestWait())
+	rtt := h.ep.TypicalRTT()
+	return max(min(5*rtt, 3*time.Second), time.Second, rtt*4/3)
 }
-
-// longestWait is how long one request is resent at most. It outlasts the round trip of any link.
-func (h *host) longestWait() time.Duration { return max(hopTime, h.ep.TypicalRTT()+time.Second) }
 
 // grace is the time in which nearly every running peer answers.
 func (h *host) grace() time.Duration { return 200*time.Millisecond + 2*h.ep.TypicalRTT() }

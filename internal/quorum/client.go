@@ -33,7 +33,7 @@ type Client struct {
 func (c *Client) Link() Link {
 	e := c.Endpoint
 	return Link{
-		Self: e.ID(), Typical: e.TypicalRTT(), Late: e.LateRTT(), Strained: e.Strained(),
+		Self: e.ID(), Typical: e.TypicalRTT(), Late: e.LateRTT(), Strained: e.Strained(), Thin: e.Thin(),
 		Members: c.Overlay.Sizes().Network, Distrusted: c.Overlay.Distrusted, Rules: c.Overlay.Rules(),
 	}
 }
@@ -41,9 +41,13 @@ func (c *Client) Link() Link {
 // ForRound returns a context that lasts for a round. It judges the link when RoundTime is over, since
 // the round's own answers may be the first to show that it has become slow.
 func (c *Client) ForRound(ctx context.Context) (context.Context, context.CancelFunc) {
+	began := time.Now()
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(RoundTime, func() {
-		Sleep(ctx, roundTrips*min(c.Endpoint.TypicalRTT(), AnswerLife)-RoundTime)
+		if c.Endpoint.Silence() > RoundTime/2 { // the first answers may still be on their way
+			Sleep(ctx, AnswerLife-RoundTime)
+		}
+		Sleep(ctx, roundTrips*min(c.Endpoint.TypicalRTT(), AnswerLife)-time.Since(began))
 		cancel(context.DeadlineExceeded)
 	})
 	return ctx, func() {

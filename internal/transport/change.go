@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/upload"
 )
 
 const (
@@ -54,6 +55,7 @@ type abandonedCall struct {
 	id        uint64
 	peer      *session
 	startedAt time.Duration
+	flight    upload.Flight
 }
 
 // abandon remembers a call that is overdue. The caller holds e.mu.
@@ -61,7 +63,7 @@ func (e *Endpoint) abandon(c *call) {
 	from := max(e.watch.usualAt, e.now()-maxResendDelay)
 	e.abandoned = slices.DeleteFunc(e.abandoned, func(a abandonedCall) bool { return a.startedAt < from })
 	if c.startedAt >= from && len(e.abandoned) < maxAbandoned {
-		e.abandoned = append(e.abandoned, abandonedCall{c.id, c.peer, c.startedAt})
+		e.abandoned = append(e.abandoned, abandonedCall{c.id, c.peer, c.startedAt, c.oldest})
 	}
 }
 
@@ -82,6 +84,7 @@ func (e *Endpoint) receiveLate(p packet) {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		e.measure(late.peer, late.startedAt, e.now())
+		e.timeFlight(late.flight, late.startedAt, e.now())
 	}
 }
 

@@ -65,6 +65,7 @@ type exchange struct {
 	proven    bool
 	credit    int // bytes that addr may still be sent while it is unproven
 	wantToken bool
+	missed    bool          // a resend began it
 	startedAt time.Duration // zero unless the caller's first transmission began it
 
 	request  assembly

@@ -120,7 +120,11 @@ func (e *Endpoint) letterFor(p packet) *letter {
 	if box == nil || box.letters[sender] == nil && len(box.letters) >= maxLetters {
 		return nil
 	}
-	return box.letterFrom(sender)
+	l := box.letterFrom(sender)
+	if l.started() {
+		e.downlink.followed()
+	}
+	return l
 }
 
 // passage is a go-between's leave to send one mailbox's letters on.

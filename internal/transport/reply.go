@@ -154,6 +154,9 @@ func (e *Endpoint) stamp(x *exchange, f *frame) {
 	if e.outflow.Strained(now) {
 		f.flags |= flagStrained
 	}
+	if x.missed {
+		f.flags |= flagMissed
+	}
 	if x.startedAt != 0 && now-x.startedAt <= timelyHandler {
 		f.flags |= flagTimely
 	}

@@ -76,7 +76,7 @@ func (e *Endpoint) resendDelay(c *call) time.Duration {
 	if c.isWriters() {
 		expected += 2 * e.handling[c.code] // a sync may first wait for the one under way
 	}
-	return min(expected+max(slack, minResendSlack), maxResendDelay)
+	return min(expected+max(slack, minResendSlack, e.downlink.slack()), maxResendDelay)
 }
 
 // RTT returns the smoothed round trip to a peer, without its handlers' time, if one is known.
@@ -101,5 +101,6 @@ func (e *Endpoint) TypicalRTT() time.Duration {
 func (e *Endpoint) LateRTT() time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.typical.median + min(max(2*e.typical.lead, minLateMargin), max(e.typical.median, minLateMargin))
+	margin := min(max(2*e.typical.lead, minLateMargin), max(e.typical.median, minLateMargin))
+	return e.typical.median + max(margin, e.downlink.slack())
 }

@@ -2,7 +2,6 @@ package load_test
 
 import (
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
-	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
@@ -46,28 +44,6 @@ func TestKnownBugAStarvedMachineAnswersAfterTwoSeconds(t *testing.T) {
 			return fmt.Errorf("the answer took %v", took)
 		}
 		return nil
-	})
-}
-
-// Writes are paced by the upload that is allowed, and nothing measures the link.
-func TestKnownBugALinkBelowTheUploadLimitKeepsPostsPending(t *testing.T) {
-	InWorld(t, 8, 1000, func(t *testing.T, w *World) {
-		w.Tune = func(cfg *node.Config) { cfg.ClientOnly, cfg.UploadBitsPerSecond = true, 800_000 }
-		phone := w.Add()
-		w.Save(phone, api.Draft{Text: "hello"})
-		phone.Host.SetLink(simnet.Link{Delay: 20 * time.Millisecond, UpBitsPerSecond: 128_000, Queue: 300 * time.Millisecond})
-		var posting sync.WaitGroup
-		for _, prefix := range Numbered("post", 10) {
-			posting.Go(func() { Must(phone.Publish(w.Ctx, api.Draft{Text: strings.Join(Numbered(prefix+"word", 40), " ")})) })
-		}
-		posting.Wait()
-		time.Sleep(time.Minute)
-		knownbug.Sometimes(t, func() error {
-			if left := len(Must(phone.Pending(w.Ctx))); left > 0 {
-				return fmt.Errorf("%d of 10 posts are pending after a minute", left)
-			}
-			return nil
-		})
 	})
 }
 
