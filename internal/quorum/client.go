@@ -44,7 +44,7 @@ func (c *Client) ForRound(ctx context.Context) (context.Context, context.CancelF
 	began := time.Now()
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(RoundTime, func() {
-		if c.Endpoint.Silence() > RoundTime/2 { // the first answers may still be on their way
+		if c.Endpoint.Unanswered() > time.Since(began) { // the first answers may still be on their way
 			Sleep(ctx, AnswerLife-RoundTime)
 		}
 		Sleep(ctx, roundTrips*min(c.Endpoint.TypicalRTT(), AnswerLife)-time.Since(began))

@@ -80,6 +80,13 @@ func (e *Endpoint) Silence() time.Duration {
 	return e.now() - e.receivedAt
 }
 
+// Unanswered returns how long ago the newest call began that has been answered.
+func (e *Endpoint) Unanswered() time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.now() - e.newestAnswered
+}
+
 func (e *Endpoint) drop(cause Drop) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
