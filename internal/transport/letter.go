@@ -44,8 +44,8 @@ type letter struct {
 	from     *session
 	postmark Token
 	// whole is closed once the letter is, or its sender has said that it is busy.
-	whole chan struct{}
-	busy  bool
+	whole          chan struct{}
+	busy, strained bool
 }
 
 // OpenMailbox returns one that lasts until ctx ends.
@@ -85,6 +85,9 @@ func (m Method[Req, Rep]) Await(ctx context.Context, box *Mailbox, from peerid.P
 	}
 	select {
 	case <-l.whole:
+		box.e.mu.Lock()
+		box.e.strain.note(box.e.now(), l.strained) // or only the quickest contacts would count, who are the busiest
+		box.e.mu.Unlock()
 		if l.busy {
 			return rep, ErrBusy
 		}
@@ -113,10 +116,8 @@ func (e *Endpoint) receiveLetter(p packet) {
 	}
 	l.postmark, l.busy = f.token, f.typ == frameBusy
 	if l.busy || f.typ == frameReply && l.add(&f) && l.complete() {
+		l.strained = f.has(flagStrained)
 		close(l.whole)
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		e.strain.note(e.now(), f.has(flagStrained)) // or only the quickest contacts would count, who are the busiest
 	}
 }
 
