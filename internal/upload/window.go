@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A link is first taken to carry firstRate bytes a second, at which a usual post goes at once.
-	firstRate = 2_500_000 / 8
+	firstRate, firstRoundTrip = 2_500_000 / 8, 100 * ms
 	// leastRate bounds what peers that delay their answers can do.
 	leastRate = 32_000 / 8
 	// leastQueue is the delay that we may add to our link. On a long one it is half the round trip.
