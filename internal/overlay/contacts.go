@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -179,6 +180,13 @@ func (cs *contacts) thin(size float64) {
 			return
 		}
 	}
+}
+
+// oldest returns up to n contacts that were last checked before some time, the earliest first.
+func (cs *contacts) oldest(n int, before time.Duration) []*contact {
+	old := slices.DeleteFunc(slices.Clone(cs.list), func(c *contact) bool { return c.checkedAt >= before })
+	slices.SortStableFunc(old, func(a, b *contact) int { return cmp.Compare(a.checkedAt, b.checkedAt) })
+	return old[:min(n, len(old))]
 }
 
 // sample returns up to n contacts at random, healthy ones if there are any.

@@ -15,7 +15,7 @@ func (o *Overlay) keepJoined() {
 			return
 		}
 	}
-	o.keepContacts(func() { o.greetSeeds(o.ctx) })
+	o.keepContacts(func() { o.greetSeeds(o.ctx) }, o.rests)
 }
 
 // join makes one attempt to find the network, through the remembered contacts or the seeds.

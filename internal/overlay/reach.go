@@ -102,6 +102,8 @@ func (o *Overlay) keepReachable() {
 		o.mu.Unlock()
 		if !joined {
 			pause = time.Hour // joining wakes us
+		} else if pause <= 0 && o.rests() {
+			pause = upkeepTime
 		} else if pause <= 0 {
 			o.testReach(o.ctx)
 		} else if waiting {
@@ -261,7 +263,7 @@ func (o *Overlay) followVerdict() bool {
 	if v.Stores() != was.Stores() || !o.table.loaded {
 		o.wakeRounds.raise()
 	}
-	r.verdict = verdict(v)
+	r.verdict, o.usedAt = verdict(v), o.clock.Elapsed() // a new verdict is tested again before the peer rests
 	o.tableChanged()
 	o.saveSoon()
 	return true

@@ -19,6 +19,8 @@ type router struct {
 	// host.mu guards these.
 	contacts contacts
 	others   strangers
+	// usedAt is when the peer started, or last looked up a position for a search or a write.
+	usedAt time.Duration
 }
 
 // neighbourhood is all that routing and the services for joiners know of membership. Its methods need host.mu.
@@ -45,7 +47,10 @@ type neighbourhood interface {
 }
 
 func newRouter(h *host, near neighbourhood) *router {
-	return &router{host: h, near: near, wakeUpkeep: newSignal(), others: strangers{distrusted: map[peerid.ID]time.Duration{}}}
+	return &router{
+		host: h, near: near, wakeUpkeep: newSignal(), usedAt: h.clock.Elapsed(),
+		others: strangers{distrusted: map[peerid.ID]time.Duration{}},
+	}
 }
 
 // Rules returns the network's.

@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -12,7 +11,7 @@ import (
 )
 
 const (
-	// upkeepTime is the time between checks of one contact. It sets an idle client's traffic.
+	// upkeepTime is the time between checks of one contact. It sets an idle client's bytes a day.
 	upkeepTime = 8 * time.Second
 	// recheckAfter is the least time between two routine checks of one contact.
 	recheckAfter = time.Minute
@@ -28,16 +27,17 @@ const (
 )
 
 // keepContacts keeps the contacts alive and evenly spread. It calls rejoin while none answers.
-func (rt *router) keepContacts(rejoin func()) {
+// The checks that fall due while the peer rests are made together afterwards, so no token gets older for it.
+func (rt *router) keepContacts(rejoin func(), rests func() bool) {
 	var due time.Duration
 	var filledFor float64 // the size for which the gaps were last tried
-	for quiet := 0; ; {
-		routine := rt.clock.Elapsed() >= due
+	for quiet, checks := 0, 1; rt.ctx.Err() == nil; checks = rt.awaitUpkeep(due, rests) {
+		routine := checks > 0
 		if routine {
 			due = rt.clock.Elapsed() + backoff(time.Second, upkeepTime, quiet)
 			quiet++
 		}
-		checked, online := rt.checkContacts(rt.ctx, routine)
+		checked, online := rt.checkContacts(rt.ctx, checks)
 		if !online && routine {
 			rejoin()
 		} else if routine {
@@ -46,15 +46,26 @@ func (rt *router) keepContacts(rejoin func()) {
 		if online && rt.fillGaps(rt.ctx, routine, &filledFor) || online && checked {
 			rt.wakeUpkeep.raise()
 		}
-		if !sleep(rt.ctx, upkeepPause) || !rt.wakeUpkeep.wait(rt.ctx, due-rt.clock.Elapsed()) {
-			return
-		}
 	}
 }
 
-// checkContacts pings the doubted contacts and, as a routine, the one that we heard from longest
+// awaitUpkeep waits until there is work, and returns how many routine checks are owed by then.
+func (rt *router) awaitUpkeep(due time.Duration, rests func() bool) (checks int) {
+	if !sleep(rt.ctx, upkeepPause) {
+		return 0
+	}
+	for rt.wakeUpkeep.wait(rt.ctx, due-rt.clock.Elapsed()) && rt.clock.Elapsed() >= due {
+		if checks++; !rests() {
+			break
+		}
+		due = rt.clock.Elapsed() + upkeepTime
+	}
+	return checks
+}
+
+// checkContacts pings the doubted contacts and, as a routine, some that we heard from longest
 // ago. It reports whether there were doubts, and whether we seem to be online.
-func (rt *router) checkContacts(ctx context.Context, routine bool) (doubts, online bool) {
+func (rt *router) checkContacts(ctx context.Context, routine int) (doubts, online bool) {
 	began := rt.clock.Elapsed()
 	rt.mu.Lock()
 	var due []*contact
@@ -68,12 +79,10 @@ func (rt *router) checkContacts(ctx context.Context, routine bool) (doubts, onli
 	}
 	due = pick(rt.rng, due, upkeepWidth)
 	doubts = len(due) > 0
-	if routine && len(rt.contacts.list) > 0 {
+	if routine > 0 {
 		rt.contacts.thin(rt.near.size())
-		oldest := slices.MinFunc(rt.contacts.list, func(a, b *contact) int { return cmp.Compare(a.checkedAt, b.checkedAt) })
-		if began-oldest.checkedAt > recheckAfter && !slices.Contains(due, oldest) {
-			due = append(due, oldest)
-		}
+		isDue := func(c *contact) bool { return slices.Contains(due, c) }
+		due = append(due, slices.DeleteFunc(rt.contacts.oldest(routine, began-recheckAfter), isDue)...)
 	}
 	_, member := rt.near.whoAmI()
 	lonely := len(rt.contacts.list) == 0 && !member

@@ -137,6 +137,11 @@ func Resume(v Verdict, addr netip.AddrPort, members int, now time.Duration, luck
 // Verdict is the present one.
 func (j *Judge) Verdict() Verdict { return j.verdict }
 
+// BehindNAT reports whether a stranger was blocked, and nothing has since given reason to expect otherwise.
+func (j *Judge) BehindNAT() bool {
+	return j.verdict == Unreachable && j.blocked && !j.confirming && j.pause > 0
+}
+
 // Addr is the address that the verdict is about.
 func (j *Judge) Addr() netip.AddrPort { return j.addr }
 
