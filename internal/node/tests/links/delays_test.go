@@ -74,6 +74,15 @@ func TestWritesAreSavedAfterAMoveToALongRoundTrip(t *testing.T) {
 	}
 }
 
+func TestASlowPostWhoseClaimOutlivesItsPeriodIsSavedInTime(t *testing.T) {
+	InWorld(t, 8, 1000, func(t *testing.T, w *World) {
+		phone := addPhone(w)
+		setRoundTrip(phone, 3*time.Second)
+		time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(58 * time.Second)))
+		expectPostAndDeleteSaved(t, w, phone)
+	})
+}
+
 func TestADeviceJoinsAndSavesOverALongRoundTrip(t *testing.T) {
 	InWorld(t, 12, 1000, func(t *testing.T, w *World) {
 		phone := w.AddWriter(defaultUpload)
