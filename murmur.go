@@ -30,6 +30,7 @@ import (
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/portmap"
 	"github.com/murmur-search/murmur/internal/quietio"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -50,6 +51,7 @@ type Config struct {
 	// Unanswered, if set, is called once while Start waits, when a new peer has heard from none of Join for 3 s.
 	Unanswered func()
 	// Advertise is the HOST:PORT at which others reach it, if that is not what they see.
+	// Without it, a storing peer that the internet sees behind a router asks that to map its port.
 	Advertise string
 
 	// Rate, such as "30/1m", and Work become the rules of a network that the peer founds.
@@ -91,6 +93,7 @@ func Start(ctx context.Context, cfg Config) (*Peer, error) {
 	}
 	_ = conn.SetReadBuffer(socketBuffer) // a smaller buffer only costs resends
 	inner.Conn = quietio.UDP(conn)
+	inner.MapPort = portmap.Keep
 	inner.SpareSocket = func() (transport.PacketConn, error) {
 		return net.ListenUDP("udp", &net.UDPAddr{IP: listen.IP, Zone: listen.Zone})
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -89,6 +90,8 @@ type user struct {
 	home  string
 	dir   string // $MURMUR_DIR
 	stdin string
+	// through, if set, is a command that runs the others.
+	through []string
 }
 
 func newUser(t *testing.T, dir string) user { return user{t: t, home: t.TempDir(), dir: dir} }
@@ -101,7 +104,8 @@ func (u user) typing(stdin string) user {
 func (u user) command(args ...string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(u.t.Context(), patience)
 	u.t.Cleanup(cancel)
-	cmd := exec.CommandContext(ctx, self, args...)
+	line := slices.Concat(u.through, []string{self}, args)
+	cmd := exec.CommandContext(ctx, line[0], line[1:]...)
 	cmd.Env = append(os.Environ(), "MURMUR_DIR="+u.dir, "MURMUR_TOKEN=")
 	for _, name := range []string{"HOME", "XDG_CONFIG_HOME", "XDG_CACHE_HOME", "AppData", "LocalAppData", "TMPDIR"} {
 		cmd.Env = append(cmd.Env, name+"="+u.home)

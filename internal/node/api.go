@@ -29,6 +29,8 @@ type Config struct {
 	LookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	// SpareSocket opens another port on the same host, from which to test other peers' reachability.
 	SpareSocket func() (transport.PacketConn, error)
+	// MapPort, if set, keeps a port open in the router until ctx ends. A simulation has none, or its own.
+	MapPort func(ctx context.Context, port uint16, log *slog.Logger, mapped func(outer uint16))
 	// Unanswered is called if a new peer has waited a while for Join, and has returned before Start does.
 	Unanswered func()
 

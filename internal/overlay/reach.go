@@ -24,6 +24,8 @@ type reachability struct {
 	advertised []netip.AddrPort
 	test       *reachTest // the one that is running
 	rounds     int
+	// public is the last IPv4 address at which a peer on the internet has seen us.
+	public netip.Addr
 	// outside is where members are said to be, if none has answered as a member since.
 	outside *network.Realm
 	// walled is the private address that a seed of our own realm has named in vain.
@@ -278,6 +280,9 @@ func (o *Overlay) setJudge(j reach.Judge) {
 func (o *Overlay) observe(by peerid.Peer, addr netip.AddrPort) {
 	if !o.dialable(addr) || network.RealmOf(addr) != o.realm() {
 		return
+	}
+	if addr.Addr().Is4() && network.IsPublic(addr.Addr()) && network.IsPublic(by.Addr.Addr()) {
+		o.reach.public = addr.Addr()
 	}
 	if o.reach.Observe(by.ID, addr, o.moves.witnesses <= 1, o.clock.Elapsed()) {
 		o.wakeReach.raise()

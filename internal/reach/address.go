@@ -32,6 +32,15 @@ func (j *Judge) Advertise(addr netip.AddrPort, now time.Duration) bool {
 	return news
 }
 
+// Forward is Advertise for a port that a router has mapped, wherever the peer is seen.
+func (j *Judge) Forward(port uint16, now time.Duration) bool {
+	if seen := j.sighting.addr; seen.IsValid() {
+		j.sighting.addr = netip.AddrPortFrom(seen.Addr(), port)
+		j.sighting.forget(j.addr)
+	}
+	return j.Advertise(netip.AddrPortFrom(netip.Addr{}, port), now)
+}
+
 // Observe notes where a peer saw a request come from. sole says that there is nobody else to ask.
 // It reports whether that has made a round due.
 func (j *Judge) Observe(by peerid.ID, addr netip.AddrPort, sole bool, now time.Duration) (due bool) {
