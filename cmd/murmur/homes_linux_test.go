@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/murmur-search/murmur/internal/api"
 )
 
 // routerRules make a NAT that lets in only replies, and what miniupnpd adds to its chains.
@@ -69,12 +71,16 @@ func addHome(t *testing.T, n int, settings string) (router, device namespace) {
 	return router, device
 }
 
-func TestDevicesBehindRoutersThatMapPortsStore(t *testing.T) {
-	for _, program := range []string{"miniupnpd", "nft", "nsenter"} {
+func needs(t *testing.T, programs ...string) {
+	for _, program := range programs {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skip("needs", program)
 		}
 	}
+}
+
+func TestDevicesBehindRoutersThatMapPortsStore(t *testing.T) {
+	needs(t, "miniupnpd", "nft", "nsenter")
 	if !isolated(t, "198.20.0.1/32") {
 		return
 	}
@@ -105,5 +111,38 @@ func TestDevicesBehindRoutersThatMapPortsStore(t *testing.T) {
 	postAndFind(founder, devices...)
 	for _, stop := range stops[:2] {
 		stop()
+	}
+}
+
+// The narrow hop lies between two routers, which say nothing of the packets that are too large for it.
+func TestPagesCrossAPathWithASmallMTU(t *testing.T) {
+	needs(t, "nft", "nsenter")
+	if !isolated(t, "10.0.0.1/32") {
+		return
+	}
+	const mute = `echo 1 >/proc/sys/net/ipv4/ip_forward
+		echo 'table ip mute { chain out { type filter hook output priority 0; ip protocol icmp drop; }; }' | nft -f -
+		`
+	outer, inner, device := newNamespace(t), newNamespace(t), newNamespace(t)
+	hops := []namespace{namespace(os.Getpid()), outer, inner, device}
+	for i, mtu := range []int{1500, 600, 1500} {
+		hops[i].run(t, `ip link add name inward mtu %[2]d up type veth peer name outward mtu %[2]d netns %[3]d
+			ip address add 10.1.%[1]d.1/24 dev inward; ip route add 10.1.0.0/16 via 10.1.%[1]d.2`, i, mtu, hops[i+1])
+		hops[i+1].run(t, mute+`ip link set lo up; ip link set outward up
+			ip address add 10.1.%[1]d.2/24 dev outward; ip route add default via 10.1.%[1]d.1`, i)
+	}
+	const seed = "10.0.0.1:7000"
+	author := peerOn(t, seed)
+	awaitStoring(author, peerOn(t, "10.0.0.1:7001", "--join", seed), peerOn(t, "10.0.0.1:7002", "--join", seed))
+	const posts = 12
+	for i := range posts {
+		author.run(0, "saved", "post", fmt.Sprint("lighthouse keeper", i))
+	}
+	guest := newUser(t, t.TempDir())
+	guest.through = device.entry()
+	guest.start("node", "--client-only", "--join", seed)
+	guest.awaitOutput("State     ready", "status")
+	if answer := runJSON[api.Answer[api.Post]](guest, "search", "lighthouse"); len(answer.Results) != posts {
+		t.Errorf("%d results", len(answer.Results))
 	}
 }

@@ -97,6 +97,10 @@ func UDP(conn *net.UDPConn) PacketConn {
 	if raw.Control(func(fd uintptr) { local, err = unix.Getsockname(int(fd)) }) != nil || err != nil {
 		return conn
 	}
+	// As on other systems, a router may fragment what is too large for it. Its complaints often never arrive.
+	_ = raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DONT)
+	})
 	_, ipv6 := local.(*unix.SockaddrInet6)
 	quiet := &udpConn{UDPConn: conn, in: receiver(raw), out: datagramSender(raw), ipv6: ipv6}
 	if bound, ok := conn.LocalAddr().(*net.UDPAddr); ok && bound.IP.IsUnspecified() {

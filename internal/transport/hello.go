@@ -56,7 +56,8 @@ func Hello(ctx context.Context, conn PacketConn, addrs ...netip.AddrPort) (Welco
 	}()
 	var sendErr error
 	welcome, err := g.greet(ctx, nil, func(hello []byte, to netip.AddrPort) {
-		if _, err := conn.WriteToUDPAddrPort(hello, to); err != nil {
+		send := func(to netip.AddrPort) (int, error) { return conn.WriteToUDPAddrPort(hello, to) }
+		if err := sendOrTranslate(to, send); err != nil {
 			sendErr = err
 		}
 	})
