@@ -25,6 +25,15 @@ The link's speed was first taken from the bytes that had passed. With a short qu
 
 Silence is no sign of loss, since peers die. So a server says when a resend has begun its exchange.
 
+## The storm
+
+`run storm --mode virtual --peers 400 --for 60s --load 3 --set data=20`, seeds 1 and 2, before and after this and [the waits](links-that-change.md), in ms:
+
+| | Search p50 | Search p99 | Saved p50 | Saved p95 | Flagged |
+|---|---|---|---|---|---|
+| Before | 136, 146 | 344, 377 | 587, 791 | 3,827, 10,809 | 1, 16 |
+| After | 136, 147 | 341, 366 | 589, 790 | 3,036, 10,833 | 0, 13 |
+
 ## A thin downlink
 
 At 64 kbit/s the window saw nothing, because requests are small. The gaps between a page's pieces show it. Flagged searches fell from 4 of 20 to 1, which is the first.
