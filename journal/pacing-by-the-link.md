@@ -25,6 +25,8 @@ The link's speed was first taken from the bytes that had passed. With a short qu
 
 Silence is no sign of loss, since peers die. So a server says when a resend has begun its exchange.
 
+An import still added 1.7 s. Each of its 32 workers first looks for a delete, and searches do not wait for the window. Those looks now take their turns with the live searches, which leaves 0.2 s.
+
 ## The storm
 
 `run storm --mode virtual --peers 400 --for 60s --load 3 --set data=20`, seeds 1 and 2, before and after this and [the waits](links-that-change.md), in ms:

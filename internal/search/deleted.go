@@ -7,6 +7,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
@@ -23,6 +24,7 @@ func (r *Reader) DeletedAt(ctx context.Context, author posting.Key, at time.Time
 	}
 	return func(yield func(posting.ID, error) bool) {
 		for high := top; ; {
+			r.streamPace().pay(ctx, ring.Quorum, api.MaxLimit) // an import makes dozens of these at once
 			within, cancel := r.inTime(ctx, Deadline)
 			s := &scan{Reader: r, home: home, pool: r.newPool(home, everything, low, high), want: api.MaxLimit, proofs: true, giveUp: r.stuckAt(time.Now())}
 			covered := s.run(within)

@@ -5,8 +5,8 @@ import "time"
 const (
 	// thinRate, in bytes a second, takes about a second over the pages of one search.
 	thinRate = 160_000 / 8
-	// thinPieces is more than one server's page, so that the slow link is not that server's.
-	thinPieces = 6
+	// thinPieces is what follows the first of a usual page, so that the slow link is not just one server's.
+	thinPieces = 3
 	// thinSlack is a page at 64 kbit/s.
 	thinSlack = 640 * time.Millisecond
 )

@@ -79,6 +79,27 @@ func TestABurstOfPostsAddsLittleDelayToAnUplink(t *testing.T) {
 	})
 }
 
+func TestTheLooksForDeletesOfAnImportDoNotFloodAnUplink(t *testing.T) {
+	InWorld(t, 12, 1000, func(t *testing.T, w *World) {
+		laptop := addPhone(w)
+		laptop.Host.SetLink(simnet.Link{Delay: 20 * time.Millisecond, UpBitsPerSecond: 1_000_000, Queue: 2 * time.Second})
+		var posting sync.WaitGroup
+		defer posting.Wait()
+		for i, text := range Numbered("post", 30) {
+			draft := api.Draft{Text: text, Time: time.Now().Add(-time.Duration(1+i) * time.Hour), UnlessDeleted: true}
+			posting.Go(func() { Must(laptop.Publish(w.Ctx, draft)) })
+		}
+		var longest time.Duration
+		for range 200 {
+			time.Sleep(25 * time.Millisecond)
+			longest = max(longest, laptop.Host.Backlog())
+		}
+		if t.Log("longest delay:", longest); longest > 350*time.Millisecond {
+			t.Error("that is more than the first window")
+		}
+	})
+}
+
 func TestAThrottledPhoneGetsWholeAnswers(t *testing.T) {
 	InWorld(t, 12, 1000, func(t *testing.T, w *World) {
 		w.PublishMany(25, 0, func(i int) api.Draft {
