@@ -59,6 +59,17 @@ func handoverKeys(in store.Store, s shard.Shard) (keys []shard.Key) {
 	return keys
 }
 
+func recordsAtHome(p *Peer, word string) (records int) {
+	copied, home := p.Disk.Snapshot().Open(), shard.Word(word).Shard.Home
+	defer copied.Close()
+	from, to := shard.KeyAt(home, posting.ID{}), shard.KeyAt(home, shard.Top())
+	Must(0, copied.View(func(tx store.Reader) error {
+		tx.Ascend(store.Postings, from[:], to[:], func(_, _ []byte) bool { records++; return true })
+		return nil
+	}))
+	return records
+}
+
 // flare saves a burst of posts that gets the word lanes, early in one range of them.
 func flare(w *World, writer *Peer, meanwhile func()) []api.Receipt {
 	w.Save(writer, api.Draft{Text: "hello"})

@@ -174,7 +174,7 @@ func TestRecordsThatHaveMovedAreNotFetchedFromAFellowThatStillHasThem(t *testing
 			return api.Draft{Text: "tide", Time: time.Now().Add(-time.Duration(i+1) * time.Hour)}
 		})
 		time.Sleep(3 * time.Minute)
-		surplus := Must(laggard.Status(w.Ctx)).Postings - Must(w.Peers[0].Status(w.Ctx)).Postings
+		surplus := recordsAtHome(laggard, "tide") - recordsAtHome(w.Peers[0], "tide")
 		w.Kill(laggard)
 		fetched.Store(0)
 		w.Start(laggard) // so that all compare with it anew
