@@ -60,7 +60,7 @@ func TestTwoReplicasDieWhileARangeIsMoved(t *testing.T) {
 			return api.Draft{Text: "tide", Time: first.Time.Add(-time.Duration(i+1) * time.Hour)}
 		}
 		// The move begins with the last few hundred, and nothing is dropped before they are over.
-		posts := append(w.PublishAround(home[:2], shard.Capacity+300, 10*time.Millisecond, old), first)
+		posts := append(w.PublishAround(home[:2], shard.SmallCapacity+300, 10*time.Millisecond, old), first)
 		killAfter(w, 0, home[:2])()
 		for _, wait := range []time.Duration{Due, 2 * time.Minute} {
 			time.Sleep(wait)
