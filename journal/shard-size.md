@@ -55,7 +55,8 @@ On both seeds the 100th word's home ran short of upload and got four lanes, so i
 
 **Wrong guess: a home can always take a surge of 500.** We wanted no burst of that size to get lanes. But the 100th word's home had two faulty replicas and 18 searches a second.
 The other three ran short of upload and ignored posts, so they never counted a surge, and saved nothing for half a minute. A flare lost 30% of its first three seconds' posts to retries in the same way.
-So the allowance holds only while there is upload to spare.
+So the allowance holds only while there is upload to spare. Even so, it made 8 to 11% of the posts in a flare's first two seconds take over a second, in four runs of four.
+It is now 100, with which four runs of four stayed under 5%. The other figures here were taken with 500.
 
 **The price.** A weak set now holds up a quarter of a word's posts, not a sixteenth. One did so for nine seconds in the last row. A word of 380 posts a second alone was saved
 as fast on four lanes as on sixteen (p95 1.09 against 1.14 s), and found sooner (p50 178 against 259). A flare of 1,500 on 700 peers fared alike: 13 against 11 of 4,660 searches flagged, and a p95 of 4.9 against 4.7 s.

@@ -29,7 +29,9 @@ func HandoverSchedule(seed uint64) scenario.Settings {
 	s.LongLists, s.LongList, s.Comb = 1, limits.Posts-rng.IntN(10), 12
 
 	hot := scenario.Surge{Term: "#surge1", From: Between(rng, 0, 10*time.Second).Round(time.Second), Searches: 8}
-	hot.Posts = int(max(3*limits.HomeRate/2, limits.HomeRate+limits.Surge/6)) // half of its posts go to lanes
+	if hot.Posts = 60; !s.SmallShards {
+		hot.Posts = 153
+	}
 	blocked := seed%8 == 0
 	if blocked {
 		hot.From = 0 // no fault strikes before the lanes, and the move must not be over by then
