@@ -36,7 +36,8 @@ func postBehindACut(w *World, as func(*Peer) api.Peer, purge func(laptop *Peer))
 	purge(laptop)
 	later := w.Pend(as(phone), api.Draft{Text: "regret nothing", Time: first.Time})
 
-	heal := w.Part(members[:cutoffHolders], slices.Concat(members[cutoffHolders:], []*Peer{phone, laptop}))
+	hidden := append([]*Peer{laptop}, members[:cutoffHolders]...) // the laptop would put its cutoff back
+	heal := w.Part(hidden, append(members[cutoffHolders:], phone))
 	Offline(phone, false)
 	time.Sleep(2 * time.Minute)
 	if receipt := Must(phone.Receipt(w.Ctx, first.ID)); receipt.Held != api.ByFlag {
