@@ -132,7 +132,9 @@ func (p *player) play(line string, words []string) {
 		advice.Shielded = p.has("shielded")
 		advice.StartedMS = uint16(50*btoi(p.has("started")) + 5000*btoi(p.has("stalls")))
 		wall := at.Add(time.Duration(btoi(p.has("later"))-btoi(p.has("earlier"))) * 15 * time.Second)
-		p.step(pageEvent{At: at, Route: &overlay.Route{From: peersIn(words[2])[0], Peers: peersIn(p.words[3]), Note: wire.EncodeNote(advice), Wall: wall}})
+		route := overlay.Route{From: peersIn(words[2])[0], Peers: peersIn(p.words[3]), Wall: wall}
+		route.Note, route.Local = wire.EncodeNote(advice), words[2] == "0"
+		p.step(pageEvent{At: at, Route: &route})
 	default:
 		for _, peer := range peersIn(words[2]) {
 			p.step(pageEvent{At: at, Result: p.result(words[1], peer)})

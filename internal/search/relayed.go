@@ -25,10 +25,10 @@ type counsel struct {
 	cold, shields int
 }
 
-func (c *counsel) note(route overlay.Route, within func(wire.Reach) []peerid.Peer) {
+func (c *counsel) note(route overlay.Route, first bool, within func(wire.Reach) []peerid.Peer) {
 	advice := wire.DecodeNote[wire.Advice](route.Note)
 	if !advice.Relayed() {
-		c.cold++
+		c.cold += 1 + btoi(route.Local && first) // no contact has been asked, so only a rumour says otherwise
 		return
 	}
 	c.shields += btoi(advice.Shielded)
