@@ -64,6 +64,23 @@ Relays had a share of their own, but a request reached it only after it had pass
 **Pages that prove themselves** could once be 6.5 s old if three relays sent them. With 5 s alone, the flags of `crowd` grew as its lanes fell behind. The 5 s allow for a reader whose clock lags by 3 s,
 so the reader now takes the 1.5 s back if neither its contacts nor the relay show such a lag.
 
+**A wrong guess about later pages.** They have no lookup, so a second relay must bear out the time. Asking three for the page emptied the relays' share, and one in eight failed. One now sends it, and two send nothing.
+
+## All together
+
+Single runs in virtual time. None had a silent gap.
+
+| Run | Quorums, with rumours | Votes |
+|---|--:|--:|
+| The flare above: the tag, p50 / p99; flagged | 313 / 1,251; 24% | 111 / 559; 0.3% |
+| The same from its second second on, first pages | | 89 / 282 to 354; none |
+| `storm` on 400 peers at `--load 8`: the tag; with a word | 165 / 480; 188 / 469 | 124 / 364; 186 / 420 |
+| The same: age of the newest result, p99 | 3.0 s | **3.8 s** |
+| `crowd` for 15 s, seed 7, flagged (both stopped before their audits, and the first had the earlier lanes) | 2.5% | 1.1%: 0.5% of first pages and 13% of later ones |
+| `flare` on 600 peers, of a tag that has a page already: 6,000 searches a second for 0.3 s, flagged | 13% | 7% |
+
+In the last row, 1,800 readers want 6 kB each from some 150 relays within a second. That probably exceeds their upload, but it was not traced.
+
 ## What stays
 
 - **The outer tree,** for pages from lanes. Its reason is the contacts' upload, which signatures do not change.
