@@ -30,6 +30,7 @@ const upgradeAdvice = "Upgrade whichever is older. All the peers of a network ne
 
 // Status returns the peer's account of itself.
 func (n *Node) Status(ctx context.Context) (api.Status, error) {
+	n.client.Overlay.Refresh(ctx)
 	o, stats := n.client.Overlay, n.Stats()
 	self, mayStore := o.Self()
 	presence, broken := o.Presence(), n.cfg.Store.Check()

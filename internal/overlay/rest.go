@@ -1,6 +1,10 @@
 package overlay
 
-import "time"
+import (
+	"context"
+	"sync"
+	"time"
+)
 
 // A mobile radio stays awake for about 10 s after each packet. So a peer that stores nothing, and has not been
 // used for idleAfter, is silent for restTime at a time, and catches up on its upkeep in the stirTime between.
@@ -28,4 +32,21 @@ func (o *Overlay) rests() bool {
 	defer o.mu.Unlock()
 	isClient := o.cfg.ClientOnly || o.reach.BehindNAT()
 	return isClient && o.contacts.working() >= minContacts && restLeft(o.clock.Elapsed()-o.usedAt) > 0
+}
+
+// Refresh has a resting peer hear from the network, so that what it reports is no older than idleAfter.
+// It sends nothing for a caller that cannot wait.
+func (o *Overlay) Refresh(ctx context.Context) {
+	if ctx.Err() != nil || o.ep.Unanswered() < idleAfter || !o.rests() {
+		return
+	}
+	o.mu.Lock()
+	contacts := o.contacts.sample(o.rng, minContacts)
+	o.usedAt = o.clock.Elapsed()
+	o.mu.Unlock()
+	var pings sync.WaitGroup
+	for _, p := range contacts {
+		pings.Go(func() { _, _ = o.ping(ctx, p, troubleWait) }) // each reply or silence is noted as any other
+	}
+	pings.Wait()
 }
