@@ -41,6 +41,20 @@ An import still added 1.7 s. Each of its 32 workers first looks for a delete, an
 At 64 kbit/s the window saw nothing, because requests are small. The gaps between a page's pieces show it. Flagged searches fell from 4 of 20 to 1, which is the first.
 A search still draws 22 kB, where one page and four lists of references would do: the records are late, and others are asked for theirs.
 
+## Phones
+
+`run phones --mode virtual --peers 500 --set data=10`, seed 1. Other changes to searches came between the two runs.
+
+| | Before | After | Target |
+|---|--:|--:|--:|
+| Whole answers from a jump to 700 ms on | 87.1% | 96.9% | 99% |
+| Writes saved within 30 s on slow links | 80% | 98.8% | 99% |
+| The same on thin links | 56.8% | 56.8% | 99% |
+| Delay that a burst adds to 1 Mbit/s, p95 | 525 ms | 112 ms | 150 ms |
+| An idle client's longest silence, in a run of 360 s | 7 s | 296 s | 300 s |
+
+The seven slowest posts were those of two reachable peers, probably on thin links.
+
 ## Not done
 
 Answers are not paced. Scaling the budget by the estimate would do that, but only a peer's own calls can raise the estimate, so one false cut would keep a storing peer short for good.
