@@ -1,7 +1,7 @@
 # Writes after a third of a large network is lost
 
 **Problem.** With a third lost at once, 14.5% of ranges have lost five of their nine voters. A post needs some 17 ranges, so 7% of posts are saved until the lost return, are retired, or a day passes.
-The aim was 95% from 15 minutes on. It is missed, and nothing was built for it. All figures here are computed.
+The aim was 95% from 15 minutes on. It is missed, and nothing was built for it. Figures are computed, except in the last section.
 
 **Why it is hard.** The four voters that are left cannot tell five deaths from a cut. They may save only if the five are sure to flag their answers by then, so both must depend on one outside majority.
 
@@ -28,3 +28,19 @@ No flaw in that rule is known. These are open:
 - **A split side saves nothing in a large network.** In the storm, a third lost beside the stalled and the sleepers leaves about 60% answering, so the gates would have to replace the census there too.
 
 It is a second standing for every peer, on which every answer's flag would rest. It needs a model with liars and old disks, and runs of a quarter of an hour on thousands of peers, before it can be called safe.
+
+## Keeping the majority
+
+Once no minority starts over, a split that lasts is fatal to a large network. Its baseline is frozen, and with 20% leaving each hour a side of 60% is a minority within one.
+So a side that has 56% in every census for 18 s now drops the rest at once. This is the standing's state alone, on 300 peers with whole tables and the storm's naps, one run each:
+
+| Lost | Before | After |
+|--:|---|---|
+| 33% | whole | whole |
+| 37% | split for all four minutes | all whole after 90 s |
+| 40% | split for all four minutes | all whole after 90 s |
+
+The price is that it bears under 6% who vote on both sides of a cut, and no longer 12%. Simply being whole at 56% would bear as many, but strikes add up, so lucky samples would in time make both halves of an even cut whole.
+
+On 400 whole peers with tables of about 55, and a third lost, it gained little: a minute after the loss 72% of rounds ended whole, against 51%, and 80% of either a minute later. Shares differ so much between such small tables that whole regions spread anyway.
+Counting the votes of returning sleepers as well showed no gain there, and was left out.

@@ -42,11 +42,12 @@ func (s *State) settleOusting(st *seat, c *Census, motion int) {
 func (s *State) settleLeaving(st *seat, c *Census, motion int, now Time) {
 	agrees := c.agreesTo(motion)
 	votes, total := c.count(func(v *voter) bool { return v.sides() && agrees(v) }), c.largest(agrees)
+	outvoted := !s.Borrows() && !c.quick && 2*votes > total
 	switch {
-	case s.level == Whole && c.passes(agrees):
+	case s.level == Whole && c.passes(agrees), c.exact && outvoted:
 		s.noteLost(st, now)
 		s.drop(st, now)
-	case s.level == Split && !s.Borrows() && st.longGone(now) && !c.quick && 2*votes > total:
+	case s.level == Split && st.longGone(now) && outvoted:
 		s.giveUp(st, now)
 	}
 }
@@ -70,7 +71,8 @@ func (s *State) strikeEvicted(c *Census, now Time) {
 	mayStrike := s.Borrows() || spares(kept, total) || kept == s.live() && s.tableIsEveryone(c)
 	for i := range s.seats {
 		st := &s.seats[i]
-		if st.listed && !st.live && (s.level == Whole && (mayStrike || !st.counts) || st.longGone(now)) {
+		due := s.level == Whole && (mayStrike || !st.counts) || s.isClear(c) || st.longGone(now)
+		if st.listed && !st.live && due {
 			s.strike(st)
 		}
 	}
