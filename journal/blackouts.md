@@ -32,15 +32,15 @@ It is a second standing for every peer, on which every answer's flag would rest.
 ## Keeping the majority
 
 Once no minority starts over, a split that lasts is fatal to a large network. Its baseline is frozen, and with 20% leaving each hour a side of 60% is a minority within one.
-So a side that has 56% in every census for 18 s now drops the rest at once. This is the standing's state alone, on 300 peers with whole tables and the storm's naps, one run each:
+So b2b185ec let a side that has 56% in every census for 18 s drop the rest at once. It was removed, because it halves the liars that are borne and adds a threshold. This is the standing's state alone, on 300 peers with whole tables and the storm's naps, one run each:
 
-| Lost | Before | After |
+| Lost | Without it | With it |
 |--:|---|---|
 | 33% | whole | whole |
 | 37% | split for all four minutes | all whole after 90 s |
 | 40% | split for all four minutes | all whole after 90 s |
 
-The price is that it bears under 6% who vote on both sides of a cut, and no longer 12%. Simply being whole at 56% would bear as many, but strikes add up, so lucky samples would in time make both halves of an even cut whole.
+It bore under 6% who vote on both sides of a cut, against 12%. Simply being whole at 56% would bear as many, but strikes add up, so lucky samples would in time make both halves of an even cut whole.
 
 On 400 whole peers with tables of about 55, and a third lost, it gained little: a minute after the loss 72% of rounds ended whole, against 51%, and 80% of either a minute later. Shares differ so much between such small tables that whole regions spread anyway.
 Counting the votes of returning sleepers as well showed no gain there, and was left out.

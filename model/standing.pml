@@ -37,7 +37,6 @@
 #define RETIRE_THE_DEAD 22
 #define NO_OTHERS_RUN   23
 #define BACKED_KEEPERS  24
-#define CLEAR_MAJORITY  25
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -64,9 +63,6 @@
 #endif
 #ifndef DAYS
 #define DAYS 0      /* 1 lets a day pass at any time, after which a Split bloc gives up on the silent */
-#endif
-#ifndef LARGE
-#define LARGE 0     /* 1 has it give up without the day, by a clear majority */
 #endif
 #ifndef MORTAL
 #define MORTAL 0    /* the blocs that may die, and then be retired by any of the others */
@@ -121,7 +117,6 @@ hidden byte p, q, u, answer, seats, sides[BLOCS], keeps[BLOCS], backed, shorts, 
 
 #define share(votes, total) (100 * weight[votes] >= WHOLE_SHARE * (total))
 #define most(votes, total)  (100 * weight[votes] > (rule(MAJORITY_ONLY) -> 50 : 40) * (total))
-#define outvote(votes, total) (LARGE && rule(CLEAR_MAJORITY) -> 100 * weight[votes] >= 56 * (total) : most(votes, total))
 #define honest(m) (weight[m] - LIARS) /* every group's weight includes the liars' */
 #define me bloc[p]
 #define borrowing (NEWCOMERS | returning)
@@ -220,7 +215,7 @@ inline amend() {
 		agree = (has(me.live, q) -> having(live, q) :
 			answer & ~(having(listed, q) & ~having(struck, q)) & ~promised(q) & ~freshVoters & ~(rule(DURABLE_STRIKES) -> having(unsaved, q) : 0));
 		carried = carried | carries(agree) << q;
-		outvoted = outvoted | (outvote(agree & firm & unstruck & ~returning, weight[me.counts | me.listed & ~agree] + unknown) ||
+		outvoted = outvoted | (most(agree & firm & unstruck & ~returning, weight[me.counts | me.listed & ~agree] + unknown) ||
 			!rule(GIVE_UP_BY_VOTE)) << q
 	}
 	entered = me.live & (me.struck & (rule(RESEAT_BY_VOTE) -> carried : ALL) |

@@ -42,12 +42,11 @@ func (s *State) settleOusting(st *seat, c *Census, motion int) {
 func (s *State) settleLeaving(st *seat, c *Census, motion int, now Time) {
 	agrees := c.agreesTo(motion)
 	votes, total := c.count(func(v *voter) bool { return v.sides() && agrees(v) }), c.largest(agrees)
-	outvoted := !s.Borrows() && !c.quick && 2*votes > total
 	switch {
-	case s.level == Whole && c.passes(agrees), c.exact && outvoted:
+	case s.level == Whole && c.passes(agrees):
 		s.noteLost(st, now)
 		s.drop(st, now)
-	case s.level == Split && st.longGone(now) && outvoted:
+	case s.level == Split && !s.Borrows() && st.longGone(now) && !c.quick && 2*votes > total:
 		s.giveUp(st, now)
 	}
 }
@@ -71,8 +70,7 @@ func (s *State) strikeEvicted(c *Census, now Time) {
 	mayStrike := s.Borrows() || spares(kept, total) || kept == s.live() && s.tableIsEveryone(c)
 	for i := range s.seats {
 		st := &s.seats[i]
-		due := s.level == Whole && (mayStrike || !st.counts) || s.isClear(c) || st.longGone(now)
-		if st.listed && !st.live && due {
+		if st.listed && !st.live && (s.level == Whole && (mayStrike || !st.counts) || st.longGone(now)) {
 			s.strike(st)
 		}
 	}

@@ -131,16 +131,3 @@ func TestAPeerIsNotExactWhileManyVotersTakeTheNetworkForSmall(t *testing.T) {
 		}
 	}
 }
-
-// Naps and departures would wear a frozen baseline down to a minority long before a day has passed.
-func TestOnlyAClearMajorityOfALargeNetworkDropsTheRestAtOnce(t *testing.T) {
-	for percent, want := range map[int]Level{52: Split, 59: Whole} {
-		w := grownWorld(t, 100)
-		for _, p := range w.peers {
-			p.exactUntil = w.now.Elapsed + LongAway
-		}
-		nap(w.peers[percent:], true)
-		w.run(90 * time.Second)
-		w.expect(want, w.peers[:percent]...)
-	}
-}

@@ -4,8 +4,6 @@ package standing
 // what liars, copies, old disks and the errors of a sample have to make up before an answer can be wrong.
 const (
 	wholeShare = 62
-	// clearShare lets a side of a large network drop the rest without waiting for a day.
-	clearShare = 56
 	// ampleShare leaves no majority to the rest, even if they have dropped half of the baseline.
 	ampleShare = 75
 	// manyShare is more voters than liars are taken to be.
