@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 const (
@@ -40,6 +42,8 @@ type contact struct {
 	busyUntil  time.Duration // it refused a lookup, and is asked last until then
 	amongst    float32       // the size of the network when it was chosen
 	state      health
+	// token proves our address to it. The transport would forget that long before we next ask.
+	token transport.Token
 }
 
 // counts reports whether the contact does its job in a network of the given size.
@@ -176,6 +180,13 @@ func (cs *contacts) thin(size float64) {
 			return
 		}
 	}
+}
+
+// oldest returns up to n contacts that were last checked before some time, the earliest first.
+func (cs *contacts) oldest(n int, before time.Duration) []*contact {
+	old := slices.DeleteFunc(slices.Clone(cs.list), func(c *contact) bool { return c.checkedAt >= before })
+	slices.SortStableFunc(old, func(a, b *contact) int { return cmp.Compare(a.checkedAt, b.checkedAt) })
+	return old[:min(n, len(old))]
 }
 
 // sample returns up to n contacts at random, healthy ones if there are any.

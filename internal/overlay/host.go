@@ -61,7 +61,8 @@ func (h *host) dialable(addr netip.AddrPort) bool {
 
 // patience is how long to wait for a reply, resends included, before moving on.
 func (h *host) patience() time.Duration {
-	return min(max(5*h.ep.TypicalRTT(), time.Second), 3*time.Second)
+	rtt := h.ep.TypicalRTT()
+	return max(min(5*rtt, 3*time.Second), time.Second, rtt*4/3)
 }
 
 // grace is the time in which nearly every running peer answers.

@@ -96,7 +96,10 @@ func TestAPageGivesEverythingThatMattersDownToItsFloor(t *testing.T) {
 			}
 		}
 		ids := slices.SortedFunc(maps.Keys(records), posting.ID.Compare)
-		for range 100 {
+		for i := range 200 {
+			if i == 100 {
+				sieveAll(st)
+			}
 			low, newest := rng.IntN(len(ids)), records[ids[len(ids)-1]]
 			read := wire.Read{
 				Shard: storm, Filter: shard.Filter{Mode: shard.Query, Text: []string{"storm", "storm rain", "storm -rain", "storm snow"}[rng.IntN(4)]},
@@ -117,6 +120,11 @@ func TestAPageGivesEverythingThatMattersDownToItsFloor(t *testing.T) {
 	}
 }
 
+func impliesMark(page wire.Page, id posting.ID) bool {
+	handed := func(h shard.Handover) bool { return h.Range.Contains(id.Order()) }
+	return page.Unmarked && !slices.ContainsFunc(page.Handovers, handed)
+}
+
 // checkRecords compares a page with a look at every record.
 func checkRecords(t *testing.T, read wire.Read, page wire.Page, records map[posting.ID]*posting.Record) {
 	matcher, matches, shadows, size := must(read.Filter.Compile()), 0, 0, 0
@@ -131,7 +139,9 @@ func checkRecords(t *testing.T, read wire.Read, page wire.Page, records map[post
 		}
 		switch {
 		case r.Kind == posting.Tombstone:
-			if shadows++; !given && (read.Proofs || !slices.Contains(page.Marks, wire.MarkOf(id))) {
+			if given || !read.Proofs && slices.Contains(page.Marks, wire.MarkOf(id)) {
+				shadows++
+			} else if read.Proofs || !impliesMark(page, id) {
 				t.Fatalf("%+v: a tombstone is left out", read)
 			}
 		case matcher.Match(r):
@@ -173,13 +183,14 @@ func TestPagingReachesEveryHandoverOfALongList(t *testing.T) {
 func TestContentsAreHandedOverExactlyWhereAHandoverCoversThem(t *testing.T) {
 	for seed := range uint64(10) {
 		r := &Replica{Config: Config{Store: storeOf(t, randomShard(rand.New(rand.NewPCG(seed, 2)), 400, 0.1))}}
-		own, handed := must(newHandoverKeeper(r).contentsOf(storm)).Part()
-		if len(own) == 0 || len(handed) == 0 || !slices.IsSorted(own) {
-			t.Fatalf("seed %d: %d own records and %d handed over", seed, len(own), len(handed))
+		k := newHandoverKeeper(r)
+		all := k.handedOver(storm, []shard.Handover{{}}, shard.Top(), drainSlice)
+		handed := k.handedOver(storm, k.handoversOf(storm), shard.Top(), drainSlice)
+		if len(handed) == 0 || len(handed) == len(all) {
+			t.Fatalf("seed %d: %d of %d records are handed over", seed, len(handed), len(all))
 		}
-		covered := func(order uint64) bool { return len(r.handoversAt(storm, order)) > 0 }
-		kept := func(id posting.ID) bool { return !covered(id.Order()) }
-		if slices.ContainsFunc(own, covered) || slices.ContainsFunc(handed, kept) {
+		kept := func(record *posting.Record) bool { return len(r.handoversAt(storm, record.ID.Order())) == 0 }
+		if !slices.EqualFunc(slices.DeleteFunc(all, kept), handed, func(a, b *posting.Record) bool { return a.ID == b.ID }) {
 			t.Fatalf("seed %d: draining and redirecting disagree about a record", seed)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -42,6 +43,8 @@ type Reader struct {
 	Config
 	// Sample estimates how common terms are.
 	Sample Sample
+	// Rumours are of the queries that have the largest crowds.
+	Rumours hot.Rumours
 
 	relayed  recall
 	authors  *lru.Cache[posting.AuthorTag, posting.Key]
@@ -66,6 +69,7 @@ func New(cfg Config) *Reader {
 	r.authors, _ = lru.New[posting.AuthorTag, posting.Key](knownAuthors) // fails only for a size below 1
 	r.followed, _ = lru.New[ring.Position, rememberedRoutes](followedKept)
 	r.relayed.served, _ = lru.New[hotQuery, servedBy](maxRecalled)
+	r.relayed.holders, _ = lru.New[shard.Shard, heldBy](maxRecalled)
 	r.streamPace = sync.OnceValue(func() *streamPace { return newStreamPace(r.Endpoint.Budget()) })
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r

@@ -60,6 +60,12 @@ func (e *Endpoint) payAndFlush(x *exchange, pieces pieceSet) burst {
 
 // withToken makes room in f for a token, if the caller wants one or will need one to get the rest.
 func (x *exchange) withToken(f frame) frame {
+	if x.addressee != nil {
+		if f.size > pieceBytes {
+			f.setToken(x.postmark)
+		}
+		return f
+	}
 	needed := f.typ == frameStatus || f.size > pieceBytes
 	if x.wantToken && (f.typ == frameReply || !x.proven) || needed && !x.proven {
 		f.flags |= flagToken
@@ -142,11 +148,14 @@ func (e *Endpoint) signal(x *exchange, f frame) burst {
 
 func (e *Endpoint) stamp(x *exchange, f *frame) {
 	now := e.now()
-	if f.has(flagToken) {
-		f.setToken(e.tokens.issue(peerid.Peer{ID: x.key.sender, Addr: x.addr}, now))
+	if f.has(flagToken) && x.addressee == nil {
+		f.setToken(e.tokens.Issue(peerid.Peer{ID: x.key.sender, Addr: x.addr}, e.clock()))
 	}
 	if e.outflow.Strained(now) {
 		f.flags |= flagStrained
+	}
+	if x.missed {
+		f.flags |= flagMissed
 	}
 	if x.startedAt != 0 && now-x.startedAt <= timelyHandler {
 		f.flags |= flagTimely
@@ -166,5 +175,9 @@ func (e *Endpoint) add(x *exchange, b *burst, f frame) bool {
 }
 
 func (x *exchange) burst() burst {
-	return burst{local: x.local, to: x.addr, peer: x.peer, kind: kindAnswer, call: x.key.call, code: x.code, class: x.class}
+	b := burst{local: x.local, to: x.addr, peer: x.peer, kind: kindAnswer, call: x.key.call, code: x.code, class: x.class}
+	if x.addressee != nil {
+		b.peer, b.kind, b.call = x.addressee, kindLetter, uint64(x.box)
+	}
+	return b
 }

@@ -27,8 +27,8 @@ type session struct {
 	answeredAt time.Duration // zero if it has never answered
 	shortUntil time.Duration // its last answer was flagged, and is believed until then
 	rtt        rttEstimate
-	token      token
-	tokenAt    time.Duration // zero without a token
+	token      Token
+	tokenAt    time.Duration // when it came, or zero if the caller has kept it
 	skewMS     int64         // what it has told us to add to our time
 	bulkWindow int           // zero until a Repair call has ended
 
