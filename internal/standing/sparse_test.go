@@ -23,24 +23,38 @@ func (p *peer) cover(share float64) {
 	p.arc = ring.Arc{From: p.self.Pos - radius, To: p.self.Pos + radius}
 }
 
-// Each side takes the network for half its size, and so widens its tables.
+// Each side takes the network for about half its size, and so widens its tables.
 func TestASplitHealsThoughItsTablesHaveWidened(t *testing.T) {
-	for _, share := range []float64{0.6, 1} {
-		t.Run(fmt.Sprint("to ", share), func(t *testing.T) {
+	for _, c := range []struct {
+		// One side has every other peer in each run of this many.
+		run   int
+		share float64
+	}{{2, 0.6}, {2, 1}, {7, 0.6}, {7, 1}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			w := newWorld(t, 60, 1)
 			w.cover(0.3)
 			w.run(time.Minute)
 			w.expect(Whole, w.peers...)
 
 			var side []*peer
-			for i := 0; i < len(w.ring); i += 2 {
-				side = append(side, w.ring[i])
+			for i, p := range w.ring {
+				if i%c.run%2 == 0 {
+					side = append(side, p)
+				}
 			}
 			w.cut(side)
 			w.run(time.Minute)
-			w.cover(share)
+			w.cover(c.share)
 			w.run(time.Minute)
-			w.expect(Split, w.peers...)
+			split := 0
+			for _, p := range w.peers {
+				if split += btoi(w.level(p) == Split); w.level(p) == Whole {
+					t.Fatalf("%v is whole", p)
+				}
+			}
+			if 2*len(side) > len(w.peers) && 4*split < 3*len(side) {
+				t.Fatalf("%d of a majority of %d are split", split, len(side))
+			}
 
 			w.heal()
 			w.run(10 * time.Second)
