@@ -111,7 +111,7 @@ func (o *Overlay) serveWord(peerid.Peer, Empty) (WordReply, error) {
 	defer o.mu.Unlock()
 	reply := WordReply{Status: o.status()}
 	if o.storing() {
-		reply.Word = new(o.baseline().Word())
+		reply.Word = new(o.baseline().Word(o.now()))
 	}
 	return reply, nil
 }

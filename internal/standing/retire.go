@@ -103,16 +103,21 @@ type Word struct {
 	// Arc is its table's. It has no say on members beyond that.
 	Arc      ring.Arc `cbor:"2,keyasint,omitzero"`
 	Borrowed bool     `cbor:"3,keyasint,omitzero"`
+	// Complete says that it names some members, and misses no others.
+	Complete bool `cbor:"4,keyasint,omitzero"`
 }
 
 // Word returns this peer's.
-func (s *State) Word() Word {
-	word := Word{Arc: s.arc, Borrowed: s.Borrows()}
+func (s *State) Word(now Time) Word {
+	word, misses := Word{Arc: s.arc, Borrowed: s.Borrows()}, false
 	for i := range s.seats {
-		if s.seats[i].forGood {
-			word.Gone = append(word.Gone, s.seats[i].ID)
+		if st := &s.seats[i]; st.forGood {
+			word.Gone = append(word.Gone, st.ID)
+		} else if st.ID != s.self.ID && !st.isActive(now) {
+			misses = true
 		}
 	}
+	word.Complete = len(word.Gone) > 0 && !misses
 	return word
 }
 
@@ -199,7 +204,7 @@ func (s *State) tallyWords(words map[peerid.ID]Word, now Time) wordTally {
 			t.silent++
 		}
 	}
-	t.words = append(t.words, s.Word())
+	t.words = append(t.words, s.Word(now))
 	for _, word := range t.words {
 		once := map[peerid.ID]bool{}
 		for _, id := range word.Gone {
@@ -214,7 +219,9 @@ func (s *State) tallyWords(words map[peerid.ID]Word, now Time) wordTally {
 func (t *wordTally) carries(st *seat, against int) bool {
 	voters := against
 	for _, word := range t.words {
-		voters += btoi(word.Arc.Contains(st.Pos) || slices.Contains(word.Gone, st.ID))
+		// One that joined after the member left cannot name it, and leaves it to this peer's operator.
+		abstains := !word.Arc.Contains(st.Pos) || word.Complete && st.forGood
+		voters += btoi(!abstains || slices.Contains(word.Gone, st.ID))
 	}
 	return 2*t.named[st.ID] > voters
 }

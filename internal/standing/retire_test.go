@@ -90,3 +90,15 @@ func TestOnlyOneOfAPairTakesTheOthersLeave(t *testing.T) {
 	w.expect(CutOff, first)
 	w.expect(Whole, second)
 }
+
+func TestSurvivorsNeedNoWordOnAMemberThatTheyNeverKnew(t *testing.T) {
+	w, survivors, dead := loseMost(t, 4)
+	for _, p := range survivors[1:] {
+		w.evict(p, dead[0])
+		p.seats = slices.DeleteFunc(p.seats, func(st seat) bool { return st.ID == dead[0].self.ID })
+	}
+	makeReturning(survivors[1:])
+	tell(survivors, dead)
+	w.run(time.Minute)
+	w.expect(Whole, survivors...)
+}
