@@ -104,7 +104,16 @@ func (s Set) Same(other Set) bool {
 func (s Set) sameReplicas(other Set) bool { return s.Replicas().sameMembers(other.Replicas()) }
 
 func (s Set) sameMembers(other Set) bool {
-	return len(s) == len(other) && (slices.Equal(s, other) || s.within(other) && other.within(s))
+	return len(s) == len(other) && s.checksum() == other.checksum() &&
+		(slices.Equal(s, other) || s.within(other) && other.within(s))
+}
+
+// checksum tells nearly all sets apart in one pass, whatever their order.
+func (s Set) checksum() (sum uint64) {
+	for i := range s {
+		sum += binary.BigEndian.Uint64(s[i].ID[:])
+	}
+	return sum
 }
 
 func (s Set) within(other Set) bool {
