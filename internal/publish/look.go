@@ -66,7 +66,7 @@ func (k *checker) lookAtAll(ctx context.Context, record *posting.Record, plan *r
 	return findings
 }
 
-// replicasOf has one contact name those of a site. It has not vouched for that, if others answer.
+// replicasOf has one contact name those of a site. It has not vouched for that, unless all have.
 func (k *checker) replicasOf(ctx context.Context, site recheck.Site) lease.Set {
 	ctx, cancel := k.publisher.ForRound(ctx)
 	defer cancel()
