@@ -18,11 +18,18 @@ All figures are single runs in virtual time, which leaves computing out. Waits a
 | 300,000 | 1,750, 57% not whole | 405 / 715 |
 | Fullest store against the mean | 1.88 | 1.96 |
 
+Repair does not suffer. On 50 peers with four lists of 65,000 and eight departures, five copies were back in 21.8 s against 26.8, for 0.97 against 0.90 times the bytes lost.
+The fullest store was 3.1 against 2.0 times the mean of 22 MB.
+
 Profiles stay at 4,096, since a search for people ranks a whole shard. Three things had assumed a small one:
 
 - Every 64th write listed the shard to see whether it was full. Its summary now gives the count.
 - The drain held all that it moved in memory, and rested 10 s after each pass. It now takes slices of 2,048, and drops them in the background.
 - The reader took a child for 1,400 posts. It now judges by the shards that it has read, since those of earlier releases stay small.
+
+A fourth showed only in a hand-over schedule at the real size. A standby had copied a range of 17,000 while it was being drained. The replicas remembered only the last 8,192 that they had
+dropped, fetched the rest back, and lost their leases meanwhile. Copies move ten times as fast as a drain, so the posts then went round the holders for over a minute.
+Remembering a whole range would take 4 MB, for the hour that a stand-in keeps its copy. Instead a replica with a whole lease copies nothing of a handed-over range by comparison.
 
 Tests would take sixteen times as long to fill a shard, so a network's rules can keep the old sizes. No command sets that.
 
@@ -37,7 +44,14 @@ Tests would take sixteen times as long to fill a shard, so a network's rules can
 | The same with 2, 4, 8… lanes of 95 | 372 / 1,074 | 623 / 1,720 | 0%, 75% | 15 s |
 | **70; 120, and only 30 beyond half of that once upload is short** | 301 / 630 | 318 / 805 | 0%, 11% | 3.3 s |
 
-The last row also has later changes to the rest of the peer.
+The last row also has later changes to the rest of the peer. Seed 2 was then run with nothing else changed:
+
+| Seed 2 | Pair, 30th word | Pair, 100th word | Not whole | Saved, p95 |
+|---|--:|--:|--:|--:|
+| Before | 540 / 1,751 | 303 / infinite | 2.9%, 1.8% | 1.25 s |
+| After | 261 / 567 | 301 / 1,213 | 0%, 0.9% | 1.03 s |
+
+On both seeds the 100th word's home ran short of upload and got four lanes, so its pairs gained nothing. A full-size network will thus have more than the 280 lanes that we aimed at, by our estimate some 700.
 
 **Wrong guess: a home can always take a surge of 500.** We wanted no burst of that size to get lanes. But the 100th word's home had two faulty replicas and 18 searches a second.
 The other three ran short of upload and ignored posts, so they never counted a surge, and saved nothing for half a minute. A flare lost 30% of its first three seconds' posts to retries in the same way.
