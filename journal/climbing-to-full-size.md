@@ -32,3 +32,15 @@ What fails first at 12,000 searches a second for one tag, which no smaller netwo
 Since that run, shards hold 65,536 posts with a quarter as many lanes, holders sign the pages that relays pass on, and gates' lists keep members that nap.
 
 **Questions.** Does the audit pass? Is the flare's onset whole, as it now is on 900 peers? Can a home bear 70 posts a second, and a lane 120, when every writer is a stranger?
+
+**Answers,** at 366f5390 with seed 9003. It was valid in every stage, slowed 7.3 times, and took 15 minutes and 51 core-hours. **It failed again.**
+
+- The onset is whole: 0.6% flagged in its first second. Searches took 134 / 576 ms and 42 kB, with 0.62% flagged. Before the event they took 142 / 400.
+- Homes and lanes do not bear those rates. Posts took 971 ms at the median and 27 s at the p95, though they cost 160 kB. The terms that held them up were "a", "the", "to", "my" and "at", several with every replica awake. 28 writes were pending in the audit, 23 of them for "we".
+- 20 flagged answers of the audit lacked a post. Those that we read were for the commonest words, in its first 0.1 s.
+- One answer of the audit showed four deleted posts. Three of its five responders were hostile.
+- 22 answers had a silent gap, within the allowance. Those that we read were all for one prefix, for which only three hostile replicas had answered.
+
+## 100,000 peers with half those rates
+
+**Question.** With a home of 40 posts a second and lanes of 60, are posts saved as soon as in the first run, and do searches keep their gain? No smaller network has so many strangers write to one word. The seed is the same.
