@@ -79,6 +79,8 @@ Single runs in virtual time. None had a silent gap.
 | `crowd` for 15 s, seed 7, flagged (both stopped before their audits, and the first had the earlier lanes) | 2.5% | 1.1%: 0.5% of first pages and 13% of later ones |
 | `flare` on 600 peers, of a tag that has a page already: 6,000 searches a second for 0.3 s, flagged | 13% | 7% |
 
+On later code that age was 3.3 s. Standbys get posts late, so roots were made to wait for the replicas' votes and prefer them. It stayed at 3.3 s, and that was dropped.
+
 In the last row, 1,800 readers want 6 kB each from some 150 relays within a second. That probably exceeds their upload, but it was not traced.
 
 ## What stays
