@@ -83,6 +83,21 @@ On later code that age was 3.3 s. Standbys get posts late, so roots were made to
 
 In the last row, 1,800 readers want 6 kB each from some 150 relays within a second. That probably exceeds their upload, but it was not traced.
 
+## On 100,000 peers
+
+One run each of the storm with `event=absolute`. The second also had larger shards, fewer lanes and other changes.
+
+| p50 / p99, ms; flagged | Quorums, with rumours | Votes |
+|---|--:|--:|
+| The tag's first pages | 103 / 1,251; 9.0% | 96 / 509; 0.38% |
+| Its later pages | 98 / 1,450; 15.5% | 92 / 608; 0.43% |
+| The tag with a word | 181 / 1,684 | 158 / 1,450 |
+| All searches of the event's first second | 367 / 1,254; 44% | 175 / 675; 0.6% |
+| Age of the tag's newest result, p99 | 4.1 s | 4.1 s |
+| Silent gaps, in 722,000 searches of all kinds | 1 | **7** |
+
+Not traced: those gaps, two bursts of flags 15 and 21 s into the event, and the 1.8% of searches for the tag with a word that are flagged. The slowest of those had read the tag's lanes, and had no answer from the word's home.
+
 ## What stays
 
 - **The outer tree,** for pages from lanes. Its reason is the contacts' upload, which signatures do not change.
