@@ -24,6 +24,7 @@ All runs below are in virtual time, one a seed. A probe looked at 6,000 points o
 
 That storm does not tell seven from nine. The last column does, since four neighbours fell asleep together there.
 A simulation of naps with 0.8% silent liars held 0.3% of posts for over 30 s with seven, and 0.03% with nine. The target is 0.1%, so nine it is.
+With nine, three minutes on 2,000 peers (seed 21, `data=5`) saved 99.9% of 4,345 posts within 10.9 s, and stopped no range for 10 s.
 
 ## The range that stayed stuck
 
@@ -39,6 +40,12 @@ Three minutes in, four of their honest neighbours fall asleep. Four things then 
 
 Sets that were passed over must still be closed at one moment, and every voter lists each set that it named meanwhile. Beside three liars each takes four of six honest voters.
 Remembering closures would cure that, but needs rules that the model lacks. Counting a second liar's vote was rejected: two groups of three honest voters could then each go on.
+
+## Sleepers that wake together
+
+On 100,000 peers some ranges stopped for 25 to 30 s when all sleepers woke at once. Six of ten neighbours waking together stopped none of twelve small networks for over 1 s.
+`storm --peers 300 --for 20s --seed 2 --load 0.3 --set sleepers=40% --set event=none` did stop one for 28 s. Some twenty returners, who need no turns, came before its old voters,
+and those no longer reported on it, probably because it had left their small tables. Tables are far wider at 100,000, so the cause there is still unknown.
 
 ## Sets that stayed proposed
 
