@@ -38,6 +38,7 @@ Three minutes in, four of their honest neighbours fall asleep. Four things then 
 4. **Stand-ins forgot.** This showed only once the others were mended. The sleepers' return pushed their stand-ins out, who dropped the stretch two minutes later.
    Sets with those voters could then never be closed. Now they forget only when three replicas say that they have gone on.
 
+With all four mended, the first ten minutes at a fifth of the load stopped ranges there for up to 245 s, and all had recovered by 8.5 minutes.
 Sets that were passed over must still be closed at one moment, and every voter lists each set that it named meanwhile. Beside three liars each takes four of six honest voters.
 Remembering closures would cure that, but needs rules that the model lacks. Counting a second liar's vote was rejected: two groups of three honest voters could then each go on.
 
