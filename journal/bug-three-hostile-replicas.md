@@ -13,3 +13,5 @@ one case is to let one peer have four honest ones banned in the other. With thre
 would save posts under a set that may have been retired, which loses them.
 
 **Expected to fail.** `TestKnownBugThreeReplicasHidePosts`, `TestKnownBugThreeReplicasShowADeletedPost` and `TestKnownBugReplicasThatSignExcusesKeepAWordPending`.
+
+**A part that could be fixed.** On 100,000 peers, three showed deleted posts although two honest replicas had answered. Any three pages without a mark overruled the others, to spare a round trip after one liar's false mark. It now takes four, as it does to hide a post.

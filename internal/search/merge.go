@@ -100,10 +100,10 @@ func (g *gather) merge() gathered {
 			got.flaw = max(got.flaw, f)
 		}
 	}
-	// A quorum that marks no result shows that nothing due supersedes one, whatever the others say.
+	// Four pages that mark no result overrule those that do. Three may have agreed to show a deleted post.
 	if marking := g.marksResult(got.marks); marking != nil {
 		unmarked := without(pages, marking)
-		if rest := g.mergePages(unmarked, pages); rest.flaw == flawless {
+		if rest := g.mergePages(unmarked, pages); rest.flaw == flawless && len(unmarked) > ring.Quorum {
 			got = rest
 		} else {
 			has(contested, len(pages)-len(unmarked) == 1)
