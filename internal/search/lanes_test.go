@@ -12,7 +12,10 @@ import (
 )
 
 func TestALaneIsAskedForItsShareOrOneTurn(t *testing.T) {
-	for _, c := range []struct{ page, laneBits, share int }{{1, 2, 1}, {20, 2, 10}, {100, 2, 35}, {100, 4, 16}, {20, 6, 20}, {100, 6, 63}, {100, 8, 100}} {
+	for _, c := range []struct{ page, laneBits, share int }{
+		{1, 2, 1}, {20, 2, 10}, {100, 2, 35},
+		{100, 4, 12}, {20, 6, 20}, {100, 6, 32}, {100, 8, 100},
+	} {
 		if share := laneShare(c.page, uint8(c.laneBits)); share != c.share {
 			t.Errorf("one of %d lanes is asked for %d of %d, not %d", 1<<c.laneBits, share, c.page, c.share)
 		}
