@@ -134,6 +134,7 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(200, "GET", "/v1/pending", "")
 	call(200, "DELETE", "/v1/pending/"+id, "")
 	call(404, "DELETE", "/v1/pending/"+id, "")
+	call(404, "POST", "/v1/pending/"+id+"/confirm", "")
 	call(200, "POST", "/v1/network/event", "")
 	call(200, "GET", "/v1/network", "")
 

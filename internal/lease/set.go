@@ -82,7 +82,12 @@ func (s Set) Name() Name {
 
 // Rank returns a peer's index in the set, or -1.
 func (s Set) Rank(id peerid.ID) int {
-	return slices.IndexFunc(s, func(p peerid.Peer) bool { return p.ID == id })
+	for i := range s { // slices.IndexFunc would copy each peer
+		if s[i].ID == id {
+			return i
+		}
+	}
+	return -1
 }
 
 // Has reports whether a peer is in the set.
@@ -99,7 +104,16 @@ func (s Set) Same(other Set) bool {
 func (s Set) sameReplicas(other Set) bool { return s.Replicas().sameMembers(other.Replicas()) }
 
 func (s Set) sameMembers(other Set) bool {
-	return len(s) == len(other) && (slices.Equal(s, other) || s.within(other) && other.within(s))
+	return len(s) == len(other) && s.checksum() == other.checksum() &&
+		(slices.Equal(s, other) || s.within(other) && other.within(s))
+}
+
+// checksum tells nearly all sets apart in one pass, whatever their order.
+func (s Set) checksum() (sum uint64) {
+	for i := range s {
+		sum += binary.BigEndian.Uint64(s[i].ID[:])
+	}
+	return sum
 }
 
 func (s Set) within(other Set) bool {

@@ -49,6 +49,8 @@ const (
 	Endorse  uint8 = 60
 	Sealed   uint8 = 61
 	Lend     uint8 = 64
+	Ahead    uint8 = 70
+	Vote     uint8 = 80
 )
 
 // names does not compile if two methods share a code.
@@ -93,6 +95,8 @@ var names = [256]string{
 	Endorse:  "endorse",
 	Sealed:   "sealed",
 	Lend:     "lend",
+	Ahead:    "ahead",
+	Vote:     "vote",
 }
 
 // Name returns a method's name, for reports.

@@ -19,6 +19,8 @@ type router struct {
 	// host.mu guards these.
 	contacts contacts
 	others   strangers
+	// usedAt is when the peer started, or last looked up a position for a search or a write.
+	usedAt time.Duration
 }
 
 // neighbourhood is all that routing and the services for joiners know of membership. Its methods need host.mu.
@@ -45,11 +47,24 @@ type neighbourhood interface {
 }
 
 func newRouter(h *host, near neighbourhood) *router {
-	return &router{host: h, near: near, wakeUpkeep: newSignal(), others: strangers{distrusted: map[peerid.ID]time.Duration{}}}
+	return &router{
+		host: h, near: near, wakeUpkeep: newSignal(), usedAt: h.clock.Elapsed(),
+		others: strangers{distrusted: map[peerid.ID]time.Duration{}},
+	}
 }
 
 // Rules returns the network's.
 func (rt *router) Rules() network.Rules { return rt.cfg.Rules }
+
+// withContact calls f if the peer is one.
+func (rt *router) withContact(p peerid.Peer, f func(*contact)) {
+	m := rt.place(p)
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	if c := rt.contacts.find(m); c != nil {
+		f(c)
+	}
+}
 
 func (rt *router) ping(ctx context.Context, p peerid.Peer, limit time.Duration) (Status, error) {
 	return ask(ctx, rt, PingMethod, p, Empty{}, limit)

@@ -6,14 +6,13 @@ import (
 
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/search"
 )
 
 const (
 	// Pages that come within oneWave of each other are of the same tick.
 	oneWave = hot.Tick / 2
 	// A page has a say in a relay's only while it will prove itself for leastLife more: through this tick, and a late next one.
-	leastLife = 2 * hot.Tick
+	leastLife = 2*hot.Tick + hot.SpareLag
 )
 
 // confluence makes one page a tick of those that a relay's two parents send. Each parent that keeps time has an equal say.
@@ -60,7 +59,7 @@ func (c *confluence) next(now, networkNow time.Time) (page *relayPage, wait time
 // mix merges two pages that prove themselves. It begins midway between them, so that what one parent alone
 // has added is halved at each level, and gives half of the first page at most to such posts.
 func mix(a, b *relayPage, now, networkNow time.Time) *relayPage {
-	shadows := newestFirst(a.Shadows, b.Shadows)
+	shadows := newestFirst(a.Tombstones, b.Tombstones)
 	surplus := len(newestFirst(a.firstPage(), b.firstPage())) - hot.UsualPage
 	var matches []*posting.Record
 	var onlyA, onlyB int
@@ -75,12 +74,10 @@ func mix(a, b *relayPage, now, networkNow time.Time) *relayPage {
 			matches, *only = append(matches, record), *only+1
 		}
 	}
-	page := &relayPage{Report: search.Report{Progressed: true, Finished: true, Shadows: shadows, Responders: a.Responders}, fetched: now}
+	page := &relayPage{Page: hot.Page{Tombstones: shadows, Responders: a.Responders}, fetched: now}
 	if page.Matches = matches[:min(len(matches), max(len(a.Matches), len(b.Matches)))]; page.lifeLeft(networkNow) <= 0 {
 		return nil
 	}
-	page.Floor = page.Matches[len(page.Matches)-1].ID
-	page.AsOf = hot.BeforeAnyFrom(page.Floor, now, networkNow)
 	return page
 }
 

@@ -55,12 +55,19 @@ type exchange struct {
 	handler  handler
 	window   int
 	parity   bool
+	// addressee, if set, gets the reply as a letter for its box.
+	addressee   *session
+	box         Box
+	postmark    Token
+	addresseeAt netip.AddrPort
+	earned      int
 
 	local     netip.Addr
 	addr      netip.AddrPort
 	proven    bool
 	credit    int // bytes that addr may still be sent while it is unproven
 	wantToken bool
+	missed    bool          // a resend began it
 	startedAt time.Duration // zero unless the caller's first transmission began it
 
 	request  assembly

@@ -40,9 +40,9 @@ func liesForTwo() []routeLie {
 			all := c.accomplices(c.request.Pos, 1)
 			reply.Peers, advice.Relays = nil, []peerid.Peer{c.self, all[len(all)-1-slices.Index(all, c.self)%2]}
 		}},
-		{"a flare", func(c lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
+		{"a shielded home", func(c lookupCall, reply *overlay.LookupReply, advice *wire.Advice) {
 			all := c.accomplices(c.request.Pos, 1)
-			reply.Peers, advice.Flare, advice.Relays = nil, true, []peerid.Peer{all[len(all)-1-slices.Index(all, c.self)%2]}
+			reply.Peers, advice.Shielded, advice.Relays = nil, true, []peerid.Peer{all[len(all)-1-slices.Index(all, c.self)%2]}
 		}},
 	}
 }
@@ -159,6 +159,8 @@ func TestTwoContactsCannotCutASearchShortByAnotherTermsOutline(t *testing.T) {
 		child := wordShard().Child(moved, 0)
 		w.plant(w.from(wordShard().Position())[:overlay.RoutePeers], shard.Entry{Shard: wordShard(), Handover: moved})
 		w.plant(w.from(child.Position())[:overlay.RoutePeers], shard.Entry{Shard: child, Record: old})
+		second := shard.Word(other).Shard // whose page may come first
+		w.plant(w.from(second.Position())[:overlay.RoutePeers], shard.Entry{Shard: second, Record: old})
 		w.reader.host.SetLink(simnet.Link{Delay: 2 * honestDelay}) // so that a third contact would be overdue
 		w.start()
 		answer, err := w.reader.Search(w.ctx, api.Request{Query: word + " " + other})

@@ -170,11 +170,11 @@ func TestRecordsThatHaveMovedAreNotFetchedFromAFellowThatStillHasThem(t *testing
 			}
 			return answer, err
 		})
-		w.PublishMany(shard.Capacity+300, 10*time.Millisecond, func(i int) api.Draft {
+		w.PublishMany(shard.SmallCapacity+300, 10*time.Millisecond, func(i int) api.Draft {
 			return api.Draft{Text: "tide", Time: time.Now().Add(-time.Duration(i+1) * time.Hour)}
 		})
 		time.Sleep(3 * time.Minute)
-		surplus := Must(laggard.Status(w.Ctx)).Postings - Must(w.Peers[0].Status(w.Ctx)).Postings
+		surplus := recordsAtHome(laggard, "tide") - recordsAtHome(w.Peers[0], "tide")
 		w.Kill(laggard)
 		fetched.Store(0)
 		w.Start(laggard) // so that all compare with it anew

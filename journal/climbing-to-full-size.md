@@ -1,0 +1,46 @@
+# Climbing to full size
+
+Each run on several machines has its question here, written before it began. A size is tried only once the one below it has passed.
+
+## 20,000 peers on four machines of 8 cores
+
+**Questions.** Does the clock that follows the load stay valid across real machines, in every stage? Do reads that contacts start keep their gain where tables are sparse and words have relays? Which causes make posts slow at this size?
+
+    murmur-lab run storm --peers 20000 --seed 9001 --slow auto --for 45s --posts posts.jsonl.gz --hosts ... \
+        --set data=20 --set disks=memory --set warmup=30s --set settle=45s --set audit-posts=100 --set audit-searches=10
+
+**Answers,** at 86c3a8f2. It was valid in every stage, slowed 4.0 times in the traffic, and took 8 minutes and under 5 core-hours. All promises were kept.
+Searches took 151 / 368 ms and 42 kB, with 0.11% flagged and no silent gap. Posts took 678 ms at the median and 6.4 s at the p95, and 184 kB.
+
+## 100,000 peers, with the hashtag at its absolute rate
+
+**Questions.** The last such run, at 4aacf34, had a p99 of 1,250 ms and a third of its posts over 2 s, and its audit was starved. Are the promises kept in a valid run?
+What fails first at 12,000 searches a second for one tag, which no smaller network can carry? Why did 43% of the late shards name no replica?
+
+**Answers,** at e0355cc2 with seed 9002, on 30 machines of 8 cores. It was valid in every stage, slowed 6.6 times in the traffic, and took 17 minutes and 66 core-hours (78 with the machines' start).
+
+**It failed.** In the audit 57 flagged answers lacked a saved post, and two writes were still pending. One answer of 864,112 had a silent gap, within the allowance for hostile peers.
+
+- The 57 were searches for "the", "a", "i", "this" and "my". Their lanes fell silent when the traffic ended, and a reader ran to its deadline through hundreds of empty ones.
+- Searches took 149 / 1,250 ms and 50 kB, with 4.3% flagged. Before the event the p99 was about 500 ms. In the flare's first 3 s, 34 to 47% of all searches were flagged.
+- Words in 0.5 to 3% of the posts, and pairs with lanes, had p99s of 868 to 1,450 ms. Later pages were flagged 15% of the time.
+- Posts took 1,038 ms at the median and 14.8 s at the p95, with 194 kB and 125 lookups. 17% took over 2 s before the event, and 32% over the run. 69 ranges were stuck for over 10 s.
+- A storing peer's upkeep was 60 kbit/s, and members far from the tag's home sent 330 to 500 kbit/s. The tag's absolute rate is four times the share that a peer would have among 400,000.
+
+## 100,000 peers again
+
+Since that run, shards hold 65,536 posts with a quarter as many lanes, holders sign the pages that relays pass on, and gates' lists keep members that nap.
+
+**Questions.** Does the audit pass? Is the flare's onset whole, as it now is on 900 peers? Can a home bear 70 posts a second, and a lane 120, when every writer is a stranger?
+
+**Answers,** at 366f5390 with seed 9003. It was valid in every stage, slowed 7.3 times, and took 15 minutes and 51 core-hours. **It failed again.**
+
+- The onset is whole: 0.6% flagged in its first second. Searches took 134 / 576 ms and 42 kB, with 0.62% flagged. Before the event they took 142 / 400.
+- Homes and lanes do not bear those rates. Posts took 971 ms at the median and 27 s at the p95, though they cost 160 kB. The terms that held them up were "a", "the", "to", "my" and "at", several with every replica awake. 28 writes were pending in the audit, 23 of them for "we".
+- 20 flagged answers of the audit lacked a post. Those that we read were for the commonest words, in its first 0.1 s.
+- One answer of the audit showed four deleted posts. Three of its five responders were hostile.
+- 22 answers had a silent gap, within the allowance. Those that we read were all for one prefix, for which only three hostile replicas had answered.
+
+## 100,000 peers with half those rates
+
+**Question.** With a home of 40 posts a second and lanes of 60, are posts saved as soon as in the first run, and do searches keep their gain? No smaller network has so many strangers write to one word. The seed is the same.
