@@ -25,6 +25,7 @@ func TestASearchThatGetsNowhereLeavesRoomForLateTimers(t *testing.T) {
 
 func TestSearchesEndSoonerInASplitNetwork(t *testing.T) {
 	InWorld(t, 20, 1000, func(t *testing.T, w *World) {
+		time.Sleep(standing.Term) // a bare majority is a side only once all have the same baseline
 		for _, p := range w.Peers[11:] {
 			w.Kill(p)
 		}
