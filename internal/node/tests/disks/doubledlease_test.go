@@ -24,11 +24,18 @@ func TestAnOriginalAndItsCopyRenewNoLeasesOnBothSidesOfACut(t *testing.T) {
 				time.Sleep(75 * time.Second)
 				c.Part(d.sides[0], d.sides[1])
 				Offline(original, false)
-				time.Sleep(lease.Term)
-				for range 15 {
-					time.Sleep(time.Second)
-					_, here := d.sides[0][0].Serving(0)
-					if _, there := d.sides[1][0].Serving(0); here && there {
+				serves := func(p *Peer) bool {
+					_, ok := p.Serving(0)
+					return ok
+				}
+				var unawareAt time.Time
+				for range 250 {
+					if !original.Client().Overlay.Standing().Doubled {
+						unawareAt = time.Now()
+					}
+					time.Sleep(100 * time.Millisecond)
+					// Its fellows renew with it until it knows, but two make no quorum.
+					if serves(original) || serves(d.sides[0][0]) && time.Since(unawareAt) > lease.Term+time.Second {
 						t.Fatal("both sides have leases")
 					}
 				}
