@@ -31,6 +31,6 @@ Those two and the original would be three of seven, which is a split side and sa
 - Two or more doubled keys can make up 72% on one side and a level on the other. `TestKnownBugCopiesOfTwoPeersBeyondACutMakeASecondSide` shows it.
   No rule ends that: a side on which every member answers, half of them from copies, may be a network that was restored, or have their originals beyond a cut. To doubt it would keep every restored network down for a day.
 - A standing from before the cut lasts up to 18 s. That gave a whole answer without a due post in 3 of about 450 runs, since the original's two fellows renewed their leases with it.
-  A peer that may be doubled now reports itself as restarted. Both sides had had leases in three of four seeds, and then in none of 100.
+  A peer that may be doubled now counts as restarted, in its reports and for its own lease. Both sides had had leases in three of four seeds, and then in none of 100.
 
 **Tests.** Those in `internal/node/doubled_test.go`, and `TestARestartDoesNotShortenTheWaitOfAPeerThatHasMetItsDouble`.

@@ -51,6 +51,8 @@ type Self struct {
 	Memory Memory
 	// Wall is the time by which it dates a doubt.
 	Wall time.Time
+	// Doubled says that another process may have acknowledged writes with its key.
+	Doubled bool
 }
 
 // Renew advances the state as far as the reports allow, and says whether they sufficed. stuck is how
@@ -84,6 +86,9 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 // usable returns the peer's own report, and then those that still count, newest first.
 func (s *State) usable(self Self, reports []Report, now time.Duration) []Report {
 	own := Report{From: self.ID, Asked: now, History: s.History, Memory: self.Memory}
+	if self.Doubled {
+		own.Proven, own.Active = false, false
+	}
 	usable := append(make([]Report, 0, len(reports)+1), own)
 	for _, r := range reports {
 		if r.Asked >= s.Since && now-r.Asked < Term {

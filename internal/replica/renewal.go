@@ -17,7 +17,7 @@ func (l *leasing) renew(t *table, level standing.Level, now time.Duration) (next
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wall := l.Clock.Now()
-	l.renewer = lease.Self{ID: l.self, Memory: l.stamps.recall(), Wall: wall}
+	l.renewer = lease.Self{ID: l.self, Memory: l.stamps.recall(), Wall: wall, Doubled: l.Overlay.Standing().Doubled}
 	next = &table{stretches: make([]stretch, 0, len(t.stretches))}
 	for _, s := range t.stretches {
 		if slices.Contains(l.requested, s.name) {
