@@ -44,3 +44,21 @@ Since that run, shards hold 65,536 posts with a quarter as many lanes, holders s
 ## 100,000 peers with half those rates
 
 **Question.** With a home of 40 posts a second and lanes of 60, are posts saved as soon as in the first run, and do searches keep their gain? No smaller network has so many strangers write to one word. The seed is the same.
+
+**Answers,** at f5461975, which also paces by the link and opens lanes after a surge of 100. It was valid in every stage, slowed 8.8 times, and took 57 core-hours. The halved rates stay. **It still failed.**
+
+| Home; lane | Searches, ms | Flagged | Saved, p50 / p95 | Over 2 s | Pending, lacking, deleted in the audit |
+|---|--:|--:|--:|--:|--:|
+| 70; 120 | 134 / 576 | 0.62% | 0.97 / 26.8 s | 36% | 28, 20, 4 |
+| 40; 60 | 133 / 575 | 0.53% | 0.83 / 10.8 s | 22% | 8, 10, 1 |
+
+The price shows in the scorecard's pairs, whose p99s are near 1,400 ms. With 120 they were 570 to 810 in other runs.
+
+What is left, worst first:
+
+1. "day" again showed a deleted post. Its home has three hostile holders. This run predates [the rule of four pages](bug-three-hostile-replicas.md), which may or may not be the cure.
+2. The five pending writes that we read all waited for one set, with two liars and an honest replica that did not acknowledge.
+3. The audit's first searches for the commonest words are flagged. Their lanes have fallen silent, so no relayed page proves itself.
+4. 2,628 posts were not admitted after 2 s, and 3,092 had a shard with no known replica.
+5. The tag with a word has a p99 of 1,450 ms. Before the event all searches take 142 / 430.
+6. A post makes some 125 lookups. The fullest store is 13 times the mean, with 20 posts a peer.

@@ -71,3 +71,7 @@ as fast on four lanes as on sixteen (p95 1.09 against 1.14 s), and found sooner 
 
 Lanes that exist still cost a read each. Folding them back into the home takes three sealed facts: the home stops redirecting, each lane stops accepting, and the home has copied all.
 A deadline in place of the second would lose the post of a paused writer. We estimated 280 lines and a model, for words that fall from over 70 posts a second to under 20 posts in all, and did not build it.
+
+## Lanes of 60
+
+The rates above were chosen on 1,000 peers. On 100,000 they swamped homes and lanes, so [they are now 40 and 60](climbing-to-full-size.md#100000-peers-with-half-those-rates).
