@@ -19,7 +19,7 @@ const (
 	remembered                 = 5 * time.Second
 	leastSample, maxRemembered = 30, 512
 	// Posts that the first lanes would take in leastSpan call for no more, however fast they came.
-	leastSpan = time.Second
+	leastSpan = 2 * time.Second
 	// overrun is how far lanes may exceed their rate in one short look before more are added.
 	overrun = 1.25
 	// A home or lane that is short of upload bears only half of its rate.
