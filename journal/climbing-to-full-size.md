@@ -62,3 +62,8 @@ What is left, worst first:
 4. 2,628 posts were not admitted after 2 s, and 3,092 had a shard with no known replica.
 5. The tag with a word has a p99 of 1,450 ms. Before the event all searches take 142 / 430.
 6. A post makes some 125 lookups. The fullest store is 13 times the mean, with 20 posts a peer.
+
+## A storm of censuses on 4,200 peers
+
+At 7b560ea4, two of the scorecard's three storms never finished their recovery, and seed 1 did so again. Each had six cores. From about 10 s after the sleepers woke, the clock slowed to a thirtieth and the heap doubled.
+A dump of the goroutines had 1,743 members in a census, with 56,310 calls out. Their traffic had kept the promises, at 132 / 284 and 136 / 308 ms. Three runs of seed 5101 on 32 cores finished, and so did those of 100,000 peers.
