@@ -30,7 +30,7 @@ func TestTheStormsForgersOfferCardsAsProfilesAndProfilesAsPosts(t *testing.T) {
 		w.start()
 		version, saved := w.rename("ada"), w.publish(3)
 		time.Sleep(due)
-		for range 10 {
+		for i := 0; i < 10 || i < 200 && (!cardAsProfile.Load() || !profileAsPost.Load()); i++ { // forgers draw their lies
 			found, partial := w.search(w.reader, "from:"+w.writer.author().String()+" from:"+w.reader.author().String())
 			if partial || !slices.Equal(found, saved) {
 				w.Fatalf("found %v (partial: %t), not %v", found, partial, saved)
