@@ -125,5 +125,5 @@ func (w *world) hintAtFalseLane(droppers int) {
 	})
 	w.corrupt(w.replicas(wordShard().Child(lanes, order))[:droppers], []trick{acknowledge})
 	w.start()
-	lies.Store(2)
+	lies.Store(ring.Quorum) // or an honest contact may be first
 }
