@@ -11,6 +11,7 @@ import (
 	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/replica"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -93,7 +94,7 @@ func TestARestartedPeerFetchesOnlyWhatItMissed(t *testing.T) {
 		fill(w, 2)
 		_, before := totals(w)
 		w.Start(p)
-		time.Sleep(5 * time.Second)
+		time.Sleep(quorum.AnswerLife + quorum.RoundTime)
 		if _, sent := totals(w); Must(p.Status(w.Ctx)).Role != api.Storing || sent-before > held/5 {
 			t.Errorf("it is %s after %d bytes of repair, and held %d", Must(p.Status(w.Ctx)).Role, sent-before, held)
 		}
