@@ -73,11 +73,13 @@ func TestACrowdOfFollowersLosesNothingInSilence(t *testing.T) {
 				t.Errorf("at four posts a second it skipped %d", skipped)
 			}
 		}
-		flood := w.PublishAround(nil, 150, 5*time.Millisecond, tide)
-		time.Sleep(Due)
 		skipped := 0
-		for _, s := range streams {
-			skipped += owesNothing(s, t, flood)
+		for size := 150; skipped == 0 && size <= 600; size *= 2 { // they may keep up with a small flood
+			flood := w.PublishAround(nil, size, 5*time.Millisecond, tide)
+			time.Sleep(Due)
+			for _, s := range streams {
+				skipped += owesNothing(s, t, flood)
+			}
 		}
 		if skipped == 0 {
 			t.Error("all of them read past the relays")
