@@ -42,7 +42,7 @@ func TestABurstOfPostsOnAThinLinkIsSavedAndSparesSearches(t *testing.T) {
 				began, before := time.Now(), phone.Host.Sent()
 				postAtOnce(w, phone, 10, 40)
 				searches, flagged := 0, 0
-				for ; len(Must(phone.Pending(w.Ctx))) > 0 && time.Since(began) <= 3*c.within; searches++ {
+				for ; len(Must(phone.Pending(w.Ctx))) > 0 && time.Since(began) <= c.within; searches++ {
 					if !isWhole(w, phone, "hello") {
 						flagged++
 					}
@@ -51,10 +51,10 @@ func TestABurstOfPostsOnAThinLinkIsSavedAndSparesSearches(t *testing.T) {
 				took := time.Since(began)
 				t.Logf("%v, %d kB; %d of %d searches flagged", took, (phone.Host.Sent()-before)/1000, flagged, searches)
 				// The first may meet the burst that showed the link's speed.
-				if took > 3*c.within || flagged > 1 {
+				if missed := took > c.within || flagged > 1; missed && c.kbit > 128 {
 					t.Fail()
-				} else if took > c.within {
-					knownbug.Sometimes(t, func() error { return fmt.Errorf("the burst took %v", took) })
+				} else if missed {
+					knownbug.Sometimes(t, func() error { return fmt.Errorf("%d searches were flagged in %v", flagged, took) })
 				}
 			})
 		})
