@@ -39,6 +39,9 @@ func TestAnOriginalAndItsCopyRenewNoLeasesOnBothSidesOfACut(t *testing.T) {
 						t.Fatal("both sides have leases")
 					}
 				}
+				if time.Since(unawareAt) < lease.Term {
+					t.Error("the original has not learnt of its copy in time")
+				}
 			})
 		})
 	}

@@ -28,6 +28,9 @@ func timeToDrain(w *World, p *Peer, since time.Time, limit time.Duration) time.D
 
 func isWhole(w *World, p *Peer, query string) bool {
 	answer, err := p.Search(w.Ctx, api.Request{Query: query})
+	if err == nil && !answer.Partial && len(answer.Results) == 0 {
+		w.T.Errorf("a whole answer has no post with %q", query)
+	}
 	return err == nil && !answer.Partial && len(answer.Results) > 0
 }
 
@@ -112,10 +115,10 @@ func TestTheStatusNamesALinkThatIsTooSlow(t *testing.T) {
 	InWorld(t, 8, 1000, func(_ *testing.T, w *World) {
 		phone := addPhone(w)
 		setRoundTrip(phone, 2*time.Second)
-		isWhole(w, phone, "harbour")
+		_, _ = phone.Search(w.Ctx, api.Request{Query: "harbour"}) // only to time the link
 		w.ComesToShow(10*time.Second, phone, api.Client, "slow_link")
 		setRoundTrip(phone, 40*time.Millisecond)
-		isWhole(w, phone, "harbour")
+		_, _ = phone.Search(w.Ctx, api.Request{Query: "harbour"})
 		w.ComesToShow(10*time.Second, phone, api.Client)
 	})
 }
