@@ -126,7 +126,7 @@ func askRules(ctx context.Context, cfg *Config) (network.Rules, error) {
 			cfg.Unanswered()
 		}
 	})
-	welcome, err := transport.Hello(ctx, cfg.Conn, seeds...)
+	welcome, err := transport.Hello(ctx, cfg.Conn, nil, seeds...)
 	if !slow.Stop() {
 		<-told
 	}

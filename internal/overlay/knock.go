@@ -170,7 +170,7 @@ func (k *knocker) serveDialBack(ctx context.Context, _ peerid.Peer, req DialBack
 		return 0, err
 	}
 	defer conn.Close()
-	spare, err := transport.New(transport.Config{Conn: conn, Key: k.cfg.Key, Network: k.network, Now: k.clock.Now})
+	spare, err := k.ep.Beside(conn)
 	if err != nil {
 		return 0, err
 	}

@@ -44,10 +44,10 @@ func TestJoinAndCallOverLoopback(t *testing.T) {
 	// A hello that gives up must leave the socket usable.
 	brief, stop := context.WithTimeout(ctx, 10*time.Millisecond)
 	defer stop()
-	if _, err := Hello(brief, conn, deaf); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := Hello(brief, conn, nil, deaf); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatal(err)
 	}
-	welcome, err := Hello(ctx, conn, deaf, serverAddr)
+	welcome, err := Hello(ctx, conn, nil, deaf, serverAddr)
 	if err != nil || welcome.Peer != (peerid.Peer{ID: server.ID(), Addr: serverAddr}) || string(welcome.Greeting) != "rules" || welcome.Observed != addr {
 		t.Fatalf("%+v, %v", welcome, err)
 	}
@@ -96,7 +96,7 @@ func TestAlteredWelcomeIsRejected(t *testing.T) {
 			}})
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
-			if _, err := Hello(ctx, n.listen(testAddr(1)), b.peer.Addr); !errors.Is(err, c.want) {
+			if _, err := Hello(ctx, n.listen(testAddr(1)), nil, b.peer.Addr); !errors.Is(err, c.want) {
 				t.Errorf("got %v, want %v", err, c.want)
 			}
 		})

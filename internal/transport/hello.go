@@ -14,8 +14,8 @@ import (
 	"github.com/murmur-search/murmur/internal/upload"
 )
 
-// A hello is a packet prefix and padding. A welcome is a prefix with the same call id, a
-// signature over the rest of the packet, and a welcomeBody.
+// A hello is a packet prefix and padding, which begins with a MAC in a closed network.
+// A welcome is a prefix with the same call id, a signature over the rest of the packet, and a welcomeBody.
 
 // MaxGreetingBytes bounds Config.Greeting.
 const MaxGreetingBytes = 512
@@ -45,10 +45,10 @@ type welcomeBody struct {
 // Hello asks who listens at addrs, resending until ctx ends, and returns the first answer.
 // It is for use before New, and nothing else may read conn meanwhile. If ctx ends and conn
 // has no SetReadDeadline method, one read stays pending until a datagram comes or conn closes.
-func Hello(ctx context.Context, conn PacketConn, addrs ...netip.AddrPort) (Welcome, error) {
+func Hello(ctx context.Context, conn PacketConn, secret Secret, addrs ...netip.AddrPort) (Welcome, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	g := newGreeter(addrs)
+	g := newGreeter(secret, addrs)
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
@@ -75,7 +75,7 @@ func Hello(ctx context.Context, conn PacketConn, addrs ...netip.AddrPort) (Welco
 
 // Hello asks who listens at addr, resending until ctx ends.
 func (e *Endpoint) Hello(ctx context.Context, addr netip.AddrPort) (Welcome, error) {
-	g := newGreeter([]netip.AddrPort{addr})
+	g := newGreeter(e.keys.secret, []netip.AddrPort{addr})
 	e.mu.Lock()
 	e.hellos[g.firstCall] = g
 	e.mu.Unlock()
@@ -96,12 +96,9 @@ func (e *Endpoint) sendHello(hello []byte, to netip.AddrPort) {
 	}
 }
 
-func newHello(call uint64) []byte {
-	return appendPrefix(make([]byte, 0, helloBytes), kindHello, call)[:helloBytes]
-}
-
 // greeter says hello to some addresses, each under its own call id, until one answers.
 type greeter struct {
+	secret    Secret
 	addrs     []netip.AddrPort
 	firstCall uint64
 	result    chan helloResult
@@ -112,14 +109,14 @@ type helloResult struct {
 	err     error
 }
 
-func newGreeter(addrs []netip.AddrPort) *greeter {
-	return &greeter{addrs: addrs, firstCall: randomCallID(), result: make(chan helloResult, 1)}
+func newGreeter(secret Secret, addrs []netip.AddrPort) *greeter {
+	return &greeter{secret: secret, addrs: addrs, firstCall: randomCallID(), result: make(chan helloResult, 1)}
 }
 
 func (g *greeter) greet(ctx context.Context, closed <-chan struct{}, send func([]byte, netip.AddrPort)) (Welcome, error) {
 	for delay := firstHelloDelay; ; delay = min(2*delay, maxHelloDelay) {
 		for i, addr := range g.addrs {
-			send(newHello(g.firstCall+uint64(i)), unmap(addr))
+			send(g.secret.hello(g.firstCall+uint64(i)), unmap(addr))
 		}
 		select {
 		case r := <-g.result:

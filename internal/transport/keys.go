@@ -32,6 +32,7 @@ type keyring struct {
 	self    peerid.ID
 	private x25519.Key
 	network [16]byte
+	secret  Secret
 	agree   Agreement
 }
 
@@ -75,6 +76,6 @@ func (k *keyring) derive(secret []byte, from, to peerid.ID) direction {
 	for _, part := range [...][]byte{secret, from[:], to[:], k.network[:], {WireVersion}, []byte("murmur transport")} {
 		input = append(input, part...)
 	}
-	material := blake2b.Sum512(input)
+	material := blake2b.Sum512(append(input, k.secret...))
 	return direction{key: must(chacha20poly1305.New(material[:chacha20poly1305.KeySize])), hint: hint(material[chacha20poly1305.KeySize:])}
 }

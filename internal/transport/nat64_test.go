@@ -35,7 +35,7 @@ func TestAPeerWithoutIPv4CallsThroughNAT64(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		conn := translated{n.listen(testAddr(2)), addr, alias}
-		welcome, err := Hello(ctx, conn, alias)
+		welcome, err := Hello(ctx, conn, nil, alias)
 		if err != nil || welcome.Peer.Addr != addr {
 			t.Fatalf("the seed is at %v: %v", welcome.Peer.Addr, err)
 		}

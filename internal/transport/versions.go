@@ -112,7 +112,7 @@ func (e *Endpoint) probeVersion(addr netip.AddrPort) {
 		return
 	}
 	v.probed, v.call = addr, randomCallID()
-	hello := newHello(v.call)
+	hello := e.keys.secret.hello(v.call)
 	e.mu.Unlock()
 	e.sendHello(hello, addr)
 }

@@ -47,7 +47,7 @@ func TestPacketsThatOnlyClaimAnotherVersionEarnLittleAndProveNothing(t *testing.
 	for _, size := range []int{prefixBytes, 60, 100, maxDatagram} {
 		inNetwork(t, func(t *testing.T, n *testNetwork) {
 			a, stranger := n.start(1, Config{}), n.listen(testAddr(2))
-			a.sendHello(newHello(1), stranger.addr)
+			a.sendHello(Secret(nil).hello(1), stranger.addr)
 			n.takeLog()
 			for kind := range numKinds {
 				junk := bytes.Repeat([]byte{WireVersion + 1}, size)
