@@ -67,3 +67,8 @@ What is left, worst first:
 
 At 7b560ea4, two of the scorecard's three storms never finished their recovery, and seed 1 did so again. Each had six cores. From about 10 s after the sleepers woke, the clock slowed to a thirtieth and the heap doubled.
 A dump of the goroutines had 1,743 members in a census, with 56,310 calls out. Their traffic had kept the promises, at 132 / 284 and 136 / 308 ms. Three runs of seed 5101 on 32 cores finished, and so did those of 100,000 peers.
+
+## 100,000 peers with the rule of four pages
+
+**Questions.** With seed 9003 again, "day" has the same three hostile holders: does the rule of four pages keep its deleted posts away? Which sets, gates and lanes hold up the slow posts and searches, peer by peer?
+The earlier runs' traces were not kept, and no smaller network has shown either fault.
