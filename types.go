@@ -42,6 +42,8 @@ type (
 	Receipt = api.Receipt
 	// ShardReceipt is one term's part of a Receipt.
 	ShardReceipt = api.ShardReceipt
+	// Obstacle is something that a pending post waits for.
+	Obstacle = api.Obstacle
 	// ProfileReceipt is the outcome of a profile update.
 	ProfileReceipt = api.ProfileReceipt
 	// Request asks for one page of a search.

@@ -593,6 +593,16 @@ components:
         time: {type: string, format: date-time}
         state: {type: string, enum: [pending, saved, refused, deleted]}
         held: {$ref: "#/components/schemas/Hold"}
+        obstacles:
+          type: array
+          description: What a pending post waits for. It is for diagnosis, and later releases may have other values.
+          items:
+            type: object
+            required: [at, cause]
+            properties:
+              at: {type: string, description: "gate, author, card, home or child"}
+              term: {type: string}
+              cause: {type: string, description: "turn, contacts, upload, silence, leases or disagreement"}
         shards:
           type: array
           items:

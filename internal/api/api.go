@@ -160,6 +160,8 @@ type Receipt struct {
 	Shards []ShardReceipt `json:"shards"`
 	// Held is that of the PendingWrite.
 	Held Hold `json:"held,omitempty"`
+	// Obstacles say what a pending post waits for.
+	Obstacles []Obstacle `json:"obstacles,omitempty"`
 }
 
 // ShardReceipt names the replicas of one term's shard, and those that have the post on disk.

@@ -136,16 +136,19 @@ func (p *Publisher) Receipt(id posting.ID) (api.Receipt, error) {
 		return api.Receipt{}, api.Errorf(api.ErrNotFound, "no post with this id was made on this peer")
 	}
 	var held api.Hold
+	var obstacles []api.Obstacle
 	p.mu.Lock()
 	if j := p.jobs[string(pending)]; j != nil && j.record.Kind == posting.Post {
-		k.Shards, held = keptShards(j.progress), j.hold()
+		k.Shards, held, obstacles = keptShards(j.progress), j.hold(), j.obstacles()
 	}
 	p.mu.Unlock()
 
 	if k.State == api.Cancelled {
 		k.State = api.Deleted
 	}
-	receipt := api.Receipt{ID: id.String(), Time: id.Time(), State: k.State, Shards: []api.ShardReceipt{}, Held: held}
+	receipt := api.Receipt{
+		ID: id.String(), Time: id.Time(), State: k.State, Shards: []api.ShardReceipt{}, Held: held, Obstacles: obstacles,
+	}
 	for _, s := range k.Shards {
 		shown := api.ShardReceipt{Term: s.Term, Replicas: []string{}, Acked: []string{}}
 		for i, replica := range s.Replicas {

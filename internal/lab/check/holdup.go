@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/murmur-search/murmur/internal/lab/history"
 )
@@ -12,8 +13,7 @@ const maxShortTerms = 3
 
 // holdUp says why a post was not saved by its first reply, and which terms it was waiting for.
 func holdUp(publish *history.Publish) (cause string, terms []string) {
-	shards := publish.Receipt.Shards
-	short := slices.DeleteFunc(slices.Clone(shards), func(at history.Placement) bool { return len(at.Acked) >= quorum })
+	obstacles := publish.Receipt.Obstacles
 	switch {
 	case publish.Err != "":
 		return "no reply", nil
@@ -21,21 +21,28 @@ func holdUp(publish *history.Publish) (cause string, terms []string) {
 		return "", nil
 	case publish.Receipt.Held != "":
 		return fmt.Sprintf("held by its peer: %q", publish.Receipt.Held), nil
-	case !slices.ContainsFunc(shards, func(at history.Placement) bool { return len(at.Acked) > 0 }):
-		return "no word's shard has it: not yet admitted", nil
-	case len(short) == 0:
-		return "every word's shard has it: waits for the author's", nil
-	case len(short) > maxShortTerms:
-		return "many shards", nil
+	case len(obstacles) == 0:
+		return "no obstacle", nil
 	}
-	for _, at := range short {
-		terms = append(terms, at.Term)
+	var kinds []string
+	for _, o := range obstacles {
+		if kinds = append(kinds, o.At+": "+o.Cause); o.Term != "" {
+			terms = append(terms, o.Term)
+		}
 	}
-	switch {
-	case len(short) > 1:
-		return "a few shards", terms
-	case len(short[0].Replicas) == 0:
-		return "one shard, whose replicas are unknown", terms
+	slices.Sort(kinds)
+	if len(obstacles) > maxShortTerms {
+		return "many shards, mostly " + commonest(kinds), nil
 	}
-	return fmt.Sprintf("one shard, acknowledged by %d", len(short[0].Acked)), terms
+	return strings.Join(slices.Compact(kinds), ", "), terms
+}
+
+func commonest(items []string) (most string) {
+	counts := map[string]int{}
+	for _, item := range items {
+		if counts[item]++; counts[item] > counts[most] {
+			most = item
+		}
+	}
+	return most
 }

@@ -93,11 +93,19 @@ type Shard struct {
 
 // Receipt is what a peer says of a post made on it.
 type Receipt struct {
-	ID     string      `json:"id"`
-	Time   time.Time   `json:"time"`
-	State  string      `json:"state"`
-	Shards []Placement `json:"shards"`
-	Held   string      `json:"held"` // why the peer will not make the write, if it will not
+	ID        string      `json:"id"`
+	Time      time.Time   `json:"time"`
+	State     string      `json:"state"`
+	Shards    []Placement `json:"shards"`
+	Held      string      `json:"held"` // why the peer will not make the write, if it will not
+	Obstacles []Obstacle  `json:"obstacles,omitempty"`
+}
+
+// Obstacle is what a pending post waits for.
+type Obstacle struct {
+	At    string `json:"at"`
+	Term  string `json:"term"`
+	Cause string `json:"cause"`
 }
 
 // Placement is what a receipt says of one term.

@@ -26,7 +26,8 @@ func TestARunExplainsItsSlowRequests(t *testing.T) {
 	record.Searches[75].End += time.Second
 	record.Add(history.Publish{Op: history.Op{End: 2 * time.Second}, Text: "y z", Receipt: history.Receipt{
 		ID: "y", State: history.Pending,
-		Shards: []history.Placement{{Term: "y", Replicas: three, Acked: three[:2]}, {Term: "z", Acked: three}},
+		Shards:    []history.Placement{{Term: "y", Replicas: three, Acked: three[:2]}, {Term: "z", Acked: three}},
+		Obstacles: []history.Obstacle{{At: "home", Term: "y", Cause: "silence"}},
 	}})
 	for range 2 { // machines
 		record.Add(history.Level{Level: 2, Peers: 4, Bytes: 4000, MostBytes: 2000, Calls: []history.Calls{
@@ -35,7 +36,7 @@ func TestARunExplainsItsSlowRequests(t *testing.T) {
 	}
 	mustExplain(t, record,
 		" 7 10 174 ms 1175 ms 1 (10.00%) 0 0 0 8 10 ", "one word, over 10% 1000 ", "up to 10 ms 1000 ",
-		"one shard, acknowledged by 2 1 infinite", `never saved "y" 1 infinite`,
+		"home: silence 1 infinite", `never saved "y" 1 infinite`,
 		"first 5 s, 7 to 15 8 8 kbit/s 16 kbit/s relay 20 (40%, 10%, 200 ms)")
 }
 

@@ -211,5 +211,8 @@ func recordReceipt(receipt api.Receipt) history.Receipt {
 	for _, s := range receipt.Shards {
 		recorded.Shards = append(recorded.Shards, history.Placement(s))
 	}
+	for _, o := range receipt.Obstacles {
+		recorded.Obstacles = append(recorded.Obstacles, history.Obstacle{At: string(o.At), Term: o.Term, Cause: o.Cause})
+	}
 	return recorded
 }
