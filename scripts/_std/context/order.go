@@ -1,4 +1,4 @@
-// scripts/build-lab adds this file to package context, for package virtual.
+// scripts/lab-runtime adds this file to package context, for package virtual.
 
 package context
 

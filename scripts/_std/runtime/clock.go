@@ -1,4 +1,4 @@
-// scripts/build-lab adds this file to Go's runtime, for package slowclock.
+// scripts/lab-runtime adds this file to Go's runtime, for package slowclock.
 
 package runtime
 

@@ -1,4 +1,4 @@
-// scripts/build-lab adds this file to Go's runtime, for package virtual.
+// scripts/lab-runtime adds this file to Go's runtime, for package virtual.
 
 package runtime
 
@@ -12,7 +12,8 @@ func LabSetTick(tick int64) { labTick = tick }
 // calls and the collector then cannot change their order. There is only one P, so it needs no lock.
 var labReplay struct {
 	on      bool
-	taken   bool // some goroutine has the turn
+	taken   bool     // some goroutine has the turn
+	next    guintptr // the last to be woken, which goes first, as in a P's runnext
 	waiting gQueue
 	random  uint64
 	chans   uintptr
@@ -23,6 +24,9 @@ var labReplay struct {
 func LabReplay(seed uint64) {
 	labReplay.on, labReplay.taken, labReplay.random = true, true, seed
 }
+
+// LabEndReplay follows the end of that bubble, so that another can begin.
+func LabEndReplay() { labReplay.on, labReplay.chans = false, 0 }
 
 //go:nosplit
 func labReplays(gp *g) bool { return labReplay.on && gp.bubble != nil }
@@ -73,7 +77,7 @@ func labReady(pp *p, gp *g, next bool) {
 func labStart(pp *p, gp *g, next bool) {
 	if labReplays(gp) {
 		if labReplay.taken {
-			labReplay.waiting.pushBack(gp)
+			labQueue(gp, next)
 			return
 		}
 		labReplay.taken = true
@@ -81,9 +85,23 @@ func labStart(pp *p, gp *g, next bool) {
 	runqput(pp, gp, next)
 }
 
+func labQueue(gp *g, next bool) {
+	if next {
+		displaced := labReplay.next.ptr()
+		labReplay.next.set(gp)
+		gp = displaced
+	}
+	if gp != nil {
+		labReplay.waiting.pushBack(gp)
+	}
+}
+
 // labPassTurn follows the parking or the end of the goroutine that had the turn.
 func labPassTurn() {
-	next := labReplay.waiting.pop()
+	next := labReplay.next.ptr()
+	if labReplay.next = 0; next == nil {
+		next = labReplay.waiting.pop()
+	}
 	if labReplay.taken = next != nil; next != nil {
 		runqput(getg().m.p.ptr(), next, true)
 	}
