@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/text"
@@ -19,7 +21,7 @@ import (
 // A post of an earlier release may lack terms, and its author may never return to claim a slot for them.
 // So its gate lends it one that the author has let lapse, which keeps to the rate and takes nothing from the author.
 
-// Each loan costs a gate's replica a read of the author's shard, and an entry in memory.
+// Each loan costs a gate's replica a lookup and a read of the author's shard, and an entry in memory.
 const loansASecond, loansAtOnce = 4, 32
 
 type authorsSlot struct {
@@ -35,20 +37,46 @@ type loans struct {
 
 	mu sync.Mutex
 	to map[authorsSlot]posting.Sum
+	// heard counts the requests that were looked into.
+	heard map[borrower]int
+}
+
+// borrower is those who ask from one place on the ring, for the slots of one period.
+type borrower struct {
+	place  ring.Position
+	period uint64
 }
 
 func newLoans() *loans {
 	pace := rate.NewLimiter(loansASecond, loansAtOnce)
-	return &loans{began: time.Now(), pace: pace, to: map[authorsSlot]posting.Sum{}}
+	return &loans{began: time.Now(), pace: pace, to: map[authorsSlot]posting.Sum{}, heard: map[borrower]int{}}
+}
+
+// hear reports whether to look into a request. A borrower leaves as much of the pace to others as it has used.
+func (l *loans) hear(from ring.Position, slot authorsSlot, post posting.Sum, isOver func(period uint64) bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.to, func(s authorsSlot, _ posting.Sum) bool { return isOver(s.Period) })
+	maps.DeleteFunc(l.heard, func(b borrower, _ int) bool { return isOver(b.period) })
+	by := borrower{from, slot.Period}
+	itsTurn := l.pace.Tokens() >= float64(min(l.heard[by]+1, loansAtOnce))
+	if !l.isFreeFor(slot, post) || time.Since(l.began) < wire.AdmissionGrace || !itsTurn || !l.pace.Allow() {
+		return false
+	}
+	l.heard[by]++
+	return true
+}
+
+func (l *loans) isFreeFor(slot authorsSlot, post posting.Sum) bool {
+	holder, lent := l.to[slot]
+	return !lent || holder == post
 }
 
 // take reports whether a slot can go to a post, and then keeps it from any other.
 func (l *loans) take(slot authorsSlot, post posting.Sum, isOver func(period uint64) bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maps.DeleteFunc(l.to, func(s authorsSlot, _ posting.Sum) bool { return isOver(s.Period) })
-	holder, lent := l.to[slot]
-	if lent && holder != post || time.Since(l.began) < wire.AdmissionGrace || !l.pace.Allow() {
+	if !l.isFreeFor(slot, post) || isOver(slot.Period) { // the loans of such a period are forgotten
 		return false
 	}
 	l.to[slot] = post
@@ -56,7 +84,7 @@ func (l *loans) take(slot authorsSlot, post posting.Sum, isOver func(period uint
 }
 
 func (g *gate) serveLend(
-	ctx context.Context, _ peerid.Peer, request wire.Request[wire.Lend],
+	ctx context.Context, from peerid.Peer, request wire.Request[wire.Lend],
 ) (wire.Reply[[]byte], error) {
 	post, err := g.r.Verifier.Open(request.Body.Post)
 	if err != nil || post.Kind != posting.Post || len(text.LateTerms(post.Text)) == 0 {
@@ -66,7 +94,8 @@ func (g *gate) serveLend(
 	admission := request.Body.Admission(g.r.Rules.Rate, len(role.Set))
 	slot := authorsSlot{post.Author, admission.Slot}
 	var signature []byte
-	if g.hasLapsedUnused(slot, role) && g.loans.take(slot, post.Sum, g.periodOver) && g.stillStands(ctx, post) {
+	heard := g.hasLapsedUnused(slot, role) && g.loans.hear(g.r.Rules.Position(from), slot, post.Sum, g.periodOver)
+	if heard && g.holdsAuthor(ctx, from.ID, post) && g.stillStands(ctx, post) && g.loans.take(slot, post.Sum, g.periodOver) {
 		signature = g.sign(admission, post)
 	}
 	return reply(role, request.Named, role.Writes, signature), nil
@@ -87,6 +116,12 @@ func (g *gate) hasLapsedUnused(slot authorsSlot, role Role) bool {
 		return nil
 	})
 	return err == nil && !claimed && !g.periodOver(slot.Period) // or its claims may have been dropped
+}
+
+// holdsAuthor keeps strangers from spending an author's slots on posts that lack nothing.
+func (g *gate) holdsAuthor(ctx context.Context, asker peerid.ID, post *posting.Record) bool {
+	signers, _ := g.signersAt(ctx, shard.Author(post.Author, shard.Posts).Home, []peerid.Tag{peerid.TagOf(asker)}) // a failure leaves none
+	return slices.Contains(signers, asker)
 }
 
 // stillStands asks the author's shard, since a delete by an earlier release went only to the terms of then.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -112,9 +113,10 @@ func TestTheNewerSpellingsLeaveAMemberTheWholeRate(t *testing.T) {
 func (w *world) lent(by *device, period uint64, posts []*posting.Record) (n int) {
 	ctx, cancel := context.WithTimeout(w.ctx, due)
 	defer cancel()
+	holder := w.replicas(w.writersShard())[0]
 	for _, post := range posts {
 		request := wire.Request[wire.Lend]{Body: wire.Lend{Post: post.Raw, Period: period}}
-		if len(must(wire.LendMethod.Call(ctx, w.reader.Client().Endpoint, by.peer(), request)).Body) > 0 {
+		if len(must(wire.LendMethod.Call(ctx, holder.Client().Endpoint, by.peer(), request)).Body) > 0 {
 			n++
 		}
 	}
@@ -151,4 +153,48 @@ func TestAGateLendsOnlyUnusedSlotsAndOnlyToPostsThatStand(t *testing.T) {
 		w.sleepToNextPeriod(-time.Second)
 		expect("after an idle period", 5, period+2, posts[:40])
 	})
+}
+
+// askForLoans has a peer ask a gate's replicas for some posts, again and again.
+func (w *world) askForLoans(by *device, posts []*posting.Record) {
+	const atOnce = 10
+	for _, gate := range slices.Repeat(w.replicas(shard.Author(w.writer.author(), shard.Claims)), atOnce) {
+		w.misbehaving.Go(func() {
+			for i := 0; quorum.Sleep(w.ctx, 20*time.Millisecond); i++ {
+				lend := wire.Lend{Post: posts[i%len(posts)].Raw, Period: wire.PeriodAt(time.Now(), w.rules.Period) - 1}
+				_, _ = wire.LendMethod.Call(w.ctx, by.Client().Endpoint, gate.peer(), wire.Request[wire.Lend]{Body: lend})
+			}
+		})
+	}
+}
+
+func TestAGateLendsNothingToAStranger(t *testing.T) {
+	simulate(t, 8, func(w *world) {
+		w.rules.Period = time.Minute
+		post := w.plantFirstRelease(1, 0)[0]
+		w.start()
+		w.sleepToNextPeriod(-time.Second)
+		gate := w.replicas(shard.Author(post.Author, shard.Claims))[0]
+		request := wire.Request[wire.Lend]{Body: wire.Lend{Post: post.Raw, Period: wire.PeriodAt(time.Now(), w.rules.Period) - 1}}
+		for asker, want := range map[*device]bool{w.reader: false, w.replicas(w.writersShard())[0]: true} {
+			if lent := len(must(wire.LendMethod.Call(w.ctx, asker.Client().Endpoint, gate.peer(), request)).Body) > 0; lent != want {
+				w.Errorf("lent is %t to a peer whose storing is %t", lent, asker.Storing)
+			}
+		}
+	})
+}
+
+func TestAStrangerCannotUseUpAGatesLoans(t *testing.T) {
+	for name, rate := range map[string]int{"its pace": 1000, "an author's slots": 2} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 8, func(w *world) {
+				w.rules.Rate, w.rules.Period = rate, time.Minute
+				posts := w.plantFirstRelease(2, 12)
+				w.start()
+				w.askForLoans(w.reader, posts[2:])
+				time.Sleep(5 * time.Minute)
+				w.expectUnderLateTerms(posts[:2])
+			})
+		})
+	}
 }
