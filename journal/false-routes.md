@@ -47,3 +47,7 @@ Only a later sample mends those. Looking at every shard once more would cost the
   before the author's shard was asked. The test for that had passed because the author's card took a place in the sample. Cards are now left out, and an offer that insists only asks.
 - **That the arc of the five replicas is what needs voices.** Three liars with near accomplices passed for undisputed while the fourth contact that their seven called for stayed silent.
   A save is undisputed only with every voice that its lookup wanted.
+
+**A mend had a post refused.** A slot of the period's last 5 s seemed free of charge, until a test posted the rate's worth right after a mend, and the last was refused.
+Having the device wait would not cover the identity's other devices, and a loan needs a gate that is not flagged, which is just what a rollback leaves. So the claim has a mark, and the gate leaves it out when it counts towards a refusal
+(`TestAMendThatTakesASlotHasNoPostRefused`). A client that marks every claim gains no slot by it.

@@ -28,7 +28,7 @@ func ParseKey(s string) (Key, error) {
 //	post, tombstone  microseconds since 1970 (8) | hash of the author (12) | hash of the post (12)
 //	profile          the author's key
 //	card             zeros (8) | hash of the author (12) | zeros (12)
-//	claim            period (8) | slot (4) | sum of the record that claims it (16) | zeros (4)
+//	claim            period (8) | slot (4) | sum of the record that claims it (16) | 1 if it is spare, else 0 | zeros (3)
 type ID [32]byte
 
 // LastAt returns the greatest ID of the given order.
@@ -90,6 +90,9 @@ func postID(order uint64, author Key, sum Sum) ID {
 	return id
 }
 
+// A claim's body is the first claimSize bytes of its ID. A spare one's ends with spareMark.
+const claimSize, spareMark = 12 + len(Sum{}), 1
+
 // SlotID returns the ID of the claim that a record with this sum makes on a slot.
 func SlotID(slot Slot, sum Sum) ID {
 	id := FirstAt(slot.Period)
@@ -103,6 +106,9 @@ func (id ID) Slot() Slot { return Slot{Period: id.Order(), Number: binary.BigEnd
 
 // Claimant returns the sum of the record that the claim with this ID is for.
 func (id ID) Claimant() Sum { return Sum(id[12:]) }
+
+// IsSpare reports whether the claim with this ID is for a record that was saved before.
+func (id ID) IsSpare() bool { return id[claimSize] == spareMark }
 
 // Next returns the ID just above this one, which must not be the greatest.
 func (id ID) Next() ID {

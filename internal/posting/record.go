@@ -9,7 +9,7 @@
 //	post       time (8) | salt (8) | text
 //	tombstone  the post's ID (32)
 //	profile    version (8) | length (2) | username | length (2) | display name | bio
-//	claim      period (8) | slot (4) | sum of the record that claims it (16)
+//	claim      period (8) | slot (4) | sum of the record that claims it (16) | 1, if it is spare
 //	card       nothing, and its signature is blank
 //
 // Format 2 puts this before the body, and is used only by profiles and by records that need it:
@@ -131,7 +131,7 @@ func Parse(raw []byte) (*Record, error) {
 		if err := r.parseProfile(body); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 		}
-	case r.Kind == Claim && len(body) == 12+len(Sum{}):
+	case r.Kind == Claim && (len(body) == claimSize || len(body) == claimSize+1 && body[claimSize] == spareMark):
 		copy(r.ID[:], body)
 	case r.Kind == Card && r.parseCard(body):
 	default:

@@ -71,12 +71,22 @@ func (s Signer) Profile(version uint64, username, displayName, bio string) (*Rec
 // Claim signs the taking of a slot, so that nobody else can use up the author's allowance.
 func (s Signer) Claim(slot Slot, sum Sum) (*Record, error) {
 	id := SlotID(slot, sum)
+	return s.claim(id[:claimSize])
+}
+
+// ClaimSpare is Claim for a record that was saved before, and so counts towards no refusal.
+func (s Signer) ClaimSpare(slot Slot, sum Sum) (*Record, error) {
+	id := SlotID(slot, sum)
+	return s.claim(append(id[:claimSize], spareMark))
+}
+
+func (s Signer) claim(body []byte) (*Record, error) {
 	var permit []byte
 	if s.For != nil {
 		delegate := s.ownKey()
 		permit = append(delegate[:], s.For.Permit...)
 	}
-	return s.sign(Claim, permit, id[:12+len(sum)])
+	return s.sign(Claim, permit, body)
 }
 
 func (s Signer) sign(kind Kind, extra, body []byte) (*Record, error) {

@@ -119,7 +119,7 @@ func (j *job) readmit(asked ruled) (*wire.Admission, mending) {
 	if j.Slot = j.slots.pickSpare(record.Author, period); j.Slot.Number == noSlot {
 		return nil, needsSlot
 	}
-	j.Admitted, j.postUnknown = false, true
+	j.Admitted, j.postUnknown, j.mending = false, true, true
 	return j.admit(record).admission, unmended
 }
 

@@ -237,3 +237,36 @@ func TestAnUndisputedSaveCostsTwoOffersInItsFirstMinutes(t *testing.T) {
 		}
 	})
 }
+
+// The tombstone needs a slot, since its author's shard has lost the post too.
+func TestAMendThatTakesASlotHasNoPostRefused(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		w.rules.Rate, w.rules.Period = 3, 20*time.Second
+		w.start()
+		loseAll := w.snapshot(w.writersShard())
+		deleted := w.publish(1)
+		time.Sleep(due)
+		loseTombstone := w.snapshot(wordShard())
+		w.delete(deleted[0])
+		time.Sleep(3 * due)
+		loseAll()
+		loseTombstone()
+		claims := shard.Author(w.writer.author(), shard.Claims)
+		gate := w.replicas(claims)[0]
+		claimed := func(e shard.Entry) bool { return e.Record.ID.Order() == wire.PeriodAt(time.Now(), w.rules.Period) }
+		for began := time.Now(); !slices.ContainsFunc(w.entries(gate, claims), claimed); time.Sleep(time.Second / 2) {
+			if time.Since(began) > 3*time.Minute {
+				w.Fatal("the mend has taken no slot")
+			}
+		}
+		var posts []string
+		for range w.rules.Rate {
+			receipt, err := w.writer.Publish(w.ctx, api.Draft{Text: word})
+			w.check(err)
+			posts = append(posts, receipt.ID)
+		}
+		time.Sleep(w.rules.Period + due)
+		slices.Reverse(posts)
+		w.expect(posts)
+	})
+}
