@@ -95,7 +95,8 @@ func (g *gate) serveLend(
 	slot := authorsSlot{post.Author, admission.Slot}
 	var signature []byte
 	heard := g.hasLapsedUnused(slot, role) && g.loans.hear(g.r.Rules.Position(from), slot, post.Sum, g.periodOver)
-	if heard && g.holdsAuthor(ctx, from.ID, post) && g.stillStands(ctx, post) && g.loans.take(slot, post.Sum, g.periodOver) {
+	earned := heard && g.holdsAuthor(ctx, from.ID, post) && g.stillStands(ctx, post)
+	if earned && g.loans.take(slot, post.Sum, g.periodOver) {
 		signature = g.sign(admission, post)
 	}
 	return reply(role, request.Named, role.Writes, signature), nil
@@ -120,7 +121,8 @@ func (g *gate) hasLapsedUnused(slot authorsSlot, role Role) bool {
 
 // holdsAuthor keeps strangers from spending an author's slots on posts that lack nothing.
 func (g *gate) holdsAuthor(ctx context.Context, asker peerid.ID, post *posting.Record) bool {
-	signers, _ := g.signersAt(ctx, shard.Author(post.Author, shard.Posts).Home, []peerid.Tag{peerid.TagOf(asker)}) // a failure leaves none
+	home := shard.Author(post.Author, shard.Posts).Home
+	signers, _ := g.signersAt(ctx, home, []peerid.Tag{peerid.TagOf(asker)}) // a failure leaves none
 	return slices.Contains(signers, asker)
 }
 

@@ -14,7 +14,8 @@ var LendMethod = transport.Method[Request[Lend], Reply[[]byte]]{
 	Code: opcode.Lend, Class: transport.Publish, Habitual: true,
 }
 
-// Lend asks a gate to admit a stored post again, on a slot that its author has let lapse. A holder of the author's shard may ask.
+// Lend asks a gate to admit a stored post again, on a slot that its author has let lapse.
+// A holder of the author's shard may ask.
 type Lend struct {
 	Post []byte `cbor:"1,keyasint,omitzero"`
 	// Period has just ended.

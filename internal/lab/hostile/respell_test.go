@@ -175,9 +175,11 @@ func TestAGateLendsNothingToAStranger(t *testing.T) {
 		w.start()
 		w.sleepToNextPeriod(-time.Second)
 		gate := w.replicas(shard.Author(post.Author, shard.Claims))[0]
-		request := wire.Request[wire.Lend]{Body: wire.Lend{Post: post.Raw, Period: wire.PeriodAt(time.Now(), w.rules.Period) - 1}}
+		lapsed := wire.PeriodAt(time.Now(), w.rules.Period) - 1
+		request := wire.Request[wire.Lend]{Body: wire.Lend{Post: post.Raw, Period: lapsed}}
 		for asker, want := range map[*device]bool{w.reader: false, w.replicas(w.writersShard())[0]: true} {
-			if lent := len(must(wire.LendMethod.Call(w.ctx, asker.Client().Endpoint, gate.peer(), request)).Body) > 0; lent != want {
+			reply := must(wire.LendMethod.Call(w.ctx, asker.Client().Endpoint, gate.peer(), request))
+			if lent := len(reply.Body) > 0; lent != want {
 				w.Errorf("lent is %t to a peer whose storing is %t", lent, asker.Storing)
 			}
 		}
