@@ -502,12 +502,18 @@ components:
 
     Payload: {type: string, format: byte, description: "Up to 512 bytes of the app's own, signed and not searched."}
 
+    Labels:
+      type: array
+      maxItems: 16
+      description: "Each is reply:ID, root:ID, quote:ID, to:KEY, lang:TAG or has:WORD. They are signed, and a query names one as it is written."
+      items: {type: string}
+
     Draft:
       type: object
-      required: [text]
       additionalProperties: false
       properties:
-        text: {type: string, minLength: 1, maxLength: 500}
+        text: {type: string, maxLength: 500, description: May be empty only if there are labels.}
+        labels: {$ref: "#/components/schemas/Labels"}
         as: {type: string, default: default}
         time: {type: string, format: date-time, description: May lie in the past. Now by default.}
         payload: {$ref: "#/components/schemas/Payload"}
@@ -551,6 +557,7 @@ components:
         held: {$ref: "#/components/schemas/Hold"}
         cancellable: {type: boolean}
         text: {type: string, description: The post's. A delete has it if this peer knows it.}
+        labels: {$ref: "#/components/schemas/Labels"}
         time: {type: string, format: date-time, description: "The post's, or a purge's until."}
         payload: {$ref: "#/components/schemas/Payload"}
         profile: {$ref: "#/components/schemas/ProfileChange"}
@@ -652,6 +659,7 @@ components:
         author: {$ref: "#/components/schemas/Key"}
         time: {type: string, format: date-time}
         text: {type: string}
+        labels: {$ref: "#/components/schemas/Labels"}
         hashtags:
           type: array
           description: Where the text's hashtags are, if it has any, in code points. `end` is the first after the tag.

@@ -121,7 +121,7 @@ func TestFollowReportsDeletesOfAlternatives(t *testing.T) {
 	if deleted := next(api.EventDeleted); deleted.ID != id {
 		t.Errorf("deleted %s, want %s", deleted.ID, id)
 	}
-	u.run(2, "no lang: operator", "search", "otters lang:en")
+	u.run(2, "no site: operator", "search", "otters site:en")
 }
 
 func TestAPostOverTheRateIsRefused(t *testing.T) {

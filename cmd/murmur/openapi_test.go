@@ -81,7 +81,8 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(200, "GET", "/v1/profiles/"+key, "")
 	call(200, "GET", "/v1/people?q=s", "")
 
-	id := call(201, "POST", "/v1/posts", `{"text": "well formed", "as": "a", "time": "2020-01-02T03:04:05.5Z"}`).ID
+	id := call(201, "POST", "/v1/posts",
+		`{"text": "well formed", "labels": ["lang:en"], "as": "a", "time": "2020-01-02T03:04:05.5Z"}`).ID
 	call(429, "POST", "/v1/posts", `{"text": "one too many", "as": "a"}`)
 	call(400, "POST", "/v1/posts", `{"text": ""}`)
 	call(200, "GET", "/v1/posts/"+id, "")

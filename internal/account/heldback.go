@@ -59,7 +59,8 @@ func (a *Account) wasDeleted(
 
 func idsOf(author posting.Signer, versions ...api.OtherPost) (ids []posting.ID) {
 	for _, v := range versions {
-		if post, err := author.WithPayload(v.Payload).Post(v.Time, v.Text); err == nil { // or it was never made
+		signer := author.WithPayload(v.Payload).WithLabels(v.Labels)
+		if post, err := signer.Post(v.Time, v.Text); err == nil { // or it was never made
 			ids = append(ids, post.ID)
 		}
 	}

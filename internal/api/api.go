@@ -86,7 +86,10 @@ type Identity struct {
 // Draft is a post to be published.
 type Draft struct {
 	Text string `json:"text"`
-	As   string `json:"as,omitempty"`
+	// Labels are up to 16 of reply:ID, root:ID, quote:ID, to:KEY, lang:TAG and has:WORD. They are signed, and a query
+	// names one as it is written. A post that has any needs no text.
+	Labels []string `json:"labels,omitempty"`
+	As     string   `json:"as,omitempty"`
 	// Time may lie in the past. The same text, time and identity always make the same post.
 	Time time.Time `json:"time,omitzero"`
 	// Import, if set, names a batch that DeletePosts can take back. Only this peer knows it.
@@ -119,6 +122,7 @@ type OtherPost struct {
 	Text    string    `json:"text"`
 	Time    time.Time `json:"time"`
 	Payload []byte    `json:"payload,omitempty"`
+	Labels  []string  `json:"labels,omitempty"`
 }
 
 // MaxOtherPosts bounds Draft.DespiteDeletesOf.
@@ -223,12 +227,13 @@ type ShardAnswer struct {
 	Covered bool `json:"covered"`
 }
 
-// Post is a search result. Signature is Author's Ed25519 signature of Signed, which holds Text verbatim.
+// Post is a search result. Signature is Author's Ed25519 signature of Signed, which holds Text and Labels verbatim.
 type Post struct {
 	ID        string    `json:"id"`
 	Author    string    `json:"author"`
 	Time      time.Time `json:"time"`
 	Text      string    `json:"text"`
+	Labels    []string  `json:"labels,omitempty"`
 	Hashtags  []Span    `json:"hashtags,omitempty"`
 	Payload   []byte    `json:"payload,omitempty"`
 	Signed    []byte    `json:"signed"`

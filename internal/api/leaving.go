@@ -158,7 +158,8 @@ func (s *signing) postsUntil(ctx context.Context, until time.Time) (ids []string
 	}
 	for _, write := range pending {
 		// A delete that has not met its post is not waited for: the cutoff stops that.
-		if write.Key == s.key && write.Time.Before(until) && (write.Kind == PostWrite || write.Kind == DeleteWrite && write.Text != "") {
+		hasMet := write.Kind == DeleteWrite && (write.Text != "" || write.Labels != nil)
+		if write.Key == s.key && write.Time.Before(until) && (write.Kind == PostWrite || hasMet) {
 			ids = append(ids, strings.TrimSuffix(write.ID, RestoredSuffix))
 		}
 	}

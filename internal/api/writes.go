@@ -82,8 +82,9 @@ type PendingWrite struct {
 	Cancellable bool `json:"cancellable"`
 
 	// A Profile without a username is a removal.
-	// Text, Time and Payload are the post's. A delete has the text only if this peer knows it.
+	// Text, Labels, Time and Payload are the post's. A delete has the first two only if this peer knows it.
 	Text    string        `json:"text,omitempty"`
+	Labels  []string      `json:"labels,omitempty"`
 	Time    time.Time     `json:"time,omitzero"`
 	Payload []byte        `json:"payload,omitempty"`
 	Profile *ProfileDraft `json:"profile,omitempty"`

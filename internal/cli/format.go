@@ -60,6 +60,7 @@ func printIndented(out io.Writer, s string) {
 func printPost(out io.Writer, post api.Post, username string) {
 	fmt.Fprintf(out, "%s  %s  %s\n", byline(post.Author, username), post.Time.Local().Format("2006-01-02 15:04"), text.Printable(post.ID))
 	printIndented(out, post.Text)
+	printLabels(out, post.Labels)
 	printPayload(out, post.Payload)
 	fmt.Fprintln(out)
 }
@@ -69,6 +70,12 @@ func printProfile(out io.Writer, profile api.Profile) {
 	printIndented(out, profile.Bio)
 	printPayload(out, profile.Payload)
 	fmt.Fprintf(out, "  key %s\n\n", text.Printable(profile.Key))
+}
+
+func printLabels(out io.Writer, labels []string) {
+	if len(labels) > 0 {
+		fmt.Fprintln(out, "  labels", text.Printable(strings.Join(labels, " ")))
+	}
 }
 
 func printPayload(out io.Writer, payload []byte) {

@@ -52,6 +52,7 @@ func (s *session) printPending(ctx context.Context, write api.PendingWrite) {
 		body = strings.TrimSpace("@" + p.Username + " " + p.DisplayName + "\n" + p.Bio)
 	}
 	printIndented(s.out, body)
+	printLabels(s.out, write.Labels)
 	if write.Held != "" {
 		printIndented(s.out, holdNote(write.Held, write.ID))
 		s.printUndecided(ctx, write.Undecided)

@@ -27,15 +27,23 @@ func postCommand() *cobra.Command {
 		Short: "Publish a post",
 		Long:  fmt.Sprintf("Publish a post of up to %d characters. With - as TEXT it is read from standard input.", text.MaxPostChars),
 		Example: `  murmur post "The ferry runs again #storm"
-  murmur post --as work - < announcement.txt`,
-		Args: cobra.MinimumNArgs(1),
+  murmur post --as work - < announcement.txt
+  murmur post --label reply:ID --label lang:en "Which pier?"`,
+	}
+	labels := cmd.Flags().StringSlice("label", nil,
+		"add a `label`: reply:ID, root:ID, quote:ID, to:KEY, lang:TAG or has:WORD. With one, TEXT may be left out")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if len(*labels) > 0 {
+			return nil
+		}
+		return cobra.MinimumNArgs(1)(cmd, args)
 	}
 	as := asFlag(cmd)
 	date := cmd.Flags().String("time", "", "date the post in the past, with an RFC 3339 `time` or YYYY-MM-DD")
 	payloadOf := payloadFlags(cmd)
 	requestID := cmd.Flags().String("request-id", "", "any `string`; running the command again with it makes no second post")
 	return withAuthor(cmd, func(ctx context.Context, s *session, author api.Peer, args []string) (err error) {
-		draft := api.Draft{Text: strings.Join(args, " "), As: *as, RequestID: *requestID}
+		draft := api.Draft{Text: strings.Join(args, " "), Labels: *labels, As: *as, RequestID: *requestID}
 		if draft.Time, err = parseTime(*date); err != nil {
 			return err
 		}

@@ -31,8 +31,9 @@ func searchCommand() *cobra.Command {
 		Long: `Find the newest posts that hold all the words, whatever their case.
 
 A query may hold words, #hashtags, "a phrase", -word, since:DATE and until:DATE (or after:
-and before:), and any number of from:KEY, from:@name and from:me. Join them with OR, AND, NOT and
-parentheses. OR binds tighter than a space.
+and before:), any number of from:KEY, from:@name and from:me, and labels: reply:ID, root:ID,
+quote:ID, to:KEY, to:me, lang:TAG and has:WORD. Join them with OR, AND, NOT and parentheses.
+OR binds tighter than a space.
 Quote the whole query to keep #, " and - from the shell and from the flags.`,
 		Example: `  murmur search storm ferry
   murmur search '#storm -ferry since:2026-01-01'

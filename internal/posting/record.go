@@ -18,6 +18,10 @@
 //
 // The nonce is the work of a key that has none itself. The extra is a post's or profile's payload,
 // or the permit of a claim that a delegate signed.
+//
+// Format 3 is a post with labels, whose text may be empty. Between format 2's fields and the body it has:
+//
+//	length (2) | the labels, with a space between them
 package posting
 
 import (
@@ -56,7 +60,7 @@ const (
 const MaxPayload = 512
 
 const (
-	formatBits, formatOne, formatTwo = 0xf0, 0x10, 0x20
+	formatBits, formatOne, formatTwo, formatThree = 0xf0, 0x10, 0x20, 0x30
 
 	signedPrefix  = "murmur"
 	signatureSize = ed25519.SignatureSize
@@ -90,6 +94,8 @@ type Record struct {
 	Text string
 	// Payload is an app's own part of a post or profile. It is signed, and not indexed.
 	Payload []byte
+	// Labels are a post's, as its author wrote them. They are signed and indexed.
+	Labels []string
 	// Nonce is zero if the author's key has the work itself.
 	Nonce uint64
 	// permit is set in a claim that a delegate signed: the delegate's key, then the author's signature.
@@ -112,17 +118,19 @@ func Parse(raw []byte) (*Record, error) {
 	}
 	raw = bytes.Clone(raw)
 	r := &Record{Kind: KindOf(raw), Author: AuthorOf(raw), Sum: SumOf(raw), Raw: raw}
-	body := raw[headerSize:]
-	if raw[signatureSize]&formatBits == formatTwo {
-		var ok bool
-		if body, ok = r.parseExtra(body); !ok {
-			return nil, ErrMalformed
-		}
+	body, format, ok := raw[headerSize:], raw[signatureSize]&formatBits, true
+	if format == formatTwo || format == formatThree {
+		body, ok = r.parseExtra(body, format)
+	}
+	if ok && format == formatThree {
+		body, ok = r.parseLabels(body)
 	}
 	switch {
-	case r.Kind == Post && len(body) > 16 && binary.BigEndian.Uint64(body) <= math.MaxInt64:
+	case !ok:
+		return nil, ErrMalformed
+	case r.Kind == Post && len(body) >= 16 && binary.BigEndian.Uint64(body) <= math.MaxInt64:
 		r.ID, r.Text = postID(binary.BigEndian.Uint64(body), r.Author, r.Sum), string(body[16:])
-		if err := text.CheckPost(r.Text); err != nil {
+		if err := text.CheckLabelled(r.Text, r.Labels); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 		}
 	case r.Kind == Tombstone && len(body) == len(ID{}) && ID(body).By(r.Author) && ID(body).Order() <= math.MaxInt64:
@@ -141,7 +149,7 @@ func Parse(raw []byte) (*Record, error) {
 }
 
 // parseExtra reads what format 2 adds, and returns the body. Any record but a profile has only format 1 if that can hold it.
-func (r *Record) parseExtra(b []byte) (body []byte, ok bool) {
+func (r *Record) parseExtra(b []byte, format byte) (body []byte, ok bool) {
 	const fixed = 8 + 2
 	if len(b) < fixed {
 		return nil, false
@@ -150,7 +158,7 @@ func (r *Record) parseExtra(b []byte) (body []byte, ok bool) {
 	size := int(binary.BigEndian.Uint16(b[8:]))
 	switch b = b[fixed:]; {
 	case size == 0:
-		return b, r.Nonce != 0 || r.Kind == Profile
+		return b, r.Nonce != 0 || r.Kind == Profile || format == formatThree
 	case size > len(b):
 		return nil, false
 	case r.Kind == Claim:
@@ -164,11 +172,10 @@ func (r *Record) parseExtra(b []byte) (body []byte, ok bool) {
 func (r *Record) parseProfile(body []byte) (err error) {
 	r.ID, r.Version, body = ID(r.Author), binary.BigEndian.Uint64(body), body[8:]
 	for _, field := range []*string{&r.Username, &r.DisplayName} {
-		if len(body) < 2 || int(binary.BigEndian.Uint16(body)) > len(body)-2 {
+		var ok bool
+		if *field, body, ok = cutField(body); !ok {
 			return errors.New("a field runs past the end")
 		}
-		end := 2 + int(binary.BigEndian.Uint16(body))
-		*field, body = string(body[2:end]), body[end:]
 	}
 	r.Text, r.UsernameOnly = string(body), Kind(r.Raw[signatureSize]) == Profile
 	if r.Version > MaxVersion {
@@ -200,7 +207,7 @@ func CheckProfile(username, displayName, bio string) (string, error) {
 // KindOf reads the kind of a well-formed record without parsing it.
 func KindOf(raw []byte) Kind {
 	kind := Kind(raw[signatureSize])
-	if kind&formatBits == formatTwo {
+	if format := kind & formatBits; format == formatTwo || format == formatThree {
 		return kind&^formatBits | formatOne
 	}
 	return kind

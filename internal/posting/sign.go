@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/network"
@@ -20,6 +21,7 @@ type Signer struct {
 	For *Principal
 
 	payload      []byte
+	labels       []string
 	usernameOnly bool
 }
 
@@ -53,6 +55,7 @@ func (s Signer) Post(at time.Time, text string) (*Record, error) {
 	salt.Write(body)
 	salt.Write([]byte(text))
 	salt.Write(s.payload)
+	salt.Write([]byte(strings.Join(s.labels, labelSeparator)))
 	return s.sign(Post, s.payload, append(append(body, salt.Sum(nil)[:8]...), text...))
 }
 
@@ -98,7 +101,10 @@ func (s Signer) sign(kind Kind, extra, body []byte) (*Record, error) {
 		nonce = s.For.Nonce
 	}
 	raw := header(kind, s.Key())
-	if nonce != 0 || len(extra) > 0 || kind == Profile && !s.usernameOnly {
+	switch {
+	case kind == Post && len(s.labels) > 0:
+		raw = withLabels(withExtra(raw, nonce, extra), s.labels)
+	case nonce != 0 || len(extra) > 0 || kind == Profile && !s.usernameOnly:
 		raw = withExtra(raw, nonce, extra)
 	}
 	raw = append(raw, body...)

@@ -136,7 +136,7 @@ func (j *job) retract() *posting.Record {
 		return nil
 	}
 	tombstone, _ := signer.Tombstone(post.ID) // which is the author's
-	anew, err := signer.WithPayload(post.Payload).Post(post.ID.Time().Add(time.Microsecond), post.Text)
+	anew, err := signer.Like(post).Post(post.ID.Time().Add(time.Microsecond), post.Text)
 	if err != nil {
 		return nil
 	}

@@ -77,11 +77,12 @@ func describe(t task, record *posting.Record) api.PendingWrite {
 	switch record.Kind {
 	case posting.Post:
 		write.Kind, write.Time, write.Text, write.Payload = api.PostWrite, record.ID.Time(), record.Text, record.Payload
+		write.Labels = record.Labels
 	case posting.Tombstone:
 		write.Kind, write.Time = api.DeleteWrite, record.ID.Time()
 		if len(t.Former) > 0 {
 			if post, err := posting.Parse(t.Former[0]); err == nil {
-				write.Text = post.Text
+				write.Text, write.Labels = post.Text, post.Labels
 			}
 		}
 	default:

@@ -77,7 +77,7 @@ func (j *job) admitRightlyDated(record *posting.Record) report {
 
 func (j *job) redate(post *posting.Record, date time.Time) error {
 	signer, _ := j.secretOf(post.Author) // an identity stays while it is writing
-	anew, err := signer.WithPayload(post.Payload).Post(date, post.Text)
+	anew, err := signer.Like(post).Post(date, post.Text)
 	if err = cmp.Or(err, j.keep()); err != nil {
 		return err
 	}

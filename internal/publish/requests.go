@@ -31,6 +31,9 @@ func requestOf(id string, post *posting.Record) request {
 		return mac.Sum(nil)[:16]
 	}
 	content := append(binary.BigEndian.AppendUint16(nil, uint16(len(post.Payload))), post.Payload...)
+	for _, label := range post.Labels {
+		content = append(content, label+"\xff"...) // no text has this byte
+	}
 	return request{key: append([]byte(metakey.RequestPrefix), hash(post.Author[:])...), content: hash(append(content, post.Text...))}
 }
 

@@ -132,8 +132,8 @@ func byAnyone(query *text.Query) *shard.Matcher {
 		anyones := *query
 		anyones.From = nil
 		return shard.MatchQuery(&anyones)
-	case query.Excludes():
-		return shard.MatchQuery(query) // exclusions alone are no query
+	case query.Narrows():
+		return shard.MatchQuery(query) // exclusions and traits alone are no query
 	}
 	everything, _ := shard.Filter{}.Compile() // the zero filter always compiles
 	return everything

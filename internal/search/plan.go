@@ -12,7 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/text"
 )
 
-// Me returns the key that from:me stands for. It is called only if a query has that.
+// Me returns the key that from:me and to:me stand for. It is called only if a query has one.
 type Me func() (posting.Key, error)
 
 // plan is a search whose authors have become keys.
@@ -52,6 +52,13 @@ func (r *Reader) replan(ctx context.Context, search text.Search, me Me, former [
 	}
 	var parts []finder
 	for _, a := range search {
+		if a.MentionsMe() {
+			key, err := me()
+			if err != nil {
+				return p, err
+			}
+			a.Query = a.For(key)
+		}
 		authors, err := r.authorsOf(a, bearers, me)
 		switch {
 		case err != nil:

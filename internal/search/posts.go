@@ -152,7 +152,8 @@ func (r *Reader) postOf(record *posting.Record) api.Post {
 	}
 	return api.Post{
 		ID: record.ID.String(), Author: record.Author.String(), Time: record.ID.Time(), Text: record.Text, Hashtags: api.HashtagsIn(record.Text),
-		Payload: record.Payload, Signed: record.Signed(r.Verifier.Network), Signature: record.Signature(),
+		Labels: record.Labels, Payload: record.Payload,
+		Signed: record.Signed(r.Verifier.Network), Signature: record.Signature(),
 	}
 }
 

@@ -141,7 +141,7 @@ func (e *Entry) Encode() (Key, Value) {
 	}
 	if terms := e.PostTerms(); terms != nil {
 		value[0] |= hasSumEnd | hasDigest | digestIsWhole
-		digest := digestOf(terms)
+		digest := digestOf(terms, TraitsOf(e.Record))
 		value = append(value, e.Record.Sum[sumInID:]...)
 		value = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(value, digest[0]), digest[1])
 	}
@@ -228,10 +228,12 @@ type digest [2]uint64
 
 const digestSize = 16
 
-func digestOf(terms []Term) (d digest) {
-	for _, t := range terms {
-		d[0] |= 1 << (t.Shard.Home >> 8 & 63)
-		d[1] |= 1 << (t.Shard.Home >> 16 & 63)
+func digestOf(lists ...[]Term) (d digest) {
+	for _, terms := range lists {
+		for _, t := range terms {
+			d[0] |= 1 << (t.Shard.Home >> 8 & 63)
+			d[1] |= 1 << (t.Shard.Home >> 16 & 63)
+		}
 	}
 	return d
 }

@@ -77,7 +77,7 @@ func MatchQuery(query *text.Query) *Matcher {
 	if query.From != nil {
 		m.terms = append(m.terms, From(*query.From, Posts))
 	}
-	m.digest = digestOf(m.terms)
+	m.digest = digestOf(m.terms, Words(query.Traits()))
 	return m
 }
 
@@ -132,6 +132,9 @@ func (m *Matcher) Needs(home ring.Position) (needs []Need) {
 		if term.Shard.Home != home {
 			needs = append(needs, Need{m.terms[i : i+1]})
 		}
+	}
+	for _, trait := range m.query.Traits() {
+		needs = append(needs, Need{{Word(trait)}})
 	}
 	for _, choice := range m.query.Choices() {
 		var need Need

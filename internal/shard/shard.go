@@ -47,7 +47,7 @@ func home(content Content, purpose string, name []byte) Shard {
 	return Shard{Home: ring.Place(purpose, []byte{text.Version}, name)&^3 | ring.Position(content)}
 }
 
-// Word returns the home of a word or hashtag.
+// Word returns the home of a word, hashtag or label.
 func Word(term string) Term { return Term{term, home(Posts, "word", []byte(term))} }
 
 // Author returns the home of an author's posts, profile, claims or recalls.
@@ -80,12 +80,19 @@ func TermsOf(r *posting.Record) []Term {
 	if r.Kind == posting.Profile {
 		return profileTerms(r)
 	}
-	words := text.Terms(r.Text)
+	labels, _ := text.LabelTerms(r.Labels)
+	words := append(text.Terms(r.Text), labels...)
 	terms := append(make([]Term, 0, 1+len(words)), From(r.Author, Posts))
 	for _, word := range words {
 		terms = append(terms, Word(word))
 	}
 	return terms
+}
+
+// TraitsOf lists the labels of a post that have no shard. Digests and sieves hold them as if they had.
+func TraitsOf(post *posting.Record) []Term {
+	_, traits := text.LabelTerms(post.Labels)
+	return Words(traits)
 }
 
 // Content returns what the shard holds.

@@ -5,8 +5,8 @@ import (
 	"github.com/murmur-search/murmur/internal/text"
 )
 
-// parseWork is what it takes to read a stored record, in the units of text.Work.
-const parseWork = 100
+// What it takes to read a stored record, and to read and match a label, in the units of text.Work.
+const parseWork, labelWork = 100, 30
 
 // Weigh reports whether a record is a result, and the work that it took to find out.
 func (m *Matcher) Weigh(r *posting.Record) (matches bool, work text.Work) {
@@ -15,7 +15,10 @@ func (m *Matcher) Weigh(r *posting.Record) (matches bool, work text.Work) {
 		if r.Kind != posting.Post || !m.Concerns(r.ID) || m.query.From != nil && *m.query.From != r.Author {
 			return false, 0
 		}
-		return m.query.Weigh(r.Text)
+		if m.query.MatchLabels(r.Labels) {
+			matches, work = m.query.Weigh(r.Text)
+		}
+		return matches, work + labelWork*text.Work(len(r.Labels))
 	case Named, Extending, Resembling, Scattered:
 		_, ok := m.Rank(r)
 		return ok, m.RankWork(r)

@@ -92,7 +92,7 @@ func draftFrom(tx store.Reader, span Span) *draft {
 // add reports whether there is room for another entry's terms.
 func (d *draft) add(id posting.ID, value shard.Value) bool {
 	if post, err := posting.Parse(value.Record()); err == nil && post.Kind == posting.Post {
-		for _, term := range shard.TermsOf(post) {
+		for _, term := range append(shard.TermsOf(post), shard.TraitsOf(post)...) {
 			d.rows = append(d.rows, rowOf(term.Shard.Home, d.entries))
 		}
 	} else if isTombstone(value) {

@@ -138,7 +138,7 @@ func TestGroups(t *testing.T) {
 
 func TestWhatCannotBeSearchedIsRefused(t *testing.T) {
 	for typed, want := range map[string]string{
-		"storm (lang:en)":            "no lang: operator",
+		"storm (site:en)":            "no site: operator",
 		"price £ OR dollars":         "on one side of an OR",
 		"storm (drill OR ())":        "on one side of an OR",
 		"flo*":                       "no wildcard",

@@ -36,15 +36,17 @@ func (p piece) filter() (name, value string) {
 }
 
 // lackedOperators are those of other search engines. Anything else with a colon, such as re:invent, is text.
-var lackedOperators = strings.Fields(`author conversation_id domain during filter geocode has hashtag in include is lang language list
-	max_id mentions min_faves min_likes min_replies min_retweets near order since_id site sort source tag to type url user within`)
+var lackedOperators = strings.Fields(`author conversation_id domain during filter geocode hashtag in include is
+	language list max_id mentions min_faves min_likes min_replies min_retweets near order since_id site sort source tag
+	type url user within`)
 
 // wildcard is a word that ends in a star, unlike an emphasised *word*.
 var wildcard = regexp.MustCompile(`^[^"*]*[\pL\pM\pN]\*$`)
 
 func (p piece) check() error {
 	if name, value := p.filter(); value != "" && slices.Contains(lackedOperators, name) {
-		return fmt.Errorf("there is no %s: operator. There are from:, since:, until:, after: and before:, and quotes search for the text itself", name)
+		return fmt.Errorf("there is no %s: operator. There are from:, since:, until:, after:, before:, "+
+			"to:, reply:, root:, quote:, lang: and has:, and quotes search for the text itself", name)
 	}
 	if folded := fold(nil, p.typed); bytes.HasSuffix(folded, []byte("*")) && wildcard.Match(folded) {
 		return fmt.Errorf("there is no wildcard, as in %.80q. Join whole words with OR, or use quotes to search for the text itself", p.typed)
@@ -125,7 +127,8 @@ func (c *cutter) until(ends func(before, sign string) bool) string {
 }
 
 // syntaxAfterComma ends a word, outside a link, though no space was typed.
-var syntaxAfterComma = regexp.MustCompile(`^,\+?(-?["“”„«(]|-[\pL#@]|-?(?i:from|since|until|after|before):)`)
+var syntaxAfterComma = regexp.MustCompile(
+	`^,\+?(-?["“”„«(]|-[\pL#@]|-?(?i:from|since|until|after|before|to|reply|root|quote|lang|has):)`)
 
 // word keeps the parentheses that are its own, as in f(x).
 func (c *cutter) word() string {

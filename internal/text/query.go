@@ -25,6 +25,8 @@ type Query struct {
 	// Since (included) and Until (excluded) bound a post's time. Zero means no bound.
 	Since, Until time.Time
 
+	labels   []string // with their minus signs
+	traits   []string
 	clauses  []string // words, phrases and exclusions as String writes them
 	required []pattern
 	excluded []pattern
@@ -33,7 +35,7 @@ type Query struct {
 	typed    []string // the terms as they were spelled
 }
 
-// ParseQuery parses words, #hashtags, "phrases", -exclusions, from:KEY, since:DATE
+// ParseQuery parses labels, and after them words, #hashtags, "phrases", -exclusions, from:KEY, since:DATE
 // and until:DATE. Its errors are written for the person who typed the query.
 func ParseQuery(s string) (*Query, error) { return parseQuery(s, nil) }
 
@@ -45,6 +47,10 @@ func parseQuery(s string, from *[32]byte) (*Query, error) {
 		return nil, errNotUTF8
 	}
 	q := &Query{From: from}
+	s, err := q.cutLabels(s)
+	if err != nil {
+		return nil, err
+	}
 	// Folding comes first so that curly quotes and full-width signs work as syntax.
 	for rest := string(fold(nil, hyphenateLigatures(markTies(s)))); rest != ""; {
 		var c clause
@@ -53,14 +59,16 @@ func parseQuery(s string, from *[32]byte) (*Query, error) {
 			return nil, err
 		}
 	}
-	switch {
+	switch size := len(q.For([32]byte{}).String()); {
 	case len(q.typed) > MaxQueryTerms:
 		return nil, fmt.Errorf("the query has too many words: %d terms, and at most %d are allowed", len(q.typed), MaxQueryTerms)
-	case len(q.String()) > MaxQueryBytes:
-		return nil, tooLong(len(q.String()))
+	case size > MaxQueryBytes:
+		return nil, tooLong(size)
 	case len(q.typed) > 0 || q.From != nil:
 		return q, nil
-	case len(q.excluded) > 0:
+	case len(q.traits) > 0:
+		return nil, fmt.Errorf("%s only narrows a search: add a word, a #hashtag, from:KEY or reply:ID", q.traits[0])
+	case q.Narrows():
 		return nil, errors.New("the query only excludes words: add a word to search for")
 	}
 	return nil, errNothing
@@ -91,7 +99,7 @@ func (q *Query) Choices() [][][]string { return q.choices }
 
 // String returns the query in a canonical form, which parses back to the same query.
 func (q *Query) String() string {
-	parts := slices.Clone(q.clauses)
+	parts := slices.Concat(q.labels, q.clauses)
 	if q.From != nil {
 		parts = append(parts, "from:"+hex.EncodeToString(q.From[:]))
 	}
@@ -143,6 +151,9 @@ func (q *Query) add(c clause) error {
 		return q.addFilter(name, value)
 	}
 	c.body = untie(c)
+	if _, misread := asLabel(c.body); misread {
+		c.quoted = true // or it could come first in the canonical form
+	}
 	p := newPattern(c.body)
 	if len(p.tokens) == 0 || slices.Contains(q.clauses, c.String()) {
 		return nil

@@ -115,7 +115,7 @@ func (c conjunction) alternative() (a Alternative, err error) {
 	if a.HasAuthors() {
 		anyone = new([32]byte)
 	}
-	if a.Query, err = parseQuery(strings.Join(c.clauses, " "), anyone); err != nil {
+	if a.Query, err = parseQuery(strings.Join(labelsFirst(c.clauses), " "), anyone); err != nil {
 		return a, err
 	}
 	// Invisible characters can hide syntax, which replicas would then read otherwise than this peer.
@@ -140,8 +140,8 @@ func (q *Query) By(author [32]byte) *Query {
 	return &by
 }
 
-// Excludes reports whether the query leaves out posts for their words.
-func (q *Query) Excludes() bool { return len(q.excluded) > 0 }
+// Narrows reports whether the query leaves out posts for their labels, or for words that they have.
+func (q *Query) Narrows() bool { return len(q.excluded)+len(q.labels) > 0 }
 
 // String returns a canonical form of the search, to which cursors are tied.
 func (s Search) String() string {

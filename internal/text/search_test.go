@@ -51,8 +51,8 @@ func TestOperators(t *testing.T) {
 func TestSearchErrors(t *testing.T) {
 	for typed, want := range map[string]string{
 		"":                                   "nothing to search for",
-		"flood lang:en":                      "no lang: operator",
-		"flood OR (a -HAS:media)":            "no has: operator",
+		"flood site:en":                      "no site: operator",
+		"flood OR (a -IS:reply)":             "no is: operator",
 		"NOT flood":                          "only excludes",
 		"a OR NOT b":                         "on one side of an OR, the query only excludes",
 		"a NOT from:me":                      "from: cannot be excluded",

@@ -34,14 +34,19 @@ const MaxUsernameChars = 30
 
 // CheckPost says why s cannot be the text of a post, or returns nil.
 func CheckPost(s string) error {
+	err := checkLength(s)
+	if err == nil && !strings.ContainsFunc(s, isVisible) {
+		return errors.New("the post is empty")
+	}
+	return err
+}
+
+func checkLength(s string) error {
 	if !utf8.ValidString(s) {
 		return errors.New("the post is not valid UTF-8")
 	}
 	if n := utf8.RuneCountInString(s); n > MaxPostChars {
 		return fmt.Errorf("the post has %d characters, and at most %d are allowed", n, MaxPostChars)
-	}
-	if !strings.ContainsFunc(s, isVisible) {
-		return errors.New("the post is empty")
 	}
 	return nil
 }

@@ -162,8 +162,8 @@ func TestOnRealPeers(t *testing.T) {
 			t.Fatal(err)
 		}
 		page.counts("#results li", 0)
-		page.fill("#query", "storm lang:en")
-		page.sees("#summary.warn", "lang:")
+		page.fill("#query", "storm site:en")
+		page.sees("#summary.warn", "site:")
 	})
 
 	step("among authors", func(_ *testing.T, page *tab) {

@@ -94,7 +94,7 @@ func TestOperatorsAndAuthors(t *testing.T) {
 		if got := statesOf(Must(w.Peers[1].Search(w.Ctx, api.Request{Query: "flood" + from(20)}))); got != "flood responded" {
 			t.Errorf("a word among many authors asks %s", got)
 		}
-		for _, query := range []string{"flood from:@nobody", "flood lang:en"} {
+		for _, query := range []string{"flood from:@nobody", "flood site:en"} {
 			if _, err := w.Peers[1].Search(w.Ctx, api.Request{Query: query}); !errors.Is(err, api.ErrInvalid) {
 				t.Errorf("%q: %v", query, err)
 			}
