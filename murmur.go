@@ -21,7 +21,6 @@ import (
 	"context"
 	"crypto"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -44,7 +43,7 @@ type Config struct {
 	Dir string
 	// Listen is the HOST:PORT of its UDP socket. The default is any free port on all addresses.
 	Listen string
-	// Join lists the HOST:PORT of running peers. A new peer without any founds a network.
+	// Join lists the HOST:PORT of running peers, or an invitation. A new peer without any founds a network.
 	// Names are looked up whenever they are needed. Only a new peer fails to start if none has an address,
 	// with ErrUnavailable if no name server answers.
 	Join []string
@@ -58,6 +57,8 @@ type Config struct {
 	// Otherwise they may be left unset, and must agree with the network's if they are not.
 	Rate string
 	Work *int
+	// Closed is another such rule: the network answers only peers that were given an invitation.
+	Closed bool
 
 	// ClientOnly makes a peer that searches and publishes but stores no shards.
 	ClientOnly bool
@@ -108,6 +109,7 @@ func Start(ctx context.Context, cfg Config) (*Peer, error) {
 func (cfg Config) resolve() (inner node.Config, listen *net.UDPAddr, err error) {
 	inner = node.Config{
 		Work: cfg.Work, ClientOnly: cfg.ClientOnly, UploadBitsPerSecond: cfg.UploadBitsPerSecond, Unanswered: cfg.Unanswered, Log: cfg.Log,
+		Closed: cfg.Closed,
 	}
 	if cfg.Dir == "" {
 		return inner, nil, api.Errorf(ErrInvalid, "a peer needs a folder")
@@ -124,13 +126,17 @@ func (cfg Config) resolve() (inner node.Config, listen *net.UDPAddr, err error) 
 		return inner, nil, node.BadSetting("listen address", err)
 	}
 	if cfg.Advertise != "" {
-		if inner.Advertise, inner.AdvertiseName, err = parsePeer(cfg.Advertise); err != nil {
+		if inner.Advertise, inner.AdvertiseName, err = node.ParseAddress(cfg.Advertise); err != nil {
 			return inner, nil, node.BadSetting("advertised address", err)
 		}
 	}
+	var seeds []string
+	if seeds, inner.Invited, err = readJoin(cfg.Join); err != nil {
+		return inner, nil, err
+	}
 	onLoopback := listen.IP.IsLoopback()
-	for _, seed := range cfg.Join {
-		addr, name, err := parsePeer(seed)
+	for _, seed := range seeds {
+		addr, name, err := node.ParseAddress(seed)
 		switch {
 		case err != nil:
 			return inner, nil, node.BadSetting("address to join", err)
@@ -144,23 +150,6 @@ func (cfg Config) resolve() (inner node.Config, listen *net.UDPAddr, err error) 
 	inner.FreeOnLoopback = onLoopback && cfg.UploadBitsPerSecond == 0
 	inner.SentFile = filepath.Join(cfg.Dir, "sent")
 	return inner, listen, nil
-}
-
-// parsePeer reads a HOST:PORT as an address or else as a name.
-func parsePeer(hostPort string) (addr netip.AddrPort, name node.Name, err error) {
-	host, service, err := net.SplitHostPort(hostPort)
-	if err != nil {
-		return addr, name, err
-	}
-	port, err := net.LookupPort("udp", service)
-	ip, notIP := netip.ParseAddr(host)
-	switch {
-	case err != nil || port == 0 || host == "" || ip.IsUnspecified():
-		return addr, name, fmt.Errorf("%q needs a host and a port", hostPort)
-	case notIP != nil:
-		return addr, node.Name{Host: host, Port: uint16(port)}, nil
-	}
-	return netip.AddrPortFrom(ip.Unmap(), uint16(port)), name, nil
 }
 
 // WithSigner returns the peer's methods with one identity: an Ed25519 key that the caller holds, in memory or in hardware.

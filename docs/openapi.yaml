@@ -376,6 +376,33 @@ paths:
         "202": {description: The word is on disk, content: {application/json: {schema: {$ref: "#/components/schemas/Retirement"}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/invitations:
+    post:
+      operationId: invite
+      summary: Make an invitation to this network
+      description: It holds the network's id, the secret of a closed one, and the addresses given or those of running members.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties: {addresses: {type: array, maxItems: 5, items: {type: string, example: "home.example:7707"}}}
+      responses:
+        "200":
+          description: The invitation, for `murmur node --join`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [invitation, addresses, closed]
+                properties:
+                  invitation: {type: string, pattern: "^murmurinvite[a-z2-7]+$"}
+                  addresses: {type: array, items: {type: string}}
+                  closed: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/muted:
     get:
       operationId: listMuted
@@ -737,6 +764,7 @@ components:
         network: {type: string}
         rate: {type: string, example: 30/1m}
         work: {type: integer}
+        closed: {type: boolean, description: The network answers only those with an invitation.}
         role: {type: string, enum: [client, catching-up, storing]}
         position: {type: number, minimum: 0, maximum: 1, description: The peer's place on the ring.}
         neighbours: {$ref: "#/components/schemas/Count"}

@@ -121,6 +121,8 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(200, "PUT", "/v1/muted/"+key, "")
 	call(200, "GET", "/v1/muted", "")
 	call(200, "GET", "/v1/peers", "")
+	call(200, "POST", "/v1/invitations", `{}`)
+	call(400, "POST", "/v1/invitations", `{"addresses": ["no port"]}`)
 	call(404, "POST", "/v1/peers/retire", `{"peers": ["nobody"]}`)
 	call(200, "DELETE", "/v1/muted/"+key, "")
 	call(200, "GET", "/metrics", "")

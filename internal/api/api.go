@@ -24,6 +24,8 @@ type Peer interface {
 	// Retire gives the operator's word that some members, named by key or address, are gone for good. It takes effect
 	// once most of the storing peers that are left have had it. It fails with ErrConflict if one still answers.
 	Retire(ctx context.Context, peers []string) error
+	// Invite returns an invitation to this network, which names some running members, or else the given HOST:PORTs.
+	Invite(ctx context.Context, addresses ...string) (Invitation, error)
 
 	// CreateIdentity makes a new key, or imports one if secret is not empty.
 	CreateIdentity(ctx context.Context, name, secret string) (Identity, error)
@@ -263,6 +265,7 @@ type Status struct {
 	Network string `json:"network"`
 	Rate    string `json:"rate"`
 	Work    int    `json:"work"`
+	Closed  bool   `json:"closed"`
 	Role    Role   `json:"role"`
 	// Position is the peer's place on the ring, from 0 to 1.
 	Position   float64 `json:"position"`

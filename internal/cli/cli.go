@@ -102,7 +102,7 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	addGroup(root, "Run peers:",
-		upCommand(), nodeCommand(), markLatestCommand(), statusCommand(), peersCommand(), retireCommand())
+		upCommand(), nodeCommand(), markLatestCommand(), statusCommand(), inviteCommand(), peersCommand(), retireCommand())
 	addGroup(root, "Use a running peer:",
 		searchCommand(), peopleCommand(), postCommand(), receiptCommand(), showCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
 		confirmCommand(),

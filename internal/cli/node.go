@@ -40,10 +40,12 @@ func nodeCommand() *cobra.Command {
 		Short: "Run a peer",
 		Long: `Run a peer in the foreground, until SIGINT or SIGTERM.
 
-A new peer without --join founds a network, and --rate and --work become its rules. Restarted on
-the same folder it is the same peer, and finds the network from the peers it remembers.`,
+A new peer without --join founds a network, and --rate, --work and --closed become its rules.
+Restarted on the same folder it is the same peer, and finds the network from the peers it remembers.`,
 		Example: `  murmur node                            # found a network
-  murmur node --join 192.0.2.10:7707     # join one`,
+  murmur node --join 192.0.2.10:7707     # join one
+  murmur node --closed                   # found one for those whom you invite
+  murmur node --join murmurinvite...     # join by what 'murmur invite' prints`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
@@ -52,7 +54,9 @@ the same folder it is the same peer, and finds the network from the peers it rem
 	flags.StringVar(&f.config.Dir, "dir", "", "the `folder` for all of the peer's state (default: $"+dirVariable+", or murmur in your configuration folder)")
 	flags.StringVar(&f.config.Listen, "listen", defaultListen, "the UDP `HOST:PORT` for other peers; port 0 picks one and keeps it")
 	flags.StringVar(&f.api, "api", defaultAPI, "the `HOST:PORT` of the HTTP API and the web page; port 0 picks one")
-	flags.StringSliceVar(&f.config.Join, "join", nil, "join the network of the peers at `HOST:PORT,...`")
+	flags.StringArrayVar(&f.config.Join, "join", nil,
+		"join the peers at `HOST:PORT,...`, or by an invitation; - reads that from standard input")
+	flags.BoolVar(&f.config.Closed, "closed", false, "found a network that answers only those with an invitation")
 	flags.StringVar(&f.config.Advertise, "advertise", "", "the `HOST:PORT` at which others reach this peer, if it is forwarded")
 	flags.StringVar(&f.config.Rate, "rate", "", fmt.Sprintf("publishes an identity may make, as `N/DURATION` (a new network: %d/1m)", network.DefaultRate))
 	flags.IntVar(&f.work, "work", 0, fmt.Sprintf("proof-of-work `bits` for a new key (a new network: %d)", network.DefaultWork))
@@ -113,6 +117,9 @@ func (f *nodeFlags) run(cmd *cobra.Command) error {
 // complete checks the flags before anything is written, and fills in the rest of the config.
 func (f *nodeFlags) complete(cmd *cobra.Command, logs io.Writer) (err error) {
 	if err := errors.Join(checkAddress("listen", f.config.Listen), checkAddress("api", f.api)); err != nil {
+		return err
+	}
+	if f.config.Join, err = readJoin(cmd.Context(), f.config.Join, cmd.InOrStdin()); err != nil {
 		return err
 	}
 	if cmd.Flags().Changed("work") {

@@ -36,7 +36,11 @@ func printStatus(out io.Writer, status api.Status) {
 	row("State", "%s, %s", readiness, status.Role)
 	if sent := status.BytesSent; status.Peer != "" { // a new peer has no key until it has joined
 		row("Peer", "%s", status.Peer)
-		row("Network", "%s (rate %s, work %d bits)", status.Network, status.Rate, status.Work)
+		closed := ""
+		if status.Closed {
+			closed = ", closed"
+		}
+		row("Network", "%s (rate %s, work %d bits%s)", status.Network, status.Rate, status.Work, closed)
 		if status.Role != api.Client {
 			row("Nearby", "%s", count(status.Neighbours, "storing peer"))
 		}

@@ -27,6 +27,7 @@ var routeInputs = map[string]inputs{
 	"DELETE /v1/profile":      {parameters: []string{"as"}},
 	"POST /v1/identities":     {body: true},
 	"POST /v1/peers/retire":   {body: true},
+	"POST /v1/invitations":    {body: true},
 	"POST /v1/posts":          {body: true},
 	"PUT /v1/profile":         {body: true},
 	"PATCH /v1/profile":       {body: true},

@@ -9,7 +9,8 @@ import (
 var notJoined = api.Problem{
 	Code:    "not_joined",
 	Message: "No peer that this new one was told to join has answered.",
-	Advice:  "Check the address after --join, that a peer runs there, and that its UDP port is open. This peer keeps trying.",
+	Advice: "Check the address after --join, that a peer runs there, and that its UDP port is open. " +
+		"A closed network answers only to an invitation. This peer keeps trying.",
 }
 
 // serveJoining stands in for a new peer, which has neither key nor rules until a seed has answered.

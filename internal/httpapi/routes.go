@@ -13,6 +13,7 @@ func (h *handler) peerRoutes() map[string]Route {
 		"GET /v1/status":                   h.status,
 		"GET /v1/peers":                    h.peers,
 		"POST /v1/peers/retire":            h.retire,
+		"POST /v1/invitations":             h.invite,
 		"GET /v1/identities":               h.identities,
 		"POST /v1/identities":              h.createIdentity,
 		"GET /v1/identities/{name}/secret": h.secret,

@@ -8,6 +8,8 @@ const (
 	// Self holds the peer's key beside its data, so that a peer that has lost the one is a stranger to the other.
 	Self     = "node/self"
 	LastSent = "node/sent"
+	// NetworkSecret is there in a closed network.
+	NetworkSecret = "node/secret"
 	// Respelled says that no post which an earlier release stored here lacks a term.
 	Respelled = "node/respelled"
 )

@@ -38,6 +38,8 @@ const (
 	rulesBytes   = 31
 
 	flagPublic, flagSparse, flagFar, flagWide, flagSmallShards = 1, 2, 4, 8, 16
+
+	flagClosed = 32
 )
 
 // ErrRules reports rules that are malformed or out of bounds.
@@ -50,6 +52,7 @@ type Rules struct {
 	Period time.Duration // the span over which Rate is counted
 	Work   int           // proof-of-work bits that a key needs
 	Public bool          // places follow from addresses, not from keys
+	Closed bool          // peers answer only those who have its secret
 	// Sparse keeps even a small network's tables partial, so that it routes as a large one does.
 	Sparse bool
 	// Far and Wide give a small network the costs of a full one, to measure them. With Far a peer's own
@@ -96,12 +99,15 @@ func (r Rules) Encode() []byte {
 	if r.SmallShards {
 		flags |= flagSmallShards
 	}
+	if r.Closed {
+		flags |= flagClosed
+	}
 	return append(b, byte(r.Work), flags)
 }
 
 // Decode reverses Encode and checks the result.
 func Decode(b []byte) (Rules, error) {
-	if len(b) != rulesBytes || b[0] != rulesVersion || b[30] > flagPublic|flagSparse|flagFar|flagWide|flagSmallShards {
+	if len(b) != rulesBytes || b[0] != rulesVersion || b[30] >= flagClosed<<1 {
 		return Rules{}, fmt.Errorf("%w: unknown format", ErrRules)
 	}
 	r := Rules{
@@ -110,6 +116,7 @@ func Decode(b []byte) (Rules, error) {
 		Period: time.Duration(binary.BigEndian.Uint64(b[21:])),
 		Work:   int(b[29]),
 		Public: b[30]&flagPublic != 0,
+		Closed: b[30]&flagClosed != 0,
 		Sparse: b[30]&flagSparse != 0,
 		Far:    b[30]&flagFar != 0,
 		Wide:   b[30]&flagWide != 0,

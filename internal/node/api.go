@@ -12,6 +12,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/account"
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/invitation"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 )
@@ -25,6 +26,8 @@ type Config struct {
 	// JoinNames add to Join, and AdvertiseName stands in for Advertise.
 	JoinNames     []Name
 	AdvertiseName Name
+	// Invited, if set, names the one network that the peer may be of. Its addresses belong in Join.
+	Invited *invitation.Invitation
 	// LookupHost stands in for the system's resolver.
 	LookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	// SpareSocket opens another port on the same host, from which to test other peers' reachability.
@@ -34,11 +37,12 @@ type Config struct {
 	// Unanswered is called if a new peer has waited a while for Join, and has returned before Start does.
 	Unanswered func()
 
-	// Rate, Period and Work are the rules of a network that this peer founds. A joiner checks
+	// Rate, Period, Work and Closed are the rules of a network that this peer founds. A joiner checks
 	// those that are set against its network's.
 	Rate   int
 	Period time.Duration
 	Work   *int
+	Closed bool
 	// SmallShards is one more, for tests.
 	SmallShards bool
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -9,12 +10,14 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/invitation"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
@@ -29,6 +32,7 @@ import (
 type self struct {
 	key     ed25519.PrivateKey
 	rules   network.Rules
+	secret  transport.Secret
 	founder bool
 }
 
@@ -44,7 +48,11 @@ func (s self) put(w store.Writer) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(w.Put(store.Meta, []byte(metakey.Self), encoded), replica.MarkCardsDone(w), publish.MarkRespelled(w))
+	if s.rules.Closed {
+		err = w.Put(store.Meta, []byte(metakey.NetworkSecret), s.secret)
+	}
+	return cmp.Or(err, w.Put(store.Meta, []byte(metakey.Self), encoded),
+		replica.MarkCardsDone(w), publish.MarkRespelled(w))
 }
 
 func loadSelf(st store.Store) (s self, found bool, err error) {
@@ -58,6 +66,9 @@ func loadSelf(st store.Store) (s self, found bool, err error) {
 		if err == nil {
 			s.key, s.founder = ed25519.NewKeyFromSeed(saved.Seed[:]), saved.Founder
 			s.rules, err = network.Decode(saved.Rules)
+		}
+		if s.secret = bytes.Clone(tx.Get(store.Meta, []byte(metakey.NetworkSecret))); s.rules.Closed && s.secret == nil {
+			err = errors.New("the network's secret is missing")
 		}
 		if err != nil {
 			return fmt.Errorf("%w: the peer's key and rules: %w", store.ErrDamaged, err)
@@ -73,11 +84,14 @@ func establish(ctx context.Context, cfg *Config) (s self, isNew bool, err error)
 	if err != nil || found {
 		return s, false, cmp.Or(err, agree(cfg, s.rules))
 	}
-	if s.founder = len(cfg.Join)+len(cfg.JoinNames) == 0; s.founder {
+	if s.secret, err = firstSecret(cfg); err != nil {
+		return s, false, err
+	}
+	if s.founder = cfg.founds(); s.founder {
 		if s.rules, err = foundingRules(ctx, cfg); err == nil {
-			cfg.Log.Info("founding a network", "public", s.rules.Public)
+			cfg.Log.Info("founding a network", "public", s.rules.Public, "closed", s.rules.Closed)
 		}
-	} else if s.rules, err = askRules(ctx, cfg); err == nil {
+	} else if s.rules, err = askRules(ctx, cfg, s.secret); err == nil {
 		err = agree(cfg, s.rules)
 	}
 	if err == nil {
@@ -94,6 +108,24 @@ func establish(ctx context.Context, cfg *Config) (s self, isNew bool, err error)
 	})
 }
 
+func (cfg *Config) founds() bool { return len(cfg.Join)+len(cfg.JoinNames) == 0 }
+
+// firstSecret returns nil for an open network.
+func firstSecret(cfg *Config) (transport.Secret, error) {
+	switch {
+	case cfg.Invited != nil:
+		return cfg.Invited.Secret, nil
+	case !cfg.Closed:
+		return nil, nil
+	case !cfg.founds():
+		return nil, api.Errorf(api.ErrInvalid,
+			"a closed network is joined by an invitation, not an address; a member gets one from 'murmur invite'")
+	}
+	secret := make(transport.Secret, invitation.SecretBytes)
+	_, err := io.ReadFull(cfg.Rand, secret)
+	return secret, err
+}
+
 func foundingRules(ctx context.Context, cfg *Config) (network.Rules, error) {
 	public, err := foundedInPublic(ctx, cfg)
 	if err != nil {
@@ -102,6 +134,7 @@ func foundingRules(ctx context.Context, cfg *Config) (network.Rules, error) {
 	rules := network.Rules{
 		Rate: cmp.Or(cfg.Rate, network.DefaultRate), Period: cmp.Or(cfg.Period, network.DefaultPeriod),
 		Work: *cmp.Or(cfg.Work, new(network.DefaultWork)), Public: public, SmallShards: cfg.SmallShards,
+		Closed: cfg.Closed,
 	}
 	if cfg.ClientOnly {
 		return rules, api.Errorf(api.ErrInvalid, "a client-only peer cannot found a network; give it a peer to join")
@@ -113,7 +146,7 @@ func foundingRules(ctx context.Context, cfg *Config) (network.Rules, error) {
 	return rules, err
 }
 
-func askRules(ctx context.Context, cfg *Config) (network.Rules, error) {
+func askRules(ctx context.Context, cfg *Config, secret transport.Secret) (network.Rules, error) {
 	seeds, err := cfg.lookUp(ctx, cfg.JoinNames...)
 	if seeds = append(seeds, cfg.Join...); len(seeds) == 0 {
 		return network.Rules{}, BadSetting("address to join", err)
@@ -121,25 +154,53 @@ func askRules(ctx context.Context, cfg *Config) (network.Rules, error) {
 	told := make(chan struct{})
 	slow := time.AfterFunc(seedPatience, func() {
 		defer close(told)
-		cfg.Log.Warn("no peer to join has answered yet; check the address, and that its UDP port is open", "join", seeds)
+		cfg.Log.Warn("no peer to join has answered yet; check the address, and that its UDP port is open; "+
+			"a closed network answers only to an invitation", "join", seeds)
 		if cfg.Unanswered != nil {
 			cfg.Unanswered()
 		}
 	})
-	welcome, err := transport.Hello(ctx, cfg.Conn, nil, seeds...)
-	if !slow.Stop() {
-		<-told
+	defer func() {
+		if !slow.Stop() {
+			<-told
+		}
+	}()
+	// An invitation's addresses may have passed to peers of other networks.
+	for unasked := slices.Clone(seeds); len(unasked) > 0; {
+		rules, from, err := greet(ctx, cfg.Conn, secret, unasked)
+		if err != nil || cfg.Invited == nil || cfg.Invited.Network == rules.ID() {
+			return rules, err
+		}
+		unasked = slices.DeleteFunc(unasked, func(seed netip.AddrPort) bool { return seed == from })
 	}
+	return network.Rules{}, api.Errorf(api.ErrInvalid,
+		"cannot join: the peers at %v are of another network than the invitation; ask for a new one", seeds)
+}
+
+// greet returns the rules of the first seed that answers.
+func greet(
+	ctx context.Context, conn transport.PacketConn, secret transport.Secret, seeds []netip.AddrPort,
+) (rules network.Rules, from netip.AddrPort, err error) {
+	welcome, err := transport.Hello(ctx, conn, secret, seeds...)
 	if errors.Is(err, transport.ErrVersion) {
-		return network.Rules{}, fmt.Errorf("cannot join: %w\n%s", err, upgradeAdvice)
+		return rules, from, fmt.Errorf("cannot join: %w\n%s", err, upgradeAdvice)
 	} else if err != nil {
-		return network.Rules{}, fmt.Errorf("joining %v: %w", seeds, err)
+		return rules, from, fmt.Errorf("joining %v: %w", seeds, err)
 	}
-	return network.Decode(welcome.Greeting)
+	rules, err = network.Decode(welcome.Greeting)
+	return rules, welcome.Peer.Addr, err
 }
 
 // agree checks the rules that the caller set against the network's.
 func agree(cfg *Config, rules network.Rules) error {
+	if cfg.Invited != nil && cfg.Invited.Network != rules.ID() {
+		return api.Errorf(api.ErrInvalid,
+			"the invitation is to another network than this folder's; to join that one, use an empty --dir")
+	}
+	if cfg.Closed && !rules.Closed {
+		return api.Errorf(api.ErrInvalid,
+			"the network was founded open and cannot be closed; found a closed one on an empty --dir")
+	}
 	if cfg.Rate != 0 && (cfg.Rate != rules.Rate || cfg.Period != rules.Period) {
 		return api.Errorf(api.ErrInvalid, "the rate %s disagrees with the network's, which is %s", formatRate(cfg.Rate, cfg.Period), formatRate(rules.Rate, rules.Period))
 	}

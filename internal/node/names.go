@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -20,6 +21,23 @@ const lookUpPatience = 8 * time.Second
 type Name struct {
 	Host string
 	Port uint16
+}
+
+// ParseAddress reads a HOST:PORT as an address or else as a name.
+func ParseAddress(hostPort string) (addr netip.AddrPort, name Name, err error) {
+	host, service, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		return addr, name, err
+	}
+	port, err := net.LookupPort("udp", service)
+	ip, notIP := netip.ParseAddr(host)
+	switch {
+	case err != nil || port == 0 || host == "" || ip.IsUnspecified():
+		return addr, name, fmt.Errorf("%q needs a host and a port", hostPort)
+	case notIP != nil:
+		return addr, Name{Host: host, Port: uint16(port)}, nil
+	}
+	return netip.AddrPortFrom(ip.Unmap(), uint16(port)), name, nil
 }
 
 // lookUp returns the addresses of those names that have any, IPv4 first, and why the others have none.

@@ -57,7 +57,8 @@ func (n *Node) Status(ctx context.Context) (api.Status, error) {
 			Repair: stats.BytesSent[transport.Repair], Membership: stats.BytesSent[transport.Membership],
 		},
 		Network: fmt.Sprintf("%x", n.rules.ID()), Rate: formatRate(n.rules.Rate, n.rules.Period), Work: n.rules.Work,
-		Role: role, Position: float64(self.Pos) / math.Exp2(64), Neighbours: o.Sizes().Members,
+		Closed: n.rules.Closed,
+		Role:   role, Position: float64(self.Pos) / math.Exp2(64), Neighbours: o.Sizes().Members,
 		Outbox: n.cfg.Store.Count(store.Outbox), StoreBytes: n.cfg.Store.Bytes(),
 		Problems: append(n.problems(role, health, presence, broken), n.lossProblems(ctx)...),
 	}

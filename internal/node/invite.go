@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/invitation"
+	"github.com/murmur-search/murmur/internal/standing"
+)
+
+// Invite returns the string by which a new peer joins this network.
+func (n *Node) Invite(ctx context.Context, addresses ...string) (api.Invitation, error) {
+	for _, address := range addresses {
+		if _, _, err := ParseAddress(address); err != nil {
+			return api.Invitation{}, BadSetting("address to invite to", err)
+		}
+	}
+	if len(addresses) > invitation.MaxAddresses {
+		return api.Invitation{}, api.Errorf(api.ErrInvalid, "an invitation holds up to %d addresses", invitation.MaxAddresses)
+	}
+	if len(addresses) == 0 {
+		addresses = n.entrances(ctx)
+	}
+	if len(addresses) == 0 {
+		return api.Invitation{}, api.Errorf(api.ErrUnavailable, "no storing peer answers, so name the HOST:PORT of one")
+	}
+	text := invitation.Invitation{Network: n.rules.ID(), Secret: n.secret, Addresses: addresses}.Encode()
+	return api.Invitation{Text: text, Addresses: addresses, Closed: n.rules.Closed}, nil
+}
+
+// entrances lists where a newcomer could find the network, this peer first.
+func (n *Node) entrances(ctx context.Context) (addresses []string) {
+	roster, _ := n.client.Overlay.Roster(ctx) // empty if nobody answers
+	for _, e := range roster.Entries {
+		switch {
+		case e.Presence != standing.Present:
+		case e.Peer.ID != n.client.Endpoint.ID():
+			addresses = append(addresses, e.Peer.Addr.String())
+		default:
+			addresses = slices.Insert(addresses, 0, n.ownEntrances(e.Peer.Addr, len(roster.Entries) == 1)...)
+		}
+	}
+	return addresses[:min(len(addresses), invitation.MaxAddresses)]
+}
+
+// ownEntrances prefers a name, which outlasts an address. A peer that nobody has dialed yet has only guessed its own.
+func (n *Node) ownEntrances(listed netip.AddrPort, alone bool) (addresses []string) {
+	if name := n.cfg.AdvertiseName; name.Host != "" {
+		return []string{net.JoinHostPort(name.Host, fmt.Sprint(name.Port))}
+	}
+	if alone && listed.Addr().IsLoopback() && n.Addr().Addr().IsUnspecified() && !n.cfg.Advertise.IsValid() {
+		for _, addr := range slices.Concat(interfaceAddrs()...) {
+			if addr.Is4() && addr.IsGlobalUnicast() {
+				addresses = append(addresses, netip.AddrPortFrom(addr, listed.Port()).String())
+			}
+		}
+	}
+	if len(addresses) == 0 {
+		return []string{listed.String()}
+	}
+	return addresses
+}
