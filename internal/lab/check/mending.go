@@ -71,7 +71,7 @@ func (c *checker) checkFlagsEnd(whole history.Phase) (lasted time.Duration) {
 	}
 	for _, s := range c.Searches {
 		if s.Answer.Partial {
-			flagged(request{s.Op, "search", s.Query, s.Cursor, s.Answer.Shards, s.Answer.Partial})
+			flagged(searchRequest(&s))
 		}
 	}
 	for i := range c.Lookups {
@@ -120,8 +120,9 @@ func (c *checker) checkPostsResume(whole history.Phase, waiting backlog) (lasted
 			continue
 		}
 		if into(whole, poll.Op) >= MendWithin+waiting.allowance[p.author] {
-			c.blame(request{Op: poll.Op, verb: "receipt of", object: poll.Receipt.ID}, LingeringWrite,
-				"it is pending, and every peer has been back since %s%s", moment(whole.From), c.shortfall(poll.Receipt))
+			r := request{Op: poll.Op, verb: "receipt of", object: poll.Receipt.ID}
+			c.blame(r.pending(p.author, poll.Receipt), LingeringWrite,
+				"it is pending, and every peer has been back since %s%s", moment(whole.From), heldBy(poll.Receipt))
 		}
 	}
 	return lasted

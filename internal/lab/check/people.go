@@ -39,10 +39,14 @@ func (c *checker) checkLookups(r *Result) {
 }
 
 func lookupRequest(lookup *history.Lookup) request {
-	if lookup.Query == "" {
-		return request{lookup.Op, "profile of", lookup.Key, "", lookup.Answer.Shards, lookup.Answer.Partial}
+	a := &lookup.Answer
+	r := request{
+		Op: lookup.Op, verb: "profile of", object: lookup.Key, shards: a.Shards, partial: a.Partial, calls: a.Calls,
 	}
-	return request{lookup.Op, "people", lookup.Query, lookup.Cursor, lookup.Answer.Shards, lookup.Answer.Partial}
+	if lookup.Query != "" {
+		r.verb, r.object, r.cursor = "people", lookup.Query, lookup.Cursor
+	}
+	return r
 }
 
 func (l *lookupChecker) check(i int) Outcome {

@@ -81,7 +81,7 @@ func (c *checker) judgePost(result *history.Post) judgedPost {
 
 func (s *searchChecker) check(i int) Outcome {
 	search := &s.Searches[i]
-	r := request{search.Op, "search", search.Query, search.Cursor, search.Answer.Shards, search.Answer.Partial}
+	r := searchRequest(search)
 	q := s.queries[search.Query]
 	if q == nil {
 		s.blame(r, NothingChecked, "the checker cannot read the query")
@@ -105,7 +105,7 @@ func (s *searchChecker) check(i int) Outcome {
 		s.checkResult(r, q, result, whole)
 	}
 	if p := s.firstLacking(i, q, limit, scope); p != nil {
-		s.lack(r, &out, whole, p.String()+s.whereSaved(p, q))
+		s.lack(r.about(p.placements, q.reads), &out, whole, p.String())
 	}
 	return out
 }
@@ -127,7 +127,7 @@ func (s *searchChecker) checkResult(r request, q *query, result *history.Post, w
 		if whole {
 			kind = DeletedBack
 		}
-		s.blame(r, kind, "%s, whose tombstone was saved at %s%s", p, moment(p.deleteSaved), s.whereSaved(p, q))
+		s.blame(r.about(p.placements, q.reads), kind, "%s, whose tombstone was saved at %s", p, moment(p.deleteSaved))
 	}
 }
 
@@ -159,16 +159,7 @@ func holdsID(results []*history.Post, id string) bool {
 	return slices.ContainsFunc(results, func(p *history.Post) bool { return p.ID == id })
 }
 
-// whereSaved tells which replicas the post's receipt named for the query's terms.
-func (s *searchChecker) whereSaved(p *post, q *query) string {
-	where := ""
-	for _, at := range p.placements {
-		if slices.Contains(q.Required, at.Term) {
-			where += "; " + s.describePlacement(at)
-		}
-	}
-	return where
-}
+func (q *query) reads(at history.Placement) bool { return slices.Contains(q.Required, at.Term) }
 
 // rarest leaves a hot tag out, so that the word beside it shows.
 func (s *searchChecker) rarest(q *query, class Class) float32 {

@@ -81,6 +81,17 @@ type Violation struct {
 	Shards string        `json:"shards,omitempty"` // who answered
 	// Flagged says that the answer called itself partial.
 	Flagged bool `json:"flagged"`
+	// Sites are the shards that it concerns, and Calls those of its search, if they were kept.
+	Sites []Site         `json:"sites,omitempty"`
+	Calls []history.Call `json:"calls,omitempty"`
+	// Author is set for a post that has reached none of its words.
+	Author string `json:"author,omitempty"`
+}
+
+// Site is a term, and the peers that responded for it or were named as its replicas.
+type Site struct {
+	Term  string `json:"term"`
+	Peers []int  `json:"peers"`
 }
 
 func (v Violation) String() string {
@@ -138,6 +149,44 @@ type request struct {
 	cursor       string
 	shards       []history.Shard
 	partial      bool
+	calls        []history.Call
+	// placements are where the post that it is blamed for was saved, or is pending.
+	placements []history.Placement
+	author     string
+}
+
+func searchRequest(s *history.Search) request {
+	return request{
+		Op: s.Op, verb: "search", object: s.Query, cursor: s.Cursor,
+		shards: s.Answer.Shards, partial: s.Answer.Partial, calls: s.Answer.Calls,
+	}
+}
+
+// about returns the request with some of a post's placements.
+func (r request) about(placements []history.Placement, which func(history.Placement) bool) request {
+	r.placements = slices.DeleteFunc(slices.Clone(placements), func(at history.Placement) bool { return !which(at) })
+	return r
+}
+
+func (c *checker) sitesOf(r request) (sites []Site) {
+	add := func(term string, ids []string) {
+		site := Site{Term: term}
+		for _, id := range ids {
+			if m, known := c.posts.members[id]; known {
+				site.Peers = append(site.Peers, m.Peer)
+			}
+		}
+		sites = append(sites, site)
+	}
+	for _, s := range r.shards {
+		if s.State != history.Skipped {
+			add(s.Term, s.Responders)
+		}
+	}
+	for _, at := range r.placements {
+		add(at.Term, at.Replicas)
+	}
+	return sites
 }
 
 func (c *checker) blame(r request, kind Kind, format string, args ...any) {
@@ -153,13 +202,20 @@ func (c *checker) blame(r request, kind Kind, format string, args ...any) {
 	for _, s := range r.shards {
 		shards = append(shards, fmt.Sprintf("%q %q by %s", s.Term, s.State, c.peerNames(s.Responders)))
 	}
+	detail := fmt.Sprintf(format, args...)
+	for _, at := range r.placements {
+		detail += "; " + c.describePlacement(at)
+	}
 	c.found.add(Violation{
 		Kind:    kind,
 		At:      r.Start,
 		Op:      op,
-		Detail:  fmt.Sprintf(format, args...),
+		Detail:  detail,
 		Shards:  strings.Join(shards, "; "),
 		Flagged: r.partial,
+		Sites:   c.sitesOf(r),
+		Calls:   r.calls,
+		Author:  r.author,
 	})
 }
 

@@ -32,7 +32,8 @@ func (c *checker) checkWrites(result *Result) {
 			result.Saves = append(result.Saves, Save{&c.Publishes[i], since(publish.Due, saved), r.Due, r.Peer, cause, terms})
 		}
 		if refused := isRefused(publish); publish.Audit && publish.Own == history.Awake && saved == Never && !refused {
-			c.blame(r, StuckWrite, "it was never saved: state %q, error %q", publish.Receipt.State, publish.Err)
+			c.blame(r.pending(publish.Author, publish.Receipt), StuckWrite, "it was never saved: state %q, error %q",
+				publish.Receipt.State, publish.Err)
 		}
 	}
 	for _, poll := range c.Polls {
@@ -44,7 +45,8 @@ func (c *checker) checkWrites(result *Result) {
 		}
 		p := c.posts.find(poll.Receipt.ID)
 		if poll.Audit && poll.Own == history.Awake && p != nil && p.saved == Never && p.deleteSent == Never {
-			c.blame(r, StuckWrite, "it was never saved: state %q, error %q%s", poll.Receipt.State, poll.Err, c.shortfall(poll.Receipt))
+			c.blame(r.pending(p.author, poll.Receipt), StuckWrite, "it was never saved: state %q, error %q%s",
+				poll.Receipt.State, poll.Err, heldBy(poll.Receipt))
 		}
 	}
 	for _, d := range c.Deletes {
@@ -124,18 +126,20 @@ func (c *checker) checkReceipt(result *Result, r request, receipt history.Receip
 	}
 }
 
-// shortfall lists the shards that a pending post is waiting for.
-func (c *checker) shortfall(receipt history.Receipt) string {
-	if receipt.Held != "" {
-		return fmt.Sprintf("; its peer holds it: %q", receipt.Held)
+// pending returns the request with what a post waits for. Until some word has it, that is its author's gate or shard.
+func (r request) pending(author string, receipt history.Receipt) request {
+	if !slices.ContainsFunc(receipt.Shards, func(at history.Placement) bool { return len(at.Acked) > 0 }) {
+		r.author = author
+		return r
 	}
-	var b strings.Builder
-	for _, at := range receipt.Shards {
-		if len(at.Acked) < quorum {
-			b.WriteString("; " + c.describePlacement(at))
-		}
+	return r.about(receipt.Shards, func(at history.Placement) bool { return len(at.Acked) < quorum })
+}
+
+func heldBy(receipt history.Receipt) string {
+	if receipt.Held == "" {
+		return ""
 	}
-	return b.String()
+	return fmt.Sprintf("; its peer holds it: %q", receipt.Held)
 }
 
 func (c *checker) describePlacement(at history.Placement) string {

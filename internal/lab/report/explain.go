@@ -40,6 +40,7 @@ func (r *Report) WriteExplanation(w io.Writer) error {
 			return category{name: cmp.Or(s.Cause, "saved by then")}
 		})),
 		postsBy("Slow posts by the term that was short", terms),
+		r.violationTable(),
 		r.stuckTable(slow),
 		r.levelTable(),
 		r.machineTable(),

@@ -60,3 +60,22 @@ func TestAStuckSetIsListedWithItsMembers(t *testing.T) {
 	mustExplain(t, record, "Stuck sets: 1 times", "range 6, from 5s to 30s 6: 3 asleep 7: ",
 		"2: 0 storing rw, 5 catching-up r, 30 storing rw")
 }
+
+func TestAViolationIsListedWithItsHoldersAndCalls(t *testing.T) {
+	record := goodRun()
+	record.Add(history.Ring{10, 20, 30, 40, 50, 60, 70, 80})
+	for peer, id := range []string{"a", "b", "c", "d", "e", "f"} {
+		record.Add(history.Member{Peer: 10 + peer, ID: id, Hostile: map[string]string{"b": "withhold"}[id]},
+			history.Duty{Peer: 10 + peer, Range: peer, Reads: 0xffff, State: "storing"})
+	}
+	record.Add(history.Duty{At: 48 * time.Second, Peer: 13, Range: 3, State: "stalled"}, history.Search{
+		Op: history.Op{Due: 50 * time.Second, Start: 50 * time.Second, End: 51 * time.Second}, Query: "rain",
+		Answer: history.Answer[history.Post]{
+			Shards: []history.Shard{{Term: "rain", State: history.Responded, Responders: []string{"a", "b", "c"}}},
+			Calls:  []history.Call{{Method: "read", To: 11, From: 40 * time.Millisecond, Answered: 90 * time.Millisecond}},
+		},
+	})
+	mustExplain(t, record, `silent gap: search "rain"`, "read of 11 withhold: 40-90",
+		`the home of "rain", of which [10 11 12] took part`,
+		"11 withhold: 0 storing r", "13: 0 storing r, 48 stalled")
+}

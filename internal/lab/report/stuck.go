@@ -74,17 +74,23 @@ type setLister struct {
 	hostile map[int]string
 }
 
-func (r *Report) stuckTable(slow []check.Save) table {
+// newSetLister also returns the run's duties, in order of time.
+func (r *Report) newSetLister() (setLister, []history.Duty) {
 	duties := slices.SortedStableFunc(slices.Values(r.record.Duties), func(a, b history.Duty) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), a.Peer-b.Peer)
 	})
 	l := setLister{ranges: len(r.record.Ring), hostile: map[int]string{}}
-	if l.ranges == 0 || len(duties) == 0 {
-		return table{}
-	}
 	l.byRange = groupBy(duties, func(d history.Duty) int { return d.Range })
 	for _, m := range r.record.Members {
 		l.hostile[m.Peer] = m.Hostile
+	}
+	return l, duties
+}
+
+func (r *Report) stuckTable(slow []check.Save) table {
+	l, duties := r.newSetLister()
+	if l.ranges == 0 || len(duties) == 0 {
+		return table{}
 	}
 	outages := findOutages(duties, l.ranges)
 	l.Head = []string{fmt.Sprintf("Stuck sets: %d times, one of %d ranges had no quorum for writes for over 10 s. "+
@@ -101,11 +107,15 @@ func (r *Report) stuckTable(slow []check.Save) table {
 		return cmp.Or(len(held[b])-len(held[a]), cmp.Compare(a, b))
 	})
 	for _, term := range terms[:min(listedHomes, len(terms))] {
-		of, _ := slices.BinarySearch(r.record.Ring, uint64(shard.Word(term).Shard.Position()))
-		o := outage{of: of % l.ranges, to: check.Never}
+		o := outage{of: r.rangeOf(shard.Word(term).Shard), to: check.Never}
 		l.list(o, fmt.Sprintf("range %d, the home of %.24q, for which %d posts took over 10 s", o.of, term, len(held[term])))
 	}
 	return l.table
+}
+
+func (r *Report) rangeOf(s shard.Shard) int {
+	of, _ := slices.BinarySearch(r.record.Ring, uint64(s.Position()))
+	return of % len(r.record.Ring)
 }
 
 // list adds the range's members in the order of the ring. One that has slept from the start has no row.
@@ -115,7 +125,7 @@ func (l *setLister) list(o outage, title string) {
 		peers := groupBy(l.byRange[(o.of+back)%l.ranges], func(d history.Duty) int { return d.Peer })
 		for _, peer := range slices.Sorted(maps.Keys(peers)) {
 			if story := tell(peers[peer], back, o); story != "" {
-				l.add(false, fmt.Sprintf("  %s: %s", strings.TrimSpace(fmt.Sprint(peer, " ", l.hostile[peer])), story))
+				l.add(false, fmt.Sprintf("  %s: %s", l.name(peer), story))
 			}
 		}
 	}

@@ -29,6 +29,13 @@ func (t tracer) addTrips(op history.Op, calls []history.Call) {
 }
 
 func (t tracer) trip(op history.Op, c history.Call) string {
+	if trouble := t.trouble(c.To, op.Start+c.From); trouble != "" {
+		return fmt.Sprintf("%s (%d %s)", timesOf(c), c.To, trouble)
+	}
+	return timesOf(c)
+}
+
+func timesOf(c history.Call) string {
 	words := []string{fmt.Sprintf("%d-?", c.From.Milliseconds())}
 	if c.Answered > 0 {
 		words[0] = fmt.Sprintf("%d-%d", c.From.Milliseconds(), c.Answered.Milliseconds())
@@ -38,9 +45,6 @@ func (t tracer) trip(op history.Op, c history.Call) string {
 	}
 	if c.Busy {
 		words = append(words, "busy")
-	}
-	if trouble := t.trouble(c.To, op.Start+c.From); trouble != "" {
-		words = append(words, fmt.Sprintf("(%d %s)", c.To, trouble))
 	}
 	return strings.Join(words, " ")
 }

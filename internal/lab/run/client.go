@@ -70,7 +70,7 @@ func (c client) search(due time.Duration, request api.Request, probe string) his
 		})
 		return err
 	})
-	if probe == "" && c.worthTracing(entry.Op, entry.Answer.Partial) {
+	if probe == "" && c.worthTracing(entry.Op, entry.Answer.Partial, calls) {
 		entry.Answer.Calls = calls
 	}
 	c.count(entry.Answer.Partial)
@@ -92,7 +92,7 @@ func (c client) lookUp(due time.Duration, request api.Request, key string) histo
 		entry.Answer = recordAnswer(answer, func(p api.Profile) history.Profile { return history.Profile(p) })
 		return err
 	})
-	if key == "" && c.worthTracing(entry.Op, entry.Answer.Partial) {
+	if key == "" && c.worthTracing(entry.Op, entry.Answer.Partial, calls) {
 		entry.Answer.Calls = calls
 	}
 	c.count(entry.Answer.Partial)

@@ -12,6 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
+	"github.com/murmur-search/murmur/internal/ring"
 )
 
 // keptTraces is how many of a machine's slowest searches are sure to keep their calls: more than the trace lists.
@@ -68,9 +69,16 @@ func (s *slowWaits) admit(wait time.Duration) bool {
 	return true
 }
 
-// worthTracing reports whether a search may be among those that the trace lists.
-func (r *runner) worthTracing(op history.Op, partial bool) bool {
-	return op.Own == history.Awake && !op.Audit && op.Due >= 0 && (partial || r.slowest.admit(op.End-op.Due))
+// worthTracing reports whether a search may be among those that the trace lists, or has met enough liars to be wrong.
+func (r *runner) worthTracing(op history.Op, partial bool, calls []history.Call) bool {
+	liars := map[int]bool{}
+	for _, c := range calls {
+		if c.To >= 0 && r.plan.Peers[c.To].Hostile > 0 {
+			liars[c.To] = true
+		}
+	}
+	timed := op.Own == history.Awake && !op.Audit && op.Due >= 0
+	return partial && (timed || op.Audit) || timed && r.slowest.admit(op.End-op.Due) || len(liars) >= ring.Quorum
 }
 
 // tracedCall is call, with the calls that the peer made for the request.
