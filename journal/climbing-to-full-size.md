@@ -72,3 +72,10 @@ A dump of the goroutines had 1,743 members in a census, with 56,310 calls out. T
 
 **Questions.** With seed 9003 again, "day" has the same three hostile holders: does the rule of four pages keep its deleted posts away? Which sets, gates and lanes hold up the slow posts and searches, peer by peer?
 The earlier runs' traces were not kept, and no smaller network has shown either fault.
+
+**Answers,** with the peer of fe2c7ffa and receipts that name their obstacles. It was valid in every stage, slowed 6.4 times, and took 43 core-hours (65 as held). **It failed.**
+
+- No whole answer showed a deleted post. But 18 flagged ones of the audit did, all from later pages of the commonest words, and 37 lacked a saved post. Searches took 134 / 545 ms.
+- Five writes stayed pending, four of them at one author's shard. One range of 50,000 was stuck from the start to the end, with one hostile member among ten, and stayed so after its sleepers had woken.
+- Posts took 0.87 / 16.8 s. The earlier labels had misled: "no known replica" only meant no acknowledgement. Of the slow posts with one obstacle, 8,200 waited for a lane's or a home's upload, 4,700 for silent replicas and 1,400 for their gates. Contacts held up about 200.
+- During the event, 6,500 members within 10,000 places of the tag's home sent 400 to 550 kbit/s on average, much of it as relays.
