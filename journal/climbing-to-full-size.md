@@ -66,7 +66,7 @@ What is left, worst first:
 ## A storm of censuses on 4,200 peers
 
 At 7b560ea4, two of the scorecard's three storms never finished their recovery, and seed 1 did so again. Each had six cores. From about 10 s after the sleepers woke, the clock slowed to a thirtieth and the heap doubled.
-A dump of the goroutines had 1,743 members in a census, with 56,310 calls out. Their traffic had kept the promises, at 132 / 284 and 136 / 308 ms. Three runs of seed 5101 on 32 cores finished, and so did those of 100,000 peers.
+A dump of the goroutines had 1,743 members in a census, with 56,310 calls out. Their traffic had kept the promises, at 132 / 284 and 136 / 308 ms. Three runs of seed 5101 on 32 cores finished, and so did those of 100,000 peers. [The cause](census-cost.md) was in the peers.
 
 ## 100,000 peers with the rule of four pages
 
