@@ -22,7 +22,7 @@ type flaw int
 
 const (
 	flawless flaw = iota
-	// bare: only three peers have answered, and they may agree to hide a post.
+	// bare: so few peers have answered that they may all be lying.
 	bare
 	// contested: one page alone marks some result as superseded.
 	contested
@@ -43,6 +43,8 @@ type gathered struct {
 	// doubtful says that it cannot be vouched for, and doubters how many pages say so.
 	doubtful bool
 	doubters int
+	// divided says that the doubt is about a post that too few pages list.
+	divided bool
 	// lagging says that the doubt is about our own time, so that no page proves itself.
 	lagging bool
 	// relayed says that the page is from relays, and so stands for all of the term's shards.
@@ -100,13 +102,13 @@ func (g *gather) merge() gathered {
 			got.flaw = max(got.flaw, f)
 		}
 	}
-	// Four pages that mark no result overrule those that do. Three may have agreed to show a deleted post.
-	if marking := g.marksResult(got.marks); marking != nil {
-		unmarked := without(pages, marking)
-		if rest := g.mergePages(unmarked, pages); rest.flaw == flawless && len(unmarked) > ring.Quorum {
+	// Four pages that list a result overrule its marks. Three may have agreed to show a deleted post.
+	if doubted := g.markedResults(got.marks); len(doubted) > 0 {
+		vouching := g.vouching(pages, doubted)
+		if rest := g.mergePages(vouching, pages); rest.flaw == flawless && len(vouching) > ring.Quorum {
 			got = rest
 		} else {
-			has(contested, len(pages)-len(unmarked) == 1)
+			has(contested, quorum.Count(pages, func(p rankedPage) bool { return p.marksAny(doubted) }) == 1)
 		}
 	}
 	dissent := slices.ContainsFunc(heard, g.dissents)
@@ -114,6 +116,9 @@ func (g *gather) merge() gathered {
 	// A peer that will not send what it refers to is a liar, unless many are too busy to.
 	got.doubtful = doubtful || dissent && g.Link.Strained
 	got.lagging = doubtful && slices.ContainsFunc(heard, func(p rankedPage) bool { return p.Body.ReaderLags })
+	if !got.doubtful && got.usable() && g.isDivided(pages, got.floor) {
+		got.doubtful, got.divided = true, true
+	}
 	has(bare, g.isBare(got))
 	has(lapsed, doubtful)
 	has(short, dissent)
@@ -121,20 +126,11 @@ func (g *gather) merge() gathered {
 	return got
 }
 
-// marksResult returns a test for pages that mark a result, or nil if none of these marks does.
-func (g *gather) marksResult(marks []wire.Mark) func(rankedPage) bool {
+func (g *gather) markedResults(marks []wire.Mark) []*posting.Record {
 	if len(marks) == 0 {
 		return nil
 	}
-	shown := map[wire.Mark]bool{}
-	for _, r := range g.pool.results(g.read.Low) {
-		shown[wire.MarkOf(r.ID)] = true
-	}
-	bears := func(m wire.Mark) bool { return shown[m] }
-	if !slices.ContainsFunc(marks, bears) {
-		return nil
-	}
-	return func(p rankedPage) bool { return slices.ContainsFunc(p.Body.Marks, bears) }
+	return marked(g.pool.results(g.read.Low), marks)
 }
 
 // mergePages relies on as few of the first candidates as are convincing. Hand-overs come from all pages.
@@ -191,18 +187,21 @@ func (g *gather) dissents(p rankedPage) bool {
 }
 
 func (g *gather) isBare(got gathered) bool {
-	return !got.doubtful && g.Bare(g.Answers())
+	return got.divided || !got.doubtful && g.Bare(g.Answers())
 }
 
 func (g *gather) lacksDue(p rankedPage) bool { return p.floor != higher(p.Body.Floor, g.read.Low) }
 
 func (g *gather) matchesAbove(floor posting.ID) int { return g.matchesBetween(floor, g.read.High) }
 
-// matchesBetween counts the pool's matches that belong to this shard, and that were asked for.
-func (g *gather) matchesBetween(floor, high posting.ID) int {
-	return len(g.pool.versions(floor, func(v version) bool {
-		return v.matches && v.ID.Compare(high) <= 0 && g.read.Shard.Holds(v.ID) && (len(g.read.Doubted) == 0 || slices.Contains(g.read.Doubted, v.ID))
-	}))
+func (g *gather) matchesBetween(floor, high posting.ID) int { return len(g.askedBetween(floor, high)) }
+
+// askedBetween returns the pool's matches that belong to this shard, and that were asked for.
+func (g *gather) askedBetween(floor, high posting.ID) []*posting.Record {
+	return g.pool.versions(floor, func(v version) bool {
+		asked := len(g.read.Doubted) == 0 || slices.Contains(g.read.Doubted, v.ID)
+		return asked && v.matches && v.ID.Compare(high) <= 0 && g.read.Shard.Holds(v.ID)
+	})
 }
 
 func (g *gather) convincing(pages []rankedPage, outOf int) bool {

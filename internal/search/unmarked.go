@@ -1,50 +1,31 @@
 package search
 
 import (
-	"slices"
-
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // unmarkedPage is one that has left out marks. Every due match in its span that it does not list counts as marked.
 type unmarkedPage struct {
-	listed    map[wire.Ref]bool
+	listing
 	low, high posting.ID
-	shard     shard.Shard
-	handovers []shard.Handover
 }
 
 func (u unmarkedPage) spans(id posting.ID) bool {
-	handed := func(h shard.Handover) bool { return h.Range.Contains(u.shard.OrderOf(id)) }
-	inBounds := id.Compare(u.low) >= 0 && id.Compare(u.high) <= 0
-	return inBounds && u.shard.Holds(id) && !slices.ContainsFunc(u.handovers, handed)
+	return id.Compare(u.low) >= 0 && id.Compare(u.high) <= 0 && u.shard.Holds(id) && !u.handsOver(id)
 }
 
 func (g *gather) unmarked(page *wire.Page) unmarkedPage {
-	u := unmarkedPage{
-		listed: map[wire.Ref]bool{}, low: higher(page.Floor, g.read.Low),
-		high: lower(g.read.High, posting.LastAt(g.dueUpTo())), shard: g.read.Shard, handovers: page.Handovers,
-	}
-	for _, ref := range page.Refs {
-		u.listed[ref] = true
-	}
-	for _, raw := range page.Records {
-		if record, err := posting.Parse(raw); err == nil {
-			u.listed[refOf(record)] = true
-		}
-	}
-	return u
+	return unmarkedPage{g.listingOf(page), higher(page.Floor, g.read.Low), lower(g.read.High, posting.LastAt(g.dueUpTo()))}
 }
 
 // marks returns those that the page implies for what a pool knows.
 func (u unmarkedPage) marks(p *pool) (marks []wire.Mark) {
 	var lacked []*posting.Record
 	p.mu.Lock()
-	for ref, r := range p.known {
+	for _, r := range p.known {
 		newest := p.newest[r.ID].Record
-		if !u.listed[ref] && u.spans(r.ID) && (newest == nil || newest == r) {
+		if u.spans(r.ID) && !u.lists(r) && (newest == nil || newest == r) {
 			lacked = append(lacked, r)
 		}
 	}
