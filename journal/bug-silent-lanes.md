@@ -1,6 +1,6 @@
 # Silent lanes keep a search from saved posts
 
-Open. **Found by** the project's own runs at [100,000 peers and more](scale.md). [An earlier step](bug-hot-tag-collapses.md#silent-lanes) got a reader past about 300 lanes.
+Fixed by [folding](folding-lanes.md). **Found by** the project's own runs at [100,000 peers and more](scale.md). [An earlier step](bug-hot-tag-collapses.md#silent-lanes) got a reader past about 300 lanes.
 
 **How it shows.** A word's newest posts lie below seven ranges of 64 empty lanes. Its first page is empty and flagged. The cursor goes on, so no post is lost and no answer is wrong.
 
@@ -25,5 +25,3 @@ That gains one range, and lets every deep search take all of its peer's upload, 
 | A summary of each range at the home | A post can be dated back, so lanes would have to be sealed first. Peers of the last release know no seal, and would save posts that the summary hides, with no flag. |
 
 Sealing is the real fix. It needs a new kind of hand-over, a place for later posts of that range, and its own model.
-
-**Test.** `TestKnownBugSilentLanesKeepASearchFromSavedPosts` is expected to fail.

@@ -48,6 +48,7 @@ const (
 	Cards    uint8 = 48
 	Endorse  uint8 = 60
 	Sealed   uint8 = 61
+	Fold     uint8 = 62
 	Lend     uint8 = 64
 	Ahead    uint8 = 70
 	Vote     uint8 = 80
@@ -94,6 +95,7 @@ var names = [256]string{
 	Cards:    "cards",
 	Endorse:  "endorse",
 	Sealed:   "sealed",
+	Fold:     "fold",
 	Lend:     "lend",
 	Ahead:    "ahead",
 	Vote:     "vote",

@@ -115,7 +115,8 @@ func (k *checker) offer(ctx context.Context, to peerid.Peer, offer wire.Request[
 	method.Habitual = true // those that have missed a record are the busiest
 	switch reply, err := method.Call(ctx, k.publisher.Endpoint, to, offer); {
 	case err != nil:
-	case reply.Body.Outcome == wire.Stored: // which needs no lease, since three droppers could deny it one
+	case reply.Body.Outcome == wire.Stored, reply.Body.IsClosed():
+		// That needs no lease, since three droppers could deny it one.
 		return recheck.Held
 	case reply.Body.Outcome == wire.Wanted, reply.Body.Outcome == wire.Unconfirmed:
 		return recheck.Lacking

@@ -76,6 +76,7 @@ func (k *handoverKeeper) drain(s shard.Shard) (again time.Duration) {
 // handedOver returns the newest of a shard's records up to some ID that hand-overs cover. Those come latest end first.
 func (k *handoverKeeper) handedOver(s shard.Shard, by []shard.Handover, high posting.ID, most int) []*posting.Record {
 	var records []*posting.Record
+	closed := k.folds.closedAmong(s, by)
 	_ = k.r.Store.View(func(tx store.Reader) error { // a store that has failed has nothing to move
 		for i, more := 0, true; more && i < len(by) && len(records) < most; i++ {
 			first, last := s.Between(by[i].Range.Start, by[i].Range.Last())
@@ -83,7 +84,10 @@ func (k *handoverKeeper) handedOver(s shard.Shard, by []shard.Handover, high pos
 				continue
 			}
 			last = slices.MinFunc([]posting.ID{last, high}, posting.ID.Compare)
-			descend(tx, s.Position(), first, last, func(_ posting.ID, v shard.Value) bool {
+			descend(tx, s.Position(), first, last, func(id posting.ID, v shard.Value) bool {
+				if closed.Keeps(by, id.Order()) {
+					return true
+				}
 				if record, err := posting.Parse(bytes.Clone(v.Record())); err == nil {
 					records = append(records, record)
 				}
@@ -173,9 +177,14 @@ func (k *handoverKeeper) moveBatch(parent, child shard.Shard, records []*posting
 			return quorum.Call(k.r.Client, wire.MoveMethod, rest)(ctx, to)
 		})
 	defer round.Close()
+	isOpen := func(a quorum.Answer[wire.Moved]) bool { return a.Body.ClosedFrom == 0 }
 	for round.Next() {
-		if len(quorum.Agreeing(round.Answers(), func(quorum.Answer[wire.Moved]) bool { return true })) >= ring.Quorum {
+		if len(quorum.Agreeing(round.Answers(), isOpen)) >= ring.Quorum {
 			return true
+		}
+		if closed := slices.DeleteFunc(round.Answers(), isOpen); len(closed) >= ring.Quorum {
+			k.folds.noteClosed(child, closed[0].Body.ClosedFrom)
+			break
 		}
 	}
 	return false

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
@@ -15,9 +17,11 @@ type handoverKeeper struct {
 	r      *Replica
 	limits shard.Limits
 
-	flaring, tending, draining *agenda
-	heat                       writeHeat
-	moved                      movedRecords
+	flaring, tending, draining, folding *agenda
+	folds                               *folds
+	closings                            closings
+	heat                                writeHeat
+	moved                               movedRecords
 	// drained says where the next slice of each long drain begins. Only the draining goroutine uses it.
 	drained map[shard.Shard]posting.ID
 	// links holds the pairs of parent and child that have been confirmed.
@@ -34,7 +38,8 @@ func newHandoverKeeper(r *Replica) *handoverKeeper {
 	limits := shard.LimitsOf(r.Rules.SmallShards)
 	return &handoverKeeper{
 		r: r, limits: limits, heat: writeHeat{limits: limits},
-		flaring: newAgenda(), tending: newAgenda(), draining: newAgenda(), links: links,
+		flaring: newAgenda(), tending: newAgenda(), draining: newAgenda(), folding: newAgenda(), links: links,
+		folds:     newFolds(),
 		inquiring: make(chan struct{}, 1), offers: handover.NewBook(), drained: map[shard.Shard]posting.ID{},
 	}
 }
@@ -43,6 +48,8 @@ func (k *handoverKeeper) start() {
 	wire.MoveMethod.Handle(k.r.Endpoint, k.serveMove)
 	wire.EndorseMethod.Handle(k.r.Endpoint, k.serveEndorse)
 	wire.SealedMethod.Handle(k.r.Endpoint, k.serveSealed)
+	wire.FoldMethod.Handle(k.r.Endpoint, k.serveFold)
+	k.r.workers.Go(func() { k.folding.run(k.r.ctx, k.fold) })
 	k.r.workers.Go(func() { k.flaring.run(k.r.ctx, k.flare) })
 	k.r.workers.Go(func() { k.tending.run(k.r.ctx, k.tend) })
 	k.r.workers.Go(func() { k.draining.run(k.r.ctx, k.drain) })
@@ -54,7 +61,9 @@ func (k *handoverKeeper) noteHeld(s shard.Shard, h shard.Handover) {
 	k.r.mu.Lock()
 	k.offers.Forget(s, h)
 	k.r.mu.Unlock()
-	if h.LaneBits > 0 {
+	if h.IsClosure() {
+		k.closings.with(s, func(c *closing) { c.closedAt = time.Now() })
+	} else if h.LaneBits > 0 {
 		k.noteLanes(s, h)
 	}
 	k.tending.add(s, 0)

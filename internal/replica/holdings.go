@@ -155,12 +155,12 @@ func descend(tx store.Reader, at ring.Position, low, high posting.ID, f func(pos
 	tx.Descend(store.Postings, from[:], to[:], func(k, v []byte) bool { return f(posting.ID(k[8:]), v) })
 }
 
-// handovers returns those at a position that overlap the orders first..last, latest end first.
+// handovers returns those at a position that overlap the orders first..last, latest end first. It leaves out closures.
 func handovers(tx store.Reader, at ring.Position, first, last uint64) (found []shard.Handover) {
 	low := shard.HandoverID(shard.Handover{Range: shard.RangeAt(first, 64)})
 	low[16] = 0
 	descend(tx, at, low, posting.LastAt(math.MaxUint64), func(id posting.ID, _ shard.Value) bool {
-		if h, _ := shard.HandoverOf(id); h.Range.Overlaps(first, last) {
+		if h, _ := shard.HandoverOf(id); h.Range.Overlaps(first, last) && !h.IsClosure() {
 			found = append(found, h)
 		}
 		return true

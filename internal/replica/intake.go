@@ -75,23 +75,38 @@ func (k *handoverKeeper) serveMove(
 	if err == nil && len(move.Records) > 0 {
 		err = k.takeMoved(ctx, from.ID, move)
 	}
+	if closed := k.r.closedFrom(move.Shard); move.Reaches(closed) {
+		moved = wire.Moved{ClosedFrom: closed}
+	}
 	role := k.r.RoleAt(at)
 	return reply(role, request.Named, role.Writes, moved), cmp.Or(err, k.r.checkStore())
 }
 
 // takeMoved keeps records without admissions, which only a holder of the parent may send.
 func (k *handoverKeeper) takeMoved(ctx context.Context, from peerid.ID, move *wire.Move) error {
-	holders, err := k.r.gate.signersAt(ctx, move.Parent.Position(), []peerid.Tag{peerid.TagOf(from)})
-	if err != nil || holders[0] != from {
+	if err := k.r.gate.checkHolder(ctx, move.Parent.Position(), from); err != nil {
+		return err
+	}
+	return k.keepRecords(move.Shard, move.Records)
+}
+
+func (g *gate) checkHolder(ctx context.Context, at ring.Position, peer peerid.ID) error {
+	holders, err := g.signersAt(ctx, at, []peerid.Tag{peerid.TagOf(peer)})
+	if err != nil || holders[0] != peer {
 		return cmp.Or(err, errNoAdmission)
 	}
+	return nil
+}
+
+// keepRecords verifies and stores some that another of the term's shards has admitted.
+func (k *handoverKeeper) keepRecords(s shard.Shard, records [][]byte) error {
 	var entries []shard.Entry
-	for _, raw := range move.Records {
+	for _, raw := range records {
 		record, err := k.r.Verifier.Open(raw)
 		if err != nil {
 			return err
 		}
-		entry := shard.Entry{Shard: move.Shard, Record: record}
+		entry := shard.Entry{Shard: s, Record: record}
 		if err := entry.Check(); err != nil {
 			return err
 		}

@@ -117,11 +117,9 @@ func (k *handoverKeeper) holds(s shard.Shard, h shard.Handover) bool {
 }
 
 // callsFor reports whether our own records or traffic bear out a new hand-over.
-func (k *handoverKeeper) callsFor(s shard.Shard, h shard.Handover, in *stretch) (does bool) {
+func (k *handoverKeeper) callsFor(s shard.Shard, h shard.Handover, in *stretch) bool {
 	if h.LaneBits > 0 {
-		held := k.handoversOf(s)
-		k.heat.with(s.Home, func(w *handover.Heat) { does = w.CallsFor(h, held, k.r.Clock.Now()) })
-		return does
+		return k.callsForLanes(s, h)
 	}
 	c, err := k.contentsOf(s)
 	return err == nil && in.Fresh(k.r.Clock.Elapsed()) && c.CallsFor(h)

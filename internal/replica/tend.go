@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
@@ -47,6 +48,9 @@ func (k *handoverKeeper) tend(s shard.Shard) (again time.Duration) {
 	}
 	if len(k.handedOver(s, c.Handovers, shard.Top(), 1)) > 0 {
 		k.draining.add(s, drainPause(st.rank))
+	}
+	if slices.ContainsFunc(c.Handovers, hasLanes) {
+		k.folding.add(s, foldEvery)
 	}
 	if st.rank >= ring.Replicas {
 		return 0

@@ -6,6 +6,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // frontier is the sources that are not yet read to the end, highest first.
@@ -17,6 +18,8 @@ type frontier struct {
 	only []posting.ID
 	// future has lanes read that have yet to begin. They hold no due post, but may while a relay still serves its page.
 	future bool
+	// folded are the lanes whose newest records are at the home.
+	folded []wire.Folded
 }
 
 // floor returns the lowest ID above every unread one, and false if nothing is unread.
@@ -34,6 +37,10 @@ func (f *frontier) advance(got reading, now time.Time) (lagged bool) {
 	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return s == from })
 	if got.relayed {
 		f.lowerAll(got.floor)
+	}
+	if len(got.folded) > 0 && from.shard.IsHome() {
+		f.folded = append(f.folded, got.folded...)
+		f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return !f.trim(s) })
 	}
 	if below, ok := got.floor.Previous(); ok {
 		f.add(source{shard: from.shard, high: below, again: true})
@@ -81,8 +88,19 @@ func (f *frontier) add(s source) {
 	if len(f.only) > 0 && len(s.mayHold(f.only)) == 0 {
 		return
 	}
-	if newest, ok := s.shard.Newest(s.high); ok && newest.Compare(f.low) >= 0 {
-		s.high = newest
+	if f.trim(&s) {
 		f.sources = append(f.sources, &s)
 	}
+}
+
+// trim lowers a source to the newest ID that only it can have, and reports whether any is left.
+func (f *frontier) trim(s *source) bool {
+	for _, folded := range f.folded {
+		if s.shard.IsLane() && s.shard.Lanes() == folded.Lanes {
+			s.high = lower(s.high, posting.LastAt(folded.From-1))
+		}
+	}
+	newest, ok := s.shard.Newest(s.high)
+	s.high = newest
+	return ok && newest.Compare(f.low) >= 0
 }

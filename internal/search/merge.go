@@ -51,6 +51,7 @@ type gathered struct {
 	relayed    bool
 	floor      posting.ID
 	handovers  []shard.Handover
+	folded     []wire.Folded
 	marks      []wire.Mark
 	unmarked   []unmarkedPage
 	responders []peerid.ID
@@ -158,13 +159,15 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 	}
 	var lone int
 	got.handovers, lone = g.handoversOf(all, got.floor)
+	got.folded = g.foldedOf(candidates, got.handovers)
 
 	// A page that is not full can afford to wait for even the newest post, which may be the reader's own.
 	exhausted := got.floor == g.read.Low || len(got.handovers) > int(g.read.Handovers)/2
 	complete := exhausted && !slices.ContainsFunc(candidates[:n], func(p rankedPage) bool { return !p.resolved })
 	// References alone get nowhere: another read would only find the same peers as busy.
 	found := g.matchesAbove(got.floor)
-	progress := got.floor.Compare(g.read.High) <= 0 && (found > 0 || len(got.handovers) > 0 || !g.lacksDue(candidates[n-1]))
+	leadsOn := len(got.handovers) > len(got.folded)
+	progress := got.floor.Compare(g.read.High) <= 0 && (found > 0 || leadsOn || !g.lacksDue(candidates[n-1]))
 	if !progress || lone > maxLoneHandovers {
 		got.flaw = stuck
 	} else if lone > 0 || !complete && found < g.wanted {

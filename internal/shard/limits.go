@@ -13,7 +13,7 @@ type Limits struct {
 	// HomeRate is the lower, since a home must also move as many old posts out.
 	HomeRate, LaneRate float64
 	// Surge is how many posts a home with upload to spare takes beyond its rate before it spreads the term.
-	// Lanes are for good, and readers pay for each.
+	// Readers pay for each lane until it is folded.
 	Surge float64
 }
 

@@ -131,6 +131,12 @@ func exchanges() []exchange {
 		replicated("move", wire.MoveMethod,
 			wire.Move{Parent: home, Shard: home.Child(lanes, post.ID.Order()), Offer: []wire.Ref{ref}, Records: [][]byte{post.Raw}},
 			wire.Moved{Lacks: []uint16{0}}),
+		replicated("fold", wire.FoldMethod,
+			wire.Fold{Shard: home.Child(lanes, post.ID.Order()), From: post.ID.Order(), Wanted: wire.Refs{ref}},
+			wire.Tail{
+				Turns: []wire.Turn{{Start: 1 << 15, Records: 1}},
+				From:  post.ID.Order(), Refs: wire.Refs{ref}, Records: wire.Records{post.Raw}, Settled: true,
+			}),
 		exchangeOf("poll", wire.PollMethod,
 			wire.Poll{Cursor: cursor, Seen: 11, Disk: lineage, Recall: true},
 			wire.Polled{Cursor: cursor, Changes: []uint64{tag}, Changed: []wire.Span{span}, Digest: 13, Stretches: []wire.Stretch{{Span: span, Named: 17, History: history}},

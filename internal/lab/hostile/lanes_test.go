@@ -24,10 +24,14 @@ type spell struct {
 
 // plantLanes writes spells of posts, back in time from a moment, into their lanes. It returns their ids, newest first.
 func (w *world) plantLanes(at time.Time, spells []spell) (ids []string) {
+	return w.plantLanesOf(word, at, spells)
+}
+
+func (w *world) plantLanesOf(text string, at time.Time, spells []spell) (ids []string) {
 	signer, homed := posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}, map[shard.Handover]bool{}
 	for _, s := range spells {
 		for range s.posts {
-			post := must(signer.Post(at, word))
+			post := must(signer.Post(at, text))
 			h := shard.Handover{Range: shard.RangeAt(post.ID.Order(), shard.LaneDepth), LaneBits: s.laneBits}
 			if !homed[h] {
 				homed[h] = true

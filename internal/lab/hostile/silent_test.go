@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
-// A common word has lanes in every minute. A reader must visit all of a range's before it vouches for any post below them.
-func (w *world) searchBelowSilentLanes(silentRanges int, age time.Duration) error {
+// A common word has lanes in every minute. Until they are folded, a reader must visit all of a range's
+// before it vouches for any post below them.
+func (w *world) searchBelowSilentLanes(silentRanges int, age, silence time.Duration) error {
 	const laneBits = 6
 	newest := time.Now().Add(-age)
 	saved := w.plantLanes(newest, []spell{{laneBits, 200, time.Millisecond}})
@@ -23,6 +23,7 @@ func (w *world) searchBelowSilentLanes(silentRanges int, age time.Duration) erro
 		w.plant(w.replicas(wordShard()), shard.Entry{Shard: wordShard(), Handover: shard.Handover{Range: silent, LaneBits: laneBits}})
 	}
 	w.start()
+	time.Sleep(silence)
 	if found, partial := w.search(w.reader, word); partial || !slices.Equal(found, saved[:api.DefaultLimit]) {
 		return fmt.Errorf("the first page has %d posts (partial: %t)", len(found), partial)
 	}
@@ -30,12 +31,9 @@ func (w *world) searchBelowSilentLanes(silentRanges int, age time.Duration) erro
 }
 
 func TestASearchReachesPostsBelowThreeRangesOfSilentLanes(t *testing.T) {
-	simulate(t, 20, func(w *world) { w.check(w.searchBelowSilentLanes(3, 5*time.Minute)) })
+	simulate(t, 20, func(w *world) { w.check(w.searchBelowSilentLanes(3, 5*time.Minute, 0)) })
 }
 
-func TestKnownBugSilentLanesKeepASearchFromSavedPosts(t *testing.T) {
-	simulate(t, 20, func(w *world) {
-		short := w.searchBelowSilentLanes(7, 10*time.Minute)
-		knownbug.Always(w.T, func() error { return short })
-	})
+func TestSilentLanesKeepNoSearchFromSavedPosts(t *testing.T) {
+	simulate(t, 20, func(w *world) { w.check(w.searchBelowSilentLanes(7, 10*time.Minute, 2*foldedIn)) })
 }

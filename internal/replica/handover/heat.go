@@ -89,13 +89,39 @@ func (w *Heat) Note(post wire.Ref, pressed bool, now time.Time) (hot bool) {
 }
 
 // Flare returns the lanes that a hot home calls for, unless it holds as many.
-func (w *Heat) Flare(held []shard.Handover, now time.Time) (lanes shard.Handover, wanted bool) {
-	order, bits := posting.OrderAt(now), min(w.LaneBitsFor(w.rate), firstLaneBits)
+func (w *Heat) Flare(held []shard.Handover, closed Closed, now time.Time) (lanes shard.Handover, wanted bool) {
+	order := posting.OrderAt(now)
+	bits := max(min(w.LaneBitsFor(w.rate), firstLaneBits), closed.leastBits(order))
 	if slices.ContainsFunc(shard.Covering(held, order), func(h shard.Handover) bool { return h.LaneBits >= bits }) {
 		return lanes, false
 	}
 	return lanesFrom(order, bits), true
 }
+
+// Closed has the order from which each of some hand-overs' lanes are closed.
+type Closed map[shard.Handover]uint64
+
+// leastBits returns those that new lanes need to take posts of an order, since the most numerous do.
+func (c Closed) leastBits(order uint64) (bits uint8) {
+	for lanes := range c {
+		if lanes.Range.Contains(order) {
+			bits = max(bits, min(lanes.LaneBits+1, shard.MaxLaneBits))
+		}
+	}
+	return bits
+}
+
+// Keeps reports whether a record of some order stays at a home that has these hand-overs.
+func (c Closed) Keeps(held []shard.Handover, order uint64) bool {
+	if len(c) == 0 {
+		return false
+	}
+	from, closed := c[LanesAt(held, order)]
+	return closed && order >= from
+}
+
+// IsYoung reports whether the term has got lanes too lately for a count of them to say much.
+func (w *Heat) IsYoung(now time.Time) bool { return now.Sub(w.spreadAt).Abs() < newFor }
 
 // Spread notes that the present range has just got more lanes.
 func (w *Heat) Spread(now time.Time) { w.spreadAt = now }
@@ -106,12 +132,12 @@ func (w *Heat) JustSpread(now time.Time) bool {
 }
 
 // CallsFor reports whether our own sight of a term bears out the lanes that a fellow proposes.
-func (w *Heat) CallsFor(h shard.Handover, held []shard.Handover, now time.Time) bool {
+func (w *Heat) CallsFor(h shard.Handover, held []shard.Handover, closed Closed, now time.Time) bool {
 	if !h.Range.Overlaps(posting.OrderAt(now), posting.OrderAt(now.Add(renewingWatches*watchEvery+posting.ClockSlack))) {
 		return false
 	}
 	if now.Sub(w.measured).Abs() < 3*watchEvery {
-		return w.rate >= w.coolRate()/2 && h.LaneBits <= w.LaneBitsFor(leeway*w.rate)
+		return w.rate >= w.coolRate()/2 && h.LaneBits <= max(w.LaneBitsFor(leeway*w.rate), closed.leastBits(h.Range.Start))
 	}
 	// Lanes that are too busy to be counted go on as they are.
 	present := LanesAt(held, posting.OrderAt(now))

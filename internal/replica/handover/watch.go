@@ -34,7 +34,7 @@ func (w *Heat) Watch(held []shard.Handover, now time.Time) Watch {
 	watch := Watch{
 		Lanes: lanes, Look: ShortLook, Again: watchEvery,
 		next:  LanesAt(held, lanes.Range.Last()+1),
-		young: now.Sub(w.spreadAt).Abs() < newFor,
+		young: w.IsYoung(now),
 	}
 	if !w.JustSpread(now) { // or a burst that is over would get more
 		watch.IfShort = w.LaneBitsFor(shortLoad * w.rate)

@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/replica/handover"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// This file is a lane's part in a fold, and folding.go the home's.
+
+const (
+	// closureSettles is when every replica has had a closure, and all that the others took before it.
+	// The home has also dropped by then what it had drained here, so it does not count on those copies.
+	closureSettles = dropAfter + beat
+	maxClosings    = 1024
+)
+
+// closings are the lanes that this peer has been asked to close, or has lately closed.
+type closings struct {
+	mu    sync.Mutex
+	lanes *simplelru.LRU[shard.Shard, *closing]
+}
+
+type closing struct {
+	// asked has the order that each holder of the home has named.
+	asked    map[peerid.ID]uint64
+	closedAt time.Time
+}
+
+func (c *closings) with(lane shard.Shard, f func(*closing)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lanes == nil {
+		c.lanes, _ = simplelru.NewLRU[shard.Shard, *closing](maxClosings, nil) // fails only for a size below 1
+	}
+	one, ok := c.lanes.Get(lane)
+	if !ok {
+		one = &closing{asked: map[peerid.ID]uint64{}}
+		c.lanes.Add(lane, one)
+	}
+	f(one)
+}
+
+// agreed returns the lowest order from which a quorum wants a lane closed. Fewer could be liars.
+func (c *closings) agreed(lane shard.Shard) (from uint64) {
+	from = math.MaxUint64
+	c.with(lane, func(one *closing) {
+		if len(one.asked) >= ring.Quorum {
+			from = slices.Sorted(maps.Values(one.asked))[ring.Quorum-1]
+		}
+	})
+	return from
+}
+
+// closedFrom returns the order from which a shard saves nothing, which is the greatest if it is open.
+func (r *Replica) closedFrom(s shard.Shard) (from uint64) {
+	if from = math.MaxUint64; !s.IsLane() {
+		return from
+	}
+	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed acknowledges nothing
+		ascend(tx, s.Position(), shard.Top().Next(), posting.LastAt(math.MaxUint64), func(id posting.ID, _ shard.Value) bool {
+			if h, _ := shard.HandoverOf(id); h.IsClosure() {
+				from = min(from, h.Range.Start)
+			}
+			return true
+		})
+		return nil
+	})
+	return from
+}
+
+// unlessClosed sends a record that has been taken above a closure on to the home. It comes after the sync, so no
+// acknowledgement passes a closure, and a tombstone still replaces its post here.
+func (r *Replica) unlessClosed(s shard.Shard, order uint64, written wire.Written) wire.Written {
+	if taken := written.Outcome == wire.Stored || written.Outcome == wire.Redirected; taken && order >= r.closedFrom(s) {
+		return wire.Written{Outcome: wire.Redirected, Handovers: []shard.Handover{shard.Closure(order)}}
+	}
+	return written
+}
+
+func (k *handoverKeeper) serveFold(
+	ctx context.Context, from peerid.Peer, request wire.Request[wire.Fold],
+) (wire.Reply[wire.Tail], error) {
+	fold, lane := &request.Body, request.Body.Shard
+	if !lane.Valid() || !lane.IsLane() || len(fold.Wanted) > wire.MaxTail {
+		return wire.Reply[wire.Tail]{}, shard.ErrMisplaced
+	}
+	role := k.r.RoleAt(lane.Position())
+	if !role.Current || role.Partial {
+		return reply(role, request.Named, false, wire.Tail{}), nil
+	}
+	if fold.From == 0 {
+		turns, err := k.turnsOf(lane)
+		return reply(role, request.Named, true, wire.Tail{Turns: turns}), err
+	}
+	if k.r.closedFrom(lane) == math.MaxUint64 {
+		if err := k.r.gate.checkHolder(ctx, lane.Home, from.ID); err != nil {
+			return wire.Reply[wire.Tail]{}, err
+		}
+		k.closings.with(lane, func(c *closing) { c.asked[from.ID] = fold.From })
+		if agreed := k.closings.agreed(lane); role.Writes && lane.Range.Contains(agreed) {
+			k.propose(lane, shard.Closure(agreed))
+		}
+	}
+	tail, err := k.tailOf(lane, fold.Wanted)
+	return reply(role, request.Named, true, tail), err
+}
+
+// turnsOf counts a lane's newest records, and more than a home would take.
+func (k *handoverKeeper) turnsOf(lane shard.Shard) (turns []wire.Turn, _ error) {
+	n := 0
+	err := k.r.Store.View(func(tx store.Reader) error {
+		descend(tx, lane.Position(), posting.ID{}, shard.Top(), func(id posting.ID, _ shard.Value) bool {
+			if start := shard.TurnStart(id.Order()); len(turns) == 0 || turns[len(turns)-1].Start != start {
+				turns = append(turns, wire.Turn{Start: start})
+			}
+			turns[len(turns)-1].Records++
+			n++
+			return n <= handover.Folded
+		})
+		return nil
+	})
+	return turns, err
+}
+
+// tailOf lists a lane's records above its closure, and above any that it has handed over or has no room to list.
+func (k *handoverKeeper) tailOf(lane shard.Shard, wanted wire.Refs) (tail wire.Tail, _ error) {
+	if tail.From = k.r.closedFrom(lane); tail.From == math.MaxUint64 {
+		return wire.Tail{}, nil
+	}
+	k.closings.with(lane, func(c *closing) {
+		if c.closedAt.IsZero() { // as after a restart
+			c.closedAt = time.Now()
+		}
+		tail.Settled = time.Since(c.closedAt) >= closureSettles
+	})
+	err := k.r.Store.View(func(tx store.Reader) error {
+		for _, h := range handovers(tx, lane.Position(), tail.From, lane.Range.Last()) {
+			tail.From = max(tail.From, h.Range.Last()+1)
+		}
+		size := 0
+		descend(tx, lane.Position(), posting.FirstAt(tail.From), shard.Top(), func(id posting.ID, v shard.Value) bool {
+			if len(tail.Refs) == wire.MaxTail {
+				tail.From = id.Order() + 1
+				return false
+			}
+			ref := wire.RefTo(id, v.Record())
+			if tail.Refs = append(tail.Refs, ref); size < wire.MaxPageBytes && slices.Contains(wanted, ref) {
+				tail.Records, size = append(tail.Records, bytes.Clone(v.Record())), size+len(v.Record())
+			}
+			return true
+		})
+		return nil
+	})
+	return tail, err
+}

@@ -1,0 +1,251 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/replica/handover"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// Once a term has cooled, each holder of its home has the lanes closed, copies their newest records, and tells
+// readers so. What a holder knows of that is only in memory: it can always ask the lanes again.
+
+const (
+	// maxFoldedLanes bounds the lanes that a holder goes through in search of the newest records.
+	maxFoldedLanes = 2048
+	// foldCallBytes is what a call to the replicas of one lane takes, with its lookup.
+	foldCallBytes = 1200
+	foldsAtOnce   = 32
+	foldEvery     = 4 * time.Second
+)
+
+var (
+	errStillHot    = errors.New("the term is still hot")
+	errLaneUnheard = errors.New("no quorum of a lane has answered")
+	errWithheld    = errors.New("a lane's replica does not send what it lists")
+)
+
+// fold takes one step towards a home's having its lanes' newest records.
+func (k *handoverKeeper) fold(home shard.Shard) (again time.Duration) {
+	if st := k.r.table.Load().at(home.Position()); st == nil {
+		return 0
+	} else if !st.held() {
+		return foldEvery
+	}
+	began := time.Now()
+	err := k.count(home)
+	done := k.copyTails(home) && err == nil
+	k.folds.with(home, func(h *homeFolds) {
+		if done || errors.Is(err, errStillHot) || h.coolSince.IsZero() {
+			h.coolSince = time.Now()
+		}
+		again = max(foldEvery, time.Since(h.coolSince)/8) // a lane may be lost for good
+	})
+	if done {
+		return 0
+	}
+	return max(again-time.Since(began), time.Millisecond)
+}
+
+// count takes a census of the newest lanes that have no fold, and begins theirs if the term is cool.
+func (k *handoverKeeper) count(home shard.Shard) error {
+	now, held := k.r.Clock.Now(), k.handoversOf(home)
+	k.folds.with(home, func(h *homeFolds) {
+		held = slices.DeleteFunc(held, func(lanes shard.Handover) bool {
+			return !hasLanes(lanes) || lanes.Range.Last() < h.floor || h.of[lanes] != nil && h.of[lanes].asked != 0
+		})
+	})
+	var young bool
+	if k.heat.with(home.Home, func(w *handover.Heat) { young = w.IsYoung(now) }); young {
+		return errStillHot
+	}
+	// One lane of those in use mostly shows that the term is hot.
+	census, present := &handover.Census{Limits: k.limits}, handover.LanesAt(held, posting.OrderAt(now))
+	if lanes := home.Children(present); hasLanes(present) {
+		if err := k.countLanes(census, lanes[k.r.Rand.IntN(len(lanes)):][:1]); err != nil {
+			return err
+		}
+	}
+	census, n := &handover.Census{Limits: k.limits}, 0
+	for left := maxFoldedLanes; n < len(held) && left > 0 && held[n].Range.Last() >= census.Cut(); n++ {
+		if err := k.countLanes(census, home.Children(held[n])); err != nil {
+			return err
+		}
+		left -= 1 << held[n].LaneBits
+	}
+	k.folds.with(home, func(h *homeFolds) {
+		for _, lanes := range held[:n] {
+			if from := census.From(lanes); from <= lanes.Range.Last() {
+				closed := min(from, cmp.Or(h.of[lanes], &fold{closed: from}).closed)
+				h.of[lanes] = &fold{asked: from, closed: closed, uncopied: home.Children(lanes)}
+			}
+		}
+		if h.floor = max(h.floor, census.Cut()); n < len(held) {
+			h.floor = max(h.floor, held[n].Range.Last()+1)
+		}
+	})
+	return nil
+}
+
+func (k *handoverKeeper) countLanes(census *handover.Census, lanes []shard.Shard) error {
+	var mu sync.Mutex
+	return k.eachLane(lanes, func(lane shard.Shard) error {
+		round := k.askLane(lane, quorum.Call(k.r.Client, wire.FoldMethod, wire.Fold{Shard: lane}))
+		defer round.Close()
+		for len(round.Answers()) < ring.Quorum {
+			if !round.Next() {
+				return errLaneUnheard
+			}
+		}
+		var answers [][]wire.Turn
+		for _, a := range round.Answers() {
+			answers = append(answers, a.Body.Turns)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if census.Add(lane.Lanes(), answers); !census.IsCool(k.r.Clock.Now()) {
+			return errStillHot
+		}
+		return nil
+	})
+}
+
+func (k *handoverKeeper) askLane(lane shard.Shard, ask quorum.Ask[wire.Tail]) *quorum.Round[wire.Tail] {
+	return quorum.Begin(k.r.ctx, k.r.Client, lane.Position(), overlay.RouteOptions{Class: transport.Publish}, ask)
+}
+
+// eachLane calls f for lanes as fast as the upload allows, until it fails.
+func (k *handoverKeeper) eachLane(lanes []shard.Shard, f func(shard.Shard) error) error {
+	calls, ctx := errgroup.WithContext(k.r.ctx)
+	calls.SetLimit(foldsAtOnce)
+	var pause time.Duration
+	if budget := k.r.Endpoint.Budget(); budget > 0 {
+		pause = time.Duration(8 * foldCallBytes / drainShare / float64(budget) * float64(time.Second))
+	}
+	for _, lane := range lanes {
+		if !quorum.Sleep(ctx, pause) {
+			break
+		}
+		calls.Go(func() error { return f(lane) })
+	}
+	return cmp.Or(calls.Wait(), k.r.ctx.Err())
+}
+
+// copyTails goes once through the lanes that are left, and reports whether none is now.
+func (k *handoverKeeper) copyTails(home shard.Shard) (done bool) {
+	var lanes []shard.Shard
+	k.folds.with(home, func(h *homeFolds) {
+		for _, one := range h.of {
+			lanes = append(lanes, one.uncopied...)
+		}
+	})
+	// All holders keep to one order, so that a lane hears from three of them soon after the first.
+	slices.SortFunc(lanes, func(a, b shard.Shard) int { return cmp.Compare(a.Position(), b.Position()) })
+	var left atomic.Int64
+	left.Store(int64(len(lanes)))
+	_ = k.eachLane(lanes, func(lane shard.Shard) error { // which fails only as the peer stops
+		var asked uint64
+		k.folds.each(home, []shard.Handover{lane.Lanes()}, func(_ shard.Handover, one *fold) { asked = one.asked })
+		if from, settled := k.copyTail(lane, asked); settled {
+			left.Add(-1)
+			k.folds.each(home, []shard.Handover{lane.Lanes()}, func(_ shard.Handover, one *fold) {
+				one.uncopied = slices.DeleteFunc(one.uncopied, func(other shard.Shard) bool { return other == lane })
+				one.closed, one.copied = min(one.closed, from), max(one.copied, from)
+			})
+		}
+		return nil
+	})
+	return left.Load() == 0
+}
+
+// copyTail has a lane closed. It returns the order from which a quorum there has nothing that the home lacks, for good.
+func (k *handoverKeeper) copyTail(lane shard.Shard, asked uint64) (from uint64, settled bool) {
+	// Replicas send records one at a time, so that each comes once.
+	sending := make(chan struct{}, 1)
+	round := k.askLane(lane, func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Tail], error) {
+		answer, err := quorum.Call(k.r.Client, wire.FoldMethod, wire.Fold{Shard: lane, From: asked})(ctx, to)
+		if err != nil || len(k.lackedOf(lane, answer.Body.Refs)) == 0 {
+			return answer, err
+		}
+		select {
+		case sending <- struct{}{}:
+			defer func() { <-sending }()
+		case <-time.After(k.r.fellowPatience()): // the sender may be a liar
+		}
+		return answer, k.copyFrom(ctx, to, wire.Fold{Shard: lane, From: asked}, answer.Body.Refs)
+	})
+	defer round.Close()
+	for round.Next() {
+		if len(round.Answers()) >= ring.Quorum && !round.AwaitsMore() {
+			break
+		}
+	}
+	var froms []uint64
+	for _, a := range round.Answers() {
+		if a.Body.Settled && a.Body.From != 0 {
+			froms = append(froms, a.Body.From)
+		}
+	}
+	if slices.Sort(froms); len(froms) < ring.Quorum {
+		return 0, false
+	}
+	return froms[ring.Quorum-1], true
+}
+
+// copyFrom stores at the home those of a replica's records that it lacks.
+func (k *handoverKeeper) copyFrom(ctx context.Context, from quorum.Target, fold wire.Fold, refs wire.Refs) error {
+	for lacked := len(refs) + 1; ; lacked = len(fold.Wanted) {
+		if fold.Wanted = k.lackedOf(fold.Shard, refs); len(fold.Wanted) == 0 {
+			return nil
+		} else if len(fold.Wanted) >= lacked {
+			return errWithheld
+		}
+		answer, err := quorum.Call(k.r.Client, wire.FoldMethod, fold)(ctx, from)
+		if err != nil {
+			return err
+		}
+		wanted := func(raw []byte) bool {
+			record, err := posting.Parse(raw)
+			return err == nil && fold.Shard.Holds(record.ID) && slices.Contains(fold.Wanted, wire.RefOf(record.ID, record.Sum))
+		}
+		if slices.ContainsFunc(answer.Body.Records, func(raw []byte) bool { return !wanted(raw) }) {
+			return shard.ErrMisplaced
+		}
+		if err := k.keepRecords(shard.Shard{Home: fold.Shard.Home}, answer.Body.Records); err != nil {
+			return err
+		}
+	}
+}
+
+// lackedOf returns those of a lane's records that its home has neither as they are nor deleted.
+func (k *handoverKeeper) lackedOf(lane shard.Shard, refs wire.Refs) (lacked wire.Refs) {
+	lacked = refs
+	_ = k.r.Store.View(func(tx store.Reader) error { // a store that has failed lacks them all
+		lacked = slices.DeleteFunc(slices.Clone(refs), func(ref wire.Ref) (held bool) {
+			low, high := posting.FirstAt(ref.Order()), posting.LastAt(ref.Order())
+			ascend(tx, lane.Home, low, high, func(id posting.ID, v shard.Value) bool {
+				// A post's ID ends with the start of its sum, and its tombstone has that ID too.
+				held = len(v.Record()) > 0 && (wire.RefTo(id, v.Record()) == ref || wire.RefToPost(id) == ref)
+				return !held
+			})
+			return held
+		})
+		return nil
+	})
+	return lacked
+}

@@ -1,0 +1,45 @@
+# Folding silent lanes
+
+**Problem.** All three runs of 100,000 peers failed their audits on the commonest words. The traffic had stopped, and the first searches for "the" were flagged and lacked saved posts.
+Any lane may hold a newer post, so the newest page of a silent term takes a quorum of every lane. At 400,000 peers "the" has 64, as many in a next range that stays empty, and 20 in the rivals from its start.
+
+`TestTheCommonestWordFallsSilentAndItsLanesAreNotRead` plants that on 80 members, with 25 stragglers after the last full turn. Figures are from virtual time.
+
+| 45 s after the last post | Unfolded | Folded |
+|---|--:|--:|
+| Calls to lanes for five pages of the word, and two of a query that a fifth match | 2,529 | 0 |
+| Of 100 readers within 0.1 s, flagged and empty | 100 | 0 |
+
+The second row is the audit's failure. A lone reader got through. A crowd is sent to relays, whose holders must read the lanes for their votes, on a ration of 18 reads.
+
+## Options
+
+To know that 64 shards have nothing new, somebody must ask them all every few seconds, or they must have promised.
+
+| Option | Verdict, on paper unless it was taken |
+|---|---|
+| Holders poll the lanes for their readers | 160 kbit/s for each, for ever. A cold search has nothing to use. |
+| Lanes stop by the clock when their range ends | A range lasts up to 79 s after the last post, and the audit comes after 56. Posts that were held up would all go to the home. |
+| Lanes need a licence, renewed by notices | Every hot term's writes would depend on a notice every few seconds. |
+| A lane closes itself once its newest post is old | An empty lane cannot know when it was opened. One hostile replica could reopen it with a new post, under a home that calls it empty. |
+| Close each lane after its newest post, and have the home list those times | Nothing is copied. But a few seconds of stragglers put a first page in 20 lanes, which is more than a vote may read. |
+| Close, and let the drain move the records home | The home drains the same range into the lanes. Each could drop a record because the other had it. |
+| **Close from a common cut. Holders copy what lies above, and lanes keep it** | Taken. |
+
+Only the closure has to be replicated, and it is a hand-over, so seals and repair carry it as they are. What a holder has copied is its own knowledge, which a reader weighs like its page.
+So the three sealed facts that [we once estimated](shard-size.md#silent-lanes-and-bursts) are one.
+
+- A lane stores a record and only then looks for a closure, so no acknowledgement can pass one. That also lets a tombstone erase its post there.
+- Only the part above the cut closes. When sleepers wake, their backlog still goes to the lanes.
+- A lane says that it is settled 11 s after it closed. Two hostile replicas and a late honest one could save a post until then, and the home's last drain could still drop a copy.
+- It takes three holders to close a lane. One in three homes has a hostile holder, who could otherwise send a hot term's posts to it.
+- A jury counts a closed lane's answer as service. Otherwise two replicas that acknowledge everything could have the honest ones banned.
+
+**What failed.** With half of a holder's upload, folding 256 lanes among 20 members made a search flagged that had been whole. It now has the drain's 30%.
+
+With two lying holders, up to 3 of the 100 readers were flagged on most seeds. The honest holders were too busy to send records, and a page of references counted as progress because it listed hand-overs.
+So the reader went to the lanes, and not to the relays. Folded hand-overs no longer count.
+
+**Cost.** Each holder of a hot term asks one lane every 4 s. A fold takes about four calls to each lane from each of seven holders.
+
+**Left.** The first 25 to 45 s of a silence are as before. A query that matches fewer than 20 of the newest 512 posts reads the lanes below them.
