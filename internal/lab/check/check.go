@@ -63,6 +63,7 @@ type Outcome struct {
 	Span      int           // postings of the rarest term that a deep search had to read
 	Rarest    float32       // the share of all posts that have that term
 	Later     bool          // it asked for a later page
+	Path      history.Path
 
 	Failed  bool // there was no answer
 	Partial bool

@@ -53,6 +53,7 @@ func (l *lookupChecker) check(i int) Outcome {
 	lookup := &l.Lookups[i]
 	r, byKey := lookupRequest(lookup), lookup.Query == ""
 	out := l.begin(r)
+	out.Path = lookup.Answer.Path
 	limit := 1
 	if !byKey {
 		limit = cmp.Or(lookup.Limit, defaultLimit)

@@ -88,6 +88,7 @@ func (s *searchChecker) check(i int) Outcome {
 		return Outcome{}
 	}
 	out := s.begin(r)
+	out.Path = search.Answer.Path
 	limit := cmp.Or(search.Limit, defaultLimit)
 	scope := s.scopeOf(i, q, limit)
 	if timed(search.Op) && search.Probe == "" {

@@ -81,6 +81,8 @@ type Answer[T Post | Profile] struct {
 	Took time.Duration `json:"-"`
 	// Calls are kept for slow and partial answers of peers in the lab's process.
 	Calls []Call `json:"-"`
+	// Path is kept for all of theirs.
+	Path Path `json:"-"`
 }
 
 // Shard is what an answer says of one term.

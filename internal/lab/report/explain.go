@@ -35,6 +35,7 @@ func (r *Report) WriteExplanation(w io.Writer) error {
 		searchesBy("By the reader's delay", timed, func(out check.Outcome) category {
 			return categoryOf(delays[out.Peer], millis, 10, 15, 20, 30, 45, 65)
 		}),
+		pathTable(timed),
 		postsBy("Posts by second", groupBy(r.result.Saves, func(s check.Save) category { return r.moment(s.Due) })),
 		postsBy("Slow posts by what their first reply showed", groupBy(slow, func(s check.Save) category {
 			return category{name: cmp.Or(s.Cause, "saved by then")}
@@ -94,7 +95,7 @@ func searchesBy(title string, outcomes []check.Outcome, key func(check.Outcome) 
 		}
 		s, those := spreadOf("", waits), func(is func(check.Outcome) bool) string { return countOf(groups[b], is) }
 		t.add(false, b.name, fmt.Sprint(s.Count), millis.format(s.P50), millis.format(s.P99),
-			those(func(out check.Outcome) bool { return out.Wait > 400*time.Millisecond }),
+			those(func(out check.Outcome) bool { return out.Wait > slowSearch }),
 			those(func(out check.Outcome) bool { return out.Partial }),
 			those(func(out check.Outcome) bool { return out.Lacking }),
 			those(func(out check.Outcome) bool { return out.Failed }))

@@ -24,6 +24,10 @@ func mustExplain(t *testing.T, record *history.Record, wants ...string) {
 func TestARunExplainsItsSlowRequests(t *testing.T) {
 	record, three := goodRun(), []string{"a", "b", "c"}
 	record.Searches[75].End += time.Second
+	record.Searches[75].Answer.Path = history.PathOf([]history.Call{
+		{Method: "lookup", Answered: 2}, {Method: "lookup", From: 1, Answered: 3},
+		{Method: "relay", From: 2, Answered: 4, Busy: true}, {Method: "read", From: 4, Answered: 6}, {Method: "read", From: 6},
+	})
 	record.Add(history.Publish{Op: history.Op{End: 2 * time.Second}, Text: "y z", Receipt: history.Receipt{
 		ID: "y", State: history.Pending,
 		Shards:    []history.Placement{{Term: "y", Replicas: three, Acked: three[:2]}, {Term: "z", Acked: three}},
@@ -36,6 +40,7 @@ func TestARunExplainsItsSlowRequests(t *testing.T) {
 	}
 	mustExplain(t, record,
 		" 7 10 174 ms 1175 ms 1 (10.00%) 0 0 0 8 10 ", "one word, over 10% 1000 ", "up to 10 ms 1000 ",
+		"one word, lookups up to 6, trips up to 3, relays, refused 1 ",
 		"home: silence 1 infinite", `never saved "y" 1 infinite`,
 		"first 5 s, 7 to 15 8 8 kbit/s 16 kbit/s relay 20 (40%, 10%, 200 ms)")
 }

@@ -70,6 +70,7 @@ func (c client) search(due time.Duration, request api.Request, probe string) his
 		})
 		return err
 	})
+	entry.Answer.Path = history.PathOf(calls)
 	if probe == "" && c.worthTracing(entry.Op, entry.Answer.Partial, calls) {
 		entry.Answer.Calls = calls
 	}
@@ -92,6 +93,7 @@ func (c client) lookUp(due time.Duration, request api.Request, key string) histo
 		entry.Answer = recordAnswer(answer, func(p api.Profile) history.Profile { return history.Profile(p) })
 		return err
 	})
+	entry.Answer.Path = history.PathOf(calls)
 	if key == "" && c.worthTracing(entry.Op, entry.Answer.Partial, calls) {
 		entry.Answer.Calls = calls
 	}
