@@ -125,6 +125,7 @@ func TestHonestReplicasSignNoInvention(t *testing.T) {
 // Its tombstone goes to a lane, while a replica of the home goes on showing the post.
 func TestAFlaggedAnswerShowsNoDeletedPostOfALaneThatItCouldNotRead(t *testing.T) {
 	simulate(t, 40, func(w *world) {
+		w.lanesStayOpen = true
 		replicas := w.replicas(wordShard())
 		lanes := shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now().Add(due)), shard.LaneDepth), LaneBits: 2}
 		time.Sleep(time.Until(posting.FirstAt(lanes.Range.Last() + 1).Time()))

@@ -137,6 +137,7 @@ func TestLanesThatAreShortOfUploadGetMore(t *testing.T) {
 	for name, wantBits := range map[string]uint8{"with upload to spare": 2, "short": 4} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 12, func(w *world) {
+				w.lanesStayOpen = true
 				crowd := w.addCrowd(crowdSize)
 				if name == "short" {
 					w.corrupt(w.members, spendUpload(w.reader.peer()))

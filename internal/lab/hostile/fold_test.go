@@ -9,8 +9,10 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -18,6 +20,19 @@ import (
 const foldedIn = 45 * time.Second
 
 type foldCall = call[wire.Request[wire.Fold], wire.Reply[wire.Tail]]
+
+// refuseFolds wraps an interceptor, which may be nil.
+func refuseFolds(inner transport.Interceptor) transport.Interceptor {
+	return func(ctx context.Context, code uint8, from peerid.Peer, request any, next func() (any, error)) (any, error) {
+		switch {
+		case code == wire.FoldMethod.Code:
+			return nil, shard.ErrMisplaced
+		case inner == nil:
+			return next()
+		}
+		return inner(ctx, code, from, request, next)
+	}
+}
 
 // sleepInto waits until a range of lanes has run for some time.
 func sleepInto(age time.Duration) shard.Range {

@@ -61,6 +61,7 @@ func TestPagesAcrossManyLanesEndInTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 20, func(w *world) {
+				w.lanesStayOpen = true
 				var sent atomic.Int64
 				w.corrupt(w.members, onPages(func(_ *agent, _ *wire.Read, page *wire.Page) { sent.Add(int64(len(page.Records))) }))
 				minute := shard.RangeAt(posting.OrderAt(time.Now().Add(-time.Hour)), shard.LaneDepth)

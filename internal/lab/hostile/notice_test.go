@@ -33,6 +33,7 @@ func (w *world) hintingLanes(order uint64) int {
 // Members route by their own tables here, so no contact has seen a lookup of the word, as few have at full size.
 func TestOnceATermHasLanesNeitherWritersNorLanesNeedItsHome(t *testing.T) {
 	simulate(t, 40, func(w *world) {
+		w.lanesStayOpen = true
 		var asked atomic.Int32
 		count := func(s shard.Shard) {
 			if s == wordShard() {
@@ -85,6 +86,7 @@ func (w *world) delete(id string) {
 // The contacts name only one of two rival hand-overs, as if they had slept through the other's notice.
 func TestADeleteReachesLanesThatNoContactNames(t *testing.T) {
 	simulate(t, 16, func(w *world) {
+		w.lanesStayOpen = true
 		var named atomic.Pointer[shard.Handover]
 		w.corrupt(w.members, []trick{on(overlay.LookupMethod, func(c lookupCall) (overlay.LookupReply, error) {
 			reply, err := c.honest()
