@@ -26,7 +26,8 @@ func TestARunExplainsItsSlowRequests(t *testing.T) {
 	record.Searches[75].End += time.Second
 	record.Searches[75].Answer.Path = history.PathOf([]history.Call{
 		{Method: "lookup", Answered: 2}, {Method: "lookup", From: 1, Answered: 3},
-		{Method: "relay", From: 2, Answered: 4, Busy: true}, {Method: "read", From: 4, Answered: 6}, {Method: "read", From: 6},
+		{Method: "relay", From: 2, Answered: 4, Busy: true}, {Method: "read", From: 4, Answered: 6},
+		{Method: "read", From: 6},
 	})
 	record.Add(history.Publish{Op: history.Op{End: 2 * time.Second}, Text: "y z", Receipt: history.Receipt{
 		ID: "y", State: history.Pending,
