@@ -64,5 +64,8 @@ func MarkLatest(dir string) error {
 	if err = store.UpdateFromReserve(st, replica.UnmarkCopied); err == nil {
 		err = copymark.Put(dir, st)
 	}
+	if _, missing := os.Stat(filepath.Join(dir, gatewayFolder, storeFile)); missing == nil && err == nil {
+		err = MarkLatest(filepath.Join(dir, gatewayFolder))
+	}
 	return errors.Join(err, st.Close())
 }

@@ -52,6 +52,8 @@ type Config struct {
 	// Advertise is the HOST:PORT at which others reach it, if that is not what they see.
 	// Without it, a storing peer that the internet sees behind a router asks that to map its port.
 	Advertise string
+	// Gateway, if set, is the TCP HOST:PORT at which anyone, such as a browser, may read and send writes that they sign.
+	Gateway string
 
 	// Rate, such as "30/1m", and Work become the rules of a network that the peer founds.
 	// Otherwise they may be left unset, and must agree with the network's if they are not.
@@ -76,15 +78,38 @@ type Peer struct {
 	// Methods are what a member can ask of it.
 	Methods
 	node *node.Node
+
+	gatewayAddr  netip.AddrPort
+	closeGateway func() error
 }
 
 // Start runs a peer until Close. ctx bounds only the start, in which a new peer waits for one of
 // those that it is to join.
 func Start(ctx context.Context, cfg Config) (*Peer, error) {
+	listener, err := cfg.listenForGateway()
+	if err != nil {
+		return nil, err
+	}
+	peer, err := start(ctx, cfg, nil)
+	if listener == nil {
+		return peer, err
+	}
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	if err := peer.startGateway(ctx, cfg, listener); err != nil {
+		return nil, errors.Join(err, listener.Close(), peer.Close())
+	}
+	return peer, nil
+}
+
+// start runs one peer. host is nil unless that is a gateway's.
+func start(ctx context.Context, cfg Config, host *node.Node) (*Peer, error) {
 	inner, listen, err := cfg.resolve()
 	if err != nil {
 		return nil, err
 	}
+	inner.Host = host
 	if inner.Store, err = cfg.openFolder(); err != nil {
 		return nil, err
 	}
@@ -102,7 +127,7 @@ func Start(ctx context.Context, cfg Config) (*Peer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Peer{Methods: n, node: n}, nil
+	return &Peer{Methods: n, node: n, closeGateway: func() error { return nil }}, nil
 }
 
 // resolve checks the configuration before anything is written.
@@ -164,7 +189,9 @@ func (p *Peer) Addr() netip.AddrPort { return p.node.Addr() }
 
 // Shutdown is Close for a storing peer that may be one of many to stop. If its stop would leave answers partial, it first
 // runs on until the others can spare it, for 45 s at most or until ctx ends.
-func (p *Peer) Shutdown(ctx context.Context) error { return p.node.Shutdown(ctx) }
+func (p *Peer) Shutdown(ctx context.Context) error {
+	return errors.Join(p.closeGateway(), p.node.Shutdown(ctx))
+}
 
 // Close stops the peer at once. Writes that are not yet saved go on when it is started again.
-func (p *Peer) Close() error { return p.node.Close() }
+func (p *Peer) Close() error { return errors.Join(p.closeGateway(), p.node.Close()) }

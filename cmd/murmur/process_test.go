@@ -82,6 +82,7 @@ func TestAClientSaysWhenNobodyAnswers(t *testing.T) {
 	stopCleanly(t, node, syscall.SIGTERM)
 	client.run(3, "could not ask", "search", "storm")
 	client.awaitOutput("No other peer answers", "status")
+	client.awaitOutput("through a gateway", "status")
 
 	founder.startNode()
 	client.awaitOutput("Problems  none", "status")

@@ -1,5 +1,5 @@
-// Chirp is a small social app on Murmur. It keeps its own key and its own list of follows, puts a reply's
-// parent in the post's payload, and reads everyone whom it follows in one search.
+// Chirp is a small social app on Murmur. It keeps its own key and its own list of follows, names a reply's
+// parent in a label, and reads everyone whom it follows in one search.
 //
 //	go run ./examples/chirp -dir /tmp/ann -join HOST:PORT COMMAND
 //
@@ -8,6 +8,8 @@
 //	reply ID TEXT
 //	follow KEY
 //	feed [QUERY]     the newest posts of your own and of those you follow
+//
+// ../chirp-web is the same app for a browser, with no peer of its own.
 package main
 
 import (
@@ -15,7 +17,6 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -29,15 +30,10 @@ import (
 	"github.com/murmur-search/murmur"
 )
 
-// extra is Chirp's own part of a post. Murmur signs and carries it, and does not read it.
-type extra struct {
-	ReplyTo string `json:"reply_to"`
-}
-
 func main() {
 	dir := flag.String("dir", "chirp", "the folder for the app's key, follows and peer")
 	listen := flag.String("listen", "", "the peer's UDP HOST:PORT (default: any)")
-	join := flag.String("join", "", "the HOST:PORT of any peer of the network")
+	join := flag.String("join", "", "an invitation, or the HOST:PORT of any peer of the network")
 	flag.Parse()
 	config := murmur.Config{Dir: filepath.Join(*dir, "peer"), Listen: *listen, Join: []string{*join}, ClientOnly: true}
 	if err := run(*dir, config, flag.Args()); err != nil {
@@ -72,8 +68,7 @@ func run(dir string, config murmur.Config, args []string) error {
 		receipt, err := me.Publish(ctx, murmur.Draft{Text: args[1]})
 		return report(receipt.State, receipt.ID, err)
 	case len(args) == 3 && args[0] == "reply":
-		payload, _ := json.Marshal(extra{ReplyTo: args[1]}) // a string always encodes
-		receipt, err := me.Publish(ctx, murmur.Draft{Text: args[2], Payload: payload})
+		receipt, err := me.Publish(ctx, murmur.Draft{Text: args[2], Labels: []string{"reply:" + args[1]}})
 		return report(receipt.State, receipt.ID, err)
 	case len(args) == 2 && args[0] == "follow":
 		return follow(follows, args[1])
@@ -133,13 +128,14 @@ func feed(ctx context.Context, me murmur.Methods, follows, query string) error {
 	}
 	for _, post := range answer.Results {
 		fmt.Println(post.ID, describe(ctx, me, post))
-		// Other apps have payloads of their own, so one that does not parse is no error.
-		if e := (extra{}); json.Unmarshal(post.Payload, &e) == nil && e.ReplyTo != "" {
-			parent := "a post that is gone or out of reach"
-			if found, err := me.Post(ctx, e.ReplyTo); err == nil && len(found.Results) > 0 {
-				parent = describe(ctx, me, found.Results[0])
+		for _, label := range post.Labels {
+			if id, isReply := strings.CutPrefix(label, "reply:"); isReply {
+				parent := "a post that is gone or out of reach"
+				if found, err := me.Post(ctx, id); err == nil && len(found.Results) > 0 {
+					parent = describe(ctx, me, found.Results[0])
+				}
+				fmt.Println("  in reply to", parent)
 			}
-			fmt.Println("  in reply to", parent)
 		}
 	}
 	if answer.Partial {

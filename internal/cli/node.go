@@ -54,6 +54,8 @@ Restarted on the same folder it is the same peer, and finds the network from the
 	flags.StringVar(&f.config.Dir, "dir", "", "the `folder` for all of the peer's state (default: $"+dirVariable+", or murmur in your configuration folder)")
 	flags.StringVar(&f.config.Listen, "listen", defaultListen, "the UDP `HOST:PORT` for other peers; port 0 picks one and keeps it")
 	flags.StringVar(&f.api, "api", defaultAPI, "the `HOST:PORT` of the HTTP API and the web page; port 0 picks one")
+	flags.StringVar(&f.config.Gateway, "gateway", "",
+		"let anyone's browser or app read, and write with its own key, at this TCP `HOST:PORT`")
 	flags.StringArrayVar(&f.config.Join, "join", nil,
 		"join the peers at `HOST:PORT,...`, or by an invitation; - reads that from standard input")
 	flags.BoolVar(&f.config.Closed, "closed", false, "found a network that answers only those with an invitation")
@@ -98,6 +100,9 @@ func (f *nodeFlags) run(cmd *cobra.Command) error {
 		return unlessInterrupted(ctx, err)
 	}
 	log.Info("peer started", "version", buildVersion(), "dir", f.config.Dir, "listen", peer.Addr(), "api", server.Client().Address())
+	if gateway := peer.GatewayAddr(); gateway.IsValid() {
+		log.Info("gateway started", "gateway", gateway)
+	}
 	if bound, err := netip.ParseAddrPort(f.api); err == nil && !bound.Addr().IsLoopback() || f.api[0] == ':' {
 		log.Warn("the API is open to other machines, and its token crosses the network unencrypted", "api", f.api)
 	}
@@ -117,6 +122,9 @@ func (f *nodeFlags) run(cmd *cobra.Command) error {
 // complete checks the flags before anything is written, and fills in the rest of the config.
 func (f *nodeFlags) complete(cmd *cobra.Command, logs io.Writer) (err error) {
 	if err := errors.Join(checkAddress("listen", f.config.Listen), checkAddress("api", f.api)); err != nil {
+		return err
+	}
+	if err := checkAddress("gateway", f.config.Gateway); err != nil && cmd.Flags().Changed("gateway") {
 		return err
 	}
 	if f.config.Join, err = readJoin(cmd.Context(), f.config.Join, cmd.InOrStdin()); err != nil {

@@ -11,6 +11,8 @@ import (
 	"github.com/murmur-search/murmur/internal/web"
 )
 
+const gatewayAddressFile = "gateway-address"
+
 // start runs the peer and its API. If a new peer is kept waiting, the API starts first, so that its status can say why.
 func (f *nodeFlags) start(ctx context.Context) (peer *murmur.Peer, server *httpapi.Server, err error) {
 	config := f.config
@@ -25,6 +27,9 @@ func (f *nodeFlags) start(ctx context.Context) (peer *murmur.Peer, server *httpa
 	}
 	if err == nil {
 		err = httpapi.WriteLine(config.Dir, httpapi.PeerAddressFile, httpapi.Dialable(peer.Addr()).String())
+	}
+	if err == nil && config.Gateway != "" {
+		err = httpapi.WriteLine(config.Dir, gatewayAddressFile, httpapi.Dialable(peer.GatewayAddr()).String())
 	}
 	switch {
 	case err == nil && server == nil:
@@ -69,6 +74,9 @@ func startPeer(ctx context.Context, config murmur.Config) (*murmur.Peer, error) 
 		}
 	}
 	peer, err := murmur.Start(ctx, config)
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Net == "tcp" {
+		return nil, adviseOn("--gateway", err)
+	}
 	return peer, adviseOn("--listen", err)
 }
 

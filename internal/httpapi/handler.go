@@ -46,31 +46,39 @@ type handler struct {
 // Handler returns the API without a server around it.
 func Handler(config Config) http.Handler { return newHandler(config) }
 
-func newHandler(config Config) *handler {
+func newBareHandler(config Config) *handler {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	h := &handler{
+	return &handler{
 		Config:    config,
 		mux:       http.NewServeMux(),
 		followers: make(chan struct{}, maxFollowers),
 		streams:   context.Background(),
 	}
+}
+
+func newHandler(config Config) *handler {
+	h := newBareHandler(config)
 	if config.Peer == nil {
 		h.serveJoining()
 		return h
 	}
 	for _, routes := range []map[string]Route{h.peerRoutes(), config.Routes} {
 		for pattern, route := range routes {
-			if route = checked(route); pattern == searchRoute {
-				route = boundedBySize(route)
-			}
-			h.mux.HandleFunc(pattern, h.asJSON(route))
+			h.serveRoute(pattern, route)
 		}
 	}
 	h.mux.HandleFunc(liveRoute, h.follow)
 	h.mux.HandleFunc("GET /metrics", h.serveMetrics)
 	return h
+}
+
+func (h *handler) serveRoute(pattern string, route Route) {
+	if route = checked(route); pattern == searchRoute {
+		route = boundedBySize(route)
+	}
+	h.mux.HandleFunc(pattern, h.asJSON(route))
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -89,6 +97,10 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		h.fail(w, r, err)
 		return
 	}
+	h.dispatch(w, r)
+}
+
+func (h *handler) dispatch(w http.ResponseWriter, r *http.Request) {
 	if !h.hasRoute(r) {
 		h.refuseRoute(w, r)
 		return

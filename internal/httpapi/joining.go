@@ -10,7 +10,7 @@ var notJoined = api.Problem{
 	Code:    "not_joined",
 	Message: "No peer that this new one was told to join has answered.",
 	Advice: "Check the address after --join, that a peer runs there, and that its UDP port is open. " +
-		"A closed network answers only to an invitation. This peer keeps trying.",
+		"A closed network answers only to an invitation. This peer keeps trying. " + api.GatewayAdvice,
 }
 
 // serveJoining stands in for a new peer, which has neither key nor rules until a seed has answered.

@@ -28,6 +28,8 @@ type Config struct {
 	AdvertiseName Name
 	// Invited, if set, names the one network that the peer may be of. Its addresses belong in Join.
 	Invited *invitation.Invitation
+	// Host, if set, stands in for both: the peer is of that one's network, and finds it where that one does.
+	Host *Node
 	// LookupHost stands in for the system's resolver.
 	LookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	// SpareSocket opens another port on the same host, from which to test other peers' reachability.

@@ -87,7 +87,9 @@ func establish(ctx context.Context, cfg *Config) (s self, isNew bool, err error)
 	if s.secret, err = firstSecret(cfg); err != nil {
 		return s, false, err
 	}
-	if s.founder = cfg.founds(); s.founder {
+	if cfg.Host != nil {
+		s.rules, s.secret = cfg.Host.rules, cfg.Host.secret
+	} else if s.founder = cfg.founds(); s.founder {
 		if s.rules, err = foundingRules(ctx, cfg); err == nil {
 			cfg.Log.Info("founding a network", "public", s.rules.Public, "closed", s.rules.Closed)
 		}
@@ -193,6 +195,9 @@ func greet(
 
 // agree checks the rules that the caller set against the network's.
 func agree(cfg *Config, rules network.Rules) error {
+	if cfg.Host != nil && cfg.Host.rules != rules {
+		return api.Errorf(api.ErrInvalid, "its folder is of another network than the peer's; move that folder away")
+	}
 	if cfg.Invited != nil && cfg.Invited.Network != rules.ID() {
 		return api.Errorf(api.ErrInvalid,
 			"the invitation is to another network than this folder's; to join that one, use an empty --dir")

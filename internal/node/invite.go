@@ -32,6 +32,19 @@ func (n *Node) Invite(ctx context.Context, addresses ...string) (api.Invitation,
 	return api.Invitation{Text: text, Addresses: addresses, Closed: n.rules.Closed}, nil
 }
 
+// seedsForGuest returns where a second peer on this machine can find the network.
+func (n *Node) seedsForGuest(ctx context.Context) (seeds []netip.AddrPort) {
+	for _, entrance := range n.entrances(ctx) {
+		if addr, name, _ := ParseAddress(entrance); addr.IsValid() { // this peer has written them
+			seeds = append(seeds, addr)
+		} else {
+			named, _ := n.cfg.lookUp(ctx, name) // the others may do
+			seeds = append(seeds, named...)
+		}
+	}
+	return seeds
+}
+
 // entrances lists where a newcomer could find the network, this peer first.
 func (n *Node) entrances(ctx context.Context) (addresses []string) {
 	roster, _ := n.client.Overlay.Roster(ctx) // empty if nobody answers
@@ -41,26 +54,24 @@ func (n *Node) entrances(ctx context.Context) (addresses []string) {
 		case e.Peer.ID != n.client.Endpoint.ID():
 			addresses = append(addresses, e.Peer.Addr.String())
 		default:
-			addresses = slices.Insert(addresses, 0, n.ownEntrances(e.Peer.Addr, len(roster.Entries) == 1)...)
+			addresses = slices.Insert(addresses, 0, n.ownEntrance(e.Peer.Addr, len(roster.Entries) == 1))
 		}
 	}
 	return addresses[:min(len(addresses), invitation.MaxAddresses)]
 }
 
-// ownEntrances prefers a name, which outlasts an address. A peer that nobody has dialed yet has only guessed its own.
-func (n *Node) ownEntrances(listed netip.AddrPort, alone bool) (addresses []string) {
+// ownEntrance prefers a name, which outlasts an address. A peer that nobody has dialed yet has only guessed its own,
+// and then takes its first interface's: those of containers and tunnels come later.
+func (n *Node) ownEntrance(listed netip.AddrPort, alone bool) string {
 	if name := n.cfg.AdvertiseName; name.Host != "" {
-		return []string{net.JoinHostPort(name.Host, fmt.Sprint(name.Port))}
+		return net.JoinHostPort(name.Host, fmt.Sprint(name.Port))
 	}
 	if alone && listed.Addr().IsLoopback() && n.Addr().Addr().IsUnspecified() && !n.cfg.Advertise.IsValid() {
 		for _, addr := range slices.Concat(interfaceAddrs()...) {
 			if addr.Is4() && addr.IsGlobalUnicast() {
-				addresses = append(addresses, netip.AddrPortFrom(addr, listed.Port()).String())
+				return netip.AddrPortFrom(addr, listed.Port()).String()
 			}
 		}
 	}
-	if len(addresses) == 0 {
-		return []string{listed.String()}
-	}
-	return addresses
+	return listed.String()
 }

@@ -105,7 +105,9 @@ func (n *Node) lossProblems(ctx context.Context) []api.Problem {
 		problem.Message += " Missing: " + listPeers(missing) + "."
 	}
 	if trouble.From.ID == n.client.Endpoint.ID() {
-		problem.Advice = lossAdvice(trouble.Status.Standing, absent)
+		if problem.Advice = lossAdvice(trouble.Status.Standing, absent); n.client.Overlay.Offline() {
+			problem.Advice += " " + api.GatewayAdvice
+		}
 		return []api.Problem{problem}
 	}
 	if len(trouble.Entries) == 0 {

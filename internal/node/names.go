@@ -73,6 +73,9 @@ type whereabouts struct {
 func (n *Node) whereabouts(ctx context.Context, self self) whereabouts {
 	cfg := &n.cfg
 	w := whereabouts{advertise: cfg.Advertise, lookUpSeeds: n.tolerant("address to join", cfg.JoinNames...)}
+	if cfg.Host != nil {
+		w.lookUpSeeds = cfg.Host.seedsForGuest
+	}
 	if cfg.AdvertiseName.Host != "" {
 		w.lookUpAdvertise = n.tolerant("advertised address", cfg.AdvertiseName)
 		if addrs := w.lookUpAdvertise(ctx); len(addrs) > 0 {

@@ -95,7 +95,8 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 	joined, level, skew := o.Joined(), o.Standing().Level, n.clock.Skew()
 	report(presence.Outside, "other_addresses", outsideMessage(presence), outsideAdvice(presence))
 	report(!joined && !presence.Outside && version == nil, "not_joined", "No other peer of the network has answered.",
-		"Check the connection, and that it does not block UDP. Or restart with --join and the address of a running peer.")
+		"Check the connection, and that it does not block UDP. Or restart with --join and the address of a running peer. "+
+			api.GatewayAdvice)
 	report(joined && n.replica != nil && presence.Unreachable, "not_reachable",
 		"Other peers cannot reach this one, so it stores no shards. It can still search and publish.",
 		reachAdvice)
@@ -108,7 +109,8 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 	report(presence.Displaced, "advertise_unused", "The advertised address does not work for this network, so the peer stores at the one at which others see it.",
 		"Correct --advertise. If the address changes, give a name that follows it.")
 	report(joined && role == api.Client && o.Offline(), "cut_off", "No other peer answers, so searches fail and posts stay pending.",
-		"Check the connection. If web pages load, this network blocks UDP, which the peer needs. It resumes by itself.")
+		"Check the connection. If web pages load, this network blocks UDP, which the peer needs. It resumes by itself. "+
+			api.GatewayAdvice)
 	roundTrip := n.client.Endpoint.TypicalRTT().Round(10 * time.Millisecond)
 	report(2*roundTrip > search.Deadline, "slow_link",
 		fmt.Sprintf("A round trip to other peers takes %v, so answers may be partial and posts are slow.", roundTrip),

@@ -1,0 +1,113 @@
+//go:build unix
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/httpapi"
+)
+
+// awaitGateway returns a client that has no token, once the gateway of a running peer is ready.
+func (u user) awaitGateway() *httpapi.Client {
+	client := httpapi.NewClient(readFile(u.t, u.dir, "gateway-address"), "")
+	u.t.Cleanup(client.Close)
+	eventually(u.t, "the gateway is ready", func() bool {
+		status, _ := client.Status(u.t.Context())
+		return status.Ready
+	})
+	return client
+}
+
+func newGateway(t *testing.T) (host user, gateway *httpapi.Client) {
+	host = newUser(t, t.TempDir())
+	host.startNode("--client-only", "--join", sharedPeers(t)[0].Address(), "--gateway", "127.0.0.1:0")
+	return host, host.awaitGateway()
+}
+
+func TestTheJavaScriptModuleUsesAGatewayAndCatchesItsLies(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("node"); err != nil && os.Getenv("CI") == "" {
+		t.Skip("needs Node.js")
+	}
+	_, gateway := newGateway(t)
+	node := exec.CommandContext(t.Context(), "node", "../../js/murmur.test.mjs")
+	node.Env = append(os.Environ(), "MURMUR_GATEWAY=http://"+gateway.Address())
+	if output, err := node.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+}
+
+func TestAGatewayServesOnlyReadsAndSignedWrites(t *testing.T) {
+	t.Parallel()
+	host, gateway := newGateway(t)
+	description, err := openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml")
+	check(t, err)
+	documented := readFile(t, "../../docs", "gateway.md")
+	for path, item := range description.Paths.Map() {
+		for method := range item.Operations() {
+			request, err := http.NewRequestWithContext(t.Context(), method, "http://"+gateway.Address()+path, nil)
+			check(t, err)
+			request.Header.Set("Authorization", "Bearer "+readFile(t, host.dir, httpapi.TokenFile))
+			request.Header.Set("Origin", "https://app.example")
+			response, err := http.DefaultClient.Do(request)
+			check(t, err)
+			body, err := io.ReadAll(response.Body)
+			check(t, errors.Join(err, response.Body.Close()))
+			served := response.StatusCode != http.StatusMethodNotAllowed && !strings.Contains(string(body), "no such route")
+			if served != strings.Contains(documented, fmt.Sprintf("`%s %s`", method, path)) ||
+				response.Header.Get("Access-Control-Allow-Origin") != "*" {
+				t.Errorf("%s %s: %s %s", method, path, response.Status, body)
+			}
+		}
+	}
+}
+
+func TestAGatewayKnowsNothingOfItsHost(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	host, gateway := newGateway(t)
+	key := runJSON[api.Identity](host, "identity", "create", "bore").Key
+	host.run(0, "saved", "post", "--as", "bore", key)
+	id := runJSON[api.Receipt](host, "post", "what a bore "+key).ID
+	host.run(0, "", "mute", key)
+	host.run(0, "1 result", "search", key)
+
+	if answer, err := gateway.Search(ctx, api.Request{Query: key}); len(answer.Results) != 2 {
+		t.Errorf("the host's mute shows: %+v, %v", answer, err)
+	}
+	if answer, _ := gateway.Search(ctx, api.Request{Query: "from:me", As: "default"}); len(answer.Results) > 0 {
+		t.Errorf("the host's identity shows: %+v", answer)
+	}
+	if _, err := gateway.Receipt(ctx, id); !errors.Is(err, api.ErrNotFound) {
+		t.Errorf("the host's receipt: %v", err)
+	}
+}
+
+func TestAFoundersGatewayJoinsAClosedNetworkAndOutlastsAMove(t *testing.T) {
+	t.Parallel()
+	host := newUser(t, t.TempDir())
+	flags := []string{"--closed", "--work", "0", "--gateway", "127.0.0.1:0"}
+	node := host.startNode(flags...)
+	taken := host.awaitGateway().Address()
+	newUser(t, t.TempDir()).run(1, "another address with --gateway", onLoopback("--gateway", taken)...)
+	newUser(t, t.TempDir()).run(2, "--gateway must be", onLoopback("--gateway", "")...)
+	stopCleanly(t, node, syscall.SIGTERM)
+
+	moved := newUser(t, t.TempDir())
+	check(t, os.CopyFS(moved.dir, os.DirFS(host.dir)))
+	moved.run(0, "", "mark-latest")
+	moved.startNode(flags...)
+	moved.awaitGateway()
+}

@@ -1,0 +1,56 @@
+package murmur
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"sync"
+
+	"github.com/murmur-search/murmur/internal/gateway"
+)
+
+const (
+	gatewayFolder = "gateway"
+	// gatewayDiskBytes bounds what strangers' permits, receipts and pending writes take.
+	gatewayDiskBytes = 256 << 20
+)
+
+// listenForGateway comes before anything is written. It returns nil if there is to be no gateway.
+func (cfg Config) listenForGateway() (net.Listener, error) {
+	if cfg.Gateway == "" {
+		return nil, nil
+	}
+	listener, err := net.Listen("tcp", cfg.Gateway)
+	if err != nil {
+		return nil, fmt.Errorf("cannot serve the gateway: %w", err)
+	}
+	return listener, nil
+}
+
+// startGateway gives strangers a second peer, with a key, a store and an outbox of its own.
+// So no mistake in a route can reach the host's identities, mutes or writes.
+func (p *Peer) startGateway(ctx context.Context, host Config, listener net.Listener) error {
+	log := cmp.Or(host.Log, slog.New(slog.DiscardHandler)).With("part", "gateway")
+	guests, err := start(ctx, Config{
+		Dir: filepath.Join(host.Dir, gatewayFolder), Listen: netip.AddrPortFrom(p.Addr().Addr(), 0).String(),
+		ClientOnly: true, MaxDiskBytes: gatewayDiskBytes, UploadBitsPerSecond: host.UploadBitsPerSecond, Log: log,
+	}, p.node)
+	if err != nil {
+		return fmt.Errorf("the gateway: %w", err)
+	}
+	if p.node.Rules().Closed {
+		log.Warn("whoever reaches the gateway can read and write in this closed network", "gateway", listener.Addr())
+	}
+	server := gateway.Serve(listener, guests, log)
+	p.gatewayAddr = listener.Addr().(*net.TCPAddr).AddrPort()
+	p.closeGateway = sync.OnceValue(func() error { return errors.Join(server.Close(), guests.Close()) })
+	return nil
+}
+
+// GatewayAddr is where Config.Gateway is served, and otherwise not valid.
+func (p *Peer) GatewayAddr() netip.AddrPort { return p.gatewayAddr }

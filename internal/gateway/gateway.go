@@ -1,0 +1,98 @@
+// Package gateway serves a peer's reads and app-signed writes to anyone, such as a browser on any origin.
+//
+// It is meant for a peer of its own, which has no identities and no mutes to give away.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/httpapi"
+)
+
+const (
+	readTimeout = 10 * time.Second
+	idleTimeout = time.Minute
+	// stopTimeout lets requests finish that wait their full 2 s on the network.
+	stopTimeout = 3 * time.Second
+	// maxHeaderBytes holds a query of a thousand authors.
+	maxHeaderBytes = 96 << 10
+	// maxConnections leaves the host's own peer its file descriptors.
+	maxConnections = 512
+)
+
+// Status is all that a gateway says about itself.
+type Status struct {
+	Ready   bool   `json:"ready"`
+	Network string `json:"network"`
+	Rate    string `json:"rate"`
+}
+
+// Server is a running gateway.
+type Server struct {
+	http        *http.Server
+	stopStreams context.CancelFunc
+	served      chan error
+}
+
+// Serve runs a gateway until Close, which also closes the listener.
+func Serve(listener net.Listener, peer api.Peer, log *slog.Logger) *Server {
+	streams, stopStreams := context.WithCancel(context.Background())
+	s := &Server{stopStreams: stopStreams, served: make(chan error, 1), http: &http.Server{
+		Handler:        handler(streams, peer, log),
+		ReadTimeout:    readTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(log.Handler(), slog.LevelDebug), // strangers cause these
+	}}
+	s.http.ConnState = newConnections().note
+	go func() { s.served <- s.http.Serve(netutil.LimitListener(listener, maxConnections)) }()
+	return s
+}
+
+// Close ends live searches, gives other requests a moment to finish, and stops.
+func (s *Server) Close() error {
+	s.stopStreams()
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	if s.http.Shutdown(ctx) != nil {
+		_ = s.http.Close() // it can only repeat that the listener is closed
+	}
+	if err := <-s.served; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func handler(streams context.Context, peer api.Peer, log *slog.Logger) http.Handler {
+	status := func(r *http.Request) (int, any, error) {
+		status, err := peer.Status(r.Context())
+		return http.StatusOK, Status{Ready: status.Ready, Network: status.Network, Rate: status.Rate}, err
+	}
+	config := httpapi.Config{Peer: newThrifty(peer), Routes: map[string]httpapi.Route{"GET /v1/status": status}, Log: log}
+	return forAnyOrigin(httpapi.Public(streams, config, newCallers().admit))
+}
+
+// forAnyOrigin is all of CORS for an API that has neither cookies nor tokens.
+func forAnyOrigin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", "Retry-After")
+		if r.Method != http.MethodOptions {
+			next.ServeHTTP(w, r)
+			return
+		}
+		header.Set("Access-Control-Allow-Methods", "GET, POST")
+		header.Set("Access-Control-Allow-Headers", "Content-Type")
+		header.Set("Access-Control-Max-Age", "86400")
+		w.WriteHeader(http.StatusNoContent)
+	})
+}

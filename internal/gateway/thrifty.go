@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/murmur-search/murmur/internal/api"
+)
+
+const (
+	// maxPreparing bounds the cores that strangers keep busy, since a new key's first write has its work done here.
+	maxPreparing    = 4
+	preparePatience = 20 * time.Second
+)
+
+// thrifty is a peer that does only so much work for keys.
+type thrifty struct {
+	api.Peer
+	preparing *semaphore.Weighted
+}
+
+func newThrifty(peer api.Peer) thrifty { return thrifty{peer, semaphore.NewWeighted(maxPreparing)} }
+
+func (t thrifty) Prepare(ctx context.Context, write api.Write) (prepared api.Prepared, err error) {
+	ctx, cancel := context.WithTimeout(ctx, preparePatience)
+	defer cancel()
+	if err = t.preparing.Acquire(ctx, 1); err == nil {
+		defer t.preparing.Release(1)
+		prepared, err = t.Peer.Prepare(ctx, write)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = api.Errorf(api.ErrUnavailable, "the gateway could not prepare the write in %v; try again", preparePatience)
+	}
+	return prepared, err
+}

@@ -1,0 +1,97 @@
+package text
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A verdict is what a peer makes of a query and a post.
+type verdict struct {
+	Query   string `json:"query"`
+	Text    string `json:"text"`
+	Author  string `json:"author"`
+	matches bool
+}
+
+type verdicts []verdict
+
+func (v *verdicts) add(query, post string, author byte) {
+	if search, err := ParseSearch(query); err == nil {
+		*v = append(*v, verdict{query, post, fmt.Sprintf("%x", [32]byte{author}), finds(search, post, author)})
+	}
+}
+
+// checkInModule fails for each match that js/matching.mjs rejects, and returns the share of the others that it does.
+func (v verdicts) checkInModule(t *testing.T) (caught float64) {
+	t.Helper()
+	if _, err := exec.LookPath("node"); err != nil && os.Getenv("CI") == "" {
+		t.Skip("needs Node.js")
+	}
+	input, _ := json.Marshal(v) // strings always encode
+	node := exec.CommandContext(t.Context(), "node", "--input-type=module", "--eval", `
+		import { json } from "node:stream/consumers";
+		import { matcher } from "../../js/matching.mjs";
+		const cases = await json(process.stdin);
+		console.log(JSON.stringify(cases.map(({ query, ...post }) => matcher(query)({ ...post, labels: [] }))));`)
+	node.Stdin, node.Stderr = bytes.NewReader(input), t.Output()
+	output, _ := node.Output() // it then gives no JSON
+	var passes []bool
+	if err := json.Unmarshal(output, &passes); err != nil || len(passes) != len(v) {
+		t.Fatal(err)
+	}
+	others := 0.0
+	for i, c := range v {
+		if c.matches && !passes[i] {
+			t.Errorf("%q is kept from finding %q", c.Query, c.Text)
+		} else if !c.matches {
+			if others++; !passes[i] {
+				caught++
+			}
+		}
+	}
+	return caught / others
+}
+
+func TestTheJavaScriptModulePassesEveryMatch(t *testing.T) {
+	var v verdicts
+	for _, c := range matchCases {
+		for _, query := range slices.Concat(c.finds, c.misses) {
+			v.add(query, c.post, 1)
+		}
+	}
+	for _, c := range kindCases {
+		for _, post := range slices.Concat(c.finds, c.misses) {
+			v.add(c.query, post, 1)
+		}
+	}
+	r := rand.New(rand.NewPCG(1, 2))
+	soup := strings.Split(`storm|drill|cut|OR|AND|NOT|(|)|-|"|,|+|&| | | | | | `, "|")
+	for range 5000 {
+		var typed strings.Builder
+		for range 2 + r.IntN(9) {
+			typed.WriteString(soup[r.IntN(len(soup))])
+		}
+		v.add(typed.String(), fewWords[r.IntN(4)]+" "+fewWords[r.IntN(4)]+" or and not", 1)
+	}
+	v.checkInModule(t)
+}
+
+func TestTheJavaScriptModuleRejectsWhatLacksAWordOrAnAuthor(t *testing.T) {
+	var v verdicts
+	r := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		if typed := randomFormula(r, 3).typed; !strings.ContainsAny(typed, `-N"`) { // it takes those on trust
+			v.add(typed, fewWords[r.IntN(4)]+" brainstorm "+fewWords[r.IntN(4)], fewAuthors[r.IntN(3)])
+		}
+	}
+	if caught := v.checkInModule(t); caught != 1 {
+		t.Errorf("it rejects %.2f of the false results", caught)
+	}
+}

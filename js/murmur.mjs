@@ -1,0 +1,386 @@
+// A client for a Murmur gateway, which it does not trust: it checks what it is shown, and what it is asked to sign.
+// It needs Web Crypto with Ed25519, and nothing else. docs/gateway.md shows its use.
+import { matcher, mayBeNamed } from "./matching.mjs";
+import {
+  base64Of,
+  bytesOf,
+  hexOf,
+  idOf,
+  isSignedByItsAuthor,
+  kinds,
+  postID,
+  readPost,
+  readProfile,
+  readRecord,
+} from "./records.mjs";
+
+/** @typedef {import("./records.mjs").Record} Record */
+/** @typedef {{signed: string, signature: string}} Signed in base64, as is every payload */
+/** @typedef {Signed & {id: string, author: string, time: string, text: string, labels: string[], payload: string}} Post */
+/** @typedef {{username: string, display_name?: string, bio?: string, payload?: string}} ProfileDraft */
+/** @typedef {Signed & Required<ProfileDraft> & {key: string, version: number}} Profile */
+/** @typedef {{state: "saved" | "pending" | "deleted", id: string}} Receipt */
+/** @typedef {{limit?: number, cursor?: string}} Page */
+/** @typedef {Pick<Storage, "getItem" | "setItem">} Memory */
+/**
+ * @template T
+ * @typedef {{results: T[], partial: boolean, next: string | null, rejected: number}} Answer
+ */
+
+/**
+ * A gateway dates a post, and numbers a profile, by the network's time. This is how far that may be from the
+ * device's.
+ */
+const clockSlackMs = 60 * 60 * 1000;
+
+export class MurmurError extends Error {
+  /**
+   * @param {{code: string, message: string, retry_after?: number}} detail code is the API's, "unreachable" or "forged"
+   */
+  constructor({ code, message, retry_after }) {
+    super(message);
+    this.code = code;
+    this.retryAfter = retry_after;
+  }
+}
+
+/** @type {(what: string) => MurmurError} */
+const forged = (what) => new MurmurError({ code: "forged", message: `the gateway ${what}` });
+
+/** Returns a key pair that a browser can keep in IndexedDB, and whose secret no script can read. */
+export const newKeys = () =>
+  /** @type {Promise<CryptoKeyPair>} */ (crypto.subtle.generateKey("Ed25519", false, ["sign"]));
+
+/** @type {(url: string, init?: RequestInit) => Promise<Response>} */
+async function request(url, init) {
+  const response = await fetch(url, init).catch((cause) => {
+    if (init?.signal?.aborted) throw cause;
+    throw new MurmurError({ code: "unreachable", message: "the gateway does not answer" });
+  });
+  if (response.ok) return response;
+  const body = await response.json().catch(() => null); // a proxy's own page
+  throw new MurmurError(
+    body?.error ?? { code: "unreachable", message: `the gateway's address answers ${response.status}` },
+  );
+}
+
+/** @returns {Memory} */
+function forThisRun() {
+  const items = new Map();
+  return { getItem: (name) => items.get(name) ?? null, setItem: (name, value) => void items.set(name, value) };
+}
+
+/**
+ * @param {string} url the gateway's
+ * @param {object} [options]
+ * @param {string} [options.network] the id that `murmur status` shows. The default is the gateway's word.
+ * @param {CryptoKeyPair} [options.keys] an Ed25519 key pair, with which to write
+ * @param {Memory} [options.memory] keeps the newest version of each profile seen. The default is localStorage, if any.
+ */
+export async function connect(url, { network, keys, memory = globalThis.localStorage ?? forThisRun() } = {}) {
+  const base = url.replace(/\/+$/, "");
+  const status = await (await request(`${base}/v1/status`)).json();
+  if (network && network !== status.network)
+    throw new MurmurError({ code: "invalid", message: "the gateway is of another network" });
+  const key = keys && hexOf(new Uint8Array(await crypto.subtle.exportKey("raw", keys.publicKey)));
+  return new Gateway(base, status.network, memory, key, keys?.privateKey);
+}
+
+export class Gateway {
+  #base;
+  #memory;
+  #secret;
+
+  /**
+   * Use connect.
+   * @param {string} base
+   * @param {string} network
+   * @param {Memory} memory
+   * @param {string} [key]
+   * @param {CryptoKey} [secret]
+   */
+  constructor(base, network, memory, key, secret) {
+    this.#base = base;
+    this.#memory = memory;
+    this.#secret = secret;
+    this.network = network;
+    /** The public key, in hex. */
+    this.key = key;
+  }
+
+  /**
+   * Finds posts, newest first.
+   * @type {(query: string, page?: Page) => Promise<Answer<Post>>}
+   */
+  search = async (query, page) => {
+    const answer = await this.#get("/v1/search", { q: query, as: this.key, ...page });
+    return sifted(answer, await this.#posts(answer.results), matcher(query, this.key));
+  };
+
+  /**
+   * Fetches one post, or none.
+   * @type {(id: string) => Promise<Answer<Post>>}
+   */
+  post = async (id) => {
+    const answer = await this.#get(`/v1/posts/${encodeURIComponent(id)}/content`);
+    return sifted(answer, await this.#posts(answer.results), (post) => post.id === id);
+  };
+
+  /**
+   * Finds profiles by name.
+   * @type {(query: string, page?: Page) => Promise<Answer<Profile>>}
+   */
+  people = async (query, page) => {
+    const answer = await this.#get("/v1/people", { q: query, ...page });
+    return sifted(answer, await this.#profiles(answer.results), (p) => mayBeNamed(query, p) && this.#isNewest(p));
+  };
+
+  /**
+   * Fetches one profile, or none.
+   * @type {(key: string) => Promise<Answer<Profile>>}
+   */
+  profile = async (key) => {
+    const answer = await this.#get(`/v1/profiles/${encodeURIComponent(key)}`);
+    return sifted(
+      answer,
+      await this.#profiles(answer.results),
+      (p) => p.key === key.toLowerCase() && this.#isNewest(p),
+    );
+  };
+
+  /**
+   * Yields the events of a live search, as docs/api.md lists them, until the signal or the gateway ends it.
+   * @param {string} query
+   * @param {{signal?: AbortSignal, resume?: string}} [options]
+   * @returns {AsyncGenerator<{event: string, post?: Post, id?: string, since?: string, until?: string, error?: object}>}
+   */
+  async *follow(query, { signal, resume } = {}) {
+    const matches = matcher(query, this.key);
+    const response = await request(this.#url("/v1/search/live", { q: query, as: this.key, resume }), { signal });
+    for await (const { event, data } of serverSentEvents(response)) {
+      const [post] = event === "post" ? await this.#posts([data]) : [];
+      if (!post) yield { event, id: data.id, since: data.since, until: data.until, error: data.error };
+      else if (matches(post)) yield { event, post };
+    }
+  }
+
+  /**
+   * Publishes a post. With the same time, a repeat on this gateway makes the same post.
+   * @type {(draft: {text?: string, labels?: string[], payload?: string, time?: Date}) => Promise<Receipt>}
+   */
+  publish = async ({ text = "", labels = [], payload = "", time }) => {
+    const { outcome, signed, record } = await this.#write(
+      { post: { text, labels, payload, time } },
+      kinds.post,
+      (record) => {
+        const post = readPost(record);
+        const isTimely = Math.abs(Date.parse(post.time) - Number(time ?? Date.now())) <= (time ? 0 : clockSlackMs);
+        return (
+          post.text === text && record.labels.join(" ") === labels.join(" ") && record.payload === payload && isTimely
+        );
+      },
+    );
+    return { state: outcome.state, id: await postID(signed, record) };
+  };
+
+  /**
+   * Tells what has become of a pending post.
+   * @type {(id: string) => Promise<Receipt>}
+   */
+  receipt = async (id) => ({ state: (await this.#get(`/v1/posts/${encodeURIComponent(id)}`)).state, id });
+
+  /**
+   * Deletes one of the key's posts.
+   * @type {(id: string) => Promise<Receipt>}
+   */
+  delete = async (id) => {
+    const { outcome } = await this.#write(
+      { delete: id },
+      kinds.tombstone,
+      ({ body, payload }) => idOf(body) === id && !payload,
+    );
+    return { state: outcome.state, id };
+  };
+
+  /**
+   * Replaces the whole profile, or removes it.
+   * @type {(draft: ProfileDraft | null) => Promise<{state: string, version: number}>}
+   */
+  setProfile = async (draft) => {
+    const { username = "", display_name = "", bio = "", payload = "" } = draft ?? {};
+    const wanted = { username: username.trim().replace(/^@/, ""), display_name, bio, payload };
+    const write = { profile: draft ? wanted : { remove: true } };
+    const { outcome, record } = await this.#write(write, kinds.profile, (record) => {
+      const { version, ...fields } = readProfile(record);
+      // No later version could follow one that is far too high.
+      const highest = Math.max(Date.now() + clockSlackMs, this.#seen(record.author) + 1);
+      return JSON.stringify({ ...fields, payload: record.payload }) === JSON.stringify(wanted) && version <= highest;
+    });
+    const { version } = readProfile(record);
+    if (outcome.state === "saved") this.#isNewest({ key: record.author, version });
+    return { state: outcome.state, version };
+  };
+
+  /**
+   * @param {string} path
+   * @param {{[name: string]: unknown}} [query]
+   */
+  #url(path, query = {}) {
+    const given = Object.entries(query)
+      .filter(([, value]) => value != null)
+      .map(([name, value]) => [name, String(value)]);
+    return `${this.#base}${path}?${new URLSearchParams(given)}`;
+  }
+
+  /**
+   * @param {string} path
+   * @param {{[name: string]: unknown}} [query]
+   */
+  async #get(path, query) {
+    return (await request(this.#url(path, query))).json();
+  }
+
+  /**
+   * A body with no content type needs no preflight.
+   * @param {string} path
+   * @param {object} body
+   */
+  async #send(path, body) {
+    return (await request(this.#base + path, { method: "POST", body: JSON.stringify(body) })).json();
+  }
+
+  /**
+   * Signs nothing but the write that was asked for, and the key's permit for this gateway.
+   * @param {object} write
+   * @param {number} kind
+   * @param {(record: Record) => boolean} isAsAsked
+   */
+  async #write(write, kind, isAsAsked) {
+    const secret = this.#secret;
+    if (!secret) throw new MurmurError({ code: "invalid", message: "writing needs the option keys" });
+    const prepared = await this.#send("/v1/writes/prepare", { key: this.key, ...write });
+    const [signed, permit, ...others] = /** @type {string[]} */ (prepared.messages).map(bytesOf);
+    const record = this.#read(signed, kind);
+    if (record.author !== this.key || !isAsAsked(record) || others.length > 0 || (permit && !this.#isPermit(permit))) {
+      throw forged("asked for a signature of something else, or this device's clock is over an hour off");
+    }
+    /** @type {(message: Uint8Array<ArrayBuffer>) => Promise<string>} */
+    const sign = async (message) => base64Of(new Uint8Array(await crypto.subtle.sign("Ed25519", secret, message)));
+    const signatures = await Promise.all((permit ? [signed, permit] : [signed]).map(sign));
+    return { outcome: await this.#send("/v1/writes", { ...prepared, signatures }), signed, record };
+  }
+
+  /** @param {Uint8Array} message */
+  #isPermit(message) {
+    const { author, body } = this.#read(message, kinds.permit);
+    return author === this.key && body.length === 32;
+  }
+
+  /**
+   * @param {Uint8Array} signed
+   * @param {number} kind
+   */
+  #read(signed, kind) {
+    try {
+      const record = readRecord(signed);
+      if (record.network === this.network && record.kind === kind) return record;
+    } catch {
+      // as for any other record that does not belong here
+    }
+    throw forged("gave a record of another kind or network");
+  }
+
+  /**
+   * Results are made of the signed bytes alone, so the gateway's other fields count for nothing.
+   * @param {Signed} result
+   * @param {number} kind
+   */
+  async #verified({ signed, signature }, kind) {
+    const bytes = bytesOf(signed);
+    const record = this.#read(bytes, kind);
+    if (!(await isSignedByItsAuthor(bytes, bytesOf(signature))))
+      throw forged("gave a result that its author has not signed");
+    return { bytes, record, kept: { payload: record.payload, signed, signature } };
+  }
+
+  /**
+   * @param {Signed[]} results
+   * @returns {Promise<Post[]>}
+   */
+  #posts(results) {
+    return Promise.all(
+      results.map(async (result) => {
+        const { bytes, record, kept } = await this.#verified(result, kinds.post);
+        return {
+          id: await postID(bytes, record),
+          author: record.author,
+          ...readPost(record),
+          labels: record.labels,
+          ...kept,
+        };
+      }),
+    );
+  }
+
+  /**
+   * @param {Signed[]} results
+   * @returns {Promise<Profile[]>}
+   */
+  #profiles(results) {
+    return Promise.all(
+      results.map(async (result) => {
+        const { record, kept } = await this.#verified(result, kinds.profile);
+        return { key: record.author, ...readProfile(record), ...kept };
+      }),
+    );
+  }
+
+  /** @param {string} key */
+  #seen(key) {
+    return Number(this.#memory.getItem(`murmur ${this.network} ${key}`));
+  }
+
+  /**
+   * Notes a version, unless a later one has been seen.
+   * @param {{key: string, version: number}} profile
+   */
+  #isNewest({ key, version }) {
+    const seen = this.#seen(key);
+    if (version > seen) this.#memory.setItem(`murmur ${this.network} ${key}`, String(version));
+    return version >= seen;
+  }
+}
+
+/**
+ * Leaves out what was not asked for. An answer that had any such result is not to be taken as whole.
+ * @template T
+ * @param {{partial: boolean, next: string | null}} answer
+ * @param {T[]} verified
+ * @param {(result: T) => boolean} belongs
+ * @returns {Answer<T>}
+ */
+function sifted({ partial, next }, verified, belongs) {
+  const results = verified.filter(belongs);
+  const rejected = verified.length - results.length;
+  return { results, partial: partial || rejected > 0, next, rejected };
+}
+
+/**
+ * @param {Response} response
+ * @returns {AsyncGenerator<{event: string, data: any}>}
+ */
+async function* serverSentEvents(response) {
+  const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
+  try {
+    for (let rest = "", chunk; !(chunk = await reader.read()).done;) {
+      const blocks = (rest + chunk.value).split("\n\n");
+      rest = blocks.pop() ?? "";
+      for (const block of blocks) {
+        const [, event, data] = block.match(/^event: ([^\n]*)\ndata: ([^\n]*)/) ?? [];
+        if (event) yield { event, data: JSON.parse(data) };
+      }
+    }
+  } finally {
+    await reader.cancel().catch(() => {}); // it has failed already
+  }
+}

@@ -1,0 +1,126 @@
+// Runs against the gateway in $MURMUR_GATEWAY, which cmd/murmur's tests start.
+// A lying one is that with its replies changed.
+import assert from "node:assert/strict";
+import { afterEach, test } from "node:test";
+import { connect, newKeys } from "./murmur.mjs";
+
+const url = String(process.env.MURMUR_GATEWAY);
+const honestFetch = fetch;
+const ann = await connect(url, { keys: await newKeys() });
+const bob = await connect(url, { keys: await newKeys() });
+
+/** @type {(write: Promise<{state: string, id: string}>) => Promise<string>} */
+async function saved(write) {
+  const { id } = await write;
+  while ((await ann.receipt(id)).state === "pending") await new Promise((resolve) => setTimeout(resolve, 500));
+  return id;
+}
+
+const heron = `heron${ann.key}`; // a word of this run alone
+const question = await saved(
+  ann.publish({ text: `Has the ${heron.replace("e", "é")} come back?\u2028`, payload: "AQI=" }),
+);
+const reply = await saved(bob.publish({ labels: [`reply:${question}`, `to:${ann.key}`, "lang:en-GB"] }));
+
+/** @type {(lie: (path: string, init?: RequestInit) => Promise<Response>) => void} */
+const lying = (lie) => Object.assign(globalThis, { fetch: lie });
+
+afterEach(() => lying(honestFetch));
+
+/** @type {(change: (body: any) => void) => (path: string, init?: RequestInit) => Promise<Response>} */
+const changing = (change) => async (path, init) => {
+  const body = await (await honestFetch(path, init)).json();
+  change(body);
+  return Response.json(body);
+};
+
+test("posts are found by their words, labels, authors and ids", async () => {
+  for (const query of [`reply:${question}`, "to:me lang:en", `from:${bob.key} since:2020-01-01`]) {
+    const { results, partial } = await ann.search(query);
+    assert.deepEqual([results.map(({ id }) => id), partial], [[reply], false]);
+  }
+  const [post] = (await bob.search(heron.toUpperCase())).results;
+  assert.deepEqual([post.id, post.author, post.payload], [question, ann.key, "AQI="]);
+  assert.deepEqual((await bob.post(question)).results, [post]);
+});
+
+test("a live search shows a post and its delete", async () => {
+  const time = new Date();
+  const id = await saved(bob.publish({ text: `live${ann.key}\u2028`, time }));
+  assert.equal((await bob.publish({ text: `live${ann.key}\u2028`, time })).id, id);
+  for await (const event of ann.follow(`live${ann.key}`)) {
+    if (event.post?.id === id) await bob.delete(id);
+    if (event.event === "deleted") return assert.equal(event.id, id);
+  }
+  assert.fail("the stream ended");
+});
+
+test("errors have the API's codes", async () => {
+  await assert.rejects(ann.search(""), { code: "invalid" });
+  await assert.rejects(ann.publish({ text: "x".repeat(501) }), { code: "invalid" });
+  await assert.rejects(bob.delete(question), { code: "forbidden" });
+  await assert.rejects(connect(url, { network: "another" }), { code: "invalid" });
+});
+
+test("changed fields count for nothing, and changed bytes are forged", async () => {
+  const honest = await ann.search(heron);
+  lying(changing(({ results: [post] }) => Object.assign(post, { id: reply, text: "heron lie", author: bob.key })));
+  assert.deepEqual(await ann.search(heron), honest);
+  lying(changing(({ results: [post] }) => (post.signed = btoa(atob(post.signed).replace("come", "gone")))));
+  await assert.rejects(ann.search(heron), { code: "forged" });
+});
+
+test("a true post that was not asked for is left out", async () => {
+  lying(() => honestFetch(`${url}/v1/search?q=${heron}`));
+  const queries = ["her", `${heron} egret`, `reply:${question}`, `from:${bob.key}`, `${heron} until:2020-01-01`];
+  for (const answer of [...(await Promise.all(queries.map((query) => ann.search(query)))), await ann.post(reply)]) {
+    assert.deepEqual([answer.results, answer.partial, answer.rejected], [[], true, 1]);
+  }
+});
+
+test("a profile never goes back", async () => {
+  await ann.setProfile({ username: "@ann_old", display_name: "Ann Öst" });
+  const old = await (await honestFetch(`${url}/v1/profiles/${ann.key}`)).text();
+  assert.ok((await bob.people("ost")).results.some(({ key }) => key === ann.key));
+  await ann.setProfile({ username: "ann_new" });
+  assert.equal((await bob.profile(String(ann.key))).results[0].username, "ann_new");
+  lying(async () => new Response(old));
+  for (const answer of [
+    await bob.profile(String(ann.key)),
+    await bob.people("ann_old"),
+    await ann.profile(String(ann.key)),
+  ]) {
+    assert.deepEqual([answer.results, answer.rejected], [[], 1]);
+  }
+  lying(honestFetch);
+  await ann.setProfile(null);
+  assert.deepEqual((await bob.profile(String(ann.key))).results, []);
+});
+
+test("nothing is signed but what was asked for", async (t) => {
+  const signing = t.mock.method(crypto.subtle, "sign");
+  const hello = { text: "hello" };
+  for (const other of [
+    { post: { text: "goodbye" } },
+    { post: { ...hello, labels: ["has:lie"] } },
+    { post: { ...hello, payload: "AQ==" } },
+    { post: { ...hello, time: "2020-01-01T00:00:00Z" } },
+    { delete: question },
+    { purge: { all: true } },
+  ]) {
+    lying((path) => honestFetch(path, { method: "POST", body: JSON.stringify({ key: ann.key, ...other }) }));
+    await assert.rejects(other.purge ? ann.delete(question) : ann.publish(hello), { code: "forged" });
+  }
+  lying(changing(({ messages }) => messages.push(messages[0])));
+  await assert.rejects(ann.publish(hello), { code: "forged" });
+  const versionAt = 65;
+  lying(
+    changing(({ messages }) => {
+      const bytes = Buffer.from(messages[0], "base64");
+      bytes.writeBigUInt64BE(2n ** 53n - 1n, versionAt);
+      messages[0] = bytes.toString("base64");
+    }),
+  );
+  await assert.rejects(ann.setProfile({ username: "ann" }), { code: "forged" });
+  assert.equal(signing.mock.callCount(), 0);
+});

@@ -1,0 +1,111 @@
+// Reads the bytes that an author signs. The layout is under "Records" in docs/protocol.md.
+
+export const kinds = { post: 1, tombstone: 2, profile: 3, permit: 5 };
+
+/**
+ * @typedef {object} Record
+ * @property {string} network
+ * @property {number} kind
+ * @property {string} author
+ * @property {string} payload in base64
+ * @property {string[]} labels
+ * @property {Uint8Array} body
+ */
+
+/** @type {(bytes: Uint8Array) => string} */
+export const hexOf = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+/** @type {(bytes: Uint8Array) => string} */
+export const base64Of = (bytes) => btoa(String.fromCharCode(...bytes));
+
+/** @type {(base64: string) => Uint8Array<ArrayBuffer>} */
+export const bytesOf = (base64) => Uint8Array.from(atob(base64), (char) => char.charCodeAt(0));
+
+/** @type {(bytes: Uint8Array) => string} */
+export const idOf = (bytes) => base64Of(bytes).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
+
+/** @type {(bytes: Uint8Array) => string} */
+const textOf = (bytes) => new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes);
+
+/** Takes fields off the front of some bytes, and throws if those run out. */
+class Fields {
+  /** @param {Uint8Array} bytes */
+  constructor(bytes) {
+    this.rest = bytes;
+  }
+
+  /** @param {number} size */
+  take(size) {
+    if (size > this.rest.length) throw new RangeError("the record is cut short");
+    const taken = this.rest.subarray(0, size);
+    this.rest = this.rest.subarray(size);
+    return taken;
+  }
+
+  /** @param {number} size */
+  number(size) {
+    return this.take(size).reduce((sum, byte) => sum * 256 + byte, 0);
+  }
+
+  sized() {
+    return this.take(this.number(2));
+  }
+}
+
+const prefix = "murmur";
+const networkBytes = 16;
+
+/** @type {(signed: Uint8Array) => Record} */
+export function readRecord(signed) {
+  const fields = new Fields(signed);
+  const isOurs = textOf(fields.take(prefix.length)) === prefix;
+  const network = hexOf(fields.take(networkBytes));
+  const header = fields.number(1);
+  const [format, kind] = [header >> 4, header & 15];
+  if (!isOurs || format < 1 || format > (kind === kinds.post ? 3 : 2)) throw new RangeError("no known kind of record");
+  const record = { network, kind, author: hexOf(fields.take(32)), payload: "", labels: /** @type {string[]} */ ([]) };
+  if (format >= 2 && kind !== kinds.permit) {
+    fields.take(8); // the proof of work
+    record.payload = base64Of(fields.sized());
+  }
+  if (format === 3) record.labels = textOf(fields.sized()).split(" ");
+  return { ...record, body: fields.rest };
+}
+
+/** @type {(record: Record) => {time: string, text: string}} */
+export function readPost({ body }) {
+  const fields = new Fields(body);
+  const microseconds = fields.number(8);
+  fields.take(8); // the salt
+  const seconds = new Date(microseconds / 1000).toISOString().slice(0, "2000-01-01T00:00:00".length);
+  return { time: `${seconds}.${String(microseconds % 1e6).padStart(6, "0")}Z`, text: textOf(fields.rest) };
+}
+
+/** @type {(record: Record) => {version: number, username: string, display_name: string, bio: string}} */
+export function readProfile({ body }) {
+  const fields = new Fields(body);
+  return {
+    version: fields.number(8),
+    username: textOf(fields.sized()),
+    display_name: textOf(fields.sized()),
+    bio: textOf(fields.rest),
+  };
+}
+
+/** @type {(signed: Uint8Array, record: Record) => Promise<string>} */
+export async function postID(signed, { body }) {
+  /** @type {(bytes: Uint8Array) => Promise<Uint8Array>} */
+  const hash = async (bytes) => new Uint8Array(await crypto.subtle.digest("SHA-256", bytes.slice()), 0, 12);
+  const content = signed.subarray(prefix.length + networkBytes);
+  const author = content.subarray(1, 33);
+  return idOf(Uint8Array.of(...body.subarray(0, 8), ...(await hash(author)), ...(await hash(content))));
+}
+
+/** @type {(signed: Uint8Array<ArrayBuffer>, signature: Uint8Array<ArrayBuffer>) => Promise<boolean>} */
+export async function isSignedByItsAuthor(signed, signature) {
+  const authorAt = prefix.length + networkBytes + 1;
+  const author = await crypto.subtle.importKey("raw", signed.slice(authorAt, authorAt + 32), "Ed25519", false, [
+    "verify",
+  ]);
+  return crypto.subtle.verify("Ed25519", author, signature, signed);
+}
