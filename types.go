@@ -60,6 +60,12 @@ type (
 	EventKind = api.EventKind
 	// Profile is a verified result of a people search.
 	Profile = api.Profile
+	// Mutes are the keys that an identity has muted itself, and the lists that it follows.
+	Mutes = api.Mutes
+	// MuteList is the keys that one member's published list hides.
+	MuteList = api.MuteList
+	// MuteListReceipt is the outcome of publishing or withdrawing such a list.
+	MuteListReceipt = api.MuteListReceipt
 	// Status is a peer's account of itself.
 	Status = api.Status
 	// Member is a storing peer, as one peer sees it.

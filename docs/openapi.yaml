@@ -177,6 +177,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/me"
+        - $ref: "#/components/parameters/unmuted"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:
@@ -190,6 +191,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/me"
+        - $ref: "#/components/parameters/unmuted"
         - {name: resume, in: query, description: "The last `since` of a stream to carry on.", schema: {type: string, format: date-time}}
       responses:
         "200":
@@ -341,6 +343,8 @@ paths:
       operationId: people
       summary: One page of the profiles whose username, or a word of whose names, starts with q; exact usernames first
       parameters:
+        - $ref: "#/components/parameters/me"
+        - $ref: "#/components/parameters/unmuted"
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
@@ -403,24 +407,69 @@ paths:
                   closed: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/published-mutes:
+    parameters:
+      - $ref: "#/components/parameters/me"
+    put:
+      operationId: publishMutes
+      summary: Make the keys that an identity has muted its public list
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MuteListReceipt"}}}}
+        "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/MuteListReceipt"}}}}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: withdrawMutes
+      summary: Delete an identity's public list
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MuteListReceipt"}}}}
+        "202": {description: Pending, content: {application/json: {schema: {$ref: "#/components/schemas/MuteListReceipt"}}}}
+        "429": {$ref: "#/components/responses/RateLimited"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/followed-mutes/{key}:
+    parameters:
+      - $ref: "#/components/parameters/key"
+      - $ref: "#/components/parameters/me"
+    put:
+      operationId: followMutes
+      summary: Hide those on the list that a key has published
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MuteList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: unfollowMutes
+      summary: Stop following a list
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {$ref: "#/components/schemas/MuteList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/muted:
+    parameters:
+      - $ref: "#/components/parameters/me"
     get:
       operationId: listMuted
-      summary: List the keys that this peer hides
+      summary: List the keys that an identity has muted, and the lists that it follows
       responses:
         "200":
           description: The keys
           content:
             application/json:
-              schema: {type: object, required: [keys], properties: {keys: {$ref: "#/components/schemas/Keys"}}}
+              schema:
+                type: object
+                required: [keys, follows]
+                properties:
+                  keys: {$ref: "#/components/schemas/Keys"}
+                  follows: {type: array, items: {$ref: "#/components/schemas/MuteList"}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/muted/{key}:
     parameters:
+      - $ref: "#/components/parameters/me"
       - $ref: "#/components/parameters/key"
     put:
       operationId: mute
-      summary: Hide a key's posts and profile in this peer's searches
+      summary: Hide a key's posts and profile in an identity's searches
       responses:
         "200": {description: Muted, content: {application/json: {schema: {$ref: "#/components/schemas/Mute"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -481,7 +530,8 @@ components:
 
   parameters:
     q: {name: q, in: query, required: true, schema: {type: string}}
-    me: {name: as, in: query, description: "Whom `from:me` stands for: a local identity, or a key.", schema: {type: string, default: default}}
+    me: {name: as, in: query, description: "Whose mutes are meant, and whom `from:me` and `to:me` stand for: a local identity, or a key.", schema: {type: string, default: default}}
+    unmuted: {name: unmuted, in: query, description: Leaves nobody out for being muted., schema: {type: boolean, default: false}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
     cursor: {name: cursor, in: query, description: The `next` of the page before., schema: {type: string}}
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
@@ -670,6 +720,21 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         version: {$ref: "#/components/schemas/Version"}
         state: {type: string, enum: [pending, saved]}
+
+    MuteList:
+      type: object
+      required: [key, keys]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        keys: {$ref: "#/components/schemas/Keys"}
+
+    MuteListReceipt:
+      type: object
+      required: [key, listed, state]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        listed: {$ref: "#/components/schemas/Count"}
+        state: {type: string, enum: [saved, pending]}
 
     Mute:
       type: object

@@ -119,7 +119,14 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(400, "POST", "/v1/writes", `{"messages": ["AQI="], "signatures": ["AQI="]}`)
 
 	call(200, "PUT", "/v1/muted/"+key, "")
+	call(201, "POST", "/v1/identities", `{"name": "warden"}`)
+	call(200, "PUT", "/v1/muted/"+key+"?as=warden", "")
+	warden := call(200, "PUT", "/v1/published-mutes?as=warden", "").Key
+	call(200, "PUT", "/v1/followed-mutes/"+warden, "")
 	call(200, "GET", "/v1/muted", "")
+	call(200, "GET", "/v1/people?q=s&as=warden&unmuted=true", "")
+	call(200, "DELETE", "/v1/followed-mutes/"+warden, "")
+	call(200, "DELETE", "/v1/published-mutes?as=warden", "")
 	call(200, "GET", "/v1/peers", "")
 	call(200, "POST", "/v1/invitations", `{}`)
 	call(400, "POST", "/v1/invitations", `{"addresses": ["no port"]}`)

@@ -41,6 +41,7 @@ type Account struct {
 	delegates delegates
 	purges    purges
 	muted     mutedKeys
+	listReads *listReads
 	// lastVersion keeps apart the profiles that are signed here at the same moment.
 	lastVersion atomic.Uint64
 
@@ -57,11 +58,12 @@ func Open(cfg Config) (*Account, error) {
 	a := &Account{
 		store: cfg.Store, rules: cfg.Rules, clock: cfg.Clock, client: cfg.Client, keyring: keyring,
 		delegates: delegates{store: cfg.Store, network: cfg.Rules.ID(), seed: cfg.PeerSeed},
+		listReads: newListReads(),
 	}
 	if err := publish.ResumeTime(a.store, a.clock); err != nil {
 		return nil, err
 	}
-	return a, a.muted.load(a.store)
+	return a, a.loadMutes()
 }
 
 // Resume takes up the pending purges and writes. It completes writing with what only the account knows, and returns the
@@ -80,6 +82,7 @@ func (a *Account) Resume(reader *search.Reader, writing publish.Config) (*publis
 
 // Close ends the account's own work, and waits for it.
 func (a *Account) Close() {
+	a.listReads.close()
 	if a.purges.close(); a.publisher != nil {
 		// Without it, the time of the last write stands.
 		_ = a.store.Update(func(w store.Writer) error { return publish.NoteTime(w, a.clock) })

@@ -85,8 +85,13 @@ func (a *Account) RemoveIdentity(ctx context.Context, name string) error {
 	return err
 }
 
-// SetMuted hides or shows a key's posts and profile in this peer's searches.
-func (a *Account) SetMuted(_ context.Context, hexKey string, muted bool) error {
-	_, err := unlessStalled(a, func() (any, error) { return nil, a.setMuted(hexKey, muted) })
+// SetMutedAs hides or shows a key's posts and profile in an identity's searches.
+func (a *Account) SetMutedAs(_ context.Context, as, hexKey string, muted bool) error {
+	_, err := unlessStalled(a, func() (any, error) { return nil, a.setMuted(as, hexKey, muted) })
 	return err
+}
+
+// FollowMutes begins or ends hiding from an identity the keys on a publisher's list.
+func (a *Account) FollowMutes(ctx context.Context, as, publisher string, follow bool) (api.MuteList, error) {
+	return unlessStalled(a, func() (api.MuteList, error) { return a.followMutes(ctx, as, publisher, follow) })
 }

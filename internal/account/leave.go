@@ -35,6 +35,9 @@ func (a *Account) removeIdentity(ctx context.Context, name string) error {
 			}
 			return errors.Join(forgetPostsOf(w, author), forgetPurgesOf(w, author), publish.ForgetUnchecked(w, author))
 		})
+		if err == nil && last {
+			_ = a.forgetMutes(author) // the identity is gone even if its mutes cannot be erased
+		}
 		for _, p := range a.purges.list() {
 			if err == nil && last && p.Author == author {
 				a.purges.set(p.id(), nil)

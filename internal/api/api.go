@@ -74,9 +74,7 @@ type Peer interface {
 	People(ctx context.Context, request Request) (Answer[Profile], error)
 	Profile(ctx context.Context, key string) (Answer[Profile], error)
 
-	// SetMuted hides or shows a key's posts and profile in this peer's searches.
-	SetMuted(ctx context.Context, key string, muted bool) error
-	Muted(ctx context.Context) ([]string, error)
+	Muting
 }
 
 // Identity is a signing key kept on this peer under a local name.
@@ -191,8 +189,10 @@ type Request struct {
 	Limit int
 	// Cursor is the Next of the page before, or empty.
 	Cursor string
-	// As is whom from:me stands for: the name of a local identity, or a key.
+	// As is whose mutes apply, and whom from:me and to:me stand for: the name of a local identity, or a key.
 	As string
+	// Unmuted leaves nobody out for being muted.
+	Unmuted bool
 	// Resume is for Watch alone. It carries on a stream that has ended, and is the Since of its last EventCurrent.
 	Resume *time.Time
 }

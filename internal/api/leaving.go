@@ -77,13 +77,6 @@ func (s *signing) RemoveProfile(ctx context.Context, as string) (ProfileReceipt,
 // DeletePosts cannot leave the work to the peer, since each delete needs a signature. It returns
 // once the last is signed.
 func (s *signing) DeletePosts(ctx context.Context, purge Purge) (PurgeReceipt, error) {
-	muted, err := s.Muted(ctx)
-	if err != nil {
-		return PurgeReceipt{}, err
-	}
-	if slices.Contains(muted, s.key) {
-		return PurgeReceipt{}, Errorf(ErrConflict, "this peer cannot list the posts of a key that it has muted")
-	}
 	begun, err := s.write(ctx, Write{Purge: &purge})
 	if err != nil {
 		return PurgeReceipt{}, err
@@ -140,7 +133,8 @@ func (s *signing) postsUntil(ctx context.Context, until time.Time) (ids []string
 	if err != nil {
 		return nil, err
 	}
-	for request := (Request{Query: "from:" + s.key + " until:" + until.Format(time.RFC3339Nano), Limit: MaxLimit}); ; {
+	query := "from:" + s.key + " until:" + until.Format(time.RFC3339Nano)
+	for request := (Request{Query: query, Limit: MaxLimit, Unmuted: true}); ; {
 		page, err := s.Search(ctx, request)
 		if err != nil {
 			return nil, err

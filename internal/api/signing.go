@@ -90,8 +90,8 @@ func (s *signing) Publish(ctx context.Context, draft Draft) (Receipt, error) {
 }
 
 func (s *signing) Delete(ctx context.Context, id, as string) (State, error) {
-	if as != "" && as != DefaultIdentity {
-		return "", errOwnKey
+	if _, err := s.own(as); err != nil {
+		return "", err
 	}
 	outcome, err := s.write(ctx, Write{Delete: id})
 	return outcome.State, err

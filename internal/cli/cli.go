@@ -106,7 +106,8 @@ func rootCommand() *cobra.Command {
 	addGroup(root, "Use a running peer:",
 		searchCommand(), peopleCommand(), postCommand(), receiptCommand(), showCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
 		confirmCommand(),
-		profileCommand(), identityCommand(), leaveCommand(), importCommand(), importsCommand(), muteCommand(), unmuteCommand(), pageCommand())
+		profileCommand(), identityCommand(), leaveCommand(), importCommand(), importsCommand(),
+		muteCommand(), unmuteCommand(), muteListCommand(), pageCommand())
 	return root
 }
 

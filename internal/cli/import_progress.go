@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/archive"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/text"
@@ -52,9 +51,6 @@ func (s *session) importPosts(ctx context.Context, found *survey, as, name strin
 	}
 	if err != nil {
 		return err
-	}
-	if muted, err := s.peer.Muted(ctx); err != nil || slices.Contains(muted, key) {
-		return cmp.Or(err, api.Errorf(api.ErrConflict, "this peer has muted the identity's own key, so it cannot see what an earlier import has published"))
 	}
 	im := newImporter(s.peer, key, name)
 	if err := im.noteWaiting(ctx); err != nil {

@@ -174,17 +174,11 @@ func (s *session) checkRemoved(ctx context.Context, key string) error {
 	if slices.ContainsFunc(pending, func(w api.PendingWrite) bool { return w.Kind == api.ProfileWrite && w.Key == key }) {
 		return api.Errorf(api.ErrConflict, "the removal of the profile is not yet saved")
 	}
-	muted, err := s.peer.Muted(ctx)
-	if err != nil {
-		return err
-	}
 	switch answer, err := s.peer.Profile(ctx, key); {
 	case err != nil:
 		return err
 	case len(answer.Results) > 0:
 		return errors.New("the identity stays, since its profile is still there. To leave, run this again. To stay, cancel its purge in 'murmur pending'")
-	case slices.Contains(muted, key):
-		return errors.New("the identity stays, since this peer has muted it and cannot see whether its profile is gone. Run this again")
 	case answer.Partial:
 		return api.Errorf(api.ErrConflict, "too few replicas answer to tell whether the profile is gone")
 	}

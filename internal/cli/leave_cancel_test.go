@@ -12,8 +12,8 @@ import (
 // leavingPeer has the removal of a profile pending for two looks. The profile shows afterwards if that was cancelled.
 type leavingPeer struct {
 	api.Peer
-	cancelled, muted, erased bool
-	looks                    int
+	cancelled, erased bool
+	looks             int
 }
 
 func (*leavingPeer) Status(context.Context) (api.Status, error) { return api.Status{}, nil }
@@ -34,17 +34,10 @@ func (p *leavingPeer) Pending(context.Context) (writes []api.PendingWrite, _ err
 }
 
 func (p *leavingPeer) Profile(context.Context, string) (answer api.Answer[api.Profile], _ error) {
-	if (p.cancelled || p.looks <= 2) && !p.muted {
+	if p.cancelled || p.looks <= 2 {
 		answer.Results = []api.Profile{{Username: "heron"}}
 	}
 	return answer, nil
-}
-
-func (p *leavingPeer) Muted(context.Context) (keys []string, _ error) {
-	if p.muted {
-		keys = []string{"key"}
-	}
-	return keys, nil
 }
 
 func (*leavingPeer) Identities(context.Context) ([]api.Identity, error) {
@@ -57,7 +50,7 @@ func (p *leavingPeer) RemoveIdentity(context.Context, string) error {
 }
 
 func TestLeavingKeepsTheSecretIfTheProfilesRemovalIsCancelled(t *testing.T) {
-	for _, peer := range []*leavingPeer{{}, {cancelled: true}, {cancelled: true, muted: true}} {
+	for _, peer := range []*leavingPeer{{}, {cancelled: true}} {
 		server := servePeer(t, httpapi.Handler(httpapi.Config{Peer: peer, Token: "token"}))
 		var output strings.Builder
 		code := Run(t.Context(), []string{"leave", "--as", "me", "--yes", "--api", server.Listener.Addr().String()}, nil, &output, &output)

@@ -4,60 +4,137 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/text"
 )
+
+// muter is an identity that a command about mutes acts as.
+type muter struct {
+	*session
+	me api.Peer
+	as string
+}
+
+func asMuter(cmd *cobra.Command, run func(ctx context.Context, m muter, args []string) error) *cobra.Command {
+	as := asFlag(cmd)
+	return withAuthor(cmd, func(ctx context.Context, s *session, me api.Peer, args []string) error {
+		if len(args) > 0 && args[0] == "" {
+			return api.Errorf(api.ErrInvalid, "KEY is empty")
+		}
+		return run(ctx, muter{s, me, *as}, args)
+	})
+}
 
 func muteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "mute [KEY]",
-		Short: "Hide a key's posts and profile on this peer, or list the muted keys",
-		Long: `Hide a key's posts and profile in this peer's searches. Nobody else learns of it.
+		Short: "Hide a key's posts and profile from an identity, or list the muted keys",
+		Long: `Hide a key's posts and profile in an identity's searches on this peer. Nobody else learns of it.
 Without KEY, list the muted keys. 'murmur people' and 'murmur search --json' show whole keys.`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
+	return asMuter(cmd, func(ctx context.Context, m muter, args []string) error {
 		if len(args) > 0 {
-			return s.setMuted(ctx, args[0], true)
+			return m.setMuted(ctx, args[0], true)
 		}
-		keys, err := s.peer.Muted(ctx)
-		if err != nil {
-			return err
-		}
-		return s.show(map[string]any{"keys": keys}, func() {
-			for _, key := range keys {
-				fmt.Fprintln(s.out, text.Printable(key))
-			}
-			if len(keys) == 0 {
-				fmt.Fprintln(s.notes, "No key is muted.")
-			}
-		})
+		return m.list(ctx)
 	})
 }
 
 func unmuteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "unmute KEY", Short: "Show a muted key again", Args: cobra.ExactArgs(1)}
-	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
-		return s.setMuted(ctx, args[0], false)
+	return asMuter(cmd, func(ctx context.Context, m muter, args []string) error { return m.setMuted(ctx, args[0], false) })
+}
+
+func muteListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "mute-list", Short: "Publish whom you have muted, or follow another's list", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	publishing := func(use, short string, public bool) *cobra.Command {
+		return asMuter(&cobra.Command{Use: use, Short: short, Args: cobra.NoArgs},
+			func(ctx context.Context, m muter, _ []string) error { return m.publish(ctx, public) })
+	}
+	following := func(use, short string, follow bool) *cobra.Command {
+		return asMuter(&cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)},
+			func(ctx context.Context, m muter, args []string) error { return m.follow(ctx, args[0], follow) })
+	}
+	cmd.AddCommand(
+		publishing("publish", "Make the keys that you have muted by now your public list", true),
+		publishing("withdraw", "Delete your public list, and keep your mutes", false),
+		following("follow KEY", "Hide those on KEY's list, now and as it changes", true),
+		following("unfollow KEY", "Stop following KEY's list", false))
+	return cmd
+}
+
+func (m muter) list(ctx context.Context) error {
+	mutes, err := m.me.Mutes(ctx, m.as)
+	if err != nil {
+		return err
+	}
+	return m.show(mutes, func() {
+		for _, key := range mutes.Keys {
+			fmt.Fprintln(m.out, text.Printable(key))
+		}
+		for _, list := range mutes.Follows {
+			fmt.Fprintf(m.notes, "The list of %s hides %s.\n", text.Printable(list.Key), count(len(list.Keys), "key"))
+		}
+		if len(mutes.Keys)+len(mutes.Follows) == 0 {
+			fmt.Fprintln(m.notes, "No key is muted.")
+		}
 	})
 }
 
-func (s *session) setMuted(ctx context.Context, key string, muted bool) error {
-	if key == "" {
-		return api.Errorf(api.ErrInvalid, "KEY is empty")
-	}
-	if err := s.peer.SetMuted(ctx, key, muted); err != nil {
+func (m muter) setMuted(ctx context.Context, key string, muted bool) error {
+	if err := m.me.SetMutedAs(ctx, m.as, key, muted); err != nil {
 		return adviseOnKey(err)
 	}
-	return s.show(map[string]any{"key": key, "muted": muted}, func() {
+	return m.show(map[string]any{"key": key, "muted": muted}, func() {
 		verb := "unmuted"
 		if muted {
 			verb = "muted"
 		}
-		fmt.Fprintln(s.out, verb, byline(key, ""))
+		fmt.Fprintln(m.out, verb, byline(key, ""))
+	})
+}
+
+func (m muter) follow(ctx context.Context, key string, follow bool) error {
+	list, err := m.me.FollowMutes(ctx, m.as, key, follow)
+	if err != nil {
+		return adviseOnKey(err)
+	}
+	return m.show(list, func() {
+		if follow {
+			fmt.Fprintf(m.out, "following %s, which hides %s\n", byline(key, ""), count(len(list.Keys), "key"))
+		} else {
+			fmt.Fprintln(m.out, "not following", byline(key, ""))
+		}
+	})
+}
+
+func (m muter) publish(ctx context.Context, public bool) error {
+	receipt, err := m.me.PublishMutes(ctx, m.as, public)
+	for limited := new(api.RateLimitError); errors.As(err, &limited); {
+		fmt.Fprintf(m.notes, "Waiting %s for this identity's rate.\n", limited.RetryAfter.Round(time.Second))
+		if !quorum.Sleep(ctx, limited.RetryAfter) {
+			return ctx.Err()
+		}
+		receipt, err = m.me.PublishMutes(ctx, m.as, public)
+	}
+	if err != nil {
+		return err
+	}
+	return m.show(receipt, func() {
+		fmt.Fprintf(m.out, "%s: your public list has %s\n",
+			text.Printable(string(receipt.State)), count(receipt.Listed, "key"))
+		if public {
+			fmt.Fprintf(m.notes, "Others follow it with 'murmur mute-list follow %s'.\n", text.Printable(receipt.Key))
+		}
 	})
 }
 

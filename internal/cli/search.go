@@ -32,8 +32,8 @@ func searchCommand() *cobra.Command {
 
 A query may hold words, #hashtags, "a phrase", -word, since:DATE and until:DATE (or after:
 and before:), any number of from:KEY, from:@name and from:me, and labels: reply:ID, root:ID,
-quote:ID, to:KEY, to:me, lang:TAG and has:WORD. Join them with OR, AND, NOT and parentheses.
-OR binds tighter than a space.
+quote:ID, to:KEY, to:me, lang:TAG and has:WORD. A minus sign also leaves out an author or a label.
+Join them with OR, AND, NOT and parentheses. OR binds tighter than a space.
 Quote the whole query to keep #, " and - from the shell and from the flags.`,
 		Example: `  murmur search storm ferry
   murmur search '#storm -ferry since:2026-01-01'
@@ -44,7 +44,6 @@ Quote the whole query to keep #, " and - from the shell and from the flags.`,
 	page := pageFlags(cmd)
 	follow := cmd.Flags().BoolP("follow", "f", false, "go on printing new matches until interrupted")
 	events := cmd.Flags().Bool("events", false, "with --follow --json, print deletes and gaps too, each line an event")
-	as := cmd.Flags().String("as", api.DefaultIdentity, "the local identity's `name`, or the key, that from:me stands for")
 	cmd.MarkFlagsMutuallyExclusive("follow", "cursor")
 	cmd.MarkFlagsMutuallyExclusive("follow", "limit")
 	cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
@@ -65,7 +64,7 @@ Quote the whole query to keep #, " and - from the shell and from the flags.`,
 		if *events && (!*follow || !s.json) {
 			return api.Errorf(api.ErrInvalid, "--events goes with --follow and --json")
 		}
-		if request.As = *as; *follow {
+		if *follow {
 			return s.follow(ctx, me, request, *events, names)
 		}
 		answer, err := me.Search(ctx, request)
@@ -90,12 +89,12 @@ Exact usernames come first, then the keys that you know, then the nearest names.
 		Args:    cobra.MinimumNArgs(1),
 	}
 	page := pageFlags(cmd)
-	return withPeer(cmd, func(ctx context.Context, s *session, args []string) error {
+	return withAuthor(cmd, func(ctx context.Context, s *session, me api.Peer, args []string) error {
 		request, err := page(strings.Join(args, " "))
 		if err != nil {
 			return err
 		}
-		answer, err := s.peer.People(ctx, request)
+		answer, err := me.People(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -109,15 +108,17 @@ func (s *session) printProfiles(profiles []api.Profile) {
 	}
 }
 
-// pageFlags adds the flags for paging, and returns what makes a request of them.
+// pageFlags adds the flags for paging and for who searches, and returns what makes a request of them.
 func pageFlags(cmd *cobra.Command) func(query string) (api.Request, error) {
 	limit := cmd.Flags().Int("limit", api.DefaultLimit, fmt.Sprintf("results on a page, at most %d", api.MaxLimit))
 	cursor := cmd.Flags().String("cursor", "", "go on from where an earlier page ended")
+	as := cmd.Flags().String("as", api.DefaultIdentity, "the `name` or key of whoever searches, for mutes and from:me")
+	unmuted := cmd.Flags().Bool("unmuted", false, "show those who are muted too")
 	return func(query string) (api.Request, error) {
 		if *limit < 1 || *limit > api.MaxLimit {
 			return api.Request{}, api.Errorf(api.ErrInvalid, "--limit must be from 1 to %d", api.MaxLimit)
 		}
-		return api.Request{Query: query, Limit: *limit, Cursor: *cursor}, nil
+		return api.Request{Query: query, Limit: *limit, Cursor: *cursor, As: *as, Unmuted: *unmuted}, nil
 	}
 }
 

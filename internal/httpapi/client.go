@@ -126,29 +126,12 @@ func (c *Client) Search(ctx context.Context, request api.Request) (api.Answer[ap
 
 // People implements api.Peer.
 func (c *Client) People(ctx context.Context, request api.Request) (api.Answer[api.Profile], error) {
-	request.As = "" // it means nothing here, and the route refuses it
 	return Call[api.Answer[api.Profile]](ctx, c, http.MethodGet, "/v1/people?"+pageQuery(request), nil)
 }
 
 // Profile implements api.Peer.
 func (c *Client) Profile(ctx context.Context, key string) (api.Answer[api.Profile], error) {
 	return Call[api.Answer[api.Profile]](ctx, c, http.MethodGet, "/v1/profiles/"+url.PathEscape(key), nil)
-}
-
-// SetMuted implements api.Peer.
-func (c *Client) SetMuted(ctx context.Context, key string, muted bool) error {
-	method := http.MethodDelete
-	if muted {
-		method = http.MethodPut
-	}
-	_, err := Call[muteReply](ctx, c, method, "/v1/muted/"+url.PathEscape(key), nil)
-	return err
-}
-
-// Muted implements api.Peer.
-func (c *Client) Muted(ctx context.Context) ([]string, error) {
-	reply, err := Call[mutedReply](ctx, c, http.MethodGet, "/v1/muted", nil)
-	return reply.Keys, err
 }
 
 // Call makes any request of the API. A body that is not nil is sent as JSON.
@@ -223,6 +206,9 @@ func pageQuery(request api.Request) string {
 	}
 	if request.As != "" {
 		values.Set("as", request.As)
+	}
+	if request.Unmuted {
+		values.Set("unmuted", "true")
 	}
 	return values.Encode()
 }

@@ -20,9 +20,9 @@ type inputs struct {
 
 // routeInputs leaves out the routes that take nothing.
 var routeInputs = map[string]inputs{
-	"GET /v1/search":          {parameters: []string{"q", "limit", "cursor", "as"}},
-	liveRoute:                 {parameters: []string{"q", "as", "resume"}},
-	"GET /v1/people":          {parameters: []string{"q", "limit", "cursor"}},
+	"GET /v1/search":          {parameters: []string{"q", "limit", "cursor", "as", "unmuted"}},
+	liveRoute:                 {parameters: []string{"q", "as", "unmuted", "resume"}},
+	"GET /v1/people":          {parameters: []string{"q", "limit", "cursor", "as", "unmuted"}},
 	"DELETE /v1/posts/{id}":   {parameters: []string{"as"}},
 	"DELETE /v1/profile":      {parameters: []string{"as"}},
 	"POST /v1/identities":     {body: true},
@@ -34,6 +34,14 @@ var routeInputs = map[string]inputs{
 	"POST /v1/purges":         {body: true},
 	"POST /v1/writes/prepare": {body: true},
 	"POST /v1/writes":         {body: true},
+
+	"GET /v1/muted":                   {parameters: []string{"as"}},
+	"PUT /v1/muted/{key}":             {parameters: []string{"as"}},
+	"DELETE /v1/muted/{key}":          {parameters: []string{"as"}},
+	"PUT /v1/followed-mutes/{key}":    {parameters: []string{"as"}},
+	"DELETE /v1/followed-mutes/{key}": {parameters: []string{"as"}},
+	"PUT /v1/published-mutes":         {parameters: []string{"as"}},
+	"DELETE /v1/published-mutes":      {parameters: []string{"as"}},
 }
 
 // An empty name mostly comes from a variable that was never set, and must not stand for the default identity.
@@ -58,7 +66,7 @@ func checkInputs(r *http.Request) error {
 	if err := takes.checkParameters(values); err != nil {
 		return err
 	}
-	if r.Method == http.MethodDelete && values.Has("as") && values.Get("as") == "" {
+	if (r.Method == http.MethodDelete || r.Method == http.MethodPut) && values.Has("as") && values.Get("as") == "" {
 		return errEmptyName
 	}
 	if takes.body {

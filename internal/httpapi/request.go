@@ -117,6 +117,11 @@ func readPageRequest(r *http.Request) (api.Request, error) {
 			return api.Request{}, api.Errorf(api.ErrInvalid, "limit must be a number from 1 to %d", api.MaxLimit)
 		}
 	}
+	if values.Has("unmuted") {
+		if request.Unmuted, err = strconv.ParseBool(values.Get("unmuted")); err != nil {
+			return api.Request{}, api.Errorf(api.ErrInvalid, "unmuted must be true or false")
+		}
+	}
 	if values.Has("resume") {
 		since, err := time.Parse(time.RFC3339Nano, values.Get("resume"))
 		if err != nil {

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"context"
 	"net/http"
-	"strings"
 
 	"github.com/murmur-search/murmur/internal/api"
 )
@@ -38,6 +37,10 @@ func (h *handler) peerRoutes() map[string]Route {
 		"GET /v1/muted":                    h.muted,
 		"PUT /v1/muted/{key}":              h.setMuted,
 		"DELETE /v1/muted/{key}":           h.setMuted,
+		"PUT /v1/followed-mutes/{key}":     h.followMutes,
+		"DELETE /v1/followed-mutes/{key}":  h.followMutes,
+		"PUT /v1/published-mutes":          h.publishMutes,
+		"DELETE /v1/published-mutes":       h.publishMutes,
 	}
 }
 
@@ -100,16 +103,6 @@ func (h *handler) setProfile(r *http.Request) (int, any, error) {
 
 func (h *handler) profile(r *http.Request) (int, any, error) {
 	return answered(h.Peer.Profile(r.Context(), r.PathValue("key")))
-}
-
-func (h *handler) muted(r *http.Request) (int, any, error) {
-	keys, err := h.Peer.Muted(r.Context())
-	return http.StatusOK, mutedReply{orEmpty(keys)}, err
-}
-
-func (h *handler) setMuted(r *http.Request) (int, any, error) {
-	reply := muteReply{Key: strings.ToLower(r.PathValue("key")), Muted: r.Method == http.MethodPut}
-	return http.StatusOK, reply, h.Peer.SetMuted(r.Context(), reply.Key, reply.Muted)
 }
 
 func paged[T any](search func(context.Context, api.Request) (api.Answer[T], error)) Route {

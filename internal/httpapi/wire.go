@@ -111,11 +111,4 @@ type (
 	stateReply struct {
 		State api.State `json:"state"`
 	}
-	mutedReply struct {
-		Keys []string `json:"keys"`
-	}
-	muteReply struct {
-		Key   string `json:"key"`
-		Muted bool   `json:"muted"`
-	}
 )

@@ -13,13 +13,13 @@ import (
 // Search returns a page of the posts that match a query, newest first.
 func (n *Node) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
 	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Post], error) {
-		return n.reader.Posts(ctx, request, n.me(request.As))
+		return n.reader.Posts(ctx, request, n.me(request))
 	})
 }
 
 // Watch yields the newest matches, oldest first, and then what happens to those and to newer ones, until ctx ends.
 func (n *Node) Watch(ctx context.Context, request api.Request) iter.Seq2[api.Event, error] {
-	return n.reader.Watch(ctx, request, n.me(request.As))
+	return n.reader.Watch(ctx, request, n.me(request))
 }
 
 // Follow is Watch with only the posts.
@@ -27,18 +27,15 @@ func (n *Node) Follow(ctx context.Context, query string) iter.Seq2[api.Post, err
 	return api.PostsOf(n.Watch(ctx, api.Request{Query: query}))
 }
 
-func (n *Node) me(as string) search.Me {
-	return func() (posting.Key, error) {
-		if key, err := posting.ParseKey(as); err == nil {
-			return key, nil
-		}
-		return n.KeyOf(as)
-	}
+func (n *Node) me(request api.Request) search.Me {
+	return search.Me{Key: func() (posting.Key, error) { return n.Viewer(request.As) }, Hides: n.Hides(request)}
 }
 
 // People returns a page of the profiles that a name, or the start of one, finds.
 func (n *Node) People(ctx context.Context, request api.Request) (api.Answer[api.Profile], error) {
-	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Profile], error) { return n.reader.People(ctx, request) })
+	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Profile], error) {
+		return n.reader.People(ctx, request, n.me(request))
+	})
 }
 
 // Profile returns an answer that holds a key's profile, or none.

@@ -20,13 +20,13 @@ const (
 
 // among finds a query's posts by any of some authors. A word's replicas can filter by author, which takes one
 // shard unless the word is common. Once that would cost more than the authors' own shards, those give the rest.
-func (r *Reader) among(query *text.Query, authors []posting.Key) finder {
+func (r *Reader) among(query *text.Query, authors []posting.Key, muted func(posting.Key) bool) finder {
 	if len(authors) == 1 {
-		return r.oneQuery(shard.MatchQuery(query.By(authors[0])), query, r.Muted)
+		return r.oneQuery(shard.MatchQuery(query.By(authors[0])), query, muted)
 	}
 	parts, wanted := make([]finder, len(authors)), map[posting.Key]bool{}
 	for i, author := range authors {
-		parts[i], wanted[author] = r.oneAuthor(query.By(author)), true
+		parts[i], wanted[author] = r.oneAuthor(query.By(author), muted), true
 		if i > 0 { // the first accounts for the query's words
 			parts[i] = unlessOver(parts[i], author)
 		}
@@ -40,7 +40,8 @@ func (r *Reader) among(query *text.Query, authors []posting.Key) finder {
 	if len(authors) <= fewAuthors || len(query.Terms())+len(query.Choices()) == 0 {
 		return byAuthor
 	}
-	byWord := r.oneQuery(shard.MatchAmong(query, authors), query, func(k posting.Key) bool { return !wanted[k] || r.Muted(k) })
+	hidden := func(k posting.Key) bool { return !wanted[k] || muted(k) }
+	byWord := r.oneQuery(shard.MatchAmong(query, authors), query, hidden)
 	return firstWhileCheap(byWord, 1+len(authors)/authorsPerRead, byAuthor)
 }
 
@@ -90,11 +91,11 @@ func firstWhileCheap(first finder, shards int, second finder) finder {
 }
 
 // oneAuthor reads only an author's shard, and thriftily, since it is one of many.
-func (r *Reader) oneAuthor(query *text.Query) finder {
+func (r *Reader) oneAuthor(query *text.Query, muted func(posting.Key) bool) finder {
 	return func(ctx context.Context, q quest) finding {
 		matcher, home := shard.MatchQuery(query), shard.From(*query.From, shard.Posts)
 		f, covered := finding{floor: q.low, progressed: true, finished: true}, (*coverage)(nil)
-		if sent := byAnyone(query); r.poolFor(home.Shard, sent, query, q) != nil && !r.Muted(*query.From) {
+		if sent := byAnyone(query); r.poolFor(home.Shard, sent, query, q) != nil && !muted(*query.From) {
 			q.held = slices.DeleteFunc(slices.Clone(q.held), func(held *posting.Record) bool { return held.Author != *query.From })
 			p, c := r.scanAuthor(ctx, home.Shard.Home, func() *scan {
 				s := r.scanFor(home.Shard, r.poolFor(home.Shard, sent, query, q), q)

@@ -14,14 +14,14 @@ import (
 
 // The work is counted in allocations, of which a goroutine, a matcher or a pool takes several.
 func TestAuthorsThatAreLeftWhenTimeIsUpAreOnlyListed(t *testing.T) {
-	r := New(Config{Muted: func(posting.Key) bool { return false }})
+	r := New(Config{})
 	authors := make([]posting.Key, text.MaxAuthors)
 	for i := range authors {
 		copy(authors[i][:], fmt.Sprint(i))
 	}
 	over, cancel := context.WithCancel(t.Context())
 	cancel()
-	find, f := r.among(&text.Query{}, authors), finding{}
+	find, f := r.among(&text.Query{}, authors, func(posting.Key) bool { return false }), finding{}
 	work := testing.AllocsPerRun(1, func() { f = find(over, quest{high: shard.Top(), want: api.DefaultLimit}) })
 	if each := work / text.MaxAuthors; each > 8 {
 		t.Errorf("each author took %.0f allocations", each)

@@ -17,9 +17,9 @@ const maxPromoted = 20
 
 // People returns a page of the profiles that a name, or the start of one, finds. Exact usernames come first.
 // Among those, and then among the rest, keys that the member knows go ahead of the nearest names.
-func (r *Reader) People(ctx context.Context, request api.Request) (answer api.Answer[api.Profile], err error) {
+func (r *Reader) People(ctx context.Context, request api.Request, me Me) (answer api.Answer[api.Profile], err error) {
 	start := time.Now()
-	s := &peopleSearch{Reader: r, current: map[posting.ID]chan *posting.Record{}}
+	s := &peopleSearch{Reader: r, me: me, current: map[posting.ID]chan *posting.Record{}}
 	if s.limit, err = limitOf(request); err != nil {
 		return answer, err
 	}
@@ -72,6 +72,7 @@ type peopleSearch struct {
 	// current gives what confirm has found, or nil if it is not sure.
 	current map[posting.ID]chan *posting.Record
 
+	me          Me
 	page, muted []*posting.Record
 	accounts    []api.ShardAnswer
 	// unsure says that the cursor has passed a stretch that may lack people.
@@ -162,7 +163,7 @@ func (s *peopleSearch) add(p *posting.Record) bool {
 	case slices.ContainsFunc(s.page, func(earlier *posting.Record) bool { return earlier.ID == p.ID }): // under another name
 	case len(s.page) == s.limit:
 		return false
-	case s.Muted(p.Author):
+	case s.me.Hides(p.Author):
 		s.muted = append(s.muted, p)
 	default:
 		s.page = append(s.page, p)
@@ -216,7 +217,7 @@ func (s *peopleSearch) promote(ctx context.Context) bool {
 func (s *peopleSearch) familiarIn(group []shard.List, listed map[posting.ID]*posting.Record) (familiar []*posting.Record) {
 	var people []person
 	consider := func(p *posting.Record) {
-		if _, known := s.familiar[p.Author]; known && !s.Muted(p.Author) && !slices.Contains(s.at.promoted, p.ID.Order()) {
+		if _, known := s.familiar[p.Author]; known && !s.me.Hides(p.Author) && !slices.Contains(s.at.promoted, p.ID.Order()) {
 			if rank, ok := rankIn(group, p); ok {
 				people = append(people, person{p, rank})
 			}

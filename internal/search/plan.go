@@ -12,8 +12,13 @@ import (
 	"github.com/murmur-search/murmur/internal/text"
 )
 
-// Me returns the key that from:me and to:me stand for. It is called only if a query has one.
-type Me func() (posting.Key, error)
+// Me is whoever searches.
+type Me struct {
+	// Key is what from:me and to:me stand for. It is called only if a query has one.
+	Key func() (posting.Key, error)
+	// Hides reports whether an author is muted.
+	Hides func(posting.Key) bool
+}
 
 // plan is a search whose authors have become keys.
 type plan struct {
@@ -53,27 +58,31 @@ func (r *Reader) replan(ctx context.Context, search text.Search, me Me, former [
 	var parts []finder
 	for _, a := range search {
 		if a.MentionsMe() {
-			key, err := me()
+			key, err := me.Key()
 			if err != nil {
 				return p, err
 			}
 			a.Query = a.For(key)
 		}
-		authors, err := r.authorsOf(a, bearers, me)
+		except, err := keysOf(a.Except, bearers, me)
+		if err != nil {
+			return p, err
+		}
+		authors, err := r.authorsOf(a, except, bearers, me)
 		switch {
 		case err != nil:
 			return p, err
 		case !a.HasAuthors():
-			parts = append(parts, r.oneQuery(shard.MatchQuery(a.Query), a.Query, r.Muted))
+			parts = append(parts, r.anyoneBut(a.Query, except, me))
 		case len(authors) > 0:
-			parts = append(parts, r.among(a.Query, authors))
+			parts = append(parts, r.among(a.Query, authors, me.Hides))
 		default:
 			parts = append(parts, unasked(a.Query, p.sure))
 		}
 		if hasNames(a) {
 			p.named = append(p.named, without(authors, func(key posting.Key) bool { return slices.Contains(p.named, key) })...)
 			if gone := without(former, func(key posting.Key) bool { return slices.Contains(authors, key) }); len(gone) > 0 {
-				parts = append(parts, onlyDeletes(r.among(a.Query, gone)))
+				parts = append(parts, onlyDeletes(r.among(a.Query, gone, me.Hides)))
 			}
 		}
 	}
@@ -81,9 +90,16 @@ func (r *Reader) replan(ctx context.Context, search text.Search, me Me, former [
 	return p, nil
 }
 
+// anyoneBut has the replicas leave out as many of some authors as the query can name, and hides the others.
+func (r *Reader) anyoneBut(query *text.Query, except []posting.Key, me Me) finder {
+	query = text.Without(query, except)
+	hidden := func(key posting.Key) bool { return slices.Contains(except, key) || me.Hides(key) }
+	return r.oneQuery(shard.MatchQuery(query), query, hidden)
+}
+
 // hasNames reports whether an alternative's authors can change.
 func hasNames(a text.Alternative) bool {
-	return slices.ContainsFunc(a.Authors, func(list text.Authors) bool { return list.Me || len(list.Names) > 0 })
+	return slices.ContainsFunc(a.Lists(), func(list text.Authors) bool { return list.Me || len(list.Names) > 0 })
 }
 
 func onlyDeletes(find finder) finder {
@@ -120,7 +136,7 @@ func (p plan) run(ctx context.Context, q quest) finding {
 func (r *Reader) bearersOf(ctx context.Context, search text.Search, p *plan) (map[string][]posting.Key, error) {
 	var names []string
 	for _, a := range search {
-		for _, authors := range a.Authors {
+		for _, authors := range a.Lists() {
 			names = append(names, authors.Names...)
 		}
 	}

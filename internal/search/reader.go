@@ -30,8 +30,7 @@ type Config struct {
 	Store    store.Store
 	Verifier *posting.Verifier
 	// Rand must be safe for concurrent use.
-	Rand  *rand.Rand
-	Muted func(posting.Key) bool
+	Rand *rand.Rand
 	// Shown, if set, is told of each post that goes into an answer.
 	Shown func(*posting.Record)
 	// MayMissCrowd reports whether this peer would route by its own table to a term whose crowd it may not see.

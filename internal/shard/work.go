@@ -12,7 +12,7 @@ const parseWork, labelWork = 100, 30
 func (m *Matcher) Weigh(r *posting.Record) (matches bool, work text.Work) {
 	switch m.Mode {
 	case Query:
-		if r.Kind != posting.Post || !m.Concerns(r.ID) || m.query.From != nil && *m.query.From != r.Author {
+		if r.Kind != posting.Post || !m.Concerns(r.ID) || !m.query.Allows(r.Author) {
 			return false, 0
 		}
 		if m.query.MatchLabels(r.Labels) {

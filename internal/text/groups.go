@@ -95,18 +95,24 @@ func (g *grouper) all(negated bool) choice {
 
 func (g *grouper) run(negated bool) choice {
 	var parts []choice
-	var authors []string
+	var authors, excluded []string
 	for first := true; first || g.more() && !g.joinsBy("AND"); first = false {
 		before := g.pieces
 		part := g.any(negated)
-		if taken := before[:len(before)-len(g.pieces)]; !negated && onlyAuthors(taken) {
-			authors = append(authors, part[0].authors[0]...)
-		} else {
+		switch {
+		case !onlyAuthors(before[:len(before)-len(g.pieces)]):
 			parts = append(parts, part)
+		case negated:
+			excluded = append(excluded, part[0].clauses...)
+		default:
+			authors = append(authors, part[0].authors[0]...)
 		}
 	}
 	if authors != nil {
 		parts = append(parts, choice{{authors: [][]string{authors}}})
+	}
+	if excluded != nil {
+		parts = append(parts, choice{{clauses: excluded}})
 	}
 	c := parts[0]
 	for _, part := range parts[1:] {

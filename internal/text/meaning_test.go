@@ -63,7 +63,7 @@ func finds(search Search, post string, author byte) bool {
 				return false
 			}
 		}
-		return a.Match(post)
+		return !slices.Contains(a.Except.Keys, [32]byte{author}) && a.Match(post)
 	})
 }
 
@@ -138,14 +138,14 @@ func TestGroups(t *testing.T) {
 
 func TestWhatCannotBeSearchedIsRefused(t *testing.T) {
 	for typed, want := range map[string]string{
-		"storm (site:en)":            "no site: operator",
-		"price £ OR dollars":         "on one side of an OR",
-		"storm (drill OR ())":        "on one side of an OR",
-		"flo*":                       "no wildcard",
-		"storm -dri*":                "no wildcard",
-		"storm -⁀from:me":            "from: cannot be excluded",
-		`storm -⁀"foo storm`:         "cannot be read",
-		"storm\u200bfrom:" + someKey: "cannot be read",
+		"storm (site:en)":                            "no site: operator",
+		"price £ OR dollars":                         "on one side of an OR",
+		"storm (drill OR ())":                        "on one side of an OR",
+		"flo*":                                       "no wildcard",
+		"storm -dri*":                                "no wildcard",
+		"storm -⁀from:" + someKey:                    "cannot be read",
+		`storm -⁀"foo storm`:                         "cannot be read",
+		"storm\u200bfrom:" + someKey:                 "cannot be read",
 		"a OR b " + strings.Repeat("from:me ", 9000): "too many authors",
 		strings.Repeat("(from:a)", 1000):             "too long",
 	} {

@@ -25,6 +25,7 @@ type Query struct {
 	// Since (included) and Until (excluded) bound a post's time. Zero means no bound.
 	Since, Until time.Time
 
+	notFrom  [][32]byte
 	labels   []string // with their minus signs
 	traits   []string
 	clauses  []string // words, phrases and exclusions as String writes them
@@ -103,6 +104,9 @@ func (q *Query) String() string {
 	if q.From != nil {
 		parts = append(parts, "from:"+hex.EncodeToString(q.From[:]))
 	}
+	for _, author := range q.notFrom {
+		parts = append(parts, "-from:"+hex.EncodeToString(author[:]))
+	}
 	if !q.Since.IsZero() {
 		parts = append(parts, "since:"+q.Since.UTC().Format(time.RFC3339Nano))
 	}
@@ -145,7 +149,11 @@ func (c clause) String() string {
 func (q *Query) add(c clause) error {
 	name, value, found := strings.Cut(c.body, ":")
 	if found && !c.quoted && slices.Contains([]string{"from", "since", "after", "until", "before"}, name) {
-		if c.negated {
+		if c.negated && name == "from" {
+			author, err := parseAuthorKey(value)
+			q.notFrom = append(q.notFrom, author)
+			return err
+		} else if c.negated {
 			return fmt.Errorf("%s: cannot be excluded with a minus sign or NOT", name)
 		}
 		return q.addFilter(name, value)
@@ -202,12 +210,10 @@ func (q *Query) addFilter(name, value string) error {
 }
 
 func (q *Query) setAuthor(value string) error {
-	var author [32]byte
-	key, err := hex.DecodeString(value)
-	if err != nil || len(key) != len(author) {
-		return fmt.Errorf("from: needs an author's key of 64 hex digits, not %q", value)
+	author, err := parseAuthorKey(value)
+	if err != nil {
+		return err
 	}
-	copy(author[:], key)
 	if q.From != nil && *q.From != author {
 		return errors.New("from: can name only one author")
 	}

@@ -64,7 +64,7 @@ func TestQueryErrors(t *testing.T) {
 		"a since:":                           "needs a date",
 		"from:ana":                           "64 hex digits",
 		"from:0a0a":                          "64 hex digits",
-		"a -from:" + someKey:                 "cannot be excluded",
+		"a -since:2025-01-01":                "cannot be excluded",
 		"a\xff":                              "not valid UTF-8",
 		manyWords.String():                   "too many words",
 		strings.Repeat("a", MaxQueryBytes+1): "too long",

@@ -28,6 +28,8 @@ type Alternative struct {
 	// Query has no From. It has terms unless there are authors.
 	*Query
 	Authors []Authors
+	// Except are those whose posts do not match.
+	Except Authors
 }
 
 // ParseSearch parses queries joined by OR, AND, NOT and parentheses, with any number of from:KEY,
@@ -68,7 +70,7 @@ func ParseSearch(s string) (Search, error) {
 			continue
 		}
 		search, forms = append(search, a), append(forms, form)
-		for _, authors := range a.Authors {
+		for _, authors := range a.Lists() {
 			keys, names = keys+len(authors.Keys), names+len(authors.Names)
 		}
 	}
@@ -110,12 +112,19 @@ func (c conjunction) alternative() (a Alternative, err error) {
 	if a.Authors, err = parseAuthorLists(c.authors); err != nil {
 		return a, err
 	}
+	excluded, clauses := cutExcludedAuthors(c.clauses)
+	if len(excluded) > MaxExcludedAuthors {
+		return a, errTooManyExcluded
+	}
+	if a.Except, err = parseAuthors(excluded); err != nil {
+		return a, err
+	}
 	// The query is checked as it will be sent, which is with one author at a time.
 	var anyone *[32]byte
 	if a.HasAuthors() {
 		anyone = new([32]byte)
 	}
-	if a.Query, err = parseQuery(strings.Join(labelsFirst(c.clauses), " "), anyone); err != nil {
+	if a.Query, err = parseQuery(strings.Join(labelsFirst(clauses), " "), anyone); err != nil {
 		return a, err
 	}
 	// Invisible characters can hide syntax, which replicas would then read otherwise than this peer.
@@ -123,7 +132,7 @@ func (c conjunction) alternative() (a Alternative, err error) {
 	if err != nil {
 		return a, err
 	}
-	if sent.String() != a.String() || a.From != anyone {
+	if sent.String() != a.String() || a.From != anyone || sent.notFrom != nil {
 		return a, errors.New("the query cannot be read in one way only: take out any invisible or joining characters")
 	}
 	a.From = nil
@@ -132,6 +141,9 @@ func (c conjunction) alternative() (a Alternative, err error) {
 
 // HasAuthors reports whether only some people's posts match.
 func (a Alternative) HasAuthors() bool { return len(a.Authors) > 0 }
+
+// Lists returns all the authors that the alternative names, wanted or not.
+func (a Alternative) Lists() []Authors { return append(slices.Clip(a.Authors), a.Except) }
 
 // By returns the query for one author's posts.
 func (q *Query) By(author [32]byte) *Query {
@@ -163,7 +175,8 @@ func (a Alternative) canonical() string {
 		}
 		lists[i] = authors.String()
 	}
-	return strings.TrimSpace(query.String() + " " + strings.Join(lists, " AND "))
+	except := strings.ReplaceAll(a.Except.String(), "from:", "-from:")
+	return strings.TrimSpace(strings.TrimSpace(query.String()+" "+except) + " " + strings.Join(lists, " AND "))
 }
 
 var (

@@ -89,13 +89,13 @@ func (s *scriptedPeer) write(ctx context.Context, what any) error {
 	}
 }
 
-func (s *scriptedPeer) Muted(context.Context) ([]string, error) {
+func (s *scriptedPeer) Mutes(context.Context, string) (api.Mutes, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Clone(s.muted), nil
+	return api.Mutes{Keys: slices.Clone(s.muted)}, nil
 }
 
-func (s *scriptedPeer) SetMuted(ctx context.Context, key string, muted bool) error {
+func (s *scriptedPeer) SetMutedAs(ctx context.Context, _, key string, muted bool) error {
 	if err := s.write(ctx, key); err != nil {
 		return err
 	}

@@ -152,7 +152,7 @@ func TestAMuteIsNamedAndAnUnmuteFromElsewhereRestoresAll(t *testing.T) {
 	page.fill("#query", "news")
 	page.sees("#summary", "unless it is by someone whom you have muted")
 	peer.setPages("news", timeline(5))
-	if err := peer.SetMuted(t.Context(), stranger, false); err != nil {
+	if err := peer.SetMutedAs(t.Context(), "", stranger, false); err != nil {
 		t.Fatal(err)
 	}
 	page.sees("#summary", "5 posts ·")

@@ -41,7 +41,7 @@ export function showFailure(error) {
 /** shown counts the results of every page so far, gaps says that some page lacked a shard, and isHolding that new posts are kept back. */
 export function summarize({ kind, query, shown, answer, gaps, isHolding }) {
   const asked = [query.toLowerCase(), ...answer.shards.map(({ term }) => term)].join(" "); // the shards have the keys of usernames
-  const mutedAuthors = [...new Set([...asked.matchAll(/from:([0-9a-f]{64})/g)].map(([, key]) => key))].filter(isMuted);
+  const mutedAuthors = [...new Set([...asked.matchAll(/(?<!-)from:([0-9a-f]{64})/g)].map(([, key]) => key))].filter(isMuted);
   const isAll = answer.next === null && !isHolding;
   nameMuted(shown === 0 && kind === "posts" ? mutedAuthors : []);
   const results = kind === "people" ? count(shown, "person", "people") : count(shown, "post");

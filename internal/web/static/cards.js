@@ -2,6 +2,7 @@
 import { deletePost } from "./compose.js";
 import { button, element, setText } from "./dom.js";
 import { ownerOf } from "./identity.js";
+import { isMuteList, labelLine } from "./labels.js";
 import { drawMute, mutable, muteButton } from "./mute.js";
 import { avatar, nameLabel } from "./names.js";
 import { payloadDetails } from "./payload.js";
@@ -15,7 +16,8 @@ export const postIn = (query) => query.match(/^post:([\w-]+)$/)?.[1];
 export function postCard(post) {
   const address = `#${new URLSearchParams({ posts: `post:${post.id}` })}`;
   const stamp = element("a", { class: "stamp", href: address, title: new Date(post.time).toLocaleString() }, element("time", { datetime: post.time }));
-  return renewCard(card(post.author, [stamp, muteButton(post.author)], linkHashtags(post), { payload: post.payload }), post);
+  const extras = { payload: isMuteList(post) ? null : post.payload, below: labelLine(post) };
+  return renewCard(card(post.author, [stamp, muteButton(post.author)], post.text ? linkHashtags(post) : [], extras), post);
 }
 
 export function profileCard(profile) {
@@ -51,13 +53,14 @@ function drawAction(card, result) {
 /** Stands for a person whom an answer leaves out because they are muted. */
 export const mutedCard = ({ key }) => card(key, [muteButton(key)], []);
 
-function card(key, corner, text, { isKnown, payload } = {}) {
+function card(key, corner, text, { isKnown, payload, below } = {}) {
   return mutable(key, element("li", { tabindex: -1 },
     avatar(key),
     nameLabel(key, { isKnown }),
     element("span", { class: "corner" }, element("span", { class: "badge muted-badge" }, "muted"), ...corner),
     text.length > 0 && element("p", { class: "text", dir: "auto" }, ...text),
-    payloadDetails(payload)));
+    payloadDetails(payload),
+    below));
 }
 
 /** The peer says where the hashtags are, so that a link is always one that finds its post. */

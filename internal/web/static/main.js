@@ -4,6 +4,7 @@ import { startCompose } from "./compose.js";
 import { byId, element, repeat, setText } from "./dom.js";
 import { loadIdentities } from "./identity.js";
 import { loadMuted } from "./mute.js";
+import { startMuteLists } from "./mutelists.js";
 import { loadNetwork, startNetwork } from "./network.js";
 import { loadPending, startPending } from "./pending.js";
 import { startProfile } from "./profile.js";
@@ -59,6 +60,7 @@ async function checkPeer() {
   startCompose();
   startPending();
   startProfile();
+  startMuteLists();
   startNetwork();
   startSearch();
 }

@@ -5,7 +5,7 @@ import { button, byId, setText, showError } from "./dom.js";
 import { choose, chosenName, defaultName, drawChoice, identityNamed, labelOf, listOwnKey, loadIdentities } from "./identity.js";
 import { keep, kept } from "./kept.js";
 import { clearLeaving, drawLeaving } from "./leave.js";
-import { listMuted } from "./mute.js";
+import { listMutes } from "./mutelists.js";
 import { fetchProfile, fingerprint } from "./names.js";
 import { openKeyFile } from "./ownkey.js";
 import { payloadFrom, payloadText } from "./payload.js";
@@ -37,7 +37,6 @@ export function startProfile() {
 function openProfile() {
   byId("profile-dialog").showModal();
   load();
-  listMuted();
 }
 
 /** Keeps the words of an edit within reach, for the identity of that name. */
@@ -82,6 +81,7 @@ async function load() {
   for (const field of Object.values(fields)) field.value = "";
   fields.payload.closest("details").open = false;
   let identity = drawIdentity();
+  listMutes();
   try {
     await Promise.all([loadIdentities(), loadPending()]);
     if (signal.aborted) return;

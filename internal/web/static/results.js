@@ -163,11 +163,11 @@ export class Results {
     for (const post of results) if (!this.#oldest || !isNewer(post, this.#oldest)) this.#oldest = post;
   }
 
-  /** What from:me has found for one identity is no part of another's list. */
+  /** What from:me or to:me has found for one identity is no part of another's list. */
   #followIdentity() {
     if (this.#as === chosenName()) return;
     this.#as = chosenName();
-    if (this.kind !== "posts" || !/from:me\b/i.test(this.query)) return;
+    if (this.kind !== "posts" || !/(from|to):me\b/i.test(this.query)) return;
     this.#startAfresh();
     list.replaceChildren();
     clearAccount();
@@ -182,7 +182,7 @@ export class Results {
   }
 
   #request() {
-    if (this.kind === "people") return { path: "/v1/people", query: { q: this.query } };
+    if (this.kind === "people") return { path: "/v1/people", query: { q: this.query, as: this.#as } };
     if (postIn(this.query)) return { path: `/v1/posts/${postIn(this.query)}/content` };
     return { path: "/v1/search", query: { q: this.query, as: this.#as } };
   }

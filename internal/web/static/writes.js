@@ -1,6 +1,5 @@
 // Makes each kind of write as an identity, whether the peer holds its secret or the page does.
 import { APIError, call } from "./api.js";
-import { isMuted } from "./mute.js";
 import { writeWithKey } from "./ownkey.js";
 import { loadPending, pendingWrites, postOf } from "./pending.js";
 
@@ -25,14 +24,13 @@ export async function sendProfile(identity, profile) {
 
 /** Lists the posts of a key of one's own, pending ones too. The peer cannot purge them, since it cannot sign. */
 export async function postsOfOwnKey(key, until) {
-  if (isMuted(key)) throw new APIError({ code: "conflict", message: "this peer cannot list the posts of a key that it has muted" });
   await loadPending();
   const isCovered = (write) => write.key === key && Date.parse(write.time) <= Date.parse(until);
-  // A delete without a text has not met its post, which the purge stops.
-  const unsaved = [...pendingWrites("post"), ...pendingWrites("delete").filter(({ text }) => text)];
+  // A delete without a text or labels has not met its post, which the purge stops.
+  const unsaved = [...pendingWrites("post"), ...pendingWrites("delete").filter(({ text, labels }) => text || labels)];
   const ids = new Set(unsaved.filter(isCovered).map(postOf));
   for (let cursor = ""; cursor !== null; ) {
-    const { results, partial, next } = await call("GET", "/v1/search", { query: { q: `from:${key} until:${until}`, limit: 100, ...(cursor && { cursor }) } });
+    const { results, partial, next } = await call("GET", "/v1/search", { query: { q: `from:${key} until:${until}`, limit: 100, unmuted: true, ...(cursor && { cursor }) } });
     if (partial) throw new APIError({ code: "unavailable", message: "could not list all of your posts; try again" });
     for (const { id } of results) ids.add(id);
     cursor = next;

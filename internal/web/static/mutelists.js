@@ -1,0 +1,62 @@
+// Publishes the chosen identity's mutes as a list, and follows the lists of others.
+import { addActivity, pendingNote } from "./activity.js";
+import { call } from "./api.js";
+import { confirmFirst } from "./confirm.js";
+import { button, byId, count, element, unlessDoubled } from "./dom.js";
+import { chosenName, identityNamed, loadIdentities } from "./identity.js";
+import { drawMutes, followedLists, loadMuted, ownMutes } from "./mute.js";
+import { fingerprint, nameLabel } from "./names.js";
+
+export function startMuteLists() {
+  byId("publish-mutes").addEventListener("click", () => confirmFirst({
+    question: "Publish whom you have muted?",
+    about: `Anyone can then read these ${count(ownMutes().length, "key")}. Later mutes stay private until you publish again.`,
+    verb: "Publish",
+    identity: identityNamed(chosenName()),
+  }, () => publish("PUT")));
+  byId("withdraw-mutes").addEventListener("click", () => publish("DELETE"));
+}
+
+/** Fills the part of the profile dialog that is about mutes. */
+export async function listMutes() {
+  await Promise.allSettled([loadMuted(), loadIdentities()]); // those that were known before will do
+  const { key, isOwn } = identityNamed(chosenName());
+  drawMutes(byId("muted"));
+  byId("followed-mutes").replaceChildren(...followedLists().map((list) =>
+    element("li", { class: "row" },
+      nameLabel(list.key),
+      element("span", { class: "detail" }, `hides ${count(list.keys.length, "key")}`),
+      button("Unfollow", unlessDoubled(() => follow(list.key, "DELETE")), { class: "plain" }))));
+  byId("publish-mutes").hidden = isOwn || ownMutes().length === 0; // the peer cannot sign for a key file
+  byId("withdraw-mutes").hidden = isOwn || !key;
+  byId("muted-section").hidden = byId("withdraw-mutes").hidden && ownMutes().length + followedLists().length === 0;
+}
+
+/** @param {string} publisher @returns {HTMLElement} */
+export const followButton = (publisher) =>
+  button("Follow this list", unlessDoubled(() => follow(publisher, "PUT")), { class: "plain follow" });
+
+/** @param {string} publisher @param {"PUT" | "DELETE"} method */
+async function follow(publisher, method) {
+  const line = addActivity(`The list of ${fingerprint(publisher)}`);
+  try {
+    const { keys } = await call(method, `/v1/followed-mutes/${publisher}`, { query: { as: chosenName() } });
+    line.show("saved", method === "PUT" ? `You follow it, and it hides ${count(keys.length, "key")}.` : "You no longer follow it.");
+  } catch (error) {
+    line.fail(error, "Nothing has changed.");
+  }
+  await listMutes();
+}
+
+/** @param {"PUT" | "DELETE"} method */
+async function publish(method) {
+  const line = addActivity("Your public list of mutes");
+  line.show("pending", "Sending…");
+  try {
+    const { state, listed } = await call(method, "/v1/published-mutes", { query: { as: chosenName() } });
+    const outcome = listed > 0 ? `It has ${count(listed, "key")}.` : "You have none now.";
+    line.show(state, state === "pending" ? `${outcome} ${pendingNote}` : outcome);
+  } catch (error) {
+    line.fail(error, "It is not as you asked yet.");
+  }
+}
