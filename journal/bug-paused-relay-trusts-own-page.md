@@ -20,5 +20,6 @@ One contact must be enough for the first, since relays on the reader's own machi
 Demanding a second clock from another subnet was not built. On public addresses only one peer of a subnet stores, so two relays already differ in that.
 
 **Left.** A reader that hears no contact which stayed awake. A stopped clock cannot be noticed from within, and asking the home at each search would melt it.
+[Signed pages](signed-pages.md) do not help. Their votes say when the lists were complete, and the reader has only the stopped clocks to compare that with. It receives the very bytes that it would have received just before the pause.
 
 **Tests.** Five reads in `internal/search/testdata/reads/relays.txt`, `TestARelayThatWasPausedWithItsReaderPassesOffNoStalePage`, `TestNoNumberOfPausedRelaysOutweighsContactsThatWereAwake` and `TestKnownBugRelaysAndContactsThatWerePausedWithTheirReaderGiveAStalePage`.

@@ -24,7 +24,7 @@ Dropping the filters made a scan of 4,096 real posts take 40 to 48 ms, against 2
 **Strangers.** At first anybody could ask, and a slot was set aside before its post was checked. One client that asked for deleted posts kept two others from their terms for five minutes of five,
 both by taking the author's slots and by taking the gate's pace. Now only a member at the author's shard may ask, and a slot goes only to a post that stands.
 Finding out who is such a member costs a lookup, so the pace comes first and must be fair by itself: a place that has been heard n times in a period is heard again only while over n requests are in hand.
-A limit for each asker alone would not bound a gate's work. Checking that a term lacks the post would stop hostile holders too, but one liar at that term could then hold the post back.
+A limit for each asker alone would not bound a gate's work. The gate now also [checks that a term lacks the post](restoring.md). That alone would not do, since a stranger could borrow for such posts and deliver none.
 
 **Measured.** In virtual time, with the author gone, 18 posts were found under both late terms within four periods on 3 and on 16 peers, and three deleted ones were not.
 
@@ -32,7 +32,7 @@ A limit for each asker alone would not bound a gate's work. Checking that a term
 
 - Answers lack the post, unflagged, until it has been lent a slot. Flagging every word until the whole ring has finished would cost far more answers than it mends.
 - A post that was deleted before its term existed has no tombstone under that term. A hostile replica there which has kept the post can show it. Any wider matching has this price, since the text is gone.
-- A hostile holder of an author's shard can spend that author's loans on posts that lack nothing, and about a hundred subnets together can take a gate's pace.
+- A hostile holder of an author's shard can take that author's loans and deliver nothing, and about a hundred subnets together can take a gate's pace.
 - Only stores of an earlier release look. If all seven holders of an author's shard leave first, or eight newcomers push them out, its posts stay as they were.
 
 **Tests.** `TestOldPostsGainTheirLateTermsWithoutTheirAuthorUnlessDeleted`, `TestAGateLendsOnlyUnusedSlotsAndOnlyToPostsThatStand`, `TestAGateLendsNothingToAStranger`, `TestAStrangerCannotUseUpAGatesLoans`, `TestADeleteWinsOverTheNewerSpellingsAtAnyMoment` and `TestTheNewerSpellingsLeaveAMemberTheWholeRate`.

@@ -37,6 +37,9 @@ and believes two holders unless a witness denies it (`TestAHandoverOutlivesTheSt
 The same test then had two stand-ins sign and crash, which leaves one holder (`TestAHandoverOutlivesTwoStandInsThatSignedIt`). Nothing tells that from one liar with two spare keys.
 Believing it everywhere would let each hostile replica scatter its words after a split, which gives every peer a break. But a larger side has standbys, of which several survive two crashes. So one signer is believed only among up to 24 members.
 
+**Remembered membership does not replace those cases.** We hoped to count any signer that a replica remembers as a member. But the returners of both tests never met the stand-ins, and have only the survivor's word for them.
+And a liar near a large network's split can always find two absent accomplices. What the limit of 24 seemed to lose had [another cause](restoring.md), and was lost among 12 too.
+
 **Cost.** One and a half round trips before lanes open, and 288 bytes a hand-over. One of an earlier release that under three holders have is no longer brought back.
 
 **Tests.** `TestTwoInventorsWhoPlantAPostHideNothingAfterAnAbsence` and `TestTwoInventorsAndACrashScatterNoWord` were expected failures.

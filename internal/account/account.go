@@ -74,7 +74,7 @@ func (a *Account) Resume(reader *search.Reader, writing publish.Config) (*publis
 		return nil, err
 	}
 	writing.Signer, writing.Authors, writing.Shared = a.claimant, a.authors, a.mayBeElsewhere
-	writing.Barred, writing.FindProfile, writing.FindPost = a.purges.barred, a.findProfile, a.findPost
+	writing.Barred, writing.FindProfile, writing.Find = a.purges.barred, a.findProfile, reader.Find
 	a.publisher = publish.Start(writing)
 	a.resumePurges()
 	return a.publisher, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -113,7 +114,7 @@ func (j *job) lookForAnswer() (final bool) {
 		}
 		return false
 	}
-	found, sure := j.FindPost(j.ctx, j.record.Author, j.record.ID)
+	found, sure := j.Find(j.ctx, shard.Author(j.record.Author, shard.Posts), j.record.ID)
 	if found != nil && found.Kind == posting.Post && j.Sent && j.hold() == api.ByPurge {
 		found = cmp.Or(j.retract(), found)
 	}

@@ -14,14 +14,13 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/text"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// A post of an earlier release may lack terms, and its author may never return to claim a slot for them.
+// A stored record may be lacking under some terms, and its author may never return to claim a slot for them.
 // So its gate lends it one that the author has let lapse, which keeps to the rate and takes nothing from the author.
 
-// Each loan costs a gate's replica a lookup and a read of the author's shard, and an entry in memory.
+// Each loan costs a gate's replica reads of two shards, and an entry in memory.
 const loansASecond, loansAtOnce = 4, 32
 
 type authorsSlot struct {
@@ -86,18 +85,17 @@ func (l *loans) take(slot authorsSlot, post posting.Sum, isOver func(period uint
 func (g *gate) serveLend(
 	ctx context.Context, from peerid.Peer, request wire.Request[wire.Lend],
 ) (wire.Reply[[]byte], error) {
-	post, err := g.r.Verifier.Open(request.Body.Post)
-	if err != nil || post.Kind != posting.Post || len(text.LateTerms(post.Text)) == 0 {
+	record, err := g.r.Verifier.Open(request.Body.Record)
+	if err != nil || !wire.MayBorrow(record) {
 		return wire.Reply[[]byte]{}, posting.ErrMalformed
 	}
-	role := g.r.RoleAt(shard.Author(post.Author, shard.Claims).Home)
+	role := g.r.RoleAt(shard.Author(record.Author, shard.Claims).Home)
 	admission := request.Body.Admission(g.r.Rules.Rate, len(role.Set))
-	slot := authorsSlot{post.Author, admission.Slot}
+	slot := authorsSlot{record.Author, admission.Slot}
 	var signature []byte
-	heard := g.hasLapsedUnused(slot, role) && g.loans.hear(g.r.Rules.Position(from), slot, post.Sum, g.periodOver)
-	earned := heard && g.holdsAuthor(ctx, from.ID, post) && g.stillStands(ctx, post)
-	if earned && g.loans.take(slot, post.Sum, g.periodOver) {
-		signature = g.sign(admission, post)
+	heard := g.hasLapsedUnused(slot, role) && g.loans.hear(g.r.Rules.Position(from), slot, record.Sum, g.periodOver)
+	if heard && g.needsLoan(ctx, record, request.Body.Lacking, from.ID) && g.loans.take(slot, record.Sum, g.periodOver) {
+		signature = g.sign(admission, record)
 	}
 	return reply(role, request.Named, role.Writes, signature), nil
 }
@@ -119,16 +117,31 @@ func (g *gate) hasLapsedUnused(slot authorsSlot, role Role) bool {
 	return err == nil && !claimed && !g.periodOver(slot.Period) // or its claims may have been dropped
 }
 
-// holdsAuthor keeps strangers from spending an author's slots on posts that lack nothing.
-func (g *gate) holdsAuthor(ctx context.Context, asker peerid.ID, post *posting.Record) bool {
-	home := shard.Author(post.Author, shard.Posts).Home
-	signers, _ := g.signersAt(ctx, home, []peerid.Tag{peerid.TagOf(asker)}) // a failure leaves none
-	return slices.Contains(signers, asker)
+// needsLoan reports whether one of a record's terms lacks it, and nothing has taken its place.
+func (g *gate) needsLoan(ctx context.Context, record *posting.Record, lacking ring.Position, asker peerid.ID) bool {
+	terms, isNamed := shard.TermsOf(record), func(t shard.Term) bool { return t.Shard.Home == lacking }
+	author := terms[0].Shard
+	if !slices.ContainsFunc(terms, isNamed) {
+		return false
+	}
+	var saved, sure bool
+	var looking sync.WaitGroup
+	looking.Go(func() { saved, sure = g.r.Courier.IsSaved(ctx, shard.Shard{Home: lacking}, record) })
+	// Anybody can read the posts that lack late terms, and could take their slots and deliver nothing.
+	mayAsk := !slices.ContainsFunc(shard.LateTermsOf(record), isNamed) || g.isMemberAt(ctx, author.Home, asker)
+	stands := mayAsk && g.stillStands(ctx, author, record)
+	looking.Wait()
+	return stands && sure && !saved
+}
+
+func (g *gate) isMemberAt(ctx context.Context, at ring.Position, id peerid.ID) bool {
+	signers, _ := g.signersAt(ctx, at, []peerid.Tag{peerid.TagOf(id)}) // a failure leaves none
+	return slices.Contains(signers, id)
 }
 
 // stillStands asks the author's shard, since a delete by an earlier release went only to the terms of then.
 // A later one goes to all, and wins in either order.
-func (g *gate) stillStands(ctx context.Context, post *posting.Record) bool {
-	found, sure := g.r.Find(ctx, shard.Author(post.Author, shard.Posts), post.ID)
-	return sure && found != nil && found.Sum == post.Sum
+func (g *gate) stillStands(ctx context.Context, author shard.Shard, record *posting.Record) bool {
+	found, sure := g.r.Find(ctx, author, record.ID)
+	return sure && (found == nil || !found.Supersedes(record))
 }

@@ -1,12 +1,16 @@
 package replica
 
 import (
+	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -21,6 +25,9 @@ const (
 	firstPause = time.Second
 )
 
+// The values of metakey.Returned.
+var fromAway, fromOwnSide = []byte{1}, []byte{2}
+
 // noteReturn looks for signs that this peer meets others who stopped waiting for it.
 func (l *leasing) noteReturn(stands standing.Report, broken, renamed bool) {
 	returned := l.sureAt > 1 && stands.WholeAt-l.sureAt >= int64(standing.LongAway/time.Second)
@@ -33,14 +40,23 @@ func (l *leasing) noteReturn(stands standing.Report, broken, renamed bool) {
 		returned, l.met = returned || met > l.met, met
 	}
 	if returned || l.startedOver != 0 && (broken || stands.StartedOver == 0) {
+		if l.seatedOnSide {
+			l.visits.wentOnAlone.Store(true)
+		}
 		signal(l.visits.returned)
 	}
+	l.noteSide(stands)
+}
+
+func (l *leasing) noteSide(stands standing.Report) {
 	l.startedOver = stands.StartedOver
+	l.seatedOnSide = l.startedOver != 0 && (l.seatedOnSide || stands.Enrolled != 0)
 }
 
 func (r *Replica) bringAfterReturns() {
 	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed has nothing to bring
-		if tx.Get(store.Meta, []byte(metakey.Returned)) != nil {
+		if note := tx.Get(store.Meta, []byte(metakey.Returned)); note != nil {
+			r.visits.wentOnAlone.CompareAndSwap(false, slices.Equal(note, fromOwnSide))
 			signal(r.visits.returned)
 		}
 		return nil
@@ -51,9 +67,14 @@ func (r *Replica) bringAfterReturns() {
 			return
 		case <-r.visits.returned:
 		}
+		note := fromAway
+		if r.visits.wentOnAlone.Load() {
+			note = fromOwnSide
+		}
 		// If either update fails, the sweep still brings whatever it would drop.
-		_ = r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, []byte(metakey.Returned), []byte{1}) })
+		_ = r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, []byte(metakey.Returned), note) })
 		if r.bringAll() {
+			r.visits.wentOnAlone.Store(false)
 			_ = r.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, []byte(metakey.Returned)) })
 		}
 	}
@@ -63,11 +84,20 @@ func (r *Replica) bringAfterReturns() {
 // reports false if it is cut short by the replica's end or by another return.
 func (r *Replica) bringAll() bool {
 	began, t, todo := r.Clock.Running(), r.newTour(), spansOf(ring.Arc{})
+	var restoring sync.WaitGroup
+	defer restoring.Wait()
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	toRestore := r.visits.wentOnAlone.Load()
 	for len(r.visits.returned) == 0 {
 		since, shown := r.Clock.Running()-began, t.pass(todo)
 		if since > mergeTime {
 			if todo = todo.minus(shown.held...); len(todo) == 0 || since > standing.LostAfter {
 				return true
+			}
+			if refused := todo; toRestore {
+				toRestore = false
+				restoring.Go(func() { r.restore(ctx, refused) })
 			}
 			if len(shown.pending) == 0 {
 				t = r.newTour() // others may yet bear out what was refused
@@ -82,4 +112,12 @@ func (r *Replica) bringAll() bool {
 		}
 	}
 	return false
+}
+
+// restore publishes anew what replicas have not taken, as they do not from a side that was away for under a day.
+// Children count even if theirs have, since the hand-overs that lead there may be lost.
+func (r *Replica) restore(ctx context.Context, refused spans) {
+	r.Courier.Restore(ctx, func(s shard.Shard) bool {
+		return !s.IsHome() || refused.overlaps(span{Lo: s.Home, Hi: s.Home})
+	})
 }

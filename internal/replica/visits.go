@@ -51,6 +51,8 @@ type visits struct {
 	begun chan func()
 	// returned says that this peer has visits of its own to make.
 	returned chan struct{}
+	// wentOnAlone says that it comes from a side that had started over.
+	wentOnAlone atomic.Bool
 
 	mu  sync.Mutex
 	all map[visitKey]*visit

@@ -1,0 +1,229 @@
+package publish
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/murmur-search/murmur/internal/metakey"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// A stored record can be missing from some of its shards while its author is away. Earlier releases gave a post fewer
+// terms, and a side that has retired the rest saves on peers that are no replicas once those return. Its holders then
+// complete it, on slots that the author's gate lends.
+
+// completePause comes before each record, which leaves the upload to searches.
+// One takes about two seconds, so it needs completedAtOnce to keep that pace.
+const completePause, completedAtOnce = 500 * time.Millisecond, 4
+
+// termsOf gives the terms at which a record is to be, its author's shard first.
+type termsOf func(*posting.Record) []shard.Term
+
+var unhurried = overlay.RouteOptions{Class: transport.Publish, Sparing: true}
+
+// MarkRespelled is part of the update that makes a new peer.
+func MarkRespelled(w store.Writer) error {
+	return w.Put(store.Meta, []byte(metakey.Respelled), []byte{})
+}
+
+// Respell returns when no post in the authors' shards of this store lacks a late term, or ctx ends.
+func (p *Publisher) Respell(ctx context.Context) {
+	var done bool
+	err := p.Store.View(func(tx store.Reader) error {
+		done = tx.Get(store.Meta, []byte(metakey.Respelled)) != nil
+		return nil
+	})
+	if err != nil || done {
+		return
+	}
+	left, err := p.recordsOf(func(e *shard.Entry) bool { return e.IsAtAuthor() && len(shard.LateTermsOf(e.Record)) > 0 })
+	// Each holder has its own order, so they share the work.
+	p.Rand.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
+	terms := func(r *posting.Record) []shard.Term {
+		return append([]shard.Term{shard.From(r.Author, shard.Posts)}, shard.LateTermsOf(r)...)
+	}
+	if err == nil && p.completeAll(ctx, left, terms) {
+		_ = p.Store.Update(MarkRespelled) // or else the next start looks again
+	}
+}
+
+// Restore returns when the records that this store has in some shards are saved in all of theirs, or ctx ends.
+func (p *Publisher) Restore(ctx context.Context, in func(shard.Shard) bool) {
+	left, _ := p.recordsOf(func(e *shard.Entry) bool { return in(e.Shard) }) // a store that has failed has none
+	slices.Reverse(left)                                                     // the newest are the likeliest to be lacking
+	p.completeAll(ctx, left, shard.TermsOf)
+}
+
+// recordsOf returns a key for each record that has a wanted entry and may borrow a slot, in the order of their IDs.
+func (p *Publisher) recordsOf(wanted func(*shard.Entry) bool) (keys []shard.Key, err error) {
+	found := map[posting.ID]shard.Key{}
+	err = p.Store.View(func(tx store.Reader) error {
+		tx.Ascend(store.Postings, nil, nil, func(key, value []byte) bool {
+			e, err := shard.Decode(key, value)
+			if err == nil && e.Record != nil && e.Shard.Content() != shard.Recalls && wire.MayBorrow(e.Record) && wanted(&e) {
+				found[e.Record.ID] = shard.Key(key)
+			}
+			return true
+		})
+		return nil
+	})
+	for _, id := range slices.SortedFunc(maps.Keys(found), posting.ID.Compare) {
+		keys = append(keys, found[id])
+	}
+	return keys, err
+}
+
+// completeAll reports false if ctx ends first.
+func (p *Publisher) completeAll(ctx context.Context, left []shard.Key, terms termsOf) bool {
+	for len(left) > 0 && p.awaitNextPeriod(ctx) {
+		var tries errgroup.Group
+		tries.SetLimit(completedAtOnce)
+		done := make([]bool, len(left))
+		for i := range left {
+			if !quorum.Sleep(ctx, completePause) {
+				break
+			}
+			tries.Go(func() error {
+				done[i] = p.complete(ctx, left[i], terms)
+				return nil
+			})
+		}
+		_ = tries.Wait() // none fails
+		var again []shard.Key
+		for i, key := range left {
+			if !done[i] {
+				again = append(again, key)
+			}
+		}
+		left = again
+	}
+	return len(left) == 0
+}
+
+func (p *Publisher) awaitNextPeriod(ctx context.Context) bool {
+	now := p.Verifier.Now()
+	return quorum.Sleep(ctx, wire.PeriodEnd(wire.PeriodAt(now, p.Rules.Period), p.Rules.Period).Sub(now))
+}
+
+func (p *Publisher) lastPeriod() uint64 { return p.period() - 1 }
+
+// awaitLoans waits until an admission for the last period would leave time for a few rounds.
+func (p *Publisher) awaitLoans(ctx context.Context) bool {
+	late := p.Verifier.Now().Sub(wire.PeriodEnd(p.lastPeriod(), p.Rules.Period)) > wire.AdmissionGrace*2/3
+	return !late || p.awaitNextPeriod(ctx)
+}
+
+// complete makes one try at a stored record, and reports whether it needs no other. It keeps nothing in the outbox.
+func (p *Publisher) complete(ctx context.Context, key shard.Key, terms termsOf) (done bool) {
+	var e shard.Entry
+	err := p.Store.View(func(tx store.Reader) error {
+		e, _ = shard.Decode(key[:], slices.Clone(tx.Get(store.Postings, key[:]))) // it fails if the entry has gone
+		return nil
+	})
+	record := e.Record
+	if record == nil {
+		return err == nil
+	}
+	deliveries, lacking := p.survey(ctx, record, terms(record))
+	if len(lacking) == 0 {
+		return true
+	}
+	if !p.awaitLoans(ctx) {
+		return false
+	}
+	admission := p.borrow(ctx, record, lacking[p.Rand.IntN(len(lacking))])
+	if admission == nil {
+		found, _ := p.Find(ctx, deliveries[0].term.Shard, record.ID) // this copy may be out of date
+		return found != nil && found.Supersedes(record)
+	}
+	j, end := p.errand(ctx, task{Record: record.Raw, Pause: dutyPause}, record)
+	defer end()
+	// A version that has reached the author's shard since the loan may be a later one, which the next try finds out.
+	t := &ticket{pass: admission.Pass()}
+	return j.deliverAll(deliveries[:1], record, t) == nil && len(deliveries[0].met) == 0 &&
+		j.deliverAll(deliveries, record, t) == nil
+}
+
+// survey returns a record's deliveries to some terms, and the homes of those that are not known to be saved.
+func (p *Publisher) survey(
+	ctx context.Context, record *posting.Record, terms []shard.Term,
+) (deliveries []*delivery, lacking []ring.Position) {
+	var looks errgroup.Group
+	looks.SetLimit(maxLooks)
+	for _, term := range terms {
+		d := &delivery{term: term}
+		deliveries = append(deliveries, d)
+		looks.Go(func() error {
+			d.saved, _ = p.IsSaved(ctx, term.Shard, record)
+			return nil
+		})
+	}
+	_ = looks.Wait() // none fails
+	for _, d := range deliveries {
+		if !d.saved {
+			lacking = append(lacking, d.term.Shard.Home)
+		}
+	}
+	return deliveries, lacking
+}
+
+// IsSaved reports whether a term has a record. A search would not tell, since it shows what one standby has.
+func (p *Publisher) IsSaved(ctx context.Context, home shard.Shard, record *posting.Record) (saved, sure bool) {
+	offer := wire.Offer{Shard: home, Record: wire.RefOf(record.ID, record.Sum)}
+	round := quorum.Begin(ctx, p.Client, home.Position(), unhurried, quorum.Call(p.Client, wire.OfferMethod, offer))
+	defer round.Close()
+	for round.Next() {
+		say := func(outcome wire.Outcome) int { return len(quorum.Agreeing(round.Answers(), comesTo(outcome))) }
+		switch answers := len(round.Answers()); {
+		case say(wire.Stored) >= ring.Quorum:
+			return true, true
+		case say(wire.Redirected) >= ring.Quorum:
+			found, sure := p.Find(ctx, home, record.ID)
+			return found != nil && found.Sum == record.Sum, sure
+		case say(wire.Wanted) >= ring.Quorum, answers == ring.Replicas:
+			return false, true
+		}
+	}
+	return false, false
+}
+
+// borrow returns an admission on a lapsed slot of the record's author, or nil.
+func (p *Publisher) borrow(ctx context.Context, record *posting.Record, lacking ring.Position) *wire.Admission {
+	lend := wire.Lend{Record: record.Raw, Period: p.lastPeriod(), Lacking: lacking}
+	gate := shard.Author(record.Author, shard.Claims).Home
+	round := quorum.Begin(ctx, p.Client, gate, unhurried, quorum.Call(p.Client, wire.LendMethod, lend))
+	defer round.Close()
+	hasSigned := func(a quorum.Answer[[]byte]) bool {
+		admission := lend.Admission(p.Rules.Rate, len(a.Set))
+		return len(a.Body) > 0 && p.Verifier.Signature(a.From[:], admission.Message(p.Verifier.Network, record), a.Body)
+	}
+	for round.Next() {
+		answers := round.Answers()
+		signers := quorum.Agreeing(answers, hasSigned)
+		if len(answers)-len(signers) >= ring.Quorum {
+			break
+		}
+		if len(signers) < ring.Quorum {
+			continue
+		}
+		if admission := lend.Admission(p.Rules.Rate, len(signers[0].Set)); len(signers) >= admission.Needs() {
+			for _, a := range signers[:admission.Needs()] {
+				admission.Signers = append(admission.Signers, a.From)
+				admission.Signatures = append(admission.Signatures, a.Body)
+			}
+			return &admission
+		}
+	}
+	return nil
+}
