@@ -10,6 +10,7 @@ import (
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -115,7 +116,7 @@ func (w *world) lent(by *device, period uint64, posts []*posting.Record) (n int)
 	defer cancel()
 	holder := w.replicas(w.writersShard())[0]
 	for _, post := range posts {
-		request := wire.Request[wire.Lend]{Body: wire.Lend{Post: post.Raw, Period: period}}
+		request := wire.Request[wire.Lend]{Body: wire.Lend{Record: post.Raw, Lacking: lateHome(), Period: period}}
 		if len(must(wire.LendMethod.Call(ctx, holder.Client().Endpoint, by.peer(), request)).Body) > 0 {
 			n++
 		}
@@ -128,10 +129,10 @@ func TestAGateLendsOnlyUnusedSlotsAndOnlyToPostsThatStand(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		w.rules.Rate, w.rules.Period = 5, time.Minute
 		posts := w.plantFirstRelease(40, 10)
-		for _, d := range w.members {
-			d.upgraded = false
-		}
-		unheld := must(posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}.Post(time.Now(), "O'Hara"))
+		w.forgetUpgrade()
+		signer := posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}
+		withoutTheTerm, complete := must(signer.Post(time.Now(), "O'Hara")), must(signer.Post(time.Now(), "O'Brien"))
+		w.plant(w.members, shard.Entry{Shard: shard.Shard{Home: lateHome()}, Record: complete})
 		gate := w.replicas(shard.Author(w.writer.author(), shard.Claims))[0]
 		expect := func(what string, want int, period uint64, posts []*posting.Record) {
 			if got := w.lent(gate, period, posts); got != want {
@@ -149,7 +150,8 @@ func TestAGateLendsOnlyUnusedSlotsAndOnlyToPostsThatStand(t *testing.T) {
 		expect("after a restart", 0, period, posts[:40])
 		w.sleepToNextPeriod(-time.Second)
 		expect("once its claims are dropped", 0, period, posts[:40])
-		expect("to deleted and unknown posts", 0, period+1, append([]*posting.Record{unheld}, posts[40:]...))
+		expect("to deleted posts", 0, period+1, posts[40:])
+		expect("to posts that the term does not lack", 0, period+1, []*posting.Record{withoutTheTerm, complete})
 		w.sleepToNextPeriod(-time.Second)
 		expect("after an idle period", 5, period+2, posts[:40])
 	})
@@ -161,7 +163,8 @@ func (w *world) askForLoans(by *device, posts []*posting.Record) {
 	for _, gate := range slices.Repeat(w.replicas(shard.Author(w.writer.author(), shard.Claims)), atOnce) {
 		w.misbehaving.Go(func() {
 			for i := 0; quorum.Sleep(w.ctx, 20*time.Millisecond); i++ {
-				lend := wire.Lend{Post: posts[i%len(posts)].Raw, Period: wire.PeriodAt(time.Now(), w.rules.Period) - 1}
+				lapsed := wire.PeriodAt(time.Now(), w.rules.Period) - 1
+				lend := wire.Lend{Record: posts[i%len(posts)].Raw, Lacking: lateHome(), Period: lapsed}
 				_, _ = wire.LendMethod.Call(w.ctx, by.Client().Endpoint, gate.peer(), wire.Request[wire.Lend]{Body: lend})
 			}
 		})
@@ -172,11 +175,12 @@ func TestAGateLendsNothingToAStranger(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		w.rules.Period = time.Minute
 		post := w.plantFirstRelease(1, 0)[0]
+		w.forgetUpgrade()
 		w.start()
 		w.sleepToNextPeriod(-time.Second)
 		gate := w.replicas(shard.Author(post.Author, shard.Claims))[0]
 		lapsed := wire.PeriodAt(time.Now(), w.rules.Period) - 1
-		request := wire.Request[wire.Lend]{Body: wire.Lend{Post: post.Raw, Period: lapsed}}
+		request := wire.Request[wire.Lend]{Body: wire.Lend{Record: post.Raw, Lacking: lateHome(), Period: lapsed}}
 		for asker, want := range map[*device]bool{w.reader: false, w.replicas(w.writersShard())[0]: true} {
 			reply := must(wire.LendMethod.Call(w.ctx, asker.Client().Endpoint, gate.peer(), request))
 			if lent := len(reply.Body) > 0; lent != want {
@@ -198,5 +202,14 @@ func TestAStrangerCannotUseUpAGatesLoans(t *testing.T) {
 				w.expectUnderLateTerms(posts[:2])
 			})
 		})
+	}
+}
+
+func lateHome() ring.Position { return shard.Word("obrien").Shard.Home }
+
+// forgetUpgrade keeps the holders from asking for loans themselves.
+func (w *world) forgetUpgrade() {
+	for _, d := range w.members {
+		d.upgraded = false
 	}
 }
