@@ -252,7 +252,7 @@ func (r *Reader) race(ctx context.Context, contenders []*contender, q quest) *co
 // isCloseRace reports whether the second term may have the shorter list.
 // A hashtag can be common now and have no past, and close counts are mostly noise.
 func isCloseRace(contenders []*contender) bool {
-	return len(contenders) > 1 && (contenders[1].isHashtag() || contenders[1].count <= contenders[0].count+2)
+	return len(contenders) > 1 && (isHashtag(contenders[1].Term) || contenders[1].count <= contenders[0].count+2)
 }
 
 // prefer orders true before false.

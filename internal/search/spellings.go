@@ -40,8 +40,9 @@ func (r *Reader) rarestChoice(matcher *shard.Matcher, query *text.Query) [][]str
 		return slices.MinFunc(all, compare)
 	}
 	best, least := [][]string{nil}, (*rarity)(nil)
-	if len(matcher.Terms()) > 0 {
-		least = new(rarestOf(matcher.Terms()))
+	// A hashtag that has just flared is in nobody's sample. Only its contacts can say, and each spelling's race asks them.
+	if words := without(matcher.Terms(), isHashtag); len(words) > 0 {
+		least = new(rarestOf(words))
 	}
 	for _, choice := range query.Choices() {
 		var each []rarity
