@@ -141,10 +141,17 @@ func (g *gather) lacksHolders() bool {
 	return unnamed && slices.ContainsFunc(g.relaysAsked(), g.awaitsHolders)
 }
 
-// takeUnproven adds whatever relays have sent to the pool, for an answer that is flagged anyway.
+// takeUnproven adds what relays have sent to the pool, for an answer that is flagged anyway. A post
+// whose delete could be due takes two of them, since no shard is there to contradict one liar.
 func (g *gather) takeUnproven() {
+	sent, due := map[posting.ID]int{}, posting.OrderAt(g.networkNow().Add(-hot.NotYetDue-hot.SpareLag))
 	for _, a := range g.Relayed() {
-		g.pool.addPage(g.offered.pageOf(&a.Body))
+		page := g.offered.pageOf(&a.Body)
+		page.Matches = slices.DeleteFunc(page.Matches, func(r *posting.Record) bool {
+			sent[r.ID]++
+			return r.Kind == posting.Post && r.ID.Order() <= due && sent[r.ID] < witnesses
+		})
+		g.pool.addPage(page)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -120,3 +121,34 @@ func TestThreeRelaysHideNothingThoughTheHonestOnesAreLate(t *testing.T) {
 }
 
 func TestFourRelaysHideNothingEither(t *testing.T) { amongLateRelays(t, 4, false, (*world).check) }
+
+// Nobody else answers the reader, so its answer is flagged, and has only what the relay chooses.
+func TestOneRelayPutsNoDeletedPostInAFlaggedAnswer(t *testing.T) {
+	simulate(t, relayNetwork, func(w *world) {
+		liar := w.from(wordShard().Position())[relayNetwork/2]
+		deleted := must(posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}.Post(time.Now().Add(-time.Hour), word))
+		var lies atomic.Int32
+		silent := func(c readCall) (wire.Reply[wire.Page], error) {
+			if c.from.ID == w.reader.peer().ID {
+				return wire.Reply[wire.Page]{}, transport.ErrSilent
+			}
+			return c.honest()
+		}
+		w.corrupt(w.members, []trick{on(overlay.LookupMethod, func(c lookupCall) (overlay.LookupReply, error) {
+			reply, err := c.honest()
+			if c.from.ID == w.reader.peer().ID {
+				reply.Note = wire.EncodeNote(wire.Advice{Relays: []peerid.Peer{liar.peer()}, Shielded: true})
+			}
+			return reply, err
+		})})
+		w.corrupt([]*device{liar}, []trick{on(wire.RelayMethod, func(readCall) (wire.Reply[wire.Page], error) {
+			lies.Add(1)
+			return wire.Reply[wire.Page]{Serving: true, Body: wire.Page{Records: wire.Records{deleted.Raw}}}, nil
+		})})
+		w.corrupt(w.members, []trick{on(wire.ReadMethod, silent), on(wire.RelayMethod, silent)})
+		w.start()
+		if found, partial := w.search(w.reader, word); len(found) > 0 || !partial || lies.Load() == 0 {
+			w.Errorf("after %d lies the answer has %d posts (partial: %t)", lies.Load(), len(found), partial)
+		}
+	})
+}
