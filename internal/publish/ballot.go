@@ -186,6 +186,11 @@ func lostSlot(answers []ruling) bool {
 	})
 }
 
+// ruleAlike takes a signature for one that has yet to be checked.
+func ruleAlike(a, b wire.Ruling) bool {
+	return a.Verdict == b.Verdict || len(a.Signature) > 0 && len(b.Signature) > 0
+}
+
 func says(verdicts ...wire.Verdict) func(ruling) bool {
 	return func(a ruling) bool { return slices.Contains(verdicts, a.Body.Verdict) }
 }

@@ -60,6 +60,9 @@ func (c *Client) ForRound(ctx context.Context) (context.Context, context.CancelF
 func Call[Req, Rep any](c *Client, method transport.Method[wire.Request[Req], wire.Reply[Rep]], body Req) Ask[Rep] {
 	return func(ctx context.Context, to Target) (wire.Reply[Rep], error) {
 		request := wire.Request[Req]{Named: to.Named, Body: body}
+		if to.IsAppeal() {
+			return deliverVia[Rep](ctx, c, method.Code, to, request)
+		}
 		if wire.Summonable(method.Code) {
 			return insist(ctx, c, method, to.Peer, request)
 		}

@@ -41,6 +41,8 @@ type Summons struct {
 	Nonce uint64 `cbor:"4,keyasint,omitzero"`
 	// Precedent, if set, leaves the replica no excuse.
 	Precedent *Precedent `cbor:"5,keyasint,omitzero"`
+	// Early says that the replica has not held the writer up for long, so that any excuse will do.
+	Early bool `cbor:"6,keyasint,omitzero"`
 }
 
 // Precedent shows that two of a set have served the request of a Summons, under its nonce.
