@@ -44,7 +44,10 @@ func TestAHostThatHasAPeerToItselfIsServedAsWell(t *testing.T) {
 }
 
 func TestAHostDoesNotCountAgainstWritesRepairOrLeases(t *testing.T) {
-	for _, w := range []Work{{Share: Upkeep}, {Share: Upkeep, ForLease: true}, {Share: Guiding}, {Share: Storing}, {Share: Vital}, {Share: Needed}, {Share: Signals}} {
+	for _, w := range []Work{
+		{Share: Upkeep}, {Share: Upkeep, ForLease: true}, {Share: Guiding}, {Share: Storing}, {Share: Copying},
+		{Share: Vital}, {Share: Needed}, {Share: Signals},
+	} {
 		other := Work{Share: w.Share, Sender: 1, ForLease: w.ForLease, Bytes: 300}
 		apart := amidACrowd(w, map[string]Work{"lookup": other})
 		w.Host, other.Host = 1<<40, 1<<40

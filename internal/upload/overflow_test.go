@@ -18,13 +18,13 @@ func TestSmallAnswersDoNotStarveALargeOneThatAnotherShareCanPayFor(t *testing.T)
 		}
 		return n
 	}
-	if alone, helped := answered(Upkeep), answered(Storing); alone > 0 || helped < polls {
-		t.Errorf("of %d long polls, upkeep answered %d alone, and %d with the share for storing", polls, alone, helped)
+	if alone, helped := answered(Upkeep), answered(Copying); alone > 0 || helped < polls {
+		t.Errorf("of %d long polls, upkeep answered %d alone, and %d with the share for copying", polls, alone, helped)
 	}
 }
 
 func TestAShareThatIsNotShortPaysForItself(t *testing.T) {
-	if s := New[int](800_000); s.ShareOr(0, Upkeep, Storing) != Upkeep {
-		t.Error("an idle peer pays for upkeep out of the share for storing")
+	if s := New[int](800_000); s.ShareOr(0, Upkeep, Copying) != Upkeep {
+		t.Error("an idle peer pays for upkeep out of the share for copying")
 	}
 }

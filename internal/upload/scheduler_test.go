@@ -137,13 +137,13 @@ func TestTranscripts(t *testing.T) {
 			},
 			"0 send flood, 0 send flood, 0 refuse flood, 0 send reader",
 		},
-		"what a lease depends on may run into debt": {
+		"what a lease depends on may run into debt, which turns no writer away": {
 			func(p *peer) {
-				p.leave(Storing, 0)
-				p.answer("pull", Work{Share: Storing, Sender: 1, Bytes: 5000})
+				p.leave(Copying, 0)
+				p.answer("pull", Work{Share: Copying, Sender: 1, Bytes: 5000})
 				p.transcript = append(p.transcript, fmt.Sprint("a write of middle rank: ", p.AdmitsRank(p.now, Storing, 0.5)))
 			},
-			"0 send pull, a write of middle rank: false",
+			"0 send pull, a write of middle rank: true",
 		},
 		"a call that is given up is not sent": {
 			func(p *peer) {

@@ -28,8 +28,10 @@ var (
 	MoveMethod = transport.Method[Request[Move], Reply[Moved]]{Code: opcode.Move, Class: transport.Publish, Stores: true, Habitual: true}
 
 	PollMethod = transport.Method[Poll, Polled]{Code: opcode.Poll, Class: transport.Membership, ReplyBytes: 400, Quick: true}
-	// PullMethod fetches by tag. A lease depends on it, so writers are turned away before it is.
-	PullMethod    = transport.Method[Fetch, Fetched]{Code: opcode.Pull, Class: transport.Membership, Habitual: true, Stores: true, Urgent: true, ReplyBytes: 1000}
+	// PullMethod fetches by tag. It has a share of its own, or a batch of copies would hold up the acknowledgements.
+	PullMethod = transport.Method[Fetch, Fetched]{
+		Code: opcode.Pull, Class: transport.Membership, Habitual: true, Copies: true, Urgent: true, ReplyBytes: 1000,
+	}
 	CompareMethod = transport.Method[reconcile.Request, reconcile.Reply]{Code: opcode.Compare, Class: transport.Repair, ReplyBytes: 1000}
 	FetchMethod   = transport.Method[Fetch, Fetched]{Code: opcode.Fetch, Class: transport.Repair, ReplyBytes: 1000}
 )

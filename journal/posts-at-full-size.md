@@ -1,0 +1,66 @@
+# Why posts were slow on 100,000 peers
+
+## The problem
+
+On 100,000 peers 22% of posts took over 2 s. The lab said that 2,628 were not yet admitted by then, and that 3,092 had a shard with no known replica.
+A post made 125 lookups. So we suspected the gates, and lookups through sparse tables.
+
+**Both guesses were wrong, and so were the labels.** A receipt named a shard's replicas only once one had acknowledged, and a post that waited for its author's shard looked like one that waited for its gate.
+Receipts now name their obstacles. In the next run, of 98,235 posts, some 300 waited for contacts alone, 1,554 for a gate, and over 8,000 for a lane or home that was short of upload.
+
+Figures are in virtual time unless they say otherwise.
+
+## Gates bear their load
+
+Computed for 5,000 posts a second on 200,000 members. At a quarter of the size, the gate's rows are a quarter.
+
+| Who | Work | A second | kbit/s |
+|---|---|--:|--:|
+| A gate's replica | Rulings of 155 bytes | 20 to 30 | 25 to 37 |
+| | Its part of the standbys' copies, and tags in polls | | 25 |
+| Each of a gate's 1,340 contacts | Lookups of the gate | 0.08 | 0.2 |
+| Each member | Lists of signers, which lapse after an hour | 0.3 | 1 |
+
+We then sent every author of 200 peers to one gate, with 20 posts a second for 150 s, in the storm. Of 12,000 admissions on four seeds, 0.7% took over 2 s, which is what any set does.
+On 400 peers with all 256 gates, 1.8% of posts had the label "not yet admitted", against 2.6% on 100,000. So the gates stay as they are.
+
+The 125 lookups are not the gates' either. A shard takes about five calls where a fifth of the contacts are silent, and a post has 19 shards and some five lanes.
+
+## Acknowledgements first
+
+Acknowledgements and the copies that fellows pull had one share, and copies could overdraw it. A standby pulls 3 s of a lane's posts at once, which is 45 kB, and the replica then ignored writers until that was repaid.
+Each write that it ignored saved it 100 bytes, and cost a fellow a copy of 250. That fed on itself wherever reads left the share only its weight.
+
+`TestHoldersThatAreSwampedWithReadsSaveALanesPosts` asks seven holders for twice the pages that they can send, and stalls one for 4.5 s. One run each:
+
+| Posts over 2 s (pages served) | 60 posts a second | 120 | 240 |
+|---|--:|--:|--:|
+| One share, of weight 14 | 10% (2,230) | 67% (1,863) | |
+| One share, of weight 30 | 5% (2,232) | 23% (1,839) | |
+| Two shares, 14 and 14 | 0 (2,253) | 0 (1,962) | 30% (1,506) |
+| 24 and 24 | 0 (2,245) | 0 (1,990) | 11% (1,443) |
+| **18 and 36** | | 0 (1,975) | 31% (1,379) |
+| 24 and 40 | | | 2% (1,394) |
+| 24 and 48 | 0 (2,241) | 0 (1,982) | |
+
+Readers lose nothing at a lane's rate, since fewer copies are made. Copying has the greater weight so that a swamped set can still pass on what it takes.
+With 24 for acknowledgements, a flood of writes left repair less than its test allows.
+
+## A fellow delivers
+
+We traced every round of over 1.5 s in three storms. About three in five had a replica that ignores writes or invents hand-overs, beside two that were stalled, asleep or without a lease.
+Appeals would have served those, but began after 7.5 s, and never for a false hand-over.
+
+[The early appeal](quicker-posts.md#the-early-appeal) had failed on its cost. This one needs no lookup, since a replica that has answered delivers it, and that has one out to each fellow at a time. It seeks no precedent, so an honest replica without a lease is not tried.
+
+    murmur-lab run storm --mode virtual --peers 400 --load 1.2 --for 100s --seed S --posts FILE --set data=12 --set warmup=40s --set lead-in=5s
+
+These runs made a twentieth of the searches. The times are the writer's own, over 2,650 posts of seeds 1 to 4.
+
+| | p50, ms | p90 | p95 | Over 2 s | kB a post | A fellow of three frozen replicas, at 40 posts a second |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 564 | 2,764 | 5,467 | 12.0% | 143 | |
+| The early appeal | | | | | | 55 to 78 kB/s |
+| **A fellow delivers** | 560 | 1,611 | 3,465 | 8.3% | 143 | 9 kB/s |
+
+The gain rests on the lab's liars serving a summons. One that ignores it is banned instead, and one that signs an excuse gains the time that it had before.
