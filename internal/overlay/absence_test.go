@@ -54,9 +54,13 @@ func TestFalseHintsRemoveOnlyTheSilentAndOnlyForAWhile(t *testing.T) {
 		accused := p.distant()
 		stalled := w.peers[slices.IndexFunc(w.peers, func(q *peer) bool { return q.peer() == accused[0].Peer })]
 		stalled.host.SetState(simnet.Frozen)
-		p.checkAbsences(accused)
+		var hints []change
+		for _, e := range accused {
+			hints = append(hints, change{entry: e})
+		}
+		p.checkChanges(hints)
 		stalled.host.SetState(simnet.Awake)
-		if lost := len(w.peers) - p.Sizes().Members; lost < 1 || lost > firstAbsences {
+		if lost := len(w.peers) - p.Sizes().Members; lost < 1 || lost > firstChecks {
 			t.Errorf("%d false hints removed %d members", len(accused), lost)
 		}
 		w.await("the stalled member to be back", spreadTime+time.Minute, func() error { return agreeFully(w.peers) })

@@ -100,26 +100,40 @@ func (o *Overlay) digest(b band, ballot *Ballot) (DigestReply, error) {
 	if err != nil || len(rep.Sums) != len(ours) || rep.Status.Standing == standing.CutOff || o.Distrusted(b.partner.ID) {
 		return rep, err
 	}
-	f := fetch{span: b.span, limit: maxFacts, pages: pullPages, near: b.near}
+	var differing uint64
 	for i, sum := range ours {
 		if rep.Sums[i] != sum {
-			f.wanted |= 1 << i
+			differing |= 1 << i
 		}
 	}
-	o.tasks.spawn(func() {
-		o.mu.Lock()
-		// The parts that agree show that the partner holds their entries.
-		for _, e := range slices.Collect(o.table.within(b.span.Arc)) {
-			if !b.span.holds(e.pos, f.wanted) {
-				o.witness(e, b.partner, true)
-			}
-		}
-		o.mu.Unlock()
-		if out, err := o.exchange(o.ctx, b.partner, f); err == nil { // or the next round makes up for it
-			o.pullBeyond(b, out.arc)
-		}
-	})
+	o.tasks.spawn(func() { o.pull(b, differing, rep.Sums) })
 	return rep, nil
+}
+
+// pull follows up the parts of a band whose sums differ from its partner's.
+func (o *Overlay) pull(b band, differing uint64, theirs []uint16) {
+	f := fetch{span: b.span, wanted: differing, limit: maxFacts, pages: pullPages, near: b.near}
+	o.mu.Lock()
+	if b.span.Distant {
+		var found []change
+		found, f.wanted = o.table.changes(b.span, differing, theirs)
+		if doubtful := o.followNaps(b.partner, b.span, found); len(doubtful) > 0 {
+			o.tasks.spawn(func() { o.checkChanges(doubtful) })
+		}
+	}
+	// The parts that agree show that the partner holds their entries.
+	for e := range o.table.within(b.span.Arc) {
+		if e.lackedBy != 0 && !b.span.holds(e.pos, f.wanted) {
+			o.witness(e, b.partner, true)
+		}
+	}
+	o.mu.Unlock()
+	if f.wanted == 0 {
+		return
+	}
+	if out, err := o.exchange(o.ctx, b.partner, f); err == nil { // or the next round makes up for it
+		o.pullBeyond(b, out.arc)
+	}
 }
 
 // pullBeyond goes on with the part of a band that lies beyond its partner's table. A table

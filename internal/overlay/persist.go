@@ -194,7 +194,7 @@ func (o *Overlay) restoreTable(s *snapshot, now time.Duration) {
 	for _, f := range s.own.Near {
 		e := restored(f.Record)
 		if f.Evicted {
-			e.votes, e.since = f.Votes, now-vouchMemory
+			e.votes, e.hearsay, e.since = f.Votes, len(f.Votes) == 0, now-vouchMemory
 			t.bury(e)
 		} else {
 			t.put(e)

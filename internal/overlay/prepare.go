@@ -30,40 +30,48 @@ type Enrolled struct {
 
 // Roster is all the members of a network that is being prepared. It is safe for concurrent use.
 type Roster struct {
-	// Napping are those who have lately left it, by position. They are set before it is used.
-	Napping []Member
-
-	rules   network.Rules
-	view    *View
-	all     *table
+	rules network.Rules
+	view  *View
+	all   *table
+	// napping are those who have lately left it.
+	napping *table
 	encoded map[*entry]cbor.RawMessage
 	mints   map[peerid.ID]transport.Mint
 }
 
-// NewRoster signs each member's record.
-func NewRoster(rules network.Rules, members []Enrolled) (*Roster, error) {
-	r := &Roster{rules: rules, all: newTable(0), encoded: make(map[*entry]cbor.RawMessage, len(members))}
-	r.mints = make(map[peerid.ID]transport.Mint, len(members))
-	id := rules.ID()
+// NewRoster signs each member's record, and those of the members that are in the middle of a nap.
+func NewRoster(rules network.Rules, members []Enrolled, napping ...Enrolled) (*Roster, error) {
+	r := &Roster{rules: rules, all: enrol(rules, members), napping: enrol(rules, napping)}
+	r.encoded, r.mints = make(map[*entry]cbor.RawMessage, len(members)), make(map[peerid.ID]transport.Mint, len(members))
 	for _, m := range members {
-		peer := peerid.Peer{ID: peerid.ID(m.Key.Public().(ed25519.PublicKey)), Addr: m.Addr}
-		e := &entry{Record: SignRecord(id, m.Key, peer, 1), pos: rules.Position(peer)}
+		r.mints[m.peer().ID] = transport.NewMint(m.Key)
+	}
+	r.view = &View{Gap: 1 / float64(max(len(r.all.live), 1))}
+	for _, e := range r.all.live {
 		encoded, err := cbor.Marshal(e.Record)
 		if err != nil {
 			return nil, err
 		}
-		r.all.live, r.encoded[e] = append(r.all.live, e), encoded
-		r.mints[peer.ID] = transport.NewMint(m.Key)
-	}
-	slices.SortFunc(r.all.live, func(a, b *entry) int {
-		return cmp.Or(cmp.Compare(a.pos, b.pos), slices.Compare(a.Peer.ID[:], b.Peer.ID[:]))
-	})
-	r.all.live = slices.CompactFunc(r.all.live, func(a, b *entry) bool { return a.pos == b.pos })
-	r.view = &View{Gap: 1 / float64(max(len(r.all.live), 1))}
-	for _, e := range r.all.live {
-		r.view.Members = append(r.view.Members, new(e.member()))
+		r.view.Members, r.encoded[e] = append(r.view.Members, new(e.member())), encoded
 	}
 	return r, nil
+}
+
+func (m Enrolled) peer() peerid.Peer {
+	return peerid.Peer{ID: peerid.ID(m.Key.Public().(ed25519.PublicKey)), Addr: m.Addr}
+}
+
+// enrol returns a table of the whole ring.
+func enrol(rules network.Rules, members []Enrolled) *table {
+	t, id := newTable(0), rules.ID()
+	for _, m := range members {
+		t.live = append(t.live, &entry{Record: SignRecord(id, m.Key, m.peer(), 1), pos: rules.Position(m.peer())})
+	}
+	slices.SortFunc(t.live, func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.pos, b.pos), slices.Compare(a.Peer.ID[:], b.Peer.ID[:]))
+	})
+	t.live = slices.CompactFunc(t.live, func(a, b *entry) bool { return a.pos == b.pos })
+	return t
 }
 
 // View returns the whole ring.
@@ -84,6 +92,11 @@ func Prepare(w store.Writer, r *Roster, self peerid.Peer, rng *rand.Rand, rtt fu
 		tables.Reach = t.reach
 		for e := range t.within(t.arc()) {
 			tables.Records = append(tables.Records, r.encoded[e])
+		}
+		for e := range r.napping.within(t.arc()) {
+			if t.at(e.pos) == nil && t.rank(pos, e.pos) >= distantRanks {
+				own.Near = append(own.Near, e.fact(true))
+			}
 		}
 	}
 	if rtt == nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -149,13 +148,8 @@ func (r *Roster) Signers(pos ring.Position) (signers []peerid.ID) {
 	for _, m := range r.view.Successors(pos, vouchRanks) {
 		signers, reach = append(signers, m.ID), m.Pos-pos
 	}
-	first := sort.Search(len(r.Napping), func(i int) bool { return r.Napping[i].Pos >= pos })
-	for i := range r.Napping {
-		m := r.Napping[(first+i)%len(r.Napping)]
-		if m.Pos-pos > reach {
-			break
-		}
-		signers = append(signers, m.ID)
+	for e := range r.napping.within(ring.Arc{From: pos - 1, To: pos + reach}) {
+		signers = append(signers, e.Peer.ID)
 	}
 	return signers
 }

@@ -12,8 +12,7 @@ const sleeperRosters = 8
 
 // makeRosters leaves the sleepers out of the tables of all who are awake. A sleeper still takes itself for a member.
 func (n *Network) makeRosters() error {
-	var awake []overlay.Enrolled
-	var napping []overlay.Member
+	var awake, napping []overlay.Enrolled
 	extra, rosterOf, sleepers := make([][]overlay.Enrolled, 1+sleeperRosters), make([]int, len(n.devices)), 0
 	for _, m := range n.members {
 		device := n.byID[m.ID]
@@ -24,13 +23,11 @@ func (n *Network) makeRosters() error {
 		}
 		own := 1 + sleepers%sleeperRosters
 		extra[own], rosterOf[device] = append(extra[own], enrolled), own
-		sleepers, napping = sleepers+1, append(napping, m)
+		sleepers, napping = sleepers+1, append(napping, enrolled)
 	}
 	rosters := make([]*overlay.Roster, 1+min(sleepers, sleeperRosters))
 	err := Parallel(len(rosters), func(i int) (err error) {
-		if rosters[i], err = overlay.NewRoster(n.Rules, slices.Concat(awake, extra[i])); err == nil {
-			rosters[i].Napping = napping
-		}
+		rosters[i], err = overlay.NewRoster(n.Rules, slices.Concat(awake, extra[i]), napping...)
 		return err
 	})
 	for _, own := range rosterOf {
