@@ -251,3 +251,26 @@ func TestTypicalRTTIgnoresOutliers(t *testing.T) {
 		}
 	})
 }
+
+func TestUpkeepKeepsItsBackoffUntilASilentPeerSendsAnything(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		a, b := n.start(1, Config{}), n.start(2, Config{})
+		upkeep := page
+		upkeep.Class, upkeep.ReplyBytes = Membership, 0
+		a.ask(upkeep, b, order{})
+		sentInVain := func() int {
+			n.set(faults{loss: 1})
+			defer n.set(faults{})
+			before := a.Stats().PacketsSent
+			if a.try(upkeep, b, order{}, 15*testRTT) == nil {
+				t.Fatal("a call crossed a dead link")
+			}
+			return int(a.Stats().PacketsSent - before)
+		}
+		first, second := sentInVain(), sentInVain()
+		b.ask(page, a, order{})
+		if third := sentInVain(); second < 2 || second > first/2 || third != first {
+			t.Errorf("three calls took %d, %d and %d packets", first, second, third)
+		}
+	})
+}

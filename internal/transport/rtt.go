@@ -14,6 +14,8 @@ const (
 	// minResendSlack leaves a quick handler time to finish on a very short path.
 	minResendSlack = 30 * time.Millisecond
 	maxResendDelay = 4 * time.Second
+	// silentBackoff is how much of its backing off a call leaves to the next. Upkeep calls a silent neighbour again and again.
+	silentBackoff = 4
 	// minLateMargin covers the sending of a page where all paths are equally long.
 	minLateMargin = 20 * time.Millisecond
 )
@@ -76,7 +78,11 @@ func (e *Endpoint) resendDelay(c *call) time.Duration {
 	if c.isWriters() {
 		expected += 2 * e.handling[c.code] // a sync may first wait for the one under way
 	}
-	return min(expected+max(slack, minResendSlack, e.downlink.slack()), maxResendDelay)
+	delay := expected + max(slack, minResendSlack, e.downlink.slack())
+	if c.class == Membership && c.peer.silent {
+		delay *= silentBackoff
+	}
+	return min(delay, maxResendDelay)
 }
 
 // RTT returns the smoothed round trip to a peer, without its handlers' time, if one is known.
