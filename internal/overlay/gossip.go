@@ -29,6 +29,7 @@ const (
 type gossip struct {
 	watchers map[peerid.Peer]time.Duration // until when
 	synced   map[peerid.ID]time.Duration   // when SyncWith last acted
+	accusers map[peerid.ID]time.Duration   // when each last voted against us while we were steady
 	news     []Fact                        // yet to be forwarded to the watchers
 	proofs   int                           // candidates being asked
 
@@ -36,7 +37,10 @@ type gossip struct {
 }
 
 func newGossip() gossip {
-	return gossip{watchers: map[peerid.Peer]time.Duration{}, synced: map[peerid.ID]time.Duration{}, merges: lanes{}, tellings: lanes{}}
+	return gossip{
+		watchers: map[peerid.Peer]time.Duration{}, synced: map[peerid.ID]time.Duration{}, accusers: map[peerid.ID]time.Duration{},
+		merges: lanes{}, tellings: lanes{},
+	}
 }
 
 // SyncWith merges near views with a neighbour, both ways. It does not block, and ignores
@@ -154,11 +158,13 @@ func (o *Overlay) absorbPushed(request context.Context, from peerid.Peer, facts 
 	var near []Fact
 	o.mu.Lock()
 	for _, f := range facts[:min(len(facts), 2*nearRanks)] {
-		if f.Record.Peer.ID == o.id {
+		switch pos := o.Place(f.Record.Peer); {
+		case o.idle(f, pos):
+		case f.Record.Peer.ID == o.id:
 			// An eviction that our view cannot confirm is believed only from a neighbour that we ask.
 			f.Evicted = f.Evicted && o.steady() && o.enoughVotes(f.Votes, o.self.Pos)
 			near = append(near, f)
-		} else if o.table.rank(o.self.Pos, o.cfg.Rules.Position(f.Record.Peer)) < nearRanks {
+		case o.table.rank(o.self.Pos, pos) < nearRanks:
 			near = append(near, f)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -65,6 +66,34 @@ func TestFalseEvictionIsRefuted(t *testing.T) {
 		if err := agreeFully(w.peers); err != nil || victim.record().Incarnation <= before {
 			t.Errorf("not refuted within a second: %v", err)
 		}
+	})
+}
+
+func TestFalseAccusersAreAnsweredOnce(t *testing.T) {
+	simulate(t, 36, func(w *world) {
+		w.prepared(12, 0)
+		holdBack(w.peers)
+		time.Sleep(troubleMemory + time.Second)
+		victim, liars := w.peers[0], w.peers[1:4]
+		records := map[uint64]bool{}
+		for range 10 {
+			liars[0].tellAll(w.votes(victim, liars...))
+			time.Sleep(roundTime)
+			records[victim.record().Incarnation] = true
+		}
+		if err := agreeFully(w.peers); err != nil || len(records) > 1 {
+			t.Errorf("the victim has signed %d records: %v", len(records), err)
+		}
+
+		// This time they catch it in a stall, so the others believe them.
+		victim.host.SetState(simnet.Frozen)
+		liars[0].tellAll(w.votes(victim, liars...))
+		time.Sleep(2 * probeTime)
+		if w.peers[5].Lists(victim.peer()) {
+			t.Fatal("it was not evicted, so the test shows nothing")
+		}
+		victim.host.SetState(simnet.Awake)
+		w.await("the victim to be back", 2*roundTime, func() error { return agreeFully(w.peers) })
 	})
 }
 

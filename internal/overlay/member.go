@@ -146,6 +146,7 @@ func (o *Overlay) takeOwn(f Fact) {
 		return
 	}
 	o.own.stale = true
+	o.noteAccusers(f.Votes)
 	if !f.Evicted || len(f.Votes) == 0 {
 		return
 	}
