@@ -32,11 +32,9 @@ func (p *source) lying() bool {
 }
 
 // checkSets requires the members of every listed set to be in ring order, as every view gives them.
-func (r *Replica) checkSets(reported []wire.Stretch) error {
-	for _, s := range reported {
-		if slices.ContainsFunc(slices.Concat(s.History.Open, s.History.Owed, s.History.Forced), r.outOfOrder) {
-			return errFalseSet
-		}
+func (r *Replica) checkSets(reported wire.Report) error {
+	if slices.ContainsFunc(reported.Sets(), r.outOfOrder) {
+		return errFalseSet
 	}
 	return nil
 }

@@ -116,6 +116,15 @@ func (t *table) holdsAny(part span) bool {
 	return false
 }
 
+// sets returns all that the table has yet to retire.
+func (t *table) sets() (sets []lease.Set) {
+	for i := range t.stretches {
+		s := &t.stretches[i]
+		sets = append(append(append(append(sets, s.Named), s.Open...), s.Owed...), s.Forced...)
+	}
+	return sets
+}
+
 // lists reports whether a peer is in any set that the table has yet to retire.
 func (t *table) lists(id peerid.ID) bool {
 	has := func(set lease.Set) bool { return set.Has(id) }

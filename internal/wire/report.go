@@ -29,7 +29,7 @@ type Stretch struct {
 type Report []Stretch
 
 type packedReport struct {
-	Peers     []peerid.Peer   `cbor:"1,keyasint,omitzero"`
+	Peers     []listedPeer    `cbor:"1,keyasint,omitzero"`
 	Sets      [][]uint16      `cbor:"2,keyasint,omitzero"`
 	Stretches []packedStretch `cbor:"3,keyasint,omitzero"`
 }
@@ -73,7 +73,7 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 				var members []uint16
 				for _, peer := range set {
 					if _, known := peers[peer]; !known {
-						peers[peer], packed.Peers = uint16(len(packed.Peers)), append(packed.Peers, peer)
+						peers[peer], packed.Peers = uint16(len(packed.Peers)), append(packed.Peers, listedPeer(peer))
 					}
 					members = append(members, peers[peer])
 				}
@@ -105,8 +105,12 @@ func (r *Report) UnmarshalCBOR(encoded []byte) error {
 	}
 	valid := len(packed.Stretches) <= MaxStretches
 	var sets []lease.Set
+	var peers []peerid.Peer
+	for _, p := range packed.Peers {
+		peers = append(peers, peerid.Peer(p))
+	}
 	for _, members := range packed.Sets {
-		sets = append(sets, pick(packed.Peers, members, lease.MaxPool, &valid))
+		sets = append(sets, pick(peers, members, lease.MaxPool, &valid))
 	}
 	*r = nil
 	for _, s := range packed.Stretches {

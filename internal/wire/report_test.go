@@ -2,6 +2,7 @@ package wire_test
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"reflect"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/lease"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -62,6 +64,29 @@ func TestAReportArrivesWholeUnlessItIsOutOfBounds(t *testing.T) {
 	} {
 		if cbor.Unmarshal(must(cbor.Marshal(sent)), new(wire.Report)) == nil {
 			t.Errorf("took a report with too many %s", name)
+		}
+	}
+}
+
+func TestAnAbridgedReportIsShorterAndExpandsOnlyIfAllAreKnown(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 3))
+	for range 50 {
+		var got wire.Report
+		sent := randomReport(rng, 6)
+		whole := must(cbor.Marshal(sent))
+		abridged := must(cbor.Marshal(sent.Abridged()))
+		if len(abridged) > len(whole)-250 || !slices.Equal(whole, must(cbor.Marshal(sent))) {
+			t.Fatalf("%d bytes are abridged to %d, or the original has changed", len(whole), len(abridged))
+		}
+		known := slices.Concat(sent.Sets()...)
+		moved := known[0]
+		moved.Addr = netip.AddrPortFrom(moved.Addr.Addr().Next(), moved.Addr.Port())
+		lacking := append(slices.DeleteFunc(slices.Clone(known), func(p peerid.Peer) bool { return p == known[0] }), moved)
+		if cbor.Unmarshal(abridged, &got) != nil || got.Expand([]lease.Set{lacking}) {
+			t.Fatal("it was expanded with a member at another address")
+		}
+		if !got.Expand([]lease.Set{known}) || !reflect.DeepEqual(got, sent) {
+			t.Fatal("it differs when expanded")
 		}
 	}
 }
