@@ -9,29 +9,44 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 )
 
-// One vote makes its subject sign a new record and greet twenty neighbours, and three make it call the roll. So a member
-// that has been running all along stops listening to those who have called it silent. If it is evicted, its pulls show that.
+// One vote makes its subject sign a new record and greet twenty neighbours. Three make it call the roll, and evict it
+// at its next stall. So a member remembers whose votes it has found false, and takes no trouble on their word alone.
 
 // accuserMemory is for how long.
 const accuserMemory = 10 * time.Minute
 
-// noteAccusers follows genuine votes against this peer.
-func (o *Overlay) noteAccusers(votes []Vote) {
+// noteFalse follows genuine votes against the member at pos, which has been running.
+func (o *Overlay) noteFalse(votes []Vote, pos ring.Position) {
 	now := o.clock.Elapsed()
 	maps.DeleteFunc(o.gossip.accusers, func(_ peerid.ID, at time.Duration) bool { return now-at > accuserMemory })
 	for _, v := range votes {
-		if o.steady() && o.mayVote(v.Voter, o.self.Pos) {
+		if o.mayVote(v.Voter, pos) && !o.wasSplit() { // the other side had cause
 			o.gossip.accusers[v.Voter] = now
 		}
 	}
 }
 
-// idle reports whether a pushed fact is an accusation that only false accusers and strangers make, and that we have no cause to share.
+// discredited reports whether a vote is by one whose earlier vote was false.
+func (o *Overlay) discredited(v Vote) bool {
+	at, found := o.gossip.accusers[v.Voter]
+	return found && o.clock.Elapsed()-at <= accuserMemory
+}
+
+// idle reports whether a pushed fact is an accusation that only the discredited and strangers make, and that we have no cause to share.
+// If it is against this peer and others have believed it, the next pull shows that.
 func (o *Overlay) idle(f Fact, pos ring.Position) bool {
 	subject := f.Record.Peer.ID
-	credible := func(v Vote) bool {
-		at, accused := o.gossip.accusers[v.Voter]
-		return v.Voter == subject || (!accused || o.clock.Elapsed()-at > accuserMemory) && o.mayVote(v.Voter, pos)
-	}
+	credible := func(v Vote) bool { return v.Voter == subject || !o.discredited(v) && o.mayVote(v.Voter, pos) }
 	return len(f.Votes) > 0 && o.steady() && !o.wasSplit() && !o.suspected(subject) && !slices.ContainsFunc(f.Votes[:min(len(f.Votes), maxVotes)], credible)
+}
+
+// withVote adds a vote to those held. If they are complete, it can take the place of a discredited one.
+func (o *Overlay) withVote(held []Vote, v Vote) []Vote {
+	if len(held) < maxVotes {
+		return append(held, v)
+	}
+	if i := slices.IndexFunc(held, o.discredited); i >= 0 && !o.discredited(v) {
+		held[i] = v
+	}
+	return held
 }

@@ -29,7 +29,7 @@ const (
 type gossip struct {
 	watchers map[peerid.Peer]time.Duration // until when
 	synced   map[peerid.ID]time.Duration   // when SyncWith last acted
-	accusers map[peerid.ID]time.Duration   // when each last voted against us while we were steady
+	accusers map[peerid.ID]time.Duration   // when a vote of each was last found false
 	news     []Fact                        // yet to be forwarded to the watchers
 	proofs   int                           // candidates being asked
 

@@ -85,15 +85,18 @@ func TestFalseAccusersAreAnsweredOnce(t *testing.T) {
 			t.Errorf("the victim has signed %d records: %v", len(records), err)
 		}
 
-		// This time they catch it in a stall, so the others believe them.
+		// Their votes do not evict it in a stall, nor stand in the way of honest ones.
 		victim.host.SetState(simnet.Frozen)
-		liars[0].tellAll(w.votes(victim, liars...))
-		time.Sleep(2 * probeTime)
-		if w.peers[5].Lists(victim.peer()) {
-			t.Fatal("it was not evicted, so the test shows nothing")
+		for range 3 {
+			liars[0].tellAll(w.votes(victim, liars...))
+			w.hold("the stalled victim stays", 2*time.Second, func() error {
+				if slices.ContainsFunc(w.peers[4:], func(p *peer) bool { return !p.Lists(victim.peer()) }) {
+					return errors.New("an honest member has evicted it")
+				}
+				return nil
+			})
 		}
-		victim.host.SetState(simnet.Awake)
-		w.await("the victim to be back", 2*roundTime, func() error { return agreeFully(w.peers) })
+		w.await("its eviction", silenceLimit+time.Second, func() error { return agreeFully(w.peers[1:]) })
 	})
 }
 

@@ -146,7 +146,9 @@ func (o *Overlay) takeOwn(f Fact) {
 		return
 	}
 	o.own.stale = true
-	o.noteAccusers(f.Votes)
+	if o.steady() {
+		o.noteFalse(f.Votes, o.self.Pos)
+	}
 	if !f.Evicted || len(f.Votes) == 0 {
 		return
 	}
