@@ -35,26 +35,27 @@ type packedReport struct {
 }
 
 type packedStretch struct {
-	Span        Span       `cbor:"1,keyasint,omitzero"`
-	Named       lease.Name `cbor:"2,keyasint,omitzero"`
-	Open        []uint16   `cbor:"3,keyasint,omitzero"`
-	Owed        []uint16   `cbor:"4,keyasint,omitzero"`
-	DoubtUntil  int64      `cbor:"5,keyasint,omitzero"`
-	Rooted      bool       `cbor:"6,keyasint,omitzero"`
-	Proven      bool       `cbor:"7,keyasint,omitzero"`
-	Active      bool       `cbor:"8,keyasint,omitzero"`
-	ProvenIn    uint32     `cbor:"9,keyasint,omitzero"`
-	Proposed    bool       `cbor:"10,keyasint,omitzero"`
-	BrokenUntil int64      `cbor:"11,keyasint,omitzero"`
-	SureAt      int64      `cbor:"12,keyasint,omitzero"`
+	// Skipped is how many positions lie between the last stretch and this one, which is nearly always none.
+	Skipped     ring.Position   `cbor:"1,keyasint,omitzero"`
+	Width       ring.Position   `cbor:"2,keyasint,omitzero"`
+	Named       lease.Name      `cbor:"3,keyasint,omitzero"`
+	Flags       uint8           `cbor:"4,keyasint,omitzero"`
+	Open        []uint16        `cbor:"5,keyasint,omitzero"`
+	Owed        []uint16        `cbor:"6,keyasint,omitzero"`
+	Forced      []uint16        `cbor:"7,keyasint,omitzero"`
+	Left        []time.Duration `cbor:"8,keyasint,omitzero"`
+	ProvenIn    uint32          `cbor:"9,keyasint,omitzero"`
+	DoubtUntil  int64           `cbor:"10,keyasint,omitzero"`
+	BrokenUntil int64           `cbor:"11,keyasint,omitzero"`
+	SureAt      int64           `cbor:"12,keyasint,omitzero"`
 	// The waits are in minutes.
-	DoubtWaited  uint16          `cbor:"13,keyasint,omitzero"`
-	BrokenWaited uint16          `cbor:"14,keyasint,omitzero"`
-	Forced       []uint16        `cbor:"15,keyasint,omitzero"`
-	Informed     bool            `cbor:"16,keyasint,omitzero"`
-	Left         []time.Duration `cbor:"17,keyasint,omitzero"`
-	Leased       bool            `cbor:"18,keyasint,omitzero"`
-	Bare         bool            `cbor:"19,keyasint,omitzero"`
+	DoubtWaited  uint16 `cbor:"13,keyasint,omitzero"`
+	BrokenWaited uint16 `cbor:"14,keyasint,omitzero"`
+}
+
+// flags are in the order of their bits.
+func (s *Stretch) flags() [7]*bool {
+	return [...]*bool{&s.History.Rooted, &s.History.Proven, &s.History.Active, &s.Leased, &s.Bare, &s.History.Informed, &s.Proposed}
 }
 
 // MarshalCBOR encodes the report, and an empty one as null.
@@ -84,15 +85,23 @@ func (r Report) MarshalCBOR() ([]byte, error) {
 		}
 		return indexes
 	}
-	for _, s := range r {
-		h, waited := s.History, s.History.Waited.Coarse()
+	var next ring.Position
+	for i := range r {
+		s := &r[i]
+		h, waited := &s.History, s.History.Waited.Coarse()
+		var flags uint8
+		for bit, set := range s.flags() {
+			if *set {
+				flags |= 1 << bit
+			}
+		}
 		packed.Stretches = append(packed.Stretches, packedStretch{
-			Span: s.Span, Named: s.Named, Open: pack(h.Open), Owed: pack(h.Owed),
-			DoubtUntil: h.DoubtUntil, Rooted: h.Rooted, Proven: h.Proven, Active: h.Active, ProvenIn: h.ProvenIn, Proposed: s.Proposed,
-			BrokenUntil: h.BrokenUntil, SureAt: h.SureAt,
-			Forced: pack(h.Forced), Informed: h.Informed, Left: h.Left, Leased: s.Leased, Bare: s.Bare,
+			Skipped: s.Span.Lo - next, Width: s.Span.Hi - s.Span.Lo, Named: s.Named, Flags: flags,
+			Open: pack(h.Open), Owed: pack(h.Owed), Forced: pack(h.Forced), Left: h.Left,
+			ProvenIn: h.ProvenIn, DoubtUntil: h.DoubtUntil, BrokenUntil: h.BrokenUntil, SureAt: h.SureAt,
 			DoubtWaited: uint16(waited.Doubt / time.Minute), BrokenWaited: uint16(waited.Broken / time.Minute),
 		})
+		next = s.Span.Hi + 1
 	}
 	return codec.Marshal(&packed)
 }
@@ -113,19 +122,21 @@ func (r *Report) UnmarshalCBOR(encoded []byte) error {
 		sets = append(sets, pick(peers, members, lease.MaxPool, &valid))
 	}
 	*r = nil
+	var next ring.Position
 	for _, s := range packed.Stretches {
 		h := lease.History{
-			Forced: pick(sets, s.Forced, lease.MaxSets, &valid), Informed: s.Informed, Left: s.Left,
+			Forced: pick(sets, s.Forced, lease.MaxSets, &valid), Left: s.Left,
 			Open: pick(sets, s.Open, lease.MaxSets, &valid), Owed: pick(sets, s.Owed, lease.MaxSets, &valid),
-			DoubtUntil: s.DoubtUntil, Rooted: s.Rooted, Proven: s.Proven, Active: s.Active, ProvenIn: s.ProvenIn,
-			BrokenUntil: s.BrokenUntil, SureAt: s.SureAt,
+			ProvenIn: s.ProvenIn, DoubtUntil: s.DoubtUntil, BrokenUntil: s.BrokenUntil, SureAt: s.SureAt,
 			Waited: lease.Waits{Doubt: time.Duration(s.DoubtWaited) * time.Minute, Broken: time.Duration(s.BrokenWaited) * time.Minute},
 		}
 		valid = valid && lease.Bounded(h.Open) && lease.Bounded(h.Owed) && lease.Bounded(h.Forced) &&
 			len(h.Left) <= len(h.Open)
-		*r = append(*r, Stretch{
-			Span: s.Span, Named: s.Named, Proposed: s.Proposed, Leased: s.Leased, Bare: s.Bare, History: h,
-		})
+		stretch := Stretch{Span: Span{Lo: next + s.Skipped, Hi: next + s.Skipped + s.Width}, Named: s.Named, History: h}
+		for bit, set := range stretch.flags() {
+			*set = s.Flags>>bit&1 == 1
+		}
+		*r, next = append(*r, stretch), stretch.Span.Hi+1
 	}
 	if !valid {
 		return errBadReport
