@@ -29,4 +29,11 @@ Prepared tables used to lack the sleepers altogether, so in a short run every re
 
 ## Figures
 
-FIGURES
+With `--peers 500 --for 40s --set warmup=50s`, one run each. Runs of one build differ by about 1 kbit/s, so each row gives the line that its change acts on.
+
+| Change | Before | After |
+|---|---|---|
+| Naps from sums | 0.57 pulls and 0.36 pings for naps a second | 0.31 and 0.22 |
+| [False accusers](false-accusers.md) | 0.30 greetings a second, and 98 bytes of roll calls | 0.20 and 62 |
+| A silent peer's backoff carries over to the next call | 3.3 packets a ping, and 2.40 a poll | 2.7 and 2.27 |
+| Reports abridge their peers | 348 bytes of changed reports a second | 215 |

@@ -7,8 +7,8 @@ import (
 	"github.com/murmur-search/murmur/internal/standing"
 )
 
-// Every nap is an eviction, and a full table holds 1,789 members. So beyond distantRanks an eviction travels without its
-// votes: in a digest's sums, or else as the member's tag. A tag is only a hint: the member must miss a ping of our own as well.
+// Every nap is an eviction, and a full table holds 1,789 members. So beyond distantRanks an eviction travels without
+// its votes: in a digest's sums, or else as the member's tag. A tag is only a hint, which a ping must bear out.
 
 const (
 	// distantRanks is well past every member that a replica set, a vote or a roll call has to do with.

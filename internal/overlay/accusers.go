@@ -32,12 +32,13 @@ func (o *Overlay) discredited(v Vote) bool {
 	return found && o.clock.Elapsed()-at <= accuserMemory
 }
 
-// idle reports whether a pushed fact is an accusation that only the discredited and strangers make, and that we have no cause to share.
-// If it is against this peer and others have believed it, the next pull shows that.
+// idle reports whether a pushed fact is an accusation that only the discredited and strangers make, and that
+// we have no cause to share. If others have believed one against this peer, its next pull shows that.
 func (o *Overlay) idle(f Fact, pos ring.Position) bool {
 	subject := f.Record.Peer.ID
 	credible := func(v Vote) bool { return v.Voter == subject || !o.discredited(v) && o.mayVote(v.Voter, pos) }
-	return len(f.Votes) > 0 && o.steady() && !o.wasSplit() && !o.suspected(subject) && !slices.ContainsFunc(f.Votes[:min(len(f.Votes), maxVotes)], credible)
+	return len(f.Votes) > 0 && o.steady() && !o.wasSplit() && !o.suspected(subject) &&
+		!slices.ContainsFunc(f.Votes[:min(len(f.Votes), maxVotes)], credible)
 }
 
 // withVote adds a vote to those held. If they are complete, it can take the place of a discredited one.

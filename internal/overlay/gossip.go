@@ -38,8 +38,8 @@ type gossip struct {
 
 func newGossip() gossip {
 	return gossip{
-		watchers: map[peerid.Peer]time.Duration{}, synced: map[peerid.ID]time.Duration{}, accusers: map[peerid.ID]time.Duration{},
-		merges: lanes{}, tellings: lanes{},
+		watchers: map[peerid.Peer]time.Duration{}, synced: map[peerid.ID]time.Duration{},
+		accusers: map[peerid.ID]time.Duration{}, merges: lanes{}, tellings: lanes{},
 	}
 }
 

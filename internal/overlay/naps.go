@@ -10,7 +10,7 @@ import (
 // A full table sees three naps begin or end each second. In a distant band those need no message of their own:
 // a part's sum differs by the hash of the member that has gone or come back, and this table has its record.
 
-// newsTime is how long a change is news: partners further from its member may lack it, and others have yet to dispute it.
+// newsTime is how long a change is news: partners further from its member may lack it, or others dispute it.
 const newsTime = 5 * roundTime / 2
 
 // change is a member that a partner lacks or, if it is back, one that the partner holds and we have taken out.

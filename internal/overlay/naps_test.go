@@ -41,7 +41,8 @@ func (p *peer) hearLie(hide func(band []*entry) []*entry) (hidden []*entry) {
 	b := bands[len(bands)-1]
 	members := slices.Collect(p.table.within(b.span.Arc))
 	b.partner, hidden = members[0].Peer, hide(members[1:])
-	lacking := table{live: slices.DeleteFunc(slices.Clone(p.table.live), func(e *entry) bool { return slices.Contains(hidden, e) })}
+	isHidden := func(e *entry) bool { return slices.Contains(hidden, e) }
+	lacking := table{live: slices.DeleteFunc(slices.Clone(p.table.live), isHidden)}
 	theirs, _ := lacking.sums(b.span)
 	p.mu.Unlock()
 	p.pull(b, 1<<b.span.Parts-1, theirs)

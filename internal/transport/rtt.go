@@ -14,7 +14,7 @@ const (
 	// minResendSlack leaves a quick handler time to finish on a very short path.
 	minResendSlack = 30 * time.Millisecond
 	maxResendDelay = 4 * time.Second
-	// silentBackoff is how much of its backing off a call leaves to the next. Upkeep calls a silent neighbour again and again.
+	// silentBackoff is the backoff that a call leaves to the next. Upkeep calls a silent neighbour again and again.
 	silentBackoff = 4
 	// minLateMargin covers the sending of a page where all paths are equally long.
 	minLateMargin = 20 * time.Millisecond

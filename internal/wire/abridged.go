@@ -10,7 +10,8 @@ import (
 
 // Half of a report's bytes are the members of old sets, whom its reader has nearly always listed itself.
 
-// initials are a hash of a peer's ID and address, since its place may follow from either. Nobody can make another with the same.
+// initials are a hash of a peer's ID and address, since its place may follow from either.
+// They are long enough that nobody can make another peer with the same.
 type initials [8]byte
 
 func initialsOf(p peerid.Peer) initials {

@@ -55,7 +55,8 @@ type packedStretch struct {
 
 // flags are in the order of their bits.
 func (s *Stretch) flags() [7]*bool {
-	return [...]*bool{&s.History.Rooted, &s.History.Proven, &s.History.Active, &s.Leased, &s.Bare, &s.History.Informed, &s.Proposed}
+	h := &s.History
+	return [...]*bool{&h.Rooted, &h.Proven, &h.Active, &s.Leased, &s.Bare, &h.Informed, &s.Proposed}
 }
 
 // MarshalCBOR encodes the report, and an empty one as null.
