@@ -86,9 +86,10 @@ func (o *Overlay) absorb(from peerid.Peer, facts []Fact, how delivery) {
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	// Records go first, because they may be those of the voters.
+	// Records go first, because they may be those of the voters. A neighbour's newer one is
+	// taken even from its eviction, so that it is probed before the votes are believed.
 	for _, f := range news {
-		if !f.Evicted && f.Record.Peer.ID != o.id {
+		if p := f.Record.Peer; p.ID != o.id && (!f.Evicted || o.lists(p) && o.isNear(o.Place(p))) {
 			o.takeRecord(f.Record, how)
 		}
 	}
