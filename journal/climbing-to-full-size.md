@@ -79,3 +79,9 @@ The earlier runs' traces were not kept, and no smaller network has shown either 
 - Five writes stayed pending, four of them at one author's shard. One range of 50,000 was stuck from the start to the end, with one hostile member among ten, and stayed so after its sleepers had woken.
 - Posts took 0.87 / 16.8 s. The earlier labels had misled: "no known replica" only meant no acknowledgement. Of the slow posts with one obstacle, 8,200 waited for a lane's or a home's upload, 4,700 for silent replicas and 1,400 for their gates. Contacts held up about 200.
 - During the event, 6,500 members within 10,000 places of the tag's home sent 400 to 550 kbit/s on average, much of it as relays.
+
+## 100,000 peers with folded lanes
+
+Since the last run, lanes fold back into a cool home, copies have an upload share of their own, fellows deliver late writes, false votes evict nobody unasked, and a page speaks for a post only by listing it.
+
+**Questions.** On a new seed, does the audit pass? Do the commonest words fold within the 45 s before it? Is any range still stuck, and what holds posts up now?
