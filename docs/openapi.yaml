@@ -380,6 +380,19 @@ paths:
         "202": {description: The word is on disk, content: {application/json: {schema: {$ref: "#/components/schemas/Retirement"}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/export:
+    get:
+      operationId: export
+      summary: Get all of an identity's saved posts, newest first
+      description: If the network fails it halfway, the connection is broken, so that the reply cannot pass for whole.
+      parameters:
+        - {name: as, in: query, description: "A local identity, or any key", schema: {type: string}}
+      responses:
+        "200":
+          description: 'One Post a line, with `"format": "murmur"`'
+          content: {application/jsonl: {}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/invitations:
     post:
       operationId: invite

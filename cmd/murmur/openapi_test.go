@@ -102,6 +102,8 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	id = call(201, "POST", "/v1/posts", `{"text": "imported", "payload": "AQI=", "import": "old", "as": "c"}`).ID
 	call(200, "GET", "/v1/posts/"+id+"/content", "")
 	call(200, "GET", "/v1/imports", "")
+	call(200, "GET", "/v1/export?as=c", "")
+	call(404, "GET", "/v1/export?as=nobody", "")
 	call(400, "POST", "/v1/purges", `{"as": "c"}`)
 	call(200, "POST", "/v1/purges", `{"import": "old", "as": "c"}`)
 	call(200, "DELETE", "/v1/profile?as=c", "")

@@ -1,5 +1,5 @@
-// Package archive reads a member's old posts from JSON lines, CSV, and what Mastodon,
-// Twitter, Misskey, Bluesky, Nostr, Threads and Instagram export. It streams: one record is in memory at a time.
+// Package archive reads a member's old posts from JSON lines, CSV, and what Murmur, Mastodon, Twitter, Misskey,
+// Bluesky, Nostr and Meta export. It streams: one record is in memory at a time, except from a CAR file.
 //
 // Reading is repeatable. The same file and options always give the same texts and
 // times, which is what lets an import run twice without making duplicates.
@@ -34,6 +34,8 @@ type Options struct {
 	// NoCircle and NoLocalOnly are the member's word that they never posted to a Twitter
 	// Circle, or to their glitch-soc server alone. The archives do not always say.
 	NoCircle, NoLocalOnly bool
+	// FacebookPublic is their word that everyone could read each post in an export of Facebook.
+	FacebookPublic bool
 	// Ignore names fields that are not about who could read a post, however they look.
 	Ignore []string
 	// Authors, if any are given, are what the file calls the member. All other records are left out.
@@ -66,6 +68,8 @@ type Record struct {
 
 	Text string
 	Time time.Time
+	// Native is set for a post that Murmur has exported.
+	Native *Native
 	// Dating says how much Time tells. Written in Zone, it tells the same to another read.
 	Dating Dating
 	Zone   *time.Location
@@ -100,7 +104,13 @@ type Field struct{ Name, Value string }
 // Place names the record's file and line.
 func (r Record) Place() string { return place(r.File, r.Line) }
 
-func place(file string, line int) string { return fmt.Sprintf("%s, line %d", file, line) }
+// place leaves out line 0, which is for a file that has none.
+func place(file string, line int) string {
+	if line == 0 {
+		return file
+	}
+	return fmt.Sprintf("%s, line %d", file, line)
+}
 
 // Read calls yield for each record at path, which is a file, a gzipped file, or an
 // archive as a zip, a tar or a folder. It stops at yield's first error, or where a
@@ -118,13 +128,14 @@ type reader struct {
 	Options
 	yield func(Record) error
 	// archive holds the file being read, and so the files that say more about it.
-	archive    container
-	account    *twitterAccount // nil until the first tweet
-	tweetFiles []string        // those that have been read
-	actor      *mastodonActor  // nil until the first activity
-	glitch     bool            // the outbox is from glitch-soc
-	meanings   map[string]meaning
-	zones      map[string]*time.Location
+	archive     container
+	account     *twitterAccount // nil until the first tweet
+	tweetFiles  []string        // those that have been read
+	actor       *mastodonActor  // nil until the first activity
+	glitch      bool            // the outbox is from glitch-soc
+	metaPrivate bool            // the export shows that its account at Threads or Instagram is private
+	meanings    map[string]meaning
+	zones       map[string]*time.Location
 }
 
 // A draft is a record as its format gives it, before the checks that all formats share.
@@ -134,6 +145,7 @@ type draft struct {
 	origin, sourceID        string
 	author                  string
 	former                  reading
+	native                  *Native
 	unknown                 []Field
 	withdraws               []string
 	vanishes                bool
@@ -200,6 +212,9 @@ func (r *reader) emit(file string, line int, d draft) error {
 func tidy(s string) string { return norm.NFC.String(strings.TrimSpace(s)) }
 
 func (r *reader) check(d draft) Record {
+	if d.native != nil {
+		return r.checkNative(d)
+	}
 	if !utf8.ValidString(d.text) {
 		return Record{LeftOut: Unreadable, Problem: errNotUTF8}
 	}

@@ -21,7 +21,7 @@ import (
 // It can be walked again, also from inside a walk.
 type container func(wanted *regexp.Regexp, visit func(name string, content io.Reader) error) error
 
-var postFiles = regexp.MustCompile(`^(outbox\.json|threads_and_replies\.json|tweets?(-part\d+)?\.js)$`)
+var postFiles = regexp.MustCompile(`^(outbox\.json|tweets?(-part\d+)?\.js)$`)
 
 // archiveDepth reaches "twitter-2024/data/tweets.js", and no further into a member's files.
 const archiveDepth = 3
@@ -40,6 +40,8 @@ func (r *reader) readPath(name string) error {
 		const tarMagicAt = 257
 		head, _ := content.Peek(512) // a failed read shows again when the content is read
 		switch {
+		case isCAR(head):
+			return r.readCAR(name, content)
 		case bytes.HasPrefix(head, []byte("PK\x03\x04")):
 			return r.readZip(name)
 		case len(head) > tarMagicAt && bytes.HasPrefix(head[tarMagicAt:], []byte("ustar")) && bytes.Contains(head, []byte{0}):
@@ -91,8 +93,24 @@ func (r *reader) readZip(name string) error {
 
 func (r *reader) readArchive(name string, archive container) error {
 	r.archive = archive
+	found, err := r.readMembers(name, postFiles)
+	if err == nil && !found {
+		found, err = r.readMeta(name)
+	}
+	if err == nil && !found {
+		err = fmt.Errorf("%s holds neither Mastodon's outbox.json nor Twitter's tweets.js nor posts of Meta's in JSON, "+
+			"which you must choose in place of HTML: name the file with the posts itself", name)
+	}
+	if err != nil {
+		return err
+	}
+	return r.warnOfUnread()
+}
+
+// readMembers reads some files of the archive, which must be in one folder.
+func (r *reader) readMembers(name string, wanted *regexp.Regexp) (found bool, err error) {
 	first := ""
-	err := archive(postFiles, func(member string, content io.Reader) error {
+	err = r.archive(wanted, func(member string, content io.Reader) error {
 		if first == "" {
 			first = member
 		}
@@ -101,14 +119,7 @@ func (r *reader) readArchive(name string, archive container) error {
 		}
 		return r.readFile(member, content)
 	})
-	if err != nil {
-		return err
-	}
-	if first == "" {
-		return fmt.Errorf("%s holds neither Mastodon's outbox.json nor Twitter's tweets.js "+
-			"nor the threads_and_replies.json of Threads: name the file with the posts itself", name)
-	}
-	return r.warnOfUnread()
+	return first != "", err
 }
 
 func folder(files fs.FS, depth int) container {

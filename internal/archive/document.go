@@ -13,7 +13,7 @@ import (
 // beside an account's favourites and bookmarks, which are other people's.
 const outboxKey = "orderedItems"
 
-var listKeys = []string{outboxKey, threadsKey, "records", "statuses"}
+var listKeys = []string{outboxKey, threadsKey, reelsKey, facebookKey, "records", "statuses"}
 
 // A layout is how a file that starts with an object goes on.
 type layout int
@@ -110,7 +110,7 @@ var errUnknownList = errors.New("this is JSON, but of no known export: save the 
 
 // fromListed takes only records that say for themselves who could read them, since the rest of their document is not read.
 func (r *reader) fromListed(cells []cell) draft {
-	if f := formatOf(unwrapBluesky(cells)); f == plainFormat && !isMeta(cells) || f == tweetTable {
+	if f := formatOf(unwrapBluesky(cells)); f == plainFormat && !isMeta(cells) && !isFacebook(cells) || f == tweetTable {
 		return draft{leftOut: Unreadable, problem: errUnknownList}
 	}
 	return r.fromFields(cells)

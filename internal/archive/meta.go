@@ -2,32 +2,119 @@ package archive
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
+	"path"
 	"regexp"
+	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/murmur-search/murmur/internal/text"
 )
 
-// threadsKey names the list of posts in an export of Threads.
-const threadsKey = "text_post_app_text_posts"
+// These name the list of posts in a file that is not just that list.
+const threadsKey, reelsKey, facebookKey = "text_post_app_text_posts", "ig_reels_media", "status_updates_v2"
+
+// metaServices may share one export. Each has its own audience, so only the first that is there is read.
+var metaServices = []struct {
+	name  string
+	files *regexp.Regexp
+	// profileKey names its account in a personal_information.json.
+	profileKey string
+}{
+	{"Threads", regexp.MustCompile(`^threads_and_replies\.json$`), "text_post_app_text_post_app_profile"},
+	{"Instagram", regexp.MustCompile(`^(posts_\d+|reels)\.json$`), "profile_user"},
+	{"Facebook", regexp.MustCompile(`^your_posts(__check_ins__photos_and_videos)?_\d+\.json$`), ""},
+}
+
+var profileFiles = regexp.MustCompile(`^personal_information\.json$`)
+
+func (r *reader) readMeta(name string) (found bool, err error) {
+	for _, service := range metaServices {
+		if found {
+			err = r.archive(service.files, func(member string, _ io.Reader) error {
+				if r.Warn != nil {
+					r.Warn(fmt.Sprintf("the posts of %s are not read. To import them too, unpack the export and name %s.",
+						service.name, text.Printable(path.Dir(member))))
+				}
+				return nil
+			})
+		} else if r.metaPrivate, err = r.isPrivateAt(service.profileKey); err == nil {
+			found, err = r.readMembers(name, service.files)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return found, err
+}
+
+// isPrivateAt is false also where the export lacks the profile, or is in another language than English.
+func (r *reader) isPrivateAt(profileKey string) (private bool, err error) {
+	err = r.archive(profileFiles, func(name string, content io.Reader) error {
+		var profiles json.RawMessage
+		if err := json.NewDecoder(newTextFile(name, content)).Decode(&profiles); err != nil {
+			return damaged(name, err)
+		}
+		for _, setting := range cellNamed(cellsOf(profiles), profileKey).at("", "string_map_data").members() {
+			private = private || plainName(setting.name) == "privateaccount" && isYes(setting.at("value").value)
+		}
+		return nil
+	})
+	return private, err
+}
 
 const maybePrivateProfile = "an export of Threads or Instagram does not show whether the account was private"
 
 var errFacebook = errors.New("an export of Facebook does not say who could read each post: " +
-	`copy the public ones into a table with the columns "text" and "time"`)
+	"if everyone could read all of them, add --facebook-public; to choose, also add --dry-run --json and edit those lines")
 
 // isMeta reports whether a record is a post of Threads or Instagram, which has a list of media even if it is all text.
 func isMeta(cells []cell) bool {
 	return cellNamed(cells, "media").at("", "creation_timestamp").value != ""
 }
 
+var facebookFields = []string{"timestamp", "data", "attachments", "title", "tags"}
+
 func isFacebook(cells []cell) bool {
-	return cellNamed(cells, "timestamp").value != "" && cellNamed(cells, "data").at("", "post").value != ""
+	hasItsParts := cellNamed(cells, "data").nested || cellNamed(cells, "attachments").at("", "data").nested
+	hasOthers := len(without(cells, facebookFields...)) > 0
+	return cellNamed(cells, "timestamp").value != "" && (facebookText(cells) != "" || hasItsParts && !hasOthers)
+}
+
+// facebookText is what the member wrote. The "title" is Facebook's own sentence.
+func facebookText(cells []cell) string {
+	for _, item := range cellNamed(cells, "data").members() {
+		if post := item.at("post").value; post != "" {
+			return post
+		}
+	}
+	return ""
+}
+
+// fromFacebook adds the address of a shared link, which the text lacks.
+func (r *reader) fromFacebook(cells []cell) draft {
+	if !r.FacebookPublic {
+		return draft{fatal: errFacebook}
+	}
+	d := draft{text: bytewise(facebookText(cells)), time: cellNamed(cells, "timestamp").value}
+	address := cellNamed(cells, "attachments").at("", "data", "", "external_context", "url").value
+	if d.text != "" && !strings.Contains(d.text, address) {
+		d.text += "\n" + address
+	}
+	return r.screen(d, without(cells, facebookFields...))
 }
 
 // fromMeta takes the text and time of a post from its first medium, unless it has its own.
 func (r *reader) fromMeta(cells []cell) draft {
+	if r.metaPrivate {
+		return draft{leftOut: NotPublic}
+	}
 	own := func(name string) string {
 		return cmp.Or(cellNamed(cells, name).value, cellNamed(cells, "media").at("", name).value)
 	}
@@ -37,7 +124,8 @@ func (r *reader) fromMeta(cells []cell) draft {
 
 // bytewise reads a text that has a character for each byte of UTF-8, as Meta writes it. Any other stays as it is.
 func bytewise(text string) string {
-	if mended, err := charmap.ISO8859_1.NewEncoder().String(text); err == nil && utf8.ValidString(mended) {
+	mended, err := charmap.ISO8859_1.NewEncoder().String(norm.NFC.String(text))
+	if err == nil && utf8.ValidString(mended) {
 		return mended
 	}
 	return text

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -47,5 +48,50 @@ func TestAnExportOfFacebookIsRefusedWithTheReason(t *testing.T) {
 	got := summarise(writeFile(t, "your_posts.json", `[{"timestamp": 1700000007, "data": [{"post": "hi"}]}]`), Options{})
 	if len(got) != 1 || !strings.HasSuffix(got[0], errFacebook.Error()) {
 		t.Errorf("it gives %q", got)
+	}
+}
+
+func TestWholeExportsOfMetaAreRead(t *testing.T) {
+	post := func(title string) string {
+		return `{"media": [{"uri": "media/1.jpg", "creation_timestamp": 1700000007, "title": "` + title + `"}]}`
+	}
+	const at = "2023-11-14T22:13:27Z "
+	const profile = "personal_information/personal_information/personal_information.json"
+	files := map[string]string{
+		"your_instagram_activity/media/posts_1.json":        "[" + post("one") + "]",
+		"your_instagram_activity/media/posts_2.json":        "[" + post("two") + "]",
+		"your_instagram_activity/media/reels.json":          `{"ig_reels_media": [` + post("reel") + "]}",
+		"your_instagram_activity/media/archived_posts.json": `{"ig_archived_post_media": [` + post("hidden") + "]}",
+
+		profile: `{"profile_user": [{"string_map_data": {"Private Account": {"value": "False"}}}]}`,
+	}
+	checkPacked(t, files, "", at+"one", at+"two", at+"reel")
+	files[profile] = strings.Replace(files[profile], "False", "True", 1)
+	checkPacked(t, files, "", "not public", "not public", "not public")
+
+	files["your_instagram_activity/threads/threads_and_replies.json"] =
+		`{"text_post_app_text_posts": [` + post("thread") + "]}"
+	var warning string
+	got := summarise(pack(t, files)[1], Options{Warn: func(w string) { warning = w }})
+	if !slices.Equal(got, []string{at + "thread"}) || !strings.Contains(warning, "name your_instagram_activity/media") {
+		t.Errorf("with Threads it gives %q, and warns %q", got, warning)
+	}
+}
+
+func TestFacebooksPostsAreReadOnTheMembersWord(t *testing.T) {
+	const link = `"attachments": [{"data": [{"external_context": {"url": "https://b.example/"}}]}]`
+	posts := `[{"timestamp": 1700000007, ` + link + `, "title": "Ana shared a link."},
+		{"timestamp": 1700000007, "data": [{"update_timestamp": 1}, {"post": ` + asMetaWrites("Café") + `}], ` + link + `},
+		{"timestamp": 1700000008, "data": [], "title": "Ana updated her status."},
+		{"timestamp": 1700000009, "data": [{"post": "marked"}], "privacy": "Friends"}]`
+	want := []string{"without text", "2023-11-14T22:13:27Z Café\nhttps://b.example/", "without text", "not public"}
+	const name = "your_facebook_activity/posts/your_posts__check_ins__photos_and_videos_1.json"
+	for _, path := range pack(t, map[string]string{name: posts}) {
+		if got := summarise(path, Options{FacebookPublic: true}); !slices.Equal(got, want) {
+			t.Errorf("%q", got)
+		}
+		if got := summarise(path, Options{}); len(got) != 1 || !strings.Contains(got[0], "--facebook-public") {
+			t.Errorf("without it: %q", got)
+		}
 	}
 }

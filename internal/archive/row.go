@@ -13,6 +13,8 @@ func (r *reader) fromFields(cells []cell) (d draft) {
 	cells = unflatten(cells)
 	has := func(name string) bool { return !cellNamed(cells, name).isBlank() }
 	switch {
+	case isNative(cells):
+		d = r.fromNative(cells)
 	case cellNamed(cells, "tweet").nested:
 		return r.fromArchivedTweet(cells)
 	case has("type") && (has("object") || has("to")):
@@ -22,7 +24,7 @@ func (r *reader) fromFields(cells []cell) (d draft) {
 	case isMeta(cells):
 		d = r.fromMeta(cells)
 	case isFacebook(cells):
-		return draft{fatal: errFacebook}
+		d = r.fromFacebook(cells)
 	default:
 		cells = unwrapBluesky(cells)
 		d = r.fromRow(cells, formatOf(cells))

@@ -3,6 +3,7 @@ package archive
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"hash/maphash"
 	"strings"
 	"time"
@@ -15,6 +16,14 @@ type Fingerprint [16]byte
 func FingerprintOf(text string, at time.Time) Fingerprint {
 	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, uint64(at.UnixMicro())), text...))
 	return Fingerprint(sum[:])
+}
+
+// Fingerprint tells a record from the others of its file. Murmur's own can differ in more than text and time.
+func (r Record) Fingerprint() Fingerprint {
+	if r.Native == nil {
+		return FingerprintOf(r.Text, r.Time)
+	}
+	return FingerprintOf(fmt.Sprintf("%q %q %x", r.Text, r.Native.Labels, r.Native.Payload), r.Time)
 }
 
 // A Selection settles what no record can tell alone: that a post is in the file twice, or that
@@ -66,7 +75,7 @@ func (s *Selection) Add(r Record) {
 		}
 	}
 	if r.LeftOut == "" {
-		c.post = FingerprintOf(r.Text, r.Time)
+		c.post = r.Fingerprint()
 		if r.Author != "" {
 			s.byAuthor[strings.Clone(r.Author)] = append(s.byAuthor[r.Author], dated{len(s.candidates), r.Time.UnixMicro()})
 		}

@@ -107,7 +107,7 @@ func rootCommand() *cobra.Command {
 		searchCommand(), peopleCommand(), postCommand(), receiptCommand(), showCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
 		confirmCommand(),
 		profileCommand(), identityCommand(), leaveCommand(), importCommand(), importsCommand(),
-		muteCommand(), unmuteCommand(), muteListCommand(), pageCommand())
+		exportCommand(), muteCommand(), unmuteCommand(), muteListCommand(), pageCommand())
 	return root
 }
 

@@ -22,6 +22,7 @@ type importFlags struct {
 	noCircle, noLocalOnly bool
 	wasPublic, newest     bool
 	despiteDeletes        bool
+	facebookPublic        bool
 	ignore, authors       []string
 }
 
@@ -30,8 +31,8 @@ func importCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Publish your old posts, with their dates",
 		Long: `Publish the public posts in a Mastodon or Twitter archive (zip, tar.gz or folder), in an
-export of Threads, Instagram, Misskey, Bluesky or Nostr, or in a JSON lines or CSV file
-with the fields "text" and "time".
+export of Murmur, Bluesky (repo.car), Threads, Instagram, Facebook, Misskey or Nostr, or in
+a JSON lines or CSV file with the fields "text" and "time".
 
 The whole file is checked before anything is published. Stop at any time: running the
 same command again goes on from there, and never makes a post twice.`,
@@ -50,6 +51,7 @@ same command again goes on from there, and never makes a post twice.`,
 	flags.BoolVar(&f.dayFirst, "day-first", false, "read 01/02/2024 as 1 February")
 	flags.BoolVar(&f.monthFirst, "month-first", false, "read 01/02/2024 as January 2")
 	flags.BoolVar(&f.wasPublic, "was-public", false, "your account did not hide its posts, which an export may not show")
+	flags.BoolVar(&f.facebookPublic, "facebook-public", false, "everyone could read each post in this export of Facebook")
 	flags.BoolVar(&f.circle, "circle", false, "you used Twitter Circle: leave out all tweets from May 2022 to November 2023")
 	flags.BoolVar(&f.noCircle, "no-circle", false, "you never used Twitter Circle: tweets from its time were public")
 	flags.BoolVar(&f.noLocalOnly, "no-local-only", false, "you made no local-only posts on your glitch-soc server")
@@ -98,6 +100,7 @@ same command again goes on from there, and never makes a post twice.`,
 
 func (f importFlags) options() (options archive.Options, err error) {
 	options = archive.Options{Circle: f.circle, NoCircle: f.noCircle, NoLocalOnly: f.noLocalOnly, Ignore: f.ignore, Authors: f.authors}
+	options.FacebookPublic = f.facebookPublic
 	if options.Zone, err = time.LoadLocation(f.zone); err != nil {
 		return options, api.Errorf(api.ErrInvalid, "--zone takes a name such as Europe/Berlin, or Local: %w", err)
 	}
@@ -122,6 +125,18 @@ type previewLine struct {
 	Time   time.Time `json:"time"`
 	ID     string    `json:"id,omitempty"`
 	Edited time.Time `json:"edited_at,omitzero"`
+
+	Format  string   `json:"format,omitempty"`
+	Labels  []string `json:"labels,omitempty"`
+	Payload []byte   `json:"payload,omitempty"`
+}
+
+func previewOf(post archive.Record) previewLine {
+	line := previewLine{Text: post.Text, Time: post.Time.In(post.Zone), ID: post.SourceID, Edited: post.Edited}
+	if post.Native != nil {
+		line.Format, line.Labels, line.Payload = api.ExportFormat, post.Native.Labels, post.Native.Payload
+	}
+	return line
 }
 
 // previewImport prints the posts. Their JSON form is a file that can be edited and imported.
@@ -129,7 +144,7 @@ func previewImport(ctx context.Context, found *survey, stdout io.Writer, asJSON 
 	out := bufio.NewWriter(stdout)
 	err := found.eachPost(ctx, func(post archive.Record) error {
 		if asJSON {
-			return printJSON(out, previewLine{post.Text, post.Time.In(post.Zone), post.SourceID, post.Edited})
+			return printJSON(out, previewOf(post))
 		}
 		_, err := fmt.Fprintln(out, post.Time.Format(time.RFC3339))
 		printIndented(out, post.Text)

@@ -52,6 +52,9 @@ func (s *survey) rowsNear(ctx context.Context, seconds map[int64]bool) (rowsBySe
 }
 
 func versionsOf(post archive.Record) (versions []api.OtherPost) {
+	if native := post.Native; native != nil {
+		return []api.OtherPost{{Text: post.Text, Time: post.Time, Labels: native.Labels, Payload: native.Payload}}
+	}
 	if post.SourceID != "" {
 		mark := source.MarkOf(post.SourceID, post.Edited)
 		versions = append(versions, api.OtherPost{Text: post.Text, Time: post.Time, Payload: mark.Payload()})

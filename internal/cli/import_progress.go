@@ -103,6 +103,7 @@ func (s importState) remark(notes io.Writer, heldBack []string) {
 	if len(heldBack) > 0 {
 		fmt.Fprintln(notes, "If some are not what you deleted, import a file of those alone, with --despite-deletes.")
 	}
+	s.listLeftOut(notes, alreadyThere, "The network has these very posts.")
 	s.listLeftOut(notes, otherVersion, "The network has a later edit, or the same one as another export gave it.")
 	s.listLeftOut(notes, maybeThere, "You have another post of that second, which names no source. If this file has the newest edits, add --newest to replace those.")
 }

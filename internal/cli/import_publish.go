@@ -14,6 +14,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/archive"
+	"github.com/murmur-search/murmur/internal/httpapi"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 	importWorkers = 32
 	// importRetry is the pause before a post that is not yet saved is offered again.
 	importRetry = time.Second
-	// importPatience is how long the peer may be unavailable, which covers a restart.
+	// importPatience is how long the peer itself may be gone, which covers a restart. An outage is waited out.
 	importPatience = time.Minute
 )
 
@@ -111,7 +112,7 @@ func (im *importer) run(ctx context.Context, found *survey) error {
 		return err
 	}
 	return im.publishEach(ctx, found, func(post archive.Record) bool {
-		row := archive.FingerprintOf(post.Text, post.Time)
+		row := post.Fingerprint()
 		if _, held := heldBack[row]; !held || len(im.otherRows.othersAt(post)) == 0 {
 			return false
 		}
@@ -146,15 +147,17 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 			p, err = im.planFor(ctx, found, post)
 			planned = err == nil
 		}
-		if planned && p.draft.Text != "" {
+		if planned && !p.draft.Time.IsZero() {
 			receipt, err = im.offer(ctx, turns, p, receipt.State == api.Pending)
 		}
 		pause, reason := importRetry, "waiting for replicas"
 		switch limited, _ := errors.AsType[*api.RateLimitError](err); {
 		case limited != nil:
 			pause, reason = pause+limited.RetryAfter, "waiting out the rate" // writes that are pending go first
-		case errors.Is(err, api.ErrUnavailable) && time.Since(answered) < importPatience:
+		case errors.Is(err, httpapi.ErrUnreachable) && time.Since(answered) < importPatience:
 			reason = "waiting for the peer"
+		case errors.Is(err, api.ErrUnavailable) && !errors.Is(err, httpapi.ErrUnreachable):
+			reason = "waiting for the network; see 'murmur status'"
 		case err != nil:
 			return fmt.Errorf("%s: %w", post.Place(), err)
 		case p.leftOut != "":
@@ -168,13 +171,13 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 		case receipt.State == api.Deleted:
 			im.update(func(s *importState) {
 				if s.deleted++; p.draft.UnlessDeleted {
-					im.heldBack[archive.FingerprintOf(post.Text, post.Time)] = heldRow{post.Time.Unix(), post.Place()}
+					im.heldBack[post.Fingerprint()] = heldRow{post.Time.Unix(), post.Place()}
 				}
 			})
 			return nil
 		}
 		again := time.Now().Add(pause)
-		if !errors.Is(err, api.ErrUnavailable) {
+		if !errors.Is(err, httpapi.ErrUnreachable) {
 			answered = again
 		}
 		im.update(func(s *importState) { s.waiting, s.waitingUntil = reason, again })

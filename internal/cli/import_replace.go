@@ -41,6 +41,7 @@ func (im *importer) noteWaiting(ctx context.Context) error {
 	for _, w := range pending {
 		if w.Kind == api.PostWrite && w.Key == im.key {
 			post := api.Post{ID: strings.TrimSuffix(w.ID, api.RestoredSuffix), Text: w.Text, Time: w.Time, Payload: w.Payload}
+			post.Labels = w.Labels
 			im.waiting[w.Time.Unix()] = append(im.waiting[w.Time.Unix()], post)
 		}
 	}

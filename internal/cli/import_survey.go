@@ -149,7 +149,7 @@ func (s *survey) eachPost(ctx context.Context, each func(archive.Record) error) 
 			return ctx.Err()
 		}
 		rank++
-		if first, found := s.chosen[archive.FingerprintOf(record.Text, record.Time)]; !found || first != rank {
+		if first, found := s.chosen[record.Fingerprint()]; !found || first != rank {
 			return nil
 		}
 		passed++

@@ -16,6 +16,7 @@ import (
 const (
 	otherVersion archive.Reason = "already there in another version"
 	maybeThere   archive.Reason = "perhaps already there"
+	alreadyThere archive.Reason = "already there"
 )
 
 // A plan is what an import does with one post of its file.
@@ -49,6 +50,9 @@ func (s *survey) secondsOf(post archive.Record) (seconds []time.Time) {
 
 // plan decides about a post, given those that the author has of its seconds.
 func (s *survey) plan(post archive.Record, there []api.Post) plan {
+	if post.Native != nil {
+		return s.planNative(post, there)
+	}
 	// What an earlier release made of this record can be what another record of the file now is.
 	post.Former = slices.DeleteFunc(slices.Clone(post.Former), func(v archive.Version) bool { return s.holds(v.Text, v.Time) })
 	p := plan{draft: api.Draft{Text: post.Text, Time: post.Time}}
@@ -104,9 +108,23 @@ func (s *survey) plan(post archive.Record, there []api.Post) plan {
 	return p
 }
 
+// planNative keeps a post that is there already out of the import, or taking that back would delete the original.
+func (s *survey) planNative(post archive.Record, there []api.Post) plan {
+	for _, other := range there {
+		native := &archive.Native{Labels: other.Labels, Payload: other.Payload}
+		if (archive.Record{Text: other.Text, Time: other.Time, Native: native}).Fingerprint() == post.Fingerprint() {
+			return plan{leftOut: alreadyThere, rival: other.ID}
+		}
+	}
+	return plan{draft: api.Draft{
+		Text: post.Text, Time: post.Time, Labels: post.Native.Labels, Payload: post.Native.Payload,
+		UnlessDeleted: s.heedsItsTime(post),
+	}}
+}
+
 // offerOf is a draft that publishes nothing, and makes a post a part of this import.
 func offerOf(post api.Post) api.Draft {
-	return api.Draft{Text: post.Text, Time: post.Time, Payload: post.Payload}
+	return api.Draft{Text: post.Text, Time: post.Time, Labels: post.Labels, Payload: post.Payload}
 }
 
 // unmarkedVersions are a record's text and time, as this release and earlier ones read them.

@@ -70,6 +70,7 @@ func newHandler(config Config) *handler {
 		}
 	}
 	h.mux.HandleFunc(liveRoute, h.follow)
+	h.mux.HandleFunc(exportRoute, h.export)
 	h.mux.HandleFunc("GET /metrics", h.serveMetrics)
 	return h
 }

@@ -23,6 +23,7 @@ var routeInputs = map[string]inputs{
 	"GET /v1/search":          {parameters: []string{"q", "limit", "cursor", "as", "unmuted"}},
 	liveRoute:                 {parameters: []string{"q", "as", "unmuted", "resume"}},
 	"GET /v1/people":          {parameters: []string{"q", "limit", "cursor", "as", "unmuted"}},
+	exportRoute:               {parameters: []string{"as"}},
 	"DELETE /v1/posts/{id}":   {parameters: []string{"as"}},
 	"DELETE /v1/profile":      {parameters: []string{"as"}},
 	"POST /v1/identities":     {body: true},
