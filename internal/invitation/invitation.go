@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -49,8 +50,12 @@ func (i Invitation) Encode() string {
 	return prefix + encoding.EncodeToString(slices.Concat(sum, body))
 }
 
-// In reports whether text is meant to hold an invitation, whole or not.
-func In(text string) bool { return strings.Contains(letters(text), prefix) }
+var address = regexp.MustCompile(`^[\w.-]+:\d+(,|$)`)
+
+// In reports whether text is meant to hold an invitation, whole or not. A HOST:PORT is none, whatever its name.
+func In(text string) bool {
+	return strings.Contains(letters(text), prefix) && !address.MatchString(text)
+}
 
 // Parse reads the invitation in text, whatever surrounds it, and however it has been wrapped, quoted or capitalised.
 func Parse(text string) (Invitation, error) {

@@ -32,6 +32,12 @@ func TestAnInvitationIsReadAsPeoplePasteIt(t *testing.T) {
 	}
 }
 
+func TestAHostsNameIsNoInvitation(t *testing.T) {
+	if In("murmur-invite.example:7707") {
+		t.Error("it is taken for one")
+	}
+}
+
 func TestADamagedInvitationNeverNamesAnotherNetwork(t *testing.T) {
 	s := sample.Encode()
 	for i := len(prefix); i < len(s)-1; i++ {
