@@ -155,11 +155,13 @@ func (l *leasing) reform(s *stretch, heard hearing, now, stuck time.Duration) (t
 		return false
 	}
 	// Copies under way are not waited for: they would give no quorum either.
-	if state, ok := s.Reform(l.renewer, heard.copied, l.renewer.Wall, stuck); ok {
+	state, ok := s.Reform(l.renewer, heard.copied, l.renewer.Wall, stuck)
+	redated := s.History
+	if redated.DoubtUntil = state.DoubtUntil; ok && !redated.Equal(&state.History) {
 		if !s.Reformed() && s.Named.Replicas().Has(l.self) {
 			l.Log.Warn("most voters of a range are lost; its answers are partial until they return", "from", s.Lo, "to", s.Hi)
 		}
-		s.State, s.stuck = state, time.Now()
+		s.State = state // it stays stuck, or it would never come to take on a set that only one fellow lists
 		signal(l.wake)
 	}
 	return true
