@@ -60,6 +60,8 @@ type (
 	EventKind = api.EventKind
 	// Profile is a verified result of a people search.
 	Profile = api.Profile
+	// Trend is a hashtag that is busy now.
+	Trend = api.Trend
 	// Mutes are the keys that an identity has muted itself, and the lists that it follows.
 	Mutes = api.Mutes
 	// MuteList is the keys that one member's published list hides.

@@ -175,6 +175,7 @@ paths:
       operationId: search
       summary: One page of matching posts, newest first
       parameters:
+        - {name: suggest, in: query, description: Tries near queries if nothing matches., schema: {type: boolean, default: true}}
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/me"
         - $ref: "#/components/parameters/unmuted"
@@ -182,6 +183,18 @@ paths:
         - $ref: "#/components/parameters/cursor"
       responses:
         "200": {description: The page, content: {application/json: {schema: {$ref: "#/components/schemas/PostAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/trending:
+    get:
+      operationId: trending
+      summary: The hashtags that are busy now, the busiest first
+      parameters:
+        - $ref: "#/components/parameters/me"
+        - $ref: "#/components/parameters/unmuted"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {description: The hashtags, content: {application/json: {schema: {$ref: "#/components/schemas/TrendAnswer"}}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/search/live:
@@ -813,6 +826,25 @@ components:
       allOf:
         - $ref: "#/components/schemas/Answer"
         - {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/Post"}}}}
+        - type: object
+          properties:
+            suggestions: {type: array, items: {type: string}, description: "In an empty answer, near queries that have results."}
+
+    TrendAnswer:
+      allOf:
+        - $ref: "#/components/schemas/Answer"
+        - type: object
+          required: [results]
+          properties:
+            results:
+              type: array
+              items:
+                type: object
+                required: [tag, posts, authors]
+                properties:
+                  tag: {type: string}
+                  posts: {type: integer, description: How many of its newest 20 are of the last hour.}
+                  authors: {type: integer, description: How many people wrote those.}
 
     ProfileAnswer:
       allOf:

@@ -88,6 +88,8 @@ func TestTheServerMatchesItsOpenAPIDescription(t *testing.T) {
 	call(200, "GET", "/v1/posts/"+id, "")
 	call(200, "GET", "/v1/search?q=well+formed&limit=1", "")
 	call(200, "GET", "/v1/search?q=absent", "")
+	call(200, "GET", "/v1/search?q=wells", "")
+	call(200, "GET", "/v1/trending?limit=3", "")
 	call(200, "GET", "/v1/search/live?q=well", "")
 	call(201, "POST", "/v1/posts", `{"text": "by default"}`)
 	call(403, "DELETE", "/v1/posts/"+id, "")

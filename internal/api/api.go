@@ -70,6 +70,8 @@ type Peer interface {
 	Follow(ctx context.Context, query string) iter.Seq2[Post, error]
 	// Post fetches anyone's post by its id. The answer holds none if that is deleted or was never made.
 	Post(ctx context.Context, id string) (Answer[Post], error)
+	// Trending returns the hashtags that are busy now, the busiest first. It ignores the request's Query and Cursor.
+	Trending(ctx context.Context, request Request) (Answer[Trend], error)
 	// People finds profiles by the start of their username, or of words in their display name.
 	People(ctx context.Context, request Request) (Answer[Profile], error)
 	Profile(ctx context.Context, key string) (Answer[Profile], error)
@@ -193,6 +195,8 @@ type Request struct {
 	As string
 	// Unmuted leaves nobody out for being muted.
 	Unmuted bool
+	// Suggest is for Search alone. If nothing matches, it spends up to eight more searches on Answer.Suggestions.
+	Suggest bool
 	// Resume is for Watch alone. It carries on a stream that has ended, and is the Since of its last EventCurrent.
 	Resume *time.Time
 }
@@ -206,6 +210,8 @@ type Answer[T any] struct {
 	Next   *string       `json:"next"`
 	TookMS float64       `json:"took_ms"`
 	Shards []ShardAnswer `json:"shards"`
+	// Suggestions are near queries that have results, if a search that asked for them has none.
+	Suggestions []string `json:"suggestions,omitempty"`
 	// Muted are the keys that a page of people leaves out because they are muted.
 	Muted []string `json:"muted,omitempty"`
 }

@@ -245,3 +245,8 @@ func (s *signing) People(ctx context.Context, request Request) (Answer[Profile],
 	request.As = s.key
 	return s.Peer.People(ctx, request)
 }
+
+func (s *signing) Trending(ctx context.Context, request Request) (Answer[Trend], error) {
+	request.As = s.key
+	return s.Peer.Trending(ctx, request)
+}

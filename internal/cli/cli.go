@@ -104,7 +104,8 @@ func rootCommand() *cobra.Command {
 	addGroup(root, "Run peers:",
 		upCommand(), nodeCommand(), markLatestCommand(), statusCommand(), inviteCommand(), peersCommand(), retireCommand())
 	addGroup(root, "Use a running peer:",
-		searchCommand(), peopleCommand(), postCommand(), receiptCommand(), showCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
+		searchCommand(), peopleCommand(), trendingCommand(),
+		postCommand(), receiptCommand(), showCommand(), deleteCommand(), pendingCommand(), cancelCommand(),
 		confirmCommand(),
 		profileCommand(), identityCommand(), leaveCommand(), importCommand(), importsCommand(),
 		exportCommand(), muteCommand(), unmuteCommand(), muteListCommand(), pageCommand())

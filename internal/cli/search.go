@@ -67,6 +67,7 @@ Quote the whole query to keep #, " and - from the shell and from the flags.`,
 		if *follow {
 			return s.follow(ctx, me, request, *events, names)
 		}
+		request.Suggest = true
 		answer, err := me.Search(ctx, request)
 		if err != nil {
 			return err
@@ -135,6 +136,9 @@ func showAnswer[T any](s *session, answer api.Answer[T], printResults func([]T))
 			fmt.Fprintf(s.notes, "Left out because you have muted them: %s.\n", text.Printable(strings.Join(answer.Muted, ", ")))
 		} else if len(answer.Results) == 0 && !answer.Partial {
 			fmt.Fprintln(s.notes, "Nothing matches.")
+		}
+		if len(answer.Suggestions) > 0 {
+			fmt.Fprintf(s.notes, "These have results: '%s'.\n", text.Printable(strings.Join(answer.Suggestions, "', '")))
 		}
 		fmt.Fprintf(s.notes, "%s in %.0f ms. Shards: %s.\n", count(len(answer.Results), "result"), answer.TookMS, describeShards(answer.Shards))
 		switch {

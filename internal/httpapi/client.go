@@ -121,7 +121,8 @@ func (c *Client) SetProfile(ctx context.Context, draft api.ProfileDraft) (api.Pr
 
 // Search implements api.Peer.
 func (c *Client) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
-	return Call[api.Answer[api.Post]](ctx, c, http.MethodGet, "/v1/search?"+pageQuery(request), nil)
+	query := pageQuery(request) + "&suggest=" + strconv.FormatBool(request.Suggest)
+	return Call[api.Answer[api.Post]](ctx, c, http.MethodGet, "/v1/search?"+query, nil)
 }
 
 // People implements api.Peer.
@@ -197,7 +198,10 @@ func (c *Client) unreachable(ctx context.Context, cause error) error {
 }
 
 func pageQuery(request api.Request) string {
-	values := url.Values{"q": {request.Query}}
+	values := url.Values{}
+	if request.Query != "" {
+		values.Set("q", request.Query)
+	}
 	if request.Limit != 0 {
 		values.Set("limit", strconv.Itoa(request.Limit))
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 	"unicode/utf16"
@@ -117,9 +118,13 @@ func readPageRequest(r *http.Request) (api.Request, error) {
 			return api.Request{}, api.Errorf(api.ErrInvalid, "limit must be a number from 1 to %d", api.MaxLimit)
 		}
 	}
-	if values.Has("unmuted") {
-		if request.Unmuted, err = strconv.ParseBool(values.Get("unmuted")); err != nil {
-			return api.Request{}, api.Errorf(api.ErrInvalid, "unmuted must be true or false")
+	request.Suggest = slices.Contains(routeInputs[r.Pattern].parameters, "suggest")
+	for name, flag := range map[string]*bool{"unmuted": &request.Unmuted, "suggest": &request.Suggest} {
+		if !values.Has(name) {
+			continue
+		}
+		if *flag, err = strconv.ParseBool(values.Get(name)); err != nil {
+			return api.Request{}, api.Errorf(api.ErrInvalid, "%s must be true or false", name)
 		}
 	}
 	if values.Has("resume") {

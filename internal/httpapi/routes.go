@@ -20,6 +20,7 @@ func (h *handler) peerRoutes() map[string]Route {
 		"GET /v1/posts/{id}":               h.receipt,
 		"DELETE /v1/posts/{id}":            h.deletePost,
 		"GET /v1/search":                   paged(h.Peer.Search),
+		"GET /v1/trending":                 paged(h.Peer.Trending),
 		"PUT /v1/profile":                  h.setProfile,
 		"PATCH /v1/profile":                h.changeProfile,
 		"GET /v1/posts/{id}/content":       h.post,

@@ -13,7 +13,17 @@ import (
 // Search returns a page of the posts that match a query, newest first.
 func (n *Node) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
 	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Post], error) {
+		if request.Suggest {
+			return n.reader.Suggest(ctx, request, n.me(request))
+		}
 		return n.reader.Posts(ctx, request, n.me(request))
+	})
+}
+
+// Trending returns the hashtags that are busy now, the busiest first.
+func (n *Node) Trending(ctx context.Context, request api.Request) (api.Answer[api.Trend], error) {
+	return unlessBusy(ctx, n, func(ctx context.Context) (api.Answer[api.Trend], error) {
+		return n.reader.Trending(ctx, request, n.me(request))
 	})
 }
 

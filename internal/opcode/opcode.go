@@ -52,6 +52,7 @@ const (
 	Lend     uint8 = 64
 	Ahead    uint8 = 70
 	Vote     uint8 = 80
+	Trends   uint8 = 96
 )
 
 // names does not compile if two methods share a code.
@@ -99,6 +100,7 @@ var names = [256]string{
 	Lend:     "lend",
 	Ahead:    "ahead",
 	Vote:     "vote",
+	Trends:   "trends",
 }
 
 // Name returns a method's name, for reports.

@@ -110,8 +110,8 @@ func (r *Replica) noteKept(e *shard.Entry, bulk bool) {
 	case !bulk && len(r.handoversAt(e.Shard, e.Shard.OrderOf(e.Record.ID))) > 0:
 		r.handovers.tending.add(e.Shard, 0)
 	}
-	if terms := e.PostTerms(); terms != nil && !bulk {
-		r.Sample(terms, e.Shard.Home)
+	if e.PostTerms() != nil && !bulk {
+		r.Sample(e)
 		r.handovers.noteWrite(e)
 	}
 }

@@ -56,6 +56,7 @@ type Reader struct {
 	newlyMet   atomic.Int64
 	forgetting atomic.Bool
 	unnamed    nameQueue
+	trends     trends
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -70,6 +71,8 @@ func New(cfg Config) *Reader {
 	r.relayed.served, _ = lru.New[hotQuery, servedBy](maxRecalled)
 	r.relayed.holders, _ = lru.New[shard.Shard, heldBy](maxRecalled)
 	r.streamPace = sync.OnceValue(func() *streamPace { return newStreamPace(r.Endpoint.Budget()) })
+	r.trends.latest = make(chan survey, 1)
+	r.trends.latest <- survey{}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
 }

@@ -3,6 +3,7 @@ package text
 import (
 	"bytes"
 	"iter"
+	"slices"
 	"sort"
 	"strings"
 )
@@ -37,4 +38,9 @@ func writtenEnd(folded []byte, end int) int {
 		}
 		end = further
 	}
+}
+
+// IsHashtagTerm reports whether s is a hashtag as it is indexed, and so a query for nothing else.
+func IsHashtagTerm(s string) bool {
+	return strings.HasPrefix(s, "#") && len(s) <= MaxTermBytes && slices.Contains(Terms(s), s)
 }
