@@ -2,12 +2,14 @@ package localnet
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/network"
 )
 
 // An event is sized so that a laptop carries it next to twenty peers and a browser.
@@ -17,8 +19,6 @@ const (
 	eventSearchesPerSecond = 200
 	// eventInFlight bounds the requests that wait on frozen peers.
 	eventInFlight = 256
-	// eventIdentity is each peer's local name for the key that posts in events.
-	eventIdentity = "witness"
 )
 
 // Event is a burst of posts and searches for one hashtag, through all running peers.
@@ -106,12 +106,28 @@ func (n *Network) runEvent(ctx context.Context, tag string) {
 		requests.Go(func() {
 			defer func() { <-slots }()
 			if tick%(eventSearchesPerSecond/eventPostsPerSecond) == 0 {
-				_, _ = peer.Client().CreateIdentity(ctx, eventIdentity, "")
-				_, _ = peer.Client().Publish(ctx, api.Draft{Text: sighting(tag), As: eventIdentity})
+				_ = witness(ctx, peer.Client(), sighting(tag))
 			}
 			_, _ = peer.Client().Search(ctx, api.Request{Query: tag})
 		})
 	}
+}
+
+// witness posts with a key that is then forgotten, so that an event leaves no identity on the member's peer.
+func witness(ctx context.Context, peer api.Peer, text string) error {
+	status, err := peer.Status(ctx)
+	if err != nil {
+		return err
+	}
+	key, err := network.NewKey(ctx, cryptorand.Reader, status.Work)
+	if err != nil {
+		return err
+	}
+	author, err := api.WithSigner(peer, key)
+	if err == nil {
+		_, err = author.Publish(ctx, api.Draft{Text: text})
+	}
+	return err
 }
 
 func sighting(tag string) string {

@@ -182,3 +182,7 @@ func openScripted(t *testing.T, peer *scriptedPeer) *tab {
 	t.Helper()
 	return open(t, serve(t, httpapi.Config{Peer: peer}).PageURL())
 }
+
+func (*scriptedPeer) Trending(context.Context, api.Request) (api.Answer[api.Trend], error) {
+	return api.Answer[api.Trend]{}, nil
+}

@@ -1,6 +1,6 @@
 // Says what an answer is worth: whether it is whole, and which shards gave it.
 import { explain } from "./api.js";
-import { byId, count, element, setText } from "./dom.js";
+import { byId, count, element, searchLink, setText } from "./dom.js";
 import { isAnyoneMuted, isMuted, mutable, muteButton } from "./mute.js";
 import { nameLabel } from "./names.js";
 
@@ -28,6 +28,7 @@ function say(tone, text) {
 export function clearAccount() {
   say("", "");
   nameMuted([]);
+  suggest([]);
   drawShards([]);
 }
 
@@ -36,6 +37,7 @@ export function showFailure(error) {
   else if (error.retryAfter) say("warn", "Your peer is busy with other searches. Asking again shortly.");
   else say("bad", `Could not ask: ${error.message}.`);
   nameMuted([]);
+  suggest([]);
 }
 
 /** shown counts the results of every page so far, gaps says that some page lacked a shard, and isHolding that new posts are kept back. */
@@ -44,6 +46,7 @@ export function summarize({ kind, query, shown, answer, gaps, isHolding }) {
   const mutedAuthors = [...new Set([...asked.matchAll(/(?<!-)from:([0-9a-f]{64})/g)].map(([, key]) => key))].filter(isMuted);
   const isAll = answer.next === null && !isHolding;
   nameMuted(shown === 0 && kind === "posts" ? mutedAuthors : []);
+  suggest((shown === 0 && answer.suggestions) || []);
   const results = kind === "people" ? count(shown, "person", "people") : count(shown, "post");
   const took = `${Math.max(1, Math.round(answer.took_ms))} ms`;
   const unsure = gaps || (mayLack(answer) && !ranOutOfTime(answer));
@@ -55,6 +58,13 @@ export function summarize({ kind, query, shown, answer, gaps, isHolding }) {
   else if (shown === 0 && isAll && kind === "posts" && isAnyoneMuted()) say("", "Nothing matches, unless it is by someone whom you have muted.");
   else if (shown === 0 && isAll) say("", "Nothing matches.");
   else say("", `${results}${isAll ? "" : " so far"} · ${took}`);
+}
+
+function suggest(queries) {
+  const line = byId("suggestions");
+  if (line.dataset.queries === queries.join()) return;
+  line.dataset.queries = queries.join();
+  line.replaceChildren(...(queries.length > 0 ? ["These have results:"] : []), ...queries.map((query) => searchLink(query, query, { dir: "auto" })));
 }
 
 function nameMuted(keys) {
@@ -69,7 +79,7 @@ function nameMuted(keys) {
 export function drawShards(all) {
   if (all === drawn) return; // one of them may be open
   drawn = all;
-  const shards = all.map((shard) => ({ ...shard, term: shard.term.replace(/^((?:from|author):[0-9a-f]{8})[0-9a-f]+$/, "$1…") }));
+  const shards = all.map((shard) => ({ ...shard, term: shard.term.replace(/^((?:from|author|to|reply|root|quote):[\w-]{8})[\w-]+$/, "$1…") }));
   if (shards.length > maxChips) shards.sort((a, b) => states.indexOf(a.state) - states.indexOf(b.state));
   const rest = shards.length - maxChips;
   byId("shards").replaceChildren(...shards.slice(0, maxChips).map(shardChip), rest > 0 ? element("span", { class: "shard" }, `and ${rest} more`) : "");

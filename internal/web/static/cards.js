@@ -1,6 +1,6 @@
 // Draws one result.
 import { deletePost } from "./compose.js";
-import { button, element, setText } from "./dom.js";
+import { button, element, searchLink, setText } from "./dom.js";
 import { ownerOf } from "./identity.js";
 import { isMuteList, labelLine } from "./labels.js";
 import { drawMute, mutable, muteButton } from "./mute.js";
@@ -14,8 +14,7 @@ const calendar = new Intl.DateTimeFormat(undefined, { dateStyle: "medium" });
 export const postIn = (query) => query.match(/^post:([\w-]+)$/)?.[1];
 
 export function postCard(post) {
-  const address = `#${new URLSearchParams({ posts: `post:${post.id}` })}`;
-  const stamp = element("a", { class: "stamp", href: address, title: new Date(post.time).toLocaleString() }, element("time", { datetime: post.time }));
+  const stamp = searchLink(`post:${post.id}`, element("time", { datetime: post.time }), { class: "stamp", title: new Date(post.time).toLocaleString() });
   const extras = { payload: isMuteList(post) ? null : post.payload, below: labelLine(post) };
   return renewCard(card(post.author, [stamp, muteButton(post.author)], post.text ? linkHashtags(post) : [], extras), post);
 }
@@ -69,6 +68,6 @@ function linkHashtags({ text, hashtags = [] }) {
   const cuts = [0, ...hashtags.flatMap(({ start, end }) => [start, end])];
   return cuts.map((cut, i) => {
     const part = characters.slice(cut, cuts[i + 1]).join("");
-    return i % 2 ? element("a", { dir: "auto", href: `#${new URLSearchParams({ posts: part })}` }, part) : part;
+    return i % 2 ? searchLink(part, part, { dir: "auto" }) : part;
   });
 }

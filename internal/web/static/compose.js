@@ -19,7 +19,14 @@ let sending = false;
 let retryAt = 0;
 
 export function startCompose() {
-  byId("open-compose").addEventListener("click", () => openCompose());
+  byId("open-compose").addEventListener("click", () => {
+    if (!draft.value.trim() && !sending) setReply(null);
+    openCompose();
+  });
+  byId("no-reply").addEventListener("click", () => {
+    setReply(null);
+    draft.focus();
+  });
   byId("compose").addEventListener("submit", publish);
   byId("post-as").addEventListener("change", ({ target }) => {
     keep("draft-as", draft.value.trim() ? target.value : null);
@@ -43,7 +50,20 @@ function setDraft(text) {
   keep("draft", text);
   // Whatever is typed next is another post, even if its words are the same.
   if (!text.trim()) for (const name of ["tries", "draft-as"]) keep(name, null);
+  setText(byId("compose-error"), "");
   drawControls();
+}
+
+/** reply is null, or the draft's labels and what it is about. */
+function setReply(reply) {
+  keep("draft-reply", reply);
+  drawControls();
+}
+
+/** Opens the draft as an answer to a post with this text. */
+export function replyTo(about, labels) {
+  if (!sending) setReply({ about, labels });
+  openCompose();
 }
 
 function setAppData(text) {
@@ -52,18 +72,20 @@ function setAppData(text) {
 }
 
 /** Keeps the words of a post within reach, for the identity of that name. */
-export function draftButton(label, line, name, { text, payload }) {
+export function draftButton(label, line, name, { text, payload, labels }) {
   return button(label, () => {
     if (sending) return openCompose(); // its reply would empty the draft
     line.dismiss();
     setDraft([draft.value, text].filter(Boolean).join("\n"));
     if (payload) setAppData(payloadText(payload));
+    if (labels) setReply({ labels });
     keep("draft-as", name);
     openCompose();
   });
 }
 
 function openCompose() {
+  if (!kept("tries")?.length) setText(byId("compose-error"), ""); // a try that is in doubt still matters
   drawChoice(byId("post-as"), kept("draft-as") ?? chosenName());
   appData.closest("details").open = appData.value !== "";
   drawControls();
@@ -73,20 +95,25 @@ function openCompose() {
 function drawControls() {
   const length = [...draft.value].length;
   const wait = Math.ceil((retryAt - performance.now()) / 1000);
-  setText(byId("draft-length"), `${length} / ${maxChars}`);
+  const reply = kept("draft-reply");
+  setText(byId("compose-title"), reply?.labels.some((label) => label.startsWith("reply:")) ? "Reply" : "New post");
+  setText(byId("replying-to"), reply?.about ? `To: ${reply.about}` : reply?.labels.join(" ") ?? "");
+  byId("replying").hidden = !reply;
+  setText(byId("draft-length"), `${length} / ${maxChars}${length > maxChars ? `: ${count(length - maxChars, "character")} too many` : ""}`);
   byId("draft-length").classList.toggle("bad", length > maxChars);
   setText(byId("retry-wait"), wait > 0 ? `Try again in ${duration(wait)}` : "");
   byId("publish").disabled = sending || length > maxChars || !draft.value.trim();
-  byId("post-as").disabled = draft.readOnly = appData.readOnly = sending;
+  byId("no-reply").disabled = byId("post-as").disabled = draft.readOnly = appData.readOnly = sending;
   return wait > 0;
 }
 
 const duration = (seconds) => (seconds < 120 ? `${seconds} s` : `${Math.ceil(seconds / 60)} min`);
 
 /** Every try at a post has one request id, so that the peer makes it once. isInDoubt says that one may have gone through. */
-function tryAt(text, payload, name) {
-  const earlier = kept("tries")?.find((one) => one.name === name && one.post.text === text && one.post.payload === payload);
-  return earlier ?? { name, post: { text, payload, request_id: crypto.getRandomValues(new Uint32Array(4)).join("-") } };
+function tryAt(content, name) {
+  const isSame = ({ request_id, ...other }) => JSON.stringify(other) === JSON.stringify(content);
+  const earlier = kept("tries")?.find((one) => one.name === name && isSame(one.post));
+  return earlier ?? { name, post: { ...content, request_id: crypto.getRandomValues(new Uint32Array(4)).join("-") } };
 }
 
 function keepTry(attempt) {
@@ -97,7 +124,7 @@ function keepTry(attempt) {
 async function publish(event) {
   event.preventDefault();
   const identity = shownIn(byId("post-as"));
-  const attempt = tryAt(draft.value, payloadFrom(appData.value) || undefined, identity.name);
+  const attempt = tryAt({ text: draft.value, payload: payloadFrom(appData.value) || undefined, labels: kept("draft-reply")?.labels }, identity.name);
   sending = true;
   retryAt = 0;
   setText(byId("compose-error"), "");
@@ -123,6 +150,7 @@ async function conclude(attempt, receipt) {
   }
   setDraft("");
   setAppData("");
+  setReply(null);
   await Promise.allSettled([loadIdentities(), loadPending()]); // a first post has just made the key
   byId("compose-dialog").close();
   track(attempt, receipt);

@@ -24,6 +24,9 @@ export function button(label, onclick, attributes = {}) {
   return element("button", { type: "button", onclick, ...attributes }, label);
 }
 
+/** A link to the posts that a query finds. */
+export const searchLink = (query, label, attributes = {}) => element("a", { href: `#${new URLSearchParams({ posts: query })}`, ...attributes }, label);
+
 /** The second click of a double click lands on whatever the first has put under the pointer. */
 export const unlessDoubled = (act) => (event) => event.detail > 1 || act(event);
 

@@ -25,6 +25,8 @@ export async function loadIdentities() {
 // A key from a file is named by itself. It stays listed after a reload has lost its secret, so that nothing is sent as somebody else.
 const ownKeys = () => kept("own-keys") ?? [];
 
+export const areIdentitiesKnown = () => answered > 0;
+
 export function listOwnKey(key, listed) {
   keep("own-keys", [...ownKeys().filter((other) => other !== key), ...(listed ? [key] : [])]);
   document.dispatchEvent(new Event("redraw"));

@@ -1,16 +1,33 @@
 // Draws what a post's labels mean to a reader. The labels themselves are for apps.
-import { element } from "./dom.js";
+import { replyTo } from "./compose.js";
+import { button, element, searchLink } from "./dom.js";
 import { followButton } from "./mutelists.js";
 
 /** @typedef {{id: string, author: string, text: string, labels?: string[]}} Post */
 
-const muteListLabel = "has:mutes";
+/** @param {{labels?: string[]}} post @param {string} name @returns {string | undefined} */
+const labelValue = ({ labels = [] }, name) => labels.find((label) => label.startsWith(`${name}:`))?.slice(name.length + 1);
 
 /** @param {Post} post */
-export const isMuteList = ({ labels = [] }) => labels.includes(muteListLabel);
+export const isMuteList = ({ labels = [] }) => labels.includes("has:mutes");
 
-/** The line below a post's text. @param {Post} post @returns {HTMLElement | null} */
+/** The labels of a reply, by which its parent, its thread and the parent's author find it. @param {Post} parent */
+function replyLabels(parent) {
+  // A reply that names no thread has one that this page cannot know.
+  const root = labelValue(parent, "root") ?? (labelValue(parent, "reply") ? null : parent.id);
+  return [`reply:${parent.id}`, ...(root ? [`root:${root}`] : []), `to:${parent.author}`];
+}
+
+/** The line below a post's text. @param {Post} post @returns {HTMLElement} */
 export function labelLine(post) {
-  if (!isMuteList(post)) return null;
-  return element("p", { class: "below" }, "Part of a public list of muted keys.", followButton(post.author));
+  if (isMuteList(post)) return element("p", { class: "below" }, "Part of a public list of muted keys.", followButton(post.author));
+  const link = (name, query, label) => labelValue(post, name) && searchLink(query + labelValue(post, name), label, { class: name });
+  const kind = labelValue(post, "has");
+  return element("p", { class: "below" },
+    !post.text && element("span", {}, kind ? `No text; has ${kind}.` : "No text."),
+    button("Reply", () => replyTo(post.text, replyLabels(post)), { class: "plain answer" }),
+    searchLink(`reply:${post.id}`, "Replies", { class: "replies" }),
+    link("reply", "post:", "In reply to"),
+    link("root", "root:", "Thread"),
+    link("quote", "post:", "Quoted post"));
 }

@@ -9,6 +9,7 @@ import { loadNetwork, startNetwork } from "./network.js";
 import { loadPending, startPending } from "./pending.js";
 import { startProfile } from "./profile.js";
 import { startSearch } from "./search.js";
+import { startTrending } from "./trending.js";
 
 const statusEveryMs = 3000;
 
@@ -63,6 +64,7 @@ async function checkPeer() {
   startMuteLists();
   startNetwork();
   startSearch();
+  startTrending();
 }
 
 for (const close of document.querySelectorAll("[data-close]")) {

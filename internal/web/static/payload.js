@@ -1,5 +1,5 @@
 // An app's own bytes in a post or profile, as text that can be read and typed: as they are, or as 0x and hex digits.
-import { count, element } from "./dom.js";
+import { count, element, searchLink } from "./dom.js";
 
 const inHex = /^0x(?:[0-9a-f]{2})+$/i;
 const postID = /((?<![\w-])A[\w-]{42}(?![\w-]))/; // an id starts with its time
@@ -22,11 +22,11 @@ export function payloadFrom(text) {
   return base64Of(inHex.test(text) ? text.slice(2).match(/../g).map((pair) => parseInt(pair, 16)) : new TextEncoder().encode(text));
 }
 
-/** Every app has its own format, so the page only links what looks like a post's id, such as a reply's parent. */
+/** Every app has its own format, so the page only links what looks like a post's id. */
 export function payloadDetails(base64) {
   if (!base64 || importMark.test(atob(base64))) return null;
   const parts = payloadText(base64).split(postID).map((part, i) =>
-    (i % 2 ? element("a", { href: `#${new URLSearchParams({ posts: `post:${part}` })}` }, part) : part));
+    (i % 2 ? searchLink(`post:${part}`, part) : part));
   return element("details", { class: "payload" },
     element("summary", {}, `App data, ${count(bytesOf(base64).length, "byte")}`),
     element("code", {}, ...parts));

@@ -1,8 +1,8 @@
 // Edits the member's profile.
 import { addActivity, pendingNote } from "./activity.js";
 import { call, explain, isRefusal, whyFailed } from "./api.js";
-import { button, byId, setText, showError } from "./dom.js";
-import { choose, chosenName, defaultName, drawChoice, identityNamed, labelOf, listOwnKey, loadIdentities } from "./identity.js";
+import { button, byId, setText, showError, sleep } from "./dom.js";
+import { areIdentitiesKnown, choose, chosenName, defaultName, drawChoice, identityNamed, labelOf, listOwnKey, loadIdentities } from "./identity.js";
 import { keep, kept } from "./kept.js";
 import { clearLeaving, drawLeaving } from "./leave.js";
 import { listMutes } from "./mutelists.js";
@@ -11,6 +11,8 @@ import { openKeyFile } from "./ownkey.js";
 import { payloadFrom, payloadText } from "./payload.js";
 import { loadPending, pendingWrites } from "./pending.js";
 import { sendProfile } from "./writes.js";
+
+const retryMs = 2000;
 
 const fields = { username: byId("username"), display_name: byId("display-name"), bio: byId("bio"), payload: byId("profile-payload") };
 let loading = new AbortController();
@@ -28,7 +30,7 @@ export function startProfile() {
   });
   byId("identity").addEventListener("change", ({ target }) => {
     choose(target.value);
-    load();
+    load({ keepsFocus: true });
   });
   byId("profile").addEventListener("submit", save);
   byId("key-file").addEventListener("change", useKeyFile);
@@ -70,21 +72,36 @@ function setBusy(busy) {
   byId("profile-fields").disabled = byId("save-profile").disabled = busy;
 }
 
-async function load() {
+async function load({ keepsFocus = false } = {}) {
   loading.abort();
   const { signal } = (loading = new AbortController());
-  const warning = "Could not load your current profile. Saving replaces all of it.";
-  let answer = { results: [], partial: false };
   form = null;
   setBusy(true);
   // Nothing of the identity that was shown before may stay within reach.
   for (const field of Object.values(fields)) field.value = "";
   fields.payload.closest("details").open = false;
-  let identity = drawIdentity();
+  drawIdentity();
+  let outcome = await read(signal);
+  if (signal.aborted) return;
+  fillForm(outcome, signal);
+  if (!keepsFocus) fields.username.focus();
+  while (outcome.hasFailed) {
+    await sleep(retryMs);
+    if (signal.aborted || !byId("profile-dialog").open) return;
+    outcome = await read(signal);
+    if (signal.aborted || byId("save-profile").disabled) return; // a save of the whole form is under way
+    if (!outcome.hasFailed) fillForm(outcome, signal);
+  }
+}
+
+/** Returns the chosen identity, and its profile as it will be once its pending edits are saved. */
+async function read(signal) {
+  let answer = { results: [], partial: false };
+  let identity = identityNamed(chosenName());
   listMutes();
   try {
     await Promise.all([loadIdentities(), loadPending()]);
-    if (signal.aborted) return;
+    if (signal.aborted) return {};
     identity = drawIdentity();
     const waiting = pendingProfiles(identity.key).at(-1);
     if (waiting) answer.results = [waiting.profile];
@@ -92,17 +109,20 @@ async function load() {
   } catch {
     answer.partial = true;
   }
-  if (signal.aborted) return;
   const [loaded] = answer.results.map((profile) => ({ ...profile, payload: payloadText(profile.payload) }));
+  return { identity, loaded, hasFailed: answer.partial && !loaded };
+}
+
+/** What the member has typed stays. */
+function fillForm({ identity, loaded, hasFailed }, signal) {
   form = { identity, loaded, inDoubt: {} };
   drawLeaving(identity, signal);
   const edits = kept(editsOf(chosenName()));
   for (const [name, field] of Object.entries(fields)) field.value = edits?.[name] ?? loaded?.[name] ?? "";
   fields.payload.closest("details").open ||= fields.payload.value !== ""; // the member may have opened it meanwhile
   byId("unsaved").hidden = !edits;
-  setText(byId("profile-error"), answer.partial && !loaded ? warning : "");
+  setText(byId("profile-error"), hasFailed ? "Could not load your current profile. Saving replaces all of it." : "");
   setBusy(false);
-  if (document.activeElement !== byId("identity")) fields.username.focus();
 }
 
 const pendingProfiles = (key) => pendingWrites("profile").filter((write) => write.key === key);
@@ -111,10 +131,14 @@ function drawIdentity() {
   const identity = identityNamed(chosenName());
   drawChoice(byId("identity"), identity.name);
   clearLeaving(identity);
-  setText(byId("own-key"), identity.key
-    ? `Anyone can take any username, so people know you by your fingerprint: ${fingerprint(identity.key)}`
-    : identity.name === defaultName ? "Your key is made when you first post or save a profile." : "Your peer has not listed this identity.");
+  setText(byId("own-key"), aboutKey(identity));
   return identity;
+}
+
+function aboutKey({ name, key }) {
+  if (key) return `Anyone can take any username, so people know you by your fingerprint: ${fingerprint(key)}`;
+  if (name !== defaultName) return "Your peer has not listed this identity.";
+  return areIdentitiesKnown() ? "Your key is made when you first post or save a profile." : "Your peer has not said yet which keys it holds.";
 }
 
 /** Sending only what changed keeps what another tab or device has changed meanwhile. */

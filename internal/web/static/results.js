@@ -12,6 +12,7 @@ import { isRemembered, newestOf, remember, renewLabels } from "./names.js";
 const [firstRetryMs, lastRetryMs] = [2000, 30_000];
 // The list grows by itself to at most this many more than the member asked for, and then starts afresh.
 const maxUnasked = 200;
+const pageSize = 20;
 
 const list = byId("results");
 
@@ -136,11 +137,14 @@ export class Results {
     const before = this.#results;
     const isWhole = !gaps && !fellShort && !mayLack(answer);
     // Pages end lower with each new post. The list keeps its end and its cursor, or it would grow at both ends.
-    const canKeepEnd = isWhole && !this.#gaps && this.#answer?.next && !mayLack(this.#answer);
+    // Only a short list, or the first whole answer after a partial one, may move it.
+    const canKeepEnd = this.#answer?.next && (isWhole ? !this.#gaps && !mayLack(this.#answer) : gaps && before.length >= pageSize);
     const found = canKeepEnd ? this.#upToEnd(results) : results;
     // A new search for people would move the one whom the member has just opened to the top.
     const inOrder = new Set(this.#gaps ? [] : found.map(idOf));
     this.#answer = fellShort || found.length < results.length ? { ...answer, next: this.#answer.next } : answer;
+    // What lengthens the list at its end is not new, and must not make it look overgrown.
+    this.#asked += this.#oldest ? found.filter((post) => isNewer(this.#oldest, post)).length : 0;
     this.#asked ||= found.length;
     this.#gaps = gaps || fellShort;
     this.#isCutShort = mayLack(answer) && before.length === 0;
@@ -221,7 +225,10 @@ export class Results {
   async #page(cursor, signal) {
     const { path, query } = this.#request();
     const [date, moment] = [Date.now(), performance.now()];
-    const answer = await call("GET", path, { query: { ...query, ...(cursor && { cursor }) }, signal });
+    // Suggestions cost searches, so a list that is read again keeps those that it has.
+    const isRepeat = path === "/v1/search" && this.#answer?.results.length === 0 && !this.#answer.partial;
+    const answer = await call("GET", path, { query: { ...query, ...(cursor && { cursor }), ...(isRepeat && { suggest: false }) }, signal });
+    if (isRepeat) answer.suggestions = this.#answer?.suggestions;
     for (const result of answer.results) {
       if (this.kind === "people") remember(result.key, result, moment);
       else noteFound(result.id, date);
@@ -233,15 +240,26 @@ export class Results {
   #settle() {
     this.draw();
     drawShards(this.#failure ? [] : this.#answer.shards);
-    if (this.#failure?.code === "invalid") return;
+    if (this.#failure?.code === "invalid") return this.#awaitName();
     if (this.#answer && !this.#live) this.#startLive();
     const isLacking = this.#failure || this.#gaps || (this.#answer.partial && !this.#answer.next);
     if (this.#overgrown && !isBeingRead()) this.showNewer();
     else if (this.#stale) this.refresh();
     else if (isLacking) this.#retry.timer = setTimeout(() => document.hidden || this.refresh(), this.#retry.ms);
     // A stream looks after only the posts that it has given and newer ones, so the rest of the list is read again now and then.
-    else if (this.#isUnsure || this.#isLive()) this.#retry.timer = setTimeout(() => this.#goOver(), dueMs);
+    else if (this.#isUnsure || this.#isKeptCurrent()) this.#retry.timer = setTimeout(() => this.#goOver(), dueMs);
     this.#retry.ms = isLacking ? Math.min(2 * this.#retry.ms, lastRetryMs) : firstRetryMs;
+  }
+
+  /** A username in the query may be nobody's for now. What its former bearer posted no longer matches. */
+  #awaitName() {
+    if (!/from:/i.test(this.query)) return;
+    const failure = this.#failure;
+    this.#startAfresh();
+    this.#failure = failure;
+    this.draw();
+    this.#retry.timer = setTimeout(() => document.hidden || this.refresh(), this.#retry.ms);
+    this.#retry.ms = Math.min(2 * this.#retry.ms, dueMs);
   }
 
   #goOver() {
@@ -321,8 +339,12 @@ export class Results {
     this.#isSkipping = false;
   }
 
+  #isKeptCurrent() {
+    return byId("live").checked && !document.hidden;
+  }
+
   #isLive() {
-    return this.kind === "posts" && byId("live").checked && !document.hidden;
+    return this.kind === "posts" && this.#isKeptCurrent();
   }
 
   #startLive() {

@@ -16,6 +16,7 @@ const list = byId("results");
 const visits = new Map(); // the results of this tab's latest history entries, by the entry's state
 
 let current = null;
+let aside = null; // the results from before the switch between posts and people
 let typing = 0;
 let startedWithAt = false;
 let kindBeforeAt = "posts";
@@ -31,8 +32,9 @@ export function startSearch() {
   });
   for (const radio of form.elements.kind) {
     radio.addEventListener("change", () => {
-      kindBeforeAt = radio.value;
-      search();
+      const before = aside;
+      [kindBeforeAt, aside] = [radio.value, current];
+      search(before?.kind === radio.value && before.query === input.value.trim() ? before : undefined);
     });
   }
   byId("more").addEventListener("click", () => current.more());
