@@ -14,15 +14,26 @@ const (
 	// maxPreparing bounds the cores that strangers keep busy, since a new key's first write has its work done here.
 	maxPreparing    = 4
 	preparePatience = 20 * time.Second
+	// maxSuggesting bounds the searches that may each become nine.
+	maxSuggesting = 2
 )
 
-// thrifty is a peer that does only so much work for keys.
+// thrifty is a peer that does only so much work for keys and suggestions.
 type thrifty struct {
 	api.Peer
-	preparing *semaphore.Weighted
+	preparing, suggesting *semaphore.Weighted
 }
 
-func newThrifty(peer api.Peer) thrifty { return thrifty{peer, semaphore.NewWeighted(maxPreparing)} }
+func newThrifty(peer api.Peer) thrifty {
+	return thrifty{peer, semaphore.NewWeighted(maxPreparing), semaphore.NewWeighted(maxSuggesting)}
+}
+
+func (t thrifty) Search(ctx context.Context, request api.Request) (api.Answer[api.Post], error) {
+	if request.Suggest = request.Suggest && t.suggesting.TryAcquire(1); request.Suggest {
+		defer t.suggesting.Release(1)
+	}
+	return t.Peer.Search(ctx, request)
+}
 
 func (t thrifty) Prepare(ctx context.Context, write api.Write) (prepared api.Prepared, err error) {
 	ctx, cancel := context.WithTimeout(ctx, preparePatience)

@@ -29,5 +29,6 @@ export function labelLine(post) {
     searchLink(`reply:${post.id}`, "Replies", { class: "replies" }),
     link("reply", "post:", "In reply to"),
     link("root", "root:", "Thread"),
+    labelValue(post, "root") !== labelValue(post, "reply") && link("root", "post:", "First post"),
     link("quote", "post:", "Quoted post"));
 }
