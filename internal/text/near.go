@@ -31,7 +31,7 @@ type edit struct {
 	counted  bool
 }
 
-// Near returns queries that differ from a valid one in one word, the likeliest first. The last lacks its commonest word.
+// Near returns queries that differ from this one in a word, the likeliest first. The last lacks its commonest word.
 // count guesses how many posts have a term. It only orders them, and may know nothing.
 func Near(query string, count func(term string) int) (near []string) {
 	pieces := cutPieces(query)
@@ -62,7 +62,7 @@ func Near(query string, count func(term string) int) (near []string) {
 	return near
 }
 
-// requiredWords returns the places of the words and phrases that every match has. It gives up at the first negated group.
+// requiredWords returns the places of the words and phrases that every match has. It stops at a negated group.
 func requiredWords(pieces []piece) (places []int) {
 	for i, p := range pieces {
 		negated := p.minus || i > 0 && pieces[i-1].is("NOT")
@@ -125,7 +125,8 @@ func joinPieces(pieces []piece) string {
 var (
 	plainWord = regexp.MustCompile(`^[a-z0-9]{3,30}$`)
 	// beforeHyphen is the start of a word such as e-mail or covid-19.
-	beforeHyphen = regexp.MustCompile(`^(?:([a-z]+)[0-9]+|(anti|co|e|ex|mid|multi|non|post|pre|re|self|semi|sub|t|x)[a-z]{2,})$`)
+	beforeHyphen = regexp.MustCompile(
+		`^(?:([a-z]+)[0-9]+|(anti|co|e|ex|mid|multi|non|post|pre|re|self|semi|sub|t|x)[a-z]{2,})$`)
 )
 
 // rewordings returns the other ways to write a folded word, hashtag or phrase.

@@ -34,7 +34,8 @@ func TestRetriesOfAPartialAnswerDoNotLengthenTheList(t *testing.T) {
 }
 
 func TestANameThatNobodyHasIsAskedForAgain(t *testing.T) {
-	peer := &scriptedPeer{answers: map[string]api.Answer[api.Post]{}, unanswered: api.Errorf(api.ErrInvalid, "nobody is called @ana")}
+	nobody := api.Errorf(api.ErrInvalid, "nobody is called @ana")
+	peer := &scriptedPeer{answers: map[string]api.Answer[api.Post]{}, unanswered: nobody}
 	page := openScripted(t, peer)
 	page.fill("#query", "from:@ana")
 	page.sees("#summary", "Nobody is called @ana")
@@ -69,7 +70,8 @@ func TestTheDialogForAPostSaysOnlyWhatIsWrongNow(t *testing.T) {
 	page.press(kb.Escape)
 	page.click("#open-compose")
 	page.until(`document.querySelector("#compose-error").textContent === ""`)
-	page.holds(script(`document.execCommand("selectAll"), document.execCommand("insertText", false, %s)`, strings.Repeat("x", 501)))
+	page.holds(script(`document.execCommand("selectAll"), document.execCommand("insertText", false, %s)`,
+		strings.Repeat("x", 501)))
 	page.sees("#draft-length", "1 character too many")
 }
 
@@ -93,7 +95,8 @@ func TestTheProfileWaitsForAPeerThatIsDown(t *testing.T) {
 }
 
 func TestADoubleClickOnMuteMutes(t *testing.T) {
-	peer := &scriptedPeer{answers: map[string]api.Answer[api.Post]{"news": {Results: postsOf("news")}}, writes: make(chan any, 3)}
+	peer := &scriptedPeer{answers: map[string]api.Answer[api.Post]{"news": {Results: postsOf("news")}}}
+	peer.writes = make(chan any, 3)
 	page := openScripted(t, peer)
 	page.fill("#query", "news")
 	page.click("#results .mute")
