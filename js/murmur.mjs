@@ -109,12 +109,22 @@ export class Gateway {
   }
 
   /**
-   * Finds posts, newest first.
-   * @type {(query: string, page?: Page) => Promise<Answer<Post>>}
+   * Finds posts, newest first. An empty answer may suggest other queries, which are the gateway's word.
+   * @type {(query: string, page?: Page & {suggest?: boolean}) => Promise<Answer<Post> & {suggestions: string[]}>}
    */
   search = async (query, page) => {
     const answer = await this.#get("/v1/search", { q: query, as: this.key, ...page });
-    return sifted(answer, await this.#posts(answer.results), matcher(query, this.key));
+    const checked = sifted(answer, await this.#posts(answer.results), matcher(query, this.key));
+    return { ...checked, suggestions: answer.suggestions ?? [] };
+  };
+
+  /**
+   * Lists the hashtags that the gateway says are busy.
+   * @type {() => Promise<{results: {tag: string, posts: number, authors: number}[], partial: boolean}>}
+   */
+  trending = async () => {
+    const { results, partial } = await this.#get("/v1/trending");
+    return { results, partial };
   };
 
   /**

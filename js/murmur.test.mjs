@@ -35,13 +35,19 @@ const changing = (change) => async (path, init) => {
 };
 
 test("posts are found by their words, labels, authors and ids", async () => {
-  for (const query of [`reply:${question}`, "to:me lang:en", `from:${bob.key} since:2020-01-01`]) {
+  for (const query of [`reply:${question}`, "to:me lang:en", "to:me -from:me", `from:${bob.key} since:2020-01-01`]) {
     const { results, partial } = await ann.search(query);
     assert.deepEqual([results.map(({ id }) => id), partial], [[reply], false]);
   }
   const [post] = (await bob.search(heron.toUpperCase())).results;
   assert.deepEqual([post.id, post.author, post.payload], [question, ann.key, "AQI="]);
   assert.deepEqual((await bob.post(question)).results, [post]);
+});
+
+test("suggestions and busy hashtags are passed on", async () => {
+  assert.ok((await ann.search(`from:${ann.key} comes`)).suggestions.some((query) => query.includes("come")));
+  assert.deepEqual((await ann.search(`from:${ann.key} comes`, { suggest: false })).suggestions, []);
+  assert.ok(Array.isArray((await ann.trending()).results));
 });
 
 test("a live search shows a post and its delete", async () => {
