@@ -1,6 +1,7 @@
 package search
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -38,6 +39,9 @@ func (f *frontier) advance(got reading, now time.Time) (lagged bool) {
 	if got.relayed {
 		f.lowerAll(got.floor)
 	}
+	if from.first && !got.relayed {
+		f.dropUnlisted(got)
+	}
 	if len(got.folded) > 0 && from.shard.IsHome() {
 		f.folded = append(f.folded, got.folded...)
 		f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return !f.trim(s) })
@@ -46,6 +50,18 @@ func (f *frontier) advance(got reading, now time.Time) (lagged bool) {
 		f.add(source{shard: from.shard, high: below, again: true})
 	}
 	return f.follow(from.shard, from.high, got.handovers, now)
+}
+
+// awaitsHome reports whether its first page has yet to come.
+func (f *frontier) awaitsHome() bool {
+	return slices.ContainsFunc(f.sources, func(s *source) bool { return s.first })
+}
+
+// dropUnlisted forgets the lanes that were expected and that the home's page lacks. Any below it come with the next.
+func (f *frontier) dropUnlisted(got reading) {
+	unlisted := func(s shard.Shard) bool { return s.IsLane() && !slices.Contains(got.handovers, s.Lanes()) }
+	f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return unlisted(s.shard) })
+	maps.DeleteFunc(f.seen, func(s shard.Shard, _ bool) bool { return unlisted(s) })
 }
 
 // lowerAll leaves only what lies below a floor to be read.

@@ -59,6 +59,18 @@ func TestProofsAreAskedOnlyOfTheLanesThatCanHoldThem(t *testing.T) {
 	}
 }
 
+func TestExpectedLanesAreDroppedIfTheHomeLacksThem(t *testing.T) {
+	home := shard.Word("storm").Shard
+	first := &source{shard: home, high: shard.Top(), first: true}
+	f := frontier{sources: []*source{first}, seen: map[shard.Shard]bool{}}
+	invented := shard.Handover{Range: shard.RangeAt(posting.OrderAt(noon), shard.LaneDepth), LaneBits: shard.MaxLaneBits}
+	held := shard.Handover{Range: invented.Range, LaneBits: 2}
+	f.follow(home, shard.Top(), []shard.Handover{invented, held}, noon)
+	if f.advance(reading{from: first, gathered: gathered{handovers: []shard.Handover{held}}}, noon); len(f.sources) != 4 {
+		t.Errorf("%d shards are left to read", len(f.sources))
+	}
+}
+
 // Otherwise a contact's word on the lanes sends the reader to them, though it has the page.
 func TestARelaysPageStandsForTheLanes(t *testing.T) {
 	home, floor := shard.Word("storm").Shard, must(alice.Post(noon.Add(-2*time.Second), "storm")).ID
@@ -67,7 +79,11 @@ func TestARelaysPageStandsForTheLanes(t *testing.T) {
 		first := &source{shard: home, high: shard.Top(), first: true}
 		f := frontier{sources: []*source{first}, seen: map[shard.Shard]bool{}}
 		f.follow(home, shard.Top(), lanes, noon)
-		f.advance(reading{from: first, gathered: gathered{floor: floor, relayed: relayed}}, noon)
+		got := gathered{floor: floor, relayed: relayed}
+		if !relayed {
+			got.handovers = lanes
+		}
+		f.advance(reading{from: first, gathered: got}, noon)
 		if reached, _ := f.floor(); (reached == floor) != relayed {
 			t.Errorf("relayed %t: the search has got down to %v, and the page to %v", relayed, reached.Time(), floor.Time())
 		}

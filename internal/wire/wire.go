@@ -61,7 +61,7 @@ func sortReads(records upload.Share) func(peerid.Peer, *Request[Read]) upload.Wo
 		switch {
 		case read.Relaying:
 			return upload.Work{Share: upload.Relaying, Topic: topic}
-		case read.Brief: // references cost little more than a refusal
+		case read.Brief, read.Spare: // references cost little more than a refusal
 			return upload.Work{Share: upload.Pages}
 		}
 		return upload.Work{Share: records, Topic: topic}
