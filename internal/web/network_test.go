@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -213,7 +214,7 @@ func TestOnRealPeers(t *testing.T) {
 		liveAsAnAppsKey(t, page, network.Peers[0].Client(), network.Peers[3].Client(), publish(t, network.Peers[2], "who sings in the hedge?"))
 	})
 
-	step("faults and an event", func(_ *testing.T, page *tab) {
+	step("faults and an event", func(t *testing.T, page *tab) {
 		page.fill("#query", "storm")
 		page.sees("#results .name", "Harbour Watch")
 		for _, fault := range []struct{ action, state string }{{"#kill", "killed"}, {"#pause", "paused"}} {
@@ -242,5 +243,11 @@ func TestOnRealPeers(t *testing.T) {
 		page.press(kb.Enter)
 		page.sees("#peer-state", "connected")
 		page.focusIsOn("#pause")
+		for _, peer := range network.Peers {
+			identities, err := peer.Client().Identities(t.Context())
+			if err != nil || strings.Contains(fmt.Sprint(identities), "witness") {
+				t.Errorf("after the event a peer has the identities %v: %v", identities, err)
+			}
+		}
 	})
 }
