@@ -1,0 +1,116 @@
+package hostile
+
+import (
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/overlay"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+func (w *world) holdersOf(s shard.Shard) []*device { return w.from(s.Position())[:overlay.RoutePeers] }
+
+// cutOff parts some devices from all others.
+func (w *world) cutOff(few []*device) (heal func()) {
+	sides := map[bool][]netip.AddrPort{}
+	for _, d := range w.all {
+		sides[slices.Contains(few, d)] = append(sides[slices.Contains(few, d)], d.host.Addr())
+	}
+	return w.net.Cut(sides[true], sides[false])
+}
+
+// saveAt saves a post of some date, however long that takes.
+func (w *world) saveAt(at time.Time, text string) string {
+	id := must(w.writer.Publish(w.ctx, api.Draft{Text: text, Time: at})).ID
+	for began := time.Now(); must(w.writer.Receipt(w.ctx, id)).State != api.Saved; time.Sleep(time.Second) {
+		if time.Since(began) > 5*time.Minute {
+			w.Fatal("a post stays pending")
+		}
+	}
+	return id
+}
+
+// laneApart returns one whose holders have no other part in the writer's posts.
+func (w *world) laneApart(lanes shard.Handover) shard.Shard {
+	needed := slices.Concat(w.holdersOf(wordShard()), w.replicas(w.writersShard()), w.replicas(shard.Author(w.writer.author(), shard.Claims)))
+	for _, lane := range wordShard().Children(lanes) {
+		if !slices.ContainsFunc(w.holdersOf(lane), func(d *device) bool { return slices.Contains(needed, d) }) {
+			return lane
+		}
+	}
+	w.Fatal("no lane lies apart")
+	return shard.Shard{}
+}
+
+// The set that takes their place has not heard that the lane is closed.
+func TestWritesWhileAFoldedLanesHoldersAreCutOffShow(t *testing.T) {
+	simulate(t, 60, func(w *world) {
+		w.rules.SmallShards = false
+		lanes := shard.Handover{Range: sleepInto(time.Minute), LaneBits: 4}
+		w.plant(w.holdersOf(wordShard()), shard.Entry{Shard: wordShard(), Handover: lanes})
+		lane, at := w.laneApart(lanes), time.Now()
+		for !lane.Holds(posting.FirstAt(posting.OrderAt(at))) || !lane.Holds(posting.FirstAt(posting.OrderAt(at)+1)) {
+			at = at.Add(-time.Millisecond)
+		}
+		w.start()
+		deleted := w.saveAt(at, word)
+		time.Sleep(foldedIn)
+
+		heal := w.cutOff(w.holdersOf(lane))
+		time.Sleep(2 * time.Minute)
+		kept := w.saveAt(at.Add(time.Microsecond), word)
+		w.delete(deleted)
+		check := func(when string) {
+			if found, partial := w.search(w.reader, word); !partial && !slices.Equal(found, []string{kept}) {
+				w.Errorf("%s a whole answer has the saved post: %t, and the deleted one: %t",
+					when, slices.Contains(found, kept), slices.Contains(found, deleted))
+			}
+		}
+		time.Sleep(due)
+		check("in the cut")
+		heal()
+		time.Sleep(2 * time.Minute)
+		check("after it")
+	})
+}
+
+// The liars answer a census before the honest replicas of their lane do, and invent a turn with many records.
+func TestTwoReplicasOfOneLaneCannotSpoilAFold(t *testing.T) {
+	const searches = 100
+	for name, dated := range map[string]func(stopped time.Time) time.Time{
+		"the term seems hot":    func(time.Time) time.Time { return time.Now() },
+		"the cut is at the top": func(stopped time.Time) time.Time { return stopped },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 2*relayNetwork, func(w *world) {
+				w.rules.SmallShards = false
+				crowd, lanes := w.addCrowd(searches), shard.Handover{Range: sleepInto(time.Minute), LaneBits: 6}
+				stopped := time.Now()
+				saved := w.plantLanes(stopped, []spell{{6, 25, 200 * time.Millisecond}, {6, 600, 3 * time.Millisecond}})
+				invent := func(c foldCall) (wire.Reply[wire.Tail], error) {
+					reply, err := c.honest()
+					reply.Body.Turns = []wire.Turn{{Start: shard.TurnStart(posting.OrderAt(dated(stopped))), Records: 1000}}
+					return reply, err
+				}
+				w.corrupt(w.replicas(w.laneApart(lanes))[:2], []trick{on(wire.FoldMethod, invent)})
+				w.start()
+				time.Sleep(2 * foldedIn)
+				var failed atomic.Int64
+				paced(searches, time.Millisecond, func(i int) {
+					if found, partial := w.pages(crowd[i], word, 1); partial || !slices.Equal(found, saved[:api.DefaultLimit]) {
+						failed.Add(1)
+					}
+				})
+				if failed.Load() > 0 {
+					w.Errorf("%d of %d answers are flagged or short", failed.Load(), searches)
+				}
+			})
+		})
+	}
+}
