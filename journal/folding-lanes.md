@@ -40,6 +40,12 @@ So the three sealed facts that [we once estimated](shard-size.md#silent-lanes-an
 With two lying holders, up to 3 of the 100 readers were flagged on most seeds. The honest holders were too busy to send records, and a page of references counted as progress because it listed hand-overs.
 So the reader went to the lanes, and not to the relays. Folded hand-overs no longer count.
 
+**Found by an independent, model-run check.**
+
+- Only the lane knew its closure. With its seven holders cut off, the set that took their place saved a post and a tombstone, and the home went on skipping it: a silent gap for good.
+  A replica now asks the home once. Sending all of a doubtful lane's writes home was rejected: the doubt ends after a day, and the closure is still lost.
+- The census believed the middle of the first three answers. Two quick liars in one lane of 64 kept the term hot, or put the cut above every post. It now waits for all that are not late, and counts what three have.
+
 **Cost.** Each holder of a hot term asks one lane every 4 s. A fold takes about four calls to each lane from each of seven holders.
 
 **Left.** The first 25 to 45 s of a silence are as before. A query that matches fewer than 20 of the newest 512 posts reads the lanes below them.

@@ -17,6 +17,7 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -29,7 +30,7 @@ const (
 	maxClosings    = 1024
 )
 
-// closings are the lanes that this peer has been asked to close, or has lately closed.
+// closings are the lanes that this peer has lately been asked to write to, or to close.
 type closings struct {
 	mu    sync.Mutex
 	lanes *simplelru.LRU[shard.Shard, *closing]
@@ -39,6 +40,8 @@ type closing struct {
 	// asked has the order that each holder of the home has named.
 	asked    map[peerid.ID]uint64
 	closedAt time.Time
+	// foldedFrom is 0 until this peer knows where the home has the lane folded, and the greatest order if nowhere.
+	foldedFrom uint64
 }
 
 func (c *closings) with(lane shard.Shard, f func(*closing)) {
@@ -83,13 +86,59 @@ func (r *Replica) closedFrom(s shard.Shard) (from uint64) {
 	return from
 }
 
+// savesBelow returns the order from which a shard must save nothing. A lane's closure is lost with its set, and the
+// home would go on skipping it. So a replica asks the home once, unless it has the lane whole while its range lasts.
+func (k *handoverKeeper) savesBelow(ctx context.Context, s shard.Shard) (from uint64, _ error) {
+	if from = k.r.closedFrom(s); !s.IsLane() || from != math.MaxUint64 {
+		return from, nil
+	}
+	present := posting.OrderAt(k.r.Clock.Now()) <= s.Range.Last() && !k.r.RoleAt(s.Position()).Partial
+	k.closings.with(s, func(c *closing) {
+		if c.foldedFrom == 0 && present {
+			c.foldedFrom = math.MaxUint64
+		}
+		from = c.foldedFrom
+	})
+	if from != 0 {
+		return from, nil
+	}
+	key := shard.KeyAt(s.Position(), posting.ID{})
+	asked, err, _ := k.confirming.Do(string(key[:8]), func() (any, error) { return k.foldedFrom(ctx, s) })
+	if from, _ = asked.(uint64); err == nil {
+		k.closings.with(s, func(c *closing) { c.foldedFrom = from })
+	}
+	return from, err
+}
+
+// foldedFrom believes any of the home's pages, since a record is safe there whether or not the lane is folded.
+func (k *handoverKeeper) foldedFrom(ctx context.Context, lane shard.Shard) (from uint64, _ error) {
+	pages := k.r.Survey(ctx, shard.Shard{Home: lane.Home}, lane.Range.Start, lane.Range.Last(), controlClass, nil)
+	if pages == nil {
+		return 0, transport.ErrBusy
+	}
+	from = math.MaxUint64
+	for _, page := range pages {
+		for _, folded := range page.Folded {
+			if folded.Lanes == lane.Lanes() {
+				from = min(from, max(folded.From, lane.Range.Start))
+			}
+		}
+	}
+	return from, nil
+}
+
 // unlessClosed sends a record that has been taken above a closure on to the home. It comes after the sync, so no
 // acknowledgement passes a closure, and a tombstone still replaces its post here.
-func (r *Replica) unlessClosed(s shard.Shard, order uint64, written wire.Written) wire.Written {
-	if taken := written.Outcome == wire.Stored || written.Outcome == wire.Redirected; taken && order >= r.closedFrom(s) {
-		return wire.Written{Outcome: wire.Redirected, Handovers: []shard.Handover{shard.Closure(order)}}
+func (k *handoverKeeper) unlessClosed(
+	ctx context.Context, s shard.Shard, order uint64, written wire.Written,
+) (wire.Written, error) {
+	if written.Outcome != wire.Stored && written.Outcome != wire.Redirected {
+		return written, nil
 	}
-	return written
+	if from, err := k.savesBelow(ctx, s); err != nil || order < from {
+		return written, err
+	}
+	return wire.Written{Outcome: wire.Redirected, Handovers: []shard.Handover{shard.Closure(order)}}, nil
 }
 
 func (k *handoverKeeper) serveFold(

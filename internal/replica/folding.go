@@ -105,16 +105,12 @@ func (k *handoverKeeper) count(home shard.Shard) error {
 func (k *handoverKeeper) countLanes(census *handover.Census, lanes []shard.Shard) error {
 	var mu sync.Mutex
 	return k.eachLane(lanes, func(lane shard.Shard) error {
-		round := k.askLane(lane, quorum.Call(k.r.Client, wire.FoldMethod, wire.Fold{Shard: lane}))
-		defer round.Close()
-		for len(round.Answers()) < ring.Quorum {
-			if !round.Next() {
-				return errLaneUnheard
-			}
-		}
 		var answers [][]wire.Turn
-		for _, a := range round.Answers() {
+		for _, a := range k.askLane(lane, quorum.Call(k.r.Client, wire.FoldMethod, wire.Fold{Shard: lane})) {
 			answers = append(answers, a.Body.Turns)
+		}
+		if len(answers) < ring.Quorum {
+			return errLaneUnheard
 		}
 		mu.Lock()
 		defer mu.Unlock()
@@ -125,8 +121,16 @@ func (k *handoverKeeper) countLanes(census *handover.Census, lanes []shard.Shard
 	})
 }
 
-func (k *handoverKeeper) askLane(lane shard.Shard, ask quorum.Ask[wire.Tail]) *quorum.Round[wire.Tail] {
-	return quorum.Begin(k.r.ctx, k.r.Client, lane.Position(), overlay.RouteOptions{Class: transport.Publish}, ask)
+// askLane returns the answers of all replicas that are not late, since liars are the quickest.
+func (k *handoverKeeper) askLane(lane shard.Shard, ask quorum.Ask[wire.Tail]) []quorum.Answer[wire.Tail] {
+	round := quorum.Begin(k.r.ctx, k.r.Client, lane.Position(), overlay.RouteOptions{Class: transport.Publish}, ask)
+	defer round.Close()
+	for round.Next() {
+		if len(round.Answers()) >= ring.Quorum && !round.AwaitsMore() {
+			break
+		}
+	}
+	return round.Answers()
 }
 
 // eachLane calls f for lanes as fast as the upload allows, until it fails.
@@ -177,7 +181,7 @@ func (k *handoverKeeper) copyTails(home shard.Shard) (done bool) {
 func (k *handoverKeeper) copyTail(lane shard.Shard, asked uint64) (from uint64, settled bool) {
 	// Replicas send records one at a time, so that each comes once.
 	sending := make(chan struct{}, 1)
-	round := k.askLane(lane, func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Tail], error) {
+	answers := k.askLane(lane, func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Tail], error) {
 		answer, err := quorum.Call(k.r.Client, wire.FoldMethod, wire.Fold{Shard: lane, From: asked})(ctx, to)
 		if err != nil || len(k.lackedOf(lane, answer.Body.Refs)) == 0 {
 			return answer, err
@@ -189,14 +193,8 @@ func (k *handoverKeeper) copyTail(lane shard.Shard, asked uint64) (from uint64, 
 		}
 		return answer, k.copyFrom(ctx, to, wire.Fold{Shard: lane, From: asked}, answer.Body.Refs)
 	})
-	defer round.Close()
-	for round.Next() {
-		if len(round.Answers()) >= ring.Quorum && !round.AwaitsMore() {
-			break
-		}
-	}
 	var froms []uint64
-	for _, a := range round.Answers() {
+	for _, a := range answers {
 		if a.Body.Settled && a.Body.From != 0 {
 			froms = append(froms, a.Body.From)
 		}

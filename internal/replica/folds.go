@@ -68,7 +68,8 @@ func (f *folds) closedAmong(s shard.Shard, held []shard.Handover) handover.Close
 }
 
 // foldedOf returns those of a shard's hand-overs that readers need not follow to their ends.
-func (f *folds) foldedOf(s shard.Shard) (folded []wire.Folded) {
+// A lane must also hear of those that are only begun, since it may be among the ones that have been copied.
+func (f *folds) foldedOf(s shard.Shard, orBegun bool) (folded []wire.Folded) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	h, ok := f.homes.Get(s.Home)
@@ -76,7 +77,9 @@ func (f *folds) foldedOf(s shard.Shard) (folded []wire.Folded) {
 		return nil
 	}
 	for lanes, one := range h.of {
-		if one.copied != 0 && len(one.uncopied) == 0 {
+		if orBegun {
+			folded = append(folded, wire.Folded{Lanes: lanes, From: one.closed})
+		} else if one.copied != 0 && len(one.uncopied) == 0 {
 			folded = append(folded, wire.Folded{Lanes: lanes, From: one.copied})
 		}
 	}

@@ -75,7 +75,8 @@ func (k *handoverKeeper) serveMove(
 	if err == nil && len(move.Records) > 0 {
 		err = k.takeMoved(ctx, from.ID, move)
 	}
-	if closed := k.r.closedFrom(move.Shard); move.Reaches(closed) {
+	closed, unknown := k.savesBelow(ctx, move.Shard)
+	if err = cmp.Or(err, unknown); err == nil && move.Reaches(closed) {
 		moved = wire.Moved{ClosedFrom: closed}
 	}
 	role := k.r.RoleAt(at)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -24,24 +25,27 @@ type Census struct {
 	newest map[shard.Handover]uint64
 }
 
-// Add takes what some replicas of one lane have said. It believes the middle one.
+// Add takes what some replicas of one lane have said. It counts in each turn as many records as a quorum has,
+// so two liars can add none. If they hide some, those are only folded with the rest.
 func (c *Census) Add(lanes shard.Handover, answers [][]wire.Turn) {
-	slices.SortFunc(answers, func(a, b []wire.Turn) int {
-		return cmp.Or(cmp.Compare(latest(a), latest(b)), cmp.Compare(recordsFrom(a, 0), recordsFrom(b, 0)))
-	})
+	claims := map[uint64][]uint32{}
+	for i, turns := range answers {
+		for _, turn := range turns {
+			if claims[turn.Start] == nil {
+				claims[turn.Start] = make([]uint32, max(len(answers), ring.Quorum))
+			}
+			claims[turn.Start][i] = turn.Records
+		}
+	}
 	if c.newest == nil {
 		c.newest = map[shard.Handover]uint64{}
 	}
-	turns := answers[len(answers)/2]
-	c.turns, c.newest[lanes] = append(c.turns, turns...), max(c.newest[lanes], latest(turns))
-}
-
-// latest returns the order after the newest of some turns, or 0.
-func latest(turns []wire.Turn) (after uint64) {
-	for _, turn := range turns {
-		after = max(after, shard.TurnEnd(turn.Start))
+	for start, counts := range claims {
+		if slices.Sort(counts); counts[len(counts)-ring.Quorum] > 0 {
+			c.turns = append(c.turns, wire.Turn{Start: start, Records: counts[len(counts)-ring.Quorum]})
+			c.newest[lanes] = max(c.newest[lanes], shard.TurnEnd(start))
+		}
 	}
-	return after
 }
 
 func recordsFrom(turns []wire.Turn, order uint64) (n int) {

@@ -9,7 +9,7 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-func TestACensusCutsBelowTheNewestRecordsWhateverOneReplicaSays(t *testing.T) {
+func TestACensusCutsBelowTheNewestRecordsWhateverTwoReplicasSay(t *testing.T) {
 	lanes := lanesFrom(posting.OrderAt(time.Now()), 6)
 	rivals, next := lanesFrom(lanes.Range.Start, 2), lanesFrom(lanes.Range.Last()+1, 6)
 	turn := func(n uint64) uint64 { return lanes.Range.Start + n*shard.TurnEnd(0) }
@@ -20,9 +20,10 @@ func TestACensusCutsBelowTheNewestRecordsWhateverOneReplicaSays(t *testing.T) {
 
 	for name, lie := range map[string][]wire.Turn{"none": nil, "a crowd": {{Start: turn(2000), Records: 1e6}}} {
 		c := Census{Limits: shard.LimitsOf(false)}
-		c.Add(next, [][]wire.Turn{nil, nil, lie})
-		c.Add(lanes, [][]wire.Turn{lie, honest, honest})
-		c.Add(rivals, [][]wire.Turn{{{Start: turn(5), Records: 9}}, {{Start: turn(5), Records: 9}}, lie})
+		c.Add(next, [][]wire.Turn{nil, lie, lie})
+		c.Add(lanes, [][]wire.Turn{lie, lie, honest, honest, honest})
+		early := []wire.Turn{{Start: turn(5), Records: 9}}
+		c.Add(rivals, [][]wire.Turn{early, early, early, lie})
 		if c.From(next) != next.Range.Start || c.From(lanes) != turn(773) || c.From(rivals) != turn(6) {
 			t.Errorf("with %s, the lanes close from %d, %d and %d", name, c.From(next), c.From(lanes), c.From(rivals))
 		}
