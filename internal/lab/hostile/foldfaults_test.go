@@ -38,7 +38,8 @@ func (w *world) saveAt(at time.Time, text string) string {
 
 // laneApart returns one whose holders have no other part in the writer's posts.
 func (w *world) laneApart(lanes shard.Handover) shard.Shard {
-	needed := slices.Concat(w.holdersOf(wordShard()), w.replicas(w.writersShard()), w.replicas(shard.Author(w.writer.author(), shard.Claims)))
+	gate := shard.Author(w.writer.author(), shard.Claims)
+	needed := slices.Concat(w.holdersOf(wordShard()), w.replicas(w.writersShard()), w.replicas(gate))
 	for _, lane := range wordShard().Children(lanes) {
 		if !slices.ContainsFunc(w.holdersOf(lane), func(d *device) bool { return slices.Contains(needed, d) }) {
 			return lane
