@@ -31,7 +31,7 @@ So the three sealed facts that [we once estimated](shard-size.md#silent-lanes-an
 
 - A lane stores a record and only then looks for a closure, so no acknowledgement can pass one. That also lets a tombstone erase its post there.
 - Only the part above the cut closes. When sleepers wake, their backlog still goes to the lanes.
-- A lane says that it is settled 11 s after it closed. Two hostile replicas and a late honest one could save a post until then, and the home's last drain could still drop a copy.
+- A lane says that it is settled 11 s after it closed. Two hostile replicas and a late honest one could save a post until then.
 - It takes three holders to close a lane. One in three homes has a hostile holder, who could otherwise send a hot term's posts to it.
 - A jury counts a closed lane's answer as service. Otherwise two replicas that acknowledge everything could have the honest ones banned.
 
@@ -45,6 +45,7 @@ So the reader went to the lanes, and not to the relays. Folded hand-overs no lon
 - Only the lane knew its closure. With its seven holders cut off, the set that took their place saved a post and a tombstone, and the home went on skipping it: a silent gap for good.
   A replica now asks the home once. Sending all of a doubtful lane's writes home was rejected: the doubt ends after a day, and the closure is still lost.
 - The census believed the middle of the first three answers. Two quick liars in one lane of 64 kept the term hot, or put the cut above every post. It now waits for all that are not late, and counts what three have.
+- **Wrong guess:** that 11 s also covered the home's drain, which drops a record 10 s after moving it. It is 10 s after its whole slice, so slow lanes let a holder drop posts that its fold had counted on. A drop now leaves those.
 
 **Cost.** Each holder of a hot term asks one lane every 4 s. A fold takes about four calls to each lane from each of seven holders.
 

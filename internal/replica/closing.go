@@ -25,7 +25,6 @@ import (
 
 const (
 	// closureSettles is when every replica has had a closure, and all that the others took before it.
-	// The home has also dropped by then what it had drained here, so it does not count on those copies.
 	closureSettles = dropAfter + beat
 	maxClosings    = 1024
 )

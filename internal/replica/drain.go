@@ -58,8 +58,7 @@ func (k *handoverKeeper) drain(s shard.Shard) (again time.Duration) {
 	if len(moved) > 0 {
 		k.r.workers.Go(func() {
 			if quorum.Sleep(k.r.ctx, dropAfter) {
-				k.noteMoved(moved)
-				_ = k.r.drop(moved) // or else the next pass finds them
+				k.dropMoved(s, moved)
 			}
 		})
 	}
@@ -71,6 +70,20 @@ func (k *handoverKeeper) drain(s shard.Shard) (again time.Duration) {
 		return 0
 	}
 	return drainRetry
+}
+
+// dropMoved keeps those that a fold has come to count on since they were moved.
+func (k *handoverKeeper) dropMoved(s shard.Shard, moved []reconcile.Item) {
+	k.dropping.Lock()
+	defer k.dropping.Unlock()
+	held := k.handoversOf(s)
+	closed := k.folds.closedAmong(s, held)
+	moved = slices.DeleteFunc(moved, func(item reconcile.Item) bool {
+		_, id := shard.SplitKey(item.Key[:])
+		return closed.Keeps(held, id.Order())
+	})
+	k.noteMoved(moved)
+	_ = k.r.drop(moved) // or else the next pass finds them
 }
 
 // handedOver returns the newest of a shard's records up to some ID that hand-overs cover. Those come latest end first.

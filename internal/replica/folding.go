@@ -169,7 +169,7 @@ func (k *handoverKeeper) copyTails(home shard.Shard) (done bool) {
 			left.Add(-1)
 			k.folds.each(home, []shard.Handover{lane.Lanes()}, func(_ shard.Handover, one *fold) {
 				one.uncopied = slices.DeleteFunc(one.uncopied, func(other shard.Shard) bool { return other == lane })
-				one.closed, one.copied = min(one.closed, from), max(one.copied, from)
+				one.copied = max(one.copied, from)
 			})
 		}
 		return nil
@@ -183,6 +183,11 @@ func (k *handoverKeeper) copyTail(lane shard.Shard, asked uint64) (from uint64, 
 	sending := make(chan struct{}, 1)
 	answers := k.askLane(lane, func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Tail], error) {
 		answer, err := quorum.Call(k.r.Client, wire.FoldMethod, wire.Fold{Shard: lane, From: asked})(ctx, to)
+		if err == nil && answer.Body.From != 0 {
+			k.dropping.Lock()
+			k.folds.noteClosed(lane, answer.Body.From)
+			k.dropping.Unlock()
+		}
 		if err != nil || len(k.lackedOf(lane, answer.Body.Refs)) == 0 {
 			return answer, err
 		}

@@ -52,7 +52,7 @@ func (f *folds) with(home shard.Shard, do func(*homeFolds)) {
 	do(h)
 }
 
-// noteClosed is for a lane that has refused a drain.
+// noteClosed has the home keep what it has of a lane from some order on.
 func (f *folds) noteClosed(lane shard.Shard, from uint64) {
 	f.with(shard.Shard{Home: lane.Home}, func(h *homeFolds) {
 		one := cmp.Or(h.of[lane.Lanes()], &fold{closed: from})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -22,6 +23,8 @@ type handoverKeeper struct {
 	closings                            closings
 	heat                                writeHeat
 	moved                               movedRecords
+	// dropping is held while moved records are dropped, and while a fold comes to count on some.
+	dropping sync.Mutex
 	// drained says where the next slice of each long drain begins. Only the draining goroutine uses it.
 	drained map[shard.Shard]posting.ID
 	// links holds the pairs of parent and child that have been confirmed.
