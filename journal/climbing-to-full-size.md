@@ -85,3 +85,14 @@ The earlier runs' traces were not kept, and no smaller network has shown either 
 Since the last run, lanes fold back into a cool home, copies have an upload share of their own, fellows deliver late writes, false votes evict nobody unasked, and a page speaks for a post only by listing it.
 
 **Questions.** On a new seed, does the audit pass? Do the commonest words fold within the 45 s before it? Is any range still stuck, and what holds posts up now?
+
+**Answers,** at 979b6906 with seed 9004. It was valid in every stage, slowed 7.5 times, and took 54 core-hours (66 as held). **All promises were kept,** with no silent gap.
+
+- Posts took 0.79 / 4.7 s, from 0.87 / 16.8. Upkeep fell from 52 to 42 kbit/s.
+- Searches took 134 / 575 ms, and 0.56% were flagged. The tag with a word fell from a p99 of 1,250 ms to 624.
+- 2,420 flagged answers lacked a post, three times as many as before. Most were for "the" and the tag, in spells of a second or so in which their relays had no page that proved itself.
+
+## 400,000 peers
+
+**Questions.** Does the brief's own size keep the promises, with 5,000 posts and 30,000 searches a second? The common words get four times the posts of any run so far, and four times as many sets have three hostile holders.
+Does the lab stay valid on 128 machines, and what does a run cost?
