@@ -103,13 +103,18 @@ func (g *gather) merge() gathered {
 			got.flaw = max(got.flaw, f)
 		}
 	}
+	for _, p := range heard {
+		if p.Body.Partial && !doubtful { // liars can deny it a lease, but not what it knows of deletes
+			got.marks = append(got.marks, p.Body.Marks...)
+		}
+	}
 	// Four pages that list a result overrule its marks. Three may have agreed to show a deleted post.
 	if doubted := g.markedResults(got.marks); len(doubted) > 0 {
 		vouching := g.vouching(pages, doubted)
 		if rest := g.mergePages(vouching, pages); rest.flaw == flawless && len(vouching) > ring.Quorum {
 			got = rest
 		} else {
-			has(contested, quorum.Count(pages, func(p rankedPage) bool { return p.marksAny(doubted) }) == 1)
+			has(contested, quorum.Count(heard, func(p rankedPage) bool { return p.marksAny(doubted) }) == 1)
 		}
 	}
 	dissent := slices.ContainsFunc(heard, g.dissents)

@@ -3,6 +3,10 @@ package hostile
 import (
 	"testing"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // One holder brings a deleted post, and its accomplices send empty pages. They all answer before the honest.
@@ -27,5 +31,19 @@ func TestADeletedPostThatOneOfThreePagesListsIsFlagged(t *testing.T) {
 	withQuietAccomplices(t, 2, func(w *world, kept []string) {
 		w.cutReaderFromHonestHolders()
 		w.check(w.silentlyWrong(kept))
+	})
+}
+
+func TestAMarkCountsThoughItsReplicaIsDeniedALease(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		turned := time.Now().Add(2 * due)
+		w.corrupt(w.replicas(wordShard())[:ring.Quorum], resurrect(), from(turned, shun(transport.ErrSilent, fromHonest, wire.PollMethod.Code)))
+		w.start()
+		saved := w.publish(3)
+		w.delete(saved[0])
+		time.Sleep(3 * due)
+		for range 4 {
+			w.check(w.silentlyWrong(saved[1:]))
+		}
 	})
 }
