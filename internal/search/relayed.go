@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/hot"
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -12,7 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// A relay's page carries its own proof. So anyone may name a relay, and the first proven page ends a read.
+// A relay's page carries its own proof. So any contact may name a relay, and the first proven page ends a read.
 
 const maxRelaysAsked = 12
 
@@ -23,14 +24,19 @@ type counsel struct {
 	drawn bool
 	// cold counts the routes that advise no relays, and shields those that say to keep off the replicas.
 	cold, shields int
+	// warm counts those that advise some, and denials those of the cold that name the replicas.
+	warm, denials int
 }
 
 func (c *counsel) note(route overlay.Route, first bool, within func(wire.Reach) []peerid.Peer) {
 	advice := wire.DecodeNote[wire.Advice](route.Note)
+	voices := 1 + btoi(route.Local && first) // no contact has been asked, so only a rumour says otherwise
 	if !advice.Relayed() {
-		c.cold += 1 + btoi(route.Local && first) // no contact has been asked, so only a rumour says otherwise
+		c.cold += voices
+		c.denials += btoi(len(route.Peers) > 0)
 		return
 	}
+	c.warm += voices
 	c.shields += btoi(advice.Shielded)
 	c.spare = slices.Concat(advice.Relays[:min(len(advice.Relays), hot.RelaysAdvised)], c.spare)
 	if advice.Reach > 0 && !c.drawn {
@@ -115,13 +121,22 @@ func (g *gather) proven(a pageAnswer) (hot.Page, bool) {
 	page.Matches = hot.UpTo(page.Matches, g.read.High)
 	lag := max(g.lag, time.Duration(a.Body.LeadMS)*time.Millisecond)
 	latest := now.Add(max(min(lag, wire.MaxLag)+hot.SpareLag-wire.MaxLag, 0))
-	if !page.IsFull(g.wanted) || page.LifeLeft(min(g.wanted, len(page.Matches)), latest) <= 0 {
+	if !page.IsFull(g.wanted) || page.LifeLeft(min(g.wanted, len(page.Matches)), latest) <= 0 || !g.isCrowdBorneOut(a) {
 		return page, false
 	}
 	page.Matches = from(page.Matches, posting.FirstAt(posting.OrderAt(latest.Add(-hot.NotYetDue-hot.SpareLag))))
 	page.Floor = page.Matches[len(page.Matches)-1].ID
 	page.AsOf = hot.BeforeAnyFrom(page.Floor, g.Now, now)
 	return page, true
+}
+
+// isCrowdBorneOut reports whether a relay is more than one contact's choice. Its accomplice could otherwise fill any
+// word's page with new posts that were never admitted. A hot term's contacts shed lookups, so their silence will do.
+func (g *gather) isCrowdBorneOut(by pageAnswer) bool {
+	if len(g.given) > 0 || lease.Set(g.rumoured).Has(by.From) || g.counsel.warm >= witnesses {
+		return true
+	}
+	return g.counsel.denials == 0 && g.Due(by.Asked.Add(g.Link.Late))
 }
 
 // awaitsRoutes reports whether a relay's page has come before the routes that it takes to judge it.
