@@ -36,8 +36,8 @@ func TestADeletedPostThatOneOfThreePagesListsIsFlagged(t *testing.T) {
 
 func TestAMarkCountsThoughItsReplicaIsDeniedALease(t *testing.T) {
 	simulate(t, 12, func(w *world) {
-		turned := time.Now().Add(2 * due)
-		w.corrupt(w.replicas(wordShard())[:ring.Quorum], resurrect(), from(turned, shun(transport.ErrSilent, fromHonest, wire.PollMethod.Code)))
+		denyLeases := from(time.Now().Add(2*due), shun(transport.ErrSilent, fromHonest, wire.PollMethod.Code))
+		w.corrupt(w.replicas(wordShard())[:ring.Quorum], resurrect(), denyLeases)
 		w.start()
 		saved := w.publish(3)
 		w.delete(saved[0])

@@ -121,7 +121,7 @@ func (m mix) weather(w *world, voters []*device) {
 	}
 }
 
-// seldomAsContact spares most lookups. Here the holders are among every lookup's contacts, and in a large network among few.
+// seldomAsContact spares most lookups. Here the holders are contacts in most, and in a large network in few.
 func seldomAsContact(tricks []trick) []trick {
 	for i, t := range tricks {
 		if t.code == overlay.LookupMethod.Code {
