@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/standing"
 )
 
@@ -36,10 +35,6 @@ func TestSidesThatGaveEachOtherUpMeetWhenTheCutHeals(t *testing.T) {
 				skip(w.peers, standing.LostAfter+time.Hour)
 				time.Sleep(3 * time.Minute)
 				if err := errors.Join(stand(w.peers, standing.Whole), agreeFully(one), agreeFully(other)); err != nil {
-					if c.members == 24 {
-						knownbug.Sometimes(t, func() error { return err })
-						return
-					}
 					t.Fatal(err)
 				}
 				forgetContacts(w.peers)

@@ -132,9 +132,12 @@ func (s *State) retiring(now Time) bool {
 }
 
 // MayRetire reports whether it is worth asking all voters for their Word.
-// alone says that none answered the last census.
+// alone says that none answered the last census. One that is cut off need not be urged, since
+// the others may have retired the same members over a minute ago.
 func (s *State) MayRetire(alone bool, now Time) bool {
-	if alone && !s.retiring(now) || !alone && !s.urged {
+	level, _ := s.At(now.Elapsed)
+	told := (alone || level == CutOff) && s.retiring(now)
+	if !told && (alone || !s.urged) {
 		return false
 	}
 	return slices.ContainsFunc(s.seats, func(st seat) bool {
