@@ -28,3 +28,6 @@ func (l *leasing) resignIfUnfit() bool {
 	l.Overlay.Resign()
 	return true
 }
+
+// lacksRoom reports whether the last entries did not fit, and still would not. A quiet range may get no more for hours.
+func (r *Replica) lacksRoom() bool { return r.diskFull.Load() && r.Store.Full() }

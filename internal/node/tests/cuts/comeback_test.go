@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/store"
@@ -29,21 +28,13 @@ func loseBaseline(w *World, p *Peer) {
 
 func comesBack(w *World, within time.Duration, posts []api.Receipt) {
 	w.T.Helper()
-	if err := awaitComeback(w, within, posts); err != nil {
-		w.T.Fatal(err)
-	}
-}
-
-func awaitComeback(w *World, within time.Duration, posts []api.Receipt) error {
-	w.T.Helper()
 	troubled := func(p *Peer) bool { return !w.Shows(p, api.Storing) }
 	for began := time.Now(); !w.NeverWrong(time.Second, w.Peers[:1], posts) || slices.ContainsFunc(w.Peers, troubled); {
 		if time.Since(began) > within {
-			return fmt.Errorf("not back after %v", within)
+			w.T.Fatalf("not back after %v", within)
 		}
 	}
 	w.Expect("storm", append(posts, w.SavePosts(1)...)...)
-	return nil
 }
 
 func TestANetworkComesBackAfterAllStoppedStoring(t *testing.T) {
@@ -82,7 +73,7 @@ func TestANetworkComesBackAfterAllResigned(t *testing.T) {
 		for _, p := range w.Peers {
 			p.Disk.SetFull(false)
 		}
-		knownbug.Sometimes(w.T, func() error { return awaitComeback(w, time.Minute, posts) })
+		comesBack(w, time.Minute, posts)
 	})
 }
 
