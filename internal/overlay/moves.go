@@ -28,6 +28,8 @@ type moves struct {
 	checking []peerid.ID
 	// sparedFor is a new address of our own that the neighbours have just been shown, and have let us leave for.
 	sparedFor netip.AddrPort
+	// held says that a move has had to wait since the last round. Those that it waits for may need this peer's vote, and not know where it is.
+	held bool
 	// doubtful are members, as listed, whose calls are forwarded. Each may be a copy that has yet to find that out,
 	// so its votes count as a doubled peer's until this peer has been Whole with one.
 	doubtful []peerid.Peer
@@ -38,9 +40,10 @@ type moves struct {
 // seek asks around for members that have moved, for as long as some may have. It is called after each round.
 func (o *Overlay) seek() {
 	forwardings := o.ep.Forwardings()
-	if o.moves.seeking || len(forwardings) == 0 && o.level() == standing.Whole && !o.reach.MayBeAstray() {
+	if o.moves.seeking || len(forwardings) == 0 && o.level() == standing.Whole && !o.reach.MayBeAstray() && !o.moves.held {
 		return
 	}
+	o.moves.held = false
 	var voters, movers []peerid.Peer
 	for m := range o.baseline().Voters() {
 		voters = append(voters, m.Peer)
@@ -165,7 +168,7 @@ func (o *Overlay) mayMove(addr netip.AddrPort) bool {
 	}
 	if !o.baseline().MayLeave(o.clock.Elapsed()) || len(o.moves.checking) > 0 ||
 		slices.ContainsFunc(o.ep.Forwardings(), o.goesFirst) {
-		o.moves.sparedFor = netip.AddrPort{}
+		o.moves.sparedFor, o.moves.held = netip.AddrPort{}, true
 		return false
 	}
 	if o.moves.sparedFor != addr && !o.moves.seeking {

@@ -1,14 +1,11 @@
 package addresses_test
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 )
@@ -50,17 +47,7 @@ func whileThreeOfFiveChangeSubnets(t *testing.T, test func(*testing.T, *World)) 
 
 func TestARestartWhileThreeOfFiveChangeSubnetsLeavesNoFlag(t *testing.T) {
 	whileThreeOfFiveChangeSubnets(t, func(t *testing.T, w *World) {
-		waits := func(p *Peer) bool { return Must(p.Status(w.Ctx)).Role != api.Storing }
-		for _, p := range w.Peers {
-			w.Kill(p)
-			w.Start(p)
-			for began := time.Now(); slices.ContainsFunc(w.Peers, waits); time.Sleep(200 * time.Millisecond) {
-				if time.Since(began) > 2*time.Minute {
-					knownbug.Sometimes(t, func() error { return errors.New("a peer does not store two minutes after a restart") })
-					return
-				}
-			}
-		}
+		w.RestartAll(w.Tune)
 		if err := w.Recovers(w.Peers[0]); err != nil {
 			t.Error(err)
 		}
