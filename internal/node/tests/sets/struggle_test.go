@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -28,17 +27,12 @@ func TestReplicasWithSlowDisksKeepTheirLeases(t *testing.T) {
 		}
 		var posting sync.WaitGroup
 		defer posting.Wait()
-		lapses := 0
 		for i := range 240 {
 			posting.Go(func() { Must(writer.Publish(w.Ctx, api.Draft{Text: fmt.Sprint("slow disk ", i)})) })
 			time.Sleep(250 * time.Millisecond)
 			for n, p := range w.Peers[:7] {
 				if role := Must(p.Status(w.Ctx)).Role; role != api.Storing {
-					lapse := fmt.Errorf("after %d posts peer %d is %s", i, n, role)
-					if lapses++; lapses > 240*7/50 {
-						t.Fatal(lapse)
-					}
-					knownbug.Sometimes(t, func() error { return lapse })
+					t.Fatalf("after %d posts peer %d is %s", i, n, role)
 				}
 			}
 		}
