@@ -74,3 +74,21 @@ Naming peers in reports by short tags would save some 6%.
   It then did the same with two accomplices from elsewhere on the ring, until only replicas' word counted.
 - **Owing is always better than waiting.** A sleeper woke with a set that the others had retired hours before, took it for a debt, and began the range's day anew.
 - **A peer may drop its debts when a quorum does without them.** Not if it has also skipped sets because its own lease covers them: that lease covers them only together with its debts. Story 59 caught it.
+
+## What still stops ranges
+
+In `full-tables --seed 3` with `data=5`, ranges lacked a write quorum for 0.7% of their time. Three fifths of that was single samples, as when a set changes: voters evict up to 1.5 s apart, each after a probe of its own.
+The outages of over 3 s that we read had three replicas stalled or asleep. Yet 10% of posts took over 2 s, so most of those wait for no lease.
+
+A harsher storm shows long stops on one core:
+
+    murmur-lab run storm --mode virtual --peers 200 --for 4m --seed 1 --load 0.2 --set data=3 --set nat=0% --set hostile=12% --set sleepers=30% --set event=none
+
+Twenty ranges there stopped for over a minute. Those that we read had lost five voters. One stayed re-formed after all had woken.
+A set that it named meanwhile had three hostile voters, and two of its honest ones listed some fifteen more sets, so that their votes did not count.
+
+| Tried or weighed | Outcome |
+|---|---|
+| A set that a voter left a term before the peer's lease began needs no closing | `voters.pml` holds with it. Ranges were stopped for 1,709 s in all, against 1,734 s (two seeds of 90 s, `hostile=10%`, `sleepers=25%`, `stalls=10%`). Not kept: too little for a rule of safety. |
+| A replica whose sets cannot be closed still counts as a copy | Not built. Voters that have forgotten a range could then outvote the replicas that know its past. |
+| A set needs no closing if five voters of the last active one never named it | Not built. Lists do not say which set was active, or who named one and who only heard of it. It is the most general cure that we know. |
