@@ -28,7 +28,8 @@ type moves struct {
 	checking []peerid.ID
 	// sparedFor is a new address of our own that the neighbours have just been shown, and have let us leave for.
 	sparedFor netip.AddrPort
-	// held says that a move has had to wait since the last round. Those that it waits for may need this peer's vote, and not know where it is.
+	// held says that a move has had to wait since the last round.
+	// Those that it waits for may need this peer's vote, and not know where it is.
 	held bool
 	// doubtful are members, as listed, whose calls are forwarded. Each may be a copy that has yet to find that out,
 	// so its votes count as a doubled peer's until this peer has been Whole with one.
