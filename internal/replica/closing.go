@@ -11,12 +11,14 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/replica/handover"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/summons"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -26,7 +28,9 @@ import (
 const (
 	// closureSettles is when every replica has had a closure, and all that the others took before it.
 	closureSettles = dropAfter + beat
-	maxClosings    = 1024
+	// stragglersFor is how long after its range a lane takes posts that were held up, without asking the home.
+	stragglersFor = 30 * time.Second
+	maxClosings   = 1024
 )
 
 // closings are the lanes that this peer has lately been asked to write to, or to close.
@@ -39,8 +43,9 @@ type closing struct {
 	// asked has the order that each holder of the home has named.
 	asked    map[peerid.ID]uint64
 	closedAt time.Time
-	// foldedFrom is 0 until this peer knows where the home has the lane folded, and the greatest order if nowhere.
+	// foldedFrom is where the home had the lane folded at heardAt, and the greatest order if nowhere.
 	foldedFrom uint64
+	heardAt    time.Time
 }
 
 func (c *closings) with(lane shard.Shard, f func(*closing)) {
@@ -86,25 +91,26 @@ func (r *Replica) closedFrom(s shard.Shard) (from uint64) {
 }
 
 // savesBelow returns the order from which a shard must save nothing. A lane's closure is lost with its set, and the
-// home would go on skipping it. So a replica asks the home once, unless it has the lane whole while its range lasts.
+// home would go on skipping it. So a replica asks the home, unless the lane is too new for its doubt to have passed.
 func (k *handoverKeeper) savesBelow(ctx context.Context, s shard.Shard) (from uint64, _ error) {
-	if from = k.r.closedFrom(s); !s.IsLane() || from != math.MaxUint64 {
+	isNew := posting.OrderAt(k.r.Clock.Now().Add(-stragglersFor)) <= s.Range.Last()
+	if from = k.r.closedFrom(s); !s.IsLane() || from != math.MaxUint64 || isNew && !k.r.RoleAt(s.Position()).Partial {
 		return from, nil
 	}
-	present := posting.OrderAt(k.r.Clock.Now()) <= s.Range.Last() && !k.r.RoleAt(s.Position()).Partial
+	began, known := time.Now(), false
 	k.closings.with(s, func(c *closing) {
-		if c.foldedFrom == 0 && present {
-			c.foldedFrom = math.MaxUint64
-		}
-		from = c.foldedFrom
+		from, known = c.foldedFrom, hot.Age(c.heardAt) < closureSettles // no fold is quicker
 	})
-	if from != 0 {
+	if known {
 		return from, nil
+	}
+	if summons.Summoned(ctx) {
+		return s.Range.Start, nil // a jury would not wait for a home that is silent
 	}
 	key := shard.KeyAt(s.Position(), posting.ID{})
 	asked, err, _ := k.confirming.Do(string(key[:8]), func() (any, error) { return k.foldedFrom(ctx, s) })
 	if from, _ = asked.(uint64); err == nil {
-		k.closings.with(s, func(c *closing) { c.foldedFrom = from })
+		k.closings.with(s, func(c *closing) { c.foldedFrom, c.heardAt = from, began })
 	}
 	return from, err
 }
