@@ -59,7 +59,17 @@ func In(text string) bool {
 
 // Parse reads the invitation in text, whatever surrounds it, and however it has been wrapped, quoted or capitalised.
 func Parse(text string) (Invitation, error) {
-	_, encoded, _ := strings.Cut(letters(text), prefix)
+	for rest, found := letters(text), true; found; { // the words around it may spell the prefix too
+		_, rest, found = strings.Cut(rest, prefix)
+		if i, err := decode(rest); err == nil {
+			return i, nil
+		}
+	}
+	return Invitation{}, ErrDamaged
+}
+
+// decode reads the invitation at the start of some letters.
+func decode(encoded string) (Invitation, error) {
 	encoded += strings.Repeat("a", group-len(encoded)%group) // CBOR says where it ends
 	data, _ := encoding.DecodeString(encoded)                // whole groups of the alphabet always decode
 	sum, body := binary.BigEndian.Uint32(data), data[crc32.Size:]

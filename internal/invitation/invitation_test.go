@@ -24,6 +24,8 @@ func TestAnInvitationIsReadAsPeoplePasteIt(t *testing.T) {
 		"in capitals":      strings.ToUpper(s),
 		"in a quoted mail": "> " + s[:70] + "\r\n> " + s[70:140] + "=\r\n> " + s[140:],
 		"hyphenated":       s[:6] + "-\n" + s[6:50] + "\u00ad\u200b" + s[50:],
+		"from a terminal":  "ana@home:~$ murmur invite\n" + s + "\nSend it privately.\n",
+		"with a subject":   "Subject: Your Murmur invite\n\n" + s + "\nMake your own with murmur invite",
 		"in a sentence":    "Hello, join us: murmur node --join " + s + " and say hello, 2 of us are in",
 	} {
 		if got, err := Parse(pasted); !In(pasted) || !reflect.DeepEqual(got, sample) {
