@@ -50,11 +50,15 @@ func (i Invitation) Encode() string {
 	return prefix + encoding.EncodeToString(slices.Concat(sum, body))
 }
 
-var address = regexp.MustCompile(`^[\w.-]+:\d+(,|$)`)
+var (
+	address = regexp.MustCompile(`^[\w.-]+:\d+(,|$)`)
+	// unnamed is an invitation that has lost its prefix. No part of a host's name is that long.
+	unnamed = regexp.MustCompile(`(?i)[` + alphabet + `]{64}`)
+)
 
 // In reports whether text is meant to hold an invitation, whole or not. A HOST:PORT is none, whatever its name.
 func In(text string) bool {
-	return strings.Contains(letters(text), prefix) && !address.MatchString(text)
+	return (strings.Contains(letters(text), prefix) || unnamed.MatchString(text)) && !address.MatchString(text)
 }
 
 // Parse reads the invitation in text, whatever surrounds it, and however it has been wrapped, quoted or capitalised.

@@ -40,6 +40,16 @@ func TestAHostsNameIsNoInvitation(t *testing.T) {
 	}
 }
 
+// What is taken for an address is quoted in the error, and so would put the secret in a service's log.
+func TestAnInvitationWithADamagedStartIsNoAddress(t *testing.T) {
+	s := sample.Encode()
+	for _, damaged := range []string{s[1:], s[len(prefix):], "murmer" + s[6:]} {
+		if _, err := Parse(damaged); !In(damaged) || !errors.Is(err, ErrDamaged) {
+			t.Errorf("%s: %v", damaged, err)
+		}
+	}
+}
+
 func TestADamagedInvitationNeverNamesAnotherNetwork(t *testing.T) {
 	s := sample.Encode()
 	for i := len(prefix); i < len(s)-1; i++ {
