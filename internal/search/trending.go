@@ -101,9 +101,8 @@ func (r *Reader) survey() survey {
 	s := survey{began: time.Now()}
 	ctx, cancel := r.inTime(r.ctx, Deadline)
 	defer cancel()
-	members := r.Overlay.Among(ring.Arc{}, talliesAsked)
-	lists := r.tallies(ctx, members)
-	s.unheard = len(lists) == 0 && (len(members) > 0 || r.Overlay.Offline())
+	lists := r.tallies(ctx, r.Overlay.Among(ring.Arc{}, talliesAsked))
+	s.unheard = len(lists) == 0
 	s.tags = trend.Candidates(append(lists, r.trends.tally.Busiest(r.Verifier.Now())))
 	s.pages = make([]api.Answer[api.Post], len(s.tags))
 	var reads sync.WaitGroup

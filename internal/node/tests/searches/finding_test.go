@@ -41,6 +41,23 @@ func TestTrendingListsTheHashtagsOfManyRecentVoices(t *testing.T) {
 	})
 }
 
+func TestTrendingIsPartialWhenNoMemberIsLeftToAsk(t *testing.T) {
+	InWorld(t, 3, 10000, func(t *testing.T, w *World) {
+		w.Save(w.Peers[0], api.Draft{Text: "#storm"})
+		w.Save(w.Peers[1], api.Draft{Text: "#storm"})
+		for searches := range 4 {
+			phone := w.Phone()
+			Offline(phone, true)
+			for i := range searches { // they show it that its contacts are silent
+				Must(phone.Search(w.Ctx, api.Request{Query: fmt.Sprint("word", i)}))
+			}
+			if got := Must(phone.Trending(w.Ctx, api.Request{})); !got.Partial {
+				t.Errorf("offline, after %d searches: %+v", searches, got)
+			}
+		}
+	})
+}
+
 func TestAnEmptyAnswerSuggestsNearQueriesThatHaveResults(t *testing.T) {
 	InWorld(t, 16, 10000, func(t *testing.T, w *World) {
 		for _, text := range []string{"ferries cancelled", "check your e-mail", "the lifeboat is out", "the end"} {
