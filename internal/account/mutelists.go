@@ -52,16 +52,22 @@ func (a *Account) rereadLists(publishers keySet) {
 		}
 		l.began[publisher] = time.Now()
 		l.work.Go(func() {
-			keys, err := a.readList(l.ctx, publisher)
-			if err != nil || slices.Equal(keys, a.muteBook().Lists[publisher]) {
-				return
+			if keys, err := a.readList(l.ctx, publisher); err == nil {
+				a.renewList(publisher, keys)
 			}
-			_ = a.changeMutes(func(book *muteBook) error { // the next read tries again
-				book.Lists[publisher] = keys
-				return nil
-			})
 		})
 	}
+}
+
+// renewList replaces the copy of a list, if anybody follows that.
+func (a *Account) renewList(publisher posting.Key, keys keySet) {
+	if slices.Equal(keys, a.muteBook().Lists[publisher]) {
+		return
+	}
+	_ = a.changeMutes(func(book *muteBook) error { // the next read tries again
+		book.Lists[publisher] = keys
+		return nil
+	})
 }
 
 func (a *Account) readList(ctx context.Context, publisher posting.Key) (keys keySet, err error) {
@@ -87,6 +93,7 @@ func (a *Account) followMutes(ctx context.Context, as, hexKey string, follow boo
 		if keys, err = a.readList(ctx, publisher); err != nil {
 			return list, err
 		} else if len(keys) == 0 {
+			a.renewList(publisher, nil)
 			return list, api.Errorf(api.ErrNotFound, "that key has published no list of mutes")
 		}
 	}

@@ -144,6 +144,23 @@ func TestFollowersOfAListHideWhomItsPublisherMutes(t *testing.T) {
 	})
 }
 
+func TestFollowingAgainFindsThatAListIsWithdrawn(t *testing.T) {
+	InWorld(t, 8, 10000, func(t *testing.T, w *World) {
+		follower, publisher, ana := w.Peers[0], w.Peers[1], speak(w, w.Peers[2])
+		Must(0, publisher.SetMuted(w.Ctx, ana, true))
+		by := Must(publisher.PublishMutes(w.Ctx, "", true)).Key
+		Must(follower.FollowMutes(w.Ctx, "", by, true))
+		expectHeard(w, follower, api.Request{})
+
+		Must(publisher.PublishMutes(w.Ctx, "", false))
+		time.Sleep(Due)
+		if _, err := follower.FollowMutes(w.Ctx, "", by, true); !errors.Is(err, api.ErrNotFound) {
+			t.Errorf("following a withdrawn list: %v", err)
+		}
+		expectHeard(w, follower, api.Request{}, ana)
+	})
+}
+
 func TestALongListIsPublishedWithinTheRate(t *testing.T) {
 	InWorld(t, 8, 3, func(t *testing.T, w *World) {
 		publisher := w.Peers[0]
