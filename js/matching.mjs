@@ -101,7 +101,7 @@ function testOf(piece, me) {
     case "reply":
     case "root":
     case "quote":
-      return /^\w+:AA/.test(piece) ? hasLabel(`${name}:${value}`) : hasWords(piece);
+      return /^\w+:AA.{9}/.test(piece) ? hasLabel(`${name}:${value}`) : hasWords(piece);
     case "since":
     case "after":
       return ({ time }) => !(Date.parse(time) < Date.parse(value));

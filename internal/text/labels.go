@@ -39,6 +39,9 @@ func kindOf(name string) labelKind {
 // idStart begins the id of every post that is dated before the year 2112.
 const idStart = "AA"
 
+// idTimeChars is the length of an id's time. What is shorter, as in quote:AAPL, is a word.
+const idTimeChars = 11
+
 // CheckLabelled says why a text and some labels cannot be a post, or returns nil. With a label, the text may be empty.
 func CheckLabelled(text string, labels []string) error {
 	if len(labels) > MaxLabels {
@@ -115,7 +118,8 @@ func asLabel(typed string) (label string, ok bool) {
 	if kind == namesPost {
 		_, value, _ = strings.Cut(typed, ":") // an id keeps its case
 	}
-	ok = kind != 0 && value != "" && (kind != namesPost || strings.HasPrefix(value, idStart))
+	likeID := strings.HasPrefix(value, idStart) && len(value) >= idTimeChars
+	ok = kind != 0 && value != "" && (kind != namesPost || likeID)
 	return clause{body: name + ":" + value, negated: negated}.String(), ok
 }
 

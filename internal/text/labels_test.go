@@ -17,6 +17,7 @@ func TestLabelsInQueries(t *testing.T) {
 		"(root:" + someID + ") OR to:me":            "(root:" + someID + ") OR (to:me)",
 		"to:" + strings.ToUpper(someKey) + " to:me": "to:" + someKey + " to:me",
 		"has:image from:me":                         "has:image from:me",
+		"quote:AAPL -reply:AA123":                   "quote:aapl -reply:aa123",
 		`reply:all root:x:0 "has:image" to:`:        `reply:all root:x:0 "has:image" to:`,
 	} {
 		if got, err := ParseSearch(typed); err != nil || got.String() != want {
