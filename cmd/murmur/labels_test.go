@@ -13,6 +13,8 @@ func TestRepliesAreFoundByTheirLabel(t *testing.T) {
 	author.run(0, "saved", "post", "--label", reply, "--label", "lang:en", "Shags, I think")
 	author.run(0, "saved", "post", "--label", reply+",has:image")
 	author.run(2, "is no label", "post", "--label", "colour:red", "Shags")
+	author.run(2, "is no label", "post", "--label", "", "Shags")
+	author.run(2, "ASCII", "post", "--label", "lang:en\n"+reply, "Shags")
 	author.run(2, "", "post")
 
 	reader.run(0, "2 results", "search", reply)

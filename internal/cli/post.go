@@ -30,7 +30,7 @@ func postCommand() *cobra.Command {
   murmur post --as work - < announcement.txt
   murmur post --label reply:ID --label lang:en "Which pier?"`,
 	}
-	labels := cmd.Flags().StringSlice("label", nil,
+	labels := cmd.Flags().StringArray("label", nil,
 		"add a `label`: reply:ID, root:ID, quote:ID, to:KEY, lang:TAG or has:WORD. With one, TEXT may be left out")
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if len(*labels) > 0 {
@@ -43,7 +43,10 @@ func postCommand() *cobra.Command {
 	payloadOf := payloadFlags(cmd)
 	requestID := cmd.Flags().String("request-id", "", "any `string`; running the command again with it makes no second post")
 	return withAuthor(cmd, func(ctx context.Context, s *session, author api.Peer, args []string) (err error) {
-		draft := api.Draft{Text: strings.Join(args, " "), Labels: *labels, As: *as, RequestID: *requestID}
+		draft := api.Draft{Text: strings.Join(args, " "), As: *as, RequestID: *requestID}
+		for _, list := range *labels { // StringSlice would drop an empty one, and all after a line's end
+			draft.Labels = append(draft.Labels, strings.Split(list, ",")...)
+		}
 		if draft.Time, err = parseTime(*date); err != nil {
 			return err
 		}
