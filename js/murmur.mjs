@@ -176,9 +176,11 @@ export class Gateway {
 
   /**
    * Publishes a post. With the same time, a repeat on this gateway makes the same post.
-   * @type {(draft: {text?: string, labels?: string[], payload?: string, time?: Date}) => Promise<Receipt>}
+   * @type {(draft: {text?: string, labels?: string[], payload?: string, time?: Date | string}) => Promise<Receipt>}
    */
-  publish = async ({ text = "", labels = [], payload = "", time }) => {
+  publish = async ({ text = "", labels = [], payload = "", time: given }) => {
+    const time = given ? new Date(given) : undefined;
+    if (time && isNaN(Number(time))) throw new MurmurError({ code: "invalid", message: "the time is no date" });
     const { outcome, signed, record } = await this.#write(
       { post: { text, labels, payload, time } },
       kinds.post,

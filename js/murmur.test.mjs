@@ -68,6 +68,12 @@ test("errors have the API's codes", async () => {
   await assert.rejects(connect(url, { network: "another" }), { code: "invalid" });
 });
 
+test("a draft that was kept as JSON is the same post, and a bad date is no forgery", async () => {
+  const draft = { text: "kept", time: new Date() };
+  assert.equal((await ann.publish(draft)).id, (await ann.publish(JSON.parse(JSON.stringify(draft)))).id);
+  await assert.rejects(ann.publish({ text: "kept", time: new Date("someday") }), { code: "invalid" });
+});
+
 test("changed fields count for nothing, and changed bytes are forged", async () => {
   const honest = await ann.search(heron);
   lying(changing(({ results: [post] }) => Object.assign(post, { id: reply, text: "heron lie", author: bob.key })));
