@@ -51,12 +51,21 @@ const forged = (what) => new MurmurError({ code: "forged", message: `the gateway
 export const newKeys = () =>
   /** @type {Promise<CryptoKeyPair>} */ (crypto.subtle.generateKey("Ed25519", false, ["sign"]));
 
+/**
+ * Returns the handler of a connection that fails, or whose reply is cut short or is a proxy's own page.
+ * @type {(signal?: AbortSignal | null) => (cause: unknown) => never}
+ */
+const unreachable = (signal) => (cause) => {
+  if (signal?.aborted) throw cause;
+  throw new MurmurError({ code: "unreachable", message: "the gateway does not answer" });
+};
+
+/** @type {(url: string, init?: RequestInit) => Promise<any>} */
+const requestJSON = async (url, init) => (await request(url, init)).json().catch(unreachable());
+
 /** @type {(url: string, init?: RequestInit) => Promise<Response>} */
 async function request(url, init) {
-  const response = await fetch(url, init).catch((cause) => {
-    if (init?.signal?.aborted) throw cause;
-    throw new MurmurError({ code: "unreachable", message: "the gateway does not answer" });
-  });
+  const response = await fetch(url, init).catch(unreachable(init?.signal));
   if (response.ok) return response;
   const body = await response.json().catch(() => null); // a proxy's own page
   throw new MurmurError(
@@ -79,7 +88,7 @@ function forThisRun() {
  */
 export async function connect(url, { network, keys, memory = globalThis.localStorage ?? forThisRun() } = {}) {
   const base = url.replace(/\/+$/, "");
-  const status = await (await request(`${base}/v1/status`)).json();
+  const status = await requestJSON(`${base}/v1/status`);
   if (network && network !== status.network)
     throw new MurmurError({ code: "invalid", message: "the gateway is of another network" });
   const key = keys && hexOf(new Uint8Array(await crypto.subtle.exportKey("raw", keys.publicKey)));
@@ -167,7 +176,7 @@ export class Gateway {
   async *follow(query, { signal, resume } = {}) {
     const matches = matcher(query, this.key);
     const response = await request(this.#url("/v1/search/live", { q: query, as: this.key, resume }), { signal });
-    for await (const { event, data } of serverSentEvents(response)) {
+    for await (const { event, data } of serverSentEvents(response, signal)) {
       const [post] = event === "post" ? await this.#posts([data]) : [];
       if (!post) yield { event, id: data.id, since: data.since, until: data.until, error: data.error };
       else if (matches(post)) yield { event, post };
@@ -249,7 +258,7 @@ export class Gateway {
    * @param {{[name: string]: unknown}} [query]
    */
   async #get(path, query) {
-    return (await request(this.#url(path, query))).json();
+    return requestJSON(this.#url(path, query));
   }
 
   /**
@@ -258,7 +267,7 @@ export class Gateway {
    * @param {object} body
    */
   async #send(path, body) {
-    return (await request(this.#base + path, { method: "POST", body: JSON.stringify(body) })).json();
+    return requestJSON(this.#base + path, { method: "POST", body: JSON.stringify(body) });
   }
 
   /**
@@ -379,12 +388,13 @@ function sifted({ partial, next }, verified, belongs) {
 
 /**
  * @param {Response} response
+ * @param {AbortSignal} [signal]
  * @returns {AsyncGenerator<{event: string, data: any}>}
  */
-async function* serverSentEvents(response) {
+async function* serverSentEvents(response, signal) {
   const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
   try {
-    for (let rest = "", chunk; !(chunk = await reader.read()).done;) {
+    for (let rest = "", chunk; !(chunk = await reader.read().catch(unreachable(signal))).done;) {
       const blocks = (rest + chunk.value).split("\n\n");
       rest = blocks.pop() ?? "";
       for (const block of blocks) {

@@ -74,6 +74,14 @@ test("a draft that was kept as JSON is the same post, and a bad date is no forge
   await assert.rejects(ann.publish({ text: "kept", time: new Date("someday") }), { code: "invalid" });
 });
 
+test("a proxy's login page and a broken stream are unreachable", async () => {
+  lying(async () => new Response("<html>Log in"));
+  await assert.rejects(connect(url), { code: "unreachable" });
+  await assert.rejects(ann.search(heron), { code: "unreachable" });
+  lying(async () => new Response(new ReadableStream({ pull: (stream) => stream.error(new TypeError("terminated")) })));
+  await assert.rejects(ann.follow(heron).next(), { code: "unreachable" });
+});
+
 test("changed fields count for nothing, and changed bytes are forged", async () => {
   const honest = await ann.search(heron);
   lying(changing(({ results: [post] }) => Object.assign(post, { id: reply, text: "heron lie", author: bob.key })));
