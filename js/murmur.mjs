@@ -19,7 +19,7 @@ import {
 /** @typedef {Signed & {id: string, author: string, time: string, text: string, labels: string[], payload: string}} Post */
 /** @typedef {{username: string, display_name?: string, bio?: string, payload?: string}} ProfileDraft */
 /** @typedef {Signed & Required<ProfileDraft> & {key: string, version: number}} Profile */
-/** @typedef {{state: "saved" | "pending" | "deleted", id: string}} Receipt */
+/** @typedef {{state: "saved" | "pending" | "deleted", id: string, held?: string}} Receipt */
 /** @typedef {{limit?: number, cursor?: string}} Page */
 /** @typedef {Pick<Storage, "getItem" | "setItem">} Memory */
 /**
@@ -205,10 +205,13 @@ export class Gateway {
   };
 
   /**
-   * Tells what has become of a pending post.
+   * Tells what has become of a pending post, and why it is held, if it is.
    * @type {(id: string) => Promise<Receipt>}
    */
-  receipt = async (id) => ({ state: (await this.#get(`/v1/posts/${encodeURIComponent(id)}`)).state, id });
+  receipt = async (id) => {
+    const { state, held } = await this.#get(`/v1/posts/${encodeURIComponent(id)}`);
+    return { state, id, ...(held && { held }) };
+  };
 
   /**
    * Deletes one of the key's posts.

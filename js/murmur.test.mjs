@@ -82,6 +82,11 @@ test("a proxy's login page and a broken stream are unreachable", async () => {
   await assert.rejects(ann.follow(heron).next(), { code: "unreachable" });
 });
 
+test("a receipt says that its post is held", async () => {
+  lying(changing((receipt) => Object.assign(receipt, { state: "pending", held: "purge" })));
+  assert.deepEqual(await ann.receipt(question), { state: "pending", id: question, held: "purge" });
+});
+
 test("changed fields count for nothing, and changed bytes are forged", async () => {
   const honest = await ann.search(heron);
   lying(changing(({ results: [post] }) => Object.assign(post, { id: reply, text: "heron lie", author: bob.key })));
