@@ -25,6 +25,9 @@ func TestAListOfMutesIsPublishedAndFollowed(t *testing.T) {
 	here.run(0, "Nothing matches", "search", "midges", "--as", "follower")
 	here.run(0, "1 result", "search", "midges", "--as", "follower", "--unmuted")
 	here.run(0, "1 result", "search", "midges")
+	for _, read := range [][]string{{"search", "midges"}, {"search", "-f", "midges"}, {"people", "pest"}, {"trending"}} {
+		here.run(1, `no identity named "folower"`, append(read, "--as", "folower")...)
+	}
 	here.run(0, "not following", "mute-list", "unfollow", warden, "--as", "follower")
 	here.run(0, "1 result", "search", "midges", "--as", "follower")
 	there.run(0, "has 0 keys", "mute-list", "withdraw", "--as", "warden")

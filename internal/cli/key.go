@@ -33,6 +33,18 @@ func withAuthor(cmd *cobra.Command, run func(ctx context.Context, s *session, au
 	})
 }
 
+// withViewer is withAuthor for a search, in which a mistyped --as would show all whom the identity has muted.
+func withViewer(cmd *cobra.Command, run func(context.Context, *session, api.Peer, []string) error) *cobra.Command {
+	return withAuthor(cmd, func(ctx context.Context, s *session, me api.Peer, args []string) error {
+		if flag := cmd.Flag("as"); flag.Changed {
+			if _, err := me.Mutes(ctx, flag.Value.String()); err != nil {
+				return err
+			}
+		}
+		return run(ctx, s, me, args)
+	})
+}
+
 func readKey(path string) (ed25519.PrivateKey, error) {
 	file, err := os.Open(path)
 	if err != nil {

@@ -52,7 +52,7 @@ Quote the whole query to keep #, " and - from the shell and from the flags.`,
 		}
 		return err
 	})
-	return withAuthor(cmd, func(ctx context.Context, s *session, me api.Peer, args []string) error {
+	return withViewer(cmd, func(ctx context.Context, s *session, me api.Peer, args []string) error {
 		request, err := page(strings.Join(args, " "))
 		if err != nil {
 			return err
@@ -90,7 +90,7 @@ Exact usernames come first, then the keys that you know, then the nearest names.
 		Args:    cobra.MinimumNArgs(1),
 	}
 	page := pageFlags(cmd)
-	return withAuthor(cmd, func(ctx context.Context, s *session, me api.Peer, args []string) error {
+	return withViewer(cmd, func(ctx context.Context, s *session, me api.Peer, args []string) error {
 		request, err := page(strings.Join(args, " "))
 		if err != nil {
 			return err

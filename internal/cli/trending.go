@@ -13,7 +13,7 @@ import (
 func trendingCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "trending", Short: "List the hashtags that are busy now", Args: cobra.NoArgs}
 	as := asFlag(cmd)
-	return withAuthor(cmd, func(ctx context.Context, s *session, me api.Peer, _ []string) error {
+	return withViewer(cmd, func(ctx context.Context, s *session, me api.Peer, _ []string) error {
 		answer, err := me.Trending(ctx, api.Request{As: *as})
 		if err != nil {
 			return err
