@@ -97,12 +97,16 @@ func facebookText(cells []cell) string {
 	return ""
 }
 
+// facebookMention holds the number of somebody else's account, its kind, and the name that the post showed.
+var facebookMention = regexp.MustCompile(`@\[\d+:\d+:([^\]]*)\]`)
+
 // fromFacebook adds the address of a shared link, which the text lacks.
 func (r *reader) fromFacebook(cells []cell) draft {
 	if !r.FacebookPublic {
 		return draft{fatal: errFacebook}
 	}
-	d := draft{text: bytewise(facebookText(cells)), time: cellNamed(cells, "timestamp").value}
+	shown := facebookMention.ReplaceAllString(bytewise(facebookText(cells)), "$1")
+	d := draft{text: shown, time: cellNamed(cells, "timestamp").value}
 	address := cellNamed(cells, "attachments").at("", "data", "", "external_context", "url").value
 	if d.text != "" && !strings.Contains(d.text, address) {
 		d.text += "\n" + address

@@ -78,6 +78,15 @@ func TestWholeExportsOfMetaAreRead(t *testing.T) {
 	}
 }
 
+func TestAMentionOnFacebookIsItsNameWithoutTheAccountsNumber(t *testing.T) {
+	written := asMetaWrites("With @[100001:2048:Zoë K] @[at 9:30:ish]")
+	post := `[{"timestamp": 1700000007, "data": [{"post": ` + written + `}]}]`
+	got := summarise(writeFile(t, "your_posts_1.json", post), Options{FacebookPublic: true})
+	if !slices.Equal(got, []string{"2023-11-14T22:13:27Z With Zoë K @[at 9:30:ish]"}) {
+		t.Errorf("%q", got)
+	}
+}
+
 func TestFacebooksPostsAreReadOnTheMembersWord(t *testing.T) {
 	const link = `"attachments": [{"data": [{"external_context": {"url": "https://b.example/"}}]}]`
 	posts := `[{"timestamp": 1700000007, ` + link + `, "title": "Ana shared a link."},
