@@ -43,6 +43,15 @@ The shorter wait for lanes was not measured apart from the spare sender.
 A contact's word on more than four lanes was ignored, since a liar could have had the reader go through 256. So the commonest words took four round trips. Lanes that the home does not list are now dropped, and any hint is followed.
 This run has no such word, so the gain of one round trip is reasoned and not measured.
 
+## Empty pages with votes
+
+In the fifth run, with the spellings fixed, the tag with a rare word had a p99 of 384 to 466 ms, from 977 to 1,450. But 1,850 first pages of "the" and of the tag were flagged and lacked posts, in spells of some seconds.
+In each trace a relay answered at once, the reader looked up the holders to count votes, and then it read the swamped home until its time ran out.
+
+By our reading: when a root's posts come late it polls the holders. Those have reads for only the last moment of 64 lanes, and sign an empty list that reaches back a second.
+That passed for proof. It replaced pages that still proved themselves, children kept the parent that sent it, and readers went on below it by themselves.
+Such votes now prove nothing, so children turn to other parents and readers to other relays. Only unit tests show this. No small run has had such a spell.
+
 ## Not built
 
 | Option | Why not |

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -122,6 +123,11 @@ func (r Receipt) Signed(p Page, reply *wire.Page, holders lease.Set) (Page, bool
 		if p.Cut = r.Matcher.Ranks(); !p.Cut {
 			p.Floor = slices.MaxFunc([]posting.ID{p.Floor, sent[len(sent)-1].ID}, posting.ID.Compare)
 		}
+	}
+	// Holders that ran out of reads among the lanes vouch for no due post. Their page would send a crowd to the home.
+	vain := r.Read.Shard.Content() == shard.Posts && p.Floor.Order() > posting.OrderAt(p.Cast.Add(-NotYetDue))
+	if vain && !p.IsFull(min(r.Wanted, api.DefaultLimit)) {
+		return p, false
 	}
 	return p, p.Floor.Compare(r.Read.High) <= 0 && (!p.Cut || r.Matcher.Ranks() && len(p.Matches) > 0)
 }

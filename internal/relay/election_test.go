@@ -52,3 +52,23 @@ func TestTwoVotersCannotSpoilAPage(t *testing.T) {
 		}
 	}
 }
+
+// Each holder has had reads for only the last moment of a hot term's lanes, where posts have yet to arrive.
+func TestVotesThatReachNoDuePostProveNothing(t *testing.T) {
+	for reach, proves := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		read := wire.Read{Shard: shard.Word("storm").Shard, High: shard.Top()}
+		var e election
+		for n := range 7 {
+			v := wire.Vote{Floor: posting.FirstAt(posting.OrderAt(noon.Add(-reach))), CastMS: noon.UnixMilli()}
+			ballot := vote.Query{Home: read.Shard}.Cast(ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", n)), v, nil)
+			e.holders = append(e.holders, peerid.Peer{ID: ballot.Votes[0].By})
+			e.add(ballot.Votes[0].By, hot.Page{}, ballot)
+		}
+		matcher, _ := read.Filter.Compile() // the zero filter always compiles
+		now := time.Now()
+		page, _ := e.outcome(hot.Receipt{Read: &read, Matcher: matcher, Wanted: 40, Asked: now, Now: now, NetworkNow: noon})
+		if page.IsSigned() != proves {
+			t.Errorf("votes that reach back %v make a signed page: %t", reach, page.IsSigned())
+		}
+	}
+}

@@ -46,6 +46,8 @@ func (p *relayPage) betters(last *relayPage, networkNow time.Time) bool {
 		return true
 	case p.isSigned() && last.isSigned():
 		return p.Cast.After(last.Cast)
+	case p.IsFull(api.DefaultLimit) != last.IsFull(api.DefaultLimit) && p.isProven(networkNow):
+		return p.IsFull(api.DefaultLimit) // the readers of a short one go on to the home
 	case last.isSigned():
 		return p.lifeLeft(networkNow) >= leastLife-hot.Tick
 	}

@@ -53,6 +53,7 @@ func TestAParentCannotReplaceAProvenPageByAWorseOne(t *testing.T) {
 		"no votes":                {signed, unproven},
 		"old posts":               {brisk, unproven},
 		"votes from before posts": {brisk, signed},
+		"votes for too few":       {pageOf(90, 22), signed},
 	} {
 		if !c.better.betters(c.worse, noon) || c.worse.betters(c.better, noon) {
 			t.Errorf("a page with %s is served", name)
