@@ -37,3 +37,46 @@ With `--peers 500 --for 40s --set warmup=50s`, one run each. Runs of one build d
 | [False accusers](false-accusers.md) | 0.30 greetings a second, and 98 bytes of roll calls | 0.20 and 62 |
 | A silent peer's backoff carries over to the next call | 3.3 packets a ping, and 2.40 a poll | 2.7 and 2.27 |
 | Reports abridge their peers | 348 bytes of changed reports a second | 215 |
+
+Packing a stretch into 24 bytes from 42 was not run by itself. At 4.4 stretches a second it should spare 0.6 kbit/s.
+
+All together, with the first command and `--set lead-in=0s`, one run each. Both builds have a cheaper census than the count above. Calls of hostile peers are left out.
+
+| kbit/s (calls a second) | Before | After |
+|---|--:|--:|
+| Polls | 13.1 (3.6) | 10.0 (3.5) |
+| Digests and censuses | 11.7 (2.7) | 11.0 (2.6) |
+| Exchanges | 7.0 (1.1) | 2.3 (0.4) |
+| Pings | 4.8 (2.2) | 2.9 (1.4) |
+| Pushes | 1.0 (0.2) | 0.7 (0.1) |
+| **All** | **37.8 (9.8)** | **27.0 (8.1)** |
+
+What it costs elsewhere, as means of seeds 1 to 10:
+
+    murmur-lab run storm --mode virtual --peers 400 --for 40s --load 2 --seed S --posts posts.jsonl.gz --set full-tables=on \
+        --set nat=0% --set event=none --set data=2 --set warmup=45s --set lead-in=5s --set settle=20s --set audit-posts=10 --set audit-searches=2
+
+| | Before | After |
+|---|--:|--:|
+| Upkeep of a storing peer, kbit/s | 38.6 | 30.0 |
+| Searches, p50 / p99, ms | 131 / 281 | 131 / 285 |
+| Flagged, of 24,150 in all | 26 | 30 |
+| Posts, p50 / p95, ms | 553 / 2,220 | 554 / 2,355 |
+| Replicas silent and not yet replaced | 2.40% | 2.42% |
+
+Each difference but the first is smaller than those between seeds, though all lean the same way. In `MeasureStorm` on 500 members, 94.0% of routes were exact, against 94.4%, in one run each.
+
+**CPU** fell from 4.5 to 4.1 ms a second, in one pair of packed runs side by side: 1,300 peers that all store, at 0.3 of the load. At the full load the gain is a smaller share.
+
+## What is left
+
+**The targets of 20 kbit/s and half the CPU are missed.** On 100,000 peers upkeep made 6 of a peer's 23 or so calls a second, and the profile was as [flat](flat-profile.md) as ever. These were estimated and not built:
+
+| Idea | Estimate | Why not |
+|---|---|---|
+| One exchange for both directions of a poll | 1.6 kbit/s, 1% of the CPU | The report in a request must be dated for the lease by its sender's word. |
+| Standbys' copies in polls | 0.4 calls a second | A partner does not know which entries the others have brought. |
+| A spare for each contact | 1 of the 4 calls that replace a napping one | Keeping the loser of each race would give searches slower contacts. |
+| No check that a stranger's key is on the curve | 1.5% of the CPU | It departs from libsodium's conversion. |
+
+Contacts are replaced as they are found asleep, which is about 0.3 a second on 100,000 peers, by the ledger's lookups. That grows no faster than the square root of the network, and nor does anything else here that we read.
