@@ -42,7 +42,8 @@ A peer that returned to a network which had started over first counted as one of
 **Left.**
 
 - Answers lack the records, unflagged, until they are restored.
-- A post does not carry the number of the last purge that its device had heard of. So any purge that may cover it keeps it out, even one from before the cut. Bringing it past a later one would be worse.
+- A post does not carry the number of the last purge that its device had heard of, so its date stands in. One that is backdated to before a purge stays out. Bringing it past a later purge would be worse.
+  At first any purge kept it out: after one from before the cut, whole answers lacked up to half of 12 posts for good (`TestAPurgeFromBeforeARetirementKeepsNoLaterPostFromBeingRestored`).
 - By the code, on a side of over seven a child's holder whose visits were all taken restores nothing, though the hand-over to that child may be lost.
 - Anybody who gets hold of such records can take their author's loans and deliver nothing.
 

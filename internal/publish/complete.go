@@ -149,6 +149,8 @@ func (p *Publisher) complete(ctx context.Context, key shard.Key, terms termsOf) 
 	}
 	j, end := p.errand(ctx, task{Record: record.Raw, Pause: dutyPause}, record)
 	defer end()
+	// A purge's number is no lower than its time, so the post's date tells which purges it comes after.
+	j.caution.Store(&caution{Heard: posting.OrderAt(record.ID.Time().Add(-posting.ClockSlack))})
 	// A version that has reached the author's shard since the loan may be a later one, which the next try finds out.
 	t := &ticket{pass: admission.Pass()}
 	return j.deliverAll(deliveries[:1], record, t) == nil && len(deliveries[0].met) == 0 &&
