@@ -16,14 +16,12 @@ import (
 
 // listing is what a page says that its shard has.
 type listing struct {
-	refs      wire.Refs
-	sums      []posting.Sum
-	shard     shard.Shard
-	handovers []shard.Handover
+	refs wire.Refs
+	sums []posting.Sum
 }
 
-func (g *gather) listingOf(page *wire.Page) listing {
-	l := listing{refs: page.Refs, shard: g.read.Shard, handovers: page.Handovers}
+func listingOf(page *wire.Page) listing {
+	l := listing{refs: page.Refs}
 	for _, raw := range page.Records {
 		l.sums = append(l.sums, posting.SumOf(raw))
 	}
@@ -34,12 +32,9 @@ func (l listing) lists(r *posting.Record) bool {
 	return slices.Contains(l.sums, r.Sum) || slices.Contains(l.refs, refOf(r))
 }
 
-func (l listing) handsOver(id posting.ID) bool {
-	return slices.ContainsFunc(l.handovers, func(h shard.Handover) bool { return h.Range.Contains(l.shard.OrderOf(id)) })
-}
-
 // isDivided reports whether less than a quorum of some pages list a due post. Honest pages agree on those, so
 // either side may be lying. It takes a whole set's worth of pages to tell a withheld post from a deleted one.
+// A hand-over is no excuse, since the same liars can show one.
 func (g *gather) isDivided(pages []rankedPage, floor posting.ID) bool {
 	namesMore := func(route overlay.Route) bool { return min(len(route.Peers), ring.Replicas) > len(pages) }
 	if g.read.Shard.Content() != shard.Posts || !slices.ContainsFunc(g.Routes(), namesMore) {
@@ -47,26 +42,24 @@ func (g *gather) isDivided(pages []rankedPage, floor posting.ID) bool {
 	}
 	var counted []listing
 	for _, p := range pages {
-		counted = append(counted, g.listingOf(&p.Body))
+		counted = append(counted, listingOf(&p.Body))
 	}
 	due := g.askedBetween(floor, lower(g.read.High, posting.LastAt(g.dueUpTo())))
 	return slices.ContainsFunc(due, func(r *posting.Record) bool {
-		listers := quorum.Count(counted, func(l listing) bool { return l.lists(r) })
-		elsewhere := quorum.Count(counted, func(l listing) bool { return l.handsOver(r.ID) })
-		return max(listers, elsewhere) < g.Needs() && g.isClaimedHere(r)
+		return quorum.Count(counted, func(l listing) bool { return l.lists(r) }) < g.Needs() && g.isClaimedHere(r)
 	})
 }
 
 // isClaimedHere is false for a post that only another shard has shown, since it may be on its way from there.
 func (g *gather) isClaimedHere(r *posting.Record) bool {
-	lists := func(page *wire.Page) bool { return g.listingOf(page).lists(r) }
+	lists := func(page *wire.Page) bool { return listingOf(page).lists(r) }
 	return len(g.read.Doubted) > 0 || slices.ContainsFunc(g.received, lists)
 }
 
 // vouching returns the pages that list all of some results, and mark none.
 func (g *gather) vouching(pages []rankedPage, results []*posting.Record) []rankedPage {
 	return without(pages, func(p rankedPage) bool {
-		return p.marksAny(results) || len(without(results, g.listingOf(&p.Body).lists)) > 0
+		return p.marksAny(results) || len(without(results, listingOf(&p.Body).lists)) > 0
 	})
 }
 

@@ -1,7 +1,10 @@
 package search
 
 import (
+	"slices"
+
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -9,14 +12,21 @@ import (
 type unmarkedPage struct {
 	listing
 	low, high posting.ID
+	shard     shard.Shard
+	handovers []shard.Handover
 }
 
 func (u unmarkedPage) spans(id posting.ID) bool {
-	return id.Compare(u.low) >= 0 && id.Compare(u.high) <= 0 && u.shard.Holds(id) && !u.handsOver(id)
+	handed := func(h shard.Handover) bool { return h.Range.Contains(u.shard.OrderOf(id)) }
+	inBounds := id.Compare(u.low) >= 0 && id.Compare(u.high) <= 0
+	return inBounds && u.shard.Holds(id) && !slices.ContainsFunc(u.handovers, handed)
 }
 
 func (g *gather) unmarked(page *wire.Page) unmarkedPage {
-	return unmarkedPage{g.listingOf(page), higher(page.Floor, g.read.Low), lower(g.read.High, posting.LastAt(g.dueUpTo()))}
+	return unmarkedPage{
+		listing: listingOf(page), low: higher(page.Floor, g.read.Low),
+		high: lower(g.read.High, posting.LastAt(g.dueUpTo())), shard: g.read.Shard, handovers: page.Handovers,
+	}
 }
 
 // marks returns those that the page implies for what a pool knows.

@@ -47,3 +47,21 @@ func TestAMarkCountsThoughItsReplicaIsDeniedALease(t *testing.T) {
 		}
 	})
 }
+
+func TestAnInventedHandoverBringsNoDeletedPostBack(t *testing.T) {
+	simulate(t, 24, func(w *world) {
+		replicas := w.replicas(wordShard())
+		w.corrupt(replicas[:1], resurrect())
+		w.corrupt(replicas[1:4], onPages(func(_ *agent, read *wire.Read, page *wire.Page) {
+			if read.Shard == wordShard() {
+				*page = emptyPage(read)
+				page.Handovers = inventions()[0].make()
+			}
+		}))
+		w.start()
+		saved := w.publish(3)
+		w.delete(saved[0])
+		time.Sleep(due)
+		w.check(w.silentlyWrong(saved[1:]))
+	})
+}
