@@ -64,3 +64,19 @@ These runs made a twentieth of the searches. The times are the writer's own, ove
 | **A fellow delivers** | 560 | 1,611 | 3,465 | 8.3% | 143 | 9 kB/s |
 
 The gain rests on the lab's liars serving a summons. One that ignores it is banned instead, and one that signs an excuse gains the time that it had before.
+
+## Strained writers
+
+A writer that saw an eighth of its answers flagged did not look its terms up beside the admission, and made no early appeal. Its rounds yield only from a fifth on, and its first 32 not at all, so that saved nothing.
+It also paid for a round at a home that a hint then skipped. Those three went together.
+
+    murmur-lab run storm --mode virtual --peers 200 --load 10 --for 40s --seed S --posts FILE --set data=20 --set warmup=20s --set lead-in=5s
+
+| Seeds 1, 2 and 3, each row adding to the last | Saved, p50, ms | Over 2 s, % | Searches, p99, ms |
+|---|--:|--:|--:|
+| Before | 772, 678 | 15.0, 4.6 | 445, 425 |
+| Two shares, and a fellow delivers | 766, 665, 739 | 12.5, 4.2, 17.8 | 466, 407, 528 |
+| **A strained writer looks ahead** | 643, 571, 636 | 12.1, 2.6, 16.1 | 482, 440, 507 |
+| Twice the burst for a peer's own posts: not kept | 624, 556, 625 | 10.3, 1.9, 17.1 | 479, 438, 543 |
+
+A home's lookup also ends once two contacts name the same lanes. That should save two calls for each such term. These runs have no lanes, so it was not measured.

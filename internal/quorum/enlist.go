@@ -7,6 +7,7 @@ import (
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/upload"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -22,7 +23,7 @@ func (r *Round[T]) Enlist(alike func(a, b T) bool) {
 	allies, set := r.allies(alike)
 	short := func(p peerid.Peer) bool { return r.driver.client.Endpoint.Short(p.ID) }
 	bailiffs := slices.DeleteFunc(slices.Clone(allies), short)
-	if len(bailiffs) == 0 || len(allies) >= ring.Quorum || r.Link.Strained {
+	if len(bailiffs) == 0 || len(allies) >= ring.Quorum || r.driver.client.Endpoint.Pressed(upload.Posting) {
 		return
 	}
 	for i, p := range r.asked {

@@ -13,6 +13,7 @@ import (
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -107,6 +108,31 @@ func TestABacklogAtAGateWithNoRationYieldsToStrain(t *testing.T) {
 		search(30 * time.Second)
 		if n := claims.Load(); n == 0 || n > 5*posts/2 {
 			t.Errorf("at a strain of %.2f, %d pending posts made %d claims in 30 s", phone.Client().Endpoint.Strain(), posts, n)
+		}
+	})
+}
+
+func TestAStrainedWriterWithNoBacklogLooksItsTermsUpBesideTheAdmission(t *testing.T) {
+	var refusing, lookedUp atomic.Bool
+	excuse := func(request any) any {
+		switch request := request.(type) {
+		case overlay.Lookup:
+			lookedUp.CompareAndSwap(false, request.Pos == shard.Word("tram").Shard.Position())
+		case wire.Request[wire.Admit]:
+			if refusing.Load() {
+				return wire.Reply[wire.Ruling]{}
+			}
+		}
+		return nil
+	}
+	amongShortPeers(t, 5, excuse, func(t *testing.T, w *World, phone *Peer) {
+		for i := 0; i < 20 && !phone.Client().Endpoint.Strained(); i++ {
+			Must(phone.Publish(w.Ctx, api.Draft{Text: "storm"}))
+		}
+		strained := phone.Client().Endpoint.Strained()
+		refusing.Store(true)
+		if w.Pend(phone, api.Draft{Text: "tram"}); !strained || !lookedUp.Load() {
+			t.Errorf("the phone is strained: %t; it has looked the term up: %t", strained, lookedUp.Load())
 		}
 	})
 }
