@@ -80,3 +80,36 @@ It also paid for a round at a home that a hint then skipped. Those three went to
 | Twice the burst for a peer's own posts: not kept | 624, 556, 625 | 10.3, 1.9, 17.1 | 479, 438, 543 |
 
 A home's lookup also ends once two contacts name the same lanes. That should save two calls for each such term. These runs have no lanes, so it was not measured.
+
+## Draining a backlog
+
+We froze three of the swamped holders for 8 s, under 100 posts a second from 900 writers for 35 s. One run each. With 60 a second the kept change gains next to nothing.
+
+| | p90, s | p99, s | |
+|---|--:|--:|---|
+| As it was | 15.0 | 23.0 | |
+| **A retry writes at once, with no offer** | 11.2 | 17.0 | Kept where the writer has upload to spare. A replica that lacks the post answers once, not twice. |
+| Pauses of at most 4 s, not 20 | 13.2 | 20.2 | The long pauses protect replicas from one writer's backlog |
+| No appeals but the early ones | 11.2 | 17.2 | Bans rest on the later ones |
+| A weight of 12 for writers' lookups, not 5 | 14.7 | 22.5 | No gain |
+
+We also paused only if a replica that had *not* served was short of upload. At ten times the load that gained nothing: 11.7 and 17.3% over 2 s, against 10.1 and 16.4.
+
+## On 100,000 peers
+
+These are real sockets on a slowed clock. The second run has another seed and much other work besides the two shares and the fellow's delivery, and lacks the last two changes.
+
+| | p50, ms | p95, s | p99, s | p99.9, s | kB a post |
+|---|--:|--:|--:|--:|--:|
+| Before | 872 | 16.8 | 38.9 | 60.9 | 156 |
+| After | 787 | 4.7 | 12.9 | 51.0 | 148 |
+
+## What is left
+
+**Every target for posts is still missed.**
+
+- One lane of "the" held 486 posts for over 10 s, and some for a minute, though no set was stuck for so long. We did not find out why.
+- About 2% of posts wait for their own peer's turn, with no replica late.
+- Three of five replicas are stalled, asleep or without a lease for 3% of posts or more. No writer can shorten that.
+- The median needs [two round trips](quicker-posts.md#two-round-trips-not-built), which are still not safe, and would not reach 400 ms alone.
+- Five writes with four signatures, and the lookups, are 110 kB by themselves.
