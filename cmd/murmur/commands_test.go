@@ -195,6 +195,7 @@ func TestTheNodeJSClientChecksSignatures(t *testing.T) {
 	newUser(t, peer.Dir).run(0, "saved", "post", "Polyglot 言葉 🦜")
 	_, err := peer.Client().Publish(t.Context(), api.Draft{Text: "Polyglot reply", Payload: []byte("parent")})
 	check(t, err)
+	newUser(t, peer.Dir).run(0, "saved", "post", "--label", "lang:en,has:image", "--payload", "hash", "Polyglot picture")
 	search := func(dir string) (string, error) {
 		out, err := exec.CommandContext(t.Context(), "node", filepath.Join("..", "..", "examples", "node", "search.mjs"), dir, "polyglot").CombinedOutput()
 		return string(out), err
@@ -205,6 +206,7 @@ func TestTheNodeJSClientChecksSignatures(t *testing.T) {
 
 	for name, alter := range map[string]func(*api.Post){
 		"text":      func(post *api.Post) { post.Text = "言葉 🦜" },
+		"labels":    func(post *api.Post) { post.Labels = []string{"has:lie"} },
 		"payload":   func(post *api.Post) { post.Payload = []byte("another") },
 		"signature": func(post *api.Post) { post.Signature[0] ^= 1 },
 	} {

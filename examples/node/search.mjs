@@ -17,22 +17,27 @@ async function search(dir, query) {
 
 // The layout is under "Records" in docs/protocol.md.
 function contentOf(signed) {
-  const kindAt = 22, headerBytes = 55, nonceBytes = 8, timeAndSaltBytes = 16, postWithExtra = 0x21;
-  let start = headerBytes, end = headerBytes;
-  if (signed[kindAt] === postWithExtra) {
-    start += nonceBytes + 2;
-    end = start + signed.readUInt16BE(start - 2);
-  }
-  return { payload: signed.subarray(start, end), text: signed.subarray(end + timeAndSaltBytes) };
+  const kindAt = 22, headerBytes = 55, nonceBytes = 8, timeAndSaltBytes = 16;
+  const format = signed[kindAt] >> 4;
+  let end = format === 1 ? headerBytes : headerBytes + nonceBytes;
+  const nextField = () => {
+    const start = end + 2;
+    end = start + signed.readUInt16BE(end);
+    return signed.subarray(start, end);
+  };
+  const payload = format >= 2 ? nextField() : Buffer.alloc(0);
+  const labels = format >= 3 ? nextField().toString() : "";
+  return { payload, labels, text: signed.subarray(end + timeAndSaltBytes) };
 }
 
 function isGenuine(post) {
   const x = Buffer.from(post.author, "hex").toString("base64url");
   const author = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x } });
   const signed = Buffer.from(post.signed, "base64");
-  const { payload, text } = contentOf(signed);
+  const { payload, labels, text } = contentOf(signed);
   return (
     text.equals(Buffer.from(post.text)) &&
+    labels === (post.labels ?? []).join(" ") &&
     payload.equals(Buffer.from(post.payload ?? "", "base64")) &&
     verify(null, signed, author, Buffer.from(post.signature, "base64"))
   );
