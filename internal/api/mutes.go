@@ -11,7 +11,8 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 )
 
-// A published list of mutes is all of its publisher's posts that have MuteListLabel. Each has some keys as its payload.
+// A published list of mutes is all of its publisher's posts that have MuteListLabel and no text.
+// Each has some keys as its payload.
 const (
 	MuteListLabel  = "has:mutes"
 	MaxListedMutes = 4096
@@ -65,6 +66,10 @@ type MuteListPart struct {
 	pending bool
 }
 
+func isPart(text string, labels []string) bool {
+	return text == "" && slices.Contains(labels, MuteListLabel)
+}
+
 func partOf(id string, payload []byte) MuteListPart {
 	part := MuteListPart{ID: id}
 	for key := range slices.Chunk(payload, len(posting.Key{})) {
@@ -80,7 +85,7 @@ func ReadMuteList(
 	ctx context.Context, search func(context.Context, Request) (Answer[Post], error), publisher string,
 ) (parts []MuteListPart, err error) {
 	request := Request{Query: MuteListLabel + " from:" + publisher, Limit: MaxLimit, Unmuted: true}
-	for len(parts) < maxParts {
+	for read := 0; read < maxParts; {
 		page, err := search(ctx, request)
 		if err != nil {
 			return nil, err
@@ -88,7 +93,9 @@ func ReadMuteList(
 			return nil, Errorf(ErrUnavailable, "too few replicas answer to read the list of mutes; try again")
 		}
 		for _, post := range page.Results {
-			parts = append(parts, partOf(post.ID, post.Payload))
+			if read++; isPart(post.Text, post.Labels) {
+				parts = append(parts, partOf(post.ID, post.Payload))
+			}
 		}
 		if page.Next == nil {
 			break
@@ -163,7 +170,7 @@ func ownParts(ctx context.Context, peer Peer, key string) ([]MuteListPart, error
 	for _, write := range writes {
 		id := strings.TrimSuffix(write.ID, RestoredSuffix)
 		parts = slices.DeleteFunc(parts, func(part MuteListPart) bool { return part.ID == id })
-		if write.Key == key && write.Kind == PostWrite && slices.Contains(write.Labels, MuteListLabel) {
+		if write.Key == key && write.Kind == PostWrite && isPart(write.Text, write.Labels) {
 			part := partOf(id, write.Payload)
 			part.pending = true
 			parts = append(parts, part)

@@ -9,7 +9,7 @@ import { followButton } from "./mutelists.js";
 const labelValue = ({ labels = [] }, name) => labels.find((label) => label.startsWith(`${name}:`))?.slice(name.length + 1);
 
 /** @param {Post} post */
-export const isMuteList = ({ labels = [] }) => labels.includes("has:mutes");
+export const isMuteList = ({ text, labels = [] }) => !text && labels.includes("has:mutes");
 
 /** The labels of a reply, by which its parent, its thread and the parent's author find it. @param {Post} parent */
 function replyLabels(parent) {

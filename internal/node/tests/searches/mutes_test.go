@@ -161,6 +161,23 @@ func TestFollowingAgainFindsThatAListIsWithdrawn(t *testing.T) {
 	})
 }
 
+func TestAPostWithTextIsNoPartOfAList(t *testing.T) {
+	InWorld(t, 8, 10000, func(t *testing.T, w *World) {
+		publisher := w.Peers[0]
+		about := api.Draft{Text: "Follow my list", Labels: []string{api.MuteListLabel}, Payload: make([]byte, 40)}
+		id := w.Save(publisher, about).ID
+		by := Must(publisher.Identities(w.Ctx))[0].Key
+		if list, err := w.Peers[1].FollowMutes(w.Ctx, "", by, true); !errors.Is(err, api.ErrNotFound) {
+			t.Errorf("its payload is read as keys: %v, %v", list.Keys, err)
+		}
+		Must(0, publisher.SetMuted(w.Ctx, fmt.Sprintf("%064x", 1), true))
+		Must(publisher.PublishMutes(w.Ctx, "", true))
+		if receipt := Must(publisher.Receipt(w.Ctx, id)); receipt.State != api.Saved {
+			t.Errorf("after the list is published the post is %s", receipt.State)
+		}
+	})
+}
+
 func TestALongListIsPublishedWithinTheRate(t *testing.T) {
 	InWorld(t, 8, 3, func(t *testing.T, w *World) {
 		publisher := w.Peers[0]
