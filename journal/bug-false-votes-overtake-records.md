@@ -10,6 +10,7 @@ A peer probed a member before it believed votes only if it held the very record 
 When the next false votes overtook the new records, a peer lost up to eight neighbours for a moment, and named sets of members beyond them. Those never hear of the range, so nobody could close the sets, and the range re-formed for a day.
 
 **Fix.** A neighbour's newer record is taken even from its eviction, so it is probed like any other. The test's post is saved in 0.6 s, and was not in 2 minutes.
+The next run of 100,000 peers, with other changes and seed 9004, had 19 stops of over 10 s in place of 58, and the longest lasted 31 s.
 
 | Also tried | Outcome |
 |---|---|
