@@ -43,7 +43,7 @@ type gathered struct {
 	// doubtful says that it cannot be vouched for, and doubters how many pages say so.
 	doubtful bool
 	doubters int
-	// divided says that the doubt is about a post that too few pages list.
+	// divided says that less than a quorum of the pages list some due post.
 	divided bool
 	// lagging says that the doubt is about our own time, so that no page proves itself.
 	lagging bool
@@ -122,8 +122,10 @@ func (g *gather) merge() gathered {
 	// A peer that will not send what it refers to is a liar, unless many are too busy to.
 	got.doubtful = doubtful || dissent && g.Link.Strained
 	got.lagging = doubtful && slices.ContainsFunc(heard, func(p rankedPage) bool { return p.Body.ReaderLags })
-	if !got.doubtful && got.usable() && g.isDivided(pages, got.floor) {
-		got.doubtful, got.divided = true, true
+	if !got.doubtful && got.usable() {
+		// Two liars beside one late replica leave two that list a post. That is worth a wait, but no flag.
+		support := g.leastSupport(pages, got.floor)
+		got.divided, got.doubtful = support < g.Needs(), support < g.Needs()-1
 	}
 	has(bare, g.isBare(got))
 	has(lapsed, doubtful)

@@ -32,22 +32,25 @@ func (l listing) lists(r *posting.Record) bool {
 	return slices.Contains(l.sums, r.Sum) || slices.Contains(l.refs, refOf(r))
 }
 
-// isDivided reports whether less than a quorum of some pages list a due post. Honest pages agree on those, so
-// either side may be lying. It takes a whole set's worth of pages to tell a withheld post from a deleted one.
-// A hand-over is no excuse, since the same liars can show one.
-func (g *gather) isDivided(pages []rankedPage, floor posting.ID) bool {
+// leastSupport returns the fewest of some pages that list any one due post, up to a quorum. Honest pages agree on
+// those, so with fewer either side may be lying, until a whole set's worth have answered. A hand-over is no
+// excuse, since the same liars can show one.
+func (g *gather) leastSupport(pages []rankedPage, floor posting.ID) int {
+	least := g.Needs()
 	namesMore := func(route overlay.Route) bool { return min(len(route.Peers), ring.Replicas) > len(pages) }
 	if g.read.Shard.Content() != shard.Posts || !slices.ContainsFunc(g.Routes(), namesMore) {
-		return false
+		return least
 	}
 	var counted []listing
 	for _, p := range pages {
 		counted = append(counted, listingOf(&p.Body))
 	}
-	due := g.askedBetween(floor, lower(g.read.High, posting.LastAt(g.dueUpTo())))
-	return slices.ContainsFunc(due, func(r *posting.Record) bool {
-		return quorum.Count(counted, func(l listing) bool { return l.lists(r) }) < g.Needs() && g.isClaimedHere(r)
-	})
+	for _, r := range g.askedBetween(floor, lower(g.read.High, posting.LastAt(g.dueUpTo()))) {
+		if n := quorum.Count(counted, func(l listing) bool { return l.lists(r) }); n < least && g.isClaimedHere(r) {
+			least = n
+		}
+	}
+	return least
 }
 
 // isClaimedHere is false for a post that only another shard has shown, since it may be on its way from there.
