@@ -15,3 +15,7 @@ would save posts under a set that may have been retired, which loses them.
 **Expected to fail.** `TestKnownBugThreeReplicasHidePosts`, `TestKnownBugThreeReplicasShowADeletedPost` and `TestKnownBugReplicasThatSignExcusesKeepAWordPending`.
 
 **A part that could be fixed.** On 100,000 peers, three showed deleted posts although two honest replicas had answered. Any three pages without a mark overruled the others, to spare a round trip after one liar's false mark. It now takes four, as it does to hide a post.
+That was not enough, since empty pages have no marks either: see [mixes of liars](mixes-of-liars.md).
+
+**Set aside by reasoning: a ban without guilt.** A jury could empty the places of all replicas that make excuses for long, honest or not, and the standbys would go on. But an honest set makes the same excuses while it lacks
+voters or upload. Banning it then takes the only copies away from a range in trouble, and adds repair to an overload.
