@@ -15,7 +15,8 @@ import (
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
-// Five liars hold a home, and ignore questions about it. Two of them put a fellow on trial over a write to one of its lanes.
+// Five liars hold a home, and ignore questions about it. Two of them put a fellow on trial
+// over a write to one of its lanes.
 func TestASilentHomeConvictsNoHonestReplicaOfALane(t *testing.T) {
 	simulate(t, 20, func(w *world) {
 		around := w.from(wordShard().Position())
@@ -45,10 +46,12 @@ func TestASilentHomeConvictsNoHonestReplicaOfALane(t *testing.T) {
 		request.Body.Shard = lane
 		stored := must(cbor.Marshal(wire.Reply[wire.Written]{Serving: true, Body: wire.Written{Outcome: wire.Stored}}))
 		s := wire.Summons{
-			Replica: set[4], Code: wire.WriteMethod.Code, Request: must(cbor.Marshal(request)), Precedent: &wire.Precedent{Set: set},
+			Replica: set[4], Code: wire.WriteMethod.Code, Request: must(cbor.Marshal(request)),
+			Precedent: &wire.Precedent{Set: set},
 		}
 		for n, liar := range around[3:5] {
-			s.Precedent.Fellows[n] = wire.Testimony{From: set[n].ID, Reply: stored, Signature: liar.agent.signed(&s, stored).Signature}
+			signature := liar.agent.signed(&s, stored).Signature
+			s.Precedent.Fellows[n] = wire.Testimony{From: set[n].ID, Reply: stored, Signature: signature}
 		}
 		var trials sync.WaitGroup
 		var guilty atomic.Int64
