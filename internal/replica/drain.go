@@ -74,8 +74,8 @@ func (k *handoverKeeper) drain(s shard.Shard) (again time.Duration) {
 
 // dropMoved keeps those that a fold has come to count on since they were moved.
 func (k *handoverKeeper) dropMoved(s shard.Shard, moved []reconcile.Item) {
-	k.dropping.Lock()
-	defer k.dropping.Unlock()
+	k.dropping <- struct{}{}
+	defer func() { <-k.dropping }()
 	held := k.handoversOf(s)
 	closed := k.folds.closedAmong(s, held)
 	moved = slices.DeleteFunc(moved, func(item reconcile.Item) bool {

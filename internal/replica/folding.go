@@ -184,9 +184,9 @@ func (k *handoverKeeper) copyTail(lane shard.Shard, asked uint64) (from uint64, 
 	answers := k.askLane(lane, func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Tail], error) {
 		answer, err := quorum.Call(k.r.Client, wire.FoldMethod, wire.Fold{Shard: lane, From: asked})(ctx, to)
 		if err == nil && answer.Body.From != 0 {
-			k.dropping.Lock()
+			k.dropping <- struct{}{}
 			k.folds.noteClosed(lane, answer.Body.From)
-			k.dropping.Unlock()
+			<-k.dropping
 		}
 		if err != nil || len(k.lackedOf(lane, answer.Body.Refs)) == 0 {
 			return answer, err

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -24,7 +23,8 @@ type handoverKeeper struct {
 	heat                                writeHeat
 	moved                               movedRecords
 	// dropping is held while moved records are dropped, and while a fold comes to count on some.
-	dropping sync.Mutex
+	// It is a channel, since a wait for a mutex across a sync would stop virtual time.
+	dropping chan struct{}
 	// drained says where the next slice of each long drain begins. Only the draining goroutine uses it.
 	drained map[shard.Shard]posting.ID
 	// links holds the pairs of parent and child that have been confirmed.
@@ -42,7 +42,7 @@ func newHandoverKeeper(r *Replica) *handoverKeeper {
 	return &handoverKeeper{
 		r: r, limits: limits, heat: writeHeat{limits: limits},
 		flaring: newAgenda(), tending: newAgenda(), draining: newAgenda(), folding: newAgenda(), links: links,
-		folds:     newFolds(),
+		folds: newFolds(), dropping: make(chan struct{}, 1),
 		inquiring: make(chan struct{}, 1), offers: handover.NewBook(), drained: map[shard.Shard]posting.ID{},
 	}
 }
