@@ -44,7 +44,8 @@ So the reader went to the lanes, and not to the relays. Folded hand-overs no lon
 
 - Only the lane knew its closure. With its seven holders cut off, the set that took their place saved a post and a tombstone, and the home went on skipping it: a silent gap for good.
   A replica now asks the home. At first it kept the answer for good, which two cuts around one fold defeated, and it asked even for a jury, which convicted it if the home was silent.
-  Sending all of a doubtful lane's writes home was rejected: the doubt ends after a day, and the closure is still lost.
+  Sending all of a doubtful lane's writes home is not enough, since the doubt ends after a day.
+  Nor is asking: two liars and a restarted holder deny the fold. So both are done. What the first costs a hot term in a blackout is not measured.
 - The census believed the middle of the first three answers. Two quick liars in one lane of 64 kept the term hot, or put the cut above every post. It now waits for all that are not late, and counts what three have.
 - **Wrong guess:** that 11 s also covered the home's drain, which drops a record 10 s after moving it. It is 10 s after its whole slice, so slow lanes let a holder drop posts that its fold had counted on. A drop now leaves those.
 

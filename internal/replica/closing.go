@@ -91,10 +91,16 @@ func (r *Replica) closedFrom(s shard.Shard) (from uint64) {
 }
 
 // savesBelow returns the order from which a shard must save nothing. A lane's closure is lost with its set, and the
-// home would go on skipping it. So a replica asks the home, unless the lane is too new for its doubt to have passed.
+// home would go on skipping it. So a replica in doubt saves nothing, and one whose doubt may have passed asks the home.
 func (k *handoverKeeper) savesBelow(ctx context.Context, s shard.Shard) (from uint64, _ error) {
+	if !s.IsLane() {
+		return math.MaxUint64, nil
+	}
+	if k.r.RoleAt(s.Position()).Partial {
+		return s.Range.Start, nil
+	}
 	isNew := posting.OrderAt(k.r.Clock.Now().Add(-stragglersFor)) <= s.Range.Last()
-	if from = k.r.closedFrom(s); !s.IsLane() || from != math.MaxUint64 || isNew && !k.r.RoleAt(s.Position()).Partial {
+	if from = k.r.closedFrom(s); from != math.MaxUint64 || isNew {
 		return from, nil
 	}
 	began, known := time.Now(), false

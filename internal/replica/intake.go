@@ -60,7 +60,8 @@ func (k *handoverKeeper) serveMove(
 ) (wire.Reply[wire.Moved], error) {
 	move, at := &request.Body, request.Body.Shard.Position()
 	var moved wire.Moved
-	if role := k.r.RoleAt(at); !role.Writes {
+	// A lane in doubt may be closed. Told so, the home would keep the records even after that doubt.
+	if role := k.r.RoleAt(at); !role.Writes || role.Partial && move.Shard.IsLane() {
 		return reply(role, request.Named, false, moved), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorum.RoundTime)
