@@ -56,8 +56,17 @@ func newLedger(past *workload.Past, r *history.Record) *ledger {
 	for _, m := range r.Members {
 		l.members[m.ID] = m
 	}
-	l.list(r)
+	anew := map[string]history.Poll{}
+	for _, p := range r.Polls {
+		if p.Anew != "" {
+			anew[p.Receipt.ID] = p
+		}
+	}
+	l.list(r, anew)
 	l.placePosts()
+	for first, p := range anew {
+		l.byID[first] = l.byID[p.Anew]
+	}
 	for _, p := range r.Publishes {
 		l.hear(p.Op, p.Receipt)
 	}
@@ -78,9 +87,13 @@ func newLedger(past *workload.Past, r *history.Record) *ledger {
 	return l
 }
 
-func (l *ledger) list(r *history.Record) {
+// list gives each post its last id and time. anew has the polls that told of a change, by the first ids.
+func (l *ledger) list(r *history.Record, anew map[string]history.Poll) {
 	l.posts = make([]post, 0, len(r.Publishes))
 	for _, p := range r.Publishes {
+		if poll, changed := anew[p.Receipt.ID]; changed {
+			p.Receipt.ID, p.Receipt.Time = poll.Anew, poll.Receipt.Time
+		}
 		if p.Receipt.ID != "" {
 			l.posts = append(l.posts, post{
 				id: p.Receipt.ID, author: p.Author, text: p.Text, time: p.Receipt.Time,

@@ -140,6 +140,13 @@ var postPlants = []plant{
 		s.now += time.Minute
 		s.search("rain", 20, "")
 	}},
+	{"post signed anew", "", func(s *scene) { _, anew := s.signAnew("rain"); s.searchWith(anew) }},
+	{"post absent that was signed anew", SilentGap, func(s *scene) { s.signAnew("rain"); s.search("rain", 20, "") }},
+	{"both versions of a post that was signed anew", Forged, func(s *scene) {
+		first, anew := s.signAnew("rain")
+		s.show(first)
+		s.searchWith(anew)
+	}},
 	{"post absent whose delete failed midway", "", func(s *scene) {
 		s.Add(history.Delete{Op: history.Op{Start: s.now, Err: "killed"}, ID: s.rain[0].ID})
 		s.hide(s.rain[0])
@@ -278,6 +285,17 @@ var writePlants = []plant{
 		receipt.State = history.Refused
 		s.Add(history.Poll{Op: s.op(), Receipt: receipt})
 	}},
+}
+
+// signAnew records a pending post that is saved under another id and time, and lets it become due.
+func (s *scene) signAnew(text string) (first, anew *history.Post) {
+	first, saved := s.pending(text)
+	anew = s.sign("bob", text, first.Time.Add(3*time.Second))
+	saved.Time = anew.Time
+	s.now += 5 * time.Second
+	s.Add(history.Poll{Op: s.op(), Receipt: saved, Anew: anew.ID})
+	s.now += time.Minute
+	return first, anew
 }
 
 // burst has eve save n backdated posts under a rate of 3.

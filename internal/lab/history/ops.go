@@ -144,6 +144,8 @@ type Publish struct {
 type Poll struct {
 	Op
 	Receipt Receipt
+	// Anew is the post's id if its peer has signed it anew. Receipt then has the first id and the new time.
+	Anew string
 }
 
 // Delete is one attempt at deleting a post; a pending one is repeated to learn

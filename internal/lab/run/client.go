@@ -141,7 +141,9 @@ func (c client) poll(id string) history.Poll {
 		entry.Receipt = recordReceipt(receipt)
 		return err
 	})
-	entry.Receipt.ID = id
+	if entry.Receipt.ID != id {
+		entry.Anew, entry.Receipt.ID = entry.Receipt.ID, id
+	}
 	return entry
 }
 
