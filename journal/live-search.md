@@ -1,5 +1,7 @@
 # Live search
 
+A stream now [rests](resting-live-searches.md) between the reads that are described here.
+
 ## The problem
 
 The first stream repeated the first page once a second. It dropped whatever never stood on that page: a burst of more than

@@ -41,6 +41,8 @@ const (
 	Summon   uint8 = 33
 	Try      uint8 = 34
 	ReadBack uint8 = 35
+	Watch    uint8 = 36
+	Tip      uint8 = 37
 	Bring    uint8 = 38
 	Lost     uint8 = 39
 	Attest   uint8 = 44
@@ -89,6 +91,8 @@ var names = [256]string{
 	Summon:   "summon",
 	Try:      "try",
 	ReadBack: "read back",
+	Watch:    "watch",
+	Tip:      "tip",
 	Bring:    "bring",
 	Lost:     "lost",
 	Attest:   "attest",

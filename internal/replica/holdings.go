@@ -86,6 +86,7 @@ func (r *Replica) keepIf(entries []shard.Entry, bulk bool, check func(store.Read
 	}
 	for _, e := range fresh {
 		r.noteKept(e, bulk)
+		r.tipWatchers(e)
 	}
 	return nil
 }

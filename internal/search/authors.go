@@ -95,7 +95,8 @@ func (r *Reader) oneAuthor(query *text.Query, muted func(posting.Key) bool) find
 	return func(ctx context.Context, q quest) finding {
 		matcher, home := shard.MatchQuery(query), shard.From(*query.From, shard.Posts)
 		f, covered := finding{floor: q.low, progressed: true, finished: true}, (*coverage)(nil)
-		if sent := byAnyone(query); r.poolFor(home.Shard, sent, query, q) != nil && !muted(*query.From) {
+		isAnothers := q.low == q.high && !q.low.By(*query.From)
+		if sent := byAnyone(query); r.poolFor(home.Shard, sent, query, q) != nil && !muted(*query.From) && !isAnothers {
 			q.held = slices.DeleteFunc(slices.Clone(q.held), func(held *posting.Record) bool { return held.Author != *query.From })
 			p, c := r.scanAuthor(ctx, home.Shard.Home, func() *scan {
 				s := r.scanFor(home.Shard, r.poolFor(home.Shard, sent, query, q), q)

@@ -38,9 +38,13 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	v, ctx := r.newVigil(ctx)
+	defer v.work.Wait()
+	defer cancel()
 	var p plan
 	var plannedAt time.Time
-	bill := readBill{expected: len(search)}
+	bill, hasChanged := readBill{expected: len(search)}, changesOfMe(search, me)
 	w := newWatch(r.Verifier.Now, r.postOf, func(q quest) (f finding) {
 		f, bill = r.inTurn(ctx, p, q, bill)
 		return f
@@ -68,10 +72,58 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 		if turn.meanwhile != nil {
 			turn.meanwhile()
 		}
+		if w.endPass() {
+			v.post(ctx, w.now().Sub(w.passedAt))
+		}
 		r.streamPace().pay(ctx, bill.owed, api.DefaultLimit)
-		if bill.owed = 0; !quorum.Sleep(ctx, time.Until(next)) {
+		if bill.owed = 0; !quorum.Sleep(ctx, time.Until(next)) || !r.rest(ctx, w, v, hasChanged) {
 			break
 		}
 	}
 	return nil
+}
+
+// rest waits until a stream has a reason for a turn, and reports false if it has ended instead.
+func (r *Reader) rest(ctx context.Context, w *watch, v *vigil, hasChanged func() bool) bool {
+	for {
+		tips, covered := v.report()
+		if hasChanged() {
+			tips = append(tips, reason{})
+		}
+		for _, tip := range tips {
+			w.hear(tip)
+		}
+		if !covered {
+			return true
+		}
+		pause := w.rest()
+		if pause <= 0 {
+			return true
+		}
+		select {
+		case <-v.stirred:
+		case <-time.After(min(pause, lookBackEvery)):
+		case <-ctx.Done():
+			return false
+		case <-r.ctx.Done():
+			return false
+		}
+	}
+}
+
+// changesOfMe returns a test of whether from:me has come to stand for another key, of which no holder can tell.
+func changesOfMe(search text.Search, me Me) func() bool {
+	hasMe := func(a text.Alternative) bool {
+		return slices.ContainsFunc(a.Lists(), func(list text.Authors) bool { return list.Me })
+	}
+	if !slices.ContainsFunc(search, hasMe) {
+		return func() bool { return false }
+	}
+	var last posting.Key
+	return func() bool {
+		key, err := me.Key()
+		changed := key != last || err != nil
+		last = key
+		return changed
+	}
 }

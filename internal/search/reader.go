@@ -50,6 +50,8 @@ type Reader struct {
 	followed *lru.Cache[ring.Position, rememberedRoutes]
 	// authorReads has a place for each author's shard that is being read as one of many.
 	authorReads chan struct{}
+	// seats has the *seat of each ticket that a live search has given a holder.
+	seats sync.Map
 	// streamPace is made when it is first needed, since the Client may come after New.
 	streamPace func() *streamPace
 	// newlyMet counts the keys that have become familiar since the oldest were last looked for.

@@ -12,7 +12,7 @@ import (
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
-// Replicas keep posts by their dates, not by when they came, and know nothing of followers. So a live search reads:
+// Replicas keep posts by their dates, not by when they came. So a live search reads, unless it rests:
 //
 //	the head     the first page, at each turn, which relays serve when it is hot
 //	a catch-up   what lies between that and the posts that were last seen whole after they were due
@@ -67,6 +67,14 @@ type watch struct {
 	faltering bool
 	told      *posting.ID
 
+	// reasons are why it may not rest. pass is the one under way, if any, and passedAt when the last complete one began.
+	reasons  []reason
+	pass     *pass
+	passedAt time.Time
+	// tipped, if set, is all that the next turn looks for. headReads is what the last head took.
+	tipped    []posting.ID
+	headReads int
+
 	// These are for the present turn, or the next.
 	news   []*posting.Record
 	events []api.Event
@@ -97,8 +105,12 @@ func (w *watch) resume(since time.Time) {
 
 func (w *watch) turn() (t turn) {
 	now := w.now()
+	if len(w.tipped) > 0 {
+		return w.readTipped(now)
+	}
 	reached, ok := w.readHead(now)
-	period := time.Duration(w.reads.Swap(0)) * turnPerRead
+	w.headReads = int(w.reads.Swap(0))
+	period := time.Duration(w.headReads) * turnPerRead
 	w.slow = period > lookBackEvery
 	w.headFailures = (w.headFailures + 1) * btoi(!ok)
 	switch {
@@ -112,12 +124,7 @@ func (w *watch) turn() (t turn) {
 	}
 	t.pause = max(turnEvery, period-max(w.now().Sub(now), 0))
 
-	slices.SortFunc(w.news, func(a, b *posting.Record) int { return a.ID.Compare(b.ID) })
-	for _, record := range w.news {
-		t.events = append(t.events, api.Event{Kind: api.EventPost, Post: w.postOf(record)})
-	}
-	t.events = append(t.events, w.events...)
-	w.news, w.events = nil, nil
+	t.events = w.takeEvents()
 	switch {
 	case !w.opened || max(w.headFailures, w.sweepFailures) >= faltersAfter:
 		t.falters, w.faltering, w.told = !w.faltering, true, nil
@@ -126,6 +133,16 @@ func (w *watch) turn() (t turn) {
 		t.events = append(t.events, api.Event{Kind: api.EventCurrent, Since: timeOf(w.horizon)})
 	}
 	return t
+}
+
+func (w *watch) takeEvents() (events []api.Event) {
+	slices.SortFunc(w.news, func(a, b *posting.Record) int { return a.ID.Compare(b.ID) })
+	for _, record := range w.news {
+		events = append(events, api.Event{Kind: api.EventPost, Post: w.postOf(record)})
+	}
+	events = append(events, w.events...)
+	w.news, w.events = nil, nil
+	return events
 }
 
 // readHead reads the head and any catch-up, and returns how far down they reached.
@@ -247,14 +264,18 @@ func (w *watch) sweep(now time.Time, reached posting.ID) {
 	}
 }
 
-// lookAtStrays reads the page that begins at the next stray, since any number of matches may lie between two of them.
-func (w *watch) lookAtStrays(now time.Time) {
-	var strays []posting.ID
+func (w *watch) strays() (ids []posting.ID) {
 	for id, record := range w.given {
 		if record != nil && id.Compare(w.horizon) < 0 {
-			strays = append(strays, id)
+			ids = append(ids, id)
 		}
 	}
+	return ids
+}
+
+// lookAtStrays reads the page that begins at the next stray, since any number of matches may lie between two of them.
+func (w *watch) lookAtStrays(now time.Time) {
+	strays := w.strays()
 	if len(strays) == 0 {
 		return
 	}
@@ -282,9 +303,12 @@ func (w *watch) read(q quest) finding {
 		q.held, checked = q.held[:most], q.held[most].ID.Next()
 	}
 	q.reading = func() { w.reads.Add(1) }
+	began := w.now()
 	f := w.find(q)
 	// A union reaches further down than a page. Deletes are looked for only among the posts that are held.
-	f.floor = higher(f.floor, checked)
+	if f.floor = higher(f.floor, checked); f.sure() {
+		w.notePass(began, q.high, f.floor)
+	}
 	return f
 }
 

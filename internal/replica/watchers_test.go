@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+func TestWhatAHolderKeepsAndSendsForWatchersIsBounded(t *testing.T) {
+	var ws watchers
+	ask := func(ticket int, of *shard.Shard, now time.Duration) wire.Watching {
+		isHeld := func(ring.Position) bool { return true }
+		return ws.keep(peerid.Peer{}, wire.Watch{Ticket: uint64(ticket), Shard: of}, nil, isHeld, now)
+	}
+	for ticket := range 2 * maxWatchers {
+		ask(ticket, &shard.Shard{Home: ring.Position(ticket / (maxWatchersOfShard + 1) << 32)}, 0)
+	}
+	if len(ws.all) != maxWatchers {
+		t.Errorf("it keeps %d watchers", len(ws.all))
+	}
+	const changes = 100
+	var tips []addressedTip
+	for range changes {
+		tips = append(tips, ws.tipsFor(&shard.Entry{}, time.Second)...)
+	}
+	if len(tips) != maxWatchersOfShard*wire.MaxTips || !tips[len(tips)-1].Last {
+		t.Errorf("one shard drew %d tips, the last of them %+v", len(tips), tips[len(tips)-1])
+	}
+	if renewed := ask(0, nil, 2*time.Second); renewed.News != changes || renewed.Missed.News != wire.MaxTips {
+		t.Errorf("a renewal gets %+v", renewed)
+	}
+	if left := ws.tipsFor(&shard.Entry{}, wire.WatchLife+time.Second); len(left) != 1 {
+		t.Errorf("%d watchers are told, though one has renewed", len(left))
+	}
+	if late := ask(1, nil, wire.WatchLife+time.Second); late.State != wire.WatchForgotten {
+		t.Errorf("a late renewal gets %+v", late)
+	}
+}
