@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
@@ -44,7 +45,9 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 	defer cancel()
 	var p plan
 	var plannedAt time.Time
-	bill, hasChanged := readBill{expected: len(search)}, changesOfMe(search, me)
+	me, hasUnmuted := notingUnmutes(me)
+	bill, isAnother := readBill{expected: len(search)}, changesOfMe(search, me)
+	hasChanged := func() bool { return isAnother() || hasUnmuted() }
 	w := newWatch(r.Verifier.Now, r.postOf, func(q quest) (f finding) {
 		f, bill = r.inTurn(ctx, p, q, bill)
 		return f
@@ -125,5 +128,28 @@ func changesOfMe(search text.Search, me Me) func() bool {
 		changed := key != last || err != nil
 		last = key
 		return changed
+	}
+}
+
+// notingUnmutes also returns a test of whether an author whom me has hidden is hidden no more.
+// A muted author's shard is not read, and so not watched.
+func notingUnmutes(me Me) (_ Me, hasUnmuted func() bool) {
+	var hidden sync.Map
+	noting := me
+	noting.Hides = func(author posting.Key) bool {
+		hides := me.Hides(author)
+		if hides {
+			hidden.Store(author, nil)
+		}
+		return hides
+	}
+	return noting, func() (found bool) {
+		for author := range hidden.Range {
+			if !me.Hides(author.(posting.Key)) {
+				hidden.Delete(author)
+				found = true
+			}
+		}
+		return found
 	}
 }
