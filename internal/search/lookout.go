@@ -76,8 +76,9 @@ func (l *lookout) renewNext(ctx context.Context) (failed peerid.ID) {
 		return failed
 	}
 	l.Reader.seats.Delete(s.ticket)
-	// Another seat answers for the time since this one was last heard, unless the fault may be ours.
-	backedUp := slices.ContainsFunc(l.seats, func(other *seat) bool { return !other.since.After(s.confirmed) })
+	// The other seats answer for the time since this one was last heard, unless the fault may be ours.
+	// One alone may be a liar's.
+	backedUp := quorum.Count(l.seats, func(other *seat) bool { return !other.since.After(s.confirmed) }) > 1
 	if !backedUp || state == wire.WatchForgotten || l.Endpoint.Unanswered() > time.Since(asked) {
 		l.mu.Lock()
 		l.tip(reason{})

@@ -1,7 +1,9 @@
 package searches_test
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,5 +20,28 @@ func TestARestingFeedFollowsAnAuthorWhoIsUnmuted(t *testing.T) {
 		time.Sleep(time.Minute)
 		Must(0, phone.SetMuted(w.Ctx, key, false))
 		comesToShow(w, s, w.Save(author, api.Draft{Text: "storm"}), true, Due)
+	})
+}
+
+// keepInTouch has the phone search for something else, so that it has no reason to doubt its link.
+func keepInTouch(r resting) (stop func()) {
+	ctx, cancel := context.WithCancel(r.Ctx)
+	var searching sync.WaitGroup
+	searching.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Second / 2) {
+			_, _ = r.phone.Search(ctx, api.Request{Query: "calm"})
+		}
+	})
+	return func() {
+		cancel()
+		searching.Wait()
+	}
+}
+
+func TestAHolderThatWithholdsTipsDoesNotCoverForTwoSilentOnes(t *testing.T) {
+	whileResting(t, 1, func(_ *testing.T, r resting, _ *sync.Map) {
+		defer keepInTouch(r)()
+		r.Part([]*Peer{r.phone}, r.holders[1:3])
+		comesToShow(r.World, r.Stream, r.Save(r.author, api.Draft{Text: "storm"}), true, 30*time.Second)
 	})
 }
