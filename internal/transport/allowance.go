@@ -51,5 +51,5 @@ func Proven(ctx context.Context) bool {
 	}
 	p.e.mu.Lock()
 	defer p.e.mu.Unlock()
-	return p.x.proven
+	return p.x.proven && p.x.addr == p.from // a resend may have come from elsewhere
 }

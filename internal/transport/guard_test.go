@@ -240,3 +240,31 @@ func TestTokenBindsPeerAddressAndTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAResendProvesNoOtherAddressThanItsOwn(t *testing.T) {
+	inNetwork(t, func(t *testing.T, n *testNetwork) {
+		a, b, elsewhere := n.start(1, Config{}), n.start(2, unlimited), n.listen(testAddr(3))
+		token := NewMint(testKey(2)).Issue(a.peer, time.Now())
+		slow := Method[order, netip.AddrPort]{Code: 60, Class: Search, Prompts: true, Token: &token}
+		slow.Handle(b.Endpoint, func(ctx context.Context, from peerid.Peer, _ order) (proven netip.AddrPort, _ error) {
+			if time.Sleep(5 * time.Second); Proven(ctx) {
+				proven = from.Addr
+			}
+			return proven, nil
+		})
+		if proven := must(slow.Call(t.Context(), a.Endpoint, b.peer, order{})); proven != a.peer.Addr {
+			t.Fatalf("a token has proven %v", proven)
+		}
+		n.takeLog()
+		n.loseNth(a.peer.Addr, 1)
+		var copying sync.WaitGroup
+		defer copying.Wait()
+		copying.Go(func() {
+			time.Sleep(time.Millisecond)
+			replay(n.takeLog(), a.peer.Addr, elsewhere)
+		})
+		if proven := must(slow.Call(t.Context(), a.Endpoint, b.peer, order{})); proven == elsewhere.addr {
+			t.Error("the address from which a copy came first counts as proven")
+		}
+	})
+}
