@@ -27,7 +27,7 @@ type vigil struct {
 	mu       sync.Mutex
 	lookouts map[hotQuery]*lookout
 	tips     []reason
-	// busy says that a read of this pass has met relays or open lanes.
+	// busy says that a read of this pass has met relays, open lanes or a swamped home.
 	// News there never stops, and their holders are spared.
 	busy bool
 	// posted says that the last pass did not, so that all its shards have lookouts.
@@ -62,6 +62,15 @@ func noteRead(ctx context.Context, g *gather, got *gathered) {
 		v.lookouts[what], v.posted = &lookout{vigil: v, what: what}, false
 	}
 	v.lookouts[what].readAt, v.lookouts[what].holders = time.Now(), holders
+}
+
+// noteSkippedHome keeps a live search awake, since only the home could tell of what follows its lanes.
+func noteSkippedHome(ctx context.Context) {
+	if v, ok := ctx.Value(vigilKey{}).(*vigil); ok {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.busy = true
+	}
 }
 
 // post follows a pass that began some time ago.
