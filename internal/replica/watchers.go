@@ -89,8 +89,8 @@ func (ws *watchers) keep(
 			return wire.Watching{State: wire.WatchForgotten}
 		}
 		at := request.Shard.Position()
-		ofShard := quorum.Count(ws.all, func(w *watcher) bool { return w.at == at })
-		if len(ws.all) >= maxWatchers || ofShard >= maxWatchersOfShard {
+		if !ws.hasRoom(from, maxWatchers, func(*watcher) bool { return true }) ||
+			!ws.hasRoom(from, maxWatchersOfShard, func(w *watcher) bool { return w.at == at }) {
 			return wire.Watching{State: wire.WatchRefused}
 		}
 		i, ws.all = len(ws.all), append(ws.all, &watcher{ticket: request.Ticket, at: at, matcher: matcher})
@@ -106,6 +106,13 @@ func (ws *watchers) keep(
 		kept.Missed = new(w.latest)
 	}
 	return kept
+}
+
+// hasRoom lets a host have no more of some places than it leaves free. It needs mu.
+func (ws *watchers) hasRoom(from peerid.Peer, places int, takesOne func(*watcher) bool) bool {
+	host := transport.HostOf(from.Addr)
+	its := quorum.Count(ws.all, func(w *watcher) bool { return takesOne(w) && transport.HostOf(w.peer.Addr) == host })
+	return its < places-quorum.Count(ws.all, takesOne)
 }
 
 type addressedTip struct {

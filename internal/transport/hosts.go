@@ -9,7 +9,8 @@ import (
 // hostSpan is how long a host is remembered, so that a peer which has changed its port soon counts as one socket again.
 const hostSpan = 10 * time.Second
 
-func hostOf(addr netip.AddrPort) netip.Addr {
+// HostOf returns what all addresses of one host have in common.
+func HostOf(addr netip.AddrPort) netip.Addr {
 	if host := addr.Addr(); host.Is6() {
 		return netip.PrefixFrom(host, 64).Masked().Addr() // one host commands a whole /64
 	}
@@ -32,7 +33,7 @@ func (t *hostTable) isShared(seed maphash.Seed, from netip.AddrPort, now time.Du
 	if generation := now / hostSpan; t.places == nil || generation != t.generation {
 		*t = hostTable{generation, new([256]hostPlace)}
 	}
-	hash, socket := maphash.Comparable(seed, hostOf(from)), uint16(maphash.Comparable(seed, from))|1
+	hash, socket := maphash.Comparable(seed, HostOf(from)), uint16(maphash.Comparable(seed, from))|1
 	place, host := &t.places[uint8(hash>>16)], uint16(hash)|1
 	if place.host == host && place.socket != socket {
 		socket = severalSockets
@@ -51,5 +52,5 @@ func (o *outflow) sharedHost(x *exchange, now time.Duration) uint64 {
 		addr   netip.Addr
 		proven bool
 	}
-	return maphash.Comparable(o.seed, host{hostOf(x.addr), x.proven})
+	return maphash.Comparable(o.seed, host{HostOf(x.addr), x.proven})
 }

@@ -38,7 +38,7 @@ type workLimiter struct {
 
 func (l *workLimiter) allow(from netip.AddrPort, now time.Duration) bool {
 	socket := &l.sockets[maphash.Comparable(l.seed, from)%uint64(len(l.sockets))]
-	host := &l.addresses[maphash.Comparable(l.seed, hostOf(from))%uint64(len(l.addresses))]
+	host := &l.addresses[maphash.Comparable(l.seed, HostOf(from))%uint64(len(l.addresses))]
 	if max(socket.owed(now), host.owed(now), l.overall.owed(now)) >= workBurst {
 		return false
 	}
