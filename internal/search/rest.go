@@ -94,6 +94,9 @@ func (w *watch) rest() time.Duration {
 		if !w.stands(r) {
 			continue
 		}
+		if r.id != (posting.ID{}) { // it is known to be lacking, so any turn may bring it
+			r.at = earlier(r.at, now)
+		}
 		if until = earlier(until, r.at); !r.at.After(now) && !slices.Contains(due, r.id) {
 			due = append(due, r.id)
 		}
