@@ -53,3 +53,18 @@ A feed misses its target under faults. At load 1 the lab's 30 authors are a tent
 But we also expect, and have not traced, that it seldom rests there: one flagged shard fails a whole pass, and one shard's lost watch makes all 30 be read. The cure would be a pass for each shard.
 
 A query with relays is polled as before, even when it has no news. Watches at its relays were not tried.
+
+## What an independent check found
+
+Each was shown by a test that failed first.
+
+| Fault | Cause and cure |
+|---|---|
+| An unmuted author's new posts waited for the five-minute pass | A muted author's shard is not read, so it was not watched. The stream notices an unmute. |
+| One liar and two holders cut off from the reader held news back as long | The liar's watch vouched for both gaps. It now takes two. A phone with no other traffic hid this, since it suspects its link at any silence. To make a pass at every lost watch would cover two liars too, but a feed among naps already misses its target. |
+| So did an outline that led a stream past a swamped home | Only the lanes were watched, and their range ended. Such a stream does not rest. |
+| With two liars, one post in 120 took 12 s | The only tip came before a read could find the post. It now looks every second. A muted author's post therefore costs twelve reads, not two. |
+| Tips could go to an unproven address | A copy of a request that came first named the address, and the true resend then proved it. |
+| One host could take all of a holder's watches | It gets at most half. |
+
+Before the fourth was cured, 120 random faults under six kinds of query (crashes, naps on either side, new addresses, and clocks that step by up to an hour) lost nothing, and delayed two posts by 12 s and no other by over 8 s.
