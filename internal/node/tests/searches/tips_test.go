@@ -72,6 +72,9 @@ func (r resting) expectRest() {
 
 func TestTwoHoldersThatWithholdTipsDelayNothing(t *testing.T) {
 	whileResting(t, 2, func(_ *testing.T, r resting, _ *sync.Map) {
+		for _, p := range []*Peer{r.author, r.holders[2], r.phone} {
+			Offline(p, false) // which ends all loss: a lone tip that is lost has a limit of its own
+		}
 		followsPromptly(r.World, r.Stream, r.author, 2*time.Second)
 	})
 }
