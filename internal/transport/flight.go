@@ -25,10 +25,6 @@ func (e *Endpoint) learnLink(c *call, f *frame, now time.Duration) {
 	default:
 		e.outflow.Answered(now, c.oldest, upload.Untimed)
 	}
-	// A peer that is short of upload ignores requests, which says nothing of our link.
-	if !c.heard && !f.has(flagStrained) {
-		e.outflow.Arrived(now, c.startedAt, f.has(flagMissed))
-	}
 	c.oldest, c.heard = upload.Flight{}, true
 	if e.outflow.Waiting() {
 		e.giveTurns(now)

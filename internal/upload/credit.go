@@ -14,8 +14,6 @@ const (
 // weights, and then to the pool. So what one leaves goes to the others, and no backlog takes another's burst.
 type credit struct {
 	bytesPerSecond float64
-	// inflow is how fast credit returns: the budget, unless the link carries less. Bursts keep their size.
-	inflow         float64
 	at             time.Duration
 	pool, borrowed float64
 	// spent is how far each share is from full. A message is paid for whole, so it can be more than the share holds.
@@ -23,11 +21,11 @@ type credit struct {
 }
 
 func newCredit(bytesPerSecond float64) credit {
-	return credit{bytesPerSecond: bytesPerSecond, inflow: bytesPerSecond, pool: bytesPerSecond * pooled.Seconds()}
+	return credit{bytesPerSecond: bytesPerSecond, pool: bytesPerSecond * pooled.Seconds()}
 }
 
 func (c *credit) advance(now time.Duration) {
-	inflow := max(now-c.at, 0).Seconds() * c.inflow
+	inflow := max(now-c.at, 0).Seconds() * c.bytesPerSecond
 	c.at = max(now, c.at)
 	repaid := min(c.borrowed, inflow/2)
 	c.borrowed, inflow = c.borrowed-repaid, inflow-repaid
@@ -99,7 +97,7 @@ func (c *credit) rate(s Share) float64 {
 			hungry += terms[other].weight
 		}
 	}
-	return c.inflow * terms[s].weight / hungry
+	return c.bytesPerSecond * terms[s].weight / hungry
 }
 
 // timeUntil is how long a share takes to be out of debt after some more bytes.
