@@ -86,7 +86,7 @@ Since the last run, lanes fold back into a cool home, copies have an upload shar
 
 **Questions.** On a new seed, does the audit pass? Do the commonest words fold within the 45 s before it? Is any range still stuck, and what holds posts up now?
 
-**Answers,** at 979b6906 with seed 9004. It was valid in every stage, slowed 7.5 times, and took 54 core-hours (66 as held). **All promises were kept,** with no silent gap.
+**Answers,** at 979b6906 with seed 9004. It was valid in every stage, slowed 7.5 times, and took 54 core-hours (66 as held). **All promises were kept.** One answer of 859,879 had a silent gap, within the allowance for hostile peers.
 
 - Posts took 0.79 / 4.7 s, from 0.87 / 16.8. Upkeep fell from 52 to 42 kbit/s.
 - Searches took 134 / 575 ms, and 0.56% were flagged. The tag with a word fell from a p99 of 1,250 ms to 624.
@@ -96,3 +96,24 @@ Since the last run, lanes fold back into a cool home, copies have an upload shar
 
 **Questions.** Does the brief's own size keep the promises, with 5,000 posts and 30,000 searches a second? The common words get four times the posts of any run so far, and four times as many sets have three hostile holders.
 Does the lab stay valid on 128 machines, and what does a run cost?
+
+**No answer.** The run, at f282243d with seed 9005, went through its traffic, recovery and audit. The machines' time ran out while machine 0 was fetching the others' summaries, and the records went with them.
+It took 49 minutes of 128 machines, or 868 core-hours, against an estimate of 350. All that is left is machine 0's progress lines, which no checker has judged:
+
+| Stage | Took, min | Slowed | Machine 0's answers that were flagged |
+|---|--:|--:|--:|
+| Preparing; the slowest two machines took three times as long as machine 0 | 5 | | |
+| Start and warm-up | 8 | 4 to 80 | 28 of 3,464 |
+| Traffic before the event | 5 | 17 to 25 | 19 of 3,973 |
+| The event | 12 | 19 to 31 | 222 of 10,724 |
+| Recovery | 12 | 6 to 37 | |
+| Audit | 4 | 6 to 12 | none of 129 |
+| Checking, unfinished | 3 | | |
+
+Machine 0 never starved, and held 13.7 GB at most. The event's 2% of flags are four times the target.
+
+**Why it cost so much.** A third of the machines lost 25 to 60% of their processor time to their hosts, and the common clock follows the worst. Machine 0 was about a quarter busy. On 30 machines the same peers a machine were slowed 7.5 times.
+
+**What we did wrong.** The factor was plain six minutes into the warm-up, and the sum then left no margin. We went on for the audit's sake. An interrupt at the end of the traffic would have given the waits, and any summary could have been copied as soon as it was written.
+
+**Next time.** Time the machines together under load, and replace or leave out the slow ones before preparing. Keep each machine's summary as it is written, since `murmur-lab merge` needs nothing else. Stop at once if the first ten seconds of traffic put the end beyond two thirds of the time.
