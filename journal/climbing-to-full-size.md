@@ -117,3 +117,8 @@ Machine 0 never starved, and held 13.7 GB at most. The event's 2% of flags are f
 **What we did wrong.** The factor was plain six minutes into the warm-up, and the sum then left no margin. We went on for the audit's sake. An interrupt at the end of the traffic would have given the waits, and any summary could have been copied as soon as it was written.
 
 **Next time.** Time the machines together under load, and replace or leave out the slow ones before preparing. Keep each machine's summary as it is written, since `murmur-lab merge` needs nothing else. Stop at once if the first ten seconds of traffic put the end beyond two thirds of the time.
+
+## The price of listing
+
+At 4fadd76b the scorecard's pair with the 100th word had 15.9% of its 150 or so answers flagged, against 3.3% at 7b560ea4. With `leastSupport` taken out it was 3.3% again, in one run of the same seed.
+The rule stays, since without it liars show deleted posts. A guess, not checked: while a home drains into its lanes, honest pages differ on what they still list, and a hand-over no longer excuses that.
