@@ -122,3 +122,8 @@ Machine 0 never starved, and held 13.7 GB at most. The event's 2% of flags are f
 
 At 4fadd76b the scorecard's pair with the 100th word had 15.9% of its 150 or so answers flagged, against 3.3% at 7b560ea4. With `leastSupport` taken out it was 3.3% again, in one run of the same seed.
 The rule stays, since without it liars show deleted posts. A guess, not checked: while a home drains into its lanes, honest pages differ on what they still list, and a hand-over no longer excuses that.
+
+## 400,000 peers on chosen machines
+
+**Questions.** The same as before, which got no answer. Two things change. Machines that lose much of their processor time under load are left out before the run.
+And the clock aims at a wait of 1.5 ms on the slowest machine, not 0.5: on 30 machines that gave a mean of 0.12 ms over all of them, a quarter of an idle machine's. The limits for a valid run stay.

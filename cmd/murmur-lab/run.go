@@ -13,10 +13,12 @@ import (
 	"runtime/pprof"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/murmur-search/murmur/internal/lab/hostile"
+	"github.com/murmur-search/murmur/internal/lab/pace"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/run"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
@@ -42,6 +44,7 @@ type runOptions struct {
 	clusterOptions
 	set                []string
 	dir, binary, slow  string
+	lag                time.Duration
 	quiet, log, pprofs bool
 }
 
@@ -65,6 +68,8 @@ func runCommand() *cobra.Command {
 	flags.StringArrayVar(&o.set, "set", nil, "override a setting, as `NAME=VALUE`; may be repeated")
 	flags.StringVar(&o.slow, "slow", "1",
 		"slow every clock as far as the cores need (auto), and in the traffic at least by `FACTOR`")
+	flags.DurationVar(&o.lag, "lag", pace.IdleLag,
+		"with --slow, the mean `WAIT` of a packet for the slowest machine that the clock aims at")
 	o.verdictOptions.addFlags(cmd)
 	flags.StringVar(&o.dir, "dir", "", "keep the peers' folders and logs in `DIR` (default: under --out, until the run passes)")
 	flags.StringVar(&o.binary, "binary", "", "the murmur `PROGRAM` of the process mode (default: built from the source here)")
@@ -132,7 +137,7 @@ func (o *runOptions) run(cmd *cobra.Command, name string) error {
 		return err
 	}
 	config := run.Config{Settings: settings, Progress: &run.Progress{}, Binary: o.binary, Adversary: hostile.New()}
-	if err := setPace(o.slow, &config); err != nil {
+	if err := setPace(o.slow, o.lag, &config); err != nil {
 		return err
 	}
 	if settings.Posts != "" {

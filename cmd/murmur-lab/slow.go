@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/run"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
@@ -12,8 +13,8 @@ import (
 
 const maxSlow = 100
 
-// setPace reads --slow.
-func setPace(flag string, config *run.Config) error {
+// setPace reads --slow and --lag.
+func setPace(flag string, lag time.Duration, config *run.Config) error {
 	factor, err := strconv.ParseFloat(flag, 64)
 	if flag == "auto" {
 		factor = 1
@@ -21,7 +22,10 @@ func setPace(flag string, config *run.Config) error {
 		return fmt.Errorf("--slow takes auto or a factor from 1 to %d", maxSlow)
 	}
 	config.Slow, config.Paced = factor, flag == "auto" || factor > 1
+	config.Lag = lag
 	switch {
+	case lag <= 0:
+		return errors.New("--lag must be more than 0")
 	case config.Paced && config.Settings.Mode != scenario.Packed:
 		return errors.New("--slow needs the packed mode")
 	case config.Paced && !slowclock.Available:

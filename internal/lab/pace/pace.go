@@ -26,6 +26,8 @@ type Config struct {
 	// Timing reports whether requests are being timed. The factor is then at least Floor.
 	Timing func() bool
 	Floor  float64
+	// Lag is how long a packet should then wait for the slowest machine, on average.
+	Lag time.Duration
 	// Lost is told if the other machines are lost before all are done. The clock then goes on alone.
 	Lost func(error)
 }
@@ -53,7 +55,7 @@ func Start(config Config) (*Pacer, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &Pacer{Config: config, Began: began.Round(0), stop: stop}
 	p.allDone, p.finish = context.WithCancel(ctx)
-	t := &tempo{wish: firstFactor, floor: p.Floor, last: step{Until: slowclock.Hold()}}
+	t := &tempo{wish: firstFactor, floor: p.Floor, lag: p.Lag, last: step{Until: slowclock.Hold()}}
 	time.Sleep(time.Until(t.last.Until))
 	p.running.Go(func() { p.run(ctx, t) })
 	return p, nil

@@ -6,8 +6,10 @@ const (
 	// A step takes the clock on by stepSpan, so a machine that stalls falls behind by at most twice that.
 	// It lasts at most longestStep in real time, and the machines have until its end to agree on the next.
 	stepSpan, longestStep = 10 * time.Millisecond, 200 * time.Millisecond
-	// While requests are timed, a packet should wait for the slowest machine as long as in real time on an idle one.
-	timedLateness, untimedLateness = 500 * time.Microsecond, 1500 * time.Microsecond
+	// IdleLag is how long a packet waits for an idle machine in real time.
+	IdleLag = 500 * time.Microsecond
+	// While no request is timed, packets may wait so many times as long.
+	untimedLags = 3
 	// Lateness rises steeply as a machine fills, and is heard of two steps later. So the factor follows it gently.
 	gain, mostChange = 0.05, 1.3
 	// leastWish is how far below the common factor a machine's wish may sink. It is back within a few steps.
@@ -41,14 +43,15 @@ type tempo struct {
 	wish float64
 	// floor is the least factor while requests are timed.
 	floor float64
+	lag   time.Duration
 }
 
 // observe takes the mean wait of the machine's packets in the last step. Each machine evens out its own, since
 // among many some machine is always late by chance.
 func (t *tempo) observe(late time.Duration, timing bool) {
-	aim, floor := untimedLateness, 1.0
+	aim, floor := untimedLags*t.lag, 1.0
 	if timing {
-		aim, floor = timedLateness, t.floor
+		aim, floor = t.lag, t.floor
 	}
 	change := min(mostChange, 1+gain*(float64(late)/float64(aim)-1))
 	t.wish = max(floor, leastWish*t.last.Factor, min(maxFactor, t.wish*change))

@@ -22,6 +22,7 @@ func (m *machine) work(s step) pulse {
 
 func TestTheTempoFollowsTheSlowestMachine(t *testing.T) {
 	quick, slow := &machine{need: 3}, &machine{}
+	quick.lag, slow.lag = IdleLag, IdleLag
 	running := step{Factor: firstFactor}
 	slow.last = running
 	for _, slow.need = range []float64{8, 20, 5} {
@@ -41,7 +42,7 @@ func TestTheTempoFollowsTheSlowestMachine(t *testing.T) {
 
 func TestOneMachineSetsTheFloorAndCallsAPauseButAllMustBeDone(t *testing.T) {
 	start := time.Unix(100, 0)
-	clock := &tempo{wish: 1, floor: 8, last: step{Until: start}}
+	clock := &tempo{wish: 1, floor: 8, lag: IdleLag, last: step{Until: start}}
 	clock.observe(0, true)
 	s := clock.next([]pulse{{Done: true}, {Wish: clock.wish}})
 	if s != (step{Until: start.Add(stepSpan), Length: 8 * stepSpan, Factor: 8}) {

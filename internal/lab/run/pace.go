@@ -19,7 +19,8 @@ func (r *runner) startPacing() (err error) {
 	r.Progress.enter("waiting for the other machines", 0)
 	slowclock.Collect() // what loading left
 	r.pacer, err = pace.Start(pace.Config{
-		Council: r.Council, Lateness: r.fleet.Net.Lateness, Timing: r.timing.Load, Floor: r.Slow, Lost: r.cancel,
+		Council: r.Council, Lateness: r.fleet.Net.Lateness, Lost: r.cancel,
+		Timing: r.timing.Load, Floor: r.Slow, Lag: r.Lag,
 	})
 	if err == nil && len(r.Hosts) > 0 {
 		r.Epoch = r.pacer.Began.Add(bootTime + r.Settings.Idle + r.Settings.Warmup)

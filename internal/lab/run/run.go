@@ -54,6 +54,8 @@ type Config struct {
 	// Paced slows the clock as far as the machines need, and during the traffic at least Slow times.
 	Paced bool
 	Slow  float64
+	// Lag is that of pace.Config.
+	Lag time.Duration
 	// Council joins paced machines.
 	Council *exchange.Council
 	// Audited tells machines that are not paced that this one has done its audit, and waits for theirs.
