@@ -1,3 +1,5 @@
+Partly replaced by [the rule that only a majority goes on](majorities.md): halves now go on only if they retire each other.
+
 # After a cut of over a day had healed, the sides met late or never
 
 **Found by** repeating the tests.

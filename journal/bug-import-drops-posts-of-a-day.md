@@ -1,3 +1,5 @@
+Replaced by [one rule for deletes at a row's time](bug-import-right-zone-after-wrong.md).
+
 # An import left out posts for the delete of another of their day or minute
 
 Found by an independent, model-run test of the fixes to imports and queries.

@@ -1,3 +1,5 @@
+Partly replaced by [ordering purges and posts by numbers](purges-by-numbers.md): no clock now decides what a cutoff covers.
+
 # A post that was pending on another device appeared after `leave`
 
 **Found by** the project's own documents and an earlier model-run check.

@@ -1,3 +1,5 @@
+Partly replaced by [ordering purges and posts by numbers](purges-by-numbers.md).
+
 # A peer that was sure of a wrong time left without deleting its posts
 
 **Found by** an independent, model-run test with shifted clocks, in three ways.

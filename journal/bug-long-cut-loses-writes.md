@@ -1,3 +1,5 @@
+Partly replaced by [the rule that only a majority goes on](majorities.md): a small side now saves only if it retires the rest.
+
 # What the small side of a long cut had saved was erased after the heal
 
 **Found by** an independent, model-run test of faults that last days, in virtual time.

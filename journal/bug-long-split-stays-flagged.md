@@ -1,3 +1,5 @@
+Partly replaced by [the rule that only a majority goes on](majorities.md): halves now go on only if they retire each other.
+
 # After an even split of over a day healed, the network could stay split
 
 **Found by** an independent, model-run test of faults that last days, in virtual time.

@@ -1,6 +1,8 @@
+Replaced by [lent slots](late-terms.md), which need no author.
+
 # Posts of the first release lacked the newer spellings
 
-Replaced by [lent slots](late-terms.md), which need no author. This fixed it for each post whose own peer was upgraded. **Found by** the project's own documents.
+This fixed it for each post whose own peer was upgraded. **Found by** the project's own documents.
 
 **How it showed.** `obrien` found a new post with "O'Brien", and not one that the first release stored. The answer was whole.
 

@@ -1,3 +1,5 @@
+Partly replaced by [signed pages](signed-pages.md): relays no longer have voices.
+
 # One or two hostile peers could make a quorum
 
 The first case was found by an earlier model-run check, and the last two while looking for more of its kind. [A fourth](bug-remembered-routes-two-responders.md) has its own entry.

@@ -1,3 +1,5 @@
+Partly replaced by [the rule that only a majority goes on](majorities.md): the shares have changed, and even halves are cut off.
+
 # A quick sample cut off a member of an even split
 
 **Found by** CI, where `TestASplitOfWideTablesHeals` failed once: one of 192 members was `cut off` 54 s into an even split. 54 further runs passed.

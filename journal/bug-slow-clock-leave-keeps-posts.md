@@ -1,3 +1,5 @@
+Partly replaced by [ordering purges and posts by numbers](purges-by-numbers.md), which also signs an offline post anew.
+
 # With a slow clock, `leave` deleted nothing and erased the secret
 
 **Found by** two independent, model-run tests, of recorded runs and of the clients.

@@ -1,6 +1,8 @@
+Replaced by [pacing by the link](pacing-by-the-link.md).
+
 # A link that is slower than the upload limit is flooded
 
-Still open. **Found by** an independent, model-run test of recorded runs.
+**Found by** an independent, model-run test of recorded runs.
 
 **How it shows.** A client on a link of 128 kbit/s, with the default limit of 800, makes ten posts of 40 words. Nine are pending after a minute, and it has sent four times what the link carries. e1afeaa floods it too, but saved all ten in 57 to 60 s.
 With `--max-upload 100kbit` all are saved in 42 s.

@@ -1,6 +1,6 @@
-# Three hostile relays hid a hot query's posts
+Replaced by [signed pages](signed-pages.md).
 
-Quorums of relays have since been replaced by [signed pages](signed-pages.md).
+# Three hostile relays hid a hot query's posts
 
 **Found by** a large run of the lab, and again by a test that was written to show that a busy term needs four.
 

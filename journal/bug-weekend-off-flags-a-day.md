@@ -1,6 +1,8 @@
+Replaced by [the rule that only a majority goes on](majorities.md), under which a weekend off flags nothing.
+
 # A network that was off for a weekend, and lacks three members, flags every answer for a day
 
-**Found by** an independent, model-run test of the fixes to replicas. **Still open.**
+**Found by** an independent, model-run test of the fixes to replicas.
 
 **How it showed.** Fifteen peers stopped cleanly, and twelve started 40 hours later. No replica set had lost two. Every post was found and writes were saved,
 but 30 of 30 answers were flagged for as long as they were watched. So it was with 27 of 30 peers. After 20 hours there is no flag, nor is there in the last release.

@@ -1,3 +1,5 @@
+Partly replaced by [the rule that only a majority goes on](majorities.md): two sides can no longer both start over.
+
 # Laptops that woke after a weekend started a network of their own
 
 **Found by** an independent, model-run test of faults that last days, in virtual time.

@@ -1,3 +1,5 @@
+Partly replaced by [majorities](majorities.md): the shares of 72% and 40%, and two sides that both save.
+
 # No wrong answer through a sequence of cuts
 
 **Problem.** An outside check of 8135c49 on real processes got unflagged wrong answers from five sequences: a cut that grows, two arcs that heal, a

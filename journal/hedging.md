@@ -1,3 +1,5 @@
+Partly replaced by [reads-ahead](reads-ahead.md): forwarding.
+
 # Whom a search asks
 
 **Problem.** A search is two round trips over the reader's own link, and 0.6% of links have an access delay above

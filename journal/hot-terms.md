@@ -1,3 +1,5 @@
+Partly replaced by [notices](notices.md) and [signed-pages](signed-pages.md): how contacts learn of heat, and quorums of relays.
+
 # Hand-overs, lanes and relays
 
 **Problem.** In an event one hashtag takes 12,000 searches and 1,500 posts a second: 420 Mbit/s of pages from five

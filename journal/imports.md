@@ -1,6 +1,6 @@
-# Deciding what an import may publish
+Partly replaced by [bug-import-unknown-fields](bug-import-unknown-fields.md): the rule for unknown fields.
 
-The choice below has been replaced by [asking about every unknown field](bug-import-unknown-fields.md).
+# Deciding what an import may publish
 
 ## The problem
 

@@ -1,6 +1,6 @@
-# Slowing the lab's clock
+Partly replaced by [lab-steps](lab-steps.md): the fixed factor, the timetable and the changes to the collector.
 
-[Common steps](lab-steps.md) have replaced the fixed factor, the timetable and the changes to the collector.
+# Slowing the lab's clock
 
 **Problem.** The storm on 20,000 peers needs some 170 cores in real time. It had taken 32 to 80 machines, some of them saturated. Virtual time needs no such machines,
 but uses few cores, has no real sockets, and lets peers share their cryptography.
@@ -40,3 +40,19 @@ The timers' lateness does not rank these runs, and the machine's load does not e
 **A wrong first measure** (b4c0828) counted all of a packet's wait until it was read. It called two of three real-time runs invalid at 20 to 28% of the CPU, though their figures matched
 those of slowed runs. A peer that wakes from a stall, or is flooded, works through a backlog of its own, as it would on a real device. Leaving that wait out took
 the share of late packets from 0.7 to 1.5% down to 0.1%.
+
+## Against real time
+
+These runs had one fixed factor.
+
+    murmur-lab run storm --peers 1000 --for 60s --seed S --slow K --posts FILE \
+        --set data=30 --set warmup=30s --set settle=40s --set audit-posts=200
+
+| Seeds 1, 2 and 3 (8babb87) | Real time, 32 quiet AMD EPYC cores | Slowed 4 times, five cores of a busy machine |
+|---|---|---|
+| Search p50, ms | 176, 169, 167 | 172, 165, 165 |
+| Search p99, ms | 436, 391, 396 | 431, 381, 401 |
+| Answers flagged `partial`, of about 4,700 | 19, 39, 58 | 18, 39, 61 |
+| Publish until saved, p50, ms | 474, 440, 456 | 465, 429, 461 |
+| The same, p95, s | 6.3, 3.5, 7.4 | 6.3, 3.5, 7.4 |
+| A post, kB | 219, 210, 223 | 218, 211, 224 |

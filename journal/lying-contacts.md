@@ -1,3 +1,5 @@
+Partly replaced by [bug-two-lying-contacts](bug-two-lying-contacts.md) and [signed-pages](signed-pages.md): two contacts' word for a replica, and checks of disputed relays.
+
 # Two lying contacts, and three hostile replicas
 
 ## Two contacts

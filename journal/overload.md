@@ -1,3 +1,5 @@
+Partly replaced by [scheduler](scheduler.md): the buckets and their levels.
+
 # Living within the upload budget
 
 **Problem.** Every peer may upload 1 Mbit/s, and only the reachable half stores. At ten times the true rates the

@@ -1,3 +1,5 @@
+Partly replaced by [admission](admission.md): the offer that went ahead.
+
 # A publish in three round trips
 
 **Problem.** A post took 570 ms to save in a calm cold network and 740 to 830 ms in the storm, against an aim of 400. It made

@@ -1,3 +1,5 @@
+Partly replaced by [reads-ahead](reads-ahead.md): forwarding.
+
 # A read path that can be read
 
 **Problem.** One read was a hidden state machine. Its outcome had ten booleans, `makeDo` looked like a predicate and sent requests, and relays were

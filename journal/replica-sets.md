@@ -1,3 +1,5 @@
+Partly replaced by [voters](voters.md): sets whose only voters are their five replicas.
+
 # Replica sets without consensus
 
 **Problem.** Sets change every two minutes in the storm, views of them differ for seconds, and an answer that

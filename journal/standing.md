@@ -1,3 +1,5 @@
+Partly replaced by [cuts](cuts.md): all but the sampling.
+
 # Knowing which side of a cut one is on
 
 This is the first design. [cuts.md](cuts.md) tells what replaced its baseline, borrowing and healing. The sampling is unchanged.

@@ -1,3 +1,5 @@
+Partly replaced by [unmarked-pages](unmarked-pages.md): marks for every tombstone.
+
 # What a posting holds
 
 **Problem.** A search must return verified posts in two round trips, and a four-word query must not be four

@@ -1,3 +1,5 @@
+Partly replaced by [majorities](majorities.md): the shares of 72% and 40%.
+
 # Judging a census by the worst baseline
 
 **Problem.** [The rules for cuts](cuts.md) left two stories in which a peer was whole while another side saved writes. One was seed 156861 of the
