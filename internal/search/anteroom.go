@@ -24,16 +24,10 @@ func (p *pool) takeRelayed(ctx context.Context, reply *wire.Page) error {
 
 // pageOf returns the records of a relay's reply that has been taken.
 func (p *pool) pageOf(reply *wire.Page) hot.Page {
-	refs := slices.Concat(reply.Refs, reply.Ballot.Candidates)
-	for _, raw := range reply.Records {
-		if record, err := posting.Parse(raw); err == nil {
-			refs = append(refs, refOf(record))
-		}
-	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var records []*posting.Record
-	for _, ref := range refs {
+	for _, ref := range slices.Concat(reply.Ballot.Candidates, reply.Listed) {
 		if record := p.known[ref]; record != nil {
 			records = append(records, record)
 		}

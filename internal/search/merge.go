@@ -43,8 +43,7 @@ type gathered struct {
 	// doubtful says that it cannot be vouched for, and doubters how many pages say so.
 	doubtful bool
 	doubters int
-	// divided says that less than a quorum of the pages list some due post.
-	divided bool
+	support
 	// lagging says that the doubt is about our own time, so that no page proves itself.
 	lagging bool
 	// relayed says that the page is from relays, and so stands for all of the term's shards.
@@ -110,8 +109,8 @@ func (g *gather) merge() gathered {
 	}
 	// Four pages that list a result overrule its marks. Three may have agreed to show a deleted post.
 	if doubted := g.markedResults(got.marks); len(doubted) > 0 {
-		vouching := g.vouching(pages, doubted)
-		if rest := g.mergePages(vouching, pages); rest.flaw == flawless && len(vouching) > ring.Quorum {
+		backers := vouching(pages, doubted)
+		if rest := g.mergePages(backers, pages); rest.flaw == flawless && len(backers) > ring.Quorum {
 			got = rest
 		} else {
 			has(contested, quorum.Count(heard, func(p rankedPage) bool { return p.marksAny(doubted) }) == 1)
@@ -123,9 +122,8 @@ func (g *gather) merge() gathered {
 	got.doubtful = doubtful || dissent && g.Link.Strained
 	got.lagging = doubtful && slices.ContainsFunc(heard, func(p rankedPage) bool { return p.Body.ReaderLags })
 	if !got.doubtful && got.usable() {
-		// Two liars beside one late replica leave two that list a post. That is worth a wait, but no flag.
-		support := g.leastSupport(pages, got.floor)
-		got.divided, got.doubtful = support < g.Needs(), support < g.Needs()-1
+		got.support = g.supportOf(pages, &got)
+		got.doubtful = got.lone
 	}
 	has(bare, g.isBare(got))
 	has(lapsed, doubtful)

@@ -60,12 +60,14 @@ func (p *pool) take(ctx context.Context, page *wire.Page, low, high posting.ID, 
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	page.Listed = slices.Grow(slices.Clip(page.Refs), len(page.Records))
 	// Pages mostly hold the same records, so verifying under the lock saves more than it delays.
 	for _, raw := range page.Records {
 		record, err := posting.Parse(raw)
 		if err != nil {
 			return err
 		}
+		page.Listed = append(page.Listed, refOf(record))
 		if known := p.known[refOf(record)]; known != nil && known.Sum == record.Sum {
 			add(known)
 			continue

@@ -101,7 +101,7 @@ func (g *gather) fromRelay() (got gathered, ok bool) {
 		g.servedBy = a.From
 		got = gathered{relayed: true, floor: page.Floor, responders: page.Responders, asOf: page.AsOf}
 		if len(page.Ballot.Votes) > 0 {
-			got.unmarked = []unmarkedPage{g.unmarked(&wire.Page{Refs: hot.RefsTo(page.Matches), Floor: page.Floor})}
+			got.unmarked = []unmarkedPage{g.unmarked(&wire.Page{Listed: hot.RefsTo(page.Matches), Floor: page.Floor})}
 		}
 		return got, true
 	}

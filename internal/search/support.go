@@ -14,57 +14,66 @@ import (
 // One liar can bring a deleted post, and its accomplices need only keep quiet about the tombstone. So a page
 // speaks for a post by listing it, and never by having nothing against it.
 
-// listing is what a page says that its shard has.
-type listing struct {
-	refs wire.Refs
-	sums []posting.Sum
+// support is what the pages of one shard say for due posts. Honest ones agree on those, so where they
+// differ either side may be lying, until a whole set's worth have answered.
+type support struct {
+	// divided says that less than a quorum list some post, and lone that one page at most does.
+	// Two liars beside one late replica leave two, which is worth a wait but no flag.
+	divided, lone bool
+	testimony
 }
 
-func listingOf(page *wire.Page) listing {
-	l := listing{refs: page.Refs}
-	for _, raw := range page.Records {
-		l.sums = append(l.sums, posting.SumOf(raw))
+// testimony has the posts that some shards speak for, and those for which they refer to others.
+type testimony struct{ listed, referred []*posting.Record }
+
+func (t *testimony) hear(more testimony) {
+	t.listed, t.referred = append(t.listed, more.listed...), append(t.referred, more.referred...)
+}
+
+// supportOf weighs the pages behind a merged one. Honest holders drop a range that they have handed over at different
+// times. Liars can show a hand-over too, so that is no excuse by itself: a quorum of the child must list the post.
+func (g *gather) supportOf(pages []rankedPage, got *gathered) (s support) {
+	if g.read.Shard.Content() != shard.Posts {
+		return s
 	}
-	return l
-}
-
-func (l listing) lists(r *posting.Record) bool {
-	return slices.Contains(l.sums, r.Sum) || slices.Contains(l.refs, refOf(r))
-}
-
-// leastSupport returns the fewest of some pages that list any one due post, up to a quorum. Honest pages agree on
-// those, so with fewer either side may be lying, until a whole set's worth have answered. A hand-over is no
-// excuse, since the same liars can show one.
-func (g *gather) leastSupport(pages []rankedPage, floor posting.ID) int {
-	least := g.Needs()
 	namesMore := func(route overlay.Route) bool { return min(len(route.Peers), ring.Replicas) > len(pages) }
-	if g.read.Shard.Content() != shard.Posts || !slices.ContainsFunc(g.Routes(), namesMore) {
-		return least
-	}
-	var counted []listing
-	for _, p := range pages {
-		counted = append(counted, listingOf(&p.Body))
-	}
-	for _, r := range g.askedBetween(floor, lower(g.read.High, posting.LastAt(g.dueUpTo()))) {
-		if n := quorum.Count(counted, func(l listing) bool { return l.lists(r) }); n < least && g.isClaimedHere(r) {
-			least = n
+	wholeSet, isProof := !slices.ContainsFunc(g.Routes(), namesMore), len(g.read.Doubted) > 0
+	for _, r := range g.askedBetween(got.floor, lower(g.read.High, posting.LastAt(g.dueUpTo()))) {
+		n := quorum.Count(pages, func(p rankedPage) bool { return p.lists(r) })
+		switch {
+		case n >= g.Needs():
+			s.listed = append(s.listed, r)
+		case wholeSet:
+		case !isProof && !g.answersFor(r): // it may be on its way from the shard that has shown it
+		case n == g.Needs()-1:
+			s.divided = true
+		case !g.answersFor(r) || len(shard.Covering(got.handovers, g.read.Shard.OrderOf(r.ID))) > 0:
+			s.referred = append(s.referred, r)
+		default:
+			s.divided, s.lone = true, true
 		}
 	}
-	return least
+	return s
 }
 
-// isClaimedHere is false for a post that only another shard has shown, since it may be on its way from there.
-func (g *gather) isClaimedHere(r *posting.Record) bool {
-	lists := func(page *wire.Page) bool { return listingOf(page).lists(r) }
-	return len(g.read.Doubted) > 0 || slices.ContainsFunc(g.received, lists)
+// answersFor reports whether any of this shard's holders has listed a post, or marked it.
+func (g *gather) answersFor(r *posting.Record) bool {
+	return slices.Contains(g.received, refOf(r)) || slices.Contains(g.markers[wire.MarkOf(r.ID)], g.read.Shard)
+}
+
+// lacksSupport reports whether a result has been referred to other shards, and none speaks for it.
+func (c coverage) lacksSupport(p *pool) bool {
+	return len(c.referred) > 0 && slices.ContainsFunc(p.results(c.floor), func(r *posting.Record) bool {
+		return slices.Contains(c.referred, r) && !slices.Contains(c.listed, r)
+	})
 }
 
 // vouching returns the pages that list all of some results, and mark none.
-func (g *gather) vouching(pages []rankedPage, results []*posting.Record) []rankedPage {
-	return without(pages, func(p rankedPage) bool {
-		return p.marksAny(results) || len(without(results, listingOf(&p.Body).lists)) > 0
-	})
+func vouching(pages []rankedPage, results []*posting.Record) []rankedPage {
+	return without(pages, func(p rankedPage) bool { return p.marksAny(results) || len(without(results, p.lists)) > 0 })
 }
+
+func (p rankedPage) lists(r *posting.Record) bool { return slices.Contains(p.Body.Listed, refOf(r)) }
 
 func (p rankedPage) marksAny(results []*posting.Record) bool {
 	return len(marked(results, p.Body.Marks)) > 0
@@ -73,4 +82,15 @@ func (p rankedPage) marksAny(results []*posting.Record) bool {
 // marked returns the results that some marks bear on.
 func marked(results []*posting.Record, marks []wire.Mark) []*posting.Record {
 	return without(results, func(r *posting.Record) bool { return !slices.Contains(marks, wire.MarkOf(r.ID)) })
+}
+
+// markers has the shards whose pages bear each mark.
+type markers map[wire.Mark][]shard.Shard
+
+func (m markers) add(by shard.Shard, marks []wire.Mark) {
+	for _, mark := range marks {
+		if !slices.Contains(m[mark], by) {
+			m[mark] = append(m[mark], by)
+		}
+	}
 }

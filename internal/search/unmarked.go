@@ -10,7 +10,7 @@ import (
 
 // unmarkedPage is one that has left out marks. Every due match in its span that it does not list counts as marked.
 type unmarkedPage struct {
-	listing
+	listed    wire.Refs
 	low, high posting.ID
 	shard     shard.Shard
 	handovers []shard.Handover
@@ -24,7 +24,7 @@ func (u unmarkedPage) spans(id posting.ID) bool {
 
 func (g *gather) unmarked(page *wire.Page) unmarkedPage {
 	return unmarkedPage{
-		listing: listingOf(page), low: higher(page.Floor, g.read.Low),
+		listed: page.Listed, low: higher(page.Floor, g.read.Low),
 		high: lower(g.read.High, posting.LastAt(g.dueUpTo())), shard: g.read.Shard, handovers: page.Handovers,
 	}
 }
@@ -33,9 +33,9 @@ func (g *gather) unmarked(page *wire.Page) unmarkedPage {
 func (u unmarkedPage) marks(p *pool) (marks []wire.Mark) {
 	var lacked []*posting.Record
 	p.mu.Lock()
-	for _, r := range p.known {
+	for ref, r := range p.known {
 		newest := p.newest[r.ID].Record
-		if u.spans(r.ID) && !u.lists(r) && (newest == nil || newest == r) {
+		if u.spans(r.ID) && !slices.Contains(u.listed, ref) && (newest == nil || newest == r) {
 			lacked = append(lacked, r)
 		}
 	}
