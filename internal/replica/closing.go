@@ -6,20 +6,14 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
-	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/replica/handover"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/summons"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -28,38 +22,21 @@ import (
 const (
 	// closureSettles is when every replica has had a closure, and all that the others took before it.
 	closureSettles = dropAfter + beat
-	// stragglersFor is how long after its range a lane takes posts that were held up, without asking the home.
-	stragglersFor = 30 * time.Second
-	maxClosings   = 1024
+	maxClosings    = 1024
 )
 
 // closings are the lanes that this peer has lately been asked to write to, or to close.
-type closings struct {
-	mu    sync.Mutex
-	lanes *simplelru.LRU[shard.Shard, *closing]
-}
+type closings struct{ *memo[shard.Shard, closing] }
 
 type closing struct {
 	// asked has the order that each holder of the home has named.
 	asked    map[peerid.ID]uint64
 	closedAt time.Time
-	// foldedFrom is where the home had the lane folded at heardAt, and the greatest order if nowhere.
-	foldedFrom uint64
-	heardAt    time.Time
 }
 
-func (c *closings) with(lane shard.Shard, f func(*closing)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.lanes == nil {
-		c.lanes, _ = simplelru.NewLRU[shard.Shard, *closing](maxClosings, nil) // fails only for a size below 1
-	}
-	one, ok := c.lanes.Get(lane)
-	if !ok {
-		one = &closing{asked: map[peerid.ID]uint64{}}
-		c.lanes.Add(lane, one)
-	}
-	f(one)
+func newClosings() closings {
+	blank := func() *closing { return &closing{asked: map[peerid.ID]uint64{}} }
+	return closings{newMemo[shard.Shard](maxClosings, blank)}
 }
 
 // agreed returns the lowest order from which a quorum wants a lane closed. Fewer could be liars.
@@ -90,66 +67,22 @@ func (r *Replica) closedFrom(s shard.Shard) (from uint64) {
 	return from
 }
 
-// savesBelow returns the order from which a shard must save nothing. A lane's closure is lost with its set, and the
-// home would go on skipping it. So a replica in doubt saves nothing, and one whose doubt may have passed asks the home.
-func (k *handoverKeeper) savesBelow(ctx context.Context, s shard.Shard) (from uint64, _ error) {
-	if !s.IsLane() {
-		return math.MaxUint64, nil
+// savesBelow returns the order from which a shard must save nothing. A lane's replica that is in doubt may lack
+// its closure, and the home's readers would skip what it saved. That doubt outlasts any fold.
+func (r *Replica) savesBelow(s shard.Shard) uint64 {
+	if s.IsLane() && r.RoleAt(s.Position()).Partial {
+		return s.Range.Start
 	}
-	if k.r.RoleAt(s.Position()).Partial {
-		return s.Range.Start, nil
-	}
-	isNew := posting.OrderAt(k.r.Clock.Now().Add(-stragglersFor)) <= s.Range.Last()
-	if from = k.r.closedFrom(s); from != math.MaxUint64 || isNew {
-		return from, nil
-	}
-	began, known := time.Now(), false
-	k.closings.with(s, func(c *closing) {
-		from, known = c.foldedFrom, hot.Age(c.heardAt) < closureSettles // no fold is quicker
-	})
-	if known {
-		return from, nil
-	}
-	if summons.Summoned(ctx) {
-		return s.Range.Start, nil // a jury would not wait for a home that is silent
-	}
-	key := shard.KeyAt(s.Position(), posting.ID{})
-	asked, err, _ := k.confirming.Do(string(key[:8]), func() (any, error) { return k.foldedFrom(ctx, s) })
-	if from, _ = asked.(uint64); err == nil {
-		k.closings.with(s, func(c *closing) { c.foldedFrom, c.heardAt = from, began })
-	}
-	return from, err
-}
-
-// foldedFrom believes any of the home's pages, since a record is safe there whether or not the lane is folded.
-func (k *handoverKeeper) foldedFrom(ctx context.Context, lane shard.Shard) (from uint64, _ error) {
-	pages := k.r.Survey(ctx, shard.Shard{Home: lane.Home}, lane.Range.Start, lane.Range.Last(), controlClass, nil)
-	if pages == nil {
-		return 0, transport.ErrBusy
-	}
-	from = math.MaxUint64
-	for _, page := range pages {
-		for _, folded := range page.Folded {
-			if folded.Lanes == lane.Lanes() {
-				from = min(from, max(folded.From, lane.Range.Start))
-			}
-		}
-	}
-	return from, nil
+	return r.closedFrom(s)
 }
 
 // unlessClosed sends a record that has been taken above a closure on to the home. It comes after the sync, so no
 // acknowledgement passes a closure, and a tombstone still replaces its post here.
-func (k *handoverKeeper) unlessClosed(
-	ctx context.Context, s shard.Shard, order uint64, written wire.Written,
-) (wire.Written, error) {
-	if written.Outcome != wire.Stored && written.Outcome != wire.Redirected {
-		return written, nil
+func (r *Replica) unlessClosed(s shard.Shard, order uint64, written wire.Written) wire.Written {
+	if written.Outcome != wire.Stored && written.Outcome != wire.Redirected || order < r.savesBelow(s) {
+		return written
 	}
-	if from, err := k.savesBelow(ctx, s); err != nil || order < from {
-		return written, err
-	}
-	return wire.Written{Outcome: wire.Redirected, Handovers: []shard.Handover{shard.Closure(order)}}, nil
+	return wire.Written{Outcome: wire.Redirected, Handovers: []shard.Handover{shard.Closure(order)}}
 }
 
 func (k *handoverKeeper) serveFold(

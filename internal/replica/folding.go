@@ -50,7 +50,7 @@ func (k *handoverKeeper) fold(home shard.Shard) (again time.Duration) {
 	began := time.Now()
 	err := k.count(home)
 	done := k.copyTails(home) && err == nil
-	k.folds.with(home, func(h *homeFolds) {
+	k.folds.with(home.Home, func(h *homeFolds) {
 		if done || errors.Is(err, errStillHot) || h.coolSince.IsZero() {
 			h.coolSince = time.Now()
 		}
@@ -62,12 +62,12 @@ func (k *handoverKeeper) fold(home shard.Shard) (again time.Duration) {
 	return max(again-time.Since(began), time.Millisecond)
 }
 
-// count takes a census of the newest lanes that have no fold, and begins theirs if the term is cool.
+// count takes a census of the newest lanes that have no fold or an old one, and begins theirs if the term is cool.
 func (k *handoverKeeper) count(home shard.Shard) error {
 	now, held := k.r.Clock.Now(), k.handoversOf(home)
-	k.folds.with(home, func(h *homeFolds) {
+	k.folds.with(home.Home, func(h *homeFolds) {
 		held = slices.DeleteFunc(held, func(lanes shard.Handover) bool {
-			return !hasLanes(lanes) || lanes.Range.Last() < h.floor || h.of[lanes] != nil && h.of[lanes].asked != 0
+			return !hasLanes(lanes) || lanes.Range.Last() < h.floor || h.of[lanes].isWithin(foldLasts/2, now)
 		})
 	})
 	var young bool
@@ -88,11 +88,11 @@ func (k *handoverKeeper) count(home shard.Shard) error {
 		}
 		left -= 1 << held[n].LaneBits
 	}
-	k.folds.with(home, func(h *homeFolds) {
+	k.folds.with(home.Home, func(h *homeFolds) {
 		for _, lanes := range held[:n] {
 			if from := census.From(lanes); from <= lanes.Range.Last() {
 				closed := min(from, cmp.Or(h.of[lanes], &fold{closed: from}).closed)
-				h.of[lanes] = &fold{asked: from, closed: closed, uncopied: home.Children(lanes)}
+				h.of[lanes] = &fold{asked: from, closed: closed, uncopied: home.Children(lanes), begun: now}
 			}
 		}
 		if h.floor = max(h.floor, census.Cut()); n < len(held) {
@@ -153,7 +153,7 @@ func (k *handoverKeeper) eachLane(lanes []shard.Shard, f func(shard.Shard) error
 // copyTails goes once through the lanes that are left, and reports whether none is now.
 func (k *handoverKeeper) copyTails(home shard.Shard) (done bool) {
 	var lanes []shard.Shard
-	k.folds.with(home, func(h *homeFolds) {
+	k.folds.with(home.Home, func(h *homeFolds) {
 		for _, one := range h.of {
 			lanes = append(lanes, one.uncopied...)
 		}

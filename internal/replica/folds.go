@@ -3,21 +3,21 @@ package replica
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
+	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/replica/handover"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
+// foldLasts is how long a holder relies on its lanes' word. A lane that loses its closure saves nothing for longer.
+const foldLasts = lease.DoubtLasts / 2
+
 // folds is what this peer knows of the closed lanes of its homes.
 type folds struct {
-	mu    sync.Mutex
-	homes *simplelru.LRU[ring.Position, *homeFolds]
+	*memo[ring.Position, homeFolds]
 }
 
 type homeFolds struct {
@@ -34,63 +34,52 @@ type fold struct {
 	// uncopied are the lanes that are left. The home has all of the others' records from copied on.
 	uncopied []shard.Shard
 	copied   uint64
+	// begun is by the network's clock.
+	begun time.Time
 }
 
-func newFolds() *folds {
-	homes, _ := simplelru.NewLRU[ring.Position, *homeFolds](maxWarmHomes, nil) // fails only for a size below 1
-	return &folds{homes: homes}
+// isWithin reports whether a fold, which may be nil, was begun less than some time ago.
+func (f *fold) isWithin(age time.Duration, now time.Time) bool {
+	return f != nil && now.Sub(f.begun) < age
 }
 
-func (f *folds) with(home shard.Shard, do func(*homeFolds)) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	h, ok := f.homes.Get(home.Home)
-	if !ok {
-		h = &homeFolds{of: map[shard.Handover]*fold{}}
-		f.homes.Add(home.Home, h)
-	}
-	do(h)
+func newFolds() folds {
+	blank := func() *homeFolds { return &homeFolds{of: map[shard.Handover]*fold{}} }
+	return folds{newMemo[ring.Position](maxWarmHomes, blank)}
 }
 
 // noteClosed has the home keep what it has of a lane from some order on.
-func (f *folds) noteClosed(lane shard.Shard, from uint64) {
-	f.with(shard.Shard{Home: lane.Home}, func(h *homeFolds) {
+func (f folds) noteClosed(lane shard.Shard, from uint64) {
+	f.with(lane.Home, func(h *homeFolds) {
 		one := cmp.Or(h.of[lane.Lanes()], &fold{closed: from})
 		one.closed, h.of[lane.Lanes()] = min(one.closed, from), one
 	})
 }
 
 // closedAmong returns the order from which each of a shard's hand-overs is closed, if it is.
-func (f *folds) closedAmong(s shard.Shard, held []shard.Handover) handover.Closed {
+func (f folds) closedAmong(s shard.Shard, held []shard.Handover) handover.Closed {
 	closed := handover.Closed{}
 	f.each(s, held, func(lanes shard.Handover, one *fold) { closed[lanes] = one.closed })
 	return closed
 }
 
 // foldedOf returns those of a shard's hand-overs that readers need not follow to their ends.
-// A lane must also hear of those that are only begun, since it may be among the ones that have been copied.
-func (f *folds) foldedOf(s shard.Shard, orBegun bool) (folded []wire.Folded) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	h, ok := f.homes.Get(s.Home)
-	if !ok {
-		return nil
-	}
-	for lanes, one := range h.of {
-		if orBegun {
-			folded = append(folded, wire.Folded{Lanes: lanes, From: one.closed})
-		} else if one.copied != 0 && len(one.uncopied) == 0 {
-			folded = append(folded, wire.Folded{Lanes: lanes, From: one.copied})
+func (f folds) foldedOf(s shard.Shard, now time.Time) (folded []wire.Folded) {
+	f.withAny(s.Home, func(h *homeFolds) {
+		for lanes, one := range h.of {
+			if one.copied != 0 && len(one.uncopied) == 0 && one.isWithin(foldLasts, now) {
+				folded = append(folded, wire.Folded{Lanes: lanes, From: one.copied})
+			}
 		}
-	}
+	})
 	return folded
 }
 
-func (f *folds) each(s shard.Shard, among []shard.Handover, do func(shard.Handover, *fold)) {
+func (f folds) each(s shard.Shard, among []shard.Handover, do func(shard.Handover, *fold)) {
 	if !slices.ContainsFunc(among, hasLanes) {
 		return
 	}
-	f.with(s, func(h *homeFolds) {
+	f.with(s.Home, func(h *homeFolds) {
 		for _, lanes := range among {
 			if one := h.of[lanes]; one != nil {
 				do(lanes, one)

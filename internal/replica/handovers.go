@@ -8,6 +8,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/replica/handover"
+	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -18,10 +19,11 @@ type handoverKeeper struct {
 	limits shard.Limits
 
 	flaring, tending, draining, folding *agenda
-	folds                               *folds
+	folds                               folds
 	closings                            closings
-	heat                                writeHeat
 	moved                               movedRecords
+	// heat follows the rate of new posts of the homes that were last written to.
+	heat *memo[ring.Position, handover.Heat]
 	// dropping is held while moved records are dropped, and while a fold comes to count on some.
 	// It is a channel, since a wait for a mutex across a sync would stop virtual time.
 	dropping chan struct{}
@@ -40,7 +42,8 @@ func newHandoverKeeper(r *Replica) *handoverKeeper {
 	links, _ := lru.New[[2]shard.Shard, struct{}](256) // fails only for a size below 1
 	limits := shard.LimitsOf(r.Rules.SmallShards)
 	return &handoverKeeper{
-		r: r, limits: limits, heat: writeHeat{limits: limits},
+		r: r, limits: limits, closings: newClosings(),
+		heat:    newMemo[ring.Position](maxWarmHomes, func() *handover.Heat { return &handover.Heat{Limits: limits} }),
 		flaring: newAgenda(), tending: newAgenda(), draining: newAgenda(), folding: newAgenda(), links: links,
 		folds: newFolds(), dropping: make(chan struct{}, 1),
 		inquiring: make(chan struct{}, 1), offers: handover.NewBook(), drained: map[shard.Shard]posting.ID{},

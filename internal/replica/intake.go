@@ -76,8 +76,7 @@ func (k *handoverKeeper) serveMove(
 	if err == nil && len(move.Records) > 0 {
 		err = k.takeMoved(ctx, from.ID, move)
 	}
-	closed, unknown := k.savesBelow(ctx, move.Shard)
-	if err = cmp.Or(err, unknown); err == nil && move.Reaches(closed) {
+	if closed := k.r.savesBelow(move.Shard); err == nil && move.Reaches(closed) {
 		moved = wire.Moved{ClosedFrom: closed}
 	}
 	role := k.r.RoleAt(at)
