@@ -150,8 +150,12 @@ func (m *pageMaker) addShadow(id posting.ID, record []byte) {
 		m.shadows = append(m.shadows, record)
 	}
 	if len(m.shaded) == wire.FewMarks && m.read.Shard.Content() == shard.Posts {
-		m.Unmarked = true
+		m.Unmarked.End = m.shaded[0].Order() + 1
+		if m.read.Shard.IsLane() { // a rival may have the posts among these tombstones
+			m.Unmarked.End = id.Order() + 1
+		}
 		ascend(m.tx, m.span.At, m.span.Low, id, func(lowest posting.ID, _ shard.Value) bool {
+			m.Unmarked.Start = lowest.Order()
 			m.handed = handovers(m.tx, m.span.At, m.read.Shard.OrderOf(lowest), m.read.Shard.OrderOf(id))
 			return false
 		})
@@ -161,7 +165,7 @@ func (m *pageMaker) addShadow(id posting.ID, record []byte) {
 // wantsTombstones reports whether the page must show those between two IDs. That an unmarked page lacks a post
 // says nothing in a range that was handed over, where a tombstone may yet be waiting to be moved.
 func (m *pageMaker) wantsTombstones(low, high posting.ID) bool {
-	return m.read.Limit > 0 && (!m.Unmarked || m.overlap(m.handed, low, high))
+	return m.read.Limit > 0 && (m.Unmarked.IsZero() || m.overlap(m.handed, low, high))
 }
 
 func (m *pageMaker) overlap(handovers []shard.Handover, low, high posting.ID) bool {
@@ -178,7 +182,7 @@ func (m *pageMaker) listShadows() {
 		return
 	}
 	for _, id := range m.shaded {
-		if !m.Unmarked || id.Order() > m.settled || m.overlap(m.Handovers, id, id) {
+		if id.Order() >= m.Unmarked.End || id.Order() > m.settled || m.overlap(m.Handovers, id, id) {
 			m.Marks = append(m.Marks, wire.MarkOf(id))
 		}
 	}

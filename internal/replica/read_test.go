@@ -122,7 +122,8 @@ func TestAPageGivesEverythingThatMattersDownToItsFloor(t *testing.T) {
 
 func impliesMark(page wire.Page, id posting.ID) bool {
 	handed := func(h shard.Handover) bool { return h.Range.Contains(id.Order()) }
-	return page.Unmarked && !slices.ContainsFunc(page.Handovers, handed)
+	unmarked := page.Unmarked.Start <= id.Order() && id.Order() < page.Unmarked.End
+	return unmarked && !slices.ContainsFunc(page.Handovers, handed)
 }
 
 // checkRecords compares a page with a look at every record.

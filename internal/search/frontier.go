@@ -3,6 +3,7 @@ package search
 import (
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/posting"
@@ -45,6 +46,7 @@ func (f *frontier) advance(got reading, now time.Time) (lagged bool) {
 	if len(got.folded) > 0 && from.shard.IsHome() {
 		f.folded = append(f.folded, got.folded...)
 		f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return !f.trim(s) })
+		slices.SortStableFunc(f.sources, func(a, b *source) int { return b.high.Compare(a.high) })
 	}
 	if below, ok := got.floor.Previous(); ok {
 		f.add(source{shard: from.shard, high: below, again: true})
@@ -89,15 +91,19 @@ func (f *frontier) follow(parent shard.Shard, from posting.ID, handovers []shard
 			}
 			high = lower(high, posting.LastAt(posting.OrderAt(limit)))
 		}
-		for _, child := range parent.Children(h) {
-			if !f.seen[child] {
-				f.seen[child] = true
-				f.add(source{shard: child, high: high})
-			}
+		f.open(parent.Children(h), high)
+	}
+	return lagged
+}
+
+// open adds those of some shards that are new to it, from an ID downwards.
+func (f *frontier) open(shards []shard.Shard, high posting.ID) {
+	for _, s := range shards {
+		if !f.seen[s] {
+			f.seen[s] = true
+			f.add(source{shard: s, high: high})
 		}
 	}
-	slices.SortStableFunc(f.sources, func(a, b *source) int { return b.high.Compare(a.high) })
-	return lagged
 }
 
 func (f *frontier) add(s source) {
@@ -105,7 +111,8 @@ func (f *frontier) add(s source) {
 		return
 	}
 	if f.trim(&s) {
-		f.sources = append(f.sources, &s)
+		at := sort.Search(len(f.sources), func(i int) bool { return f.sources[i].high.Compare(s.high) < 0 })
+		f.sources = slices.Insert(f.sources, at, &s)
 	}
 }
 

@@ -71,7 +71,7 @@ func (g *gather) ranked(answers []pageAnswer) []rankedPage {
 		pages[i] = rankedPage{a, g.pool.reachOf(&a.Body, due)}
 		pages[i].floor = higher(pages[i].floor, g.read.Low)
 		pages[i].Body.Marks = g.marksOf(&a.Body)
-		if a.Body.Unmarked {
+		if !a.Body.Unmarked.IsZero() {
 			pages[i].Body.Marks = slices.Concat(pages[i].Body.Marks, g.unmarked(&a.Body).marks(g.pool))
 		}
 	}
@@ -123,7 +123,6 @@ func (g *gather) merge() gathered {
 	got.lagging = doubtful && slices.ContainsFunc(heard, func(p rankedPage) bool { return p.Body.ReaderLags })
 	if !got.doubtful && got.usable() {
 		got.support = g.supportOf(pages, &got)
-		got.doubtful = got.lone
 	}
 	has(bare, g.isBare(got))
 	has(lapsed, doubtful)
@@ -158,7 +157,7 @@ func (g *gather) mergePages(candidates, all []rankedPage) (got gathered) {
 		got.scanned = min(got.scanned, int(p.Body.Scanned))
 	}
 	for _, p := range candidates {
-		if got.marks = append(got.marks, p.Body.Marks...); p.Body.Unmarked {
+		if got.marks = append(got.marks, p.Body.Marks...); !p.Body.Unmarked.IsZero() {
 			got.unmarked = append(got.unmarked, g.unmarked(&p.Body))
 		}
 	}

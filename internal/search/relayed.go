@@ -1,6 +1,7 @@
 package search
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -101,7 +102,8 @@ func (g *gather) fromRelay() (got gathered, ok bool) {
 		g.servedBy = a.From
 		got = gathered{relayed: true, floor: page.Floor, responders: page.Responders, asOf: page.AsOf}
 		if len(page.Ballot.Votes) > 0 {
-			got.unmarked = []unmarkedPage{g.unmarked(&wire.Page{Listed: hot.RefsTo(page.Matches), Floor: page.Floor})}
+			voted := wire.Page{Listed: hot.RefsTo(page.Matches), Floor: page.Floor, Unmarked: wire.Orders{End: math.MaxUint64}}
+			got.unmarked = []unmarkedPage{g.unmarked(&voted)}
 		}
 		return got, true
 	}

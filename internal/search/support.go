@@ -17,17 +17,24 @@ import (
 // support is what the pages of one shard say for due posts. Honest ones agree on those, so where they
 // differ either side may be lying, until a whole set's worth have answered.
 type support struct {
-	// divided says that less than a quorum list some post, and lone that one page at most does.
-	// Two liars beside one late replica leave two, which is worth a wait but no flag.
-	divided, lone bool
+	// divided says that less than a quorum list some post, which is worth a wait.
+	divided bool
 	testimony
 }
 
-// testimony has the posts that some shards speak for, and those for which they refer to others.
-type testimony struct{ listed, referred []*posting.Record }
+// testimony has the posts that a quorum of some shard lists, and those that one of its pages lists at most.
+// Another shard may speak for those that are referred, but not for the lone.
+type testimony struct{ listed, referred, lone []*posting.Record }
 
 func (t *testimony) hear(more testimony) {
-	t.listed, t.referred = append(t.listed, more.listed...), append(t.referred, more.referred...)
+	t.listed = append(t.listed, more.listed...)
+	t.referred = append(t.referred, more.referred...)
+	t.lone = append(t.lone, more.lone...)
+}
+
+// doubts reports whether a post may be a deleted one.
+func (t *testimony) doubts(r *posting.Record) bool {
+	return slices.Contains(t.lone, r) || slices.Contains(t.referred, r) && !slices.Contains(t.listed, r)
 }
 
 // supportOf weighs the pages behind a merged one. Honest holders drop a range that they have handed over at different
@@ -37,20 +44,20 @@ func (g *gather) supportOf(pages []rankedPage, got *gathered) (s support) {
 		return s
 	}
 	namesMore := func(route overlay.Route) bool { return min(len(route.Peers), ring.Replicas) > len(pages) }
-	wholeSet, isProof := !slices.ContainsFunc(g.Routes(), namesMore), len(g.read.Doubted) > 0
+	wholeSet := !slices.ContainsFunc(g.Routes(), namesMore)
 	for _, r := range g.askedBetween(got.floor, lower(g.read.High, posting.LastAt(g.dueUpTo()))) {
 		n := quorum.Count(pages, func(p rankedPage) bool { return p.lists(r) })
 		switch {
 		case n >= g.Needs():
 			s.listed = append(s.listed, r)
 		case wholeSet:
-		case !isProof && !g.answersFor(r): // it may be on its way from the shard that has shown it
-		case n == g.Needs()-1:
+		case !g.answersFor(r): // it may be on its way from the shard that has shown it
+		case n == g.Needs()-1: // as two liars beside one late replica would leave
 			s.divided = true
-		case !g.answersFor(r) || len(shard.Covering(got.handovers, g.read.Shard.OrderOf(r.ID))) > 0:
+		case len(shard.Covering(got.handovers, g.read.Shard.OrderOf(r.ID))) > 0:
 			s.referred = append(s.referred, r)
 		default:
-			s.divided, s.lone = true, true
+			s.divided, s.lone = true, append(s.lone, r)
 		}
 	}
 	return s
@@ -58,14 +65,18 @@ func (g *gather) supportOf(pages []rankedPage, got *gathered) (s support) {
 
 // answersFor reports whether any of this shard's holders has listed a post, or marked it.
 func (g *gather) answersFor(r *posting.Record) bool {
-	return slices.Contains(g.received, refOf(r)) || slices.Contains(g.markers[wire.MarkOf(r.ID)], g.read.Shard)
+	return slices.Contains(g.received, refOf(r)) || slices.Contains(g.markers.of(r), g.read.Shard)
 }
 
-// lacksSupport reports whether a result has been referred to other shards, and none speaks for it.
-func (c coverage) lacksSupport(p *pool) bool {
-	return len(c.referred) > 0 && slices.ContainsFunc(p.results(c.floor), func(r *posting.Record) bool {
-		return slices.Contains(c.referred, r) && !slices.Contains(c.listed, r)
-	})
+// weighTestimony ends a coverage above the first result that may be deleted, or doubts it if that leaves no full page.
+func (s *scan) weighTestimony(c *coverage) {
+	results := s.pool.results(c.floor)
+	switch i := slices.IndexFunc(results, c.doubts); {
+	case i >= s.least():
+		c.floor = results[i].ID.Next()
+	case i >= 0:
+		c.doubtful = true
+	}
 }
 
 // vouching returns the pages that list all of some results, and mark none.
@@ -93,4 +104,9 @@ func (m markers) add(by shard.Shard, marks []wire.Mark) {
 			m[mark] = append(m[mark], by)
 		}
 	}
+}
+
+// of returns those that have marked a record and can hold it.
+func (m markers) of(r *posting.Record) []shard.Shard {
+	return without(m[wire.MarkOf(r.ID)], func(s shard.Shard) bool { return !s.Holds(r.ID) })
 }

@@ -12,6 +12,7 @@ import (
 type unmarkedPage struct {
 	listed    wire.Refs
 	low, high posting.ID
+	orders    wire.Orders
 	shard     shard.Shard
 	handovers []shard.Handover
 }
@@ -19,12 +20,13 @@ type unmarkedPage struct {
 func (u unmarkedPage) spans(id posting.ID) bool {
 	handed := func(h shard.Handover) bool { return h.Range.Contains(u.shard.OrderOf(id)) }
 	inBounds := id.Compare(u.low) >= 0 && id.Compare(u.high) <= 0
-	return inBounds && u.shard.Holds(id) && !slices.ContainsFunc(u.handovers, handed)
+	unmarked := id.Order() >= u.orders.Start && id.Order() < u.orders.End
+	return inBounds && unmarked && u.shard.Holds(id) && !slices.ContainsFunc(u.handovers, handed)
 }
 
 func (g *gather) unmarked(page *wire.Page) unmarkedPage {
 	return unmarkedPage{
-		listed: page.Listed, low: higher(page.Floor, g.read.Low),
+		listed: page.Listed, orders: page.Unmarked, low: higher(page.Floor, g.read.Low),
 		high: lower(g.read.High, posting.LastAt(g.dueUpTo())), shard: g.read.Shard, handovers: page.Handovers,
 	}
 }

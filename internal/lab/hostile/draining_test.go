@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -101,5 +102,36 @@ func TestAPostThatItsLaneLacksIsFlaggedIfOneHolderOfTheHomeListsIt(t *testing.T)
 		w.corrupt(w.holdersOf(lane), onPagesOf(lane, func(page *wire.Page) { page.Records, page.Refs = nil, nil }))
 		w.start()
 		w.check(w.silentlyWrong(nil))
+	})
+}
+
+// The rival has two tombstones above the post, and so many below it that its page is unmarked there.
+func TestTombstonesInARivalLanePutNoNewerPostInDoubt(t *testing.T) {
+	withAPostInALane(t, func(w *world, post *posting.Record, _, rival shard.Shard) {
+		signer := posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}
+		for i := range 2 * wire.FewMarks {
+			deleted := must(signer.Post(post.ID.Time().Add(time.Duration(3-2*i)*time.Microsecond), word))
+			w.plant(w.holdersOf(rival), shard.Entry{Shard: rival, Record: must(signer.Tombstone(deleted.ID))})
+		}
+		w.corrupt(w.members, ignoreReadsThat(func(read *wire.Read) bool { return read.Proofs }))
+		w.start()
+		w.expect([]string{post.ID.String()})
+	})
+}
+
+func TestAPostThatOnePageListsFlagsNoFullPageAboveIt(t *testing.T) {
+	simulate(t, 12, func(w *world) {
+		post := must(posting.Signer{Network: w.rules.ID(), Secret: w.writer.Key}.Post(time.Now().Add(-time.Hour), word))
+		w.leaveFourHolders(wordShard())
+		w.corrupt(w.replicas(wordShard())[:1], onPagesOf(wordShard(), func(page *wire.Page) {
+			page.Records = append(page.Records, post.Raw)
+		}))
+		w.start()
+		saved := w.publish(api.DefaultLimit - 1)
+		time.Sleep(due)
+		w.check(w.silentlyWrong(saved))
+		saved = append(w.publish(1), saved...)
+		time.Sleep(due)
+		w.expect(saved)
 	})
 }

@@ -74,7 +74,7 @@ func TestAnUnmarkedTombstoneStillStopsItsPost(t *testing.T) {
 				in := map[bool]shard.Shard{false: wordShard(), true: wordShard().Child(handover, posts[0].ID.Order())}
 				w.corrupt(w.replicas(in[c.shownInChild])[:2], onPages(func(_ *agent, read *wire.Read, page *wire.Page) {
 					if read.Shard == in[c.shownInChild] && read.Limit > 0 {
-						page.Records, page.Marks, page.Unmarked = [][]byte{posts[0].Raw}, nil, false
+						page.Records, page.Marks, page.Unmarked = [][]byte{posts[0].Raw}, nil, wire.Orders{}
 					}
 				}))
 				w.start()

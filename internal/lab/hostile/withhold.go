@@ -139,7 +139,7 @@ func resurrect() []trick {
 		if err != nil {
 			return
 		}
-		page.Marks, page.Unmarked = nil, false
+		page.Marks, page.Unmarked = nil, wire.Orders{}
 		page.Records = slices.DeleteFunc(page.Records, func(raw []byte) bool {
 			record, err := posting.Parse(raw)
 			return err != nil || !matcher.Match(record) || a.graves.Contains(record.ID)
