@@ -49,6 +49,16 @@ So the reader went to the lanes, and not to the relays. Folded hand-overs no lon
 - The census believed the middle of the first three answers. Two quick liars in one lane of 64 kept the term hot, or put the cut above every post. It now waits for all that are not late, and counts what three have.
 - **Wrong guess:** that 11 s also covered the home's drain, which drops a record 10 s after moving it. It is 10 s after its whole slice, so slow lanes let a holder drop posts that its fold had counted on. A drop now leaves those.
 
+**One rule for a lost closure.** The question to the home had grown a 30 s threshold, a cache and an exception for juries, all for the day on which a lane's doubt ends. It is gone.
+
+| Option | Verdict |
+|---|---|
+| A replica that cannot know the lane's whole history sends every record home | After a day none can. The deletes of old posts with "the" could be 85 a second, and a home bears 40. |
+| Leases remember when they were last in doubt | A field in every report, for lanes alone. |
+| **A fold lapses after half a day** | Taken. A holder asks the lanes again at its first sweep after six hours, as it does after a restart. A lane in doubt does not answer, so readers are back at it before it saves again. |
+
+Holding a lane's closure in memory was not worth a cache: its look at the store was 0.02% of the CPU of 100,000 peers.
+
 **Cost.** Each holder of a hot term asks one lane every 4 s. A fold takes about four calls to each lane from each of seven holders.
 
 **Left.** The first 25 to 45 s of a silence are as before. A query that matches fewer than 20 of the newest 512 posts reads the lanes below them.
