@@ -10,16 +10,16 @@
 |---|---|
 | Replicas drop a handed-over range 10 s after moving it, and standbys up to 30 s later. One that had yet to hear of the lanes also keeps a post that its fellows sent on. | The home *refers* such a post, and a quorum of another shard must list it. |
 | A read for proofs wanted listers in every shard that could hold the post: the home and each rival lane. | Only the shards that marked it are asked, which also spares the read of the home. |
-| An [unmarked](unmarked-pages.md) page put every due post in its span in doubt, those of a rival lane too. That was 78 reads in one run, mostly after the term fell silent. | The page says between which orders it left marks out. A lane's lists its first 16. |
-| A post that was held up is on one replica of its lane, 5 s after its date. It was mostly far below the 20th result. | The answer ends above it, if that leaves a full page. |
+| An [unmarked](unmarked-pages.md) page put every due post in its span in doubt, those of a rival lane too. In one run 78 reads for proofs were divided, mostly after the term fell silent, and 2 with the cure. | The page says between which orders it left marks out. A lane's lists its first 16. |
+| A post that was held up is on one replica of its lane, 5 s after its date. It may lie far below the 20th result. | The answer ends above it, if that leaves a full page. |
 
 Single runs of one seed in virtual time, which does not replay exactly. Waits are in ms.
 
-| | 30th word: p50 / p99 | over 400 | 100th word: flagged | Reads in doubt for want of listers |
-|---|--:|--:|--:|--:|
-| Before | 372 / 1,198 | 40% | 10 of 152 | over 40 |
-| The first cure, and no listers from shards without the mark | 337 / 1,451 | 30% | 10 of 151 | about 80 |
-| All four | 330 / 919 | 27% | 8 of 152 | not counted alike; 2 reads for proofs were divided |
+| | 30th word: p50 / p99 | over 400 | 100th word: flagged |
+|---|--:|--:|--:|
+| Before | 372 / 1,198 | 40% | 10 of 152 |
+| The first cure, and no listers from shards without the mark | 337 / 1,451 | 30% | 10 of 151 |
+| All four | 330 / 919 | 27% | 8 of 152 |
 
 The eight that are left fall in one second, in which the word's home had no three sure pages. Seven of them were covered by the other word.
 The list of a million is alike: seven of its eight flags in one run were covered, in a spell when reads met three or four holders in doubt. Neither is about listing.

@@ -254,7 +254,8 @@ func (p *player) step(e pageEvent) {
 	}
 	if p.wake, p.done = actions.Wake, got != nil; p.done {
 		flaw := []string{"flawless", "bare", "contested", "lapsed", "short", "doubted", "stuck", "no quorum"}[got.flaw]
-		fmt.Fprintf(&p.out, "    %d ends: %s, %d results%s\n", e.At.Sub(noon).Milliseconds(), flaw, p.g.matchesAbove(got.floor), strings.Repeat(", flagged", btoi(got.doubtful || len(got.lone) > 0)))
+		ms, flag := e.At.Sub(noon).Milliseconds(), strings.Repeat(", flagged", btoi(got.doubtful || len(got.lone) > 0))
+		fmt.Fprintf(&p.out, "    %d ends: %s, %d results%s\n", ms, flaw, p.g.matchesAbove(got.floor), flag)
 	} else if len(does) > 0 {
 		fmt.Fprintf(&p.out, "    %d asks %s\n", e.At.Sub(noon).Milliseconds(), strings.Join(does, ", "))
 	}
