@@ -5,23 +5,23 @@ package account
 import (
 	"context"
 	"io"
-	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/network"
+	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/search"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
 // Config is what an account needs before the peer can search.
 type Config struct {
-	Store  store.Store
-	Rules  network.Rules
-	Clock  *clock.Clock
-	Client *quorum.Client
+	Store store.Store
+	Rules network.Rules
+	Clock *clock.Clock
 	// Rand makes new identities.
 	Rand io.Reader
 	// PeerSeed is the seed of the peer's own key, from which its delegates derive.
@@ -33,7 +33,6 @@ type Account struct {
 	store     store.Store
 	rules     network.Rules
 	clock     *clock.Clock
-	client    *quorum.Client
 	reader    *search.Reader
 	publisher *publish.Publisher
 
@@ -41,12 +40,13 @@ type Account struct {
 	delegates delegates
 	purges    purges
 	muted     mutedKeys
-	listReads *listReads
+	listReads listReads
 	// lastVersion keeps apart the profiles that are signed here at the same moment.
 	lastVersion atomic.Uint64
 
-	reindexing    sync.WaitGroup
-	endReindexing context.CancelFunc
+	// chores read followed lists and bring old data up to date, until ctx ends.
+	chores async.Group
+	ctx    context.Context
 }
 
 // Open loads an account. It does nothing until Resume.
@@ -56,10 +56,11 @@ func Open(cfg Config) (*Account, error) {
 		return nil, err
 	}
 	a := &Account{
-		store: cfg.Store, rules: cfg.Rules, clock: cfg.Clock, client: cfg.Client, keyring: keyring,
+		store: cfg.Store, rules: cfg.Rules, clock: cfg.Clock, keyring: keyring,
 		delegates: delegates{store: cfg.Store, network: cfg.Rules.ID(), seed: cfg.PeerSeed},
-		listReads: newListReads(),
+		listReads: listReads{began: map[posting.Key]time.Time{}},
 	}
+	a.ctx = a.chores.Open()
 	if err := publish.ResumeTime(a.store, a.clock); err != nil {
 		return nil, err
 	}
@@ -82,13 +83,9 @@ func (a *Account) Resume(reader *search.Reader, writing publish.Config) (*publis
 
 // Close ends the account's own work, and waits for it.
 func (a *Account) Close() {
-	a.listReads.close()
 	if a.purges.close(); a.publisher != nil {
 		// Without it, the time of the last write stands.
 		_ = a.store.Update(func(w store.Writer) error { return publish.NoteTime(w, a.clock) })
 	}
-	if a.endReindexing != nil {
-		a.endReindexing()
-	}
-	a.reindexing.Wait()
+	a.chores.Close()
 }

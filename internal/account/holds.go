@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 )
 
@@ -38,10 +39,7 @@ func (k *keyring) lockAt(ctx context.Context, name string) (posting.Key, error) 
 		if !known {
 			return key, errNoIdentity(name)
 		}
-		select {
-		case <-decided:
-		case <-ctx.Done():
-		}
+		async.Await(ctx, decided)
 	}
 	return posting.Key{}, ctx.Err()
 }

@@ -20,39 +20,22 @@ const (
 
 // listReads are the reads of followed lists that go on beside searches.
 type listReads struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	work   sync.WaitGroup
-
 	mu    sync.Mutex
 	began map[posting.Key]time.Time
 }
 
-func newListReads() *listReads {
-	l := &listReads{began: map[posting.Key]time.Time{}}
-	l.ctx, l.cancel = context.WithCancel(context.Background())
-	return l
-}
-
-func (l *listReads) close() {
-	l.mu.Lock()
-	l.cancel()
-	l.mu.Unlock()
-	l.work.Wait()
-}
-
 // rereadLists starts to read the lists that are old. One that cannot be read whole stays as it was.
 func (a *Account) rereadLists(publishers keySet) {
-	l := a.listReads
+	l := &a.listReads
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, publisher := range publishers {
-		if l.ctx.Err() != nil || time.Since(l.began[publisher]) < listLasts {
+		if time.Since(l.began[publisher]) < listLasts {
 			continue
 		}
 		l.began[publisher] = time.Now()
-		l.work.Go(func() {
-			if keys, err := a.readList(l.ctx, publisher); err == nil {
+		a.chores.TryGo(func() {
+			if keys, err := a.readList(a.ctx, publisher); err == nil {
 				a.renewList(publisher, keys)
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
 	"github.com/murmur-search/murmur/internal/store"
@@ -59,10 +60,7 @@ func (a *Account) awaitPurge(ctx context.Context, id string) (order purgeOrder, 
 		if p == nil || p.Stage == ended || ctx.Err() != nil || a.purges.ctx.Err() != nil {
 			return order, found, err
 		}
-		select {
-		case <-p.replaced.Done():
-		case <-ctx.Done():
-		}
+		async.Await(ctx, p.replaced.Done())
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
@@ -42,7 +42,7 @@ func newPurgeRun(a *Account, p *purge) *purgeRun {
 
 // run takes the order's steps until it has been replaced.
 func (r *purgeRun) run() {
-	for step, pause := r.firstStep(), time.Duration(0); quorum.Sleep(r.replaced, pause); {
+	for step, pause := r.firstStep(), time.Duration(0); async.Sleep(r.replaced, pause); {
 		step, pause = r.stepAfter(step, r.take(r.replaced, step) == nil)
 	}
 }
@@ -143,7 +143,7 @@ func (r *purgeRun) deleteOwn(ctx context.Context) error {
 	}
 	own, err := r.account.ownPosts(r.Author)
 	err = cmp.Or(err, r.deleteEach(ctx, slices.DeleteFunc(own, r.spares)))
-	for err == nil && len(r.waiting()) > 0 && quorum.Sleep(ctx, purgePause) {
+	for err == nil && len(r.waiting()) > 0 && async.Sleep(ctx, purgePause) {
 		err = r.deleteEach(ctx, r.waiting())
 	}
 	if err = cmp.Or(err, ctx.Err()); err == nil && r.sparesNone() {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/publish"
-	"github.com/murmur-search/murmur/internal/quorum"
 )
 
 const reindexEvery = 30 * time.Second
@@ -24,12 +24,10 @@ func (a *Account) ReindexProfiles() {
 		sent, unsent, _ := a.publisher.PendingProfiles(key) // a store that has failed can save nothing
 		return !slices.ContainsFunc(append(slices.Concat(sent, unsent), seen), func(p *posting.Record) bool { return p != nil && p.UsernameOnly })
 	})
-	var ctx context.Context
-	ctx, a.endReindexing = context.WithCancel(context.Background())
-	a.reindexing.Go(func() { a.publisher.Respell(ctx) })
-	a.reindexing.Go(func() {
-		for len(left) > 0 && quorum.Sleep(ctx, reindexEvery) {
-			left = slices.DeleteFunc(left, func(identity api.Identity) bool { return a.reindex(ctx, identity) })
+	a.chores.Go(func() { a.publisher.Respell(a.ctx) })
+	a.chores.Go(func() {
+		for len(left) > 0 && async.Sleep(a.ctx, reindexEvery) {
+			left = slices.DeleteFunc(left, func(identity api.Identity) bool { return a.reindex(a.ctx, identity) })
 		}
 	})
 }

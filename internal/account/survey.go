@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
@@ -36,7 +36,7 @@ func (a *Account) survey(ctx context.Context, author posting.Key) *survey {
 func (a *Account) surveyWithin(ctx context.Context, author posting.Key, patience time.Duration) (s *survey) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for pause := time.Duration(0); s == nil && quorum.Sleep(ctx, pause); pause = 2*pause + surveyPause {
+	for pause := time.Duration(0); s == nil && async.Sleep(ctx, pause); pause = 2*pause + surveyPause {
 		s = a.survey(ctx, author)
 	}
 	return s

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/async"
 )
 
 // ExportFormat is the "format" of each line of an export.
@@ -54,9 +56,7 @@ func nextPage(ctx context.Context, peer Peer, request Request) (page Answer[Post
 		if !errors.Is(err, ErrUnavailable) {
 			break
 		}
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
+		if !async.Sleep(ctx, time.Second) {
 			return page, ctx.Err()
 		}
 	}

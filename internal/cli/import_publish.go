@@ -14,6 +14,7 @@ import (
 
 	"github.com/murmur-search/murmur/internal/api"
 	"github.com/murmur-search/murmur/internal/archive"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/httpapi"
 )
 
@@ -181,9 +182,7 @@ func (im *importer) publish(ctx context.Context, turns *turns, found *survey, po
 			answered = again
 		}
 		im.update(func(s *importState) { s.waiting, s.waitingUntil = reason, again })
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !async.Sleep(ctx, pause) {
 			return ctx.Err()
 		}
 	}

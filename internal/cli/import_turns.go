@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 )
 
 // promptSave is about twice the usual wait of a post on a real network.
@@ -31,9 +32,7 @@ func newTurns() *turns {
 
 // offer publishes a draft when its turn has come.
 func (t *turns) offer(ctx context.Context, peer publisher, draft api.Draft) (api.Receipt, error) {
-	select {
-	case <-t.free:
-	case <-ctx.Done():
+	if !async.Await(ctx, t.free) {
 		return api.Receipt{}, ctx.Err()
 	}
 	began := time.Now()

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/text"
 )
 
@@ -255,9 +256,7 @@ func (s *session) persist(ctx context.Context, step func() error) error {
 		if !told {
 			fmt.Fprintln(s.notes, "Waiting:", text.Printable(err.Error()))
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !async.Sleep(ctx, pause) {
 			return ctx.Err()
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/text"
 )
 
@@ -121,7 +121,7 @@ func (m muter) publish(ctx context.Context, public bool) error {
 	receipt, err := m.me.PublishMutes(ctx, m.as, public)
 	for limited := new(api.RateLimitError); errors.As(err, &limited); {
 		fmt.Fprintf(m.notes, "Waiting %s for this identity's rate.\n", limited.RetryAfter.Round(time.Second))
-		if !quorum.Sleep(ctx, limited.RetryAfter) {
+		if !async.Sleep(ctx, limited.RetryAfter) {
 			return ctx.Err()
 		}
 		receipt, err = m.me.PublishMutes(ctx, m.as, public)

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/httpapi"
 	"github.com/murmur-search/murmur/internal/localnet"
 )
@@ -217,10 +218,8 @@ func builtByGoRun(binary string) bool {
 func stopWithParent(ctx context.Context, stop context.CancelFunc) {
 	defer stop()
 	for parent := os.Getppid(); os.Getppid() == parent; {
-		select {
-		case <-ctx.Done():
+		if !async.Sleep(ctx, 500*time.Millisecond) {
 			return
-		case <-time.After(500 * time.Millisecond):
 		}
 	}
 }

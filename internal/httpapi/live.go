@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/text"
 )
 
@@ -90,9 +91,7 @@ func (h *handler) encodeEvents(ctx context.Context, request api.Request, events 
 		if err != nil || ctx.Err() != nil {
 			return
 		}
-		select {
-		case events <- fmt.Sprintf("event: %s\ndata: %s\n\n", name, data):
-		case <-ctx.Done():
+		if !async.Send(ctx, events, fmt.Sprintf("event: %s\ndata: %s\n\n", name, data)) {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 )
 
@@ -50,10 +51,8 @@ func resumed(ctx context.Context, peer api.Peer, request api.Request) iter.Seq2[
 				}
 			}
 			if away {
-				select {
-				case <-ctx.Done():
+				if !async.Sleep(ctx, reopenAfter) {
 					return
-				case <-time.After(reopenAfter):
 				}
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/network"
 )
 
@@ -58,12 +59,7 @@ func (n *Network) StartEvent() Event {
 }
 
 func (e *event) underWay() bool {
-	select {
-	case <-e.done:
-		return false
-	default:
-		return true
-	}
+	return !async.Ready(e.done)
 }
 
 func (n *Network) currentEvent() *Event {

@@ -1,14 +1,13 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"os"
-	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -39,25 +38,9 @@ func (n *Node) noteLastSent() {
 
 // keepSentFile notes the count as it grows, for the case of a crash. No datagram waits for that.
 func (n *Node) keepSentFile() {
-	if n.cfg.SentFile == "" {
-		return
+	for n.cfg.SentFile != "" && async.Await(n.ctx, n.client.Endpoint.SentMore()) {
+		_ = overwrite(n.cfg.SentFile, n.encodeLastSent()) // a failure matters only if a crash follows
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	var writing sync.WaitGroup
-	n.endSentFile = func() {
-		cancel()
-		writing.Wait()
-	}
-	writing.Go(func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-n.client.Endpoint.SentMore():
-				_ = overwrite(n.cfg.SentFile, n.encodeLastSent()) // a failure matters only if a crash follows
-			}
-		}
-	})
 }
 
 // overwrite does not sync: the system's cache outlasts a process, and a reboot takes longer than the ceiling's span.

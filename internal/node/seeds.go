@@ -14,15 +14,13 @@ import (
 const seedPatience = 3 * time.Second
 
 func (n *Node) checkSeeds(lookUp func(context.Context) []netip.AddrPort) {
-	var ctx context.Context
-	ctx, n.endSeedChecks = context.WithCancel(context.Background())
 	check := func(seeds []netip.AddrPort) {
 		for _, seed := range seeds {
-			n.seedChecks.Go(func() { n.checkSeed(ctx, seed) })
+			n.chores.Go(func() { n.checkSeed(n.ctx, seed) })
 		}
 	}
 	check(n.cfg.Join)
-	n.seedChecks.Go(func() { check(lookUp(ctx)) })
+	n.chores.Go(func() { check(lookUp(n.ctx)) })
 }
 
 // checkSeed notices when a folder of one network is told to join another. That is not fatal, since

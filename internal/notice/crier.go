@@ -12,6 +12,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/time/rate"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -50,8 +51,7 @@ type Config struct {
 type Crier struct {
 	Config
 	ctx                 context.Context
-	cancel              context.CancelFunc
-	calls               sync.WaitGroup
+	calls               async.Group
 	newLanes, newCrowds *rate.Limiter
 
 	mu        sync.Mutex
@@ -71,7 +71,7 @@ func New(cfg Config) *Crier {
 		gathering: newLRU[wire.Heat, map[peerid.ID][]byte](maxGathering), board: newBoard(),
 		held: newLRU[ring.Position, shard.Range](maxHomes),
 	}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.ctx = c.calls.Open()
 	return c
 }
 
@@ -82,10 +82,7 @@ func (c *Crier) Serve() {
 }
 
 // Close ends the calls that are out. The endpoint and the replica must be closed first.
-func (c *Crier) Close() {
-	c.cancel()
-	c.calls.Wait()
-}
+func (c *Crier) Close() { c.calls.Close() }
 
 // Lanes returns the lanes that a quorum of a home has lately had, the latest first.
 func (c *Crier) Lanes(home ring.Position) []shard.Handover {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"log/slog"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/async"
 )
 
 const (
@@ -47,10 +49,7 @@ func (m *mapping) keep(ctx context.Context, log *slog.Logger, mapped func(outer 
 			mapped(m.outer)
 			pause = renewEvery
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		async.Sleep(ctx, pause)
 	}
 	if m.holder != nil {
 		farewell, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewellTime)

@@ -62,7 +62,7 @@ func (j *job) takeCheck() check {
 // keepCheck is for a write that has no task in the outbox.
 func (j *job) keepCheck() {
 	_ = j.update(j.takeCheck().begin) // it is saved all the same
-	j.checker.wake()
+	j.checker.added.Raise()
 }
 
 // begin takes the place of the check of an earlier version. A repeated write may have gone to fewer sites.

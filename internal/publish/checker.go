@@ -11,8 +11,8 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/recheck"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -27,7 +27,7 @@ const (
 // checker looks for the records that this peer has saved, as their plans say, and mends what it misses.
 type checker struct {
 	publisher *Publisher
-	added     chan struct{}
+	added     async.Signal
 	// underWay holds the IDs of the records that are being looked for.
 	underWay sync.Map
 	savings  *lru.Cache[savingKey, saving]
@@ -35,15 +35,7 @@ type checker struct {
 
 func newChecker(p *Publisher) *checker {
 	savings, _ := lru.New[savingKey, saving](savingsKept) // fails only for a size below 1
-	return &checker{publisher: p, added: make(chan struct{}, 1), savings: savings}
-}
-
-// wake follows the writing of a check.
-func (k *checker) wake() {
-	select {
-	case k.added <- struct{}{}:
-	default:
-	}
+	return &checker{publisher: p, added: async.NewSignal(), savings: savings}
 }
 
 func (k *checker) run(ctx context.Context) {
@@ -57,10 +49,10 @@ func (k *checker) run(ctx context.Context) {
 		k.underWay.Store(next.id, nil)
 		checks.Go(func() error {
 			if k.keep(ctx, next) != nil { // so it is still due
-				quorum.Sleep(ctx, time.Hour)
+				async.Sleep(ctx, time.Hour)
 			}
 			k.underWay.Delete(next.id)
-			k.wake()
+			k.added.Raise()
 			return nil
 		})
 	}

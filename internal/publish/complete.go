@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -91,7 +92,7 @@ func (p *Publisher) completeAll(ctx context.Context, left []shard.Key, terms ter
 		tries.SetLimit(completedAtOnce)
 		done := make([]bool, len(left))
 		for i := range left {
-			if !quorum.Sleep(ctx, completePause) {
+			if !async.Sleep(ctx, completePause) {
 				break
 			}
 			tries.Go(func() error {
@@ -113,7 +114,7 @@ func (p *Publisher) completeAll(ctx context.Context, left []shard.Key, terms ter
 
 func (p *Publisher) awaitNextPeriod(ctx context.Context) bool {
 	now := p.Verifier.Now()
-	return quorum.Sleep(ctx, wire.PeriodEnd(wire.PeriodAt(now, p.Rules.Period), p.Rules.Period).Sub(now))
+	return async.Sleep(ctx, wire.PeriodEnd(wire.PeriodAt(now, p.Rules.Period), p.Rules.Period).Sub(now))
 }
 
 func (p *Publisher) lastPeriod() uint64 { return p.period() - 1 }

@@ -78,10 +78,7 @@ func (j *job) changeCaution(change func(caution) caution) error {
 		}
 		j.caution.Store(&next.Caution)
 		j.flagged.Store(false)
-		select {
-		case j.cautionChanged <- struct{}{}:
-		default:
-		}
+		j.cautionChanged.Raise()
 		return nil
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -142,7 +143,7 @@ func (j *job) readyProfile() error {
 	j.justRead, j.takenIn = nil, nil
 	if later := j.laterJob(); later != nil {
 		// That one has all of this one's changes that still count, so only it goes out.
-		if await(j.ctx, later.done) && later.saved && !later.cutOff {
+		if async.Await(j.ctx, later.done) && later.saved && !later.cutOff {
 			return errNeedless
 		}
 		return errAgain

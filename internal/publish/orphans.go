@@ -8,8 +8,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -34,7 +34,7 @@ func (p *Publisher) watchRecalls() {
 	p.endWatch = cancel
 	p.workers.Go(func() {
 		defer cancel()
-		if !quorum.Sleep(ctx, firstLook) {
+		if !async.Sleep(ctx, firstLook) {
 			return
 		}
 		orphans := p.orphans()
@@ -46,7 +46,7 @@ func (p *Publisher) watchRecalls() {
 			} else {
 				pause = min(longestWatch, 2*pause)
 			}
-			if !quorum.Sleep(ctx, pause) {
+			if !async.Sleep(ctx, pause) {
 				return
 			}
 			orphans = slices.DeleteFunc(orphans, func(id posting.ID) bool {

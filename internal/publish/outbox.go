@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -63,7 +64,7 @@ func (p *Publisher) newJob(key []byte, t task, record *posting.Record) *job {
 	j := &job{Publisher: p, course: newCourse(t, record), first: t, key: key, record: record}
 	j.done, j.repeated = make(chan struct{}), make(chan struct{})
 	j.caution.Store(&t.Caution)
-	j.cautionChanged = make(chan struct{}, 1)
+	j.cautionChanged = async.NewSignal()
 	j.deciding, j.latest = make(chan struct{}, 1), j.task
 	j.ctx, j.stop = context.WithCancel(p.ctx)
 	j.unexcused, j.excuse = context.WithCancelCause(j.ctx)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -37,7 +38,7 @@ func (p *Publisher) TakeTurn(ctx context.Context, name string) (done func(), err
 		close(mine)
 	}
 	before, taken := p.turns.Swap(name, mine)
-	if !taken || await(ctx, before.(chan struct{})) {
+	if !taken || async.Await(ctx, before.(chan struct{})) {
 		return done, nil
 	}
 	go func() {
@@ -65,10 +66,7 @@ func (j *job) awaitFate(ctx context.Context, asked time.Time) error {
 
 // await returns Saved, or the reason for a refusal. Failing either in time, it keeps the write and returns Pending.
 func (j *job) await(ctx context.Context) (api.State, error) {
-	select {
-	case j.repeated <- struct{}{}:
-	default:
-	}
+	j.repeated.Raise()
 	asked := AskedAt(ctx)
 	err := j.awaitFate(ctx, asked)
 	if err == nil && j.isSavedBy(ctx, asked.Add(patience)) {
@@ -86,11 +84,6 @@ func (j *job) await(ctx context.Context) (api.State, error) {
 func (j *job) isSavedBy(ctx context.Context, deadline time.Time) bool {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	await(ctx, j.done)
-	select {
-	case <-j.done:
-		return j.saved
-	default:
-		return false
-	}
+	async.Await(ctx, j.done)
+	return async.Ready(j.done) && j.saved
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/quorum"
 )
 
@@ -53,17 +54,7 @@ func (q *queue) await(ctx context.Context, t *turn) bool {
 	called := make(chan struct{})
 	t.call = func() { close(called) }
 	q.add(t)
-	return await(ctx, called) || !q.remove(t)
-}
-
-// await reports false if ctx ends before a channel is closed.
-func await(ctx context.Context, closed <-chan struct{}) bool {
-	select {
-	case <-closed:
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return async.Await(ctx, called) || !q.remove(t)
 }
 
 func setbackOf[T any](round *quorum.Round[T]) *setback {

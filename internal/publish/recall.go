@@ -20,11 +20,7 @@ const (
 // restUntilPost lies between two looks for a post, which may stay on another device for ever.
 func (j *job) restUntilPost() {
 	j.awaitsPost.Store(true)
-	select {
-	case <-time.After(min(j.Verifier.Now().Sub(time.UnixMicro(j.Accepted))/watchShare, longestWatch)):
-	case <-j.repeated:
-	case <-j.ctx.Done():
-	}
+	j.repeated.Wait(j.ctx, min(j.Verifier.Now().Sub(time.UnixMicro(j.Accepted))/watchShare, longestWatch))
 }
 
 // Found is told of a member's own post that this peer has seen and does not keep. If its author's shard

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -44,11 +45,8 @@ func (w *writing) awaitSeed(ctx context.Context, turn int) (answered bool) {
 
 // nameSeed tells a replica where to get what it is offered, if some fellow is known to have it.
 func (w *writing) nameSeed(offer *wire.Offer) {
-	select {
-	case <-w.seeding.answered:
-		if w.seeding.seed != nil {
-			offer.Seed, offer.Entry = *w.seeding.seed, shard.Tag(shard.KeyAt(offer.Shard.Position(), w.subject.ID), w.subject.Sum)
-		}
-	default:
+	if async.Ready(w.seeding.answered) && w.seeding.seed != nil {
+		key := shard.KeyAt(offer.Shard.Position(), w.subject.ID)
+		offer.Seed, offer.Entry = *w.seeding.seed, shard.Tag(key, w.subject.Sum)
 	}
 }

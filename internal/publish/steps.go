@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -64,7 +64,7 @@ func (j *job) rest() {
 	if left := wire.PeriodEnd(j.spent.Load(), j.Rules.Period).Sub(j.Verifier.Now()); left > 0 {
 		pause = min(pause, left)
 	}
-	if quorum.Sleep(j.ctx, pause) {
+	if async.Sleep(j.ctx, pause) {
 		j.awaitConfirmation()
 	}
 }
@@ -200,7 +200,7 @@ func (j *job) finish() (err error) {
 	receipt := kept{State: api.Saved, Record: j.Record, Shards: keptShards(j.progress)}
 	j.mu.Unlock()
 	check := j.takeCheck()
-	defer j.checker.wake()
+	defer j.checker.added.Raise()
 	return j.update(func(w store.Writer) error {
 		if err := check.begin(w); err != nil {
 			return err

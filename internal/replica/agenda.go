@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/shard"
 )
 
@@ -13,13 +14,13 @@ const maxAgenda = 1024
 
 // agenda is the shards that need some work, each with the time at which it is due.
 type agenda struct {
-	wake chan struct{}
+	wake async.Signal
 	mu   sync.Mutex
 	due  map[shard.Shard]time.Time
 }
 
 func newAgenda() *agenda {
-	return &agenda{wake: make(chan struct{}, 1), due: map[shard.Shard]time.Time{}}
+	return &agenda{wake: async.NewSignal(), due: map[shard.Shard]time.Time{}}
 }
 
 // add makes a shard due after a pause, unless it is due sooner.
@@ -29,7 +30,7 @@ func (a *agenda) add(s shard.Shard, pause time.Duration) {
 	at := time.Now().Add(pause)
 	if earlier, listed := a.due[s]; listed && at.Before(earlier) || !listed && len(a.due) < maxAgenda {
 		a.due[s] = at
-		signal(a.wake)
+		a.wake.Raise()
 	}
 }
 

@@ -6,9 +6,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
@@ -74,7 +74,7 @@ func (r *Replica) oweOldCards() {
 			r.watchCards()
 			return
 		}
-		if !quorum.Sleep(r.ctx, cardsCheckedEvery) {
+		if !async.Sleep(r.ctx, cardsCheckedEvery) {
 			return
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
@@ -75,12 +75,12 @@ func (r *Replica) watchCards() {
 		return
 	}
 	for ring.Position(r.cardsAhead.Load()) != allTheWay {
-		if !r.advanceWatch() && !quorum.Sleep(r.ctx, cardsCheckedEvery) {
+		if !r.advanceWatch() && !async.Sleep(r.ctx, cardsCheckedEvery) {
 			return
 		}
 	}
 	for r.Store.Update(func(tx store.Writer) error { return tx.Put(store.Meta, []byte(metakey.OthersCards), []byte{}) }) != nil {
-		if !quorum.Sleep(r.ctx, cardsCheckedEvery) {
+		if !async.Sleep(r.ctx, cardsCheckedEvery) {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -130,9 +131,7 @@ func (l *changelog) settled(ctx context.Context) (end uint64, err error) {
 			end = min(end, b.first)
 			continue
 		}
-		select {
-		case <-b.done:
-		case <-ctx.Done():
+		if !async.Await(ctx, b.done) {
 			return 0, ctx.Err()
 		}
 	}

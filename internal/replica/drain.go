@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -57,7 +58,7 @@ func (k *handoverKeeper) drain(s shard.Shard) (again time.Duration) {
 	moved := k.moveAll(s, held, records, st.rank)
 	if len(moved) > 0 {
 		k.r.workers.Go(func() {
-			if quorum.Sleep(k.r.ctx, dropAfter) {
+			if async.Sleep(k.r.ctx, dropAfter) {
 				k.dropMoved(s, moved)
 			}
 		})
@@ -140,7 +141,7 @@ func (k *handoverKeeper) moveAll(s shard.Shard, by []shard.Handover, all []*post
 			}
 		}
 	}
-	if send(own); len(rest) > 0 && !quorum.Sleep(k.r.ctx, beat) {
+	if send(own); len(rest) > 0 && !async.Sleep(k.r.ctx, beat) {
 		return nil
 	}
 	send(rest)
@@ -162,7 +163,7 @@ func (k *handoverKeeper) move(parent, child shard.Shard, records []*posting.Reco
 		records = records[n:]
 		if budget := k.r.Endpoint.Budget(); budget > 0 {
 			seconds := float64(8*sent.Load()) / drainShare / float64(budget)
-			quorum.Sleep(k.r.ctx, time.Duration(seconds*float64(time.Second))-time.Since(start))
+			async.Sleep(k.r.ctx, time.Duration(seconds*float64(time.Second))-time.Since(start))
 		}
 	}
 	return records

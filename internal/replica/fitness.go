@@ -10,7 +10,7 @@ import (
 func (r *Replica) checkStore() error {
 	err := r.Store.Check()
 	if err != nil {
-		signal(r.wake)
+		r.wake.Raise()
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -142,7 +143,7 @@ func (k *handoverKeeper) eachLane(lanes []shard.Shard, f func(shard.Shard) error
 		pause = time.Duration(8 * foldCallBytes / drainShare / float64(budget) * float64(time.Second))
 	}
 	for _, lane := range lanes {
-		if !quorum.Sleep(ctx, pause) {
+		if !async.Sleep(ctx, pause) {
 			break
 		}
 		calls.Go(func() error { return f(lane) })

@@ -6,8 +6,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -32,7 +32,7 @@ func (g *gate) expireClaims() {
 	for {
 		lapsing := g.r.Clock.Now().Add(-wire.AdmissionGrace)
 		left := wire.PeriodEnd(wire.PeriodAt(lapsing, g.r.Rules.Period), g.r.Rules.Period).Sub(lapsing)
-		if !quorum.Sleep(g.r.ctx, max(left, time.Second)) {
+		if !async.Sleep(g.r.ctx, max(left, time.Second)) {
 			return
 		}
 		live = append(live[:min(len(live), maxChangesKept)], g.r.changes.takeClaims()...)

@@ -6,6 +6,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/replica/handover"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -33,7 +34,7 @@ type handoverKeeper struct {
 	links      *lru.Cache[[2]shard.Shard, struct{}]
 	confirming singleflight.Group
 	// inquiring says that there are offers to ask about.
-	inquiring chan struct{}
+	inquiring async.Signal
 	// offers is guarded by Replica.mu.
 	offers *handover.Book
 }
@@ -46,7 +47,7 @@ func newHandoverKeeper(r *Replica) *handoverKeeper {
 		heat:    newMemo[ring.Position](maxWarmHomes, func() *handover.Heat { return &handover.Heat{Limits: limits} }),
 		flaring: newAgenda(), tending: newAgenda(), draining: newAgenda(), folding: newAgenda(), links: links,
 		folds: newFolds(), dropping: make(chan struct{}, 1),
-		inquiring: make(chan struct{}, 1), offers: handover.NewBook(), drained: map[shard.Shard]posting.ID{},
+		inquiring: async.NewSignal(), offers: handover.NewBook(), drained: map[shard.Shard]posting.ID{},
 	}
 }
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -30,7 +30,7 @@ type leftoverPass struct {
 }
 
 func (r *Replica) refreshLeftovers() {
-	for pass := (*leftoverPass)(nil); quorum.Sleep(r.ctx, leftoverPause); {
+	for pass := (*leftoverPass)(nil); async.Sleep(r.ctx, leftoverPause); {
 		if pass == nil {
 			pass = &leftoverPass{Replica: r, present: map[posting.Key]*posting.Record{}}
 		}

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -118,7 +118,7 @@ func (r *repairer) nextLot(ctx context.Context, c *piece) (next lot) {
 		}
 		out := c.out
 		r.mu.Unlock()
-		if next.from != nil || out == 0 || time.Since(start) > idlePatience || !quorum.Sleep(ctx, helperStep) {
+		if next.from != nil || out == 0 || time.Since(start) > idlePatience || !async.Sleep(ctx, helperStep) {
 			return next
 		}
 	}

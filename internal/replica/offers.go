@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/replica/handover"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -24,7 +24,7 @@ func (k *handoverKeeper) offered(e *shard.Entry, from peerid.ID, in *stretch) (b
 		return false, nil
 	}
 	proven, err := k.offers.Offer(*e, from, k.viewOf(in), k.r.Clock.Elapsed())
-	if signal(k.inquiring); proven != nil {
+	if k.inquiring.Raise(); proven != nil {
 		*e = *proven
 	}
 	return proven != nil, err
@@ -65,19 +65,17 @@ func (k *handoverKeeper) renewed(s *stretch) {
 // urge says that a stretch has no whole lease without the partners that make offers. It needs Replica.mu.
 func (k *handoverKeeper) urge(s *stretch) {
 	if k.offers.AnyOpen() && k.offers.Urge(s.span, k.viewOf(s), k.r.Clock.Elapsed()) {
-		signal(k.r.wake)
+		k.r.wake.Raise()
 	}
 }
 
 // inquireAsNeeded asks the holders about offers for as long as there are any.
 func (k *handoverKeeper) inquireAsNeeded() {
 	for {
-		select {
-		case <-k.r.ctx.Done():
+		if !async.Await(k.r.ctx, k.inquiring) {
 			return
-		case <-k.inquiring:
 		}
-		if !quorum.Sleep(k.r.ctx, handover.AskEvery) {
+		if !async.Sleep(k.r.ctx, handover.AskEvery) {
 			return
 		}
 		var asking errgroup.Group
@@ -97,7 +95,7 @@ func (k *handoverKeeper) questions() []*wire.Endorse {
 	t, now := k.r.table.Load(), k.r.Clock.Elapsed()
 	heeds := func(id peerid.ID, at ring.Position) bool { return k.r.partners[id] != nil && t.at(at) != nil }
 	if k.offers.Tidy(heeds, now) {
-		signal(k.inquiring)
+		k.inquiring.Raise()
 	}
 	return k.offers.Questions(now)
 }
@@ -111,6 +109,6 @@ func (k *handoverKeeper) inquire(q *wire.Endorse) error {
 	k.r.mu.Lock()
 	proven := k.offers.Hear(q, answers, k.viewOf(in), k.r.Clock.Elapsed())
 	k.r.mu.Unlock()
-	defer signal(k.r.wake)
+	defer k.r.wake.Raise()
 	return k.r.keep(proven, false)
 }

@@ -162,7 +162,7 @@ func (l *leasing) reform(s *stretch, heard hearing, now, stuck time.Duration) (t
 			l.Log.Warn("most voters of a range are lost; its answers are partial until they return", "from", s.Lo, "to", s.Hi)
 		}
 		s.State = state // it stays stuck, or it would never come to take on a set that only one fellow lists
-		signal(l.wake)
+		l.wake.Raise()
 	}
 	return true
 }

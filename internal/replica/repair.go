@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -37,10 +37,8 @@ var (
 // copied from one partner at a time, so that the others then find nothing left to send.
 func (r *repairer) copyAsNeeded(ctx context.Context, p *source) {
 	for {
-		select {
-		case <-ctx.Done():
+		if !async.Await(ctx, p.work) {
 			return
-		case <-p.work:
 		}
 		for blocked, pieces, survey := time.Now(), 0, 0; ctx.Err() == nil; {
 			// Mostly there is nothing to copy, or other partners have soon sent it all.
@@ -57,7 +55,7 @@ func (r *repairer) copyAsNeeded(ctx context.Context, p *source) {
 				continue
 			}
 			if c == nil {
-				quorum.Sleep(ctx, min(max(time.Since(blocked)/4, 20*time.Millisecond), 500*time.Millisecond))
+				async.Sleep(ctx, min(max(time.Since(blocked)/4, 20*time.Millisecond), 500*time.Millisecond))
 				continue
 			}
 			err := r.copyPiece(ctx, c)
@@ -206,7 +204,7 @@ func (r *repairer) askPatiently(ctx context.Context, c *piece, firstCopy bool, c
 			c.moved = time.Now()
 			r.mu.Unlock()
 		}
-		if !errors.Is(err, transport.ErrBusy) || time.Since(start) > busyPatience || !quorum.Sleep(ctx, pause) {
+		if !errors.Is(err, transport.ErrBusy) || time.Since(start) > busyPatience || !async.Sleep(ctx, pause) {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
@@ -45,7 +46,7 @@ func newRepairer(r *Replica) *repairer {
 	return &repairer{
 		Client: r.Client, log: r.Log, index: r.index, changes: r.changes, table: r.table.Load, elapsed: r.Clock.Elapsed,
 		drained: r.handovers.drainedThrough,
-		take:    r.take, unneeded: r.unneeded, progressed: func() { signal(r.wake) }, pulling: map[uint64]time.Time{},
+		take:    r.take, unneeded: r.unneeded, progressed: func() { r.wake.Raise() }, pulling: map[uint64]time.Time{},
 	}
 }
 
@@ -55,7 +56,7 @@ type source struct {
 	peer func() peerid.Peer
 	log  *slog.Logger
 	// work tells the copier that lacking has grown.
-	work chan struct{}
+	work async.Signal
 	// lied is when it was last caught lying.
 	lied atomic.Pointer[time.Time]
 
@@ -82,7 +83,7 @@ func (r *repairer) compareAgain(p *source, changed, covered spans) {
 		p.lacking = covered
 	}
 	if len(p.lacking) > 0 {
-		signal(p.work)
+		p.work.Raise()
 	}
 }
 

@@ -1,11 +1,10 @@
 package replica
 
 import (
-	"context"
 	"slices"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -19,7 +18,7 @@ func Retire(cfg Config) (stop func()) {
 	r := &Replica{Config: cfg, self: cfg.Endpoint.ID(), changes: newChangelog(cfg.Rand.Uint32(), cfg.Store.Commits)}
 	r.gate, r.handovers = newGate(r), newHandoverKeeper(r)
 	r.index = reconcile.NewIndex(summarised{storedSet{cfg.Store}, &r.handovers.moved})
-	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.ctx = r.workers.Open()
 	r.table.Store(&table{})
 	r.serveRepair()
 	r.workers.Go((&sweeper{Replica: r, retired: true}).sweepUntilEmpty)
@@ -28,7 +27,8 @@ func Retire(cfg Config) (stop func()) {
 
 // sweepUntilEmpty tries ever less often, since a client's link may be metered.
 func (s *sweeper) sweepUntilEmpty() {
-	for pause := time.Minute; s.Store.Count(store.Postings) > 0 && quorum.Sleep(s.ctx, pause); pause = min(2*pause, spareFor) {
+	for pause := time.Minute; s.Store.Count(store.Postings) > 0 && async.Sleep(s.ctx, pause); {
+		pause = min(2*pause, spareFor)
 		if err := s.sweep(); err != nil {
 			s.Log.Warn("cannot drop the shards that this peer once stored", "error", err)
 		}

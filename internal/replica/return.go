@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -43,7 +44,7 @@ func (l *leasing) noteReturn(stands standing.Report, broken, renamed bool) {
 		if l.seatedOnSide {
 			l.visits.wentOnAlone.Store(true)
 		}
-		signal(l.visits.returned)
+		l.visits.returned.Raise()
 	}
 	l.noteSide(stands)
 }
@@ -57,15 +58,13 @@ func (r *Replica) bringAfterReturns() {
 	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed has nothing to bring
 		if note := tx.Get(store.Meta, []byte(metakey.Returned)); note != nil {
 			r.visits.wentOnAlone.CompareAndSwap(false, slices.Equal(note, fromOwnSide))
-			signal(r.visits.returned)
+			r.visits.returned.Raise()
 		}
 		return nil
 	})
 	for {
-		select {
-		case <-r.ctx.Done():
+		if !async.Await(r.ctx, r.visits.returned) {
 			return
-		case <-r.visits.returned:
 		}
 		note := fromAway
 		if r.visits.wentOnAlone.Load() {
@@ -107,7 +106,7 @@ func (r *Replica) bringAll() bool {
 		case <-r.ctx.Done():
 			return false
 		case <-r.visits.returned:
-			signal(r.visits.returned)
+			r.visits.returned.Raise()
 		case <-time.After(min(max(since/16, firstPause), sweepEvery)):
 		}
 	}

@@ -11,11 +11,11 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -35,7 +35,7 @@ type stamps struct {
 	earlier lease.Lineage
 	wall    func() time.Time
 	// news says that a fellow's disk has gone back or been copied. Unless that is saved, a restart would hold the old stamps against it anew.
-	news chan struct{}
+	news async.Signal
 
 	mu sync.Mutex
 	// synced is the newest stamp on disk, and issued the count of the newest that may be.
@@ -106,7 +106,7 @@ type savedStamps struct {
 
 func loadStamps(st store.Store, run uint32, wall func() time.Time) (*stamps, error) {
 	saved := savedStamps{Fellows: map[peerid.ID]lease.Heard{}}
-	s := &stamps{wall: wall, news: make(chan struct{}, 1), synced: lease.Stamp{Run: run}}
+	s := &stamps{wall: wall, news: async.NewSignal(), synced: lease.Stamp{Run: run}}
 	err := st.View(func(tx store.Reader) error {
 		if copied := tx.Get(store.Meta, []byte(metakey.ReplicaCopied)); len(copied) == 4 {
 			s.copiedIn = cmp.Or(binary.BigEndian.Uint32(copied), run)
@@ -285,7 +285,7 @@ func (s *stamps) hearCopy(from peerid.ID, disk lease.Lineage) {
 	defer s.mu.Unlock()
 	if len(disk) > 0 && s.forks[from].Run != disk[0].Run {
 		s.forks[from] = lease.Fork{Peer: lease.Tag(from), Run: disk[0].Run}
-		signal(s.news)
+		s.news.Raise()
 	}
 }
 
@@ -300,7 +300,7 @@ func (s *stamps) hear(from peerid.ID, disk lease.Lineage) {
 	if known && !disk.Holds(heard.Last) {
 		heard.Fell = disk[0].Run
 		s.unshown[from] = heard
-		signal(s.news)
+		s.news.Raise()
 		if fork, ok := s.forks[from]; ok && fork.Run == heard.Last.Run && disk.Lacks(fork.Run) {
 			fork.Left = heard.Fell
 			s.forks[from] = fork
@@ -347,7 +347,7 @@ func (r *Replica) needsMemories() bool {
 
 // stampRegularly keeps an old copy from passing for the disk of a peer that has had nothing to store.
 func (r *Replica) stampRegularly() {
-	for quorum.Sleep(r.ctx, idleStampGap) {
+	for async.Sleep(r.ctx, idleStampGap) {
 		r.stamps.keepOnly(r.table.Load().lists)
 		_ = r.stamps.stampAlone(r.Store, idleStampGap/2) // a disk that takes no stamp takes no writes either
 	}
@@ -356,13 +356,11 @@ func (r *Replica) stampRegularly() {
 // stampOnNews saves what has been heard of fellows' old disks. The pause bounds the syncs that a liar can cause.
 func (r *Replica) stampOnNews() {
 	for {
-		select {
-		case <-r.ctx.Done():
+		if !async.Await(r.ctx, r.stamps.news) {
 			return
-		case <-r.stamps.news:
 		}
 		r.Overlay.NoteCopy(r.Clock.Now().Unix()) // a snapshot cannot say so itself
 		_ = r.stamps.stampAlone(r.Store, 0)      // the regular stamp tries again
-		quorum.Sleep(r.ctx, stampGap)
+		async.Sleep(r.ctx, stampGap)
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/sieve"
 	"github.com/murmur-search/murmur/internal/text"
@@ -43,7 +43,7 @@ func (s *scanner) makeSieves(ctx context.Context) {
 	for {
 		select {
 		case span := <-s.unsieved:
-			for more := !s.store.Full(); more && quorum.Sleep(ctx, blockPause); {
+			for more := !s.store.Full(); more && async.Sleep(ctx, blockPause); {
 				span, more, _ = sieve.Extend(s.store, span) // or a later read asks again
 			}
 		case <-ctx.Done():

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
@@ -27,7 +28,7 @@ func (s *sweeper) dropSpare(unused span, shards []shard.Shard) error {
 	}
 	t := s.newTour()
 	shown := t.pass(spans{unused})
-	for n := 1; n < sparePasses && len(shown.pending) > 0 && quorum.Sleep(s.ctx, time.Duration(n)*beat); n++ {
+	for n := 1; n < sparePasses && len(shown.pending) > 0 && async.Sleep(s.ctx, time.Duration(n)*beat); n++ {
 		shown = t.pass(spans{unused})
 	}
 	if after, err := s.index.Summary(first, last); err != nil || after != before {

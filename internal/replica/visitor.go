@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -50,7 +51,7 @@ func (v *visitor) run(result *visit) {
 		v.Log.Debug("comparing with a visitor failed", "peer", v.peer, "error", err)
 	}
 	if v.visits.close(result, v.lacking, err); v.unflag != nil {
-		quorum.Sleep(v.ctx, lease.Term) // by then the fellows have it too, or the visitor has tried again
+		async.Sleep(v.ctx, lease.Term) // by then the fellows have it too, or the visitor has tried again
 		v.unflag()
 	}
 }
@@ -147,7 +148,7 @@ func (v *visitor) fetch(ctx context.Context, request wire.Fetch) (last shard.Key
 	}
 	if len(taken) > 0 && v.unflag == nil && v.absence.lost() {
 		// Readers outvote one flag, and yet show its entries. The visitor's round first reaches the fellows, who then flag too.
-		if v.unflag = v.visits.flag(v.span); !quorum.Sleep(ctx, quorum.RoundTime) {
+		if v.unflag = v.visits.flag(v.span); !async.Sleep(ctx, quorum.RoundTime) {
 			return last, 0, ctx.Err()
 		}
 	}
@@ -209,7 +210,7 @@ func (v *visitor) held(at ring.Position) bool {
 func callPatiently[Req, Rep any](ctx context.Context, e *transport.Endpoint, method transport.Method[Req, Rep], to peerid.Peer, request Req) (Rep, error) {
 	for start := time.Now(); ; {
 		reply, err := callWithin(ctx, e, method, to, request)
-		if !errors.Is(err, transport.ErrBusy) || time.Since(start) > busyPatience || !quorum.Sleep(ctx, time.Second) {
+		if !errors.Is(err, transport.ErrBusy) || time.Since(start) > busyPatience || !async.Sleep(ctx, time.Second) {
 			return reply, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -50,7 +51,7 @@ type visits struct {
 	// begun takes comparisons from their requests, which they outlast.
 	begun chan func()
 	// returned says that this peer has visits of its own to make.
-	returned chan struct{}
+	returned async.Signal
 	// wentOnAlone says that it comes from a side that had started over.
 	wentOnAlone atomic.Bool
 
@@ -197,10 +198,7 @@ func (r *Replica) receive(ctx context.Context, from peerid.Peer, key visitKey, a
 		return wire.Brought{}
 	}
 	if isNew {
-		select {
-		case r.visits.begun <- func() { (&visitor{Replica: r, peer: from, visitKey: key}).run(v) }:
-		case <-r.ctx.Done():
-		}
+		async.Send(r.ctx, r.visits.begun, func() { (&visitor{Replica: r, peer: from, visitKey: key}).run(v) })
 	}
 	select {
 	case <-v.over:

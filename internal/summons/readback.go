@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/jury"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -26,7 +26,7 @@ const (
 
 // checkFellows reads posts back from this peer's fellows, and puts those on trial that hide one.
 func (c *Court) checkFellows() {
-	for write := (*wire.Write)(nil); quorum.Sleep(c.ctx, checkEvery); write = c.LastWrite() {
+	for write := (*wire.Write)(nil); async.Sleep(c.ctx, checkEvery); write = c.LastWrite() {
 		if write != nil {
 			c.check(write)
 		}

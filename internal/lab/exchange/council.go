@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/async"
 )
 
 // Council is a standing line from every machine to machine 0, for decisions that they take many times a second.
@@ -85,7 +85,7 @@ func (x *Exchange) acceptLine(w http.ResponseWriter, r *http.Request) {
 
 func (x *Exchange) callChair(ctx context.Context) ([]line, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", x.Hosts[0].String())
-	for err != nil && quorum.Sleep(ctx, x.Patience/200) {
+	for err != nil && async.Sleep(ctx, x.Patience/200) {
 		conn, err = new(net.Dialer).DialContext(ctx, "tcp", x.Hosts[0].String())
 	}
 	if err != nil {

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/store"
 )
 
@@ -174,7 +174,7 @@ func (p *Peer) start(ctx context.Context) {
 		if ctx.Err() == nil {
 			p.note(err)
 		}
-		quorum.Sleep(ctx, time.Second)
+		async.Sleep(ctx, time.Second)
 	}
 }
 
@@ -186,7 +186,7 @@ func (p *Peer) awaitReady(ctx context.Context, client Client) {
 			p.setSession(client)
 			return
 		}
-		quorum.Sleep(ctx, wait)
+		async.Sleep(ctx, wait)
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/httpapi"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -48,7 +48,7 @@ func (d *process) start(ctx context.Context, join []netip.AddrPort) (Client, err
 	if err := d.spawn(d.arguments(listen, join)); err != nil {
 		return nil, err
 	}
-	for quorum.Sleep(ctx, 10*time.Millisecond) {
+	for async.Sleep(ctx, 10*time.Millisecond) {
 		select {
 		case <-d.exited:
 			return nil, fmt.Errorf("it did not start; see %s", d.logPath())

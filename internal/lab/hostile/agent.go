@@ -13,6 +13,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -85,7 +86,7 @@ func onPages(rewrite func(a *agent, read *wire.Read, page *wire.Page)) []trick {
 // every returns the trick of doing f again and again.
 func every(pause time.Duration, f func(context.Context, *agent)) []trick {
 	return []trick{{run: func(ctx context.Context, a *agent) {
-		for quorum.Sleep(ctx, pause) {
+		for async.Sleep(ctx, pause) {
 			f(ctx, a)
 		}
 	}}}
@@ -163,9 +164,9 @@ func (a *agent) run(ctx context.Context, peer *node.Node) {
 // lieLow waits until the peer has its place, and its neighbours theirs. A prepared network starts
 // as after a restart of every peer, when each range waits for all five of its replicas.
 func lieLow(ctx context.Context, peer *node.Node) bool {
-	for quorum.Sleep(ctx, time.Second) {
+	for async.Sleep(ctx, time.Second) {
 		if status, _ := peer.Status(ctx); status.Ready && status.Role != api.CatchingUp { // it has no way to fail
-			return quorum.Sleep(ctx, neighboursCatchUp)
+			return async.Sleep(ctx, neighboursCatchUp)
 		}
 	}
 	return false

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/reconcile"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -124,7 +124,7 @@ func flood(kinds ...volley) []trick {
 		}
 		honest := a.honest(a.replicasOf(ctx, target.Position()))
 		if len(honest) < 2 {
-			quorum.Sleep(ctx, time.Second)
+			async.Sleep(ctx, time.Second)
 			return
 		}
 		oneOf(a, kinds).fire(ctx, a, victim{honest[0], target, honest[1].Addr}, floodLasts)
@@ -134,7 +134,7 @@ func flood(kinds ...volley) []trick {
 func (kind volley) fire(ctx context.Context, a *agent, v victim, lasts time.Duration) {
 	var shots sync.WaitGroup
 	defer shots.Wait()
-	for end := time.Now().Add(lasts); time.Now().Before(end) && quorum.Sleep(ctx, floodPause); {
+	for end := time.Now().Add(lasts); time.Now().Before(end) && async.Sleep(ctx, floodPause); {
 		shots.Go(func() { kind.shoot(ctx, a, v) })
 	}
 }
@@ -170,7 +170,7 @@ func endlessSummaries() []trick {
 			if len(c.request.From) < 8 {
 				return c.honest()
 			}
-			quorum.Sleep(c.ctx, dawdle)
+			async.Sleep(c.ctx, dawdle)
 			next := shard.Entry{Shard: shard.Shard{Home: math.MaxUint64 &^ 3}, Handover: shard.Handover{Range: shard.RangeAt(posting.OrderAt(time.Now()), 64)}}
 			return wire.Fetched{Entries: []wire.Stocked{stocked(next)}, Rest: 1}, nil
 		}),

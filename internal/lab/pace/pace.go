@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lab/exchange"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/lab/slowclock"
-	"github.com/murmur-search/murmur/internal/quorum"
 )
 
 // patience is how long the others wait for a machine, on a held clock.
@@ -87,7 +87,7 @@ func (p *Pacer) take(ctx context.Context, s step, last time.Time) {
 	if !s.Collect {
 		slowclock.Advance(s.Until, s.Length)
 	}
-	quorum.Sleep(ctx, time.Until(last))
+	async.Sleep(ctx, time.Until(last))
 	runtime.Gosched() // behind the work that is due, so that a machine that lags holds everybody's clock
 	if s.Collect {
 		from := slowclock.Real()
@@ -102,10 +102,7 @@ func (p *Pacer) Paused() time.Duration { return time.Duration(p.paused.Load()) }
 // AwaitOthers returns when every machine that is left has called it.
 func (p *Pacer) AwaitOthers(ctx context.Context) {
 	p.done.Store(true)
-	select {
-	case <-p.allDone.Done():
-	case <-ctx.Done():
-	}
+	async.Await(ctx, p.allDone.Done())
 }
 
 // Stop leaves the other machines, and returns the clock to the speed of real time.

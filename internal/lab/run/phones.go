@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
-	"github.com/murmur-search/murmur/internal/quorum"
 )
 
 // phone is a peer whose member searches as soon as it opens, and keeps one live search until it closes.
@@ -45,7 +45,7 @@ func (c client) watch(query string) (stop func()) {
 	ctx, cancel := context.WithDeadline(c.ctx, c.Epoch.Add(c.Settings.For))
 	c.requests.Go(func() {
 		defer cancel()
-		for again := true; again; again = quorum.Sleep(ctx, time.Second) {
+		for again := true; again; again = async.Sleep(ctx, time.Second) {
 			if session := c.peer.Session(); session != nil {
 				session.Client.Watch(ctx, api.Request{Query: query})(func(api.Event, error) bool { return true })
 			}

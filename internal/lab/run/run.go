@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lab/exchange"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
@@ -24,7 +25,6 @@ import (
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/lab/workload"
 	"github.com/murmur-search/murmur/internal/network"
-	"github.com/murmur-search/murmur/internal/quorum"
 )
 
 // Config describes one machine's part in a run. In the virtual mode, Run must be
@@ -159,7 +159,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (r *runner) watchOutside() {
-	for quorum.Sleep(r.ctx, 200*time.Millisecond) {
+	for async.Sleep(r.ctx, 200*time.Millisecond) {
 		r.Progress.beat()
 		if r.outside.Err() != nil {
 			r.cancel(ErrInterrupted)
@@ -280,9 +280,9 @@ func (r *runner) recordPhases() {
 func (r *runner) now() time.Duration { return time.Since(r.Epoch) }
 
 // until waits for a time on the run's clock, and reports false if the run ends first.
-func (r *runner) until(at time.Duration) bool { return quorum.Sleep(r.ctx, at-r.now()) }
+func (r *runner) until(at time.Duration) bool { return async.Sleep(r.ctx, at-r.now()) }
 
-func (r *runner) sleep(d time.Duration) bool { return quorum.Sleep(r.ctx, d) }
+func (r *runner) sleep(d time.Duration) bool { return async.Sleep(r.ctx, d) }
 
 // wait is until, shown as a stage of the run.
 func (r *runner) wait(stage string, at time.Duration) {

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lab/fleet"
 	"github.com/murmur-search/murmur/internal/lab/history"
 	"github.com/murmur-search/murmur/internal/lab/plan"
 	"github.com/murmur-search/murmur/internal/lab/scenario"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/transport"
 )
 
@@ -74,7 +74,7 @@ func (r *runner) everySecond(ctx context.Context, sample func(at time.Duration))
 		if at <= r.now() {
 			at += time.Second
 		}
-		if !quorum.Sleep(ctx, at-r.now()) {
+		if !async.Sleep(ctx, at-r.now()) {
 			return
 		}
 		sample(at)
