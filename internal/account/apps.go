@@ -1,7 +1,6 @@
 package account
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -30,12 +29,10 @@ func permitKey(app posting.Key) []byte { return append([]byte(metakey.PermitPref
 // of returns the delegate for an app's key, and whether the app has given it a permit.
 func (d delegates) of(app posting.Key) (delegate posting.Signer, permitted bool) {
 	principal := &posting.Principal{Key: app}
-	_ = d.store.View(func(tx store.Reader) error { // a failed store also fails the write
-		if held := tx.Get(store.Meta, permitKey(app)); len(held) == 8+ed25519.SignatureSize {
-			principal.Nonce, principal.Permit = binary.BigEndian.Uint64(held), bytes.Clone(held[8:])
-		}
-		return nil
-	})
+	held, _ := store.Get(d.store, store.Meta, permitKey(app)) // a failed store also fails the write
+	if len(held) == 8+ed25519.SignatureSize {
+		principal.Nonce, principal.Permit = binary.BigEndian.Uint64(held), held[8:]
+	}
 	seed := hmac.New(sha256.New, d.seed)
 	seed.Write(permitKey(app))
 	return posting.Signer{Network: d.network, Secret: ed25519.NewKeyFromSeed(seed.Sum(nil)), For: principal}, principal.Permit != nil

@@ -130,13 +130,9 @@ func closeNotes(w store.Writer, order *purgeOrder) error {
 
 // keysUnder returns the keys of a table that start with prefix.
 func keysUnder(tx store.Reader, table store.Table, prefix []byte) (keys [][]byte) {
-	tx.Ascend(table, prefix, nil, func(key, _ []byte) bool {
-		under := bytes.HasPrefix(key, prefix)
-		if under {
-			keys = append(keys, bytes.Clone(key))
-		}
-		return under
-	})
+	for key := range store.Under(tx, table, prefix) {
+		keys = append(keys, bytes.Clone(key))
+	}
 	return keys
 }
 
@@ -201,20 +197,13 @@ func notedIn(tx store.Reader, author posting.Key, name string) (ids []posting.ID
 	return ids
 }
 
-func (a *Account) hasImport(author posting.Key, name string) (has bool, err error) {
-	err = a.store.View(func(tx store.Reader) error {
-		has = slices.Contains(importsOf(tx, author), name)
-		return nil
-	})
-	return has, err
+func (a *Account) importNames(author posting.Key) ([]string, error) {
+	return store.Read(a.store, func(tx store.Reader) []string { return importsOf(tx, author) })
 }
 
 // imported returns the posts of an import. Those that were refused or have been deleted are not among them.
 func (a *Account) imported(author posting.Key, name string) (ids []posting.ID, err error) {
-	err = a.store.View(func(tx store.Reader) error {
-		ids = notedIn(tx, author, name)
-		return nil
-	})
+	ids, err = store.Read(a.store, func(tx store.Reader) []posting.ID { return notedIn(tx, author, name) })
 	return slices.DeleteFunc(ids, func(id posting.ID) bool {
 		receipt, err := a.publisher.Receipt(id)
 		return err != nil || receipt.State == api.Deleted
@@ -226,11 +215,7 @@ func (a *Account) Imports(context.Context) ([]api.Import, error) {
 	imports := []api.Import{}
 	for _, identity := range a.keyring.list() {
 		author, _ := posting.ParseKey(identity.Key) // list wrote it
-		var names []string
-		err := a.store.View(func(tx store.Reader) error {
-			names = importsOf(tx, author)
-			return nil
-		})
+		names, err := a.importNames(author)
 		for _, name := range names {
 			var ids []posting.ID
 			if ids, err = a.imported(author, name); len(ids) > 0 {

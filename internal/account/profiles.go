@@ -138,14 +138,11 @@ func (a *Account) submitProfile(
 	return a.updateProfile(ctx, profile.Author, publish.Origin{}, func(known versions) (publish.Update, error) {
 		update := publish.Update{Profile: profile, Builds: base != nil}
 		// The note tells a repeat of a write that has since been replaced from one that came too late.
-		note, noted := append([]byte(metakey.EditPrefix), profile.Sum[:]...), false
+		note := append([]byte(metakey.EditPrefix), profile.Sum[:]...)
 		update.Alongside = func(w store.Writer) error { return w.Put(store.Meta, note, []byte{1}) }
-		err := a.store.View(func(tx store.Reader) error {
-			noted = tx.Get(store.Meta, note) != nil
-			return nil
-		})
+		noted, err := store.Get(a.store, store.Meta, note)
 		newest := known.newest()
-		late := !noted
+		late := noted == nil
 		if !newest.Supersedes(profile) {
 			late = base != nil && newest.Version != *base && newest.Sum != profile.Sum
 		}

@@ -239,12 +239,9 @@ func (a *Account) purgeNow(id string) (order purgeOrder, found bool, err error) 
 		order.Deleted = int(p.deleted.Load())
 		return order, true, nil
 	}
-	err = a.store.View(func(tx store.Reader) (err error) {
-		encoded := tx.Get(store.Meta, orderKey(id))
-		if found = encoded != nil; found {
-			order, err = decodeOrder(encoded)
-		}
-		return err
-	})
+	encoded, err := store.Get(a.store, store.Meta, orderKey(id))
+	if found = encoded != nil; found && err == nil {
+		order, err = decodeOrder(encoded)
+	}
 	return order, found, err
 }

@@ -111,7 +111,8 @@ func (a *Account) draftOrder(author posting.Key, request api.Purge) (order purge
 	if len(a.purges.list()) >= maxPurges {
 		return order, api.Errorf(api.ErrUnavailable, "%d purges are pending; try again later, or cancel some", maxPurges)
 	}
-	if known, err := a.hasImport(author, request.Import); err != nil || !known && request.Import != "" {
+	names, err := a.importNames(author)
+	if err != nil || request.Import != "" && !slices.Contains(names, request.Import) {
 		return order, cmp.Or(err, api.Errorf(api.ErrNotFound, "the identity %q has made no import named %q on this peer",
 			cmp.Or(request.As, api.DefaultIdentity), request.Import))
 	}

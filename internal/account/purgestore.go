@@ -17,11 +17,11 @@ func orderKey(id string) []byte { return []byte(metakey.PurgePrefix + id) }
 
 // put also keeps the order's cutoff from holding this peer's posts, which the order sees to itself.
 func (o purgeOrder) put(w store.Writer) error {
-	encoded, err := cbor.Marshal(o)
+	err := store.PutCBOR(w, store.Meta, orderKey(o.id()), o)
 	if err == nil && o.Cutoff.IsCutoff() {
 		err = publish.Lift(w, o.Author, o.Cutoff)
 	}
-	return cmp.Or(err, w.Put(store.Meta, orderKey(o.id()), encoded))
+	return err
 }
 
 func decodeOrder(encoded []byte) (order purgeOrder, err error) {

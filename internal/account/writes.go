@@ -62,8 +62,7 @@ func (a *Account) deletePost(ctx context.Context, encodedID, as string) (api.Sta
 	if err != nil {
 		return "", err
 	}
-	state, err := a.publisher.Delete(ctx, tombstone)
-	return state, err
+	return a.publisher.Delete(ctx, tombstone)
 }
 
 // NoteShown lets members delete any post of theirs that they can find.
@@ -93,8 +92,7 @@ func (a *Account) cancel(ctx context.Context, id string) (api.State, error) {
 	} else if found {
 		return api.Cancelled, nil
 	}
-	state, err := a.publisher.Cancel(ctx, id)
-	return state, err
+	return a.publisher.Cancel(ctx, id)
 }
 
 func (a *Account) confirm(ctx context.Context, id string) (api.State, error) {

@@ -49,18 +49,16 @@ func (p *Publisher) Interrupt(author posting.Key) {
 }
 
 // SavedPosts returns the author's posts that this peer has saved, and does not know to be deleted.
-func (p *Publisher) SavedPosts(author posting.Key) (ids []posting.ID, err error) {
-	err = p.Store.View(func(tx store.Reader) error {
-		tx.Ascend(store.Receipts, nil, nil, func(key, value []byte) bool {
+func (p *Publisher) SavedPosts(author posting.Key) ([]posting.ID, error) {
+	return store.Read(p.Store, func(tx store.Reader) (ids []posting.ID) {
+		for key, value := range store.Under(tx, store.Receipts, nil) {
 			var k kept
 			if id := posting.ID(key); id.By(author) && cbor.Unmarshal(value, &k) == nil && k.State == api.Saved {
 				ids = append(ids, id)
 			}
-			return true
-		})
-		return nil
+		}
+		return ids
 	})
-	return ids, err
 }
 
 // UnsettledPosts returns the author's posts that are in the outbox, or whose deletes are and know their terms.

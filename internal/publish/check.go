@@ -123,11 +123,7 @@ func (c check) put(w store.Writer, id posting.ID) error {
 	if err := eraseCheck(w, id); err != nil || len(c.Plan.Sites) == 0 {
 		return err
 	}
-	encoded, err := cbor.Marshal(c)
-	if err != nil {
-		return err
-	}
-	return errors.Join(w.Put(store.Meta, checkKey(id), encoded), w.Put(store.Meta, c.appointment(id).key(), nil))
+	return errors.Join(store.PutCBOR(w, store.Meta, checkKey(id), c), w.Put(store.Meta, c.appointment(id).key(), nil))
 }
 
 func eraseCheck(w store.Writer, id posting.ID) error {

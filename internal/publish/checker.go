@@ -85,11 +85,7 @@ func (k *checker) awaitNext(ctx context.Context) (next appointment, due bool) {
 // keep makes the look of an appointment, and notes the next.
 func (k *checker) keep(ctx context.Context, a appointment) error {
 	p := k.publisher
-	var c *check
-	err := p.Store.View(func(tx store.Reader) error {
-		c = checkIn(tx, a.id)
-		return nil
-	})
+	c, err := store.Read(p.Store, func(tx store.Reader) *check { return checkIn(tx, a.id) })
 	if c == nil || c.appointment(a.id) != a {
 		return cmp.Or(err, p.Store.Update(func(w store.Writer) error { return w.Delete(store.Meta, a.key()) }))
 	}

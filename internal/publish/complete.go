@@ -40,12 +40,7 @@ func MarkRespelled(w store.Writer) error {
 
 // Respell returns when no post in the authors' shards of this store lacks a late term, or ctx ends.
 func (p *Publisher) Respell(ctx context.Context) {
-	var done bool
-	err := p.Store.View(func(tx store.Reader) error {
-		done = tx.Get(store.Meta, []byte(metakey.Respelled)) != nil
-		return nil
-	})
-	if err != nil || done {
+	if done, err := store.Get(p.Store, store.Meta, []byte(metakey.Respelled)); err != nil || done != nil {
 		return
 	}
 	left, err := p.recordsOf(func(e *shard.Entry) bool { return e.IsAtAuthor() && len(shard.LateTermsOf(e.Record)) > 0 })

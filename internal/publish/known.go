@@ -43,9 +43,6 @@ func (j *job) noteKnown(w store.Writer) error {
 	if j.subject.Kind != posting.Post {
 		return nil
 	}
-	encoded, err := cbor.Marshal(known{Carded: cmp.Or(j.known.Carded, j.Verifier.Now().Unix()), Gate: j.known.Gate})
-	if err != nil {
-		return err
-	}
-	return w.Put(store.Meta, knownKey(j.subject.Author), encoded)
+	next := known{Carded: cmp.Or(j.known.Carded, j.Verifier.Now().Unix()), Gate: j.known.Gate}
+	return store.PutCBOR(w, store.Meta, knownKey(j.subject.Author), next)
 }

@@ -22,10 +22,9 @@ func NoteTime(w store.Writer, c *clock.Clock) error {
 
 // ResumeTime gives a new clock the time that was last kept.
 func ResumeTime(s store.Store, c *clock.Clock) error {
-	return s.View(func(tx store.Reader) error {
-		if kept := tx.Get(store.Meta, lastTimeKey); len(kept) == 8 {
-			c.Resume(time.UnixMicro(int64(binary.BigEndian.Uint64(kept))))
-		}
-		return nil
-	})
+	kept, err := store.Get(s, store.Meta, lastTimeKey)
+	if len(kept) == 8 {
+		c.Resume(time.UnixMicro(int64(binary.BigEndian.Uint64(kept))))
+	}
+	return err
 }

@@ -2,7 +2,6 @@ package publish
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -24,12 +23,8 @@ func heardIn(tx store.Reader, author posting.Key) uint64 {
 	return 0
 }
 
-func (p *Publisher) heard(author posting.Key) (number uint64) {
-	_ = p.Store.View(func(tx store.Reader) error { // too low a number can only cost a question
-		number = heardIn(tx, author)
-		return nil
-	})
-	return number
+func (p *Publisher) heard(author posting.Key) uint64 {
+	return store.Peek(p.Store, func(tx store.Reader) uint64 { return heardIn(tx, author) })
 }
 
 func (p *Publisher) hear(cutoff *posting.Record) {
@@ -60,16 +55,14 @@ func Lift(w store.Writer, author posting.Key, cutoff posting.ID) error {
 }
 
 // liftedFor returns the lifted cutoffs that would hold a post back.
-func (p *Publisher) liftedFor(author posting.Key, post posting.ID, unheard uint64) (lifted []posting.ID) {
+func (p *Publisher) liftedFor(author posting.Key, post posting.ID, unheard uint64) []posting.ID {
 	prefix := liftedPrefix(author)
-	_ = p.Store.View(func(tx store.Reader) error { // a failed store cannot record the post's end either
-		tx.Ascend(store.Meta, prefix, slices.Concat(prefix, []byte{0xff}), func(key, _ []byte) bool {
+	return store.Peek(p.Store, func(tx store.Reader) (lifted []posting.ID) {
+		for key := range store.Under(tx, store.Meta, prefix) {
 			if cutoff := posting.ID(key[len(prefix):]); cutoff.CutsOff(post, unheard) {
 				lifted = append(lifted, cutoff)
 			}
-			return true
-		})
-		return nil
+		}
+		return lifted
 	})
-	return lifted
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/recheck"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -79,12 +78,9 @@ func (j *job) writeAgain(site *recheck.Site, pass wire.Pass) {
 
 // hasTask reports whether the outbox has a version of a record, such as its tombstone.
 func (p *Publisher) hasTask(id posting.ID) (has bool) {
-	err := p.Store.View(func(tx store.Reader) error {
-		tasksOf(tx, &id, func([]byte, task, *posting.Record) bool {
-			has = true
-			return false
-		})
-		return nil
+	err := p.tasks(id, func(task, *posting.Record) bool {
+		has = true
+		return false
 	})
 	return has || err != nil
 }

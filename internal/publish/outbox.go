@@ -182,12 +182,9 @@ func (p *Publisher) halt(id posting.ID) (halted task, ok bool) {
 	}
 	p.mu.Unlock()
 	stopAll(stopping)
-	_ = p.Store.View(func(tx store.Reader) error { // a failed store also fails the tombstone
-		tasksOf(tx, &id, func(_ []byte, t task, record *posting.Record) bool {
-			halted, ok = t, record.Kind == posting.Post
-			return !ok
-		})
-		return nil
+	_ = p.tasks(id, func(t task, record *posting.Record) bool { // a failed store also fails the tombstone
+		halted, ok = t, record.Kind == posting.Post
+		return !ok
 	})
 	return halted, ok
 }
@@ -218,28 +215,22 @@ func (p *Publisher) resume(id posting.ID) {
 
 // Undelivered returns the post of a tombstone that is still in the outbox, or nil.
 func (p *Publisher) Undelivered(id posting.ID) (post []byte) {
-	_ = p.Store.View(func(tx store.Reader) error { // a failed store has already cost the replica its lease
-		tasksOf(tx, &id, func(_ []byte, t task, record *posting.Record) bool {
-			if record.Kind == posting.Tombstone && len(t.Former) > 0 {
-				post = t.Former[0]
-			}
-			return post == nil
-		})
-		return nil
+	_ = p.tasks(id, func(t task, record *posting.Record) bool { // a failed store holds no lease
+		if record.Kind == posting.Tombstone && len(t.Former) > 0 {
+			post = t.Former[0]
+		}
+		return post == nil
 	})
 	return post
 }
 
 // Uncleared returns the versions of a record that duties in the outbox have yet to displace.
 func (p *Publisher) Uncleared(id posting.ID) (versions [][]byte) {
-	_ = p.Store.View(func(tx store.Reader) error { // a failed store has already cost the replica its lease
-		tasksOf(tx, &id, func(_ []byte, t task, _ *posting.Record) bool {
-			if t.isDuty() && len(t.Former) > 0 {
-				versions = append(versions, t.Former[0])
-			}
-			return len(versions) < wire.MaxOthers
-		})
-		return nil
+	_ = p.tasks(id, func(t task, _ *posting.Record) bool { // a failed store holds no lease
+		if t.isDuty() && len(t.Former) > 0 {
+			versions = append(versions, t.Former[0])
+		}
+		return len(versions) < wire.MaxOthers
 	})
 	return versions
 }

@@ -69,11 +69,7 @@ func keptShards(deliveries []*delivery) (shards []keptShard) {
 }
 
 func (k kept) put(w store.Writer, id posting.ID) error {
-	encoded, err := cbor.Marshal(k)
-	if err != nil {
-		return err
-	}
-	return w.Put(store.Receipts, id[:], encoded)
+	return store.PutCBOR(w, store.Receipts, id[:], k)
 }
 
 func keptIn(tx store.Reader, id posting.ID) (k kept, ok bool) {

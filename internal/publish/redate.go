@@ -35,11 +35,7 @@ func CurrentIn(tx store.Reader, id posting.ID) posting.ID {
 
 // Current is CurrentIn outside a transaction.
 func (p *Publisher) Current(id posting.ID) posting.ID {
-	_ = p.Store.View(func(tx store.Reader) error { // a failed store also fails what follows
-		id = CurrentIn(tx, id)
-		return nil
-	})
-	return id
+	return store.Peek(p.Store, func(tx store.Reader) posting.ID { return CurrentIn(tx, id) })
 }
 
 // FreezeDates keeps the IDs of an author's pending posts as they are, until done is called.

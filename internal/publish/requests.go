@@ -43,11 +43,8 @@ func (p *Publisher) Requested(post *posting.Record, origin Origin) (id posting.I
 		return post.ID, false, nil
 	}
 	r := requestOf(origin.RequestID, post)
-	var made []byte
-	if err := p.Store.View(func(tx store.Reader) error {
-		made = bytes.Clone(tx.Get(store.Meta, r.key))
-		return nil
-	}); err != nil || made == nil {
+	made, err := store.Get(p.Store, store.Meta, r.key)
+	if err != nil || made == nil {
 		return post.ID, false, err
 	}
 	first, same := bytes.CutSuffix(made, r.content)

@@ -96,13 +96,7 @@ func decodeTask(encoded []byte) (t task, record *posting.Record, err error) {
 	return t, record, err
 }
 
-func (t *task) put(w store.Writer, key []byte) error {
-	encoded, err := cbor.Marshal(t)
-	if err != nil {
-		return err
-	}
-	return w.Put(store.Outbox, key, encoded)
-}
+func (t *task) put(w store.Writer, key []byte) error { return store.PutCBOR(w, store.Outbox, key, t) }
 
 func taskKey(id posting.ID, sum posting.Sum) []byte { return append(id[:], sum[:]...) }
 
@@ -112,6 +106,14 @@ func isDuty(key []byte) bool { return len(key) > len(posting.ID{})+len(posting.S
 // tasksOf calls f for the tasks with a record ID, or for all if id is nil, until it returns false.
 func tasksOf(tx store.Reader, id *posting.ID, f func(key []byte, t task, r *posting.Record) bool) {
 	someTasksOf(tx, id, func([]byte) bool { return true }, f)
+}
+
+// tasks is tasksOf outside a transaction.
+func (p *Publisher) tasks(id posting.ID, f func(t task, r *posting.Record) bool) error {
+	return p.Store.View(func(tx store.Reader) error {
+		tasksOf(tx, &id, func(_ []byte, t task, r *posting.Record) bool { return f(t, r) })
+		return nil
+	})
 }
 
 // someTasksOf is tasksOf, and reads only those whose keys are wanted. A replica may have thousands.

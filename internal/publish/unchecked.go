@@ -21,12 +21,8 @@ const uncheckedPrefix = metakey.UncheckedPrefix
 func uncheckedKey(id posting.ID) []byte { return append([]byte(uncheckedPrefix), id[:]...) }
 
 // uncheckedPosts returns when each of an author's was accepted.
-func (p *Publisher) uncheckedPosts(author posting.Key) (posts map[posting.ID]uint64) {
-	_ = p.Store.View(func(tx store.Reader) error { // a failed store could keep no delete
-		posts = uncheckedIn(tx, author)
-		return nil
-	})
-	return posts
+func (p *Publisher) uncheckedPosts(author posting.Key) map[posting.ID]uint64 {
+	return store.Peek(p.Store, func(tx store.Reader) map[posting.ID]uint64 { return uncheckedIn(tx, author) })
 }
 
 func uncheckedIn(tx store.Reader, author posting.Key) map[posting.ID]uint64 {

@@ -48,11 +48,8 @@ func (r *Replica) mayAwaitCard(read *wire.Read) bool {
 	return read.Shard == shard.CardOf(read.High.Author()).Shard && r.awaitsOldCards()
 }
 
-func (r *Replica) awaitsOldCards() (may bool) {
-	err := r.Store.View(func(tx store.Reader) error {
-		may = !areCardsDone(tx) || awaitsOthersCards(tx)
-		return nil
-	})
+func (r *Replica) awaitsOldCards() bool {
+	may, err := store.Read(r.Store, func(tx store.Reader) bool { return !areCardsDone(tx) || awaitsOthersCards(tx) })
 	return may || err != nil
 }
 

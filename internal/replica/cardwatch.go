@@ -20,9 +20,7 @@ import (
 // Any member may owe any card. So a peer from the first release goes round the ring until it has heard that none does.
 // Each member that it asks tells how far it has come itself, so the distance doubles with each question.
 
-const (
-	allTheWay = ring.Position(math.MaxUint64)
-)
+const allTheWay = ring.Position(math.MaxUint64)
 
 func awaitsOthersCards(tx store.Reader) bool {
 	return len(tx.Get(store.Meta, []byte(metakey.OthersCards))) > 0
@@ -34,11 +32,7 @@ func (r *Replica) learnOfOldCards() error {
 	isNews := func(tx store.Reader) bool {
 		return areCardsDone(tx) && tx.Get(store.Meta, []byte(metakey.OthersCards)) == nil
 	}
-	var news bool
-	err := r.Store.View(func(tx store.Reader) error {
-		news = isNews(tx)
-		return nil
-	})
+	news, err := store.Read(r.Store, isNews)
 	if err != nil || !news {
 		return err
 	}
@@ -66,12 +60,7 @@ func (r *Replica) serveCards(context.Context, peerid.Peer, struct{}) (saved wire
 }
 
 func (r *Replica) watchCards() {
-	var awaits bool
-	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed answers no reads
-		awaits = awaitsOthersCards(tx)
-		return nil
-	})
-	if !awaits {
+	if !store.Peek(r.Store, awaitsOthersCards) {
 		return
 	}
 	for ring.Position(r.cardsAhead.Load()) != allTheWay {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"math"
@@ -136,12 +135,8 @@ func (r *Replica) drop(items []reconcile.Item) error {
 }
 
 // stored returns a copy of the value under a key, or nil.
-func (r *Replica) stored(key shard.Key) (value shard.Value, err error) {
-	err = r.Store.View(func(tx store.Reader) error {
-		value = bytes.Clone(tx.Get(store.Postings, key[:]))
-		return nil
-	})
-	return value, err
+func (r *Replica) stored(key shard.Key) (shard.Value, error) {
+	return store.Get(r.Store, store.Postings, key[:])
 }
 
 // ascend calls f for the entries at a position with low <= ID <= high, until it returns false.
@@ -170,12 +165,12 @@ func handovers(tx store.Reader, at ring.Position, first, last uint64) (found []s
 }
 
 // handoversAt returns a shard's hand-overs that contain an order, the one that takes new records first.
-func (r *Replica) handoversAt(s shard.Shard, order uint64) (found []shard.Handover) {
-	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed also fails the write that follows
-		found = handovers(tx, s.Position(), order, order)
-		return nil
-	})
-	return shard.Covering(found, order)
+func (r *Replica) handoversAt(s shard.Shard, order uint64) []shard.Handover {
+	return shard.Covering(r.handoversBetween(s, order, order), order)
+}
+
+func (r *Replica) handoversBetween(s shard.Shard, first, last uint64) []shard.Handover {
+	return store.Peek(r.Store, func(tx store.Reader) []shard.Handover { return handovers(tx, s.Position(), first, last) })
 }
 
 // storedSet is the store as the reconcile package sees it.

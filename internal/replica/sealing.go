@@ -14,7 +14,6 @@ import (
 	"github.com/murmur-search/murmur/internal/replica/handover"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -126,12 +125,8 @@ func (k *handoverKeeper) callsFor(s shard.Shard, h shard.Handover, in *stretch) 
 }
 
 // handoversOf returns all of a shard's, latest end first.
-func (k *handoverKeeper) handoversOf(s shard.Shard) (held []shard.Handover) {
-	_ = k.r.Store.View(func(tx store.Reader) error { // a store that has failed keeps no new hand-over either
-		held = handovers(tx, s.Position(), 0, math.MaxUint64)
-		return nil
-	})
-	return held
+func (k *handoverKeeper) handoversOf(s shard.Shard) []shard.Handover {
+	return k.r.handoversBetween(s, 0, math.MaxUint64)
 }
 
 // replicasOf returns those of the sets that a stretch names or has yet to retire.

@@ -30,7 +30,7 @@ func (l *lastCommit) note(txID, logged int) {
 		if l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, fileMode); err != nil {
 			return
 		}
-		_ = syncDir(filepath.Dir(l.path))
+		_ = SyncDir(filepath.Dir(l.path))
 	}
 	data := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(make([]byte, 0, lastCommitBytes), uint64(txID)), uint32(logged))
 	if _, err := l.file.WriteAt(binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli())), 0); err == nil {

@@ -152,7 +152,7 @@ func (l *commitLog) create(txID int) (err error) {
 	if err := errors.Join(writeZeros(l.file, 0, logBytes), l.follow(txID), l.file.Sync(), l.Close()); err != nil {
 		return err
 	}
-	if err := errors.Join(os.Rename(temp, l.path), syncDir(filepath.Dir(l.path))); err != nil {
+	if err := errors.Join(os.Rename(temp, l.path), SyncDir(filepath.Dir(l.path))); err != nil {
 		return err
 	}
 	return l.resume()

@@ -138,7 +138,7 @@ func create(path, logPath, lastPath string) error {
 	if err := os.Rename(temp, path); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return SyncDir(filepath.Dir(path))
 }
 
 func removeAny(path string) error {
@@ -148,7 +148,8 @@ func removeAny(path string) error {
 	return nil
 }
 
-func syncDir(path string) error {
+// SyncDir makes the names in a folder outlast a loss of power.
+func SyncDir(path string) error {
 	if runtime.GOOS == "windows" {
 		return nil // It cannot sync a directory.
 	}
