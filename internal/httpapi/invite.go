@@ -11,12 +11,8 @@ type inviteRequest struct {
 	Addresses []string `json:"addresses,omitempty"`
 }
 
-func (h *handler) invite(r *http.Request) (int, any, error) {
-	request, err := ReadBody[inviteRequest](r)
-	if err != nil {
-		return 0, nil, err
-	}
-	invitation, err := h.Peer.Invite(r.Context(), request.Addresses...)
+func (h *handler) invite(ctx context.Context, request inviteRequest) (int, any, error) {
+	invitation, err := h.Peer.Invite(ctx, request.Addresses...)
 	return http.StatusOK, invitation, err
 }
 

@@ -24,12 +24,8 @@ func (c *Client) Imports(ctx context.Context) ([]api.Import, error) {
 	return reply.Imports, err
 }
 
-func (h *handler) purge(r *http.Request) (int, any, error) {
-	purge, err := ReadBody[api.Purge](r)
-	if err != nil {
-		return 0, nil, err
-	}
-	receipt, err := h.Peer.DeletePosts(r.Context(), purge)
+func (h *handler) purge(ctx context.Context, purge api.Purge) (int, any, error) {
+	receipt, err := h.Peer.DeletePosts(ctx, purge)
 	return writeStatus(receipt.State, http.StatusOK), receipt, err
 }
 
@@ -42,11 +38,7 @@ func (c *Client) DeletePosts(ctx context.Context, purge api.Purge) (api.PurgeRec
 }
 
 func (h *handler) removeProfile(r *http.Request) (int, any, error) {
-	values, err := readQuery(r)
-	if err != nil {
-		return 0, nil, err
-	}
-	receipt, err := h.Peer.RemoveProfile(r.Context(), values.Get("as"))
+	receipt, err := h.Peer.RemoveProfile(r.Context(), asOf(r))
 	return writeStatus(receipt.State, http.StatusOK), receipt, err
 }
 

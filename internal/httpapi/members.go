@@ -21,12 +21,8 @@ func (h *handler) peers(r *http.Request) (int, any, error) {
 	return http.StatusOK, peersReply{orEmpty(members)}, err
 }
 
-func (h *handler) retire(r *http.Request) (int, any, error) {
-	request, err := ReadBody[retireRequest](r)
-	if err != nil {
-		return 0, nil, err
-	}
-	return http.StatusAccepted, request, h.Peer.Retire(r.Context(), request.Peers)
+func (h *handler) retire(ctx context.Context, request retireRequest) (int, any, error) {
+	return http.StatusAccepted, request, h.Peer.Retire(ctx, request.Peers)
 }
 
 // Peers implements api.Peer.

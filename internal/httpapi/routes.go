@@ -11,28 +11,28 @@ func (h *handler) peerRoutes() map[string]Route {
 	return map[string]Route{
 		"GET /v1/status":                   h.status,
 		"GET /v1/peers":                    h.peers,
-		"POST /v1/peers/retire":            h.retire,
-		"POST /v1/invitations":             h.invite,
+		"POST /v1/peers/retire":            withBody(h.retire),
+		"POST /v1/invitations":             withBody(h.invite),
 		"GET /v1/identities":               h.identities,
-		"POST /v1/identities":              h.createIdentity,
+		"POST /v1/identities":              withBody(h.createIdentity),
 		"GET /v1/identities/{name}/secret": h.secret,
-		"POST /v1/posts":                   h.publish,
+		"POST /v1/posts":                   withBody(h.publish),
 		"GET /v1/posts/{id}":               h.receipt,
 		"DELETE /v1/posts/{id}":            h.deletePost,
 		"GET /v1/search":                   paged(h.Peer.Search),
 		"GET /v1/trending":                 paged(h.Peer.Trending),
-		"PUT /v1/profile":                  h.setProfile,
-		"PATCH /v1/profile":                h.changeProfile,
+		"PUT /v1/profile":                  withBody(h.setProfile),
+		"PATCH /v1/profile":                withBody(h.changeProfile),
 		"GET /v1/posts/{id}/content":       h.post,
-		"POST /v1/purges":                  h.purge,
+		"POST /v1/purges":                  withBody(h.purge),
 		"GET /v1/imports":                  h.imports,
 		"DELETE /v1/profile":               h.removeProfile,
 		"DELETE /v1/identities/{name}":     h.removeIdentity,
 		"GET /v1/pending":                  h.pending,
 		"DELETE /v1/pending/{id}":          h.cancel,
 		"POST /v1/pending/{id}/confirm":    h.confirm,
-		"POST /v1/writes/prepare":          h.prepare,
-		"POST /v1/writes":                  h.submit,
+		"POST /v1/writes/prepare":          withBody(h.prepare),
+		"POST /v1/writes":                  withBody(h.submit),
 		"GET /v1/profiles/{key}":           h.profile,
 		"GET /v1/people":                   paged(h.Peer.People),
 		"GET /v1/muted":                    h.muted,
@@ -56,12 +56,8 @@ func (h *handler) identities(r *http.Request) (int, any, error) {
 	return http.StatusOK, identitiesReply{orEmpty(identities)}, err
 }
 
-func (h *handler) createIdentity(r *http.Request) (int, any, error) {
-	request, err := ReadBody[identityRequest](r)
-	if err != nil {
-		return 0, nil, err
-	}
-	identity, err := h.Peer.CreateIdentity(r.Context(), request.Name, request.Secret)
+func (h *handler) createIdentity(ctx context.Context, request identityRequest) (int, any, error) {
+	identity, err := h.Peer.CreateIdentity(ctx, request.Name, request.Secret)
 	return http.StatusCreated, identity, err
 }
 
@@ -70,12 +66,8 @@ func (h *handler) secret(r *http.Request) (int, any, error) {
 	return http.StatusOK, secretReply{secret}, err
 }
 
-func (h *handler) publish(r *http.Request) (int, any, error) {
-	draft, err := ReadBody[api.Draft](r)
-	if err != nil {
-		return 0, nil, err
-	}
-	receipt, err := h.Peer.Publish(r.Context(), draft)
+func (h *handler) publish(ctx context.Context, draft api.Draft) (int, any, error) {
+	receipt, err := h.Peer.Publish(ctx, draft)
 	return writeStatus(receipt.State, http.StatusCreated), withLists(receipt), err
 }
 
@@ -85,25 +77,27 @@ func (h *handler) receipt(r *http.Request) (int, any, error) {
 }
 
 func (h *handler) deletePost(r *http.Request) (int, any, error) {
-	values, err := readQuery(r)
-	if err != nil {
-		return 0, nil, err
-	}
-	state, err := h.Peer.Delete(r.Context(), r.PathValue("id"), values.Get("as"))
+	state, err := h.Peer.Delete(r.Context(), r.PathValue("id"), asOf(r))
 	return writeStatus(state, http.StatusOK), stateReply{state}, err
 }
 
-func (h *handler) setProfile(r *http.Request) (int, any, error) {
-	draft, err := ReadBody[api.ProfileDraft](r)
-	if err != nil {
-		return 0, nil, err
-	}
-	receipt, err := h.Peer.SetProfile(r.Context(), draft)
+func (h *handler) setProfile(ctx context.Context, draft api.ProfileDraft) (int, any, error) {
+	receipt, err := h.Peer.SetProfile(ctx, draft)
 	return writeStatus(receipt.State, http.StatusOK), receipt, err
 }
 
 func (h *handler) profile(r *http.Request) (int, any, error) {
 	return answered(h.Peer.Profile(r.Context(), r.PathValue("key")))
+}
+
+func withBody[Body any](serve func(context.Context, Body) (int, any, error)) Route {
+	return func(r *http.Request) (int, any, error) {
+		body, err := ReadBody[Body](r)
+		if err != nil {
+			return 0, nil, err
+		}
+		return serve(r.Context(), body)
+	}
 }
 
 func paged[T any](search func(context.Context, api.Request) (api.Answer[T], error)) Route {

@@ -45,12 +45,8 @@ func (c *Client) Confirm(ctx context.Context, id string) (api.State, error) {
 	return reply.State, err
 }
 
-func (h *handler) changeProfile(r *http.Request) (int, any, error) {
-	change, err := ReadBody[api.ProfileChange](r)
-	if err != nil {
-		return 0, nil, err
-	}
-	receipt, err := h.Peer.ChangeProfile(r.Context(), change)
+func (h *handler) changeProfile(ctx context.Context, change api.ProfileChange) (int, any, error) {
+	receipt, err := h.Peer.ChangeProfile(ctx, change)
 	return writeStatus(receipt.State, http.StatusOK), receipt, err
 }
 
@@ -72,12 +68,8 @@ func checkChange(change *api.ProfileChange) error {
 	return checkUTF8(texts...)
 }
 
-func (h *handler) prepare(r *http.Request) (int, any, error) {
-	write, err := ReadBody[api.Write](r)
-	if err != nil {
-		return 0, nil, err
-	}
-	prepared, err := h.Peer.Prepare(r.Context(), write)
+func (h *handler) prepare(ctx context.Context, write api.Write) (int, any, error) {
+	prepared, err := h.Peer.Prepare(ctx, write)
 	return http.StatusOK, prepared, err
 }
 
@@ -95,12 +87,8 @@ func (c *Client) Prepare(ctx context.Context, write api.Write) (api.Prepared, er
 	return Call[api.Prepared](ctx, c, http.MethodPost, "/v1/writes/prepare", write)
 }
 
-func (h *handler) submit(r *http.Request) (int, any, error) {
-	signed, err := ReadBody[api.Prepared](r)
-	if err != nil {
-		return 0, nil, err
-	}
-	outcome, err := h.Peer.Submit(r.Context(), signed)
+func (h *handler) submit(ctx context.Context, signed api.Prepared) (int, any, error) {
+	outcome, err := h.Peer.Submit(ctx, signed)
 	if outcome.Post != nil {
 		outcome.Post = new(withLists(*outcome.Post))
 	}
