@@ -103,3 +103,21 @@ Signing every acknowledgement would close that, for about 5 kB and 75 signatures
 - A banned member was at first just removed from the table. The admissions that it had signed then stopped counting, so it is now remembered like any evicted one.
 - A writer that was short of upload itself blamed its replicas, and spent more on appeals. It now appeals only with upload to spare.
 - A post that waited for its admission took its terms' replicas for swamped, since none had answered, and paused for up to 14 s more.
+
+## Storms with up to 20% hostile peers
+
+    murmur-lab run storm --mode virtual --peers N --for 60s --seed S --posts posts.jsonl.gz --log \
+        --set hostile=H --set data=30 --set warmup=40s --set audit-posts=300 --set audit-searches=30
+
+One run a row, in virtual time. The first lasts 90 s, with `settle=45s` and no log. Silent gaps include those of untimed searches.
+
+| Hostile | Peers | Seed | Commit | Timed searches | `partial` | Silent gaps | Search p50 / p99, ms | Saved p50 / p95 / slowest, s |
+|--:|--:|--:|---|--:|--:|--:|--:|--:|
+| 5% | 2,000 | 751 | e289c52 | 13,988 | 0.5% | 1 | 180 / 392 | 0.55 / 7.4 / 25 |
+| 10% | 600 | 31 | bf18ca0 | 2,764 | 0.8% | 0 | 174 / 415 | 0.42 / 4.0 / 8.9 |
+| 10% | 1,000 | 34 | a23f47a | 4,537 | 1.5% | 0 | 190 / 435 | 0.54 / 6.3 / 41 |
+| 20% | 600 | 32 | 55200dc | 2,765 | 1.9% | 0 | 193 / 462 | 0.67 / 6.3 / 13 |
+| 20% | 600 | 1 | a23f47a | 2,764 | 0.5% | **3** | 201 / 457 | 0.85 / 13 / 41 |
+
+Every write was saved, and no run showed a forged or non-matching result, a deleted post, or a profile that went back. Each of the four gaps had four or five hostile peers among its responders.
+Nobody was banned in the logged runs, nor in two on 150 peers at `--load 10` with 5% hostile. The storm's behaviours answer a summons and hide posts only now and then, so a jury acquits them.
