@@ -1,6 +1,6 @@
 # A storing peer's answers drown its thin link
 
-Open. The throttle below was built in 330dbd5a and removed again: the run still failed, two others got worse for no known reason, and liars could hold a sound peer down with it.
+Replaced by [measuring the uplink](measuring-the-uplink.md). The throttle below was built in 330dbd5a and removed again: the run still failed, two others got worse for no known reason, and liars could hold a sound peer down with it.
 
 **Found by** `run phones --mode virtual --peers 300 --load 1 --for 5m --set data=5`, which ended with "write did not resume". All those writes were on one peer, which stores and uploads 128 kbit/s.
 

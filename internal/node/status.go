@@ -100,6 +100,9 @@ func (n *Node) problems(role api.Role, health replica.Health, presence overlay.P
 	report(joined && n.replica != nil && presence.Unreachable, "not_reachable",
 		"Other peers cannot reach this one, so it stores no shards. It can still search and publish.",
 		reachAdvice)
+	report(presence.ThinUplink, "thin_uplink",
+		"This connection uploads too slowly to serve others, so the peer stores no shards. It can still search and publish.",
+		"Nothing, or use a quicker connection. It measures again by itself.")
 	report(presence.Rival.Addr.IsValid(), "subnet_taken",
 		fmt.Sprintf("The peer at %v stores for this subnet, and a public network takes one from each. This one stands by, and can search and publish.", presence.Rival.Addr),
 		"Nothing, if it is meant as a spare. Otherwise move it to another /24 (IPv6: /48), or run it with --client-only.")

@@ -3,6 +3,9 @@ package opcode
 
 import "fmt"
 
+// Pair is the one method of package transport.
+const Pair uint8 = 112
+
 // The methods of package overlay.
 const (
 	Ping     uint8 = 1
@@ -59,6 +62,7 @@ const (
 
 // names does not compile if two methods share a code.
 var names = [256]string{
+	Pair:     "pair",
 	Ping:     "ping",
 	Greet:    "greet",
 	Lookup:   "lookup",

@@ -68,6 +68,7 @@ type Overlay struct {
 	own      membership
 	twin     twin
 	reach    reachability
+	uplink   uplink
 	footing  footing
 	table    *table
 	view     *View // nil when out of date

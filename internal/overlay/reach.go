@@ -45,6 +45,8 @@ type reachTest struct {
 // Presence says how a peer is placed to be a member.
 type Presence struct {
 	Unreachable bool
+	// ThinUplink says that it stores nothing because its link could not carry the answers.
+	ThinUplink bool
 	// Realm is that of the members' addresses, and Outside says that this peer cannot send to it.
 	Realm   network.Realm
 	Outside bool
@@ -61,7 +63,7 @@ func (o *Overlay) Presence() Presence {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	r := &o.reach
-	p := Presence{Unreachable: r.Verdict() == reach.Unreachable, Realm: o.realm()}
+	p := Presence{Unreachable: r.Verdict() == reach.Unreachable, ThinUplink: o.uplink.tooThin, Realm: o.realm()}
 	if r.outside != nil && !slices.ContainsFunc(o.contacts.list, func(c *contact) bool { return c.state == healthy }) {
 		p.Realm, p.Outside, p.Walled = *r.outside, true, r.walled
 	}
@@ -241,6 +243,9 @@ func (o *Overlay) serveKnock(from peerid.Peer, req Knock) (KnockResult, error) {
 func (o *Overlay) followVerdict() bool {
 	r := &o.reach
 	v, was := r.Verdict(), reach.Verdict(r.verdict)
+	if o.uplink.tooThin {
+		v = reach.Unreachable
+	}
 	if v == was && (!v.Stores() || r.Addr() == o.self.Addr) {
 		return true
 	}
@@ -254,7 +259,7 @@ func (o *Overlay) followVerdict() bool {
 		o.log.Info("tested whether strangers can reach this peer", "verdict", v, "address", r.Addr(), "stores", true)
 		o.move(r.Addr())
 	} else {
-		o.log.Info("tested whether strangers can reach this peer", "verdict", v, "stores", false)
+		o.log.Info("tested whether strangers can reach this peer", "verdict", r.Verdict(), "stores", false)
 		o.resign()
 		o.footing.state.Lapse()
 		o.standingChanged()

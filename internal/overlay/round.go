@@ -47,6 +47,7 @@ func (o *Overlay) keepStanding() {
 		}
 
 		o.mu.Lock()
+		o.gaugeIfInDoubt()
 		o.footing.dueAt = o.clock.Elapsed() + max(pause, 0)
 		o.mu.Unlock()
 		if !o.wakeRounds.wait(o.ctx, pause) {

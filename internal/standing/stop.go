@@ -80,6 +80,9 @@ func (s *State) BeginFarewell(since int64, sets [][]peerid.Peer, now Time, rng *
 	}
 }
 
+// EndFarewell notes that the peer is no longer stopping.
+func (s *State) EndFarewell() { s.stopping = 0 }
+
 func (s *State) quietSinceLatestCame() map[peerid.ID]bool {
 	var latest time.Duration
 	for i := range s.seats {

@@ -24,6 +24,15 @@ func newCredit(bytesPerSecond float64) credit {
 	return credit{bytesPerSecond: bytesPerSecond, pool: bytesPerSecond * pooled.Seconds()}
 }
 
+// resize changes the budget, and leaves each share as full as it was.
+func (c *credit) resize(bytesPerSecond float64) {
+	scale := bytesPerSecond / c.bytesPerSecond
+	c.bytesPerSecond, c.pool, c.borrowed = bytesPerSecond, scale*c.pool, scale*c.borrowed
+	for s := range c.spent {
+		c.spent[s] *= scale
+	}
+}
+
 func (c *credit) advance(now time.Duration) {
 	inflow := max(now-c.at, 0).Seconds() * c.bytesPerSecond
 	c.at = max(now, c.at)

@@ -1,0 +1,117 @@
+package overlay
+
+import (
+	"time"
+
+	"github.com/murmur-search/murmur/internal/peerid"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/standing"
+	"github.com/murmur-search/murmur/internal/upload"
+)
+
+const (
+	// gaugePartners is how many contacts a round of measuring may ask. Any two of them prove a link.
+	gaugePartners = 8
+	// A member whose link allows under leaveBelow of the usual budget stops storing, until it allows returnFrom.
+	leaveBelow, returnFrom = 0.25, 0.5
+	// A link is measured at most this often, by a member and by a peer that stores nothing.
+	regaugeAsMember, regaugeAsClient = time.Minute, 5 * time.Minute
+	// repairTime is how long the sets of a member that has gone may take to have five copies again.
+	repairTime = time.Minute
+)
+
+// uplink is the state of finding out whether our link can carry a member's answers.
+type uplink struct {
+	gauging bool
+	tooThin bool
+}
+
+// gaugeIfInDoubt has a link measured that loses or delays many requests.
+func (o *Overlay) gaugeIfInDoubt() {
+	if !o.uplink.gauging && o.storing() && o.ep.DoubtsLink() {
+		o.uplink.gauging = o.tasks.spawn(o.keepGauging)
+	}
+}
+
+// keepGauging returns once the link carries the whole budget.
+func (o *Overlay) keepGauging() {
+	for lowered := true; lowered && o.ctx.Err() == nil; {
+		reading := o.gauge()
+		lowered = reading.Lowered
+		o.mu.Lock()
+		if reading.OfUsual >= returnFrom || o.size() <= ring.Replicas {
+			o.setTooThin(false)
+		}
+		stores := o.storing()
+		o.mu.Unlock()
+		switch {
+		case !stores:
+			sleep(o.ctx, regaugeAsClient)
+		case reading.Settled && reading.OfUsual < leaveBelow:
+			o.leaveOnceSpared()
+		default:
+			sleep(o.ctx, regaugeAsMember)
+		}
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.uplink.gauging = false
+}
+
+// gauge measures the link until the budget fits it, or there is no sign that it does not.
+func (o *Overlay) gauge() upload.Reading {
+	for round := 0; ; round++ {
+		o.mu.Lock()
+		partners := o.contacts.sample(o.rng, gaugePartners)
+		o.mu.Unlock()
+		reading := o.ep.GaugeLink(o.ctx, partners)
+		if reading.Settled || !reading.Lowered || !sleep(o.ctx, backoff(upkeepPause, upkeepTime, round)) {
+			return reading
+		}
+	}
+}
+
+// leaveOnceSpared gives up when the next reading is due.
+func (o *Overlay) leaveOnceSpared() {
+	for range regaugeAsMember / upkeepTime {
+		if fellows := o.settledFellows(); fellows != nil {
+			f := o.beginFarewell(o.clock.Now().UnixMilli(), fellows)
+			spared := f != nil && o.takeFarewell(o.ctx, f) == standing.Spared
+			o.mu.Lock()
+			o.baseline().EndFarewell()
+			o.setTooThin(spared)
+			o.mu.Unlock()
+		}
+		if !sleep(o.ctx, upkeepTime) {
+			return
+		}
+	}
+}
+
+// settledFellows returns this member's fellow replicas as sets of one, so that a farewell needs each to say that it
+// stays. It returns nil if one has lately gone, or if the network has no voter to spare.
+func (o *Overlay) settledFellows() (fellows [][]peerid.Peer) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.own.member || len(o.table.live) <= ring.Voters {
+		return nil
+	}
+	near, now := o.table.nearArc(ring.Replicas-1), o.clock.Elapsed()
+	for _, e := range o.table.gone {
+		if near.Contains(e.pos) && now-e.since < repairTime {
+			return nil
+		}
+	}
+	for _, e := range o.table.around(o.self.Pos, ring.Replicas-1) {
+		fellows = append(fellows, []peerid.Peer{e.Peer})
+	}
+	return fellows
+}
+
+func (o *Overlay) setTooThin(tooThin bool) {
+	if tooThin != o.uplink.tooThin {
+		o.log.Info("measured whether this peer's upload is enough to store shards", "enough", !tooThin)
+		o.uplink.tooThin = tooThin
+		o.followVerdict()
+	}
+}

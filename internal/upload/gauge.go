@@ -1,0 +1,103 @@
+package upload
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// witnesses is how many samples prove a speed, unless there are only few. Slower ones prove nothing,
+	// since the path or the partner may be the cause.
+	witnesses, few = 2, 4
+	// linkShare is the part of a link that the budget takes. The rest is for the bursts that the ceiling allows.
+	linkShare = 0.8
+	// A lost request raises the doubt by lossWeight and any other lowers it by one, so it grows beyond an eighth lost.
+	lossWeight, enoughDoubt = 7, 4 * 7
+)
+
+// Sample is a partner's answer to two datagrams that left together. Both figures are in bytes a second.
+type Sample struct {
+	// Speed is that at which they arrived, and zero if one did not.
+	Speed float64
+	// Budget is the partner's own.
+	Budget float64
+}
+
+// Reading is what a round of samples has shown.
+type Reading struct {
+	// Settled says that the budget now fits the link. Otherwise it takes another round.
+	Settled bool
+	// Lowered says that the budget is less than was set.
+	Lowered bool
+	// OfUsual is the budget as a part of most partners', or of what was set if that is less.
+	OfUsual float64
+}
+
+// gauge tells when the link is worth measuring. Loss and delay have other causes too, so they set no budget.
+type gauge struct {
+	doubt int
+	// roundAt is when the last round began.
+	roundAt time.Duration
+}
+
+func (g *gauge) hear(how Arrival) {
+	switch {
+	case g.loses():
+	case how == AfterLoss:
+		g.doubt += lossWeight
+	default:
+		g.doubt = max(g.doubt-1, 0)
+	}
+}
+
+func (g *gauge) loses() bool { return g.doubt >= enoughDoubt }
+
+// DoubtsLink reports whether answers since the last round suggest that the link carries less than the budget.
+func (s *Scheduler[T]) DoubtsLink() bool {
+	queues := s.window.cutAt > s.gauge.roundAt && s.LinkRate() < s.Budget()
+	return !s.unlimited && (queues || s.gauge.loses())
+}
+
+// Budget returns the bytes a second that the shares divide.
+func (s *Scheduler[T]) Budget() float64 { return s.credit.bytesPerSecond }
+
+// BeginRound forgets the doubts so far, which a round of samples is about to answer.
+func (s *Scheduler[T]) BeginRound(now time.Duration) { s.gauge = gauge{roundAt: now} }
+
+// ProvesBudget reports whether the samples show that the link carries all that was set, so that no more are needed.
+func (s *Scheduler[T]) ProvesBudget(samples []Sample) bool {
+	return provenBudget(samples, witnesses) >= s.ceiling.bytesPerSecond
+}
+
+// FitLink moves the budget towards what a round of samples proves. One round at most halves or doubles it, so that
+// neither bad luck nor a few liars get far. Halving also makes room on a link that is too full to pass any sample.
+func (s *Scheduler[T]) FitLink(now time.Duration, samples []Sample) Reading {
+	s.advance(now)
+	set, before := s.ceiling.bytesPerSecond, s.Budget()
+	if len(samples) == 0 && !s.gauge.loses() { // that is a cut or a pause
+		return Reading{Lowered: before < set}
+	}
+	proven := provenBudget(samples, witnesses)
+	if len(samples) <= few {
+		proven = provenBudget(samples, 1)
+	}
+	fitting := min(max(proven, leastRate), set)
+	budget := min(max(fitting, before/2), 2*before)
+	s.credit.resize(budget)
+	usual := highest(samples, len(samples)/2+1, func(s Sample) float64 { return s.Budget })
+	return Reading{Settled: budget == fitting, Lowered: budget < set, OfUsual: budget / min(max(usual, budget), set)}
+}
+
+func provenBudget(samples []Sample, by int) float64 {
+	return linkShare * highest(samples, by, func(s Sample) float64 { return s.Speed })
+}
+
+// highest returns the greatest figure that n samples reach, or zero if there are fewer.
+func highest(samples []Sample, n int, figure func(Sample) float64) float64 {
+	figures := make([]float64, max(len(samples), n))
+	for i, s := range samples {
+		figures[i] = figure(s)
+	}
+	slices.Sort(figures)
+	return figures[len(figures)-n]
+}
