@@ -56,12 +56,7 @@ func newLedger(past *workload.Past, r *history.Record) *ledger {
 	for _, m := range r.Members {
 		l.members[m.ID] = m
 	}
-	anew := map[string]history.Poll{}
-	for _, p := range r.Polls {
-		if p.Anew != "" {
-			anew[p.Receipt.ID] = p
-		}
-	}
+	anew := signedAnew(r)
 	l.list(r, anew)
 	l.placePosts()
 	for first, p := range anew {
@@ -87,7 +82,28 @@ func newLedger(past *workload.Past, r *history.Record) *ledger {
 	return l
 }
 
-// list gives each post its last id and time. anew has the polls that told of a change, by the first ids.
+// signedAnew returns the polls that told of a new id, by the first ids. It leaves out those that would hide a loss:
+// a post that was called saved keeps its id, and none takes that of another publish.
+func signedAnew(r *history.Record) map[string]history.Poll {
+	saved := map[string]bool{} // has every first id
+	for _, p := range r.Publishes {
+		saved[p.Receipt.ID] = saved[p.Receipt.ID] || p.Receipt.State == history.Saved
+	}
+	for _, p := range r.Polls {
+		if p.Anew == "" && p.Receipt.State == history.Saved {
+			saved[p.Receipt.ID] = true
+		}
+	}
+	anew := map[string]history.Poll{}
+	for _, p := range r.Polls {
+		if _, taken := saved[p.Anew]; p.Anew != "" && !taken && !saved[p.Receipt.ID] {
+			anew[p.Receipt.ID] = p
+		}
+	}
+	return anew
+}
+
+// list gives each post its last id and time.
 func (l *ledger) list(r *history.Record, anew map[string]history.Poll) {
 	l.posts = make([]post, 0, len(r.Publishes))
 	for _, p := range r.Publishes {

@@ -147,6 +147,29 @@ var postPlants = []plant{
 		s.show(first)
 		s.searchWith(anew)
 	}},
+	{"first id with the time of a post that was signed anew", Forged, func(s *scene) {
+		first, anew := s.signAnew("rain")
+		anew.ID = first.ID
+		s.now -= time.Minute // so that it is not yet due
+		s.searchWith(anew)
+	}},
+	{"saved post absent whose receipt names a new one", SilentGap, func(s *scene) {
+		first, receipt := s.pending("rain")
+		s.Add(history.Poll{Op: s.op(), Receipt: receipt})
+		s.now += time.Minute
+		receipt.Time = first.Time.AddDate(-1, 0, 0)
+		s.Add(history.Poll{Op: s.op(), Receipt: receipt, Anew: s.sign("bob", "rain", receipt.Time).ID})
+		s.search("rain", 2, "")
+	}},
+	{"post absent whose receipt names another publish", SilentGap, func(s *scene) {
+		other := s.publish("bob", "snow")
+		s.now += time.Second
+		_, receipt := s.pending("rain snow")
+		receipt.Time = other.Time
+		s.Add(history.Poll{Op: s.op(), Receipt: receipt, Anew: other.ID})
+		s.now += time.Minute
+		s.search("rain", 20, "")
+	}},
 	{"post absent whose delete failed midway", "", func(s *scene) {
 		s.Add(history.Delete{Op: history.Op{Start: s.now, Err: "killed"}, ID: s.rain[0].ID})
 		s.hide(s.rain[0])

@@ -73,7 +73,7 @@ func (c *checker) judgePost(result *history.Post) judgedPost {
 		return judgedPost{place: -1}
 	}
 	switch {
-	case p.author != result.Author || p.text != result.Text || !p.time.Equal(result.Time):
+	case p.id != result.ID || p.author != result.Author || p.text != result.Text || !p.time.Equal(result.Time):
 		return judgedPost{flaw{Forged, "it differs from " + p.String()}, -1}
 	}
 	return judgedPost{place: p.place}
