@@ -1,17 +1,30 @@
 package overlay
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/lab/simnet"
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/transport"
 )
 
 func TestDistantTablesFollowANapWithoutFetchingARecord(t *testing.T) {
 	simulate(t, 55, func(w *world) {
 		w.rules.Wide = true
+		var brought sync.Map // the sleeper's own voters get the record with its ballot
+		w.intercept = func(p *peer) transport.Interceptor {
+			return func(_ context.Context, _ uint8, _ peerid.Peer, req any, next func() (any, error)) (any, error) {
+				if d, ok := req.(Digest); ok && d.Ballot != nil && d.Ballot.Record != nil {
+					brought.Store(p, true)
+				}
+				return next()
+			}
+		}
 		w.prepared(4*distantRanks, 0)
 		sleeper, rest := w.peers[0], w.peers[1:]
 		place, before := w.rules.Position(sleeper.peer()), sleeper.record().Incarnation
@@ -23,12 +36,12 @@ func TestDistantTablesFollowANapWithoutFetchingARecord(t *testing.T) {
 		distant, fetched := 0, 0
 		for _, p := range rest {
 			p.mu.Lock()
-			if p.table.rank(p.self.Pos, place) > distantRanks+1 {
+			if _, voter := brought.Load(p); !voter && p.table.rank(p.self.Pos, place) > distantRanks+1 {
 				distant, fetched = distant+1, fetched+btoi(p.table.at(place).Incarnation != before)
 			}
 			p.mu.Unlock()
 		}
-		if distant < distantRanks || fetched > distant/3 { // it brings the record to its own voters
+		if distant < distantRanks || fetched > distant/10 {
 			t.Errorf("%d of %d distant tables have fetched the new record", fetched, distant)
 		}
 	})

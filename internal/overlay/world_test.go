@@ -35,6 +35,8 @@ type world struct {
 	rules network.Rules
 	peers []*peer
 	quiet bool // no heartbeats
+	// intercept is given to each new device.
+	intercept func(*peer) transport.Interceptor
 
 	verified sync.Map
 }
@@ -97,6 +99,9 @@ func (w *world) deviceAt(addr netip.AddrPort, nat bool) *peer {
 		w.t.Fatal(err)
 	}
 	p := &peer{w: w, host: host, disk: simdisk.NewDisk(), key: testKey(w.rng)}
+	if w.intercept != nil {
+		p.intercept = w.intercept(p)
+	}
 	w.peers = append(w.peers, p)
 	return p
 }
