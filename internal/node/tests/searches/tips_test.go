@@ -79,6 +79,17 @@ func TestTwoHoldersThatWithholdTipsDelayNothing(t *testing.T) {
 	})
 }
 
+func TestALoneTipThatIsLostDelaysNewsUntilTheNextRenewal(t *testing.T) {
+	whileResting(t, 2, func(_ *testing.T, r resting, _ *sync.Map) {
+		const offline, renewal, read = 2 * time.Second, 24 * time.Second, 2 * time.Second
+		Offline(r.phone, true)
+		post := r.Save(r.author, api.Draft{Text: "storm"})
+		time.Sleep(offline)
+		Offline(r.phone, false)
+		comesToShow(r.World, r.Stream, post, true, renewal+read-offline)
+	})
+}
+
 func TestHoldersThatAllWithholdTipsDelayNewsByFiveMinutesAtMost(t *testing.T) {
 	Long(t)
 	whileResting(t, 3, func(_ *testing.T, r resting, _ *sync.Map) {
