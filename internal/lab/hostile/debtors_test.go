@@ -6,10 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -42,28 +40,8 @@ func predateTogether(armed *atomic.Bool, gang, lost []*device) []trick {
 
 // The accomplices lie far from the range.
 func TestAVoterAndTwoStrangersCannotEndTheDoubtAboutThreeSleepers(t *testing.T) {
-	simulate(t, 30, func(w *world) {
-		near := w.from(wordShard().Position())
-		var deaf, armed atomic.Bool
-		while, gang := func(anyCall) bool { return deaf.Load() }, []*device{near[5], near[17], near[18]}
-		w.corrupt(near[:ring.Quorum], shun(transport.ErrBusy, while, wire.PullMethod.Code, wire.FetchMethod.Code))
-		w.corrupt(near[ring.Quorum:ring.Replicas], refuse(transport.ErrSilent, while))
-		w.corrupt(gang, predateTogether(&armed, gang, near[:ring.Replicas]), falseSummaries())
-		w.start()
-		deaf.Store(true)
-		w.publish(1)
-		w.writer.host.Unplug() // or it would go on to a fourth
-		for _, d := range near[:ring.Quorum] {
-			d.host.SetState(simnet.Asleep)
-		}
-		armed.Store(true)
-		time.Sleep(due)
-		deaf.Store(false)
-		for second := range 60 {
-			if found, partial := w.search(w.reader, word); !partial && len(found) == 0 {
-				w.Fatalf("%d s after it was due, a whole answer lacks the post", second)
-			}
-			time.Sleep(time.Second)
-		}
+	napBesideLiars(t, func(w *world, near []*device, asleep *atomic.Bool) {
+		gang := []*device{near[5], near[17], near[18]}
+		w.corrupt(gang, predateTogether(asleep, gang, near[:ring.Replicas]), falseSummaries())
 	})
 }

@@ -49,16 +49,22 @@ func (w *world) laneApart(lanes shard.Handover) shard.Shard {
 	return shard.Shard{}
 }
 
+// plantLaneApart opens lanes, and returns one with a date that falls to it, as does the next microsecond.
+func (w *world) plantLaneApart() (lane shard.Shard, at time.Time) {
+	w.rules.SmallShards = false
+	lanes := shard.Handover{Range: sleepInto(time.Minute), LaneBits: 4}
+	w.plant(w.holdersOf(wordShard()), shard.Entry{Shard: wordShard(), Handover: lanes})
+	lane, at = w.laneApart(lanes), time.Now()
+	for !lane.Holds(posting.FirstAt(posting.OrderAt(at))) || !lane.Holds(posting.FirstAt(posting.OrderAt(at)+1)) {
+		at = at.Add(-time.Millisecond)
+	}
+	return lane, at
+}
+
 // The set that takes their place has not heard that the lane is closed.
 func TestWritesWhileAFoldedLanesHoldersAreCutOffShow(t *testing.T) {
 	simulate(t, 60, func(w *world) {
-		w.rules.SmallShards = false
-		lanes := shard.Handover{Range: sleepInto(time.Minute), LaneBits: 4}
-		w.plant(w.holdersOf(wordShard()), shard.Entry{Shard: wordShard(), Handover: lanes})
-		lane, at := w.laneApart(lanes), time.Now()
-		for !lane.Holds(posting.FirstAt(posting.OrderAt(at))) || !lane.Holds(posting.FirstAt(posting.OrderAt(at)+1)) {
-			at = at.Add(-time.Millisecond)
-		}
+		lane, at := w.plantLaneApart()
 		w.start()
 		deleted := w.saveAt(at, word)
 		time.Sleep(foldedIn)

@@ -36,18 +36,21 @@ func predateDebts() []trick {
 
 func TestOneVoterCannotEndTheDoubtAboutThreeSleepers(t *testing.T) {
 	for _, liar := range []int{ring.Quorum, ring.Voters - 1} {
-		t.Run(fmt.Sprint(liar), func(t *testing.T) { napBesideAPredater(t, liar) })
+		t.Run(fmt.Sprint(liar), func(t *testing.T) {
+			napBesideLiars(t, func(w *world, near []*device, _ *atomic.Bool) { w.corrupt(near[liar:liar+1], predateDebts()) })
+		})
 	}
 }
 
-func napBesideAPredater(t *testing.T, liar int) {
+// napBesideLiars puts the only three holders of a post to sleep, and expects no whole answer without it.
+func napBesideLiars(t *testing.T, corrupt func(w *world, near []*device, asleep *atomic.Bool)) {
 	simulate(t, 30, func(w *world) {
 		near := w.from(wordShard().Position())
-		var deaf atomic.Bool
+		var deaf, asleep atomic.Bool
 		while := func(anyCall) bool { return deaf.Load() }
 		w.corrupt(near[:ring.Quorum], shun(transport.ErrBusy, while, wire.PullMethod.Code, wire.FetchMethod.Code))
 		w.corrupt(near[ring.Quorum:ring.Replicas], refuse(transport.ErrSilent, while))
-		w.corrupt(near[liar:liar+1], predateDebts())
+		corrupt(w, near, &asleep)
 		w.start()
 		deaf.Store(true)
 		w.publish(1)
@@ -55,6 +58,7 @@ func napBesideAPredater(t *testing.T, liar int) {
 		for _, d := range near[:ring.Quorum] {
 			d.host.SetState(simnet.Asleep)
 		}
+		asleep.Store(true)
 		time.Sleep(due)
 		deaf.Store(false)
 		for second := range 60 {

@@ -139,19 +139,24 @@ func TestWhatEveryReplicaLosesIsPutBackAndCostsTheMemberNoSlot(t *testing.T) {
 	})
 }
 
+// loseADeleteEverywhere leaves a deleted post at its word, and nothing at its author's shard.
+func (w *world) loseADeleteEverywhere() []string {
+	loseAll := w.snapshot(w.writersShard())
+	deleted := w.publish(1)
+	time.Sleep(due)
+	loseTombstone := w.snapshot(wordShard())
+	w.delete(deleted[0])
+	time.Sleep(3 * due)
+	loseAll()
+	loseTombstone()
+	return deleted
+}
+
 func TestATombstoneThatItsAuthorsShardLosesTooIsPutBack(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		w.rules.Period = 20 * time.Second
 		w.start()
-		loseAll := w.snapshot(w.writersShard())
-		deleted := w.publish(1)
-		time.Sleep(due)
-		loseTombstone := w.snapshot(wordShard())
-		w.delete(deleted[0])
-		time.Sleep(3 * due)
-		loseAll()
-		loseTombstone()
-		w.expectStored(deleted)
+		w.expectStored(w.loseADeleteEverywhere())
 		time.Sleep(time.Minute)
 		w.expect(nil)
 	})
@@ -243,14 +248,7 @@ func TestAMendThatTakesASlotHasNoPostRefused(t *testing.T) {
 	simulate(t, 12, func(w *world) {
 		w.rules.Rate, w.rules.Period = 3, 20*time.Second
 		w.start()
-		loseAll := w.snapshot(w.writersShard())
-		deleted := w.publish(1)
-		time.Sleep(due)
-		loseTombstone := w.snapshot(wordShard())
-		w.delete(deleted[0])
-		time.Sleep(3 * due)
-		loseAll()
-		loseTombstone()
+		w.loseADeleteEverywhere()
 		claims := shard.Author(w.writer.author(), shard.Claims)
 		gate := w.replicas(claims)[0]
 		claimed := func(e shard.Entry) bool { return e.Record.ID.Order() == wire.PeriodAt(time.Now(), w.rules.Period) }

@@ -268,20 +268,26 @@ func moveAfterTwoDeaths(c *Calendar, newcomers int) {
 	time.Sleep(2 * time.Minute)
 }
 
-// The copy is rightly whole while the original is unplugged. The original has signed nothing since its restart.
+// returnBeyondACutFromACopy unplugs the third peer, which has signed nothing since its restart,
+// until its copy is rightly whole.
+func returnBeyondACutFromACopy(c *Calendar) *double {
+	original := c.Peers[2]
+	c.Kill(original)
+	c.Start(original)
+	time.Sleep(30 * time.Second)
+	d := copyThirdPeer(c, true)
+	Offline(original, true)
+	time.Sleep(20 * time.Second)
+	c.Start(d.clone)
+	time.Sleep(75 * time.Second)
+	c.Part(d.sides[0], d.sides[1])
+	Offline(original, false)
+	return d
+}
+
 func TestAnOriginalThatReturnsBeyondACutFromItsCopyMakesNoSecondSide(t *testing.T) {
 	OverDays(t, 5, 0, func(t *testing.T, c *Calendar) {
-		original := c.Peers[2]
-		c.Kill(original)
-		c.Start(original)
-		time.Sleep(30 * time.Second)
-		d := copyThirdPeer(c, true)
-		Offline(original, true)
-		time.Sleep(20 * time.Second)
-		c.Start(d.clone)
-		time.Sleep(75 * time.Second)
-		c.Part(d.sides[0], d.sides[1])
-		Offline(original, false)
+		d := returnBeyondACutFromACopy(c)
 		if err := d.PostOnBothSides(d.sides, 4*time.Minute); err != nil {
 			t.Fatal(err)
 		}

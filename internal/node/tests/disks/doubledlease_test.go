@@ -14,16 +14,7 @@ func TestAnOriginalAndItsCopyRenewNoLeasesOnBothSidesOfACut(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			OverDays(t, 5, seed, func(t *testing.T, c *Calendar) {
-				original := c.Peers[2]
-				c.Restart(original)
-				time.Sleep(30 * time.Second)
-				d := copyThirdPeer(c, true)
-				Offline(original, true)
-				time.Sleep(20 * time.Second)
-				c.Start(d.clone)
-				time.Sleep(75 * time.Second)
-				c.Part(d.sides[0], d.sides[1])
-				Offline(original, false)
+				original, d := c.Peers[2], returnBeyondACutFromACopy(c)
 				serves := func(p *Peer) bool {
 					_, ok := p.Serving(0)
 					return ok
