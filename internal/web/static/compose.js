@@ -7,7 +7,7 @@ import { button, byId, count, repeat, setText, showError } from "./dom.js";
 import { choose, chosenName, drawChoice, loadIdentities, shownIn } from "./identity.js";
 import { keep, kept } from "./kept.js";
 import { payloadFrom, payloadText } from "./payload.js";
-import { loadPending, pendingWrites } from "./pending.js";
+import { loadPending, pendingWrites } from "./outbox.js";
 import { sendDelete, sendPost } from "./writes.js";
 
 const maxChars = 500;

@@ -6,9 +6,8 @@ import { noteDeleted } from "./deleted.js";
 import { button, byId, count, element, sleep } from "./dom.js";
 import { identityNamed, labelOf, listOwnKey, loadIdentities, unchoose } from "./identity.js";
 import { forgetKey, writeWithKey } from "./ownkey.js";
-import { loadPending, pendingWrites } from "./pending.js";
-import { trackProfile } from "./profile.js";
-import { postsOfOwnKey, sendDelete, sendProfile } from "./writes.js";
+import { loadPending, pendingWrites } from "./outbox.js";
+import { postsOfOwnKey, sendDelete } from "./writes.js";
 
 export function clearLeaving({ key }) {
   byId("leaving").hidden = !key;
@@ -16,7 +15,7 @@ export function clearLeaving({ key }) {
 }
 
 /** Lists the steps in the order in which to take them, unless signal says that another identity is shown by then. */
-export async function drawLeaving(identity, signal) {
+export async function drawLeaving(identity, removeProfile, signal) {
   const { name, key, isOwn } = identity;
   const { imports } = await call("GET", "/v1/imports").catch(() => ({ imports: [] })); // deleting all posts covers those too
   if (signal.aborted || !key) return;
@@ -122,11 +121,6 @@ function removeOwnKey(line, key) {
   listOwnKey(key, false);
   unchoose(key);
   line.show("deleted", "This tab can no longer sign with it.");
-}
-
-async function removeProfile(line, identity) {
-  const change = { remove: true };
-  trackProfile(line, identity.name, change, await sendProfile(identity, change));
 }
 
 async function removeIdentity(line, { name, key }) {

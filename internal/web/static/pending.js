@@ -2,9 +2,10 @@
 import { addActivity, pendingNote } from "./activity.js";
 import { call, explain, isRefusal, whyFailed } from "./api.js";
 import { draftButton } from "./compose.js";
-import { noteCancelledDelete, notePendingDeletes } from "./deleted.js";
+import { noteCancelledDelete } from "./deleted.js";
 import { arrange, button, byId, count, element, setText, showError, unlessDoubled } from "./dom.js";
 import { fingerprint } from "./names.js";
+import { allPending, loadPending, pendingWrites, postOf } from "./outbox.js";
 import { editButton } from "./profile.js";
 
 const kinds = { post: "Post", delete: "Delete", profile: "Profile", purge: "Deletes" };
@@ -23,17 +24,11 @@ const holds = {
 const confirmations = { post: "Publish", delete: "Delete", profile: "Save", purge: "Delete" };
 const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
-let writes = [];
 let rows = new Map(); // by what they say
-let [asked, answered] = [0, 0];
 const deciding = new Set(); // ids
 
-export const pendingWrites = (kind) => writes.filter((write) => write.kind === kind);
-
-/** The id of the post that a pending post or delete is about. */
-export const postOf = ({ id }) => id.replace(/\.again$/, "");
-
 export function startPending() {
+  document.addEventListener("outbox", draw);
   byId("open-pending").addEventListener("click", () => {
     setText(byId("pending-error"), "");
     byId("pending-dialog").showModal();
@@ -41,16 +36,8 @@ export function startPending() {
   });
 }
 
-export async function loadPending() {
-  const turn = ++asked;
-  const { pending } = await call("GET", "/v1/pending");
-  if (turn < answered) return;
-  [writes, answered] = [pending, turn];
-  notePendingDeletes(new Set(pendingWrites("delete").map(postOf)));
-  draw();
-}
-
 function draw() {
+  const writes = allPending();
   byId("open-pending").hidden = writes.length === 0;
   setText(byId("open-pending"), `${writes.length} pending`);
   if (!byId("pending-dialog").open) return;

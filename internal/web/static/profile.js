@@ -9,7 +9,7 @@ import { listMutes } from "./mutelists.js";
 import { fetchProfile, fingerprint } from "./names.js";
 import { openKeyFile } from "./ownkey.js";
 import { payloadFrom, payloadText } from "./payload.js";
-import { loadPending, pendingWrites } from "./pending.js";
+import { loadPending, pendingWrites } from "./outbox.js";
 import { sendProfile } from "./writes.js";
 
 const retryMs = 2000;
@@ -116,7 +116,7 @@ async function read(signal) {
 /** What the member has typed stays. */
 function fillForm({ identity, loaded, hasFailed }, signal) {
   form = { identity, loaded, inDoubt: {} };
-  drawLeaving(identity, signal);
+  drawLeaving(identity, removeProfile, signal);
   const edits = kept(editsOf(chosenName()));
   for (const [name, field] of Object.entries(fields)) field.value = edits?.[name] ?? loaded?.[name] ?? "";
   fields.payload.closest("details").open ||= fields.payload.value !== ""; // the member may have opened it meanwhile
@@ -195,4 +195,9 @@ export function trackProfile(line, name, change, { key, version, state }) {
     if (change.remove ? !profile : isIn(profile)) line.show("saved", savedNote);
     else line.show("ended", "Your profile does not have this change. It was cancelled, or a later one took its place.", change.remove ? null : editButton(line, name, change));
   });
+}
+
+async function removeProfile(line, identity) {
+  const change = { remove: true };
+  trackProfile(line, identity.name, change, await sendProfile(identity, change));
 }

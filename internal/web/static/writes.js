@@ -1,7 +1,7 @@
 // Makes each kind of write as an identity, whether the peer holds its secret or the page does.
 import { APIError, call } from "./api.js";
 import { writeWithKey } from "./ownkey.js";
-import { loadPending, pendingWrites, postOf } from "./pending.js";
+import { loadPending, pendingWrites, postOf } from "./outbox.js";
 
 // Only an identity that is yet to be made, or to be listed, goes by its name.
 const asOf = ({ name, key }) => key ?? name;

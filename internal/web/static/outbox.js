@@ -1,0 +1,26 @@
+// Knows which writes the peer has taken on and not yet saved, and sends an "outbox" event whenever it has asked.
+import { call } from "./api.js";
+import { notePendingDeletes } from "./deleted.js";
+
+/** @typedef {{id: string, kind: string}} Write */
+
+/** @type {Write[]} */
+let writes = [];
+let [asked, answered] = [0, 0];
+
+export const allPending = () => writes;
+
+/** @param {string} kind */
+export const pendingWrites = (kind) => writes.filter((write) => write.kind === kind);
+
+/** The id of the post that a pending post or delete is about. @param {Write} write */
+export const postOf = ({ id }) => id.replace(/\.again$/, "");
+
+export async function loadPending() {
+  const turn = ++asked;
+  const { pending } = await call("GET", "/v1/pending");
+  if (turn < answered) return;
+  [writes, answered] = [pending, turn];
+  notePendingDeletes(new Set(pendingWrites("delete").map(postOf)));
+  document.dispatchEvent(new Event("outbox"));
+}
