@@ -178,6 +178,9 @@ func TestAPostThatOutlastsItsAdmissionTakesNoSecondSlot(t *testing.T) {
 			w.Fatalf("a post that three replicas stall is %q: %v", stalled.State, err)
 		}
 		time.Sleep(time.Minute + wire.AdmissionGrace + due)
+		if must(w.writer.Receipt(w.ctx, stalled.ID)).State != api.Pending {
+			w.Fatal("the stall has not outlasted the admission")
+		}
 		stalling.Store(false)
 		time.Sleep(due)
 		if receipt, err := w.writer.Receipt(w.ctx, stalled.ID); err != nil || receipt.State != api.Saved {

@@ -44,6 +44,9 @@ func TestOneReplicaCannotKeepAPostPendingBySayingThatItIsHeld(t *testing.T) {
 			w.Fatalf("a stalled post is %q: %v", stalled.State, err)
 		}
 		time.Sleep(time.Minute + wire.AdmissionGrace + due)
+		if must(w.writer.Receipt(w.ctx, stalled.ID)).State != api.Pending {
+			w.Fatal("the stall has not outlasted the admission")
+		}
 		stalling.Store(false)
 		time.Sleep(5 * time.Minute)
 		if receipt, err := w.writer.Receipt(w.ctx, stalled.ID); err != nil || receipt.State != api.Saved {
