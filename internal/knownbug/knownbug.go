@@ -5,7 +5,10 @@
 // Whatever else goes wrong, such as its set-up, it reports to its testing.T, and that fails the test as usual.
 package knownbug
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // Always is for a case that shows its bug in every run. The test fails once the bug is gone,
 // so that whoever fixed it makes it an ordinary test and takes it off the list.
@@ -14,6 +17,25 @@ func Always(t testing.TB, shows func() error) {
 	if !report(t, shows()) {
 		t.Error("the known bug is gone: make this an ordinary test, and remove its entry from docs/known-issues")
 	}
+}
+
+// InOneOf is Always for a case that depends on chance. It runs the case in subtests until one shows the bug,
+// so spare tries cost nothing: give it so many that all miss in under one run of 1,000.
+// It calls t.Parallel, and so may the case.
+func InOneOf(t *testing.T, tries int, shows func(*testing.T) error) {
+	t.Helper()
+	t.Parallel()
+	Always(t, func() error { return firstBug(t, tries, shows) })
+}
+
+func firstBug(t *testing.T, tries int, shows func(*testing.T) error) (bug error) {
+	for try := 1; try <= tries && bug == nil; try++ {
+		// The outer subtest waits for the inner one, even if that is parallel.
+		if !t.Run("try", func(t *testing.T) { t.Run(fmt.Sprint(try), func(t *testing.T) { bug = shows(t) }) }) {
+			t.FailNow()
+		}
+	}
+	return bug
 }
 
 // Sometimes is for a case that depends on a race or on the machine, so that one good run proves nothing.

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/murmur-search/murmur/internal/knownbug"
 )
 
 func TestAMappingIsRenewedMovesToANewRouterAndIsRemoved(t *testing.T) {
@@ -35,5 +37,34 @@ func TestAMappingIsRenewedMovesToANewRouterAndIsRemoved(t *testing.T) {
 		if !slices.Equal(asked, want) || !slices.Equal(told, []uint16{1, 1, 2}) {
 			t.Errorf("the routers were asked %q, and the peer told %v", asked, told)
 		}
+	})
+}
+
+func TestKnownBugAStopAfterAFailedRenewalLeavesThePortMapped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		var mappedUntil time.Time
+		missesOneRenewal := func(_ context.Context, _, outer uint16, lease time.Duration) (uint16, error) {
+			if time.Since(began) == renewEvery {
+				return 0, errors.New("no answer")
+			}
+			mappedUntil = time.Now().Add(lease)
+			return outer, nil
+		}
+		find := func(context.Context) (router, error) { return missesOneRenewal, nil }
+		m := mapping{inner: 7707, outer: 7707, finders: []finder{find}}
+		ctx, cancel := context.WithTimeout(t.Context(), renewEvery+time.Second)
+		defer cancel()
+		m.keep(ctx, slog.New(slog.DiscardHandler), func(uint16) {})
+		left := time.Until(mappedUntil)
+		if left > time.Hour {
+			t.Errorf("the lease has %v left", left)
+		}
+		knownbug.Always(t, func() error {
+			if left > 0 {
+				return fmt.Errorf("the port stays mapped for %v", left)
+			}
+			return nil
+		})
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -111,10 +112,13 @@ func TestTheNewerSpellingsLeaveAMemberTheWholeRate(t *testing.T) {
 }
 
 // lent asks one of a gate's replicas for each post, and counts its signatures.
-func (w *world) lent(by *device, period uint64, posts []*posting.Record) (n int) {
+func (w *world) lent(by *device, period uint64, posts []*posting.Record) int {
+	return w.lentTo(w.replicas(w.writersShard())[0], by, period, posts)
+}
+
+func (w *world) lentTo(holder, by *device, period uint64, posts []*posting.Record) (n int) {
 	ctx, cancel := context.WithTimeout(w.ctx, due)
 	defer cancel()
-	holder := w.replicas(w.writersShard())[0]
 	for _, post := range posts {
 		request := wire.Request[wire.Lend]{Body: wire.Lend{Record: post.Raw, Lacking: lateHome(), Period: period}}
 		if len(must(wire.LendMethod.Call(ctx, holder.Client().Endpoint, by.peer(), request)).Body) > 0 {
@@ -203,6 +207,29 @@ func TestAStrangerCannotUseUpAGatesLoans(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBugAHolderTakesAnAuthorsLoansAndDeliversNothing(t *testing.T) {
+	knownbug.InOneOf(t, 5, func(t *testing.T) (bug error) {
+		simulate(t, 8, func(w *world) {
+			w.rules.Rate, w.rules.Period = 2, time.Minute
+			posts, holders := w.plantFirstRelease(40, 0), w.replicas(w.writersShard())
+			gate := w.replicas(shard.Author(w.writer.author(), shard.Claims))[0]
+			w.forgetUpgrade()
+			w.start()
+			period := wire.PeriodAt(time.Now(), w.rules.Period)
+			w.sleepToNextPeriod(-time.Second)
+			taken := w.lentTo(holders[0], gate, period, posts[:20])
+			if taken > 0 && w.lentTo(holders[1], gate, period, posts[20:]) == 0 {
+				bug = fmt.Errorf("one holder has taken all %d loans, and an honest one gets none", taken)
+			}
+			w.sleepToNextPeriod(-time.Second)
+			if w.lentTo(holders[1], gate, period+1, posts[20:]) == 0 {
+				w.Error("it gets none in the next period either")
+			}
+		})
+		return bug
+	})
 }
 
 func lateHome() ring.Position { return shard.Word("obrien").Shard.Home }

@@ -1,12 +1,14 @@
 package load_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/knownbug"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -66,5 +68,28 @@ func TestWhatAPeerSentBeforeACrashCountsForTenSeconds(t *testing.T) {
 				t.Fatalf("%d bytes counted before a crash and a pause of %v, and %d after", before, pause, after)
 			}
 		}
+	})
+}
+
+func TestKnownBugACrashOnAFullDiskForgetsWhatWasSent(t *testing.T) {
+	unwritable := filepath.Join(t.TempDir(), "missing", "sent")
+	InWorld(t, 5, 1000, func(t *testing.T, w *World) {
+		w.Tune = func(cfg *node.Config) {
+			cfg.UploadBitsPerSecond, cfg.SentFile = transport.DefaultUploadBitsPerSecond, unwritable
+		}
+		w.Grow(1)
+		p := w.Peers[5]
+		for _, text := range Numbered("storm over the lake", 10) {
+			w.Save(p, api.Draft{Text: text})
+		}
+		before := countsAsSent(p)
+		w.Kill(p)
+		w.Start(p)
+		knownbug.Always(t, func() error {
+			if after := countsAsSent(p); after < before/2 {
+				return fmt.Errorf("%d bytes counted against the ceiling before a crash, and %d after", before, after)
+			}
+			return nil
+		})
 	})
 }
