@@ -127,3 +127,17 @@ The rule stays, since without it liars show deleted posts. A guess, not checked:
 
 **Questions.** The same as before, which got no answer. Two things change. Machines that lose much of their processor time under load are left out before the run.
 And the clock aims at a wait of 1.5 ms on the slowest machine, not 0.5: on 30 machines that gave a mean of 0.12 ms over all of them, a quarter of an idle machine's. The limits for a valid run stay.
+
+**Answers,** at 51235a6d with seed 9006. Of 128 machines, 20 lost 2 to 15% of their processor time in ten busy seconds, and were given back. On the other 108 the run was valid in every stage, slowed 8.1 times.
+It took 20 minutes and 237 core-hours in its stages, or 333 as held. This day's machines were better than the last, so the two changes' gains are not known apart. **It failed.**
+
+- In the audit, 59 flagged answers of 13,980 lacked a saved post. The five that the report kept were all for "the", which had fallen silent 56 s before. Its home was busy, and readers then ran out of time among its lanes.
+- No write was pending, no deleted post was shown, and 8 answers of 2,336,466 had a silent gap. The five that the report kept each had three hostile replicas.
+- Searches took 147 / 813 ms and 68 kB. 0.92% were flagged, and 0.50% lacked a post.
+- Rare words, in under 0.01% of posts, had p99s of 341 to 356 ms. First pages of words in over 10% made up 3,854 of the 8,884 flagged answers that lacked a post, in two spells.
+  On machine 0 those were all for "the", whose relays stood still together on one page, while those of "to" and "a" stayed fresh.
+- Posts took 0.78 / 4.2 s and 161 kB. 79 of 200,000 ranges saved nothing for over 10 s.
+
+## Real faults on 20 machines
+
+**Questions.** On one machine the lab only imitates cuts and losses of power. With real files, do the promises hold if machines are cut off, lose their unsynced writes and are destroyed during the event? How long do searches and posts then wait?
