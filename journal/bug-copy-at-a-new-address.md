@@ -41,9 +41,11 @@ Of 102 stories of three to five peers with movers, 93 now end whole and saving, 
 **Cost.** A change of address now costs what a restore does. With two of five down, the three are cut off until one returns, or for a day. So is a network that returns at new addresses with over 28% missing.
 A host that is always seen at another address serves one test of reachability later after a restart.
 
-**Left,** by reading. On a public network the third step ends a moment before the copy leaves its old place.
-A post that is made on such a copy within seconds after a cut begins could be hidden until the heal.
+**On a public network the third step ended too soon:** at the knock, and not when the copy had left its original's place. That was read from the code, and a first search of 40 moments did not show it.
+With every neighbour answering, the copy leaves after 4.3 s, just before it has a lease. One silent neighbour delays that. Among five peers, the copy then saved a post that whole answers lacked, in 8 of 8 runs.
+So a peer now acknowledges nothing until it is listed where it is. In 96 stories of five to seven peers no copy acknowledged anything at the old place afterwards.
+Taking only the writes away was rejected: the copy would still give its two fellows leases, and so whole answers, for longer than a post takes to become due.
 
 **Tests.** `TestACutJustAfterACopysStartMakesNoSecondSide`, `TestASnapshotThatStartsBeyondACutMakesNoSecondSide`, `TestCallsThatAreForwardedToASnapshotMakeNoSideWhole`,
-`TestACopyThatCannotBeReachedSavesNoPostAsACutBegins` and `TestAnOriginalThatStartsBeyondACutMakesNoSecondSide`.
+`TestACopyThatCannotBeReachedSavesNoPostAsACutBegins`, `TestACopyThatWaitsToLeaveItsPlaceSavesNoPostAsACutBegins` and `TestAnOriginalThatStartsBeyondACutMakesNoSecondSide`.
 For the first version, `TestTwoOfThreeReturnAtNewAddresses` and `TestAPeerKeepsItsPlaceWhileAVoterIsNotWhole`.

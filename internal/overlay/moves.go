@@ -182,6 +182,11 @@ func (o *Overlay) mayMove(addr netip.AddrPort) bool {
 	return o.moves.sparedFor == addr
 }
 
+// astray reports whether this peer is not where the others list it: it is seen elsewhere, or waits to leave its place.
+func (o *Overlay) astray() bool {
+	return o.reach.Astray() || o.reach.Verdict().Stores() && o.reach.Addr() != o.self.Addr
+}
+
 // canSpareOne reports whether a member may leave its seat. That counts as silent until it is dropped, and beside
 // other such seats it may be one too many for any to be dropped.
 func (o *Overlay) canSpareOne() bool {
