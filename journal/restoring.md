@@ -39,12 +39,42 @@ A peer that returned to a network which had started over first counted as one of
 
 **Result.** With 12 and 28 members, with and without two crashes, all 70 posts are found eight minutes after the sides meet.
 
-**Left.**
+## Lanes of a larger side
+
+At first a peer restored its children only if some visit of its own had been refused. On a side of 14, a lane's holders may hold nothing that is refused, and those who are refused the hand-over have none of its posts.
+
+The test took four tries. With one author, the refused had the same posts in that author's own lane. With 17 members left on the other side, those were split, called the roll and found the hand-over.
+It needs 25 there, who stay whole. Whole answers then had this, seven minutes after the sides met (one run each):
+
+| Change | Posts of 60 |
+|---|--:|
+| None | 9 |
+| Children are restored though no visit was refused | 13 |
+| And a peer that returns forgets its notices of lanes, and the links that it had confirmed | 60 |
+
+**Wrong guess.** That the first change was all. Every restore then reported success, but had followed a contact's hint back into the lost lane, whose replicas remembered that the home once led there.
+A post or a delete could have gone the same way for ten minutes, so the hints are dropped for every writer, and not only passed over in restoring.
+
+Restoring every child was rejected. A side never forgets that it has started over, so each nap there would have been followed by offers of every record in a child to all its terms.
+A peer now walks from the home to each child once, and restores only those that no quorum leads to.
+
+## Backdated posts
+
+A post does not carry the number of the last purge that its device had heard of, so its date stood in. At first any purge kept it out. Later only a post that was backdated to before a purge stayed out, as an import's are.
+
+| Option | Verdict |
+|---|---|
+| Date it by when the sides met | It would pass a later purge on the other side. |
+| Date it by the retirement | It misses a purge and an import that were both made after that. |
+| Put the number into the record | The same draft must always make the same post. |
+| **Each replica notes when it was written** | Chosen. It costs a sync and 58 bytes an entry, only for backdated posts on a side that has started over. |
+
+A peer that has only copied the post notes nothing, since it may do so after a purge that the post came before. So one of the three or more that acknowledged it must return.
+
+## Left
 
 - Answers lack the records, unflagged, until they are restored.
-- A post does not carry the number of the last purge that its device had heard of, so its date stands in. One that is backdated to before a purge stays out. Bringing it past a later purge would be worse.
-  At first any purge kept it out: after one from before the cut, whole answers lacked up to half of 12 posts for good (`TestAPurgeFromBeforeARetirementKeepsNoLaterPostFromBeingRestored`).
-- By the code, on a side of over seven a child's holder whose visits were all taken restores nothing, though the hand-over to that child may be lost.
 - Anybody who gets hold of such records can take their author's loans and deliver nothing.
 
-**Tests.** `TestWhatThreeSavedAfterRetiringTheRestIsFoundOnceOneOfThemMeetsThose` and `TestASideThatRetiredTheRestBringsItsProfilesAndNoDeletedPost`.
+**Tests.** `TestWhatThreeSavedAfterRetiringTheRestIsFoundOnceOneOfThemMeetsThose`, `TestASideThatRetiredTheRestBringsItsProfilesAndNoDeletedPost`,
+`TestAPurgeFromBeforeARetirementKeepsNoLaterPostFromBeingRestored`, `TestPostsThatAreBackdatedToBeforeAPurgeAreRestored` and `TestALaneIsRestoredThoughNoneOfItsHoldersWasRefused`.

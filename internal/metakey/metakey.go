@@ -59,7 +59,12 @@ const (
 	// Cards is about the cards for posts that the first release left in a store.
 	Cards         = "cards"
 	SignersPrefix = "signers/"
+
+	backdatedPrefix = "backdated/"
 )
+
+// Backdated has the order of the time at which the entry with a key was written, if that was noted.
+func Backdated(entry [40]byte) []byte { return append([]byte(backdatedPrefix), entry[:]...) }
 
 // A member's writes and searches. A key that ends in a slash is a prefix.
 const (

@@ -107,3 +107,10 @@ func (p *pinned) mayPass(now time.Time) bool {
 	p.passed = append(p.passed, now)
 	return true
 }
+
+// Forget empties the board. Homes that are still hot attest that again.
+func (c *Crier) Forget() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.board.homes.Purge()
+}

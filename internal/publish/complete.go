@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -123,8 +124,12 @@ func (p *Publisher) awaitLoans(ctx context.Context) bool {
 // complete makes one try at a stored record, and reports whether it needs no other. It keeps nothing in the outbox.
 func (p *Publisher) complete(ctx context.Context, key shard.Key, terms termsOf) (done bool) {
 	var e shard.Entry
+	var written uint64
 	err := p.Store.View(func(tx store.Reader) error {
 		e, _ = shard.Decode(key[:], slices.Clone(tx.Get(store.Postings, key[:]))) // it fails if the entry has gone
+		if order := tx.Get(store.Meta, metakey.Backdated(key)); len(order) == 8 {
+			written = binary.BigEndian.Uint64(order)
+		}
 		return nil
 	})
 	record := e.Record
@@ -145,8 +150,9 @@ func (p *Publisher) complete(ctx context.Context, key shard.Key, terms termsOf) 
 	}
 	j, end := p.errand(ctx, task{Record: record.Raw, Pause: dutyPause}, record)
 	defer end()
-	// A purge's number is no lower than its time, so the post's date tells which purges it comes after.
-	j.caution.Store(&caution{Heard: posting.OrderAt(record.ID.Time().Add(-posting.ClockSlack))})
+	// A purge's number is no lower than its time, so when the post was written tells which purges it comes after.
+	made := posting.FirstAt(max(written, record.ID.Order())).Time()
+	j.caution.Store(&caution{Heard: posting.OrderAt(made.Add(-posting.ClockSlack))})
 	// A version that has reached the author's shard since the loan may be a later one, which the next try finds out.
 	t := &ticket{pass: admission.Pass()}
 	return j.deliverAll(deliveries[:1], record, t) == nil && len(deliveries[0].met) == 0 &&

@@ -121,7 +121,10 @@ func (r *Replica) drop(items []reconcile.Item) error {
 	err := r.Store.Update(func(w store.Writer) error {
 		for _, item := range items {
 			if stored := shard.Value(w.Get(store.Postings, item.Key[:])); stored != nil && stored.Sum() == item.Sum {
-				if err := cmp.Or(w.Delete(store.Postings, item.Key[:]), sieve.Forget(w, item.Key)); err != nil {
+				err := cmp.Or(
+					w.Delete(store.Postings, item.Key[:]), sieve.Forget(w, item.Key), forgetBackdated(w, item.Key),
+				)
+				if err != nil {
 					return err
 				}
 			}

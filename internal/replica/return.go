@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/murmur-search/murmur/internal/async"
@@ -11,7 +12,6 @@ import (
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
-	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
 )
@@ -88,15 +88,22 @@ func (r *Replica) bringAll() bool {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	toRestore := r.visits.wentOnAlone.Load()
+	var restored atomic.Bool
+	restored.Store(!toRestore)
 	for len(r.visits.returned) == 0 {
 		since, shown := r.Clock.Running()-began, t.pass(todo)
-		if since > mergeTime {
-			if todo = todo.minus(shown.held...); len(todo) == 0 || since > standing.LostAfter {
+		if since <= mergeTime {
+			r.forgetLanes()
+		} else {
+			if todo = todo.minus(shown.held...); len(todo) == 0 && restored.Load() || since > standing.LostAfter {
 				return true
 			}
 			if refused := todo; toRestore {
 				toRestore = false
-				restoring.Go(func() { r.restore(ctx, refused) })
+				restoring.Go(func() {
+					r.restore(ctx, refused)
+					restored.Store(true)
+				})
 			}
 			if len(shown.pending) == 0 {
 				t = r.newTour() // others may yet bear out what was refused
@@ -111,12 +118,4 @@ func (r *Replica) bringAll() bool {
 		}
 	}
 	return false
-}
-
-// restore publishes anew what replicas have not taken, as they do not from a side that was away for under a day.
-// Children count even if theirs have, since the hand-overs that lead there may be lost.
-func (r *Replica) restore(ctx context.Context, refused spans) {
-	r.Courier.Restore(ctx, func(s shard.Shard) bool {
-		return !s.IsHome() || refused.overlaps(span{Lo: s.Home, Hi: s.Home})
-	})
 }

@@ -20,7 +20,8 @@ func startInSubnet(w *World, subnet byte, disk *simdisk.Disk) *Peer {
 	return p
 }
 
-// A silent neighbour keeps the copy in its original's place until it has caught up. Its acknowledgement would be one of three.
+// A silent neighbour keeps the copy in its original's place until it has caught up.
+// Its acknowledgement would be one of three.
 func TestACopyThatWaitsToLeaveItsPlaceSavesNoPostAsACutBegins(t *testing.T) {
 	for after := 2500 * time.Millisecond; after < 12*time.Second; after += time.Second {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {

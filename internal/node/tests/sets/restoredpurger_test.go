@@ -31,3 +31,25 @@ func TestAPurgeFromBeforeARetirementKeepsNoLaterPostFromBeingRestored(t *testing
 		c.Expect("regret")
 	})
 }
+
+func TestPostsThatAreBackdatedToBeforeAPurgeAreRestored(t *testing.T) {
+	Long(t)
+	OverDays(t, 24, 0, func(_ *testing.T, c *Calendar) {
+		writer := c.AddOutsider()
+		c.Save(writer, api.Draft{Text: "regret"})
+		c.Purge(writer, api.Purge{All: true})
+		_, _, heal := retireTheRest(c, writer, true)
+		var posts []api.Receipt
+		for i, word := range Numbered("west", 12) {
+			posts = append(posts, c.Save(writer, api.Draft{Text: word, Time: time.Now().AddDate(0, 0, -1-i)}))
+		}
+		time.Sleep(2 * Due)
+		c.Kill(writer)
+		heal()
+		time.Sleep(restoringTime)
+		for i, word := range Numbered("west", 12) {
+			c.Expect(word, posts[i])
+		}
+		c.Expect("regret")
+	})
+}

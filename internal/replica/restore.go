@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/murmur-search/murmur/internal/metakey"
+	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/ring"
+	"github.com/murmur-search/murmur/internal/shard"
+	"github.com/murmur-search/murmur/internal/store"
+	"github.com/murmur-search/murmur/internal/transport"
+	"github.com/murmur-search/murmur/internal/wire"
+)
+
+// Replicas take no copies from a side that was away for under a day, so its members publish them anew.
+
+// restore does so for the spans that were refused, and for the children that no hand-over leads to any more.
+func (r *Replica) restore(ctx context.Context, lost spans) {
+	for child, sample := range r.children() {
+		if at := child.Position(); !r.leadsTo(ctx, shard.Shard{Home: child.Home}, child, sample) {
+			lost = lost.plus(span{Lo: at, Hi: at})
+		}
+	}
+	r.Courier.Restore(ctx, func(s shard.Shard) bool { return lost.overlaps(span{Lo: s.Position(), Hi: s.Position()}) })
+}
+
+// forgetLanes keeps writers from being sent to lanes that only the homes of this peer's side had opened.
+func (r *Replica) forgetLanes() {
+	r.Notices.Forget()
+	r.handovers.links.Purge()
+}
+
+// children returns the stored shards that are no homes, with the ID of a record of each.
+func (r *Replica) children() map[shard.Shard]posting.ID {
+	found := map[shard.Shard]posting.ID{}
+	_ = r.Store.View(func(tx store.Reader) error { // a store that has failed has none
+		tx.Ascend(store.Postings, nil, nil, func(key, value []byte) bool {
+			at, id := shard.SplitKey(key)
+			_, isHandover := shard.HandoverOf(id)
+			if in := shard.Value(value).Shard(at); !in.IsHome() && !isHandover {
+				found[in] = id
+			}
+			return true
+		})
+		return nil
+	})
+	return found
+}
+
+// leadsTo reports whether quorums send a reader who looks for an ID from one shard on to another.
+func (r *Replica) leadsTo(ctx context.Context, from, to shard.Shard, id posting.ID) bool {
+	if from == to {
+		return true
+	}
+	order := from.OrderOf(id)
+	var next []shard.Shard
+	r.Survey(ctx, from, order, order, transport.Repair, func(pages []wire.Page) bool {
+		shown := map[shard.Handover]int{}
+		for _, page := range pages {
+			for _, h := range slices.Compact(shard.Covering(page.Handovers, order)) {
+				if shown[h]++; shown[h] == ring.Quorum && from.Allows(h) && !h.IsClosure() {
+					next = append(next, from.Child(h, order))
+				}
+			}
+		}
+		return len(next) > 0
+	})
+	return slices.ContainsFunc(next, func(child shard.Shard) bool { return r.leadsTo(ctx, child, to, id) })
+}
+
+// noteBackdated keeps the time at which a post with an earlier date is written on a side that has started over.
+// If it has to be restored, that tells which purges it comes after.
+func (r *Replica) noteBackdated(e shard.Entry) error {
+	if e.Record.Kind != posting.Post || r.recent(e.Record.ID) || r.Overlay.Standing().StartedOver == 0 {
+		return nil
+	}
+	key, now := metakey.Backdated(e.Key()), binary.BigEndian.AppendUint64(nil, posting.OrderAt(r.Clock.Now()))
+	return r.Store.Update(func(w store.Writer) error { return w.Put(store.Meta, key, now) })
+}
+
+func forgetBackdated(w store.Writer, entry shard.Key) error {
+	if key := metakey.Backdated(entry); w.Get(store.Meta, key) != nil {
+		return w.Delete(store.Meta, key)
+	}
+	return nil
+}
