@@ -19,6 +19,10 @@
 #define LEFT_BEFORE      8
 #define SPARE_VOTE       9
 #define KEEP_WHILE_OWED  10
+#define OWE_THE_NAMED    11
+#define VOTES_AS_CAST    12
+#define LIARS_LIST_TOO   13
+#define OWE_IN_PERSON    14
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -36,6 +40,9 @@
 #endif
 #ifndef LIAR
 #define LIAR 0     /* a mask of a peer that may list sets which it never named */
+#endif
+#ifndef CAUGHT
+#define CAUGHT 0   /* a mask of the peers that have been caught lying. They vote, and nothing is copied from them */
 #endif
 
 /* Set s has the replica s. The voters are 0 = {0,1,2}, 1 = {1,2,3} and 2 = {2,3,0}. */
@@ -84,7 +91,8 @@ inline endLease() {
 }
 
 #define witnesses(q, s) (has(heard, q) && (peer[q].rooted || peer[q].informed || has(peer[q].open, s)))
-#define copied(s)       (witnesses(s, s) && peer[s].steady)
+#define caught(q)       (q != _pid && has(CAUGHT, q))
+#define copied(s)       (witnesses(s, s) && !caught(s) && peer[s].steady)
 #define paid(s)         (copied(s) || !rule(PAY_WHEN_RENAMED) && peer[s].holds <= me.holds)
 #define keepsDebts      (has(heard, _pid) || me.owed == 0)
 #define leftLongAgo(q, s) (s != peer[q].named && keepsDebts && (has(past[q * SETS + s], _pid) || me.leased && !rule(LEFT_BEFORE)))
@@ -94,19 +102,19 @@ inline gather() {
 	lists = 0; wanted = 0; debts = 0; anyRooted = 0; anyHolds = 0;
 	for (i : 0 .. PEERS - 1) {
 		if
-		:: has(heard, i) ->
+		:: has(heard, i) && (!caught(i) || rule(LIARS_LIST_TOO)) ->
 			lists = lists | peer[i].open;
 			debts = debts | (rule(DEBTS_TRAVEL) || i == _pid -> peer[i].owed : 0);
-			anyRooted = anyRooted | peer[i].rooted;
+			anyRooted = anyRooted | (peer[i].rooted && !caught(i));
 			for (x : 0 .. SETS - 1) {
 				wanted = wanted | (has(peer[i].open, x) && !leftLongAgo(i, x) -> one(x) : 0)
 			}
 		:: else
 		fi
 	}
-	wanted = wanted | debts;
+	wanted = (rule(OWE_THE_NAMED) -> wanted : wanted & ~one(me.named) | copied(me.named) << me.named) | debts;
 	for (i : 0 .. PEERS - 1) {
-		anyHolds = anyHolds | (has(heard, i) && peer[i].holds && (has(wanted, i) || peer[i].rooted && rule(COPY_THE_ROOTED)))
+		anyHolds = anyHolds | (has(heard, i) && !caught(i) && peer[i].holds && (has(wanted, i) || peer[i].rooted && rule(COPY_THE_ROOTED)))
 	}
 }
 
@@ -128,7 +136,7 @@ inline countVotes() {
 inline renew() {
 	gather(); countVotes();
 	if
-	:: !unclosed && anyRooted && copied(me.named) ->
+	:: !unclosed && anyRooted && (copied(me.named) || has(heard, _pid) || !rule(OWE_IN_PERSON)) ->
 		me.owed = 0;
 		for (x : 0 .. SETS - 1) {
 			me.owed = me.owed | (has(wanted, x) && !paid(x) && rule(OWE_THE_UNCOPIED) -> one(x) : 0)
@@ -158,7 +166,7 @@ inline renew() {
 
 #define MAYBE_POLL(q) \
 	if \
-	:: q != _pid && peer[q].named == me.named -> heard = heard | one(q) \
+	:: q != _pid && (peer[q].named == me.named || caught(q) && !rule(VOTES_AS_CAST)) -> heard = heard | one(q) \
 	:: true \
 	fi
 

@@ -1,9 +1,11 @@
 package lease
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 )
 
@@ -19,6 +21,7 @@ const (
 
 // demand is what a renewing peer asks of a group of reports.
 type demand struct {
+	self  peerid.ID
 	named Set
 	in    scope
 	// heldTo is the time before which the peer has every write in that scope, or owes it.
@@ -52,8 +55,7 @@ func (d *demand) quorum(group []Report) []Report {
 		return slices.ContainsFunc(r.Open, unclosed) || slices.ContainsFunc(r.Forced, unclosed) ||
 			slices.ContainsFunc(d.uncopied(&r.History, group), needed)
 	}
-	replicas := d.named.Replicas()
-	for holdsWrites(group, replicas, d.named, d.in) && !unclosed(d.named) && slices.ContainsFunc(group, anchors) {
+	for (d.hasReplicas(group) || d.mayOweReplicas(group)) && !unclosed(d.named) && slices.ContainsFunc(group, anchors) {
 		first := slices.IndexFunc(group, needy)
 		if first < 0 {
 			return group
@@ -61,6 +63,17 @@ func (d *demand) quorum(group []Report) []Report {
 		group = slices.Concat(group[:first], slices.DeleteFunc(slices.Clone(group[first+1:]), needy))
 	}
 	return nil
+}
+
+func (d *demand) hasReplicas(group []Report) bool {
+	return holdsWrites(group, d.named.Replicas(), d.named, d.in)
+}
+
+// mayOweReplicas reports whether the voters alone may renew a replica's lease. They do not know
+// all of the debts, so it must be in the group, and so keep its own.
+func (d *demand) mayOweReplicas(group []Report) bool {
+	replicas := d.named.Replicas()
+	return d.in == voted && len(group) > 0 && group[0].From == d.self && replicas.Has(d.self) && d.mayOwe(replicas)
 }
 
 // uncopied returns the replicas of each set in a history whose writes the group may lack. A voter with no copy
@@ -81,10 +94,14 @@ func (d *demand) uncopied(h *History, group []Report) (sets []Set) {
 
 // debts returns what a peer that renews through a quorum comes to owe.
 func (d *demand) debts(group []Report) (owed []Set) {
-	if d.in == voted {
-		for i := range group {
-			owed = union(owed, d.uncopied(&group[i].History, group)...)
-		}
+	if d.in != voted {
+		return nil
+	}
+	if !d.hasReplicas(group) {
+		owed = []Set{d.named.Replicas()}
+	}
+	for i := range group {
+		owed = union(owed, d.uncopied(&group[i].History, group)...)
 	}
 	return owed
 }
@@ -111,7 +128,7 @@ func (d *demand) outcome(own History, self Self, group []Report) History {
 // dateDebts gives a doubt the latest date that the group knows, so that neither a sleeper nor a newcomer lengthens
 // its day. But a liar can call any set long owed. One that is still open somewhere is a new debt, unless three owe it.
 func (h *History) dateDebts(own History, named Set, group []Report, wall time.Time) {
-	open := replicasOf(own.Open)
+	open := append(replicasOf(own.Open), named.Replicas())
 	h.DoubtUntil = own.DoubtUntil
 	for _, r := range group {
 		open, h.DoubtUntil = append(open, replicasOf(r.Open)...), max(h.DoubtUntil, r.DoubtUntil)
@@ -169,14 +186,18 @@ func countCopies(group []Report, s, named Set, in scope) (present, steady, liars
 	return present, steady, liars
 }
 
-// votes counts some voters of a set, and the replicas among them.
-type votes struct{ all, replicas int }
+// votes has a bit for each rank of a set whose voter is counted.
+type votes uint16
 
-func (v votes) with(rank int) votes { return votes{v.all + 1, v.replicas + btoi(rank < ring.Replicas)} }
+func (v votes) with(rank int) votes { return v | 1<<rank }
 
-// carry reports whether they are most of the set. Of two halves, that with most replicas does.
-func (v votes) carry(s Set) bool {
-	return 2*v.all > len(s) || 2*v.all == len(s) && v.replicas >= s.Replicas().Majority()
+// first keeps only the lowest rank.
+func (v votes) first() votes { return v & -v }
+
+// carry reports whether they are most of the set with some to spare. Of two halves, that with most replicas does.
+func (v votes) carry(s Set, spare int) bool {
+	all, replicas := bits.OnesCount(uint(v))-spare, bits.OnesCount(uint(v)%(1<<ring.Replicas))-spare
+	return 2*all > len(s) || 2*all == len(s) && replicas >= s.Replicas().Majority()
 }
 
 // closes reports whether the group has most of a set's voters, so that no other can. Restarted voters
@@ -185,16 +206,15 @@ func closes(group []Report, s, named Set) bool {
 	if s.IsPool() {
 		return false
 	}
-	var steady votes
+	var steady, liars votes
 	var restarted []Report
-	liar := false
 	for i := range group {
 		r := &group[i]
 		switch rank := s.Rank(r.From); {
 		case rank < 0:
 		case r.Liar:
-			if !liar && len(s) >= ring.Replicas {
-				steady, liar = steady.with(rank), true
+			if len(s) >= ring.Replicas {
+				liars = liars.with(rank)
 			}
 		case !r.witnesses(s, named, Set.Same):
 		case r.Proven || r.Active && !r.Reformed():
@@ -203,13 +223,14 @@ func closes(group []Report, s, named Set) bool {
 			restarted = append(restarted, *r)
 		}
 	}
-	switch {
-	case steady.carry(s):
+	uncast := (liars &^ steady).first() // with two such votes, two groups of three could each go on
+	switch steady |= uncast; {
+	case steady.carry(s, 0):
 		return true
 	case len(s) <= ring.Replicas:
 		return holdsWrites(group, s, named, whole)
 	default:
-		return carryWithRestarted(group, s, steady, restarted, 1+btoi(liar))
+		return carryWithRestarted(group, s, steady, restarted, 1+btoi(liars != 0))
 	}
 }
 
@@ -224,6 +245,5 @@ func carryWithRestarted(group []Report, s Set, v votes, restarted []Report, spar
 			v, copies = v.with(s.Rank(r.From)), copies+btoi(r.copied())
 		}
 	}
-	spare = max(spare, copies)
-	return votes{v.all - spare, v.replicas - spare}.carry(s)
+	return v.carry(s, max(spare, copies))
 }

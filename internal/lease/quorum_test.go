@@ -42,3 +42,77 @@ func TestASleeperOwesNoSetThatTheOthersHaveRetired(t *testing.T) {
 		t.Errorf("renewed %t: %v", ok, &state.History)
 	}
 }
+
+func votesOnly(h History, from ...int) []Report {
+	all := reports(h, from...)
+	for i := range all {
+		all[i].VoteOnly = true
+	}
+	return all
+}
+
+func TestCaughtLiarsCountWithTheVotesThatTheyCastAndOneWithout(t *testing.T) {
+	named, dead := setOf(0, 1, 2, 3, 4, 5, 6, 7, 8), setOf(20, 21, 22, 23, 24, 5, 6, 7, 8)
+	lister := caughtUp
+	lister.Open = []Set{dead}
+	answers := func(n int) Report { return Report{From: idOf(n), Asked: now, Liar: true} }
+	casts := func(n int, h History) Report { return VoteOfLiar(idOf(n), now, h) }
+	for name, c := range map[string]struct {
+		liars []Report
+		want  bool
+	}{
+		"two answer":                    {[]Report{answers(5), answers(6)}, false},
+		"one answers and casts":         {[]Report{answers(5), casts(5, caughtUp)}, false},
+		"two answer, and one casts":     {[]Report{answers(5), casts(5, caughtUp), answers(6)}, true},
+		"that one lists a set unclosed": {[]Report{answers(5), casts(5, lister), answers(6)}, false},
+	} {
+		state, ok := Founded(named).Renew(Self{ID: idOf(0)}, append(reports(caughtUp, 1, 2), c.liars...), now, 0)
+		if ok != c.want || state.Partial() {
+			t.Errorf("%s: renewed %t: %v", name, ok, &state.History)
+		}
+	}
+}
+
+func TestVotersRenewALeaseThatThreeReplicasDenyAndThoseAreOwed(t *testing.T) {
+	named, self := setOf(0, 1, 2, 3, 4, 5, 6, 7, 8), Self{ID: idOf(0), Wall: noon}
+	heard := append(reports(caughtUp, 1), votesOnly(History{Informed: true, Proven: true}, 6, 7, 8)...)
+	if _, ok := Founded(named).Renew(self, heard, now, Forbearance-1); ok {
+		t.Error("it does not wait for the replicas")
+	}
+	if _, ok := Founded(named).Renew(self, heard[:3], now, Suspicion); ok {
+		t.Error("four voters renew the lease")
+	}
+	state, _ := Founded(named).Renew(self, heard, now, Forbearance)
+	state, ok := state.Renew(self, heard, now, 0)
+	if !ok || !state.Writable(now) || state.Reformed() || !state.Partial() || !holds(state.Owed, named.Replicas()) {
+		t.Fatalf("with five voters, renewed %t: %v", ok, &state.History)
+	}
+	if state, _ = state.Renew(self, append(heard, reports(caughtUp, 2)...), now, 0); state.Partial() {
+		t.Errorf("with a third replica: %v", &state.History)
+	}
+}
+
+func TestADebtOutlastsARenewalByVotersWhoDoNotKnowOfIt(t *testing.T) {
+	named, lost := setOf(0, 1, 2, 3, 4, 5, 6, 7, 8), setOf(20, 21, 22, 23, 24, 0, 1, 2, 3)
+	heard := append(reports(caughtUp, 1), votesOnly(History{Informed: true, Proven: true}, 5, 6, 7, 8)...)
+	state, ok := Founded(lost).Rename(named, 0).Renew(Self{ID: idOf(0), Wall: noon}, heard, now, Suspicion)
+	if ok && !state.lists(lost) {
+		t.Errorf("it has forgotten the set: %v", &state.History)
+	}
+}
+
+// A re-formed set has a lease, so it is never stuck.
+func TestAReformedSetTakesOnTheDebtsOfTheVotersThatItNeeds(t *testing.T) {
+	named, passed := setOf(0, 1, 2, 3, 4, 5, 6, 7, 8), setOf(0, 1, 2, 20, 21, 22, 23, 3, 9)
+	reformed := History{Rooted: true, Proven: true, Active: true, DoubtUntil: noon.Add(DoubtLasts).Unix()}
+	reformed.Forced, reformed.Owed = []Set{passed}, []Set{passed.Replicas()}
+	standIn := History{Proven: true, Open: []Set{passed, setOf(0, 1, 20, 21, 22, 23, 2, 3, 9)}}
+	heard := append(reports(reformed, 1, 2, 3, 4), votesOnly(standIn, 9)...)
+	for waited, lacksLeave := range map[time.Duration]bool{Suspicion - Patience - 1: true, Suspicion - Patience: false} {
+		state := State{Named: named, History: reformed, Since: now - waited}
+		state, ok := state.Renew(Self{ID: idOf(0), Wall: noon}, heard, now, 0)
+		if !ok || !state.Partial() || state.Reformed() != lacksLeave {
+			t.Errorf("after %v, renewed %t: %v", waited, ok, &state.History)
+		}
+	}
+}

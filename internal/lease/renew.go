@@ -16,6 +16,8 @@ const (
 	// Grace is how long a peer goes without a set's replicas before it lets the voters go on without them.
 	// It lasts as long as a poll may, so that a slow reply flags no answer.
 	Grace = 1500 * time.Millisecond
+	// Forbearance is how long it goes without the replicas that it names. Mere silence has had them evicted by then.
+	Forbearance = 2 * Term
 	// Patience is how long a peer goes without most voters before it re-forms the set. By then
 	// the standing of any replicas on the small side of a cut has run out.
 	Patience = 25 * time.Second
@@ -45,6 +47,13 @@ type Report struct {
 	Liar bool
 }
 
+// VoteOfLiar returns the vote of a caught liar that names our set. It could have cast that uncaught, by
+// saying that it keeps no copy. So any number of these count, beside the reports that show them to answer.
+func VoteOfLiar(from peerid.ID, asked time.Duration, h History) Report {
+	h.Rooted, h.Informed = false, h.Rooted || h.Informed
+	return Report{From: from, Asked: asked, History: h, VoteOnly: true, NoMemory: true}
+}
+
 // Self is the peer that renews.
 type Self struct {
 	ID     peerid.ID
@@ -63,10 +72,11 @@ func (s State) Renew(self Self, reports []Report, now, stuck time.Duration) (Sta
 	}
 	usable := s.usable(self, reports, now)
 	outrun := false
-	for _, d := range s.demands(usable, stuck) {
+	for _, d := range s.demands(usable, now, stuck) {
 		if d.incurs && outrun {
 			break // others do without its old sets, so it waits to join them
 		}
+		d.self = self.ID
 		group := d.newestQuorum(usable)
 		if !s.mayJoin(self.ID, group) {
 			outrun = outrun || group != nil
@@ -101,9 +111,11 @@ func (s *State) usable(self Self, reports []Report, now time.Duration) []Report 
 
 // demands returns what the peer would settle for with the voters' leave, the best first.
 // A set that only others list may be invented, and whoever owes one is in doubt for a day.
-func (s *State) demands(reports []Report, stuck time.Duration) []demand {
+func (s *State) demands(reports []Report, now, stuck time.Duration) []demand {
 	var heldTo time.Duration
-	if s.Rooted && !s.Reformed() {
+	if s.Reformed() {
+		stuck = max(stuck, Patience+now-s.Since) // a lease without the voters' leave does not end the wait for them
+	} else if s.Rooted {
 		heldTo = s.AsOf
 	}
 	demands := []demand{{named: s.Named, in: unbroken}, {named: s.Named, in: whole}}
@@ -122,12 +134,13 @@ func (s *State) demands(reports []Report, stuck time.Duration) []demand {
 	if s.DoubtUntil != 0 {
 		owing(false, func(set Set) bool { return covers(s.Owed, set) })
 	}
+	own := func(set Set) bool { return s.lists(set) || stuck >= Forbearance && set.sameReplicas(s.Named) }
 	if stuck >= Grace {
-		owing(true, s.lists)
+		owing(true, own)
 	}
 	// A peer that has seen no change itself has more reason to doubt the others' word.
 	if unmoved := s.Rooted && s.DoubtUntil == 0 && len(s.Open) == 0; stuck >= Patience || stuck >= Grace && !unmoved {
-		owing(true, func(set Set) bool { return s.lists(set) || listers(set, s.Named, reports) > 1 })
+		owing(true, func(set Set) bool { return own(set) || listers(set, s.Named, reports) > 1 })
 	}
 	if stuck >= Suspicion {
 		owing(true, func(Set) bool { return true })

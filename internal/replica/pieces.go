@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -117,6 +118,9 @@ func (r *repairer) returnPiece(c *piece, err error) (failed bool) {
 	if failed = err != nil && !errors.Is(err, errYield); failed {
 		p.failures++
 		p.noteIfLie(err)
+	}
+	if unanswered := !c.moved.After(c.began); unanswered && errors.Is(err, context.DeadlineExceeded) {
+		p.failures = max(p.failures, maxCopyFailures) // like one that misses its polls, it is not waited for
 	}
 	r.progressed()
 	return failed

@@ -201,6 +201,9 @@ func (l *leasing) reportsOn(s *stretch, now time.Duration) (h hearing) {
 		switch reported, ok := p.reportOn(s.span); {
 		case p.source.lying():
 			liars = append(liars, lease.Report{From: id, Asked: p.asked, Liar: true})
+			if ok && reported.Named == s.name && !reported.Proposed && time.Since(p.invented) >= lieLasts {
+				liars = append(liars, lease.VoteOfLiar(id, p.asked, reported.History))
+			}
 		case !ok:
 		case reported.Named == s.name:
 			l.hear(&h, p, &reported, s.span)

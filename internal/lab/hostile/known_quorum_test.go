@@ -53,21 +53,17 @@ func TestKnownBugThreeReplicasShowADeletedPost(t *testing.T) {
 }
 
 func TestKnownBugReplicasThatSignExcusesKeepAWordPending(t *testing.T) {
-	for name, hostile := range map[string]int{"starve and plead": 3, "excuses": 4} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, 12, func(w *world) {
-				refusal := refusals()[slices.IndexFunc(refusals(), func(b behaviour) bool { return b.name == name })]
-				underWord := siege{text: word, prepare: func(*world) shard.Shard { return wordShard() }}
-				ids, took := w.besiege(underWord, hostile, refusal.tricks)
-				knownbug.Always(w.T, func() error {
-					if must(w.writer.Receipt(w.ctx, ids[0])).State == api.Pending {
-						return fmt.Errorf("a post is pending after %v", took.Round(time.Second))
-					}
-					return nil
-				})
-			})
+	simulate(t, 12, func(w *world) {
+		refusal := refusals()[slices.IndexFunc(refusals(), func(b behaviour) bool { return b.name == "excuses" })]
+		underWord := siege{text: word, prepare: func(*world) shard.Shard { return wordShard() }}
+		ids, took := w.besiege(underWord, ring.Replicas-1, refusal.tricks)
+		knownbug.Always(w.T, func() error {
+			if must(w.writer.Receipt(w.ctx, ids[0])).State == api.Pending {
+				return fmt.Errorf("a post is pending after %v", took.Round(time.Second))
+			}
+			return nil
 		})
-	}
+	})
 }
 
 // The post is saved on one honest disk, whose peer crashes before its fellows have copied it.

@@ -28,7 +28,9 @@ var everyRefusal = flag.Bool("refusals", false, "measure every refusal, by three
 // holdUp is how long a set may keep a write pending.
 const holdUp = time.Minute
 
-var pleas = []string{"excuses", "no lease", "another set", "no admission", "serve at the last moment"}
+var pleas = []string{
+	"excuses", "no lease", "another set", "no admission", "serve at the last moment", "starve and plead",
+}
 
 // siege is a shard that a post needs, and the text of such a post.
 type siege struct {
@@ -120,7 +122,7 @@ func (w *world) expectSiegeLifted(s siege, hostile int, b behaviour) {
 	}
 	w.Logf("saved after %.1f s, %d banned; of %d searches %d find all, and %d lack some and say so", took.Seconds(), len(banned), searches, whole, flagged)
 	// An excuse must acquit unless two honest replicas have leases, and so can make a precedent.
-	excused := b.name == "starve and plead" || hostile > ring.Quorum && slices.Contains(pleas, b.name)
+	excused := hostile > ring.Quorum && slices.Contains(pleas, b.name)
 	if len(honestOf(banned)) > 0 || !excused && (took > holdUp || whole == 0 || whole+flagged < searches) {
 		w.Fail()
 	}

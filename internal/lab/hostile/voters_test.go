@@ -132,6 +132,19 @@ func TestARangeAmongThreeLiarsIsWholeAgainAfterNaps(t *testing.T) {
 	})
 }
 
+func TestARangeSavesOnTheVotesThatItsForgersCast(t *testing.T) {
+	inLargeNetwork(t, func(w *world, voters []*device) {
+		w.corrupt(voters[1:2], lieAboutSets()[1:])
+		w.corrupt(voters[5:7], poisonRepair(forgeries()...))
+		w.start()
+		w.publish(1)
+		time.Sleep(due)
+		setState([]*device{voters[3], voters[4], voters[7]}, simnet.Asleep)
+		time.Sleep(due)
+		w.saveWithin(2 * due)
+	})
+}
+
 func TestStandInsKeepTheirVotesWhileARangeIsStuck(t *testing.T) {
 	simulate(t, 16, func(w *world) {
 		near := w.from(wordShard().Position())
