@@ -79,13 +79,6 @@ func (p *Peer) State() State {
 	return p.state
 }
 
-// PID identifies the peer's latest process.
-func (p *Peer) PID() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.process.Pid
-}
-
 // Kill ends the peer without warning, as a crash would, and waits until it has gone.
 func (p *Peer) Kill() {
 	p.lifecycle.Lock()

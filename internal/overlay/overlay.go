@@ -199,17 +199,16 @@ func (o *Overlay) View() *View {
 
 // Sizes describes the overlay's state, for reports.
 type Sizes struct {
-	Network   int // the estimated number of members
-	Members   int // live members in the table
-	Evictions int // evictions still remembered
-	Contacts  int
+	Network  int // the estimated number of members
+	Members  int // live members in the table
+	Contacts int
 }
 
 // Sizes returns the current sizes of the tables.
 func (o *Overlay) Sizes() Sizes {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return Sizes{int(o.size() + 0.5), len(o.table.live), len(o.table.gone), len(o.contacts.list)}
+	return Sizes{int(o.size() + 0.5), len(o.table.live), len(o.contacts.list)}
 }
 
 func (o *Overlay) storing() bool { return o.reach.verdict.stores() && o.table.loaded }

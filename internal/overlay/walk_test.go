@@ -113,3 +113,11 @@ func TestALookupBacksOffFromBusyContactsAndStillSucceeds(t *testing.T) {
 		}
 	})
 }
+
+// Contacts returns up to n peers whose tables should cover pos, the quickest first.
+func (rt *router) Contacts(pos ring.Position, n int) []peerid.Peer {
+	rt.mu.Lock()
+	defer rt.mu.Unlock()
+	peers := rt.candidates(pos, true)
+	return peers[:min(len(peers), n)]
+}

@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
 	"github.com/murmur-search/murmur/internal/store"
-	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -93,8 +91,8 @@ func (r *Replica) advanceWatch() bool {
 		r.cardsAhead.Store(uint64(allTheWay))
 		return true
 	}
-	saved, err := callWithin(r.ctx, r.Endpoint, wire.CardsMethod, next, struct{}{})
-	if !saved.Own && !errors.Is(err, transport.ErrRefused) { // an earlier version cannot say, and its neighbours owe the same cards
+	saved, _ := callWithin(r.ctx, r.Endpoint, wire.CardsMethod, next, struct{}{}) // a failure says nothing
+	if !saved.Own {
 		return false
 	}
 	r.cardsAhead.Store(uint64(distance + min(saved.Ahead, allTheWay-distance)))

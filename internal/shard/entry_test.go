@@ -215,3 +215,9 @@ func FuzzFilter(f *testing.F) {
 		}
 	})
 }
+
+// MatchStored is Match for a record in the store.
+func (m *Matcher) MatchStored(v Value) bool {
+	matches, _ := m.WeighStored(v)
+	return matches
+}

@@ -114,12 +114,6 @@ func (m *Matcher) Match(r *posting.Record) bool {
 	return matches
 }
 
-// MatchStored is Match for a record in the store.
-func (m *Matcher) MatchStored(v Value) bool {
-	matches, _ := m.WeighStored(v)
-	return matches
-}
-
 // Need is a required word's spellings. A match has all the terms of one.
 type Need [][]Term
 

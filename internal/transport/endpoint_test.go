@@ -37,7 +37,7 @@ func TestJoinAndCallOverLoopback(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	serverConn, serverAddr := listenLoopback(t)
-	conn, addr := listenLoopback(t)
+	conn, _ := listenLoopback(t)
 	_, deaf := listenLoopback(t)
 	server := startOn(t, serverConn, 1, Config{Greeting: []byte("rules"), UploadBitsPerSecond: -1})
 
@@ -48,7 +48,8 @@ func TestJoinAndCallOverLoopback(t *testing.T) {
 		t.Fatal(err)
 	}
 	welcome, err := Hello(ctx, conn, nil, deaf, serverAddr)
-	if err != nil || welcome.Peer != (peerid.Peer{ID: server.ID(), Addr: serverAddr}) || string(welcome.Greeting) != "rules" || welcome.Observed != addr {
+	if err != nil || welcome.Peer != (peerid.Peer{ID: server.ID(), Addr: serverAddr}) ||
+		string(welcome.Greeting) != "rules" {
 		t.Fatalf("%+v, %v", welcome, err)
 	}
 
@@ -69,7 +70,7 @@ func TestHelloSurvivesLossAndEarnsItsWelcome(t *testing.T) {
 		a, b := n.start(1, Config{}), n.start(2, Config{Greeting: greeting, Network: [16]byte{1}})
 		n.loseNth(b.peer.Addr, 1, 2)
 		welcome, err := a.Hello(t.Context(), b.peer.Addr)
-		if err != nil || welcome.Peer != b.peer || welcome.Observed != a.peer.Addr || !bytes.Equal(welcome.Greeting, greeting) {
+		if err != nil || welcome.Peer != b.peer || !bytes.Equal(welcome.Greeting, greeting) {
 			t.Errorf("%+v, %v", welcome, err)
 		}
 		if sent, received := traffic(n.takeLog(), a.peer.Addr); received > amplification*sent {

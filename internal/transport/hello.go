@@ -33,13 +33,11 @@ const (
 type Welcome struct {
 	Peer     peerid.Peer
 	Greeting []byte
-	Observed netip.AddrPort // our address as that peer saw it
 }
 
 type welcomeBody struct {
-	ID       peerid.ID      `cbor:"1,keyasint,omitzero"`
-	Observed netip.AddrPort `cbor:"2,keyasint,omitzero"`
-	Greeting []byte         `cbor:"3,keyasint,omitzero"`
+	ID       peerid.ID `cbor:"1,keyasint,omitzero"`
+	Greeting []byte    `cbor:"3,keyasint,omitzero"`
 }
 
 // Hello asks who listens at addrs, resending until ctx ends, and returns the first answer.
@@ -169,7 +167,7 @@ func (g *greeter) offer(p packet) bool {
 	if codec.Unmarshal(encoded, &body) != nil || !ed25519.Verify(body.ID[:], signedWelcome(p.header, encoded), signature) {
 		return false
 	}
-	g.report(Welcome{Peer: peerid.Peer{ID: body.ID, Addr: addr}, Greeting: body.Greeting, Observed: unmap(body.Observed)}, nil)
+	g.report(Welcome{Peer: peerid.Peer{ID: body.ID, Addr: addr}, Greeting: body.Greeting}, nil)
 	return true
 }
 
@@ -207,8 +205,7 @@ func (e *Endpoint) receiveHello(p packet, from netip.AddrPort) {
 		e.drop(DropMalformed)
 		return
 	}
-	observed := netip.AddrPortFrom(from.Addr().WithZone(""), from.Port())
-	body, err := encode(welcomeBody{ID: e.ID(), Observed: observed, Greeting: e.greeting})
+	body, err := encode(welcomeBody{ID: e.ID(), Greeting: e.greeting})
 	if err != nil || !e.mayAnswerStranger(from, prefixBytes+ed25519.SignatureSize+len(body)) {
 		return
 	}

@@ -51,7 +51,7 @@ func (e *Endpoint) payAndFlush(x *exchange, pieces pieceSet) burst {
 		x.prepaid = max(cost, x.prepaid)
 		return e.flush(x)
 	}
-	if e.stats.BusyReplies++; x.sent > 0 {
+	if x.sent > 0 {
 		return burst{} // its caller has part of it, and will ask again
 	}
 	x.reply = nil
@@ -78,7 +78,6 @@ func (e *Endpoint) continueReply(x *exchange, f *frame, asked bool) burst {
 	all := allPieces(len(x.reply))
 	switch {
 	case asked && x.sent >= resendFactor*all.count()+resendAllowance:
-		e.stats.BusyReplies++
 		return e.signal(x, frame{typ: frameBusy})
 	case f.pieces&all != 0:
 		x.owed = (f.pieces & all).first(maxWindow)

@@ -53,17 +53,15 @@ func (d Drop) String() string {
 
 // Stats counts from the start of an Endpoint. Bytes include IP and UDP headers.
 type Stats struct {
-	BytesSent       [NumClasses]uint64 // indexed by Class
-	BytesReceived   uint64
-	PacketsSent     uint64
-	PacketsReceived uint64
-	Drops           [NumDrops]uint64 // indexed by Drop
+	BytesSent     [NumClasses]uint64 // indexed by Class
+	BytesReceived uint64
+	PacketsSent   uint64
+	Drops         [NumDrops]uint64 // indexed by Drop
 
 	Requests      [NumClasses]uint64 // calls made to other peers
 	FirstContacts [NumClasses]uint64 // those of Requests to a peer that had not answered us before
 	Resends       uint64             // times a call repeated itself after silence
 	Served        uint64             // requests from others that reached a handler
-	BusyReplies   uint64             // replies that the upload budget or the bound on resends turned into ErrBusy
 }
 
 // Stats returns a snapshot of the counters.

@@ -37,7 +37,6 @@ const (
 	Pending = "pending"
 	Saved   = "saved"
 	Refused = "refused"
-	Deleted = "deleted"
 )
 
 // The states of a shard in an answer.

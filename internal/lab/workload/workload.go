@@ -57,9 +57,6 @@ type Config struct {
 	Pairs  float64
 	// Comb is backdated posts, deletes of past posts and searches by date, a second, on the busy terms.
 	Comb int
-	// ProfileRate is profile updates a second in the whole network. Zero means
-	// one for every twenty posts.
-	ProfileRate float64
 }
 
 // LongList gives a word as many past posts as it would have at full size. They
@@ -89,7 +86,7 @@ type Workload struct {
 
 // New checks cfg and learns the words of its posts.
 func New(cfg Config) (*Workload, error) {
-	if cfg.Peers < 1 || !(cfg.Load >= 0) || cfg.Duration < 0 || cfg.PostsPerPeer < 0 || !(cfg.ProfileRate >= 0) {
+	if cfg.Peers < 1 || !(cfg.Load >= 0) || cfg.Duration < 0 || cfg.PostsPerPeer < 0 {
 		return nil, errors.New("a workload needs a peer, and no negative load, duration, rate or count of posts")
 	}
 	w := &Workload{source: source(cfg.Seed), cfg: cfg, ordinary: cfg.Peers * cfg.PostsPerPeer}
