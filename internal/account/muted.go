@@ -47,15 +47,6 @@ func (a *Account) loadMutes() error {
 	return err
 }
 
-func sharedMutes(tx store.Reader) (keys [][]byte) {
-	for _, key := range keysUnder(tx, store.Muted, nil) {
-		if len(key) == len(posting.Key{}) {
-			keys = append(keys, key)
-		}
-	}
-	return keys
-}
-
 // muteBook returns the book as it is now. Callers must not change it.
 func (a *Account) muteBook() *muteBook {
 	book := a.muted.book.Load()

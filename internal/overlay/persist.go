@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -65,17 +64,6 @@ type savedContact struct {
 	RTT     time.Duration
 	Amongst float32
 	Token   transport.Token
-}
-
-// UnmarshalCBOR also reads a contact of stores up to version 3, which has no token.
-func (c *savedContact) UnmarshalCBOR(encoded []byte) error {
-	fields := []any{&c.Peer, &c.RTT, &c.Amongst, &c.Token}
-	var values []cbor.RawMessage
-	err := cbor.Unmarshal(encoded, &values)
-	for i := range min(len(values), len(fields)) {
-		err = cmp.Or(err, cbor.Unmarshal(values[i], fields[i]))
-	}
-	return err
 }
 
 type snapshot struct {
@@ -158,23 +146,6 @@ func (o *Overlay) restoreMembership(s *snapshot) {
 	saved.Doubled = saved.Doubled || s.copied
 	o.startStanding(standing.Restore(o.self, saved, o.cfg.Rules.Position, o.now()))
 	o.restoreDepartures()
-}
-
-// savedBaseline returns the baseline, which in a store that has none is the table or the peers that were frozen.
-func (o *Overlay) savedBaseline(s *snapshot) standing.Saved {
-	if s.baseline != nil {
-		return *s.baseline
-	}
-	saved := standing.Saved{WholeArc: o.table.arc(), WholeAt: 1, WholeAgo: s.tables.FrozenFor, Enrolled: int64(btoi(!s.own.Fresh)), Split: s.own.Split}
-	for _, p := range s.tables.Frozen {
-		saved.Seats = append(saved.Seats, standing.SavedSeat{Peer: p})
-	}
-	if len(saved.Seats) == 0 {
-		for m := range o.table.members {
-			saved.Seats = append(saved.Seats, standing.SavedSeat{Peer: m.Peer})
-		}
-	}
-	return saved
 }
 
 func (o *Overlay) restoreTable(s *snapshot, now time.Duration) {

@@ -34,27 +34,6 @@ type termsOf func(*posting.Record) []shard.Term
 
 var unhurried = overlay.RouteOptions{Class: transport.Publish, Sparing: true}
 
-// MarkRespelled is part of the update that makes a new peer.
-func MarkRespelled(w store.Writer) error {
-	return w.Put(store.Meta, []byte(metakey.Respelled), []byte{})
-}
-
-// Respell returns when no post in the authors' shards of this store lacks a late term, or ctx ends.
-func (p *Publisher) Respell(ctx context.Context) {
-	if done, err := store.Get(p.Store, store.Meta, []byte(metakey.Respelled)); err != nil || done != nil {
-		return
-	}
-	left, err := p.recordsOf(func(e *shard.Entry) bool { return e.IsAtAuthor() && len(shard.LateTermsOf(e.Record)) > 0 })
-	// Each holder has its own order, so they share the work.
-	p.Rand.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
-	terms := func(r *posting.Record) []shard.Term {
-		return append([]shard.Term{shard.From(r.Author, shard.Posts)}, shard.LateTermsOf(r)...)
-	}
-	if err == nil && p.completeAll(ctx, left, terms) {
-		_ = p.Store.Update(MarkRespelled) // or else the next start looks again
-	}
-}
-
 // Restore returns when the records that this store has in some shards are saved in all of theirs, or ctx ends.
 func (p *Publisher) Restore(ctx context.Context, in func(shard.Shard) bool) {
 	left, _ := p.recordsOf(func(e *shard.Entry) bool { return in(e.Shard) }) // a store that has failed has none

@@ -68,30 +68,13 @@ func (t *task) isCancellable() bool { return !t.Sent && !t.ByCancel }
 // knowsTerms reports whether a tombstone can be taken to its post's terms.
 func (t *task) knowsTerms() bool { return len(t.Former) > 0 || len(t.Homes) > 0 }
 
-// firstTask is a task as the first release stored it. Its admission is left behind, which may cost a post a second slot.
-type firstTask struct {
-	_          struct{} `cbor:",toarray"`
-	Record     []byte
-	Former     [][]byte
-	Slot       posting.Slot
-	Admitted   bool
-	Admission  cbor.RawMessage
-	Unfinished bool
-	Pause      time.Duration
-}
-
 func decodeTask(encoded []byte) (t task, record *posting.Record, err error) {
 	if cbor.Unmarshal(encoded, &t) != nil {
-		var old firstTask
-		if err := cbor.Unmarshal(encoded, &old); err != nil {
+		if t, err = decodeFirstTask(encoded); err != nil {
 			return t, nil, err
 		}
-		t = task{
-			Record: old.Record, Former: old.Former, Slot: old.Slot, Admitted: old.Admitted, Sent: old.Admitted,
-			Unfinished: old.Unfinished, Pause: old.Pause,
-		}
 	}
-	t.Caution.Copied, t.Unconfirmed = t.Caution.Copied || t.Unconfirmed, false
+	t.upgrade()
 	record, err = posting.Parse(t.Record)
 	return t, record, err
 }

@@ -277,19 +277,6 @@ type savedVotes struct {
 	Bare     bool        `cbor:"3,keyasint,omitzero"`
 }
 
-// upgrade reads a stretch from when a set was its five replicas. A longer list was a pool, and a doubt a re-forming.
-func (s *savedStretch) upgrade() (votes savedVotes) {
-	for _, list := range [][]lease.Set{s.History.Open, s.History.Owed} {
-		if len(list) == 1 && len(list[0]) > ring.Replicas {
-			list[0] = list[0].AsPool()
-		}
-	}
-	if votes.Forced = s.History.Owed; s.History.DoubtUntil != 0 && len(votes.Forced) == 0 {
-		votes.Forced = []lease.Set{s.Named}
-	}
-	return votes
-}
-
 // MarkFounded records that a store holds every write for its peer's window, as a founder's does.
 func MarkFounded(w store.Writer) error { return putTable(w, savedTable{Founded: true}) }
 

@@ -181,16 +181,6 @@ func writeHeader(tx *bolt.Tx, sums Totals) error {
 	return errors.Join(header.Put([]byte(versionKey), binary.BigEndian.AppendUint32(nil, formatVersion)), header.Put([]byte(totalsKey), encoded))
 }
 
-// outdated reports whether an older program would still open the file.
-func outdated(tx *bolt.Tx) bool {
-	return binary.BigEndian.Uint32(tx.Bucket([]byte(headerBucket)).Get([]byte(versionKey))) < formatVersion
-}
-
-// predatesSieves reports whether the header counts only the tables before that one, and the bytes.
-func predatesSieves(tx *bolt.Tx) bool {
-	return len(tx.Bucket([]byte(headerBucket)).Get([]byte(totalsKey))) == 8*(int(Sieves)+1)
-}
-
 func readHeader(tx *bolt.Tx) (sums Totals, err error) {
 	header := tx.Bucket([]byte(headerBucket))
 	if header == nil {

@@ -5,12 +5,18 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
+	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
 	"github.com/murmur-search/murmur/internal/wire"
 )
+
+// This file brings what earlier releases have stored up to date.
 
 // A store of version 3 may have notes of posts that were saved while their author's shard was flagged. Each is held
 // against the cutoffs of that time once the recalls are whole. No new ones are made.
@@ -48,7 +54,8 @@ func eraseUnchecked(w store.Writer, posts map[posting.ID]uint64) (err error) {
 	return err
 }
 
-// deletePurged deletes those of some unchecked posts that a purge covers. One that has not ended may have been cancelled, so it deletes nothing.
+// deletePurged deletes those of some unchecked posts that a purge covers.
+// One that has not ended may have been cancelled, so it deletes nothing.
 func (p *Publisher) deletePurged(
 	ctx context.Context, author posting.Key, posts map[posting.ID]uint64, recalls []*posting.Record,
 ) (err error) {
@@ -80,4 +87,50 @@ func (p *Publisher) noteChecked(posts map[posting.ID]uint64) error {
 		return nil
 	}
 	return p.Store.Update(func(w store.Writer) error { return eraseUnchecked(w, posts) })
+}
+
+// firstTask is a task as the first release stored it.
+// Its admission is left behind, which may cost a post a second slot.
+type firstTask struct {
+	_          struct{} `cbor:",toarray"`
+	Record     []byte
+	Former     [][]byte
+	Slot       posting.Slot
+	Admitted   bool
+	Admission  cbor.RawMessage
+	Unfinished bool
+	Pause      time.Duration
+}
+
+func decodeFirstTask(encoded []byte) (task, error) {
+	var old firstTask
+	err := cbor.Unmarshal(encoded, &old)
+	return task{
+		Record: old.Record, Former: old.Former, Slot: old.Slot, Admitted: old.Admitted, Sent: old.Admitted,
+		Unfinished: old.Unfinished, Pause: old.Pause,
+	}, err
+}
+
+// upgrade is for a task from a store of version 3.
+func (t *task) upgrade() { t.Caution.Copied, t.Unconfirmed = t.Caution.Copied || t.Unconfirmed, false }
+
+// MarkRespelled is part of the update that makes a new peer.
+func MarkRespelled(w store.Writer) error {
+	return w.Put(store.Meta, []byte(metakey.Respelled), []byte{})
+}
+
+// Respell returns when no post in the authors' shards of this store lacks a late term, or ctx ends.
+func (p *Publisher) Respell(ctx context.Context) {
+	if done, err := store.Get(p.Store, store.Meta, []byte(metakey.Respelled)); err != nil || done != nil {
+		return
+	}
+	left, err := p.recordsOf(func(e *shard.Entry) bool { return e.IsAtAuthor() && len(shard.LateTermsOf(e.Record)) > 0 })
+	// Each holder has its own order, so they share the work.
+	p.Rand.Shuffle(len(left), func(i, j int) { left[i], left[j] = left[j], left[i] })
+	terms := func(r *posting.Record) []shard.Term {
+		return append([]shard.Term{shard.From(r.Author, shard.Posts)}, shard.LateTermsOf(r)...)
+	}
+	if err == nil && p.completeAll(ctx, left, terms) {
+		_ = p.Store.Update(MarkRespelled) // or else the next start looks again
+	}
 }
