@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -134,21 +135,13 @@ func (s *signing) postsUntil(ctx context.Context, until time.Time) (ids []string
 		return nil, err
 	}
 	query := "from:" + s.key + " until:" + until.Format(time.RFC3339Nano)
-	for request := (Request{Query: query, Limit: MaxLimit, Unmuted: true}); ; {
-		page, err := s.Search(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		if page.Partial {
-			return nil, Errorf(ErrUnavailable, "could not list all of the key's posts; try again")
-		}
-		for _, post := range page.Results {
-			ids = append(ids, post.ID)
-		}
-		if page.Next == nil {
-			break
-		}
-		request.Cursor = *page.Next
+	unlisted := Errorf(ErrUnavailable, "could not list all of the key's posts; try again")
+	posts, err := AllMatches(ctx, s.Search, query, math.MaxInt, unlisted)
+	if err != nil {
+		return nil, err
+	}
+	for _, post := range posts {
+		ids = append(ids, post.ID)
 	}
 	for _, write := range pending {
 		// A delete that has not met its post is not waited for: the cutoff stops that.

@@ -81,28 +81,15 @@ func partOf(id string, payload []byte) MuteListPart {
 }
 
 // ReadMuteList returns the newest parts of a publisher's list. It fails with ErrUnavailable if some may be missing.
-func ReadMuteList(
-	ctx context.Context, search func(context.Context, Request) (Answer[Post], error), publisher string,
-) (parts []MuteListPart, err error) {
-	request := Request{Query: MuteListLabel + " from:" + publisher, Limit: MaxLimit, Unmuted: true}
-	for read := 0; read < maxParts; {
-		page, err := search(ctx, request)
-		if err != nil {
-			return nil, err
-		} else if page.Partial {
-			return nil, Errorf(ErrUnavailable, "too few replicas answer to read the list of mutes; try again")
+func ReadMuteList(ctx context.Context, search Searcher, publisher string) (parts []MuteListPart, err error) {
+	unread := Errorf(ErrUnavailable, "too few replicas answer to read the list of mutes; try again")
+	posts, err := AllMatches(ctx, search, MuteListLabel+" from:"+publisher, maxParts, unread)
+	for _, post := range posts {
+		if isPart(post.Text, post.Labels) {
+			parts = append(parts, partOf(post.ID, post.Payload))
 		}
-		for _, post := range page.Results {
-			if read++; isPart(post.Text, post.Labels) {
-				parts = append(parts, partOf(post.ID, post.Payload))
-			}
-		}
-		if page.Next == nil {
-			break
-		}
-		request.Cursor = *page.Next
 	}
-	return parts, nil
+	return parts, err
 }
 
 // PublishMutesBy is PublishMutes for the identity as, which has this key. It adds parts before it deletes any,

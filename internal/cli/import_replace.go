@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -63,16 +64,7 @@ func (im *importer) postsAt(ctx context.Context, second time.Time) ([]api.Post, 
 
 func (im *importer) list(ctx context.Context, second time.Time) (posts []api.Post, err error) {
 	query := fmt.Sprintf("from:%s since:%s until:%s", im.key, second.Format(time.RFC3339), second.Add(time.Second).Format(time.RFC3339))
-	for request := (api.Request{Query: query, Limit: api.MaxLimit, Unmuted: true}); ; {
-		page, err := im.peer.Search(ctx, request)
-		if err != nil || page.Partial {
-			return nil, cmp.Or(err, errCannotTell)
-		}
-		if posts = append(posts, page.Results...); page.Next == nil {
-			return posts, nil
-		}
-		request.Cursor = *page.Next
-	}
+	return api.AllMatches(ctx, im.peer.Search, query, math.MaxInt, errCannotTell)
 }
 
 // offer publishes a post, and once that is saved deletes its older versions.
