@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
@@ -45,9 +46,9 @@ func (c *Client) ForRound(ctx context.Context) (context.Context, context.CancelF
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(RoundTime, func() {
 		if c.Endpoint.Unanswered() > time.Since(began) { // the first answers may still be on their way
-			Sleep(ctx, AnswerLife-RoundTime)
+			async.Sleep(ctx, AnswerLife-RoundTime)
 		}
-		Sleep(ctx, roundTrips*min(c.Endpoint.TypicalRTT(), AnswerLife)-time.Since(began))
+		async.Sleep(ctx, roundTrips*min(c.Endpoint.TypicalRTT(), AnswerLife)-time.Since(began))
 		cancel(context.DeadlineExceeded)
 	})
 	return ctx, func() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -113,7 +114,7 @@ func (r *Relay) serveOutline(ctx context.Context, home shard.Shard) (reply wire.
 	}
 	key := outlineKey{home: home.Home, keeper: true}
 	if done := r.renew(key, keptFor); done != nil {
-		await(ctx, done)
+		async.Await(ctx, done)
 	}
 	kept := r.outlines.get(key)
 	encoded := kept.Encode()

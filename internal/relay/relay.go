@@ -6,10 +6,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"math/rand/v2"
-	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/notice"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -38,15 +38,14 @@ type Relay struct {
 	rations
 
 	ctx     context.Context
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
+	workers async.Group
 }
 
 // New returns a relay.
 func New(cfg Config) *Relay {
 	r := &Relay{Config: cfg, heat: newHeat(), outlines: newOutlineCache(), rations: newRations()}
 	r.topics, _ = lru.New[relayKey, *topic](maxRelayed) // fails only for a size below 1
-	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.ctx = r.workers.Open()
 	return r
 }
 
@@ -57,18 +56,7 @@ func (r *Relay) Serve() {
 }
 
 // Close ends the work that relaying began. The endpoint must be closed first.
-func (r *Relay) Close() {
-	r.cancel()
-	r.workers.Wait()
-}
-
-// await returns when done is closed or ctx ends.
-func await(ctx context.Context, done <-chan struct{}) {
-	select {
-	case <-done:
-	case <-ctx.Done():
-	}
-}
+func (r *Relay) Close() { r.workers.Close() }
 
 func btoi(b bool) int {
 	if b {

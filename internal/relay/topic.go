@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -148,6 +149,6 @@ func (t *topic) await(ctx context.Context, patience time.Duration, willDo func(*
 		if page != nil && willDo(page) || ctx.Err() != nil {
 			return page
 		}
-		await(ctx, changed)
+		async.Await(ctx, changed)
 	}
 }

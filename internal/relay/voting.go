@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -40,7 +41,7 @@ func (r *Relay) ownPage(ctx context.Context, t *topic) *relayPage {
 	}
 	if done := own.done; done != nil {
 		own.mu.Unlock()
-		await(ctx, done)
+		async.Await(ctx, done)
 		own.mu.Lock()
 	}
 	defer own.mu.Unlock()

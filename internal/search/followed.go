@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -63,10 +64,7 @@ func (r *Reader) scanAuthor(ctx context.Context, home ring.Position, newScan fun
 		defer close(routes)
 		for route := range r.Overlay.Route(ctx, home, overlay.RouteOptions{Class: transport.Search, Sparing: true}) {
 			fresh.routes = append(fresh.routes, route)
-			select {
-			case routes <- route:
-			case <-ctx.Done():
-			}
+			async.Send(ctx, routes, route)
 		}
 	})
 	s.routes, s.giveUp = routes, r.stuckAt(began)

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/text"
 )
 
@@ -79,7 +79,7 @@ func (r *Reader) watch(ctx context.Context, request api.Request, me Me, yield fu
 			v.post(ctx, w.now().Sub(w.passedAt))
 		}
 		r.streamPace().pay(ctx, bill.owed, api.DefaultLimit)
-		if bill.owed = 0; !quorum.Sleep(ctx, time.Until(next)) || !r.rest(ctx, w, v, hasChanged) {
+		if bill.owed = 0; !async.Sleep(ctx, time.Until(next)) || !r.rest(ctx, w, v, hasChanged) {
 			break
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lease"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/quorum"
@@ -56,7 +57,7 @@ func (l *lookout) run(ctx context.Context) {
 	}()
 	l.fill(ctx, peerid.ID{})
 	// Lookouts that began together would otherwise renew together.
-	for next := time.Now().Add(time.Duration(l.Rand.Int64N(int64(seatTurn)))); quorum.Sleep(ctx, time.Until(next)); {
+	for next := time.Now().Add(time.Duration(l.Rand.Int64N(int64(seatTurn)))); async.Sleep(ctx, time.Until(next)); {
 		next = time.Now().Add(seatTurn)
 		l.fill(ctx, l.renewNext(ctx))
 	}

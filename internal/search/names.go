@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
@@ -72,9 +73,7 @@ func (r *Reader) choose(keys []posting.Key) {
 
 func (r *Reader) fetchNames() {
 	for key, ok := r.unnamed.next(); ok; key, ok = r.unnamed.next() {
-		select {
-		case <-time.After(namePause):
-		case <-r.ctx.Done():
+		if !async.Sleep(r.ctx, namePause) {
 			return
 		}
 		found, sure := r.Find(r.ctx, shard.Author(key, shard.People), posting.ID(key))

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/murmur-search/murmur/internal/api"
-	"github.com/murmur-search/murmur/internal/quorum"
+	"github.com/murmur-search/murmur/internal/async"
 )
 
 const (
@@ -49,7 +49,7 @@ func (p *streamPace) pay(ctx context.Context, reads, want int) {
 		return
 	}
 	for cost := costOf(want); reads > 0; reads, cost = reads-1, readBytes {
-		if !quorum.Sleep(ctx, p.bytes.ReserveN(time.Now(), cost).Delay()) {
+		if !async.Sleep(ctx, p.bytes.ReserveN(time.Now(), cost).Delay()) {
 			return
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/shard"
 )
@@ -25,7 +26,7 @@ func (r *Reader) Profile(ctx context.Context, key posting.Key) (answer api.Answe
 		shown, all = r.show(start, []*posting.Record{found})
 	}
 	shown = slices.DeleteFunc(shown, (*posting.Record).IsRemoval)
-	await(within, noted)
+	async.Receive(within, noted)
 	answer.Results, answer.Partial = r.profilesOf(shown), !covered.whole() || !all
 	answer.Shards, answer.TookMS = []api.ShardAnswer{shardAnswer(term, covered)}, millisecondsSince(start)
 	return answer, ctx.Err()
