@@ -20,7 +20,7 @@ const (
 // tableChangedAt is tableChanged for one member. The overlay's user does not wait for distant ones.
 func (o *Overlay) tableChangedAt(e *entry) {
 	if o.tableChangedQuietly(); o.table.rank(o.self.Pos, e.pos) < distantRanks {
-		o.changed.raise()
+		o.changed.Raise()
 	}
 }
 

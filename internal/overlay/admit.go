@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/transport"
@@ -199,7 +200,7 @@ func (o *Overlay) admit(e *entry) {
 	o.table.put(e)
 	o.tableChangedAt(e)
 	if o.footing.admitted++; 32*o.footing.admitted > len(o.table.live) {
-		o.wakeRounds.raise() // until they are in the baseline, all depend on those who were there before
+		o.wakeRounds.Raise() // until they are in the baseline, all depend on those who were there before
 	}
 	if o.isNear(e.pos) {
 		o.nearChanged(e.fact(false))
@@ -247,7 +248,7 @@ func (o *Overlay) askCandidates() {
 		case o.gossip.proofs < maxProofs && hopeful[d] < nearRanks+nearRanks/4:
 			o.gossip.proofs++
 			c.asked = make(chan struct{})
-			o.tasks.spawn(func() { o.prove(c) })
+			o.tasks.TryGo(func() { o.prove(c) })
 		}
 		if c.asked != nil && !c.slow {
 			hopeful[d]++
@@ -299,9 +300,6 @@ func (o *Overlay) awaitCandidates(ctx context.Context) {
 	}
 	o.mu.Unlock()
 	for _, done := range asked {
-		select {
-		case <-done:
-		case <-ctx.Done():
-		}
+		async.Await(ctx, done)
 	}
 }

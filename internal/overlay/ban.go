@@ -200,7 +200,7 @@ func (o *Overlay) showBan(to peerid.Peer, place ring.Position) {
 		return
 	}
 	o.bans.showing[key] = struct{}{}
-	o.tasks.spawn(func() {
+	o.tasks.TryGo(func() {
 		ctx, cancel := context.WithTimeout(o.ctx, tellTime)
 		defer cancel()
 		_, _ = BanMethod.Call(ctx, o.ep, to, proof) // or else it is shown it again

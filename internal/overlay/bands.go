@@ -95,7 +95,7 @@ func (o *Overlay) digest(b band, ballot *Ballot) (DigestReply, error) {
 	rep, err := ask(o.ctx, o.router, DigestMethod, b.partner, Digest{Span: b.span, Sum: total, Ballot: ballot}, 2*o.patience())
 	if !answered(err) && len(b.spares) > 0 {
 		next := band{b.span, b.spares[0], b.spares[1:], b.near, b.side}
-		o.tasks.spawn(func() { _, _ = o.digest(next, nil) })
+		o.tasks.TryGo(func() { _, _ = o.digest(next, nil) })
 	}
 	if err != nil || len(rep.Sums) != len(ours) || rep.Status.Standing == standing.CutOff || o.Distrusted(b.partner.ID) {
 		return rep, err
@@ -106,7 +106,7 @@ func (o *Overlay) digest(b band, ballot *Ballot) (DigestReply, error) {
 			differing |= 1 << i
 		}
 	}
-	o.tasks.spawn(func() { o.pull(b, differing, rep.Sums) })
+	o.tasks.TryGo(func() { o.pull(b, differing, rep.Sums) })
 	return rep, nil
 }
 
@@ -118,7 +118,7 @@ func (o *Overlay) pull(b band, differing uint64, theirs []uint16) {
 		var found []change
 		found, f.wanted = o.table.changes(b.span, differing, theirs)
 		if doubtful := o.followNaps(b.partner, b.span, found); len(doubtful) > 0 {
-			o.tasks.spawn(func() { o.checkChanges(doubtful) })
+			o.tasks.TryGo(func() { o.checkChanges(doubtful) })
 		}
 	}
 	// The parts that agree show that the partner holds their entries.

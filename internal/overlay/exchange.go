@@ -261,7 +261,7 @@ func (o *Overlay) compare(p peerid.Peer, f fetch, req Exchange, rep ExchangeRepl
 		o.tell(p, lacking)
 	}
 	if absent := o.absentees(f.span, rep.Absent); len(absent) > 0 {
-		o.tasks.spawn(func() { o.checkChanges(absent) })
+		o.tasks.TryGo(func() { o.checkChanges(absent) })
 	}
 }
 

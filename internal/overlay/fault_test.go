@@ -26,7 +26,7 @@ func holdBack(peers []*peer) {
 func release(peers []*peer) {
 	for _, p := range peers {
 		p.catchingUp.Unlock()
-		p.changed.raise()
+		p.changed.Raise()
 	}
 }
 

@@ -15,6 +15,6 @@ func (o *Overlay) Forwarded(port uint16) {
 	defer o.mu.Unlock()
 	if o.reach.Forward(port, o.clock.Elapsed()) {
 		o.log.Info("the router forwards a port to this peer", "port", port)
-		o.wakeReach.raise()
+		o.wakeReach.Raise()
 	}
 }

@@ -100,7 +100,7 @@ func (o *Overlay) watch(request context.Context, p peerid.Peer) {
 		o.gossip.watchers[p] = o.clock.Elapsed() + watchTime
 	} else if len(o.gossip.watchers) < maxWatchers {
 		within := transport.Earn(request, pingBytes)
-		o.tasks.spawn(func() { o.enlist(p, within) })
+		o.tasks.TryGo(func() { o.enlist(p, within) })
 	}
 }
 

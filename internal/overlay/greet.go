@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
@@ -43,7 +44,7 @@ func (o *Overlay) deputyAddresses() (addrs []netip.AddrPort) {
 func (o *Overlay) greetAny(ctx context.Context, seeds []netip.AddrPort) bool {
 	greeted := make(chan bool, len(seeds))
 	for _, addr := range seeds {
-		if !o.tasks.spawn(func() { greeted <- o.greetSeed(ctx, addr) }) {
+		if !o.tasks.TryGo(func() { greeted <- o.greetSeed(ctx, addr) }) {
 			return false
 		}
 	}
@@ -134,8 +135,8 @@ func (o *Overlay) expectVisitor(p peerid.Peer, within *transport.Allowance) {
 		return
 	}
 	o.others.greeters[p] = true
-	o.tasks.spawn(func() {
-		sleep(o.ctx, o.patience())
+	o.tasks.TryGo(func() {
+		async.Sleep(o.ctx, o.patience())
 		o.mu.Lock()
 		unproven := o.others.greeters[p]
 		o.mu.Unlock()

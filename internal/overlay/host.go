@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -23,9 +24,8 @@ type host struct {
 	id      peerid.ID
 	network [16]byte
 
-	ctx    context.Context
-	cancel context.CancelFunc
-	tasks  tasks
+	ctx   context.Context
+	tasks async.Group
 
 	mu  sync.Mutex // never held while sending, verifying or waiting
 	rng *rand.Rand
@@ -33,7 +33,7 @@ type host struct {
 
 func newHost(cfg Config) *host {
 	h := &host{cfg: cfg, ep: cfg.Endpoint, clock: cfg.Clock, log: cfg.Log, rng: cfg.Rand, id: cfg.Endpoint.ID(), network: cfg.Rules.ID()}
-	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.ctx = h.tasks.Open()
 	return h
 }
 
@@ -67,3 +67,8 @@ func (h *host) patience() time.Duration {
 
 // grace is the time in which nearly every running peer answers.
 func (h *host) grace() time.Duration { return 200*time.Millisecond + 2*h.ep.TypicalRTT() }
+
+// backoff doubles first for each earlier try, up to limit.
+func backoff(first, limit time.Duration, tries int) time.Duration {
+	return min(first<<min(tries, 16), limit)
+}

@@ -11,7 +11,7 @@ import (
 // keepJoined joins the network, and then keeps the contacts.
 func (o *Overlay) keepJoined() {
 	for tries := 0; !o.join(o.ctx); tries++ {
-		if !o.wakeUpkeep.wait(o.ctx, backoff(firstRetry, lastRetry, tries)) {
+		if !o.wakeUpkeep.Wait(o.ctx, backoff(firstRetry, lastRetry, tries)) {
 			return
 		}
 	}
@@ -57,8 +57,8 @@ func (o *Overlay) join(ctx context.Context) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.joined = true
-	o.changed.raise()
-	o.wakeReach.raise()
+	o.changed.Raise()
+	o.wakeReach.Raise()
 	o.saveSoon()
 	return true
 }

@@ -88,7 +88,7 @@ func (k *knocker) haveKnock(helpers []peerid.Peer, req DialBack, rep *ReachReply
 		}
 		p := helpers[0]
 		helpers = helpers[1:]
-		running += btoi(k.tasks.spawn(func() {
+		running += btoi(k.tasks.TryGo(func() {
 			result, err := DialBackMethod.Call(ctx, k.ep, p, req)
 			outcomes <- outcome{p, result, err}
 		}))

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/peerid"
 )
 
@@ -29,7 +30,7 @@ func (o *Overlay) send(all lanes, to peerid.Peer, facts []Fact, call func([]Fact
 	l := all[to]
 	if l == nil {
 		l = &lane{}
-		if len(all) >= maxLanes || !o.tasks.spawn(func() { o.runLane(all, to, call) }) {
+		if len(all) >= maxLanes || !o.tasks.TryGo(func() { o.runLane(all, to, call) }) {
 			return
 		}
 		all[to] = l
@@ -57,7 +58,7 @@ func (o *Overlay) runLane(all lanes, to peerid.Peer, call func([]Fact)) {
 			return
 		}
 		call(l.facts)
-		if !sleep(o.ctx, backoff(firstLanePause, lastLanePause, sent)) {
+		if !async.Sleep(o.ctx, backoff(firstLanePause, lastLanePause, sent)) {
 			return
 		}
 	}

@@ -3,6 +3,7 @@ package overlay
 import (
 	"context"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
 )
@@ -26,7 +27,7 @@ func (o *Overlay) Linger(ctx context.Context, sets func() [][]peerid.Peer) {
 		if last = verdict; round == 0 {
 			o.log.Info("other peers have just stopped, so this one runs on until the rest can spare it", "at_most", standing.StopPatience)
 		}
-		if !sleep(ctx, o.patience()) {
+		if !async.Sleep(ctx, o.patience()) {
 			return
 		}
 	}
@@ -61,7 +62,7 @@ func (o *Overlay) takeFarewell(ctx context.Context, f *standing.Farewell) standi
 	}
 	for wave := f.Next(); len(wave) > 0; wave = f.Next() {
 		for _, p := range wave {
-			awaited += btoi(o.tasks.spawn(func() {
+			awaited += btoi(o.tasks.TryGo(func() {
 				rep, err := ask(ctx, o.router, DigestMethod, p, Digest{Ballot: &Ballot{Farewell: true}}, o.patience())
 				replies <- reply{p, rep, err}
 			}))

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -74,7 +75,7 @@ func (w *world) disturb(ctx context.Context, peers []*peer, busy *sync.Map, stat
 	const tick = 100 * time.Millisecond
 	rng := rand.New(rand.NewPCG(uint64(state), 0))
 	rate := share * float64(len(peers)) * float64(tick) / float64((least+most)/2)
-	for owed := share * float64(len(peers)) / 2; sleep(ctx, tick); owed += rate {
+	for owed := share * float64(len(peers)) / 2; async.Sleep(ctx, tick); owed += rate {
 		for owed >= 1 {
 			p := peers[rng.IntN(len(peers))]
 			if _, taken := busy.LoadOrStore(p, state); taken {

@@ -153,7 +153,7 @@ func (o *Overlay) takeOwn(f Fact) {
 		return
 	}
 	o.footing.state.Break()
-	o.changed.raise()
+	o.changed.Raise()
 	// After a split every member has been evicted by the other side. If all of them dropped out,
 	// nobody would be left to catch up from.
 	if o.steady() || o.wasSplit() {

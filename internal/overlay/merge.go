@@ -37,7 +37,7 @@ func (o *Overlay) merge(ctx context.Context, spare ...peerid.Peer) merged {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	located := make(chan []peerid.Peer, 1)
-	if !o.tasks.spawn(func() { located <- o.locate(ctx) }) {
+	if !o.tasks.TryGo(func() { located <- o.locate(ctx) }) {
 		return m
 	}
 
@@ -106,7 +106,7 @@ func (o *Overlay) forgotten() {
 func (o *Overlay) mergeWave(ctx context.Context, partners []peerid.Peer, m *merged) {
 	results := make(chan *outcome, len(partners))
 	for _, p := range partners {
-		o.tasks.spawn(func() {
+		o.tasks.TryGo(func() {
 			if out, err := o.syncNear(o.ctx, p); err == nil {
 				results <- &out
 			} else {
@@ -169,10 +169,7 @@ func (o *Overlay) revisit() {
 // anyoneThere is a cheap test for the end of an outage.
 func (o *Overlay) anyoneThere(ctx context.Context) bool {
 	o.mu.Lock()
-	var known []peerid.Peer
-	for m := range o.baseline().Voters() {
-		known = append(known, m.Peer)
-	}
+	known := o.voters()
 	peers := slices.Concat(pick(o.rng, known, 2), o.contacts.sample(o.rng, 1), o.others.seeds)
 	few := len(known) <= 1 // a pair goes on without its other half
 	visited := o.others.visitedLately(o.clock.Elapsed())

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/standing"
@@ -45,10 +46,8 @@ func (o *Overlay) seek() {
 		return
 	}
 	o.moves.held = false
-	var voters, movers []peerid.Peer
-	for m := range o.baseline().Voters() {
-		voters = append(voters, m.Peer)
-	}
+	voters := o.voters()
+	var movers []peerid.Peer
 	for _, f := range forwardings {
 		movers = append(movers, f.New())
 		o.contacts.list = slices.DeleteFunc(o.contacts.list, func(c *contact) bool { return c.Peer == f.Old })
@@ -62,21 +61,21 @@ func (o *Overlay) seek() {
 // askAround also shows those asked where this peer is. It ends after they have had time to check that.
 // It may leave for the address next if those who can spare it would be a majority without it.
 func (o *Overlay) askAround(peers []peerid.Peer, next netip.AddrPort) {
-	o.moves.seeking = o.tasks.spawn(func() {
+	o.moves.seeking = o.tasks.TryGo(func() {
 		var asking sync.WaitGroup
 		var sparing atomic.Int64
 		for _, p := range peers {
 			asking.Go(func() { sparing.Add(int64(btoi(o.askWhere(p)))) })
 		}
 		asking.Wait()
-		sleep(o.ctx, 2*o.patience())
+		async.Sleep(o.ctx, 2*o.patience())
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		if n := int(sparing.Load()); n == len(peers) || 2*n > len(peers)+1 {
 			o.moves.sparedFor = next
 		}
 		o.moves.seeking = false
-		o.wakeReach.raise()
+		o.wakeReach.Raise()
 	})
 }
 
@@ -116,7 +115,7 @@ func (o *Overlay) follow(p peerid.Peer, how delivery) {
 	}
 	m.checking = append(m.checking, p.ID)
 	within := how.allowance()
-	o.tasks.spawn(func() {
+	o.tasks.TryGo(func() {
 		if !o.anyAnswers(o.ctx, []peerid.Peer{listed.Peer}) && o.receives(p, within) {
 			o.log.Info("a member answers at a new address", "peer", listed.Peer, "address", p.Addr)
 			o.forward(listed.Peer, p.Addr)
@@ -132,7 +131,7 @@ func (o *Overlay) forward(listed peerid.Peer, to netip.AddrPort) {
 	defer o.mu.Unlock()
 	o.moves.doubtful = appendLast(o.moves.doubtful, listed, wholeTable)
 	o.ep.Forward(listed, to)
-	o.wakeRounds.raise()
+	o.wakeRounds.Raise()
 }
 
 // reviewDoubtful follows a census.

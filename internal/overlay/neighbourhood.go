@@ -59,5 +59,5 @@ func (o *Overlay) heardFrom(m Member, s Status) {
 
 func (o *Overlay) contactsChanged() {
 	o.unsaved.tables = true
-	o.wakeSaver.raise() // a few contacts can all be replaced before the next routine save
+	o.wakeSaver.Raise() // a few contacts can all be replaced before the next routine save
 }

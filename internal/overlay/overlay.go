@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -56,11 +57,11 @@ type Overlay struct {
 	turns   *turns
 	knocker *knocker
 
-	changed    signal // to the overlay's user
-	wakeRounds signal
-	wakeReach  signal
-	wakeSaver  signal
-	hurrySaver signal
+	changed    async.Signal // to the overlay's user
+	wakeRounds async.Signal
+	wakeReach  async.Signal
+	wakeSaver  async.Signal
+	hurrySaver async.Signal
 
 	// host.mu guards all below.
 	joined   bool
@@ -99,8 +100,8 @@ func New(cfg Config) (*Overlay, error) {
 	}
 	cfg.Advertise = netip.AddrPortFrom(cfg.Advertise.Addr().Unmap(), cfg.Advertise.Port())
 	o := &Overlay{
-		changed: newSignal(), wakeRounds: newSignal(),
-		wakeReach: newSignal(), wakeSaver: newSignal(), hurrySaver: newSignal(),
+		changed: async.NewSignal(), wakeRounds: async.NewSignal(),
+		wakeReach: async.NewSignal(), wakeSaver: async.NewSignal(), hurrySaver: async.NewSignal(),
 		gossip:   newGossip(),
 		bans:     newBans(),
 		pending:  map[peerid.ID]*candidate{},
@@ -110,18 +111,18 @@ func New(cfg Config) (*Overlay, error) {
 	o.others.greeters = map[peerid.Peer]bool{}
 	o.turns, o.knocker = newTurns(o.router), &knocker{router: o.router}
 	if err := o.start(); err != nil {
-		o.cancel()
+		o.tasks.Close()
 		return nil, err
 	}
 	o.serveAll()
-	o.tasks.spawn(o.keepJoined)
-	o.tasks.spawn(o.keepSaved)
+	o.tasks.TryGo(o.keepJoined)
+	o.tasks.TryGo(o.keepSaved)
 	if !cfg.ClientOnly {
-		o.tasks.spawn(o.keepStanding)
-		o.tasks.spawn(o.keepReachable)
+		o.tasks.TryGo(o.keepStanding)
+		o.tasks.TryGo(o.keepReachable)
 	}
 	if o.Unconfirmed() && !o.restart.seedsMet {
-		o.tasks.spawn(o.meetSeeds)
+		o.tasks.TryGo(o.meetSeeds)
 	}
 	return o, nil
 }
@@ -160,8 +161,7 @@ func (o *Overlay) start() error {
 
 // Close stops the overlay and saves its tables. It leaves the endpoint and the store open.
 func (o *Overlay) Close() error {
-	o.cancel()
-	if !o.tasks.close() {
+	if !o.tasks.Close() {
 		return nil
 	}
 	o.mu.Lock()
@@ -237,7 +237,7 @@ func (o *Overlay) size() float64 {
 
 func (o *Overlay) tableChanged() {
 	o.tableChangedQuietly()
-	o.changed.raise()
+	o.changed.Raise()
 }
 
 func (o *Overlay) tableChangedQuietly() { o.view, o.footing.behind, o.unsaved.tables = nil, true, true }

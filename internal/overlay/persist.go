@@ -7,6 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/codec"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/peerid"
@@ -175,13 +176,13 @@ func (o *Overlay) restoreTable(s *snapshot, now time.Duration) {
 
 func (o *Overlay) saveSoon() {
 	o.unsaved.own = true
-	o.wakeSaver.raise()
+	o.wakeSaver.Raise()
 }
 
 func (o *Overlay) keepSaved() {
 	// The tables are saved often at first, while they are still filling.
 	due := o.clock.Elapsed() + saveEvery
-	for saves := 1; o.wakeSaver.wait(o.ctx, due-o.clock.Elapsed()) && sleep(o.ctx, saveDelay); {
+	for saves := 1; o.wakeSaver.Wait(o.ctx, due-o.clock.Elapsed()) && async.Sleep(o.ctx, saveDelay); {
 		all := o.clock.Elapsed() >= due
 		if all {
 			due = o.clock.Elapsed() + backoff(saveEvery, tablesTime, 2*saves)
@@ -191,7 +192,7 @@ func (o *Overlay) keepSaved() {
 			o.log.Warn("cannot save the routing tables", "err", err)
 		}
 		// Others count on this peer's votes through a loss of power, so a changed baseline ends the rest.
-		o.hurrySaver.wait(o.ctx, saveEvery)
+		o.hurrySaver.Wait(o.ctx, saveEvery)
 	}
 }
 

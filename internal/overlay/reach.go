@@ -99,7 +99,7 @@ func (o *Overlay) realm() network.Realm {
 
 // keepReachable tests whenever the judge asks for it.
 func (o *Overlay) keepReachable() {
-	for pause := time.Duration(0); o.wakeReach.wait(o.ctx, pause); {
+	for pause := time.Duration(0); o.wakeReach.Wait(o.ctx, pause); {
 		o.mu.Lock()
 		joined, waiting := o.joined, !o.followVerdict()
 		pause = o.reach.Due() - o.clock.Elapsed()
@@ -143,7 +143,7 @@ func (o *Overlay) testReach(ctx context.Context) {
 	defer o.mu.Unlock()
 	o.log.Debug("tested reachability", "via", via, "findings", findings)
 	if r.Astray() {
-		o.changed.raise() // its standing may show from now on
+		o.changed.Raise() // its standing may show from now on
 	}
 	r.Conclude(o.clock.Elapsed(), findings)
 	o.followVerdict()
@@ -268,7 +268,7 @@ func (o *Overlay) followVerdict() bool {
 		}
 	}
 	if v.Stores() != was.Stores() || !o.table.loaded {
-		o.wakeRounds.raise()
+		o.wakeRounds.Raise()
 	}
 	r.verdict, o.usedAt = verdict(v), o.clock.Elapsed() // a new verdict is tested again before the peer rests
 	o.tableChanged()
@@ -290,6 +290,6 @@ func (o *Overlay) observe(by peerid.Peer, addr netip.AddrPort) {
 		o.reach.public = addr.Addr()
 	}
 	if o.reach.Observe(by.ID, addr, o.moves.witnesses <= 1, o.clock.Elapsed()) {
-		o.wakeReach.raise()
+		o.wakeReach.Raise()
 	}
 }

@@ -59,7 +59,7 @@ func (o *Overlay) advanceRestart(step func(*restart)) {
 	r := &o.restart
 	before := r.informed()
 	if step(r); o.Unconfirmed() && r.informed() && !before {
-		o.wakeRounds.raise()
+		o.wakeRounds.Raise()
 	}
 }
 

@@ -43,7 +43,7 @@ func (o *Overlay) Retire(ctx context.Context, gone []peerid.Peer) (running []pee
 	o.baseline().TakeWord(ids...)
 	o.revival.retired = append(o.revival.retired, ids...)
 	o.mu.Unlock()
-	o.wakeRounds.raise()
+	o.wakeRounds.Raise()
 	return nil, o.save(false)
 }
 
@@ -54,9 +54,7 @@ func (o *Overlay) retire(ctx context.Context, alone bool) bool {
 	due := o.storing() && state.MayRetire(alone, o.now())
 	var voters []peerid.Peer
 	if due {
-		for m := range state.Voters() {
-			voters = append(voters, m.Peer)
-		}
+		voters = o.voters()
 	}
 	o.mu.Unlock()
 	if !due {

@@ -57,9 +57,7 @@ func (o *Overlay) past() Past {
 	for _, c := range o.contacts.list {
 		known = append(known, c.Peer)
 	}
-	for m := range o.baseline().Voters() {
-		known = append(known, m.Peer)
-	}
+	known = append(known, o.voters()...)
 	past := Past{Status: o.status(), Stuck: true, Blank: !o.table.loaded || o.revival.adopted}
 	for _, p := range known {
 		if !slices.Contains(o.revival.retired, p.ID) {
@@ -108,7 +106,7 @@ func (o *Overlay) revive(ctx context.Context) {
 		o.table = newTable(o.self.Pos)
 		o.table.reach, o.table.loaded, r.adopted = [2]uint64{halfRing, halfRing}, true, true
 		o.startStanding(standing.Restore(o.self, found.baseline(o.now()), o.Place, o.now()))
-		o.wakeRounds.raise()
+		o.wakeRounds.Raise()
 	default:
 		return
 	}

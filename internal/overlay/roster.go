@@ -112,7 +112,7 @@ func (o *Overlay) firstRoster(
 	defer cancel()
 	replies, awaited := make(chan *Account, len(of)), 0
 	for _, p := range of {
-		awaited += btoi(o.tasks.spawn(func() {
+		awaited += btoi(o.tasks.TryGo(func() {
 			roster, err := ask(ctx, o.router, RosterMethod, p, request, limit)
 			if errors.Is(err, context.DeadlineExceeded) {
 				o.mu.Lock()

@@ -50,7 +50,7 @@ func (o *Overlay) keepStanding() {
 		o.gaugeIfInDoubt()
 		o.footing.dueAt = o.clock.Elapsed() + max(pause, 0)
 		o.mu.Unlock()
-		if !o.wakeRounds.wait(o.ctx, pause) {
+		if !o.wakeRounds.Wait(o.ctx, pause) {
 			return
 		}
 		o.mu.Lock()
@@ -111,7 +111,7 @@ func (r *rounds) run(ctx context.Context) time.Duration {
 		}
 	}
 	if r.brisk == 1 || r.count%revisitEvery == 0 {
-		r.tasks.spawn(r.revisit)
+		r.tasks.TryGo(r.revisit)
 	}
 	_, left := state.At(r.clock.Elapsed())
 	r.mu.Unlock()
@@ -206,7 +206,7 @@ func (o *Overlay) act(out standing.Outcome, buried, merged bool) (unsettled bool
 		o.own.stale = true
 	}
 	if out.Broken {
-		o.changed.raise()
+		o.changed.Raise()
 	}
 	o.standingChanged()
 	return out.Unsettled

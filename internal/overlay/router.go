@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/network"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
@@ -14,7 +15,7 @@ import (
 type router struct {
 	*host
 	near       neighbourhood
-	wakeUpkeep signal
+	wakeUpkeep async.Signal
 
 	// host.mu guards these.
 	contacts contacts
@@ -48,7 +49,7 @@ type neighbourhood interface {
 
 func newRouter(h *host, near neighbourhood) *router {
 	return &router{
-		host: h, near: near, wakeUpkeep: newSignal(), usedAt: h.clock.Elapsed(),
+		host: h, near: near, wakeUpkeep: async.NewSignal(), usedAt: h.clock.Elapsed(),
 		others: strangers{distrusted: map[peerid.ID]time.Duration{}},
 	}
 }

@@ -20,7 +20,7 @@ func (r *rounds) callStray() {
 		return
 	}
 	stray := strays[(uint64(r.self.Pos)+uint64(turn))%uint64(len(strays))] // neighbours begin at different ones
-	r.tasks.spawn(func() { r.meet(stray) })
+	r.tasks.TryGo(func() { r.meet(stray) })
 }
 
 func (o *Overlay) meet(p peerid.Peer) {

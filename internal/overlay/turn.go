@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/peerid"
 )
 
@@ -81,7 +82,7 @@ func (t *turns) await(ctx context.Context) {
 		wait := min(time.Duration(rep.WaitMillis)*time.Millisecond, maxTurnWait)
 		wait = wait/2 + time.Duration(t.rng.Int64N(int64(wait)+1))
 		t.mu.Unlock()
-		if wait == 0 || !sleep(ctx, wait) {
+		if wait == 0 || !async.Sleep(ctx, wait) {
 			return
 		}
 	}
@@ -91,7 +92,7 @@ func (t *turns) await(ctx context.Context) {
 func (t *turns) end() {
 	if seed := t.grantedBy; seed.Addr.IsValid() {
 		t.grantedBy = peerid.Peer{}
-		t.tasks.spawn(func() { _, _ = t.call(t.ctx, seed, Turn{Done: true}) }) // or it times out
+		t.tasks.TryGo(func() { _, _ = t.call(t.ctx, seed, Turn{Done: true}) }) // or it times out
 	}
 }
 

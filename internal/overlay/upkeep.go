@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 )
@@ -44,17 +45,17 @@ func (rt *router) keepContacts(rejoin func(), rests func() bool) {
 			rt.confirmTime(rt.ctx) // the members may all have been without standing
 		}
 		if online && rt.fillGaps(rt.ctx, routine, &filledFor) || online && checked {
-			rt.wakeUpkeep.raise()
+			rt.wakeUpkeep.Raise()
 		}
 	}
 }
 
 // awaitUpkeep waits until there is work, and returns how many routine checks are owed by then.
 func (rt *router) awaitUpkeep(due time.Duration, rests func() bool) (checks int) {
-	if !sleep(rt.ctx, upkeepPause) {
+	if !async.Sleep(rt.ctx, upkeepPause) {
 		return 0
 	}
-	for rt.wakeUpkeep.wait(rt.ctx, due-rt.clock.Elapsed()) && rt.clock.Elapsed() >= due {
+	for rt.wakeUpkeep.Wait(rt.ctx, due-rt.clock.Elapsed()) && rt.clock.Elapsed() >= due {
 		if checks++; !rests() {
 			break
 		}
@@ -122,10 +123,7 @@ func (rt *router) checkContacts(ctx context.Context, routine int) (doubts, onlin
 	}
 	if !online {
 		rt.others.unheardAt = began
-		select {
-		case <-rt.wakeUpkeep: // raised by our own pings
-		default:
-		}
+		async.Ready(rt.wakeUpkeep) // takes what our own pings have raised
 	}
 	return doubts, online && !lonely
 }
@@ -212,7 +210,7 @@ func (rt *router) anyAnswers(ctx context.Context, peers []peerid.Peer) bool {
 	defer cancel()
 	results := make(chan bool, len(peers))
 	for _, p := range peers {
-		if !rt.tasks.spawn(func() {
+		if !rt.tasks.TryGo(func() {
 			_, err := rt.ping(ctx, p, rt.patience())
 			results <- answered(err)
 		}) {

@@ -3,6 +3,7 @@ package overlay
 import (
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/standing"
@@ -29,7 +30,7 @@ type uplink struct {
 // gaugeIfInDoubt has a link measured that loses or delays many requests.
 func (o *Overlay) gaugeIfInDoubt() {
 	if !o.uplink.gauging && o.storing() && o.ep.DoubtsLink() {
-		o.uplink.gauging = o.tasks.spawn(o.keepGauging)
+		o.uplink.gauging = o.tasks.TryGo(o.keepGauging)
 	}
 }
 
@@ -46,11 +47,11 @@ func (o *Overlay) keepGauging() {
 		o.mu.Unlock()
 		switch {
 		case !stores:
-			sleep(o.ctx, regaugeAsClient)
+			async.Sleep(o.ctx, regaugeAsClient)
 		case reading.Settled && reading.OfUsual < leaveBelow:
 			o.leaveOnceSpared()
 		default:
-			sleep(o.ctx, regaugeAsMember)
+			async.Sleep(o.ctx, regaugeAsMember)
 		}
 	}
 	o.mu.Lock()
@@ -65,7 +66,7 @@ func (o *Overlay) gauge() upload.Reading {
 		partners := o.contacts.sample(o.rng, gaugePartners)
 		o.mu.Unlock()
 		reading := o.ep.GaugeLink(o.ctx, partners)
-		if reading.Settled || !reading.Lowered || !sleep(o.ctx, backoff(upkeepPause, upkeepTime, round)) {
+		if reading.Settled || !reading.Lowered || !async.Sleep(o.ctx, backoff(upkeepPause, upkeepTime, round)) {
 			return reading
 		}
 	}
@@ -82,7 +83,7 @@ func (o *Overlay) leaveOnceSpared() {
 			o.setTooThin(spared)
 			o.mu.Unlock()
 		}
-		if !sleep(o.ctx, upkeepTime) {
+		if !async.Sleep(o.ctx, upkeepTime) {
 			return
 		}
 	}

@@ -289,10 +289,10 @@ func serve[Req, Rep any](o *Overlay, m transport.Method[Req, Rep], f func(peerid
 // servePrompting is serve for a handler that must earn the calls that it makes.
 func servePrompting[Req, Rep any](o *Overlay, m transport.Method[Req, Rep], f func(context.Context, peerid.Peer, Req) (Rep, error)) {
 	m.Handle(o.ep, func(ctx context.Context, from peerid.Peer, req Req) (none Rep, _ error) {
-		if !o.tasks.enter() {
+		if !o.tasks.Enter() {
 			return none, transport.ErrSilent
 		}
-		defer o.tasks.leave()
+		defer o.tasks.Leave()
 		return f(ctx, from, req)
 	})
 }

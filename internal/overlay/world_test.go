@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/clock"
 	"github.com/murmur-search/murmur/internal/lab/simdisk"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
@@ -238,7 +239,7 @@ func (p *peer) announce(ctx context.Context) {
 }
 
 func (p *peer) beat(ctx context.Context, phase time.Duration, running *sync.WaitGroup) {
-	for wait := phase; sleep(ctx, wait); wait = 3500 * time.Millisecond {
+	for wait := phase; async.Sleep(ctx, wait); wait = 3500 * time.Millisecond {
 		self, _ := p.Self()
 		if view := p.View(); p.IsMember() {
 			for _, m := range append(view.Successors(self.Pos+1, 6), view.Predecessors(self.Pos, 6)...) {
