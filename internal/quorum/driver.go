@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/wire"
@@ -72,6 +71,3 @@ func (d *Driver[T]) Close() {
 	d.alarm.Stop()
 	d.calls.Wait()
 }
-
-// Sleep is async.Sleep.
-func Sleep(ctx context.Context, d time.Duration) bool { return async.Sleep(ctx, d) }

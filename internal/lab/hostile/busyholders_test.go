@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -44,7 +44,7 @@ func (w *world) plantPage(holders []*device, word string) {
 func askForPages(ctx context.Context, holder *device, readers []*device, words []string) int {
 	var calls sync.WaitGroup
 	var pages atomic.Int64
-	for i := 0; quorum.Sleep(ctx, 20*time.Millisecond); i++ {
+	for i := 0; async.Sleep(ctx, 20*time.Millisecond); i++ {
 		s := shard.Word(words[i/2%len(words)]).Shard
 		read := wire.Read{Shard: s, High: shard.Top(), Limit: api.DefaultLimit, Relaying: i%2 == 0}
 		request := wire.Request[wire.Read]{Body: read}
@@ -83,7 +83,7 @@ func TestHoldersThatAreSwampedWithReadsSaveALanesPosts(t *testing.T) {
 		time.AfterFunc(lasts/2, func() { holders[1].host.SetState(simnet.Awake) })
 
 		posts := 0
-		for ; quorum.Sleep(ctx, time.Second/time.Duration(*postsASecond)); posts++ {
+		for ; async.Sleep(ctx, time.Second/time.Duration(*postsASecond)); posts++ {
 			writer, text := clients[posts%writers], fmt.Sprint(written[posts%len(written)], slices.Repeat([]string{"-"}, 50))
 			go func() { states <- must(writer.Publish(w.ctx, api.Draft{Text: text})).State }()
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/posting"
@@ -33,7 +34,7 @@ func nameFalsely(armed *atomic.Bool, few int32, route []*device) []trick {
 			return c.honest()
 		}
 		if _, lies := liars.Load(c.self.ID); !lies && places.Add(1) > few {
-			quorum.Sleep(c.ctx, 2*honestDelay)
+			async.Sleep(c.ctx, 2*honestDelay)
 			return c.honest()
 		}
 		liars.Store(c.self.ID, true)

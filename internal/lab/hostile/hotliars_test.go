@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/transport"
 	"github.com/murmur-search/murmur/internal/wire"
 )
@@ -45,7 +45,7 @@ func TestTwoContactsCannotHideAHotQuerysPostsBehindTheirRelays(t *testing.T) {
 				relays := []peerid.Peer{accomplices[2*left].peer(), accomplices[2*left+1].peer()}
 				reply.Peers, reply.Note = nil, wire.EncodeNote(wire.Advice{Relays: relays})
 			} else {
-				quorum.Sleep(c.ctx, honestDelay)
+				async.Sleep(c.ctx, honestDelay)
 			}
 			return reply, err
 		})})

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/metakey"
 	"github.com/murmur-search/murmur/internal/posting"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/ring"
 	"github.com/murmur-search/murmur/internal/shard"
 	"github.com/murmur-search/murmur/internal/store"
@@ -166,7 +166,7 @@ func (w *world) askForLoans(by *device, posts []*posting.Record) {
 	const atOnce = 10
 	for _, gate := range slices.Repeat(w.replicas(shard.Author(w.writer.author(), shard.Claims)), atOnce) {
 		w.misbehaving.Go(func() {
-			for i := 0; quorum.Sleep(w.ctx, 20*time.Millisecond); i++ {
+			for i := 0; async.Sleep(w.ctx, 20*time.Millisecond); i++ {
 				lapsed := wire.PeriodAt(time.Now(), w.rules.Period) - 1
 				lend := wire.Lend{Record: posts[i%len(posts)].Raw, Lacking: lateHome(), Period: lapsed}
 				_, _ = wire.LendMethod.Call(w.ctx, by.Client().Endpoint, gate.peer(), wire.Request[wire.Lend]{Body: lend})

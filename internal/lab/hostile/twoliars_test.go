@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	"github.com/murmur-search/murmur/internal/overlay"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -27,7 +27,7 @@ func (w *world) deceivedByTwoQuickContacts(place int) bool {
 			return c.honest()
 		}
 		if lookups.Add(1) > 2 {
-			quorum.Sleep(c.ctx, 400*time.Millisecond)
+			async.Sleep(c.ctx, 400*time.Millisecond)
 			return c.honest()
 		}
 		reply, err := lie.serve(c.ctx, c.agent, c.from, c.request, func() (any, error) { return c.honest() })

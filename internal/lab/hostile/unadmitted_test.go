@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/knownbug"
 	"github.com/murmur-search/murmur/internal/overlay"
 	"github.com/murmur-search/murmur/internal/peerid"
-	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/wire"
 )
 
@@ -49,11 +49,11 @@ func besideAFalseRelay(t *testing.T, contacts int32, search func(w *world, saved
 			if c.request.Pos == wordShard().Position() && c.agent != accomplice.agent && lies.Add(-1) >= 0 {
 				reply.Peers, reply.Note = nil, wire.EncodeNote(wire.Advice{Relays: []peerid.Peer{accomplice.peer()}})
 			} else {
-				quorum.Sleep(c.ctx, honestDelay)
+				async.Sleep(c.ctx, honestDelay)
 			}
 			return reply, err
 		}), on(wire.ReadMethod, func(c readCall) (wire.Reply[wire.Page], error) {
-			quorum.Sleep(c.ctx, 5*honestDelay)
+			async.Sleep(c.ctx, 5*honestDelay)
 			return c.honest()
 		})})
 		w.corrupt([]*device{accomplice}, []trick{on(wire.RelayMethod, func(c readCall) (wire.Reply[wire.Page], error) {

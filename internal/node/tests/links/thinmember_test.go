@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/murmur-search/murmur/internal/api"
+	"github.com/murmur-search/murmur/internal/async"
 	"github.com/murmur-search/murmur/internal/lab/simnet"
 	. "github.com/murmur-search/murmur/internal/lab/world"
 	"github.com/murmur-search/murmur/internal/node"
-	"github.com/murmur-search/murmur/internal/quorum"
 )
 
 func withDefaultUpload(cfg *node.Config) { cfg.UploadBitsPerSecond = defaultUpload }
@@ -31,7 +31,7 @@ func keepSearching(w *World, reader *Peer) (stop func()) {
 	var searching sync.WaitGroup
 	ctx, cancel := context.WithCancel(w.Ctx)
 	searching.Go(func() {
-		for quorum.Sleep(ctx, 50*time.Millisecond) {
+		for async.Sleep(ctx, 50*time.Millisecond) {
 			searching.Go(func() { isWhole(w, reader, "harbour") })
 		}
 	})
