@@ -78,6 +78,7 @@ Also: [false-accusers](false-accusers.md), [local-refutations](local-refutations
 - [summaries](summaries.md): how replicas compare sets.
 
 Also: [links-that-change](links-that-change.md), [addresses-that-change](addresses-that-change.md), [homes-and-idle-phones](homes-and-idle-phones.md), [closed-networks](closed-networks.md), [wire-fields](wire-fields.md).
+[what-could-go](what-could-go.md) is a search for code and mechanisms to delete.
 Measurements of earlier code: [process](process.md), [cheaper-calls](cheaper-calls.md), [flat-profile](flat-profile.md).
 
 ## Apps and imports
