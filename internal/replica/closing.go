@@ -139,7 +139,7 @@ func (k *handoverKeeper) tailOf(lane shard.Shard, wanted wire.Refs) (tail wire.T
 		if c.closedAt.IsZero() { // as after a restart
 			c.closedAt = time.Now()
 		}
-		tail.Settled = time.Since(c.closedAt) >= closureSettles
+		tail.SettlesInMS = uint16(max(closureSettles-time.Since(c.closedAt), 0).Milliseconds())
 	})
 	err := k.r.Store.View(func(tx store.Reader) error {
 		for _, h := range handovers(tx, lane.Position(), tail.From, lane.Range.Last()) {

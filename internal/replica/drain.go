@@ -155,6 +155,8 @@ func (k *handoverKeeper) move(parent, child shard.Shard, records []*posting.Reco
 		for ; n < len(records) && size < moveBytes; n++ {
 			size += len(records[n].Raw)
 		}
+		k.uploading <- struct{}{}
+		<-k.uploading
 		var sent atomic.Int64
 		start := time.Now()
 		if !k.r.Endpoint.AwaitPosting(k.r.ctx, size) || !k.moveBatch(parent, child, records[:n], &sent) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,9 +35,9 @@ const (
 )
 
 var (
-	errStillHot    = errors.New("the term is still hot")
-	errLaneUnheard = errors.New("no quorum of a lane has answered")
-	errWithheld    = errors.New("a lane's replica does not send what it lists")
+	errStillHot     = errors.New("the term is still hot")
+	errLanesUnheard = errors.New("most lanes have not answered")
+	errWithheld     = errors.New("a lane's replica does not send what it lists")
 )
 
 // fold takes one step towards a home's having its lanes' newest records.
@@ -56,6 +55,9 @@ func (k *handoverKeeper) fold(home shard.Shard) (again time.Duration) {
 			h.coolSince = time.Now()
 		}
 		again = max(foldEvery, time.Since(h.coolSince)/8) // a lane may be lost for good
+		if h.awaitsSettling(began) {
+			again = foldEvery / 4
+		}
 	})
 	if done {
 		return 0
@@ -93,7 +95,7 @@ func (k *handoverKeeper) count(home shard.Shard) error {
 		for _, lanes := range held[:n] {
 			if from := census.From(lanes); from <= lanes.Range.Last() {
 				closed := min(from, cmp.Or(h.of[lanes], &fold{closed: from}).closed)
-				h.of[lanes] = &fold{asked: from, closed: closed, uncopied: home.Children(lanes), begun: now}
+				h.of[lanes] = newFold(lanes, from, closed, now)
 			}
 		}
 		if h.floor = max(h.floor, census.Cut()); n < len(held) {
@@ -103,23 +105,31 @@ func (k *handoverKeeper) count(home shard.Shard) error {
 	return nil
 }
 
+// countLanes does without a minority of them: among dozens, some set is always re-forming. A census only chooses
+// where lanes close, so what it misses is copied all the same.
 func (k *handoverKeeper) countLanes(census *handover.Census, lanes []shard.Shard) error {
 	var mu sync.Mutex
-	return k.eachLane(lanes, func(lane shard.Shard) error {
+	heard := 0
+	err := k.eachLane(lanes, func(lane shard.Shard) error {
 		var answers [][]wire.Turn
 		for _, a := range k.askLane(lane, quorum.Call(k.r.Client, wire.FoldMethod, wire.Fold{Shard: lane})) {
 			answers = append(answers, a.Body.Turns)
 		}
 		if len(answers) < ring.Quorum {
-			return errLaneUnheard
+			return nil
 		}
 		mu.Lock()
 		defer mu.Unlock()
+		heard++
 		if census.Add(lane.Lanes(), answers); !census.IsCool(k.r.Clock.Now()) {
 			return errStillHot
 		}
 		return nil
 	})
+	if err == nil && 2*heard <= len(lanes) {
+		return errLanesUnheard
+	}
+	return err
 }
 
 // askLane returns the answers of all replicas that are not late, since liars are the quickest.
@@ -134,7 +144,8 @@ func (k *handoverKeeper) askLane(lane shard.Shard, ask quorum.Ask[wire.Tail]) []
 	return round.Answers()
 }
 
-// eachLane calls f for lanes as fast as the upload allows, until it fails.
+// eachLane calls f for lanes until it fails. A round begins only once there is upload for it, or it would spend its
+// time in our own queue. They take the drains' share, since no reader waits for those.
 func (k *handoverKeeper) eachLane(lanes []shard.Shard, f func(shard.Shard) error) error {
 	calls, ctx := errgroup.WithContext(k.r.ctx)
 	calls.SetLimit(foldsAtOnce)
@@ -142,47 +153,58 @@ func (k *handoverKeeper) eachLane(lanes []shard.Shard, f func(shard.Shard) error
 	if budget := k.r.Endpoint.Budget(); budget > 0 {
 		pause = time.Duration(8 * foldCallBytes / drainShare / float64(budget) * float64(time.Second))
 	}
+	k.uploading <- struct{}{}
 	for _, lane := range lanes {
-		if !async.Sleep(ctx, pause) {
+		due := time.Now().Add(pause)
+		if !k.r.Endpoint.AwaitPosting(ctx, foldCallBytes) || !async.Sleep(ctx, time.Until(due)) {
 			break
 		}
 		calls.Go(func() error { return f(lane) })
 	}
+	<-k.uploading
 	return cmp.Or(calls.Wait(), k.r.ctx.Err())
 }
 
-// copyTails goes once through the lanes that are left, and reports whether none is now.
+// copyTails goes once through the lanes that are worth asking, and reports whether none is left.
 func (k *handoverKeeper) copyTails(home shard.Shard) (done bool) {
-	var lanes []shard.Shard
-	k.folds.with(home.Home, func(h *homeFolds) {
-		for _, one := range h.of {
-			lanes = append(lanes, one.uncopied...)
-		}
-	})
+	due, _ := k.folds.lanesLeft(home)
 	// All holders keep to one order, so that a lane hears from three of them soon after the first.
-	slices.SortFunc(lanes, func(a, b shard.Shard) int { return cmp.Compare(a.Position(), b.Position()) })
-	var left atomic.Int64
-	left.Store(int64(len(lanes)))
-	_ = k.eachLane(lanes, func(lane shard.Shard) error { // which fails only as the peer stops
+	slices.SortFunc(due, func(a, b shard.Shard) int { return cmp.Compare(a.Position(), b.Position()) })
+	_ = k.eachLane(due, func(lane shard.Shard) error { // which fails only as the peer stops
 		var asked uint64
 		k.folds.each(home, []shard.Handover{lane.Lanes()}, func(_ shard.Handover, one *fold) { asked = one.asked })
-		if from, settled := k.copyTail(lane, asked); settled {
-			left.Add(-1)
-			k.folds.each(home, []shard.Handover{lane.Lanes()}, func(_ shard.Handover, one *fold) {
-				one.uncopied = slices.DeleteFunc(one.uncopied, func(other shard.Shard) bool { return other == lane })
-				one.copied = max(one.copied, from)
-			})
-		}
+		from, settlesIn := settlement(k.copyTail(lane, asked))
+		k.folds.each(home, []shard.Handover{lane.Lanes()}, func(_ shard.Handover, one *fold) {
+			one.note(lane.Lane, from, settlesIn)
+		})
 		return nil
 	})
-	return left.Load() == 0
+	_, left := k.folds.lanesLeft(home)
+	return left == 0
 }
 
-// copyTail has a lane closed. It returns the order from which a quorum there has nothing that the home lacks, for good.
-func (k *handoverKeeper) copyTail(lane shard.Shard, asked uint64) (from uint64, settled bool) {
+// settlement returns the order from which a quorum of a lane has listed all that it will ever save.
+// If that is 0, it returns how soon a quorum that is closed will have.
+func settlement(answers []quorum.Answer[wire.Tail]) (from uint64, settlesIn time.Duration) {
+	closed := slices.DeleteFunc(answers, func(a quorum.Answer[wire.Tail]) bool { return a.Body.From == 0 })
+	if len(closed) < ring.Quorum {
+		return 0, 0
+	}
+	slices.SortFunc(closed, func(a, b quorum.Answer[wire.Tail]) int {
+		return cmp.Or(cmp.Compare(a.Body.SettlesInMS, b.Body.SettlesInMS), cmp.Compare(a.Body.From, b.Body.From))
+	})
+	last := closed[ring.Quorum-1].Body
+	if last.SettlesInMS > 0 {
+		return 0, min(time.Duration(last.SettlesInMS)*time.Millisecond, closureSettles)
+	}
+	return last.From, 0
+}
+
+// copyTail has a lane closed. It returns the answers of the replicas that list nothing which the home lacks by then.
+func (k *handoverKeeper) copyTail(lane shard.Shard, asked uint64) []quorum.Answer[wire.Tail] {
 	// Replicas send records one at a time, so that each comes once.
 	sending := make(chan struct{}, 1)
-	answers := k.askLane(lane, func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Tail], error) {
+	return k.askLane(lane, func(ctx context.Context, to quorum.Target) (wire.Reply[wire.Tail], error) {
 		answer, err := quorum.Call(k.r.Client, wire.FoldMethod, wire.Fold{Shard: lane, From: asked})(ctx, to)
 		if err == nil && answer.Body.From != 0 {
 			k.dropping <- struct{}{}
@@ -199,16 +221,6 @@ func (k *handoverKeeper) copyTail(lane shard.Shard, asked uint64) (from uint64, 
 		}
 		return answer, k.copyFrom(ctx, to, wire.Fold{Shard: lane, From: asked}, answer.Body.Refs)
 	})
-	var froms []uint64
-	for _, a := range answers {
-		if a.Body.Settled && a.Body.From != 0 {
-			froms = append(froms, a.Body.From)
-		}
-	}
-	if slices.Sort(froms); len(froms) < ring.Quorum {
-		return 0, false
-	}
-	return froms[ring.Quorum-1], true
 }
 
 // copyFrom stores at the home those of a replica's records that it lacks.

@@ -28,6 +28,8 @@ type handoverKeeper struct {
 	// dropping is held while moved records are dropped, and while a fold comes to count on some.
 	// It is a channel, since a wait for a mutex across a sync would stop virtual time.
 	dropping chan struct{}
+	// uploading is held while a fold begins its rounds, and a drain passes it before each batch.
+	uploading chan struct{}
 	// drained says where the next slice of each long drain begins. Only the draining goroutine uses it.
 	drained map[shard.Shard]posting.ID
 	// links holds the pairs of parent and child that have been confirmed.
@@ -46,7 +48,7 @@ func newHandoverKeeper(r *Replica) *handoverKeeper {
 		r: r, limits: limits, closings: newClosings(),
 		heat:    newMemo[ring.Position](maxWarmHomes, func() *handover.Heat { return &handover.Heat{Limits: limits} }),
 		flaring: newAgenda(), tending: newAgenda(), draining: newAgenda(), folding: newAgenda(), links: links,
-		folds: newFolds(), dropping: make(chan struct{}, 1),
+		folds: newFolds(), dropping: make(chan struct{}, 1), uploading: make(chan struct{}, 1),
 		inquiring: async.NewSignal(), offers: handover.NewBook(), drained: map[shard.Shard]posting.ID{},
 	}
 }

@@ -119,7 +119,7 @@ func (f *frontier) add(s source) {
 // trim lowers a source to the newest ID that only it can have, and reports whether any is left.
 func (f *frontier) trim(s *source) bool {
 	for _, folded := range f.folded {
-		if s.shard.IsLane() && s.shard.Lanes() == folded.Lanes {
+		if s.shard.IsLane() && s.shard.Lanes() == folded.Lanes && !slices.Contains(folded.Except, s.shard.Lane) {
 			s.high = lower(s.high, posting.LastAt(folded.From-1))
 		}
 	}

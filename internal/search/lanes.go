@@ -1,15 +1,12 @@
 package search
 
 import (
-	"cmp"
 	"math"
-	"slices"
 
 	"github.com/murmur-search/murmur/internal/hot"
 	"github.com/murmur-search/murmur/internal/posting"
 	"github.com/murmur-search/murmur/internal/quorum"
 	"github.com/murmur-search/murmur/internal/shard"
-	"github.com/murmur-search/murmur/internal/wire"
 )
 
 // Lanes take turns, so a page lies in a few of them if the term was hot, and in all of them if it was not. A reader
@@ -73,33 +70,4 @@ func (p *progress) lowFor(src *source, results []*posting.Record) posting.ID {
 		return p.low
 	}
 	return higher(p.low, lower(results[p.want+spare-1].ID, src.high))
-}
-
-// foldedOf returns the lanes of which a convincing group of pages has the newest records.
-func (g *gather) foldedOf(pages []rankedPage, handovers []shard.Handover) (folded []wire.Folded) {
-	for _, lanes := range handovers {
-		from := func(p rankedPage) uint64 { return g.foldedFrom(p, lanes) }
-		showing := without(pages, func(p rankedPage) bool { return from(p) == 0 })
-		slices.SortFunc(showing, func(a, b rankedPage) int { return cmp.Compare(from(a), from(b)) })
-		for n := range showing {
-			if g.convincing(showing[:n+1], len(pages)) {
-				folded = append(folded, wire.Folded{Lanes: lanes, From: from(showing[n])})
-				break
-			}
-		}
-	}
-	return folded
-}
-
-// foldedFrom returns the order from which a page stands for some lanes, or 0. It does so only down to its own floor,
-// since other pages may come from holders that have yet to copy the records.
-func (g *gather) foldedFrom(p rankedPage, lanes shard.Handover) uint64 {
-	i := slices.IndexFunc(p.Body.Folded, func(f wire.Folded) bool { return f.Lanes == lanes })
-	switch {
-	case i < 0:
-		return 0
-	case p.floor == g.read.Low:
-		return p.Body.Folded[i].From
-	}
-	return max(p.Body.Folded[i].From, p.floor.Order()+1)
 }

@@ -29,8 +29,8 @@ type Tail struct {
 	From    uint64  `cbor:"2,keyasint,omitzero"`
 	Refs    Refs    `cbor:"3,keyasint,omitzero"`
 	Records Records `cbor:"4,keyasint,omitzero"`
-	// Settled says that it has been closed for so long that no more can be saved.
-	Settled bool `cbor:"5,keyasint,omitzero"`
+	// SettlesInMS is 0 once it has been closed for so long that no more can be saved.
+	SettlesInMS uint16 `cbor:"5,keyasint,omitzero"`
 }
 
 // Turn counts the records of the turn that begins at an order.
@@ -40,9 +40,14 @@ type Turn struct {
 	Records uint32
 }
 
+// MaxUnfolded is the most lanes that a Folded excepts.
+const MaxUnfolded = 8
+
 // Folded says that a home has every record that some lanes have or will save, from an order on.
 type Folded struct {
 	_     struct{} `cbor:",toarray"`
 	Lanes shard.Handover
 	From  uint64
+	// Except are the numbers of the lanes for which that does not hold yet.
+	Except []uint8
 }

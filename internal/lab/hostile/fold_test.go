@@ -56,7 +56,7 @@ func (w *world) countLaneReads(reads *atomic.Int64) {
 // claimEmptyTails says of every lane that it is closed and empty.
 func claimEmptyTails() []trick {
 	return []trick{on(wire.FoldMethod, func(c foldCall) (wire.Reply[wire.Tail], error) {
-		empty := wire.Tail{From: c.request.Body.Shard.Range.Start, Settled: true}
+		empty := wire.Tail{From: c.request.Body.Shard.Range.Start}
 		return wire.Reply[wire.Tail]{Serving: true, Body: empty}, nil
 	})}
 }
