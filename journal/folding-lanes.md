@@ -61,4 +61,29 @@ Holding a lane's closure in memory was not worth a cache: its look at the store 
 
 **Cost.** Each holder of a hot term asks one lane every 4 s. A fold takes about four calls to each lane from each of seven holders.
 
-**Left.** The first 25 to 45 s of a silence are as before. A query that matches fewer than 20 of the newest 512 posts reads the lanes below them.
+**Left.** The first 25 to 45 s of a silence are as before. With 256 lanes and a crowd it is longer. A query that matches fewer than 20 of the newest 512 posts reads the lanes below them.
+
+## Not folded among 400,000 peers
+
+In the first judged run of that size, 59 searches for "the" in the audit were flagged and lacked posts, 56 s after its last one. Receipts showed 64 lanes and 16 rivals.
+The readers' first calls went to lanes 63 to 60 of both, which is the end of the range, so neither was folded. The seven holders were honest and awake. **The run does not show why,** and no small run took as long.
+
+These runs have 500 peers in virtual time. Their build gives 100 posts a second as many lanes, and prints each holder's progress. Each is one run.
+
+| Seconds from the last post until four holders have folded | Before | After |
+|---|--:|--:|
+| 80 lanes, as the storm's sleepers wake | 31 | |
+| 336 lanes, likewise | 45 | |
+| 80 lanes, with 40 searches a second, among stalls and naps | about 41 | about 35 |
+| 80 lanes, of which five answer no fold (`TestAFewLanesThatCannotBeClosedHoldUpNoFold`) | never: 59 of 60 answers fail | under 45 |
+
+While the term is searched for, each holder spends half of its upload on lanes that its vote cannot finish, and a pass over 80 takes 6 s and not 3. So two failed passes used up the margin, and failing was easy:
+
+- One lane without a quorum voided the census. About one write in a hundred to a shard takes over 2 s in that storm, and its flooders aim at the shards that were last read. A census only picks the cut, so it now needs just most lanes.
+- One lane that had not settled withheld the whole fold. A page now excepts up to eight, which is half of what a vote may read. A reader weighs each exception as it does the fold, so liars can add few.
+- A round's 2.5 s began while its calls queued behind a drain's. It now waits for upload first, and the drain waits for the fold.
+- Every lane was asked every 4 s while it settled. It now says when it will have.
+
+**What failed.** Paced by the scheduler alone, two passes over 336 lanes took 11 s and not 28. But among 20 members it flagged a search again, so the 30% stay.
+
+**Set aside on paper.** Five closed replicas need no 11 s, but one lane in seven has fewer. A census could bisect its way to the newest turns, which saves one pass of three.
