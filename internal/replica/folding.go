@@ -47,6 +47,8 @@ func (k *handoverKeeper) fold(home shard.Shard) (again time.Duration) {
 	} else if !st.held() {
 		return foldEvery
 	}
+	k.uploading <- struct{}{}
+	defer func() { <-k.uploading }()
 	began := time.Now()
 	err := k.count(home)
 	done := k.copyTails(home) && err == nil
@@ -153,7 +155,6 @@ func (k *handoverKeeper) eachLane(lanes []shard.Shard, f func(shard.Shard) error
 	if budget := k.r.Endpoint.Budget(); budget > 0 {
 		pause = time.Duration(8 * foldCallBytes / drainShare / float64(budget) * float64(time.Second))
 	}
-	k.uploading <- struct{}{}
 	for _, lane := range lanes {
 		due := time.Now().Add(pause)
 		if !k.r.Endpoint.AwaitPosting(ctx, foldCallBytes) || !async.Sleep(ctx, time.Until(due)) {
@@ -161,7 +162,6 @@ func (k *handoverKeeper) eachLane(lanes []shard.Shard, f func(shard.Shard) error
 		}
 		calls.Go(func() error { return f(lane) })
 	}
-	<-k.uploading
 	return cmp.Or(calls.Wait(), k.r.ctx.Err())
 }
 

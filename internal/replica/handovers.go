@@ -28,7 +28,7 @@ type handoverKeeper struct {
 	// dropping is held while moved records are dropped, and while a fold comes to count on some.
 	// It is a channel, since a wait for a mutex across a sync would stop virtual time.
 	dropping chan struct{}
-	// uploading is held while a fold begins its rounds, and a drain passes it before each batch.
+	// uploading is held during each step of a fold, and a drain passes it before each batch.
 	uploading chan struct{}
 	// drained says where the next slice of each long drain begins. Only the draining goroutine uses it.
 	drained map[shard.Shard]posting.ID

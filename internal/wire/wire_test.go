@@ -135,7 +135,7 @@ func exchanges() []exchange {
 			wire.Fold{Shard: home.Child(lanes, post.ID.Order()), From: post.ID.Order(), Wanted: wire.Refs{ref}},
 			wire.Tail{
 				Turns: []wire.Turn{{Start: 1 << 15, Records: 1}},
-				From:  post.ID.Order(), Refs: wire.Refs{ref}, Records: wire.Records{post.Raw}, Settled: true,
+				From:  post.ID.Order(), Refs: wire.Refs{ref}, Records: wire.Records{post.Raw}, SettlesInMS: 900,
 			}),
 		exchangeOf("poll", wire.PollMethod,
 			wire.Poll{Cursor: cursor, Seen: 11, Disk: lineage, Recall: true},

@@ -108,16 +108,43 @@ func TestTwoReplicasOfOneLaneCannotSpoilAFold(t *testing.T) {
 				w.corrupt(w.replicas(w.laneApart(lanes))[:2], []trick{on(wire.FoldMethod, invent)})
 				w.start()
 				time.Sleep(2 * foldedIn)
-				var failed atomic.Int64
-				paced(searches, time.Millisecond, func(i int) {
-					if found, partial := w.pages(crowd[i], word, 1); partial || !slices.Equal(found, saved[:api.DefaultLimit]) {
-						failed.Add(1)
-					}
-				})
-				if failed.Load() > 0 {
-					w.Errorf("%d of %d answers are flagged or short", failed.Load(), searches)
-				}
+				w.expectFirstPages(crowd, time.Millisecond, saved)
 			})
 		})
+	}
+}
+
+// One lane in sixteen answers no fold, and the newest posts are in such a one. Later a crowd comes at once.
+func TestAFewLanesThatCannotBeClosedHoldUpNoFold(t *testing.T) {
+	simulate(t, 2*relayNetwork, func(w *world) {
+		w.rules.SmallShards = false
+		crowd := w.addCrowd(60)
+		sleepInto(32 * time.Second)
+		saved := w.plantLanes(time.Now(), []spell{{6, 1000, 3 * time.Millisecond}})
+		w.plantLanes(time.Now().Add(-30*time.Second), []spell{{4, 100, 6 * time.Millisecond}})
+		newest := wordShard().Child(shard.Handover{LaneBits: 4}, posting.OrderAt(time.Now()))
+		for _, d := range w.members {
+			d.hostile, d.tricks = true, []trick{on(wire.FoldMethod, func(c foldCall) (wire.Reply[wire.Tail], error) {
+				if c.request.Body.Shard.Lane%16 == newest.Lane {
+					return wire.Reply[wire.Tail]{}, nil
+				}
+				return c.honest()
+			})}
+		}
+		w.start()
+		time.Sleep(foldedIn - due)
+		w.expectFirstPages(crowd, 5*time.Millisecond, saved)
+	})
+}
+
+func (w *world) expectFirstPages(crowd []*device, pause time.Duration, saved []string) {
+	var failed atomic.Int64
+	paced(len(crowd), pause, func(i int) {
+		if found, partial := w.pages(crowd[i], word, 1); partial || !slices.Equal(found, saved[:api.DefaultLimit]) {
+			failed.Add(1)
+		}
+	})
+	if failed.Load() > 0 {
+		w.Errorf("%d of %d answers are flagged or short", failed.Load(), len(crowd))
 	}
 }
