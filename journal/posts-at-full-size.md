@@ -65,6 +65,10 @@ These runs made a twentieth of the searches. The times are the writer's own, ove
 
 The gain rests on the lab's liars serving a summons. One that ignores it is banned instead, and one that signs an excuse gains the time that it had before.
 
+**It cost long posts on thin links.** Ten of them at 512 kbit/s went from 14.4 s and 620 kB to 17.7 s and 810 kB, and missed their test's 20 s on 18 of 120 seeds. Replicas that copy from a seed are late by design, and each appeal carried the whole record.
+A round with a seed now enlists nobody, which gives the former figures and no miss on 120 seeds. Enlisting only with spare upload gained nothing, since that judges the budget and not the link.
+The same posts took 10.5 s before 481ff77c. That step was not traced.
+
 ## Strained writers
 
 A writer that saw an eighth of its answers flagged did not look its terms up beside the admission, and made no early appeal. Its rounds yield only from a fifth on, and its first 32 not at all, so that saved nothing.
